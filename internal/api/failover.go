@@ -25,6 +25,8 @@ const (
 	retryAfter = 50 * time.Millisecond
 	// A call without a deadline is given up when no node has been working on it for this long.
 	giveUpAfter = 30 * time.Second
+	// A node that has dropped a call this often while it passed its probes no longer counts as working on it.
+	mostDrops = 2
 )
 
 // peers calls whichever of several equal nodes answers. Every call must be safe to repeat.
@@ -80,6 +82,10 @@ type standing struct {
 	tried bool
 	// working is when the node last passed a probe, unless it then said that it cannot answer.
 	working time.Time
+	// attending is set once the node has passed a probe with the call in hand, and drops counts how often it then
+	// gave no whole answer.
+	attending bool
+	drops     int
 }
 
 // call returns the first answer that is not "unavailable".
@@ -114,7 +120,7 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 		}
 		switch {
 		case n.probe && n.err == nil:
-			e.nodes[n.node].working = time.Now()
+			e.nodes[n.node].working, e.nodes[n.node].attending = time.Now(), true
 		case !n.probe && e.final(n):
 			e.preferred.Store(int64(n.node))
 			return n.body, n.err
@@ -145,7 +151,10 @@ func (e *exchange) passOver(ctx context.Context, n news) {
 		node.busy, node.failed = false, true
 		if !errors.Is(n.err, wire.ErrUnreachable) {
 			node.working = time.Time{}
+		} else if node.attending {
+			node.drops++
 		}
+		node.attending = false
 	}
 	if n.node == e.newest {
 		e.sendFrom(ctx, n.node+1)
@@ -155,7 +164,7 @@ func (e *exchange) passOver(ctx context.Context, n news) {
 // hopeless reports whether every node has had its chance, and none has been at work lately.
 func (e *exchange) hopeless() bool {
 	return !slices.ContainsFunc(e.nodes, func(node standing) bool {
-		return !node.tried || time.Since(node.working) < giveUpAfter
+		return !node.tried || node.drops < mostDrops && time.Since(node.working) < giveUpAfter
 	})
 }
 

@@ -117,3 +117,37 @@ func TestACallIsNotGivenUpBeforeEveryNodeHasHadIt(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACallThatHealthyNodesKeepDroppingIsGivenUp(t *testing.T) {
+	dropping := func() *fakeNode {
+		probed := make(chan struct{})
+		node := &fakeNode{}
+		node.probe = func(w http.ResponseWriter, r *http.Request) error {
+			select {
+			case probed <- struct{}{}:
+			default:
+			}
+			return healthy(w, r)
+		}
+		node.call = func(w http.ResponseWriter, r *http.Request) error {
+			for range 2 { // By the second probe, the caller has heard of the first.
+				select {
+				case <-probed:
+				case <-r.Context().Done():
+				}
+			}
+			_ = healthy(w, r)
+			return context.Canceled
+		}
+		return node
+	}
+	first := dropping()
+	p := serveFakes(t, first, dropping())
+	p.patience = 0
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(giveUpAfter, cancel).Stop()
+	_, err := p.call(ctx, http.MethodPost, "/call", nil)
+	if ctx.Err() != nil || fault.KindOf(err) != fault.Unavailable {
+		t.Errorf("got %v after %d rounds, and had to be ended: %v", err, first.calls.Load(), ctx.Err() != nil)
+	}
+}

@@ -18,6 +18,8 @@ const (
 	writeBytes, slowestWrite = 256 << 10, 30 * time.Second
 	// longestStandstill is how long a request waits in a line that does not move.
 	longestStandstill = 2 * slowestWrite
+	// lastWords is how long an answer that has begun may still be sent once its work is interrupted.
+	lastWords = 3 * time.Second
 )
 
 // A line lets in as many requests at a time as a node can afford. Their answers are large, and are held in memory
@@ -50,9 +52,8 @@ func (l *line) admit(handler wire.Handler) wire.Handler {
 	return l.inTurn(func(w http.ResponseWriter, r *http.Request) error {
 		var cutOff error
 		err := memory.Answer(r.Context(), l.priority, func(ctx context.Context) error {
-			hurried := &hurriedWriter{ResponseWriter: w, ctx: ctx}
-			err := handler(hurried, r.WithContext(ctx))
-			if hurried.begun { // It cannot be repeated.
+			begun, err := hurry(ctx, handler, w, r)
+			if begun { // It cannot be repeated.
 				cutOff, err = err, nil
 			}
 			return err
@@ -86,19 +87,37 @@ func (l *line) leave() {
 	<-l.places
 }
 
-// A hurriedWriter does not wait for a client that has stopped reading, or once its context has ended.
+// hurry calls a handler whose work may be interrupted, and reports whether it has begun to answer.
+func hurry(work context.Context, handler wire.Handler, w http.ResponseWriter, r *http.Request) (bool, error) {
+	sending, cutOff := context.WithCancel(r.Context())
+	defer cutOff()
+	stop := context.AfterFunc(work, func() {
+		parallel.Sleep(sending, lastWords)
+		cutOff()
+	})
+	defer stop()
+	hurried := &hurriedWriter{ResponseWriter: w, work: work, sending: sending}
+	err := handler(hurried, r.WithContext(work))
+	return hurried.begun, err
+}
+
+// A hurriedWriter begins no answer once work has ended, so that the request can still be repeated or refused.
+// It does not wait for a client that has stopped reading, or once sending has ended.
 type hurriedWriter struct {
 	http.ResponseWriter
-	ctx   context.Context
-	begun bool
+	work, sending context.Context
+	begun         bool
 }
 
 func (h *hurriedWriter) Write(data []byte) (written int, err error) {
+	if !h.begun && h.work.Err() != nil {
+		return 0, h.work.Err()
+	}
 	h.begun = true
 	control := http.NewResponseController(h.ResponseWriter)
 	until := func(deadline time.Time) { _ = control.SetWriteDeadline(deadline) } // A test's writer has none.
 	hurried := make(chan struct{})
-	stop := context.AfterFunc(h.ctx, func() {
+	stop := context.AfterFunc(h.sending, func() {
 		until(time.Now())
 		close(hurried)
 	})
@@ -111,8 +130,8 @@ func (h *hurriedWriter) Write(data []byte) (written int, err error) {
 	}()
 	for piece := range slices.Chunk(data, writeBytes) {
 		until(time.Now().Add(slowestWrite))
-		if h.ctx.Err() != nil {
-			return written, h.ctx.Err()
+		if h.sending.Err() != nil {
+			return written, h.sending.Err()
 		}
 		n, err := h.ResponseWriter.Write(piece)
 		written += n

@@ -17,3 +17,17 @@ was tried first: without a cluster, the command then waited for a request that w
 
 **Cost.** Readers wait for each other. A phase still travels whole, so a run may fit a budget under which its records
 are refused. Parquet is slow under a small budget: 30 s for 2 million resolvers at 96 MiB.
+
+**A tester of the fix found** that `explain` never ended on `up` with 12 GiB, where it had taken a second. There were three
+causes.
+
+- A replica had 307 MiB, too little to decode the shares of a run with 120 nights of overload. The replicas now get a
+  quarter of the budget, not an eighth (`TestAReplicaOnACommonMachineHasRoomToExplainAnOverloadedRun`).
+- An interrupted handler that went on to write counted as having begun its answer, so its stream was reset. It now
+  begins none, and is repeated or refused (`TestAnInterruptedRequestDoesNotBeginItsAnswer`). An answer that has begun gets
+  three seconds to be sent (`TestAnAnswerThatHasBegunMayEndButNotGoOnForEver`).
+- The client tried again for as long as the replicas passed their probes. A node that has dropped a call twice no longer
+  counts as working on it (`TestACallThatHealthyNodesKeepDroppingIsGivenUp`).
+
+Below 40 GiB, that takes up to a seventh from the coordinators and workers of `up`. With 6 GiB the same `explain` is
+refused. A download of `verdicts` that is interrupted after its first row is still cut off, since its status has been sent.

@@ -11,13 +11,14 @@ const (
 	idleWorker = 16 << 20
 )
 
-// share divides the budget among the nodes, and returns that of one of each role. The replicas get an eighth.
-// The rest is halved between the coordinators and those workers that compute at once.
+// share divides the budget among the nodes, and returns that of one of each role. The replicas get a quarter,
+// since each must have room to replay a resolver. The rest is halved between the coordinators and those workers
+// that compute at once.
 func share(budget int64, replicas, coordinators, workers, cores int) map[pki.Role]int64 {
 	least := min(budget, leastMemory)
 	each := func(bytes int64, nodes int) int64 { return max(bytes/int64(max(nodes, 1)), least) }
 	busy := atWork(workers, cores)
-	replica := min(each(budget/8, replicas), mostForReplica)
+	replica := min(each(budget/4, replicas), mostForReplica)
 	rest := budget - replica*int64(replicas) - idleWorker*int64(workers-busy)
 	worker := each(min(rest/2, rest-least*int64(coordinators)), busy)
 	coordinator := each(rest-worker*int64(busy), coordinators)

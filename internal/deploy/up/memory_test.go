@@ -23,6 +23,13 @@ func TestTheNodesTogetherKeepToTheBudget(t *testing.T) {
 	}
 }
 
+func TestAReplicaOnACommonMachineHasRoomToExplainAnOverloadedRun(t *testing.T) {
+	const budget, needed = 12 << 30, 512 << 20
+	if got := share(budget, DefaultReplicas, DefaultCoordinators, 4, 8)[pki.Replica]; got < needed {
+		t.Errorf("a replica gets %d MiB", got>>20)
+	}
+}
+
 func TestManyNodesKeepToASmallBudget(t *testing.T) {
 	const budget, workers = 1536 << 20, 32
 	each := share(budget, DefaultReplicas, DefaultCoordinators, workers, workers)
