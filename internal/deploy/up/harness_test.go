@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -100,7 +101,10 @@ func startUp(t *testing.T, dir string, args ...string) cluster {
 	if err := os.RemoveAll(file); err != nil {
 		t.Fatal(err)
 	}
-	p := start(t, append([]string{"up", "--data", dir, "--workers=2"}, args...)...)
+	if !slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "--workers=") }) {
+		args = append(args, "--workers=2")
+	}
+	p := start(t, append([]string{"up", "--data", dir}, args...)...)
 	eventually(t, "the cluster is ready", func() bool {
 		_, err := os.Stat(file)
 		return err == nil
