@@ -11,7 +11,7 @@ Found by: a tester (load).
 
 The tester also found a false `go` of forward-first clients behind an erratic cache. The lottery with the most load was held only if somebody was opaque or observed late. It is now held once anybody has been in doubt.
 
-Three of 3,100 fresh random inputs had `needed` 2% to 17% too low, at 20 to 223 queries. They were not traced. The margins rose from a quarter and 10 queries to a half and 20, which covers them, but is no proof. In the next 3,000, input 2002281 needed 44 for 48. There a flood was ended by a site's return, and still reached it in that second, which is now counted.
+Three of 3,100 fresh random inputs had `needed` 2% to 17% too low, at 20 to 223 queries. They were not traced. The margins rose from a quarter and 10 queries to a half and 20, which covers them, but is no proof. In the next 3,000, input 2002281 needed 44 for 48. There a flood was ended by a site's return, and still reached it in that second, which is now counted. In the 3,000 after those, input 3000484 needed 0 for one stray try during another site's outage, for which every site now has room.
 
 **Test.** `TestNeededHasABurst`, `TestNeededDoesNotDependOnTheCapacity`, `TestClientsOfAnErraticCacheArePlayedWithTheMostTheyCouldSend`.
 

@@ -114,6 +114,7 @@ func (s *solver) measure(tick keyset.Span) {
 		s.allowForEarlyTries(tick)
 		s.allowForDiscord(tick)
 		s.allowForUnsampled()
+		s.allowForStrays()
 	}
 }
 

@@ -56,6 +56,26 @@ func (s *solver) allowForUnsampled() {
 	}
 }
 
+// allowForStrays makes room at every site for the few who may turn to it while their own is out. The census has each
+// go to one site by habit, but it could be any.
+func (s *solver) allowForStrays() {
+	out := func(at service) bool { return slices.Contains(at.shares[:], Out) }
+	if !slices.ContainsFunc(s.row.services, out) {
+		return
+	}
+	for transport := range keyset.Transports {
+		asked := slices.ContainsFunc(s.gauge.meters, func(m [keyset.Transports]meter) bool {
+			return m[transport].needed > 0
+		})
+		for i := range s.sites {
+			open := s.row.sites[i].Share > 0 && s.row.services[i].shares[transport] != Out
+			if m := &s.gauge.meters[i][transport]; asked && open && m.needed == 0 {
+				m.need(0, s.now, &s.sites[i])
+			}
+		}
+	}
+}
+
 // setLimitsAside follows a change of the plan.
 func (s *solver) setLimitsAside() {
 	for i := range s.capacity {

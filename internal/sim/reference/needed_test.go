@@ -30,6 +30,7 @@ func TestNeededAllowsFor(t *testing.T) {
 	}
 	for kind, seed := range map[string]uint64{
 		"those who ask on when a briefly frozen site's set expires": 201786,
+		"a stray second try while a site is out":                    3000484,
 		"a flood in the second in which a site's return ends it":    2002281,
 		"retries that go in turn to a site with a smaller reply":    2063,
 	} {
