@@ -10,6 +10,6 @@ Found by: the review of d138f83.
 
 **Test.** The staged case "losers come back in step to a site that is full anyway", in `TestRuleAgreesWithPlayingEveryQuery`.
 
-**What is left.** Where a site stays overloaded without any burst, exact timers gather into clumps by chance, and the records have as little as a quarter of the harm. The solver follows even amounts, in which nothing gathers, so exact pauses alone cannot mend that. No `go` rests on it, and the report gives what playing showed.
+**What is left.** Where a site stays overloaded without any burst, exact timers gather into clumps by chance, and the records have as little as a quarter of the harm. The solver follows even amounts, in which nothing gathers, so exact pauses alone cannot mend that. No `go` rests on it, and the report gives what playing showed. `TestRecordsOfLastingOverloadWithExactTimersAgreeWithPlaying` shows it, as a known issue.
 
 **Cost.** Other records in model 4.
