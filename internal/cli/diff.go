@@ -88,12 +88,24 @@ func (a *app) diff(ctx context.Context, before, after *records.Run, query analys
 	}
 	return a.print(diff, func(s *screen) {
 		drawDiff(s, diff, before.Seed != after.Seed)
+		drawSeedsLeftOut(s, before, after)
 		drawOtherSeeds(s, before, after)
 		if slices.ContainsFunc(diff.Phases, becomesGo) {
 			drawPremises(s, after.Premises())
 		}
 		a.suggest(s, afterDiff(diff, query)...)
 	})
+}
+
+func drawSeedsLeftOut(s *screen, before, after *records.Run) {
+	var seeds []string
+	for _, seed := range slices.DeleteFunc(before.OtherSeeds(), after.HasSeed) {
+		seeds = append(seeds, fmt.Sprint(seed))
+	}
+	if len(seeds) > 0 {
+		s.textf("Run %s was not judged on seed %s, so the decisions are compared without that.",
+			after.Name, strings.Join(seeds, " or "))
+	}
 }
 
 func drawOtherSeeds(s *screen, runs ...*records.Run) {

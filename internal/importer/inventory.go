@@ -215,7 +215,11 @@ func nameList(names []string) string {
 // listedNames returns the names that a cell may mean. One without brackets may be a single name with spaces.
 func listedNames(cell string) (names []string) {
 	_ = yaml.Unmarshal([]byte(cell), &names) // A cell need not be a list.
-	words := strings.FieldsFunc(cell, func(c rune) bool { return strings.ContainsRune("[],; \t\n", c) })
+	separators := "[],; \t\n"
+	if strings.Contains(cell, "{") { // A draw may name any of its words.
+		separators += `{}"'`
+	}
+	words := strings.FieldsFunc(cell, func(c rune) bool { return strings.ContainsRune(separators, c) })
 	return slices.Concat(names, words, []string{cell})
 }
 

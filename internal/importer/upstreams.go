@@ -18,8 +18,11 @@ const Sound = "sound"
 func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 	names := im.nameAddresses(rows)
 	position := make(map[string]int, len(rows))
+	groups := map[string][]*hostRow{}
 	for i, row := range rows {
 		position[row.id] = i
+		group := cmp.Or(row.given["group"], population.DefaultGroup)
+		groups[group] = append(groups[group], row)
 	}
 	upstreams := make([][]int, len(rows))
 	for i, row := range rows {
@@ -28,9 +31,11 @@ func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 				upstreams[i] = append(upstreams[i], j)
 			}
 		}
-		for _, id := range listedNames(cmp.Or(row.given["upstream"], row.cells["upstream"])) {
-			if j, imported := position[id]; imported {
+		for _, name := range listedNames(cmp.Or(row.given["upstream"], row.cells["upstream"])) {
+			if j, imported := position[name]; imported {
 				row.caches = append(row.caches, rows[j])
+			} else {
+				row.caches = append(row.caches, groups[name]...)
 			}
 		}
 	}

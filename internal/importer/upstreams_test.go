@@ -25,9 +25,13 @@ func TestACachesLimitsReachItsClientsHoweverTheyAreLinked(t *testing.T) {
 			"--set":         {all: "cache"},
 			"table":         {own: "relay, cache"},
 			"list of relay": {own: `["relay"]`},
+			"group":         {own: "caches"},
+			"group and all": {all: "caches"},
+			"draw":          {own: "{zipf: {exponent: 1.1, among: caches}}"},
+			"both":          {server: "server=192.0.2.1\n", own: "caches"},
 		} {
 			row := importArchive(t, client+c.server+relay+files, func(o *importer.InventoryOptions) {
-				o.Table = map[string]map[string]string{"cache": {"upstream": "none"}}
+				o.Table = map[string]map[string]string{"cache": {"upstream": "none", "group": "caches"}}
 				if c.all != "" {
 					o.Fields = map[string]string{"upstream": c.all}
 				}

@@ -36,6 +36,17 @@ func (r Run) AwaitsSeeds() bool { return slices.ContainsFunc(r.Seeds, OtherSeed.
 // OtherSeeds returns the numbers of the run's Seeds.
 func (r Run) OtherSeeds() []uint64 { return seedNumbers(r.Seeds) }
 
+// HasSeed reports whether the run is judged on a seed.
+func (r Run) HasSeed(seed uint64) bool {
+	return seed == r.Seed || slices.Contains(r.OtherSeeds(), seed)
+}
+
+// OnSeedsOf returns the run without those of its other seeds on which another run is not judged.
+func (r Run) OnSeedsOf(other Run) Run {
+	r.Seeds = slices.DeleteFunc(slices.Clone(r.Seeds), func(s OtherSeed) bool { return !other.HasSeed(s.Seed) })
+	return r
+}
+
 func seedNumbers(seeds []OtherSeed) (numbers []uint64) {
 	for _, s := range seeds {
 		numbers = append(numbers, s.Seed)

@@ -13,3 +13,5 @@ Found by: the review of d138f83.
 **Cost.** A host named after its address no longer stands for ports on which it does not listen.
 
 **A tester of the fix found** that a cache's limits were forgotten if the user named it, or if a relay stood between. They now follow the row's final `upstream`, through every relay. `TestACachesLimitsReachItsClientsHoweverTheyAreLinked` shows it.
+
+**A tester of the fix found** that a cache's limits were still forgotten if `upstream` named its group. Each imported member of a named group now counts, in a draw too. The same test shows it. The cost is that one such member puts all the group's clients in doubt.

@@ -15,3 +15,5 @@ Found by: the review of d138f83.
 **Cost.** Some rearranged copies that were read before are now opaque.
 
 **A tester of the fix found** that `NEW.CONF` counted as a drop-in, and that only the services of Unbound and BIND were checked for another configuration. Endings now keep their case, and the services of dnsmasq, Knot and PowerDNS are checked too. `TestHosts/obstacles.txtar` shows both.
+
+**A tester of the fix found** that any program's `-c` in a unit, such as that of `unbound-anchor` in `ExecStartPre`, made a healthy host unknown. A unit's side commands and a shell's own `-c` are now passed over. `TestHosts/obstacles.txtar` shows it.

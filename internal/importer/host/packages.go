@@ -2,6 +2,7 @@ package host
 
 import (
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -73,15 +74,35 @@ func (r *reading) checkCommandLine(options []string, services ...string) {
 	}
 }
 
+// sideCommand matches the start of a unit's command that does not run the service's own program.
+var sideCommand = regexp.MustCompile(`^Exec(Condition|StartPre|StartPost|Reload|Stop|StopPost)\s*=`)
+
+// startLines returns the lines of a service's file, but for comments and side commands.
+func startLines(text string) (lines []string) {
+	var inSideCommand bool
+	for line := range strings.Lines(text) {
+		line = strings.TrimSpace(line)
+		switch {
+		case strings.HasPrefix(line, "#") || strings.HasPrefix(line, ";"):
+		case inSideCommand || sideCommand.MatchString(line):
+			inSideCommand = strings.HasSuffix(line, `\`)
+		default:
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
 // optionValues returns what the command lines in a file give to some options, but for variables.
 func optionValues(text string, options []string) (values []string) {
-	for line := range strings.Lines(text) {
+	for _, line := range startLines(text) {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.FieldsFunc(line, func(c rune) bool { return c <= ' ' || strings.ContainsRune(`="'`, c) })
 		for i, word := range words {
 			option, joined, isJoined := strings.Cut(word, "/")
 			switch {
 			case !slices.Contains(options, option):
+			case i > 0 && slices.Contains([]string{"sh", "bash", "dash"}, path.Base(words[i-1])):
 			case isJoined:
 				values = append(values, "/"+joined)
 			case i+1 < len(words) && (words[i+1][0] == '/' || strings.HasPrefix(option, "--")):

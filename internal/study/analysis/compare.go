@@ -54,6 +54,8 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A seed that the later run never met must not make it look like a remedy.
+	baseline := c.before.OnSeedsOf(c.after.Run)
 	var fromBefore, fromAfter []int
 	for _, later := range numbers {
 		step := c.after.Phases[later].Step
@@ -65,7 +67,7 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 		was, is := c.before.Phases[earlier].Latest(), c.after.Phases[later].Latest()
 		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
 			Step: step, Forecast: earlier > c.before.Saved || later > c.after.Saved,
-			DecisionBefore: c.before.RulingOn(earlier).Decision, DecisionAfter: c.after.RulingOn(later).Decision,
+			DecisionBefore: baseline.RulingOn(earlier).Decision, DecisionAfter: c.after.RulingOn(later).Decision,
 			Transitions: []*Transition{}, Examples: []Change{},
 		})
 		if c.before.Population != c.after.Population || was.Digest != is.Digest {

@@ -51,6 +51,7 @@ type PhaseDiff struct {
 	// Forecast is set if either run is a real rollover that has yet to take the step.
 	Forecast bool `json:"forecast,omitempty"`
 	// DecisionBefore and DecisionAfter are the phase's standing against each plan's limits, on all its seeds.
+	// The first leaves out the other seeds that the later run lacks.
 	DecisionBefore report.Decision `json:"decision_before"`
 	DecisionAfter  report.Decision `json:"decision_after"`
 
