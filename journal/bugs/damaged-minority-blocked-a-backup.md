@@ -8,6 +8,8 @@ Found by: the developer, while fixing [the backup of such a folder](full-or-read
 
 **Fix.** It leaves out damaged files, and says so, if the sound ones are a majority. The others catch up from those, like any replica with an empty disk.
 
-**Test.** `TestACopyIsBackedUpWithoutADamagedMinority`.
+A tester of the fix found that a file of 0 bytes still stopped the backup, because bbolt tried to initialise it. Its length is now checked first. A file that cannot be read is left out too.
+
+**Test.** `TestACopyIsBackedUpWithoutADamagedMinority`, `TestACopyIsBackedUpWithoutAnUnreadableMinority`.
 
 **Cost.** None.

@@ -82,10 +82,23 @@ func TestTheSameFilesAndUpdatesBringBackALostPopulation(t *testing.T) {
 
 // A folder without its authority is backed up from a copy, like one that is read-only.
 func TestACopyIsBackedUpWithoutADamagedMinority(t *testing.T) {
+	backUpWithout(t, "damaged", func(path string) error { return os.Truncate(path, 5000) })
+	backUpWithout(t, "damaged", func(path string) error { return os.Truncate(path, 0) })
+}
+
+// The file is a link to itself, since no file mode keeps root out.
+func TestACopyIsBackedUpWithoutAnUnreadableMinority(t *testing.T) {
+	backUpWithout(t, "symbolic links", func(path string) error {
+		return errors.Join(os.Remove(path), os.Symlink(path, path))
+	})
+}
+
+func backUpWithout(t *testing.T, cause string, damage func(path string) error) {
+	t.Helper()
 	w := newWorkplace(t, 3)
 	w.rehearse(t, "first")
 	check(t, os.RemoveAll(filepath.Join(w.data, "authority")))
-	check(t, os.Truncate(w.file("replica-1"), 5000))
+	check(t, damage(w.file("replica-1")))
 	if code, said := w.backUp("saved"); code != 0 || !strings.Contains(said, "replica-1") {
 		t.Fatalf("the backup exits with %d: %s", code, said)
 	}
@@ -94,7 +107,7 @@ func TestACopyIsBackedUpWithoutADamagedMinority(t *testing.T) {
 	rollcall(t, restored, "report", "first")
 
 	check(t, os.Remove(w.file("replica-2")))
-	if code, said := w.backUp("doubtful"); code == 0 || !strings.Contains(said, "damaged") {
+	if code, said := w.backUp("doubtful"); code == 0 || !strings.Contains(said, cause) {
 		t.Errorf("with one sound replica of three, the backup exits with %d: %s", code, said)
 	}
 }

@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -54,8 +55,11 @@ func (f *Folder) copyReplicas(original *Folder, s state) (damaged []error, _ err
 	sound := 0
 	for _, node := range s.Replicas {
 		err := replica.Copy(original.Data(node.Name), f.Data(node.Name))
-		if errors.Is(err, disk.ErrDamaged) {
+		if isUnusable(original.Data(node.Name), err) {
 			damaged = append(damaged, err)
+			if err := os.RemoveAll(f.Data(node.Name)); err != nil { // A part may have been copied.
+				return nil, err
+			}
 		} else if err != nil {
 			return nil, err
 		} else if _, err := os.Stat(filepath.Join(f.Data(node.Name), replica.FileName)); err == nil {
@@ -66,4 +70,10 @@ func (f *Folder) copyReplicas(original *Folder, s state) (damaged []error, _ err
 		return nil, damaged[0]
 	}
 	return damaged, nil
+}
+
+// isUnusable reports whether a copy failed because the replica's file in dir is damaged or cannot be read.
+func isUnusable(dir string, err error) bool {
+	failed, ok := errors.AsType[*fs.PathError](err)
+	return errors.Is(err, disk.ErrDamaged) || ok && failed.Path == filepath.Join(dir, replica.FileName)
 }

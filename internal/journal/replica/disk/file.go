@@ -116,6 +116,9 @@ func Open(path string) (*File, error) {
 // Copy checks a file that no process has open, and copies it to a new one.
 func Copy(from, to string) error {
 	return guard(func() error {
+		if err := verifyLength(from); err != nil {
+			return err
+		}
 		db, err := openBolt(from, true) // It keeps writers out.
 		if err != nil {
 			return err

@@ -30,14 +30,22 @@ func guard(use func() error) (err error) {
 	return use()
 }
 
-// verify reads the whole file without changing it, and notes the keys that it finds.
-func verify(path string, found *keySet) error {
+// verifyLength must come before bbolt opens a file, since it takes an empty one for new and writes to it.
+func verifyLength(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
 	}
 	if info.Size() < 2*pageSize {
 		return fmt.Errorf("%w: it is cut short", ErrDamaged)
+	}
+	return nil
+}
+
+// verify reads the whole file without changing it, and notes the keys that it finds.
+func verify(path string, found *keySet) error {
+	if err := verifyLength(path); err != nil {
+		return err
 	}
 	db, err := openBolt(path, true)
 	if err != nil {
