@@ -2,6 +2,7 @@ package journal
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -28,6 +29,8 @@ type answer struct {
 	Done    uint64 `json:"done,omitempty"`
 	Run     string `json:"run,omitempty"`
 	Wording string `json:"wording,omitempty"`
+	// Reworded has the Done of each wording of a real rollover's write that another has followed.
+	Reworded map[string]uint64 `json:"reworded,omitempty"`
 	// Refused is the Since of the latest that was withdrawn.
 	Refused uint64 `json:"refused,omitempty"`
 	// Version is that of the journal when this last changed.
@@ -61,6 +64,9 @@ func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	case done && !own && l.losesWording(c, a):
 		l.remember(c, withdrawn)
 		if c.Withdraw {
+			if c.Format > 3 && a.Refused < c.Attempt.Since {
+				l.answered(c) // Otherwise an earlier copy could still add its words.
+			}
 			return Outcome{Err: ErrWithdrawn}, true
 		}
 		return Outcome{Err: fault.Refusedf("the same has just been saved in run %s with another note or reason", a.Run).
@@ -99,7 +105,8 @@ func (l *Ledger) addWords(b *runRecord, c Command) Outcome {
 // In a rehearsal, a note is only a remark.
 func (l *Ledger) losesWording(c Command, a answer) bool {
 	b := l.run(a.Run)
-	return b != nil && b.Actual && c.Attempt.Wording != "" && c.Attempt.Wording != a.Wording
+	saved := c.Attempt.Wording == a.Wording || c.Format > 3 && a.Reworded[c.Attempt.Wording] > c.Attempt.Since
+	return b != nil && b.Actual && c.Attempt.Wording != "" && !saved
 }
 
 // bringsWords reports whether a finding, or another write to a real rollover, has words that its run does not hold yet.
@@ -173,12 +180,27 @@ func (l *Ledger) answered(c Command) {
 	if c.Withdraw {
 		a.Refused = min(c.Attempt.Since, l.version)
 	} else {
+		a.Reworded = l.reworded(c, a)
 		a.Done, a.Run = l.version+1, c.Run
 		a.Wording = c.Attempt.Wording
 	}
 	l.version++
 	a.Version = l.version
 	l.answers[c.Attempt.Intent], l.dirty[answerPrefix+c.Attempt.Intent] = a, true
+}
+
+// reworded returns an answer's Reworded for when the command has been carried out.
+func (l *Ledger) reworded(c Command, a answer) map[string]uint64 {
+	if c.Format < 4 || a.Wording == "" || a.Wording == c.Attempt.Wording {
+		return a.Reworded
+	}
+	if b := l.run(a.Run); b == nil || !b.Actual {
+		return a.Reworded
+	}
+	wordings := map[string]uint64{}
+	maps.Copy(wordings, a.Reworded)
+	wordings[a.Wording] = a.Done
+	return wordings
 }
 
 // Version returns a number that rises whenever a run changes or a request is answered.

@@ -51,8 +51,9 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 	if phase <= run.Saved && !request.Correct {
 		return decide(ctx, nil, command)
 	}
-	if err := cmp.Or(checkInputs(run, request.Inputs), checkSeal(run, request)); err != nil {
-		return journal.Run{}, err
+	outdated := cmp.Or(checkInputs(run, request.Inputs), checkSeal(run, request))
+	if outdated != nil && !request.Correct {
+		return journal.Run{}, outdated
 	}
 	// No coordinator of this release would ever seal the step's report.
 	if err := l.checkModel(ctx, run.Inputs); err != nil {
@@ -67,7 +68,7 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 	}
 	switch {
 	case request.Correct:
-		return l.correct(ctx, run, command, decide)
+		return l.correct(ctx, run, command, outdated, decide)
 	case run.Actual && phase == run.Saved+1 && !request.PerformedAt.IsZero():
 		return l.stepAsPerformed(ctx, run, command, decide)
 	case phase == run.Saved+1 && !request.PerformedAt.IsZero():
@@ -94,8 +95,9 @@ func (l *Local) checkPlannedDate(ctx context.Context, run journal.Run, performed
 }
 
 // correct makes an amendment of a step's command, which moves that saved step to another date.
+// Only one that would change the run is refused as outdated: a saved one has itself changed the inputs and the seal.
 func (l *Local) correct(
-	ctx context.Context, run journal.Run, command journal.Command, decide decider,
+	ctx context.Context, run journal.Run, command journal.Command, outdated error, decide decider,
 ) (journal.Run, error) {
 	step := command.Step
 	correction := journal.Correction{Step: step.ID, PerformedAt: step.PerformedAt}
@@ -120,6 +122,9 @@ func (l *Local) correct(
 	amend.Outline, err = l.outline(ctx, d.forRun(run), run.Seed)
 	if err != nil {
 		return journal.Run{}, err
+	}
+	if outdated != nil && amend.Inputs != run.Inputs {
+		return journal.Run{}, outdated
 	}
 	command.Step, command.Amend = nil, &amend
 	return decide(ctx, &d, command)

@@ -12,6 +12,8 @@ A tester of the fix found that a late copy with other words than its repeat was 
 
 A repeated `rehearse --actual` lost its note in the same way, and now adds a `target` entry with it. A refusal, as for a step, was rejected because that command is also how a stopped record is resumed.
 
-**Test.** `TestARealRolloverLosesNoNoteOfARepeatedRehearse`, `TestALateCopyOfAFindingLiftsNoLaterLag`, `TestEachWordingOfAFindingIsSavedOnce`, `TestARealRolloverLosesNoNoteOfAnEqualAmendment`.
+A tester of the fix found that the earlier copy of a refused write could still add its note, if a colleague had saved the same in other words. That refusal is now recorded like any other. In reverse, a saved write's repeat with a stray parameter was refused after a later note, because the ledger knew only the last wording. It now keeps each one, for as long as it keeps the answer.
+
+**Test.** `TestEachWordingOfAWriteKeepsItsAnswer`, `TestARealRolloverLosesNoNoteOfARepeatedRehearse`, `TestALateCopyOfAFindingLiftsNoLaterLag`, `TestEachWordingOfAFindingIsSavedOnce`, `TestARealRolloverLosesNoNoteOfAnEqualAmendment`.
 
 **Cost.** Log format 4.

@@ -8,6 +8,8 @@ Found by: the developer, while fixing the empty `--seal`.
 
 **Fix.** The service refuses such a request, where it also checks `inputs`. The command fills in the present seal only for the step that would rest on it, so that a race cannot refuse another.
 
-**Test.** `TestNoStepOrCorrectionIgnoresItsSeal`.
+A tester of the fix found that the exact repeat of a saved correction was refused, since the correction had itself changed the seal. Its seal and `inputs` now count only if it would change the run.
+
+**Test.** `TestASavedCorrectionAgainSucceedsWithWhatItNamed`, `TestNoStepOrCorrectionIgnoresItsSeal`.
 
 **Cost.** A script that passes an old seal with a reversible step is refused.
