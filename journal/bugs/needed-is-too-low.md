@@ -8,6 +8,8 @@ Found by: the review of d138f83.
 
 **Fix.** Every fetch that is under way is told. While the sites' sets differ, TCP has room for all fetches if any site's reply is too large. A sampled site has room for 20 more of its sample, even over a transport that the sample never uses, and every site for 20 more queries.
 
+A tester of the fix found that a small site which stands in for a large one allowed only for its own sample: it needed 80 for a burst of 180, and three seeds in eight were a false `go`. While a site is out, the others now allow for its sample too (`TestASiteThatStandsInForAnotherAllowsForThatOnesSample`).
+
 **Test.** `TestNeededAllowsFor` and `TestDecisionsAgreeInRandomInputs`, whose inputs now have mends, dated evidence, validation off, opaque caches, five sites and very unequal users.
 
 **Cost.** `needed` is higher by 20, and by up to some hundreds in a run of millions. It is a bound by construction only in part; the rest is [tested](../../docs/evidence.md#the-overload-rule).

@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -76,4 +77,33 @@ func TestNeededDoesNotDependOnTheCapacity(t *testing.T) {
 	if diff := cmp.Diff(needed[0], needed[1]); diff != "" {
 		t.Errorf("(-with little +with much):\n%s", diff)
 	}
+}
+
+const longTTL = `
+end: 3h
+zone: {dnskey_ttl: 96h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+`
+
+// The census counts one in 16 of the large site's resolvers, and all of the small one's.
+func TestASiteThatStandsInForAnotherAllowsForThatOnesSample(t *testing.T) {
+	const sites = `sites: [{name: a, share: 98%, outages: [{from: 30m, for: 9d}]}, {name: b, share: 2%}]
+steps: [{id: review, at: 1h}]`
+	const groups = ` [{name: small, count: 600000, software: dnsmasq},
+  {name: fleet, count: 80, updates: manual, restarts: [{at: 2h}]}]`
+	for seed := range uint64(6) {
+		if needed := lastLoad(t, longTTL+sites, groups, seed)[1].UDP.Needed; needed < 80 {
+			t.Errorf("with seed %d, a burst of 80 needs %d", seed, needed)
+		}
+	}
+}
+
+// A fifth of the first tries are lost, and are sent again five seconds later.
+func TestRetriesAfterLossCountInThePhaseInWhichTheyCome(t *testing.T) {
+	needed := lastLoad(t, longTTL+"steps: [{id: review, at: 3601s}]",
+		" [{name: g, count: 10000, software: resolved, loss: 20%, restarts: [{at: 3600s}]}]", 1)[0].UDP.Needed
+	var wrong error
+	if needed < 1800 {
+		wrong = fmt.Errorf("about 2,000 second tries need %d", needed)
+	}
+	known.Issue(t, wrong)
 }

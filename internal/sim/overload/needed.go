@@ -27,8 +27,9 @@ const sharper = 1.5
 // need makes room for a load. It allows for chance, for the census's sample, and for resolvers in step who are too few
 // to be a surge, with their probes. Those hide among all the site's fetches, even if few of these take the transport.
 func (m *meter) need(load float64, at int64, home *site) {
-	chance := times(rareDeviations, math.Sqrt(times(max(load, home.steady), home.weight)))
-	hidden := smallClump + times(2*(fewestInSurge-1), home.weight) + times(unseenInSample, home.weight-1)
+	weight := max(home.weight, home.strayWeight)
+	chance := times(rareDeviations, math.Sqrt(times(max(load, home.steady), weight)))
+	hidden := smallClump + times(2*(fewestInSurge-1), weight) + times(unseenInSample, weight-1)
 	if needed := times(load, sharper) + chance + hidden; needed > m.needed {
 		m.needed, m.neededAt = needed, at
 	}
@@ -69,7 +70,7 @@ func (s *solver) allowForStrays() {
 		})
 		for i := range s.sites {
 			open := s.row.sites[i].Share > 0 && s.row.services[i].shares[transport] != Out
-			if m := &s.gauge.meters[i][transport]; asked && open && m.needed == 0 {
+			if m := &s.gauge.meters[i][transport]; asked && open {
 				m.need(0, s.now, &s.sites[i])
 			}
 		}
@@ -80,6 +81,15 @@ func (s *solver) allowForStrays() {
 func (s *solver) setLimitsAside() {
 	for i := range s.capacity {
 		s.capacity[i] = [...]float64{float64(keyset.Unlimited), float64(keyset.Unlimited)}
+	}
+	var strayWeight float64
+	for i, at := range s.row.services {
+		if slices.Contains(at.shares[:], Out) {
+			strayWeight = max(strayWeight, s.sites[i].weight)
+		}
+	}
+	for i := range s.sites {
+		s.sites[i].strayWeight = strayWeight
 	}
 	var until int64
 	s.discord, until = keyset.Within(s.calendar.discord, s.now)

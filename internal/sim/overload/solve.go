@@ -148,7 +148,9 @@ type site struct {
 	steady, restarts float64
 	// weight is how many resolvers each one in the census stands for.
 	weight float64
-	rings  []*ring
+	// strayWeight is the greatest weight of the sites that are out, whose resolvers may turn to this one.
+	strayWeight float64
+	rings       []*ring
 	// All cohorts that begin before wokenUntil are awake.
 	wokenUntil int64
 	// In this tick, answered is the rate at which they are, and losing that at which those in
