@@ -7,6 +7,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 |---|---|
 | [acknowledged-note-was-dropped](acknowledged-note-was-dropped.md) | The note of a finding or an amendment was acknowledged and dropped |
 | [amended-no-go-exited-0](amended-no-go-exited-0.md) | A no-go exited 0 if it was amended at the end of the wait |
+| [anchors-with-weaker-digests-counted](anchors-with-weaker-digests-counted.md) | The importer counted anchors that the program ignores for their digest |
 | [api-ignored-parts-of-requests](api-ignored-parts-of-requests.md) | The API ignored parts of a request |
 | [backup-gives-up-with-its-replica](backup-gives-up-with-its-replica.md) | `backup` failed when the command that it had joined ended |
 | [burst-at-a-full-site-scatters](burst-at-a-full-site-scatters.md) | With exact timers at a full site, the seconds of failure were 11 to 40 times too low |
@@ -15,6 +16,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [ceremony-plan-was-kinder-than-its-bundles](ceremony-plan-was-kinder-than-its-bundles.md) | A ceremony's plan was kinder than its bundles |
 | [check-passes-harmful-plans](check-passes-harmful-plans.md) | `check` passed plans under which healthy resolvers fail |
 | [cut-off-replica-answered-repeat](cut-off-replica-answered-repeat.md) | A replica that was cut off answered a repeat with a deleted run |
+| [damaged-minority-blocked-a-backup](damaged-minority-blocked-a-backup.md) | One damaged replica of three kept a read-only folder from being backed up |
 | [damaged-tree-ends-process](damaged-tree-ends-process.md) | Opening a damaged replica file could end in a panic, or never end |
 | [deletion-looks-like-lost-blob](deletion-looks-like-lost-blob.md) | A deletion during a backup looked like a lost inventory |
 | [deletion-took-other-runs](deletion-took-other-runs.md) | A deletion took runs that were not part of what it named |
@@ -27,7 +29,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [early-evidence-escaped](early-evidence-escaped.md) | Evidence that was entered before its date escaped the gate |
 | [empty-seal-was-ignored](empty-seal-was-ignored.md) | `step --seal ""` took the reports as they were |
 | [erased-evidence-is-exempt](erased-evidence-is-exempt.md) | Erasing evidence passed for bringing newer evidence |
+| [failed-commit-met-damage](failed-commit-met-damage.md) | Damage and a full disk together ended a replica with a memory fault |
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
+| [fault-test-did-not-wait-for-seeds](fault-test-did-not-wait-for-seeds.md) | The fault test of a rollover's books stopped waiting before the other seeds had their reports |
+| [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |
 | [go-api-takes-too-many-users](go-api-takes-too-many-users.md) | The Go API took more users than can be judged |
 | [go-for-a-step-that-nobody-met](go-for-a-step-that-nobody-met.md) | A step that nobody had met was a `go` |
@@ -55,13 +60,16 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [load-of-the-unknown-is-missing](load-of-the-unknown-is-missing.md) | Withholding evidence removed a resolver's load, and turned a `no-go` into a `go` |
 | [lost-record-is-handed-on](lost-record-is-handed-on.md) | A record that a running replica had lost was left out of backups and checkpoints |
 | [malformed-write-kept-its-id](malformed-write-kept-its-id.md) | The API broke three small promises about ids, forms and dry runs |
+| [many-nodes-outgrow-a-small-budget](many-nodes-outgrow-a-small-budget.md) | The nodes of `up` can outgrow a budget of under 96 MiB for each |
 | [needed-is-too-low](needed-is-too-low.md) | `needed` was far too low after an outage, for fragments, and under the sample |
+| [needed-misses-four-more-loads](needed-misses-four-more-loads.md) | `needed` lost bursts after an observation, in a TCP outage and under the sample, and grew with the capacity |
 | [new-folder-replaced-keys](new-folder-replaced-keys.md) | A new cluster replaced an authority's key or an operator's cluster file |
 | [new-folders-not-synced](new-folders-not-synced.md) | New folders were not synced |
 | [new-message-types-swell-heartbeats](new-message-types-swell-heartbeats.md) | The messages that compare blobs made every heartbeat half as large again |
 | [new-request-ids-turned-away](new-request-ids-turned-away.md) | New random request ids were turned away in a busy journal |
 | [newcomer-takes-over-upstream](newcomer-takes-over-upstream.md) | A newcomer took over the name of an upstream |
 | [newcomers-promise-opened-the-gate](newcomers-promise-opened-the-gate.md) | A new resolver's promised install needed no reason |
+| [no-repair-before-the-start](no-repair-before-the-start.md) | An owner's repair did not act before the plan's start |
 | [nothing-checks-blobs](nothing-checks-blobs.md) | Nothing checked that a replica or a backup held the blobs that its runs name |
 | [offline-candidate-was-go](offline-candidate-was-go.md) | An opaque resolver with a candidate that never ran was a go |
 | [one-named-tag-hid-a-lag](one-named-tag-hid-a-lag.md) | With one key named, no log could show a lag |
@@ -84,17 +92,21 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [readers-outgrew-the-budget](readers-outgrew-the-budget.md) | Readers of records outgrew the memory budget |
 | [rehearsal-printed-a-date-it-did-not-use](rehearsal-printed-a-date-it-did-not-use.md) | A rehearsal printed and saved a `--performed` date that it did not use |
 | [remedy-asks-for-the-past](remedy-asks-for-the-past.md) | `remedy` asked for something in the past |
+| [repair-advice-left-out-amendments](repair-advice-left-out-amendments.md) | The advice for a lost population did not repair a run that had been updated |
 | [repeated-addition-was-not-recognised](repeated-addition-was-not-recognised.md) | A repeated addition or finding could be saved again, or refused |
+| [repeated-flag-took-its-last-value](repeated-flag-took-its-last-value.md) | A flag that was given twice silently took its last value |
 | [restless-shares-stop-a-run](restless-shares-stop-a-run.md) | A legal plan whose shares change very often stopped for good |
 | [restore-joins-two-histories](restore-joins-two-histories.md) | Replicas that were restored from different journals formed one cluster |
 | [restore-locks-service-user-out](restore-locks-service-user-out.md) | After a restore by root, a packaged replica could not reach its folder |
 | [result-mixed-into-piped-file](result-mixed-into-piped-file.md) | A backup or export that was sent to standard output was corrupt |
+| [retries-cross-into-the-next-phase](retries-cross-into-the-next-phase.md) | `needed` can miss the tries that follow a burst |
 | [retry-solved-again](retry-solved-again.md) | A retry solved the load again |
 | [revoked-key-held-up-answers](revoked-key-held-up-answers.md) | One revoked key could hold up the answers to all others |
 | [revoked-replica-was-believed](revoked-replica-was-believed.md) | A revoked replica's key could erase the journal, and answer operators |
 | [revoked-signer-blamed-algorithm](revoked-signer-blamed-algorithm.md) | Revoking the only signer was blamed on the algorithm |
 | [saved-lag-was-forgotten](saved-lag-was-forgotten.md) | A saved lag of the signals was lost to other findings |
 | [saved-write-said-nothing-was-saved](saved-write-said-nothing-was-saved.md) | A command that had saved its write exited 2 |
+| [seal-of-a-reversible-step-was-ignored](seal-of-a-reversible-step-was-ignored.md) | A reversible step or a correction was saved whatever seal it named |
 | [second-hosts-flag-dropped-the-first](second-hosts-flag-dropped-the-first.md) | A second `--hosts` dropped the first fleet |
 | [seed-hid-amendments](seed-hid-amendments.md) | A seed's run and its branches showed no amendment |
 | [seed-run-disagrees-with-its-run](seed-run-disagrees-with-its-run.md) | A seed's run showed performed steps as a forecast |
@@ -110,6 +122,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [studies-hide-what-go-rests-on](studies-hide-what-go-rests-on.md) | `sweep`, `remedy` and the Go API gave a `go` without its promises and assumptions |
 | [superseded-forecast-was-refused](superseded-forecast-was-refused.md) | A read of a forecast was refused after an amendment |
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
+| [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` does not add up a third cause over several phases |
 | [timers-ignored-the-programs-clock](timers-ignored-the-programs-clock.md) | Timers ran by true time where programs keep dates |
 | [totals-and-captions-become-resolvers](totals-and-captions-become-resolvers.md) | Totals and captions became resolvers, and titles were refused |
 | [tries-that-playing-missed](tries-that-playing-missed.md) | The try after a rejected reply took no capacity, and loss never combined with drops |
@@ -123,6 +136,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [verify-skipped-report-text](verify-skipped-report-text.md) | `--verify --rehearse` passed an export whose reports were rewritten |
 | [wait-for-another-models-report](wait-for-another-models-report.md) | Commands waited for ever for a report of an earlier model |
 | [waits-without-workers-never-ended](waits-without-workers-never-ended.md) | Commands waited for ever when no worker was up |
+| [withheld-files-left-no-mark](withheld-files-left-no-mark.md) | A host looked better without its state or a drop-in, and its row did not say so |
 | [workers-stayed-cut-off](workers-stayed-cut-off.md) | Workers stayed with a coordinator that had lost the journal |
 | [write-refused-with-a-colleagues](write-refused-with-a-colleagues.md) | A valid write is refused along with a colleague's |
 | [written-inventory-is-not-read-back](written-inventory-is-not-read-back.md) | Rollcall refused inventories that it wrote, or wrote formulas into them |
