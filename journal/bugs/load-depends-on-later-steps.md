@@ -8,6 +8,8 @@ Found by: the review of d138f83.
 
 **Fix.** Routes without load are passed over, and routes are sorted by their own key.
 
+A later check of 3,000 inputs found that a play's count of events could depend on a later mend: an alarm for it went off early, and was paid for. Only a step that is due is paid for now (`TestNoPhaseOfAStormDependsOnALaterOne/999`).
+
 **Test.** `TestLoadDependsOnNoLaterClass`.
 
 **Cost.** None.

@@ -10,6 +10,8 @@ heartbeats.
 
 **Fix.** The new parts travel as bytes. A heartbeat has 694, and the fault test is unchanged.
 
+The test then failed once more on a busy machine. By the sizes, three small messages in one post had just passed 950 bytes, where it used to take four. Posts now leave out each message's sender, which every release takes from the certificate.
+
 **Test.** `TestAHeartbeatStaysSmall`.
 
 **Cost.** None.

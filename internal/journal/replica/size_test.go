@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"encoding/gob"
 	"math"
 	"testing"
 
@@ -14,10 +13,15 @@ func TestAHeartbeatStaysSmall(t *testing.T) {
 	heartbeat := Message{
 		Group: "rkk77aibtpnenmyx (replica-1, replica-2, replica-3)", From: "replica-1", To: "replica-2",
 		FromBoot: math.MaxUint64, ToBoot: math.MaxUint64, Format: 4, Raft: make([]byte, 20),
+		Lineage: lineage{continued: true}.encode(),
 	}
 	var body bytes.Buffer
-	must.Have(0, gob.NewEncoder(&body).Encode(batch{"https://127.0.0.1:40000", []Message{heartbeat}}))
-	if body.Len() > 800 {
-		t.Errorf("it takes %d bytes", body.Len())
+	must.Have(0, batch{"https://127.0.0.1:40000", []Message{heartbeat}}.encode(&body))
+	one := body.Len()
+	body.Reset()
+	// On a busy machine, a read and two replies share a post.
+	must.Have(0, batch{"https://127.0.0.1:40000", []Message{heartbeat, heartbeat, heartbeat}}.encode(&body))
+	if one > 800 || body.Len() > 920 {
+		t.Errorf("one takes %d bytes, and three %d", one, body.Len())
 	}
 }

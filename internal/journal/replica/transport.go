@@ -125,9 +125,17 @@ func (s *sender) run(ctx context.Context) {
 	}
 }
 
+// encode leaves out who sent each message, since the receiver takes that from the certificate.
+func (b batch) encode(to io.Writer) error {
+	for i := range b.Messages {
+		b.Messages[i].From = ""
+	}
+	return gob.NewEncoder(to).Encode(b)
+}
+
 func (s *sender) post(ctx context.Context, address string, messages []Message) error {
 	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(batch{s.origin, messages}); err != nil {
+	if err := (batch{s.origin, messages}).encode(&body); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, postTimeout+time.Duration(body.Len())*time.Second/slowestLink)

@@ -19,6 +19,7 @@ func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
 	// In these, floods that began by chance go on until the shorter plan ends.
 	seeds := []uint64{700_042, 700_151, 700_157}
 	pinned := len(seeds)
+	seeds = append(seeds, 999) // In this one, the play's alarms go off early for a mend.
 	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
 		seeds = append(seeds, seed)
 	}
@@ -31,13 +32,14 @@ func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
 			}
 			whole := must.Have(plan.Parse("plan.yaml", []byte(in.plan)))
 			people := must.Have(population.Parse("population.yaml", []byte(in.population)))
+			played := i >= pinned && !*unplayed // Those floods are there for the solver, and take minutes to play.
 			known := map[engine.Key]report.Phase{}
-			rehearseAgainst(t, known, whole, people)
+			rehearseAgainst(t, known, whole, people, played)
 			for i, step := range whole.Steps {
 				shorter := *whole
 				shorter.Steps, shorter.End = slices.Clone(whole.Steps[:i]), step.At
 				if valid, err := shorter.Validated(); err == nil && people.Check(valid) == nil {
-					rehearseAgainst(t, known, valid, people)
+					rehearseAgainst(t, known, valid, people, played)
 				}
 			}
 		})
@@ -45,10 +47,12 @@ func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
 }
 
 // rehearseAgainst compares each phase with the one that is known under its key, or else adds it.
-func rehearseAgainst(t *testing.T, known map[engine.Key]report.Phase, p *plan.Plan, people *population.Population) {
+func rehearseAgainst(
+	t *testing.T, known map[engine.Key]report.Phase, p *plan.Plan, people *population.Population, played bool,
+) {
 	t.Helper()
 	job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
-	if *unplayed {
+	if !played {
 		job.NeverPlay()
 	}
 	phases, _, err := job.Run(t.Context(), engine.Options{Threads: 1})
