@@ -8,7 +8,7 @@ Found by: the review of d138f83.
 
 **Fix.** Routes without load are passed over, and routes are sorted by their own key.
 
-A later check of 3,000 inputs found that a play's count of events could depend on a later mend: an alarm for it went off early, and was paid for. Only a step that is due is paid for now (`TestNoPhaseOfAStormDependsOnALaterOne/999`).
+A later check of 3,000 inputs found that a play's count of events could depend on a later mend. Only a resolver with a mend remembers the last signers, and the play compared that too when it decided whether a client's fetch waits for a probe. It now leaves that out. The first guess, an alarm that goes off early, was wrong (`TestNoPhaseOfAStormDependsOnALaterOne/999`).
 
 **Test.** `TestLoadDependsOnNoLaterClass`.
 

@@ -19,7 +19,7 @@ func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
 	// In these, floods that began by chance go on until the shorter plan ends.
 	seeds := []uint64{700_042, 700_151, 700_157}
 	pinned := len(seeds)
-	seeds = append(seeds, 999) // In this one, the play's alarms go off early for a mend.
+	seeds = append(seeds, 999) // In this one, a probe meets a client's fetch long before a mend.
 	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
 		seeds = append(seeds, seed)
 	}

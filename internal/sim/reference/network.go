@@ -124,21 +124,15 @@ func (n *network) stepActors(now int64) {
 	if len(ranks) == 0 {
 		return
 	}
-	round := len(n.wires) / perRound
+	n.pay(len(n.wires) / perRound)
 	for _, rank := range ranks {
 		n.wake(int(rank))
 	}
 	for word := range n.awake {
-		for n.awake[word] != 0 && n.stopped == nil {
+		for n.awake[word] != 0 && n.pay(1) {
 			bit := bits.TrailingZeros64(n.awake[word])
 			n.awake[word] &^= 1 << bit
-			w := &n.wires[word*64+bit]
-			// An alarm may go off early for an event of a later phase, which this one must not pay for.
-			if w.actor.Next() <= now {
-				n.pay(1 + round)
-				round = 0
-			}
-			w.step(now)
+			n.wires[word*64+bit].step(now)
 		}
 	}
 }

@@ -128,7 +128,7 @@ func (w *wire) fetchesAnyway(now int64) bool {
 	route, _ := r.Unheeded()
 	answered.Hear(resolver.Probe, int(route.Home), now, true)
 	answered.Step()
-	return answered.State == r.State && answered.Timers.Fetch[resolver.Refetch] == t.Fetch[resolver.Refetch]
+	return answered.SameAs(r.State) && answered.Timers.Fetch[resolver.Refetch] == t.Fetch[resolver.Refetch]
 }
 
 // isUnsettled reports whether a cache has yet to hear the fate of a try in this second.
