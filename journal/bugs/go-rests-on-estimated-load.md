@@ -21,3 +21,5 @@ Found by: the review of d138f83.
 The corrections also gave some `go`s records with the load that overload itself causes. Those records now lack it, and the report says what playing showed.
 
 Three fault tests changed. `TestThePlay` replaces `TestEveryFurtherRound`, since there are no further rounds. `TestVerdictsThatFailedTheCheckAreNeverServed` is gone with such verdicts, and `TestStoredBlocksThatFailTheirSealAreComputedAgain` has its wrong blocks. The plan `nightly`, which tests the solver's legs, has lost its limits, because two plays took nearly all of the test's patience.
+
+The fault tests now play their runs too. Their package takes about eight minutes on 32 cores, so the test command allows a package 30 minutes in place of Go's ten; no test's own limit has changed. On two cores, `TestBooks` no longer finishes its 18 played runs within its minute of patience. That is open. One thing to try is to hold the lottery with the most load first: if it drops nothing, the others are needless.
