@@ -26,8 +26,9 @@ func (b *Blame) Add(cause Cause, seconds int64) {
 
 // AddRecord counts the time spent failing in one phase.
 func (b *Blame) AddRecord(r Record) {
-	b.Add(r.Cause, r.SecondsFailing-int64(r.SecondsLater))
-	b.Add(r.LaterCause, int64(r.SecondsLater))
+	for cause, seconds := range r.Causes() {
+		b.Add(cause, seconds)
+	}
 }
 
 // Seconds returns the time for which a cause is to blame.

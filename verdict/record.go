@@ -2,7 +2,11 @@
 // and the blocks in which workers keep those records.
 package verdict
 
-import "halvard.example/rollcall/keyset"
+import (
+	"iter"
+
+	"halvard.example/rollcall/keyset"
+)
 
 // Verdict is a resolver's outcome in one phase.
 type Verdict uint8
@@ -28,29 +32,43 @@ type Record struct {
 	NewlyFailing bool
 	// UsedTCP is set if it has no upstream and ran, with TCP, while a set larger than its buffer was signed.
 	UsedTCP bool
-	// LaterCause is set if it also fails of causes other than Cause. It is the one of them that lasts longest.
-	LaterCause Cause
 	// Trusts holds its anchors at the phase's end.
 	Trusts keyset.Keys
-	// SecondsLater is the part of SecondsFailing that counts for it. Further causes count for the longer of the two.
-	SecondsLater int32
 	// FirstFailure counts only when the verdict is Fails.
 	FirstFailure   int64
 	SecondsFailing int64
+	// Later has the parts of SecondsFailing that have other causes than Cause, in the order in which they begin.
+	Later LaterCauses
 }
 
 // AtRisk reports whether the resolver validates now but will fail when the plan next drops a signer.
 func (r Record) AtRisk() bool { return r.Risk != NoCause }
 
-// MainCause is Cause, unless the resolver fails longer of its LaterCause.
+// Causes yields Cause and then the later ones, each with the seconds for which the resolver fails of it.
+func (r Record) Causes() iter.Seq2[Cause, int64] {
+	return func(yield func(Cause, int64) bool) {
+		first := r.SecondsFailing
+		for _, seconds := range r.Later.All() {
+			first -= seconds
+		}
+		if yield(r.Cause, first) {
+			r.Later.All()(yield)
+		}
+	}
+}
+
+// MainCause is Cause, unless the resolver fails longer of a later one.
 func (r Record) MainCause() Cause {
-	if r.LaterCause == NoCause {
+	if r.Later == "" {
 		return r.Cause
 	}
 	var blame Blame
 	blame.AddRecord(r)
-	if blame.Seconds(r.LaterCause) > blame.Seconds(r.Cause) {
-		return r.LaterCause
+	main := r.Cause
+	for cause := range r.Later.All() {
+		if blame.Seconds(cause) > blame.Seconds(main) {
+			main = cause
+		}
 	}
-	return r.Cause
+	return main
 }

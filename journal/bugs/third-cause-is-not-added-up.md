@@ -1,11 +1,15 @@
-# `owners` does not add up a third cause over several phases
+# `owners` did not add up a third cause over several phases
 
-Found by: the developer, while fixing [the blame on a phase's first cause](owners-blame-first-cause.md). **Still open.**
+Found by: the developer, while fixing [the blame on a phase's first cause](owners-blame-first-cause.md).
 
-**How it shows.** In one phase a resolver has a wrong clock for ten days, lacks the key for eight, and meets bad signatures for seven. In the next it meets them for seven more. `owners` blames the clock. Verdicts, counts and decisions are right, and so is `explain`.
+**How it showed.** In one phase a resolver has a wrong clock for ten days, lacks the key for eight, and meets bad signatures for seven. In the next it meets them for seven more. `owners` blamed the clock, and `explain` the signatures.
 
-**Cause.** A record has room for two causes. The time of any others in that phase counts for the longer of them.
+**Cause.** A record had room for two causes. The time of any others in that phase counted for the longer of them.
 
-**What was tried.** That rule names the right cause for one phase, but cannot keep the third for a sum over phases. A time for every cause would make each record and verdict block larger. Replaying each failing resolver would repeat much of the rehearsal for each ranking.
+**Fix.** A record lists every later cause with its time (`verdict.LaterCauses`), so `owners` weighs the same figures as `explain`.
 
-**Test.** `TestAThirdCauseAddsUpOverPhases` shows it, and fails once it is fixed.
+**Test.** `TestAThirdCauseAddsUpOverPhases`.
+
+**What was tried.** No rule for folding causes into two can be right for a sum over phases. An array with a time for every cause would make a record four times as large, and replaying each failing resolver would repeat much of the rehearsal for each ranking.
+
+**Cost.** A record takes 48 bytes of memory in place of 32. A stored one grows only if it has several causes. The digests of such phases change, within model 4.

@@ -41,7 +41,7 @@ func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 			step = p.Steps[i-1]
 			introduce(step.Publish)
 		}
-		// Whether a phase can be a go decides how the load of the later ones is settled.
+		// An error of package check can belong to this phase because of a later step.
 		own, err := json.Marshal([]any{step, used, j.frames[i].CheckErrors()})
 		if err != nil {
 			return nil, err

@@ -133,30 +133,22 @@ func (c *Account) endPhase(r *Resolver) {
 	}
 }
 
-// noteLaterCauses finds the heaviest cause beside the first in a phase that has just ended.
-// A record has room for two, so the time of any others goes to the heavier of them.
+// noteLaterCauses gives each cause beside the first its time, in a phase that has just ended.
 func (c *Account) noteLaterCauses(record *verdict.Record) {
 	from := len(c.Failures)
 	for from > 0 && c.Failures[from-1].To > record.FirstFailure {
 		from--
 	}
-	var blame verdict.Blame
 	var seconds [verdict.Causes]int64
 	for _, failure := range c.Failures[from:] {
-		if length := failure.To - max(failure.From, record.FirstFailure); failure.Cause != verdict.Opaque {
-			blame.Add(failure.Cause, length)
-			seconds[failure.Cause] += length
-		}
+		seconds[failure.Cause] += failure.To - failure.From
 	}
+	seconds[record.Cause], seconds[verdict.Opaque] = 0, 0
 	for _, failure := range c.Failures[from:] {
-		later := failure.Cause != record.Cause && failure.Cause != verdict.Opaque
-		if later && blame.Seconds(failure.Cause) > blame.Seconds(record.LaterCause) {
-			record.LaterCause = failure.Cause
+		if seconds[failure.Cause] > 0 {
+			record.Later = record.Later.With(failure.Cause, seconds[failure.Cause])
+			seconds[failure.Cause] = 0
 		}
-	}
-	record.SecondsLater = int32(seconds[record.LaterCause])
-	if blame.Seconds(record.LaterCause) > blame.Seconds(record.Cause) {
-		record.SecondsLater = int32(record.SecondsFailing - seconds[record.Cause])
 	}
 }
 

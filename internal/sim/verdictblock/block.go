@@ -26,7 +26,7 @@ const (
 	newlyFailing
 	usedTCP
 	atRisk
-	laterCause
+	laterCauses
 )
 
 // Append appends a block. The heading identifies the phase and the resolvers.
@@ -54,7 +54,7 @@ func appendText(block, text []byte) []byte {
 
 func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 	flags := byte(r.Verdict) | flag(r.FailingAtEnd, failingAtEnd) | flag(r.NewlyFailing, newlyFailing) |
-		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk) | flag(r.LaterCause != verdict.NoCause, laterCause)
+		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk) | flag(r.Later != "", laterCauses)
 	block = binary.AppendUvarint(append(block, flags), uint64(squeeze(r.Trusts, named)))
 	if r.AtRisk() {
 		block = append(block, byte(r.Risk))
@@ -66,8 +66,11 @@ func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 		block = binary.AppendUvarint(block, uint64(r.FirstFailure))
 		block = binary.AppendUvarint(block, uint64(r.SecondsFailing))
 	}
-	if r.LaterCause != verdict.NoCause {
-		block = binary.AppendUvarint(append(block, byte(r.LaterCause)), uint64(r.SecondsLater))
+	if r.Later != "" {
+		block = append(block, byte(r.Later.Len()))
+		for cause, seconds := range r.Later.All() {
+			block = binary.AppendUvarint(append(block, byte(cause)), uint64(seconds))
+		}
 	}
 	return block
 }
@@ -149,9 +152,13 @@ func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) verdict.Record {
 	if r.Verdict == verdict.Fails {
 		r.FirstFailure, r.SecondsFailing = int64(in.Uint()), int64(in.Uint())
 	}
-	if flags&laterCause != 0 {
-		r.LaterCause, r.SecondsLater = verdict.Cause(in.Uint()), int32(in.Uint())
+	if flags&laterCauses != 0 {
+		for range min(in.Uint(), uint64(verdict.Causes)) {
+			cause := verdict.Cause(in.Uint())
+			r.Later = r.Later.With(cause, int64(in.Uint()))
+			in.Damaged = in.Damaged || cause >= verdict.Causes
+		}
 	}
-	in.Damaged = in.Damaged || r.Verdict > verdict.Fails || max(r.Cause, r.Risk, r.LaterCause) >= verdict.Causes
+	in.Damaged = in.Damaged || r.Verdict > verdict.Fails || max(r.Cause, r.Risk) >= verdict.Causes
 	return r
 }

@@ -26,6 +26,7 @@ func records(old, next keyset.Keys) []verdict.Record {
 		{
 			Verdict: verdict.Fails, Cause: verdict.Overload, Trusts: next, FirstFailure: 1 << 27,
 			SecondsFailing: 906, FailingAtEnd: true, NewlyFailing: true,
+			Later: verdict.LaterCauses("").With(verdict.ClockError, 300).With(verdict.StaleAnchor, 6),
 		},
 		{Cause: verdict.Opaque},
 	}

@@ -2,7 +2,6 @@ package analysis_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -157,11 +155,9 @@ func TestTwoLaterCausesDoNotOutweighALongerFirst(t *testing.T) {
 }
 
 func TestAThirdCauseAddsUpOverPhases(t *testing.T) {
-	var wrong error
-	if cause := threeCauses(t, badWeek+", {from: 105d, for: 7d, kind: bad-signatures}"); cause == "clock-error" {
-		wrong = errors.New("ten days of a wrong clock outweigh two weeks of bad signatures")
+	if cause := threeCauses(t, badWeek+", {from: 105d, for: 7d, kind: bad-signatures}"); cause != "bad-signatures" {
+		t.Errorf("%s outweighs two weeks of bad signatures", cause)
 	}
-	known.Issue(t, wrong)
 }
 
 func TestARiskCountsOnlyWhileItsOutcomeIsNotShown(t *testing.T) {

@@ -176,7 +176,7 @@ func tellingPhase(life []verdict.Record, worst Trouble) (telling int, main verdi
 		blame.AddRecord(r)
 	}
 	for k, r := range life {
-		for _, cause := range [...]verdict.Cause{r.Cause, r.LaterCause} {
+		for cause := range r.Causes() {
 			longer := blame.Seconds(cause) > blame.Seconds(main)
 			if longer || cause == main && main != verdict.NoCause && troubleOf(r) > troubleOf(life[telling]) {
 				telling, main = k, cause
