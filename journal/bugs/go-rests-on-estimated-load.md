@@ -22,4 +22,4 @@ The corrections also gave some `go`s records with the load that overload itself 
 
 Three fault tests changed. `TestThePlay` replaces `TestEveryFurtherRound`, since there are no further rounds. `TestVerdictsThatFailedTheCheckAreNeverServed` is gone with such verdicts, and `TestStoredBlocksThatFailTheirSealAreComputedAgain` has its wrong blocks. The plan `nightly`, which tests the solver's legs, has lost its limits, because two plays took nearly all of the test's patience.
 
-The fault tests now play their runs too. Their package takes about eight minutes on 32 cores, so the test command allows a package 30 minutes in place of Go's ten; no test's own limit has changed. On two cores, `TestBooks` no longer finishes its 18 played runs within its minute of patience. That is open. One thing to try is to hold the lottery with the most load first: if it drops nothing, the others are needless.
+The fault tests now play their runs too. Their package takes about eight minutes on 32 cores, so the test command allows a package 30 minutes in place of Go's ten; no test's own limit has changed. `TestBooks` ran out of time on two cores until [its idle site no longer counted as short](idle-site-was-short.md).

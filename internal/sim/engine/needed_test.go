@@ -107,3 +107,12 @@ func TestRetriesAfterLossCountInThePhaseInWhichTheyCome(t *testing.T) {
 	}
 	known.Issue(t, wrong)
 }
+
+// One fetch in 80 seconds would otherwise have months of a small run played.
+func TestAThinLoadThatIsNeverInStepNeedsLittle(t *testing.T) {
+	needed := lastLoad(t, usualZone+"\nend: 40d\nsteps: [{id: review, at: 1d}]",
+		" [{name: g, count: 260, software: powerdns}]", 1)[0].UDP.Needed
+	if needed < 6 || needed > 15 {
+		t.Errorf("it needs %d", needed)
+	}
+}

@@ -223,6 +223,7 @@ func (s *solver) admit() (until int64) {
 		if g.inPool {
 			c.leave(g.amount)
 			c.surgedAt = s.now
+			s.fallInStep(g.rate())
 		}
 		if !c.holds(g.errand) {
 			g.amount = times(times(g.amount, c.stillOverdue/g.stillOverdue),

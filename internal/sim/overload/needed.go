@@ -21,6 +21,9 @@ const unseenInSample = 20
 // smallClump is the queries of those in step who are enough for a surge, but do not stand out as one.
 const smallClump = 20
 
+// skew is by how much more than its deviations chance can lift a thin load. A small clump's room has that too.
+const skew = rareDeviations * rareDeviations / 6
+
 // sharper allows for bursts that are sharper than their cohorts, and for echoes too faint to be followed.
 const sharper = 1.5
 
@@ -29,9 +32,16 @@ const sharper = 1.5
 func (m *meter) need(load float64, at int64, home *site) {
 	weight := max(home.weight, home.strayWeight)
 	chance := times(rareDeviations, math.Sqrt(times(max(load, home.steady), weight)))
-	hidden := smallClump + times(2*(fewestInSurge-1), weight) + times(unseenInSample, weight-1)
+	hidden := min(skew+home.inStep, smallClump) + times(2*(fewestInSurge-1), weight) + times(unseenInSample, weight-1)
 	if needed := times(load, sharper) + chance + hidden; needed > m.needed {
 		m.needed, m.neededAt = needed, at
+	}
+}
+
+// fallInStep notes that resolvers came into step at some rate. Any site may meet them again, with their probes.
+func (s *solver) fallInStep(rate float64) {
+	for i := 0; i < len(s.sites) && s.sites[i].inStep < smallClump; i++ {
+		s.sites[i].inStep += times(2, rate)
 	}
 }
 
@@ -86,6 +96,7 @@ func (s *solver) setLimitsAside() {
 	for i, at := range s.row.services {
 		if slices.Contains(at.shares[:], Out) {
 			strayWeight = max(strayWeight, s.sites[i].weight)
+			s.fallInStep(smallClump)
 		}
 	}
 	for i := range s.sites {
@@ -102,7 +113,7 @@ func (s *solver) allowForDiscord(tick keyset.Span) {
 	if !s.discord {
 		return
 	}
-	var all site
+	all := site{inStep: s.sites[0].inStep}
 	var fetches [keyset.Transports]float64
 	for i := range s.sites {
 		all.steady, all.weight = all.steady+s.sites[i].steady, max(all.weight, s.sites[i].weight)

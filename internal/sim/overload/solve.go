@@ -150,7 +150,9 @@ type site struct {
 	weight float64
 	// strayWeight is the greatest weight of the sites that are out, whose resolvers may turn to this one.
 	strayWeight float64
-	rings       []*ring
+	// inStep is the queries in a second of all who have come into step so far, up to about a smallClump.
+	inStep float64
+	rings  []*ring
 	// All cohorts that begin before wokenUntil are awake.
 	wokenUntil int64
 	// In this tick, answered is the rate at which they are, and losing that at which those in

@@ -36,8 +36,8 @@ func TestAFloodGetsTheCapacityOverTheLoad(t *testing.T) {
 		calm.Dropped, calm.Needed, over.Offered, over.Dropped, over.Peak, over.Needed, over.Sustained,
 		over.SaturatedSeconds, over.DailyServed[0],
 	}
-	// What is needed is half as much again than the mean, 5.6 times its square root, and 26.
-	diff := cmp.Diff([]int64{0, 197, 160 * input.Day, 60 * input.Day, 160, 337, 160, input.Day, 100 * input.Day}, got)
+	// What is needed is half as much again than the mean, 5.6 times its square root, and 11.2 while nobody is in step.
+	diff := cmp.Diff([]int64{0, 182, 160 * input.Day, 60 * input.Day, 160, 323, 160, input.Day, 100 * input.Day}, got)
 	if diff != "" {
 		t.Errorf("figures (-want +got):\n%s", diff)
 	}
