@@ -34,7 +34,7 @@ var (
 //
 //  1. It empties the caches.
 //  2. It interrupts the last job in line, which then waits until those ahead of it have ended.
-//  3. It has the only job left try again on fewer threads.
+//  3. It has the only job left try again on fewer threads, or without what it can do without.
 //  4. It gives that job up.
 //
 // Jobs line up by urgency and then by age. The first is never interrupted for another's sake, so it
@@ -75,8 +75,22 @@ type try struct {
 	threads   int
 	interrupt context.CancelCauseFunc
 	ended     chan struct{}
-	// The guard sets these as it interrupts. A try is blamed if no other job was holding memory.
-	interrupted, blamed bool
+	// sheds is set by CanShed.
+	sheds atomic.Bool
+	// The guard sets these as it interrupts. A try is blamed if no other job was holding memory,
+	// and is the last if it could not have taken less.
+	interrupted, blamed, last bool
+}
+
+// tryKey finds the try in the context of some work.
+type tryKey struct{}
+
+// CanShed says that if this try of some work were interrupted, the next would need less memory, or have less left to
+// do. The work is then not given up, even on one thread.
+func CanShed(ctx context.Context) {
+	if t, guarded := ctx.Value(tryKey{}).(*try); guarded {
+		t.sheds.Store(true)
+	}
 }
 
 // NewGuard returns a guard that watches the whole process.
@@ -123,14 +137,14 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 		trying, interrupt := context.WithCancelCause(context.WithValue(ctx, guardKey{}, g))
 		t := &try{threads: threads, interrupt: interrupt, ended: make(chan struct{})}
 		g.setTry(c, t)
-		err := work(trying, threads)
+		err := work(context.WithValue(trying, tryKey{}, t), threads)
 		g.setTry(c, nil)
 		interrupt(nil)
 		close(t.ended)
 		switch {
 		case err == nil || !errors.Is(context.Cause(trying), ErrInterrupted):
 			return err
-		case t.blamed && threads == 1:
+		case t.last:
 			return fault.Refusedf("%w of %d MiB, which GOMEMLIMIT sets", ErrTooLarge, g.Budget()>>20)
 		case t.blamed:
 			threads = max(threads/4, 1)
@@ -208,8 +222,8 @@ func (g *Guard) hasWork() bool {
 func (g *Guard) watch() {
 	for g.needed() {
 		time.Sleep(lookEvery)
-		if !g.over(false) || !g.canInterrupt() || !g.over(true) {
-			continue
+		if !g.over(false) || !g.canInterrupt() || !g.over(true) || !g.canInterrupt() {
+			continue // The work may have ended during the collection.
 		}
 		g.caches.Empty()
 		if !g.over(true) {
@@ -244,6 +258,7 @@ func (g *Guard) interruptLast() []*try {
 	tries, blamed := g.last()
 	for _, t := range tries {
 		t.interrupted, t.blamed = true, blamed
+		t.last = blamed && !t.canShrink()
 		t.interrupt(ErrInterrupted)
 	}
 	return tries
@@ -278,4 +293,4 @@ func (g *Guard) last() (tries []*try, blamed bool) {
 	return nil, false
 }
 
-func (t *try) canShrink() bool { return t.threads > 1 }
+func (t *try) canShrink() bool { return t.threads > 1 || t.sheds.Load() }

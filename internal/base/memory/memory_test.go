@@ -64,6 +64,33 @@ func TestGuardShrinksWorkAndStopsOnlyWhatCannotFit(t *testing.T) {
 	})
 }
 
+func TestWorkThatCanShedIsRepeatedAndBlamesNoOtherPartOfItsJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, job := newMachine(), Job{ID: "run"}
+		var other sync.WaitGroup
+		other.Go(func() {
+			if tried, err := m.do(job, 1, 1, time.Minute); err != nil || len(tried) != 1 {
+				t.Errorf("the other part was tried on %v: %v", tried, err)
+			}
+		})
+		tries := 0
+		err := m.Do(t.Context(), job, 1, func(ctx context.Context, _ int) error {
+			tries++
+			CanShed(ctx)
+			needs := int64(1000 >> tries)
+			m.used.Add(needs)
+			defer m.used.Add(-needs)
+			parallel.Sleep(ctx, time.Second)
+			return ctx.Err()
+		})
+		if err != nil || tries != 4 {
+			t.Errorf("after %d tries: %v", tries, err)
+		}
+		other.Wait()
+		time.Sleep(time.Second)
+	})
+}
+
 func TestJobsThatFitOneByOneTakeTurnsByUrgencyAndAge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, began := newMachine(), time.Now()

@@ -46,6 +46,8 @@ type job struct {
 	*appetite
 	// prepared finds what a range is still using after the caches have been emptied, which must not be built twice.
 	prepared atomic.Pointer[weak.Pointer[engine.Job]]
+	// laden is set once that has served some shards. It keeps the history of each shared cache that they have asked.
+	laden atomic.Bool
 }
 
 // A computation carries out one order for one range.
@@ -55,9 +57,11 @@ type computation struct {
 	job      *job
 	stop     context.CancelFunc
 
-	// results are those of the range's first shards, which a try that runs out of memory need not compute again.
-	results [][]byte
-	shards  int
+	// first answers for so many shards, which a try that runs out of memory need not compute again.
+	first  link.Answer
+	shards int
+	// mostAtOnce, unless zero, bounds the shards of a piece.
+	mostAtOnce int
 
 	done   chan struct{}
 	answer link.Answer // set before done is closed, as is err

@@ -58,51 +58,17 @@ func (w *Worker) compute(ctx context.Context, c *computation) (answer link.Answe
 	return answer, err
 }
 
-// withinBudget computes on fewer threads, and fewer shards at once, for as long as memory is short.
-func (w *Worker) withinBudget(ctx context.Context, c *computation, d diet) (answer link.Answer, err error) {
-	plenty := max(w.node.Threads, 2) // Even one thread gets a second try.
-	job := memory.Job{ID: c.Inputs, Priority: int(c.Priority)}
-	err = w.memory.Do(ctx, job, cmp.Or(d.threads, plenty), func(trying context.Context, threads int) error {
-		short := threads < plenty
-		if short {
-			c.job.shrink(d.portions, threads)
-		}
-		end, err := c.job.begin(trying, short)
-		if err != nil {
-			return err
-		}
-		defer end()
-		leave, err := w.portions.take(trying, d.portions)
-		if err != nil {
-			return err
-		}
-		defer leave()
-		w.computations.change(func() { c.running = true })
-		err = parallel.Catch(func() (err error) {
-			answer, err = w.carryOut(trying, c, min(threads, w.node.Threads), short)
-			return err
-		})
-		if err != nil && ctx.Err() == nil {
-			w.jobs.Forget(c.Inputs)
-			c.job.prepared.Store(nil)
-			w.computations.change(func() { c.running = false }) // It must not pause the work for which it may now wait.
-		}
-		return err
-	})
-	return answer, err
-}
-
-func (w *Worker) carryOut(ctx context.Context, c *computation, threads int, short bool) (link.Answer, error) {
-	job, err := w.prepare(ctx, c)
+func (w *Worker) carryOut(ctx context.Context, t *try) error {
+	job, err := w.prepare(ctx, t.computation)
 	switch {
 	case err != nil:
-		return link.Answer{}, err
-	case c.Task != nil:
-		return w.round(ctx, job, c, threads, short)
-	case c.Rebuild != nil:
-		return w.rebuild(ctx, job, c, threads)
+		return err
+	case t.Task != nil:
+		return w.round(ctx, job, t)
+	case t.Rebuild != nil:
+		return w.rebuild(ctx, job, t)
 	default:
-		return link.Answer{}, errors.New("the coordinator gave an empty order")
+		return errors.New("the coordinator gave an empty order")
 	}
 }
 
@@ -118,65 +84,81 @@ func (w *Worker) prepare(ctx context.Context, c *computation) (*engine.Job, erro
 }
 
 // round computes a range at once or, if memory is short, in pieces whose sums are far smaller once they are encoded.
-func (w *Worker) round(
-	ctx context.Context, job *engine.Job, c *computation, threads int, short bool,
-) (link.Answer, error) {
+func (w *Worker) round(ctx context.Context, job *engine.Job, t *try) error {
 	const pieces = 16
 	for {
-		piece := c.progress.Shards()
-		piece.From += c.shards
-		if c.results != nil && !c.progress.Begin(piece.From) {
-			return link.Answer{Results: c.results}, nil
+		piece := t.progress.Shards()
+		piece.From += t.shards
+		if t.first.Results != nil && !t.progress.Begin(piece.From) {
+			return nil
 		}
-		if short {
-			piece.To = min(piece.From+max(c.Shards.Len()/pieces, threads), piece.To)
+		if t.short {
+			piece.To = min(piece.From+max(cmp.Or(t.mostAtOnce, t.Shards.Len()/pieces), t.threads), piece.To)
 		}
-		encoded, err := w.piece(ctx, job, c, piece, threads)
+		encoded, err := w.piece(ctx, job, t, piece)
 		if err != nil {
-			return link.Answer{}, err
+			return err
 		}
-		shards := min(piece.To, c.progress.Shards().To) - piece.From
-		c.results, c.shards = append(c.results, encoded), c.shards+shards
+		shards := min(piece.To, t.progress.Shards().To) - piece.From
+		t.first.Results = append(t.first.Results, encoded)
+		t.finishPiece(ctx, shards)
 		w.shards.WithLabelValues("round").Add(float64(shards))
 	}
 }
 
-func (w *Worker) piece(
-	ctx context.Context, job *engine.Job, c *computation, shards dispatch.Range, threads int,
-) ([]byte, error) {
-	options := engine.Options{Threads: threads, Begin: c.progress.Begin, Yield: func() {
-		for c.job.paused.Load() && ctx.Err() == nil {
+func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards dispatch.Range) ([]byte, error) {
+	options := engine.Options{Threads: t.threads}
+	options.Begin = func(position int) bool {
+		granted := t.progress.Begin(position)
+		if granted && position > shards.From {
+			t.reached.Store(int64(position - shards.From))
+			t.canShed(ctx)
+		}
+		return granted
+	}
+	options.Yield = func() {
+		for t.job.paused.Load() && ctx.Err() == nil {
 			parallel.Sleep(ctx, linger/4)
 		}
-	}}
-	if c.Keep {
+	}
+	if t.Keep {
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
 	}
 	began := time.Now()
-	result, err := job.Compute(ctx, c.Task, engine.Range(shards), options)
+	result, err := job.Compute(ctx, t.Task, engine.Range(shards), options)
 	if err != nil {
 		return nil, err
 	}
 	computed := time.Now()
 	encoded, err := result.MarshalBinary()
-	w.log.Debug("computed a range", "task", c.Task.String(), "shards", result.Positions(),
+	w.log.Debug("computed a range", "task", t.Task.String(), "shards", result.Positions(),
 		"took", time.Since(began), "encoding", time.Since(computed), "bytes", len(encoded))
 	return encoded, err
 }
 
-func (w *Worker) rebuild(ctx context.Context, job *engine.Job, c *computation, threads int) (link.Answer, error) {
-	order := *c.Rebuild
-	order.Shards = order.Shards[c.Shards.From:c.Shards.To]
-	blocks, err := Rebuild(ctx, job, order, threads)
-	if err != nil {
-		return link.Answer{}, err
+// rebuild computes all the blocks at once or, if memory is short, one for each thread at a time.
+func (w *Worker) rebuild(ctx context.Context, job *engine.Job, t *try) error {
+	order := *t.Rebuild
+	if t.first.Blocks == nil {
+		t.first.Blocks = map[int][]byte{}
 	}
-	key := job.PhaseKey(order.Phase)
-	for shard, block := range blocks {
-		w.blocks.Put(key, shard, block)
+	for t.shards < t.Shards.Len() {
+		order.Shards = t.Rebuild.Shards[t.Shards.From+t.shards : t.Shards.To]
+		if t.short {
+			order.Shards = order.Shards[:min(t.threads, len(order.Shards))]
+		}
+		blocks, err := Rebuild(ctx, job, order, t.threads)
+		if err != nil {
+			return err
+		}
+		for shard, block := range blocks {
+			w.blocks.Put(job.PhaseKey(order.Phase), shard, block)
+			t.first.Blocks[shard] = block
+		}
+		t.finishPiece(ctx, len(order.Shards))
+		w.shards.WithLabelValues("rebuild").Add(float64(len(blocks)))
 	}
-	w.shards.WithLabelValues("rebuild").Add(float64(len(blocks)))
-	return link.Answer{Blocks: blocks}, nil
+	return nil
 }
 
 // Rebuild computes verdict blocks again, and returns them by shard.

@@ -31,12 +31,20 @@ func connect(t *testing.T, serve func(*link.Link) error) *link.Link {
 	return near
 }
 
-func nextReply(l *link.Link) *link.Reply {
+// nextReply meanwhile answers heartbeats, and sends any of these blobs that is wanted.
+func nextReply(l *link.Link, blobs ...[]byte) *link.Reply {
 	for {
-		if m := must.Have(l.Receive()); m.Reply != nil {
+		m := must.Have(l.Receive())
+		if m.Reply != nil {
 			return m.Reply
 		}
-		l.Send(link.Message{})
+		var answer link.Message
+		for _, blob := range blobs {
+			if journal.Hash(blob) == m.Want {
+				answer.Blob = &link.Blob{Hash: m.Want, Data: blob}
+			}
+		}
+		l.Send(answer)
 	}
 }
 

@@ -11,11 +11,12 @@ import (
 // history is what a shared cache offered in each second of a pass.
 type history struct {
 	feed
-	// services holds the Service in each stretch, and notices the seconds in which that changes,
-	// ending with keyset.Never.
+	// services holds each Service in turn, and notices the seconds in which they end, the last at keyset.Never.
 	services []resolver.Service
 	notices  []int64
-	rhythms  []rhythm
+	// serviceIn holds the place among them of each stretch's. A Service is large, and lasts for many stretches.
+	serviceIn []int32
+	rhythms   []rhythm
 	// views sums up the stretches, which most clients then never have to read.
 	views []viewed
 	gaps  []resolver.Gap
@@ -27,10 +28,12 @@ func (h *history) Gaps() []resolver.Gap { return h.gaps }
 // newHistory has room for each set that the root serves, unless a cache may well miss most, and for a few outages.
 func newHistory(w *resolver.World) *history {
 	const mostSets, spare = 256, 16
-	h := &history{services: make([]resolver.Service, 0, min(len(w.Sets), mostSets)+spare)}
-	h.stretches = make([]resolver.Stretch, 0, cap(h.services))
+	h := &history{serviceIn: make([]int32, 0, min(len(w.Sets), mostSets)+spare)}
+	h.stretches = make([]resolver.Stretch, 0, cap(h.serviceIn))
 	return h
 }
+
+func (h *history) service(stretch int) resolver.Service { return h.services[h.serviceIn[stretch]] }
 
 // rhythm is renewals of the cached set: at first, and so many more times a period apart. Each copy lasts for life.
 type rhythm struct{ first, period, more, life int64 }
@@ -47,7 +50,7 @@ func (r *rhythm) expires(now int64) int64 {
 // note records the offer at the end of a second.
 func (h *history) note(now int64, offer *resolver.Offer) {
 	last := len(h.stretches) - 1
-	if last < 0 || offer.Set != h.stretches[last].Set || offer.Service != h.services[last] {
+	if last < 0 || offer.Set != h.stretches[last].Set || offer.Service != h.service(last) {
 		h.begin(now, offer.Set, offer.Service)
 	}
 	if last := len(h.rhythms) - 1; last < 0 ||
@@ -58,14 +61,16 @@ func (h *history) note(now int64, offer *resolver.Offer) {
 
 // begin starts a stretch.
 func (h *history) begin(now int64, set int32, service resolver.Service) {
-	if last := len(h.stretches) - 1; last >= 0 {
+	if last := len(h.stretches) - 1; last < 0 {
+		h.services = append(h.services, service)
+	} else {
 		h.stretches[last].To = now
-		if service != h.services[last] {
-			h.notices = append(h.notices, now)
+		if service != h.service(last) {
+			h.services, h.notices = append(h.services, service), append(h.notices, now)
 		}
 	}
 	h.stretches = append(h.stretches, resolver.Stretch{Span: keyset.Span{From: now, To: keyset.Never}, Set: set})
-	h.services = append(h.services, service)
+	h.serviceIn = append(h.serviceIn, int32(len(h.services)-1))
 }
 
 // mirror records the sets that some renewals brought from a root site, and returns the last.
@@ -75,7 +80,7 @@ func (h *history) mirror(site *feed, renewals rhythm) (set int32) {
 		at = gallop(at, len(site.stretches), func(i int) bool { return site.stretches[i].From <= now })
 		set = site.stretches[at].Set
 		if last := len(h.stretches) - 1; h.stretches[last].Set != set && h.stretches[last].Set != resolver.NoSet {
-			h.begin(now, set, h.services[last])
+			h.begin(now, set, h.service(last))
 		}
 		lasts := min(site.stretches[at].To-1, renewals.last()) - now
 		now += (lasts/renewals.period + 1) * renewals.period
@@ -111,8 +116,8 @@ func (h *history) grow(allocator memory.Allocator) error {
 	if h == nil {
 		return nil
 	}
-	return cmp.Or(growEarly(&h.stretches, allocator), growEarly(&h.services, allocator),
-		growEarly(&h.notices, allocator), growEarly(&h.rhythms, allocator))
+	return cmp.Or(growEarly(&h.stretches, allocator), growEarly(&h.serviceIn, allocator),
+		growEarly(&h.services, allocator), growEarly(&h.notices, allocator), growEarly(&h.rhythms, allocator))
 }
 
 func (h *history) complete(root *Root, allocator memory.Allocator) error {
@@ -121,7 +126,7 @@ func (h *history) complete(root *Root, allocator memory.Allocator) error {
 	if err := memory.Reserve(allocator, &h.outlooks, len(h.stretches)); err != nil {
 		return err
 	}
-	h.lookAhead(w, func(i int) bool { return h.services[i] == h.services[i-1] })
+	h.lookAhead(w, func(i int) bool { return h.serviceIn[i] == h.serviceIn[i-1] })
 	views := 0
 	for i, s := range h.stretches {
 		if h.outlooks[i].until == s.To {
@@ -133,7 +138,7 @@ func (h *history) complete(root *Root, allocator memory.Allocator) error {
 	}
 	for i, s := range h.stretches {
 		if last := len(h.views) - 1; last < 0 || h.views[last].until <= s.From {
-			number := root.automaton.number(view{h.services[i], w.FirstLike(s.Set)})
+			number := root.automaton.number(view{h.service(i), w.FirstLike(s.Set)})
 			h.views = append(h.views, viewed{h.outlooks[i], number})
 		}
 	}
@@ -161,7 +166,7 @@ func (r *reader) seek(now int64) {
 // Offer implements resolver.Upstream.
 func (r *reader) Offer(now int64, offer *resolver.Offer) {
 	r.seek(now)
-	*offer = resolver.Offer{Service: r.services[r.stretch], Set: r.stretches[r.stretch].Set}
+	*offer = resolver.Offer{Service: r.service(r.stretch), Set: r.stretches[r.stretch].Set}
 	if offer.Set != resolver.NoSet {
 		offer.Expires = r.expires(now)
 	}
