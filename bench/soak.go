@@ -28,7 +28,7 @@ var (
 func soak(ctx context.Context, t trial) (figure, error) {
 	rows := int(200_000 * t.scale)
 	t.scale /= 200
-	t.nodeEnv = []string{"GOMEMLIMIT=128MiB", "GODEBUG=gctrace=1"}
+	t.nodeEnv = []string{"GOMEMLIMIT=896MiB", "GODEBUG=gctrace=1"}
 	generated, err := t.prepare(example)
 	if err != nil {
 		return figure{}, err

@@ -41,6 +41,7 @@ type serveOptions struct {
 	turns, portions string
 	threads         int
 	diskMiB         int64
+	restingMiB      uint32
 	level           slog.Level
 }
 
@@ -72,6 +73,7 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 	flags.StringVar(&options.name, "name", "", "the worker's own `NAME` (default: from the host name and data folder)")
 	flags.StringVar(&options.turns, "turns", "",
 		"take turns with the workers that share this `FILE`, which \"up\" makes")
+	flags.Uint32Var(&options.restingMiB, "resting-mib", 0, "with --turns, keep to this many MiB between turns")
 	flags.StringVar(&options.portions, "portions", "",
 		"lend and borrow memory among the workers that share this `FILE`, which \"up\" makes")
 	flags.IntVar(&options.threads, "threads", 0, "compute on this many threads (default: one for each core)")
@@ -111,6 +113,7 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 		}
 	}
 	cfg.Threads, cfg.DiskBudget = options.threads, options.diskMiB<<20
+	cfg.Resting = int64(options.restingMiB) << 20
 	cfg.Log = slog.New(slog.NewJSONHandler(a.stderr, &slog.HandlerOptions{Level: options.level}))
 	address := options.listen
 	if own, ok := cfg.Find(cfg.Name); ok && role != pki.Worker {

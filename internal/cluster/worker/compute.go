@@ -40,7 +40,8 @@ func (w *Worker) compute(ctx context.Context, c *computation) (answer link.Answe
 		if err != nil {
 			return answer, err
 		}
-		defer release()
+		w.inTurn.Add(1)
+		defer func() { go w.endTurn(release) }()
 	}
 	for again := true; again; {
 		began := c.job.now()
@@ -56,6 +57,14 @@ func (w *Worker) compute(ctx context.Context, c *computation) (answer link.Answe
 		w.log.Warn("cannot compute shards", "from", c.Shards.From, "to", c.Shards.To, "error", err)
 	}
 	return answer, err
+}
+
+// endTurn first makes room for the worker whose turn is next.
+func (w *Worker) endTurn(release func()) {
+	defer release()
+	if w.inTurn.Add(-1) == 0 && w.resting > 0 {
+		memory.Settle(w.resting, w.computations.forgetAll)
+	}
 }
 
 func (w *Worker) carryOut(ctx context.Context, t *try) error {

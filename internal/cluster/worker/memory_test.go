@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -80,6 +81,32 @@ func TestManyRangesOfOneRunWaitForEachOther(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAWorkerOfACrowdDropsWhatItHoldsBeforeTheNextHasItsTurn(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "turns")
+	must.Have(0, turns.Create(path, 1))
+	pool := must.Have(turns.Open(path))
+	for _, resting := range []int64{1, 1 << 40} {
+		w := must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Turns: pool, Resting: resting}))
+		defer w.Close()
+		order, dropped := census(), make(chan struct{})
+		defer memo.Shared.Claim(1, func() { close(dropped) }).Release()
+		l := connect(t, func(l *link.Link) error { return w.serve(t.Context(), l, link.DeadTicks) })
+		l.Send(link.Message{Assign: &link.Assign{Order: order, Ticket: 1, Shards: dispatch.Range{To: 1}}})
+		nextReply(l, order.Blobs...)
+		must.Have(pool.Take(t.Context()))()
+		select {
+		case <-dropped:
+			if resting > 1 {
+				t.Error("it dropped what it had room for")
+			}
+		default:
+			if resting == 1 {
+				t.Error("it kept more than it may")
+			}
+		}
+	}
 }
 
 func TestWorkersLendEachOtherTheirPortions(t *testing.T) {

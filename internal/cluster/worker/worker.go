@@ -37,7 +37,9 @@ type Config struct {
 	Threads    int
 	DiskBudget int64
 	// Turns, unless nil, is shared with the other workers of a crowded machine.
-	Turns *turns.Pool
+	// Between its turns the worker keeps to Resting bytes, unless that is zero.
+	Turns   *turns.Pool
+	Resting int64
 	// Memory, unless nil, keeps the process within its budget.
 	Memory *memory.Guard
 	// Portions, unless nil, has a slot for each of the machine's workers, which all have that budget.
@@ -56,7 +58,10 @@ type Worker struct {
 	computations computations
 	memory       *memory.Guard
 	turns        *turns.Pool
+	resting      int64
 	portions     portions
+	// inTurn counts the computations that have a turn.
+	inTurn atomic.Int64
 	// engaged is set from an order to compute until the end of that rehearsal.
 	engaged atomic.Bool
 	// stranded is what the last heartbeat said of the coordinator.
@@ -77,7 +82,8 @@ func New(config Config) (*Worker, error) {
 			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
 			Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
 		},
-		log: log, turns: config.Turns, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
+		turns: config.Turns, resting: config.Resting,
+		log: log, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
 	}
 	w.computations.forget, w.computations.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
 	if config.Portions != nil {

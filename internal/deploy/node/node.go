@@ -49,6 +49,8 @@ type Config struct {
 	DiskBudget int64
 	// Turns, unless nil, is shared by the workers of a crowded machine, and Portions by those of any other.
 	Turns, Portions *turns.Pool
+	// Resting, unless zero, is the bytes that a worker may hold between its turns.
+	Resting int64
 	// Embedded is set for the nodes inside a command, which compute only what a command is waiting for.
 	Embedded bool
 }

@@ -28,7 +28,7 @@ func newWorker(f *frame) (part, error) {
 	w, err := worker.New(worker.Config{
 		Name: f.Name, Dir: f.Dir, Threads: f.Threads, DiskBudget: f.DiskBudget, Turns: f.Turns,
 		Log: f.Log, Metrics: f.metrics,
-		Memory: f.memory, Portions: f.Portions,
+		Memory: f.memory, Portions: f.Portions, Resting: f.Resting,
 	})
 	return workerPart{w, config.Addresses(f.Coordinators), &f.revoked, jury}, err
 }

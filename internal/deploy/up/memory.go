@@ -1,34 +1,72 @@
 package up
 
-import "halvard.example/rollcall/internal/transport/pki"
-
-const (
-	// leastMemory is the smallest budget on which a node of any kind is of use.
-	leastMemory = 96 << 20
-	// A replica has no use for more than mostForReplica.
-	mostForReplica = 1 << 30
-	// idleWorker is about what one of a crowd holds while it waits for its turn.
-	idleWorker = 16 << 20
+import (
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
 )
 
-// share divides the budget among the nodes, and returns that of one of each role. The replicas get a quarter,
-// since each must have room to replay a resolver. The rest is halved between the coordinators and those workers
-// that compute at once.
-func share(budget int64, replicas, coordinators, workers, cores int) map[pki.Role]int64 {
-	least := min(budget, leastMemory)
-	each := func(bytes int64, nodes int) int64 { return max(bytes/int64(max(nodes, 1)), least) }
-	busy := atWork(workers, cores)
-	replica := min(each(budget/4, replicas), mostForReplica)
-	rest := budget - replica*int64(replicas) - idleWorker*int64(workers-busy)
-	worker := each(min(rest/2, rest-least*int64(coordinators)), busy)
-	coordinator := each(rest-worker*int64(busy), coordinators)
-	return map[pki.Role]int64{pki.Replica: replica, pki.Coordinator: coordinator, pki.Worker: worker}
+const (
+	// A node gets usefulMemory if there is that much for each, and with less than leastMemory it is not started.
+	usefulMemory, leastMemory = 96 << 20, 48 << 20
+	// A replica has no use for more than mostForReplica.
+	mostForReplica = 1 << 30
+	// leastPortion is the least for a worker that can borrow, and leastResting for one of a crowd between its turns.
+	leastPortion, leastResting = 16 << 20, 6 << 20
+)
+
+// size counts a cluster's nodes.
+type size struct{ replicas, coordinators, workers int }
+
+// budgets holds that of one node of each kind.
+type budgets struct {
+	replica, coordinator, worker int64
+	// turns is zero unless the workers are a crowd. Then so many compute at once, and the others keep to resting.
+	turns   int
+	resting int64
 }
 
-// atWork returns how many of the workers compute at once.
-func atWork(workers, cores int) int {
-	if workers > crowd*cores {
-		return turnsPerCore * cores
+// share divides a budget among the nodes. The replicas get a quarter, since each must have room to replay a resolver.
+// Each worker gets a little to exist on. The rest is halved between the coordinators and the workers' computing.
+//
+// One node of each kind cannot be made fewer, so those may take more than the budget if the machine can spare it.
+func (s size) share(budget, spare int64, cores int) (b budgets, err error) {
+	replicas, coordinators := int64(s.replicas), int64(s.coordinators)
+	workers, own := int64(s.workers), int64(leastPortion)
+	crowded := s.workers > crowd*cores
+	if crowded {
+		own = leastResting
 	}
-	return workers
+	computing := min(workers, 1) // The workers together need as much as one node.
+	nodes := replicas + coordinators + computing
+	least := min((budget-workers*own)/nodes, usefulMemory)
+	if each := min(budget, usefulMemory); least < usefulMemory && max(replicas, coordinators, workers) == 1 &&
+		each*nodes <= spare {
+		return budgets{replica: each, coordinator: each, worker: each}, nil
+	}
+	if least < leastMemory {
+		return b, s.tooLarge(nodes*leastMemory+workers*own, budget)
+	}
+
+	others := least * (coordinators + computing)
+	b.replica = min(max(budget/4/replicas, least), mostForReplica, (budget-workers*own-others)/replicas)
+	rest := budget - replicas*b.replica
+	if crowded {
+		own = max(own, min(rest/6, rest-others)/workers>>20<<20)
+	}
+	rest -= workers * own
+	computing *= min(max(rest/2, least), rest-least*coordinators)
+	b.coordinator = (rest - computing) / coordinators
+	if crowded {
+		workers = min(max(computing/usefulMemory, 1), int64(turnsPerCore*cores))
+		b.turns, b.resting = int(workers), own
+	}
+	b.worker = own + computing/max(workers, 1)
+	return b, nil
+}
+
+func (s size) tooLarge(needed, budget int64) error {
+	return fault.Refusedf("%s, %s and %s need a memory budget of %d MiB, and there are %d MiB",
+		display.Plural(s.replicas, "replica"), display.Plural(s.coordinators, "coordinator"),
+		display.Plural(s.workers, "worker"), needed>>20, budget>>20).
+		WithFix("ask for fewer with --workers, --coordinators or, in a new folder, --replicas; or raise GOMEMLIMIT")
 }

@@ -1,42 +1,73 @@
 package up
 
 import (
-	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
-	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 )
 
+// sum returns the most that the nodes may hold at once.
+func (s size) sum(b budgets) int64 {
+	workers := b.worker * int64(s.workers)
+	if b.turns > 0 {
+		workers = b.worker*int64(b.turns) + b.resting*int64(s.workers-b.turns)
+	}
+	return b.replica*int64(s.replicas) + b.coordinator*int64(s.coordinators) + workers
+}
+
 func TestTheNodesTogetherKeepToTheBudget(t *testing.T) {
-	const cores = 32
-	for _, c := range []struct{ mebibytes, replicas, coordinators, workers int }{
-		{1536, 5, 2, 4}, {1536, 5, 2, 9}, {4096, 5, 2, 8}, {300, 1, 1, 1}, {96 << 10, 3, 1, 0}, {96 << 10, 5, 10, 1000},
-	} {
-		budget, busy := int64(c.mebibytes)<<20, atWork(c.workers, cores)
-		each := share(budget, c.replicas, c.coordinators, c.workers, cores)
-		sum := each[pki.Replica]*int64(c.replicas) + each[pki.Coordinator]*int64(c.coordinators) +
-			each[pki.Worker]*int64(busy) + idleWorker*int64(c.workers-busy)
-		if sum > budget || sum < budget/100*99 {
-			t.Errorf("%+v: they get %d MiB", c, sum>>20)
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 20_000 {
+		s := size{1 + random.IntN(9), 1 + random.IntN(1<<random.IntN(7)), random.IntN(1 << random.IntN(11))}
+		budget, cores := (32+random.Int64N(64<<random.IntN(12)))<<20, 1<<random.IntN(7)
+		b, err := s.share(budget, budget, cores)
+		ample := budget >= int64(s.replicas+s.coordinators+1)*leastMemory+int64(s.workers)*leastPortion
+		if err != nil {
+			if ample || fault.KindOf(err) != fault.Refused {
+				t.Fatalf("%+v with %d MiB: %v", s, budget>>20, err)
+			}
+			continue
+		}
+		alone := b.worker // with all that it can borrow
+		if b.turns == 0 {
+			alone *= int64(max(s.workers, 1))
+		}
+		sum, least := s.sum(b), min(b.replica, b.coordinator)
+		if sum > budget || sum < budget/10*9 || least < leastMemory || s.workers > 0 && alone < leastMemory {
+			t.Fatalf("%+v with %d MiB and %d cores get %d MiB: %+v", s, budget>>20, cores, sum>>20, b)
 		}
 	}
 }
 
 func TestAReplicaOnACommonMachineHasRoomToExplainAnOverloadedRun(t *testing.T) {
 	const budget, needed = 12 << 30, 512 << 20
-	if got := share(budget, DefaultReplicas, DefaultCoordinators, 4, 8)[pki.Replica]; got < needed {
+	if got := must.Have(size{DefaultReplicas, DefaultCoordinators, 4}.share(budget, budget, 8)).replica; got < needed {
 		t.Errorf("a replica gets %d MiB", got>>20)
 	}
 }
 
 func TestManyNodesKeepToASmallBudget(t *testing.T) {
-	const budget, workers = 1536 << 20, 32
-	each := share(budget, DefaultReplicas, DefaultCoordinators, workers, workers)
-	sum := each[pki.Replica]*DefaultReplicas + each[pki.Coordinator]*DefaultCoordinators + each[pki.Worker]*workers
-	var err error
-	if sum > budget {
-		err = fmt.Errorf("the nodes get %d MiB of %d", sum>>20, budget>>20)
+	const budget, machine = 1536 << 20, 1 << 40
+	s := size{DefaultReplicas, DefaultCoordinators, 32}
+	for _, cores := range []int{2, 32} {
+		if sum := s.sum(must.Have(s.share(budget, machine, cores))); sum > budget {
+			t.Errorf("on %d cores, the nodes get %d MiB of %d", cores, sum>>20, budget>>20)
+		}
 	}
-	known.Issue(t, err)
+	if _, err := s.share(budget/2, machine, 32); err == nil || !strings.Contains(err.Error(), "of 896 MiB") {
+		t.Errorf("with half the budget: %v", err)
+	}
+}
+
+func TestOneNodeOfEachKindTakesMoreOnlyFromAMachineThatHasIt(t *testing.T) {
+	const budget = 64 << 20
+	if b, err := (size{1, 1, 1}).share(budget, 3*budget, 2); err != nil || b.worker != budget {
+		t.Errorf("with room: %+v, %v", b, err)
+	}
+	if b, err := (size{1, 1, 1}).share(budget, 2*budget, 2); err == nil {
+		t.Errorf("without: %+v", b)
+	}
 }

@@ -86,6 +86,12 @@ func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
 	if cfg.Workers < 0 || cfg.Workers > config.MaxWorkers {
 		return nil, fault.BadInputf("a cluster has 0 to %d workers, not %d", config.MaxWorkers, cfg.Workers)
 	}
+	// A folder keeps the number of replicas that it began with, so none is made for a cluster that does not fit.
+	if !folder.Exists(cfg.Dir) {
+		if _, err := divide(size{replicas, coordinators, cfg.Workers}); err != nil {
+			return nil, err
+		}
+	}
 	home, err := folder.OpenOrCreate(cfg.Dir, replicas, coordinators)
 	if err != nil {
 		return nil, err
@@ -101,6 +107,10 @@ func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
 				WithFix(
 					"leave --replicas out, or move it to a new folder with `rollcall backup` and `rollcall restore`")
 	}
+	wanted := size{len(layout.Replicas), cmp.Or(cfg.Coordinators, len(layout.Coordinators)), cfg.Workers}
+	if _, err := divide(wanted); err != nil {
+		return nil, err
+	}
 	for deadline := time.Now().Add(leasePatience); ctx.Err() == nil &&
 		time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		if lease, err := home.Lease(); !errors.Is(err, folder.ErrInUse) {
@@ -108,6 +118,11 @@ func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
 		}
 	}
 	return nil, fault.Refusedf("%s: %w", cfg.Dir, folder.ErrInUse).WithFix("use it with --data, or stop it first")
+}
+
+// divide shares this process's budget among the nodes.
+func divide(s size) (budgets, error) {
+	return s.share(memory.Budget(), memory.Spare(), runtime.GOMAXPROCS(0))
 }
 
 // plan lists the processes to run.
@@ -118,14 +133,16 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 		}
 		return &child{name: name, role: node.Kind(role), command: append(command, args...), home: lease.Folder}
 	}
-	cores := runtime.GOMAXPROCS(0)
-	budgets := share(memory.Budget(), len(layout.Replicas), len(layout.Coordinators), cfg.Workers, cores)
-	limit := func(role pki.Role) string { return "GOMEMLIMIT=" + strconv.FormatInt(budgets[role], 10) }
+	b, err := divide(size{len(layout.Replicas), len(layout.Coordinators), cfg.Workers})
+	if err != nil {
+		return nil, err
+	}
+	bytes := map[pki.Role]int64{pki.Replica: b.replica, pki.Coordinator: b.coordinator, pki.Worker: b.worker}
+	limit := func(role pki.Role) string { return "GOMEMLIMIT=" + strconv.FormatInt(bytes[role], 10) }
 	var children []*child
 	for _, peer := range layout.Peers() {
 		c := newChild(peer.Name, peer.Role, peer.Name)
 		c.env = []string{limit(peer.Role)}
-		var err error
 		c.port, err = lease.Listener(peer.Name).File()
 		if err != nil {
 			return nil, err
@@ -133,14 +150,14 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 		children = append(children, c)
 	}
 	// Rounding up leaves no core idle when the workers do not divide them.
-	threads := (cores + cfg.Workers - 1) / max(cfg.Workers, 1)
+	threads := (runtime.GOMAXPROCS(0) + cfg.Workers - 1) / max(cfg.Workers, 1)
 	shared := []string{"--threads", strconv.Itoa(threads)}
-	if busy := atWork(cfg.Workers, cores); busy > 1 {
+	if cfg.Workers > 1 {
 		pool := "portions"
-		if busy < cfg.Workers {
-			pool = "turns"
+		if b.turns > 0 {
+			pool, shared = "turns", append(shared, "--resting-mib", strconv.FormatInt(b.resting>>20, 10))
 		}
-		if err := turns.Create(lease.Path(pool), busy); err != nil {
+		if err := turns.Create(lease.Path(pool), cmp.Or(b.turns, cfg.Workers)); err != nil {
 			return nil, err
 		}
 		shared = append(shared, "--"+pool, lease.Path(pool))

@@ -177,3 +177,15 @@ func TestUpSaysWhyANodeCannotStart(t *testing.T) {
 		t.Errorf("up said:\n%s", got)
 	}
 }
+
+func TestUpRefusesMoreNodesThanFitAndLeavesNoFolder(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "400MiB")
+	dir := filepath.Join(t.TempDir(), "data")
+	p := start(t, "up", "--data", dir, "--timeout=1ms")
+	p.expect(t, 3)
+	if _, err := os.Stat(dir); err == nil || !strings.Contains(p.stderr.String(), "need a memory budget of") {
+		t.Errorf("the folder gives %v, and up said:\n%s", err, &p.stderr)
+	}
+	c := startUp(t, dir, "--replicas=3")
+	digests(t, rehearseArgs(c.flag)...)
+}
