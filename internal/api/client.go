@@ -212,6 +212,12 @@ func (c *Client) Status(ctx context.Context) (service.Status, error) {
 	return get[service.Status](ctx, c.replicas, "/v1/status")
 }
 
+// Computing implements service.Service.
+func (c *Client) Computing(ctx context.Context) bool {
+	status, err := c.Status(ctx)
+	return err == nil && status.Computing()
+}
+
 // Backup implements service.Service.
 // If a replica fails, it turns to the next, unless w has taken bytes that it cannot Reset.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {

@@ -57,6 +57,20 @@ func MountJournal(mux *wire.Mux, store *journal.Store) {
 	mux.Handle("POST /internal/journal/halt", coordinators, write(store.Halt))
 }
 
+const computingPath = "/internal/journal/computing"
+
+// MountComputing calls hear whenever a coordinator says that it is computing. Without a quorum, a replica
+// sends it on to another, since those who wait are there too.
+func MountComputing(mux *wire.Mux, store *journal.Store, hear func()) {
+	mux.Handle("POST "+computingPath, wire.Allow(pki.Coordinator), func(_ http.ResponseWriter, r *http.Request) error {
+		_, err := store.Read(r.Context())
+		if err == nil {
+			hear()
+		}
+		return err
+	})
+}
+
 // write makes a handler of a function that takes the request's JSON.
 func write[Request any](save func(context.Context, Request) (journal.Run, error)) wire.Handler {
 	return answer(func(r *http.Request) (journal.Run, error) {
@@ -74,6 +88,12 @@ type JournalClient struct{ replicas *peers }
 // NewJournalClient calls the replicas at the given host:port addresses.
 func NewJournalClient(client *wire.Client, replicas []string) *JournalClient {
 	return &JournalClient{newPeers(client, replicas, "journal replica", "/internal/journal/ready")}
+}
+
+// TellComputing tells some replica that this coordinator is computing.
+func (c *JournalClient) TellComputing(ctx context.Context) error {
+	_, err := c.replicas.call(ctx, http.MethodPost, computingPath, nil)
+	return err
 }
 
 // Changes implements journal.Journal.

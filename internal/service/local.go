@@ -139,5 +139,11 @@ func (l *Local) Status(ctx context.Context) (Status, error) {
 	return Status{Nodes: nodes}, err
 }
 
+// Computing implements Service.
+func (l *Local) Computing(ctx context.Context) bool {
+	status, err := l.Status(ctx)
+	return err == nil && status.Computing()
+}
+
 // Backup implements Service.
 func (l *Local) Backup(ctx context.Context, w io.Writer) error { return l.store.Backup(ctx, w) }

@@ -78,6 +78,8 @@ type Service interface {
 	Version(ctx context.Context) (uint64, error)
 	// Status lists the nodes. It needs no quorum.
 	Status(ctx context.Context) (Status, error)
+	// Computing reports whether any status that can be had shows that some run is being computed.
+	Computing(ctx context.Context) bool
 	// Backup writes a copy of the whole journal.
 	Backup(ctx context.Context, w io.Writer) error
 }
@@ -107,6 +109,8 @@ type Node struct {
 	Leader bool   `json:"leader"`
 	// Solving is set while a coordinator solves a load or plays every query, for which it needs no worker.
 	Solving bool `json:"solving,omitempty"`
+	// HearsComputing is set on a replica that a coordinator has just told that it is computing.
+	HearsComputing bool `json:"hears_computing,omitempty"`
 	// Address is where the node listens. A worker has none.
 	Address string `json:"address,omitempty"`
 	// Detail says what is unusual about the node, such as that it is catching up.

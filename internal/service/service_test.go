@@ -206,9 +206,9 @@ type longRound struct {
 	finish func()
 }
 
-func (l longRound) Status(context.Context) (service.Status, error) {
+func (l longRound) Computing(context.Context) bool {
 	l.finish()
-	return service.Status{Nodes: []service.Node{{Role: "coordinator", Up: true, Leader: true}, l.worker}}, nil
+	return service.Status{Nodes: []service.Node{{Role: "coordinator", Up: true, Leader: true}, l.worker}}.Computing()
 }
 
 func TestALongRoundIsNoStall(t *testing.T) {

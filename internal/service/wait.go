@@ -65,7 +65,7 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 			advanced, looked = time.Now(), time.Now()
 			furthest = next.Fraction
 		case wait.Patience == 0 || time.Since(looked) <= wait.Patience/looks:
-		case computing(ctx, s):
+		case s.Computing(ctx):
 			advanced, looked = time.Now(), time.Now()
 		case time.Since(advanced) > wait.Patience:
 			return next.Run, ErrStalled
@@ -120,15 +120,14 @@ func ReportAndState(ctx context.Context, s Service, run journal.Run) (report.Rep
 	return result, run, nil
 }
 
-// computing reports whether a coordinator is solving or playing, or leads a run while some worker can take work.
+// Computing reports whether a coordinator is solving or playing, or leads a run while some worker can take work.
 // One shard, or one day of the solver, shows no progress until it ends.
-func computing(ctx context.Context, s Service) bool {
-	status, err := s.Status(ctx)
+func (s Status) Computing() bool {
 	leads := func(n Node) bool { return n.Role == "coordinator" && n.Up && n.Leader }
 	works := func(n Node) bool { return n.Role == "worker" && n.Up && n.Detail == "" }
-	solves := func(n Node) bool { return n.Up && n.Solving }
-	some := func(is func(Node) bool) bool { return slices.ContainsFunc(status.Nodes, is) }
-	return err == nil && (some(solves) || some(leads) && some(works))
+	suffices := func(n Node) bool { return n.Up && (n.Solving || n.HearsComputing) }
+	some := func(is func(Node) bool) bool { return slices.ContainsFunc(s.Nodes, is) }
+	return some(suffices) || some(leads) && some(works)
 }
 
 // StepWhenReady saves a step. If the gate is closed, it waits for the report that is being

@@ -25,9 +25,9 @@ func (w workerless) Watch(ctx context.Context, _ string, _ uint64) (service.Prog
 	return service.Progress{Run: w.run}, ctx.Err()
 }
 
-func (w workerless) Status(context.Context) (service.Status, error) {
+func (w workerless) Computing(context.Context) bool {
 	leader := service.Node{Role: "coordinator", Up: true, Leader: true, Solving: time.Now().Before(w.solvesUntil)}
-	return service.Status{Nodes: []service.Node{leader}}, nil
+	return service.Status{Nodes: []service.Node{leader}}.Computing()
 }
 
 func TestAWaitEndsOnceNobodyHasComputedForLong(t *testing.T) {

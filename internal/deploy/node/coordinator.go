@@ -25,7 +25,9 @@ type coordinatorPart struct {
 	*coordinator.Coordinator
 	*revocationList
 	replicas *wire.Client
+	journal  *api.JournalClient
 	jury     *jury
+	report   func() selfReport
 }
 
 func newCoordinator(f *frame) (part, error) {
@@ -49,7 +51,7 @@ func newCoordinator(f *frame) (part, error) {
 	api.MountCompute(f.mux, c)
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))
 	f.mux.Handle("GET "+peerPath, wire.Allow(pki.Coordinator), acceptLink(c.ServePeer))
-	return coordinatorPart{c, &f.revoked, replicas, jury}, nil
+	return coordinatorPart{c, &f.revoked, replicas, journal, jury, f.report}, nil
 }
 
 // dialCoordinator returns a dialer whose links are used only once the list shows that the other end is not revoked.
@@ -73,6 +75,7 @@ func (c coordinatorPart) run(ctx context.Context) error {
 	defer c.replicas.Close()
 	defer c.jury.dismiss()
 	go c.follow(ctx, rereadAfter)
+	go c.keepTelling(ctx)
 	return c.Run(ctx)
 }
 

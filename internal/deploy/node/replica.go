@@ -28,6 +28,7 @@ type replicaPart struct {
 	revoked          *revocationList
 	kept             *keptKeys
 	peers            *peerCheck
+	computing        hearsay
 }
 
 func newReplica(f *frame) (part, error) {
@@ -69,6 +70,7 @@ func newReplica(f *frame) (part, error) {
 		return api.Statement{Keys: r.kept.keys(), Recovering: !log.Status().CaughtUp}
 	}, r.surveys, log.Peers)
 	api.MountJournal(f.mux, store)
+	api.MountComputing(f.mux, store, r.computing.hear)
 	api.Mount(f.mux, service.NewLocal(service.Config{
 		Store:   store,
 		Signer:  f.Identity,
@@ -144,6 +146,7 @@ func (r *replicaPart) describe(report *selfReport) {
 	status := r.status()
 	report.Leader, report.Term = status.Leader == status.Name, status.Term
 	report.Revoked, report.Recovering = r.kept.keys(), !status.CaughtUp
+	report.HearsComputing = r.computing.holds()
 	switch {
 	case status.DiskError != "":
 		report.Detail = "cannot write: " + status.DiskError
