@@ -93,7 +93,7 @@ var fieldCases = []struct{ why, fields, want string }{
 	{"only the largest set is fragmented", "edns: 4096, fragments: false", "ok ok ok ok fragments-lost"},
 	{"a modest buffer takes it over TCP instead", "edns: 1232, fragments: false", "ok ok ok ok ok"},
 	{"every packet is lost", "loss: 100%, restarts: [{at: 0d}]",
-		"packet-loss@6s packet-loss@10d packet-loss@60d packet-loss@100d"},
+		"packet-loss@0s packet-loss@10d packet-loss@60d packet-loss@100d"},
 
 	{"it fails as soon as its cache is off", "upstream: resting", "ok upstream-down@20d ok ok"},
 	{"forward-first outlives its cache", "upstream: resting, forward_first: true", "ok ok ok ok"},

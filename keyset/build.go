@@ -15,12 +15,36 @@ func Build(p *plan.Plan) (*Timeline, error) {
 	if err != nil {
 		return nil, err
 	}
+	t, err := buildFrom(p, p.Lookback())
+	if err != nil {
+		return nil, err
+	}
+	t.history, err = buildFrom(p, p.Lookback()+min(2*p.Zone.SignatureValidity, historyCycles*p.Zone.ResignEvery))
+	return t, err
+}
+
+// historyCycles bounds the signing cycles that WithHistory adds.
+const historyCycles = 1000
+
+// WithHistory returns the timeline with its signing cycle continued backwards for two more lives of a signature.
+// A cache whose clock has been set back can keep a set for that long, and any older one has long expired.
+func (t *Timeline) WithHistory() *Timeline {
+	longer := *t
+	if h := t.history; h != nil {
+		longer.Keys, longer.ZoneKeys = h.Keys, h.ZoneKeys
+		longer.Sets = h.Sets
+	}
+	return &longer
+}
+
+// buildFrom begins with the last turn of the signing cycle that is so long before the start.
+func buildFrom(p *plan.Plan, lookback int64) (*Timeline, error) {
 	t := &Timeline{Start: p.Start, Keys: keys(p), DataTTL: p.Zone.MaxTTL, Sites: sites(p), End: p.End}
 	t.InitialSigners, t.ResignEvery = t.Named(p.Initial.Established()...), p.Zone.ResignEvery
 	states := p.States()
 	t.Phases = t.phases(p, states)
 
-	cycles := (p.Lookback() + p.Zone.ResignEvery - 1) / p.Zone.ResignEvery
+	cycles := (lookback + p.Zone.ResignEvery - 1) / p.Zone.ResignEvery
 	served := Span{From: -cycles * p.Zone.ResignEvery, To: p.End}
 	t.ZoneKeys = zoneKeys(p.Zone, served)
 	if err := t.sign(p.Zone, states, served); err != nil {
@@ -31,8 +55,8 @@ func Build(p *plan.Plan) (*Timeline, error) {
 
 func (t *Timeline) sizeEarlierSets() (err error) {
 	for i := range t.Keys {
-		if key := &t.Keys[i]; err == nil && Always < key.PublishedSince && key.PublishedSince <= t.Sets[0].From {
-			key.BytesBefore, err = t.size(t.AsOf(t.Sets[0], key.PublishedSince-1))
+		if key := &t.Keys[i]; err == nil && Always < key.PublishedSince && key.PublishedSince <= 0 {
+			key.BytesBefore, err = t.size(t.AsOf(t.Sets[t.SetAt(key.PublishedSince)], key.PublishedSince-1))
 		}
 	}
 	return err

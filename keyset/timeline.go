@@ -35,7 +35,7 @@ type Key struct {
 	// PublishedSince is when a key of the initial set first appeared: Always
 	// for one of InitialSigners, and Never for a key outside the initial set.
 	PublishedSince int64
-	// BytesBefore is the size of the response without the key and any newer one, if that is before the first set.
+	// BytesBefore is the size of the response without the key and any newer one, if it appeared by the start.
 	BytesBefore int
 }
 
@@ -110,6 +110,8 @@ type Timeline struct {
 	// Phases has the baseline, which is empty if a step is at the very start, and then one for each step.
 	Phases []Phase
 	End    int64
+
+	history *Timeline
 }
 
 // Names returns the names of the keys, sorted.

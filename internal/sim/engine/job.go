@@ -71,7 +71,7 @@ func NewJob(p *plan.Plan, m *population.Manifest, chunks population.ChunkSource,
 func (j *Job) Plan() *plan.Plan { return j.plan }
 
 // Timeline returns what the root serves.
-func (j *Job) Timeline() *keyset.Timeline { return j.root.Timeline }
+func (j *Job) Timeline() *keyset.Timeline { return j.root.Planned }
 
 // Roster returns the resolvers.
 func (j *Job) Roster() *population.Roster { return j.roster }

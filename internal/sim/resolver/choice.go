@@ -127,18 +127,22 @@ func (r *Resolver) askSite(site int, now int64, got *reply) {
 	got.timely = r.timely(&r.World.Sets[got.set], now)
 }
 
-// askAnySite sets one site's reply beside those of all others that are in service.
+// askAnySite chooses among the replies of the sites that are in service, given that of the first. That stands if none is.
 func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 	var room [16]reply
-	replies := append(room[:0], *got)
+	replies, firstIsOut := append(room[:0], *got), false
 	for i := range r.World.Sites {
 		site := &r.World.Sites[i]
 		out, until := keyset.Within(site.Outages[keyset.UDP], now)
 		r.changesAt(until)
+		firstIsOut = firstIsOut || i == first && out
 		if i != first && !out && site.Share > 0 {
 			replies = append(replies, reply{})
 			r.askSite(i, now, &replies[len(replies)-1])
 		}
+	}
+	if firstIsOut && len(replies) > 1 {
+		replies = replies[1:]
 	}
 	*got = r.choose(replies, r.profile.TriesWhenBogus, now)
 	if r.carries(got, now) {

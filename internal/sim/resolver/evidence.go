@@ -9,7 +9,7 @@ import (
 	"halvard.example/rollcall/rfc5011"
 )
 
-// evidence is how a resolver stands with anchors that are observed after the plan's start (observed_at).
+// evidence is how a resolver stands with anchors that are yet to be observed (observed_at).
 //
 // Until then it holds those of them that signed at the start, which it must have had all along. If it is seen with
 // no others, it is stuck on them and fails once they stop signing. Otherwise it may have got the others at any time.
@@ -35,12 +35,12 @@ type evidence struct {
 func (r *Resolver) awaitEvidence(now int64) {
 	b := r.behaviour
 	r.evidence.next = keyset.Never
-	if b.ObservedAt <= max(b.Born, 0) || b.Validation == population.Off {
+	if !b.Observed || b.ObservedAt <= b.Born || b.Validation == population.Off {
 		return
 	}
 	r.evidence = evidence{awaited: true, next: b.ObservedAt}
 	for _, seen := range slices.Backward(b.SeenBefore) {
-		if seen.At > max(b.Born, now) {
+		if seen.Observed && seen.At > max(b.Born, now) {
 			r.evidence.next = seen.At
 		}
 	}
@@ -61,7 +61,7 @@ func (r *Resolver) awaitEvidence(now int64) {
 	r.evidence.open = !stuck || b.State == population.Lost && r.tracksKeys()
 	hasLearnt := observed&^(r.World.InitialSigners|r.World.OtherKey()) != 0
 	// Once it probes it goes on, and learnable hides what it must not learn. A probe can also meet a read-only disk.
-	probing := r.automatic && now > 0 || b.State == population.ReadOnly
+	probing := r.automatic && now > keyset.Always || b.State == population.ReadOnly
 	r.automatic = r.tracksKeys() && (hasLearnt || probing)
 	r.blame.missed = ^observed
 }
@@ -170,21 +170,34 @@ func (r *Resolver) observationClears(doubt, phase keyset.Span) bool {
 }
 
 // adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver,
-// so it keeps its cache, and its next probe is somewhere in its cycle.
+// so it keeps its cache, and its next probe is somewhere in its cycle. But it cannot hold a set that it was only
+// assumed to verify, if it is seen without the signers.
 func (r *Resolver) adoptEvidence(now int64) {
+	refuted := r.passObservation(now)
+	set := &r.World.Sets[r.served(int(r.route.Home), now)]
+	if !r.life.on || r.life.crashed {
+		return
+	}
+	if r.automatic && !r.store.Off {
+		r.scheduleProbe(now, r.resumedInterval(now, set.TTL), false)
+	}
+	if refuted && r.cache.secure() {
+		r.Timers.Fetch[Refetch] = Fetch{Due: now}
+	}
+}
+
+// passObservation takes the one that is due, and reports whether it shows none of the signers that were assumed.
+func (r *Resolver) passObservation(now int64) (refuted bool) {
+	refuted = r.evidence.assumed && signers(r.World.signedAt(now))&r.observedKeys() == 0
 	if now < r.behaviour.ObservedAt {
-		doubted := r.evidence.assumed && signers(&r.World.Sets[r.World.SetAt(now)])&r.observedKeys() == 0
 		r.awaitEvidence(now)
-		r.evidence.assumed = doubted
+		r.evidence.assumed = refuted
 	} else {
 		r.evidence = evidence{next: keyset.Never}
 		r.automatic = r.tracksKeys()
 	}
 	r.takeObserved(now)
-	set := &r.World.Sets[r.served(int(r.route.Home), now)]
-	if r.automatic && !r.store.Off && r.life.on && !r.life.crashed {
-		r.resumeProbes(now, set)
-	}
+	return refuted
 }
 
 // takeObserved gives the resolver the anchors of its last observation.
@@ -209,7 +222,11 @@ func (r *Resolver) takeObserved(now int64) {
 		}
 		r.store.Seed(r.profile, r.supported, trusted, b.AnchorsAsDS)
 		r.store.ResumeWith(stored, &forecast)
-		r.store.AcceptedBy(r.clock.whenSet(now), ^r.World.InitialSigners, &forecast)
+		seenAt := now
+		if o.Observed {
+			seenAt = cmp.Or(o.At, -1) // A store takes zero for an unknown age.
+		}
+		r.store.AcceptedBy(r.clock.whenSet(seenAt), ^r.World.InitialSigners, &forecast)
 		r.holdLearned(o)
 		r.store.Off = r.store.Off && !r.evidence.open
 	}
@@ -225,7 +242,7 @@ func (r *Resolver) takeObserved(now int64) {
 // not store a key that was shipped early: it must have been published at the first start, or been learned since.
 func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int64) keyset.Keys {
 	w, first := r.World, r.behaviour.Born
-	signing := signers(&w.Sets[w.SetAt(now)]) & w.publishedAt(now)
+	signing := signers(w.signedAt(now)) & w.publishedAt(now)
 	if signing&image == 0 { // It has had no set to make a state from.
 		return image
 	}
@@ -248,7 +265,8 @@ func (r *Resolver) holdLearned(o population.Observation) {
 	}
 }
 
-func (r *Resolver) resumeProbes(now int64, set *keyset.KeySet) {
-	usual := r.probeInterval(r.probedTTL(set.TTL), keyset.Never)
-	r.scheduleProbe(now, interval{1 + r.key.For(purposeAge).Below(now, usual), usual}, false)
+// resumedInterval returns the time from an observation to the next probe, which is anywhere in its cycle.
+func (r *Resolver) resumedInterval(now, ttl int64) interval {
+	usual := r.probeInterval(r.probedTTL(ttl), keyset.Never)
+	return interval{1 + r.key.For(purposeAge).Below(now, usual), usual}
 }

@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/keyset"
@@ -30,9 +31,9 @@ type forwarding struct {
 	doubt   Doubt
 	mayMiss bool
 	// It passes on what any of them offers of these, and the CD bit of its own clients.
-	roams, lags, leaks, oldData, noTCP bool
-	cookieBytes                        uint8
-	sites                              uint64
+	roams, lags, leaks, oldData, noTCP, antique bool
+	cookieBytes                                 uint8
+	sites                                       uint64
 	// slow is set while it is cut off, and one of them is Slow.
 	slow bool
 	stranding
@@ -89,7 +90,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f.roams, f.leaks = a.roams, a.leaks
 	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
 	f.noTCP, f.sites = a.noTCP, a.sites
-	f.cookieBytes = a.cookieBytes
+	f.cookieBytes, f.antique = a.cookieBytes, a.antique
 
 	siteOut, until := r.mayTimeOut(now)
 	r.changesAt(until)
@@ -127,9 +128,9 @@ type answers struct {
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
-	lags, oldData, noTCP, mayRefuse bool
-	cookieBytes                     uint8
-	sites                           uint64
+	lags, oldData, noTCP, mayRefuse, antique bool
+	cookieBytes                              uint8
+	sites                                    uint64
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
 }
@@ -156,6 +157,10 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		a.add(&offer.Service)
 		*got = r.replyOf(offer, i)
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
+		if offer.Antique { // Its stand-in has long expired. If this clock lets that through, the real one is open.
+			a.antique = true
+			a.inDoubt, a.mayRefuse = a.inDoubt || got.timely, a.mayRefuse || got.timely
+		}
 		if offer.Choice != (Choice{}) {
 			r.askUndecided(got, offer.Choice, now)
 		}
@@ -221,7 +226,7 @@ func (r *Resolver) fallsBack(now int64, cutOff verdict.Cause) bool {
 		return cutOff != verdict.NoCause
 	}
 	if f.fallsBackAt == 0 {
-		f.fallsBackAt = max(now+r.profile.FallsBackAfter, 1)
+		f.fallsBackAt = cmp.Or(now+r.profile.FallsBackAfter, 1)
 		r.unrepeatable()
 		r.scheduleLife(now)
 	}
@@ -245,10 +250,10 @@ func (r *Resolver) shuns(now int64, trouble verdict.Cause) bool {
 			r.scheduleLife(now)
 		}
 		if f.silentSince == 0 {
-			f.silentSince = max(now, 1)
+			f.silentSince = cmp.Or(now, 1)
 		}
 	case f.silentSince != 0 && f.shunsUntil == 0 && trouble == verdict.NoCause && now > f.silentSince:
-		f.shunsUntil = now + min(now-f.silentSince, longest)
+		f.shunsUntil = cmp.Or(now+min(now-f.silentSince, longest), 1)
 		r.scheduleLife(now)
 		return true
 	case f.shunsUntil != 0 && !r.reached(now, f.shunsUntil):
@@ -268,6 +273,6 @@ func (r *Resolver) followUpstreams(now int64) {
 	}
 	lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing
 	if lacking && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
-		r.Timers.Fetch[Refetch] = Fetch{Due: now}
+		r.Timers.Fetch[Refetch] = Fetch{Due: max(now, 0)}
 	}
 }

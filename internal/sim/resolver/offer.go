@@ -53,9 +53,11 @@ type Service struct {
 	CachesErrors bool
 	// Leaks is set when a client that disables checking may get an unsound set instead. How often is not known.
 	Leaks bool
-	// InDoubt is set when it depends on an opaque cache or on anchors that are not yet observed, or its set is antique.
+	// InDoubt is set when it depends on an opaque cache or on anchors that are not yet observed.
 	// MayRefuse is set if even a client that disables checking may then go without a set.
 	InDoubt, MayRefuse bool
+	// Antique is set if its set may be older than any in the timeline, the first of which stands in for it.
+	Antique bool
 }
 
 // HandOn says which of several alike sets the last renewal brought, after renewals that were skipped.
@@ -73,6 +75,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 	switch {
 	case !r.life.on || r.life.crashed:
 		offer.Down = true
+		offer.InDoubt, offer.MayRefuse = false, false
 	case (withholds || f.relaying) && r.behaviour.Strict, !bogus && trouble != verdict.NoCause:
 		offer.Failing = true
 		offer.Slow = f.slow || trouble == verdict.RootOutage || trouble == verdict.Overload ||
@@ -82,6 +85,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 		if r.cache.held {
 			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
 			offer.Leaks, offer.OldData = r.cache.leaks || f.leaks, r.cache.oldData || f.oldData
+			offer.Antique = r.cache.antique || f.antique
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
@@ -94,8 +98,8 @@ func (r *Resolver) standingService() Service {
 	s := Service{
 		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
-		InDoubt:   p.ErraticAsCache || r.inDoubt() || r.cache.antique,
-		MayRefuse: p.ErraticAsCache || f.mayMiss || r.cache.antique || r.evidence.assumed && b.Strict,
+		InDoubt:   p.ErraticAsCache || r.inDoubt(),
+		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
 	}
 	if p.RelaysTransport { // Its one buffer serves for both directions.
 		s.NoTCP, s.MaxReply = !b.TCP || f.noTCP, uint16(max(p.MaxReply, b.EDNS))

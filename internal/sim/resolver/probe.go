@@ -68,6 +68,7 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 		c.byProbes, r.Timers.Fetch[Refetch] = false, Fetch{Due: max(r.Timers.Expires, now+1)}
 	}
 	if trouble == verdict.BadSignatures && p.KeepsFirstReply && got.repeatsFor > 0 && c.bogus() { // repeats_reply_for
+		r.hold(now, got, trouble, r.lifetime(now, got, trouble))
 		r.Timers.Fetch[Refetch] = Fetch{Due: now + max(min(int64(got.repeatsFor), r.World.Sets[got.set].TTL), 1)}
 	}
 }
@@ -143,8 +144,8 @@ func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
 	}
 	r.cache.probeGap = meanInterval(r.profile, next.usual)
 	gap := meanInterval(r.profile, next.now)
-	if first && gap < next.now {
-		gap = next.now - r.key.For(purposeJitter).Below(now, 2*(next.now-gap)+1)
+	if first {
+		gap = r.firstProbeGap(now, next.now)
 	}
 	due := now + gap
 	if wake := r.holdDownWake(now); wake != keyset.Never {
@@ -152,6 +153,14 @@ func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
 		due = max(min(due, wake), now+1)
 	}
 	r.Timers.Fetch[Probe] = Fetch{Due: due}
+}
+
+func (r *Resolver) firstProbeGap(now, interval int64) int64 {
+	mean := meanInterval(r.profile, interval)
+	if mean == interval {
+		return interval
+	}
+	return interval - r.key.For(purposeJitter).Below(now, 2*(interval-mean)+1)
 }
 
 func meanInterval(p *profile.Profile, interval int64) int64 {

@@ -23,17 +23,13 @@ func sinceDawn(second, every int64) population.Cycle {
 // A past is a resolver on its way to the plan's start.
 type past struct {
 	*Resolver
-	// observedAt is when its anchors are observed, if no later than the start, or else keyset.Never.
-	observedAt int64
-	// lag is how long its caches go on handing on a set that the root has replaced.
-	lag int64
-	// probes come at this time of their cycle, and at each start.
-	probes population.Cycle
-	// heldUntil is when the last set that it got since it started expires, or keyset.Always.
-	heldUntil int64
+	// givenAt is when it gets anchors that it does not await, or keyset.Never. Those were observed before
+	// its birth, or have no date and describe the start.
+	givenAt int64
 	// first is the reply that it had when its clock was set.
 	first pastReply
 	slumber
+	rhythm
 }
 
 // A slumber is what has put its timers off since its last start.
@@ -42,38 +38,36 @@ type slumber struct {
 	asleepUntil int64
 	// cacheAwake is set if it holds no set from before that, and stalled if its probes have stopped.
 	cacheAwake, stalled bool
+	// resumesAt is when an observation sets its probes going, or keyset.Never. The first to succeed wakes its cache.
+	resumesAt int64
 }
 
 var (
-	awake = slumber{asleepUntil: keyset.Always}
-	woken = slumber{asleepUntil: keyset.Always, cacheAwake: true}
+	awake = slumber{asleepUntil: keyset.Always, resumesAt: keyset.Never}
+	woken = slumber{asleepUntil: keyset.Always, resumesAt: keyset.Never, cacheAwake: true}
 )
 
 // recall takes the resolver through its life before the plan's start.
-func (r *Resolver) recall() slumber {
-	p := past{Resolver: r, observedAt: keyset.Never, heldUntil: keyset.Always, slumber: awake}
-	if last := r.lastLook(); last != noLook {
-		if o := r.behaviour.Observation(last); o.Observed || o.HasLearned {
-			p.observedAt = min(o.At, 0)
+func (r *Resolver) recall(p *past) {
+	*p = past{Resolver: r, givenAt: keyset.Never, slumber: awake, rhythm: unknownRhythm}
+	for _, look := range [...]int{r.lastLook(), r.lookBy(0)} {
+		if look == noLook {
+			continue
 		}
-	}
-	if len(r.Upstreams) > 0 {
-		p.lag = 1 + r.key.For(purposeAge).Below(-1, max(r.World.Sets[0].TTL, 1))
+		if o := r.behaviour.Observation(look); o.Observed && look == r.lastLook() || !o.Observed && o.HasLearned {
+			p.givenAt = min(o.At, 0)
+		}
 	}
 	for now := keyset.Always; now < 0; {
 		started := p.live(now)
 		started = p.doUpkeep(now) || started
-		next := p.nextMoment(now)
-		p.run(keyset.Span{From: now, To: next}, started)
-		now = next
+		now = p.run(now, started, p.nextMoment)
 	}
-	if p.observedAt == 0 {
-		p.adoptEvidence(0)
+	if p.adoptEvidence(0) {
 		for _, m := range r.mends[:r.life.mends] { // A state without a date does not outrank them.
 			r.addKeys(m.Keys)
 		}
 	}
-	return p.slumber
 }
 
 // live does what is dated at a moment, in the order of Resolver.live, and reports whether the daemon starts.
@@ -83,11 +77,12 @@ func (p *past) live(now int64) (started bool) {
 		if p.profile.ProbesFollowClock && p.clock.jump > 0 && (!p.cacheAwake || !p.profile.ClientFetchesAreSeen) {
 			p.asleepUntil = now + p.clock.jump
 		}
+		if p.since > dawn {
+			p.since += p.oversleeps()
+		}
 		p.setClock(now)
 	}
-	if now == p.observedAt {
-		p.adoptEvidence(now)
-	}
+	p.adoptEvidence(now)
 	wasOn := p.life.on
 	started = p.advanceSchedules(now) || !wasOn || p.lastRestart(now+1) == now
 	p.freezeIfReadOnly(now)
@@ -99,7 +94,7 @@ func (p *past) live(now int64) (started bool) {
 		return started
 	}
 	if started {
-		p.run(keyset.Span{From: now, To: now + 1}, true)
+		p.run(now, true, func(now int64) int64 { return now + 1 })
 	}
 	if !p.carryOutMends(now) {
 		return started
@@ -108,12 +103,24 @@ func (p *past) live(now int64) (started bool) {
 	return p.boot(now)
 }
 
-// adoptEvidence is that of the Resolver. An observation that has a date sets its probes going.
-func (p *past) adoptEvidence(now int64) {
-	p.takeObserved(now)
-	if p.automatic && p.behaviour.Observation(p.lastLook()).Observed {
-		p.slumber = woken
+// adoptEvidence is that of the Resolver, and reports whether any was due.
+func (p *past) adoptEvidence(now int64) bool {
+	switch now {
+	case p.givenAt:
+		p.takeObserved(now)
+	case p.evidence.next:
+		if p.passObservation(now) && !p.retrying {
+			p.retrying, p.retryAt = true, now
+		}
+		if p.automatic { // That sets its probes going.
+			p.slumber = slumber{asleepUntil: keyset.Always, cacheAwake: p.cacheAwake}
+			p.resumesAt = now + p.resumedInterval(now, p.World.Sets[0].TTL).now
+			p.since = keyset.Always
+		}
+	default:
+		return false
 	}
+	return true
 }
 
 // boot is that of the Resolver, and reports whether it is on.
@@ -130,7 +137,8 @@ func (p *past) boot(now int64) bool {
 
 func (p *past) startDaemon(now int64) {
 	p.life.born, p.started = true, now
-	p.slumber, p.heldUntil = awake, keyset.Always
+	p.slumber, p.rhythm = awake, unknownRhythm
+	p.forwarding = forwarding{stranding: p.forwarding.stranding}
 	p.life.crashed = !p.canStart(now)
 	switch {
 	case p.life.crashed:
@@ -144,11 +152,11 @@ func (p *past) startDaemon(now int64) {
 	}
 }
 
-// lastRestart returns the last one before a second, or keyset.Always if no restart can change its anchors.
+// lastRestart returns the last one before a second, or keyset.Always if no restart can change its anchors or rhythm.
 // Of several between two other moments, only the last leaves a trace, unless its clock is wrong at each.
 func (p *past) lastRestart(before int64) int64 {
 	matters := p.behaviour.State != population.Kept || p.automatic && p.life.image&^p.World.InitialSigners != 0 ||
-		p.startsWithWrongClock()
+		p.startsWithWrongClock() || p.since > dawn || len(p.restarts.Cycles) > 0
 	if !matters || before <= dawn {
 		return keyset.Always
 	}
@@ -165,13 +173,11 @@ func (p *past) nextMoment(now int64) int64 {
 			}
 		}
 	}
-	consider(p.observedAt)
+	consider(p.givenAt, p.evidence.next, p.forwarding.shunsUntil, p.forwarding.fallsBackAt)
 	if p.keepsFirstSet(now) {
-		consider(p.started+p.oversleeps(), p.first.set.Expiration+1)
+		consider(p.started+p.oversleeps(), p.resumesAt)
 	}
-	for _, moment := range p.World.pastMoments {
-		consider(moment, moment+p.lag)
-	}
+	consider(p.World.pastMoments...)
 	for _, expiry := range p.World.pastExpiries {
 		consider(expiry+p.clock.late, expiry+p.clock.late-p.date(0))
 	}
@@ -179,6 +185,9 @@ func (p *past) nextMoment(now int64) int64 {
 		if upstream != nil {
 			for _, gap := range upstream.Gaps() {
 				consider(gap.From, gap.To)
+				if gap.kept {
+					consider(p.rejectsFrom(gap.expires))
+				}
 			}
 		}
 	}
@@ -195,47 +204,52 @@ func (p *past) nextMoment(now int64) int64 {
 	return next
 }
 
-// run takes it through a time in which nothing changes but its anchors.
-func (p *past) run(span keyset.Span, started bool) {
+// run takes it through a time in which nothing changes but its anchors, and returns when that ends.
+// Its first fetch may set a timer, so only then is that known.
+func (p *past) run(now int64, started bool, end func(now int64) int64) int64 {
 	if !p.life.on || p.life.crashed {
-		p.noteGap(span, pastService{down: true})
-		return
+		next := end(now)
+		p.noteGap(keyset.Span{From: now, To: next}, pastService{down: true})
+		return next
 	}
-	got := p.replyAt(max(span.From, dawn))
+	if started {
+		p.since, p.retrying = now, false
+	}
+	got := p.replyAt(max(now, dawn))
+	span := keyset.Span{From: now, To: end(now)}
 	if p.automatic {
 		got.seen = p.learnable(got.seen)
 		switch {
 		case span.From == keyset.Always: // One that has always been running once made a state of its image.
 			p.store.Observe(&got.seen, true, dawn)
 			p.store.MissingSince(-1) // A key that was shipped early has not been waiting for ever.
-		case got.arrives && !p.stalled:
+		case got.arrives() && !p.stalled:
 			p.probe(&got, span, started)
 		}
-		if !got.arrives || !got.seenTimely || p.stalled {
+		if !got.arrives() || !got.seenTimely || p.stalled {
 			p.miss(p.learnable(got.set).Published)
 		}
 		p.miss(got.disputed)
 	}
-	if p.behaviour.AnchorRefresh.Every > 0 && !p.automatic {
+	if p.behaviour.AnchorRefresh.Every > 0 && !p.automatic && !p.awaitsAnchors(span.From) {
 		p.runHelper(span)
 	}
 	if !p.life.crashed {
 		p.serve(&got, span)
 	}
+	return span.To
 }
 
 // probe shows a set to its anchors at each probe in a span that can change them.
 func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
-	if p.probes.Every == 0 {
-		cycle := p.probeCycle(got.set.TTL)
-		p.probes = sinceDawn(-1-p.key.For(purposeAge).Below(0, cycle), cycle)
-	}
 	now := max(span.From, dawn)
+	probes := population.Cycle{First: p.lastProbe(p.since, got.set.TTL, now+1), Every: p.probeCycle(got.set.TTL)}
 	if !started {
-		now = p.probes.From(max(now, p.asleepUntil))
+		now = max(now, p.asleepUntil)
+		now = p.nextSighting(now, probes.From(now), got.set.TTL)
 	}
 	for now < span.To {
-		before, next := p.store.States, now+1
+		before, next := p.store, now+1
 		var postponed keyset.Keys
 		if got.resets {
 			p.observe(Probe, &got.seen, false, now)
@@ -252,18 +266,20 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 			p.life.crashed, p.life.crashAt = true, keyset.Never
 			p.noteGap(keyset.Span{From: now, To: span.To}, pastService{down: true})
 			return
-		case p.store.States != before:
+		case p.store.States != before.States:
+		case postponed == 0 && p.store.Pending&^got.seen.Published != 0 && p.store != before: // keeps_absent_pending
 		case postponed != 0 && p.clock.jump < 0: // See observe.
 			return
 		case postponed != 0:
-			p.Postpone(&p.State, postponed, max(now, p.probes.From(span.To-p.probes.Every)))
+			p.Postpone(&p.State, postponed, max(now, probes.From(span.To-probes.Every)))
 			return
-		case p.evidence.unsure.until != 0 && p.evidence.unsure.until > now:
-			next = min(p.evidence.unsure.until, span.To)
 		default:
 			next = min(max(next, p.clock.timeOf(p.store.NextDeadline(p.clock.elapsed(now)))), span.To)
+			if sure := p.evidence.unsure.until; sure != 0 && sure > now {
+				next = min(next, sure)
+			}
 		}
-		now = min(p.probes.From(next), max(p.holdDownWake(now), now+1))
+		now = min(probes.From(next), max(p.holdDownWake(now), now+1))
 	}
 }
 
@@ -273,14 +289,16 @@ func (r *Resolver) canStart(now int64) bool {
 	return r.life.frozen == nil || r.profile.WhenReadOnly == profile.Continues
 }
 
-// publishedAt returns the keys in the set that leaves the signer at any moment, however early.
-func (w *World) publishedAt(at int64) keyset.Keys {
+// signedAt returns the keys of the set that leaves the signer at any moment, however early.
+func (w *World) signedAt(at int64) *keyset.KeySet {
 	set := w.Sets[w.SetAt(at)]
 	if at < 0 {
 		set = w.AsOf(set, at)
 	}
-	return set.Published
+	return &set
 }
+
+func (w *World) publishedAt(at int64) keyset.Keys { return w.signedAt(at).Published }
 
 // findPastMoments returns those before the start at which the root changes in a way that anchors may notice,
 // and apart from them those at which a set that is still served has expired.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -91,5 +90,7 @@ func TestACacheHandsOnTheSetThatItOversleptWithBeforeTheStart(t *testing.T) {
 		cache:    "restarts: [{at: 2027-02-20}], clock_offset: 400d, clock_set_after: 10m",
 		resolver: "software: rfc5011, upstream: c",
 	}
-	known.Issue(t, h.differsFrom(t, verdict.Fails))
+	if err := h.differsFrom(t, verdict.Fails); err != nil {
+		t.Error(err)
+	}
 }

@@ -8,8 +8,14 @@ import (
 
 // anchorsDated reports whether its anchors go back to a birth, an install, an observation or a slow clock.
 // Any others describe the start itself, so nobody mends them before it.
+// Nor is anybody known to mend those that are yet to be observed.
 func (p *past) anchorsDated(now int64) bool {
-	return p.behaviour.Born > keyset.Always || p.schedules.install > 0 || now >= p.observedAt || p.blame.setBack != 0
+	return !p.awaitsAnchors(now) &&
+		(p.behaviour.Born > keyset.Always || p.schedules.install > 0 || p.behaviour.Observed || p.blame.setBack != 0)
+}
+
+func (p *past) awaitsAnchors(now int64) bool {
+	return p.evidence.awaited || p.givenAt != keyset.Never && now < p.givenAt
 }
 
 // awaitsRefresh reports whether a run of its helper would replace its anchors.
@@ -24,13 +30,14 @@ func (p *past) doUpkeep(now int64) (restarted bool) {
 	if b.AnchorRefresh.Every > 0 && p.awaitsRefresh(now) && p.helperRuns().From(now) == now {
 		restarted, p.slumber = p.refresh(now), woken
 	}
-	if b.RepairAfter == 0 || p.evidence.awaited || !p.anchorsDated(now) {
+	if b.RepairAfter == 0 || !p.anchorsDated(now) {
 		return restarted
 	}
 	var wanted keyset.Keys
 	clockError := p.life.clockSetAt != keyset.Never || p.keepsFirstSet(now) && !p.first.timely
 	if p.life.on && !p.life.crashed && !clockError {
-		if got := p.replyAt(now); got.arrives && (p.store.Off || got.timely && !p.verifies(&got.set)) {
+		got := p.replyAt(now)
+		if got.hasSet() && (p.store.Off || got.sound() && !p.verifies(&got.set)) {
 			wanted = signers(&got.set) & p.supported &^ (p.store.Trusted | p.store.Revoked)
 		}
 	}
@@ -41,7 +48,7 @@ func (p *past) doUpkeep(now int64) (restarted bool) {
 		u.repairAt = now + b.RepairAfter
 	case now >= u.repairAt:
 		u.repairAt = keyset.Never
-		p.addKeys(wanted)
+		p.addKeys(wanted | signers(p.World.signedAt(now)))
 		p.startDaemon(now)
 		p.slumber, restarted = woken, true
 	}
@@ -55,7 +62,7 @@ func (p *past) runHelper(span keyset.Span) {
 	now := runs.From(from)
 	for now < span.To {
 		if p.track(set, now) {
-			p.slumber = woken
+			p.slumber, p.since = woken, now
 		}
 		if p.upkeep.sighting.keys == 0 {
 			return

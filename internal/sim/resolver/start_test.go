@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +17,10 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-var propertyCases = flag.Uint64("property-cases", 40, "random cases for each property of the verdicts")
+var (
+	propertyCases = flag.Uint64("property-cases", 40, "random cases for each property of the verdicts")
+	propertyFrom  = flag.Uint64("property-from", 0, "the first of them")
+)
 
 // dice draws the dates of a case. They are four days apart, so a hold-down never ends within a probe of another.
 type dice struct{ *rand.Rand }
@@ -25,7 +30,7 @@ const stride = 4
 func date(strides int) string { return dateOfDay(strides * stride) }
 
 // dayAfter is for a step, which must not race with what happens to a resolver.
-func dayAfter(strides int) string { return dateOfDay(strides*stride + 1) }
+func dayAfter(strides int) string { return dateOfDay(strides*stride+1) + "T01:37:00Z" }
 
 func dateOfDay(days int) string {
 	return time.Date(2027, time.January, 1+days, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
@@ -55,6 +60,13 @@ steps: [%s]
 // verdictsOf returns each resolver's id, and its records by the phase's step.
 func verdictsOf(t *testing.T, planText, people string) (ids []string, records map[string][]verdict.Record) {
 	t.Helper()
+	return verdictsBySeed(t, planText, people, 1)
+}
+
+func verdictsBySeed(t *testing.T, planText, people string, seed uint64) (
+	ids []string, records map[string][]verdict.Record,
+) {
+	t.Helper()
 	p, err := plan.Parse("plan.yaml", []byte(planText))
 	if err != nil {
 		t.Fatalf("%v\n%s", err, planText)
@@ -63,7 +75,7 @@ func verdictsOf(t *testing.T, planText, people string) (ids []string, records ma
 	if err != nil {
 		t.Fatalf("%v\n%s", err, people)
 	}
-	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
+	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, seed))
 	_, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -80,33 +92,39 @@ func verdictsOf(t *testing.T, planText, people string) (ids []string, records ma
 
 func TestMovingTheStartChangesNoVerdict(t *testing.T) {
 	seen := map[verdict.Verdict]int{}
-	for seed := range *propertyCases {
+	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
 		d := dice{rand.New(rand.NewPCG(seed, 1))}
 		published := d.between(3, 8)
 		start := published + d.between(1, 12)
 		switched := start + d.between(2, 6)
 		signers := d.oneOf("[A]", "[A]", "[A, B]")
 		steps := fmt.Sprintf("{id: look, at: %s}, {id: switch, at: %s, sign: [B]}", dayAfter(start), dayAfter(switched))
+		// Dates may fall in the very second of a start. Otherwise its first phase is compared too.
+		compared, hour := []string{"look", "switch"}, d.oneOf("", "T00:07:00Z")
+		if hour != "" {
+			compared = append(compared, "begin")
+		}
+		steps = "{id: begin, at: " + date(start) + hour + "}, " + steps
 		publish := fmt.Sprintf("{id: publish, at: %s, publish: [B], sign: %s}, ", dayAfter(published), signers)
-		sites := d.sites(start)
-		early := fmt.Sprintf(propertyPlan, date(0), date(switched+3), "{publish: [A], sign: [A]}", publish+steps) + sites
-		late := fmt.Sprintf(propertyPlan, date(start), date(switched+3),
-			fmt.Sprintf("{publish: [A, B], sign: %s, published_since: {B: %s}}", signers, dayAfter(published)), steps) +
-			sites
-		people, helped := d.datedPopulation(start, signers == "[A]")
+		sites, faults := d.sites(start), d.signerFaults(published, start)
+		early := fmt.Sprintf(propertyPlan, date(0)+hour, date(switched+3), "{publish: [A], sign: [A]}", publish+steps)
+		late := fmt.Sprintf(propertyPlan, date(start)+hour, date(switched+3),
+			fmt.Sprintf("{publish: [A, B], sign: %s, published_since: {B: %s}}", signers, dayAfter(published)), steps)
+		early, late = withZone(early, faults)+sites, withZone(late, faults)+sites
+		people := d.datedPopulation(start, signers == "[A]")
 
 		ids, want := verdictsOf(t, early, people)
 		_, got := verdictsOf(t, late, people)
-		for _, step := range []string{"look", "switch"} {
+		for _, step := range compared {
 			for i, id := range ids {
 				a, b := want[step][i], got[step][i]
 				seen[a.Verdict]++
-				if helped[strings.TrimSuffix(id, "-1")] {
-					a.Verdict, b.Verdict = lasting(a), lasting(b)
+				if alike(a, b) {
+					continue
 				}
-				if a.Verdict != b.Verdict || a.FailingAtEnd != b.FailingAtEnd || a.AtRisk() != b.AtRisk() {
-					t.Errorf("case %d, %s in %s: %+v, but from the later start %+v\n%s%s",
-						seed, id, step, a, b, late, people)
+				own := partAbout(id, people)
+				if !canCome(t, early, own, step, id, b) || !canCome(t, late, own, step, id, a) {
+					t.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s", seed, id, step, a, b, late, own)
 				}
 			}
 		}
@@ -129,37 +147,58 @@ func TestAnOwnerRepairsBeforeTheStart(t *testing.T) {
 	}
 }
 
-// lasting returns a verdict, leaving out a failure that ends within a run of the helper. Whether a cached set
-// lasts until that run is drawn, and another start draws anew.
-func lasting(r verdict.Record) verdict.Verdict {
-	const helperRunsEvery = 6 * 3600
-	if r.Verdict == verdict.Fails && !r.FailingAtEnd && r.SecondsFailing <= helperRunsEvery {
-		return verdict.Validates
-	}
-	return r.Verdict
+func alike(a, b verdict.Record) bool {
+	return a.Verdict == b.Verdict && a.FailingAtEnd == b.FailingAtEnd && a.AtRisk() == b.AtRisk()
 }
 
-// sites returns one or two, with faults that are over before a start.
-func (d dice) sites(start int) string {
-	period := func() string {
-		from := d.between(1, start-2)
-		return fmt.Sprintf("from: %sT12:00:00Z, for: %dd", dateOfDay(from*stride+2), stride*d.between(1, start-1-from))
+// canCome reports whether some other seed gives a resolver such a record. Where two timers race, the verdict is drawn,
+// and another start draws anew, as another seed does.
+func canCome(t *testing.T, planText, people, step, id string, want verdict.Record) bool {
+	t.Helper()
+	for seed := range uint64(300) {
+		ids, records := verdictsBySeed(t, planText, people, 2+seed)
+		if alike(records[step][slices.Index(ids, id)], want) {
+			return true
+		}
 	}
+	return false
+}
+
+// period returns one that begins before a start, and ends before it or on its first day.
+func (d dice) period(start int) string {
+	from := d.between(1, start-1)
+	hours := 24*stride*d.between(1, start-from) - d.between(0, 1)*50
+	return fmt.Sprintf("from: %sT12:00:00Z, for: %dh", dateOfDay(from*stride+2), min(hours, 24*stride*(start-from)-57))
+}
+
+// sites returns one or two, with their faults.
+func (d dice) sites(start int) string {
 	faults := func() string {
-		return d.maybe(30, "outages: [{%s, transport: %s}]", period(), d.oneOf("udp", "tcp", "both")) +
-			d.maybe(30, "frozen: [{%s}]", period())
+		return d.maybe(30, "outages: [{%s, transport: %s}]", d.period(start), d.oneOf("udp", "tcp", "both")) +
+			d.maybe(30, "frozen: [{%s}]", d.period(start)) + d.maybe(15, "propagation: %s", d.oneOf("20m", "31h"))
 	}
 	return "sites: [{name: a" + faults() + "}" + d.maybe(60, "{name: b%s}", faults()) + "]\n"
 }
 
+// signerFaults returns some fields of a zone. A stop would put off a step, but not a date in published_since.
+func (d dice) signerFaults(published, start int) string {
+	period := d.period(start)
+	if period > "from: "+dayAfter(published) {
+		return d.maybe(30, "faults: [{%s, kind: %s}]", period, d.oneOf("signer-stopped", "bad-signatures"))
+	}
+	return d.maybe(15, "faults: [{%s, kind: bad-signatures}]", period)
+}
+
+func withZone(planText, fields string) string {
+	return strings.Replace(planText, "resign_every: 4d", "resign_every: 4d"+fields, 1)
+}
+
 // datedPopulation has lives in which everything has a date, up to a start.
-// It also says who has a helper, or a cache that has.
-func (d dice) datedPopulation(start int, fitsUDP bool) (text string, helped map[string]bool) {
-	helped = map[string]bool{}
+func (d dice) datedPopulation(start int, fitsUDP bool) string {
 	when := func() string { return date(d.between(1, start)) }
 	var groups, mends strings.Builder
 	for i := range 24 {
-		fields := "software: " + d.oneOf("rfc5011", "unbound", "bind", "knot", "powerdns") +
+		fields := "software: " + d.oneOf("rfc5011", "unbound", "bind", "knot", "powerdns", "dnsmasq", "resolved") +
 			d.maybe(15, "updates: manual%s", d.maybe(50, "anchor_refresh: {%s}",
 				d.oneOf("every: 6h", "at_start: true"))) +
 			d.maybe(50, "offline: [{at: %s, for: %dd}]", when(), stride*d.between(1, 9)) +
@@ -168,14 +207,13 @@ func (d dice) datedPopulation(start int, fitsUDP bool) (text string, helped map[
 			d.maybe(15, "repair_after: 7d7h") +
 			d.maybe(30, "%s", d.oneOf("born: "+when(), "born: "+when()+", anchors: [A, B], anchor_form: ds",
 				"anchors: [A, B]", "anchors: [A, B], anchor_form: ds")) +
-			d.maybe(20, "site: a")
-		name := fmt.Sprint("g", i)
-		helped[name] = strings.Contains(fields, "every: 6h")
-		if cache := d.IntN(12); i > 2 && cache < 3 {
-			fields += fmt.Sprintf(", upstream: g%d", cache)
-			helped[name] = helped[name] || helped[fmt.Sprint("g", cache)]
+			d.maybe(20, "site: a") + d.maybe(10, "max_ttl: 2h") + d.maybe(15, "forwarding: %s", d.oneOf("strict", "pass"))
+		if cache := d.IntN(min(i+1, 6)); i > 2 && cache < i && d.IntN(3) == 0 {
+			fields += fmt.Sprintf(", upstream: [g%d%s]", cache, d.maybe(25, "g%d", (cache+1)%3)) +
+				d.maybe(20, "forward_first: true")
 		}
 		fault, cure, _ := strings.Cut(d.oneOf("state: lost|state: kept", "validation: 'off'|validation: enforcing",
+			"validation: permissive|validation: enforcing",
 			"read_only_from: "+when()+"|state: kept", "state: read-only|state: kept", "loss: 100%|loss: 0%",
 			"clock_offset: 40d|clock_offset: 0s", "edns: 1000, tcp: false|tcp: true", "tcp: true|add_keys: [B]"), "|")
 		if !strings.Contains(fault, "clock") {
@@ -190,9 +228,28 @@ func (d dice) datedPopulation(start int, fitsUDP bool) (text string, helped map[
 			fields += ", " + fault
 			fmt.Fprintf(&mends, "  - {owners: [g%d], from: %s, %s}\n", i, when(), cure)
 		case 1:
-			fields += d.maybe(70, "learned: %s", d.oneOf("[A]", "[A, B]", "[]", "[other]")) + ", observed_at: " + when()
+			fields += d.maybe(70, "learned: %s", d.oneOf("[A]", "[A, B]", "[]", "[other]")) + ", observed_at: " + when() +
+				d.maybe(30, "seen_before: [{at: %s, learned: %s}]", when(), d.oneOf("[A]", "[A, B]", "[other]"))
 		}
 		fmt.Fprintf(&groups, "  - {name: g%d, count: 1, %s}\n", i, fields)
 	}
-	return "groups:\n" + groups.String() + "mends:\n" + mends.String(), helped
+	return "groups:\n" + groups.String() + "mends:\n" + mends.String()
+}
+
+var groupName = regexp.MustCompile(`\bg\d+\b`)
+
+// partAbout returns the lines of a population that describe a resolver and its caches, which come before it.
+func partAbout(id, people string) (part string) {
+	wanted := []string{groupName.FindString(id)}
+	for _, line := range slices.Backward(slices.Collect(strings.Lines(people))) {
+		if names := groupName.FindAllString(line, -1); names != nil && slices.Contains(wanted, names[0]) {
+			wanted = append(wanted, names[1:]...)
+		}
+	}
+	for line := range strings.Lines(people) {
+		if name := groupName.FindString(line); name == "" || slices.Contains(wanted, name) {
+			part += line
+		}
+	}
+	return part
 }

@@ -13,7 +13,7 @@ import (
 // or only that they are one of several things. No resolver may then validate where it is known to fail.
 func TestWithholdingEvidenceGivesNoBetterVerdict(t *testing.T) {
 	failures, cleared := 0, 0
-	for seed := range *propertyCases {
+	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
 		d := dice{rand.New(rand.NewPCG(seed, 2))}
 		second := d.between(11, 14)
 		third := second + d.between(9, 14)

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"slices"
+	"sort"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
@@ -10,7 +11,9 @@ import (
 
 // World is a timeline, indexed for the questions that resolvers ask. It is safe for concurrent use.
 type World struct {
+	// The Timeline is Planned with its history, so their sets have different places.
 	*keyset.Timeline
+	Planned *keyset.Timeline
 	// Served holds what each site serves.
 	Served []Served
 	// eras holds the first of each run of sets with the same keys, and eraOf each set's place in that list.
@@ -65,8 +68,10 @@ const NoSet = -1
 const blockBits = 16
 
 // NewWorld indexes a timeline.
-func NewWorld(t *keyset.Timeline) *World {
-	w := &World{Timeline: t, fastest: keyset.Never, validity: t.Sets[0].Expiration - t.Sets[0].Inception}
+func NewWorld(planned *keyset.Timeline) *World {
+	t := planned.WithHistory()
+	w := &World{Timeline: t, Planned: planned, fastest: keyset.Never}
+	w.validity = t.Sets[0].Expiration - t.Sets[0].Inception
 	for i, site := range t.Sites {
 		w.fastest, w.slowest = min(w.fastest, site.Propagation), max(w.slowest, site.Propagation)
 		w.Served = append(w.Served, servedBy(t, i))
@@ -117,10 +122,10 @@ func servedBy(t *keyset.Timeline, site int) (s Served) {
 
 // At returns the place of the stretch that holds a second.
 func (s *Served) At(now int64) int {
-	i := 0
-	if now >= 0 {
-		i = int(s.stretchOfBlock[min(now>>blockBits, int64(len(s.stretchOfBlock)-1))])
+	if now < 0 {
+		return sort.Search(int(s.stretchOfBlock[0]), func(i int) bool { return s.Stretches[i].To > now })
 	}
+	i := int(s.stretchOfBlock[min(now>>blockBits, int64(len(s.stretchOfBlock)-1))])
 	for s.Stretches[i].To <= now {
 		i++
 	}

@@ -1,0 +1,97 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// warmUp gives a running resolver the key set and the timers that its past has left it with.
+func (p *past) warmUp() {
+	if p.life.clockSetAt == keyset.Never && p.oversleeps() > 0 && p.lastStart()+p.oversleeps() > 0 && !p.cacheAwake {
+		p.warmUpAsleep()
+		return
+	}
+	home := int(p.route.Home)
+	ttl := p.World.Sets[p.served(home, -1)].TTL
+	fetched := p.lastRenewal(p.since, ttl, 0)
+	var got reply
+	switch {
+	case len(p.Upstreams) == 0 || p.asksRoot(-1, &got) || got.set == NoSet:
+		p.receive(home, fetched, &got)
+	case p.profile.CappedTTL(ttl) == ttl: // Its copy ends with its cache's.
+		fetched = -1
+	}
+	if p.retrying && p.heldUnsound && got.timely && p.life.clockSetAt == keyset.Never { // It has yet to ask again.
+		got.set, got.timely = p.heldSet, p.timely(&p.World.Sets[p.heldSet], fetched)
+	}
+	p.recallFetch(fetched, &got)
+
+	timers := &p.Timers.Fetch
+	// Copies that end with their signature are in step, whatever their age.
+	atRandom := p.cache.byProbes || timers[Refetch].Due == fetched+p.cache.period
+	if p.automatic && !p.store.Off && p.cache.secure() {
+		probed, probeCycle := p.lastProbe(p.since, ttl, 0), p.probeCycle(ttl)
+		timers[Probe].Due = min(probed+probeCycle, p.holdDownWake(probed))
+		atRandom = atRandom && timers[Probe].Due == probed+probeCycle
+	}
+	p.entry.atRandom = atRandom && p.since == keyset.Always
+	p.recallFailure()
+	for kind := range timers {
+		// A timer that would have run out already is somewhere in its cycle.
+		if f := &timers[kind]; f.Due < 0 {
+			f.Due = p.key.For(purposeAge).Below(2+int64(kind), max(f.Due-fetched, 1))
+		}
+	}
+	if p.stalled || p.asleepUntil > 0 {
+		p.putProbeOff(-1, max(p.asleepUntil, 0))
+	}
+	if p.stalled {
+		timers[Probe].Due = keyset.Never
+	}
+}
+
+// warmUpAsleep is for one that still goes by the timers of its last start, which may lie before the first set.
+func (p *past) warmUpAsleep() {
+	w, fetched := p.World, p.lastStart()
+	got := p.first.chosen
+	got.expires = keyset.Never
+	p.awaitClock(fetched)
+	p.recallFetch(fetched, &got)
+	p.setClock(-1)
+	p.cache.antique = p.cache.held &&
+		w.resigned(&w.Sets[0], fetched).Expiration < min(w.Sets[0].Expiration, p.Timers.Expires)
+	for kind := range p.Timers.Fetch {
+		p.Timers.Fetch[kind].Due = max(p.Timers.Fetch[kind].Due, 0)
+	}
+	if p.resumesAt != keyset.Never && !p.store.Off {
+		p.Timers.Fetch[Probe].Due = population.Cycle{First: p.resumesAt, Every: p.probeCycle(p.first.set.TTL)}.From(0)
+	}
+}
+
+// recallFetch fills the cache. The anchors have had this fetch, and whatever came after it.
+func (p *past) recallFetch(at int64, got *reply) {
+	kind, recalled := Refetch, p.store
+	if p.automatic {
+		kind = Probe
+	}
+	p.conclude(kind, at, got)
+	p.store = recalled
+}
+
+// recallFailure leaves one whose fetches have begun to fail with what is left of its last set, or else retrying.
+func (p *past) recallFailure() {
+	refetch := &p.Timers.Fetch[Refetch]
+	switch unserved := p.unserved != verdict.NoCause; {
+	case unserved && p.heldUntil >= 0:
+		if p.cache.secure() {
+			p.cache.byProbes = false
+			p.Timers.Expires, *refetch = p.heldUntil, Fetch{Due: p.heldUntil}
+		}
+	case p.retrying && unserved:
+		p.hold(-1, new(noReply(p.unserved)), p.unserved, 0)
+		*refetch = Fetch{Due: p.retryAt}
+	case p.retrying && !p.cache.secure():
+		*refetch = Fetch{Due: p.retryAt}
+	}
+}
