@@ -2,6 +2,7 @@ package up_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/cli"
+	"halvard.example/rollcall/internal/deploy/up"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/report"
 )
@@ -44,6 +46,9 @@ func start(t *testing.T, args ...string) *process {
 	p := &process{Cmd: exec.Command(self, args...)}
 	p.Env = append(os.Environ(), asCommand+"=1", "ROLLCALL_CLUSTER=")
 	p.Stdout, p.Stderr = &p.stdout, &p.stderr
+	// When the shell that started the tests ends, the system wakes all stopped processes of their group.
+	p.SysProcAttr = cmp.Or(up.DieWithParent(), &syscall.SysProcAttr{})
+	p.SysProcAttr.Setsid = true
 	if err := p.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +70,7 @@ func (p *process) stop(signal syscall.Signal) int {
 func (p *process) expect(t *testing.T, code int) []byte {
 	t.Helper()
 	if got := p.wait(); got != code {
-		t.Fatalf("%v: exit code %d, want %d\n%s", p.Args[1:], got, code, &p.stderr)
+		t.Fatalf("%v: exit code %d, want %d\n%s%s", p.Args[1:], got, code, &p.stdout, &p.stderr)
 	}
 	return p.stdout.Bytes()
 }
