@@ -16,6 +16,8 @@ type Signals struct {
 	// Keys were compared. Fewer sources held those in Lagging than was forecast, by more than chance explains.
 	Keys    []string `json:"keys"`
 	Lagging []string `json:"lagging,omitempty"`
+	// Inconclusive has the keys that do not lag, but of which the day is no good news either.
+	Inconclusive []string `json:"inconclusive,omitempty"`
 	// Parts is set if it sums up several findings. The other fields then hold what stands of those:
 	// if several lag, their last day, most sources and all keys.
 	Parts []Signals `json:"findings,omitempty"`
@@ -24,7 +26,8 @@ type Signals struct {
 // Equal reports whether two findings say the same.
 func (s Signals) Equal(other Signals) bool {
 	return s.Day.Equal(other.Day) && s.Sources == other.Sources && slices.Equal(s.Keys, other.Keys) &&
-		slices.Equal(s.Lagging, other.Lagging) && slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
+		slices.Equal(s.Lagging, other.Lagging) && slices.Equal(s.Inconclusive, other.Inconclusive) &&
+		slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
 }
 
 // Lags reports whether any key lags. It is false of nil.
@@ -42,7 +45,7 @@ func (s Signals) Each() []Signals {
 // That is every lag that no news has lifted or, without any, the finding of the last day. It is nil without findings.
 //
 // Few sources show no gap whatever they hold, and withholding evidence must not help. So a key's lag gives way
-// only to a finding in which that key does not lag, which is as recent, and has at least half as many sources.
+// only to a finding that is good news of that key, which is as recent, and has at least half as many sources.
 func Standing(findings []Signals) *Signals {
 	var days, lags []Signals
 	for _, found := range findings {
@@ -100,7 +103,8 @@ func (s Signals) leftAfter(later []Signals) Signals {
 			if slices.Contains(news.Lagging, key) {
 				return news.Sources >= s.Sources
 			}
-			return slices.Contains(news.Keys, key) && news.Sources >= s.Sources-s.Sources/2
+			return slices.Contains(news.Keys, key) && !slices.Contains(news.Inconclusive, key) &&
+				news.Sources >= s.Sources-s.Sources/2
 		})
 	}
 	left := s
@@ -122,6 +126,9 @@ func (s Signals) String() string {
 	}
 	if s.Lags() {
 		return signals + " lag the forecast for " + strings.Join(s.Lagging, " and ")
+	}
+	if len(s.Inconclusive) > 0 {
+		return signals + " do not lag the forecast, but are inconclusive for " + strings.Join(s.Inconclusive, " and ")
 	}
 	return signals + " do not lag the forecast"
 }

@@ -88,24 +88,12 @@ func (a *app) diff(ctx context.Context, before, after *records.Run, query analys
 	}
 	return a.print(diff, func(s *screen) {
 		drawDiff(s, diff, before.Seed != after.Seed)
-		drawSeedsLeftOut(s, before, after)
 		drawOtherSeeds(s, before, after)
 		if slices.ContainsFunc(diff.Phases, becomesGo) {
 			drawPremises(s, after.Premises())
 		}
 		a.suggest(s, afterDiff(diff, query)...)
 	})
-}
-
-func drawSeedsLeftOut(s *screen, before, after *records.Run) {
-	var seeds []string
-	for _, seed := range slices.DeleteFunc(before.OtherSeeds(), after.HasSeed) {
-		seeds = append(seeds, fmt.Sprint(seed))
-	}
-	if len(seeds) > 0 {
-		s.textf("Run %s was not judged on seed %s, so the decisions are compared without that.",
-			after.Name, strings.Join(seeds, " or "))
-	}
 }
 
 func drawOtherSeeds(s *screen, runs ...*records.Run) {
@@ -157,7 +145,10 @@ func drawDiff(s *screen, diff *analysis.Diff, otherSeed bool) {
 		if p.Forecast {
 			step += " (forecast)"
 		}
-		if p.DecisionBefore != p.DecisionAfter {
+		if p.OnOtherSeeds {
+			s.textf("The decisions on %s, %s and %s, differ only by seeds that the runs do not share.",
+				step, p.DecisionBefore, p.DecisionAfter)
+		} else if p.DecisionBefore != p.DecisionAfter {
 			s.line("The decision on "+step+" changes from ", decisionCell(p.DecisionBefore),
 				" to ", decisionCell(p.DecisionAfter), ".")
 		}

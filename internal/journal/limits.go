@@ -73,9 +73,10 @@ func (c Command) checkLimits() error {
 		err = cmp.Or(err, checkLength("reason", c.Amend.Reason, MaxNoteBytes))
 	}
 	if c.Observe != nil {
-		keys := strings.Join(slices.Concat(c.Observe.Signals.Keys, c.Observe.Signals.Lagging), " ")
+		found := c.Observe.Signals
+		keys := strings.Join(slices.Concat(found.Keys, found.Lagging, found.Inconclusive), " ")
 		err = cmp.Or(err, checkLength("list of keys", keys, MaxNoteBytes))
-		parts, _ := json.Marshal(c.Observe.Signals.Parts) // If that fails, so does Encode.
+		parts, _ := json.Marshal(found.Parts) // If that fails, so does Encode.
 		err = cmp.Or(err, checkLength("finding", string(parts), maxFindingBytes))
 	}
 	return err

@@ -21,8 +21,8 @@ type Difference struct {
 	Fields  []string
 	// Unassumed counts those that have lost a hopeful assumption, with neither an answer nor a newer observation.
 	Unassumed int64
-	// LastInstall is the latest install of any resolver that joins, or whose installs or candidates differ, unless
-	// its own evidence is later. It is zero if there is none after the plan's start.
+	// LastInstall is the latest install of any resolver that joins, whose installs or candidates differ, or whose
+	// evidence is taken back to before it, unless its own evidence is later. It is zero without one after the start.
 	LastInstall int64
 	// Profiles and Mends are set if those differ.
 	Profiles, Mends bool
@@ -36,6 +36,9 @@ func (d Difference) OnlyObserved() bool {
 	return d.Left+d.Joined+d.Altered == 0 && !d.Profiles && !d.Mends
 }
 
+// MayInstall reports whether LastInstall may be later on another seed.
+func (d Difference) MayInstall() bool { return d.Joined > 0 || d.fields&installing != 0 }
+
 // A fieldSet has a bit for each field, and one for the group.
 type fieldSet uint64
 
@@ -44,6 +47,8 @@ const (
 	// observation holds the fields that observed_at dates.
 	observation fieldSet = 1<<fieldObservedAt | 1<<fieldLearned | 1<<fieldAnchors | 1<<fieldAnchorForm |
 		1<<fieldSeenBefore
+	// installing holds those that can bring an install.
+	installing fieldSet = 1<<fieldInstalls | 1<<fieldCandidates
 )
 
 // Compare finds the Difference between two rosters whose plans have the same start.
@@ -156,7 +161,8 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 				unassumed(&was.cells, &is.cells) {
 				d.Unassumed++
 			}
-			if differing&(1<<fieldInstalls|1<<fieldCandidates) != 0 {
+			if differing&installing != 0 ||
+				differing&observation != 0 && is.lastInstall(j, &room) > was.lastInstall(i, &room) {
 				d.LastInstall = max(d.LastInstall, is.lastInstall(j, &room))
 			}
 		}

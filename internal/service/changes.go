@@ -31,7 +31,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if err != nil {
 		return amend, err
 	}
-	resolvers, promised, err := l.compareResolvers(ctx, run, before, job.Roster(), amend.Population)
+	resolvers, promised, err := l.compareResolvers(ctx, run, before, after, job.Roster(), amend.Outline)
 	if err != nil {
 		return amend, err
 	}
@@ -48,25 +48,21 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 		w.loosens.add(promised, promisedInstalls, after.plan.Date(resolvers.LastInstall))
 		w.loosens.add(len(amend.Ungates) > 0, "changed the plan not to %s", strings.Join(amend.Ungates, " or "))
 	}
-	if run.Actual && amend.Model != run.Model && !run.PromisedInstalls {
-		missed, err := l.missedPromises(ctx, run)
-		if err != nil {
-			return amend, err
-		}
-		amend.Promises, w.loosens = promised || len(missed) > 0, append(w.loosens, missed...)
-	}
 	amend.Loosens, amend.Changes = w.loosens, w.others
-	return amend, nil
+	if run.Actual && (amend.Model != run.Model || amend.LastObserved.Before(run.LastObserved)) {
+		err = l.addMissedPromises(ctx, run, after.plan, &amend)
+	}
+	return amend, err
 }
 
-// compareResolvers sets a run's saved population beside a later one, which has the given hash.
+// compareResolvers sets a run's saved population beside a later one, which has the given outline.
 // A real rollover's present is its latest date performed or observed. A new mend must not act
 // before it or before the day of any saved signals, and a new install after it is promised.
 // Evidence that came before its own date may yet be taken back, so then only a step shows that an install is past.
 func (l *Local) compareResolvers(
-	ctx context.Context, run journal.Run, saved draft, later *population.Roster, hash string,
+	ctx context.Context, run journal.Run, saved, after draft, later *population.Roster, outline journal.Outline,
 ) (difference population.Difference, promised bool, err error) {
-	if hash == run.Population {
+	if outline.Population == run.Population {
 		return difference, false, nil
 	}
 	earlier, err := saved.roster(jobs.Chunks(ctx, l.store), run.Seed)
@@ -74,14 +70,18 @@ func (l *Local) compareResolvers(
 		return difference, false, err
 	}
 	difference, err = population.Compare(ctx, earlier, later)
+	if err == nil && run.Actual {
+		difference.LastInstall, err = l.lastInstall(ctx, run, saved, after, difference)
+	}
 	if err != nil || !run.Actual || !difference.Mends && difference.LastInstall == 0 {
 		return difference, false, err
 	}
-	present, performed, err := presentOf(saved, earlier, run.Saved)
+	then, err := progressOf(saved.plan, earlier, run.Saved)
 	if err != nil {
 		return difference, false, err
 	}
-	promised = difference.LastInstall > max(present, 0)
+	present, performed := then.present(), then.performed
+	promised = then.asCorrected(after.plan, outline).precedes(difference.LastInstall)
 	drill := run.Saved > 0 && journal.IsAhead(saved.plan.Time(performed), l.store.Now())
 	if !promised && !drill && difference.LastInstall > performed {
 		early, err := l.foreseen(ctx, run)

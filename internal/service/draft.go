@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // A draft is a plan and a population on their way into the journal.
@@ -134,7 +135,7 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 	if err != nil {
 		return outline, err
 	}
-	outline.Basis, err = job.Basis(outline.Users)
+	outline.Basis, err = d.basis(job, outline.Users)
 	if err != nil {
 		return outline, err
 	}
@@ -142,16 +143,22 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 		for i, step := range d.plan.Steps {
 			outline.Phases[i+1].From = d.plan.Time(step.At)
 		}
-		observed, err := job.Roster().LastObserved()
-		if err != nil {
-			return outline, err
-		}
-		if observed != keyset.Always {
-			outline.LastObserved = d.plan.Time(observed)
-		}
 	}
-	outline.Seeds, err = l.otherSeeds(ctx, d)
+	err = l.addOtherSeeds(ctx, d, &outline)
 	return outline, err
+}
+
+// basis returns what the draft's decisions rest on, on a job's seed.
+func (d draft) basis(job *engine.Job, users int64) (report.Basis, error) {
+	basis, err := job.Basis(users)
+	if err != nil || !d.actual {
+		return basis, err
+	}
+	observed, err := job.Roster().LastObserved()
+	if observed != keyset.Always {
+		basis.LastObserved = d.plan.Time(observed)
+	}
+	return basis, err
 }
 
 func phasesOf(job *engine.Job) []journal.Phase {

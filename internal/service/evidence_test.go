@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -125,6 +126,65 @@ func TestMisdatedEvidenceHidesNoPromise(t *testing.T) {
 		run := must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Population: inventory(rows)}))
 		if run.PromisedInstalls != c.promised {
 			t.Errorf("%s: promised is %v", name, run.PromisedInstalls)
+		}
+	}
+}
+
+func TestACorrectedDateUncoversThePromiseThatItHid(t *testing.T) {
+	const header, promise = "id,users,learned,observed_at,installs\n", "bank,10,,,at 30d anchors K1 K2\n"
+	for name, c := range map[string]struct {
+		// The publication is entered for one day and corrected to another, and the updates come in between.
+		published, corrected int
+		updates              []string
+		promised             bool
+	}{
+		"a step":              {35, 10, []string{promise}, true},
+		"a step, by a little": {35, 33, []string{promise}, false},
+		"another's evidence":  {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,12d,\n"}, true},
+		"that, by a little":   {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,33d,\n"}, false},
+		"its own evidence":    {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,12d,\n"}, true},
+	} {
+		cluster := servicetest.New()
+		cluster.Store.Now = func() time.Time { return planDay(50) }
+		must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "real", Plan: text(limitedPlan), Actual: true, Population: inventory(header + "host,10,,,\n"),
+		}))
+		run := must.Have(cluster.Step(t.Context(), performed("publish", c.published)))
+		for _, rows := range c.updates {
+			run = must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Update: text(header + rows)}))
+		}
+		if c.corrected != c.published {
+			correction := performed("publish", c.corrected)
+			correction.Correct, correction.Reason = true, "mistyped"
+			run = must.Have(cluster.Step(t.Context(), correction))
+		}
+		if run.PromisedInstalls != c.promised {
+			t.Errorf("%s: promised is %v", name, run.PromisedInstalls)
+		}
+	}
+}
+
+func TestAPromiseOnAnySeedCounts(t *testing.T) {
+	const bank = "groups: [{name: bank, count: 1, owner: bank, updates: manual%s}]\n"
+	for _, amended := range []string{
+		fmt.Sprintf(bank, "") + "mends: [{owners: [bank], from: 30d, add_keys: [K2], share: 50%}]",
+		fmt.Sprintf(bank, ", installs: [{at: {uniform: [0d, 20d]}, anchors: [K1, K2]}]"),
+	} {
+		promised := func(seeds ...uint64) bool {
+			cluster := servicetest.New()
+			must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
+				Run: "real", Plan: text(limitedPlan), Actual: true, Population: text(fmt.Sprintf(bank, "")), Seeds: seeds,
+			}))
+			must.Have(cluster.Step(t.Context(), performed("publish", 10)))
+			run := must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Population: text(amended)}))
+			return run.Promised || run.PromisedInstalls
+		}
+		seedOf := map[bool]uint64{}
+		for seed := range uint64(16) {
+			seedOf[promised(seed+1)] = seed + 1
+		}
+		if len(seedOf) != 2 || !promised(seedOf[false], seedOf[true]) {
+			t.Errorf("with the seeds %v of %s", seedOf, amended)
 		}
 	}
 }

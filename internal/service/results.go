@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -76,11 +77,7 @@ func (l *Local) Blocks(ctx context.Context, name, step, digest string) ([][]byte
 	if err != nil {
 		return nil, err
 	}
-	phase, err := findPhase(run.Phases, step)
-	if err != nil {
-		return nil, err
-	}
-	inputs, err := l.sealedUnder(ctx, run, phase, digest)
+	inputs, phase, err := l.sealedUnder(ctx, run, step, digest)
 	if err != nil {
 		return nil, err
 	}
@@ -90,25 +87,32 @@ func (l *Local) Blocks(ctx context.Context, name, step, digest string) ([][]byte
 	return l.compute.Blocks(ctx, inputs, phase, digest)
 }
 
-// sealedUnder returns the inputs under which a phase had a digest. A superseded
+// sealedUnder returns the inputs under which a step's phase had a digest, and its place in their plan. A superseded
 // seal counts too, so that an amendment does not break an export that has begun.
-func (l *Local) sealedUnder(ctx context.Context, run journal.Run, phase int, digest string) (journal.Inputs, error) {
-	step := run.Phases[phase].Step
-	if seal := run.Phases[phase].Latest(); seal != nil && seal.Digest == digest {
-		return run.Inputs, nil
+func (l *Local) sealedUnder(
+	ctx context.Context, run journal.Run, step, digest string,
+) (_ journal.Inputs, phase int, _ error) {
+	phase, unknown := findPhase(run.Phases, step)
+	if seal := run.Phases[phase].Latest(); unknown == nil && seal != nil && seal.Digest == digest {
+		return run.Inputs, phase, nil
 	}
 	history, err := l.Journal(ctx, run.Name)
 	if err != nil {
-		return journal.Inputs{}, err
+		return journal.Inputs{}, 0, err
 	}
 	for _, entry := range slices.Backward(history.Entries) {
 		sealed := entry.Kind == journal.KindReport || entry.Kind == journal.KindForecast
 		if sealed && entry.Step == step && entry.Seal.Digest == digest {
-			return entry.Inputs, nil
+			p, err := jobs.Plan(ctx, l.store, entry.Plan)
+			if err != nil {
+				return journal.Inputs{}, 0, err
+			}
+			return entry.Inputs, p.StepIndex(step) + 1, nil // The baseline is no step, and comes first.
 		}
 	}
-	return journal.Inputs{}, fault.Refusedf("the phase %s of run %s was never sealed with that digest", step, run.Name).
-		WithFix("`rollcall report --json` shows its digest")
+	return journal.Inputs{}, 0, cmp.Or[error](unknown,
+		fault.Refusedf("the phase %s of run %s was never sealed with that digest", step, run.Name).
+			WithFix("`rollcall report --json` shows its digest"))
 }
 
 // Explain implements Service.

@@ -28,21 +28,33 @@ func (r RehearseRequest) splitSeeds() (own uint64, others []uint64, err error) {
 	return r.Seeds[0], r.Seeds[1:], nil
 }
 
-// otherSeeds outlines a draft that has been checked on its other seeds.
-func (l *Local) otherSeeds(ctx context.Context, d draft) ([]journal.OtherSeed, error) {
+// addOtherSeeds outlines a draft that has been checked on its other seeds. What the decision rests on with any of them
+// goes into the run's basis, since it needs a go on all.
+func (l *Local) addOtherSeeds(ctx context.Context, d draft, outline *journal.Outline) error {
 	if len(d.seeds) == 0 {
-		return nil, nil
+		return nil
 	}
-	seeds := make([]journal.OtherSeed, len(d.seeds))
-	return seeds, parallel.Each(ctx, len(seeds), func(i int) error {
+	seeds, bases := make([]journal.OtherSeed, len(d.seeds)), make([]report.Basis, len(d.seeds))
+	err := parallel.Each(ctx, len(seeds), func(i int) error {
 		job, err := engine.NewJob(d.plan, d.manifest, l.chunks(ctx, d), d.seeds[i])
 		if err != nil {
 			return err
 		}
 		seeds[i] = journal.OtherSeed{Seed: d.seeds[i], Phases: phasesOf(job)}
 		seeds[i].Users, err = job.Users()
+		if err == nil {
+			bases[i], err = d.basis(job, seeds[i].Users)
+		}
 		return err
 	})
+	outline.Seeds = seeds
+	for _, basis := range bases {
+		outline.Promised = outline.Promised || basis.Promised
+		if basis.LastObserved.After(outline.LastObserved) {
+			outline.LastObserved = basis.LastObserved
+		}
+	}
+	return err
 }
 
 // Shown returns a run as its readers should see it. Only a seed's run differs: see journal.Run.Following.

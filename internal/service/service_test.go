@@ -288,6 +288,22 @@ func TestInventoryIsUploadedOnceAndBeforeItsRun(t *testing.T) {
 	}
 }
 
+func TestAForecastStaysReadableWhenStepsComeAndGo(t *testing.T) {
+	withoutRevoke, _, _ := strings.Cut(servicetest.Plan, "  - {id: revoke")
+	reviewed := strings.Replace(servicetest.Plan, "  - {id: switch", "  - {id: review, at: 50d}\n  - {id: switch", 1)
+	for _, amended := range []string{withoutRevoke, reviewed} {
+		c, actual := servicetest.New(), request("r", servicetest.Plan, "")
+		actual.Actual = true
+		must.Have(c.Rehearse(t.Context(), actual))
+		digest := c.Compute(t, "r").Phases[3].Forecast.Digest
+		want := must.Have(c.Blocks(t.Context(), "r", "revoke", digest))
+		must.Have(c.Amend(t.Context(), service.AmendRequest{Run: "r", Plan: text(amended), Reason: "why"}))
+		if got, err := c.Blocks(t.Context(), "r", "revoke", digest); err != nil || !slices.EqualFunc(got, want, slices.Equal) {
+			t.Errorf("the blocks differ: %v", err)
+		}
+	}
+}
+
 func TestASupersededForecastStaysReadable(t *testing.T) {
 	c, ctx := servicetest.New(), t.Context()
 	actual := request("r", servicetest.Plan, "")

@@ -60,7 +60,7 @@ func (l *Local) checkFinding(ctx context.Context, request SignalsRequest) error 
 		if err := checkKeys(found.Keys, p.KeyNames()); err != nil {
 			return err
 		}
-		if err := checkKeys(found.Lagging, found.Keys); err != nil {
+		if err := checkKeys(slices.Concat(found.Lagging, found.Inconclusive), found.Keys); err != nil {
 			return err
 		}
 	}

@@ -110,16 +110,20 @@ func (l *Local) correct(
 	if err != nil {
 		return journal.Run{}, err
 	}
-	was := d.plan.Date(d.plan.Steps[phase-1].At)
+	was := d.plan.Steps[phase-1].At
 	d.plan = withDates(d.plan, map[string]time.Time{step.ID: step.PerformedAt})
 	if err := checkDate(d.plan, phase-1); err != nil {
 		return journal.Run{}, err
 	}
 	amend := journal.Amend{After: run.Position(), Reason: step.Reason, Corrects: &correction}
 	amend.Loosens = []string{
-		fmt.Sprintf("corrected the date of %s from %s to %s", step.ID, was, d.plan.Date(d.plan.Steps[phase-1].At)),
+		fmt.Sprintf("corrected the date of %s from %s to %s", step.ID,
+			d.plan.Date(was), d.plan.Date(d.plan.Steps[phase-1].At)),
 	}
 	amend.Outline, err = l.outline(ctx, d.forRun(run), run.Seed)
+	if err == nil && run.Actual && d.plan.Steps[phase-1].At < was {
+		err = l.addMissedPromises(ctx, run, d.plan, &amend)
+	}
 	if err != nil {
 		return journal.Run{}, err
 	}

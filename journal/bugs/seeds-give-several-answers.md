@@ -15,3 +15,5 @@ Found by: the review of d138f83.
 **A tester of the fix found** that `diff` gave the own seed's decision as the run's, that `owners` and its page listed nobody for a no-go without naming the seed, and that `sweep` paired its worst decision with an earlier, undecided phase. They now keep to the ruling, and name the run of the seed that decides. `internal/cli/testdata/other_seeds.txtar` shows it. The `blocked_by` of a sweep is now the first phase with its decision.
 
 **A tester of the fix found** that `diff` then took any branch for a remedy if only another seed spoiled the `go`, since a branch has no other seeds. The earlier run's decisions now leave out the other seeds that the later run lacks, and `diff` says so. The later run keeps its whole ruling, so that it is never called a `go` against its report. `other_seeds.txtar` shows it.
+
+**A tester (core) found** that leaving seeds out made `diff` call the earlier run a `go` against its report, with no word of it in JSON. Each decision is now that of its report, and `on_other_seeds` marks a difference that only unshared seeds make. The same script shows it.

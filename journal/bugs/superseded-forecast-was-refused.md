@@ -11,3 +11,5 @@ Found by: the review of d138f83.
 **Test.** `TestASupersededForecastStaysReadable`.
 
 **Cost.** None.
+
+**A tester (core) found** that such a read still failed, with exit 1 or 2, if the amendment added or dropped a step. The phase's place came from the new plan and the inputs from the old. Both now come from the seal's own entry. `TestAForecastStaysReadableWhenStepsComeAndGo` shows it.

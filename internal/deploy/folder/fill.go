@@ -11,9 +11,10 @@ import (
 )
 
 // A folder that is to start with data is made inside itself, since it may be a mount point.
+// Whatever has these names is removed, so they must be none that anybody would give a folder.
 const (
-	fillingFolder = ".restoring"
-	filledFolder  = ".restored" // It is whole, and its parts are being moved out.
+	fillingFolder = ".rollcall-unfinished-restore"
+	filledFolder  = ".rollcall-unmoved-restore" // It is whole, and its parts are being moved out.
 )
 
 // parts are what a filled folder holds. The layout comes last, since it makes the folder a cluster.

@@ -37,10 +37,10 @@ func TestAFillThatWasKilledAtAnyPointCanBeRepeated(t *testing.T) {
 		draft string
 		moved []string
 	}{
-		{".restoring", nil},
-		{".restored", nil},
-		{".restored", []string{"authority"}},
-		{".restored", []string{"authority", "nodes"}},
+		{".rollcall-unfinished-restore", nil},
+		{".rollcall-unmoved-restore", nil},
+		{".rollcall-unmoved-restore", []string{"authority"}},
+		{".rollcall-unmoved-restore", []string{"authority", "nodes"}},
 	} {
 		dir := t.TempDir()
 		draft := must.Have(filledWith(filepath.Join(dir, killed.draft), "first"))
@@ -67,8 +67,19 @@ func TestAFillReplacesNoClusterEvenWithoutItsLayout(t *testing.T) {
 	if _, err := filledWith(dir, "second"); fault.KindOf(err) != fault.Refused {
 		t.Errorf("got %v", err)
 	}
-	must.Have(0, errors.Join(os.Mkdir(home.Path(".restored"), 0o700), os.Remove(home.Path("layout.json"))))
+	must.Have(0, errors.Join(os.Mkdir(home.Path(".rollcall-unmoved-restore"), 0o700), os.Remove(home.Path("layout.json"))))
 	if _, err := filledWith(dir, "second"); err == nil || string(must.Have(os.ReadFile(home.Data("file")))) != "first" {
 		t.Errorf("got %v, or the data is gone", err)
+	}
+}
+
+func TestAFillRemovesNoClusterInAFolderBelow(t *testing.T) {
+	for _, name := range []string{".restored", ".restoring"} {
+		dir := t.TempDir()
+		below := must.Have(filledWith(filepath.Join(dir, name), "first"))
+		_, _ = filledWith(dir, "second") // It may refuse.
+		if text, err := os.ReadFile(below.Data("file")); string(text) != "first" {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }

@@ -14,6 +14,13 @@ type Holding struct {
 	From    int64
 	Trusts  keyset.Keys
 	Running bool
+	// Open is set if its evidence leaves open whether it has other keys too.
+	Open bool
+}
+
+func (h Holding) differs(other Holding) bool {
+	h.From = other.From
+	return h != other
 }
 
 // A HoldingsVisitor is given a shard's i-th resolver, and the holdings of each of its behaviours.
@@ -55,11 +62,11 @@ func (j *Job) Holdings(
 func noteHoldings(holdings *[]Holding, until int64) func(int64, *resolver.Resolver) {
 	return func(now int64, r *resolver.Resolver) {
 		seen, last := r.Snapshot(now), len(*holdings)-1
-		switch held := (Holding{max(now, 0), seen.Anchors.Trusted, seen.On}); {
+		switch held := (Holding{max(now, 0), seen.Anchors.Trusted, seen.On, seen.MayHoldOthers}); {
 		case now >= until:
 		case now == 0:
 			(*holdings)[0] = held
-		case last < 0 || held.Trusts != (*holdings)[last].Trusts || held.Running != (*holdings)[last].Running:
+		case last < 0 || held.differs((*holdings)[last]):
 			*holdings = append(*holdings, held)
 		}
 	}

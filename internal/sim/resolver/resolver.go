@@ -256,7 +256,9 @@ type Snapshot struct {
 	// ObservedAt is when its anchors are next observed, and Awaited the keys that it is then seen to trust.
 	ObservedAt int64
 	Awaited    keyset.Keys
-	Doubt      Doubt
+	// MayHoldOthers is set if until then it may have had keys that Anchors lacks.
+	MayHoldOthers bool
+	Doubt         Doubt
 	// Reloaded is what Anchors was at its last start, before any fetch.
 	Anchors, Reloaded rfc5011.States
 	// HoldDownEnd is when the first unfinished hold-down ends, or keyset.Never.
@@ -278,7 +280,7 @@ func (r *Resolver) Snapshot(now int64) Snapshot {
 	}
 	s.Mends = int(r.life.mends)
 	if r.evidence.awaited {
-		s.Awaited = r.observedKeys()
+		s.Awaited, s.MayHoldOthers = r.observedKeys(), r.evidence.open
 	}
 	s.Doubt = r.whyInDoubt()
 	if r.seen != NoSet {

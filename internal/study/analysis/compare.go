@@ -54,8 +54,6 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A seed that the later run never met must not make it look like a remedy.
-	baseline := c.before.OnSeedsOf(c.after.Run)
 	var fromBefore, fromAfter []int
 	for _, later := range numbers {
 		step := c.after.Phases[later].Step
@@ -65,9 +63,12 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 			continue
 		}
 		was, is := c.before.Phases[earlier].Latest(), c.after.Phases[later].Latest()
+		from, to := c.before.RulingOn(earlier).Decision, c.after.RulingOn(later).Decision
 		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
 			Step: step, Forecast: earlier > c.before.Saved || later > c.after.Saved,
-			DecisionBefore: baseline.RulingOn(earlier).Decision, DecisionAfter: c.after.RulingOn(later).Decision,
+			DecisionBefore: from, DecisionAfter: to,
+			OnOtherSeeds: from != to && c.before.OnSeedsOf(c.after.Run).RulingOn(earlier).Decision ==
+				c.after.OnSeedsOf(c.before.Run).RulingOn(later).Decision,
 			Transitions: []*Transition{}, Examples: []Change{},
 		})
 		if c.before.Population != c.after.Population || was.Digest != is.Digest {

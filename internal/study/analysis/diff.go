@@ -51,9 +51,10 @@ type PhaseDiff struct {
 	// Forecast is set if either run is a real rollover that has yet to take the step.
 	Forecast bool `json:"forecast,omitempty"`
 	// DecisionBefore and DecisionAfter are the phase's standing against each plan's limits, on all its seeds.
-	// The first leaves out the other seeds that the later run lacks.
 	DecisionBefore report.Decision `json:"decision_before"`
 	DecisionAfter  report.Decision `json:"decision_after"`
+	// OnOtherSeeds is set if they differ only because of further seeds on which one of the runs was not judged.
+	OnOtherSeeds bool `json:"on_other_seeds,omitempty"`
 
 	// Changed counts those that are unknown in one of the runs.
 	Changed     Tally         `json:"changed"`

@@ -16,7 +16,7 @@ const falseAlarms = 0.01
 // so the tests are far from independent, and the risk is divided among them by Bonferroni's rule,
 // which needs no independence.
 func (c *Comparison) judge() {
-	threshold := falseAlarms / float64(2*len(c.Days)*len(c.Keys))
+	risk := threshold(len(c.Days), len(c.Keys))
 	c.Gaps = []Gap{}
 	for k := range c.Keys {
 		parted := ""
@@ -30,9 +30,9 @@ func (c *Comparison) judge() {
 			share.ForecastHigh = float64(share.Most) / float64(day.Resolvers)
 			lacking := day.Sources - (share.Sources - share.Mixed)
 			switch {
-			case atMost(share.Sources, day.Sources, share.Least, day.Resolvers) < threshold:
+			case atMost(share.Sources, day.Sources, share.Least, day.Resolvers) < risk:
 				share.Parts = Below
-			case atMost(lacking, day.Sources, day.Resolvers-share.Most, day.Resolvers) < threshold:
+			case atMost(lacking, day.Sources, day.Resolvers-share.Most, day.Resolvers) < risk:
 				share.Parts = Above
 			}
 			if share.Parts != "" && share.Parts != parted {
@@ -49,6 +49,20 @@ func (c *Comparison) judge() {
 	}
 	slices.SortStableFunc(c.Gaps, func(a, b Gap) int { return cmp.Compare(b.Widest, a.Widest) })
 }
+
+// clears reports whether a key's share on the day is good news, which takes more than showing no gap. The day must show
+// none by itself either, since a long log has a stricter test. And if the forecast leaves most resolvers in doubt,
+// hardly any signals could lag it, so they must reach the top of its range.
+func (d Day) clears(share Share) bool {
+	expected := share.Least
+	if 2*(share.Most-share.Least) > d.Resolvers {
+		expected = share.Most
+	}
+	return atMost(share.Sources, d.Sources, expected, d.Resolvers) >= threshold(1, len(d.Keys))
+}
+
+// threshold is the risk that is left for each of the two tests of a key on a day.
+func threshold(days, keys int) float64 { return falseAlarms / float64(2*days*keys) }
 
 // atMost is the one-sided p-value of Fisher's exact test: the chance that a sample of n has no more than k hits,
 // given that it and another sample, with otherK of otherN, come from one population. It is 1 unless

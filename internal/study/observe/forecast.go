@@ -62,8 +62,6 @@ func (l life) during(from, to int64, known keyset.Keys, signalling bool) standin
 		case b.Validation == population.Off:
 			held.add(0, 0)
 			continue
-		case b.ObservedAt > max(from, 0):
-			held.add(0, known)
 		}
 		if omitsMissing(b.Profile) {
 			held.always &= l.publishedThroughout(from, to)
@@ -73,8 +71,12 @@ func (l life) during(from, to int64, known keyset.Keys, signalling bool) standin
 			if h.From >= to {
 				break
 			}
-			if keys := h.Trusts & known; !signalling || h.Running && keys != 0 {
-				held.add(keys, keys)
+			sure, possible := h.Trusts&known, h.Trusts&known
+			if h.Open {
+				possible = known
+			}
+			if !signalling || h.Running && possible != 0 {
+				held.add(sure, possible)
 			}
 		}
 	}
@@ -176,7 +178,6 @@ func (c *comparing) turningDays(days []int, l life) []int {
 		}
 	}
 	for k, holdings := range l.holdings {
-		add(l.Behaviours[k].ObservedAt)
 		for _, h := range holdings {
 			add(h.From)
 		}

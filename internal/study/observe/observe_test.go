@@ -8,11 +8,13 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
 )
 
 // K2 appears on 11 April 2027, so a resolver that follows RFC 5011 trusts it from 11 or 12 May.
@@ -188,6 +190,49 @@ func TestNamingOneKeyHidesNoLag(t *testing.T) {
 		}
 		if diff := cmp.Diff(both.Days[0].Keys[1], one.Days[0].Keys[0]); diff != "" || one.Signals.Lags() != lags {
 			t.Errorf("with %d of 200 sources, %s\n%s", withK2, one.Signals, diff)
+		}
+	}
+}
+
+func TestALaterObservationHidesNoLag(t *testing.T) {
+	const later = "learned: [K1, K2], observed_at: 2027-05-25"
+	for fields, want := range map[string]string{
+		"users: 1": "100% true",
+		later:      "100% true",
+		later + ", seen_before: [{at: 2027-05-15, learned: [K1, K2]}]": "100% true",
+		"learned: [K1], observed_at: 2027-05-25":                       "0% false",
+		"updates: manual, anchors: [K1, K2], observed_at: 2027-05-25":  "0% to 100% false",
+	} {
+		result := must.Have(compareWith(t, servicetest.Plan, "groups: [{name: all, count: 500, "+fields+"}]",
+			day("2027-05-21", 40)))
+		if got := fmt.Sprint(result.Days[0].Forecast(result.Days[0].Keys[1]), " ", result.Signals.Lags()); got != want {
+			t.Errorf("%s: got %s, want %s", fields, got, want)
+		}
+	}
+}
+
+func TestOnlyBetterNewsLiftsALag(t *testing.T) {
+	const sure = "groups: [{name: all, count: 500}]"
+	const doubtful = "groups: [{name: all, count: 500, updates: opaque, candidates: [{software: bind}, {updates: manual}]}]"
+	days := func(withK2 int) (log string) {
+		for i := 15; i <= 30; i++ {
+			log += day(fmt.Sprint("2027-05-", i), withK2)
+		}
+		return log
+	}
+	lag := must.Have(compareWith(t, servicetest.Plan, sure, day("2027-05-15", 194))).Signals
+	for name, c := range map[string]struct {
+		population, log string
+		lifts           bool
+	}{
+		"a longer log":                {sure, days(194), false},
+		"a better log":                {sure, days(200), true},
+		"a wider forecast":            {doubtful, day("2027-05-16", 100), false},
+		"the top of a wider forecast": {doubtful, day("2027-05-16", 200), true},
+	} {
+		news := must.Have(compareWith(t, servicetest.Plan, c.population, c.log)).Signals
+		if !lag.Lags() || news.Lags() || report.Standing([]report.Signals{*lag, *news}).Lags() == c.lifts {
+			t.Errorf("%s: %s, and then %s", name, lag, news)
 		}
 	}
 }

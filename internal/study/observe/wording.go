@@ -42,6 +42,8 @@ func (c *Comparison) standing() *report.Signals {
 		for _, share := range day.Keys {
 			if share.Parts == Below {
 				found.Lagging = append(found.Lagging, share.Key)
+			} else if !day.clears(share) {
+				found.Inconclusive = append(found.Inconclusive, share.Key)
 			}
 		}
 		findings = append(findings, found)
