@@ -79,6 +79,28 @@ func TestAReplicaThatHasLostARecordStopsRatherThanHandTheLossOn(t *testing.T) {
 	}
 }
 
+// With both headers damaged, bbolt panics while it holds the lock that every transaction and its Close need.
+func TestAReplicaWhoseHeadersAreDamagedEnds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "headers", 1)
+	node, blobs := c.members[0].running.Swap(nil), randomBlobs(1, 100)
+	c.retry(func() error { return node.PutBlobs(t.Context(), blobs) })
+	file := must.Have(os.OpenFile(filepath.Join(c.members[0].dir, replica.FileName), os.O_RDWR, 0))
+	defer file.Close()
+	for _, magic := range []int64{16, 4096 + 16} {
+		must.Have(file.WriteAt([]byte{0}, magic))
+	}
+	go node.HasBlob([32]byte{})
+	select {
+	case <-node.Done():
+	case <-time.After(30 * time.Second):
+		t.Fatal("it has not ended")
+	}
+	if err := node.Close(); !errors.Is(err, disk.ErrDamaged) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 // A stuck machine holds up the Core's goroutine, as a write to a disk that hangs does.
 type stuck struct {
 	list

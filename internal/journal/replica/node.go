@@ -29,6 +29,8 @@ const (
 	blobsInFlight = 64
 	// stuckAfter is how long one turn of the Core may take before the replica no longer passes for healthy.
 	stuckAfter = 5 * time.Second
+	// abandonAfter is how long a replica waits for the users of a damaged file, whose locks bbolt may never release.
+	abandonAfter = 2 * time.Second
 )
 
 // Config describes a running replica.
@@ -99,6 +101,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	ctx, stop := context.WithCancelCause(context.Background())
 	n.stop = stop
+	n.file.OnDamage = stop
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
 	now := func() time.Time {
@@ -155,20 +158,42 @@ func describe(path string, err error) error {
 }
 
 func (n *Node) serve(ctx context.Context, path string) {
-	var senders sync.WaitGroup
-	for _, r := range n.routes {
-		senders.Go(func() { r.control.run(ctx) })
-		senders.Go(func() { r.bulk.run(ctx) })
+	defer close(n.done)
+	var failure error
+	closed := make(chan error, 1)
+	go func() {
+		var senders sync.WaitGroup
+		for _, r := range n.routes {
+			senders.Go(func() { r.control.run(ctx) })
+			senders.Go(func() { r.bulk.run(ctx) })
+		}
+		failure = n.run(ctx, n.core)
+		n.stop(failure)
+		senders.Wait()
+		n.asides.Wait()
+		closed <- n.file.Close()
+	}()
+	<-ctx.Done()
+	var abandon <-chan time.Time
+	if errors.Is(context.Cause(ctx), disk.ErrDamaged) {
+		abandon = time.After(abandonAfter)
 	}
-	if err := n.run(ctx, n.core); !errors.Is(err, context.Canceled) {
-		n.err = describe(path, err)
-		n.log.Error("the replica has stopped", "error", n.err)
+	select {
+	case err := <-closed:
+		n.err = errors.Join(n.explain(path, failure), err)
+	case <-abandon:
+		n.err = n.explain(path, context.Cause(ctx))
 	}
-	n.stop(nil)
-	senders.Wait()
-	n.asides.Wait()
-	n.err = errors.Join(n.err, n.file.Close())
-	close(n.done)
+}
+
+// explain logs why the replica has stopped, unless it was asked to.
+func (n *Node) explain(path string, cause error) error {
+	if errors.Is(cause, context.Canceled) {
+		return nil
+	}
+	err := describe(path, cause)
+	n.log.Error("the replica has stopped", "error", err)
+	return err
 }
 
 func (n *Node) run(ctx context.Context, core *Core) error {

@@ -46,6 +46,9 @@ var (
 // bbolt does not notice damage to its data pages. So each value starts with a checksum of itself and
 // its key, and the bucket's sequence number holds the XOR of all checksums, which shows a missing record.
 type File struct {
+	// OnDamage, unless nil, hears of damage that any reader finds. After that, other calls may never return.
+	OnDamage func(error)
+
 	path string
 	// replacing keeps readers off db while Shrink replaces it. The goroutine that writes need not take it.
 	replacing sync.RWMutex
@@ -339,7 +342,7 @@ func (f *File) read(look func(*bbolt.Tx) error) error {
 	f.replacing.RLock()
 	defer f.replacing.RUnlock()
 	newest := f.newest.Load()
-	return guard(func() error {
+	err := guard(func() error {
 		return f.db.View(func(tx *bbolt.Tx) error {
 			if int64(tx.ID()) < newest {
 				return errForgetful
@@ -347,6 +350,10 @@ func (f *File) read(look func(*bbolt.Tx) error) error {
 			return look(tx)
 		})
 	})
+	if f.OnDamage != nil && errors.Is(err, ErrDamaged) {
+		f.OnDamage(err)
+	}
+	return err
 }
 
 // beforeGap returns the key that comes before a missing one, or nil.
