@@ -37,6 +37,8 @@ type cluster struct {
 	service *service.Local
 	names   []string // of the coordinators, which are also their addresses
 	dials   atomic.Int64
+	// deadline ends ctx.
+	deadline *time.Timer
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -49,10 +51,14 @@ type node struct {
 	metrics                  *prometheus.Registry
 }
 
+// patience is how long a cluster may take over one story.
+const patience = 2 * time.Minute
+
 func newCluster(t *testing.T, coordinators, workers int) *cluster {
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	t.Cleanup(cancel)
+	ctx, cancel := context.WithCancel(t.Context())
 	c := &cluster{t: t, ctx: ctx, dir: t.TempDir(), store: journaltest.New(), nodes: map[string]*node{}}
+	c.deadline = time.AfterFunc(patience, cancel)
+	t.Cleanup(func() { c.deadline.Stop() })
 	for i := range coordinators {
 		c.names = append(c.names, fmt.Sprint("coordinator-", i))
 	}

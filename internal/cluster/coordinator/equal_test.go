@@ -19,7 +19,9 @@ var cases = flag.Uint64("cases", 8, "random cases to compare with the plain sche
 func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 	var clusters []*cluster
 	for _, size := range []struct{ coordinators, workers int }{{1, 1}, {1, 2}, {3, 7}} {
-		clusters = append(clusters, newCluster(t, size.coordinators, size.workers))
+		c := newCluster(t, size.coordinators, size.workers)
+		c.deadline.Stop() // Each case has its own, which leaves out the plain scheduler's time.
+		clusters = append(clusters, c)
 	}
 	for seed := range *cases {
 		example := populationtest.New(seed)
@@ -34,9 +36,11 @@ func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 		}
 		want := must(reference.Rehearse(t.Context(), job.Timeline(), job.Roster()))(t)
 		for i, c := range clusters {
+			c.deadline.Reset(patience)
 			if diff := c.differences(c.finish(name), job, want); diff != "" {
 				t.Fatalf("seed %d, cluster %d: %s\n%s", seed, i, diff, example)
 			}
+			c.deadline.Stop()
 		}
 	}
 }

@@ -13,7 +13,8 @@ type trial struct {
 	large, revoked bool
 	sites, groups  []string
 	// under and over are how far the rule is known to be out, where that is more than 5%.
-	under, over float64
+	// Where it has too few resolvers failing, fewer takes the place of under.
+	fewer, under, over float64
 }
 
 const profiles = `
@@ -123,7 +124,7 @@ var trials = []trial{
 		sites:  list("name: a, udp_per_second: 2000, changes: [{at: 2h30m, udp_per_second: 4}]")},
 	// Gloomy: the counts have a cache expire after each failed probe, even if a client has just renewed it.
 	{
-		name: "a starved site of BIND's probes", over: 1, ttl: "2h", end: "7h", sites: oneSite(1),
+		name: "a starved site of BIND's probes", over: 0.6, ttl: "2h", end: "7h", sites: oneSite(1),
 		groups: list("count: 5000, software: bind, tcp: false"),
 	},
 	{name: "an echo of Knot's probes", ttl: "2h", end: "7h",
@@ -164,15 +165,15 @@ var trials = []trial{
 		name: "a starved site of probes", ttl: "1h", end: "5h", sites: oneSite(1),
 		groups: list("count: 4000, software: unbound"),
 	},
-	// Hopeful: at two queries a second, the counts make too little of chance.
 	{
-		name: "a starved site spills", under: 0.12, ttl: "5m", end: "2h", sites: spilling,
+		name: "a starved site spills", ttl: "5m", end: "2h", sites: spilling,
 		groups: list("count: 2500, " + static + "software: patient"),
 	},
 	// Hopeful: exact timers gather the losers of lasting overload into clumps, between which the
 	// sites idle. The rule has them wait at random.
 	{
-		name: "a starved site spills, with fixed pauses", under: 0.7, ttl: "5m", end: "2h", sites: spilling,
+		name: "a starved site spills, with fixed pauses", fewer: 0.12, under: 0.7,
+		ttl: "5m", end: "2h", sites: spilling,
 		groups: list("count: 2500, " + static + "software: powerdns"),
 	},
 	// Gloomy: those who meet in one second drift apart, but the counts have them meet at random for ever.
@@ -182,7 +183,7 @@ var trials = []trial{
 	},
 	// Gloomy: a resolver whose probe and refetch both fail is counted as two.
 	{
-		name: "probes in step beside a short TTL", over: 0.15, ttl: "20m", end: "4h", sites: oneSite(28),
+		name: "probes in step beside a short TTL", over: 0.1, ttl: "20m", end: "4h", sites: oneSite(28),
 		groups: list("count: 4000, software: rfc5011, restarts: [{at: {uniform: [2h, 2h3m]}}]"),
 	},
 	{name: "losers come back in step to a site that is full anyway", ttl: "12h", end: "8h", sites: oneSite(60),

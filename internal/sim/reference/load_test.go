@@ -1,8 +1,6 @@
 package reference_test
 
 import (
-	"cmp"
-	"math"
 	"testing"
 
 	"halvard.example/rollcall/internal/sim/reference"
@@ -11,14 +9,14 @@ import (
 )
 
 // loadErrors holds how far the rule's load is known to be out, where that is more than 5% of the queries.
+// Each excuses only its own direction.
 var loadErrors = map[string]float64{
-	"a starved site spills, with fixed pauses": 0.3, // the only one that is too low
+	"a starved site spills, with fixed pauses": -0.3,
 	"chance overloads a small site":            0.3,
-	"retries over UDP starve TCP":              0.3,
+	"retries over UDP starve TCP":              0.2,
 	"retries keep a site down":                 0.2,
-	"a starved site of BIND's probes":          0.55,
-	"BIND's probes beside a short TTL":         0.15,
-	"an outage ends":                           0.2,
+	"a starved site of BIND's probes":          0.4,
+	"an outage ends":                           0.1,
 }
 
 // meanLoad holds the queries of a whole plan, as a mean over the seeds.
@@ -57,8 +55,9 @@ func (m meanLoad) addPlayed(phases [][][keyset.Transports]reference.Queries) {
 func (c trial) loadsAgree(t *testing.T, rule, played meanLoad) {
 	t.Helper()
 	for at, want := range played {
-		got, margin := rule[at], cmp.Or(loadErrors[c.name], 0.05)*want.offered
-		if math.Abs(got.offered-want.offered) > margin || math.Abs(got.dropped-want.dropped) > margin {
+		got, known := rule[at], loadErrors[c.name]
+		offered, dropped := got.offered-want.offered, got.dropped-want.dropped
+		if min(offered, dropped) < min(known, -0.05)*want.offered || max(offered, dropped) > max(known, 0.05)*want.offered {
 			t.Errorf("%+v: %.0f of %.0f dropped by the rule, %.0f of %.0f played",
 				at, got.dropped, got.offered, want.dropped, want.offered)
 		}

@@ -1,0 +1,15 @@
+# Tests that were bent, or never checked
+
+Each was read by somebody who had not written it. `TestEveryRound` is in [the fault test](fault-test.md#faults-that-follow-the-runs-progress).
+
+| Test | Finding | Done |
+|---|---|---|
+| Two capacities that d427a21 lowered from 10 to 5 | The retrials' test went with the retrials (31600cf). `unconfirmed.txtar` has 10 again, and its `go` is now played. Seeds 1 to 12 all give `undecided` and `played-worse`, so it sits on no edge. | Nothing. |
+| The staged case that could be 12% too hopeful | It is within 2%. | The allowance is gone. |
+| The one that could be 70% too hopeful | Its seconds of failure are 65% too low, which is a known issue with a test that is expected to fail. But the 70% also covered its count of failing resolvers, which is 10% too low. | That count may be 12% too low. |
+| The one that allows too few queries | It is the same case, at 26% to 28%. All seven allowances for the load excused either direction, so six cases could have become too hopeful unseen. | Each has a sign. One is gone, and three are narrower. So are two for harm that is too gloomy. |
+| The excused storm, `one-cache-decides` | No known storm is excused any more: none may be a `go`, whether it is played or too large for that. | Nothing. |
+| The planted repeated result | After the merging it reached only a relay's sum. 0341cad added a second that reaches the leader's. The dispatcher's own tests also fail with either. | Nothing. |
+| `link_test` | The least work worth sharing fell from 100 to 40 ms, and the test had lost its edge on one side. 0341cad put that back: it fails at 100 ms and at 20. | Nothing. |
+| `pool_test` | A conflict is now reported when its round ends, so the test waits for that. No result is used sooner. It fails if the doubles are not compared, and `await` checks both ways of adding up. | Nothing. |
+| `TestRecordsEqualThePlainSchedulers` under `-race` on four cores | It still failed. Two minutes had to do for eight cases on three clusters and for the plain scheduler, so no large `-cases` could pass either. | Each cluster has two minutes for each case, counted once the plain scheduler has ended. The limit only ends a hang, and the comparison is unchanged. |
