@@ -57,6 +57,9 @@ func Await(ctx context.Context, s Service, run journal.Run, wait Wait) (journal.
 				run.Name, next.Run.Model).
 				WithFix("judge it anew with `rollcall amend %s --new-model`", display.Argument(run.Name))
 		}
+		if next.Fraction == 0 && next.Run.Head == last.Run.Head { // No coordinator has answered in time.
+			next.Fraction = last.Fraction
+		}
 		if wait.Show != nil {
 			wait.Show(next)
 		}

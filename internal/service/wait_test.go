@@ -3,6 +3,7 @@ package service_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,5 +45,31 @@ func TestAWaitEndsOnceNobodyHasComputedForLong(t *testing.T) {
 				t.Errorf("%v after a solve of %v: %v", idle, solves, err)
 			}
 		})
+	}
+}
+
+// fitful is a cluster whose coordinator answers in time only now and then.
+type fitful struct {
+	service.Service
+	run       journal.Run
+	fractions []float64
+}
+
+func (f *fitful) Watch(context.Context, string, uint64) (service.Progress, error) {
+	if len(f.fractions) == 0 {
+		return service.Progress{}, context.Canceled
+	}
+	next := service.Progress{Run: f.run, Fraction: f.fractions[0]}
+	f.fractions = f.fractions[1:]
+	return next, nil
+}
+
+func TestALateAnswerDoesNotSetTheProgressBack(t *testing.T) {
+	run := must.Have(servicetest.New().Rehearse(t.Context(), request("r", servicetest.Plan, "")))
+	var shown []float64
+	wait := service.Wait{Patience: time.Hour, Show: func(p service.Progress) { shown = append(shown, p.Fraction) }}
+	_, _ = service.Await(t.Context(), &fitful{run: run, fractions: []float64{0, 0.5, 0, 0.25}}, run, wait)
+	if !slices.Equal(shown, []float64{0, 0.5, 0.5, 0.25}) {
+		t.Errorf("it showed %v", shown)
 	}
 }
