@@ -6,6 +6,8 @@ import "halvard.example/rollcall/keyset"
 type Failure struct {
 	keyset.Span
 	Cause Cause
+	// MayBeUnserved is set if its caches may meanwhile give it no answers at all, which would then be the cause.
+	MayBeUnserved bool
 }
 
 // Spans returns the times of failures that are in order, whatever their causes. No two of them touch.

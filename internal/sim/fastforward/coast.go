@@ -113,7 +113,7 @@ func (p *Player) lookAhead(span keyset.Span, outages bool) {
 
 // lullOfOne returns the resolver's own place as a lull.
 func (p *Player) lullOfOne(timing resolver.Timing, outages bool) *lull {
-	failure := p.r.Failure()
+	failure := p.r.Standing()
 	return &lull{traits: traits{failure: failure, outages: outages}, members: []member{{p.node, timing, failure}}}
 }
 

@@ -24,7 +24,7 @@ type lull struct {
 
 type traits struct {
 	// failure is that of all members that are on, and not about to fetch.
-	failure verdict.Cause
+	failure resolver.Standing
 	// outages is set if the resolver may be switched off.
 	outages bool
 	// redated is set once an event may have set its anchors' times. Then any of their timers may run out at any time.
@@ -38,10 +38,13 @@ type traits struct {
 type member struct {
 	node *node
 	resolver.Timing
-	failure verdict.Cause
+	failure resolver.Standing
 }
 
 const mostMembers = 48
+
+// anyStanding is a lull's until a member shows one.
+var anyStanding = resolver.Standing{Cause: verdict.Causes}
 
 // A search finds the members of the next lull.
 type search struct {
@@ -97,7 +100,7 @@ func (s *search) nothing() placed {
 // begin takes over the members of the last lull.
 func (s *search) begin(from *lull, noticed bool) (ok bool) {
 	if noticed {
-		s.failure = verdict.Causes
+		s.failure = anyStanding
 	}
 	for _, m := range from.members {
 		switch {
@@ -192,7 +195,7 @@ func (s *search) reach(m member) (ok bool) {
 	shape := &m.node.shape
 	s.members, s.varied = append(s.members, m), s.varied || !shape.RecordsLike(s.first)
 	shows := shape.On() && !m.Urgent
-	if shows && s.failure == verdict.Causes {
+	if shows && s.failure == anyStanding {
 		s.failure = m.failure
 	}
 	return (!shows || m.failure == s.failure) && shape.DatedLike(s.first) && len(s.members) <= mostMembers

@@ -16,6 +16,9 @@ const doubt = verdict.Opaque
 func (t *Tally) AddFailures(frame *Frame, failures []verdict.Failure, users int64) {
 	for _, failure := range frame.during(failures) {
 		t.addSpan(frame, failure.Span, failure.Cause, users)
+		if frame.hidesDoubt(failure) {
+			t.addSpan(frame, failure.Span, doubt, users)
+		}
 	}
 }
 
@@ -69,8 +72,8 @@ func (t *Tally) addDisagreeing(frame *Frame, candidates [][]verdict.Failure, use
 				span.To = min(span.To, ahead[i][0].From)
 			default:
 				span.To = min(span.To, ahead[i][0].To)
-				failing += int(count(ahead[i][0].Cause != doubt))
-				counted += int(count(!frame.excepted[ahead[i][0].Cause]))
+				failing += int(count(ahead[i][0].Cause != doubt && !frame.hidesDoubt(ahead[i][0])))
+				counted += int(count(!frame.excepted[ahead[i][0].Cause] || frame.hidesDoubt(ahead[i][0])))
 			}
 		}
 		if failing == len(ahead) && (counted == failing || counted == 0) {
@@ -79,6 +82,13 @@ func (t *Tally) addDisagreeing(frame *Frame, candidates [][]verdict.Failure, use
 			t.addSpan(frame, span, doubt, users)
 		}
 	}
+}
+
+// hidesDoubt reports whether the limits leave out a failure, but would count it if the resolver's caches were failing
+// it, as they may be.
+func (f *Frame) hidesDoubt(failure verdict.Failure) bool {
+	return failure.MayBeUnserved && f.excepted[failure.Cause] &&
+		(!f.excepted[verdict.UpstreamFailing] || !f.excepted[verdict.UpstreamDown])
 }
 
 // during returns the failures that reach into the phase.

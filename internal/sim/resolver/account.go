@@ -14,6 +14,20 @@ type Ending struct {
 	serving bool
 }
 
+// Standing is why a resolver is not serving its users, as its Account has it.
+type Standing struct {
+	Cause verdict.Cause
+	// mayBeUnserved is set if its own failure hides a doubt about its caches.
+	mayBeUnserved bool
+}
+
+// Standing returns the resolver's after its last event.
+func (r *Resolver) Standing() Standing {
+	cause, f := r.failure(), &r.forwarding
+	doubted := (f.mayMiss || f.doubt == SlowCache) && !r.behaviour.ForwardFirst && !r.life.crashed
+	return Standing{cause, doubted && cause.IsFailure()}
+}
+
 // Account turns what happens to one behaviour of a resolver into a record for each phase.
 // It can be used again for another resolver. A nil Account keeps nothing.
 type Account struct {
@@ -29,14 +43,14 @@ type Account struct {
 	// on and failure have held since the second since.
 	since   int64
 	on      bool
-	failure verdict.Cause
+	failure Standing
 }
 
 func (c *Account) open(r *Resolver) {
 	if c != nil {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
-			on: r.life.on, failure: r.failure(),
+			on: r.life.on, failure: r.Standing(),
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:cap(c.Records)])
@@ -53,12 +67,12 @@ func (c *Account) reach(r *Resolver, now int64) {
 
 func (c *Account) note(r *Resolver, now int64) {
 	if c != nil {
-		c.enter(r, now, r.failure())
+		c.enter(r, now, r.Standing())
 	}
 }
 
 // enter notes the resolver's failure from a second on, and whether it is on.
-func (c *Account) enter(r *Resolver, now int64, failure verdict.Cause) {
+func (c *Account) enter(r *Resolver, now int64, failure Standing) {
 	if c != nil && (c.on != r.life.on || c.failure != failure) {
 		c.settle(r, now)
 		c.on, c.failure = r.life.on, failure
@@ -79,31 +93,38 @@ func (c *Account) credit(r *Resolver, until int64) {
 	if !c.on {
 		return
 	}
-	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure != verdict.ReadOnlyState {
+	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure.Cause != verdict.ReadOnlyState {
 		record.UsedTCP = r.World.signsLarger(r.route.Buffer, span)
 	}
 	switch {
-	case c.failure == verdict.NoCause:
+	case c.failure.Cause == verdict.NoCause:
 		if record.Cause == verdict.NoCause {
 			record.Verdict = verdict.Validates
 		}
 		return
-	case c.failure != verdict.Opaque:
+	case c.failure.Cause != verdict.Opaque:
 		if record.Verdict != verdict.Fails {
 			record.Verdict = verdict.Fails
-			record.Cause = c.failure
+			record.Cause = c.failure.Cause
 			record.FirstFailure = span.From
 		}
 		record.SecondsFailing += span.To - span.From
 	case record.Verdict != verdict.Fails:
 		record.Verdict, record.Cause = verdict.Unknown, verdict.Opaque
 	}
-	last := len(c.Failures) - 1
-	if last >= 0 && c.Failures[last].To == span.From && c.Failures[last].Cause == c.failure {
-		c.Failures[last].To = until
-	} else {
-		c.Failures = append(c.Failures, verdict.Failure{Span: span, Cause: c.failure})
+	c.addFailure(verdict.Failure{Span: span, Cause: c.failure.Cause, MayBeUnserved: c.failure.mayBeUnserved})
+}
+
+// addFailure joins a failure to the last if it only prolongs that.
+func (c *Account) addFailure(next verdict.Failure) {
+	if len(c.Failures) > 0 {
+		last := &c.Failures[len(c.Failures)-1]
+		if last.To == next.From && last.Cause == next.Cause && last.MayBeUnserved == next.MayBeUnserved {
+			last.To = next.To
+			return
+		}
 	}
+	c.Failures = append(c.Failures, next)
 }
 
 func (c *Account) endPhase(r *Resolver) {
@@ -119,9 +140,9 @@ func (c *Account) endPhase(r *Resolver) {
 	if record.Verdict == verdict.Fails && len(c.Failures) > 1 {
 		c.noteLaterCauses(&record.Record)
 	}
-	record.FailingAtEnd = c.failure.IsFailure()
+	record.FailingAtEnd = c.failure.Cause.IsFailure()
 	record.Trusts = r.sureAnchors() &^ w.OtherKey()
-	record.serving = c.on && c.failure == verdict.NoCause
+	record.serving = c.on && c.failure.Cause == verdict.NoCause
 	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 && !r.evidence.open {
 		record.Risk = r.diagnose(next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)
 	}

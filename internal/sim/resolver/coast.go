@@ -3,7 +3,6 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/verdict"
 )
 
 // A start sets all timers anew. So where nothing that shows depends on them, a scheduler may have a resolver coast:
@@ -126,9 +125,6 @@ func (r *Resolver) Settle(s *Shape, now int64) {
 	r.assume(s, everywhere)
 }
 
-// Failure returns why the resolver is not serving its users, as its Account has it.
-func (r *Resolver) Failure() verdict.Cause { return r.failure() }
-
 // Routine returns until when the resolver's only Life events are notices and outages, and whether any outage is left.
 func (r *Resolver) Routine() (until int64, outages bool) {
 	b, s := r.behaviour, &r.schedules
@@ -165,7 +161,7 @@ func (r *Resolver) LastStart(before int64) population.RestartCursor {
 
 // Coast records a part of its Routine in which the resolver has some failure, or none, whenever it is on.
 // Any phase that ends there gets a record from the State as it is.
-func (r *Resolver) Coast(span keyset.Span, failure verdict.Cause) {
+func (r *Resolver) Coast(span keyset.Span, failure Standing) {
 	for now := span.From; now < span.To; now = r.schedules.next {
 		r.Account.reach(r, now)
 		if now >= r.schedules.next {
@@ -174,7 +170,7 @@ func (r *Resolver) Coast(span keyset.Span, failure verdict.Cause) {
 		if r.life.on {
 			r.Account.enter(r, now, failure)
 		} else {
-			r.Account.enter(r, now, verdict.NoCause)
+			r.Account.enter(r, now, Standing{})
 		}
 	}
 }

@@ -14,7 +14,7 @@ type Effect struct {
 	Rival    Event
 	// Shows is set if it must be recorded, and Failure is the resolver's after it.
 	Shows   bool
-	Failure verdict.Cause
+	Failure Standing
 	// InRhythm is set if it began no spell, in a resolver that is InRhythm.
 	InRhythm bool
 	// Forgets is set if the resolver lost the state of its anchors.

@@ -234,9 +234,9 @@ func (r *Resolver) trouble() verdict.Cause {
 // section 5, validation). Its users notice only if no server answers it at all.
 func (r *Resolver) lenientFailure() verdict.Cause {
 	switch trouble := r.trouble(); {
-	case trouble == verdict.RootOutage, !r.store.Off && !trouble.IsFailure():
+	case trouble == verdict.RootOutage, trouble == verdict.Overload, trouble == verdict.PacketLoss:
 		return trouble
-	case !r.store.Off && (trouble == verdict.Overload || trouble == verdict.PacketLoss):
+	case !r.store.Off && !trouble.IsFailure():
 		return trouble
 	}
 	return verdict.ValidationOff

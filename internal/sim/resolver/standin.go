@@ -41,7 +41,7 @@ type Part struct {
 func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	r := s.cast(part)
 	r.takeCue(part.Cue, now)
-	before, failure := r.Timers.Fetch, r.failure()
+	before, failure := r.Timers.Fetch, r.Standing()
 	r.openStandInEntry(now)
 	r.Step()
 
@@ -59,7 +59,7 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	if !r.Shape(now, &s.Next) || !r.readTimers(now, &before) {
 		return c, false
 	}
-	s.Failure = r.failure()
+	s.Failure = r.Standing()
 	s.Shows = s.Failure != failure || r.life.on != part.Shape.state.life.on
 	s.InRhythm, s.Forgets = !c.NewSpell, r.clock.origin != standInOrigin
 	s.changes, s.atRandom = s.Next.differences(part.Shape), part.Cue%Defeated == backAtRandom
