@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"mime/multipart"
 	"net/http"
 	"net/http/httptest"
@@ -130,6 +131,12 @@ func TestRehearseFromAForm(t *testing.T) {
 	if err := json.Unmarshal(response.Body.Bytes(), &run); err != nil || run.Name != "7" || run.Seed != 42 ||
 		run.Users != 5 {
 		t.Errorf("got %d %s", response.Code, response.Body)
+	}
+
+	twice := maps.Clone(fields)
+	twice["run"], twice["Population=@more.csv"] = "8", "id\nc\n"
+	if response := ask(mux, pki.Operator, form(t, twice)); response.Code != http.StatusBadRequest {
+		t.Errorf("a field in two letter cases gets %d %s", response.Code, response.Body)
 	}
 
 	forged := form(t, fields)

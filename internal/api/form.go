@@ -46,7 +46,7 @@ func formAsJSON(form *multipart.Reader, request reflect.Type) ([]byte, error) {
 		if err != nil {
 			return nil, fault.BadInputf("the form cannot be read: %w", err)
 		}
-		name := part.FormName()
+		name := strings.ToLower(part.FormName())
 		if _, repeated := fields[name]; repeated {
 			return nil, fault.BadInputf("the form has the field %s twice", input.Quote(name))
 		}
@@ -74,6 +74,6 @@ func formValue(request reflect.Type, name, file string, value []byte) any {
 func isText(request reflect.Type, name string) bool {
 	return slices.ContainsFunc(reflect.VisibleFields(request), func(field reflect.StructField) bool {
 		tag, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		return strings.EqualFold(tag, name) && field.Type.Kind() == reflect.String
+		return tag == name && field.Type.Kind() == reflect.String
 	})
 }

@@ -1,13 +1,13 @@
 package service
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
@@ -46,7 +46,7 @@ func readDraft(planDocument, populationDocument Document) (d draft, err error) {
 	if !isFile {
 		d.manifest, err = population.DecodeManifest(file.Data)
 		if err == nil { // A population file as an object would pass for a manifest, without most of its fields.
-			err = decodeStrictly(file.Data, new(population.Manifest))
+			err = input.DecodeJSON(file.Data, new(population.Manifest))
 		}
 		if err != nil {
 			return d, fault.BadInputf("the population is not a manifest: %w", err).
@@ -70,16 +70,10 @@ func asFile(document Document, name string) (file File, wrapped bool) {
 	if json.Unmarshal(document, &text) == nil {
 		return File{name, append([]byte{}, text...)}, true
 	}
-	if decodeStrictly(document, &file) == nil && file.Name != "" && file.Data != nil {
+	if input.DecodeJSON(document, &file) == nil && file.Name != "" && file.Data != nil {
 		return file, true
 	}
 	return File{name, document}, false
-}
-
-func decodeStrictly(document Document, v any) error {
-	decoder := json.NewDecoder(bytes.NewReader(document))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(v)
 }
 
 // over returns the draft with what it lacks taken from a run. It is refused

@@ -3,11 +3,10 @@ package wire
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // ReadBytes reads a request's whole body, which its rule has bounded.
@@ -19,7 +18,7 @@ func ReadBytes(r *http.Request) ([]byte, error) {
 	return body.Bytes(), nil
 }
 
-// ReadJSON decodes a request's body into v. An unknown field is bad input.
+// ReadJSON decodes a request's body into v. An unknown or repeated field is bad input.
 func ReadJSON(r *http.Request, v any) error {
 	body, err := ReadBytes(r)
 	if err != nil {
@@ -30,13 +29,8 @@ func ReadJSON(r *http.Request, v any) error {
 
 // DecodeJSON is ReadJSON for a body that has been read.
 func DecodeJSON(r *http.Request, body []byte, v any) error {
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(v); err != nil {
+	if err := input.DecodeJSON(body, v); err != nil {
 		return fault.BadInputf("the request is not the JSON that %s takes: %w", r.Pattern, err)
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return fault.BadInputf("the request goes on after its JSON document")
 	}
 	return nil
 }
