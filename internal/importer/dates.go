@@ -136,13 +136,18 @@ func (im *inventoryImport) publishedAt(date time.Time) []string {
 
 // firstPublished returns when a key appears, or the zero time if it has always been there.
 func (im *inventoryImport) firstPublished(name string) time.Time {
-	p := im.Plan
-	if since, late := p.Initial.PublishedSince[name]; late {
-		return p.Time(since)
+	since, _ := firstPublished(im.Plan, im.states, name)
+	return since
+}
+
+// firstPublished also reports whether any of a plan's states has the key.
+func firstPublished(p *plan.Plan, states []plan.State, name string) (since time.Time, ever bool) {
+	if at, late := p.Initial.PublishedSince[name]; late {
+		return p.Time(at), true
 	}
-	phase := slices.IndexFunc(im.states, func(s plan.State) bool { return slices.Contains(s.Published, name) })
+	phase := slices.IndexFunc(states, func(s plan.State) bool { return slices.Contains(s.Published, name) })
 	if phase <= 0 {
-		return time.Time{}
+		return time.Time{}, phase == 0
 	}
-	return p.Time(p.Steps[phase-1].At)
+	return p.Time(p.Steps[phase-1].At), true
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/dnskey"
@@ -33,6 +34,7 @@ func (im *planImport) ceremonies(files []source) error {
 			WithFix("import the bundles before and after that change apart, or write the plan's zsk by hand")
 	}
 	p.Initial = im.initial(first)
+	im.dateSigners(p, bundles)
 	for _, b := range bundles {
 		im.addStep(p, b)
 	}
@@ -140,6 +142,59 @@ func (im *planImport) initial(first bundle) plan.Initial {
 		}
 	}
 	return initial
+}
+
+// dateSigners tells the new keys from the established ones, if several sign the first bundle.
+// The base plan knows. Otherwise a key is taken to be new if it goes on signing after another has stopped.
+func (im *planImport) dateSigners(p *plan.Plan, bundles []bundle) {
+	if len(p.Initial.Sign) < 2 {
+		return
+	}
+	signers := im.state(bundles[0]).Signers
+	lasting, settled := slices.Clone(signers), len(signers) < 2
+	for _, b := range bundles {
+		left := slices.DeleteFunc(slices.Clone(lasting), func(name string) bool {
+			return !slices.Contains(im.state(b).Signers, name)
+		})
+		if len(left) > 0 {
+			lasting = left
+		}
+	}
+	for _, name := range signers {
+		switch since, known := im.publishedInBase(name); {
+		case known && since.IsZero():
+			settled = true
+		case known:
+			p.Initial.PublishedSince[name], settled = min(since.Unix()-p.Start.Unix(), 0), true
+			im.notef("%s already signs the first key set. It counts as published from %s, by the other plan.",
+				name, p.Date(p.Initial.PublishedSince[name]))
+		case len(signers) > 1 && im.isNewBeside(name, signers, lasting):
+			p.Initial.PublishedSince[name], settled = 0, true
+			im.notef("%s already signs the first key set beside an older key, so it counts as published only from "+
+				"then. Correct published_since if you know better.", name)
+		}
+	}
+	if !settled {
+		im.notef("%s sign throughout, so every resolver is taken to have each. "+
+			"If one is new, give it a published_since.", strings.Join(signers, " and "))
+	}
+}
+
+// isNewBeside is for a signer that the base plan lacks.
+func (im *planImport) isNewBeside(name string, signers, lasting []string) bool {
+	return len(lasting) < len(signers) && slices.Contains(lasting, name) ||
+		slices.ContainsFunc(signers, func(other string) bool {
+			_, known := im.publishedInBase(other)
+			return known
+		})
+}
+
+// publishedInBase is firstPublished in the base plan, if that publishes the key at all.
+func (im *planImport) publishedInBase(name string) (since time.Time, known bool) {
+	if im.Base == nil {
+		return since, false
+	}
+	return firstPublished(im.Base, im.Base.States(), name)
 }
 
 // addStep adds the step that leads to a bundle, if the bundle changes anything.

@@ -138,6 +138,42 @@ func TestResponsesBecomeSteps(t *testing.T) {
 	}
 }
 
+func TestANewKeyThatAlreadySignsIsDated(t *testing.T) {
+	a, _ := ceremonyKey('A')
+	b, _ := ceremonyKey('B')
+	both, onlyA := []string{"A", "B"}, plan.Initial{Publish: []string{"A"}, Sign: []string{"A"}}
+	dated := plan.Initial{Publish: both, Sign: both, PublishedSince: map[string]int64{"B": -input.Day}}
+	for _, c := range []struct {
+		slots      string
+		base       plan.Plan
+		want, note string
+	}{
+		{"1 A* B*,1 A B*", plan.Plan{}, "{B: 2027-01-01}", "beside an older key"},
+		{"1 A* B*,1 A* B*", plan.Plan{}, "", "sign throughout"},
+		{"1 A* B*,1 A* B*", plan.Plan{Initial: onlyA}, "{B: 2027-01-01}", "beside an older key"},
+		{"1 A* B*,1 A*", plan.Plan{Initial: dated}, "{B: 2026-11-30}", "by the other plan"},
+		{"1 A! B*,1 B*", plan.Plan{Initial: onlyA, Steps: []plan.Step{{At: input.Day, Publish: []string{"B"}}}},
+			"{B: 2026-12-02}", "by the other plan"},
+		{"1 A* B*,1 A B*", plan.Plan{Initial: plan.Initial{Publish: both, Sign: both}}, "", ""},
+		{"1 A! B*,1 B*", plan.Plan{}, "", ""},
+	} {
+		path := filepath.Join(t.TempDir(), "skr.xml")
+		if err := os.WriteFile(path, []byte(response(t, 0, strings.Split(c.slots, ",")...)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		c.base.Start, c.base.Keys = time.Date(2026, 12, 1, 0, 0, 0, 0, time.UTC), map[string]dnskey.Key{"A": a, "B": b}
+		text, err := ReadPlanText([]string{path}, PlanOptions{Base: &c.base})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, rest, _ := strings.Cut(text.YAML, "published_since: ")
+		if !strings.HasPrefix(rest, c.want) || (rest == "") != (c.want == "") ||
+			!strings.Contains(strings.Join(text.Notes, " "), c.note) {
+			t.Errorf("%s: want %q and a note with %q, got %q and\n%s", c.slots, c.want, c.note, text.Notes, text.YAML)
+		}
+	}
+}
+
 func TestResponsesThatWillNotDo(t *testing.T) {
 	good := response(t, 0, "1 A*", "1 A* B")
 	for want, files := range map[string][]string{
