@@ -151,3 +151,42 @@ func TestACallThatHealthyNodesKeepDroppingIsGivenUp(t *testing.T) {
 		t.Errorf("got %v after %d rounds, and had to be ended: %v", err, first.calls.Load(), ctx.Err() != nil)
 	}
 }
+
+func TestACallOutlastsRestartsOfItsNodes(t *testing.T) {
+	const restarts = 3
+	restarting := func() *fakeNode {
+		var down atomic.Bool
+		probed, node := make(chan struct{}), &fakeNode{}
+		node.probe = func(w http.ResponseWriter, r *http.Request) error {
+			if down.Load() {
+				return fault.Unavailablef("starting")
+			}
+			select {
+			case probed <- struct{}{}:
+			default:
+			}
+			return healthy(w, r)
+		}
+		node.call = func(w http.ResponseWriter, r *http.Request) error {
+			if node.calls.Load() > restarts {
+				return healthy(w, r)
+			}
+			down.Store(false)
+			for range 2 {
+				select {
+				case <-probed:
+				case <-r.Context().Done():
+				}
+			}
+			down.Store(true)
+			_ = healthy(w, r)
+			return context.Canceled
+		}
+		return node
+	}
+	p := serveFakes(t, restarting(), restarting())
+	p.patience = 0
+	if _, err := p.call(t.Context(), http.MethodPost, "/call", nil); err != nil {
+		t.Error(err)
+	}
+}

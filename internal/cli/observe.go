@@ -44,13 +44,8 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			if err != nil {
 				return err
 			}
-			return a.withService(cmd, func(ctx context.Context, svc service.Service) (err error) {
-				var result *observe.Comparison
-				if save {
-					result, err = a.compareAndSave(ctx, svc, args[0], given, note)
-				} else {
-					result, err = a.compareSignals(ctx, svc, args[0], given)
-				}
+			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
+				result, err := a.compareSignals(ctx, svc, args[0], observation{given, save, note})
 				if err == nil && html != "" {
 					err = a.writeSignals(ctx, svc, result, html)
 					if save && fault.KindOf(err) == fault.BadInput { // That exit code says that nothing was saved.
@@ -76,25 +71,22 @@ chance, an irreversible step of a real rollover needs --reason.`,
 	return cmd
 }
 
-func (a *app) compareSignals(
-	ctx context.Context, svc service.Service, name string, given observe.Signals,
-) (*observe.Comparison, error) {
-	run, err := a.openRecords(ctx, svc, name)
-	if err != nil {
-		return nil, err
-	}
-	return observe.Compare(ctx, run, given)
+// An observation is the signals to compare, and whether to save the finding.
+type observation struct {
+	observe.Signals
+	save bool
+	note string
 }
 
-// compareAndSave waits for a forecast that is being computed, and starts again if an amendment replaces it.
-// A refusal would be wrong then, since this may be the repeat of a command that was saved.
-func (a *app) compareAndSave(
-	ctx context.Context, svc service.Service, name string, given observe.Signals, note string,
+// compareSignals starts again if an amendment replaces the forecast, and then waits for the new one. A refusal
+// would be wrong, since this may be the repeat of a command that was saved. To save, it also waits at first.
+func (a *app) compareSignals(
+	ctx context.Context, svc service.Service, name string, o observation,
 ) (*observe.Comparison, error) {
-	run, err := svc.Run(ctx, name)
-	for err == nil {
-		result, refusal := a.saveComparison(ctx, svc, run, given, note)
-		if fault.KindOf(refusal) != fault.Refused {
+	run, err := a.currentRun(ctx, svc, name)
+	for wait := o.save; err == nil; wait = true {
+		result, refusal := a.compareOnce(ctx, svc, run, o, wait)
+		if fault.KindOf(refusal) != fault.Refused && !errors.Is(refusal, records.ErrChanged) {
 			return result, refusal
 		}
 		was := run
@@ -107,10 +99,10 @@ func (a *app) compareAndSave(
 	return nil, err
 }
 
-func (a *app) saveComparison(
-	ctx context.Context, svc service.Service, run journal.Run, given observe.Signals, note string,
+func (a *app) compareOnce(
+	ctx context.Context, svc service.Service, run journal.Run, o observation, wait bool,
 ) (_ *observe.Comparison, err error) {
-	if run.Pending() {
+	if wait && run.Pending() {
 		run, err = a.await(ctx, svc, run, patience(ctx))
 		if err != nil && (!errors.Is(err, service.ErrStalled) || run.Reported() == 0) {
 			return nil, err
@@ -120,11 +112,11 @@ func (a *app) saveComparison(
 	if err != nil {
 		return nil, err
 	}
-	result, err := observe.Compare(ctx, opened, given)
-	if err != nil {
-		return nil, err
+	result, err := observe.Compare(ctx, opened, o.Signals)
+	if err != nil || !o.save {
+		return result, err
 	}
-	return result, a.saveSignals(ctx, svc, run, result, note)
+	return result, a.saveSignals(ctx, svc, run, result, o.note)
 }
 
 func (a *app) saveSignals(

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -105,8 +106,43 @@ func TestAFindingIsComparedAgainAfterAnAmendment(t *testing.T) {
 		Log:  must.Have(signals.Parse("log", strings.NewReader("2027-05-21 source 1,2\n"))),
 		Tags: map[string]string{"1": "K1", "2": "K2"},
 	}
-	_, err := quietApp().compareAndSave(t.Context(), s, "r", given, "")
+	_, err := quietApp().compareSignals(t.Context(), s, "r", observation{given, true, ""})
 	if err != nil || must.Have(s.Run(t.Context(), "r")).Signals == nil {
 		t.Errorf("the finding is not saved: %v", err)
+	}
+}
+
+// amendedBeforeShares moves a date just before it is first asked for a run's shares.
+type amendedBeforeShares struct {
+	*servicetest.Cluster
+	t    *testing.T
+	once sync.Once
+}
+
+func (s *amendedBeforeShares) Shares(ctx context.Context, name string) ([][]byte, error) {
+	s.once.Do(func() {
+		must.Have(s.Cluster.Shares(ctx, name)) // Those of the phases that stay are then at hand.
+		later := strings.Replace(servicetest.Plan, "at: 80d", "at: 85d", 1)
+		must.Have(s.Amend(ctx, service.AmendRequest{Run: name, Plan: servicetest.Text(later)}))
+	})
+	defer s.Compute(s.t, name)
+	return s.Cluster.Shares(ctx, name)
+}
+
+func TestSignalsAreComparedAgainIfTheRunChangesWhileItIsRead(t *testing.T) {
+	given := observe.Signals{
+		Log:  must.Have(signals.Parse("log", strings.NewReader("2027-05-21 source 1,2\n"))),
+		Tags: map[string]string{"1": "K1", "2": "K2"},
+	}
+	for _, save := range []bool{false, true} {
+		s := &amendedBeforeShares{Cluster: servicetest.New(), t: t}
+		must.Have(s.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "r", Plan: servicetest.Text(servicetest.Plan), Through: "switch",
+			Population: servicetest.Text("groups: [{name: all, count: 3}]"),
+		}))
+		s.Compute(t, "r")
+		if _, err := quietApp().compareSignals(t.Context(), s, "r", observation{given, save, ""}); err != nil {
+			t.Errorf("saving is %v: %v", save, err)
+		}
 	}
 }

@@ -103,9 +103,13 @@ func (b *runRecord) amend(c Command) {
 	b.advance(c.At, c.Actor)
 }
 
-// hasWords reports whether some entry has this note and this reason. Either may be empty.
 func (b *runRecord) hasWords(note, reason string) bool {
-	return slices.ContainsFunc(b.Entries, func(e Entry) bool {
+	return History{Entries: b.Entries}.HasWords(note, reason)
+}
+
+// HasWords reports whether some entry has this note and this reason. Either may be empty.
+func (h History) HasWords(note, reason string) bool {
+	return slices.ContainsFunc(h.Entries, func(e Entry) bool {
 		return (note == "" || e.Note == note) && (reason == "" || e.Reason == reason)
 	})
 }

@@ -67,6 +67,17 @@ func TestNoStepOrCorrectionIgnoresItsSeal(t *testing.T) {
 	must.Have(c.Step(ctx, step)) // A saved step again succeeds, whatever seal it names.
 }
 
+func TestOnlyTheExactRepeatOfACorrectionPassesWithAnOldSeal(t *testing.T) {
+	c, correction := realRollover(t, soundClinic, 2), performed("publish", 11)
+	correction.Correct, correction.Reason = true, "see the minutes"
+	correction.Approval = must.Have(c.Run(t.Context(), "real")).Approval
+	must.Have(c.Step(t.Context(), correction))
+	must.Have(c.Step(t.Context(), correction))
+	correction.Note = "another note"
+	_, err := c.Step(t.Context(), correction)
+	wantKind(t, err, fault.Refused, "seal")
+}
+
 func TestASeedThatContradictsTheSeedsIsRefused(t *testing.T) {
 	for seed, want := range map[uint64]fault.Kind{0: "", 1: "", 4: "", 5: fault.BadInput, 42: fault.BadInput} {
 		both := request("r", servicetest.Plan, "baseline")

@@ -127,8 +127,11 @@ func (l *Local) correct(
 	if err != nil {
 		return journal.Run{}, err
 	}
-	if outdated != nil && amend.Inputs != run.Inputs {
-		return journal.Run{}, outdated
+	if outdated != nil {
+		history, err := l.Journal(ctx, run.Name)
+		if err != nil || amend.Inputs != run.Inputs || !history.HasWords(command.Note, step.Reason) {
+			return journal.Run{}, cmp.Or(err, outdated)
+		}
 	}
 	command.Step, command.Amend = nil, &amend
 	return decide(ctx, &d, command)

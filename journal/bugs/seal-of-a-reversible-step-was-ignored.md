@@ -13,3 +13,5 @@ A tester of the fix found that the exact repeat of a saved correction was refuse
 **Test.** `TestASavedCorrectionAgainSucceedsWithWhatItNamed`, `TestNoStepOrCorrectionIgnoresItsSeal`.
 
 **Cost.** A script that passes an old seal with a reversible step is refused.
+
+**A tester (core) found** that a correction to the same date with a new note still passed with any seal, and added an entry. Only one whose words are saved already now counts as a repeat. `TestOnlyTheExactRepeatOfACorrectionPassesWithAnOldSeal` shows it.

@@ -2,11 +2,15 @@ package records
 
 import (
 	"context"
+	"errors"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/sim/engine"
 )
+
+// ErrChanged marks a read that an amendment has overtaken.
+var ErrChanged = errors.New("changed while it was being read")
 
 // Shares returns what it takes to replay the run's complete phases, of which there is at least one.
 func (r *Run) Shares(ctx context.Context) (shares []engine.Shares, err error) {
@@ -20,7 +24,7 @@ func (r *Run) Shares(ctx context.Context) (shares []engine.Shares, err error) {
 		}
 	}
 	if len(shares) == 0 || len(shares) < r.FirstUnsealed() {
-		return nil, fault.Unavailablef("run %s changed while it was being read", r.Name).WithFix("try again")
+		return nil, fault.Unavailablef("run %s %w", r.Name, ErrChanged).WithFix("try again")
 	}
 	return shares, nil
 }

@@ -1,0 +1,13 @@
+# `observe` exited 4 if a colleague moved a date meanwhile
+
+Found by: a tester (core).
+
+**How it showed.** "Run real changed while it was being read", in 8 of 141 commands on a healthy cluster.
+
+**Cause.** It started again only after a refusal, and only with `--save`.
+
+**Fix.** It starts again whenever an amendment has overtaken it, and then waits for the new reports.
+
+**Test.** `TestSignalsAreComparedAgainIfTheRunChangesWhileItIsRead`.
+
+**Cost.** None.
