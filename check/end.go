@@ -28,7 +28,7 @@ func (c *checker) ending(zone plan.Zone, rehearsed *keyset.Timeline) {
 	}
 	step := c.plan.Steps[phase-1]
 	intended := step.At + c.plan.Propagation() + c.cachedTTL(step.At-1)
-	met := rehearsed.SoundFrom(zone, max(intended, olderSetsExpire(zone, rehearsed, step.At))-1) + 1
+	met := rehearsed.SoundFrom(zone)(max(intended, olderSetsExpire(zone, rehearsed, step.At))-1) + 1
 	if c.plan.End >= met {
 		return
 	}

@@ -16,8 +16,9 @@ func (t *Timeline) Arrival(zone plan.Zone, due int64) int64 {
 	return max(first, last)
 }
 
-// SoundFrom returns the first moment, from a given one on, at which some site answers and no bad signature is about.
-func (t *Timeline) SoundFrom(zone plan.Zone, at int64) int64 {
+// SoundFrom returns a function that finds the first moment, from a given one on, at which some site answers and no
+// bad signature is about.
+func (t *Timeline) SoundFrom(zone plan.Zone) func(at int64) int64 {
 	fastest := Never
 	for i := range t.Sites {
 		fastest = min(fastest, t.Sites[i].Propagation)
@@ -27,6 +28,10 @@ func (t *Timeline) SoundFrom(zone plan.Zone, at int64) int64 {
 		bad[i] = Span{From: span.From + fastest, To: t.Arrival(zone, span.To)}
 	}
 	bad = Merge(bad)
+	return func(at int64) int64 { return t.firstSound(bad, at) }
+}
+
+func (t *Timeline) firstSound(bad []Span, at int64) int64 {
 	for {
 		answers := Never
 		for i := range t.Sites {

@@ -75,6 +75,7 @@ func (s *Store) ResumeWith(published keyset.Keys, earlier *Store) {
 func (s *Store) Trust(keys keyset.Keys) {
 	s.Trusted |= keys & s.supported &^ s.Revoked
 	s.unsaved &^= keys
+	s.digests &^= keys
 	s.forgetPending(s.Stored())
 	s.Off = s.Off && s.Trusted == 0
 }

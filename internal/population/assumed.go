@@ -17,22 +17,32 @@ type assumption struct {
 	field int
 	// hopeful is set if a resolver may validate only because of it.
 	hopeful bool
+	// defaults are the ways to spell out what a hopeful one assumes.
+	defaults []node
 	// sentence has a place for a number of resolvers.
 	sentence string
 }
 
 var assumptions = []assumption{
-	{"users", fieldUsers, false,
+	{"users", fieldUsers, false, nil,
 		"For %s no users were given, so they count as one user each. Give users to weigh them."},
-	{"updates", fieldUpdates, true,
+	{"updates", fieldUpdates, true, []node{{shape: scalar, text: "automatic"}},
 		"For %s no state was read, and RFC 5011 is assumed to work there. Import the state."},
-	{"upstream", fieldUpstream, true,
+	{"upstream", fieldUpstream, true, []node{{shape: scalar, text: "none"}, {shape: sequence}},
 		"For %s no forwarder was identified, so a fault there may not show. Give upstream."},
 	// The gate asks no reason for these. The first is unknown once it needs a new key, and the second is usual.
-	{"learned", fieldLearned, false,
+	{"learned", fieldLearned, false, nil,
 		"For %s no state was read, so the keys that sign today are taken to be trusted there. Import the state."},
-	{"drop-ins", fieldCount, false,
+	{"drop-ins", fieldCount, false, nil,
 		"For %s the program reads a whole directory, and the copy is taken to have all of its files."},
+}
+
+// isDefault reports whether a stored value of its field is one of its defaults.
+func (a *assumption) isDefault(stored string) bool {
+	return stored != "" && slices.ContainsFunc(a.defaults, func(value node) bool {
+		encoded, err := encodeValue(a.field, &value)
+		return err == nil && encoded == stored
+	})
 }
 
 var assumedField = newAssumedField()

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -38,7 +39,7 @@ func sightingsAfter(was, is *fieldValues, start int64) (string, *fault.Error) {
 		if at, ok := s.date(start); ok && dated {
 			return at >= now
 		}
-		return s.at == next.at
+		return s.at == next.at && !next.hasTimer() // Otherwise each resolver leaves it out as it is drawn.
 	})), nil
 }
 
@@ -50,13 +51,31 @@ func (s sighting) date(start int64) (seconds int64, ok bool) {
 			return 0, false
 		}
 	}
-	entries, _ := recordsIn(s.learned, learnedEntry)
-	for _, entry := range entries {
-		if since, ok := secondsOf(entry[learnedPendingSince], start); ok {
-			seconds = max(seconds, since)
+	entries, plain := recordsIn(s.learned, learnedEntry)
+	if !plain {
+		return seconds, !s.hasTimer()
+	}
+	for i, entry := range entries {
+		if slices.ContainsFunc(entries[:i], func(e []string) bool { return e[learnedKey] == entry[learnedKey] }) {
+			continue // Only a key's first entry counts.
 		}
+		since, ok := secondsOf(entry[learnedPendingSince], start)
+		if !ok && entry[learnedPendingSince] != "" {
+			return 0, false
+		}
+		seconds = max(seconds, since)
 	}
 	return seconds, true
+}
+
+// hasTimer reports whether a pending key may put its date off.
+func (s sighting) hasTimer() bool {
+	var isTimer func(n node) bool
+	isTimer = func(n node) bool {
+		return n.name == learnedEntry.fields[learnedPendingSince].name || slices.ContainsFunc(n.children, isTimer)
+	}
+	learned, err := decodeCell(fieldLearned, cmp.Or(s.learned, noItems))
+	return err != nil || isTimer(learned)
 }
 
 // secondsOf reads a stored time that is not drawn.

@@ -28,21 +28,23 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 			is = unchanged
 		}
 	}
+	seen := is[fieldSeenBefore]
+	if given[fieldSeenBefore] == "" {
+		seen, err = sightingsAfter(&was, &is, start)
+	}
 	switch {
-	case given[fieldCandidates] != "" || was[fieldCandidates] == "":
+	case given[fieldCandidates] != "" || was[fieldCandidates] == "" || err != nil:
 	case given[fieldUpdates] != "":
 		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
 	default:
-		is[fieldCandidates], err = candidatesAfter(&was, &given, start)
+		is[fieldCandidates], err = (&rowUpdate{was: &was, given: &given, seen: seen, start: start}).candidates()
 	}
 	for f := range is {
 		if is[f] != was[f] {
 			differing |= 1 << f
 		}
 	}
-	if given[fieldSeenBefore] == "" && err == nil {
-		is[fieldSeenBefore], err = sightingsAfter(&was, &is, start)
-	}
+	is[fieldSeenBefore] = seen
 	if update.group != DefaultGroup && update.group != r.group {
 		r.group = update.group
 		differing |= groupBit
@@ -71,11 +73,19 @@ func (v *fieldValues) with(given *fieldValues) fieldValues {
 
 func (v *fieldValues) isWholeLook() bool { return v[fieldObservedAt] != "" && v[fieldAnchors] != "" }
 
-// candidatesAfter returns a row's candidates, without their own values for what an update now says of all.
-func candidatesAfter(was, given *fieldValues, start int64) (string, *fault.Error) {
-	candidates, err := decodeCell(fieldCandidates, was[fieldCandidates])
+// A rowUpdate is what a row's candidates need to know of its update.
+type rowUpdate struct {
+	was, given *fieldValues
+	// seen is the row's own seen_before afterwards.
+	seen  string
+	start int64
+}
+
+// candidates returns the row's, without their own values for what the update now says of all.
+func (u *rowUpdate) candidates() (string, *fault.Error) {
+	candidates, err := decodeCell(fieldCandidates, u.was[fieldCandidates])
 	if err == nil {
-		err = updateCandidates(&candidates, was, given, start)
+		err = u.apply(&candidates)
 	}
 	if err != nil {
 		return "", fault.From(err)
@@ -83,19 +93,19 @@ func candidatesAfter(was, given *fieldValues, start int64) (string, *fault.Error
 	return encodeValue(fieldCandidates, &candidates)
 }
 
-// updateCandidates takes a candidate, or a list or a mix of them.
-func updateCandidates(n *node, was, given *fieldValues, start int64) error {
+// apply takes a candidate, or a list or a mix of them.
+func (u *rowUpdate) apply(n *node) error {
 	isField := func(child node) bool { return slices.Contains(fieldNames, child.name) }
 	if n.shape != mapping || !slices.ContainsFunc(n.children, isField) {
 		for i := range n.children {
-			if err := updateCandidates(&n.children[i], was, given, start); err != nil {
+			if err := u.apply(&n.children[i]); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
 	isUpstream := func(name node) bool { return name.text == fieldNames[fieldUpstream] }
-	own := *was
+	own, given := *u.was, u.given
 	for i := range n.children {
 		child := &n.children[i]
 		if child.name == fieldNames[fieldAssumed] && slices.ContainsFunc(child.children, isUpstream) {
@@ -116,13 +126,11 @@ func updateCandidates(n *node, was, given *fieldValues, start int64) error {
 	if given[fieldSeenBefore] != "" {
 		return nil
 	}
-	rest := was.with(given)
-	seen, ownErr := sightingsAfter(&own, &is, start)
-	common, commonErr := sightingsAfter(was, &rest, start)
-	if err := cmp.Or(ownErr, commonErr); err != nil {
-		return err
+	seen, refusal := sightingsAfter(&own, &is, u.start)
+	if refusal != nil {
+		return refusal
 	}
-	if seen == common {
+	if seen == u.seen {
 		return nil
 	}
 	list, err := decodeCell(fieldSeenBefore, cmp.Or(seen, noItems))
@@ -148,12 +156,7 @@ func (v *fieldValues) yieldDefaults(given *fieldValues) {
 	}
 	assumed := assumedIn(given.encode())
 	for _, a := range assumptions {
-		if !a.hopeful || !slices.Contains(assumed, a.name) || v[a.field] == "" {
-			continue
-		}
-		stored, err := decodeCell(a.field, v[a.field])
-		none := stored.shape == sequence && len(stored.children) == 0 || stored.text == "none"
-		if err == nil && (none || a.field == fieldUpdates && stored.text == "automatic") {
+		if a.hopeful && slices.Contains(assumed, a.name) && a.isDefault(v[a.field]) {
 			v[a.field] = ""
 		}
 	}

@@ -14,11 +14,15 @@ import (
 // It is nil unless the phase is the last of a plan that ends too soon, with the root in order.
 func (f *Frame) Freshens() func(restart int64) bool {
 	t, zone := f.timeline, f.plan.Zone
-	if !slices.Contains(f.checkErrors, check.EndsTooSoon) || t.SoundFrom(zone, t.End-1) >= t.End {
+	if !slices.Contains(f.checkErrors, check.EndsTooSoon) {
+		return nil
+	}
+	soundFrom := t.SoundFrom(zone)
+	if soundFrom(t.End-1) >= t.End {
 		return nil
 	}
 	arrival := t.Arrival(zone, f.phase.From)
-	return func(restart int64) bool { return restart >= arrival && t.SoundFrom(zone, restart) == restart }
+	return func(restart int64) bool { return restart >= arrival && soundFrom(restart) == restart }
 }
 
 // AddFresh counts a resolver that asks the root itself, and has a restart that Freshens it.

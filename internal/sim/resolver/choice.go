@@ -176,10 +176,10 @@ func (r *Resolver) askUndecided(got *reply, choice Choice, now int64) {
 // choose returns the worst reply that a fetch can end with, if it takes so many before it gives up (tries_when_bogus).
 // One that revokes an anchor comes before all others, since from then on the resolver may reject those.
 func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
-	var best, worst, revoking *reply
+	var best, worst, revoking, doubtful *reply
 	var published, absent, disputed keyset.Keys
 	most, least := tooLarge-1, valid+1
-	useless := 0
+	useless, open := 0, 0
 	for i := range replies {
 		got := &replies[i]
 		worth := r.worth(got, now)
@@ -193,6 +193,9 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 			keys := r.World.Sets[got.set].Published
 			published, absent = published|keys, absent|^keys
 			disputed |= got.disputed
+			if !r.store.Off && signers(&r.World.Sets[got.set])&r.sureAnchors() == 0 {
+				doubtful, open = got, open+1
+			}
 		} else {
 			useless++
 		}
@@ -206,6 +209,8 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 		chosen = *revoking
 	case useless >= tries:
 		chosen = *worst
+	case useless+open >= tries && open < len(replies)-useless: // It may as well reject that one.
+		chosen = *doubtful
 	default:
 		chosen = *best
 		chosen.rejected, chosen.retried = worst.set, least < most && least != tooLarge

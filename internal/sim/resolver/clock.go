@@ -170,3 +170,11 @@ func (r *Resolver) timely(set *keyset.KeySet, now int64) bool {
 	}
 	return r.hasLeft(set, now, -r.clock.late) && !r.hasLeft(set, now, r.World.validity+r.clock.early+1)
 }
+
+// probesWakeAt returns until when its last start has put its probes off, or keyset.Always.
+func (r *Resolver) probesWakeAt() int64 {
+	if !r.profile.ProbesFollowClock || r.oversleeps() == 0 || r.life.clockSetAt != keyset.Never || r.started <= dawn {
+		return keyset.Always
+	}
+	return r.started + r.oversleeps()
+}

@@ -80,8 +80,11 @@ func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
 	// Where it may have seen another reply than this one, it is not sure to learn from it.
 	plain := got.disputed == 0 && !got.retried && !r.forwarding.rejecting &&
 		(!r.forwarding.relaying || got.upstream == None)
-	if r.automatic && plain {
+	if r.automatic && (plain || set.Revoked&r.store.Trusted != 0) { // But it may well see a revocation.
 		learnable := r.learnable(*set)
+		if !plain {
+			learnable.Published &= r.store.Trusted | r.store.Pending&^got.disputed
+		}
 		r.observe(kind, &learnable, got.timely, now)
 		r.store.Off = false // It may have had other anchors than those that were revoked.
 	}
@@ -170,16 +173,19 @@ func (r *Resolver) observationClears(doubt, phase keyset.Span) bool {
 }
 
 // adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver,
-// so it keeps its cache, and its next probe is somewhere in its cycle. But it cannot hold a set that it was only
-// assumed to verify, if it is seen without the signers.
+// so it keeps its cache, and its next probe is somewhere in its cycle, unless its probes are asleep, or have stalled
+// and nothing shows that it was mended. But it cannot hold a set whose signers it is seen to lack.
 func (r *Resolver) adoptEvidence(now int64) {
+	stalled, trusted := r.automatic && !r.store.Off && r.Timers.Fetch[Probe].Due == keyset.Never, r.store.Trusted
 	refuted := r.passObservation(now)
 	set := &r.World.Sets[r.served(int(r.route.Home), now)]
 	if !r.life.on || r.life.crashed {
 		return
 	}
-	if r.automatic && !r.store.Off {
-		r.scheduleProbe(now, r.resumedInterval(now, set.TTL), false)
+	if r.automatic && !r.store.Off && (!stalled || r.store.Trusted&^trusted != 0) {
+		usual := r.probeInterval(r.probedTTL(set.TTL), keyset.Never)
+		r.scheduleProbe(now, interval{1 + r.key.For(purposeAge).Below(now, usual), usual}, false)
+		r.Timers.Fetch[Probe].Due = max(r.Timers.Fetch[Probe].Due, r.probesWakeAt())
 	}
 	if refuted && r.cache.secure() {
 		r.Timers.Fetch[Refetch] = Fetch{Due: now}
@@ -188,10 +194,11 @@ func (r *Resolver) adoptEvidence(now int64) {
 
 // passObservation takes the one that is due, and reports whether it shows none of the signers that were assumed.
 func (r *Resolver) passObservation(now int64) (refuted bool) {
-	refuted = r.evidence.assumed && signers(r.World.signedAt(now))&r.observedKeys() == 0
+	assumed := r.evidence.assumed
+	refuted = (assumed || r.store.Off) && signers(r.World.signedAt(now))&r.observedKeys() == 0
 	if now < r.behaviour.ObservedAt {
 		r.awaitEvidence(now)
-		r.evidence.assumed = refuted
+		r.evidence.assumed = assumed && refuted
 	} else {
 		r.evidence = evidence{next: keyset.Never}
 		r.automatic = r.tracksKeys()
@@ -263,10 +270,4 @@ func (r *Resolver) holdLearned(o population.Observation) {
 			r.store.Hold(learned.Key, firstSeen, r.clock.elapsed(learned.PendingSince))
 		}
 	}
-}
-
-// resumedInterval returns the time from an observation to the next probe, which is anywhere in its cycle.
-func (r *Resolver) resumedInterval(now, ttl int64) interval {
-	usual := r.probeInterval(r.probedTTL(ttl), keyset.Never)
-	return interval{1 + r.key.For(purposeAge).Below(now, usual), usual}
 }

@@ -158,8 +158,10 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		*got = r.replyOf(offer, i)
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if offer.Antique { // Its stand-in has long expired. If this clock lets that through, the real one is open.
+			open := got.set == 0 && got.timely
+			r.thisSet()
 			a.antique = true
-			a.inDoubt, a.mayRefuse = a.inDoubt || got.timely, a.mayRefuse || got.timely
+			a.inDoubt, a.mayRefuse = a.inDoubt || open, a.mayRefuse || open
 		}
 		if offer.Choice != (Choice{}) {
 			r.askUndecided(got, offer.Choice, now)

@@ -53,22 +53,28 @@ func serviceAt(cache Upstream, now int64) pastService {
 
 // serve notes what its clients get in a span.
 func (p *past) serve(got *pastReply, span keyset.Span) {
-	p.cacheAwake = p.cacheAwake || span.From >= p.resumesAt && got.arrives() && !p.rejects(got)
 	switch {
 	case p.life.clockSetAt != keyset.Never && got.hasSet():
 		p.keepFirst(got, span)
-	case p.keepsFirstSet(span.From):
+	case p.keepsFirstSet(span.From) && !isCutOff(got.trouble):
 		got = &p.first
 	}
+	if got.hasSet() && isCutOff(p.unserved) {
+		p.retryAt = span.From // See followUpstreams.
+	}
 	service := p.serviceWith(got)
-	held, renewal := p.heldService(service, got), min(p.nextRenewal(got, span.From), span.To)
+	held, renewal := p.untilRenewed(service, got, span.From), min(p.nextRenewal(got, span.From), span.To)
 	p.keepRhythm(got, span)
 	switch {
+	case got.hasSet() && !p.unrenewed:
+		p.heldService = service
 	case got.hasSet():
-	case got.trouble == verdict.RootOutage: // It keeps its clients waiting only once its set has expired.
-		renewal, service.slow = min(p.heldUntil, span.To), true
-	default:
+	case isCutOff(got.trouble):
 		renewal = span.From
+	default: // It fails its clients only once its set has expired.
+		renewal, service.slow = min(p.heldUntil+p.route.Budget(), span.To), got.trouble == verdict.RootOutage
+		held = p.heldService
+		held.awaits |= got.set.Published &^ p.heldKeys
 	}
 	if held != service && renewal > max(span.From, dawn) {
 		p.noteGap(keyset.Span{From: span.From, To: renewal}, held)
@@ -91,16 +97,22 @@ func (p *past) serviceWith(got *pastReply) pastService {
 	return s
 }
 
-// heldService returns how a service differs until it has renewed the set that it holds.
-func (p *past) heldService(s pastService, got *pastReply) pastService {
+// untilRenewed returns how a service differs until it has renewed the set that it holds.
+func (p *past) untilRenewed(s pastService, got *pastReply, now int64) pastService {
 	switch {
+	case p.retrying && p.unserved != verdict.NoCause:
+		s.failing, s.slow = true, p.unserved == verdict.RootOutage
 	case p.heldKeys == 0:
-	case p.heldUnsound && got.sound():
+	case p.heldSpoilt && !got.spoilt(now):
 		s.failing = true
 	default:
-		s.awaits = got.set.Published &^ p.heldKeys
+		s.awaits |= got.set.Published &^ p.heldKeys
 	}
 	return s
+}
+
+func isCutOff(trouble verdict.Cause) bool {
+	return trouble == verdict.UpstreamDown || trouble == verdict.UpstreamFailing
 }
 
 // keepFirst notes the set that it holds at the end of a span before its clock is set.
@@ -129,6 +141,9 @@ func (s *pastService) keep(set *keyset.KeySet) {
 // oldestSet returns that of those which a fetch may have brought.
 func (p *past) oldestSet(got *pastReply, now int64) *keyset.KeySet {
 	w, oldest := p.World, got.set
+	if differ, _ := keyset.Within(w.discord, now); !differ {
+		return w.resigned(&oldest, now)
+	}
 	for site := range w.Sites {
 		set := w.Served[site].SetAt(now)
 		if w.inService(got.service.sites, overload.OverUDP, now)>>site&1 == 1 && w.Sets[set].From < oldest.From {

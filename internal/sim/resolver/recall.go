@@ -38,13 +38,11 @@ type slumber struct {
 	asleepUntil int64
 	// cacheAwake is set if it holds no set from before that, and stalled if its probes have stopped.
 	cacheAwake, stalled bool
-	// resumesAt is when an observation sets its probes going, or keyset.Never. The first to succeed wakes its cache.
-	resumesAt int64
 }
 
 var (
-	awake = slumber{asleepUntil: keyset.Always, resumesAt: keyset.Never}
-	woken = slumber{asleepUntil: keyset.Always, resumesAt: keyset.Never, cacheAwake: true}
+	awake = slumber{asleepUntil: keyset.Always}
+	woken = slumber{asleepUntil: keyset.Always, cacheAwake: true}
 )
 
 // recall takes the resolver through its life before the plan's start.
@@ -61,7 +59,7 @@ func (r *Resolver) recall(p *past) {
 	for now := keyset.Always; now < 0; {
 		started := p.live(now)
 		started = p.doUpkeep(now) || started
-		now = p.run(now, started, p.nextMoment)
+		now = p.run(now, started)
 	}
 	if p.adoptEvidence(0) {
 		for _, m := range r.mends[:r.life.mends] { // A state without a date does not outrank them.
@@ -93,8 +91,9 @@ func (p *past) live(now int64) (started bool) {
 	if now < p.nextMend() {
 		return started
 	}
-	if started {
-		p.run(now, true, func(now int64) int64 { return now + 1 })
+	if started && !p.life.crashed {
+		got := p.replyAt(now)
+		p.learn(&got, keyset.Span{From: now, To: now + 1}, true)
 	}
 	if !p.carryOutMends(now) {
 		return started
@@ -109,13 +108,15 @@ func (p *past) adoptEvidence(now int64) bool {
 	case p.givenAt:
 		p.takeObserved(now)
 	case p.evidence.next:
+		trusted := p.store.Trusted
 		if p.passObservation(now) && !p.retrying {
 			p.retrying, p.retryAt = true, now
+			p.cacheAwake = true
 		}
-		if p.automatic { // That sets its probes going.
-			p.slumber = slumber{asleepUntil: keyset.Always, cacheAwake: p.cacheAwake}
-			p.resumesAt = now + p.resumedInterval(now, p.World.Sets[0].TTL).now
-			p.since = keyset.Always
+		p.stalled = p.stalled && p.store.Trusted&^trusted == 0
+		if p.automatic {
+			p.asleepUntil = p.probesWakeAt()
+			p.since, p.reprobing = keyset.Always, false
 		}
 	default:
 		return false
@@ -175,7 +176,7 @@ func (p *past) nextMoment(now int64) int64 {
 	}
 	consider(p.givenAt, p.evidence.next, p.forwarding.shunsUntil, p.forwarding.fallsBackAt)
 	if p.keepsFirstSet(now) {
-		consider(p.started+p.oversleeps(), p.resumesAt)
+		consider(p.started + p.oversleeps())
 	}
 	consider(p.World.pastMoments...)
 	for _, expiry := range p.World.pastExpiries {
@@ -206,31 +207,22 @@ func (p *past) nextMoment(now int64) int64 {
 
 // run takes it through a time in which nothing changes but its anchors, and returns when that ends.
 // Its first fetch may set a timer, so only then is that known.
-func (p *past) run(now int64, started bool, end func(now int64) int64) int64 {
+func (p *past) run(now int64, started bool) int64 {
 	if !p.life.on || p.life.crashed {
-		next := end(now)
+		next := p.nextMoment(now)
 		p.noteGap(keyset.Span{From: now, To: next}, pastService{down: true})
 		return next
 	}
 	if started {
 		p.since, p.retrying = now, false
+		p.reprobing = false
+	} else if now == p.signedUntil && !p.automatic {
+		p.since = now
 	}
 	got := p.replyAt(max(now, dawn))
-	span := keyset.Span{From: now, To: end(now)}
-	if p.automatic {
-		got.seen = p.learnable(got.seen)
-		switch {
-		case span.From == keyset.Always: // One that has always been running once made a state of its image.
-			p.store.Observe(&got.seen, true, dawn)
-			p.store.MissingSince(-1) // A key that was shipped early has not been waiting for ever.
-		case got.arrives() && !p.stalled:
-			p.probe(&got, span, started)
-		}
-		if !got.arrives() || !got.seenTimely || p.stalled {
-			p.miss(p.learnable(got.set).Published)
-		}
-		p.miss(got.disputed)
-	}
+	p.hurry(&got, now)
+	span := keyset.Span{From: now, To: p.nextMoment(now)}
+	p.learn(&got, span, started)
 	if p.behaviour.AnchorRefresh.Every > 0 && !p.automatic && !p.awaitsAnchors(span.From) {
 		p.runHelper(span)
 	}
@@ -240,13 +232,36 @@ func (p *past) run(now int64, started bool, end func(now int64) int64) int64 {
 	return span.To
 }
 
+// learn takes its anchors through a span in which all fetches get the same reply.
+func (p *past) learn(got *pastReply, span keyset.Span, started bool) {
+	if !p.automatic {
+		return
+	}
+	got.seen = p.learnable(got.seen)
+	switch {
+	case span.From == keyset.Always: // One that has always been running once made a state of its image.
+		p.store.Observe(&got.seen, true, dawn)
+		p.store.MissingSince(-1) // A key that was shipped early has not been waiting for ever.
+	case p.evidence.awaited && (got.disputed != 0 || got.chosen.retried || got.afterRejecting): // Not plain.
+	case got.arrives() && !p.stalled:
+		p.probe(got, span, started)
+	}
+	if !got.arrives() || !got.seenTimely || p.stalled {
+		p.miss(p.learnable(got.set).Published)
+	}
+	p.miss(got.disputed)
+}
+
 // probe shows a set to its anchors at each probe in a span that can change them.
 func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 	now := max(span.From, dawn)
 	probes := population.Cycle{First: p.lastProbe(p.since, got.set.TTL, now+1), Every: p.probeCycle(got.set.TTL)}
 	if !started {
-		now = max(now, p.asleepUntil)
-		now = p.nextSighting(now, probes.From(now), got.set.TTL)
+		now = p.nextSighting(got.set.TTL, max(now, p.asleepUntil))
+	}
+	if _, always := p.keepsTime(&got.set); !always && got.seenTimely && p.life.clockSetAt == keyset.Never {
+		p.probeEach(got, keyset.Span{From: now, To: span.To})
+		return
 	}
 	for now < span.To {
 		before, next := p.store, now+1
@@ -262,9 +277,7 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 			return
 		}
 		switch {
-		case p.life.crashAt != keyset.Never:
-			p.life.crashed, p.life.crashAt = true, keyset.Never
-			p.noteGap(keyset.Span{From: now, To: span.To}, pastService{down: true})
+		case p.crashes(keyset.Span{From: now, To: span.To}):
 			return
 		case p.store.States != before.States:
 		case postponed == 0 && p.store.Pending&^got.seen.Published != 0 && p.store != before: // keeps_absent_pending
@@ -281,6 +294,47 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 		}
 		now = min(probes.From(next), max(p.holdDownWake(now), now+1))
 	}
+}
+
+// probeEach is probe for a clock that rejects a part of each signing cycle, so that it matters when each probe comes.
+// Of a hold-down that keeps starting again, it leaves out the middle.
+func (p *past) probeEach(got *pastReply, span keyset.Span) {
+	const most = 2000
+	w, home := p.World, &p.World.Sites[p.route.Home]
+	for n, now := 0, span.From; now < span.To; n++ {
+		set := w.resigned(&w.Sets[w.Served[p.route.Home].SetAt(now)], now-home.Propagation)
+		timely := p.timely(set, now)
+		if got.resets {
+			p.observe(Probe, &got.seen, false, now)
+		}
+		p.observe(Probe, &got.seen, timely, now)
+		if p.crashes(keyset.Span{From: now, To: span.To}) ||
+			!p.store.Seeded() && got.seen.Published&p.supported&^p.store.Stored() == 0 {
+			return
+		}
+		gap := p.reprobeCycle(got)
+		if timely {
+			left := set.Expiration - p.date(now)
+			if p.profile.ProbeIgnoresExpiry {
+				left = keyset.Never
+			}
+			gap = meanInterval(p.profile, p.probeInterval(p.probedTTL(set.TTL), left))
+		}
+		now += gap
+		if n == most {
+			now = max(now, span.To-most*input.Hour)
+		}
+	}
+}
+
+// crashes ends a daemon that has failed to write its state at the beginning of a span, and reports whether it did.
+func (p *past) crashes(span keyset.Span) bool {
+	if p.life.crashAt == keyset.Never {
+		return false
+	}
+	p.life.crashed, p.life.crashAt = true, keyset.Never
+	p.noteGap(span, pastService{down: true})
+	return true
 }
 
 // canStart reports whether the daemon starts on its disk as that is now (when_read_only).
@@ -301,7 +355,7 @@ func (w *World) signedAt(at int64) *keyset.KeySet {
 func (w *World) publishedAt(at int64) keyset.Keys { return w.signedAt(at).Published }
 
 // findPastMoments returns those before the start at which the root changes in a way that anchors may notice,
-// and apart from them those at which a set that is still served has expired.
+// and apart from them those at which a set that is served for long expires.
 func (w *World) findPastMoments() (moments, expiries []int64) {
 	for i := range w.Sites {
 		site := &w.Sites[i]
@@ -313,11 +367,15 @@ func (w *World) findPastMoments() (moments, expiries []int64) {
 		for _, outage := range slices.Concat(site.Outages[:]...) {
 			moments = append(moments, outage.From, outage.To)
 		}
+		for _, change := range slices.Concat(site.Changes[:]...) {
+			moments = append(moments, change.At)
+		}
 		stretches := w.Served[i].Stretches
 		for k, s := range stretches[:w.Served[i].At(-1)+1] {
 			set := &w.Sets[s.Set]
-			if set.Expiration+1 < s.To {
+			if set.Expiration+1 < s.To || w.lingers(set, min(s.To, 0)-1) {
 				moments, expiries = append(moments, s.To), append(expiries, set.Expiration+1)
+				moments = append(moments, edgesWithin(w.discord, keyset.Span{From: set.Expiration, To: s.To})...)
 			}
 			if k > 0 && w.eraOf[s.Set] != w.eraOf[stretches[k-1].Set] {
 				moments = append(moments, s.From)
@@ -326,4 +384,13 @@ func (w *World) findPastMoments() (moments, expiries []int64) {
 	}
 	slices.Sort(moments)
 	return slices.DeleteFunc(slices.Compact(moments), func(at int64) bool { return at >= 0 }), expiries
+}
+
+// edgesWithin returns the beginnings and ends of some spans that lie within another.
+func edgesWithin(spans []keyset.Span, within keyset.Span) (edges []int64) {
+	for at := within.From; at < min(within.To, 0); {
+		_, at = keyset.Within(spans, at)
+		edges = append(edges, min(at, within.To))
+	}
+	return edges
 }

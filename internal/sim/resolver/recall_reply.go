@@ -20,6 +20,8 @@ type pastReply struct {
 	// trouble is why it does not arrive. One that is relayed does, but only for a client that disables checking.
 	trouble verdict.Cause
 	relayed bool
+	// afterRejecting is set if it is the root's, because it rejected that of its caches.
+	afterRejecting bool
 	// chosen has the set of the timeline that is most like it.
 	chosen reply
 	// resets is set if any probe may get an unsound set instead, which restarts a hold-down.
@@ -32,7 +34,8 @@ func (got *pastReply) arrives() bool { return got.trouble == verdict.NoCause }
 
 func (got *pastReply) hasSet() bool { return got.arrives() || got.relayed }
 
-func (got *pastReply) sound() bool { return got.timely && got.set.Signers != 0 }
+// spoilt reports whether its signatures are of no use, by a clock that is right.
+func (got *pastReply) spoilt(now int64) bool { return got.set.Signers == 0 || now > got.set.Expiration }
 
 // replyAt returns what a probe gets at a moment, which may lie before the timeline's first set.
 func (p *past) replyAt(now int64) (got pastReply) {
@@ -46,7 +49,11 @@ func (p *past) replyAt(now int64) (got pastReply) {
 		}
 		if p.behaviour.ForwardFirst && p.fallsBack(now, cutOff) {
 			got = p.fromRoot(now)
-			got.seenTimely = got.seenTimely && (!rejected || !p.profile.KeepsFirstReply)
+			got.afterRejecting = rejected
+			got.service.lags, got.service.noTCP = p.forwarding.lags, p.forwarding.noTCP
+			if rejected && p.profile.KeepsFirstReply && !p.rejects(&got) {
+				got.seen, got.seenTimely = got.set, false
+			}
 		}
 	}
 	if got.hasSet() && p.allLostPPB == draw.Billion {
@@ -111,8 +118,7 @@ func (p *past) askSites(sites uint64, tries int, now int64) (chosen reply, held 
 // inService returns those of some sites that answer a try which goes a certain way.
 func (w *World) inService(sites uint64, way overload.Way, now int64) uint64 {
 	for i := range w.Sites {
-		noUDP, _ := keyset.Within(w.Sites[i].Outages[keyset.UDP], now)
-		noTCP, _ := keyset.Within(w.Sites[i].Outages[keyset.TCP], now)
+		noUDP, noTCP := isOut(&w.Sites[i], keyset.UDP, now), isOut(&w.Sites[i], keyset.TCP, now)
 		if noUDP && way&overload.OverUDP != 0 || noTCP && way&overload.OverTCP != 0 {
 			sites &^= 1 << i
 		}
@@ -120,120 +126,11 @@ func (w *World) inService(sites uint64, way overload.Way, now int64) uint64 {
 	return sites
 }
 
-// fromCaches is askUpstreams.
-func (p *past) fromCaches(now int64) pastReply {
-	var a answers
-	var sites, expired uint64
-	var kept, keptSound pastService
-	var awaited keyset.Keys
-	awaitedByAll := ^awaited
-	replies, cutOff := p.replies[:0], verdict.UpstreamDown
-	for i, upstream := range p.Upstreams {
-		var service pastService
-		p.offer = Offer{}
-		if upstream == nil {
-			service.inDoubt, service.mayRefuse = true, true
-		} else {
-			upstream.Offer(-1, &p.offer)
-			service = serviceAt(upstream, now)
-		}
-		a.down, p.offer.NoTCP = a.down || service.down, service.noTCP
-		a.add(&Service{
-			Slow: service.slow, Lags: service.lags, Leaks: service.leaks, InDoubt: service.inDoubt,
-			MayRefuse: service.mayRefuse, Roams: p.offer.Roams, NoTCP: p.offer.NoTCP,
-			Bogus: service.bogus, Failing: service.failing,
-		})
-		if service.down {
-			continue
-		}
-		if service.failing {
-			cutOff, a.failing = verdict.UpstreamFailing, true
-			continue
-		}
-		from := cmp.Or(service.sites, 1<<p.route.Home)
-		chosen, _ := p.askSites(from, 1, now)
-		got := p.replyOf(&p.offer, i)
-		got.set, got.timely = chosen.set, chosen.timely
-		got.disputed = chosen.disputed | service.lacks
-		if service.kept {
-			old := keyset.KeySet{Published: ^service.lacks, Expiration: service.expires}
-			kept.keep(&old)
-			if now >= p.rejectsFrom(service.expires) {
-				got.timely, expired = false, expired|1<<i
-			} else {
-				keptSound.keep(&old)
-			}
-		}
-		awaited, awaitedByAll = awaited|service.awaits, awaitedByAll&service.awaits
-		set := p.World.without(p.setAsOf(got.set, from, now), service.awaits|service.lacks)
-		try, snag := p.firstToCarry(&set, -1, &got)
-		if try == int64(p.route.Tries) {
-			cutOff = snag
-			continue
-		}
-		sites, a.sites = sites|from, a.sites|service.sites
-		if service.bogus && !p.disablesChecking() {
-			cutOff = verdict.UpstreamFailing
-			a.refused, a.relayed = true, got
-			continue
-		}
-		replies = append(replies, got)
-	}
-	if len(replies) > 0 && (!a.failing && !a.refused || !p.profile.TakesFirstError) {
-		cutOff = verdict.NoCause
-	}
-	cutOff = p.weighSilence(&a, cutOff, now)
-	served := cutOff == verdict.NoCause
-
-	var chosen reply
-	relayed := cutOff == verdict.UpstreamFailing && a.refused && (!a.failing || !p.profile.TakesFirstError)
-	switch at := max(now, p.World.Sets[0].From); {
-	case relayed:
-		chosen = a.relayed
-	case len(replies) == 0:
-		p.askSite(int(p.route.Home), at, &chosen)
-	case len(replies) == 1:
-		chosen = replies[0]
-	default:
-		chosen = p.askAnyUpstream(replies, at)
-	}
-	chosen.disputed |= awaited &^ awaitedByAll
-	got := p.dated(&chosen, sites, now)
-	got.set.Published &^= awaited & awaitedByAll
-	got.seen.Published &^= awaited
-	if expired != 0 && chosen.retried && p.profile.KeepsFirstReply {
-		got.seenTimely, got.seen.Published = false, got.seen.Published&^kept.lacks
-	}
-	if served && !p.store.Off && p.usable(&chosen) {
-		kept = keptSound
-	}
-	got.relayed = relayed
-	stale := (served || relayed) && expired&(1<<chosen.upstream) != 0
-	if stale {
-		got.chosen.set = int32(p.World.SetAt(kept.expires - (got.set.Expiration - got.set.From)))
-	}
-	got.trouble, got.timely = cutOff, got.timely && !stale
-	got.seenTimely = got.seenTimely && !stale
-	got.resets = a.leaks && p.profile.UnverifiedResetsTimers && p.disablesChecking()
-	got.service = pastService{
-		slow: !served && (a.slow || a.down && p.profile.PassesOnSilence), lags: a.lags || a.down || a.slow,
-		leaks: a.leaks || chosen.afterUnsound && p.profile.HandsOnFirstReply, sites: a.sites,
-		kept: kept.kept, lacks: kept.lacks, expires: kept.expires,
-		noTCP: a.noTCP, inDoubt: p.forwarding.doubt != NoDoubt, mayRefuse: p.forwarding.mayMiss,
-	}
-	return got
-}
-
-// weighSilence notes whether its caches have left it on TCP or shunning them, and returns why none serves it then.
-func (p *past) weighSilence(a *answers, cutOff verdict.Cause, now int64) verdict.Cause {
-	f := &p.forwarding
-	f.stranded = f.stranded || (a.down || a.slow) && p.canStrand(a.noTCP)
-	if f.stranded || !p.behaviour.ForwardFirst && p.shuns(now, cutOff) {
-		cutOff = verdict.UpstreamDown
-	}
-	f.cutOff, f.slow = cutOff, cutOff != verdict.NoCause && a.slow
-	p.noteAnswers(a, now)
-	return cutOff
+// isOut also counts a site that has no capacity. With any, the past has no overload.
+func isOut(site *keyset.Site, transport keyset.Transport, now int64) bool {
+	out, _ := keyset.Within(site.Outages[transport], now)
+	capacity, _ := site.CapacityAt(transport, now)
+	return out || capacity == 0
 }
 
 // dated returns the sets of a reply from some sites as they were at a moment. Its anchors see what validate shows them.
@@ -278,7 +175,17 @@ func (p *past) wasTimely(set *keyset.KeySet, now int64) bool {
 	if briefly || now > dawn && p.profile.StallsWithoutState && p.automatic && p.store.Seeded() { // This one decides.
 		return p.timely(p.World.resigned(set, now), now)
 	}
-	return now+min(p.date(0), 0) <= set.Expiration+p.clock.late && p.keptTime(set)
+	ahead := p.date(0)
+	if !p.World.lingers(set, now) {
+		ahead = min(ahead, 0)
+	}
+	sometimes, _ := p.keepsTime(set)
+	return now+ahead <= set.Expiration+p.clock.late && sometimes
+}
+
+// lingers reports whether a set that is served at a moment should by then have been replaced.
+func (w *World) lingers(set *keyset.KeySet, now int64) bool {
+	return now >= set.From+w.ResignEvery+w.slowest
 }
 
 // resigned returns a set with the dates that the signer would have given it by a moment before its own.
@@ -290,13 +197,10 @@ func (w *World) resigned(set *keyset.KeySet, now int64) *keyset.KeySet {
 	return &earlier
 }
 
-// keptTime reports whether its clock let it learn from sets like the given one. One that rejects them for a part of
-// each signing cycle still does, unless that starts its hold-downs again.
-func (p *past) keptTime(set *keyset.KeySet) bool {
-	ahead, cycle := p.date(0), p.World.ResignEvery
+// keepsTime reports whether its clock accepts sets like the given one for some of each signing cycle, and for all.
+func (p *past) keepsTime(set *keyset.KeySet) (sometimes, always bool) {
+	w, ahead := p.World, p.date(0)
 	least, most := set.Inception-set.From-p.clock.early, set.Expiration-set.From+p.clock.late
-	if p.profile.UnverifiedResetsTimers {
-		return ahead == 0 || least <= ahead && ahead+cycle <= most
-	}
-	return least <= ahead+cycle && ahead <= most
+	youngest, oldest := ahead+w.fastest, ahead+w.slowest+w.ResignEvery
+	return least <= oldest && youngest <= most, ahead == 0 || least <= youngest && oldest <= most
 }

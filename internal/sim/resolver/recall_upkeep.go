@@ -34,10 +34,12 @@ func (p *past) doUpkeep(now int64) (restarted bool) {
 		return restarted
 	}
 	var wanted keyset.Keys
-	clockError := p.life.clockSetAt != keyset.Never || p.keepsFirstSet(now) && !p.first.timely
-	if p.life.on && !p.life.crashed && !clockError {
-		got := p.replyAt(now)
-		if got.hasSet() && (p.store.Off || got.sound() && !p.verifies(&got.set)) {
+	if p.life.on && !p.life.crashed && p.life.clockSetAt == keyset.Never {
+		got := p.first
+		if !p.keepsFirstSet(now) {
+			got = p.replyAt(now)
+		}
+		if got.hasSet() && (p.store.Off || got.timely && got.set.Signers != 0 && !p.verifies(&got.set)) {
 			wanted = signers(&got.set) & p.supported &^ (p.store.Trusted | p.store.Revoked)
 		}
 	}

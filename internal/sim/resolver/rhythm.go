@@ -3,6 +3,7 @@ package resolver
 import (
 	"cmp"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
@@ -15,15 +16,22 @@ import (
 type rhythm struct {
 	// since is that date, or keyset.Always.
 	since int64
-	// heldUntil is when the last set that it got since it started expires, or keyset.Always.
-	heldUntil int64
-	// heldKeys are those of the last set that it got, which is heldSet.
-	heldKeys    keyset.Keys
-	heldSet     int32
-	heldUnsound bool
-	// retrying is set while its fetches fail. The next then comes at retryAt.
-	retryAt  int64
-	retrying bool
+	// The last set that it got since it started is heldSet, with heldKeys. Its TTL ends at heldUntil, or keyset.Always,
+	// and its signatures at signedUntil.
+	heldUntil, signedUntil int64
+	heldSet                int32
+	heldKeys               keyset.Keys
+	heldSpoilt             bool
+	// heldService is what its clients got with it.
+	heldService pastService
+	// inherited is set if it ends with a cache's copy, which may be at any time.
+	inherited bool
+	// unrenewed is set if that came before the reply last changed.
+	unrenewed bool
+	// retrying is set while the fetches for its cache fail, and reprobing while its probes do. The next then come
+	// at retryAt and reprobeAt.
+	retrying, reprobing bool
+	retryAt, reprobeAt  int64
 	// unserved is why no reply reaches it.
 	unserved verdict.Cause
 }
@@ -54,12 +62,15 @@ func (r *Resolver) renewalCycle(ttl int64) (cycle int64, byProbes bool) {
 }
 
 // lastRenewal returns that of its cached set before a moment.
-func (r *Resolver) lastRenewal(since, ttl, before int64) int64 {
-	cycle, byProbes := r.renewalCycle(ttl)
-	if byProbes {
-		return r.lastProbe(since, ttl, before)
+func (p *past) lastRenewal(ttl, before int64) int64 {
+	cycle, byProbes := p.renewalCycle(ttl)
+	switch {
+	case p.inherited:
+		return p.lastOf(keyset.Always, cycle, before, ageOfSet)
+	case byProbes:
+		return p.lastProbe(p.since, ttl, before)
 	}
-	return r.lastOf(since, cycle, before, ageOfSet)
+	return p.lastOf(p.since, cycle, before, ageOfSet)
 }
 
 // lastProbe returns that before a moment. Only the first gap of a series is jittered.
@@ -70,7 +81,7 @@ func (r *Resolver) lastProbe(since, ttl, before int64) int64 {
 	}
 	if since > dawn {
 		second := since + r.firstProbeGap(since, r.probeInterval(r.probedTTL(ttl), keyset.Never))
-		since = min(second-cycle, before-1)
+		since = second
 	}
 	return r.lastOf(since, cycle, before, age)
 }
@@ -81,65 +92,100 @@ func (p *past) nextRenewal(got *pastReply, now int64) int64 {
 	switch {
 	case p.retrying:
 		return max(p.retryAt, now)
-	case now == p.since, p.heldKeys == 0, got.hasSet() && !got.timely: // Its own copy has expired too.
+	case now == p.since, p.heldKeys == 0, now == p.rejectsFrom(got.set.Expiration): // Its own copy has expired too.
 		return now
 	}
 	cycle, _ := p.renewalCycle(got.set.TTL)
-	return p.lastRenewal(p.since, got.set.TTL, now+cycle)
+	return p.lastRenewal(got.set.TTL, now+cycle)
 }
 
 // keepRhythm follows its fetches through a span in which all get the same reply.
 func (p *past) keepRhythm(got *pastReply, span keyset.Span) {
-	b, ttl := &p.rhythm, got.set.TTL
-	renewed := p.lastRenewal(b.since, ttl, span.To)
-	if lacked := b.unserved; got.hasSet() && (lacked == verdict.UpstreamDown || lacked == verdict.UpstreamFailing) {
-		b.retryAt = span.From // See followUpstreams.
-	}
-	b.unserved = got.trouble
-	if got.relayed {
-		b.unserved = verdict.NoCause
-	}
+	renewal, failing := p.nextRenewal(got, span.From), !got.hasSet() || p.rejects(got)
+	p.unrenewed, p.unserved = renewal >= span.To, got.trouble
 	if got.hasSet() {
-		lifetime := max(p.profile.CappedTTL(ttl), 1)
-		if p.automatic && p.profile.FailedProbe == profile.EvictsCache {
-			lifetime, _ = p.renewalCycle(ttl)
-		}
-		b.heldUntil = renewed + lifetime
-		if p.nextRenewal(got, span.From) < span.To {
-			b.heldKeys, b.heldSet = got.set.Published, got.chosen.set
-			b.heldUnsound = !got.sound()
-		}
+		p.unserved = verdict.NoCause
+		p.keepSet(got, span)
 	}
-	if got.hasSet() && !p.rejects(got) {
-		b.retrying = b.retrying && b.retryAt >= span.To
+	if p.automatic {
+		p.keepProbing(got, span, failing)
+	}
+	p.retrying = p.retrying && p.unrenewed || failing && !p.unrenewed
+	if !p.retrying || !failing {
 		return
 	}
-	if !b.retrying {
-		b.retryAt = p.nextRenewal(got, span.From)
-		b.retrying = b.retryAt < span.To
-	}
-	if b.retrying {
-		b.retryAt = population.Cycle{First: b.retryAt, Every: p.retryCycle(got.hasSet())}.From(span.To)
-		b.since = b.retryAt
-		if p.automatic && !p.profile.ClientFetchesAreSeen || b.since >= 0 { // Probes have their own retries.
-			b.since = keyset.Always
-		}
+	p.retryAt = population.Cycle{First: renewal, Every: p.retryCycle(got.hasSet())}.From(span.To)
+	if !p.automatic || p.profile.ClientFetchesAreSeen {
+		p.since = p.retryAt
 	}
 }
 
-// nextSighting returns when its anchors first see a reply from a moment on, given its next usual probe.
-func (p *past) nextSighting(now, usual, ttl int64) int64 {
-	switch rule := p.profile; {
-	case !p.retrying:
-		return usual
-	case rule.ClientFetchesAreSeen:
-		return min(usual, max(p.retryAt, now))
-	case rule.RetriesOnlySilence && p.unserved == verdict.NoCause:
-		return usual
-	default:
-		retry := cmp.Or(rule.ProbeRetry, rfc5011.RetryTime(p.probedTTL(ttl), keyset.Never))
-		return now + p.key.For(purposeAge).Below(ageOfProbe, retry)
+func (p *past) keepSet(got *pastReply, span keyset.Span) {
+	if p.unrenewed {
+		return
 	}
+	lifetime := max(p.profile.CappedTTL(got.set.TTL), 1)
+	if p.automatic && p.profile.FailedProbe == profile.EvictsCache {
+		lifetime, _ = p.renewalCycle(got.set.TTL)
+	}
+	p.inherited = got.chosen.upstream != None && p.profile.CappedTTL(got.set.TTL) == got.set.TTL
+	p.heldUntil, p.signedUntil = p.lastRenewal(got.set.TTL, span.To)+lifetime, got.set.Expiration+1
+	p.heldKeys, p.heldSet = got.set.Published, got.chosen.set
+	p.heldSpoilt = got.spoilt(span.From)
+}
+
+// keepProbing is concludeProbe.
+func (p *past) keepProbing(got *pastReply, span keyset.Span, failing bool) {
+	next := p.nextProbe(got.set.TTL, max(span.From, dawn))
+	if next >= span.To {
+		return
+	}
+	p.reprobing = failing
+	if !failing {
+		return
+	}
+	p.reprobeAt = population.Cycle{First: next, Every: p.reprobeCycle(got)}.From(span.To)
+	p.since = p.reprobeAt
+}
+
+// reprobeCycle returns the gap between probes that fail.
+func (p *past) reprobeCycle(got *pastReply) int64 {
+	retry := cmp.Or(p.profile.ProbeRetry, rfc5011.RetryTime(p.probedTTL(got.set.TTL), keyset.Never))
+	switch {
+	case got.hasSet() && p.mayStall():
+		return input.Hour
+	case got.hasSet() && p.profile.RetriesOnlySilence:
+		return p.probeCycle(got.set.TTL)
+	case got.hasSet() || isCutOff(got.trouble):
+		return meanInterval(p.profile, retry)
+	}
+	return meanInterval(p.profile, retry) + p.route.Budget()
+}
+
+// hurry brings a probe within the hour if the signatures run out at a moment, as refreshInterval does by then.
+func (p *past) hurry(got *pastReply, now int64) {
+	if p.automatic && !p.reprobing && !p.profile.ProbeIgnoresExpiry && now == p.rejectsFrom(got.set.Expiration) {
+		p.reprobing, p.reprobeAt = true, now+p.key.For(purposeAge).Below(ageOfProbe, input.Hour)
+	}
+}
+
+// nextProbe returns the first from a moment on.
+func (p *past) nextProbe(ttl, now int64) int64 {
+	switch {
+	case p.reprobing:
+		return max(p.reprobeAt, now)
+	case now == p.since:
+		return now
+	}
+	return p.lastProbe(p.since, ttl, now+p.probeCycle(ttl))
+}
+
+// nextSighting returns when its anchors first see a reply from a moment on.
+func (p *past) nextSighting(ttl, now int64) int64 {
+	if p.retrying && p.profile.ClientFetchesAreSeen {
+		return min(p.nextProbe(ttl, now), max(p.retryAt, now))
+	}
+	return p.nextProbe(ttl, now)
 }
 
 // retryCycle returns the gap between fetches that fail, with a reply or without.

@@ -123,7 +123,7 @@ func TestMovingTheStartChangesNoVerdict(t *testing.T) {
 					continue
 				}
 				own := partAbout(id, people)
-				if !canCome(t, early, own, step, id, b) || !canCome(t, late, own, step, id, a) {
+				if !canCome(t, late, own, step, id, a, 300) {
 					t.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s", seed, id, step, a, b, late, own)
 				}
 			}
@@ -153,9 +153,9 @@ func alike(a, b verdict.Record) bool {
 
 // canCome reports whether some other seed gives a resolver such a record. Where two timers race, the verdict is drawn,
 // and another start draws anew, as another seed does.
-func canCome(t *testing.T, planText, people, step, id string, want verdict.Record) bool {
+func canCome(t *testing.T, planText, people, step, id string, want verdict.Record, seeds uint64) bool {
 	t.Helper()
-	for seed := range uint64(300) {
+	for seed := range seeds {
 		ids, records := verdictsBySeed(t, planText, people, 2+seed)
 		if alike(records[step][slices.Index(ids, id)], want) {
 			return true

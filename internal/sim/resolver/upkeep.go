@@ -49,7 +49,7 @@ func (s *State) SameAs(other State) bool {
 
 // planUpkeep brings both times up to date after an event.
 func (r *Resolver) planUpkeep(now int64) {
-	if b := r.behaviour; b.RepairAfter|b.AnchorRefresh.Every != 0 && !r.evidence.awaited {
+	if b := r.behaviour; b.RepairAfter|b.AnchorRefresh.Every != 0 {
 		r.replanUpkeep(now)
 	}
 }
@@ -66,7 +66,7 @@ func (r *Resolver) replanUpkeep(now int64) {
 	} else if u.repairAt == keyset.Never {
 		u.repairAt = max(now, 0) + b.RepairAfter
 	}
-	if b.AnchorRefresh.Every > 0 && (!u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted) {
+	if b.AnchorRefresh.Every > 0 && !r.evidence.awaited && (!u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted) {
 		u.refreshAt = r.nextRefresh(now)
 		u.refreshFor = r.store.Trusted
 		u.planned = true
@@ -84,7 +84,11 @@ func (r *Resolver) doUpkeep(now int64) {
 		r.halt()
 		r.fetchFirst(now)
 	}
-	if now >= r.upkeep.repairAt {
+	switch {
+	case now < r.upkeep.repairAt:
+	case r.evidence.awaited: // It is yet to be seen without the keys, so its owner was not in time.
+		r.upkeep.repairAt = r.evidence.next + r.behaviour.RepairAfter
+	default:
 		r.upkeep.repairAt = keyset.Never
 		if r.wantedKeys() != 0 {
 			r.repair(now)

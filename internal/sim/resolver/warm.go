@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -12,9 +11,12 @@ func (p *past) warmUp() {
 		p.warmUpAsleep()
 		return
 	}
+	if p.since >= 0 { // Its timers will count from a retry that is yet to come.
+		p.since = keyset.Always
+	}
 	home := int(p.route.Home)
 	ttl := p.World.Sets[p.served(home, -1)].TTL
-	fetched := p.lastRenewal(p.since, ttl, 0)
+	fetched := p.lastRenewal(ttl, 0)
 	var got reply
 	switch {
 	case len(p.Upstreams) == 0 || p.asksRoot(-1, &got) || got.set == NoSet:
@@ -22,8 +24,8 @@ func (p *past) warmUp() {
 	case p.profile.CappedTTL(ttl) == ttl: // Its copy ends with its cache's.
 		fetched = -1
 	}
-	if p.retrying && p.heldUnsound && got.timely && p.life.clockSetAt == keyset.Never { // It has yet to ask again.
-		got.set, got.timely = p.heldSet, p.timely(&p.World.Sets[p.heldSet], fetched)
+	if p.unrenewed && p.heldKeys != 0 && p.life.clockSetAt == keyset.Never {
+		p.recallHeld(fetched, &got)
 	}
 	p.recallFetch(fetched, &got)
 
@@ -36,6 +38,9 @@ func (p *past) warmUp() {
 		atRandom = atRandom && timers[Probe].Due == probed+probeCycle
 	}
 	p.entry.atRandom = atRandom && p.since == keyset.Always
+	if p.reprobing && timers[Probe].Due != keyset.Never {
+		timers[Probe].Due = p.reprobeAt
+	}
 	p.recallFailure()
 	for kind := range timers {
 		// A timer that would have run out already is somewhere in its cycle.
@@ -51,6 +56,24 @@ func (p *past) warmUp() {
 	}
 }
 
+// recallHeld puts the set that it last got in the place of a reply that it has yet to fetch, if only one is spoilt.
+func (p *past) recallHeld(fetched int64, got *reply) {
+	w := p.World
+	spoilt := w.Sets[got.set].Signers == 0 || w.Sets[got.set].Expiration < 0
+	switch {
+	case p.heldSpoilt == spoilt:
+		return
+	case p.heldSpoilt:
+		got.set = p.heldSet
+	default:
+		got.set = max(p.heldSet, int32(w.SetAt(fetched)))
+		for got.set > p.heldSet && w.Sets[got.set].Signers == 0 {
+			got.set--
+		}
+	}
+	got.timely = p.timely(&w.Sets[got.set], fetched)
+}
+
 // warmUpAsleep is for one that still goes by the timers of its last start, which may lie before the first set.
 func (p *past) warmUpAsleep() {
 	w, fetched := p.World, p.lastStart()
@@ -63,9 +86,6 @@ func (p *past) warmUpAsleep() {
 		w.resigned(&w.Sets[0], fetched).Expiration < min(w.Sets[0].Expiration, p.Timers.Expires)
 	for kind := range p.Timers.Fetch {
 		p.Timers.Fetch[kind].Due = max(p.Timers.Fetch[kind].Due, 0)
-	}
-	if p.resumesAt != keyset.Never && !p.store.Off {
-		p.Timers.Fetch[Probe].Due = population.Cycle{First: p.resumesAt, Every: p.probeCycle(p.first.set.TTL)}.From(0)
 	}
 }
 

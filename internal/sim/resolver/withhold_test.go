@@ -1,11 +1,16 @@
 package resolver_test
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -75,4 +80,168 @@ func (d dice) knownAndWithheld(look int) (known, withheld string) {
 			"updates: opaque, candidates: [{software: bind}, {"+life+"}]") + "}\n"
 	}
 	return known, withheld
+}
+
+// Each case has lives with any fields, under a plan with any faults. Then some are known only by one or two true
+// observations, by a list of candidates that has the true one, or not at all.
+func TestWithholdingAnyLifeGivesNoBetterVerdict(t *testing.T) {
+	failures, cleared := 0, 0
+cases:
+	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
+		d := dice{rand.New(rand.NewPCG(seed, 3))}
+		const strides = 30
+		planText := d.faultyPlan(strides)
+		lives, known := make([]life, 12), "groups:\n"
+		for i := range lives {
+			lives[i] = d.life(i, strides)
+			known += lives[i].group(i, lives[i].whole())
+		}
+		ids, truth := verdictsOf(t, planText, known)
+		withheld := "groups:\n"
+		for i, l := range lives {
+			trusts := func(at int) keyset.Keys {
+				return truth[fmt.Sprint("s", at-1)][slices.Index(ids, fmt.Sprintf("g%d-1", i))].Trusts
+			}
+			withheld += l.group(i, d.lessOf(l, i, strides, trusts))
+		}
+
+		_, got := verdictsOf(t, planText, withheld)
+		for step, records := range truth {
+			for i, want := range records {
+				switch is := got[step][i]; {
+				case want.Verdict == verdict.Validates && is.Verdict == verdict.Validates:
+					cleared++
+				case want.Verdict != verdict.Fails || !want.FailingAtEnd:
+				case is.Verdict != verdict.Validates:
+					failures++
+				case !canCome(t, planText, partAbout(ids[i], known), step, ids[i], is, 12):
+					t.Errorf("case %d, %s in %s: it validates, but with more evidence\n%+v%s%s%s",
+						seed, ids[i], step, want, planText, partAbout(ids[i], known), partAbout(ids[i], withheld))
+					continue cases
+				}
+			}
+		}
+	}
+	if min(failures, cleared) < 10*int(*propertyCases) {
+		t.Errorf("%d failures and %d sound phases are too few to show anything", failures, cleared)
+	}
+}
+
+// faultyPlan has two rollovers, and a phase for each stride.
+func (d dice) faultyPlan(strides int) string {
+	first := d.between(8, 11)
+	second := first + d.between(1, 3)
+	changes := map[int]string{
+		1: ", publish: [B]", first: ", sign: [B]", second: ", publish: [C]" + d.maybe(50, "revoke: [A]"),
+		second + d.between(7, 11): ", sign: [C]",
+	}
+	var steps []string
+	for at := range strides {
+		steps = append(steps, fmt.Sprintf("{id: s%d, at: %s%s}", at, date(at), changes[at]))
+	}
+	text := fmt.Sprintf(propertyPlan, date(0), date(strides), "{publish: [A], sign: [A]}", strings.Join(steps, ", "))
+	return withZone(text, d.signerFaults(0, strides)) + d.sites(strides)
+}
+
+// A life is all that is known of a resolver.
+type life struct {
+	settings string
+	restarts []string
+	// tracks is set if it keeps a state by RFC 5011.
+	tracks bool
+	// installs holds the image from each stride on in which it changes, and image is the one before.
+	installs map[int]string
+	image    string
+	// born is the stride in which it is, or zero.
+	born int
+}
+
+func (life) group(i int, fields string) string {
+	return fmt.Sprintf("  - {name: g%d, count: 1, %s}\n", i, fields)
+}
+
+// installsFrom returns the fields with those from a stride on. Of the earlier ones, only the restart is known.
+func (l life) installsFrom(from int) string {
+	var later []string
+	restarts := slices.Clone(l.restarts)
+	for _, at := range slices.Sorted(maps.Keys(l.installs)) {
+		if at >= from {
+			later = append(later, fmt.Sprintf("{at: %s, anchors: %s}", dayAfter(at), l.installs[at]))
+		} else {
+			restarts = append(restarts, "{at: "+dayAfter(at)+"}")
+		}
+	}
+	return fmt.Sprintf(", installs: [%s], restarts: [%s]", strings.Join(later, ", "), strings.Join(restarts, ", "))
+}
+
+func (l life) whole() string { return l.settings + l.installsFrom(0) + ", anchors: " + l.image }
+
+// seen returns the fields of an observation at a stride, in which it trusts some keys.
+func (l life) seen(stride int, trusts keyset.Keys) string {
+	keys := []string{"[other]", "[A]", "[B]", "[A, B]", "[C]", "[A, C]", "[B, C]", "[A, B, C]"}[trusts]
+	if !l.tracks {
+		return ", anchors: " + keys
+	}
+	for at := range stride {
+		l.image = cmp.Or(l.installs[at], l.image)
+	}
+	return ", anchors: " + l.image + ", learned: " + keys
+}
+
+func (d dice) life(i, strides int) life {
+	when := func() string { return dayAfter(d.between(0, strides-1)) }
+	software := d.oneOf("rfc5011", "unbound", "bind", "knot", "knot-5.6", "powerdns", "dnsmasq", "resolved")
+	updates := d.oneOf("automatic", "automatic", "automatic", "package", "manual")
+	l := life{image: d.oneOf("[A]", "[A]", "[A, B]"), installs: map[int]string{}}
+	l.tracks = updates == "automatic" && !slices.Contains([]string{"powerdns", "dnsmasq", "resolved"}, software)
+	for range d.IntN(3) {
+		l.installs[d.between(0, strides-1)] = d.oneOf("[A, B]", "[A, B, C]")
+	}
+	if d.IntN(5) < 2 {
+		l.restarts = []string{d.oneOf("{at: "+when()+"}", "{every: 9d, offset: 5h}", "{mean_gap: 40d}")}
+	}
+	born := ""
+	if d.IntN(7) == 0 {
+		l.born = d.between(1, strides/2)
+		born = ", born: " + dayAfter(l.born)
+	}
+	l.settings = "software: " + software + ", updates: " + updates +
+		d.maybe(15, "anchor_form: ds") + born +
+		d.maybe(25, "%s", d.oneOf("state: lost", "state: read-only", "read_only_from: "+when())) +
+		d.maybe(30, "offline: [{at: %s, for: %dd}]", when(), stride*d.between(1, 9)) +
+		d.maybe(15, "clock_offset: %s%s", d.oneOf("-400d", "-156h", "-30m", "156h", "400d"),
+			d.maybe(80, "clock_set_after: 10m")) + d.maybe(5, "clock_drift_ppm: %s", d.oneOf("-20000", "20000")) +
+		d.maybe(20, "%s", d.oneOf("edns: 512", "tcp: false", "edns: 4096, fragments: false", "loss: 100%", "loss: 5%")) +
+		d.maybe(15, "anchor_refresh: {%s}", d.oneOf("every: 1d", "at_start: true")) + d.maybe(15, "repair_after: 7d7h") +
+		d.maybe(8, "validation: %s", d.oneOf("permissive", "'off'")) + d.maybe(10, "max_ttl: 2h") +
+		d.maybe(15, "site: a") + d.maybe(20, "forwarding: %s", d.oneOf("strict", "pass"))
+	if i > 2 && d.IntN(2) == 0 {
+		cache := d.IntN(min(i, 6))
+		l.settings += fmt.Sprintf(", upstream: [g%d%s]", cache, d.maybe(25, "g%d", (cache+1)%3)) +
+			d.maybe(20, "forward_first: true")
+	}
+	return l
+}
+
+// lessOf returns fields that are true of a life, given the keys that it trusts as each stride begins.
+func (d dice) lessOf(l life, i, strides int, trusts func(at int) keyset.Keys) string {
+	switch look := d.between(2, strides-1); d.IntN(8) {
+	case 0:
+		return "updates: opaque"
+	case 1:
+		other := d.life(i, strides)
+		candidates := []string{l.whole(), other.whole()}
+		first := d.IntN(2)
+		return fmt.Sprintf("updates: opaque, candidates: [{%s}, {%s}]", candidates[first], candidates[1-first])
+	case 2, 3, 4:
+		earlier := d.between(1, look-1)
+		// A record shows neither pending keys nor a read-only disk. To leave the first out may bring help sooner.
+		untrue := regexp.MustCompile("repair_after|anchor_refresh|read.only").MatchString(l.settings)
+		if earlier <= l.born || l.tracks && untrue {
+			break
+		}
+		return l.settings + l.installsFrom(look) + ", observed_at: " + date(look) + l.seen(look, trusts(look)) +
+			d.maybe(40, "seen_before: [{at: %s%s}]", date(earlier), l.seen(earlier, trusts(earlier)))
+	}
+	return l.whole()
 }

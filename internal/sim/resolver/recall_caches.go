@@ -1,0 +1,181 @@
+package resolver
+
+import (
+	"cmp"
+
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// This file says what a resolver's caches had for it before the plan's start.
+
+// copies is how the sets that some caches hand on differ from the root's.
+type copies struct {
+	// sites are those that the sets may be from, and named those that the caches' services name.
+	sites, named uint64
+	// keepers has a bit for each cache that has kept its set, and expired for those whose set has, by its clock.
+	keepers, expired uint64
+	// kept joins all kept sets, and unexpired the rest of them.
+	kept, unexpired pastService
+	// awaited holds the keys that any cache is yet to get, and arrived those that any is not.
+	awaited, arrived keyset.Keys
+}
+
+func (c *copies) add(cache int, s *pastService, sites uint64, expired bool) {
+	c.sites, c.named = c.sites|sites, c.named|s.sites
+	if !expired {
+		c.awaited, c.arrived = c.awaited|s.awaits|s.lacks, c.arrived|^(s.awaits|s.lacks)
+	}
+	if !s.kept {
+		return
+	}
+	old := keyset.KeySet{Published: ^s.lacks, Expiration: s.expires}
+	c.kept.keep(&old)
+	c.keepers |= 1 << cache
+	if expired {
+		c.expired |= 1 << cache
+	} else {
+		c.unexpired.keep(&old)
+	}
+}
+
+// pastAnswers is what comes of asking each of its caches.
+type pastAnswers struct {
+	answers
+	// offered are the copies in replies, and withheld those that only a client which disables checking gets.
+	offered, withheld copies
+	replies           []reply
+	// snag is why the last cache that is running gives no reply.
+	snag verdict.Cause
+}
+
+// poll is pollUpstreams.
+func (p *past) poll(now int64) pastAnswers {
+	a := pastAnswers{replies: p.replies[:0]}
+	for i, upstream := range p.Upstreams {
+		s := pastService{inDoubt: true, mayRefuse: true}
+		p.offer = Offer{}
+		if upstream != nil {
+			upstream.Offer(-1, &p.offer)
+			s = serviceAt(upstream, now)
+		}
+		a.down, p.offer.NoTCP = a.down || s.down, s.noTCP
+		a.add(&Service{
+			Slow: s.slow, Lags: s.lags, Leaks: s.leaks, InDoubt: s.inDoubt, MayRefuse: s.mayRefuse,
+			Roams: p.offer.Roams, NoTCP: s.noTCP, Bogus: s.bogus, Failing: s.failing,
+		})
+		switch {
+		case s.down:
+		case s.failing:
+			a.snag, a.failing = verdict.UpstreamFailing, true
+		default:
+			p.askCache(i, &s, now, &a)
+		}
+	}
+	return a
+}
+
+// askCache adds the reply of one that has a set.
+func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
+	sites, expired := cmp.Or(s.sites, 1<<p.route.Home), s.kept && now >= p.rejectsFrom(s.expires)
+	chosen, _ := p.askSites(sites, 1, now)
+	switch w := p.World; {
+	case s.kept:
+		chosen = reply{set: int32(w.SetAt(s.expires - (w.Sets[0].Expiration - w.Sets[0].From)))}
+		chosen.timely = p.timely(&w.Sets[chosen.set], max(now, w.Sets[0].From))
+	case chosen.choice == Choice{}: // Any will do, so it has that of the first site.
+		chosen, _ = p.askSites(p.firstOf(sites, now), 1, now)
+	}
+	got := p.replyOf(&p.offer, cache)
+	got.set, got.timely = chosen.set, chosen.timely && !expired
+	got.disputed = chosen.disputed
+	set := p.World.without(p.setAsOf(got.set, sites, now), s.awaits|s.lacks)
+	try, snag := p.firstToCarry(&set, -1, &got)
+	switch {
+	case try == int64(p.route.Tries):
+		a.snag = snag
+	case s.bogus && !p.disablesChecking():
+		a.snag, a.refused = verdict.UpstreamFailing, true
+		a.relayed = got
+		a.withheld.add(cache, s, sites, expired)
+	default:
+		a.replies = append(a.replies, got)
+		a.offered.add(cache, s, sites, expired)
+	}
+}
+
+// firstOf returns the bit of its home site, or of another among some that is in service.
+func (p *past) firstOf(sites uint64, now int64) uint64 {
+	sites = cmp.Or(p.World.inService(sites, overload.OverUDP, now), sites)
+	return cmp.Or(sites&(1<<p.route.Home), sites&-sites)
+}
+
+// fromCaches is askUpstreams.
+func (p *past) fromCaches(now int64) pastReply {
+	a := p.poll(now)
+	cutOff := cmp.Or(a.snag, verdict.UpstreamDown)
+	if len(a.replies) > 0 && (!a.failing && !a.refused || !p.profile.TakesFirstError) {
+		cutOff = verdict.NoCause
+	}
+	cutOff = p.weighSilence(&a.answers, cutOff, now)
+	relayed := cutOff == verdict.UpstreamFailing && a.refused && (!a.failing || !p.profile.TakesFirstError)
+
+	chosen, from := a.relayed, &a.offered
+	switch at := max(now, p.World.Sets[0].From); {
+	case relayed:
+		from = &a.withheld
+	case len(a.replies) == 0:
+		p.askSite(int(p.route.Home), at, &chosen)
+	case len(a.replies) == 1:
+		chosen = a.replies[0]
+	default:
+		chosen = p.askAnyUpstream(a.replies, at)
+	}
+	got := p.copyOf(&chosen, from, now)
+	got.trouble, got.relayed = cutOff, relayed
+	got.resets = a.leaks && p.profile.UnverifiedResetsTimers && p.disablesChecking()
+
+	s, f := &got.service, &p.forwarding
+	s.slow = cutOff != verdict.NoCause && (a.slow || a.down && p.profile.PassesOnSilence)
+	s.leaks = a.leaks || chosen.afterUnsound && p.profile.HandsOnFirstReply
+	s.lags, s.noTCP = f.lags, f.noTCP
+	s.inDoubt, s.mayRefuse = f.doubt != NoDoubt, f.mayMiss
+	return got
+}
+
+// copyOf is dated, for the reply of one of some caches.
+func (p *past) copyOf(chosen *reply, from *copies, now int64) pastReply {
+	chosen.disputed |= from.awaited & from.arrived
+	got := p.dated(chosen, from.sites, now)
+	got.set.Published &^= from.awaited &^ from.arrived
+	got.seen.Published &^= from.awaited &^ from.arrived
+	got.service = from.kept
+	switch {
+	case chosen.upstream != None && from.expired&(1<<chosen.upstream) != 0:
+		got.timely, got.seenTimely = false, false
+		got.set.Expiration = from.kept.expires
+		got.seen.Published &^= from.kept.lacks
+	case !p.store.Off && p.usable(chosen):
+		got.service = from.unexpired
+	case chosen.upstream == None || from.keepers&(1<<chosen.upstream) == 0: // Another copy is worse.
+		got.service = pastService{}
+	}
+	if from.expired != 0 && chosen.retried && p.profile.KeepsFirstReply {
+		got.seenTimely, got.seen.Published = false, got.seen.Published&^from.kept.lacks
+	}
+	got.service.sites, got.service.awaits = from.named, from.awaited&^from.arrived
+	return got
+}
+
+// weighSilence notes whether its caches have left it on TCP or shunning them, and returns why none serves it then.
+func (p *past) weighSilence(a *answers, cutOff verdict.Cause, now int64) verdict.Cause {
+	f := &p.forwarding
+	f.stranded = f.stranded || (a.down || a.slow) && p.canStrand(a.noTCP)
+	if f.stranded || !p.behaviour.ForwardFirst && p.shuns(now, cutOff) {
+		cutOff = verdict.UpstreamDown
+	}
+	f.cutOff, f.slow = cutOff, cutOff != verdict.NoCause && a.slow
+	p.noteAnswers(a, now)
+	return cutOff
+}
