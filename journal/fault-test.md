@@ -99,3 +99,47 @@ Each run had `-schedules 60 -sweeps 4 -crowds 4 -transfers 4 -parallel 5`, the u
 | 456d97b | 8000 | 10 | 216 | 5,108 | 31 | 107,647 | 0 | 6 to 114 |
 
 No test failed or was repeated in either, and every deliberate bug was caught. `EveryRound`, `ManyWorkers` and `Outside` were not run.
+
+## The kinds that the review of d138f83 found
+
+The check above passed 216 schedules and saw none of that review's bugs. The fixes came with tests inside their
+packages, but none with every node its own process. Most of these bugs need two events within a few milliseconds, so
+they are staged and not drawn.
+
+| Problem | Choice |
+|---|---|
+| An amendment must fall between two requests of a command. Suspending the command hit that only now and then. | The relay sees each HTTP/2 request begin, and holds it. The test amends before the first, then before the second, and so on. |
+| A backup must stay half read, but socket buffers and Go's window swallow 4 MB. | The client has a window of 64 KiB. |
+| A revoked replica stops by itself, so it cannot show who would believe it. | The same binary runs as a lone journal with that key, at that address. It never learns of the revocation. |
+| Random bits nearly all hit a checksummed value or a free page. | Two further kinds aim at the start of a page, and at the count of a leaf. |
+| A restore takes some tens of milliseconds. | It runs in bursts of 0.2 ms, and is killed once its folder has changed so often. |
+
+The planted bugs are those of d138f83 itself, given as `-binary`. For the upgrade, it was upgraded to from 76e6ec1.
+
+| Rule | What it saw on d138f83 |
+|---|---|
+| All replicas hold the same blobs | 56 chunks of a deleted inventory were on some replicas only. |
+| Each replica holds what the runs need | One lacked 239 of 410 blobs after its download. |
+| Every backup is restored and exported | That replica's backup restored to a run that could not be exported. |
+| No replica hears a revoked key | One did after a restart, before it had caught up. |
+| No command believes a revoked replica | `journal` said that the run is unknown. |
+| A damaged replica answers rightly | A saved report got status 404. |
+| It does not crash | It ended in a panic of bbolt's. |
+| It does not hang | It hung, as did the present code: see [that bug](bugs/damaged-headers-hung-a-replica.md). |
+| A killed restore never looks whole | The folder opened without its run. With `--cluster`, the replica started empty. |
+| An amendment during a wait gives no `go` | `step` exited 0 for a no-go. |
+| An amendment during a read changes all or nothing | `owners` exited 3, with "never sealed with that digest". |
+| Runs that are polled finish | They had not after 80 s. |
+| A worker leaves a coordinator without the journal | The run stayed at 0%. |
+| Waits end without workers | None had after 80 s. |
+| Pauses during an upgrade | Three older replicas of five ended. |
+
+`TestInventories`, which draws its faults, passed on d138f83. It shares its rules with the two staged tests that failed.
+
+### Faults that follow the run's progress
+
+`TestEveryRound` timed a rehearsal and slept for a part of that, so on 32 cores the run ended before its faults. Now the
+relay holds each worker's result until the test lets it pass, and the test looks at the leader's count of rounds before
+each. A round's middle is half of its results. The faults, the cluster's size and the check of the record are as before.
+It needs only 65,000 resolvers, and so runs with the other tests. `TestThePlay` uses the same relay, so a play
+cannot begin unseen. Size tells a result from a heartbeat: an empty one has about 140 bytes, and a heartbeat at most 91.

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/rig"
@@ -26,6 +27,8 @@ type ballast struct {
 	answers map[string][]byte
 }
 
+const fewResolvers = "groups: [{name: few, count: 20}]"
+
 // succeed runs a command that has to succeed.
 func succeed(t *testing.T, binary string, args ...string) []byte {
 	t.Helper()
@@ -38,21 +41,38 @@ func succeed(t *testing.T, binary string, args ...string) []byte {
 	return output
 }
 
-func addBallast(t *testing.T, binary string, member *clients.Member) *ballast {
+// writeFile returns the path of a new file.
+func writeFile(t *testing.T, name string, text []byte) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), name)
+	check(t, os.WriteFile(path, text, 0o600))
+	return path
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// writeInventory makes ids that cannot be compressed below idBytes.
+func writeInventory(t *testing.T, count, idBytes int) string {
 	t.Helper()
 	rows := []byte("id\n")
-	for i := range 40_000 {
-		rows = fmt.Appendf(rows, "%x\n", sha256.Sum256(fmt.Append(nil, i)))
+	for i := range count {
+		id := sha256.Sum256(fmt.Append(nil, i))
+		rows = fmt.Appendf(rows, "%x\n", id[:idBytes])
 	}
-	inventory, few := filepath.Join(t.TempDir(), "inventory.csv"), filepath.Join(t.TempDir(), "few.yaml")
-	for file, text := range map[string][]byte{inventory: rows, few: []byte("groups: [{name: few, count: 20}]")} {
-		if err := os.WriteFile(file, text, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
+	return writeFile(t, "inventory.csv", rows)
+}
+
+func addBallast(t *testing.T, binary string, member *clients.Member, runs int) *ballast {
+	t.Helper()
+	inventory, few := writeInventory(t, 40_000, sha256.Size), writeFile(t, "few.yaml", []byte(fewResolvers))
 	const plan = "testdata/plan.yaml"
 	succeed(t, binary, "rehearse", plan, "--population", inventory, "--name", "inventory", "--cluster", member.File)
-	succeed(t, binary, "sweep", plan, "--population", few, "--seeds", "1..500", "--cluster", member.File)
+	succeed(t, binary, "sweep", plan, "--population", few, "--seeds", fmt.Sprint("1..", runs), "--cluster", member.File)
 
 	var listed struct {
 		Runs []struct {
@@ -67,41 +87,73 @@ func addBallast(t *testing.T, binary string, member *clients.Member) *ballast {
 	for i, run := range listed.Runs {
 		sealed := run.Phases[i%len(run.Phases)].Seal.Report
 		for _, path := range []string{"/v1/runs/" + run.Name + "/journal", "/v1/reports/" + sealed} {
-			b.answers[path] = b.get(member.Replicas[0], path)
+			b.answers[path] = fetch(t, member, member.Replicas[0], path)
 		}
 	}
 	return b
 }
 
-func (b *ballast) get(replica, path string) []byte {
-	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.t.Context(), *patienceFlag)
+// ask repeats a read until it has a definite answer.
+func ask(t *testing.T, member *clients.Member, replica, path string) (status int, body []byte) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
 	defer cancel()
 	for {
-		status, body, err := b.member.Get(ctx, replica, path)
-		if err == nil && status == http.StatusOK {
-			return body
+		status, body, err := member.Get(ctx, replica, path)
+		if err == nil && status != http.StatusServiceUnavailable {
+			return status, body
 		}
-		if ctx.Err() != nil || err == nil && status != http.StatusServiceUnavailable {
-			b.t.Fatalf("%s from %s: %d %s %v", path, replica, status, body, err)
+		if !clients.Sleep(ctx, 10*time.Millisecond) {
+			t.Fatalf("%s from %s: %d %s %v", path, replica, status, body, err)
 		}
 	}
 }
 
-// expectOn demands the same answers of a replica, and a backup from which the inventory can be exported.
-func (b *ballast) expectOn(replica rig.Replica, binary string) {
+// fetch is ask for a read that has to succeed.
+func fetch(t *testing.T, member *clients.Member, replica, path string) []byte {
+	t.Helper()
+	status, body := ask(t, member, replica, path)
+	if status != http.StatusOK {
+		t.Fatalf("%s from %s: %d %s", path, replica, status, body)
+	}
+	return body
+}
+
+func decode[T any](t *testing.T, text []byte) (value T) {
+	t.Helper()
+	if err := json.Unmarshal(text, &value); err != nil {
+		t.Fatalf("%v: %s", err, text)
+	}
+	return value
+}
+
+// expectAnswers demands the same answers of a replica.
+func (b *ballast) expectAnswers(replica rig.Replica) {
 	b.t.Helper()
 	for path, want := range b.answers {
-		if got := b.get(replica.Address, path); !bytes.Equal(got, want) {
+		if got := fetch(b.t, b.member, replica.Address, path); !bytes.Equal(got, want) {
 			b.t.Fatalf("%s from %s was\n%s\nand is now\n%s", path, replica.Address, want, got)
 		}
 	}
+}
+
+// expectOn also demands a whole backup.
+func (b *ballast) expectOn(replica rig.Replica, binary string) {
+	b.t.Helper()
+	b.expectAnswers(replica)
 	through, err := replica.Through(b.member)
 	if err != nil {
 		b.t.Fatal(err)
 	}
-	file, restored := filepath.Join(b.t.TempDir(), "backup"), filepath.Join(b.t.TempDir(), "restored")
+	file := filepath.Join(b.t.TempDir(), "backup")
 	succeed(b.t, binary, "backup", file, "--cluster", through.File)
+	b.expectIn(file, binary)
+}
+
+// expectIn demands a backup that restores, with the whole inventory.
+func (b *ballast) expectIn(file, binary string) {
+	b.t.Helper()
+	restored := filepath.Join(b.t.TempDir(), "restored")
 	succeed(b.t, binary, "restore", file, "--data", restored, "--replicas", "1")
 	// Only a run with another population needs every chunk of the inventory again.
 	amend := []string{"amend", "inventory", "--add-population", "testdata/population.yaml", "--new-model"}

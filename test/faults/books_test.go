@@ -15,6 +15,7 @@ import (
 
 // TestBooks has the faults of TestSchedules, and clerks who update, correct and observe rollovers of several seeds.
 func TestBooks(t *testing.T) {
+	t.Parallel()
 	b := newBench(t, "testdata", 1)
 	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {

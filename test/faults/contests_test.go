@@ -17,6 +17,7 @@ import (
 
 // TestContests has the faults of TestSchedules, and clients who reuse names, lose keys and race each other.
 func TestContests(t *testing.T) {
+	t.Parallel()
 	b := newBench(t, "testdata", 1)
 	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
@@ -81,6 +82,7 @@ func (s *stage) computedSweep() string {
 // A step is saved by the leader and one follower. The leader dies, and that follower forgets the step.
 // With the replica that never had it, they are a majority, which must neither answer nor elect a leader.
 func TestAReplicaThatForgotAStepDoesNotVote(t *testing.T) {
+	t.Parallel()
 	for name, forget := range map[string]func(rig.Replica){"old": rig.Replica.RollBack, "empty": rig.Replica.Wipe} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/must"
 	_ "halvard.example/rollcall/internal/cli" // so that `go test` forgets a pass when the product changes
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
@@ -33,6 +34,21 @@ var (
 	patienceFlag = flag.Duration("patience", time.Minute, "how long a healed cluster may take to finish its runs")
 )
 
+// TestMain builds the binary once for all tests.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if *binaryFlag == "" {
+		dir := must.Have(os.MkdirTemp("", "rollcall-binary-"))
+		defer os.RemoveAll(dir) //nolint:errcheck // the tests are none the worse for it
+		*binaryFlag = filepath.Join(dir, "rollcall")
+		build := exec.Command("go", "build", "-o", *binaryFlag, "../../cmd/rollcall")
+		if output, err := build.CombinedOutput(); err != nil {
+			panic(fmt.Sprintf("building rollcall: %v\n%s", err, output))
+		}
+	}
+	m.Run()
+}
+
 // bench is what every test needs.
 type bench struct {
 	binary string
@@ -45,13 +61,6 @@ func newBench(t *testing.T, folder string, seed uint64) *bench {
 	t.Helper()
 	dir := t.TempDir()
 	b := &bench{binary: absolute(t, *binaryFlag)}
-	if b.binary == "" {
-		b.binary = filepath.Join(dir, "rollcall")
-		if output, err := exec.Command("go", "build", "-o", b.binary, "../../cmd/rollcall").
-			CombinedOutput(); err != nil {
-			t.Fatalf("building rollcall: %v\n%s", err, output)
-		}
-	}
 	var err error
 	b.files, err = clients.NewFiles(dir, cmp.Or(*planFlag, folder+"/plan.yaml"),
 		cmp.Or(*populationFlag, folder+"/population.yaml"))

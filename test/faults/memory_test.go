@@ -17,6 +17,7 @@ var crowdsFlag = flag.Int("crowds", 1, "crowd the nodes' memory under this many 
 
 // TestCrowds shows that one run fits the nodes' budget, and then starts more than fit together, under faults.
 func TestCrowds(t *testing.T) {
+	t.Parallel()
 	const budget, crowd = "160MiB", 8
 	b := newBench(t, "testdata/starved", 1)
 	for _, seed := range seedRange(*seedFlag, *crowdsFlag) {

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -30,11 +31,16 @@ type process struct {
 
 func (s *stage) start(member *clients.Member, line string) *process {
 	s.t.Helper()
-	p := &process{Cmd: exec.CommandContext(s.ctx, s.binary, append(strings.Fields(line), "--cluster", member.File)...)}
+	return startProcess(s.ctx, s.t, s.binary, append(strings.Fields(line), "--cluster", member.File)...)
+}
+
+func startProcess(ctx context.Context, t *testing.T, binary string, args ...string) *process {
+	t.Helper()
+	p := &process{Cmd: exec.CommandContext(ctx, binary, args...)}
 	p.Stdout, p.Stderr = &p.stdout, &p.stderr
 	p.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // It may be suspended, as nodes are.
 	if err := p.Start(); err != nil {
-		s.t.Fatal(err)
+		t.Fatal(err)
 	}
 	return p
 }

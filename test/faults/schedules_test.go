@@ -18,6 +18,7 @@ var schedulesFlag = flag.Int("schedules", 2, "run this many fault schedules, -pa
 
 // Odd seeds have five replicas, and even ones three.
 func TestSchedules(t *testing.T) {
+	t.Parallel()
 	b := newBench(t, "testdata", 1)
 	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
@@ -56,7 +57,12 @@ func (b *bench) newLoad(cluster *rig.Cluster, seed uint64) *clients.Load {
 
 func (b *bench) startCluster(t *testing.T, dir string, replicas int) *rig.Cluster {
 	t.Helper()
-	cluster, err := rig.Start(b.binary, dir, replicas)
+	return b.startSized(t, dir, rig.Size{Replicas: replicas, Coordinators: 2, Workers: 3})
+}
+
+func (b *bench) startSized(t *testing.T, dir string, size rig.Size) *rig.Cluster {
+	t.Helper()
+	cluster, err := rig.Start(b.binary, dir, size)
 	if err != nil {
 		t.Fatal(err)
 	}

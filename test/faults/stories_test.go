@@ -18,7 +18,7 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
-// stage is a cluster of three replicas, on which a test makes one fault at the worst moment.
+// stage is a cluster, mostly of three replicas, on which a test makes one fault at the worst moment.
 type stage struct {
 	*bench
 	*rig.Cluster
@@ -30,11 +30,17 @@ type stage struct {
 
 func newStage(t *testing.T) *stage {
 	t.Helper()
+	return newStageOf(t, 3, 1)
+}
+
+// newStageOf makes a stage for a test that is as long as so many stories.
+func newStageOf(t *testing.T, replicas int, stories int) *stage {
+	t.Helper()
 	t.Parallel()
 	s := &stage{bench: newBench(t, "testdata", 1), t: t, dir: evidenceDir(t)}
-	s.Cluster = s.startCluster(t, s.dir, 3)
+	s.Cluster = s.startCluster(t, s.dir, replicas)
 	s.Client = s.newSession(*patienceFlag, s.Operators[0]).Client("operator", 0)
-	ctx, cancel := context.WithTimeout(t.Context(), 2**patienceFlag)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(2*stories)**patienceFlag)
 	t.Cleanup(cancel)
 	s.ctx = ctx
 	return s

@@ -14,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
+	"halvard.example/rollcall/test/faults/rig"
 )
 
 var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under this many fault schedules")
@@ -22,6 +23,7 @@ var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under thi
 // The seeds of a plan share what the workers have learned, and an amendment computes only the last phases again.
 // The reference does neither, and has other cores.
 func TestStorms(t *testing.T) {
+	t.Parallel()
 	for _, folder := range []string{"doubtful", "nightly"} {
 		b := newBench(t, "testdata/"+folder, 1)
 		for _, seed := range seedRange(*seedFlag, *stormsFlag) {
@@ -78,15 +80,23 @@ func rehearseAndAmend(ctx context.Context, operator clients.Client, seed uint64)
 }
 
 // TestThePlay kills a worker and the leading coordinator while that plays every query, at once and a little later.
+// Last, the run is amended during its play.
 func TestThePlay(t *testing.T) {
 	t.Parallel()
 	b, dir := newBench(t, "testdata/doubtful", *seedFlag), evidenceDir(t)
-	s := b.newStriker(t, b.up(t, dir, 3, 3))
+	s := b.newStriker(t, dir, rig.Size{Replicas: 5, Coordinators: 3, Workers: 3})
 	session := s.operator.Session
-	for _, delay := range []time.Duration{0, time.Second} {
-		s.hit("worker", syscall.SIGKILL, usualRounds, delay)
-		s.hit("coordinator", syscall.SIGKILL, usualRounds, delay)
+	after := func(delay time.Duration) aim {
+		return func(ctx context.Context, _ rig.NodeStatus, misses int) { clients.Sleep(ctx, delay>>misses) }
 	}
+	for _, delay := range []time.Duration{0, time.Second} {
+		s.hit("worker", syscall.SIGKILL, usualRounds, after(delay))
+		s.hit("coordinator", syscall.SIGKILL, usualRounds, after(delay))
+	}
+	s.during("an amendment", usualRounds, after(0), func(ctx context.Context, _ rig.NodeStatus) bool {
+		answer := s.operator.Command(context.WithoutCancel(ctx), addNewcomers(s.run()), "--no-wait")
+		return answer.Outcome == record.Done && ctx.Err() == nil
+	})
 	isGo := func(c *record.Call) bool { return c.Report != nil && c.Report.Decision == "go" }
 	if !slices.ContainsFunc(session.Calls(), isGo) {
 		t.Error("no doubt was settled")

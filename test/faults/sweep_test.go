@@ -26,6 +26,7 @@ func TestWideSweeps(t *testing.T) { sweepUnderFaults(t, "--population", "testdat
 
 func sweepUnderFaults(t *testing.T, flags ...string) {
 	t.Helper()
+	t.Parallel()
 	b := newBench(t, "testdata", 1)
 	const seedsPerSweep = 6
 	sweep := func(ctx context.Context, first int, where ...string) (list []byte, code int, message string) {

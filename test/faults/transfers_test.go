@@ -18,16 +18,12 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
-var (
-	transfersFlag = flag.Int("transfers", 1, "break the downloads of a large journal under this many schedules")
-	// This tests the upgrade with a real earlier release, by a gain that was not measured. It is off because it needs
-	// that binary. Turn it on before a release. See journal/mixed-releases.md.
-	oldFlag = flag.String("old-binary", "", "upgrade a cluster of this earlier release")
-)
+var transfersFlag = flag.Int("transfers", 1, "break downloads, resend inventories and flip bits under this many seeds")
 
 // TestTransfers has the clients of TestSchedules and one who takes backups, on a journal of many pages.
 // First a replica's downloads of it are broken off, and then come the usual faults.
 func TestTransfers(t *testing.T) {
+	t.Parallel()
 	b := newBench(t, "testdata", 1)
 	for _, seed := range seedRange(*seedFlag, *transfersFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
@@ -42,7 +38,7 @@ func (b *bench) runTransfers(t *testing.T, seed uint64) {
 	cluster := b.startCluster(t, dir, 5)
 	victim := cluster.Replicas(t.Context())[1]
 	victim.CopyDisk()
-	stored := addBallast(t, b.binary, cluster.Operators[0])
+	stored := addBallast(t, b.binary, cluster.Operators[0], 500)
 
 	load := b.newLoad(cluster, seed)
 	busy, rest := context.WithCancel(t.Context())
@@ -126,35 +122,5 @@ func await(t *testing.T, what string, done func() bool) {
 		if !clients.Sleep(ctx, 10*time.Millisecond) {
 			t.Fatal("no progress: waiting for ", what)
 		}
-	}
-}
-
-// TestUpgrade follows docs/cluster.md. Meanwhile a replica of each release loses its disk, and the other has to fill it.
-func TestUpgrade(t *testing.T) {
-	if *oldFlag == "" {
-		t.Skip("needs -old-binary")
-	}
-	t.Parallel()
-	b, dir := newBench(t, "testdata", 1), evidenceDir(t)
-	old := &bench{binary: absolute(t, *oldFlag)}
-	cluster := old.startCluster(t, dir, 3)
-	stored := addBallast(t, old.binary, cluster.Operators[0])
-	replicas := cluster.Replicas(t.Context())
-	slices.Reverse(replicas) // The leader is the last.
-	for _, step := range []func(){
-		func() { replicas[0].Upgrade(b.binary) }, replicas[0].Wipe,
-		func() { replicas[1].Upgrade(b.binary) }, replicas[2].Wipe,
-		func() { replicas[2].Upgrade(b.binary) },
-		func() { cluster.UpgradeComputing(b.binary) },
-	} {
-		step()
-		awaitReady(t, cluster)
-		for _, replica := range replicas {
-			stored.expectOn(replica, b.binary)
-		}
-	}
-	b.runSchedule(t, cluster, *seedFlag, dir)
-	for _, replica := range replicas {
-		stored.expectOn(replica, b.binary)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -72,6 +73,30 @@ func LoadMember(file string) (*Member, error) {
 // Get fetches a path from one node. It returns an error unless the answer arrives whole.
 func (m *Member) Get(ctx context.Context, address, path string) (status int, body []byte, err error) {
 	return m.send(ctx, http.MethodGet, address, path, nil)
+}
+
+// Post is Get for a request with a body.
+func (m *Member) Post(ctx context.Context, address, path string, content []byte) (status int, body []byte, err error) {
+	return m.send(ctx, http.MethodPost, address, path, content)
+}
+
+// Download begins to fetch a path as over a slow link: the node can send little more than has been read.
+func (m *Member) Download(ctx context.Context, address, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Transport{
+		TLSClientConfig: m.TLS.Clone(), ForceAttemptHTTP2: true, DisableKeepAlives: true,
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10},
+	}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, errors.Join(fmt.Errorf("%s from %s: %s", path, address, response.Status), response.Body.Close())
+	}
+	return response.Body, nil
 }
 
 func (m *Member) send(

@@ -43,8 +43,11 @@ type Cluster struct {
 
 var clusters atomic.Int64
 
-// Start starts a cluster in dir, with 2 coordinators and 3 workers. It does not wait until it is ready.
-func Start(binary, dir string, replicas int) (*Cluster, error) {
+// Size counts a cluster's nodes.
+type Size struct{ Replicas, Coordinators, Workers int }
+
+// Start starts a cluster in dir. It does not wait until it is ready.
+func Start(binary, dir string, size Size) (*Cluster, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Cluster{
 		binary: binary, dir: dir, relays: map[*node]net.Listener{}, stopRelays: cancel,
@@ -52,9 +55,9 @@ func Start(binary, dir string, replicas int) (*Cluster, error) {
 		// With a loopback address of its own, nobody else takes a node's port while the node is down.
 		host: fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()/250%250, os.Getpid()%250, 1+clusters.Add(1)%250),
 	}
-	c.replicas = c.newNodes("replica", "journal", replicas)
-	c.coordinators = c.newNodes("coordinator", "coordinator", 2)
-	c.workers = c.newNodes("worker", "worker", 3)
+	c.replicas = c.newNodes("replica", "journal", size.Replicas)
+	c.coordinators = c.newNodes("coordinator", "coordinator", size.Coordinators)
+	c.workers = c.newNodes("worker", "worker", size.Workers)
 	if err := errors.Join(c.reservePorts(), c.makeMembers()); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
@@ -95,14 +98,17 @@ func (c *Cluster) memberFile(name string) string {
 func (c *Cluster) newNodes(title, role string, count int) (nodes []*node) {
 	for i := range count {
 		name := fmt.Sprintf("%s-%d", title, i+1)
-		n := &node{
-			name: name, role: role, data: filepath.Join(c.dir, name), log: filepath.Join(c.dir, name+".log"),
-			problem: c.problem,
-		}
-		n.command = []string{c.binary, "serve", role, "--cluster", c.memberFile(name), "--data", n.data}
-		nodes = append(nodes, n)
+		nodes = append(nodes, c.newNode(name, role, c.memberFile(name)))
 	}
 	return nodes
+}
+
+func (c *Cluster) newNode(name, role, clusterFile string) *node {
+	data := filepath.Join(c.dir, name)
+	return &node{
+		name: name, role: role, data: data, log: data + ".log", problem: c.problem,
+		command: []string{c.binary, "serve", role, "--cluster", clusterFile, "--data", data},
+	}
 }
 
 // reservePorts finds two ports for each listening node: one for its relay, and one for itself.
@@ -151,7 +157,7 @@ func (c *Cluster) makeMembers() error {
 			return err
 		}
 		if i := slices.Index(names(c.nodes()), name); i >= 0 {
-			c.nodes()[i].identity = member.TLS
+			c.nodes()[i].identity.Store(member.TLS)
 		} else if slices.Contains(operatorNames, name) {
 			c.Operators = append(c.Operators, member)
 		} else if name == "viewer" {

@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -25,9 +26,12 @@ import (
 // reads the caller's name, and calls the node with the caller's certificate.
 type network struct {
 	site string // the folder of the cluster's authority
+	// keys holds the credentials of each certificate that has called, since a new one takes over its folder.
+	keys sync.Map
 
 	mu      sync.Mutex
 	cuts    []*cut
+	taps    []*tap
 	changed chan struct{} // closed when a cut ends
 }
 
@@ -36,6 +40,8 @@ type cut struct {
 	from, to []string
 	over     int  // it lets messages of up to so many bytes pass, unless they queue behind a larger one
 	resets   bool // break the connection; otherwise deliver late, when the cut ends
+	// naming, unless empty, lets all pass that does not hold this text.
+	naming string
 	// ration is how many bytes of larger messages it still lets pass. It calls spent, unless nil, when it stops one.
 	ration int
 	spent  func()
@@ -55,14 +61,15 @@ func (n *network) sever(c cut) (heal func()) {
 	}
 }
 
-func (n *network) cutBetween(from, to string, bytes int) (*cut, <-chan struct{}) {
+func (n *network) cutBetween(from, to string, data []byte) (*cut, <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, c := range n.cuts {
-		if !slices.Contains(c.from, from) || !slices.Contains(c.to, to) || bytes <= c.over {
+		if !slices.Contains(c.from, from) || !slices.Contains(c.to, to) || len(data) <= c.over ||
+			!bytes.Contains(data, []byte(c.naming)) {
 			continue
 		}
-		c.ration -= bytes
+		c.ration -= len(data)
 		if c.ration >= 0 {
 			continue
 		}
@@ -72,6 +79,35 @@ func (n *network) cutBetween(from, to string, bytes int) (*cut, <-chan struct{})
 		return c, n.changed
 	}
 	return nil, nil
+}
+
+// A tap sees all that some members send to some others, and holds each piece back until it returns.
+type tap struct {
+	from, to []string
+	see      func(data []byte)
+}
+
+// listen adds a tap, and returns the function that removes it.
+func (n *network) listen(t tap) (remove func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.taps = append(n.taps, &t)
+	return func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.taps = slices.DeleteFunc(n.taps, func(other *tap) bool { return other == &t })
+	}
+}
+
+func (n *network) show(from, to string, data []byte) {
+	n.mu.Lock()
+	taps := slices.Clone(n.taps)
+	n.mu.Unlock()
+	for _, t := range taps {
+		if slices.Contains(t.from, from) && slices.Contains(t.to, to) {
+			t.see(data)
+		}
+	}
 }
 
 // relay passes connections on to a node until the listener is closed.
@@ -93,7 +129,7 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	}
 	defer direct.Close()
 
-	server := to.identity.Clone()
+	server := to.identity.Load().Clone()
 	server.ClientAuth, server.ClientCAs = tls.RequireAndVerifyClientCert, server.RootCAs
 	server.NextProtos = []string{"h2", "http/1.1"}
 	caller := tls.Server(conn, server)
@@ -108,7 +144,7 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 		to.problem(err)
 		return
 	}
-	client := to.identity.Clone()
+	client := to.identity.Load().Clone()
 	client.Certificates = []tls.Certificate{certificate}
 	client.ServerName, _, _ = net.SplitHostPort(to.listen)
 	if agreed.NegotiatedProtocol != "" {
@@ -127,9 +163,21 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	directions.Wait()
 }
 
-// credentials returns a caller's certificate and key. `cluster revoke` makes itself
-// a certificate that it never stores, so for that the authority signs a like one.
+// credentials returns a caller's certificate and key.
 func (n *network) credentials(caller *x509.Certificate) (tls.Certificate, error) {
+	if known, ok := n.keys.Load(string(caller.Raw)); ok {
+		return known.(tls.Certificate), nil
+	}
+	own, err := n.readCredentials(caller)
+	if err == nil {
+		n.keys.Store(string(caller.Raw), own)
+	}
+	return own, err
+}
+
+// readCredentials looks in a caller's folder. `cluster revoke` makes itself a
+// certificate that it never stores, so for that the authority signs a like one.
+func (n *network) readCredentials(caller *x509.Certificate) (tls.Certificate, error) {
 	folder := filepath.Join(n.site, "members", caller.Subject.CommonName)
 	own, err := tls.LoadX509KeyPair(filepath.Join(folder, "cert.pem"), filepath.Join(folder, "key.pem"))
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -157,8 +205,9 @@ type wire struct {
 }
 
 func (w wire) Write(data []byte) (int, error) {
+	w.network.show(w.from, w.to, data)
 	for {
-		c, healed := w.network.cutBetween(w.from, w.to, len(data))
+		c, healed := w.network.cutBetween(w.from, w.to, data)
 		if c == nil {
 			return w.dst.Write(data)
 		}

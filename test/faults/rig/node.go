@@ -24,7 +24,7 @@ type node struct {
 	name, role string
 	data       string
 	listen     string // behind its relay; workers have none
-	identity   *tls.Config
+	identity   atomic.Pointer[tls.Config]
 	command    []string
 	env        []string
 	log        string
@@ -65,6 +65,12 @@ func (n *node) start() {
 	}()
 }
 
+func (n *node) readLog() []byte {
+	log, err := os.ReadFile(n.log)
+	n.problem(err)
+	return log
+}
+
 // signal passes over a process that has ended, since start reports that.
 func (n *node) signal(signal syscall.Signal) {
 	if n.process != nil {
@@ -94,13 +100,23 @@ func start(nodes ...*node) {
 	}
 }
 
-// pause returns once all the node's threads have stopped.
 func (n *node) pause() {
-	n.signal(syscall.SIGSTOP)
-	for n.process != nil {
-		err := unix.Waitid(unix.P_PID, n.process.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	if n.process != nil {
+		Pause(n.process)
+	}
+}
+
+// Pause returns once all the threads of a child process have stopped. It reports false if that has ended instead.
+func Pause(process *os.Process) bool {
+	const stopped = 5 // CLD_STOPPED
+	if process.Signal(syscall.SIGSTOP) != nil {
+		return false
+	}
+	for {
+		var state unix.Siginfo
+		err := unix.Waitid(unix.P_PID, process.Pid, &state, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
 		if !errors.Is(err, unix.EINTR) {
-			return
+			return err == nil && state.Code == stopped
 		}
 	}
 }

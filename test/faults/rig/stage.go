@@ -16,18 +16,42 @@ import (
 
 // The faults in this file are for a test that stages one story, while no schedule runs.
 
-// Replica is one of a cluster's replicas.
-type Replica struct {
-	Address string
+// Node is one of a cluster's nodes.
+type Node struct {
+	Name    string
+	Address string // a worker has none
 
 	cluster *Cluster
 	node    *node
 }
 
+// Replica is one of a cluster's replicas.
+type Replica struct{ Node }
+
+// Node returns the node of that name.
+func (c *Cluster) Node(name string) Node {
+	n := c.nodes()[slices.Index(names(c.nodes()), name)]
+	found := Node{Name: name, cluster: c, node: n}
+	if relay := c.relays[n]; relay != nil {
+		found.Address = relay.Addr().String()
+	}
+	return found
+}
+
+// Process returns the node that runs as that process, if one does.
+func (c *Cluster) Process(pid int) (Node, bool) {
+	for _, n := range c.nodes() {
+		if n.process != nil && n.process.Pid == pid {
+			return c.Node(n.name), true
+		}
+	}
+	return Node{}, false
+}
+
 // Replicas returns them all, the leader first.
 func (c *Cluster) Replicas(ctx context.Context) (replicas []Replica) {
 	for _, n := range c.withLeaderFirst(ctx, slices.Clone(c.replicas)) {
-		replicas = append(replicas, Replica{c.relays[n].Addr().String(), c, n})
+		replicas = append(replicas, Replica{c.Node(n.name)})
 	}
 	return replicas
 }
@@ -36,6 +60,23 @@ func (c *Cluster) Replicas(ctx context.Context) (replicas []Replica) {
 func (c *Cluster) StopComputing() (resume func()) {
 	kill(c.coordinators...)
 	return func() { start(c.coordinators...) }
+}
+
+// HoldSeals holds back all that the coordinators send to the replicas. Unlike a restart, that is over at once.
+func (c *Cluster) HoldSeals() (deliver func()) {
+	return c.network.sever(cut{from: names(c.coordinators), to: names(c.replicas)})
+}
+
+// StopWorkers kills them all.
+func (c *Cluster) StopWorkers() (restart func()) {
+	kill(c.workers...)
+	return func() { start(c.workers...) }
+}
+
+// CutPower kills every node at once, and starts them again.
+func (c *Cluster) CutPower() {
+	kill(c.nodes()...)
+	start(c.nodes()...)
 }
 
 // LimitMemory restarts the coordinators and the workers with a budget, such as 96MiB.
@@ -66,6 +107,10 @@ func (c *Cluster) LoseAnswers(operator *clients.Member) (heal func()) {
 
 // Through returns an operator whose cluster file lists no other replica.
 func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
+	return r.onlyReplicaOf(operator.File)
+}
+
+func (r Replica) onlyReplicaOf(clusterFile string) (*clients.Member, error) {
 	coordinator := r.cluster.coordinators[0]
 	text, err := json.Marshal(map[string]any{
 		"version": 1, "ca": "ca.pem", "cert": "cert.pem", "key": "key.pem",
@@ -77,23 +122,27 @@ func (r Replica) Through(operator *clients.Member) (*clients.Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := filepath.Join(filepath.Dir(operator.File), r.node.name+".json")
+	file := filepath.Join(filepath.Dir(clusterFile), r.node.name+".json")
 	if err := os.WriteFile(file, text, 0o600); err != nil {
 		return nil, err
 	}
 	return clients.LoadMember(file)
 }
 
-// DelayWrites holds back the large messages that it sends to other replicas.
+// DelayWrites holds back the commands that it sends to other replicas.
+// Size would not tell them from a batch of heartbeats.
 func (r Replica) DelayWrites() (deliver func()) {
 	return r.cluster.network.sever(cut{
-		from: []string{r.node.name}, to: names(r.cluster.replicas), over: smallFromReplica,
+		from: []string{r.node.name}, to: names(r.cluster.replicas), naming: `"actor":`,
 	})
 }
 
-// CutOff stops all that the other replicas send it. Clients and coordinators still reach it.
-func (r Replica) CutOff() (heal func()) {
-	return r.cluster.network.sever(cut{from: names(r.cluster.replicas), to: []string{r.node.name}})
+// CutOff stops all that the other replicas send it, with those exceptions. Clients and coordinators still reach it.
+func (r Replica) CutOff(except ...string) (heal func()) {
+	others := slices.DeleteFunc(names(r.cluster.replicas), func(name string) bool {
+		return slices.Contains(except, name)
+	})
+	return r.cluster.network.sever(cut{from: others, to: []string{r.node.name}})
 }
 
 // Ration lets the other replicas send it so many bytes, and then holds back the rest. Heartbeats do not count.
@@ -107,18 +156,61 @@ func (r Replica) Ration(size int) (spent <-chan struct{}, heal func()) {
 
 // Installed counts the checkpoints that it has received whole, in all its lives.
 func (r Replica) Installed() int {
-	log, err := os.ReadFile(r.node.log)
+	return bytes.Count(r.node.readLog(), []byte("installed a checkpoint"))
+}
+
+// Secede puts a journal of its own at the address of a replica that is stopped, under that replica's key.
+func (r Replica) Secede() (stop func()) {
+	member, err := r.onlyReplicaOf(r.cluster.memberFile(r.Name))
+	if err != nil {
+		r.cluster.problem(err)
+		return func() {}
+	}
+	alone := r.cluster.newNode(r.Name+"-alone", r.node.role, member.File)
+	alone.command = append(alone.command, "--listen", r.node.listen)
+	start(alone)
+	return func() { kill(alone) }
+}
+
+// TakeNewKey restarts it with an empty disk, and the key that has been issued to it.
+func (r Replica) TakeNewKey() {
+	member, err := clients.LoadMember(r.cluster.memberFile(r.Name))
 	r.cluster.problem(err)
-	return bytes.Count(log, []byte("installed a checkpoint"))
+	if err == nil {
+		r.node.identity.Store(member.TLS)
+		r.Wipe()
+	}
+}
+
+// Flags returns those that name its cluster file and its folder.
+func (n Node) Flags() []string {
+	return []string{"--cluster", n.cluster.memberFile(n.Name), "--data", n.node.data}
 }
 
 // Upgrade restarts it with another release.
 func (r Replica) Upgrade(binary string) { r.restart(func(n *node) { n.command[0] = binary }) }
 
 // Stop kills it.
-func (r Replica) Stop() (restart func()) {
-	kill(r.node)
-	return func() { start(r.node) }
+func (n Node) Stop() (restart func()) {
+	kill(n.node)
+	return func() { start(n.node) }
+}
+
+// Pause freezes it.
+func (n Node) Pause() (resume func()) {
+	n.node.pause()
+	return n.node.resume
+}
+
+// LoseJournal stops all that passes between it and the replicas.
+func (n Node) LoseJournal() (heal func()) {
+	own, replicas := []string{n.Name}, names(n.cluster.replicas)
+	sending := n.cluster.network.sever(cut{from: own, to: replicas})
+	hearing := n.cluster.network.sever(cut{from: replicas, to: own})
+	return func() {
+		sending()
+		hearing()
+	}
 }
 
 // Lag loses all that the other replicas send it, where CutOff only holds it back.

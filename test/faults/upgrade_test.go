@@ -1,0 +1,114 @@
+//go:build linux
+
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/test/faults/clients"
+	"halvard.example/rollcall/test/faults/rig"
+)
+
+// This tests the upgrade with a real earlier release, by a gain that was not measured. It is off because it needs
+// that binary. Turn it on before a release. See journal/mixed-releases.md.
+var oldFlag = flag.String("old-binary", "", "upgrade a cluster of this earlier release")
+
+func oldBench(t *testing.T) *bench {
+	t.Helper()
+	if *oldFlag == "" {
+		t.Skip("needs -old-binary")
+	}
+	t.Parallel()
+	return &bench{binary: absolute(t, *oldFlag)}
+}
+
+// TestUpgrade follows docs/cluster.md. Meanwhile a replica of each release loses its disk, and the other has to fill it.
+func TestUpgrade(t *testing.T) {
+	old := oldBench(t)
+	b, dir := newBench(t, "testdata", 1), evidenceDir(t)
+	cluster := old.startCluster(t, dir, 3)
+	stored := addBallast(t, old.binary, cluster.Operators[0], 500)
+	replicas := cluster.Replicas(t.Context())
+	slices.Reverse(replicas) // The leader is the last.
+	for _, step := range []func(){
+		func() { replicas[0].Upgrade(b.binary) }, replicas[0].Wipe,
+		func() { replicas[1].Upgrade(b.binary) }, replicas[2].Wipe,
+		func() { replicas[2].Upgrade(b.binary) },
+		func() { cluster.UpgradeComputing(b.binary) },
+	} {
+		step()
+		awaitReady(t, cluster)
+		for _, replica := range replicas {
+			stored.expectOn(replica, b.binary)
+		}
+	}
+	b.runSchedule(t, cluster, *seedFlag, dir)
+	for _, replica := range replicas {
+		stored.expectOn(replica, b.binary)
+	}
+}
+
+// After each replica's upgrade, one of the new release leads, and all the older ones are paused while each of the
+// newer ones has a write to save. None may end for that, and every write must be saved once they are back.
+func TestPausesDuringAnUpgrade(t *testing.T) {
+	old := oldBench(t)
+	cluster := old.startCluster(t, evidenceDir(t), 5)
+	operator, replicas := cluster.Operators[0], cluster.Replicas(t.Context())
+	rehearse := []string{"rehearse", "testdata/plan.yaml", "--population", writeFile(t, "few.yaml", []byte(fewResolvers))}
+	var runs []string
+	for upgraded := 1; upgraded < len(replicas); upgraded++ {
+		newer, older := replicas[:upgraded], replicas[upgraded:]
+		replicas[upgraded-1].Upgrade(absolute(t, *binaryFlag))
+		awaitReady(t, cluster)
+		electOneOf(t, cluster, newer)
+		var resumes []func()
+		for _, replica := range older {
+			resumes = append(resumes, replica.Pause())
+		}
+		first := len(runs)
+		var writes []*process
+		for _, replica := range newer {
+			runs = append(runs, fmt.Sprint("run-", len(runs)))
+			writes = append(writes, startProcess(t.Context(), t, old.binary, slices.Concat(rehearse, []string{
+				"--name", runs[len(runs)-1], "--timeout", "6s", "--cluster", must.Have(replica.Through(operator)).File,
+			})...))
+		}
+		clients.Sleep(t.Context(), 4*time.Second)
+		for _, resume := range resumes {
+			resume()
+		}
+		for i, write := range writes {
+			if code := write.exitCode(); code != 0 && code != 4 {
+				t.Errorf("a write exits with %d: %s", code, &write.stderr)
+			}
+			succeed(t, old.binary, slices.Concat(rehearse, []string{"--name", runs[first+i], "--cluster", operator.File})...)
+		}
+		awaitReady(t, cluster)
+		for _, run := range runs {
+			want := fetch(t, operator, older[0].Address, "/v1/runs/"+run+"/journal")
+			for _, replica := range replicas {
+				if got := fetch(t, operator, replica.Address, "/v1/runs/"+run+"/journal"); !slices.Equal(got, want) {
+					t.Errorf("%s has\n%s\nand %s has\n%s", replica.Name, got, older[0].Name, want)
+				}
+			}
+		}
+	}
+}
+
+// electOneOf restarts leaders until one of the candidates leads.
+func electOneOf(t *testing.T, cluster *rig.Cluster, candidates []rig.Replica) {
+	t.Helper()
+	for {
+		leader := cluster.Replicas(t.Context())[0]
+		if slices.Contains(candidates, leader) {
+			return
+		}
+		leader.Stop()()
+		awaitReady(t, cluster)
+	}
+}
