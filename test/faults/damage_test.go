@@ -31,6 +31,7 @@ func TestBitsFlipInARunningReplica(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 3))
 			for _, kind := range slices.Sorted(maps.Keys(rig.Flips)) {
 				for i, use := range []func(damaged, other rig.Replica){w.read, w.backUp, w.download, w.write} {
+					s.audit("run")
 					w.before = w.heads(s.Operators[0])
 					replicas, oneIn := s.Replicas(s.ctx), 1<<random.IntN(3)
 					replace := replicas[0].FlipBits(rig.Flips[kind], oneIn, random)

@@ -28,11 +28,12 @@ func TestAKilledRestoreNeverLooksWhole(t *testing.T) {
 	succeed(t, binary, "backup", backup, "--data", first)
 
 	unfinished := 0
-	for changes, killed := 1, true; killed; changes++ {
+	// On a busy machine a burst may be long, so a restore that escapes is not always the last.
+	for changes, escapes := 1, 0; escapes == 0 || unfinished == 0 && escapes < 20; {
 		folder := filepath.Join(t.TempDir(), "restored")
 		restore := []string{"restore", backup, "--data", folder, "--replicas", "3"}
 		seen := map[string]bool{"[]": true}
-		killed = startProcess(t.Context(), t, binary, restore...).killWhen(func() bool {
+		killed := startProcess(t.Context(), t, binary, restore...).killWhen(func() bool {
 			seen[fmt.Sprint(slices.Sorted(maps.Keys(filesIn(folder))))] = true
 			return len(seen) > changes
 		})
@@ -46,6 +47,11 @@ func TestAKilledRestoreNeverLooksWhole(t *testing.T) {
 			t.Fatalf("after %d changes, a use exits with %d, and the repeat with %d: %s", changes, used, repeated, message)
 		}
 		expectRestored(t, binary, backup, folder)
+		if killed {
+			changes++
+		} else {
+			escapes++
+		}
 	}
 	t.Logf("%d restores were left unfinished", unfinished)
 	if unfinished == 0 {

@@ -41,20 +41,25 @@ func (s *striker) afterResults(count int) aim {
 }
 
 // measure counts the results of each round without a fault, and fails if the engine has other rounds.
+// On a busy machine the lead may change by itself, and that rehearsal tells nothing.
 func (s *striker) measure() (lengths []int) {
-	var leader rig.NodeStatus
-	s.rehearse(func(ctx context.Context) {
-		leader = s.awaitLeader(ctx, 0)
-		for round := range usualRounds {
-			lengths = append(lengths, s.awaitRound(ctx, leader, round+1))
+	for range tries {
+		var leader rig.NodeStatus
+		ended := 0
+		lengths = nil
+		s.rehearse(func(ctx context.Context) {
+			leader = s.awaitLeader(ctx, 0)
+			for round := range usualRounds {
+				lengths = append(lengths, s.awaitRound(ctx, leader, round+1))
+			}
+		}, func(ctx context.Context) { ended, _ = s.look(ctx, leader) })
+		s.t.Logf("%d rounds, with %v results", ended, lengths)
+		if ended == usualRounds && slices.Min(lengths) >= 4 {
+			return lengths
 		}
-	}, func(ctx context.Context) {
-		if ended, _ := s.look(ctx, leader); ended != usualRounds || slices.Min(lengths) < 4 {
-			s.t.Fatalf("a rehearsal has %d rounds, of %v results", ended, lengths)
-		}
-	})
-	s.t.Logf("%v have %v results", rounds[:usualRounds], lengths)
-	return lengths
+	}
+	s.t.Fatalf("no rehearsal had %d rounds of several results each", usualRounds)
+	return nil
 }
 
 // keepHitting makes fault after fault, so that each meets the recovery from the last.

@@ -24,6 +24,9 @@ var rounds = []string{"census", "verdicts", "play"}
 
 const usualRounds = 2
 
+// tries bounds the rehearsals that may miss one aim.
+const tries = 5
+
 // striker rehearses with one new seed after another, and harms nodes meanwhile.
 //
 // While it does, a worker's result passes only when the striker lets it, and it looks before each.
@@ -74,7 +77,6 @@ func (s *striker) hit(role string, signal syscall.Signal, round int, moment aim)
 
 // during does something within a round, and reports an error if it never could.
 func (s *striker) during(what string, round int, moment aim, act func(context.Context, rig.NodeStatus) bool) {
-	const tries = 5
 	for misses := range tries {
 		hit := false
 		took := s.rehearse(func(ctx context.Context) {
