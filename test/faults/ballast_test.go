@@ -4,16 +4,14 @@ package faults
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/rig"
@@ -28,44 +26,6 @@ type ballast struct {
 }
 
 const fewResolvers = "groups: [{name: few, count: 20}]"
-
-// succeed runs a command that has to succeed.
-func succeed(t *testing.T, binary string, args ...string) []byte {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2**patienceFlag)
-	defer cancel()
-	output, code, message := clients.Outside(ctx, binary, args...)
-	if code != 0 {
-		t.Fatalf("rollcall %v: exit code %d: %s", args, code, message)
-	}
-	return output
-}
-
-// writeFile returns the path of a new file.
-func writeFile(t *testing.T, name string, text []byte) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), name)
-	check(t, os.WriteFile(path, text, 0o600))
-	return path
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// writeInventory makes ids that cannot be compressed below idBytes.
-func writeInventory(t *testing.T, count, idBytes int) string {
-	t.Helper()
-	rows := []byte("id\n")
-	for i := range count {
-		id := sha256.Sum256(fmt.Append(nil, i))
-		rows = fmt.Appendf(rows, "%x\n", id[:idBytes])
-	}
-	return writeFile(t, "inventory.csv", rows)
-}
 
 func addBallast(t *testing.T, binary string, member *clients.Member, runs int) *ballast {
 	t.Helper()
@@ -93,46 +53,13 @@ func addBallast(t *testing.T, binary string, member *clients.Member, runs int) *
 	return b
 }
 
-// ask repeats a read until it has a definite answer.
-func ask(t *testing.T, member *clients.Member, replica, path string) (status int, body []byte) {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
-	defer cancel()
-	for {
-		status, body, err := member.Get(ctx, replica, path)
-		if err == nil && status != http.StatusServiceUnavailable {
-			return status, body
-		}
-		if !clients.Sleep(ctx, 10*time.Millisecond) {
-			t.Fatalf("%s from %s: %d %s %v", path, replica, status, body, err)
-		}
-	}
-}
-
-// fetch is ask for a read that has to succeed.
-func fetch(t *testing.T, member *clients.Member, replica, path string) []byte {
-	t.Helper()
-	status, body := ask(t, member, replica, path)
-	if status != http.StatusOK {
-		t.Fatalf("%s from %s: %d %s", path, replica, status, body)
-	}
-	return body
-}
-
-func decode[T any](t *testing.T, text []byte) (value T) {
-	t.Helper()
-	if err := json.Unmarshal(text, &value); err != nil {
-		t.Fatalf("%v: %s", err, text)
-	}
-	return value
-}
-
 // expectAnswers demands the same answers of a replica.
 func (b *ballast) expectAnswers(replica rig.Replica) {
 	b.t.Helper()
-	for path, want := range b.answers {
-		if got := fetch(b.t, b.member, replica.Address, path); !bytes.Equal(got, want) {
-			b.t.Fatalf("%s from %s was\n%s\nand is now\n%s", path, replica.Address, want, got)
+	paths := slices.Collect(maps.Keys(b.answers))
+	for i, got := range askEach(b.t, b.member, replica.Address, paths...) {
+		if want := b.answers[paths[i]]; got.status != http.StatusOK || !bytes.Equal(got.body, want) {
+			b.t.Fatalf("%s from %s was\n%s\nand is now\n%s", paths[i], replica.Address, want, got.body)
 		}
 	}
 }

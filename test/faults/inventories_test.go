@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -44,7 +45,7 @@ func (d *depot) rehearse(run string) string {
 
 // needed returns the hashes of the plans, manifests and chunks of the runs that there are.
 func (d *depot) needed() map[string]bool {
-	get := func(path string) []byte { return fetch(d.t, d.Operators[0], d.Replicas(d.ctx)[0].Address, path) }
+	get := func(path string) []byte { return fetch(d.t, d.Operators[0], d.Operators[0].Replicas[0], path) }
 	hashes := map[string]bool{}
 	for _, run := range decode[struct {
 		Runs []struct{ Plan, Population string }
@@ -71,27 +72,28 @@ func (d *depot) compareBlobs() {
 	d.t.Helper()
 	needed := d.needed()
 	maps.Copy(d.blobs, needed)
-	replicas := d.Replicas(d.ctx)
-	lacks, strays := map[string]int{}, 0
-	for hash := range d.blobs {
-		holders := 0
-		for _, replica := range replicas {
-			switch status, blob := ask(d.t, d.Operators[0], replica.Address, "/v1/blobs/"+hash); {
-			case status == http.StatusOK && fmt.Sprintf("%x", sha256.Sum256(blob)) == hash:
-				holders++
-			case status != http.StatusNotFound:
-				d.t.Fatalf("%s answers for the blob %s with %d %.200q", replica.Name, hash, status, blob)
+	hashes, replicas := slices.Collect(maps.Keys(d.blobs)), d.Replicas(d.ctx)
+	var paths []string
+	for _, hash := range hashes {
+		paths = append(paths, "/v1/blobs/"+hash)
+	}
+	lacks, holders := map[string]int{}, map[string]int{}
+	for _, replica := range replicas {
+		for i, got := range askEach(d.t, d.Operators[0], replica.Address, paths...) {
+			switch hash := hashes[i]; {
+			case got.status == http.StatusOK && fmt.Sprintf("%x", sha256.Sum256(got.body)) == hash:
+				holders[hash]++
+			case got.status != http.StatusNotFound:
+				d.t.Fatalf("%s answers for the blob %s with %d %.200q", replica.Name, hash, got.status, got.body)
 			case needed[hash]:
 				lacks[replica.Name]++
 			}
 		}
-		if !needed[hash] && holders%len(replicas) != 0 {
-			strays++
-		}
 	}
-	if len(lacks) > 0 || strays > 0 {
+	maps.DeleteFunc(holders, func(hash string, count int) bool { return needed[hash] || count == len(replicas) })
+	if len(lacks) > 0 || len(holders) > 0 {
 		d.t.Errorf("of the %d blobs that the runs need, replicas lack %v; only some hold %d others",
-			len(needed), lacks, strays)
+			len(needed), lacks, len(holders))
 	}
 }
 

@@ -72,7 +72,7 @@ func TestNobodyGoesBackToARevokedReplica(t *testing.T) {
 // hears waits until a replica listens, and reports whether it then reads a message that comes with a replica's key.
 // The message is empty, so reading it ends in status 400.
 func (s *stage) hears(replica rig.Replica, key *clients.Member) bool {
-	ask(s.t, s.Operators[0], replica.Address, "/metrics")
+	fetch(s.t, s.Operators[0], replica.Address, "/metrics")
 	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
 	defer cancel()
 	status, _, _ := key.Post(ctx, replica.Address, "/replica/v1/messages", nil) // Without an answer it is 0.
