@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -24,18 +25,18 @@ var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under thi
 // The reference does neither, and has other cores.
 func TestStorms(t *testing.T) {
 	t.Parallel()
-	for _, folder := range []string{"doubtful", "nightly"} {
+	for folder, played := range map[string]bool{"played": true, "nightly": false} {
 		b := newBench(t, "testdata/"+folder, 1)
 		for _, seed := range seedRange(*seedFlag, *stormsFlag) {
 			t.Run(fmt.Sprint(folder, "-", seed), func(t *testing.T) {
 				t.Parallel()
-				b.runStorm(t, seed)
+				b.runStorm(t, seed, played)
 			})
 		}
 	}
 }
 
-func (b *bench) runStorm(t *testing.T, seed uint64) {
+func (b *bench) runStorm(t *testing.T, seed uint64, played bool) {
 	dir := evidenceDir(t)
 	cluster := b.startCluster(t, dir, 3+2*int(seed%2))
 	session := b.newSession(*patienceFlag, cluster.Operators...)
@@ -56,6 +57,10 @@ func (b *bench) runStorm(t *testing.T, seed uint64) {
 	}
 	t.Log(cluster.Break(storm, seed, session.Start))
 	working.Wait()
+	member := cluster.Operators[0]
+	if bytes.Contains(fetch(t, member, member.Replicas[0], "/v1/runs/run-1/report"), []byte(`"played"`)) != played {
+		t.Errorf("want a report that is played: %v", played)
+	}
 	b.judge(t, session, dir)
 }
 
