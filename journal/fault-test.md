@@ -143,3 +143,21 @@ relay holds each worker's result until the test lets it pass, and the test looks
 each. A round's middle is half of its results. The faults, the cluster's size and the check of the record are as before.
 It needs only 65,000 resolvers, and so runs with the other tests. `TestThePlay` uses the same relay, so a play
 cannot begin unseen. Size tells a result from a heartbeat: an empty one has about 140 bytes, and a heartbeat at most 91.
+
+| Planted with `-overlay` | Result |
+|---|---|
+| A successor leaves a gap between the ranges that workers hold | `TestEveryRound` failed when it first killed a coordinator. |
+| A coordinator goes on with its play after an amendment, and offers the outcome | `TestThePlay` failed with an alarm. |
+| The leader adds up a repeated result | Not seen. The second copy must come while its round is still open. Holding all results for 1.5 s did not bring that about, and was taken out again. The simulation catches it. |
+
+### Where the time goes
+
+The package took eight minutes on 32 cores. Each test linked the binary anew, and eight ran one after another. Now it is
+built once, and the tests overlap. Most of the processor time is plays: the `remedy` that ends each schedule takes 58
+core-seconds on a busy machine, against 4.5 at d138f83, and is then repeated for the reference. So those tests keep
+four cores from the others.
+
+One input was replaced. `TestStorms` had `doubtful`, which at d138f83 was too large to be played and took a second.
+It now takes 24 core-seconds, and the test plays at least four times in its 70 seconds. So it could not pass on two cores, and
+all its faults fell within the first play. `played` is the same storm at about an eighth of the size, and the test now
+demands that it is played. `TestThePlay` keeps the large one.

@@ -17,6 +17,7 @@ import (
 func TestBooks(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, "testdata", 1)
+	b.cores = busyCores
 	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()

@@ -20,6 +20,7 @@ var schedulesFlag = flag.Int("schedules", 2, "run this many fault schedules, -pa
 func TestSchedules(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, "testdata", 1)
+	b.cores = busyCores
 	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
@@ -62,6 +63,7 @@ func (b *bench) startCluster(t *testing.T, dir string, replicas int) *rig.Cluste
 
 func (b *bench) startSized(t *testing.T, dir string, size rig.Size) *rig.Cluster {
 	t.Helper()
+	b.reserveCores(t)
 	cluster, err := rig.Start(b.binary, dir, size)
 	if err != nil {
 		t.Fatal(err)

@@ -27,6 +27,7 @@ func TestStorms(t *testing.T) {
 	t.Parallel()
 	for folder, played := range map[string]bool{"played": true, "nightly": false} {
 		b := newBench(t, "testdata/"+folder, 1)
+		b.cores = busyCores
 		for _, seed := range seedRange(*seedFlag, *stormsFlag) {
 			t.Run(fmt.Sprint(folder, "-", seed), func(t *testing.T) {
 				t.Parallel()

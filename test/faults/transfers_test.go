@@ -25,6 +25,7 @@ var transfersFlag = flag.Int("transfers", 1, "break downloads, resend inventorie
 func TestTransfers(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, "testdata", 1)
+	b.cores = busyCores
 	for _, seed := range seedRange(*seedFlag, *transfersFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()

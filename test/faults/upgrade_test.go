@@ -24,7 +24,7 @@ func oldBench(t *testing.T) *bench {
 		t.Skip("needs -old-binary")
 	}
 	t.Parallel()
-	return &bench{binary: absolute(t, *oldFlag)}
+	return &bench{binary: absolute(t, *oldFlag), cores: busyCores}
 }
 
 // TestUpgrade follows docs/cluster.md. Meanwhile a replica of each release loses its disk, and the other has to fill it.
