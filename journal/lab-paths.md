@@ -77,4 +77,4 @@ Only two of the first run's seven were dealt with. So part of the difference is 
 | Scenario | Result |
 |---|---|
 | `knot-52` | Rebuilt: a Knot without TCP behind a Knot whose two caches are off for six hours. Model and program both fail for good, on both releases. |
-| `resolved-324`, `unbound-91`, `bind-221`, `powerdns-260` | Not rebuilt, because the generator has changed since. In the last three the model fails the resolver, so none gives a false `go`. |
+| `resolved-324`, `unbound-91`, `unbound-329`, `bind-221`, `powerdns-260` | Drawn again at cfe0def. [Two led to rules, and two were luck](bugs/false-alarms-of-the-lab.md). |

@@ -34,7 +34,7 @@ longer counts as held out.
   after a root outage. It was put down to Unbound's own back-off, which was probably wrong.
 - **A late wake** (`bind-153`, `bind-935`). When a revoked key's removal and a new key's hold-down end together and
   the lab's step came after that second, BIND logged "del not exact" and stopped refreshing. The lab now stops in that
-  second. A real BIND that is held up at that moment would presumably do the same, and the model does not have that.
+  second. A real BIND that is held up at that moment would presumably do the same, and the model [does not have that](bugs/bind-that-wakes-late.md).
 - **A jump during a fetch** (`bind-104` of seed 2030). That stop did not wait for dropped replies to time out, so a BIND
   that loses fragments saw its fetch hang for an hour, and stopped refreshing in the same way. Four of six variants of the
   scenario failed, and none once the lab waited. Seed 2031 was run after that.

@@ -81,6 +81,8 @@ func unbound() *Profile {
 	p.UnrevokedRestartsTimer = true
 	p.InstallsReseed = false
 	p.WhenReadOnly = Exits
+	p.WritesOnceVerified = true
+	p.FailureFollowsClock = true
 	p.ProbeJitterPPB = tenth
 	p.ProbeUsesCappedTTL = true
 	p.FailedProbe = EvictsCache
@@ -162,7 +164,7 @@ func knot() *Profile {
 	p.TCPAfterTimeouts = 2
 	p.StaysOnTCP = true
 	p.HandsOnFirstReply = true
-	p.NeedsValidUpstream = true
+	p.NeedsValidUpstream, p.SetsCDWhenOff = true, true
 	p.AsksAnyUpstream = true
 	p.TriesWhenBogus = 5
 	p.UserQueryGap = userQueryGap

@@ -30,6 +30,7 @@ type Profile struct {
 	WhenReadOnly              ReadOnlyRule
 	LearnsOnlyWhatItWrites    bool
 	StaticNeedsWritableState  bool
+	WritesOnceVerified        bool
 
 	// Revocation.
 	RevocationNeedsOtherSigner bool
@@ -58,31 +59,34 @@ type Profile struct {
 	ProbesFollowClock    bool
 
 	// Validating and caching.
-	Algorithms          Algorithms
-	MaxTTL              int64
-	BogusTTL            int64
-	RetryWhenFailing    int64
-	UserQueryGap        int64
-	SkewPPB             int64
-	MinSkew, MaxSkew    int64
-	SkewAtExpiry        bool
-	WaitsForClock       bool
-	CacheFollowsClock   bool
-	KeepsExpiredSet     bool
-	RepeatsReplyFor     int64
-	MostAnchors         int
-	ErraticAsCache      bool
-	NeedsEveryAlgorithm bool
-	Strict              bool
-	NeedsValidUpstream  bool
-	DropsCDWhenOff      bool
-	AsksWithoutCDFirst  bool
-	AsksAnyUpstream     bool
-	TakesFirstError     bool
-	GivesUpOnSlowCache  bool
-	FallsBackWhenBogus  bool
-	FallsBackAfter      int64
-	ShunsUpstreamFor    int64
+	Algorithms              Algorithms
+	MaxTTL                  int64
+	BogusTTL                int64
+	RetryWhenFailing        int64
+	UserQueryGap            int64
+	SkewPPB                 int64
+	MinSkew, MaxSkew        int64
+	SkewAtExpiry            bool
+	WaitsForClock           bool
+	CacheFollowsClock       bool
+	FailureFollowsClock     bool
+	ForwarderRetriesExpired bool
+	KeepsExpiredSet         bool
+	RepeatsReplyFor         int64
+	MostAnchors             int
+	ErraticAsCache          bool
+	NeedsEveryAlgorithm     bool
+	Strict                  bool
+	NeedsValidUpstream      bool
+	DropsCDWhenOff          bool
+	SetsCDWhenOff           bool
+	AsksWithoutCDFirst      bool
+	AsksAnyUpstream         bool
+	TakesFirstError         bool
+	GivesUpOnSlowCache      bool
+	FallsBackWhenBogus      bool
+	FallsBackAfter          int64
+	ShunsUpstreamFor        int64
 
 	// Transport.
 	EDNS                 int

@@ -17,7 +17,7 @@ var releases = []struct {
 	{knot, "5.6", func(p *Profile) { p.NeedsValidUpstream = false }},
 	{knot, "5.7", nil},
 	{powerDNS, "4.8", func(p *Profile) { p.RepeatsReplyFor = 0 }},
-	{powerDNS, "5.2", nil},
+	{powerDNS, "5.2", func(p *Profile) { p.ForwarderRetriesExpired = true }},
 	{dnsmasq, "2.90", func(p *Profile) { p.ShrinksOnTimeout = true }},
 	{dnsmasq, "2.91", nil},
 	{resolved, "252", func(p *Profile) { p.NeedsValidUpstream, p.TakesFirstError = false, false }},

@@ -32,6 +32,7 @@ func TestAProgramIsNoBetterThanAnyOfItsReleases(t *testing.T) {
 		rest.TakesFirstError = release.TakesFirstError || program.TakesFirstError
 		rest.ShrinksOnTimeout = release.ShrinksOnTimeout && program.ShrinksOnTimeout
 		rest.CacheFollowsClock = release.CacheFollowsClock || program.CacheFollowsClock
+		rest.ForwarderRetriesExpired = release.ForwarderRetriesExpired && program.ForwarderRetriesExpired
 		rest.CookieBytes = max(release.CookieBytes, program.CookieBytes)
 		rest.RepeatsReplyFor = max(release.RepeatsReplyFor, program.RepeatsReplyFor)
 		if rest != *program {

@@ -92,6 +92,9 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.LearnsOnlyWhatItWrites} }},
 	{"static_needs_writable_state", "when_read_only applies even if its anchors are static.",
 		func(p *Profile) value { return flag{&p.StaticNeedsWritableState} }},
+	{"writes_once_verified", "It first writes its state when a set verifies or revokes an anchor, " +
+		"so when_read_only applies only from then on.",
+		func(p *Profile) value { return flag{&p.WritesOnceVerified} }},
 
 	{"revocation_needs_other_signer", "A revocation counts only in a set that another anchor verifies.",
 		func(p *Profile) value { return flag{&p.RevocationNeedsOtherSigner} }},
@@ -172,6 +175,11 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.WaitsForClock} }},
 	{"cache_follows_clock", "What it caches, bogus or not, lasts until a date, so setting its clock back prolongs it.",
 		func(p *Profile) value { return flag{&p.CacheFollowsClock} }},
+	{"failure_follows_clock", "After a fetch that got no key set it waits until a date, " +
+		"so setting its clock back prolongs the failure.",
+		func(p *Profile) value { return flag{&p.FailureFollowsClock} }},
+	{"forwarder_retries_expired", "If it forwards, cache_follows_clock does not prolong a set that it took for expired.",
+		func(p *Profile) value { return flag{&p.ForwarderRetriesExpired} }},
 	{"keeps_expired_set", "As a cache with fixed anchors, it hands on a set that has expired until the TTL ends.",
 		func(p *Profile) value { return flag{&p.KeepsExpiredSet} }},
 	{"repeats_reply_for", "As a cache, how long it goes on giving bad signatures to a client with keeps_first_reply " +
@@ -189,6 +197,8 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.NeedsValidUpstream} }},
 	{"drops_cd_when_off", "It forwards without the CD bit once it has stopped validating.",
 		func(p *Profile) value { return flag{&p.DropsCDWhenOff} }},
+	{"sets_cd_when_off", "It forwards with the CD bit while it does not validate, in spite of needs_valid_upstream.",
+		func(p *Profile) value { return flag{&p.SetsCDWhenOff} }},
 	{"asks_without_cd_first",
 		"It first forwards without the CD bit, and as a cache remembers the error that this brings.",
 		func(p *Profile) value { return flag{&p.AsksWithoutCDFirst} }},

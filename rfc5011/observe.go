@@ -26,7 +26,18 @@ func (s *Store) Observe(set *keyset.KeySet, timely bool, now int64) (postponed k
 		postponed = s.held(s.Pending&set.Published, now)
 		s.Postpone(postponed, now)
 	}
+	// With no key left to trust, only a pending one keeps such a program tending its state.
+	if s.profile.WhenAllRevoked == profile.StopsAtRestart && s.Trusted == 0 && s.Pending != 0 {
+		s.remove(set, now)
+	}
 	return postponed
+}
+
+// Heeds reports whether the anchors are a stored state, or a fetched set would verify with them or revoke one.
+func (s *Store) Heeds(set *keyset.KeySet, timely bool) bool {
+	after := *s
+	after.Observe(set, timely, 0)
+	return !s.seeded || after.States != s.States
 }
 
 // held returns those of the pending keys whose hold-down has not ended.
@@ -62,6 +73,9 @@ func (s *Store) revoke(set *keyset.KeySet, now int64) {
 			return
 		}
 		revoked = set.Revoked
+	}
+	if s.profile.PromotesAtStart { // It tells a trusted key from a pending one only by the date.
+		s.promote(s.Pending&revoked, now)
 	}
 	s.forgetPending(revoked)
 	revoked &= s.Trusted

@@ -54,6 +54,9 @@ func (s *Store) Seed(p *profile.Profile, supported, anchors keyset.Keys, asDS bo
 // Seeded reports whether the anchors are still the configured ones, with no set verified yet.
 func (s *Store) Seeded() bool { return s.seeded }
 
+// Empty reports whether it has forgotten its last key without ceasing to validate.
+func (s *Store) Empty() bool { return !s.Off && s.Trusted|s.Pending|s.Revoked == 0 }
+
 // Resume marks the state as one that an earlier run of the program stored.
 func (s *Store) Resume() { s.seeded, s.digests = false, 0 }
 

@@ -58,7 +58,7 @@ func drawLabResult(s *screen, result lab.Result) {
 	}
 	s.table([]string{"phase", "agree", "model", "real"}, rows)
 	if result.Lucky {
-		s.textf("  It had a choice of servers, and the model takes the worst.")
+		s.textf("  That hangs on luck, for which the model takes the worst or says unknown.")
 	}
 	for _, caveat := range result.Caveats {
 		s.textf("  %s", caveat)

@@ -36,6 +36,8 @@ type calendar struct {
 	dice
 	margin  int64
 	moments []int64
+	// past is how far before the start things may happen.
+	past int64
 }
 
 func (c *calendar) isClear(at int64) bool {
@@ -58,6 +60,14 @@ func (c *calendar) book(low, high int64) (at int64, ok bool) {
 	return 0, false
 }
 
+// bookAny draws a clear moment up to a limit. If there is a past, it usually lies there.
+func (c *calendar) bookAny(limit int64) (at int64, ok bool) {
+	if c.past > 0 && c.percent(65) {
+		return c.book(-c.past, 0)
+	}
+	return c.book(0, limit)
+}
+
 // bookFrom is book for something that must happen: it goes as far past the range as it has to.
 func (c *calendar) bookFrom(low, high int64) int64 {
 	for {
@@ -76,7 +86,7 @@ func (c *calendar) extend(from, length int64) int64 {
 
 // bookSpan books a beginning and an end, both before the limit.
 func (c *calendar) bookSpan(shortest, longest, limit int64) (from, length int64, ok bool) {
-	from, ok = c.book(0, limit-shortest)
+	from, ok = c.bookAny(limit - shortest)
 	if !ok {
 		return 0, 0, false
 	}

@@ -6,7 +6,6 @@ import (
 
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
@@ -24,10 +23,11 @@ var linkCaveats = []struct {
 	{"The lab runs no helper that refreshes anchors, and no owner repairs anything.", func(l rig.Link) bool {
 		return l.AnchorRefresh != population.AnchorRefresh{} || l.RepairAfter > 0
 	}},
-	{"The lab takes its anchors as observed at the start.", func(l rig.Link) bool { return l.ObservedAt != 0 }},
-	{"The lab carries out no mend that has a date.", func(l rig.Link) bool { return len(l.Mends) > 0 }},
-	{"The lab plays no birth or outage that is dated before the start.", func(l rig.Link) bool {
-		return keyset.Always < l.Born && l.Born < 0 || len(l.Outages) > 0 && l.Outages[0].From < 0
+	{"The lab restarts a resolver to give it the state that was observed.", func(l rig.Link) bool {
+		return l.HasLearned && l.Observed || len(l.SeenBefore) > 0
+	}},
+	{"Where a mend adds keys, the lab writes a new state from the image.", func(l rig.Link) bool {
+		return slices.ContainsFunc(l.Mends, func(m population.Mended) bool { return m.Keys != 0 })
 	}},
 	{"Only Unbound can be permissive.", func(l rig.Link) bool {
 		return l.Validation == population.Permissive && l.Program != "unbound"
@@ -54,6 +54,9 @@ func (c *Case) caveats() (caveats []string) {
 	}
 	if slices.ContainsFunc(c.Model, func(r verdict.Record) bool { return r.Cause == verdict.Overload }) {
 		caveats = append(caveats, "The lab's root is never overloaded.")
+	}
+	if c.FirstDate() < -rig.LongestPast {
+		caveats = append(caveats, fmt.Sprintf("The lab begins only %s before the start.", duration(rig.LongestPast)))
 	}
 	if len(rig.OpenSites(c.Timeline)) > rig.MostSites {
 		caveats = append(caveats, fmt.Sprintf("The lab serves only the first %d sites.", rig.MostSites))

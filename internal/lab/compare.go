@@ -20,7 +20,7 @@ type Result struct {
 	// Agrees is set if every phase does.
 	Agrees bool `json:"agrees"`
 	// Lucky is set if it does not agree only because the real program fared better than the
-	// worst luck that the model gives it, where it had a choice of caches or root sites.
+	// worst luck that the model gives it, where it had a choice of servers or the model leaves a phase to chance.
 	Lucky bool `json:"lucky"`
 	// Tolerance is the most seconds by which the two may differ on when a failure starts.
 	Tolerance int64   `json:"tolerance_seconds"`
@@ -87,8 +87,9 @@ func (c *Case) result() Result {
 
 func (c *Case) compare(history rig.History) Result {
 	result := c.result()
-	result.Agrees, result.Lucky = true, c.hasChoice() || c.hangsOnChance()
-	failures, bothWereFailing := history.Failures(c.Timeline.End), false
+	result.Agrees, result.Lucky = true, true
+	failures := history.Failures(c.Timeline.End)
+	bothWereFailing := history.At(-1).Failing() && c.modelCauseAt(0).IsFailure()
 	for i, model := range c.Model {
 		phase := c.Timeline.Phases[i]
 		actual, seen := observe(history, phase.Span)
@@ -107,7 +108,9 @@ func (c *Case) compare(history rig.History) Result {
 		}
 		bothWereFailing = model.FailingAtEnd && actual.FailingAtEnd
 		result.Agrees = result.Agrees && difference.Agrees()
-		result.Lucky = result.Lucky && (difference.Agrees() || faresBetter(model, actual, result.Tolerance))
+		mayBeLucky := c.hasChoice() || c.hangsOnChance(phase.Span) || difference == OtherManner && c.hasErraticCache()
+		result.Lucky = result.Lucky &&
+			(difference.Agrees() || mayBeLucky && faresBetter(model, actual, result.Tolerance))
 		result.Phases = append(result.Phases, Phase{
 			Step: phase.Step, Difference: difference,
 			Model: c.outcome(model, model.Cause.String(), lastCause.String()),
@@ -126,10 +129,15 @@ func (c *Case) hasChoice() bool {
 	})
 }
 
-// hangsOnChance reports whether the model leaves any phase open, or fails it for zone data that may be cached.
-func (c *Case) hangsOnChance() bool {
+// hasErraticCache reports whether a cache may keep a revocation from its clients, which then stay bogus.
+func (c *Case) hasErraticCache() bool {
+	return slices.ContainsFunc(c.Links[:len(c.Links)-1], func(l rig.Link) bool { return l.Profile.ErraticAsCache })
+}
+
+// hangsOnChance reports whether the model leaves any of a phase open, or fails it for zone data that may be cached.
+func (c *Case) hangsOnChance(phase keyset.Span) bool {
 	return slices.ContainsFunc(c.modelFailures, func(f verdict.Failure) bool {
-		return f.Cause == verdict.Opaque || f.Cause == verdict.StaleZSK
+		return (f.Cause == verdict.Opaque || f.Cause == verdict.StaleZSK) && f.From < phase.To && phase.From < f.To
 	})
 }
 

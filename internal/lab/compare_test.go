@@ -83,6 +83,29 @@ func TestOnlyAResolverWithAChoiceCanBeLucky(t *testing.T) {
 	}
 }
 
+func TestDoubtInOnePhaseExcusesNoOther(t *testing.T) {
+	// The model leaves this one open until it is observed, and fails it from day 100 on.
+	s := situation{resolver: bothKeys + ", observed_at: 70d, installs: [{at: 100d, anchors: [K1]}]"}
+	s.steps = baseSteps + ", {id: look, at: 70d}"
+	c := s.caseFor(t, rig.Release{}, "powerdns")
+	secure := rig.History{{At: 0, Status: rig.Secure}}
+	for _, test := range []struct {
+		name   string
+		actual rig.History
+		lucky  bool
+		missed int
+	}{
+		{"differs only there", append(secure, rig.Change{At: 100 * day, Status: rig.Error}), true, 0},
+		{"never fails", secure, false, 0},
+		{"fails for good", append(secure, rig.Change{At: 60 * day, Status: rig.Error}), false, 1},
+	} {
+		result := c.compare(test.actual)
+		if tally := summarise([]Result{result}).Software[0]; result.Lucky != test.lucky || tally.Missed != test.missed {
+			t.Errorf("%s: lucky %t, and %d missed", test.name, result.Lucky, tally.Missed)
+		}
+	}
+}
+
 func TestCaveatsNameWhatTheLabCannotApply(t *testing.T) {
 	bookworm := rig.Releases[0]
 	for _, test := range []struct {

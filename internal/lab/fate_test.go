@@ -102,6 +102,7 @@ func modelFate(c Case) fate {
 func realFate(history rig.History) fate {
 	f := fate{down: history[len(history)-1].Status == rig.Down}
 	for _, span := range history.Failures(planEnd) {
+		span.From = max(span.From, 0)
 		// A resolver may flap for a few hours as it recovers.
 		if last := len(f.failures) - 1; last >= 0 && span.From-f.failures[last].To < 6*hour {
 			f.failures[last].To = span.To
@@ -122,13 +123,17 @@ func (s situation) caseFor(t *testing.T, release rig.Release, software string) C
 	steps := stepPattern.FindAllStringSubmatch(cmp.Or(s.steps, baseSteps), -1)
 	dayOf := func(step []string) int { n, _ := strconv.Atoi(step[1]); return n }
 	slices.SortFunc(steps, func(a, b []string) int { return dayOf(a) - dayOf(b) })
+	var thirdKey string
+	if strings.Contains(s.steps, "K3") {
+		thirdKey = ", K3: {" + rsa2048 + "}"
+	}
 	scenario := Scenario{Name: software, Population: "groups:\n", Plan: `
 name: known
 start: 2027-01-01
 end: 130d
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: ` + cmp.Or(s.resignEvery, "10d") + `, inception_offset: 0s, zsk: {` + rsa2048 + `}}
-keys: {K1: {` + rsa2048 + `}, K2: {` + cmp.Or(s.newKey, rsa2048) + `}}
-initial: {publish: [K1], sign: [K1]}
+keys: {K1: {` + rsa2048 + `}, K2: {` + cmp.Or(s.newKey, rsa2048) + `}` + thirdKey + `}
+initial: {` + cmp.Or(s.initial, "publish: [K1], sign: [K1]") + `}
 ` + s.sites + `
 steps:
 `}
@@ -147,6 +152,9 @@ steps:
 		fields += ", upstream: [" + strings.Join(upstreams, ", ") + "]"
 	}
 	scenario.Population += "  - {name: subject, count: 1, " + fields + ", " + s.resolver + "}\n"
+	if s.mend != "" {
+		scenario.Population += "mends: [{owners: [subject], " + s.mend + "}]\n"
+	}
 	for _, program := range rig.Programs() {
 		scenario.Population = strings.NewReplacer(
 			"software: "+program+",", "software: "+release.Profile(program)+",",

@@ -47,6 +47,9 @@ func Generate(seed uint64, release rig.Release, software string, number int) Sce
 	}
 	g.calendar = calendar{dice: d, margin: g.lag + ttl + int64(len(g.caches))*ttl/2 + 6*hour, moments: []int64{0}}
 	g.rare = dice{rand.New(rand.NewPCG(seed, xxh3.HashString("rare "+name)))}
+	if g.rare.percent(20) {
+		g.past = 60 * day
+	}
 	return Scenario{
 		Name: name, Plan: g.plan(name), Population: g.population(software), SilentCaches: g.rare.percent(50),
 	}
@@ -81,10 +84,25 @@ type generator struct {
 	end, validity, resignEvery int64
 	keys, sites                []string
 	stepTimes                  []int64
-	// standby is set if K2 is published before the start.
-	standby bool
+	// K2 is first published at published, which may lie before the start, and signs from switched on.
+	published, switched int64
+	// look is the date of a checkpoint on which anchors may be observed, or zero.
+	look int64
+	// nearMiss is when a stopped signer resumes, if it does so just before its signatures run out.
+	nearMiss int64
+	// spareKeys are never published, and only lengthen a list of anchors.
+	spareKeys []string
+	// hasBriefPhase is set if one is shorter than the margin.
+	hasBriefPhase bool
+	// fitsBarely is set if a cookie makes the key set too large.
+	fitsBarely bool
 	// expires is set if signatures may run out, at a moment that a wrong clock would move.
 	expires bool
+
+	// mends is the population's list of them.
+	mends []string
+	// hasResolved is set once it has a systemd-resolved. The root could not tell the queries of two apart.
+	hasResolved bool
 }
 
 func duration(seconds int64) string { return input.FormatDuration(seconds) }

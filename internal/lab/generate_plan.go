@@ -34,6 +34,7 @@ var (
 	switchToK2 = step{"switch", "sign: [K2]", 15, 75}
 	revokeK1   = step{"revoke", "revoke: [K1]", 5, 40}
 	removeK1   = step{"remove", "remove: [K1]", 5, 35}
+	checkpoint = step{"look", "", 3, 20}
 	// republishAtOnce follows as soon as the subject must have seen the withdrawal, if no cache could hide that.
 	republishAtOnce = step{"republish-at-once", "publish: [K2]", 3, 5}
 )
@@ -54,7 +55,7 @@ func (g *generator) plan(name string) string {
 	newKey := pick(g.dice, oldKey, oldKey, oldKey, oldKey, rsa3072, ecdsa)
 
 	if oldKey == rsa2048 && g.rare.percent(10) {
-		newKey = nearlyTooLarge
+		newKey, g.fitsBarely = nearlyTooLarge, true
 	}
 
 	trouble := g.rootTrouble()
@@ -68,6 +69,12 @@ func (g *generator) plan(name string) string {
 	for _, key := range g.keys[1:] {
 		fmt.Fprintf(&text, "  %s: {%s}\n", key, newKey)
 	}
+	if g.rare.percent(4) {
+		for i := range pick(g.rare, 6, 7, 8) {
+			g.spareKeys = append(g.spareKeys, fmt.Sprint("S", i+1))
+			fmt.Fprintf(&text, "  %s: {%s}\n", g.spareKeys[i], ecdsa)
+		}
+	}
 	fmt.Fprintf(&text, "initial: {%s}\n%ssteps:\n%s", initial, trouble.sites, steps)
 	return text.String()
 }
@@ -75,10 +82,16 @@ func (g *generator) plan(name string) string {
 // steps draws a rollover and its dates.
 func (g *generator) steps() (initial, steps string) {
 	rollover, at := pick(g.dice, rollovers...), int64(0)
-	if g.percent(15) {
-		since := g.bookFrom(-45*day, -5*day)
-		g.standby = true
-		initial = fmt.Sprintf("publish: [K1, K2], sign: [K1], published_since: {K2: %s}", duration(since))
+	if g.percent(15) || g.past > 0 {
+		g.published = g.bookFrom(-45*day, -5*day)
+		signers := "K1"
+		if rollover[0] == switchToK2 && g.rare.percent(15) {
+			signers = "K1, K2"
+		}
+		initial = fmt.Sprintf("publish: [K1, K2], sign: [%s], published_since: {K2: %s}", signers, duration(g.published))
+		if g.past > 0 && rollover[0] == switchToK2 { // What happened before the start must still matter then.
+			rollover = append([]step{{"switch", "sign: [K2]", 3, 25}}, rollover[1:]...)
+		}
 	} else {
 		initial = "publish: [K1], sign: [K1]"
 		rollover = append([]step{{"publish", "publish: [K2]", 3, 12}}, rollover...)
@@ -87,13 +100,16 @@ func (g *generator) steps() (initial, steps string) {
 		change := step{"change-ttl", "dnskey_ttl: " + duration(g.newTTL), 3, 10}
 		rollover = slices.Insert(slices.Clone(rollover), g.IntN(min(len(rollover), 3)), change)
 	}
+	if g.rare.percent(10) {
+		rollover = slices.Insert(slices.Clone(rollover), 1+g.rare.IntN(len(rollover)), checkpoint)
+	}
 	for i, s := range rollover {
 		if s == republishAtOnce && rollover[i-1].id == "withdraw" && len(g.caches) == 0 {
-			at = g.extend(at, g.longestLook+g.between(2*hour, 18*hour))
+			at, g.hasBriefPhase = g.extend(at, g.longestLook+g.between(2*hour, 18*hour)), true
 		} else {
 			at = g.bookFrom(at+s.soonest*day, at+s.longest*day)
 		}
-		g.stepTimes = append(g.stepTimes, at)
+		g.noteStep(s, at)
 		steps += fmt.Sprintf("  - {id: %s, at: %s, %s}\n", s.id, duration(at), s.action)
 	}
 	g.end = g.bookFrom(at+5*day, at+20*day)
@@ -102,4 +118,17 @@ func (g *generator) steps() (initial, steps string) {
 		g.keys = append(g.keys, "K3")
 	}
 	return initial, steps
+}
+
+func (g *generator) noteStep(s step, at int64) {
+	switch {
+	case s == checkpoint:
+		g.look = at
+		return
+	case s.id == "publish":
+		g.published = at
+	case g.switched == 0 && strings.Contains(s.action, "sign:"):
+		g.switched = at
+	}
+	g.stepTimes = append(g.stepTimes, at)
 }

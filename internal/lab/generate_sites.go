@@ -14,6 +14,8 @@ func (g *generator) rootTrouble() trouble {
 	switch chance := g.IntN(100); {
 	case g.lag > 0:
 		return g.twoSites("propagation: " + duration(g.lag))
+	case len(g.caches) > 0 && g.rare.percent(10):
+		return g.lateSigner()
 	case chance < 5:
 		if outage, ok := g.period(3*day, 6*day); ok {
 			return trouble{sites: fmt.Sprintf("sites: [{name: only, share: 100%%, outages: [{%s}]}]\n", outage)}
@@ -96,19 +98,39 @@ func (g *generator) standstill() (fields string, ok bool) {
 		if !ok {
 			continue
 		}
-		signed := (from - 1) / g.resignEvery * g.resignEvery
-		for _, at := range g.stepTimes {
-			if at < from {
-				signed = max(signed, at)
-			}
-		}
-		if expiry := signed + g.validity; g.isClear(expiry) {
+		if expiry := g.expiry(from); g.isClear(expiry) {
 			g.moments, g.expires = append(g.moments, expiry), true
 			return periodFields(from, length), true
 		}
 	}
 	g.moments = g.moments[:booked]
 	return "", false
+}
+
+// expiry returns when the last signatures run out that were made before a moment.
+func (g *generator) expiry(moment int64) int64 {
+	signed := moment - 1 - ((moment-1)%g.resignEvery+g.resignEvery)%g.resignEvery
+	for _, at := range append([]int64{g.published}, g.stepTimes...) {
+		if at < moment {
+			signed = max(signed, at)
+		}
+	}
+	return signed + g.validity
+}
+
+// lateSigner draws a signer that resumes hours before its signatures run out. Only a cache then has an expired set.
+func (g *generator) lateSigner() trouble {
+	booked := len(g.moments)
+	for range 20 {
+		g.moments = g.moments[:booked]
+		from, ok := g.book(0, g.end-g.validity)
+		if resumes := g.expiry(from) - 4*hour; ok && resumes < g.end && g.isClear(resumes) {
+			g.nearMiss, g.expires = g.extend(from, resumes-from), true
+			return trouble{zone: fmt.Sprintf("\n  faults: [{%s, kind: signer-stopped}]", periodFields(from, resumes-from))}
+		}
+	}
+	g.moments = g.moments[:booked]
+	return trouble{}
 }
 
 // zskRoll draws one ZSK roll, during which the response is larger.

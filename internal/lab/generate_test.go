@@ -1,7 +1,9 @@
 package lab
 
 import (
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/lab/rig"
@@ -40,6 +42,26 @@ func TestScenariosKeepOffKnifeEdges(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestScenariosDrawEverySituation(t *testing.T) {
+	var text strings.Builder
+	for _, software := range rig.Programs() {
+		for number := range 170 {
+			s := Generate(1, rig.Releases[0], software, number)
+			text.WriteString(s.Plan + s.Population)
+		}
+	}
+	for _, pattern := range []string{
+		`installs: \[\{at: -`, `offline: \[\{at: -`, `born: -`, `from: -.*add_keys`, `from: -.*state: kept`,
+		`outages: \[\{from: -`, `sign: \[K1, K2\], published_since`, `observed_at: -`, `observed_at: \d`,
+		`seen_before`, `pending_since`, `name: cache\n.*\n.*resolved`, `S7\]`, `clock_offset: -5d\n.*set_after`,
+		`clock_offset: 6d\n.*set_after`, `clock_offset: -\dd\d+h\w*\n +[^c ]`, `signer-stopped`, `out-9`,
+	} {
+		if !regexp.MustCompile(pattern).MatchString(text.String()) {
+			t.Errorf("no scenario matches %s", pattern)
 		}
 	}
 }

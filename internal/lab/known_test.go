@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -49,11 +50,13 @@ type situation struct {
 	// resolver holds the subject's fields, and the others those of its upstreams.
 	resolver, cache, otherCache string
 	// These replace parts of the base plan.
-	steps, newKey, resignEvery, sites string
-	want                              fates
+	steps, newKey, resignEvery, sites, initial string
+	// mend holds the fields of one for the subject.
+	mend string
+	want fates
 }
 
-var situations = slices.Concat(anchorSituations, pathSituations)
+var situations = slices.Concat(anchorSituations, pathSituations, datedSituations)
 
 var anchorSituations = []situation{
 	{name: "an ordinary rollover", want: allThree(validates)},
@@ -127,6 +130,28 @@ var anchorSituations = []situation{
 		name:     "first started after the switch, then given K2 by a package",
 		resolver: "born: 65d, installs: [{at: 70d, anchors: [K1, K2]}]",
 		want:     three(failsFrom(65).unvalidatedBy(120), failsFrom(65).until(70), failsFrom(65)),
+	},
+	{
+		name: "sees K1 revoked, and K2 within a month while still pending", resolver: "restarts: [{at: 100d}]",
+		steps: revokeBoth(50), want: fates{"bind": failsFrom(30).unvalidatedBy(100)},
+	},
+	{
+		name: "sees K1 revoked, and K2 over a month later while still pending", resolver: "restarts: [{at: 100d}]",
+		steps: revokeBoth(80), want: fates{"bind": failsFrom(30)},
+	},
+	{
+		name:     "has forgotten both revoked keys, and is given K3 by a package",
+		resolver: "installs: [{at: 100d, anchors: [K3]}]",
+		steps:    revokeBoth(80), want: fates{"bind": failsFrom(30).until(100)},
+	},
+	{
+		name:     "read-only and permissive, and first started after the switch",
+		resolver: "state: read-only, validation: permissive, born: 65d", steps: publish + "," + switchOver,
+		want: fates{"unbound": failsFrom(65).unvalidatedBy(65)},
+	},
+	{
+		name: "behind a read-only Unbound that has never verified a set", resolver: "born: 66d, anchors: [K2]",
+		cache: "software: unbound, state: read-only, born: 65d", want: fates{"powerdns": failsFrom(80)},
 	},
 	{
 		name:     "shipped with K2's digest early, and restarted",
@@ -221,6 +246,12 @@ var anchorSituations = []situation{
 		name: "behind a PowerDNS stuck on K1", resolver: "anchors: [K1, K2]", cache: "software: powerdns",
 		want: fates{"bind": validates},
 	},
+}
+
+// revokeBoth revokes K1 on day 30, which leaves K2 pending for good, and then K2 in favour of K3.
+func revokeBoth(day int) string {
+	return publish + ", {id: revoke, at: 30d, sign: [K2], revoke: [K1]}, {id: next, at: 40d, publish: [K3]}, " +
+		fmt.Sprintf("{id: revoke-next, at: %dd, sign: [K3], revoke: [K2]}", day)
 }
 
 const largeBuffer = "edns: 4096, tcp: false"

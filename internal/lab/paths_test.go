@@ -125,6 +125,17 @@ var pathSituations = []situation{
 		want:     three(failsFrom(5).until(5), failsFrom(5), failsFrom(5).until(5)),
 	},
 	{
+		name: "restarted behind a cache with a clock that is a year ahead for five minutes", cache: soundCache,
+		resolver: bothKeys + ", clock_offset: 400d, clock_set_after: 5m, restarts: [{at: 5d}]",
+		want:     fates{"powerdns": failsFrom(5), "powerdns-5.2": failsFrom(5).until(5)},
+	},
+	{
+		name:     "restarted with a clock that is a year ahead, while its cache is off",
+		resolver: bothKeys + ", updates: manual, clock_offset: 400d, clock_set_after: 20m, restarts: [{at: 5d}]",
+		cache:    "software: knot, offline: [{at: 4d22h, for: 5h}]",
+		want:     fates{"unbound": failsFrom(5), "bind": failsFrom(5).until(5), "powerdns": failsFrom(5).until(5)},
+	},
+	{
 		name: "its only site is frozen until its signatures run out", resolver: bothKeys + ", site: stale",
 		sites: frozenSite,
 		want:  allSix(failsFrom(41).until(50)),

@@ -26,7 +26,7 @@ type bench struct {
 	droppedAt time.Duration
 }
 
-const longAgo = -24 * time.Hour
+const longAgo = -time.Duration(LongestPast+day) * time.Second
 
 func runTrial(o *order) ([]History, error) {
 	addresses := rootAddresses(o.Timeline)
@@ -49,7 +49,7 @@ func runTrial(o *order) ([]History, error) {
 		b.resolvers = append(b.resolvers, r)
 	}
 	stops := newSchedule(&o.Trial)
-	for at := -warmUp; at < o.Timeline.End; at = stops.next(at) {
+	for at := o.begins() - warmUp; at < o.Timeline.End; at = stops.next(at) {
 		b.nextEvent = seconds(min(stops.nextEvent(at), o.Timeline.End))
 		if err := b.step(at); err != nil {
 			return nil, fmt.Errorf("at %s: %w", input.FormatDuration(at), err)

@@ -31,10 +31,10 @@ const (
 type clock struct {
 	page  *clockPage
 	start time.Time
-	link  *Link
+	link  *life
 }
 
-func newClock(path string, start time.Time, link *Link) (*clock, error) {
+func newClock(path string, start time.Time, link *life) (*clock, error) {
 	if err := os.WriteFile(path, make([]byte, unsafe.Sizeof(clockPage{})), 0o600); err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (c *clock) move(to time.Duration) {
 	c.page.boot.Store(c.reads(to).Add(-uptime).UnixNano())
 	uptime += time.Duration(c.page.moves.Load()) * lead
 	c.page.uptime.Store(max(int64(uptime), c.page.uptime.Load()))
-	c.page.refuseTCP.Store(!c.link.TCP && to >= 0)
+	c.page.refuseTCP.Store(!c.link.TCP && to >= seconds(c.link.begins))
 	c.page.moves.Add(1)
 	//nolint:gosec // A futex is named by its address.
 	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&c.page.moves)), futexWake, math.MaxInt32)

@@ -19,7 +19,7 @@ import (
 
 // resolver is one link of the trial: its folder, its clock and, while it runs, its process.
 type resolver struct {
-	*Link
+	*life
 	program program
 	order   *order
 	zone    *zone.Zone
@@ -34,10 +34,8 @@ type resolver struct {
 	endSilence func()
 	// cutOff is set if all its caches were off when this process was last probed.
 	cutOff bool
-	// hasState is set once its state folder has been filled.
-	hasState bool
-	// operatedAt is when it was last brought in line with its schedule.
-	operatedAt int64
+	// hasState is set once its state folder has been filled, and protected while that is read-only.
+	hasState, protected bool
 	// holdDownEnds holds the dates at which its hold-downs may end, in order.
 	holdDownEnds []time.Time
 	history      History
@@ -49,11 +47,10 @@ func resolverAddress(index int) netip.Addr {
 }
 
 func newResolver(o *order, index int, z *zone.Zone) (*resolver, error) {
-	link := &o.Links[index]
+	link := newLife(&o.Trial, o.Links[index])
 	r := &resolver{
-		Link: link, program: programs[link.Program], order: o, zone: z,
-		address: resolverAddress(index), folder: fmt.Sprintf("%s/%d", workFolder, index), operatedAt: -warmUp - 1,
-		position: index,
+		life: link, program: programs[link.Program], order: o, zone: z,
+		address: resolverAddress(index), folder: fmt.Sprintf("%s/%d", workFolder, index), position: index,
 	}
 	if err := errors.Join(addAddress(index), os.MkdirAll(r.folder, 0o700)); err != nil {
 		return nil, err
@@ -73,10 +70,9 @@ func (r *resolver) path(name string) string {
 // stopIfDue switches it off if its schedule says so. It comes before the clock
 // moves, so that a resolver does not see the moment at which it stops.
 func (r *resolver) stopIfDue(now int64) {
-	if !r.shouldRun(now) || r.startsIn(r.operatedAt, now) {
+	if r.advance(now) {
 		r.stop()
 	}
-	r.operatedAt = now
 }
 
 func (r *resolver) stop() {
@@ -113,8 +109,8 @@ func (r *resolver) settings(now int64) *settings {
 		Address: r.address, Root: rootAddresses(r.order.Timeline), ForwardFirst: r.ForwardFirst,
 		EDNS: r.EDNS, MaxTTL: r.OwnMaxTTL(),
 		Validates: r.Validation != population.Off, Permissive: r.Validation == population.Permissive,
-		Automatic: r.Updates == population.Automatic && r.program.stateFile != "",
-		Anchors:   r.zone.Anchors(r.image(now)), AsDS: r.AnchorsAsDS, Now: r.clock.reads(seconds(now)),
+		Automatic: r.automatic(),
+		Anchors:   r.zone.Anchors(r.image), AsDS: r.AnchorsAsDS, Now: r.clock.reads(seconds(now)),
 	}
 	for _, index := range r.Upstreams {
 		s.Upstreams = append(s.Upstreams, resolverAddress(index))
@@ -123,24 +119,17 @@ func (r *resolver) settings(now int64) *settings {
 	if len(s.Servers) == 0 {
 		s.Servers = s.Root[:min(len(s.Root), len(OpenSites(r.order.Timeline)))]
 	}
-	if !r.hasState && (now < 0 || r.State != population.Lost) {
-		s.Stored = r.storedAtStart()
+	if r.given != nil {
+		s.Stored = r.stored(r.given)
 	}
 	return s
 }
 
-// storedAtStart returns its first state, or nothing if it starts from its image alone.
-func (r *resolver) storedAtStart() []storedKey {
-	state := population.Behaviour{Learned: r.learned(r.order.Timeline)}
-	if len(state.Learned) == 0 && !r.HasLearned {
-		return nil
-	}
+// stored returns the keys of a state that it is given. If that lists no accepted key, the image says what is trusted.
+func (r *resolver) stored(state *population.Observation) []storedKey {
 	accepted, pending := state.Stored()
-	switch {
-	case !r.HasLearned: // It has made its state from its image, and gone on from there.
-		accepted |= r.Anchors
-	case accepted == 0:
-		accepted = r.Anchors &^ pending
+	if accepted == 0 {
+		accepted = state.Anchors &^ pending
 	}
 	var stored []storedKey
 	for _, l := range state.Learned {
@@ -149,20 +138,27 @@ func (r *resolver) storedAtStart() []storedKey {
 			stored = append(stored, storedKey{r.zone.Anchors(l.Key)[0], true, seen, seen.Add(seconds(holdDown))})
 		}
 	}
-	longAgo := r.clock.reads(seconds(-holdDown))
+	longAgo := r.clock.reads(seconds(state.At - holdDown))
 	for _, key := range r.zone.Anchors(accepted) {
 		stored = append(stored, storedKey{key, false, longAgo, longAgo})
 	}
 	return stored
 }
 
-// prepareState fills its disk at the first start, and at every start if it loses its state.
+// prepareState fills its disk at the first start, after it has lost its state, and when it is given one.
 func (r *resolver) prepareState(s *settings) error {
-	if r.hasState && r.State != population.Lost {
+	var emptied []string
+	switch {
+	case !r.hasState || r.forgets:
+		emptied = []string{"state", "cache"}
+	case r.given != nil:
+		emptied = []string{"state"}
+	default:
 		return nil
 	}
-	r.hasState = true
-	for _, name := range []string{"state", "cache"} {
+	r.hasState, r.forgets = true, false
+	r.given = nil
+	for _, name := range emptied {
 		if err := errors.Join(os.RemoveAll(r.path(name)), os.Mkdir(r.path(name), 0o700)); err != nil {
 			return err
 		}
@@ -174,13 +170,19 @@ func (r *resolver) prepareState(s *settings) error {
 	return r.write(filepath.Join("state", r.program.stateFile), r.program.stateFile, s)
 }
 
-// protectState makes its state read-only once that is due.
+// protectState makes its state read-only once that is due, and writable again once it is mended.
 func (r *resolver) protectState(now int64) error {
-	if r.State != population.ReadOnly || now < r.ReadOnlyFrom || !r.hasState {
+	readOnly := r.State == population.ReadOnly && now >= r.ReadOnlyFrom
+	if !r.hasState || !readOnly && !r.protected {
 		return nil
 	}
+	r.protected = readOnly
+	mode := fs.FileMode(0o700)
+	if readOnly {
+		mode = 0o500
+	}
 	return filepath.WalkDir(r.path("state"), func(path string, _ fs.DirEntry, err error) error {
-		return errors.Join(err, os.Chmod(path, 0o500)) //nolint:gosec // Folders need the execute bit.
+		return errors.Join(err, os.Chmod(path, mode)) //nolint:gosec // Nobody else can write there meanwhile.
 	})
 }
 
@@ -208,7 +210,7 @@ func (r *resolver) status() Status { return r.history.At(keyset.Never) }
 
 // note records a probe's result, and reports whether it is news.
 func (r *resolver) note(at int64, status Status) bool {
-	if n := len(r.history); at < 0 || n > 0 && r.history[n-1].Status == status {
+	if n := len(r.history); n > 0 && r.history[n-1].Status == status {
 		return false
 	}
 	r.history = append(r.history, Change{at, status})

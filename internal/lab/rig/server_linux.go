@@ -88,10 +88,14 @@ func (b *bench) accept(server netip.Addr, listener int) {
 }
 
 // asker returns the resolver that sends from an address. Only systemd-resolved
-// cannot be told to use its own, and the first that asks the root stands in for it.
+// cannot be told to use its own, and the first of those stands in for any other.
 func (b *bench) asker(client unix.Sockaddr) *resolver {
 	from := netip.AddrFrom4(client.(*unix.SockaddrInet4).Addr)
-	return b.resolvers[max(slices.IndexFunc(b.resolvers, func(r *resolver) bool { return r.address == from }), 0)]
+	i := slices.IndexFunc(b.resolvers, func(r *resolver) bool { return r.address == from })
+	if i < 0 {
+		i = slices.IndexFunc(b.resolvers, func(r *resolver) bool { return r.Program == "resolved" })
+	}
+	return b.resolvers[max(i, 0)]
 }
 
 // hangUp closes the root's TCP connections, as any server does once they are idle.
@@ -119,7 +123,8 @@ func (b *bench) answer(wire []byte, p path) []byte {
 	spared := question.Qtype != dns.TypeDNSKEY && !p.asker.reachesRoot(b.Timeline, p.over, b.second())
 	if spared || !inAny(site.Outages[p.over], b.second()) {
 		reply, _ := b.zone.Answer(&query, b.zoneDate(index), p.over).Pack()
-		if p.over == keyset.TCP || p.asker.Fragments || b.now < 0 || len(reply) <= keyset.UnfragmentedBytes {
+		if p.over == keyset.TCP || p.asker.Fragments || b.second() < p.asker.begins ||
+			len(reply) <= keyset.UnfragmentedBytes {
 			logf(len(reply))
 			return reply
 		}

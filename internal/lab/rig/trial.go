@@ -80,7 +80,7 @@ type Change struct {
 	Status Status `json:"status"`
 }
 
-// History is one resolver's changes of status. The first is at second zero.
+// History is one resolver's changes of status. The first is from before the plan's start.
 type History []Change
 
 // At returns the status at a moment.

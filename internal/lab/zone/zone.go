@@ -52,7 +52,7 @@ type Zone struct {
 	data  map[rrsetID][]dns.RR
 
 	mu             sync.Mutex
-	signedKeySets  map[int]signed
+	signedKeySets  map[keyset.KeySet]signed
 	dataSignatures map[signatureID]dns.RR
 }
 
@@ -77,7 +77,7 @@ func New(timeline *keyset.Timeline, addresses []netip.Addr, ring Keyring) (*Zone
 	}
 	z := &Zone{
 		timeline: timeline, keys: keys, data: map[rrsetID][]dns.RR{},
-		signedKeySets: map[int]signed{}, dataSignatures: map[signatureID]dns.RR{},
+		signedKeySets: map[keyset.KeySet]signed{}, dataSignatures: map[signatureID]dns.RR{},
 	}
 	z.addData(addresses)
 	z.addDenials()
@@ -173,14 +173,14 @@ func (z *Zone) rrset(id rrsetID, at int64) (signed, error) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
 	if id == (rrsetID{".", dns.TypeDNSKEY}) {
-		return z.keySet(z.timeline.SetAt(at))
+		return z.keySet(z.setAt(at))
 	}
 	s := signed{records: z.data[id]}
 	if len(s.records) == 0 {
 		return s, nil
 	}
-	for _, zsk := range z.timeline.SigningZoneKeys(at) {
-		signature, err := z.dataSignature(signatureID{id, zsk.Name, at / dataCycle})
+	for _, zsk := range z.timeline.SigningZoneKeys(max(at, z.timeline.Sets[0].From)) {
+		signature, err := z.dataSignature(signatureID{id, zsk.Name, roundDown(at, dataCycle) / dataCycle})
 		if err != nil {
 			return signed{}, err
 		}
@@ -189,11 +189,33 @@ func (z *Zone) rrset(id rrsetID, at int64) (signed, error) {
 	return s, nil
 }
 
-func (z *Zone) keySet(index int) (signed, error) {
-	if s, ok := z.signedKeySets[index]; ok {
+func roundDown(at, cycle int64) int64 { return at - (at%cycle+cycle)%cycle }
+
+// setAt returns the key set that leaves the signer at a moment. Before the timeline's first set the signer
+// kept the same cycle, and lacked the keys that were published later.
+func (z *Zone) setAt(at int64) keyset.KeySet {
+	t := z.timeline
+	set := t.Sets[t.SetAt(at)]
+	if at >= set.From {
+		return set
+	}
+	signedAt := roundDown(at, t.ResignEvery)
+	for _, key := range t.Keys {
+		if key.PublishedSince <= at {
+			signedAt = max(signedAt, key.PublishedSince)
+		}
+	}
+	set = t.AsOf(set, at)
+	set.Inception += signedAt - set.From
+	set.Expiration += signedAt - set.From
+	return set
+}
+
+func (z *Zone) keySet(set keyset.KeySet) (signed, error) {
+	if s, ok := z.signedKeySets[set]; ok {
 		return s, nil
 	}
-	response, err := z.timeline.Response(z.timeline.Sets[index], z.keys)
+	response, err := z.timeline.Response(set, z.keys)
 	if err != nil {
 		return signed{}, err
 	}
@@ -205,7 +227,7 @@ func (z *Zone) keySet(index int) (signed, error) {
 			s.records = append(s.records, rr)
 		}
 	}
-	z.signedKeySets[index] = s
+	z.signedKeySets[set] = s
 	return s, nil
 }
 

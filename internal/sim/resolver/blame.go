@@ -68,7 +68,7 @@ func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause
 	case by-published < r.profile.HoldDown(w.Sets[w.SetAt(max(published, -1))].TTL):
 		return verdict.ShortOverlap
 	case r.blame.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
-		r.life.frozen != nil && r.profile.LearnsOnlyWhatItWrites:
+		r.life.frozen != nil && (r.profile.LearnsOnlyWhatItWrites || r.profile.WritesOnceVerified):
 		return verdict.ReadOnlyState
 	case r.blame.forgotten&wanted != 0:
 		return verdict.LostState

@@ -33,6 +33,8 @@ type cache struct {
 	leaks bool
 	// antique is set if its set is older than any in the timeline, the first of which stands in for it.
 	antique bool
+	// starved is set while it does not ask again, whoever could answer (failure_follows_clock).
+	starved bool
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
 	stalling bool
 	// hurried is set if probeRetry is by what was left of a signature.
@@ -43,7 +45,7 @@ type cache struct {
 
 func (c *cache) empty() {
 	c.choice = Choice{}
-	c.filled = false
+	c.filled, c.starved = false, false
 	c.held, c.antique = false, false
 	c.byProbes = false
 	c.oldData, c.newData = false, false
@@ -77,7 +79,7 @@ func (c *cache) bogus() bool {
 // hold puts a reply in the cache for a lifetime, and sets when a client will next cause a fetch.
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
 	c, p := &r.cache, r.profile
-	c.filled = true
+	c.filled, c.starved = true, false
 	c.held, c.antique = got.set != NoSet, false
 	c.byProbes = false
 	c.trouble = trouble

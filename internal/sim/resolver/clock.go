@@ -4,6 +4,7 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
 // clock is a resolver's own idea of the time. Signatures are checked against its
@@ -69,7 +70,7 @@ func (r *Resolver) awaitClock(started int64) {
 func (c *clock) jumpTo(ahead int64) { c.origin, c.jump = c.origin+c.jump-ahead, ahead }
 
 // setClock ends that time. A program that keeps its timers as dates waits for them so much longer as its clock was
-// ahead (probes_follow_clock, cache_follows_clock).
+// ahead (probes_follow_clock, cache_follows_clock, failure_follows_clock).
 func (r *Resolver) setClock(now int64) {
 	ahead, t := r.clock.jump, &r.Timers
 	r.life.clockSetAt = keyset.Never
@@ -77,12 +78,35 @@ func (r *Resolver) setClock(now int64) {
 	if ahead <= 0 {
 		return
 	}
-	if r.profile.CacheFollowsClock && r.cache.held {
+	if r.profile.CacheFollowsClock && r.cache.held && (!r.retriesExpired() || r.cache.trouble != verdict.ClockError) {
 		t.Expires += ahead
 		t.Fetch[Refetch].putOff(ahead)
 	}
-	if r.profile.ProbesFollowClock {
+	switch {
+	case r.profile.FailureFollowsClock && r.cache.filled && !r.cache.held && starves(r.cache.trouble):
+		r.starve(now + ahead)
+	case r.profile.ProbesFollowClock:
 		r.putProbeOff(now, ahead)
+	}
+}
+
+// retriesExpired reports whether it soon asks again for a set that its clock had it reject (forwarder_retries_expired).
+func (r *Resolver) retriesExpired() bool {
+	return r.profile.ForwarderRetriesExpired && len(r.Upstreams) > 0
+}
+
+// starves reports whether a fetch that got no set failed other than by chance.
+func starves(trouble verdict.Cause) bool {
+	return trouble != verdict.NoCause && trouble != verdict.Overload && trouble != verdict.PacketLoss
+}
+
+// starve has it ask nobody before a moment, whoever could answer (failure_follows_clock).
+func (r *Resolver) starve(until int64) {
+	r.cache.starved = true
+	for kind, f := range r.Timers.Fetch {
+		if f.Due != keyset.Never {
+			r.Timers.Fetch[kind] = Fetch{Due: until}
+		}
 	}
 }
 

@@ -235,9 +235,14 @@ func (r *Resolver) fallsBack(now int64, cutOff verdict.Cause) bool {
 	return r.reached(now, f.fallsBackAt)
 }
 
-// disablesChecking reports whether it forwards with the CD bit (needs_valid_upstream, drops_cd_when_off).
+// disablesChecking reports whether it forwards with the CD bit (needs_valid_upstream, drops_cd_when_off,
+// sets_cd_when_off).
 func (r *Resolver) disablesChecking() bool {
-	return !r.profile.NeedsValidUpstream && (!r.store.Off || !r.profile.DropsCDWhenOff)
+	p := r.profile
+	if r.store.Off {
+		return p.SetsCDWhenOff || !p.NeedsValidUpstream && !p.DropsCDWhenOff
+	}
+	return !p.NeedsValidUpstream
 }
 
 // shuns reports whether the resolver is still not asking caches that are back. It waits as long as
@@ -274,7 +279,7 @@ func (r *Resolver) followUpstreams(now int64) {
 		r.cache.choice = got.choice // Its clients' queries for the key set may reach any of its caches.
 	}
 	lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing
-	if lacking && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
+	if lacking && !r.cache.starved && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
 		r.Timers.Fetch[Refetch] = Fetch{Due: max(now, 0)}
 	}
 }

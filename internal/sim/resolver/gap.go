@@ -87,7 +87,7 @@ func (p *past) serve(got *pastReply, span keyset.Span) {
 func (p *past) serviceWith(got *pastReply) pastService {
 	b, e := p.behaviour, &p.evidence
 	s := got.service
-	bogus := got.relayed || b.Validation == population.Enforcing && p.rejects(got)
+	bogus := got.relayed || b.Validation == population.Enforcing && !p.profile.ErraticAsCache && p.rejects(got)
 	s.failing = !got.hasSet() || bogus && b.Strict
 	s.bogus = bogus && !s.failing
 	verified := p.store.Verifies(&got.set)

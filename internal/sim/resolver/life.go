@@ -243,8 +243,8 @@ func (r *Resolver) startDaemon(now int64) {
 	r.life.born = true
 	r.started = now
 	r.starts++
-	if !r.canStart(now) {
-		r.life.crashed = true
+	r.life.crashed = !r.canStart(now)
+	if r.life.crashed {
 		return
 	}
 	r.reloadAnchors(now)
@@ -284,7 +284,7 @@ func (r *Resolver) reloadAnchors(now int64) {
 		r.clock.origin = r.clock.run(now)
 		r.forwarding.stranding = stranding{}
 		r.seed()
-	case !r.automatic || r.profile.StatelessUntilVerified && r.store.Seeded():
+	case !r.automatic || r.profile.StatelessUntilVerified && (r.store.Seeded() || r.store.Empty()):
 		r.seed()
 	case r.life.frozen != nil:
 		r.store = *r.life.frozen
@@ -317,9 +317,14 @@ func (r *Resolver) heldSince(now int64) int64 {
 	return since
 }
 
-// writeState is called whenever the program would save its anchors (when_read_only).
+// writes reports whether a probe that gets a set makes the program save its anchors (writes_once_verified).
+func (r *Resolver) writes(set *keyset.KeySet, timely bool) bool {
+	return !r.profile.WritesOnceVerified || r.store.Heeds(set, timely)
+}
+
+// writeState is called whenever the program would save its anchors on a read-only disk (when_read_only).
 func (r *Resolver) writeState(now int64) {
-	if r.life.frozen != nil && r.profile.WhenReadOnly == profile.Exits {
+	if r.profile.WhenReadOnly == profile.Exits {
 		r.life.crashAt = min(r.life.crashAt, now+1)
 		r.scheduleLife(now)
 	}

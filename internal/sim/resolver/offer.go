@@ -71,7 +71,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 	if f.unserved() && !f.relaying {
 		trouble, bogus = f.cutOff, false
 	}
-	withholds := bogus && r.behaviour.Validation == population.Enforcing
+	withholds := bogus && r.behaviour.Validation == population.Enforcing && !r.profile.ErraticAsCache
 	switch {
 	case !r.life.on || r.life.crashed:
 		offer.Down = true

@@ -7,6 +7,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/verdict"
 )
 
 // Where a plan starts must change no verdict. So all that is dated before the start acts at its own date, by the rules
@@ -28,6 +29,9 @@ type past struct {
 	givenAt int64
 	// first is the reply that it had when its clock was set.
 	first pastReply
+	// starvedUntil is when it asks again after a fetch that failed for starvedBy, if any did (failure_follows_clock).
+	starvedUntil int64
+	starvedBy    verdict.Cause
 	slumber
 	rhythm
 }
@@ -72,10 +76,15 @@ func (r *Resolver) recall(p *past) {
 func (p *past) live(now int64) (started bool) {
 	if now >= p.life.clockSetAt {
 		p.cacheAwake = p.heldUntil == keyset.Always
+		if p.profile.FailureFollowsClock && p.clock.jump > 0 && p.cacheAwake && starves(p.unserved) {
+			p.starvedUntil, p.starvedBy = now+p.clock.jump, p.unserved
+		}
 		if p.profile.ProbesFollowClock && p.clock.jump > 0 && (!p.cacheAwake || !p.profile.ClientFetchesAreSeen) {
 			p.asleepUntil = now + p.clock.jump
 		}
-		if p.since > dawn {
+		if p.retriesExpired() && !p.first.timely {
+			p.cacheAwake = true
+		} else if p.since > dawn {
 			p.since += p.oversleeps()
 		}
 		p.setClock(now)
@@ -139,6 +148,7 @@ func (p *past) boot(now int64) bool {
 func (p *past) startDaemon(now int64) {
 	p.life.born, p.started = true, now
 	p.slumber, p.rhythm = awake, unknownRhythm
+	p.starvedBy = verdict.NoCause
 	p.forwarding = forwarding{stranding: p.forwarding.stranding}
 	p.life.crashed = !p.canStart(now)
 	switch {
@@ -174,7 +184,7 @@ func (p *past) nextMoment(now int64) int64 {
 			}
 		}
 	}
-	consider(p.givenAt, p.evidence.next, p.forwarding.shunsUntil, p.forwarding.fallsBackAt)
+	consider(p.givenAt, p.evidence.next, p.starvedUntil, p.forwarding.shunsUntil, p.forwarding.fallsBackAt)
 	if p.keepsFirstSet(now) {
 		consider(p.started + p.oversleeps())
 	}
@@ -337,10 +347,13 @@ func (p *past) crashes(span keyset.Span) bool {
 	return true
 }
 
-// canStart reports whether the daemon starts on its disk as that is now (when_read_only).
+// canStart reports whether the daemon starts on its disk as that is now (when_read_only, writes_once_verified).
 func (r *Resolver) canStart(now int64) bool {
 	r.freezeIfReadOnly(now)
-	return r.life.frozen == nil || r.profile.WhenReadOnly == profile.Continues
+	if r.life.frozen == nil || r.profile.WhenReadOnly == profile.Continues {
+		return true
+	}
+	return r.profile.WritesOnceVerified && !r.life.frozen.Heeds(&r.World.Sets[r.served(int(r.route.Home), now)], true)
 }
 
 // signedAt returns the keys of the set that leaves the signer at any moment, however early.

@@ -59,7 +59,14 @@ func (p *past) replyAt(now int64) (got pastReply) {
 	if got.hasSet() && p.allLostPPB == draw.Billion {
 		got.trouble, got.relayed = verdict.PacketLoss, false
 	}
+	if p.starvedAt(now) {
+		got.trouble, got.relayed = p.starvedBy, false
+	}
 	return got
+}
+
+func (p *past) starvedAt(now int64) bool {
+	return p.starvedBy != verdict.NoCause && now < p.starvedUntil
 }
 
 func (p *past) fromRoot(now int64) pastReply {

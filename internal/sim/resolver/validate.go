@@ -82,7 +82,9 @@ func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int6
 			r.store.DropRevoked(set)
 		}
 	case kind == Probe || r.profile.ClientFetchesAreSeen:
-		r.writeState(now)
+		if r.life.frozen != nil && r.writes(set, timely) {
+			r.writeState(now)
+		}
 		if r.life.frozen != nil && r.profile.LearnsOnlyWhatItWrites {
 			known := *set
 			known.Published &= r.store.Trusted | r.store.Pending

@@ -54,6 +54,10 @@ func (p *past) warmUp() {
 	if p.stalled {
 		timers[Probe].Due = keyset.Never
 	}
+	if p.starvedAt(0) {
+		p.hold(-1, new(noReply(p.starvedBy)), p.starvedBy, 0)
+		p.starve(p.starvedUntil)
+	}
 }
 
 // recallHeld puts the set that it last got in the place of a reply that it has yet to fetch, if only one is spoilt.

@@ -1,0 +1,34 @@
+package lab
+
+// K2 has been published for 50 days at the start, and signs alone from day 10.
+const (
+	longPublished = "publish: [K1, K2], sign: [K1], published_since: {K2: -50d}"
+	switchSoon    = "{id: switch, at: 10d, sign: [K2]}"
+)
+
+// datedSituations are about observations, mends, and what happened before the plan's start.
+var datedSituations = []situation{
+	{
+		name: "off until five days before the start, and given K2 by a package", initial: longPublished,
+		steps: switchSoon, resolver: "offline: [{at: -55d, for: 50d}], installs: [{at: -2d, anchors: [K1, K2]}]",
+		want: fates{"unbound": failsFrom(10).until(25), "bind": failsFrom(10)},
+	},
+	{
+		name: "keeps its state only from five days before the start", initial: longPublished, steps: switchSoon,
+		resolver: "state: lost", mend: "from: -5d, state: kept", want: fates{"unbound": failsFrom(10).until(25)},
+	},
+	{
+		name: "seen with K2 pending, although its image has it", initial: longPublished, steps: switchSoon,
+		resolver: bothKeys + ", observed_at: -3d, learned: [K1, {key: K2, pending_since: -9d}]",
+		want:     fates{"knot": failsFrom(10)},
+	},
+	{
+		name:     "restarted before the start with a clock that is 20 days ahead, while its cache is off",
+		resolver: bothKeys + ", clock_offset: 20d, clock_set_after: 20m, restarts: [{at: -5d}]", steps: publish,
+		cache: "software: knot, offline: [{at: -5d2h, for: 5h}]", want: fates{"unbound": failsFrom(0).until(15)},
+	},
+	{
+		name: "stuck on K1, and given K2 by hand", resolver: "offline: [{at: 5d, for: 60d}]",
+		mend: "from: 70d, add_keys: [K2]", want: fates{"bind": failsFrom(65).until(70)},
+	},
+}
