@@ -178,7 +178,8 @@ var settings = []Setting{
 	{"failure_follows_clock", "After a fetch that got no key set it waits until a date, " +
 		"so setting its clock back prolongs the failure.",
 		func(p *Profile) value { return flag{&p.FailureFollowsClock} }},
-	{"forwarder_retries_expired", "If it forwards, cache_follows_clock does not prolong a set that it took for expired.",
+	{"forwarder_retries_expired", "If it forwards, cache_follows_clock does not prolong " +
+		"a set that it took for expired.",
 		func(p *Profile) value { return flag{&p.ForwarderRetriesExpired} }},
 	{"keeps_expired_set", "As a cache with fixed anchors, it hands on a set that has expired until the TTL ends.",
 		func(p *Profile) value { return flag{&p.KeepsExpiredSet} }},

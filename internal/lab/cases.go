@@ -116,6 +116,9 @@ func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i
 	if err := r.addLinks(&c, subject, map[int]int{}); err != nil {
 		return Case{}, err
 	}
+	if err := c.checkStarts(); err != nil {
+		return Case{}, err
+	}
 	c.Model, c.modelFailures = r.model.predict(c.Links)
 	if len(sealed) > 0 {
 		c.Model = nil
@@ -129,7 +132,7 @@ func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i
 // addLinks adds the caches above a resolver to a case, and then the resolver.
 // Positions maps each cache that is already there from its index in the roster.
 func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions map[int]int) error {
-	if err := checkRunnable(c.Name, resolver, r.Timeline.End); err != nil {
+	if err := checkRunnable(c.Name, resolver); err != nil {
 		return err
 	}
 	link := rig.Link{Key: resolver.Key, Behaviour: resolver.Behaviours[0]}
@@ -158,7 +161,7 @@ func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions m
 }
 
 // checkRunnable says why the lab cannot run a resolver on which the one with this id depends, if it cannot.
-func checkRunnable(id string, resolver *population.Resolver, end int64) error {
+func checkRunnable(id string, resolver *population.Resolver) error {
 	if resolver.Opaque {
 		return fault.BadInputf("%s is opaque, so the lab has no program to run", input.Quote(id)).
 			WithFix("point the device itself at `rollcall lab serve`")
@@ -169,10 +172,18 @@ func checkRunnable(id string, resolver *population.Resolver, end int64) error {
 			input.Quote(id), b.Profile.Name).
 			WithFix("choose a resolver that runs one of %s", strings.Join(rig.Programs(), ", "))
 	}
-	if starts := len(b.Restarts.During(keyset.Span{To: end})) + len(b.Outages); starts > mostStarts {
-		return fault.BadInputf("%s depends on a resolver that starts %d times, and the lab takes %d",
-			input.Quote(id), starts, mostStarts).
-			WithFix("shorten the plan, or restart it less often")
+	return nil
+}
+
+// checkStarts refuses a case that would take too long. Starts before the plan's count, as far as the trial goes back.
+func (c *Case) checkStarts() error {
+	played := keyset.Span{From: c.Begins(), To: c.Timeline.End}
+	for _, link := range c.Links {
+		if starts := len(link.Restarts.During(played)) + len(link.Outages); starts > mostStarts {
+			return fault.BadInputf("%s depends on a resolver that starts %d times, and the lab takes %d",
+				input.Quote(c.Name), starts, mostStarts).
+				WithFix("shorten the plan, or restart it less often")
+		}
 	}
 	return nil
 }

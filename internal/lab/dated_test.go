@@ -1,5 +1,12 @@
 package lab
 
+import (
+	"fmt"
+	"testing"
+
+	"halvard.example/rollcall/internal/lab/rig"
+)
+
 // K2 has been published for 50 days at the start, and signs alone from day 10.
 const (
 	longPublished = "publish: [K1, K2], sign: [K1], published_since: {K2: -50d}"
@@ -31,4 +38,15 @@ var datedSituations = []situation{
 		name: "stuck on K1, and given K2 by hand", resolver: "offline: [{at: 5d, for: 60d}]",
 		mend: "from: 70d, add_keys: [K2]", want: fates{"bind": failsFrom(65).until(70)},
 	},
+}
+
+func TestStartsBeforeThePlanCountTowardsTheLimit(t *testing.T) {
+	s := Generate(1, rig.Releases[0], "knot", 1)
+	const subject = "groups: [{name: subject, count: 1, software: knot, restarts: [{mean_gap: 90m}], born: %s}]"
+	for born, refused := range map[string]bool{"0s": false, "-390d": true} {
+		s.Population = fmt.Sprintf(subject, born)
+		if _, err := s.Case(); (err != nil) != refused {
+			t.Errorf("born at %s: %v", born, err)
+		}
+	}
 }

@@ -88,7 +88,8 @@ func (g *generator) steps() (initial, steps string) {
 		if rollover[0] == switchToK2 && g.rare.percent(15) {
 			signers = "K1, K2"
 		}
-		initial = fmt.Sprintf("publish: [K1, K2], sign: [%s], published_since: {K2: %s}", signers, duration(g.published))
+		initial = fmt.Sprintf("publish: [K1, K2], sign: [%s], published_since: {K2: %s}",
+			signers, duration(g.published))
 		if g.past > 0 && rollover[0] == switchToK2 { // What happened before the start must still matter then.
 			rollover = append([]step{{"switch", "sign: [K2]", 3, 25}}, rollover[1:]...)
 		}

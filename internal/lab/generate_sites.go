@@ -34,11 +34,11 @@ func (g *generator) rootTrouble() trouble {
 		}
 	case chance < 18:
 		if stop, ok := g.standstill(); ok {
-			return trouble{zone: fmt.Sprintf("\n  faults: [{%s, kind: signer-stopped}]", stop)}
+			return signerFault(stop, "signer-stopped")
 		}
 	case chance < 21:
 		if fault, ok := g.period(3*day, 6*day); ok {
-			return trouble{zone: fmt.Sprintf("\n  faults: [{%s, kind: bad-signatures}]", fault)}
+			return signerFault(fault, "bad-signatures")
 		}
 	case chance < 45:
 		return trouble{zsk: g.zskRoll()}
@@ -72,6 +72,10 @@ func (g *generator) rareTrouble() trouble {
 	}
 	return trouble{zsk: fmt.Sprintf(", rolls: [{from: %s, at: %s, until: %s}]",
 		duration(from), duration(from+length-6*hour), duration(from+length))}
+}
+
+func signerFault(period, kind string) trouble {
+	return trouble{zone: fmt.Sprintf("\n  faults: [{%s, kind: %s}]", period, kind)}
 }
 
 func (g *generator) twoSites(second string) trouble {
@@ -126,7 +130,7 @@ func (g *generator) lateSigner() trouble {
 		from, ok := g.book(0, g.end-g.validity)
 		if resumes := g.expiry(from) - 4*hour; ok && resumes < g.end && g.isClear(resumes) {
 			g.nearMiss, g.expires = g.extend(from, resumes-from), true
-			return trouble{zone: fmt.Sprintf("\n  faults: [{%s, kind: signer-stopped}]", periodFields(from, resumes-from))}
+			return signerFault(periodFields(from, resumes-from), "signer-stopped")
 		}
 	}
 	g.moments = g.moments[:booked]

@@ -49,7 +49,7 @@ func runTrial(o *order) ([]History, error) {
 		b.resolvers = append(b.resolvers, r)
 	}
 	stops := newSchedule(&o.Trial)
-	for at := o.begins() - warmUp; at < o.Timeline.End; at = stops.next(at) {
+	for at := o.Begins() - warmUp; at < o.Timeline.End; at = stops.next(at) {
 		b.nextEvent = seconds(min(stops.nextEvent(at), o.Timeline.End))
 		if err := b.step(at); err != nil {
 			return nil, fmt.Errorf("at %s: %w", input.FormatDuration(at), err)

@@ -25,8 +25,8 @@ func (t *Trial) FirstDate() int64 {
 	return slices.Min(slices.DeleteFunc(dates, func(at int64) bool { return at == keyset.Always }))
 }
 
-// begins returns the moment from which the trial follows its links' descriptions.
-func (t *Trial) begins() int64 { return max(t.FirstDate(), -LongestPast) }
+// Begins returns the moment from which the trial follows its links' descriptions.
+func (t *Trial) Begins() int64 { return max(t.FirstDate(), -LongestPast) }
 
 // rootDates returns the moments at which a fault of the root begins or ends.
 func (t *Trial) rootDates() (dates []int64) {
@@ -120,7 +120,7 @@ type life struct {
 }
 
 func newLife(t *Trial, link Link) *life {
-	l := &life{Link: link, begins: t.begins(), operatedAt: keyset.Always, image: link.Observation(0).Anchors}
+	l := &life{Link: link, begins: t.Begins(), operatedAt: keyset.Always, image: link.Observation(0).Anchors}
 	l.starts = link.starts(l.begins)
 	// Fixed anchors may have come as late as the day on which they were seen, which is the worst that can have been.
 	if first := link.Observation(0); !l.automatic() && first.Observed && first.At > max(link.Born, 0) &&

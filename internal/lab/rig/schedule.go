@@ -40,7 +40,7 @@ func newSchedule(t *Trial) *schedule {
 		for _, look := range link.looks() {
 			s.events = append(s.events, look.At)
 		}
-		for _, start := range link.starts(t.begins()) {
+		for _, start := range link.starts(t.Begins()) {
 			s.events = append(s.events, start, start+link.ClockSetAfter)
 		}
 	}
