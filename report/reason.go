@@ -26,7 +26,7 @@ func (p Phase) Reason() string {
 	case p.Decision == NoGo:
 		return fmt.Sprintf("In %s, %s failing %s, mainly of %s, where %s.",
 			p.Step, usersAre(l.UsersFailing), l.when(), l.Cause, l.allowance())
-	case l.Margin < 0 && !p.PlayedBetter():
+	case l.Margin < 0 && !p.BreachInDoubt():
 		return fmt.Sprintf("In %s, %s unknown (%s) and %s failing %s, where %s.",
 			p.Step, usersAre(l.UsersUnknown), unknownBecause(l.Cause), display.Count(l.UsersFailing),
 			l.when(), l.allowance())
@@ -148,6 +148,6 @@ func (r Report) Caveats() []string {
 // openBeforeEvidence reports whether the phase is undecided for more users than have an unknown or failing verdict.
 // The others' verdicts are given from an observation within the phase.
 func (p Phase) openBeforeEvidence() bool {
-	return p.Decision == Undecided && p.Limit != nil && p.Limit.Margin < 0 && !p.PlayedBetter() &&
+	return p.Decision == Undecided && p.Limit != nil && p.Limit.Margin < 0 && !p.BreachInDoubt() &&
 		p.Limit.UsersUnknown > p.UsersUnknown+p.UsersFailing
 }

@@ -36,6 +36,8 @@ type UnconfirmedKind string
 const (
 	// NotPlayed is one whose queries were not played: they are too many, or could not change the decision.
 	NotPlayed UnconfirmedKind = "not-played"
+	// EstimatedBreach is one that was not played, and that breaks its limits only if its estimate of overload holds.
+	EstimatedBreach UnconfirmedKind = "estimated-breach"
 	// PlayedWorse is one that is a go by its records, and none when every query is played.
 	PlayedWorse UnconfirmedKind = "played-worse"
 	// PlayedBetter is one that is a no-go by its records, and none when every query is played.
@@ -93,6 +95,8 @@ func (u Unconfirmed) shortage(place string) string {
 		return text + ", and playing every query breaks the limits"
 	case PlayedBetter:
 		return text + ", and only the estimate of its overload breaks the limits: playing every query does not"
+	case EstimatedBreach:
+		return text + ", and only the estimate of its overload breaks the limits: the queries are too many to play"
 	case PlayedOtherwise:
 		return text + ", and playing every query gives other figures"
 	default:
@@ -111,8 +115,10 @@ type Played struct {
 	OverloadSeconds int64 `json:"overload_seconds"`
 }
 
-// PlayedBetter reports whether the phase breaks its limits by its records, and is undecided all the same.
-func (p Phase) PlayedBetter() bool { return p.Unconfirmed != nil && p.Unconfirmed.Kind == PlayedBetter }
+// BreachInDoubt reports whether the phase breaks its limits by its records, and is undecided all the same.
+func (p Phase) BreachInDoubt() bool {
+	return p.Unconfirmed != nil && (p.Unconfirmed.Kind == PlayedBetter || p.Unconfirmed.Kind == EstimatedBreach)
+}
 
 // Caveat says why the phase's figures and records are not confirmed, in the form of Unconfirmed.String.
 // It is empty if they are. A decision may be confirmed although they are not.

@@ -12,4 +12,10 @@ Found by: the review of d138f83.
 
 **What is left.** Where a site stays overloaded without any burst, exact timers gather into clumps by chance, and the records have as little as a quarter of the harm. The solver follows even amounts, in which nothing gathers, so exact pauses alone cannot mend that. No `go` rests on it, and the report gives what playing showed. `TestRecordsOfLastingOverloadWithExactTimersAgreeWithPlaying` shows it, as a known issue.
 
+Two more tries failed. With 2,200, 2,500, 3,000 and 4,000 resolvers on sites that can serve 2,400, the records have 0.56, 0.34, 0.93 and 1.01 of the played harm. So it is the edge of overload that errs: played, the load swings between 20 and 45 a second in waves of 34 seconds, the sites idle in the troughs, and 6% fewer answers triple the harm.
+- Exact pauses in the solver and the resolvers moved none of those figures by more than 1%.
+- More variance for the retries of exact timers fitted one layout of sites at a time. Sixteen times as much gave 1.07 in place of 0.34, but 1.47 in place of 0.56. For two equal sites it left 0.07 in place of 0.03, and one site alone was already right or too gloomy.
+
+What might work is to draw the records against shares that the play has measured. That takes a third pass, and would help only runs that can be played.
+
 **Cost.** Other records in model 4.

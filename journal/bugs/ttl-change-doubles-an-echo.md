@@ -10,4 +10,4 @@ Found by: the review of d138f83.
 
 **Test.** `TestAChangeOfTTLDoesNotDoubleAnEcho`.
 
-**Cost.** Other shares in model 4. An echo that meets an outage is still 2.5 times too gloomy in its records, which was not traced; playing makes that `no-go` an `undecided`.
+**Cost.** Other shares in model 4. An echo that meets an outage is still 2.5 times too gloomy in its records, which was not traced; that `no-go` becomes `undecided`.

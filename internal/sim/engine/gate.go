@@ -11,7 +11,8 @@ import (
 // While every site has what it needs, no query is dropped and the records are exact. From the first phase in which
 // one is short, they rest on the shares, which are an approximation. That holds for every later phase too, since
 // those who were dropped come back at other times ever after. There a go stands only if it is one when every query is
-// played, with the most that anybody unknown could send. Playing never changes a record.
+// played, with the most that anybody unknown could send. A no-go that is not played must be a clear one.
+// Playing never changes a record.
 
 // gate settles the decisions of the phases from firstPhase on, and marks those that are not confirmed.
 func (r *Rehearsal) gate(
@@ -42,8 +43,12 @@ func (r *Rehearsal) gate(
 		t.conclude()
 	}
 	for k := range phases {
-		if p := &phases[k]; p.Unconfirmed != nil && p.Decision == report.Go {
+		switch p := &phases[k]; {
+		case p.Unconfirmed == nil:
+		case p.Decision == report.Go:
 			p.Decision = report.Undecided
+		case p.Decision == report.NoGo && p.Played == nil && !r.job.frames[r.firstPhase+k].BreaksLimitsClearly(tallies[k]):
+			p.Decision, p.Unconfirmed.Kind = report.Undecided, report.EstimatedBreach
 		}
 	}
 	return nil

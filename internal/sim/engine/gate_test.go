@@ -147,11 +147,27 @@ func TestANoGoThatPlayingDoesNotShowIsUndecided(t *testing.T) {
 	large := s.job()
 	large.NeverPlay()
 	unplayed, played := run(t, large)[1], run(t, s.job())[1]
-	if unplayed.Decision != report.NoGo || unplayed.Unconfirmed == nil {
-		t.Errorf("unplayed, it is %s with %v", unplayed.Decision, unplayed.Unconfirmed)
+	if unplayed.Decision != report.Undecided || !strings.Contains(unplayed.Reason(), "only the estimate") {
+		t.Errorf("unplayed, it is %s. %s", unplayed.Decision, unplayed.Reason())
 	}
 	if played.Decision != report.Undecided || !strings.Contains(played.Reason(), "playing every query does not") {
 		t.Errorf("played, it is %s. %s", played.Decision, played.Reason())
+	}
+}
+
+func TestAClearNoGoStandsWithoutPlaying(t *testing.T) {
+	for name, s := range map[string]storm{
+		"thousands fail of overload": {sites: withCapacity(20), groups: `
+  - {name: box, count: 5000, users: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}]}`},
+		"a cache is off, beside a short site": {sites: bearable.sites, groups: bearable.groups + `
+  - {name: cache, count: 1, users: 0, software: powerdns, anchors: [K1, K2], offline: [{at: 90m, for: 1d}]}
+  - {name: client, count: 50, users: 10000, software: powerdns, anchors: [K1, K2], upstream: cache}`},
+	} {
+		large := s.job()
+		large.NeverPlay()
+		if p := run(t, large)[1]; p.Decision != report.NoGo || p.Unconfirmed == nil {
+			t.Errorf("%s: it is %s. %s", name, p.Decision, p.Reason())
+		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -101,11 +100,18 @@ steps: [{id: review, at: 1h}]`
 func TestRetriesAfterLossCountInThePhaseInWhichTheyCome(t *testing.T) {
 	needed := lastLoad(t, longTTL+"steps: [{id: review, at: 3601s}]",
 		" [{name: g, count: 10000, software: resolved, loss: 20%, restarts: [{at: 3600s}]}]", 1)[0].UDP.Needed
-	var wrong error
-	if needed < 1800 {
-		wrong = fmt.Errorf("about 2,000 second tries need %d", needed)
+	if needed < 2200 {
+		t.Errorf("about 2,000 second tries need %d", needed)
 	}
-	known.Issue(t, wrong)
+}
+
+// BIND turns to TCP after two drops. After loss, 10,000 × 0.8⁴ of its fifth tries still come over UDP.
+func TestRetriesAfterLossCountOverUDP(t *testing.T) {
+	needed := lastLoad(t, longTTL+"steps: [{id: review, at: 3604s}]\nsites: [{name: a, share: 99%}, {name: b, share: 1%}]",
+		" [{name: g, count: 10000, software: bind, updates: manual, loss: 80%, restarts: [{at: 1h}]}]", 1)[0].UDP.Needed
+	if needed < 4000 {
+		t.Errorf("it needs %d", needed)
+	}
 }
 
 // One fetch in 80 seconds would otherwise have months of a small run played.

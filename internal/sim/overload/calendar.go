@@ -15,8 +15,6 @@ type Calendar struct {
 	census sample
 	// discord holds the times in which a resolver may reject one site's set and accept another's.
 	discord []keyset.Span
-	// returns holds the seconds in which an outage ends, in order.
-	returns []int64
 	// edges holds the start of each bin, and then the plan's end. No level is averaged over more than a bin.
 	// Bins are short after each change of the keys, when resolvers begin or cease to fail.
 	edges []int64
@@ -35,14 +33,11 @@ func NewCalendar(t *keyset.Timeline, resolvers int, discord []keyset.Span) *Cale
 	for _, phase := range t.Phases {
 		edges = append(edges, phase.From)
 	}
-	var returns []int64
 	for i := range t.Sites { // Those whom an outage holds up go on together.
 		for _, outage := range slices.Concat(t.Sites[i].Outages[:]...) {
-			returns = append(returns, outage.To)
+			edges = append(edges, outage.To)
 		}
 	}
-	slices.Sort(returns)
-	edges = append(edges, returns...)
 	for at := int64(0); at < t.End; at += longestBin {
 		edges = append(edges, at)
 	}
@@ -55,7 +50,7 @@ func NewCalendar(t *keyset.Timeline, resolvers int, discord []keyset.Span) *Cale
 	edges = slices.DeleteFunc(edges, func(at int64) bool { return at < 0 || at > t.End })
 	slices.Sort(edges)
 	c := &Calendar{Timeline: t, Ample: fixedShares(t, All), discord: discord, edges: slices.Compact(edges)}
-	c.census, c.returns = newSample(t, resolvers), returns
+	c.census = newSample(t, resolvers)
 	for bin, at := range c.edges {
 		if at%longestBin == 0 {
 			c.binOfBlock = append(c.binOfBlock, int32(bin))
@@ -77,11 +72,6 @@ func turningPoints(t *keyset.Timeline) (points []int64) {
 		}
 	}
 	return points
-}
-
-func (c *Calendar) endsOutage(second int64) bool {
-	_, found := slices.BinarySearch(c.returns, second)
-	return found && second < c.End
 }
 
 // bin returns the bin of a second of the plan.

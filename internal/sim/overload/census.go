@@ -45,14 +45,13 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 		}
 	}
 	for class, rate := range d.floods {
-		s := m.source(class, floods)
 		uncertain := d.inNoCertainSecond(c.calendar, rate, span)
+		if uncertain && rate >= PerSecond {
+			class.Busyness = BusynessOf(rate)
+		}
+		s := m.source(class, floods)
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
 			c.count.raise(c.calendar, s, floodLevel(rate, weight, uncertain), weight, part, floodPrecision(uncertain))
-		}
-		// A flood that a site's return ends is still sent in that second, and so reaches that site.
-		if c.calendar.endsOutage(span.To) {
-			c.doubtfulFlood(m, class, rate, keyset.Span{From: span.To, To: span.To + 1})
 		}
 	}
 	// No spell has the seconds of these tries, so the bound takes all who make them to be in step.
@@ -67,14 +66,10 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 func (c *Census) doubt(m *Member, d *Doubt, span keyset.Span) {
 	most := Demand{Class: Class{Route: d.Route}, Flood: d.Flood, InTurn: d.InTurn, Turns: d.Turns}
 	for class, rate := range most.floods {
-		c.doubtfulFlood(m, class, rate, span)
-	}
-}
-
-func (c *Census) doubtfulFlood(m *Member, class Class, rate Rate, span keyset.Span) {
-	s := source{Class: class, kind: floods, doubtful: true}
-	for part, weight := range c.weights(m, span, c.denser(rate)) {
-		c.count.raise(c.calendar, s, floodLevel(rate, weight, false), weight, part, floodPrecision(false))
+		s := source{Class: class, kind: floods, doubtful: true}
+		for part, weight := range c.weights(m, span, c.denser(rate)) {
+			c.count.raise(c.calendar, s, floodLevel(rate, weight, false), weight, part, floodPrecision(false))
+		}
 	}
 }
 
@@ -210,7 +205,7 @@ func (c *Census) single(m *Member, s *Spell, weight int64) {
 	class := s.path()
 	class.Period, class.Pause = once, s.Pause
 	first := c.began(s, s.Opening.Answer, s.From)
-	number := c.count.number(source{Class: class, doubtful: m.doubtful || s.Opening.Truncated})
+	number := c.count.number(source{Class: class, doubtful: m.doubtful || s.Opening.Fruitless})
 	c.count.addSeries(series{source: number, first: first, end: first, count: weight})
 }
 

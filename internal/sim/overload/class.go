@@ -82,7 +82,7 @@ func (s *solver) addClasses(sources []source) {
 		key := c.path()
 		if routes[key] == nil {
 			routes[key] = newRoute(c.Route, c.loss())
-			routes[key].fragmented, routes[key].anySite = s.fragmentedWays(&key), !s.limited && !c.Pinned
+			routes[key].fragmented, routes[key].bound = s.fragmentedWays(&key), !s.limited
 		}
 		c.route = routes[key]
 		c.route.classes = append(c.route.classes, c)
@@ -104,7 +104,7 @@ func (s *solver) applyLevels() {
 		}
 	}
 	s.floodsChanged = true
-	var load, moved [maxSites]float64
+	var loads, moves [maxSites][reaches]float64
 	for i := range s.sites {
 		s.sites[i].steady, s.sites[i].restarts = 0, 0
 	}
@@ -112,7 +112,7 @@ func (s *solver) applyLevels() {
 		home := &s.sites[c.Home]
 		home.steady += c.regular + c.starts
 		home.restarts += c.starts
-		load[c.Home] += c.rateOf(c.level)
+		loads[c.Home][s.reach(c)] += c.rateOf(c.level)
 	}
 	s.nextLevels = s.calendar.edges[s.calendar.bin(s.now)+1]
 	for _, next := range s.changes {
@@ -120,12 +120,13 @@ func (s *solver) applyLevels() {
 			break
 		}
 		c := s.classes[next.source]
-		moved[c.Home] += c.rateOf(next.level)
+		load, moved := loads[c.Home][s.reach(c)], &moves[c.Home][s.reach(c)]
+		*moved += c.rateOf(next.level)
 		if !s.limited {
-			moved[c.Home] += s.allowFor(c, &next.level)
+			*moved += s.allowFor(c, &next.level)
 		}
 		capacity := min(s.capacity[c.Home][keyset.UDP], s.capacity[c.Home][keyset.TCP])
-		if math.Abs(moved[c.Home]) > nobody+max(load[c.Home]/64, min(load[c.Home]/8, capacity/256)) {
+		if math.Abs(*moved) > nobody+max(load/64, min(load/8, capacity/256)) {
 			s.nextLevels = int64(next.at)
 		}
 	}

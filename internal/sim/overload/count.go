@@ -187,9 +187,8 @@ func (c *Count) raise(calendar *Calendar, s source, l level, weight int64, span 
 		}
 		slot, signed := calendar.slot(at, span, p), Rate(weight)*Rate(1-2*i)
 		within := l.scaled(Rate((slot.To-at)<<partBits/(slot.To-slot.From)), partBits)
-		if i == 0 || at > slot.From {
-			within.most = l.most * Rate(1-i) // It covers the whole of both slots.
-		}
+		// It covers the whole of both slots. A flood is still sent in the second in which an answer ends it.
+		within.most = l.most * Rate(1-i)
 		c.shift(moment{number, int32(slot.From)}, within.scaled(signed, 0))
 		c.shift(moment{number, int32(slot.To)}, l.plus(within.scaled(-1, 0)).scaled(signed, 0))
 	}

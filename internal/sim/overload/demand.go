@@ -36,7 +36,8 @@ type Class struct {
 	Loss uint8
 	// Fragmented is how many tries it loses to fragmentation, whenever the reply is larger than its Buffer.
 	Fragmented uint8
-	// Busyness keeps apart those whose Demand.Busy differs much. Get it from BusynessOf.
+	// Busyness keeps apart those whose Demand.Busy differs much, and loud floods that come by chance.
+	// Get it from BusynessOf.
 	Busyness uint8
 }
 
@@ -59,6 +60,9 @@ func LossOf(ppb int64) uint8 {
 
 // BusynessOf goes up by one as a rate grows fourfold, from one query in 16 seconds.
 func BusynessOf(busy Rate) uint8 { return uint8(bits.Len64(uint64(16*busy/PerSecond))+1) / 2 }
+
+// busiest returns more than any rate of its Busyness.
+func (c *Class) busiest() float64 { return times(power(4, int64(c.Busyness)), 1.0/16) }
 
 // path returns the part of a class that says where the tries of a fetch go.
 func (c *Class) path() Class { return Class{Route: c.Route, Loss: c.Loss, Fragmented: c.Fragmented} }
@@ -163,8 +167,8 @@ type Opening struct {
 	Regular, Start bool
 	// Extra is set if it is none of the fetches that the Class stands for.
 	Extra bool
-	// Truncated is set if its reply leads nowhere. Such a try counts only for what a site needs.
-	Truncated bool
+	// Fruitless is set if its reply leads nowhere, or not within its phase. Such a try counts only for what a site needs.
+	Fruitless bool
 	// AtRandom is set if its second was drawn for this resolver alone.
 	AtRandom bool
 }

@@ -100,9 +100,8 @@ func (s *solver) echo(c *class, tick keyset.Span, amount float64, jittered bool)
 	period, r := int64(c.Period), c.route
 	expect := func(slot int, later int64, amount float64) {
 		span := keyset.Span{From: tick.From + later, To: tick.To + later}
-		if jitter := int64(c.Jitter); jittered {
-			grid := max(jitter/8, 1)
-			span.From, span.To = (span.From-jitter/2+grid/2)/grid*grid, (span.To+jitter/2+grid/2)/grid*grid
+		if jittered {
+			span = s.jitterSpan(span, int64(c.Jitter))
 			span.From, slot = max(span.From, tick.To), 1
 		}
 		s.expect(&c.echoes[slot], c, errand{stage: regular}, span, amount)

@@ -10,7 +10,7 @@ func (s *solver) fork() *solver {
 	f.row.services, f.capacity = slices.Clone(s.row.services), slices.Clone(s.capacity)
 	f.certain, f.traffic = slices.Clone(s.certain), s.traffic.clone()
 	f.pace.anchor, f.pace.present = slices.Clone(s.pace.anchor), slices.Clone(s.pace.present)
-	f.gauge = s.gauge.fresh()
+	f.gauge, f.aside = s.gauge.fresh(), newTraffic(len(s.sites))
 	f.recorder = newRecorder(s.calendar.Timeline, mostInLeg)
 	f.recorder.allocator = s.recorder.allocator
 	f.recorder.add(s.recorder.since, s.recorder.last, true)
@@ -78,7 +78,8 @@ func (copies classCopies) route(r *route) *route {
 	r = new(*r)
 	r.tries, r.chances = slices.Clone(r.tries), slices.Clone(r.chances)
 	r.unanswered, r.classes = slices.Clone(r.unanswered), each(r.classes, copies.class)
-	r.resting.known = false
+	r.begun, r.turned = slices.Clone(r.begun), slices.Clone(r.turned)
+	r.throngs, r.resting.known = slices.Clone(r.throngs), false
 	for _, c := range r.classes {
 		c.route = r
 	}

@@ -111,6 +111,7 @@ func (s *solver) measure(tick keyset.Span) {
 	}
 	if !s.limited {
 		s.allowForRepeats(tick)
+		s.allowForThrongs(tick)
 		s.allowForEarlyTries(tick)
 		s.allowForDiscord(tick)
 		s.allowForUnsampled()

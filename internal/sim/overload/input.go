@@ -13,8 +13,8 @@ type solverInput struct {
 	calendar *Calendar
 	sources  []source
 	changes  []sourceChange
-	// singles holds the series that happen once, by block. Those of blocks with too few for a surge are left out.
-	singles []single
+	// singles holds the series that happen once, by block. Those of blocks with too few for a surge are in sparse.
+	singles, sparse []single
 	// windows holds the others.
 	windows []windowInput
 }
@@ -83,13 +83,20 @@ func (in *solverInput) sortSeries(parts []iter.Seq[series]) {
 		}
 	}
 	in.singles = make([]single, total)
+	sparse := make([][]single, len(parts))
 	parallel.For(len(parts), func(i int) {
 		for one := range parts[i] {
-			if block := &blocks[one.first/blockSeconds]; one.every == 0 && block.resolvers.Load() >= fewestInSurge {
-				kind := one.source<<roleBits | int32(one.role)
-				in.singles[block.next.Add(1)-1] = single{one.first, one.end, int32(one.count), kind}
+			block := &blocks[one.first/blockSeconds]
+			alone := single{one.first, one.end, int32(one.count), one.source<<roleBits | int32(one.role)}
+			switch {
+			case one.every != 0:
+			case block.resolvers.Load() >= fewestInSurge:
+				in.singles[block.next.Add(1)-1] = alone
+			default:
+				sparse[i] = append(sparse[i], alone)
 			}
 		}
 	})
+	in.sparse = slices.Concat(sparse...)
 	in.windows = findWindows(in.sources, slices.Concat(cycles...))
 }

@@ -10,7 +10,7 @@ import (
 
 // What a site needs is the peak of a solver without limits. Its shares decide nothing, so where the other solver takes
 // a mean it takes a bound, and it has the doubtful load too. A go that is not played rests on that figure.
-// This file holds all in which the two differ.
+// This file and throng.go hold all in which the two differ.
 
 // rareDeviations is how far chance lifts a load in one second of a hundred million.
 const rareDeviations = 5.6
@@ -67,6 +67,44 @@ func (s *solver) allowForUnsampled() {
 	}
 }
 
+// allowForMembers makes room at every lane that anybody may ask, even if the solver has nobody do so in this phase.
+func (s *solver) allowForMembers() {
+	s.aside.begin(&s.row)
+	for _, r := range s.routes {
+		if slices.ContainsFunc(r.classes, func(c *class) bool { return c.members > 0 }) {
+			r.offerAside(s.aside, 1)
+		}
+	}
+	s.aside.spread()
+	for i, offered := range s.aside.offered {
+		for transport, load := range offered {
+			if load > 0 && s.row.services[i].shares[transport] != Out {
+				s.gauge.meters[i][transport].need(0, s.now, &s.sites[i])
+			}
+		}
+	}
+}
+
+// offerAside sends all the tries of some rate of fetches, and leaves the route as it is.
+func (r *route) offerAside(t *traffic, rate float64) {
+	alone := newRoute(r.Route, r.loss)
+	alone.fragmented, alone.bound = r.fragmented, r.bound
+	alone.fetches = rate
+	alone.offer(t)
+}
+
+// jitterSpan spreads a span by some jitter. Its ends are on a grid, so that cohorts can be joined.
+// For the bound they go outwards, since it must have every second in which anybody comes.
+func (s *solver) jitterSpan(span keyset.Span, jitter int64) keyset.Span {
+	from, to := span.From-jitter/2, span.To+jitter/2
+	if s.limited {
+		grid := max(jitter/8, 1)
+		return keyset.Span{From: (from + grid/2) / grid * grid, To: (to + grid/2) / grid * grid}
+	}
+	grid := max(jitter/16, 1)
+	return keyset.Span{From: (from - 1) / grid * grid, To: (to + grid) / grid * grid}
+}
+
 // allowForStrays makes room at every site for the few who may turn to it while their own is out. The census has each
 // go to one site by habit, but it could be any.
 func (s *solver) allowForStrays() {
@@ -92,6 +130,7 @@ func (s *solver) setLimitsAside() {
 	for i := range s.capacity {
 		s.capacity[i] = [...]float64{float64(keyset.Unlimited), float64(keyset.Unlimited)}
 	}
+	s.thronged = nil
 	var strayWeight float64
 	for i, at := range s.row.services {
 		if slices.Contains(at.shares[:], Out) {
@@ -147,7 +186,24 @@ func (s *solver) floodRate(c *class) float64 {
 		return mean
 	}
 	byChance := times(rareDeviations, math.Sqrt(max(c.level.variance.perSecond(), 0)))
+	if c.Busyness > 0 && c.level.variance > 0 { // However rare a loud one is, it comes whole.
+		byChance += c.busiest()
+	}
 	return max(mean, c.level.most.perSecond()) + byChance
+}
+
+// reaches is how many values reach has.
+const reaches = 4
+
+// reach tells apart the classes of a site that take TCP, and those that send to other sites too. A change that is
+// small beside all its load may be large for such a lane.
+func (s *solver) reach(c *class) int32 {
+	if s.limited {
+		return 0
+	}
+	overTCP := c.Buffer > 0 && s.row.tooLarge(c.Buffer, c.Home, false)
+	leaves := !c.Pinned && (c.Loss > 0 || c.Tries > 1 && c.kind == floods || s.row.Share(int(c.Home), OverUDP) == Out)
+	return bit(overTCP) + 2*bit(leaves)
 }
 
 // allowFor makes room for a change of level that may be too small to take up, so that no site which is asked
@@ -191,21 +247,61 @@ func (row *Row) tooLarge(buffer int32, home uint8, anySite bool) bool {
 }
 
 func (r *route) losesFragments(row *Row) bool {
-	return len(r.fragmented) > 0 && row.tooLarge(r.Buffer, r.Home, r.anySite)
+	return len(r.fragmented) > 0 && row.tooLarge(r.Buffer, r.Home, r.bound && !r.Pinned)
 }
 
-// offerFragmented sends those tries. They are only load.
-func (r *route) offerFragmented(t *traffic) {
+// offerFragmented sends those tries for some rate of first ones. They are only load.
+func (r *route) offerFragmented(t *traffic, rate float64) {
 	for i, way := range r.fragmented {
-		t.sendOver(way, &r.Route, i+1, times(r.fetches+r.tries[0], r.chances[0]))
+		t.sendOver(way, &r.Route, i+1, rate)
 	}
 }
 
-// A crest is the most that a site was lately offered over UDP, apart from fetches that lose fragments.
-type crest struct {
-	load float64
-	// to is when that ended.
-	to int64
+// offerRepeatsOverUDP is for tries after loss that would go straight over TCP. Only drops are sure to send them there.
+func (r *route) offerRepeatsOverUDP(t *traffic, rate float64) {
+	for try := int(r.TCPFrom); try > 0 && r.loss > 0 && try < int(r.Tries); try++ {
+		t.sendOver(OverUDP, &r.Route, try, times(rate, power(r.loss, int64(try))))
+	}
+}
+
+// lateTries returns the most that the fetches of earlier ticks may send in this one. A tick has all the tries of its
+// own fetches, though they take up to a Budget. So each route's further tries count at its highest rate in that time.
+func (s *solver) lateTries(tick keyset.Span) (late load) {
+	send := func(r *route, try int, rate float64) {
+		if late == nil {
+			late = s.aside.offered
+			s.aside.begin(&s.row)
+		}
+		s.aside.send(&r.Route, try, rate)
+	}
+	for _, r := range s.routes {
+		if r.Tries < 2 {
+			continue
+		}
+		to := tick.To + r.Budget()
+		turning := times(times(r.fetches, 1-r.chances[0]), r.chances[1]) // Their home is out.
+		if more := r.turned.beyond(crest{turning, to}, tick.From); more > 0 {
+			send(r, 1, more)
+		}
+		if r.loss == 0 && len(r.fragmented) == 0 {
+			continue
+		}
+		more := r.begun.beyond(crest{r.fetches, to}, tick.From)
+		if more == 0 {
+			continue
+		}
+		for try := 1; try < int(r.Tries); try++ {
+			send(r, try, times(more, power(r.loss, int64(try))))
+		}
+		r.offerRepeatsOverUDP(s.aside, more)
+		if r.losesFragments(&s.row) {
+			r.offerFragmented(s.aside, more)
+		}
+	}
+	if late != nil {
+		s.aside.spread()
+	}
+	return late
 }
 
 // allowForEarlyTries makes room for the first tries of fetches that lose fragments.
@@ -253,10 +349,11 @@ func (r *repeats) admits(other repeats) bool {
 	return true
 }
 
-// allowForRepeats makes room for the second tries of the sleepers, as if they came with each site's own peak.
+// allowForRepeats makes room for late tries and for the second tries of the sleepers, as if they came with each site's
+// own peak.
 func (s *solver) allowForRepeats(tick keyset.Span) {
 	var repeated [maxSites][keyset.Transports]float64
-	some := false
+	some := copy(repeated[:], s.lateTries(tick)) > 0
 	for home := range s.sites {
 		for _, r := range s.sites[home].rings {
 			if r.repeats != (repeats{}) {

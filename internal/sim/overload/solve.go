@@ -32,7 +32,10 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 	actual.recorder.allocator, ample.recorder.allocator = memory.For(ctx), memory.For(ctx)
 	group := parallel.NewGroup()
 	group.Go(func() error { return actual.solve(ctx, secondsOf(calendar.End, progress)) })
-	group.Go(func() error { return ample.solve(ctx, func(int64) {}) })
+	group.Go(func() error {
+		ample.throngs = ample.findThrongs()
+		return ample.solve(ctx, func(int64) {})
+	})
 	if err := group.Wait(); err != nil {
 		return Solution{}, err
 	}
@@ -140,6 +143,10 @@ type solver struct {
 	gauge    *loadGauge
 	// discord is set within the calendar's. Only the bound needs it.
 	discord bool
+	// throngs holds those to come, and thronged is nil or the largestThrongs. aside is room to work out further load.
+	throngs  []throng
+	thronged load
+	aside    *traffic
 }
 
 // site is what a solver knows of those whose home it is.
@@ -160,7 +167,8 @@ type site struct {
 	answered, losing float64
 	// unanswered is how many of their fetches have been in the present day.
 	unanswered float64
-	crest      crest
+	// crest is the most that it was lately offered over UDP, apart from fetches that lose fragments, and when that ended.
+	crest crest
 }
 
 // nobody is an amount, or a rate, too small to follow.
@@ -174,7 +182,7 @@ func newSolver(in *solverInput, limited bool) *solver {
 		row:      Row{services: make([]service, sites), sites: in.calendar.Sites},
 		recorder: newRecorder(in.calendar.Timeline, mostServices), gauge: newGauge(in.calendar),
 	}
-	s.certain = make([]float64, sites)
+	s.certain, s.aside = make([]float64, sites), newTraffic(sites)
 	s.pace = pace{anchor: make(load, sites), present: make(load, sites)}
 	for i := range s.sites {
 		s.pace.anchor[i] = [...]float64{1, 1}
@@ -233,9 +241,13 @@ func (s *solver) followPlan() (newPhase bool) {
 		s.phase, newPhase = s.calendar.Phases[s.calendar.PhaseAt(s.now)].Span, true
 	}
 	s.gauge.reach(s.now)
-	if s.now == s.unchanged {
+	newService := s.now == s.unchanged
+	if newService {
 		s.releaseStranded()
 		s.floodsChanged = true
+		if !s.limited { // Changes that were put off may now reach other lanes.
+			s.nextLevels = s.now
+		}
 		s.unchanged = followPlan(s.calendar.Timeline, s.now, s.row.services, s.capacity)
 		for i := range s.sites {
 			s.sites[i].weight = s.calendar.census.weight(i)
@@ -246,6 +258,9 @@ func (s *solver) followPlan() (newPhase bool) {
 	}
 	if s.now == s.nextLevels {
 		s.applyLevels()
+	}
+	if !s.limited && (newPhase || newService) {
+		s.allowForMembers()
 	}
 	return newPhase
 }

@@ -135,8 +135,8 @@ type route struct {
 	classes []*class
 	// fragmented holds the ways of the tries that follow the first, when a reply is too large for one packet.
 	fragmented []Way
-	// anySite is set if that may be any site's reply.
-	anySite bool
+	// bound is set in a solver without limits.
+	bound   bool
 	resting rest
 	// roundEnd is when the first of their pools' rounds ends.
 	roundEnd int64
@@ -152,6 +152,12 @@ type route struct {
 	// chances holds each try's of an answer, and unanswered the chance that a fetch has none after it.
 	chances, unanswered []float64
 	outlook
+
+	// Only the bound has the rest. begun holds the rates of its fetches lately, and turned of those whose home was out.
+	begun, turned crests
+	// throng is the highest of its throngs.
+	throngs crests
+	throng  float64
 }
 
 func newRoute(r Route, loss float64) *route {
@@ -206,7 +212,10 @@ func (r *route) offer(t *traffic) {
 	}
 	r.busy = times(unanswered, float64(r.Gap))
 	if r.losesFragments(t.row) {
-		r.offerFragmented(t)
+		r.offerFragmented(t, times(r.fetches+r.tries[0], r.chances[0]))
+	}
+	if r.bound {
+		r.offerRepeatsOverUDP(t, r.fetches)
 	}
 	r.missed = left
 	if left == 1 && t.row.cutsOff(&r.Route) { // The census has all that an outage does.

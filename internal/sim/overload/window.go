@@ -96,8 +96,9 @@ func (s *solver) turn(w *window, from int64) {
 	for ; len(w.changes) > 0 && int64(w.changes[0].first) < block.To; w.changes = w.changes[1:] {
 		w.apply(w.changes[0])
 	}
-	if w.total >= fewestInSurge {
+	if !s.limited && w.total >= fewestInSurge {
 		s.fallInStep(float64(w.total))
+		s.noteTurn(w, start, block.To)
 	}
 	steady := s.sites[w.site].steady
 	if w.churn > w.total/32 || steady > times(w.steady, 1.25) || steady < times(w.steady, 0.8) {

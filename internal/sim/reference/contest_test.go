@@ -28,9 +28,13 @@ type contest struct {
 	played, first []report.Phase
 }
 
+func (in inputs) parse() (*plan.Plan, *population.Population) {
+	return must.Have(plan.Parse("plan.yaml", []byte(in.plan))),
+		must.Have(population.Parse("population.yaml", []byte(in.population)))
+}
+
 func newContest(ctx context.Context, in inputs, seed uint64) *contest {
-	p := must.Have(plan.Parse("plan.yaml", []byte(in.plan)))
-	people := must.Have(population.Parse("population.yaml", []byte(in.population)))
+	p, people := in.parse()
 	c := &contest{inputs: in, seed: seed, people: people}
 	c.job = must.Have(engine.NewJob(p, people.Manifest, people.Chunks, seed))
 	c.frames = must.Have(judge.NewFrames(p, c.job.Timeline()))
@@ -131,11 +135,15 @@ func count(yes bool) int {
 // shortfalls lists where playing at the needed capacities would drop a query.
 // Up to the first that it drops, that is the same as playing without any limit.
 func (c *contest) shortfalls(ctx context.Context) (found []string) {
+	if len(c.rule) == 0 {
+		return nil
+	}
+	most := c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true, Most: true, Phases: len(c.rule)})
 	// The unknown need nothing at a lane that nobody else asks.
 	var known []*reference.Yardstick
 	asked := func(phase, site, transport int) bool {
 		for k := len(known); k == 0 || k < known[0].Candidates(); k++ {
-			known = append(known, c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true, Candidate: k}))
+			known = append(known, c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true, Candidate: k, Phases: len(c.rule)}))
 		}
 		sites := c.rule[phase].Sites
 		return [...]int64{sites[site].UDP.Needed, sites[site].TCP.Needed}[transport] > 0 ||
@@ -143,7 +151,7 @@ func (c *contest) shortfalls(ctx context.Context) (found []string) {
 				return y.Queries[phase][site][transport].Offered > 0
 			})
 	}
-	for phase, sites := range c.play(ctx, reference.Play{Seed: c.seed, Unlimited: true, Most: true}).Queries[:len(c.rule)] {
+	for phase, sites := range most.Queries[:len(c.rule)] {
 		for i, transports := range sites {
 			p := &c.rule[phase]
 			loads := [...]report.Load{keyset.UDP: p.Sites[i].UDP, keyset.TCP: p.Sites[i].TCP}

@@ -44,7 +44,10 @@ func TestDecisionsAgreeInRandomInputs(t *testing.T) {
 			}
 			c := newContest(t.Context(), in, 1)
 			s.add(t.Context(), seed, c, examine(t, c, c.beyondSpread(t.Context())))
-			for phase := range c.rule {
+			for phase, p := range c.rule {
+				if p.Decision == report.NoGo && p.Played == nil && c.played[phase].Decision == report.Go {
+					t.Errorf("%s is a false no-go, and was not played", p.Step)
+				}
 				t.Log(c.describe(phase))
 			}
 		})

@@ -16,33 +16,34 @@ import (
 
 // A phase with one key and two results raises an alarm. The engine's own random inputs seldom overload a site.
 func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
-	// In these, floods that began by chance go on until the shorter plan ends.
-	seeds := []uint64{700_042, 700_151, 700_157}
-	pinned := len(seeds)
-	seeds = append(seeds, 999) // In this one, a probe meets a client's fetch long before a mend.
-	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
-		seeds = append(seeds, seed)
-	}
-	for i, seed := range seeds {
+	examine := func(seed uint64, played bool) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			in := generate(seed)
-			if i < pinned {
-				in = generatePlain(seed)
-			}
-			whole := must.Have(plan.Parse("plan.yaml", []byte(in.plan)))
-			people := must.Have(population.Parse("population.yaml", []byte(in.population)))
-			played := i >= pinned && !*unplayed // Those floods are there for the solver, and take minutes to play.
-			known := map[engine.Key]report.Phase{}
-			rehearseAgainst(t, known, whole, people, played)
-			for i, step := range whole.Steps {
-				shorter := *whole
-				shorter.Steps, shorter.End = slices.Clone(whole.Steps[:i]), step.At
-				if valid, err := shorter.Validated(); err == nil && people.Check(valid) == nil {
-					rehearseAgainst(t, known, valid, people, played)
-				}
-			}
+			whole, people := generate(seed).parse()
+			cutAtSteps(t, whole, people, played, 1)
 		})
+	}
+	// In these, floods that began by chance go on until the shorter plan ends. That bears only on the solver.
+	for _, seed := range []uint64{1105, 1465, 1524} {
+		examine(seed, false)
+	}
+	examine(999, !*unplayed) // In this one, a probe meets a client's fetch long before a mend.
+	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
+		examine(seed, !*unplayed)
+	}
+}
+
+// cutAtSteps rehearses a plan, and again as if it ended at every nth step.
+func cutAtSteps(t *testing.T, whole *plan.Plan, people *population.Population, played bool, nth int) {
+	t.Helper()
+	known := map[engine.Key]report.Phase{}
+	rehearseAgainst(t, known, whole, people, played)
+	for i := nth - 1; i < len(whole.Steps); i += nth {
+		shorter := *whole
+		shorter.Steps, shorter.End = slices.Clone(whole.Steps[:i]), whole.Steps[i].At
+		if valid, err := shorter.Validated(); err == nil && people.Check(valid) == nil {
+			rehearseAgainst(t, known, valid, people, played)
+		}
 	}
 }
 

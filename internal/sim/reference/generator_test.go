@@ -24,6 +24,8 @@ type generator struct {
 	sites     []string
 	// more is nil, or draws what tests with a fixed seed do without: see widen.
 	more *generator
+	// weeks is set for a plan of up to a month.
+	weeks bool
 }
 
 // generate draws any input, and generatePlain one without mends, evidence or very unequal users.
@@ -33,6 +35,11 @@ func generate(seed uint64) inputs {
 
 func generatePlain(seed uint64) inputs { return drawInputs(seed, nil) }
 
+// generateWeeks draws an input in which echoes have time to fade, and signatures to run short.
+func generateWeeks(seed uint64) inputs {
+	return drawInputs(seed, &generator{Rand: rand.New(rand.NewPCG(seed, 29)), weeks: true})
+}
+
 func drawInputs(seed uint64, more *generator) inputs {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 19)), more: more}
 	g.ttl = oneOf(g, ttls...)
@@ -41,6 +48,10 @@ func drawInputs(seed uint64, more *generator) inputs {
 	g.resolvers = int(g.between(most/4, most))
 	g.sites = list("a", "b", "c")[:1+g.IntN(3)]
 	if more != nil {
+		if more.weeks {
+			g.ttl = oneOf(*more, 6*input.Hour, input.Day, 2*input.Day, 4*input.Day)
+			g.end, g.resolvers = min(g.ttl*more.between(4, 30), 28*input.Day), int(more.between(500, 4000))
+		}
 		more.end = g.end
 		if *resolvers > 0 {
 			g.resolvers = int(more.between(float64(*resolvers), 2*float64(*resolvers)))

@@ -128,6 +128,7 @@ func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
 		atRandom := r.followSpread(event, now, before)
 		r.openSpell(now)
 		e.spell.Opening.AtRandom = atRandom
+		r.tellUnfinished(now, before)
 		r.Consulted.NewSpell = true
 	}
 	e.answer, e.atRandom = answer{}, false
@@ -168,7 +169,7 @@ func (r *Resolver) tellLastTries(before *[Fetches]Fetch) {
 			continue
 		}
 		answer := r.answerOf(slip{f.Due - end.began, end.site, end.overTCP})
-		r.tellExtra(r.route, f.Due, overload.Opening{Answer: answer})
+		r.tellExtra(overload.Class{Route: r.route}, f.Due, overload.Opening{Answer: answer})
 	}
 }
 
@@ -185,17 +186,35 @@ func (r *Resolver) tellTruncated(now int64, before *[Fetches]Fetch) {
 		}
 		for at := now; at < min(f.Due, r.World.End); at += int64(home.Gap) {
 			if out, _ := keyset.Within(r.World.Sites[home.Home].Outages[keyset.UDP], at); !out {
-				r.tellExtra(home, at, overload.Opening{Answer: r.answerOf(slip{}), Truncated: true})
+				r.tellExtra(overload.Class{Route: home}, at, overload.Opening{Answer: r.answerOf(slip{}), Fruitless: true})
 			}
 		}
 	}
 }
 
+// tellUnfinished is for a fetch that has just begun, or is the first that a spell foretells. It is listed by its
+// answer, of which its own phase can know nothing if that comes in the next.
+func (r *Resolver) tellUnfinished(now int64, before *[Fetches]Fetch) {
+	e, w := &r.entry, r.World
+	for kind, f := range r.Timers.Fetch {
+		var tries keyset.Span
+		switch trouble := r.outcomes[kind].trouble; {
+		case f.Stage == Idle && f.Due < w.End:
+			tries = keyset.Span{From: f.Due, To: f.Due + e.slips[kind].took}
+		case f.Stage == Trying && f != before[kind] && (trouble == verdict.NoCause || trouble == verdict.RootOutage):
+			tries = keyset.Span{From: now, To: f.Due}
+		}
+		if e.demand.Tries > 0 && tries.To > tries.From && tries.To >= w.Phases[w.PhaseAt(tries.From)].To {
+			r.tellExtra(e.demand.Class, tries.From, overload.Opening{Answer: r.answerOf(slip{}), Fruitless: true})
+		}
+	}
+}
+
 // tellExtra tells of an answer that is part of no spell.
-func (r *Resolver) tellExtra(route overload.Route, at int64, opening overload.Opening) {
+func (r *Resolver) tellExtra(class overload.Class, at int64, opening overload.Opening) {
 	opening.Extra = true
 	r.Counter.Spell(&r.entry.member, &overload.Spell{
-		Span: keyset.Span{From: at, To: at + 1}, Class: overload.Class{Route: route},
+		Span: keyset.Span{From: at, To: at + 1}, Class: class,
 		Opening: opening, Restart: keyset.Never, Restarts: &r.restarts,
 	})
 }

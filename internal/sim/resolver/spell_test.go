@@ -34,7 +34,7 @@ func (*unroller) Wants(*overload.Member) bool { return true }
 func (*unroller) Demand(*overload.Member, *overload.Demand, keyset.Span) {}
 
 func (u *unroller) Spell(_ *overload.Member, s *overload.Spell) {
-	if s.Opening.Truncated { // It is no answer.
+	if s.Opening.Fruitless { // It is no answer.
 		return
 	}
 	if s.Opening.Way != 0 {
