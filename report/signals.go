@@ -76,8 +76,10 @@ func Standing(findings []Signals) *Signals {
 
 // Summarize is Standing for the days of one log, in order. Its Parts also keep each lag that was lifted and the day
 // that lifted it, because that day may be in the future, or after a step that is recorded later.
+// Without a lag left they have the last day, and the last with half the most sources, as a log may end in mid-day.
 func Summarize(days []Signals) *Signals {
 	var kept, lags []Signals
+	full := lastFullDay(days)
 	for i, day := range days {
 		matters := day.Lags()
 		for j, lag := range lags {
@@ -85,7 +87,7 @@ func Summarize(days []Signals) *Signals {
 			matters = matters || len(lags[j].Lagging) < len(lag.Lagging)
 		}
 		lags = slices.DeleteFunc(append(lags, day), func(s Signals) bool { return !s.Lags() })
-		if matters || i == len(days)-1 && len(lags) == 0 {
+		if matters || (i == len(days)-1 || i == full) && len(lags) == 0 {
 			kept = append(kept, day)
 		}
 	}
@@ -94,6 +96,17 @@ func Summarize(days []Signals) *Signals {
 		summary.Parts = kept
 	}
 	return summary
+}
+
+func lastFullDay(days []Signals) (last int) {
+	var most int64
+	for i, day := range days {
+		most = max(most, day.Sources)
+		if 2*day.Sources >= most {
+			last = i
+		}
+	}
+	return last
 }
 
 // leftAfter returns the finding without the keys whose lag later ones lift, or repeat with as many sources.

@@ -37,6 +37,9 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			if len(args) < 2 {
 				return errors.New([]string{"RUN", "FILE"}[len(args)] + " is missing")
 			}
+			if note != "" && !save {
+				return errors.New("--note needs --save")
+			}
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -133,7 +136,7 @@ func (a *app) saveSignals(
 	}
 	a.notef("It is saved that %s.", result.Signals)
 	if saved.Signals.Lags() && !result.Signals.Lags() {
-		a.notef("But %s. Only signals that are as recent and not from the future, "+
+		a.notef("But %s. Only conclusive signals that are as recent and not from the future, "+
 			"for the same keys and from half as many sources, can lift that.", saved.Signals)
 	}
 	return nil

@@ -15,8 +15,10 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/deploy/up"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -92,6 +94,11 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 	cfg.Dir, err = filepath.Abs(a.data)
 	if err != nil {
 		return cfg, err
+	}
+	_, missing := os.Stat(filepath.Join(cfg.Dir, replica.FileName))
+	if role == pki.Replica && missing != nil && folder.Exists(cfg.Dir) {
+		return cfg, fault.BadInputf("%s holds a whole cluster, beside which the replica would start empty", a.data).
+			WithFix("start that with `rollcall up`, or restore into another folder with --cluster")
 	}
 	cfg.Name = cfg.Identity.Name
 	if role == pki.Worker {

@@ -23,6 +23,7 @@ func (l *Ledger) amend(b *runRecord, c Command) error {
 		return err
 	}
 	if request.Inputs != b.Inputs {
+		l.recallSetbacks(b, c)
 		b.amend(c)
 	} else if c.Format > 3 && b.Actual && !b.hasWords(c.Note, request.Reason) {
 		b.append(c.At, c.wordedAmendment())

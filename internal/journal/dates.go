@@ -41,10 +41,13 @@ func (b *runRecord) noteSetbacks(in *runRecord) {
 	decided := in.lastDecided()
 	for _, phase := range in.Phases[b.Saved:] {
 		if was := decisionIn(decided, phase.Step); was != "" {
-			setback := standing{Step: phase.Step, Was: was, Withstood: true, Irreversible: phase.Irreversible}
-			b.Setbacks = withPhases(b.Setbacks, []standing{setback})
+			b.noteSetback(phase.Step, was, phase.Irreversible)
 		}
 	}
+}
+
+func (b *runRecord) noteSetback(step string, was report.Decision, irreversible bool) {
+	b.Setbacks = withPhases(b.Setbacks, []standing{{Step: step, Was: was, Withstood: true, Irreversible: irreversible}})
 }
 
 // leaveDates comes before a run adopts an outline, which may have other dates.
@@ -67,6 +70,31 @@ func (l *Ledger) followForecast(c Command) {
 	if b, forecast := l.run(s.Parent), l.run(s.Name); b != nil && forecast != nil && forecast.Shared == b.Saved {
 		b.noteSetbacks(forecast)
 		l.dirty[runPrefix+b.Name] = true
+	}
+}
+
+// recallSetbacks comes before a real rollover moves to another model. Commands up to format 3 noted none, so they are
+// taken from its reports on other plans since the last irreversible step, and from the forecasts that are left.
+func (l *Ledger) recallSetbacks(b *runRecord, c Command) {
+	if c.Format < 4 || !b.Actual || c.Amend.Model == b.Model {
+		return
+	}
+	for _, entry := range slices.Backward(b.Entries) {
+		phase, kept := b.Find(entry.Step)
+		irreversible := kept && b.Phases[phase].Irreversible
+		if entry.Kind == KindStep && irreversible {
+			break
+		}
+		if entry.Seal != nil && entry.Seal.Decision != report.Go && entry.Plan != b.Plan && (!kept || phase >= b.Saved) {
+			b.noteSetback(entry.Step, entry.Seal.Decision, irreversible)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(l.runs)) {
+		if s := l.runs[name]; s.Parent == b.Name && s.forecasts() {
+			if forecast := l.run(name); forecast != nil && forecast.Shared == b.Saved {
+				b.noteSetbacks(forecast)
+			}
+		}
 	}
 }
 

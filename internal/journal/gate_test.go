@@ -2,6 +2,7 @@ package journal_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 
@@ -162,6 +163,28 @@ func TestALagThatFormat3DroppedStandsAfterTheNextAmendment(t *testing.T) {
 	r.amend("revoke!", "of the new model")
 	if !r.run().Signals.Lags() {
 		t.Error("the lag is still lost")
+	}
+}
+
+func TestDatesThatWereNoGoUnderFormat3CountWithTheNewModel(t *testing.T) {
+	for _, first := range []report.Decision{report.NoGo, report.Go} {
+		r := newRollover(3, "revoke!@1")
+		r.sealAll(first)
+		amend := func(day int64, population, model string, exempt bool) journal.Run {
+			o := outline(journal.Inputs{Plan: fmt.Sprint("revoke!@", day), Population: population, Model: model})
+			o.Phases[1].From = time.Unix(day, 0)
+			must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: o, After: r.run().Position(), Exempt: exempt}}))
+			return r.sealAll(report.Go)
+		}
+		amend(2, "first", "", true)
+		r.format = journal.CommandFormat
+		amend(2, "first", "new", false)
+		if why := amend(2, "mended", "new", false).NeedsReason(); why != "" {
+			t.Errorf("after a %s, on the later date: %s", first, why)
+		}
+		if why := amend(1, "mended", "new", true).NeedsReason(); (why == "") != (first == report.Go) {
+			t.Errorf("after a %s, on the first date: %q", first, why)
+		}
 	}
 }
 

@@ -21,9 +21,11 @@ type Difference struct {
 	Fields  []string
 	// Unassumed counts those that have lost a hopeful assumption, with neither an answer nor a newer observation.
 	Unassumed int64
-	// LastInstall is the latest install of any resolver that joins, whose installs or candidates differ, or whose
-	// evidence is taken back to before it, unless its own evidence is later. It is zero without one after the start.
+	// LastInstall is the latest install of any resolver that joins, or whose installs or candidates differ, unless
+	// its own evidence is later. It is zero if there is none after the plan's start.
 	LastInstall int64
+	// TakenBack is set if some resolver's evidence has an earlier date than it had.
+	TakenBack bool
 	// Profiles and Mends are set if those differ.
 	Profiles, Mends bool
 
@@ -53,13 +55,18 @@ const (
 
 // Compare finds the Difference between two rosters whose plans have the same start.
 func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
+	return CompareInHindsight(ctx, earlier, later, later)
+}
+
+// CompareInHindsight is Compare, but no evidence outranks an install if a still later roster has taken it back.
+func CompareInHindsight(ctx context.Context, earlier, later, latest *Roster) (Difference, error) {
 	parts := make([]Difference, earlier.Shards())
 	err := parallel.Each(ctx, len(parts), func(i int) error {
 		s, err := earlier.Shard(i)
 		if err != nil {
 			return err
 		}
-		return parts[i].compareShard(s, later)
+		return parts[i].compareShard(s, later, latest)
 	})
 	d := Difference{
 		Profiles: !reflect.DeepEqual(earlier.manifest.Profiles, later.manifest.Profiles),
@@ -73,22 +80,26 @@ func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
 	if err != nil || d.Joined == 0 {
 		return d, err
 	}
-	promised, err := lastInstallOfNewcomers(ctx, earlier, later)
+	promised, err := lastInstallOfNewcomers(ctx, earlier, later, latest)
 	d.LastInstall = max(d.LastInstall, promised)
 	return d, err
 }
 
-func lastInstallOfNewcomers(ctx context.Context, earlier, later *Roster) (int64, error) {
+func lastInstallOfNewcomers(ctx context.Context, earlier, later, latest *Roster) (int64, error) {
 	last := make([]int64, later.Shards())
 	err := parallel.Each(ctx, len(last), func(number int) error {
 		s, err := later.Shard(number)
 		if err != nil {
 			return err
 		}
-		known := finder{roster: earlier}
+		known, corrected := finder{roster: earlier}, finder{roster: latest}
 		var room Resolver
 		for i := range s.Len() {
-			if at := s.lastInstall(i, &room); at > last[number] {
+			at, err := s.lastInstall(i, &room, &corrected)
+			if err != nil {
+				return err
+			}
+			if at > last[number] {
 				_, found, err := known.find(string(s.AppendID(nil, i)))
 				if err != nil {
 					return err
@@ -122,15 +133,16 @@ func (d *Difference) add(part Difference) {
 	d.Altered += part.Altered
 	d.Unassumed += part.Unassumed
 	d.fields |= part.fields
-	d.LastInstall = max(d.LastInstall, part.LastInstall)
+	d.LastInstall, d.TakenBack = max(d.LastInstall, part.LastInstall), d.TakenBack || part.TakenBack
 }
 
-func (d *Difference) compareShard(s *Shard, later *Roster) error {
+func (d *Difference) compareShard(s *Shard, later, latest *Roster) error {
 	was, err := newCellReader(s)
 	if err != nil {
 		return err
 	}
 	is, theirs := new(cellReader), finder{roster: later}
+	corrected := finder{roster: latest}
 	var id []byte
 	var room Resolver
 	for i := range s.Len() {
@@ -161,9 +173,13 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 				unassumed(&was.cells, &is.cells) {
 				d.Unassumed++
 			}
-			if differing&installing != 0 ||
-				differing&observation != 0 && is.lastInstall(j, &room) > was.lastInstall(i, &room) {
-				d.LastInstall = max(d.LastInstall, is.lastInstall(j, &room))
+			d.TakenBack = d.TakenBack || is.observedAt(j, &room) < was.observedAt(i, &room)
+			if differing&installing != 0 {
+				last, err := is.lastInstall(j, &room, &corrected)
+				if err != nil {
+					return err
+				}
+				d.LastInstall = max(d.LastInstall, last)
 			}
 		}
 	}
@@ -253,18 +269,26 @@ func (r *cellReader) statedDate(i int) int64 {
 	return d.fieldOr(fieldObservedAt, 0)
 }
 
-// lastInstall returns the i-th resolver's last install after both its evidence and the plan's start, or zero.
-func (s *Shard) lastInstall(i int, room *Resolver) (last int64) {
+// lastInstall returns the i-th resolver's last install after the plan's start, or zero.
+// One before its evidence does not count, unless the finder's roster has taken that back.
+func (s *Shard) lastInstall(i int, room *Resolver, corrected *finder) (last int64, _ error) {
 	d := s.drawing(i, 0)
 	if d.recipe[fieldInstalls]|d.recipe[fieldCandidates] == 0 {
-		return 0
+		return 0, nil
 	}
 	d.key = s.key(i)
 	observed := d.observedAt(room)
 	for _, b := range room.Behaviours {
-		if n := len(b.Installs); n > 0 && b.Installs[n-1].At > observed {
+		if n := len(b.Installs); n > 0 {
 			last = max(last, b.Installs[n-1].At)
 		}
 	}
-	return last
+	if last == 0 || last > observed {
+		return last, nil
+	}
+	j, stays, err := corrected.find(string(s.AppendID(nil, i)))
+	if err != nil || !stays || corrected.observedAt(j, room) >= observed {
+		return 0, err
+	}
+	return last, nil
 }

@@ -10,7 +10,6 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
@@ -31,7 +30,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if err != nil {
 		return amend, err
 	}
-	resolvers, promised, err := l.compareResolvers(ctx, run, before, after, job.Roster(), amend.Outline)
+	resolvers, promised, err := l.compareResolvers(ctx, run, before, after, amend.Population)
 	if err != nil {
 		return amend, err
 	}
@@ -49,39 +48,28 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 		w.loosens.add(len(amend.Ungates) > 0, "changed the plan not to %s", strings.Join(amend.Ungates, " or "))
 	}
 	amend.Loosens, amend.Changes = w.loosens, w.others
-	if run.Actual && (amend.Model != run.Model || amend.LastObserved.Before(run.LastObserved)) {
-		err = l.addMissedPromises(ctx, run, after.plan, &amend)
+	if run.Actual && (amend.Model != run.Model || resolvers.TakenBack) {
+		err = l.addMissedPromises(ctx, run, after, &amend)
 	}
 	return amend, err
 }
 
-// compareResolvers sets a run's saved population beside a later one, which has the given outline.
+// compareResolvers sets a run's saved population beside a later one, which has the given hash.
 // A real rollover's present is its latest date performed or observed. A new mend must not act
 // before it or before the day of any saved signals, and a new install after it is promised.
 // Evidence that came before its own date may yet be taken back, so then only a step shows that an install is past.
 func (l *Local) compareResolvers(
-	ctx context.Context, run journal.Run, saved, after draft, later *population.Roster, outline journal.Outline,
+	ctx context.Context, run journal.Run, saved, after draft, hash string,
 ) (difference population.Difference, promised bool, err error) {
-	if outline.Population == run.Population {
+	if hash == run.Population {
 		return difference, false, nil
 	}
-	earlier, err := saved.roster(jobs.Chunks(ctx, l.store), run.Seed)
-	if err != nil {
+	c := change{saved, after, after, run.Saved}
+	difference, promised, err = l.compareOnSeeds(ctx, run, c)
+	if err != nil || !run.Actual {
 		return difference, false, err
 	}
-	difference, err = population.Compare(ctx, earlier, later)
-	if err == nil && run.Actual {
-		difference.LastInstall, err = l.lastInstall(ctx, run, saved, after, difference)
-	}
-	if err != nil || !run.Actual || !difference.Mends && difference.LastInstall == 0 {
-		return difference, false, err
-	}
-	then, err := progressOf(saved.plan, earlier, run.Saved)
-	if err != nil {
-		return difference, false, err
-	}
-	present, performed := then.present(), then.performed
-	promised = then.asCorrected(after.plan, outline).precedes(difference.LastInstall)
+	performed := c.performed()
 	drill := run.Saved > 0 && journal.IsAhead(saved.plan.Time(performed), l.store.Now())
 	if !promised && !drill && difference.LastInstall > performed {
 		early, err := l.foreseen(ctx, run)
@@ -90,14 +78,32 @@ func (l *Local) compareResolvers(
 		}
 		promised = early != nil
 	}
+	if difference.Mends {
+		err = l.checkNewMends(ctx, run, c)
+	}
+	return difference, promised, err
+}
+
+func (l *Local) checkNewMends(ctx context.Context, run journal.Run, c change) error {
+	earlier, later, err := l.rostersOf(ctx, c, run.Seed)
+	if err != nil {
+		return err
+	}
+	present, err := earlier.LastObserved()
+	if err != nil {
+		return err
+	}
+	if run.Saved > 0 {
+		present = max(present, c.performed())
+	}
 	history, err := l.Journal(ctx, run.Name)
 	if err != nil {
-		return difference, false, err
+		return err
 	}
 	if last := history.LastSignals(); !last.IsZero() {
-		present = max(present, last.Unix()-saved.plan.Start.Unix())
+		present = max(present, last.Unix()-c.before.plan.Start.Unix())
 	}
-	return difference, promised, later.CheckNewMends(saved.manifest, present)
+	return later.CheckNewMends(c.before.manifest, present)
 }
 
 // ungated words the irreversible actions that only the earlier plan has, such as "revoke K1".

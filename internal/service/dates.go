@@ -110,5 +110,8 @@ func (l *Local) asPerformed(
 			err = checkDate(amended, i)
 		}
 	}
+	if err != nil && run.Model != jobs.Model { // Such a run takes no amendment without the other.
+		err = fault.From(err).WithFix("give a plan whose later dates follow it: `rollcall amend RUN PLAN --new-model`")
+	}
 	return withDates(saved, performed), amended, err
 }

@@ -141,13 +141,18 @@ func TestACorrectedDateUncoversThePromiseThatItHid(t *testing.T) {
 		"a step":              {35, 10, []string{promise}, true},
 		"a step, by a little": {35, 33, []string{promise}, false},
 		"another's evidence":  {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,12d,\n"}, true},
-		"that, by a little":   {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,33d,\n"}, false},
 		"its own evidence":    {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,12d,\n"}, true},
+		"after newer evidence": {
+			10, 10, []string{"host,,K1,35d,\n", promise, "new,1,K1,40d,\n", "host,,K1,12d,\n"}, true,
+		},
+		"other evidence stands":             {10, 10, []string{"host,,K1,35d,\nnew,1,K1,33d,\n", promise, "host,,K1,12d,\n"}, false},
+		"an install of the first inventory": {10, 10, []string{"old,,K1,35d,\n", "old,,K1,12d,\n"}, false},
 	} {
 		cluster := servicetest.New()
 		cluster.Store.Now = func() time.Time { return planDay(50) }
 		must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
-			Run: "real", Plan: text(limitedPlan), Actual: true, Population: inventory(header + "host,10,,,\n"),
+			Run: "real", Plan: text(limitedPlan), Actual: true,
+			Population: inventory(header + "host,10,,,\nold,10,,,at 30d anchors K1 K2\n"),
 		}))
 		run := must.Have(cluster.Step(t.Context(), performed("publish", c.published)))
 		for _, rows := range c.updates {

@@ -6,14 +6,13 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/plan"
 )
 
 const promisedInstalls = "promised installs up to %s, which nobody has seen carried out"
 
 // addMissedPromises marks the installs that were still to come when they entered a real rollover, since its last
 // irreversible step. An earlier release may have saved them without the mark, or a wrong date made them look past.
-func (l *Local) addMissedPromises(ctx context.Context, run journal.Run, p *plan.Plan, amend *journal.Amend) error {
+func (l *Local) addMissedPromises(ctx context.Context, run journal.Run, latest draft, amend *journal.Amend) error {
 	if run.PromisedInstalls {
 		return nil
 	}
@@ -35,64 +34,94 @@ func (l *Local) addMissedPromises(ctx context.Context, run journal.Run, p *plan.
 		if steps < since || entry.Population == before.Population {
 			continue
 		}
-		last, then, err := l.installsOf(ctx, run, journal.Position{Inputs: before.Inputs, Saved: steps}, entry.Inputs)
+		date, err := l.promiseOf(ctx, run, journal.Position{Inputs: before.Inputs, Saved: steps}, entry.Inputs, latest)
 		if err != nil && !savesNothing(err) {
 			return err
 		}
 		// What this release cannot read must not keep the run from being carried over.
 		found.add(err != nil, "may have promised installs in entry %d, whose population cannot be compared", entry.Seq)
-		found.add(err == nil && then.asCorrected(p, amend.Outline).precedes(last), promisedInstalls, p.Date(last))
+		found.add(date != "", promisedInstalls, date)
 	}
 	amend.Promises, amend.Loosens = amend.Promises || len(found) > 0, append(amend.Loosens, found...)
 	return nil
 }
 
-// installsOf returns the last install that new inputs brought to a run, and how far the run had come by then.
-func (l *Local) installsOf(
-	ctx context.Context, run journal.Run, at journal.Position, next journal.Inputs,
-) (last int64, then progress, _ error) {
-	before, earlier, err := l.savedRoster(ctx, at.Inputs)
-	if err != nil {
-		return 0, then, err
-	}
-	after, later, err := l.savedRoster(ctx, next)
-	if err != nil {
-		return 0, then, err
-	}
-	difference, err := population.Compare(ctx, earlier, later)
+// promiseOf returns the date of the last install that new inputs brought to a run, if that was still to come.
+func (l *Local) promiseOf(
+	ctx context.Context, run journal.Run, at journal.Position, next journal.Inputs, latest draft,
+) (date string, err error) {
+	c := change{latest: latest, steps: at.Saved}
+	c.before, err = l.savedDraft(ctx, at.Inputs)
 	if err == nil {
-		last, err = l.lastInstall(ctx, run, before, after, difference)
+		c.after, err = l.savedDraft(ctx, next)
 	}
-	if err == nil {
-		then, err = progressOf(before.plan, earlier, at.Saved)
+	if err != nil {
+		return "", err
 	}
-	return last, then, err
+	difference, promised, err := l.compareOnSeeds(ctx, run, c)
+	if err != nil || !promised {
+		return "", err
+	}
+	return latest.plan.Date(difference.LastInstall), nil
 }
 
-// lastInstall returns the LastInstall between two drafts on any of a run's seeds, given their difference on its own.
-func (l *Local) lastInstall(
-	ctx context.Context, run journal.Run, before, after draft, own population.Difference,
-) (int64, error) {
-	last := own.LastInstall
-	if !own.MayInstall() {
-		return last, nil
+// A change is an amendment that came after some steps. The latest draft shows which of its dates were wrong.
+type change struct {
+	before, after, latest draft
+	steps                 int
+}
+
+// performed returns the date of the last of those steps, or zero.
+func (c change) performed() int64 {
+	if c.steps == 0 {
+		return 0
+	}
+	return min(c.before.plan.Steps[c.steps-1].At, c.latest.plan.Steps[c.steps-1].At)
+}
+
+// compareOnSeeds returns a change's difference on a run's own seed. For a real rollover, its last install is that of
+// any seed, and promised is set if one was still to come.
+func (l *Local) compareOnSeeds(
+	ctx context.Context, run journal.Run, c change,
+) (own population.Difference, promised bool, err error) {
+	own, promised, err = l.compareOn(ctx, c, run.Seed)
+	if err != nil || !run.Actual || !own.MayInstall() {
+		return own, promised, err
 	}
 	for _, seed := range run.OtherSeeds() {
-		earlier, err := before.roster(l.chunks(ctx, before), seed)
+		other, promises, err := l.compareOn(ctx, c, seed)
 		if err != nil {
-			return 0, err
+			return own, false, err
 		}
-		later, err := after.roster(l.chunks(ctx, after), seed)
-		if err != nil {
-			return 0, err
-		}
-		difference, err := population.Compare(ctx, earlier, later)
-		if err != nil {
-			return 0, err
-		}
-		last = max(last, difference.LastInstall)
+		own.LastInstall, promised = max(own.LastInstall, other.LastInstall), promised || promises
 	}
-	return last, nil
+	return own, promised, nil
+}
+
+// compareOn does so for one seed. An install was past if a step, or evidence that still stands, was no earlier.
+func (l *Local) compareOn(ctx context.Context, c change, seed uint64) (_ population.Difference, promised bool, _ error) {
+	earlier, later, err := l.rostersOf(ctx, c, seed)
+	latest := later
+	if err == nil && c.latest.manifest != c.after.manifest {
+		latest, err = c.latest.roster(l.chunks(ctx, c.latest), seed)
+	}
+	if err != nil {
+		return population.Difference{}, false, err
+	}
+	difference, err := population.CompareInHindsight(ctx, earlier, later, latest)
+	if err != nil || difference.LastInstall <= c.performed() {
+		return difference, false, err
+	}
+	since, err := earlier.ObservedAfter(ctx, difference.LastInstall-1, []*population.Roster{latest})
+	return difference, since == nil, err
+}
+
+func (l *Local) rostersOf(ctx context.Context, c change, seed uint64) (earlier, later *population.Roster, err error) {
+	earlier, err = c.before.roster(l.chunks(ctx, c.before), seed)
+	if err == nil {
+		later, err = c.after.roster(l.chunks(ctx, c.after), seed)
+	}
+	return earlier, later, err
 }
 
 func (l *Local) savedRoster(ctx context.Context, inputs journal.Inputs) (draft, *population.Roster, error) {
@@ -102,38 +131,4 @@ func (l *Local) savedRoster(ctx context.Context, inputs journal.Inputs) (draft, 
 	}
 	roster, err := saved.roster(jobs.Chunks(ctx, l.store), inputs.Seed)
 	return saved, roster, err
-}
-
-// progress is how far a real rollover has come: its saved steps, the date of the last, and that of its latest evidence.
-type progress struct {
-	steps               int
-	performed, observed int64
-}
-
-func progressOf(p *plan.Plan, roster *population.Roster, steps int) (progress, error) {
-	observed, err := roster.LastObserved()
-	return progress{steps, performedBy(p, steps), observed}, err
-}
-
-func performedBy(p *plan.Plan, steps int) int64 {
-	if steps == 0 {
-		return 0
-	}
-	return p.Steps[steps-1].At
-}
-
-func (then progress) present() int64 {
-	if then.steps == 0 {
-		return then.observed
-	}
-	return max(then.observed, then.performed)
-}
-
-// precedes reports whether an install is still to come.
-func (then progress) precedes(install int64) bool { return install > max(then.present(), 0) }
-
-// asCorrected lowers the dates that later inputs have taken back.
-func (then progress) asCorrected(p *plan.Plan, outline journal.Outline) progress {
-	observed := outline.LastObserved.Unix() - p.Start.Unix()
-	return progress{then.steps, min(then.performed, performedBy(p, then.steps)), min(then.observed, observed)}
 }

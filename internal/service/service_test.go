@@ -226,6 +226,20 @@ func TestALongRoundIsNoStall(t *testing.T) {
 	}
 }
 
+func TestALateStepOfAnotherModelIsToldHowToMoveOn(t *testing.T) {
+	c, ctx := atSwitch(t), t.Context()
+	r := must.Have(c.Run(ctx, "r"))
+	outline := journal.Outline{Inputs: r.Inputs, Resolvers: r.Resolvers, Phases: r.Phases}
+	outline.Model = "earlier"
+	register := journal.Register{Outline: outline, Actual: true}
+	r = must.Have(c.Store.Write(ctx, journal.Command{Run: "old", Register: &register}))
+	late := journal.Step{ID: "publish", After: r.Position(), PerformedAt: planDay(65)}
+	must.Have(c.Store.Write(ctx, journal.Command{Run: "old", Note: "late", Step: &late}))
+	_, err := c.Amend(ctx, service.AmendRequest{Run: "old", NewModel: true})
+	wantKind(t, err, fault.Refused, "PLAN --new-model")
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "old", NewModel: true, Plan: edited(servicetest.Plan, "60d|70d")}))
+}
+
 func TestRunOfAnotherModel(t *testing.T) {
 	c, ctx := atSwitch(t), t.Context()
 	r := must.Have(c.Run(ctx, "r"))

@@ -122,7 +122,7 @@ func (l *Local) correct(
 	}
 	amend.Outline, err = l.outline(ctx, d.forRun(run), run.Seed)
 	if err == nil && run.Actual && d.plan.Steps[phase-1].At < was {
-		err = l.addMissedPromises(ctx, run, d.plan, &amend)
+		err = l.addMissedPromises(ctx, run, d, &amend)
 	}
 	if err != nil {
 		return journal.Run{}, err

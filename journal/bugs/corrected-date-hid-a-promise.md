@@ -6,8 +6,10 @@ Found by: a tester (operator's tools).
 
 **Cause.** Whether an install is a promise was decided once, when it was entered.
 
-**Fix.** A correction or an amendment that takes a date back goes through the amendments since the last irreversible step again, with the dates as they now stand. An install that its own row's evidence had covered counts as new when that evidence is taken back.
+**Fix.** A correction, or an amendment that takes any row's date back, goes through the amendments since the last irreversible step again. An install was past only if a step, as it is now dated, or evidence of that time which still stands, was no earlier.
 
 **Test.** `TestACorrectedDateUncoversThePromiseThatItHid`.
 
-**Cost.** Such a write compares each pair of those populations again. Dropping the resolver that was seen last also takes a date back, and can so call for a reason.
+**What failed.** The first fix lowered the old present to the run's latest evidence, and looked again only when that fell. A tester of it hid the promise with true evidence that came in between. It also took an install of the first inventory for a promise.
+
+**Cost.** Such a write compares each pair of those populations again. Evidence that is taken back shows nothing, even if its new date is also after the install.

@@ -73,6 +73,16 @@ func TestARestoreNeedsANewIdentityAndAnEmptyFolder(t *testing.T) {
 	}
 }
 
+func TestTwoBackupsInOneFileAreRefused(t *testing.T) {
+	c := startCluster(t, "old", 1)
+	both := c.backup(0)
+	c.propose(0, "saved")
+	both = append(both, c.backup(0)...)
+	if _, err := replica.ReadBackup(bytes.NewReader(both), &list{}); fault.KindOf(err) != fault.BadInput {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestADamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 	c := startCluster(t, "old", 1)
 	c.propose(0, "saved")

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/gob"
@@ -112,7 +114,8 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 		return err
 	}
 	defer decompressor.Close()
-	decoder := gob.NewDecoder(decompressor)
+	pages := bufio.NewReader(decompressor)
+	decoder := gob.NewDecoder(pages)
 	var header backupHeader
 	if err := decoder.Decode(&header); err != nil {
 		return badBackup(err)
@@ -132,8 +135,8 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 			return err
 		}
 	}
-	if _, err := io.Copy(io.Discard, decompressor); err != nil { // The checksum comes last.
-		return badBackup(err)
+	if _, err := pages.ReadByte(); !errors.Is(err, io.EOF) { // The checksum comes last.
+		return badBackup(cmp.Or(err, errors.New("something follows its end, perhaps another backup")))
 	}
 	at, err := readPosition(d)
 	if err != nil {

@@ -58,7 +58,7 @@ func (d Day) clears(share Share) bool {
 	if 2*(share.Most-share.Least) > d.Resolvers {
 		expected = share.Most
 	}
-	return atMost(share.Sources, d.Sources, expected, d.Resolvers) >= threshold(1, len(d.Keys))
+	return atMost(share.Sources, d.Sources, expected, d.Resolvers) >= threshold(1, 1)
 }
 
 // threshold is the risk that is left for each of the two tests of a key on a day.

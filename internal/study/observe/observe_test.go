@@ -220,12 +220,15 @@ func TestOnlyBetterNewsLiftsALag(t *testing.T) {
 		}
 		return log
 	}
+	lucky := strings.Replace(days(194), day("2027-05-20", 194), day("2027-05-20", 200), 1)
 	lag := must.Have(compareWith(t, servicetest.Plan, sure, day("2027-05-15", 194))).Signals
 	for name, c := range map[string]struct {
 		population, log string
 		lifts           bool
 	}{
 		"a longer log":                {sure, days(194), false},
+		"a lucky day":                 {sure, lucky, false},
+		"a partial last day":          {sure, days(200) + "2027-05-31 source-0 1,2\n", true},
 		"a better log":                {sure, days(200), true},
 		"a wider forecast":            {doubtful, day("2027-05-16", 100), false},
 		"the top of a wider forecast": {doubtful, day("2027-05-16", 200), true},

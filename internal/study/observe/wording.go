@@ -34,7 +34,8 @@ func (c *Comparison) Finding() string {
 // standing returns how the signals stand against the forecast after the last day, or nil if no day was compared.
 func (c *Comparison) standing() *report.Signals {
 	var findings []report.Signals
-	for _, day := range c.Days {
+	open := map[string]bool{} // A long log has lucky days, so one is no good news if a later one is inconclusive.
+	for _, day := range slices.Backward(c.Days) {
 		if day.Sources == 0 || day.Resolvers == 0 {
 			continue
 		}
@@ -42,12 +43,14 @@ func (c *Comparison) standing() *report.Signals {
 		for _, share := range day.Keys {
 			if share.Parts == Below {
 				found.Lagging = append(found.Lagging, share.Key)
-			} else if !day.clears(share) {
+			} else if open[share.Key] || !day.clears(share) {
+				open[share.Key] = true
 				found.Inconclusive = append(found.Inconclusive, share.Key)
 			}
 		}
 		findings = append(findings, found)
 	}
+	slices.Reverse(findings)
 	return report.Summarize(findings)
 }
 
