@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -325,6 +326,7 @@ func TestASuccessorDoesNotCountOrSolveAgain(t *testing.T) {
 			}
 			time.Sleep(time.Second / 2)
 			c.node(leader).stop()
+			synctest.Wait() // Until its relay has noticed, a new worker is also given the lost leader's range.
 			c.startWorker("late")
 			c.finishExample()
 			if shards := c.metric("late", "worker_shards_total", "round"); shards != 4 {
