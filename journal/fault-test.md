@@ -134,6 +134,9 @@ The planted bugs are those of d138f83 itself, given as `-binary`. For the upgrad
 | Waits end without workers | None had after 80 s. |
 | Pauses during an upgrade | Three older replicas of five ended. |
 
+A replica that does not verify its file before it ends a backup was planted with `-overlay`, and two of three seeds got a
+backup that lacked a record. The third found [another bug](bugs/damaged-root-passed-for-empty.md) of the present code.
+
 `TestInventories`, which draws its faults, passed on d138f83. It shares its rules with the two staged tests that failed.
 
 ### Faults that follow the run's progress

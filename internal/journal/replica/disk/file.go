@@ -175,6 +175,9 @@ func (f *File) Write(batch []Record) error {
 		if int64(id) <= f.newest.Load() {
 			return errForgetful
 		}
+		if tx.Bucket(recordsBucket) == nil && !f.keys.empty() {
+			return errNoRecords
+		}
 		if err := store(tx, batch); err != nil {
 			return err
 		}
@@ -190,7 +193,10 @@ func (f *File) Write(batch []Record) error {
 	return err
 }
 
-var errForgetful = fmt.Errorf("%w: its last write is gone", ErrDamaged)
+var (
+	errForgetful = fmt.Errorf("%w: its last write is gone", ErrDamaged)
+	errNoRecords = fmt.Errorf("%w: it has no records", ErrDamaged)
+)
 
 // holds reports whether a transaction may have reached the file although its commit failed.
 func (f *File) holds(id int) bool {
@@ -316,11 +322,13 @@ func (f *File) Keys(prefix string) (keys []string, err error) {
 // view lets look read the records from a key on. If that key is missing, it first checks the
 // record before the gap, because damage to a key could otherwise pass for its absence.
 func (f *File) view(from string, look func(*bbolt.Bucket) error) error {
-	expected := f.keys.has(from)
+	expected, isNew := f.keys.has(from), f.keys.empty()
 	return f.read(func(tx *bbolt.Tx) error {
 		bucket := tx.Bucket(recordsBucket)
-		if bucket == nil {
+		if bucket == nil && isNew {
 			return nil
+		} else if bucket == nil {
+			return errNoRecords
 		}
 		if key := beforeGap(bucket.Cursor(), []byte(from)); key != nil {
 			if _, _, err := read(bucket, key); err != nil {

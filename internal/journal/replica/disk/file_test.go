@@ -69,6 +69,28 @@ func TestAFileHoldsWhatMemoryDoes(t *testing.T) {
 	}
 }
 
+func TestAnOpenFileThatHasLostAllItsRecordsDoesNotPassForNew(t *testing.T) {
+	path, want := filledFile(t)
+	file, err := disk.Open(path)
+	check(t, err)
+	defer file.Close()
+	data, err := os.ReadFile(path)
+	check(t, err)
+	raw, err := os.OpenFile(path, os.O_WRONLY, 0)
+	check(t, err)
+	defer raw.Close()
+	_, err = raw.Write(bytes.ReplaceAll(data, []byte("records"), []byte("recordc"))) // one bit of the bucket's name
+	check(t, err)
+
+	_, getErr := disk.Get(file, want[0].Key)
+	_, keysErr := file.Keys("")
+	for use, err := range map[string]error{"Get": getErr, "Keys": keysErr, "Write": file.Write(want[:1])} {
+		if !errors.Is(err, disk.ErrDamaged) {
+			t.Errorf("%s gave %v", use, err)
+		}
+	}
+}
+
 func TestCreateLeavesNoHalfFileAndReplacesNone(t *testing.T) {
 	path, want := filledFile(t)
 	if err := disk.Create(path, func(disk.Disk) error { return nil }); !errors.Is(err, fs.ErrExist) {

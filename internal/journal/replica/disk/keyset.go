@@ -34,6 +34,12 @@ func (s *keySet) has(key string) bool {
 	return ok
 }
 
+func (s *keySet) empty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.hashes) == 0
+}
+
 // follow makes the changes that a batch does.
 func (s *keySet) follow(batch []Record) {
 	for _, r := range batch {

@@ -96,7 +96,7 @@ func (f *File) Verify() error {
 func verifyRecords(tx *bbolt.Tx, found func(key []byte)) error {
 	bucket := tx.Bucket(recordsBucket)
 	if bucket == nil {
-		return fmt.Errorf("%w: it has no records", ErrDamaged)
+		return errNoRecords
 	}
 	total := bucket.Sequence()
 	err := bucket.ForEach(func(key, _ []byte) error {
