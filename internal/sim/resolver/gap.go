@@ -43,10 +43,8 @@ func (p *past) noteGap(span keyset.Span, service pastService) {
 }
 
 func serviceAt(cache Upstream, now int64) pastService {
-	for _, gap := range cache.Gaps() {
-		if gap.Contains(now) {
-			return gap.pastService
-		}
+	if gap := gapFrom(cache, now); gap != nil && gap.Contains(now) {
+		return gap.pastService
 	}
 	return pastService{}
 }
@@ -107,6 +105,7 @@ func (p *past) untilRenewed(s pastService, got *pastReply, now int64) pastServic
 		s.failing = true
 	default:
 		s.awaits |= got.set.Published &^ p.heldKeys
+		s.failing, s.bogus = p.heldService.failing, p.heldService.bogus
 	}
 	return s
 }
@@ -124,7 +123,7 @@ func (p *past) keepFirst(got *pastReply, span keyset.Span) {
 		p.first = p.replyAt(at)
 	}
 	if chosen := &p.first.chosen; chosen.upstream != None { // Its cache's copy has an age.
-		at -= p.key.For(purposeAge).Below(-1, max(got.set.TTL, 1))
+		at -= p.key.For(purposeAge).Below(ageOfCopy, max(got.set.TTL, 1))
 		chosen.set = min(chosen.set, p.World.Served[p.route.Home].SetAt(at))
 		p.first.set.From, p.first.set.Expiration = p.World.Sets[chosen.set].From, p.World.Sets[chosen.set].Expiration
 	}

@@ -237,7 +237,7 @@ func (r *Resolver) boot(now int64) {
 
 // startDaemon reloads the anchors, and fetches the key set at once.
 func (r *Resolver) startDaemon(now int64) {
-	r.noteFruitlessLife()
+	r.noteFruitlessLife(now)
 	r.halt()
 	r.restarts.Seek(&r.Timers.Restart, now+1)
 	r.life.born = true
@@ -265,8 +265,8 @@ func (r *Resolver) fetchFirst(now int64) {
 
 // noteFruitlessLife fails a daemon that is restarted while its first fetch is still going wrong.
 // Otherwise one that is restarted again and again within its retry budget would never fail.
-func (r *Resolver) noteFruitlessLife() {
-	if r.cache.filled {
+func (r *Resolver) noteFruitlessLife(now int64) {
+	if r.cache.filled || r.started == now {
 		return
 	}
 	for kind, f := range r.Timers.Fetch {

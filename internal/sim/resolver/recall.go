@@ -1,8 +1,6 @@
 package resolver
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
@@ -141,6 +139,9 @@ func (p *past) boot(now int64) bool {
 	if now > dawn {
 		p.awaitClock(now)
 	}
+	if p.life.clockSetAt != keyset.Never {
+		p.life.clockSetAt = max(now, p.restarts.Before(burstEnd(now))) + p.behaviour.ClockSetAfter
+	}
 	p.startDaemon(now)
 	return true
 }
@@ -161,58 +162,6 @@ func (p *past) startDaemon(now int64) {
 	case now > keyset.Always && (!p.automatic || p.behaviour.State == population.Lost):
 		p.seed()
 	}
-}
-
-// lastRestart returns the last one before a second, or keyset.Always if no restart can change its anchors or rhythm.
-// Of several between two other moments, only the last leaves a trace, unless its clock is wrong at each.
-func (p *past) lastRestart(before int64) int64 {
-	matters := p.behaviour.State != population.Kept || p.automatic && p.life.image&^p.World.InitialSigners != 0 ||
-		p.startsWithWrongClock() || p.since > dawn || len(p.restarts.Cycles) > 0
-	if !matters || before <= dawn {
-		return keyset.Always
-	}
-	return p.restarts.Before(before)
-}
-
-// nextMoment returns the first after now at which anything happens to the resolver, the root or its caches.
-func (p *past) nextMoment(now int64) int64 {
-	next := min(0, p.schedules.next, p.nextMend(), p.life.clockSetAt, p.upkeep.repairAt)
-	consider := func(moments ...int64) {
-		for _, moment := range moments {
-			if moment > now {
-				next = min(next, moment)
-			}
-		}
-	}
-	consider(p.givenAt, p.evidence.next, p.starvedUntil, p.forwarding.shunsUntil, p.forwarding.fallsBackAt)
-	if p.keepsFirstSet(now) {
-		consider(p.started + p.oversleeps())
-	}
-	consider(p.World.pastMoments...)
-	for _, expiry := range p.World.pastExpiries {
-		consider(expiry+p.clock.late, expiry+p.clock.late-p.date(0))
-	}
-	for _, upstream := range p.Upstreams {
-		if upstream != nil {
-			for _, gap := range upstream.Gaps() {
-				consider(gap.From, gap.To)
-				if gap.kept {
-					consider(p.rejectsFrom(gap.expires))
-				}
-			}
-		}
-	}
-	refresh, awaited := p.behaviour.AnchorRefresh, p.awaitsRefresh(now)
-	if awaited && refresh.Every > 0 {
-		consider(p.helperRuns().From(now + 1))
-	}
-	if now > dawn && (p.automatic && p.startsWithWrongClock() || awaited && refresh.AtStart) {
-		var restart population.RestartCursor
-		p.restarts.Seek(&restart, now+1)
-		consider(restart.Next)
-	}
-	consider(p.lastRestart(next))
-	return next
 }
 
 // run takes it through a time in which nothing changes but its anchors, and returns when that ends.
@@ -269,10 +218,6 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 	if !started {
 		now = p.nextSighting(got.set.TTL, max(now, p.asleepUntil))
 	}
-	if _, always := p.keepsTime(&got.set); !always && got.seenTimely && p.life.clockSetAt == keyset.Never {
-		p.probeEach(got, keyset.Span{From: now, To: span.To})
-		return
-	}
 	for now < span.To {
 		before, next := p.store, now+1
 		var postponed keyset.Keys
@@ -306,37 +251,6 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 	}
 }
 
-// probeEach is probe for a clock that rejects a part of each signing cycle, so that it matters when each probe comes.
-// Of a hold-down that keeps starting again, it leaves out the middle.
-func (p *past) probeEach(got *pastReply, span keyset.Span) {
-	const most = 2000
-	w, home := p.World, &p.World.Sites[p.route.Home]
-	for n, now := 0, span.From; now < span.To; n++ {
-		set := w.resigned(&w.Sets[w.Served[p.route.Home].SetAt(now)], now-home.Propagation)
-		timely := p.timely(set, now)
-		if got.resets {
-			p.observe(Probe, &got.seen, false, now)
-		}
-		p.observe(Probe, &got.seen, timely, now)
-		if p.crashes(keyset.Span{From: now, To: span.To}) ||
-			!p.store.Seeded() && got.seen.Published&p.supported&^p.store.Stored() == 0 {
-			return
-		}
-		gap := p.reprobeCycle(got)
-		if timely {
-			left := set.Expiration - p.date(now)
-			if p.profile.ProbeIgnoresExpiry {
-				left = keyset.Never
-			}
-			gap = meanInterval(p.profile, p.probeInterval(p.probedTTL(set.TTL), left))
-		}
-		now += gap
-		if n == most {
-			now = max(now, span.To-most*input.Hour)
-		}
-	}
-}
-
 // crashes ends a daemon that has failed to write its state at the beginning of a span, and reports whether it did.
 func (p *past) crashes(span keyset.Span) bool {
 	if p.life.crashAt == keyset.Never {
@@ -366,44 +280,3 @@ func (w *World) signedAt(at int64) *keyset.KeySet {
 }
 
 func (w *World) publishedAt(at int64) keyset.Keys { return w.signedAt(at).Published }
-
-// findPastMoments returns those before the start at which the root changes in a way that anchors may notice,
-// and apart from them those at which a set that is served for long expires.
-func (w *World) findPastMoments() (moments, expiries []int64) {
-	for i := range w.Sites {
-		site := &w.Sites[i]
-		for _, key := range w.Keys {
-			if key.PublishedSince > keyset.Always {
-				moments = append(moments, key.PublishedSince+site.Propagation)
-			}
-		}
-		for _, outage := range slices.Concat(site.Outages[:]...) {
-			moments = append(moments, outage.From, outage.To)
-		}
-		for _, change := range slices.Concat(site.Changes[:]...) {
-			moments = append(moments, change.At)
-		}
-		stretches := w.Served[i].Stretches
-		for k, s := range stretches[:w.Served[i].At(-1)+1] {
-			set := &w.Sets[s.Set]
-			if set.Expiration+1 < s.To || w.lingers(set, min(s.To, 0)-1) {
-				moments, expiries = append(moments, s.To), append(expiries, set.Expiration+1)
-				moments = append(moments, edgesWithin(w.discord, keyset.Span{From: set.Expiration, To: s.To})...)
-			}
-			if k > 0 && w.eraOf[s.Set] != w.eraOf[stretches[k-1].Set] {
-				moments = append(moments, s.From)
-			}
-		}
-	}
-	slices.Sort(moments)
-	return slices.DeleteFunc(slices.Compact(moments), func(at int64) bool { return at >= 0 }), expiries
-}
-
-// edgesWithin returns the beginnings and ends of some spans that lie within another.
-func edgesWithin(spans []keyset.Span, within keyset.Span) (edges []int64) {
-	for at := within.From; at < min(within.To, 0); {
-		_, at = keyset.Within(spans, at)
-		edges = append(edges, min(at, within.To))
-	}
-	return edges
-}

@@ -48,6 +48,8 @@ type pastAnswers struct {
 	replies           []reply
 	// snag is why the last cache that is running gives no reply.
 	snag verdict.Cause
+	// misfit is set if any has a reply that it cannot send.
+	misfit bool
 }
 
 // poll is pollUpstreams.
@@ -78,14 +80,16 @@ func (p *past) poll(now int64) pastAnswers {
 
 // askCache adds the reply of one that has a set.
 func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
-	sites, expired := cmp.Or(s.sites, 1<<p.route.Home), s.kept && now >= p.rejectsFrom(s.expires)
-	chosen, _ := p.askSites(sites, 1, now)
+	home, fetched := p.World.HomeOf(p.key), now-p.copyAge(now) // Those of the cache are not known.
+	sites, expired := cmp.Or(s.sites, 1<<home), s.kept && now >= p.rejectsFrom(s.expires)
+	chosen, _ := p.askSites(sites, home, 1, fetched)
 	switch w := p.World; {
 	case s.kept:
 		chosen = reply{set: int32(w.SetAt(s.expires - (w.Sets[0].Expiration - w.Sets[0].From)))}
 		chosen.timely = p.timely(&w.Sets[chosen.set], max(now, w.Sets[0].From))
 	case chosen.choice == Choice{}: // Any will do, so it has that of the first site.
-		chosen, _ = p.askSites(p.firstOf(sites, now), 1, now)
+		serving := cmp.Or(w.inService(sites, overload.OverUDP, now), sites)
+		chosen, _ = p.askSites(cmp.Or(serving&(1<<home), serving&-serving), home, 1, fetched)
 	}
 	got := p.replyOf(&p.offer, cache)
 	got.set, got.timely = chosen.set, chosen.timely && !expired
@@ -94,7 +98,7 @@ func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 	try, snag := p.firstToCarry(&set, -1, &got)
 	switch {
 	case try == int64(p.route.Tries):
-		a.snag = snag
+		a.snag, a.misfit = snag, a.misfit || !p.fits(&got, now)
 	case s.bogus && !p.disablesChecking():
 		a.snag, a.refused = verdict.UpstreamFailing, true
 		a.relayed = got
@@ -105,10 +109,12 @@ func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 	}
 }
 
-// firstOf returns the bit of its home site, or of another among some that is in service.
-func (p *past) firstOf(sites uint64, now int64) uint64 {
-	sites = cmp.Or(p.World.inService(sites, overload.OverUDP, now), sites)
-	return cmp.Or(sites&(1<<p.route.Home), sites&-sites)
+// copyAge returns how long its caches hand on a set that the root has signed anew, if its clock can tell.
+func (p *past) copyAge(now int64) int64 {
+	if len(p.Upstreams) == 0 || !p.playsCycles(now) {
+		return 0
+	}
+	return p.key.For(purposeAge).Below(ageOfCopy, max(p.World.Sets[0].TTL, 1))
 }
 
 // fromCaches is askUpstreams.
@@ -118,7 +124,11 @@ func (p *past) fromCaches(now int64) pastReply {
 	if len(a.replies) > 0 && (!a.failing && !a.refused || !p.profile.TakesFirstError) {
 		cutOff = verdict.NoCause
 	}
-	cutOff = p.weighSilence(&a.answers, cutOff, now)
+	if isCutOff(cutOff) || a.misfit && p.behaviour.ForwardFirst {
+		cutOff = p.weighSilence(&a.answers, cutOff, now)
+	} else { // They serve it, whatever its own path lets through.
+		cutOff = cmp.Or(p.weighSilence(&a.answers, verdict.NoCause, now), cutOff)
+	}
 	relayed := cutOff == verdict.UpstreamFailing && a.refused && (!a.failing || !p.profile.TakesFirstError)
 
 	chosen, from := a.relayed, &a.offered

@@ -43,7 +43,7 @@ func (p *past) replyAt(now int64) (got pastReply) {
 		got = p.fromRoot(now)
 	} else {
 		got = p.fromCaches(now)
-		cutOff, rejected := got.trouble, got.arrives() && p.profile.FallsBackWhenBogus && p.rejects(&got)
+		cutOff, rejected := p.forwarding.cutOff, got.arrives() && p.profile.FallsBackWhenBogus && p.rejects(&got)
 		if rejected {
 			cutOff = verdict.UpstreamFailing
 		}
@@ -74,7 +74,7 @@ func (p *past) fromRoot(now int64) pastReply {
 	if !p.route.Pinned {
 		sites |= p.World.openSites
 	}
-	chosen, held := p.askSites(sites, p.profile.TriesWhenBogus, now)
+	chosen, held := p.askSites(sites, int(p.route.Home), p.profile.TriesWhenBogus, now)
 	got := p.dated(&chosen, sites, now)
 	got.service.leaks = chosen.afterUnsound && p.profile.HandsOnFirstReply
 	if w.longestFreeze > 0 || w.anySlow() {
@@ -91,7 +91,7 @@ func (p *past) fromRoot(now int64) pastReply {
 }
 
 // askSites returns the worst reply of some sites, and those of them whose set it may end up with.
-func (p *past) askSites(sites uint64, tries int, now int64) (chosen reply, held uint64) {
+func (p *past) askSites(sites uint64, home, tries int, now int64) (chosen reply, held uint64) {
 	w := p.World
 	if serving := w.inService(sites, overload.OverUDP, now); serving != 0 {
 		sites = serving
@@ -102,7 +102,7 @@ func (p *past) askSites(sites uint64, tries int, now int64) (chosen reply, held 
 	var sound uint64
 	replies := room[:0]
 	for i := range w.Sites {
-		site := (i + int(p.route.Home)) % len(w.Sites)
+		site := (i + home) % len(w.Sites)
 		if sites&(1<<site) == 0 {
 			continue
 		}
@@ -163,7 +163,11 @@ func (p *past) setAsOf(set int32, sites uint64, now int64) keyset.KeySet {
 			delay = max(delay, p.World.Sites[i].Propagation)
 		}
 	}
-	return p.World.AsOf(p.World.Sets[set], now-delay)
+	dated := &p.World.Sets[set]
+	if now < p.World.Sets[0].From && p.playsCycles(now) {
+		dated = p.World.resigned(dated, now-delay)
+	}
+	return p.World.AsOf(*dated, now-delay)
 }
 
 // without returns a set as it was before some of its keys appeared.
@@ -179,15 +183,16 @@ func (w *World) without(set keyset.KeySet, keys keyset.Keys) keyset.KeySet {
 // wasTimely is timely, for a set that stands for all that are signed until the next moment.
 func (p *past) wasTimely(set *keyset.KeySet, now int64) bool {
 	briefly := p.life.clockSetAt != keyset.Never && p.behaviour.ClockSetAfter < p.World.ResignEvery
-	if briefly || now > dawn && p.profile.StallsWithoutState && p.automatic && p.store.Seeded() { // This one decides.
+	if briefly || p.playsCycles(now) || now > dawn && p.profile.StallsWithoutState && p.automatic && p.store.Seeded() { // This one decides.
 		return p.timely(p.World.resigned(set, now), now)
 	}
 	ahead := p.date(0)
 	if !p.World.lingers(set, now) {
 		ahead = min(ahead, 0)
 	}
-	sometimes, _ := p.keepsTime(set)
-	return now+ahead <= set.Expiration+p.clock.late && sometimes
+	// One that rejects a part of each cycle still learns, unless that starts its hold-downs again.
+	sometimes, always := p.keepsTime(set)
+	return now+ahead <= set.Expiration+p.clock.late && (always || sometimes && (now <= dawn || !p.profile.UnverifiedResetsTimers))
 }
 
 // lingers reports whether a set that is served at a moment should by then have been replaced.
@@ -199,7 +204,9 @@ func (w *World) lingers(set *keyset.KeySet, now int64) bool {
 func (w *World) resigned(set *keyset.KeySet, now int64) *keyset.KeySet {
 	earlier := *set
 	if now < set.From {
-		earlier.Expiration -= (set.From - now + w.ResignEvery - 1) / w.ResignEvery * w.ResignEvery
+		by := (set.From - now + w.ResignEvery - 1) / w.ResignEvery * w.ResignEvery
+		earlier.From, earlier.Expiration = set.From-by, set.Expiration-by
+		earlier.Inception -= by
 	}
 	return &earlier
 }

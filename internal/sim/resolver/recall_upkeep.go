@@ -30,7 +30,7 @@ func (p *past) doUpkeep(now int64) (restarted bool) {
 	if b.AnchorRefresh.Every > 0 && p.awaitsRefresh(now) && p.helperRuns().From(now) == now {
 		restarted, p.slumber = p.refresh(now), woken
 	}
-	if b.RepairAfter == 0 || !p.anchorsDated(now) {
+	if b.RepairAfter == 0 || !p.anchorsDated(now) && (!p.evidence.awaited || p.lastLook() == noLook) {
 		return restarted
 	}
 	var wanted keyset.Keys
@@ -48,7 +48,10 @@ func (p *past) doUpkeep(now int64) (restarted bool) {
 		u.repairAt = keyset.Never
 	case u.repairAt == keyset.Never:
 		u.repairAt = now + b.RepairAfter
-	case now >= u.repairAt:
+	case now < u.repairAt:
+	case p.evidence.awaited:
+		u.repairAt = p.evidence.next + b.RepairAfter
+	default:
 		u.repairAt = keyset.Never
 		p.addKeys(wanted | signers(p.World.signedAt(now)))
 		p.startDaemon(now)
@@ -66,7 +69,7 @@ func (p *past) runHelper(span keyset.Span) {
 		if p.track(set, now) {
 			p.slumber, p.since = woken, now
 		}
-		if p.upkeep.sighting.keys == 0 {
+		if _, verified := p.newKeys(set); !verified || p.upkeep.sighting.keys == 0 {
 			return
 		}
 		now = runs.From(max(p.upkeep.sighting.since+rfc5011.AddHoldDown(set.TTL), now+1))

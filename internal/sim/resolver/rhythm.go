@@ -40,7 +40,8 @@ var unknownRhythm = rhythm{since: keyset.Always, heldUntil: keyset.Always}
 
 // The ages that are drawn where no date gives them.
 const (
-	ageOfSet = iota
+	ageOfCopy = iota - 1
+	ageOfSet
 	ageOfProbe
 )
 
@@ -53,10 +54,10 @@ func (r *Resolver) lastOf(since, cycle, before, age int64) int64 {
 }
 
 // renewalCycle returns the gap between the fetches that renew its cached set, and whether those are its probes.
-func (r *Resolver) renewalCycle(ttl int64) (cycle int64, byProbes bool) {
-	cycle = max(r.profile.CappedTTL(ttl), 1)
-	if r.automatic && r.probeCycle(ttl) <= cycle {
-		return r.probeCycle(ttl), true
+func (p *past) renewalCycle(ttl int64) (cycle int64, byProbes bool) {
+	cycle = max(p.profile.CappedTTL(ttl), 1)
+	if p.automatic && !p.inherited && p.probeCycle(ttl) <= cycle {
+		return p.probeCycle(ttl), true
 	}
 	return cycle, false
 }
@@ -74,16 +75,16 @@ func (p *past) lastRenewal(ttl, before int64) int64 {
 }
 
 // lastProbe returns that before a moment. Only the first gap of a series is jittered.
-func (r *Resolver) lastProbe(since, ttl, before int64) int64 {
-	cycle, age := r.probeCycle(ttl), int64(ageOfProbe)
-	if _, byProbes := r.renewalCycle(ttl); byProbes {
+func (p *past) lastProbe(since, ttl, before int64) int64 {
+	cycle, age := p.probeCycle(ttl), int64(ageOfProbe)
+	if _, byProbes := p.renewalCycle(ttl); byProbes {
 		age = ageOfSet
 	}
 	if since > dawn {
-		second := since + r.firstProbeGap(since, r.probeInterval(r.probedTTL(ttl), keyset.Never))
+		second := since + p.firstProbeGap(since, p.probeInterval(p.probedTTL(ttl), keyset.Never))
 		since = second
 	}
-	return r.lastOf(since, cycle, before, age)
+	return p.lastOf(since, cycle, before, age)
 }
 
 // nextRenewal returns the first fetch for its cache from a moment on.

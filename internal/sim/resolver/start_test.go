@@ -195,7 +195,13 @@ func withZone(planText, fields string) string {
 
 // datedPopulation has lives in which everything has a date, up to a start.
 func (d dice) datedPopulation(start int, fitsUDP bool) string {
-	when := func() string { return date(d.between(1, start)) }
+	when := func() string {
+		at := d.between(1, start)
+		if at < start && d.IntN(3) == 0 {
+			return fmt.Sprintf("%sT%02d:11:00Z", dateOfDay(at*stride+d.IntN(stride)), d.IntN(24))
+		}
+		return date(at)
+	}
 	var groups, mends strings.Builder
 	for i := range 24 {
 		fields := "software: " + d.oneOf("rfc5011", "unbound", "bind", "knot", "powerdns", "dnsmasq", "resolved") +
@@ -215,9 +221,12 @@ func (d dice) datedPopulation(start int, fitsUDP bool) string {
 		fault, cure, _ := strings.Cut(d.oneOf("state: lost|state: kept", "validation: 'off'|validation: enforcing",
 			"validation: permissive|validation: enforcing",
 			"read_only_from: "+when()+"|state: kept", "state: read-only|state: kept", "loss: 100%|loss: 0%",
-			"clock_offset: 40d|clock_offset: 0s", "edns: 1000, tcp: false|tcp: true", "tcp: true|add_keys: [B]"), "|")
+			"clock_offset: "+d.oneOf("40d", "18d", "2d", "-3h")+"|clock_offset: 0s",
+			"edns: 1000, tcp: false|tcp: true", "tcp: true|add_keys: [B]"), "|")
 		if !strings.Contains(fault, "clock") {
-			fields += d.maybe(20, "clock_offset: %s, clock_set_after: 10m", d.oneOf("-400d", "-156h", "-30m", "156h", "400d"))
+			fields += d.maybe(25, "clock_offset: %s", d.oneOf("2d", "-2h", "18d", "-400d, clock_set_after: 10m",
+				"-156h, clock_set_after: 10m", "-30m, clock_set_after: 10m", "156h, clock_set_after: 10m",
+				"400d, clock_set_after: 10m"))
 		}
 		if !strings.Contains(fault, "tcp") {
 			// One that is failing for want of TCP when the set shrinks races with that step, by its retries.

@@ -18,11 +18,8 @@ func (p *past) warmUp() {
 	ttl := p.World.Sets[p.served(home, -1)].TTL
 	fetched := p.lastRenewal(ttl, 0)
 	var got reply
-	switch {
-	case len(p.Upstreams) == 0 || p.asksRoot(-1, &got) || got.set == NoSet:
+	if len(p.Upstreams) == 0 || p.asksRoot(-1, &got) || got.set == NoSet {
 		p.receive(home, fetched, &got)
-	case p.profile.CappedTTL(ttl) == ttl: // Its copy ends with its cache's.
-		fetched = -1
 	}
 	if p.unrenewed && p.heldKeys != 0 && p.life.clockSetAt == keyset.Never {
 		p.recallHeld(fetched, &got)
