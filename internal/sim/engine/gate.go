@@ -43,11 +43,11 @@ func (r *Rehearsal) gate(
 		t.conclude()
 	}
 	for k := range phases {
-		switch p := &phases[k]; {
+		switch p, frame := &phases[k], r.job.frames[r.firstPhase+k]; {
 		case p.Unconfirmed == nil:
 		case p.Decision == report.Go:
 			p.Decision = report.Undecided
-		case p.Decision == report.NoGo && p.Played == nil && !r.job.frames[r.firstPhase+k].BreaksLimitsClearly(tallies[k]):
+		case p.Decision == report.NoGo && p.Played == nil && !frame.BreaksLimitsClearly(tallies[k]):
 			p.Decision, p.Unconfirmed.Kind = report.Undecided, report.EstimatedBreach
 		}
 	}

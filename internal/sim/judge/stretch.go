@@ -45,7 +45,7 @@ type stretch struct {
 	seconds int64
 	// failing is the time spent failing of any cause.
 	failing headcount
-	// overloaded is the part of that which is due to overload, and behindCaches the user-seconds due to a failing cache.
+	// overloaded is the part of that due to overload, and behindCaches the user-seconds due to a failing cache.
 	overloaded   headcount
 	behindCaches int64
 	// counted is the user-seconds of the failures that the limits count, and inDoubt of those that might be.

@@ -167,7 +167,7 @@ type Opening struct {
 	Regular, Start bool
 	// Extra is set if it is none of the fetches that the Class stands for.
 	Extra bool
-	// Fruitless is set if its reply leads nowhere, or not within its phase. Such a try counts only for what a site needs.
+	// Fruitless is set if its reply leads nowhere, or not within its phase. Only what a site needs has it.
 	Fruitless bool
 	// AtRandom is set if its second was drawn for this resolver alone.
 	AtRandom bool

@@ -79,6 +79,10 @@ func (copies classCopies) route(r *route) *route {
 	r.tries, r.chances = slices.Clone(r.tries), slices.Clone(r.chances)
 	r.unanswered, r.classes = slices.Clone(r.unanswered), each(r.classes, copies.class)
 	r.begun, r.turned = slices.Clone(r.begun), slices.Clone(r.turned)
+	r.gatherings = each(r.gatherings, func(g gathering) gathering {
+		g.crests = slices.Clone(g.crests)
+		return g
+	})
 	r.throngs, r.resting.known = slices.Clone(r.throngs), false
 	for _, c := range r.classes {
 		c.route = r

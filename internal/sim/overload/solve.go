@@ -167,7 +167,8 @@ type site struct {
 	answered, losing float64
 	// unanswered is how many of their fetches have been in the present day.
 	unanswered float64
-	// crest is the most that it was lately offered over UDP, apart from fetches that lose fragments, and when that ended.
+	// crest is the most that it was lately offered over UDP, apart from fetches that lose fragments.
+	// Its second is when that ended.
 	crest crest
 }
 

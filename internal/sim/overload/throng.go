@@ -12,14 +12,24 @@ import (
 // A solver follows cohorts only roughly. It lets them end in parts, misses those who come into step a few at a time,
 // and has an echo return after the period of its class, though each fetch may take some seconds more.
 // So what a site needs has a second bound, which owes nothing to cohorts: the census's own count of those who keep
-// the same second of the same period. They are taken to come at any time.
+// the same second of the same period. They are taken to come at any time: the largest alone, or else all those
+// together who gathered by degrees, since of those the solver may know nothing.
 
 // A throng is the fetches that one route may make in one second, again and again within a span.
 type throng struct {
 	keyset.Span
 	// route is a place among the solver's.
-	route int
-	size  float64
+	route  int
+	period int32
+	// gathered is the part of its size that did not come into step in one second.
+	size, gathered float64
+}
+
+// A gathering holds the gathered parts of a route's throngs of one period. most is the highest.
+type gathering struct {
+	period int32
+	crests crests
+	most   float64
 }
 
 // A beat is a second of a period, and the series of one route that keep it.
@@ -88,7 +98,8 @@ func (c *class) keptPeriod(r role) int32 {
 // fetchesAtOnce is two if a series also stands for probes, and those meet its regular fetches.
 func (c *class) fetchesAtOnce(r role) int32 {
 	p := c.Probes
-	return 1 + bit(r == afterStart && p.Period > 0 && p.Jitter == 0 && max(c.Period, p.Period)%min(c.Period, p.Period) == 0)
+	exact := r == afterStart && p.Period > 0 && p.Jitter == 0
+	return 1 + bit(exact && max(c.Period, p.Period)%min(c.Period, p.Period) == 0)
 }
 
 // throngsOf returns those of at least some size. One that dwindles keeps its size until a quarter have left.
@@ -97,20 +108,66 @@ func throngsOf(changes []beatChange, least float64) (found []throng) {
 		return cmp.Or(int(a.period-b.period), int(a.second-b.second), int(a.at-b.at))
 	})
 	var present throng
-	var size float64
+	var size, joining, atOnce float64
 	for i, c := range changes {
-		size += float64(c.by)
-		if i+1 < len(changes) && changes[i+1].beat == c.beat && changes[i+1].at == c.at ||
-			size <= present.size && size > times(present.size, 0.75) {
+		size, joining = size+float64(c.by), joining+float64(max(c.by, 0))
+		if i+1 < len(changes) && changes[i+1].beat == c.beat && changes[i+1].at == c.at {
+			continue
+		}
+		atOnce, joining = min(max(atOnce, joining), size), 0
+		if size <= present.size && size > times(present.size, 0.75) && size-atOnce <= present.gathered {
 			continue
 		}
 		present.To = int64(c.at)
 		if present.size >= least {
 			found = append(found, present)
 		}
-		present = throng{Span: keyset.Span{From: int64(c.at)}, route: int(c.route), size: size}
+		present = throng{keyset.Span{From: int64(c.at)}, int(c.route), c.period, size, size - atOnce}
 	}
 	return found
+}
+
+// takeThrong has a route allow for one from now on.
+func (r *route) takeThrong(t *throng) {
+	r.throngs.add(crest{t.size, t.To})
+	if t.gathered == 0 {
+		return
+	}
+	i, known := slices.BinarySearchFunc(r.gatherings, t.period, func(g gathering, p int32) int { return int(g.period - p) })
+	if !known {
+		r.gatherings = slices.Insert(r.gatherings, i, gathering{period: t.period})
+	}
+	r.gatherings[i].crests.add(crest{t.gathered, t.To})
+}
+
+// ageThrongs moves on to a second, and reports whether that changes what the route allows for.
+func (r *route) ageThrongs(now int64) (changed bool) {
+	update := func(most *float64, cs *crests) {
+		highest := cs.highest(now)
+		*most, changed = highest, changed || highest != *most
+	}
+	update(&r.throng, &r.throngs)
+	for i := range r.gatherings {
+		update(&r.gatherings[i].most, &r.gatherings[i].crests)
+	}
+	r.gatherings = slices.DeleteFunc(r.gatherings, func(g gathering) bool { return g.most == 0 })
+	return changed
+}
+
+// gathered adds up the gatherings that are larger than the route's steady fetches make by chance.
+func (r *route) gathered(weight float64) (sum float64) {
+	var steady float64
+	for _, c := range r.classes {
+		steady += c.regular
+	}
+	for _, g := range r.gatherings {
+		sum += times(g.most, float64(bit(g.most > mostByChance(steady, weight))))
+	}
+	return sum
+}
+
+func mostByChance(mean, weight float64) float64 {
+	return mean + times(rareDeviations, math.Sqrt(times(mean, weight)))
 }
 
 // noteTurn makes throngs of those who start in a window, until they start again.
@@ -127,12 +184,12 @@ func (s *solver) noteTurn(w *window, start, until int64) {
 // allowForThrongs makes room for the largest that may reach each lane, beside its floods and its steady fetches.
 func (s *solver) allowForThrongs(tick keyset.Span) {
 	for ; len(s.throngs) > 0 && s.throngs[0].From < tick.To; s.throngs = s.throngs[1:] {
-		t := &s.throngs[0]
-		s.routes[t.route].throngs.add(crest{t.size, t.To})
+		s.routes[s.throngs[0].route].takeThrong(&s.throngs[0])
 	}
 	for _, r := range s.routes {
-		if size := r.throngs.highest(tick.From); size != r.throng {
-			r.throng, s.thronged = size, nil
+		changed := r.ageThrongs(tick.From)
+		if changed {
+			s.thronged = nil
 		}
 	}
 	if s.thronged == nil {
@@ -140,7 +197,7 @@ func (s *solver) allowForThrongs(tick keyset.Span) {
 	}
 	for i := range s.sites {
 		home := &s.sites[i]
-		byChance := home.steady + times(rareDeviations, math.Sqrt(times(home.steady, home.weight)))
+		byChance := mostByChance(home.steady, home.weight)
 		for transport, most := range s.thronged[i] {
 			if most > byChance && s.row.services[i].shares[transport] != Out {
 				// It is a count and not a mean, so no second is sharper.
@@ -151,15 +208,10 @@ func (s *solver) allowForThrongs(tick keyset.Span) {
 	}
 }
 
-// largestThrongs returns the most that any one sends to each lane, with all its tries.
+// largestThrongs returns the most that each lane gets from any one, or from all gatherings, with all their tries.
 func (s *solver) largestThrongs() load {
 	most := make(load, len(s.sites))
-	for _, r := range s.routes {
-		if r.throng == 0 {
-			continue
-		}
-		s.aside.begin(&s.row)
-		r.offerAside(s.aside, r.throng)
+	take := func() {
 		s.aside.spread()
 		for i, offered := range s.aside.offered {
 			for transport := range offered {
@@ -167,5 +219,19 @@ func (s *solver) largestThrongs() load {
 			}
 		}
 	}
+	for _, r := range s.routes {
+		if r.throng > 0 {
+			s.aside.begin(&s.row)
+			r.offerAside(s.aside, r.throng)
+			take()
+		}
+	}
+	s.aside.begin(&s.row)
+	for _, r := range s.routes {
+		if len(r.gatherings) > 0 {
+			r.offerAside(s.aside, r.gathered(s.sites[r.Home].weight))
+		}
+	}
+	take()
 	return most
 }

@@ -49,7 +49,8 @@ func TestNeededAllowsInAShortPhaseFor(t *testing.T) {
 func TestNeededAllowsForAThrong(t *testing.T) {
 	var oneByOne strings.Builder
 	for hour := range 200 {
-		fmt.Fprintf(&oneByOne, "\n  - {name: g%d, count: 1, software: powerdns, born: %[1]dh}", hour+1)
+		fmt.Fprintf(&oneByOne, "\n  - {name: g%d, count: 1, software: %s, updates: manual, max_ttl: %dm, born: %[1]dh}",
+			hour+1, list("powerdns", "knot", "dnsmasq")[hour%3], 30<<(hour%2))
 	}
 	for name, c := range map[string]struct{ end, review, groups string }{
 		"that came into step one by one": {"10d", "9d", oneByOne.String()},

@@ -186,7 +186,7 @@ func (r *Resolver) tellTruncated(now int64, before *[Fetches]Fetch) {
 		}
 		for at := now; at < min(f.Due, r.World.End); at += int64(home.Gap) {
 			if out, _ := keyset.Within(r.World.Sites[home.Home].Outages[keyset.UDP], at); !out {
-				r.tellExtra(overload.Class{Route: home}, at, overload.Opening{Answer: r.answerOf(slip{}), Fruitless: true})
+				r.tellFruitless(overload.Class{Route: home}, at)
 			}
 		}
 	}
@@ -205,9 +205,13 @@ func (r *Resolver) tellUnfinished(now int64, before *[Fetches]Fetch) {
 			tries = keyset.Span{From: now, To: f.Due}
 		}
 		if e.demand.Tries > 0 && tries.To > tries.From && tries.To >= w.Phases[w.PhaseAt(tries.From)].To {
-			r.tellExtra(e.demand.Class, tries.From, overload.Opening{Answer: r.answerOf(slip{}), Fruitless: true})
+			r.tellFruitless(e.demand.Class, tries.From)
 		}
 	}
+}
+
+func (r *Resolver) tellFruitless(class overload.Class, at int64) {
+	r.tellExtra(class, at, overload.Opening{Answer: r.answerOf(slip{}), Fruitless: true})
 }
 
 // tellExtra tells of an answer that is part of no spell.
