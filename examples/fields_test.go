@@ -40,6 +40,11 @@ const caches = `
   - {name: passing, count: 1, users: 0, updates: manual, forwarding: pass}
   - {name: strict, count: 1, users: 0, updates: manual, forwarding: strict, restarts: [{at: 60d}]}
   - {name: middle, count: 1, users: 0, upstream: strict}
+  - {name: walled, count: 1, users: 0, edns: 4096, tcp: false}
+  - {name: udp-only, count: 1, users: 0, edns: 4096, tcp: disabled}
+  - {name: terse, count: 1, users: 0, max_reply: 1232}
+  - {name: unsigned, count: 1, users: 0, validation: off, forwarding: unsigned}
+  - {name: relay, count: 1, users: 0, validation: off, upstream: unsigned}
 `
 
 // Each case is worked out from RFC 5011: a probe every day, a hold-down of 30 days, a TTL of
@@ -97,6 +102,13 @@ var fieldCases = []struct{ why, fields, want string }{
 
 	{"it fails as soon as its cache is off", "upstream: resting", "ok upstream-down@20d ok ok"},
 	{"forward-first outlives its cache", "upstream: resting, forward_first: true", "ok ok ok ok"},
+	{"a firewall before the root leaves a cache's clients their TCP", "upstream: walled, edns: 1232", "ok ok ok ok"},
+	{"a cache that has TCP disabled does not", "upstream: udp-only, edns: 1232", "ok ok ok response-too-large"},
+	{"which is harmless while replies fit", "upstream: udp-only, edns: 4096", "ok ok ok ok"},
+	{"a cache's largest reply binds a client without TCP", "upstream: terse, edns: 4096, tcp: false",
+		"ok ok ok response-too-large"},
+	{"a cache without signatures", "upstream: unsigned", "opaque opaque opaque opaque"},
+	{"even behind a relay", "upstream: relay", "opaque opaque opaque opaque"},
 	{"a cache passes on what it cannot validate", "upstream: passing", "ok ok ok ok"},
 	{"a strict cache does not", "upstream: strict", "ok ok upstream-failing upstream-failing@100d"},
 	{"nor to the clients of its clients", "upstream: middle", "ok ok upstream-failing upstream-failing@100d"},

@@ -32,10 +32,6 @@ type hostRow struct {
 	unsure []string
 
 	resolver *host.Resolver
-	// caches are the imported rows among its upstreams, whether its files or the user named them.
-	caches []*hostRow
-	// cutOff is set once it has candidates for a cache that it cannot reach over TCP.
-	cutOff bool
 	// next is the id of the resolver on the same machine that it forwards to, if any.
 	next string
 }
@@ -121,14 +117,9 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	row.cells = Cells{
 		"software": profile.ForRelease(r.Software, r.Version), "validation": r.Validation, "updates": r.Updates,
 	}
-	if r.Strict {
-		row.cells["forwarding"] = "strict"
-	}
+	im.describeService(row, r)
 	if r.EDNS > 0 {
 		row.cells["edns"] = strconv.Itoa(r.EDNS)
-	}
-	if r.NoTCP {
-		row.cells["tcp"] = "false"
 	}
 	if r.MaxTTL > 0 {
 		row.cells["max_ttl"] = input.FormatDuration(r.MaxTTL)
@@ -183,6 +174,32 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	im.undateImage(row)
 	if len(row.unsure) > 0 && r.State == nil && row.given["anchors"] == "" {
 		im.doubtDigests(row)
+	}
+}
+
+// describeService says how it treats those who forward to it. That goes into its own row, since they may be in any
+// other file. What is said of every host does not hide such a limit, and neither does a firewall.
+func (im *inventoryImport) describeService(row *hostRow, r *host.Resolver) {
+	limit := func(field, value string) {
+		row.cells[field] = value
+		if im.setForAll(row, field) != "" {
+			delete(row.given, field)
+		}
+	}
+	switch {
+	case r.NoSignatures:
+		limit("forwarding", "unsigned")
+	case r.Strict:
+		limit("forwarding", "strict")
+	}
+	if r.MaxReply > 0 {
+		limit("max_reply", strconv.Itoa(r.MaxReply))
+	}
+	if r.NoTCP {
+		limit("tcp", population.TCPDisabled)
+		if open, err := input.ParseBool(row.given["tcp"]); err == nil && !open {
+			delete(row.given, "tcp")
+		}
 	}
 }
 
@@ -241,6 +258,7 @@ func (row *hostRow) writeDefaults() {
 		software, builtIn := profile.Builtin(strings.ToLower(cmp.Or(row.given["software"], row.cells["software"])))
 		if builtIn && row.given["candidates"] == "" {
 			defaults["edns"], defaults["max_ttl"] = strconv.Itoa(software.EDNS), input.FormatDuration(software.MaxTTL)
+			defaults["max_reply"] = strconv.Itoa(software.MaxReply)
 			defaults["forwarding"] = map[bool]string{false: "pass", true: "strict"}[software.Strict]
 		}
 	}

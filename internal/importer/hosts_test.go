@@ -77,7 +77,7 @@ func spellOut(want importer.Cells) {
 		}
 		if software, ok := profile.Builtin(want["software"]); ok {
 			defaults["edns"], defaults["max_ttl"] = strconv.Itoa(software.EDNS), input.FormatDuration(software.MaxTTL)
-			defaults["forwarding"] = "pass"
+			defaults["forwarding"], defaults["max_reply"] = "pass", strconv.Itoa(software.MaxReply)
 		}
 	}
 	_, bare := want["BARE"]

@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v4"
-
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -210,17 +208,6 @@ func nameList(names []string) string {
 		return jsonText(names)
 	}
 	return strings.Join(names, " ")
-}
-
-// listedNames returns the names that a cell may mean. One without brackets may be a single name with spaces.
-func listedNames(cell string) (names []string) {
-	_ = yaml.Unmarshal([]byte(cell), &names) // A cell need not be a list.
-	separators := "[],; \t\n"
-	if strings.Contains(cell, "{") { // A draw may name any of its words.
-		separators += `{}"'`
-	}
-	words := strings.FieldsFunc(cell, func(c rune) bool { return strings.ContainsRune(separators, c) })
-	return slices.Concat(names, words, []string{cell})
 }
 
 func jsonText(value any) string {

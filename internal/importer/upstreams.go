@@ -3,7 +3,6 @@ package importer
 import (
 	"cmp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -18,11 +17,8 @@ const Sound = "sound"
 func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 	names := im.nameAddresses(rows)
 	position := make(map[string]int, len(rows))
-	groups := map[string][]*hostRow{}
 	for i, row := range rows {
 		position[row.id] = i
-		group := cmp.Or(row.given["group"], population.DefaultGroup)
-		groups[group] = append(groups[group], row)
 	}
 	upstreams := make([][]int, len(rows))
 	for i, row := range rows {
@@ -31,60 +27,11 @@ func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 				upstreams[i] = append(upstreams[i], j)
 			}
 		}
-		for _, name := range listedNames(cmp.Or(row.given["upstream"], row.cells["upstream"])) {
-			if j, imported := position[name]; imported {
-				row.caches = append(row.caches, rows[j])
-			} else {
-				row.caches = append(row.caches, groups[name]...)
-			}
-		}
-	}
-	for _, row := range rows {
-		row.doubtLinks(row.caches, map[*hostRow]bool{row: true})
 	}
 	for _, i := range inLoops(upstreams) {
 		rows[i].cells["upstream"] = nameList(nil)
 		delete(rows[i].cells, "forward_first")
 		rows[i].unread("its forwarders lead back to it")
-	}
-}
-
-// doubtLinks looks at a row's caches, and at those behind each that only relays.
-func (row *hostRow) doubtLinks(caches []*hostRow, seen map[*hostRow]bool) {
-	for _, cache := range caches {
-		if seen[cache] || row.resolver.Validation == host.Off {
-			continue
-		}
-		seen[cache] = true
-		row.doubtLink(cache)
-		if cache.resolver.Validation == host.Off {
-			row.doubtLinks(cache.caches, seen)
-		}
-	}
-}
-
-// doubtLink doubts a row whose cache may be unable to hand it the key set.
-func (row *hostRow) doubtLink(cache *hostRow) {
-	r, theirs := row.resolver, cache.resolver
-	var limits []string
-	if theirs.NoTCP && !r.NoTCP && !row.cutOff {
-		limits = append(limits, "tcp: false")
-	}
-	if (theirs.NoTCP || r.NoTCP) && theirs.MaxReply > 0 && theirs.MaxReply < cmp.Or(r.EDNS, theirs.MaxReply+1) {
-		limits = append(limits, "edns: "+strconv.Itoa(theirs.MaxReply))
-	}
-	switch {
-	case theirs.NoSignatures:
-		row.unread("its forwarder " + cache.id + " may give it no signatures")
-	case len(limits) == 0:
-	case row.cutOff:
-		row.unread("its forwarders differ in the largest reply that reaches it")
-	case row.widen("a large reply from " + cache.id + " cannot reach it over TCP"):
-		row.cutOff = true
-		for _, record := range slices.Clone(row.candidates) {
-			limited := strings.TrimSuffix(record, "}") + ", " + strings.Join(limits, ", ") + "}"
-			row.candidates = append(slices.Clip(row.candidates), limited)
-		}
 	}
 }
 

@@ -1,22 +1,55 @@
 package importer_test
 
 import (
-	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/verdict"
 )
+
+// firstCause rehearses inventories with a key set of over 1,232 bytes, and returns the cause of the first row by id.
+func firstCause(t *testing.T, inventories ...*importer.Inventory) verdict.Cause {
+	t.Helper()
+	all := importer.Inventory{}
+	for _, inventory := range inventories {
+		all.Rows = append(all.Rows, inventory.Rows...)
+	}
+	p := must.Have(plan.Parse("plan.yaml", []byte(withKeys(`
+start: 2027-01-01
+end: 5d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {old: {dnskey: "$OLD"}, new: {dnskey: "$NEW"}, large: {algorithm: RSASHA256, bits: 4096}}
+initial: {publish: [old, new, large], sign: [old, new, large]}`))))
+	pop := must.Have(population.Parse("rows.csv", all.CSV()))
+	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
+	_, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return must.Have(job.Records(0, must.Have(job.Block(t.Context(), shares, 0, 0))))[0].Cause
+}
+
+func inventoryOf(t *testing.T, archive string, options importer.InventoryOptions) *importer.Inventory {
+	t.Helper()
+	folder, _ := unpack(t, archive)
+	options.Plan = rolloverPlan(t)
+	return must.Have(importer.ReadHosts(must.Have(importer.HostsIn(folder)), options))
+}
 
 func TestACachesLimitsReachItsClientsHoweverTheyAreLinked(t *testing.T) {
 	const (
 		client = "-- a/dnsmasq.conf --\ndnssec\nno-resolv\ntrust-anchor=.,$NEWCSV\n"
-		relay  = "-- relay/dnsmasq.conf --\nno-resolv\nlisten-address=192.0.2.2\nserver=192.0.2.1\n"
-		cache  = "-- cache/unbound.conf --\ninterface: 192.0.2.1\n"
+		relay  = "-- relay/dnsmasq.conf --\nno-resolv\nlisten-address=192.0.2.2\nserver=192.0.2.1\nedns-packet-max=4096\n"
+		cache  = "-- cache/unbound.conf --\nserver:\ninterface: 192.0.2.1\nedns-buffer-size: 4096\nmax-udp-size: 4096\n"
 	)
-	caches := map[string]string{
-		"":              cache,
-		"no signatures": "-- cache/recursor.conf --\ndnssec=off\nlocal-address=192.0.2.1\n",
-		"over TCP":      cache + "do-tcp: no\n",
+	caches := map[verdict.Cause]string{
+		verdict.NoCause:          cache,
+		verdict.Opaque:           "-- cache/recursor.conf --\ndnssec=off\nlocal-address=192.0.2.1\n",
+		verdict.ResponseTooLarge: cache + "do-tcp: no\n",
 	}
 	for want, files := range caches {
 		for way, c := range map[string]struct{ server, all, own string }{
@@ -30,18 +63,37 @@ func TestACachesLimitsReachItsClientsHoweverTheyAreLinked(t *testing.T) {
 			"draw":          {own: "{zipf: {exponent: 1.1, among: caches}}"},
 			"both":          {server: "server=192.0.2.1\n", own: "caches"},
 		} {
-			row := importArchive(t, client+c.server+relay+files, func(o *importer.InventoryOptions) {
-				o.Table = map[string]map[string]string{"cache": {"upstream": "none", "group": "caches"}}
-				if c.all != "" {
-					o.Fields = map[string]string{"upstream": c.all}
-				}
-				if c.own != "" {
-					o.Table["a"] = map[string]string{"upstream": c.own}
-				}
-			})["a"]
-			if (row["updates"] == "opaque") != (want != "") || !strings.Contains(row["# note"], want) {
-				t.Errorf("by %s, want %q, got %v", way, want, row)
+			o := importer.InventoryOptions{
+				Table:     map[string]map[string]string{"cache": {"upstream": "none", "group": "caches"}},
+				Fields:    map[string]string{"forwarding": "pass", "tcp": "true"},
+				Upstreams: map[string]string{"192.0.2.1": "cache", "192.0.2.2": "relay"},
 			}
+			if c.all != "" {
+				o.Fields["upstream"] = c.all
+			}
+			if c.own != "" {
+				o.Table["a"] = map[string]string{"upstream": c.own}
+			}
+			together := firstCause(t, inventoryOf(t, client+c.server+relay+files, o))
+			apart := firstCause(t, inventoryOf(t, client+c.server, o), inventoryOf(t, relay, o), inventoryOf(t, files, o))
+			if together != want || apart != want {
+				t.Errorf("by %s, want %q, got %q from one import and %q from three", way, want, together, apart)
+			}
+		}
+	}
+}
+
+func TestResolvedCountsOnceItsNeighbourForwardsToIt(t *testing.T) {
+	const files = "-- a/etc/systemd/resolved.conf --\n[Resolve]\nDNSSEC=no\nDNS=192.0.2.9\n" +
+		"-- a/etc/dnsmasq.conf --\ndnssec\ntrust-anchor=.,$NEWCSV\n"
+	for way, want := range map[string]verdict.Cause{
+		"no-resolv\nserver=127.0.0.53\n":                   verdict.Opaque,
+		"-- a/etc/resolv.conf --\nnameserver 127.0.0.53\n": verdict.Opaque,
+		"no-resolv\nserver=192.0.2.9\n":                    verdict.NoCause,
+	} {
+		options := importer.InventoryOptions{Fields: map[string]string{"upstream": importer.Sound}}
+		if got := firstCause(t, inventoryOf(t, files+way, options)); got != want {
+			t.Errorf("with %q, got %q", way, got)
 		}
 	}
 }

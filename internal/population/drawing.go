@@ -133,10 +133,12 @@ func (d *drawing) schedules(b *Behaviour) {
 }
 
 func (d *drawing) settings(b *Behaviour) {
-	b.Profile = d.roster.profiles[d.fieldOr(fieldSoftware, 0)]
-	if maxTTL := d.fieldOr(fieldMaxTTL, b.Profile.MaxTTL); maxTTL != b.Profile.MaxTTL {
-		b.Profile = d.roster.capped(b.Profile, maxTTL)
-	}
+	software, forwarding := d.roster.profiles[d.fieldOr(fieldSoftware, 0)], d.fieldOr(fieldForwarding, None)
+	b.Profile = d.roster.profileOf(variant{
+		base: software, maxTTL: d.fieldOr(fieldMaxTTL, software.MaxTTL),
+		maxReply: int(d.fieldOr(fieldMaxReply, int64(software.MaxReply))),
+		erratic:  software.ErraticAsCache || forwarding == forwardUnsigned,
+	})
 	b.Updates = Updates(d.fieldOr(fieldUpdates, int64(Automatic)))
 	if b.Updates == Automatic && !b.Profile.TracksKeys {
 		b.Updates = Package
@@ -161,15 +163,15 @@ func (d *drawing) settings(b *Behaviour) {
 	b.ClockSetAfter = d.fieldOr(fieldClockSetAfter, 0)
 	b.ClockDriftPPB = d.fieldOr(fieldClockDrift, 0)
 	b.EDNS = int(d.fieldOr(fieldEDNS, int64(b.Profile.EDNS)))
-	b.TCP = d.fieldOr(fieldTCP, 1) == 1
+	tcp := d.fieldOr(fieldTCP, tcpOpen)
+	b.TCP, b.RefusesTCP = tcp == tcpOpen, tcp == tcpDisabled
 	b.Fragments = d.fieldOr(fieldFragments, 1) == 1
 	b.LossPPB = d.fieldOr(fieldLoss, 0)
 
 	d.upstreams(b)
 	b.Site = int(d.fieldOr(fieldSite, None))
 	b.ForwardFirst = d.fieldOr(fieldForwardFirst, 0) == 1
-	forwarding := d.fieldOr(fieldForwarding, None)
-	b.Strict = forwarding == 1 || forwarding == None && b.Profile.Strict
+	b.Strict = forwarding == forwardStrict || forwarding == None && b.Profile.Strict
 }
 
 // namesReadOnly reports whether a mix or a candidate picks out those to whom read_only_from applies.

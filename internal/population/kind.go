@@ -108,6 +108,23 @@ func parseFlag(text string) (int64, error) {
 
 func formatFlag(set int64) string { return strconv.FormatBool(set == 1) }
 
+// TCPDisabled is how a population says that a program has TCP switched off, for its clients too.
+const TCPDisabled = "disabled"
+
+func parseTCP(text string) (int64, error) {
+	if strings.EqualFold(strings.TrimSpace(text), TCPDisabled) {
+		return tcpDisabled, nil
+	}
+	return parseFlag(text)
+}
+
+func formatTCP(value int64) string {
+	if value == tcpDisabled {
+		return TCPDisabled
+	}
+	return formatFlag(value)
+}
+
 func parseDecimal(unit int64) func(string) (int64, error) {
 	return func(text string) (int64, error) {
 		// A comma is a decimal mark unless it could be marking thousands.

@@ -47,7 +47,7 @@ func (b *Behaviour) set(field int, promised *Behaviour) {
 	case fieldClockDrift:
 		b.ClockDriftPPB = promised.ClockDriftPPB
 	case fieldTCP:
-		b.TCP = promised.TCP
+		b.TCP, b.RefusesTCP = promised.TCP, promised.RefusesTCP || b.RefusesTCP && !promised.TCP
 	case fieldFragments:
 		b.Fragments = promised.Fragments
 	case fieldLoss:

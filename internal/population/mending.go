@@ -166,7 +166,8 @@ func (p *promise) change(b *Behaviour) (at int64) {
 func (b *Behaviour) configuredAs(other *Behaviour) bool {
 	return b.Validation == other.Validation && b.State == other.State &&
 		b.ClockOffset == other.ClockOffset && b.ClockDriftPPB == other.ClockDriftPPB &&
-		b.TCP == other.TCP && b.Fragments == other.Fragments && b.LossPPB == other.LossPPB
+		b.TCP == other.TCP && b.RefusesTCP == other.RefusesTCP &&
+		b.Fragments == other.Fragments && b.LossPPB == other.LossPPB
 }
 
 // addKeys puts keys into the image and the stored state with which the resolver starts.

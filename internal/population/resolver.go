@@ -20,7 +20,7 @@ type Resolver struct {
 
 // Behaviour is everything that the model needs to simulate a resolver.
 type Behaviour struct {
-	// Profile is its software's, with the resolver's own max_ttl if it has one.
+	// Profile is its software's, with the resolver's own max_ttl, max_reply and want of signatures.
 	Profile *profile.Profile
 	// Users is the resolver's, whose queries it answers.
 	Users   int64
@@ -66,6 +66,8 @@ type Behaviour struct {
 	// EDNS is the UDP buffer size, the software's own unless the population names one.
 	EDNS           int
 	TCP, Fragments bool
+	// RefusesTCP is set if its clients cannot reach it over TCP either.
+	RefusesTCP bool
 	// LossPPB is the share of exchanges lost, in parts per billion.
 	LossPPB int64
 

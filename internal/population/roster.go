@@ -48,11 +48,11 @@ type Roster struct {
 	cacheIDs map[string]int
 	caches   map[int]tableRow
 
-	drawnCaches    sync.Map  // index to *drawnCache
-	cappedProfiles *sync.Map // cappedProfile to *profile.Profile
-	loaded         sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
-	usersMu        sync.Mutex
-	users          *int64
+	drawnCaches sync.Map  // index to *drawnCache
+	variants    *sync.Map // variant to *profile.Profile
+	loaded      sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
+	usersMu     sync.Mutex
+	users       *int64
 }
 
 type group struct {
@@ -108,7 +108,7 @@ func (r *Roster) prepare() error {
 		r.groups = append(r.groups, group{first: r.generated, count: g.Count, size: int64(g.Count + g.Rows)})
 		r.generated += g.Count
 	}
-	r.total, r.cappedProfiles = r.manifest.Len(), new(sync.Map)
+	r.total, r.variants = r.manifest.Len(), new(sync.Map)
 	rows := 0
 	for _, c := range r.manifest.Inventory {
 		r.chunkStarts = append(r.chunkStarts, rows)
@@ -149,18 +149,25 @@ func (r *Roster) loadProfiles() error {
 	return nil
 }
 
-type cappedProfile struct {
-	base   *profile.Profile
-	maxTTL int64
+// A variant is a profile with the settings that a resolver's own fields replace.
+type variant struct {
+	base     *profile.Profile
+	maxTTL   int64
+	maxReply int
+	erratic  bool
 }
 
-// capped returns a profile with another MaxTTL, and the same copy each time.
-func (r *Roster) capped(base *profile.Profile, maxTTL int64) *profile.Profile {
-	found, ok := r.cappedProfiles.Load(cappedProfile{base, maxTTL})
+// profileOf returns the same copy each time, or the base if nothing differs.
+func (r *Roster) profileOf(v variant) *profile.Profile {
+	if v == (variant{v.base, v.base.MaxTTL, v.base.MaxReply, v.base.ErraticAsCache}) {
+		return v.base
+	}
+	found, ok := r.variants.Load(v)
 	if !ok {
-		p := *base
-		p.MaxTTL = maxTTL
-		found, _ = r.cappedProfiles.LoadOrStore(cappedProfile{base, maxTTL}, &p)
+		p := *v.base
+		p.MaxTTL, p.MaxReply = v.maxTTL, v.maxReply
+		p.ErraticAsCache = v.erratic
+		found, _ = r.variants.LoadOrStore(v, &p)
 	}
 	return found.(*profile.Profile)
 }

@@ -115,6 +115,7 @@ const (
 	fieldMaxTTL
 	fieldAssumed
 	fieldSeenBefore
+	fieldMaxReply
 	fieldCount
 )
 
@@ -134,6 +135,12 @@ const (
 
 // opaque is the value of "updates" that follows Automatic, Package and Manual.
 const opaque = 3
+
+// The values of "tcp" and of "forwarding".
+const (
+	tcpOpen, tcpDisabled           = 1, 2
+	forwardStrict, forwardUnsigned = 1, 2
+)
 
 var (
 	plainShare = &kind{parse: input.ParseShare, format: input.FormatShare, max: draw.Billion}
@@ -189,6 +196,7 @@ func newResolverFields() [fieldCount]field {
 		field{"among", cacheGroup, required}, field{})
 	// Each cap makes a profile of its own, so there must be only as many as are written.
 	ttlCap := mixable(&kind{parse: input.ParseDuration, format: input.FormatDuration, max: input.MaxDuration})
+	replyCap := mixable(&kind{parse: input.ParseInt, format: formatDecimal(1), min: 512, max: math.MaxUint16})
 	drift := newScale(parseDecimal(1000), formatDecimal(1000), draw.Billion/2)
 
 	fields := [fieldCount]field{
@@ -209,13 +217,13 @@ func newResolverFields() [fieldCount]field {
 		fieldClockOffset:  {name: "clock_offset", kind: durations.shift},
 		fieldClockDrift:   {name: "clock_drift_ppm", kind: drift.shift},
 		fieldEDNS:         {name: "edns", kind: integers.between(512, math.MaxUint16)},
-		fieldTCP:          {name: "tcp", kind: flags},
+		fieldTCP:          {name: "tcp", kind: mixable(&kind{parse: parseTCP, format: formatTCP, max: tcpDisabled})},
 		fieldFragments:    {name: "fragments", kind: flags},
 		fieldLoss:         {name: "loss", kind: shares},
 		fieldUpstream:     {name: "upstream", kind: upstream},
 		fieldSite:         {name: "site", kind: mixable(&kind{names: siteNames})},
 		fieldForwardFirst: {name: "forward_first", kind: flags},
-		fieldForwarding:   {name: "forwarding", kind: choice("pass", "strict")},
+		fieldForwarding:   {name: "forwarding", kind: choice("pass", "strict", "unsigned")},
 
 		fieldObservedAt:    {name: "observed_at", kind: times},
 		fieldAnchorRefresh: {name: "anchor_refresh", kind: anchorRefresh},
@@ -225,6 +233,7 @@ func newResolverFields() [fieldCount]field {
 		fieldMaxTTL:        {name: "max_ttl", kind: ttlCap},
 		fieldAssumed:       {name: "assumed", kind: assumedField},
 		fieldSeenBefore:    {name: "seen_before", kind: listOf(earlierLook, "[{at: 30d, anchors: [K1]}]")},
+		fieldMaxReply:      {name: "max_reply", kind: replyCap},
 	}
 	fields[fieldCandidates].kind.max = MaxCandidates
 	candidate.fields, candidate.added = slices.Clone(fields[fieldSoftware:]), fieldCount-fieldObservedAt

@@ -15,3 +15,5 @@ Found by: the review of d138f83.
 **A tester of the fix found** that a cache's limits were forgotten if the user named it, or if a relay stood between. They now follow the row's final `upstream`, through every relay. `TestACachesLimitsReachItsClientsHoweverTheyAreLinked` shows it.
 
 **A tester of the fix found** that a cache's limits were still forgotten if `upstream` named its group. Each imported member of a named group now counts, in a draw too. The same test shows it. The cost is that one such member puts all the group's clients in doubt.
+
+A cache's limits have since [moved into its own row](cache-limits-were-forgotten-across-imports.md).

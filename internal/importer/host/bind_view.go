@@ -36,6 +36,10 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	if len(r.Listens) == 0 {
 		r.listen(onAny, DNSPort)
 	}
+	if s, given := v.last["nocookie-udp-size"]; given {
+		const usualReply = 1232
+		r.MaxReply = min(r.packetSize(s), cmp.Or(r.MaxReply, usualReply))
+	}
 	v.route()
 	v.validate(r.unusual && len(scopes[0]) == 0)
 	// It keeps a whole key as a SHA-256 digest, and passes over SHA-1 beside a stronger one (RFC 4509 section 3).
@@ -77,7 +81,7 @@ func (v *bindView) table() table {
 		"trust-anchors": anchors, "managed-keys": anchors, "trusted-keys": anchors,
 		"bindkeys-file": keep, "managed-keys-directory": ignore,
 
-		"edns-udp-size": v.setEDNS, "max-udp-size": v.setMaxReply, "nocookie-udp-size": v.setMaxReply,
+		"edns-udp-size": v.setEDNS, "max-udp-size": v.setMaxReply, "nocookie-udp-size": keep,
 		"max-cache-ttl": v.setMaxTTL,
 		"listen-on":     listen, "listen-on-v6": listen,
 		"forward": keep, "forwarders": keep, "blackhole": keep,

@@ -64,6 +64,17 @@ func (r *Resolver) neighbourAt(e Endpoint, all []*Resolver) *Resolver {
 	return nil
 }
 
+// isAskedBy reports whether any of the machine's other resolvers forwards to it.
+func (r *reading) isAskedBy(others []*reading) bool {
+	all := []*Resolver{&r.Resolver}
+	for _, other := range others {
+		all = append(all, &other.Resolver)
+	}
+	return slices.ContainsFunc(others, func(other *reading) bool {
+		return slices.ContainsFunc(other.Forwarders, func(e Endpoint) bool { return other.neighbourAt(e, all) == all[0] })
+	})
+}
+
 // withoutRelays leaves out each resolver that only hands on what the next has validated.
 func withoutRelays(ordered []*Resolver) []*Resolver {
 	kept := []*Resolver{ordered[len(ordered)-1]}
@@ -71,7 +82,8 @@ func withoutRelays(ordered []*Resolver) []*Resolver {
 		r.Forwarders = slices.DeleteFunc(r.Forwarders, func(e Endpoint) bool {
 			return r.neighbourAt(e, ordered) != nil
 		})
-		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder || r.NoTCP {
+		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder ||
+			r.NoTCP || r.MaxReply > 0 {
 			kept = slices.Insert(kept, 0, r)
 			continue
 		}

@@ -63,8 +63,9 @@ func readKnot(r *reading, main source) {
 			k.vouchFor("flag.", s)
 		},
 		"hints.root_file": r.setHints,
-		"net.bufsize": func(s setting) { // The last size is the one for upstream.
+		"net.bufsize": func(s setting) { // The first size is the one for clients, and the last for upstream.
 			if len(s.args) > 0 {
+				r.setMaxReply(s)
 				s.args = s.args[len(s.args)-1:]
 				r.setEDNS(s)
 			}

@@ -27,7 +27,7 @@ func readFolder(name string, at time.Time) ([]*Resolver, error) {
 		}
 	}
 	// Most Linux machines have the files of systemd-resolved, whether or not it serves anybody.
-	if len(found) > 1 && found[0].idle {
+	if len(found) > 1 && found[0].idle && !found[0].isAskedBy(found[1:]) {
 		found = found[1:]
 	}
 	if len(found) == 0 {

@@ -32,7 +32,7 @@ type pastService struct {
 func (r *Resolver) Gaps() []Gap { return r.pastGaps }
 
 func (p *past) noteGap(span keyset.Span, service pastService) {
-	service.noTCP = p.profile.RelaysTransport && (service.noTCP || !p.behaviour.TCP)
+	service.noTCP = p.behaviour.RefusesTCP || p.profile.RelaysTransport && (service.noTCP || !p.behaviour.TCP)
 	switch last := len(p.pastGaps) - 1; {
 	case span.From >= span.To || service == pastService{}:
 	case last >= 0 && p.pastGaps[last].To == span.From && p.pastGaps[last].pastService == service:

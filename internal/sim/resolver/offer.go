@@ -34,7 +34,7 @@ type Service struct {
 	Sites uint64
 	// OldData is set while it hands on zone data that no key of its set signs.
 	OldData bool
-	// NoTCP is set if a query over TCP gets no answer from it (relays_transport).
+	// NoTCP is set if a query over TCP gets no answer from it (tcp: disabled, relays_transport).
 	NoTCP bool
 	// RepeatsFor is its program's (repeats_reply_for).
 	RepeatsFor int32
@@ -96,7 +96,7 @@ func (r *Resolver) standingService() Service {
 	f, p := &r.forwarding, r.profile
 	b := r.behaviour
 	s := Service{
-		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
+		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(), NoTCP: b.RefusesTCP,
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
 		InDoubt:   p.ErraticAsCache || r.inDoubt(),
 		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
