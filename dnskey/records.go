@@ -79,6 +79,9 @@ func scanRecords(file string, data []byte) (contents Contents, err error) {
 			}
 			continue
 		}
+		if record.Header().Class != dns.ClassINET { // That is another tree, with a root of its own.
+			continue
+		}
 		switch entry, ok, err := fromRecord(record); {
 		case errors.Is(err, errUnsupported):
 			contents.Unsupported = append(contents.Unsupported, here(err))

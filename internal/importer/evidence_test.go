@@ -39,10 +39,10 @@ func troubledMachines() (archives []string) {
 		stuckBIND  = "@ IN SOA . . 6 0 0 0 0\n KEYDATA 20270102000000 20200101000000 19700101000000 $OLD\n"
 		unbound    = "-- a/etc/unbound/unbound.conf --\n" +
 			"include: /etc/unbound/anchor.conf\ninclude: /etc/unbound/site.conf\n" +
-			"-- a/etc/unbound/anchor.conf --\nauto-trust-anchor-file: /var/lib/unbound/root.key\n"
+			"-- a/etc/unbound/anchor.conf --\nserver: auto-trust-anchor-file: /var/lib/unbound/root.key\n"
 		bind = "-- a/etc/bind/named.conf --\ninclude \"/etc/bind/named.conf.options\";\n" +
 			"-- a/var/cache/bind/managed-keys.bind --\n" + stuckBIND + "-- a/etc/bind/named.conf.options --\n"
-		cache = "-- cache/etc/unbound/unbound.conf --\ninterface: 192.0.2.1\ntrust-anchor: \". DNSKEY $OLD\"\n"
+		cache = "-- cache/etc/unbound/unbound.conf --\nserver:\ninterface: 192.0.2.1\ntrust-anchor: \". DNSKEY $OLD\"\n"
 	)
 	for _, state := range []string{healthyState, stuckState} {
 		for _, site := range []string{
@@ -69,7 +69,7 @@ func troubledMachines() (archives []string) {
 		"-- a/etc/knot-resolver/kresd.conf --\nnet.listen('::1')\n"+
 			"-- a/var/lib/knot-resolver/root.keys --\n. DNSKEY $OLD ; Valid:\n",
 		"-- a/etc/dnsmasq.conf --\ndnssec\nno-resolv\nserver=127.0.0.1#54\ntrust-anchor=.,$NEWCSV\n"+
-			unbound+"-- a/etc/unbound/site.conf --\nport: 54\n-- a/var/lib/unbound/root.key --\n"+stuckState)
+			unbound+"-- a/etc/unbound/site.conf --\nserver: port: 54\n-- a/var/lib/unbound/root.key --\n"+stuckState)
 }
 
 func TestWithholdingFilesNeverImprovesAHost(t *testing.T) {
@@ -152,7 +152,7 @@ func matchesEnd(name string, patterns []string) bool {
 }
 
 func TestAnUndatedCopyThatWouldBeStuckTodayIsMarked(t *testing.T) {
-	const archive = "-- a/unbound.conf --\nauto-trust-anchor-file: root.key\n-- a/root.key --\n" +
+	const archive = "-- a/unbound.conf --\nserver:\nauto-trust-anchor-file: root.key\n-- a/root.key --\n" +
 		";;id: . 1\n;;last_success: 1798761600\n. DNSKEY $OLD ;;state=2 ;;lastchange=1\n" +
 		". DNSKEY $NEW ;;state=2 ;;lastchange=1\n"
 	for days, want := range map[int]string{10: "users", 20: "updates users"} {
@@ -186,7 +186,7 @@ func TestAPartOfThePathThatDidNotComeIsMarked(t *testing.T) {
 	for line, want := range map[string]string{
 		"port: 53": "users", "port: 5335": "upstream users", "root-hints: /var/lib/unbound/root.hints": "upstream users",
 	} {
-		rows := importArchive(t, "-- a/etc/unbound.conf --\ntrust-anchor: '. DNSKEY $NEW'\n"+line+"\n",
+		rows := importArchive(t, "-- a/etc/unbound.conf --\nserver:\ntrust-anchor: '. DNSKEY $NEW'\n"+line+"\n",
 			func(*importer.InventoryOptions) {})
 		if !survives(rows, "a") || rows["a"]["assumed"] != want {
 			t.Errorf("with %s, got %v", line, rows["a"])
@@ -195,9 +195,9 @@ func TestAPartOfThePathThatDidNotComeIsMarked(t *testing.T) {
 }
 
 func TestADigestThatCannotBeComparedMayBeWrong(t *testing.T) {
-	sha1 := "trust-anchor: '. DS $NEWTAG 15 1 " + strings.Repeat("ab", 20) + "'\n"
+	sha1 := "server: trust-anchor: '. DS $NEWTAG 15 1 " + strings.Repeat("ab", 20) + "'\n"
 	archive := "-- a/unbound.conf --\n" + sha1 + "-- b/unbound.conf --\n" + sha1 + "trust-anchor: '. DS $NEWDS'\n" +
-		"-- c/unbound.conf --\ntrust-anchor-file: root.ds\n-- c/root.ds --\n. DS $NEWTAG 15 1 " +
+		"-- c/unbound.conf --\nserver:\ntrust-anchor-file: root.ds\n-- c/root.ds --\n. DS $NEWTAG 15 1 " +
 		strings.Repeat("ab", 20) + "\n. DS $NEWDS\n"
 	rows := importArchive(t, archive, func(o *importer.InventoryOptions) {
 		o.Plan.Keys["new"] = must.Have(dnskey.Scan("", []byte(withKeys(". DS $NEWDS")))).Entries[0].Key
@@ -209,7 +209,7 @@ func TestADigestThatCannotBeComparedMayBeWrong(t *testing.T) {
 
 func TestAHostsRowInTheTableDoesNotSettleItsSecondResolver(t *testing.T) {
 	rows := importArchive(t, "-- a/etc/dnsmasq.conf --\ndnssec\nno-resolv\nserver=::1#54\n"+
-		"-- a/etc/unbound.conf --\nport: 54\ntrust-anchor: '. DNSKEY $OLD'\n", func(o *importer.InventoryOptions) {
+		"-- a/etc/unbound.conf --\nserver:\nport: 54\ntrust-anchor: '. DNSKEY $OLD'\n", func(o *importer.InventoryOptions) {
 		o.Table = map[string]map[string]string{"a": {"anchors": "old new", "updates": "package", "restarts": "every 7d"}}
 	})
 	if row := rows["a/unbound"]; row["anchors"] != "old" || row["updates"] != "manual" || row["restarts"] != "every 7d" {
@@ -218,7 +218,7 @@ func TestAHostsRowInTheTableDoesNotSettleItsSecondResolver(t *testing.T) {
 }
 
 func TestTheUsersOwnProfileKeepsItsDefaults(t *testing.T) {
-	folder, _ := unpack(t, "-- unbound.conf --\ntrust-anchor: '. DNSKEY $OLD'\n")
+	folder, _ := unpack(t, "-- unbound.conf --\nserver:\ntrust-anchor: '. DNSKEY $OLD'\n")
 	for software, want := range map[string]string{"": "1232", "resolved": "1472", "old-box": ""} {
 		options := optionsFor(rolloverPlan(t))
 		if software != "" {
@@ -272,7 +272,7 @@ trust-anchor=.,$NEWCSV
 }
 
 func TestADirectoryThatIsTakenToBeWholeIsMarked(t *testing.T) {
-	const anchor = "trust-anchor: \". DNSKEY $NEW\"\n"
+	const anchor = "server: trust-anchor: \". DNSKEY $NEW\"\n"
 	rows := importArchive(t, "-- wild/unbound.conf --\ninclude: d/*.conf\n-- wild/d/a.conf --\n"+anchor+
 		"-- named/unbound.conf --\ninclude: d/a.conf\n-- named/d/a.conf --\n"+anchor,
 		func(*importer.InventoryOptions) {})
@@ -282,7 +282,7 @@ func TestADirectoryThatIsTakenToBeWholeIsMarked(t *testing.T) {
 }
 
 func TestAnotherDoubtDoesNotHideThatTrackingWasAssumed(t *testing.T) {
-	row := importArchive(t, "-- a/unbound.conf --\nauto-trust-anchor-file: root.key\n"+
+	row := importArchive(t, "-- a/unbound.conf --\nserver:\nauto-trust-anchor-file: root.key\n"+
 		"forward-zone: name: . forward-addr: 192.0.2.1\n-- a/root.key --\n. DNSKEY $OLD\n. DNSKEY $NEW\n",
 		func(*importer.InventoryOptions) {})["a"]
 	if !strings.HasPrefix(row["candidates"], "[{updates: automatic}, {updates: manual}, ") {
@@ -312,9 +312,11 @@ func TestWhatIsSetForAllHostsOnlyFillsGaps(t *testing.T) {
 -- stateless/etc/named.conf --
 options { };
 -- static/unbound.conf --
+server:
 interface: 192.0.2.1
 trust-anchor: ". DNSKEY $OLD"
 -- stuck/unbound.conf --
+server:
 auto-trust-anchor-file: root.key
 -- stuck/root.key --
 ;;id: . 1
@@ -324,9 +326,11 @@ auto-trust-anchor-file: root.key
 include: /etc/unbound/missing.conf
 trust-anchor: ". DNSKEY $NEW"
 -- client/unbound.conf --
+server:
 trust-anchor: ". DNSKEY $NEW"
 forward-zone: name: . forward-addr: 192.0.2.1
 -- stray/unbound.conf --
+server:
 trust-anchor: ". DNSKEY $NEW"
 forward-zone: name: . forward-addr: 192.0.2.2
 `
@@ -358,7 +362,7 @@ forward-zone: name: . forward-addr: 192.0.2.2
 }
 
 func TestNoNameMakesAWrongDigestRight(t *testing.T) {
-	archive := "-- a/unbound.conf --\ntrust-anchor: '. DS $NEWTAG 15 2 " + strings.Repeat("ab", 32) + "'\n"
+	archive := "-- a/unbound.conf --\nserver:\ntrust-anchor: '. DS $NEWTAG 15 2 " + strings.Repeat("ab", 32) + "'\n"
 	rows := importArchive(t, archive, func(o *importer.InventoryOptions) {
 		o.Tags = map[string]string{withKeys("$NEWTAG"): "new"}
 	})
@@ -368,7 +372,7 @@ func TestNoNameMakesAWrongDigestRight(t *testing.T) {
 }
 
 func TestALinkIsFollowedInsideTheCopy(t *testing.T) {
-	folder, _ := unpack(t, "-- chroot/dns/unbound.conf --\ntrust-anchor: '. DNSKEY $NEW'\n-- etc/README --\n")
+	folder, _ := unpack(t, "-- chroot/dns/unbound.conf --\nserver:\ntrust-anchor: '. DNSKEY $NEW'\n-- etc/README --\n")
 	if err := os.Symlink("/chroot/dns/unbound.conf", filepath.Join(folder, "etc/unbound.conf")); err != nil {
 		t.Fatal(err)
 	}
@@ -391,9 +395,11 @@ func TestATableGivesOwnersAndUsers(t *testing.T) {
 dnssec
 server=::1#54
 -- a/etc/unbound.conf --
+server:
 port: 54
 trust-anchor: ". DNSKEY $NEW"
 -- b/unbound.conf --
+server:
 trust-anchor: ". DNSKEY $NEW"
 `, withTable)
 	options := optionsFor(rolloverPlan(t))

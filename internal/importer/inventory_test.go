@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -34,8 +35,11 @@ func withKeys(text string) string {
 			fmt.Sprintf("%d,15,2,%s", ds.KeyTag, ds.Digest),
 			name, "257 3 15 "+key.PublicKey)
 	}
-	return strings.NewReplacer(pairs...).Replace(text)
+	return bindAnchor.ReplaceAllString(strings.NewReplacer(pairs...).Replace(text), `$1 "$2";`)
 }
+
+// bindAnchor finds the key or digest that BIND wants in quotes.
+var bindAnchor = regexp.MustCompile(`(-(?:key|ds) \d+ \d+ \d+) ([\w+/=]+);`)
 
 func rolloverPlan(t *testing.T) *plan.Plan {
 	t.Helper()

@@ -94,7 +94,9 @@ func (r *reading) trustRecord(s setting, record string) {
 
 // trustFile adds the static anchors in the file that a setting names.
 func (r *reading) trustFile(s setting) {
-	r.anchorFiles(s, s.arg(0), func(file source) { r.trust(r.scan(file.text, file.name, 0), staticUpdates(s.arg(0))) })
+	r.anchorFiles(s, noWildcards, func(file source) {
+		r.trust(r.scan(file.text, file.name, 0), staticUpdates(s.arg(0)))
+	})
 }
 
 func staticUpdates(onHost string) string {

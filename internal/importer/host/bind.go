@@ -27,12 +27,11 @@ var bind = program{
 func readBIND(r *reading, main source) {
 	var global, options []setting
 	var views []setting
-	for _, s := range r.withIncludes(r.parse(main, parseBraces)) {
+	statements := r.withIncludes(r.parse(main, parseBraces))
+	r.checkBIND(statements)
+	for _, s := range statements {
 		switch s.name {
 		case "options":
-			if options != nil {
-				r.doubtf("%s has a second options statement, so BIND does not start", s.file)
-			}
 			options = append(options, s.block...)
 		case "view":
 			if class := strings.ToLower(s.arg(1)); class == "" || class == "in" {
@@ -110,11 +109,16 @@ func (r *reading) withIncludes(settings []setting) (whole []setting) {
 			whole = append(whole, s)
 			continue
 		}
+		r.checkForm(bindGrammar(), s.name, s)
 		// Debian's and Fedora's own zones and keys are in every configuration, and often not in its copy.
 		if _, copied := r.locate(s.arg(0)); !copied && hasName(s.arg(0), bindStockFiles...) {
 			continue
 		}
-		r.include(s, s.arg(0), func(file source) {
+		kind := someMatch
+		if r.before(9, 17) {
+			kind = noWildcards
+		}
+		r.includeAll(s, s.arg(0), kind, func(file source) {
 			whole = append(whole, r.withIncludes(r.parse(file, parseBraces))...)
 		})
 	}
@@ -145,6 +149,10 @@ func (r *reading) trustBINDKeys(s setting) {
 	}
 	if file, ok := r.open(name); ok {
 		for _, statement := range r.parse(file, parseBraces) {
+			if bindGrammar().forms[statement.name+".entry"] == nil {
+				r.refuse(statement, "has "+statement.name+" among its keys")
+			}
+			r.checkAnchors(statement)
 			for _, entry := range statement.block {
 				r.trust(r.bindAnchor(entry))
 			}

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -25,7 +26,6 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	v := &bindView{reading: r, recurses: true, last: map[string]setting{}, acls: map[string][]setting{}}
 	settings := v.table()
 	for _, scope := range scopes {
-		v.checkRepeats(scope)
 		r.vouch(harmlessInBIND(), "", scope, settings)
 		for i, s := range scope {
 			if settings[s.name] != nil {
@@ -100,15 +100,6 @@ func (v *bindView) table() table {
 	}
 }
 
-func (v *bindView) checkRepeats(scope []setting) {
-	all := names(scope)
-	for _, name := range []string{"dnssec-validation", "forward", "forwarders", "recursion", "edns-udp-size"} {
-		if first := slices.Index(all, name); first >= 0 && slices.Contains(all[first+1:], name) {
-			v.doubtf("%s sets %s twice, so BIND does not start", scope[first].file, name)
-		}
-	}
-}
-
 // bindPort reads "port 5353" or "tls NAME" among a setting's words.
 func bindPort(s setting, usual uint16) uint16 {
 	if slices.Contains(s.args, "tls") {
@@ -137,24 +128,34 @@ func (v *bindView) route() {
 	for _, server := range servers.block {
 		v.Forwarders = append(v.Forwarders, ParseEndpoint(server.name, bindPort(server, bindPort(servers, DNSPort))))
 	}
-	v.shun(v.last["blackhole"].block, map[string]bool{})
+	v.shun(v.last["blackhole"].block, nil, map[string]bool{})
 	v.checkPaths()
 }
 
 // shun follows the blackhole's list of addresses through the lists that it holds or names.
-func (v *bindView) shun(list []setting, followed map[string]bool) {
+// The first match counts, so a negated address is spared by the rest of its list.
+func (v *bindView) shun(list []setting, spared []netip.Prefix, followed map[string]bool) {
+	const mostSpared = 64
 	for _, element := range list {
 		name := element.name
 		switch acl, named := v.acls[name]; {
+		case strings.HasPrefix(name, "!"):
+			if len(spared) < mostSpared {
+				spared = append(slices.Clip(spared), parsePrefix(name[1:]+element.arg(0)))
+			}
 		case name == "{":
-			v.shun(element.block, followed)
+			v.shun(element.block, spared, followed)
 		case followed[name], name == "none":
 		case named:
 			followed[name] = true
-			v.shun(acl, followed)
+			v.shun(acl, nil, followed) // It is followed only once, wherever else it is named.
 		case (name == "localhost" || name == "localnets") && len(v.Forwarders) == 0: // No root server is among them.
 		default:
+			before := len(v.obstacles)
 			v.obstruct(v.last["blackhole"], true, name)
+			if len(v.obstacles) > before {
+				v.obstacles[before].spared = spared
+			}
 		}
 	}
 }

@@ -31,12 +31,13 @@ type dnsmasqReading struct {
 	cacheSize   setting
 	// It reads no file twice. The directories that it has read are here too.
 	seen map[string]bool
+	// given holds the names of the settings so far.
+	given map[string]bool
 }
 
 // readDnsmasq follows dnsmasq(8).
 func readDnsmasq(r *reading, main source) {
-	d := &dnsmasqReading{reading: r, port: DNSPort, seen: map[string]bool{}}
-	include := func(s setting) { r.include(s, s.arg(0), d.read) }
+	d := &dnsmasqReading{reading: r, port: DNSPort, seen: map[string]bool{}, given: map[string]bool{}}
 	// A switch takes no value, not even "no".
 	on := func(do func()) func(setting) {
 		return func(s setting) {
@@ -48,8 +49,8 @@ func readDnsmasq(r *reading, main source) {
 	}
 	overBus := func(setting) { r.UnnamedForwarder = true }
 	d.settings = table{
-		"conf-file":    include,
-		"servers-file": include,
+		"conf-file":    func(s setting) { r.include(s, s.arg(0), d.read) },
+		"servers-file": func(s setting) { r.include(s, s.arg(0), d.readServers) },
 		"conf-dir":     d.includeDirectory,
 		"conf-script": func(s setting) {
 			r.doubtf("%s takes settings from a script, which only running it would show", s.file)
@@ -107,7 +108,27 @@ func (d *dnsmasqReading) read(file source) {
 		d.seen[file.name] = true
 		settings := d.parse(file, parseAssignments)
 		d.vouch(harmlessInDnsmasq(), "", settings, d.settings)
+		d.checkForms(dnsmasqGrammar(), "", settings)
+		for _, s := range settings {
+			if d.given[s.name] && dnsmasqGrammar().has(s.name, "once") {
+				d.refuse(s, "sets "+s.name+" twice")
+			}
+			d.given[s.name] = true
+		}
 		d.settings.apply("", settings)
+	}
+}
+
+// readServers reads a servers-file, in which any other line is passed over.
+func (d *dnsmasqReading) readServers(file source) {
+	for _, s := range d.parse(file, parseAssignments) {
+		switch s.name {
+		case "server":
+			d.server(s)
+		case "rev-server":
+		default:
+			d.remark(file.name + " is a servers-file, so only its servers count")
+		}
 	}
 }
 
@@ -183,7 +204,7 @@ func (d *dnsmasqReading) includeDirectory(s setting) {
 	if name, copied := d.locate(strings.TrimSpace(directory)); copied {
 		d.seen[name] = true
 	}
-	wanted, unwanted := []string{}, []string{"~", "#"}
+	wanted, unwanted := []string{}, []string{"~"}
 	for _, ending := range splitList(endings) {
 		if ending[0] == '*' {
 			wanted = append(wanted, ending[1:])
@@ -191,9 +212,10 @@ func (d *dnsmasqReading) includeDirectory(s setting) {
 			unwanted = append(unwanted, ending)
 		}
 	}
-	d.include(s, path.Join(strings.TrimSpace(directory), "*"), func(file source) {
+	d.includeAll(s, path.Join(strings.TrimSpace(directory), "*"), filesOnly, func(file source) {
 		ends := func(ending string) bool { return strings.HasSuffix(file.name, ending) }
-		if !slices.ContainsFunc(unwanted, ends) && (len(wanted) == 0 || slices.ContainsFunc(wanted, ends)) {
+		autosave := ends("#") && strings.HasPrefix(path.Base(file.name), "#")
+		if !autosave && !slices.ContainsFunc(unwanted, ends) && (len(wanted) == 0 || slices.ContainsFunc(wanted, ends)) {
 			d.read(file)
 		}
 	})

@@ -3,8 +3,9 @@
 //
 // Every syntax is parsed into the same tree of settings. Each program has a table of the
 // settings that can change a verdict, and a list of those that are known not to. Any other
-// setting becomes a doubt, as does whatever could matter and cannot be read. Nothing is
-// executed, and nothing outside the given folder is opened.
+// setting becomes a doubt, as does whatever could matter and cannot be read, and whatever
+// the program would refuse by its grammar. Nothing is executed, and nothing outside the
+// given folder is opened.
 package host
 
 import (

@@ -176,7 +176,7 @@ func (k *knotReading) add(s setting) {
 }
 
 func (k *knotReading) addFile(s setting, readOnly bool) {
-	k.anchorFiles(s, s.arg(0), func(file source) {
+	k.anchorFiles(s, noWildcards, func(file source) {
 		keys := k.scan(file.text, file.name, 0)
 		if len(keys) == 0 {
 			return

@@ -85,7 +85,7 @@ func startLines(text string) (lines []string) {
 		switch {
 		case strings.HasPrefix(line, "#") || strings.HasPrefix(line, ";"):
 		case inSideCommand || sideCommand.MatchString(line):
-			inSideCommand = strings.HasSuffix(line, `\`)
+			inSideCommand = goesOn(line)
 		default:
 			lines = append(lines, line)
 		}

@@ -19,8 +19,14 @@ var rootAddresses = endpoints(strings.Fields(`
 type obstacle struct {
 	setting
 	servers netip.Prefix
+	spared  []netip.Prefix
 	// shuns is set if it does not ask them at all, and so turns to others.
 	shuns bool
+}
+
+func (o obstacle) blocks(e Endpoint) bool {
+	holds := func(p netip.Prefix) bool { return p.Contains(e.address()) }
+	return holds(o.servers) && !slices.ContainsFunc(o.spared, holds)
 }
 
 // obstruct records an obstacle to some addresses or prefixes. An exception can only narrow it, and is passed over.
@@ -29,7 +35,7 @@ func (r *reading) obstruct(s setting, shuns bool, servers ...string) {
 	for _, text := range servers {
 		switch prefix := parsePrefix(text); {
 		case prefix.IsValid():
-			r.obstacles = append(r.obstacles, obstacle{s, prefix, shuns})
+			r.obstacles = append(r.obstacles, obstacle{setting: s, servers: prefix, shuns: shuns})
 		case !strings.HasPrefix(text, "!"):
 			r.unmodelled(s)
 		}
@@ -62,7 +68,7 @@ func (r *reading) checkPaths() {
 		if o.shuns && o.servers.Addr().Is6() && !r.noIPv4 { // Every root server has IPv4 too.
 			among = r.Forwarders
 		}
-		if slices.ContainsFunc(among, func(e Endpoint) bool { return o.servers.Contains(e.address()) }) {
+		if slices.ContainsFunc(among, o.blocks) {
 			r.unmodelled(o.setting)
 		}
 	}

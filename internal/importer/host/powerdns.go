@@ -165,10 +165,12 @@ func (p *powerDNSReading) readSettings(main source) {
 	if isYAML(main) {
 		all := p.gatherYAML(main)
 		p.vouch(harmlessInPowerDNS(), "", all, settings)
+		p.checkForms(powerDNSGrammar(), "", all)
 		settings.apply("", all)
 	} else {
 		all := p.gatherAssignments(main)
 		p.vouch(harmlessInOldPowerDNS(), "", all, older)
+		p.checkForms(oldPowerDNSGrammar(), "", all)
 		older.apply("", all)
 	}
 	for _, s := range p.unasked {

@@ -29,7 +29,7 @@ func (p *powerDNSReading) gatherAssignments(main source) (merged []setting) {
 		}
 	}
 	for i, s := range merged {
-		merged[i].args = []string{strings.Join(s.args, ", ")}
+		merged[i].args, merged[i].spelling = []string{strings.Join(s.args, ", ")}, nil
 	}
 	return merged
 }
@@ -62,6 +62,6 @@ func (p *powerDNSReading) gatherYAML(main source) []setting {
 
 func (p *powerDNSReading) includeDirectory(s setting, pattern string, read func(source)) {
 	if s.arg(0) != "" {
-		p.include(s, path.Join(s.arg(0), pattern), read)
+		p.includeAll(s, path.Join(s.arg(0), pattern), filesOnly, read)
 	}
 }

@@ -15,10 +15,12 @@ import (
 
 // A setting is one statement of a configuration, in any syntax.
 type setting struct {
-	// name is in lower case, except in Lua, and where the program tells the cases apart.
+	// name is in lower case, unless the program tells the cases apart.
 	name  string
 	args  []string
 	block []setting
+	// spelling, unless nil, is the value as it was written, with the marks that args lacks.
+	spelling []string
 	// overrides is set for YAML's !override, which replaces what earlier files gave.
 	overrides bool
 	// isMap is set for a YAML map, and inList for one of a list of them.
@@ -167,14 +169,19 @@ func (r *reading) parse(file source, parse parser) []setting {
 	return settings
 }
 
-// include calls read with each file that a setting names, by a path or a pattern.
-func (r *reading) include(s setting, pattern string, read func(source)) {
-	r.eachFile(s, pattern, &r.Doubts, read)
+// include calls read with the file that a setting names.
+func (r *reading) include(s setting, name string, read func(source)) {
+	r.includeAll(s, name, noWildcards, read)
 }
 
-// anchorFiles is include for files that hold only anchors.
-func (r *reading) anchorFiles(s setting, pattern string, read func(source)) {
-	r.eachFile(s, pattern, &r.anchorDoubts, func(file source) {
+// includeAll calls read with each file that matches a pattern.
+func (r *reading) includeAll(s setting, pattern string, kind wildcards, read func(source)) {
+	r.eachFile(s, pattern, kind, &r.Doubts, read)
+}
+
+// anchorFiles is includeAll for files that hold only anchors.
+func (r *reading) anchorFiles(s setting, kind wildcards, read func(source)) {
+	r.eachFile(s, s.arg(0), kind, &r.anchorDoubts, func(file source) {
 		if strings.TrimSpace(file.text) == "" {
 			note(&r.anchorDoubts, "%s is empty, as a full disk or a failed copy leaves it", file.name)
 		}
@@ -187,13 +194,13 @@ func (r *reading) anchorFiles(s setting, pattern string, read func(source)) {
 
 func (r *reading) setDirectory(s setting) { r.directory = withSlashes(s.arg(0)) }
 
-func (r *reading) eachFile(s setting, pattern string, doubts *[]string, read func(source)) {
+func (r *reading) eachFile(s setting, pattern string, kind wildcards, doubts *[]string, read func(source)) {
 	r.folder.opened++
 	if r.folder.opened > maxOpened { // A search costs about as much as opening a file.
 		r.doubtf("it is over the limit of %d files", maxOpened)
 		return
 	}
-	names, ok := r.folder.expand(r.main, r.onHost(pattern))
+	names, ok := r.folder.expand(r.main, r.onHost(pattern), kind)
 	if !ok {
 		note(doubts, "%s names %s, which is not among the host's files", s.file, input.Quote(pattern))
 		return

@@ -100,16 +100,19 @@ func (x syntax) wordLength(text string) int {
 func parseAssignments(file source) (settings []setting, err error) {
 	tokens, err := syntax{comments: []string{"#"}}.tokens(file.text)
 	for len(tokens) > 0 {
-		line, words := tokens[0].line, []string{}
+		line := tokens[0].line
+		var words, written []string
 		for continued := true; len(tokens) > 0 && (continued || !tokens[0].first); tokens = tokens[1:] {
 			var word string
 			word, continued = strings.CutSuffix(tokens[0].text, `\`)
-			words = append(words, word)
+			words, written = append(words, word), append(written, tokens[0].text)
 		}
 		name, value, assigned := strings.Cut(strings.Join(words, " "), "=")
 		s := setting{name: strings.TrimSpace(name), file: file.name, line: line}
 		if assigned {
 			s.args = []string{strings.Trim(value, ` "`)}
+			_, value, _ = strings.Cut(strings.Join(written, " "), "=")
+			s.spelling = strings.Fields("=" + value)
 		}
 		settings = append(settings, s)
 	}
@@ -127,12 +130,11 @@ func parseSections(file source) (settings []setting, err error) {
 		if strings.IndexAny(line, "#;") == 0 {
 			continue
 		}
-		line, continued := strings.CutSuffix(line, `\`)
-		joined.WriteString(line + " ")
-		if continued {
+		if goesOn(line) {
+			joined.WriteString(line[:len(line)-1] + " ")
 			continue
 		}
-		line = strings.TrimSpace(joined.String())
+		line = strings.TrimSpace(joined.String() + line)
 		joined.Reset()
 		if strings.HasPrefix(line, "[") {
 			section = strings.Trim(line, "[]")
@@ -146,6 +148,9 @@ func parseSections(file source) (settings []setting, err error) {
 	}
 	return settings, nil
 }
+
+// goesOn reports whether a line of systemd's ends in a backslash that no other escapes.
+func goesOn(line string) bool { return (len(line)-len(strings.TrimRight(line, `\`)))%2 == 1 }
 
 // shortNames are those of Unbound's settings that are no longer than a part of an IPv6 address.
 var shortNames = []string{"name", "port", "view", "rpz", "url", "tags", "nsid", "ede"}
@@ -189,6 +194,10 @@ func parseBraces(file source) ([]setting, error) {
 	stack, between := []setting{{}}, true
 	for _, t := range tokens {
 		if t.isMark(";") || t.isMark("}") {
+			if between && t.isMark(";") || !between && t.isMark("}") && len(stack) > 2 {
+				return nil, fault.BadInputf("a semicolon is missing or stands alone").At("", t.line).
+					WithFix("copy the file that the resolver runs with")
+			}
 			if top := len(stack) - 1; !between {
 				stack[top-1].block, stack = append(stack[top-1].block, stack[top]), stack[:top]
 			}
@@ -200,8 +209,8 @@ func parseBraces(file source) ([]setting, error) {
 		}
 		if between {
 			stack = append(stack, setting{name: strings.ToLower(t.text), file: file.name, line: t.line})
-		} else if top := &stack[len(stack)-1]; !t.isMark("{") {
-			top.args = append(top.args, t.text)
+		} else {
+			stack[len(stack)-1].addWord(t)
 		}
 		between = t.isMark("{")
 		if len(stack) > maxNesting {
@@ -212,4 +221,18 @@ func parseBraces(file source) ([]setting, error) {
 		return nil, cutOff("statement has no closing brace or semicolon", stack[1].line)
 	}
 	return stack[0].block, nil
+}
+
+// addWord spells a block as "{}".
+func (s *setting) addWord(t token) {
+	switch {
+	case t.isMark("{"):
+		s.spelling = append(s.spelling, "{}")
+		return
+	case t.quoted:
+		s.spelling = append(s.spelling, `"`+t.text+`"`)
+	default:
+		s.spelling = append(s.spelling, t.text)
+	}
+	s.args = append(s.args, t.text)
 }

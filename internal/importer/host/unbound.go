@@ -44,6 +44,9 @@ type unboundReading struct {
 func readUnbound(r *reading, main source) {
 	u := &unboundReading{reading: r, clauses: []unboundClause{{}}, last: map[string]setting{}}
 	u.settings = u.table()
+	if r.unusual { // It may be a part that a server clause includes.
+		u.clauses[0].name = "server"
+	}
 	u.read(main)
 	r.checkCommandLine([]string{"-c"}, "unbound")
 	r.jail = withSlashes(u.last["chroot"].arg(0))
@@ -82,12 +85,13 @@ func (u *unboundReading) table() table {
 		keep(s)
 	}
 	return table{
-		"include": func(s setting) { u.include(s, s.arg(0), u.read) },
+		"include": func(s setting) { u.includeAll(s, s.arg(0), withBraces, u.read) },
 		"include-toplevel": func(s setting) {
-			u.include(s, s.arg(0), func(file source) {
+			u.includeAll(s, s.arg(0), withBraces, func(file source) {
 				begin(setting{})
 				u.read(file)
 			})
+			begin(setting{})
 		},
 		"directory": u.setDirectory,
 		"chroot":    keep,
@@ -120,7 +124,7 @@ func (u *unboundReading) table() table {
 		"view": begin, "rpz": begin, "python": begin, "dynlib": begin, "dnstap": begin, "cachedb": begin,
 		"dnscrypt": begin, "ipset": begin,
 
-		"name":         func(s setting) { u.clause().zone = s.arg(0) },
+		"name":         u.nameClause,
 		"forward-addr": server, "forward-host": server, "primary": server, "master": server, "url": server,
 		"forward-first": first, "stub-first": first, "fallback-enabled": first,
 		"forward-tls-upstream": tls, "forward-ssl-upstream": tls,
@@ -129,23 +133,28 @@ func (u *unboundReading) table() table {
 	}
 }
 
-// unboundClauseWords begin the names of all the settings that some clauses can have.
-var unboundClauseWords = map[string][]string{
-	"forward-zone": {"name", "forward"}, "stub-zone": {"name", "stub"}, "remote-control": {"control", "server"},
-}
-
 func (u *unboundReading) read(file source) {
-	settings := u.parse(file, parseColons)
+	settings, g := u.parse(file, parseColons), unboundGrammar()
 	u.vouch(harmlessInUnbound(), "", settings, u.settings)
 	for i, s := range settings {
 		clauses, within := len(u.clauses), u.clause().name
 		u.settings.apply("", settings[i:i+1])
-		word, _, _ := strings.Cut(s.name, "-")
-		words := unboundClauseWords[within]
-		if words != nil && len(u.clauses) == clauses && word != "include" && !slices.Contains(words, word) {
-			u.doubtf("%s has %s in a %s clause, so Unbound does not start", s.file, s.name, within)
+		u.checkForm(g, s.name, s)
+		switch {
+		case len(u.clauses) > clauses || s.name == "include":
+		case within == "":
+			u.refuse(s, "has "+s.name+" outside any clause")
+		case !slices.Contains(orElse(g.traits[s.name], []string{"server"}), within):
+			u.refuse(s, "has "+s.name+" in a "+within+" clause")
 		}
 	}
+}
+
+func (u *unboundReading) nameClause(s setting) {
+	if u.clause().zone != "" {
+		u.refuse(s, "has two names in one clause")
+	}
+	u.clause().zone = s.arg(0)
 }
 
 func (u *unboundReading) limitConnections(s setting) {
@@ -231,9 +240,9 @@ func (r *reading) loadUnboundAnchors(settings []setting) {
 	table{
 		"trust-anchor":           func(s setting) { r.trustRecord(s, strings.Join(s.args, " ")) },
 		"trust-anchor-file":      r.trustFile,
-		"auto-trust-anchor-file": func(s setting) { r.anchorFiles(s, s.arg(0), track) },
+		"auto-trust-anchor-file": func(s setting) { r.anchorFiles(s, noWildcards, track) },
 		"trusted-keys-file": func(s setting) {
-			r.anchorFiles(s, s.arg(0), func(file source) { r.readKeyList(file, staticUpdates(s.arg(0))) })
+			r.anchorFiles(s, withBraces, func(file source) { r.readKeyList(file, staticUpdates(s.arg(0))) })
 		},
 	}.apply("", settings)
 	var highest uint8 // It uses one type of digest for all of a zone's DS anchors.

@@ -20,14 +20,17 @@ func parseYAML(file source) ([]setting, error) {
 
 func yamlSettings(file string, parent input.Value) (settings []setting) {
 	for _, entry := range parent.Entries() {
-		plain := setting{name: strings.ToLower(entry.Name), file: file, line: entry.Key.Line()}
+		plain := setting{name: entry.Name, file: file, line: entry.Key.Line()}
+		if entry.Value.IsList() {
+			plain.spelling = []string{"[]"}
+		}
 		if entry.Value.Tag() == "!override" {
 			settings = append(settings, setting{name: plain.name, overrides: true})
 		}
 		for _, item := range entry.Value.List() {
 			switch {
 			case item.IsMap():
-				block := setting{name: plain.name, file: file, line: item.Line()}
+				block := setting{name: plain.name, spelling: plain.spelling, file: file, line: item.Line()}
 				block.isMap, block.inList = entry.Value.IsMap(), !entry.Value.IsMap()
 				block.block = yamlSettings(file, item)
 				settings = append(settings, block)

@@ -1,0 +1,93 @@
+package host
+
+import (
+	"cmp"
+	"embed"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// Each file says what one program requires of its settings in order to start. A heading holds for the names below it:
+//
+//	= PATTERN      the whole value must match this, as setting.spelled gives it; the name * stands for any other
+//	[TRAIT]        they have a trait, which the program's reader asks for
+//
+//go:embed grammar/*.txt
+var grammarFiles embed.FS
+
+type grammar struct {
+	forms  map[string]*regexp.Regexp
+	traits map[string][]string
+}
+
+func loadGrammar(name string) func() grammar {
+	return sync.OnceValue(func() grammar {
+		text, _ := grammarFiles.ReadFile("grammar/" + name + ".txt") // Each is embedded.
+		g := grammar{map[string]*regexp.Regexp{}, map[string][]string{}}
+		var describe func(name string)
+		for line := range strings.Lines(string(text)) {
+			switch line[0] {
+			case '#':
+			case '=':
+				form := regexp.MustCompile("^(?:" + strings.TrimSpace(line[1:]) + ")$")
+				describe = func(name string) { g.forms[name] = form }
+			case '[':
+				describe = func(name string) { g.traits[name] = append(g.traits[name], strings.Trim(line, "[]\n")) }
+			default:
+				for name := range strings.FieldsSeq(line) {
+					describe(name)
+				}
+			}
+		}
+		return g
+	})
+}
+
+var (
+	unboundGrammar     = loadGrammar("unbound")
+	bindGrammar        = loadGrammar("bind")
+	dnsmasqGrammar     = loadGrammar("dnsmasq")
+	powerDNSGrammar    = loadGrammar("powerdns")
+	oldPowerDNSGrammar = loadGrammar("powerdns-old")
+)
+
+func (g grammar) has(name, trait string) bool { return slices.Contains(g.traits[name], trait) }
+
+// spelled returns a setting's value with a space between its words, and an underscore for a space within one.
+func (s setting) spelled() string {
+	words := slices.Clone(s.spelling)
+	if words == nil {
+		words = slices.Clone(s.args)
+	}
+	for i, word := range words {
+		words[i] = cmp.Or(strings.Join(strings.Fields(word), "_"), `""`)
+	}
+	return strings.Join(words, " ")
+}
+
+// refuse doubts a configuration with which the program does not start.
+func (r *reading) refuse(s setting, what string) {
+	r.doubtf("%s %s, so the program does not start", s.file, what)
+}
+
+// checkForm doubts a value that the program refuses, or reads otherwise than it is meant.
+func (r *reading) checkForm(g grammar, name string, s setting) {
+	if form := cmp.Or(g.forms[name], g.forms["*"]); form != nil && !form.MatchString(s.spelled()) {
+		r.doubtf("%s:%d gives %s the value %s, which the program does not understand",
+			s.file, s.line, strings.TrimSuffix(name, ".entry"), input.Quote(s.spelled()))
+	}
+}
+
+// checkForms reaches into blocks, by names with dots.
+func (r *reading) checkForms(g grammar, prefix string, settings []setting) {
+	for _, s := range settings {
+		if !s.overrides {
+			r.checkForm(g, prefix+s.name, s)
+			r.checkForms(g, prefix+s.name+".", s.block)
+		}
+	}
+}

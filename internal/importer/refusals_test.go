@@ -1,0 +1,97 @@
+package importer_test
+
+import (
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/importer"
+)
+
+// Each case is a host that has both keys, but for one thing. The real programs' checkers gave the answers:
+// "new old" or "old" for the anchors that count, or else a part of the doubt.
+func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
+	const (
+		newKey  = "trust-anchor: '. DS $NEWDS'\n"
+		unbound = "-- a/etc/unbound.conf --\nserver:\ntrust-anchor: '. DS $OLDDS'\n"
+		dropIn  = "\n-- a/etc/d/a.conf --\n-- a/etc/d/_1.conf --\nserver:\n" + newKey
+		bind    = "-- a/etc/named.conf --\ntrust-anchors { . static-ds $OLDDS; };\n"
+		keys    = "trust-anchors { . static-ds $NEWDS; };\n"
+		options = bind + keys + "options { dnssec-validation yes; "
+		dnsmasq = "-- a/etc/dnsmasq.conf --\ndnssec\ntrust-anchor=.,$OLDCSV\n"
+		more    = "\n-- a/etc/more --\ntrust-anchor=.,$NEWCSV\ncache-size=500\n"
+		yaml    = "-- a/etc/recursor.yml --\ndnssec:\n" +
+			"  trustanchors: [{name: ., dsrecords: ['$OLDDS', '$NEWDS']}]\n"
+		blackhole = options + "forward only; forwarders { 192.0.2.1; }; blackhole { "
+	)
+	for _, c := range [][2]string{
+		{unbound + "include: d/[!a]*" + dropIn, "new old"},
+		{unbound + "include: d/[!_]*" + dropIn, "old"},
+		{unbound + "include: 'd/[]_][[:digit:]].{x,conf}'" + dropIn, "new old"},
+		{unbound + "include: d/[[.a.]]*" + dropIn, "not among"},
+		{unbound + "include: d/.*\n-- a/etc/d/.a --\n" + newKey, "new old"},
+		{unbound + "include: d/*\n-- a/etc/d/.a --\n" + newKey, "old"},
+		{unbound + "include: d/*\n-- a/etc/d/old/a --\n", "cannot be read"},
+		{unbound + "trust-anchor-file: d/*\n-- a/etc/d/a --\n. DS $NEWDS\n", "not among"},
+		{unbound + "trust-anchor: '. CH DS $NEWDS'", "old"},
+		{unbound + "trust-anchor: . DS $NEWDS", "does not understand"},
+		{unbound + "auth-zone:\nname: a\n" + newKey, "in a auth-zone clause"},
+		{unbound + "view:\nname: a\nlocal-zone: b static\nserver:\n" + newKey, "new old"},
+		{unbound + "include-toplevel: d/*\n-- a/etc/d/a --\n" + newKey, "outside any clause"},
+		{unbound + "include-toplevel: d/*\n" + newKey + dropIn, "outside any clause"},
+		{unbound + "forward-addr: 192.0.2.1", "in a server clause"},
+		{unbound + "stub-zone:\nname: .\nname: a", "two names"},
+		{unbound + "prefetch: true", "does not understand"},
+		{unbound + "cache-max-ttl: 1d", "does not understand"},
+		{unbound + "msg-cache-slabs: 3", "does not understand"},
+		{unbound + "-- a/etc/systemd/system/unbound.service --\nExecStartPre=echo \\\\\nExecStart=unbound -c /x\n",
+			"starts it with"},
+
+		{options + "listen-on { any; }; listen-on port 54 { 10/8; }; };", "new old"},
+		{options + "forward only; };", "without forwarders"},
+		{options + "forwarders { dns.example; }; };", "not an address"},
+		{options + "recursion on; };", "does not understand"},
+		{options + "listen-on { any; } recursion no; };", "does not understand"},
+		{options + "listen-on { any }; };", "semicolon"},
+		{options + "};;", "semicolon"},
+		{options + "notify no; notify no; };", "twice"},
+		{options + "}; zone a { type master; }; zone \"A.\" IN { type master; };", "twice"},
+		{options + "allow-query { ours; }; };", "does not define"},
+		{options + "allow-query { !ours; key a; }; }; acl ours { ::1; };", "new old"},
+		{options + "}; view a { listen-on { any; }; };", "inside view"},
+		{options + "}; managed-keys { };", "both"},
+		{options + "glue-cache no; };\n-- a/var/lib/dpkg/status --\n" +
+			"Package: bind9\nStatus: install ok installed\nVersion: 1:9.20.1\n", "no longer has"},
+		{options + "}; include \"d/*.none\";" + dropIn, "not among"},
+		{options + "}; include \"d/{a,b}.conf\";" + dropIn, "not among"},
+		{bind + "options { dnssec-validation yes; " + keys + "};", "inside options"},
+		{bind + "trust-anchors { . statik-ds $NEWDS; };", "does not understand"},
+		{bind + "trust-anchors { . static-ds $NEWDS ; };", "does not understand"}, // This one gets no quotes.
+		{blackhole + "!192.0.2.1; 192.0.2/24; }; };", "new old"},
+		{blackhole + "192.0.2/24; !192.0.2.1; }; };", "sets blackhole"},
+		{blackhole + "{ !192.0.2.1; }; 192.0.2/24; }; };", "sets blackhole"},
+
+		{dnsmasq + "conf-file=/etc/more" + more, "new old"},
+		{dnsmasq + "servers-file=/etc/more" + more, "old"},
+		{dnsmasq + "conf-file=/etc/m*" + more, "not among"},
+		{dnsmasq + "cache-size=500\nconf-file=/etc/more" + more, "twice"},
+		{dnsmasq + "trust-anchor=. $NEWDS", "does not understand"},
+		{dnsmasq + "server=192.0.2.1:53", "does not understand"},
+		{dnsmasq + "interface", "does not understand"},
+
+		{yaml + "  log_bogus: true\noutgoing: {max_ns_per_resolve: 0}", "new old"},
+		{yaml + "  log_bogus: yes", "does not understand"},
+		{yaml + "  validation: Validate", "does not understand"},
+		{yaml + "incoming: {listen: 127.0.0.1}", "does not understand"},
+		{yaml + "Recursor: {threads: 2}", "not known"},
+		{"-- a/etc/recursor.conf --\nmax-cache-ttl=1d", "does not understand"},
+	} {
+		row := importArchive(t, c[0]+"\n", func(o *importer.InventoryOptions) {
+			o.Fields = map[string]string{"upstream": importer.Sound}
+		})["a"]
+		note := row["# note"]
+		if note == "" && row["anchors"] != c[1] ||
+			note != "" && (strings.HasSuffix(c[1], "old") || !strings.Contains(note, c[1])) {
+			t.Errorf("want %q, got %q and %q from\n%s", c[1], row["anchors"], note, c[0])
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# The importer trusted what the program does not take
+
+Found by: a tester (clients), and for the backslash a tester (core).
+
+**How it showed.** These hosts validated, although the real programs give errors or do not start: an anchor appended after Unbound's `auth-zone`, `prefetch: true`, BIND's `forward only` without forwarders, or an anchor of an unknown form. So did hosts whose new key was of the class CH, in dnsmasq's `servers-file`, or in a file that `[!_]*` excludes. A unit's side command that ended in an escaped backslash hid its `ExecStart`.
+
+**Cause.** The importer checked a setting's name, but seldom its place or its value. Every path had Go's wildcards, even where the program has none.
+
+**Fix.** Each setting says which wildcards it has, and those follow glob(7). Records of another class are passed over. `host/grammar` holds the places, values and repeats that Unbound, BIND, dnsmasq and PowerDNS accept. They come from asking the checkers of Debian 12 and 13 about the listed settings, and from named.conf(5).
+
+That found more of the kind: a drop-in without `server:`, `cache-max-ttl: 1d` (one second to Unbound), BIND's anchors without quotes or inside `options`, missing semicolons, a second `cache-size` in dnsmasq, and `yes` in PowerDNS's YAML. Many of the project's own fixtures would not have started, and were corrected.
+
+Two needless doubts are gone: an address that BIND's `blackhole` negates, and PowerDNS's `max-ns-*` of 0.
+
+**Test.** `TestOnlyWhatTheProgramTakesCounts`. Once, 673 small configurations, mostly single lines of the programs' example files, were also given to the real checkers. After one correction none that they accept is taken for refused. Seven that they refuse pass: five use a tag that Unbound was not given, one names a missing interface, and one is an anchor for another zone.
+
+**Cost.** Such hosts are `unknown`, and a single file for BIND with a missing semicolon stops the import. Knot 6 was not at hand, so the types of its values are not checked.
