@@ -300,3 +300,14 @@ steps: [{id: switch, at: 2d, sign: [K2]}]
 	// All fail who restart in the 30 days before the switch or the 8 after: 1 - e^(-38/30) of them.
 	expect(t, "failing at the switch", phases[1].Fails, 7000, 7400)
 }
+
+func TestACacheWithoutSignaturesServesThoseWhoDoNotValidate(t *testing.T) {
+	excepting := strings.Replace(smallPlan, "after: 72h", "after: 72h, except: [validation-off]", 1)
+	for _, software := range []string{"rfc5011", "dnsmasq"} {
+		phases, _ := rehearseText(t, excepting,
+			"  - {name: case, count: 1, validation: off, upstream: relay, software: "+software+"}"+caches)
+		if got := phases[2].Decision; got != report.Go {
+			t.Errorf("with %s the switch is %s", software, got)
+		}
+	}
+}

@@ -133,11 +133,10 @@ func (d *drawing) schedules(b *Behaviour) {
 }
 
 func (d *drawing) settings(b *Behaviour) {
-	software, forwarding := d.roster.profiles[d.fieldOr(fieldSoftware, 0)], d.fieldOr(fieldForwarding, None)
+	software := d.roster.profiles[d.fieldOr(fieldSoftware, 0)]
 	b.Profile = d.roster.profileOf(variant{
 		base: software, maxTTL: d.fieldOr(fieldMaxTTL, software.MaxTTL),
 		maxReply: int(d.fieldOr(fieldMaxReply, int64(software.MaxReply))),
-		erratic:  software.ErraticAsCache || forwarding == forwardUnsigned,
 	})
 	b.Updates = Updates(d.fieldOr(fieldUpdates, int64(Automatic)))
 	if b.Updates == Automatic && !b.Profile.TracksKeys {
@@ -171,6 +170,8 @@ func (d *drawing) settings(b *Behaviour) {
 	d.upstreams(b)
 	b.Site = int(d.fieldOr(fieldSite, None))
 	b.ForwardFirst = d.fieldOr(fieldForwardFirst, 0) == 1
+	forwarding := d.fieldOr(fieldForwarding, None)
+	b.Unsigned = forwarding == forwardUnsigned
 	b.Strict = forwarding == forwardStrict || forwarding == None && b.Profile.Strict
 }
 

@@ -20,7 +20,7 @@ type Resolver struct {
 
 // Behaviour is everything that the model needs to simulate a resolver.
 type Behaviour struct {
-	// Profile is its software's, with the resolver's own max_ttl, max_reply and want of signatures.
+	// Profile is its software's, with the resolver's own max_ttl and max_reply if it has them.
 	Profile *profile.Profile
 	// Users is the resolver's, whose queries it answers.
 	Users   int64
@@ -79,6 +79,8 @@ type Behaviour struct {
 	// Strict is set for a cache that withholds a key set it cannot validate.
 	// It is the software's own choice unless the population names one.
 	Strict bool
+	// Unsigned is set for a cache that may give its clients no signatures.
+	Unsigned bool
 }
 
 // None is the Site of a resolver that has none.

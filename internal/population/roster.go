@@ -154,19 +154,17 @@ type variant struct {
 	base     *profile.Profile
 	maxTTL   int64
 	maxReply int
-	erratic  bool
 }
 
 // profileOf returns the same copy each time, or the base if nothing differs.
 func (r *Roster) profileOf(v variant) *profile.Profile {
-	if v == (variant{v.base, v.base.MaxTTL, v.base.MaxReply, v.base.ErraticAsCache}) {
+	if v == (variant{v.base, v.base.MaxTTL, v.base.MaxReply}) {
 		return v.base
 	}
 	found, ok := r.variants.Load(v)
 	if !ok {
 		p := *v.base
 		p.MaxTTL, p.MaxReply = v.maxTTL, v.maxReply
-		p.ErraticAsCache = v.erratic
 		found, _ = r.variants.LoadOrStore(v, &p)
 	}
 	return found.(*profile.Profile)

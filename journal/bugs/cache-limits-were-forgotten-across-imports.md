@@ -8,7 +8,7 @@ Found by: a tester (clients).
 
 **Fix.** The cache's row says `forwarding: unsigned`, `tcp: disabled` or `max_reply`, and the model applies that to every client. The importer's own walk over links is gone. Clients of a cache without TCP now fail exactly when the key set is too large, where they were `unknown`. A systemd-resolved is kept once a neighbour forwards to it.
 
-Making the cache's row opaque would have needed no new value, but leaves clients `unknown` even while every reply fits. Letting `tcp: false` reach clients would have changed the meaning of a firewall in stored populations.
+Making the cache's row opaque would have needed no new value, but leaves clients `unknown` even while every reply fits. Treating a cache without signatures like an erratic one was tried, and doubted clients that do not validate. Letting `tcp: false` reach clients would have changed the meaning of a firewall in stored populations.
 
 **Tests.** `TestACachesLimitsReachItsClientsHoweverTheyAreLinked`, which now rehearses the rows, from one import and from three. `TestResolvedCountsOnceItsNeighbourForwardsToIt` and `TestEachFieldOnItsOwn`.
 

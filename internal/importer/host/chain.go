@@ -71,7 +71,9 @@ func (r *reading) isAskedBy(others []*reading) bool {
 		all = append(all, &other.Resolver)
 	}
 	return slices.ContainsFunc(others, func(other *reading) bool {
-		return slices.ContainsFunc(other.Forwarders, func(e Endpoint) bool { return other.neighbourAt(e, all) == all[0] })
+		return slices.ContainsFunc(other.Forwarders, func(e Endpoint) bool {
+			return other.neighbourAt(e, all) == all[0]
+		})
 	})
 }
 

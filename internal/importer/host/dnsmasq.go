@@ -215,7 +215,8 @@ func (d *dnsmasqReading) includeDirectory(s setting) {
 	d.includeAll(s, path.Join(strings.TrimSpace(directory), "*"), filesOnly, func(file source) {
 		ends := func(ending string) bool { return strings.HasSuffix(file.name, ending) }
 		autosave := ends("#") && strings.HasPrefix(path.Base(file.name), "#")
-		if !autosave && !slices.ContainsFunc(unwanted, ends) && (len(wanted) == 0 || slices.ContainsFunc(wanted, ends)) {
+		if !autosave && !slices.ContainsFunc(unwanted, ends) &&
+			(len(wanted) == 0 || slices.ContainsFunc(wanted, ends)) {
 			d.read(file)
 		}
 	})

@@ -39,6 +39,12 @@ profiles: {brief: {base: rfc5011, probe_uses_capped_ttl: true, max_ttl: 12h}}`,
   - {name: cache, count: 1, software: bind}
   - {name: lossy, count: 40, upstream: cache, software: jittery, loss: 50%, restarts: [{mean_gap: 10d}]}
 profiles: {jittery: {base: rfc5011, probe_jitter: 10%, max_ttl: 23h}}`,
+		"a cache's limits reach its clients until they are mended": `
+  - {name: udp, count: 1, owner: net, edns: 4096, tcp: disabled}
+  - {name: bare, count: 1, validation: off, forwarding: unsigned}
+  - {name: small, count: 10, upstream: udp, edns: 1232}
+  - {name: mixed, count: 10, upstream: bare, validation: {mix: [{share: 50%, value: off}, {share: 50%, value: null}]}}
+mends: [{owners: [net], from: 150d, tcp: true}]`,
 		"a restart brings a dropped anchor back before an outage": `
   - {name: static, count: 20, software: bind, updates: manual, anchors: [K1, K2], restarts: [{at: 150d}], offline: [{at: 160d, for: 90d}]}`,
 	} {

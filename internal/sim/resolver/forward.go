@@ -34,6 +34,8 @@ type forwarding struct {
 	roams, lags, leaks, oldData, noTCP, antique bool
 	cookieBytes                                 uint8
 	sites                                       uint64
+	// unsigned is set if any of them is.
+	unsigned bool
 	// slow is set while it is cut off, and one of them is Slow.
 	slow bool
 	stranding
@@ -87,6 +89,10 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 // noteAnswers notes what it passes on to its own clients, and what is left open, once it knows whether it is cut off.
 func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f, served := &r.forwarding, r.forwarding.cutOff == verdict.NoCause
+	f.unsigned = a.unsigned
+	if a.unsigned && !r.store.Off { // One that does not validate has no use for signatures.
+		a.inDoubt, a.mayRefuse = true, true
+	}
 	f.roams, f.leaks = a.roams, a.leaks
 	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
 	f.noTCP, f.sites = a.noTCP, a.sites
@@ -123,8 +129,8 @@ type answers struct {
 	refused bool
 	// failing is set if any cache gives an error whatever it is asked, slow if any is Slow, and roams if any Roams.
 	failing, slow, roams bool
-	// down is set if any cache is Down, and leaks if any Leaks.
-	down, leaks bool
+	// down is set if any cache is Down, leaks if any Leaks, and unsigned if any is Unsigned.
+	down, leaks, unsigned bool
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
@@ -138,6 +144,7 @@ type answers struct {
 func (a *answers) add(s *Service) {
 	a.inDoubt, a.slow = a.inDoubt || s.InDoubt, a.slow || s.Slow
 	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
+	a.unsigned = a.unsigned || s.Unsigned
 	a.objects = a.objects || s.Bogus || s.Failing
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
 	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse

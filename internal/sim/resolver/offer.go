@@ -36,6 +36,8 @@ type Service struct {
 	OldData bool
 	// NoTCP is set if a query over TCP gets no answer from it (tcp: disabled, relays_transport).
 	NoTCP bool
+	// Unsigned is set if it, or a cache above it, may give no signatures.
+	Unsigned bool
 	// RepeatsFor is its program's (repeats_reply_for).
 	RepeatsFor int32
 	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
@@ -96,7 +98,8 @@ func (r *Resolver) standingService() Service {
 	f, p := &r.forwarding, r.profile
 	b := r.behaviour
 	s := Service{
-		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(), NoTCP: b.RefusesTCP,
+		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
+		NoTCP: b.RefusesTCP, Unsigned: b.Unsigned || f.unsigned,
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
 		InDoubt:   p.ErraticAsCache || r.inDoubt(),
 		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,

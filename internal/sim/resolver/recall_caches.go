@@ -65,7 +65,7 @@ func (p *past) poll(now int64) pastAnswers {
 		a.down, p.offer.NoTCP = a.down || s.down, s.noTCP
 		a.add(&Service{
 			Slow: s.slow, Lags: s.lags, Leaks: s.leaks, InDoubt: s.inDoubt, MayRefuse: s.mayRefuse,
-			Roams: p.offer.Roams, NoTCP: s.noTCP, Bogus: s.bogus, Failing: s.failing,
+			Roams: p.offer.Roams, Unsigned: p.offer.Unsigned, NoTCP: s.noTCP, Bogus: s.bogus, Failing: s.failing,
 		})
 		switch {
 		case s.down:

@@ -114,7 +114,7 @@ func (a *Audit) learn(r *Resolver, key lessonKey, now int64) *lesson {
 func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 	own := []string{
 		"Users", "Anchors", "Learned", "HasLearned", "ObservedAt", "Observed", "Installs", "Outages", "PlannedOutages",
-		"ClockDriftPPB", "Strict", "SeenBefore",
+		"ClockDriftPPB", "Strict", "Unsigned", "RefusesTCP", "SeenBefore",
 	}
 	var described []population.Behaviour
 	for _, setsClock := range []bool{false, true} {
