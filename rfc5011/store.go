@@ -173,7 +173,7 @@ func (s *Store) MissingSince(since int64) { s.stamp(s.Missing, since) }
 
 // Restart reloads the stored state (promotes_at_start, when_all_revoked).
 func (s *Store) Restart(now int64) {
-	s.Trusted, s.unsaved = s.Stored(), 0
+	s.ForgetUnsaved()
 	if s.profile.PromotesAtStart {
 		s.accept(s.older(s.Pending, now, s.profile.AddHoldDown), now)
 	}
@@ -181,6 +181,9 @@ func (s *Store) Restart(now int64) {
 		s.Off = true
 	}
 }
+
+// ForgetUnsaved drops the keys that it trusts only in memory (saves_only_published).
+func (s *Store) ForgetUnsaved() { s.Trusted, s.unsaved = s.Stored(), 0 }
 
 // Stored returns the trusted keys that outlive a restart.
 func (s *Store) Stored() keyset.Keys { return s.Trusted &^ s.unsaved }

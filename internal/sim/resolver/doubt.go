@@ -18,6 +18,8 @@ const (
 	// SlowCache is a cache that may answer later than it waits, and Stranded one that may have left it on TCP.
 	SlowCache
 	Stranded
+	// MissingCookie is a reply that may lack the cookie which it expects, so that it needs TCP and has none.
+	MissingCookie
 	// UnknownCache is any other doubt about a cache.
 	UnknownCache
 	// UnsureKey is a signer that it may have learned through such a cache, or not.

@@ -229,6 +229,9 @@ func (r *Resolver) takeObserved(now int64) {
 		}
 		r.store.Seed(r.profile, r.supported, trusted, b.AnchorsAsDS)
 		r.store.ResumeWith(stored, &forecast)
+		if r.life.born && r.restartedOnItsState(now) {
+			r.store.ForgetUnsaved()
+		}
 		seenAt := now
 		if o.Observed {
 			seenAt = cmp.Or(o.At, -1) // A store takes zero for an unknown age.
@@ -260,6 +263,12 @@ func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int6
 		signing |= forecast.Stored()
 	}
 	return signing | w.publishedAt(max(first, dawn))
+}
+
+// restartedOnItsState reports whether it has started again before a moment, on the state that its first start made.
+func (r *Resolver) restartedOnItsState(now int64) bool {
+	b := r.behaviour
+	return b.State != population.Lost && (r.started > max(b.Born, dawn) || r.restarts.Before(now) > b.Born)
 }
 
 // holdLearned starts the hold-downs that were seen to be running.

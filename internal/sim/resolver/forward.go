@@ -36,6 +36,8 @@ type forwarding struct {
 	sites                                       uint64
 	// unsigned is set if any of them is.
 	unsigned bool
+	// mixesCookies is set if only some of their replies have a cookie.
+	mixesCookies bool
 	// slow is set while it is cut off, and one of them is Slow.
 	slow bool
 	stranding
@@ -97,6 +99,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
 	f.noTCP, f.sites = a.noTCP, a.sites
 	f.cookieBytes, f.antique = a.cookieBytes, a.antique
+	f.mixesCookies = a.mixesCookies || a.cookieBytes > 0 && a.lacksCookies
 
 	siteOut, until := r.mayTimeOut(now)
 	r.changesAt(until)
@@ -108,6 +111,8 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		f.doubt = Stranded
 	case late && r.profile.GivesUpOnSlowCache:
 		f.doubt = SlowCache
+	case served && a.mixesCookies && r.profile.CookieBytes > 0 && (!r.behaviour.TCP || a.noTCP):
+		f.doubt = MissingCookie
 	case served && (a.inDoubt || a.leaks && unchecked):
 		f.doubt = UnknownCache
 	default:
@@ -131,6 +136,8 @@ type answers struct {
 	failing, slow, roams bool
 	// down is set if any cache is Down, leaks if any Leaks, and unsigned if any is Unsigned.
 	down, leaks, unsigned bool
+	// mixesCookies is set if any cache does, and lacksCookies if any sends none.
+	mixesCookies, lacksCookies bool
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
@@ -149,6 +156,7 @@ func (a *answers) add(s *Service) {
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
 	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse
 	a.sites, a.cookieBytes = a.sites|s.Sites, max(a.cookieBytes, s.CookieBytes)
+	a.mixesCookies, a.lacksCookies = a.mixesCookies || s.MixesCookies, a.lacksCookies || s.CookieBytes == 0
 }
 
 func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {

@@ -42,6 +42,8 @@ type Service struct {
 	RepeatsFor int32
 	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
 	CookieBytes uint8
+	// MixesCookies is set if it relays some replies with a cookie and some without.
+	MixesCookies bool
 	// MaxReply is the most bytes that it sends over UDP (max_reply).
 	MaxReply uint16
 	// Down is set when it is not running.
@@ -106,7 +108,7 @@ func (r *Resolver) standingService() Service {
 	}
 	if p.RelaysTransport { // Its one buffer serves for both directions.
 		s.NoTCP, s.MaxReply = !b.TCP || f.noTCP, uint16(max(p.MaxReply, b.EDNS))
-		s.CookieBytes = max(s.CookieBytes, f.cookieBytes)
+		s.CookieBytes, s.MixesCookies = max(s.CookieBytes, f.cookieBytes), f.mixesCookies
 	}
 	return s
 }

@@ -101,6 +101,8 @@ var doubts = [...]string{
 		"program waits.",
 	resolver.Stranded: "A cache may have kept it waiting. It would then ask only over TCP, which does not get " +
 		"through.",
+	resolver.MissingCookie: "Its cache relays some replies without a cookie. It then asks again over TCP, which " +
+		"does not get through.",
 	resolver.UnknownCache: "Too little is known of a shared cache that it depends on.",
 	resolver.UnsureKey:    "It has the signing key only if a shared cache served it while that was in doubt.",
 	resolver.SilentSites:  "So many root sites are out that this program may give up before it finds another.",
