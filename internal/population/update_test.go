@@ -38,6 +38,9 @@ func TestAnUpdateGivesWhatTheEditedInventoryWould(t *testing.T) {
 			"id,learned,observed_at,seen_before\na,K1 K2,60d,at 20d learned K1 K2@9d", "[{a false [learned observed_at]}]"},
 		{"one dated by its timer", "id,learned,observed_at\na,K1,20d", "id,learned\na,K1 K2@30d",
 			"id,learned,observed_at,seen_before\na,K1 K2@30d,20d,at 20d learned K1", "[{a false [learned]}]"},
+		{"one dated by a drawn timer", "id,learned,observed_at\na,K1,20d", `id,learned
+a,"[{key: K2, pending_since: {uniform: [30d, 31d]}}]"`, `id,learned,observed_at,seen_before
+a,"[{key: K2, pending_since: {uniform: [30d, 31d]}}]",20d,at 20d learned K1`, "[{a false [learned]}]"},
 		{"one at the default anchors", "id,observed_at\na,20d", "id,anchors,observed_at\na,K2,60d",
 			"id,anchors,observed_at,seen_before\na,K2,60d,at 20d", "[{a false [anchors observed_at]}]"},
 		{"a third that is the same, and may yet be corrected",

@@ -43,7 +43,50 @@ It also found a fault within the plan: a cache that rejected the set went on get
 **Cost.** A BIND, or an Unbound with digests, that has always run must learn a key of its image as it would under an earlier start.
 Each restart since the first date is played for a resolver whose clock is set after it.
 
-**Still open.** A cache that overslept since before the timeline's first set holds a set that the timeline lacks. Its clients
-validated. Now they are `unknown`, but under an earlier start they fail once that set expires
-(`TestACacheHandsOnTheSetThatItOversleptWithBeforeTheStart`). The timeline cannot reach further back, since it must not depend on the population.
-With `-property-cases 1500`, 13 of 36,000 lives still differ, about half of them by this. The others have several faults at once, or dates that race.
+## The property test found the rest
+
+Under `-property-cases 1500`, 13 of 36,000 lives still differed. The test was then widened to the first phase, faults that last into
+the plan, the signer's faults, slow sites, chains and pairs of caches, `forward_first`, `seen_before`, lasting clock offsets and odd hours.
+A tester (clients) found five of these by hand as well.
+
+| What was wrong | Cause | Fix |
+|---|---|---|
+| The clients of a cache that overslept were `unknown`, or validated beside a sound cache | Its set was older than the timeline's first | `Timeline.WithHistory` goes back two more lives of a signature, whatever the population. Any older set has expired. |
+| A restart before the start did not set the timers: false `go`s and false `fails` within one TTL or probe | Every cached set had a random age | `rhythm.go` counts from the last dated fetch, through retries |
+| An outage that lasted into the plan failed nobody at first: a false `go` | Everybody began with a set | One begins with what is left of its last, or failing. Shunning and falling back are under way too. |
+| A resolver was not in doubt before a past observation, and its owner and helper acted then | The past had an observation rule of its own | It awaits observations as the plan's own time does |
+| A clock that is ahead did not see a frozen set expire, and one an hour slow never learned | Dates were judged by true time, or for a whole cycle at once | The last 256 signing cycles are played for a clock that rejects a part of each |
+| A site without capacity served: a false `go` | Only outages were read | A capacity of 0 is an outage. The past has no other overload. |
+| Clients saw a key that their cache had not fetched, or had its TCP of the start | A gap lacked the copy's keys and the cache's path | Gaps hold both |
+
+Three faults were in the plan's own time. A home site that was out still counted among the replies (`TestASiteThatIsOutServesNoSet`).
+Two starts in one second counted as a life without a reply. And a key that a mend had added was dropped like a shipped digest.
+
+**Tests.** Those in `recall_test.go`, and the property test. That used to forgive six hours of failure to whoever had a helper, which
+hid the second row. Now it forgives a difference only if the later start gives the earlier one's record under another seed.
+Its steps come at 01:37, since at midnight they fell in the very second of a fetch.
+
+**What was rejected.** Playing the past with the plan's own rules would be exact. But without skipping it costs every fetch since the
+first date, and skipping needs a timeline that begins at that date, which depends on the population. To demand as well that the earlier start can
+give the later one's record fails wherever the past draws what it cannot know, such as when a forwarder's copy ends.
+
+**Cost.** Processor seconds of `rehearse` on one core of a busy machine, one run each. Half of the resolvers are BIND and half Unbound,
+the TTL is two days, and the plan lasts ten days, or in the last row an hour. A wrong start is `clock_offset: -400d, clock_set_after: 10m`.
+
+| Resolvers | Restart, on average | Key published | d138f83 | 052a747 | 8125608 |
+|---|---|---|--:|--:|--:|
+| 10,000 with a right clock | daily | 60 days ago | 0.09 | 0.10 | 0.12 |
+| 10,000 with wrong starts | monthly | 60 days ago | 0.11 | 0.26 | 0.37 |
+| The same | daily | 60 days ago | 0.39 | 3.5 | 5.1 |
+| The same | monthly | 2 years ago | 0.10 | 1.9 | 2.4 |
+| 10,000 that are two hours slow | monthly | 2 years ago | 0.11 | 0.17 | 1.2 |
+| 10 with wrong starts | each second | 33 years ago | 0.07 | Given up at 15 | 2.6 |
+
+So a past restart costs about 9 microseconds. Their number had no bound, because the limit on restarts counts only the plan's own time.
+Now those that follow one within a 4,096th of its age only keep its clock from being set, so no resolver plays more than 60,000
+(`TestDecadesOfRestartsArePlayedInBursts`). On four cores, `halvard` took 20.5, 21.6 and 25.5 processor seconds in the three builds.
+
+**Still open.** The test as it stood at 052a747 now finds no difference in 10,000 fresh cases. The wider one finds one in 18 of 6,000 (`-property-from 500000`),
+each of 24 lives. In 15 of them a clock rejects a part of each signing cycle, mostly that of a cache or its client. The verdict then hangs on whether
+two timers keep in step to the minute, and the past draws a cache's age instead (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). That can err either way.
+In the other three, a forwarder fares worse under the later start.

@@ -113,12 +113,12 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		f.doubt = SlowCache
 	case served && a.mixesCookies && r.profile.CookieBytes > 0 && (!r.behaviour.TCP || a.noTCP):
 		f.doubt = MissingCookie
-	case served && (a.inDoubt || a.leaks && unchecked):
+	case served && (a.inDoubt || a.leaks && unchecked), f.relaying && a.inDoubt:
 		f.doubt = UnknownCache
 	default:
 		f.doubt = NoDoubt
 	}
-	f.mayMiss = served && r.mayGoWithout(a)
+	f.mayMiss = served && r.mayGoWithout(a) || f.relaying && a.mayRefuse
 }
 
 // mayGoWithout reports whether caches that seem to serve it may give it no key set at all.

@@ -129,7 +129,7 @@ func (p *past) fromCaches(now int64) pastReply {
 	} else { // They serve it, whatever its own path lets through.
 		cutOff = cmp.Or(p.weighSilence(&a.answers, verdict.NoCause, now), cutOff)
 	}
-	relayed := cutOff == verdict.UpstreamFailing && a.refused && (!a.failing || !p.profile.TakesFirstError)
+	relayed := p.forwarding.relaying
 
 	chosen, from := a.relayed, &a.offered
 	switch at := max(now, p.World.Sets[0].From); {
@@ -186,6 +186,7 @@ func (p *past) weighSilence(a *answers, cutOff verdict.Cause, now int64) verdict
 		cutOff = verdict.UpstreamDown
 	}
 	f.cutOff, f.slow = cutOff, cutOff != verdict.NoCause && a.slow
+	f.relaying = cutOff == verdict.UpstreamFailing && a.refused && (!a.failing || !p.profile.TakesFirstError)
 	p.noteAnswers(a, now)
 	return cutOff
 }

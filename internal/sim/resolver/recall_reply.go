@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"cmp"
+	"math/bits"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/overload"
@@ -49,7 +50,7 @@ func (p *past) replyAt(now int64) (got pastReply) {
 		}
 		if p.behaviour.ForwardFirst && p.fallsBack(now, cutOff) {
 			got = p.fromRoot(now)
-			got.afterRejecting = rejected
+			got.afterRejecting, p.forwarding.relaying = rejected, false
 			got.service.lags, got.service.noTCP = p.forwarding.lags, p.forwarding.noTCP
 			if rejected && p.profile.KeepsFirstReply && !p.rejects(&got) {
 				got.seen, got.seenTimely = got.set, false
@@ -69,23 +70,28 @@ func (p *past) starvedAt(now int64) bool {
 	return p.starvedBy != verdict.NoCause && now < p.starvedUntil
 }
 
-func (p *past) fromRoot(now int64) pastReply {
+func (p *past) fromRoot(now int64) pastReply { return p.fromSite(int(p.route.Home), now) }
+
+// fromSite is fromRoot, for one that asks a certain site first.
+func (p *past) fromSite(first int, now int64) pastReply {
 	w, sites := p.World, uint64(1)<<p.route.Home
 	if !p.route.Pinned {
 		sites |= p.World.openSites
 	}
-	chosen, held := p.askSites(sites, int(p.route.Home), p.profile.TriesWhenBogus, now)
+	chosen, held := p.askSites(sites, first, p.profile.TriesWhenBogus, now)
 	got := p.dated(&chosen, sites, now)
 	got.service.leaks = chosen.afterUnsound && p.profile.HandsOnFirstReply
 	if w.longestFreeze > 0 || w.anySlow() {
 		got.service.sites = held
 	}
 	try, snag := p.firstToCarry(&got.set, -1, &chosen)
-	switch {
+	switch serving := w.inService(sites, p.route.Way(int(try), got.set.Bytes), now); {
 	case try == int64(p.route.Tries):
 		got.trouble = snag
-	case w.inService(sites, p.route.Way(int(try), got.set.Bytes), now) == 0:
+	case serving == 0:
 		got.trouble = verdict.RootOutage
+	case first == int(p.route.Home) && serving>>first&1 == 0:
+		return p.fromSite(bits.TrailingZeros64(serving), now)
 	}
 	return got
 }

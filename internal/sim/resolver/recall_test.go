@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
 // A history has B published on 14 January, and signing from 31 March.
 type history struct{ name, sites, cache, resolver string }
 
-// differsFrom returns an error unless the resolver has a verdict after the switch, both in a plan that starts on
-// 1 January and in one that starts on 22 March.
-func (h history) differsFrom(t *testing.T, want verdict.Verdict) error {
+// records returns the resolver's after the switch, in a plan that starts on 1 January and in one of 22 March.
+func (h history) records(t *testing.T) (got []verdict.Record) {
 	t.Helper()
 	const steps = "{id: switch, at: 2027-03-31, sign: [B]}"
 	people := fmt.Sprintf("groups: [{name: c, count: 1, software: unbound, anchors: [A, B], %s}, {name: g, count: 1, %s}]",
@@ -25,9 +25,16 @@ func (h history) differsFrom(t *testing.T, want verdict.Verdict) error {
 	} {
 		text += "sites: [{name: a}, {name: b, " + h.sites + "}]"
 		_, records := verdictsOf(t, text, people)
-		if got := records["switch"][1]; got.Verdict != want {
-			return fmt.Errorf("want %s, got %+v in%s", want, got, text)
-		}
+		got = append(got, records["switch"][1])
+	}
+	return got
+}
+
+// differsFrom returns an error unless both records have a verdict.
+func (h history) differsFrom(t *testing.T, want verdict.Verdict) error {
+	t.Helper()
+	if got := h.records(t); got[0].Verdict != want || got[1].Verdict != want {
+		return fmt.Errorf("want %s, got %+v and from the later start %+v", want, got[0], got[1])
 	}
 	return nil
 }
@@ -51,6 +58,12 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 			{"a slow cache", out, "site: b", knot},
 			{"a first reply that has expired", frozen, "", "software: bind"},
 			{"a cache at a frozen site", frozen, "site: b", "software: knot, upstream: c"},
+			{"a frozen site by a clock ahead", "frozen: [{from: 2027-02-15, for: 19d}]", "",
+				"software: bind, clock_offset: 2d, offline: [{at: 2027-01-09, for: 32d}]"},
+			{"no capacity", "tcp_per_second: 0, changes: [{at: 2027-03-07, tcp_per_second: 1000}]", "",
+				"software: unbound, site: b, edns: 512"},
+			{"a look at one that oversleeps", "", "", "software: unbound, restarts: [{at: 2027-01-10}], " +
+				"learned: [A], observed_at: 2027-01-12, clock_offset: 400d" + setSoon},
 			{"an install between observations", "", "", "software: dnsmasq, anchors: [A, B], observed_at: 2027-04-02, " +
 				"installs: [{at: 2027-03-14, anchors: [A]}], seen_before: [{at: 2027-02-20, anchors: [A, B]}]"},
 		},
@@ -62,6 +75,7 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 		verdict.Validates: {
 			{"another site after an expired reply", frozen, "", "software: unbound"},
 			{"a cache at the other site", frozen, "site: a", "software: bind, upstream: c"},
+			{"a clock that rejects a minute of each cycle", "", "", "software: bind, clock_offset: -61m"},
 			{"keys that were seen weeks ago", "", "", "software: bind, learned: [A, B], observed_at: 2027-03-02, " +
 				"restarts: [{at: 2027-03-24}], clock_offset: -5d" + setSoon},
 		},
@@ -93,4 +107,63 @@ func TestACacheHandsOnTheSetThatItOversleptWithBeforeTheStart(t *testing.T) {
 	if err := h.differsFrom(t, verdict.Fails); err != nil {
 		t.Error(err)
 	}
+}
+
+// baselineOf returns the first records of some resolvers, in a plan that starts on 22 March.
+func baselineOf(t *testing.T, publishedSince, sites, groups string) []verdict.Record {
+	t.Helper()
+	text := fmt.Sprintf(propertyPlan, "2027-03-22", "2027-03-23",
+		"{publish: [A, B], sign: [A], published_since: {B: "+publishedSince+"}}", "{id: look, at: 1h}")
+	_, records := verdictsOf(t, text+"sites: "+sites, "groups: "+groups)
+	return records["baseline"]
+}
+
+func TestAnOutageThatLastsIntoThePlanHasEmptiedTheCaches(t *testing.T) {
+	for _, got := range baselineOf(t, "-60d", "[{name: a, outages: [{from: -2d, for: 49h}]}]", "[{name: g, count: 20}]") {
+		if got.Cause != verdict.RootOutage || got.FirstFailure != 0 {
+			t.Fatalf("got %+v", got)
+		}
+	}
+}
+
+func TestARestartBeforeTheStartSetsTheAgeOfTheCachedSet(t *testing.T) {
+	const sites = "[{name: a, outages: [{from: 0s, for: 1h}]}]"
+	for at, want := range map[string]verdict.Verdict{"-330m": verdict.Fails, "-1h": verdict.Validates} {
+		for _, got := range baselineOf(t, "-60d", sites, "[{name: g, count: 20, updates: manual, restarts: [{at: "+at+"}]}]") {
+			if got.Verdict != want {
+				t.Fatalf("after a restart at %s: %+v", at, got)
+			}
+		}
+	}
+}
+
+func TestASiteThatIsOutServesNoSet(t *testing.T) {
+	const sites = "[{name: a}, {name: b, frozen: [{from: -40d, for: 50d}], outages: [{from: -30d, for: 40d}]}]"
+	for _, got := range baselineOf(t, "-60d", sites, "[{name: g, count: 20}]") {
+		if got.Verdict != verdict.Validates {
+			t.Fatalf("got %+v", got)
+		}
+	}
+}
+
+// To play them all would take most of an hour.
+func TestDecadesOfRestartsArePlayedInBursts(t *testing.T) {
+	got := baselineOf(t, "-12000d", "[{name: a}]",
+		"[{name: g, count: 1, software: knot, restarts: [{mean_gap: 1s}], clock_offset: -400d, clock_set_after: 10m}]")[0]
+	if got.Cause != verdict.ClockError || got.Trusts != 1 {
+		t.Errorf("its clock is never set, but it has %+v", got)
+	}
+}
+
+// Its probe and its cache's restart both come in the second in which the set is signed, which its clock then rejects.
+func TestAForwarderKeepsInStepWithItsCacheBeforeTheStart(t *testing.T) {
+	h := history{
+		cache:    "updates: manual, restarts: [{at: 2027-02-06}, {at: 2027-03-06}]",
+		resolver: "software: bind, upstream: c, clock_offset: -61m, restarts: [{at: 2027-01-09}]",
+	}
+	var wrong error
+	if got := h.records(t); !alike(got[0], got[1]) {
+		wrong = fmt.Errorf("it has %+v, but from the later start %+v", got[0], got[1])
+	}
+	known.Issue(t, wrong)
 }

@@ -176,6 +176,15 @@ func (l life) installsFrom(from int) string {
 
 func (l life) whole() string { return l.settings + l.installsFrom(0) + ", anchors: " + l.image }
 
+// showsState reports whether the keys that it trusts will do for an observation of its state. They show neither
+// what is pending, nor what is not on its disk. Without the first it may be helped, or cease to validate, sooner.
+func (l life) showsState(trusts keyset.Keys) bool {
+	if strings.Contains(l.settings, "software: bind") && (l.image != "[A]" || len(l.installs) > 0 || trusts <= 1) {
+		return !l.tracks
+	}
+	return !l.tracks || !regexp.MustCompile("repair_after|anchor_refresh|read.only").MatchString(l.settings)
+}
+
 // seen returns the fields of an observation at a stride, in which it trusts some keys.
 func (l life) seen(stride int, trusts keyset.Keys) string {
 	keys := []string{"[other]", "[A]", "[B]", "[A, B]", "[C]", "[A, C]", "[B, C]", "[A, B, C]"}[trusts]
@@ -194,8 +203,13 @@ func (d dice) life(i, strides int) life {
 	updates := d.oneOf("automatic", "automatic", "automatic", "package", "manual")
 	l := life{image: d.oneOf("[A]", "[A]", "[A, B]"), installs: map[int]string{}}
 	l.tracks = updates == "automatic" && !slices.Contains([]string{"powerdns", "dnsmasq", "resolved"}, software)
-	for range d.IntN(3) {
-		l.installs[d.between(0, strides-1)] = d.oneOf("[A, B]", "[A, B, C]")
+	// A key that two observations show is taken to have been there in between, so no install takes one away.
+	at := 0
+	for _, image := range []string{"[A, B]", "[A, B, C]"} {
+		at += d.between(1, strides/2-1)
+		if d.IntN(2) == 0 {
+			l.installs[at] = image
+		}
 	}
 	if d.IntN(5) < 2 {
 		l.restarts = []string{d.oneOf("{at: "+when()+"}", "{every: 9d, offset: 5h}", "{mean_gap: 40d}")}
@@ -235,13 +249,39 @@ func (d dice) lessOf(l life, i, strides int, trusts func(at int) keyset.Keys) st
 		return fmt.Sprintf("updates: opaque, candidates: [{%s}, {%s}]", candidates[first], candidates[1-first])
 	case 2, 3, 4:
 		earlier := d.between(1, look-1)
-		// A record shows neither pending keys nor a read-only disk. To leave the first out may bring help sooner.
-		untrue := regexp.MustCompile("repair_after|anchor_refresh|read.only").MatchString(l.settings)
-		if earlier <= l.born || l.tracks && untrue {
+		if earlier <= l.born || !l.showsState(trusts(look)) {
 			break
 		}
 		return l.settings + l.installsFrom(look) + ", observed_at: " + date(look) + l.seen(look, trusts(look)) +
 			d.maybe(40, "seen_before: [{at: %s%s}]", date(earlier), l.seen(earlier, trusts(earlier)))
 	}
 	return l.whole()
+}
+
+func TestOneThatIsYetToBeObservedMayRejectAFrozenSite(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(14), "{publish: [A], sign: [A]}",
+		fmt.Sprintf("{id: publish, at: %s, publish: [B]}, {id: switch, at: %s, sign: [B]}, "+
+			"{id: revoke, at: %s, revoke: [A]}, {id: look, at: %s}", date(1), date(10), date(11), date(12))) +
+		"sites: [{name: a}, {name: b, frozen: [{from: " + dayAfter(9) + ", for: 30d}]}]"
+	for _, evidence := range []string{"", ", learned: [B], observed_at: " + date(13)} {
+		_, records := verdictsOf(t, text, "groups: [{name: g, count: 10"+evidence+"}]")
+		for _, got := range records["revoke"] {
+			if got.Verdict == verdict.Validates {
+				t.Fatalf("with %q it has %+v", evidence, got)
+			}
+		}
+	}
+}
+
+// The Knot is refused by a BIND that lacks the key, but relays its set to a client that disables checking.
+func TestDoubtPassesThroughACacheThatOnlyRelays(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(3), "{publish: [A], sign: [A]}", "{id: look, at: "+date(1)+"}")
+	_, records := verdictsOf(t, text, `groups:
+  - {name: g0, count: 1, updates: opaque}
+  - {name: g1, count: 1, software: bind, updates: manual, anchors: [other], upstream: g0}
+  - {name: g2, count: 1, software: knot, upstream: g1}
+  - {name: g3, count: 1, software: unbound, upstream: g2}`)
+	if got := records["look"][3]; got.Verdict != verdict.Unknown {
+		t.Errorf("got %+v", got)
+	}
 }
