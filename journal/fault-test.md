@@ -139,6 +139,11 @@ backup that lacked a record. The third found [another bug](bugs/damaged-root-pas
 
 `TestInventories`, which draws its faults, passed on d138f83. It shares its rules with the two staged tests that failed.
 
+Eleven further seeds of flipped bits and four of inventories passed, as did the pauses in upgrades from 76e6ec1 and d138f83.
+Two whole runs shared 32 cores with a load of 110 to 260. `TestContests` found [a wrong seed](bugs/deleted-runs-report-had-seed-0.md)
+in one. Every other failure was a lack of time: `TestSchedules` and `TestTransfers` in their last `remedy`, and once
+`TestBooks` and the old input of `TestStorms`.
+
 ### Faults that follow the run's progress
 
 `TestEveryRound` timed a rehearsal and slept for a part of that, so on 32 cores the run ended before its faults. Now the

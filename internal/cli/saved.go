@@ -71,13 +71,25 @@ func writeTo[Request any](
 	ctx context.Context, w *writeWitness, name string,
 	write func(context.Context, Request) (journal.Run, error), request Request,
 ) (_ journal.Run, err error) {
+	var read journal.Run
 	if run, known := w.read.Load(name); known {
-		ctx, err = service.ForRun(ctx, w.Service, run.(journal.Run))
+		read = run.(journal.Run)
+		ctx, err = service.ForRun(ctx, w.Service, read)
 		if err != nil {
 			return journal.Run{}, err
 		}
 	}
-	return w.note(write(ctx, request))
+	run, err := write(ctx, request)
+	return w.note(remembered(run, read), err)
+}
+
+// remembered adds what the command knew to the answer for a run that is already deleted, which has only its name.
+func remembered(answer, known journal.Run) journal.Run {
+	if answer.Deleted {
+		answer.Seed = known.Seed
+		answer.Resolvers, answer.Users = known.Resolvers, known.Users
+	}
+	return answer
 }
 
 func (w *writeWitness) note(run journal.Run, err error) (journal.Run, error) {
@@ -88,7 +100,13 @@ func (w *writeWitness) note(run journal.Run, err error) (journal.Run, error) {
 }
 
 func (w *writeWitness) Rehearse(ctx context.Context, request service.RehearseRequest) (journal.Run, error) {
-	return w.note(w.Service.Rehearse(ctx, request))
+	var asked journal.Run
+	asked.Seed = request.Seed
+	if len(request.Seeds) > 0 {
+		asked.Seed = request.Seeds[0]
+	}
+	run, err := w.Service.Rehearse(ctx, request)
+	return w.note(remembered(run, asked), err)
 }
 
 func (w *writeWitness) Step(ctx context.Context, request service.StepRequest) (journal.Run, error) {

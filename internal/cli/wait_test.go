@@ -86,6 +86,38 @@ func TestAWriteWhoseRunIsDeletedDuringTheWaitSaysThatItWasSaved(t *testing.T) {
 	}
 }
 
+// deletedAtOnce answers a write as a repeat is answered after the run's deletion: with only the name.
+type deletedAtOnce struct{ *servicetest.Cluster }
+
+func (deletedAtOnce) Rehearse(_ context.Context, request service.RehearseRequest) (journal.Run, error) {
+	return journal.Run{Name: request.Run, Deleted: true}, nil
+}
+
+func (deletedAtOnce) Step(_ context.Context, request service.StepRequest) (journal.Run, error) {
+	return journal.Run{Name: request.Run, Deleted: true}, nil
+}
+
+func TestARunThatIsDeletedBeforeItsWriteIsAnsweredKeepsItsSeed(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	creation := noGo(false)
+	creation.Seed = 7
+	creator, stepper := &writeWitness{Service: deletedAtOnce{c}}, &writeWitness{Service: deletedAtOnce{c}}
+	must.Have(c.Rehearse(ctx, creation))
+	must.Have(stepper.Run(ctx, "r"))
+	for witness, run := range map[*writeWitness]journal.Run{
+		creator: must.Have(creator.Rehearse(ctx, creation)),
+		stepper: must.Have(stepper.Step(ctx, service.StepRequest{Run: "r", Step: "publish"})),
+	} {
+		var printed strings.Builder
+		a := quietApp()
+		a.stdout = &printed
+		err := a.explain(witness, a.finishRehearsal(ctx, witness, run))
+		if fault.KindOf(err) != fault.Refused || !strings.Contains(printed.String(), `"seed": 7,`) {
+			t.Errorf("got %v, and the report %s", err, &printed)
+		}
+	}
+}
+
 func TestAWriteStaysWithTheRunThatItsCommandHasRead(t *testing.T) {
 	c, ctx := servicetest.New(), t.Context()
 	witness := &writeWitness{Service: c}
