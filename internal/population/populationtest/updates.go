@@ -3,6 +3,7 @@ package populationtest
 import (
 	"encoding/csv"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 
@@ -22,11 +23,9 @@ func Updates(seed uint64, versions, rows int) (planText string, inventories [][]
 	g.software, g.upstreams = []string{"rfc5011", "unbound", "bind", "dnsmasq"}, []string{"cache1", "cache2"}
 	observed := func(percent int) map[string]string {
 		fields := g.behaviour()
-		for name, value := range g.fieldsOf(percent, []field{
+		maps.Copy(fields, g.fieldsOf(percent, []field{
 			{"observed_at", 70, g.drawnTime}, {"anchors", 50, g.anchors}, {"learned", 50, g.lists(g.learned)},
-		}) {
-			fields[name] = value
-		}
+		}))
 		return fields
 	}
 	for range versions {

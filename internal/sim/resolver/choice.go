@@ -127,7 +127,7 @@ func (r *Resolver) askSite(site int, now int64, got *reply) {
 	got.timely = r.timely(&r.World.Sets[got.set], now)
 }
 
-// askAnySite chooses among the replies of the sites that are in service, given that of the first. That stands if none is.
+// askAnySite chooses among the replies of the sites in service, given that of the first. That stands if all are out.
 func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 	var room [16]reply
 	replies, firstIsOut := append(room[:0], *got), false

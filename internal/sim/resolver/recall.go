@@ -9,7 +9,7 @@ import (
 )
 
 // Where a plan starts must change no verdict. So all that is dated before the start acts at its own date, by the rules
-// that it would follow afterwards. Only the anchors have a past: nothing else lasts, and no verdict is given there.
+// that it would follow afterwards. Only its anchors and its timers last, and no verdict is given there.
 
 // dawn stands for keyset.Always on a clock. It is longer ago than any timer runs.
 const dawn = -1 << 30
@@ -49,15 +49,7 @@ var (
 
 // recall takes the resolver through its life before the plan's start.
 func (r *Resolver) recall(p *past) {
-	*p = past{Resolver: r, givenAt: keyset.Never, slumber: awake, rhythm: unknownRhythm}
-	for _, look := range [...]int{r.lastLook(), r.lookBy(0)} {
-		if look == noLook {
-			continue
-		}
-		if o := r.behaviour.Observation(look); o.Observed && look == r.lastLook() || !o.Observed && o.HasLearned {
-			p.givenAt = min(o.At, 0)
-		}
-	}
+	*p = past{Resolver: r, givenAt: r.whenGiven(), slumber: awake, rhythm: unknownRhythm}
 	for now := keyset.Always; now < 0; {
 		started := p.live(now)
 		started = p.doUpkeep(now) || started
@@ -68,6 +60,21 @@ func (r *Resolver) recall(p *past) {
 			r.addKeys(m.Keys)
 		}
 	}
+}
+
+// whenGiven returns a past's givenAt, before any observation has been passed.
+func (r *Resolver) whenGiven() int64 {
+	if look := r.lookBy(0); look != noLook {
+		if o := r.behaviour.Observation(look); !o.Observed && o.HasLearned {
+			return 0
+		}
+	}
+	if look := r.lastLook(); look != noLook {
+		if o := r.behaviour.Observation(look); o.Observed {
+			return min(o.At, 0)
+		}
+	}
+	return keyset.Never
 }
 
 // live does what is dated at a moment, in the order of Resolver.live, and reports whether the daemon starts.
@@ -214,7 +221,7 @@ func (p *past) learn(got *pastReply, span keyset.Span, started bool) {
 // probe shows a set to its anchors at each probe in a span that can change them.
 func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 	now := max(span.From, dawn)
-	probes := population.Cycle{First: p.lastProbe(p.since, got.set.TTL, now+1), Every: p.probeCycle(got.set.TTL)}
+	probes := population.Cycle{First: p.lastProbe(got.set.TTL, now+1), Every: p.probeCycle(got.set.TTL)}
 	if !started {
 		now = p.nextSighting(got.set.TTL, max(now, p.asleepUntil))
 	}

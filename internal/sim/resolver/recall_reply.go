@@ -189,7 +189,8 @@ func (w *World) without(set keyset.KeySet, keys keyset.Keys) keyset.KeySet {
 // wasTimely is timely, for a set that stands for all that are signed until the next moment.
 func (p *past) wasTimely(set *keyset.KeySet, now int64) bool {
 	briefly := p.life.clockSetAt != keyset.Never && p.behaviour.ClockSetAfter < p.World.ResignEvery
-	if briefly || p.playsCycles(now) || now > dawn && p.profile.StallsWithoutState && p.automatic && p.store.Seeded() { // This one decides.
+	mayStall := now > dawn && p.profile.StallsWithoutState && p.automatic && p.store.Seeded()
+	if briefly || mayStall || p.playsCycles(now) { // This one decides.
 		return p.timely(p.World.resigned(set, now), now)
 	}
 	ahead := p.date(0)
@@ -198,7 +199,8 @@ func (p *past) wasTimely(set *keyset.KeySet, now int64) bool {
 	}
 	// One that rejects a part of each cycle still learns, unless that starts its hold-downs again.
 	sometimes, always := p.keepsTime(set)
-	return now+ahead <= set.Expiration+p.clock.late && (always || sometimes && (now <= dawn || !p.profile.UnverifiedResetsTimers))
+	learns := always || sometimes && (now <= dawn || !p.profile.UnverifiedResetsTimers)
+	return learns && now+ahead <= set.Expiration+p.clock.late
 }
 
 // lingers reports whether a set that is served at a moment should by then have been replaced.

@@ -26,7 +26,7 @@ type rhythm struct {
 	heldService pastService
 	// inherited is set if it ends with a cache's copy, which may be at any time.
 	inherited bool
-	// unrenewed is set if that came before the reply last changed.
+	// unrenewed is set if it came before the reply last changed.
 	unrenewed bool
 	// retrying is set while the fetches for its cache fail, and reprobing while its probes do. The next then come
 	// at retryAt and reprobeAt.
@@ -69,20 +69,20 @@ func (p *past) lastRenewal(ttl, before int64) int64 {
 	case p.inherited:
 		return p.lastOf(keyset.Always, cycle, before, ageOfSet)
 	case byProbes:
-		return p.lastProbe(p.since, ttl, before)
+		return p.lastProbe(ttl, before)
 	}
 	return p.lastOf(p.since, cycle, before, ageOfSet)
 }
 
 // lastProbe returns that before a moment. Only the first gap of a series is jittered.
-func (p *past) lastProbe(since, ttl, before int64) int64 {
+func (p *past) lastProbe(ttl, before int64) int64 {
+	since := p.since
 	cycle, age := p.probeCycle(ttl), int64(ageOfProbe)
 	if _, byProbes := p.renewalCycle(ttl); byProbes {
 		age = ageOfSet
 	}
 	if since > dawn {
-		second := since + p.firstProbeGap(since, p.probeInterval(p.probedTTL(ttl), keyset.Never))
-		since = second
+		since += p.firstProbeGap(since, p.probeInterval(p.probedTTL(ttl), keyset.Never))
 	}
 	return p.lastOf(since, cycle, before, age)
 }
@@ -93,7 +93,9 @@ func (p *past) nextRenewal(got *pastReply, now int64) int64 {
 	switch {
 	case p.retrying:
 		return max(p.retryAt, now)
-	case now == p.since, p.heldKeys == 0, now == p.rejectsFrom(got.set.Expiration): // Its own copy has expired too.
+	case now == p.since, p.heldKeys == 0:
+		return now
+	case now == p.rejectsFrom(got.set.Expiration): // Its own copy expires too.
 		return now
 	}
 	cycle, _ := p.renewalCycle(got.set.TTL)
@@ -178,7 +180,7 @@ func (p *past) nextProbe(ttl, now int64) int64 {
 	case now == p.since:
 		return now
 	}
-	return p.lastProbe(p.since, ttl, now+p.probeCycle(ttl))
+	return p.lastProbe(ttl, now+p.probeCycle(ttl))
 }
 
 // nextSighting returns when its anchors first see a reply from a moment on.

@@ -66,7 +66,8 @@ func (r *Resolver) replanUpkeep(now int64) {
 	} else if u.repairAt == keyset.Never {
 		u.repairAt = max(now, 0) + b.RepairAfter
 	}
-	if b.AnchorRefresh.Every > 0 && !r.evidence.awaited && (!u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted) {
+	outdated := !u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted
+	if b.AnchorRefresh.Every > 0 && !r.evidence.awaited && outdated {
 		u.refreshAt = r.nextRefresh(now)
 		u.refreshFor = r.store.Trusted
 		u.planned = true

@@ -30,7 +30,7 @@ func (p *past) warmUp() {
 	// Copies that end with their signature are in step, whatever their age.
 	atRandom := p.cache.byProbes || timers[Refetch].Due == fetched+p.cache.period
 	if p.automatic && !p.store.Off && p.cache.secure() {
-		probed, probeCycle := p.lastProbe(p.since, ttl, 0), p.probeCycle(ttl)
+		probed, probeCycle := p.lastProbe(ttl, 0), p.probeCycle(ttl)
 		timers[Probe].Due = min(probed+probeCycle, p.holdDownWake(probed))
 		atRandom = atRandom && timers[Probe].Due == probed+probeCycle
 	}
