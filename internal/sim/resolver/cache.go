@@ -35,6 +35,8 @@ type cache struct {
 	antique bool
 	// starved is set while it does not ask again, whoever could answer (failure_follows_clock).
 	starved bool
+	// repeatsExpired is set while a probe may get a reply from before its set expired (repeats_reply_for).
+	repeatsExpired bool
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
 	stalling bool
 	// hurried is set if probeRetry is by what was left of a signature.
@@ -86,11 +88,15 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
 	r.handsOn, c.leaks = got.set, got.afterUnsound && p.HandsOnFirstReply
+	c.repeatsExpired = false
 	switch {
 	case got.retried && now < c.ttlEnds:
 		r.handsOn = got.rejected
-	case r.keepsExpired(now, trouble):
+	case !r.keepsExpired(now, trouble):
+	case p.KeepsExpiredSet:
 		r.handsOn = r.expired
+	default:
+		c.repeatsExpired = true
 	}
 	switch {
 	case got.set == NoSet:
@@ -134,7 +140,7 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 			lifetime = set.Expiration + 1 - r.date(now)
 		case inherited == lifetime || !r.hasLeft(set, now, inherited):
 			r.unrepeatable()
-			if r.profile.KeepsExpiredSet && !r.automatic {
+			if r.outlivesSignatures() {
 				r.cache.ttlEnds, r.expired = now+inherited, got.set
 			}
 			lifetime = set.Expiration + 1 - r.date(now)
@@ -156,10 +162,15 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	return lifetime
 }
 
-// keepsExpired reports whether its clients get a set that has expired in its cache, although it has found a valid one
-// (keeps_expired_set). Probes replace such a set in time.
+// keepsExpired reports whether its clients may get a set that has expired in its cache, although it has found a
+// valid one. Probes replace such a set in time.
 func (r *Resolver) keepsExpired(now int64, trouble verdict.Cause) bool {
-	return now < r.cache.ttlEnds && r.profile.KeepsExpiredSet && !r.automatic && trouble == verdict.NoCause
+	return now < r.cache.ttlEnds && r.outlivesSignatures() && trouble == verdict.NoCause
+}
+
+// outlivesSignatures reports whether it may serve a set until the TTL ends (keeps_expired_set, repeats_reply_for).
+func (r *Resolver) outlivesSignatures() bool {
+	return (r.profile.KeepsExpiredSet || r.profile.RepeatsReplyFor > 0) && !r.automatic
 }
 
 // hasSeveralServers reports whether it may ever have another server to ask after a bogus reply.

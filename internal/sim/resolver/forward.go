@@ -115,6 +115,8 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		f.doubt = MissingCookie
 	case served && (a.inDoubt || a.leaks && unchecked), f.relaying && a.inDoubt:
 		f.doubt = UnknownCache
+	case served && a.repeatsExpired && r.automatic:
+		f.doubt = UnknownCache
 	default:
 		f.doubt = NoDoubt
 	}
@@ -138,6 +140,8 @@ type answers struct {
 	down, leaks, unsigned bool
 	// mixesCookies is set if any cache does, and lacksCookies if any sends none.
 	mixesCookies, lacksCookies bool
+	// repeatsExpired is set if any cache does.
+	repeatsExpired bool
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
@@ -152,6 +156,7 @@ func (a *answers) add(s *Service) {
 	a.inDoubt, a.slow = a.inDoubt || s.InDoubt, a.slow || s.Slow
 	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
 	a.unsigned = a.unsigned || s.Unsigned
+	a.repeatsExpired = a.repeatsExpired || s.RepeatsExpired
 	a.objects = a.objects || s.Bogus || s.Failing
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
 	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse

@@ -40,6 +40,8 @@ type Service struct {
 	Unsigned bool
 	// RepeatsFor is its program's (repeats_reply_for).
 	RepeatsFor int32
+	// RepeatsExpired is set while it may repeat to a probe a set that has since expired.
+	RepeatsExpired bool
 	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
 	CookieBytes uint8
 	// MixesCookies is set if it relays some replies with a cookie and some without.
@@ -90,6 +92,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
 			offer.Leaks, offer.OldData = r.cache.leaks || f.leaks, r.cache.oldData || f.oldData
 			offer.Antique = r.cache.antique || f.antique
+			offer.RepeatsExpired = r.cache.repeatsExpired
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
