@@ -133,7 +133,8 @@ func (r *route) takeThrong(t *throng) {
 	if t.gathered == 0 {
 		return
 	}
-	i, known := slices.BinarySearchFunc(r.gatherings, t.period, func(g gathering, p int32) int { return int(g.period - p) })
+	byPeriod := func(g gathering, period int32) int { return cmp.Compare(g.period, period) }
+	i, known := slices.BinarySearchFunc(r.gatherings, t.period, byPeriod)
 	if !known {
 		r.gatherings = slices.Insert(r.gatherings, i, gathering{period: t.period})
 	}
