@@ -46,6 +46,7 @@ func (s Signals) Each() []Signals {
 //
 // Few sources show no gap whatever they hold, and withholding evidence must not help. So a key's lag gives way
 // only to a finding that is good news of that key, which is as recent, and has at least half as many sources.
+// Any long log has lucky days, so the last such finding decides.
 func Standing(findings []Signals) *Signals {
 	var days, lags []Signals
 	for _, found := range findings {
@@ -111,14 +112,19 @@ func lastFullDay(days []Signals) (last int) {
 
 // leftAfter returns the finding without the keys whose lag later ones lift, or repeat with as many sources.
 func (s Signals) leftAfter(later []Signals) Signals {
-	settled := func(key string) bool {
-		return slices.Contains(s.Lagging, key) && slices.ContainsFunc(later, func(news Signals) bool {
-			if slices.Contains(news.Lagging, key) {
-				return news.Sources >= s.Sources
+	settled := func(key string) (lifted bool) {
+		if !slices.Contains(s.Lagging, key) {
+			return false
+		}
+		for _, news := range later {
+			switch lags := slices.Contains(news.Lagging, key); {
+			case lags && news.Sources >= s.Sources:
+				return true
+			case !lags && slices.Contains(news.Keys, key) && news.Sources >= s.Sources-s.Sources/2:
+				lifted = !slices.Contains(news.Inconclusive, key)
 			}
-			return slices.Contains(news.Keys, key) && !slices.Contains(news.Inconclusive, key) &&
-				news.Sources >= s.Sources-s.Sources/2
-		})
+		}
+		return lifted
 	}
 	left := s
 	left.Keys = slices.DeleteFunc(slices.Clone(s.Keys), settled)

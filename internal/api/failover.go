@@ -26,9 +26,8 @@ const (
 	// A call without a deadline is given up when no node has been working on it for this long.
 	giveUpAfter = 30 * time.Second
 	// A node that has dropped a call this often while it passed its probes no longer counts as working on it.
-	mostDrops = 2
-	// A drop is excused if the node was then down, as in a restart. It is so only this often, in case the call ends it.
-	mostExcuses = 8
+	// That leaves room for its restarts, which look the same behind a supervisor that holds its port.
+	mostDrops = 10
 )
 
 // peers calls whichever of several equal nodes answers. Every call must be safe to repeat.
@@ -61,10 +60,8 @@ func newPeers(client *wire.Client, addresses []string, what, probePath string) *
 type news struct {
 	node  int
 	probe bool
-	// wasDown is set instead if the node failed a probe right after it dropped the call.
-	wasDown bool
-	body    []byte
-	err     error
+	body  []byte
+	err   error
 }
 
 // An exchange is one call on its way to one or more nodes.
@@ -88,8 +85,8 @@ type standing struct {
 	working time.Time
 	// attending is set once the node has passed a probe with the call in hand, and drops counts how often it then
 	// gave no whole answer.
-	attending      bool
-	drops, excuses int
+	attending bool
+	drops     int
 }
 
 // call returns the first answer that is not "unavailable".
@@ -123,8 +120,6 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 			return nil, failure
 		}
 		switch {
-		case n.wasDown:
-			e.nodes[n.node].drops--
 		case n.probe && n.err == nil:
 			e.nodes[n.node].working, e.nodes[n.node].attending = time.Now(), true
 		case !n.probe && e.final(n):
@@ -159,10 +154,6 @@ func (e *exchange) passOver(ctx context.Context, n news) {
 			node.working = time.Time{}
 		} else if node.attending {
 			node.drops++
-			if node.excuses < mostExcuses {
-				node.excuses++
-				go e.excuse(ctx, n.node)
-			}
 		}
 		node.attending = false
 	}
@@ -204,25 +195,16 @@ func (e *exchange) attempt(ctx context.Context, node int, again bool) {
 
 func (e *exchange) probe(ctx context.Context, node int) {
 	for parallel.Sleep(ctx, probeAfter) {
-		if err := e.probeOnce(ctx, node); ctx.Err() == nil {
+		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
+		_, err := e.client.Bytes(bounded, http.MethodGet, e.addresses[node], e.probePath, nil)
+		cancel()
+		if err != nil {
+			err = fmt.Errorf("%s is frozen, cut off or without a quorum", e.addresses[node])
+		}
+		if ctx.Err() == nil {
 			e.tell(ctx, news{node: node, probe: true, err: err})
 		}
 	}
-}
-
-func (e *exchange) excuse(ctx context.Context, node int) {
-	if e.probeOnce(ctx, node) != nil {
-		e.tell(ctx, news{node: node, wasDown: true})
-	}
-}
-
-func (p *peers) probeOnce(ctx context.Context, node int) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	if _, err := p.client.Bytes(ctx, http.MethodGet, p.addresses[node], p.probePath, nil); err != nil {
-		return fmt.Errorf("%s is frozen, cut off or without a quorum", p.addresses[node])
-	}
-	return nil
 }
 
 func (e *exchange) tell(ctx context.Context, n news) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -118,31 +119,37 @@ func TestACallIsNotGivenUpBeforeEveryNodeHasHadIt(t *testing.T) {
 	}
 }
 
-func TestACallThatHealthyNodesKeepDroppingIsGivenUp(t *testing.T) {
-	dropping := func() *fakeNode {
-		probed := make(chan struct{})
-		node := &fakeNode{}
-		node.probe = func(w http.ResponseWriter, r *http.Request) error {
-			select {
-			case probed <- struct{}{}:
-			default:
-			}
+// dropping returns a node that passes its probes, and gives no whole answer to its first calls.
+func dropping(calls int32) *fakeNode {
+	probed := make(chan struct{})
+	node := &fakeNode{}
+	node.probe = func(w http.ResponseWriter, r *http.Request) error {
+		select {
+		case probed <- struct{}{}:
+		default:
+		}
+		return healthy(w, r)
+	}
+	node.call = func(w http.ResponseWriter, r *http.Request) error {
+		if node.calls.Load() > calls {
 			return healthy(w, r)
 		}
-		node.call = func(w http.ResponseWriter, r *http.Request) error {
-			for range 2 { // By the second probe, the caller has heard of the first.
-				select {
-				case <-probed:
-				case <-r.Context().Done():
-				}
+		for range 2 { // By the second probe, the caller has heard of the first.
+			select {
+			case <-probed:
+			case <-r.Context().Done():
 			}
-			_ = healthy(w, r)
-			return context.Canceled
 		}
-		return node
+		_ = healthy(w, r)
+		return context.Canceled
 	}
-	first := dropping()
-	p := serveFakes(t, first, dropping())
+	return node
+}
+
+func TestACallThatHealthyNodesKeepDroppingIsGivenUp(t *testing.T) {
+	t.Parallel()
+	first := dropping(math.MaxInt32)
+	p := serveFakes(t, first, dropping(math.MaxInt32))
 	p.patience = 0
 	ctx, cancel := context.WithCancel(t.Context())
 	defer time.AfterFunc(giveUpAfter, cancel).Stop()
@@ -153,38 +160,8 @@ func TestACallThatHealthyNodesKeepDroppingIsGivenUp(t *testing.T) {
 }
 
 func TestACallOutlastsRestartsOfItsNodes(t *testing.T) {
-	const restarts = 3
-	restarting := func() *fakeNode {
-		var down atomic.Bool
-		probed, node := make(chan struct{}), &fakeNode{}
-		node.probe = func(w http.ResponseWriter, r *http.Request) error {
-			if down.Load() {
-				return fault.Unavailablef("starting")
-			}
-			select {
-			case probed <- struct{}{}:
-			default:
-			}
-			return healthy(w, r)
-		}
-		node.call = func(w http.ResponseWriter, r *http.Request) error {
-			if node.calls.Load() > restarts {
-				return healthy(w, r)
-			}
-			down.Store(false)
-			for range 2 {
-				select {
-				case <-probed:
-				case <-r.Context().Done():
-				}
-			}
-			down.Store(true)
-			_ = healthy(w, r)
-			return context.Canceled
-		}
-		return node
-	}
-	p := serveFakes(t, restarting(), restarting())
+	t.Parallel()
+	p := serveFakes(t, dropping(4), dropping(4))
 	p.patience = 0
 	if _, err := p.call(t.Context(), http.MethodPost, "/call", nil); err != nil {
 		t.Error(err)

@@ -81,14 +81,14 @@ type observation struct {
 	note string
 }
 
-// compareSignals starts again if an amendment replaces the forecast, and then waits for the new one. A refusal
-// would be wrong, since this may be the repeat of a command that was saved. To save, it also waits at first.
+// compareSignals waits for reports that are being computed, and starts again if an amendment replaces them.
+// A refusal would be wrong then, since this may be the repeat of a command that was saved.
 func (a *app) compareSignals(
 	ctx context.Context, svc service.Service, name string, o observation,
 ) (*observe.Comparison, error) {
 	run, err := a.currentRun(ctx, svc, name)
-	for wait := o.save; err == nil; wait = true {
-		result, refusal := a.compareOnce(ctx, svc, run, o, wait)
+	for err == nil {
+		result, refusal := a.compareOnce(ctx, svc, run, o)
 		if fault.KindOf(refusal) != fault.Refused && !errors.Is(refusal, records.ErrChanged) {
 			return result, refusal
 		}
@@ -103,9 +103,9 @@ func (a *app) compareSignals(
 }
 
 func (a *app) compareOnce(
-	ctx context.Context, svc service.Service, run journal.Run, o observation, wait bool,
+	ctx context.Context, svc service.Service, run journal.Run, o observation,
 ) (_ *observe.Comparison, err error) {
-	if wait && run.Pending() {
+	if run.Pending() {
 		run, err = a.await(ctx, svc, run, patience(ctx))
 		if err != nil && (!errors.Is(err, service.ErrStalled) || run.Reported() == 0) {
 			return nil, err

@@ -134,11 +134,7 @@ func TestAWriteStaysWithTheRunThatItsCommandHasRead(t *testing.T) {
 func TestAFindingIsComparedAgainAfterAnAmendment(t *testing.T) {
 	s := amendedMeanwhile(t)
 	must.Have(s.Rehearse(t.Context(), noGo(false)))
-	given := observe.Signals{
-		Log:  must.Have(signals.Parse("log", strings.NewReader("2027-05-21 source 1,2\n"))),
-		Tags: map[string]string{"1": "K1", "2": "K2"},
-	}
-	_, err := quietApp().compareSignals(t.Context(), s, "r", observation{given, true, ""})
+	_, err := quietApp().compareSignals(t.Context(), s, "r", observation{oneSignal(), true, ""})
 	if err != nil || must.Have(s.Run(t.Context(), "r")).Signals == nil {
 		t.Errorf("the finding is not saved: %v", err)
 	}
@@ -162,10 +158,6 @@ func (s *amendedBeforeShares) Shares(ctx context.Context, name string) ([][]byte
 }
 
 func TestSignalsAreComparedAgainIfTheRunChangesWhileItIsRead(t *testing.T) {
-	given := observe.Signals{
-		Log:  must.Have(signals.Parse("log", strings.NewReader("2027-05-21 source 1,2\n"))),
-		Tags: map[string]string{"1": "K1", "2": "K2"},
-	}
 	for _, save := range []bool{false, true} {
 		s := &amendedBeforeShares{Cluster: servicetest.New(), t: t}
 		must.Have(s.Rehearse(t.Context(), service.RehearseRequest{
@@ -173,8 +165,23 @@ func TestSignalsAreComparedAgainIfTheRunChangesWhileItIsRead(t *testing.T) {
 			Population: servicetest.Text("groups: [{name: all, count: 3}]"),
 		}))
 		s.Compute(t, "r")
-		if _, err := quietApp().compareSignals(t.Context(), s, "r", observation{given, save, ""}); err != nil {
+		if _, err := quietApp().compareSignals(t.Context(), s, "r", observation{oneSignal(), save, ""}); err != nil {
 			t.Errorf("saving is %v: %v", save, err)
 		}
+	}
+}
+
+func TestSignalsWaitForReportsThatAreBeingComputed(t *testing.T) {
+	s := &interruptedService{Cluster: servicetest.New(), t: t}
+	must.Have(s.Rehearse(t.Context(), noGo(false)))
+	if _, err := quietApp().compareSignals(t.Context(), s, "r", observation{Signals: oneSignal()}); err != nil {
+		t.Error(err)
+	}
+}
+
+func oneSignal() observe.Signals {
+	return observe.Signals{
+		Log:  must.Have(signals.Parse("log", strings.NewReader("2027-05-21 source 1,2\n"))),
+		Tags: map[string]string{"1": "K1", "2": "K2"},
 	}
 }

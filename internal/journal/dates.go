@@ -26,6 +26,14 @@ func (r Run) calendar() calendar {
 	return dates
 }
 
+// datesBefore is the calendar that a run leaves for an outline. Commands up to format 3 gave it none.
+func (r Run) datesBefore(outline Outline) calendar {
+	if r.Plan == outline.Plan {
+		r.Phases = outline.Phases
+	}
+	return r.calendar()
+}
+
 // withPhases adds those phases to a list whose steps it lacks.
 func withPhases(list, phases []standing) []standing {
 	for _, phase := range phases {
@@ -36,10 +44,10 @@ func withPhases(list, phases []standing) []standing {
 	return list
 }
 
-// noteSetbacks remembers the phases from the current one on that are no go in a run, which may be this one.
-func (b *runRecord) noteSetbacks(in *runRecord) {
+// noteSetbacks remembers the phases from some one on that are no go in a run, which may be this one.
+func (b *runRecord) noteSetbacks(in *runRecord, from int) {
 	decided := in.lastDecided()
-	for _, phase := range in.Phases[b.Saved:] {
+	for _, phase := range in.Phases[from:] {
 		if was := decisionIn(decided, phase.Step); was != "" {
 			b.noteSetback(phase.Step, was, phase.Irreversible)
 		}
@@ -52,8 +60,8 @@ func (b *runRecord) noteSetback(step string, was report.Decision, irreversible b
 
 // leaveDates comes before a run adopts an outline, which may have other dates.
 func (b *runRecord) leaveDates(c Command, outline Outline) {
-	if c.Format > 3 && b.Actual && !maps.Equal(b.calendar(), Run{Phases: outline.Phases}.calendar()) {
-		b.noteSetbacks(b)
+	if c.Format > 3 && b.Actual && !maps.Equal(b.datesBefore(outline), Run{Phases: outline.Phases}.calendar()) {
+		b.noteSetbacks(b, b.Saved)
 	}
 }
 
@@ -68,7 +76,7 @@ func (l *Ledger) followForecast(c Command) {
 		return
 	}
 	if b, forecast := l.run(s.Parent), l.run(s.Name); b != nil && forecast != nil && forecast.Shared == b.Saved {
-		b.noteSetbacks(forecast)
+		b.noteSetbacks(forecast, b.Saved)
 		l.dirty[runPrefix+b.Name] = true
 	}
 }
@@ -91,11 +99,19 @@ func (l *Ledger) recallSetbacks(b *runRecord, c Command) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.runs)) {
 		if s := l.runs[name]; s.Parent == b.Name && s.forecasts() {
-			if forecast := l.run(name); forecast != nil && forecast.Shared == b.Saved {
-				b.noteSetbacks(forecast)
+			if forecast := l.run(name); forecast != nil && forecast.Shared >= b.LastIrreversible() {
+				b.noteSetbacks(forecast, forecast.Shared)
 			}
 		}
 	}
+}
+
+// LastIrreversible returns the phase of the last irreversible step that is saved, or zero.
+func (r Run) LastIrreversible() (phase int) {
+	for phase = r.Saved; phase > 0 && !r.Phases[phase].Irreversible; {
+		phase--
+	}
+	return phase
 }
 
 // on returns the amendment as it stands if the run has these dates. A rehearsal has none.

@@ -172,7 +172,9 @@ func TestDatesThatWereNoGoUnderFormat3CountWithTheNewModel(t *testing.T) {
 		r.sealAll(first)
 		amend := func(day int64, population, model string, exempt bool) journal.Run {
 			o := outline(journal.Inputs{Plan: fmt.Sprint("revoke!@", day), Population: population, Model: model})
-			o.Phases[1].From = time.Unix(day, 0)
+			if r.format > 3 {
+				o.Phases[1].From = time.Unix(day, 0)
+			}
 			must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: o, After: r.run().Position(), Exempt: exempt}}))
 			return r.sealAll(report.Go)
 		}

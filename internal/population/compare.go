@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/keyset"
 )
 
 // A Difference is how a later population differs from an earlier one. Resolvers are matched by id.
@@ -24,7 +25,7 @@ type Difference struct {
 	// LastInstall is the latest install of any resolver that joins, or whose installs or candidates differ, unless
 	// its own evidence is later. It is zero if there is none after the plan's start.
 	LastInstall int64
-	// TakenBack is set if some resolver's evidence has an earlier date than it had.
+	// TakenBack is set if some resolver's evidence is gone, or has an earlier date than it had.
 	TakenBack bool
 	// Profiles and Mends are set if those differ.
 	Profiles, Mends bool
@@ -54,19 +55,15 @@ const (
 )
 
 // Compare finds the Difference between two rosters whose plans have the same start.
-func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
-	return CompareInHindsight(ctx, earlier, later, later)
-}
-
-// CompareInHindsight is Compare, but no evidence outranks an install if a still later roster has taken it back.
-func CompareInHindsight(ctx context.Context, earlier, later, latest *Roster) (Difference, error) {
+// No evidence outranks an install if rosters that came afterwards have taken it back.
+func Compare(ctx context.Context, earlier, later *Roster, afterwards ...*Roster) (Difference, error) {
 	parts := make([]Difference, earlier.Shards())
 	err := parallel.Each(ctx, len(parts), func(i int) error {
 		s, err := earlier.Shard(i)
 		if err != nil {
 			return err
 		}
-		return parts[i].compareShard(s, later, latest)
+		return parts[i].compareShard(s, later, hindsightOf(afterwards))
 	})
 	d := Difference{
 		Profiles: !reflect.DeepEqual(earlier.manifest.Profiles, later.manifest.Profiles),
@@ -80,22 +77,22 @@ func CompareInHindsight(ctx context.Context, earlier, later, latest *Roster) (Di
 	if err != nil || d.Joined == 0 {
 		return d, err
 	}
-	promised, err := lastInstallOfNewcomers(ctx, earlier, later, latest)
+	promised, err := lastInstallOfNewcomers(ctx, earlier, later, afterwards)
 	d.LastInstall = max(d.LastInstall, promised)
 	return d, err
 }
 
-func lastInstallOfNewcomers(ctx context.Context, earlier, later, latest *Roster) (int64, error) {
+func lastInstallOfNewcomers(ctx context.Context, earlier, later *Roster, afterwards []*Roster) (int64, error) {
 	last := make([]int64, later.Shards())
 	err := parallel.Each(ctx, len(last), func(number int) error {
 		s, err := later.Shard(number)
 		if err != nil {
 			return err
 		}
-		known, corrected := finder{roster: earlier}, finder{roster: latest}
+		known, corrected := finder{roster: earlier}, hindsightOf(afterwards)
 		var room Resolver
 		for i := range s.Len() {
-			at, err := s.lastInstall(i, &room, &corrected)
+			at, err := s.lastInstall(i, &room, corrected)
 			if err != nil {
 				return err
 			}
@@ -136,13 +133,12 @@ func (d *Difference) add(part Difference) {
 	d.LastInstall, d.TakenBack = max(d.LastInstall, part.LastInstall), d.TakenBack || part.TakenBack
 }
 
-func (d *Difference) compareShard(s *Shard, later, latest *Roster) error {
+func (d *Difference) compareShard(s *Shard, later *Roster, corrected hindsight) error {
 	was, err := newCellReader(s)
 	if err != nil {
 		return err
 	}
 	is, theirs := new(cellReader), finder{roster: later}
-	corrected := finder{roster: latest}
 	var id []byte
 	var room Resolver
 	for i := range s.Len() {
@@ -153,6 +149,7 @@ func (d *Difference) compareShard(s *Shard, later, latest *Roster) error {
 		}
 		if !stays {
 			users := s.Users(i)
+			d.TakenBack = d.TakenBack || s.observedAt(i, &room) != keyset.Always
 			d.add(Difference{Left: 1, LeftUsers: users, LargestLeaver: string(id), leaverUsers: users})
 			continue
 		}
@@ -173,9 +170,10 @@ func (d *Difference) compareShard(s *Shard, later, latest *Roster) error {
 				unassumed(&was.cells, &is.cells) {
 				d.Unassumed++
 			}
-			d.TakenBack = d.TakenBack || is.observedAt(j, &room) < was.observedAt(i, &room)
+			d.TakenBack = d.TakenBack || is.observedAt(j, &room) < was.observedAt(i, &room) ||
+				differing&(1<<fieldSeenBefore) != 0 && len(is.observations(j)) < len(was.observations(i))
 			if differing&installing != 0 {
-				last, err := is.lastInstall(j, &room, &corrected)
+				last, err := is.lastInstall(j, &room, corrected)
 				if err != nil {
 					return err
 				}
@@ -254,13 +252,13 @@ func (r *cellReader) addsOneObservation(j int, earlier *cellReader, i int) bool 
 }
 
 // observations returns those of the i-th resolver that say anything, in order.
-func (r *cellReader) observations(i int) []Observation {
-	d := r.drawing(i, r.key(i))
+func (s *Shard) observations(i int) []Observation {
+	d := s.drawing(i, s.key(i))
 	var b Behaviour
 	d.settings(&b)
 	d.seenBefore(&b, false)
 	return slices.DeleteFunc(append(b.SeenBefore, b.Observation(len(b.SeenBefore))), func(o Observation) bool {
-		return !o.Observed && !o.HasLearned && o.Anchors == r.roster.timeline.InitialSigners
+		return !o.Observed && !o.HasLearned && o.Anchors == s.roster.timeline.InitialSigners
 	})
 }
 
@@ -270,8 +268,8 @@ func (r *cellReader) statedDate(i int) int64 {
 }
 
 // lastInstall returns the i-th resolver's last install after the plan's start, or zero.
-// One before its evidence does not count, unless the finder's roster has taken that back.
-func (s *Shard) lastInstall(i int, room *Resolver, corrected *finder) (last int64, _ error) {
+// One before its evidence does not count, unless that has been taken back to before it.
+func (s *Shard) lastInstall(i int, room *Resolver, corrected hindsight) (last int64, _ error) {
 	d := s.drawing(i, 0)
 	if d.recipe[fieldInstalls]|d.recipe[fieldCandidates] == 0 {
 		return 0, nil
@@ -286,8 +284,8 @@ func (s *Shard) lastInstall(i int, room *Resolver, corrected *finder) (last int6
 	if last == 0 || last > observed {
 		return last, nil
 	}
-	j, stays, err := corrected.find(string(s.AppendID(nil, i)))
-	if err != nil || !stays || corrected.observedAt(j, room) >= observed {
+	upheld, err := corrected.upholds(string(s.AppendID(nil, i)), keyset.Span{From: last, To: observed + 1}, room)
+	if upheld || err != nil {
 		return 0, err
 	}
 	return last, nil

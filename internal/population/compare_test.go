@@ -27,7 +27,7 @@ func TestInventoriesAreComparedByID(t *testing.T) {
 	const header = "id,users,anchors,observed_at,seen_before\n"
 	r := rand.New(rand.NewPCG(1, 2))
 	var earlier, later strings.Builder
-	want := population.Difference{Fields: []string{"users", "anchors"}}
+	want := population.Difference{Fields: []string{"users", "anchors"}, TakenBack: true}
 	most := 0
 	for i := range 3 * population.ShardSize {
 		id, users := fmt.Sprintf("r%05d", i), 1+r.IntN(1000)

@@ -2,6 +2,7 @@ package population
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -17,6 +18,21 @@ type Evidence struct {
 // ObservedAfter finds the first resolver whose evidence is dated after some second,
 // and is dated no earlier than that evidence in any of some later rosters. It returns nil if there is none.
 func (r *Roster) ObservedAfter(ctx context.Context, second int64, later []*Roster) (*Evidence, error) {
+	return r.findEvidence(ctx, second, later, func(at int64) keyset.Span { return keyset.Span{From: at, To: keyset.Never} })
+}
+
+// ObservedSince reports whether some evidence is dated at a second or after it, also as later rosters have corrected it.
+func (r *Roster) ObservedSince(ctx context.Context, second int64, later []*Roster) (bool, error) {
+	found, err := r.findEvidence(ctx, second-1, later, func(at int64) keyset.Span {
+		return keyset.Span{From: second, To: at + 1}
+	})
+	return found != nil, err
+}
+
+// findEvidence finds the first from after some second that later rosters uphold, within a span that depends on its date.
+func (r *Roster) findEvidence(
+	ctx context.Context, second int64, later []*Roster, within func(at int64) keyset.Span,
+) (*Evidence, error) {
 	found := make([]*Evidence, r.Shards())
 	var foundIn atomic.Int64 // The shards after that one need not be read.
 	foundIn.Store(int64(len(found)))
@@ -26,7 +42,7 @@ func (r *Roster) ObservedAfter(ctx context.Context, second int64, later []*Roste
 		}
 		s, err := r.Shard(i)
 		if err == nil {
-			found[i], err = s.observedAfter(second, later)
+			found[i], err = s.findEvidence(second, hindsightOf(later), within)
 		}
 		if found[i] != nil {
 			foundIn.Store(int64(i))
@@ -41,30 +57,49 @@ func (r *Roster) ObservedAfter(ctx context.Context, second int64, later []*Roste
 	return nil, err
 }
 
-func (s *Shard) observedAfter(second int64, later []*Roster) (*Evidence, error) {
-	finders := make([]finder, len(later))
-	for k, roster := range later {
-		finders[k].roster = roster
-	}
+func (s *Shard) findEvidence(second int64, later hindsight, within func(int64) keyset.Span) (*Evidence, error) {
 	var room Resolver
 	for i := range s.Len() {
-		at := s.observedAt(i, &room)
-		if at <= second {
-			continue
-		}
-		id, upheld := string(s.AppendID(nil, i)), true
-		for k := 0; upheld && k < len(finders); k++ {
-			j, stays, err := finders[k].find(id)
+		if at := s.observedAt(i, &room); at > second {
+			id := string(s.AppendID(nil, i))
+			upheld, err := later.upholds(id, within(at), &room)
 			if err != nil {
 				return nil, err
 			}
-			upheld = stays && finders[k].observedAt(j, &room) >= at
-		}
-		if upheld {
-			return &Evidence{id, at}, nil
+			if upheld {
+				return &Evidence{id, at}, nil
+			}
 		}
 	}
 	return nil, nil
+}
+
+// hindsight is the rosters that came after some evidence.
+type hindsight []finder
+
+func hindsightOf(later []*Roster) hindsight {
+	finders := make(hindsight, len(later))
+	for k, roster := range later {
+		finders[k].roster = roster
+	}
+	return finders
+}
+
+// upholds reports whether a resolver may, by each of them, have been seen within a span. A newer observation says
+// nothing against that, unless it comes with a list of the earlier ones.
+func (h hindsight) upholds(id string, span keyset.Span, room *Resolver) (bool, error) {
+	for k := range h {
+		i, stays, err := h[k].find(id)
+		if err != nil || !stays {
+			return false, err
+		}
+		at, inSpan := h[k].observedAt(i, room), func(o Observation) bool { return span.Contains(o.At) }
+		listed := at >= span.To && h[k].drawing(i, 0).recipe[fieldSeenBefore] != 0
+		if at < span.From || listed && !slices.ContainsFunc(h[k].observations(i), inSpan) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // observedAt returns the date of the i-th resolver's evidence, or keyset.Always if it has none.

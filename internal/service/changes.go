@@ -64,7 +64,7 @@ func (l *Local) compareResolvers(
 	if hash == run.Population {
 		return difference, false, nil
 	}
-	c := change{saved, after, after, run.Saved}
+	c := change{[]draft{saved, after}, run.Saved}
 	difference, promised, err = l.compareOnSeeds(ctx, run, c)
 	if err != nil || !run.Actual {
 		return difference, false, err
@@ -85,11 +85,11 @@ func (l *Local) compareResolvers(
 }
 
 func (l *Local) checkNewMends(ctx context.Context, run journal.Run, c change) error {
-	earlier, later, err := l.rostersOf(ctx, c, run.Seed)
+	rosters, err := l.rostersOf(ctx, c, run.Seed)
 	if err != nil {
 		return err
 	}
-	present, err := earlier.LastObserved()
+	present, err := rosters[0].LastObserved()
 	if err != nil {
 		return err
 	}
@@ -101,9 +101,9 @@ func (l *Local) checkNewMends(ctx context.Context, run journal.Run, c change) er
 		return err
 	}
 	if last := history.LastSignals(); !last.IsZero() {
-		present = max(present, last.Unix()-c.before.plan.Start.Unix())
+		present = max(present, last.Unix()-c.drafts[0].plan.Start.Unix())
 	}
-	return later.CheckNewMends(c.before.manifest, present)
+	return rosters[1].CheckNewMends(c.drafts[0].manifest, present)
 }
 
 // ungated words the irreversible actions that only the earlier plan has, such as "revoke K1".

@@ -138,10 +138,18 @@ func TestACorrectedDateUncoversThePromiseThatItHid(t *testing.T) {
 		updates              []string
 		promised             bool
 	}{
-		"a step":              {35, 10, []string{promise}, true},
-		"a step, by a little": {35, 33, []string{promise}, false},
-		"another's evidence":  {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,12d,\n"}, true},
-		"its own evidence":    {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,12d,\n"}, true},
+		"a step":               {35, 10, []string{promise}, true},
+		"a step, by a little":  {35, 33, []string{promise}, false},
+		"another's evidence":   {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,12d,\n"}, true},
+		"its own evidence":     {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,12d,\n"}, true},
+		"that, by a little":    {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,33d,\n"}, false},
+		"its own, by a little": {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,33d,\n"}, false},
+		"two rows in turn": {10, 10, []string{
+			"host,,K1,35d,\nnew,1,K1,35d,\n", promise, "host,,K1,12d,\n", "host,,K1,40d,\n", "new,,K1,12d,\n",
+		}, true},
+		"struck from seen_before": {
+			10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,40d,\n", "id,seen_before\nhost,none\n"}, true,
+		},
 		"after newer evidence": {
 			10, 10, []string{"host,,K1,35d,\n", promise, "new,1,K1,40d,\n", "host,,K1,12d,\n"}, true,
 		},
@@ -156,7 +164,10 @@ func TestACorrectedDateUncoversThePromiseThatItHid(t *testing.T) {
 		}))
 		run := must.Have(cluster.Step(t.Context(), performed("publish", c.published)))
 		for _, rows := range c.updates {
-			run = must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Update: text(header + rows)}))
+			if !strings.HasPrefix(rows, "id,") {
+				rows = header + rows
+			}
+			run = must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Update: text(rows)}))
 		}
 		if c.corrected != c.published {
 			correction := performed("publish", c.corrected)

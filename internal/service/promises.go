@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -20,21 +21,21 @@ func (l *Local) addMissedPromises(ctx context.Context, run journal.Run, latest d
 	if err != nil {
 		return err
 	}
+	// The amendments are taken from the last to the first, so that those which follow each are at hand.
 	var found phrases
-	since := run.Saved
-	for since > 0 && !run.Phases[since].Irreversible {
-		since--
-	}
-	steps := 0
-	for i, entry := range history.Entries[1:] {
-		before := history.Entries[i]
+	c := change{[]draft{latest}, run.Saved}
+	for i, entry := range slices.Backward(history.Entries) {
 		if entry.Kind == journal.KindStep {
-			steps++
+			c.steps--
 		}
-		if steps < since || entry.Population == before.Population {
+		if i == 0 || c.steps < run.LastIrreversible() {
+			break
+		}
+		before := history.Entries[i-1]
+		if entry.Population == before.Population {
 			continue
 		}
-		date, err := l.promiseOf(ctx, run, journal.Position{Inputs: before.Inputs, Saved: steps}, entry.Inputs, latest)
+		date, err := l.promiseOf(ctx, run, &c, before.Inputs, entry.Inputs)
 		if err != nil && !savesNothing(err) {
 			return err
 		}
@@ -42,33 +43,41 @@ func (l *Local) addMissedPromises(ctx context.Context, run journal.Run, latest d
 		found.add(err != nil, "may have promised installs in entry %d, whose population cannot be compared", entry.Seq)
 		found.add(date != "", promisedInstalls, date)
 	}
+	slices.Reverse(found)
 	amend.Promises, amend.Loosens = amend.Promises || len(found) > 0, append(amend.Loosens, found...)
 	return nil
 }
 
-// promiseOf returns the date of the last install that new inputs brought to a run, if that was still to come.
+// promiseOf returns the date of the last install that an amendment brought, if that was still to come.
+// The change has the drafts that followed, and gains the amendment's own.
 func (l *Local) promiseOf(
-	ctx context.Context, run journal.Run, at journal.Position, next journal.Inputs, latest draft,
-) (date string, err error) {
-	c := change{latest: latest, steps: at.Saved}
-	c.before, err = l.savedDraft(ctx, at.Inputs)
-	if err == nil {
-		c.after, err = l.savedDraft(ctx, next)
-	}
+	ctx context.Context, run journal.Run, later *change, from, to journal.Inputs,
+) (date string, _ error) {
+	before, err := l.savedDraft(ctx, from)
 	if err != nil {
 		return "", err
 	}
-	difference, promised, err := l.compareOnSeeds(ctx, run, c)
-	if err != nil || !promised {
+	after, err := l.savedDraft(ctx, to)
+	if err != nil {
 		return "", err
 	}
-	return latest.plan.Date(difference.LastInstall), nil
+	c := change{slices.Concat([]draft{before, after}, later.drafts), later.steps}
+	difference, promised, err := l.compareOnSeeds(ctx, run, c)
+	if err != nil {
+		return "", err
+	}
+	later.drafts = c.drafts[1:]
+	if promised {
+		date = before.plan.Date(difference.LastInstall)
+	}
+	return date, nil
 }
 
-// A change is an amendment that came after some steps. The latest draft shows which of its dates were wrong.
+// A change is an amendment that came after some steps. Its drafts are the one before it, its own, and those that have
+// followed, which show which of its dates were wrong.
 type change struct {
-	before, after, latest draft
-	steps                 int
+	drafts []draft
+	steps  int
 }
 
 // performed returns the date of the last of those steps, or zero.
@@ -76,7 +85,7 @@ func (c change) performed() int64 {
 	if c.steps == 0 {
 		return 0
 	}
-	return min(c.before.plan.Steps[c.steps-1].At, c.latest.plan.Steps[c.steps-1].At)
+	return min(c.drafts[0].plan.Steps[c.steps-1].At, c.drafts[len(c.drafts)-1].plan.Steps[c.steps-1].At)
 }
 
 // compareOnSeeds returns a change's difference on a run's own seed. For a real rollover, its last install is that of
@@ -100,28 +109,27 @@ func (l *Local) compareOnSeeds(
 
 // compareOn does so for one seed. An install was past if a step, or evidence that still stands, was no earlier.
 func (l *Local) compareOn(ctx context.Context, c change, seed uint64) (_ population.Difference, promised bool, _ error) {
-	earlier, later, err := l.rostersOf(ctx, c, seed)
-	latest := later
-	if err == nil && c.latest.manifest != c.after.manifest {
-		latest, err = c.latest.roster(l.chunks(ctx, c.latest), seed)
-	}
+	rosters, err := l.rostersOf(ctx, c, seed)
 	if err != nil {
 		return population.Difference{}, false, err
 	}
-	difference, err := population.CompareInHindsight(ctx, earlier, later, latest)
+	difference, err := population.Compare(ctx, rosters[0], rosters[1], rosters[2:]...)
 	if err != nil || difference.LastInstall <= c.performed() {
 		return difference, false, err
 	}
-	since, err := earlier.ObservedAfter(ctx, difference.LastInstall-1, []*population.Roster{latest})
-	return difference, since == nil, err
+	past, err := rosters[0].ObservedSince(ctx, difference.LastInstall, rosters[1:])
+	return difference, !past, err
 }
 
-func (l *Local) rostersOf(ctx context.Context, c change, seed uint64) (earlier, later *population.Roster, err error) {
-	earlier, err = c.before.roster(l.chunks(ctx, c.before), seed)
-	if err == nil {
-		later, err = c.after.roster(l.chunks(ctx, c.after), seed)
+func (l *Local) rostersOf(ctx context.Context, c change, seed uint64) (rosters []*population.Roster, _ error) {
+	for _, d := range c.drafts {
+		roster, err := d.roster(l.chunks(ctx, d), seed)
+		if err != nil {
+			return nil, err
+		}
+		rosters = append(rosters, roster)
 	}
-	return earlier, later, err
+	return rosters, nil
 }
 
 func (l *Local) savedRoster(ctx context.Context, inputs journal.Inputs) (draft, *population.Roster, error) {

@@ -6,10 +6,10 @@ Found by: a tester (operator's tools).
 
 **Cause.** Whether an install is a promise was decided once, when it was entered.
 
-**Fix.** A correction, or an amendment that takes any row's date back, goes through the amendments since the last irreversible step again. An install was past only if a step, as it is now dated, or evidence of that time which still stands, was no earlier.
+**Fix.** A correction, or an amendment that takes back or drops any evidence, goes through the amendments since the last irreversible step again. An install was past only if a step, or evidence of that time, is no earlier than it, as every later amendment has dated them.
 
 **Test.** `TestACorrectedDateUncoversThePromiseThatItHid`.
 
-**What failed.** The first fix lowered the old present to the run's latest evidence, and looked again only when that fell. A tester of it hid the promise with true evidence that came in between. It also took an install of the first inventory for a promise.
+**What failed.** The first fix lowered the old present to the run's latest evidence, and looked again only when that fell. A tester hid the promise with true evidence that came in between. The second let corrected evidence show nothing, and dropped the test's case against that. A tester then made a promise of a past install by correcting a date by one day, and hid another by dropping the row. If a wrong date is replaced by one that is also after the install, it counts as that observation's date, since nothing tells it from a newer one.
 
-**Cost.** Such a write compares each pair of those populations again. Evidence that is taken back shows nothing, even if its new date is also after the install.
+**Cost.** Such a write compares each pair of those populations again. The evidence of a resolver that is dropped shows nothing.

@@ -10,6 +10,6 @@ Found by: a tester (clients and connectors). It was in d138f83.
 
 **Test.** `TestAnExceptedCauseHidesNoOther`.
 
-**What else was tried.** Calling such a resolver `unknown` needs no new state, but it is known to fail.
+**What else was tried.** Calling such a resolver `unknown` needs no new state, but it is known to fail. The first fix spared every `forward_first` client, and a tester pointed out that Unbound falls back only after 11 minutes.
 
 **Cost.** Within model 4. Such clients of a systemd-resolved now leave a phase `undecided`, as its validating clients do.

@@ -12,6 +12,6 @@ Found by: a tester (operator's tools). Both were in d138f83.
 
 **What else was tried.** Leaving such a key out of the finding's `keys` needs no new field, but a log could then have no finding to save. That no signals short of a range's top should lift a lag would have shut the gate for good on any fleet with a few opaque resolvers, so this holds only where most are in doubt.
 
-**A tester of the fix found** that a long log with daily noise still had a lucky day that lifted the lag, and that naming one more key could too. A day is now inconclusive if a later one of its log is, and its test no longer depends on the keys. A partial last day also kept 28 good ones from lifting a lag, so the last full day is saved with it. An inconclusive last day still lifts nothing, as it would lag in a log of its own.
+**A tester of the fix found** that a long log with daily noise still had a lucky day that lifted the lag, and that naming one more key could too. The last finding with enough sources now decides, and a day's test no longer depends on the keys. (Letting a later day of the same log spoil an earlier one failed both ways: a lucky day that was saved at once stayed, and 20 sources undid 28,000.) A partial last day also kept 28 good ones from lifting a lag, so the last full day is saved with it. An inconclusive last day still lifts nothing, as it would lag in a log of its own.
 
 **Cost.** A finding has a new field, within log format 4. About one healthy day in a hundred is inconclusive.

@@ -6,8 +6,8 @@ Found by: a tester (core).
 
 **Cause.** It started again only after a refusal, and only with `--save`.
 
-**Fix.** It starts again whenever an amendment has overtaken it, and then waits for the new reports.
+**Fix.** It starts again whenever an amendment has overtaken it, and waits for reports that are being computed. At first it did not wait without `--save`, and a tester then got exit 2, which blamed the log.
 
-**Test.** `TestSignalsAreComparedAgainIfTheRunChangesWhileItIsRead`.
+**Tests.** `TestSignalsAreComparedAgainIfTheRunChangesWhileItIsRead`, `TestSignalsWaitForReportsThatAreBeingComputed`.
 
-**Cost.** None.
+**Cost.** Without `--save` it no longer answers from the part of a run that is ready.

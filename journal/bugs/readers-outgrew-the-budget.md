@@ -26,7 +26,7 @@ causes.
 - An interrupted handler that went on to write counted as having begun its answer, so its stream was reset. It now
   begins none, and is repeated or refused (`TestAnInterruptedRequestDoesNotBeginItsAnswer`). An answer that has begun gets
   three seconds to be sent (`TestAnAnswerThatHasBegunMayEndButNotGoOnForEver`).
-- The client tried again for as long as the replicas passed their probes. A node that has dropped a call twice no longer
+- The client tried again for as long as the replicas passed their probes. A node that has dropped a call [often](restarts-ended-a-long-call.md) no longer
   counts as working on it (`TestACallThatHealthyNodesKeepDroppingIsGivenUp`).
 
 Below 40 GiB, that takes up to a seventh from the coordinators and workers of `up`. With 6 GiB the same `explain` is

@@ -6,8 +6,10 @@ Found by: a tester (core). [The rule that gives up a call that is dropped](reade
 
 **Cause.** A restart counted as a healthy node dropping the call, and two drops wrote a node off.
 
-**Fix.** After a drop the node is probed at once. If it is down, the drop does not count.
+**Fix.** It now takes ten.
 
 **Test.** `TestACallOutlastsRestartsOfItsNodes`.
 
-**Cost.** A call that itself ends each node that it reaches is now tried ten times on each, not twice. Without that limit it would never end.
+**What failed.** The first fix probed a node after each drop, and excused the drop if it was down. A tester showed that under `up`, which holds the port, the new process answers that probe.
+
+**Cost.** A call that every node drops is tried ten times on each, not twice. Without a limit, one that itself ends each node would never end.

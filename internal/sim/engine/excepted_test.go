@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -30,11 +31,16 @@ steps: [{id: publish, at: 10d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]`
 		{opaque, "upstream: cache, validation: permissive, anchors: [other]", report.Undecided},
 		{opaque, off + ", updates: opaque, candidates: [{tcp: true}, {tcp: false}]", report.Undecided},
 		{"updates: manual, anchors: [A, B], observed_at: 70d", off, report.Undecided},
+		{opaque, off + ", software: unbound, forward_first: true", report.Undecided},
+		{opaque, off + ", software: bind, forward_first: true", report.Go},
 		{opaque, `validation: "off"`, report.Go},
 		{opaque, `validation: "off", loss: 100%`, report.NoGo},
 	} {
+		if !strings.Contains(c.client, "software") {
+			c.client += ", software: dnsmasq"
+		}
 		text := fmt.Sprintf("groups: [{name: cache, count: 1, users: 0, software: unbound, %s},"+
-			" {name: home, count: 9, software: dnsmasq, %s}]", c.cache, c.client)
+			" {name: home, count: 9, %s}]", c.cache, c.client)
 		people := must.Have(population.Parse("population.yaml", []byte(text)))
 		if got := run(t, newJob(t, p, people, 1))[2].Decision; got != c.want {
 			t.Errorf("%s: the decision is %s, want %s", text, got, c.want)

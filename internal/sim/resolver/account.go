@@ -24,7 +24,8 @@ type Standing struct {
 // Standing returns the resolver's after its last event.
 func (r *Resolver) Standing() Standing {
 	cause, f := r.failure(), &r.forwarding
-	doubted := (f.mayMiss || f.doubt == SlowCache) && !r.behaviour.ForwardFirst && !r.life.crashed
+	depends := !r.behaviour.ForwardFirst || r.profile.FallsBackAfter > 0
+	doubted := (f.mayMiss || f.doubt == SlowCache) && depends && !r.life.crashed
 	return Standing{cause, doubted && cause.IsFailure()}
 }
 

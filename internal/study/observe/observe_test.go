@@ -229,6 +229,7 @@ func TestOnlyBetterNewsLiftsALag(t *testing.T) {
 		"a longer log":                {sure, days(194), false},
 		"a lucky day":                 {sure, lucky, false},
 		"a partial last day":          {sure, days(200) + "2027-05-31 source-0 1,2\n", true},
+		"a bad morning":               {sure, days(200) + "2027-05-31 source-0 1\n", true},
 		"a better log":                {sure, days(200), true},
 		"a wider forecast":            {doubtful, day("2027-05-16", 100), false},
 		"the top of a wider forecast": {doubtful, day("2027-05-16", 200), true},
@@ -236,6 +237,18 @@ func TestOnlyBetterNewsLiftsALag(t *testing.T) {
 		news := must.Have(compareWith(t, servicetest.Plan, c.population, c.log)).Signals
 		if !lag.Lags() || news.Lags() || report.Standing([]report.Signals{*lag, *news}).Lags() == c.lifts {
 			t.Errorf("%s: %s, and then %s", name, lag, news)
+		}
+	}
+}
+
+func TestAnInconclusiveDayTakesBackALuckyOne(t *testing.T) {
+	var log string
+	var saved []report.Signals
+	for i, withK2 := range []int{194, 200, 194, 194, 194, 194, 194, 194, 200} {
+		log += day(fmt.Sprint("2027-05-", 15+i), withK2)
+		saved = append(saved, *must.Have(compareWith(t, servicetest.Plan, "groups: [{name: all, count: 500}]", log)).Signals)
+		if standing := report.Standing(saved); standing.Lags() != (withK2 < 200) {
+			t.Errorf("after %d days, %s", i+1, standing)
 		}
 	}
 }

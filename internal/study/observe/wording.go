@@ -34,8 +34,7 @@ func (c *Comparison) Finding() string {
 // standing returns how the signals stand against the forecast after the last day, or nil if no day was compared.
 func (c *Comparison) standing() *report.Signals {
 	var findings []report.Signals
-	open := map[string]bool{} // A long log has lucky days, so one is no good news if a later one is inconclusive.
-	for _, day := range slices.Backward(c.Days) {
+	for _, day := range c.Days {
 		if day.Sources == 0 || day.Resolvers == 0 {
 			continue
 		}
@@ -43,14 +42,12 @@ func (c *Comparison) standing() *report.Signals {
 		for _, share := range day.Keys {
 			if share.Parts == Below {
 				found.Lagging = append(found.Lagging, share.Key)
-			} else if open[share.Key] || !day.clears(share) {
-				open[share.Key] = true
+			} else if !day.clears(share) {
 				found.Inconclusive = append(found.Inconclusive, share.Key)
 			}
 		}
 		findings = append(findings, found)
 	}
-	slices.Reverse(findings)
 	return report.Summarize(findings)
 }
 
