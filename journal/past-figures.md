@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-[The last section](#release-76e6ec1-against-010) is for release 76e6ec1. The other runs were made with model 1, whose engine has since been replaced. [The manual](../docs/evidence.md) has the present figures.
+The last sections are for the releases [76e6ec1](#release-76e6ec1-against-010) and [d138f83](#release-d138f83). The other runs were made with model 1, whose engine has since been replaced. [The manual](../docs/evidence.md) has the present figures.
 
 On 32 cores, the example's 2 million resolvers go through two years in 1.8 to 2.5 s, against a target of 3 s.
 Of 27 uneven cases, 18 always took less than their target of 10 s, and five had runs of over 20 s. [Each miss](#misses) has its cause below.
@@ -242,10 +242,136 @@ The 34 rows of `cases`, `variations` and `slow-inputs` ran once each. The median
 The slowest are `bad-clocks` (over 30 s), `early-switch` (over 25 s), `expired-copies` (28 s) and `capacity-hundredth` (22 s): **time follows how often resolvers fail and recover**.
 Short TTLs with frequent bursts are slow too, as one core solves each second of them. Five `random` cases took 5, 8, 11, 15 and over 60 s.
 
-## Between 76e6ec1 and this release
+## Between 76e6ec1 and d138f83
 
 At e71a9d3, the medians of three runs in turn with 76e6ec1 were 1.86 s against 2.53 for `halvard`, 10.3 against 16.9 for `cold-2-cores`, 10.1 against 21.9 for `twenty-million`, 4.20 against 4.33 for `rehearse-inventory` and 2.65 against 3.79 for `giant-caches`. `nightly` took 2.04 s, and 76e6ec1 was given up at 20.
 Two rows were slower, in one run each: `ttl-5m` was given up at 12 s against 4.89 s, and `minute-ttl-tenth` took 12.0 s against 7.91 s.
 
 At 246a39b, once each, `recurring` took 6.77 s, `early-switch` 9.77, `capacity-hundredth` 11.9 and `bad-clocks` 19.3. At 2d3510b, `remedy` took 37.0 s, `sensitivity` 31.9 and `backout` 27.7.
 The 50 workloads from `random-101` had a median of 7.1 s at 246a39b. Nineteen were given up at 12 s, against 27 in 76e6ec1, and two were slower. In the rest, the serial step had a median of 0.44 s and took 5.23 s at worst.
+
+## Release d138f83
+
+Its model is model 3. The method is that of [the manual](../docs/evidence.md#speed).
+
+### Model 3 beside release 76e6ec1
+
+This table is for commit a8cb44f, before the last corrections to the load check. Core-seconds are medians, and memory is the most of any run.
+
+| Row | Model 3 | 76e6ec1 | Speed-up of the median | Core-seconds, now and before | GiB, now and before |
+|---|---|---|--:|--:|--:|
+| `halvard` | 1.41, 1.38, 1.25 | 2.80, 2.37, 2.19 | 1.7 | 25, 51 | 1.4, 1.4 |
+| `cold-2-cores`: the same without a cluster, on two cores | 7.16, 7.14, 6.98 | 17.7, 16.6, 16.7 | 2.3 | 14, 33 | 0.2, 0.2 |
+| `twenty-million` | 6.59, 6.60, 5.79 | 23.6, 19.9, 17.8 | 3.0 | 177, 521 | 5.2, 7.1 |
+| `rehearse-inventory`: 2 million rows | 3.45, 3.52, 3.60 | 4.28, 4.61, 4.12 | 1.2 | 57, 79 | 2.9, 3.0 |
+| `six-years`: 64 steps, with back-outs | 8.67, 8.43, 8.06 | 14.8, 13.8, 12.9 | 1.6 | 191, 332 | 3.2, 5.4 |
+| `giant-caches`: a tree of forwarders | 1.46, 1.50, 1.61 | 3.51, 3.37, 2.82 | 2.2 | 37, 84 | 1.2, 1.1 |
+| `recurring` | 4.65, 4.65, 4.59 | 10.5, 9.66, 8.75 | 2.1 | 108, 216 | 2.7, 3.6 |
+| `early-switch` | 7.39, 7.23, 6.54 | 24.2, 22.1, 20.2 | 3.1 | 176, 483 | 8.3, 12.2 |
+| `capacity-hundredth` | 8.11, 7.22, 7.39 | 21.5, 19.7, 19.1 | 2.7 | 187, 496 | 7.7, 10.8 |
+| `bad-clocks` | 16.9, 16.5, 16.9 | 34.4, 32.0, 28.4 | 1.9 | 393, 610 | 9.3, 10.6 |
+| `expired-copies` | 40.1, 38.2, 28.7 | 35.8, 31.0, 25.6 | **0.8** | 1,086, 897 | 4.8, 4.7 |
+| `sensitivity`, on `halvard` with limits | 18.2, 17.1, 16.8 | Given up at 45 | Over 2.6 | 476 | 4.7 |
+| `remedy`, on the same | 38.0, 38.6, 26.7 | Given up at 45 | Over 1.1 | 829 | 4.4 |
+| `backout`, on 64 steps | 18.7, 17.1, 17.1 | 24.0, 24.0, 18.7 | 1.4 | 515, 704 | 3.4, 4.3 |
+| `sweep` with `-seeds 1`: 50 dates | 34.1, 33.0, 31.7 | 88.4, 88.8, 77.0 | 2.7 | 1,024, 2,462 | 4.6, 4.6 |
+
+Four of those rows ran again after the corrections, at 97c1154 on another machine.
+
+| Row | Model 3 | 76e6ec1 | Speed-up of the median |
+|---|---|---|--:|
+| `halvard` | 1.18, 1.26, 1.24 | 2.09, 2.20, 2.09 | 1.7 |
+| `cold-2-cores` | 8.77, 6.99, 5.95 | 16.5, 13.9, 13.8 | 2.0 |
+| `recurring` | 4.02, 4.44, 4.11 | 8.98, 8.53, 8.42 | 2.1 |
+| `sensitivity` | 15.4, 16.9, 15.4 | | |
+
+For `twenty-million`, the leader read 24, 21 and 19 MB in all, against 111, 115 and 126 MB.
+
+The rows below ran once each at d90161b, and the last five lines at 97c1154. The host was busy while 76e6ec1 ran the six from `minute-ttl` to `lossy-forwarders`, so those overstate the gain.
+
+| Row | Model 3 | 76e6ec1 | Row | Model 3 | 76e6ec1 |
+|---|--:|--:|---|--:|--:|
+| `ttl-5m` | 3.65 | 6.34 | `starved-alone` | 1.47 | 2.18 |
+| `minute-ttl-tenth` | 7.96 | 8.32 | `starved-spill` | 1.67 | 2.44 |
+| `ttl-30m` | 2.99 | 13.6 | `echoing-storm` | 2.05 | 2.61 |
+| `lossy-chain` | 9.50 | 10.4 | `all-rules` | 6.49 | 9.27 |
+| `hovering-retries` | 1.80 | 2.41 | `ttl-1h` | 1.64 | 2.50 |
+| `stranded-tenth` | 8.70 | 19.3 | `short-signatures` | 13.1 | 14.5 |
+| `minute-ttl` | 4.24 | 4.36 | `fortnightly-zsk` | 5.03 | 5.73 |
+| `stranded` | 3.09 | 7.01 | `capacity-tenth` | 2.56 | 5.78 |
+| `short-ttl` | 6.69 | 13.1 | `islands-tcp-5` | 1.36 | 2.36 |
+| `many-steps` | 6.60 | 13.4 | `islands-udp-20` | 1.59 | 2.36 |
+| `daily-restarts` | 2.41 | 9.99 | `north-out` | 1.90 | 2.68 |
+| `lossy-forwarders` | 6.35 | 10.4 | `all-sites-out` | 2.93 | 3.42 |
+| `lossy` | 1.26 | 2.05 | `diff` | 2.03 | 2.28 |
+| `two-hour-containers` | 1.63 | 9.33 | `owners` | 1.94 | 2.32 |
+| `monthly-storm` | 2.87 | 4.63 | `at-risk` | **3.15** | 2.78 |
+| `weekly-storm` | 1.69 | 2.57 | `import` | **3.13** | 2.35 |
+| `nightly-storm` | 1.59 | 3.27 | `export-csv` | **1.42** | 1.06 |
+
+`recurring-leader-lost` crashes the leading coordinator midway. In three runs at that commit, the wait was no longer than without the crash.
+The other rows were not compared, among them the other exports, `recurring-tenfold`, the other faults and `during-sweep`.
+
+### Model 3 beside release 0.1.0
+
+This table is for commit 456d97b. `nightly` has a TTL of an hour and nightly restarts, and its variations have other TTLs.
+
+| Row | Model 3 | 0.1.0 | Speed-up of the median | GiB, now and before |
+|---|---|---|--:|--:|
+| `halvard` | 1.53, 1.50, 1.48 | 2.84, 2.20, 2.25 | 1.5 | 1.4, 3.1 |
+| `nightly` | 1.36, 1.31, 1.29 | 10.0, 6.40, 5.45 | 4.9 | 1.0, 5.1 |
+| `nightly-5m` | 1.35, 1.21, 1.37 | Given up at 30 | Over 22 | 1.0, 33.1 |
+| `nightly-15m` | 1.19, 1.19, 1.20 | 16.0, 15.4, 15.4 | 13 | 1.0, 14.0 |
+| `nightly-30m` | 1.60, 1.49, 1.54 | 14.0, 12.7, 12.2 | 8.2 | 1.1, 14.6 |
+| `nightly-2h` | 1.42, 1.31, 1.34 | 6.24, 6.43, 5.90 | 4.7 | 1.0, 5.1 |
+| `cold-nightly`: without a cluster | 1.39, 1.38, 1.33 | | | 0.3 |
+
+Without a cluster (`cold`), `halvard` took 1.92, 1.72 and 1.60 s at 4af0d6c. The first end-to-end rehearsal, cdd7655, took 19.7, 17.7 and 18.0 s, which is ten times as long.
+
+### Random workloads
+
+The engine was not tuned to the 50 workloads from `random-201`. They ran once each at 580d29a, with `-limit 20s`.
+
+| | Model 3 | 76e6ec1 |
+|---|--:|--:|
+| The median wait | 6.4 s | Over 20 s |
+| Finished within 10 s | 29 | 21 |
+| Given up at 20 s | **18** | 26 |
+
+For the 24 that both finished, the median speed-up was 2.0.
+The serial step, which is the time between the two passes, had a median of 0.42 s. It was over 2 s in eleven workloads, and at worst 19.6 s. All eleven were given up, and for such a run the figure is rough: the limit may cut the step short, or the log may not show where it began.
+In the 32 that finished, its median was 0.28 s and its worst 1.37 s. `random-226` had reached 36 GiB when it was given up, against 15 GiB in 76e6ec1.
+
+| Seed | Model 3 | Its serial step | 76e6ec1 | Seed | Model 3 | Its serial step | 76e6ec1 |
+|---|--:|--:|--:|---|--:|--:|--:|
+| 201 | Over 20 | 0.12 | Over 20 | 226 | Over 20 | 0.44 | Over 20 |
+| 202 | 15.4 | 0.22 | Over 20 | 227 | 2.32 | 0.28 | 5.02 |
+| 203 | Over 20 | 1.48 | Over 20 | 228 | Over 20 | 19.64 | Over 20 |
+| 204 | 2.18 | 0.24 | 7.97 | 229 | 1.52 | 0.08 | 2.79 |
+| 205 | Over 20 | 10.17 | Over 20 | 230 | 2.52 | 0.24 | 2.53 |
+| 206 | 1.98 | 0.16 | 5.52 | 231 | Over 20 | 8.92 | Over 20 |
+| 207 | Over 20 | 4.34 | Over 20 | 232 | 6.51 | 0.52 | 12.2 |
+| 208 | Over 20 | 1.85 | Over 20 | 233 | 11.6 | 0.86 | Over 20 |
+| 209 | 6.75 | 0.80 | Over 20 | 234 | Over 20 | 2.99 | Over 20 |
+| 210 | 2.22 | 0.39 | 3.07 | 235 | 2.25 | 0.12 | 4.51 |
+| 211 | 4.58 | 0.28 | Over 20 | 236 | 2.12 | 0.27 | 2.96 |
+| 212 | Over 20 | 16.38 | Over 20 | 237 | Over 20 | 0.30 | Over 20 |
+| 213 | 4.90 | 1.37 | 8.02 | 238 | 1.93 | 0.06 | 3.80 |
+| 214 | 2.23 | 0.24 | 4.97 | 239 | 1.94 | 0.11 | 7.98 |
+| 215 | 3.56 | 0.37 | 6.39 | 240 | 7.99 | 0.35 | Over 20 |
+| 216 | Over 20 | 12.93 | Over 20 | 241 | 4.61 | 0.91 | 12.9 |
+| 217 | Over 20 | 17.15 | Over 20 | 242 | 3.04 | 0.71 | 3.57 |
+| 218 | 1.75 | 0.06 | 4.03 | 243 | 6.22 | 0.81 | 6.06 |
+| 219 | 8.87 | 1.00 | Over 20 | 244 | 3.67 | 0.08 | 5.16 |
+| 220 | Over 20 | 2.99 | Over 20 | 245 | Over 20 | 0.33 | Over 20 |
+| 221 | 1.93 | 0.16 | 4.06 | 246 | 1.53 | 0.07 | 3.23 |
+| 222 | 3.05 | 0.93 | Over 20 | 247 | 1.45 | 0.07 | 2.99 |
+| 223 | Over 20 | 0.46 | Over 20 | 248 | 5.10 | 0.37 | 12.4 |
+| 224 | Over 20 | 4.57 | Over 20 | 249 | Over 20 | 4.59 | Over 20 |
+| 225 | 2.56 | 0.22 | 5.87 | 250 | 13.6 | 0.55 | Over 20 |
+
+### What got slower
+
+**`expired-copies` takes 1.2 times as long as in 76e6ec1**, and was slower in each of the three turns. In one run each, `import` and `export-csv` took a third longer, `at-risk` an eighth, and `random-243` 3%.
+Small populations cost more too: at a hundredth of its size, `halvard` took [1.8 times the processor time](lulls.md).
+No other row above was slower, though the 18 random workloads that both builds were given up on cannot be compared.

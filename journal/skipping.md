@@ -30,7 +30,7 @@ It is slower on quiet rehearsals. These are three alternating runs on 32 idle co
 | `daily-restarts` | 4.2 to 4.4 s | 6.6 to 7.0 s |
 | `giant-caches` | 1.8 to 2.9 s | 4.9 to 6.5 s |
 
-[The manual](../docs/evidence.md#speed) has later figures. There are three reasons.
+[Another page](past-figures.md#release-d138f83) has later figures. There are three reasons.
 
 - A healthy resolver needs about 20 events in two years: two for each change of keys, and up to two for the restarts between changes.
   An event costs 230 ns with its proof, and no function has more than 5% of that.

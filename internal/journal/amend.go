@@ -73,7 +73,8 @@ func (b *runRecord) amend(c Command) {
 	}
 	open := unsettled{AtStake: b.atStake(request.Outline, c.Format)}
 	if len(b.Setbacks) > 0 {
-		open.Setbacks, open.Dates = withPhases(open.AtStake, b.Setbacks)[len(open.AtStake):], b.datesBefore(request.Outline)
+		open.Setbacks = withPhases(open.AtStake, b.Setbacks)[len(open.AtStake):]
+		open.Dates = b.datesBefore(request.Outline)
 	}
 	b.leaveDates(c, request.Outline)
 	if b.Actual && request.Users > b.Users {

@@ -93,7 +93,8 @@ func (l *Ledger) recallSetbacks(b *runRecord, c Command) {
 		if entry.Kind == KindStep && irreversible {
 			break
 		}
-		if entry.Seal != nil && entry.Seal.Decision != report.Go && entry.Plan != b.Plan && (!kept || phase >= b.Saved) {
+		noGo := entry.Seal != nil && entry.Seal.Decision != report.Go
+		if noGo && entry.Plan != b.Plan && (!kept || phase >= b.Saved) {
 			b.noteSetback(entry.Step, entry.Seal.Decision, irreversible)
 		}
 	}

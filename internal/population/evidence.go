@@ -18,10 +18,12 @@ type Evidence struct {
 // ObservedAfter finds the first resolver whose evidence is dated after some second,
 // and is dated no earlier than that evidence in any of some later rosters. It returns nil if there is none.
 func (r *Roster) ObservedAfter(ctx context.Context, second int64, later []*Roster) (*Evidence, error) {
-	return r.findEvidence(ctx, second, later, func(at int64) keyset.Span { return keyset.Span{From: at, To: keyset.Never} })
+	return r.findEvidence(ctx, second, later, func(at int64) keyset.Span {
+		return keyset.Span{From: at, To: keyset.Never}
+	})
 }
 
-// ObservedSince reports whether some evidence is dated at a second or after it, also as later rosters have corrected it.
+// ObservedSince reports whether some evidence is dated no earlier than a second, as later rosters have corrected it.
 func (r *Roster) ObservedSince(ctx context.Context, second int64, later []*Roster) (bool, error) {
 	found, err := r.findEvidence(ctx, second-1, later, func(at int64) keyset.Span {
 		return keyset.Span{From: second, To: at + 1}
@@ -29,7 +31,7 @@ func (r *Roster) ObservedSince(ctx context.Context, second int64, later []*Roste
 	return found != nil, err
 }
 
-// findEvidence finds the first from after some second that later rosters uphold, within a span that depends on its date.
+// findEvidence finds the first from after a second that later rosters uphold, within a span given by its date.
 func (r *Roster) findEvidence(
 	ctx context.Context, second int64, later []*Roster, within func(at int64) keyset.Span,
 ) (*Evidence, error) {

@@ -108,7 +108,7 @@ func (l *Local) compareOnSeeds(
 }
 
 // compareOn does so for one seed. An install was past if a step, or evidence that still stands, was no earlier.
-func (l *Local) compareOn(ctx context.Context, c change, seed uint64) (_ population.Difference, promised bool, _ error) {
+func (l *Local) compareOn(ctx context.Context, c change, seed uint64) (population.Difference, bool, error) {
 	rosters, err := l.rostersOf(ctx, c, seed)
 	if err != nil {
 		return population.Difference{}, false, err
