@@ -171,6 +171,18 @@ func TestAClearNoGoStandsWithoutPlaying(t *testing.T) {
 	}
 }
 
+// The storm takes a little over a quarter of an hour, and an estimate may be out by more than the difference.
+func TestAnUnplayedStormMustFarOutlastTheLimits(t *testing.T) {
+	for limit, want := range map[string]report.Decision{"2m": report.NoGo, "10m": report.Undecided} {
+		large := storm{sites: withCapacity(100), limits: "users_failing: 1%, peak: 100%, after: 0s, for: " + limit, groups: `
+  - {name: box, count: 6000, users: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}]}`}.job()
+		large.NeverPlay()
+		if p := run(t, large)[1]; p.Decision != want || p.Limit.Margin >= 0 {
+			t.Errorf("for %s it is %s, with %+v", limit, p.Decision, p.Limit)
+		}
+	}
+}
+
 func TestFiguresThatPlayingContradictsSaySo(t *testing.T) {
 	for limit, want := range map[string]report.Decision{"10%": report.Go, "0.1%": report.NoGo} {
 		s := storm{sites: withCapacity(2), limits: "users_failing: " + limit, groups: `

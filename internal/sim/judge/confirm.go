@@ -18,31 +18,39 @@ func (f *Frame) RestsOnOverload(t *Tally) bool {
 }
 
 // The records under overload are estimates. They have been too gloomy by any factor where few resolvers fail, or
-// through a cache. Where many fail at once, they have been by up to two and a half times.
+// through a cache. Where many fail at once, they have been by up to 3.6 times, in height or in length.
 const (
 	manyAtOnce, gloomFactor = 1000, 4
 	// aftermath is how long a cache's clients may go on failing once it is answered.
 	aftermath = input.Hour
 )
 
-// BreaksLimitsClearly reports whether a no-go would be one however far its estimate of overload is out. That counts
-// only in part, and only in minutes in which many fail of it. Near any such failure, those of clients do not count.
+// BreaksLimitsClearly reports whether a no-go would be one even if its estimate of overload were far out.
+// Either it is one without any overload, and without the failures of clients near that. Or it is one with a part of
+// the overload of the minutes in which many fail, for several times as long as the limits allow.
 func (f *Frame) BreaksLimitsClearly(t *Tally) bool {
-	gauge, calmFrom := limitGauge{frame: f}, keyset.Always
+	patient, limits := *f, *f.limits
+	limits.For *= gloomFactor
+	patient.limits, patient.graceEnd = &limits, f.graceEnd+(gloomFactor-1)*limits.After
+	without, withPart := limitGauge{frame: f}, limitGauge{frame: &patient}
+	calmFrom := keyset.Always
 	for s := range f.stretches(t) {
-		level := s.known()
+		level, overloaded := s.known(), count(!f.excepted[verdict.Overload])*s.overloaded.users
 		if s.overloaded.resolvers > 0 {
 			calmFrom = s.To + aftermath
 		}
 		if s.To <= calmFrom && !f.excepted[verdict.UpstreamFailing] {
 			level.total -= s.behindCaches
 		}
-		if !f.excepted[verdict.Overload] {
-			many := s.overloaded.resolvers >= manyAtOnce*s.seconds
-			level.total += count(many)*s.overloaded.users/gloomFactor - s.overloaded.users
-		}
-		gauge.pass(&s, level)
+		level.total -= overloaded
+		without.pass(&s, level)
+		level.total += count(s.overloaded.resolvers >= manyAtOnce*s.seconds) * overloaded / gloomFactor
+		withPart.pass(&s, level)
 	}
-	_, margin := gauge.tightest(t.Users)
-	return margin.Sign() < 0
+	withPart.atEnd = reading{} // A storm that is still on may really have been over.
+	breaks := func(g *limitGauge) bool {
+		_, margin := g.tightest(t.Users)
+		return margin.Sign() < 0
+	}
+	return breaks(&without) || breaks(&withPart)
 }
