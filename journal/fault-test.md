@@ -165,7 +165,7 @@ built once, and the tests overlap. Most of the processor time is plays: the `rem
 core-seconds on a busy machine, against 4.5 at d138f83, and is then repeated for the reference. So those tests keep
 four cores from the others.
 
-One input was replaced. `TestStorms` had `doubtful`, which at d138f83 was too large to be played and took a second.
-It now takes 24 core-seconds, and the test plays at least four times in its 70 seconds. So it could not pass on two cores, and
-all its faults fell within the first play. `played` is the same storm at about an eighth of the size, and the test now
-demands that it is played. `TestThePlay` keeps the large one.
+`TestStorms` has gained an input. Its `doubtful` was too large to be played at d138f83, and took a second.
+It now takes 24 core-seconds, so all its faults fall within the first play. `played` is the same storm at about an eighth of
+the size, and the test demands that it is played. At first it replaced the large one. A reviewer held that to be a change of
+a fault test's workload, so both run.

@@ -59,12 +59,13 @@ func TestAWorkerLeavesACoordinatorWithoutTheJournal(t *testing.T) {
 	for seed := range uint64(2) {
 		var host string
 		await(t, "the worker", func() bool {
+			var hosts []string
 			for _, name := range []string{"coordinator-1", "coordinator-2"} {
 				if hasOneWorker.Match(fetch(t, s.Operators[0], s.Node(name).Address, "/metrics")) {
-					host = name
+					hosts, host = append(hosts, name), name
 				}
 			}
-			return host != ""
+			return len(hosts) == 1 // One that was stopped may count for a moment longer.
 		})
 		heal := s.Node(host).LoseJournal()
 		runs = append(runs, fmt.Sprint("without-", host, "-", seed))

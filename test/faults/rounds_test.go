@@ -22,6 +22,7 @@ var everyRoundFlag = flag.String("every-round", "testdata/shards",
 func TestEveryRound(t *testing.T) {
 	t.Parallel()
 	b, dir := newBench(t, *everyRoundFlag, *seedFlag), evidenceDir(t)
+	b.cores = busyCores
 	s := b.newStriker(t, dir, rig.Size{Replicas: 5, Coordinators: 3, Workers: 16})
 	lengths := s.measure()
 	for _, role := range []string{"worker", "coordinator"} {
@@ -45,15 +46,18 @@ func (s *striker) afterResults(count int) aim {
 func (s *striker) measure() (lengths []int) {
 	for range tries {
 		var leader rig.NodeStatus
-		ended := 0
+		ended, leads := 0, false
 		lengths = nil
 		s.rehearse(func(ctx context.Context) {
 			leader = s.awaitLeader(ctx, 0)
 			for round := range usualRounds {
 				lengths = append(lengths, s.awaitRound(ctx, leader, round+1))
 			}
-		}, func(ctx context.Context) { ended, _ = s.look(ctx, leader) })
+		}, func(ctx context.Context) { ended, leads = s.look(ctx, leader) })
 		s.t.Logf("%d rounds, with %v results", ended, lengths)
+		if leads && ended > usualRounds {
+			break
+		}
 		if ended == usualRounds && slices.Min(lengths) >= 4 {
 			return lengths
 		}

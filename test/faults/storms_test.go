@@ -25,7 +25,7 @@ var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under thi
 // The reference does neither, and has other cores.
 func TestStorms(t *testing.T) {
 	t.Parallel()
-	for folder, played := range map[string]bool{"played": true, "nightly": false} {
+	for folder, played := range map[string]bool{"doubtful": true, "played": true, "nightly": false} {
 		b := newBench(t, "testdata/"+folder, 1)
 		b.cores = busyCores
 		for _, seed := range seedRange(*seedFlag, *stormsFlag) {
@@ -90,6 +90,7 @@ func rehearseAndAmend(ctx context.Context, operator clients.Client, seed uint64)
 func TestThePlay(t *testing.T) {
 	t.Parallel()
 	b, dir := newBench(t, "testdata/doubtful", *seedFlag), evidenceDir(t)
+	b.cores = busyCores
 	s := b.newStriker(t, dir, rig.Size{Replicas: 5, Coordinators: 3, Workers: 3})
 	session := s.operator.Session
 	after := func(delay time.Duration) aim {

@@ -41,6 +41,7 @@ func (s size) share(budget, spare int64, cores int) (b budgets, err error) {
 	least := min((budget-workers*own)/nodes, usefulMemory)
 	if each := min(budget, usefulMemory); least < usefulMemory && max(replicas, coordinators, workers) == 1 &&
 		each*nodes <= spare {
+		each = max(each, budget/nodes)
 		return budgets{replica: each, coordinator: each, worker: each}, nil
 	}
 	if least < leastMemory {

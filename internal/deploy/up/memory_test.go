@@ -36,8 +36,23 @@ func TestTheNodesTogetherKeepToTheBudget(t *testing.T) {
 			alone *= int64(max(s.workers, 1))
 		}
 		sum, least := s.sum(b), min(b.replica, b.coordinator)
-		if sum > budget || sum < budget/10*9 || least < leastMemory || s.workers > 0 && alone < leastMemory {
+		if sum > budget || sum < budget/100*99 || least < leastMemory || s.workers > 0 && alone < leastMemory {
 			t.Fatalf("%+v with %d MiB and %d cores get %d MiB: %+v", s, budget>>20, cores, sum>>20, b)
+		}
+	}
+}
+
+func TestUsualSizesGetTheirWholeBudget(t *testing.T) {
+	for _, c := range []struct {
+		mebibytes int64
+		size
+	}{
+		{1536, size{5, 2, 4}}, {1536, size{5, 2, 9}}, {4096, size{5, 2, 8}}, {300, size{1, 1, 1}},
+		{96 << 10, size{3, 1, 0}}, {96 << 10, size{5, 10, 1000}},
+	} {
+		budget := c.mebibytes << 20
+		if sum := c.sum(must.Have(c.share(budget, 1<<40, 32))); sum > budget || sum < budget/100*99 {
+			t.Errorf("%+v: they get %d MiB", c, sum>>20)
 		}
 	}
 }
