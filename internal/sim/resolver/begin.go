@@ -44,9 +44,6 @@ func (r *Resolver) begin() {
 	r.planUpkeep(before)
 }
 
-// lastStart returns the daemon's last start before the plan's.
-func (r *Resolver) lastStart() int64 { return max(r.started, r.restarts.Before(0)) }
-
 // oversleeps returns by how much each start puts its timers off, because its clock is ahead until it is set.
 func (r *Resolver) oversleeps() int64 {
 	if p := r.profile; r.behaviour.ClockSetAfter == 0 || !p.ProbesFollowClock && !p.CacheFollowsClock {

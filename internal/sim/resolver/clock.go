@@ -78,7 +78,8 @@ func (r *Resolver) setClock(now int64) {
 	if ahead <= 0 {
 		return
 	}
-	if r.profile.CacheFollowsClock && r.cache.held && (!r.retriesExpired() || r.cache.trouble != verdict.ClockError) {
+	untimely := r.cache.trouble == verdict.ClockError || r.cache.trouble == verdict.SignatureExpired
+	if r.profile.CacheFollowsClock && r.cache.held && (!r.retriesExpired() || !untimely) {
 		t.Expires += ahead
 		t.Fetch[Refetch].putOff(ahead)
 	}

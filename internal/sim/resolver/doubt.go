@@ -80,7 +80,7 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 	u.settle(^known)
 	switch {
 	case r.forwarding.mayMiss || signers(set)&before.Trusted&^u.keys() == 0:
-		if added := known &^ (before.Trusted | before.Pending); added != 0 {
+		if added := known&^before.Trusted&^before.Pending | r.store.Pending&^before.Pending; added != 0 {
 			u.begun, u.until = u.begun|added, 0
 		}
 		if r.forwarding.mayMiss || !r.profile.PromotesUnverified {

@@ -172,24 +172,39 @@ func (r *Resolver) observationClears(doubt, phase keyset.Span) bool {
 	return o.At == at && signers(&w.Sets[w.SetAt(at)])&r.keysShown(o) != 0
 }
 
-// adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver,
-// so it keeps its cache, and its next probe is somewhere in its cycle, unless its probes are asleep, or have stalled
-// and nothing shows that it was mended. But it cannot hold a set whose signers it is seen to lack.
+// adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver, so it keeps
+// its cache and its timers. But it cannot hold a set whose signers it is seen to lack. If it had no probes, or is seen
+// with what only a probe or a repair could have brought, the next is somewhere in its cycle.
 func (r *Resolver) adoptEvidence(now int64) {
-	stalled, trusted := r.automatic && !r.store.Off && r.Timers.Fetch[Probe].Due == keyset.Never, r.store.Trusted
+	probing, trusted := r.automatic && !r.store.Off, r.store.Trusted
 	refuted := r.passObservation(now)
-	set := &r.World.Sets[r.served(int(r.route.Home), now)]
+	set, probe := &r.World.Sets[r.served(int(r.route.Home), now)], &r.Timers.Fetch[Probe]
 	if !r.life.on || r.life.crashed {
 		return
 	}
-	if r.automatic && !r.store.Off && (!stalled || r.store.Trusted&^trusted != 0) {
-		usual := r.probeInterval(r.probedTTL(set.TTL), keyset.Never)
-		r.scheduleProbe(now, interval{1 + r.key.For(purposeAge).Below(now, usual), usual}, false)
-		r.Timers.Fetch[Probe].Due = max(r.Timers.Fetch[Probe].Due, r.probesWakeAt())
+	switch {
+	case !r.automatic || r.store.Off:
+	case r.seenProbing():
+		r.resumeProbes(now, set)
+	case !probing || probe.Due == keyset.Never && r.store.Trusted&^trusted != 0:
+		r.resumeProbes(now, set)
+		probe.Due = max(probe.Due, r.probesWakeAt())
 	}
 	if refuted && r.cache.secure() {
 		r.Timers.Fetch[Refetch] = Fetch{Due: now}
 	}
+}
+
+func (r *Resolver) resumeProbes(now int64, set *keyset.KeySet) {
+	usual := r.probeInterval(r.probedTTL(set.TTL), keyset.Never)
+	r.scheduleProbe(now, interval{1 + r.key.For(purposeAge).Below(now, usual), usual}, false)
+}
+
+// seenProbing reports whether its last observation shows a hold-down that began after its last start had its clock set.
+func (r *Resolver) seenProbing() bool {
+	return slices.ContainsFunc(r.behaviour.Observation(r.lastLook()).Learned, func(l population.Learned) bool {
+		return l.PendingSince > max(r.started, dawn)+r.behaviour.ClockSetAfter
+	})
 }
 
 // passObservation takes the one that is due, and reports whether it shows none of the signers that were assumed.

@@ -121,7 +121,10 @@ func (p *past) keepFirst(got *pastReply, span keyset.Span) {
 	if p.rejects(got) { // It goes on asking.
 		at += (span.To - 1 - at) / p.retryCycle(true) * p.retryCycle(true)
 		p.first = p.replyAt(at)
+	} else {
+		at = max(at, p.lastRenewal(got.set.TTL, span.To))
 	}
+	p.firstAt = at
 	if chosen := &p.first.chosen; chosen.upstream != None { // Its cache's copy has an age.
 		at -= p.key.For(purposeAge).Below(ageOfCopy, max(got.set.TTL, 1))
 		chosen.set = min(chosen.set, p.World.Served[p.route.Home].SetAt(at))
@@ -162,5 +165,5 @@ func (p *past) rejects(got *pastReply) bool {
 // keepsFirstSet reports whether it still has the set that it cached while its clock was ahead (cache_follows_clock).
 func (p *past) keepsFirstSet(now int64) bool {
 	return p.profile.CacheFollowsClock && p.first.service.kept && !p.cacheAwake && p.life.clockSetAt == keyset.Never &&
-		now < p.started+p.oversleeps()
+		now < p.firstAt+p.oversleeps()
 }

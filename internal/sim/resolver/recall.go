@@ -25,8 +25,9 @@ type past struct {
 	// givenAt is when it gets anchors that it does not await, or keyset.Never. Those were observed before
 	// its birth, or have no date and describe the start.
 	givenAt int64
-	// first is the reply that it had when its clock was set.
-	first pastReply
+	// first is the reply that it had when its clock was set, which came at firstAt.
+	first   pastReply
+	firstAt int64
 	// starvedUntil is when it asks again after a fetch that failed for starvedBy, if any did (failure_follows_clock).
 	starvedUntil int64
 	starvedBy    verdict.Cause
@@ -49,7 +50,7 @@ var (
 
 // recall takes the resolver through its life before the plan's start.
 func (r *Resolver) recall(p *past) {
-	*p = past{Resolver: r, givenAt: r.whenGiven(), slumber: awake, rhythm: unknownRhythm}
+	*p = past{Resolver: r, givenAt: r.whenGiven(), firstAt: keyset.Always, slumber: awake, rhythm: unknownRhythm}
 	for now := keyset.Always; now < 0; {
 		started := p.live(now)
 		started = p.doUpkeep(now) || started
@@ -122,14 +123,18 @@ func (p *past) adoptEvidence(now int64) bool {
 	case p.givenAt:
 		p.takeObserved(now)
 	case p.evidence.next:
-		trusted := p.store.Trusted
+		probing, trusted := p.automatic && !p.store.Off, p.store.Trusted
 		if p.passObservation(now) && !p.retrying {
 			p.retrying, p.retryAt = true, now
 			p.cacheAwake = true
 		}
-		p.stalled = p.stalled && p.store.Trusted&^trusted == 0
-		if p.automatic {
-			p.asleepUntil = p.probesWakeAt()
+		switch {
+		case !p.automatic:
+		case p.seenProbing():
+			p.slumber, p.since = woken, keyset.Always
+			p.reprobing = false
+		case !probing || p.stalled && p.store.Trusted&^trusted != 0:
+			p.asleepUntil, p.stalled = p.probesWakeAt(), false
 			p.since, p.reprobing = keyset.Always, false
 		}
 	default:
@@ -223,7 +228,8 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 	now := max(span.From, dawn)
 	probes := population.Cycle{First: p.lastProbe(got.set.TTL, now+1), Every: p.probeCycle(got.set.TTL)}
 	if !started {
-		now = p.nextSighting(got.set.TTL, max(now, p.asleepUntil))
+		now = max(now, p.asleepUntil)
+		now = p.wakeOr(p.nextSighting(got.set.TTL, now), now-1, span, &probes)
 	}
 	for now < span.To {
 		before, next := p.store, now+1
@@ -254,8 +260,19 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 				next = min(next, sure)
 			}
 		}
-		now = min(probes.From(next), max(p.holdDownWake(now), now+1))
+		now = p.wakeOr(probes.From(next), now, span, &probes)
 	}
+}
+
+// wakeOr returns its next probe after a moment, given the usual one. If the end of a hold-down brings that forward,
+// the later ones count from there (wakes_at_hold_down).
+func (p *past) wakeOr(usual, now int64, span keyset.Span, probes *population.Cycle) int64 {
+	wake := max(p.holdDownWake(now), now+1)
+	if wake >= min(usual, span.To) {
+		return usual
+	}
+	p.since, probes.First = wake, wake
+	return wake
 }
 
 // crashes ends a daemon that has failed to write its state at the beginning of a span, and reports whether it did.

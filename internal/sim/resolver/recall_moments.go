@@ -33,7 +33,7 @@ func (p *past) nextMoment(now int64) int64 {
 	s := search{now, min(0, p.schedules.next, p.nextMend(), p.life.clockSetAt, p.upkeep.repairAt)}
 	s.consider(p.givenAt, p.evidence.next, p.starvedUntil, p.forwarding.shunsUntil, p.forwarding.fallsBackAt)
 	if p.keepsFirstSet(now) {
-		s.consider(p.started + p.oversleeps())
+		s.consider(p.firstAt + p.oversleeps())
 	}
 	s.considerSorted(p.World.pastMoments, 0)
 	s.considerSorted(p.World.pastExpiries, p.clock.late)

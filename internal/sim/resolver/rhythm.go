@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
@@ -38,6 +37,10 @@ type rhythm struct {
 
 var unknownRhythm = rhythm{since: keyset.Always, heldUntil: keyset.Always}
 
+// keepsStepFor is how long timers keep to a date. Nobody means an older one to the second, and no real fleet
+// stays in step for longer.
+const keepsStepFor = 90 * input.Day
+
 // The ages that are drawn where no date gives them.
 const (
 	ageOfCopy = iota - 1
@@ -47,10 +50,15 @@ const (
 
 // lastOf returns the last turn before a moment of a timer that has run since a date, if it has one.
 func (r *Resolver) lastOf(since, cycle, before, age int64) int64 {
-	if since <= dawn {
+	if since <= dawn || before-since > keepsStepFor {
 		since = -1 - r.key.For(purposeAge).Below(age, cycle)
 	}
 	return sinceDawn(since%cycle, cycle).From(before - cycle)
+}
+
+// retryAfter returns the first turn after a span of a timer that fails all through it, from its first turn on.
+func (r *Resolver) retryAfter(span keyset.Span, first, cycle int64) int64 {
+	return r.lastOf(first, cycle, span.To+cycle, ageOfProbe)
 }
 
 // renewalCycle returns the gap between the fetches that renew its cached set, and whether those are its probes.
@@ -117,7 +125,7 @@ func (p *past) keepRhythm(got *pastReply, span keyset.Span) {
 	if !p.retrying || !failing {
 		return
 	}
-	p.retryAt = population.Cycle{First: renewal, Every: p.retryCycle(got.hasSet())}.From(span.To)
+	p.retryAt = max(renewal, p.retryAfter(span, renewal, p.retryCycle(got.hasSet())))
 	if !p.automatic || p.profile.ClientFetchesAreSeen {
 		p.since = p.retryAt
 	}
@@ -147,7 +155,7 @@ func (p *past) keepProbing(got *pastReply, span keyset.Span, failing bool) {
 	if !failing {
 		return
 	}
-	p.reprobeAt = population.Cycle{First: next, Every: p.reprobeCycle(got)}.From(span.To)
+	p.reprobeAt = p.retryAfter(span, next, p.reprobeCycle(got))
 	p.since = p.reprobeAt
 }
 

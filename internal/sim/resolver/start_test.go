@@ -123,7 +123,8 @@ func TestMovingTheStartChangesNoVerdict(t *testing.T) {
 					continue
 				}
 				own := partAbout(id, people)
-				if !canCome(t, late, own, step, id, a, 300) {
+				hopeful := b.Verdict == verdict.Validates && a.Verdict != verdict.Validates
+				if !canCome(t, late, own, step, id, a, 300) || hopeful && !canCome(t, early, own, step, id, b, 300) {
 					t.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s", seed, id, step, a, b, late, own)
 				}
 			}

@@ -7,11 +7,11 @@ import (
 
 // warmUp gives a running resolver the key set and the timers that its past has left it with.
 func (p *past) warmUp() {
-	if p.life.clockSetAt == keyset.Never && p.oversleeps() > 0 && p.lastStart()+p.oversleeps() > 0 && !p.cacheAwake {
+	if p.life.clockSetAt == keyset.Never && p.oversleeps() > 0 && p.firstAt+p.oversleeps() > 0 && !p.cacheAwake {
 		p.warmUpAsleep()
 		return
 	}
-	if p.since >= 0 { // Its timers will count from a retry that is yet to come.
+	if p.since >= 0 || p.since < -keepsStepFor { // Its timers count from a retry that is yet to come, or from no date.
 		p.since = keyset.Always
 	}
 	home := int(p.route.Home)
@@ -21,6 +21,7 @@ func (p *past) warmUp() {
 	if len(p.Upstreams) == 0 || p.asksRoot(-1, &got) || got.set == NoSet {
 		p.receive(home, fetched, &got)
 	}
+	got.expires = keyset.Never // Its cache has renewed its own copy since, or will.
 	if p.unrenewed && p.heldKeys != 0 && p.life.clockSetAt == keyset.Never {
 		p.recallHeld(fetched, &got)
 	}
@@ -77,7 +78,7 @@ func (p *past) recallHeld(fetched int64, got *reply) {
 
 // warmUpAsleep is for one that still goes by the timers of its last start, which may lie before the first set.
 func (p *past) warmUpAsleep() {
-	w, fetched := p.World, p.lastStart()
+	w, fetched := p.World, p.firstAt
 	got := p.first.chosen
 	got.expires = keyset.Never
 	p.awaitClock(fetched)

@@ -179,10 +179,15 @@ func (l life) whole() string { return l.settings + l.installsFrom(0) + ", anchor
 // showsState reports whether the keys that it trusts will do for an observation of its state. They show neither
 // what is pending, nor what is not on its disk. Without the first it may be helped, or cease to validate, sooner.
 func (l life) showsState(trusts keyset.Keys) bool {
+	helped := strings.Contains(l.settings, "repair_after") || strings.Contains(l.settings, "anchor_refresh")
+	readOnly := regexp.MustCompile("read.only").MatchString(l.settings)
+	if helped && (readOnly || strings.Contains(l.settings, "offline")) {
+		return false
+	}
 	if strings.Contains(l.settings, "software: bind") && (l.image != "[A]" || len(l.installs) > 0 || trusts <= 1) {
 		return !l.tracks
 	}
-	return !l.tracks || !regexp.MustCompile("repair_after|anchor_refresh|read.only").MatchString(l.settings)
+	return !l.tracks || !helped && !readOnly
 }
 
 // seen returns the fields of an observation at a stride, in which it trusts some keys.
