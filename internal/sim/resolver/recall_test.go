@@ -64,6 +64,8 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 				"software: unbound, site: b, edns: 512"},
 			{"a look at one that oversleeps", "", "", "software: unbound, restarts: [{at: 2027-01-10}], " +
 				"learned: [A], observed_at: 2027-01-12, clock_offset: 400d" + setSoon},
+			{"a stall before its clock is set", "", "", "software: bind, state: lost, restarts: [{at: 2027-01-10}], " +
+				"clock_offset: 72d, clock_set_after: 2d"},
 			{"an install between observations", "", "", "software: dnsmasq, anchors: [A, B], observed_at: 2027-04-02, " +
 				"installs: [{at: 2027-03-14, anchors: [A]}], seen_before: [{at: 2027-02-20, anchors: [A, B]}]"},
 		},
@@ -76,6 +78,10 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 			{"another site after an expired reply", frozen, "", "software: unbound"},
 			{"a cache at the other site", frozen, "site: a", "software: bind, upstream: c"},
 			{"a clock that rejects a minute of each cycle", "", "", "software: bind, clock_offset: -61m"},
+			{"a forwarder that asks again for a set that had expired", frozen, "site: b", "software: powerdns-5.2, " +
+				"anchors: [A, B], upstream: c, restarts: [{at: 2027-03-13}], clock_offset: 60d" + setSoon},
+			{"a look that shows a later probe", "", "", "software: unbound, restarts: [{at: 2027-01-10}], observed_at: " +
+				"2027-01-20, learned: [A, {key: B, pending_since: 2027-01-15}], clock_offset: 400d" + setSoon},
 			{"keys that were seen weeks ago", "", "", "software: bind, learned: [A, B], observed_at: 2027-03-02, " +
 				"restarts: [{at: 2027-03-24}], clock_offset: -5d" + setSoon},
 		},
@@ -134,6 +140,17 @@ func TestARestartBeforeTheStartSetsTheAgeOfTheCachedSet(t *testing.T) {
 				t.Fatalf("after a restart at %s: %+v", at, got)
 			}
 		}
+	}
+}
+
+func TestAnOldDateKeepsNobodyInStep(t *testing.T) {
+	seen := map[verdict.Verdict]int{}
+	for _, got := range baselineOf(t, "-60d", "[{name: a, outages: [{from: 1m, for: 1h}]}]",
+		"[{name: g, count: 60, updates: manual, born: -200d}]") {
+		seen[got.Verdict]++
+	}
+	if seen[verdict.Fails] < 3 || seen[verdict.Validates] < 40 {
+		t.Errorf("a sixth of the cached sets should expire in the outage, but the verdicts are %v", seen)
 	}
 }
 

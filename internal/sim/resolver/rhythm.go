@@ -193,10 +193,15 @@ func (p *past) nextProbe(ttl, now int64) int64 {
 
 // nextSighting returns when its anchors first see a reply from a moment on.
 func (p *past) nextSighting(ttl, now int64) int64 {
-	if p.retrying && p.profile.ClientFetchesAreSeen {
-		return min(p.nextProbe(ttl, now), max(p.retryAt, now))
+	probe := p.nextProbe(ttl, now)
+	switch cycle, _ := p.renewalCycle(ttl); {
+	case !p.profile.ClientFetchesAreSeen:
+		return probe
+	case p.retrying:
+		return min(probe, max(p.retryAt, now))
+	default:
+		return min(probe, p.lastRenewal(ttl, now+cycle))
 	}
-	return p.nextProbe(ttl, now)
 }
 
 // retryCycle returns the gap between fetches that fail, with a reply or without.

@@ -89,6 +89,9 @@ func (p *past) warmUpAsleep() {
 	for kind := range p.Timers.Fetch {
 		p.Timers.Fetch[kind].Due = max(p.Timers.Fetch[kind].Due, 0)
 	}
+	if p.stalled {
+		p.Timers.Fetch[Probe].Due = keyset.Never
+	}
 }
 
 // recallFetch fills the cache. The anchors have had this fetch, and whatever came after it.
