@@ -86,3 +86,17 @@ The outcome hangs on the hour of a resolver's refresh, which the model draws. Wi
 with clocks 4 and 12 hours behind agreed with the model in 10 of 12 trials on Debian 13. In the other two the model failed
 them and they validated, with a refresh within an hour of the gap's end. So this is no bug in a population's counts. One
 named resolver's `validates` is only one draw: a real BIND two hours behind failed for good where the model's did not.
+
+## Held-out runs of model 4
+
+Seeds 801 to 805 guided the [wider generator](bugs/lab-had-no-past.md), in 2,250 scenarios. A run that missed a failure was stopped, and the next had new seeds.
+Seeds 58133 and 77419 were stopped early because a rule changed.
+
+| Seeds | Scenarios | Missed failures |
+|---|--:|---|
+| 36467, 82759 | about 400 | [A missing cookie](bugs/bind-misses-a-cookie.md), and [a dated image](bugs/dated-image-undid-a-restart.md) |
+| 27541, 64019 | about 830 | [An expired set in PowerDNS](bugs/powerdns-repeats-an-expired-set.md) |
+| 45307, 93251 | 2,040 | None |
+
+One false `fails` is known to remain (`bind-15` of seed 93251). A BIND whose clock has always been too wrong has no state in the lab,
+so it trusts every key once its clock is mended. The model takes one that has always run to have a state.
