@@ -128,6 +128,7 @@ func (im *planImport) state(b bundle) (state plan.State) {
 }
 
 // initial counts a key that is already revoked as a signer, which a step at the very start then revokes.
+// It does likewise with a key that has handed over to newer ones, because a plan dates a signer only beside an older.
 func (im *planImport) initial(first bundle) plan.Initial {
 	state := im.state(first)
 	initial := plan.Initial{
@@ -135,7 +136,13 @@ func (im *planImport) initial(first bundle) plan.Initial {
 		PublishedSince: map[string]int64{},
 	}
 	for _, name := range state.Published {
-		if !slices.Contains(state.Signers, name) {
+		switch {
+		case slices.Contains(state.Signers, name):
+		case len(initial.Sign) == len(state.Signers) && im.isOlderInBase(name, state.Signers):
+			initial.Sign = append(initial.Sign, name)
+			im.notef("%s is older than %s, by the other plan, so it counts as signing until the start. "+
+				"Begin the plan earlier if it stopped before.", name, strings.Join(state.Signers, " and "))
+		default:
 			initial.PublishedSince[name] = 0
 			im.notef("%s is already in the first key set, so it counts as published only from then. "+
 				"Correct published_since if you know better.", name)
@@ -147,10 +154,17 @@ func (im *planImport) initial(first bundle) plan.Initial {
 // dateSigners tells the new keys from the established ones, if several sign the first bundle.
 // The base plan knows. Otherwise a key is taken to be new if it goes on signing after another has stopped.
 func (im *planImport) dateSigners(p *plan.Plan, bundles []bundle) {
+	signers := im.state(bundles[0]).Signers
+	if len(signers) == 1 && im.Base != nil {
+		since, known := im.publishedInBase(signers[0])
+		if !known || !since.IsZero() && len(p.Initial.Sign) == 1 {
+			im.notef("%s alone signs the first key set, so every resolver is taken to have it, although the other "+
+				"plan does not start from it. To rehearse its arrival, add the earlier responses.", signers[0])
+		}
+	}
 	if len(p.Initial.Sign) < 2 {
 		return
 	}
-	signers := im.state(bundles[0]).Signers
 	lasting, settled := slices.Clone(signers), len(signers) < 2
 	for _, b := range bundles {
 		left := slices.DeleteFunc(slices.Clone(lasting), func(name string) bool {
@@ -187,6 +201,15 @@ func (im *planImport) isNewBeside(name string, signers, lasting []string) bool {
 			_, known := im.publishedInBase(other)
 			return known
 		})
+}
+
+// isOlderInBase reports whether the base plan publishes a key before each of some others.
+func (im *planImport) isOlderInBase(name string, others []string) bool {
+	own, known := im.publishedInBase(name)
+	return known && !slices.ContainsFunc(others, func(other string) bool {
+		since, _ := im.publishedInBase(other) // Zero for one that it lacks.
+		return !own.Before(since)
+	})
 }
 
 // publishedInBase is firstPublished in the base plan, if that publishes the key at all.

@@ -156,6 +156,10 @@ func TestANewKeyThatAlreadySignsIsDated(t *testing.T) {
 			"{B: 2026-12-02}", "by the other plan"},
 		{"1 A* B*,1 A B*", plan.Plan{Initial: plan.Initial{Publish: both, Sign: both}}, "", ""},
 		{"1 A! B*,1 B*", plan.Plan{}, "", ""},
+		{"1 A B*,1 A B*", plan.Plan{Initial: dated}, "{B: 2026-11-30}", "signing until the start"},
+		{"1 A* B,1 A* B", plan.Plan{Initial: dated}, "{B: 2027-01-01}", "already in the first key set"},
+		{"1 B*,1 B*", plan.Plan{Initial: dated}, "", "alone signs"},
+		{"1 A B*,1 A B*", plan.Plan{Initial: onlyA}, "{A: 2027-01-01}", "alone signs"},
 	} {
 		path := filepath.Join(t.TempDir(), "skr.xml")
 		if err := os.WriteFile(path, []byte(response(t, 0, strings.Split(c.slots, ",")...)), 0o600); err != nil {

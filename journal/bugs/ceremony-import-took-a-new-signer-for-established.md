@@ -8,6 +8,8 @@ Found by: a tester (clients).
 
 **Fix.** Of several first signers, each keeps the other plan's date. Without one, a key is new if it signs beside one of that plan's, or outlasts another signer. Each case has a note, also the one in which nothing shows which is new.
 
+A second tester (the importer's fixes) began a response at the switch, where the new key signs alone, and the old key was dated instead. A plan dates a signer only beside an older one. So a key that the other plan shows to be older now signs until a switch at the very start. If the response has no such key, or the other plan lacks the signer, there is only a note: dating it at the start would fail every resolver that has long since learned it.
+
 **Test.** `TestANewKeyThatAlreadySignsIsDated`.
 
 **Cost.** Without `--plan`, a rollover that is given up takes the old key for the new one. That errs towards `no-go`, and the note names the key.
