@@ -18,8 +18,11 @@ var linkCaveats = []struct {
 	{"The lab loses no packets at random.", func(l rig.Link) bool { return l.LossPPB > 0 }},
 	{
 		"The lab leaves each cache's forwarding as its software has it.",
-		func(l rig.Link) bool { return l.Strict != l.Profile.Strict },
+		func(l rig.Link) bool { return l.Strict != l.Profile.Strict || l.Unsigned },
 	},
+	{"The lab leaves TCP open to the clients of a cache with tcp: disabled.", func(l rig.Link) bool {
+		return l.RefusesTCP
+	}},
 	{"The lab runs no helper that refreshes anchors, and no owner repairs anything.", func(l rig.Link) bool {
 		return l.AnchorRefresh != population.AnchorRefresh{} || l.RepairAfter > 0
 	}},

@@ -113,6 +113,8 @@ func TestCaveatsNameWhatTheLabCannotApply(t *testing.T) {
 		want               []string
 	}{
 		{"bind", "max_ttl: 1h", nil},
+		{"bind", "forwarding: unsigned", []string{"The lab leaves each cache's forwarding as its software has it."}},
+		{"bind", "tcp: disabled", []string{"The lab leaves TCP open to the clients of a cache with tcp: disabled."}},
 		{"knot", "max_ttl: 1h", []string{"The lab runs knot-5.6, where the model has knot."}},
 		{"resolved-252", "max_ttl: 1h", []string{"The lab cannot apply max_ttl to dnsmasq or systemd-resolved."}},
 	} {
