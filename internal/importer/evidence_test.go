@@ -323,6 +323,7 @@ auto-trust-anchor-file: root.key
 ;;last_success: 1654041600
 . DNSKEY $OLD ;;state=2 ;;lastchange=1
 -- partial/unbound.conf --
+server:
 include: /etc/unbound/missing.conf
 trust-anchor: ". DNSKEY $NEW"
 -- client/unbound.conf --

@@ -182,7 +182,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 func (im *inventoryImport) describeService(row *hostRow, r *host.Resolver) {
 	limit := func(field, value string) {
 		row.cells[field] = value
-		if im.setForAll(row, field) != "" {
+		if said := im.setForAll(row, field); said != "" && !isWorseLimit(said, value) {
 			delete(row.given, field)
 		}
 	}
@@ -201,6 +201,15 @@ func (im *inventoryImport) describeService(row *hostRow, r *host.Resolver) {
 			delete(row.given, "tcp")
 		}
 	}
+}
+
+// isWorseLimit reports whether what the user says of a cache leaves its clients less than what its files show.
+func isWorseLimit(said, shown string) bool {
+	if bytes, err := strconv.Atoi(said); err == nil {
+		most, _ := strconv.Atoi(shown) // Zero unless it is a size.
+		return bytes < most
+	}
+	return strings.EqualFold(said, "unsigned")
 }
 
 func (row *hostRow) assumeTracking(note string) {

@@ -98,6 +98,51 @@ func TestResolvedCountsOnceItsNeighbourForwardsToIt(t *testing.T) {
 	}
 }
 
+func TestACachesRowHasTheWorstLimitsOfItsMachine(t *testing.T) {
+	const (
+		unbound = "-- a/etc/unbound.conf --\nserver:\nport: 54\ntrust-anchor: '. DNSKEY $NEW'\n"
+		relay   = "-- a/etc/named.conf --\n" +
+			"options { dnssec-validation no; forward only; forwarders { 127.0.0.1 port 54; }; "
+		withoutTCP = "-- a/etc/named.conf --\noptions { dnssec-validation yes; listen-on port 54 { any; }; };\n" +
+			"trust-anchors { . static-key $NEW; };\n-- a/etc/unbound.conf --\nserver:\nmodule-config: iterator\n" +
+			"do-tcp: no\ndo-not-query-localhost: no\nforward-zone: name: . forward-addr: 127.0.0.1@54\n"
+		resolved = "-- a/etc/systemd/resolved.conf --\n[Resolve]\nDNSSEC=no\nDNS=127.0.0.1:54\nDNSStubListenerExtra="
+	)
+	for _, c := range []struct{ files, field, set, want string }{
+		{unbound + relay + "max-udp-size 512; };", "max_reply", "", "512"},
+		{unbound + relay + "max-udp-size 4096; };", "max_reply", "", "1232"},
+		{unbound + "max-udp-size: 4096\n" + relay + "max-udp-size 1400; };", "max_reply", "", "1400"},
+		{withoutTCP, "forwarding", "", "unsigned"},
+		{withoutTCP, "tcp", "", "true"},
+		{unbound + resolved + "192.0.2.53", "forwarding", "", "unsigned"},
+		{unbound + resolved + "127.0.0.2", "forwarding", "", "pass"},
+		{unbound + resolved + "192.0.2.53\nDNSStubListenerExtra=", "forwarding", "", "pass"},
+		{unbound + "ignore-cd-flag: yes", "forwarding", "unsigned", "unsigned"},
+		{unbound + "ignore-cd-flag: yes", "forwarding", "pass", "strict"},
+		{unbound + "max-udp-size: 1400", "max_reply", "512", "512"},
+		{unbound + "max-udp-size: 1400", "max_reply", "4096", "1400"},
+	} {
+		rows := importArchive(t, c.files+"\n", func(o *importer.InventoryOptions) {
+			if c.set != "" {
+				o.Fields = map[string]string{c.field: c.set}
+			}
+		})
+		if len(rows) != 1 || !survives(rows, "a") || rows["a"][c.field] != c.want {
+			t.Errorf("want one sound row with %s: %s, got %v from\n%s", c.field, c.want, rows, c.files)
+		}
+	}
+}
+
+func TestUnboundReadsEveryTTLAsSeconds(t *testing.T) {
+	for value, want := range map[string]string{"7200s": "2h", "30d": "30s"} {
+		row := importArchive(t, "-- a/unbound.conf --\nserver:\ntrust-anchor: '. DNSKEY $NEW'\ncache-max-ttl: "+value+"\n",
+			func(*importer.InventoryOptions) {})["a"]
+		if row["max_ttl"] != want || row["# note"] != "" {
+			t.Errorf("with %s, got %v", value, row)
+		}
+	}
+}
+
 func TestForwardFirstIsWrittenWhoeverTheForwarderIs(t *testing.T) {
 	const archive = "-- a/named.conf --\noptions { dnssec-validation yes; forwarders { 192.0.2.1; }; };\n" +
 		"trust-anchors { . static-key $NEW; };\n"

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -81,7 +82,7 @@ func (c bindCheck) checkBlock(s setting) {
 		}
 	case "forwarders":
 		for _, server := range s.block {
-			if !ParseEndpoint(server.name, 0).address().IsValid() {
+			if _, err := netip.ParseAddr(server.name); err != nil {
 				c.refuse(server, "has the forwarder "+input.Quote(server.name)+", which is not an address")
 			}
 		}
@@ -107,6 +108,9 @@ func (c bindCheck) checkAddresses(list []setting) {
 		name := strings.TrimPrefix(element.name, "!")
 		if len(element.args) == 0 && name != "" && name != "{" && !c.acls[name] && !parsePrefix(name).IsValid() {
 			c.refuse(element, "names the acl "+input.Quote(name)+", which it does not define")
+		}
+		if prefix := parsePrefix(name); prefix != prefix.Masked() && prefix.IsValid() && !c.before(9, 20) {
+			c.refuse(element, "has the network "+input.Quote(name)+", whose address is longer than its prefix")
 		}
 	}
 }

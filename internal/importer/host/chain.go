@@ -1,6 +1,11 @@
 package host
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/profile"
+)
 
 // chain orders a machine's resolvers so that each forwards to the next.
 // If they do not, nothing shows which one clients ask, and a single doubtful resolver stands for them all.
@@ -84,15 +89,28 @@ func withoutRelays(ordered []*Resolver) []*Resolver {
 		r.Forwarders = slices.DeleteFunc(r.Forwarders, func(e Endpoint) bool {
 			return r.neighbourAt(e, ordered) != nil
 		})
-		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder ||
-			r.NoTCP || r.MaxReply > 0 {
+		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder {
 			kept = slices.Insert(kept, 0, r)
 			continue
 		}
 		next := *kept[0]
 		next.Listens = slices.Concat(next.Listens, r.Listens)
-		next.NoSignatures = next.NoSignatures || r.NoSignatures
+		next.takeLimits(r)
 		kept[0] = &next
 	}
 	return kept
+}
+
+// takeLimits gives a resolver the limits of a relay that is left out, since its clients may be that relay's.
+func (r *Resolver) takeLimits(relay *Resolver) {
+	r.NoSignatures = r.NoSignatures || relay.NoSignatures
+	if relay.NoTCP && !r.NoTCP { // Its own way to the root still has TCP, which one row cannot say.
+		r.NoSignatures = true
+		r.Remarks = append(slices.Clip(r.Remarks),
+			"the "+relay.Software+" before it has no TCP, so its clients may get no signatures")
+	}
+	software, known := profile.Builtin(profile.ForRelease(r.Software, r.Version))
+	if known && relay.MaxReply > 0 && relay.MaxReply < cmp.Or(r.MaxReply, software.MaxReply) {
+		r.MaxReply = relay.MaxReply
+	}
 }

@@ -57,6 +57,10 @@ var (
 
 func (g grammar) has(name, trait string) bool { return slices.Contains(g.traits[name], trait) }
 
+func (g grammar) takesNoValue(name string) bool {
+	return g.forms[name] != nil && g.forms[name].MatchString("")
+}
+
 // spelled returns a setting's value with a space between its words, and an underscore for a space within one.
 func (s setting) spelled() string {
 	words := slices.Clone(s.spelling)

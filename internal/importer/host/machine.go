@@ -27,7 +27,9 @@ func readFolder(name string, at time.Time) ([]*Resolver, error) {
 		}
 	}
 	// Most Linux machines have the files of systemd-resolved, whether or not it serves anybody.
+	var idleServesOthers bool
 	if len(found) > 1 && found[0].idle && !found[0].isAskedBy(found[1:]) {
+		idleServesOthers = slices.ContainsFunc(found[0].Listens, func(e Endpoint) bool { return !e.IsLoopback() })
 		found = found[1:]
 	}
 	if len(found) == 0 {
@@ -39,6 +41,11 @@ func readFolder(name string, at time.Time) ([]*Resolver, error) {
 		resolvers = append(resolvers, r.conclude())
 	}
 	resolvers = chain(resolvers)
+	if first := resolvers[0]; idleServesOthers {
+		first.NoSignatures = true
+		first.Remarks = append(first.Remarks,
+			"its systemd-resolved listens for other machines, so its clients may get no signatures")
+	}
 	if first := resolvers[0]; !first.HasPort(DNSPort) && !first.HasPort(tlsPort) {
 		first.AssumedPath = true
 		first.Remarks = append(first.Remarks,

@@ -36,6 +36,10 @@ func readResolved(r *reading, main source) {
 			}
 		},
 		"Resolve.DNSStubListenerExtra": func(s setting) {
+			if s.arg(0) == "" { // That starts the list anew.
+				r.Listens = nil
+				return
+			}
 			r.listen([]string{strings.TrimPrefix(strings.TrimPrefix(s.arg(0), "udp:"), "tcp:")}, DNSPort)
 		},
 		"Resolve.DNS": ignore, "Resolve.Domains": ignore, "Resolve.DNSOverTLS": ignore,

@@ -160,14 +160,17 @@ var shortNames = []string{"name", "port", "view", "rpz", "url", "tags", "nsid", 
 func parseColons(file source) (settings []setting, err error) {
 	tokens, err := syntax{comments: []string{"#"}, quotes: `"'`}.tokens(file.text)
 	for _, t := range tokens {
-		name, value, colon := strings.Cut(t.text, ":")
-		// An IPv6 address has colons too.
-		if colon && !t.quoted && (t.first || len(name) > len("ffff") || slices.Contains(shortNames, name)) {
+		// Settings need no space between them, as in "server:include:".
+		for beginsSetting(t, settings) {
+			var name string
+			name, t.text, _ = strings.Cut(t.text, ":")
 			settings = append(settings, setting{name: name, file: file.name, line: t.line})
-			t.text = value
-			if value == "" {
-				continue
+			if len(settings) > maxTokens {
+				return nil, tooManyWords()
 			}
+		}
+		if t.text == "" && !t.quoted {
+			continue
 		}
 		if len(settings) == 0 {
 			return nil, fault.BadInputf(`the line is not like "name: value"`).At("", t.line).
@@ -177,6 +180,18 @@ func parseColons(file source) (settings []setting, err error) {
 		last.args = append(last.args, t.text)
 	}
 	return settings, err
+}
+
+// beginsSetting tells a name from a value with colons, such as an IPv6 address or a list of ciphers.
+func beginsSetting(t token, before []setting) bool {
+	name, value, colon := strings.Cut(t.text, ":")
+	if !colon || t.quoted {
+		return false
+	}
+	if last := len(before) - 1; last >= 0 && value != "" && len(before[last].args) == 0 {
+		return unboundGrammar().takesNoValue(before[last].name)
+	}
+	return t.first || len(name) > len("ffff") || slices.Contains(shortNames, name)
 }
 
 // maxNesting is far deeper than the blocks of any real configuration.

@@ -105,7 +105,9 @@ func (u *unboundReading) table() table {
 		"auto-trust-anchor-file": anchor, "trusted-keys-file": anchor,
 
 		"edns-buffer-size": u.setEDNS, "max-udp-size": u.setMaxReply,
-		"cache-max-ttl": u.setMaxTTL, "cache-min-ttl": u.setMinTTL,
+		"cache-max-ttl": func(s setting) { u.setMaxTTL(u.withoutUnit(s)) },
+		"cache-min-ttl": func(s setting) { u.setMinTTL(u.withoutUnit(s)) },
+
 		"do-tcp":       func(s setting) { u.NoTCP = !u.flag(s) },
 		"do-ip4":       func(s setting) { u.noIPv4 = !u.flag(s) },
 		"do-ip6":       func(s setting) { u.noIPv6 = !u.flag(s) },
@@ -148,6 +150,20 @@ func (u *unboundReading) read(file source) {
 			u.refuse(s, "has "+s.name+" in a "+within+" clause")
 		}
 	}
+}
+
+// withoutUnit cuts a number of seconds after its digits, as Unbound does.
+func (u *unboundReading) withoutUnit(s setting) setting {
+	unit := strings.TrimLeft(s.arg(0), "0123456789")
+	digits := strings.TrimSuffix(s.arg(0), unit)
+	if digits == "" {
+		return s
+	}
+	if unit != "" && unit != "s" {
+		u.remark("Unbound knows no units, so its " + s.name + " is " + digits + "s")
+	}
+	s.args = []string{digits}
+	return s
 }
 
 func (u *unboundReading) nameClause(s setting) {
