@@ -12,5 +12,6 @@ six hours. So did a BIND directly behind it, and a Knot or dnsmasq behind that U
 **Test.** `departures/cache-keeps-expired-set` in `test/scenarios`.
 
 **What was guessed wrong.** That it hands the set to everybody, as BIND does. Clients with fixed anchors validated, in all six programs.
+The first fix also doubted an Unbound whose tolerance covers the expiry, which made a healthy run `undecided`.
 
 **Cost.** None measured.

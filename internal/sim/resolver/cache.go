@@ -35,8 +35,8 @@ type cache struct {
 	antique bool
 	// starved is set while it does not ask again, whoever could answer (failure_follows_clock).
 	starved bool
-	// repeatsExpired is set while a probe may get a reply from before its set expired (repeats_reply_for).
-	repeatsExpired bool
+	// repeatsExpired is how long past its expiry a probe may get its last set, while that is so (repeats_reply_for).
+	repeatsExpired int32
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
 	stalling bool
 	// hurried is set if probeRetry is by what was left of a signature.
@@ -88,7 +88,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
 	r.handsOn, c.leaks = got.set, got.afterUnsound && p.HandsOnFirstReply
-	c.repeatsExpired = false
+	c.repeatsExpired = 0
 	switch {
 	case got.retried && now < c.ttlEnds:
 		r.handsOn = got.rejected
@@ -96,7 +96,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	case p.KeepsExpiredSet:
 		r.handsOn = r.expired
 	default:
-		c.repeatsExpired = true
+		c.repeatsExpired = int32(max(c.ttlEnds-r.World.Sets[r.expired].Expiration, 0))
 	}
 	switch {
 	case got.set == NoSet:

@@ -187,6 +187,12 @@ func (r *Resolver) driftMargin(now, distance int64) int64 {
 	return margin
 }
 
+// toleratesExpiry reports whether it is sure to accept a set so long after its signatures have run out (skew).
+func (r *Resolver) toleratesExpiry(seconds int64) bool {
+	r.particular()
+	return seconds+max(r.clock.offset, 0)+r.clock.wander <= r.clock.late
+}
+
 // timely reports whether a set's signatures are valid by the resolver's clock (RFC 4035 section
 // 5.3.1, skew, waits_for_clock).
 func (r *Resolver) timely(set *keyset.KeySet, now int64) bool {

@@ -36,6 +36,8 @@ type forwarding struct {
 	sites                                       uint64
 	// unsigned is set if any of them is.
 	unsigned bool
+	// mayHoldExpired is set while its probe may get an expired set from one of them, which it would hand on.
+	mayHoldExpired bool
 	// mixesCookies is set if only some of their replies have a cookie.
 	mixesCookies bool
 	// slow is set while it is cut off, and one of them is Slow.
@@ -105,6 +107,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	r.changesAt(until)
 	late := served && (a.lags || a.roams && siteOut)
 	f.mayBeStranded = f.mayBeStranded || late && r.canStrand(a.noTCP)
+	f.mayHoldExpired = served && a.repeatsExpired > 0 && r.automatic
 	unchecked := !r.store.Off && r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || a.objects)
 	switch {
 	case served && f.mayBeStranded:
@@ -115,7 +118,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		f.doubt = MissingCookie
 	case served && (a.inDoubt || a.leaks && unchecked), f.relaying && a.inDoubt:
 		f.doubt = UnknownCache
-	case served && a.repeatsExpired && r.automatic:
+	case f.mayHoldExpired && !r.toleratesExpiry(int64(a.repeatsExpired)):
 		f.doubt = UnknownCache
 	default:
 		f.doubt = NoDoubt
@@ -140,8 +143,8 @@ type answers struct {
 	down, leaks, unsigned bool
 	// mixesCookies is set if any cache does, and lacksCookies if any sends none.
 	mixesCookies, lacksCookies bool
-	// repeatsExpired is set if any cache does.
-	repeatsExpired bool
+	// repeatsExpired is the most of any cache.
+	repeatsExpired int32
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
@@ -156,7 +159,7 @@ func (a *answers) add(s *Service) {
 	a.inDoubt, a.slow = a.inDoubt || s.InDoubt, a.slow || s.Slow
 	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
 	a.unsigned = a.unsigned || s.Unsigned
-	a.repeatsExpired = a.repeatsExpired || s.RepeatsExpired
+	a.repeatsExpired = max(a.repeatsExpired, s.RepeatsExpired)
 	a.objects = a.objects || s.Bogus || s.Failing
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
 	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse

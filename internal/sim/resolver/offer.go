@@ -40,8 +40,8 @@ type Service struct {
 	Unsigned bool
 	// RepeatsFor is its program's (repeats_reply_for).
 	RepeatsFor int32
-	// RepeatsExpired is set while it may repeat to a probe a set that has since expired.
-	RepeatsExpired bool
+	// RepeatsExpired is how long past its expiry it may repeat a set to a probe, while that is so.
+	RepeatsExpired int32
 	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
 	CookieBytes uint8
 	// MixesCookies is set if it relays some replies with a cookie and some without.
@@ -106,7 +106,7 @@ func (r *Resolver) standingService() Service {
 		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
 		NoTCP: b.RefusesTCP, Unsigned: b.Unsigned || f.unsigned,
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
-		InDoubt:   p.ErraticAsCache || r.inDoubt(),
+		InDoubt:   p.ErraticAsCache || r.inDoubt() || f.mayHoldExpired,
 		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
 	}
 	if p.RelaysTransport { // Its one buffer serves for both directions.
