@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -18,20 +17,19 @@ end: 60d
 zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
 keys: {A: {algorithm: RSASHA256}}
 initial: {publish: [A], sign: [A]}
-sites: [{name: a}, {name: b, frozen: [{from: 15d, for: 30d}]}]
+sites: [{name: a}, {name: b, frozen: [{from: -40d, for: 85d}]}]
 limits: {users_failing: 1%}
 steps: [{id: look, at: 10d}]`)))
 	decision := func(cache string) report.Decision {
 		people := must.Have(population.Parse("population.yaml", fmt.Appendf(nil,
 			"groups: [{name: cache, count: 1, users: 0, site: a, %s}, {name: home, count: 20, upstream: cache}]", cache)))
-		return run(t, newJob(t, p, people, 1))[1].Decision
+		phases := run(t, newJob(t, p, people, 1))
+		return phases[0].Decision.Worse(phases[1].Decision)
 	}
 	if got := decision("updates: automatic"); got != report.Go {
 		t.Errorf("behind a known cache, the decision is %s", got)
 	}
-	var wrong error
 	if got := decision("updates: opaque"); got != report.Undecided {
-		wrong = fmt.Errorf("behind an opaque cache, the decision is %s", got)
+		t.Errorf("behind an opaque cache, the decision is %s", got)
 	}
-	known.Issue(t, wrong)
 }

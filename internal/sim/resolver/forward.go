@@ -167,12 +167,24 @@ func (a *answers) add(s *Service) {
 	a.mixesCookies, a.lacksCookies = a.mixesCookies || s.MixesCookies, a.lacksCookies || s.CookieBytes == 0
 }
 
+// freshestSite returns the site whose set stands in for an opaque cache's. Nobody knows which one that asks, so a
+// frozen site must not fail its clients while another has a newer set.
+func (r *Resolver) freshestSite(now int64) int {
+	sets, best := r.World.Sets, int(r.route.Home)
+	for site := range r.World.Sites {
+		if sets[r.served(site, now)].Expiration > sets[r.served(best, now)].Expiration {
+			best = site
+		}
+	}
+	return best
+}
+
 func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 	r.Consulted.Upstreams = true
 	offer, replies := &r.offer, r.replies[:0]
 	for i, upstream := range r.Upstreams {
 		if upstream == nil {
-			*offer = Offer{Set: r.served(int(r.route.Home), now), Expires: keyset.Never}
+			*offer = Offer{Set: r.served(r.freshestSite(now), now), Expires: keyset.Never}
 			offer.InDoubt, offer.MayRefuse = true, true
 		} else {
 			upstream.Offer(now, offer)

@@ -81,6 +81,9 @@ func (p *past) poll(now int64) pastAnswers {
 // askCache adds the reply of one that has a set.
 func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 	home, fetched := p.World.HomeOf(p.key), now-p.copyAge(now) // Those of the cache are not known.
+	if p.Upstreams[cache] == nil {
+		home = p.freshestSite(fetched)
+	}
 	sites, expired := cmp.Or(s.sites, 1<<home), s.kept && now >= p.rejectsFrom(s.expires)
 	chosen, _ := p.askSites(sites, home, 1, fetched)
 	switch w := p.World; {
