@@ -159,6 +159,10 @@ func TestAClearNoGoStandsWithoutPlaying(t *testing.T) {
 	for name, s := range map[string]storm{
 		"thousands fail of overload": {sites: withCapacity(20), groups: `
   - {name: box, count: 5000, users: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}]}`},
+		"a cache is off, while others fail of overload": {sites: withCapacity(1), groups: `
+  - {name: box, count: 2000, users: 0, software: powerdns, anchors: [K1, K2], max_ttl: 20m}
+  - {name: cache, count: 1, users: 0, software: powerdns, anchors: [K1, K2], offline: [{at: 1h, for: 1d}]}
+  - {name: client, count: 50, users: 10000, software: powerdns, anchors: [K1, K2], upstream: cache}`},
 		"a cache is off, beside a short site": {sites: bearable.sites, groups: bearable.groups + `
   - {name: cache, count: 1, users: 0, software: powerdns, anchors: [K1, K2], offline: [{at: 90m, for: 1d}]}
   - {name: client, count: 50, users: 10000, software: powerdns, anchors: [K1, K2], upstream: cache}`},

@@ -21,7 +21,8 @@ type thread struct {
 	result Result
 	census *overload.Census
 	// failures holds those of each behaviour of the resolver that was judged last.
-	failures [][]verdict.Failure
+	failures   [][]verdict.Failure
+	mayBeCache func(index int) bool
 }
 
 // newPlayer returns a player that stops with ctx, and keeps to the memory budget of the work that ctx belongs to.
@@ -40,6 +41,7 @@ func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scen
 		t.player.Counter = t.census
 		return t
 	}
+	t.mayBeCache = j.roster.MayBeCache()
 	for range j.frames[task.firstPhase:] {
 		t.result.tallies = append(t.result.tallies, new(judge.Tally))
 	}
@@ -124,7 +126,11 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 			t.failures = append(t.failures, t.accounts[i].Failures)
 			troubled = troubled || len(t.accounts[i].Failures) > 0
 		}
+		isCache := troubled && t.mayBeCache(shard.First+i)
 		for k, tally := range t.result.tallies {
+			if isCache {
+				tally.AddCache(t.job.frames[first+k], t.failures)
+			}
 			tally.Add(parts[k], &t.row[first+k], t.drawn.Users)
 			if t.drawn.Opaque && resolver.PartlyOffline(t.accounts[:len(t.failures)], first+k) {
 				tally.AddPartlyOffline(t.job.frames[first+k], t.failures, t.drawn.Users)

@@ -25,8 +25,18 @@ const (
 	aftermath = input.Hour
 )
 
+// AddCache notes whether overload fails a shared cache in the phase, given the failures of each of its behaviours.
+func (t *Tally) AddCache(f *Frame, failures [][]verdict.Failure) {
+	for _, behaviour := range failures {
+		for _, one := range behaviour {
+			t.cacheOverloads += count(one.Cause == verdict.Overload && one.From < f.phase.To && one.To > f.phase.From)
+		}
+	}
+}
+
 // BreaksLimitsClearly reports whether a no-go would be one even if its estimate of overload were far out.
-// Either it is one without any overload, and without the failures of clients near that. Or it is one with a part of
+// Either it is one without any overload, and without the failures of clients near that, if it reached a cache.
+// Or it is one with a part of
 // the overload of the minutes in which many fail, for several times as long as the limits allow.
 func (f *Frame) BreaksLimitsClearly(t *Tally) bool {
 	patient, limits := *f, *f.limits
@@ -36,7 +46,7 @@ func (f *Frame) BreaksLimitsClearly(t *Tally) bool {
 	calmFrom := keyset.Always
 	for s := range f.stretches(t) {
 		level, overloaded := s.known(), count(!f.excepted[verdict.Overload])*s.overloaded.users
-		if s.overloaded.resolvers > 0 {
+		if s.overloaded.resolvers > 0 && t.cacheOverloads > 0 {
 			calmFrom = s.To + aftermath
 		}
 		if s.To <= calmFrom && !f.excepted[verdict.UpstreamFailing] {

@@ -11,6 +11,7 @@ func (s *solver) fork() *solver {
 	f.certain, f.traffic = slices.Clone(s.certain), s.traffic.clone()
 	f.pace.anchor, f.pace.present = slices.Clone(s.pace.anchor), slices.Clone(s.pace.present)
 	f.gauge, f.aside = s.gauge.fresh(), newTraffic(len(s.sites))
+	f.outlets = each(s.outlets, outlet.clone)
 	f.recorder = newRecorder(s.calendar.Timeline, mostInLeg)
 	f.recorder.allocator = s.recorder.allocator
 	f.recorder.add(s.recorder.since, s.recorder.last, true)
@@ -79,11 +80,7 @@ func (copies classCopies) route(r *route) *route {
 	r.tries, r.chances = slices.Clone(r.tries), slices.Clone(r.chances)
 	r.unanswered, r.classes = slices.Clone(r.unanswered), each(r.classes, copies.class)
 	r.begun, r.turned = slices.Clone(r.begun), slices.Clone(r.turned)
-	r.gatherings = each(r.gatherings, func(g gathering) gathering {
-		g.crests = slices.Clone(g.crests)
-		return g
-	})
-	r.throngs, r.resting.known = slices.Clone(r.throngs), false
+	r.resting.known = false
 	for _, c := range r.classes {
 		c.route = r
 	}

@@ -15,7 +15,8 @@ type solverInput struct {
 	changes  []sourceChange
 	// singles holds the series that happen once, by block. Those of blocks with too few for a surge are in sparse.
 	singles, sparse []single
-	// windows holds the others.
+	// cycles holds the others, and windows those of them that may make a surge.
+	cycles  []series
 	windows []windowInput
 }
 
@@ -98,5 +99,6 @@ func (in *solverInput) sortSeries(parts []iter.Seq[series]) {
 		}
 	})
 	in.sparse = slices.Concat(sparse...)
-	in.windows = findWindows(in.sources, slices.Concat(cycles...))
+	in.cycles = tidySeries(slices.Concat(cycles...))
+	in.windows = findWindows(in.sources, in.cycles)
 }

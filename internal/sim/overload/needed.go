@@ -130,7 +130,6 @@ func (s *solver) setLimitsAside() {
 	for i := range s.capacity {
 		s.capacity[i] = [...]float64{float64(keyset.Unlimited), float64(keyset.Unlimited)}
 	}
-	s.thronged = nil
 	var strayWeight float64
 	for i, at := range s.row.services {
 		if slices.Contains(at.shares[:], Out) {

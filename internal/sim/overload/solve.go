@@ -33,7 +33,7 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 	group := parallel.NewGroup()
 	group.Go(func() error { return actual.solve(ctx, secondsOf(calendar.End, progress)) })
 	group.Go(func() error {
-		ample.throngs = ample.findThrongs()
+		ample.outlets = ample.findOutlets()
 		return ample.solve(ctx, func(int64) {})
 	})
 	if err := group.Wait(); err != nil {
@@ -143,10 +143,9 @@ type solver struct {
 	gauge    *loadGauge
 	// discord is set within the calendar's. Only the bound needs it.
 	discord bool
-	// throngs holds those to come, and thronged is nil or the largestThrongs. aside is room to work out further load.
-	throngs  []throng
-	thronged load
-	aside    *traffic
+	// outlets holds the throngs, and aside is room to work out further load.
+	outlets []outlet
+	aside   *traffic
 }
 
 // site is what a solver knows of those whose home it is.

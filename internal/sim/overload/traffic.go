@@ -155,10 +155,6 @@ type route struct {
 
 	// Only the bound has the rest. begun holds the rates of its fetches lately, and turned of those whose home was out.
 	begun, turned crests
-	// throng is the highest of its throngs.
-	throngs    crests
-	throng     float64
-	gatherings []gathering
 }
 
 func newRoute(r Route, loss float64) *route {

@@ -22,7 +22,7 @@ type windowInput struct {
 func findWindows(sources []source, cycles []series) (windows []windowInput) {
 	type place struct{ site, every, offset int32 }
 	byPlace := map[place][]series{}
-	for _, change := range tidySeries(cycles) {
+	for _, change := range cycles {
 		p := place{
 			int32(sources[change.source].Home), change.every, change.first % change.every / blockSeconds * blockSeconds,
 		}
@@ -98,7 +98,6 @@ func (s *solver) turn(w *window, from int64) {
 	}
 	if !s.limited && w.total >= fewestInSurge {
 		s.fallInStep(float64(w.total))
-		s.noteTurn(w, start, block.To)
 	}
 	steady := s.sites[w.site].steady
 	if w.churn > w.total/32 || steady > times(w.steady, 1.25) || steady < times(w.steady, 0.8) {

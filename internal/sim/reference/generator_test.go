@@ -298,3 +298,25 @@ func (g generator) clock() string {
 	}
 	return g.sometimes(5, ", born: %s", g.together(g.moment())) + g.sometimes(6, ", offline: [{at: %s}]", g.spell())
 }
+
+// withScatteredFleet adds resolvers that come into step in parts, each too small for a surge: by births or by cycles
+// of restarts, on a grid of round times, with unlike programs, links and TTLs.
+func withScatteredFleet(in inputs, seed uint64) inputs {
+	g := generator{Rand: rand.New(rand.NewPCG(seed, 49))}
+	p, _ := in.parse()
+	grid := min(oneOf(g, p.Zone.DNSKEYTTL, input.Hour, 5*input.Minute), p.End/20/input.Minute*input.Minute)
+	cycle, style := grid*g.between(4, 30), g.IntN(4)
+	var fleet strings.Builder
+	for i := range g.between(20, 150) {
+		at := grid * (1 + g.Int64N(p.End/2/grid))
+		start := list(fmt.Sprintf("born: %ds", at), fmt.Sprintf("restarts: [{at: %ds}]", at),
+			fmt.Sprintf("restarts: [{every: %ds, offset: %ds}]", cycle, at%cycle),
+			fmt.Sprintf("restarts: [{every: {uniform: [%ds, %ds]}, offset: %ds}]", cycle, 2*cycle, grid))[style]
+		fmt.Fprintf(&fleet, "  - {name: part%d, count: %d, users: 1, software: %s, anchors: [K1, K2], %s%s%s%s}\n",
+			i, 1+g.IntN(3), g.software(), start, g.sometimes(40, ", loss: %d%%", g.between(2, 30)),
+			g.sometimes(40, ", edns: %d", oneOf(g, 512, 1400, 4096)),
+			g.sometimes(40, ", max_ttl: %ds", max(grid/oneOf[int64](g, 1, 2, 3, 4), 5*input.Minute)))
+	}
+	in.population = strings.Replace(in.population, "groups:\n", "groups:\n"+fleet.String(), 1)
+	return in
+}

@@ -47,13 +47,21 @@ func TestNeededAllowsInAShortPhaseFor(t *testing.T) {
 
 // The solver's cohorts have none of these in the last phase.
 func TestNeededAllowsForAThrong(t *testing.T) {
-	var oneByOne strings.Builder
+	var oneByOne, weekly, unlike strings.Builder
 	for hour := range 200 {
+		fmt.Fprintf(&weekly, "\n  - {name: g%d, count: 1, software: powerdns, restarts: [{every: 7d, offset: %dh}]}",
+			hour, hour%168)
+		fmt.Fprintf(&unlike, "\n  - {name: g%d, count: 1, software: powerdns, born: %[1]dh, "+
+			"loss: %d%%, edns: %d, max_ttl: %dm}", hour+1, hour%5*5, 512<<(hour%3), 60/(1+hour%4))
 		fmt.Fprintf(&oneByOne, "\n  - {name: g%d, count: 1, software: %s, updates: manual, max_ttl: %dm, born: %[1]dh}",
 			hour+1, list("powerdns", "knot", "dnsmasq")[hour%3], 30<<(hour%2))
 	}
 	for name, c := range map[string]struct{ end, review, groups string }{
 		"that came into step one by one": {"10d", "9d", oneByOne.String()},
+		"that weekly restarts gather":    {"10d", "9d", weekly.String()},
+		"whose links all differ":         {"10d", "9d", unlike.String()},
+		"whose cycles all differ": {"3d", "50h", `
+  - {name: g, count: 300, software: powerdns, restarts: [{every: {uniform: [20d, 40d]}, offset: 2d}]}`},
 		"that is the last of a fleet which restarts at random": {"26h", "24h30m", `
   - {name: g, count: 6000, software: powerdns, restarts: [{at: 1h}, {mean_gap: 6h}]}`},
 		"whose fetches each take some seconds": {"111700s", "111420s", `
@@ -76,6 +84,9 @@ limits: {users_failing: 1%%}`, c.end, c.review)}, 1), nil)
 func examineShortPhases(t *testing.T, seed uint64) {
 	t.Helper()
 	in := [...]func(uint64) inputs{generate, generateWeeks}[seed%2](seed)
+	if seed%5 == 0 {
+		in = withScatteredFleet(in, seed)
+	}
 	if *write != "" {
 		in.save(t, filepath.Join(*write, fmt.Sprint(seed)))
 	}
