@@ -78,22 +78,26 @@ func (c *class) fetchesAtOnce(r role) int32 {
 func (c *class) keepCycle(change series, keep func(keeper)) {
 	period := min(c.keptPeriod(afterStart), change.every)
 	k := keeper{change.source, change.every, 0, change.first, endless, int32(change.count), c.fetchesAtOnce(afterStart)}
-	if period > 0 && 2*int64(change.every)%int64(period) == 0 {
+	first := k
+	first.count = max(k.count, 0)
+	switch {
+	case period > 0 && change.every%period == 0:
 		k.period = period
-		if change.every%period != 0 {
-			k.period /= 2
-		}
-		keep(k)
-		return
+	case period > 0 && 2*change.every%period == 0:
+		k.period = period / 2
+	default:
+		first.period, first.end = period, change.first+change.every
+		keep(first)
 	}
 	keep(k)
-	k.count = max(k.count, 0)
-	k.period, k.end = period, change.first+change.every
-	if period == 0 {
-		k.period, k.end = once, change.first+1
+	if period == 0 || !inWholeMinutes(period) { // Its start must still add to those of others in that second.
+		first.period, first.end = neverAgain, change.first+1
+		keep(first)
 	}
-	keep(k)
 }
+
+// neverAgain is a period of whole minutes that is longer than any plan.
+const neverAgain = 60 << 23
 
 // outletsOf returns a site's, in the order of their kinds and buffers.
 func (s *solver) outletsOf(home uint8) []outlet {
