@@ -9,7 +9,7 @@ The tester also found `needed` too low in one of a hundred inputs of weeks with 
 |---|---|---|
 | 554 for 937 | A tick has all the tries of its fetches, so later seconds lacked those after loss or an outage. | Each route's further tries count at its highest rate of the last retry budget (`lateTries`). |
 | 13 for 1,742 | A fetch that loses fragments is listed by its answer, which came in the next phase. | Its beginning is listed too, for `needed` alone (`tellUnfinished`). |
-| 13 for 200 | Resolvers that were born one an hour, with a TTL of an hour, were in step but never a surge. | The census's series are counted by their second in the period, and the largest throng may come at any time. So may all that gathered by degrees, at once (`throng.go`). |
+| 13 for 200 | Resolvers that were born one an hour, with a TTL of an hour, were in step but never a surge. | The census's series are counted by their second in the period, and the largest throng may come at any time. (`throng.go`). |
 | 37 for 128 | A cohort ends in 16 parts, each at its median, so the last 3% were lost. | The same. |
 | 29 for 500 | An echo whose fetches take some seconds comes later in each lap than its cohort. | The same. |
 | 182 for 579 | BIND's tries after loss counted only over TCP, like those after drops. | They count over UDP too. |
@@ -20,6 +20,6 @@ The tester also found `needed` too low in one of a hundred inputs of weeks with 
 
 **Test.** `TestRetriesAfterLossCountInThePhaseInWhichTheyCome`, `TestRetriesAfterLossCountOverUDP`, `TestNeededAllowsForAThrong`, `TestNeededAllowsInAShortPhaseFor` and `TestNeededHoldsInPhasesOfAFewSeconds`. Each fails on any shortfall.
 
-**What failed.** An exact count of every second would cost as much as there are fetches. Letting all echoes come at once would double `needed` for nightly restarts. So throngs that began as surges are bounded one at a time, and two that meet are still the solver's to find.
+**What failed.** An exact count of every second would cost as much as there are fetches. Letting all echoes come at once would double `needed` for nightly restarts. The first bound took one route at a time, [which was too little](throngs-fell-under-every-floor.md).
 
 **Cost.** A phase between two echoes now needs as much as an echo. The examples' largest `needed` is unchanged, and their other phases' rose by up to 3%. `examples/halvard` took 8% more processor time and 5% more memory, in one run each on a busy machine.

@@ -75,6 +75,11 @@ func (s *solver) allowForMembers() {
 			r.offerAside(s.aside, 1)
 		}
 	}
+	s.allowForAsked()
+}
+
+// allowForAsked makes room at every lane to which anything has been sent aside.
+func (s *solver) allowForAsked() {
 	s.aside.spread()
 	for i, offered := range s.aside.offered {
 		for transport, load := range offered {
@@ -213,6 +218,11 @@ func (s *solver) allowFor(c *class, change *level) float64 {
 		if m := &s.gauge.meters[c.Home][transport]; m.needed == 0 && way&(1<<transport) != 0 {
 			m.need(0, s.now, &s.sites[c.Home])
 		}
+	}
+	if c.route != nil && c.members == 0 && change.members > 0 { // Its further tries may go elsewhere.
+		s.aside.begin(&s.row)
+		c.route.offerAside(s.aside, 1)
+		s.allowForAsked()
 	}
 	if change.most == 0 {
 		return 0

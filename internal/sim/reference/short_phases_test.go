@@ -35,6 +35,9 @@ func TestNeededAllowsInAShortPhaseFor(t *testing.T) {
 		"a flood that an answer ends as a phase begins":  1998,
 		"first tries whose answers come in a later one":  1813,
 		"floods over TCP beside far more over UDP":       804,
+		"a newcomer's second tries at another site":      1605,
+		"starts by unlike cycles, of which some jitter":  605,
+		"truncated tries that outlast their phase":       1440,
 		"the first probes of a fleet that jitters them":  1878,
 		"a loud flood that comes by chance, and is rare": 1397,
 	} {

@@ -181,7 +181,12 @@ func (r *Resolver) tellTruncated(now int64, before *[Fetches]Fetch) {
 		return
 	}
 	for kind, f := range r.Timers.Fetch {
-		if f.Stage != Trying || f == before[kind] || r.outcomes[kind].trouble != verdict.RootOutage {
+		if f.Stage != Trying || f == before[kind] {
+			continue
+		}
+		// Whether one that outlasts its phase is answered, only the next can tell.
+		trouble, outlasts := r.outcomes[kind].trouble, f.Due >= r.World.Phases[r.World.PhaseAt(now)].To
+		if trouble != verdict.RootOutage && (trouble != verdict.NoCause || !outlasts) {
 			continue
 		}
 		for at := now; at < min(f.Due, r.World.End); at += int64(home.Gap) {
