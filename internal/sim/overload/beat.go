@@ -49,7 +49,7 @@ func (s *solver) findOutlets() []outlet {
 		})
 		found[home] = s.outletsOf(uint8(home))
 		for i := range found[home] {
-			s.count(&found[home][i], keepers[home])
+			s.fillOutlet(&found[home][i], keepers[home])
 		}
 	})
 	return slices.Concat(found...)
@@ -133,8 +133,8 @@ func (o *outlet) tries(c *class) int64 {
 	return roundedUp(times(tries, perQuery))
 }
 
-// count fills in an outlet from its site's keepers, which are in the order of their beats.
-func (s *solver) count(o *outlet, keepers []keeper) {
+// fillOutlet does so from its site's keepers, which are in the order of their beats.
+func (s *solver) fillOutlet(o *outlet, keepers []keeper) {
 	tries := make([]int64, len(s.classes))
 	for i, c := range s.classes {
 		tries[i] = o.tries(c)
@@ -225,7 +225,7 @@ func (m *minutes) excess(weight float64) []float32 {
 		}
 		most := slices.Max(counts[:])
 		mean := float64(all-most) / float64(perQuery*(input.Minute-1))
-		if above := float64(most) / perQuery; above > mostByChance(max(mean, 1), weight) {
+		if above := times(float64(most), 1.0/perQuery); above > mostByChance(max(mean, 1), weight) {
 			found[bin] = float32(math.Ceil(above - mean))
 		}
 	}

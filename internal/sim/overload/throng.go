@@ -33,7 +33,7 @@ type outlet struct {
 	// throngs holds those to come, in order, and present those that have begun, in the order of their periods.
 	throngs []throng
 	present []periodCrests
-	// onTheMinute is indexed by bin, and may be empty. periodsSince holds when each period of whole minutes is first kept.
+	// onTheMinute is empty or indexed by bin. periodsSince holds when each period of whole minutes is first kept.
 	onTheMinute  []float32
 	periodsSince []int64
 }
@@ -100,7 +100,8 @@ func (s *solver) allowForThrongs(tick keyset.Span) {
 	}
 	s.aside.begin(&s.row)
 	for i := range s.sites {
-		udp, tcp, route := most[i][atHome], most[i][truncated], &Route{Home: uint8(i)}
+		udp, tcp := most[i][atHome], most[i][truncated]
+		route := &Route{Home: uint8(i)}
 		s.aside.sendOver(OverUDP, route, 0, udp)
 		s.aside.sendOver(OverTCP, route, 0, tcp)
 		away := most[i][leaving]
