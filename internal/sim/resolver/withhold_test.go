@@ -19,7 +19,7 @@ import (
 func TestWithholdingEvidenceGivesNoBetterVerdict(t *testing.T) {
 	failures, cleared := 0, 0
 	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
-		d := dice{rand.New(rand.NewPCG(seed, 2))}
+		d := dice{Rand: rand.New(rand.NewPCG(seed, 2))}
 		second := d.between(11, 14)
 		third := second + d.between(9, 14)
 		look := d.between(second, third+2)
@@ -88,7 +88,7 @@ func TestWithholdingAnyLifeGivesNoBetterVerdict(t *testing.T) {
 	failures, cleared := 0, 0
 cases:
 	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
-		d := dice{rand.New(rand.NewPCG(seed, 3))}
+		d := dice{Rand: rand.New(rand.NewPCG(seed, 3))}
 		const strides = 30
 		planText := d.faultyPlan(strides)
 		lives, known := make([]life, 12), "groups:\n"
