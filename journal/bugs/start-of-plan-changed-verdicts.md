@@ -62,13 +62,23 @@ A tester (clients) found five of these by hand as well.
 Three faults were in the plan's own time. A home site that was out still counted among the replies (`TestASiteThatIsOutServesNoSet`).
 Two starts in one second counted as a life without a reply. And a key that a mend had added was dropped like a shipped digest.
 
-**Tests.** Those in `recall_test.go`, and the property test. That used to forgive six hours of failure to whoever had a helper, which
-hid the second row. Now it forgives a difference only if the later start gives the earlier one's record under another seed.
-Its steps come at 01:37, since at midnight they fell in the very second of a fetch.
+A tester (modelfix) then broke these fixes.
+
+| What was wrong | Cause | Fix |
+|---|---|---|
+| A date of years ago kept a fleet in step to the second: a false `go` and a false `no-go`, and a regression | A rhythm lasted for ever | It lasts 90 days (`TestAnOldDateKeepsNobodyInStep`) |
+| Clients of one cache began in step, which doubled a storm: a regression | Their first copies ended with the cache's | They have an age of their own again |
+| BIND's probes kept to a restart, although the end of a hold-down moves them | The past did not count from there | It does |
+| A BIND woke too early, and had not stalled, if its clock was set late | It overslept from its start, not from its last fetch | It does so from that fetch, and keeps its stall |
+| A PowerDNS 5.2 overslept only under the earlier start | The two copies of `forwarder_retries_expired` differed | Both cover a set that has really expired |
+| Each client of a cache with many restarts took up to 90 ms | It scanned all gaps at each | A binary search |
+
+**Tests.** Those in `recall_test.go`, and two property tests. `TestMovingTheStartChangesNoVerdict` keeps its kinds of input and its strict comparison.
+`TestMovingTheStartChangesOnlyWhatIsDrawn` has the wider input. It forgives a difference if the later start gives the earlier one's record
+under one of 300 seeds, and, where only the later validates, the other way round too. Steps now come at 01:37, since at midnight they fell in the very second of a fetch.
 
 **What was rejected.** Playing the past with the plan's own rules would be exact. But without skipping it costs every fetch since the
-first date, and skipping needs a timeline that begins at that date, which depends on the population. To demand as well that the earlier start can
-give the later one's record fails wherever the past draws what it cannot know, such as when a forwarder's copy ends.
+first date, and skipping needs a timeline that begins at that date, which depends on the population.
 
 **Cost.** Processor seconds of `rehearse` on one core of a busy machine, one run each. Half of the resolvers are BIND and half Unbound,
 the TTL is two days, and the plan lasts ten days, or in the last row an hour. A wrong start is `clock_offset: -400d, clock_set_after: 10m`.
@@ -86,7 +96,7 @@ So a past restart costs about 9 microseconds. Their number had no bound, because
 Now those that follow one within a 4,096th of its age only keep its clock from being set, so no resolver plays more than 60,000
 (`TestDecadesOfRestartsArePlayedInBursts`). On four cores, `halvard` took 20.5, 21.6 and 25.5 processor seconds in the three builds.
 
-**Still open.** The test as it stood at 052a747 now finds no difference in 10,000 fresh cases. The wider one finds one in 18 of 6,000 (`-property-from 500000`),
-each of 24 lives. In 15 of them a clock rejects a part of each signing cycle, mostly that of a cache or its client. The verdict then hangs on whether
-two timers keep in step to the minute, and the past draws a cache's age instead (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). That can err either way.
-In the other three, a forwarder fares worse under the later start.
+**Still open.** [Both tests still find differences](../../docs/evidence.md#properties-of-the-verdicts). Nearly all of the wider one's have a clock that rejects a part of each
+signing cycle, mostly at a cache or its client. The verdict then hangs on whether two timers keep in step to the minute, and the past draws a cache's age
+instead (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). That can err either way. Of the strict test's two, one is a helper's race that it
+does not forgive. The other is a Knot that starts with a slow clock behind a cache at a frozen site, and fares worse under the later start.
