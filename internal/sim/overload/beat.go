@@ -28,7 +28,7 @@ func (s *solver) findOutlets() []outlet {
 	keepers := make([][]keeper, len(s.sites))
 	keep := func(k keeper) {
 		if home := s.classes[k.class].Home; k.period > 0 && k.end > k.first && k.count != 0 {
-			k.second = k.first % k.period
+			k.second %= k.period
 			keepers[home] = append(keepers[home], k)
 		}
 	}
@@ -36,7 +36,7 @@ func (s *solver) findOutlets() []outlet {
 		for _, one := range singles {
 			number, r := one.kind>>roleBits, role(one.kind%(1<<roleBits))
 			c := s.classes[number]
-			keep(keeper{number, c.keptPeriod(r), 0, one.first, one.end, one.count, c.fetchesAtOnce(r)})
+			keep(keeper{number, c.keptPeriod(r), one.first, one.first, one.end, one.count, c.fetchesAtOnce(r)})
 		}
 	}
 	for _, change := range s.input.cycles {
@@ -73,11 +73,14 @@ func (c *class) fetchesAtOnce(r role) int32 {
 	return 1 + bit(exact && max(c.Period, p.Period)%min(c.Period, p.Period) == 0)
 }
 
-// keepCycle tells of the beats of a change in a cycle of restarts. Where each turn moves the beat, only the first turn
-// has one, and the later ones only their starts.
+// keepCycle tells of the beats of a change in a cycle of restarts. Where each turn moves the beat, it does so alike for
+// all with one gap, so they keep that of the plan's first turn. Those who join later also count where they join.
 func (c *class) keepCycle(change series, keep func(keeper)) {
 	period := min(c.keptPeriod(afterStart), change.every)
-	k := keeper{change.source, change.every, 0, change.first, endless, int32(change.count), c.fetchesAtOnce(afterStart)}
+	k := keeper{
+		class: change.source, period: change.every, second: change.first, first: change.first, end: endless,
+		count: int32(change.count), atOnce: c.fetchesAtOnce(afterStart),
+	}
 	first := k
 	first.count = max(k.count, 0)
 	switch {
@@ -86,8 +89,11 @@ func (c *class) keepCycle(change series, keep func(keeper)) {
 	case period > 0 && 2*change.every%period == 0:
 		k.period = period / 2
 	default:
-		first.period, first.end = period, change.first+change.every
-		keep(first)
+		keep(keeper{k.class, period, change.first % change.every, k.first, endless, k.count, k.atOnce})
+		if change.first >= change.every {
+			first.period, first.end = period, change.first+change.every
+			keep(first)
+		}
 	}
 	keep(k)
 	if period == 0 || !inWholeMinutes(period) { // Its start must still add to those of others in that second.
@@ -207,9 +213,9 @@ func (m *minutes) add(k *keeper, queries int64) {
 	if since, known := m.firsts[k.period]; !known || first < since {
 		m.firsts[k.period] = first
 	}
-	m.changes[m.calendar.bin(first)+int(bit(queries < 0))][first%input.Minute] += queries
+	m.changes[m.calendar.bin(first)+int(bit(queries < 0))][int64(k.second)%input.Minute] += queries
 	if int64(k.end) < m.calendar.End {
-		m.changes[m.calendar.bin(int64(k.end)-1)+1][first%input.Minute] -= queries
+		m.changes[m.calendar.bin(int64(k.end)-1)+1][int64(k.second)%input.Minute] -= queries
 	}
 }
 

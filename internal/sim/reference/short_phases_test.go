@@ -84,6 +84,23 @@ limits: {users_failing: 1%%}`, c.end, c.review)}, 1), nil)
 	}
 }
 
+// A week is no multiple of five hours, so each turn moves the beat.
+func TestNeededAllowsForAThrongThatEachTurnOfACycleMoves(t *testing.T) {
+	in := inputs{population: "groups:", plan: `
+start: 2030-01-01
+end: 20d
+zone: {dnskey_ttl: 5h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+steps: [{id: review, at: 16d}]
+limits: {users_failing: 1%}`}
+	for hour := range 168 {
+		in.population += fmt.Sprintf(
+			"\n  - {name: g%d, count: 3, software: powerdns, restarts: [{every: 7d, offset: %[1]dh}]}", hour)
+	}
+	examine(t, newContest(t.Context(), in, 1), nil)
+}
+
 func examineShortPhases(t *testing.T, seed uint64) {
 	t.Helper()
 	in := [...]func(uint64) inputs{generate, generateWeeks}[seed%2](seed)
