@@ -375,3 +375,19 @@ In the 32 that finished, its median was 0.28 s and its worst 1.37 s. `random-226
 **`expired-copies` takes 1.2 times as long as in 76e6ec1**, and was slower in each of the three turns. In one run each, `import` and `export-csv` took a third longer, `at-risk` an eighth, and `random-243` 3%.
 Small populations cost more too: at a hundredth of its size, `halvard` took [1.8 times the processor time](lulls.md).
 No other row above was slower, though the 18 random workloads that both builds were given up on cannot be compared.
+
+## After d138f83
+
+At 670584b, before the last fixes of the start and of `needed`, in turn with d138f83.
+
+| Row | Model 4 | d138f83 |
+|---|---|---|
+| `rehearse-inventory` | 3.83, 3.92, 3.73 | 4.20, 3.84, 3.97 |
+| `six-years` | 8.60, 8.04, 7.96 | 11.1, 9.14, 9.32 |
+| `giant-caches` | 1.66, 1.76, 1.70 | 1.83, 1.69, 1.51 |
+| `early-switch` | 6.56, 6.26, 6.35 | 9.77, 7.26, 7.97 |
+| `capacity-hundredth` | 7.30, 6.86, 7.09 | 9.04, 8.02, 8.53 |
+| `bad-clocks` | 17.4, 16.3, 16.6 | 20.9, 17.7, 18.3 |
+| `expired-copies` | 37.6, 35.7, 35.2 | 31.4, 34.5, 32.4 |
+| `sensitivity` | 26.6, 26.4, 25.5 | 22.8, 18.8, 20.2 |
+| `backout` | 19.2, 20.3, 19.7 | 20.8, 18.4, 19.3 |

@@ -97,6 +97,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [offline-candidate-was-go](offline-candidate-was-go.md) | An opaque resolver with a candidate that never ran was a go |
 | [one-named-tag-hid-a-lag](one-named-tag-hid-a-lag.md) | With one key named, no log could show a lag |
 | [one-view-of-bind-stood-for-all](one-view-of-bind-stood-for-all.md) | The state of one view of BIND stood for all of them |
+| [opaque-cache-asked-its-clients-site](opaque-cache-asked-its-clients-site.md) | The clients of an opaque cache failed because of a frozen site that it may never ask |
 | [operator-commands-slipped](operator-commands-slipped.md) | An empty flag lifted a check, and two cluster commands failed halfway |
 | [other-dates-hid-a-turn](other-dates-hid-a-turn.md) | An amendment made a refused step a go without a turn, if its date was not the planned one |
 | [other-site-could-post](other-site-could-post.md) | Another web site could upload blobs and withdraw requests |
@@ -155,6 +156,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
 | [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` did not add up a third cause over several phases |
 | [three-slips-went-unnamed](three-slips-went-unnamed.md) | Three slips of an operator were passed over, or got advice that could not work |
+| [throngs-fell-under-every-floor](throngs-fell-under-every-floor.md) | Resolvers in step were missed if they were split over routes, periods or cycles |
 | [timers-ignored-the-programs-clock](timers-ignored-the-programs-clock.md) | Timers ran by true time where programs keep dates |
 | [totals-and-captions-become-resolvers](totals-and-captions-become-resolvers.md) | Totals and captions became resolvers, and titles were refused |
 | [tries-that-playing-missed](tries-that-playing-missed.md) | The try after a rejected reply took no capacity, and loss never combined with drops |

@@ -19,3 +19,5 @@ BIND's forwarder with `:53`, a network with bits beyond its prefix, and a second
 **Tests.** `TestOnlyWhatTheProgramTakesCounts` and `TestUnboundReadsEveryTTLAsSeconds`. Once, 673 small configurations, mostly single lines of the programs' example files, were also given to the real checkers. After one correction none that they accept is taken for refused. Seven that they refuse pass: five use a tag that Unbound was not given, one names a missing interface, and one is an anchor for another zone.
 
 **Cost.** Such hosts are `unknown`, and a single file for BIND with a missing semicolon stops the import. Knot 6 was not at hand, so the types of its values are not checked.
+
+**Still open.** The importer does not repeat all of a program's own checks. Settings that are wrong only together, such as a policy zone without `respip` or a tag that is not defined, pass as a host that runs. `TestSettingsThatContradictEachOtherLeaveAHostOpen` shows it, and is expected to fail.
