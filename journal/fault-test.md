@@ -165,6 +165,10 @@ built once, and the tests overlap. Most of the processor time is plays: the `rem
 core-seconds on a busy machine, against 4.5 at d138f83, and is then repeated for the reference. So those tests keep
 four cores from the others.
 
+That was not enough under `go test ./...`. The overlap moved those tests into the first minutes, when other packages fill every
+core, and `TestSchedules` and `TestStorms` ran out of patience in two full runs of two. They now wait until the machine has room.
+Their limits, workloads and seeds are as before.
+
 `TestStorms` has gained an input. Its `doubtful` was too large to be played at d138f83, and took a second.
 It now takes 24 core-seconds, so all its faults fall within the first play. `played` is the same storm at about an eighth of
 the size, and the test demands that it is played. At first it replaced the large one. A reviewer held that to be a change of

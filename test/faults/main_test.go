@@ -12,13 +12,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"halvard.example/rollcall/internal/base/must"
 	_ "halvard.example/rollcall/internal/cli" // so that `go test` forgets a pass when the product changes
@@ -58,19 +55,6 @@ type bench struct {
 	files  *clients.Files
 	truth  *clients.Reference
 	cores  int // that each of its clusters keeps from the other tests; at least one
-}
-
-// busyCores are for a test that has to compute much within its patience.
-const busyCores = 4
-
-var freeCores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
-
-// reserveCores waits until the machine has room for a cluster, so that tests overlap without starving each other.
-func (b *bench) reserveCores(t *testing.T) {
-	t.Helper()
-	cores := int64(min(max(b.cores, 1), runtime.GOMAXPROCS(0)))
-	check(t, freeCores.Acquire(t.Context(), cores))
-	t.Cleanup(func() { freeCores.Release(cores) })
 }
 
 // newBench takes the plan and population from a folder, unless flags name others.

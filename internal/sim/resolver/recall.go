@@ -130,7 +130,7 @@ func (p *past) adoptEvidence(now int64) bool {
 		}
 		switch {
 		case !p.automatic:
-		case p.seenProbing():
+		case p.seenProbing() && !p.stalled:
 			p.slumber, p.since = woken, keyset.Always
 			p.reprobing = false
 		case !probing || p.stalled && p.store.Trusted&^trusted != 0:
