@@ -184,7 +184,7 @@ func (r *Resolver) adoptEvidence(now int64) {
 	}
 	switch {
 	case !r.automatic || r.store.Off:
-	case r.seenProbing() && probe.Due != keyset.Never: // It may have stalled since.
+	case r.seenProbing() && (!probing || probe.Due != keyset.Never): // It may have stalled since.
 		r.resumeProbes(now, set)
 	case !probing || probe.Due == keyset.Never && r.store.Trusted&^trusted != 0:
 		r.resumeProbes(now, set)
