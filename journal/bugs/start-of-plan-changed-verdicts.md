@@ -62,7 +62,7 @@ A tester (clients) found five of these by hand as well.
 Three faults were in the plan's own time. A home site that was out still counted among the replies (`TestASiteThatIsOutServesNoSet`).
 Two starts in one second counted as a life without a reply. And a key that a mend had added was dropped like a shipped digest.
 
-A tester (modelfix) then broke these fixes.
+A tester then broke these fixes.
 
 | What was wrong | Cause | Fix |
 |---|---|---|
