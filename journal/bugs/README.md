@@ -109,6 +109,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [panic-in-a-request-ended-the-replica](panic-in-a-request-ended-the-replica.md) | A panic in a request's goroutines would have ended the replica |
 | [pause-in-upgrade-stopped-older-replicas](pause-in-upgrade-stopped-older-replicas.md) | A pause during an upgrade stopped the older replicas for good |
 | [phase-key-omits-what-decides-it](phase-key-omits-what-decides-it.md) | A phase's key left out things that decide the phase |
+| [played-runs-outlast-the-fault-tests](played-runs-outlast-the-fault-tests.md) | Played runs outlast the patience of some fault tests |
 | [polling-starved-runs](polling-starved-runs.md) | Polling runs in turn kept them from finishing |
 | [powerdns-limits-were-missing](powerdns-limits-were-missing.md) | Two ways in which PowerDNS fails were not in the model |
 | [powerdns-repeats-an-expired-set](powerdns-repeats-an-expired-set.md) | Probes through PowerDNS 5.2 never got a set that had expired in it |
