@@ -77,7 +77,7 @@ func (r Run) RulingOn(phase int) report.Ruling {
 		}
 		reports = append(reports, known)
 	}
-	ruling := report.RuleOn(append([]uint64{r.Seed}, r.OtherSeeds()...), reports, phase > r.Saved)
+	ruling := report.RuleOn(r.AllSeeds(), reports, phase > r.Saved)
 	ruling.Reason = ""
 	return ruling
 }

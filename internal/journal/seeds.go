@@ -36,10 +36,11 @@ func (r Run) AwaitsSeeds() bool { return slices.ContainsFunc(r.Seeds, OtherSeed.
 // OtherSeeds returns the numbers of the run's Seeds.
 func (r Run) OtherSeeds() []uint64 { return seedNumbers(r.Seeds) }
 
+// AllSeeds returns those on which the run is judged, its own first.
+func (r Run) AllSeeds() []uint64 { return append([]uint64{r.Seed}, r.OtherSeeds()...) }
+
 // HasSeed reports whether the run is judged on a seed.
-func (r Run) HasSeed(seed uint64) bool {
-	return seed == r.Seed || slices.Contains(r.OtherSeeds(), seed)
-}
+func (r Run) HasSeed(seed uint64) bool { return slices.Contains(r.AllSeeds(), seed) }
 
 // OnSeedsOf returns the run without those of its other seeds on which another run is not judged.
 func (r Run) OnSeedsOf(other Run) Run {

@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
 
@@ -84,14 +85,21 @@ func (l *Local) compareResolvers(
 	return difference, promised, err
 }
 
+// checkNewMends goes by the latest present of any seed, and by the earliest date that a mend could draw.
 func (l *Local) checkNewMends(ctx context.Context, run journal.Run, c change) error {
-	rosters, err := l.rostersOf(ctx, c, run.Seed)
-	if err != nil {
-		return err
-	}
-	present, err := rosters[0].LastObserved()
-	if err != nil {
-		return err
+	var rosters []*population.Roster
+	present := keyset.Always
+	for _, seed := range run.AllSeeds() {
+		var err error
+		rosters, err = l.rostersOf(ctx, c.drafts, seed)
+		if err != nil {
+			return err
+		}
+		observed, err := rosters[0].LastObserved()
+		if err != nil {
+			return err
+		}
+		present = max(present, observed)
 	}
 	if run.Saved > 0 {
 		present = max(present, c.performed())

@@ -5,9 +5,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/jobs"
-	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/plan"
 )
 
 // foreseen finds evidence that entered a real rollover before its own date, and that no amendment has taken back.
@@ -22,28 +19,30 @@ func (l *Local) foreseen(ctx context.Context, run journal.Run) (*journal.Evidenc
 	if err != nil || !slices.ContainsFunc(arrivals, suspect) {
 		return nil, err
 	}
-	var p *plan.Plan // All that a run has had begin at the same time.
-	rosters := make([]*population.Roster, len(arrivals))
+	drafts := make([]draft, len(arrivals))
 	for i, arrival := range arrivals {
-		saved, err := l.savedDraft(ctx, arrival.Inputs)
-		if err == nil {
-			p = saved.plan
-			rosters[i], err = saved.roster(jobs.Chunks(ctx, l.store), run.Seed)
-		}
+		drafts[i], err = l.savedDraft(ctx, arrival.Inputs)
 		if err != nil {
 			return nil, err
 		}
 	}
-	for i, arrival := range arrivals {
-		if !suspect(arrival) {
-			continue
-		}
-		found, err := rosters[i].ObservedAfter(ctx, arrival.Horizon.Unix()-p.Start.Unix(), rosters[i+1:])
+	p := drafts[0].plan // All that a run has had begin at the same time.
+	for _, seed := range run.AllSeeds() {
+		rosters, err := l.rostersOf(ctx, drafts, seed)
 		if err != nil {
 			return nil, err
 		}
-		if found != nil {
-			return &journal.Evidence{ID: found.ID, Date: p.Time(found.At)}, nil
+		for i, arrival := range arrivals {
+			if !suspect(arrival) {
+				continue
+			}
+			found, err := rosters[i].ObservedAfter(ctx, arrival.Horizon.Unix()-p.Start.Unix(), rosters[i+1:])
+			if err != nil {
+				return nil, err
+			}
+			if found != nil {
+				return &journal.Evidence{ID: found.ID, Date: p.Time(found.At)}, nil
+			}
 		}
 	}
 	return nil, nil

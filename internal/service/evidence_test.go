@@ -205,6 +205,36 @@ func TestAPromiseOnAnySeedCounts(t *testing.T) {
 	}
 }
 
+func TestEvidenceOnAnySeedDatesThePresent(t *testing.T) {
+	const (
+		hosts = "groups:\n- {name: hosts, count: 1, owner: bank, learned: [K1], observed_at: {uniform: [20d, 60d]}}\n"
+		mend  = "mends: [{owners: [bank], from: 40d, add_keys: [K2]}]"
+		added = "- {name: bank, count: 1, updates: manual, installs: [{at: 15d, anchors: [K1, K2]}]}"
+	)
+	for _, c := range []struct {
+		today   int
+		amended string
+	}{{today: 70, amended: mend}, {today: 40, amended: added}} {
+		stopped := func(seeds ...uint64) bool {
+			cluster := servicetest.New()
+			cluster.Store.Now = func() time.Time { return planDay(c.today) }
+			must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
+				Run: "real", Plan: text(limitedPlan), Actual: true, Population: text(hosts), Seeds: seeds,
+			}))
+			must.Have(cluster.Step(t.Context(), performed("publish", 10)))
+			run, err := cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Population: text(hosts + c.amended)})
+			return fault.KindOf(err) == fault.BadInput || must.Have(run, err).PromisedInstalls
+		}
+		seedOf := map[bool]uint64{}
+		for seed := range uint64(16) {
+			seedOf[stopped(seed+1)] = seed + 1
+		}
+		if len(seedOf) != 2 || !stopped(seedOf[false], seedOf[true]) {
+			t.Errorf("with the seeds %v and %s", seedOf, c.amended)
+		}
+	}
+}
+
 func finding(day int, sources int64, lagging ...string) report.Signals {
 	return report.Signals{Day: planDay(day), Sources: sources, Keys: []string{"K1", "K2"}, Lagging: lagging}
 }

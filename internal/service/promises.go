@@ -109,7 +109,7 @@ func (l *Local) compareOnSeeds(
 
 // compareOn does so for one seed. An install was past if a step, or evidence that still stands, was no earlier.
 func (l *Local) compareOn(ctx context.Context, c change, seed uint64) (population.Difference, bool, error) {
-	rosters, err := l.rostersOf(ctx, c, seed)
+	rosters, err := l.rostersOf(ctx, c.drafts, seed)
 	if err != nil {
 		return population.Difference{}, false, err
 	}
@@ -121,8 +121,8 @@ func (l *Local) compareOn(ctx context.Context, c change, seed uint64) (populatio
 	return difference, !past, err
 }
 
-func (l *Local) rostersOf(ctx context.Context, c change, seed uint64) (rosters []*population.Roster, _ error) {
-	for _, d := range c.drafts {
+func (l *Local) rostersOf(ctx context.Context, drafts []draft, seed uint64) (rosters []*population.Roster, _ error) {
+	for _, d := range drafts {
 		roster, err := d.roster(l.chunks(ctx, d), seed)
 		if err != nil {
 			return nil, err

@@ -8,6 +8,8 @@ Found by: a tester (operator's tools). It was in d138f83.
 
 **Fix.** They are looked at on every seed.
 
-**Test.** `TestAPromiseOnAnySeedCounts`.
+The developer later found two more of the kind, both with a drawn `observed_at`: the present before which no mend may act, and evidence that was entered before its date.
 
-**Cost.** An amendment of a real rollover that adds resolvers or changes installs compares the two populations once for each seed.
+**Test.** `TestAPromiseOnAnySeedCounts`, `TestEvidenceOnAnySeedDatesThePresent`.
+
+**Cost.** An amendment of a real rollover that adds resolvers, or changes installs or mends, reads the populations once for each seed.
