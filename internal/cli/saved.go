@@ -71,25 +71,13 @@ func writeTo[Request any](
 	ctx context.Context, w *writeWitness, name string,
 	write func(context.Context, Request) (journal.Run, error), request Request,
 ) (_ journal.Run, err error) {
-	var read journal.Run
 	if run, known := w.read.Load(name); known {
-		read = run.(journal.Run)
-		ctx, err = service.ForRun(ctx, w.Service, read)
+		ctx, err = service.ForRun(ctx, w.Service, run.(journal.Run))
 		if err != nil {
 			return journal.Run{}, err
 		}
 	}
-	run, err := write(ctx, request)
-	return w.note(remembered(run, read), err)
-}
-
-// remembered adds what the command knew to the answer for a run that is already deleted, which has only its name.
-func remembered(answer, known journal.Run) journal.Run {
-	if answer.Deleted {
-		answer.Seed = known.Seed
-		answer.Resolvers, answer.Users = known.Resolvers, known.Users
-	}
-	return answer
+	return w.note(write(ctx, request))
 }
 
 func (w *writeWitness) note(run journal.Run, err error) (journal.Run, error) {
@@ -100,13 +88,7 @@ func (w *writeWitness) note(run journal.Run, err error) (journal.Run, error) {
 }
 
 func (w *writeWitness) Rehearse(ctx context.Context, request service.RehearseRequest) (journal.Run, error) {
-	var asked journal.Run
-	asked.Seed = request.Seed
-	if len(request.Seeds) > 0 {
-		asked.Seed = request.Seeds[0]
-	}
-	run, err := w.Service.Rehearse(ctx, request)
-	return w.note(remembered(run, asked), err)
+	return w.note(w.Service.Rehearse(ctx, request))
 }
 
 func (w *writeWitness) Step(ctx context.Context, request service.StepRequest) (journal.Run, error) {

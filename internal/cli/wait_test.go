@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"io"
 	"strings"
 	"sync"
@@ -86,33 +88,26 @@ func TestAWriteWhoseRunIsDeletedDuringTheWaitSaysThatItWasSaved(t *testing.T) {
 	}
 }
 
-// deletedAtOnce answers a write as a repeat is answered after the run's deletion: with only the name.
-type deletedAtOnce struct{ *servicetest.Cluster }
-
-func (deletedAtOnce) Rehearse(_ context.Context, request service.RehearseRequest) (journal.Run, error) {
-	return journal.Run{Name: request.Run, Deleted: true}, nil
-}
-
-func (deletedAtOnce) Step(_ context.Context, request service.StepRequest) (journal.Run, error) {
-	return journal.Run{Name: request.Run, Deleted: true}, nil
-}
-
 func TestARunThatIsDeletedBeforeItsWriteIsAnsweredKeepsItsSeed(t *testing.T) {
 	c, ctx := servicetest.New(), t.Context()
-	creation := noGo(false)
-	creation.Seed = 7
-	creator, stepper := &writeWitness{Service: deletedAtOnce{c}}, &writeWitness{Service: deletedAtOnce{c}}
-	must.Have(c.Rehearse(ctx, creation))
-	must.Have(stepper.Run(ctx, "r"))
+	creation, step := noGo(false), service.StepRequest{Run: "r", Step: "publish", RequestID: "step"}
+	creation.Seed, creation.RequestID = 7, "creation"
+	created := must.Have(c.Rehearse(ctx, creation))
+	must.Have(c.Step(ctx, step))
+	must.Have(c.Delete(ctx, service.RunRequest{Run: "r"}))
+
+	creator, stepper := &writeWitness{Service: c}, &writeWitness{Service: c}
 	for witness, run := range map[*writeWitness]journal.Run{
 		creator: must.Have(creator.Rehearse(ctx, creation)),
-		stepper: must.Have(stepper.Step(ctx, service.StepRequest{Run: "r", Step: "publish"})),
+		stepper: must.Have(stepper.Step(ctx, step)),
 	} {
-		var printed strings.Builder
+		var printed bytes.Buffer
 		a := quietApp()
 		a.stdout = &printed
 		err := a.explain(witness, a.finishRehearsal(ctx, witness, run))
-		if fault.KindOf(err) != fault.Refused || !strings.Contains(printed.String(), `"seed": 7,`) {
+		var left report.Report
+		unread := json.Unmarshal(printed.Bytes(), &left)
+		if fault.KindOf(err) != fault.Refused || unread != nil || left.Seed != 7 || left.Resolvers != created.Resolvers {
 			t.Errorf("got %v, and the report %s", err, &printed)
 		}
 	}

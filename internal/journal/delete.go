@@ -33,13 +33,32 @@ type Deletion struct {
 	RequestID string    `json:"request_id,omitempty"`
 	// Sweeps are those that it left without a run.
 	Sweeps []string `json:"sweeps,omitempty"`
+	// Remains has an item for each of the Runs, if they were deleted in log format 4 or later.
+	Remains []Remains `json:"remains,omitempty"`
 	// Version is that of the journal just afterwards, and Epoch the highest of the runs'.
 	Version uint64 `json:"version"`
 	Epoch   uint64 `json:"epoch"`
 }
 
-// run is how the deletion of a run appears to those who follow the journal.
-func (d Deletion) run(name string) Run { return Run{Name: name, Deleted: true, Version: d.Version} }
+// Remains is what a Deletion keeps of a run, for the answer to a write that was saved before it.
+type Remains struct {
+	Seed      uint64 `json:"seed"`
+	Resolvers int64  `json:"resolvers"`
+	Users     int64  `json:"users"`
+}
+
+// news is how the deletion of a run appears to those who follow the journal.
+func (d Deletion) news(name string) Run { return Run{Name: name, Deleted: true, Version: d.Version} }
+
+// run returns all that is left of a run.
+func (d Deletion) run(name string) Run {
+	run := d.news(name)
+	if i := slices.Index(d.Runs, name); i >= 0 && i < len(d.Remains) {
+		run.Seed = d.Remains[i].Seed
+		run.Resolvers, run.Users = d.Remains[i].Resolvers, d.Remains[i].Users
+	}
+	return run
+}
 
 func (d Deletion) notFound(name string) error {
 	return fault.NotFoundf("%s was deleted by %s on %s", name, d.Actor, display.Time(d.DeletedAt)).
@@ -67,6 +86,9 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 			return nil, fault.Refusedf("run %s is the record of an actual rollover, which is never deleted", name)
 		}
 		note.Epoch = max(note.Epoch, s.epoch)
+		if c.Format > 3 {
+			note.Remains = append(note.Remains, s.remains)
+		}
 	}
 	if c.Format > 3 {
 		note.Sweeps = slices.DeleteFunc(sweepsOf(leaving), among(sweepsOf(staying)))
@@ -176,7 +198,7 @@ func (l *Ledger) deletedSince(after uint64) (runs []Run) {
 			break
 		}
 		for _, name := range d.Runs {
-			runs = append(runs, d.run(name))
+			runs = append(runs, d.news(name))
 		}
 	}
 	return runs

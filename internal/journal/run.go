@@ -76,7 +76,7 @@ type Run struct {
 	Alarm string `json:"alarm,omitempty"`
 	// Halted says why its computation has stopped, until an operator next asks for its reports.
 	Halted string `json:"halted,omitempty"`
-	// Deleted is set in the news of a run's deletion, which has only a name and a version besides.
+	// Deleted is set in the news of a run's deletion, which has only a name, a version and its Remains besides.
 	Deleted bool `json:"deleted,omitempty"`
 	// Studies holds the latest of each kind.
 	Studies map[string]Study `json:"studies,omitempty"`

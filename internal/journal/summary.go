@@ -19,6 +19,7 @@ type Summary struct {
 
 	actual, pending         bool
 	created, version, epoch uint64
+	remains                 Remains
 	// plans and populations are the hashes of all that the run has ever had.
 	plans, populations []unique.Handle[string]
 	// needs marks the records that it refers to, in its superseded entries too.
@@ -40,7 +41,7 @@ func (b *runRecord) summary() *Summary {
 	s := &Summary{
 		Name: b.Name, Parent: b.Parent, SeedOf: b.SeedOf, Background: b.Background, Sweeps: b.Sweeps,
 		actual: b.Actual, pending: b.Pending(), created: b.Created, version: b.Version, epoch: b.Epoch,
-		needs: b.needs(),
+		remains: Remains{b.Seed, b.Resolvers, b.Users}, needs: b.needs(),
 	}
 	for _, entry := range b.Entries {
 		s.plans, s.populations = withHash(s.plans, entry.Plan), withHash(s.populations, entry.Population)

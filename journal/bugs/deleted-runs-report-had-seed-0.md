@@ -7,10 +7,10 @@ exited 3 with what is left of the report, but that had `"seed": 0`, as if it wer
 
 **Cause.** The answer to such a repeat has only the run's name, and the report was made from it.
 
-**Fix.** The command adds what it knew: the seed that it asked for, or the run as it had read it.
+**Fix.** From log format 4, the note of a deletion keeps each run's seed and size, and the answer has them.
+
+**What failed.** At first the command added what it knew. But a `step`, `amend` or `branch` need not read its run, and still printed 0.
 
 **Test.** `TestARunThatIsDeletedBeforeItsWriteIsAnsweredKeepsItsSeed`.
 
-**Cost.** None. After `rehearse`, that report still counts no resolvers, since only the journal had counted them.
-A `step`, `amend` or `branch` that never read its run knows no seed either, and still prints 0. Reading it first would
-cost every such write a round trip.
+**Cost.** About 50 bytes for each deleted run, for ever. `runs --deleted --json` shows them as `remains`. Of a run that an earlier release deleted, nothing is left to give.
