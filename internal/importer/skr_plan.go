@@ -2,7 +2,6 @@ package importer
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"halvard.example/rollcall/dnskey"
@@ -33,8 +32,10 @@ func (im *planImport) ceremonies(files []source) error {
 			unixDate(bundles[i].inception)).At(bundles[i].file, bundles[i].line).
 			WithFix("import the bundles before and after that change apart, or write the plan's zsk by hand")
 	}
-	p.Initial = im.initial(first)
-	im.dateSigners(p, bundles)
+	p.Initial, err = im.initial(bundles)
+	if err != nil {
+		return err
+	}
 	for _, b := range bundles {
 		im.addStep(p, b)
 	}
@@ -125,99 +126,6 @@ func (im *planImport) state(b bundle) (state plan.State) {
 	}
 	state.TTL = b.ttl
 	return state
-}
-
-// initial counts a key that is already revoked as a signer, which a step at the very start then revokes.
-// It does likewise with a key that has handed over to newer ones, because a plan dates a signer only beside an older.
-func (im *planImport) initial(first bundle) plan.Initial {
-	state := im.state(first)
-	initial := plan.Initial{
-		Publish: slices.Concat(state.Published, state.Revoked), Sign: slices.Concat(state.Signers, state.Revoked),
-		PublishedSince: map[string]int64{},
-	}
-	for _, name := range state.Published {
-		switch {
-		case slices.Contains(state.Signers, name):
-		case len(initial.Sign) == len(state.Signers) && im.isOlderInBase(name, state.Signers):
-			initial.Sign = append(initial.Sign, name)
-			im.notef("%s is older than %s, by the other plan, so it counts as signing until the start. "+
-				"Begin the plan earlier if it stopped before.", name, strings.Join(state.Signers, " and "))
-		default:
-			initial.PublishedSince[name] = 0
-			im.notef("%s is already in the first key set, so it counts as published only from then. "+
-				"Correct published_since if you know better.", name)
-		}
-	}
-	return initial
-}
-
-// dateSigners tells the new keys from the established ones, if several sign the first bundle.
-// The base plan knows. Otherwise a key is taken to be new if it goes on signing after another has stopped.
-func (im *planImport) dateSigners(p *plan.Plan, bundles []bundle) {
-	signers := im.state(bundles[0]).Signers
-	if len(signers) == 1 && im.Base != nil {
-		since, known := im.publishedInBase(signers[0])
-		if !known || !since.IsZero() && len(p.Initial.Sign) == 1 {
-			im.notef("%s alone signs the first key set, so every resolver is taken to have it, although the other "+
-				"plan does not start from it. To rehearse its arrival, add the earlier responses.", signers[0])
-		}
-	}
-	if len(p.Initial.Sign) < 2 {
-		return
-	}
-	lasting, settled := slices.Clone(signers), len(signers) < 2
-	for _, b := range bundles {
-		left := slices.DeleteFunc(slices.Clone(lasting), func(name string) bool {
-			return !slices.Contains(im.state(b).Signers, name)
-		})
-		if len(left) > 0 {
-			lasting = left
-		}
-	}
-	for _, name := range signers {
-		switch since, known := im.publishedInBase(name); {
-		case known && since.IsZero():
-			settled = true
-		case known:
-			p.Initial.PublishedSince[name], settled = min(since.Unix()-p.Start.Unix(), 0), true
-			im.notef("%s already signs the first key set. It counts as published from %s, by the other plan.",
-				name, p.Date(p.Initial.PublishedSince[name]))
-		case len(signers) > 1 && im.isNewBeside(name, signers, lasting):
-			p.Initial.PublishedSince[name], settled = 0, true
-			im.notef("%s already signs the first key set beside an older key, so it counts as published only from "+
-				"then. Correct published_since if you know better.", name)
-		}
-	}
-	if !settled {
-		im.notef("%s sign throughout, so every resolver is taken to have each. "+
-			"If one is new, give it a published_since.", strings.Join(signers, " and "))
-	}
-}
-
-// isNewBeside is for a signer that the base plan lacks.
-func (im *planImport) isNewBeside(name string, signers, lasting []string) bool {
-	return len(lasting) < len(signers) && slices.Contains(lasting, name) ||
-		slices.ContainsFunc(signers, func(other string) bool {
-			_, known := im.publishedInBase(other)
-			return known
-		})
-}
-
-// isOlderInBase reports whether the base plan publishes a key before each of some others.
-func (im *planImport) isOlderInBase(name string, others []string) bool {
-	own, known := im.publishedInBase(name)
-	return known && !slices.ContainsFunc(others, func(other string) bool {
-		since, _ := im.publishedInBase(other) // Zero for one that it lacks.
-		return !own.Before(since)
-	})
-}
-
-// publishedInBase is firstPublished in the base plan, if that publishes the key at all.
-func (im *planImport) publishedInBase(name string) (since time.Time, known bool) {
-	if im.Base == nil {
-		return since, false
-	}
-	return firstPublished(im.Base, im.Base.States(), name)
 }
 
 // addStep adds the step that leads to a bundle, if the bundle changes anything.

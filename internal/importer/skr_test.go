@@ -138,28 +138,35 @@ func TestResponsesBecomeSteps(t *testing.T) {
 	}
 }
 
-func TestANewKeyThatAlreadySignsIsDated(t *testing.T) {
+func TestANewKeyThatAlreadySignsIsDatedOrRefused(t *testing.T) {
 	a, _ := ceremonyKey('A')
 	b, _ := ceremonyKey('B')
 	both, onlyA := []string{"A", "B"}, plan.Initial{Publish: []string{"A"}, Sign: []string{"A"}}
 	dated := plan.Initial{Publish: both, Sign: both, PublishedSince: map[string]int64{"B": -input.Day}}
+	later := plan.Plan{Initial: onlyA, Steps: []plan.Step{{At: input.Day, Publish: []string{"B"}}}}
+	const refused = "refused"
 	for _, c := range []struct {
 		slots      string
 		base       plan.Plan
 		want, note string
 	}{
-		{"1 A* B*,1 A B*", plan.Plan{}, "{B: 2027-01-01}", "beside an older key"},
-		{"1 A* B*,1 A* B*", plan.Plan{}, "", "sign throughout"},
-		{"1 A* B*,1 A* B*", plan.Plan{Initial: onlyA}, "{B: 2027-01-01}", "beside an older key"},
+		{"1 A* B*,1 A B*", plan.Plan{}, "{B: 2027-01-01}", "taken to start with A"},
+		{"1 A* B* C*,1 B* C*,1 C*", plan.Plan{}, "{B: 2027-01-01, K", "taken to start with A"},
+		{"1 A* B*,1 A* B*", plan.Plan{Initial: onlyA}, "{B: 2027-01-01}", "already in the first key set"},
 		{"1 A* B*,1 A*", plan.Plan{Initial: dated}, "{B: 2026-11-30}", "by the other plan"},
-		{"1 A! B*,1 B*", plan.Plan{Initial: onlyA, Steps: []plan.Step{{At: input.Day, Publish: []string{"B"}}}},
-			"{B: 2026-12-02}", "by the other plan"},
+		{"1 A* B*,1 B*", later, "{B: 2026-12-02}", "by the other plan"},
 		{"1 A* B*,1 A B*", plan.Plan{Initial: plan.Initial{Publish: both, Sign: both}}, "", ""},
-		{"1 A! B*,1 B*", plan.Plan{}, "", ""},
-		{"1 A B*,1 A B*", plan.Plan{Initial: dated}, "{B: 2026-11-30}", "signing until the start"},
+		{"1 A! B*,1 B*", plan.Plan{}, "", "taken to start with B"},
 		{"1 A* B,1 A* B", plan.Plan{Initial: dated}, "{B: 2027-01-01}", "already in the first key set"},
-		{"1 B*,1 B*", plan.Plan{Initial: dated}, "", "alone signs"},
-		{"1 A B*,1 A B*", plan.Plan{Initial: onlyA}, "{A: 2027-01-01}", "alone signs"},
+		{"1 B*,1 B*", plan.Plan{Initial: onlyA}, "", "taken to start with B"},
+
+		{"1 A* B*,1 A* B*", plan.Plan{}, refused, "which of them is new"},
+		{"1 A* B* C*,1 C*", plan.Plan{}, refused, "which of them is new"},
+		{"1 A! B*,1 B*", later, refused, "after the switch"},
+		{"1 A B*,1 A B*", plan.Plan{Initial: dated}, refused, "after the switch"},
+		{"1 B*,1 B*", plan.Plan{Initial: dated}, refused, "after the switch"},
+		{"1 A B*,1 A B*", plan.Plan{Initial: onlyA}, refused, "after the switch"},
+		{"1 A! B*,1 B*", plan.Plan{Initial: onlyA}, refused, "after the switch"},
 	} {
 		path := filepath.Join(t.TempDir(), "skr.xml")
 		if err := os.WriteFile(path, []byte(response(t, 0, strings.Split(c.slots, ",")...)), 0o600); err != nil {
@@ -167,6 +174,12 @@ func TestANewKeyThatAlreadySignsIsDated(t *testing.T) {
 		}
 		c.base.Start, c.base.Keys = time.Date(2026, 12, 1, 0, 0, 0, 0, time.UTC), map[string]dnskey.Key{"A": a, "B": b}
 		text, err := ReadPlanText([]string{path}, PlanOptions{Base: &c.base})
+		if c.want == refused {
+			if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), c.note) {
+				t.Errorf("%s: want a refusal with %q, got %v", c.slots, c.note, err)
+			}
+			continue
+		}
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -6,10 +6,10 @@ Found by: a tester (clients).
 
 **Cause.** Only keys that did not sign were dated.
 
-**Fix.** Of several first signers, each keeps the other plan's date. Without one, a key is new if it signs beside one of that plan's, or outlasts another signer. Each case has a note, also the one in which nothing shows which is new.
+**Fix.** Resolvers start with the first signers that the other plan starts from, or else with the one that stops first. Every other key is dated. The import is refused if that leaves no signer, or several that nothing tells apart.
 
-A second tester (the importer's fixes) began a response at the switch, where the new key signs alone, and the old key was dated instead. A plan dates a signer only beside an older one. So a key that the other plan shows to be older now signs until a switch at the very start. If the response has no such key, or the other plan lacks the signer, there is only a note: dating it at the start would fail every resolver that has long since learned it.
+**What failed.** A second tester (the importer's fixes) began a response at the switch, where the new key signs alone, and the old key was dated instead. The second fix let the old key sign until the start, and gave only a note where there was no such key or several signed throughout. A false `go` remained: the day on which the old key stopped was a guess, and it decides who finished the hold-down. Dating a lone signer at the start is no better, since it fails every resolver that has long since learned it.
 
-**Test.** `TestANewKeyThatAlreadySignsIsDated`.
+**Test.** `TestANewKeyThatAlreadySignsIsDatedOrRefused`.
 
-**Cost.** Without `--plan`, a rollover that is given up takes the old key for the new one. That errs towards `no-go`, and the note names the key.
+**Cost.** Such responses need the earlier ones beside them. Without `--plan`, a rollover that is given up takes the old key for the new one, which errs towards `no-go`. A lone signer that no file dates is what resolvers start with, as in any plan, and a note names it.
