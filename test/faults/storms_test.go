@@ -20,20 +20,12 @@ import (
 
 var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under this many fault schedules")
 
-// largeStormFlag adds a storm of eight times the size. It is off because its four plays take about 55 of the test's 70
-// seconds on the coordinator's two threads, so that it fails now and then for want of time alone. Turn it on, on an
-// idle machine, after a change to the play. See journal/bugs/played-runs-outlast-the-fault-tests.md.
-var largeStormFlag = flag.Bool("large-storm", false, "also rehearse a large played storm under faults")
-
 // TestStorms has the faults of TestSchedules, and inputs that are played query by query, or solved in legs.
 // The seeds of a plan share what the workers have learned, and an amendment computes only the last phases again.
 // The reference does neither, and has other cores.
 func TestStorms(t *testing.T) {
 	t.Parallel()
 	for folder, played := range map[string]bool{"doubtful": true, "played": true, "nightly": false} {
-		if folder == "doubtful" && !*largeStormFlag {
-			continue
-		}
 		b := newBench(t, "testdata/"+folder, 1)
 		b.cores = busyCores
 		for _, seed := range seedRange(*seedFlag, *stormsFlag) {

@@ -23,8 +23,9 @@ const (
 	playBudget, noGoBudget = 100_000_000, 20_000_000
 	// perResolver is what it costs to hold one. That bounds the memory.
 	perResolver = 40
-	// mostAtOnce is how many resolvers the lotteries that are held side by side may have in all.
-	mostAtOnce = 100_000
+	// mostAtOnce is how many resolvers the lotteries that are held side by side may have in all, and together is
+	// the most such lotteries.
+	mostAtOnce, together = 100_000, 3
 )
 
 // NeverPlay has the job decided like one that is too large to be played, so that small inputs can test that too. It is
@@ -157,10 +158,12 @@ type player struct {
 	loads    int
 	progress func(share float64)
 	mutex    sync.Mutex
+	// opening is where all lotteries begin, if it is small enough to be kept. Each place in a batch has its copy.
+	opening *reference.Opening
+	copies  [together]reference.Opening
 }
 
 func (p *player) play(ctx context.Context) error {
-	const together = 3
 	atOnce := min(max(mostAtOnce/max(p.job.roster.Len(), 1), 1), together)
 	p.loads = 1
 	for next, most := 0, 1; ; {
@@ -173,9 +176,12 @@ func (p *player) play(ctx context.Context) error {
 		}
 		batch := make([]*lottery, min(atOnce, most-next))
 		done, part := float64(next)/float64(most+1), float64(len(batch))/float64(most+1)
-		err := parallel.Try(len(batch), func(i int) (err error) {
+		err := parallel.Try(len(batch), func(i int) error {
 			tell := func(share float64) { p.tell(done + part*share) }
-			batch[i], err = p.hold(ctx, next+i, open[len(open)-1].phase, tell)
+			opening, err := p.open(ctx, i, tell)
+			if err == nil {
+				batch[i], err = p.hold(ctx, opening, next+i, open[len(open)-1].phase, tell)
+			}
 			return err
 		})
 		if err != nil {
@@ -200,13 +206,34 @@ func (p *player) tell(share float64) {
 	}
 }
 
+// settingUp is the share of a lottery that is told until its first second is played.
+const settingUp = 0.02
+
+// open returns an opening for the lottery at some place in a batch. The first batch has only one.
+func (p *player) open(ctx context.Context, place int, progress func(share float64)) (*reference.Opening, error) {
+	if j := p.job; p.opening == nil {
+		interrupted := func() error {
+			progress(settingUp)
+			return ctx.Err()
+		}
+		o, err := reference.Open(j.root.Timeline, j.roster, j.root.Phases[p.from].From, j.NewBringer(ctx), interrupted)
+		if err != nil || j.roster.Len() > mostAtOnce/together {
+			return o, err
+		}
+		p.opening = o
+	}
+	p.opening.CopyTo(&p.copies[place])
+	return &p.copies[place], nil
+}
+
 // hold plays the lottery with some number, up to the end of a phase.
-func (p *player) hold(ctx context.Context, number, last int, progress func(share float64)) (*lottery, error) {
+func (p *player) hold(
+	ctx context.Context, opening *reference.Opening, number, last int, progress func(share float64),
+) (*lottery, error) {
 	j, load := p.job, number%p.loads
-	y, err := reference.PlayEveryQuery(ctx, j.root.Timeline, j.roster, reference.Play{
+	y, err := opening.Play(ctx, reference.Play{
 		Seed: ^j.seed - uint64(number), Most: load == 1, Candidate: max(load-1, 0), Sparing: true, Phases: last + 1,
-		Budget: max(playBudget-j.holdingCost(), 1), From: j.root.Phases[p.from].From, NewBringer: j.NewBringer(ctx),
-		Progress: progress,
+		Budget: max(playBudget-j.holdingCost(), 1), Progress: func(share float64) { progress(max(share, settingUp)) },
 	})
 	if err != nil {
 		return nil, err

@@ -2,18 +2,18 @@ package reference
 
 import (
 	"errors"
-	"math/bits"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/keyset"
 )
 
 // network holds the queries that are on their way, by the second in which they reach the root.
 type network struct {
-	// wires is indexed by rank, and alarms holds ranks. awake has a bit for each that may act in the present second.
+	// wires is indexed by rank, and alarms holds ranks. awake has those that may act in the present second.
 	wires   []wire
 	alarms  wheel[int32]
-	awake   []uint64
+	awake   rankSet
 	tries   wheel[try]
 	floods  wheel[*flood]
 	lottery *lottery
@@ -31,6 +31,10 @@ type network struct {
 	stopped         error
 	// live is room for the tries of one draw.
 	live []try
+	// These are for lookAhead.
+	ahead        []int32
+	touchedUntil int64
+	touched      byte
 }
 
 // errSpent ends a play that has used up its budget.
@@ -53,8 +57,15 @@ const perTurnOfWheel, perRound = 64, 1 << 16
 
 // playUntil goes on to the end of a phase, unless it is stopped.
 func (n *network) playUntil(phase keyset.Span) {
-	for now := max(phase.From, n.now); now < phase.To && n.stopped == nil; now++ {
-		if !n.alarms.empty(now) || !n.tries.empty(now) || !n.floods.empty(now) {
+	from := max(phase.From, n.now)
+	for now := from; now < phase.To && n.stopped == nil; now++ {
+		if now == from || now%wheelSlots == 0 {
+			n.alarms.turnTo(now)
+			n.tries.turnTo(now)
+			n.floods.turnTo(now)
+		}
+		if len(n.alarms.due(now))+len(n.tries.due(now))+len(n.floods.due(now)) > 0 {
+			n.lookAhead(now)
 			n.playSecond(now)
 		}
 		if now%wheelSlots == 0 {
@@ -62,6 +73,31 @@ func (n *network) playUntil(phase keyset.Span) {
 			n.pay((wheelSlots + len(n.wires)) / perTurnOfWheel)
 		}
 	}
+}
+
+// lookAhead brings the next few resolvers that are due into the processor's cache together.
+// A play would otherwise spend most of its time waiting for one part of a resolver after another.
+func (n *network) lookAhead(now int64) {
+	const few = 16
+	if now < n.touchedUntil {
+		return
+	}
+	ranks := n.ahead[:0]
+	for n.touchedUntil = now; len(ranks) < few && n.touchedUntil/wheelSlots == now/wheelSlots; n.touchedUntil++ {
+		due := n.alarms.due(n.touchedUntil)
+		ranks = append(ranks, due[:min(len(due), 16*few)]...)
+	}
+	for _, rank := range ranks {
+		n.touched += memory.Touch(&n.wires[rank])
+	}
+	for _, rank := range ranks {
+		a := n.wires[rank].actor
+		n.touched += memory.Touch(&a.clients) + a.TouchOwn()
+	}
+	for _, rank := range ranks {
+		n.touched += n.wires[rank].actor.TouchRest()
+	}
+	n.ahead = ranks
 }
 
 // playSecond holds one lottery for all that is due, and more for whatever its answers set off in the same second.
@@ -126,15 +162,13 @@ func (n *network) stepActors(now int64) {
 	}
 	n.pay(len(n.wires) / perRound)
 	for _, rank := range ranks {
-		n.wake(int(rank))
+		n.awake.add(int(rank))
 	}
-	for word := range n.awake {
-		for n.awake[word] != 0 && n.pay(1) {
-			bit := bits.TrailingZeros64(n.awake[word])
-			n.awake[word] &^= 1 << bit
-			n.wires[word*64+bit].step(now)
+	n.awake.drain(func(rank int) bool {
+		paid := n.pay(1)
+		if paid {
+			n.wires[rank].step(now)
 		}
-	}
+		return paid
+	})
 }
-
-func (n *network) wake(rank int) { n.awake[rank/64] |= 1 << (rank % 64) }

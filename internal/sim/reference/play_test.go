@@ -3,6 +3,7 @@ package reference_test
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -26,12 +27,41 @@ func TestAPlayThatBeginsLateHasTheRecordsOfAWholeOne(t *testing.T) {
 			job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
 			whole := play(t, job.Timeline(), job.Roster(), reference.Play{})
 			from := p.Steps[int(seed)%len(p.Steps)].At
-			late := play(t, job.Timeline(), job.Roster(),
-				reference.Play{From: from, NewBringer: job.NewBringer(t.Context())})
+			late := must.Have(open(t, job, from).Play(t.Context(), reference.Play{}))
 			for i := range whole.Records {
 				if !slices.Equal(whole.Records[i], late.Records[i]) {
 					t.Fatalf("resolver %d, from second %d (-whole +late):\n%s",
 						i, from, cmp.Diff(whole.Records[i], late.Records[i]))
+				}
+			}
+		})
+	}
+}
+
+func open(t *testing.T, job *engine.Job, from int64) *reference.Opening {
+	t.Helper()
+	return must.Have(reference.Open(job.Timeline(), job.Roster(), from, job.NewBringer(t.Context()), t.Context().Err))
+}
+
+// The copy's memory has been through another lottery, and the original is played last.
+func TestACopyOfAnOpeningIsPlayedLikeTheOriginal(t *testing.T) {
+	for seed := *firstCase; seed < *firstCase+min(*cases, 300); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p, people := generate(seed).parse()
+			job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+			from := p.Steps[int(seed)%len(p.Steps)].At
+			original, copied := open(t, job, from), new(reference.Opening)
+			playCopy := func(how reference.Play) *reference.Yardstick {
+				original.CopyTo(copied)
+				return must.Have(copied.Play(t.Context(), how))
+			}
+			how := reference.Play{Seed: 1, Sparing: true}
+			playCopy(reference.Play{Seed: 2, Most: true, Sparing: true})
+			want := must.Have(open(t, job, from).Play(t.Context(), how))
+			for _, got := range list(playCopy(how), must.Have(original.Play(t.Context(), how))) {
+				if !reflect.DeepEqual(got.Records, want.Records) || !reflect.DeepEqual(got.Queries, want.Queries) {
+					t.Errorf("it costs %v, not %v, or has other records or queries", got.Spent, want.Spent)
 				}
 			}
 		})

@@ -106,12 +106,12 @@ func (s *scheduler) mostOfUnknown() (most overload.Rate) {
 
 // actor is one behaviour of one resolver.
 type actor struct {
-	resolver.Resolver
 	// rank orders the actors of one second, and position is this one's in the queue.
 	rank, position int
 	// clients are those that forward to it, and service what they were last told of.
 	clients []*actor
 	service resolver.Service
+	resolver.Resolver
 }
 
 // play handles every event of every resolver, and returns their accounts.

@@ -24,10 +24,11 @@ type wire struct {
 	// retries holds when the latest try of each kind of fetch is due, if it follows an outage or a lost reply.
 	retries [resolver.Fetches]int64
 	// alarm is when it will next be woken.
-	alarm        int64
-	home, inTurn *flood
-	// busy is the flood that its users cause while the root leaves it unanswered.
-	busy *flood
+	alarm int64
+	// unheeded has the rates of its floods, each of which is nil without one. Its users cause the busy one, while the
+	// root leaves it unanswered.
+	unheeded           resolver.Unheeded
+	home, inTurn, busy *flood
 	// doubt is what it has added to the doubts.
 	doubt *overload.Doubt
 }
@@ -79,8 +80,7 @@ func (f *flood) pass(seconds int64) {
 func (n *network) connect(a *actor, chosen bool) {
 	w := &n.wires[a.rank]
 	*w = wire{network: n, actor: a, chosen: chosen, failed: keyset.Always, alarm: keyset.Never}
-	w.home, w.inTurn = &flood{}, &flood{}
-	w.busy, w.retries = &flood{}, [...]int64{keyset.Never, keyset.Never}
+	w.retries = [...]int64{keyset.Never, keyset.Never}
 	a.Wire = w
 	w.followUnheeded(n.now)
 	w.setAlarm()
@@ -103,7 +103,7 @@ func (w *wire) step(now int64) {
 		if len(a.clients) > 0 && a.changesService(now) {
 			for _, client := range a.clients {
 				client.Notice(now)
-				w.wake(client.rank)
+				w.awake.add(client.rank)
 			}
 		}
 	}
@@ -225,25 +225,29 @@ func (w *wire) followUnheeded(now int64) {
 		w.doubt = w.lottery.doubts.replace(w.doubt, doubt)
 	}
 	route, u := w.actor.Unheeded()
-	if u.Home != w.home.rate {
+	if u.Home != w.unheeded.Home {
 		w.home = w.replace(w.home, &flood{route: route, rate: u.Home, turns: 1}, now)
 	}
-	if u.InTurn != w.inTurn.rate {
+	if u.InTurn != w.unheeded.InTurn {
 		w.inTurn = w.replace(w.inTurn, &flood{route: route, rate: u.InTurn, turns: u.Turns}, now)
 	}
-	if u.Busy != w.busy.rate {
+	if u.Busy != w.unheeded.Busy {
 		w.busy = w.replace(w.busy, &flood{asker: w, route: route, rate: u.Busy, turns: 1}, now)
 	}
+	w.unheeded = u
 }
 
 // replace ends a flood, and begins another at a random point of its rhythm.
 func (n *network) replace(old, f *flood, now int64) *flood {
-	old.rate = 0
-	if f.rate > 0 {
-		random := n.lottery.random
-		f.owed, f.turn = overload.Rate(random.Int64N(int64(overload.PerSecond))), random.IntN(f.turns)
-		n.resume(f, now)
+	if old != nil {
+		old.rate = 0
 	}
+	if f.rate == 0 {
+		return nil
+	}
+	random := n.lottery.random
+	f.owed, f.turn = overload.Rate(random.Int64N(int64(overload.PerSecond))), random.IntN(f.turns)
+	n.resume(f, now)
 	return f
 }
 

@@ -7,11 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/draw"
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/judge"
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -35,16 +32,9 @@ type Play struct {
 	// phase that it pays for. Each event and each try cost one.
 	Phases int
 	Budget int64
-	// From, unless zero, is a second before which no site drops a query. The play begins shortly before, and until
-	// then each resolver runs by itself. NewBringer returns what does that for one goroutine.
-	From       int64
-	NewBringer func(until int64) Bringer
 	// Progress, unless nil, is told every few milliseconds what share of the play is done, from any goroutine.
 	Progress func(share float64)
 }
-
-// A Bringer takes one behaviour, which may be a shared cache's, to where a play begins.
-type Bringer func(key draw.Key, b *population.Behaviour, cache bool, to *resolver.Account) (*resolver.Resolver, error)
 
 // Yardstick is a rehearsal in which every query was played.
 type Yardstick struct {
@@ -66,30 +56,17 @@ type Yardstick struct {
 // PlayEveryQuery runs the same resolvers as Rehearse, but each try, retry and query of a flood enters a lottery by
 // itself, in its own second. It takes as long as there are queries, and holds all resolvers in memory.
 func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.Roster, play Play) (*Yardstick, error) {
-	tell := func(share float64) error {
-		if play.Progress != nil {
-			play.Progress(share)
-		}
-		return ctx.Err()
-	}
-	const settingUp = 0.02 // The share that is told until the first second is played.
-	interrupted := func() error { return tell(settingUp) }
-	s := scheduler{world: resolver.NewWorld(t)}
-	if err := s.draw(roster, interrupted); err != nil {
-		return nil, err
-	}
-	accounts, actors, err := s.start(overload.Alone(t), nil, interrupted)
+	o, err := Open(t, roster, 0, nil, ctx.Err)
 	if err != nil {
 		return nil, err
 	}
-	from := max(play.From-s.longestFetch(), 0) // So every try from then on is played.
-	if from > 0 {
-		if err := s.bring(actors, from, play.NewBringer, interrupted); err != nil {
-			return nil, err
-		}
-	}
-	n := s.connect(actors, from, play)
-	phases := t.Phases[:cmp.Or(play.Phases, len(t.Phases))]
+	return o.Play(ctx, play)
+}
+
+// Play is PlayEveryQuery from an opening on. It uses that up.
+func (o *Opening) Play(ctx context.Context, play Play) (*Yardstick, error) {
+	n, from := o.connect(play), o.from
+	phases := o.phases[:cmp.Or(play.Phases, len(o.phases))]
 	overBudget := func() bool { return play.Budget > 0 && n.spent > play.Budget }
 	n.look = func() error {
 		if overBudget() {
@@ -99,15 +76,18 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 		if play.Budget > 0 {
 			done = max(done, float64(n.spent)/float64(play.Budget))
 		}
-		return tell(max(done, settingUp))
+		if play.Progress != nil {
+			play.Progress(done)
+		}
+		return ctx.Err()
 	}
-	y := &Yardstick{Queries: n.lottery.queries, Stake: s.stake(), resolvers: s.resolvers, accounts: accounts}
+	y := &Yardstick{Queries: n.lottery.queries, Stake: o.stake(), resolvers: o.resolvers, accounts: o.accounts}
 	for _, phase := range phases {
 		n.playUntil(phase.Span)
 		if n.stopped != nil || overBudget() {
 			break
 		}
-		for _, a := range actors {
+		for _, a := range o.actors {
 			a.Reach(phase.To)
 		}
 		y.Spent, y.Doubtful = append(y.Spent, n.spent), append(y.Doubtful, n.doubtful)
@@ -115,7 +95,7 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 	if n.stopped != nil && !errors.Is(n.stopped, errSpent) {
 		return nil, n.stopped
 	}
-	for _, accounts := range accounts {
+	for _, accounts := range o.accounts {
 		records := make([]verdict.Record, len(y.Spent))
 		resolver.Judge(records, accounts)
 		y.Records = append(y.Records, records)
@@ -123,42 +103,11 @@ func PlayEveryQuery(ctx context.Context, t *keyset.Timeline, roster *population.
 	return y, nil
 }
 
-// longestFetch returns the most seconds that any resolver's tries take.
-func (s *scheduler) longestFetch() (longest int64) {
-	for _, at := range s.order {
-		p := s.resolvers[at.resolver].Behaviours[at.behaviour].Profile
-		longest = max(longest, int64(p.Tries)*p.TryGap)
-	}
-	return longest
-}
-
-// bring takes the actors, which have just started, to a second.
-func (s *scheduler) bring(actors queue, until int64, newBringer func(int64) Bringer, interrupted func() error) error {
-	const part = 256
-	return parallel.Try((len(actors)+part-1)/part, func(i int) error {
-		if err := interrupted(); err != nil {
-			return err
-		}
-		bring := newBringer(until)
-		for _, a := range actors[i*part : min((i+1)*part, len(actors))] {
-			at, around := s.order[a.rank], a.Surroundings
-			drawn := &s.resolvers[at.resolver]
-			r, err := bring(drawn.Key, &drawn.Behaviours[at.behaviour], len(a.clients) > 0, around.Account)
-			if err != nil {
-				return err
-			}
-			a.Resolver = *r
-			a.Surroundings = around
-			a.changesService(until - 1)
-		}
-		return nil
-	})
-}
-
-// connect joins the actors to a network that begins in some second.
-func (s *scheduler) connect(actors queue, from int64, play Play) *network {
+// connect joins the actors to a network.
+func (o *Opening) connect(play Play) *network {
+	s := o.scheduler
 	n := &network{
-		wires: make([]wire, len(actors)), awake: make([]uint64, (len(actors)+63)/64), now: from,
+		wires: make([]wire, len(o.actors)), awake: newRankSet(len(o.actors)), now: o.from,
 		most: play.Most, sparing: play.Sparing,
 		lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited),
 	}
@@ -166,10 +115,10 @@ func (s *scheduler) connect(actors queue, from int64, play Play) *network {
 	if play.Most {
 		n.lottery.doubts.addUnknown(s.mostOfUnknown(), len(s.world.Sites))
 	}
-	for _, a := range actors {
-		at := s.order[a.rank]
+	for _, rank := range o.joining {
+		at := s.order[rank]
 		last := len(s.resolvers[at.resolver].Behaviours) - 1
-		n.connect(a.actor, play.Most || at.behaviour == min(play.Candidate, last))
+		n.connect(o.actors[rank], play.Most || at.behaviour == min(play.Candidate, last))
 	}
 	return n
 }

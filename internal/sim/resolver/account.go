@@ -59,6 +59,14 @@ func (c *Account) open(r *Resolver) {
 	}
 }
 
+func (c *Account) copyTo(to *Account) {
+	records, failures := to.Records[:0], to.Failures[:0]
+	records, failures = append(records, c.Records[:cap(c.Records)]...), append(failures, c.Failures...)
+	*to = *c
+	to.Records, to.Failures = records[:len(c.Records)], failures
+	to.current = &records[len(c.Records)]
+}
+
 // reach ends every phase that is over at the given second. Call it before anything in that second changes.
 func (c *Account) reach(r *Resolver, now int64) {
 	for c != nil && now >= c.phaseEnd {

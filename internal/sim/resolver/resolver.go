@@ -50,12 +50,13 @@ type Resolver struct {
 	reloaded rfc5011.States
 	// repairs and refreshes count the times that its anchors were mended.
 	repairs, refreshes int
-	entry              entry
 	pastGaps           []Gap
 	// accord is a time in which it is known not to matter which site is asked.
 	accord keyset.Span
 	// standIn is nil, unless it is one.
 	standIn *StandIn
+	// What few events read comes last: see TouchOwn.
+	entry entry
 	// offer and replies are room for pollUpstreams, which would otherwise allocate the one and clear the other.
 	offer   Offer
 	replies [population.MaxUpstreams]reply

@@ -1,7 +1,11 @@
 package resolver
 
 import (
+	"slices"
+	"unsafe"
+
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
@@ -49,6 +53,19 @@ func (r *Resolver) LossPPB() int64 { return r.behaviour.LossPPB }
 
 // Validates reports whether it has any use for the key set at present.
 func (r *Resolver) Validates() bool { return r.behaviour.Validation != population.Off }
+
+// TouchOwn is memory.Touch for the part of it that most events read.
+func (r *Resolver) TouchOwn() byte { return memory.TouchFirst(r, unsafe.Offsetof(r.entry)+1) }
+
+// TouchRest is the same for what they read elsewhere.
+func (r *Resolver) TouchRest() byte { return memory.Touch(r.behaviour) + memory.Touch(r.Account) }
+
+// CopyTo makes another resolver that can go on by itself, with an account of its own. It must not be counted.
+func (r *Resolver) CopyTo(to *Resolver, account *Account) {
+	*to = *r
+	to.pastGaps, to.Account = slices.Clone(r.pastGaps), account
+	r.Account.copyTo(account)
+}
 
 // AsksOn reports whether it goes on to another site after one's reply, because it rejects that and might not reject
 // all (tries_when_bogus).
