@@ -84,7 +84,8 @@ var fieldCases = []struct{ why, fields, want string }{
 	{"away for a whole phase", "offline: [{at: 59d, for: 42d}]", "ok ok offline ok"},
 
 	{"behind by less than the inception offset", "clock_offset: -30m, restarts: [{at: 20d}]", "ok ok ok ok"},
-	{"behind by more, just after a signing", "clock_offset: -2h, restarts: [{at: 20d}]", "ok clock-error@20d ok ok"},
+	{"behind by more, just after a signing", "clock_offset: -2h, restarts: [{at: 20d}]",
+		"opaque clock-error@20d opaque opaque"},
 	{"ahead by less than the 11 days left at a signing", "clock_offset: 10d", "ok ok ok ok"},
 	{"ahead by more than the validity", "clock_offset: 30d",
 		"clock-error@0s clock-error@10d clock-error@60d clock-error@100d"},

@@ -8,6 +8,9 @@ type Failure struct {
 	Cause Cause
 	// MayBeUnserved is set if its caches may meanwhile give it no answers at all, which would then be the cause.
 	MayBeUnserved bool
+	// Otherwise is why it would fail even if its servers were sound, where the Cause lies with those, or Opaque if
+	// that is open. Where the Cause is Opaque, it is the only one that it may have, if that is known.
+	Otherwise Cause
 }
 
 // Spans returns the times of failures that are in order, whatever their causes. No two of them touch.

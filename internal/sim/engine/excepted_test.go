@@ -11,15 +11,26 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-func TestAnExceptedCauseHidesNoOther(t *testing.T) {
+// decisionExcepting returns that for the switch, with one cache and nine other resolvers.
+func decisionExcepting(t *testing.T, causes, cache, client string) report.Decision {
+	t.Helper()
 	p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2027-01-01
 end: 80d
 zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
 keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
 initial: {publish: [A], sign: [A]}
-limits: {users_failing: 1%, except: [validation-off, stale-anchor]}
+limits: {users_failing: 1%, except: [`+causes+`]}
 steps: [{id: publish, at: 10d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]`)))
+	if !strings.Contains(client, "software") {
+		client += ", software: dnsmasq"
+	}
+	text := fmt.Sprintf("groups: [{name: cache, count: 1, users: 0, software: unbound, %s}, {name: home, count: 9, %s}]",
+		cache, client)
+	return run(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte(text))), 1))[2].Decision
+}
+
+func TestAnExceptedCauseHidesNoOther(t *testing.T) {
 	const off, opaque = `upstream: cache, validation: "off"`, "updates: opaque"
 	for _, c := range []struct {
 		cache, client string
@@ -36,14 +47,57 @@ steps: [{id: publish, at: 10d, publish: [B]}, {id: switch, at: 60d, sign: [B]}]`
 		{opaque, `validation: "off"`, report.Go},
 		{opaque, `validation: "off", loss: 100%`, report.NoGo},
 	} {
-		if !strings.Contains(c.client, "software") {
-			c.client += ", software: dnsmasq"
+		if got := decisionExcepting(t, "validation-off, stale-anchor", c.cache, c.client); got != c.want {
+			t.Errorf("%+v: the decision is %s", c, got)
 		}
-		text := fmt.Sprintf("groups: [{name: cache, count: 1, users: 0, software: unbound, %s},"+
-			" {name: home, count: 9, %s}]", c.cache, c.client)
-		people := must.Have(population.Parse("population.yaml", []byte(text)))
-		if got := run(t, newJob(t, p, people, 1))[2].Decision; got != c.want {
-			t.Errorf("%s: the decision is %s, want %s", text, got, c.want)
+	}
+}
+
+func TestAnExceptedCacheHidesNoFaultOfItsClients(t *testing.T) {
+	const failing, stale, sound = "upstream-failing", "updates: manual", "upstream: cache, anchors: [A, B]"
+	const off = "offline: [{at: 59d, for: 30d}]"
+	for _, c := range []struct {
+		except, cache, client string
+		want                  report.Decision
+	}{
+		{failing, stale, sound, report.Go},
+		{failing, stale, "upstream: cache, software: knot", report.Go},
+		{failing, stale, "upstream: cache", report.NoGo},
+		{"upstream-down", off, sound, report.Go},
+		{"upstream-down", off, "upstream: cache", report.NoGo},
+		{failing + ", stale-anchor", stale, "upstream: cache", report.Go},
+		{failing, stale, "upstream: cache, software: knot, state: lost, restarts: [{at: 65d}]", report.NoGo},
+		{failing, stale, "upstream: cache, installs: [{at: 61d, anchors: [A, B]}]", report.NoGo},
+		{failing, stale, sound + ", observed_at: 79d", report.Undecided},
+		{failing, stale, "upstream: cache, updates: opaque, candidates: [{anchors: [A, B]}, {anchors: [A]}]",
+			report.Undecided},
+	} {
+		if got := decisionExcepting(t, c.except, c.cache, c.client); got != c.want {
+			t.Errorf("%+v: the decision is %s", c, got)
+		}
+	}
+}
+
+func TestOnlyLuckSparesASlowClock(t *testing.T) {
+	const slow, right = "updates: manual, anchors: [A, B], clock_offset: -25h1s", "updates: automatic"
+	const client = "upstream: cache, anchors: [A, B], software: "
+	for _, c := range []struct {
+		except, cache, client string
+		want                  report.Decision
+	}{
+		{"", right, "anchors: [A, B], clock_offset: -1h", report.Go},
+		{"", right, "anchors: [A, B], clock_offset: -1h1s", report.Undecided},
+		{"", right, "anchors: [A, B], clock_drift_ppm: -700", report.Undecided},
+		{"clock-error", right, "anchors: [A, B], clock_offset: -1h1s", report.Go},
+		{"clock-error", right, "software: bind, clock_offset: -1h", report.Go},
+		{"clock-error", right, "software: bind, clock_offset: -1h1s", report.Undecided},
+		{"", slow, client + "dnsmasq", report.Undecided},
+		{"upstream-failing", slow, client + "dnsmasq", report.Go},
+		{"", slow, client + "unbound", report.Go},
+		{"", slow + ", forwarding: strict", client + "unbound", report.Undecided},
+	} {
+		if got := decisionExcepting(t, c.except, c.cache, c.client); got != c.want {
+			t.Errorf("%+v: the decision is %s", c, got)
 		}
 	}
 }

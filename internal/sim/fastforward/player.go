@@ -111,7 +111,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 	}
 	r.Finish(s.Until)
 	if p.history != nil {
-		p.history.gaps = r.Gaps()
+		p.history.gaps, p.history.lapses = r.Gaps(), *r.Lapses()
 		return p.history.complete(s.Root, p.Allocate)
 	}
 	return nil

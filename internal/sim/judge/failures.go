@@ -15,7 +15,10 @@ const doubt = verdict.Opaque
 // They are in order, do not overlap, and may reach beyond the phase.
 func (t *Tally) AddFailures(frame *Frame, failures []verdict.Failure, users int64) {
 	for _, failure := range frame.during(failures) {
-		t.addSpan(frame, failure.Span, failure.Cause, users)
+		if frame.exceptsDoubt(failure) {
+			continue
+		}
+		t.addSpan(frame, failure.Span, frame.causeOf(failure), users)
 		if frame.hidesDoubt(failure) {
 			t.addSpan(frame, failure.Span, doubt, users)
 		}
@@ -72,23 +75,40 @@ func (t *Tally) addDisagreeing(frame *Frame, candidates [][]verdict.Failure, use
 				span.To = min(span.To, ahead[i][0].From)
 			default:
 				span.To = min(span.To, ahead[i][0].To)
-				failing += int(count(ahead[i][0].Cause != doubt && !frame.hidesDoubt(ahead[i][0])))
-				counted += int(count(!frame.excepted[ahead[i][0].Cause] || frame.hidesDoubt(ahead[i][0])))
+				cause, hides := frame.causeOf(ahead[i][0]), frame.hidesDoubt(ahead[i][0])
+				failing += int(count(cause != doubt && !hides))
+				counted += int(count(!frame.excepted[cause] && !frame.exceptsDoubt(ahead[i][0]) || hides))
 			}
 		}
 		if failing == len(ahead) && (counted == failing || counted == 0) {
-			t.addSpan(frame, span, ahead[0][0].Cause, users)
+			t.addSpan(frame, span, frame.causeOf(ahead[0][0]), users)
 		} else if counted > 0 {
 			t.addSpan(frame, span, doubt, users)
 		}
 	}
 }
 
-// hidesDoubt reports whether the limits leave out a failure, but would count it if the resolver's caches were failing
-// it, as they may be.
+// causeOf returns that under which a failure is counted. If the limits leave out what a resolver's caches do to it,
+// they may still count a cause of its own.
+func (f *Frame) causeOf(failure verdict.Failure) verdict.Cause {
+	byCaches := failure.Cause == verdict.UpstreamFailing || failure.Cause == verdict.UpstreamDown
+	if byCaches && f.excepted[failure.Cause] && failure.Otherwise.IsFailure() && !f.excepted[failure.Otherwise] {
+		return failure.Otherwise
+	}
+	return failure.Cause
+}
+
+// hidesDoubt reports whether the limits leave out a failure, but would count another that may lie behind it:
+// the resolver's own, or that of its caches.
 func (f *Frame) hidesDoubt(failure verdict.Failure) bool {
-	return failure.MayBeUnserved && f.excepted[failure.Cause] &&
-		(!f.excepted[verdict.UpstreamFailing] || !f.excepted[verdict.UpstreamDown])
+	ownCounts := failure.Otherwise != verdict.NoCause && !f.excepted[failure.Otherwise]
+	cachesCount := !f.excepted[verdict.UpstreamFailing] || !f.excepted[verdict.UpstreamDown]
+	return f.excepted[f.causeOf(failure)] && (ownCounts || failure.MayBeUnserved && cachesCount)
+}
+
+// exceptsDoubt reports whether a doubt is only about a cause that the limits leave out.
+func (f *Frame) exceptsDoubt(failure verdict.Failure) bool {
+	return failure.Cause == doubt && failure.Otherwise.IsFailure() && f.excepted[failure.Otherwise]
 }
 
 // during returns the failures that reach into the phase.

@@ -14,21 +14,6 @@ type Ending struct {
 	serving bool
 }
 
-// Standing is why a resolver is not serving its users, as its Account has it.
-type Standing struct {
-	Cause verdict.Cause
-	// mayBeUnserved is set if its own failure hides a doubt about its caches.
-	mayBeUnserved bool
-}
-
-// Standing returns the resolver's after its last event.
-func (r *Resolver) Standing() Standing {
-	cause, f := r.failure(), &r.forwarding
-	depends := !r.behaviour.ForwardFirst || r.profile.FallsBackAfter > 0
-	doubted := (f.mayMiss || f.doubt == SlowCache) && depends && !r.life.crashed
-	return Standing{cause, doubted && cause.IsFailure()}
-}
-
 // Account turns what happens to one behaviour of a resolver into a record for each phase.
 // It can be used again for another resolver. A nil Account keeps nothing.
 type Account struct {
@@ -110,6 +95,7 @@ func (c *Account) credit(r *Resolver, until int64) {
 		if record.Cause == verdict.NoCause {
 			record.Verdict = verdict.Validates
 		}
+		c.creditLapses(&r.lapses, span)
 		return
 	case c.failure.Cause != verdict.Opaque:
 		if record.Verdict != verdict.Fails {
@@ -121,14 +107,42 @@ func (c *Account) credit(r *Resolver, until int64) {
 	case record.Verdict != verdict.Fails:
 		record.Verdict, record.Cause = verdict.Unknown, verdict.Opaque
 	}
-	c.addFailure(verdict.Failure{Span: span, Cause: c.failure.Cause, MayBeUnserved: c.failure.mayBeUnserved})
+	failure := verdict.Failure{Span: span, Cause: c.failure.Cause, MayBeUnserved: c.failure.mayBeUnserved}
+	if !c.failure.blamesServers() {
+		c.addFailure(failure)
+		return
+	}
+	for sets := r.World.Sets[r.World.SetAt(span.From):]; failure.From < span.To; failure.From = failure.To {
+		failure.To, failure.Otherwise = span.To, r.ownCause(c.failure, &sets[0])
+		sets = sets[1:]
+		if len(sets) > 0 {
+			failure.To = min(sets[0].From, span.To)
+		}
+		c.addFailure(failure)
+	}
+}
+
+// creditLapses puts in doubt those parts of a span without a failure in which only luck has spared it.
+func (c *Account) creditLapses(lapses *Lapses, span keyset.Span) {
+	for len(lapses.all) > 0 && span.From < span.To {
+		cause, until := lapses.at(span.From)
+		if cause != verdict.NoCause {
+			if c.current.Verdict != verdict.Fails {
+				c.current.Verdict, c.current.Cause = verdict.Unknown, verdict.Opaque
+			}
+			lapse := keyset.Span{From: span.From, To: min(until, span.To)}
+			c.addFailure(verdict.Failure{Span: lapse, Cause: verdict.Opaque, Otherwise: cause})
+		}
+		span.From = until
+	}
 }
 
 // addFailure joins a failure to the last if it only prolongs that.
 func (c *Account) addFailure(next verdict.Failure) {
 	if len(c.Failures) > 0 {
 		last := &c.Failures[len(c.Failures)-1]
-		if last.To == next.From && last.Cause == next.Cause && last.MayBeUnserved == next.MayBeUnserved {
+		if last.To == next.From && last.Cause == next.Cause && last.MayBeUnserved == next.MayBeUnserved &&
+			last.Otherwise == next.Otherwise {
 			last.To = next.To
 			return
 		}

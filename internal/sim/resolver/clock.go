@@ -202,6 +202,14 @@ func (r *Resolver) timely(set *keyset.KeySet, now int64) bool {
 	return r.hasLeft(set, now, -r.clock.late) && !r.hasLeft(set, now, r.World.validity+r.clock.early+1)
 }
 
+// keepsTime reports whether its clock accepts sets like the given one for some of each signing cycle, and for all.
+func (r *Resolver) keepsTime(set *keyset.KeySet) (sometimes, always bool) {
+	w, ahead := r.World, r.date(0)
+	least, most := set.Inception-set.From-r.clock.early, set.Expiration-set.From+r.clock.late
+	youngest, oldest := ahead+w.fastest, ahead+w.slowest+w.ResignEvery
+	return least <= oldest && youngest <= most, ahead == 0 || least <= youngest && oldest <= most
+}
+
 // probesWakeAt returns until when its last start has put its probes off, or keyset.Always.
 func (r *Resolver) probesWakeAt() int64 {
 	if !r.profile.ProbesFollowClock || r.oversleeps() == 0 || r.life.clockSetAt != keyset.Never || r.started <= dawn {

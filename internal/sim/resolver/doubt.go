@@ -22,7 +22,7 @@ const (
 	MissingCookie
 	// UnknownCache is any other doubt about a cache.
 	UnknownCache
-	// UnsureKey is a signer that it may have learned through such a cache, or not.
+	// UnsureKey is a signer that it may have learned through such a cache or with a slow clock, or not.
 	UnsureKey
 	// SilentSites is so many sites out that it may give up before it finds one in service.
 	SilentSites
@@ -48,8 +48,9 @@ func (r *Resolver) whyInDoubt() Doubt {
 	return NoDoubt
 }
 
-// unsure is what a resolver has learned only if a cache that is in doubt did serve it. Its store goes on as if so.
-// Less evidence must never give a better verdict, so a set that only those keys verify is in doubt too.
+// unsure is what a resolver has learned only if a cache that is in doubt did serve it, or if no probe met a lapse.
+// Its store goes on as if so. Less evidence must never give a better verdict, so a set that only those keys
+// verify is in doubt too.
 type unsure struct {
 	// begun holds the keys whose hold-down began in doubt, and ended those whose hold-down ended so.
 	begun, ended keyset.Keys
@@ -74,6 +75,12 @@ func (r *Resolver) sureAnchors() keyset.Keys { return r.store.Trusted &^ r.evide
 // weighSighting follows one of a set, given the anchors before it.
 func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc5011.States, now int64) {
 	u, known := &r.evidence.unsure, r.store.Trusted|r.store.Pending
+	pending := before.Pending | r.store.Pending
+	racing := pending|u.begun != 0 && r.mayRestartHoldDowns(now)
+	if racing {
+		u.begun, u.until = u.begun|pending, 0
+		r.blame.missed |= pending
+	}
 	if u.keys() == 0 && !r.forwarding.mayMiss {
 		return
 	}
@@ -91,7 +98,7 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 	default:
 		u.ended &^= set.Published
 		switch {
-		case u.begun&set.Published == 0:
+		case u.begun&set.Published == 0, racing:
 		case u.until == 0:
 			r.unrepeatable()
 			u.until = now + max(r.profile.HoldDown(set.TTL), 1)

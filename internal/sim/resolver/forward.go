@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -272,9 +273,10 @@ func (r *Resolver) fallsBack(now int64, cutOff verdict.Cause) bool {
 
 // disablesChecking reports whether it forwards with the CD bit (needs_valid_upstream, drops_cd_when_off,
 // sets_cd_when_off).
-func (r *Resolver) disablesChecking() bool {
-	p := r.profile
-	if r.store.Off {
+func (r *Resolver) disablesChecking() bool { return setsCD(r.profile, r.store.Off) }
+
+func setsCD(p *profile.Profile, off bool) bool {
+	if off {
 		return p.SetsCDWhenOff || !p.NeedsValidUpstream && !p.DropsCDWhenOff
 	}
 	return !p.NeedsValidUpstream

@@ -10,6 +10,7 @@ type Upstream interface {
 	// Offer fills in what the cache answers once its own events of that second are over.
 	Offer(now int64, offer *Offer)
 	Gaps() []Gap
+	Lapses() *Lapses
 }
 
 // Offer is what a shared cache can answer at one moment.

@@ -218,11 +218,3 @@ func (w *World) resigned(set *keyset.KeySet, now int64) *keyset.KeySet {
 	}
 	return &earlier
 }
-
-// keepsTime reports whether its clock accepts sets like the given one for some of each signing cycle, and for all.
-func (p *past) keepsTime(set *keyset.KeySet) (sometimes, always bool) {
-	w, ahead := p.World, p.date(0)
-	least, most := set.Inception-set.From-p.clock.early, set.Expiration-set.From+p.clock.late
-	youngest, oldest := ahead+w.fastest, ahead+w.slowest+w.ResignEvery
-	return least <= oldest && youngest <= most, ahead == 0 || least <= youngest && oldest <= most
-}

@@ -71,13 +71,14 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 		},
 		verdict.Unknown: {
 			{"a cache that may be slow", out, "", knot},
+			{"a clock that rejects a minute of each cycle", "", "", "software: bind, clock_offset: -61m"},
 			{"a cache that may have refused", "", "updates: manual, learned: [other], observed_at: 2027-03-10, " +
 				"installs: [{at: 2027-03-14, anchors: [A, B]}]", "software: knot, upstream: c"},
 		},
 		verdict.Validates: {
 			{"another site after an expired reply", frozen, "", "software: unbound"},
 			{"a cache at the other site", frozen, "site: a", "software: bind, upstream: c"},
-			{"a clock that rejects a minute of each cycle", "", "", "software: bind, clock_offset: -61m"},
+			{"a clock that just accepts each new set", "", "", "software: bind, clock_offset: -60m"},
 			{"a forwarder that asks again for a set that had expired", frozen, "site: b", "software: powerdns-5.2, " +
 				"anchors: [A, B], upstream: c, restarts: [{at: 2027-03-13}], clock_offset: 60d" + setSoon},
 			{"a look that shows a later probe", "", "", "software: unbound, restarts: [{at: 2027-01-10}], observed_at: " +
@@ -183,4 +184,16 @@ func TestAForwarderKeepsInStepWithItsCacheBeforeTheStart(t *testing.T) {
 		wrong = fmt.Errorf("it has %+v, but from the later start %+v", got[0], got[1])
 	}
 	known.Issue(t, wrong)
+}
+
+func TestAForwarderWithASlowClockValidatesUnderNoStart(t *testing.T) {
+	h := history{
+		cache:    "updates: manual, restarts: [{at: 2027-02-06}, {at: 2027-03-06}]",
+		resolver: "software: bind, upstream: c, clock_offset: -61m, restarts: [{at: 2027-01-09}]",
+	}
+	for _, got := range h.records(t) {
+		if got.Verdict == verdict.Validates || !got.FailingAtEnd && got.Trusts != 1 {
+			t.Errorf("got %+v", got)
+		}
+	}
 }

@@ -51,6 +51,7 @@ type Resolver struct {
 	// repairs and refreshes count the times that its anchors were mended.
 	repairs, refreshes int
 	pastGaps           []Gap
+	lapses             Lapses
 	// accord is a time in which it is known not to matter which site is asked.
 	accord keyset.Span
 	// standIn is nil, unless it is one.
@@ -131,6 +132,7 @@ func (r *Resolver) Start(around *Surroundings, key draw.Key, b *population.Behav
 	*r = Resolver{Surroundings: *around, mends: b.Mends, profile: b.Profile, key: key}
 	r.behave(b)
 	r.restarts = b.Restarts
+	r.findLapses()
 	r.begin()
 	r.Account.open(r)
 	r.openEntry()
