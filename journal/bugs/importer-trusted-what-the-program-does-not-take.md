@@ -14,10 +14,10 @@ Two needless doubts are gone: an address that BIND's `blackhole` negates, and Po
 
 The checks at first doubted healthy hosts, as a second tester (the importer's fixes) found. A word was cut only at its first colon, so pfSense's `server:include:` was a bad value, and before that an include that nobody followed. Now a clause's name may run into the next, and a setting's first value may hold colons. Unbound's TTLs are read as it reads them, up to the first letter, with a note if that is not `s`. An interface after `%` may have any name.
 
-BIND's forwarder with `:53`, a network with bits beyond its prefix, and a second `log-facility` in dnsmasq are now doubted; Debian 13's checkers refuse them. Still not noticed: BIND's `query-source` on port 53 and undefined `response-policy` zones, and Unbound's repeated `interface` and `rpz` without `respip`.
+BIND's forwarder with `:53`, a network with bits beyond its prefix, and a second `log-facility` in dnsmasq are now doubted; Debian 13's checkers refuse them.
 
 **Tests.** `TestOnlyWhatTheProgramTakesCounts` and `TestUnboundReadsEveryTTLAsSeconds`. Once, 673 small configurations, mostly single lines of the programs' example files, were also given to the real checkers. After one correction none that they accept is taken for refused. Seven that they refuse pass: five use a tag that Unbound was not given, one names a missing interface, and one is an anchor for another zone.
 
-**Cost.** Such hosts are `unknown`, and a single file for BIND with a missing semicolon stops the import. Knot 6 was not at hand, so the types of its values are not checked.
+**Cost.** Such hosts are `unknown`, and a single file for BIND with a missing semicolon stops the import.
 
-**Still open.** The importer does not repeat all of a program's own checks. Settings that are wrong only together, such as a policy zone without `respip` or a tag that is not defined, pass as a host that runs. `TestSettingsThatContradictEachOtherLeaveAHostOpen` shows it, and is expected to fail.
+Settings that are wrong only together have [their own entry](settings-that-contradict-each-other-passed.md).

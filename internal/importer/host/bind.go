@@ -22,6 +22,8 @@ var bind = program{
 	read: readBIND,
 }
 
+const mostViews = 100
+
 // readBIND follows named.conf(5). Each view that recurses is a resolver of its own, and one row can
 // stand only for views that agree.
 func readBIND(r *reading, main source) {
@@ -46,7 +48,6 @@ func readBIND(r *reading, main source) {
 			global = append(global, s)
 		}
 	}
-	const mostViews = 100
 	if len(views) > mostViews {
 		r.doubtf("%s is over the limit of %d views", main.name, mostViews)
 		return

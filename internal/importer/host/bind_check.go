@@ -28,12 +28,14 @@ func (r *reading) checkBIND(statements []setting) {
 		}
 	}
 	c.checkPlace("", statements)
+	c.checkTogether(c.grammar, statements)
+	c.checkViews(statements)
 	if c.anchorLists["managed-keys"] && c.anchorLists["trust-anchors"] {
 		r.refuse(setting{file: r.main}, "has both managed-keys and trust-anchors")
 	}
 }
 
-// checkPlace takes the settings of the options, of a view, or of the top level, which has no name.
+// checkPlace takes the settings of the options, a view or a zone, or of the top level, which has no name.
 func (c bindCheck) checkPlace(place string, settings []setting) {
 	seen := map[string]bool{}
 	for _, s := range settings {
@@ -59,7 +61,7 @@ func (c bindCheck) identify(s setting) string {
 	}
 	name := s.arg(0)
 	if s.name == "zone" {
-		name = strings.ToLower(strings.TrimSuffix(name, ".")) + "."
+		name = plainName(name)
 	}
 	words := []string{s.name, name}
 	if class := strings.ToLower(s.arg(1)); class != "" && class != "in" {
@@ -77,8 +79,13 @@ func (c bindCheck) checkBlock(s setting) {
 		if s.child("forward").name != "" && s.child("forwarders").name == "" && (s.name != "options" || !c.hasViews) {
 			c.refuse(s, "sets forward without forwarders")
 		}
-		if s.name != "zone" {
-			c.checkPlace(s.name, s.block)
+		if s.name == "zone" {
+			c.checkZone(s)
+		}
+		c.checkPlace(s.name, s.block)
+	case "dns64", "rate-limit":
+		for _, list := range s.block {
+			c.checkBlock(list)
 		}
 	case "forwarders":
 		for _, server := range s.block {

@@ -26,7 +26,7 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	v := &bindView{reading: r, recurses: true, last: map[string]setting{}, acls: map[string][]setting{}}
 	settings := v.table()
 	for _, scope := range scopes {
-		r.vouch(harmlessInBIND(), "", scope, settings)
+		r.vouch(bindGrammar().harmless, "", scope, settings)
 		for i, s := range scope {
 			if settings[s.name] != nil {
 				settings.apply("", scope[i:i+1])
@@ -87,7 +87,7 @@ func (v *bindView) table() table {
 		"forward": keep, "forwarders": keep, "blackhole": keep,
 		"acl": func(s setting) { v.acls[strings.ToLower(s.arg(0))] = s.block },
 		"server": func(s setting) {
-			matters := func(s setting) bool { return !harmlessInBIND().allows("server."+s.name, s) }
+			matters := func(s setting) bool { return !bindGrammar().harmless.allows("server."+s.name, s) }
 			if slices.ContainsFunc(s.block, matters) {
 				v.obstruct(s, s.child("bogus").isOn(), s.arg(0))
 			}

@@ -31,13 +31,13 @@ type dnsmasqReading struct {
 	cacheSize   setting
 	// It reads no file twice. The directories that it has read are here too.
 	seen map[string]bool
-	// given holds the names of the settings so far.
-	given map[string]bool
+	// all holds the settings of every file.
+	all []setting
 }
 
 // readDnsmasq follows dnsmasq(8).
 func readDnsmasq(r *reading, main source) {
-	d := &dnsmasqReading{reading: r, port: DNSPort, seen: map[string]bool{}, given: map[string]bool{}}
+	d := &dnsmasqReading{reading: r, port: DNSPort, seen: map[string]bool{}}
 	// A switch takes no value, not even "no".
 	on := func(do func()) func(setting) {
 		return func(s setting) {
@@ -82,6 +82,7 @@ func readDnsmasq(r *reading, main source) {
 	d.read(main)
 	d.checkCommandLine([]string{"-C", "--conf-file"}, "dnsmasq")
 	d.readService()
+	d.checkAll()
 	d.readResolvFiles()
 	r.listen(orElse(d.addresses, onAny), d.port)
 	if r.EDNS == 0 && r.before(2, 90) {
@@ -107,16 +108,25 @@ func (d *dnsmasqReading) read(file source) {
 	if !d.seen[file.name] {
 		d.seen[file.name] = true
 		settings := d.parse(file, parseAssignments)
-		d.vouch(harmlessInDnsmasq(), "", settings, d.settings)
+		d.vouch(dnsmasqGrammar().harmless, "", settings, d.settings)
 		d.checkForms(dnsmasqGrammar(), "", settings)
-		for _, s := range settings {
-			if d.given[s.name] && dnsmasqGrammar().has(s.name, "once") {
-				d.refuse(s, "sets "+s.name+" twice")
-			}
-			d.given[s.name] = true
-		}
+		d.all = append(d.all, settings...)
 		d.settings.apply("", settings)
 	}
+}
+
+func (d *dnsmasqReading) checkAll() {
+	given := map[string]bool{}
+	for _, s := range d.all {
+		if given[s.name] && dnsmasqGrammar().has(s.name, "once") {
+			d.refuse(s, "sets "+s.name+" twice")
+		}
+		given[s.name] = true
+	}
+	if given["no-poll"] && !d.noResolv && len(d.resolvFiles) > 1 {
+		d.refuse(d.resolvFiles[1], "has no-poll with a second resolv-file")
+	}
+	d.checkTogether(dnsmasqGrammar(), d.all)
 }
 
 // readServers reads a servers-file, in which any other line is passed over.

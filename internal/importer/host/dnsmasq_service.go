@@ -56,7 +56,7 @@ func (d *dnsmasqReading) readDefaults(files []source) (variables setting) {
 			variables.block = append(variables.block, s)
 		}
 	}
-	d.vouch(harmlessInDnsmasq(), "default.", variables.block, table{
+	d.vouch(dnsmasqGrammar().harmless, "default.", variables.block, table{
 		"default.CONFIG_DIR": ignore, "default.CACHESIZE": ignore,
 		"default.RESOLV_CONF": ignore, "default.IGNORE_RESOLVCONF": ignore,
 	})

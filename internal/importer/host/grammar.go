@@ -11,32 +11,42 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// Each file says what one program requires of its settings in order to start. A heading holds for the names below it:
+// A grammar is what is known about the settings of one syntax.
+// A file in grammar/ says what the program requires of each in order to start. A heading holds for the names below it:
 //
 //	= PATTERN      the whole value must match this, as setting.spelled gives it; the name * stands for any other
-//	[TRAIT]        they have a trait, which the program's reader asks for
-//
-//go:embed grammar/*.txt
-var grammarFiles embed.FS
-
+//	[TRAIT...]     they have these traits, which the program's reader asks for
 type grammar struct {
 	forms  map[string]*regexp.Regexp
 	traits map[string][]string
+
+	harmless harmless
+	rules    []rule
 }
+
+//go:embed grammar harmless together
+var grammarFiles embed.FS
 
 func loadGrammar(name string) func() grammar {
 	return sync.OnceValue(func() grammar {
-		text, _ := grammarFiles.ReadFile("grammar/" + name + ".txt") // Each is embedded.
-		g := grammar{map[string]*regexp.Regexp{}, map[string][]string{}}
+		read := func(folder string) string {
+			text, _ := grammarFiles.ReadFile(folder + "/" + name + ".txt") // A syntax need not have each file.
+			return string(text)
+		}
+		g := grammar{
+			forms: map[string]*regexp.Regexp{}, traits: map[string][]string{},
+			harmless: parseHarmless(read("harmless")), rules: parseRules(read("together")),
+		}
 		var describe func(name string)
-		for line := range strings.Lines(string(text)) {
+		for line := range strings.Lines(read("grammar")) {
 			switch line[0] {
 			case '#':
 			case '=':
 				form := regexp.MustCompile("^(?:" + strings.TrimSpace(line[1:]) + ")$")
 				describe = func(name string) { g.forms[name] = form }
 			case '[':
-				describe = func(name string) { g.traits[name] = append(g.traits[name], strings.Trim(line, "[]\n")) }
+				traits := strings.Fields(strings.Trim(line, "[]\n"))
+				describe = func(name string) { g.traits[name] = append(g.traits[name], traits...) }
 			default:
 				for name := range strings.FieldsSeq(line) {
 					describe(name)
@@ -50,6 +60,8 @@ func loadGrammar(name string) func() grammar {
 var (
 	unboundGrammar     = loadGrammar("unbound")
 	bindGrammar        = loadGrammar("bind")
+	knotGrammar        = loadGrammar("knot")
+	resolvedGrammar    = loadGrammar("resolved")
 	dnsmasqGrammar     = loadGrammar("dnsmasq")
 	powerDNSGrammar    = loadGrammar("powerdns")
 	oldPowerDNSGrammar = loadGrammar("powerdns-old")
@@ -89,7 +101,7 @@ func (r *reading) checkForm(g grammar, name string, s setting) {
 // checkForms reaches into blocks, by names with dots.
 func (r *reading) checkForms(g grammar, prefix string, settings []setting) {
 	for _, s := range settings {
-		if !s.overrides {
+		if !s.overrides && !g.has(prefix+s.name, "any-names") {
 			r.checkForm(g, prefix+s.name, s)
 			r.checkForms(g, prefix+s.name+".", s.block)
 		}

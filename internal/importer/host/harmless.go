@@ -1,56 +1,37 @@
 package host
 
 import (
-	"embed"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// Each file lists the settings of one syntax that have no bearing on the root's keys. A word is one of
+// A harmless holds the settings that have no bearing on the root's keys. Each must meet one of its conditions.
+// A word of a file in harmless/ is one of
 //
 //	NAME           with any value, and all that its block holds
 //	NAME=A|B       only with one of these values, of which one may be empty
 //	NAME<=N        only with a number up to N, or with >= from N on; a size may end in k, m or g
 //	[PREFIX.]      which goes before the names that follow
-//
-//go:embed harmless/*.txt
-var harmlessFiles embed.FS
-
-// A harmless holds, for each name, the conditions of which a setting must meet one.
 type harmless map[string][]string
 
-func loadHarmless(name string) func() harmless {
-	return sync.OnceValue(func() harmless {
-		text, _ := harmlessFiles.ReadFile("harmless/" + name + ".txt") // Without its list, no setting is harmless.
-		list, prefix := harmless{}, ""
-		for line := range strings.Lines(string(text)) {
-			line, _, _ = strings.Cut(line, "#")
-			for word := range strings.FieldsSeq(line) {
-				if word[0] == '[' {
-					prefix = strings.Trim(word, "[]")
-					continue
-				}
-				end := strings.IndexAny(word+"=", "=<>")
-				list[prefix+word[:end]] = append(list[prefix+word[:end]], word[end:])
+func parseHarmless(text string) harmless {
+	list, prefix := harmless{}, ""
+	for line := range strings.Lines(text) {
+		line, _, _ = strings.Cut(line, "#")
+		for word := range strings.FieldsSeq(line) {
+			if word[0] == '[' {
+				prefix = strings.Trim(word, "[]")
+				continue
 			}
+			end := strings.IndexAny(word+"=", "=<>")
+			list[prefix+word[:end]] = append(list[prefix+word[:end]], word[end:])
 		}
-		return list
-	})
+	}
+	return list
 }
-
-var (
-	harmlessInUnbound     = loadHarmless("unbound")
-	harmlessInBIND        = loadHarmless("bind")
-	harmlessInKnot        = loadHarmless("knot")
-	harmlessInPowerDNS    = loadHarmless("powerdns")
-	harmlessInOldPowerDNS = loadHarmless("powerdns-old")
-	harmlessInDnsmasq     = loadHarmless("dnsmasq")
-	harmlessInResolved    = loadHarmless("resolved")
-)
 
 func (h harmless) allows(name string, s setting) bool {
 	return slices.ContainsFunc(h[name], func(condition string) bool {

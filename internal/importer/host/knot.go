@@ -73,7 +73,7 @@ func readKnot(r *reading, main source) {
 		"cache.max_ttl": r.setMaxTTL,
 		"cache.min_ttl": r.setMinTTL,
 		"policy.add":    k.addPolicy,
-	}, harmlessInKnot(), "root_file", "trust_anchors", "ta_update", "bufsize", "max_ttl",
+	}, knotGrammar().harmless, "root_file", "trust_anchors", "ta_update", "bufsize", "max_ttl",
 		"FORWARD", "TLS_FORWARD", "STUB", "NO_EDNS", "DNSSEC_CD",
 		"rule_forward_add", "kr_rule_forward")
 	if isYAML(main) {
@@ -133,7 +133,7 @@ func (k *knotReading) readPackaged() {
 func (k *knotReading) vouchFor(prefix string, s setting) {
 	for _, text := range s.args {
 		name := text[:strings.IndexAny(text+" ", " <>")]
-		if !harmlessInKnot().allows(prefix+name, setting{}) {
+		if !knotGrammar().harmless.allows(prefix+name, setting{}) {
 			k.unknown(s.file, prefix+name)
 		}
 	}
@@ -242,7 +242,7 @@ func (k *knotReading) act(action setting) {
 	case "policy.FLAGS":
 		k.vouchFor("flag.", action)
 	default:
-		k.vouch(harmlessInKnot(), "", []setting{action})
+		k.vouch(knotGrammar().harmless, "", []setting{action})
 	}
 }
 

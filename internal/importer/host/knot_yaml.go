@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"halvard.example/rollcall/internal/base/input"
 )
 
 func (k *knotReading) readYAML(main source) {
 	settings := k.parse(main, parseYAML)
+	k.checkYAML(main, settings)
 	enable := func(s setting) {
 		if !k.flag(s) {
 			k.Validation = Off
@@ -46,9 +49,20 @@ func (k *knotReading) readYAML(main source) {
 		"lua.script": script, "lua.script-file": scriptFile, "lua.script-only": scriptOnly,
 		"lua.policy-script": script, "lua.policy-script-file": scriptFile, "lua.policy-script-only": scriptOnly,
 	}
-	k.vouch(harmlessInKnot(), "", settings, first, files, scripts)
+	k.vouch(knotGrammar().harmless, "", settings, first, files, scripts)
 	for _, t := range []table{first, files, scripts} {
 		t.apply("", settings)
+	}
+}
+
+func (k *knotReading) checkYAML(main source, settings []setting) {
+	g := knotGrammar()
+	k.checkForms(g, "", settings)
+	k.checkTogether(g, settings)
+	for _, entry := range input.Load(main.name, []byte(main.text)).Root().Entries() {
+		if !entry.Value.Present() && g.has(entry.Name, "section") {
+			k.refuse(setting{file: main.name}, "has nothing under "+entry.Name)
+		}
 	}
 }
 

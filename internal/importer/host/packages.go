@@ -50,12 +50,15 @@ func (r *reading) before(release ...int) bool { return r.Version != "" && !r.sin
 
 // since reports whether its version is known, and is that of a release or newer.
 func (r *reading) since(release ...int) bool {
-	var version []int
-	for digits := range strings.FieldsFuncSeq(r.Version, func(c rune) bool { return c < '0' || c > '9' }) {
+	return slices.Compare(releaseNumbers(r.Version), release) >= 0
+}
+
+func releaseNumbers(text string) (version []int) {
+	for digits := range strings.FieldsFuncSeq(text, func(c rune) bool { return c < '0' || c > '9' }) {
 		number, _ := strconv.Atoi(digits) // One that is too long counts as the largest.
 		version = append(version, number)
 	}
-	return slices.Compare(version, release) >= 0
+	return version
 }
 
 // checkCommandLine doubts a program whose service is told, by one of some options, to read another configuration.

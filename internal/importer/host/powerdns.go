@@ -164,13 +164,15 @@ func (p *powerDNSReading) readSettings(main source) {
 	}
 	if isYAML(main) {
 		all := p.gatherYAML(main)
-		p.vouch(harmlessInPowerDNS(), "", all, settings)
+		p.vouch(powerDNSGrammar().harmless, "", all, settings)
 		p.checkForms(powerDNSGrammar(), "", all)
+		p.checkTogether(powerDNSGrammar(), all)
 		settings.apply("", all)
 	} else {
 		all := p.gatherAssignments(main)
-		p.vouch(harmlessInOldPowerDNS(), "", all, older)
+		p.vouch(oldPowerDNSGrammar().harmless, "", all, older)
 		p.checkForms(oldPowerDNSGrammar(), "", all)
+		p.checkTogether(oldPowerDNSGrammar(), all)
 		older.apply("", all)
 	}
 	for _, s := range p.unasked {
@@ -235,5 +237,5 @@ func (p *powerDNSReading) newScript() *script {
 		"clearNTA":                 forRoot(func(setting) { p.insecure = false }),
 		"readTrustAnchorsFromFile": func(s setting) { p.anchorFile = s },
 	}
-	return p.reading.newScript(calls, harmlessInPowerDNS(), slices.Sorted(maps.Keys(calls))...)
+	return p.reading.newScript(calls, powerDNSGrammar().harmless, slices.Sorted(maps.Keys(calls))...)
 }

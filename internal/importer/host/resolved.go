@@ -46,7 +46,7 @@ func readResolved(r *reading, main source) {
 	}
 	settings.apply("", global)
 	// It skips other sections, and keys that are not written as all of its own are.
-	r.vouch(harmlessInResolved(), "", slices.DeleteFunc(slices.Clone(global), func(s setting) bool {
+	r.vouch(resolvedGrammar().harmless, "", slices.DeleteFunc(slices.Clone(global), func(s setting) bool {
 		return !resolvedKey.MatchString(s.name)
 	}), settings)
 	r.listen([]string{"127.0.0.53", "127.0.0.54"}, DNSPort)

@@ -38,16 +38,18 @@ type unboundReading struct {
 	// last holds the settings of which only the last counts.
 	last       map[string]setting
 	interfaces []string
+	tags       map[string]bool
 }
 
 // readUnbound follows unbound.conf(5).
 func readUnbound(r *reading, main source) {
-	u := &unboundReading{reading: r, clauses: []unboundClause{{}}, last: map[string]setting{}}
+	u := &unboundReading{reading: r, clauses: []unboundClause{{}}, last: map[string]setting{}, tags: map[string]bool{}}
 	u.settings = u.table()
 	if r.unusual { // It may be a part that a server clause includes.
 		u.clauses[0].name = "server"
 	}
 	u.read(main)
+	u.checkClauses()
 	r.checkCommandLine([]string{"-c"}, "unbound")
 	r.jail = withSlashes(u.last["chroot"].arg(0))
 	r.loadUnboundAnchors(u.anchors)
@@ -137,7 +139,7 @@ func (u *unboundReading) table() table {
 
 func (u *unboundReading) read(file source) {
 	settings, g := u.parse(file, parseColons), unboundGrammar()
-	u.vouch(harmlessInUnbound(), "", settings, u.settings)
+	u.vouch(unboundGrammar().harmless, "", settings, u.settings)
 	for i, s := range settings {
 		clauses, within := len(u.clauses), u.clause().name
 		u.settings.apply("", settings[i:i+1])
@@ -148,6 +150,9 @@ func (u *unboundReading) read(file source) {
 			u.refuse(s, "has "+s.name+" outside any clause")
 		case !slices.Contains(orElse(g.traits[s.name], []string{"server"}), within):
 			u.refuse(s, "has "+s.name+" in a "+within+" clause")
+		default:
+			u.checkTags(s)
+			u.clause().block = append(u.clause().block, s)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,11 +19,17 @@ func parseYAML(file source) ([]setting, error) {
 	return settings, document.Err()
 }
 
+// typedInYAML matches what is text only in quotes.
+var typedInYAML = regexp.MustCompile(`^(\d+|true|false)$`)
+
 func yamlSettings(file string, parent input.Value) (settings []setting) {
 	for _, entry := range parent.Entries() {
 		plain := setting{name: entry.Name, file: file, line: entry.Key.Line()}
 		if entry.Value.IsList() {
 			plain.spelling = []string{"[]"}
+		}
+		if entry.Value.Tag() == "!!str" && typedInYAML.MatchString(entry.Value.Text()) {
+			plain.spelling = []string{`"` + entry.Value.Text() + `"`}
 		}
 		if entry.Value.Tag() == "!override" {
 			settings = append(settings, setting{name: plain.name, overrides: true})
@@ -44,6 +51,8 @@ func yamlSettings(file string, parent input.Value) (settings []setting) {
 	}
 	return settings
 }
+
+func (s setting) isList() bool { return slices.Equal(s.spelling, []string{"[]"}) }
 
 // mergeYAML adds a later file's settings to the earlier ones, and drops those that it overrides.
 func mergeYAML(earlier, later []setting) []setting {

@@ -1,0 +1,23 @@
+# Settings that contradict each other passed as a host that runs
+
+Found by: a tester (the importer's fixes).
+
+**How it showed.** Hosts validated although their programs do not start: an Unbound with a policy zone but no `respip`, or with a tag that nothing defines; a BIND whose `response-policy` names no zone of its own, or that has a static root anchor beside `dnssec-validation auto`. Knot 6 took values of any type, and any name within a harmless section.
+
+**Cause.** Each setting was checked alone.
+
+**Fix.** The programs' start-up checks mostly have one of five shapes: settings that exclude or need each other, a name that must be defined, a name given twice, a loop, and two numbers in order. `host/together` lists them for each program, and one piece of code applies them. Go has the few that depend on order or inheritance: Unbound's tags and redirect zones, and BIND's views and types of zone. `host/grammar/knot.txt` has the types of Knot's schema, and PowerDNS's sections are no longer harmless as a whole.
+
+**Test.** `TestSettingsThatContradictEachOtherLeaveAHostOpen`, with 385 small configurations. Their answers come from the real daemons and checkers, run in a namespace with only a loopback, and from the validation in Knot's manager. The rules were written with these in view, so the programs' own test configurations were tried too:
+
+| Source | Accepted by the checker | Of those, newly doubted | Refused | Of those, doubted before and now |
+|---|---|---|---|---|
+| BIND 9.20.9 | 480 | 0 | 356 | 134, 226 |
+| Unbound 1.22 | 452 | 0 | 104 | 66, 66 |
+| Knot 6.0.15 and 6.4.2 | 20 | 0 | 2 | 1, 1 |
+
+**What failed.** The earlier comparison ran `unbound-checkconf -o`, which returns before the checks across settings. A first rule took the end of a name such as `local-tls` for the word `tls`, which BIND's files showed.
+
+**Not covered.** What BIND refuses and the importer passes is mostly the inside of `update-policy` and `dnssec-policy`, and ranges of single values. For Unbound it is files and modules that the machine lacks, and orders of modules that only the checker refuses, with which the daemon runs. Also left: dnsmasq's `port-limit` against its range of ports, and views of BIND 9.18 that share a cache but not its size. A rule that holds only for some releases needs the host's version.
+
+**Cost.** Such hosts are `unknown`. So are a few that only `unbound-checkconf` refuses, such as one with a repeated `interface`, because some services run it first. A setting of Knot that is newer than 6.4.2 is doubted. One of the project's own fixtures would not have started, and was corrected.
