@@ -29,7 +29,7 @@ type answer struct {
 	Done    uint64 `json:"done,omitempty"`
 	Run     string `json:"run,omitempty"`
 	Wording string `json:"wording,omitempty"`
-	// Reworded has the Done of each wording of a real rollover's write that another has followed.
+	// Reworded has the Done of each wording of a finding, or a real rollover's write, that another has followed.
 	Reworded map[string]uint64 `json:"reworded,omitempty"`
 	// Refused is the Since of the latest that was withdrawn.
 	Refused uint64 `json:"refused,omitempty"`
@@ -105,14 +105,19 @@ func (l *Ledger) addWords(b *runRecord, c Command) Outcome {
 // In a rehearsal, a note is only a remark.
 func (l *Ledger) losesWording(c Command, a answer) bool {
 	b := l.run(a.Run)
+	return b != nil && b.Actual && a.lacksWords(c)
+}
+
+// lacksWords reports whether an overtaken command has words with which no copy was carried out since it began.
+func (a answer) lacksWords(c Command) bool {
 	saved := c.Attempt.Wording == a.Wording || c.Format > 3 && a.Reworded[c.Attempt.Wording] > c.Attempt.Since
-	return b != nil && b.Actual && c.Attempt.Wording != "" && !saved
+	return c.Attempt.Wording != "" && !saved
 }
 
 // bringsWords reports whether a finding, or another write to a real rollover, has words that its run does not hold yet.
 func (l *Ledger) bringsWords(c Command, a answer) bool {
 	b := l.run(a.Run)
-	if b == nil || b.Created >= a.Done || c.Attempt.Wording == "" || c.Attempt.Wording == a.Wording {
+	if b == nil || b.Created >= a.Done || !a.lacksWords(c) {
 		return false
 	}
 	switch {
@@ -194,7 +199,7 @@ func (l *Ledger) reworded(c Command, a answer) map[string]uint64 {
 	if c.Format < 4 || a.Wording == "" || a.Wording == c.Attempt.Wording {
 		return a.Reworded
 	}
-	if b := l.run(a.Run); b == nil || !b.Actual {
+	if b := l.run(a.Run); b == nil || !b.Actual && c.Observe == nil {
 		return a.Reworded
 	}
 	wordings := map[string]uint64{}

@@ -58,6 +58,25 @@ func TestEachWordingOfAWriteKeepsItsAnswer(t *testing.T) {
 	}
 }
 
+func TestALateCopyOfAColleaguesFindingAddsNothing(t *testing.T) {
+	for _, actual := range []bool{true, false} {
+		c, creation := servicetest.New(), request("r", servicetest.Plan, "")
+		creation.Actual = actual
+		inputs := must.Have(c.Rehearse(t.Context(), creation)).Inputs
+		c.Compute(t, "r")
+		save := func(ctx context.Context, actor, note string) string {
+			found := service.SignalsRequest{Run: "r", Inputs: inputs, Signals: finding(0, 40), Note: note}
+			return must.Have(c.SaveSignals(service.WithActor(ctx, actor), found)).Head
+		}
+		late := atOnce(t, c)
+		save(late, "first", "seen")
+		save(late, "second", "seen")
+		if save(t.Context(), "first", "") != save(late, "second", "seen") {
+			t.Errorf("with actual %v, the copy got an entry after its repeat was answered", actual)
+		}
+	}
+}
+
 func TestASavedCorrectionAgainSucceedsWithWhatItNamed(t *testing.T) {
 	c, ctx := realRollover(t, soundClinic, 2), t.Context()
 	read := must.Have(c.Run(ctx, "real"))
