@@ -28,13 +28,16 @@ type Record struct {
 	// Risk says why the resolver is at risk, or is NoCause if it is not.
 	Risk         Cause
 	FailingAtEnd bool
+	// OpenAtEnd is set if it fails in the phase, and it is not known whether it does in the last second.
+	OpenAtEnd bool
 	// NewlyFailing is set when it fails in this phase and did not in the one before.
 	NewlyFailing bool
 	// UsedTCP is set if it has no upstream and ran, with TCP, while a set larger than its buffer was signed.
 	UsedTCP bool
 	// Trusts holds its anchors at the phase's end.
 	Trusts keyset.Keys
-	// FirstFailure counts only when the verdict is Fails.
+	// SecondsUnknown and FirstFailure count only when the verdict is Fails.
+	SecondsUnknown int32
 	FirstFailure   int64
 	SecondsFailing int64
 	// Later has the parts of SecondsFailing that have other causes than Cause, in the order in which they begin.

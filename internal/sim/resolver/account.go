@@ -162,6 +162,7 @@ func (c *Account) endPhase(r *Resolver) {
 	}
 	if record.Verdict == verdict.Fails && len(c.Failures) > 1 {
 		c.noteLaterCauses(&record.Record)
+		c.noteDoubt(&record.Record, w.Phases[index].Span)
 	}
 	record.FailingAtEnd = c.failure.Cause.IsFailure()
 	record.Trusts = r.sureAnchors() &^ w.OtherKey()
@@ -192,6 +193,19 @@ func (c *Account) noteLaterCauses(record *verdict.Record) {
 		if seconds[failure.Cause] > 0 {
 			record.Later = record.Later.With(failure.Cause, seconds[failure.Cause])
 			seconds[failure.Cause] = 0
+		}
+	}
+}
+
+// noteDoubt marks what is not known of a resolver that fails, in a phase that has just ended.
+func (c *Account) noteDoubt(record *verdict.Record, phase keyset.Span) {
+	for _, failure := range slices.Backward(c.Failures) {
+		if failure.To <= phase.From {
+			return
+		}
+		if failure.Cause == verdict.Opaque {
+			record.SecondsUnknown += int32(failure.To - max(failure.From, phase.From))
+			record.OpenAtEnd = record.OpenAtEnd || failure.To == phase.To
 		}
 	}
 }
@@ -239,6 +253,8 @@ func reconcile(first, other Ending) Ending {
 	}
 	if first.Verdict != other.Verdict || other.Cause == verdict.Opaque {
 		first = opaque
+	} else if first.Verdict == verdict.Fails {
+		first.OpenAtEnd = first.OpenAtEnd || other.OpenAtEnd || first.FailingAtEnd != other.FailingAtEnd
 	}
 	first.serving = serving
 	first.Risk = risk

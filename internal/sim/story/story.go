@@ -181,9 +181,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 	resolver.Judge(records, accounts)
 	spells := setting.spells(records, accounts)
 	for phase, record := range records {
-		told := setting.phase(phase, record, spells)
-		told.OpenAtEnd = told.FirstFailure != nil && !told.FailingAtEnd && setting.mayFailAtEnd(phase, accounts)
-		s.Phases = append(s.Phases, told)
+		s.Phases = append(s.Phases, setting.phase(phase, record, spells))
 	}
 	s.Causes = setting.causes(spells)
 	s.Summary = setting.summarise(&drawn, records, spells, setting.mayFailAtEnd(len(records)-1, accounts))
@@ -197,7 +195,7 @@ func (s Setting) phase(index int, r verdict.Record, spells []spell) Phase {
 	p := Phase{
 		Step: s.World.Phases[index].Step, Verdict: r.Verdict.String(), Cause: r.Cause.String(), Risk: r.Risk.String(),
 		SecondsFailing: r.SecondsFailing, FailingAtEnd: r.FailingAtEnd, Trusts: s.Names(r.Trusts),
-		Causes: s.causes(own), Forecast: index >= s.Begun,
+		Causes: s.causes(own), Forecast: index >= s.Begun, OpenAtEnd: r.OpenAtEnd && !r.FailingAtEnd,
 	}
 	if r.Verdict == verdict.Fails {
 		first := s.time(r.FirstFailure)

@@ -27,6 +27,8 @@ const (
 	usedTCP
 	atRisk
 	laterCauses
+	openAtEnd
+	partlyUnknown
 )
 
 // Append appends a block. The heading identifies the phase and the resolvers.
@@ -53,9 +55,10 @@ func appendText(block, text []byte) []byte {
 }
 
 func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
-	flags := byte(r.Verdict) | flag(r.FailingAtEnd, failingAtEnd) | flag(r.NewlyFailing, newlyFailing) |
-		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk) | flag(r.Later != "", laterCauses)
-	block = binary.AppendUvarint(append(block, flags), uint64(squeeze(r.Trusts, named)))
+	flags := uint64(r.Verdict) | flag(r.FailingAtEnd, failingAtEnd) | flag(r.NewlyFailing, newlyFailing) |
+		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk) | flag(r.Later != "", laterCauses) |
+		flag(r.OpenAtEnd, openAtEnd) | flag(r.SecondsUnknown > 0, partlyUnknown)
+	block = binary.AppendUvarint(binary.AppendUvarint(block, flags), uint64(squeeze(r.Trusts, named)))
 	if r.AtRisk() {
 		block = append(block, byte(r.Risk))
 	}
@@ -66,6 +69,9 @@ func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 		block = binary.AppendUvarint(block, uint64(r.FirstFailure))
 		block = binary.AppendUvarint(block, uint64(r.SecondsFailing))
 	}
+	if r.SecondsUnknown > 0 {
+		block = binary.AppendUvarint(block, uint64(r.SecondsUnknown))
+	}
 	if r.Later != "" {
 		block = append(block, byte(r.Later.Len()))
 		for cause, seconds := range r.Later.All() {
@@ -75,7 +81,7 @@ func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 	return block
 }
 
-func flag(set bool, bit byte) byte {
+func flag(set bool, bit uint64) uint64 {
 	if set {
 		return bit
 	}
@@ -137,6 +143,7 @@ func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) verdict.Record {
 	r := verdict.Record{
 		Verdict:      verdict.Verdict(flags & verdictBits),
 		FailingAtEnd: flags&failingAtEnd != 0, NewlyFailing: flags&newlyFailing != 0, UsedTCP: flags&usedTCP != 0,
+		OpenAtEnd: flags&openAtEnd != 0,
 	}
 	for i, key := range named {
 		if trusts&(1<<i) != 0 {
@@ -151,6 +158,9 @@ func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) verdict.Record {
 	}
 	if r.Verdict == verdict.Fails {
 		r.FirstFailure, r.SecondsFailing = int64(in.Uint()), int64(in.Uint())
+	}
+	if flags&partlyUnknown != 0 {
+		r.SecondsUnknown = int32(in.Uint())
 	}
 	if flags&laterCauses != 0 {
 		for range min(in.Uint(), uint64(verdict.Causes)) {

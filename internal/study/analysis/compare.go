@@ -103,14 +103,28 @@ func (c *comparison) shift(before, after *verdict.Record) (s shift, changed bool
 	s = shift{was: c.standing(before), is: c.standing(after)}
 	if c.ByTime && s.was.verdict == verdict.Fails && s.is.verdict == verdict.Fails {
 		s.eased = after.SecondsFailing < before.SecondsFailing
+		if s.eased && mayFailAsLong(after, before) {
+			s.is = inDoubt
+		} else if !s.eased && mayFailAsLong(before, after) {
+			s.was = inDoubt
+		}
 		return s, after.SecondsFailing != before.SecondsFailing
 	}
 	return s, s.was.verdict != s.is.verdict
 }
 
+func mayFailAsLong(r, other *verdict.Record) bool {
+	return r.SecondsFailing+int64(r.SecondsUnknown) >= other.SecondsFailing
+}
+
+var inDoubt = standing{verdict.Unknown, verdict.Opaque}
+
 // standing returns a record as the query sees it.
 func (c *comparison) standing(record *verdict.Record) standing {
-	if c.AtEnd && record.Verdict == verdict.Fails && !record.FailingAtEnd {
+	switch {
+	case c.AtEnd && record.OpenAtEnd:
+		return inDoubt
+	case c.AtEnd && record.Verdict == verdict.Fails && !record.FailingAtEnd:
 		return standing{verdict: verdict.Validates}
 	}
 	return standing{record.Verdict, record.Cause}
