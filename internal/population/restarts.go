@@ -13,6 +13,8 @@ type Restarts struct {
 	// Times is sorted. Some may lie before the plan's start.
 	Times  []int64
 	Cycles []Cycle
+	// DrawnGaps has a bit for each of those whose gap was drawn from a range, and so keeps in step with nobody else's.
+	DrawnGaps uint64
 	// MeanGap is that of its restarts at random, or zero if it has none.
 	MeanGap int64
 

@@ -22,6 +22,9 @@ func (d *drawing) restarts(b *Behaviour) {
 		case s.meanGap > 0:
 			r.addAtRandom(s.meanGap, draw.Key(entry.key.At(1)), d.roster.timeline.End)
 		case s.Every > 0:
+			if d.child(entry, scheduleEvery).op != opNumber {
+				r.DrawnGaps |= 1 << len(r.Cycles)
+			}
 			r.Cycles = append(r.Cycles, s.Cycle)
 		case s.First < keyset.Never:
 			r.Times = append(r.Times, s.First)

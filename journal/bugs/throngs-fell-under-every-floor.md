@@ -19,6 +19,6 @@ The yardstick now adds such a fleet to every fifth input of its short phases. Th
 
 **Test.** `TestNeededAllowsForAThrong`, `TestNeededAllowsInAShortPhaseFor` and `withScatteredFleet`.
 
-**What is left.** Unlike periods that are not whole minutes are not added up. Where each turn of a cycle moves the beat, its members count at their beat of the plan's first turn, so those of two turns or of two gaps who meet later are not added up. No input has shown a shortfall of either kind. The records still lack a burst that the solver does not follow, but a `go` is then played.
+**What is left.** Periods that are not whole minutes, and turns of a cycle, [were added up later](unlike-rhythms-met-unseen.md). The records still lack a burst that the solver does not follow, but a `go` is then played.
 
 **Cost.** The examples `halvard` and `storm` need within 2% of what they did, and one phase of `recurring` 15% more.

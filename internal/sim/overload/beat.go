@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -15,7 +16,8 @@ import (
 // A keeper is some of a class who fetch at first, and again in each period before end. Its count is negative for
 // those who leave a cycle of restarts.
 type keeper struct {
-	class, period, second, first, end, count int32
+	rhythm
+	class, second, first, end, count int32
 	// atOnce is the fetches that each makes in that second.
 	atOnce int32
 }
@@ -36,7 +38,7 @@ func (s *solver) findOutlets() []outlet {
 		for _, one := range singles {
 			number, r := one.kind>>roleBits, role(one.kind%(1<<roleBits))
 			c := s.classes[number]
-			keep(keeper{number, c.keptPeriod(r), one.first, one.first, one.end, one.count, c.fetchesAtOnce(r)})
+			keep(keeper{rhythm{period: c.keptPeriod(r)}, number, one.first, one.first, one.end, one.count, c.fetchesAtOnce(r)})
 		}
 	}
 	for _, change := range s.input.cycles {
@@ -45,7 +47,7 @@ func (s *solver) findOutlets() []outlet {
 	found := make([][]outlet, len(s.sites))
 	parallel.For(len(found), func(home int) {
 		slices.SortFunc(keepers[home], func(a, b keeper) int {
-			return cmp.Or(int(a.period-b.period), int(a.second-b.second))
+			return cmp.Or(a.compare(b.rhythm), int(a.second-b.second))
 		})
 		found[home] = s.outletsOf(uint8(home))
 		for i := range found[home] {
@@ -76,25 +78,35 @@ func (c *class) fetchesAtOnce(r role) int32 {
 // keepCycle tells of the beats of a change in a cycle of restarts. Where each turn moves the beat, it does so alike for
 // all with one gap, so they keep that of the plan's first turn. Those who join later also count where they join.
 func (c *class) keepCycle(change series, keep func(keeper)) {
-	period := min(c.keptPeriod(afterStart), change.every)
+	period, drawn := min(c.keptPeriod(afterStart), change.every), change.role == afterDrawnGap
 	k := keeper{
-		class: change.source, period: change.every, second: change.first, first: change.first, end: endless,
-		count: int32(change.count), atOnce: c.fetchesAtOnce(afterStart),
+		rhythm: rhythm{period: change.every}, class: change.source, second: change.first % change.every,
+		first: change.first, end: endless, count: int32(change.count), atOnce: c.fetchesAtOnce(afterStart),
 	}
 	first := k
-	first.count = max(k.count, 0)
+	first.count, first.second = max(k.count, 0), change.first
 	switch {
 	case period > 0 && change.every%period == 0:
 		k.period = period
 	case period > 0 && 2*change.every%period == 0:
 		k.period = period / 2
-	default:
-		keep(keeper{k.class, period, change.first % change.every, k.first, endless, k.count, k.atOnce})
+	case period > 0:
+		moved := k
+		moved.rhythm = rhythm{period: period, movedBy: change.every}
+		if !drawn {
+			keep(moved)
+		}
+		if !drawn && moved.odd() { // That adds to all others as it is.
+			return
+		}
+		moved.movedBy = 0
+		keep(moved)
 		if change.first >= change.every {
 			first.period, first.end = period, change.first+change.every
 			keep(first)
 		}
 	}
+	k.byChance = drawn && k.period == change.every && k.odd()
 	keep(k)
 	if period == 0 || !inWholeMinutes(period) { // Its start must still add to those of others in that second.
 		first.period, first.end = neverAgain, change.first+1
@@ -148,18 +160,60 @@ func (s *solver) fillOutlet(o *outlet, keepers []keeper) {
 	weight := s.calendar.census.weight(int(o.home))
 	minutes := newMinutes(s.calendar)
 	var changes []beatChange
-	for i, k := range keepers {
-		if queries := int64(k.count) * int64(k.atOnce) * tries[k.class]; queries != 0 {
-			changes = append(changes, beatChange{k.first, k.count, queries}, beatChange{k.end, -k.count, -queries})
-			minutes.add(&k, queries)
+	for len(keepers) > 0 {
+		r, known := keepers[0].rhythm, len(o.throngs)
+		alike := keepers[:sort.Search(len(keepers), func(i int) bool { return keepers[i].rhythm != r })]
+		least := fewestInSurge * int32(weight)
+		if r.odd() && !r.byChance { // There may be any number of such rhythms, so no room would do for the few.
+			least = 1
 		}
-		if i+1 == len(keepers) || keepers[i+1].period != k.period || keepers[i+1].second != k.second {
-			o.throngs = appendThrongs(o.throngs, changes, k.period, fewestInSurge*int32(weight))
-			changes = changes[:0]
+		for i, k := range alike {
+			if queries := k.queries(tries); queries != 0 {
+				changes = append(changes, beatChange{k.first, k.count, queries}, beatChange{k.end, -k.count, -queries})
+				minutes.add(&k, queries)
+			}
+			if i+1 == len(alike) || alike[i+1].second != k.second {
+				o.throngs = appendThrongs(o.throngs, changes, len(o.rhythms), least)
+				changes = changes[:0]
+			}
 		}
+		if len(o.throngs) > known {
+			o.rhythms = append(o.rhythms, keptRhythm{r, s.calendar.meanRates(alike, tries)})
+		}
+		keepers = keepers[len(alike):]
 	}
 	slices.SortFunc(o.throngs, func(a, b throng) int { return cmp.Compare(a.From, b.From) })
 	o.onTheMinute, o.periodsSince = minutes.excess(weight), minutes.since()
+}
+
+// queries returns those of one of its seconds, given the tries of each class.
+func (k *keeper) queries(tries []int64) int64 {
+	return int64(k.count) * int64(k.atOnce) * tries[k.class]
+}
+
+// meanRates returns for each bin the queries in a second of some keepers, who have one period.
+func (c *Calendar) meanRates(keepers []keeper, tries []int64) []float32 {
+	// Each change counts for the rest of its own bin, and then for whole ones.
+	changes := make([]struct{ inPart, whole int64 }, len(c.edges))
+	change := func(at int32, queries int64) {
+		if int64(at) < c.End {
+			bin := c.bin(int64(at))
+			changes[bin].inPart += queries * (c.edges[bin+1] - int64(at))
+			changes[bin+1].whole += queries
+		}
+	}
+	for _, k := range keepers {
+		change(k.first, k.queries(tries))
+		change(k.end, -k.queries(tries))
+	}
+	rates := make([]float32, len(c.edges)-1)
+	var whole int64
+	for bin := range rates {
+		whole += changes[bin].whole
+		queries := whole + changes[bin].inPart/(c.edges[bin+1]-c.edges[bin])
+		rates[bin] = float32(float64(max(queries, 0)) / float64(perQuery*int64(keepers[0].period)))
+	}
+	return rates
 }
 
 // A beatChange is some resolvers who take up a beat or leave it, and their queries.
@@ -170,7 +224,7 @@ type beatChange struct {
 
 // appendThrongs adds those of one beat that have at least some resolvers. One that dwindles keeps its size until a
 // quarter have left.
-func appendThrongs(found []throng, changes []beatChange, period, least int32) []throng {
+func appendThrongs(found []throng, changes []beatChange, rhythm int, least int32) []throng {
 	slices.SortFunc(changes, func(a, b beatChange) int { return cmp.Compare(a.at, b.at) })
 	var present throng
 	var sum beatChange
@@ -184,7 +238,7 @@ func appendThrongs(found []throng, changes []beatChange, period, least int32) []
 		if present.size > 0 {
 			found = append(found, present)
 		}
-		present = throng{keyset.Span{From: int64(c.at)}, period, size}
+		present = throng{keyset.Span{From: int64(c.at)}, rhythm, size}
 	}
 	return found
 }
@@ -204,7 +258,7 @@ func inWholeMinutes(period int32) bool { return int64(period)%input.Minute == 0 
 // add counts a keeper in every bin that it touches.
 func (m *minutes) add(k *keeper, queries int64) {
 	first := int64(k.first)
-	if !inWholeMinutes(k.period) || first >= m.calendar.End {
+	if k.odd() || k.movedBy > 0 || first >= m.calendar.End {
 		return
 	}
 	if m.changes == nil {

@@ -215,12 +215,15 @@ func (c *Census) cycles(s *Spell, number int32, part keyset.Span, weight int64) 
 		return
 	}
 	all := s.Restarts.Rate(int64(PerSecond))
-	for _, cycle := range s.Restarts.Cycles {
-		others := all - int64(PerSecond)/cycle.Every
+	for place, cycle := range s.Restarts.Cycles {
+		others, r := all-int64(PerSecond)/cycle.Every, afterStart
+		if s.Restarts.DrawnGaps>>place&1 != 0 {
+			r = afterDrawnGap
+		}
 		for i, at := range [...]int64{max(part.From, s.Restart), part.To} {
 			if first := cycle.From(at); first < c.calendar.End {
 				c.count.addSeries(series{
-					source: number, first: int32(first), end: int32(first), every: everyOf(cycle),
+					source: number, first: int32(first), end: int32(first), every: everyOf(cycle), role: r,
 					count: weight * int64(1-2*i), restarts: others * weight * int64(1-2*i),
 				})
 			}

@@ -148,6 +148,8 @@ const (
 	midway
 	// besideProbes is one of a class's Probes.
 	besideProbes
+	// afterDrawnGap is afterStart, in a cycle whose gap was drawn.
+	afterDrawnGap
 )
 
 const roleBits = 2
