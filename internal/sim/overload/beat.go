@@ -38,7 +38,8 @@ func (s *solver) findOutlets() []outlet {
 		for _, one := range singles {
 			number, r := one.kind>>roleBits, role(one.kind%(1<<roleBits))
 			c := s.classes[number]
-			keep(keeper{rhythm{period: c.keptPeriod(r)}, number, one.first, one.first, one.end, one.count, c.fetchesAtOnce(r)})
+			kept := rhythm{period: c.keptPeriod(r)}
+			keep(keeper{kept, number, one.first, one.first, one.end, one.count, c.fetchesAtOnce(r)})
 		}
 	}
 	for _, change := range s.input.cycles {
