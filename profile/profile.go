@@ -166,3 +166,11 @@ func (p *Profile) CappedTTL(ttl int64) int64 {
 	}
 	return ttl
 }
+
+// SetsCD reports whether it forwards with the CD bit, while its validation is off or on.
+func (p *Profile) SetsCD(off bool) bool {
+	if off {
+		return p.SetsCDWhenOff || !p.NeedsValidUpstream && !p.DropsCDWhenOff
+	}
+	return !p.NeedsValidUpstream
+}

@@ -21,6 +21,11 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		more    = "\n-- a/etc/more --\ntrust-anchor=.,$NEWCSV\ncache-size=500\n"
 		yaml    = "-- a/etc/recursor.yml --\ndnssec:\n" +
 			"  trustanchors: [{name: ., dsrecords: ['$OLDDS', '$NEWDS']}]\n"
+		knot = "-- a/etc/kresd.conf --\ntrust_anchors.add_file('/etc/ta', true)\n-- a/etc/ta --\n"
+		lua  = "-- a/etc/recursor.conf --\nlua-config-file=/etc/a.lua\n-- a/etc/a.lua --\n" +
+			"readTrustAnchorsFromFile('/etc/ta')\n-- a/etc/ta --\n"
+		static    = unbound + "trust-anchor-file: ta\n-- a/etc/ta --\n"
+		both      = ". DS $NEWDS\n. DS $OLDDS"
 		blackhole = options + "forward only; forwarders { 192.0.2.1; }; blackhole { "
 	)
 	for _, c := range [][2]string{
@@ -87,6 +92,25 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		{dnsmasq + "trust-anchor=. $NEWDS", "does not understand"},
 		{dnsmasq + "server=192.0.2.1:53", "does not understand"},
 		{dnsmasq + "interface", "does not understand"},
+
+		{static + both + "\r", "new old"},
+		{static + "\ufeff" + both, "byte order mark"},
+		{static + ".\u00a0DS $NEWDS", "no-break space"},
+		{static + ". DS $NEWDS\r. DS $OLDDS", "carriage return"},
+		{static + ". 60 IN DS $NEWDS", "new old"},
+		{static + ". IN 60 DS $NEWDS", "class before"},
+		{"-- a/unbound.conf --\nserver: auto-trust-anchor-file: ta\n-- a/ta --\n" + both + "\na. DS $OLDDS", "two zones"},
+		{lua + both + "\r", "new old"},
+		{lua + "\ufeff" + both, "byte order mark"},
+		{lua + ". DS $NEWTAG ED25519 1 " + strings.Repeat("ab", 20), "by name"},
+		{knot + both, "new old"},
+		{knot + "\ufeff" + both, "byte order mark"},
+		{knot + both + "\r", "Windows"},
+		{knot + both + "\na. DS $OLDDS", "other records"},
+		{knot + both + "\n. NS a.", "other records"},
+		{knot + ". DS $NEWSHA1\n. DS $OLDDS", "old"},
+		{knot + ". DS $NEWSHA1\n. DNSKEY $OLD", "old"},
+		{knot + ". DS $NEWSHA384\n. DS $OLDDS", "new old"},
 
 		{yaml + "  log_bogus: true\noutgoing: {max_ns_per_resolve: 0}", "new old"},
 		{yaml + "  log_bogus: yes", "does not understand"},

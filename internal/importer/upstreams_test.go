@@ -100,18 +100,17 @@ func TestResolvedCountsOnceItsNeighbourForwardsToIt(t *testing.T) {
 
 func TestACachesRowHasTheWorstLimitsOfItsMachine(t *testing.T) {
 	const (
-		unbound = "-- a/etc/unbound.conf --\nserver:\nport: 54\ntrust-anchor: '. DNSKEY $NEW'\n"
-		relay   = "-- a/etc/named.conf --\n" +
-			"options { dnssec-validation no; forward only; forwarders { 127.0.0.1 port 54; }; "
+		unbound    = "-- a/etc/unbound.conf --\nserver:\nport: 54\ntrust-anchor: '. DNSKEY $NEW'\n"
+		relay      = "-- a/etc/recursor.conf --\ndnssec=off\nforward-zones-recurse=.=127.0.0.1:54\nudp-truncation-threshold="
 		withoutTCP = "-- a/etc/named.conf --\noptions { dnssec-validation yes; listen-on port 54 { any; }; };\n" +
 			"trust-anchors { . static-key $NEW; };\n-- a/etc/unbound.conf --\nserver:\nmodule-config: iterator\n" +
 			"do-tcp: no\ndo-not-query-localhost: no\nforward-zone: name: . forward-addr: 127.0.0.1@54\n"
 		resolved = "-- a/etc/systemd/resolved.conf --\n[Resolve]\nDNSSEC=no\nDNS=127.0.0.1:54\nDNSStubListenerExtra="
 	)
 	for _, c := range []struct{ files, field, set, want string }{
-		{unbound + relay + "max-udp-size 512; };", "max_reply", "", "512"},
-		{unbound + relay + "max-udp-size 4096; };", "max_reply", "", "1232"},
-		{unbound + "max-udp-size: 4096\n" + relay + "max-udp-size 1400; };", "max_reply", "", "1400"},
+		{unbound + relay + "512", "max_reply", "", "512"},
+		{unbound + relay + "4096", "max_reply", "", "1232"},
+		{unbound + "max-udp-size: 4096\n" + relay + "1400", "max_reply", "", "1400"},
 		{withoutTCP, "forwarding", "", "unsigned"},
 		{withoutTCP, "tcp", "", "true"},
 		{unbound + resolved + "192.0.2.53", "forwarding", "", "unsigned"},
@@ -129,6 +128,34 @@ func TestACachesRowHasTheWorstLimitsOfItsMachine(t *testing.T) {
 		})
 		if len(rows) != 1 || !survives(rows, "a") || rows["a"][c.field] != c.want {
 			t.Errorf("want one sound row with %s: %s, got %v from\n%s", c.field, c.want, rows, c.files)
+		}
+	}
+}
+
+// The real programs were asked for a forged record.
+func TestARelayIsLeftOutOnlyIfItsUsersAreProtected(t *testing.T) {
+	const (
+		cache    = "-- a/etc/recursor.yml --\nincoming: {port: 54}\n"
+		unbound  = "-- a/etc/unbound.conf --\nserver: port: 54 trust-anchor: '. DNSKEY $NEW'\n"
+		powerDNS = unbound + "-- a/etc/recursor.conf --\nforward-zones-recurse=.=127.0.0.1:54\ndnssec="
+		knot     = unbound + "-- a/etc/kresd.conf --\ntrust_anchors.remove('.')\npolicy.add(policy.all(policy."
+		relay    = cache + "-- a/etc/unbound.conf --\nserver: module-config: iterator do-not-query-localhost: no\n" +
+			"forward-zone: name: . forward-addr: 127.0.0.1@54 "
+	)
+	for _, c := range [][2]string{
+		{unbound + "-- a/etc/dnsmasq.conf --\nno-resolv\nserver=127.0.0.1#54", "enforcing"},
+		{unbound + "-- a/etc/named.conf --\n" +
+			"options { dnssec-validation no; forward only; forwarders { 127.0.0.1 port 54; }; };", "off"},
+		{powerDNS + "off", "enforcing"},
+		{powerDNS + "process-no-validate", "off"},
+		{knot + "FORWARD('127.0.0.1@54')))", "off"},
+		{knot + "STUB('127.0.0.1@54')))", "off"},
+		{relay, "enforcing"},
+		{relay + "forward-first: yes", "off"},
+	} {
+		rows := importArchive(t, c[0]+"\n", func(*importer.InventoryOptions) {})
+		if rows["a"]["validation"] != c[1] || (len(rows) == 2) != (c[1] == "off") {
+			t.Errorf("want validation %s, got %v from\n%s", c[1], rows, c[0])
 		}
 	}
 }

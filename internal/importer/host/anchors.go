@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/miekg/dns"
+
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
 )
@@ -19,6 +21,7 @@ func (r *reading) scan(text, file string, line int) (keys []dnskey.Key) {
 	}
 	contents, err := dnskey.Scan("", []byte(text))
 	r.check(err, file, line)
+	r.checkSpelling(text, file)
 	r.listed = append(r.listed, contents.Listed...)
 	for _, entry := range contents.Entries {
 		if !entry.Revoked && entry.ValidAt(r.at) {
@@ -71,6 +74,14 @@ func (r *reading) preferDigests(least uint8) {
 		}
 	}
 	r.Anchors = kept
+}
+
+// passOverSHA1 does so beside a stronger digest (RFC 4509 section 3), or a whole key, which is kept as one.
+func (r *reading) passOverSHA1() {
+	stronger := func(e dnskey.Entry) bool { return e.PublicKey != "" || e.Digest.Type > dns.SHA1 }
+	if slices.ContainsFunc(r.listed, stronger) {
+		r.preferDigests(dns.SHA256)
+	}
 }
 
 func (r *reading) setUpdates(updates string) {

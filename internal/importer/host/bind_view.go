@@ -5,10 +5,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-
-	"github.com/miekg/dns"
-
-	"halvard.example/rollcall/dnskey"
 )
 
 // bindView is what one view's settings leave to be decided together.
@@ -42,11 +38,7 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	}
 	v.route()
 	v.validate(r.unusual && len(scopes[0]) == 0)
-	// It keeps a whole key as a SHA-256 digest, and passes over SHA-1 beside a stronger one (RFC 4509 section 3).
-	stronger := func(e dnskey.Entry) bool { return e.PublicKey != "" || e.Digest.Type > dns.SHA1 }
-	if slices.ContainsFunc(r.listed, stronger) {
-		r.preferDigests(dns.SHA256)
-	}
+	r.passOverSHA1()
 	return v.recurses && !slices.Equal(names(v.last["allow-recursion"].block), []string{"none"})
 }
 

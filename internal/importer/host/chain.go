@@ -89,7 +89,7 @@ func withoutRelays(ordered []*Resolver) []*Resolver {
 		r.Forwarders = slices.DeleteFunc(r.Forwarders, func(e Endpoint) bool {
 			return r.neighbourAt(e, ordered) != nil
 		})
-		if r.Validation != Off || len(r.Doubts) > 0 || len(r.Forwarders) > 0 || r.UnnamedForwarder {
+		if !r.onlyRelays() {
 			kept = slices.Insert(kept, 0, r)
 			continue
 		}
@@ -99,6 +99,14 @@ func withoutRelays(ordered []*Resolver) []*Resolver {
 		kept[0] = &next
 	}
 	return kept
+}
+
+// onlyRelays is for a resolver whose forwarders on its own machine have been taken out.
+// One that sets the CD bit is handed forged answers too, and one that forwards first fetches them itself.
+func (r *Resolver) onlyRelays() bool {
+	software, known := profile.Builtin(profile.ForRelease(r.Software, r.Version))
+	return known && r.Validation == Off && (r.clearsCD || !software.SetsCD(true)) && !r.ForwardFirst &&
+		len(r.Doubts) == 0 && len(r.Forwarders) == 0 && !r.UnnamedForwarder
 }
 
 // takeLimits gives a resolver the limits of a relay that is left out, since its clients may be that relay's.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -30,16 +31,25 @@ const (
 type source struct {
 	// name is the file's path inside the folder.
 	name, text string
+	// oddity names something that an editor left in the file, and that text lacks.
+	oddity  string
+	hasCRLF bool
 }
 
 var pasted = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
 
 func newSource(name string, data []byte) source {
-	text := string(data)
-	if strings.Contains(text, "\r") || strings.Contains(text, "\u00a0") {
-		text = pasted.Replace(text)
+	file := source{name: name, text: string(data), hasCRLF: bytes.Contains(data, []byte("\r\n"))}
+	switch {
+	case bytes.Contains(data, []byte("\u00a0")):
+		file.oddity = "a no-break space"
+	case bytes.Count(data, []byte("\r")) > bytes.Count(data, []byte("\r\n")):
+		file.oddity = "a carriage return for a line's end"
 	}
-	return source{name, text}
+	if strings.ContainsAny(file.text, "\r\u00a0") {
+		file.text = pasted.Replace(file.text)
+	}
+	return file
 }
 
 // A folder holds copies of a host's files, in their original layout or any part of it.
@@ -126,9 +136,17 @@ func (f *folder) read(name string) (source, error) {
 		return source{}, errors.Unwrap(err)
 	}
 	defer file.Close()
-	data, err := io.ReadAll(input.Text(io.LimitReader(file, maxFileBytes)))
+	raw, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	if err != nil {
+		return source{}, err
+	}
+	data, err := io.ReadAll(input.Text(bytes.NewReader(raw)))
 	f.bytes += len(data)
-	return newSource(name, data), err
+	read := newSource(name, data)
+	if !bytes.Equal(raw, data) {
+		read.oddity = "a byte order mark"
+	}
+	return read, err
 }
 
 // target follows links to absolute paths, which mean the machine's files and so are looked up in the copy.

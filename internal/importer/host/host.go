@@ -62,6 +62,8 @@ type Resolver struct {
 	Strict bool
 	// NoSignatures is set if it may give its clients none.
 	NoSignatures bool
+	// clearsCD is set if its settings keep it from forwarding with the CD bit, whatever its profile says.
+	clearsCD bool
 
 	// Doubts are the reasons why no verdict can rest on the other fields.
 	Doubts []string

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"halvard.example/rollcall/dnskey"
 )
 
 // The names of its configuration from version 6 on, and before.
@@ -160,7 +162,7 @@ func (k *knotReading) listenLua(s setting) {
 // add replaces the root's anchors, although Knot logs that it extends them.
 func (k *knotReading) add(s setting) {
 	for _, records := range s.args {
-		keys := k.scan(records, s.file, s.line)
+		keys := k.scanSet(records, s.file, s.line)
 		if len(keys) == 0 {
 			continue
 		}
@@ -172,12 +174,17 @@ func (k *knotReading) add(s setting) {
 		}
 		k.forgetAnchors()
 		k.trust(keys, Manual)
+		k.passOverSHA1()
 	}
 }
 
 func (k *knotReading) addFile(s setting, readOnly bool) {
 	k.anchorFiles(s, noWildcards, func(file source) {
-		keys := k.scan(file.text, file.name, 0)
+		if file.hasCRLF && stateFormatOf(file.text) == nil {
+			k.refuse(setting{file: file.name}, "has the line ends of Windows")
+		}
+		keys := k.scanSet(file.text, file.name, 0)
+		k.keepAnchorDoubts()
 		if len(keys) == 0 {
 			return
 		}
@@ -187,9 +194,27 @@ func (k *knotReading) addFile(s setting, readOnly bool) {
 		} else {
 			k.track(file)
 		}
+		k.passOverSHA1()
 	})
-	// Knot stops at a file that it cannot use, whatever replaces the anchors later.
-	k.Doubts, k.anchorDoubts = append(k.Doubts, k.anchorDoubts...), nil
+	k.keepAnchorDoubts()
+}
+
+// keepAnchorDoubts is needed because Knot stops at anchors that it cannot use, whatever replaces them later.
+func (k *knotReading) keepAnchorDoubts() {
+	for _, doubt := range k.anchorDoubts {
+		k.doubtf("%s", doubt)
+	}
+	k.anchorDoubts = nil
+}
+
+// scanSet reads records that replace all earlier anchors of their zone.
+func (k *knotReading) scanSet(text, file string, line int) []dnskey.Key {
+	k.listed = nil
+	keys := k.scan(text, file, line)
+	if len(keys) > 0 && line == 0 && slices.ContainsFunc(zoneRecords(text), isNoRootKey) {
+		k.refuse(setting{file: file}, "has other records beside the root's keys")
+	}
+	return keys
 }
 
 func (k *knotReading) setInsecure(s setting) {
@@ -253,5 +278,6 @@ func (k *knotReading) forward(servers []Endpoint, validates bool) {
 	k.routed, k.Forwarders = true, servers
 	if !validates {
 		k.Validation, k.NoSignatures = Off, true
+		k.clearsCD = k.before(5, 7)
 	}
 }

@@ -38,7 +38,9 @@ func (k *knotReading) readYAML(main source) {
 		readOnly := s.child("read-only")
 		k.addFile(s.child("file"), len(readOnly.args) > 0 && k.flag(readOnly))
 	}}
-	script := func(s setting) { k.script.read(source{s.file, strings.Repeat("\n", s.line) + s.arg(0)}) }
+	script := func(s setting) {
+		k.script.read(source{name: s.file, text: strings.Repeat("\n", s.line) + s.arg(0)})
+	}
 	scriptFile := func(s setting) { k.include(s, s.arg(0), k.script.read) }
 	scriptOnly := func(s setting) {
 		if k.flag(s) {

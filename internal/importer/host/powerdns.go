@@ -77,6 +77,7 @@ func (p *powerDNSReading) validate() {
 	switch {
 	case p.mode.is("off", "false", "process-no-validate"):
 		p.Validation, p.NoSignatures = Off, !p.mode.is("process-no-validate")
+		p.clearsCD = p.NoSignatures
 	case p.mode.is("", "process", "log-fail"):
 		p.remark("PowerDNS in the mode process or log-fail enforces validation only for clients that ask for it, " +
 			"and all are taken to ask")

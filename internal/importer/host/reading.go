@@ -182,12 +182,7 @@ func (r *reading) includeAll(s setting, pattern string, kind wildcards, read fun
 // anchorFiles is includeAll for files that hold only anchors.
 func (r *reading) anchorFiles(s setting, kind wildcards, read func(source)) {
 	r.eachFile(s, s.arg(0), kind, &r.anchorDoubts, func(file source) {
-		if strings.TrimSpace(file.text) == "" {
-			note(&r.anchorDoubts, "%s is empty, as a full disk or a failed copy leaves it", file.name)
-		}
-		if dnskey.IsXML([]byte(file.text)) {
-			note(&r.anchorDoubts, "%s is XML, which the program does not read", file.name)
-		}
+		r.checkAnchorFile(file)
 		read(file)
 	})
 }

@@ -252,6 +252,11 @@ func (r *reading) loadUnboundAnchors(settings []setting) {
 			r.Anchors, r.State = before.Anchors, before.State
 			return
 		}
+		if slices.ContainsFunc(zoneRecords(file.text), func(record zoneRecord) bool {
+			return isOfAnotherZone(record) && mentionsKeyRecords(strings.Join(record.words, " "))
+		}) {
+			note(&r.anchorDoubts, "%s has the keys of two zones, so Unbound does not start", file.name)
+		}
 		if tracked {
 			note(&r.anchorDoubts, "auto-trust-anchor-file is set twice for the root, so Unbound does not start")
 		}

@@ -26,7 +26,7 @@ func (r *reading) readKeyList(file source, updates string) {
 			keys, _ := r.bindAnchor(entry)
 			r.trust(keys, updates)
 		}
-	}}.apply("", r.parse(source{file.name, kept.String()}, parseBraces))
+	}}.apply("", r.parse(source{name: file.name, text: kept.String()}, parseBraces))
 }
 
 // Packages ship files that were made from Unbound's state and keep its remarks. Only a running

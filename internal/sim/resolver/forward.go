@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -273,14 +272,7 @@ func (r *Resolver) fallsBack(now int64, cutOff verdict.Cause) bool {
 
 // disablesChecking reports whether it forwards with the CD bit (needs_valid_upstream, drops_cd_when_off,
 // sets_cd_when_off).
-func (r *Resolver) disablesChecking() bool { return setsCD(r.profile, r.store.Off) }
-
-func setsCD(p *profile.Profile, off bool) bool {
-	if off {
-		return p.SetsCDWhenOff || !p.NeedsValidUpstream && !p.DropsCDWhenOff
-	}
-	return !p.NeedsValidUpstream
-}
+func (r *Resolver) disablesChecking() bool { return r.profile.SetsCD(r.store.Off) }
 
 // shuns reports whether the resolver is still not asking caches that are back. It waits as long as
 // they were silent, up to a limit.

@@ -48,7 +48,7 @@ func (r *Resolver) addLapses(b *population.Behaviour, during keyset.Span) {
 			continue
 		}
 		add(cache.Lapses().strict, true)
-		if !setsCD(b.Profile, b.Validation == population.Off) {
+		if !b.Profile.SetsCD(b.Validation == population.Off) {
 			add(cache.Lapses().all, b.Strict)
 		}
 	}

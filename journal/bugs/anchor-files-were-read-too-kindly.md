@@ -1,0 +1,17 @@
+# Anchor files were read more kindly than their programs read them
+
+Found by: a tester (clients).
+
+**How it showed.** These hosts validated with a key that the real program does not have:
+
+- Unbound and PowerDNS take a byte order mark for part of the first anchor's name, and start without it.
+- Knot ignores a SHA-1 digest beside a stronger anchor.
+- Knot does not start with Windows line ends, XML or other records in the file. Nor does Unbound with a class before the TTL or two zones in a tracked file, or PowerDNS with an algorithm by name.
+
+**Cause.** One tolerant reader served every program, on text that had been cleaned. Knot's doubts about a file were also dropped when that file replaced its anchors.
+
+**Fix.** A file remembers what was cleaned from it. That is a doubt in an anchor file which a configuration names, unless the program wrote it. Each program's misspellings are doubts too, and Knot shares BIND's rule for SHA-1.
+
+**Test.** `TestOnlyWhatTheProgramTakesCounts`. Once, 28 spellings of a file were given to Knot and Unbound, static and tracked, and to PowerDNS, on Debian 12 and 13. None that fails there still validates.
+
+**Cost.** A mark that came only with the copying also makes the row opaque, with a note that names it. Configurations are still cleaned without a doubt, so a no-break space in an anchor that one spells out is not noticed.
