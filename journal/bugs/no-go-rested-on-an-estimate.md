@@ -12,4 +12,4 @@ Found by: the review of d138f83.
 
 **What failed.** No lower bound on the harm was found, so this is a tested rule and no proof. A factor alone would not do: in 21 false ones the worst minute was up to 20,000 times the played one, by the luck of a cache or of a few large resolvers. The rule at first discounted only the height of a storm. Input 6200002, with over 500,000 resolvers, was then still a false `no-go`, because its estimated storm had 3.6 times the played seconds (`TestAnUnplayedStormMustFarOutlastTheLimits`). Making every such `no-go` `undecided` would be sound, but would say nothing of a storm that fails millions.
 
-**Cost.** Rightful `no-go`s of a few resolvers, such as 300 caches with millions of users, are `undecided` if they are too dear to play. No example's decision changed.
+**Cost.** Rightful `no-go`s of a few resolvers are `undecided` if they are too dear to play, unless [the beginning of a play shows them](storm-behind-caches-was-undecided.md). No example's decision changed.

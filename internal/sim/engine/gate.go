@@ -11,8 +11,8 @@ import (
 // While every site has what it needs, no query is dropped and the records are exact. From the first phase in which
 // one is short, they rest on the shares, which are an approximation. That holds for every later phase too, since
 // those who were dropped come back at other times ever after. There a go stands only if it is one when every query is
-// played, with the most that anybody unknown could send. A no-go that is not played must be a clear one.
-// Playing never changes a record.
+// played, with the most that anybody unknown could send. A no-go that is too dear to play must be a clear
+// one, or show in as much of a play as can be afforded. Playing never changes a record.
 
 // gate settles the decisions of the phases from firstPhase on, and marks those that are not confirmed.
 func (r *Rehearsal) gate(
@@ -20,11 +20,8 @@ func (r *Rehearsal) gate(
 ) error {
 	shortages, short := r.shortages()
 	player := player{job: r.job, from: short, progress: progress}
-	cost := r.job.holdingCost()
 	for i := short; i < r.job.Phases(); i++ {
-		for _, site := range r.solved.Loads[i] {
-			cost += costOf(&site.UDP, r.job.root.Phases[i].To-r.job.root.Phases[i].From)
-		}
+		cost := r.job.holdingCost() + r.costUpTo(short, r.job.root.Phases[i].To)
 		k := i - r.firstPhase
 		switch {
 		case k < 0 || r.job.unplayed:
@@ -42,6 +39,7 @@ func (r *Rehearsal) gate(
 	for _, t := range player.trials {
 		t.conclude()
 	}
+	var unclear []int
 	for k := range phases {
 		switch p, frame := &phases[k], r.job.frames[r.firstPhase+k]; {
 		case p.Unconfirmed == nil:
@@ -49,9 +47,40 @@ func (r *Rehearsal) gate(
 			p.Decision = report.Undecided
 		case p.Decision == report.NoGo && p.Played == nil && !frame.BreaksLimitsClearly(tallies[k]):
 			p.Decision, p.Unconfirmed.Kind = report.Undecided, report.EstimatedBreach
+			if r.breachIsWithinReach(short, r.firstPhase+k, p.Limit) {
+				unclear = append(unclear, r.firstPhase+k)
+			}
 		}
 	}
-	return nil
+	shown, err := player.showBreaches(ctx, unclear)
+	for _, i := range shown {
+		p := &phases[i-r.firstPhase]
+		p.Decision, p.Unconfirmed.Kind = report.NoGo, report.NotPlayed
+	}
+	return err
+}
+
+// costUpTo estimates what it costs to play from the start of a phase up to a second, without holding the resolvers.
+func (r *Rehearsal) costUpTo(first int, second int64) (cost int64) {
+	for i, phase := range r.job.root.Phases {
+		if i < first || phase.From >= second {
+			continue
+		}
+		length := max(phase.To-phase.From, 1)
+		for _, site := range r.solved.Loads[i] {
+			whole := costOf(&site.UDP, length)
+			cost += whole - whole/length*max(phase.To-second, 0)
+		}
+	}
+	return cost
+}
+
+// breachIsWithinReach reports whether a play from one phase on may afford to come to where the records of another
+// break its limits.
+func (r *Rehearsal) breachIsWithinReach(first, phase int, breach *report.Limit) bool {
+	j := r.job
+	at := min(breach.At.Unix()-j.root.Start.Unix(), j.root.Phases[phase].To)
+	return !j.unplayed && j.roster.Len() <= mostForBreach && r.costUpTo(first, at) <= noGoBudget
 }
 
 // A lane is one transport of a site.

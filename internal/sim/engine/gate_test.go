@@ -155,6 +155,34 @@ func TestANoGoThatPlayingDoesNotShowIsUndecided(t *testing.T) {
 	}
 }
 
+// Floods at a site without limits make each seem too dear to play to its end.
+func TestANoGoThatIsTooDearToPlayStandsIfItsBeginningShowsIt(t *testing.T) {
+	const elsewhere, floods = ", {name: b, share: 0%}", `
+  - {name: loud, count: 200, users: 20000, software: dnsmasq, anchors: [other], site: b, born: 1h}`
+	for name, c := range map[string]struct {
+		storm
+		want report.Decision
+	}{
+		"a few caches fail their clients": {storm{sites: "{name: a, share: 100%, udp_per_second: 1}", groups: `
+  - {name: client, count: 500, users: 1000, software: powerdns, anchors: [K1, K2], upstream: isp}
+  - {name: near, count: 5, users: 20000, software: dnsmasq, anchors: [other], born: 1h}`}, report.NoGo},
+		"those who meet by chance drift apart": {storm{sites: "{name: a, share: 100%, udp_per_second: 2}", groups: `
+  - {name: box, count: 3000, users: 100000, software: rfc5011, updates: manual, anchors: [K1], max_ttl: 30m}`},
+			report.Undecided},
+	} {
+		c.sites, c.groups = c.sites+elsewhere, c.groups+floods
+		c.limits = "users_failing: 3%, except: [stale-anchor]"
+		unplayed := c.job()
+		unplayed.NeverPlay()
+		if p := run(t, unplayed)[1]; !p.BreachInDoubt() {
+			t.Errorf("%s: its records make it %s", name, p.Decision)
+		}
+		if p := run(t, c.job())[1]; p.Decision != c.want || p.Played != nil || p.Unconfirmed == nil {
+			t.Errorf("%s: it is %s, with %+v. %s", name, p.Decision, p.Played, p.Reason())
+		}
+	}
+}
+
 func TestAClearNoGoStandsWithoutPlaying(t *testing.T) {
 	for name, s := range map[string]storm{
 		"thousands fail of overload": {sites: withCapacity(20), groups: `

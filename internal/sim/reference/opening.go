@@ -57,9 +57,7 @@ func (o *Opening) CopyTo(to *Opening) {
 		for range o.actors {
 			actors = append(actors, new(actor))
 		}
-		for _, original := range o.accounts {
-			accounts = append(accounts, make([]resolver.Account, len(original)))
-		}
+		accounts = o.newAccounts()
 	}
 	*to = *o
 	to.actors, to.accounts = actors, accounts
@@ -78,6 +76,14 @@ func (o *Opening) CopyTo(to *Opening) {
 			}
 		}
 	}
+}
+
+func (o *Opening) newAccounts() [][]resolver.Account {
+	accounts := make([][]resolver.Account, len(o.accounts))
+	for i := range accounts {
+		accounts[i] = make([]resolver.Account, len(o.accounts[i]))
+	}
+	return accounts
 }
 
 // longestFetch returns the most seconds that any resolver's tries take.

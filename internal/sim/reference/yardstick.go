@@ -32,6 +32,9 @@ type Play struct {
 	// phase that it pays for. Each event and each try cost one.
 	Phases int
 	Budget int64
+	// Glance, unless nil, sees the play so far each time that its cost has doubled or its budget is spent. In the rest of
+	// the phase that is under way, nobody is taken to fail. If it returns true, that is the end of the budget.
+	Glance func(soFar *Yardstick) (enough bool)
 	// Progress, unless nil, is told every few milliseconds what share of the play is done, from any goroutine.
 	Progress func(share float64)
 }
@@ -68,7 +71,15 @@ func (o *Opening) Play(ctx context.Context, play Play) (*Yardstick, error) {
 	n, from := o.connect(play), o.from
 	phases := o.phases[:cmp.Or(play.Phases, len(o.phases))]
 	overBudget := func() bool { return play.Budget > 0 && n.spent > play.Budget }
+	y := &Yardstick{Queries: n.lottery.queries, Stake: o.stake(), resolvers: o.resolvers, accounts: o.accounts}
+	nextGlance := max(int64(len(o.actors)), lookEvery) // One costs about as much.
 	n.look = func() error {
+		if play.Glance != nil && (n.spent >= nextGlance || overBudget()) {
+			nextGlance *= 2
+			if play.Glance(o.soFar(*y, n)) {
+				return errSpent
+			}
+		}
 		if overBudget() {
 			return errSpent
 		}
@@ -81,7 +92,6 @@ func (o *Opening) Play(ctx context.Context, play Play) (*Yardstick, error) {
 		}
 		return ctx.Err()
 	}
-	y := &Yardstick{Queries: n.lottery.queries, Stake: o.stake(), resolvers: o.resolvers, accounts: o.accounts}
 	for _, phase := range phases {
 		n.playUntil(phase.Span)
 		if n.stopped != nil || overBudget() {
@@ -95,12 +105,34 @@ func (o *Opening) Play(ctx context.Context, play Play) (*Yardstick, error) {
 	if n.stopped != nil && !errors.Is(n.stopped, errSpent) {
 		return nil, n.stopped
 	}
-	for _, accounts := range o.accounts {
+	y.judge()
+	return y, nil
+}
+
+func (y *Yardstick) judge() {
+	for _, accounts := range y.accounts {
 		records := make([]verdict.Record, len(y.Spent))
 		resolver.Judge(records, accounts)
 		y.Records = append(y.Records, records)
 	}
-	return y, nil
+}
+
+// soFar completes a play's results with the phase that is under way, and leaves the resolvers as they are.
+func (o *Opening) soFar(y Yardstick, n *network) *Yardstick {
+	phase := o.phases[len(y.Spent)]
+	y.Spent, y.accounts = append(slices.Clip(y.Spent), n.spent), o.newAccounts()
+	var r resolver.Resolver
+	for rank, a := range o.actors {
+		account := &y.accounts[o.order[rank].resolver][o.order[rank].behaviour]
+		a.CopyTo(&r, account)
+		r.Reach(phase.To)
+		account.Failures = slices.DeleteFunc(account.Failures, func(f verdict.Failure) bool { return f.From >= n.now })
+		for i := range account.Failures {
+			account.Failures[i].To = min(account.Failures[i].To, n.now)
+		}
+	}
+	y.judge()
+	return &y
 }
 
 // connect joins the actors to a network.
