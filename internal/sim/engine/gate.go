@@ -75,14 +75,6 @@ func (r *Rehearsal) costUpTo(first int, second int64) (cost int64) {
 	return cost
 }
 
-// breachIsWithinReach reports whether a play from one phase on may afford to come to where the records of another
-// break its limits.
-func (r *Rehearsal) breachIsWithinReach(first, phase int, breach *report.Limit) bool {
-	j := r.job
-	at := min(breach.At.Unix()-j.root.Start.Unix(), j.root.Phases[phase].To)
-	return !j.unplayed && j.roster.Len() <= mostForBreach && r.costUpTo(first, at) <= noGoBudget
-}
-
 // A lane is one transport of a site.
 type lane struct {
 	site      int

@@ -23,8 +23,6 @@ const (
 	playBudget, noGoBudget = 100_000_000, 20_000_000
 	// perResolver is what it costs to hold one. That bounds the memory.
 	perResolver = 40
-	// mostForBreach is the most resolvers that are held to play the beginning of a no-go.
-	mostForBreach = 1_000_000
 	// mostAtOnce is how many resolvers the lotteries that are held side by side may have in all, and together is
 	// the most such lotteries.
 	mostAtOnce, together = 100_000, 3
@@ -245,35 +243,6 @@ func (p *player) hold(
 		l.costs, l.dropped = append(l.costs, j.holdingCost()+spent), append(l.dropped, y.Dropped(phase))
 	}
 	return l, nil
-}
-
-// showBreaches returns those of some phases that are a no-go in the first lottery, as far as noGoBudget takes that.
-// Nothing that follows can undo a breach, so it ends once the last of them has one.
-func (p *player) showBreaches(ctx context.Context, phases []int) (shown []int, _ error) {
-	if len(phases) == 0 {
-		return nil, nil
-	}
-	last := slices.Max(phases)
-	judge := func(y *reference.Yardstick) bool {
-		for i, played := range y.Reports(p.job.frames) {
-			if played.Decision == report.NoGo && slices.Contains(phases, i) && !slices.Contains(shown, i) {
-				shown = append(shown, i)
-			}
-		}
-		return slices.Contains(shown, last)
-	}
-	opening, err := p.open(ctx, 0, p.tell)
-	if err != nil {
-		return nil, err
-	}
-	y, err := opening.Play(ctx, reference.Play{
-		Seed: ^p.job.seed, Sparing: true, Phases: last + 1, Budget: noGoBudget, Glance: judge, Progress: p.tell,
-	})
-	if err != nil {
-		return nil, err
-	}
-	judge(y)
-	return shown, nil
 }
 
 // NewBringer returns what fast-forwards the resolvers of one play, at a root that drops nothing.

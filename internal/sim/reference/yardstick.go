@@ -32,8 +32,8 @@ type Play struct {
 	// phase that it pays for. Each event and each try cost one.
 	Phases int
 	Budget int64
-	// Glance, unless nil, sees the play so far each time that its cost has doubled or its budget is spent. In the rest of
-	// the phase that is under way, nobody is taken to fail. If it returns true, that is the end of the budget.
+	// Glance, unless nil, sees the play so far each time that its cost has doubled, and once its budget is spent.
+	// Nobody is taken to fail in the rest of the phase that is under way. If it returns true, the play ends.
 	Glance func(soFar *Yardstick) (enough bool)
 	// Progress, unless nil, is told every few milliseconds what share of the play is done, from any goroutine.
 	Progress func(share float64)
