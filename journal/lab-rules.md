@@ -34,7 +34,7 @@ longer counts as held out.
   after a root outage. It was put down to Unbound's own back-off, which was probably wrong.
 - **A late wake** (`bind-153`, `bind-935`). When a revoked key's removal and a new key's hold-down end together and
   the lab's step came after that second, BIND logged "del not exact" and stopped refreshing. The lab now stops in that
-  second. A real BIND that is held up at that moment would presumably do the same, and the model [does not have that](bugs/bind-that-wakes-late.md).
+  second. A real BIND [does not stall](bugs/bind-that-wakes-late.md).
 - **A jump during a fetch** (`bind-104` of seed 2030). That stop did not wait for dropped replies to time out, so a BIND
   that loses fragments saw its fetch hang for an hour, and stopped refreshing in the same way. Four of six variants of the
   scenario failed, and none once the lab waited. Seed 2031 was run after that.
@@ -84,8 +84,8 @@ than were seen in passing: `keeps_missing_for` matched in a 460-day run, but no 
 
 The outcome hangs on the hour of a resolver's refresh, which the model draws. With that hour fixed by `born`, BIND and Knot
 with clocks 4 and 12 hours behind agreed with the model in 10 of 12 trials on Debian 13. In the other two the model failed
-them and they validated, with a refresh within an hour of the gap's end. So this is no bug in a population's counts. One
-named resolver's `validates` is only one draw: a real BIND two hours behind failed for good where the model's did not.
+them and they validated, with a refresh within an hour of the gap's end. So this is no bug in a population's counts. But a
+real BIND two hours behind failed for good where the model's validated, so [the lucky ones are now `unknown`](bugs/slow-clock-validated-by-luck.md).
 
 ## Held-out runs of model 4
 
@@ -98,5 +98,21 @@ Seeds 58133 and 77419 were stopped early because a rule changed.
 | 27541, 64019 | about 830 | [An expired set in PowerDNS](bugs/powerdns-repeats-an-expired-set.md) |
 | 45307, 93251 | 2,040 | None |
 
-One false `fails` is known to remain (`bind-15` of seed 93251). A BIND whose clock has always been too wrong has no state in the lab,
-so it trusts every key once its clock is mended. The model takes one that has always run to have a state.
+## The false `fails` of those runs
+
+Each was tried again with one thing changed. None showed a rule that could safely be more hopeful.
+
+| Scenario | What the trials showed |
+|---|---|
+| `bind-15` | The lab gave no state to a BIND that has always run with a wrong clock, so it trusted every key once that was mended. Given one by `learned`, it fails as in the model. With `born`, both validate. |
+| `unbound-128` | Its cache's cache was off, and it kept its client waiting for 35 s. The lab counts that as an answer, but a stub has given up by then. |
+| `bind-83` | Its cache held an expired set. Of eight BINDs behind such a cache, with both kinds of anchor and cache on both releases, three failed for 6 to 13 hours. So it was lucky. |
+| `resolved-4` | The same for a Knot that was restarted along with that cache. Restarted an hour later, it fails on Debian 12 and not on 13. Without a restart, all 12 failed. |
+| `unbound-136` | The lab restarts a resolver to give it a state, which ended the sleep that its clock had caused. Without `learned`, every phase agrees. |
+| `dnsmasq-76` | Its clock was 15 days ahead, and it recovered in the very second of each signing. So its dnsmasq cache seems to pass each query for the key set on. The model has it hand on its copy, which errs towards failure by at most a TTL. |
+
+## A BIND that starts 400 days behind
+
+Unlike model 3, model 4 lets it recover if its keys are older than that, by `published_since` or an observation. With a key published 395 days before the start, real BINDs of both
+releases agreed in every phase: restarted on day 20, 43 or 55 they failed for the ten minutes until the clock was set, and on day 2 for good. Two more were given `learned` near the start, and
+failed for good where the model recovers. But the lab writes such a state with keys accepted on that day, which an observation does not say. `born` describes a state that young.

@@ -21,6 +21,7 @@ of a read-only resolver as its disk, or saw a resolver before its birth. A recor
 a resolver with a state if that is read-only, or if an owner or a helper mends it, nor a BIND that is stuck or was shipped a key. Nor does it
 observe one that is helped and is ever read-only or off. Its installs take no key away.
 The first fix let nothing wake a sleeper, which a tester showed to fail one that was seen to have probed.
-The second let any such hold-down lift a stall too, even one that began before it. Another tester found that, and `TestAHoldDownFromBeforeAStallDoesNotLiftIt` shows it.
+The second let any such hold-down lift a stall too, even one that began before it. The third let none do so. Testers found both.
+Now a resolver does not stall before a hold-down that it is yet to be seen with (`TestOnlyAHoldDownFromAfterAStallLiftsIt`).
 
 **Cost.** None that was measured.

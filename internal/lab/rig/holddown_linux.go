@@ -4,7 +4,8 @@ import "time"
 
 // BIND wakes in the very second in which a hold-down ends, and must not be kept waiting for the
 // next step. If a revoked key's removal is due too and even one second has passed, it deletes
-// that key twice, abandons the update, and may stop refreshing its keys until it is restarted.
+// that key twice and abandons the update. It then stops refreshing its keys if the lab's clock has
+// also held up the timer that writes the state of its last probe.
 
 // noteHoldDown remembers when a hold-down that began in this step would end, by the resolver's own clock.
 func (b *bench) noteHoldDown(r *resolver) {

@@ -10,7 +10,7 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-func TestAHoldDownFromBeforeAStallDoesNotLiftIt(t *testing.T) {
+func TestOnlyAHoldDownFromAfterAStallLiftsIt(t *testing.T) {
 	const planText = `
 start: 2027-02-05
 end: 2027-03-24
@@ -20,14 +20,22 @@ initial: {publish: [A, B], sign: [A], published_since: {B: 2027-01-21}}
 limits: {users_failing: 1%%}
 steps: [{id: switch, at: 2027-03-12, sign: [B]}]`
 	const bad = "{from: 2027-01-25, for: 3d, kind: bad-signatures}"
-	for faults, want := range map[string]report.Decision{"": report.Go, bad: report.NoGo} {
-		p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, planText, faults)))
-		for _, seen := range []string{"2027-01-31", "2027-02-10"} {
+	for _, c := range []struct {
+		faults, pendingSince string
+		want                 report.Decision
+	}{
+		{"", "2027-01-23", report.Go},
+		{bad, "2027-01-23", report.NoGo},
+		{bad, "2027-01-29", report.Go},
+		{bad + ", {from: 2027-01-31, for: 2d, kind: bad-signatures}", "2027-01-29", report.NoGo},
+	} {
+		p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, planText, c.faults)))
+		for _, seen := range []string{"2027-02-03", "2027-02-10"} {
 			people := must.Have(population.Parse("population.yaml", fmt.Appendf(nil,
 				"groups: [{name: all, count: 8, software: bind, born: 2026-06-01, read_only_from: 2027-01-24,"+
-					" observed_at: %s, learned: [A, {key: B, pending_since: 2027-01-23}]}]", seen)))
-			if got := run(t, newJob(t, p, people, 1))[1].Decision; got != want {
-				t.Errorf("seen on %s, with the faults [%s]: the decision is %s", seen, faults, got)
+					" observed_at: %s, learned: [A, {key: B, pending_since: %s}]}]", seen, c.pendingSince)))
+			if got := run(t, newJob(t, p, people, 1))[1].Decision; got != c.want {
+				t.Errorf("%+v, seen on %s: the decision is %s", c, seen, got)
 			}
 		}
 	}

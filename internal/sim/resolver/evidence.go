@@ -77,16 +77,22 @@ func (r *Resolver) learnable(set keyset.KeySet) keyset.KeySet {
 // observeUnobserved shows a fetched set to the anchors that it has before they are observed.
 func (r *Resolver) observeUnobserved(kind Event, now int64, got *reply) {
 	set := &r.World.Sets[got.set]
-	// Where it may have seen another reply than this one, it is not sure to learn from it.
-	plain := got.disputed == 0 && !got.retried && !r.forwarding.rejecting &&
-		(!r.forwarding.relaying || got.upstream == None)
-	if r.automatic && (plain || set.Revoked&r.store.Trusted != 0) { // But it may well see a revocation.
-		learnable := r.learnable(*set)
-		if !plain {
-			learnable.Published &= r.store.Trusted | r.store.Pending&^got.disputed
-		}
-		r.observe(kind, &learnable, got.timely, now)
+	f, seen := &r.forwarding, r.learnable(*set)
+	relayed := f.relaying && got.upstream != None
+	rejectedFirst := kind == Probe && r.profile.KeepsFirstReply && (got.retried || f.rejecting) && !relayed
+	// Where it may have seen another reply than this one, it is not sure to start a hold-down, nor to keep one.
+	if got.disputed != 0 || got.retried || f.rejecting || relayed {
+		seen.Published &= r.store.Trusted | r.store.Pending&^got.disputed
+	}
+	switch {
+	case !r.automatic:
+	case !relayed && !rejectedFirst, set.Revoked&r.store.Trusted != 0: // It may well see a revocation.
+		r.observe(kind, &seen, got.timely, now)
 		r.store.Off = false // It may have had other anchors than those that were revoked.
+	case rejectedFirst && got.retried:
+		r.observe(kind, &r.World.Sets[got.rejected], false, now)
+	case rejectedFirst:
+		r.observe(kind, set, false, now)
 	}
 	r.evidence.assumed = r.evidence.open && !r.store.Verifies(set)
 }
@@ -143,14 +149,11 @@ func (r *Resolver) mayKeep() keyset.Keys {
 
 // seedUnobserved gives it the anchors that it starts from before the observation.
 func (r *Resolver) seedUnobserved() {
-	b, observed := r.behaviour, r.observedKeys()
+	b := r.behaviour
 	var anchors keyset.Keys
 	switch i := r.lastLook(); {
 	case i == noLook:
-		anchors = observed&r.World.InitialSigners | b.Observation(0).Anchors&r.World.InitialSigners&r.mayKeep()
-		if r.schedules.install > 0 {
-			anchors |= observed & r.life.image
-		}
+		anchors = r.anchorsBeforeAnyLook()
 	case r.tracksKeys() && b.State != population.Lost:
 		anchors = r.keysShown(b.Observation(i)) & r.mayKeep()
 	default:
@@ -158,6 +161,20 @@ func (r *Resolver) seedUnobserved() {
 	}
 	r.store.Seed(r.profile, r.supported, anchors, false)
 	r.store.Off = r.store.Off && !r.evidence.open
+}
+
+// anchorsBeforeAnyLook returns the initial signers that it is seen with or may have seen revoked, as far as its installs
+// leave it those, and what the installs are seen to have brought.
+func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
+	b, observed, initial := r.behaviour, r.observedKeys(), r.World.InitialSigners
+	first := b.Observation(0).Anchors
+	if r.schedules.install == 0 {
+		return initial & (observed | first&r.mayKeep())
+	}
+	if !r.tracksKeys() || b.State == population.Lost { // A later install explains what it lacks now and is seen with.
+		initial &= r.life.image | ^b.ImageAt(first, r.evidence.next-1)
+	}
+	return initial&(observed|first&r.life.image&r.mayKeep()) | observed&r.life.image
 }
 
 // observationClears reports whether a phase's last time of doubt ends with the resolver being seen to hold the signing
@@ -205,6 +222,22 @@ func (r *Resolver) seenProbing() bool {
 	return slices.ContainsFunc(r.behaviour.Observation(r.lastLook()).Learned, func(l population.Learned) bool {
 		return l.PendingSince > max(r.started, dawn)+r.behaviour.ClockSetAfter
 	})
+}
+
+// yetToBeSeenProbing reports whether an observation shows a hold-down that begins after a moment, so that it
+// does not stall then.
+func (r *Resolver) yetToBeSeenProbing(now int64) bool {
+	if !r.evidence.awaited {
+		return false
+	}
+	for i := range len(r.behaviour.SeenBefore) + 1 {
+		for _, learned := range r.behaviour.Observation(i).Learned {
+			if !r.reached(now, learned.PendingSince) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // passObservation takes the one that is due, and reports whether it shows none of the signers that were assumed.

@@ -131,12 +131,13 @@ func (r *Resolver) followSchedules(now int64) {
 func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 	b, s := r.behaviour, &r.schedules
 	s.next = keyset.Never
-	for ; s.install < len(b.Installs); s.install++ {
+	for s.install < len(b.Installs) {
 		install := b.Installs[s.install]
 		if install.At > now {
 			s.next = install.At
 			break
 		}
+		s.install++
 		r.install(install)
 		restarted = true
 	}

@@ -15,7 +15,7 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	first, secure := !c.filled, trouble == verdict.NoCause
 	unverified, next := !secure && got.set != NoSet, interval{c.probeRetry, c.probeRetry}
 	stalling := unverified && r.mayStall()
-	stalled := stalling && c.stalling || got.set == NoSet && r.stallsAtRemoval(now)
+	stalled := (stalling && c.stalling || got.set == NoSet && r.stallsAtRemoval(now)) && !r.yetToBeSeenProbing(now)
 	c.stalling = stalling
 	if stalled {
 		r.blame.missed |= r.supported &^ r.store.Trusted

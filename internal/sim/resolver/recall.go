@@ -209,11 +209,13 @@ func (p *past) learn(got *pastReply, span keyset.Span, started bool) {
 		return
 	}
 	got.seen = p.learnable(got.seen)
+	if p.evidence.awaited && (got.disputed != 0 || got.chosen.retried || got.afterRejecting) { // See observeUnobserved.
+		got.seen.Published &= p.store.Trusted | p.store.Pending
+	}
 	switch {
 	case span.From == keyset.Always: // One that has always been running once made a state of its image.
 		p.store.Observe(&got.seen, true, dawn)
 		p.store.MissingSince(-1) // A key that was shipped early has not been waiting for ever.
-	case p.evidence.awaited && (got.disputed != 0 || got.chosen.retried || got.afterRejecting): // Not plain.
 	case got.arrives() && !p.stalled:
 		p.probe(got, span, started)
 	}
@@ -240,7 +242,7 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 		}
 		p.observe(Probe, &got.seen, got.seenTimely, now)
 		postponed |= p.Consulted.Postponed
-		if p.mayStall() && p.rejects(got) && now+input.Hour < span.To {
+		if p.mayStall() && p.rejects(got) && now+input.Hour < span.To && !p.yetToBeSeenProbing(now) {
 			p.stalled = true
 			return
 		}

@@ -65,7 +65,7 @@ func (p *past) runHelper(span keyset.Span) {
 	from := max(span.From, dawn)
 	set, runs := p.homeSet(from), p.helperRuns()
 	now := runs.From(from)
-	for now < span.To {
+	for now < span.To && p.canWrite(now) {
 		if p.track(set, now) {
 			p.slumber, p.since = woken, now
 		}

@@ -124,7 +124,7 @@ func (r *Resolver) refresh(now int64) bool {
 	r.store.Seed(r.profile, r.supported, set.Published, false)
 	r.store.Resume()
 	r.evidence.unsure = unsure{}
-	if !r.automatic && b.State == population.Kept {
+	if !r.automatic && b.State != population.Lost {
 		r.life.image = set.Published // Static anchors have no other place to be kept in.
 	}
 	r.refreshes++
@@ -132,9 +132,11 @@ func (r *Resolver) refresh(now int64) bool {
 }
 
 func (r *Resolver) wouldRefresh(set *keyset.KeySet, now int64) bool {
-	b := r.behaviour
-	return !r.evidence.awaited && r.needsRefresh(set) &&
-		(b.State != population.ReadOnly || !r.reached(now, b.ReadOnlyFrom))
+	return !r.evidence.awaited && r.needsRefresh(set) && r.canWrite(now)
+}
+
+func (r *Resolver) canWrite(now int64) bool {
+	return r.behaviour.State != population.ReadOnly || !r.reached(now, r.behaviour.ReadOnlyFrom)
 }
 
 // homeSet returns the set that a helper gets at any moment, however early.
@@ -152,7 +154,7 @@ func (r *Resolver) track(set *keyset.KeySet, now int64) bool {
 	keys, verified := r.newKeys(set)
 	seen := &r.upkeep.sighting
 	switch {
-	case !verified:
+	case !verified || !r.canWrite(now):
 	case keys != seen.keys || r.schedules.install != seen.installs:
 		*seen = sighting{keys, now, r.schedules.install}
 	case keys != 0 && now >= seen.since+rfc5011.AddHoldDown(set.TTL):
@@ -166,7 +168,7 @@ func (r *Resolver) track(set *keyset.KeySet, now int64) bool {
 
 // newKeys returns the keys that the helper could learn from a set, if it tracks the anchors and they verify that set.
 func (r *Resolver) newKeys(set *keyset.KeySet) (keys keyset.Keys, verified bool) {
-	if r.tracksKeys() || r.evidence.awaited || r.behaviour.State != population.Kept {
+	if r.tracksKeys() || r.evidence.awaited || r.behaviour.State == population.Lost {
 		return 0, false
 	}
 	return set.Published & r.supported &^ (r.store.Trusted | r.store.Revoked), signers(set)&r.store.Trusted != 0

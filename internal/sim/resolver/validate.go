@@ -18,7 +18,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	r.miss(got.disputed)
 	var postponed keyset.Keys
 	if kind == Probe && r.forwarding.leaks && got.upstream != None && r.profile.UnverifiedResetsTimers &&
-		r.disablesChecking() && !r.evidence.awaited { // Any probe may get the unsound set, which restarts a hold-down.
+		r.disablesChecking() { // Any probe may get the unsound set, which restarts a hold-down.
 		r.observe(kind, set, false, now)
 		postponed = r.Consulted.Postponed
 	}

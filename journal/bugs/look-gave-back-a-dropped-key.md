@@ -1,0 +1,16 @@
+# An observation gave a resolver a key that an install had dropped
+
+**Found by:** a tester (clients). It was in d138f83.
+
+**How it showed.** An image with only the new key came too early, to a resolver that loses its state or is born later. That is a `no-go`. Seen later with only that key, it was a `go`.
+
+**Cause.** A state may lack the old key because it saw it revoked, so before the observation the resolver kept that key of its first image, whatever the installs had brought.
+An install was also counted only after it had seeded a resolver that was yet to be born.
+
+**Fix.** It keeps such a key only while its image has it. Nor does it hold one that an install has dropped and a later one brings back.
+
+**Test.** `TestALookGivesNoKeyThatAnInstallHadDropped`.
+
+**What was rejected.** Asking whether a revocation comes before the observation. A phase's report must not depend on later steps.
+
+**Cost.** Within model 4.
