@@ -42,8 +42,20 @@ type Limit struct {
 	// WorstAt is the start of the first minute with the highest failing share, and WorstUsers that share.
 	WorstAt    time.Time `json:"worst_at"`
 	WorstUsers int64     `json:"worst_users"`
+	// WorstPossible is the highest share of any minute with the unknown, or in any lottery, if that is more.
+	WorstPossible int64 `json:"worst_possible,omitempty"`
 	// Except names the causes that these figures leave out.
 	Except []string `json:"except,omitempty"`
+}
+
+// MostUsers returns the most that may fail in any minute.
+func (l *Limit) MostUsers() int64 { return max(l.WorstUsers, l.WorstPossible) }
+
+// NotePossible notes that so many users may fail in some minute.
+func (l *Limit) NotePossible(users int64) {
+	if users > l.MostUsers() {
+		l.WorstPossible = users
+	}
 }
 
 // Allowed returns the users that Rule allows to fail.
@@ -71,7 +83,7 @@ func (l *Limit) FewestUsers(users int64) int64 {
 		scaled, _ := bits.Div64(high, low, uint64(allowed))
 		return int64(scaled)
 	}
-	return max(scale(l.UsersFailing+l.UsersUnknown, l.Allowed()), scale(l.WorstUsers, l.PeakAllowed))
+	return max(scale(l.UsersFailing+l.UsersUnknown, l.Allowed()), scale(l.MostUsers(), l.PeakAllowed))
 }
 
 // EarlierRule reports whether the phase was sealed when limits were looked at in one second only, Limit.At.

@@ -11,7 +11,8 @@ import (
 
 // A Difference is how a later population differs from an earlier one. Resolvers are matched by id.
 type Difference struct {
-	// Left counts the resolvers that only the earlier one has, and LeftUsers their users. Joined counts the opposite.
+	// Left counts the resolvers that only the earlier one has, and Joined the opposite.
+	// LeftUsers are those of the first, and if any join, as many as those who stay have lost between them.
 	Left, LeftUsers, Joined int64
 	// LargestLeaver is the id of the first of those that left with the most users.
 	LargestLeaver string
@@ -30,8 +31,8 @@ type Difference struct {
 	// Profiles and Mends are set if those differ.
 	Profiles, Mends bool
 
-	leaverUsers int64
-	fields      fieldSet
+	leaverUsers, shedUsers int64
+	fields                 fieldSet
 }
 
 // OnlyObserved reports whether nothing differs but newer observations of the same resolvers.
@@ -77,6 +78,7 @@ func Compare(ctx context.Context, earlier, later *Roster, afterwards ...*Roster)
 	if err != nil || d.Joined == 0 {
 		return d, err
 	}
+	d.LeftUsers += max(d.shedUsers, 0)
 	promised, err := lastInstallOfNewcomers(ctx, earlier, later, afterwards)
 	d.LastInstall = max(d.LastInstall, promised)
 	return d, err
@@ -126,6 +128,7 @@ func (d *Difference) add(part Difference) {
 	}
 	d.Left += part.Left
 	d.LeftUsers += part.LeftUsers
+	d.shedUsers += part.shedUsers
 	d.Observed += part.Observed
 	d.Altered += part.Altered
 	d.Unassumed += part.Unassumed
@@ -166,6 +169,9 @@ func (d *Difference) compareShard(s *Shard, later *Roster, corrected hindsight) 
 		default:
 			d.Altered++
 			d.fields |= differing
+			if differing&(1<<fieldUsers) != 0 {
+				d.shedUsers += s.Users(i) - is.Users(j)
+			}
 			if was.cells[fieldAssumed] != "" && is.statedDate(j) <= was.statedDate(i) &&
 				unassumed(&was.cells, &is.cells) {
 				d.Unassumed++
@@ -274,7 +280,7 @@ func (s *Shard) lastInstall(i int, room *Resolver, corrected hindsight) (last in
 	if d.recipe[fieldInstalls]|d.recipe[fieldCandidates] == 0 {
 		return 0, nil
 	}
-	d.key = s.key(i)
+	d.key, d.pastEnd = s.key(i), true // The end can be put off.
 	observed := d.observedAt(room)
 	for _, b := range room.Behaviours {
 		if n := len(b.Installs); n > 0 {

@@ -24,6 +24,8 @@ type drawing struct {
 	key    draw.Key
 	// rank is the N of a generated resolver's id.
 	rank int64
+	// pastEnd keeps the installs that come after the plan has ended.
+	pastEnd bool
 }
 
 // field and fieldOr are small enough to be inlined, so a field that is not written costs no call.
@@ -203,7 +205,7 @@ func (d *drawing) installs(b *Behaviour) {
 		}
 		at := d.number(d.child(entry, installAt), keyset.Never)
 		anchors := d.keys(d.child(entry, installAnchors), d.roster.timeline.InitialSigners)
-		if at < d.roster.timeline.End {
+		if at < d.roster.timeline.End || d.pastEnd && at != keyset.Never {
 			b.Installs = append(b.Installs, Install{at, anchors})
 		}
 		imaged = imaged || at < 0

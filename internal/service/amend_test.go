@@ -167,6 +167,29 @@ func TestNewcomersDoNotHideThoseWhoLeave(t *testing.T) {
 	wantKind(t, err, fault.Refused, "would leave 22 of 25 resolvers, and 88 of 100 users")
 }
 
+func TestNewcomersDoNotHideTheUsersThatOthersLose(t *testing.T) {
+	const header = "id,users\n"
+	for update, want := range map[string]string{
+		"bank,0\nnew,2000":    "would leave 2 of 2 resolvers, and 8,000 of 10,000 users",
+		"bank,1500\nnew,2000": "dropped 500 of 10,000 users",
+		"bank,0\nisp,10000":   "",
+		"bank,2500\nnew,2000": "",
+	} {
+		c := servicetest.New()
+		must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "real", Plan: text(limitedPlan), Population: inventory(header + "isp,8000\nbank,2000"), Actual: true,
+		}))
+		_, err := c.Amend(t.Context(), service.AmendRequest{Run: "real", Update: inventory(header + update)})
+		got := shownChanges(must.Have(c.Report(t.Context(), "real")))
+		if err != nil {
+			got = err.Error()
+		}
+		if !strings.Contains(got, want) || (got == "") != (want == "") {
+			t.Errorf("%q gives %q, want %q", update, got, want)
+		}
+	}
+}
+
 func TestAPromiseNeedsAReasonUntilItIsSeenKept(t *testing.T) {
 	const mend = "mends: [{owners: [clinic], installs: [{at: 30d, anchors: [K1, K2]}]}]\n"
 	c := realRollover(t, lateClinic+mend, 2)

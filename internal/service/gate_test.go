@@ -50,7 +50,8 @@ func TestEvidenceFromAfterAStepIsNoEvidenceForIt(t *testing.T) {
 }
 
 func TestAnInstallThatIsStillToComeIsAPromise(t *testing.T) {
-	for date, promised := range map[string]bool{"50d": false, "70d": true} {
+	// The plan ends on day 120, but that can be put off.
+	for date, promised := range map[string]bool{"50d": false, "70d": true, "130d": true} {
 		c := realRollover(t, soundClinic, 2)
 		amendResolvers(t, c, edited(soundClinic, "manual|manual, installs: [{at: "+date+", anchors: [K2]}]"))
 		shown, err := shownChanges(must.Have(c.Report(t.Context(), "real"))), revokeWithoutReason(t, c)
@@ -80,6 +81,15 @@ func TestAddedUsersAreMarkedOnceAGoNeedsThem(t *testing.T) {
 			t.Errorf("%s: the report shows %q, and the step gives %v", c.name, shown, err)
 		}
 	}
+}
+
+func TestAddedUsersAreMarkedOnceTheyCoverADoubtInAGrace(t *testing.T) {
+	const before = "groups:\n- {name: isp, count: 7, users: 10}\n- {name: bank, count: 1, users: 30}\n"
+	const doubt = "users: 30|users: 30, updates: opaque, candidates: [{updates: manual, repair_after: 2h}, {}]"
+	padded, c := before+"- {name: giant, count: 1, users: 900}\n", realRollover(t, before, 2)
+	amendResolvers(t, c, text(padded))
+	amendResolvers(t, c, edited(padded, doubt))
+	wantKind(t, revokeWithoutReason(t, c), fault.Refused, "an amendment turned switch")
 }
 
 // Seed 2 draws two automatic resolvers, and seed 3 does not.

@@ -70,6 +70,8 @@ type trial struct {
 	// cost is that of the first. The phase has been in so many lotteries, and is to be in as many as wanted.
 	cost         int64
 	held, wanted int
+	// peak is the most users that may have failed in a minute of any.
+	peak int64
 	// beyond is set if one has run out of budget before the phase's end.
 	beyond bool
 }
@@ -86,6 +88,7 @@ func (t *trial) take(l *lottery) {
 		return
 	}
 	played := l.phases[t.phase]
+	t.peak = max(t.peak, played.Limit.MostUsers())
 	if t.held == 1 {
 		t.first, t.worst = played, played
 		t.cost = l.costs[t.phase]
@@ -132,6 +135,7 @@ func (t *trial) conclude() {
 		Lotteries: t.held, Events: t.cost, WorstUsers: t.first.Limit.WorstUsers,
 		OverloadSeconds: t.first.Durations[verdict.Overload.String()].Seconds,
 	}
+	p.Limit.NotePossible(t.peak)
 	if p.Decision == report.Go && played.Limit.Margin < p.Limit.Margin {
 		p.Stressed = played.Limit
 	}

@@ -163,4 +163,5 @@ func (f *Frame) judge(p *report.Phase, t *Tally) {
 		PeakAllowed:  roundedDown(shareOf(t.Users, f.limits.Peak())),
 		WorstAt:      f.Time(known.peak.span.From), WorstUsers: known.peak.level.roundedUp(), Except: f.limits.Except,
 	}
+	p.Limit.NotePossible(possible.peak.level.roundedUp())
 }
