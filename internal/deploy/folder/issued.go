@@ -39,8 +39,8 @@ func (f *Folder) IssuedTo() ([]string, error) {
 	}
 	for _, name := range members {
 		path := f.Path("members", name, "cert.pem")
-		_, key, unreadable := readCertificate(path)
-		if keys, _ := f.keysOf(name); unreadable != nil || slices.Contains(keys, key) {
+		peer, key, unreadable := readCertificate(path)
+		if keys, _ := f.keysOf(name); unreadable != nil || peer.Name != name || slices.Contains(keys, key) {
 			continue
 		}
 		certificate, err := os.ReadFile(path)
@@ -51,7 +51,12 @@ func (f *Folder) IssuedTo() ([]string, error) {
 			return nil, err
 		}
 	}
-	return fileNames(f.Path("authority", "issued"))
+	names, err := fileNames(f.Path("authority", "issued"))
+	// Earlier releases also recorded a copy of a member's folder, under the copy's name.
+	return slices.DeleteFunc(names, func(name string) bool {
+		peer, _, unreadable := f.certificate(name)
+		return unreadable == nil && peer.Name != name
+	}), err
 }
 
 // keysOf returns every key that a member has had, the latest first.

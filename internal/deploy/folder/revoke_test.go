@@ -71,3 +71,16 @@ func TestAFolderWithoutARecordOfCertificatesGoesByItsMembers(t *testing.T) {
 		t.Errorf("got %q", keys)
 	}
 }
+
+func TestACopyOfAMembersFolderIsNoOtherMember(t *testing.T) {
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1"}, []string{"127.0.0.1:2"}))
+	if err := os.CopyFS(home.Path("members", "operator.bak"), os.DirFS(home.Path("members", "operator"))); err != nil {
+		t.Fatal(err)
+	}
+	if others := must.Have(home.Revocation("operator")).Others; len(others) > 0 {
+		t.Errorf("the other operators' keys are %q", others)
+	}
+	if _, err := home.Revocation("operator.bak"); err == nil {
+		t.Error("the copy can be revoked, and with it the last operator")
+	}
+}
