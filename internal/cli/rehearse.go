@@ -16,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/sweep"
@@ -134,7 +135,7 @@ func checkPhase(p *plan.Plan, name string) error {
 }
 
 // register starts or resumes a run. An operator who gave no name, moved a date and asked
-// again finds the plan's name taken, and gets one that is derived from the inputs.
+// again finds the plan's name taken, and gets one that is derived from the inputs and the model.
 func register(
 	ctx context.Context, svc service.Service, request service.RehearseRequest, planName string,
 ) (journal.Run, error) {
@@ -142,7 +143,7 @@ func register(
 	if request.Run != "" || request.Actual || fault.KindOf(err) != fault.Refused {
 		return run, err
 	}
-	text := fmt.Append(nil, request.Seed, string(request.Plan), string(request.Population))
+	text := fmt.Append(nil, jobs.Model, request.Seed, string(request.Plan), string(request.Population))
 	for _, seed := range request.Seeds {
 		text = fmt.Append(text, " ", seed)
 	}

@@ -180,3 +180,23 @@ func oneSignal() observe.Signals {
 		Tags: map[string]string{"1": "K1", "2": "K2"},
 	}
 }
+
+// namesTaken refuses every run, and notes the last name that it was asked for.
+type namesTaken struct {
+	service.Service
+	asked string
+}
+
+func (s *namesTaken) Rehearse(_ context.Context, request service.RehearseRequest) (journal.Run, error) {
+	s.asked = request.Run
+	return journal.Run{}, fault.Refusedf("the name is taken")
+}
+
+func TestADerivedNameIsNotThatOfAnEarlierModel(t *testing.T) {
+	const underModel3 = "short-c6a90df7"
+	s, request := new(namesTaken), noGo(false)
+	request.Run = ""
+	if _, err := register(t.Context(), s, request, "short"); err == nil || s.asked == "" || s.asked == underModel3 {
+		t.Errorf("it asked for %q, and got %v", s.asked, err)
+	}
+}
