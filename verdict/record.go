@@ -36,7 +36,7 @@ type Record struct {
 	UsedTCP bool
 	// Trusts holds its anchors at the phase's end.
 	Trusts keyset.Keys
-	// SecondsUnknown and FirstFailure count only when the verdict is Fails.
+	// SecondsUnknown is how much longer it may fail than is known. It and FirstFailure count only if it fails.
 	SecondsUnknown int32
 	FirstFailure   int64
 	SecondsFailing int64

@@ -10,6 +10,6 @@ Found by: a tester (clients). It was in d138f83.
 
 **Test.** `internal/cli/testdata/diff_unknown.txtar`.
 
-**What failed.** A mere flag for doubt made `--by-time` give up on a resolver that is better off by far more than its time in doubt.
+**What failed.** A mere flag for doubt made `--by-time` give up on a resolver that is better off by far more than its time in doubt. The tester then found two more: one that is switched off while it fails, and a later candidate that fails for longer than the first.
 
 **Cost.** A few bytes for each such record, and other digests in model 4.

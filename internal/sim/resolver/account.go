@@ -30,6 +30,8 @@ type Account struct {
 	since   int64
 	on      bool
 	failure Standing
+	// troubled is set if it was failing or in doubt when it last ran.
+	troubled bool
 }
 
 func (c *Account) open(r *Resolver) {
@@ -87,6 +89,7 @@ func (c *Account) credit(r *Resolver, until int64) {
 	if !c.on {
 		return
 	}
+	c.troubled = c.failure.Cause != verdict.NoCause
 	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure.Cause != verdict.ReadOnlyState {
 		record.UsedTCP = r.World.signsLarger(r.route.Buffer, span)
 	}
@@ -165,6 +168,9 @@ func (c *Account) endPhase(r *Resolver) {
 		c.noteDoubt(&record.Record, w.Phases[index].Span)
 	}
 	record.FailingAtEnd = c.failure.Cause.IsFailure()
+	if !c.on && c.troubled && record.Verdict == verdict.Fails {
+		record.OpenAtEnd = !record.FailingAtEnd
+	}
 	record.Trusts = r.sureAnchors() &^ w.OtherKey()
 	record.serving = c.on && c.failure.Cause == verdict.NoCause
 	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 && !r.evidence.open {
@@ -255,6 +261,8 @@ func reconcile(first, other Ending) Ending {
 		first = opaque
 	} else if first.Verdict == verdict.Fails {
 		first.OpenAtEnd = first.OpenAtEnd || other.OpenAtEnd || first.FailingAtEnd != other.FailingAtEnd
+		longer := int32(other.SecondsFailing - first.SecondsFailing)
+		first.SecondsUnknown = max(first.SecondsUnknown, longer+other.SecondsUnknown)
 	}
 	first.serving = serving
 	first.Risk = risk

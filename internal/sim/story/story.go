@@ -184,7 +184,9 @@ func Tell(setting Setting, index int) (*Story, error) {
 		s.Phases = append(s.Phases, setting.phase(phase, record, spells))
 	}
 	s.Causes = setting.causes(spells)
-	s.Summary = setting.summarise(&drawn, records, spells, setting.mayFailAtEnd(len(records)-1, accounts))
+	last := len(records) - 1
+	open := records[last].OpenAtEnd || setting.mayFailAtEnd(last, accounts)
+	s.Summary = setting.summarise(&drawn, records, spells, open)
 	s.Summary += setting.onPromises(&drawn)
 	s.Remedies = setting.remedies(&drawn, records, spells, lessons)
 	return s, nil
