@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
@@ -72,15 +71,19 @@ func (b *runRecord) amend(c Command) {
 		b.Signals = standingOf(b.findings()) // An earlier format may have dropped a lag.
 	}
 	open := unsettled{AtStake: b.atStake(request.Outline, c.Format)}
-	if len(b.Setbacks) > 0 {
-		open.Setbacks = withPhases(open.AtStake, b.Setbacks)[len(open.AtStake):]
+	setbacks := b.Setbacks
+	if c.Format > 3 && b.Actual { // Other dates may bring the amendment to bear on a phase that it leaves alone.
+		setbacks = withPhases(setbacks, b.setbacksFrom(b.Saved))
+	}
+	if len(setbacks) > 0 {
+		open.Setbacks = withPhases(open.AtStake, setbacks)[len(open.AtStake):]
 		open.Dates = b.datesBefore(request.Outline)
 	}
 	b.leaveDates(c, request.Outline)
 	if b.Actual && request.Users > b.Users {
 		open.UsersBefore = new(b.Users)
 	}
-	b.changeInputs(c.At, request.Outline, entry)
+	b.changeInputs(c, request.Outline, entry)
 	b.noteTimely(c)
 	b.Forecasts = b.Actual && c.Format > 1
 
@@ -117,11 +120,11 @@ func (h History) HasWords(note, reason string) bool {
 }
 
 // changeInputs adopts an outline, and saves the entry that says so.
-func (b *runRecord) changeInputs(at time.Time, outline Outline, entry Entry) {
+func (b *runRecord) changeInputs(c Command, outline Outline, entry Entry) {
 	before := b.state()
-	b.adopt(at, outline)
-	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before)
-	b.append(at, entry)
+	b.adopt(c.At, outline)
+	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before, c.Format)
+	b.append(c.At, entry)
 }
 
 // owesReason reports whether the amendment gives no reason, although it could. Commands of format 1 had none.
@@ -198,27 +201,4 @@ func (b *runRecord) carriedTarget(before Run) int {
 	}
 	target, _ := b.Find(before.Phases[before.Target].Step)
 	return max(target, b.Saved)
-}
-
-// superseded lists the entries that the change from before has made obsolete.
-// A safe point whose step was taken is history, and stays in force.
-func (b *runRecord) superseded(before Run) []int {
-	var entries []int
-	for i, phase := range before.Phases {
-		switch kept := i < len(b.Phases) && b.Phases[i].Latest() != nil; {
-		case !kept && phase.Seal != nil:
-			entries = append(entries, b.latest(KindReport, phase.Step).Seq)
-		case !kept && phase.Forecast != nil:
-			entries = append(entries, b.latest(KindForecast, phase.Step).Seq)
-		}
-	}
-	if b.Saved+1 < len(before.Phases) && before.Complete() {
-		guarded := before.Phases[b.Saved+1]
-		stands := b.Complete() && b.next().Irreversible && b.next().Step == guarded.Step
-		if guarded.Irreversible && !stands {
-			entries = append(entries, b.latest(KindSafePoint, guarded.Step).Seq)
-		}
-	}
-	slices.Sort(entries)
-	return entries
 }

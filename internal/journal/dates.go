@@ -44,24 +44,27 @@ func withPhases(list, phases []standing) []standing {
 	return list
 }
 
-// noteSetbacks remembers the phases from some one on that are no go in a run, which may be this one.
-func (b *runRecord) noteSetbacks(in *runRecord, from int) {
-	decided := in.lastDecided()
-	for _, phase := range in.Phases[from:] {
+// setbacksFrom lists the phases from some one on that are no go.
+func (b *runRecord) setbacksFrom(from int) (setbacks []standing) {
+	decided := b.lastDecided()
+	for _, phase := range b.Phases[from:] {
 		if was := decisionIn(decided, phase.Step); was != "" {
-			b.noteSetback(phase.Step, was, phase.Irreversible)
+			setbacks = append(setbacks, setback(phase.Step, was, phase.Irreversible))
 		}
 	}
+	return setbacks
 }
 
-func (b *runRecord) noteSetback(step string, was report.Decision, irreversible bool) {
-	b.Setbacks = withPhases(b.Setbacks, []standing{{Step: step, Was: was, Withstood: true, Irreversible: irreversible}})
+func setback(step string, was report.Decision, irreversible bool) standing {
+	return standing{Step: step, Was: was, Withstood: true, Irreversible: irreversible}
 }
+
+func (b *runRecord) noteSetbacks(setbacks ...standing) { b.Setbacks = withPhases(b.Setbacks, setbacks) }
 
 // leaveDates comes before a run adopts an outline, which may have other dates.
 func (b *runRecord) leaveDates(c Command, outline Outline) {
 	if c.Format > 3 && b.Actual && !maps.Equal(b.datesBefore(outline), Run{Phases: outline.Phases}.calendar()) {
-		b.noteSetbacks(b, b.Saved)
+		b.noteSetbacks(b.setbacksFrom(b.Saved)...)
 	}
 }
 
@@ -76,7 +79,7 @@ func (l *Ledger) followForecast(c Command) {
 		return
 	}
 	if b, forecast := l.run(s.Parent), l.run(s.Name); b != nil && forecast != nil && forecast.Shared == b.Saved {
-		b.noteSetbacks(forecast, b.Saved)
+		b.noteSetbacks(forecast.setbacksFrom(b.Saved)...)
 		l.dirty[runPrefix+b.Name] = true
 	}
 }
@@ -95,13 +98,13 @@ func (l *Ledger) recallSetbacks(b *runRecord, c Command) {
 		}
 		noGo := entry.Seal != nil && entry.Seal.Decision != report.Go
 		if noGo && entry.Plan != b.Plan && (!kept || phase >= b.Saved) {
-			b.noteSetback(entry.Step, entry.Seal.Decision, irreversible)
+			b.noteSetbacks(setback(entry.Step, entry.Seal.Decision, irreversible))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.runs)) {
 		if s := l.runs[name]; s.Parent == b.Name && s.forecasts() {
 			if forecast := l.run(name); forecast != nil && forecast.Shared >= b.LastIrreversible() {
-				b.noteSetbacks(forecast, forecast.Shared)
+				b.noteSetbacks(forecast.setbacksFrom(forecast.Shared)...)
 			}
 		}
 	}

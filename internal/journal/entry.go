@@ -54,7 +54,7 @@ type Entry struct {
 	Seal *Sealed `json:"seal,omitempty"`
 	// Epoch is that of the coordinator who sealed a report.
 	Epoch uint64 `json:"epoch,omitempty"`
-	// Supersedes lists the reports, forecasts and safe points that an amendment or a date made obsolete.
+	// Supersedes lists the reports, forecasts, seeds and safe points that an amendment or a date made obsolete.
 	Supersedes []int `json:"supersedes,omitempty"`
 	// Loosens words each change by which an amendment eased the limits or dropped anybody.
 	Loosens []string `json:"loosens,omitempty"`

@@ -229,7 +229,7 @@ func (l *Ledger) twin(b *runRecord, s OtherSeed, c Command) *runRecord {
 		twin.Forecasts = true
 		twin.append(c.At, Entry{Kind: KindRegister, Actor: c.Actor, Parent: b.Name, ParentHead: b.Head})
 	case twin.Inputs != outline.Inputs:
-		twin.changeInputs(c.At, outline, Entry{Kind: KindAmend, Actor: c.Actor, Parent: b.Name, ParentHead: b.Head})
+		twin.changeInputs(c, outline, Entry{Kind: KindAmend, Actor: c.Actor, Parent: b.Name, ParentHead: b.Head})
 	default:
 		return twin
 	}

@@ -110,7 +110,7 @@ func (l *Ledger) redate(b *runRecord, c Command) error {
 	moved := Entry{Kind: KindDate, Step: request.ID, Actor: c.Actor, PerformedAt: request.PerformedAt.UTC()}
 	if !b.next().Irreversible {
 		b.leaveDates(c, *request.Dated)
-		b.changeInputs(c.At, *request.Dated, moved)
+		b.changeInputs(c, *request.Dated, moved)
 		return nil
 	}
 	if !b.Complete() {
@@ -127,7 +127,7 @@ func (l *Ledger) redate(b *runRecord, c Command) error {
 	if err := demandReason(request, b.obstacleOnDate(forecast.Run)); err != nil {
 		return err
 	}
-	b.changeInputs(c.At, *request.Dated, moved)
+	b.changeInputs(c, *request.Dated, moved)
 	for i, phase := range forecast.Phases {
 		if b.Awaits(i) {
 			sealed := forecast.latest(KindReport, phase.Step)

@@ -167,17 +167,7 @@ func (d *Difference) compareShard(s *Shard, later *Roster, corrected hindsight) 
 		case differing&^observation == 0 && is.addsOneObservation(j, was, i):
 			d.Observed++
 		default:
-			d.Altered++
-			d.fields |= differing
-			if differing&(1<<fieldUsers) != 0 {
-				d.shedUsers += s.Users(i) - is.Users(j)
-			}
-			if was.cells[fieldAssumed] != "" && is.statedDate(j) <= was.statedDate(i) &&
-				unassumed(&was.cells, &is.cells) {
-				d.Unassumed++
-			}
-			d.TakenBack = d.TakenBack || is.observedAt(j, &room) < was.observedAt(i, &room) ||
-				differing&(1<<fieldSeenBefore) != 0 && len(is.observations(j)) < len(was.observations(i))
+			d.noteAltered(differing, was, i, is, j, &room)
 			if differing&installing != 0 {
 				last, err := is.lastInstall(j, &room, corrected)
 				if err != nil {
@@ -188,6 +178,21 @@ func (d *Difference) compareShard(s *Shard, later *Roster, corrected hindsight) 
 		}
 	}
 	return nil
+}
+
+// noteAltered counts a resolver that is the i-th of one reader, and differs as the j-th of a later one.
+func (d *Difference) noteAltered(differing fieldSet, was *cellReader, i int, is *cellReader, j int, room *Resolver) {
+	d.Altered++
+	d.fields |= differing
+	if differing&(1<<fieldUsers) != 0 {
+		d.shedUsers += was.Users(i) - is.Users(j)
+	}
+	if was.cells[fieldAssumed] != "" && is.statedDate(j) <= was.statedDate(i) &&
+		unassumed(&was.cells, &is.cells) {
+		d.Unassumed++
+	}
+	d.TakenBack = d.TakenBack || is.observedAt(j, room) < was.observedAt(i, room) ||
+		differing&(1<<fieldSeenBefore) != 0 && len(is.observations(j)) < len(was.observations(i))
 }
 
 // A cellReader gives the fields of a shard's resolvers as they are stored.

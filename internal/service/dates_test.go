@@ -115,3 +115,31 @@ func TestOtherDatesHideNoTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAmendmentOfLaterPhasesHidesNoTurnOnOtherDates(t *testing.T) {
+	const outage = "{from: %dd, for: 5d, transport: tcp}"
+	planFor := func(revoke int, outages string) service.Document {
+		return edited(limitedPlan+"sites: [{name: a, outages: ["+outages+"]}]",
+			fmt.Sprintf("80d, revoke: [K1]}|%dd, revoke: [K1]}\n  - {id: remove, at: %dd, remove: [K1]}", revoke, revoke+15))
+	}
+	first, second := fmt.Sprintf(outage, 82), fmt.Sprintf(outage, 102)
+	for outages, turned := range map[string]bool{first: false, first + ", " + second: true} {
+		c, ctx := servicetest.New(), t.Context()
+		must.Have(c.Rehearse(ctx, service.RehearseRequest{
+			Run: "real", Plan: planFor(80, outages), Population: text("groups: [{name: isp, count: 24, edns: 1232}]"),
+			Actual: true,
+		}))
+		must.Have(c.Step(ctx, performed("publish", 10)))
+		must.Have(c.Step(ctx, performed("switch", 60)))
+		for _, revoke := range []int{80, 100} {
+			c.Compute(t, "real")
+			must.Have(c.Amend(ctx, service.AmendRequest{Run: "real", Plan: planFor(revoke, first)}))
+		}
+		c.Compute(t, "real")
+		step := performed("revoke", 100)
+		step.Approval = must.Have(c.Run(ctx, "real")).Approval
+		if _, err := c.Step(ctx, step); (err != nil) != turned {
+			t.Errorf("with the outages %s at first, the step gives %v", outages, err)
+		}
+	}
+}

@@ -124,6 +124,26 @@ func TestARealRolloverNeedsAGoOnEverySeed(t *testing.T) {
 	wantKind(t, revokeWithoutReason(t, c), fault.Refused, "an amendment turned switch")
 }
 
+func TestNoObsoleteDecisionIsLeftUnmarked(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	must.Have(c.Rehearse(ctx, service.RehearseRequest{
+		Run: "real", Plan: text(limitedPlan), Population: text(soundClinic), Actual: true, Seeds: []uint64{2, 3},
+	}))
+	c.Compute(t, "real")
+	c.Compute(t, "real-seed-3")
+	must.Have(c.Step(ctx, performed("publish", 10)))
+	for _, users := range []string{"5", "6"} {
+		must.Have(c.Amend(ctx, service.AmendRequest{Run: "real", Population: edited(soundClinic, "users: 4|users: "+users)}))
+	}
+	history := must.Have(c.Journal(ctx, "real"))
+	by, amendment := history.SupersededBy(), history.Entries[len(history.Entries)-2]
+	for _, entry := range history.Entries {
+		if entry.Seal != nil && by[entry.Seq] != amendment.Seq {
+			t.Errorf("the %s entry of %s is superseded by %d", entry.Kind, entry.Step, by[entry.Seq])
+		}
+	}
+}
+
 func TestQuickAmendmentsOfARehearsalHideNoTurn(t *testing.T) {
 	for name, harmless := range map[string]service.AmendRequest{
 		"exempt": {Plan: edited(limitedPlan, "at: 80d|at: 81d")},
