@@ -157,7 +157,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	if r.DropIns {
 		row.cells.assume("drop-ins")
 	}
-	if r.Updates == host.Automatic && r.State == nil && reason != "" && row.given["updates"] == "" {
+	if r.Updates == host.Automatic && r.State == nil && reason+r.Untracked+row.given["updates"] != "" {
 		row.cells.assume("learned") // Its state could show that it fails today.
 	}
 	switch {
@@ -224,6 +224,7 @@ func (row *hostRow) widen(reason string) bool {
 	switch {
 	case row.given["updates"]+row.cells["updates"] == "" && strings.Contains(row.cells["assumed"], "updates"):
 		row.candidates = eitherWay // That assumption would not be shown once the field is written.
+		row.cells.assume("learned")
 	case !strings.EqualFold(updates, "opaque"):
 		row.candidates = []string{"{updates: " + updates + "}"}
 	case len(row.candidates) == 0:

@@ -141,6 +141,23 @@ func TestASignalledKeyIsNotTakenToBeInTheImage(t *testing.T) {
 	}
 }
 
+func TestASignalledKeyMayNotBeOnAReadOnlyDisk(t *testing.T) {
+	p := rolloverPlan(t)
+	log := []string{saveWithKeys(t, "log", "2027-02-01 a $OLDTAG,$NEWTAG\n")}
+	for setting, doubted := range map[[2]string]bool{
+		{"state", "kept"}: false, {"state", "read-only"}: true,
+		{"read_only_from", "2027-01-05"}: true, {"read_only_from", "2027-02-05"}: false,
+	} {
+		options := optionsFor(p)
+		options.Fields = map[string]string{setting[0]: setting[1]}
+		inventory, err := importer.ReadSignals(log, options)
+		row := acceptedRows(t, p, inventory, err)["a"]
+		if strings.Contains(row["candidates"], "state: lost") != doubted {
+			t.Errorf("with %v, got %v", setting, row)
+		}
+	}
+}
+
 func TestBadResolverFiles(t *testing.T) {
 	const unboundTop = "; autotrust trust anchor file\n;;id: . 1\n;;last_queried: 1798761600\n"
 	signals := importer.ReadSignals

@@ -8,7 +8,7 @@ import (
 )
 
 // Each case is a host that has both keys, but for one thing. The real programs' checkers gave the answers:
-// "new old" or "old" for the anchors that count, or else a part of the doubt.
+// "new old" or "old" for the anchors that count, nothing if it does not validate, or else a part of the doubt.
 func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 	const (
 		newKey  = "trust-anchor: '. DS $NEWDS'\n"
@@ -80,6 +80,9 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		{bind + "options { dnssec-validation yes; " + keys + "};", "inside options"},
 		{bind + "trust-anchors { . statik-ds $NEWDS; };", "does not understand"},
 		{bind + "trust-anchors { . static-ds $NEWDS ; };", "does not understand"}, // This one gets no quotes.
+		{options + "disable-ds-digests . { SHA-1; SHA-384; }; };", "new old"},
+		{options + "disable-ds-digests . { SHA-384; }; }; trust-anchors { . static-ds $NEWSHA384; };", "sets disable-ds"},
+		{options + "validate-except { \"@\"; }; };", ""},
 		{blackhole + "!192.0.2.1; 192.0.2/24; }; };", "new old"},
 		{blackhole + "192.0.2/24; !192.0.2.1; }; };", "sets blackhole"},
 		{blackhole + "{ !192.0.2.1; }; 192.0.2/24; }; };", "sets blackhole"},
@@ -103,6 +106,10 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		{lua + both + "\r", "new old"},
 		{lua + "\ufeff" + both, "byte order mark"},
 		{lua + ". DS $NEWTAG ED25519 1 " + strings.Repeat("ab", 20), "by name"},
+		{strings.Replace(lua, "ta')", "ta', 0) clearTA()", 1) + both, "clears the anchors"},
+		{"-- a/etc/recursor.conf --\ndnssec=off\n# was \\\ndnssec=validate", ""},
+		{"-- a/etc/recursor.conf --\ninclude-dir=d\n-- a/etc/d/B.conf --\ndnssec=off\n" +
+			"-- a/etc/d/a.conf --\ndnssec=validate", ""},
 		{knot + both, "new old"},
 		{knot + "\ufeff" + both, "byte order mark"},
 		{knot + both + "\r", "Windows"},
@@ -123,7 +130,7 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 			o.Fields = map[string]string{"upstream": importer.Sound}
 		})["a"]
 		note := row["# note"]
-		if note == "" && row["anchors"] != c[1] ||
+		if note == "" && row["anchors"] != c[1] || (c[1] == "") != (row["validation"] == "off" && note == "") ||
 			note != "" && (strings.HasSuffix(c[1], "old") || !strings.Contains(note, c[1])) {
 			t.Errorf("want %q, got %q and %q from\n%s", c[1], row["anchors"], note, c[0])
 		}

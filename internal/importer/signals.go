@@ -110,8 +110,21 @@ func (im *inventoryImport) signalCells(held []string, day signals.Day, given Cel
 	if pending := im.mayBePending(held, day.Time()); len(pending) > 0 {
 		candidates = append(candidates, having(slices.Concat(learned, pending)))
 	}
+	if len(learned) > 0 && mayBeReadOnly(given, day.Time()) {
+		candidates = append(candidates, "{"+automatic+", learned: "+recordList(learned)+", state: lost}")
+	}
 	cells["candidates"] = recordList(candidates)
 	return cells
+}
+
+// mayBeReadOnly reports whether the user says that a source could not write its state by some day.
+// A signal shows what is in memory, so such a source may have the later keys nowhere else.
+func mayBeReadOnly(given Cells, day time.Time) bool {
+	if from := given["read_only_from"]; from != "" {
+		date, err := input.ParseDate(from)
+		return err != nil || !date.After(day)
+	}
+	return strings.Contains(strings.ToLower(given["state"]), "read")
 }
 
 // mayBePending returns a record for each key whose hold-down may be running unseen, with the earliest start that

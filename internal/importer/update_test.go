@@ -61,7 +61,11 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 				return strings.Contains(next.Cells["assumed"], field) && next.Cells[field] == "" &&
 					!slices.Contains([]string{"", "none", "automatic"}, old.Cells[field])
 			}
-			if !answers("updates") && !answers("upstream") {
+			// So does a state that was read, which has a test of its own.
+			outranked := old.Cells["learned"] != "" && next.Cells["learned"] == "" &&
+				(old.Cells["software"] == next.Cells["software"] || old.Cells["software"] == "") &&
+				(strings.Contains(next.Cells["assumed"], "learned") || strings.Contains(next.Cells["assumed"], "updates"))
+			if !answers("updates") && !answers("upstream") && !outranked {
 				id := old.ID + ">" + next.ID
 				before.Rows = append(before.Rows, importer.Row{ID: id, Cells: old.Cells})
 				after.Rows = append(after.Rows, importer.Row{ID: id, Cells: next.Cells})
@@ -84,6 +88,40 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 	}
 	if len(want) < 1000 {
 		t.Errorf("only %d pairs were compared", len(want))
+	}
+}
+
+func TestACopyWithoutItsStateLeavesTheStateThatWasRead(t *testing.T) {
+	p := rolloverPlan(t)
+	timeline := must.Have(keyset.Build(p))
+	bind := func(pop *population.Population) *population.Roster {
+		return must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
+	}
+	stored := bind(must.Have(population.Parse("before.csv", []byte(
+		"id,software,updates,candidates,anchors,learned,observed_at\n"+
+			`a,bind,opaque,"[{updates: automatic}, {updates: manual}]",new old,old,2027-01-20`))))
+	want := judged(stored)["a"].Behaviours[0]
+	for _, c := range []struct{ options, anchors, updates string }{
+		{"", "$NEWDS", ""}, {"", "$NEWDS", "automatic"}, {"", "$OTHERDS", "automatic"}, {"", "$OTHERDS", ""},
+		{"forward only; forwarders { 192.0.2.1; };", "$NEWDS", ""},
+	} {
+		archive := "-- a/etc/named.conf --\noptions { dnssec-validation yes; " + c.options + " };\n" +
+			"trust-anchors { . initial-ds $OLDDS; . initial-ds " + c.anchors + "; };\n"
+		cells := importArchive(t, archive, func(o *importer.InventoryOptions) {
+			o.Observed = p.Start.AddDate(0, 0, 30)
+			if c.updates != "" {
+				o.Fields = map[string]string{"updates": c.updates}
+			}
+		})["a"]
+		update := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}
+		updated, changes, err := stored.Update(t.Context(), population.Source{Name: "after.csv", Data: update.CSV()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := judged(bind(updated))["a"].Behaviours[0]
+		if !reflect.DeepEqual(got.Learned, want.Learned) || slices.Contains(changes[0].Fields, "observed_at") {
+			t.Errorf("with %v it has learned %v after %v", c, got.Learned, changes)
+		}
 	}
 }
 

@@ -18,6 +18,10 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 		return r, 0, fault.BadInputf("%s is opaque, and its software alone does not say whether it still is",
 			input.Quote(r.id)).WithFix("give `updates` too: automatic for the program's own way, or opaque")
 	}
+	if was.hasStateThatOutranks(&given) {
+		given[fieldObservedAt], given[fieldAnchors] = "", ""
+		given[fieldAnchorForm] = ""
+	}
 	is := was.with(&given)
 	is.yieldDefaults(&given)
 	if is[fieldAssumed] != was[fieldAssumed] {
@@ -57,6 +61,17 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 // That is stored in the same way as one that was said to be opaque.
 func (v *fieldValues) mayBeUnanswered() bool {
 	return v[fieldUpdates] == opaqueValue && v[fieldSoftware] == "" && v[fieldCandidates] == ""
+}
+
+// hasStateThatOutranks reports whether an update shows only the image of a program whose state was read before.
+// That is no new look at what it trusts.
+func (v *fieldValues) hasStateThatOutranks(given *fieldValues) bool {
+	replaced := v[fieldSoftware] != "" && given[fieldSoftware] != "" && v[fieldSoftware] != given[fieldSoftware]
+	if v[fieldLearned] == "" || given[fieldLearned] != "" || given[fieldAssumed] == "" || replaced {
+		return false
+	}
+	assumed := assumedIn(given.encode())
+	return slices.Contains(assumed, fieldNames[fieldUpdates]) || slices.Contains(assumed, fieldNames[fieldLearned])
 }
 
 // with returns the values after some have been replaced.

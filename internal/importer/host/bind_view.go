@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/miekg/dns"
 )
 
 // bindView is what one view's settings leave to be decided together.
@@ -12,9 +15,9 @@ type bindView struct {
 	*reading
 	recurses, excepted bool
 	// last holds the settings of which the innermost counts.
-	last      map[string]setting
-	acls      map[string][]setting
-	rootZones []setting
+	last                       map[string]setting
+	acls                       map[string][]setting
+	rootZones, disabledDigests []setting
 }
 
 // readBINDView takes the settings from the outermost scope to the innermost, which wins.
@@ -38,6 +41,7 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	}
 	v.route()
 	v.validate(r.unusual && len(scopes[0]) == 0)
+	v.checkDigests()
 	r.passOverSHA1()
 	return v.recurses && !slices.Equal(names(v.last["allow-recursion"].block), []string{"none"})
 }
@@ -63,12 +67,7 @@ func (v *bindView) table() table {
 				v.disableAlgorithms(s, names(s.block))
 			}
 		},
-		"disable-ds-digests": func(s setting) { // Without SHA-256, every delegation from the root is insecure.
-			if s.is(".") && slices.ContainsFunc(names(s.block),
-				func(name string) bool { return slices.Contains([]string{"2", "sha-256", "sha256"}, name) }) {
-				v.unmodelled(s)
-			}
-		},
+		"disable-ds-digests": func(s setting) { v.disabledDigests = append(v.disabledDigests, s) },
 
 		"trust-anchors": anchors, "managed-keys": anchors, "trusted-keys": anchors,
 		"bindkeys-file": keep, "managed-keys-directory": ignore,
@@ -89,6 +88,23 @@ func (v *bindView) table() table {
 				v.rootZones = append(v.rootZones, s)
 			}
 		},
+	}
+}
+
+// checkDigests doubts a view that has switched off the digest of one of its anchors, or that of the root's delegations.
+func (v *bindView) checkDigests() {
+	needed := []string{"2", "sha256"}
+	for _, entry := range v.listed {
+		if kind := entry.Digest.Type; entry.PublicKey == "" {
+			needed = append(needed, strconv.Itoa(int(kind)), strings.ToLower(dns.HashToString[kind]))
+		}
+	}
+	needed = slices.Compact(slices.Sorted(slices.Values(needed)))
+	isNeeded := func(name string) bool { return slices.Contains(needed, strings.ReplaceAll(name, "-", "")) }
+	for _, s := range v.disabledDigests {
+		if s.is(".") && slices.ContainsFunc(names(s.block), isNeeded) {
+			v.unmodelled(s)
+		}
 	}
 }
 

@@ -228,7 +228,10 @@ func (p *powerDNSReading) newScript() *script {
 		}
 	}
 	add := forRoot(func(s setting) { p.trustRecord(s, ". DS "+s.arg(1)) })
-	forget := forRoot(func(setting) {
+	forget := forRoot(func(s setting) {
+		if p.anchorFile.name == "readTrustAnchorsFromFile" && !p.since(5, 2) {
+			p.doubtf("%s clears the anchors after it has read their file, which only some releases read again", s.file)
+		}
 		p.forgetAnchors()
 		p.removed = true
 	})

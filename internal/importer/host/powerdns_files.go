@@ -2,6 +2,7 @@ package host
 
 import (
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -10,9 +11,9 @@ func (p *powerDNSReading) gatherAssignments(main source) (merged []setting) {
 	if p.since(5, 2) {
 		p.doubtf("%s is in the older syntax, which its release reads only if it is told to", main.name)
 	}
-	all := p.parse(main, parseAssignments)
+	all := p.parse(main, parseJoined)
 	p.includeDirectory(setting{block: all}.child("include-dir"), "*.conf", func(file source) {
-		all = append(all, p.parse(file, parseAssignments)...)
+		all = append(all, p.parse(file, parseJoined)...)
 	})
 	places := map[string]int{}
 	for _, s := range all {
@@ -32,6 +33,23 @@ func (p *powerDNSReading) gatherAssignments(main source) (merged []setting) {
 		merged[i].args, merged[i].spelling = []string{strings.Join(s.args, ", ")}, nil
 	}
 	return merged
+}
+
+// parseJoined joins a line that ends in a backslash to the next before it looks for comments, as the Recursor does.
+func parseJoined(file source) ([]setting, error) {
+	var joined strings.Builder
+	lines := 0
+	for line := range strings.Lines(file.text) {
+		line, continued := strings.CutSuffix(strings.TrimRight(line, " \t\n"), `\`)
+		joined.WriteString(line)
+		lines++
+		if !continued {
+			joined.WriteString(strings.Repeat("\n", lines)) // Later lines keep their numbers.
+			lines = 0
+		}
+	}
+	file.text = joined.String()
+	return parseAssignments(file)
 }
 
 // onceInLua are the settings of YAML that cannot stand beside a Lua configuration.
@@ -60,8 +78,17 @@ func (p *powerDNSReading) gatherYAML(main source) []setting {
 	return all.block
 }
 
+// includeDirectory reads the files in the order of their names, whatever their letter case.
 func (p *powerDNSReading) includeDirectory(s setting, pattern string, read func(source)) {
-	if s.arg(0) != "" {
-		p.includeAll(s, path.Join(s.arg(0), pattern), filesOnly, read)
+	if s.arg(0) == "" {
+		return
+	}
+	var files []source
+	p.includeAll(s, path.Join(s.arg(0), pattern), filesOnly, func(file source) { files = append(files, file) })
+	slices.SortStableFunc(files, func(a, b source) int {
+		return strings.Compare(strings.ToLower(a.name), strings.ToLower(b.name))
+	})
+	for _, file := range files {
+		read(file)
 	}
 }

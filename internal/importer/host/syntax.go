@@ -208,6 +208,9 @@ func parseBraces(file source) ([]setting, error) {
 	// Each open statement is on the stack, above one for the whole file.
 	stack, between := []setting{{}}, true
 	for _, t := range tokens {
+		if t.text == "@" { // It is the origin, which in a configuration is the root.
+			t.text = "."
+		}
 		if t.isMark(";") || t.isMark("}") {
 			if between && t.isMark(";") || !between && t.isMark("}") && len(stack) > 2 {
 				return nil, fault.BadInputf("a semicolon is missing or stands alone").At("", t.line).
