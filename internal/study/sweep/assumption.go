@@ -68,7 +68,9 @@ func Edit(file []byte, s Setting) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := set(root, s.Name, to(s.Value)); err != nil {
+	e := newEditor()
+	e.making = s.Name
+	if err := e.set(root, s.Name, to(s.Value)); err != nil {
 		return nil, err
 	}
 	return dump(root)

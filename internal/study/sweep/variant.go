@@ -139,7 +139,7 @@ func (b *Base) variant(dates, fields []Setting, moveLater bool) (*Variant, error
 	v := &Variant{Settings: append(append([]Setting{}, dates...), fields...)}
 	ofPlan := slices.DeleteFunc(slices.Clone(fields), Setting.ofPopulation)
 	ofPopulation := slices.DeleteFunc(slices.Clone(fields), func(s Setting) bool { return !s.ofPopulation() })
-	err := v.editPlan(clone(b.plan), v.Settings[:len(dates)], ofPlan, moveLater)
+	err := v.editPlan(clone(b.plan), dates, ofPlan, moveLater)
 	if err == nil {
 		v.Population, err = b.population(ofPopulation, v.Plan)
 	}

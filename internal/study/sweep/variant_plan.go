@@ -1,7 +1,6 @@
 package sweep
 
 import (
-	"cmp"
 	"slices"
 
 	"go.yaml.in/yaml/v4"
@@ -11,10 +10,11 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-// editPlan makes the variant's plan, and rewrites the values of dates as the dates that they came to.
+// editPlan makes the variant's plan. A setting of a time that the dates move is rewritten as the date that it came to.
 func (v *Variant) editPlan(root *yaml.Node, dates, fields []Setting, moveLater bool) error {
+	e := newEditor()
 	for _, s := range fields {
-		if err := vary(root, s); err != nil {
+		if err := e.vary(root, s); err != nil {
 			return err
 		}
 	}
@@ -25,19 +25,28 @@ func (v *Variant) editPlan(root *yaml.Node, dates, fields []Setting, moveLater b
 	if err != nil {
 		return err
 	}
-	for i, node := range append(slices.Clone(field(root, "steps").Content), root) {
-		name, was := "end", v.Plan.End
-		if i < len(v.Plan.Steps) {
-			name, was = "at", v.Plan.Steps[i].At
+	steps := items(field(root, "steps"))
+	for _, s := range dates {
+		node := field(steps[v.Plan.StepIndex(s.Name)], "at")
+		if other := e.made[node]; other != "" {
+			return variedTwice(other, "the date of "+s.Name)
 		}
-		if times[i] != was {
-			err = cmp.Or(err, set(node, name, to(v.Plan.Date(times[i]))))
+		e.made[node] = s.Name
+	}
+	for i, at := range times {
+		node, was := field(root, "end"), v.Plan.End
+		if i < len(steps) {
+			node, was = field(steps[i], "at"), v.Plan.Steps[i].At
+		}
+		if at != was {
+			overwrite(node, v.Plan.Date(at))
+		}
+		named := slices.IndexFunc(v.Settings, func(s Setting) bool { return s.Name == e.made[node] })
+		if named >= 0 && (at != was || named < len(dates)) {
+			v.Settings[named].Value = v.Plan.Date(at)
 		}
 	}
-	for i, s := range dates {
-		dates[i].Value = v.Plan.Date(times[v.Plan.StepIndex(s.Name)])
-	}
-	return cmp.Or(err, v.readPlan(root))
+	return v.readPlan(root)
 }
 
 func (v *Variant) readPlan(root *yaml.Node) (err error) {

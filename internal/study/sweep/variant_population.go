@@ -1,7 +1,6 @@
 package sweep
 
 import (
-	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -18,10 +17,8 @@ func (b *Base) population(settings []Setting, p *plan.Plan) (*population.Populat
 		return known, nil
 	}
 	sources := slices.Clone(b.sources)
-	for _, s := range settings {
-		if err := editPopulation(sources, s); err != nil {
-			return nil, err
-		}
+	if err := editPopulation(sources, settings); err != nil {
+		return nil, err
 	}
 	resolvers, err := population.Combine(sources...)
 	if err != nil {
@@ -31,34 +28,58 @@ func (b *Base) population(settings []Setting, p *plan.Plan) (*population.Populat
 	return resolvers, resolvers.Check(p)
 }
 
-// editPopulation makes a setting in the first file of groups that has a place for it.
-func editPopulation(sources []population.Source, s Setting) error {
-	section, _, _ := strings.Cut(s.Name, ".")
-	var refusal error
+// editPopulation makes settings in the files of groups as if they were one, so that a position counts through all.
+func editPopulation(sources []population.Source, settings []Setting) error {
+	roots := make([]*yaml.Node, len(sources))
 	for i, source := range sources {
 		if !slices.Contains([]string{".yaml", ".yml", ".json"}, strings.ToLower(filepath.Ext(source.Name))) {
 			continue
 		}
-		root, err := loadSource(source)
+		var err error
+		roots[i], err = loadFile(source.Name)
 		if err != nil {
 			return err
 		}
-		if field(root, section) == nil {
-			continue
-		}
-		if err := vary(root, s); err != nil {
-			refusal = cmp.Or(refusal, err)
-			continue
-		}
-		sources[i].Data, err = dump(root)
-		return err
 	}
-	return cmp.Or(refusal, fmt.Errorf("no YAML file of the population has %s", section))
+	e := newEditor()
+	for _, s := range settings {
+		section, _, _ := strings.Cut(s.Name, ".")
+		all := joinSection(roots, section)
+		if len(all.Content) == 0 {
+			return fmt.Errorf("no YAML file of the population has %s", section)
+		}
+		joined := &yaml.Node{Kind: yaml.MappingNode, Content: []*yaml.Node{scalar(section), all}}
+		if err := e.vary(joined, s); err != nil {
+			return err
+		}
+	}
+	for i, root := range roots {
+		if e.setter(root) == "" {
+			continue
+		}
+		var err error
+		sources[i].Data, err = dump(root)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func loadSource(source population.Source) (*yaml.Node, error) {
-	if source.Data == nil {
-		return loadFile(source.Name)
+// joinSection returns a list or a map that shares its items with that section of each file.
+func joinSection(roots []*yaml.Node, section string) *yaml.Node {
+	all := &yaml.Node{Kind: yaml.SequenceNode}
+	if ownNames[section] != "" {
+		all.Kind = yaml.MappingNode
 	}
-	return load(source.Data)
+	for _, root := range roots {
+		switch part := field(root, section); {
+		case part == nil:
+		case all.Kind == yaml.MappingNode:
+			all.Content = append(all.Content, part.Content...)
+		default:
+			all.Content = append(all.Content, items(part)...)
+		}
+	}
+	return all
 }

@@ -143,7 +143,7 @@ func TestBadVariantsAreNamed(t *testing.T) {
 func varied(t *testing.T, file, name, value string) (string, error) {
 	t.Helper()
 	root := must.Have(load([]byte(file)))
-	err := vary(root, Setting{name, value})
+	err := newEditor().vary(root, Setting{name, value})
 	return strings.TrimSpace(string(must.Have(dump(root)))), err
 }
 
@@ -183,6 +183,67 @@ func TestEachChoiceHasAPathOfItsOwn(t *testing.T) {
 	for want := range list.Content {
 		if got, _, err := item(list, pathTo(list, want)); got != want || err != nil {
 			t.Errorf("the path %s of choice %d finds %d, with the error %v", pathTo(list, want), want, got, err)
+		}
+	}
+}
+
+func TestAxesThatReachOneValueAreRefused(t *testing.T) {
+	const state = "groups.b.state"
+	for _, c := range []struct{ dates, fields []string }{
+		{nil, []string{state + ".lost=50%", state + ".kept=100%"}},
+		{nil, []string{state + ".lost=10%", state + ".kept=10%", state + ".read-only=10%"}},
+		{nil, []string{state + ".lost=50%", state + ".2.share=10%"}},
+		{nil, []string{state + ".lost=50%", state + "=kept"}},
+		{nil, []string{"groups.a.example.installs.at=5d", "groups.1.installs.1.at=+1d"}},
+		{nil, []string{"zone.dnskey_ttl=1h", "zone.DNSKEY_TTL=2h"}},
+		{[]string{"switch=70d"}, []string{"steps.switch.at=20d"}},
+	} {
+		if _, err := variants(t, c.dates, c.fields, false); fault.KindOf(err) != fault.BadInput {
+			t.Errorf("%v and %v give the error %v", c.dates, c.fields, err)
+		}
+	}
+}
+
+func TestTwoSharesOfAMixBothHold(t *testing.T) {
+	const lost, readOnly, kept = "groups.b.state.lost=50%", "groups.b.state.read-only=10%", "groups.b.state.kept=40%"
+	for _, fields := range [][]string{{lost, readOnly}, {readOnly, lost}, {lost, kept, readOnly}} {
+		file := string(must.Have(must.Have(variants(t, nil, fields, false))[0].Population.Manifest.YAML()))
+		for _, share := range []string{"40%", "50%", "10%"} {
+			if !strings.Contains(file, share) {
+				t.Errorf("%v give no share of %s:\n%s", fields, share, file)
+			}
+		}
+	}
+}
+
+func TestATimeThatIsMovedAlongIsLabelledAsItCameOut(t *testing.T) {
+	v := must.Have(variants(t, []string{"switch=+10d"}, []string{"end=300d", "steps.publish.at=9d"}, true))[0]
+	want := "switch=2027-03-12 end=" + v.Plan.Date(310*input.Day) + " steps.publish.at=9d"
+	if got := describe(v.Settings); got != want || v.Plan.End != 310*input.Day {
+		t.Errorf("it ends on %s, and is labelled %s, want %s", v.Plan.Date(v.Plan.End), got, want)
+	}
+}
+
+func TestAPositionCountsThroughAllFiles(t *testing.T) {
+	const mend = "{owners: [a], from: 5d, tcp: true}"
+	var files []string
+	for _, text := range []string{
+		"groups: [{name: a, count: 5}]\nmends: [" + mend + ", " + mend + "]",
+		"groups: [{name: a.b, count: 5}]\nmends: [" + mend + ", " + mend + ", " + mend + "]",
+	} {
+		files = append(files, filepath.Join(t.TempDir(), "population.yaml"))
+		if err := os.WriteFile(files[len(files)-1], []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	base := must.Have(ReadBase("../../../examples/textbook/plan.yaml", files))
+	whole := base.populations[describe(nil)].Manifest
+	for _, s := range []Setting{{"mends.2.share", "50%"}, {"mends.3.share", "50%"}, {"mends.5.share", "50%"},
+		{"groups.a.b.count", "7"}} {
+		made, err := base.Variants(Grid{Fields: []Axis{{s.Name, []string{s.Value}}}}, 1)
+		asSensitivity := must.Have(whole.WithYAML(must.Have(Edit(must.Have(whole.YAML()), s))))
+		if err != nil || made[0].Population.Manifest.Hash() != asSensitivity.Hash() {
+			t.Errorf("%s edits something else, or gives the error %v", s.Name, err)
 		}
 	}
 }
