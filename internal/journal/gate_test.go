@@ -222,3 +222,26 @@ func TestAStepThatKeepsOnlyItsIDHidesNoTurn(t *testing.T) {
 		t.Errorf("the renamed step needs a reason because %q", why)
 	}
 }
+
+func TestANoGoIsRememberedWhileTheReportOfItsStepIsAwaited(t *testing.T) {
+	r := newRollover(journal.CommandFormat, "switch,revoke!@1")
+	amend := func(day int64, population string, exempt bool) {
+		o := outline(journal.Inputs{Plan: fmt.Sprint("switch,revoke!@", day), Population: population})
+		o.Phases[2].From = time.Unix(day, 0)
+		must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: o, After: r.run().Position(), Exempt: exempt}}))
+	}
+	seals := computed(r.run())
+	seals[1].Report.Decision = report.NoGo
+	must.Have(r.apply(offer("real", r.run().Epoch, seals)))
+	step := journal.Step{ID: "switch", After: r.run().Position(), PerformedAt: time.Unix(1, 0)}
+	must.Have(r.apply(journal.Command{Step: &step}))
+
+	amend(2, "first", true)
+	r.sealAll(report.Go)
+	amend(2, "mended", false)
+	r.sealAll(report.Go)
+	amend(1, "mended", true)
+	if r.sealAll(report.Go).NeedsReason() == "" {
+		t.Error("the first dates have become a go without a turn")
+	}
+}

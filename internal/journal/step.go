@@ -30,6 +30,9 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 			return err
 		}
 	}
+	if c.Format > 3 && b.Actual {
+		b.LastDecided = b.lastDecided() // The step drops its phase's forecast.
+	}
 	if !b.saveStep(c.At,
 		Entry{Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason}) {
 		return fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
