@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/spool"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
@@ -53,23 +54,28 @@ The copy is verified before it is written. "rollcall restore" starts a new clust
 }
 
 func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error {
-	var backup bytes.Buffer
+	backup := spool.InBudget()
+	defer backup.Reset()
 	err := a.withAnyJournal(cmd, func(ctx context.Context, svc service.Service) error {
 		backup.Reset()
-		err := svc.Backup(ctx, &backup)
+		err := svc.Backup(ctx, backup)
 		if err != nil && fault.From(err).Fix == replica.IncompleteFix { // Reading what is there names the runs.
-			return svc.Backup(replica.AllowIncomplete(ctx), &backup)
+			return svc.Backup(replica.AllowIncomplete(ctx), backup)
 		}
 		return err
 	})
 	if err != nil {
-		return err
+		return cmp.Or(backup.Err(), err)
 	}
-	found, err := a.readBackup(bytes.NewReader(backup.Bytes()), incomplete)
+	found, err := a.readBackup(backup.Reader(), incomplete)
 	if err != nil {
 		return err
 	}
-	if err := a.writePrivate(path, backup.Bytes()); err != nil {
+	err = a.output.File(path, 0o600, func(w io.Writer) error {
+		_, err := io.Copy(w, backup.Reader())
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return a.printBackup(path, found)

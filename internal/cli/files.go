@@ -92,18 +92,11 @@ func (a *app) writeFile(path string, write func(io.Writer) error) error {
 }
 
 // writeBytes is writeFile for contents that are already whole.
-func (a *app) writeBytes(path string, data []byte) error { return a.writeFile(path, contents(data)) }
-
-// writePrivate is writeBytes for a file that only its owner may read.
-func (a *app) writePrivate(path string, data []byte) error {
-	return a.output.File(path, 0o600, contents(data))
-}
-
-func contents(data []byte) func(io.Writer) error {
-	return func(w io.Writer) error {
+func (a *app) writeBytes(path string, data []byte) error {
+	return a.writeFile(path, func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
-	}
+	})
 }
 
 func exists(path string) bool {

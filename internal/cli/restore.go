@@ -1,13 +1,13 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/spool"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
@@ -30,16 +30,17 @@ first start, run this on each of them with the --cluster and --data of "rollcall
   rollcall restore journal.backup --cluster replica-1/cluster.json --data /var/lib/rollcall/journal`,
 		Args: arguments("BACKUP"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var backup bytes.Buffer // A pipe can be read only once.
-			_, err := a.readBackupFile(args[0], &backup, incomplete)
+			backup := spool.InBudget() // A pipe can be read only once.
+			defer backup.Reset()
+			_, err := a.readBackupFile(args[0], backup, incomplete)
 			if err != nil {
-				return err
+				return cmp.Or(backup.Err(), err)
 			}
 			var cluster string
 			if cmd.Flags().Changed("cluster") {
-				cluster, err = a.restoreReplica(cmd.Context(), backup.Bytes())
+				cluster, err = a.restoreReplica(cmd.Context(), backup)
 			} else {
-				cluster, err = a.restoreFolder(cmd.Context(), backup.Bytes(), replicas)
+				cluster, err = a.restoreFolder(cmd.Context(), backup, replicas)
 			}
 			if err != nil {
 				return err
@@ -56,15 +57,15 @@ first start, run this on each of them with the --cluster and --data of "rollcall
 	return cmd
 }
 
-func (a *app) restoreReplica(ctx context.Context, backup []byte) (cluster string, err error) {
+func (a *app) restoreReplica(ctx context.Context, backup *spool.Spool) (cluster string, err error) {
 	member, err := a.nodeMember(pki.Replica)
 	if err != nil {
 		return "", err
 	}
-	return member.Identity.Cluster(), node.Restore(ctx, member, a.data, bytes.NewReader(backup))
+	return member.Identity.Cluster(), node.Restore(ctx, member, a.data, backup.Reader())
 }
 
-func (a *app) restoreFolder(ctx context.Context, backup []byte, replicas int) (cluster string, err error) {
+func (a *app) restoreFolder(ctx context.Context, backup *spool.Spool, replicas int) (cluster string, err error) {
 	if err := config.CheckSize(replicas, 1); err != nil {
 		return "", err
 	}
@@ -75,7 +76,7 @@ func (a *app) restoreFolder(ctx context.Context, backup []byte, replicas int) (c
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
-			if err := node.Restore(ctx, member, draft.Data(member.Identity.Name), bytes.NewReader(backup)); err != nil {
+			if err := node.Restore(ctx, member, draft.Data(member.Identity.Name), backup.Reader()); err != nil {
 				return err
 			}
 		}

@@ -18,6 +18,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/spool"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -86,7 +87,7 @@ func Restore(backup io.Reader, dir string, id Identity) error {
 	return err
 }
 
-// ReadBackup checks a backup and brings a state machine to the state in it, without a cluster or a disk.
+// ReadBackup checks a backup and brings a state machine to the state in it, without a cluster.
 // It returns a function that reads the backup's blobs.
 func ReadBackup(backup io.Reader, machine StateMachine) (blob func([32]byte) ([]byte, error), err error) {
 	// A machine panics at a command that it cannot follow, such as a newer release's, so that its replica halts.
@@ -96,11 +97,11 @@ func ReadBackup(backup io.Reader, machine StateMachine) (blob func([32]byte) ([]
 		}
 	}()
 	id := Identity{Cluster: "offline reader", Name: "reader", Members: []string{"reader"}}
-	memory := disk.NewMemory()
-	if err := unpack(backup, memory, id); err != nil {
+	records := disk.NewSpooled(spool.InBudget())
+	if err := unpack(backup, records, id); err != nil {
 		return nil, err
 	}
-	core, err := NewCore(CoreConfig{Identity: id, Disk: memory, Machine: machine, Random: rand.New(rand.NewPCG(0, 0))})
+	core, err := NewCore(CoreConfig{Identity: id, Disk: records, Machine: machine, Random: rand.New(rand.NewPCG(0, 0))})
 	if errors.Is(err, disk.ErrDamaged) {
 		return nil, badBackup(err)
 	}

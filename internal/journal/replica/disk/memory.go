@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// Memory is a Disk for simulations and for reading backups.
+// Memory is a Disk for simulations.
 type Memory struct {
 	mu       sync.Mutex
 	records  map[string][]byte

@@ -1,0 +1,83 @@
+// Package spool holds bytes that may be too many for the memory budget.
+package spool
+
+import (
+	"bytes"
+	"io"
+	"os"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
+)
+
+// A Spool keeps what is written to it in memory up to a limit, and from then on in a temporary file without a name.
+// So it needs no disk while it is small, and leaves nothing behind if its process is killed.
+type Spool struct {
+	limit, size int64
+	held        []byte
+	file        *os.File
+	err         error
+}
+
+// New returns an empty spool that keeps so many bytes in memory.
+func New(limit int64) *Spool { return &Spool{limit: limit} }
+
+// InBudget returns an empty spool that takes only a small part of the memory budget.
+func InBudget() *Spool { return New(memory.Budget() / 16) }
+
+// Write appends. After an error, it takes nothing more.
+func (s *Spool) Write(data []byte) (int, error) {
+	if s.err != nil {
+		return 0, s.err
+	}
+	if s.file == nil && s.size+int64(len(data)) <= s.limit {
+		s.held = append(s.held, data...)
+	} else if err := s.spill(data); err != nil {
+		s.err = fault.Unavailablef("there is no room for a temporary file: %w", err).
+			WithFix("set TMPDIR to a folder with room, or raise GOMEMLIMIT")
+		return 0, s.err
+	}
+	s.size += int64(len(data))
+	return len(data), nil
+}
+
+func (s *Spool) spill(data []byte) error {
+	if s.file == nil {
+		file, err := os.CreateTemp("", "rollcall-spool-")
+		if err != nil {
+			return err
+		}
+		s.file = file
+		if err := os.Remove(file.Name()); err != nil {
+			return err
+		}
+		if _, err := file.Write(s.held); err != nil {
+			return err
+		}
+		s.held = nil
+	}
+	_, err := s.file.Write(data)
+	return err
+}
+
+// Err returns the error of a write that has failed.
+func (s *Spool) Err() error { return s.err }
+
+// Size returns how many bytes it has.
+func (s *Spool) Size() int64 { return s.size }
+
+// Reader reads what has been written so far.
+func (s *Spool) Reader() *io.SectionReader {
+	if s.file != nil {
+		return io.NewSectionReader(s.file, 0, s.size)
+	}
+	return io.NewSectionReader(bytes.NewReader(s.held), 0, s.size)
+}
+
+// Reset empties it, and gives its room back.
+func (s *Spool) Reset() {
+	if s.file != nil {
+		_ = s.file.Close() // Nobody will read it.
+	}
+	*s = Spool{limit: s.limit}
+}

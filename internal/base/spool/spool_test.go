@@ -1,0 +1,41 @@
+package spool_test
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/spool"
+)
+
+func TestItReadsTheSameOnEitherSideOfItsLimit(t *testing.T) {
+	dir := t.TempDir()
+	t.Setenv("TMPDIR", dir)
+	s := spool.New(5)
+	for range 2 {
+		var want string
+		for _, part := range []string{"abc", "de", "f", "ghijklm"} {
+			must.Have(io.WriteString(s, part))
+			want += part
+			if got := string(must.Have(io.ReadAll(s.Reader()))); got != want {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		}
+		if left := must.Have(os.ReadDir(dir)); len(left) > 0 {
+			t.Errorf("a killed process would leave %v", left)
+		}
+		s.Reset()
+	}
+}
+
+func TestItNeedsAFolderOnlyPastItsLimit(t *testing.T) {
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	s := spool.New(3)
+	must.Have(io.WriteString(s, "abc"))
+	if _, err := io.WriteString(s, "d"); fault.KindOf(err) != fault.Unavailable || s.Err() == nil {
+		t.Errorf("got %v", err)
+	}
+}
