@@ -24,7 +24,9 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		knot = "-- a/etc/kresd.conf --\ntrust_anchors.add_file('/etc/ta', true)\n-- a/etc/ta --\n"
 		lua  = "-- a/etc/recursor.conf --\nlua-config-file=/etc/a.lua\n-- a/etc/a.lua --\n" +
 			"readTrustAnchorsFromFile('/etc/ta')\n-- a/etc/ta --\n"
-		static    = unbound + "trust-anchor-file: ta\n-- a/etc/ta --\n"
+		static = unbound + "trust-anchor-file: ta\n-- a/etc/ta --\n"
+		state  = "-- a/unbound.conf --\nserver: auto-trust-anchor-file: ta\n-- a/ta --\n;;id: . 1\n" +
+			";;last_queried: 1798761600\n;;last_success: 1798761600\n. DNSKEY $OLD ;;state=2 ;;lastchange=1700000000\n"
 		both      = ". DS $NEWDS\n. DS $OLDDS"
 		blackhole = options + "forward only; forwarders { 192.0.2.1; }; blackhole { "
 	)
@@ -110,6 +112,13 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		{"-- a/etc/recursor.conf --\ndnssec=off\n# was \\\ndnssec=validate", ""},
 		{"-- a/etc/recursor.conf --\ninclude-dir=d\n-- a/etc/d/B.conf --\ndnssec=off\n" +
 			"-- a/etc/d/a.conf --\ndnssec=validate", ""},
+		{state + ". DNSKEY $NEW ;;state=2 ;;lastchange=1798700000\n. DS $NEWDS", "old"},
+		{state + ". DS $NEWDS", "by hand"},
+		{state + ". DNSKEY $NEW ;;state=1 ;;lastchange=1798000000\n. DS $NEWDS", "by hand"},
+		{state + ";;REVOKED", "marked as revoked"},
+		{knot + ". DNSKEY $OLD ; Valid: ;\n. DNSKEY $NEW ; AddPend:1799000000 ;", "old"},
+		{knot + ". DNSKEY $OLD\n. DNSKEY $NEW ; Revoked: ;", "old"},
+		{knot + ". DNSKEY $OLD ; Valid: ;\n. DNSKEY $NEW", "new old"},
 		{knot + both, "new old"},
 		{knot + "\ufeff" + both, "byte order mark"},
 		{knot + both + "\r", "Windows"},

@@ -125,6 +125,19 @@ func TestACopyWithoutItsStateLeavesTheStateThatWasRead(t *testing.T) {
 	}
 }
 
+func TestTheImportersRowUpdatesAHostThatWasNotIdentified(t *testing.T) {
+	p := rolloverPlan(t)
+	pop := must.Have(population.Parse("before.csv", []byte("id,updates\na,opaque\n")))
+	stored := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, must.Have(keyset.Build(p)), 1))
+	cells := importArchive(t, "-- a/named.conf --\noptions { dnssec-validation yes; };\n"+
+		"trust-anchors { . initial-ds $OLDDS; . initial-ds $NEWDS; };\n", func(*importer.InventoryOptions) {})["a"]
+	update := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}
+	_, changes, err := stored.Update(t.Context(), population.Source{Name: "after.csv", Data: update.CSV()})
+	if err != nil || !slices.Contains(changes[0].Fields, "software") || slices.Contains(changes[0].Fields, "updates") {
+		t.Errorf("got %v, %v", changes, err)
+	}
+}
+
 // judged returns what the model goes by for each resolver, from its last observation on.
 func judged(roster *population.Roster) map[string]population.Resolver {
 	all := map[string]population.Resolver{}

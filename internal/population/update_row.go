@@ -14,7 +14,8 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 	if update.unanswered {
 		given[fieldUpdates] = "" // The stored row has the answer.
 	}
-	if was.mayBeUnanswered() && given[fieldSoftware] != "" && given[fieldUpdates] == "" {
+	if was.mayBeUnanswered() && given[fieldSoftware] != "" && given[fieldUpdates] == "" &&
+		!given.assumes(fieldUpdates) {
 		return r, 0, fault.BadInputf("%s is opaque, and its software alone does not say whether it still is",
 			input.Quote(r.id)).WithFix("give `updates` too: automatic for the program's own way, or opaque")
 	}
@@ -67,11 +68,12 @@ func (v *fieldValues) mayBeUnanswered() bool {
 // That is no new look at what it trusts.
 func (v *fieldValues) hasStateThatOutranks(given *fieldValues) bool {
 	replaced := v[fieldSoftware] != "" && given[fieldSoftware] != "" && v[fieldSoftware] != given[fieldSoftware]
-	if v[fieldLearned] == "" || given[fieldLearned] != "" || given[fieldAssumed] == "" || replaced {
-		return false
-	}
-	assumed := assumedIn(given.encode())
-	return slices.Contains(assumed, fieldNames[fieldUpdates]) || slices.Contains(assumed, fieldNames[fieldLearned])
+	return v[fieldLearned] != "" && given[fieldLearned] == "" && !replaced &&
+		(given.assumes(fieldUpdates) || given.assumes(fieldLearned))
+}
+
+func (v *fieldValues) assumes(field int) bool {
+	return v[fieldAssumed] != "" && slices.Contains(assumedIn(v.encode()), fieldNames[field])
 }
 
 // with returns the values after some have been replaced.

@@ -12,7 +12,7 @@ Found by: a tester (the importer's fixes).
 
 | Source | Accepted by the checker | Of those, newly doubted | Refused | Of those, doubted before and now |
 |---|---|---|---|---|
-| BIND 9.20.9 | 480 | 0 | 356 | 134, 226 |
+| BIND 9.20.9 | 480 | 0 | 356 | 134, 228 |
 | Unbound 1.22 | 452 | 0 | 104 | 66, 66 |
 | Knot 6.0.15 and 6.4.2 | 20 | 0 | 2 | 1, 1 |
 
@@ -20,4 +20,4 @@ Found by: a tester (the importer's fixes).
 
 **Not covered.** What BIND refuses and the importer passes is mostly the inside of `update-policy` and `dnssec-policy`, and ranges of single values. For Unbound it is files and modules that the machine lacks, and orders of modules that only the checker refuses, with which the daemon runs. Also left: dnsmasq's `port-limit` against its range of ports, and views of BIND 9.18 that share a cache but not its size. A rule that holds only for some releases needs the host's version.
 
-**Cost.** Such hosts are `unknown`. So are a few that only `unbound-checkconf` refuses, such as one with a repeated `interface`, because some services run it first. A setting of Knot that is newer than 6.4.2 is doubted. One of the project's own fixtures would not have started, and was corrected.
+**Cost.** An Unbound with 55,000 blocked names takes 0.9 s to import instead of 0.4 s, measured once on a busy machine. Hosts with such settings are `unknown`. So are a few that only `unbound-checkconf` refuses, such as one with a repeated `interface`, because some services run it first. A setting of Knot that is newer than 6.4.2 is doubted. One of the project's own fixtures would not have started, and was corrected.

@@ -190,13 +190,30 @@ func (k *knotReading) addFile(s setting, readOnly bool) {
 		}
 		k.forgetAnchors()
 		if readOnly {
-			k.trust(keys, staticUpdates(s.arg(0)))
+			k.trust(k.trustedOf(keys, file), staticUpdates(s.arg(0)))
 		} else {
 			k.track(file)
 		}
 		k.passOverSHA1()
 	})
 	k.keepAnchorDoubts()
+}
+
+// trustedOf returns those of a read-only file's keys that count. Knot heeds their marks there too.
+func (k *knotReading) trustedOf(keys []dnskey.Key, file source) []dnskey.Key {
+	if !knotState.matches(file.text) {
+		return keys
+	}
+	var trusted []dnskey.Key
+	for _, key := range readKnotState(k.reading, file)[0].Keys {
+		if !key.Pending {
+			trusted = append(trusted, key.Key)
+		}
+	}
+	if len(trusted) == 0 {
+		k.doubtf("%s marks none of its keys as trusted", file.name)
+	}
+	return trusted
 }
 
 // keepAnchorDoubts is needed because Knot stops at anchors that it cannot use, whatever replaces them later.

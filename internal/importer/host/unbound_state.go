@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -48,7 +49,8 @@ func readUnboundState(r *reading, file source) []*State {
 	if zone := strings.Fields(firstLine(id, ";")); len(zone) > 0 && zone[0] != "." {
 		return nil
 	}
-	blank := !strings.Contains(file.text, ";;REVOKED")
+	revoked, probed := strings.Contains(file.text, ";;REVOKED"), strings.Contains(file.text, ";;state=")
+	blank, added := true, &State{}
 	for i, line := range strings.Split(file.text, "\n") {
 		line = strings.TrimSpace(line)
 		if line == "" || line[0] == ';' || strings.Contains(line, "RRSIG") && !strings.Contains(line, ";;") {
@@ -60,11 +62,21 @@ func readUnboundState(r *reading, file source) []*State {
 			// Taking a cut-off line for a trusted key would hide a hold-down.
 			r.check(fault.BadInputf("the key's state or timer is missing").
 				WithFix("copy the file again, with whole lines"), file.name, i+1)
+		case code < 0 && probed:
+			r.hold(added, line, file.name, i+1, since, false)
 		case code < 0, code == addPending, code == valid, code == missing:
 			r.hold(state, line, file.name, i+1, since, code == addPending)
 		}
 	}
-	if blank {
+	for _, key := range added.Keys {
+		if !slices.ContainsFunc(state.Keys, func(held HeldKey) bool { return !held.Pending && held.Same(key.Key) }) {
+			note(&r.anchorDoubts, "%s has a DS that was added to its state by hand, which Unbound may drop", file.name)
+		}
+	}
+	if revoked && !blank {
+		note(&r.anchorDoubts, "%s is marked as revoked, so Unbound may not use the keys in it", file.name)
+	}
+	if blank && !revoked {
 		note(&r.anchorDoubts, "%s has lost its keys", file.name)
 		return nil
 	}
