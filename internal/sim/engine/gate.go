@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"halvard.example/rollcall/internal/sim/judge"
+	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -12,7 +13,7 @@ import (
 // one is short, they rest on the shares, which are an approximation. That holds for every later phase too, since
 // those who were dropped come back at other times ever after. There a go stands only if it is one when every query is
 // played, with the most that anybody unknown could send. A no-go that is too dear to play must be a clear
-// one, or show in as much of a play as can be afforded. Playing never changes a record.
+// one, or show in as much of a play as can be afforded. These plays never change a record.
 
 // gate settles the decisions of the phases from firstPhase on, and marks those that are not confirmed.
 func (r *Rehearsal) gate(
@@ -68,7 +69,7 @@ func (r *Rehearsal) costUpTo(first int, second int64) (cost int64) {
 		}
 		length := max(phase.To-phase.From, 1)
 		for _, site := range r.solved.Loads[i] {
-			whole := costOf(&site.UDP, length)
+			whole := reference.CostOf(&site.UDP, length)
 			cost += whole - whole/length*max(phase.To-second, 0)
 		}
 	}

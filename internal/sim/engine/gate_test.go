@@ -141,9 +141,13 @@ func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
 }
 
 // Those who meet by chance at a small site drift apart, where the shares have them meet for ever.
+// Their pause is just too short to be exact, so the shares are not measured.
+const meetingByChance = `
+  - {name: box, count: 3000, users: 100000, software: box, updates: manual, anchors: [K1], max_ttl: 30m}
+profiles: {box: {base: rfc5011, retry_when_failing: 59s}}`
+
 func TestANoGoThatPlayingDoesNotShowIsUndecided(t *testing.T) {
-	s := storm{sites: withCapacity(2), limits: "users_failing: 3%", groups: `
-  - {name: box, count: 3000, users: 100000, software: rfc5011, updates: manual, anchors: [K1], max_ttl: 30m}`}
+	s := storm{sites: withCapacity(2), limits: "users_failing: 0.05%", groups: meetingByChance}
 	large := s.job()
 	large.NeverPlay()
 	unplayed, played := run(t, large)[1], run(t, s.job())[1]
@@ -216,9 +220,8 @@ func TestAnUnplayedStormMustFarOutlastTheLimits(t *testing.T) {
 }
 
 func TestFiguresThatPlayingContradictsSaySo(t *testing.T) {
-	for limit, want := range map[string]report.Decision{"10%": report.Go, "0.1%": report.NoGo} {
-		s := storm{sites: withCapacity(2), limits: "users_failing: " + limit, groups: `
-  - {name: box, count: 3000, users: 100000, software: rfc5011, updates: manual, anchors: [K1], max_ttl: 30m}`}
+	for limit, want := range map[string]report.Decision{"10%": report.Go, "0.01%": report.NoGo} {
+		s := storm{sites: withCapacity(2), limits: "users_failing: " + limit, groups: meetingByChance}
 		p := run(t, s.job())[1]
 		if p.Decision != want || !strings.Contains(p.Caveat(), "where its records have") ||
 			(p.Unconfirmed == nil) != (want == report.Go) {

@@ -21,8 +21,6 @@ const (
 	// playBudget is the most that one lottery may cost, in the units of reference.Play.Budget: a minute or two.
 	// A no-go is the safe side, so it is played only if it is expected to cost at most noGoBudget.
 	playBudget, noGoBudget = 100_000_000, 20_000_000
-	// perResolver is what it costs to hold one. That bounds the memory.
-	perResolver = 40
 	// mostAtOnce is how many resolvers the lotteries that are held side by side may have in all, and together is
 	// the most such lotteries.
 	mostAtOnce, together = 100_000, 3
@@ -34,13 +32,7 @@ const (
 func (j *Job) NeverPlay() { j.unplayed = true }
 
 // holdingCost is what a lottery costs before its first second.
-func (j *Job) holdingCost() int64 { return perResolver * int64(j.roster.Len()) }
-
-// costOf estimates what it costs to play a lane for some seconds. Each query is a flood's, or a try with its event.
-func costOf(load *report.Load, seconds int64) int64 {
-	floods := min(load.Sustained*seconds, load.Offered)
-	return floods/reference.PerFlood + 2*(load.Offered-floods)
-}
+func (j *Job) holdingCost() int64 { return reference.PerResolver * int64(j.roster.Len()) }
 
 // A lottery is what one play showed, as far as its budget went. Its lists are indexed by phase.
 type lottery struct {
@@ -251,11 +243,14 @@ func (p *player) hold(
 
 // NewBringer returns what fast-forwards the resolvers of one play, at a root that drops nothing.
 func (j *Job) NewBringer(ctx context.Context) func(until int64) reference.Bringer {
+	return j.bringerAgainst(ctx, overload.Alone(j.root.Timeline))
+}
+
+func (j *Job) bringerAgainst(ctx context.Context, shares *overload.Shares) func(until int64) reference.Bringer {
 	var scene *fastforward.Scene
 	var once sync.Once
 	return func(until int64) reference.Bringer {
 		once.Do(func() {
-			shares := overload.Alone(j.root.Timeline)
 			scene = &fastforward.Scene{Root: j.root, Shares: shares, Until: until, Cache: j.roster.Cache}
 		})
 		p := &fastforward.Player{Scene: scene, Interrupted: ctx.Err}

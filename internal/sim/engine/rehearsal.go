@@ -40,8 +40,8 @@ func (r *Rehearsal) Next() (*Task, bool) {
 	return nil, false
 }
 
-// Accept takes the merged result of the task that Next returned, and uses it up. While it solves a census or plays
-// every query, it tells progress, which may be nil, what share of that it has done, one call at a time.
+// Accept takes the merged result of the task that Next returned, and uses it up. While it solves a census, measures
+// shares or plays every query, it tells progress, which may be nil, what share of that it has done, one call at a time.
 func (r *Rehearsal) Accept(ctx context.Context, result *Result, progress func(share float64)) error {
 	if whole := (Range{To: r.job.Shards()}); whole.To > 0 && !slices.Equal(result.covered, []Range{whole}) {
 		return fmt.Errorf("the result covers positions %v, not %v", result.covered, whole)
@@ -59,6 +59,10 @@ func (r *Rehearsal) Accept(ctx context.Context, result *Result, progress func(sh
 
 func (r *Rehearsal) solve(ctx context.Context, census *overload.Count, progress func(share float64)) error {
 	found, err := overload.Solve(ctx, r.job.calendar, census, progress)
+	if err != nil {
+		return err
+	}
+	found.Shares, err = r.job.measure(ctx, found, progress)
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (s *solver) count() (followed int, _ error) {
 func SolveWhole(ctx context.Context, calendar *Calendar, census *Count) (Solution, error) {
 	s := newSolver(newSolverInput(calendar, census.sorted(), false), true)
 	err := s.playDays(ctx, calendar.End, nil)
-	return Solution{s.shares(), s.gauge.finish()}, err
+	return Solution{Shares: s.shares(), Loads: s.gauge.finish()}, err
 }
 
 // SolveAndDisagree is the same with legs from the third day on. It checks that they have lost and gained nobody, and
@@ -57,7 +57,7 @@ func SolveAndDisagree(ctx context.Context, calendar *Calendar, census *Count) (_
 		next.warmedUp[0].unanswered = math.Inf(-1)
 	}
 	err = errors.Join(early, err, s.joinLegs(ctx, later, played))
-	return Solution{s.shares(), s.gauge.finish()}, len(later), err
+	return Solution{Shares: s.shares(), Loads: s.gauge.finish()}, len(later), err
 }
 
 // everybody counts those who are in any place but the pool.

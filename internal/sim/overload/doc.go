@@ -13,6 +13,8 @@
 // So a rehearsal has two passes however many storms it holds, the second step costs the
 // same for any number of resolvers, and any one of them can be replayed alone.
 //
+// Where exact timers meet lasting overload, a play may measure the shares in the solver's place (measured.go).
+//
 // The shares are an approximation, on which no go may rest. So Solve also bounds what each site needs to drop
 // nothing (needed.go). Where a site has less, package engine has every query played.
 //

@@ -81,7 +81,7 @@ func (s *Shares) findRisks(r Route) (risks Risks) {
 		for ; i+2 < len(s.from) && same(i+1); i++ {
 			risk.To = int64(s.from[i+2])
 		}
-		if risk.To-risk.From > sharpSeconds && row.drawsLots(&r) {
+		if risk.To-risk.From > sharpSeconds && row.drawsLots(&r) && !s.Measured(risk.From) {
 			missed, busy := row.round(&r)
 			risk.Missed, risk.busy = Share(times(missed, float64(All))), float32(busy)
 			if risk.Missed == 0 {

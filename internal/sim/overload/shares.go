@@ -16,6 +16,8 @@ import (
 // Shares says what share of its queries each site answers in each second. It is safe for concurrent use.
 type Shares struct {
 	timeline *keyset.Timeline
+	// measured is the time for which a play gave them, and not the solver.
+	measured keyset.Span
 	// from holds the start of each row, and then the end of the last. places holds where each is in services.
 	from, places []int32
 	services     []service
@@ -145,13 +147,18 @@ func (s *Shares) fill(i int, row *Row) {
 //	format | rows | for each row: seconds | changes | for each change: site | UDP share | TCP share | bytes
 //
 // The first row lists every site. Format 1 held the cut-offs of model 1, which only that model can replay.
-const sharesFormat = 2
+// Format 3 is for measured shares, which keep all their bits.
+const sharesFormat, measuredFormat = 2, 3
 
 // Encode returns the stored form of a phase's shares.
 func (s *Shares) Encode(phase keyset.Span) []byte {
 	first, _ := slices.BinarySearch(s.from, int32(phase.From))
 	end, _ := slices.BinarySearch(s.from, int32(phase.To))
-	data := binary.AppendUvarint([]byte{sharesFormat}, uint64(end-first))
+	format, pack := byte(sharesFormat), packed
+	if phase.From < phase.To && s.Measured(phase.From) {
+		format, pack = measuredFormat, func(share Share) uint64 { return uint64(All - share) }
+	}
+	data := binary.AppendUvarint([]byte{format}, uint64(end-first))
 	var changes []byte
 	for i := first; i < end; i++ {
 		count := 0
@@ -159,8 +166,8 @@ func (s *Shares) Encode(phase keyset.Span) []byte {
 		for site, now := range s.row(i) {
 			if i == first || now != s.row(i - 1)[site] {
 				count++
-				changes = appendUints(changes, uint64(site), packed(now.shares[keyset.UDP]),
-					packed(now.shares[keyset.TCP]), uint64(now.bytes))
+				changes = appendUints(changes, uint64(site), pack(now.shares[keyset.UDP]),
+					pack(now.shares[keyset.TCP]), uint64(now.bytes))
 			}
 		}
 		data = append(appendUints(data, uint64(s.from[i+1]-s.from[i]), uint64(count)), changes...)
@@ -187,14 +194,21 @@ func Decode(t *keyset.Timeline, phases ...[]byte) (*Shares, error) {
 	at := int64(0)
 	for i, data := range phases {
 		in := varint.Reader[[]byte]{Rest: data}
-		if in.Byte() != sharesFormat {
+		unpack := unpacked
+		switch format := in.Byte(); {
+		case format == measuredFormat && (s.measured.To == 0 || s.measured.To == at):
+			if s.measured.To == 0 {
+				s.measured.From = at
+			}
+			s.measured.To, unpack = t.Phases[i].To, func(n uint64) Share { return All - Share(n) }
+		case format != sharesFormat:
 			return nil, errDamagedShares
 		}
 		for range in.Count() {
 			seconds := int64(in.UpTo(int64(in.Uint()), int(t.End)))
 			for range in.Count() {
 				site := &row[in.UpTo(int64(in.Uint()), len(row)-1)]
-				*site = service{shares: [...]Share{unpacked(in.Uint()), unpacked(in.Uint())}, bytes: uint32(in.Uint())}
+				*site = service{shares: [...]Share{unpack(in.Uint()), unpack(in.Uint())}, bytes: uint32(in.Uint())}
 			}
 			s.add(at, row, true)
 			at += seconds

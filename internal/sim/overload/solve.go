@@ -16,6 +16,8 @@ type Solution struct {
 	Shares *Shares
 	// Loads is indexed by phase, then by site.
 	Loads [][]report.Site
+	// Clumping is set for each phase in which exact timers may gather into clumps, which the Shares lack.
+	Clumping []bool
 }
 
 // Solve follows a census through time. Nothing in a phase depends on a later one.
@@ -47,7 +49,7 @@ func Solve(ctx context.Context, calendar *Calendar, census *Count, progress func
 		}
 	}
 	shares := actual.shares()
-	return Solution{shares, loads}, ctx.Err()
+	return Solution{shares, loads, findClumping(known, shares)}, ctx.Err()
 }
 
 // secondsOf returns what adds up the seconds that are solved, and tells progress their share of all.

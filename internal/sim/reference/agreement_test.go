@@ -76,19 +76,19 @@ func (c trial) compare(t *testing.T) {
 		ruleLoad.addReported(outcome.Loads)
 		playedLoad.addPlayed(yardstick.Queries)
 	}
-	c.agree(t, "resolvers failing", c.fewer, rule.failing, played.failing)
-	c.agree(t, "user-seconds lost", c.under, rule.seconds, played.seconds)
+	c.agree(t, "resolvers failing", rule.failing, played.failing)
+	c.agree(t, "user-seconds lost", rule.seconds, played.seconds)
 	c.loadsAgree(t, ruleLoad, playedLoad)
 }
 
 // agree demands means within 5%, or within the spread between seeds.
-func (c trial) agree(t *testing.T, what string, under float64, rule, played []float64) {
+func (c trial) agree(t *testing.T, what string, rule, played []float64) {
 	t.Helper()
 	got := mean(rule)
 	want := mean(played)
 	report := t.Logf
 	spread := max(slices.Max(played)-slices.Min(played), slices.Max(rule)-slices.Min(rule))
-	if got < want-max(want*max(under, 0.05), spread) || got > want+max(want*max(c.over, 0.05), spread) {
+	if got < want-max(want*0.05, spread) || got > want+max(want*max(c.over, 0.05), spread) {
 		report = t.Errorf
 	}
 	report("%s: %.0f by the rule, %.0f played (%+.1f%%, spread %.0f)",

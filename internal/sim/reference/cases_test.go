@@ -12,9 +12,8 @@ type trial struct {
 	// large makes every reply too large for UDP, and revoked publishes a revoked key from the first hour on.
 	large, revoked bool
 	sites, groups  []string
-	// under and over are how far the rule is known to be out, where that is more than 5%.
-	// Where it has too few resolvers failing, fewer takes the place of under.
-	fewer, under, over float64
+	// over is how much too gloomy the rule is known to be, where that is more than 5%.
+	over float64
 }
 
 const profiles = `
@@ -169,16 +168,14 @@ var trials = []trial{
 		name: "a starved site spills", ttl: "5m", end: "2h", sites: spilling,
 		groups: list("count: 2500, " + static + "software: patient"),
 	},
-	// Hopeful: exact timers gather the losers of lasting overload into clumps, between which the
-	// sites idle. The rule has them wait at random.
+	// Exact timers gather the losers of lasting overload into clumps, between which the sites idle.
 	{
-		name: "a starved site spills, with fixed pauses", fewer: 0.12, under: 0.7,
-		ttl: "5m", end: "2h", sites: spilling,
+		name: "a starved site spills, with fixed pauses", ttl: "5m", end: "2h", sites: spilling,
 		groups: list("count: 2500, " + static + "software: powerdns"),
 	},
-	// Gloomy: those who meet in one second drift apart, but the counts have them meet at random for ever.
+	// Those who meet in one second drift apart, where the solver has them meet at random for ever.
 	{
-		name: "chance overloads a small site", over: 4, ttl: "20m", end: "4h", sites: oneSite(4),
+		name: "chance overloads a small site", ttl: "20m", end: "4h", sites: oneSite(4),
 		groups: list("count: 4000, " + static + "software: rfc5011"),
 	},
 	// Gloomy: a resolver whose probe and refetch both fail is counted as two.

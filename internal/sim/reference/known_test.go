@@ -6,17 +6,24 @@ import (
 
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
 )
 
-// Exact timers gather the losers of lasting overload into clumps, which the shares lack.
-func TestRecordsOfLastingOverloadWithExactTimersAgreeWithPlaying(t *testing.T) {
-	timeline, roster := named("a starved site spills, with fixed pauses").bind(t, 1)
-	var rule, played harm
-	rule.add(must.Have(reference.Rehearse(t.Context(), timeline, roster)).Records)
-	played.add(play(t, timeline, roster, reference.Play{Seed: 1}).Records)
+// Exact timers gather the losers of lasting overload into clumps, which the solver's shares lack.
+func TestRecordsOfLastingOverloadTooLargeToMeasureAgreeWithPlaying(t *testing.T) {
+	c := named("a starved site spills, with fixed pauses")
+	p, people := inputs{c.plan(), c.population()}.parse()
+	job := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1))
+	job.NeverPlay()
+	phases, _, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var played harm
+	played.add(play(t, job.Timeline(), job.Roster(), reference.Play{Seed: 1}).Records)
 	var wrong error
-	if got, want := rule.seconds[0], played.seconds[0]; got < want*3/4 {
+	if got, want := float64(overloadSeconds(phases)), played.seconds[0]; got < want*3/4 {
 		wrong = fmt.Errorf("the records have %.0f seconds of failure, and playing has %.0f", got, want)
 	}
 	known.Issue(t, wrong)

@@ -21,6 +21,8 @@ type lottery struct {
 	world     *resolver.World
 	random    *rand.Rand
 	unlimited bool
+	// meter is nil, unless the shares are being measured.
+	meter *meter
 	// queries is indexed by phase, then by site.
 	queries [][][keyset.Transports]Queries
 
@@ -147,7 +149,9 @@ func (l *lottery) aim(t *try) {
 		number = 0 // Silence from a site that is out does not send it to TCP.
 	}
 	t.site, t.way = int(t.route.Home), t.route.Way(number, l.sites[t.route.Home].bytes)
-	if t.number%2 == 1 || t.busy != nil && l.sites[t.site].down&overload.OverUDP != 0 {
+	if t.number%2 == 1 && l.meter != nil && t.from != nil {
+		t.site = l.meter.turn(t, l.now)
+	} else if t.number%2 == 1 || t.busy != nil && l.sites[t.site].down&overload.OverUDP != 0 {
 		t.site = l.elsewhere(t.route, t.way)
 	}
 	t.asked = t.site
@@ -233,6 +237,9 @@ func (l *lottery) hold(tries []try) {
 				l.sites[t.site].lanes[transport].waiting++
 			}
 		}
+		if l.meter != nil {
+			l.meter.follow(tries, enters, transport, l.now)
+		}
 		for i := range l.sites {
 			l.allot(i, transport)
 		}
@@ -249,6 +256,9 @@ func (l *lottery) hold(tries []try) {
 		}
 		for i := range l.sites {
 			l.sites[i].drawUnheeded(transport, l.random)
+			if l.meter != nil {
+				l.meter.read(i, transport, &l.sites[i].lanes[transport], l.now)
+			}
 		}
 	}
 }

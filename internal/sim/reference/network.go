@@ -132,6 +132,10 @@ func (n *network) playSecond(now int64) {
 		}
 		n.pay(int(n.lottery.worked / PerFlood))
 		n.lottery.worked %= PerFlood
+		if m := n.lottery.meter; m != nil {
+			n.pay(m.unpaid)
+			m.unpaid = 0
+		}
 	}
 }
 

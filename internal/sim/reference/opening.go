@@ -35,19 +35,30 @@ func Open(
 	if err := s.draw(roster, interrupted); err != nil {
 		return nil, err
 	}
-	accounts, all, err := s.start(overload.Alone(t), nil, interrupted)
+	// So every try from then on is played.
+	return s.open(overload.Alone(t), max(from-s.longestFetch(), 0), newBringer, interrupted)
+}
+
+// open has the resolvers meet some shares up to a second. Without newBringer, it handles every event until then.
+func (s *scheduler) open(
+	shares *overload.Shares, from int64, newBringer func(until int64) Bringer, interrupted func() error,
+) (*Opening, error) {
+	accounts, all, err := s.start(shares, nil, interrupted)
 	if err != nil {
 		return nil, err
 	}
-	o := &Opening{scheduler: s, phases: t.Phases, actors: make([]*actor, len(all)), accounts: accounts}
+	o := &Opening{scheduler: s, phases: s.world.Phases, from: from, accounts: accounts}
+	o.actors = make([]*actor, len(all))
 	for _, a := range all {
 		o.actors[a.rank], o.joining = a.actor, append(o.joining, a.rank)
 	}
-	o.from = max(from-s.longestFetch(), 0) // So every try from then on is played.
-	if o.from > 0 {
-		return o, s.bring(o.actors, o.from, newBringer, interrupted)
+	switch {
+	case from == 0:
+		return o, nil
+	case newBringer == nil:
+		return o, s.advance(all, from, interrupted)
 	}
-	return o, nil
+	return o, s.bring(o.actors, from, newBringer, interrupted)
 }
 
 // CopyTo makes another opening like this one. That is either new, or an earlier copy, whose memory is used again.

@@ -42,6 +42,10 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 	if err != nil {
 		return nil, err
 	}
+	outcome.Shares, err = Measure(ctx, timeline, roster, outcome.Solution, nil, nil)
+	if err != nil {
+		return nil, err
+	}
 	outcome.Accounts, err = s.play(ctx, outcome.Shares, nil)
 	if err != nil {
 		return nil, err
@@ -122,7 +126,18 @@ func (s *scheduler) play(
 	if err != nil {
 		return nil, err
 	}
-	for all.next() < s.world.End {
+	if err := s.advance(all, s.world.End, ctx.Err); err != nil {
+		return nil, err
+	}
+	for _, a := range all {
+		a.Finish(s.world.End)
+	}
+	return accounts, nil
+}
+
+// advance handles the events before a second.
+func (s *scheduler) advance(all queue, until int64, interrupted func() error) error {
+	for all.next() < until {
 		a := all[0].actor
 		now := a.Next()
 		for ; a.Next() == now; s.events++ {
@@ -136,14 +151,13 @@ func (s *scheduler) play(
 				all.move(client)
 			}
 		}
-		if s.events%lookEvery == 0 && ctx.Err() != nil {
-			return nil, ctx.Err()
+		if s.events%lookEvery == 0 {
+			if err := interrupted(); err != nil {
+				return err
+			}
 		}
 	}
-	for _, a := range all {
-		a.Finish(s.world.End)
-	}
-	return accounts, nil
+	return nil
 }
 
 func (s *scheduler) start(

@@ -157,6 +157,9 @@ func (w *wire) Send(kind resolver.Event, route *overload.Route, first, now int64
 	for number := uint8(1); w.loads() && number <= min(repeats, route.Tries-1); number++ {
 		w.tries.add(now+int64(number)*int64(route.Gap), try{route: route, number: number, repeat: true})
 	}
+	if w.lottery.meter != nil {
+		repeats = route.Tries - uint8(w.actor.SpareTries(kind, now))
+	}
 	// The rules have drawn that this fetch does not lose all its tries.
 	for draws := 0; repeats == route.Tries; draws++ {
 		const mostDraws = 64 // By then loss is so near to certain that any number is as likely.
@@ -179,6 +182,14 @@ func (w *wire) lostInARow(most uint8) (lost uint8) {
 	return lost
 }
 
+// loses draws whether the reply to a try is lost.
+func (w *wire) loses(t *try) bool {
+	if w.lottery.meter != nil {
+		return w.actor.LosesReply(t.kind, t.began(), int64(t.number))
+	}
+	return w.lostInARow(1) > 0
+}
+
 // awaits reports whether a try belongs to a fetch that is still under way.
 func (w *wire) awaits(t *try) bool {
 	return t.serial == w.serials[t.kind] && w.actor.Timers.Fetch[t.kind].Stage == resolver.Trying
@@ -191,7 +202,7 @@ func (w *wire) conclude(t try, now int64) {
 		return
 	}
 	// Loss alone is left to the rules. But after a drop, each further try must survive both.
-	lost := t.defeated && !t.unanswered && w.lostInARow(1) > 0
+	lost := t.defeated && !t.unanswered && w.loses(&t)
 	if !t.out && !lost && (t.unanswered || t.number >= t.first) {
 		// A failure of less than a second would go uncounted.
 		w.actor.Hear(t.kind, t.asked, max(now, w.failed+1), !t.unanswered)

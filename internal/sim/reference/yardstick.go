@@ -37,6 +37,8 @@ type Play struct {
 	Glance func(soFar *Yardstick) (enough bool)
 	// Progress, unless nil, is told every few milliseconds what share of the play is done, from any goroutine.
 	Progress func(share float64)
+	// meter is set by Measure.
+	meter *meter
 }
 
 // Yardstick is a rehearsal in which every query was played.
@@ -143,6 +145,7 @@ func (o *Opening) connect(play Play) *network {
 		most: play.Most, sparing: play.Sparing,
 		lottery: newLottery(s.world, rand.New(rand.NewPCG(play.Seed, 0)), play.Unlimited),
 	}
+	n.lottery.meter = play.meter
 	n.doubtful = slices.ContainsFunc(s.resolvers, func(r population.Resolver) bool { return r.Opaque })
 	if play.Most {
 		n.lottery.doubts.addUnknown(s.mostOfUnknown(), len(s.world.Sites))

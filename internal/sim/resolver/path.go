@@ -145,10 +145,11 @@ func (r *Resolver) tryEach(f *outcome, kind Event, waited bool, first int64, set
 	if route.Buffer > 0 {
 		r.atLeast(Bytes, set, now, int64(route.Buffer)+1)
 	}
-	// Where it turns when home is out is a habit. Where it turns after a drop is drawn anew.
-	turns, trouble := r.key.For(purposeSite), verdict.RootOutage
-	lots := draw.Key(r.lotsKey(kind).At(now))
-	for try := first; try < int64(route.Tries); try++ {
+	turns, trouble := r.Turns(kind, now, false), verdict.RootOutage
+	lots := r.lotsOfFetch(kind, now)
+	// Against measured shares, loss and drops combine as they do in the play.
+	lossy, dropped := r.behaviour.LossPPB > 0 && r.Shares.Measured(now), false
+	for try := first; try < int64(route.Tries) && (!lossy || !dropped || try < r.SpareTries(kind, now)); try++ {
 		if at := now + try*int64(route.Gap); at >= row.Until {
 			r.Shares.At(at, &row)
 		}
@@ -162,11 +163,12 @@ func (r *Resolver) tryEach(f *outcome, kind Event, waited bool, first int64, set
 			r.unrepeatable()
 			turns, f.drawn = lots, true
 		}
-		if share == overload.All ||
-			share > overload.Refused && (waited || overload.Share(lots.At(-1-try)>>32) < share) {
+		served := share == overload.All || share > overload.Refused && (waited || overload.LotOfTry(lots, try) < share)
+		if served && (!lossy || !dropped || !r.LosesReply(kind, now, try)) {
 			f.site, f.overTCP = uint8(site), way == overload.OverTCP
 			return try
 		}
+		dropped = f.drawn
 		if share != overload.Out {
 			trouble = verdict.Overload
 		}
@@ -201,7 +203,7 @@ func (r *Resolver) retryAtRandom(kind Event, now, pause int64) {
 	switch lasting := r.inLastingOverload(now); {
 	case kind == Probe && r.profile.ProbeJitterPPB == 0:
 	case kind == Refetch && pause >= overload.LongPause && (r.Wire != nil || !lasting):
-	case r.Wire != nil:
+	case r.Wire != nil || r.Shares.Measured(now):
 		f.Due = pauseAtRandom(now, pause, key)
 	default:
 		until := min(r.Timers.Restart.Next, r.Timers.Halt)

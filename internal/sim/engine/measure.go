@@ -1,0 +1,27 @@
+package engine
+
+import (
+	"context"
+	"sync"
+
+	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/reference"
+)
+
+// measure returns the shares that the records are drawn against. Progress is as for Accept.
+func (j *Job) measure(
+	ctx context.Context, solved overload.Solution, progress func(share float64),
+) (*overload.Shares, error) {
+	if j.unplayed {
+		return solved.Shares, nil
+	}
+	var mutex sync.Mutex
+	tell := func(share float64) {
+		if progress != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			progress(share)
+		}
+	}
+	return reference.Measure(ctx, j.Timeline(), j.roster, solved, j.bringerAgainst(ctx, solved.Shares), tell)
+}
