@@ -25,9 +25,9 @@ contents:
   - {src: journal, dst: /usr/share/doc/rollcall/journal, type: tree}
   - {src: example_test.go, dst: /usr/share/doc/rollcall/}
   - {src: "schema/*.json", dst: /usr/share/doc/rollcall/schema/}
-  - {src: internal/importer/host/grammar, dst: /usr/share/doc/rollcall/internal/importer/host/}
-  - {src: internal/importer/host/harmless, dst: /usr/share/doc/rollcall/internal/importer/host/}
-  - {src: internal/importer/host/together, dst: /usr/share/doc/rollcall/internal/importer/host/}
+  - {src: internal/importer/host/grammar, dst: /usr/share/doc/rollcall/internal/importer/host/grammar, type: tree}
+  - {src: internal/importer/host/harmless, dst: /usr/share/doc/rollcall/internal/importer/host/harmless, type: tree}
+  - {src: internal/importer/host/together, dst: /usr/share/doc/rollcall/internal/importer/host/together, type: tree}
   - {src: internal/lab/README.md, dst: /usr/share/doc/rollcall/internal/lab/}
   - {src: internal/lab/storm/README.md, dst: /usr/share/doc/rollcall/internal/lab/storm/}
   - {src: test/faults/README.md, dst: /usr/share/doc/rollcall/test/faults/}

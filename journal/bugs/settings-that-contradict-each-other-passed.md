@@ -18,6 +18,6 @@ Found by: a tester (the importer's fixes).
 
 **What failed.** The earlier comparison ran `unbound-checkconf -o`, which returns before the checks across settings. A first rule took the end of a name such as `local-tls` for the word `tls`, which BIND's files showed.
 
-**Not covered.** What BIND refuses and the importer passes is mostly the inside of `update-policy` and `dnssec-policy`, and ranges of single values. For Unbound it is files and modules that the machine lacks, and orders of modules that only the checker refuses, with which the daemon runs. Also left: dnsmasq's `port-limit` against its range of ports, and views of BIND 9.18 that share a cache but not its size. A rule that holds only for some releases needs the host's version.
+**Still open.** What BIND refuses and the importer passes is mostly the inside of `update-policy` and `dnssec-policy`, and ranges of single values. For Unbound it is files and modules that the machine lacks, and orders of modules that only the checker refuses, with which the daemon runs. Also left: dnsmasq's `port-limit` against its range of ports, and views of BIND 9.18 that share a cache but not its size. A rule that holds only for some releases needs the host's version. `TestAPolicyThatBINDRefusesLeavesAHostOpen` shows it, as a known issue.
 
 **Cost.** An Unbound with 55,000 blocked names takes 0.9 s to import instead of 0.4 s, measured once on a busy machine. Hosts with such settings are `unknown`. So are a few that only `unbound-checkconf` refuses, such as one with a repeated `interface`, because some services run it first. A setting of Knot that is newer than 6.4.2 is doubted. One of the project's own fixtures would not have started, and was corrected.
