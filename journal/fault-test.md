@@ -170,7 +170,7 @@ core, and `TestSchedules` and `TestStorms` ran out of patience in two full runs 
 Their limits, workloads and seeds are as before.
 
 `TestStorms` has gained an input. Its `doubtful` was too large to be played at d138f83, and took a second.
-It now takes 24 core-seconds, so all its faults fall within the first play. `played` is the same storm at about an eighth of
+Played, it took 24 core-seconds, so all its faults fall within the first play. `played` is the same storm at about an eighth of
 the size, and the test demands that it is played. At first it replaced the large one. A second reader held that to be a change of
-a fault test's workload. With both, the large one ran out of time in three full runs of three, so it now
-[needs a flag](bugs/played-runs-outlast-the-fault-tests.md).
+a fault test's workload. With both, the large one ran out of time in three full runs of three, and was
+behind a flag until [the play was made cheaper](bugs/played-runs-outlast-the-fault-tests.md).

@@ -21,7 +21,7 @@ var freeCores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 func (b *bench) reserveCores(t *testing.T) {
 	t.Helper()
 	if b.cores >= busyCores {
-		awaitOtherPackages()
+		t.Logf("the busy tests waited %.0f s for other packages", awaitOtherPackages().Seconds())
 	}
 	cores := int64(min(max(b.cores, 1), runtime.GOMAXPROCS(0)))
 	check(t, freeCores.Acquire(t.Context(), cores))
@@ -29,16 +29,19 @@ func (b *bench) reserveCores(t *testing.T) {
 }
 
 // awaitOtherPackages returns once most cores have been free for some seconds, or after ten minutes in any case.
+// It returns how long that took.
 // `go test ./...` starts all packages together, and some of them fill every core for minutes.
-var awaitOtherPackages = sync.OnceFunc(func() {
+var awaitOtherPackages = sync.OnceValue(func() time.Duration {
 	const enough, samples = 0.8, 3
-	for good, until := 0, time.Now().Add(10*time.Minute); good < samples && time.Now().Before(until); {
+	began := time.Now()
+	for good := 0; good < samples && time.Since(began) < 10*time.Minute; {
 		time.Sleep(2 * time.Second)
 		good++
 		if shareOfCores(max(runtime.GOMAXPROCS(0)*3/4, 1)) < enough {
 			good = 0
 		}
 	}
+	return time.Since(began)
 })
 
 // shareOfCores keeps some cores busy for a moment, and returns the part of that time in which it really had them.
