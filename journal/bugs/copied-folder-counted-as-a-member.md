@@ -8,6 +8,8 @@ Found by: a tester (operator's tools).
 
 **Fix.** A certificate counts only under the name that it bears.
 
-**Test.** `TestACopyOfAMembersFolderIsNoOtherMember`.
+**What failed.** The first fix passed over such a folder. A tester of it found that a key from d138f83, whose folder had been renamed to make room for a new one, could then not be revoked at all. It is now an earlier key of its member.
 
-**Cost.** None.
+**Test.** `TestACopyOfAMembersFolderIsNoOtherMember`, `TestAKeyInARenamedFolderIsRevokedWithItsMember`.
+
+**Cost.** `cluster revoke` takes the member's name, and no longer that of a renamed folder.

@@ -37,26 +37,36 @@ func (f *Folder) IssuedTo() ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range members {
-		path := f.Path("members", name, "cert.pem")
-		peer, key, unreadable := readCertificate(path)
-		if keys, _ := f.keysOf(name); unreadable != nil || peer.Name != name || slices.Contains(keys, key) {
-			continue
-		}
-		certificate, err := os.ReadFile(path)
-		if err == nil {
-			err = f.noteIssued(name, certificate)
-		}
-		if err != nil {
-			return nil, err
+	// A folder that has been renamed or copied comes last, since its key is not the member's latest.
+	for _, renamed := range []bool{false, true} {
+		for _, name := range members {
+			path := f.Path("members", name, "cert.pem")
+			peer, key, unreadable := readCertificate(path)
+			if unreadable != nil || renamed != (peer.Name != name) {
+				continue
+			}
+			if err := f.noteFound(path, peer.Name, key, renamed); err != nil {
+				return nil, err
+			}
 		}
 	}
-	names, err := fileNames(f.Path("authority", "issued"))
-	// Earlier releases also recorded a copy of a member's folder, under the copy's name.
-	return slices.DeleteFunc(names, func(name string) bool {
-		peer, _, unreadable := f.certificate(name)
-		return unreadable == nil && peer.Name != name
-	}), err
+	return fileNames(f.Path("authority", "issued"))
+}
+
+// noteFound records a certificate from members/ under the name that it bears, unless its key is on record.
+func (f *Folder) noteFound(path, name, key string, renamed bool) error {
+	keys, _ := f.keysOf(name)
+	switch {
+	case slices.Contains(keys, key):
+		return nil
+	case renamed && len(keys) > 0:
+		return atomicfile.Write(filepath.Join(f.earlierKeys(name), key), nil)
+	}
+	certificate, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return f.noteIssued(name, certificate)
 }
 
 // keysOf returns every key that a member has had, the latest first.

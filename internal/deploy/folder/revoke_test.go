@@ -1,6 +1,7 @@
 package folder_test
 
 import (
+	"cmp"
 	"os"
 	"slices"
 	"testing"
@@ -82,5 +83,23 @@ func TestACopyOfAMembersFolderIsNoOtherMember(t *testing.T) {
 	}
 	if _, err := home.Revocation("operator.bak"); err == nil {
 		t.Error("the copy can be revoked, and with it the last operator")
+	}
+}
+
+func TestAKeyInARenamedFolderIsRevokedWithItsMember(t *testing.T) {
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1"}, []string{"127.0.0.1:2"}))
+	old := must.Have(config.Load(home.MemberFile("viewer"))).Identity.KeyID()
+	err := cmp.Or(
+		os.Rename(home.Path("members", "viewer"), home.Path("members", "old-laptop")),
+		home.Enroll(pki.Peer{Name: "viewer", Role: pki.Viewer}),
+		os.RemoveAll(home.Path("authority", "issued")), // Earlier releases kept no record.
+		os.RemoveAll(home.Path("authority", "earlier")),
+	)
+	if err != nil {
+		t.Fatal(err)
+	}
+	latest := must.Have(config.Load(home.MemberFile("viewer"))).Identity.KeyID()
+	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(keys, []string{latest, old}) {
+		t.Errorf("got %q", keys)
 	}
 }
