@@ -160,7 +160,7 @@ func (b *runRecord) checkLoss(c Command) error {
 	request, had := *c.Amend, b.largest()
 	lost := b.leftAfter(request)
 	lost.Resolvers = max(lost.Resolvers, had.Resolvers-request.Resolvers)
-	lost.Users = max(lost.Users, had.Users-request.Users)
+	lost.Users = max(lost.Users+request.Shed, had.Users-request.Users)
 	if !request.owesReason(c.Format) || lost.Resolvers <= had.Resolvers/10 && lost.Users <= had.Users/10 {
 		return nil
 	}

@@ -138,8 +138,10 @@ type Amend struct {
 	Changes []string `json:"changes,omitempty"`
 	// Exempt is set if it has only other dates for unsaved steps, and newer observations of the same resolvers.
 	Exempt bool `json:"exempt,omitempty"`
-	// Left counts the resolvers whose ids it drops.
-	Left   Size   `json:"left,omitzero"`
+	// Left counts the resolvers whose ids it drops, and also the users that others lose to newcomers.
+	Left Size `json:"left,omitzero"`
+	// Shed counts the further users that those who stay lose. Unlike Left, it does not add up over amendments.
+	Shed   int64  `json:"shed,omitempty"`
 	Reason string `json:"reason,omitempty"`
 	// Promises is set if it gives resolvers of a real rollover installs that are still to come.
 	Promises bool `json:"promises,omitempty"`

@@ -11,9 +11,10 @@ import (
 
 // A Difference is how a later population differs from an earlier one. Resolvers are matched by id.
 type Difference struct {
-	// Left counts the resolvers that only the earlier one has, and Joined the opposite.
-	// LeftUsers are those of the first, and if any join, as many as those who stay have lost between them.
+	// Left counts the resolvers that only the earlier one has, and LeftUsers their users. Joined counts the opposite.
 	Left, LeftUsers, Joined int64
+	// ShedUsers is how many fewer users those who stay and give another number have between them. It may be negative.
+	ShedUsers int64
 	// LargestLeaver is the id of the first of those that left with the most users.
 	LargestLeaver string
 	// Observed counts those that differ only by a newer observation of their anchors, and keep all earlier ones.
@@ -31,8 +32,8 @@ type Difference struct {
 	// Profiles and Mends are set if those differ.
 	Profiles, Mends bool
 
-	leaverUsers, shedUsers int64
-	fields                 fieldSet
+	leaverUsers int64
+	fields      fieldSet
 }
 
 // OnlyObserved reports whether nothing differs but newer observations of the same resolvers.
@@ -78,7 +79,6 @@ func Compare(ctx context.Context, earlier, later *Roster, afterwards ...*Roster)
 	if err != nil || d.Joined == 0 {
 		return d, err
 	}
-	d.LeftUsers += max(d.shedUsers, 0)
 	promised, err := lastInstallOfNewcomers(ctx, earlier, later, afterwards)
 	d.LastInstall = max(d.LastInstall, promised)
 	return d, err
@@ -128,7 +128,7 @@ func (d *Difference) add(part Difference) {
 	}
 	d.Left += part.Left
 	d.LeftUsers += part.LeftUsers
-	d.shedUsers += part.shedUsers
+	d.ShedUsers += part.ShedUsers
 	d.Observed += part.Observed
 	d.Altered += part.Altered
 	d.Unassumed += part.Unassumed
@@ -185,7 +185,7 @@ func (d *Difference) noteAltered(differing fieldSet, was *cellReader, i int, is 
 	d.Altered++
 	d.fields |= differing
 	if differing&(1<<fieldUsers) != 0 {
-		d.shedUsers += was.Users(i) - is.Users(j)
+		d.ShedUsers += was.Users(i) - is.Users(j)
 	}
 	if was.cells[fieldAssumed] != "" && is.statedDate(j) <= was.statedDate(i) &&
 		unassumed(&was.cells, &is.cells) {

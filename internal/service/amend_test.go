@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -171,6 +172,7 @@ func TestNewcomersDoNotHideTheUsersThatOthersLose(t *testing.T) {
 	const header = "id,users\n"
 	for update, want := range map[string]string{
 		"bank,0\nnew,2000":    "would leave 2 of 2 resolvers, and 8,000 of 10,000 users",
+		"bank,100\nnew,950":   "would leave 2 of 2 resolvers, and 8,100 of 10,000 users",
 		"bank,1500\nnew,2000": "dropped 500 of 10,000 users",
 		"bank,0\nisp,10000":   "",
 		"bank,2500\nnew,2000": "",
@@ -186,6 +188,19 @@ func TestNewcomersDoNotHideTheUsersThatOthersLose(t *testing.T) {
 		}
 		if !strings.Contains(got, want) || (got == "") != (want == "") {
 			t.Errorf("%q gives %q, want %q", update, got, want)
+		}
+	}
+}
+
+func TestEstimatesThatGoUpAndDownAddUpToNoLoss(t *testing.T) {
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "real", Plan: text(limitedPlan), Population: inventory("id,users\nisp,1000"), Actual: true,
+	}))
+	for i := range 8 {
+		update := inventory(fmt.Sprintf("id,users\nisp,%d\nnew-%d,1", 950+i%2*50, i))
+		if _, err := c.Amend(t.Context(), service.AmendRequest{Run: "real", Update: update}); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if err != nil {
 		return amend, err
 	}
-	amend.Left = journal.Size{Resolvers: resolvers.Left, Users: resolvers.LeftUsers}
+	amend.Left, amend.Shed = losses(resolvers, amend.Users-run.Users)
 	amend.Exempt = amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
 
 	var w wording
@@ -53,6 +53,14 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 		err = l.addMissedPromises(ctx, run, after, &amend)
 	}
 	return amend, err
+}
+
+// losses returns those who leave, with the users whose loss only newcomers make up for. The rest of what those who stay
+// lose is shed: it shows in the total, and may come back.
+func losses(d population.Difference, growth int64) (left journal.Size, shed int64) {
+	shed = max(d.ShedUsers, 0)
+	hidden := min(shed, max(growth+d.LeftUsers+d.ShedUsers, 0))
+	return journal.Size{Resolvers: d.Left, Users: d.LeftUsers + hidden}, shed - hidden
 }
 
 // compareResolvers sets a run's saved population beside a later one, which has the given hash.
@@ -185,7 +193,7 @@ func (w *wording) plans(before, after *plan.Plan) {
 func (w *wording) resolvers(run journal.Run, d population.Difference, users int64) {
 	w.loosens.add(d.Left > 0, "dropped %s of %s (the largest is %s)",
 		display.Count(d.Left), display.Plural(run.Resolvers, "resolver"), d.LargestLeaver)
-	lost := max(d.LeftUsers, run.Users-users)
+	lost := max(d.LeftUsers+max(d.ShedUsers, 0), run.Users-users)
 	w.loosens.add(lost > 0, "dropped %s of %s", display.Count(lost), display.Plural(run.Users, "user"))
 	w.loosens.add(d.Unassumed > 0, "deleted what was assumed of %s, without an answer",
 		display.Plural(d.Unassumed, "resolver"))

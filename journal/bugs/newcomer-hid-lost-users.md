@@ -6,10 +6,11 @@ Found by: a tester (operator's tools). It was in d138f83.
 
 **Cause.** Only the users of resolvers that leave were counted by id. Other losses went by the total.
 
-**Fix.** If anybody joins, what those who stay lose between them counts as dropped.
+**Fix.** What those who stay lose between them counts as dropped. As much of it as newcomers make up for goes on counting, like the users of those who leave.
 
-**What was rejected.** Counting each resolver's loss without the others' gains. Fresh estimates go up and down, and would soon add up to a tenth although nobody has gone.
+**What failed.** At first all of it went on counting if anybody joined. A tester of the fix showed that estimates which go up and down then add up to a tenth, although nobody has gone.
+That tester also grew a group whose `users` are a zipf total, so that its old members have fewer. That is left: the group keeps all its users, and its new members are drawn like the old.
 
-**Test.** `TestNewcomersDoNotHideTheUsersThatOthersLose`.
+**Test.** `TestNewcomersDoNotHideTheUsersThatOthersLose`, `TestEstimatesThatGoUpAndDownAddUpToNoLoss`.
 
 **Cost.** Moving more than a tenth of the users to new resolvers needs `--reason`.
