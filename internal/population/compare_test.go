@@ -48,7 +48,9 @@ func TestInventoriesAreComparedByID(t *testing.T) {
 			is = fmt.Sprintf("%s,%d,K1 K2,3d,at 2d anchors K1\n", id, users)
 			want.Observed++
 		case 3:
-			is = fmt.Sprintf("%s,%d,K1 K2,2d,\n", id, users+r.IntN(2))
+			more := r.IntN(2)
+			is = fmt.Sprintf("%s,%d,K1 K2,2d,\n", id, users+more)
+			want.ShedUsers -= int64(more)
 			want.Altered++
 		}
 		earlier.WriteString(was)
