@@ -89,6 +89,7 @@ func (c *Case) compare(history rig.History) Result {
 	result := c.result()
 	result.Agrees, result.Lucky = true, true
 	failures := history.Failures(c.Timeline.End)
+	// The model gives no failures before the start, so its first second stands for them.
 	bothWereFailing := history.At(-1).Failing() && c.modelCauseAt(0).IsFailure()
 	for i, model := range c.Model {
 		phase := c.Timeline.Phases[i]
@@ -108,7 +109,8 @@ func (c *Case) compare(history rig.History) Result {
 		}
 		bothWereFailing = model.FailingAtEnd && actual.FailingAtEnd
 		result.Agrees = result.Agrees && difference.Agrees()
-		mayBeLucky := c.hasChoice() || c.hangsOnChance(phase.Span) || difference == OtherManner && c.hasErraticCache()
+		stayedBogus := difference == OtherManner && lastCause == verdict.ValidationOff
+		mayBeLucky := c.hasChoice() || c.hangsOnChance(phase.Span) || stayedBogus && c.mayMissRevocation(phase.To-1)
 		result.Lucky = result.Lucky &&
 			(difference.Agrees() || mayBeLucky && faresBetter(model, actual, result.Tolerance))
 		result.Phases = append(result.Phases, Phase{
@@ -129,9 +131,13 @@ func (c *Case) hasChoice() bool {
 	})
 }
 
-// hasErraticCache reports whether a cache may keep a revocation from its clients, which then stay bogus.
-func (c *Case) hasErraticCache() bool {
-	return slices.ContainsFunc(c.Links[:len(c.Links)-1], func(l rig.Link) bool { return l.Profile.ErraticAsCache })
+// mayMissRevocation reports whether the model's failure at a moment followed a revocation, which a cache may keep from
+// its clients. They then stay bogus, where the model has them stop validating.
+func (c *Case) mayMissRevocation(moment int64) bool {
+	began := c.modelFailureAt(moment).From
+	revokes := func(set keyset.KeySet) bool { return set.Revoked != 0 && set.From <= began }
+	return slices.ContainsFunc(c.Timeline.Sets, revokes) &&
+		slices.ContainsFunc(c.Links[:len(c.Links)-1], func(l rig.Link) bool { return l.Profile.ErraticAsCache })
 }
 
 // hangsOnChance reports whether the model leaves any of a phase open, or fails it for zone data that may be cached.
@@ -153,11 +159,13 @@ func faresBetter(model, actual verdict.Record, tolerance int64) bool {
 }
 
 // modelCauseAt returns why the model has the case failing at a moment, if it does.
-func (c *Case) modelCauseAt(moment int64) verdict.Cause {
+func (c *Case) modelCauseAt(moment int64) verdict.Cause { return c.modelFailureAt(moment).Cause }
+
+func (c *Case) modelFailureAt(moment int64) verdict.Failure {
 	if i := slices.IndexFunc(c.modelFailures, func(f verdict.Failure) bool { return f.Contains(moment) }); i >= 0 {
-		return c.modelFailures[i].Cause
+		return c.modelFailures[i]
 	}
-	return verdict.NoCause
+	return verdict.Failure{Cause: verdict.NoCause}
 }
 
 // observe gives a real resolver its record for a phase, and says how it first failed.

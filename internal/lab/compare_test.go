@@ -106,6 +106,57 @@ func TestDoubtInOnePhaseExcusesNoOther(t *testing.T) {
 	}
 }
 
+func TestOnlyAMissedRevocationIsLuckBelowAnErraticCache(t *testing.T) {
+	// The model has the first bogus from day 70 and unvalidated once K1 is revoked, and the second bogus from day 60.
+	const stranded, stale, off = "state: lost, restarts: [{at: 70d}]", "updates: manual", "validation: off"
+	from := func(first, then rig.Status, at int64) rig.History {
+		return rig.History{{At: 0, Status: first}, {At: at, Status: then}}
+	}
+	for _, test := range []struct {
+		name, cache, resolver string
+		actual                rig.History
+		lucky                 bool
+	}{
+		{"stays bogus", "resolved", stranded, from(rig.Secure, rig.Error, 70*day), true},
+		{"stays bogus below another cache", "unbound", stranded, from(rig.Secure, rig.Error, 70*day), false},
+		{"validates in the end", "resolved", off, from(rig.Insecure, rig.Secure, 125*day), false},
+		{"stops validating", "resolved", stale,
+			append(from(rig.Secure, rig.Error, 60*day), rig.Change{At: 81 * day, Status: rig.Insecure}), false},
+		{"is bogus before any revocation", "resolved", off, rig.History{{At: 0, Status: rig.Error}}, false},
+		{"is bogus though it never validated", "resolved", off, from(rig.Insecure, rig.Error, 81*day), false},
+	} {
+		s := situation{resolver: test.resolver, cache: "software: " + test.cache + ", " + bothKeys}
+		c := s.caseFor(t, rig.Release{}, "unbound")
+		if result := c.compare(test.actual); result.Agrees || result.Lucky != test.lucky {
+			t.Errorf("%s: agrees %t, lucky %t", test.name, result.Agrees, result.Lucky)
+		}
+	}
+}
+
+func TestARecoveryAtTheStartIsSlowOnlyIfBothWereFailing(t *testing.T) {
+	const manual, mended = "updates: manual, ", "{at: 1h, anchors: [K1, K2]}]"
+	failingUntil := func(at int64) rig.History {
+		return rig.History{{At: -day, Status: rig.Error}, {At: at, Status: rig.Secure}}
+	}
+	for _, test := range []struct {
+		name, resolver string
+		actual         rig.History
+		want           Difference
+	}{
+		{"both were", "anchors: [K2], installs: [" + mended, failingUntil(0), SlowRecovery},
+		{"only the real one was", bothKeys, failingUntil(hour), OtherVerdict},
+		{"only the model was", "anchors: [K2], installs: [" + mended, rig.History{{At: -day, Status: rig.Secure}},
+			OtherVerdict},
+		{"the model begins later", bothKeys + ", installs: [{at: 8s, anchors: [K2]}, " + mended, failingUntil(0),
+			OtherVerdict},
+	} {
+		c := situation{resolver: manual + test.resolver}.caseFor(t, rig.Release{}, "unbound")
+		if got := c.compare(test.actual).Phases[0].Difference; got != test.want {
+			t.Errorf("%s: the difference is %s, want %s", test.name, got, test.want)
+		}
+	}
+}
+
 func TestCaveatsNameWhatTheLabCannotApply(t *testing.T) {
 	bookworm := rig.Releases[0]
 	for _, test := range []struct {
