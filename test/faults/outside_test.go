@@ -44,6 +44,9 @@ func TestOutside(t *testing.T) {
 	defer cancel()
 	load.Run(ctx)
 	t.Log("the load has ended")
+	if !hasStepped(load) {
+		t.Error("no step was acknowledged, so the record shows too little")
+	}
 
 	settle(t, load)
 	b.judge(t, load.Session, evidenceDir(t))

@@ -6,11 +6,13 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/test/faults/clients"
+	"halvard.example/rollcall/test/faults/record"
 	"halvard.example/rollcall/test/faults/rig"
 )
 
@@ -33,18 +35,50 @@ func TestSchedules(t *testing.T) {
 // runSchedule breaks a cluster under load, heals it, demands progress and checks the record.
 func (b *bench) runSchedule(t *testing.T, cluster *rig.Cluster, seed uint64, dir string) {
 	load := b.newLoad(cluster, seed)
-	storm, calm := context.WithTimeout(t.Context(), *durationFlag)
-	defer calm()
+	busy, rest := context.WithCancel(t.Context())
+	defer rest()
 	var working sync.WaitGroup
-	working.Go(func() { load.Run(storm) })
-	events := cluster.Break(storm, seed, load.Start)
+	working.Go(func() { load.Run(busy) })
+	breakUntilTested(t, cluster, load, rest)
 	working.Wait()
-	for _, event := range events {
-		t.Log(event)
-	}
 
 	settle(t, load)
 	b.judge(t, load.Session, dir)
+}
+
+// breakUntilTested breaks a cluster for -duration, and ends the load with rest. A record without an acknowledged step
+// would pass for want of work, so on a starved machine further schedules follow, and then the test fails.
+func breakUntilTested(t *testing.T, cluster *rig.Cluster, load *clients.Load, rest func()) {
+	t.Helper()
+	defer rest()
+	const mostSchedules = 12
+	for n := range uint64(mostSchedules) {
+		storm, calm := context.WithTimeout(t.Context(), *durationFlag)
+		tested := make(chan bool)
+		context.AfterFunc(storm, func() {
+			enough := hasStepped(load)
+			if enough {
+				rest()
+			}
+			tested <- enough
+		})
+		for _, event := range cluster.Break(storm, load.Seed+n<<32, load.Start) {
+			t.Log(event)
+		}
+		calm()
+		if <-tested {
+			return
+		}
+		t.Log("no step has been acknowledged yet")
+	}
+	t.Errorf("no step was acknowledged in %d schedules, so the record shows too little", mostSchedules)
+}
+
+// hasStepped reports whether a step has been acknowledged.
+func hasStepped(load *clients.Load) bool {
+	return slices.ContainsFunc(load.Calls(), func(c *record.Call) bool {
+		return c.Kind == record.Step && c.Outcome == record.Done
+	})
 }
 
 func (b *bench) newLoad(cluster *rig.Cluster, seed uint64) *clients.Load {

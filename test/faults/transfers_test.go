@@ -54,10 +54,7 @@ func (b *bench) runTransfers(t *testing.T, seed uint64) {
 	for _, spoil := range []func(){victim.RollBack, victim.Wipe} {
 		breakDownloads(t, cluster, victim, spoil, random)
 	}
-	storm, calm := context.WithTimeout(busy, *durationFlag)
-	defer calm()
-	t.Log(cluster.Break(storm, seed, load.Start))
-	rest()
+	breakUntilTested(t, cluster, load, rest)
 	working.Wait()
 
 	settle(t, load)
