@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -9,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -54,4 +57,39 @@ func TestDownloadsThatAreNotReadWaitForEachOther(t *testing.T) {
 	}
 	resume()
 	readers.Wait()
+}
+
+// A timedReader notes whether each write to it had a deadline.
+type timedReader struct {
+	*httptest.ResponseRecorder
+	deadline time.Time
+	untimed  bool
+}
+
+func (r *timedReader) SetWriteDeadline(deadline time.Time) error {
+	r.deadline = deadline
+	return nil
+}
+
+func (r *timedReader) Write(data []byte) (int, error) {
+	r.untimed = r.untimed || r.deadline.IsZero()
+	return r.ResponseRecorder.Write(data)
+}
+
+type backedUp struct{ service.Service }
+
+func (backedUp) Backup(_ context.Context, w io.Writer) error {
+	_, err := io.WriteString(w, "all")
+	return err
+}
+
+func TestABackupHasAWriteDeadline(t *testing.T) {
+	mux := wire.NewMux()
+	api.Mount(mux, backedUp{})
+	operator := wire.WithCaller(t.Context(), pki.Peer{Name: "ann", Role: pki.Operator})
+	reader := &timedReader{ResponseRecorder: httptest.NewRecorder()}
+	mux.ServeHTTP(reader, httptest.NewRequestWithContext(operator, http.MethodGet, "/v1/backup", nil))
+	if reader.untimed || reader.Body.String() != "all" {
+		t.Errorf("untimed is %t, and the answer %q", reader.untimed, reader.Body)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
@@ -47,6 +48,7 @@ func Mount(mux *wire.Mux, s service.Service) {
 	mountLargeReads(mux, readers, s)
 	recordRoutes{s}.mount(mux, readers)
 	mountWrites(mux, wire.Allow(pki.Operator).Limit(maxRequestBytes), s)
+	mountBackup(mux, wire.Allow(pki.Operator), s)
 }
 
 func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
@@ -111,45 +113,48 @@ func answerRun[T any](ask func(ctx context.Context, run string) (T, error)) wire
 }
 
 func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
+	in := newIntake(memory.Budget())
 	mux.Handle("POST /v1/runs", operators,
-		command(s, s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
+		command(in, s, s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/steps", operators,
-		command(s, s.Step, func(r *service.StepRequest) *string { return &r.Run }))
+		command(in, s, s.Step, func(r *service.StepRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/dry-runs", operators,
-		command(nil, s.TryStep, func(r *service.StepRequest) *string { return &r.Run }))
+		command(in, nil, s.TryStep, func(r *service.StepRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/signals", operators,
-		command(s, s.SaveSignals, func(r *service.SignalsRequest) *string { return &r.Run }))
+		command(in, s, s.SaveSignals, func(r *service.SignalsRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/amendments", operators,
-		command(s, s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
+		command(in, s, s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", operators,
-		command(s, s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
+		command(in, s, s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/studies", operators,
-		command(s, s.KeepStudy, func(r *service.StudyRequest) *string { return &r.Run }))
+		command(in, s, s.KeepStudy, func(r *service.StudyRequest) *string { return &r.Run }))
 	named := func(r *service.RunRequest) *string { return &r.Run }
-	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(s, s.Cancel, named))
-	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(s, s.Delete, named))
+	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(in, s, s.Cancel, named))
+	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(in, s, s.Delete, named))
 	handle(mux, "POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
 		return s.Withdraw(fromSender(r), r.PathValue("id"))
 	}))
-	handle(mux, "POST /v1/blobs/missing", operators, answer(func(r *http.Request) (list hashList, err error) {
-		err = wire.ReadJSON(r, &list)
+	missing := answerBody(func(r *http.Request, body []byte) (list hashList, err error) {
+		err = wire.DecodeJSON(r, body, &list)
 		if err == nil {
 			list.Hashes, err = s.MissingBlobs(r.Context(), list.Hashes)
 		}
 		return list, err
-	}))
-	handle(mux, "POST /v1/blobs", operators, func(_ http.ResponseWriter, r *http.Request) error {
-		joined, err := wire.ReadBytes(r)
-		if err != nil {
-			return err
-		}
+	})
+	handle(mux, "POST /v1/blobs/missing", operators, in.admit(nil, missing))
+	put := func(_ http.ResponseWriter, r *http.Request, joined []byte) error {
 		blobs, err := splitBlobs(joined)
 		if err != nil {
 			return err
 		}
 		return s.PutBlobs(r.Context(), blobs)
-	})
-	mux.Handle("GET /v1/backup", operators, func(w http.ResponseWriter, r *http.Request) error {
+	}
+	handle(mux, "POST /v1/blobs", operators, in.admit(nil, put))
+}
+
+// mountBackup gives backups a line of their own, so that viewers cannot hold one up. No guard interrupts them.
+func mountBackup(mux *wire.Mux, operators wire.Rule, s service.Service) {
+	backup := func(w http.ResponseWriter, r *http.Request) error {
 		ctx, q := r.Context(), readQuery(r)
 		if q.flag("incomplete") {
 			ctx = replica.AllowIncomplete(ctx)
@@ -159,23 +164,24 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		return s.Backup(ctx, w)
-	})
+	}
+	hurried := func(w http.ResponseWriter, r *http.Request) error {
+		_, err := hurry(r.Context(), backup, w, r)
+		return err
+	}
+	mux.Handle("GET /v1/backup", operators, newLine(8, 8<<20).inTurn(hurried))
 }
 
 // command makes a handler of an operator's write. The run's name
 // comes from the path if it is there, and the actor from the certificate.
 // A request that cannot be read uses up its id in s, which is nil for a route that saves nothing.
 func command[Request, Answer any](
-	s service.Service, save func(context.Context, Request) (Answer, error), run func(*Request) *string,
+	in *intake, s service.Service, save func(context.Context, Request) (Answer, error), run func(*Request) *string,
 ) wire.Handler {
-	return answer(func(r *http.Request) (none Answer, _ error) {
+	return in.admit(s, answerBody(func(r *http.Request, body []byte) (none Answer, _ error) {
 		var request Request
 		q := readQuery(r)
 		ctx := service.WithSince(fromSender(r), q.number("since"))
-		body, err := wire.ReadBytes(r)
-		if err != nil {
-			return none, err
-		}
 		unreadable := decodeRequest(r, body, &request)
 		flaw := cmp.Or(q.err(), unreadable, nameRun(r, run(&request)))
 		switch {
@@ -186,7 +192,7 @@ func command[Request, Answer any](
 		}
 		ctx = service.WithFlaw(ctx, flaw)
 		return save(service.WithActor(ctx, wire.Caller(ctx).Name), request)
-	})
+	}))
 }
 
 // nameRun puts the run of the path, if it has one, into a request's field.

@@ -122,6 +122,9 @@ func TestOnlyAMissedRevocationIsLuckBelowAnErraticCache(t *testing.T) {
 		{"validates in the end", "resolved", off, from(rig.Insecure, rig.Secure, 125*day), false},
 		{"stops validating", "resolved", stale,
 			append(from(rig.Secure, rig.Error, 60*day), rig.Change{At: 81 * day, Status: rig.Insecure}), false},
+		{"stops validating, with an old key installed later", "resolved",
+			stale + ", " + bothKeys + ", installs: [{at: 100d, anchors: [K1]}]",
+			from(rig.Secure, rig.Insecure, 100*day), false},
 		{"is bogus before any revocation", "resolved", off, rig.History{{At: 0, Status: rig.Error}}, false},
 		{"is bogus though it never validated", "resolved", off, from(rig.Insecure, rig.Error, 81*day), false},
 	} {

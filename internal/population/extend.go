@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -27,7 +28,7 @@ func whereWritten(file string, line int) string {
 // Extend returns what Combine would make of the roster's own files and some more.
 // Its rows are taken as they are stored.
 func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, error) {
-	to, err := r.reopen(sources...)
+	to, err := r.reopen(ctx, sources...)
 	if err != nil {
 		return nil, err
 	}
@@ -35,8 +36,7 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
 		e := newEncoder()
 		rows, err := r.unpack(r.manifest.Inventory[i], e)
-		gathered.add(rows, e.upstreams, nil)
-		return err
+		return cmp.Or(err, gathered.add(rows, e.upstreams, nil))
 	})
 	if err != nil {
 		return nil, err
@@ -97,8 +97,8 @@ func (m *Manifest) Items() int {
 }
 
 // reopen returns a reader that has all of the roster but its rows, and has yet to read some files.
-func (r *Roster) reopen(sources ...Source) (*reader, error) {
-	to := newReader(append([]Source{{Name: storedName}}, sources...)...)
+func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error) {
+	to := newReader(append([]Source{{Name: storedName}}, sources...)...).within(ctx)
 	to.files = []string{storedName}
 	to.Manifest.Mends = slices.Clone(r.manifest.Mends)
 	for _, p := range r.manifest.Profiles {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -23,6 +24,9 @@ const DefaultGroup = "inventory"
 
 // blockBytes is how much of an inventory one core reads at a time, and the limit on one row.
 const blockBytes = 1 << 20
+
+// batchBytes is about what a core holds while it reads a block.
+const batchBytes = 8 * blockBytes
 
 // row is one resolver of an inventory.
 type row struct {
@@ -75,7 +79,7 @@ type format interface {
 func (r *reader) readInventory(content io.Reader, f format) error {
 	file := len(r.files) - 1
 	workers := parallel.NewGroup()
-	workers.SetLimit(runtime.GOMAXPROCS(0))
+	workers.SetLimit(parallel.Affordable(batchBytes, runtime.GOMAXPROCS(0)))
 	g, batchesBefore := gathering{reader: r}, len(r.batches)
 	var asksSoftware atomic.Bool
 	const recentBits = 12
@@ -92,8 +96,7 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 				err.Line += linesBefore
 			}
 			asksSoftware.CompareAndSwap(false, b.asksSoftware)
-			g.add(b.sorted(), b.upstreams, err)
-			return nil
+			return g.add(b.sorted(), b.upstreams, err)
 		})
 		return !g.failed()
 	})
@@ -180,9 +183,12 @@ type gathering struct {
 	rows   int
 	// err is the error on the earliest line.
 	err *fault.Error
+	// full is set if the reader must give up.
+	full error
 }
 
-func (g *gathering) add(rows []row, upstreams map[string]bool, err *fault.Error) {
+// add fails if there is no room for the copy of all rows that merging them will take.
+func (g *gathering) add(rows []row, upstreams map[string]bool, err *fault.Error) error {
 	counts := map[string]int{}
 	for _, row := range rows {
 		counts[row.group]++
@@ -203,10 +209,12 @@ func (g *gathering) add(rows []row, upstreams map[string]bool, err *fault.Error)
 	if err != nil && (g.err == nil || err.Line < g.err.Line) {
 		g.err = err
 	}
+	g.full = r.room(int64(r.rowTotal) * int64(unsafe.Sizeof(row{})))
+	return g.full
 }
 
 func (g *gathering) failed() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.err != nil
+	return g.err != nil || g.full != nil
 }

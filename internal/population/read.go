@@ -2,6 +2,7 @@ package population
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"maps"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/plan"
 )
@@ -39,7 +41,12 @@ func ReadFor(against *plan.Plan, paths ...string) (*Population, error) {
 
 // Parse is Read for one file in memory.
 func Parse(name string, data []byte) (*Population, error) {
-	return Combine(Source{Name: name, Data: append([]byte{}, data...)})
+	return ParseWithin(context.Background(), Source{Name: name, Data: append([]byte{}, data...)})
+}
+
+// ParseWithin is Combine for work that a memory guard may interrupt.
+func ParseWithin(ctx context.Context, source Source) (*Population, error) {
+	return newReader(source).within(ctx).combine()
 }
 
 // Combine is Read for files that may be in memory.
@@ -79,6 +86,8 @@ type reader struct {
 	batches   [][]row
 	rowCounts map[string]int
 	rowTotal  int
+	// room returns once there is room for so many more bytes, or fails if the reader should give up.
+	room func(bytes int64) error
 }
 
 func newReader(sources ...Source) *reader {
@@ -90,7 +99,14 @@ func newReader(sources ...Source) *reader {
 		profiles:  map[string]*writtenProfile{},
 		encoder:   newEncoder(),
 		rowCounts: map[string]int{},
+		room:      func(int64) error { return nil },
 	}
+}
+
+// within holds a reader to the memory guard of some work.
+func (r *reader) within(ctx context.Context) *reader {
+	r.room = func(bytes int64) error { return memory.Room(ctx, bytes) }
+	return r
 }
 
 func (r *reader) readAll() error {
@@ -127,6 +143,9 @@ func (r *reader) read(source Source) error {
 		return fault.BadInputf("this looks like an inventory, which is not read from one JSON document").
 			At(source.Name, 1).
 			WithFix("put each resolver's object on a line of its own, in a file whose name ends in .jsonl")
+	}
+	if err := r.room(input.LoadedBytes(data)); err != nil {
+		return err
 	}
 	return r.readGroups(source.Name, data)
 }

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -20,11 +21,11 @@ type Change struct {
 // Update returns the roster's population after the rows of some inventories have replaced, for the same ids,
 // the fields that they give. New ids are added, and nobody leaves. The changes are in order of id.
 func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []Change, error) {
-	to, err := r.reopen(sources...)
+	to, err := r.reopen(ctx, sources...)
 	if err != nil {
 		return nil, nil, err
 	}
-	news, err := readUpdates(to.sources)
+	news, err := readUpdates(ctx, to.sources)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -57,8 +58,7 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 			return err
 		}
 		upstreams, err := upstreamsOf(rows)
-		gathered.add(rows, upstreams, nil)
-		return err
+		return cmp.Or(err, gathered.add(rows, upstreams, nil))
 	})
 	if err != nil {
 		return nil, nil, err
@@ -68,14 +68,14 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 }
 
 // readUpdates returns the sorted rows of all the sources but the first, which stands for the stored population.
-func readUpdates(sources []Source) ([]row, error) {
+func readUpdates(ctx context.Context, sources []Source) ([]row, error) {
 	for _, source := range sources[1:] {
 		if inventoryFormat(source.Name) == nil {
 			return nil, fault.BadInputf("an update must be an inventory").At(source.Name, 0).
 				WithFix("give a file in CSV or JSON Lines, with an id for each resolver")
 		}
 	}
-	r := newReader(sources...)
+	r := newReader(sources...).within(ctx)
 	r.files = []string{storedName}
 	if err := r.readAll(); err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 		w.intent = append(w.intent, request.Update)
 	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
-		changes, err := readDraft(request.Plan, request.Population)
+		changes, err := l.readDraft(ctx, request.Plan, request.Population)
 		if err != nil {
 			return journal.Run{}, err
 		}
@@ -46,13 +46,22 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 	if err != nil {
 		return journal.Run{}, err
 	}
-	if present(request.Update) {
-		d, err = l.updated(ctx, d, run, request.Update)
-		if err != nil {
-			return journal.Run{}, err
-		}
+	saved, err := l.savedDraft(ctx, run.Inputs)
+	if err != nil {
+		return journal.Run{}, err
 	}
-	amend, err := l.amendment(ctx, run, d)
+	large := saved.isLarge() || d.isLarge() || len(request.Update) > smallDocumentBytes
+	unchanged := d
+	amend, err := prepare(ctx, l.turns, large, func(ctx context.Context) (_ journal.Amend, err error) {
+		if present(request.Update) {
+			d = unchanged // What an earlier try made of it must not count against this one.
+			d, err = l.updated(ctx, d, run, request.Update)
+			if err != nil {
+				return journal.Amend{}, err
+			}
+		}
+		return l.amendment(ctx, run, d)
+	})
 	if err != nil {
 		return journal.Run{}, err
 	}

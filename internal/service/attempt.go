@@ -107,14 +107,30 @@ func (l *Local) begin(ctx context.Context, w wish) (attempt journal.Attempt, err
 
 // Refuse returns the refusal of a request that is too malformed to be attempted, once its id is used up.
 func Refuse(ctx context.Context, s Service, requestID string, refusal error) error {
+	return useUp(ctx, s, requestID, refusal, func(run string) error {
+		return fault.BadInputf("the request id was already used for run %s, and this request is another: %w",
+			run, refusal)
+	})
+}
+
+// RefuseUnread is Refuse for a request that may be the repeat of one which a larger replica has saved.
+func RefuseUnread(ctx context.Context, s Service, requestID string, refusal error) error {
+	return useUp(ctx, s, requestID, refusal, func(run string) error {
+		return fault.Unavailablef("a write with this id was saved for run %s, and this may be another: %w",
+			run, refusal).
+			WithFix("repeat it at a replica with a larger budget, or get the run by withdrawing the id")
+	})
+}
+
+// useUp withdraws an id, and returns the refusal unless a write with that id was saved.
+func useUp(ctx context.Context, s Service, requestID string, refusal error, saved func(run string) error) error {
 	if requestID == "" || !savesNothing(refusal) {
 		return refusal
 	}
 	run, err := s.Withdraw(ctx, requestID)
 	switch {
 	case err == nil:
-		return fault.BadInputf("the request id was already used for run %s, and this request is another: %w",
-			run.Name, refusal)
+		return saved(run.Name)
 	case savesNothing(err):
 		return refusal
 	}

@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
@@ -31,9 +32,19 @@ type draft struct {
 }
 
 // readDraft reads a request's documents. Either may be absent.
-func readDraft(planDocument, populationDocument Document) (d draft, err error) {
+func (l *Local) readDraft(ctx context.Context, planDocument, populationDocument Document) (draft, error) {
+	large := len(planDocument)+len(populationDocument) > smallDocumentBytes
+	return prepare(ctx, l.turns, large, func(ctx context.Context) (draft, error) {
+		return parseDraft(ctx, planDocument, populationDocument)
+	})
+}
+
+func parseDraft(ctx context.Context, planDocument, populationDocument Document) (d draft, err error) {
 	if present(planDocument) {
 		file, _ := asFile(planDocument, "plan")
+		if err := memory.Room(ctx, input.LoadedBytes(file.Data)); err != nil {
+			return d, err
+		}
 		d.plan, err = plan.Parse(file.Name, file.Data)
 		if err != nil {
 			return d, err
@@ -44,6 +55,9 @@ func readDraft(planDocument, populationDocument Document) (d draft, err error) {
 	}
 	file, isFile := asFile(populationDocument, "population.yaml")
 	if !isFile {
+		if err := memory.Room(ctx, input.DecodedBytes(file.Data)); err != nil {
+			return d, err
+		}
 		d.manifest, err = population.DecodeManifest(file.Data)
 		if err == nil { // A population file as an object would pass for a manifest, without most of its fields.
 			err = input.DecodeJSON(file.Data, new(population.Manifest))
@@ -54,7 +68,7 @@ func readDraft(planDocument, populationDocument Document) (d draft, err error) {
 		}
 		return d, nil
 	}
-	d.posted, err = population.Parse(file.Name, file.Data)
+	d.posted, err = population.ParseWithin(ctx, population.Source(file))
 	if err == nil {
 		d.manifest = d.posted.Manifest
 	}
@@ -109,11 +123,13 @@ func (l *Local) savedDraft(ctx context.Context, inputs journal.Inputs) (d draft,
 
 // outline checks the population against the plan, and sums up both for the ledger.
 func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outline, error) {
-	job, err := l.checkedJob(ctx, d, seed)
-	if err != nil {
-		return journal.Outline{}, err
-	}
-	return l.outlineOf(ctx, d, job, seed)
+	return prepare(ctx, l.turns, d.isLarge(), func(ctx context.Context) (journal.Outline, error) {
+		job, err := l.checkedJob(ctx, d, seed)
+		if err != nil {
+			return journal.Outline{}, err
+		}
+		return l.outlineOf(ctx, d, job, seed)
+	})
 }
 
 func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed uint64) (journal.Outline, error) {
@@ -170,7 +186,13 @@ func (l *Local) chunks(ctx context.Context, d draft) population.ChunkSource {
 	if d.posted != nil {
 		return d.posted.Chunks
 	}
-	return jobs.Chunks(ctx, l.store)
+	return l.storedChunks(ctx)
+}
+
+func (l *Local) newJob(ctx context.Context, d draft, seed uint64) (*engine.Job, error) {
+	return withCaches(ctx, d, func() (*engine.Job, error) {
+		return engine.NewJob(d.plan, d.manifest, l.chunks(ctx, d), seed)
+	})
 }
 
 func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.Job, error) {
@@ -178,9 +200,9 @@ func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.J
 		if err := d.posted.Check(d.plan); err != nil {
 			return nil, err
 		}
-		return engine.NewJob(d.plan, d.manifest, d.posted.Chunks, seed)
+		return l.newJob(ctx, d, seed)
 	}
-	job, err := engine.NewJob(d.plan, d.manifest, jobs.Chunks(ctx, l.store), seed)
+	job, err := l.newJob(ctx, d, seed)
 	if err == nil {
 		err = job.Roster().Verify()
 	}
@@ -191,12 +213,14 @@ func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.J
 }
 
 // roster binds a draft that has been saved, to see who is in it.
-func (d draft) roster(chunks population.ChunkSource, seed uint64) (*population.Roster, error) {
+func (l *Local) roster(ctx context.Context, d draft, seed uint64) (*population.Roster, error) {
 	timeline, err := keyset.Build(d.plan)
 	if err != nil {
 		return nil, err
 	}
-	return population.Bind(d.manifest, chunks, d.plan, timeline, seed)
+	return withCaches(ctx, d, func() (*population.Roster, error) {
+		return population.Bind(d.manifest, l.chunks(ctx, d), d.plan, timeline, seed)
+	})
 }
 
 // blobs returns what must be on a majority before a command may name the draft.

@@ -33,6 +33,7 @@ type Local struct {
 	nodes   func(ctx context.Context) ([]Node, error)
 
 	uploads uploads
+	turns   turns
 
 	// Each of these is keyed by all that determines its values, so none can go stale.
 	jobs    *jobs.Cache
@@ -44,6 +45,7 @@ type Local struct {
 func NewLocal(config Config) *Local {
 	return &Local{
 		store: config.Store, compute: config.Compute, signer: config.Signer, nodes: config.Nodes,
+		turns:   newTurns(),
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
 		shares:  memo.NewShared[string](128, memo.Bytes[engine.Shares]),

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 )
 
@@ -123,7 +122,7 @@ func (l *Local) compareOn(ctx context.Context, c change, seed uint64) (populatio
 
 func (l *Local) rostersOf(ctx context.Context, drafts []draft, seed uint64) (rosters []*population.Roster, _ error) {
 	for _, d := range drafts {
-		roster, err := d.roster(l.chunks(ctx, d), seed)
+		roster, err := l.roster(ctx, d, seed)
 		if err != nil {
 			return nil, err
 		}
@@ -137,6 +136,6 @@ func (l *Local) savedRoster(ctx context.Context, inputs journal.Inputs) (draft, 
 	if err != nil {
 		return saved, nil, err
 	}
-	roster, err := saved.roster(jobs.Chunks(ctx, l.store), inputs.Seed)
+	roster, err := l.roster(ctx, saved, inputs.Seed)
 	return saved, roster, err
 }

@@ -7,7 +7,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
 )
 
@@ -36,7 +35,7 @@ func (l *Local) addOtherSeeds(ctx context.Context, d draft, outline *journal.Out
 	}
 	seeds, bases := make([]journal.OtherSeed, len(d.seeds)), make([]report.Basis, len(d.seeds))
 	err := parallel.Each(ctx, len(seeds), func(i int) error {
-		job, err := engine.NewJob(d.plan, d.manifest, l.chunks(ctx, d), d.seeds[i])
+		job, err := l.newJob(ctx, d, d.seeds[i])
 		if err != nil {
 			return err
 		}

@@ -20,7 +20,7 @@ func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.
 }
 
 func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
-	d, err := readDraft(request.Plan, request.Population)
+	d, err := l.readDraft(ctx, request.Plan, request.Population)
 	err = cmp.Or(err, journal.CheckSweep(request.Sweep))
 	switch {
 	case err != nil:
@@ -101,7 +101,7 @@ func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run,
 	intent.Note, intent.RequestID = "", ""
 	w := wish{run: request.Name, requestID: request.RequestID, intent: []any{"branch", intent}}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
-		changes, err := readDraft(request.Plan, nil)
+		changes, err := l.readDraft(ctx, request.Plan, nil)
 		err = cmp.Or(err, journal.CheckSweep(request.Sweep))
 		if err != nil {
 			return journal.Run{}, err

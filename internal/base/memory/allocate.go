@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"time"
@@ -29,6 +30,11 @@ func Allocate(ctx context.Context, bytes int64, allocate func()) error {
 	}
 	allocate()
 	return nil
+}
+
+// Room is Allocate for work that takes so many bytes bit by bit, and cannot be interrupted on the way.
+func Room(ctx context.Context, bytes int64) error {
+	return cmp.Or(ctx.Err(), Allocate(ctx, bytes, func() {}))
 }
 
 // An Allocator is Allocate for code that has no context. A nil one always has room.

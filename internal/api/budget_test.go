@@ -1,0 +1,123 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"testing"
+
+	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+	"halvard.example/rollcall/internal/transport/wire/wiretest"
+)
+
+// inOwnProcess reports whether the test runs alone, so that it may set the budget. Otherwise it has it run so.
+func inOwnProcess(t *testing.T) bool {
+	t.Helper()
+	const alone = "ROLLCALL_TEST_ALONE"
+	if os.Getenv(alone) != "" {
+		return true
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	child.Env = append(os.Environ(), alone+"=1", "GOMAXPROCS=4")
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+	return false
+}
+
+func inventoryOf(rows int) []byte {
+	text := []byte("id,users\n")
+	for i := range rows {
+		text = fmt.Appendf(text, "h%d,%d\n", i, i%97)
+	}
+	return text
+}
+
+func rehearsalOf(name string, rows int) string {
+	request := rehearsal(name)
+	request.Through, request.RequestID = "baseline", name
+	request.Population = must.Have(json.Marshal(service.File{Name: "i.csv", Data: inventoryOf(rows)}))
+	return string(must.Have(json.Marshal(request)))
+}
+
+func TestWritesKeepWithinTheBudget(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	ctx := t.Context()
+	large := must.Have(population.Parse("i.csv", inventoryOf(600_000)))
+	debug.SetMemoryLimit(64 << 20)
+	cluster, mux := mounted()
+	request := rehearsal("large")
+	request.Through, request.Population = "baseline", must.Have(service.Upload(ctx, cluster, large))
+	must.Have(cluster.Rehearse(ctx, request))
+	expect := func(want int, words string, r *http.Request) {
+		if got := ask(mux, pki.Operator, r); got.Code != want || !strings.Contains(got.Body.String(), words) {
+			t.Errorf("%s gets %d %.200s, want %d", r.URL.Path, got.Code, got.Body, want)
+		}
+	}
+	const budget = "budget of 64 MiB"
+	expect(http.StatusConflict, budget, postText(ctx, "/v1/runs/large/amendments", `{"update": "id,users\nh6,7\n"}`))
+	expect(http.StatusConflict, budget, postText(ctx, "/v1/runs", rehearsalOf("rows", 600_000)))
+	expect(http.StatusConflict, budget, postText(ctx, "/v1/runs", `{"plan": "[`+strings.Repeat("a,", 1<<20)+`]"}`))
+
+	padded := func(id string, sized bool) *http.Request {
+		body := io.MultiReader(strings.NewReader(strings.Repeat(" ", 12<<20)), strings.NewReader(rehearsalOf(id, 1)))
+		r := postText(ctx, "/v1/runs", "")
+		r.Body, r.ContentLength = io.NopCloser(body), -1
+		if sized {
+			r.ContentLength = 12<<20 + int64(len(rehearsalOf(id, 1)))
+		}
+		return r
+	}
+	expect(http.StatusConflict, budget, padded("sized", true))
+	expect(http.StatusConflict, budget, padded("chunked", false))
+	for _, id := range []string{"rows", "sized", "chunked"} { // The refusals are final.
+		expect(http.StatusConflict, "", postText(ctx, "/v1/runs", rehearsalOf(id, 1)))
+	}
+
+	var writers sync.WaitGroup
+	for i := range 8 {
+		writers.Go(func() { expect(http.StatusOK, "", postText(ctx, "/v1/runs", rehearsalOf(fmt.Sprint("r", i), 40_000))) })
+	}
+	writers.Wait()
+	expect(http.StatusOK, "", postText(ctx, "/v1/runs", rehearsalOf("r0", 40_000)))
+	expect(http.StatusOK, "", postText(ctx, "/v1/runs/r1/amendments", `{"update": "id,users\nh6,7\n"}`))
+	expect(http.StatusServiceUnavailable, "was saved", padded("r0", true))
+}
+
+func TestBodiesThatWaitDoNotStallTheirConnection(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	const blobBytes = 5 << 20
+	debug.SetMemoryLimit(48 << 20) // It has room for one at a time.
+	mux := wire.NewMux()
+	api.Mount(mux, servicetest.New())
+	debug.SetMemoryLimit(1 << 30)
+	nodes := wiretest.New(t)
+	address := nodes.Serve("replica", pki.Replica, mux)
+	client := api.NewClient(nodes.Client("ann", pki.Operator, pki.Replica), []string{address})
+	must.Have(client.Version(t.Context()))
+	var writers sync.WaitGroup
+	for range 6 {
+		writers.Go(func() {
+			if err := client.PutBlobs(t.Context(), [][]byte{make([]byte, blobBytes)}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+}

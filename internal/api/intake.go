@@ -1,0 +1,160 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+const (
+	// A body of up to smallBodyBytes is never made to wait.
+	smallBodyBytes = 64 << 10
+	// bodyCopies is how many times its size a body takes while it is decoded, hashed and passed on.
+	bodyCopies = 6
+	// windowBytes is what HTTP/2 lets a client send of a body that nobody reads yet.
+	windowBytes = 2 << 20
+)
+
+// An intake reads the bodies of as many writes at a time as a replica can afford.
+type intake struct {
+	budget int64
+	bytes  *semaphore.Weighted
+
+	// waiting holds the HTTP/2 connections on which a body waits. Two would use up a connection's window,
+	// and stall the very request that they wait for.
+	mu          sync.Mutex
+	waiting     map[string]bool
+	mostWaiting int
+}
+
+func newIntake(budget int64) *intake {
+	return &intake{
+		budget: budget, bytes: semaphore.NewWeighted(budget / bodyCopies),
+		waiting: map[string]bool{}, mostWaiting: parallel.Affordable(windowBytes, 256),
+	}
+}
+
+// A bodyHandler is a handler whose request's body has been read.
+type bodyHandler func(w http.ResponseWriter, r *http.Request, body []byte) error
+
+// answerBody is answer for a bodyHandler.
+func answerBody[T any](ask func(*http.Request, []byte) (T, error)) bodyHandler {
+	return func(w http.ResponseWriter, r *http.Request, body []byte) error {
+		return answer(func(r *http.Request) (T, error) { return ask(r, body) })(w, r)
+	}
+}
+
+// admit calls a handler once there is room for the request's body. One that would not fit alone
+// is refused, and uses up its id in s, which is nil for a route that has none.
+func (in *intake) admit(s service.Service, handler bodyHandler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		body, err := readMore(w, r, nil, smallBodyBytes)
+		if err != nil {
+			return err
+		}
+		if len(body) <= smallBodyBytes {
+			return handler(w, r, body)
+		}
+		size := r.ContentLength
+		if size < 0 {
+			size = min(in.budget/bodyCopies, maxRequestBytes)
+		}
+		if size > in.budget/bodyCopies {
+			return in.refuse(s, r, body)
+		}
+		if err := in.enter(r, size); err != nil {
+			return err
+		}
+		defer in.bytes.Release(size)
+		body, err = readMore(w, r, body, size)
+		switch {
+		case err != nil:
+			return err
+		case int64(len(body)) > size:
+			return in.refuse(s, r, body)
+		}
+		return handler(w, r, body)
+	}
+}
+
+// readMore reads on until the body ends, or has over so many bytes. It cuts off a client that is too slow.
+func readMore(w http.ResponseWriter, r *http.Request, begun []byte, most int64) ([]byte, error) {
+	control := http.NewResponseController(w)
+	until := func(deadline time.Time) { _ = control.SetReadDeadline(deadline) } // A test's writer has none.
+	defer until(time.Time{})
+	body := bytes.NewBuffer(begun)
+	body.Grow(max(int(min(r.ContentLength, most))-len(begun), 0) + bytes.MinRead)
+	for int64(body.Len()) <= most {
+		until(time.Now().Add(slowestWrite))
+		_, err := io.CopyN(body, r.Body, min(writeBytes, most+1-int64(body.Len())))
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, fault.Unavailablef("reading the request: %w", err)
+		}
+	}
+	return body.Bytes(), nil
+}
+
+func (in *intake) enter(r *http.Request, size int64) error {
+	if in.bytes.TryAcquire(size) {
+		return nil
+	}
+	busy := fault.Unavailablef("other writes take all the memory that this replica has for them").
+		WithFix("repeat the write later, or at another replica")
+	if r.ProtoMajor > 1 {
+		if !in.mayWait(r.RemoteAddr) {
+			return busy
+		}
+		defer in.endWait(r.RemoteAddr)
+	}
+	waiting, cancel := context.WithTimeout(r.Context(), longestStandstill)
+	defer cancel()
+	if in.bytes.Acquire(waiting, size) != nil {
+		return busy
+	}
+	return nil
+}
+
+func (in *intake) mayWait(connection string) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.waiting[connection] || len(in.waiting) >= in.mostWaiting {
+		return false
+	}
+	in.waiting[connection] = true
+	return true
+}
+
+func (in *intake) endWait(connection string) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	delete(in.waiting, connection)
+}
+
+// refuse passes over a body that is too large to hold, and of which some has been read.
+func (in *intake) refuse(s service.Service, r *http.Request, begun []byte) error {
+	id := findRequestID(r.Header, io.MultiReader(bytes.NewReader(begun), r.Body))
+	if _, err := io.Copy(io.Discard, r.Body); err != nil {
+		return fault.Unavailablef("reading the request: %w", err)
+	}
+	refusal := fault.Refusedf("the replica cannot hold the request: %w of %d MiB, which GOMEMLIMIT sets",
+		memory.ErrTooLarge, in.budget>>20).
+		WithFix("raise the budget, or send an inventory with the command line, which does so in chunks")
+	if s == nil {
+		return refusal
+	}
+	return service.RefuseUnread(fromSender(r), s, id, refusal)
+}
