@@ -7,7 +7,12 @@
 **Cause.** Before an observation, the anchors were shown nothing of a reply that the servers disputed or that came after a rejected one. So the hold-down only paused.
 
 **Fix.** Such a reply still starts no hold-down, but it restarts or ends one as it would unobserved. So does an unsound set that a cache may hand on, and the past has the same rule.
+A first reply whose signer it is only assumed to trust counts as rejected too.
 
-**Test.** `TestALaterLookHidesNoRestartedHoldDown`.
+**Tests.** `TestALaterLookHidesNoRestartedHoldDown` and `TestALaterLookHidesNoRejectedSigner`. The test of withheld evidence now also observes the resolvers
+that it had exempted, once they have the last key and unless they are read-only. It still draws no pending key.
+
+**Still open.** In 1 of its 3,000 cases, an owner repairs a resolver sooner behind a cache in doubt. With all known, that cache hands on an expired set for some hours, which starts
+`repair_after` again (`TestNoOwnerRepairsSoonerBehindACacheInDoubt`).
 
 **Cost.** Within model 4.

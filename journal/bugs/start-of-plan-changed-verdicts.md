@@ -96,7 +96,24 @@ So a past restart costs about 9 microseconds. Their number had no bound, because
 Now those that follow one within a 4,096th of its age only keep its clock from being set, so no resolver plays more than 60,000
 (`TestDecadesOfRestartsArePlayedInBursts`). On four cores, `halvard` took 20.5, 21.6 and 25.5 processor seconds in the three builds.
 
-**Still open.** [Both tests still find differences](../../docs/evidence.md#properties-of-the-verdicts). Nearly all of the wider one's have a clock that rejects a part of each
-signing cycle, mostly at a cache or its client. The verdict then hangs on whether two timers keep in step to the minute, and the past draws a cache's age
-instead (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). That can err either way. Of the strict test's two, one is a helper's race that it
-does not forgive. The other is a Knot that starts with a slow clock behind a cache at a frozen site, and fares worse under the later start.
+## A third round
+
+Most of what was left had a slow clock, and [that no longer validates by luck](slow-clock-validated-by-luck.md). Reading the other cases, and counting
+failures in whole fleets under two starts, showed these. One record at a time had hidden the first two, since another seed forgave each.
+
+| What was wrong | Cause | Fix |
+|---|---|---|
+| A fault that ended minutes before the start failed nobody: a false `validates` | The last fetch was played again with the start's reply | One that has not asked since is still failing |
+| Bad signatures that ended just before it failed those who had recovered | Their drawn last fetch fell into the fault | It moves to the fault's end. A probe that leaves the cache does so in the past too. |
+| An Unbound had a second sighting minutes after a start | A first gap longer than the mean left room for one more turn of the cycle | No probe comes before the second |
+| A client learned a key that its cache lacked | A cache that exits on a read-only disk left no trace of its service before that | It does |
+| A BIND's hold-down ran on behind a cache that may hand on an expired set | The past restarted it only if the first reply had the key | It goes by the set that is cached, as the plan does |
+| A shipped digest survived a first start beside a frozen site, by the luck of the home site | A trusted signer never counted as disputed | It does in the set that makes the state. This was in the plan's own time. |
+
+**Tests.** `TestAFaultThatEndsJustBeforeTheStartFailsThoseWhoHaveNotAskedSince`, `TestNoProbeFollowsAStartWithinMinutes`, `TestACachesPastRestartsItsClientsHoldDown`
+and `TestAFirstStartMayMeetAFrozenSite`. A tester (review) showed that the property tests had been narrowed twice. Half their cases now have steps at midnight again,
+and the strict one has as many forwarders as the wide one.
+
+**Still open.** [Both tests still find differences](../../docs/evidence.md#properties-of-the-verdicts), in either direction. A slow clock may fail under one start and be `unknown` under the
+other (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). A clock that is 18 days ahead may fail for seconds or minutes under only one. The rest are mostly clients of a cache beside
+a frozen site, where the past does not know which site the cache asked, and these can differ in whether a key is learned.

@@ -68,13 +68,16 @@ func (c *cache) gap(kind Event) int64 {
 func (c *cache) secure() bool { return c.held && c.trouble == verdict.NoCause }
 
 // bogus reports whether its trouble lies in the set that it gets, and not in getting one.
-func (c *cache) bogus() bool {
-	switch c.trouble {
-	case verdict.NoCause, verdict.ResponseTooLarge, verdict.FragmentsLost, verdict.PacketLoss,
+func (c *cache) bogus() bool { return c.trouble != verdict.NoCause && !isSilence(c.trouble) }
+
+// isSilence reports whether a trouble is that no set arrives.
+func isSilence(trouble verdict.Cause) bool {
+	switch trouble {
+	case verdict.ResponseTooLarge, verdict.FragmentsLost, verdict.PacketLoss,
 		verdict.RootOutage, verdict.Overload, verdict.UpstreamDown, verdict.UpstreamFailing:
-		return false
-	default:
 		return true
+	default:
+		return false
 	}
 }
 

@@ -215,6 +215,9 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 		chosen = *best
 		chosen.rejected, chosen.retried = worst.set, least < most && least != tooLarge
 		chosen.afterUnsound = chosen.retried && least == unsound
+		if !chosen.retried && doubtful != nil && r.evidence.awaited && r.profile.KeepsFirstReply {
+			chosen.rejected, chosen.retried = doubtful.set, doubtful != best // Unobserved, it would reject that one.
+		}
 	}
 	chosen.disputed = disputed | published&absent
 	chosen.choice = r.choiceAmong(replies, useless < tries && most == valid && !r.store.Off, now)

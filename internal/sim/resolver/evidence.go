@@ -163,11 +163,11 @@ func (r *Resolver) seedUnobserved() {
 	r.store.Off = r.store.Off && !r.evidence.open
 }
 
-// anchorsBeforeAnyLook returns the initial signers that it is seen with or may have seen revoked, as far as its installs
-// leave it those, and what the installs are seen to have brought.
+// anchorsBeforeAnyLook returns the initial signers that it is seen with or may have seen revoked, as far as its
+// installs leave it those, and what the installs are seen to have brought.
 func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
-	b, observed, initial := r.behaviour, r.observedKeys(), r.World.InitialSigners
-	first := b.Observation(0).Anchors
+	b, observed := r.behaviour, r.observedKeys()
+	initial, first := r.World.InitialSigners, b.Observation(0).Anchors
 	if r.schedules.install == 0 {
 		return initial & (observed | first&r.mayKeep())
 	}

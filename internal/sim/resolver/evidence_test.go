@@ -2,8 +2,10 @@ package resolver_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -14,6 +16,33 @@ func TestALaterLookHidesNoRestartedHoldDown(t *testing.T) {
 		for _, got := range h.records(t) {
 			if got.Verdict == verdict.Validates != want {
 				t.Errorf("with %q it has %+v", sites, got)
+			}
+		}
+	}
+}
+
+// The switch comes two days early, and only the frozen site has a set that it can verify.
+func TestALaterLookHidesNoRejectedSigner(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(16), "{publish: [A], sign: [A]}",
+		"{id: publish, at: 4d, publish: [B]}, {id: switch, at: 32d, sign: [B]}, {id: look, at: 50d}") +
+		"sites: [{name: a, frozen: [{from: 22d, for: 20d}]}, {name: b}]"
+	_, records := verdictsOf(t, text, "groups: [{name: g, count: 10, software: bind, observed_at: 70d, learned: [A, B]}]")
+	for _, got := range records["look"] {
+		if got.Verdict != verdict.Unknown {
+			t.Fatalf("got %+v", got)
+		}
+	}
+}
+
+func TestAFirstStartMayMeetAFrozenSite(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(8), "{publish: [A], sign: [A]}",
+		"{id: publish, at: 4d, publish: [B], sign: [A, B]}, {id: switch, at: 24d, sign: [B]}")
+	for site, want := range map[string]verdict.Verdict{"": verdict.Validates, "frozen: [{from: 3d, for: 9d}]": verdict.Fails} {
+		_, records := verdictsOf(t, text+"sites: [{name: a}, {name: b, "+site+"}]",
+			"groups: [{name: g, count: 10, software: unbound, born: 8d, anchors: [A, B], anchor_form: ds}]")
+		for _, got := range records["switch"] {
+			if got.Verdict != want {
+				t.Fatalf("with %q it has %+v", site, got)
 			}
 		}
 	}
@@ -47,4 +76,23 @@ func TestAHelperWorksUntilTheDiskIsReadOnly(t *testing.T) {
 			t.Errorf("from %s: %v", from, err)
 		}
 	}
+}
+
+// Where all is known, the cache hands on an expired set for some hours, which starts the owner's time again.
+func TestNoOwnerRepairsSoonerBehindACacheInDoubt(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), "2027-03-20", "{publish: [A], sign: [A]}",
+		"{id: publish, at: 4d, publish: [B]}, {id: switch, at: 32d, sign: [B]}, {id: look, at: 76d}") +
+		"sites: [{name: a, frozen: [{from: 348h, for: 28d}]}, {name: b}]"
+	var got []verdict.Verdict
+	for _, evidence := range []string{"", ", observed_at: 44d, learned: [A]"} {
+		_, records := verdictsOf(t, text, `groups:
+  - {name: g2, count: 1, software: unbound, state: lost, offline: [{at: 41d, for: 32d}]`+evidence+`}
+  - {name: g10, count: 1, software: unbound, updates: package, repair_after: 7d7h, max_ttl: 2h, upstream: g2}`)
+		got = append(got, records["look"][0].Verdict, records["look"][1].Verdict)
+	}
+	var wrong error
+	if !slices.Contains(got[:2], verdict.Validates) && slices.Contains(got[2:], verdict.Validates) {
+		wrong = fmt.Errorf("the two have %v, but with less evidence %v", got[:2], got[2:])
+	}
+	known.Issue(t, wrong)
 }

@@ -31,6 +31,8 @@ type past struct {
 	// starvedUntil is when it asks again after a fetch that failed for starvedBy, if any did (failure_follows_clock).
 	starvedUntil int64
 	starvedBy    verdict.Cause
+	// crashedAt is when its daemon last exited at a probe.
+	crashedAt int64
 	slumber
 	rhythm
 }
@@ -197,9 +199,14 @@ func (p *past) run(now int64, started bool) int64 {
 	if p.behaviour.AnchorRefresh.Every > 0 && !p.automatic && !p.awaitsAnchors(span.From) {
 		p.runHelper(span)
 	}
-	if !p.life.crashed {
-		p.serve(&got, span)
+	serving := span
+	if p.life.crashed {
+		serving.To = p.crashedAt
 	}
+	if serving.To > max(serving.From, dawn) || !p.life.crashed {
+		p.serve(&got, serving)
+	}
+	p.noteGap(keyset.Span{From: serving.To, To: span.To}, pastService{down: true})
 	return span.To
 }
 
@@ -237,7 +244,7 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 		before, next := p.store, now+1
 		var postponed keyset.Keys
 		if got.resets {
-			p.observe(Probe, &got.seen, false, now)
+			p.observe(Probe, &got.set, false, now)
 			postponed = p.Consulted.Postponed
 		}
 		p.observe(Probe, &got.seen, got.seenTimely, now)
@@ -247,7 +254,7 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 			return
 		}
 		switch {
-		case p.crashes(keyset.Span{From: now, To: span.To}):
+		case p.crashes(now):
 			return
 		case p.store.States != before.States:
 		case postponed == 0 && p.store.Pending&^got.seen.Published != 0 && p.store != before: // keeps_absent_pending
@@ -261,6 +268,9 @@ func (p *past) probe(got *pastReply, span keyset.Span, started bool) {
 			if sure := p.evidence.unsure.until; sure != 0 && sure > now {
 				next = min(next, sure)
 			}
+		}
+		if started && now == span.From { // The first gap may be longer than the others.
+			next = max(next, p.secondProbe(got.set.TTL))
 		}
 		now = p.wakeOr(probes.From(next), now, span, &probes)
 	}
@@ -277,13 +287,13 @@ func (p *past) wakeOr(usual, now int64, span keyset.Span, probes *population.Cyc
 	return wake
 }
 
-// crashes ends a daemon that has failed to write its state at the beginning of a span, and reports whether it did.
-func (p *past) crashes(span keyset.Span) bool {
+// crashes ends a daemon that has failed to write its state at a moment, and reports whether it did.
+func (p *past) crashes(now int64) bool {
 	if p.life.crashAt == keyset.Never {
 		return false
 	}
 	p.life.crashed, p.life.crashAt = true, keyset.Never
-	p.noteGap(span, pastService{down: true})
+	p.crashedAt = now
 	return true
 }
 

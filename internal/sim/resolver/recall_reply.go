@@ -38,6 +38,21 @@ func (got *pastReply) hasSet() bool { return got.arrives() || got.relayed }
 // spoilt reports whether its signatures are of no use, by a clock that is right.
 func (got *pastReply) spoilt(now int64) bool { return got.set.Signers == 0 || now > got.set.Expiration }
 
+// fault returns why it is of no use at a moment, whatever the anchors.
+func (got *pastReply) fault(now int64) verdict.Cause {
+	switch {
+	case !got.hasSet():
+		return got.trouble
+	case got.set.Signers == 0:
+		return verdict.BadSignatures
+	case got.timely:
+		return verdict.NoCause
+	case got.spoilt(now):
+		return verdict.SignatureExpired
+	}
+	return verdict.ClockError
+}
+
 // replyAt returns what a probe gets at a moment, which may lie before the timeline's first set.
 func (p *past) replyAt(now int64) (got pastReply) {
 	if len(p.Upstreams) == 0 {
@@ -154,7 +169,7 @@ func (p *past) dated(chosen *reply, sites uint64, now int64) pastReply {
 	if p.profile.KeepsFirstReply && chosen.retried {
 		got.seen = p.setAsOf(chosen.rejected, sites, now)
 	} else {
-		got.seen.Published &^= chosen.disputed &^ (got.set.Signers & p.store.Trusted)
+		got.seen.Published &^= p.notSureToSee(chosen.disputed, &got.set)
 	}
 	got.timely, got.seenTimely = p.wasTimely(&got.set, now), p.wasTimely(&got.seen, now)
 	return got

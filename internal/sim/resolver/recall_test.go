@@ -66,6 +66,8 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 				"learned: [A], observed_at: 2027-01-12, clock_offset: 400d" + setSoon},
 			{"a stall before its clock is set", "", "", "software: bind, state: lost, restarts: [{at: 2027-01-10}], " +
 				"clock_offset: 72d, clock_set_after: 2d"},
+			{"probes that a clock has put off", "", "", "software: bind, restarts: [{at: 2027-01-10}], " +
+				"clock_offset: 60d" + setSoon},
 			{"an install between observations", "", "", "software: dnsmasq, anchors: [A, B], observed_at: 2027-04-02, " +
 				"installs: [{at: 2027-03-14, anchors: [A]}], seen_before: [{at: 2027-02-20, anchors: [A, B]}]"},
 		},
@@ -91,6 +93,47 @@ func TestThePastLeavesItsTrace(t *testing.T) {
 			if err := h.differsFrom(t, want); err != nil {
 				t.Errorf("%s: %v", h.name, err)
 			}
+		}
+	}
+}
+
+// One cache hands on a frozen site's set until it exits, and the other may hand on one that has expired.
+func TestACachesPastRestartsItsClientsHoldDown(t *testing.T) {
+	const steps = "{id: switch, at: 2027-03-12, sign: [B]}"
+	for frozen, people := range map[string]string{
+		"20d": `groups:
+  - {name: c, count: 1, software: knot, read_only_from: 2027-01-29}
+  - {name: g, count: 1, software: unbound, upstream: c, offline: [{at: 2027-01-05, for: 24d}]}
+mends: [{owners: [c], from: 2027-02-12, state: kept}]`,
+		"44d": `groups:
+  - {name: c, count: 1, software: bind, anchors: [A, B], updates: manual}
+  - {name: g, count: 1, software: bind, upstream: [c, h], offline: [{at: 2027-01-05, for: 35d}]}
+  - {name: h, count: 1, anchors: [A, B], offline: [{at: 2027-01-05, for: 35d1h}]}`,
+	} {
+		for _, text := range []string{
+			fmt.Sprintf(propertyPlan, "2027-01-01", "2027-03-13", "{publish: [A], sign: [A]}",
+				"{id: publish, at: 2027-01-22, publish: [B]}, "+steps),
+			fmt.Sprintf(propertyPlan, "2027-03-06", "2027-03-13",
+				"{publish: [A, B], sign: [A], published_since: {B: 2027-01-22}}", steps),
+		} {
+			text += "sites: [{name: a, frozen: [{from: 2027-01-19T12:00:00Z, for: " + frozen + "}]}, {name: b}]"
+			_, records := verdictsOf(t, text, people)
+			if records["switch"][1].Verdict != verdict.Fails {
+				t.Errorf("got %+v in%s", records["switch"][1], text)
+			}
+		}
+	}
+}
+
+// Unbound needs a second sighting, and the set does not verify when it is back.
+func TestNoProbeFollowsAStartWithinMinutes(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, "2027-03-22", "2027-04-20",
+		"{publish: [A, B], sign: [A], published_since: {B: -60d}}", "{id: switch, at: 1d, sign: [B]}")
+	_, records := verdictsOf(t, text,
+		"groups: [{name: g, count: 40, software: unbound, born: -10d, offline: [{at: -239h, for: 35d}]}]")
+	for _, got := range records["switch"] {
+		if !got.FailingAtEnd {
+			t.Fatalf("got %+v", got)
 		}
 	}
 }
@@ -129,6 +172,28 @@ func TestAnOutageThatLastsIntoThePlanHasEmptiedTheCaches(t *testing.T) {
 	for _, got := range baselineOf(t, "-60d", "[{name: a, outages: [{from: -2d, for: 49h}]}]", "[{name: g, count: 20}]") {
 		if got.Cause != verdict.RootOutage || got.FirstFailure != 0 {
 			t.Fatalf("got %+v", got)
+		}
+	}
+}
+
+func TestAFaultThatEndsJustBeforeTheStartFailsThoseWhoHaveNotAskedSince(t *testing.T) {
+	const start, during, count = "2027-02-02", "from: 2027-02-01T20:00:00Z, for: 239m", 200
+	for _, fault := range [][2]string{{"", "{" + during + "}"}, {"{" + during + ", kind: bad-signatures}", ""}} {
+		for _, software := range []string{"rfc5011", "unbound", "bind", "knot", "powerdns", "resolved"} {
+			var failing [2]int
+			for i, from := range []string{"2027-01-05", start} {
+				text := fmt.Sprintf(propertyPlan, from, "2027-02-03", "{publish: [A], sign: [A]}", "{id: s, at: "+start+"}")
+				text = withZone(text, ", faults: ["+fault[0]+"]") + "sites: [{name: a, outages: [" + fault[1] + "]}]"
+				_, records := verdictsOf(t, text, fmt.Sprintf("groups: [{name: g, count: %d, software: %s}]", count, software))
+				for _, record := range records["s"] {
+					if record.Verdict == verdict.Fails {
+						failing[i]++
+					}
+				}
+			}
+			if max(failing[0]-failing[1], failing[1]-failing[0]) > count/20 {
+				t.Errorf("%s after %s: %d fail, and %d from the later start", software, fault, failing[0], failing[1])
+			}
 		}
 	}
 }

@@ -33,6 +33,9 @@ type rhythm struct {
 	retryAt, reprobeAt  int64
 	// unserved is why no reply reaches it.
 	unserved verdict.Cause
+	// failedBy is why its last fetch failed, unless its anchors were to blame. That held until failedUntil.
+	failedBy    verdict.Cause
+	failedUntil int64
 }
 
 var unknownRhythm = rhythm{since: keyset.Always, heldUntil: keyset.Always}
@@ -84,15 +87,19 @@ func (p *past) lastRenewal(ttl, before int64) int64 {
 
 // lastProbe returns that before a moment. Only the first gap of a series is jittered.
 func (p *past) lastProbe(ttl, before int64) int64 {
-	since := p.since
 	cycle, age := p.probeCycle(ttl), int64(ageOfProbe)
 	if _, byProbes := p.renewalCycle(ttl); byProbes {
 		age = ageOfSet
 	}
-	if since > dawn {
-		since += p.firstProbeGap(since, p.probeInterval(p.probedTTL(ttl), keyset.Never))
+	return p.lastOf(p.secondProbe(ttl), cycle, before, age)
+}
+
+// secondProbe returns the one after that from which its timers count, if they count from any.
+func (p *past) secondProbe(ttl int64) int64 {
+	if p.since <= dawn {
+		return p.since
 	}
-	return p.lastOf(since, cycle, before, age)
+	return p.since + p.firstProbeGap(p.since, p.probeInterval(p.probedTTL(ttl), keyset.Never))
 }
 
 // nextRenewal returns the first fetch for its cache from a moment on.
@@ -105,6 +112,8 @@ func (p *past) nextRenewal(got *pastReply, now int64) int64 {
 		return now
 	case now == p.rejectsFrom(got.set.Expiration): // Its own copy expires too.
 		return now
+	case got.set.Signers == 0 && p.automatic && p.profile.FailedProbe == profile.LeavesCache && !p.inherited:
+		return max(p.heldUntil, now)
 	}
 	cycle, _ := p.renewalCycle(got.set.TTL)
 	return p.lastRenewal(got.set.TTL, now+cycle)
@@ -125,6 +134,7 @@ func (p *past) keepRhythm(got *pastReply, span keyset.Span) {
 	if !p.retrying || !failing {
 		return
 	}
+	p.failedBy, p.failedUntil = got.fault(span.From), span.To
 	p.retryAt = max(renewal, p.retryAfter(span, renewal, p.retryCycle(got.hasSet())))
 	if !p.automatic || p.profile.ClientFetchesAreSeen {
 		p.since = p.retryAt
@@ -187,6 +197,8 @@ func (p *past) nextProbe(ttl, now int64) int64 {
 		return max(p.reprobeAt, now)
 	case now == p.since:
 		return now
+	case now > p.since:
+		now = max(now, p.secondProbe(ttl))
 	}
 	return p.lastProbe(ttl, now+p.probeCycle(ttl))
 }

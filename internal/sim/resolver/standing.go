@@ -42,7 +42,7 @@ func (s Standing) blamesServers() bool {
 // keys, or Opaque if that is open. An Account asks when the State has moved on, so this reads none of that.
 func (r *Resolver) ownCause(s Standing, set *keyset.KeySet) verdict.Cause {
 	b, wanted := r.behaviour, signers(set)
-	cause := verdict.NoCause
+	var cause verdict.Cause
 	switch {
 	case s.off:
 		return verdict.ValidationOff

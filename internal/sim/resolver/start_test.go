@@ -34,7 +34,9 @@ const stride = 4
 func date(strides int) string { return dateOfDay(strides * stride) }
 
 // dayAfter is for a step, which must not race with what happens to a resolver.
-func dayAfter(strides int) string { return dateOfDay(strides*stride+1) + "T01:37:00Z" }
+func dayAfter(strides int) string { return dateOfDay(strides*stride+1) + oddHour }
+
+const oddHour = "T01:37:00Z"
 
 func dateOfDay(days int) string {
 	return time.Date(2027, time.January, 1+days, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
@@ -123,6 +125,10 @@ func compareStarts(t *testing.T, plain bool) {
 		start := published + d.between(1, 12)
 		switched := start + d.between(2, 6)
 		signers := d.oneOf("[A]", "[A]", "[A, B]")
+		// Odd cases have their steps at midnight, as a plan with plain dates does.
+		dayAfter := func(strides int) string {
+			return strings.TrimSuffix(dayAfter(strides), [...]string{"", oddHour}[seed%2])
+		}
 		steps := fmt.Sprintf("{id: look, at: %s}, {id: switch, at: %s, sign: [B]}", dayAfter(start), dayAfter(switched))
 		// Dates may fall in the very second of a start. Otherwise its first phase is compared too.
 		compared, hour := []string{"look", "switch"}, d.oneOfSome(1, "", "T00:07:00Z")
@@ -259,7 +265,10 @@ func (d dice) datedPopulation(start int, fitsUDP bool) string {
 			d.maybe(30, "%s", d.oneOf("born: "+when(), "born: "+when()+", anchors: [A, B], anchor_form: ds",
 				"anchors: [A, B]", "anchors: [A, B], anchor_form: ds")) +
 			d.maybe(20, "site: a") + d.seldom(10, "max_ttl: 2h") + d.seldom(15, "forwarding: %s", d.oneOf("strict", "pass"))
-		if cache := d.IntN(min(i+1, 6)); i > 2 && cache < i && (!d.plain || cache < 3) && d.IntN(3) == 0 {
+		if cache := d.IntN(min(i+1, 6)); i > 2 && cache < i && d.IntN(3) == 0 {
+			if d.plain {
+				cache %= 3
+			}
 			fields += fmt.Sprintf(", upstream: [g%d%s]", cache, d.seldom(25, "g%d", (cache+1)%3)) +
 				d.seldom(20, "forward_first: true")
 		}

@@ -33,7 +33,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		r.observe(kind, first, r.timely(first, now), now)
 	case got.disputed&set.Published != 0: // A hold-down is sure to run only while every server has the key.
 		common := *set
-		common.Published &^= got.disputed &^ (set.Signers & r.store.Trusted)
+		common.Published &^= r.notSureToSee(got.disputed, set)
 		r.observe(kind, &common, got.timely, now)
 	default:
 		r.observe(kind, set, got.timely, now)
@@ -61,6 +61,15 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	r.blame.untrusted = verdict.NoCause
 	r.blame.missed &^= r.sureAnchors()
 	return verdict.NoCause
+}
+
+// notSureToSee returns the disputed keys that its anchors take a set to lack. A signer that it trusts does not go
+// missing so, unless this is the set from which it makes its state.
+func (r *Resolver) notSureToSee(disputed keyset.Keys, set *keyset.KeySet) keyset.Keys {
+	if r.store.Seeded() {
+		return disputed
+	}
+	return disputed &^ (set.Signers & r.store.Trusted)
 }
 
 // verifies reports whether one of its anchors signs a set (RFC 4035 section 5), or may before they are observed.

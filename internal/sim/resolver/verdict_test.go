@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -126,4 +127,17 @@ func lastRecord(t *testing.T, job *engine.Job) verdict.Record {
 		t.Errorf("the engine gives %+v, the plain scheduler %+v", got, slow)
 	}
 	return got
+}
+
+// In the lab, such a client validated from the second of each signing.
+func TestADnsmasqCacheHandsOnANewSetAtOnce(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(2), "{publish: [A], sign: [A]}",
+		"{id: signed, at: 97h}, {id: old, at: 100h}")
+	_, records := verdictsOf(t, text, "groups: [{name: c, count: 1, software: dnsmasq, restarts: [{at: 95h}]}, "+
+		"{name: g, count: 1, software: dnsmasq, upstream: c, clock_offset: 19d}]")
+	var wrong error
+	if got := records["signed"][1]; got.Verdict == verdict.Fails {
+		wrong = fmt.Errorf("an hour after the signing, its client has %+v", got)
+	}
+	known.Issue(t, wrong)
 }

@@ -17,6 +17,9 @@ func (p *past) warmUp() {
 	home := int(p.route.Home)
 	ttl := p.World.Sets[p.served(home, -1)].TTL
 	fetched := p.lastRenewal(ttl, 0)
+	if len(p.Upstreams) == 0 && !p.retrying && !p.unrenewed && !p.heldSpoilt {
+		fetched = p.pastFault(fetched)
+	}
 	var got reply
 	if len(p.Upstreams) == 0 || p.asksRoot(-1, &got) || got.set == NoSet {
 		p.receive(home, fetched, &got)
@@ -118,5 +121,32 @@ func (p *past) recallFailure() {
 		*refetch = Fetch{Due: p.retryAt}
 	case p.retrying && !p.cache.secure():
 		*refetch = Fetch{Due: p.retryAt}
+	case p.outlastsFault():
+		p.cache.trouble = p.failedBy
+		if isSilence(p.failedBy) {
+			p.hold(-1, new(noReply(p.failedBy)), p.failedBy, 0)
+		}
+		p.cache.byProbes, *refetch = false, Fetch{Due: p.retryAt}
 	}
+}
+
+// outlastsFault reports whether it is still failing at the start, because it has not asked since a fault ended.
+func (p *past) outlastsFault() bool {
+	if !p.retrying || p.retryAt <= 0 || p.failedBy == verdict.NoCause {
+		return false
+	}
+	// If the wait was longer than its pause, a fetch was under way, and a later try got through.
+	return !isSilence(p.failedBy) || p.heldUntil < 0 && p.retryAt-p.failedUntil <= p.profile.RetryWhenFailing
+}
+
+// pastFault returns the first moment, from one on, at which its home site had a sound set. If it got another then, it
+// has asked again.
+func (p *past) pastFault(fetched int64) int64 {
+	served := &p.World.Served[p.route.Home]
+	for _, s := range served.Stretches[served.At(fetched):] {
+		if set := &p.World.Sets[s.Set]; s.To >= 0 || set.Signers != 0 && set.Expiration >= max(s.From, fetched) {
+			return max(fetched, s.From)
+		}
+	}
+	return fetched
 }

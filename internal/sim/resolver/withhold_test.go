@@ -181,6 +181,10 @@ func (l life) whole() string { return l.settings + l.installsFrom(0) + ", anchor
 func (l life) showsState(trusts keyset.Keys) bool {
 	helped := strings.Contains(l.settings, "repair_after") || strings.Contains(l.settings, "anchor_refresh")
 	readOnly := regexp.MustCompile("read.only").MatchString(l.settings)
+	const lastKey = 1 << 2
+	if l.tracks && !readOnly && trusts&lastKey != 0 { // Nothing is left to be pending.
+		return true
+	}
 	if helped && (readOnly || strings.Contains(l.settings, "offline")) {
 		return false
 	}
