@@ -187,7 +187,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 	last := len(records) - 1
 	open := records[last].OpenAtEnd || setting.mayFailAtEnd(last, accounts)
 	s.Summary = setting.summarise(&drawn, records, spells, open)
-	s.Summary += setting.onPromises(&drawn)
+	s.Summary += onLapses(accounts) + setting.onPromises(&drawn)
 	s.Remedies = setting.remedies(&drawn, records, spells, lessons)
 	return s, nil
 }

@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -103,6 +104,19 @@ func (s Setting) summarise(
 		return "It validates in every phase so far, and in the forecast."
 	}
 	return "It validates in every phase."
+}
+
+// onLapses explains the doubt that comes of a slow clock, for which there is no event to tell.
+func onLapses(accounts []resolver.Account) string {
+	for i := range accounts {
+		for _, failure := range accounts[i].Failures {
+			if failure.Cause == verdict.Opaque && failure.Otherwise != verdict.NoCause {
+				return " A slow clock, its own or a cache's, rejects each new key set for a while." +
+					" Only luck keeps its fetches out of that time."
+			}
+		}
+	}
+	return ""
 }
 
 // onFailures gives each cause its own time, so that a brief one is never blamed for a long one.
