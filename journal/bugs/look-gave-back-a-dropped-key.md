@@ -11,6 +11,8 @@ An install was also counted only after it had seeded a resolver that was yet to 
 
 **Test.** `TestALookGivesNoKeyThatAnInstallHadDropped`.
 
+**What failed.** The first fix missed a resolver whose image had been seen before its birth, as the tester showed. Installs until its birth now replace that image too.
+
 **What was rejected.** Asking whether a revocation comes before the observation. A phase's report must not depend on later steps.
 
 **Cost.** Within model 4.

@@ -155,12 +155,24 @@ func (r *Resolver) seedUnobserved() {
 	case i == noLook:
 		anchors = r.anchorsBeforeAnyLook()
 	case r.tracksKeys() && b.State != population.Lost:
-		anchors = r.keysShown(b.Observation(i)) & r.mayKeep()
+		anchors = r.stateAfter(b.Observation(i)) & r.mayKeep()
 	default:
 		anchors = r.life.image & r.mayKeep()
 	}
 	r.store.Seed(r.profile, r.supported, anchors, false)
 	r.store.Off = r.store.Off && !r.evidence.open
+}
+
+// stateAfter returns the keys that an observation leaves in its state. If that shows only the image of one that is yet
+// to be born, the installs until then replace them.
+func (r *Resolver) stateAfter(o population.Observation) keyset.Keys {
+	b, keys := r.behaviour, r.keysShown(o)
+	for _, install := range b.Installs[:r.schedules.install] {
+		if !o.HasLearned && install.At <= b.Born && (!o.Observed || install.At >= o.At) {
+			keys = install.Anchors
+		}
+	}
+	return keys
 }
 
 // anchorsBeforeAnyLook returns the initial signers that it is seen with or may have seen revoked, as far as its

@@ -56,6 +56,7 @@ func TestALookGivesNoKeyThatAnInstallHadDropped(t *testing.T) {
 		drops + seen:                   verdict.Validates,
 		drops + seen + ", state: lost": verdict.Unknown,
 		drops + seen + ", born: 30d":   verdict.Unknown,
+		drops + seen + ", born: 30d, seen_before: [{at: 9d, anchors: [A]}]": verdict.Unknown,
 		"updates: manual, anchors: [A, B], observed_at: 70d, " +
 			"installs: [{at: 20d, anchors: [B]}, {at: 40d, anchors: [A, B]}]": verdict.Unknown,
 	} {
