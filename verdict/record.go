@@ -36,16 +36,23 @@ type Record struct {
 	UsedTCP bool
 	// Trusts holds its anchors at the phase's end.
 	Trusts keyset.Keys
-	// SecondsUnknown is how much longer it may fail than is known. It and FirstFailure count only if it fails.
-	SecondsUnknown int32
+	// FirstFailure counts only when the verdict is Fails.
 	FirstFailure   int64
 	SecondsFailing int64
+	// MayFailLonger and MayFailLess are the seconds by which SecondsFailing may be off, since it was in doubt for a
+	// time or has other candidates.
+	MayFailLonger, MayFailLess int32
 	// Later has the parts of SecondsFailing that have other causes than Cause, in the order in which they begin.
 	Later LaterCauses
 }
 
 // AtRisk reports whether the resolver validates now but will fail when the plan next drops a signer.
 func (r Record) AtRisk() bool { return r.Risk != NoCause }
+
+// SecondsRange returns the least and the most for which it may fail.
+func (r Record) SecondsRange() (least, most int64) {
+	return r.SecondsFailing - int64(r.MayFailLess), r.SecondsFailing + int64(r.MayFailLonger)
+}
 
 // Causes yields Cause and then the later ones, each with the seconds for which the resolver fails of it.
 func (r Record) Causes() iter.Seq2[Cause, int64] {

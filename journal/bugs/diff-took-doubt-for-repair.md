@@ -6,10 +6,10 @@ Found by: a tester (clients). It was in d138f83.
 
 **Cause.** A record said whether the resolver was failing at the end, and for how long. Any time in doubt passed for a sound one. So did the end of a resolver whose first candidate recovers and whose second does not.
 
-**Fix.** The record of one that fails also has its seconds in doubt, and whether its end is open. `diff` says `changed` where those could alter the answer.
+**Fix.** The record of one that fails also has the least and the most for which it may, and whether its end is open. `diff` says `changed` where those could alter the answer.
 
 **Test.** `internal/cli/testdata/diff_unknown.txtar`.
 
-**What failed.** A mere flag for doubt made `--by-time` give up on a resolver that is better off by far more than its time in doubt. The tester then found two more: one that is switched off while it fails, and a later candidate that fails for longer than the first.
+**What failed.** A mere flag for doubt made `--by-time` give up on a resolver that is better off by far more than its time in doubt. The tester then found two more: one that is switched off while it fails, and a later candidate that fails for longer than the first. A second tester found one that fails for less.
 
 **Cost.** A few bytes for each such record, and other digests in model 4.

@@ -210,7 +210,7 @@ func (c *Account) noteDoubt(record *verdict.Record, phase keyset.Span) {
 			return
 		}
 		if failure.Cause == verdict.Opaque {
-			record.SecondsUnknown += int32(failure.To - max(failure.From, phase.From))
+			record.MayFailLonger += int32(failure.To - max(failure.From, phase.From))
 			record.OpenAtEnd = record.OpenAtEnd || failure.To == phase.To
 		}
 	}
@@ -262,7 +262,8 @@ func reconcile(first, other Ending) Ending {
 	} else if first.Verdict == verdict.Fails {
 		first.OpenAtEnd = first.OpenAtEnd || other.OpenAtEnd || first.FailingAtEnd != other.FailingAtEnd
 		longer := int32(other.SecondsFailing - first.SecondsFailing)
-		first.SecondsUnknown = max(first.SecondsUnknown, longer+other.SecondsUnknown)
+		first.MayFailLonger = max(first.MayFailLonger, longer+other.MayFailLonger)
+		first.MayFailLess = max(first.MayFailLess, -longer)
 	}
 	first.serving = serving
 	first.Risk = risk

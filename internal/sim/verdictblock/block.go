@@ -28,7 +28,7 @@ const (
 	atRisk
 	laterCauses
 	openAtEnd
-	partlyUnknown
+	uncertainTime
 )
 
 // Append appends a block. The heading identifies the phase and the resolvers.
@@ -57,7 +57,7 @@ func appendText(block, text []byte) []byte {
 func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 	flags := uint64(r.Verdict) | flag(r.FailingAtEnd, failingAtEnd) | flag(r.NewlyFailing, newlyFailing) |
 		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk) | flag(r.Later != "", laterCauses) |
-		flag(r.OpenAtEnd, openAtEnd) | flag(r.SecondsUnknown > 0, partlyUnknown)
+		flag(r.OpenAtEnd, openAtEnd) | flag(r.MayFailLonger+r.MayFailLess > 0, uncertainTime)
 	block = binary.AppendUvarint(binary.AppendUvarint(block, flags), uint64(squeeze(r.Trusts, named)))
 	if r.AtRisk() {
 		block = append(block, byte(r.Risk))
@@ -69,8 +69,8 @@ func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 		block = binary.AppendUvarint(block, uint64(r.FirstFailure))
 		block = binary.AppendUvarint(block, uint64(r.SecondsFailing))
 	}
-	if r.SecondsUnknown > 0 {
-		block = binary.AppendUvarint(block, uint64(r.SecondsUnknown))
+	if flags&uncertainTime != 0 {
+		block = binary.AppendUvarint(binary.AppendUvarint(block, uint64(r.MayFailLonger)), uint64(r.MayFailLess))
 	}
 	if r.Later != "" {
 		block = append(block, byte(r.Later.Len()))
@@ -159,8 +159,8 @@ func readRecord(in *varint.Reader[[]byte], named []keyset.Keys) verdict.Record {
 	if r.Verdict == verdict.Fails {
 		r.FirstFailure, r.SecondsFailing = int64(in.Uint()), int64(in.Uint())
 	}
-	if flags&partlyUnknown != 0 {
-		r.SecondsUnknown = int32(in.Uint())
+	if flags&uncertainTime != 0 {
+		r.MayFailLonger, r.MayFailLess = int32(in.Uint()), int32(in.Uint())
 	}
 	if flags&laterCauses != 0 {
 		for range min(in.Uint(), uint64(verdict.Causes)) {

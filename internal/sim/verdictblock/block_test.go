@@ -25,7 +25,7 @@ func records(old, next keyset.Keys) []verdict.Record {
 		{Verdict: verdict.Validates, Trusts: old, Risk: verdict.LostState},
 		{
 			Verdict: verdict.Fails, Cause: verdict.Overload, Trusts: next, FirstFailure: 1 << 27,
-			SecondsFailing: 906, FailingAtEnd: true, NewlyFailing: true, OpenAtEnd: true, SecondsUnknown: 4000,
+			SecondsFailing: 906, FailingAtEnd: true, NewlyFailing: true, OpenAtEnd: true, MayFailLonger: 4000, MayFailLess: 6,
 			Later: verdict.LaterCauses("").With(verdict.ClockError, 300).With(verdict.StaleAnchor, 6),
 		},
 		{Cause: verdict.Opaque},

@@ -102,19 +102,24 @@ func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) err
 func (c *comparison) shift(before, after *verdict.Record) (s shift, changed bool) {
 	s = shift{was: c.standing(before), is: c.standing(after)}
 	if c.ByTime && s.was.verdict == verdict.Fails && s.is.verdict == verdict.Fails {
-		s.eased = after.SecondsFailing < before.SecondsFailing
-		if s.eased && mayFailAsLong(after, before) {
-			s.is = inDoubt
-		} else if !s.eased && mayFailAsLong(before, after) {
-			s.was = inDoubt
-		}
-		return s, after.SecondsFailing != before.SecondsFailing
+		return s.byTime(before, after)
 	}
 	return s, s.was.verdict != s.is.verdict
 }
 
-func mayFailAsLong(r, other *verdict.Record) bool {
-	return r.SecondsFailing+int64(r.SecondsUnknown) >= other.SecondsFailing
+// byTime compares two records of a resolver that fails in both, by the least and the most for which it may.
+func (s shift) byTime(before, after *verdict.Record) (_ shift, changed bool) {
+	wasLeast, wasMost := before.SecondsRange()
+	isLeast, isMost := after.SecondsRange()
+	switch {
+	case isMost < wasLeast || wasMost < isLeast:
+		s.eased = isMost < wasLeast
+	case isLeast < isMost:
+		s.is = inDoubt
+	default:
+		s.was = inDoubt
+	}
+	return s, wasLeast != isLeast || wasMost != isMost
 }
 
 var inDoubt = standing{verdict.Unknown, verdict.Opaque}
