@@ -72,7 +72,8 @@ func (b *runRecord) amend(c Command) {
 	}
 	open := unsettled{AtStake: b.atStake(request.Outline, c.Format)}
 	setbacks := b.Setbacks
-	if c.Format > 3 && b.Actual { // Other dates may bring the amendment to bear on a phase that it leaves alone.
+	// Other dates may bring the amendment to bear on a phase that it leaves alone.
+	if c.Format > 3 && b.Actual && !request.Prolongs {
 		setbacks = withPhases(setbacks, b.setbacksFrom(b.Saved))
 	}
 	if len(setbacks) > 0 {

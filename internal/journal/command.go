@@ -138,6 +138,8 @@ type Amend struct {
 	Changes []string `json:"changes,omitempty"`
 	// Exempt is set if it has only other dates for unsaved steps, and newer observations of the same resolvers.
 	Exempt bool `json:"exempt,omitempty"`
+	// Prolongs is set if it would be Exempt but for a later end.
+	Prolongs bool `json:"prolongs,omitempty"`
 	// Left counts the resolvers whose ids it drops, and also the users that others lose to newcomers.
 	Left Size `json:"left,omitzero"`
 	// Shed counts the further users that those who stay lose. Unlike Left, it does not add up over amendments.

@@ -134,10 +134,16 @@ func (u unsettled) turnedOn(forecast Run) []standing {
 	})
 }
 
-// forgetSetbacks follows an irreversible step.
+// forgetSetbacks follows an irreversible step. An amendment keeps those that are no go even now.
 func (b *runRecord) forgetSetbacks() {
+	still := b.setbacksFrom(b.Saved + 1)
 	b.Setbacks, b.Unsettled = nil, slices.Clone(b.Unsettled)
-	for i := range b.Unsettled {
+	for i, u := range b.Unsettled {
 		b.Unsettled[i].Setbacks = nil
+		for _, s := range u.Setbacks {
+			if slices.ContainsFunc(still, s.sameStep) {
+				b.Unsettled[i].Setbacks = append(b.Unsettled[i].Setbacks, s)
+			}
+		}
 	}
 }

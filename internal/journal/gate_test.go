@@ -43,6 +43,18 @@ func (r rollover) sealAll(decision report.Decision) journal.Run {
 	return must.Have(r.apply(offer("real", r.run().Epoch, seals)))
 }
 
+// sealWith gives one phase a decision, and the others a go.
+func (r rollover) sealWith(step string, decision report.Decision) {
+	seals := computed(r.run())
+	for i := range seals {
+		seals[i].Report.Decision = report.Go
+		if seals[i].Report.Step == step {
+			seals[i].Report.Decision = decision
+		}
+	}
+	must.Have(r.apply(offer("real", r.run().Epoch, seals)))
+}
+
 func (r rollover) amend(plan, population string, loosens ...string) {
 	o := outline(journal.Inputs{Plan: plan, Population: population})
 	must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: o, After: r.run().Position(), Loosens: loosens}}))
@@ -243,5 +255,26 @@ func TestANoGoIsRememberedWhileTheReportOfItsStepIsAwaited(t *testing.T) {
 	amend(1, "mended", true)
 	if r.sealAll(report.Go).NeedsReason() == "" {
 		t.Error("the first dates have become a go without a turn")
+	}
+}
+
+func TestAnAmendmentStaysNotedPastAStepWhileItsNoGoStands(t *testing.T) {
+	r := newRollover(journal.CommandFormat, "scrap!,revoke!,remove,look")
+	amend := func(plan string, day int64, exempt bool, revoke report.Decision) {
+		o := outline(journal.Inputs{Plan: plan, Population: "first"})
+		o.Phases[3].From = time.Unix(day, 0)
+		must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: o, After: r.run().Position(), Exempt: exempt}}))
+		r.sealWith("revoke", revoke)
+	}
+	amend("scrap!,revoke!,remove@1,look", 1, true, report.NoGo)
+	amend("scrap!,revoke!,remove@1,look@2", 1, false, report.NoGo)
+	scrap := journal.Step{
+		ID: "scrap", After: r.run().Position(), PerformedAt: time.Unix(1, 0), Approval: r.run().Approval, Reason: "agreed",
+	}
+	must.Have(r.apply(journal.Command{Step: &scrap}))
+	r.sealWith("revoke", report.NoGo)
+	amend("scrap!,revoke!,remove@2,look@2", 2, true, report.Go)
+	if r.run().NeedsReason() == "" {
+		t.Error("other dates have brought the amendment to bear without a turn")
 	}
 }

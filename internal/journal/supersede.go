@@ -29,18 +29,18 @@ func (b *runRecord) superseded(before Run, format int) []int {
 }
 
 // outdatedForecasts lists the entries that foretold a phase which has changed, also if its step has been saved since,
-// and those of other seeds in which any phase has.
+// and those of other seeds that will be entered again.
 func (b *runRecord) outdatedForecasts(before Run) (entries []int) {
 	kept := func(was Phase) bool {
 		return slices.ContainsFunc(b.Phases, func(p Phase) bool { return p.Key == was.Key })
 	}
 	changed := slices.DeleteFunc(slices.Clone(before.Phases), kept)
+	again := len(changed) > 0 && b.AwaitsSeeds()
 	by := History{Entries: b.Entries}.SupersededBy()
 	for _, entry := range b.Entries {
-		foretold := func(p Phase) bool {
-			return entry.Kind == KindSeed || entry.Kind == KindForecast && entry.Step == p.Step
-		}
-		if by[entry.Seq] == 0 && slices.ContainsFunc(changed, foretold) {
+		ofChanged := slices.ContainsFunc(changed, func(p Phase) bool { return p.Step == entry.Step })
+		outdated := entry.Kind == KindForecast && ofChanged || entry.Kind == KindSeed && (ofChanged || again)
+		if outdated && by[entry.Seq] == 0 {
 			entries = append(entries, entry.Seq)
 		}
 	}

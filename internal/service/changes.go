@@ -36,7 +36,9 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 		return amend, err
 	}
 	amend.Left, amend.Shed = losses(resolvers, amend.Users-run.Users)
-	amend.Exempt = amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
+	onlyDated := amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
+	amend.Exempt = onlyDated && after.plan.End == before.plan.End
+	amend.Prolongs = onlyDated && after.plan.End > before.plan.End
 
 	var w wording
 	w.plans(before.plan, after.plan)
@@ -141,13 +143,14 @@ func irreversibleActions(p *plan.Plan) (actions []string) {
 	return actions
 }
 
-// onlyDatesDiffer reports whether two plans are the same but for their names and the dates of their steps.
+// onlyDatesDiffer reports whether two plans are the same but for their names, their ends and their steps' dates.
 func onlyDatesDiffer(before, after *plan.Plan) bool {
 	if len(before.Steps) != len(after.Steps) {
 		return false
 	}
 	moved := *before
-	moved.Name, moved.Steps = after.Name, slices.Clone(before.Steps)
+	moved.Name, moved.End = after.Name, after.End
+	moved.Steps = slices.Clone(before.Steps)
 	for i := range moved.Steps {
 		moved.Steps[i].At = after.Steps[i].At
 	}

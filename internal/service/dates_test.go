@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/report"
 )
 
 // computing makes a call, and meanwhile computes every run that it waits for.
@@ -141,5 +143,17 @@ func TestAnAmendmentOfLaterPhasesHidesNoTurnOnOtherDates(t *testing.T) {
 		if _, err := c.Step(ctx, step); (err != nil) != turned {
 			t.Errorf("with the outages %s at first, the step gives %v", outages, err)
 		}
+	}
+}
+
+func TestPuttingOffTheEndToPostponeAStepIsNoTurn(t *testing.T) {
+	c, ctx := realRollover(t, lateClinic, 1), t.Context()
+	longer := strings.Replace(limitedPlan, "end: 120d", "end: 160d", 1)
+	for _, plan := range []string{longer, strings.NewReplacer("at: 60d", "at: 90d", "at: 80d", "at: 130d").Replace(longer)} {
+		must.Have(c.Amend(ctx, service.AmendRequest{Run: "real", Plan: text(plan)}))
+		c.Compute(t, "real")
+	}
+	if run := must.Have(c.Run(ctx, "real")); run.DecisionOf(2) != report.Go || slices.Contains(run.Turned, "switch") {
+		t.Errorf("the switch is %s, and these are turned: %v", run.DecisionOf(2), run.Turned)
 	}
 }

@@ -1,11 +1,13 @@
 package service_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 )
@@ -141,6 +143,23 @@ func TestNoObsoleteDecisionIsLeftUnmarked(t *testing.T) {
 		if entry.Seal != nil && by[entry.Seq] != amendment.Seq {
 			t.Errorf("the %s entry of %s is superseded by %d", entry.Kind, entry.Step, by[entry.Seq])
 		}
+	}
+}
+
+func TestASeedsEntryStandsWhileItsPhasesDo(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	longer := strings.NewReplacer("end: 120d", "end: 130d", "[K1]}\nlimits", "[K1]}\n  - {id: look, at: 120d}\nlimits")
+	must.Have(c.Rehearse(ctx, service.RehearseRequest{
+		Run: "real", Plan: text(longer.Replace(limitedPlan)), Population: text(soundClinic), Actual: true,
+		Seeds: []uint64{2, 3},
+	}))
+	c.Compute(t, "real")
+	c.Compute(t, "real-seed-3")
+	must.Have(c.Amend(ctx, service.AmendRequest{Run: "real", Plan: text(limitedPlan)}))
+	history := must.Have(c.Journal(ctx, "real"))
+	inForce := func(e journal.Entry) bool { return e.Kind == journal.KindSeed && history.SupersededBy()[e.Seq] == 0 }
+	if !slices.ContainsFunc(history.Entries, inForce) {
+		t.Error("no entry is in force for the other seed")
 	}
 }
 

@@ -6,8 +6,8 @@ Found by: a tester (operator's tools). It was in d138f83.
 
 **Cause.** An amendment superseded the entries that the run's phases held, and a phase lets go of its forecast when its step is saved.
 
-**Fix.** From log format 4, it supersedes every forecast of a phase that changes, and every `seed` entry.
+**Fix.** From log format 4, it supersedes every forecast of a phase that changes, and each `seed` entry that is of such a phase or will be replaced. A tester found that the first fix superseded one that nothing replaced.
 
-**Test.** `TestNoObsoleteDecisionIsLeftUnmarked`.
+**Test.** `TestNoObsoleteDecisionIsLeftUnmarked`, `TestASeedsEntryStandsWhileItsPhasesDo`.
 
 **Cost.** Longer lists in `supersedes`.
