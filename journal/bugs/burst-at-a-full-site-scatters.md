@@ -25,6 +25,7 @@ Two tries within the solver failed. With 2,200, 2,500, 3,000 and 4,000 resolvers
 **Its tests.** `TestRecordsOfLastingOverloadWithExactTimersAgreeWithPlaying`, and `measure_test.go` in `internal/sim/engine`. Two staged cases lost their allowances. `TestANoGoThatPlayingDoesNotShowIsUndecided` and `TestFiguresThatPlayingContradictsSaySo` need records that are wrong, so their resolvers now pause for 59 seconds, with limits to match.
 
 **A case that now disagrees.** The review's `lossy-retries` wants a worst minute of 1.1% to 4.3%, from a play that did not yet combine loss and drops. Today's play has 15.6%, and 3.3% with that rule taken out. The records had 1.6%, and now have 15.3%.
+A tester wrote a simulation of its own, in which each try must survive both. With the model's rule for a busy resolver's extra queries it gave 15.4% to 17.5%, and 2.8% to 3.0% without combining them. Four other rules for those queries gave from 0.1% to 96%, and none was in the case's range. So the figure hangs on that rule, but the range is wrong for any of them.
 
 **What is left.** A run of over 50,000 resolvers, or a phase of over 20 million events, still has the solver's shares. No `go` rests on such records, and the report marks them. `TestRecordsOfLastingOverloadTooLargeToMeasureAgreeWithPlaying` shows it, as a known issue.
 The limits could be raised, at about 5 KB a resolver and a second for every 3 million events, on the leader alone. No fix is known that does without a play.
