@@ -69,7 +69,19 @@ func TestWritesKeepWithinTheBudget(t *testing.T) {
 		}
 	}
 	const budget = "budget of 64 MiB"
-	expect(http.StatusConflict, budget, postText(ctx, "/v1/runs/large/amendments", `{"update": "id,users\nh6,7\n"}`))
+	const update = `{"request_id": "update", "update": "id,users\nh6,7\n"}`
+	slow, sender := io.Pipe()
+	other, ended := postText(ctx, "/v1/runs", ""), make(chan struct{})
+	other.Body, other.ContentLength = slow, 1<<20
+	go func() {
+		defer close(ended)
+		ask(mux, pki.Operator, other)
+	}()
+	must.Have(sender.Write(make([]byte, 1<<19)))
+	expect(http.StatusServiceUnavailable, "other writes", postText(ctx, "/v1/runs/large/amendments", update))
+	sender.CloseWithError(io.ErrUnexpectedEOF)
+	<-ended
+	expect(http.StatusConflict, budget, postText(ctx, "/v1/runs/large/amendments", update))
 	expect(http.StatusConflict, budget, postText(ctx, "/v1/runs", rehearsalOf("rows", 600_000)))
 	expect(http.StatusConflict, budget, postText(ctx, "/v1/runs", `{"plan": "[`+strings.Repeat("a,", 1<<20)+`]"}`))
 

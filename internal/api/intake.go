@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,6 +32,8 @@ const (
 type intake struct {
 	budget int64
 	bytes  *semaphore.Weighted
+	// writes counts those that are under way.
+	writes atomic.Int64
 
 	// waiting holds the HTTP/2 connections on which a body waits. Two would use up a connection's window,
 	// and stall the very request that they wait for.
@@ -60,6 +63,9 @@ func answerBody[T any](ask func(*http.Request, []byte) (T, error)) bodyHandler {
 // is refused, and uses up its id in s, which is nil for a route that has none.
 func (in *intake) admit(s service.Service, handler bodyHandler) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		in.writes.Add(1)
+		defer in.writes.Add(-1)
+		r = r.WithContext(service.WithCompany(r.Context(), func() bool { return in.writes.Load() > 1 }))
 		body, err := readMore(w, r, nil, smallBodyBytes)
 		if err != nil {
 			return err

@@ -23,6 +23,18 @@ func newTurns() turns {
 	return make(turns, parallel.Affordable(bytes, most))
 }
 
+type companyKey struct{}
+
+// WithCompany returns a context for a write, with a function that reports whether others are in memory beside it.
+func WithCompany(ctx context.Context, hasCompany func() bool) context.Context {
+	return context.WithValue(ctx, companyKey{}, hasCompany)
+}
+
+func hasCompany(ctx context.Context) bool {
+	has, known := ctx.Value(companyKey{}).(func() bool)
+	return known && has()
+}
+
 // prepare keeps the work that a large write takes within the memory budget, so it may be called again or refused.
 // The work must save nothing: the outcome of a command that is interrupted on its way to the ledger is not known.
 func prepare[T any](
@@ -37,11 +49,17 @@ func prepare[T any](
 	case <-ctx.Done():
 		return result, fault.Unavailablef("waiting for other large writes: %w", ctx.Err())
 	}
+	crowded := hasCompany(ctx)
 	err = memory.Prepare(ctx, func(ctx context.Context) (err error) {
 		result, err = work(ctx)
 		return err
 	})
-	if errors.Is(err, memory.ErrTooLarge) {
+	switch {
+	case !errors.Is(err, memory.ErrTooLarge):
+	case crowded || hasCompany(ctx): // The guard does not see what writes hold outside their turns.
+		err = fault.Unavailablef("other writes leave this replica too little memory for this one").
+			WithFix("repeat the write later, or at another replica")
+	default:
 		err = fault.Refusedf("the replica stopped while checking the write: %w", err).
 			WithFix("raise its budget, or send an inventory or an update with the command line, which reads it itself")
 	}

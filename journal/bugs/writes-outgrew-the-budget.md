@@ -17,6 +17,8 @@ and before it loads YAML. Backups have a line and a write deadline.
   wait for. It gets status 503 instead.
 - A body that is too large to hold cannot be compared with the write that its id has saved. That gets 503, since
   both 200 and a refusal might be false.
+- A tester of the fix got a final refusal for a write that fits alone, while others waited with their bodies. One that
+  does not fit beside others now gets 503.
 
 **Test.** `TestWritesKeepWithinTheBudget`, `TestBodiesThatWaitDoNotStallTheirConnection`, `TestABackupHasAWriteDeadline`.
 
