@@ -20,6 +20,7 @@ Two tries within the solver failed. With 2,200, 2,500, 3,000 and 4,000 resolvers
 - Each second's served over offered, from a play with its own draws, was within 5% of the play in most layouts. But at a site of one query a second it had 0.25 of the harm, where the solver had 0.64. A resolver that is drawn again does not add itself to its second.
 - A truncated reply has one lot for the product of two shares. Rounded the wrong way, it flipped up to 2% of the tries, and the records were a quarter too gloomy. The later draws of a second were suspected first, wrongly.
 - With loss, measured shares alone gave 0.45 where the solver gave 0.61. So against them, loss and drops combine as in the play.
+- A tester found that candidates and many phases took it far past its budget. Each candidate now counts, and it keeps no records.
 - Measuring only where the solver expects a whole fetch to fail missed the case of 21,000 above. Tries that are merely held up start the clumps.
 
 **Its tests.** `TestRecordsOfLastingOverloadWithExactTimersAgreeWithPlaying`, and `measure_test.go` in `internal/sim/engine`. Two staged cases lost their allowances. `TestANoGoThatPlayingDoesNotShowIsUndecided` and `TestFiguresThatPlayingContradictsSaySo` need records that are wrong, so their resolvers now pause for 59 seconds, with limits to match.

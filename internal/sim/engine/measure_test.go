@@ -3,7 +3,9 @@ package engine_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -105,5 +107,18 @@ func TestMeasuringCanBeCancelled(t *testing.T) {
 	})
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestEveryCandidateCountsAgainstWhatIsMeasured(t *testing.T) {
+	p, _ := shrinking()
+	p.Steps, p.End = p.Steps[:1], 70*input.Minute
+	for count, want := range map[int]bool{6_000: true, 6_300: false} {
+		pop := must.Have(population.Parse("population.yaml", fmt.Appendf(nil,
+			"groups: [{name: box, count: %d, software: powerdns, updates: opaque, candidates: [%s{}]}]",
+			count, strings.Repeat("{tcp: false}, ", 7))))
+		if got := outcomeOf(t, must.Have(p.Validated()), pop, 1).measured()[1]; got != want {
+			t.Errorf("with %d resolvers of eight candidates, measured is %v", count, got)
+		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// measureBudget is the most that it may cost, in the units of Play.Budget.
 	measureBudget = 20_000_000
-	// mostMeasured is the largest population. A play holds all of it in memory, whether or not the plan has limits.
+	// mostMeasured is the most resolvers and candidates. A play holds them all in memory, even without limits.
 	mostMeasured = 50_000
 	// PerResolver is what it costs to hold one in a play. That bounds the memory.
 	PerResolver = 40
@@ -44,8 +44,16 @@ func Measure(
 	if first == end {
 		return solved.Shares, nil
 	}
-	s := &scheduler{world: resolver.NewWorld(t)}
-	if err := s.draw(roster, ctx.Err); err != nil {
+	s := &scheduler{world: resolver.NewWorld(t), unaccounted: true}
+	err := s.draw(roster, func() error {
+		if len(s.order) > mostMeasured {
+			return errSpent
+		}
+		return ctx.Err()
+	})
+	if len(s.order) > mostMeasured {
+		return solved.Shares, nil
+	} else if err != nil {
 		return nil, err
 	}
 	m, from := newMeter(t), t.Phases[first].From

@@ -63,8 +63,10 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 const lookEvery = 4096
 
 type scheduler struct {
-	world     *resolver.World
-	resolvers []population.Resolver
+	// unaccounted is set if nobody will read the records, which take memory for each phase.
+	unaccounted bool
+	world       *resolver.World
+	resolvers   []population.Resolver
 	// order lists every behaviour, each cache before its clients.
 	order  []place
 	events int64
@@ -164,8 +166,8 @@ func (s *scheduler) start(
 	shares *overload.Shares, counter overload.Counter, interrupted func() error,
 ) (accounts [][]resolver.Account, all queue, _ error) {
 	caches := make([]*actor, len(s.resolvers))
-	for _, r := range s.resolvers {
-		accounts = append(accounts, make([]resolver.Account, len(r.Behaviours)))
+	for i := 0; i < len(s.resolvers) && !s.unaccounted; i++ {
+		accounts = append(accounts, make([]resolver.Account, len(s.resolvers[i].Behaviours)))
 	}
 	for rank, at := range s.order {
 		if rank%lookEvery == 0 {
@@ -174,7 +176,10 @@ func (s *scheduler) start(
 			}
 		}
 		a, r := &actor{rank: rank}, &s.resolvers[at.resolver]
-		around := resolver.Surroundings{World: s.world, Shares: shares, Account: &accounts[at.resolver][at.behaviour]}
+		around := resolver.Surroundings{World: s.world, Shares: shares}
+		if accounts != nil {
+			around.Account = &accounts[at.resolver][at.behaviour]
+		}
 		around.Counting = resolver.Counting{Counter: counter, Candidate: at.behaviour}
 		b := &r.Behaviours[at.behaviour]
 		for _, index := range b.Upstreams {

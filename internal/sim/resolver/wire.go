@@ -58,7 +58,12 @@ func (r *Resolver) Validates() bool { return r.behaviour.Validation != populatio
 func (r *Resolver) TouchOwn() byte { return memory.TouchFirst(r, unsafe.Offsetof(r.entry)+1) }
 
 // TouchRest is the same for what they read elsewhere.
-func (r *Resolver) TouchRest() byte { return memory.Touch(r.behaviour) + memory.Touch(r.Account) }
+func (r *Resolver) TouchRest() byte {
+	if r.Account == nil {
+		return memory.Touch(r.behaviour)
+	}
+	return memory.Touch(r.behaviour) + memory.Touch(r.Account)
+}
 
 // CopyTo makes another resolver that can go on by itself, with an account of its own. It must not be counted.
 func (r *Resolver) CopyTo(to *Resolver, account *Account) {
