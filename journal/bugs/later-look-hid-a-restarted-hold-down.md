@@ -12,7 +12,6 @@ A first reply whose signer it is only assumed to trust counts as rejected too.
 **Tests.** `TestALaterLookHidesNoRestartedHoldDown` and `TestALaterLookHidesNoRejectedSigner`. The test of withheld evidence now also observes the resolvers
 that it had exempted, once they have the last key and unless they are read-only. It still draws no pending key.
 
-**Still open.** In 1 of its 3,000 cases, an owner repairs a resolver sooner behind a cache in doubt. With all known, that cache hands on an expired set for some hours, which starts
-`repair_after` again (`TestNoOwnerRepairsSoonerBehindACacheInDoubt`).
+**What it found next.** In 1 of its 3,000 cases, [an owner repaired a resolver sooner](expired-copy-restarted-the-owners-time.md) behind a cache in doubt.
 
 **Cost.** Within model 4.

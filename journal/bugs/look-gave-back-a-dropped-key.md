@@ -16,3 +16,9 @@ An install was also counted only after it had seeded a resolver that was yet to 
 **What was rejected.** Asking whether a revocation comes before the observation. A phase's report must not depend on later steps.
 
 **Cost.** Within model 4.
+
+## After a back-out
+
+A tester (the model's last fixes) found the rest. A resolver that was born from an image without the old key, or lost its state, failed for weeks when that key signed again.
+Seen with it afterwards, it validated. The fix had left out a kept state, and had let only an install bring the key back.
+Now installs before a birth count, and a resolver that follows RFC 5011 or has a helper is `unknown` until it has the key again (`TestALookGivesNoKeyThatItLackedAtABackOut`).

@@ -114,6 +114,23 @@ failures in whole fleets under two starts, showed these. One record at a time ha
 and `TestAFirstStartMayMeetAFrozenSite`. A tester (review) showed that the property tests had been narrowed twice. Half their cases now have steps at midnight again,
 and the strict one has as many forwarders as the wide one.
 
+## A fourth round
+
+This one took the cases in which only the later start validates, from 30,000 plain and 9,000 wide ones. A tester (the model's last fixes) found the first and the last row.
+
+| What was wrong | Cause | Fix |
+|---|---|---|
+| Forwarders recovered with their cache from a fault just before the start: a false `go`, and a regression | A cache that still held bad or expired signatures counted as giving errors, after which a client asks at once | Its gap names that set, and the client waits for its own retry |
+| A client began a hold-down in an outage that followed bad signatures | It was given the root's set, which its cache never got | The same |
+| A BIND did not stall behind a cache that only a frozen site's small, expired set could reach | The past lacked the rule for an unsound set that fits | It has it |
+| A BIND began to learn a shipped signer that one site lacked, by the luck of a home site | A signer counted as undisputed if it was trusted | It must be stored. This was in the plan's own time. |
+| An owner repaired a client days sooner | [An expired copy started the time again](expired-copy-restarted-the-owners-time.md) | It no longer does |
+| With one site 30 minutes slow, half of a fleet began by failing: a false `no-go` | The last fetch went by the home site alone, and so did a cache's clients | Both go by the sites that would be asked |
+
+**Tests.** Those in `recall_caches_test.go`.
+
+**What failed.** A cache was also made to hand on its sound set after bad signatures had begun. Then 4 of 200 clients failed where the earlier start has 38, which was a false `go`:
+a client's copy ends with its cache's, but the past draws their ages apart. So there a client still gets the root's set, and too many fail after a fault that is shorter than the TTL.
+
 **Still open.** [Both tests still find differences](../../docs/evidence.md#properties-of-the-verdicts), in either direction. A slow clock may fail under one start and be `unknown` under the
-other (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). A clock that is 18 days ahead may fail for seconds or minutes under only one. The rest are mostly clients of a cache beside
-a frozen site, where the past does not know which site the cache asked, and these can differ in whether a key is learned.
+other (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). A clock that is 18 days ahead may fail for seconds or minutes under only one.

@@ -183,9 +183,18 @@ func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
 	if r.schedules.install == 0 {
 		return initial & (observed | first&r.mayKeep())
 	}
-	if !r.tracksKeys() || b.State == population.Lost { // A later install explains what it lacks now and is seen with.
-		initial &= r.life.image | ^b.ImageAt(first, r.evidence.next-1)
+	left := r.life.image
+	if r.tracksKeys() && b.State != population.Lost { // Only those before its birth reach its state.
+		left = ^keyset.Keys(0)
+		if b.Installs[0].At <= b.Born {
+			left = b.ImageAt(first, b.Born)
+		}
 	}
+	// What it lacks now and is seen with may have come back by RFC 5011 or a helper, and otherwise by a later install.
+	if !r.evidence.open || !r.tracksKeys() && b.AnchorRefresh == (population.AnchorRefresh{}) {
+		left |= ^b.ImageAt(first, r.evidence.next-1)
+	}
+	initial &= left
 	return initial&(observed|first&r.life.image&r.mayKeep()) | observed&r.life.image
 }
 
@@ -236,15 +245,15 @@ func (r *Resolver) seenProbing() bool {
 	})
 }
 
-// yetToBeSeenProbing reports whether an observation shows a hold-down that begins after a moment, so that it
-// does not stall then.
+// yetToBeSeenProbing reports whether an observation shows a hold-down that begins after a moment, with no start
+// in between, so that it does not stall then.
 func (r *Resolver) yetToBeSeenProbing(now int64) bool {
 	if !r.evidence.awaited {
 		return false
 	}
 	for i := range len(r.behaviour.SeenBefore) + 1 {
 		for _, learned := range r.behaviour.Observation(i).Learned {
-			if !r.reached(now, learned.PendingSince) {
+			if !r.reached(now, learned.PendingSince) && r.reached(now, r.lastBoot(learned.PendingSince)) {
 				return true
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -79,7 +78,7 @@ func TestAHelperWorksUntilTheDiskIsReadOnly(t *testing.T) {
 	}
 }
 
-// Where all is known, the cache hands on an expired set for some hours, which starts the owner's time again.
+// Where all is known, the cache hands on an expired set for some hours. That must not start the owner's time again.
 func TestNoOwnerRepairsSoonerBehindACacheInDoubt(t *testing.T) {
 	text := fmt.Sprintf(propertyPlan, date(0), "2027-03-20", "{publish: [A], sign: [A]}",
 		"{id: publish, at: 4d, publish: [B]}, {id: switch, at: 32d, sign: [B]}, {id: look, at: 76d}") +
@@ -91,9 +90,60 @@ func TestNoOwnerRepairsSoonerBehindACacheInDoubt(t *testing.T) {
   - {name: g10, count: 1, software: unbound, updates: package, repair_after: 7d7h, max_ttl: 2h, upstream: g2}`)
 		got = append(got, records["look"][0].Verdict, records["look"][1].Verdict)
 	}
-	var wrong error
-	if !slices.Contains(got[:2], verdict.Validates) && slices.Contains(got[2:], verdict.Validates) {
-		wrong = fmt.Errorf("the two have %v, but with less evidence %v", got[:2], got[2:])
+	if got[0] != verdict.Validates || !slices.Equal(got[:2], got[2:]) {
+		t.Errorf("the two have %v, but with less evidence %v", got[:2], got[2:])
 	}
-	known.Issue(t, wrong)
+}
+
+// Its only site is frozen with an expired set for four hours, or for four days.
+func TestOnlyALongExpiryStartsTheOwnersTimeAgain(t *testing.T) {
+	for frozen, want := range map[string]verdict.Verdict{"460h": verdict.Validates, "23d": verdict.Fails} {
+		text := fmt.Sprintf(propertyPlan, date(0), date(8), "{publish: [A], sign: [A]}", "{id: look, at: 28d}") +
+			"sites: [{name: a, frozen: [{from: 5d, for: " + frozen + "}]}]"
+		_, records := verdictsOf(t, text,
+			"groups: [{name: g, count: 1, software: knot, anchors: [other], born: 20d, repair_after: 7d}]")
+		if got := records["look"][0]; got.Verdict != want {
+			t.Errorf("frozen for %s: got %+v", frozen, got)
+		}
+	}
+}
+
+// It stalls at its first start, and only a restart lets it learn B, too late.
+func TestAHoldDownAfterARestartDoesNotDisproveAStall(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(25), "{publish: [A], sign: [A]}", "{id: publish, at: 13d, "+
+		"publish: [B]}, {id: switch, at: 63d, sign: [B]}, {id: look, at: 70d}, {id: next, at: 80d, publish: [C]}")
+	text = withZone(text, ", faults: [{from: 4d, for: 3d, kind: bad-signatures}]")
+	for restart, want := range map[string]verdict.Verdict{
+		"":                                       verdict.Validates,
+		"installs: [{at: 75d, anchors: [A, B]}]": verdict.Unknown,
+		"restarts: [{at: 75d}]":                  verdict.Unknown,
+		"offline: [{at: 73d, for: 2d}]":          verdict.Unknown,
+	} {
+		_, records := verdictsOf(t, text, "groups: [{name: g, count: 1, software: bind, born: 5d, observed_at: 90d, "+
+			"learned: [A, B, {key: C, pending_since: 81d}], "+restart+"}]")
+		if got := records["switch"][0]; got.Verdict != want {
+			t.Errorf("with %q it has %+v", restart, got)
+		}
+	}
+}
+
+func TestALookGivesNoKeyThatItLackedAtABackOut(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(28), "{publish: [A], sign: [A]}",
+		"{id: publish, at: 10d, publish: [B]}, {id: switch, at: 50d, sign: [B]}, {id: back, at: 60d, sign: [A]}, "+
+			"{id: look, at: 100d}")
+	const drops = "installs: [{at: 55d, anchors: [B]}]"
+	for fields, want := range map[string]verdict.Verdict{
+		drops:                   verdict.Validates,
+		drops + ", born: 5d":    verdict.Validates,
+		drops + ", born: 57d":   verdict.Unknown,
+		drops + ", state: lost": verdict.Unknown,
+		drops + ", updates: manual, anchor_refresh: {every: 1d}, anchors: [A, B]":    verdict.Unknown,
+		"born: 57d, installs: [{at: 55d, anchors: [B]}, {at: 80d, anchors: [A, B]}]": verdict.Unknown,
+	} {
+		_, records := verdictsOf(t, text,
+			"groups: [{name: g, count: 1, software: unbound, observed_at: 109d, learned: [A, B], "+fields+"}]")
+		if got := records["back"][0]; got.Verdict != want {
+			t.Errorf("%s: got %+v", fields, got)
+		}
+	}
 }

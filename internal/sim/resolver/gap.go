@@ -24,7 +24,10 @@ type pastService struct {
 	expires int64
 	// awaits holds the keys that it will get when it next renews its set.
 	awaits keyset.Keys
-	// sites is zero unless any site is ever stale.
+	// spoilt is set while it has yet to replace a set whose signatures are of no use, which is then spoiltSet.
+	spoilt    bool
+	spoiltSet int32
+	// sites is zero unless any site is ever stale, or they differ now.
 	sites uint64
 }
 
@@ -73,6 +76,7 @@ func (p *past) serve(got *pastReply, span keyset.Span) {
 		renewal, service.slow = min(p.heldUntil+p.route.Budget(), span.To), got.trouble == verdict.RootOutage
 		held = p.heldService
 		held.awaits |= got.set.Published &^ p.heldKeys
+		p.addSpoilt(&held, got, span.From)
 	}
 	if held != service && renewal > max(span.From, dawn) {
 		p.noteGap(keyset.Span{From: span.From, To: renewal}, held)
@@ -101,13 +105,19 @@ func (p *past) untilRenewed(s pastService, got *pastReply, now int64) pastServic
 	case p.retrying && p.unserved != verdict.NoCause:
 		s.failing, s.slow = true, p.unserved == verdict.RootOutage
 	case p.heldKeys == 0:
-	case p.heldSpoilt && !got.spoilt(now):
-		s.failing = true
 	default:
 		s.awaits |= got.set.Published &^ p.heldKeys
 		s.failing, s.bogus = p.heldService.failing, p.heldService.bogus
+		p.addSpoilt(&s, got, now)
 	}
 	return s
+}
+
+// addSpoilt has a service hand on the set that it holds, if that is spoilt and the one that it would now get is not.
+func (p *past) addSpoilt(s *pastService, got *pastReply, now int64) {
+	if p.heldSpoilt && !got.spoilt(now) {
+		s.spoilt, s.spoiltSet = true, p.heldSet
+	}
 }
 
 func isCutOff(trouble verdict.Cause) bool {

@@ -236,6 +236,29 @@ func (r *Resolver) boot(now int64) {
 	r.startDaemon(now)
 }
 
+// lastBoot returns the last one that is dated no later than a moment, or keyset.Always.
+func (r *Resolver) lastBoot(by int64) int64 {
+	b, last := r.behaviour, r.restarts.Before(by+1)
+	consider := func(at int64) {
+		if at <= by {
+			last = max(last, at)
+		}
+	}
+	consider(b.Born)
+	for _, install := range b.Installs {
+		consider(install.At)
+	}
+	for _, outage := range b.Outages {
+		consider(outage.To)
+	}
+	for i := range r.mends {
+		if r.mends[i].Restarts {
+			consider(r.mends[i].At)
+		}
+	}
+	return last
+}
+
 // startDaemon reloads the anchors, and fetches the key set at once.
 func (r *Resolver) startDaemon(now int64) {
 	r.noteFruitlessLife(now)

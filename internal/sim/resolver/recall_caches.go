@@ -87,6 +87,8 @@ func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 	sites, expired := cmp.Or(s.sites, 1<<home), s.kept && now >= p.rejectsFrom(s.expires)
 	chosen, _ := p.askSites(sites, home, 1, fetched)
 	switch w := p.World; {
+	case s.spoilt:
+		chosen = reply{set: s.spoiltSet, timely: p.timely(&w.Sets[s.spoiltSet], now)}
 	case s.kept:
 		chosen = reply{set: int32(w.SetAt(s.expires - (w.Sets[0].Expiration - w.Sets[0].From)))}
 		chosen.timely = p.timely(&w.Sets[chosen.set], max(now, w.Sets[0].From))

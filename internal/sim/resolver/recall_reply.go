@@ -96,12 +96,15 @@ func (p *past) fromSite(first int, now int64) pastReply {
 	chosen, held := p.askSites(sites, first, p.profile.TriesWhenBogus, now)
 	got := p.dated(&chosen, sites, now)
 	got.service.leaks = chosen.afterUnsound && p.profile.HandsOnFirstReply
-	if w.longestFreeze > 0 || w.anySlow() {
+	if differ, _ := keyset.Within(w.discord, now); differ || w.longestFreeze > 0 || w.anySlow() {
 		got.service.sites = held
 	}
 	try, snag := p.firstToCarry(&got.set, -1, &chosen)
 	switch serving := w.inService(sites, p.route.Way(int(try), got.set.Bytes), now); {
 	case try == int64(p.route.Tries):
+		if small, ok := p.unsoundThatArrives(sites, now); ok {
+			return small
+		}
 		got.trouble = snag
 	case serving == 0:
 		got.trouble = verdict.RootOutage
@@ -109,6 +112,24 @@ func (p *past) fromSite(first int, now int64) pastReply {
 		return p.fromSite(bits.TrailingZeros64(serving), now)
 	}
 	return got
+}
+
+// unsoundThatArrives returns such a reply of any of some sites, for a resolver that gets no other. See askAnySite.
+func (p *past) unsoundThatArrives(sites uint64, now int64) (got pastReply, ok bool) {
+	w, at := p.World, max(now, p.World.Sets[0].From)
+	if differ, _ := keyset.Within(w.discord, at); !differ {
+		return got, false
+	}
+	for rest := w.inService(sites, overload.OverUDP, now); rest != 0; rest &= rest - 1 {
+		var other reply
+		p.askSite(bits.TrailingZeros64(rest), at, &other)
+		got = p.dated(&other, rest&-rest, now)
+		got.service.sites = rest & -rest
+		if try, _ := p.firstToCarry(&got.set, -1, &other); try < int64(p.route.Tries) && p.worth(&other, at) == unsound {
+			return got, true
+		}
+	}
+	return got, false
 }
 
 // askSites returns the worst reply of some sites, and those of them whose set it may end up with.

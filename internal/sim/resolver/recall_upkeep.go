@@ -4,6 +4,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
+	"halvard.example/rollcall/verdict"
 )
 
 // anchorsDated reports whether its anchors go back to a birth, an install, an observation or a slow clock.
@@ -34,6 +35,7 @@ func (p *past) doUpkeep(now int64) (restarted bool) {
 		return restarted
 	}
 	var wanted keyset.Keys
+	var expired *keyset.KeySet
 	if p.life.on && !p.life.crashed && p.life.clockSetAt == keyset.Never {
 		got := p.first
 		if !p.keepsFirstSet(now) {
@@ -42,12 +44,12 @@ func (p *past) doUpkeep(now int64) (restarted bool) {
 		if got.hasSet() && (p.store.Off || got.timely && got.set.Signers != 0 && !p.verifies(&got.set)) {
 			wanted = signers(&got.set) & p.supported &^ (p.store.Trusted | p.store.Revoked)
 		}
+		if got.fault(now) == verdict.SignatureExpired {
+			expired = new(got.set)
+		}
 	}
+	p.awaitOwner(wanted, expired, now)
 	switch {
-	case wanted == 0:
-		u.repairAt = keyset.Never
-	case u.repairAt == keyset.Never:
-		u.repairAt = now + b.RepairAfter
 	case now < u.repairAt:
 	case p.evidence.awaited:
 		u.repairAt = p.evidence.next + b.RepairAfter

@@ -11,13 +11,13 @@ type Shape struct {
 	overdue  keyset.Keys
 	readOnly bool
 	// dated has a bit for each of its dates that is set.
-	dated uint16
+	dated uint32
 	state State
 	// frozen is what a read-only disk holds, if readOnly is set.
 	frozen rfc5011.Store
 }
 
-const datesInState = 15
+const datesInState = 17
 
 // dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
 func (s *State) dates() [datesInState]*int64 {
@@ -27,6 +27,7 @@ func (s *State) dates() [datesInState]*int64 {
 		&s.forwarding.silentSince, &s.forwarding.shunsUntil, &s.forwarding.fallsBackAt,
 		&s.losses[Refetch].until, &s.losses[Probe].until,
 		&s.upkeep.repairAt, &s.upkeep.refreshAt, &s.upkeep.sighting.since,
+		&s.upkeep.lull.repairAt, &s.upkeep.lull.until,
 	}
 }
 

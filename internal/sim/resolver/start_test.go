@@ -120,55 +120,61 @@ func compareStarts(t *testing.T, plain bool) {
 	t.Helper()
 	seen := map[verdict.Verdict]int{}
 	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
-		d := dice{rand.New(rand.NewPCG(seed, 1)), plain}
-		published := d.between(3, 8)
-		start := published + d.between(1, 12)
-		switched := start + d.between(2, 6)
-		signers := d.oneOf("[A]", "[A]", "[A, B]")
-		// Odd cases have their steps at midnight, as a plan with plain dates does.
-		dayAfter := func(strides int) string {
-			return strings.TrimSuffix(dayAfter(strides), [...]string{"", oddHour}[seed%2])
-		}
-		steps := fmt.Sprintf("{id: look, at: %s}, {id: switch, at: %s, sign: [B]}", dayAfter(start), dayAfter(switched))
-		// Dates may fall in the very second of a start. Otherwise its first phase is compared too.
-		compared, hour := []string{"look", "switch"}, d.oneOfSome(1, "", "T00:07:00Z")
-		if hour != "" {
-			compared = append(compared, "begin")
-		}
-		steps = "{id: begin, at: " + date(start) + hour + "}, " + steps
-		publish := fmt.Sprintf("{id: publish, at: %s, publish: [B], sign: %s}, ", dayAfter(published), signers)
-		sites, faults := d.sites(start), d.signerFaults(published, start)
-		early := fmt.Sprintf(propertyPlan, date(0)+hour, date(switched+3), "{publish: [A], sign: [A]}", publish+steps)
-		late := fmt.Sprintf(propertyPlan, date(start)+hour, date(switched+3),
-			fmt.Sprintf("{publish: [A, B], sign: %s, published_since: {B: %s}}", signers, dayAfter(published)), steps)
-		early, late = withZone(early, faults)+sites, withZone(late, faults)+sites
-		people := d.datedPopulation(start, signers == "[A]")
-
-		ids, want := verdictsOf(t, early, people)
-		_, got := verdictsOf(t, late, people)
-		for _, step := range compared {
-			for i, id := range ids {
-				a, b := want[step][i], got[step][i]
-				seen[a.Verdict]++
-				if alike(a, b) {
-					continue
-				}
-				own := partAbout(id, people)
-				var drawn bool
-				if plain {
-					drawn = strings.Contains(own, "every: 6h") && alike(lasting(a), lasting(b))
-				} else {
-					hopeful := b.Verdict == verdict.Validates && a.Verdict != verdict.Validates
-					drawn = canCome(t, late, own, step, id, a, 300) && (!hopeful || canCome(t, early, own, step, id, b, 300))
-				}
-				if !drawn {
-					t.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s", seed, id, step, a, b, late, own)
-				}
-			}
-		}
+		compareStartsOf(t, seed, plain, seen)
 	}
 	if min(seen[verdict.Validates], seen[verdict.Fails]) < int(*propertyCases) {
 		t.Errorf("the verdicts are too much alike to show anything: %v", seen)
+	}
+}
+
+// compareStartsOf does so for one case, and counts its verdicts.
+func compareStartsOf(t *testing.T, seed uint64, plain bool, seen map[verdict.Verdict]int) {
+	t.Helper()
+	d := dice{rand.New(rand.NewPCG(seed, 1)), plain}
+	published := d.between(3, 8)
+	start := published + d.between(1, 12)
+	switched := start + d.between(2, 6)
+	signers := d.oneOf("[A]", "[A]", "[A, B]")
+	// Odd cases have their steps at midnight, as a plan with plain dates does.
+	dayAfter := func(strides int) string {
+		return strings.TrimSuffix(dayAfter(strides), [...]string{"", oddHour}[seed%2])
+	}
+	steps := fmt.Sprintf("{id: look, at: %s}, {id: switch, at: %s, sign: [B]}", dayAfter(start), dayAfter(switched))
+	// Dates may fall in the very second of a start. Otherwise its first phase is compared too.
+	compared, hour := []string{"look", "switch"}, d.oneOfSome(1, "", "T00:07:00Z")
+	if hour != "" {
+		compared = append(compared, "begin")
+	}
+	steps = "{id: begin, at: " + date(start) + hour + "}, " + steps
+	publish := fmt.Sprintf("{id: publish, at: %s, publish: [B], sign: %s}, ", dayAfter(published), signers)
+	sites, faults := d.sites(start), d.signerFaults(published, start)
+	early := fmt.Sprintf(propertyPlan, date(0)+hour, date(switched+3), "{publish: [A], sign: [A]}", publish+steps)
+	late := fmt.Sprintf(propertyPlan, date(start)+hour, date(switched+3),
+		fmt.Sprintf("{publish: [A, B], sign: %s, published_since: {B: %s}}", signers, dayAfter(published)), steps)
+	early, late = withZone(early, faults)+sites, withZone(late, faults)+sites
+	people := d.datedPopulation(start, signers == "[A]")
+
+	ids, want := verdictsOf(t, early, people)
+	_, got := verdictsOf(t, late, people)
+	for _, step := range compared {
+		for i, id := range ids {
+			a, b := want[step][i], got[step][i]
+			seen[a.Verdict]++
+			if alike(a, b) {
+				continue
+			}
+			own := partAbout(id, people)
+			var drawn bool
+			if plain {
+				drawn = strings.Contains(own, "every: 6h") && alike(lasting(a), lasting(b))
+			} else {
+				hopeful := b.Verdict == verdict.Validates && a.Verdict != verdict.Validates
+				drawn = canCome(t, late, own, step, id, a, 300) && (!hopeful || canCome(t, early, own, step, id, b, 300))
+			}
+			if !drawn {
+				t.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s", seed, id, step, a, b, late, own)
+			}
+		}
 	}
 }
 

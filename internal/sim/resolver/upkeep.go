@@ -13,6 +13,8 @@ type upkeep struct {
 	// repairAt is when the owner will step in, and refreshAt when the helper will next find work.
 	// Each may be keyset.Never.
 	repairAt, refreshAt int64
+	// lull is zero unless its owner's time was running when it began to get a set that has expired.
+	lull lull
 	// wanted holds the keys that the owner will have to add.
 	wanted keyset.Keys
 	// signers holds those of the last set that it received, if its owner may ever go by that.
@@ -23,6 +25,10 @@ type upkeep struct {
 	// sighting is the helper's own hold-down, for anchors that the resolver does not track.
 	sighting sighting
 }
+
+// A lull is a time in which a resolver that lacks a key fails on an expired set instead. If that is over by until, its
+// owner keeps to repairAt. A cache may hand such a set on for the rest of its TTL, and whether it does is luck.
+type lull struct{ repairAt, until int64 }
 
 // A sighting is the new keys that a helper has found in its runs since some time, with no install in between.
 type sighting struct {
@@ -61,11 +67,11 @@ func (r *Resolver) replanUpkeep(now int64) {
 	if b.RepairAfter > 0 {
 		u.wanted = r.wantedKeys()
 	}
-	if u.wanted == 0 {
-		u.repairAt = keyset.Never
-	} else if u.repairAt == keyset.Never {
-		u.repairAt = max(now, 0) + b.RepairAfter
+	var expired *keyset.KeySet
+	if r.life.on && !r.life.crashed && r.cache.trouble == verdict.SignatureExpired {
+		expired = &r.World.Sets[max(r.seen, 0)]
 	}
+	r.awaitOwner(u.wanted, expired, max(now, 0))
 	outdated := !u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted
 	if b.AnchorRefresh.Every > 0 && !r.evidence.awaited && outdated {
 		u.refreshAt = r.nextRefresh(now)
@@ -75,6 +81,22 @@ func (r *Resolver) replanUpkeep(now int64) {
 	if *u != was {
 		r.unrepeatable()
 		r.scheduleLife(now)
+	}
+}
+
+// awaitOwner keeps the time of repair_after, given the keys for want of which it fails, or the expired set on which.
+func (r *Resolver) awaitOwner(wanted keyset.Keys, expired *keyset.KeySet, now int64) {
+	u := &r.upkeep
+	switch running := u.repairAt != keyset.Never; {
+	case wanted == 0 && expired == nil:
+		u.repairAt, u.lull = keyset.Never, lull{}
+	case wanted == 0 && running:
+		u.repairAt, u.lull = keyset.Never, lull{u.repairAt, now + expired.TTL + r.retryCycle(true)}
+	case wanted == 0, running:
+	case u.lull != lull{} && now <= u.lull.until:
+		u.repairAt, u.lull = max(u.lull.repairAt, now+1), lull{}
+	default:
+		u.repairAt, u.lull = now+r.behaviour.RepairAfter, lull{}
 	}
 }
 

@@ -63,13 +63,13 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	return verdict.NoCause
 }
 
-// notSureToSee returns the disputed keys that its anchors take a set to lack. A signer that it trusts does not go
+// notSureToSee returns the disputed keys that its anchors take a set to lack. A signer that it has stored does not go
 // missing so, unless this is the set from which it makes its state.
 func (r *Resolver) notSureToSee(disputed keyset.Keys, set *keyset.KeySet) keyset.Keys {
 	if r.store.Seeded() {
 		return disputed
 	}
-	return disputed &^ (set.Signers & r.store.Trusted)
+	return disputed &^ (set.Signers & r.store.Stored())
 }
 
 // verifies reports whether one of its anchors signs a set (RFC 4035 section 5), or may before they are observed.

@@ -139,14 +139,20 @@ func (p *past) outlastsFault() bool {
 	return !isSilence(p.failedBy) || p.heldUntil < 0 && p.retryAt-p.failedUntil <= p.profile.RetryWhenFailing
 }
 
-// pastFault returns the first moment, from one on, at which its home site had a sound set. If it got another then, it
-// has asked again.
+// pastFault returns the first moment, from one on, at which it could get a sound set. If it got another before that,
+// it has asked again.
 func (p *past) pastFault(fetched int64) int64 {
-	served := &p.World.Served[p.route.Home]
-	for _, s := range served.Stretches[served.At(fetched):] {
-		if set := &p.World.Sets[s.Set]; s.To >= 0 || set.Signers != 0 && set.Expiration >= max(s.From, fetched) {
-			return max(fetched, s.From)
+	for {
+		var got reply
+		p.receive(int(p.route.Home), fetched, &got)
+		next := keyset.Never
+		for i := range p.World.Served {
+			served := &p.World.Served[i]
+			next = min(next, served.Stretches[served.At(fetched)].To)
 		}
+		if set := &p.World.Sets[got.set]; next >= 0 || set.Signers != 0 && set.Expiration >= fetched {
+			return fetched
+		}
+		fetched = next
 	}
-	return fetched
 }
