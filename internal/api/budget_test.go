@@ -1,16 +1,19 @@
 package api_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/must"
@@ -108,6 +111,49 @@ func TestWritesKeepWithinTheBudget(t *testing.T) {
 	expect(http.StatusOK, "", postText(ctx, "/v1/runs", rehearsalOf("r0", 40_000)))
 	expect(http.StatusOK, "", postText(ctx, "/v1/runs/r1/amendments", `{"update": "id,users\nh6,7\n"}`))
 	expect(http.StatusServiceUnavailable, "was saved", padded("r0", true))
+}
+
+func TestAWriteIsNotBlamedForTheMemoryOfOthers(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	ctx := t.Context()
+	stored := must.Have(population.Parse("i.csv", inventoryOf(100_000)))
+	debug.SetMemoryLimit(64 << 20)
+	cluster, mux := mounted()
+	request := rehearsal("stored")
+	request.Through, request.Population = "baseline", must.Have(service.Upload(ctx, cluster, stored))
+	others := make([]byte, 56<<20)
+	if _, err := cluster.Rehearse(ctx, request); err != nil {
+		t.Errorf("a population that was uploaded gives %v", err)
+	}
+	posted := rehearsalOf("posted", 40_000)
+	if got := ask(mux, pki.Operator, postText(ctx, "/v1/runs", posted)); got.Code != http.StatusServiceUnavailable {
+		t.Errorf("a posted one gets %d %.200s", got.Code, got.Body)
+	}
+	runtime.KeepAlive(others)
+	if got := ask(mux, pki.Operator, postText(ctx, "/v1/runs", posted)); got.Code != http.StatusOK {
+		t.Errorf("its repeat gets %d %.200s", got.Code, got.Body)
+	}
+}
+
+func TestABodyOfUnknownLengthTakesOnlyTheRoomThatItFills(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	debug.SetMemoryLimit(64 << 20)
+	_, mux := mounted()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	slow, sender := io.Pipe()
+	defer sender.Close()
+	other := postText(ctx, "/v1/runs", "")
+	other.Body, other.ContentLength = slow, -1
+	go ask(mux, pki.Operator, other)
+	must.Have(sender.Write(make([]byte, 1<<19)))
+	if got := ask(mux, pki.Operator, postText(ctx, "/v1/runs", rehearsalOf("r", 20_000))); got.Code != http.StatusOK {
+		t.Errorf("another write gets %d %.200s", got.Code, got.Body)
+	}
 }
 
 func TestBodiesThatWaitDoNotStallTheirConnection(t *testing.T) {

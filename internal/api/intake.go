@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,8 @@ const (
 	// A body of up to smallBodyBytes is never made to wait.
 	smallBodyBytes = 64 << 10
 	// bodyCopies is how many times its size a body takes while it is decoded, hashed and passed on.
-	bodyCopies = 6
+	// So many of those are kept until it is answered.
+	bodyCopies, keptCopies = 6, 3
 	// windowBytes is what HTTP/2 lets a client send of a body that nobody reads yet.
 	windowBytes = 2 << 20
 )
@@ -65,51 +67,61 @@ func (in *intake) admit(s service.Service, handler bodyHandler) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		in.writes.Add(1)
 		defer in.writes.Add(-1)
-		r = r.WithContext(service.WithCompany(r.Context(), func() bool { return in.writes.Load() > 1 }))
-		body, err := readMore(w, r, nil, smallBodyBytes)
+		r.Body = &pacedBody{ReadCloser: r.Body, control: http.NewResponseController(w)}
+		body, err := readMore(r, nil, smallBodyBytes)
+		most, held := in.budget/bodyCopies, int64(0)
+		defer func() { in.bytes.Release(held) }()
+		for err == nil && int64(len(body)) > max(held, smallBodyBytes) {
+			size := r.ContentLength
+			if size < 0 { // It takes its room step by step.
+				size = min(4*int64(len(body)), most)
+			}
+			if size > most || size <= held {
+				return in.refuse(s, r, body)
+			}
+			if err := in.enter(r, size-held); err != nil {
+				return err
+			}
+			held = size
+			body, err = readMore(r, body, size)
+		}
 		if err != nil {
 			return err
 		}
-		if len(body) <= smallBodyBytes {
-			return handler(w, r, body)
-		}
-		size := r.ContentLength
-		if size < 0 {
-			size = min(in.budget/bodyCopies, maxRequestBytes)
-		}
-		if size > in.budget/bodyCopies {
-			return in.refuse(s, r, body)
-		}
-		if err := in.enter(r, size); err != nil {
-			return err
-		}
-		defer in.bytes.Release(size)
-		body, err = readMore(w, r, body, size)
-		switch {
-		case err != nil:
-			return err
-		case int64(len(body)) > size:
-			return in.refuse(s, r, body)
-		}
-		return handler(w, r, body)
+		company := service.Company{Others: func() bool { return in.writes.Load() > 1 }, Own: keptCopies * int64(len(body))}
+		return handler(w, r.WithContext(service.WithCompany(r.Context(), company)), body)
 	}
 }
 
-// readMore reads on until the body ends, or has over so many bytes. It cuts off a client that is too slow.
-func readMore(w http.ResponseWriter, r *http.Request, begun []byte, most int64) ([]byte, error) {
-	control := http.NewResponseController(w)
-	until := func(deadline time.Time) { _ = control.SetReadDeadline(deadline) } // A test's writer has none.
-	defer until(time.Time{})
+// A pacedBody cuts off a client that is too slow. The time between reads is not counted against it.
+type pacedBody struct {
+	io.ReadCloser
+	control *http.ResponseController
+	// bytes have come in the time taken.
+	bytes int
+	taken time.Duration
+}
+
+func (b *pacedBody) Read(into []byte) (int, error) {
+	began := time.Now()
+	_ = b.control.SetReadDeadline(began.Add(slowestWrite - b.taken)) // A test's writer has none.
+	n, err := b.ReadCloser.Read(into)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		_ = b.control.SetReadDeadline(time.Time{})
+	}
+	b.bytes, b.taken = b.bytes+n, b.taken+time.Since(began)
+	if b.bytes >= writeBytes {
+		b.bytes, b.taken = 0, 0
+	}
+	return n, err
+}
+
+// readMore reads on until the body ends, or has over so many bytes.
+func readMore(r *http.Request, begun []byte, most int64) ([]byte, error) {
 	body := bytes.NewBuffer(begun)
 	body.Grow(max(int(min(r.ContentLength, most))-len(begun), 0) + bytes.MinRead)
-	for int64(body.Len()) <= most {
-		until(time.Now().Add(slowestWrite))
-		_, err := io.CopyN(body, r.Body, min(writeBytes, most+1-int64(body.Len())))
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, fault.Unavailablef("reading the request: %w", err)
-		}
+	if _, err := io.CopyN(body, r.Body, most+1-int64(len(begun))); err != nil && !errors.Is(err, io.EOF) {
+		return nil, fault.Unavailablef("reading the request: %w", err)
 	}
 	return body.Bytes(), nil
 }

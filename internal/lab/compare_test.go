@@ -120,6 +120,7 @@ func TestOnlyAMissedRevocationIsLuckBelowAnErraticCache(t *testing.T) {
 		{"stays bogus", "resolved", stranded, from(rig.Secure, rig.Error, 70*day), true},
 		{"stays bogus below another cache", "unbound", stranded, from(rig.Secure, rig.Error, 70*day), false},
 		{"validates in the end", "resolved", off, from(rig.Insecure, rig.Secure, 125*day), false},
+		{"validates throughout", "resolved", stranded, rig.History{{At: 0, Status: rig.Secure}}, false},
 		{"stops validating", "resolved", stale,
 			append(from(rig.Secure, rig.Error, 60*day), rig.Change{At: 81 * day, Status: rig.Insecure}), false},
 		{"stops validating, with an old key installed later", "resolved",

@@ -51,7 +51,10 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 		return journal.Run{}, err
 	}
 	large := saved.isLarge() || d.isLarge() || len(request.Update) > smallDocumentBytes
-	unchanged := d
+	unchanged, prepare := d, inTurn[journal.Amend]
+	if present(request.Update) {
+		prepare = guarded[journal.Amend]
+	}
 	amend, err := prepare(ctx, l.turns, large, func(ctx context.Context) (_ journal.Amend, err error) {
 		if present(request.Update) {
 			d = unchanged // What an earlier try made of it must not count against this one.

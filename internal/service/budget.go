@@ -15,6 +15,9 @@ import (
 // Up to these sizes, a write's documents and population take too little memory to be made to wait, or to be refused.
 const smallDocumentBytes, smallItems = 32 << 10, 4096
 
+// smallTreeBytes is the same for what a plan or a manifest takes once it is read.
+const smallTreeBytes = 4 << 20
+
 // turns holds a token for each large write that is being prepared. A guard is too slow for many that begin at once.
 type turns chan struct{}
 
@@ -23,47 +26,76 @@ func newTurns() turns {
 	return make(turns, parallel.Affordable(bytes, most))
 }
 
+// A Company is what a write has beside it in a replica's memory.
+type Company struct {
+	// Others reports whether other writes are under way.
+	Others func() bool
+	// Own is about what the request itself holds, in bytes.
+	Own int64
+}
+
 type companyKey struct{}
 
-// WithCompany returns a context for a write, with a function that reports whether others are in memory beside it.
-func WithCompany(ctx context.Context, hasCompany func() bool) context.Context {
-	return context.WithValue(ctx, companyKey{}, hasCompany)
+// WithCompany returns a context for a write that a replica has been sent.
+func WithCompany(ctx context.Context, c Company) context.Context {
+	return context.WithValue(ctx, companyKey{}, c)
 }
 
-func hasCompany(ctx context.Context) bool {
-	has, known := ctx.Value(companyKey{}).(func() bool)
-	return known && has()
+func companyOf(ctx context.Context) Company {
+	if c, known := ctx.Value(companyKey{}).(Company); known {
+		return c
+	}
+	return Company{Others: func() bool { return false }}
 }
 
-// prepare keeps the work that a large write takes within the memory budget, so it may be called again or refused.
-// The work must save nothing: the outcome of a command that is interrupted on its way to the ledger is not known.
-func prepare[T any](
-	ctx context.Context, t turns, large bool, work func(context.Context) (T, error),
-) (result T, err error) {
+// inTurn has the work of a large write wait for that of others.
+func inTurn[T any](ctx context.Context, t turns, large bool, work func(context.Context) (T, error)) (none T, _ error) {
+	if large {
+		select {
+		case t <- struct{}{}:
+			defer func() { <-t }()
+		case <-ctx.Done():
+			return none, fault.Unavailablef("waiting for other large writes: %w", ctx.Err())
+		}
+	}
+	return work(ctx)
+}
+
+// guarded is inTurn for work that holds a whole document or inventory, and so may be called again or refused.
+// It must save nothing: the outcome of a command that is interrupted on its way to the ledger is not known.
+func guarded[T any](ctx context.Context, t turns, large bool, work func(context.Context) (T, error)) (T, error) {
 	if !large {
 		return work(ctx)
 	}
-	select {
-	case t <- struct{}{}:
-		defer func() { <-t }()
-	case <-ctx.Done():
-		return result, fault.Unavailablef("waiting for other large writes: %w", ctx.Err())
-	}
-	crowded := hasCompany(ctx)
-	err = memory.Prepare(ctx, func(ctx context.Context) (err error) {
-		result, err = work(ctx)
-		return err
+	return inTurn(ctx, t, large, func(ctx context.Context) (result T, err error) {
+		company := companyOf(ctx)
+		crowded := company.Others()
+		err = memory.Prepare(ctx, func(ctx context.Context) (err error) {
+			result, err = work(ctx)
+			return err
+		})
+		const fix = "send an inventory or an update with the command line, which reads it itself"
+		switch {
+		case !errors.Is(err, memory.ErrTooLarge):
+		case crowded || company.Others() || memory.HalfFull(company.Own): // The guard cannot tell whose it is.
+			err = fault.Unavailablef("other writes or work leave this replica too little memory for this one").
+				WithFix("repeat the write later or at another replica, or " + fix)
+		default:
+			err = fault.Refusedf("the replica stopped while checking the write: %w", err).
+				WithFix("raise its budget, or " + fix)
+		}
+		return result, err
 	})
-	switch {
-	case !errors.Is(err, memory.ErrTooLarge):
-	case crowded || hasCompany(ctx): // The guard does not see what writes hold outside their turns.
-		err = fault.Unavailablef("other writes leave this replica too little memory for this one").
-			WithFix("repeat the write later, or at another replica")
-	default:
-		err = fault.Refusedf("the replica stopped while checking the write: %w", err).
-			WithFix("raise its budget, or send an inventory or an update with the command line, which reads it itself")
+}
+
+// takesRoom reports whether reading a document must be guarded. The estimate is for one that is sent as JSON.
+func takesRoom(document Document, estimate func([]byte) int64) bool {
+	const largestTree = 1 << 20
+	if len(document) <= smallDocumentBytes || len(document) > largestTree {
+		return len(document) > largestTree
 	}
-	return result, err
+	_, isFile := asFile(document, "")
+	return isFile || estimate(document) > smallTreeBytes
 }
 
 // isLarge reports whether the draft's population has many groups and rows.
@@ -75,12 +107,16 @@ func (d draft) isLarge() bool {
 	return items > smallItems
 }
 
-// withCaches calls bind once there is room for the shared caches of the draft's inventory, which it loads in one go.
+// withCaches calls bind, unless the budget cannot hold the shared caches of the draft's inventory.
 func withCaches[T any](ctx context.Context, d draft, bind func() (T, error)) (bound T, err error) {
 	const cacheBytes = 500
 	var bytes int64
 	for _, chunk := range d.manifest.Caches {
 		bytes += int64(min(chunk.Rows, population.ShardSize)) * cacheBytes
+	}
+	if budget := memory.Budget(); bytes > budget {
+		return bound, fault.Refusedf("the replica cannot hold the inventory's shared caches: %w of %d MiB",
+			memory.ErrTooLarge, budget>>20).WithFix("raise its GOMEMLIMIT")
 	}
 	full := memory.Allocate(ctx, bytes, func() { bound, err = bind() })
 	return bound, cmp.Or(full, err)

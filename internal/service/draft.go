@@ -33,8 +33,8 @@ type draft struct {
 
 // readDraft reads a request's documents. Either may be absent.
 func (l *Local) readDraft(ctx context.Context, planDocument, populationDocument Document) (draft, error) {
-	large := len(planDocument)+len(populationDocument) > smallDocumentBytes
-	return prepare(ctx, l.turns, large, func(ctx context.Context) (draft, error) {
+	large := takesRoom(planDocument, input.LoadedBytes) || takesRoom(populationDocument, input.DecodedBytes)
+	return guarded(ctx, l.turns, large, func(ctx context.Context) (draft, error) {
 		return parseDraft(ctx, planDocument, populationDocument)
 	})
 }
@@ -123,7 +123,7 @@ func (l *Local) savedDraft(ctx context.Context, inputs journal.Inputs) (d draft,
 
 // outline checks the population against the plan, and sums up both for the ledger.
 func (l *Local) outline(ctx context.Context, d draft, seed uint64) (journal.Outline, error) {
-	return prepare(ctx, l.turns, d.isLarge(), func(ctx context.Context) (journal.Outline, error) {
+	return inTurn(ctx, l.turns, d.isLarge(), func(ctx context.Context) (journal.Outline, error) {
 		job, err := l.checkedJob(ctx, d, seed)
 		if err != nil {
 			return journal.Outline{}, err

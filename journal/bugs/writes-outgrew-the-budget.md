@@ -17,10 +17,15 @@ and before it loads YAML. Backups have a line and a write deadline.
   wait for. It gets status 503 instead.
 - A body that is too large to hold cannot be compared with the write that its id has saved. That gets 503, since
   both 200 and a refusal might be false.
-- A tester of the fix got a final refusal for a write that fits alone, while others waited with their bodies. One that
-  does not fit beside others now gets 503.
 
-**Test.** `TestWritesKeepWithinTheBudget`, `TestBodiesThatWaitDoNotStallTheirConnection`, `TestABackupHasAWriteDeadline`.
+**What failed.** A tester of the fix found that the guard blamed its only job for the whole heap. Three of four
+commands that rehearsed at once were refused for good, and so were a real rollover's steps beside them. Now only the
+reading of a posted inventory, an `update` or a very large document is guarded, and it gets 503 if others may be to
+blame. A body of unknown length had also taken all the room at once, and one that was too large was read without a
+deadline.
+
+**Test.** `TestWritesKeepWithinTheBudget`, `TestAWriteIsNotBlamedForTheMemoryOfOthers`,
+`TestABodyOfUnknownLengthTakesOnlyTheRoomThatItFills`, `TestBodiesThatWaitDoNotStallTheirConnection`, `TestABackupHasAWriteDeadline`.
 
 **Cost.** Both writes above are now refused at that budget, where they were saved. Large writes wait for each other on
 a small replica. With 8 or 16 threads and 96 MiB, the peak was still up to 118 MiB.

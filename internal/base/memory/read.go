@@ -33,6 +33,9 @@ func Prepare(ctx context.Context, work func(context.Context) error) error {
 	return requests().within(ctx, 0, work)
 }
 
+// HalfFull reports whether over half of the budget is in use after a collection, beside so many bytes.
+func HalfFull(beside int64) bool { return liveHeap(true)-beside > Budget()/2 }
+
 func (g *Guard) within(ctx context.Context, priority int, work func(context.Context) error) error {
 	if ctx.Value(guardKey{}) != nil {
 		return work(ctx)
