@@ -149,6 +149,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	case r.BuiltIn || len(r.Anchors) > 0:
 		reason, candidates = im.describeAnchors(row, r)
 	}
+	row.sayIfStateless(reason, len(doubts) > 0)
 	if len(doubts) > 0 {
 		row.unread(strings.Join(doubts, "; "))
 		return
@@ -156,9 +157,6 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	row.notes = append(row.notes, r.Remarks...)
 	if r.DropIns {
 		row.cells.assume("drop-ins")
-	}
-	if r.Updates == host.Automatic && r.State == nil && reason+r.Untracked+row.given["updates"] != "" {
-		row.cells.assume("learned") // Its state could show that it fails today.
 	}
 	switch {
 	case reason != "":
@@ -174,6 +172,18 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	im.undateImage(row)
 	if len(row.unsure) > 0 && r.State == nil && row.given["anchors"] == "" {
 		im.doubtDigests(row)
+	}
+}
+
+// sayIfStateless marks a row whose program may have a state that did not come, so that an update keeps any that
+// was read before. reason says why the row is opaque, if it is.
+func (row *hostRow) sayIfStateless(reason string, doubted bool) {
+	switch r := row.resolver; {
+	case r.State != nil:
+	case r.Updates == host.Automatic && (doubted || reason+r.Untracked+row.given["updates"] != ""):
+		row.cells.assume("learned") // Its state could show that it fails today.
+	case doubted || r.Updates == "":
+		row.cells.assume("updates") // Such a row gives that field, so no report repeats this.
 	}
 }
 

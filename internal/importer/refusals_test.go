@@ -30,6 +30,18 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		both      = ". DS $NEWDS\n. DS $OLDDS"
 		blackhole = options + "forward only; forwarders { 192.0.2.1; }; blackhole { "
 	)
+	adding := func(interval, version string) string {
+		archive := strings.Replace(lua, "ta')", "ta'"+interval+") addTA('.', '$NEWDS')", 1)
+		if version == "" {
+			return archive
+		}
+		if version > "5" {
+			archive = strings.NewReplacer("recursor.conf", "recursor.yml", "lua-config-file=", "recursor:\n lua_config_file: ").
+				Replace(archive)
+		}
+		return "-- a/var/lib/dpkg/status --\nPackage: pdns-recursor\nStatus: install ok installed\nVersion: " +
+			version + "-1\n\n" + archive
+	}
 	for _, c := range [][2]string{
 		{unbound + "include: d/[!a]*" + dropIn, "new old"},
 		{unbound + "include: d/[!_]*" + dropIn, "old"},
@@ -109,6 +121,13 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		{lua + "\ufeff" + both, "byte order mark"},
 		{lua + ". DS $NEWTAG ED25519 1 " + strings.Repeat("ab", 20), "by name"},
 		{strings.Replace(lua, "ta')", "ta', 0) clearTA()", 1) + both, "clears the anchors"},
+		{adding("", "") + ". DS $OLDDS", "adds an anchor"},
+		{adding("", "") + both, "new old"},
+		{adding("", "4.8.8") + ". DS $OLDDS", "adds an anchor"},
+		{adding(", 0", "4.8.8") + ". DS $OLDDS", "new old"},
+		{adding(", 0", "5.2.2") + ". DS $OLDDS", "old"},
+		{lua + "; root\u00a0keys\n" + both, "new old"},
+		{"-- a/etc/unbound.conf --\nserver: trust-anchor-file: /etc/ta\n-- a/etc/ta --\n; in 2017\n" + both, "new old"},
 		{"-- a/etc/recursor.conf --\ndnssec=off\n# was \\\ndnssec=validate", ""},
 		{"-- a/etc/recursor.conf --\ninclude-dir=d\n-- a/etc/d/B.conf --\ndnssec=off\n" +
 			"-- a/etc/d/a.conf --\ndnssec=validate", ""},

@@ -22,7 +22,7 @@ func (im *planImport) initial(bundles []bundle) (plan.Initial, error) {
 		return initial, err.At(bundles[0].file, bundles[0].line)
 	}
 	for _, name := range state.Published {
-		switch since, known := im.publishedInBase(name); {
+		switch since, known := im.publishedInBase(name, bundles[0]); {
 		case slices.Contains(established, name):
 		case known && slices.Contains(state.Signers, name):
 			initial.PublishedSince[name] = min(since.Unix()-start, 0)
@@ -41,10 +41,14 @@ func (im *planImport) initial(bundles []bundle) (plan.Initial, error) {
 // stopped, or that leave open which they are: whether resolvers know a newer key depends on dates that were not read.
 func (im *planImport) established(bundles []bundle) ([]string, *fault.Error) {
 	state := im.state(bundles[0])
+	baseStartsWith := func(name string) bool {
+		since, known := im.publishedInBase(name, bundles[0])
+		return known && since.IsZero()
+	}
 	var old, undated []string
 	for _, name := range state.Signers {
-		switch _, known := im.publishedInBase(name); {
-		case im.baseStartsWith(name):
+		switch _, known := im.publishedInBase(name, bundles[0]); {
+		case baseStartsWith(name):
 			old = append(old, name)
 		case !known:
 			undated = append(undated, name)
@@ -53,7 +57,7 @@ func (im *planImport) established(bundles []bundle) ([]string, *fault.Error) {
 	if len(old) > 0 {
 		return old, nil
 	}
-	if len(undated) == 0 || slices.ContainsFunc(slices.Concat(state.Published, state.Revoked), im.baseStartsWith) {
+	if len(undated) == 0 || slices.ContainsFunc(slices.Concat(state.Published, state.Revoked), baseStartsWith) {
 		return nil, fault.BadInputf("the other plan does not start from %s, and the responses begin after the switch",
 			strings.Join(state.Signers, " or ")).
 			WithFix("add the responses from before the switch, which decide who has learned the new key")
@@ -84,15 +88,12 @@ func (im *planImport) firstToStop(signers []string, bundles []bundle) []string {
 	return signers
 }
 
-func (im *planImport) baseStartsWith(name string) bool {
-	since, known := im.publishedInBase(name)
-	return known && since.IsZero()
-}
-
 // publishedInBase is firstPublished in the base plan, if that publishes the key at all.
-func (im *planImport) publishedInBase(name string) (since time.Time, known bool) {
+// A plan that starts with the key after the first bundle does not show how old it was then.
+func (im *planImport) publishedInBase(name string, first bundle) (since time.Time, known bool) {
 	if im.Base == nil {
 		return since, false
 	}
-	return firstPublished(im.Base, im.Base.States(), name)
+	since, known = firstPublished(im.Base, im.Base.States(), name)
+	return since, known && (!since.IsZero() || im.Base.Start.Unix() <= first.inception)
 }

@@ -144,6 +144,10 @@ func TestANewKeyThatAlreadySignsIsDatedOrRefused(t *testing.T) {
 	both, onlyA := []string{"A", "B"}, plan.Initial{Publish: []string{"A"}, Sign: []string{"A"}}
 	dated := plan.Initial{Publish: both, Sign: both, PublishedSince: map[string]int64{"B": -input.Day}}
 	later := plan.Plan{Initial: onlyA, Steps: []plan.Step{{At: input.Day, Publish: []string{"B"}}}}
+	next := plan.Plan{
+		Start:   time.Date(2027, 6, 1, 0, 0, 0, 0, time.UTC),
+		Initial: plan.Initial{Publish: []string{"B"}, Sign: []string{"B"}},
+	}
 	const refused = "refused"
 	for _, c := range []struct {
 		slots      string
@@ -159,6 +163,8 @@ func TestANewKeyThatAlreadySignsIsDatedOrRefused(t *testing.T) {
 		{"1 A! B*,1 B*", plan.Plan{}, "", "taken to start with B"},
 		{"1 A* B,1 A* B", plan.Plan{Initial: dated}, "{B: 2027-01-01}", "already in the first key set"},
 		{"1 B*,1 B*", plan.Plan{Initial: onlyA}, "", "taken to start with B"},
+		{"1 A* B,1 A* B,1 A B*", next, "{B: 2027-01-01}", "taken to start with A"},
+		{"1 A* B*,1 A* B*,1 B*", next, "{B: 2027-01-01}", "taken to start with A"},
 
 		{"1 A* B*,1 A* B*", plan.Plan{}, refused, "which of them is new"},
 		{"1 A* B* C*,1 C*", plan.Plan{}, refused, "which of them is new"},
@@ -172,7 +178,10 @@ func TestANewKeyThatAlreadySignsIsDatedOrRefused(t *testing.T) {
 		if err := os.WriteFile(path, []byte(response(t, 0, strings.Split(c.slots, ",")...)), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		c.base.Start, c.base.Keys = time.Date(2026, 12, 1, 0, 0, 0, 0, time.UTC), map[string]dnskey.Key{"A": a, "B": b}
+		if c.base.Start.IsZero() {
+			c.base.Start = time.Date(2026, 12, 1, 0, 0, 0, 0, time.UTC)
+		}
+		c.base.Keys = map[string]dnskey.Key{"A": a, "B": b}
 		text, err := ReadPlanText([]string{path}, PlanOptions{Base: &c.base})
 		if c.want == refused {
 			if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), c.note) {

@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"cmp"
 	"maps"
 	"os"
 	"path/filepath"
@@ -26,7 +27,7 @@ func fixtureRows(t *testing.T) (rows []importer.Row) {
 		for _, id := range slices.Sorted(maps.Keys(all)) {
 			cells := all[id]
 			// Only an image that is taken to have been tracked since, and lacks a published key, has none.
-			undated := strings.Contains(cells["assumed"], "updates") && cells["learned"] == "" &&
+			undated := strings.Contains(cells["assumed"], "updates") && cells["updates"]+cells["learned"] == "" &&
 				!strings.Contains(cells["anchors"], "new old")
 			if (cells["observed_at"] == "") != undated {
 				t.Errorf("%s has the date %q: %v", id, cells["observed_at"], cells)
@@ -54,6 +55,7 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 	rows := fixtureRows(t)
 	cache := importer.Row{ID: "cache", Cells: importer.Cells{"software": "unbound"}}
 	before, after := importer.Inventory{Rows: []importer.Row{cache}}, importer.Inventory{Rows: []importer.Row{cache}}
+	expected := importer.Inventory{Rows: []importer.Row{cache}}
 	for _, old := range rows {
 		for _, next := range rows {
 			// By design, a stored answer outlasts an assumption.
@@ -61,14 +63,11 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 				return strings.Contains(next.Cells["assumed"], field) && next.Cells[field] == "" &&
 					!slices.Contains([]string{"", "none", "automatic"}, old.Cells[field])
 			}
-			// So does a state that was read, which has a test of its own.
-			outranked := old.Cells["learned"] != "" && next.Cells["learned"] == "" &&
-				(old.Cells["software"] == next.Cells["software"] || old.Cells["software"] == "") &&
-				(strings.Contains(next.Cells["assumed"], "learned") || strings.Contains(next.Cells["assumed"], "updates"))
-			if !answers("updates") && !answers("upstream") && !outranked {
+			if !answers("updates") && !answers("upstream") {
 				id := old.ID + ">" + next.ID
 				before.Rows = append(before.Rows, importer.Row{ID: id, Cells: old.Cells})
 				after.Rows = append(after.Rows, importer.Row{ID: id, Cells: next.Cells})
+				expected.Rows = append(expected.Rows, importer.Row{ID: id, Cells: withKnownState(old.Cells, next.Cells)})
 			}
 		}
 	}
@@ -80,7 +79,7 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, want := judged(bind(updated)), judged(bind(must.Have(population.Parse("after.csv", after.CSV()))))
+	got, want := judged(bind(updated)), judged(bind(must.Have(population.Parse("expected.csv", expected.CSV()))))
 	for _, row := range after.Rows {
 		if !reflect.DeepEqual(got[row.ID], want[row.ID]) {
 			t.Fatalf("%s:\n got %+v\nwant %+v", row.ID, got[row.ID], want[row.ID])
@@ -89,6 +88,35 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 	if len(want) < 1000 {
 		t.Errorf("only %d pairs were compared", len(want))
 	}
+}
+
+// withKnownState returns a host's new row, with what the manual says that a copy without a state leaves of the old.
+func withKnownState(old, next importer.Cells) importer.Cells {
+	program := func(cells importer.Cells) string { return strings.Split(cells["software"], "-")[0] }
+	unread := func(cells importer.Cells) bool { return cells["updates"] == "opaque" && cells["candidates"] == "" }
+	assumed := strings.Fields(next["assumed"])
+	stateless := next["learned"] == "" && (slices.Contains(assumed, "learned") || slices.Contains(assumed, "updates"))
+	replaced := program(old) != "" && program(next) != "" && program(old) != program(next)
+	if old["learned"] == "" || !stateless || replaced && !unread(next) {
+		return next
+	}
+	row := maps.Clone(next)
+	row["learned"], row["observed_at"] = old["learned"], old["observed_at"]
+	if replaced {
+		row["software"] = old["software"]
+	}
+	shared := slices.DeleteFunc(strings.Fields(old["anchors"]), func(key string) bool {
+		return next["anchors"] != "" && !slices.Contains(strings.Fields(next["anchors"]), key)
+	})
+	row["anchors"] = cmp.Or(strings.Join(shared, " "), population.OtherKey)
+	row["candidates"] = strings.ReplaceAll(row["candidates"], ", observed_at: null", "")
+	const stuck = "{updates: manual}"
+	mayBeStuck := unread(old) || strings.Contains(old["candidates"], stuck)
+	if mayBeStuck && !unread(next) && !strings.Contains(row["candidates"], stuck) {
+		row["updates"] = "opaque"
+		row["candidates"] = strings.TrimSuffix(cmp.Or(row["candidates"], "[{updates: automatic}]"), "]") + ", " + stuck + "]"
+	}
+	return row
 }
 
 func TestACopyWithoutItsStateLeavesTheStateThatWasRead(t *testing.T) {
@@ -119,8 +147,9 @@ func TestACopyWithoutItsStateLeavesTheStateThatWasRead(t *testing.T) {
 			t.Fatal(err)
 		}
 		got := judged(bind(updated))["a"].Behaviours[0]
-		if !reflect.DeepEqual(got.Learned, want.Learned) || slices.Contains(changes[0].Fields, "observed_at") {
-			t.Errorf("with %v it has learned %v after %v", c, got.Learned, changes)
+		if !reflect.DeepEqual(got.Learned, want.Learned) || got.ObservedAt != want.ObservedAt ||
+			(got.Anchors == want.Anchors) != (c.anchors == "$NEWDS") {
+			t.Errorf("with %v it is %+v after %v", c, got, changes)
 		}
 	}
 }

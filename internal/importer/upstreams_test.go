@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -150,6 +151,8 @@ func TestARelayIsLeftOutOnlyIfItsUsersAreProtected(t *testing.T) {
 		{powerDNS + "process-no-validate", "off"},
 		{knot + "FORWARD('127.0.0.1@54')))", "off"},
 		{knot + "STUB('127.0.0.1@54')))", "off"},
+		{strings.Replace(knot, "trust_anchors.remove('.')", "", 1) + "STUB('127.0.0.1@54')))", "enforcing"},
+		{knot + "STUB('127.0.0.1@54')))\ntrust_anchors.add('. DS $OLDDS')", "enforcing"},
 		{relay, "enforcing"},
 		{relay + "forward-first: yes", "off"},
 	} {

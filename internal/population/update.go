@@ -45,6 +45,7 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 		return sort.Search(len(news), func(i int) bool { return news[i].id >= chunks[chunk].FirstID })
 	}
 	gathered := gathering{reader: to}
+	p := &updatePlan{r.start, r.timeline.Names(r.timeline.InitialSigners)}
 	err = parallel.Each(ctx, len(changes), func(i int) (err error) {
 		var rows []row
 		if i < len(chunks) {
@@ -53,7 +54,7 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 				return err
 			}
 		}
-		rows, changes[i], err = updateRows(rows, news[boundary(i):boundary(i+1)], r.start, to.files)
+		rows, changes[i], err = updateRows(rows, news[boundary(i):boundary(i+1)], p, to.files)
 		if err != nil {
 			return err
 		}
@@ -90,7 +91,7 @@ func readUpdates(ctx context.Context, sources []Source) ([]row, error) {
 }
 
 // updateRows merges two sorted lists of rows.
-func updateRows(stored, news []row, start int64, files []string) (rows []row, changes []Change, _ error) {
+func updateRows(stored, news []row, p *updatePlan, files []string) (rows []row, changes []Change, _ error) {
 	rows = make([]row, 0, max(len(stored), len(news)))
 	names := map[fieldSet][]string{}
 	for _, update := range news {
@@ -101,7 +102,7 @@ func updateRows(stored, news []row, start int64, files []string) (rows []row, ch
 			rows, changes = append(rows, update), append(changes, Change{ID: update.id, Added: true})
 			continue
 		}
-		updated, differing, err := stored[0].updatedBy(update, start)
+		updated, differing, err := stored[0].updatedBy(update, p)
 		if err != nil {
 			return nil, nil, err.At(files[update.file], int(update.line))
 		}

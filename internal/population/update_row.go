@@ -8,8 +8,14 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
+// An updatePlan is what an update needs to know of the plan: its start in seconds since 1970, and the default anchors.
+type updatePlan struct {
+	start   int64
+	signers []string
+}
+
 // updatedBy returns the row with the fields that another gives, and which of its fields that changed.
-func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet, err *fault.Error) {
+func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldSet, err *fault.Error) {
 	was, given := r.byField(), update.byField()
 	if update.unanswered {
 		given[fieldUpdates] = "" // The stored row has the answer.
@@ -19,12 +25,12 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 		return r, 0, fault.BadInputf("%s is opaque, and its software alone does not say whether it still is",
 			input.Quote(r.id)).WithFix("give `updates` too: automatic for the program's own way, or opaque")
 	}
-	if was.hasStateThatOutranks(&given) {
-		given[fieldObservedAt], given[fieldAnchors] = "", ""
-		given[fieldAnchorForm] = ""
+	kept := was
+	kept.yieldDefaults(&given)
+	if given.lacksState() {
+		kept.limitCopy(&given, p.signers)
 	}
-	is := was.with(&given)
-	is.yieldDefaults(&given)
+	is := kept.with(&given)
 	if is[fieldAssumed] != was[fieldAssumed] {
 		// What an importer had to assume is no news where the stored row has the answer.
 		unchanged := is
@@ -35,14 +41,14 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 	}
 	seen := is[fieldSeenBefore]
 	if given[fieldSeenBefore] == "" {
-		seen, err = sightingsAfter(&was, &is, start)
+		seen, err = sightingsAfter(&was, &is, p.start)
 	}
 	switch {
 	case given[fieldCandidates] != "" || was[fieldCandidates] == "" || err != nil:
 	case given[fieldUpdates] != "":
 		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
 	default:
-		is[fieldCandidates], err = (&rowUpdate{was: &was, given: &given, seen: seen, start: start}).candidates()
+		is[fieldCandidates], err = (&rowUpdate{was: &was, given: &given, seen: seen, start: p.start}).candidates()
 	}
 	for f := range is {
 		if is[f] != was[f] {
@@ -62,14 +68,6 @@ func (r row) updatedBy(update row, start int64) (updated row, differing fieldSet
 // That is stored in the same way as one that was said to be opaque.
 func (v *fieldValues) mayBeUnanswered() bool {
 	return v[fieldUpdates] == opaqueValue && v[fieldSoftware] == "" && v[fieldCandidates] == ""
-}
-
-// hasStateThatOutranks reports whether an update shows only the image of a program whose state was read before.
-// That is no new look at what it trusts.
-func (v *fieldValues) hasStateThatOutranks(given *fieldValues) bool {
-	replaced := v[fieldSoftware] != "" && given[fieldSoftware] != "" && v[fieldSoftware] != given[fieldSoftware]
-	return v[fieldLearned] != "" && given[fieldLearned] == "" && !replaced &&
-		(given.assumes(fieldUpdates) || given.assumes(fieldLearned))
 }
 
 func (v *fieldValues) assumes(field int) bool {
@@ -121,13 +119,12 @@ func (u *rowUpdate) apply(n *node) error {
 		}
 		return nil
 	}
-	isUpstream := func(name node) bool { return name.text == fieldNames[fieldUpstream] }
+	if standsForForwarder(n) {
+		return nil // The row's fields say nothing of that.
+	}
 	own, given := *u.was, u.given
 	for i := range n.children {
 		child := &n.children[i]
-		if child.name == fieldNames[fieldAssumed] && slices.ContainsFunc(child.children, isUpstream) {
-			return nil // It stands for a forwarder, of which the row's fields say nothing.
-		}
 		f := slices.Index(fieldNames, child.name)
 		value, err := encodeValue(f, child)
 		if err != nil {
@@ -155,6 +152,13 @@ func (u *rowUpdate) apply(n *node) error {
 	return err
 }
 
+func standsForForwarder(candidate *node) bool {
+	isUpstream := func(name node) bool { return name.text == fieldNames[fieldUpstream] }
+	return slices.ContainsFunc(candidate.children, func(field node) bool {
+		return field.name == fieldNames[fieldAssumed] && slices.ContainsFunc(field.children, isUpstream)
+	})
+}
+
 // noItems is how an empty list is stored.
 const noItems = string(rune(opList)) + "\x00"
 
@@ -173,7 +177,8 @@ func (v *fieldValues) yieldDefaults(given *fieldValues) {
 	}
 	assumed := assumedIn(given.encode())
 	for _, a := range assumptions {
-		if a.hopeful && slices.Contains(assumed, a.name) && a.isDefault(v[a.field]) {
+		answered := a.field == fieldUpdates && v.keepsStateAgainst(given)
+		if a.hopeful && slices.Contains(assumed, a.name) && a.isDefault(v[a.field]) && !answered {
 			v[a.field] = ""
 		}
 	}

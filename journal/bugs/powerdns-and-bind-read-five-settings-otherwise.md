@@ -14,4 +14,4 @@ Found by: a tester (clients), with the real programs.
 
 **Test.** `TestOnlyWhatTheProgramTakesCounts`.
 
-**Cost.** The two doubted kinds are `unknown`. One fixture cleared its anchors after their file, and now only adds one.
+**Cost.** The two doubted kinds are `unknown`. The fixture that clears its anchors after their file now says that it is 5.2.

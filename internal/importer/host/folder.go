@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -38,10 +39,14 @@ type source struct {
 
 var pasted = strings.NewReplacer("\r\n", "\n", "\r", "\n", "\u00a0", " ")
 
+// uncommentedSpace matches a no-break space outside the comments of a zone file. In BIND's syntax,
+// a semicolon starts none.
+var uncommentedSpace = regexp.MustCompile(`(?m)^[^;\n]*\x{a0}`)
+
 func newSource(name string, data []byte) source {
 	file := source{name: name, text: string(data), hasCRLF: bytes.Contains(data, []byte("\r\n"))}
 	switch {
-	case bytes.Contains(data, []byte("\u00a0")):
+	case strings.Contains(file.text, "\u00a0") && (uncommentedSpace.Match(data) || strings.Contains(file.text, "};")):
 		file.oddity = "a no-break space"
 	case bytes.Count(data, []byte("\r")) > bytes.Count(data, []byte("\r\n")):
 		file.oddity = "a carriage return for a line's end"

@@ -96,6 +96,8 @@ func readKnot(r *reading, main source) {
 	if k.unloaded["validate"] || k.removed && !r.anchored() && len(r.Doubts) == 0 {
 		r.Validation = Off
 	}
+	// From 5.7 on, such a rule sets the CD bit if the root has no anchor. Only Lua is known to leave it off otherwise.
+	k.clearsCD = k.stubs && (k.before(5, 7) || !isYAML(main) && r.anchored() && !k.insecure && !k.unloaded["validate"])
 	if k.unloaded["ta_update"] && r.Updates == Automatic {
 		r.doubtf("%s tracks its anchors but unloads ta_update", main.name)
 	}
@@ -110,6 +112,8 @@ type knotReading struct {
 	insecure, removed bool
 	// routed is set once a rule has taken every query, since the first that matches wins.
 	routed bool
+	// stubs is set if that rule forwards without validating.
+	stubs bool
 }
 
 // readPackaged looks for the anchors that it starts with. Debian's are a read-only file of another package.
@@ -295,6 +299,6 @@ func (k *knotReading) forward(servers []Endpoint, validates bool) {
 	k.routed, k.Forwarders = true, servers
 	if !validates {
 		k.Validation, k.NoSignatures = Off, true
-		k.clearsCD = k.before(5, 7)
+		k.stubs = true
 	}
 }

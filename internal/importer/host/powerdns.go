@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+
+	"halvard.example/rollcall/dnskey"
 )
 
 var recursorNames = []string{"recursor.yml", "recursor.conf", "recursor.yaml", "recursor.lua"}
@@ -42,6 +45,8 @@ type powerDNSReading struct {
 	addresses         []string
 	port              setting
 	unasked           []setting
+	// addedLater holds the calls that add an anchor once the file may have been read.
+	addedLater []setting
 }
 
 // readPowerDNS reads the Recursor's settings, in YAML or the older syntax, and its Lua configuration.
@@ -67,6 +72,7 @@ func readPowerDNS(r *reading, main source) {
 	if p.anchorFile.arg(0) != "" {
 		r.forgetAnchors()
 		r.trustFile(p.anchorFile)
+		p.addLater()
 	}
 	if p.insecure || p.removed && !r.anchored() && p.anchorFile.arg(0) == "" {
 		r.Validation = Off
@@ -227,9 +233,14 @@ func (p *powerDNSReading) newScript() *script {
 			}
 		}
 	}
-	add := forRoot(func(s setting) { p.trustRecord(s, ". DS "+s.arg(1)) })
+	add := forRoot(func(s setting) {
+		if p.mayHaveReadFile() {
+			p.addedLater = append(p.addedLater, s)
+		}
+		p.trustRecord(s, ". DS "+s.arg(1))
+	})
 	forget := forRoot(func(s setting) {
-		if p.anchorFile.name == "readTrustAnchorsFromFile" && !p.since(5, 2) {
+		if p.mayHaveReadFile() {
 			p.doubtf("%s clears the anchors after it has read their file, which only some releases read again", s.file)
 		}
 		p.forgetAnchors()
@@ -242,4 +253,24 @@ func (p *powerDNSReading) newScript() *script {
 		"readTrustAnchorsFromFile": func(s setting) { p.anchorFile = s },
 	}
 	return p.reading.newScript(calls, powerDNSGrammar().harmless, slices.Sorted(maps.Keys(calls))...)
+}
+
+// mayHaveReadFile reports whether the script has named its file of anchors, which the 4 series reads in place.
+// From 5.2 on it is read last.
+func (p *powerDNSReading) mayHaveReadFile() bool {
+	return p.anchorFile.name == "readTrustAnchorsFromFile" && !p.since(5, 2)
+}
+
+// addLater takes the anchors that were added after the file and that it lacks. They last until it is read again.
+func (p *powerDNSReading) addLater() {
+	for _, s := range p.addedLater {
+		tag, _, _ := strings.Cut(strings.TrimSpace(s.arg(1)), " ")
+		switch {
+		case slices.ContainsFunc(p.Anchors, func(key dnskey.Key) bool { return strconv.Itoa(int(key.Tag())) == tag }):
+		case p.before(5) && p.anchorFile.arg(1) == "0":
+			p.trustRecord(s, ". DS "+s.arg(1))
+		default:
+			p.doubtf("%s adds an anchor after it has read their file, and loses it if that is read again", s.file)
+		}
+	}
 }

@@ -12,7 +12,7 @@ var misspellings = map[string]struct {
 	pattern *regexp.Regexp
 	what    string
 }{
-	"unbound":  {regexp.MustCompile(`(?im)^\S*[ \t]+IN[ \t]+\d`), "a class before its TTL"},
+	"unbound":  {regexp.MustCompile(`(?im)^[^\s;]*[ \t]+IN[ \t]+\d`), "a class before its TTL"},
 	"powerdns": {regexp.MustCompile(`(?im)^[^;\n]*\s(DS\s+\d+|DNSKEY\s+\d+\s+\d+)\s+[a-z]`), "an algorithm by name"},
 }
 

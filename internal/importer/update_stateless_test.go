@@ -1,0 +1,166 @@
+package importer_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+)
+
+var copySeries = flag.Uint64("copy-series", 300, "random pairs and triples of copies of a host")
+
+// A hostCopy is a BIND's files on one of the plan's days, and what is said of it at the import.
+type hostCopy struct {
+	day                                int
+	image, state, version, oddity, set string
+}
+
+func drawCopy(r *rand.Rand, day int, states ...string) hostCopy {
+	pick := func(values ...string) string { return values[r.IntN(len(values))] }
+	return hostCopy{
+		day: day, image: pick("OLD", "OLD NEW", "OLD NEW"), state: pick(states...), version: pick("", "9.18.33", "9.20.9"),
+		oddity: pick("", "", "", "", "include", "unreadable", "forwarder", "off"), set: pick("", "", "automatic", "lost"),
+	}
+}
+
+func (c hostCopy) archive() string {
+	options, anchors := "dnssec-validation yes;", ""
+	for key := range strings.FieldsSeq(c.image) {
+		anchors += ". initial-key $" + key + "; "
+	}
+	rest := "trust-anchors { " + anchors + "};\n"
+	switch c.oddity {
+	case "include":
+		rest += "include \"/etc/missing.conf\";\n"
+	case "unreadable":
+		rest = "include \"/etc/keys.conf\";\n"
+	case "forwarder":
+		options += " forward only; forwarders { 192.0.2.1; };"
+	case "off":
+		options, rest = "dnssec-validation no;", ""
+	}
+	text := "-- a/etc/named.conf --\noptions { " + options + " };\n" + rest
+	if c.version != "" {
+		text += "-- a/var/lib/dpkg/status --\nPackage: bind9\nStatus: install ok installed\nVersion: 1:" + c.version + "-1\n"
+	}
+	if c.state == "" {
+		return text
+	}
+	text += "-- a/var/cache/bind/managed-keys.bind --\n@ IN SOA . . 6 0 0 0 0\n"
+	keyData := func(from, key string) string {
+		return " KEYDATA 20270121000000 " + from + " 19700101000000 " + key + "\n"
+	}
+	text += keyData("20200101000000", "$OLD")
+	switch c.state {
+	case "healthy":
+		text += keyData("20270109000000", "$NEW")
+	case "pending":
+		text += keyData("20270219000000", "$NEW")
+	}
+	return text
+}
+
+func (c hostCopy) source(t *testing.T, p *plan.Plan) population.Source {
+	t.Helper()
+	cells := importArchive(t, c.archive(), func(o *importer.InventoryOptions) {
+		o.Observed = p.Start.AddDate(0, 0, c.day)
+		o.Fields = map[string]map[string]string{
+			"automatic": {"updates": "automatic"},
+			"lost":      {"updates": "automatic", "state": "lost", "restarts": "65d"},
+		}[c.set]
+	})["a"]
+	inventory := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}
+	return population.Source{Name: "copy.csv", Data: inventory.CSV()}
+}
+
+// A standing orders what the last phase and the gate make of a host, from worst to best.
+type standing int
+
+const (
+	failing standing = iota
+	inDoubt
+	guessedWell
+	well
+)
+
+func standingOf(t *testing.T, p *plan.Plan, pop *population.Population) standing {
+	t.Helper()
+	phases, _, err := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1)).Run(t.Context(), engine.Options{Threads: 1})
+	switch last := must.Have(phases, err)[len(phases)-1]; {
+	case last.Fails > 0:
+		return failing
+	case last.Validates == 0:
+		return inDoubt
+	case pop.Manifest.Guessed():
+		return guessedWell
+	}
+	return well
+}
+
+func TestACopyWithoutItsStateNeverHelps(t *testing.T) {
+	t.Parallel()
+	// A stuck host that is taken to work would learn the key by the first switch, and a pending key misses the second.
+	plans := []*plan.Plan{rolloverPlan(t), rolloverPlan(t)}
+	plans[1].Steps[0].At = plans[1].Steps[0].At * 3 / 4
+	seen := map[standing]int{}
+	for seed := range *copySeries {
+		r := rand.New(rand.NewPCG(seed, 0))
+		p := plans[r.IntN(2)]
+		copies := []hostCopy{drawCopy(r, 20, "", "healthy", "stuck", "pending")}
+		if r.IntN(2) == 0 {
+			copies = append(copies, drawCopy(r, 22, "", "", "", "healthy", "stuck"))
+		}
+		copies = append(copies, drawCopy(r, 24, ""))
+		got, least, most := judgeCopies(t, p, copies)
+		if got < least || got > most {
+			t.Errorf("series %d stands at %d, not from %d to %d: %+v", seed, got, least, most, copies)
+		}
+		seen[got]++
+	}
+	if len(seen) < 4 {
+		t.Errorf("the series end only in %v", seen)
+	}
+}
+
+// judgeCopies returns a host's standing after each copy has updated the one before, and the bounds that it must keep.
+func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, most standing) {
+	t.Helper()
+	timeline := must.Have(keyset.Build(p))
+	imported := func(c hostCopy) *population.Population {
+		return must.Have(population.Parse("copy.csv", c.source(t, p).Data))
+	}
+	last, pop := copies[len(copies)-1], imported(copies[0])
+	whole, healthy := last, copies[0].state == "healthy"
+	var before *population.Population
+	for i, c := range copies {
+		if i > 0 {
+			before = pop
+			roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
+			updated, _, err := roster.Update(t.Context(), c.source(t, p))
+			pop = must.Have(updated, err)
+		}
+		if c.state != "" && c.oddity != "off" && c.oddity != "unreadable" {
+			whole.state, whole.day = c.state, c.day
+		}
+		healthy = healthy && c.state != "stuck" && c.image == "OLD NEW" && c.oddity == ""
+	}
+	// The best that it may be is its last files with the last state that was read, had they come together.
+	most = standingOf(t, p, imported(whole))
+	if most == guessedWell { // It need not rest on a guess if it did not before.
+		most = max(most, standingOf(t, p, before))
+	}
+	if last.image == "OLD" {
+		most = min(most, standingOf(t, p, imported(last)))
+	}
+	if healthy {
+		least = well
+	}
+	return standingOf(t, p, pop), least, most
+}

@@ -1,0 +1,163 @@
+package population
+
+import (
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/profile"
+)
+
+// A copy of a host that lacks its state shows its settings and its image, but not what it trusts. So it may make a
+// stored row worse by what it shows, and never better by what it leaves out.
+
+// lacksState reports whether an update says that it comes from such a copy.
+// An assumed "updates" says so even beside a value, unless that value fixes the anchors.
+func (v *fieldValues) lacksState() bool {
+	if v[fieldLearned] != "" || v[fieldAssumed] == "" {
+		return false
+	}
+	listed := v.names(fieldAssumed)
+	return slices.Contains(listed, fieldNames[fieldLearned]) ||
+		slices.Contains(listed, fieldNames[fieldUpdates]) && !v.isFixed()
+}
+
+// keepsStateAgainst reports whether a stored state outlasts an update: a copy without one, unless that is understood
+// and shows another program.
+func (v *fieldValues) keepsStateAgainst(given *fieldValues) bool {
+	return v[fieldLearned] != "" && given.lacksState() && (given.isUnread() || !v.isReplacedBy(given))
+}
+
+func (v *fieldValues) isReplacedBy(given *fieldValues) bool {
+	was, is := v.value(fieldSoftware).text, given.value(fieldSoftware).text
+	return was != "" && is != "" && profile.Program(strings.ToLower(was)) != profile.Program(strings.ToLower(is))
+}
+
+// limitCopy takes from such a copy whatever would pass for a new look at the keys of a stored row,
+// and from the row whatever would pass for the answer that the copy lacks.
+// signers is the image of a row that gives none.
+func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
+	was, image := v.names(fieldAnchors), given.names(fieldAnchors)
+	if v[fieldAnchors] == "" {
+		was = signers
+	}
+	isNew := func(key string) bool { return !slices.Contains(was, key) }
+	if v.keepsStateAgainst(given) {
+		if v.isReplacedBy(given) {
+			given[fieldSoftware] = "" // The state stays with the program that wrote it.
+		}
+		v.keepObservation(given, was, image)
+		v.keepStuckCandidate(given)
+		return
+	}
+	v[fieldLearned] = "" // Any that there is was another program's.
+	switch {
+	case !given.assumes(fieldUpdates):
+	case v[fieldUpdates] == opaqueValue: // Its candidates stay, and would hide that new keys rest on an assumption.
+		v.keepObservation(given, was, image)
+	case v.isFixed() && slices.ContainsFunc(image, isNew):
+		v[fieldUpdates] = ""
+	}
+}
+
+// keepObservation leaves a copy no date, and only those anchors that the stored image has too.
+// was or image is nil if it is drawn.
+func (v *fieldValues) keepObservation(given *fieldValues, was, image []string) {
+	given[fieldObservedAt] = ""
+	if was == nil || image == nil {
+		return
+	}
+	shared := slices.DeleteFunc(slices.Clone(was), func(key string) bool { return !slices.Contains(image, key) })
+	switch len(shared) {
+	case len(was):
+		given[fieldAnchors] = ""
+		return
+	case 0:
+		shared = []string{OtherKey}
+	}
+	given.set(fieldAnchors, listOfNames(shared))
+	if v[fieldLearned] == noItems { // Its anchors were what it was seen to trust.
+		given.set(fieldLearned, listOfNames(was))
+	}
+}
+
+// keepStuckCandidate lets a copy's candidates go by the stored state's date. It adds one that is stuck if the stored
+// row may be, since only a newer state could show otherwise.
+func (v *fieldValues) keepStuckCandidate(given *fieldValues) {
+	if given[fieldUpdates] == "" && !v.isUnread() || given.isFixed() || given.isUnread() {
+		return
+	}
+	candidates := given.value(fieldCandidates)
+	mayBeStuck := v.isUnread() ||
+		v[fieldUpdates] == opaqueValue && slices.ContainsFunc(v.value(fieldCandidates).children, isStuck)
+	if mayBeStuck && given[fieldUpdates] != opaqueValue {
+		given[fieldUpdates] = opaqueValue
+		candidates = node{shape: sequence, children: []node{candidateThatUpdates("automatic")}}
+	}
+	if candidates.shape != sequence {
+		return
+	}
+	for i := range candidates.children {
+		own := &candidates.children[i].children
+		*own = slices.DeleteFunc(*own, func(field node) bool { return field.name == fieldNames[fieldObservedAt] })
+	}
+	if mayBeStuck && !slices.ContainsFunc(candidates.children, isStuck) && len(candidates.children) < maxItems {
+		candidates.children = append(candidates.children, candidateThatUpdates("manual"))
+	}
+	given.set(fieldCandidates, candidates)
+}
+
+func candidateThatUpdates(how string) node {
+	return node{shape: mapping, children: []node{{shape: scalar, name: fieldNames[fieldUpdates], text: how}}}
+}
+
+// isStuck reports whether a candidate stands for the resolver itself, and does not follow RFC 5011.
+func isStuck(candidate node) bool {
+	return !standsForForwarder(&candidate) && slices.ContainsFunc(candidate.children, func(field node) bool {
+		return field.name == fieldNames[fieldUpdates] && field.text == "manual"
+	})
+}
+
+func (v *fieldValues) isFixed() bool {
+	updates := v.value(fieldUpdates).text
+	return updates == "manual" || updates == "package"
+}
+
+// isUnread reports whether a row is opaque in every way.
+func (v *fieldValues) isUnread() bool {
+	return v[fieldUpdates] == opaqueValue && v[fieldCandidates] == ""
+}
+
+// value is null if the field is not given. A damaged one is reported when it is bound.
+func (v *fieldValues) value(field int) (n node) {
+	if v[field] != "" {
+		n, _ = decodeCell(field, v[field])
+	}
+	return n
+}
+
+// names returns those in a list, or nil if it is drawn or not given.
+func (v *fieldValues) names(field int) []string {
+	list := v.value(field)
+	if list.shape != sequence {
+		return nil
+	}
+	names := []string{}
+	for _, item := range list.children {
+		if item.shape != scalar {
+			return nil
+		}
+		names = append(names, item.text)
+	}
+	return names
+}
+
+// set takes a value that is made of parts of valid ones, and so is valid too.
+func (v *fieldValues) set(field int, n node) { v[field], _ = encodeValue(field, &n) }
+
+func listOfNames(names []string) node {
+	list := node{shape: sequence}
+	for _, name := range names {
+		list.children = append(list.children, node{shape: scalar, text: name})
+	}
+	return list
+}
