@@ -65,6 +65,8 @@ func TestAnExceptedCacheHidesNoFaultOfItsClients(t *testing.T) {
 		{failing, stale, "upstream: cache", report.NoGo},
 		{"upstream-down", off, sound, report.Go},
 		{"upstream-down", off, "upstream: cache", report.NoGo},
+		{"upstream-down, missed-sightings", off, "upstream: cache, software: unbound, born: 45d", report.NoGo},
+		{"upstream-down, late-start", off, "upstream: cache, software: unbound, born: 45d", report.Go},
 		{failing + ", stale-anchor", stale, "upstream: cache", report.Go},
 		{failing, stale, "upstream: cache, software: knot, state: lost, restarts: [{at: 65d}]", report.NoGo},
 		{failing, stale, "upstream: cache, installs: [{at: 61d, anchors: [A, B]}]", report.NoGo},
@@ -81,6 +83,7 @@ func TestAnExceptedCacheHidesNoFaultOfItsClients(t *testing.T) {
 func TestOnlyLuckSparesASlowClock(t *testing.T) {
 	const slow, right = "updates: manual, anchors: [A, B], clock_offset: -25h1s", "updates: automatic"
 	const client = "upstream: cache, anchors: [A, B], software: "
+	const restarted = "software: bind, clock_offset: -1h1s, restarts: [{at: 36d7h}], clock_set_after: "
 	for _, c := range []struct {
 		except, cache, client string
 		want                  report.Decision
@@ -91,6 +94,8 @@ func TestOnlyLuckSparesASlowClock(t *testing.T) {
 		{"clock-error", right, "anchors: [A, B], clock_offset: -1h1s", report.Go},
 		{"clock-error", right, "software: bind, clock_offset: -1h", report.Go},
 		{"clock-error", right, "software: bind, clock_offset: -1h1s", report.Undecided},
+		{"clock-error", right, restarted + "2d", report.Go},
+		{"clock-error", right, restarted + "7d", report.Undecided},
 		{"", slow, client + "dnsmasq", report.Undecided},
 		{"upstream-failing", slow, client + "dnsmasq", report.Go},
 		{"", slow, client + "unbound", report.Go},

@@ -101,15 +101,21 @@ func (f *Frame) causeOf(failure verdict.Failure) verdict.Cause {
 // hidesDoubt reports whether the limits leave out a failure, but would count another that may lie behind it:
 // the resolver's own, or that of its caches.
 func (f *Frame) hidesDoubt(failure verdict.Failure) bool {
-	ownCounts := failure.Otherwise != verdict.NoCause && !f.excepted[failure.Otherwise]
-	cachesCount := !f.excepted[verdict.UpstreamFailing] || !f.excepted[verdict.UpstreamDown]
-	return f.excepted[f.causeOf(failure)] && (ownCounts || failure.MayBeUnserved && cachesCount)
+	cachesCount := f.counts(verdict.UpstreamFailing) || f.counts(verdict.UpstreamDown)
+	return failure.Cause != doubt && f.excepted[f.causeOf(failure)] &&
+		(f.counts(failure.Otherwise) || f.countsLapse(failure.Lapse) || failure.MayBeUnserved && cachesCount)
 }
 
-// exceptsDoubt reports whether a doubt is only about a cause that the limits leave out.
+// exceptsDoubt reports whether a doubt is only about causes that the limits leave out.
 func (f *Frame) exceptsDoubt(failure verdict.Failure) bool {
-	return failure.Cause == doubt && failure.Otherwise.IsFailure() && f.excepted[failure.Otherwise]
+	return failure.Cause == doubt && failure.Lapse != verdict.Lapse{} && !f.countsLapse(failure.Lapse)
 }
+
+func (f *Frame) counts(cause verdict.Cause) bool {
+	return cause != verdict.NoCause && !f.excepted[cause]
+}
+
+func (f *Frame) countsLapse(l verdict.Lapse) bool { return f.counts(l.Own) || f.counts(l.Caches) }
 
 // during returns the failures that reach into the phase.
 func (f *Frame) during(failures []verdict.Failure) []verdict.Failure {

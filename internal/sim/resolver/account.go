@@ -111,30 +111,28 @@ func (c *Account) credit(r *Resolver, until int64) {
 		record.Verdict, record.Cause = verdict.Unknown, verdict.Opaque
 	}
 	failure := verdict.Failure{Span: span, Cause: c.failure.Cause, MayBeUnserved: c.failure.mayBeUnserved}
-	if !c.failure.blamesServers() {
-		c.addFailure(failure)
-		return
-	}
-	for sets := r.World.Sets[r.World.SetAt(span.From):]; failure.From < span.To; failure.From = failure.To {
-		failure.To, failure.Otherwise = span.To, r.ownCause(c.failure, &sets[0])
-		sets = sets[1:]
-		if len(sets) > 0 {
-			failure.To = min(sets[0].From, span.To)
+	for more := true; more; failure.From = failure.To {
+		lapse, until := r.lapses.at(failure.From, c.failure.supply)
+		failure.To, failure.Lapse = min(until, span.To), c.failure.hides(lapse)
+		if c.failure.blamesServers() {
+			failure.Otherwise, until = r.ownCause(c.failure, failure.From)
+			failure.To = min(failure.To, until)
 		}
 		c.addFailure(failure)
+		more = failure.To < span.To
 	}
 }
 
 // creditLapses puts in doubt those parts of a span without a failure in which only luck has spared it.
 func (c *Account) creditLapses(lapses *Lapses, span keyset.Span) {
-	for len(lapses.all) > 0 && span.From < span.To {
-		cause, until := lapses.at(span.From)
-		if cause != verdict.NoCause {
+	for len(lapses.stages) > 0 && span.From < span.To {
+		lapse, until := lapses.at(span.From, c.failure.supply)
+		if lapse != (verdict.Lapse{}) {
 			if c.current.Verdict != verdict.Fails {
 				c.current.Verdict, c.current.Cause = verdict.Unknown, verdict.Opaque
 			}
-			lapse := keyset.Span{From: span.From, To: min(until, span.To)}
-			c.addFailure(verdict.Failure{Span: lapse, Cause: verdict.Opaque, Otherwise: cause})
+			part := keyset.Span{From: span.From, To: min(until, span.To)}
+			c.addFailure(verdict.Failure{Span: part, Cause: verdict.Opaque, Lapse: lapse})
 		}
 		span.From = until
 	}
@@ -145,7 +143,7 @@ func (c *Account) addFailure(next verdict.Failure) {
 	if len(c.Failures) > 0 {
 		last := &c.Failures[len(c.Failures)-1]
 		if last.To == next.From && last.Cause == next.Cause && last.MayBeUnserved == next.MayBeUnserved &&
-			last.Otherwise == next.Otherwise {
+			last.Otherwise == next.Otherwise && last.Lapse == next.Lapse {
 			last.To = next.To
 			return
 		}
@@ -174,7 +172,7 @@ func (c *Account) endPhase(r *Resolver) {
 	record.Trusts = r.sureAnchors() &^ w.OtherKey()
 	record.serving = c.on && c.failure.Cause == verdict.NoCause
 	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 && !r.evidence.open {
-		record.Risk = r.diagnose(next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)
+		record.Risk = r.diagnose(r.grounds(), next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)
 	}
 	c.Records = c.Records[:index+1]
 

@@ -30,30 +30,48 @@ func (r *Resolver) miss(keys keyset.Keys) {
 	}
 }
 
+// grounds is all that whyUntrusted reads of a State.
+type grounds struct {
+	blame
+	// held has the keys that it has ever been given or trusted, and frozen is set while it cannot store any.
+	held   keyset.Keys
+	frozen bool
+}
+
+func (r *Resolver) grounds() grounds {
+	return grounds{r.blame, r.store.Trusted | r.store.Revoked | r.life.image, r.life.frozen != nil}
+}
+
 // blameUntrusted returns why the resolver trusts none of a set's signers.
 func (r *Resolver) blameUntrusted(set int32) verdict.Cause {
-	if r.blame.untrusted == verdict.NoCause {
-		// Go back to the step that left it behind.
-		w, held := r.World, r.store.Trusted|r.store.Revoked|r.life.image
-		at := int(w.eraOf[set])
-		for at > 0 && signers(w.eras[at-1])&held == 0 {
-			at--
-		}
-		for signers(w.eras[at]) == 0 {
-			at++
-		}
-		r.blame.untrusted = r.diagnose(signers(w.eras[at]), at, w.eras[at].From)
-		if at == 0 && r.blame.untrusted != verdict.UnsupportedAlgorithm && r.blame.untrusted != verdict.ClockError {
-			r.blame.untrusted = verdict.StaleAnchor
-		}
-	}
+	r.blame.untrusted = r.whyUntrusted(r.grounds(), set)
 	return r.blame.untrusted
+}
+
+func (r *Resolver) whyUntrusted(g grounds, set int32) verdict.Cause {
+	if g.untrusted != verdict.NoCause {
+		return g.untrusted
+	}
+	// Go back to the step that left it behind.
+	w := r.World
+	at := int(w.eraOf[set])
+	for at > 0 && signers(w.eras[at-1])&g.held == 0 {
+		at--
+	}
+	for signers(w.eras[at]) == 0 {
+		at++
+	}
+	cause := r.diagnose(g, signers(w.eras[at]), at, w.eras[at].From)
+	if at == 0 && cause != verdict.UnsupportedAlgorithm && cause != verdict.ClockError {
+		return verdict.StaleAnchor
+	}
+	return cause
 }
 
 func signers(set *keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSigners) &^ set.Revoked }
 
 // diagnose returns why the resolver trusts none of the wanted keys, which an era publishes, by the given time.
-func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause {
+func (r *Resolver) diagnose(g grounds, wanted keyset.Keys, era int, by int64) verdict.Cause {
 	w := r.World
 	wanted &= r.supported
 	switch {
@@ -61,20 +79,20 @@ func (r *Resolver) diagnose(wanted keyset.Keys, era int, by int64) verdict.Cause
 		return verdict.UnsupportedAlgorithm
 	case !r.tracksKeys():
 		return verdict.StaleAnchor
-	case r.blame.setBack&wanted != 0:
+	case g.setBack&wanted != 0:
 		return verdict.ClockError
 	}
 	switch published := w.publishedSince(wanted, era); {
 	case by-published < r.profile.HoldDown(w.Sets[w.SetAt(max(published, -1))].TTL):
 		return verdict.ShortOverlap
-	case r.blame.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
-		r.life.frozen != nil && (r.profile.LearnsOnlyWhatItWrites || r.profile.WritesOnceVerified):
+	case g.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
+		g.frozen && (r.profile.LearnsOnlyWhatItWrites || r.profile.WritesOnceVerified):
 		return verdict.ReadOnlyState
-	case r.blame.forgotten&wanted != 0:
+	case g.forgotten&wanted != 0:
 		return verdict.LostState
 	case r.bornAfter(published):
 		return verdict.LateStart
-	case r.blame.missed&wanted != 0:
+	case g.missed&wanted != 0:
 		return verdict.MissedSightings
 	case r.startsAhead():
 		return verdict.ClockError

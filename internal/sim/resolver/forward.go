@@ -41,7 +41,8 @@ type forwarding struct {
 	// mixesCookies is set if only some of their replies have a cookie.
 	mixesCookies bool
 	// slow is set while it is cut off, and one of them is Slow.
-	slow bool
+	slow   bool
+	supply supply
 	stranding
 }
 
@@ -93,7 +94,10 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 // noteAnswers notes what it passes on to its own clients, and what is left open, once it knows whether it is cut off.
 func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f, served := &r.forwarding, r.forwarding.cutOff == verdict.NoCause
-	f.unsigned = a.unsigned
+	f.unsigned, f.supply = a.unsigned, supply{}
+	if served {
+		f.supply = a.supply
+	}
 	if a.unsigned && !r.store.Off { // One that does not validate has no use for signatures.
 		a.inDoubt, a.mayRefuse = true, true
 	}
@@ -153,6 +157,7 @@ type answers struct {
 	sites                                    uint64
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
+	supply  supply
 }
 
 func (a *answers) add(s *Service) {
@@ -179,12 +184,28 @@ func (r *Resolver) freshestSite(now int64) int {
 	return best
 }
 
+// setOfOpaque returns the set that stands in for an opaque cache's. Nobody knows its timer either, so bad signatures
+// must not fail its clients while it may still hold the set before them.
+func (r *Resolver) setOfOpaque(now int64) int32 {
+	w, set := r.World, r.served(r.freshestSite(now), now)
+	sound := set
+	for sound > 0 && w.Sets[sound].Signers == 0 {
+		sound--
+	}
+	if sound == set || now >= w.goneBy(int(sound)) {
+		return set
+	}
+	r.thisSet()
+	r.changesAt(w.goneBy(int(sound)))
+	return sound
+}
+
 func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 	r.Consulted.Upstreams = true
 	offer, replies := &r.offer, r.replies[:0]
 	for i, upstream := range r.Upstreams {
 		if upstream == nil {
-			*offer = Offer{Set: r.served(r.freshestSite(now), now), Expires: keyset.Never}
+			*offer = Offer{Set: r.setOfOpaque(now), Expires: keyset.Never}
 			offer.InDoubt, offer.MayRefuse = true, true
 		} else {
 			upstream.Offer(now, offer)
@@ -201,6 +222,9 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		if offer.Choice != (Choice{}) {
 			r.askUndecided(got, offer.Choice, now)
 		}
+		if offer.Thin {
+			a.supply.thin |= 1 << i
+		}
 		switch {
 		case offer.Down:
 			a.down = true
@@ -212,7 +236,11 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			return
 		default:
 			replies = append(replies, *got)
+			if got.set == NoSet || r.fits(got, now) {
+				continue
+			}
 		}
+		a.supply.idle |= 1 << i
 	}
 	switch {
 	case len(replies) == 1:

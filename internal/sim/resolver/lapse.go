@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
@@ -10,94 +12,191 @@ import (
 // A slow clock rejects each new key set for a while. Whether a fetch falls into that time hangs on the minute of its
 // timers and its caches', which no date fixes for long. So where none does, that is not taken for validating.
 
-// Lapses are the times in which a resolver may fail so, by its own clock or that of a cache. Each list is in order.
+// Lapses are the times in which a resolver may fail so, by its own clock or that of a cache.
+// They have no stages if there are none.
 type Lapses struct {
-	// own holds those of its clock, and all adds its caches'. In strict, it would also fail a client that disables
-	// checking.
-	own, all, strict []keyset.Span
+	stages []stage
+	// caches holds those of its upstreams, or nil for one that has none.
+	caches [population.MaxUpstreams]*Lapses
+}
+
+// A stage is the time until a mend, with what the lapses depend on of the behaviour until then.
+type stage struct {
+	until int64
+	// own holds the lapses of its clock, in order.
+	own       []keyset.Span
+	upstreams int
+
+	enforces, strict, setsCD, forwardFirst, takesFirstError bool
+}
+
+// supply is which of its caches a resolver that is served can turn to.
+type supply struct {
+	// idle has a bit for each that does not serve it, and thin for each that is Thin.
+	idle, thin uint8
 }
 
 // Lapses returns the resolver's, for the whole plan.
 func (r *Resolver) Lapses() *Lapses { return &r.lapses }
 
 func (r *Resolver) findLapses() {
-	b, during := r.behaviour, keyset.Span{To: keyset.Never}
+	l, some := &r.lapses, false
+	for i, cache := range r.Upstreams {
+		if cache != nil && len(cache.Lapses().stages) > 0 {
+			l.caches[i], some = cache.Lapses(), true
+		}
+	}
+	var room [4]stage
+	b, stages := r.behaviour, room[:0]
 	for i := range r.mends {
-		r.addLapses(b, keyset.Span{From: during.From, To: r.mends[i].At})
-		b, during.From = &r.mends[i].Then, max(r.mends[i].At, 0)
+		b, stages = &r.mends[i].Then, append(stages, r.stageOf(b, r.mends[i].At))
 	}
-	r.addLapses(b, during)
-	if len(r.lapses.all) > 0 {
-		r.lapses = Lapses{keyset.Merge(r.lapses.own), keyset.Merge(r.lapses.all), keyset.Merge(r.lapses.strict)}
-	}
-}
-
-// addLapses finds those of the time in which it has some behaviour.
-func (r *Resolver) addLapses(b *population.Behaviour, during keyset.Span) {
-	l, own := &r.lapses, r.World.rejections(b)
-	l.own = appendWithin(l.own, own, during)
-	add := func(spans []keyset.Span, strict bool) {
-		l.all = appendWithin(l.all, spans, during)
-		if strict {
-			l.strict = appendWithin(l.strict, spans, during)
-		}
-	}
-	add(own, b.Strict)
-	for _, cache := range r.Upstreams {
-		if cache == nil || b.ForwardFirst { // That one takes an error to the root at once.
-			continue
-		}
-		add(cache.Lapses().strict, true)
-		if !b.Profile.SetsCD(b.Validation == population.Off) {
-			add(cache.Lapses().all, b.Strict)
-		}
+	stages = append(stages, r.stageOf(b, keyset.Never))
+	if some || slices.ContainsFunc(stages, func(s stage) bool { return len(s.own) > 0 }) {
+		l.stages = append(l.stages, stages...)
 	}
 }
 
-func appendWithin(to, spans []keyset.Span, within keyset.Span) []keyset.Span {
-	for _, span := range spans {
-		if part := (keyset.Span{From: max(span.From, within.From), To: min(span.To, within.To)}); part.From < part.To {
-			to = append(to, part)
-		}
+func (r *Resolver) stageOf(b *population.Behaviour, until int64) stage {
+	return stage{
+		until: until, own: r.rejections(b), upstreams: len(r.Upstreams),
+		enforces: b.Validation == population.Enforcing, strict: b.Strict, forwardFirst: b.ForwardFirst,
+		setsCD: b.Profile.SetsCD(b.Validation == population.Off), takesFirstError: b.Profile.TakesFirstError,
 	}
-	return to
 }
 
-// at returns the cause of which it may fail in a second, if any, and until when that holds.
-func (l *Lapses) at(now int64) (cause verdict.Cause, until int64) {
-	own, ownUntil := keyset.Within(l.own, now)
-	lapsing, until := keyset.Within(l.all, now)
+func (l *Lapses) stageAt(now int64) *stage {
+	return &l.stages[slices.IndexFunc(l.stages, func(s stage) bool { return now < s.until })]
+}
+
+// at returns the causes of which it may fail in a second, and until when that holds.
+func (l *Lapses) at(now int64, from supply) (lapse verdict.Lapse, until int64) {
+	if len(l.stages) == 0 {
+		return lapse, keyset.Never
+	}
+	s := l.stageAt(now)
+	own, ownUntil := keyset.Within(s.own, now)
 	switch {
+	case own && s.enforces:
+		lapse.Own = verdict.ClockError
 	case own:
-		cause = verdict.ClockError
-	case lapsing:
-		cause = verdict.UpstreamFailing
+		lapse.Own = verdict.ValidationOff
 	}
-	return cause, min(ownUntil, until)
+	refused, until := l.mayBeRefused(now, from, !s.setsCD, false)
+	if refused {
+		lapse.Caches = verdict.UpstreamFailing
+	}
+	return lapse, min(ownUntil, until)
 }
 
-// rejections returns the times in which a behaviour's clock rejects the newest set, or has only just ceased to,
-// and it may still be holding the one before.
-func (w *World) rejections(b *population.Behaviour) (spans []keyset.Span) {
+// mayBeRefused reports whether its caches may leave it with an error, and until when that holds. Each that serves it
+// has to give one, unless it takes the first, or it is not known which do serve it.
+func (l *Lapses) mayBeRefused(now int64, from supply, checking, anyWillDo bool) (may bool, until int64) {
+	s := l.stageAt(now)
+	until = s.until
+	if s.forwardFirst { // That one takes an error to the root at once.
+		return false, until
+	}
+	spared := false
+	for i, cache := range l.caches[:s.upstreams] {
+		if from.idle>>i&1 == 0 {
+			refuses, changes := cache.mayRefuse(now, checking, anyWillDo || from.thin>>i&1 == 1)
+			may, spared = may || refuses, spared || !refuses
+			until = min(until, changes)
+		}
+	}
+	return may && (!spared || anyWillDo || s.takesFirstError), until
+}
+
+// mayRefuse reports whether a cache may give a client an error, and until when that holds.
+func (l *Lapses) mayRefuse(now int64, checking, thin bool) (may bool, until int64) {
+	if l == nil {
+		return false, keyset.Never
+	}
+	s := l.stageAt(now)
+	checking = checking || s.strict
+	own, ownUntil := keyset.Within(s.own, now)
+	refused, until := l.mayBeRefused(now, supply{}, checking && !s.setsCD, thin)
+	return refused || own && checking && s.enforces, min(ownUntil, until)
+}
+
+// rejections returns the times in which a behaviour's clock rejects a new set, or has only just ceased to,
+// and it may still be holding an older one.
+func (r *Resolver) rejections(b *population.Behaviour) []keyset.Span {
 	if b.ClockOffset >= 0 && b.ClockDriftPPB >= 0 || b.Validation == population.Off {
 		return nil
 	}
-	c, delay := newClock(b, w), w.soonest(b)
-	if b.ClockSetAfter > 0 { // Its offset holds only at a start, when it has no set.
-		c.offset = 0
+	w, c := r.World, newClock(b, r.World)
+	if b.ClockSetAfter == 0 {
+		return w.tooNew(b, &c)
 	}
+	var spans []keyset.Span
+	if b.ClockOffset < 0 && !b.Profile.WaitsForClock {
+		for _, span := range w.tooNew(b, &c) {
+			for _, start := range r.startsIn(keyset.Span{From: span.From - b.ClockSetAfter + 1, To: span.To}) {
+				spans = append(spans, keyset.Span{From: max(span.From, start), To: min(span.To, start+b.ClockSetAfter)})
+			}
+		}
+	}
+	c.offset = 0
+	return keyset.Merge(append(spans, w.tooNew(b, &c)...))
+}
+
+// startsIn lists the starts that its schedules have in a span, in no order.
+func (r *Resolver) startsIn(span keyset.Span) []int64 {
+	b := r.behaviour
+	starts := append(b.Restarts.During(span), b.Born)
+	for _, outage := range b.Outages {
+		starts = append(starts, outage.To)
+	}
+	for _, install := range b.Installs {
+		starts = append(starts, install.At)
+	}
+	for i := range r.mends {
+		if r.mends[i].Restarts {
+			starts = append(starts, r.mends[i].At)
+		}
+	}
+	return slices.DeleteFunc(starts, func(at int64) bool { return !span.Contains(at) })
+}
+
+// tooNew is rejections, for a clock that keeps its offset.
+func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) {
 	if c.offset-c.wander >= c.slowestSafe(w, b) {
 		return nil
 	}
-	accepts := func(set *keyset.KeySet) int64 { return c.timeOf(set.Inception - c.early - c.offset) }
+	delay, retry := w.soonest(b), max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
 	for i := 1; i < len(w.Sets); i++ {
-		set, last := &w.Sets[i], &w.Sets[i-1]
-		if from := set.From + delay; accepts(last) <= from && from < accepts(set) {
-			retry := max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
-			spans = append(spans, keyset.Span{From: from, To: min(accepts(set), set.From+w.slowest+last.TTL) + retry})
+		set := &w.Sets[i]
+		from, to := set.From+delay, min(c.accepts(set).From, w.goneBy(i-1))
+		if from < to && to+retry > 0 && c.accepts(&w.Sets[w.oldestHeld(from)]).From < to {
+			spans = append(spans, keyset.Span{From: from, To: to + retry})
 		}
 	}
-	return spans
+	return keyset.Merge(spans)
+}
+
+// accepts returns the time in which a set's signatures are valid by a clock that keeps its offset.
+func (c *clock) accepts(set *keyset.KeySet) keyset.Span {
+	by := c.offset + c.origin
+	return keyset.Span{From: c.timeOf(set.Inception - c.early - by), To: c.timeOf(set.Expiration + c.late + 1 - by)}
+}
+
+// goneBy returns when the last copy of a set has left the caches, if no site is stale.
+func (w *World) goneBy(set int) int64 {
+	if set+1 == len(w.Sets) {
+		return keyset.Never
+	}
+	return w.Sets[set+1].From + w.slowest + w.Sets[set].TTL
+}
+
+// oldestHeld returns the first of the run of sets that are not gone by a second.
+func (w *World) oldestHeld(now int64) int {
+	set := w.SetAt(now)
+	for set > 0 && w.goneBy(set-1) > now {
+		set--
+	}
+	return set
 }
 
 // soonest returns how long after its signing a set can first reach a behaviour.
@@ -119,7 +218,18 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 	if !r.profile.UnverifiedResetsTimers {
 		return false
 	}
-	c := &r.clock
+	c, w := &r.clock, r.World
+	if r.life.clockSetAt != keyset.Never {
+		r.particular()
+		delay := w.soonest(r.behaviour)
+		next := w.SetAt(now-delay) + 1
+		if next == len(w.Sets) || r.profile.WaitsForClock {
+			return false
+		}
+		arrives := w.Sets[next].From + delay
+		r.changesAt(arrives)
+		return arrives < min(r.life.clockSetAt, c.accepts(&w.Sets[next]).From)
+	}
 	margin := r.date(now) - now - c.slowestSafe(r.World, r.behaviour)
 	if c.doubt > 0 && abs(margin) <= c.doubt {
 		r.particular()
@@ -127,5 +237,5 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 	if c.driftPPB != 0 && abs(margin) <= c.wander {
 		r.changesAt(now + max(abs(margin)-clockRounding, 0)*draw.Billion/abs(c.driftPPB))
 	}
-	return margin < 0 && r.life.clockSetAt == keyset.Never
+	return margin < 0
 }

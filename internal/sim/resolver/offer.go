@@ -31,6 +31,8 @@ type Service struct {
 	Roams bool
 	// Lags is set if it, or a cache above it, may first ask a cache that is silent.
 	Lags bool
+	// Thin is set if it, or a cache above it, is served by only some of its upstreams.
+	Thin bool
 	// Sites has a bit for each root site from which it may get anything, if any site is ever stale.
 	Sites uint64
 	// OldData is set while it hands on zone data that no key of its set signs.
@@ -104,7 +106,7 @@ func (r *Resolver) standingService() Service {
 	f, p := &r.forwarding, r.profile
 	b := r.behaviour
 	s := Service{
-		Roams: f.roams || r.roams(), Lags: f.lags, Sites: r.sites(),
+		Roams: f.roams || r.roams(), Lags: f.lags, Thin: f.supply != supply{}, Sites: r.sites(),
 		NoTCP: b.RefusesTCP, Unsigned: b.Unsigned || f.unsigned,
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
 		InDoubt:   p.ErraticAsCache || r.inDoubt() || f.mayHoldExpired,

@@ -110,7 +110,7 @@ func (s Setting) summarise(
 func onLapses(accounts []resolver.Account) string {
 	for i := range accounts {
 		for _, failure := range accounts[i].Failures {
-			if failure.Cause == verdict.Opaque && failure.Otherwise != verdict.NoCause {
+			if failure.Cause == verdict.Opaque && failure.Lapse != (verdict.Lapse{}) {
 				return " A slow clock, its own or a cache's, rejects each new key set for a while." +
 					" Only luck keeps its fetches out of that time."
 			}
