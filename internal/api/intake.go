@@ -88,10 +88,12 @@ func (in *intake) admit(s service.Service, handler bodyHandler) wire.Handler {
 		if err != nil {
 			return err
 		}
-		company := service.Company{Others: func() bool { return in.writes.Load() > 1 }, Own: keptCopies * int64(len(body))}
+		company := service.Company{Others: in.hasSeveral, Own: keptCopies * int64(len(body))}
 		return handler(w, r.WithContext(service.WithCompany(r.Context(), company)), body)
 	}
 }
+
+func (in *intake) hasSeveral() bool { return in.writes.Load() > 1 }
 
 // A pacedBody cuts off a client that is too slow. The time between reads is not counted against it.
 type pacedBody struct {

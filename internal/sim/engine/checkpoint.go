@@ -11,6 +11,8 @@ type solution struct {
 	// Shares and Loads are indexed by phase.
 	Shares []Shares
 	Loads  [][]report.Site
+	// Clumping is as in an overload.Solution.
+	Clumping []bool
 }
 
 // A Checkpoint holds what has been solved in a rehearsal, so that another process

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/reference"
@@ -28,7 +29,8 @@ func (r *Rehearsal) gate(
 		case k < 0 || r.job.unplayed:
 		case phases[k].Decision == report.Go && cost <= playBudget,
 			phases[k].Decision == report.NoGo && cost <= noGoBudget && r.job.frames[i].RestsOnOverload(tallies[k]):
-			player.trials = append(player.trials, &trial{phase: i, report: &phases[k]})
+			clumps := slices.Contains(r.solved.Clumping[:i+1], true)
+			player.trials = append(player.trials, &trial{phase: i, report: &phases[k], clumps: clumps})
 		}
 		if k >= 0 {
 			phases[k].Unconfirmed = shortages[i]

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // The fleet's burst is still on when the sites shrink to less than their steady load.
@@ -120,5 +121,22 @@ func TestEveryCandidateCountsAgainstWhatIsMeasured(t *testing.T) {
 		if got := outcomeOf(t, must.Have(p.Validated()), pop, 1).measured()[1]; got != want {
 			t.Errorf("with %d resolvers of eight candidates, measured is %v", count, got)
 		}
+	}
+}
+
+// In most lotteries hardly anybody fails, and in some a clump forms.
+func TestAGoWhereClumpsMayFormDoesNotRestOnOneLottery(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2030-01-01
+end: 1h
+zone: {dnskey_ttl: 5m, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: a, udp_per_second: 8}]
+limits: {users_failing: 20%}
+steps: [{id: look, at: 1m}]`)))
+	pop := must.Have(population.Parse("population.yaml", []byte("groups: [{name: box, count: 1500, software: powerdns}]")))
+	if look := run(t, newJob(t, p, pop, 1))[1]; look.Decision != report.Go || look.Played.Lotteries != 16 {
+		t.Errorf("it is %s after %+v", look.Decision, look.Played)
 	}
 }

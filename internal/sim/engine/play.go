@@ -64,6 +64,8 @@ type trial struct {
 	held, wanted int
 	// peak is the most users that may have failed in a minute of any.
 	peak int64
+	// clumps is set if resolvers may have gathered into clumps by its end.
+	clumps bool
 	// beyond is set if one has run out of budget before the phase's end.
 	beyond bool
 }
@@ -94,7 +96,7 @@ func (t *trial) take(l *lottery) {
 
 // lotteriesAfter returns how many a go must stand in, given one. If that dropped queries, it says little where the
 // margin is no more than the luck of a handful of resolvers, or a few times the harm of overload.
-// Cheap ones are held more often.
+// Nor does it where clumps may form, since they do so by chance and then last. Cheap ones are held more often.
 func (t *trial) lotteriesAfter(l *lottery) int {
 	const handful, fewTimes = 6, 4
 	played := &l.phases[t.phase]
@@ -104,7 +106,7 @@ func (t *trial) lotteriesAfter(l *lottery) int {
 	switch {
 	case !l.dropped[t.phase]:
 		return 1
-	case l.stake > margin/handful:
+	case l.stake > margin/handful || t.clumps:
 		return min(max(affordable, 4), 16)
 	case harm > margin/fewTimes:
 		return min(max(affordable, 2), 4*l.loadsIn(t.phase))

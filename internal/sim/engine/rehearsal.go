@@ -74,7 +74,7 @@ func (r *Rehearsal) solve(ctx context.Context, census *overload.Count, progress 
 	if err != nil {
 		return err
 	}
-	r.solved = &solution{shares, found.Loads}
+	r.solved = &solution{shares, found.Loads, found.Clumping}
 	return nil
 }
 
