@@ -53,6 +53,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [erased-evidence-is-exempt](erased-evidence-is-exempt.md) | Erasing evidence passed for bringing newer evidence |
 | [excepted-cache-hid-its-clients-faults](excepted-cache-hid-its-clients-faults.md) | A cache that the limits except hid its clients' own faults |
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |
+| [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
 | [failed-commit-met-damage](failed-commit-met-damage.md) | Damage and a full disk together ended a replica with a memory fault |
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
 | [false-alarms-of-the-lab](false-alarms-of-the-lab.md) | The model failed five kinds of resolver that work |
@@ -61,9 +62,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |
 | [go-api-takes-too-many-users](go-api-takes-too-many-users.md) | The Go API took more users than can be judged |
 | [go-for-a-step-that-nobody-met](go-for-a-step-that-nobody-met.md) | A step that nobody had met was a `go` |
+| [go-rested-on-one-lucky-lottery](go-rested-on-one-lucky-lottery.md) | A `go` with nearly all its margin rested on one lucky lottery |
 | [go-rests-on-estimated-load](go-rests-on-estimated-load.md) | A large run's `go` rested on an approximation of the load |
 | [grace-ends-within-a-minute](grace-ends-within-a-minute.md) | The minute in which a grace ends counted only in part |
 | [handed-out-key-could-not-be-revoked](handed-out-key-could-not-be-revoked.md) | A key whose folder had been moved away could not be revoked |
+| [healthy-hosts-were-doubted-or-failed](healthy-hosts-were-doubted-or-failed.md) | Five kinds of healthy host were doubted or failed |
 | [histories-overshot-the-budget](histories-overshot-the-budget.md) | A shared cache's history overshot the budget before the guard saw it |
 | [hold-down-of-no-length](hold-down-of-no-length.md) | With a hold-down of `0s`, the fast path never ended it |
 | [hold-down-ran-through-doubt](hold-down-ran-through-doubt.md) | A key that was learned through a cache in doubt counted as sure |
@@ -85,7 +88,9 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [large-seal-was-tried-for-ever](large-seal-was-tried-for-ever.md) | Reports that were too large for one write were offered for ever |
 | [late-deletion-took-namesakes](late-deletion-took-namesakes.md) | A late deletion of a sweep took newer runs of the same names |
 | [late-finding-repeated-a-colleagues-note](late-finding-repeated-a-colleagues-note.md) | A late copy of a finding put a colleague's note into a second entry |
+| [later-hold-down-erased-a-stall](later-hold-down-erased-a-stall.md) | A hold-down that was seen later erased a BIND's stall |
 | [later-look-hid-a-restarted-hold-down](later-look-hid-a-restarted-hold-down.md) | A later observation hid that a hold-down had started again |
+| [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |
 | [listed-times-added-up](listed-times-added-up.md) | Times listed with commas or spaces were added up into one |
 | [load-depends-on-later-steps](load-depends-on-later-steps.md) | A phase's `needed` and `peak_at` depended on later steps |
 | [load-of-the-unknown-is-missing](load-of-the-unknown-is-missing.md) | Withholding evidence removed a resolver's load, and turned a `no-go` into a `go` |
