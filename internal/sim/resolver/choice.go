@@ -242,12 +242,19 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) Choic
 	if r.World.eraOf[choice.Oldest] != r.World.eraOf[choice.Newest] {
 		return choice
 	}
-	// With the same keys, the older matters only if the cache does not notice when its signatures run out.
+	// With the same keys, the older matters if the cache does not notice when its signatures run out. Before that, it
+	// does to a client whose clock is ahead, once a freeze has left it older than any site's usually is.
 	oldest := &r.World.Sets[choice.Oldest]
-	if onlySound || choice.Oldest == choice.Newest || r.atLeast(Expiration, oldest, now, oldest.TTL) {
-		return Choice{}
+	switch {
+	case choice.Oldest == choice.Newest:
+	case !r.atLeast(Expiration, oldest, now, oldest.TTL):
+		if !onlySound {
+			return choice
+		}
+	case r.World.longestFreeze > 0 && !r.atLeast(Expiration, oldest, now, r.World.spare+oldest.TTL):
+		return choice
 	}
-	return choice
+	return Choice{}
 }
 
 // worth ranks replies.
