@@ -100,7 +100,7 @@ Seeds 58133 and 77419 were stopped early because a rule changed.
 
 ## The false `fails` of those runs
 
-Each was tried again with one thing changed. None showed a rule that could safely be more hopeful.
+Each was tried again with one thing changed. Only the last showed a rule that was wrong.
 
 | Scenario | What the trials showed |
 |---|---|
@@ -109,7 +109,7 @@ Each was tried again with one thing changed. None showed a rule that could safel
 | `bind-83` | Its cache held an expired set. Of eight BINDs behind such a cache, with both kinds of anchor and cache on both releases, three failed for 6 to 13 hours. So it was lucky. |
 | `resolved-4` | The same for a Knot that was restarted along with that cache. Restarted an hour later, it fails on Debian 12 and not on 13. Without a restart, all 12 failed. |
 | `unbound-136` | The lab restarts a resolver to give it a state, which ended the sleep that its clock had caused. Without `learned`, every phase agrees. |
-| `dnsmasq-76` | Its clock was 15 days ahead, and it recovered in the very second of each signing. So its dnsmasq cache seems to pass each query for the key set on. The model has it hand on its copy, which errs towards failure by at most a TTL, and is not fixed. |
+| `dnsmasq-76` | Its clock was 15 days ahead, and it recovered in the very second of each signing. So its dnsmasq cache seems to pass each query for the key set on. [It does, and the model now has that](bugs/dnsmasq-cache-handed-on-its-copy.md). |
 
 ## A BIND that starts 400 days behind
 

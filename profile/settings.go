@@ -237,7 +237,7 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.StaysOnTCP} }},
 	{"passes_on_silence", "As a cache, it keeps its clients waiting while its own caches are off.",
 		func(p *Profile) value { return flag{&p.PassesOnSilence} }},
-	{"relays_transport", "As a cache, it passes a query on by the transport on which that came.",
+	{"relays_transport", "As a cache, it passes each query for the key set on, by the transport on which that came.",
 		func(p *Profile) value { return flag{&p.RelaysTransport} }},
 	{"cookie_bytes", "What a cookie adds to a reply between it and another program that has them.",
 		func(p *Profile) value { return number{&p.CookieBytes, 0, 255} }},

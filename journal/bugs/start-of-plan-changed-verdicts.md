@@ -124,6 +124,7 @@ This one took the cases in which only the later start validates, from 30,000 pla
 | A client began a hold-down in an outage that followed bad signatures | It was given the root's set, which its cache never got | The same |
 | A BIND did not stall behind a cache that only a frozen site's small, expired set could reach | The past lacked the rule for an unsound set that fits | It has it |
 | A BIND began to learn a shipped signer that one site lacked, by the luck of a home site | A signer counted as undisputed if it was trusted | It must be stored. This was in the plan's own time. |
+| A client whose clock was ahead got a frozen set only if its cache's home was that site, which the past does not know | Sets with the same keys counted as alike until one was about to expire | One that a freeze has left behind is a choice, so the client has the worst luck. This was in the plan's own time too. |
 | An owner repaired a client days sooner | [An expired copy started the time again](expired-copy-restarted-the-owners-time.md) | It no longer does |
 | With one site 30 minutes slow, half of a fleet began by failing: a false `no-go` | The last fetch went by the home site alone, and so did a cache's clients | Both go by the sites that would be asked |
 

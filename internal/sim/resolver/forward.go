@@ -34,6 +34,9 @@ type forwarding struct {
 	roams, lags, leaks, oldData, noTCP, antique bool
 	cookieBytes                                 uint8
 	sites                                       uint64
+	// passes and home are those of its only cache.
+	passes bool
+	home   uint8
 	// unsigned is set if any of them is.
 	unsigned bool
 	// mayHoldExpired is set while its probe may get an expired set from one of them, which it would hand on.
@@ -102,6 +105,9 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		a.inDoubt, a.mayRefuse = true, true
 	}
 	f.roams, f.leaks = a.roams, a.leaks
+	if len(r.Upstreams) == 1 && r.profile.RelaysTransport {
+		f.passes, f.home = r.offer.Passes, r.offer.Home
+	}
 	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
 	f.noTCP, f.sites = a.noTCP, a.sites
 	f.cookieBytes, f.antique = a.cookieBytes, a.antique
@@ -209,6 +215,9 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			offer.InDoubt, offer.MayRefuse = true, true
 		} else {
 			upstream.Offer(now, offer)
+		}
+		if offer.Passes && offer.Set != NoSet {
+			r.passOn(offer, now)
 		}
 		a.add(&offer.Service)
 		*got = r.replyOf(offer, i)

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -49,6 +50,9 @@ type Service struct {
 	CookieBytes uint8
 	// MixesCookies is set if it relays some replies with a cookie and some without.
 	MixesCookies bool
+	// Passes is set if it passes each query for the key set on to the root, where it asks Home (relays_transport).
+	Passes bool
+	Home   uint8
 	// MaxReply is the most bytes that it sends over UDP (max_reply).
 	MaxReply uint16
 	// Down is set when it is not running.
@@ -101,6 +105,33 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 	}
 }
 
+// passOn gives an offer the set that a cache which Passes gets from the root at a moment, with its whole TTL.
+func (r *Resolver) passOn(offer *Offer, now int64) {
+	r.particular() // Other members get the sets that their caches hold.
+	offer.Set, offer.Expires = r.served(int(offer.Home), now), keyset.Never
+	offer.Choice = Choice{}
+	differ, until := keyset.Within(r.World.discord, now)
+	r.changesAt(until)
+	if !differ || !offer.Roams {
+		return
+	}
+	sets := Choice{Oldest: int32(len(r.World.Sets))}
+	for i := range r.World.Sites {
+		site := &r.World.Sites[i]
+		out, until := keyset.Within(site.Outages[keyset.UDP], now)
+		r.changesAt(until)
+		if !out && site.Share > 0 {
+			sets = Choice{min(sets.Oldest, r.served(i, now)), max(sets.Newest, r.served(i, now))}
+		}
+	}
+	switch {
+	case sets.Oldest < sets.Newest:
+		offer.Set, offer.Choice = min(max(offer.Set, sets.Oldest), sets.Newest), sets
+	case sets.Oldest == sets.Newest:
+		offer.Set = sets.Oldest
+	}
+}
+
 // standingService returns the part of its Service that holds whether or not it has a set.
 func (r *Resolver) standingService() Service {
 	f, p := &r.forwarding, r.profile
@@ -115,6 +146,10 @@ func (r *Resolver) standingService() Service {
 	if p.RelaysTransport { // Its one buffer serves for both directions.
 		s.NoTCP, s.MaxReply = !b.TCP || f.noTCP, uint16(max(p.MaxReply, b.EDNS))
 		s.CookieBytes, s.MixesCookies = max(s.CookieBytes, f.cookieBytes), f.mixesCookies
+		s.Passes, s.Home = f.passes, f.home
+		if len(r.Upstreams) == 0 {
+			s.Passes, s.Home = true, r.route.Home
+		}
 	}
 	return s
 }

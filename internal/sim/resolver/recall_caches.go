@@ -62,6 +62,10 @@ func (p *past) poll(now int64) pastAnswers {
 			upstream.Offer(-1, &p.offer)
 			s = serviceAt(upstream, now)
 		}
+		if p.offer.Passes { // Its own copy is of no account.
+			s.awaits, s.spoilt = 0, false
+			p.offer.Expires = keyset.Never
+		}
 		a.down, p.offer.NoTCP = a.down || s.down, s.noTCP
 		a.add(&Service{
 			Slow: s.slow, Lags: s.lags, Leaks: s.leaks, InDoubt: s.inDoubt, MayRefuse: s.mayRefuse,

@@ -48,3 +48,20 @@ func TestACachesPastGivesNoClientAKeyTooSoon(t *testing.T) {
 		t.Run(name, func(t *testing.T) { compareStartsOf(t, c.seed, c.plain, map[verdict.Verdict]int{}) })
 	}
 }
+
+// The frozen site's set is still valid, but not by a clock that is ahead. Some of the caches have their home there.
+func TestAClientWhoseClockIsAheadMayGetAFrozenSetFromAnyCache(t *testing.T) {
+	for _, start := range []string{"2027-01-01", "2027-02-06"} {
+		text := fmt.Sprintf(propertyPlan, start, "2027-02-09", "{publish: [A], sign: [A]}", "{id: s, at: 2027-02-08}") +
+			"sites: [{name: a}, {name: b, frozen: [{from: 2027-01-22, for: 30d}]}]"
+		for offset, want := range map[string]verdict.Verdict{"0s": verdict.Validates, "6d": verdict.Fails} {
+			_, records := verdictsOf(t, text, "groups: [{name: c, count: 10, software: powerdns}, "+
+				"{name: g, count: 20, software: knot, upstream: c, clock_offset: "+offset+"}]")
+			for _, got := range records["s"][10:] {
+				if got.Verdict != want {
+					t.Fatalf("from %s, with a clock %s ahead: %+v", start, offset, got)
+				}
+			}
+		}
+	}
+}

@@ -149,7 +149,8 @@ func (p *past) keepSet(got *pastReply, span keyset.Span) {
 	if p.automatic && p.profile.FailedProbe == profile.EvictsCache {
 		lifetime, _ = p.renewalCycle(got.set.TTL)
 	}
-	p.inherited = got.chosen.upstream != None && p.profile.CappedTTL(got.set.TTL) == got.set.TTL
+	p.inherited = got.chosen.upstream != None && got.chosen.expires != keyset.Never &&
+		p.profile.CappedTTL(got.set.TTL) == got.set.TTL
 	p.heldUntil, p.signedUntil = p.lastRenewal(got.set.TTL, span.To)+lifetime, got.set.Expiration+1
 	p.heldKeys, p.heldSet = got.set.Published, got.chosen.set
 	p.heldSpoilt = got.spoilt(span.From)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -135,9 +134,25 @@ func TestADnsmasqCacheHandsOnANewSetAtOnce(t *testing.T) {
 		"{id: signed, at: 97h}, {id: old, at: 100h}")
 	_, records := verdictsOf(t, text, "groups: [{name: c, count: 1, software: dnsmasq, restarts: [{at: 95h}]}, "+
 		"{name: g, count: 1, software: dnsmasq, upstream: c, clock_offset: 19d}]")
-	var wrong error
-	if got := records["signed"][1]; got.Verdict == verdict.Fails {
-		wrong = fmt.Errorf("an hour after the signing, its client has %+v", got)
+	if got := records["signed"][1]; got.Verdict != verdict.Validates {
+		t.Errorf("an hour after the signing, its client has %+v", got)
 	}
-	known.Issue(t, wrong)
+}
+
+// In the lab, such a client failed from its restart, while the caches validated with their own copies.
+func TestADnsmasqCacheHidesNoBadSignatures(t *testing.T) {
+	text := withZone(fmt.Sprintf(propertyPlan, date(0), date(1), "{publish: [A], sign: [A]}", "{id: bad, at: 50h}"),
+		", faults: [{from: 50h, for: 2h, kind: bad-signatures}]")
+	for client, want := range map[string]verdict.Verdict{
+		"upstream: c1": verdict.Fails, "upstream: c2": verdict.Fails, "upstream: c3": verdict.Validates,
+	} {
+		_, records := verdictsOf(t, text, `groups:
+  - {name: c1, count: 1, software: dnsmasq, restarts: [{at: 49h}]}
+  - {name: c2, count: 1, software: dnsmasq, restarts: [{at: 49h}], upstream: c1}
+  - {name: c3, count: 1, software: powerdns, restarts: [{at: 49h}]}
+  - {name: g, count: 1, software: unbound, restarts: [{at: 51h}], `+client+"}")
+		if got := records["bad"]; got[0].Verdict != verdict.Validates || got[3].Verdict != want {
+			t.Errorf("with %s they have %+v", client, got)
+		}
+	}
 }
