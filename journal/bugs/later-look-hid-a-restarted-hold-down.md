@@ -13,5 +13,7 @@ A first reply whose signer it is only assumed to trust counts as rejected too.
 that it had exempted, once they have the last key and unless they are read-only. It still draws no pending key.
 
 **What it found next.** In 1 of its 3,000 cases, [an owner repaired a resolver sooner](expired-copy-restarted-the-owners-time.md) behind a cache in doubt.
+In 1 of 3,000 more (case 3202942), the test observed a cache two days before its hold-down ended, and left the pending key out. So the model began that hold-down again, and the cache
+stopped validating at the revocation, which served its client. That evidence is false and not merely less, so no rule changed. The test still draws the case.
 
 **Cost.** Within model 4.

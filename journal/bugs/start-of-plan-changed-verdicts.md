@@ -134,4 +134,8 @@ This one took the cases in which only the later start validates, from 30,000 pla
 a client's copy ends with its cache's, but the past draws their ages apart. So there a client still gets the root's set, and too many fail after a fault that is shorter than the TTL.
 
 **Still open.** [Both tests still find differences](../../docs/evidence.md#properties-of-the-verdicts), in either direction. A slow clock may fail under one start and be `unknown` under the
-other (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). A clock that is 18 days ahead may fail for seconds or minutes under only one.
+other (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). In 18,000 fresh cases, what only the later start lets validate was short: the last second of a retry
+with a clock that is 18 days ahead, or three minutes before a helper's run, where an observation had put the timers in step. Earlier cases had such a clock fail for up to 83 minutes.
+A few clients of a cache beside a frozen site learn a key only under the earlier start.
+
+No small rule is known for these. Most hang on the very second of two timers, a client's and its cache's, which the past draws apart. The one fix left is to play the past with the plan's own rules, which was rejected above.

@@ -125,7 +125,8 @@ func (p *past) unsoundThatArrives(sites uint64, now int64) (got pastReply, ok bo
 		p.askSite(bits.TrailingZeros64(rest), at, &other)
 		got = p.dated(&other, rest&-rest, now)
 		got.service.sites = rest & -rest
-		if try, _ := p.firstToCarry(&got.set, -1, &other); try < int64(p.route.Tries) && p.worth(&other, at) == unsound {
+		try, _ := p.firstToCarry(&got.set, -1, &other)
+		if try < int64(p.route.Tries) && p.worth(&other, at) == unsound {
 			return got, true
 		}
 	}
