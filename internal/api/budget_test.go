@@ -154,6 +154,13 @@ func TestABodyOfUnknownLengthTakesOnlyTheRoomThatItFills(t *testing.T) {
 	if got := ask(mux, pki.Operator, postText(ctx, "/v1/runs", rehearsalOf("r", 20_000))); got.Code != http.StatusOK {
 		t.Errorf("another write gets %d %.200s", got.Code, got.Body)
 	}
+
+	// One that holds room does not wait for more, since the other may be waiting for what it holds.
+	growing := postText(ctx, "/v1/runs", "")
+	growing.Body, growing.ContentLength = io.NopCloser(strings.NewReader(strings.Repeat(" ", 10<<20))), -1
+	if got := ask(mux, pki.Operator, growing); got.Code != http.StatusServiceUnavailable || ctx.Err() != nil {
+		t.Errorf("a growing one gets %d, with the context %v", got.Code, ctx.Err())
+	}
 }
 
 func TestBodiesThatWaitDoNotStallTheirConnection(t *testing.T) {

@@ -74,12 +74,12 @@ func (in *intake) admit(s service.Service, handler bodyHandler) wire.Handler {
 		for err == nil && int64(len(body)) > max(held, smallBodyBytes) {
 			size := r.ContentLength
 			if size < 0 { // It takes its room step by step.
-				size = min(4*int64(len(body)), most)
+				size = min(2*int64(len(body)), most)
 			}
 			if size > most || size <= held {
 				return in.refuse(s, r, body)
 			}
-			if err := in.enter(r, size-held); err != nil {
+			if err := in.enter(r, size-held, held == 0); err != nil {
 				return err
 			}
 			held = size
@@ -128,12 +128,16 @@ func readMore(r *http.Request, begun []byte, most int64) ([]byte, error) {
 	return body.Bytes(), nil
 }
 
-func (in *intake) enter(r *http.Request, size int64) error {
+// enter takes room for so many bytes. A body that holds some must not wait, since another may be waiting for that.
+func (in *intake) enter(r *http.Request, size int64, waits bool) error {
 	if in.bytes.TryAcquire(size) {
 		return nil
 	}
 	busy := fault.Unavailablef("other writes take all the memory that this replica has for them").
 		WithFix("repeat the write later, or at another replica")
+	if !waits {
+		return busy
+	}
 	if r.ProtoMajor > 1 {
 		if !in.mayWait(r.RemoteAddr) {
 			return busy

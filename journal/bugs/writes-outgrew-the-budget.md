@@ -22,7 +22,7 @@ and before it loads YAML. Backups have a line and a write deadline.
 commands that rehearsed at once were refused for good, and so were a real rollover's steps beside them. Now only the
 reading of a posted inventory, an `update` or a very large document is guarded, and it gets 503 if others may be to
 blame. A body of unknown length had also taken all the room at once, and one that was too large was read without a
-deadline.
+deadline. Taking the room step by step then let two such bodies wait for each other, so one that holds some gets 503.
 
 **Test.** `TestWritesKeepWithinTheBudget`, `TestAWriteIsNotBlamedForTheMemoryOfOthers`,
 `TestABodyOfUnknownLengthTakesOnlyTheRoomThatItFills`, `TestBodiesThatWaitDoNotStallTheirConnection`, `TestABackupHasAWriteDeadline`.
