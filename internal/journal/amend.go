@@ -51,6 +51,7 @@ func (b *runRecord) amend(c Command) {
 	b.PromisedInstalls = b.PromisedInstalls || request.Promises
 	b.Unassumed = b.Unassumed || request.Unassumes
 	b.Largest, b.Left = b.largest(), b.leftAfter(request)
+	b.Shed = b.shedAfter(request)
 	if request.Population != b.Population {
 		b.LastLoss = loss{}
 	}
@@ -59,7 +60,7 @@ func (b *runRecord) amend(c Command) {
 	}
 	if !request.owesReason(c.Format) && request.Corrects == nil {
 		b.Largest = Size{}
-		b.Left = Size{}
+		b.Left, b.Shed = Size{}, 0
 		b.LastLoss = loss{}
 	}
 	// Such a go turns no phase by losing those in doubt, but it is no surer for that.
@@ -71,12 +72,7 @@ func (b *runRecord) amend(c Command) {
 		b.Signals = standingOf(b.findings()) // An earlier format may have dropped a lag.
 	}
 	open := unsettled{AtStake: b.atStake(request.Outline, c.Format)}
-	setbacks := b.Setbacks
-	// Other dates may bring the amendment to bear on a phase that it leaves alone.
-	if c.Format > 3 && b.Actual && !request.Prolongs {
-		setbacks = withPhases(setbacks, b.setbacksFrom(b.Saved))
-	}
-	if len(setbacks) > 0 {
+	if setbacks := b.setbacksFor(c); len(setbacks) > 0 {
 		open.Setbacks = withPhases(open.AtStake, setbacks)[len(open.AtStake):]
 		open.Dates = b.datesBefore(request.Outline)
 	}
@@ -151,6 +147,8 @@ func (b *runRecord) leftAfter(request Amend) Size {
 	return left
 }
 
+func (b *runRecord) shedAfter(request Amend) int64 { return max(b.Shed+request.Shed, 0) }
+
 func (s Size) plus(other Size) Size {
 	return Size{s.Resolvers + other.Resolvers, s.Users + other.Users}
 }
@@ -161,7 +159,7 @@ func (b *runRecord) checkLoss(c Command) error {
 	request, had := *c.Amend, b.largest()
 	lost := b.leftAfter(request)
 	lost.Resolvers = max(lost.Resolvers, had.Resolvers-request.Resolvers)
-	lost.Users = max(lost.Users+request.Shed, had.Users-request.Users)
+	lost.Users = max(lost.Users+b.shedAfter(request), had.Users-request.Users)
 	if !request.owesReason(c.Format) || lost.Resolvers <= had.Resolvers/10 && lost.Users <= had.Users/10 {
 		return nil
 	}

@@ -140,9 +140,9 @@ type Amend struct {
 	Exempt bool `json:"exempt,omitempty"`
 	// Prolongs is set if it would be Exempt but for a later end.
 	Prolongs bool `json:"prolongs,omitempty"`
-	// Left counts the resolvers whose ids it drops, and also the users that others lose to newcomers.
+	// Left counts the resolvers whose ids it drops.
 	Left Size `json:"left,omitzero"`
-	// Shed counts the further users that those who stay lose. Unlike Left, it does not add up over amendments.
+	// Shed is how many fewer users those who stay have between them. It may be negative.
 	Shed   int64  `json:"shed,omitempty"`
 	Reason string `json:"reason,omitempty"`
 	// Promises is set if it gives resolvers of a real rollover installs that are still to come.

@@ -61,6 +61,19 @@ func setback(step string, was report.Decision, irreversible bool) standing {
 
 func (b *runRecord) noteSetbacks(setbacks ...standing) { b.Setbacks = withPhases(b.Setbacks, setbacks) }
 
+// setbacksFor lists those on which other dates may bring an amendment to bear. That includes the phases which are no go
+// now, and which it leaves alone. A later end bears only on the last phase.
+func (b *runRecord) setbacksFor(c Command) []standing {
+	if c.Format < 4 || !b.Actual {
+		return b.Setbacks
+	}
+	setbacks, last := withPhases(b.Setbacks, b.setbacksFrom(b.Saved)), b.Phases[len(b.Phases)-1].Step
+	if c.Amend.Prolongs {
+		return slices.DeleteFunc(slices.Clone(setbacks), func(s standing) bool { return s.Step != last })
+	}
+	return setbacks
+}
+
 // leaveDates comes before a run adopts an outline, which may have other dates.
 func (b *runRecord) leaveDates(c Command, outline Outline) {
 	if c.Format > 3 && b.Actual && !maps.Equal(b.datesBefore(outline), Run{Phases: outline.Phases}.calendar()) {

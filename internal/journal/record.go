@@ -17,6 +17,8 @@ type runRecord struct {
 	Largest Size `json:"largest,omitzero"`
 	// Left counts the resolvers whose ids have been dropped in that time.
 	Left Size `json:"left,omitzero"`
+	// Shed is how far the users of those who stay have fallen in that time, and not come back.
+	Shed int64 `json:"shed,omitempty"`
 	// LastLoss is the part of Left that the last change of population added.
 	LastLoss loss `json:"last_loss,omitzero"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.

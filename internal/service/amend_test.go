@@ -192,15 +192,25 @@ func TestNewcomersDoNotHideTheUsersThatOthersLose(t *testing.T) {
 	}
 }
 
-func TestEstimatesThatGoUpAndDownAddUpToNoLoss(t *testing.T) {
-	c := servicetest.New()
-	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
-		Run: "real", Plan: text(limitedPlan), Population: inventory("id,users\nisp,1000"), Actual: true,
-	}))
-	for i := range 8 {
-		update := inventory(fmt.Sprintf("id,users\nisp,%d\nnew-%d,1", 950+i%2*50, i))
-		if _, err := c.Amend(t.Context(), service.AmendRequest{Run: "real", Update: update}); err != nil {
-			t.Fatal(err)
+func TestOnlyALastingFallOfUsersAddsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		update  func(i int) string
+		refused bool
+	}{
+		"up and down": {func(i int) string { return fmt.Sprintf("isp,%d\nnew-%d,50", 950+i%2*50, i) }, false},
+		"down, with newcomers in between": {func(i int) string {
+			return []string{fmt.Sprint("isp,", 940-30*i), fmt.Sprintf("new-%d,60", i)}[i%2]
+		}, true},
+	} {
+		cluster := servicetest.New()
+		_, err := cluster.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "real", Plan: text(limitedPlan), Population: inventory("id,users\nisp,1000"), Actual: true,
+		})
+		for i := 0; i < 8 && err == nil; i++ {
+			_, err = cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Update: inventory("id,users\n" + c.update(i))})
+		}
+		if (err != nil) != c.refused {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }

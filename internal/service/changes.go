@@ -35,7 +35,8 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if err != nil {
 		return amend, err
 	}
-	amend.Left, amend.Shed = losses(resolvers, amend.Users-run.Users)
+	amend.Left = journal.Size{Resolvers: resolvers.Left, Users: resolvers.LeftUsers}
+	amend.Shed = resolvers.ShedUsers
 	onlyDated := amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
 	amend.Exempt = onlyDated && after.plan.End == before.plan.End
 	amend.Prolongs = onlyDated && after.plan.End > before.plan.End
@@ -55,14 +56,6 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 		err = l.addMissedPromises(ctx, run, after, &amend)
 	}
 	return amend, err
-}
-
-// losses returns those who leave, with the users whose loss only newcomers make up for. The rest of what those who stay
-// lose is shed: it shows in the total, and may come back.
-func losses(d population.Difference, growth int64) (left journal.Size, shed int64) {
-	shed = max(d.ShedUsers, 0)
-	hidden := min(shed, max(growth+d.LeftUsers+d.ShedUsers, 0))
-	return journal.Size{Resolvers: d.Left, Users: d.LeftUsers + hidden}, shed - hidden
 }
 
 // compareResolvers sets a run's saved population beside a later one, which has the given hash.

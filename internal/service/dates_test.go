@@ -148,8 +148,10 @@ func TestAnAmendmentOfLaterPhasesHidesNoTurnOnOtherDates(t *testing.T) {
 
 func TestPuttingOffTheEndToPostponeAStepIsNoTurn(t *testing.T) {
 	c, ctx := realRollover(t, lateClinic, 1), t.Context()
-	longer := strings.Replace(limitedPlan, "end: 120d", "end: 160d", 1)
-	for _, plan := range []string{longer, strings.NewReplacer("at: 60d", "at: 90d", "at: 80d", "at: 130d").Replace(longer)} {
+	tooLittle := strings.Replace(limitedPlan, "at: 60d", "at: 62d", 1)
+	longer := strings.Replace(tooLittle, "end: 120d", "end: 160d", 1)
+	postponed := strings.NewReplacer("at: 62d", "at: 90d", "at: 80d", "at: 130d").Replace(longer)
+	for _, plan := range []string{tooLittle, longer, postponed} {
 		must.Have(c.Amend(ctx, service.AmendRequest{Run: "real", Plan: text(plan)}))
 		c.Compute(t, "real")
 	}

@@ -6,11 +6,11 @@ Found by: a tester (operator's tools). It was in d138f83.
 
 **Cause.** Only the users of resolvers that leave were counted by id. Other losses went by the total.
 
-**Fix.** What those who stay lose between them counts as dropped. As much of it as newcomers make up for goes on counting, like the users of those who leave.
+**Fix.** The ledger keeps a running sum of what those who stay lose between them, less what they regain, and counts that as dropped.
 
-**What failed.** At first all of it went on counting if anybody joined. A tester of the fix showed that estimates which go up and down then add up to a tenth, although nobody has gone.
-That tester also grew a group whose `users` are a zipf total, so that its old members have fewer. That is left: the group keeps all its users, and its new members are drawn like the old.
+**What failed.** Judging each amendment alone, twice. Testers showed that estimates which go up and down beside newcomers then add up to a tenth, and that newcomers in an amendment of their own still hide a fall.
+One of them also grew a group whose `users` are a zipf total, so that its old members have fewer. That is left: the group keeps all its users, and its new members are drawn like the old.
 
-**Test.** `TestNewcomersDoNotHideTheUsersThatOthersLose`, `TestEstimatesThatGoUpAndDownAddUpToNoLoss`.
+**Test.** `TestNewcomersDoNotHideTheUsersThatOthersLose`, `TestOnlyALastingFallOfUsersAddsUp`.
 
 **Cost.** Moving more than a tenth of the users to new resolvers needs `--reason`.

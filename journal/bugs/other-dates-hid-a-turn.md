@@ -18,4 +18,4 @@ The first version put them at stake only once the run's dates were nearer to the
 
 **Another tester (operator's tools) found** the same in the other order. While `revoke` was a `no-go`, an amendment deleted an outage that lay in a later phase. Other dates then moved `revoke` to where the outage had been. The amendment had left the `no-go` alone, so nothing was at stake, and it was forgotten. A phase that is no `go` on the present dates now counts as a setback too (`TestAnAmendmentOfLaterPhasesHidesNoTurnOnOtherDates`).
 That tester also moved the dates while the report of a step that had just been saved was awaited. Its forecast had gone with the step, so the `no-go` was forgotten. A step now notes the decisions first (`TestANoGoIsRememberedWhileTheReportOfItsStepIsAwaited`).
-A tester of those two fixes got past them with an irreversible step in between, which cleared every setback. One that is still no `go` now stays (`TestAnAmendmentStaysNotedPastAStepWhileItsNoGoStands`). They had also made a turn of putting off the end to make room for a postponement. That takes nothing away, so it gains no setback (`TestPuttingOffTheEndToPostponeAStepIsNoTurn`).
+A tester of those two fixes got past them with an irreversible step in between, which cleared every setback. One that is still no `go` now stays (`TestAnAmendmentStaysNotedPastAStepWhileItsNoGoStands`). They had also made a turn of putting off the end to make room for a postponement. That bears only on the last phase, so it gains no other setback (`TestPuttingOffTheEndToPostponeAStepIsNoTurn`).
