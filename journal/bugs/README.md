@@ -41,6 +41,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [diff-and-backout-miscount](diff-and-backout-miscount.md) | `diff` passed over a forecast, and `diff` and `backout` did not count as the manual says |
 | [diff-took-doubt-for-repair](diff-took-doubt-for-repair.md) | `diff` called a resolver repaired when it had only become unknown |
 | [digest-of-another-type-was-trusted](digest-of-another-type-was-trusted.md) | An anchor was trusted by its tag when its digest could not be compared |
+| [dnsmasq-cache-handed-on-its-copy](dnsmasq-cache-handed-on-its-copy.md) | A dnsmasq cache handed on its own copy of the key set |
 | [documented-values-refused](documented-values-refused.md) | Two documented values were refused |
 | [doubt-ended-at-a-relay](doubt-ended-at-a-relay.md) | A client behind a relaying cache validated, although an opaque cache stood above |
 | [doubt-excused-other-phases](doubt-excused-other-phases.md) | The lab called a program lucky in phases that were not in doubt |
@@ -51,6 +52,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [early-evidence-escaped](early-evidence-escaped.md) | Evidence that was entered before its date escaped the gate |
 | [empty-seal-was-ignored](empty-seal-was-ignored.md) | `step --seal ""` took the reports as they were |
 | [erased-evidence-is-exempt](erased-evidence-is-exempt.md) | Erasing evidence passed for bringing newer evidence |
+| [excepted-cache-hid-clocks-and-loss](excepted-cache-hid-clocks-and-loss.md) | A cache that the limits except still hid its clients' clocks and packet loss |
 | [excepted-cache-hid-its-clients-faults](excepted-cache-hid-its-clients-faults.md) | A cache that the limits except hid its clients' own faults |
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |
 | [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
@@ -118,6 +120,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [one-named-tag-hid-a-lag](one-named-tag-hid-a-lag.md) | With one key named, no log could show a lag |
 | [one-view-of-bind-stood-for-all](one-view-of-bind-stood-for-all.md) | The state of one view of BIND stood for all of them |
 | [opaque-cache-asked-its-clients-site](opaque-cache-asked-its-clients-site.md) | The clients of an opaque cache failed because of a frozen site that it may never ask |
+| [opaque-cache-handed-on-brief-bad-signatures](opaque-cache-handed-on-brief-bad-signatures.md) | The client of an opaque cache failed of bad signatures that it might never meet |
 | [operator-commands-slipped](operator-commands-slipped.md) | An empty flag lifted a check, and two cluster commands failed halfway |
 | [other-dates-hid-a-turn](other-dates-hid-a-turn.md) | An amendment made a refused step a go without a turn, if its date was not the planned one |
 | [other-site-could-post](other-site-could-post.md) | Another web site could upload blobs and withdraw requests |
@@ -173,6 +176,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [signalled-key-was-put-on-a-read-only-disk](signalled-key-was-put-on-a-read-only-disk.md) | A signalled key was put on a read-only disk |
 | [signalled-keys-went-into-the-image](signalled-keys-went-into-the-image.md) | Signalled keys were taken to be in the image |
 | [slow-amendment-reached-a-namesake](slow-amendment-reached-a-namesake.md) | An amendment that began on a rehearsal was saved in the real rollover that took its name |
+| [slow-clock-doubt-was-misplaced](slow-clock-doubt-was-misplaced.md) | The doubt about a slow clock missed some resolvers, and took in others |
 | [slow-clock-validated-by-luck](slow-clock-validated-by-luck.md) | A slow clock validated by luck |
 | [slow-servers-failed-nobody](slow-servers-failed-nobody.md) | Slow and silent servers failed nobody who does not wait |
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
