@@ -16,9 +16,10 @@ import (
 
 var copySeries = flag.Uint64("copy-series", 300, "random pairs and triples of copies of a host")
 
-// A hostCopy is a BIND's files on one of the plan's days, and what is said of it at the import.
+// A hostCopy is a BIND's or an Unbound's files on one of the plan's days, and what is said of it at the import.
 type hostCopy struct {
 	day                                int
+	unbound, undated                   bool
 	image, state, version, oddity, set string
 }
 
@@ -27,10 +28,14 @@ func drawCopy(r *rand.Rand, day int, states ...string) hostCopy {
 	return hostCopy{
 		day: day, image: pick("OLD", "OLD NEW", "OLD NEW"), state: pick(states...), version: pick("", "9.18.33", "9.20.9"),
 		oddity: pick("", "", "", "", "include", "unreadable", "forwarder", "off"), set: pick("", "", "automatic", "lost"),
+		unbound: r.IntN(2) == 0,
 	}
 }
 
 func (c hostCopy) archive() string {
+	if c.unbound {
+		return c.unboundArchive()
+	}
 	options, anchors := "dnssec-validation yes;", ""
 	for key := range strings.FieldsSeq(c.image) {
 		anchors += ". initial-key $" + key + "; "
@@ -67,10 +72,35 @@ func (c hostCopy) archive() string {
 	return text
 }
 
+func (c hostCopy) unboundArchive() string {
+	text := "-- a/etc/unbound/unbound.conf --\nserver:\n auto-trust-anchor-file: /var/lib/unbound/root.key\n"
+	text += map[string]string{
+		"include": "include: /etc/missing.conf\n", "unreadable": "include: /etc/keys.conf\n",
+		"forwarder": "forward-zone:\n name: .\n forward-addr: 192.0.2.1\n", "off": " module-config: iterator\n",
+	}[c.oddity]
+	text += "-- a/var/lib/unbound/root.key --\n"
+	if c.state == "" {
+		for key := range strings.FieldsSeq(c.image) {
+			text += ". IN DNSKEY $" + key + "\n"
+		}
+		return text
+	}
+	// The times are 20 January, for the last probe and a hold-down that it began, and 9 January.
+	return text + "; autotrust trust anchor file\n;;id: . 1\n;;last_queried: 1800403200\n;;last_success: 1800403200\n" +
+		";;next_probe_time: 1800446400\n;;query_failed: 0\n;;query_interval: 43200\n;;retry_time: 8640\n" +
+		". IN DNSKEY $OLD ;;state=2 [  VALID  ] ;;count=0 ;;lastchange=1600000000\n" + map[string]string{
+		"healthy": ". IN DNSKEY $NEW ;;state=2 [  VALID  ] ;;count=0 ;;lastchange=1799452800\n",
+		"pending": ". IN DNSKEY $NEW ;;state=1 [ ADDPEND ] ;;count=1 ;;lastchange=1800403200\n",
+	}[c.state]
+}
+
 func (c hostCopy) source(t *testing.T, p *plan.Plan) population.Source {
 	t.Helper()
 	cells := importArchive(t, c.archive(), func(o *importer.InventoryOptions) {
-		o.Observed = p.Start.AddDate(0, 0, c.day)
+		o.Now = p.Start.AddDate(0, 0, c.day)
+		if !c.undated {
+			o.Observed = o.Now
+		}
 		o.Fields = map[string]map[string]string{
 			"automatic": {"updates": "automatic"},
 			"lost":      {"updates": "automatic", "state": "lost", "restarts": "65d"},
@@ -109,6 +139,16 @@ func TestACopyWithoutItsStateNeverHelps(t *testing.T) {
 	// A stuck host that is taken to work would learn the key by the first switch, and a pending key misses the second.
 	plans := []*plan.Plan{rolloverPlan(t), rolloverPlan(t)}
 	plans[1].Steps[0].At = plans[1].Steps[0].At * 3 / 4
+	for _, copies := range [][]hostCopy{
+		{{day: 20, unbound: true, state: "healthy", oddity: "forwarder"}, {day: 24, image: "OLD NEW"}},
+		{{day: 20, unbound: true, state: "healthy"}, {day: 24, image: "OLD", set: "automatic"}},
+		{{day: 20, image: "OLD"}, {day: 24, image: "OLD", set: "automatic"}},
+		{{day: 20, image: "OLD", oddity: "off"}, {day: 24, image: "OLD NEW", undated: true}},
+	} {
+		if got, least, most := judgeCopies(t, plans[1], copies); got < least || got > most {
+			t.Errorf("%+v stands at %d, not from %d to %d", copies, got, least, most)
+		}
+	}
 	seen := map[standing]int{}
 	for seed := range *copySeries {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -118,6 +158,7 @@ func TestACopyWithoutItsStateNeverHelps(t *testing.T) {
 			copies = append(copies, drawCopy(r, 22, "", "", "", "healthy", "stuck"))
 		}
 		copies = append(copies, drawCopy(r, 24, ""))
+		copies[len(copies)-1].undated = r.IntN(4) == 0
 		got, least, most := judgeCopies(t, p, copies)
 		if got < least || got > most {
 			t.Errorf("series %d stands at %d, not from %d to %d: %+v", seed, got, least, most, copies)
@@ -137,7 +178,7 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 		return must.Have(population.Parse("copy.csv", c.source(t, p).Data))
 	}
 	last, pop := copies[len(copies)-1], imported(copies[0])
-	whole, healthy := last, copies[0].state == "healthy"
+	whole, healthy, lacked := last, copies[0].state == "healthy", false
 	var before *population.Population
 	for i, c := range copies {
 		if i > 0 {
@@ -146,21 +187,35 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 			updated, _, err := roster.Update(t.Context(), c.source(t, p))
 			pop = must.Have(updated, err)
 		}
-		if c.state != "" && c.oddity != "off" && c.oddity != "unreadable" {
-			whole.state, whole.day = c.state, c.day
+		understood := c.oddity != "unreadable" && c.oddity != "include"
+		switch {
+		case c.unbound != last.unbound && (understood || c.state != ""):
+			whole = last
+		case c.state != "" && c.oddity != "off" && (c.unbound || c.oddity != "unreadable"):
+			whole.state, whole.day, whole.undated = c.state, c.day, false
 		}
-		healthy = healthy && c.state != "stuck" && c.image == "OLD NEW" && c.oddity == ""
+		reverts := c.unbound && c.set == "lost" // Unbound's state hides its image, which is taken to lack the new key.
+		healthy = healthy && c.state != "stuck" && c.image == "OLD NEW" && c.oddity == "" && !reverts &&
+			c.unbound == last.unbound
+		lacked = lacked || c.state == "stuck" || c.state == "pending" || c.set == "lost" || c.oddity == "off"
 	}
-	// The best that it may be is its last files with the last state that was read, had they come together.
+	// The best that it may be is its last files with the last state that their program wrote, had they come together.
+	alone := standingOf(t, p, imported(last))
 	most = standingOf(t, p, imported(whole))
 	if most == guessedWell { // It need not rest on a guess if it did not before.
 		most = max(most, standingOf(t, p, before))
 	}
-	if last.image == "OLD" {
-		most = min(most, standingOf(t, p, imported(last)))
+	if last.image == "OLD" && !last.unbound {
+		most = min(most, alone)
 	}
-	if healthy {
+	switch {
+	case healthy:
 		least = well
+	case !lacked: // Nothing showed it without the new key, so it fails only if its last files do.
+		least = min(alone, inDoubt)
+		if last.set == "automatic" && whole.state == "" {
+			least = alone
+		}
 	}
 	return standingOf(t, p, pop), least, most
 }

@@ -44,7 +44,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 		seen, err = sightingsAfter(&was, &is, p.start)
 	}
 	switch {
-	case given[fieldCandidates] != "" || was[fieldCandidates] == "" || err != nil:
+	case given[fieldCandidates] != "" || kept[fieldCandidates] == "" || err != nil:
 	case given[fieldUpdates] != "":
 		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
 	default:
@@ -169,10 +169,10 @@ func encodeValue(field int, n *node) (string, *fault.Error) {
 	return row{cells: string(e.out)}.byField()[field], err
 }
 
-// yieldDefaults lets a whole look put an assumption in the place of a stored default. That was true of the old
-// files, and would otherwise pass for the answer that the new ones lack.
+// yieldDefaults lets a whole look, or a copy without its state, put an assumption in the place of a stored default.
+// That was true of the old files, and would otherwise pass for the answer that the new ones lack.
 func (v *fieldValues) yieldDefaults(given *fieldValues) {
-	if !given.isWholeLook() {
+	if !given.isWholeLook() && !given.lacksState() {
 		return
 	}
 	assumed := assumedIn(given.encode())

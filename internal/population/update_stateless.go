@@ -49,14 +49,45 @@ func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
 		v.keepStuckCandidate(given)
 		return
 	}
+	replaced, misdated := v[fieldLearned] != "", v.wouldMisdate(given, signers)
 	v[fieldLearned] = "" // Any that there is was another program's.
-	switch {
+	switch opaque := v[fieldUpdates] == opaqueValue; {
 	case !given.assumes(fieldUpdates):
-	case v[fieldUpdates] == opaqueValue: // Its candidates stay, and would hide that new keys rest on an assumption.
+	case opaque && replaced, slices.ContainsFunc(image, isNew) && (v.isFixed() || v.isFixedBehindForwarder(given)):
+		v[fieldUpdates], v[fieldCandidates] = "", ""
+	case opaque: // Its candidates stay, and would hide that new keys rest on an assumption.
 		v.keepObservation(given, was, image)
-	case v.isFixed() && slices.ContainsFunc(image, isNew):
-		v[fieldUpdates] = ""
 	}
+	if is := v.with(given); misdated && !is.isFixed() {
+		v[fieldObservedAt] = ""
+	}
+}
+
+// wouldMisdate reports whether the stored date, beside a copy's image, would say that the host lacked a new key
+// although nobody saw that. Either it was seen with one, or the date was not that of a look at what it had learned.
+func (v *fieldValues) wouldMisdate(given *fieldValues, signers []string) bool {
+	if given[fieldUpdates] != "" && slices.ContainsFunc(v.value(fieldCandidates).children, isUndated) {
+		return true
+	}
+	image := given.names(fieldAnchors)
+	return image != nil && slices.ContainsFunc(v.trusted(), func(key string) bool {
+		return key != OtherKey && !slices.Contains(signers, key) && !slices.Contains(image, key)
+	})
+}
+
+// trusted returns the accepted keys of a row's state, or else its anchors.
+func (v *fieldValues) trusted() (keys []string) {
+	for _, entry := range v.value(fieldLearned).children {
+		if entry.shape == scalar {
+			keys = append(keys, entry.text)
+		} else if len(entry.children) == 1 { // A pending key has its timer too.
+			keys = append(keys, entry.children[0].text)
+		}
+	}
+	if keys == nil {
+		return v.names(fieldAnchors)
+	}
+	return keys
 }
 
 // keepObservation leaves a copy no date, and only those anchors that the stored image has too.
@@ -115,6 +146,19 @@ func isStuck(candidate node) bool {
 	return !standsForForwarder(&candidate) && slices.ContainsFunc(candidate.children, func(field node) bool {
 		return field.name == fieldNames[fieldUpdates] && field.text == "manual"
 	})
+}
+
+func isUndated(candidate node) bool {
+	return slices.ContainsFunc(candidate.children, func(field node) bool {
+		return field.name == fieldNames[fieldObservedAt] && field.shape == null
+	})
+}
+
+// isFixedBehindForwarder reports whether a row with fixed anchors is opaque only for an upstream that an update gives.
+func (v *fieldValues) isFixedBehindForwarder(given *fieldValues) bool {
+	candidates := v.value(fieldCandidates).children
+	return given[fieldUpstream] != "" && len(candidates) == 2 && isStuck(candidates[0]) &&
+		standsForForwarder(&candidates[1])
 }
 
 func (v *fieldValues) isFixed() bool {
