@@ -125,6 +125,8 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 		{adding("", "") + both, "new old"},
 		{adding("", "4.8.8") + ". DS $OLDDS", "adds an anchor"},
 		{adding(", 0", "4.8.8") + ". DS $OLDDS", "new old"},
+		{strings.Replace(adding(", 0", "4.8.8"), "DS')", "DS') readTrustAnchorsFromFile('/etc/ta', 0)", 1) +
+			". DS $OLDDS", "old"},
 		{adding(", 0", "5.2.2") + ". DS $OLDDS", "old"},
 		{lua + "; root\u00a0keys\n" + both, "new old"},
 		{"-- a/etc/unbound.conf --\nserver: trust-anchor-file: /etc/ta\n-- a/etc/ta --\n; in 2017\n" + both, "new old"},

@@ -41,6 +41,7 @@ func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
 		was = signers
 	}
 	isNew := func(key string) bool { return !slices.Contains(was, key) }
+	v.keepAssumedUpstream(given)
 	if v.keepsStateAgainst(given) {
 		if v.isReplacedBy(given) {
 			given[fieldSoftware] = "" // The state stays with the program that wrote it.
@@ -60,6 +61,13 @@ func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
 	}
 	if is := v.with(given); misdated && !is.isFixed() {
 		v[fieldObservedAt] = ""
+	}
+}
+
+// keepAssumedUpstream lets that assumption outlast a copy that says nothing of the upstream.
+func (v *fieldValues) keepAssumedUpstream(given *fieldValues) {
+	if v.assumes(fieldUpstream) && given[fieldUpstream] == "" && !given.assumes(fieldUpstream) {
+		given.set(fieldAssumed, listOfNames(append(given.names(fieldAssumed), fieldNames[fieldUpstream])))
 	}
 }
 

@@ -250,7 +250,7 @@ func (p *powerDNSReading) newScript() *script {
 		"addTA": add, "addDS": add, "clearTA": forget, "clearDS": forget,
 		"addNTA":                   forRoot(func(setting) { p.insecure = true }),
 		"clearNTA":                 forRoot(func(setting) { p.insecure = false }),
-		"readTrustAnchorsFromFile": func(s setting) { p.anchorFile = s },
+		"readTrustAnchorsFromFile": func(s setting) { p.anchorFile, p.addedLater = s, nil },
 	}
 	return p.reading.newScript(calls, powerDNSGrammar().harmless, slices.Sorted(maps.Keys(calls))...)
 }
