@@ -178,7 +178,8 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 		return must.Have(population.Parse("copy.csv", c.source(t, p).Data))
 	}
 	last, pop := copies[len(copies)-1], imported(copies[0])
-	whole, healthy, lacked := last, copies[0].state == "healthy", false
+	whole, healthy := last, copies[0].state == "healthy"
+	lacked := false
 	var before *population.Population
 	for i, c := range copies {
 		if i > 0 {
@@ -192,7 +193,8 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 		case c.unbound != last.unbound && (understood || c.state != ""):
 			whole = last
 		case c.state != "" && c.oddity != "off" && (c.unbound || c.oddity != "unreadable"):
-			whole.state, whole.day, whole.undated = c.state, c.day, false
+			whole.state, whole.day = c.state, c.day
+			whole.undated = false
 		}
 		reverts := c.unbound && c.set == "lost" // Unbound's state hides its image, which is taken to lack the new key.
 		healthy = healthy && c.state != "stuck" && c.image == "OLD NEW" && c.oddity == "" && !reverts &&
