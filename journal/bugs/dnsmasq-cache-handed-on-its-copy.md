@@ -13,7 +13,19 @@ Of the lab's 2,040 kept trials none became a missed failure, and `dnsmasq-76` no
 
 **Tests.** `TestADnsmasqCacheHandsOnANewSetAtOnce` and `TestADnsmasqCacheHidesNoBadSignatures`.
 
-**What is left out.** The cache gives errors only once its own copy fails, so a client that needs a valid upstream may meet a cache's stale anchor up to a TTL late.
-The queries that it passes on are not counted in the root's load.
+**What that fix got wrong.** A tester (the model's last fixes) found two things, neither of them released.
+
+- Such a client's probes renewed its set before the plan's start, but not after it. So the start, or the day of a short fault, turned a `go` into a `no-go`.
+  Now they renew it at all times, as they do from the root (`TestProbesThroughADnsmasqCacheRenewTheSet`).
+- A root that was out still answered the query: a false `go`. Now the fetch fails with `root-outage`, unless another of the client's caches has a set
+  (`TestADnsmasqCacheHidesNoOutageOfTheRoot`). This follows from the rule, and was not tried on real programs.
+
+**Still open.** Each of these can give a false `go`.
+
+- The cache gives errors only once its own copy fails, so a client that needs a valid upstream may meet a cache's stale anchor up to a TTL late
+  (`TestADnsmasqCachesStaleAnchorReachesItsClientsAtOnce`).
+- The queries that it passes on are not counted in the root's load, so `needed` can be too low (`TestNeededCountsTheQueriesThatADnsmasqCachePassesOn`).
+  Neither overload nor an outage of TCP stops them. The census and the play choose whom to count from a resolver's own behaviour and route, which say nothing of its cache's.
+  Adding the most that each client could send, as for an opaque resolver, would make healthy sites short. Neither change was tried.
 
 **Cost.** Within model 4. No stand-in plays those clients' fetches. For 100,000 of them over six months, a rehearsal took 2.5 processor seconds instead of 0.4, in one run each.

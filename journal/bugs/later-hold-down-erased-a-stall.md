@@ -7,6 +7,7 @@
 **Cause.** A hold-down that is seen shows that the probes had not stalled. That was applied to all earlier time, although a start ends a stall.
 
 **Fix.** It applies only since the last start before that hold-down: a birth, restart, install, mend or return.
+Another tester then found that an owner or a helper restarts it too, at a time that no observation shows. So it does not apply with `repair_after` or `anchor_refresh.every`.
 
 **Test.** `TestAHoldDownAfterARestartDoesNotDisproveAStall`.
 

@@ -22,3 +22,7 @@ An install was also counted only after it had seeded a resolver that was yet to 
 A tester (the model's last fixes) found the rest. A resolver that was born from an image without the old key, or lost its state, failed for weeks when that key signed again.
 Seen with it afterwards, it validated. The fix had left out a kept state, and had let only an install bring the key back.
 Now installs before a birth count, and a resolver that follows RFC 5011 or has a helper is `unknown` until it has the key again (`TestALookGivesNoKeyThatItLackedAtABackOut`).
+Another tester found that its owner can bring the key back too, so the same holds with `repair_after`.
+
+**Still open.** A helper that runs at each start restores the key at once, so that resolver never fails. With a later observation it is `unknown` all the same,
+and a rightful `go` is `undecided` (`TestALookThatConfirmsAHelpersWorkLeavesNoDoubt`). That came with this fix. Helpers do not run while an observation is awaited, and no change to that was tried.

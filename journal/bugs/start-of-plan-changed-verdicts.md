@@ -125,13 +125,15 @@ This one took the cases in which only the later start validates, from 30,000 pla
 | A BIND did not stall behind a cache that only a frozen site's small, expired set could reach | The past lacked the rule for an unsound set that fits | It has it |
 | A BIND began to learn a shipped signer that one site lacked, by the luck of a home site | A signer counted as undisputed if it was trusted | It must be stored. This was in the plan's own time. |
 | A client whose clock was ahead got a frozen set only if its cache's home was that site, which the past does not know | Sets with the same keys counted as alike until one was about to expire | One that a freeze has left behind is a choice, so the client has the worst luck. This was in the plan's own time too. |
+| A BIND behind a PowerDNS 5.2 lost its day of failure after bad signatures: a false `go` | The past lacked `repeats_reply_for` | It has it |
 | An owner repaired a client days sooner | [An expired copy started the time again](expired-copy-restarted-the-owners-time.md) | It no longer does |
 | With one site 30 minutes slow, half of a fleet began by failing: a false `no-go` | The last fetch went by the home site alone, and so did a cache's clients | Both go by the sites that would be asked |
 
 **Tests.** Those in `recall_caches_test.go`.
 
 **What failed.** A cache was also made to hand on its sound set after bad signatures had begun. Then 4 of 200 clients failed where the earlier start has 38, which was a false `go`:
-a client's copy ends with its cache's, but the past draws their ages apart. So there a client still gets the root's set, and too many fail after a fault that is shorter than the TTL.
+a client's copy ends with its cache's, but the past draws their ages apart. So there a client still gets the root's set, and too many fail after a fault that is shorter than the TTL
+(`TestAShortFaultJustBeforeTheStartFailsNoMoreForwarders`).
 
 **Still open.** [Both tests still find differences](../../docs/evidence.md#properties-of-the-verdicts), in either direction. A slow clock may fail under one start and be `unknown` under the
 other (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). In 18,000 fresh cases, what only the later start lets validate was short: the last second of a retry

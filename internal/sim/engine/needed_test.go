@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -121,4 +122,18 @@ func TestAThinLoadThatIsNeverInStepNeedsLittle(t *testing.T) {
 	if needed < 6 || needed > 15 {
 		t.Errorf("it needs %d", needed)
 	}
+}
+
+func TestNeededCountsTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
+	needed := lastLoad(t, usualZone+`
+end: 3h
+sites: [{name: a}]
+steps: [{id: review, at: 1h}]`, `
+  - {name: cache, count: 1, software: dnsmasq}
+  - {name: box, count: 3000, software: powerdns, upstream: cache, restarts: [{at: 2h}]}`, 1)[0].UDP.Needed
+	var wrong error
+	if needed < 3000 {
+		wrong = fmt.Errorf("it needs %d, although 3000 ask in one second", needed)
+	}
+	known.Issue(t, wrong)
 }

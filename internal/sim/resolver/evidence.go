@@ -190,8 +190,8 @@ func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
 			left = b.ImageAt(first, b.Born)
 		}
 	}
-	// What it lacks now and is seen with may have come back by RFC 5011 or a helper, and otherwise by a later install.
-	if !r.evidence.open || !r.tracksKeys() && b.AnchorRefresh == (population.AnchorRefresh{}) {
+	// What it lacks now and is seen with may have come back by RFC 5011 or upkeep, and otherwise by a later install.
+	if !r.evidence.open || !r.tracksKeys() && b.AnchorRefresh == (population.AnchorRefresh{}) && b.RepairAfter == 0 {
 		left |= ^b.ImageAt(first, r.evidence.next-1)
 	}
 	initial &= left
@@ -246,9 +246,9 @@ func (r *Resolver) seenProbing() bool {
 }
 
 // yetToBeSeenProbing reports whether an observation shows a hold-down that begins after a moment, with no start
-// in between, so that it does not stall then.
+// in between, so that it does not stall then. Its owner or a helper may start it at any time.
 func (r *Resolver) yetToBeSeenProbing(now int64) bool {
-	if !r.evidence.awaited {
+	if b := r.behaviour; !r.evidence.awaited || b.RepairAfter > 0 || b.AnchorRefresh.Every > 0 {
 		return false
 	}
 	for i := range len(r.behaviour.SeenBefore) + 1 {

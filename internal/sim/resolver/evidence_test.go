@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -117,6 +118,8 @@ func TestAHoldDownAfterARestartDoesNotDisproveAStall(t *testing.T) {
 		"":                                       verdict.Validates,
 		"installs: [{at: 75d, anchors: [A, B]}]": verdict.Unknown,
 		"restarts: [{at: 75d}]":                  verdict.Unknown,
+		"repair_after: 10d":                      verdict.Unknown,
+		"anchor_refresh: {every: 7d}":            verdict.Unknown,
 		"offline: [{at: 73d, for: 2d}]":          verdict.Unknown,
 	} {
 		_, records := verdictsOf(t, text, "groups: [{name: g, count: 1, software: bind, born: 5d, observed_at: 90d, "+
@@ -137,6 +140,7 @@ func TestALookGivesNoKeyThatItLackedAtABackOut(t *testing.T) {
 		drops + ", born: 5d":    verdict.Validates,
 		drops + ", born: 57d":   verdict.Unknown,
 		drops + ", state: lost": verdict.Unknown,
+		drops + ", updates: manual, repair_after: 10d, anchors: [A, B]":              verdict.Unknown,
 		drops + ", updates: manual, anchor_refresh: {every: 1d}, anchors: [A, B]":    verdict.Unknown,
 		"born: 57d, installs: [{at: 55d, anchors: [B]}, {at: 80d, anchors: [A, B]}]": verdict.Unknown,
 	} {
@@ -146,4 +150,23 @@ func TestALookGivesNoKeyThatItLackedAtABackOut(t *testing.T) {
 			t.Errorf("%s: got %+v", fields, got)
 		}
 	}
+}
+
+// The helper restores A in the very start that the install causes, so it never fails.
+func TestALookThatConfirmsAHelpersWorkLeavesNoDoubt(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(20), "{publish: [A], sign: [A]}",
+		"{id: publish, at: 13d, publish: [B]}, {id: switch, at: 63d, sign: [B]}")
+	verdictWith := func(evidence string) verdict.Verdict {
+		_, records := verdictsOf(t, text, "groups: [{name: g, count: 1, software: dnsmasq, anchors: [A, B], "+
+			"installs: [{at: 50d, anchors: [B]}], anchor_refresh: {at_start: true}, "+evidence+"}]")
+		return records["publish"][0].Verdict
+	}
+	var wrong error
+	switch unseen, seen := verdictWith(""), verdictWith("observed_at: 70d"); {
+	case unseen != verdict.Validates || seen == verdict.Fails:
+		t.Fatalf("it has %v, and with the look %v", unseen, seen)
+	case seen != unseen:
+		wrong = fmt.Errorf("with the look it has %v", seen)
+	}
+	known.Issue(t, wrong)
 }

@@ -63,9 +63,14 @@ type reply struct {
 	// cookie is what that cache adds to the reply, and noTCP is set if it cannot answer over TCP.
 	cookie uint8
 	noTCP  bool
+	// passed is set if that cache passes the query on to the root, and unanswered if no site takes it there.
+	passed, unanswered bool
 }
 
 func noReply(trouble verdict.Cause) reply { return reply{set: NoSet, trouble: trouble, upstream: None} }
+
+// hasWholeTTL reports whether it comes from the root, and not from a cache's copy.
+func (got *reply) hasWholeTTL() bool { return got.upstream == None || got.passed }
 
 // fetch handles a timer's event: a whole fetch if its first try settles it, and otherwise its beginning or its end.
 func (r *Resolver) fetch(kind Event, now int64) {
@@ -127,6 +132,9 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	switch {
 	case first == all:
 		f.trouble = snag
+	case got.unanswered:
+		f.trouble, f.snag = verdict.RootOutage, verdict.RootOutage
+		first = all
 	case r.cache.bogus() && !r.usable(got) && (got.upstream != None || r.reachesRoot(set, first, now)):
 		// It fails whether or not this reply arrives, and retries too often for one loss to matter.
 		r.losses[kind] = loss{}

@@ -220,7 +220,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			r.passOn(offer, now)
 		}
 		a.add(&offer.Service)
-		*got = r.replyOf(offer, i)
+		*got = r.replyOf(offer, i, now)
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if offer.Antique { // Its stand-in has long expired. If this clock lets that through, the real one is open.
 			open := got.set == 0 && got.timely
@@ -264,9 +264,11 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 }
 
 // replyOf returns what one of its caches would send the resolver.
-func (r *Resolver) replyOf(offer *Offer, cache int) reply {
+func (r *Resolver) replyOf(offer *Offer, cache int, now int64) reply {
 	got := reply{set: offer.Set, upstream: cache, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 	got.noTCP, got.repeatsFor = offer.NoTCP, offer.RepeatsFor
+	got.passed = offer.Passes
+	got.unanswered = got.passed && !r.reachesRootThrough(offer, now)
 	if offer.CookieBytes > 0 && r.profile.CookieBytes > 0 {
 		got.cookie = max(offer.CookieBytes, uint8(r.profile.CookieBytes))
 	}
@@ -279,6 +281,9 @@ func (r *Resolver) askAnyUpstream(replies []reply, now int64) reply {
 	replies = slices.DeleteFunc(replies, func(got reply) bool { return got.set == NoSet })
 	if len(replies) == 0 {
 		return starting
+	}
+	if slices.ContainsFunc(replies, func(got reply) bool { return !got.unanswered }) {
+		replies = slices.DeleteFunc(replies, func(got reply) bool { return got.unanswered })
 	}
 	// After a truncated reply it moves on, unless it passes that on to its client or keeps to TCP.
 	fits := func(got reply) bool { return r.fits(&got, now) }

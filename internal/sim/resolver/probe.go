@@ -41,7 +41,7 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 
 	// A probe that comes sooner than the set expires keeps the cache fresh by itself. One that comes
 	// later, or that gets what is left of a cache's TTL, leaves an unchanged set to its own timer.
-	byProbes := secure && !r.store.Off && got.upstream == None && p.CappedTTL(r.World.Sets[got.set].TTL) >= next.usual
+	byProbes := secure && !r.store.Off && got.hasWholeTTL() && p.CappedTTL(r.World.Sets[got.set].TTL) >= next.usual
 	var lifetime int64
 	if byProbes {
 		lifetime = r.lifetime(now, got, trouble)

@@ -64,7 +64,6 @@ func (p *past) poll(now int64) pastAnswers {
 		}
 		if p.offer.Passes { // Its own copy is of no account.
 			s.awaits, s.spoilt = 0, false
-			p.offer.Expires = keyset.Never
 		}
 		a.down, p.offer.NoTCP = a.down || s.down, s.noTCP
 		a.add(&Service{
@@ -100,7 +99,7 @@ func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 		serving := cmp.Or(w.inService(sites, overload.OverUDP, now), sites)
 		chosen, _ = p.askSites(cmp.Or(serving&(1<<home), serving&-serving), home, 1, fetched)
 	}
-	got := p.replyOf(&p.offer, cache)
+	got := p.replyOf(&p.offer, cache, now)
 	got.set, got.timely = chosen.set, chosen.timely && !expired
 	got.disputed = chosen.disputed
 	set := p.World.without(p.setAsOf(got.set, sites, now), s.awaits|s.lacks)

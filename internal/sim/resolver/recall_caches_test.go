@@ -4,34 +4,62 @@ import (
 	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
-func TestAFaultThatEndsJustBeforeTheStartReachesForwarders(t *testing.T) {
-	const start, count = "2027-02-02", 100
-	const bad, slow = "{from: 2027-01-31, for: 2875m, kind: bad-signatures}", "propagation: 30m}, {name: b"
-	for _, c := range []struct{ fault, site, client string }{
-		{bad, "", "software: powerdns, upstream: c"},
-		{"", "frozen: [{from: 2027-01-06, for: 38875m}]", "software: powerdns, upstream: c"},
-		{bad, slow, "software: knot, upstream: c"},
-		{bad, slow, "software: unbound"},
-	} {
-		var failing [2]int
-		for i, from := range []string{"2027-01-05", start} {
-			text := fmt.Sprintf(propertyPlan, from, "2027-02-03", "{publish: [A], sign: [A]}", "{id: s, at: "+start+"}")
-			text = withZone(text, ", faults: ["+c.fault+"]") + "sites: [{name: a, " + c.site + "}]"
-			_, records := verdictsOf(t, text,
-				fmt.Sprintf("groups: [{name: c, count: 20, software: unbound}, {name: g, count: %d, %s}]", count, c.client))
-			for _, record := range records["s"] {
-				if record.Verdict == verdict.Fails {
-					failing[i]++
-				}
+// A nearStart is a fault of the zone or of a site, and 100 clients of 20 caches.
+type nearStart struct{ fault, site, cache, client string }
+
+// failing returns how many fail on 2 February 2027, if the plan starts weeks before and if it starts then.
+func (c nearStart) failing(t *testing.T) (early, late int) {
+	t.Helper()
+	const start = "2027-02-02"
+	count := func(from string) (n int) {
+		text := fmt.Sprintf(propertyPlan, from, "2027-02-03", "{publish: [A], sign: [A]}", "{id: s, at: "+start+"}")
+		text = withZone(text, ", faults: ["+c.fault+"]") + "sites: [{name: a, " + c.site + "}]"
+		_, records := verdictsOf(t, text,
+			fmt.Sprintf("groups: [{name: c, count: 20, software: %s}, {name: g, count: 100, %s}]", c.cache, c.client))
+		for _, record := range records["s"] {
+			if record.Verdict == verdict.Fails {
+				n++
 			}
 		}
-		if max(failing[0]-failing[1], failing[1]-failing[0]) > count/5 {
-			t.Errorf("%+v: %d fail, and %d from the later start", c, failing[0], failing[1])
+		return n
+	}
+	return count("2027-01-05"), count(start)
+}
+
+func (c nearStart) differs(t *testing.T) error {
+	t.Helper()
+	if early, late := c.failing(t); max(early-late, late-early) > 20 {
+		return fmt.Errorf("%+v: %d fail, and %d from the later start", c, early, late)
+	}
+	return nil
+}
+
+func TestAFaultThatEndsJustBeforeTheStartReachesForwarders(t *testing.T) {
+	const bad, slow = "{from: 2027-01-31, for: 2875m, kind: bad-signatures}", "propagation: 30m}, {name: b"
+	for _, c := range []nearStart{
+		{bad, "", "unbound", "software: powerdns, upstream: c"},
+		{"", "frozen: [{from: 2027-01-06, for: 38875m}]", "unbound", "software: powerdns, upstream: c"},
+		{bad, slow, "unbound", "software: knot, upstream: c"},
+		{bad, slow, "unbound", "software: unbound"},
+		{"{from: 2027-01-31, for: 47h, kind: bad-signatures}", "", "powerdns-5.2", "software: bind, upstream: c"},
+		{"{from: 2027-02-01T21:30:00Z, for: 149m, kind: bad-signatures}", "", "dnsmasq", "software: rfc5011, upstream: c"},
+		{"", "outages: [{from: 2027-02-01T23:00:00Z, for: 1h}]", "dnsmasq",
+			"software: knot, upstream: c, restarts: [{at: 2027-02-01T23:30:00Z}]"},
+	} {
+		if err := c.differs(t); err != nil {
+			t.Error(err)
 		}
 	}
+}
+
+// Half of the caches still hold a sound set.
+func TestAShortFaultJustBeforeTheStartFailsNoMoreForwarders(t *testing.T) {
+	const bad = "{from: 2027-02-01T21:00:00Z, for: 179m, kind: bad-signatures}"
+	known.Issue(t, nearStart{bad, "", "unbound", "software: knot, upstream: c"}.differs(t))
 }
 
 // Each of these random cases had a client that failed, but validated under the later start.

@@ -72,6 +72,9 @@ func (p *past) replyAt(now int64) (got pastReply) {
 			}
 		}
 	}
+	if got.hasSet() && got.chosen.unanswered {
+		got.trouble, got.relayed = verdict.RootOutage, false
+	}
 	if got.hasSet() && p.allLostPPB == draw.Billion {
 		got.trouble, got.relayed = verdict.PacketLoss, false
 	}

@@ -136,8 +136,19 @@ func (p *past) keepRhythm(got *pastReply, span keyset.Span) {
 	}
 	p.failedBy, p.failedUntil = got.fault(span.From), span.To
 	p.retryAt = max(renewal, p.retryAfter(span, renewal, p.retryCycle(got.hasSet())))
+	p.awaitRepeats(got, renewal)
 	if !p.automatic || p.profile.ClientFetchesAreSeen {
 		p.since = p.retryAt
+	}
+}
+
+// awaitRepeats puts its retry off if a probe got bad signatures after its cache did (repeats_reply_for).
+func (p *past) awaitRepeats(got *pastReply, failingSince int64) {
+	if !p.reprobing || p.failedBy != verdict.BadSignatures || !p.profile.KeepsFirstReply {
+		return
+	}
+	if probed := p.reprobeAt - p.reprobeCycle(got); probed >= failingSince {
+		p.retryAt = max(p.retryAt, min(p.reprobeAt, probed+min(int64(got.chosen.repeatsFor), got.set.TTL)))
 	}
 }
 
@@ -149,8 +160,7 @@ func (p *past) keepSet(got *pastReply, span keyset.Span) {
 	if p.automatic && p.profile.FailedProbe == profile.EvictsCache {
 		lifetime, _ = p.renewalCycle(got.set.TTL)
 	}
-	p.inherited = got.chosen.upstream != None && got.chosen.expires != keyset.Never &&
-		p.profile.CappedTTL(got.set.TTL) == got.set.TTL
+	p.inherited = !got.chosen.hasWholeTTL() && p.profile.CappedTTL(got.set.TTL) == got.set.TTL
 	p.heldUntil, p.signedUntil = p.lastRenewal(got.set.TTL, span.To)+lifetime, got.set.Expiration+1
 	p.heldKeys, p.heldSet = got.set.Published, got.chosen.set
 	p.heldSpoilt = got.spoilt(span.From)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -155,4 +156,58 @@ func TestADnsmasqCacheHidesNoBadSignatures(t *testing.T) {
 			t.Errorf("with %s they have %+v", client, got)
 		}
 	}
+}
+
+func TestADnsmasqCacheHidesNoOutageOfTheRoot(t *testing.T) {
+	const out = "{name: a, outages: [{from: 50h, for: 2h}]}"
+	for _, c := range []struct {
+		sites, upstream string
+		want            verdict.Verdict
+	}{
+		{out, "c1", verdict.Fails},
+		{out, "c2", verdict.Fails},
+		{out, "[c1, c3]", verdict.Validates},
+		{out + ", {name: b}", "c1", verdict.Validates},
+	} {
+		text := fmt.Sprintf(propertyPlan, date(0), date(1), "{publish: [A], sign: [A]}", "{id: out, at: 50h}")
+		_, records := verdictsOf(t, text+"sites: ["+c.sites+"]", `groups:
+  - {name: c1, count: 1, software: dnsmasq, restarts: [{at: 49h}]}
+  - {name: c2, count: 1, software: dnsmasq, restarts: [{at: 49h}], upstream: c1}
+  - {name: c3, count: 1, software: powerdns, restarts: [{at: 49h}]}
+  - {name: g, count: 1, software: unbound, restarts: [{at: 51h}], upstream: `+c.upstream+"}")
+		if got := records["out"]; got[0].Verdict != verdict.Validates || got[3].Verdict != c.want {
+			t.Errorf("%+v: they have %+v", c, got)
+		}
+	}
+}
+
+// Each probe brings a whole TTL, so the set outlasts a fault of less than half of that.
+func TestProbesThroughADnsmasqCacheRenewTheSet(t *testing.T) {
+	text := withZone(fmt.Sprintf(propertyPlan, date(0), date(1), "{publish: [A], sign: [A]}", "{id: bad, at: 50h}"),
+		", faults: [{from: 50h, for: 1h, kind: bad-signatures}, {from: 77h, for: 1h, kind: bad-signatures}]")
+	_, records := verdictsOf(t, text,
+		"groups: [{name: c, count: 1, software: dnsmasq, restarts: [{at: 49h}, {at: 76h}]}, "+
+			"{name: g, count: 50, software: rfc5011, upstream: c}]")
+	for _, got := range records["bad"] {
+		if got.Verdict != verdict.Validates {
+			t.Fatalf("got %+v", got)
+		}
+	}
+}
+
+// The cache's own copy lasts until five hours after the switch, but it cannot validate the set that it passes on.
+func TestADnsmasqCachesStaleAnchorReachesItsClientsAtOnce(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(1), "{publish: [A, B], sign: [A], published_since: {B: -60d}}",
+		"{id: switch, at: 50h, sign: [B]}, {id: late, at: 53h}")
+	_, records := verdictsOf(t, text, `groups:
+  - {name: c, count: 1, software: dnsmasq, anchors: [A], forwarding: strict, restarts: [{at: 49h}]}
+  - {name: g, count: 1, software: dnsmasq, anchors: [A, B], restarts: [{at: 51h}], upstream: c}`)
+	if got := records["late"][1]; got.Verdict != verdict.Fails {
+		t.Fatalf("in the end it has %+v", got)
+	}
+	var wrong error
+	if got := records["switch"][1]; got.Verdict != verdict.Fails {
+		wrong = fmt.Errorf("after its restart it has %+v", got)
+	}
+	known.Issue(t, wrong)
 }
