@@ -59,7 +59,8 @@ func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
 	case opaque: // Its candidates stay, and would hide that new keys rest on an assumption.
 		v.keepObservation(given, was, image)
 	}
-	if is := v.with(given); misdated && !is.isFixed() {
+	// An undated row stands for the start, so it cannot keep an earlier look, which may have shown an outage.
+	if is := v.with(given); misdated && !is.isFixed() && !v.wasSeenWithoutNewKey(signers) {
 		v[fieldObservedAt] = ""
 	}
 }
@@ -80,6 +81,16 @@ func (v *fieldValues) wouldMisdate(given *fieldValues, signers []string) bool {
 	image := given.names(fieldAnchors)
 	return image != nil && slices.ContainsFunc(v.trusted(), func(key string) bool {
 		return key != OtherKey && !slices.Contains(signers, key) && !slices.Contains(image, key)
+	})
+}
+
+// wasSeenWithoutNewKey reports whether some earlier, dated look may have found it with no key but the first signers.
+func (v *fieldValues) wasSeenWithoutNewKey(signers []string) bool {
+	seen, plain := sightingsIn(v[fieldSeenBefore])
+	isNew := func(key string) bool { return key != OtherKey && !slices.Contains(signers, key) }
+	return !plain || slices.ContainsFunc(seen, func(s sighting) bool {
+		look := fieldValues{fieldAnchors: s.anchors, fieldLearned: s.learned}
+		return s.at != "" && !slices.ContainsFunc(look.trusted(), isNew)
 	})
 }
 

@@ -12,4 +12,4 @@ Found by: a tester (the second round of fixes).
 
 **Test.** `TestACopyWithoutItsStateNeverHelps` now draws Unbound, changes of program and undated copies. A host that nothing showed without the new key may fail only if its last files do.
 
-**Cost.** A row that loses its date loses its earlier observations too, since an undated row stands for the plan's start.
+**Cost.** An undated row stands for the plan's start, so at first it lost its earlier observations too, which could erase an outage. Now a row that was once seen without the new keys keeps its date (`TestAnUpdateGivesWhatTheEditedInventoryWould`). Such a host may fail wrongly until its state is sent.
