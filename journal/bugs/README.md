@@ -135,6 +135,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [played-runs-outlast-the-fault-tests](played-runs-outlast-the-fault-tests.md) | Played runs outlasted the patience of some fault tests |
 | [polling-starved-runs](polling-starved-runs.md) | Polling runs in turn kept them from finishing |
 | [powerdns-and-bind-read-five-settings-otherwise](powerdns-and-bind-read-five-settings-otherwise.md) | PowerDNS and BIND read five settings otherwise than the importer |
+| [powerdns-kept-an-anchor-past-a-second-file](powerdns-kept-an-anchor-past-a-second-file.md) | PowerDNS was taken to keep an added anchor after it read a second file |
 | [powerdns-limits-were-missing](powerdns-limits-were-missing.md) | Two ways in which PowerDNS fails were not in the model |
 | [powerdns-repeats-an-expired-set](powerdns-repeats-an-expired-set.md) | Probes through PowerDNS 5.2 never got a set that had expired in it |
 | [progress-fell-to-zero](progress-fell-to-zero.md) | The progress of a wait fell to 0% on a busy machine |
@@ -198,8 +199,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [ttl-change-doubles-an-echo](ttl-change-doubles-an-echo.md) | A change of TTL counted an echo twice, and failed resolvers that nothing fails |
 | [two-backups-in-one-file](two-backups-in-one-file.md) | Two backups in one file were "Intact", and the older one was restored |
 | [unbound-oversleeps-a-failure](unbound-oversleeps-a-failure.md) | An Unbound that started ahead without a key set recovered only in the model |
+| [undated-copy-lost-its-guess](undated-copy-lost-its-guess.md) | An undated copy without its state lost its guess in an update |
 | [unlike-rhythms-met-unseen](unlike-rhythms-met-unseen.md) | `needed` missed the meeting of unlike periods, of turns of a cycle, and of a throng with a steady load |
+| [unread-copy-deleted-an-assumption](unread-copy-deleted-an-assumption.md) | A copy that was not understood deleted an assumption, and closed the gate |
 | [up-outgrew-its-machine](up-outgrew-its-machine.md) | The nodes of `up` together outgrew the machine |
+| [update-dated-an-image-that-nobody-saw](update-dated-an-image-that-nobody-saw.md) | An update made a healthy host look as if it had been seen without the new key |
 | [update-kept-old-settings](update-kept-old-settings.md) | An update kept settings that the owner had taken out |
 | [update-loses-observations](update-loses-observations.md) | An update lost earlier observations |
 | [update-refused-the-importers-own-row](update-refused-the-importers-own-row.md) | An update refused the importer's own row |
