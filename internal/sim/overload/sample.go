@@ -2,7 +2,9 @@ package overload
 
 import (
 	"iter"
+	"math"
 	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
@@ -18,6 +20,9 @@ type Member struct {
 	// doubtful is set for any candidate of an opaque resolver but the first.
 	doubtful bool
 }
+
+// AnyHome is the home of a member whose caches decide where its queries go.
+const AnyHome = math.MaxUint8
 
 var purposeSample = draw.NewPurpose("load sample")
 
@@ -49,13 +54,21 @@ func log2(n int64) int { return max(bits.Len64(uint64(n))-1, 0) }
 // denser returns by how much a flood lessens the shift.
 func (sample) denser(flood Rate) int { return log2(int64(2 * flood / PerSecond)) }
 
+// shift is the least of any site for a member that may load any.
+func (s sample) shift(m *Member) int {
+	if m.home == AnyHome {
+		return slices.Min(s)
+	}
+	return s[m.home]
+}
+
 // Wants implements Counter.
-func (s sample) Wants(m *Member) bool { return m.depth+s.denser(m.loudest) >= s[m.home] }
+func (s sample) Wants(m *Member) bool { return m.depth+s.denser(m.loudest) >= s.shift(m) }
 
 // weights yields a span if a member is counted, and how many it stands for. The shift is lessened by denser.
 func (s sample) weights(m *Member, span keyset.Span, denser int) iter.Seq2[keyset.Span, int64] {
 	return func(yield func(keyset.Span, int64) bool) {
-		if shift := max(s[m.home]-denser, 0); span.From < span.To && m.depth >= shift {
+		if shift := max(s.shift(m)-denser, 0); span.From < span.To && m.depth >= shift {
 			yield(span, 1<<shift)
 		}
 	}

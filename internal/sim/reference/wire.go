@@ -44,7 +44,7 @@ type try struct {
 	// spare is how many tries the fetch has, apart from its repeats. defeated is set once a site has dropped one.
 	spare    uint8
 	defeated bool
-	// repeat is set if it is sent only because a reply was lost. The model leaves that delay out, so it is only load.
+	// repeat is set if it is only load, like one that is sent because a reply was lost: the model leaves that delay out.
 	repeat bool
 	// busy is the flood of which it is one query, if it is part of no fetch.
 	busy *flood
@@ -171,6 +171,13 @@ func (w *wire) Send(kind resolver.Event, route *overload.Route, first, now int64
 	w.tries.add(now, try{
 		from: w, route: route, kind: kind, serial: w.serials[kind], first: uint8(first), spare: route.Tries - repeats,
 	})
+}
+
+// SendUnheeded implements resolver.Wire.
+func (w *wire) SendUnheeded(route *overload.Route, now int64) {
+	if w.loads() {
+		w.tries.add(now, try{route: route, repeat: true})
+	}
 }
 
 // lostInARow draws how many of some replies are lost before one arrives.

@@ -16,11 +16,10 @@ import (
 func (r *Resolver) Demand() (d overload.Demand) {
 	c, p := &r.cache, r.profile
 	d.Doubt = r.Doubt()
-	forwards := len(r.Upstreams) > 0 && !r.forwarding.fallenBack
-	if !r.life.on || r.life.crashed || forwards || r.behaviour.Validation == population.Off {
+	if !r.loadsRoot() {
 		return d
 	}
-	d.Route = r.route
+	d.Route = *r.rootRoute()
 	d.Pause = int32(p.RetryWhenFailing)
 	d.Loss = overload.LossOf(r.behaviour.LossPPB)
 	d.Fragmented = r.triesFragmented()
@@ -36,7 +35,7 @@ func (r *Resolver) Demand() (d overload.Demand) {
 		}
 	case !c.bogus():
 		d.Flood = unanswered
-	case p.TriesWhenBogus > 1 && !r.route.Pinned:
+	case r.asksInTurn():
 		d.InTurn, d.Turns = min(rateWhenBogus(r.behaviour), overload.MostQueries), uint8(p.TriesWhenBogus)
 	default:
 		d.Flood = rateWhenBogus(r.behaviour)
@@ -53,11 +52,13 @@ func (r *Resolver) Demand() (d overload.Demand) {
 func (r *Resolver) Doubt() (d overload.Doubt) {
 	b, p := r.behaviour, r.profile
 	asksRoot := len(r.Upstreams) == 0 || b.ForwardFirst
-	if !r.inDoubt() || !asksRoot || !r.life.on || r.life.crashed || b.Validation == population.Off {
+	if !r.inDoubt() || !asksRoot && !r.passedOn() || !r.life.on || r.life.crashed || !r.Validates() {
 		return d
 	}
 	d.Route, d.Flood = r.route, min(loudest(b)+inStep, overload.MostQueries)
-	if p.TriesWhenBogus > 1 && !r.route.Pinned {
+	if !asksRoot {
+		d.Route = *r.rootRoute()
+	} else if p.TriesWhenBogus > 1 && !r.route.Pinned {
 		d.InTurn, d.Turns = min(rateWhenBogus(b), overload.MostQueries-d.Flood), uint8(p.TriesWhenBogus)
 	}
 	return d

@@ -65,6 +65,7 @@ type reply struct {
 	noTCP  bool
 	// passed is set if that cache passes the query on to the root, and unanswered if no site takes it there.
 	passed, unanswered bool
+	passage            passage
 }
 
 func noReply(trouble verdict.Cause) reply { return reply{set: NoSet, trouble: trouble, upstream: None} }
@@ -94,7 +95,7 @@ func (r *Resolver) fetch(kind Event, now int64) {
 	case got.upstream == None && got.set != NoSet:
 		r.receive(int(end.site), now, &got)
 	}
-	if r.entry.counted && got.set != NoSet && got.upstream == None {
+	if r.entry.counted && got.set != NoSet && (got.upstream == None || r.passedOn()) {
 		r.noteAnswer(kind, now, f.Stage)
 	}
 	f.Stage = Idle
@@ -135,7 +136,7 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	case got.unanswered:
 		f.trouble, f.snag = verdict.RootOutage, verdict.RootOutage
 		first = all
-	case r.cache.bogus() && !r.usable(got) && (got.upstream != None || r.reachesRoot(set, first, now)):
+	case r.cache.bogus() && !r.usable(got) && (got.upstream != None || r.reachesRoot(&r.route, set, first, now)):
 		// It fails whether or not this reply arrives, and retries too often for one loss to matter.
 		r.losses[kind] = loss{}
 	case r.losesEveryTry(kind, now):
@@ -144,6 +145,11 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 		first = all
 	case got.upstream == None:
 		return r.compete(kind, first, now, got)
+	case r.Wire == nil || !r.passedOn(): // Only the play drops a query that a cache passes on.
+	case got.passed:
+		return r.send(kind, first, now)
+	default: // Another of its caches has the set, but it may have asked this one first.
+		r.Wire.SendUnheeded(r.rootRoute(), now)
 	}
 	return first
 }

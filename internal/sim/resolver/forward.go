@@ -37,6 +37,8 @@ type forwarding struct {
 	// passes and home are those of its only cache.
 	passes bool
 	home   uint8
+	// passage is that of the cache which serves it, or else of the first that has one.
+	passage passage
 	// unsigned is set if any of them is.
 	unsigned bool
 	// mayHoldExpired is set while its probe may get an expired set from one of them, which it would hand on.
@@ -65,6 +67,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f := &r.forwarding
 	var answers answers
 	r.pollUpstreams(now, got, &answers)
+	f.passage = cmp.Or(got.passage, answers.passage)
 	cutOff := got.trouble
 	f.rejecting = false
 	f.slow = cutOff != verdict.NoCause && answers.slow
@@ -164,9 +167,14 @@ type answers struct {
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt bool
 	supply  supply
+	// passage is the first that any cache has.
+	passage passage
 }
 
 func (a *answers) add(s *Service) {
+	if s.Passes && !a.passage.open {
+		a.passage = passageThrough(s)
+	}
 	a.inDoubt, a.slow = a.inDoubt || s.InDoubt, a.slow || s.Slow
 	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
 	a.unsigned = a.unsigned || s.Unsigned
@@ -267,8 +275,10 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 func (r *Resolver) replyOf(offer *Offer, cache int, now int64) reply {
 	got := reply{set: offer.Set, upstream: cache, expires: offer.Expires, maxReply: int(offer.MaxReply)}
 	got.noTCP, got.repeatsFor = offer.NoTCP, offer.RepeatsFor
-	got.passed = offer.Passes
-	got.unanswered = got.passed && !r.reachesRootThrough(offer, now)
+	if offer.Passes {
+		got.passed, got.passage = true, passageThrough(&offer.Service)
+		got.unanswered = !r.reachesRootThrough(offer, now)
+	}
 	if offer.CookieBytes > 0 && r.profile.CookieBytes > 0 {
 		got.cookie = max(offer.CookieBytes, uint8(r.profile.CookieBytes))
 	}

@@ -134,17 +134,14 @@ func (r *Resolver) passOn(offer *Offer, now int64) {
 
 // reachesRootThrough reports whether any site that a cache which Passes may ask is in service.
 func (r *Resolver) reachesRootThrough(offer *Offer, now int64) bool {
-	for i := range r.World.Sites {
-		site := &r.World.Sites[i]
-		if i == int(offer.Home) || offer.Roams && site.Share > 0 {
-			out, until := keyset.Within(site.Outages[keyset.UDP], now)
-			r.changesAt(until)
-			if !out {
-				return true
-			}
-		}
+	if offer.Set == NoSet {
+		return false
 	}
-	return false
+	route := passageThrough(&offer.Service).carry(r.route)
+	if !r.Validates() { // It has no use for a reply of that size.
+		route.Buffer = 0
+	}
+	return r.reachesRoot(&route, &r.World.Sets[offer.Set], 0, now)
 }
 
 // standingService returns the part of its Service that holds whether or not it has a set.

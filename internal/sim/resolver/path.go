@@ -74,18 +74,18 @@ func (r *Resolver) firstToCarry(set *keyset.KeySet, now int64, got *reply) (try 
 	return all, verdict.FragmentsLost
 }
 
-// reachesRoot reports whether any site that the resolver may ask is in service for a try that brings a set.
-func (r *Resolver) reachesRoot(set *keyset.KeySet, try, now int64) bool {
+// reachesRoot reports whether any site of a route is in service for a try that brings a set.
+func (r *Resolver) reachesRoot(route *overload.Route, set *keyset.KeySet, try, now int64) bool {
 	for i := range r.World.Sites {
 		site := &r.World.Sites[i]
-		if i == int(r.route.Home) || !r.route.Pinned && site.Share > 0 {
+		if i == int(route.Home) || !route.Pinned && site.Share > 0 {
 			out, until := keyset.Within(site.Outages[keyset.UDP], now)
 			noTCP, tcpUntil := keyset.Within(site.Outages[keyset.TCP], now)
 			r.changesAt(min(until, tcpUntil))
 			if noTCP && !out && r.behaviour.TCP {
 				r.particular() // A Class does not know who needs TCP.
-				r.atLeast(Bytes, set, now, int64(r.route.Buffer)+1)
-				out = r.route.Way(int(try), set.Bytes)&overload.OverTCP != 0
+				r.atLeast(Bytes, set, now, int64(route.Buffer)+1)
+				out = route.Way(int(try), set.Bytes)&overload.OverTCP != 0
 			}
 			if !out {
 				return true

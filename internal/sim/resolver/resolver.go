@@ -58,6 +58,8 @@ type Resolver struct {
 	standIn *StandIn
 	// What few events read comes last: see TouchOwn.
 	entry entry
+	// passedRoute is room for rootRoute.
+	passedRoute overload.Route
 	// offer and replies are room for pollUpstreams, which would otherwise allocate the one and clear the other.
 	offer   Offer
 	replies [population.MaxUpstreams]reply

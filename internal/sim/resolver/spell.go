@@ -27,15 +27,17 @@ func (c *Counting) Wants(w *World, key draw.Key, b *population.Behaviour) bool {
 }
 
 func (c *Counting) describe(member *overload.Member, w *World, key draw.Key, b *population.Behaviour) (wanted bool) {
-	if c.Counter == nil || len(b.Upstreams) > 0 && !b.ForwardFirst {
+	if c.Counter == nil {
 		return false
 	}
 	home := b.Site
-	if home == population.None {
+	if len(b.Upstreams) > 0 && !b.ForwardFirst {
+		home = overload.AnyHome
+	} else if home == population.None {
 		home = w.HomeOf(key)
 	}
 	most := loudest(b)
-	if b.ForwardFirst || b.ObservedAt > 0 { // It may come to be in Doubt.
+	if b.ForwardFirst || len(b.Upstreams) > 0 || b.ObservedAt > 0 { // It may come to be in Doubt.
 		most += inStep
 	}
 	*member = overload.NewMember(key, uint8(home), most, c.Candidate)
@@ -176,8 +178,9 @@ func (r *Resolver) tellLastTries(before *[Fetches]Fetch) {
 // tellTruncated is for one that is not failing yet, and has begun a fetch which no site will answer. Unless its home
 // is out over UDP too, each try gets a truncated reply there.
 func (r *Resolver) tellTruncated(now int64, before *[Fetches]Fetch) {
-	e, home := &r.entry, overload.Route{Home: r.route.Home, Pinned: true, Tries: 1, Gap: r.route.Gap}
-	if e.demand.Period == 0 || r.route.Buffer == 0 {
+	e, route := &r.entry, r.rootRoute()
+	home := overload.Route{Home: route.Home, Pinned: true, Tries: 1, Gap: route.Gap}
+	if e.demand.Period == 0 || route.Buffer == 0 {
 		return
 	}
 	for kind, f := range r.Timers.Fetch {
@@ -311,10 +314,10 @@ func (r *Resolver) opening(now int64) overload.Opening {
 }
 
 func (r *Resolver) answerOf(s slip) overload.Answer {
-	switch {
-	case s.took == 0:
-		return overload.Answer{Site: r.route.Home, Way: overload.OverUDP}
-	case s.overTCP:
+	if s.took == 0 || r.passedOn() {
+		s.site = r.rootRoute().Home
+	}
+	if s.took != 0 && s.overTCP {
 		return overload.Answer{Site: s.site, Way: overload.OverTCP}
 	}
 	return overload.Answer{Site: s.site, Way: overload.OverUDP}

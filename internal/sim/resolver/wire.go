@@ -17,6 +17,8 @@ type Wire interface {
 	// Send begins a fetch in this second. The replies to the tries before first are lost on the way back.
 	// The wire reports to Hear, for as long as the fetch is Trying.
 	Send(kind Event, route *overload.Route, first, now int64)
+	// SendUnheeded sends one query in this second, whose answer changes nothing.
+	SendUnheeded(route *overload.Route, now int64)
 }
 
 // send leaves a fetch to the wire. Unless that reports otherwise, no site is in service.
@@ -26,7 +28,7 @@ func (r *Resolver) send(kind Event, first, now int64) (unanswered int64) {
 	if f.snag == verdict.NoCause {
 		f.snag = verdict.RootOutage
 	}
-	r.Wire.Send(kind, &r.route, first, now)
+	r.Wire.Send(kind, r.rootRoute(), first, now)
 	return int64(r.route.Tries)
 }
 
@@ -75,7 +77,7 @@ func (r *Resolver) CopyTo(to *Resolver, account *Account) {
 // AsksOn reports whether it goes on to another site after one's reply, because it rejects that and might not reject
 // all (tries_when_bogus).
 func (r *Resolver) AsksOn(site int, now int64) bool {
-	if r.route.Pinned || r.profile.TriesWhenBogus < 2 {
+	if !r.asksInTurn() {
 		return false
 	}
 	if differ, _ := keyset.Within(r.World.discord, now); !differ {
@@ -106,8 +108,7 @@ type Unheeded struct {
 
 // Unheeded returns what the resolver sends of those, and by which route, for as long as its State stays as it is.
 func (r *Resolver) Unheeded() (route *overload.Route, u Unheeded) {
-	forwards := len(r.Upstreams) > 0 && !r.forwarding.fallenBack
-	if !r.life.on || r.life.crashed || forwards || r.behaviour.Validation == population.Off {
+	if !r.loadsRoot() {
 		return &r.route, u
 	}
 	b, p := r.behaviour, r.profile
@@ -117,7 +118,7 @@ func (r *Resolver) Unheeded() (route *overload.Route, u Unheeded) {
 		u.Busy = rateWhenUnanswered(b) - ownTries(p)
 	case !r.cache.bogus():
 		u.Home = rateWhenUnanswered(b)
-	case p.TriesWhenBogus > 1 && !r.route.Pinned:
+	case r.asksInTurn():
 		u.InTurn, u.Turns = min(rateWhenBogus(b), overload.MostQueries), p.TriesWhenBogus
 	default:
 		u.Home = rateWhenBogus(b)
@@ -126,5 +127,5 @@ func (r *Resolver) Unheeded() (route *overload.Route, u Unheeded) {
 		u.Home += every(p.FloodWhenRevoked)
 	}
 	u.Home = min(u.Home, overload.MostQueries-u.InTurn)
-	return &r.route, u
+	return r.rootRoute(), u
 }

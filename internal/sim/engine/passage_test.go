@@ -1,0 +1,73 @@
+package engine_test
+
+import (
+	"testing"
+
+	"halvard.example/rollcall/report"
+)
+
+func TestNeededCountsTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
+	const few, burst = 100, 3000
+	for _, c := range []struct {
+		client      string
+		least, most int64
+	}{
+		{"upstream: cache, restarts: [{at: 2h}]", burst, 2 * burst},
+		{"upstream: below, restarts: [{at: 2h}]", burst, 2 * burst},
+		{"upstream: [other, cache], restarts: [{at: 2h}]", burst, 2 * burst},
+		{"upstream: cache, forward_first: true, restarts: [{at: 2h}]", burst, 2 * burst},
+		{"upstream: cache, born: 2h", burst, 2 * burst},
+		{"upstream: cache", 1, few},
+		{"upstream: other, restarts: [{at: 2h}]", 1, few},
+		{"upstream: cache, validation: off, restarts: [{at: 2h}]", 1, few},
+	} {
+		sites := lastLoad(t, usualZone+`
+end: 3h
+sites: [{name: a, share: 100%}, {name: b, share: 0%}]
+steps: [{id: review, at: 1h}]`, `
+  - {name: cache, count: 1, software: dnsmasq, site: b}
+  - {name: below, count: 1, software: dnsmasq, upstream: cache}
+  - {name: other, count: 1, software: powerdns, site: b}
+  - {name: box, count: 3000, software: powerdns, `+c.client+"}", 1)
+		if own, caches := sites[0].UDP.Needed, sites[1].UDP.Needed; own > few || caches < c.least || caches > c.most {
+			t.Errorf("%s: their own site needs %d, and their cache's %d", c.client, own, caches)
+		}
+	}
+}
+
+func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
+	const caches = `
+  - {name: cache, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2]}
+  - {name: box, count: 3000, users: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}], upstream: `
+	for _, c := range []struct {
+		capacity int64
+		upstream string
+		want     report.Decision
+		played   bool
+	}{
+		{5, "cache", report.Undecided, true},
+		{5, "isp", report.Go, true},
+		{2500, "cache", report.Go, true},
+		{10000, "cache", report.Go, false},
+	} {
+		s := storm{sites: withCapacity(c.capacity), limits: "users_failing: 20%", groups: caches + c.upstream + "}"}
+		p := run(t, s.job())[1]
+		if p.Decision != c.want || (p.Played != nil) != c.played {
+			t.Errorf("%+v: it is %s, with %+v. %s", c, p.Decision, p.Played, p.Reason())
+		}
+	}
+}
+
+func TestADnsmasqCacheHidesNoOutageOfTCP(t *testing.T) {
+	const sites = "{name: a, outages: [{from: 110m, for: 30m, transport: tcp}]}"
+	for edns, want := range map[string]report.Decision{"512": report.NoGo, "1232": report.Go} {
+		job := newJobOf(t, usualZone+"\nend: 3h\nsites: ["+sites+`]
+steps: [{id: review, at: 1h}]
+limits: {users_failing: 1%}`, `
+  - {name: cache, count: 1, software: dnsmasq, restarts: [{at: 1h}]}
+  - {name: box, count: 10, software: powerdns, upstream: cache, restarts: [{at: 2h}], edns: `+edns+"}", 1)
+		if p := run(t, job)[1]; p.Decision != want {
+			t.Errorf("with a buffer of %s it is %s. %s", edns, p.Decision, p.Reason())
+		}
+	}
+}
