@@ -63,9 +63,10 @@ type reply struct {
 	// cookie is what that cache adds to the reply, and noTCP is set if it cannot answer over TCP.
 	cookie uint8
 	noTCP  bool
-	// passed is set if that cache passes the query on to the root, and unanswered if no site takes it there.
-	passed, unanswered bool
-	passage            passage
+	// passed is set if that cache passes the query on to the root, and unanswered if no site takes it there,
+	// or if that cache has refused the set.
+	passed, unanswered, refused bool
+	passage                     passage
 }
 
 func noReply(trouble verdict.Cause) reply { return reply{set: NoSet, trouble: trouble, upstream: None} }
@@ -133,6 +134,9 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	switch {
 	case first == all:
 		f.trouble = snag
+	case got.refused:
+		f.trouble, f.snag = verdict.UpstreamFailing, verdict.UpstreamFailing
+		first = all
 	case got.unanswered:
 		f.trouble, f.snag = verdict.RootOutage, verdict.RootOutage
 		first = all

@@ -34,9 +34,10 @@ type forwarding struct {
 	roams, lags, leaks, oldData, noTCP, antique bool
 	cookieBytes                                 uint8
 	sites                                       uint64
-	// passes and home are those of its only cache.
-	passes bool
-	home   uint8
+	// These are of its only cache.
+	passes, checksAll bool
+	lacks             keyset.Keys
+	home              uint8
 	// passage is that of the cache which serves it, or else of the first that has one.
 	passage passage
 	// unsigned is set if any of them is.
@@ -110,6 +111,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f.roams, f.leaks = a.roams, a.leaks
 	if len(r.Upstreams) == 1 && r.profile.RelaysTransport {
 		f.passes, f.home = r.offer.Passes, r.offer.Home
+		f.lacks, f.checksAll = r.offer.Lacks, r.offer.ChecksAll
 	}
 	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
 	f.noTCP, f.sites = a.noTCP, a.sites
@@ -230,6 +232,9 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		a.add(&offer.Service)
 		*got = r.replyOf(offer, i, now)
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
+		if got.passed && !got.unanswered && r.isRefused(offer) {
+			got.unanswered, got.refused = true, true
+		}
 		if offer.Antique { // Its stand-in has long expired. If this clock lets that through, the real one is open.
 			open := got.set == 0 && got.timely
 			r.thisSet()
@@ -291,6 +296,10 @@ func (r *Resolver) askAnyUpstream(replies []reply, now int64) reply {
 	replies = slices.DeleteFunc(replies, func(got reply) bool { return got.set == NoSet })
 	if len(replies) == 0 {
 		return starting
+	}
+	refused := slices.IndexFunc(replies, func(got reply) bool { return got.refused })
+	if refused >= 0 && r.profile.TakesFirstError {
+		return replies[refused]
 	}
 	if slices.ContainsFunc(replies, func(got reply) bool { return !got.unanswered }) {
 		replies = slices.DeleteFunc(replies, func(got reply) bool { return got.unanswered })

@@ -53,6 +53,10 @@ type Service struct {
 	// Passes is set if it passes each query for the key set on to the root, where it asks Home (relays_transport).
 	Passes bool
 	Home   uint8
+	// Lacks holds the keys that are not in its own copy, or in that of a cache above it, by which it checks the sets
+	// that it passes on. ChecksAll is set if it does so even for those who disable checking.
+	Lacks     keyset.Keys
+	ChecksAll bool
 	// MaxReply is the most bytes that it sends over UDP (max_reply).
 	MaxReply uint16
 	// Down is set when it is not running.
@@ -161,6 +165,11 @@ func (r *Resolver) standingService() Service {
 		s.Passes, s.Home = f.passes, f.home
 		if len(r.Upstreams) == 0 {
 			s.Passes, s.Home = true, r.route.Home
+		}
+		s.Lacks, s.ChecksAll = f.lacks, f.checksAll
+		if s.Passes && r.cache.secure() && !r.store.Off && b.Validation == population.Enforcing {
+			s.Lacks |= ^r.World.Sets[r.handsOn].Published
+			s.ChecksAll = s.ChecksAll || b.Strict
 		}
 	}
 	return s

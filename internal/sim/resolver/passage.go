@@ -39,6 +39,16 @@ func (r *Resolver) passedOn() bool {
 	return r.forwarding.passage.open && !r.forwarding.fallenBack && r.Validates()
 }
 
+// isRefused reports whether a cache gives an error for the set that it passes on, since its own copy has none of the
+// keys that sign that. Its anchors have no say until the copy expires.
+func (r *Resolver) isRefused(offer *Offer) bool {
+	if offer.Set == NoSet {
+		return false
+	}
+	by := signers(&r.World.Sets[offer.Set])
+	return by != 0 && by&^offer.Lacks == 0 && !r.store.Off && (offer.ChecksAll || !r.disablesChecking())
+}
+
 // loadsRoot reports whether it is running, and any query of its own for the key set reaches the root.
 func (r *Resolver) loadsRoot() bool {
 	direct := len(r.Upstreams) == 0 || r.forwarding.fallenBack

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -195,19 +194,35 @@ func TestProbesThroughADnsmasqCacheRenewTheSet(t *testing.T) {
 	}
 }
 
-// The cache's own copy lasts until five hours after the switch, but it cannot validate the set that it passes on.
-func TestADnsmasqCachesStaleAnchorReachesItsClientsAtOnce(t *testing.T) {
-	text := fmt.Sprintf(propertyPlan, date(0), date(1), "{publish: [A, B], sign: [A], published_since: {B: -60d}}",
-		"{id: switch, at: 50h, sign: [B]}, {id: late, at: 53h}")
-	_, records := verdictsOf(t, text, `groups:
-  - {name: c, count: 1, software: dnsmasq, anchors: [A], forwarding: strict, restarts: [{at: 49h}]}
-  - {name: g, count: 1, software: dnsmasq, anchors: [A, B], restarts: [{at: 51h}], upstream: c}`)
-	if got := records["late"][1]; got.Verdict != verdict.Fails {
-		t.Fatalf("in the end it has %+v", got)
+// The cache's own copy lasts until five hours after the switch. The real one checks what it passes on by the keys in
+// that copy, whatever its anchors.
+func TestADnsmasqCacheRefusesASetWhoseSignerItsCopyLacks(t *testing.T) {
+	const early, sudden = "{publish: [A, B], sign: [A], published_since: {B: -60d}}", "{publish: [A], sign: [A]}"
+	for _, c := range []struct {
+		initial, cache, client string
+		atOnce, later          verdict.Verdict
+	}{
+		{early, "anchors: [A]", "dnsmasq, upstream: c", verdict.Validates, verdict.Fails},
+		{sudden, "anchors: [A]", "dnsmasq, upstream: c", verdict.Fails, verdict.Fails},
+		{sudden, "anchors: [A, B]", "dnsmasq, upstream: c", verdict.Fails, verdict.Validates},
+		{sudden, "anchors: [A, B]", "dnsmasq, upstream: relay", verdict.Fails, verdict.Validates},
+		{sudden, "anchors: [A, B], validation: off", "dnsmasq, upstream: c", verdict.Validates, verdict.Validates},
+		{sudden, "anchors: [A, B]", "powerdns, upstream: c", verdict.Validates, verdict.Validates},
+		{sudden, "anchors: [A, B], forwarding: strict", "powerdns, upstream: c", verdict.Fails, verdict.Validates},
+	} {
+		publish := ""
+		if c.initial == sudden {
+			publish = "publish: [B], "
+		}
+		text := fmt.Sprintf(propertyPlan, date(0), date(1), c.initial,
+			"{id: switch, at: 50h, "+publish+"sign: [B]}, {id: wait, at: 53h}, {id: late, at: 60h}")
+		_, records := verdictsOf(t, text, `groups:
+  - {name: c, count: 1, software: dnsmasq, restarts: [{at: 49h}], `+c.cache+`}
+  - {name: relay, count: 1, software: dnsmasq, validation: off, upstream: c}
+  - {name: g, count: 1, anchors: [A, B], restarts: [{at: 51h}], software: `+c.client+"}")
+		atOnce, later := records["switch"][1], records["late"][1]
+		if atOnce.Verdict != c.atOnce || later.Verdict != c.later {
+			t.Errorf("%+v: it has %+v, and then %+v", c, atOnce, later)
+		}
 	}
-	var wrong error
-	if got := records["switch"][1]; got.Verdict != verdict.Fails {
-		wrong = fmt.Errorf("after its restart it has %+v", got)
-	}
-	known.Issue(t, wrong)
 }
