@@ -20,12 +20,23 @@ Of the lab's 2,040 kept trials none became a missed failure, and `dnsmasq-76` no
 - A root that was out still answered the query: a false `go`. Now the fetch fails with `root-outage`, unless another of the client's caches has a set
   (`TestADnsmasqCacheHidesNoOutageOfTheRoot`). This follows from the rule, and was not tried on real programs.
 
-**Still open.** Each of these can give a false `go`.
+**Two more false `go`s, left open at first.**
 
-- The cache gives errors only once its own copy fails, so a client that needs a valid upstream may meet a cache's stale anchor up to a TTL late
-  (`TestADnsmasqCachesStaleAnchorReachesItsClientsAtOnce`).
-- The queries that it passes on are not counted in the root's load, so `needed` can be too low (`TestNeededCountsTheQueriesThatADnsmasqCachePassesOn`).
-  Neither overload nor an outage of TCP stops them. The census and the play choose whom to count from a resolver's own behaviour and route, which say nothing of its cache's.
-  Adding the most that each client could send, as for an opaque resolver, would make healthy sites short. Neither change was tried.
+- The queries that it passes on were not in the root's load, so `needed` was 12 where 3,000 asked in one second. The census and the play chose whom to count from a resolver's own behaviour and route.
+  Now a client takes the route of its cache, with its own tries and floods. The census counts it there, the play drops its tries like anybody's, and an outage of TCP stops a reply that needs TCP
+  (`TestNeededCountsTheQueriesThatADnsmasqCachePassesOn`, `TestThePlayHasTheQueriesThatADnsmasqCachePassesOn`, `TestADnsmasqCacheHidesNoOutageOfTCP`).
+  Adding the most that each client could send would have made healthy sites short. The count was not held against real programs.
+- The cache gave errors only once its own copy failed. The guess was that its stale anchor should reach its clients at once, and a known-issue test demanded that. The lab showed otherwise, on both Debian releases.
+  With the new key published long before, the real clients failed in the very hour that the model's did. With a key that was published and signed with at once, a dnsmasq client
+  failed from its restart until the cache's copy expired, even if the cache trusted that key. So the cache checks what it passes on by the keys in its copy, and now the model's does.
+  `TestADnsmasqCacheRefusesASetWhoseSignerItsCopyLacks` replaces that test. On trixie the dnsmasq client then agreed in every phase.
+
+**Limits.**
+
+- The shares do not drop those clients' fetches, so their records lack that harm. A `go` under a shortage must stand in the play, which has it.
+- A client of several dnsmasqs loads the sites of one at a time, and an opaque cache passes nothing on.
+- The refusal holds for all that need a valid upstream. On trixie a real Knot failed 20 hours later than the model's, and a systemd-resolved did not fail of it. That errs towards `fails`.
+  A `strict` cache follows from the rule, and was not tried.
 
 **Cost.** Within model 4. No stand-in plays those clients' fetches. For 100,000 of them over six months, a rehearsal took 2.5 processor seconds instead of 0.4, in one run each.
+The census now plays them too.

@@ -7,7 +7,7 @@ import (
 
 // skip moves the timers past the events that the proofs cover. The resolver is done with the given second.
 func (p *Player) skip(now int64) {
-	if p.proofs.present != p.proofs.proven {
+	if p.proofs.present != p.proofs.proven || p.r.CountedOutOfRhythm() {
 		return
 	}
 	t := &p.r.Timers

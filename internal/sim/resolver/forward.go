@@ -68,7 +68,10 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f := &r.forwarding
 	var answers answers
 	r.pollUpstreams(now, got, &answers)
-	f.passage = cmp.Or(got.passage, answers.passage)
+	f.passage = answers.passage
+	if got.passage.open {
+		f.passage = got.passage
+	}
 	cutOff := got.trouble
 	f.rejecting = false
 	f.slow = cutOff != verdict.NoCause && answers.slow

@@ -14,10 +14,7 @@ type passage struct {
 }
 
 func passageThrough(s *Service) passage {
-	if !s.Passes || s.Down {
-		return passage{}
-	}
-	p := passage{open: true, pinned: !s.Roams, home: s.Home}
+	p := passage{open: !s.Down, pinned: !s.Roams, home: s.Home}
 	if !s.NoTCP {
 		p.maxReply = s.MaxReply
 	}
@@ -37,6 +34,12 @@ func (p passage) carry(route overload.Route) overload.Route {
 // passedOn reports whether its queries for the key set reach the root through one of its caches.
 func (r *Resolver) passedOn() bool {
 	return r.forwarding.passage.open && !r.forwarding.fallenBack && r.Validates()
+}
+
+// CountedOutOfRhythm reports whether a Counter must see each of its events. Its queries may reach the root through
+// one cache while it inherits its TTL from another, and no spell foretells that.
+func (r *Resolver) CountedOutOfRhythm() bool {
+	return r.entry.counted && len(r.Upstreams) > 1 && r.passedOn()
 }
 
 // isRefused reports whether a cache gives an error for the set that it passes on, since its own copy has none of the

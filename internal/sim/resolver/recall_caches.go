@@ -99,8 +99,9 @@ func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 		serving := cmp.Or(w.inService(sites, overload.OverUDP, now), sites)
 		chosen, _ = p.askSites(cmp.Or(serving&(1<<home), serving&-serving), home, 1, fetched)
 	}
+	p.offer.Set = chosen.set
 	got := p.replyOf(&p.offer, cache, now)
-	got.set, got.timely = chosen.set, chosen.timely && !expired
+	got.timely = chosen.timely && !expired
 	got.disputed = chosen.disputed
 	set := p.World.without(p.setAsOf(got.set, sites, now), s.awaits|s.lacks)
 	try, snag := p.firstToCarry(&set, -1, &got)
