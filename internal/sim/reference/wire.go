@@ -44,7 +44,7 @@ type try struct {
 	// spare is how many tries the fetch has, apart from its repeats. defeated is set once a site has dropped one.
 	spare    uint8
 	defeated bool
-	// repeat is set if it is only load, like one that is sent because a reply was lost: the model leaves that delay out.
+	// repeat is set if it is only load, like one sent because a reply was lost: the model leaves that delay out.
 	repeat bool
 	// busy is the flood of which it is one query, if it is part of no fetch.
 	busy *flood
