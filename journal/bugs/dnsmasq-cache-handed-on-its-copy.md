@@ -39,4 +39,4 @@ Of the lab's 2,040 kept trials none became a missed failure, and `dnsmasq-76` no
   A `strict` cache follows from the rule, and was not tried.
 
 **Cost.** Within model 4. No stand-in plays those clients' fetches. For 100,000 of them over six months, a rehearsal took 2.5 processor seconds instead of 0.4, in one run each.
-The census now plays them too.
+The census now plays them too, and skips no event of one that has several caches. For 100,000 with restarts, that took 10 processor seconds instead of 4.3, in one run each on a busy machine.
