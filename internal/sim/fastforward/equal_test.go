@@ -25,6 +25,19 @@ var (
 	firstCase = flag.Uint64("first-case", 1, "seed of the first case")
 )
 
+// In these, a slow clock's hold-down may be restarted by a site that is faster than the resolver's home.
+func TestSkippingHeedsTheFastestSite(t *testing.T) {
+	for seed, size := range map[uint64]int{24615438: 12, 24665323: 60} {
+		c := populationtest.Brief(seed, size)
+		if seed%3 == 0 {
+			c = c.Flooded(seed)
+		}
+		if _, err := compare(t, c, seed); err != nil {
+			t.Errorf("case %d: %v", seed, err)
+		}
+	}
+}
+
 // Every resolver of every case is compared to the plan's end: its records, each time that it fails, and its load.
 func TestSkippingChangesNothing(t *testing.T) {
 	var taken, stepped, played, followed, reached, legs, settled, struggles atomic.Int64

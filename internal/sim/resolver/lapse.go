@@ -162,7 +162,7 @@ func (r *Resolver) startsIn(span keyset.Span) []int64 {
 
 // tooNew is rejections, for a clock that keeps its offset.
 func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) {
-	if c.offset-c.wander >= c.slowestSafe(w, b) {
+	if c.offset-c.wander >= c.slowestSafe(w, w.soonest(b)) {
 		return nil
 	}
 	delay, retry := w.soonest(b), max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
@@ -207,9 +207,9 @@ func (w *World) soonest(b *population.Behaviour) int64 {
 	return w.fastest
 }
 
-// slowestSafe returns the least error with which a behaviour's clock accepts each set as soon as it can get it.
-func (c *clock) slowestSafe(w *World, b *population.Behaviour) int64 {
-	return w.Sets[0].Inception - w.Sets[0].From - c.early - w.soonest(b)
+// slowestSafe returns the least error with which a clock accepts each set that reaches it after some delay.
+func (c *clock) slowestSafe(w *World, delay int64) int64 {
+	return w.Sets[0].Inception - w.Sets[0].From - c.early - delay
 }
 
 // mayRestartHoldDowns reports whether any probe may get a set that is too new for its clock, and so start its
@@ -219,9 +219,12 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 		return false
 	}
 	c, w := &r.clock, r.World
+	delay := w.fastest
+	if r.route.Pinned { // A stand-in's behaviour names a site even if it may ask any.
+		delay = w.soonest(r.behaviour)
+	}
 	if r.life.clockSetAt != keyset.Never {
 		r.particular()
-		delay := w.soonest(r.behaviour)
 		next := w.SetAt(now-delay) + 1
 		if next == len(w.Sets) || r.profile.WaitsForClock {
 			return false
@@ -230,7 +233,7 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 		r.changesAt(arrives)
 		return arrives < min(r.life.clockSetAt, c.accepts(&w.Sets[next]).From)
 	}
-	margin := r.date(now) - now - c.slowestSafe(r.World, r.behaviour)
+	margin := r.date(now) - now - c.slowestSafe(w, delay)
 	if c.doubt > 0 && abs(margin) <= c.doubt {
 		r.particular()
 	}
