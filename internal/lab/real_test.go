@@ -1,8 +1,6 @@
 package lab
 
 import (
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -27,17 +25,7 @@ func TestRealProgramsInKnownSituations(t *testing.T) {
 // Two PowerDNS caches stand above an Unbound, and the top one restarts in the second in which a timer of
 // the other is due. If that timer met the closed port, the inner cache would shun the top one for a minute.
 func TestARestartTakesNoTime(t *testing.T) {
-	read := func(name string) string {
-		text, err := os.ReadFile(filepath.Join("testdata", "restarted-cache", name))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return string(text)
-	}
-	c, err := Scenario{Name: "unbound-306", Plan: read("plan.yaml"), Population: read("population.yaml")}.Case()
-	if err != nil {
-		t.Fatal(err)
-	}
+	c := storedCase(t, "restarted-cache", "unbound-306")
 	report, err := Run(t.Context(), labtest.Rig(t), []Case{c}, Options{})
 	if err != nil {
 		t.Fatal(err)

@@ -58,6 +58,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
 | [failed-commit-met-damage](failed-commit-met-damage.md) | Damage and a full disk together ended a replica with a memory fault |
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
+| [failing-knot-hands-on-an-expired-set](failing-knot-hands-on-an-expired-set.md) | Clients of a Knot that cannot validate never get a set that has expired in it |
 | [false-alarms-of-the-lab](false-alarms-of-the-lab.md) | The model failed five kinds of resolver that work |
 | [fault-test-did-not-wait-for-seeds](fault-test-did-not-wait-for-seeds.md) | The fault test of a rollover's books stopped waiting before the other seeds had their reports |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
