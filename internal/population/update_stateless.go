@@ -50,6 +50,7 @@ func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
 		v.keepStuckCandidate(given)
 		return
 	}
+	stored := *v
 	replaced, misdated := v[fieldLearned] != "", v.wouldMisdate(given, signers)
 	v[fieldLearned] = "" // Any that there is was another program's.
 	switch opaque := v[fieldUpdates] == opaqueValue; {
@@ -63,6 +64,37 @@ func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
 	if is := v.with(given); misdated && !is.isFixed() && !v.wasSeenWithoutNewKey(signers) {
 		v[fieldObservedAt] = ""
 	}
+	if given[fieldObservedAt] == "" && v[fieldObservedAt] != "" {
+		v.keepDatedLook(given, &stored, was)
+	}
+}
+
+// keepDatedLook lets a copy that takes the stored date bring no key that the host lacked on that date.
+// If the row will no longer show that the date is a look's, the look goes to seen_before too.
+func (v *fieldValues) keepDatedLook(given, stored *fieldValues, was []string) {
+	if stored.value(fieldValidation).text == "off" && stored[fieldAnchors] == "" && stored[fieldLearned] == "" {
+		return // No keys were seen.
+	}
+	held, image := stored.trusted(), given.names(fieldAnchors)
+	if held == nil {
+		held = was
+	}
+	if held != nil && slices.ContainsFunc(image, func(key string) bool { return !slices.Contains(held, key) }) {
+		v.set(fieldAnchors, listOfNames(held))
+		v.keepObservation(given, held, image)
+	}
+	is := v.with(given)
+	if !given.datesFilesOnly() && !is.datesFilesOnly() || stored.datesFilesOnly() || given[fieldSeenBefore] != "" {
+		return
+	}
+	if seen, plain := sightingsIn(stored[fieldSeenBefore]); plain && len(seen) < maxItems {
+		given[fieldSeenBefore] = encodeSightings(append(seen, stored.sighting()))
+	}
+}
+
+// datesFilesOnly reports whether a row's date is not that of a look at what the host had learned.
+func (v *fieldValues) datesFilesOnly() bool {
+	return v.isUnread() && v.lacksState() || slices.ContainsFunc(v.value(fieldCandidates).children, isUndated)
 }
 
 // keepAssumedUpstream lets that assumption outlast a copy that says nothing of the upstream.
@@ -75,7 +107,7 @@ func (v *fieldValues) keepAssumedUpstream(given *fieldValues) {
 // wouldMisdate reports whether the stored date, beside a copy's image, would say that the host lacked a new key
 // although nobody saw that. Either it was seen with one, or the date was not that of a look at what it had learned.
 func (v *fieldValues) wouldMisdate(given *fieldValues, signers []string) bool {
-	if given[fieldUpdates] != "" && slices.ContainsFunc(v.value(fieldCandidates).children, isUndated) {
+	if given[fieldUpdates] != "" && v.datesFilesOnly() {
 		return true
 	}
 	image := given.names(fieldAnchors)
