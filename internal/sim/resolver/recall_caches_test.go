@@ -56,6 +56,15 @@ func TestAFaultThatEndsJustBeforeTheStartReachesForwarders(t *testing.T) {
 	}
 }
 
+func TestProbesThatFailBeforeTheStartRenewNoSet(t *testing.T) {
+	for _, length := range []string{"300m", "350m"} {
+		bad := "{from: 2027-02-01T21:30:00Z, for: " + length + ", kind: bad-signatures}"
+		if err := (nearStart{bad, "", "unbound", "software: rfc5011"}).differs(t); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 // Half of the caches still hold a sound set.
 func TestAShortFaultJustBeforeTheStartFailsNoMoreForwarders(t *testing.T) {
 	const bad = "{from: 2027-02-01T21:00:00Z, for: 179m, kind: bad-signatures}"

@@ -111,7 +111,7 @@ func (p *past) recallFetch(at int64, got *reply) {
 func (p *past) recallFailure() {
 	refetch := &p.Timers.Fetch[Refetch]
 	switch unserved := p.unserved != verdict.NoCause; {
-	case unserved && p.heldUntil >= 0:
+	case (unserved || p.reprobing && p.unrenewed) && p.heldUntil >= 0:
 		if p.cache.secure() {
 			p.cache.byProbes = false
 			p.Timers.Expires, *refetch = p.heldUntil, Fetch{Due: p.heldUntil}
