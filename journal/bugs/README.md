@@ -57,6 +57,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |
 | [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
 | [failed-commit-met-damage](failed-commit-met-damage.md) | Damage and a full disk together ended a replica with a memory fault |
+| [failed-probe-renewed-a-set-before-the-start](failed-probe-renewed-a-set-before-the-start.md) | Bad signatures that span the plan's start failed no default resolver |
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
 | [failing-knot-hands-on-an-expired-set](failing-knot-hands-on-an-expired-set.md) | Clients of a Knot that cannot validate never get a set that has expired in it |
 | [false-alarms-of-the-lab](false-alarms-of-the-lab.md) | The model failed five kinds of resolver that work |
@@ -181,6 +182,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [slow-clock-doubt-was-misplaced](slow-clock-doubt-was-misplaced.md) | The doubt about a slow clock missed some resolvers, and took in others |
 | [slow-clock-validated-by-luck](slow-clock-validated-by-luck.md) | A slow clock validated by luck |
 | [slow-servers-failed-nobody](slow-servers-failed-nobody.md) | Slow and silent servers failed nobody who does not wait |
+| [stand-in-heeded-only-its-home](stand-in-heeded-only-its-home.md) | The fast path missed a slow clock's doubt that the plain scheduler had |
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |
 | [status-misses-handover](status-misses-handover.md) | `status` said that no node answers when the command that it had joined ended |

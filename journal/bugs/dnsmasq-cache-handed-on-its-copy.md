@@ -34,7 +34,7 @@ Of the lab's 2,040 kept trials none became a missed failure, and `dnsmasq-76` no
 **Limits.**
 
 - The shares do not drop those clients' fetches, so their records lack that harm. A `go` under a shortage must stand in the play, which has it.
-- A client of several dnsmasqs loads the sites of one at a time, and an opaque cache passes nothing on.
+- A client of several dnsmasqs loads the sites of one at a time, and an opaque cache passes nothing on. That is **still open** (`TestNeededCountsWhatAnOpaqueCacheMayPassOn`).
 - The refusal holds for all that need a valid upstream. On trixie a real Knot failed 20 hours later than the model's, and a systemd-resolved did not fail of it. That errs towards `fails`.
   A `strict` cache follows from the rule, and was not tried.
 

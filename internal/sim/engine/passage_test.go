@@ -1,8 +1,10 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/report"
 )
 
@@ -33,6 +35,18 @@ steps: [{id: review, at: 1h}]`, `
 			t.Errorf("%s: their own site needs %d, and their cache's %d", c.client, own, caches)
 		}
 	}
+}
+
+func TestNeededCountsWhatAnOpaqueCacheMayPassOn(t *testing.T) {
+	const burst = 3000
+	sites := lastLoad(t, usualZone+"\nend: 3h\nsites: [{name: a}]\nsteps: [{id: review, at: 1h}]", `
+  - {name: cache, count: 1, updates: opaque, candidates: [{software: unbound}, {software: dnsmasq}]}
+  - {name: box, count: 3000, software: powerdns, upstream: cache, restarts: [{at: 2h}]}`, 1)
+	var wrong error
+	if needed := sites[0].UDP.Needed; needed < burst {
+		wrong = fmt.Errorf("the site needs %d, but may be sent %d", needed, burst)
+	}
+	known.Issue(t, wrong)
 }
 
 func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
