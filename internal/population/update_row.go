@@ -12,6 +12,8 @@ import (
 type updatePlan struct {
 	start   int64
 	signers []string
+	// keys are all that it publishes.
+	keys []string
 }
 
 // updatedBy returns the row with the fields that another gives, and which of its fields that changed.
@@ -28,7 +30,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	kept := was
 	kept.yieldDefaults(&given)
 	if given.lacksState() {
-		kept.limitCopy(&given, p.signers)
+		kept.limitCopy(&given, p)
 	}
 	is := kept.with(&given)
 	if is[fieldAssumed] != was[fieldAssumed] {

@@ -34,11 +34,10 @@ func (v *fieldValues) isReplacedBy(given *fieldValues) bool {
 
 // limitCopy takes from such a copy whatever would pass for a new look at the keys of a stored row,
 // and from the row whatever would pass for the answer that the copy lacks.
-// signers is the image of a row that gives none.
-func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
+func (v *fieldValues) limitCopy(given *fieldValues, p *updatePlan) {
 	was, image := v.names(fieldAnchors), given.names(fieldAnchors)
 	if v[fieldAnchors] == "" {
-		was = signers
+		was = p.signers
 	}
 	isNew := func(key string) bool { return !slices.Contains(was, key) }
 	v.keepAssumedUpstream(given)
@@ -51,7 +50,7 @@ func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
 		return
 	}
 	stored := *v
-	replaced, misdated := v[fieldLearned] != "", v.wouldMisdate(given, signers)
+	replaced, misdated := v[fieldLearned] != "", v.wouldMisdate(given, p.signers)
 	v[fieldLearned] = "" // Any that there is was another program's.
 	switch opaque := v[fieldUpdates] == opaqueValue; {
 	case !given.assumes(fieldUpdates):
@@ -61,7 +60,7 @@ func (v *fieldValues) limitCopy(given *fieldValues, signers []string) {
 		v.keepObservation(given, was, image)
 	}
 	// An undated row stands for the start, so it cannot keep an earlier look, which may have shown an outage.
-	if is := v.with(given); misdated && !is.isFixed() && !v.wasSeenWithoutNewKey(signers) {
+	if is := v.with(given); misdated && !is.isFixed() && !v.wasSeenLacking(p.keys) {
 		v[fieldObservedAt] = ""
 	}
 	if given[fieldObservedAt] == "" && v[fieldObservedAt] != "" {
@@ -116,13 +115,13 @@ func (v *fieldValues) wouldMisdate(given *fieldValues, signers []string) bool {
 	})
 }
 
-// wasSeenWithoutNewKey reports whether some earlier, dated look may have found it with no key but the first signers.
-func (v *fieldValues) wasSeenWithoutNewKey(signers []string) bool {
+// wasSeenLacking reports whether some earlier, dated look may have found it without one of some keys.
+func (v *fieldValues) wasSeenLacking(keys []string) bool {
 	seen, plain := sightingsIn(v[fieldSeenBefore])
-	isNew := func(key string) bool { return key != OtherKey && !slices.Contains(signers, key) }
 	return !plain || slices.ContainsFunc(seen, func(s sighting) bool {
 		look := fieldValues{fieldAnchors: s.anchors, fieldLearned: s.learned}
-		return s.at != "" && !slices.ContainsFunc(look.trusted(), isNew)
+		lacked := func(key string) bool { return !slices.Contains(look.trusted(), key) }
+		return s.at != "" && slices.ContainsFunc(keys, lacked)
 	})
 }
 

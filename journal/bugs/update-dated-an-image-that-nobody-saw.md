@@ -12,8 +12,9 @@ Found by: a tester (the second round of fixes).
 
 **Test.** `TestACopyWithoutItsStateNeverHelps` now draws Unbound, changes of program and undated copies. A host that nothing showed without the new key may fail only if its last files do.
 
-**Cost.** An undated row stands for the plan's start, so at first it lost its earlier observations too, which could erase an outage. Now a row that was once seen without the new keys keeps its date (`TestAnUpdateGivesWhatTheEditedInventoryWould`). Such a host may fail wrongly until its state is sent.
+**Cost.** An undated row stands for the plan's start, so at first it lost its earlier observations too, which could erase an outage. Now a row that was once seen without any one key of the plan keeps its date (`TestAnUpdateGivesWhatTheEditedInventoryWould`). Such a host may fail wrongly until its state is sent.
 
 **An undated copy with the new key took the date of a look that lacked it** (found by a tester, of updates), which erased the look and gave a false `go`. `keepDatedLook` now leaves such a copy only the keys that were seen. The cost is that a mended host may fail until a dated copy comes.
 
 **Files that were not understood lent their date to the next image** (the same tester), which gave a wrong `no-go`. That date is now dropped too. Alone, this would lose a real look that an undated, opaque copy had covered, so that look is first added to `seen_before`. `TestAnUpdateGivesWhatTheEditedInventoryWould` shows both fixes.
+The first form of that rule was content with any one new key, which a tester got past with a plan of three.
