@@ -31,6 +31,11 @@ Of the lab's 2,040 kept trials none became a missed failure, and `dnsmasq-76` no
   failed from its restart until the cache's copy expired, even if the cache trusted that key. So the cache checks what it passes on by the keys in its copy, and now the model's does.
   `TestADnsmasqCacheRefusesASetWhoseSignerItsCopyLacks` replaces that test. On trixie the dnsmasq client then agreed in every phase.
 
+**Still open.** A tester of those two fixes found a gap in each. No fix has been tried.
+
+- A fetch that begins in an outage loses all its tries, even those after the outage's end. So 5,000 clients need 119 where direct ones need 2,707 (`TestAnOutageGathersTheClientsOfADnsmasqToo`).
+- The refusal is not among the errors on which a `forward_first` client falls back (`TestAClientFallsBackWhenADnsmasqRefusesTheSet`).
+
 **Limits.**
 
 - The shares do not drop those clients' fetches, so their records lack that harm. A `go` under a shortage must stand in the play, which has it.

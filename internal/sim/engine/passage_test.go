@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
@@ -45,6 +48,43 @@ func TestNeededCountsWhatAnOpaqueCacheMayPassOn(t *testing.T) {
 	var wrong error
 	if needed := sites[0].UDP.Needed; needed < burst {
 		wrong = fmt.Errorf("the site needs %d, but may be sent %d", needed, burst)
+	}
+	known.Issue(t, wrong)
+}
+
+func TestAnOutageGathersTheClientsOfADnsmasqToo(t *testing.T) {
+	needed := func(upstream string) int64 {
+		return lastLoad(t, `
+zone: {dnskey_ttl: 24h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+end: 42h
+sites: [{name: a, outages: [{from: 31h, for: 3h}]}]
+steps: [{id: review, at: 36h}]`, `
+  - {name: cache, count: 1, users: 0, software: dnsmasq}
+  - {name: box, count: 5000, users: 10, software: resolved`+upstream+"}", 1)[0].UDP.Needed
+	}
+	var wrong error
+	if direct, passed := needed(""), needed(", upstream: cache"); direct > 3*passed {
+		wrong = fmt.Errorf("the site needs %d, but %d if they ask it themselves", passed, direct)
+	}
+	known.Issue(t, wrong)
+}
+
+func TestAClientFallsBackWhenADnsmasqRefusesTheSet(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2030-01-01
+end: 90h
+zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+steps: [{id: switch, at: 50h, publish: [K2], sign: [K2]}]`)))
+	people := must.Have(population.Parse("population.yaml", []byte(`
+groups:
+  - {name: cache, count: 1, software: dnsmasq, anchors: [K1, K2], restarts: [{at: 49h}]}
+  - {name: box, count: 5, software: knot, updates: manual, anchors: [K1, K2], restarts: [{at: 51h}], upstream: cache,
+     forward_first: true}`)))
+	var wrong error
+	if failing := run(t, newJob(t, p, people, 1))[1].Causes["upstream-failing"]; failing > 0 {
+		wrong = fmt.Errorf("%d fail because their cache does", failing)
 	}
 	known.Issue(t, wrong)
 }
