@@ -61,6 +61,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
 | [failing-knot-hands-on-an-expired-set](failing-knot-hands-on-an-expired-set.md) | Clients of a Knot that cannot validate never get a set that has expired in it |
 | [false-alarms-of-the-lab](false-alarms-of-the-lab.md) | The model failed five kinds of resolver that work |
+| [fault-test-could-not-measure-its-rounds](fault-test-could-not-measure-its-rounds.md) | `TestEveryRound` failed now and then before it made any fault |
 | [fault-test-did-not-wait-for-seeds](fault-test-did-not-wait-for-seeds.md) | The fault test of a rollover's books stopped waiting before the other seeds had their reports |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |

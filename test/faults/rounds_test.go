@@ -43,8 +43,10 @@ func (s *striker) afterResults(count int) aim {
 
 // measure counts the results of each round without a fault, and fails if the engine has other rounds.
 // On a busy machine the lead may change by itself, and that rehearsal tells nothing.
+// Nor do the two in three whose census ends within a few results, so those have more tries.
 func (s *striker) measure() (lengths []int) {
-	for range tries {
+	const several, mostShort = 4, 40
+	for misses, short := 0, 0; misses < tries && short < mostShort; {
 		var leader rig.NodeStatus
 		ended, leads := 0, false
 		lengths = nil
@@ -58,8 +60,13 @@ func (s *striker) measure() (lengths []int) {
 		if leads && ended > usualRounds {
 			break
 		}
-		if ended == usualRounds && slices.Min(lengths) >= 4 {
+		if ended == usualRounds && slices.Min(lengths) >= several {
 			return lengths
+		}
+		if ended == usualRounds && lengths[0] > 0 && slices.Min(lengths[1:]) >= several {
+			short++
+		} else {
+			misses++
 		}
 	}
 	s.t.Fatalf("no rehearsal had %d rounds of several results each", usualRounds)
