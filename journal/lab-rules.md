@@ -97,7 +97,7 @@ Seeds 58133 and 77419 were stopped early because a rule changed.
 | 36467, 82759 | about 400 | [A missing cookie](bugs/bind-misses-a-cookie.md), and [a dated image](bugs/dated-image-undid-a-restart.md) |
 | 27541, 64019 | about 830 | [An expired set in PowerDNS](bugs/powerdns-repeats-an-expired-set.md) |
 | 45307, 93251 | 2,040 | None |
-| 24611, 24612 | 2,040 | [An expired set in a failing Knot](bugs/failing-knot-hands-on-an-expired-set.md), and the knife edge below. Neither is repaired. |
+| 24611, 24612 | 2,040 | [An expired set in a failing Knot](bugs/failing-knot-hands-on-an-expired-set.md), and the knife edge below, which is not repaired. |
 
 ## A hold-down that ends at the switch
 

@@ -164,6 +164,7 @@ func knot() *Profile {
 	p.TCPAfterTimeouts = 2
 	p.StaysOnTCP = true
 	p.HandsOnFirstReply = true
+	p.KeepsUncheckedCopy = true
 	p.NeedsValidUpstream, p.SetsCDWhenOff = true, true
 	p.AsksAnyUpstream = true
 	p.TriesWhenBogus = 5

@@ -72,6 +72,7 @@ type Profile struct {
 	FailureFollowsClock     bool
 	ForwarderRetriesExpired bool
 	KeepsExpiredSet         bool
+	KeepsUncheckedCopy      bool
 	RepeatsReplyFor         int64
 	MostAnchors             int
 	ErraticAsCache          bool

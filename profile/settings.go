@@ -183,6 +183,9 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.ForwarderRetriesExpired} }},
 	{"keeps_expired_set", "As a cache with fixed anchors, it hands on a set that has expired until the TTL ends.",
 		func(p *Profile) value { return flag{&p.KeepsExpiredSet} }},
+	{"keeps_unchecked_copy", "As a cache that cannot validate, it gives clients that disable checking one copy " +
+		"until the TTL ends, even if that has expired or has bad signatures.",
+		func(p *Profile) value { return flag{&p.KeepsUncheckedCopy} }},
 	{"repeats_reply_for", "As a cache, how long it goes on giving bad signatures to a client with keeps_first_reply " +
 		"whose probe once got them.",
 		func(p *Profile) value { return duration{&p.RepeatsReplyFor, 0, year} }},

@@ -1,12 +1,10 @@
 package lab
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -28,11 +26,10 @@ func storedCase(t *testing.T, folder, name string) Case {
 }
 
 // The real systemd-resolved fails for two hours on day 31, when the set that its cache goes on giving has expired.
+// With the cache's restart at other hours it does not.
 func TestAFailingKnotHandsOnAnExpiredSet(t *testing.T) {
 	records := storedCase(t, "failing-knot", "resolved").Model
-	var wrong error
-	if records[len(records)-1].Verdict == verdict.Validates {
-		wrong = errors.New("the client validates throughout the last phase")
+	if got := records[len(records)-1].Verdict; got != verdict.Unknown {
+		t.Errorf("the client's last phase is %v, want unknown", got)
 	}
-	known.Issue(t, wrong)
 }

@@ -1,27 +1,35 @@
-# Clients of a Knot that cannot validate never get a set that has expired in it
+# Clients of a Knot that cannot validate never got a set that had expired in it
 
-**Found by:** the developer, in a held-out run of the lab (`resolved-156` of seed 24611, Debian 12). It is still open.
+**Found by:** the developer, in a held-out run of the lab (`resolved-156` of seed 24611, Debian 12).
 
 **How it showed.** The signer resumed four hours before its signatures ran out. A systemd-resolved 252 behind a Knot that lacked the signing
-key then logged `signature-expired` and failed for an hour, where the model says `validates`. It did so in all nine repeats, with three builds.
+key then logged `signature-expired` and failed for an hour, where the model said `validates`. It did so in all nine repeats, with three builds.
 
-The smallest form is in `internal/lab/testdata/failing-knot`. There, with fixed anchors in the client:
+**Cause.** The model had a failing Knot hand on its latest reply. In Knot 5.6.0, a query that disables checking skips validation
+(`lib/layer/validate.c`), so its answer is cached for the whole TTL, whatever its signatures say, and later such queries get it (`lib/cache/peek.c`).
+A set that validates always overwrites that copy, and one that does not is left out (`lib/cache/api.c`, `entry_list.c`). So in a failing Knot only the TTL ends it.
 
-| Cache | Client | Really |
-|---|---|---|
-| Knot 5.6, without the signing key | systemd-resolved 252, Knot 5.6, PowerDNS 4.8 | fails for 2 to 3 hours |
-| Knot 5.7, without it | PowerDNS 5.2 | fails for 3 hours |
-| Either, without it | Unbound, BIND | validates |
-| Knot 5.6, with it | systemd-resolved 252 | validates |
+These are reduced from `internal/lab/testdata/failing-knot`, with fixed anchors in the client. Hours count from the expiry, or from the end of the fault.
 
-The cache's restart is not needed.
+| Change | Really |
+|---|---|
+| The signer resumes 2 hours early, and the cache restarts at four different hours | In two, systemd-resolved, Knot and PowerDNS fail until hour 5 or 7, and in one BIND too. In two, none fails. |
+| It resumes 26 hours early, or the TTL is 3 hours | None fails. |
+| It resumes a day late | All but Unbound fail for 7 hours after that. |
+| Bad signatures for a day | All five fail for 7 hours after them, but for an hour at most if the Knot has the key. |
+| A Knot 5.7 has the key, and relays for a cache that lacks it | PowerDNS fails until hour 13 or 16 in 2 of 4 trials below BIND, and in none of 12 below Unbound or PowerDNS. |
 
-**Cause.** A Knot that cannot validate asks the root again at each query, and the model has it hand on the latest reply. The real one asks too, but
-goes on giving an earlier set to clients that disable checking, even after that has expired. It stopped three to six hours after the expiry.
+**Fix.** `keeps_unchecked_copy`. When the copy was fetched is luck. So while such a cache fails or only relays, clients that disable checking are
+`unknown` for a TTL after a site replaces a set with bad signatures, and for the part of that time in which a replaced set has expired.
+Further caches pass that on. A client whose `skew` covers the expiry is spared, which is why Unbound escaped.
 
-**Why it is not fixed.** What ends it is not known. One of the cache's probes came after the signer had resumed and did not end it, and the next coincided with the recovery.
-A rule needs that bound, and a reason why Unbound and BIND escape. Making such clients `unknown`, [as behind PowerDNS](powerdns-repeats-an-expired-set.md), is the likely fix. It has not been tried.
+**Tests.** `TestAFailingKnotHandsOnAnExpiredSet` in `internal/lab`, and `departures/failing-knot-keeps-a-copy` and `relaying-knot-keeps-a-copy` in `test/scenarios`.
 
-**Test.** `TestAFailingKnotHandsOnAnExpiredSet` in `internal/lab`, marked as a known issue.
+**What was guessed wrong.** That the scenario's second cache, a dnsmasq that fell silent in the same hours, played a part. That one of the cache's probes ended the failure.
+That BIND escapes: it was lucky.
 
-**What was guessed wrong.** That the scenario's second cache, a dnsmasq that fell silent in the same hours, played a part. The client fails without it.
+**Limits.** The expiry is by the true time, so a client whose clock is ahead may meet it sooner. A copy that had gone by the plan's start restarts no hold-down.
+The rule does not ask when the Knot began to fail, or whether its own cache shortens the TTL, so it can doubt too much. Behind one that relays, the doubt can be a day longer at either end.
+
+**Cost.** Of the 2,040 kept trials of seeds 45307 and 93251, one fewer agrees in every phase, two more count as lucky, and none is missed.
+The nine repeats are no longer missed. Speed was not measured. A plan in which no set is unsound or nearly expires adds only an empty loop.

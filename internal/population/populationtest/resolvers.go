@@ -87,7 +87,7 @@ func (g *generator) profile() string {
 var variedAside = []string{
 	"probes_follow_clock", "cache_follows_clock", "keeps_expired_set", "erratic_as_cache", "relays_transport",
 	"cookie_bytes", "gives_up_on_silent_sites", "repeats_reply_for", "most_anchors", "writes_once_verified",
-	"forwarder_retries_expired", "failure_follows_clock", "sets_cd_when_off",
+	"forwarder_retries_expired", "failure_follows_clock", "sets_cd_when_off", "keeps_unchecked_copy",
 }
 
 // drawing returns what draws a setting.

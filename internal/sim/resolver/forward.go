@@ -34,6 +34,7 @@ type forwarding struct {
 	roams, lags, leaks, oldData, noTCP, antique bool
 	cookieBytes                                 uint8
 	sites                                       uint64
+	leaksExpired                                int32
 	// These are of its only cache.
 	passes, checksAll bool
 	lacks             keyset.Keys
@@ -112,6 +113,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		a.inDoubt, a.mayRefuse = true, true
 	}
 	f.roams, f.leaks = a.roams, a.leaks
+	f.leaksExpired = a.leaksExpired
 	if len(r.Upstreams) == 1 && r.profile.RelaysTransport {
 		f.passes, f.home = r.offer.Passes, r.offer.Home
 		f.lacks, f.checksAll = r.offer.Lacks, r.offer.ChecksAll
@@ -134,7 +136,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		f.doubt = SlowCache
 	case served && a.mixesCookies && r.profile.CookieBytes > 0 && (!r.behaviour.TCP || a.noTCP):
 		f.doubt = MissingCookie
-	case served && (a.inDoubt || a.leaks && unchecked), f.relaying && a.inDoubt:
+	case served && (a.inDoubt || unchecked && r.mayGetLeak()), f.relaying && a.inDoubt:
 		f.doubt = UnknownCache
 	case f.mayHoldExpired && !r.toleratesExpiry(int64(a.repeatsExpired)):
 		f.doubt = UnknownCache
@@ -161,8 +163,8 @@ type answers struct {
 	down, leaks, unsigned bool
 	// mixesCookies is set if any cache does, and lacksCookies if any sends none.
 	mixesCookies, lacksCookies bool
-	// repeatsExpired is the most of any cache.
-	repeatsExpired int32
+	// These are the most of any cache.
+	repeatsExpired, leaksExpired int32
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
@@ -184,6 +186,7 @@ func (a *answers) add(s *Service) {
 	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
 	a.unsigned = a.unsigned || s.Unsigned
 	a.repeatsExpired = max(a.repeatsExpired, s.RepeatsExpired)
+	a.leaksExpired = max(a.leaksExpired, s.LeaksExpired)
 	a.objects = a.objects || s.Bogus || s.Failing
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
 	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse

@@ -46,6 +46,8 @@ type Service struct {
 	RepeatsFor int32
 	// RepeatsExpired is how long past its expiry it may repeat a set to a probe, while that is so.
 	RepeatsExpired int32
+	// LeaksExpired is the same for any client that disables checking, from it or a cache above it.
+	LeaksExpired int32
 	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
 	CookieBytes uint8
 	// MixesCookies is set if it relays some replies with a cookie and some without.
@@ -104,6 +106,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 			offer.Leaks, offer.OldData = r.cache.leaks || f.leaks, r.cache.oldData || f.oldData
 			offer.Antique = r.cache.antique || f.antique
 			offer.RepeatsExpired = r.cache.repeatsExpired
+			offer.LeaksExpired = max(r.cache.leaksExpired, f.leaksExpired)
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}

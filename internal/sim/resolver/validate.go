@@ -17,8 +17,8 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	set := &r.World.Sets[got.set]
 	r.miss(got.disputed)
 	var postponed keyset.Keys
-	if kind == Probe && r.forwarding.leaks && got.upstream != None && r.profile.UnverifiedResetsTimers &&
-		r.disablesChecking() { // Any probe may get the unsound set, which restarts a hold-down.
+	if kind == Probe && got.upstream != None && r.profile.UnverifiedResetsTimers && r.disablesChecking() &&
+		r.mayGetLeak() { // Any probe may get the unsound set, which restarts a hold-down.
 		r.observe(kind, set, false, now)
 		postponed = r.Consulted.Postponed
 	}

@@ -26,6 +26,7 @@ type World struct {
 	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	oneSiteOut []keyset.Span
 	rifts      []rift
+	leftovers  []leftover
 	// openSites has a bit for each site that has a share.
 	openSites uint64
 	// longestFreeze is that of any site.
@@ -93,6 +94,7 @@ func NewWorld(planned *keyset.Timeline) *World {
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	w.pastMoments, w.pastExpiries = w.findPastMoments()
 	w.findRifts()
+	w.findLeftovers()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}
