@@ -97,16 +97,7 @@ Seeds 58133 and 77419 were stopped early because a rule changed.
 | 36467, 82759 | about 400 | [A missing cookie](bugs/bind-misses-a-cookie.md), and [a dated image](bugs/dated-image-undid-a-restart.md) |
 | 27541, 64019 | about 830 | [An expired set in PowerDNS](bugs/powerdns-repeats-an-expired-set.md) |
 | 45307, 93251 | 2,040 | None |
-| 24611, 24612 | 2,040 | [An expired set in a failing Knot](bugs/failing-knot-hands-on-an-expired-set.md), and the knife edge below, which is not repaired. |
-
-## A hold-down that ends at the switch
-
-`unbound-64` of seed 24611 failed for an hour or two where the model validates, in 7 of 9 repeats with three builds. So the machine's load was not the cause.
-It starts at -16d4h with its clock six days ahead, and sleeps for that long once the clock is set. It first saw K2 at -9d15h, so its hold-down ended at about 20d9h,
-and the switch is at 20d7h. It fails if a probe falls between the two, which Unbound's jitter decides. In the model the hold-down ends at about 20d7h, and no probe does.
-
-With the switch at 17d7h, 19d7h, 19d19h or 20d1h both fail, and at 20d10h, 20d19h or 23d7h both validate. The generator keeps a switch from being 30 days after a start,
-but not 30 days after the end of such a sleep. It is left so, and the scenario counts as a missed failure.
+| 24611, 24612 | 2,040 | [An expired set in a failing Knot](bugs/failing-knot-hands-on-an-expired-set.md), and [a hold-down that ends at the switch](bugs/probe-between-switch-and-hold-down.md) |
 
 ## The false `fails` of those runs
 

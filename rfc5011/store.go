@@ -199,6 +199,11 @@ func (s *Store) HoldDownEnd(now int64) int64 {
 	return s.firstAfter(s.Pending, now, s.profile.AddHoldDown)
 }
 
+// HoldDownEndOf returns when the first hold-down of some keys ends or ended, or keyset.Never if none is pending.
+func (s *Store) HoldDownEndOf(keys keyset.Keys) int64 {
+	return s.firstAfter(s.Pending&keys, keyset.Always, s.profile.AddHoldDown)
+}
+
 // RemovalDue reports whether a revoked key's remove hold-down is over.
 func (s *Store) RemovalDue(now int64) bool {
 	return s.older(s.awaitingRemoval(), now, s.profile.RemoveHoldDown) != 0

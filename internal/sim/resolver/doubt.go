@@ -28,6 +28,8 @@ const (
 	SilentSites
 	// ZoneKeysDiffer is a key set from one site that may meet zone data from another, which it cannot verify.
 	ZoneKeysDiffer
+	// HoldDownRace is a new signer whose hold-down may not have ended when a probe comes.
+	HoldDownRace
 )
 
 func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
@@ -44,6 +46,8 @@ func (r *Resolver) whyInDoubt() Doubt {
 		return SilentSites
 	case l.astray != 0 && l.astray&r.sites() != 0 && bits.OnesCount64(r.sites()) > 1:
 		return ZoneKeysDiffer
+	case r.evidence.unsure.race.running:
+		return HoldDownRace
 	}
 	return NoDoubt
 }
@@ -56,6 +60,7 @@ type unsure struct {
 	begun, ended keyset.Keys
 	// until is when a hold-down ends that began at its first sure sighting since, or zero before that.
 	until int64
+	race  race
 }
 
 func (u *unsure) keys() keyset.Keys { return u.begun | u.ended }

@@ -57,6 +57,7 @@ func (r *Resolver) scheduleLife(now int64) {
 	_, timeoutsChange := r.mayTimeOut(now)
 	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange)
 	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
+	next = min(next, r.evidence.unsure.race.follow(now))
 	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
 	fallsBackAt := cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
 	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt} {
@@ -194,6 +195,9 @@ func (r *Resolver) addKeys(keys keyset.Keys) {
 func (r *Resolver) storeKeys(keys keyset.Keys) {
 	r.store.Trust(keys)
 	r.evidence.unsure.settle(keys)
+	if u := &r.evidence.unsure; u.race.keys&keys != 0 {
+		u.race = race{}
+	}
 	if r.life.frozen != nil {
 		r.life.frozen = new(*r.life.frozen)
 		r.life.frozen.Trust(keys)

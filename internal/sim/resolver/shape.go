@@ -17,12 +17,13 @@ type Shape struct {
 	frozen rfc5011.Store
 }
 
-const datesInState = 17
+const datesInState = 19
 
 // dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
 func (s *State) dates() [datesInState]*int64 {
 	return [...]*int64{
 		&s.life.crashAt, &s.life.clockSetAt, &s.evidence.next, &s.evidence.unsure.until,
+		&s.evidence.unsure.race.From, &s.evidence.unsure.race.To,
 		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
 		&s.forwarding.silentSince, &s.forwarding.shunsUntil, &s.forwarding.fallsBackAt,
 		&s.losses[Refetch].until, &s.losses[Probe].until,

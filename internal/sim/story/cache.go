@@ -109,6 +109,8 @@ var doubts = [...]string{
 	resolver.SilentSites: "So many root sites are out that this program may give up before it finds another.",
 	resolver.ZoneKeysDiffer: "A root site has missed a roll of the zone-signing key. It may get the key set from " +
 		"one site and the zone's data from another.",
+	resolver.HoldDownRace: "The new key signs before its hold-down is sure to have ended. It fails if a probe " +
+		"comes in between, and this program probes at random times.",
 }
 
 func (n *narrator) cacheIDs() (ids []string) {
