@@ -150,6 +150,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 		reason, candidates = im.describeAnchors(row, r)
 	}
 	row.sayIfStateless(reason, len(doubts) > 0)
+	row.sayIfUndated()
 	if len(doubts) > 0 {
 		row.unread(strings.Join(doubts, "; "))
 		return
@@ -184,6 +185,15 @@ func (row *hostRow) sayIfStateless(reason string, doubted bool) {
 		row.cells.assume("learned") // Its state could show that it fails today.
 	case doubted || r.Updates == "":
 		row.cells.assume("updates") // Such a row gives that field, so no report repeats this.
+	}
+}
+
+// sayIfUndated marks a row whose state or fixed anchors have no date, so that an update does not take it for a correction.
+func (row *hostRow) sayIfUndated() {
+	updates := strings.ToLower(cmp.Or(row.resolver.Updates, row.given["updates"]))
+	trusted := row.resolver.State != nil || updates == host.Manual || updates == host.Package
+	if trusted && row.cells["anchors"] != "" && row.cells["observed_at"]+row.given["observed_at"] == "" {
+		row.cells.assume(population.UndatedMark)
 	}
 }
 

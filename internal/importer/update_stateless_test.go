@@ -10,7 +10,6 @@ import (
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
-	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
 
@@ -21,6 +20,8 @@ type hostCopy struct {
 	day                                int
 	unbound, undated                   bool
 	image, state, version, oddity, set string
+	// kind is "fixed" for a BIND with static keys, and "knot" for a Knot whose state has the image's keys.
+	kind string
 }
 
 func drawCopy(r *rand.Rand, day int, states ...string) hostCopy {
@@ -33,12 +34,18 @@ func drawCopy(r *rand.Rand, day int, states ...string) hostCopy {
 }
 
 func (c hostCopy) archive() string {
-	if c.unbound {
+	how := "initial"
+	switch {
+	case c.kind == "knot":
+		return c.knotArchive()
+	case c.kind == "fixed":
+		how, c.state = "static", ""
+	case c.unbound:
 		return c.unboundArchive()
 	}
 	options, anchors := "dnssec-validation yes;", ""
 	for key := range strings.FieldsSeq(c.image) {
-		anchors += ". initial-key $" + key + "; "
+		anchors += ". " + how + "-key $" + key + "; "
 	}
 	rest := "trust-anchors { " + anchors + "};\n"
 	switch c.oddity {
@@ -173,21 +180,13 @@ func TestACopyWithoutItsStateNeverHelps(t *testing.T) {
 // judgeCopies returns a host's standing after each copy has updated the one before, and the bounds that it must keep.
 func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, most standing) {
 	t.Helper()
-	timeline := must.Have(keyset.Build(p))
 	imported := func(c hostCopy) *population.Population {
 		return must.Have(population.Parse("copy.csv", c.source(t, p).Data))
 	}
-	last, pop := copies[len(copies)-1], imported(copies[0])
+	last := copies[len(copies)-1]
 	whole, healthy := last, copies[0].state == "healthy"
 	lacked := false
-	var before *population.Population
-	for i, c := range copies {
-		if i > 0 {
-			before = pop
-			roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
-			updated, _, err := roster.Update(t.Context(), c.source(t, p))
-			pop = must.Have(updated, err)
-		}
+	for _, c := range copies {
 		understood := c.oddity != "unreadable" && c.oddity != "include"
 		switch {
 		case c.unbound != last.unbound && (understood || c.state != ""):
@@ -205,7 +204,7 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 	alone := standingOf(t, p, imported(last))
 	most = standingOf(t, p, imported(whole))
 	if most == guessedWell { // It need not rest on a guess if it did not before.
-		most = max(most, standingOf(t, p, before))
+		most = max(most, standingOf(t, p, afterCopies(t, p, copies[:len(copies)-1]...)))
 	}
 	if last.image == "OLD" && !last.unbound {
 		most = min(most, alone)
@@ -219,5 +218,5 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 			least = alone
 		}
 	}
-	return standingOf(t, p, pop), least, most
+	return standingOf(t, p, afterCopies(t, p, copies...)), least, most
 }

@@ -52,7 +52,7 @@ func newAssumedField() *kind {
 	for _, a := range assumptions {
 		names = append(names, a.name)
 	}
-	name := choice(names...)
+	name := choice(append(names, UndatedMark)...)
 	name.draws[opMix] = nil
 	return &kind{item: name, max: maxItems, example: "[users, upstream]"}
 }
@@ -140,6 +140,7 @@ func (m *Manifest) Guessed() bool {
 // the upstream, and so stands for a fault of the forwarder and not of the resolver.
 func (d *drawing) assumedForwarders() (bits uint64) {
 	candidates, behaviour := d.field(fieldCandidates), 0
+	upstream := slices.IndexFunc(assumptions, func(a assumption) bool { return a.field == fieldUpstream })
 	for i := range int(candidates.count) {
 		c := d.child(candidates, i)
 		if !c.given() {
@@ -147,7 +148,7 @@ func (d *drawing) assumedForwarders() (bits uint64) {
 		}
 		names := d.child(c, fieldAssumed-fieldSoftware)
 		for j := range int(names.count) {
-			if name := d.child(names, j); name.given() && assumptions[name.value].field == fieldUpstream {
+			if name := d.child(names, j); name.given() && int(name.value) == upstream {
 				bits |= 1 << behaviour
 			}
 		}

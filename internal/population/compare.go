@@ -259,6 +259,9 @@ func (r *cellReader) addsOneObservation(j int, earlier *cellReader, i int) bool 
 	if len(was) > 0 && newest.At <= was[len(was)-1].At {
 		return false
 	}
+	if len(was) == len(kept)+1 && earlier.cells.datesFilesOnly() {
+		was = was[:len(kept)] // An update does not keep that one.
+	}
 	return slices.EqualFunc(was, kept, Observation.equal)
 }
 

@@ -30,7 +30,7 @@ func sightingsAfter(was, is *fieldValues, start int64) (string, *fault.Error) {
 		return "", fault.BadInputf("seen_before is drawn or full, so the last observation cannot be added to it").
 			WithFix("give seen_before too")
 	}
-	if last != (sighting{}) {
+	if last != (sighting{}) && !was.datesFilesOnly() {
 		seen = append(seen, last)
 	}
 	// An observation that is dated no later than another corrects it.
@@ -41,6 +41,15 @@ func sightingsAfter(was, is *fieldValues, start int64) (string, *fault.Error) {
 		}
 		return s.at == next.at && !next.hasTimer() // Otherwise each resolver leaves it out as it is drawn.
 	})), nil
+}
+
+// withSighting returns a stored seen_before that ends with s, unless it is drawn or full.
+func withSighting(stored string, s sighting) string {
+	seen, plain := sightingsIn(stored)
+	if !plain || len(seen) == maxItems || slices.Contains(seen, s) {
+		return stored
+	}
+	return encodeSightings(append(seen, s))
 }
 
 // date returns the one that drawing.observation gives, unless that is drawn.

@@ -29,8 +29,12 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	kept := was
 	kept.yieldDefaults(&given)
-	if given.lacksState() {
-		kept.limitCopy(&given, p)
+	var changed sighting // Keys that it has got at an unknown time.
+	switch {
+	case given.lacksState():
+		changed = kept.limitCopy(&given, p)
+	case given.isUndatedCopy():
+		changed = kept.limitUndatedCopy(&given, p)
 	}
 	is := kept.with(&given)
 	if is[fieldAssumed] != was[fieldAssumed] {
@@ -44,6 +48,9 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	seen := is[fieldSeenBefore]
 	if given[fieldSeenBefore] == "" {
 		seen, err = sightingsAfter(&was, &is, p.start)
+		if given[fieldObservedAt] != "" && !given.lacksState() && is.datesFilesOnly() {
+			seen = withSighting(seen, is.sighting()) // Nothing else would show that this was a look.
+		}
 	}
 	switch {
 	case given[fieldCandidates] != "" || kept[fieldCandidates] == "" || err != nil:
@@ -52,12 +59,16 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	default:
 		is[fieldCandidates], err = (&rowUpdate{was: &was, given: &given, seen: seen, start: p.start}).candidates()
 	}
+	said := is[fieldSeenBefore]
+	is[fieldSeenBefore] = seen
+	if changed != (sighting{}) {
+		is.mayHaveChanged(changed)
+	}
 	for f := range is {
-		if is[f] != was[f] {
+		if is[f] != was[f] && (f != fieldSeenBefore || said != was[f]) {
 			differing |= 1 << f
 		}
 	}
-	is[fieldSeenBefore] = seen
 	if update.group != DefaultGroup && update.group != r.group {
 		r.group = update.group
 		differing |= groupBit
@@ -125,6 +136,7 @@ func (u *rowUpdate) apply(n *node) error {
 		return nil // The row's fields say nothing of that.
 	}
 	own, given := *u.was, u.given
+	own[fieldCandidates] = noItems // What the others are says nothing of this one's observation.
 	for i := range n.children {
 		child := &n.children[i]
 		f := slices.Index(fieldNames, child.name)

@@ -34,22 +34,25 @@ func (v *fieldValues) isReplacedBy(given *fieldValues) bool {
 
 // limitCopy takes from such a copy whatever would pass for a new look at the keys of a stored row,
 // and from the row whatever would pass for the answer that the copy lacks.
-func (v *fieldValues) limitCopy(given *fieldValues, p *updatePlan) {
-	was, image := v.names(fieldAnchors), given.names(fieldAnchors)
-	if v[fieldAnchors] == "" {
-		was = p.signers
-	}
-	isNew := func(key string) bool { return !slices.Contains(was, key) }
+// It returns the copy's anchors if the row must leave open when it got them.
+func (v *fieldValues) limitCopy(given *fieldValues, p *updatePlan) (changed sighting) {
 	v.keepAssumedUpstream(given)
 	if v.keepsStateAgainst(given) {
 		if v.isReplacedBy(given) {
 			given[fieldSoftware] = "" // The state stays with the program that wrote it.
 		}
-		v.keepObservation(given, was, image)
+		v.keepObservation(given, v.image(p), given.names(fieldAnchors))
 		v.keepStuckCandidate(given)
-		return
+		return sighting{}
 	}
-	stored := *v
+	// An undated row stands for the start, so it cannot keep a look, which may have shown an outage.
+	needsDate := v.wasSeenLacking(p.keys)
+	if needsDate && given[fieldObservedAt] == "" && v.wouldLendDate(given) && v.returnToLastLook() {
+		v[fieldUpdates], v[fieldCandidates] = "", ""
+	}
+	stored, was := *v, v.image(p)
+	image := given.names(fieldAnchors)
+	isNew := func(key string) bool { return !slices.Contains(was, key) }
 	replaced, misdated := v[fieldLearned] != "", v.wouldMisdate(given, p.signers)
 	v[fieldLearned] = "" // Any that there is was another program's.
 	switch opaque := v[fieldUpdates] == opaqueValue; {
@@ -59,20 +62,33 @@ func (v *fieldValues) limitCopy(given *fieldValues, p *updatePlan) {
 	case opaque: // Its candidates stay, and would hide that new keys rest on an assumption.
 		v.keepObservation(given, was, image)
 	}
-	// An undated row stands for the start, so it cannot keep an earlier look, which may have shown an outage.
-	if is := v.with(given); misdated && !is.isFixed() && !v.wasSeenLacking(p.keys) {
+	switch is := v.with(given); {
+	case !misdated || is.isFixed():
+	case !needsDate:
 		v[fieldObservedAt] = ""
+	case given[fieldObservedAt] == "" && given[fieldUpdates] != "" && !given.isUnread():
+		v.trustOnly(stored.trusted())
+		return given.takeKeys()
 	}
 	if given[fieldObservedAt] == "" && v[fieldObservedAt] != "" {
 		v.keepDatedLook(given, &stored, was)
 	}
+	return sighting{}
+}
+
+// image returns a row's anchors, or nil if they are drawn.
+func (v *fieldValues) image(p *updatePlan) []string {
+	if v[fieldAnchors] == "" {
+		return p.signers
+	}
+	return v.names(fieldAnchors)
 }
 
 // keepDatedLook lets a copy that takes the stored date bring no key that the host lacked on that date.
 // If the row will no longer show that the date is a look's, the look goes to seen_before too.
 func (v *fieldValues) keepDatedLook(given, stored *fieldValues, was []string) {
-	if stored.value(fieldValidation).text == "off" && stored[fieldAnchors] == "" && stored[fieldLearned] == "" {
-		return // No keys were seen.
+	if stored.showsNoKeys() {
+		return
 	}
 	held, image := stored.trusted(), given.names(fieldAnchors)
 	if held == nil {
@@ -83,12 +99,18 @@ func (v *fieldValues) keepDatedLook(given, stored *fieldValues, was []string) {
 		v.keepObservation(given, held, image)
 	}
 	is := v.with(given)
-	if !given.datesFilesOnly() && !is.datesFilesOnly() || stored.datesFilesOnly() || given[fieldSeenBefore] != "" {
-		return
+	if (given.datesFilesOnly() || is.datesFilesOnly()) && !stored.datesFilesOnly() && given[fieldSeenBefore] == "" {
+		given[fieldSeenBefore] = withSighting(stored[fieldSeenBefore], stored.sighting())
 	}
-	if seen, plain := sightingsIn(stored[fieldSeenBefore]); plain && len(seen) < maxItems {
-		given[fieldSeenBefore] = encodeSightings(append(seen, stored.sighting()))
-	}
+}
+
+func (v *fieldValues) showsNoKeys() bool {
+	return v.value(fieldValidation).text == "off" && v[fieldAnchors] == "" && v[fieldLearned] == ""
+}
+
+// wouldLendDate reports whether a row's date is only that of its files, and an update would make it a look's.
+func (v *fieldValues) wouldLendDate(given *fieldValues) bool {
+	return given[fieldUpdates] != "" && !given.isUnread() && v.datesFilesOnly()
 }
 
 // datesFilesOnly reports whether a row's date is not that of a look at what the host had learned.
@@ -106,8 +128,8 @@ func (v *fieldValues) keepAssumedUpstream(given *fieldValues) {
 // wouldMisdate reports whether the stored date, beside a copy's image, would say that the host lacked a new key
 // although nobody saw that. Either it was seen with one, or the date was not that of a look at what it had learned.
 func (v *fieldValues) wouldMisdate(given *fieldValues, signers []string) bool {
-	if given[fieldUpdates] != "" && v.datesFilesOnly() {
-		return true
+	if v.datesFilesOnly() {
+		return v.wouldLendDate(given)
 	}
 	image := given.names(fieldAnchors)
 	return image != nil && slices.ContainsFunc(v.trusted(), func(key string) bool {
@@ -115,9 +137,12 @@ func (v *fieldValues) wouldMisdate(given *fieldValues, signers []string) bool {
 	})
 }
 
-// wasSeenLacking reports whether some earlier, dated look may have found it without one of some keys.
+// wasSeenLacking reports whether some dated look may have found it without one of some keys.
 func (v *fieldValues) wasSeenLacking(keys []string) bool {
 	seen, plain := sightingsIn(v[fieldSeenBefore])
+	if !v.datesFilesOnly() {
+		seen = append(seen, v.sighting())
+	}
 	return !plain || slices.ContainsFunc(seen, func(s sighting) bool {
 		look := fieldValues{fieldAnchors: s.anchors, fieldLearned: s.learned}
 		lacked := func(key string) bool { return !slices.Contains(look.trusted(), key) }
@@ -193,8 +218,12 @@ func candidateThatUpdates(how string) node {
 
 // isStuck reports whether a candidate stands for the resolver itself, and does not follow RFC 5011.
 func isStuck(candidate node) bool {
-	return !standsForForwarder(&candidate) && slices.ContainsFunc(candidate.children, func(field node) bool {
-		return field.name == fieldNames[fieldUpdates] && field.text == "manual"
+	return !standsForForwarder(&candidate) && updatesBy(candidate, "manual")
+}
+
+func updatesBy(candidate node, how string) bool {
+	return slices.ContainsFunc(candidate.children, func(field node) bool {
+		return field.name == fieldNames[fieldUpdates] && field.text == how
 	})
 }
 

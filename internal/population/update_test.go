@@ -85,8 +85,22 @@ a,opaque,K2,60d,yes,at 9d anchors K1,"[{}, {seen_before: [{at: 9d, anchors: [K1,
 		{"one of another program, after two looks",
 			"id,software,anchors,learned,observed_at,seen_before\na,unbound,K1,K1 K2,70d,at 65d anchors K1 learned K1",
 			"id,software,updates,anchors,assumed\na,bind,automatic,K1,learned",
-			"id,software,updates,anchors,observed_at,seen_before,assumed\na,bind,automatic,K1,70d,at 65d anchors K1 learned K1,learned",
-			"[{a false [software updates learned assumed]}]"},
+			`id,software,updates,anchors,observed_at,seen_before,assumed,candidates
+a,bind,opaque,K1 K2,70d,at 65d anchors K1 learned K1,learned,"[{updates: automatic, anchors: [K1], learned: [K1, K2]}, ` +
+				`{updates: automatic, anchors: [K1], observed_at: 70d1s, seen_before: ` +
+				`[{at: 65d, anchors: [K1], learned: [K1]}, {at: 70d, anchors: [K1, K2]}]}]"`,
+			"[{a false [candidates software updates anchors learned assumed]}]"},
+		{"an undated copy of fixed anchors", "id,updates,anchors,observed_at\na,manual,K1,70d",
+			"id,updates,anchors,assumed\na,manual,K1 K2,observed_at", `id,updates,anchors,observed_at,candidates
+a,opaque,K1,70d,"[{updates: manual}, ` +
+				`{updates: manual, anchors: [K1, K2], observed_at: 70d1s, seen_before: [{at: 70d, anchors: [K1]}]}]"`,
+			"[{a false [candidates updates]}]"},
+		{"a correction without a date", "id,updates,anchors,observed_at\na,manual,K1,70d", "id,anchors\na,K1 K2",
+			"id,updates,anchors,observed_at\na,manual,K1 K2,70d", "[{a false [anchors]}]"},
+		{"a look at a host whose files were not understood", "id,updates,observed_at,assumed\na,opaque,9d,learned",
+			"id,anchors,observed_at\na,K1,70d",
+			"id,updates,anchors,observed_at,seen_before,assumed\na,opaque,K1,70d,at 70d anchors K1,learned",
+			"[{a false [anchors observed_at]}]"},
 		{"an undated one with a key that the last look lacked", "id,updates,anchors,observed_at\na,manual,K1,70d",
 			"id,anchors,assumed\na,K1 K2,updates", "id,anchors,observed_at,assumed\na,K1,70d,updates",
 			"[{a false [updates assumed]}]"},
@@ -114,8 +128,18 @@ a,opaque,K2,60d,yes,at 9d anchors K1,"[{}, {seen_before: [{at: 9d, anchors: [K1,
 		{"one of another program, after a look that lacked some other key",
 			"id,software,anchors,learned,observed_at,seen_before\na,unbound,K1,K1 K2,70d,at 35d anchors K1 learned K2",
 			"id,software,updates,anchors,assumed\na,bind,automatic,K1,learned",
-			"id,software,updates,anchors,observed_at,seen_before,assumed\na,bind,automatic,K1,70d,at 35d anchors K1 learned K2,learned",
-			"[{a false [software updates learned assumed]}]"},
+			`id,software,updates,anchors,observed_at,seen_before,assumed,candidates
+a,bind,opaque,K1 K2,70d,at 35d anchors K1 learned K2,learned,"[{updates: automatic, anchors: [K1], learned: [K1, K2]}, ` +
+				`{updates: automatic, anchors: [K1], observed_at: 70d1s, seen_before: ` +
+				`[{at: 35d, anchors: [K1], learned: [K2]}, {at: 70d, anchors: [K1, K2]}]}]"`,
+			"[{a false [candidates software updates anchors learned assumed]}]"},
+		{"one whose own look did", "id,software,anchors,learned,observed_at\na,unbound,K1,K2,70d",
+			"id,software,updates,anchors,assumed\na,bind,automatic,K1,learned",
+			`id,software,updates,anchors,observed_at,assumed,candidates
+a,bind,opaque,K2,70d,learned,"[{updates: automatic, anchors: [K1], learned: [K2]}, ` +
+				`{updates: automatic, anchors: [K1], observed_at: 70d1s, seen_before: [{at: 70d, anchors: [K2]}]}, ` +
+				`{updates: automatic, anchors: [K1, K2], observed_at: 70d1s, seen_before: [{at: 70d, anchors: [K2]}]}]"`,
+			"[{a false [candidates software updates anchors learned assumed]}]"},
 		{"one without", "id,updates\na,manual", "id,assumed\na,updates", "id,updates\na,manual", "[]"},
 		{"an assumption that is not answered", "id\na", "id,assumed\na,upstream", "id,assumed\na,upstream", "[{a false [assumed]}]"},
 		{"no longer opaque", "id,updates,candidates\na,opaque,[{updates: manual}]", "id,updates\na,automatic",

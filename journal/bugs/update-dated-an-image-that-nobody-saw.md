@@ -12,7 +12,7 @@ Found by: a tester (the second round of fixes).
 
 **Test.** `TestACopyWithoutItsStateNeverHelps` now draws Unbound, changes of program and undated copies. A host that nothing showed without the new key may fail only if its last files do.
 
-**Cost.** An undated row stands for the plan's start, so at first it lost its earlier observations too, which could erase an outage. Now a row that was once seen without any one key of the plan keeps its date (`TestAnUpdateGivesWhatTheEditedInventoryWould`). Such a host may fail wrongly until its state is sent.
+**Cost.** An undated row stands for the plan's start, so at first it lost its earlier observations too, which could erase an outage. Now a row that was once seen without any one key of the plan keeps its date (`TestAnUpdateGivesWhatTheEditedInventoryWould`). That made [some hosts fail wrongly](image-after-a-look-failed-a-host.md).
 
 **An undated copy with the new key took the date of a look that lacked it** (found by a tester, of updates), which erased the look and gave a false `go`. `keepDatedLook` now leaves such a copy only the keys that were seen. The cost is that a mended host may fail until a dated copy comes.
 

@@ -1,0 +1,99 @@
+package importer_test
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+)
+
+// afterCopies returns a host's population after each copy has updated the one before.
+func afterCopies(t *testing.T, p *plan.Plan, copies ...hostCopy) *population.Population {
+	t.Helper()
+	timeline := must.Have(keyset.Build(p))
+	pop := must.Have(population.Parse("copy.csv", copies[0].source(t, p).Data))
+	for _, c := range copies[1:] {
+		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
+		updated, _, err := roster.Update(t.Context(), c.source(t, p))
+		pop = must.Have(updated, err)
+	}
+	return pop
+}
+
+func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
+	t.Parallel()
+	// The switch is on day 60, and the second plan has a last phase from day 90.
+	whole, late := rolloverPlan(t), rolloverPlan(t)
+	late.Steps = append(late.Steps, plan.Step{ID: "later", At: late.Steps[0].At * 3 / 2})
+	fixed := func(day int, image string) hostCopy { return hostCopy{day: day, image: image, kind: "fixed"} }
+	knot := func(day int, keys string) hostCopy { return hostCopy{day: day, image: keys, kind: "knot"} }
+	stock := func(day int) hostCopy { return hostCopy{day: day, image: "OLD"} }
+	vouched := func(day int) hostCopy { return hostCopy{day: day, image: "OLD", set: "automatic"} }
+	undated := func(c hostCopy) hostCopy {
+		c.undated = true
+		return c
+	}
+	for name, c := range map[string]struct {
+		copies []hostCopy
+		// The first is its standing from the switch on, and the second that in the last phase.
+		want [2]standing
+	}{
+		"an undated mend":  {[]hostCopy{fixed(65, "OLD"), undated(fixed(70, "OLD NEW"))}, [2]standing{failing, inDoubt}},
+		"one of a state":   {[]hostCopy{fixed(65, "OLD"), undated(knot(70, "OLD NEW"))}, [2]standing{failing, inDoubt}},
+		"one before":       {[]hostCopy{fixed(20, "OLD"), undated(fixed(70, "NEW"))}, [2]standing{inDoubt, inDoubt}},
+		"a key learned":    {[]hostCopy{knot(0, "OLD"), undated(knot(70, "OLD NEW"))}, [2]standing{well, well}},
+		"the same keys":    {[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD NEW"))}, [2]standing{well, well}},
+		"an old key taken": {[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW"))}, [2]standing{inDoubt, well}},
+		"then dated": {
+			[]hostCopy{fixed(65, "OLD"), undated(fixed(70, "OLD NEW")), fixed(70, "OLD NEW")}, [2]standing{failing, well}},
+		"behind an image": {
+			[]hostCopy{fixed(65, "OLD"), stock(68), undated(fixed(70, "OLD NEW"))}, [2]standing{failing, inDoubt}},
+		"an image after a mend": {
+			[]hostCopy{fixed(65, "OLD"), fixed(68, "OLD NEW"), vouched(70)}, [2]standing{failing, inDoubt}},
+		"one after an early mend": {
+			[]hostCopy{fixed(5, "OLD"), fixed(50, "OLD NEW"), vouched(70)}, [2]standing{inDoubt, inDoubt}},
+		"images after an early look": {[]hostCopy{fixed(5, "OLD"), stock(50), vouched(70)}, [2]standing{well, well}},
+		"images after a failure":     {[]hostCopy{fixed(65, "OLD"), stock(68), vouched(70)}, [2]standing{failing, failing}},
+		"images alone":               {[]hostCopy{stock(50), stock(65), vouched(70)}, [2]standing{well, well}},
+		"an image, then a state":     {[]hostCopy{stock(65), knot(70, "OLD NEW")}, [2]standing{well, well}},
+	} {
+		got := [2]standing{
+			standingOf(t, whole, afterCopies(t, whole, c.copies...)), standingOf(t, late, afterCopies(t, late, c.copies...)),
+		}
+		if got != c.want {
+			t.Errorf("%s: it stands at %v, not %v", name, got, c.want)
+		}
+	}
+}
+
+func TestSendingACopyTwiceChangesNothing(t *testing.T) {
+	t.Parallel()
+	p := rolloverPlan(t)
+	for seed := range *copySeries / 3 {
+		r := rand.New(rand.NewPCG(seed, 1))
+		var copies []hostCopy
+		for i := range 2 + r.IntN(3) {
+			c := drawCopy(r, 20+15*i, "", "", "", "healthy", "stuck", "pending")
+			c.kind, c.undated = []string{"", "", "", "fixed", "fixed", "knot"}[r.IntN(6)], r.IntN(3) == 0
+			copies = append(copies, c)
+		}
+		once, twice := afterCopies(t, p, copies...), afterCopies(t, p, append(copies, copies[len(copies)-1])...)
+		if once.Manifest.Hash() != twice.Manifest.Hash() {
+			t.Errorf("series %d: %+v", seed, copies)
+		}
+	}
+}
+
+// knotArchive has a state without a timer, so only --observed dates it.
+func (c hostCopy) knotArchive() string {
+	text := "-- a/etc/knot-resolver/kresd.conf --\ntrust_anchors.add_file('/var/lib/knot-resolver/root.keys')\n" +
+		"-- a/var/lib/knot-resolver/root.keys --\n"
+	for key := range strings.FieldsSeq(c.image) {
+		text += ". 172800 DNSKEY $" + key + " ; Valid: ; KeyTag:1\n"
+	}
+	return text
+}

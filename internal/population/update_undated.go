@@ -1,0 +1,133 @@
+package population
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
+
+// A copy of a host without a date is no correction of the last look. If it shows other keys, they changed at some time
+// after that look. The row then keeps the look, and has candidates for both extremes: at once, and not yet.
+
+// UndatedMark is what an importer lists in the "assumed" of such a copy. Only an update heeds it.
+const UndatedMark = "observed_at"
+
+// isUndatedCopy reports whether an update says that its anchors come from such a copy.
+func (v *fieldValues) isUndatedCopy() bool {
+	return v[fieldAnchors] != "" && v[fieldObservedAt] == "" && slices.Contains(v.names(fieldAssumed), UndatedMark)
+}
+
+// limitUndatedCopy returns the copy's keys if the row must leave open when it got them.
+func (v *fieldValues) limitUndatedCopy(given *fieldValues, p *updatePlan) (changed sighting) {
+	if v.datesFilesOnly() && !v.returnToLastLook() || v[fieldObservedAt] == "" || v.showsNoKeys() {
+		return sighting{}
+	}
+	held := v.trusted()
+	if held == nil {
+		held = v.image(p)
+	}
+	if slices.Equal(slices.Sorted(slices.Values(held)), slices.Sorted(slices.Values(given.trusted()))) {
+		return sighting{}
+	}
+	if given[fieldLearned] == "" {
+		v.trustOnly(v.trusted())
+	}
+	return given.takeKeys()
+}
+
+// returnToLastLook puts the last of seen_before in the place of a row's observation, and reports whether there is one.
+func (v *fieldValues) returnToLastLook() bool {
+	seen, _ := sightingsIn(v[fieldSeenBefore])
+	if len(seen) == 0 {
+		return false
+	}
+	last := seen[len(seen)-1]
+	v[fieldObservedAt], v[fieldAnchors] = last.at, last.anchors
+	v[fieldLearned] = last.learned
+	v.trustOnly(v.trusted())
+	return true
+}
+
+// takeKeys returns an undated row's anchors and state, and leaves it neither.
+func (v *fieldValues) takeKeys() sighting {
+	keys := v.sighting()
+	v[fieldAnchors], v[fieldLearned] = "", ""
+	return keys
+}
+
+// trustOnly drops a row's state, and gives it some anchors unless they are nil.
+func (v *fieldValues) trustOnly(keys []string) {
+	v[fieldLearned] = ""
+	if keys != nil {
+		v.set(fieldAnchors, listOfNames(keys))
+	}
+}
+
+// mayHaveChanged gives each of a row's candidates a twin, which has had other keys from a second after its date.
+func (v *fieldValues) mayHaveChanged(to sighting) {
+	candidates := v.value(fieldCandidates)
+	if v[fieldUpdates] != opaqueValue {
+		how := cmp.Or(v.value(fieldUpdates).text, "automatic")
+		candidates = node{shape: sequence, children: []node{candidateThatUpdates(how)}}
+	}
+	if candidates.shape != sequence {
+		return
+	}
+	var remembers fieldValues // Its new image counts even if its state still has the old keys.
+	if held := v.names(fieldAnchors); held != nil && to.learned == "" {
+		remembers[fieldAnchors] = to.anchors
+		remembers.set(fieldLearned, listOfNames(held))
+	}
+	for i, candidate := range slices.Clone(candidates.children) {
+		if standsForForwarder(&candidate) {
+			continue
+		}
+		if updatesBy(candidate, "automatic") {
+			candidates.children[i] = remembers.addedTo(candidate)
+		}
+		for _, twin := range v.changesTo(to) {
+			candidates.children = append(candidates.children, twin.addedTo(candidate))
+		}
+	}
+	v[fieldUpdates] = opaqueValue
+	v.set(fieldCandidates, candidates) // If they are too many, it is opaque in every way.
+}
+
+// changesTo returns the fields of such twins. If one key has replaced another, it may have had both for a time.
+func (v *fieldValues) changesTo(to sighting) []fieldValues {
+	atOnce := fieldValues{fieldAnchors: to.anchors, fieldLearned: to.learned}
+	if at, dated := secondAfter(v[fieldObservedAt]); dated {
+		atOnce[fieldObservedAt], atOnce[fieldSeenBefore] = at, withSighting(v[fieldSeenBefore], v.sighting())
+	}
+	was, is := v.trusted(), atOnce.trusted()
+	keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(was, is))))
+	if len(keys) == max(len(was), len(is)) {
+		return []fieldValues{atOnce}
+	}
+	both := atOnce
+	both.set(fieldAnchors, listOfNames(keys))
+	if to.learned != "" {
+		both.set(fieldLearned, listOfNames(keys))
+	}
+	return []fieldValues{atOnce, both}
+}
+
+// addedTo returns a candidate with those of the values for which it has none of its own.
+func (v *fieldValues) addedTo(candidate node) node {
+	candidate.children = slices.Clone(candidate.children)
+	for f, name := range fieldNames {
+		if v[f] != "" && !slices.ContainsFunc(candidate.children, func(own node) bool { return own.name == name }) {
+			candidate.children = append(candidate.children, v.value(f))
+		}
+	}
+	return candidate
+}
+
+// secondAfter takes and returns a stored time, unless that is drawn.
+func secondAfter(stored string) (later string, ok bool) {
+	seconds, ok := secondsOf(stored, 0)
+	if !ok {
+		return "", false
+	}
+	return string(binary.AppendVarint([]byte(stored[:1]), seconds+1)), true
+}

@@ -1,0 +1,15 @@
+# An undated copy of a host passed for a correction of its last look
+
+Found by: a tester (of updates). It was in d138f83.
+
+**How it showed.** A BIND with a fixed K1 was seen three days after the switch. Its owner added K2, and the operator imported it again without `--observed`. The row then said that it had K2 on the day of the first look. The failure was gone, and `revoke` was saved without a reason. A Knot's state, which has no timer to date it, did the same.
+
+**Cause.** An empty cell keeps the stored date, and an observation with the same date is a correction. Nothing told the importer's row from one that somebody wrote.
+
+**Fix.** The importer lists `observed_at` in such a row's `assumed`. If it shows other keys than the last look, the row keeps that look and gets candidates for the extremes: it changed a second later, or it has not changed yet. If one key replaced another, a third has both, since otherwise both extremes would fail a host that was moved over with care.
+
+**What was rejected.** Leaving out the new key, as for a copy without its state, fails a mended host for good. Dating the copy by the import makes the same files give another row on each day. Refusing it would stop a fleet's update for one host.
+
+**Test.** `TestNoCopyErasesALookOrPassesForOne`, `TestAnUpdateGivesWhatTheEditedInventoryWould`.
+
+**Cost.** Such a host is `unknown` under the keys that differ until a dated copy comes, also if it was mended in time. A file that an earlier release imported has no mark, and still reads as a correction.
