@@ -147,7 +147,7 @@ func (b *runRecord) leftAfter(request Amend) Size {
 	return left
 }
 
-func (b *runRecord) shedAfter(request Amend) int64 { return max(b.Shed+request.Shed, 0) }
+func (b *runRecord) shedAfter(request Amend) int64 { return max(b.Shed+request.Shed, request.Fallen) }
 
 func (s Size) plus(other Size) Size {
 	return Size{s.Resolvers + other.Resolvers, s.Users + other.Users}

@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -201,6 +202,19 @@ func TestOnlyALastingFallOfUsersAddsUp(t *testing.T) {
 		"down, with newcomers in between": {func(i int) string {
 			return []string{fmt.Sprint("isp,", 940-30*i), fmt.Sprintf("new-%d,60", i)}[i%2]
 		}, true},
+		"down, while a newcomer grows": {func(i int) string {
+			return fmt.Sprintf("isp,%d\nnew,%d", 1000-20*i, 20*i)
+		}, true},
+		"down, and then a newcomer grows": {func(i int) string {
+			return []string{fmt.Sprint("new,", 30*i), fmt.Sprint("isp,", 970-30*i)}[i%2]
+		}, true},
+		"a newcomer's, while a later one grows": {func(i int) string {
+			return []string{"bank,500", "new,0", "bank,0\nnew,500"}[min(i, 2)]
+		}, true},
+		"up and down, while a newcomer grows": {func(i int) string {
+			return fmt.Sprintf("isp,%d\nnew,%d", 950+i%2*50, 100*i)
+		}, false},
+		"a newcomer's, up and down": {func(i int) string { return fmt.Sprint("new,", 500+i%2*90) }, false},
 	} {
 		cluster := servicetest.New()
 		_, err := cluster.Rehearse(t.Context(), service.RehearseRequest{
@@ -212,6 +226,28 @@ func TestOnlyALastingFallOfUsersAddsUp(t *testing.T) {
 		if (err != nil) != c.refused {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+func TestAFallOfUsersIsShownBesideANewcomersRiseAndSettledByAReason(t *testing.T) {
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "real", Plan: text(limitedPlan), Population: inventory("id,users\nisp,1000"), Actual: true,
+	}))
+	update := func(rows, reason string) error {
+		request := service.AmendRequest{Run: "real", Update: inventory("id,users\n" + rows), Reason: reason}
+		_, err := c.Amend(t.Context(), request)
+		return err
+	}
+	if err := cmp.Or(update("new,0", ""), update("isp,950\nnew,50", "")); err != nil {
+		t.Fatal(err)
+	}
+	if got := shownChanges(must.Have(c.Report(t.Context(), "real"))); !strings.Contains(got, "dropped 50 of 1,000 users") {
+		t.Errorf("the report shows %q", got)
+	}
+	wantKind(t, update("isp,500\nnew,500", ""), fault.Refused, "500 of 1,000 users")
+	if err := cmp.Or(update("isp,500\nnew,500", "They moved"), update("isp,490\nnew,510", "")); err != nil {
+		t.Errorf("after a reason: %v", err)
 	}
 }
 

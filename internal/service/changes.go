@@ -36,7 +36,12 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 		return amend, err
 	}
 	amend.Left = journal.Size{Resolvers: resolvers.Left, Users: resolvers.LeftUsers}
-	amend.Shed = resolvers.ShedUsers
+	fallen, fallenNow, err := l.fallOfUsers(ctx, run, before, after, resolvers)
+	if err != nil {
+		return amend, err
+	}
+	amend.Shed, amend.Fallen = resolvers.ShedUsers, fallen
+	resolvers.ShedUsers = max(resolvers.ShedUsers, fallenNow)
 	onlyDated := amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
 	amend.Exempt = onlyDated && after.plan.End == before.plan.End
 	amend.Prolongs = onlyDated && after.plan.End > before.plan.End

@@ -1,0 +1,15 @@
+# A newcomer's raised estimate hid the users that another resolver lost
+
+Found by: the developer, while fixing [a newcomer that hid lost users](newcomer-hid-lost-users.md). It was in d138f83.
+
+**How it showed.** One update added a resolver with no users. The next gave it 2,000, and took a bank from 2,000 to none, of 10,000 in all. That needed no reason, and no report showed it. In one update the same was refused.
+
+**Cause.** The ledger's running sum compares each population with the one before, where a newcomer already counts as one who stays.
+
+**Fix.** An amendment that changes any `users` is also compared with the first population since the last reason, and with the six before the present one. The largest fall goes to the ledger as `fallen`, below which its sum cannot be. A command without that field keeps its rule.
+
+**What was rejected.** Counting no rise of a newcomer would add up its estimates that go up and down. Comparing with every earlier population has no bound on its time.
+
+**Test.** `TestOnlyALastingFallOfUsersAddsUp`, `TestAFallOfUsersIsShownBesideANewcomersRiseAndSettledByAReason`.
+
+**Cost.** With 2 million rows on four busy cores, such an amendment takes up to 12 s instead of 4 s, measured once. Nothing is added if nobody has joined or left. A resolver that joined after the first population can still have its loss offset by a later newcomer that has stayed for more than six changes of the population, as it can by any older resolver.
