@@ -188,7 +188,7 @@ func (row *hostRow) sayIfStateless(reason string, doubted bool) {
 	}
 }
 
-// sayIfUndated marks a row whose state or fixed anchors have no date, so that an update does not take it for a correction.
+// sayIfUndated marks a state or fixed anchors without a date, so that an update does not take them for a correction.
 func (row *hostRow) sayIfUndated() {
 	updates := strings.ToLower(cmp.Or(row.resolver.Updates, row.given["updates"]))
 	trusted := row.resolver.State != nil || updates == host.Manual || updates == host.Package
