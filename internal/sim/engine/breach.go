@@ -36,12 +36,12 @@ func (p *player) showBreaches(ctx context.Context, phases []int) (shown []int, _
 		}
 		return slices.Contains(shown, last)
 	}
-	opening, err := p.open(ctx, 0, p.tell)
+	opening, err := p.open(ctx, 0, p.progress)
 	if err != nil {
 		return nil, err
 	}
 	y, err := opening.Play(ctx, reference.Play{
-		Seed: ^p.job.seed, Sparing: true, Phases: last + 1, Budget: noGoBudget, Glance: judge, Progress: p.tell,
+		Seed: ^p.job.seed, Sparing: true, Phases: last + 1, Budget: noGoBudget, Glance: judge, Progress: p.progress,
 	})
 	if err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ func (r *Rehearsal) gate(
 	ctx context.Context, phases []report.Phase, tallies []*judge.Tally, progress func(share float64),
 ) error {
 	shortages, short := r.shortages()
-	player := player{job: r.job, from: short, progress: progress}
+	player := player{job: r.job, from: short, progress: inTurn(progress)}
 	for i := short; i < r.job.Phases(); i++ {
 		cost := r.job.holdingCost() + r.costUpTo(short, r.job.root.Phases[i].To)
 		k := i - r.firstPhase

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"sync"
 
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/reference"
@@ -15,13 +14,6 @@ func (j *Job) measure(
 	if j.unplayed {
 		return solved.Shares, nil
 	}
-	var mutex sync.Mutex
-	tell := func(share float64) {
-		if progress != nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			progress(share)
-		}
-	}
+	tell := inTurn(progress)
 	return reference.Measure(ctx, j.Timeline(), j.roster, solved, j.bringerAgainst(ctx, solved.Shares), tell)
 }

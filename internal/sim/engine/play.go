@@ -155,7 +155,6 @@ type player struct {
 	// it may scatter resolvers who would else have met a later shortage in step.
 	loads    int
 	progress func(share float64)
-	mutex    sync.Mutex
 	// opening is where all lotteries begin, if it is small enough to be kept. Each place in a batch has its copy.
 	opening *reference.Opening
 	copies  [together]reference.Opening
@@ -175,7 +174,7 @@ func (p *player) play(ctx context.Context) error {
 		batch := make([]*lottery, min(atOnce, most-next))
 		done, part := float64(next)/float64(most+1), float64(len(batch))/float64(most+1)
 		err := parallel.Try(len(batch), func(i int) error {
-			tell := func(share float64) { p.tell(done + part*share) }
+			tell := func(share float64) { p.progress(done + part*share) }
 			opening, err := p.open(ctx, i, tell)
 			if err == nil {
 				batch[i], err = p.hold(ctx, opening, next+i, open[len(open)-1].phase, tell)
@@ -196,11 +195,15 @@ func (p *player) play(ctx context.Context) error {
 	}
 }
 
-func (p *player) tell(share float64) {
-	if p.progress != nil {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.progress(share)
+// inTurn returns a progress that may be told from several goroutines. The given one may be nil.
+func inTurn(progress func(share float64)) func(share float64) {
+	var mutex sync.Mutex
+	return func(share float64) {
+		if progress != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			progress(share)
+		}
 	}
 }
 
