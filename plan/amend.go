@@ -11,7 +11,8 @@ import (
 //
 // The name, the end, the limits, the unsaved steps, the keys that only they use, and what
 // the zone and the sites do from the last saved step on may change. The unsaved steps stay after
-// the saved ones because a valid plan is in order.
+// the saved ones because a valid plan is in order. An initial signer without a date may be given one,
+// which fills a gap in the past and contradicts none of it.
 func CheckAmendment(old, amended *Plan, savedSteps int) error {
 	amended, err := amended.Validated()
 	if err != nil {
@@ -21,6 +22,9 @@ func CheckAmendment(old, amended *Plan, savedSteps int) error {
 		return fault.BadInputf("a plan of %d steps cannot have %d saved", len(old.Steps), savedSteps)
 	}
 	before, after := old.file(), amended.file()
+	for _, name := range old.Initial.Established() {
+		delete(after.Initial.PublishedSince, name)
+	}
 	var present int64
 	if savedSteps > 0 {
 		present = old.Steps[savedSteps-1].At

@@ -251,3 +251,25 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAmendmentMayDateAnInitialSignerOnce(t *testing.T) {
+	dated := func(dates string) *Plan {
+		head, _, _ := strings.Cut(textbook, "initial:")
+		initial := "initial: {publish: [K1, K2], sign: [K1, K2], published_since: {" + dates + "}}\n"
+		return must.Have(Parse("p.yaml", []byte(head+initial+"steps: [{id: switch, at: 60d, sign: [K2]}]")))
+	}
+	for _, c := range []struct {
+		old, amended string
+		want         fault.Kind
+	}{
+		{"", "K2: -5d", ""},
+		{"K2: -5d", "K2: -5d", ""},
+		{"K2: -5d", "K2: -50d", fault.Refused},
+		{"K2: -5d", "", fault.Refused},
+		{"K2: -5d", "K1: -1d, K2: -5d", fault.Refused},
+	} {
+		if err := CheckAmendment(dated(c.old), dated(c.amended), 1); fault.KindOf(err) != c.want {
+			t.Errorf("from %q to %q: got %v, want kind %q", c.old, c.amended, err, c.want)
+		}
+	}
+}
