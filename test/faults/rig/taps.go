@@ -6,7 +6,7 @@ import "halvard.example/rollcall/test/faults/clients"
 
 // The taps in this file tie a fault to a point in the work, however fast the machine is.
 
-// smallFromWorker is more bytes than a heartbeat needs, and fewer than an empty result.
+// smallFromWorker is more bytes than a heartbeat needs, and fewer than any result but an empty census.
 const smallFromWorker = 110
 
 // BeforeResults holds back each large message of a worker until pass returns, which may be called concurrently.
