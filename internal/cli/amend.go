@@ -123,7 +123,12 @@ func (a *app) saveAmendment(
 			return journal.Run{}, err
 		}
 	}
-	return service.Resending(ctx, svc, resolvers, func() (journal.Run, error) { return svc.Amend(ctx, request) })
+	run, err := service.Resending(ctx, svc, resolvers, func() (journal.Run, error) { return svc.Amend(ctx, request) })
+	if err == nil && request.NewModel && jobs.IsEarlier(run.Inputs) {
+		err = fault.Unavailablef("an older replica took the write, so the run still has model %s", run.Model).
+			WithFix("upgrade the replicas that `rollcall status` names, and repeat the command")
+	}
+	return run, err
 }
 
 // saveRevision starts again if another write changes the run's inputs first, or if an equal one is refused

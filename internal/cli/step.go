@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/report"
 )
@@ -82,12 +83,14 @@ while saved signals lag the forecast. Ask with --dry-run before the ceremony.`,
 func (a *app) step(
 	ctx context.Context, svc service.Service, request service.StepRequest, noWait bool,
 ) (run journal.Run, err error) {
-	if request.Approval == "" && !request.PerformedAt.IsZero() {
+	if !request.PerformedAt.IsZero() {
 		run, err = svc.Run(ctx, request.Run)
+		if err == nil {
+			request, err = approved(run, request)
+		}
 		if err != nil {
 			return run, err
 		}
-		request.Approval = sealFor(run, request.Step)
 	}
 	if noWait {
 		run, err = svc.Step(ctx, request)
@@ -109,12 +112,18 @@ func (a *app) step(
 	return run, nil
 }
 
-// sealFor returns the run's present seal, if that is the step which would rest on it.
-func sealFor(run journal.Run, step string) string {
-	if phase, _ := run.Find(step); phase != run.Saved+1 {
-		return ""
+// approved returns the request for a run's next step with the present seal, unless it names one. An irreversible step
+// must not rest on an earlier model, which a replica that is yet to be upgraded would allow.
+func approved(run journal.Run, request service.StepRequest) (service.StepRequest, error) {
+	phase, _ := run.Find(request.Step)
+	if phase != run.Saved+1 {
+		return request, nil
 	}
-	return run.Approval
+	request.Approval = cmp.Or(request.Approval, run.Approval)
+	if run.Phases[phase].Irreversible && jobs.IsEarlier(run.Inputs) {
+		return request, jobs.CheckModel(run.Inputs)
+	}
+	return request, nil
 }
 
 func (a *app) tryStep(ctx context.Context, svc service.Service, request service.StepRequest) error {
@@ -125,7 +134,10 @@ func (a *app) tryStep(ctx context.Context, svc service.Service, request service.
 	if err != nil && !errors.Is(err, service.ErrStalled) {
 		return err
 	}
-	request.Approval = cmp.Or(request.Approval, sealFor(run, request.Step))
+	request, err = approved(run, request)
+	if err != nil {
+		return err
+	}
 	trial, err := svc.TryStep(ctx, request)
 	if err != nil {
 		return err

@@ -21,6 +21,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [cache-handed-on-better-than-it-held](cache-handed-on-better-than-it-held.md) | A shared cache handed on more than the real one can |
 | [cache-limits-were-forgotten-across-imports](cache-limits-were-forgotten-across-imports.md) | A cache's limits were forgotten unless its clients were in the same import |
 | [call-given-up-after-one-replica](call-given-up-after-one-replica.md) | A call was given up before a second replica had been tried |
+| [carried-over-run-lacked-its-signers-date](carried-over-run-lacked-its-signers-date.md) | A run that was carried over could never get its new signer's date |
 | [ceremony-import-took-a-new-signer-for-established](ceremony-import-took-a-new-signer-for-established.md) | The ceremony import took a new key that already signs for an established one |
 | [ceremony-plan-was-kinder-than-its-bundles](ceremony-plan-was-kinder-than-its-bundles.md) | A ceremony's plan was kinder than its bundles |
 | [check-passes-harmful-plans](check-passes-harmful-plans.md) | `check` passed plans under which healthy resolvers fail |
@@ -109,6 +110,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [new-folder-replaced-keys](new-folder-replaced-keys.md) | A new cluster replaced an authority's key or an operator's cluster file |
 | [new-folders-not-synced](new-folders-not-synced.md) | New folders were not synced |
 | [new-message-types-swell-heartbeats](new-message-types-swell-heartbeats.md) | The messages that compare blobs made every heartbeat half as large again |
+| [new-model-did-nothing-in-a-half-upgraded-cluster](new-model-did-nothing-in-a-half-upgraded-cluster.md) | `amend --new-model` said "saved" and did nothing while one replica was not upgraded |
 | [new-request-ids-turned-away](new-request-ids-turned-away.md) | New random request ids were turned away in a busy journal |
 | [newcomer-hid-lost-users](newcomer-hid-lost-users.md) | A newcomer hid the users that another resolver lost |
 | [newcomer-takes-over-upstream](newcomer-takes-over-upstream.md) | A newcomer took over the name of an upstream |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"strconv"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -46,6 +47,12 @@ func CheckModel(inputs journal.Inputs) error {
 				"--new-model`")
 	}
 	return nil
+}
+
+// IsEarlier reports whether the inputs have the model of an earlier release.
+func IsEarlier(inputs journal.Inputs) bool {
+	version, err := strconv.Atoi(inputs.Model)
+	return err == nil && version < engine.Version
 }
 
 // Plan reads a plan by its hash.
