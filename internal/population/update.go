@@ -8,7 +8,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/keyset"
 )
 
 // A Change is what an update did to one resolver.
@@ -46,11 +45,7 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 		return sort.Search(len(news), func(i int) bool { return news[i].id >= chunks[chunk].FirstID })
 	}
 	gathered := gathering{reader: to}
-	var published keyset.Keys
-	for i := range r.timeline.Sets {
-		published |= r.timeline.Sets[i].Published
-	}
-	p := &updatePlan{r.start, r.timeline.Names(r.timeline.InitialSigners), r.timeline.Names(published)}
+	p := &updatePlan{r.start, r.timeline.Names(r.timeline.InitialSigners), r.timeline}
 	err = parallel.Each(ctx, len(changes), func(i int) (err error) {
 		var rows []row
 		if i < len(chunks) {

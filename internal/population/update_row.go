@@ -6,14 +6,27 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
 )
 
 // An updatePlan is what an update needs to know of the plan: its start in seconds since 1970, and the default anchors.
 type updatePlan struct {
-	start   int64
-	signers []string
-	// keys are all that it publishes.
-	keys []string
+	start    int64
+	signers  []string
+	timeline *keyset.Timeline
+}
+
+// publishedAt returns the keys that are published and not revoked at an observation, or ever if its date is drawn.
+func (p *updatePlan) publishedAt(s sighting) []string {
+	sets := p.timeline.Sets
+	if at, dated := s.date(p.start); dated {
+		sets = sets[p.timeline.SetAt(max(at, 0)):][:1]
+	}
+	var published keyset.Keys
+	for i := range sets {
+		published |= sets[i].Published
+	}
+	return p.timeline.Names(published)
 }
 
 // updatedBy returns the row with the fields that another gives, and which of its fields that changed.

@@ -46,7 +46,7 @@ func (v *fieldValues) limitCopy(given *fieldValues, p *updatePlan) (changed sigh
 		return sighting{}
 	}
 	// An undated row stands for the start, so it cannot keep a look, which may have shown an outage.
-	needsDate := v.wasSeenLacking(p.keys)
+	needsDate := v.wasSeenLacking(p)
 	if needsDate && given[fieldObservedAt] == "" && v.wouldLendDate(given) && v.returnToLastLook() {
 		v[fieldUpdates], v[fieldCandidates] = "", ""
 	}
@@ -137,8 +137,8 @@ func (v *fieldValues) wouldMisdate(given *fieldValues, signers []string) bool {
 	})
 }
 
-// wasSeenLacking reports whether some dated look may have found it without one of some keys.
-func (v *fieldValues) wasSeenLacking(keys []string) bool {
+// wasSeenLacking reports whether some dated look may have found it without a key that was published then.
+func (v *fieldValues) wasSeenLacking(p *updatePlan) bool {
 	seen, plain := sightingsIn(v[fieldSeenBefore])
 	if !v.datesFilesOnly() {
 		seen = append(seen, v.sighting())
@@ -146,7 +146,7 @@ func (v *fieldValues) wasSeenLacking(keys []string) bool {
 	return !plain || slices.ContainsFunc(seen, func(s sighting) bool {
 		look := fieldValues{fieldAnchors: s.anchors, fieldLearned: s.learned}
 		lacked := func(key string) bool { return !slices.Contains(look.trusted(), key) }
-		return s.at != "" && slices.ContainsFunc(keys, lacked)
+		return s.at != "" && slices.ContainsFunc(p.publishedAt(s), lacked)
 	})
 }
 

@@ -140,6 +140,11 @@ a,bind,opaque,K2,70d,learned,"[{updates: automatic, anchors: [K1], learned: [K2]
 				`{updates: automatic, anchors: [K1], observed_at: 70d1s, seen_before: [{at: 70d, anchors: [K2]}]}, ` +
 				`{updates: automatic, anchors: [K1, K2], observed_at: 70d1s, seen_before: [{at: 70d, anchors: [K2]}]}]"`,
 			"[{a false [candidates software updates anchors learned assumed]}]"},
+		{"one after looks that lacked only a revoked key",
+			"id,software,anchors,learned,observed_at,seen_before\na,unbound,K1,K2,200d,at 190d anchors K1 learned K2",
+			"id,software,updates,anchors,assumed\na,bind,automatic,K1,learned",
+			"id,software,updates,anchors,assumed\na,bind,automatic,K1,learned",
+			"[{a false [software updates learned observed_at assumed]}]"},
 		{"one without", "id,updates\na,manual", "id,assumed\na,updates", "id,updates\na,manual", "[]"},
 		{"an assumption that is not answered", "id\na", "id,assumed\na,upstream", "id,assumed\na,upstream", "[{a false [assumed]}]"},
 		{"no longer opaque", "id,updates,candidates\na,opaque,[{updates: manual}]", "id,updates\na,automatic",

@@ -12,7 +12,9 @@ Found by: the developer, while fixing [an earlier bug of updates](update-dated-a
 
 **Fix.** The date of mere files no longer moves to `seen_before`, and a row that must keep a date goes back to its last real look. If that look had a key which the image lacks, the truth is open. The row gets [the candidates of an undated copy](undated-copy-passed-for-a-correction.md): one still has the key in its state, and one started again from the image.
 
-Two more faults showed on the way. The row's own look did not count as one that lacked a key, so in a plan of three keys it could lose its date. And files that were not understood changed a row again when they were sent twice.
+Files that were not understood also changed a row again when they were sent twice, and now do not.
+
+**Which looks lacked a key** was wrong both ways (found by a tester, of clients and connectors). The row's own look did not count, so in a plan of three keys it could lose its date, and the gate opened. And a healthy host that had dropped the revoked key did count, and failed. Now every look counts, against the keys that were published and not revoked on its date. Mending the first alone made the tester's healthy control `undecided`.
 
 **What was rejected.** Counting only the looks after the key's hold-down would mend the first two ways for January alone, and would drop observations.
 
