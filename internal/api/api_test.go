@@ -121,6 +121,23 @@ func form(t *testing.T, fields map[string]string) *http.Request {
 	return request
 }
 
+func TestTextThatIsNotUTF8IsRefused(t *testing.T) {
+	_, mux := mounted()
+	for owner, want := range map[string]int{"M\xfcller": http.StatusBadRequest, "Müller": http.StatusOK} {
+		groups := "groups: [{name: a, count: 1, owner: " + owner + "}]"
+		plan := string(servicetest.Text(servicetest.Plan))
+		for _, r := range []*http.Request{
+			form(t, map[string]string{"run": "form", "plan": servicetest.Plan, "population": groups}),
+			postText(t.Context(), "/v1/runs",
+				`{"run": "json", "plan": `+plan+`, "population": "`+groups+`"}`),
+		} {
+			if got := ask(mux, pki.Operator, r); got.Code != want {
+				t.Errorf("%q gets %d %.200s", owner, got.Code, got.Body)
+			}
+		}
+	}
+}
+
 func TestRehearseFromAForm(t *testing.T) {
 	_, mux := mounted()
 	fields := map[string]string{

@@ -13,6 +13,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [anchors-with-weaker-digests-counted](anchors-with-weaker-digests-counted.md) | The importer counted anchors that the program ignores for their digest |
 | [api-dropped-a-repeated-field](api-dropped-a-repeated-field.md) | The API dropped a field that was given twice |
 | [api-ignored-parts-of-requests](api-ignored-parts-of-requests.md) | The API ignored parts of a request |
+| [api-replaced-bytes-that-are-not-utf-8](api-replaced-bytes-that-are-not-utf-8.md) | The API replaced bytes that are not UTF-8, and saved the result |
 | [backup-gives-up-with-its-replica](backup-gives-up-with-its-replica.md) | `backup` failed when the command that it had joined ended |
 | [backup-outgrew-the-budget](backup-outgrew-the-budget.md) | `backup` and `restore` took several times the journal's size in memory |
 | [bind-misses-a-cookie](bind-misses-a-cookie.md) | A BIND without TCP validated behind a dnsmasq that mixes cookies |
@@ -78,6 +79,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [hold-down-ran-through-doubt](hold-down-ran-through-doubt.md) | A key that was learned through a cache in doubt counted as sure |
 | [hung-disk-passes-for-healthy](hung-disk-passes-for-healthy.md) | A replica whose disk hung went on saying that it was healthy, and the leader |
 | [idle-site-was-short](idle-site-was-short.md) | A site with one query in 80 seconds needed 29 a second, so months of a small run were played |
+| [image-after-a-look-failed-a-host](image-after-a-look-failed-a-host.md) | A copy without its state failed a host that nobody had seen to lack the key |
 | [image-outranked-stored-state](image-outranked-stored-state.md) | The image's keys were trusted beside the stored state |
 | [imported-rows-lacked-their-date](imported-rows-lacked-their-date.md) | Imported rows lacked their date, and an undated copy got the benefit of the doubt |
 | [importer-missed-forwarders-of-the-root](importer-missed-forwarders-of-the-root.md) | The importer missed or mistook the forwarder of the root |
@@ -115,6 +117,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [newcomer-hid-lost-users](newcomer-hid-lost-users.md) | A newcomer hid the users that another resolver lost |
 | [newcomer-takes-over-upstream](newcomer-takes-over-upstream.md) | A newcomer took over the name of an upstream |
 | [newcomers-promise-opened-the-gate](newcomers-promise-opened-the-gate.md) | A new resolver's promised install needed no reason |
+| [newcomers-raised-estimate-hid-lost-users](newcomers-raised-estimate-hid-lost-users.md) | A newcomer's raised estimate hid the users that another resolver lost |
 | [no-go-rested-on-an-estimate](no-go-rested-on-an-estimate.md) | A `no-go` that was too large to play could rest on nothing but an estimate |
 | [no-repair-before-the-start](no-repair-before-the-start.md) | An owner's repair did not act before the plan's start |
 | [nothing-checks-blobs](nothing-checks-blobs.md) | Nothing checked that a replica or a backup held the blobs that its runs name |
@@ -143,6 +146,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [powerdns-kept-an-anchor-past-a-second-file](powerdns-kept-an-anchor-past-a-second-file.md) | PowerDNS was taken to keep an added anchor after it read a second file |
 | [powerdns-limits-were-missing](powerdns-limits-were-missing.md) | Two ways in which PowerDNS fails were not in the model |
 | [powerdns-repeats-an-expired-set](powerdns-repeats-an-expired-set.md) | Probes through PowerDNS 5.2 never got a set that had expired in it |
+| [probe-between-switch-and-hold-down](probe-between-switch-and-hold-down.md) | Unbound validated although a probe could come between the switch and the end of its hold-down |
 | [progress-fell-to-zero](progress-fell-to-zero.md) | The progress of a wait fell to 0% on a busy machine |
 | [promise-on-another-seed](promise-on-another-seed.md) | A promise that only another seed needed called for no reason |
 | [promise-past-the-end-was-not-marked](promise-past-the-end-was-not-marked.md) | An install that was promised for after the plan's end was never marked |
@@ -206,6 +210,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [two-backups-in-one-file](two-backups-in-one-file.md) | Two backups in one file were "Intact", and the older one was restored |
 | [unbound-oversleeps-a-failure](unbound-oversleeps-a-failure.md) | An Unbound that started ahead without a key set recovered only in the model |
 | [undated-copy-lost-its-guess](undated-copy-lost-its-guess.md) | An undated copy without its state lost its guess in an update |
+| [undated-copy-passed-for-a-correction](undated-copy-passed-for-a-correction.md) | An undated copy of a host passed for a correction of its last look |
 | [unlike-rhythms-met-unseen](unlike-rhythms-met-unseen.md) | `needed` missed the meeting of unlike periods, of turns of a cycle, and of a throng with a steady load |
 | [unplayed-no-go-can-be-false](unplayed-no-go-can-be-false.md) | A `no-go` that was not played can be false |
 | [unread-copy-deleted-an-assumption](unread-copy-deleted-an-assumption.md) | A copy that was not understood deleted an assumption, and closed the gate |
