@@ -31,10 +31,12 @@ Of the lab's 2,040 kept trials none became a missed failure, and `dnsmasq-76` no
   failed from its restart until the cache's copy expired, even if the cache trusted that key. So the cache checks what it passes on by the keys in its copy, and now the model's does.
   `TestADnsmasqCacheRefusesASetWhoseSignerItsCopyLacks` replaces that test. On trixie the dnsmasq client then agreed in every phase.
 
-**Still open.** A tester of those two fixes found a gap in each. No fix has been tried.
+**Still open.** A tester of those two fixes found a gap. No fix has been tried.
 
 - A fetch that begins in an outage loses all its tries, even those after the outage's end. So 5,000 clients need 119 where direct ones need 2,707 (`TestAnOutageGathersTheClientsOfADnsmasqToo`).
-- The refusal is not among the errors on which a `forward_first` client falls back (`TestAClientFallsBackWhenADnsmasqRefusesTheSet`).
+
+**A false `no-go` from the refusal.** That tester also found that it was not among the errors on which a `forward_first` client falls back. Such clients failed for 39 hours, where d138f83's validated.
+Now it cuts them off like any other error, so they ask the root (`TestAClientFallsBackWhenADnsmasqRefusesTheSet`).
 
 **Limits.**
 

@@ -77,16 +77,24 @@ zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: {algorit
 keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
 initial: {publish: [K1], sign: [K1]}
 steps: [{id: switch, at: 50h, publish: [K2], sign: [K2]}]`)))
-	people := must.Have(population.Parse("population.yaml", []byte(`
+	for _, c := range []struct {
+		cache, client string
+		failing       int64
+	}{
+		{"", "knot, forward_first: true", 0},
+		{", forwarding: strict", "unbound, forward_first: true", 0},
+		{", forwarding: strict", "bind, forward_first: true", 0},
+		{"", "knot", 5},
+	} {
+		people := must.Have(population.Parse("population.yaml", []byte(`
 groups:
-  - {name: cache, count: 1, software: dnsmasq, anchors: [K1, K2], restarts: [{at: 49h}]}
-  - {name: box, count: 5, software: knot, updates: manual, anchors: [K1, K2], restarts: [{at: 51h}], upstream: cache,
-     forward_first: true}`)))
-	var wrong error
-	if failing := run(t, newJob(t, p, people, 1))[1].Causes["upstream-failing"]; failing > 0 {
-		wrong = fmt.Errorf("%d fail because their cache does", failing)
+  - {name: cache, count: 1, software: dnsmasq, anchors: [K1, K2], restarts: [{at: 49h}]`+c.cache+`}
+  - {name: box, count: 5, updates: manual, anchors: [K1, K2], restarts: [{at: 51h}], upstream: cache,
+     software: `+c.client+"}")))
+		if failing := run(t, newJob(t, p, people, 1))[1].Causes["upstream-failing"]; failing != c.failing {
+			t.Errorf("%+v: %d fail because their cache does", c, failing)
+		}
 	}
-	known.Issue(t, wrong)
 }
 
 func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {

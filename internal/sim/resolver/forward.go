@@ -83,6 +83,8 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 		cutOff = verdict.UpstreamDown
 	case (answers.refused || answers.failing) && (r.profile.TakesFirstError || cutOff != verdict.NoCause):
 		cutOff = verdict.UpstreamFailing
+	case r.behaviour.ForwardFirst && got.refused:
+		cutOff = verdict.UpstreamFailing
 	case r.behaviour.ForwardFirst && got.set != NoSet && !r.fits(got, now):
 		cutOff = verdict.ResponseTooLarge
 	case r.behaviour.ForwardFirst && got.set != NoSet && r.profile.FallsBackWhenBogus && !r.usable(got):
