@@ -53,20 +53,34 @@ func TestNeededCountsWhatAnOpaqueCacheMayPassOn(t *testing.T) {
 }
 
 func TestAnOutageGathersTheClientsOfADnsmasqToo(t *testing.T) {
-	needed := func(upstream string) int64 {
+	needed := func(client string) int64 {
 		return lastLoad(t, `
 zone: {dnskey_ttl: 24h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
 end: 42h
-sites: [{name: a, outages: [{from: 31h, for: 3h}]}]
-steps: [{id: review, at: 36h}]`, `
-  - {name: cache, count: 1, users: 0, software: dnsmasq}
-  - {name: box, count: 5000, users: 10, software: resolved`+upstream+"}", 1)[0].UDP.Needed
+sites: [{name: a, share: 50%, outages: [{from: 31h, for: 3h}]}, {name: b, share: 50%, outages: [{from: 31h, for: 4h}]}]
+steps: [{id: review, at: 30h}]`, `
+  - {name: cache, count: 1, users: 0, software: dnsmasq, site: a, restarts: [{at: 29h}]}
+  - {name: late, count: 1, users: 0, software: dnsmasq, site: b, restarts: [{at: 29h}]}
+  - {name: box, count: 5000, users: 10, software: resolved, `+client+"}", 1)[0].UDP.Needed
 	}
-	var wrong error
-	if direct, passed := needed(""), needed(", upstream: cache"); direct > 3*passed {
-		wrong = fmt.Errorf("the site needs %d, but %d if they ask it themselves", passed, direct)
+	direct := needed("site: a")
+	for _, client := range []string{"upstream: cache", "upstream: [late, cache]"} {
+		if passed := needed(client); 10*passed < 9*direct {
+			t.Errorf("%s: the site needs %d, but %d if they ask it themselves", client, passed, direct)
+		}
 	}
-	known.Issue(t, wrong)
+}
+
+func TestTriesThroughADnsmasqOutlastABriefOutage(t *testing.T) {
+	for outage, want := range map[string]int64{"1s": 0, "10m": 10} {
+		job := newJobOf(t, usualZone+"\nend: 3h\nsites: [{name: a, outages: [{from: 2h, for: "+outage+`}]}]
+steps: [{id: review, at: 1h}]`, `
+  - {name: cache, count: 1, software: dnsmasq, restarts: [{at: 1h}]}
+  - {name: box, count: 10, software: resolved, upstream: cache, restarts: [{at: 2h}]}`, 1)
+		if failing := run(t, job)[1].Causes["root-outage"]; failing != want {
+			t.Errorf("%d fail of an outage of %s", failing, outage)
+		}
+	}
 }
 
 func TestAClientFallsBackWhenADnsmasqRefusesTheSet(t *testing.T) {

@@ -67,6 +67,8 @@ type reply struct {
 	// or if that cache has refused the set.
 	passed, unanswered, refused bool
 	passage                     passage
+	// silent has a bit for each cache whose query no site takes, if it may as well ask that one.
+	silent uint8
 }
 
 func noReply(trouble verdict.Cause) reply { return reply{set: NoSet, trouble: trouble, upstream: None} }
@@ -93,6 +95,8 @@ func (r *Resolver) fetch(kind Event, now int64) {
 	case end.trouble != verdict.NoCause:
 		got = noReply(end.trouble)
 		got.drawn = end.drawn
+	case got.refused: // The set has changed since its first try.
+		got = noReply(verdict.UpstreamFailing)
 	case got.upstream == None && got.set != NoSet:
 		r.receive(int(end.site), now, &got)
 	}
@@ -137,10 +141,8 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 	case got.refused:
 		f.trouble, f.snag = verdict.UpstreamFailing, verdict.UpstreamFailing
 		first = all
-	case got.unanswered:
-		f.trouble, f.snag = verdict.RootOutage, verdict.RootOutage
-		first = all
-	case r.cache.bogus() && !r.usable(got) && (got.upstream != None || r.reachesRoot(&r.route, set, first, now)):
+	case !got.unanswered && r.cache.bogus() && !r.usable(got) &&
+		(got.upstream != None || r.reachesRoot(&r.route, set, first, now)):
 		// It fails whether or not this reply arrives, and retries too often for one loss to matter.
 		r.losses[kind] = loss{}
 	case r.losesEveryTry(kind, now):
@@ -149,9 +151,11 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 		first = all
 	case got.upstream == None:
 		return r.compete(kind, first, now, got)
+	case got.unanswered:
+		return r.tryThroughOutage(kind, first, now, got)
 	case r.Wire == nil || !r.passedOn(): // Only the play drops a query that a cache passes on.
 	case got.passed:
-		return r.send(kind, first, now)
+		return r.send(kind, r.rootRoute(), first, now)
 	default: // Another of its caches has the set, but it may have asked this one first.
 		r.Wire.SendUnheeded(r.rootRoute(), now)
 	}

@@ -39,8 +39,9 @@ type forwarding struct {
 	passes, checksAll bool
 	lacks             keyset.Keys
 	home              uint8
-	// passage is that of the cache which serves it, or else of the first that has one.
-	passage passage
+	// passages holds that of each cache. passage is that of the one which serves it, or else the first that is open.
+	passages passages
+	passage  passage
 	// unsigned is set if any of them is.
 	unsigned bool
 	// mayHoldExpired is set while its probe may get an expired set from one of them, which it would hand on.
@@ -69,7 +70,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f := &r.forwarding
 	var answers answers
 	r.pollUpstreams(now, got, &answers)
-	f.passage = answers.passage
+	f.passages, f.passage = answers.passages, answers.passages.first()
 	if got.passage.open {
 		f.passage = got.passage
 	}
@@ -174,16 +175,12 @@ type answers struct {
 	cookieBytes                              uint8
 	sites                                    uint64
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
-	inDoubt bool
-	supply  supply
-	// passage is the first that any cache has.
-	passage passage
+	inDoubt  bool
+	supply   supply
+	passages passages
 }
 
 func (a *answers) add(s *Service) {
-	if s.Passes && !a.passage.open {
-		a.passage = passageThrough(s)
-	}
 	a.inDoubt, a.slow = a.inDoubt || s.InDoubt, a.slow || s.Slow
 	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
 	a.unsigned = a.unsigned || s.Unsigned
@@ -239,6 +236,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		}
 		a.add(&offer.Service)
 		*got = r.replyOf(offer, i, now)
+		a.passages[i] = got.passage
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if got.passed && !got.unanswered && r.isRefused(offer) {
 			got.unanswered, got.refused = true, true
@@ -290,7 +288,10 @@ func (r *Resolver) replyOf(offer *Offer, cache int, now int64) reply {
 	got.noTCP, got.repeatsFor = offer.NoTCP, offer.RepeatsFor
 	if offer.Passes {
 		got.passed, got.passage = true, passageThrough(&offer.Service)
-		got.unanswered = !r.reachesRootThrough(offer, now)
+		got.unanswered = offer.Set == NoSet || !r.reachesRootThrough(got.passage, offer.Set, now)
+		if got.unanswered {
+			got.silent = 1 << cache
+		}
 	}
 	if offer.CookieBytes > 0 && r.profile.CookieBytes > 0 {
 		got.cookie = max(offer.CookieBytes, uint8(r.profile.CookieBytes))
@@ -312,15 +313,22 @@ func (r *Resolver) askAnyUpstream(replies []reply, now int64) reply {
 	if slices.ContainsFunc(replies, func(got reply) bool { return !got.unanswered }) {
 		replies = slices.DeleteFunc(replies, func(got reply) bool { return got.unanswered })
 	}
+	var silent uint8
+	for i := range replies {
+		silent |= replies[i].silent
+	}
 	// After a truncated reply it moves on, unless it passes that on to its client or keeps to TCP.
 	fits := func(got reply) bool { return r.fits(&got, now) }
 	if !r.profile.TakesFirstError && !r.profile.StaysOnTCP && slices.ContainsFunc(replies, fits) {
 		replies = slices.DeleteFunc(replies, func(got reply) bool { return !fits(got) })
 	}
+	tries := r.profile.TriesWhenBogus
 	if r.profile.AsksAnyUpstream {
-		return r.choose(replies, 1, now)
+		tries = 1
 	}
-	return r.choose(replies, r.profile.TriesWhenBogus, now)
+	chosen := r.choose(replies, tries, now)
+	chosen.silent = silent
+	return chosen
 }
 
 // fallsBack reports whether it asks the root instead. It does at once after a prompt error,

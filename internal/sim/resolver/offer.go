@@ -139,18 +139,6 @@ func (r *Resolver) passOn(offer *Offer, now int64) {
 	}
 }
 
-// reachesRootThrough reports whether any site that a cache which Passes may ask is in service.
-func (r *Resolver) reachesRootThrough(offer *Offer, now int64) bool {
-	if offer.Set == NoSet {
-		return false
-	}
-	route := passageThrough(&offer.Service).carry(r.route)
-	if !r.Validates() { // It has no use for a reply of that size.
-		route.Buffer = 0
-	}
-	return r.reachesRoot(&route, &r.World.Sets[offer.Set], 0, now)
-}
-
 // standingService returns the part of its Service that holds whether or not it has a set.
 func (r *Resolver) standingService() Service {
 	f, p := &r.forwarding, r.profile

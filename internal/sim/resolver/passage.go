@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/verdict"
 )
 
 // A passage is the way to the root through a cache that Passes. The zero value is none.
@@ -11,6 +12,19 @@ type passage struct {
 	home         uint8
 	// maxReply is the most that comes through over UDP, or zero if nothing does over TCP.
 	maxReply uint16
+}
+
+// passages is indexed like a resolver's caches.
+type passages [population.MaxUpstreams]passage
+
+// first returns the first that is open, if any is.
+func (all *passages) first() passage {
+	for _, p := range all {
+		if p.open {
+			return p
+		}
+	}
+	return passage{}
 }
 
 func passageThrough(s *Service) passage {
@@ -29,6 +43,41 @@ func (p passage) carry(route overload.Route) overload.Route {
 		route.TCPFrom = 0
 	}
 	return route
+}
+
+// reachesRootThrough reports whether any site at the end of a passage is in service for a try that brings a set.
+func (r *Resolver) reachesRootThrough(p passage, set int32, now int64) bool {
+	route := p.carry(r.route)
+	if !r.Validates() { // It has no use for a reply of that size.
+		route.Buffer = 0
+	}
+	return r.reachesRoot(&route, &r.World.Sets[set], 0, now)
+}
+
+// tryThroughOutage is try, for a fetch that begins while no site takes what its caches pass on.
+func (r *Resolver) tryThroughOutage(kind Event, first, now int64, got *reply) (unanswered int64) {
+	try, through := r.firstToPass(first, now, got)
+	if r.Wire != nil && r.passedOn() {
+		return r.send(kind, new(through.carry(r.route)), first, now)
+	}
+	f := &r.outcomes[kind]
+	f.snag = verdict.RootOutage
+	if try == int64(r.route.Tries) {
+		f.trouble = verdict.RootOutage
+	}
+	return try
+}
+
+// firstToPass returns the first of those tries that finds a site in service, or their number, and its passage.
+func (r *Resolver) firstToPass(first, now int64, got *reply) (try int64, through passage) {
+	for try = max(first, 1); try < int64(r.route.Tries); try++ {
+		for i, p := range r.forwarding.passages {
+			if got.silent>>i&1 == 1 && r.reachesRootThrough(p, got.set, now+try*r.profile.TryGap) {
+				return try, p
+			}
+		}
+	}
+	return int64(r.route.Tries), got.passage
 }
 
 // passedOn reports whether its queries for the key set reach the root through one of its caches.

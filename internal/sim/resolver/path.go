@@ -114,7 +114,7 @@ func (r *Resolver) hasTCP(got *reply) bool { return r.behaviour.TCP && !got.noTC
 // compete makes the tries from the given one on at the root, and returns how many in all go unanswered.
 func (r *Resolver) compete(kind Event, first, now int64, got *reply) int64 {
 	if r.Wire != nil {
-		return r.send(kind, first, now)
+		return r.send(kind, &r.route, first, now)
 	}
 	if r.standIn != nil {
 		r.standIn.Competed, r.standIn.Rival = true, kind

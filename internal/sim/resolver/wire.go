@@ -22,13 +22,13 @@ type Wire interface {
 }
 
 // send leaves a fetch to the wire. Unless that reports otherwise, no site is in service.
-func (r *Resolver) send(kind Event, first, now int64) (unanswered int64) {
+func (r *Resolver) send(kind Event, route *overload.Route, first, now int64) (unanswered int64) {
 	f := &r.outcomes[kind]
 	f.trouble = verdict.RootOutage
 	if f.snag == verdict.NoCause {
 		f.snag = verdict.RootOutage
 	}
-	r.Wire.Send(kind, r.rootRoute(), first, now)
+	r.Wire.Send(kind, route, first, now)
 	return int64(r.route.Tries)
 }
 
