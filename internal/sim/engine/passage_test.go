@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -40,16 +39,65 @@ steps: [{id: review, at: 1h}]`, `
 	}
 }
 
+// neededBehind returns the load of two sites, if 3,000 clients restart together and have some caches to choose from.
+func neededBehind(t *testing.T, cache, client string) []report.Site {
+	t.Helper()
+	return lastLoad(t, usualZone+`
+end: 3h
+sites: [{name: a, share: 50%}, {name: b, share: 50%}]
+steps: [{id: review, at: 1h}]`, `
+  - {name: top, count: 1, software: dnsmasq, site: b}
+  - {name: other, count: 1, software: dnsmasq, site: a}
+  - {name: cache, count: 1, `+cache+`}
+  - {name: below, count: 1, software: dnsmasq, upstream: cache}
+  - {name: box, count: 3000, restarts: [{at: 2h}], `+client+"}", 1)
+}
+
 func TestNeededCountsWhatAnOpaqueCacheMayPassOn(t *testing.T) {
-	const burst = 3000
-	sites := lastLoad(t, usualZone+"\nend: 3h\nsites: [{name: a}]\nsteps: [{id: review, at: 1h}]", `
-  - {name: cache, count: 1, updates: opaque, candidates: [{software: unbound}, {software: dnsmasq}]}
-  - {name: box, count: 3000, software: powerdns, upstream: cache, restarts: [{at: 2h}]}`, 1)
-	var wrong error
-	if needed := sites[0].UDP.Needed; needed < burst {
-		wrong = fmt.Errorf("the site needs %d, but may be sent %d", needed, burst)
+	const either = "updates: opaque, candidates: [{software: unbound}, {software: dnsmasq, %s}]"
+	for _, c := range []struct{ cache, client string }{
+		{"site: b", "software: powerdns, upstream: cache"},
+		{"site: b", "software: bind, upstream: cache"},
+		{"site: b", "software: unbound, upstream: below"},
+		{"site: b", "software: knot, upstream: cache, forward_first: true, site: a"},
+		{"site: b", "software: powerdns, upstream: cache, edns: 512"},
+		{"upstream: top", "software: rfc5011, upstream: cache"},
+	} {
+		known := neededBehind(t, "software: dnsmasq, "+c.cache, c.client)[1]
+		for _, cache := range []string{fmt.Sprintf(either, c.cache), "updates: opaque"} {
+			open := neededBehind(t, cache, c.client)[1]
+			if open.UDP.Needed < known.UDP.Needed || open.TCP.Needed < known.TCP.Needed {
+				t.Errorf("%+v, %s: the site needs %d and %d over TCP, but %d and %d if the cache is known",
+					c, cache, open.UDP.Needed, open.TCP.Needed, known.UDP.Needed, known.TCP.Needed)
+			}
+		}
 	}
-	known.Issue(t, wrong)
+}
+
+func TestNeededLeavesOutWhatNoCandidateOfACacheWouldPassOn(t *testing.T) {
+	const few = 200
+	for _, c := range []struct{ candidate, client string }{
+		{"software: bind", ""},
+		{"software: dnsmasq, site: a", ""},
+		{"software: dnsmasq, site: b", ", validation: off"},
+	} {
+		cache := "updates: opaque, candidates: [{software: unbound}, {" + c.candidate + "}]"
+		if got := neededBehind(t, cache, "software: powerdns, upstream: cache"+c.client)[1].UDP.Needed; got > few {
+			t.Errorf("%+v: the site needs %d", c, got)
+		}
+	}
+}
+
+func TestNeededCountsAClientAtTheSitesOfEachDnsmasq(t *testing.T) {
+	const cache, client = "software: dnsmasq, site: b", "software: powerdns, upstream: "
+	alone := neededBehind(t, cache, client+"cache")[1].UDP.Needed
+	for _, upstreams := range []string{"[other, cache]", "[top, other, cache]"} {
+		for _, site := range neededBehind(t, cache, client+upstreams) {
+			if got := site.UDP.Needed; 10*got < 9*alone || 10*got > 11*alone {
+				t.Errorf("%s: site %s needs %d, but %d with one cache", upstreams, site.Name, got, alone)
+			}
+		}
+	}
 }
 
 func TestAnOutageGathersTheClientsOfADnsmasqToo(t *testing.T) {
@@ -130,6 +178,28 @@ func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
 		p := run(t, s.job())[1]
 		if p.Decision != c.want || (p.Played != nil) != c.played {
 			t.Errorf("%+v: it is %s, with %+v. %s", c, p.Decision, p.Played, p.Reason())
+		}
+	}
+}
+
+func TestThePlayHasTheQueriesThatAnotherCacheMayPassOn(t *testing.T) {
+	const groups = `
+  - {name: near, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2], site: a}
+  - {name: far, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2], site: b}
+  - {name: dark, count: 1, users: 0, anchors: [K1, K2], site: b, updates: opaque,
+     candidates: [{software: unbound}, {software: dnsmasq}]}
+  - {name: large, count: 20, users: 100000, software: once, anchors: [K1, K2], site: b, restarts: [{at: 2h}]}
+  - {name: box, count: 1000, users: 0, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}], upstream: %s}
+profiles: {once: {base: powerdns, tries: 1}}`
+	for upstream, want := range map[string]report.Decision{
+		"near": report.Go, "[near, far]": report.Undecided, "dark": report.Undecided,
+	} {
+		s := storm{
+			sites:  "{name: a, share: 100%}, {name: b, share: 0%, udp_per_second: 100}",
+			limits: "users_failing: 1%, after: 0s", groups: fmt.Sprintf(groups, upstream),
+		}
+		if p := run(t, s.job())[1]; p.Decision != want {
+			t.Errorf("behind %s it is %s, with %+v. %s", upstream, p.Decision, p.Played, p.Reason())
 		}
 	}
 }

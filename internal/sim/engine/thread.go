@@ -101,8 +101,8 @@ func (t *thread) count(shard *population.Shard) error {
 // wants turns to one behaviour of the resolver at hand, and reports whether it is in the census's sample.
 func (t *thread) wants(k int) bool {
 	t.player.Candidate = k
-	b := &t.drawn.Behaviours[k]
-	return resolver.MayLoadRoot(b, t.job.roster) && t.player.Wants(t.job.root.World, t.drawn.Key, b)
+	world, b := t.job.root.World, &t.drawn.Behaviours[k]
+	return world.MayLoadRoot(b, t.job.roster) && t.player.Wants(world, t.drawn.Key, b)
 }
 
 // tally returns what counts each resolver of a shard, once it is judged.

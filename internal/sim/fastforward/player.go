@@ -87,6 +87,13 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 			p.upstreams[i] = &p.readers[i]
 		}
 	}
+	if p.Counter != nil && len(b.Upstreams) > 0 {
+		relays, err := s.RelaysOf(b, s.Cache)
+		if err != nil {
+			return err
+		}
+		around.Relays = relays
+	}
 	r.Start(&around, key, b)
 	p.proofs.reset()
 	p.enrol(0)

@@ -64,9 +64,8 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 }
 
 func (c *Census) doubt(m *Member, d *Doubt, span keyset.Span) {
-	most := Demand{Class: Class{Route: d.Route}, Flood: d.Flood, InTurn: d.InTurn, Turns: d.Turns}
-	for class, rate := range most.floods {
-		s := source{Class: class, kind: floods, doubtful: true}
+	for route, rate := range d.Floods {
+		s := source{Class: Class{Route: route}, kind: floods, doubtful: true}
 		for part, weight := range c.weights(m, span, c.denser(rate)) {
 			c.count.raise(c.calendar, s, floodLevel(rate, weight, false), weight, part, floodPrecision(false))
 		}

@@ -116,6 +116,34 @@ type Doubt struct {
 	Route
 	Flood, InTurn Rate
 	Turns         uint8
+	Elsewhere     Elsewhere
+}
+
+// Elsewhere is a flood that may go to any of some sites, and so counts at each.
+type Elsewhere struct {
+	// Sites has a bit for each.
+	Sites uint64
+	Flood Rate
+	// Buffer is as in a Route, and Roams is set unless that is Pinned.
+	Buffer int32
+	Roams  bool
+}
+
+// Floods yields each that a doubt stands for. Its route has as many Tries as the flood has turns.
+func (d *Doubt) Floods(yield func(Route, Rate) bool) {
+	own := Demand{Class: Class{Route: d.Route}, Flood: d.Flood, InTurn: d.InTurn, Turns: d.Turns}
+	for class, rate := range own.floods {
+		if !yield(class.Route, rate) {
+			return
+		}
+	}
+	e := &d.Elsewhere
+	for sites := e.Sites; sites != 0 && e.Flood > 0; sites &= sites - 1 {
+		route := Route{Home: uint8(bits.TrailingZeros64(sites)), Pinned: !e.Roams, Tries: 1, Buffer: e.Buffer}
+		if !yield(route, e.Flood) {
+			return
+		}
+	}
 }
 
 // Brief is so few seconds that a failure which began by chance also ends by chance.

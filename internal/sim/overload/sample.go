@@ -32,6 +32,13 @@ func NewMember(key draw.Key, home uint8, loudest Rate, candidate int) Member {
 	return Member{home: home, depth: depth, loudest: loudest, doubtful: candidate > 0}
 }
 
+// InDoubt returns the same member, for load that may not be there.
+func (m *Member) InDoubt() *Member {
+	other := *m
+	other.doubtful = true
+	return &other
+}
+
 // A sample counts one resolver in 2^shift, and lets it stand for as many. It is indexed by home site.
 // It does not depend on any capacity, so neither does what a site needs.
 type sample []int

@@ -13,21 +13,26 @@ type doubts struct {
 // addUnknown adds a rate to each site, over both transports.
 func (d *doubts) addUnknown(rate overload.Rate, sites int) {
 	for site := range sites {
-		d.add(overload.Route{Home: uint8(site), Pinned: true, Buffer: 1}, 1, rate)
+		d.add(overload.Route{Home: uint8(site), Pinned: true, Tries: 1, Buffer: 1}, rate)
 	}
 }
 
 // replace exchanges one resolver's part, which may be nil, and returns the new one.
 func (d *doubts) replace(old *overload.Doubt, next overload.Doubt) *overload.Doubt {
-	if old != nil {
-		d.add(old.Route, 1, -old.Flood)
-		d.add(old.Route, old.Turns, -old.InTurn)
+	if old != nil && *old == next {
+		return old
 	}
-	if next.Flood == 0 {
+	if old != nil {
+		for route, rate := range old.Floods {
+			d.add(route, -rate)
+		}
+	}
+	if next == (overload.Doubt{}) {
 		return nil
 	}
-	d.add(next.Route, 1, next.Flood)
-	d.add(next.Route, next.Turns, next.InTurn)
+	for route, rate := range next.Floods {
+		d.add(route, rate)
+	}
 	if old == nil {
 		old = new(overload.Doubt)
 	}
@@ -35,18 +40,17 @@ func (d *doubts) replace(old *overload.Doubt, next overload.Doubt) *overload.Dou
 	return old
 }
 
-func (d *doubts) add(route overload.Route, turns uint8, rate overload.Rate) {
+func (d *doubts) add(route overload.Route, rate overload.Rate) {
 	if rate == 0 {
 		return
 	}
-	key := overload.Route{Home: route.Home, Pinned: route.Pinned, Buffer: route.Buffer, Tries: turns}
-	f := d.byRoute[key]
+	f := d.byRoute[route]
 	if f == nil {
 		if d.byRoute == nil {
 			d.byRoute = map[overload.Route]*flood{}
 		}
-		f = &flood{route: new(key), turns: int(turns)}
-		d.byRoute[key], d.floods = f, append(d.floods, f)
+		f = &flood{route: new(route), turns: int(route.Tries)}
+		d.byRoute[route], d.floods = f, append(d.floods, f)
 	}
 	f.rate += rate
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -189,6 +190,7 @@ func (s *scheduler) start(
 			}
 			around.Upstreams = append(around.Upstreams, upstream)
 		}
+		around.Relays = must.Have(s.world.RelaysOf(b, s.cacheAt))
 		a.Start(&around, r.Key, b)
 		if !r.Opaque {
 			caches[at.resolver] = a
@@ -198,6 +200,9 @@ func (s *scheduler) start(
 	}
 	return accounts, all, nil
 }
+
+// cacheAt cannot fail, since all have been drawn.
+func (s *scheduler) cacheAt(index int) (*population.Resolver, error) { return &s.resolvers[index], nil }
 
 func (a *actor) changesService(now int64) bool {
 	var offer resolver.Offer

@@ -180,6 +180,13 @@ func (w *wire) SendUnheeded(route *overload.Route, now int64) {
 	}
 }
 
+// SendInDoubt implements resolver.Wire.
+func (w *wire) SendInDoubt(route overload.Route, at int64) {
+	if w.most {
+		w.SendUnheeded(new(route), at)
+	}
+}
+
 // lostInARow draws how many of some replies are lost before one arrives.
 func (w *wire) lostInARow(most uint8) (lost uint8) {
 	ppb := w.actor.LossPPB()
@@ -238,7 +245,7 @@ func (w *wire) followUnheeded(now int64) {
 		return
 	}
 	doubt := w.actor.Doubt()
-	w.doubtful = w.doubtful || doubt.Flood > 0
+	w.doubtful = w.doubtful || doubt != (overload.Doubt{})
 	if w.most {
 		w.doubt = w.lottery.doubts.replace(w.doubt, doubt)
 	}

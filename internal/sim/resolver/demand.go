@@ -47,15 +47,23 @@ func (r *Resolver) Demand() (d overload.Demand) {
 	return d
 }
 
-// Doubt returns the most that it may be sending besides, while its anchors are not known or it may have given up
-// a cache of which that is not known.
+// Doubt returns the most that it may be sending besides.
 func (r *Resolver) Doubt() (d overload.Doubt) {
+	if r.life.on && !r.life.crashed && r.Validates() {
+		d = r.ownDoubt()
+		r.doubtElsewhere(&d)
+	}
+	return d
+}
+
+// ownDoubt is that while its anchors are not known, or it may have given up a cache of which that is not known.
+func (r *Resolver) ownDoubt() (d overload.Doubt) {
 	b, p := r.behaviour, r.profile
 	asksRoot := len(r.Upstreams) == 0 || b.ForwardFirst
-	if !r.inDoubt() || !asksRoot && !r.passedOn() || !r.life.on || r.life.crashed || !r.Validates() {
+	if !r.inDoubt() || !asksRoot && !r.passedOn() {
 		return d
 	}
-	d.Route, d.Flood = r.route, min(loudest(b)+inStep, overload.MostQueries)
+	d.Route, d.Flood = r.route, mostInDoubt(b)
 	if !asksRoot {
 		d.Route = *r.rootRoute()
 	} else if p.TriesWhenBogus > 1 && !r.route.Pinned {
@@ -66,6 +74,10 @@ func (r *Resolver) Doubt() (d overload.Doubt) {
 
 // inStep stands for fetches whose seconds are not known. All such resolvers might make them in the same one.
 const inStep = overload.PerSecond
+
+func mostInDoubt(b *population.Behaviour) overload.Rate {
+	return min(loudest(b)+inStep, overload.MostQueries)
+}
 
 var builtinProfiles = func() (all []*profile.Profile) {
 	for _, name := range profile.Names() {

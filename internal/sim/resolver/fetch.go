@@ -155,9 +155,11 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
 		return r.tryThroughOutage(kind, first, now, got)
 	case r.Wire == nil || !r.passedOn(): // Only the play drops a query that a cache passes on.
 	case got.passed:
+		r.sendByOthers(got.passage, now)
 		return r.send(kind, r.rootRoute(), first, now)
 	default: // Another of its caches has the set, but it may have asked this one first.
 		r.Wire.SendUnheeded(r.rootRoute(), now)
+		r.sendByOthers(r.forwarding.passage, now)
 	}
 	return first
 }

@@ -58,6 +58,9 @@ func (r *Resolver) reachesRootThrough(p passage, set int32, now int64) bool {
 func (r *Resolver) tryThroughOutage(kind Event, first, now int64, got *reply) (unanswered int64) {
 	try, through := r.firstToPass(first, now, got)
 	if r.Wire != nil && r.passedOn() {
+		if try < int64(r.route.Tries) {
+			r.sendByOthers(through, now+try*r.profile.TryGap)
+		}
 		return r.send(kind, new(through.carry(r.route)), first, now)
 	}
 	f := &r.outcomes[kind]
@@ -119,21 +122,4 @@ func (r *Resolver) rootRoute() *overload.Route {
 // asksInTurn reports whether it goes from site to site after a bogus reply (tries_when_bogus).
 func (r *Resolver) asksInTurn() bool {
 	return r.profile.TriesWhenBogus > 1 && !r.route.Pinned && !r.passedOn()
-}
-
-// MayLoadRoot reports whether a behaviour's queries may ever reach the root, by themselves or through its caches.
-func MayLoadRoot(b *population.Behaviour, roster *population.Roster) bool {
-	if len(b.Upstreams) == 0 || b.ForwardFirst {
-		return true
-	}
-	for _, index := range b.Upstreams {
-		cache, err := roster.Cache(index)
-		if err != nil { // Whoever plays it is told.
-			return true
-		}
-		if !cache.Opaque && cache.Behaviours[0].Profile.RelaysTransport && MayLoadRoot(&cache.Behaviours[0], roster) {
-			return true
-		}
-	}
-	return false
 }

@@ -73,6 +73,8 @@ type Surroundings struct {
 	Wire Wire
 	// Upstreams holds its shared caches in the behaviour's order. An opaque one is nil.
 	Upstreams []Upstream
+	// Relays may be left out if there is no Counter and no Wire.
+	Relays Relays
 	// Account may be nil.
 	Account *Account
 	Counting

@@ -52,6 +52,8 @@ type entry struct {
 	demand overload.Demand
 	since  int64
 	spell  overload.Spell
+	// others holds the routes that both may as well take.
+	others otherRoutes
 	// slips holds how each kind of fetch is expected to go.
 	slips [Fetches]slip
 	// answer is the one that the present event has got from the root.
@@ -82,7 +84,7 @@ func (r *Resolver) openEntry() {
 	e := &r.entry
 	e.counted = r.describe(&e.member, r.World, r.key, r.behaviour)
 	if e.counted {
-		e.demand = r.Demand()
+		e.demand, e.others = r.Demand(), r.routesBeside(r.forwarding.passage)
 		e.spread.set(e.atRandom)
 		r.openSpell(0)
 	}
@@ -112,17 +114,20 @@ func (r *Resolver) placeAnswer(a *answer, now int64, stage Stage) {
 // noteEvent follows an event, given the fetch timers before it.
 func (r *Resolver) noteEvent(event Event, now int64, before *[Fetches]Fetch) {
 	e := &r.entry
-	demand := r.Demand()
+	demand, others := r.Demand(), r.routesBeside(r.forwarding.passage)
 	demand.ByChance = e.demand.ByChance
-	changed := demand != e.demand
+	rerouted := others != e.others
+	changed := demand != e.demand || rerouted
 	if changed {
 		r.tellDemand(now)
 		e.demand, e.since = demand, now
 		e.demand.ByChance = demand.Period == 0 && r.byChance(event, now)
 	}
 	// A level that is cut in two dips, and the solver would take those in step to have left. So they are listed anew.
-	if changed && e.demand.Period > 0 || e.demand.Class != e.spell.Class || !r.keepsRhythm(event, now, before) {
+	relisted := rerouted || changed && e.demand.Period > 0
+	if relisted || e.demand.Class != e.spell.Class || !r.keepsRhythm(event, now, before) {
 		r.tellSpell(now, event == Refetch && before[Probe].Due > now)
+		e.others = others
 		if e.spell.Tries > 0 && e.demand.Tries == 0 && r.life.on && !r.life.crashed && r.started != now {
 			r.tellLastTries(before)
 		}
@@ -144,8 +149,8 @@ func (r *Resolver) closeEntry(end int64) {
 }
 
 func (r *Resolver) tellDemand(now int64) {
-	if e := &r.entry; e.demand.Tries > 0 || e.demand.Doubt.Tries > 0 {
-		r.Counter.Demand(&e.member, &e.demand, keyset.Span{From: e.since, To: now})
+	if e := &r.entry; e.demand.Tries > 0 || e.demand.Doubt != (overload.Doubt{}) {
+		r.tellOfDemand(keyset.Span{From: e.since, To: now})
 	}
 }
 
@@ -158,7 +163,7 @@ func (r *Resolver) tellSpell(now int64, probed bool) {
 		if probes := &s.Runs[1]; probed && probes.Period > 0 && (now-probes.First)%probes.Period == 0 {
 			s.To, probes.End = now+1, now+1
 		}
-		r.Counter.Spell(&r.entry.member, s)
+		r.tellOfSpell(s)
 	}
 }
 
@@ -225,7 +230,7 @@ func (r *Resolver) tellFruitless(class overload.Class, at int64) {
 // tellExtra tells of an answer that is part of no spell.
 func (r *Resolver) tellExtra(class overload.Class, at int64, opening overload.Opening) {
 	opening.Extra = true
-	r.Counter.Spell(&r.entry.member, &overload.Spell{
+	r.tellOfSpell(&overload.Spell{
 		Span: keyset.Span{From: at, To: at + 1}, Class: class,
 		Opening: opening, Restart: keyset.Never, Restarts: &r.restarts,
 	})

@@ -19,6 +19,8 @@ type Wire interface {
 	Send(kind Event, route *overload.Route, first, now int64)
 	// SendUnheeded sends one query in this second, whose answer changes nothing.
 	SendUnheeded(route *overload.Route, now int64)
+	// SendInDoubt is the same for one that may not be sent at all, in this second or a later one.
+	SendInDoubt(route overload.Route, at int64)
 }
 
 // send leaves a fetch to the wire. Unless that reports otherwise, no site is in service.
