@@ -31,19 +31,29 @@ Of the lab's 2,040 kept trials none became a missed failure, and `dnsmasq-76` no
   failed from its restart until the cache's copy expired, even if the cache trusted that key. So the cache checks what it passes on by the keys in its copy, and now the model's does.
   `TestADnsmasqCacheRefusesASetWhoseSignerItsCopyLacks` replaces that test. On trixie the dnsmasq client then agreed in every phase.
 
-**Still open.** A tester of those two fixes found a gap. No fix has been tried.
-
-- A fetch that begins in an outage loses all its tries, even those after the outage's end. So 5,000 clients need 119 where direct ones need 2,707 (`TestAnOutageGathersTheClientsOfADnsmasqToo`).
+**Only the first try heeded an outage.** A tester of those two fixes found that a fetch which began in an outage lost all its tries, even those after the outage's end.
+That spread the rush, so 5,000 clients needed 119 where direct ones needed 2,707, and an outage of a second failed some. Now each try looks at the sites in its own second, through whichever cache's come back first, and the play sends them all.
+Both then need 2,707, and their plays have the same number of events (`TestAnOutageGathersTheClientsOfADnsmasqToo`, `TestTriesThroughADnsmasqOutlastABriefOutage`).
 
 **A false `no-go` from the refusal.** That tester also found that it was not among the errors on which a `forward_first` client falls back. Such clients failed for 39 hours, where d138f83's validated.
 Now it cuts them off like any other error, so they ask the root (`TestAClientFallsBackWhenADnsmasqRefusesTheSet`).
 
+**Load that nobody can place was left out.** An opaque cache passed nothing on, so withholding that it is a dnsmasq lowered `needed`. And a client of several dnsmasqs counted at the sites of one at a time.
+Both now count as load in doubt, which changes no record, but is in `needed` and in the lottery with the most load.
+
+- Behind an opaque cache that may be a dnsmasq, a client counts like any other in doubt: its loudest flood and one query a second, at each site that the cache could ask.
+  Its fetches would not do, since their seconds and its floods depend on what the cache is. Candidates of which none passes queries on add nothing
+  (`TestNeededCountsWhatAnOpaqueCacheMayPassOn`, `TestNeededLeavesOutWhatNoCandidateOfACacheWouldPassOn`).
+- With several known ones, that bound would make healthy sites short. So its own fetches and floods are counted again by each other route
+  (`TestNeededCountsAClientAtTheSitesOfEachDnsmasq`, `TestThePlayHasTheQueriesThatAnotherCacheMayPassOn`).
+
 **Limits.**
 
 - The shares do not drop those clients' fetches, so their records lack that harm. A `go` under a shortage must stand in the play, which has it.
-- A client of several dnsmasqs loads the sites of one at a time, and an opaque cache passes nothing on. That is **still open** (`TestNeededCountsWhatAnOpaqueCacheMayPassOn`).
+- A dnsmasq that has several caches of its own passes nothing on to the root in the model, even if those are dnsmasqs.
 - The refusal holds for all that need a valid upstream. On trixie a real Knot failed 20 hours later than the model's, and a systemd-resolved did not fail of it. That errs towards `fails`.
   A `strict` cache follows from the rule, and was not tried.
 
 **Cost.** Within model 4. No stand-in plays those clients' fetches. For 100,000 of them over six months, a rehearsal took 2.5 processor seconds instead of 0.4, in one run each.
 The census now plays them too, and skips no event of one that has several caches. For 100,000 with restarts, that took 10 processor seconds instead of 4.3, in one run each on a busy machine.
+A site needs at least 1.5 queries a second more for each validating client of an opaque cache that may be a dnsmasq, which can leave a phase `undecided` until the cache is identified.

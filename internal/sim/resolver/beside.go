@@ -141,7 +141,8 @@ func (r *Resolver) tellOfDemand(span keyset.Span) {
 	r.Counter.Demand(&e.member, &e.demand, span)
 	for _, route := range e.others.list() {
 		other := e.demand
-		other.Route, other.Flood, other.Doubt = route, 0, overload.Doubt{} // The Doubt has its floods.
+		other.Route = route
+		other.Flood, other.Doubt = 0, overload.Doubt{} // Its own Doubt has those of every route.
 		r.Counter.Demand(e.member.InDoubt(), &other, span)
 	}
 }
