@@ -15,13 +15,13 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// DecodeXML reads a document, already in UTF-8 whatever it declares, into v.
+// DecodeXML reads a document, already in UTF-8 whatever it declares, into v. It refuses whatever follows.
 func DecodeXML(file string, data []byte, v any) error {
 	decoder := xml.NewDecoder(bytes.NewReader(data))
 	decoder.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil }
 	err := decoder.Decode(v)
 	if err == nil {
-		return nil
+		return checkEnd(file, decoder)
 	}
 	line, _ := decoder.InputPos()
 	cause := err.Error()
@@ -30,6 +30,27 @@ func DecodeXML(file string, data []byte, v any) error {
 	}
 	return fault.BadInputf("cannot read this XML: %s", input.Quote(cause)).At(file, line).
 		WithFix("check that the file is whole and unedited")
+}
+
+// checkEnd lets only comments, instructions and white space follow the outermost element.
+func checkEnd(file string, decoder *xml.Decoder) error {
+	for {
+		token, err := decoder.Token()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		switch token := token.(type) {
+		case xml.Comment, xml.ProcInst:
+			continue
+		case xml.CharData:
+			if len(bytes.TrimSpace(token)) == 0 {
+				continue
+			}
+		}
+		line, _ := decoder.InputPos()
+		return fault.BadInputf("the file holds a second document, or other text after the first").At(file, line).
+			WithFix("keep one in each file")
+	}
 }
 
 // Element is an XML element with the line on which it starts.

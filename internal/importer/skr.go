@@ -148,6 +148,10 @@ func (b *bundle) verify(x bundleXML) error {
 	b.ttl = int64(x.Signatures[0].Value.OriginalTTL)
 	for _, s := range x.Signatures {
 		sig := s.Value.record()
+		if sig.Algorithm == dns.ED448 {
+			return fault.BadInputf("the signature by key %d uses Ed448, which cannot be verified", sig.KeyTag).
+				At(b.file, s.Line).WithFix("import the keys from a zone file, and write the steps yourself")
+		}
 		signer := slices.IndexFunc(records, func(key *dns.DNSKEY) bool { return sig.Verify(key, rrset) == nil })
 		if signer < 0 {
 			return b.damaged(s.Line, "the signature by key %d for %s does not verify",

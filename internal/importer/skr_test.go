@@ -200,6 +200,12 @@ func TestANewKeyThatAlreadySignsIsDatedOrRefused(t *testing.T) {
 	}
 }
 
+func TestACommentMayFollowAResponse(t *testing.T) {
+	if _, err := importTexts(t, response(t, 0, "1 A*", "1 A* B")+"\r\n<!-- checked -->\r\n"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestResponsesThatWillNotDo(t *testing.T) {
 	good := response(t, 0, "1 A*", "1 A* B")
 	for want, files := range map[string][]string{
@@ -214,6 +220,9 @@ func TestResponsesThatWillNotDo(t *testing.T) {
 		"revoked, which cannot be undone":     {response(t, 0, "1 A* B", "1 A! B*", "1 A B*")},
 		"give the ceremony's signed response": {`<KSR domain="."><Request></Request></KSR>`},
 		"cannot read this XML":                {good[:len(good)/2]},
+		"holds a second document":             {good + "\n" + response(t, 2, "1 A B*")},
+		"other text after the first":          {good + "\n. IN DS 1 8 1 2BB183AF5F22588179A53B0A98631FAD1A292118"},
+		"uses Ed448":                          {strings.Replace(good, "ure><Algorithm>15", "ure><Algorithm>16", 1)},
 		"import the two kinds apart":          {good, ". IN DS 1 8 1 2BB183AF5F22588179A53B0A98631FAD1A292118"},
 	} {
 		_, err := importTexts(t, files...)

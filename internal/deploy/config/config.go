@@ -76,6 +76,9 @@ func read(path string) (f file, err error) {
 	if err != nil {
 		return f, err
 	}
+	if decoder.More() {
+		return f, fault.BadInputf("it holds a second document, or other text after the first")
+	}
 	return f, f.Validate()
 }
 
