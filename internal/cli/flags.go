@@ -2,8 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"encoding/csv"
 	"errors"
+	"maps"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -47,6 +50,37 @@ func repeated[T any](values *[]T, parse func(string) (T, error)) *parsedFlag[[]T
 	return flag
 }
 
+// pairsFlag collects NAME=VALUE. Several pairs in one value are separated by commas, as in a line of CSV.
+func pairsFlag(pairs *map[string]string) pflag.Value {
+	flag := &parsedFlag[map[string]string]{value: pairs, adds: true}
+	flag.parse = func(text string) (all map[string]string, err error) {
+		all = map[string]string{}
+		maps.Copy(all, *pairs)
+		list := []string{strings.Trim(text, `"`)}
+		if strings.Count(text, "=") > 1 {
+			list, err = csv.NewReader(strings.NewReader(text)).Read()
+		}
+		for _, pair := range list {
+			err = cmp.Or(err, addPair(all, pair))
+		}
+		return all, err
+	}
+	return flag
+}
+
+// addPair refuses a second value for a name, which would silently take the place of the first.
+func addPair(pairs map[string]string, pair string) error {
+	name, value, ok := strings.Cut(pair, "=")
+	if !ok {
+		return errors.New("write it as NAME=VALUE")
+	}
+	if first, again := pairs[name]; again && first != value {
+		return fault.BadInputf("%s is both %s and %s", input.Quote(name), input.Quote(first), input.Quote(value))
+	}
+	pairs[name] = value
+	return nil
+}
+
 // checkRepeats refuses a flag of which a second value would silently take the place of the first.
 func checkRepeats(cmd *cobra.Command, args []string) error {
 	flags := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError)
@@ -67,7 +101,7 @@ func checkRepeats(cmd *cobra.Command, args []string) error {
 func takesSeveral(value pflag.Value) bool {
 	_, isList := value.(pflag.SliceValue)
 	own, isOwn := value.(interface{ addsEach() bool })
-	return isList || value.Type() == "stringToString" || isOwn && own.addsEach()
+	return isList || isOwn && own.addsEach()
 }
 
 // or gives the flag a default, written as a user would.

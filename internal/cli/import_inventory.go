@@ -71,7 +71,7 @@ A row's id is its folder's name, or its file's unless that is one of these.`,
 		"take each folder or file in this `DIR` as one host; may be repeated")
 	cmd.Flags().StringVar(&observed, "observed", "",
 		"the `DATE` on which the files were copied (default their own timers, or the plan's start)")
-	cmd.Flags().StringToStringVar(&upstreams, "upstream", nil,
+	cmd.Flags().Var(pairsFlag(&upstreams), "upstream",
 		"name a forwarder in another inventory as `ADDRESS=ID`, or vouch for it as ADDRESS=sound; may be repeated")
 	return cmd
 }
@@ -143,16 +143,17 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 func fieldSettings(settings []string) (map[string]string, error) {
 	fields := map[string]string{}
 	for _, setting := range settings {
-		name, value, ok := strings.Cut(setting, "=")
-		if !ok {
+		if !strings.Contains(setting, "=") {
 			return nil, fault.BadInputf("--set: %s has no value", input.Quote(setting)).
 				WithFix("write it like --set owner=Campus")
 		}
-		fields[name] = value
+		if err := addPair(fields, setting); err != nil {
+			return nil, fault.BadInputf("--set: %w", err).WithFix("give each field once, and a list as one value")
+		}
 	}
 	return fields, nil
 }
 
 func addKeyFlag(cmd *cobra.Command, tags *map[string]string) {
-	cmd.Flags().StringToStringVar(tags, "key", nil, "name a key by its tag, as `TAG=NAME`; may be repeated")
+	cmd.Flags().Var(pairsFlag(tags), "key", "name a key by its tag, as `TAG=NAME`; may be repeated")
 }

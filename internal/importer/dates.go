@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/keyset"
@@ -21,13 +22,34 @@ const usualTTL = 2 * input.Day
 
 func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
+// datedBy returns the import as it holds for one row: an observed_at that the user gives is its date of copying.
+func (im *inventoryImport) datedBy(given Cells) (*inventoryImport, error) {
+	text := given["observed_at"]
+	if text == "" {
+		return im, nil
+	}
+	dated := *im
+	switch at, err := input.ParseTime(text); {
+	case err != nil:
+		return nil, fault.BadInputf("observed_at: %w", err)
+	case at.Absolute:
+		dated.Observed = time.Unix(at.Seconds, 0).UTC()
+	case im.Plan == nil:
+		return nil, fault.BadInputf("observed_at: %s counts from a plan's start", input.Quote(text)).
+			WithFix("write a date, or give --plan")
+	default:
+		dated.Observed = im.Plan.Time(at.Seconds)
+	}
+	return &dated, nil
+}
+
 // date sets when a row's keys were observed. An undated row stands for the plan's start, which
 // misleads once the keys have changed.
 func (im *inventoryImport) date(row *hostRow, observed time.Time) {
 	switch p := im.Plan; {
 	case !observed.IsZero():
 		row.cells["observed_at"] = input.FormatDate(observed)
-	case p != nil && len(p.Steps) > 0 && p.Time(p.Steps[0].At).Before(im.Now) && row.given["observed_at"] == "":
+	case p != nil && len(p.Steps) > 0 && p.Time(p.Steps[0].At).Before(im.Now):
 		row.notes = append(row.notes,
 			"its files have no date, so they stand for the plan's start (if they are newer, use --observed)")
 	}
@@ -47,6 +69,7 @@ func (im *inventoryImport) undateImage(row *hostRow) {
 	}
 	if strings.EqualFold(cmp.Or(row.given["updates"], row.cells["updates"], host.Automatic), host.Automatic) {
 		delete(row.cells, "observed_at")
+		delete(row.given, "observed_at")
 	}
 	if i := slices.Index(row.candidates, "{updates: automatic}"); i >= 0 {
 		row.candidates = slices.Clone(row.candidates)

@@ -60,12 +60,20 @@ func (im *inventoryImport) setForAll(row *hostRow, field string) string {
 	return row.given[field]
 }
 
-// disprove withdraws the word that all hosts follow RFC 5011 from one whose own files show otherwise.
+// disprove withdraws the word that all hosts follow RFC 5011, or may do so, from one whose own files show otherwise.
 func (im *inventoryImport) disprove(row *hostRow) {
-	if strings.EqualFold(im.setForAll(row, "updates"), host.Automatic) {
-		delete(row.given, "updates")
-		row.notes = append(row.notes, "its files contradict --set updates=automatic (to overrule them, use --owners)")
+	for _, field := range []string{"updates", "candidates"} {
+		if said := im.setForAll(row, field); said != "" && !isFixed(said) && im.Table[row.id]["updates"] == "" {
+			delete(row.given, field)
+			row.notes = append(row.notes,
+				"its files contradict --set "+field+"="+said+" (to overrule them, use --owners)")
+		}
 	}
+}
+
+// isFixed reports whether a value of updates plainly says that only an install changes the anchors.
+func isFixed(updates string) bool {
+	return strings.EqualFold(updates, host.Manual) || strings.EqualFold(updates, host.Package)
 }
 
 func (row *hostRow) explain(reason string) {
@@ -78,7 +86,7 @@ func (row *hostRow) explain(reason string) {
 }
 
 // describeChain makes a row of each of a machine's resolvers. The first has its id and its users.
-func (im *inventoryImport) describeChain(id string, chain []*host.Resolver) (rows []*hostRow) {
+func (im *inventoryImport) describeChain(id string, chain []*host.Resolver) (rows []*hostRow, err error) {
 	for i, r := range chain {
 		row := &hostRow{id: id, given: im.given(id), resolver: r}
 		if i > 0 {
@@ -89,10 +97,14 @@ func (im *inventoryImport) describeChain(id string, chain []*host.Resolver) (row
 			rows[i-1].next = row.id
 			delete(rows[i-1].given, "upstream")
 		}
-		im.describe(row, r)
+		dated, err := im.datedBy(row.given)
+		if err != nil {
+			return nil, err
+		}
+		dated.describe(row, r)
 		rows = append(rows, row)
 	}
-	return rows
+	return rows, nil
 }
 
 // machineFields are those that hold for every resolver on a machine. The rest describe one program.

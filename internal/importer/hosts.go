@@ -77,9 +77,13 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 	isHost := pathsOf(hosts)
 	chains := make([][]*hostRow, len(hosts))
 	err = parallel.Try(len(hosts), func(i int) error {
-		chain, err := host.Read(hosts[i].Path, cmp.Or(options.Observed, options.Now), isHost)
+		dated, err := im.datedBy(im.given(hosts[i].ID))
+		if err != nil {
+			return err
+		}
+		chain, err := host.Read(hosts[i].Path, cmp.Or(dated.Observed, options.Now), isHost)
 		if err == nil {
-			chains[i] = im.describeChain(hosts[i].ID, chain)
+			chains[i], err = im.describeChain(hosts[i].ID, chain)
 		}
 		return err
 	})

@@ -100,10 +100,17 @@ func newInventoryImport(options InventoryOptions) (*inventoryImport, error) {
 	if err := options.Check(); err != nil {
 		return nil, err
 	}
-	for name := range options.Fields {
+	options.Fields = maps.Clone(options.Fields)
+	for name, value := range options.Fields {
 		if known := append(population.Fields(), "group"); !slices.Contains(known, name) {
 			return nil, input.Unknown("field", name, known)
 		}
+		value = strings.TrimSpace(value)
+		if value == "" || value == "null" && name != "owner" && name != "group" {
+			return nil, fault.BadInputf("--set: %s has no value, which would erase what the files show", name).
+				WithFix("give one, or leave the setting out")
+		}
+		options.Fields[name] = value
 	}
 	for _, fields := range append(slices.Collect(maps.Values(options.Table)), options.Fields) {
 		for _, name := range []string{"owner", "group"} {
@@ -155,8 +162,15 @@ func (cells Cells) assume(field string) {
 }
 
 // complete adds what the user says, and drops the empty cells. A row that is not opaque needs no candidates.
+// What the user lists as assumed joins what the import has assumed.
 func (cells Cells) complete(given Cells) Cells {
+	assumed := strings.Fields(cells["assumed"])
 	maps.Copy(cells, given)
+	if said := given["assumed"]; said != "" {
+		isSeparator := func(r rune) bool { return strings.ContainsRune(` ,;[]"'`, r) }
+		names := sortedSet(assumed, strings.FieldsFunc(strings.ToLower(said), isSeparator))
+		cells["assumed"] = strings.Join(slices.DeleteFunc(names, func(name string) bool { return name == "none" }), " ")
+	}
 	if !strings.EqualFold(cells["updates"], "opaque") && given["candidates"] == "" {
 		delete(cells, "candidates")
 	}
@@ -193,8 +207,11 @@ func (im *inventoryImport) finish() (*Inventory, error) {
 	row := Row{im.Rows[0].ID, maps.Clone(im.Rows[0].Cells)}
 	delete(row.Cells, "software")
 	delete(row.Cells, "upstream")
-	if _, err := population.Parse("row.csv", (&Inventory{Rows: []Row{row}}).CSV()); err != nil {
-		return nil, fault.From(err).At("", 0)
+	withdrawn := Row{row.ID, Cells{"updates": im.Fields["updates"]}} // Its files may have kept that out of the row.
+	for _, row := range []Row{row, withdrawn} {
+		if _, err := population.Parse("row.csv", (&Inventory{Rows: []Row{row}}).CSV()); err != nil {
+			return nil, fault.From(err).At("", 0)
+		}
 	}
 	return &im.Inventory, nil
 }

@@ -6,13 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/signals"
-	"halvard.example/rollcall/rfc5011"
 )
 
 // ReadSignals makes one row of each source in logs of RFC 8145 key-tag signals, dated by its latest signal.
@@ -21,9 +19,8 @@ import (
 // the new key may be in hold-down or stuck for good, so every source is opaque,
 // with a candidate for each. It validates only while both would.
 func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
-	if _, given := options.Fields["updates"]; given {
-		return nil, fault.BadInputf("a signal does not show how a resolver updates").
-			WithFix("leave out updates, and edit the rows that you know")
+	if err := checkSetForSignals(options.Fields); err != nil {
+		return nil, err
 	}
 	im, err := newInventoryImport(options)
 	if err != nil {
@@ -42,9 +39,10 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	}
 
 	type evidence struct {
-		anchors string
-		day     signals.Day
+		anchors, seenBefore string
+		day                 signals.Day
 	}
+	kept := sortedSet(slices.Collect(maps.Values(names)), slices.Collect(maps.Values(im.Tags)))
 	shared, counts := map[evidence]Cells{}, map[string]int{}
 	im.Rows = make([]Row, len(log.Sources))
 	for i, source := range log.Sources {
@@ -52,12 +50,18 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 		e := evidence{day: own[len(own)-1].Day}
 		held := heldByAll(log, current(own), names)
 		if len(held) > 0 {
-			e.anchors = nameList(held)
+			e.anchors, e.seenBefore = nameList(held), seenBefore(earlierLooks(log, own, names))
 		}
 		cells := shared[e]
 		if listed := im.Table[source] != nil; listed || cells == nil {
 			given := im.given(source)
-			cells = im.signalCells(held, e.day, given).complete(given)
+			if given["observed_at"] != "" && given["learned"] == "" {
+				return nil, fault.BadInputf("the table gives %s an observed_at, but the log dates its signals",
+					input.Quote(source)).WithFix("empty that cell, or give learned too for an observation of your own")
+			}
+			cells = im.signalCells(look{e.day, held}, kept, given)
+			cells["seen_before"] = e.seenBefore
+			cells.complete(given)
 			if !listed {
 				shared[e] = cells
 			}
@@ -71,6 +75,9 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 		im.notef("%s with %s.", display.Plural(counts[anchors], "source"), cmp.Or(anchors, "no key of the rollover"))
 	}
 	im.notef("Each is opaque: it may follow RFC 5011 or be stuck. It gets a verdict where both would agree.")
+	if im.Plan == nil && len(kept) == 1 {
+		im.notef("No other key is known, so none is taken to be in a hold-down. Use --plan or --key TAG=NAME.")
+	}
 	if len(leftOut) > 0 {
 		im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.",
 			listTags(leftOut))
@@ -78,73 +85,18 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	return im.finish()
 }
 
-func (im *inventoryImport) signalCells(held []string, day signals.Day, given Cells) Cells {
-	cells := Cells{"group": "signals", "updates": "opaque"}
-	if len(held) == 0 {
-		return cells
+// checkSetForSignals refuses what cannot be said of every source without hiding what each has signalled.
+func checkSetForSignals(fields map[string]string) error {
+	if fields["updates"] != "" {
+		return fault.BadInputf("a signal does not show how a resolver updates").
+			WithFix("leave out updates, and give it in --owners for the sources that you know")
 	}
-	// It trusts no more than it signals, however long the new key has been published.
-	cells["anchors"], cells["learned"] = nameList(held), nameList(nil)
-	cells["observed_at"] = input.FormatDate(day.Time())
-
-	// One that follows RFC 5011 has the later keys only in its state, which it can lose.
-	automatic, learned := "updates: automatic", []string(nil)
-	image := im.image(held, day.Time())
-	hasLater := !slices.Equal(image, held) || im.Plan == nil && len(held) > 1
-	if hasLater && given["anchors"] == "" && given["learned"] == "" {
-		if im.Plan == nil {
-			image = nil // That is the default: the initial signers of whichever plan is rehearsed.
-		}
-		automatic += ", anchors: " + jsonText(image)
-		for _, name := range held {
-			learned = append(learned, jsonText(name))
+	for _, name := range []string{"learned", "observed_at", "seen_before"} {
+		if fields[name] != "" {
+			return fault.BadInputf("--set: %s would replace what the signals show", name).WithFix("leave it out")
 		}
 	}
-	having := func(records []string) string {
-		if len(records) == 0 {
-			return "{" + automatic + "}"
-		}
-		return "{" + automatic + ", learned: " + recordList(records) + "}"
-	}
-	candidates := []string{having(learned), "{updates: manual}"}
-	if pending := im.mayBePending(held, day.Time()); len(pending) > 0 {
-		candidates = append(candidates, having(slices.Concat(learned, pending)))
-	}
-	if len(learned) > 0 && mayBeReadOnly(given, day.Time()) {
-		candidates = append(candidates, "{"+automatic+", learned: "+recordList(learned)+", state: lost}")
-	}
-	cells["candidates"] = recordList(candidates)
-	return cells
-}
-
-// mayBeReadOnly reports whether the user says that a source could not write its state by some day.
-// A signal shows what is in memory, so such a source may have the later keys nowhere else.
-func mayBeReadOnly(given Cells, day time.Time) bool {
-	if from := given["read_only_from"]; from != "" {
-		date, err := input.ParseDate(from)
-		return err != nil || !date.After(day)
-	}
-	return strings.Contains(strings.ToLower(given["state"]), "read")
-}
-
-// mayBePending returns a record for each key whose hold-down may be running unseen, with the earliest start that
-// it can have had. A signal has only trusted keys (RFC 8145 section 5.1).
-func (im *inventoryImport) mayBePending(held []string, date time.Time) (records []string) {
-	if im.Plan == nil {
-		return nil
-	}
-	state := im.stateAt(date)
-	if !slices.ContainsFunc(state.Signers, func(name string) bool { return slices.Contains(held, name) }) {
-		return nil // It cannot verify the set that has them.
-	}
-	for _, name := range im.publishedAt(date) {
-		if slices.Contains(held, name) || slices.Contains(im.Plan.Initial.Established(), name) {
-			continue
-		}
-		since := latest(im.firstPublished(name), date.Add(-time.Duration(rfc5011.HoldDown)*time.Second))
-		records = append(records, "{key: "+jsonText(name)+", pending_since: "+jsonText(input.FormatDate(since))+"}")
-	}
-	return records
+	return nil
 }
 
 // signalledKeys names the tags that belong to the rollover. Without a plan or
@@ -170,17 +122,66 @@ func (im *inventoryImport) signalledKeys(log *signals.Log) (names map[uint16]str
 	return names, leftOut, nil
 }
 
-// current drops the signals of sets that a source had left behind by the day on which it first
-// signalled its latest ones.
-func current(own []signals.Signal) []signals.Signal {
+// currentSince returns the day on which a source first signalled any of its latest sets.
+func currentSince(own []signals.Signal) signals.Day {
 	lastDay := own[len(own)-1].Day
 	onLastDay := slices.IndexFunc(own, func(s signals.Signal) bool { return s.Day == lastDay })
 	latest := map[int32]bool{}
 	for _, signal := range own[onLastDay:] {
 		latest[signal.Set] = true
 	}
-	since := own[slices.IndexFunc(own, func(s signals.Signal) bool { return latest[s.Set] })].Day
+	return own[slices.IndexFunc(own, func(s signals.Signal) bool { return latest[s.Set] })].Day
+}
+
+// current drops the signals of sets that a source had left behind by then.
+func current(own []signals.Signal) []signals.Signal {
+	since, lastDay := currentSince(own), own[len(own)-1].Day
 	return own[slices.IndexFunc(own, func(s signals.Signal) bool { return s.Day > since || s.Day == lastDay }):]
+}
+
+// A look is the keys that a source held on one day.
+type look struct {
+	day  signals.Day
+	held []string
+}
+
+// earlierLooks returns, for a source whose keys changed, its first day and those on either side of each change,
+// without its last.
+// A day without any key of the rollover says nothing, as it may be another resolver's at that address.
+func earlierLooks(log *signals.Log, own []signals.Signal, names map[uint16]string) (earlier []look) {
+	if !slices.ContainsFunc(own, func(s signals.Signal) bool { return s.Set != own[0].Set }) {
+		return nil
+	}
+	var days []look
+	latest, since := current(own), currentSince(own)
+	for len(own) > 0 && own[0].Day <= since {
+		end := slices.IndexFunc(own, func(s signals.Signal) bool { return s.Day > own[0].Day })
+		if end < 0 {
+			break
+		}
+		common := own[:end]
+		if own[0].Day == since {
+			common = own // It may have gone back and forth since.
+		}
+		if held := heldByAll(log, common, names); len(held) > 0 {
+			days = append(days, look{own[0].Day, held})
+		}
+		own = own[end:]
+	}
+	held := heldByAll(log, latest, names)
+	if latest[0].Day < latest[len(latest)-1].Day {
+		days = append(days, look{latest[0].Day, held})
+	}
+	days = append(days, look{latest[len(latest)-1].Day, held})
+	if !slices.ContainsFunc(days, func(l look) bool { return !slices.Equal(l.held, held) }) {
+		return nil
+	}
+	for i, l := range days[:len(days)-1] {
+		if i == 0 || !slices.Equal(l.held, days[i-1].held) || !slices.Equal(l.held, days[i+1].held) {
+			earlier = append(earlier, l)
+		}
+	}
+	return earlier
 }
 
 // heldByAll names the keys that are in every one of the signals. Several

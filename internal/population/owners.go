@@ -28,6 +28,9 @@ func ReadTable(path string) (map[string]map[string]string, error) {
 		for _, field := range fields {
 			texts[field.name] = cellText(&field)
 		}
+		if row.unanswered {
+			delete(texts, fieldNames[fieldUpdates]) // The other row says what it runs.
+		}
 		if row.group != DefaultGroup {
 			texts["group"] = row.group
 		}

@@ -157,6 +157,16 @@ func TestMistakesAreBadInput(t *testing.T) {
 	}
 }
 
+func TestJoinedClusterFilesAreRefused(t *testing.T) {
+	member := remote(t).MemberFile("viewer")
+	if err := os.WriteFile(member, bytes.Repeat(must.Have(os.ReadFile(member)), 2), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := config.Load(member); err == nil || !strings.Contains(err.Error(), "second document") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestNewerFormatsAreRefused(t *testing.T) {
 	home := remote(t)
 	member := home.MemberFile("viewer")

@@ -1,0 +1,165 @@
+package importer_test
+
+import (
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
+)
+
+const (
+	fixedHost = "-- a/unbound.conf --\nserver:\ntrust-anchor: '. DNSKEY $OLD'\n"
+	// silentHost last wrote its state on the plan's first day.
+	silentHost = "-- a/unbound.conf --\nserver:\nauto-trust-anchor-file: root.key\n-- a/root.key --\n" +
+		";;id: . 1\n;;last_success: 1798761600\n. DNSKEY $OLD ;;state=2 ;;lastchange=1\n" +
+		". DNSKEY $NEW ;;state=1 ;;lastchange=1797552000\n"
+	statelessHost = "-- a/etc/named.conf --\noptions { };\n"
+)
+
+type given = map[string]string
+
+func importWith(t *testing.T, archive string, set, listed given, observed time.Time) importer.Cells {
+	t.Helper()
+	return importArchive(t, archive, func(o *importer.InventoryOptions) {
+		o.Fields, o.Table = set, map[string]given{"a": listed}
+		o.Observed = observed
+	})["a"]
+}
+
+func TestNoSpellingOfABlanketSettingHidesBadNews(t *testing.T) {
+	late := time.Date(2027, 2, 20, 0, 0, 0, 0, time.UTC)
+	for _, archive := range []string{fixedHost, silentHost} {
+		want := importWith(t, archive, nil, nil, late)
+		for _, set := range []given{
+			{"updates": " Automatic"},
+			{"updates": "{mix: [{share: 99%, value: automatic}, {share: 1%, value: manual}]}"},
+			{"updates": "opaque", "candidates": "[{updates: automatic}]"},
+		} {
+			if diff := cmp.Diff(want, importWith(t, archive, set, nil, late)); diff != "" {
+				t.Errorf("with %v: %s", set, diff)
+			}
+		}
+	}
+}
+
+func TestWhatTheUserAssumesJoinsWhatTheImportAssumes(t *testing.T) {
+	row := importWith(t, statelessHost, given{"assumed": "[upstream, Users]", "updates": "automatic"}, nil, time.Time{})
+	if row["assumed"] != "learned upstream users" {
+		t.Errorf("got %v", row)
+	}
+}
+
+func TestSettingsThatSayNothingAreRefused(t *testing.T) {
+	folder, _ := unpack(t, fixedHost)
+	for _, set := range []given{
+		{"updates": ""}, {"updates": "null"}, {"validation": " "}, {"updates": "sometimes"},
+		{"observed_at": "{uniform: [1d, 9d]}"},
+	} {
+		options := optionsFor(rolloverPlan(t))
+		options.Fields = set
+		if _, err := importer.ReadHosts(must.Have(importer.HostsIn(folder)), options); fault.KindOf(err) != fault.BadInput {
+			t.Errorf("with %v, got %v", set, err)
+		}
+	}
+}
+
+func TestAGivenDateIsTheDateOfTheCopy(t *testing.T) {
+	for _, archive := range []string{fixedHost, silentHost, statelessHost} {
+		for _, set := range []given{{}, {"updates": "automatic"}} {
+			want := importWith(t, archive, set, nil, time.Date(2027, 2, 20, 0, 0, 0, 0, time.UTC))
+			dated := given{"observed_at": "2027-02-20"}
+			listed := importWith(t, archive, set, dated, time.Time{})
+			relative := importWith(t, archive, set, given{"observed_at": "50d"}, time.Time{})
+			if relative["observed_at"] == "50d" {
+				relative["observed_at"] = "2027-02-20"
+			}
+			maps.Copy(dated, set)
+			for _, got := range []importer.Cells{listed, relative, importWith(t, archive, dated, nil, time.Time{})} {
+				if diff := cmp.Diff(want, got); diff != "" {
+					t.Errorf("with %v: %s", set, diff)
+				}
+			}
+		}
+	}
+}
+
+func TestAnEmptyCellOfSoftwareInATableSaysNothing(t *testing.T) {
+	got := must.Have(population.ReadTable(saveWithKeys(t, "t.csv", "id,owner,software,updates\na,X,,\nb,Y,,opaque\n")))
+	if diff := cmp.Diff(map[string]given{"a": {"owner": "X"}, "b": {"owner": "Y", "updates": "opaque"}}, got); diff != "" {
+		t.Error(diff)
+	}
+}
+
+// importSource imports the signals of the source a, with its row of a table.
+func importSource(t *testing.T, log string, listed given) importer.Cells {
+	t.Helper()
+	options := optionsFor(rolloverPlan(t))
+	options.Table = map[string]given{"a": listed}
+	inventory, err := importer.ReadSignals([]string{saveWithKeys(t, "log", log+"2027-01-01 b $OLDTAG\n")}, options)
+	return acceptedRows(t, options.Plan, inventory, err)["a"]
+}
+
+func TestNothingThatIsGivenErasesASignal(t *testing.T) {
+	const pending = `{key: "new", pending_since: "2027-01-02"}`
+	for _, c := range []struct {
+		tags   string
+		listed given
+		want   string
+	}{
+		{"$OLDTAG,$NEWTAG", given{"updates": "automatic"}, "automatic|old|new old|"},
+		{"$OLDTAG,$NEWTAG", given{"updates": "manual"}, "manual|new old|none|"},
+		{"$OLDTAG", given{"updates": "automatic"},
+			"opaque|old|none|[{updates: automatic}, {updates: automatic, learned: [" + pending + "]}]"},
+		{"$OLDTAG", given{"anchors": "old new"}, `opaque|old new|old|[{updates: automatic, learned: ["old"]}, ` +
+			`{updates: manual, anchors: ["old"]}, {updates: automatic, learned: ["old", ` + pending + "]}]"},
+		{"$OTHERTAG", given{"updates": "automatic"}, "opaque|||"},
+	} {
+		row := importSource(t, "2027-02-01 a "+c.tags+"\n", c.listed)
+		if strings.Join([]string{row["updates"], row["anchors"], row["learned"], row["candidates"]}, "|") != c.want {
+			t.Errorf("%s with %v: got %v", c.tags, c.listed, row)
+		}
+	}
+
+	log := []string{saveWithKeys(t, "log", "2027-02-01 a $OLDTAG\n")}
+	for _, options := range []importer.InventoryOptions{
+		{Fields: given{"learned": "old new"}}, {Fields: given{"observed_at": "1d"}},
+		{Table: map[string]given{"a": {"observed_at": "1d"}}},
+	} {
+		if _, err := importer.ReadSignals(log, options); fault.KindOf(err) != fault.BadInput {
+			t.Errorf("with %v and %v, got %v", options.Fields, options.Table, err)
+		}
+	}
+}
+
+func TestTheDaysAroundAChangeOfSignalsAreKept(t *testing.T) {
+	tags := map[rune]string{'o': "$OLDTAG", 'b': "$OLDTAG,$NEWTAG", 'n': "$NEWTAG", 'x': "$OTHERTAG"}
+	short := strings.NewReplacer("{at: 2027-03-0", "", `["old"]`, "o", `["new","old"]`, "b", `["new"]`, "n",
+		", anchors: ", "", ", learned: ", "", "}", "")
+	for days, want := range map[string]string{
+		"oooo": "", "obob": "", "xbbb": "", "oooob": "[1oo, 4oo]", "obbb": "[1oo, 2bb]", "bbooo": "[1bb, 2bb, 3oo]",
+		"oobbbnn": "[1oo, 2oo, 3bb, 5bb, 6nn]",
+	} {
+		log := ""
+		for i, set := range days {
+			log += "2027-03-0" + string(rune('1'+i)) + " a " + tags[set] + "\n"
+		}
+		if got := short.Replace(importSource(t, log, nil)["seen_before"]); got != want {
+			t.Errorf("%s: got %s, want %s", days, got, want)
+		}
+	}
+}
+
+func TestAHoldDownMayBeRunningWithoutAPlan(t *testing.T) {
+	log := saveWithKeys(t, "log", "2027-02-01 a 1111\n2027-02-01 b 1111,2222\n")
+	row := must.Have(importer.ReadSignals([]string{log}, importer.InventoryOptions{})).Rows[0]
+	if !strings.Contains(row.Cells["candidates"], `{key: "K2222", pending_since: "2027-01-02"}`) {
+		t.Errorf("got %v", row)
+	}
+}

@@ -1,0 +1,13 @@
+# `import signals` dropped the days on which a source lacked a key
+
+Found by: a tester (clients and connectors).
+
+**How it showed.** A source signalled K1 alone for 12 days after the switch, and then both keys. One import said that it validates. The same lines as an import and an update said that it fails.
+
+**Cause.** Sets that a source had left behind were discarded.
+
+**Fix.** The first day and those on both sides of each change go into `seen_before`. The first day of the new set is needed too, or a healthy source would be in doubt until its last signal.
+
+**Test.** `TestTheDaysAroundAChangeOfSignalsAreKept`.
+
+**Cost.** The rows of sources that changed are longer, and fewer of them are alike.
