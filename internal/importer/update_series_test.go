@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // afterCopies returns a host's population after each copy has updated the one before.
@@ -70,17 +71,40 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 	}
 }
 
+// drawSeries returns two to four copies of any kind, from one day on and some days apart.
+func drawSeries(r *rand.Rand, day, apart int) (copies []hostCopy) {
+	for i := range 2 + r.IntN(3) {
+		c := drawCopy(r, day+apart*i, "", "", "", "healthy", "stuck", "pending")
+		c.kind, c.undated = []string{"", "", "", "fixed", "fixed", "knot"}[r.IntN(6)], r.IntN(3) == 0
+		copies = append(copies, c)
+	}
+	return copies
+}
+
+func TestNoCopiesClearAHostThatWasSeenFailing(t *testing.T) {
+	t.Parallel()
+	p := rolloverPlan(t)
+	p.Limits = &plan.Limits{}
+	for seed := range *copySeries / 3 {
+		copies := drawSeries(rand.New(rand.NewPCG(seed, 2)), 70, 5)
+		for i := range copies {
+			if copies[i].oddity == "off" { // That has no date, and so holds for the past too.
+				copies[i].oddity = ""
+			}
+			copies[i].undated = copies[i].undated && copies[i].state == "" // An older state would correct the look.
+		}
+		copies = append([]hostCopy{{day: 65, image: "OLD", kind: "fixed"}}, copies...)
+		if got := lastPhase(t, p, afterCopies(t, p, copies...)).Decision; got != report.NoGo && got != report.Undecided {
+			t.Errorf("series %d is %q: %+v", seed, got, copies)
+		}
+	}
+}
+
 func TestSendingACopyTwiceChangesNothing(t *testing.T) {
 	t.Parallel()
 	p := rolloverPlan(t)
 	for seed := range *copySeries / 3 {
-		r := rand.New(rand.NewPCG(seed, 1))
-		var copies []hostCopy
-		for i := range 2 + r.IntN(3) {
-			c := drawCopy(r, 20+15*i, "", "", "", "healthy", "stuck", "pending")
-			c.kind, c.undated = []string{"", "", "", "fixed", "fixed", "knot"}[r.IntN(6)], r.IntN(3) == 0
-			copies = append(copies, c)
-		}
+		copies := drawSeries(rand.New(rand.NewPCG(seed, 1)), 20, 15)
 		once, twice := afterCopies(t, p, copies...), afterCopies(t, p, append(copies, copies[len(copies)-1])...)
 		if once.Manifest.Hash() != twice.Manifest.Hash() {
 			t.Errorf("series %d: %+v", seed, copies)

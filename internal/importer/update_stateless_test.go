@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 var copySeries = flag.Uint64("copy-series", 300, "random pairs and triples of copies of a host")
@@ -127,10 +128,15 @@ const (
 	well
 )
 
-func standingOf(t *testing.T, p *plan.Plan, pop *population.Population) standing {
+func lastPhase(t *testing.T, p *plan.Plan, pop *population.Population) report.Phase {
 	t.Helper()
 	phases, _, err := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1)).Run(t.Context(), engine.Options{Threads: 1})
-	switch last := must.Have(phases, err)[len(phases)-1]; {
+	return must.Have(phases, err)[len(phases)-1]
+}
+
+func standingOf(t *testing.T, p *plan.Plan, pop *population.Population) standing {
+	t.Helper()
+	switch last := lastPhase(t, p, pop); {
 	case last.Fails > 0:
 		return failing
 	case last.Validates == 0:
