@@ -8,12 +8,11 @@ import (
 	"halvard.example/rollcall/internal/importer"
 )
 
-// BIND refuses a policy whose signatures would expire before they are renewed.
-func TestAPolicyThatBINDRefusesLeavesAHostOpen(t *testing.T) {
+// BIND wants at least a megabyte for its database of added zones.
+func TestAValueThatBINDRefusesLeavesAHostOpen(t *testing.T) {
 	const archive = `-- a/named.conf --
 trust-anchors { . static-key $NEW; };
-options { dnssec-validation yes; };
-dnssec-policy "own" { signatures-validity 5d; signatures-refresh 9d; };
+options { dnssec-validation yes; lmdb-mapsize 1; };
 `
 	var wrong error
 	if row := importArchive(t, archive, func(*importer.InventoryOptions) {})["a"]; row["updates"] == "manual" {

@@ -87,6 +87,12 @@ func (c bindCheck) checkBlock(s setting) {
 		for _, list := range s.block {
 			c.checkBlock(list)
 		}
+	case "dnssec-policy":
+		c.checkSigningPolicy(s)
+	case "update-policy":
+		for _, rule := range s.block {
+			c.checkUpdateRule(rule)
+		}
 	case "forwarders":
 		for _, server := range s.block {
 			if _, err := netip.ParseAddr(server.name); err != nil {
