@@ -24,5 +24,6 @@ Seen with it afterwards, it validated. The fix had left out a kept state, and ha
 Now installs before a birth count, and a resolver that follows RFC 5011 or has a helper is `unknown` until it has the key again (`TestALookGivesNoKeyThatItLackedAtABackOut`).
 Another tester found that its owner can bring the key back too, so the same holds with `repair_after`.
 
-**Still open.** A helper that runs at each start restores the key at once, so that resolver never fails. With a later observation it is `unknown` all the same,
-and a rightful `go` is `undecided` (`TestALookThatConfirmsAHelpersWorkLeavesNoDoubt`). That came with this fix. Helpers do not run while an observation is awaited, and no change to that was tried.
+**A helper that runs at each start** restores the key at once, so that resolver never fails. This fix made it `unknown` with a later observation, because no helper ran while one was awaited. Now it runs at a start if an initial signer signs and the observation shows every key that it would install (`TestALookThatConfirmsAHelpersWorkLeavesNoDoubt`).
+The first attempt left out the time before the plan's start, so moving the start changed about 400 verdicts of 3,000 random resolvers with installs and helpers. With that time included it changes no more than before, and each verdict that became `validates` is the one without the observation.
+The cost is that after a back-out, a resolver that its helper restores before it is seen has `unknown` for that phase. It had the verdict from the observation on, beside the same doubt.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -161,12 +160,12 @@ func TestALookThatConfirmsAHelpersWorkLeavesNoDoubt(t *testing.T) {
 			"installs: [{at: 50d, anchors: [B]}], anchor_refresh: {at_start: true}, "+evidence+"}]")
 		return records["publish"][0].Verdict
 	}
-	var wrong error
-	switch unseen, seen := verdictWith(""), verdictWith("observed_at: 70d"); {
-	case unseen != verdict.Validates || seen == verdict.Fails:
-		t.Fatalf("it has %v, and with the look %v", unseen, seen)
-	case seen != unseen:
-		wrong = fmt.Errorf("with the look it has %v", seen)
+	for _, evidence := range []string{"", "observed_at: 70d"} {
+		if got := verdictWith(evidence); got != verdict.Validates {
+			t.Errorf("with %q it has %v", evidence, got)
+		}
 	}
-	known.Issue(t, wrong)
+	if got := verdictWith("observed_at: 70d, state: read-only"); got == verdict.Validates {
+		t.Error("it validates although its helper cannot write")
+	}
 }

@@ -170,7 +170,7 @@ func (p *past) startDaemon(now int64) {
 	case p.life.crashed:
 	case now > dawn:
 		p.reloadAnchors(now)
-		if p.behaviour.AnchorRefresh.AtStart && p.anchorsDated(now) {
+		if p.behaviour.AnchorRefresh.AtStart && p.helperMayRun(now) {
 			p.refresh(now)
 		}
 	case now > keyset.Always && (!p.automatic || p.behaviour.State == population.Lost):

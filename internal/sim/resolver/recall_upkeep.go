@@ -19,16 +19,21 @@ func (p *past) awaitsAnchors(now int64) bool {
 	return p.evidence.awaited || p.givenAt != keyset.Never && now < p.givenAt
 }
 
+// helperMayRun reports whether anchors are dated, or may be seen restored after an install.
+func (p *past) helperMayRun(now int64) bool {
+	return p.anchorsDated(now) || p.evidence.awaited && p.schedules.install > 0
+}
+
 // awaitsRefresh reports whether a run of its helper would replace its anchors.
 func (p *past) awaitsRefresh(now int64) bool {
 	return p.behaviour.AnchorRefresh != population.AnchorRefresh{} && p.life.on && !p.life.crashed &&
-		p.anchorsDated(now) && p.wouldRefresh(p.homeSet(now), now)
+		p.helperMayRun(now) && p.wouldRefresh(p.homeSet(now), now)
 }
 
 // doUpkeep is that of the Resolver with planUpkeep, and reports whether the daemon fetches afresh.
 func (p *past) doUpkeep(now int64) (restarted bool) {
 	b, u := p.behaviour, &p.upkeep
-	if b.AnchorRefresh.Every > 0 && p.awaitsRefresh(now) && p.helperRuns().From(now) == now {
+	if b.AnchorRefresh.Every > 0 && !p.evidence.awaited && p.awaitsRefresh(now) && p.helperRuns().From(now) == now {
 		restarted, p.slumber = p.refresh(now), woken
 	}
 	if b.RepairAfter == 0 || !p.anchorsDated(now) && (!p.evidence.awaited || p.lastLook() == noLook) {

@@ -154,7 +154,14 @@ func (r *Resolver) refresh(now int64) bool {
 }
 
 func (r *Resolver) wouldRefresh(set *keyset.KeySet, now int64) bool {
-	return !r.evidence.awaited && r.needsRefresh(set) && r.canWrite(now)
+	return (!r.evidence.awaited || r.isSeenRestored(set)) && r.needsRefresh(set) && r.canWrite(now)
+}
+
+// isSeenRestored reports whether the awaited observation confirms that a helper gives it back an initial signer of a
+// set at a start: it shows every key that the helper would install.
+func (r *Resolver) isSeenRestored(set *keyset.KeySet) bool {
+	return r.evidence.open && r.behaviour.AnchorRefresh.AtStart && signers(set)&r.World.InitialSigners != 0 &&
+		set.Published&^r.observedKeys() == 0
 }
 
 func (r *Resolver) canWrite(now int64) bool {
