@@ -25,6 +25,8 @@ type class struct {
 	surging float64
 	// surgedAt is when the last one began.
 	surgedAt int64
+	// shrinksUntil is a period after it last lost members, unless it has gained any since.
+	shrinksUntil int64
 
 	// away is all who are not in the pool.
 	away float64
@@ -98,6 +100,7 @@ func (s *solver) addClasses(sources []source) {
 func (s *solver) applyLevels() {
 	for ; len(s.changes) > 0 && int64(s.changes[0].at) <= s.now; s.changes = s.changes[1:] {
 		c := s.classes[s.changes[0].source]
+		c.noteChange(s.changes[0].level.members, s.now)
 		c.level = c.level.plus(s.changes[0].level)
 		if c.route != nil {
 			c.readLevel()
@@ -187,6 +190,9 @@ func (c *class) poolFetches(now int64) float64 {
 	// A fetch that takes long makes the next one later.
 	period := float64(c.Period)
 	c.poolRegular = max(times(c.regular, period)-c.away+c.owed, 0) / (period + c.route.busy)
+	if now < c.shrinksUntil {
+		c.poolRegular = times(c.poolRegular, 1-c.route.changingOver)
+	}
 	c.poolStarts = max(c.starts-c.surging, 0)
 	return c.poolRegular + c.poolStarts
 }

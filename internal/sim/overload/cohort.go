@@ -18,6 +18,8 @@ type cohort struct {
 	closed bool
 	// inPool is set while it is a surge that has not begun.
 	inPool bool
+	// surged is set if it began as one.
+	surged bool
 	// stillOverdue is what its class's was when it was made.
 	stillOverdue float64
 }
@@ -222,7 +224,7 @@ func (s *solver) admit() (until int64) {
 		s.stir(c)
 		if g.inPool {
 			c.leave(g.amount)
-			c.surgedAt = s.now
+			c.surgedAt, g.surged = s.now, true
 			s.fallInStep(g.rate())
 		}
 		if !c.holds(g.errand) {
@@ -255,6 +257,9 @@ func (s *solver) admit() (until int64) {
 		if g.To-g.From == 1 {
 			q.exact += rate
 		}
+	}
+	if s.limited { // What a site needs may err on the high side.
+		s.findChangeovers()
 	}
 	return min(until, s.due.next())
 }

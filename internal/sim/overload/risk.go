@@ -18,6 +18,8 @@ type Risk struct {
 	Missed Share
 	// busy is then the mean seconds that a fetch takes.
 	busy float32
+	// cutOff is set if no site that it may ask is in service. That is an outage, whatever else those sites drop.
+	cutOff bool
 }
 
 // Spares reports whether the fetch of a second is known to be answered, by a resolver's lots for that kind of fetch.
@@ -77,11 +79,11 @@ func (s *Shares) findRisks(r Route) (risks Risks) {
 		if row.Share(int(r.Home), way) == All {
 			continue
 		}
-		risk := Risk{Span: keyset.Span{From: int64(s.from[i]), To: row.Until}}
+		risk := Risk{Span: keyset.Span{From: int64(s.from[i]), To: row.Until}, cutOff: row.cutsOff(&r)}
 		for ; i+2 < len(s.from) && same(i+1); i++ {
 			risk.To = int64(s.from[i+2])
 		}
-		if risk.To-risk.From > sharpSeconds && row.drawsLots(&r) && !s.Measured(risk.From) {
+		if risk.To-risk.From > sharpSeconds && !risk.cutOff && row.drawsLots(&r) && !s.Measured(risk.From) {
 			missed, busy := row.round(&r)
 			risk.Missed, risk.busy = Share(times(missed, float64(All))), float32(busy)
 			if risk.Missed == 0 {
@@ -89,7 +91,8 @@ func (s *Shares) findRisks(r Route) (risks Risks) {
 			}
 		}
 		last := len(risks) - 1
-		if last >= 0 && risks[last].To == risk.From && risks[last].Missed == 0 && risk.Missed == 0 {
+		if last >= 0 && risks[last].To == risk.From && risks[last].Missed == 0 && risk.Missed == 0 &&
+			risks[last].cutOff == risk.cutOff {
 			risks[last].To = risk.To
 		} else {
 			risks = append(risks, risk)
@@ -117,6 +120,7 @@ func (row *Row) drawsLots(r *Route) bool {
 
 // Wait returns when a resolver whose tries were all dropped gets its answer. From the given second on
 // it pauses at random, with the given mean, makes all its tries again, and so on until one gets through.
+// The wait also ends with a fetch that an outage cuts off, since overload is then no longer why it fails.
 //
 // While its risk stays the same, the time to that answer is drawn at once, so lasting
 // saturation costs what its successes cost. It looks no further than until, when the wait would be broken off anyway.
@@ -130,6 +134,9 @@ func (s *Shares) Wait(r *Route, risks Risks, from, until, pause int64, key draw.
 			return at / perSecond
 		}
 		lot, risk := float64(key.At(n+1)>>32)/(1<<32), &risks[0]
+		if risk.cutOff && at/perSecond+r.Budget() <= risk.To {
+			return at / perSecond
+		}
 		if last := risk.To - r.Budget(); risk.Missed != 0 && at/perSecond+fewCycles*(r.Budget()+pause) < last {
 			// It is as if fetches had no memory. Otherwise it takes up its pause again shortly before the risk ends.
 			missed := risk.Missed.chance()

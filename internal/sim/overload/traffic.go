@@ -140,6 +140,8 @@ type route struct {
 	resting rest
 	// roundEnd is when the first of their pools' rounds ends.
 	roundEnd int64
+	// changingOver is the share of its shrinking classes' pools that surges of other classes stand for in this tick.
+	changingOver float64
 
 	// In this tick, fetches is the rate of those whose tries are all offered at once, and asking what their users add.
 	fetches, asking float64

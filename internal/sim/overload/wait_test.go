@@ -57,17 +57,21 @@ func TestAWaitInLastingOverloadIsAboutExponential(t *testing.T) {
 	}
 }
 
-func TestAWaitOutlastsAnOutageByAboutAPause(t *testing.T) {
-	all := waits(t, "{name: a, outages: [{from: 0s, for: 1h}]}", 1, 0)
-	const outage = 3600
+func TestAWaitEndsWithTheFirstFetchThatAnOutageCutsOff(t *testing.T) {
+	expectMean(t, waits(t, "{name: a, outages: [{from: 0s, for: 1h}]}", 1, 0), pause)
+}
+
+func TestAWaitOutlastsATimeWithoutCapacityByAboutAPause(t *testing.T) {
+	all := waits(t, "{name: a, udp_per_second: 0, changes: [{at: 1h, udp_per_second: 100}]}", 1, 0)
+	const refusal = 3600
 	var late float64
 	for _, wait := range all {
-		late += (wait - outage) / float64(len(all))
-		if wait < outage {
-			t.Fatalf("answered after %.0f s, in the outage", wait)
+		late += (wait - refusal) / float64(len(all))
+		if wait < refusal {
+			t.Fatalf("answered after %.0f s, without capacity", wait)
 		}
 	}
 	if late < pause/2 || late > pause {
-		t.Errorf("answered %.1f s after the outage on average", late)
+		t.Errorf("answered %.1f s after the capacity came on average", late)
 	}
 }

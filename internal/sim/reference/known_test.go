@@ -8,7 +8,6 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
-	"halvard.example/rollcall/report"
 )
 
 // Exact timers gather the losers of lasting overload into clumps, which the solver's shares lack.
@@ -28,22 +27,4 @@ func TestRecordsOfLastingOverloadTooLargeToMeasureAgreeWithPlaying(t *testing.T)
 		wrong = fmt.Errorf("the records have %.0f seconds of failure, and playing has %.0f", got, want)
 	}
 	known.Issue(t, wrong)
-}
-
-// In the first, the shares expect an overload that no lottery has. In the second, the records differ without any.
-func TestANoGoThatIsNotPlayedHoldsInAPlay(t *testing.T) {
-	for seed, phase := range map[uint64]int{7702851: 1, 7700291: 0} {
-		c := newContest(t.Context(), generate(seed), 1)
-		large := must.Have(engine.NewJob(c.job.Plan(), c.people.Manifest, c.people.Chunks, 1))
-		large.NeverPlay()
-		phases, _, err := large.Run(t.Context(), engine.Options{Threads: 1})
-		if err != nil {
-			t.Fatal(err)
-		}
-		var wrong error
-		if phases[phase].Decision == report.NoGo && c.played[phase].Decision == report.Go {
-			wrong = fmt.Errorf("in input %d, %s is a go when it is played", seed, phases[phase].Step)
-		}
-		known.Issue(t, wrong)
-	}
 }

@@ -81,7 +81,7 @@ func (r *Resolver) fetch(kind Event, now int64) {
 	f, end := &r.Timers.Fetch[kind], &r.outcomes[kind]
 	var got reply
 	if !r.asksRoot(now, &got) && got.set == NoSet && got.trouble == verdict.NoCause {
-		// Its cache has only just started, and will know in a moment.
+		// Its cache has only just started, or awaits new signatures, and will know in a moment.
 		r.unrepeatable()
 		*f = Fetch{Due: now + 1}
 		return

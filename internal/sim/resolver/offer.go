@@ -17,7 +17,7 @@ type Upstream interface {
 // Offer is what a shared cache can answer at one moment.
 type Offer struct {
 	Service
-	// Set is NoSet if the cache has none. It may have expired, while the cache is fetching it again.
+	// Set is NoSet if the cache has none. Its TTL may have ended, while the cache is fetching it again.
 	Set     int32
 	Expires int64
 }
@@ -101,7 +101,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 			trouble == verdict.UpstreamDown && r.profile.PassesOnSilence
 	default:
 		offer.Bogus, offer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
-		if r.cache.held {
+		if r.cache.held && (offer.Passes || !r.awaitsNewSignatures()) {
 			offer.Set, offer.Expires = r.handsOn, r.Timers.Expires
 			offer.Leaks, offer.OldData = r.cache.leaks || f.leaks, r.cache.oldData || f.oldData
 			offer.Antique = r.cache.antique || f.antique
@@ -110,6 +110,14 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
+}
+
+// awaitsNewSignatures reports whether its copy has ended with its signatures, and the next is late.
+// Its clients then wait for that, since the old one would fail them.
+func (r *Resolver) awaitsNewSignatures() bool {
+	t := &r.Timers
+	return t.Fetch[Refetch].Due > t.Expires && t.Expires >= 0 && !r.cache.byProbes && r.cache.secure() &&
+		!r.store.Off && r.date(t.Expires) == r.World.Sets[r.handsOn].Expiration+1
 }
 
 // passOn gives an offer the set that a cache which Passes gets from the root at a moment, with its whole TTL.
