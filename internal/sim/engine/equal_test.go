@@ -65,6 +65,29 @@ profiles:
     client_fetches_are_seen: false, max_ttl: 1h, retries_only_silence: true}`))), 1))
 }
 
+// The caches' copies end with their signatures, and an outage, lost fragments or a drop makes the next one late.
+func TestCachesThatAwaitNewSignaturesAreAsInThePlainScheduler(t *testing.T) {
+	for _, ttl := range []string{"1h", "7h", "1d"} {
+		p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2030-01-01
+end: 6d
+zone: {dnskey_ttl: `+ttl+`, signature_validity: 10h40m, resign_every: 10h, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256, bits: 4096}, K2: {algorithm: RSASHA256, bits: 4096}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
+sites: [{name: a, share: 50%, outages: [{from: 1d, for: 3d}]}, {name: b, share: 50%, udp_per_second: 4}]
+steps: [{id: later, at: 3d}]`)))
+		compareWithPlain(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte(`
+groups:
+  - {name: cache, count: 8, software: knot}
+  - {name: fixed, count: 4, software: unbound, updates: manual, edns: 4096, fragments: false}
+  - {name: probing, count: 4, software: bind, restarts: [{mean_gap: 2d}]}
+  - {name: middle, count: 6, software: knot, updates: manual, upstream: cache}
+  - {name: far, count: 12, software: unbound, upstream: middle}
+  - {name: both, count: 12, software: knot, upstream: [cache, probing]}
+  - {name: near, count: 12, software: bind, upstream: fixed}`))), 1))
+	}
+}
+
 func compareWithPlain(t *testing.T, job *engine.Job) {
 	t.Helper()
 	want, err := reference.Rehearse(t.Context(), job.Timeline(), job.Roster())
