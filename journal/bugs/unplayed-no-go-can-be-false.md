@@ -1,15 +1,35 @@
-# A `no-go` that was not played can be false
+# A `no-go` that was not played could be false
 
-Found by: the developer, in 3,000 fresh random inputs. **Still open**, and no fix has been tried.
+Found by: the developer, in 3,000 fresh random inputs.
 
-**How it shows.** Decided as too large to play, four phases were a `no-go`, but a `go` in the yardstick's lottery. One is chance: it is a `no-go` in 13 of 20 lotteries. The others are one in none of 20.
+**How it showed.** Decided as too large to play, four phases were a `no-go`, but a `go` in the yardstick's lottery. One is chance: it is a `no-go` in 13 of 20 lotteries. The others were one in none of 20, and each had a cause of its own. [The rule for a clear `no-go`](no-go-rested-on-an-estimate.md) is unchanged.
 
-| Input | By the records | At its own size |
-|---|---|---|
-| 7702851 | Overload fails 2,647 resolvers, and none when played. That passes for [a clear `no-go`](no-go-rested-on-an-estimate.md). | It is played, and `undecided`. |
-| 7700216 | 54,808 users fail, which the report blames on overload. | The same |
-| 7700291 | 47 resolvers fail in the first minutes, of `signature-expired`. No overload is involved, so the records or the play are wrong. | It is a `no-go` too. |
+## A late cache handed on an expired set
 
-**Cause.** Not traced. The first rests on the solver's shares, and the rule for a clear `no-go` is tested, not proved.
+In input 7700291, 47 resolvers failed of `signature-expired`, most for an hour. The first guess was that no overload was involved. But a cache's copy had ended with its signatures, and its first try for the next was dropped. For those seconds the old copy stood in, and its clients rejected it. The play had the same flaw whenever its own lottery dropped that try, and an outage of the cache's home site did it without any overload.
 
-**Test.** `TestANoGoThatIsNotPlayedHoldsInAPlay`, as a known issue.
+**Fix.** The clients of such a cache wait, as they do for one that has just started (`Resolver.awaitsNewSignatures`).
+
+**Tests.** The scenario `cache-awaits-new-signatures`. `TestCachesThatAwaitNewSignaturesAreAsInThePlainScheduler` guards the fast path.
+
+## A new TTL doubled the load
+
+In 7702851, overload failed 2,647 resolvers by the records, and none when played. The fetch that brings a new TTL was counted in the old class's pool, and as a surge of the new class. Only resolvers in step had been spared that. So a site at 70% of its capacity had a storm whenever the TTL was raised: 35,509 of 36,000 failed, for 2 when played.
+
+**Fix.** Such a surge takes the place of the pools that are losing members (`overload/changeover.go`). `needed` still counts both, which errs on the high side. Marking the fetch in the census would be exact, but would have lowered `needed` too.
+
+**Test.** `TestARiseOfTheTTLAddsNoLoad`.
+
+## An outage was blamed on overload
+
+In 7700216, 54,808 users were cut off because their site had no TCP, which the limits excepted. Their own retries filled its UDP, so their fetches were taken to be in lasting overload. And whoever was already waiting out an overload kept that cause through any outage.
+
+**Fix.** A risk in which no site is in service for a route is never lasting overload, and a wait ends with the first fetch in it.
+
+**Test.** `TestThoseWhomAnOutageCutsOffDoNotFailOfOverload`. `TestAWaitOutlastsAnOutageByAboutAPause` demanded the old wait. Its assertions now apply to a site without capacity.
+
+## After the fixes
+
+`TestANoGoThatIsNotPlayedHoldsInAPlay` has the three inputs. In 2,000 fresh ones from 8000000, no phase was a false `no-go` or a false `go`. But the old code had none in the first 1,000 of those either, so that says little, and the rule is still tested and not proved.
+
+**Cost.** Other records and figures of load in model 4. In those 1,000 inputs, two phases went from `no-go` to `undecided`, of which one was a `no-go` when played.
