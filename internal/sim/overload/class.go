@@ -100,7 +100,7 @@ func (s *solver) addClasses(sources []source) {
 func (s *solver) applyLevels() {
 	for ; len(s.changes) > 0 && int64(s.changes[0].at) <= s.now; s.changes = s.changes[1:] {
 		c := s.classes[s.changes[0].source]
-		c.noteChange(s.changes[0].level.members, s.now)
+		c.noteChange(s.changes[0].members, s.now)
 		c.level = c.level.plus(s.changes[0].level)
 		if c.route != nil {
 			c.readLevel()
