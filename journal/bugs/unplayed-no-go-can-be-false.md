@@ -30,6 +30,6 @@ In 7700216, 54,808 users were cut off because their site had no TCP, which the l
 
 ## After the fixes
 
-`TestANoGoThatIsNotPlayedHoldsInAPlay` has the three inputs. In 2,000 fresh ones from 8000000, no phase was a false `no-go` or a false `go`. But the old code had none in the first 1,000 of those either, so that says little, and the rule is still tested and not proved.
+`TestANoGoThatIsNotPlayedHoldsInAPlay` has the three inputs. In 2,000 fresh ones from 8000000, and 100 of over 20,000 resolvers from 8100000, no phase was a false `no-go` or a false `go`. But the old code had none in the first 1,000 either, so that says little, and the rule is still tested and not proved.
 
 **Cost.** Other records and figures of load in model 4. In those 1,000 inputs, two phases went from `no-go` to `undecided`, of which one was a `no-go` when played.
