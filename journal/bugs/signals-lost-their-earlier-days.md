@@ -10,4 +10,4 @@ Found by: a tester (clients and connectors).
 
 **Test.** `TestTheDaysAroundAChangeOfSignalsAreKept`.
 
-**Cost.** The rows of sources that changed are longer, and fewer of them are alike.
+**Cost.** The rows of sources that changed are longer, and fewer of them are alike. For ten days of 300,000 sources, three in ten of which change, the inventory grew from 39 to 65 MB, and one import on a busy machine took 2.9 s instead of 2.1.
