@@ -135,9 +135,25 @@ This one took the cases in which only the later start validates, from 30,000 pla
 a client's copy ends with its cache's, but the past draws their ages apart. So there a client still gets the root's set, and too many fail after a fault that is shorter than the TTL
 (`TestAShortFaultJustBeforeTheStartFailsNoMoreForwarders`).
 
+## A fifth round
+
+The developer read the cases in which only the later start validates, from 10,000 plain and 17,500 wide ones. Four had a client that failed for good under the earlier start. Two of those are fixed.
+
+| What was wrong | Cause | Fix |
+|---|---|---|
+| A client learned a key from a cache whose path was too small for the set with that key | The cache's last set was taken to lack only the keys of the reply that never came, which could be a frozen site's | It lacks all that it does not hold |
+| A client with a slow clock learned a key that a frozen site lacked | The sites' sets were ranked by its clock when the cache fetched, but accepted by its clock later | They are ranked again once it has caught up |
+
+**Tests.** The last two cases of `TestACachesPastGivesNoClientAKeyTooSoon`. Such cases are too rare to count, so a copy of the wide test drew about twice as many forwarders and frozen sites, and several times as many
+slow clocks and small paths. Of its 12,000 fresh cases from 6000000, 185 differed before and 152 after. In 60 and then 49, only the later start validated. No record came to differ that had not.
+
+**What failed.** Keeping the earlier ranking, and adding only the keys that the sites dispute by now, left the case with two caches wrong. Of 193 cases that differed among another 14,000, it mended 22, and the fix above 31.
+
+In the other two, a cache hands on its last set for some hours after a fault has begun, and the client's fetch falls into those hours or not.
+
 **Still open.** [Both tests still find differences](../../docs/evidence.md#properties-of-the-verdicts), in either direction. A slow clock may fail under one start and be `unknown` under the
 other (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). In 18,000 fresh cases, what only the later start lets validate was short: the last second of a retry
 with a clock that is 18 days ahead, or three minutes before a helper's run, where an observation had put the timers in step. Earlier cases had such a clock fail for up to 83 minutes.
-A few clients of a cache beside a frozen site learn a key only under the earlier start.
+A few clients of a cache beside a fault learn a key under only one of the starts, so a later one can still give a false `validates` that lasts.
 
 No small rule is known for these. Most hang on the very second of two timers, a client's and its cache's, which the past draws apart. The one fix left is to play the past with the plan's own rules, which was rejected above.

@@ -75,7 +75,7 @@ func (p *past) serve(got *pastReply, span keyset.Span) {
 	default: // It fails its clients only once its set has expired.
 		renewal, service.slow = min(p.heldUntil+p.route.Budget(), span.To), got.trouble == verdict.RootOutage
 		held = p.heldService
-		held.awaits |= got.set.Published &^ p.heldKeys
+		held.awaits |= ^p.heldKeys
 		p.addSpoilt(&held, got, span.From)
 	}
 	if held != service && renewal > max(span.From, dawn) {

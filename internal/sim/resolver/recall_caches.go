@@ -89,6 +89,10 @@ func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 	}
 	sites, expired := cmp.Or(s.sites, 1<<home), s.kept && now >= p.rejectsFrom(s.expires)
 	chosen, _ := p.askSites(sites, home, 1, fetched)
+	if fetched < now && !chosen.timely && p.timely(&p.World.Sets[chosen.set], now) { // Its clock has caught up since.
+		fetched = now
+		chosen, _ = p.askSites(sites, home, 1, fetched)
+	}
 	switch w := p.World; {
 	case s.spoilt:
 		chosen = reply{set: s.spoiltSet, timely: p.timely(&w.Sets[s.spoiltSet], now)}

@@ -77,10 +77,12 @@ func TestACachesPastGivesNoClientAKeyTooSoon(t *testing.T) {
 		seed  uint64
 		plain bool
 	}{
-		"only an expired set fits the cache's path":   {2014836, true},
-		"an expired copy in the owner's time":         {1601753, true},
-		"only one site has a key that was shipped":    {2022899, true},
-		"an outage keeps bad signatures in the cache": {2103212, false},
+		"only an expired set fits the cache's path":       {2014836, true},
+		"an expired copy in the owner's time":             {1601753, true},
+		"only one site has a key that was shipped":        {2022899, true},
+		"an outage keeps bad signatures in the cache":     {2103212, false},
+		"the set with the key is too large for the cache": {4106788, false},
+		"a slow clock catches up with two caches' sets":   {4117232, false},
 	} {
 		t.Run(name, func(t *testing.T) { compareStartsOf(t, c.seed, c.plain, map[verdict.Verdict]int{}) })
 	}
