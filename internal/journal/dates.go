@@ -44,10 +44,10 @@ func withPhases(list, phases []standing) []standing {
 	return list
 }
 
-// setbacksFrom lists the phases from some one on that are no go.
+// setbacksFrom lists the phases from some one on that are no go. An amended branch may end before that one.
 func (b *runRecord) setbacksFrom(from int) (setbacks []standing) {
 	decided := b.lastDecided()
-	for _, phase := range b.Phases[from:] {
+	for _, phase := range b.Phases[min(from, len(b.Phases)):] {
 		if was := decisionIn(decided, phase.Step); was != "" {
 			setbacks = append(setbacks, setback(phase.Step, was, phase.Irreversible))
 		}

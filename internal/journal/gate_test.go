@@ -202,6 +202,30 @@ func TestDatesThatWereNoGoUnderFormat3CountWithTheNewModel(t *testing.T) {
 	}
 }
 
+func TestAForecastMayBeAmendedToEndBeforeItsStep(t *testing.T) {
+	const plan, branch = "publish,revoke!,remove,destroy!", "real-forecast-20300720"
+	for _, format := range []int{3, journal.CommandFormat} {
+		r := newRollover(format, plan)
+		for _, id := range []string{"publish", "revoke", "remove"} {
+			run := r.sealAll(report.Go)
+			step := journal.Step{ID: id, After: run.Position(), PerformedAt: time.Unix(1, 0), Approval: run.Approval}
+			must.Have(r.apply(journal.Command{Step: &step}))
+		}
+		short := apply(r.Ledger, journal.Command{Run: branch, Format: format, Branch: &journal.Branch{
+			Register: journal.Register{Outline: outline(journal.Inputs{Plan: plan, Population: "other"})},
+			Parent:   "real", ParentInputs: r.run().Inputs, Shared: 3,
+		}})
+		amend := journal.Amend{Outline: outline(journal.Inputs{Plan: "publish"}), After: short.Run.Position()}
+		encoded := must.Have(json.Marshal(journal.Command{Run: branch, Format: format, Amend: &amend}))
+		if amended, _ := r.Apply(encoded).(journal.Outcome); len(amended.Run.Phases) != 2 {
+			t.Fatalf("format %d: the branch gives %v, and its amendment %v", format, short.Err, amended.Err)
+		}
+		r.format = journal.CommandFormat
+		o := outline(journal.Inputs{Plan: plan, Population: "first", Model: "new"})
+		must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: o, After: r.run().Position()}}))
+	}
+}
+
 func TestASeedThatHasLostItsRunCanBeDeleted(t *testing.T) {
 	r := rollover{journal.NewLedger(), 3}
 	o := outline(journal.Inputs{Plan: "publish"})
