@@ -86,8 +86,12 @@ func (l Limit) allowance() string {
 
 // Decisive returns the phase that stands for them all: see Together. There must be at least one.
 func Decisive(phases []Phase) Phase {
-	r := Report{Phases: phases}
-	return phases[slices.Index(r.Steps(), r.Ruling().Step)]
+	rulings := Report{Phases: phases}.Rulings()
+	whole := Together(rulings)
+	// Those of several seeds share their step.
+	return phases[slices.IndexFunc(rulings, func(r Ruling) bool {
+		return r.Step == whole.Step && r.Decision == whole.Decision && r.Reason == whole.Reason
+	})]
 }
 
 // Decide sets the report's Decision and Reason from its phases, those that are forecast included.

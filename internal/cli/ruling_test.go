@@ -263,6 +263,22 @@ func TestASeedsRunAgreesWithItsRun(t *testing.T) {
 	}
 }
 
+func TestADryRunHeedsEverySeed(t *testing.T) {
+	sound, early, _ := seedsByFate(t)
+	for _, seeds := range [][]uint64{{sound, early}, {early, sound}} {
+		s := newSeeded(t)
+		s.start(service.RehearseRequest{Run: "r", Seeds: seeds, Actual: true}, 1)
+		step := func(id string, day int) service.StepRequest {
+			at := time.Date(2027, 4, 1+day, 0, 0, 0, 0, time.UTC)
+			return service.StepRequest{Run: "r", Step: id, Note: "done", PerformedAt: at}
+		}
+		must.Have(s.Step(t.Context(), step("publish", 10)))
+		if trial := must.Have(s.TryStep(t.Context(), step("switch", 60))); trial.Decision != report.NoGo {
+			t.Errorf("on the seeds %v it is %s", seeds, trial.Decision)
+		}
+	}
+}
+
 func TestACancelledForecastIsUndecided(t *testing.T) {
 	s, ctx := newSeeded(t), t.Context()
 	s.start(service.RehearseRequest{Run: "r", Actual: true}, 0)
