@@ -29,6 +29,9 @@ func (b *runRecord) approval() string {
 			}
 		}
 	}
+	if b.LastLag != "" {
+		names = append(names, b.LastLag)
+	}
 	return Hash([]byte(strings.Join(names, "\n")))[:approvalDigits]
 }
 
@@ -53,7 +56,7 @@ func (b *runRecord) checkGate(c Command) error {
 		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
 			WithFix("read the report, and ask again with its seal")
 	}
-	return demandReason(request, together(b.NeedsReason(), b.lagOnDate(c), b.earlyEvidence(c)))
+	return demandReason(request, together(b.NeedsReason(), b.lagOnDate(c), b.outdatedSignals(c), b.earlyEvidence(c)))
 }
 
 // NeedsReason says why the next irreversible step of a real rollover would need a reason, or returns "".

@@ -23,12 +23,13 @@ var rollovers = flag.Uint64("rollovers", 40, "the number of random real rollover
 
 // The words by which a refusal names each case of docs/journal.md.
 const (
-	causeNoGo    = " for "
-	causeTurn    = "an amendment turned"
-	causeLag     = "lag the forecast"
-	causePromise = "rests on promises"
-	causeLate    = "which is after the step"
-	causeEarly   = "was entered before"
+	causeNoGo     = " for "
+	causeTurn     = "an amendment turned"
+	causeLag      = "lag the forecast"
+	causeOutdated = "saved again"
+	causePromise  = "rests on promises"
+	causeLate     = "which is after the step"
+	causeEarly    = "was entered before"
 )
 
 // A keeper keeps the record of a real rollover at random, and its own plain list of what it has entered.
@@ -44,6 +45,8 @@ type keeper struct {
 	limit        int
 	looks        []look
 	findings     []report.Signals
+	// outdated has the findings that a correction has outdated, each with the keys that are not compared again.
+	outdated []report.Signals
 	// doubted has the phases that were no go when an amendment came that is not exempt.
 	doubted map[string]bool
 	// failed has the phases that were no go when they last had a report, as of the last amendment.
@@ -175,6 +178,12 @@ func (k *keeper) correct() {
 	request := k.stepRequest(i)
 	request.Correct, request.Reason = true, "see the minutes"
 	k.change(true, func() (journal.Run, error) { return k.Step(k.Context(), request) })
+	for _, found := range k.findings {
+		if found.Day.After(request.PerformedAt) {
+			found.Keys = slices.Clone(found.Keys)
+			k.outdated = append(k.outdated, found)
+		}
+	}
 }
 
 func (k *keeper) observe() {
@@ -189,6 +198,12 @@ func (k *keeper) observe() {
 	request := service.SignalsRequest{Run: "real", Inputs: k.run().Inputs, Signals: found, Note: fmt.Sprint(len(k.diary))}
 	must.Have(k.SaveSignals(k.Context(), request))
 	k.findings = append(k.findings, found)
+	for i, old := range k.outdated {
+		if !found.Day.Before(old.Day) && 2*found.Sources >= old.Sources {
+			k.outdated[i].Keys = slices.DeleteFunc(old.Keys, func(key string) bool { return slices.Contains(found.Keys, key) })
+		}
+	}
+	k.outdated = slices.DeleteFunc(k.outdated, func(old report.Signals) bool { return len(old.Keys) == 0 })
 }
 
 func (k *keeper) wait() { k.today = min(k.today+k.random.IntN(40), k.dates[k.saved]) }
@@ -249,6 +264,7 @@ func (k *keeper) askGate(seen map[string]int, ask func(service.StepRequest) erro
 	want := map[string]bool{
 		causeNoGo: !isGo, causeTurn: k.turned, causeLag: k.lags(), causePromise: isGo && k.promised,
 		causeLate: k.lastDate("") > k.dates[k.saved], causeEarly: k.hasEarlyEvidence(),
+		causeOutdated: len(k.outdated) > 0,
 	}
 	err := ask(request)
 	said := strings.ReplaceAll(fmt.Sprint(err), causeLag+causeNoGo, causeLag)

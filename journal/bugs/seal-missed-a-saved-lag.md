@@ -1,0 +1,13 @@
+# `--seal` did not notice a lag that a colleague had saved
+
+Found by: a tester (operator's tools).
+
+**How it showed.** An operator read the report, and a colleague then saved a lag. The step was saved with the old seal and a reason that was written for something else.
+
+**Cause.** The seal hashed only the phases' reports.
+
+**Fix.** It also hashes the entry of a real rollover's last lag. Commands up to format 3 note none, so they replay as before. Good news leaves the seal alone.
+
+**Test.** `TestTheSealCoversALag`.
+
+**Cost.** The report must be read again after a lag.
