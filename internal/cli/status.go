@@ -74,7 +74,7 @@ func (s *screen) status(status service.Status) {
 		s.line("  and ", display.Plural(more, "more worker"), " up; --json lists all")
 	}
 	if !led {
-		s.line(warning("The journal has no leader, so nothing can be saved or read just now."))
+		s.line(warning("The journal has no leader here. Unless it has moved, nothing can be saved or read just now."))
 	}
 }
 

@@ -147,7 +147,9 @@ func TestMistakesAreBadInput(t *testing.T) {
 		"every interface":    create("0.0.0.0:1"),
 		"a repeated address": create("a:1", "a:1"),
 		"a second init":      again,
-		"a name in use":      home.Enroll(pki.Peer{Name: "replica-1", Role: pki.Viewer}),
+		"a name in use":      home.Enroll(pki.Peer{Name: "operator", Role: pki.Viewer}),
+		"a replica's name":   home.Enroll(pki.Peer{Name: "replica-1", Role: pki.Viewer}),
+		"a later node's":     home.Enroll(pki.Peer{Name: "coordinator-9", Role: pki.Viewer}),
 		"a path as name":     home.Enroll(pki.Peer{Name: "../x", Role: pki.Viewer}),
 		"a move onto a peer": home.Move("replica-1", "b.example:7100"),
 	} {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
@@ -85,6 +87,12 @@ func (f *Folder) Admit(peer pki.Peer) (*config.Member, error) {
 func (f *Folder) Enroll(peer pki.Peer) error {
 	if err := peer.Validate(); err != nil {
 		return fault.BadInputf("%w", err)
+	}
+	for _, role := range []pki.Role{pki.Replica, pki.Coordinator} {
+		n, _ := strconv.Atoi(strings.TrimPrefix(peer.Name, string(role)+"-"))
+		if peer.Role != role && peer.Name == NodeName(role, n) {
+			return fault.BadInputf("the name %s is kept for a %s", peer.Name, role).WithFix("choose another name")
+		}
 	}
 	_, revoked := f.Revoked(peer.Name)
 	if f.enrolled(peer.Name) && !revoked {
