@@ -8,9 +8,9 @@ Found by: the developer, in 3,000 fresh random inputs.
 
 In input 7700291, 47 resolvers failed of `signature-expired`, most for an hour. The first guess was that no overload was involved. But a cache's copy had ended with its signatures, and its first try for the next was dropped. For those seconds the old copy stood in, and its clients rejected it. The play had the same flaw whenever its own lottery dropped that try, and an outage of the cache's home site did it without any overload.
 
-**Fix.** The clients of such a cache wait, as they do for one that has just started (`Resolver.awaitsNewSignatures`).
+**Fix.** The clients of such a cache wait, as they do for one that has just started (`Resolver.awaitsNewSignatures`). The first fix missed a TTL that ends a few seconds before the signatures.
 
-**Tests.** The scenario `cache-awaits-new-signatures`. `TestCachesThatAwaitNewSignaturesAreAsInThePlainScheduler` guards the fast path.
+**Tests.** The scenarios `cache-awaits-new-signatures` and `cache-renews-just-before-expiry`. `TestCachesThatAwaitNewSignaturesAreAsInThePlainScheduler` guards the fast path.
 
 ## A new TTL doubled the load
 

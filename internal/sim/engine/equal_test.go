@@ -79,6 +79,9 @@ steps: [{id: later, at: 3d}]`)))
 		compareWithPlain(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte(`
 groups:
   - {name: cache, count: 8, software: knot}
+  - {name: timed, count: 4, software: knot, updates: manual,
+    restarts: [{every: 10h, offset: {uniform: [9h39m55s, 9h40m]}}]}
+  - {name: after, count: 8, software: knot, upstream: timed}
   - {name: fixed, count: 4, software: unbound, updates: manual, edns: 4096, fragments: false}
   - {name: probing, count: 4, software: bind, restarts: [{mean_gap: 2d}]}
   - {name: middle, count: 6, software: knot, updates: manual, upstream: cache}

@@ -120,6 +120,10 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 		if lifetime <= p.RetryWhenFailing && !r.store.Off && !r.hasLeft(&r.World.Sets[got.set], now, 0) {
 			c.period = min(c.period, p.RetryWhenFailing) // Only its tolerance lets the set through.
 		}
+		set := &r.World.Sets[got.set]
+		if !r.store.Off && !r.hasLeft(set, now, lifetime+r.route.Budget()) && r.hasLeft(set, now, lifetime) {
+			r.unrepeatable() // Its clients may have to wait for the next: see awaitsNewSignatures.
+		}
 	}
 	if got.set != NoSet && got.upstream != None && r.mayTrackKeys() {
 		c.era = r.World.eraOf[got.set]

@@ -112,12 +112,15 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 	}
 }
 
-// awaitsNewSignatures reports whether its copy has ended with its signatures, and the next is late.
-// Its clients then wait for that, since the old one would fail them.
+// awaitsNewSignatures reports whether its next copy is late, and the signatures of the last may run out first.
+// Its clients then wait for it, since the old one would fail them.
 func (r *Resolver) awaitsNewSignatures() bool {
 	t := &r.Timers
-	return t.Fetch[Refetch].Due > t.Expires && t.Expires >= 0 && !r.cache.byProbes && r.cache.secure() &&
-		!r.store.Off && r.date(t.Expires) == r.World.Sets[r.handsOn].Expiration+1
+	if t.Fetch[Refetch].Due <= t.Expires || t.Expires < 0 || r.cache.byProbes || !r.cache.secure() || r.store.Off {
+		return false
+	}
+	left := r.World.Sets[r.handsOn].Expiration + 1 - r.date(t.Expires)
+	return left >= 0 && left <= r.route.Budget()
 }
 
 // passOn gives an offer the set that a cache which Passes gets from the root at a moment, with its whole TTL.
