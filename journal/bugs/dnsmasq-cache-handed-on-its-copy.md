@@ -41,7 +41,8 @@ Now it cuts them off like any other error, so they ask the root (`TestAClientFal
 **Load that nobody can place was left out.** An opaque cache passed nothing on, so withholding that it is a dnsmasq lowered `needed`. And a client of several dnsmasqs counted at the sites of one at a time.
 Both now count as load in doubt, which changes no record, but is in `needed` and in the lottery with the most load.
 
-- Behind an opaque cache that may be a dnsmasq, a client counts like any other in doubt: its loudest flood and one query a second, at each site that the cache could ask.
+- Behind an opaque cache that may be a dnsmasq, a client counts with its loudest flood and three queries a second, at each site that the cache could ask.
+  One query a second, as for others in doubt, was tried first. In 400 random inputs it often gave less than the known dnsmasq did, and nothing for the tries that `loss` sends to TCP.
   Its fetches would not do, since their seconds and its floods depend on what the cache is. Candidates of which none passes queries on add nothing
   (`TestNeededCountsWhatAnOpaqueCacheMayPassOn`, `TestNeededLeavesOutWhatNoCandidateOfACacheWouldPassOn`).
 - With several known ones, that bound would make healthy sites short. So its own fetches and floods are counted again by each other route
@@ -50,10 +51,11 @@ Both now count as load in doubt, which changes no record, but is in `needed` and
 **Limits.**
 
 - The shares do not drop those clients' fetches, so their records lack that harm. A `go` under a shortage must stand in the play, which has it.
+- In 11 of 890 random inputs, a figure of `needed` above 60 was still lower with the cache opaque. In ten it was for a site that the cache was kept from, where the known one's figure is only an allowance. In one it was 2,008 for 2,021.
 - A dnsmasq that has several caches of its own passes nothing on to the root in the model, even if those are dnsmasqs.
 - The refusal holds for all that need a valid upstream. On trixie a real Knot failed 20 hours later than the model's, and a systemd-resolved did not fail of it. That errs towards `fails`.
   A `strict` cache follows from the rule, and was not tried.
 
 **Cost.** Within model 4. No stand-in plays those clients' fetches. For 100,000 of them over six months, a rehearsal took 2.5 processor seconds instead of 0.4, in one run each.
 The census now plays them too, and skips no event of one that has several caches. For 100,000 with restarts, that took 10 processor seconds instead of 4.3, in one run each on a busy machine.
-A site needs at least 1.5 queries a second more for each validating client of an opaque cache that may be a dnsmasq, which can leave a phase `undecided` until the cache is identified.
+A site needs at least 4.5 queries a second more for each validating client of an opaque cache that may be a dnsmasq, which can leave a phase `undecided` until the cache is identified.

@@ -61,6 +61,8 @@ func TestNeededCountsWhatAnOpaqueCacheMayPassOn(t *testing.T) {
 		{"site: b", "software: unbound, upstream: below"},
 		{"site: b", "software: knot, upstream: cache, forward_first: true, site: a"},
 		{"site: b", "software: powerdns, upstream: cache, edns: 512"},
+		{"site: b", "software: resolved, upstream: cache, loss: 20%"},
+		{"site: b", "software: bind, upstream: cache, loss: 20%"},
 		{"upstream: top", "software: rfc5011, upstream: cache"},
 	} {
 		known := neededBehind(t, "software: dnsmasq, "+c.cache, c.client)[1]

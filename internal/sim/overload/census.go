@@ -66,7 +66,8 @@ func (c *Census) Demand(m *Member, d *Demand, span keyset.Span) {
 func (c *Census) doubt(m *Member, d *Doubt, span keyset.Span) {
 	for route, rate := range d.Floods {
 		s := source{Class: Class{Route: route}, kind: floods, doubtful: true}
-		for part, weight := range c.weights(m, span, c.denser(rate)) {
+		// No sample is denser than that for which the member was wanted.
+		for part, weight := range c.weights(m, span, c.denser(min(rate, m.loudest))) {
 			c.count.raise(c.calendar, s, floodLevel(rate, weight, false), weight, part, floodPrecision(false))
 		}
 	}

@@ -114,22 +114,35 @@ func (r *Resolver) doubtElsewhere(d *overload.Doubt) {
 	if r.Relays.sites == 0 && others == (otherRoutes{}) {
 		return
 	}
-	if r.Relays.sites != 0 {
-		*e = overload.Elsewhere{Sites: r.Relays.sites, Buffer: min(r.route.Buffer, r.Relays.maxReply)}
+	switch {
+	case r.Relays.sites != 0:
+		*e = r.throughOpaque()
+	case r.inDoubt():
+		e.Flood = mostInDoubt(r.behaviour)
+	default:
+		_, sent := r.Unheeded()
+		e.Flood = sent.Home
 	}
 	for _, route := range others.list() {
 		e.Sites, e.Roams = e.Sites|1<<route.Home, e.Roams || !route.Pinned
 		e.Buffer = lesserBuffer(e.Buffer, route.Buffer)
 	}
-	e.Flood = mostInDoubt(r.behaviour)
-	if r.Relays.sites == 0 && !r.inDoubt() {
-		_, sent := r.Unheeded()
-		e.Flood = sent.Home
-	}
 	if d.Flood > 0 && e.Sites>>d.Home&1 == 1 { // It sends that much only once.
 		e.Sites &^= 1 << d.Home
-		d.Buffer = lesserBuffer(d.Buffer, e.Buffer)
+		d.Flood, d.Buffer = e.Flood, lesserBuffer(d.Buffer, e.Buffer)
 	}
+}
+
+// throughOpaque returns as much as would count behind a dnsmasq that is in doubt: that doubt, and each kind of fetch.
+func (r *Resolver) throughOpaque() overload.Elsewhere {
+	e := overload.Elsewhere{
+		Sites: r.Relays.sites, Buffer: min(r.route.Buffer, r.Relays.maxReply),
+		Flood: min(mostInDoubt(r.behaviour)+overload.Rate(Fetches)*inStep, overload.MostQueries),
+	}
+	if r.route.TCPFrom > 0 && r.behaviour.LossPPB > 0 { // Lost replies send it to TCP, whatever their size.
+		e.Buffer = 1
+	}
+	return e
 }
 
 // lesserBuffer returns that of two routes which takes to TCP sooner.
