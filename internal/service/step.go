@@ -202,8 +202,7 @@ func (l *Local) forecast(
 	ctx context.Context, run journal.Run, d draft, outline journal.Outline, phase int,
 ) (journal.Run, error) {
 	step, shared := d.plan.Steps[phase-1], phase-1
-	name := fmt.Sprintf("%.40s-forecast-%.8s",
-		run.Name, journal.Hash(fmt.Append(nil, run.Name, shared, outline.Inputs)))
+	name := l.forecastName(ctx, run, shared, outline.Inputs)
 	branch, err := l.write(aside(ctx), d, journal.Command{
 		Run: name, Note: step.ID + " on " + display.Time(d.plan.Time(step.At)),
 		Branch: &journal.Branch{
@@ -216,4 +215,14 @@ func (l *Local) forecast(
 		return branch, err
 	}
 	return Await(ctx, l, branch, Wait{Patience: Patience})
+}
+
+// forecastName is the same for the same forecast, but passes over a branch that somebody has amended.
+func (l *Local) forecastName(ctx context.Context, run journal.Run, shared int, inputs journal.Inputs) string {
+	for key := fmt.Append(nil, run.Name, shared, inputs); ; key = append(key, '+') {
+		name := fmt.Sprintf("%.40s-forecast-%.8s", run.Name, journal.Hash(key))
+		if branch, err := l.store.Run(ctx, name); err != nil || branch.Inputs == inputs {
+			return name
+		}
+	}
 }

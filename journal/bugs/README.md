@@ -8,6 +8,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
 | [acknowledged-note-was-dropped](acknowledged-note-was-dropped.md) | The note of a finding or an amendment was acknowledged and dropped |
 | [added-users-hid-a-doubt](added-users-hid-a-doubt.md) | Added users hid a later doubt within a grace |
+| [amended-forecast-blocked-its-step](amended-forecast-blocked-its-step.md) | Amending the branch that a dry run had left blocked the real step |
 | [amended-forecast-ended-every-replica](amended-forecast-ended-every-replica.md) | An amendment of a forecast's branch ended every replica for good |
 | [amended-no-go-exited-0](amended-no-go-exited-0.md) | A no-go exited 0 if it was amended at the end of the wait |
 | [anchor-files-were-read-too-kindly](anchor-files-were-read-too-kindly.md) | Anchor files were read more kindly than their programs read them |
