@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 )
 
 const (
@@ -134,6 +135,20 @@ func TestNothingThatIsGivenErasesASignal(t *testing.T) {
 	} {
 		if _, err := importer.ReadSignals(log, options); fault.KindOf(err) != fault.BadInput {
 			t.Errorf("with %v and %v, got %v", options.Fields, options.Table, err)
+		}
+	}
+}
+
+func TestAnUpdateDoesNotPutASignalledKeyInTheImage(t *testing.T) {
+	p := rolloverPlan(t)
+	log := []string{saveWithKeys(t, "log", "2027-02-20 a $OLDTAG,$NEWTAG\n")}
+	pop := must.Have(population.Parse("signals.csv", must.Have(importer.ReadSignals(log, optionsFor(p))).CSV()))
+	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, must.Have(keyset.Build(p)), 1))
+	for cells, want := range map[string]standing{"automatic,lost": failing, "automatic,kept": well, "manual,lost": well} {
+		answer := "id,updates,state,restarts\na," + cells + ",2027-02-25\n"
+		updated, _, err := roster.Update(t.Context(), population.Source{Name: "answer.csv", Data: []byte(answer)})
+		if got := standingOf(t, p, must.Have(updated, err)); got != want {
+			t.Errorf("with %s it stands at %d, want %d", cells, got, want)
 		}
 	}
 }

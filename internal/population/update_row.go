@@ -68,6 +68,9 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	switch {
 	case given[fieldCandidates] != "" || kept[fieldCandidates] == "" || err != nil:
 	case given[fieldUpdates] != "":
+		if given[fieldAnchors] == "" && given[fieldLearned] == "" {
+			is.keepLearned()
+		}
 		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
 	default:
 		is[fieldCandidates], err = (&rowUpdate{was: &was, given: &given, seen: seen, start: p.start}).candidates()
@@ -88,6 +91,24 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	r.cells, r.origin = is.encode(), update.origin
 	return r, differing, err
+}
+
+// keepLearned is for a row that has become automatic, and whose anchors stood for all that it trusts, as a signal's do.
+// If a candidate tells which of them it has only learned, they must not pass for its image.
+func (v *fieldValues) keepLearned() {
+	for _, candidate := range v.value(fieldCandidates).children {
+		var own fieldValues
+		for _, field := range candidate.children {
+			if f := slices.Index(fieldNames, field.name); f >= 0 {
+				own.set(f, field)
+			}
+		}
+		agrees := own[fieldUpdates] == v[fieldUpdates] && own[fieldLearned] != ""
+		if agrees && slices.Equal(own.trusted(), v.names(fieldAnchors)) {
+			v[fieldAnchors], v[fieldLearned] = own[fieldAnchors], own[fieldLearned]
+			return
+		}
+	}
 }
 
 // mayBeUnanswered reports whether a stored row is like one that left its software blank.
