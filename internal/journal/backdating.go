@@ -6,59 +6,71 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
-	"halvard.example/rollcall/report"
 )
 
-// A correction that moves a step to an earlier date raises the forecast for the days after it. Signals that did not
+// A step that turns out to have been taken earlier raises the forecast for the days after it. Signals that did not
 // lag the old forecast may lag the new one, and only their log can tell.
 
-// backdatings returns the entries of such corrections.
-func (b *runRecord) backdatings() (corrections []Entry) {
-	dates := map[string]time.Time{}
-	for _, entry := range b.Entries {
-		if entry.Kind == KindCorrection && entry.PerformedAt.Before(dates[entry.Step]) {
-			corrections = append(corrections, entry)
-		}
-		if entry.Kind == KindStep || entry.Kind == KindCorrection {
-			dates[entry.Step] = entry.PerformedAt
-		}
-	}
-	return corrections
+// outdates reports whether an entry dates a step before the day of a finding that was made under another plan.
+func (e Entry) outdates(finding Entry) bool {
+	return finding.Seq < e.Seq && finding.Plan != e.Plan && finding.Signals.Day.After(e.PerformedAt)
 }
 
-// sinceBackdating drops the entries that came before the last such correction.
-func (b *runRecord) sinceBackdating(entries []Entry) []Entry {
-	for _, correction := range b.backdatings() {
-		entries = slices.DeleteFunc(entries, func(e Entry) bool { return e.Seq < correction.Seq })
+// backdatings returns the steps of a real rollover, and its corrections to an earlier date, that outdate a finding.
+func (b *runRecord) backdatings() (entries []Entry) {
+	dates, findings := map[string]time.Time{}, b.findings()
+	for _, entry := range b.Entries {
+		if !b.Actual || entry.Kind != KindStep && entry.Kind != KindCorrection {
+			continue
+		}
+		earlier := entry.Kind == KindStep || entry.PerformedAt.Before(dates[entry.Step])
+		if earlier && slices.ContainsFunc(findings, entry.outdates) {
+			entries = append(entries, entry)
+		}
+		dates[entry.Step] = entry.PerformedAt
 	}
 	return entries
 }
 
-// outdatedSignals words a finding that such a correction has outdated.
+// sinceBackdating returns the findings that came after all of those.
+func (b *runRecord) sinceBackdating() []Entry {
+	findings := b.findings()
+	for _, backdating := range b.backdatings() {
+		findings = slices.DeleteFunc(findings, func(e Entry) bool { return e.Seq < backdating.Seq })
+	}
+	return findings
+}
+
+// outdatedSignals words a finding that is still outdated on the date of a step.
 func (b *runRecord) outdatedSignals(c Command) string {
 	if c.Format < 4 {
 		return ""
 	}
 	findings := b.findings()
-	for _, correction := range b.backdatings() {
-		since := slices.DeleteFunc(slices.Clone(findings), func(e Entry) bool { return e.Seq < correction.Seq })
+	for _, backdating := range b.backdatings() {
+		since := slices.DeleteFunc(slices.Clone(findings), func(e Entry) bool { return e.Seq < backdating.Seq })
 		for _, old := range findings {
-			if old.Signals.Day.After(correction.PerformedAt) && !isRenewed(*old.Signals, since) {
-				return fmt.Sprintf("the signals of %s have not been saved again since %s was moved back",
-					display.Time(old.Signals.Day), correction.Step)
+			if backdating.outdates(old) && !isRenewed(old, since, c.Step.PerformedAt) {
+				return fmt.Sprintf("the signals of %s have not been saved again since %s got its date",
+					display.Time(old.Signals.Day), backdating.Step)
 			}
 		}
 	}
 	return ""
 }
 
-// isRenewed reports whether each of a finding's keys is in one that is as recent, and has half as many sources.
-func isRenewed(old report.Signals, findings []Entry) bool {
-	keys := slices.Clone(old.Keys)
+// isRenewed reports whether each of a finding's keys has been compared again, with at least half as many sources:
+// on its own day, or on a later one that could lift a lag by the date of a step.
+func isRenewed(old Entry, findings []Entry, step time.Time) bool {
+	keys := slices.Clone(old.Signals.Keys)
 	for _, entry := range findings {
-		if found := entry.Signals; !found.Day.Before(old.Day) && 2*found.Sources >= old.Sources {
-			keys = slices.DeleteFunc(keys, func(key string) bool { return slices.Contains(found.Keys, key) })
-		}
+		found := entry.Signals
+		same := found.Day.Equal(old.Signals.Day)
+		later := found.Day.After(old.Signals.Day) && !found.Day.After(step) && (!entry.savedEarly() || old.savedEarly())
+		keys = slices.DeleteFunc(keys, func(key string) bool {
+			return slices.Contains(found.Keys, key) && 2*found.Sources >= old.Signals.Sources &&
+				(same || later && !slices.Contains(found.Inconclusive, key))
+		})
 	}
 	return len(keys) == 0
 }

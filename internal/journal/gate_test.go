@@ -18,7 +18,10 @@ type rollover struct {
 }
 
 func newRollover(format int, plan string) rollover {
-	r := rollover{journal.NewLedger(), format}
+	return rollover{journal.NewLedger(), format}.begin(plan)
+}
+
+func (r rollover) begin(plan string) rollover {
 	register := journal.Register{Outline: outline(journal.Inputs{Plan: plan, Population: "first"}), Actual: true}
 	must.Have(r.apply(journal.Command{Register: &register}))
 	must.Have(r.apply(journal.Command{Claim: &journal.Claim{Coordinator: "c1"}}))

@@ -29,8 +29,6 @@ type runRecord struct {
 	Setbacks []standing `json:"setbacks,omitempty"`
 	// Echoes lists the entries that only repeat a finding in other words, and so are no news.
 	Echoes []int `json:"echoes,omitempty"`
-	// LastLag is the hash of the last entry that brought a real rollover a lag. The seal covers it.
-	LastLag string `json:"last_lag,omitempty"`
 	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment or step.
 	LastDecided []standing `json:"last_decided,omitempty"`
 	// Timely lists the entries that gave a real rollover inputs without evidence from the future.

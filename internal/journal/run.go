@@ -57,6 +57,8 @@ type Run struct {
 	PromisedInstalls bool `json:"promised_installs,omitempty"`
 	// Signals is the standing of the real signals that were saved in the run.
 	Signals *report.Signals `json:"signals,omitempty"`
+	// LastLag is the hash of the last entry that changed a real rollover's lag. The Approval covers it.
+	LastLag string `json:"last_lag,omitempty"`
 	// Background runs, such as a sweep's, give way to the others.
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.

@@ -31,8 +31,9 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		b.append(c.At, entry)
 	}
 	if c.Format > 3 {
+		was := b.Signals
 		b.Signals = standingOf(b.findings())
-		if b.Actual && found.Lags() && b.Signals.Lags() {
+		if b.Actual && b.Signals.Lags() && (was == nil || !was.Equal(*b.Signals)) {
 			b.LastLag = b.Head
 		}
 	} else {
@@ -84,7 +85,7 @@ func (b *runRecord) findings() (entries []Entry) {
 // news returns the entries that a finding needs. A log that has grown repeats its earlier days, which need none.
 func (b *runRecord) news(c Command) []Entry {
 	lastOn := map[int64]Entry{}
-	for _, saved := range b.sinceBackdating(b.findings()) {
+	for _, saved := range b.sinceBackdating() {
 		lastOn[saved.Signals.Day.Unix()] = saved
 	}
 	entries := c.findingEntries()
@@ -129,7 +130,7 @@ func (b *runRecord) lagOnDate(c Command) string {
 func (b *runRecord) hasFinding(c Command) bool {
 	entries := c.findingEntries()
 	isNew := func(e Entry) bool { return !slices.ContainsFunc(b.Entries, e.sameFinding) }
-	isOutdated := func(e Entry) bool { return !slices.ContainsFunc(b.sinceBackdating(b.findings()), e.sameFinding) }
+	isOutdated := func(e Entry) bool { return !slices.ContainsFunc(b.sinceBackdating(), e.sameFinding) }
 	switch current := c.Observe.Of == b.Inputs; {
 	case c.Format < 4:
 		return current && entries[0].sameWordedFinding(b.latest(KindSignals, ""))
@@ -137,7 +138,7 @@ func (b *runRecord) hasFinding(c Command) bool {
 		return false
 	case !current:
 		return true
-	case b.outdatedSignals(c) != "" && slices.ContainsFunc(entries, isOutdated):
+	case slices.ContainsFunc(entries, isOutdated):
 		return false
 	}
 	standing := standingOf(b.findings())

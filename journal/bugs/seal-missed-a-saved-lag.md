@@ -8,6 +8,8 @@ Found by: a tester (operator's tools).
 
 **Fix.** It also hashes the entry of a real rollover's last lag. Commands up to format 3 note none, so they replay as before. Good news leaves the seal alone.
 
+**What the first fix broke.** A tester (the gate) found that readers got the old seal after a checkpoint, so that a valid step was refused. The hash was not in the part of the record that they decode. It also missed a lag that an inconclusive log brought back.
+
 **Test.** `TestTheSealCoversALag`.
 
 **Cost.** The report must be read again after a lag.

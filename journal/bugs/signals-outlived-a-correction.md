@@ -6,9 +6,11 @@ Found by: a tester (operator's tools).
 
 **Cause.** A finding keeps only its verdict, and nothing outdated it.
 
-**Fix.** After a correction to an earlier date, the findings for later days ask for a reason until, for each key, one is saved that is as recent, with at least half as many sources. The same log counts as news then.
+**Fix.** After a correction to an earlier date, the findings for later days ask for a reason until each key is compared again: on the same day, or on a later one that could lift a lag. The same log counts as news then.
 
-**Test.** `TestSignalsAreOutdatedByACorrectionToAnEarlierDate`, and `TestTheGateAsksForAReasonJustWhereTheManualDoes` has the new case.
+**What the first fix missed.** A tester (the gate) opened the gate in three more ways: a step that is first entered with an earlier date than planned, a later log that is inconclusive, and one from after the step.
+
+**Tests.** `TestSignalsAreOutdatedByAnEarlierDate`, `TestSignalsAreOutdatedByAStepThatIsEnteredLate`, and a new case in `TestTheGateAsksForAReasonJustWhereTheManualDoes`.
 
 **Cost.** One more `observe --save` after such a correction. The refusal and the dry run name it, but the report does not.
 
