@@ -18,7 +18,7 @@ In 7702851, overload failed 2,647 resolvers by the records, and none when played
 
 **Fix.** Such a surge takes the place of the pools that are losing members (`overload/changeover.go`). `needed` still counts both, which errs on the high side. Marking the fetch in the census would be exact, but would have lowered `needed` too.
 
-**Test.** `TestARiseOfTheTTLAddsNoLoad`.
+**Test.** `TestARiseOfTheTTLAddsNoLoad`. A cut of the TTL had [the opposite flaw](ttl-cut-hid-an-overlap.md).
 
 ## An outage was blamed on overload
 

@@ -68,3 +68,19 @@ func TestNeededDoesNotAddUpGapsThatWereDrawn(t *testing.T) {
 		t.Errorf("it needs %d", needed)
 	}
 }
+
+// Those who got the shorter TTL first are back before the last have got it, so that those seconds have twice the load.
+func TestNeededAllowsForTheOverlapAfterACutOfTheTTL(t *testing.T) {
+	for name, steps := range map[string]string{
+		"one cut":  "at: 40s, dnskey_ttl: 38s",
+		"two cuts": "at: 40s, dnskey_ttl: 27s}, {id: again, at: 120s, dnskey_ttl: 25s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := trial{ttl: "40s", end: "5m", sites: list("name: a")}
+			c.groups = list("count: 20000, " + static + "software: powerdns")
+			plan := strings.Replace(c.plan(), "at: 1h", steps+"}, {id: review, at: 200s", 1)
+			examine(t, newContest(t.Context(), inputs{plan + "limits: {users_failing: 1%}", c.population()}, 1), nil)
+		})
+	}
+}

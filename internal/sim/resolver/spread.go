@@ -23,9 +23,11 @@ func (s *spread) set(even bool) {
 	}
 }
 
-// fit gives a timer its period, and reports whether it is spread over all of that.
+// fit gives a timer its period, and reports whether it is spread over all of that, to within an eighth.
+// A shorter period folds the spread, and the part that is left over lies on top of the rest from then on.
 func (s *spread) fit(kind Event, period int64) (even bool) {
-	if period > s.over[kind]+s.over[kind]/8 {
+	over := s.over[kind]
+	if period > over+over/8 || period < over && period > over/8 && over%period != 0 {
 		s.over[kind] = 0
 	}
 	s.over[kind], s.periods[kind] = min(s.over[kind], period), period
