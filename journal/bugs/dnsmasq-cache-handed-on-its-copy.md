@@ -48,11 +48,18 @@ Both now count as load in doubt, which changes no record, but is in `needed` and
 - With several known ones, that bound would make healthy sites short. So its own fetches and floods are counted again by each other route
   (`TestNeededCountsAClientAtTheSitesOfEachDnsmasq`, `TestThePlayHasTheQueriesThatAnotherCacheMayPassOn`).
 
+**A dnsmasq with several caches of its own passed nothing on.** 3,000 clients that restarted together needed 37 at a site of 100, an unplayed `go`, but 4,833 with one cache above theirs.
+They now count as behind an opaque cache, if a chain of dnsmasqs leads from it to the root (`TestNeededCountsWhatADnsmasqWithSeveralCachesMayPassOn`, `TestADnsmasqWithSeveralCachesHidesNoShortage`).
+That is a bound: they need 14,327 even without the restart, so a smaller site is `undecided`. Below other programs nothing changes.
+
+**Still open.** Those clients still get that cache's copy, so their records miss an outage of the root and its bad signatures: a false `go`. `TestADnsmasqWithSeveralCachesHidesNoOutageOfTheRoot` shows it.
+Letting the cache pass queries on whenever one of its own does was rejected, since that would hide the older set of another. A client needs the worst of both, but a cache's offer has one set and one way to the root.
+
 **Limits.**
 
 - The shares do not drop those clients' fetches, so their records lack that harm. A `go` under a shortage must stand in the play, which has it.
 - In 11 of 890 random inputs, a figure of `needed` above 60 was still lower with the cache opaque. In ten it was for a site that the cache was kept from, where the known one's figure is only an allowance. In one it was 2,008 for 2,021.
-- A dnsmasq that has several caches of its own passes nothing on to the root in the model, even if those are dnsmasqs.
+  That shows no shortage: `needed` is a bound with half to spare, and two bounds need not be in order. Those inputs were not played again.
 - The refusal holds for all that need a valid upstream. On trixie a real Knot failed 20 hours later than the model's, and a systemd-resolved did not fail of it. That errs towards `fails`.
   A `strict` cache follows from the rule, and was not tried.
 

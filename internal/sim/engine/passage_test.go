@@ -1,9 +1,11 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -65,12 +67,12 @@ func TestNeededCountsWhatAnOpaqueCacheMayPassOn(t *testing.T) {
 		{"site: b", "software: bind, upstream: cache, loss: 20%"},
 		{"upstream: top", "software: rfc5011, upstream: cache"},
 	} {
-		known := neededBehind(t, "software: dnsmasq, "+c.cache, c.client)[1]
+		plain := neededBehind(t, "software: dnsmasq, "+c.cache, c.client)[1]
 		for _, cache := range []string{fmt.Sprintf(either, c.cache), "updates: opaque"} {
 			open := neededBehind(t, cache, c.client)[1]
-			if open.UDP.Needed < known.UDP.Needed || open.TCP.Needed < known.TCP.Needed {
+			if open.UDP.Needed < plain.UDP.Needed || open.TCP.Needed < plain.TCP.Needed {
 				t.Errorf("%+v, %s: the site needs %d and %d over TCP, but %d and %d if the cache is known",
-					c, cache, open.UDP.Needed, open.TCP.Needed, known.UDP.Needed, known.TCP.Needed)
+					c, cache, open.UDP.Needed, open.TCP.Needed, plain.UDP.Needed, plain.TCP.Needed)
 			}
 		}
 	}
@@ -100,6 +102,45 @@ func TestNeededCountsAClientAtTheSitesOfEachDnsmasq(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestNeededCountsWhatADnsmasqWithSeveralCachesMayPassOn(t *testing.T) {
+	const client = "software: powerdns, upstream: "
+	alone := neededBehind(t, "software: dnsmasq, upstream: top", client+"cache")[1].UDP.Needed
+	for _, upstream := range []string{"cache", "below"} {
+		for _, site := range neededBehind(t, "software: dnsmasq, upstream: [other, top]", client+upstream) {
+			if site.UDP.Needed < alone {
+				t.Errorf("behind %s, site %s needs %d, but %d with one cache", upstream, site.Name, site.UDP.Needed, alone)
+			}
+		}
+	}
+}
+
+// behindSeveral rehearses clients that restart together behind a dnsmasq, whose two caches run some program.
+func behindSeveral(t *testing.T, site, software string) report.Phase {
+	t.Helper()
+	return run(t, newJobOf(t, usualZone+"\nend: 3h\nsites: [{name: a, "+site+`}]
+steps: [{id: review, at: 1h}]
+limits: {users_failing: 1%}`, `
+  - {name: top, count: 2, users: 0, restarts: [{at: 1h}], software: `+software+`}
+  - {name: cache, count: 1, users: 0, software: dnsmasq, restarts: [{at: 61m}], upstream: [top-1, top-2]}
+  - {name: box, count: 1000, software: powerdns, restarts: [{at: 2h}], upstream: cache}`, 1))[1]
+}
+
+func TestADnsmasqWithSeveralCachesHidesNoShortage(t *testing.T) {
+	for software, want := range map[string]report.Decision{"dnsmasq": report.Undecided, "unbound": report.Go} {
+		if p := behindSeveral(t, "udp_per_second: 50", software); p.Decision != want {
+			t.Errorf("below %s it is %s. %s", software, p.Decision, p.Reason())
+		}
+	}
+}
+
+func TestADnsmasqWithSeveralCachesHidesNoOutageOfTheRoot(t *testing.T) {
+	var wrong error
+	if behindSeveral(t, "outages: [{from: 110m, for: 40m}]", "dnsmasq").Decision == report.Go {
+		wrong = errors.New("it is a go, although no query for the key set is answered")
+	}
+	known.Issue(t, wrong)
 }
 
 func TestAnOutageGathersTheClientsOfADnsmasqToo(t *testing.T) {

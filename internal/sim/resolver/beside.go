@@ -11,13 +11,14 @@ import (
 )
 
 // This file says where else a client's queries may reach the root: through another of its caches that passes them on,
-// or through an opaque one that may. That changes no record. It counts for what a site needs, and in the play.
+// or through one that may, since it is opaque or has several of its own. That changes no record. It counts for what
+// a site needs, and in the play.
 
 // Relays is how a behaviour's caches may pass its queries on to the root, at any time.
 type Relays struct {
-	// known is set if they may through caches that are not opaque.
+	// known is set if they may through caches that are not opaque, and have at most one of their own.
 	known bool
-	// sites has a bit for each that they may reach through one that is.
+	// sites has a bit for each that they may reach through any other.
 	sites uint64
 	// maxReply is the least that any of those caches may let through over UDP.
 	maxReply int32
@@ -28,8 +29,8 @@ func (w *World) RelaysOf(b *population.Behaviour, cacheAt func(int) (*population
 	const leastBuffer = 512
 	type hop struct {
 		cache int
-		// opaque is set if any cache on the way to it is.
-		opaque bool
+		// unsure is set if any cache on the way to it is opaque, or has several of its own.
+		unsure bool
 	}
 	found, hops := Relays{maxReply: math.MaxUint16}, make([]hop, 0, 2*population.MaxUpstreams)
 	for _, index := range b.Upstreams {
@@ -43,19 +44,21 @@ func (w *World) RelaysOf(b *population.Behaviour, cacheAt func(int) (*population
 		if len(cache.Behaviours) == 0 {
 			found.sites, found.maxReply = 1<<len(w.Sites)-1, leastBuffer
 		}
-		opaque := hops[i].opaque || cache.Opaque
 		for k := range cache.Behaviours {
 			relay := &cache.Behaviours[k]
-			if !relay.Profile.RelaysTransport || len(relay.Upstreams) > 1 {
+			if !relay.Profile.RelaysTransport {
 				continue
 			}
 			found.maxReply = min(found.maxReply, int32(max(relay.Profile.MaxReply, relay.EDNS)))
+			unsure := hops[i].unsure || cache.Opaque || len(relay.Upstreams) > 1
 			switch {
-			case len(relay.Upstreams) == 1:
-				if next := (hop{relay.Upstreams[0], opaque}); !slices.Contains(hops, next) {
-					hops = append(hops, next)
+			case len(relay.Upstreams) > 0:
+				for _, index := range relay.Upstreams {
+					if next := (hop{index, unsure}); !slices.Contains(hops, next) {
+						hops = append(hops, next)
+					}
 				}
-			case !opaque:
+			case !unsure:
 				found.known = true
 			case relay.Site != population.None:
 				found.sites |= 1 << relay.Site
