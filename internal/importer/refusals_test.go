@@ -1,9 +1,11 @@
 package importer_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/importer"
 )
 
@@ -165,4 +167,13 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 			t.Errorf("want %q, got %q and %q from\n%s", c[1], row["anchors"], note, c[0])
 		}
 	}
+}
+
+func TestANoBreakSpaceInAConfiguredAnchorLeavesAHostOpen(t *testing.T) {
+	const archive = "-- a/etc/unbound.conf --\nserver:\ntrust-anchor: '. DS $OLDDS'\ntrust-anchor: '.\u00a0DS $NEWDS'\n"
+	var wrong error
+	if importArchive(t, archive, func(*importer.InventoryOptions) {})["a"]["anchors"] == "new old" {
+		wrong = errors.New("the host is taken to trust that key")
+	}
+	known.Issue(t, wrong)
 }

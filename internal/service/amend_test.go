@@ -2,11 +2,13 @@ package service_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -227,6 +229,27 @@ func TestOnlyALastingFallOfUsersAddsUp(t *testing.T) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
+}
+
+func TestALongStandingNewcomerHidesNoFallOfAnEarlierOnesUsers(t *testing.T) {
+	c := servicetest.New()
+	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "real", Plan: text(limitedPlan), Population: inventory("id,users\nisp,1000"), Actual: true,
+	}))
+	update := func(rows string) (journal.Run, error) {
+		return c.Amend(t.Context(), service.AmendRequest{Run: "real", Update: inventory("id,users\n" + rows)})
+	}
+	must.Have(update("bank,500"))
+	for users := range 7 {
+		must.Have(update(fmt.Sprint("new,", users)))
+	}
+	var wrong error
+	if _, err := update("bank,0\nnew,506"); err == nil {
+		wrong = errors.New("a third of the users were dropped without a reason")
+	} else {
+		wantKind(t, err, fault.Refused, "write down why")
+	}
+	known.Issue(t, wrong)
 }
 
 func TestAFallOfUsersIsShownBesideANewcomersRiseAndSettledByAReason(t *testing.T) {

@@ -14,4 +14,7 @@ Found by: a tester (clients).
 
 **Test.** `TestOnlyWhatTheProgramTakesCounts`. Once, 28 spellings of a file were given to Knot and Unbound, static and tracked, and to PowerDNS, on Debian 12 and 13. None that fails there still validates.
 
-**Cost.** A mark that came only with the copying also makes the row opaque, with a note that names it. Configurations are still cleaned without a doubt, so a no-break space in an anchor that one spells out is not noticed.
+**Cost.** A mark that came only with the copying also makes the row opaque, with a note that names it.
+
+**Still open.** Configurations are cleaned without a doubt, so a no-break space in an anchor that one spells out is not noticed. `TestANoBreakSpaceInAConfiguredAnchorLeavesAHostOpen` shows it.
+Doubting every such configuration would make a host opaque whose copy was only pasted. A narrower rule needs each anchor's place in the text before it is cleaned, which the readers do not keep.

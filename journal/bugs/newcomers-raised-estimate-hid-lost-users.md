@@ -12,4 +12,7 @@ Found by: the developer, while fixing [a newcomer that hid lost users](newcomer-
 
 **Test.** `TestOnlyALastingFallOfUsersAddsUp`, `TestAFallOfUsersIsShownBesideANewcomersRiseAndSettledByAReason`.
 
-**Cost.** With 2 million rows on four busy cores, such an amendment takes up to 12 s instead of 4 s, measured once. Nothing is added if nobody has joined or left. A resolver that joined after the first population can still have its loss offset by a later newcomer that has stayed for more than six changes of the population, as it can by any older resolver.
+**Cost.** With 2 million rows on four busy cores, such an amendment takes up to 12 s instead of 4 s, measured once. Nothing is added if nobody has joined or left.
+
+**Still open.** A resolver that joined after the first population can have its loss offset by a later newcomer that has stayed for more than six changes of the population, as it can by any older resolver.
+`TestALongStandingNewcomerHidesNoFallOfAnEarlierOnesUsers` shows it. More baselines only move that edge, at about a second each for 2 million rows. An exact rule needs the order in which resolvers joined, which no population stores.

@@ -14,7 +14,7 @@ The first version put them at stake only once the run's dates were nearer to the
 
 **Cost.** Log format 4. After a no-go on other dates and any amendment that is not exempt, a step that is off its planned time needs a reason. An amendment that comes before anybody has seen the no-go is no turn, as on the planned dates.
 
-**A tester found** that dates which were no `go` under d138f83 were forgotten after the upgrade, since its commands noted none. `amend --new-model` now takes them from the run's reports on other plans, and from the forecast branches that are left. `TestDatesThatWereNoGoUnderFormat3CountWithTheNewModel` shows it. A branch that was deleted before the upgrade is beyond recall, and an amendment that d138f83 has judged keeps its judgement. At first the change of model itself then became a turn, as a tester found: old runs store no dates, so every calendar looked new. The test had given them some.
+**A tester found** that dates which were no `go` under d138f83 were forgotten after the upgrade, since its commands noted none. `amend --new-model` now takes them from the run's reports on other plans, and from the forecast branches that are left. `TestDatesThatWereNoGoUnderFormat3CountWithTheNewModel` shows it. A branch that was deleted before the upgrade is beyond recall, and an amendment that d138f83 has judged keeps its judgement, even if the run has since gone back to the dates that were no `go`. The upgrade step says so. At first the change of model itself then became a turn, as a tester found: old runs store no dates, so every calendar looked new. The test had given them some.
 
 **Another tester (operator's tools) found** the same in the other order. While `revoke` was a `no-go`, an amendment deleted an outage that lay in a later phase. Other dates then moved `revoke` to where the outage had been. The amendment had left the `no-go` alone, so nothing was at stake, and it was forgotten. A phase that is no `go` on the present dates now counts as a setback too (`TestAnAmendmentOfLaterPhasesHidesNoTurnOnOtherDates`).
 That tester also moved the dates while the report of a step that had just been saved was awaited. Its forecast had gone with the step, so the `no-go` was forgotten. A step now notes the decisions first (`TestANoGoIsRememberedWhileTheReportOfItsStepIsAwaited`).
