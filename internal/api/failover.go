@@ -35,6 +35,7 @@ const (
 // A node that is frozen or cut off looks like one that is busy with a large request.
 // Sending every slow call twice would double the work on just the largest ones,
 // so a probe tells the two apart: only a node that fails it is passed over.
+// On a slow link the probe waits behind large bodies, so it also passes if one of those has moved meanwhile.
 type peers struct {
 	client    *wire.Client
 	addresses []string
@@ -114,7 +115,7 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 		select {
 		case n = <-e.news:
 		case <-ctx.Done():
-			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			if errors.Is(errors.Join(ctx.Err(), context.Cause(ctx)), context.DeadlineExceeded) {
 				e.preferred.Store(int64((e.newest + 1) % len(e.nodes)))
 			}
 			return nil, failure
@@ -194,12 +195,19 @@ func (e *exchange) attempt(ctx context.Context, node int, again bool) {
 }
 
 func (e *exchange) probe(ctx context.Context, node int) {
-	for parallel.Sleep(ctx, probeAfter) {
+	address := e.addresses[node]
+	for rested := time.Now(); parallel.Sleep(ctx, probeAfter); rested = time.Now() {
+		began := time.Now()
 		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
-		_, err := e.client.Bytes(bounded, http.MethodGet, e.addresses[node], e.probePath, nil)
+		_, err := e.client.Bytes(bounded, http.MethodGet, address, e.probePath, nil)
 		cancel()
-		if err != nil {
-			err = fmt.Errorf("%s is frozen, cut off or without a quorum", e.addresses[node])
+		if e.client.FlowedSince(address, rested) {
+			parallel.Advance(ctx)
+		}
+		if e.client.FlowedSince(address, began) {
+			err = nil
+		} else if err != nil {
+			err = fmt.Errorf("%s is frozen, cut off or without a quorum", address)
 		}
 		if ctx.Err() == nil {
 			e.tell(ctx, news{node: node, probe: true, err: err})

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -22,7 +23,7 @@ func newBlobs(j journal.Journal) *blobs {
 
 // Blob returns the data with this hash.
 func (b *blobs) Blob(ctx context.Context, hash string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, journalTimeout)
+	ctx, cancel := parallel.WithStallTimeout(ctx, journalTimeout)
 	defer cancel()
 	return b.recent.Get(hash, func() ([]byte, error) { return b.journal.Blob(ctx, hash) })
 }

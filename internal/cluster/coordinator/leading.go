@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// journalTimeout bounds one call. Every call is safe to repeat.
+	// journalTimeout bounds one call, not counting the time in which a large body is on its way.
+	// Every call is safe to repeat.
 	journalTimeout = 5 * time.Second
 	journalPause   = 100 * time.Millisecond
 )
@@ -92,7 +93,7 @@ func (c *Coordinator) Solving() bool {
 func (c *Coordinator) watch(ctx context.Context) {
 	var version uint64
 	for inTouch := true; ctx.Err() == nil; {
-		call, cancel := context.WithTimeout(ctx, journalTimeout)
+		call, cancel := parallel.WithStallTimeout(ctx, journalTimeout)
 		changes, err := c.config.Journal.Changes(call, version)
 		cancel()
 		if err == nil {
@@ -176,7 +177,7 @@ func startWrite[T any](
 ) {
 	c.metrics.journalWrites.Inc()
 	c.tasks.Go(func() {
-		call, cancel := context.WithTimeout(ctx, journalTimeout)
+		call, cancel := parallel.WithStallTimeout(ctx, journalTimeout)
 		defer cancel()
 		began := time.Now()
 		state, err := write(call, request)

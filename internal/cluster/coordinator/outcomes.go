@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/journal"
 )
@@ -72,7 +73,7 @@ func (o *outcomes) learn(data []byte) {
 func (o *outcomes) restore(
 	ctx context.Context, j journal.Journal, index int, phase journal.Phase,
 ) (journal.Seal, bool) {
-	ctx, cancel := context.WithTimeout(ctx, journalTimeout)
+	ctx, cancel := parallel.WithStallTimeout(ctx, journalTimeout)
 	defer cancel()
 	seal := journal.Seal{Phase: index, Key: phase.Key, SharesHash: phase.Seal.SharesHash}
 	report, err := j.Blob(ctx, phase.Seal.Report)

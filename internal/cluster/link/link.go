@@ -23,17 +23,21 @@ type Dialer func(ctx context.Context, address string) (io.ReadWriteCloser, error
 
 // Link is one end of a connection. Only Receive must not be called concurrently.
 type Link struct {
-	in, out *queue
-	heard   *atomic.Bool
-	closed  context.Context
-	close   context.CancelCauseFunc
+	in, out  *queue
+	heard    *atomic.Bool
+	received atomic.Int64
+	closed   context.Context
+	close    context.CancelCauseFunc
 }
 
 // Pipe returns the two ends of a link within one process.
 func Pipe() (*Link, *Link) {
 	closed, closeBoth := context.WithCancelCause(context.Background())
 	up, down := newQueue(), newQueue()
-	return &Link{up, down, &up.stirred, closed, closeBoth}, &Link{down, up, &down.stirred, closed, closeBoth}
+	end := func(in, out *queue) *Link {
+		return &Link{in: in, out: out, heard: &in.stirred, closed: closed, close: closeBoth}
+	}
+	return end(up, down), end(down, up)
 }
 
 // Over returns a link that owns a byte stream.
@@ -59,11 +63,14 @@ func (l *Link) Receive() (Message, error) { return l.in.pop(l.closed) }
 // Heard reports whether anything has arrived since the last call, even part of a large message.
 func (l *Link) Heard() bool { return l.heard.Swap(false) }
 
+// Received counts the bytes that have arrived. A Pipe has none.
+func (l *Link) Received() int64 { return l.received.Load() }
+
 // Close ends the link. Messages not yet sent are lost.
 func (l *Link) Close() { l.close(ErrClosed) }
 
 func (l *Link) read(stream io.Reader) error {
-	decoder := gob.NewDecoder(noticingReader{stream, l.heard})
+	decoder := gob.NewDecoder(noticingReader{stream, l})
 	for {
 		var m Message
 		if err := decoder.Decode(&m); err != nil {
@@ -89,12 +96,14 @@ func (l *Link) write(stream io.Writer) error {
 
 type noticingReader struct {
 	io.Reader
-	heard *atomic.Bool
+	link *Link
 }
 
 func (r noticingReader) Read(p []byte) (int, error) {
-	defer r.heard.Store(true)
-	return r.Reader.Read(p)
+	n, err := r.Reader.Read(p)
+	r.link.received.Add(int64(n))
+	r.link.heard.Store(true)
+	return n, err
 }
 
 // A queue has no bound of its own: a link that stops draining is soon closed for its silence.

@@ -16,6 +16,8 @@ const (
 	maxBlobs = 2200
 	// fetchTimeout outlasts the move to another coordinator.
 	fetchTimeout = 30 * time.Second
+	// A link that brings leastFlow bytes in that time is slow but at work, and the fetch gets the time again.
+	leastFlow = 128 << 10
 )
 
 // inputs fetches blobs through whichever coordinator the worker is serving.
@@ -25,6 +27,8 @@ type inputs struct {
 	mu     sync.Mutex
 	link   *link.Link
 	wanted map[chan *link.Blob]string
+	// earlier counts the bytes that came over the links before this one.
+	earlier int64
 }
 
 func newInputs() *inputs {
@@ -35,6 +39,9 @@ func newInputs() *inputs {
 func (in *inputs) use(l *link.Link) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if in.link != nil {
+		in.earlier += in.link.Received()
+	}
 	in.link = l
 	for _, hash := range in.wanted {
 		l.Send(link.Message{Want: hash})
@@ -47,23 +54,42 @@ func (in *inputs) add(data []byte) { in.recent.Put(journal.Hash(data), data) }
 // Blob returns the data with this hash.
 func (in *inputs) Blob(ctx context.Context, hash string) ([]byte, error) {
 	return in.recent.Get(hash, func() ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-		defer cancel()
 		arrived, forget := in.ask(hash)
 		defer forget()
+		blob, err := in.await(ctx, arrived)
+		switch {
+		case err != nil:
+			return nil, err
+		case blob.Failure != nil:
+			return nil, blob.Failure
+		case journal.Hash(blob.Data) != hash:
+			return nil, fault.New(fault.Internal, "input %s arrived damaged", hash)
+		}
+		return blob.Data, nil
+	})
+}
+
+func (in *inputs) await(ctx context.Context, arrived <-chan *link.Blob) (*link.Blob, error) {
+	for {
+		before := in.received()
 		select {
+		case blob := <-arrived:
+			return blob, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		case blob := <-arrived:
-			if blob.Failure != nil {
-				return nil, blob.Failure
-			}
-			if journal.Hash(blob.Data) != hash {
-				return nil, fault.New(fault.Internal, "input %s arrived damaged", hash)
-			}
-			return blob.Data, nil
+		case <-time.After(fetchTimeout):
 		}
-	})
+		if in.received()-before < leastFlow {
+			return nil, context.DeadlineExceeded
+		}
+	}
+}
+
+// received counts the bytes that all links have brought.
+func (in *inputs) received() int64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.earlier + in.link.Received()
 }
 
 func (in *inputs) ask(hash string) (arrived chan *link.Blob, forget func()) {

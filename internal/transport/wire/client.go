@@ -29,6 +29,7 @@ type Client struct {
 	transport transport
 	upgrades  transport                   // speaks HTTP/1.1, which alone can hand over a connection
 	ready     func(context.Context) error // may be nil
+	flows     flows
 }
 
 // NewClient presents id, and talks only to servers that hold one of the roles.
@@ -101,7 +102,7 @@ func (c *Client) Stream(ctx context.Context, method, address, path string, body 
 	if err != nil {
 		return nil, err
 	}
-	answer := answer{response.Body, address}
+	answer := answer{&flowingBody{ReadCloser: response.Body, sign: func() { c.flows.note(address) }}, address}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer answer.Close()
 		return nil, readError(response.StatusCode, answer)
@@ -118,6 +119,9 @@ func (c *Client) send(ctx context.Context, method, address, path string, body io
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, body)
 	if err != nil {
 		return nil, err
+	}
+	if request.ContentLength > frameBytes {
+		request = request.WithContext(c.flows.askForReceipts(ctx, address, request.Header))
 	}
 	response, err := c.transport.RoundTrip(request)
 	if err != nil {

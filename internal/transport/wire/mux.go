@@ -58,6 +58,7 @@ func (m *Mux) Handle(pattern string, rule Rule, handler Handler) {
 		response := &response{ResponseWriter: w}
 		err := rule.admit(w, r)
 		if err == nil {
+			sendReceipts(response, r)
 			err = parallel.Catch(func() error { return handler(response, r) })
 		}
 		switch {

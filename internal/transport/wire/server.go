@@ -43,7 +43,7 @@ func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler
 }
 
 // http2Config pings a connection that has been quiet, and gives it up if the
-// answer takes longer than patience. The frames and windows are large enough
+// answer takes longer than patience. The windows are large enough
 // for a megabyte result to cross in one round trip.
 func http2Config(quiet, patience time.Duration) *http.HTTP2Config {
 	return &http.HTTP2Config{
@@ -51,7 +51,7 @@ func http2Config(quiet, patience time.Duration) *http.HTTP2Config {
 		PingTimeout:                   patience,
 		WriteByteTimeout:              quiet + patience,
 		MaxConcurrentStreams:          2000,
-		MaxReadFrameSize:              256 << 10,
+		MaxReadFrameSize:              frameBytes,
 		MaxReceiveBufferPerStream:     2 << 20,
 		MaxReceiveBufferPerConnection: 4<<20 - 1,
 	}
