@@ -60,6 +60,7 @@ type Node struct {
 	core     *Core
 	routes   map[string]route
 	brief    bool
+	uploads  *window
 
 	inbox  chan func(*Core) // work for the one goroutine that may change the Core
 	asides sync.WaitGroup
@@ -85,13 +86,14 @@ func Start(cfg Config) (*Node, error) {
 		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		routes:   map[string]route{},
 		brief:    cfg.Brief,
+		uploads:  newWindow(),
 		inbox:    make(chan func(*Core), inboxSize),
 		done:     make(chan struct{}),
 		changed:  make(chan struct{}),
 	}
 	for _, name := range id.Members {
 		if name != id.Name {
-			n.routes[name] = newRoute(cfg, name, n.log)
+			n.routes[name] = newRoute(cfg, name, n.log, n.uploads.congested)
 		}
 	}
 	path := filepath.Join(cfg.Dir, FileName)
@@ -323,13 +325,34 @@ func (n *Node) Barrier(ctx context.Context) error {
 // PutBlobs returns once a majority holds each blob under its SHA-256 hash.
 // Every replica holds them by the time it applies a command proposed after that.
 func (n *Node) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	enter := n.pace(blobs)
 	return parallel.Limited(ctx, len(blobs), blobsInFlight, func(ctx context.Context, i int) error {
-		if err := ctx.Err(); err != nil {
+		leave, err := enter(ctx, len(blobs[i]))
+		if err != nil {
 			return err
 		}
-		_, err := n.call(ctx, func(c *Core, done func(any, error)) { c.PutBlob(blobs[i], done) })
+		_, err = n.call(ctx, func(c *Core, done func(any, error)) { c.PutBlob(blobs[i], done) })
+		leave(err)
 		return err
 	})
+}
+
+// pace returns the way by which these blobs enter the window. They line up one at a time, so that uploads take turns.
+// A plan or the like does not wait at all, and a lone replica has no link to spare.
+func (n *Node) pace(blobs [][]byte) func(context.Context, int) (leave func(error), err error) {
+	total := 0
+	for _, blob := range blobs {
+		total += len(blob)
+	}
+	var line sync.Mutex
+	return func(ctx context.Context, bytes int) (func(error), error) {
+		if total <= leastWindow || len(n.routes) == 0 {
+			return func(error) {}, ctx.Err()
+		}
+		line.Lock()
+		defer line.Unlock()
+		return n.uploads.enter(ctx, bytes)
+	}
 }
 
 // Blob returns this replica's copy of a blob. After ErrNoBlob, a Barrier may bring it.

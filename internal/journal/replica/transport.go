@@ -23,6 +23,8 @@ const (
 	// A post is given up after postTimeout, plus the time that its body takes at slowestLink.
 	postTimeout = 2 * time.Second
 	slowestLink = 128 << 10 // bytes per second
+	// A post was held up by its link if it took postSlack more than two round trips.
+	postSlack = 50 * time.Millisecond
 )
 
 // batch is the body of a post.
@@ -55,30 +57,46 @@ type sender struct {
 	client *http.Client
 	log    *slog.Logger
 	wake   chan struct{}
+	// heldUp is called after each post that the link has held up.
+	heldUp func()
 
 	mu      sync.Mutex
 	address string
 	queue   []Message
 	queued  int
+	// forwards holds those that are in the queue or being posted. Repeating one of them would only fill a slow link.
+	forwards map[forwardKey]bool
 }
 
-func newRoute(cfg Config, peer string, log *slog.Logger) route {
+// A forwardKey names one attempt at a proposal, whose entry is never copied.
+type forwardKey struct {
+	term  uint64
+	entry *byte
+}
+
+func (f *Forward) key() forwardKey { return forwardKey{f.Term, &f.Entry[0]} }
+
+func newRoute(cfg Config, peer string, log *slog.Logger, heldUp func()) route {
 	quiet := slog.New(slog.DiscardHandler) // Both lanes would say the same.
-	return route{control: newSender(cfg, peer, log), bulk: newSender(cfg, peer, quiet)}
+	return route{control: newSender(cfg, peer, log, func() {}), bulk: newSender(cfg, peer, quiet, heldUp)}
 }
 
-func newSender(cfg Config, peer string, log *slog.Logger) *sender {
+func newSender(cfg Config, peer string, log *slog.Logger, heldUp func()) *sender {
 	return &sender{
 		peer: peer, origin: cfg.Addresses[cfg.Identity.Name], address: cfg.Addresses[peer],
 		client: cfg.Client(peer), log: log, wake: make(chan struct{}, 1),
+		heldUp: heldUp, forwards: map[forwardKey]bool{},
 	}
 }
 
 func (s *sender) enqueue(m Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queued < queueBytes {
+	if s.queued < queueBytes && (m.Forward == nil || !s.forwards[m.Forward.key()]) {
 		s.queue, s.queued = append(s.queue, m), s.queued+m.size()
+		if m.Forward != nil {
+			s.forwards[m.Forward.key()] = true
+		}
 	}
 	select {
 	case s.wake <- struct{}{}:
@@ -95,6 +113,17 @@ func (s *sender) take() (address string, messages []Message) {
 	return s.address, messages
 }
 
+// posted lets the messages be repeated, whether or not they have arrived.
+func (s *sender) posted(messages []Message) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, m := range messages {
+		if m.Forward != nil {
+			delete(s.forwards, m.Forward.key())
+		}
+	}
+}
+
 func (s *sender) moveTo(address string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -106,7 +135,7 @@ func (s *sender) moveTo(address string) {
 
 func (s *sender) run(ctx context.Context) {
 	defer s.client.CloseIdleConnections()
-	reachable := true
+	reachable, roundTrip := true, postTimeout
 	for {
 		select {
 		case <-ctx.Done():
@@ -117,7 +146,15 @@ func (s *sender) run(ctx context.Context) {
 		if len(messages) == 0 {
 			continue
 		}
+		began := time.Now()
 		err := s.post(ctx, address, messages)
+		s.posted(messages)
+		if took := time.Since(began); err == nil {
+			roundTrip = min(roundTrip, took)
+			if took > 2*roundTrip+postSlack {
+				s.heldUp()
+			}
+		}
 		if err != nil && reachable && ctx.Err() == nil {
 			s.log.Warn("cannot reach a replica", "peer", s.peer, "error", err)
 		}

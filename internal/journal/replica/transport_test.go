@@ -40,6 +40,30 @@ func TestAnUploadGetsThroughASlowLink(t *testing.T) {
 	}
 }
 
+// narrowLink passes 250 kB a second.
+type narrowLink struct{ http.RoundTripper }
+
+func (l narrowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(time.Duration(r.ContentLength) * time.Second / 250_000)
+	return l.RoundTripper.RoundTrip(r)
+}
+
+func TestManyBlobsDoNotFloodANarrowLink(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "narrow", 3)
+	for i, m := range c.members {
+		cfg := c.config(i)
+		cfg.Client = func(string) *http.Client {
+			return &http.Client{Transport: narrowLink{certificate(cfg.Identity.Name)}}
+		}
+		m.machine = &list{}
+		m.running.Store(must.Have(replica.Start(cfg)))
+	}
+	follower := (c.leader() + 1) % 3
+	c.propose(follower, "caught up")
+	check(t, c.members[follower].node().PutBlobs(t.Context(), randomBlobs(50, 25<<10)))
+}
+
 func TestOnlyThisClustersReplicasAreHeard(t *testing.T) {
 	c := newCluster(t, "ours", 3)
 	c.start(0)
