@@ -138,6 +138,14 @@ func TestTextThatIsNotUTF8IsRefused(t *testing.T) {
 	}
 }
 
+func TestAnEscapeThatIsNoCharacterIsRefused(t *testing.T) {
+	_, mux := mounted()
+	body := strings.Replace(rehearsalOf("r", 1), "{", `{"note": "M\udcfcller",`, 1)
+	if got := ask(mux, pki.Operator, postText(t.Context(), "/v1/runs", body)); got.Code != http.StatusBadRequest {
+		t.Errorf("got %d %.200s", got.Code, got.Body)
+	}
+}
+
 func TestRehearseFromAForm(t *testing.T) {
 	_, mux := mounted()
 	fields := map[string]string{

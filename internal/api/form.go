@@ -29,9 +29,6 @@ func decodeRequest[Request any](r *http.Request, body []byte, request *Request) 
 	if len(body) == 0 {
 		body = []byte("{}")
 	}
-	if !utf8.Valid(body) {
-		return notText("the request")
-	}
 	return wire.DecodeJSON(r, body, request)
 }
 
@@ -55,16 +52,11 @@ func formAsJSON(form *multipart.Reader, request reflect.Type) ([]byte, error) {
 			return nil, fault.BadInputf("the form has the field %s twice", input.Quote(name))
 		}
 		fields[name] = formValue(request, name, part.FileName(), value)
-		if _, isFile := fields[name].(service.File); !isFile && !utf8.Valid(value) {
-			return nil, notText("the field " + input.Quote(name))
+		if _, isFile := fields[name].(service.File); !isFile && !utf8.Valid(value) { // JSON would replace such bytes.
+			return nil, fault.BadInputf("the field %s is not UTF-8", input.Quote(name)).WithFix("convert it to UTF-8")
 		}
 	}
 	return json.Marshal(fields)
-}
-
-// notText refuses bytes that JSON would replace, which could make one id of two.
-func notText(what string) error {
-	return fault.BadInputf("%s is not UTF-8", what).WithFix("convert it to UTF-8")
 }
 
 // formValue gives a field the JSON type that the request has for it. A value

@@ -113,14 +113,14 @@ func (a *app) step(
 }
 
 // approved returns the request for a run's next step with the present seal, unless it names one. An irreversible step
-// must not rest on an earlier model, which a replica that is yet to be upgraded would allow.
+// of a real rollover must not rest on an earlier model, which a replica that is yet to be upgraded would allow.
 func approved(run journal.Run, request service.StepRequest) (service.StepRequest, error) {
 	phase, _ := run.Find(request.Step)
 	if phase != run.Saved+1 {
 		return request, nil
 	}
 	request.Approval = cmp.Or(request.Approval, run.Approval)
-	if run.Phases[phase].Irreversible && jobs.IsEarlier(run.Inputs) {
+	if run.Actual && run.Phases[phase].Irreversible && jobs.IsEarlier(run.Inputs) {
 		return request, jobs.CheckModel(run.Inputs)
 	}
 	return request, nil

@@ -174,6 +174,7 @@ func (w *wording) plans(before, after *plan.Plan) {
 	w.others.add(after.End > before.End, "moved the end from %s to %s", from, to)
 	w.others.add(!reflect.DeepEqual(before.Zone, after.Zone), "changed the zone")
 	w.others.add(!reflect.DeepEqual(before.Sites, after.Sites), "changed the sites")
+	w.others.add(len(before.Initial.PublishedSince) < len(after.Initial.PublishedSince), "dated an initial signer")
 	w.others.add(!reflect.DeepEqual(before.Keys, after.Keys), "changed the keys")
 	for _, was := range before.Steps {
 		i := after.StepIndex(was.ID)

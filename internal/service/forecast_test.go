@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,48 +10,73 @@ import (
 	"halvard.example/rollcall/internal/service/servicetest"
 )
 
-// whileComputing computes the branches that a request waits for, and returns the name of the last.
-func whileComputing(t *testing.T, c *servicetest.Cluster, request func() error) (branch string) {
+// whileComputing computes each branch that a request waits for, after calling before.
+func whileComputing(t *testing.T, c *servicetest.Cluster, request func() error, before func(branch string)) error {
 	t.Helper()
 	ended := make(chan error, 1)
 	go func() { ended <- request() }()
 	for {
 		select {
 		case err := <-ended:
-			if err != nil {
-				t.Fatal(err)
-			}
-			return branch
+			return err
 		case <-time.After(time.Millisecond):
 		}
 		for _, run := range must.Have(c.Runs(t.Context())) {
 			if run.Parent != "" && run.Pending() {
-				branch = c.Compute(t, run.Name).Name
+				before(run.Name)
+				c.Compute(t, run.Name)
 			}
 		}
 	}
 }
 
-func TestAnAmendedForecastDoesNotBlockItsStep(t *testing.T) {
-	c, ctx := servicetest.New(), t.Context()
-	request := shortRehearsal("real")
+// A lateRevocation is a real rollover whose irreversible step comes a day late, and so needs a forecast.
+type lateRevocation struct {
+	*servicetest.Cluster
+	*testing.T
+	step service.StepRequest
+}
+
+func newLateRevocation(t *testing.T) lateRevocation {
+	c, request := servicetest.New(), shortRehearsal("real")
 	request.Actual = true
-	must.Have(c.Rehearse(ctx, request))
-	must.Have(c.Step(ctx, performed("publish", 10)))
-	must.Have(c.Step(ctx, performed("switch", 60)))
+	must.Have(c.Rehearse(t.Context(), request))
+	must.Have(c.Step(t.Context(), performed("publish", 10)))
+	must.Have(c.Step(t.Context(), performed("switch", 60)))
 	late := performed("revoke", 81)
 	late.Approval, late.Reason = c.Compute(t, "real").Approval, "agreed"
-	tried := whileComputing(t, c, func() error {
-		_, err := c.TryStep(ctx, late)
-		return err
-	})
-	must.Have(c.Amend(ctx, service.AmendRequest{Run: tried, Update: text("id,users\nwhat-if,1\n")}))
-	c.Compute(t, tried)
-	used := whileComputing(t, c, func() error {
-		_, err := c.Step(ctx, late)
-		return err
-	})
-	if used == "" || used == tried {
-		t.Errorf("the step rests on %q, after %s was amended", used, tried)
+	return lateRevocation{c, t, late}
+}
+
+func (r lateRevocation) try() error {
+	_, err := r.TryStep(r.Context(), r.step)
+	return err
+}
+
+func (r lateRevocation) save() error {
+	_, err := r.Step(r.Context(), r.step)
+	return err
+}
+
+func (r lateRevocation) amend(branch string) {
+	must.Have(r.Amend(r.Context(), service.AmendRequest{Run: branch, Update: text("id,users\nwhat-if,1\n")}))
+}
+
+func TestAnAmendedForecastDoesNotBlockItsStep(t *testing.T) {
+	r := newLateRevocation(t)
+	var tried, used string
+	must.Have(0, whileComputing(t, r.Cluster, r.try, func(branch string) { tried = branch }))
+	r.amend(tried)
+	r.Compute(t, tried)
+	if err := whileComputing(t, r.Cluster, r.save, func(branch string) { used = branch }); err != nil || used == "" {
+		t.Errorf("after %s was amended, the step rests on %q: %v", tried, used, err)
+	}
+}
+
+func TestADryRunDoesNotAnswerForAnAmendedForecast(t *testing.T) {
+	r := newLateRevocation(t)
+	err := whileComputing(t, r.Cluster, r.try, r.amend)
+	if err == nil || !strings.Contains(err.Error(), "has just been amended") {
+		t.Errorf("got %v", err)
 	}
 }

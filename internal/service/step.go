@@ -214,7 +214,11 @@ func (l *Local) forecast(
 	if err != nil {
 		return branch, err
 	}
-	return Await(ctx, l, branch, Wait{Patience: Patience})
+	branch, err = Await(ctx, l, branch, Wait{Patience: Patience})
+	if err == nil && branch.Inputs != outline.Inputs {
+		err = fault.Refusedf("run %s, which forecasts the step, has just been amended", name).WithFix("ask again")
+	}
+	return branch, err
 }
 
 // forecastName is the same for the same forecast, but passes over a branch that somebody has amended.

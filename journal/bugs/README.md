@@ -101,6 +101,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [killed-output-folder-was-partial](killed-output-folder-was-partial.md) | A kill left some of the letters in a folder that existed |
 | [lab-forgave-too-much-below-resolved](lab-forgave-too-much-below-resolved.md) | The lab forgave any manner of failure below a systemd-resolved |
 | [lab-had-no-past](lab-had-no-past.md) | The lab could not show the model wrong about dates, evidence or mends |
+| [large-input-never-fetched-over-a-slow-link](large-input-never-fetched-over-a-slow-link.md) | A run never finished if one input took a coordinator over 5 s to fetch |
 | [large-record-stopped-catching-up](large-record-stopped-catching-up.md) | A field without a bound made a record that no replica could pull |
 | [large-seal-was-tried-for-ever](large-seal-was-tried-for-ever.md) | Reports that were too large for one write were offered for ever |
 | [late-deletion-took-namesakes](late-deletion-took-namesakes.md) | A late deletion of a sweep took newer runs of the same names |
@@ -203,6 +204,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [slow-clock-doubt-was-misplaced](slow-clock-doubt-was-misplaced.md) | The doubt about a slow clock missed some resolvers, and took in others |
 | [slow-clock-validated-by-luck](slow-clock-validated-by-luck.md) | A slow clock validated by luck |
 | [slow-servers-failed-nobody](slow-servers-failed-nobody.md) | Slow and silent servers failed nobody who does not wait |
+| [slow-upload-taken-for-a-frozen-replica](slow-upload-taken-for-a-frozen-replica.md) | Over a slow link an inventory could never be sent |
 | [stand-in-heeded-only-its-home](stand-in-heeded-only-its-home.md) | The fast path missed a slow clock's doubt that the plain scheduler had |
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |
@@ -221,6 +223,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [totals-and-captions-become-resolvers](totals-and-captions-become-resolvers.md) | Totals and captions became resolvers, and titles were refused |
 | [tries-that-playing-missed](tries-that-playing-missed.md) | The try after a rejected reply took no capacity, and loss never combined with drops |
 | [ttl-change-doubles-an-echo](ttl-change-doubles-an-echo.md) | A change of TTL counted an echo twice, and failed resolvers that nothing fails |
+| [ttl-cut-hid-an-overlap](ttl-cut-hid-an-overlap.md) | After a cut of the TTL, `needed` lacked the seconds in which two rounds overlap |
 | [two-backups-in-one-file](two-backups-in-one-file.md) | Two backups in one file were "Intact", and the older one was restored |
 | [unbound-oversleeps-a-failure](unbound-oversleeps-a-failure.md) | An Unbound that started ahead without a key set recovered only in the model |
 | [undated-copy-lost-its-guess](undated-copy-lost-its-guess.md) | An undated copy without its state lost its guess in an update |
@@ -234,6 +237,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [update-loses-observations](update-loses-observations.md) | An update lost earlier observations |
 | [update-refused-the-importers-own-row](update-refused-the-importers-own-row.md) | An update refused the importer's own row |
 | [upgrade-spoiled-exports-and-reads](upgrade-spoiled-exports-and-reads.md) | During an upgrade, reads were refused and an export could never verify |
+| [upload-floods-slow-links-between-replicas](upload-floods-slow-links-between-replicas.md) | An upload flooded slow links between replicas, and other writes got a false "no quorum" |
 | [upload-spared-on-one-replica](upload-spared-on-one-replica.md) | A deletion through another replica did not spare a fresh upload |
 | [user-days-overflow](user-days-overflow.md) | `owners` gave a negative number of user-days |
 | [verify-skipped-report-text](verify-skipped-report-text.md) | `--verify --rehearse` passed an export whose reports were rewritten |

@@ -8,6 +8,8 @@ Found by: a tester (core).
 
 **Fix.** The step takes the next name of a fixed series if the branch has other inputs.
 
-**Test.** `TestAnAmendedForecastDoesNotBlockItsStep`.
+A tester (the gate) then amended the branch while a dry run waited for it. That gave the what-if's `go`, or a panic for a shorter plan. Such a dry run is now refused.
+
+**Tests.** `TestAnAmendedForecastDoesNotBlockItsStep`, `TestADryRunDoesNotAnswerForAnAmendedForecast`.
 
 **Cost.** One more read of the journal for each forecast.

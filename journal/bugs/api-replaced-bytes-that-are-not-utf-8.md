@@ -6,8 +6,8 @@ Found by: a tester (clients and connectors), as a lead.
 
 **Cause.** JSON's encoder and decoder replace such bytes without a word.
 
-**Fix.** A request or a form's text that is not UTF-8 gets status 400. A file is still read by its own rules, which allow UTF-16.
+**Fix.** A request or a form's text that is not UTF-8 gets status 400. The first fix missed an escape such as `\udcfc`, as a tester (the gate) showed. A file is still read by its own rules, which allow UTF-16.
 
-**Test.** `TestTextThatIsNotUTF8IsRefused`.
+**Tests.** `TestTextThatIsNotUTF8IsRefused`, `TestAnEscapeThatIsNoCharacterIsRefused`.
 
-**Cost.** One more pass over each body. A note in Latin-1 is now refused too.
+**Cost.** The API refuses a note in Latin-1 too. The command line still saves such a `--note` with U+FFFD.
