@@ -28,7 +28,7 @@ func (r *Resolver) begin() {
 		r.starts = 1
 		if r.life.on && !r.life.crashed {
 			p.warmUp()
-			r.watchRace(&r.store, before)
+			r.joinRace(before)
 		}
 		r.life.crashed = r.life.crashed || r.life.crashAt != keyset.Never
 		r.freezeIfReadOnly(0)

@@ -231,6 +231,7 @@ func (r *Resolver) adoptEvidence(now int64) {
 	if refuted && r.cache.secure() {
 		r.Timers.Fetch[Refetch] = Fetch{Due: now}
 	}
+	r.joinRace(now)
 }
 
 func (r *Resolver) resumeProbes(now int64, set *keyset.KeySet) {

@@ -17,39 +17,74 @@ type race struct {
 	running bool
 }
 
-// watchRace follows a sighting, given the anchors before it. It notes a race that begins before the next probe is
-// sure to have come. If the hold-down has longer than that to run, a probe fails anyway.
+// watchRace follows a sighting, given the anchors before it. It looks for a race in the eras that are yet to come.
 func (r *Resolver) watchRace(before *rfc5011.Store, now int64) {
 	if before.Pending == 0 || r.profile.ProbeJitterPPB == 0 {
 		return
 	}
+	fastest, _ := r.delays()
+	for i, era := range r.World.eras {
+		if onlyPendingSign(era, before) && !r.reached(now, era.From+fastest) {
+			r.noteRace(before, i, now)
+			return
+		}
+	}
+}
+
+// joinRace follows a moment at which it is given its anchors, without a sighting. A race may be under way by then.
+func (r *Resolver) joinRace(now int64) {
 	w := r.World
 	fastest, _ := r.delays()
-	for i, era := range w.eras {
-		from, keys := era.From+fastest, signers(era)&before.Pending
-		if keys == 0 || signers(era)&before.Trusted != 0 || r.reached(now, from) {
-			continue
-		}
-		interval := r.probeInterval(r.probedTTL(w.Sets[max(w.firstOfEra[i]-1, 0)].TTL), keyset.Never)
-		if !r.reached(now, from-interval) {
-			return
-		}
-		r.unrepeatable()
-		ends := r.clock.timeOf(before.HoldDownEndOf(keys))
-		if from <= ends-interval {
-			return
-		}
-		next := race{Span: keyset.Span{From: from, To: ends + r.mayHaveSeenLater(keys, ends, interval)}, keys: keys}
-		if from >= next.To {
-			return
-		}
-		if before.Trusted&^era.Revoked == 0 { // Such a probe would cost it its last anchor.
-			next.To = keyset.Never
-		}
-		r.evidence.unsure.race = next
-		r.scheduleLife(now)
+	if i := int(w.eraOf[w.SetAt(now-fastest)]); r.profile.ProbeJitterPPB != 0 && onlyPendingSign(w.eras[i], &r.store) {
+		r.noteRace(&r.store, i, now)
+	}
+	r.watchRace(&r.store, now)
+}
+
+func onlyPendingSign(set *keyset.KeySet, anchors *rfc5011.Store) bool {
+	return signers(set)&anchors.Pending != 0 && signers(set)&anchors.Trusted == 0
+}
+
+// noteRace notes that of an era, if it begins before the next probe is sure to have come. If the hold-down has longer
+// than that to run, a probe fails anyway.
+func (r *Resolver) noteRace(anchors *rfc5011.Store, era int, now int64) {
+	w := r.World
+	fastest, _ := r.delays()
+	from, keys := max(w.eras[era].From+fastest, now), signers(w.eras[era])&anchors.Pending
+	interval := r.probeInterval(r.probedTTL(w.Sets[max(w.firstOfEra[era]-1, 0)].TTL), keyset.Never)
+	if !r.reached(now, from-interval) {
 		return
 	}
+	r.unrepeatable()
+	ends := r.clock.timeOf(anchors.HoldDownEndOf(keys))
+	if from <= ends-interval {
+		return
+	}
+	to := ends + r.mayHaveSeenLater(keys, ends, interval)
+	if from >= to {
+		return
+	}
+	// A probe in the race may cost it its last anchor. That shows only after the race, so in no earlier phase.
+	if anchors.Trusted&^w.revokedBefore(era, to-fastest) == 0 {
+		to = keyset.Never
+	}
+	switch c := &r.evidence.unsure.race; {
+	case !c.Contains(now):
+		*c = race{Span: keyset.Span{From: from, To: to}, keys: keys}
+	case from < c.To: // What is yet to come must not end a doubt.
+		c.To = max(c.To, to)
+	}
+	r.scheduleLife(now)
+}
+
+// revokedBefore returns the keys that are revoked in an era, or in a later one that begins before a moment.
+func (w *World) revokedBefore(era int, moment int64) (keys keyset.Keys) {
+	for _, set := range w.eras[era:] {
+		if set.From < moment {
+			keys |= set.Revoked
+		}
+	}
+	return keys
 }
 
 // mayHaveSeenLater returns by how much it may have first seen some keys later than it did, given when their hold-down

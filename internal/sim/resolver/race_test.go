@@ -54,15 +54,49 @@ func TestAHoldDownThatMayEndAfterTheSwitchIsInDoubt(t *testing.T) {
 	}
 }
 
+// raceVerdicts counts those of 50 Unbounds in a phase. B is published on 11 January.
+func raceVerdicts(t *testing.T, steps, fields, phase string) map[verdict.Verdict]int {
+	t.Helper()
+	initial := "{publish: [A, B], sign: [A], published_since: {B: 2027-01-11}}"
+	text := fmt.Sprintf(propertyPlan, "2027-01-12", "2027-04-01", initial, steps)
+	_, records := verdictsOf(t, strings.Replace(text, "dnskey_ttl: 6h", "dnskey_ttl: 2d", 1),
+		"groups: [{name: g, count: 50, software: unbound"+fields+"}]")
+	counts := map[verdict.Verdict]int{}
+	for _, record := range records[phase] {
+		counts[record.Verdict]++
+	}
+	return counts
+}
+
 // A probe that meets the revocation first leaves it without an anchor.
 func TestARaceWithARevocationLeavesALastingDoubt(t *testing.T) {
-	text := fmt.Sprintf(propertyPlan, "2027-01-01", "2027-02-20", "{publish: [A], sign: [A]}",
-		"{id: publish, at: 2027-01-11, publish: [B]}, {id: switch, at: 2027-02-10T02:45:00Z, sign: [B], revoke: [A]}, "+
-			"{id: after, at: 2027-02-18}")
-	_, records := verdictsOf(t, text, "groups: [{name: g, count: 50, software: unbound}]")
-	for _, record := range records["after"] {
-		if record.Verdict == verdict.Validates {
-			t.Fatalf("%+v", record)
+	const switched = "{id: switch, at: 2027-02-10T10:00:00Z, sign: [B]"
+	for steps, validate := range map[string]int{
+		switched + ", revoke: [A]}":                                         0,
+		switched + "}, {id: revoke, at: 2027-02-10T10:01:00Z, revoke: [A]}": 0,
+		switched + "}, {id: revoke, at: 2027-02-10T11:59:00Z, revoke: [A]}": 0,
+		switched + "}, {id: revoke, at: 2027-02-10T12:00:00Z, revoke: [A]}": 50,
+	} {
+		got := raceVerdicts(t, steps+", {id: after, at: 2027-02-18}", "", "after")
+		if got[verdict.Validates] != validate {
+			t.Errorf("%s: %v", steps, got)
+		}
+	}
+}
+
+func TestAnObservationEndsNoRaceThatItShows(t *testing.T) {
+	const steps = "{id: switch, at: 2027-02-15, sign: [B]}, {id: after, at: 2027-02-18}"
+	for _, seen := range []string{"02-14T00:00", "02-14T23:00", "02-15T00:00", "02-15T00:30"} {
+		for since, validate := range map[string]int{"01-16T01:30": 0, "01-15T23:30": 50} {
+			if validate > 0 && seen > "02-15T00:00" { // Until then it is taken to lack the key.
+				continue
+			}
+			fields := ", observed_at: 2027-" + seen + ":00Z, learned: [A, {key: B, pending_since: 2027-" + since + ":00Z}]"
+			during := raceVerdicts(t, steps, fields, "switch")
+			after := raceVerdicts(t, steps, fields, "after")
+			if during[verdict.Validates] != validate || after[verdict.Validates] != 50 {
+				t.Errorf("%s: %v, and then %v", fields, during, after)
+			}
 		}
 	}
 }
