@@ -29,3 +29,17 @@ Nor did any first see a key more than 11.4 hours after its publication, and a fl
 
 **Cost.** Within model 4. A switch that comes 30 days after the publication, and less than a probe interval more, can be `undecided` where it was a `go`.
 A program without jitter still has the verdict of its drawn hour.
+
+## Two gaps in that fix
+
+**Found by:** a tester (the model). No real Unbound was run for either.
+
+**An observation wiped the race.** 200 Unbounds were seen an hour before the switch, with a hold-down that ended 90 minutes after it. 150 validated, and one alone was a `go` on 4 of 8 seeds.
+Only a sighting noted a race, and an observation replaces all doubts. Now a race is also looked for at each observation, and there or at the plan's start it may be under way already (`joinRace`).
+`TestAnObservationEndsNoRaceThatItShows` shows it.
+
+**A revocation in a step of its own left no lasting doubt.** A minute after the switch, it gave 200 `validates` in a later phase, although a probe forced into the window failed 13 for good.
+Only the era that began the race was searched. Now every era that begins within it is. That moves only the race's end, which lies after the revocation, so no earlier phase depends on the step.
+Nor does a race that is yet to come replace one that is running. `TestARaceWithARevocationLeavesALastingDoubt` has the cases and their healthy twin.
+
+**Cost.** Within model 4. Those resolvers are `unknown` where they validated.
