@@ -52,8 +52,8 @@ func (r *Resolver) whyInDoubt() Doubt {
 	return NoDoubt
 }
 
-// unsure is what a resolver has learned only if a cache that is in doubt did serve it, or if no probe met a lapse.
-// Its store goes on as if so. Less evidence must never give a better verdict, so a set that only those keys
+// unsure is what a resolver has learned only if a cache that is in doubt did serve it, or if no probe met a lapse or
+// a leftover. Its store goes on as if so. Less evidence must never give a better verdict, so a set that only those keys
 // verify is in doubt too.
 type unsure struct {
 	// begun holds the keys whose hold-down began in doubt, and ended those whose hold-down ended so.
@@ -81,7 +81,7 @@ func (r *Resolver) sureAnchors() keyset.Keys { return r.store.Trusted &^ r.evide
 func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc5011.States, now int64) {
 	u, known := &r.evidence.unsure, r.store.Trusted|r.store.Pending
 	pending := before.Pending | r.store.Pending
-	racing := pending|u.begun != 0 && r.mayRestartHoldDowns(now)
+	racing := pending|u.begun != 0 && (r.mayRestartHoldDowns(now) || r.leftoverMayRestartHoldDowns())
 	if racing {
 		u.begun, u.until = u.begun|pending, 0
 		r.blame.missed |= pending

@@ -5,6 +5,9 @@ import "math"
 // A cache with keeps_unchecked_copy stores the reply that it fetches for a client that disables checking. Only a set
 // that it validates replaces that copy before the TTL ends. When it was fetched is luck, so the client is in doubt.
 
+// beyondAnySkew is the leaksExpired of a copy that no client accepts.
+const beyondAnySkew = math.MaxInt32
+
 // A leftover is a set that a site has stopped serving, and that has bad signatures or expires within a TTL of that.
 type leftover struct {
 	site     int
@@ -35,15 +38,23 @@ func (r *Resolver) weighUncheckedCopy(now int64) {
 		switch {
 		case sites != 0 && sites>>left.site&1 == 0, r.reached(now, gone), !r.reached(now, left.replaced):
 		case set.Signers == 0:
-			c.leaks = true
+			c.leaksExpired = beyondAnySkew
 		case r.forwarding.relaying, r.reached(now, set.Expiration): // One that relays may not fetch again by then.
-			c.leaksExpired = max(c.leaksExpired, int32(min(gone-set.Expiration, math.MaxInt32)))
+			c.leaksExpired = max(c.leaksExpired, int32(min(gone-set.Expiration, beyondAnySkew)))
 		}
 	}
 }
 
 // mayGetLeak reports whether its caches may give it an unsound or expired set, if it disables checking.
-func (r *Resolver) mayGetLeak() bool {
+func (r *Resolver) mayGetLeak() bool { return r.forwarding.leaks || r.mayGetLeftover() }
+
+// mayGetLeftover reports whether that may be a copy which it rejects.
+func (r *Resolver) mayGetLeftover() bool {
 	f := &r.forwarding
-	return f.leaks || f.leaksExpired > 0 && !r.toleratesExpiry(int64(f.leaksExpired))
+	return f.leaksExpired > 0 && !r.toleratesExpiry(int64(f.leaksExpired))
+}
+
+// leftoverMayRestartHoldDowns reports whether a probe may get one, and so start them again (unverified_resets_timers).
+func (r *Resolver) leftoverMayRestartHoldDowns() bool {
+	return r.profile.UnverifiedResetsTimers && !r.forwarding.fallenBack && r.disablesChecking() && r.mayGetLeftover()
 }

@@ -18,7 +18,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	r.miss(got.disputed)
 	var postponed keyset.Keys
 	if kind == Probe && got.upstream != None && r.profile.UnverifiedResetsTimers && r.disablesChecking() &&
-		r.mayGetLeak() { // Any probe may get the unsound set, which restarts a hold-down.
+		r.forwarding.leaks { // Any probe may get the unsound set, which restarts a hold-down.
 		r.observe(kind, set, false, now)
 		postponed = r.Consulted.Postponed
 	}

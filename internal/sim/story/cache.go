@@ -105,7 +105,7 @@ var doubts = [...]string{
 		"does not get through.",
 	resolver.UnknownCache: "Too little is known of a shared cache that it depends on.",
 	resolver.UnsureKey: "It has the signing key only if a shared cache served it while that was in doubt, " +
-		"or if no probe got a set that was too new for its clock.",
+		"or if no probe got a set that was too new for its clock, or a cache's unsound copy.",
 	resolver.SilentSites: "So many root sites are out that this program may give up before it finds another.",
 	resolver.ZoneKeysDiffer: "A root site has missed a roll of the zone-signing key. It may get the key set from " +
 		"one site and the zone's data from another.",
