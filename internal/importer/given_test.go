@@ -120,6 +120,8 @@ func TestNothingThatIsGivenErasesASignal(t *testing.T) {
 			"opaque|old|none|[{updates: automatic}, {updates: automatic, learned: [" + pending + "]}]"},
 		{"$OLDTAG", given{"anchors": "old new"}, `opaque|old new|old|[{updates: automatic, learned: ["old"]}, ` +
 			`{updates: manual, anchors: ["old"]}, {updates: automatic, learned: ["old", ` + pending + "]}]"},
+		{"$OLDTAG,$NEWTAG", given{"updates": "manual", "anchors": "old"}, "manual|new old|none|"},
+		{"$OLDTAG,$NEWTAG", given{"updates": "automatic", "software": "dnsmasq"}, "automatic|new old|none|"},
 		{"$OTHERTAG", given{"updates": "automatic"}, "opaque|||"},
 	} {
 		row := importSource(t, "2027-02-01 a "+c.tags+"\n", c.listed)
@@ -131,7 +133,8 @@ func TestNothingThatIsGivenErasesASignal(t *testing.T) {
 	log := []string{saveWithKeys(t, "log", "2027-02-01 a $OLDTAG\n")}
 	for _, options := range []importer.InventoryOptions{
 		{Fields: given{"learned": "old new"}}, {Fields: given{"observed_at": "1d"}},
-		{Table: map[string]given{"a": {"observed_at": "1d"}}},
+		{Table: map[string]given{"a": {"observed_at": "1d"}}}, {Fields: given{"candidates": "[{updates: automatic}]"}},
+		{Table: map[string]given{"a": {"candidates": "[{updates: automatic}]"}}},
 	} {
 		if _, err := importer.ReadSignals(log, options); fault.KindOf(err) != fault.BadInput {
 			t.Errorf("with %v and %v, got %v", options.Fields, options.Table, err)

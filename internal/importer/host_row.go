@@ -195,6 +195,8 @@ func (row *hostRow) sayIfStateless(reason string, doubted bool) {
 	case r.State != nil:
 	case r.Updates == host.Automatic && (doubted || reason+r.Untracked+row.given["updates"] != ""):
 		row.cells.assume("learned") // Its state could show that it fails today.
+	case isFixed(r.Updates) && !r.Partial && row.cells["anchors"] != "" && row.cells["observed_at"] != "":
+		// Fixed anchors have no state, so their files are the look.
 	case doubted || r.Updates == "":
 		row.cells.assume("updates") // Such a row gives that field, so no report repeats this.
 	}

@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -34,6 +35,10 @@ func (im *inventoryImport) signalCells(last look, kept []string, given Cells) Ce
 	var learned []string
 	image := im.image(held, day)
 	hasLater := !slices.Equal(image, held) || im.Plan == nil && len(held) > 1
+	if isFixed(given["updates"]) || !population.MayTrack(given["software"]) {
+		hasLater = false // It has no state, so its image is what it signalled.
+		delete(given, "anchors")
+	}
 	if im.Plan == nil {
 		image = nil // That is the default: the initial signers of whichever plan is rehearsed.
 	}

@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/population"
 )
 
 // ReadSignals makes one row of each source in logs of RFC 8145 key-tag signals, dated by its latest signal.
@@ -55,12 +56,14 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 		cells := shared[e]
 		if listed := im.Table[source] != nil; listed || cells == nil {
 			given := im.given(source)
-			if given["observed_at"] != "" && given["learned"] == "" {
-				return nil, fault.BadInputf("the table gives %s an observed_at, but the log dates its signals",
-					input.Quote(source)).WithFix("empty that cell, or give learned too for an observation of your own")
+			if err := checkGivenForSource(source, given); err != nil {
+				return nil, err
 			}
 			cells = im.signalCells(look{e.day, held}, kept, given)
 			cells["seen_before"] = e.seenBefore
+			if e.seenBefore != "" && given["seen_before"] == "" {
+				cells.assume(population.LoggedMark)
+			}
 			cells.complete(given)
 			if !listed {
 				shared[e] = cells
@@ -91,10 +94,25 @@ func checkSetForSignals(fields map[string]string) error {
 		return fault.BadInputf("a signal does not show how a resolver updates").
 			WithFix("leave out updates, and give it in --owners for the sources that you know")
 	}
-	for _, name := range []string{"learned", "observed_at", "seen_before"} {
+	for _, name := range []string{"learned", "observed_at", "seen_before", "candidates"} {
 		if fields[name] != "" {
 			return fault.BadInputf("--set: %s would replace what the signals show", name).WithFix("leave it out")
 		}
+	}
+	return nil
+}
+
+// checkGivenForSource refuses what would hide a source's signals, unless it is part of the user's own observation.
+func checkGivenForSource(source string, given Cells) error {
+	const fix = "empty that cell, or give learned too for an observation of your own"
+	switch {
+	case given["learned"] != "":
+	case given["observed_at"] != "":
+		return fault.BadInputf("the table gives %s an observed_at, but the log dates its signals",
+			input.Quote(source)).WithFix(fix)
+	case given["candidates"] != "":
+		return fault.BadInputf("the table gives %s candidates, which would replace what its signals show",
+			input.Quote(source)).WithFix(fix)
 	}
 	return nil
 }

@@ -2,10 +2,13 @@ package importer_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -34,6 +37,11 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 	knot := func(day int, keys string) hostCopy { return hostCopy{day: day, image: keys, kind: "knot"} }
 	stock := func(day int) hostCopy { return hostCopy{day: day, image: "OLD"} }
 	vouched := func(day int) hostCopy { return hostCopy{day: day, image: "OLD", set: "automatic"} }
+	answer := func(updates string) hostCopy { return hostCopy{kind: "answer", set: updates} }
+	log := func(day int, before, keys string) hostCopy {
+		return hostCopy{day: day, state: before, image: keys, kind: "log"}
+	}
+	odd := func(oddity string) hostCopy { return hostCopy{day: 65, image: "OLD", kind: "fixed", oddity: oddity} }
 	undated := func(c hostCopy) hostCopy {
 		c.undated = true
 		return c
@@ -61,6 +69,20 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 		"images after a failure":     {[]hostCopy{fixed(65, "OLD"), stock(68), vouched(70)}, [2]standing{failing, failing}},
 		"images alone":               {[]hostCopy{stock(50), stock(65), vouched(70)}, [2]standing{well, well}},
 		"an image, then a state":     {[]hostCopy{stock(65), knot(70, "OLD NEW")}, [2]standing{well, well}},
+
+		"the new key taken": {[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD"))}, [2]standing{failing, failing}},
+		"and an answer": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD")), answer("manual")}, [2]standing{failing, failing}},
+		"an old key taken, and an answer": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), answer("manual")}, [2]standing{inDoubt, well}},
+		"an old key put back": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), fixed(75, "OLD NEW")}, [2]standing{inDoubt, well}},
+		"an undated mend, and an answer": {
+			[]hostCopy{knot(65, "OLD"), undated(knot(70, "OLD NEW")), answer("automatic")}, [2]standing{failing, inDoubt}},
+		"a log with a change":    {[]hostCopy{log(65, "", "OLD"), log(75, "OLD NEW", "NEW")}, [2]standing{failing, well}},
+		"healthy logs":           {[]hostCopy{log(20, "", "OLD NEW"), log(75, "OLD NEW", "NEW")}, [2]standing{well, well}},
+		"an unknown setting":     {[]hostCopy{odd("unknown"), fixed(70, "OLD NEW")}, [2]standing{failing, well}},
+		"a file that is missing": {[]hostCopy{odd("include"), fixed(70, "OLD NEW")}, [2]standing{well, well}},
 	} {
 		got := [2]standing{
 			standingOf(t, whole, afterCopies(t, whole, c.copies...)), standingOf(t, late, afterCopies(t, late, c.copies...)),
@@ -76,6 +98,15 @@ func drawSeries(r *rand.Rand, day, apart int) (copies []hostCopy) {
 	for i := range 2 + r.IntN(3) {
 		c := drawCopy(r, day+apart*i, "", "", "", "healthy", "stuck", "pending")
 		c.kind, c.undated = []string{"", "", "", "fixed", "fixed", "knot"}[r.IntN(6)], r.IntN(3) == 0
+		keys := []string{"OLD", "OLD NEW", "NEW"}
+		switch r.IntN(6) {
+		case 0:
+			c = hostCopy{day: c.day, kind: "log", state: keys[r.IntN(3)], image: keys[r.IntN(3)]}
+		case 1:
+			if i > 0 {
+				c = hostCopy{kind: "answer", set: []string{"automatic", "manual"}[r.IntN(2)]}
+			}
+		}
 		copies = append(copies, c)
 	}
 	return copies
@@ -100,6 +131,23 @@ func TestNoCopiesClearAHostThatWasSeenFailing(t *testing.T) {
 	}
 }
 
+func TestNothingClearsAHostWhoseCopyLostTheNewKey(t *testing.T) {
+	t.Parallel()
+	p := rolloverPlan(t)
+	p.Limits = &plan.Limits{}
+	lost := []hostCopy{{day: 20, image: "OLD NEW", kind: "fixed"}, {day: 65, image: "OLD", kind: "fixed", undated: true}}
+	for seed := range *copySeries / 3 {
+		copies := slices.DeleteFunc(drawSeries(rand.New(rand.NewPCG(seed, 3)), 70, 5), func(c hostCopy) bool {
+			// Nothing dates the loss, so a host that follows RFC 5011 has had the time to make it good.
+			return c.kind != "fixed" && c.kind != "log" && c.set != "manual" || c.oddity == "off"
+		})
+		copies = slices.Concat(lost, copies)
+		if got := lastPhase(t, p, afterCopies(t, p, copies...)).Decision; got != report.NoGo && got != report.Undecided {
+			t.Errorf("series %d is %q: %+v", seed, got, copies)
+		}
+	}
+}
+
 func TestSendingACopyTwiceChangesNothing(t *testing.T) {
 	t.Parallel()
 	p := rolloverPlan(t)
@@ -110,6 +158,20 @@ func TestSendingACopyTwiceChangesNothing(t *testing.T) {
 			t.Errorf("series %d: %+v", seed, copies)
 		}
 	}
+}
+
+func (c hostCopy) signals(t *testing.T, p *plan.Plan) population.Source {
+	t.Helper()
+	line := func(day int, keys string) string {
+		tags := strings.NewReplacer("OLD", "$OLDTAG", "NEW", "$NEWTAG", " ", ",").Replace(keys)
+		return p.Start.AddDate(0, 0, day).Format(time.DateOnly) + " a " + tags + "\n"
+	}
+	log := line(c.day, c.image)
+	if c.state != "" {
+		log += line(c.day-2, c.state)
+	}
+	inventory := must.Have(importer.ReadSignals([]string{saveWithKeys(t, "log", log)}, optionsFor(p)))
+	return population.Source{Name: "signals.csv", Data: inventory.CSV()}
 }
 
 // knotArchive has a state without a timer, so only --observed dates it.

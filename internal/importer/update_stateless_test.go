@@ -22,6 +22,7 @@ type hostCopy struct {
 	unbound, undated                   bool
 	image, state, version, oddity, set string
 	// kind is "fixed" for a BIND with static keys, and "knot" for a Knot whose state has the image's keys.
+	// "log" is for signals of those keys, and of state's two days before. "answer" is a row that only gives set.
 	kind string
 }
 
@@ -54,6 +55,8 @@ func (c hostCopy) archive() string {
 		rest += "include \"/etc/missing.conf\";\n"
 	case "unreadable":
 		rest = "include \"/etc/keys.conf\";\n"
+	case "unknown":
+		options += " frobnicate yes;"
 	case "forwarder":
 		options += " forward only; forwarders { 192.0.2.1; };"
 	case "off":
@@ -104,6 +107,12 @@ func (c hostCopy) unboundArchive() string {
 
 func (c hostCopy) source(t *testing.T, p *plan.Plan) population.Source {
 	t.Helper()
+	switch c.kind {
+	case "log":
+		return c.signals(t, p)
+	case "answer":
+		return population.Source{Name: "answer.csv", Data: []byte("id,updates\na," + c.set + "\n")}
+	}
 	cells := importArchive(t, c.archive(), func(o *importer.InventoryOptions) {
 		o.Now = p.Start.AddDate(0, 0, c.day)
 		if !c.undated {

@@ -52,7 +52,7 @@ func newAssumedField() *kind {
 	for _, a := range assumptions {
 		names = append(names, a.name)
 	}
-	name := choice(append(names, UndatedMark)...)
+	name := choice(append(names, UndatedMark, LoggedMark)...)
 	name.draws[opMix] = nil
 	return &kind{item: name, max: maxItems, example: "[users, upstream]"}
 }
@@ -75,6 +75,13 @@ func assumedIn(encoded string) (names []string) {
 		}
 	}
 	return names
+}
+
+// unmarked returns what a row lists as assumed, without the marks that only an update heeds.
+func (v *fieldValues) unmarked() []string {
+	return slices.DeleteFunc(v.names(fieldAssumed), func(name string) bool {
+		return name == UndatedMark || name == LoggedMark
+	})
 }
 
 // unassumed reports whether a row has lost a hopeful assumption, and gives no value in its place.

@@ -240,6 +240,9 @@ func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet
 			fields |= 1 << f
 		}
 	}
+	if fields&(1<<fieldAssumed) != 0 && slices.Equal(r.cells.unmarked(), other.cells.unmarked()) {
+		fields &^= 1 << fieldAssumed
+	}
 	// Generated members come first in their group, and by number. So a row of the same id has another rank in it.
 	reranked := (r.table == nil) != (other.table == nil)
 	if reranked || r.roster.groupNames[r.group] != other.roster.groupNames[other.group] {

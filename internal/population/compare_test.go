@@ -97,6 +97,14 @@ func TestAnObservationIsNewerOnlyBesideAllEarlierOnes(t *testing.T) {
 	}
 }
 
+func TestAnImportersMarkIsNoDifference(t *testing.T) {
+	const header = "id,anchors,observed_at,assumed\na,"
+	earlier := []string{"a.csv", header + "K1,,observed_at users"}
+	wantDifference(t, population.Difference{Observed: 1}, earlier, []string{"b.csv", header + "K1 K2,60d,users"})
+	wantDifference(t, population.Difference{Altered: 1, Fields: []string{"assumed"}},
+		earlier, []string{"b.csv", header + "K1,,observed_at"})
+}
+
 // Clients pick their cache by its rank in the group, and rows rank by the text of their ids.
 func TestListingAGroupsMembersAsRowsAltersThem(t *testing.T) {
 	wantDifference(t, population.Difference{Altered: 2, Fields: []string{"group"}},

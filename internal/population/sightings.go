@@ -19,20 +19,21 @@ func (v *fieldValues) sighting() sighting {
 }
 
 // sightingsAfter returns the seen_before of a row whose observation an update may have replaced.
-// start is the plan's, in seconds since 1970.
-func sightingsAfter(was, is *fieldValues, start int64) (string, *fault.Error) {
+// The added ones join it by their dates. start is the plan's, in seconds since 1970.
+func sightingsAfter(was, is *fieldValues, added []sighting, start int64) (string, *fault.Error) {
 	last, next := was.sighting(), is.sighting()
-	if last == next || last == (sighting{}) && was[fieldSeenBefore] == "" {
+	if len(added) == 0 && (last == next || last == (sighting{}) && was[fieldSeenBefore] == "") {
 		return was[fieldSeenBefore], nil
 	}
 	seen, plain := sightingsIn(was[fieldSeenBefore])
-	if !plain || len(seen) == maxItems {
+	if !plain || len(seen)+len(added) >= maxItems {
 		return "", fault.BadInputf("seen_before is drawn or full, so the last observation cannot be added to it").
 			WithFix("give seen_before too")
 	}
 	if last != (sighting{}) && !was.datesFilesOnly() {
 		seen = append(seen, last)
 	}
+	seen = mergedByDate(seen, added, start)
 	// An observation that is dated no later than another corrects it.
 	now, dated := next.date(start)
 	return encodeSightings(slices.DeleteFunc(seen, func(s sighting) bool {
@@ -41,6 +42,41 @@ func sightingsAfter(was, is *fieldValues, start int64) (string, *fault.Error) {
 		}
 		return s.at == next.at && !next.hasTimer() // Otherwise each resolver leaves it out as it is drawn.
 	})), nil
+}
+
+// mergedByDate puts each added sighting in its place. It corrects one of the same date.
+func mergedByDate(seen, added []sighting, start int64) []sighting {
+	if len(added) == 0 {
+		return seen
+	}
+	dateOf := func(s sighting) int64 {
+		at, _ := s.date(start) // One that is drawn comes first.
+		return at
+	}
+	seen = slices.DeleteFunc(seen, func(s sighting) bool {
+		return slices.ContainsFunc(added, func(other sighting) bool { return other.at == s.at })
+	})
+	seen = append(seen, added...)
+	slices.SortStableFunc(seen, func(a, b sighting) int { return cmp.Compare(dateOf(a), dateOf(b)) })
+	return seen
+}
+
+// LoggedMark is what an importer lists in the "assumed" of a row whose seen_before has only the days of one log.
+// An update adds those to the stored observations, which any other list replaces.
+const LoggedMark = "seen_before"
+
+// takeLoggedLooks returns such a list, and leaves the update neither that nor its mark.
+func (v *fieldValues) takeLoggedLooks() []sighting {
+	listed := v.names(fieldAssumed)
+	looks, plain := sightingsIn(v[fieldSeenBefore])
+	if !plain || !slices.Contains(listed, LoggedMark) {
+		return nil
+	}
+	v[fieldSeenBefore], v[fieldAssumed] = "", ""
+	if rest := slices.DeleteFunc(listed, func(name string) bool { return name == LoggedMark }); len(rest) > 0 {
+		v.set(fieldAssumed, listOfNames(rest))
+	}
+	return looks
 }
 
 // withSighting returns a stored seen_before that ends with s, unless it is drawn or full.

@@ -3,10 +3,12 @@ package population
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 )
 
 // An updatePlan is what an update needs to know of the plan: its start in seconds since 1970, and the default anchors.
@@ -29,7 +31,21 @@ func (p *updatePlan) publishedAt(s sighting) []string {
 	return p.timeline.Names(published)
 }
 
+// lastSigning returns the last key set that any of some keys signs, or -1.
+func (p *updatePlan) lastSigning(names []string) int {
+	keys := p.timeline.Named(names...)
+	for i := len(p.timeline.Sets) - 1; i >= 0; i-- {
+		if set := &p.timeline.Sets[i]; set.Signers&^set.Revoked&keys != 0 {
+			return i
+		}
+	}
+	return -1
+}
+
 // updatedBy returns the row with the fields that another gives, and which of its fields that changed.
+//
+// No series of imported rows may make a host better than its dated looks and its latest copy show, and nothing that
+// was seen may be dropped. Only a row of the operator's own, or a look that is dated no later, corrects a look.
 func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldSet, err *fault.Error) {
 	was, given := r.byField(), update.byField()
 	if update.unanswered {
@@ -40,6 +56,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 		return r, 0, fault.BadInputf("%s is opaque, and its software alone does not say whether it still is",
 			input.Quote(r.id)).WithFix("give `updates` too: automatic for the program's own way, or opaque")
 	}
+	logged := given.takeLoggedLooks()
 	kept := was
 	kept.yieldDefaults(&given)
 	var changed sighting // Keys that it has got at an unknown time.
@@ -48,6 +65,8 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 		changed = kept.limitCopy(&given, p)
 	case given.isUndatedCopy():
 		changed = kept.limitUndatedCopy(&given, p)
+	case given[fieldUpdates] != "" && given[fieldCandidates] == "" && given.sighting() == sighting{}:
+		changed = kept.openChange() // How it updates does not say when its keys changed.
 	}
 	is := kept.with(&given)
 	if is[fieldAssumed] != was[fieldAssumed] {
@@ -60,7 +79,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	seen := is[fieldSeenBefore]
 	if given[fieldSeenBefore] == "" {
-		seen, err = sightingsAfter(&was, &is, p.start)
+		seen, err = sightingsAfter(&was, &is, slices.Concat(was.regainedBy(&given), logged), p.start)
 		if given[fieldObservedAt] != "" && !given.lacksState() && is.datesFilesOnly() {
 			seen = withSighting(seen, is.sighting()) // Nothing else would show that this was a look.
 		}
@@ -73,7 +92,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 		}
 		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
 	default:
-		is[fieldCandidates], err = (&rowUpdate{was: &was, given: &given, seen: seen, start: p.start}).candidates()
+		is[fieldCandidates], err = (&rowUpdate{&was, &given, logged, seen, p.start}).candidates()
 	}
 	said := is[fieldSeenBefore]
 	is[fieldSeenBefore] = seen
@@ -96,19 +115,33 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 // keepLearned is for a row that has become automatic, and whose anchors stood for all that it trusts, as a signal's do.
 // If a candidate tells which of them it has only learned, they must not pass for its image.
 func (v *fieldValues) keepLearned() {
+	if v[fieldLearned] != noItems || !MayTrack(v.value(fieldSoftware).text) {
+		return
+	}
 	for _, candidate := range v.value(fieldCandidates).children {
-		var own fieldValues
-		for _, field := range candidate.children {
-			if f := slices.Index(fieldNames, field.name); f >= 0 {
-				own.set(f, field)
-			}
-		}
-		agrees := own[fieldUpdates] == v[fieldUpdates] && own[fieldLearned] != ""
+		own := fieldsOf(candidate)
+		agrees := own[fieldUpdates] == v[fieldUpdates] && own[fieldLearned] != "" && own[fieldObservedAt] == ""
 		if agrees && slices.Equal(own.trusted(), v.names(fieldAnchors)) {
 			v[fieldAnchors], v[fieldLearned] = own[fieldAnchors], own[fieldLearned]
 			return
 		}
 	}
+}
+
+// MayTrack reports whether some software may follow RFC 5011. Only a built-in profile is known not to.
+func MayTrack(software string) bool {
+	p, builtIn := profile.Builtin(strings.ToLower(software))
+	return !builtIn || p.TracksKeys
+}
+
+// fieldsOf returns a candidate's own values.
+func fieldsOf(candidate node) (own fieldValues) {
+	for _, field := range candidate.children {
+		if f := slices.Index(fieldNames, field.name); f >= 0 {
+			own.set(f, field)
+		}
+	}
+	return own
 }
 
 // mayBeUnanswered reports whether a stored row is like one that left its software blank.
@@ -138,6 +171,7 @@ func (v *fieldValues) isWholeLook() bool { return v[fieldObservedAt] != "" && v[
 // A rowUpdate is what a row's candidates need to know of its update.
 type rowUpdate struct {
 	was, given *fieldValues
+	logged     []sighting
 	// seen is the row's own seen_before afterwards.
 	seen  string
 	start int64
@@ -188,7 +222,7 @@ func (u *rowUpdate) apply(n *node) error {
 	if given[fieldSeenBefore] != "" {
 		return nil
 	}
-	seen, refusal := sightingsAfter(&own, &is, u.start)
+	seen, refusal := sightingsAfter(&own, &is, u.logged, u.start)
 	if refusal != nil {
 		return refusal
 	}
@@ -224,6 +258,9 @@ func (v *fieldValues) yieldDefaults(given *fieldValues) {
 		return
 	}
 	assumed := assumedIn(given.encode())
+	if given[fieldLearned] != "" && v[fieldLearned] == "" && given.assumes(fieldUpdates) && v.hasOnlyFixedAnchors() {
+		v[fieldUpdates], v[fieldCandidates] = "", "" // A state shows that they are no longer fixed.
+	}
 	for _, a := range assumptions {
 		answered := a.field == fieldUpdates && v.keepsStateAgainst(given)
 		if a.hopeful && slices.Contains(assumed, a.name) && a.isDefault(v[a.field]) && !answered {

@@ -245,6 +245,15 @@ func (v *fieldValues) isFixed() bool {
 	return updates == "manual" || updates == "package"
 }
 
+// hasOnlyFixedAnchors reports whether a row's anchors are fixed, whichever of its candidates it is.
+func (v *fieldValues) hasOnlyFixedAnchors() bool {
+	candidates := v.value(fieldCandidates).children
+	return v.isFixed() || len(candidates) > 0 && !slices.ContainsFunc(candidates, func(candidate node) bool {
+		own := fieldsOf(candidate)
+		return !own.isFixed() || standsForForwarder(&candidate)
+	})
+}
+
 // isUnread reports whether a row is opaque in every way.
 func (v *fieldValues) isUnread() bool {
 	return v[fieldUpdates] == opaqueValue && v[fieldCandidates] == ""

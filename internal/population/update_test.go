@@ -95,6 +95,27 @@ a,bind,opaque,K1 K2,70d,at 65d anchors K1 learned K1,learned,"[{updates: automat
 a,opaque,K1,70d,"[{updates: manual}, ` +
 				`{updates: manual, anchors: [K1, K2], observed_at: 70d1s, seen_before: [{at: 70d, anchors: [K1]}]}]"`,
 			"[{a false [candidates updates]}]"},
+		{"one that has lost the new key", "id,updates,anchors,observed_at\na,manual,K1 K2,70d",
+			"id,updates,anchors,assumed\na,manual,K1,observed_at",
+			"id,updates,anchors,observed_at,seen_before\na,manual,K1,70d1s,at 70d anchors K1 K2",
+			"[{a false [anchors observed_at]}]"},
+		{"the days of a log", "id,anchors,observed_at,seen_before,assumed\na,K1,70d,at 9d anchors K1,upstream",
+			"id,anchors,observed_at,seen_before,assumed\na,K2,90d,at 20d anchors K2,seen_before",
+			"id,anchors,observed_at,seen_before,assumed\na,K2,90d," +
+				"at 9d anchors K1; at 20d anchors K2; at 70d anchors K1,upstream", "[{a false [anchors observed_at]}]"},
+		{"a state after fixed anchors", "id,updates,anchors,observed_at\na,manual,K1 K2,9d",
+			"id,anchors,learned,observed_at,assumed\na,K1,K1 K2,70d,updates",
+			"id,anchors,learned,observed_at,seen_before,assumed\na,K1,K1 K2,70d,at 9d anchors K1 K2,updates",
+			"[{a false [updates anchors learned observed_at assumed]}]"},
+		{"a signal's source that cannot learn", `id,updates,anchors,learned,candidates
+a,opaque,K1 K2,none,"[{updates: automatic, anchors: [K1], learned: [K1, K2]}]"`,
+			"id,software,updates\na,dnsmasq,automatic", "id,software,updates,anchors,learned\na,dnsmasq,automatic,K1 K2,none",
+			"[{a false [candidates software updates]}]"},
+		{"an answer, beside a change without a date", `id,updates,anchors,learned,observed_at,candidates
+a,opaque,K1 K2,K1,70d,"[{updates: manual}, {updates: automatic, anchors: [K1], learned: [K1, K2], observed_at: 70d1s}]"`,
+			"id,updates\na,automatic", `id,updates,anchors,learned,observed_at,candidates
+a,opaque,K1 K2,K1,70d,"[{updates: automatic}, {updates: automatic, anchors: [K1], learned: [K1, K2], ` +
+				`observed_at: 70d1s, seen_before: [{at: 70d, anchors: [K1, K2], learned: [K1]}]}]"`, "[{a false [candidates]}]"},
 		{"a correction without a date", "id,updates,anchors,observed_at\na,manual,K1,70d", "id,anchors\na,K1 K2",
 			"id,updates,anchors,observed_at\na,manual,K1 K2,70d", "[{a false [anchors]}]"},
 		{"a look at a host whose files were not understood", "id,updates,observed_at,assumed\na,opaque,9d,learned",

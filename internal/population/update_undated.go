@@ -8,6 +8,7 @@ import (
 
 // A copy of a host without a date is no correction of the last look. If it shows other keys, they changed at some time
 // after that look. The row then keeps the look, and has candidates for both extremes: at once, and not yet.
+// But if the copy has lost the key that signs last, the host fails either way, and the row itself says so.
 
 // UndatedMark is what an importer lists in the "assumed" of such a copy. Only an update heeds it.
 const UndatedMark = "observed_at"
@@ -29,10 +30,43 @@ func (v *fieldValues) limitUndatedCopy(given *fieldValues, p *updatePlan) (chang
 	if slices.Equal(slices.Sorted(slices.Values(held)), slices.Sorted(slices.Values(given.trusted()))) {
 		return sighting{}
 	}
+	at, dated := secondAfter(v[fieldObservedAt])
+	if dated && p.lastSigning(given.trusted()) < p.lastSigning(held) {
+		given[fieldObservedAt] = at
+		return sighting{}
+	}
 	if given[fieldLearned] == "" {
 		v.trustOnly(v.trusted())
 	}
 	return given.takeKeys()
+}
+
+// openChange returns the keys that a row's candidates may have had from a second after its date, if there are any.
+func (v *fieldValues) openChange() sighting {
+	at, dated := secondAfter(v[fieldObservedAt])
+	for _, candidate := range v.value(fieldCandidates).children {
+		if own := fieldsOf(candidate); dated && own[fieldObservedAt] == at {
+			return own.sighting()
+		}
+	}
+	return sighting{}
+}
+
+// regainedBy returns a row's open change if that took away a key which a new look shows again.
+// The looks on either side would otherwise say that the host had it all along.
+func (v *fieldValues) regainedBy(given *fieldValues) []sighting {
+	if !given.isWholeLook() || given.lacksState() {
+		return nil
+	}
+	open := v.openChange()
+	between := fieldValues{fieldAnchors: open.anchors, fieldLearned: open.learned}
+	isBack := func(key string) bool {
+		return slices.Contains(given.trusted(), key) && !slices.Contains(between.trusted(), key)
+	}
+	if open == (sighting{}) || !slices.ContainsFunc(v.trusted(), isBack) {
+		return nil
+	}
+	return []sighting{open}
 }
 
 // returnToLastLook puts the last of seen_before in the place of a row's observation, and reports whether there is one.

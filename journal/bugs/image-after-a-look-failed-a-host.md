@@ -16,6 +16,8 @@ Files that were not understood also changed a row again when they were sent twic
 
 **Which looks lacked a key** was wrong both ways (found by a tester, of clients and connectors). The row's own look did not count, so in a plan of three keys it could lose its date, and the gate opened. And a healthy host that had dropped the revoked key did count, and failed. Now every look counts, against the keys that were published and not revoked on its date. Mending the first alone made the tester's healthy control `undecided`.
 
+**The fix dropped a look at fixed anchors** if some other setting made the row opaque (found by a tester, of imports and updates). Such a dated row no longer passes for one without its state, unless a file that may hold further anchors was not read.
+
 **What was rejected.** Counting only the looks after the key's hold-down would mend the first two ways for January alone, and would drop observations.
 
 **Test.** `TestNoCopyErasesALookOrPassesForOne`, `TestSendingACopyTwiceChangesNothing`. Two rows of `TestAnUpdateGivesWhatTheEditedInventoryWould` held the wrong result, and now hold the candidates.

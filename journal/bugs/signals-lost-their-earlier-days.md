@@ -8,6 +8,8 @@ Found by: a tester (clients and connectors).
 
 **Fix.** The first day and those on both sides of each change go into `seen_before`. The first day of the new set is needed too, or a healthy source would be in doubt until its last signal.
 
-**Test.** `TestTheDaysAroundAChangeOfSignalsAreKept`.
+**The fix erased stored looks** (found by a tester, of imports and updates). An update took the importer's `seen_before` for the operator's correction, so the log of the revocation's month removed every source's history, and the gate could open. The importer now marks its list in `assumed`, and an update merges a marked list by date. Merging every list was rejected, since a wrong entry could then not be corrected.
+
+**Test.** `TestTheDaysAroundAChangeOfSignalsAreKept`, `TestNoCopiesClearAHostThatWasSeenFailing`.
 
 **Cost.** The rows of sources that changed are longer, and fewer of them are alike. For ten days of 300,000 sources, three in ten of which change, the inventory grew from 39 to 65 MB, and one import on a busy machine took 2.9 s instead of 2.1.

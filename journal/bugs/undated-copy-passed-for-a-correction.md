@@ -8,8 +8,12 @@ Found by: a tester (of updates). It was in d138f83.
 
 **Fix.** The importer lists `observed_at` in such a row's `assumed`. If it shows other keys than the last look, the row keeps that look and gets candidates for the extremes: it changed a second later, or it has not changed yet. If one key replaced another, a third has both, since otherwise both extremes would fail a host that was moved over with care.
 
-**What was rejected.** Leaving out the new key, as for a copy without its state, fails a mended host for good. Dating the copy by the import makes the same files give another row on each day. Refusing it would stop a fleet's update for one host.
+**The fix lost bad news** (found by a tester, of imports and updates). A copy that lacked K2 lived only in a candidate, which a later `updates: manual` or a mended copy dropped, so the gate opened. Now a copy that has lost the key which signs last becomes the row's own look, a second after the one before. An answer about `updates` keeps any other open change. A later look that has a lost key again moves the loss to `seen_before`.
 
-**Test.** `TestNoCopyErasesALookOrPassesForOne`, `TestAnUpdateGivesWhatTheEditedInventoryWould`.
+The mark also made a dated copy a turn when it came by `--population`. A comparison now passes over the marks.
+
+**What was rejected.** Giving the row the loss of any key fails a healthy host that has dropped the old one. Leaving out the new key, as for a copy without its state, fails a mended host for good. Dating the copy by the import makes the same files give another row on each day. Refusing it would stop a fleet's update for one host.
+
+**Test.** `TestNoCopyErasesALookOrPassesForOne`, `TestNothingClearsAHostWhoseCopyLostTheNewKey`, `TestAnImportersMarkIsNoDifference`, `TestAnUpdateGivesWhatTheEditedInventoryWould`.
 
 **Cost.** Such a host is `unknown` under the keys that differ until a dated copy comes, also if it was mended in time. A file that an earlier release imported has no mark, and still reads as a correction.

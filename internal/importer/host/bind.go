@@ -81,7 +81,7 @@ func readBIND(r *reading, main source) {
 		r.doubtf("%s switches recursion off, so it describes no resolver", main.name)
 		return
 	}
-	first.Doubts = slices.Concat(r.Doubts, first.Doubts)
+	first.Doubts, first.Partial = slices.Concat(r.Doubts, first.Doubts), r.Partial || first.Partial
 	if r.broken != nil {
 		first.broken = r.broken
 	}
@@ -142,6 +142,7 @@ func (r *reading) trustBINDKeys(s setting) {
 		}
 	}
 	if !copied {
+		r.Partial = true
 		note(&r.anchorDoubts, "%s names %s, which is not among the host's files", s.file, input.Quote(s.arg(0)))
 		return
 	}

@@ -53,7 +53,7 @@ func readDnsmasq(r *reading, main source) {
 		"servers-file": func(s setting) { r.include(s, s.arg(0), d.readServers) },
 		"conf-dir":     d.includeDirectory,
 		"conf-script": func(s setting) {
-			r.doubtf("%s takes settings from a script, which only running it would show", s.file)
+			r.missf("%s takes settings from a script, which only running it would show", s.file)
 		},
 
 		"dnssec":       on(func() { d.validates = true }),

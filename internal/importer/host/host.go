@@ -67,6 +67,8 @@ type Resolver struct {
 
 	// Doubts are the reasons why no verdict can rest on the other fields.
 	Doubts []string
+	// Partial is set if something that was not read may hold further anchors.
+	Partial bool
 	// Remarks say what was assumed.
 	Remarks []string
 }

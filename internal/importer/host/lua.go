@@ -43,7 +43,7 @@ func (r *reading) newScript(calls table, h harmless, sensitive ...string) *scrip
 
 func (x *script) read(file source) {
 	if len(file.text) > maxLuaBytes {
-		x.doubtf("%s is over the limit of %d KiB of Lua", file.name, maxLuaBytes>>10)
+		x.missf("%s is over the limit of %d KiB of Lua", file.name, maxLuaBytes>>10)
 		return
 	}
 	statements, err := parse.Parse(strings.NewReader(file.text), file.name)
@@ -56,7 +56,7 @@ func (x *script) read(file source) {
 	}
 	for i, statement := range statements {
 		if i < len(statements)-1 && mayLeave(statement) {
-			x.doubtf("%s:%d may skip the rest of the file, which only running it would show",
+			x.missf("%s:%d may skip the rest of the file, which only running it would show",
 				file.name, statement.Line())
 		}
 		x.statement(statement, setting{file: file.name, line: statement.Line()})
@@ -72,7 +72,7 @@ func (x *script) statement(statement ast.Stmt, here setting) {
 		}
 		touched = append(touched, x.touchedBy(node)...)
 	}) {
-		x.doubtf("%s:%d is Lua that is nested too deeply to read", here.file, here.line)
+		x.missf("%s:%d is Lua that is nested too deeply to read", here.file, here.line)
 		return
 	}
 	if callStatement, ok := statement.(*ast.FuncCallStmt); ok {
@@ -103,7 +103,7 @@ func (x *script) statement(statement ast.Stmt, here setting) {
 		do(here)
 	}
 	if i := slices.IndexFunc(x.sensitive, func(word string) bool { return words[word] }); i >= 0 {
-		x.doubtf("%s:%d uses %s in a way that only running it would show", here.file, here.line, x.sensitive[i])
+		x.missf("%s:%d uses %s in a way that only running it would show", here.file, here.line, x.sensitive[i])
 		return
 	}
 	for _, name := range touched {

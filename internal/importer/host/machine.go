@@ -14,14 +14,14 @@ func readFolder(name string, at time.Time) ([]*Resolver, error) {
 	defer f.close()
 	whole := &reading{folder: f, at: at}
 	if f.cutShort != nil {
-		whole.doubtf("%v", f.cutShort)
+		whole.missf("%v", f.cutShort)
 	}
 	for _, name := range f.files {
 		whole.noteUnread(name)
 	}
 	var found []*reading
 	for _, p := range programs {
-		r := &reading{Resolver: Resolver{Doubts: slices.Clone(whole.Doubts)}, folder: f, at: at}
+		r := &reading{Resolver: Resolver{Doubts: slices.Clone(whole.Doubts), Partial: whole.Partial}, folder: f, at: at}
 		if r.find(p) && !r.servesNobody {
 			found = append(found, r)
 		}
@@ -95,7 +95,7 @@ func (r *reading) doubtRelease(older, newer []string) {
 }
 
 func (r *reading) onlyPart(name, main string) {
-	r.doubtf("%s is only a part of a configuration, and %s is missing", name, main)
+	r.missf("%s is only a part of a configuration, and %s is missing", name, main)
 }
 
 // unread lists the files of resolvers, and of tools that configure one, whose settings this package does not know.
@@ -109,7 +109,7 @@ func (r *reading) noteUnread(name string) bool {
 	if !hasName(name, unread...) {
 		return false
 	}
-	r.doubtf("%s configures a resolver in a way that is not read", name)
+	r.missf("%s configures a resolver in a way that is not read", name)
 	return true
 }
 

@@ -70,7 +70,7 @@ func (r *reading) checkCommandLine(options []string, services ...string) {
 				name, copied := r.folder.locate(r.main, value)
 				own := name == r.main || copied && name == path.Dir(r.main)
 				if !own && path.Base(value) != "distro-preconfig.lua" { // Knot's stock service reads that first.
-					r.doubtf("%s starts it with %s, and not with %s", file.name, value, r.main)
+					r.missf("%s starts it with %s, and not with %s", file.name, value, r.main)
 				}
 			}
 		}

@@ -110,7 +110,13 @@ func note(list *[]string, format string, args ...any) {
 }
 
 func (r *reading) doubtf(format string, args ...any) { note(&r.Doubts, format, args...) }
-func (r *reading) remark(text string)                { note(&r.Remarks, "%s", text) }
+
+// missf doubts what could not be read, and so may hold further anchors.
+func (r *reading) missf(format string, args ...any) {
+	r.Partial = true
+	r.doubtf(format, args...)
+}
+func (r *reading) remark(text string) { note(&r.Remarks, "%s", text) }
 
 // unmodelled is for a setting that changes a verdict in a way that a row cannot describe.
 func (r *reading) unmodelled(s setting) {
@@ -134,7 +140,7 @@ func (r *reading) check(err error, file string, line int) bool {
 	if r.broken == nil && file == r.folder.alone {
 		r.broken = cause.At(file, line)
 	}
-	r.doubtf("%v", fault.BadInputf("%s", cause.Message).At(file, line))
+	r.missf("%v", fault.BadInputf("%s", cause.Message).At(file, line))
 	return false
 }
 
@@ -146,7 +152,7 @@ func (r *reading) badValue(s setting) {
 func (r *reading) open(name string) (source, bool) {
 	file, err := r.folder.read(name)
 	if err != nil {
-		r.doubtf("%s cannot be read: %v", name, err)
+		r.missf("%s cannot be read: %v", name, err)
 	}
 	return file, err == nil
 }
@@ -192,11 +198,12 @@ func (r *reading) setDirectory(s setting) { r.directory = withSlashes(s.arg(0)) 
 func (r *reading) eachFile(s setting, pattern string, kind wildcards, doubts *[]string, read func(source)) {
 	r.folder.opened++
 	if r.folder.opened > maxOpened { // A search costs about as much as opening a file.
-		r.doubtf("it is over the limit of %d files", maxOpened)
+		r.missf("it is over the limit of %d files", maxOpened)
 		return
 	}
 	names, ok := r.folder.expand(r.main, r.onHost(pattern), kind)
 	if !ok {
+		r.Partial = true
 		note(doubts, "%s names %s, which is not among the host's files", s.file, input.Quote(pattern))
 		return
 	}
