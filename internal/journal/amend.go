@@ -147,7 +147,7 @@ func (b *runRecord) leftAfter(request Amend) Size {
 	return left
 }
 
-func (b *runRecord) shedAfter(request Amend) int64 { return max(b.Shed+request.Shed, request.Fallen) }
+func (b *runRecord) shedAfter(request Amend) int64 { return max(b.Shed+request.Shed, 0) }
 
 func (s Size) plus(other Size) Size {
 	return Size{s.Resolvers + other.Resolvers, s.Users + other.Users}
@@ -159,7 +159,7 @@ func (b *runRecord) checkLoss(c Command) error {
 	request, had := *c.Amend, b.largest()
 	lost := b.leftAfter(request)
 	lost.Resolvers = max(lost.Resolvers, had.Resolvers-request.Resolvers)
-	lost.Users = max(lost.Users+b.shedAfter(request), had.Users-request.Users)
+	lost.Users = max(lost.Users+b.shedAfter(request), request.Fallen, had.Users-request.Users)
 	if !request.owesReason(c.Format) || lost.Resolvers <= had.Resolvers/10 && lost.Users <= had.Users/10 {
 		return nil
 	}

@@ -144,7 +144,7 @@ type Amend struct {
 	Left Size `json:"left,omitzero"`
 	// Shed is how many fewer users those who stay have between them. It may be negative.
 	Shed int64 `json:"shed,omitempty"`
-	// Fallen is the most that the members of an earlier population have lost between them, since the last reason.
+	// Fallen is the most users that the members of an earlier population have lost, leavers too, since the last reason.
 	Fallen int64  `json:"fallen,omitempty"`
 	Reason string `json:"reason,omitempty"`
 	// Promises is set if it gives resolvers of a real rollover installs that are still to come.

@@ -252,6 +252,43 @@ func TestALongStandingNewcomerHidesNoFallOfAnEarlierOnesUsers(t *testing.T) {
 	known.Issue(t, wrong)
 }
 
+func TestUsersWhoAreLostCountOnceAndWhileTheyAreGone(t *testing.T) {
+	// Each series starts from 10,000 users. Rows after "=" are the whole population, and any others an update.
+	const first = "a,8000 bank,900 x,800 y,300"
+	idle := ""
+	for i := range 20 {
+		idle += fmt.Sprintf(" idle-%d,0", i)
+	}
+	rows := func(list string) string { return "id,users\n" + strings.ReplaceAll(list, " ", "\n") }
+	for name, c := range map[string]struct {
+		amendments []string
+		refused    bool
+	}{
+		"one leaves once it has none": {[]string{"n,0", "n,900 bank,0", "=a,8000 x,800 y,300 n,900", "n,1700 x,0"}, true},
+		"a fall, and another leaves":  {[]string{"n,0", "n,1700 bank,0", "=a,8000 bank,0 y,300 n,1700"}, true},
+		"a fall is undone":            {[]string{"n,0", "bank,100 n,800", "=" + first + " n,0", "a,7700"}, false},
+		"one comes back smaller":      {[]string{"=a,8000 bank,900 y,300", "x,400", "a,8001"}, false},
+	} {
+		cluster := servicetest.New()
+		_, err := cluster.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "real", Plan: text(limitedPlan), Population: inventory(rows(first + idle)), Actual: true,
+		})
+		for _, list := range c.amendments {
+			if err != nil {
+				t.Fatalf("%s, before %s: %v", name, list, err)
+			}
+			request := service.AmendRequest{Run: "real", Update: inventory(rows(list))}
+			if whole, ok := strings.CutPrefix(list, "="); ok {
+				request = service.AmendRequest{Run: "real", Population: inventory(rows(whole + idle))}
+			}
+			_, err = cluster.Amend(t.Context(), request)
+		}
+		if (err != nil) != c.refused || err != nil && fault.KindOf(err) != fault.Refused {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestAFallOfUsersIsShownBesideANewcomersRiseAndSettledByAReason(t *testing.T) {
 	c := servicetest.New()
 	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{

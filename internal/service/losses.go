@@ -12,12 +12,13 @@ import (
 // recentBaselines is how many of a run's latest earlier populations a fall of users is measured from, beside the first.
 const recentBaselines = 6
 
-// fallOfUsers returns the most users that the members of an earlier population have lost between them, and how many of
-// those they lose by this amendment. The ledger's own sum would let later newcomers' raised estimates offset them.
+// fallOfUsers returns the most users that the members of an earlier population have lost between them, by leaving too,
+// and how many of those the ones who stay lose by this amendment. The ledger's own sum would let later newcomers'
+// raised estimates offset them.
 func (l *Local) fallOfUsers(
 	ctx context.Context, run journal.Run, before, after draft, d population.Difference,
 ) (fallen, now int64, _ error) {
-	if !slices.Contains(d.Fields, "users") {
+	if !slices.Contains(d.Fields, "users") && d.LeftUsers == 0 {
 		return 0, 0, nil
 	}
 	history, err := l.Journal(ctx, run.Name)
@@ -34,19 +35,19 @@ func (l *Local) fallOfUsers(
 		if !dropped && int64(earlier.manifest.Len()) == run.Resolvers {
 			continue // Nobody has joined since.
 		}
-		shed, err := l.shedBetween(ctx, earlier, after, run.Seed)
+		lost, err := l.lostBetween(ctx, earlier, after, run.Seed)
 		if err != nil {
 			return 0, 0, err
 		}
-		if shed > fallen {
-			fallen, worst = shed, earlier
+		if lost > fallen {
+			fallen, worst = lost, earlier
 		}
 	}
 	if fallen == 0 {
 		return 0, 0, nil
 	}
-	already, err := l.shedBetween(ctx, worst, before, run.Seed)
-	return fallen, fallen - max(already, 0), err
+	already, err := l.lostBetween(ctx, worst, before, run.Seed)
+	return fallen, fallen - max(already, 0) - d.LeftUsers, err
 }
 
 // baselinesOf returns inputs that a run had before its present population, since an amendment last gave a reason or
@@ -72,11 +73,11 @@ func baselinesOf(history journal.History, run journal.Run) (baselines []journal.
 	return baselines, dropped
 }
 
-func (l *Local) shedBetween(ctx context.Context, earlier, later draft, seed uint64) (int64, error) {
+func (l *Local) lostBetween(ctx context.Context, earlier, later draft, seed uint64) (int64, error) {
 	rosters, err := l.rostersOf(ctx, []draft{earlier, later}, seed)
 	if err != nil {
 		return 0, err
 	}
 	difference, err := population.Compare(ctx, rosters[0], rosters[1])
-	return difference.ShedUsers, err
+	return difference.LeftUsers + difference.ShedUsers, err
 }
