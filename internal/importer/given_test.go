@@ -161,7 +161,7 @@ func TestTheDaysAroundAChangeOfSignalsAreKept(t *testing.T) {
 	short := strings.NewReplacer("{at: 2027-03-0", "", `["old"]`, "o", `["new","old"]`, "b", `["new"]`, "n",
 		", anchors: ", "", ", learned: ", "", "}", "")
 	for days, want := range map[string]string{
-		"oooo": "", "obob": "", "xbbb": "", "oooob": "[1oo, 4oo]", "obbb": "[1oo, 2bb]", "bbooo": "[1bb, 2bb, 3oo]",
+		"bbbb": "", "oooo": "[1oo]", "obob": "[2oo]", "xbbb": "", "oooob": "[1oo, 4oo]", "obbb": "[1oo, 2bb]", "bbooo": "[1bb, 2bb, 3oo]",
 		"oobbbnn": "[1oo, 2oo, 3bb, 5bb, 6nn]",
 	} {
 		log := ""

@@ -104,20 +104,26 @@ func mayBeReadOnly(given Cells, day time.Time) bool {
 	return strings.Contains(strings.ToLower(given["state"]), "read")
 }
 
+// lacksSigners reports whether the plan shows that a source held none of the keys that signed on that day.
+func (im *inventoryImport) lacksSigners(l look) bool {
+	isHeld := func(name string) bool { return slices.Contains(l.held, name) }
+	return im.Plan != nil && !slices.ContainsFunc(im.stateAt(l.day.Time()).Signers, isHeld)
+}
+
 // mayBePending returns a record for each key whose hold-down may be running unseen, with the earliest start that
 // it can have had. A signal has only trusted keys (RFC 8145 section 5.1).
 func (im *inventoryImport) mayBePending(l look, kept []string) (records []string) {
-	date, isHeld := l.day.Time(), func(name string) bool { return slices.Contains(l.held, name) }
+	date := l.day.Time()
+	if im.lacksSigners(l) {
+		return nil // It cannot verify the set that has them.
+	}
 	if im.Plan != nil {
-		if !slices.ContainsFunc(im.stateAt(date).Signers, isHeld) {
-			return nil // It cannot verify the set that has them.
-		}
 		kept = slices.DeleteFunc(im.publishedAt(date), func(name string) bool {
 			return slices.Contains(im.Plan.Initial.Established(), name)
 		})
 	}
 	for _, name := range kept {
-		if isHeld(name) {
+		if slices.Contains(l.held, name) {
 			continue
 		}
 		since := date.Add(-time.Duration(rfc5011.HoldDown) * time.Second)

@@ -51,7 +51,11 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 		e := evidence{day: own[len(own)-1].Day}
 		held := heldByAll(log, current(own), names)
 		if len(held) > 0 {
-			e.anchors, e.seenBefore = nameList(held), seenBefore(earlierLooks(log, own, names))
+			earlier := earlierLooks(log, own, names)
+			if first := currentSince(own); earlier == nil && first < e.day && im.lacksSigners(look{e.day, held}) {
+				earlier = []look{{first, held}} // Beside an older look, one day would not show that the failure lasted.
+			}
+			e.anchors, e.seenBefore = nameList(held), seenBefore(earlier)
 		}
 		cells := shared[e]
 		if listed := im.Table[source] != nil; listed || cells == nil {

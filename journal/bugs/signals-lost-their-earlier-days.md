@@ -8,7 +8,7 @@ Found by: a tester (clients and connectors).
 
 **Fix.** The first day and those on both sides of each change go into `seen_before`. The first day of the new set is needed too, or a healthy source would be in doubt until its last signal.
 
-**The fix erased stored looks** (found by a tester, of imports and updates). An update took the importer's `seen_before` for the operator's correction, so the log of the revocation's month removed every source's history, and the gate could open. The importer now marks its list in `assumed`, and an update merges a marked list by date. Merging every list was rejected, since a wrong entry could then not be corrected.
+**The fix erased stored looks** (found by a tester, of imports and updates). An update took the importer's `seen_before` for the operator's correction, so the log of the revocation's month removed every source's history, and the gate could open. The importer now marks its list in `assumed`, and an update merges a marked list by date. Merging every list was rejected, since a wrong entry could then not be corrected. A source that fails by the plan now keeps its first day too: beside an older look from another log, its last day alone left the phase `undecided`. Without `--plan` that remains so.
 
 **Test.** `TestTheDaysAroundAChangeOfSignalsAreKept`, `TestNoCopiesClearAHostThatWasSeenFailing`.
 
