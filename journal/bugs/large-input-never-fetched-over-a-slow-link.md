@@ -13,3 +13,5 @@ Found by: a tester (core).
 **Rejected.** Time in proportion to size: the caller knows only the hash, and allowing for the largest blob would hold up every call that is stuck.
 
 **Cost.** A call that is stuck at a replica lasts until 5 s after the last slow transfer with that replica.
+
+**What the fix broke.** A tester (slow links) found that a seal which timed out threw the computed phases away, because the new time limit looked like the coordinator's own stop. The seal now asks for the cause. `TestOutcomesOutliveASealThatTimesOut` shows it.

@@ -156,7 +156,8 @@ func (c *Coordinator) changeMachine(event func()) {
 // seal keeps no outcome that the journal has refused, or may have as this coordinator stops.
 func (c *Coordinator) seal(ctx context.Context, sealing journal.Sealing) (journal.Run, error) {
 	run, err := c.config.Journal.Seal(ctx, sealing)
-	if run.Alarm != "" || errors.Is(ctx.Err(), context.Canceled) && err != nil {
+	stops := ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.DeadlineExceeded)
+	if run.Alarm != "" || stops && err != nil {
 		for _, seal := range sealing.Seals {
 			c.outcomes.discard(seal.Key)
 		}

@@ -64,4 +64,7 @@ func TestThoseWhomAnOutageCutsOffDoNotFailOfOverload(t *testing.T) {
 	if got, want := records[1].Limit.WorstUsers, played[1].Limit.WorstUsers; got != 0 || want != 0 {
 		t.Errorf("in the outage, overload fails %d users, and %d when played", got, want)
 	}
+	if got, want := records[1].Fails, played[1].Fails; got != want || got < 1000 {
+		t.Errorf("in the outage, %d resolvers fail, and %d when played", got, want)
+	}
 }
