@@ -222,6 +222,10 @@ func TestInventories(t *testing.T) {
 			t.Log(d.Break(storm, seed, time.Now()))
 			working.Wait()
 			d.takeStock()
+			// Each operator ends with a rehearsal, which sends again whatever a deletion took from the other's run.
+			if d.insist(d.Operators[0], "delete run-0") {
+				d.compareBlobs()
+			}
 		})
 	}
 }

@@ -91,6 +91,7 @@ func TestDoctoredRolloversFail(t *testing.T) {
 		{"the gate opens without a forecast", Gated, "does not rest", func(s *story) { s.drop(10, 10) }},
 		{"a forecast is wrong", Identical, "fault-free digest", func(s *story) { s.entry(4).Seal.Decision = "no-go" }},
 		{"a forecast is saved twice", Counted, "a second time", func(s *story) { s.insert(4, *s.entry(3)) }},
+		{"a saved step is forecast", Saved, "forecasts no step", func(s *story) { s.insert(6, *s.entry(3)) }},
 		{"a report lacks its forecast", Identical, "fault-free report", func(s *story) {
 			s.calls["read"].Report = &Report{Resolvers: 3, Phases: s.calls["read"].Report.Phases, Seal: "seal"}
 		}},

@@ -31,6 +31,7 @@ func TestDoctoredBooksAreRejected(t *testing.T) {
 	}{
 		"saved twice":      {Saved, func(c []*Call) { add(c[5], Entry{Kind: "correction", Note: "b"}) }},
 		"never saved":      {Saved, func(c []*Call) { c[3].Outcome = Done }},
+		"lost at the end":  {Saved, func(c []*Call) { c[3].Outcome, c[3].Answered = Done, 11 }},
 		"a stale read":     {Saved, func(c []*Call) { c[4].Journal.Entries = c[4].Journal.Entries[:1] }},
 		"refused, saved":   {Final, func(c []*Call) { add(c[5], Entry{Kind: "signals", Note: "c"}) }},
 		"a fork":           {OneChain, func(c []*Call) { c[4].Journal.Entries[1].Hash = "3" }},

@@ -249,6 +249,26 @@ func TestDoctoredJournalsFail(t *testing.T) {
 			s.add("late", Call{Kind: Amend, Inputs: Inputs{Population: Keep}})
 			s.insert(10, Entry{Kind: "amend", Note: "late", Plan: "plan-0"})
 		}},
+		{"a plan comes from nowhere", Saved, "nobody sent", func(s *story) { s.entry(6).Plan = "other" }},
+		{"a step changes the plan", Saved, "without an amendment", func(s *story) { s.entry(3).Plan = "plan-1" }},
+		{"a run registers itself", Saved, "begins a run", func(s *story) { s.entry(1).Note = "" }},
+		{"a run has another seed", Saved, "other inputs", func(s *story) { s.calls["rehearse"].Inputs.Seed++ }},
+		{"a rehearsal goes too far", Saved, "aims further", func(s *story) {
+			s.insert(2, Entry{Kind: "target", Through: "revoke", Plan: "plan-0"})
+		}},
+		{"an amendment saves another plan", Saved, "not the amendment", func(s *story) {
+			s.calls["amend"].Inputs.Plan = 3
+		}},
+		{"a report comes before its step", Saved, "is not saved", func(s *story) { s.drop(3, 3) }},
+		{"a rehearsal has a forecast", Saved, "forecasts no step", func(s *story) {
+			s.insert(3, result("forecast", 1, 1, 0))
+		}},
+		{"an acknowledged amendment vanishes", Saved, "acknowledged", func(s *story) {
+			s.add("lost", Call{Kind: Amend, Inputs: Inputs{Plan: 3, Population: Keep}})
+		}},
+		{"a rehearsal of another plan is acknowledged", Saved, "acknowledged", func(s *story) {
+			s.add("lost", Call{Kind: Rehearse, Inputs: Inputs{Plan: 3}})
+		}},
 		{"a digest is wrong", Identical, "fault-free digest", func(s *story) { s.entry(2).Seal.Digest = "other" }},
 		{"a stale result is sealed", Identical, "fault-free digest", func(s *story) {
 			s.entry(7).Seal = s.entry(4).Seal
@@ -352,6 +372,10 @@ func TestDoctoredAnswersFail(t *testing.T) {
 			s.calls["export"].Export = export("a fails", "b validates", "c validates")
 		}},
 		{"a repeated step is refused", Saved, "at most 0", func(s *story) { s.calls["repeat"].Outcome = Refused }},
+		{"an amendment is refused", Saved, "at most 0", func(s *story) {
+			s.add("again", Call{Kind: Amend, Inputs: Inputs{Plan: 1, Population: Keep}, Outcome: Refused})
+		}},
+		{"an export is refused", Saved, "at most 2", func(s *story) { s.calls["export"].Outcome = Refused }},
 		{"a repeated rehearsal is refused", OnlyTime, "no reason", func(s *story) {
 			s.add("again", Call{Kind: Rehearse, Outcome: Refused})
 		}},

@@ -76,6 +76,17 @@ func TestPruningChangesNoVerdict(t *testing.T) {
 	}
 }
 
+// The calls overlap, so neither rules the other out, and only Porcupine can object.
+func TestTwoCallsThatSavedOneEntryHaveNoOrder(t *testing.T) {
+	h := &history{states: make([]state, 2)}
+	for range 2 {
+		h.sightings = append(h.sightings, &sighting{call: new(Call), end: time.Second, lengths: []int{1}, saves: true})
+	}
+	var c checker
+	c.checkOrder(h)
+	doctoring{name: "both saved it", promise: Saved, says: "finds no order"}.expect(t, c.violations)
+}
+
 func TestHundredsOfOverlappingCallsAreOrdered(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range 20 {

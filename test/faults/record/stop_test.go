@@ -56,6 +56,7 @@ func TestDoctoredStopsFail(t *testing.T) {
 		}},
 		{"a run goes before it is deleted", Saved, "at most 0", func(s *story) { s.delay("gone", "switch") }},
 		{"the notes are stale", Saved, "at most 6", func(s *story) { s.delay("no notes", "delete") }},
+		{"a note comes before its deletion", Saved, "at least 7", func(s *story) { s.delay("notes", "switch") }},
 		{"a deletion leaves no note", Saved, "acknowledged", func(s *story) { s.calls["notes"].Deletions = nil }},
 		{"a note blames another", Saved, "not by the operator", func(s *story) {
 			s.calls["notes"].Deletions[0].Actor = "somebody"
