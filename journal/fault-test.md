@@ -158,6 +158,40 @@ cannot begin unseen. Size tells a result from a heartbeat: an empty one has abou
 | A coordinator goes on with its play after an amendment, and offers the outcome | `TestThePlay` failed with an alarm. |
 | The leader adds up a repeated result | Not seen. The second copy must come while its round is still open. Holding all results for 1.5 s did not bring that about, and was taken out again. The simulation catches it. |
 
+### The rules that had caught nothing
+
+A tester switched off each of the 91 rules for records in turn, and the doctored records missed 11 of them. Now they miss
+one, whose complaint cannot be reached: a list of deletions always fits the state before the run or the one after it.
+That rule acts through the order of calls, and two doctored records pass once it is taken out. Porcupine's complaint
+needed a history made by hand, since the check of pairs that comes before it finds all that the doctored records hold.
+
+`TestInventories` passed when a deletion freed the plan and manifest of a run that stays. Each operator ends with a
+rehearsal, which stores both again, so only a backup that fell between the two could show the loss. It now deletes one
+of the two runs at the very end, and compares the blobs again.
+
+That test and ten older ones had no caught bug on record. Each got one in a copy of the code, and passed without it.
+
+| Test | Planted | Result |
+|---|---|---|
+| `Inventories` | A deletion frees what another run needs | Failed on 3 seeds of 3, for a missing manifest. |
+| `AnOperatorWhoIsRevokedAfterAStep…` | The refusal is passed on as it is | Failed with exit code 3. |
+| `AnInventoryIsNotRefusedForChunks…` | Chunks are not sent again | Failed with exit code 2. |
+| `TwoStepsThatLeadToOnePlan…` | A forecast's name leaves out its step | Failed: the second step was refused. |
+| `ResolversThatComeBack…` | Those who come back still count as lost | Failed: an amendment was refused. |
+| `Sweeps` | Losing the holder of a sweep's shards raises an alarm | Failed on 2 seeds of 4. The default seed passed, and kills no worker or coordinator. |
+| `WideSweeps` | A crew that is not all the workers leaves out a shard | Failed: the run stopped. |
+| `Upgrade`, from d138f83 | A download drops the first record of each page | Failed on a damaged backup. |
+| `ManyWorkers`, with 12 | A successor counts a range that a worker holds twice | Failed in 1 try of 2, with `-patience 20s`: two results covered one shard. |
+| The same | A successor leaves a gap between the ranges that workers hold | Passed in 4 tries of 5. In the other the run stopped, and the test was ended by hand in its ten minutes' wait. |
+| `Outside`, on `rollcall up` without faults | No gate and no safe point | Failed for the missing safe points. |
+| `Crowds` | A run that is interrupted for memory is given up | **Passed**, on 2 seeds of 2. |
+
+`TestCrowds` no longer fills its budget. No node held over 17 MiB of the 160, and no run was interrupted. Its rules do
+work: in a copy with 10 MiB it failed with that bug, and passed without it after six interruptions. But at 16 MiB
+nothing was interrupted, and at 6 MiB runs were stopped without the bug. A budget within so narrow a range would fail by
+chance, so the test is as it was. It needs an input that holds more memory. Until then, only the tests in `internal/`
+show that runs take turns.
+
 ### Where the time goes
 
 The package took eight minutes on 32 cores. Each test linked the binary anew, and eight ran one after another. Now it is

@@ -15,7 +15,7 @@ import (
 
 var crowdsFlag = flag.Int("crowds", 1, "crowd the nodes' memory under this many fault schedules, -parallel at a time")
 
-// TestCrowds shows that one run fits the nodes' budget, and then starts more than fit together, under faults.
+// TestCrowds shows that one run fits the nodes' budget, and then starts several at once, under faults.
 func TestCrowds(t *testing.T) {
 	t.Parallel()
 	const budget, crowd = "160MiB", 8
