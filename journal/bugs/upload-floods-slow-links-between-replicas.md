@@ -12,4 +12,6 @@ Found by: a tester (core).
 
 **What failed.** Not repeating forwards was not enough alone (three of four tries failed at 4 and 8 Mbit/s). Comparing a blob's time with that of one that was alone let the replicas raise each other's limit (five of six failed). A fixed 400 ms passed, but would have held a slow disk to 64 KiB for each write. Skipping blobs that are already held was not tried, since proposing them renews their protection from `delete`.
 
+**What the fix broke.** A tester (slow links) raised the delay between running replicas to 120 ms, and no large upload passed. The least round trip was that of the process's life, so every post seemed held up. It is now the least of the last three to six seconds, heartbeats included. `TestALongerWayIsSoonNoLongerTakenForASlowLink` shows it.
+
 **Cost.** After ten idle seconds an upload takes about seven more round trips to reach full speed. For a million rows on loopback that was lost in the noise of a busy machine. On slow links a probe can still be late, so a batch may go through all three replicas.

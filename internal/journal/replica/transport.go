@@ -23,8 +23,6 @@ const (
 	// A post is given up after postTimeout, plus the time that its body takes at slowestLink.
 	postTimeout = 2 * time.Second
 	slowestLink = 128 << 10 // bytes per second
-	// A post was held up by its link if it took postSlack more than two round trips.
-	postSlack = 50 * time.Millisecond
 )
 
 // batch is the body of a post.
@@ -57,8 +55,8 @@ type sender struct {
 	client *http.Client
 	log    *slog.Logger
 	wake   chan struct{}
-	// heldUp is called after each post that the link has held up.
-	heldUp func()
+	// arrived is told how long each post took that has arrived.
+	arrived func(took time.Duration)
 
 	mu      sync.Mutex
 	address string
@@ -78,14 +76,23 @@ func (f *Forward) key() forwardKey { return forwardKey{f.Term, &f.Entry[0]} }
 
 func newRoute(cfg Config, peer string, log *slog.Logger, heldUp func()) route {
 	quiet := slog.New(slog.DiscardHandler) // Both lanes would say the same.
-	return route{control: newSender(cfg, peer, log, func() {}), bulk: newSender(cfg, peer, quiet, heldUp)}
+	way := new(roundTrip)
+	return route{
+		control: newSender(cfg, peer, log, way.note),
+		bulk: newSender(cfg, peer, quiet, func(took time.Duration) {
+			way.note(took)
+			if way.heldUp(took) {
+				heldUp()
+			}
+		}),
+	}
 }
 
-func newSender(cfg Config, peer string, log *slog.Logger, heldUp func()) *sender {
+func newSender(cfg Config, peer string, log *slog.Logger, arrived func(time.Duration)) *sender {
 	return &sender{
 		peer: peer, origin: cfg.Addresses[cfg.Identity.Name], address: cfg.Addresses[peer],
 		client: cfg.Client(peer), log: log, wake: make(chan struct{}, 1),
-		heldUp: heldUp, forwards: map[forwardKey]bool{},
+		arrived: arrived, forwards: map[forwardKey]bool{},
 	}
 }
 
@@ -135,7 +142,7 @@ func (s *sender) moveTo(address string) {
 
 func (s *sender) run(ctx context.Context) {
 	defer s.client.CloseIdleConnections()
-	reachable, roundTrip := true, postTimeout
+	reachable := true
 	for {
 		select {
 		case <-ctx.Done():
@@ -149,11 +156,8 @@ func (s *sender) run(ctx context.Context) {
 		began := time.Now()
 		err := s.post(ctx, address, messages)
 		s.posted(messages)
-		if took := time.Since(began); err == nil {
-			roundTrip = min(roundTrip, took)
-			if took > 2*roundTrip+postSlack {
-				s.heldUp()
-			}
+		if err == nil {
+			s.arrived(time.Since(began))
 		}
 		if err != nil && reachable && ctx.Err() == nil {
 			s.log.Warn("cannot reach a replica", "peer", s.peer, "error", err)

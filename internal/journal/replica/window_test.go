@@ -40,6 +40,23 @@ func TestOnlyASlowLinkKeepsTheWindowSmall(t *testing.T) {
 	}
 }
 
+func TestALongerWayIsSoonNoLongerTakenForASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const near, far = time.Millisecond, 240 * time.Millisecond
+		var way roundTrip
+		way.note(near)
+		for began := time.Now(); time.Since(began) < 3*tripMemory; time.Sleep(far) {
+			way.note(far)
+			if time.Since(began) < tripMemory && !way.heldUp(far) {
+				t.Fatalf("the short way is forgotten after %v", time.Since(began))
+			}
+		}
+		if way.heldUp(far) || !way.heldUp(3*far) {
+			t.Errorf("the round trip is %v", min(way.least, way.before))
+		}
+	})
+}
+
 func TestAForwardIsNotRepeatedUntilItsPostHasEnded(t *testing.T) {
 	s, entry := &sender{forwards: map[forwardKey]bool{}}, []byte("entry")
 	forward := func(terms ...uint64) []Message {
