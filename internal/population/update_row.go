@@ -258,7 +258,9 @@ func (v *fieldValues) yieldDefaults(given *fieldValues) {
 		return
 	}
 	assumed := assumedIn(given.encode())
-	if given[fieldLearned] != "" && v[fieldLearned] == "" && given.assumes(fieldUpdates) && v.hasOnlyFixedAnchors() {
+	isLearned := func(key string) bool { return !slices.Contains(given.names(fieldAnchors), key) }
+	if slices.ContainsFunc(given.trusted(), isLearned) && v[fieldLearned] == "" && given.assumes(fieldUpdates) &&
+		v.hasOnlyFixedAnchors() {
 		v[fieldUpdates], v[fieldCandidates] = "", "" // A state shows that they are no longer fixed.
 	}
 	for _, a := range assumptions {

@@ -107,6 +107,15 @@ a,opaque,K1,70d,"[{updates: manual}, ` +
 			"id,anchors,learned,observed_at,assumed\na,K1,K1 K2,70d,updates",
 			"id,anchors,learned,observed_at,seen_before,assumed\na,K1,K1 K2,70d,at 9d anchors K1 K2,updates",
 			"[{a false [updates anchors learned observed_at assumed]}]"},
+		{"one that has learned nothing", "id,updates,anchors\na,manual,K1",
+			"id,anchors,learned,observed_at,assumed\na,K1,K1,5d,updates",
+			"id,updates,anchors,learned,observed_at,seen_before\na,manual,K1,K1,5d,anchors K1",
+			"[{a false [learned observed_at]}]"},
+		{"an undated state that has lost the new key", "id,updates,anchors,learned,observed_at\na,automatic,K1,K1 K2,15d",
+			"id,anchors,learned,assumed\na,K1,K1,updates observed_at",
+			"id,anchors,learned,observed_at,seen_before,assumed\na,K1,K1,15d1s," +
+				"at 15d anchors K1 learned K1 K2,updates observed_at",
+			"[{a false [updates learned observed_at assumed]}]"},
 		{"a signal's source that cannot learn", `id,updates,anchors,learned,candidates
 a,opaque,K1 K2,none,"[{updates: automatic, anchors: [K1], learned: [K1, K2]}]"`,
 			"id,software,updates\na,dnsmasq,automatic", "id,software,updates,anchors,learned\na,dnsmasq,automatic,K1 K2,none",

@@ -8,7 +8,7 @@ import (
 
 // A copy of a host without a date is no correction of the last look. If it shows other keys, they changed at some time
 // after that look. The row then keeps the look, and has candidates for both extremes: at once, and not yet.
-// But if the copy has lost the key that signs last, the host fails either way, and the row itself says so.
+// But if the copy has lost the key that signs last, fixed anchors fail either way, and the row itself says so.
 
 // UndatedMark is what an importer lists in the "assumed" of such a copy. Only an update heeds it.
 const UndatedMark = "observed_at"
@@ -33,6 +33,7 @@ func (v *fieldValues) limitUndatedCopy(given *fieldValues, p *updatePlan) (chang
 	at, dated := secondAfter(v[fieldObservedAt])
 	if dated && p.lastSigning(given.trusted()) < p.lastSigning(held) {
 		given[fieldObservedAt] = at
+		v.yieldDefaults(given) // It is now a whole look, and that it learns the key again is only assumed.
 		return sighting{}
 	}
 	if given[fieldLearned] == "" {

@@ -10,6 +10,8 @@ Found by: a tester (of updates). It was in d138f83.
 
 **The fix lost bad news** (found by a tester, of imports and updates). A copy that lacked K2 lived only in a candidate, which a later `updates: manual` or a mended copy dropped, so the gate opened. Now a copy that has lost the key which signs last becomes the row's own look, a second after the one before. An answer about `updates` keeps any other open change. A later look that has a lost key again moves the loss to `seen_before`.
 
+A tester (the last fixes) showed that a host which follows RFC 5011 then learned the lost key again, and the gate opened. That it updates now counts as assumed, as for the copy alone.
+
 The mark also made a dated copy a turn when it came by `--population`. A comparison now passes over the marks.
 
 **What was rejected.** Giving the row the loss of any key fails a healthy host that has dropped the old one. Leaving out the new key, as for a copy without its state, fails a mended host for good. Dating the copy by the import makes the same files give another row on each day. Refusing it would stop a fleet's update for one host.
