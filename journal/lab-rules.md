@@ -99,6 +99,10 @@ Seeds 58133 and 77419 were stopped early because a rule changed.
 | 45307, 93251 | 2,040 | None |
 | 24611, 24612 | 2,040 | [An expired set in a failing Knot](bugs/failing-knot-hands-on-an-expired-set.md), and [a hold-down that ends at the switch](bugs/probe-between-switch-and-hold-down.md) |
 
+In seed 51200 the real `powerdns-28` always fails for the first hour of a phase in which the model's recovers at once. PowerDNS keeps a bogus set for an hour in both, and
+the model's retry fell in the very second of the step. With the install that starts those retries half an hour later, both fail. The lab counts that as a slow recovery.
+The same seed found [an expired set in a cache that lacks the new key](bugs/stale-cache-hands-on-an-expired-set.md), and [a BIND that stays on UDP](bugs/bind-stays-on-udp.md).
+
 ## The false `fails` of those runs
 
 These are from seeds 45307 and 93251. Each was tried again with one thing changed. Only the last showed a rule that was wrong.

@@ -31,6 +31,8 @@ type cache struct {
 	oldData, newData bool
 	// leaks is set if a client may have got the unsound reply that came before its set (hands_on_first_reply).
 	leaks bool
+	// mayStayOnUDP is that of the reply which brought its set.
+	mayStayOnUDP bool
 	// antique is set if its set is older than any in the timeline, the first of which stands in for it.
 	antique bool
 	// starved is set while it does not ask again, whoever could answer (failure_follows_clock).
@@ -56,7 +58,7 @@ func (c *cache) empty() {
 	c.oldDataUntil = keyset.Always
 	c.newDataFrom = keyset.Never
 	c.ttlEnds = keyset.Always
-	c.stalling = false
+	c.stalling, c.mayStayOnUDP = false, false
 }
 
 // gap returns the usual one between fetches of a kind that succeed.
@@ -89,7 +91,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	c.filled, c.starved = true, false
 	c.held, c.antique = got.set != NoSet, false
 	c.byProbes = false
-	c.trouble = trouble
+	c.trouble, c.mayStayOnUDP = trouble, got.mayStayOnUDP
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
 	r.handsOn, c.leaks = got.set, got.afterUnsound && p.HandsOnFirstReply
@@ -175,9 +177,9 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 }
 
 // keepsExpired reports whether its clients may get a set that has expired in its cache, although it has found a
-// valid one. Probes replace such a set in time.
+// newer one, whether or not that validates. Probes replace such a set in time.
 func (r *Resolver) keepsExpired(now int64, trouble verdict.Cause) bool {
-	return now < r.cache.ttlEnds && r.outlivesSignatures() && trouble == verdict.NoCause
+	return now < r.cache.ttlEnds && r.outlivesSignatures() && trouble != verdict.SignatureExpired && !isSilence(trouble)
 }
 
 // outlivesSignatures reports whether it may serve a set until the TTL ends (keeps_expired_set, repeats_reply_for).

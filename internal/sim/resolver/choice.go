@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/verdict"
 )
 
 // Nobody can know which of its caches, or which root site, a program will ask. Where their replies differ, a
@@ -146,6 +147,7 @@ func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 	}
 	*got = r.choose(replies, r.profile.TriesWhenBogus, now)
 	if r.carries(got, now) {
+		got.mayStayOnUDP = r.mayStayOnUDP(got, now)
 		return
 	}
 	// It fails either way. But an unsound set that is small enough to arrive can fail its clients as well.
@@ -155,6 +157,16 @@ func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 			return
 		}
 	}
+}
+
+// mayStayOnUDP reports whether it may wait in vain for a valid reply whose fragments are lost. Once it has rejected
+// another site's reply, it does not always turn to TCP (keeps_first_reply, tcp_after_timeouts).
+func (r *Resolver) mayStayOnUDP(got *reply, now int64) bool {
+	if !got.retried || !r.profile.KeepsFirstReply || r.profile.ShrinksOnTimeout {
+		return false
+	}
+	_, snag := r.firstToCarry(&r.World.Sets[got.set], now, got)
+	return snag == verdict.FragmentsLost
 }
 
 // carries reports whether the resolver's own path lets a reply through on any try.

@@ -30,6 +30,8 @@ const (
 	ZoneKeysDiffer
 	// HoldDownRace is a new signer whose hold-down may not have ended when a probe comes.
 	HoldDownRace
+	// StaysOnUDP is a rejected set from one site, after which it may not try TCP for another's that loses fragments.
+	StaysOnUDP
 )
 
 func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
@@ -48,6 +50,8 @@ func (r *Resolver) whyInDoubt() Doubt {
 		return ZoneKeysDiffer
 	case r.evidence.unsure.race.running:
 		return HoldDownRace
+	case r.cache.mayStayOnUDP:
+		return StaysOnUDP
 	}
 	return NoDoubt
 }

@@ -48,6 +48,8 @@ type reply struct {
 	retried  bool
 	// afterUnsound is set if that set was unsound.
 	afterUnsound bool
+	// mayStayOnUDP is set if it comes only over TCP, which a rejected set may have kept the resolver from trying.
+	mayStayOnUDP bool
 	// disputed holds the keys that only some servers' valid replies publish, and choice what else it may have got.
 	disputed keyset.Keys
 	choice   Choice

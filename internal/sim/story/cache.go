@@ -111,6 +111,8 @@ var doubts = [...]string{
 		"one site and the zone's data from another.",
 	resolver.HoldDownRace: "The new key signs before its hold-down is sure to have ended. It fails if a probe " +
 		"comes in between, and this program probes at random times.",
+	resolver.StaysOnUDP: "It rejects one root site's key set, and loses the fragments of another's. If it asks them " +
+		"in that order, this program may not try TCP.",
 }
 
 func (n *narrator) cacheIDs() (ids []string) {
