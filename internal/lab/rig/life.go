@@ -127,7 +127,20 @@ func newLife(t *Trial, link Link) *life {
 		l.image&t.Timeline.InitialSigners != 0 {
 		l.image &= t.Timeline.InitialSigners | t.Timeline.OtherKey()
 	}
+	l.given = l.firstState(t.Timeline.InitialSigners)
 	return l
+}
+
+// firstState returns the state that it must begin with, if any. One that is seen to have stored an initial signer has
+// had that all along, and could not have learned it from an image that has none.
+func (l *life) firstState(initial keyset.Keys) *population.Observation {
+	first := l.Observation(0)
+	accepted, _ := first.Stored()
+	if !l.automatic() || !first.Observed || first.At <= l.Born || l.State == population.Lost ||
+		l.image&initial != 0 || accepted&initial == 0 || len(l.Installs) > 0 {
+		return nil
+	}
+	return &population.Observation{At: max(l.Born, l.begins-warmUp), Anchors: accepted & initial}
 }
 
 func (l *life) automatic() bool {
