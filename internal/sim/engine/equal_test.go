@@ -65,6 +65,30 @@ profiles:
     client_fetches_are_seen: false, max_ttl: 1h, retries_only_silence: true}`))), 1))
 }
 
+// Each set expires within a TTL of being replaced, so the middle caches' copies may be overdue in every cycle.
+func TestOverdueCopiesAreAsInThePlainScheduler(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2030-01-01
+end: 50d
+zone: {dnskey_ttl: 2d, signature_validity: 7d10h, resign_every: 7d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: a, share: 50%, outages: [{from: 13d, for: 2d}]}, {name: b, share: 50%}]
+steps: [{id: publish, at: 2d, publish: [K2]}, {id: switch, at: 42d, sign: [K2]}]`)))
+	pop := must.Have(population.Parse("population.yaml", []byte(`
+groups:
+  - {name: top, count: 3, software: &any {mix: [{share: 40%, value: bind}, {share: 40%, value: unbound},
+      {share: 10%, value: knot}, {share: 10%, value: dnsmasq}]}, offline: [{mean_gap: 20d, for: 5h}]}
+  - {name: middle, count: 8, software: *any, upstream: top, updates: manual, anchors: [K1, K2],
+      validation: {mix: [{share: 60%, value: off}, {share: 40%, value: null}]},
+      restarts: [{mean_gap: 3d}], clock_offset: 1h, clock_set_after: 10m}
+  - {name: client, count: 60, software: *any, upstream: middle, restarts: [{mean_gap: 9d}],
+      updates: {mix: [{share: 50%, value: manual}, {share: 50%, value: null}]}}`)))
+	for seed := range uint64(2) {
+		compareWithPlain(t, newJob(t, p, pop, seed))
+	}
+}
+
 // The caches' copies end with their signatures, and an outage, lost fragments or a drop makes the next one late.
 func TestCachesThatAwaitNewSignaturesAreAsInThePlainScheduler(t *testing.T) {
 	for _, ttl := range []string{"1h", "7h", "1d"} {

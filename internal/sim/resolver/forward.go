@@ -34,7 +34,7 @@ type forwarding struct {
 	roams, lags, leaks, oldData, noTCP, antique bool
 	cookieBytes                                 uint8
 	sites                                       uint64
-	leaksExpired                                int32
+	leaksExpired, overdue, wholeTTL             int32
 	// These are of its only cache.
 	passes, checksAll bool
 	lacks             keyset.Keys
@@ -46,6 +46,8 @@ type forwarding struct {
 	unsigned bool
 	// mayHoldExpired is set while its probe may get an expired set from one of them, which it would hand on.
 	mayHoldExpired bool
+	// mayGetOverdue is set while one of them may give it an overdue copy that it rejects.
+	mayGetOverdue bool
 	// mixesCookies is set if only some of their replies have a cookie.
 	mixesCookies bool
 	// slow is set while it is cut off, and one of them is Slow.
@@ -116,7 +118,8 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		a.inDoubt, a.mayRefuse = true, true
 	}
 	f.roams, f.leaks = a.roams, a.leaks
-	f.leaksExpired = a.leaksExpired
+	f.leaksExpired, f.wholeTTL = a.leaksExpired, a.wholeTTL
+	r.weighOverdueCopies(a.overdue, now)
 	if len(r.Upstreams) == 1 && r.profile.RelaysTransport {
 		f.passes, f.home = r.offer.Passes, r.offer.Home
 		f.lacks, f.checksAll = r.offer.Lacks, r.offer.ChecksAll
@@ -139,7 +142,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		f.doubt = SlowCache
 	case served && a.mixesCookies && r.profile.CookieBytes > 0 && (!r.behaviour.TCP || a.noTCP):
 		f.doubt = MissingCookie
-	case served && (a.inDoubt || unchecked && r.mayGetLeak()), f.relaying && a.inDoubt:
+	case served && (a.inDoubt || f.mayGetOverdue || unchecked && r.mayGetLeak()), f.relaying && a.inDoubt:
 		f.doubt = UnknownCache
 	case f.mayHoldExpired && !r.toleratesExpiry(int64(a.repeatsExpired)):
 		f.doubt = UnknownCache
@@ -167,7 +170,7 @@ type answers struct {
 	// mixesCookies is set if any cache does, and lacksCookies if any sends none.
 	mixesCookies, lacksCookies bool
 	// These are the most of any cache.
-	repeatsExpired, leaksExpired int32
+	repeatsExpired, leaksExpired, overdue, wholeTTL int32
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
@@ -186,6 +189,7 @@ func (a *answers) add(s *Service) {
 	a.unsigned = a.unsigned || s.Unsigned
 	a.repeatsExpired = max(a.repeatsExpired, s.RepeatsExpired)
 	a.leaksExpired = max(a.leaksExpired, s.LeaksExpired)
+	a.overdue, a.wholeTTL = max(a.overdue, s.Overdue), max(a.wholeTTL, s.WholeTTL)
 	a.objects = a.objects || s.Bogus || s.Failing
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
 	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse

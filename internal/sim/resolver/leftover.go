@@ -56,5 +56,7 @@ func (r *Resolver) mayGetLeftover() bool {
 
 // leftoverMayRestartHoldDowns reports whether a probe may get one, and so start them again (unverified_resets_timers).
 func (r *Resolver) leftoverMayRestartHoldDowns() bool {
-	return r.profile.UnverifiedResetsTimers && !r.forwarding.fallenBack && r.disablesChecking() && r.mayGetLeftover()
+	f := &r.forwarding
+	return r.profile.UnverifiedResetsTimers && !f.fallenBack &&
+		(f.mayGetOverdue || r.disablesChecking() && r.mayGetLeftover())
 }

@@ -55,7 +55,8 @@ func (r *Resolver) scheduleLife(now int64) {
 	}
 	c.oldData, c.newData = now < c.oldDataUntil, now >= c.newDataFrom
 	_, timeoutsChange := r.mayTimeOut(now)
-	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange)
+	_, overdueChanges := r.overdueBy(now)
+	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange, overdueChanges)
 	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
 	next = min(next, r.evidence.unsure.race.follow(now))
 	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
@@ -228,7 +229,8 @@ func (r *Resolver) halt() {
 	r.Timers.Fetch = [Fetches]Fetch{{Due: keyset.Never}, {Due: keyset.Never}}
 	r.cache.empty()
 	r.life.crashAt = keyset.Never
-	r.forwarding = forwarding{stranding: r.forwarding.stranding}
+	// Its Life timer goes by wholeTTL, and may be set before it next asks its caches.
+	r.forwarding = forwarding{stranding: r.forwarding.stranding, wholeTTL: r.forwarding.wholeTTL}
 }
 
 // boot starts the machine, or starts it again.

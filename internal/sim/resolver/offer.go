@@ -48,6 +48,10 @@ type Service struct {
 	RepeatsExpired int32
 	// LeaksExpired is the same for any client that disables checking, from it or a cache above it.
 	LeaksExpired int32
+	// Overdue is the same for every client.
+	Overdue int32
+	// WholeTTL is the longest TTL that it gives with a set whose signatures end sooner, if it does not cut that short.
+	WholeTTL int32
 	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
 	CookieBytes uint8
 	// MixesCookies is set if it relays some replies with a cookie and some without.
@@ -107,6 +111,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 			offer.Antique = r.cache.antique || f.antique
 			offer.RepeatsExpired = r.cache.repeatsExpired
 			offer.LeaksExpired = max(r.cache.leaksExpired, f.leaksExpired)
+			offer.Overdue = f.overdue
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
@@ -156,7 +161,7 @@ func (r *Resolver) standingService() Service {
 	b := r.behaviour
 	s := Service{
 		Roams: f.roams || r.roams(), Lags: f.lags, Thin: f.supply != supply{}, Sites: r.sites(),
-		NoTCP: b.RefusesTCP, Unsigned: b.Unsigned || f.unsigned,
+		NoTCP: b.RefusesTCP, Unsigned: b.Unsigned || f.unsigned, WholeTTL: r.wholeTTL(),
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
 		InDoubt:   p.ErraticAsCache || r.inDoubt() || f.mayHoldExpired,
 		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
