@@ -14,4 +14,6 @@ Found by: a tester (core).
 
 **What the fix broke.** A tester (slow links) raised the delay between running replicas to 120 ms, and no large upload passed. The least round trip was that of the process's life, so every post seemed held up. It is now the least of the last three to six seconds, heartbeats included. `TestALongerWayIsSoonNoLongerTakenForASlowLink` shows it.
 
+**A false lead.** With 120 ms each way and 30 or 100 Mbit/s, uploads failed in every release. Counting late probes as signs of work did not help, and was undone. The test's link was at fault: its rate limit dropped loopback's large packets. With an MTU of 1,500, 16 MB were saved in 23 and 41 s. At 8 Mbit/s that was still under way after 100 s.
+
 **Cost.** After ten idle seconds an upload takes about seven more round trips to reach full speed. For a million rows on loopback that was lost in the noise of a busy machine. On slow links a probe can still be late, so a batch may go through all three replicas.
