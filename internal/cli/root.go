@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -87,7 +88,7 @@ func (a *app) frame(cmd *cobra.Command) {
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		a.started = true
-		if err := cmp.Or(checkRepeats(cmd, a.args), checkNotEmpty(cmd)); err != nil {
+		if err := cmp.Or(checkRepeats(cmd, a.args), checkNotEmpty(cmd), checkWords(cmd)); err != nil {
 			return err
 		}
 		a.readEnvironment(cmd)
@@ -104,6 +105,16 @@ func checkNotEmpty(cmd *cobra.Command) error {
 	for _, name := range []string{"ca", "head", "cluster", "data"} {
 		if flag := cmd.Flags().Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
 			return fault.BadInputf("--%s is empty", name).WithFix("give it a value, or leave it out")
+		}
+	}
+	return nil
+}
+
+// checkWords refuses words that the journal would keep for good with some of their letters replaced.
+func checkWords(cmd *cobra.Command) error {
+	for _, name := range []string{"note", "reason"} {
+		if flag := cmd.Flags().Lookup(name); flag != nil && !utf8.ValidString(flag.Value.String()) {
+			return fault.BadInputf("--%s is not UTF-8", name).WithFix("convert it to UTF-8")
 		}
 	}
 	return nil

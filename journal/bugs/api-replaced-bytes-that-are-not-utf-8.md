@@ -7,7 +7,8 @@ Found by: a tester (clients and connectors), as a lead.
 **Cause.** JSON's encoder and decoder replace such bytes without a word.
 
 **Fix.** A request or a form's text that is not UTF-8 gets status 400. The first fix missed an escape such as `\udcfc`, as a tester (the gate) showed. A file is still read by its own rules, which allow UTF-16.
+The command line saved a `--note` or `--reason` in Latin-1 in the same way, and now exits 2.
 
-**Tests.** `TestTextThatIsNotUTF8IsRefused`, `TestAnEscapeThatIsNoCharacterIsRefused`.
+**Tests.** `TestTextThatIsNotUTF8IsRefused`, `TestAnEscapeThatIsNoCharacterIsRefused`, `TestWordsThatAreNotUTF8AreRefused`.
 
-**Cost.** The API refuses a note in Latin-1 too. The command line still saves such a `--note` with U+FFFD.
+**Cost.** A note in Latin-1 is refused too.
