@@ -226,10 +226,11 @@ func (g *Guard) watch() {
 			continue // The work may have ended during the collection.
 		}
 		g.caches.Empty()
+		suspect := g.suspect()
 		if !g.over(true) {
 			continue
 		}
-		for _, t := range g.interruptLast() {
+		for _, t := range g.interruptLast(suspect) {
 			select {
 			case <-t.ended:
 			case <-time.After(stopWithin):
@@ -252,10 +253,24 @@ func (g *Guard) canInterrupt() bool {
 	return len(tries) > 0
 }
 
-func (g *Guard) interruptLast() []*try {
+// suspect returns the job that alone holds memory, or nil.
+func (g *Guard) suspect() *Job {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if _, blamed := g.last(); blamed {
+		return &g.line[0].Job
+	}
+	return nil
+}
+
+// interruptLast blames only who was the suspect before the collection, since that counts jobs that ended during it too.
+func (g *Guard) interruptLast(suspect *Job) []*try {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	tries, blamed := g.last()
+	if blamed && (suspect == nil || suspect.ID != g.line[0].ID) {
+		return nil
+	}
 	for _, t := range tries {
 		t.interrupted, t.blamed = true, blamed
 		t.last = blamed && !t.canShrink()

@@ -117,6 +117,33 @@ func TestJobsThatFitOneByOneTakeTurnsByUrgencyAndAge(t *testing.T) {
 	})
 }
 
+// A collection takes time, and counts what was in use when it began. The other job ends at each moment in turn.
+func TestAJobIsNotBlamedForOneThatEndsDuringACollection(t *testing.T) {
+	const collection = 50 * time.Millisecond
+	for ends := time.Millisecond; ends < 5*collection; ends += 10 * time.Millisecond {
+		for _, otherPriority := range []int{-1, 1} {
+			for needs, want := range map[int64]error{60: nil, 90: ErrTooLarge} {
+				synctest.Test(t, func(t *testing.T) {
+					m := newMachine()
+					m.inUse = func(collect bool) int64 {
+						found := m.used.Load() << 20
+						if collect {
+							time.Sleep(collection)
+						}
+						return found
+					}
+					go func() { _, _ = m.do(Job{ID: "other", Priority: otherPriority}, 1, 60, ends) }()
+					if _, err := m.do(Job{ID: "run"}, 1, needs, time.Second); !errors.Is(err, want) {
+						t.Errorf("%d MiB, beside a job of priority %d that ends after %v: %v",
+							needs, otherPriority, ends, err)
+					}
+					time.Sleep(time.Second)
+				})
+			}
+		}
+	}
+}
+
 func TestCachesAndThreadsGiveWayBeforeAJobIsBlamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine()
