@@ -189,8 +189,38 @@ That test and ten older ones had no caught bug on record. Each got one in a copy
 `TestCrowds` no longer fills its budget. No node held over 17 MiB of the 160, and no run was interrupted. Its rules do
 work: in a copy with 10 MiB it failed with that bug, and passed without it after six interruptions. But at 16 MiB
 nothing was interrupted, and at 6 MiB runs were stopped without the bug. A budget within so narrow a range would fail by
-chance, so the test is as it was. It needs an input that holds more memory. Until then, only the tests in `internal/`
-show that runs take turns.
+chance, so the test is as it was, and only the tests in `internal/` show that runs take turns.
+
+No test of the coordinator had a guard. `TestARunThatIsInterruptedForMemoryWaitsItsTurnAndFinishes` gives it the real
+one, on a clock that stands still while anything computes. Each of two runs holds 64 MiB of ballast while its round is
+open, and there is room for 96. The older stays open for a minute, since a run is halted only at its third failure, and
+a shorter wait would hide the bug. The test takes under a second. It passed 150 times of 150 on two cores, and as often
+on 32 with a load of about 60.
+
+| Where the run is given up | Caught before by | The new test failed |
+|---|---|---|
+| In the guard | Three tests of the guard and one of the worker, but none of the coordinator | 20 times of 20 |
+| In the coordinator, whatever the guard says | No test of the coordinator could | 20 times of 20 |
+
+**The halt at 6 MiB needs no crowd.** The same runs halt one by one. These are real processes without faults: one
+replica, two coordinators and three workers, with two threads each. Each run has its own seed, and each figure is from one
+cluster. The second figures at 6 MiB were taken with heap profiles on.
+
+| Input | Short of memory | Halted, one by one | Halted, all at once |
+|---|---|---|---|
+| `starved` | Coordinators, 6 MiB | 5 of 8, and 3 of 10 | 1 of 8, and 13 of 16 |
+| `starved` | Coordinators, 7 or 8 MiB | 0 of 16 | 0 of 16, after 14 to 17 interruptions |
+| `starved` | Workers, 6 MiB | 0 of 8 | 0 of 8 |
+| The engine's `surplus`, which halts alone at 26 MiB | Coordinators, 40, 56 or 80 MiB | 0 of 12 | 0 of 12, after 8 to 10 interruptions |
+| 7,600 clients of 400 caches | Workers, 6, 8 or 12 MiB | 0 of 12 | 0 of 12, after 10 to 17 interruptions |
+
+The guard acts at 4.8 MiB of 6, and a coordinator with one such run at work held 4.8 to 5.5. So chance decides, and a
+few hundred KiB tip it. As the first run of a new cluster, each of eight seeds finished. A coordinator that has worked
+holds a little more that is in no pool: 0.4 to 0.6 MiB in the encoders of its links, which keep room for their largest
+message, and 0.3 MiB in the compressor. That levels off: 60 runs in a row finished at 7 MiB, with two tries that
+failed. The heap profiles of a halt in a crowd and of one alone have the same main entries.
+
+Reading the guard for this did show [a race](bugs/run-was-blamed-for-one-that-had-ended.md), which was not the cause.
 
 ### Where the time goes
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/coordinator"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -39,6 +40,8 @@ type cluster struct {
 	dials   atomic.Int64
 	// deadline ends ctx.
 	deadline *time.Timer
+	// guard, unless nil, is that of the coordinators that are started from now on.
+	guard *memory.Guard
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -121,7 +124,7 @@ func (c *cluster) node(name string) *node {
 func (c *cluster) startCoordinator(name string) {
 	n := &node{metrics: prometheus.NewRegistry()}
 	n.Coordinator = must(coordinator.New(coordinator.Config{
-		Name: name, Dir: filepath.Join(c.dir, name), Journal: c.store, Metrics: n.metrics,
+		Name: name, Dir: filepath.Join(c.dir, name), Journal: c.store, Metrics: n.metrics, Memory: c.guard,
 		Peers: slices.DeleteFunc(slices.Clone(c.names), func(peer string) bool { return peer == name }),
 		Dial:  c.dialer((*coordinator.Coordinator).ServePeer),
 	}))(c.t)

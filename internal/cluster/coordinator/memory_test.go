@@ -1,0 +1,69 @@
+package coordinator_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// Each run holds some ballast while its round is open, and the budget has room for that of one. The older run
+// stays open for so long that the younger would be halted, if an interruption counted as a failure.
+func TestARunThatIsInterruptedForMemoryWaitsItsTurnAndFinishes(t *testing.T) {
+	const each = 64 << 20
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // for the guard's last look
+		c.node(first).stop()
+		c.guard = guardWithRoomFor(each * 3 / 2)
+		c.startCoordinator(first)
+		slow := c.impostor(jobs.Model)
+		c.awaitWorkers(1)
+
+		pop := must(population.Parse("population.yaml", []byte(fourShards)))(t)
+		c.submit("older", parsePlan(t, servicetest.Plan), pop, 2)
+		ballast := map[dispatch.Ticket][]byte{c.nextAssign(slow).Ticket: make([]byte, each)}
+		c.submitExample()
+		interruptions := 0
+		for began := time.Now(); time.Since(began) < patience/2; slow.Send(link.Message{}) {
+			switch m := must(slow.Receive())(t); {
+			case m.Assign != nil:
+				ballast[m.Assign.Ticket] = make([]byte, each)
+				runtime.GC() // The guard looks at what the last collection found.
+			case ballast[m.Cancel] != nil:
+				delete(ballast, m.Cancel)
+				interruptions++
+			}
+		}
+		if interruptions != 1 {
+			t.Errorf("%d interruptions, want one", interruptions)
+		}
+		clear(ballast)
+		slow.Close()
+		for _, name := range []string{"older", "run"} {
+			if halted := c.run(name).Halted; halted != "" {
+				t.Errorf("%s was halted: %s", name, halted)
+			}
+		}
+
+		c.startWorker("worker")
+		c.finish("older")
+		c.finishExample()
+	})
+}
+
+// guardWithRoomFor returns a guard that acts once the heap has grown by so many bytes.
+func guardWithRoomFor(bytes int64) *memory.Guard {
+	var stats runtime.MemStats
+	memo.Shared.Empty()
+	runtime.GC()
+	runtime.GC() // It takes two to empty a sync.Pool.
+	runtime.ReadMemStats(&stats)
+	return memory.NewGuard((int64(stats.HeapAlloc) + bytes) / 4 * 5)
+}
