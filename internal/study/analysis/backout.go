@@ -215,7 +215,7 @@ func wayBack(p *plan.Plan, position int, step plan.Step) (back plan.Step, imposs
 }
 
 // rehearseInstead rehearses a branch that takes the given step at a position in the plan, and ends a while after it.
-// The name follows from the inputs, so asking again finds it already computed.
+// The name follows from the inputs and the steps that it shares, so asking again finds it already computed.
 func rehearseInstead(
 	ctx context.Context, svc service.Service, run *records.Run, position int, step plan.Step, after int64, label string,
 ) (*records.Run, error) {
@@ -225,11 +225,11 @@ func rehearseInstead(
 	if err != nil {
 		return nil, err
 	}
-	inputs := sha256.Sum256(fmt.Append(document, run.Name, run.Inputs))
 	shared := min(position, run.Saved, len(planned)-1)
 	if run.SeedOf != "" { // Its own journal has no step to share.
 		shared = 0
 	}
+	inputs := sha256.Sum256(fmt.Append(document, run.Name, run.Inputs, shared))
 	rehearsal, err := svc.Branch(ctx, service.BranchRequest{
 		Run: run.Name, At: planned[shared].ID,
 		Name: fmt.Sprintf("%s-%x", label, inputs[:5]), Plan: document, Rehearse: true, Background: true,

@@ -26,6 +26,8 @@ type OwnersQuery struct {
 	Lasting bool
 	// Examples is how many resolvers to list for each owner, or All.
 	Examples int
+	// ByGroup names the resolvers that have no owner by their groups, as a mend does.
+	ByGroup bool
 }
 
 // All asks for every resolver of each owner.
@@ -170,7 +172,7 @@ func (r *ranking) count(f Finding) {
 		}
 		r.behind[f.culprit][f.Trouble].merge(f.harm())
 	default:
-		o := r.owner(f.Owner)
+		o := r.owner(f)
 		o.add(f, f.Trouble, f.harm())
 		if r.Examples == All {
 			o.Findings = append(o.Findings, f)
@@ -185,7 +187,7 @@ func (r *ranking) countBehind(cache Finding) {
 	if r.behind[cache.index] == nil {
 		return
 	}
-	o := r.owner(cache.Owner)
+	o := r.owner(cache)
 	for trouble, harm := range r.behind[cache.index] {
 		if harm.Resolvers > 0 {
 			o.add(cache, Trouble(trouble), harm)
@@ -194,7 +196,11 @@ func (r *ranking) countBehind(cache Finding) {
 	}
 }
 
-func (r *ranking) owner(name string) *Owner {
+func (r *ranking) owner(f Finding) *Owner {
+	name := f.Owner
+	if r.ByGroup {
+		name = cmp.Or(name, f.Group)
+	}
 	if r.byName[name] == nil {
 		r.byName[name] = &Owner{Name: name, Findings: []Finding{}}
 	}

@@ -100,7 +100,7 @@ func (s *search) letters(ctx context.Context, o *Option) (*analysis.Letters, err
 	if err != nil {
 		return nil, err
 	}
-	ranking, err := analysis.FindOwners(ctx, run, analysis.OwnersQuery{Examples: analysis.All})
+	ranking, err := analysis.FindOwners(ctx, run, analysis.OwnersQuery{Examples: analysis.All, ByGroup: true})
 	if err != nil {
 		return nil, err
 	}
