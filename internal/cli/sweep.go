@@ -17,7 +17,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/sweep"
-	"halvard.example/rollcall/plan"
 )
 
 type sweepOptions struct {
@@ -90,10 +89,7 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 }
 
 // withRunner connects the options' runner, and shows its progress while use runs.
-func (a *app) withRunner(cmd *cobra.Command, o *sweepOptions, p *plan.Plan, use func(context.Context) error) error {
-	if err := checkPhase(p, o.runner.Phase); err != nil {
-		return err
-	}
+func (a *app) withRunner(cmd *cobra.Command, o *sweepOptions, use func(context.Context) error) error {
 	return a.withNewService(cmd, func(ctx context.Context, svc service.Service) error {
 		bar := a.startBar("rehearsing")
 		defer bar.stop()
@@ -114,9 +110,14 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
+	for _, variant := range variants {
+		if err := checkPhase(variant.Plan, o.runner.Phase); err != nil {
+			return err
+		}
+	}
 	o.runner.Name = base.SweepName()
 	var outcomes []*sweep.Outcome
-	err = a.withRunner(cmd, o, variants[0].Plan, func(ctx context.Context) (err error) {
+	err = a.withRunner(cmd, o, func(ctx context.Context) (err error) {
 		outcomes, err = o.runner.Run(ctx, variants)
 		return err
 	})
@@ -166,9 +167,12 @@ func (a *app) search(cmd *cobra.Command, o *sweepOptions) error {
 	if err != nil {
 		return err
 	}
+	if err := checkPhase(search.Plan(), o.runner.Phase); err != nil {
+		return err
+	}
 	o.runner.Name = base.SweepName()
 	result := searchResult{Sweep: o.runner.Name, Seeds: o.runner.Seeds}
-	err = a.withRunner(cmd, o, search.Plan(), func(ctx context.Context) (err error) {
+	err = a.withRunner(cmd, o, func(ctx context.Context) (err error) {
 		result.Found, err = search.Run(ctx, &o.runner)
 		if err != nil || result.Earliest == nil {
 			return err

@@ -108,7 +108,7 @@ func (s *Search) setRange() error {
 		low = p.Steps[i-1].At + 1
 	}
 	if s.grid.MoveLater {
-		high = planned + plan.MaxLength - p.End
+		high = planned + s.roomAfter(i)
 	} else if i+1 < len(p.Steps) {
 		high = p.Steps[i+1].At - 1
 	}
@@ -133,6 +133,18 @@ func (s *Search) setRange() error {
 	}
 	s.count = int((until-s.first)/s.Stride) + 1
 	return nil
+}
+
+// roomAfter returns how far a step can move and take the later ones along. One that is given a date stays there.
+func (s *Search) roomAfter(step int) int64 {
+	p := s.planned.Plan
+	for i := step + 1; i < len(p.Steps); i++ {
+		isDated := func(axis Axis) bool { return axis.Name == p.Steps[i].ID && !isShift(axis.Values[0]) }
+		if slices.ContainsFunc(s.grid.Dates, isDated) {
+			return p.Steps[i].At - p.Steps[i-1].At - 1
+		}
+	}
+	return plan.MaxLength - p.End
 }
 
 // skipBrokenRules starts the range at the first date that keeps the RFCs' waits before the step.
