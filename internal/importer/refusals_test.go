@@ -1,11 +1,9 @@
 package importer_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/importer"
 )
 
@@ -170,10 +168,40 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 }
 
 func TestANoBreakSpaceInAConfiguredAnchorLeavesAHostOpen(t *testing.T) {
-	const archive = "-- a/etc/unbound.conf --\nserver:\ntrust-anchor: '. DS $OLDDS'\ntrust-anchor: '.\u00a0DS $NEWDS'\n"
-	var wrong error
-	if importArchive(t, archive, func(*importer.InventoryOptions) {})["a"]["anchors"] == "new old" {
-		wrong = errors.New("the host is taken to trust that key")
+	// Each host has the space at a ~ or at a ^. The second is where the program takes anything.
+	for _, files := range []string{
+		"unbound.conf --\nserver: # it's^ours\nidentity: 'a^b'\ntrust-anchor:~'.~DS $NEWDS' # the^key",
+		"named.conf --\n/* a\n^b */ options { dnssec-validation yes; version \"a^b\"; };// c^d\n" +
+			"trust-anchors {\n~.\n~static-key $NEW; };",
+		"dnsmasq.conf --\n#^a\ndnssec\ntrust-anchor=.,~$NEWCSV",
+		"kresd.conf --\n--^a\ntrust_anchors.add('.~DS $NEWDS')",
+		"kresd.conf --\nlocal ds = '.~DS $NEWDS'\ntrust_anchors.add(ds)--^a",
+		"knot-resolver/config.yaml --\ndnssec:\n  trust-anchors:\n    #^a\n    - .~DS $NEWDS",
+		"recursor.yml --\ndnssec:\n  trustanchors:\n  - name: .\n    dsrecords:\n    - '~$NEWDS' #^a",
+		"recursor.conf --\nlua-config-file=/etc/a.lua\n-- a/etc/a.lua --\nclearTA() addTA('.', '~$NEWDS') --^a",
+		"systemd/resolved.conf --\n[Resolve]\nDNSSEC=yes\n" +
+			"-- a/etc/dnssec-trust-anchors.d/a.positive --\n; it's^ours\n#^a\n. IN~DS $NEWDS",
+	} {
+		files = strings.ReplaceAll(files, "^", "\u00a0")
+		imported := func(files string) importer.Cells {
+			return importArchive(t, "-- a/etc/"+strings.ReplaceAll(files, "~", " ")+"\n",
+				func(o *importer.InventoryOptions) { o.Fields = map[string]string{"upstream": importer.Sound} })["a"]
+		}
+		if row := imported(files); row["anchors"] != "new" || row["updates"] == "opaque" {
+			t.Errorf("got %v from\n%s", row, files)
+		}
+		for i, c := range files {
+			if c != '~' {
+				continue
+			}
+			odd := files[:i] + "\u00a0" + files[i+1:]
+			if row := imported(odd); row["updates"] != "opaque" || !strings.Contains(row["# note"], "no-break space") {
+				t.Errorf("got %v from %q", row, odd)
+			}
+		}
 	}
-	known.Issue(t, wrong)
+	const pasted = "-- a/unbound.conf --\nserver:\n\u00a0trust-anchor-file: ta\n-- a/ta --\n. DS $NEWDS\n"
+	if row := importArchive(t, pasted, func(*importer.InventoryOptions) {})["a"]; row["updates"] != "manual" {
+		t.Errorf("a pasted copy without an anchor of its own gives %v", row)
+	}
 }

@@ -22,6 +22,9 @@ func (r *reading) scan(text, file string, line int) (keys []dnskey.Key) {
 	contents, err := dnskey.Scan("", []byte(text))
 	r.check(err, file, line)
 	r.checkSpelling(text, file)
+	if len(contents.Entries) > 0 {
+		r.checkSpaces(text, file)
+	}
 	r.listed = append(r.listed, contents.Listed...)
 	for _, entry := range contents.Entries {
 		if !entry.Revoked && entry.ValidAt(r.at) {

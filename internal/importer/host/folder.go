@@ -32,6 +32,8 @@ const (
 type source struct {
 	// name is the file's path inside the folder.
 	name, text string
+	// written is the text before it was cleaned.
+	written string
 	// oddity names something that an editor left in the file, and that text lacks.
 	oddity  string
 	hasCRLF bool
@@ -45,6 +47,7 @@ var uncommentedSpace = regexp.MustCompile(`(?m)^[^;\n]*\x{a0}`)
 
 func newSource(name string, data []byte) source {
 	file := source{name: name, text: string(data), hasCRLF: bytes.Contains(data, []byte("\r\n"))}
+	file.written = file.text
 	switch {
 	case strings.Contains(file.text, "\u00a0") && (uncommentedSpace.Match(data) || strings.Contains(file.text, "};")):
 		file.oddity = "a no-break space"
@@ -71,6 +74,8 @@ type folder struct {
 	cutShort error
 	// packages holds the version of each that is installed, once that has been looked up.
 	packages map[string]string
+	// oddWords holds, for each configuration that has been read, its words that have an odd space.
+	oddWords map[string][]token
 
 	// globbed is set once a wildcard has been expanded.
 	globbed bool

@@ -167,6 +167,7 @@ func (k *knotReading) listenLua(s setting) {
 func (k *knotReading) add(s setting) {
 	for _, records := range s.args {
 		keys := k.scanSet(records, s.file, s.line)
+		k.keepAnchorDoubts()
 		if len(keys) == 0 {
 			continue
 		}

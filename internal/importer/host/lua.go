@@ -46,6 +46,7 @@ func (x *script) read(file source) {
 		x.missf("%s is over the limit of %d KiB of Lua", file.name, maxLuaBytes>>10)
 		return
 	}
+	x.folder.noteOddWords(file, anyConfiguration)
 	statements, err := parse.Parse(strings.NewReader(file.text), file.name)
 	if syntaxErr, ok := errors.AsType[*parse.Error](err); ok {
 		err = fault.BadInputf("not valid Lua (%s)", syntaxErr.Message).At("", max(syntaxErr.Pos.Line, 0)).

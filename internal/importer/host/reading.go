@@ -168,6 +168,7 @@ func (r *reading) openAll(patterns ...string) (files []source) {
 }
 
 func (r *reading) parse(file source, parse parser) []setting {
+	r.folder.noteOddWords(file, anyConfiguration)
 	settings, err := parse(file)
 	if !r.check(err, file.name, 0) {
 		return nil

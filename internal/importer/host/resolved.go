@@ -128,6 +128,7 @@ var positiveLine = regexp.MustCompile(`(?i)^\S+\s+IN\s+(DS(\s+\S+){3}[\s0-9a-f]+
 func (r *reading) readPositive(files []source) {
 	var digests, wholeKeys []dnskey.Key
 	for _, file := range files {
+		r.folder.noteOddWords(file, syntax{comments: []string{"#", ";"}})
 		for i, line := range strings.Split(file.text, "\n") {
 			line = strings.TrimSpace(line)
 			if line == "" || line[0] == '#' || line[0] == ';' {
