@@ -8,17 +8,29 @@ import (
 	"halvard.example/rollcall/internal/importer"
 )
 
+// updatesWith imports a BIND that has the new key and some further options.
+func updatesWith(t *testing.T, options string) string {
+	t.Helper()
+	archive := "-- a/named.conf --\ntrust-anchors { . static-key $NEW; };\n" +
+		"options { dnssec-validation yes; " + options + " };\n"
+	return importArchive(t, archive, func(*importer.InventoryOptions) {})["a"]["updates"]
+}
+
 // BIND wants at least a megabyte for its database of added zones.
 func TestAValueThatBINDRefusesLeavesAHostOpen(t *testing.T) {
-	const archive = `-- a/named.conf --
-trust-anchors { . static-key $NEW; };
-options { dnssec-validation yes; lmdb-mapsize 1; };
-`
+	for size, want := range map[string]string{"1": "opaque", "1m": "manual"} {
+		if got := updatesWith(t, "lmdb-mapsize "+size+";"); got != want {
+			t.Errorf("with %s it is %q", size, got)
+		}
+	}
+}
+
+func TestAWordThatBINDRefusesInsideABlockLeavesAHostOpen(t *testing.T) {
 	var wrong error
-	if row := importArchive(t, archive, func(*importer.InventoryOptions) {})["a"]; row["updates"] == "manual" {
+	if got := updatesWith(t, "rrset-order { order rndom; };"); got == "manual" {
 		wrong = errors.New("the host is taken to run")
-	} else if row["updates"] != "opaque" {
-		t.Errorf("got %v", row)
+	} else if got != "opaque" {
+		t.Errorf("it is %q", got)
 	}
 	known.Issue(t, wrong)
 }

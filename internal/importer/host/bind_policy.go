@@ -125,8 +125,16 @@ var (
 	}
 )
 
-// policySeconds reads a TTL or a duration of ISO 8601. Policies do use months, which have 31 days for BIND.
-func (c bindCheck) policySeconds(s setting, text string) (seconds int64) {
+func (c bindCheck) policySeconds(s setting, text string) int64 {
+	seconds, ok := bindSeconds(text)
+	if !ok || seconds > math.MaxUint32 {
+		c.badValue(s)
+	}
+	return seconds
+}
+
+// bindSeconds reads a TTL or a duration of ISO 8601, in which a month has 31 days. It stops counting just past 32 bits.
+func bindSeconds(text string) (seconds int64, ok bool) {
 	text = strings.ToLower(text)
 	dateEnds := 0
 	if strings.HasPrefix(text, "p") {
@@ -140,10 +148,7 @@ func (c bindCheck) policySeconds(s setting, text string) (seconds int64) {
 		}
 		seconds = min(seconds+int64(count)*unit, math.MaxUint32+1)
 	}
-	if !policyTime.MatchString(text) || seconds > math.MaxUint32 {
-		c.badValue(s)
-	}
-	return seconds
+	return seconds, policyTime.MatchString(text)
 }
 
 // checkUpdateRule takes a rule of an update-policy: grant or deny, who, the kind of match, mostly a name, and types.

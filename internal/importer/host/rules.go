@@ -17,6 +17,7 @@ import (
 //	known TERM TERM...     each name that the first gives is one that another gives, or that a ~PATTERN matches
 //	acyclic TERM           no name leads back to itself, where the first name of a value leads to the others
 //	ordered TERM TERM      the first number is not above the second; each is PATH=DEFAULT, or a number
+//	within TERM LOW HIGH   each name that is a number, or a time as BIND writes it, is in that range
 //	... if TERM...         the rule applies only where these hold
 //
 // A PATH has steps between slashes: NAME|NAME, * for any name, or ** for any depth. It is . for the block itself.

@@ -14,7 +14,7 @@ import (
 func (r *reading) checkTogether(g grammar, settings []setting) {
 	checks := map[string]func(rule, setting){
 		"never": r.checkNever, "unique": r.checkUnique, "known": r.checkKnown, "acyclic": r.checkAcyclic,
-		"ordered": r.checkOrdered,
+		"ordered": r.checkOrdered, "within": r.checkWithin,
 	}
 	whole := setting{file: r.main, block: settings}
 	for _, rule := range g.rules {
@@ -144,4 +144,22 @@ func (r *reading) checkOrdered(u rule, block setting) {
 	if amounts[0] > amounts[1] {
 		r.refuse(culprit, "has "+texts[0]+" above "+texts[1])
 	}
+}
+
+func (r *reading) checkWithin(u rule, block setting) {
+	for _, name := range u.names(u.terms[0], block) {
+		amount, ok := amountOf(name.text)
+		low, _ := amountOf(u.terms[1].path[0])
+		high, _ := amountOf(u.terms[2].path[0])
+		if ok && (amount < low || amount > high) {
+			r.refuse(name.in, "has "+name.String()+", which is out of range")
+		}
+	}
+}
+
+func amountOf(text string) (amount int64, ok bool) {
+	if number, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return number, true
+	}
+	return bindSeconds(text)
 }
