@@ -42,6 +42,7 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 		return hostCopy{day: day, state: before, image: keys, kind: "log"}
 	}
 	odd := func(oddity string) hostCopy { return hostCopy{day: 65, image: "OLD", kind: "fixed", oddity: oddity} }
+	unread := func(image string) hostCopy { return hostCopy{day: 70, image: image, kind: "fixed", oddity: "unknown"} }
 	undated := func(c hostCopy) hostCopy {
 		c.undated = true
 		return c
@@ -75,10 +76,31 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD")), answer("manual")}, [2]standing{failing, failing}},
 		"an old key taken, and an answer": {
 			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), answer("manual")}, [2]standing{inDoubt, well}},
+		"an old key taken, and an answer after opaque": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), answer("opaque"), answer("opaque"), answer("manual")},
+			[2]standing{inDoubt, well}},
+		"one taken, then an unknown setting": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), undated(unread("OLD NEW")), answer("manual")},
+			[2]standing{inDoubt, well}},
+		"one put back after opaque": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), answer("opaque"), fixed(75, "OLD NEW")},
+			[2]standing{inDoubt, well}},
+		"opaque last": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), answer("opaque")}, [2]standing{inDoubt, inDoubt}},
+		"none taken, and an answer after opaque": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(unread("OLD NEW")), answer("opaque"), answer("manual")},
+			[2]standing{well, well}},
+		"an undated mend, and an answer after opaque": {
+			[]hostCopy{fixed(65, "OLD"), undated(fixed(70, "OLD NEW")), answer("opaque"), answer("manual")},
+			[2]standing{failing, inDoubt}},
 		"an old key put back": {
 			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), fixed(75, "OLD NEW")}, [2]standing{inDoubt, well}},
 		"an undated mend, and an answer": {
 			[]hostCopy{knot(65, "OLD"), undated(knot(70, "OLD NEW")), answer("automatic")}, [2]standing{failing, inDoubt}},
+		"a hold-down, and an answer": {[]hostCopy{log(50, "", "OLD"), answer("automatic")}, [2]standing{inDoubt, inDoubt}},
+		"one that ends in time":      {[]hostCopy{log(20, "", "OLD"), answer("automatic")}, [2]standing{well, well}},
+		"one that is ruled out": {
+			[]hostCopy{log(50, "", "OLD"), answer("automatic"), answer("manual")}, [2]standing{failing, failing}},
 		"a log with a change":    {[]hostCopy{log(65, "", "OLD"), log(75, "OLD NEW", "NEW")}, [2]standing{failing, well}},
 		"healthy logs":           {[]hostCopy{log(20, "", "OLD NEW"), log(75, "OLD NEW", "NEW")}, [2]standing{well, well}},
 		"an unknown setting":     {[]hostCopy{odd("unknown"), fixed(70, "OLD NEW")}, [2]standing{failing, well}},

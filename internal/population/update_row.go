@@ -57,16 +57,23 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 			input.Quote(r.id)).WithFix("give `updates` too: automatic for the program's own way, or opaque")
 	}
 	logged := given.takeLoggedLooks()
+	open := cmp.Or(was.takeParkedChange(), was.openChange())
+	stored := was
+	was.keepHoldDown(&given)
 	kept := was
 	kept.yieldDefaults(&given)
-	var changed sighting // Keys that it has got at an unknown time.
+	var changed, parked sighting // Keys that it has got at an unknown time. The second are for a row that is unread.
 	switch {
 	case given.lacksState():
 		changed = kept.limitCopy(&given, p)
+		parked = open
 	case given.isUndatedCopy():
 		changed = kept.limitUndatedCopy(&given, p)
-	case given[fieldUpdates] != "" && given[fieldCandidates] == "" && given.sighting() == sighting{}:
-		changed = kept.openChange() // How it updates does not say when its keys changed.
+	case given.sighting() != sighting{}:
+	case given[fieldUpdates] != "" || given[fieldCandidates] != "":
+		changed = open // How it updates does not say when its keys changed.
+	default:
+		parked = open
 	}
 	is := kept.with(&given)
 	if is[fieldAssumed] != was[fieldAssumed] {
@@ -79,7 +86,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	seen := is[fieldSeenBefore]
 	if given[fieldSeenBefore] == "" {
-		seen, err = sightingsAfter(&was, &is, slices.Concat(was.regainedBy(&given), logged), p.start)
+		seen, err = sightingsAfter(&was, &is, slices.Concat(was.regainedBy(&given, open), logged), p.start)
 		if given[fieldObservedAt] != "" && !given.lacksState() && is.datesFilesOnly() {
 			seen = withSighting(seen, is.sighting()) // Nothing else would show that this was a look.
 		}
@@ -96,11 +103,14 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	said := is[fieldSeenBefore]
 	is[fieldSeenBefore] = seen
-	if changed != (sighting{}) {
+	if !is.isUnread() && changed != (sighting{}) {
 		is.mayHaveChanged(changed)
 	}
+	if is.isUnread() && is[fieldObservedAt] == was[fieldObservedAt] {
+		is.parkChange(cmp.Or(changed, parked))
+	}
 	for f := range is {
-		if is[f] != was[f] && (f != fieldSeenBefore || said != was[f]) {
+		if is[f] != stored[f] && (f != fieldSeenBefore || said != was[f]) {
 			differing |= 1 << f
 		}
 	}
@@ -110,6 +120,27 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	r.cells, r.origin = is.encode(), update.origin
 	return r, differing, err
+}
+
+// keepHoldDown is for an answer that a source follows RFC 5011. That does not tell whether a hold-down was running
+// when it signalled, so if one may have been, the answer only chooses among the candidates.
+func (v *fieldValues) keepHoldDown(given *fieldValues) {
+	is := v.with(given)
+	if given.value(fieldUpdates).text != "automatic" || given.sighting() != (sighting{}) || given.lacksState() ||
+		given[fieldCandidates] != "" || v[fieldLearned] != noItems || !MayTrack(is.value(fieldSoftware).text) {
+		return
+	}
+	candidates := v.value(fieldCandidates)
+	disagrees := func(candidate node) bool { return !updatesBy(candidate, "automatic") }
+	candidates.children = slices.DeleteFunc(candidates.children, disagrees)
+	isPending := func(candidate node) bool {
+		own := fieldsOf(candidate)
+		return own[fieldObservedAt] == "" && own.sighting().hasTimer()
+	}
+	if candidates.shape == sequence && slices.ContainsFunc(candidates.children, isPending) {
+		v.set(fieldCandidates, candidates)
+		given[fieldUpdates] = ""
+	}
 }
 
 // keepLearned is for a row that has become automatic, and whose anchors stood for all that it trusts, as a signal's do.

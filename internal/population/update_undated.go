@@ -53,13 +53,36 @@ func (v *fieldValues) openChange() sighting {
 	return sighting{}
 }
 
+// parkChange keeps an open change for a row without candidates, at the end of seen_before. A simulation passes over
+// it there, because it is dated after the row.
+func (v *fieldValues) parkChange(to sighting) {
+	if at, dated := secondAfter(v[fieldObservedAt]); dated && to != (sighting{}) {
+		to.at = at
+		v[fieldSeenBefore] = withSighting(v[fieldSeenBefore], to)
+	}
+}
+
+// takeParkedChange undoes parkChange.
+func (v *fieldValues) takeParkedChange() sighting {
+	if !v.isUnread() {
+		return sighting{}
+	}
+	at, dated := secondAfter(v[fieldObservedAt])
+	seen, plain := sightingsIn(v[fieldSeenBefore])
+	last := len(seen) - 1
+	if !dated || !plain || last < 0 || seen[last].at != at {
+		return sighting{}
+	}
+	v[fieldSeenBefore] = encodeSightings(seen[:last])
+	return seen[last]
+}
+
 // regainedBy returns a row's open change if that took away a key which a new look shows again.
 // The looks on either side would otherwise say that the host had it all along.
-func (v *fieldValues) regainedBy(given *fieldValues) []sighting {
+func (v *fieldValues) regainedBy(given *fieldValues, open sighting) []sighting {
 	if !given.isWholeLook() || given.lacksState() {
 		return nil
 	}
-	open := v.openChange()
 	between := fieldValues{fieldAnchors: open.anchors, fieldLearned: open.learned}
 	isBack := func(key string) bool {
 		return slices.Contains(given.trusted(), key) && !slices.Contains(between.trusted(), key)
