@@ -16,5 +16,4 @@ Found by: a tester (clients).
 
 **Cost.** A mark that came only with the copying also makes the row opaque, with a note that names it.
 
-**Still open.** Configurations are cleaned without a doubt, so a no-break space in an anchor that one spells out is not noticed. `TestANoBreakSpaceInAConfiguredAnchorLeavesAHostOpen` shows it.
-Doubting every such configuration would make a host opaque whose copy was only pasted. A narrower rule needs each anchor's place in the text before it is cleaned, which the readers do not keep.
+**Anchors that a configuration spells out** were missed at first, because configurations were cleaned without a doubt. So were those of systemd-resolved. Doubting every configuration would make a host opaque whose copy was only pasted, and the readers do not keep an anchor's place in the text. Neither is needed: a file that spells out a root anchor is now held to the same rule as an anchor file. Its text is cut into words before it is cleaned, so that comments and other settings' quoted text may have any space. `TestANoBreakSpaceInAConfiguredAnchorLeavesAHostOpen` tries nine forms, each with a healthy twin. The cost is that a pasted copy of such a file is opaque too, with a note that names the line.

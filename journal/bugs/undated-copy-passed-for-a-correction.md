@@ -12,6 +12,8 @@ Found by: a tester (of updates). It was in d138f83.
 
 A tester (the last fixes) showed that a host which follows RFC 5011 then learned the lost key again, and the gate opened. That it updates now counts as assumed, as for the copy alone.
 
+**An opaque row had no place for an open change** (found by a tester, of imports and updates). After `updates: opaque` and then `updates: manual`, a host that had lost the old key validated throughout. Files that were not understood, or given `candidates`, dropped the change too. Given candidates now get their twins. A row without any keeps the change at the end of `seen_before`, where a simulation passes over it because it is dated after the row. Keeping the candidates instead would have given a verdict to a row that is said to be opaque, and refusing the update would have stopped a fleet's import.
+
 The mark also made a dated copy a turn when it came by `--population`. A comparison now passes over the marks.
 
 **What was rejected.** Giving the row the loss of any key fails a healthy host that has dropped the old one. Leaving out the new key, as for a copy without its state, fails a mended host for good. Dating the copy by the import makes the same files give another row on each day. Refusing it would stop a fleet's update for one host.
