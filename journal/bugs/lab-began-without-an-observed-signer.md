@@ -12,6 +12,9 @@ from the image, from which it could never have learned K1, and wrote the state o
 
 **Test.** `TestAResolverBeginsWithAnInitialSignerThatOnlyItsStateShows` in `internal/lab/rig`.
 
-**Limits.** That it had the key all along is the model's assumption, which no trial can confirm. One with `installs` or `state: lost` still begins from its image.
+**That fix left out every resolver with an install.** The developer found that in the next held-out run (`bind-147` of seed 61300, Debian 12), whose install came 54 days after the
+observation. Only an install before a resolver's birth reaches its state, so now only that keeps it on its image. The scenario agrees, and the test has all three kinds of install.
+
+**Limits.** That it had the key all along is the model's assumption, which no trial can confirm. One with an install before its birth or `state: lost` still begins from its image.
 
 **Cost.** None.

@@ -132,12 +132,13 @@ func newLife(t *Trial, link Link) *life {
 }
 
 // firstState returns the state that it must begin with, if any. One that is seen to have stored an initial signer has
-// had that all along, and could not have learned it from an image that has none.
+// had that all along, and could not have learned it from an image that has none. Only an install before its birth
+// reaches its state.
 func (l *life) firstState(initial keyset.Keys) *population.Observation {
 	first := l.Observation(0)
 	accepted, _ := first.Stored()
 	if !l.automatic() || !first.Observed || first.At <= l.Born || l.State == population.Lost ||
-		l.image&initial != 0 || accepted&initial == 0 || len(l.Installs) > 0 {
+		l.image&initial != 0 || accepted&initial == 0 || len(l.Installs) > 0 && l.Installs[0].At <= l.Born {
 		return nil
 	}
 	return &population.Observation{At: max(l.Born, l.begins-warmUp), Anchors: accepted & initial}
