@@ -1,11 +1,9 @@
 package engine_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -136,11 +134,46 @@ func TestADnsmasqWithSeveralCachesHidesNoShortage(t *testing.T) {
 }
 
 func TestADnsmasqWithSeveralCachesHidesNoOutageOfTheRoot(t *testing.T) {
-	var wrong error
-	if behindSeveral(t, "outages: [{from: 110m, for: 40m}]", "dnsmasq").Decision == report.Go {
-		wrong = errors.New("it is a go, although no query for the key set is answered")
+	for _, c := range []struct {
+		outage, software string
+		want             report.Decision
+	}{
+		{"from: 110m, for: 40m", "dnsmasq", report.Undecided},
+		{"from: 110m, for: 40m", "unbound", report.Go},
+		{"from: 2h, for: 1s", "dnsmasq", report.Go},
+		{"from: 110m, for: 40m, transport: tcp", "dnsmasq", report.Go},
+	} {
+		if p := behindSeveral(t, "outages: [{"+c.outage+"}]", c.software); p.Decision != c.want {
+			t.Errorf("%+v: it is %s. %s", c, p.Decision, p.Reason())
+		}
 	}
-	known.Issue(t, wrong)
+}
+
+// Random cases seldom have a dnsmasq below another dnsmasq and a second cache.
+func TestDetoursAreAsInThePlainScheduler(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2030-01-01
+end: 39d
+zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256},
+  faults: [{from: 9d, for: 3h, kind: bad-signatures}]}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256, bits: 4096}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: a, share: 50%, outages: [{from: 5d, for: 5h}, {from: 20d, for: 1h, transport: tcp}]},
+  {name: b, share: 50%, propagation: 2h, outages: [{from: 5d2h, for: 1h}, {from: 19d, for: 2d}]}]
+steps: [{id: publish, at: 2d, publish: [K2]}, {id: switch, at: 36d, sign: [K2]}]`)))
+	const cache = "count: 2, anchors: [K1, K2], restarts: [{mean_gap: 9d}], offline: [{mean_gap: 9d, for: 1d}]"
+	const box = "count: 20, restarts: [{mean_gap: 5d}], offline: [{mean_gap: 20d, for: 1d}]"
+	compareWithPlain(t, newJob(t, p, must.Have(population.Parse("population.yaml", []byte(`
+groups:
+  - {name: top, software: dnsmasq, `+cache+`}
+  - {name: other, software: unbound, `+cache+`}
+  - {name: both, software: dnsmasq, upstream: [top-1, top-2], `+cache+`}
+  - {name: mixed, software: dnsmasq, upstream: [top-1, other-1], `+cache+`}
+  - {name: lax, software: knot, validation: off, upstream: both, `+cache+`}
+  - {name: binds, software: bind, upstream: both, `+box+`}
+  - {name: stuck, software: powerdns, upstream: mixed, `+box+`}
+  - {name: small, software: unbound, edns: 512, upstream: [both-1, mixed-1], `+box+`}
+  - {name: below, software: unbound, upstream: lax, `+box+"}"))), 1))
 }
 
 func TestAnOutageGathersTheClientsOfADnsmasqToo(t *testing.T) {

@@ -32,6 +32,8 @@ const (
 	HoldDownRace
 	// StaysOnUDP is a rejected set from one site, after which it may not try TCP for another's that loses fragments.
 	StaysOnUDP
+	// PassedOn is a query that a cache may pass on to the root, whose reply would then fail it or not come.
+	PassedOn
 )
 
 func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
@@ -52,6 +54,8 @@ func (r *Resolver) whyInDoubt() Doubt {
 		return HoldDownRace
 	case r.cache.mayStayOnUDP:
 		return StaysOnUDP
+	case r.forwarding.mayGetNothing || r.forwarding.mayReject():
+		return PassedOn
 	}
 	return NoDoubt
 }

@@ -19,6 +19,8 @@ type forwarding struct {
 	silentSince, shunsUntil int64
 	// fallsBackAt is when it will give silent caches up for the root (falls_back_after), or zero.
 	fallsBackAt int64
+	// reviewAt is when a doubt may next begin or end although its caches' Service stays the same, or zero.
+	reviewAt int64
 	// cutOff is why none of them serves it, and fallenBack is set while it asks the root instead (forward_first).
 	cutOff     verdict.Cause
 	fallenBack bool
@@ -35,10 +37,11 @@ type forwarding struct {
 	cookieBytes                                 uint8
 	sites                                       uint64
 	leaksExpired, overdue, wholeTTL             int32
-	// These are of its only cache.
+	// passes and home are of its only cache, and the others of those that answer.
 	passes, checksAll bool
 	lacks             keyset.Keys
 	home              uint8
+	detour            Detour
 	// passages holds that of each cache. passage is that of the one which serves it, or else the first that is open.
 	passages passages
 	passage  passage
@@ -54,6 +57,7 @@ type forwarding struct {
 	slow   bool
 	supply supply
 	stranding
+	exposure
 }
 
 // stranding is whether it has come to ask its caches only over TCP, which does not get through (stays_on_tcp).
@@ -105,6 +109,21 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	} else if cutOff != verdict.NoCause {
 		*got = noReply(cutOff)
 	}
+	r.reviewBy(r.weighDetours(&answers, got, now), now)
+}
+
+// reviewBy has it ask its caches again at a moment, which may be keyset.Never.
+func (r *Resolver) reviewBy(moment, now int64) {
+	var at int64
+	if moment != keyset.Never {
+		r.particular()
+		r.changesAt(moment)
+		at = cmp.Or(moment, 1)
+	}
+	if at != r.forwarding.reviewAt {
+		r.forwarding.reviewAt = at
+		r.scheduleLife(now)
+	}
 }
 
 // noteAnswers notes what it passes on to its own clients, and what is left open, once it knows whether it is cut off.
@@ -120,9 +139,11 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f.roams, f.leaks = a.roams, a.leaks
 	f.leaksExpired, f.wholeTTL = a.leaksExpired, a.wholeTTL
 	r.weighOverdueCopies(a.overdue, now)
-	if len(r.Upstreams) == 1 && r.profile.RelaysTransport {
-		f.passes, f.home = r.offer.Passes, r.offer.Home
-		f.lacks, f.checksAll = r.offer.Lacks, r.offer.ChecksAll
+	if r.profile.RelaysTransport {
+		f.lacks, f.checksAll = a.lacks, a.checksAll
+		if len(r.Upstreams) == 1 {
+			f.passes, f.home = r.offer.Passes, r.offer.Home
+		}
 	}
 	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
 	f.noTCP, f.sites = a.noTCP, a.sites
@@ -181,6 +202,10 @@ type answers struct {
 	inDoubt  bool
 	supply   supply
 	passages passages
+	// These are joined from the caches that answer. exposed is set if any has a Detour.
+	detour             Detour
+	lacks              keyset.Keys
+	checksAll, exposed bool
 }
 
 func (a *answers) add(s *Service) {
@@ -239,10 +264,13 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			r.passOn(offer, now)
 		}
 		a.add(&offer.Service)
+		if !offer.Down && !offer.Failing {
+			a.addWay(r.World, &offer.Service)
+		}
 		*got = r.replyOf(offer, i, now)
 		a.passages[i] = got.passage
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
-		if got.passed && !got.unanswered && r.isRefused(offer) {
+		if got.passed && !got.unanswered && r.isRefused(&r.World.Sets[got.set], offer.Lacks, offer.ChecksAll) {
 			got.unanswered, got.refused = true, true
 		}
 		if offer.Antique { // Its stand-in has long expired. If this clock lets that through, the real one is open.

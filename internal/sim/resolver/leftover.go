@@ -58,5 +58,5 @@ func (r *Resolver) mayGetLeftover() bool {
 func (r *Resolver) leftoverMayRestartHoldDowns() bool {
 	f := &r.forwarding
 	return r.profile.UnverifiedResetsTimers && !f.fallenBack &&
-		(f.mayGetOverdue || r.disablesChecking() && r.mayGetLeftover())
+		(f.mayGetOverdue || f.mayReject() || r.disablesChecking() && r.mayGetLeftover())
 }

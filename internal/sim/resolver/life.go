@@ -61,7 +61,8 @@ func (r *Resolver) scheduleLife(now int64) {
 	next = min(next, r.evidence.unsure.race.follow(now))
 	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
 	fallsBackAt := cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
-	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt} {
+	reviewAt := cmp.Or(r.forwarding.reviewAt, keyset.Never)
+	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt, reviewAt} {
 		if edge > now {
 			next = min(next, edge)
 		}

@@ -59,6 +59,8 @@ type Service struct {
 	// Passes is set if it passes each query for the key set on to the root, where it asks Home (relays_transport).
 	Passes bool
 	Home   uint8
+	// Detour is where such a query may go instead of to its copy.
+	Detour Detour
 	// Lacks holds the keys that are not in its own copy, or in that of a cache above it, by which it checks the sets
 	// that it passes on. ChecksAll is set if it does so even for those who disable checking.
 	Lacks     keyset.Keys
@@ -161,7 +163,7 @@ func (r *Resolver) standingService() Service {
 	b := r.behaviour
 	s := Service{
 		Roams: f.roams || r.roams(), Lags: f.lags, Thin: f.supply != supply{}, Sites: r.sites(),
-		NoTCP: b.RefusesTCP, Unsigned: b.Unsigned || f.unsigned, WholeTTL: r.wholeTTL(),
+		NoTCP: b.RefusesTCP, Unsigned: b.Unsigned || f.unsigned, WholeTTL: r.wholeTTL(), Detour: r.detour(),
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
 		InDoubt:   p.ErraticAsCache || r.inDoubt() || f.mayHoldExpired,
 		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
@@ -174,7 +176,8 @@ func (r *Resolver) standingService() Service {
 			s.Passes, s.Home = true, r.route.Home
 		}
 		s.Lacks, s.ChecksAll = f.lacks, f.checksAll
-		if s.Passes && r.cache.secure() && !r.store.Off && b.Validation == population.Enforcing {
+		passes := s.Passes || s.Detour.Sites != 0
+		if passes && r.cache.secure() && !r.store.Off && b.Validation == population.Enforcing {
 			s.Lacks |= ^r.World.Sets[r.handsOn].Published
 			s.ChecksAll = s.ChecksAll || b.Strict
 		}

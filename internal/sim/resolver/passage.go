@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -96,12 +97,9 @@ func (r *Resolver) CountedOutOfRhythm() bool {
 
 // isRefused reports whether a cache gives an error for the set that it passes on, since its own copy has none of the
 // keys that sign that. Its anchors have no say until the copy expires.
-func (r *Resolver) isRefused(offer *Offer) bool {
-	if offer.Set == NoSet {
-		return false
-	}
-	by := signers(&r.World.Sets[offer.Set])
-	return by != 0 && by&^offer.Lacks == 0 && !r.store.Off && (offer.ChecksAll || !r.disablesChecking())
+func (r *Resolver) isRefused(set *keyset.KeySet, lacks keyset.Keys, checksAll bool) bool {
+	by := signers(set)
+	return by != 0 && by&^lacks == 0 && !r.store.Off && (checksAll || !r.disablesChecking())
 }
 
 // loadsRoot reports whether it is running, and any query of its own for the key set reaches the root.

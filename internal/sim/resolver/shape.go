@@ -17,7 +17,7 @@ type Shape struct {
 	frozen rfc5011.Store
 }
 
-const datesInState = 19
+const datesInState = 20
 
 // dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
 func (s *State) dates() [datesInState]*int64 {
@@ -25,7 +25,7 @@ func (s *State) dates() [datesInState]*int64 {
 		&s.life.crashAt, &s.life.clockSetAt, &s.evidence.next, &s.evidence.unsure.until,
 		&s.evidence.unsure.race.From, &s.evidence.unsure.race.To,
 		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
-		&s.forwarding.silentSince, &s.forwarding.shunsUntil, &s.forwarding.fallsBackAt,
+		&s.forwarding.silentSince, &s.forwarding.shunsUntil, &s.forwarding.fallsBackAt, &s.forwarding.reviewAt,
 		&s.losses[Refetch].until, &s.losses[Probe].until,
 		&s.upkeep.repairAt, &s.upkeep.refreshAt, &s.upkeep.sighting.since,
 		&s.upkeep.lull.repairAt, &s.upkeep.lull.until,

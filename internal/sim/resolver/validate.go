@@ -44,7 +44,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	switch {
 	case r.store.Off: // RFC 5011 section 5
 		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
-	case set.Signers&^set.Revoked == 0: // A revoked key vouches only for its own revocation (RFC 5011 section 2.1).
+	case isUnsound(set):
 		return verdict.BadSignatures
 	case !got.timely && !r.atLeast(Expiration, set, now, -r.clock.late):
 		return verdict.SignatureExpired
@@ -62,6 +62,9 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	r.blame.missed &^= r.sureAnchors()
 	return verdict.NoCause
 }
+
+// isUnsound reports whether no key signs a set. A revoked one vouches only for its revocation (RFC 5011 section 2.1).
+func isUnsound(set *keyset.KeySet) bool { return set.Signers&^set.Revoked == 0 }
 
 // notSureToSee returns the disputed keys that its anchors take a set to lack. A signer that it has stored does not go
 // missing so, unless this is the set from which it makes its state.
