@@ -32,6 +32,9 @@ groups:
     restarts: [{mean_gap: 9d}]}
   - {name: of-binds, count: 20, software: powerdns, anchors: [K1, K2], upstream: binds}
   - {name: of-unbounds, count: 20, software: bind, anchors: [K1, K2], upstream: unbounds}
+  - {name: knots, count: 3, software: knot, updates: manual, anchors: [K1], restarts: [{mean_gap: 3d}]}
+  - {name: ahead, count: 30, software: powerdns, anchors: [K1, K2], upstream: knots, restarts: [{mean_gap: 3d}],
+    clock_offset: {uniform: [0s, 7d]}}
   - {name: of-fixed, count: 20, software: unbound, anchors: [K1, K2], upstream: fixed}`))), 1))
 		})
 	}

@@ -41,6 +41,8 @@ type cache struct {
 	repeatsExpired int32
 	// leaksExpired is how long past its expiry a client that disables checking may get a set (keeps_unchecked_copy).
 	leaksExpired int32
+	// keepsCopyFor is the longest that such a client may get a set that has been replaced.
+	keepsCopyFor int32
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
 	stalling bool
 	// hurried is set if probeRetry is by what was left of a signature.
@@ -95,7 +97,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
 	r.handsOn, c.leaks = got.set, got.afterUnsound && p.HandsOnFirstReply
-	c.repeatsExpired, c.leaksExpired = 0, 0
+	c.repeatsExpired, c.leaksExpired, c.keepsCopyFor = 0, 0, 0
 	if p.KeepsUncheckedCopy && c.held && (trouble != verdict.NoCause || r.forwarding.relaying) {
 		r.weighUncheckedCopy(now)
 	}

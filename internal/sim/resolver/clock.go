@@ -187,6 +187,18 @@ func (r *Resolver) driftMargin(now, distance int64) int64 {
 	return margin
 }
 
+// isAheadBy compares its clock's error with a bound, which may be negative.
+func (r *Resolver) isAheadBy(least, now int64) bool {
+	c, margin := &r.clock, r.date(now)-now-least
+	if c.doubt > 0 && abs(margin) <= c.doubt {
+		r.particular()
+	}
+	if c.driftPPB != 0 && abs(margin) <= c.wander {
+		r.changesAt(now + max(abs(margin)-clockRounding, 0)*draw.Billion/abs(c.driftPPB))
+	}
+	return margin >= 0
+}
+
 // toleratesExpiry reports whether it is sure to accept a set so long after its signatures have run out (skew).
 func (r *Resolver) toleratesExpiry(seconds int64) bool {
 	r.particular()

@@ -59,7 +59,7 @@ func (r *Resolver) weighDetours(a *answers, got *reply, now int64) (until int64)
 	if !a.exposed || f.fallenBack {
 		return keyset.Never
 	}
-	r.particular() // A Class does not know who needs TCP.
+	r.particular()                 // A Class does not know who needs TCP.
 	measured := r.Consulted.Ranges // Those are of the set that it gets. These sets change only with the time.
 	for site, turns := range r.World.turns {
 		for _, turn := range turns {

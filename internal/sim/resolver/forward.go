@@ -33,10 +33,10 @@ type forwarding struct {
 	doubt   Doubt
 	mayMiss bool
 	// It passes on what any of them offers of these, and the CD bit of its own clients.
-	roams, lags, leaks, oldData, noTCP, antique bool
-	cookieBytes                                 uint8
-	sites                                       uint64
-	leaksExpired, overdue, wholeTTL             int32
+	roams, lags, leaks, oldData, noTCP, antique   bool
+	cookieBytes                                   uint8
+	sites                                         uint64
+	leaksExpired, keepsCopyFor, overdue, wholeTTL int32
 	// passes and home are of its only cache, and the others of those that answer.
 	passes, checksAll bool
 	lacks             keyset.Keys
@@ -51,6 +51,8 @@ type forwarding struct {
 	mayHoldExpired bool
 	// mayGetOverdue is set while one of them may give it an overdue copy that it rejects.
 	mayGetOverdue bool
+	// outrunsCopy is set while one may keep an unchecked copy that has expired by its clock, since that is ahead.
+	outrunsCopy bool
 	// mixesCookies is set if only some of their replies have a cookie.
 	mixesCookies bool
 	// slow is set while it is cut off, and one of them is Slow.
@@ -103,13 +105,14 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f.cutOff, f.fallenBack = cutOff, r.behaviour.ForwardFirst && r.fallsBack(now, cutOff)
 	f.relaying = cutOff == verdict.UpstreamFailing && answers.refused && !f.fallenBack &&
 		(!answers.failing || !r.profile.TakesFirstError)
+	copiesChange := r.weighCopiesByOwnClock(&answers, now)
 	r.noteAnswers(&answers, now)
 	if f.relaying {
 		*got = answers.relayed
 	} else if cutOff != verdict.NoCause {
 		*got = noReply(cutOff)
 	}
-	r.reviewBy(r.weighDetours(&answers, got, now), now)
+	r.reviewBy(min(copiesChange, r.weighDetours(&answers, got, now)), now)
 }
 
 // reviewBy has it ask its caches again at a moment, which may be keyset.Never.
@@ -137,7 +140,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		a.inDoubt, a.mayRefuse = true, true
 	}
 	f.roams, f.leaks = a.roams, a.leaks
-	f.leaksExpired, f.wholeTTL = a.leaksExpired, a.wholeTTL
+	f.leaksExpired, f.keepsCopyFor, f.wholeTTL = a.leaksExpired, a.keepsCopyFor, a.wholeTTL
 	r.weighOverdueCopies(a.overdue, now)
 	if r.profile.RelaysTransport {
 		f.lacks, f.checksAll = a.lacks, a.checksAll
@@ -191,7 +194,7 @@ type answers struct {
 	// mixesCookies is set if any cache does, and lacksCookies if any sends none.
 	mixesCookies, lacksCookies bool
 	// These are the most of any cache.
-	repeatsExpired, leaksExpired, overdue, wholeTTL int32
+	repeatsExpired, leaksExpired, keepsCopyFor, overdue, wholeTTL int32
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
@@ -213,7 +216,7 @@ func (a *answers) add(s *Service) {
 	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
 	a.unsigned = a.unsigned || s.Unsigned
 	a.repeatsExpired = max(a.repeatsExpired, s.RepeatsExpired)
-	a.leaksExpired = max(a.leaksExpired, s.LeaksExpired)
+	a.leaksExpired, a.keepsCopyFor = max(a.leaksExpired, s.LeaksExpired), max(a.keepsCopyFor, s.KeepsCopyFor)
 	a.overdue, a.wholeTTL = max(a.overdue, s.Overdue), max(a.wholeTTL, s.WholeTTL)
 	a.objects = a.objects || s.Bogus || s.Failing
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP

@@ -3,7 +3,6 @@ package resolver
 import (
 	"slices"
 
-	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -233,12 +232,5 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 		r.changesAt(arrives)
 		return arrives < min(r.life.clockSetAt, c.accepts(&w.Sets[next]).From)
 	}
-	margin := r.date(now) - now - c.slowestSafe(w, delay)
-	if c.doubt > 0 && abs(margin) <= c.doubt {
-		r.particular()
-	}
-	if c.driftPPB != 0 && abs(margin) <= c.wander {
-		r.changesAt(now + max(abs(margin)-clockRounding, 0)*draw.Billion/abs(c.driftPPB))
-	}
-	return margin < 0
+	return !r.isAheadBy(c.slowestSafe(w, delay), now)
 }

@@ -48,7 +48,9 @@ type Service struct {
 	RepeatsExpired int32
 	// LeaksExpired is the same for any client that disables checking, from it or a cache above it.
 	LeaksExpired int32
-	// Overdue is the same for every client.
+	// KeepsCopyFor is the longest that either may give such a client a set that has been replaced.
+	KeepsCopyFor int32
+	// Overdue is LeaksExpired, for every client.
 	Overdue int32
 	// WholeTTL is the longest TTL that it gives with a set whose signatures end sooner, if it does not cut that short.
 	WholeTTL int32
@@ -113,6 +115,7 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 			offer.Antique = r.cache.antique || f.antique
 			offer.RepeatsExpired = r.cache.repeatsExpired
 			offer.LeaksExpired = max(r.cache.leaksExpired, f.leaksExpired)
+			offer.KeepsCopyFor = max(r.cache.keepsCopyFor, f.keepsCopyFor)
 			offer.Overdue = f.overdue
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}

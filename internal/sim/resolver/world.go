@@ -45,6 +45,8 @@ type World struct {
 	fastest, slowest, validity int64
 	// spare is how far a clock may usually be ahead, before signatures end sooner by it than the TTL does.
 	spare int64
+	// leastSpare is how far it may be ahead before any set that a cache can still have expires sooner by it.
+	leastSpare int64
 }
 
 type size struct {
