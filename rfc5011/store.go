@@ -130,6 +130,9 @@ func (s *Store) Hold(keys keyset.Keys, set *keyset.KeySet, since int64) {
 	s.startHoldDown(keys, set.Signers, set.TTL, since)
 }
 
+// SeenOnce says that some pending keys have had no sighting but their first.
+func (s *Store) SeenOnce(keys keyset.Keys) { s.seenTwice &^= keys }
+
 // startHoldDown makes keys pending (sections 2.2 and 2.4.1). A hold-down that the TTL lengthens is
 // kept as one that starts later.
 func (s *Store) startHoldDown(keys, vouchers keyset.Keys, ttl, now int64) {

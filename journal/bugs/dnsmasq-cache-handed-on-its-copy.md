@@ -52,11 +52,16 @@ Both now count as load in doubt, which changes no record, but is in `needed` and
 They now count as behind an opaque cache, if a chain of dnsmasqs leads from it to the root (`TestNeededCountsWhatADnsmasqWithSeveralCachesMayPassOn`, `TestADnsmasqWithSeveralCachesHidesNoShortage`).
 That is a bound: they need 14,327 even without the restart, so a smaller site is `undecided`. Below other programs nothing changes.
 
-**Still open.** Those clients still get that cache's copy, so their records miss an outage of the root and its bad signatures: a false `go`. `TestADnsmasqWithSeveralCachesHidesNoOutageOfTheRoot` shows it.
-Letting the cache pass queries on whenever one of its own does was rejected, since that would hide the older set of another. A client needs the worst of both, but a cache's offer has one set and one way to the root.
+**Its clients missed an outage of the root and bad signatures.** They got that cache's copy, which was a false `go`. Letting the cache pass queries on whenever one of its own does was rejected, since that would hide the older set of another.
+So they keep the copy, and the cache also names the sites that a query may reach (`resolver/detour.go`). A client is `unknown` while the set at one of them is unsound, too large for it, refused on the way or signed by no key of its own.
+So it is while they are all out for longer than its tries last, unless another cache has a copy. The doubt lasts until it would have asked again, and for a TTL after bad signatures below a cache that does not validate.
+On Debian 12, a real PowerDNS and Unbound that restarted during bad signatures failed behind such a cache for three hours, and are now `unknown`. The outage was not tried on real programs.
+The tests are `TestADnsmasqWithSeveralCachesHidesNoOutageOfTheRoot`, `TestClientsOfADnsmasqWithSeveralCachesAreInDoubtWhileTheRootWouldFailThem` and `TestDetoursAreAsInThePlainScheduler`.
 
 **Limits.**
 
+- That doubt does not ask whether the client fetches in that time, so a sure failure is only `undecided`, and so is a fault that its own copy outlasts. No stand-in plays those clients.
+  A revocation or a roll of the zone-signing key still reaches them with the copy, and a fault that was over before the start restarts no hold-down.
 - The shares do not drop those clients' fetches, so their records lack that harm. A `go` under a shortage must stand in the play, which has it.
 - In 11 of 890 random inputs, a figure of `needed` above 60 was still lower with the cache opaque. In ten it was for a site that the cache was kept from, where the known one's figure is only an allowance. In one it was 2,008 for 2,021.
   That shows no shortage: `needed` is a bound with half to spare, and two bounds need not be in order. Those inputs were not played again.

@@ -28,8 +28,25 @@ Further caches pass that on. A client whose `skew` covers the expiry is spared, 
 **What was guessed wrong.** That the scenario's second cache, a dnsmasq that fell silent in the same hours, played a part. That one of the cache's probes ended the failure.
 That BIND escapes: it was lucky.
 
-**Limits.** The expiry is by the true time, so a client whose clock is ahead may meet it sooner. A copy that had gone by the plan's start restarts no hold-down.
+**Limits.** A copy that had gone by the plan's start restarts no hold-down.
 The rule does not ask when the Knot began to fail, or whether its own cache shortens the TTL, so it can doubt too much. Behind one that relays, the doubt can be a day longer at either end.
 
 **Cost.** Of the 2,040 kept trials of seeds 45307 and 93251, one fewer agrees in every phase, two more count as lucky, and none is missed.
 The nine repeats are no longer missed. Speed was not measured. A plan in which no set is unsound or nearly expires adds only an empty loop.
+
+## A client whose clock is ahead
+
+**Found by:** the developer, who tried a limit of that fix in the lab.
+
+**How it showed.** No fault is needed. With signatures of 21 days that are renewed every 10, four PowerDNS 4.8 were 10 days and 20 hours ahead, each behind a Knot 5.6 that lacked the key.
+Two failed for three hours after a renewal, where the model's validated.
+
+**Cause.** The Knot judged its copy's expiry by the true time.
+
+**Fix.** It also says for how long it may keep any replaced set. A client whose clock is far enough ahead works out when that has expired for it (`weighCopiesByOwnClock`), and is `unknown` until it has gone. All four now are.
+
+**Tests.** `departures/clock-ahead-of-a-kept-copy` in `test/scenarios`, and `TestExpiredSetsAreMetAsInThePlainScheduler`.
+
+**What was rejected.** Having the Knot note each replaced set would give every failing one two more events in each signing cycle, even if it has no clients.
+
+**Cost.** Within model 4. No stand-in plays such a client while its Knot fails.

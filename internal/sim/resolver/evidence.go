@@ -347,6 +347,43 @@ func (r *Resolver) holdLearned(o population.Observation) {
 		if learned.PendingSince != keyset.Always && learned.Key&r.mayKeep() != 0 {
 			firstSeen := &r.World.Sets[r.World.SetAt(min(learned.PendingSince, o.At-1))]
 			r.store.Hold(learned.Key, firstSeen, r.clock.elapsed(learned.PendingSince))
+			if r.profile.NeedsTwoSightings && r.store.Pending&learned.Key != 0 {
+				r.weighSecondSighting(learned, firstSeen, o.At)
+			}
 		}
 	}
+}
+
+// weighSecondSighting follows an observation of a pending key, which does not show whether that was seen twice. It was
+// if a later probe could verify a set. But had such a probe come after the hold-down, the key would not be pending.
+func (r *Resolver) weighSecondSighting(learned population.Learned, firstSeen *keyset.KeySet, observed int64) {
+	ttl, vouchers := firstSeen.TTL, (firstSeen.Signers|r.store.Trusted)&^r.store.Pending
+	second := r.probesAgainBy(learned.PendingSince, r.probeCycle(ttl))
+	told := signers(firstSeen)&vouchers != 0 // A plan that starts after a switch does not date that.
+	if second > observed || told && !r.World.signsWithAny(vouchers, second, observed) {
+		r.store.SeenOnce(learned.Key)
+		return
+	}
+	ends := r.clock.timeOf(r.store.HoldDownEndOf(learned.Key))
+	if r.profile.PromotesUnverified && r.behaviour.Born <= ends && r.oversleeps() == 0 &&
+		r.probesAgainBy(ends, r.probeInterval(r.probedTTL(ttl), keyset.Never)) < observed {
+		r.evidence.unsure.ended |= learned.Key
+	}
+}
+
+// probesAgainBy returns the latest that it does after a moment, given the gap between its probes while it runs.
+func (r *Resolver) probesAgainBy(after, gap int64) int64 {
+	next := slices.Min(append(r.startsIn(keyset.Span{From: after + 1, To: after + gap}), after+gap))
+	for _, outage := range r.behaviour.Outages {
+		if outage.Contains(next) {
+			return outage.To
+		}
+	}
+	return next
+}
+
+// signsWithAny reports whether one of some keys signs at any time from one moment to another.
+func (w *World) signsWithAny(keys keyset.Keys, from, to int64) bool {
+	eras := w.eras[w.eraOf[w.SetAt(from)] : w.eraOf[w.SetAt(to)]+1]
+	return slices.ContainsFunc(eras, func(set *keyset.KeySet) bool { return signers(set)&keys != 0 })
 }

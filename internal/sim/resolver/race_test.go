@@ -100,3 +100,47 @@ func TestAnObservationEndsNoRaceThatItShows(t *testing.T) {
 		}
 	}
 }
+
+// Unbound trusts a key that it cannot verify only if it has seen that twice.
+func TestAnObservationGivesNoSecondSighting(t *testing.T) {
+	const (
+		late  = "{id: switch, at: 2027-02-20, sign: [B]}"
+		hasty = "{id: switch, at: 2027-01-12T06:00:00Z, sign: [B]}"
+		tight = "{id: switch, at: 2027-02-11T06:00:00Z, sign: [B]}"
+		later = "{id: switch, at: 2027-02-22, sign: [B]}"
+		again = ", restarts: [{at: 2027-01-12T01:30:00Z}]"
+		once  = ", offline: [{at: 2027-01-12T02:00:00Z, for: 40d}]"
+		twice = ", offline: [{at: 2027-01-13T02:00:00Z, for: 39d}]"
+	)
+	for name, c := range map[string]struct {
+		steps, fields, seen string
+		want                verdict.Verdict
+	}{
+		"off since the first sighting":   {late, once, "02-15", verdict.Fails},
+		"and seen once it is back":       {late, once, "02-23", verdict.Fails},
+		"off since the second":           {late, twice, "02-15", verdict.Validates},
+		"restarted before it went off":   {late, once + again, "02-15", verdict.Validates},
+		"back while the old key signs":   {later, once, "02-15", verdict.Validates},
+		"switched before the second":     {hasty, "", "01-20", verdict.Fails},
+		"seen before the second":         {late, "", "01-12T02:00:00Z", verdict.Validates},
+		"seen before the next probe":     {tight, "", "02-11T07:00:00Z", verdict.Validates},
+		"a probe should have trusted it": {late, "", "02-21", verdict.Unknown},
+		"but the next can still verify":  {late, "", "02-15", verdict.Validates},
+	} {
+		fields := c.fields + ", observed_at: 2027-" + c.seen +
+			", learned: [A, {key: B, pending_since: 2027-01-12T01:00:00Z}]"
+		if got := raceVerdicts(t, c.steps+", {id: after, at: 2027-03-01}", fields, "after"); got[c.want] != 50 {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
+func TestASwitchBeforeTheStartCostsNoSecondSighting(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, "2027-02-01", "2027-03-01",
+		"{publish: [A, B], sign: [B], published_since: {A: -400d}}", "{id: after, at: 2027-02-20}")
+	_, records := verdictsOf(t, text,
+		"groups: [{name: g, count: 1, software: unbound, learned: [A, {key: B, pending_since: -20d}]}]")
+	if got := records["after"][0]; got.Verdict != verdict.Validates {
+		t.Errorf("%+v", got)
+	}
+}
