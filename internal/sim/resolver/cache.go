@@ -97,7 +97,8 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
 	r.handsOn, c.leaks = got.set, got.afterUnsound && p.HandsOnFirstReply
-	c.repeatsExpired, c.leaksExpired, c.keepsCopyFor = 0, 0, 0
+	c.repeatsExpired, c.leaksExpired = 0, 0
+	c.keepsCopyFor = 0
 	if p.KeepsUncheckedCopy && c.held && (trouble != verdict.NoCause || r.forwarding.relaying) {
 		r.weighUncheckedCopy(now)
 	}

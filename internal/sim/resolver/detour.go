@@ -28,8 +28,11 @@ type exposure struct {
 
 func (e *exposure) mayReject() bool { return e.mayGetUnsound || e.mayGetUntrusted }
 
-// addWay notes where a cache that answers takes a query for the key set.
+// addWay notes where a cache takes a query for the key set, if it answers.
 func (a *answers) addWay(w *World, s *Service) {
+	if s.Down || s.Failing {
+		return
+	}
 	sites := s.Detour.Sites
 	if s.Passes {
 		sites = 1 << s.Home
@@ -53,6 +56,9 @@ func (r *Resolver) detour() Detour {
 func (r *Resolver) weighDetours(a *answers, got *reply, now int64) (until int64) {
 	f := &r.forwarding
 	f.detour, f.exposure = Detour{}, exposure{}
+	if r.profile.RelaysTransport {
+		f.lacks, f.checksAll = a.lacks, a.checksAll
+	}
 	if a.exposed || a.detour.Sites != 0 && r.profile.RelaysTransport && len(r.Upstreams) > 1 {
 		f.detour = a.detour
 	}

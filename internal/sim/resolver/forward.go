@@ -140,13 +140,11 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		a.inDoubt, a.mayRefuse = true, true
 	}
 	f.roams, f.leaks = a.roams, a.leaks
-	f.leaksExpired, f.keepsCopyFor, f.wholeTTL = a.leaksExpired, a.keepsCopyFor, a.wholeTTL
+	f.leaksExpired, f.keepsCopyFor = a.leaksExpired, a.keepsCopyFor
+	f.wholeTTL = a.wholeTTL
 	r.weighOverdueCopies(a.overdue, now)
-	if r.profile.RelaysTransport {
-		f.lacks, f.checksAll = a.lacks, a.checksAll
-		if len(r.Upstreams) == 1 {
-			f.passes, f.home = r.offer.Passes, r.offer.Home
-		}
+	if len(r.Upstreams) == 1 && r.profile.RelaysTransport {
+		f.passes, f.home = r.offer.Passes, r.offer.Home
 	}
 	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
 	f.noTCP, f.sites = a.noTCP, a.sites
@@ -267,9 +265,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			r.passOn(offer, now)
 		}
 		a.add(&offer.Service)
-		if !offer.Down && !offer.Failing {
-			a.addWay(r.World, &offer.Service)
-		}
+		a.addWay(r.World, &offer.Service)
 		*got = r.replyOf(offer, i, now)
 		a.passages[i] = got.passage
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)

@@ -55,13 +55,14 @@ func (r *Resolver) weighUncheckedCopy(now int64) {
 
 // weighCopiesByOwnClock notes whether it outruns such a copy of any set, and returns when that may change.
 func (r *Resolver) weighCopiesByOwnClock(a *answers, now int64) (until int64) {
-	f, w, c := &r.forwarding, r.World, r.clock
+	f, w := &r.forwarding, r.World
 	f.outrunsCopy, until = false, keyset.Never
-	if a.keepsCopyFor == 0 || r.store.Off || !r.isAheadBy(c.late+w.leastSpare+1, now) ||
+	if a.keepsCopyFor == 0 || r.store.Off || !r.isAheadBy(r.clock.late+w.leastSpare+1, now) ||
 		r.profile.WaitsForClock && r.life.clockSetAt != keyset.Never {
 		return until
 	}
 	r.particular()
+	c := r.clock
 	c.offset = r.date(now) - c.run(now)
 	for site := range w.Served {
 		stretches := w.Served[site].Stretches
