@@ -108,5 +108,15 @@ func (c Cause) Remedy() string { return descriptions[c].remedy }
 // IsUnknown reports whether the cause belongs to the verdict Unknown.
 func (c Cause) IsUnknown() bool { return c == NotComputed || c == Opaque || c == Offline }
 
+// IsSilence reports whether the cause is that no key set arrives.
+func (c Cause) IsSilence() bool {
+	switch c {
+	case ResponseTooLarge, FragmentsLost, PacketLoss, RootOutage, Overload, UpstreamDown, UpstreamFailing:
+		return true
+	default:
+		return false
+	}
+}
+
 // IsFailure reports whether the cause belongs to the verdict Fails, or to a risk.
 func (c Cause) IsFailure() bool { return c != NoCause && !c.IsUnknown() }

@@ -58,6 +58,29 @@ func TestUsersBehindAChainCountForTheCacheAtFault(t *testing.T) {
 		"carrier 302 302 top stale-anchor", "people 7 0 own-fault stale-anchor")
 }
 
+func TestACacheWhoseOwnTroubleSparesItsClientsIsNotCharged(t *testing.T) {
+	const stuck = "{name: stuck, count: 1, owner: stuck, users: 0, updates: manual, forwarding: strict"
+	for name, groups := range map[string]string{
+		"a relay below": stuck + `, repair_after: 10d}
+  - {name: other, count: 1, owner: other, users: 1, anchors: [K1, K2], validation: off, upstream: stuck}
+  - {name: home, count: 1, users: 50, software: unbound, anchors: [K1, K2], upstream: other}`,
+		"a relay beside": stuck + `}
+  - {name: other, count: 1, owner: other, users: 1, validation: off}
+  - {name: home, count: 1, users: 50, software: dnsmasq, anchors: [K1, K2], upstream: [other, stuck]}`,
+		"a stale cache that hands the set on": stuck + `, repair_after: 5d}
+  - {name: other, count: 1, owner: other, users: 1, updates: manual, forwarding: pass, upstream: stuck}
+  - {name: home, count: 1, users: 50, software: unbound, anchors: [K1, K2], upstream: other}`,
+	} {
+		behind := map[string]int64{}
+		for _, o := range owners(t, false, "groups:\n  - "+groups).Owners {
+			behind[o.Name] = o.Behind.Users
+		}
+		if behind["stuck"] < 50 || behind["other"] != 0 {
+			t.Errorf("%s: the users behind are %v", name, behind)
+		}
+	}
+}
+
 func TestHarmLeadsAndTheRowAgreesWithItsTypicalResolver(t *testing.T) {
 	ranking := owners(t, false, `groups:
   - {name: cache, count: 1, users: 0, anchors: [K1, K2], offline: [{at: 20d, for: 10m}]}

@@ -1,6 +1,8 @@
 package records
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/verdict"
 )
@@ -28,47 +30,82 @@ func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (in
 	return index, nil
 }
 
-// failingCache returns the first of a resolver's caches that fails in the phase, and why. NoCause means none.
+// failingCache returns the first of a resolver's caches that fails it in the phase, and why. NoCause means none.
+// One that hands on the sets which it rejects is blamed only if no other is.
 func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verdict.Cause, err error) {
 	if len(client.Behaviours) == 0 {
 		return 0, verdict.NoCause, nil
 	}
-	for _, cache = range client.Behaviours[0].Upstreams {
-		cause, err = p.failure(cache)
-		if err != nil || cause != verdict.NoCause {
-			break
+	b := &client.Behaviours[0]
+	for _, index := range b.Upstreams {
+		upstream, err := p.run.Job.Roster().Cache(index)
+		if err != nil {
+			return 0, verdict.NoCause, err
+		}
+		found, err := p.failure(index)
+		if err != nil {
+			return 0, verdict.NoCause, err
+		}
+		felt := found.silence
+		if !b.Profile.SetsCD(b.Validation == population.Off) || slices.ContainsFunc(upstream.Behaviours, isStrict) {
+			felt = found.longest
+		}
+		if felt != verdict.NoCause {
+			return index, felt, nil
+		}
+		if cause == verdict.NoCause {
+			cache, cause = index, found.longest
 		}
 	}
-	return cache, cause, err
+	return cache, cause, nil
 }
 
-// shardFailures has the main cause of each resolver that fails, from the index first on.
+func isStrict(b population.Behaviour) bool { return b.Strict }
+
+// A failure has the longest of a cache's causes that can reach a client, and the longest that leaves it without a set.
+type failure struct{ longest, silence verdict.Cause }
+
+func failureOf(record verdict.Record) (f failure) {
+	if record.Verdict != verdict.Fails {
+		return f
+	}
+	var longest, silence int64
+	for cause, seconds := range record.Causes() {
+		if cause != verdict.ValidationOff && seconds > longest {
+			f.longest, longest = cause, seconds
+		}
+		if cause.IsSilence() && seconds > silence {
+			f.silence, silence = cause, seconds
+		}
+	}
+	return f
+}
+
+// shardFailures has the failure of each resolver, from the index first on.
 type shardFailures struct {
-	first  int
-	causes []verdict.Cause
+	first int
+	each  []failure
 }
 
-func (p *Phase) failure(index int) (verdict.Cause, error) {
+func (p *Phase) failure(index int) (failure, error) {
 	roster := p.run.Job.Roster()
 	number := roster.ShardOf(index)
 	known, ok := p.failures.Load(number)
 	if !ok {
 		shard, err := roster.Shard(number)
 		if err != nil {
-			return verdict.NoCause, err
+			return failure{}, err
 		}
 		all, err := p.Records(shard)
 		if err != nil {
-			return verdict.NoCause, err
+			return failure{}, err
 		}
-		found := shardFailures{shard.First, make([]verdict.Cause, len(all))}
+		found := shardFailures{shard.First, make([]failure, len(all))}
 		for i, record := range all {
-			if record.Verdict == verdict.Fails {
-				found.causes[i] = record.MainCause()
-			}
+			found.each[i] = failureOf(record)
 		}
 		known, _ = p.failures.LoadOrStore(number, found)
 	}
 	failures := known.(shardFailures)
-	return failures.causes[index-failures.first], nil
+	return failures.each[index-failures.first], nil
 }
