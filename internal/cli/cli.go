@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,9 +22,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/output"
 )
-
-// exitInterrupted is what shells report for a command ended by Ctrl-C.
-const exitInterrupted = 130
 
 // An app is one invocation: its global flags and its streams.
 type app struct {
@@ -44,7 +42,7 @@ type app struct {
 	// started is set once the arguments are accepted. Any earlier error is a usage error.
 	started bool
 	// printed is set once the result has begun, after which no other JSON document may follow.
-	printed bool
+	printed atomic.Bool
 }
 
 // Main runs the command named by args and returns its exit code.
@@ -70,8 +68,7 @@ func Main(args []string, stdout, stderr io.Writer) int {
 }
 
 func (a *app) interrupted() int {
-	a.notef("rollcall: interrupted. Whatever was saved is kept.")
-	return exitInterrupted
+	return a.fail(fault.New(fault.Interrupted, "interrupted. Whatever was saved is kept."))
 }
 
 func usageError(cmd *cobra.Command, err error) error {
@@ -83,7 +80,7 @@ func (a *app) fail(err error) int {
 	err = blameDisk(err)
 	code := fault.ExitCode(err)
 	a.notef("rollcall: %v", err)
-	if a.json && !a.printed {
+	if a.json && !a.printed.Swap(true) {
 		_ = a.printJSON(map[string]any{"error": fault.From(err)}) // The exit code still tells.
 	}
 	return code
@@ -109,7 +106,7 @@ func (a *app) print(document any, view func(*screen)) error {
 }
 
 func (a *app) printJSON(document any) error {
-	a.printed = true
+	a.printed.Store(true)
 	const indent = "  "
 	if large, ok := document.(interface{ WriteJSON(io.Writer, string) error }); ok {
 		return large.WriteJSON(a.stdout, indent)

@@ -44,7 +44,7 @@ func (a *app) explain(w *writeWitness, err error) error {
 
 // printDeleted prints what is left of a deleted run's report, unless the command only used the run for its own work.
 func (a *app) printDeleted(run journal.Run, why string) error {
-	if !run.Listed() || a.printed {
+	if !run.Listed() || a.printed.Load() {
 		return nil
 	}
 	left := report.Report{

@@ -73,7 +73,9 @@ func printWithRows[T export.Row](a *app, out tableOutput, rows func() []T, docum
 type resultWriter struct{ app *app }
 
 func (r resultWriter) Write(data []byte) (int, error) {
-	r.app.printed = r.app.printed || len(data) > 0
+	if len(data) > 0 {
+		r.app.printed.Store(true)
+	}
 	return r.app.stdout.Write(data)
 }
 

@@ -23,6 +23,7 @@ const (
 	Refused     Kind = "refused"     // a gate, rule or limit says no
 	Forbidden   Kind = "forbidden"   // use a certificate with another role
 	Unavailable Kind = "unavailable" // no quorum, or time ran out: try again
+	Interrupted Kind = "interrupted" // a signal ended the command
 )
 
 // ExitCode is the status with which a command ends.
@@ -34,6 +35,8 @@ func (k Kind) ExitCode() int {
 		return 3
 	case Unavailable:
 		return 4
+	case Interrupted:
+		return 130 // Shells report that for Ctrl-C.
 	default:
 		return 1
 	}
