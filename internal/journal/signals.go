@@ -27,13 +27,18 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		return fault.Refusedf("run %s has been amended since the signals were compared with it", b.Name).
 			WithFix("compare them again")
 	}
-	for _, entry := range b.news(c) {
+	before, news := b.findings(), b.news(c)
+	for _, entry := range news {
 		b.append(c.At, entry)
 	}
 	if c.Format > 3 {
 		was := b.Signals
 		b.Signals = standingOf(b.findings())
-		if b.Actual && b.Signals.Lags() && (was == nil || !was.Equal(*b.Signals)) {
+		// The gate also counts a lag that only news from after the step has lifted.
+		onItsDay := func(e Entry) bool {
+			return isOtherLag(standingOn(e.Signals.Day, before), standingOn(e.Signals.Day, b.findings()))
+		}
+		if b.Actual && (isOtherLag(was, b.Signals) || slices.ContainsFunc(news, onItsDay)) {
 			b.LastLag = b.Head
 		}
 	} else {
@@ -42,6 +47,8 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	l.changed(b, c)
 	return nil
 }
+
+func isOtherLag(was, now *report.Signals) bool { return now.Lags() && (was == nil || !was.Equal(*now)) }
 
 func incomplete(found report.Signals) bool {
 	return found.Day.IsZero() || found.Sources <= 0 || len(found.Keys) == 0 || len(found.Parts) > 0
@@ -113,13 +120,18 @@ func standingOf(findings []Entry) *report.Signals {
 	return report.Standing(all)
 }
 
+// standingOn returns what stands of the findings up to a date.
+func standingOn(date time.Time, findings []Entry) *report.Signals {
+	later := func(e Entry) bool { return e.Signals.Day.After(date) }
+	return standingOf(slices.DeleteFunc(slices.Clone(findings), later))
+}
+
 // lagOnDate words a lag that only signals from after a real rollover's step have lifted.
 func (b *runRecord) lagOnDate(c Command) string {
-	later := func(e Entry) bool { return e.Signals.Day.After(c.Step.PerformedAt) }
 	if c.Format < 4 || !b.Actual || b.Signals.Lags() {
 		return ""
 	}
-	if then := standingOf(slices.DeleteFunc(b.findings(), later)); then.Lags() {
+	if then := standingOn(c.Step.PerformedAt, b.findings()); then.Lags() {
 		return then.String() + ", with better news only from after the step"
 	}
 	return ""

@@ -57,6 +57,18 @@ func TestTheSealCoversALag(t *testing.T) {
 	}
 }
 
+func TestTheSealCoversALagThatOnlyLaterNewsLifts(t *testing.T) {
+	r := newRollover(journal.CommandFormat, "revoke!")
+	r.sealAll(report.Go)
+	for i, news := range []report.Signals{finding(9, 400), lag(2), finding(3, 400), inconclusive(4)} {
+		read := r.run().Approval
+		r.observe(news)
+		if changed := r.run().Approval != read; changed != (i%2 == 1) {
+			t.Errorf("whether %s changed the seal is %t", news, changed)
+		}
+	}
+}
+
 func TestSignalsAreOutdatedByAnEarlierDate(t *testing.T) {
 	const performed, day, revoked = 50, 70, 100
 	for name, test := range map[string]struct {

@@ -10,6 +10,8 @@ Found by: a tester (operator's tools).
 
 **What the first fix broke.** A tester (the gate) found that readers got the old seal after a checkpoint, so that a valid step was refused. The hash was not in the part of the record that they decode. It also missed a lag that an inconclusive log brought back.
 
-**Test.** `TestTheSealCoversALag`.
+**What both missed.** A tester (operator's tools) saved a lag when there was good news of a later day already. The gate counts such a lag for a step between the two, but the seal followed only the standing of all days. It now also follows the standing on the day of each new entry.
+
+**Tests.** `TestTheSealCoversALag`, `TestTheSealCoversALagThatOnlyLaterNewsLifts`.
 
 **Cost.** The report must be read again after a lag.
