@@ -68,6 +68,10 @@ func (a *app) drawBackOuts(s *screen, results []analysis.BackOut, premises []str
 			s.textf("  There is no way back: %s.", b.Impossible)
 			continue
 		}
+		if len(b.Unsaved) > 0 {
+			s.textf("  Taken as planned, although not saved: %s. If a step has slipped, move it with `rollcall amend`.",
+				strings.Join(b.Unsaved, ", "))
+		}
 		s.textf("  Signing with %s again, against doing nothing, up to %s:",
 			strings.Join(b.Signers, " and "), display.Time(b.MeasuredAt))
 		s.line("  ", good("repairs "), describeTally(b.Effect.Repaired))

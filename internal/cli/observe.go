@@ -19,7 +19,7 @@ import (
 func (a *app) observeCommand() *cobra.Command {
 	var given observe.Signals
 	var html, note string
-	var all, save bool
+	var all bool
 	cmd := &cobra.Command{
 		Use:   "observe RUN FILE...",
 		Short: "Set real key-tag signals beside a run's forecast",
@@ -37,7 +37,7 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			if len(args) < 2 {
 				return errors.New([]string{"RUN", "FILE"}[len(args)] + " is missing")
 			}
-			if note != "" && !save {
+			if note != "" && !given.ToSave {
 				return errors.New("--note needs --save")
 			}
 			return nil
@@ -48,10 +48,11 @@ chance, an irreversible step of a real rollover needs --reason.`,
 				return err
 			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				result, err := a.compareSignals(ctx, svc, args[0], observation{given, save, note})
+				result, err := a.compareSignals(ctx, svc, args[0], observation{given, note})
 				if err == nil && html != "" {
 					err = a.writeSignals(ctx, svc, result, html)
-					if save && fault.KindOf(err) == fault.BadInput { // That exit code says that nothing was saved.
+					// That exit code says that nothing was saved.
+					if given.ToSave && fault.KindOf(err) == fault.BadInput {
 						err = fault.Unavailablef("the finding is saved, but %v", err)
 					}
 				}
@@ -66,7 +67,7 @@ chance, an irreversible step of a real rollover needs --reason.`,
 		},
 	}
 	addKeyFlag(cmd, &given.Tags)
-	cmd.Flags().BoolVar(&save, "save", false, "enter the finding in the run's journal")
+	cmd.Flags().BoolVar(&given.ToSave, "save", false, "enter the finding in the run's journal")
 	cmd.Flags().StringVar(&note, "note", "", "with --save, keep this `TEXT` in the journal")
 	cmd.Flags().BoolVar(&all, "all", false, "list every day and every contradiction")
 	cmd.Flags().StringVar(&html, "html", "", "also write the run's record, with a chart of the signals, to this `FILE`")
@@ -74,10 +75,9 @@ chance, an irreversible step of a real rollover needs --reason.`,
 	return cmd
 }
 
-// An observation is the signals to compare, and whether to save the finding.
+// An observation is the signals to compare, and the note to save with the finding.
 type observation struct {
 	observe.Signals
-	save bool
 	note string
 }
 
@@ -116,7 +116,7 @@ func (a *app) compareOnce(
 		return nil, err
 	}
 	result, err := observe.Compare(ctx, opened, o.Signals)
-	if err != nil || !o.save {
+	if err != nil || !o.ToSave {
 		return result, err
 	}
 	return result, a.saveSignals(ctx, svc, run, result, o.note)

@@ -129,7 +129,7 @@ func TestAWriteStaysWithTheRunThatItsCommandHasRead(t *testing.T) {
 func TestAFindingIsComparedAgainAfterAnAmendment(t *testing.T) {
 	s := amendedMeanwhile(t)
 	must.Have(s.Rehearse(t.Context(), noGo(false)))
-	_, err := quietApp().compareSignals(t.Context(), s, "r", observation{oneSignal(), true, ""})
+	_, err := quietApp().compareSignals(t.Context(), s, "r", oneSignal(true))
 	if err != nil || must.Have(s.Run(t.Context(), "r")).Signals == nil {
 		t.Errorf("the finding is not saved: %v", err)
 	}
@@ -160,7 +160,7 @@ func TestSignalsAreComparedAgainIfTheRunChangesWhileItIsRead(t *testing.T) {
 			Population: servicetest.Text("groups: [{name: all, count: 3}]"),
 		}))
 		s.Compute(t, "r")
-		if _, err := quietApp().compareSignals(t.Context(), s, "r", observation{oneSignal(), save, ""}); err != nil {
+		if _, err := quietApp().compareSignals(t.Context(), s, "r", oneSignal(save)); err != nil {
 			t.Errorf("saving is %v: %v", save, err)
 		}
 	}
@@ -169,16 +169,16 @@ func TestSignalsAreComparedAgainIfTheRunChangesWhileItIsRead(t *testing.T) {
 func TestSignalsWaitForReportsThatAreBeingComputed(t *testing.T) {
 	s := &interruptedService{Cluster: servicetest.New(), t: t}
 	must.Have(s.Rehearse(t.Context(), noGo(false)))
-	if _, err := quietApp().compareSignals(t.Context(), s, "r", observation{Signals: oneSignal()}); err != nil {
+	if _, err := quietApp().compareSignals(t.Context(), s, "r", oneSignal(false)); err != nil {
 		t.Error(err)
 	}
 }
 
-func oneSignal() observe.Signals {
-	return observe.Signals{
+func oneSignal(save bool) observation {
+	return observation{Signals: observe.Signals{
 		Log:  must.Have(signals.Parse("log", strings.NewReader("2027-05-21 source 1,2\n"))),
-		Tags: map[string]string{"1": "K1", "2": "K2"},
-	}
+		Tags: map[string]string{"1": "K1", "2": "K2"}, ToSave: save,
+	}}
 }
 
 // namesTaken refuses every run, and notes the last name that it was asked for.

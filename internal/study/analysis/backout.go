@@ -36,6 +36,7 @@ type BackOutQuery struct {
 	// Before is the only step to back out before. Empty means each irreversible step that the run has come to.
 	Before string
 	// At, unless nil, is the only moment to back out at. The steps before it are taken, saved or not.
+	// But a real rollover stops short of an unsaved step that would leave no way back.
 	At *input.Time
 	// After is the seconds for which to follow it. Zero is until the plan's end, and for shortestWatch at least.
 	After int64
@@ -51,6 +52,8 @@ type BackOut struct {
 	// Before is the first step that is not taken. It is empty for a back-out after the last.
 	Before string    `json:"before"`
 	At     time.Time `json:"at"`
+	// Unsaved are the steps that are taken as planned, although a real rollover has not saved them.
+	Unsaved []string `json:"unsaved_steps,omitempty"`
 	// Impossible, if not empty, says why there is no way back. The other fields are then empty.
 	Impossible string `json:"impossible,omitempty"`
 	// Signers are the keys that would sign again.
@@ -112,17 +115,30 @@ func tryBackOut(
 	p := run.Job.Plan()
 	result := BackOut{At: p.Time(at)}
 	position := sort.Search(len(p.Steps), func(i int) bool { return p.Steps[i].At >= at })
-	if position < len(p.Steps) {
-		result.Before = p.Steps[position].ID
-	}
 	hold := plan.Step{ID: backOutStep, At: at}
 	for p.StepIndex(hold.ID) >= 0 {
 		hold.ID += "-again"
 	}
 	back, impossible := wayBack(p, position, hold)
+	unsaved := func() []plan.Step {
+		if !run.Actual {
+			return nil
+		}
+		return p.Steps[min(run.Saved, position):position]
+	}
+	for impossible != "" && slices.ContainsFunc(unsaved(), plan.Step.Irreversible) {
+		position--
+		back, impossible = wayBack(p, position, hold)
+	}
+	if position < len(p.Steps) {
+		result.Before = p.Steps[position].ID
+	}
 	if impossible != "" {
 		result.Impossible = impossible
 		return result, nil
+	}
+	for _, step := range unsaved() {
+		result.Unsaved = append(result.Unsaved, step.ID)
 	}
 	after := cmp.Or(query.After, min(max(p.End-at, shortestWatch), plan.MaxLength-at))
 	var held, backedOut *records.Run

@@ -32,6 +32,8 @@ const Caveat = "Signalling sources are not a random sample of resolvers. Only so
 type Signals struct {
 	Log  *signals.Log
 	Tags map[string]string
+	// ToSave refuses a log whose last days cannot be compared, since older news must not be saved in their place.
+	ToSave bool
 }
 
 // Comparison is signals beside the forecast.
@@ -39,7 +41,8 @@ type Comparison struct {
 	Run string `json:"run"`
 	// Keys are those of the plan whose tags are known.
 	Keys []string `json:"keys"`
-	// Days has each day with a signal, within the run's complete phases. DaysOutside counts the rest.
+	// Days has each day with a signal, within the run's complete phases or on the day of its next step.
+	// DaysOutside counts the rest.
 	Days        []Day `json:"days"`
 	DaysOutside int   `json:"days_outside"`
 	// Gaps has each stretch of those days on which a key's share parts from the forecast, the widest first.
@@ -124,10 +127,9 @@ type comparing struct {
 	unnamed keyset.Keys
 	// sets holds the known keys in each of the log's sets, and the unnamed ones if it has another tag.
 	sets []keyset.Keys
-	// The days compared run from first, and lie before the second end of the plan.
+	// The days compared run from first.
 	first signals.Day
 	days  int
-	end   int64
 	// slack is how much sooner or later a real hold-down may begin and end, since a resolver's timers are drawn.
 	slack int64
 	// sources gives each of the log's by its name, and relays each cache by its index.
@@ -149,8 +151,7 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	if err != nil {
 		return nil, err
 	}
-	c.end = c.timeline.Phases[len(shares)-1].To
-	outside, err := c.chooseDays()
+	outside, err := c.chooseDays(len(shares), given.ToSave)
 	if err != nil {
 		return nil, err
 	}
@@ -225,29 +226,57 @@ func (c *comparing) readSets(bits map[uint16]keyset.Keys) {
 	}
 }
 
-// chooseDays sets the days to compare, and counts the days with signals that the forecast does not reach.
-func (c *comparing) chooseDays() (outside int, err error) {
-	p := c.run.Job.Plan()
-	earliest, latest := signals.DayOf(p.Start), signals.DayOf(p.Time(c.end-1))
-	first := latest + 1
-	last := earliest - 1
+// chooseDays sets the days to compare, and counts the days with signals that the sealed phases do not reach.
+func (c *comparing) chooseDays(sealed int, toSave bool) (outside int, err error) {
+	p, end := c.run.Job.Plan(), c.timeline.Phases[sealed-1].To
+	earliest, latest := signals.DayOf(p.Start), signals.DayOf(p.Time(end-1))
+	switch {
+	case sealed <= c.run.Saved: // A report is missing, and would have a say in the day on which its phase begins.
+		latest = signals.DayOf(p.Time(end)) - 1
+	case sealed <= len(p.Steps): // A step that is planned for midnight still has a morning before its ceremony.
+		latest = signals.DayOf(p.Time(end))
+	}
+	first, last := latest+1, earliest-1
+	newest := latest
 	others := map[signals.Day]bool{}
 	for i := range c.log.Sources {
 		for _, signal := range c.log.Of(i) {
 			if signal.Day < earliest || signal.Day > latest {
-				others[signal.Day] = true
+				others[signal.Day], newest = true, max(newest, signal.Day)
 			} else {
 				first, last = min(first, signal.Day), max(last, signal.Day)
 			}
 		}
 	}
+	if toSave && newest > latest {
+		return 0, c.outOfReach(sealed, newest)
+	}
 	if first > last {
 		return 0, fault.BadInputf("no signal is from the time that run %s has computed, %s to %s",
-			c.run.Name, display.Time(p.Start), display.Time(p.Time(c.end))).
+			c.run.Name, display.Time(p.Start), display.Time(p.Time(end))).
 			WithFix("give signals of those days, or another run")
 	}
 	c.first, c.days = first, int(last-first)+1
 	return len(others), nil
+}
+
+// outOfReach says why the sealed phases end before the log's newest day, and what would let it be saved.
+func (c *comparing) outOfReach(sealed int, newest signals.Day) error {
+	p := c.run.Job.Plan()
+	unsaved := "nothing is saved, since the signals go up to " + display.Time(newest.Time())
+	switch {
+	case sealed <= c.run.Saved:
+		missing := fault.Unavailablef("%s, and phase %s has no report yet", unsaved, c.run.Phases[sealed].Step).
+			WithFix("see whether coordinators and workers are up with `rollcall status`, and repeat the command")
+		return cmp.Or(c.run.Stopped(), error(missing))
+	case sealed <= len(p.Steps):
+		next := p.Steps[sealed-1]
+		return fault.BadInputf("%s, and the next step, %s, is planned for %s", unsaved, next.ID, p.Date(next.At)).
+			WithFix("if it was performed, save it first with `rollcall step`; " +
+				"if it has slipped, move it to that day or later with `rollcall amend`")
+	}
+	return fault.BadInputf("%s, and the plan ends on %s", unsaved, p.Date(p.End)).
+		WithFix("put off its `end` with `rollcall amend`, or give a log without the later days")
 }
 
 // second returns the second of the plan at which a compared day begins.

@@ -8,6 +8,8 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/service"
@@ -94,6 +96,37 @@ func TestSharesBesideTheForecast(t *testing.T) {
 	}
 	if diff := cmp.Diff(want, got); diff != "" || result.DaysOutside != 1 {
 		t.Errorf("%d days outside\n%s", result.DaysOutside, diff)
+	}
+}
+
+func TestNoFindingIsSavedWithoutTheReportsOfItsLastDays(t *testing.T) {
+	cluster, ctx := servicetest.New(), t.Context()
+	must.Have(cluster.Rehearse(ctx, service.RehearseRequest{
+		Run: "r", Plan: servicetest.Text(servicetest.Plan), Through: "publish",
+		Population: servicetest.Text(population),
+	}))
+	cluster.Compute(t, "r")
+	stepped := must.Have(cluster.Step(ctx, service.StepRequest{Run: "r", Step: "switch"}))
+	run := must.Have(records.Open(ctx, cluster, stepped))
+	p := run.Job.Plan()
+	saveUpTo := func(second int64) error {
+		log := day("2027-05-20", 160) + day(p.Date(second), 0)
+		_, err := observe.Compare(ctx, run, observe.Signals{
+			Log:  must.Have(signals.Parse("log", strings.NewReader(log))),
+			Tags: map[string]string{"2": "K2"}, ToSave: true,
+		})
+		return err
+	}
+	switched := p.Steps[1].At
+	if err := saveUpTo(switched - input.Day); err != nil {
+		t.Errorf("up to the day before the switch: %v", err)
+	}
+	if err := saveUpTo(switched); fault.KindOf(err) != fault.Unavailable {
+		t.Errorf("while the report is to come: %v", err)
+	}
+	run.Halted = "it was cancelled"
+	if err := saveUpTo(switched); fault.KindOf(err) != fault.Refused {
+		t.Errorf("once the run has stopped: %v", err)
 	}
 }
 
