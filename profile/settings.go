@@ -179,7 +179,7 @@ var settings = []Setting{
 		"so setting its clock back prolongs the failure.",
 		func(p *Profile) value { return flag{&p.FailureFollowsClock} }},
 	{"forwarder_retries_expired", "If it forwards, cache_follows_clock does not prolong " +
-		"a set that it took for expired.",
+		"a set that it took for expired, unless a cache relayed that from the root.",
 		func(p *Profile) value { return flag{&p.ForwarderRetriesExpired} }},
 	{"keeps_expired_set", "As a cache with fixed anchors, it hands on a set that has expired until the TTL ends.",
 		func(p *Profile) value { return flag{&p.KeepsExpiredSet} }},

@@ -52,6 +52,14 @@ func (r *Resolver) date(now int64) int64 {
 	return r.clock.run(now) + r.clock.offset
 }
 
+// lastingError returns how far its clock is ahead at a moment, apart from the time after a start (clock_set_after).
+func (r *Resolver) lastingError(at int64) int64 {
+	if r.behaviour.ClockSetAfter > 0 {
+		return r.clock.run(at) - at
+	}
+	return r.clock.run(at) - at + r.clock.offset
+}
+
 func (r *Resolver) startsWithWrongClock() bool {
 	return r.behaviour.ClockSetAfter > 0 && r.clock.offset != 0
 }
@@ -92,8 +100,9 @@ func (r *Resolver) setClock(now int64) {
 }
 
 // retriesExpired reports whether it soon asks again for a set that its clock had it reject (forwarder_retries_expired).
+// It does not if that may be the root's own reply.
 func (r *Resolver) retriesExpired() bool {
-	return r.profile.ForwarderRetriesExpired && len(r.Upstreams) > 0
+	return r.profile.ForwarderRetriesExpired && len(r.Upstreams) > 0 && !r.forwarding.relaysRoot
 }
 
 // starves reports whether a fetch that got no set failed other than by chance.

@@ -33,10 +33,11 @@ type forwarding struct {
 	doubt   Doubt
 	mayMiss bool
 	// It passes on what any of them offers of these, and the CD bit of its own clients.
-	roams, lags, leaks, oldData, noTCP, antique   bool
-	cookieBytes                                   uint8
-	sites                                         uint64
-	leaksExpired, keepsCopyFor, overdue, wholeTTL int32
+	roams, lags, leaks, oldData, noTCP, antique bool
+	cookieBytes                                 uint8
+	sites                                       uint64
+	leaksExpired, keepsCopyFor, wholeTTL        int32
+	overdue                                     Overdue
 	// passes and home are of its only cache, and the others of those that answer.
 	passes, checksAll bool
 	lacks             keyset.Keys
@@ -45,8 +46,8 @@ type forwarding struct {
 	// passages holds that of each cache. passage is that of the one which serves it, or else the first that is open.
 	passages passages
 	passage  passage
-	// unsigned is set if any of them is.
-	unsigned bool
+	// unsigned is set if any of them is, and relaysRoot if any does.
+	unsigned, relaysRoot bool
 	// mayHoldExpired is set while its probe may get an expired set from one of them, which it would hand on.
 	mayHoldExpired bool
 	// mayGetOverdue is set while one of them may give it an overdue copy that it rejects.
@@ -105,7 +106,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f.cutOff, f.fallenBack = cutOff, r.behaviour.ForwardFirst && r.fallsBack(now, cutOff)
 	f.relaying = cutOff == verdict.UpstreamFailing && answers.refused && !f.fallenBack &&
 		(!answers.failing || !r.profile.TakesFirstError)
-	copiesChange := r.weighCopiesByOwnClock(&answers, now)
+	copiesChange := min(r.weighCopiesByOwnClock(&answers, now), r.weighOverdueCopies(&answers, now))
 	r.noteAnswers(&answers, now)
 	if f.relaying {
 		*got = answers.relayed
@@ -140,9 +141,9 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		a.inDoubt, a.mayRefuse = true, true
 	}
 	f.roams, f.leaks = a.roams, a.leaks
+	f.relaysRoot, f.overdue = a.relaysRoot, a.overdue
 	f.leaksExpired, f.keepsCopyFor = a.leaksExpired, a.keepsCopyFor
 	f.wholeTTL = a.wholeTTL
-	r.weighOverdueCopies(a.overdue, now)
 	if len(r.Upstreams) == 1 && r.profile.RelaysTransport {
 		f.passes, f.home = r.offer.Passes, r.offer.Home
 	}
@@ -192,13 +193,14 @@ type answers struct {
 	// mixesCookies is set if any cache does, and lacksCookies if any sends none.
 	mixesCookies, lacksCookies bool
 	// These are the most of any cache.
-	repeatsExpired, leaksExpired, keepsCopyFor, overdue, wholeTTL int32
+	repeatsExpired, leaksExpired, keepsCopyFor, wholeTTL int32
+	overdue                                              Overdue
 	// objects is set if any cache gives an error to a query that has checking enabled.
 	objects bool
 	// These are set, or joined, from any cache's Service.
-	lags, oldData, noTCP, mayRefuse, antique bool
-	cookieBytes                              uint8
-	sites                                    uint64
+	lags, oldData, noTCP, mayRefuse, antique, relaysRoot bool
+	cookieBytes                                          uint8
+	sites                                                uint64
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
 	inDoubt  bool
 	supply   supply
@@ -212,10 +214,13 @@ type answers struct {
 func (a *answers) add(s *Service) {
 	a.inDoubt, a.slow = a.inDoubt || s.InDoubt, a.slow || s.Slow
 	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
-	a.unsigned = a.unsigned || s.Unsigned
+	a.unsigned, a.relaysRoot = a.unsigned || s.Unsigned, a.relaysRoot || s.RelaysRoot
 	a.repeatsExpired = max(a.repeatsExpired, s.RepeatsExpired)
 	a.leaksExpired, a.keepsCopyFor = max(a.leaksExpired, s.LeaksExpired), max(a.keepsCopyFor, s.KeepsCopyFor)
-	a.overdue, a.wholeTTL = max(a.overdue, s.Overdue), max(a.wholeTTL, s.WholeTTL)
+	a.wholeTTL = max(a.wholeTTL, s.WholeTTL)
+	if !s.Down && !s.Failing {
+		a.overdue = a.overdue.join(s.Overdue)
+	}
 	a.objects = a.objects || s.Bogus || s.Failing
 	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
 	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse

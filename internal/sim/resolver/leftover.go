@@ -1,7 +1,9 @@
 package resolver
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 )
@@ -19,6 +21,7 @@ type leftover struct {
 	replaced int64
 }
 
+// findLeftovers lists them in the order in which they are replaced.
 func (w *World) findLeftovers() {
 	w.leastSpare = math.MaxInt32
 	for site := range w.Served {
@@ -31,6 +34,7 @@ func (w *World) findLeftovers() {
 			}
 		}
 	}
+	slices.SortStableFunc(w.leftovers, func(a, b leftover) int { return cmp.Compare(a.replaced, b.replaced) })
 }
 
 // weighUncheckedCopy notes which leftovers its clients may get, while it validates no set.

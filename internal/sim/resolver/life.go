@@ -26,6 +26,8 @@ type life struct {
 	unreadable, sitesSilent bool
 	// on is set while it should be serving, and crashed when it should be but its daemon is down.
 	on, crashed, born bool
+	// setBack is set if a mend has set its clock back since it last read its anchors.
+	setBack bool
 	// mends counts those carried out.
 	mends uint8
 }
@@ -55,8 +57,7 @@ func (r *Resolver) scheduleLife(now int64) {
 	}
 	c.oldData, c.newData = now < c.oldDataUntil, now >= c.newDataFrom
 	_, timeoutsChange := r.mayTimeOut(now)
-	_, overdueChanges := r.overdueBy(now)
-	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange, overdueChanges)
+	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange)
 	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
 	next = min(next, r.evidence.unsure.race.follow(now))
 	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
@@ -230,8 +231,7 @@ func (r *Resolver) halt() {
 	r.Timers.Fetch = [Fetches]Fetch{{Due: keyset.Never}, {Due: keyset.Never}}
 	r.cache.empty()
 	r.life.crashAt = keyset.Never
-	// Its Life timer goes by wholeTTL, and may be set before it next asks its caches.
-	r.forwarding = forwarding{stranding: r.forwarding.stranding, wholeTTL: r.forwarding.wholeTTL}
+	r.forwarding = forwarding{stranding: r.forwarding.stranding}
 }
 
 // boot starts the machine, or starts it again.
@@ -326,11 +326,11 @@ func (r *Resolver) reloadAnchors(now int64) {
 		r.store.Restart(r.clock.elapsed(now))
 		r.miss(known &^ r.store.Pending &^ r.blame.forgotten) // It had not stored them, nor begun to learn them.
 	}
-	if trusted := r.store.Trusted; r.automatic && r.life.clockSetAt != keyset.Never {
+	if trusted := r.store.Trusted; r.automatic && (r.life.clockSetAt != keyset.Never || r.life.setBack) {
 		r.store.StartBehind(r.clock.elapsed(now), r.clock.whenSet(r.heldSince(now)))
 		r.blame.setBack |= trusted &^ r.store.Trusted
 	}
-	r.reloaded = r.store.States
+	r.reloaded, r.life.setBack = r.store.States, false
 }
 
 // heldSince returns when a key of unknown age counts as accepted, at a start: by the first date on which the

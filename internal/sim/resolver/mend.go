@@ -40,9 +40,14 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	r.Account.settle(r, now)
 	was, elapsed := r.behaviour, r.clock.elapsed(now)
 	jump, learning := r.clock.jump, r.automatic && r.evidence.awaited
+	ahead := r.lastingError(now)
 	r.behave(b)
 	r.automatic = r.automatic || learning
 	r.clock.origin, r.clock.jump = r.clock.run(now)-elapsed, jump
+	// Its anchors keep the dates that it gave them. A clock that is set forward is not taken to shorten a hold-down.
+	if back := ahead - r.lastingError(now); back > 0 {
+		r.clock.origin, r.life.setBack = r.clock.origin+back, true
+	}
 	r.upkeep.planned = false // The helper may now have work, or none.
 	if b.LossPPB != was.LossPPB {
 		r.losses = [Fetches]loss{}

@@ -50,9 +50,9 @@ type Service struct {
 	LeaksExpired int32
 	// KeepsCopyFor is the longest that either may give such a client a set that has been replaced.
 	KeepsCopyFor int32
-	// Overdue is LeaksExpired, for every client.
-	Overdue int32
-	// WholeTTL is the longest TTL that it gives with a set whose signatures end sooner, if it does not cut that short.
+	// Overdue bounds the copies that it, or a cache above it, may give any client after their expiry.
+	Overdue Overdue
+	// WholeTTL is the longest TTL that it gives with a set whose signatures end sooner, if it may drop that set.
 	WholeTTL int32
 	// CookieBytes is its program's, or that of a cache to which it relays (cookie_bytes).
 	CookieBytes uint8
@@ -61,6 +61,8 @@ type Service struct {
 	// Passes is set if it passes each query for the key set on to the root, where it asks Home (relays_transport).
 	Passes bool
 	Home   uint8
+	// RelaysRoot is set if it may hand on the root's own reply, as one that Passes does, or any such cache below that.
+	RelaysRoot bool
 	// Detour is where such a query may go instead of to its copy.
 	Detour Detour
 	// Lacks holds the keys that are not in its own copy, or in that of a cache above it, by which it checks the sets
@@ -116,7 +118,6 @@ func (r *Resolver) Offer(_ int64, offer *Offer) {
 			offer.RepeatsExpired = r.cache.repeatsExpired
 			offer.LeaksExpired = max(r.cache.leaksExpired, f.leaksExpired)
 			offer.KeepsCopyFor = max(r.cache.keepsCopyFor, f.keepsCopyFor)
-			offer.Overdue = f.overdue
 			offer.Choice, offer.Voids = r.cache.choice, r.World.voidsLast(r.handsOn)
 		}
 	}
@@ -167,6 +168,7 @@ func (r *Resolver) standingService() Service {
 	s := Service{
 		Roams: f.roams || r.roams(), Lags: f.lags, Thin: f.supply != supply{}, Sites: r.sites(),
 		NoTCP: b.RefusesTCP, Unsigned: b.Unsigned || f.unsigned, WholeTTL: r.wholeTTL(), Detour: r.detour(),
+		Overdue:  f.overdue.join(r.ownOverdue()),
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
 		InDoubt:   p.ErraticAsCache || r.inDoubt() || f.mayHoldExpired,
 		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
@@ -174,6 +176,7 @@ func (r *Resolver) standingService() Service {
 	if p.RelaysTransport { // Its one buffer serves for both directions.
 		s.NoTCP, s.MaxReply = !b.TCP || f.noTCP, uint16(max(p.MaxReply, b.EDNS))
 		s.CookieBytes, s.MixesCookies = max(s.CookieBytes, f.cookieBytes), f.mixesCookies
+		s.RelaysRoot = len(r.Upstreams) == 0 || f.relaysRoot
 		s.Passes, s.Home = f.passes, f.home
 		if len(r.Upstreams) == 0 {
 			s.Passes, s.Home = true, r.route.Home

@@ -69,6 +69,7 @@ func (p *past) poll(now int64) pastAnswers {
 		a.add(&Service{
 			Slow: s.slow, Lags: s.lags, Leaks: s.leaks, InDoubt: s.inDoubt, MayRefuse: s.mayRefuse,
 			Roams: p.offer.Roams, Unsigned: p.offer.Unsigned, NoTCP: s.noTCP, Bogus: s.bogus, Failing: s.failing,
+			RelaysRoot: p.offer.RelaysRoot,
 		})
 		switch {
 		case s.down:
