@@ -23,6 +23,8 @@ const (
 	transferStretch = 16
 	// offerTicks is how long a leader waits for a follower to pull, before it makes a new offer.
 	offerTicks = 20
+	// The time that a page is on its way does not count, unless the follower has been silent for patienceTicks.
+	patienceTicks = 5 * greetingTicks
 	// blobsPerFetch bounds the list of blobs that a Fetch declines.
 	blobsPerFetch = 256
 )
@@ -92,7 +94,11 @@ func (c *Core) clearSpare() bool {
 // and that also restarts a download which has lost a message.
 func (c *Core) tickTransfers() {
 	for _, p := range c.peers {
-		if p.snapshotDue != 0 && c.ticks >= p.snapshotDue && !p.verifying {
+		switch {
+		case p.snapshotDue == 0 || p.verifying:
+		case c.awaitsPage(p):
+			p.snapshotDue = c.ticks + offerTicks
+		case c.ticks >= p.snapshotDue:
 			p.snapshotDue = 0
 			c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
 		}
@@ -100,6 +106,11 @@ func (c *Core) tickTransfers() {
 	if c.download != nil && offered(c.download.offer) <= c.applied {
 		c.download = nil
 	}
+}
+
+// awaitsPage reports whether p is alive, and cannot ask for more because its link is still carrying a page.
+func (c *Core) awaitsPage(p *peer) bool {
+	return c.ticks-p.heard < patienceTicks && c.cfg.SendingPage != nil && c.cfg.SendingPage(p.name)
 }
 
 func (c *Core) receiveOffer(p *peer, m *raftpb.Message) {

@@ -31,7 +31,10 @@ type CoreConfig struct {
 	Random *rand.Rand
 	// Send takes a message for another replica. It must not block or call the Core.
 	Send func(Message)
-	Log  *slog.Logger // optional
+	// SendingPage reports whether a Page that Send took for this replica has neither arrived nor been given up.
+	// It is optional.
+	SendingPage func(to string) bool
+	Log         *slog.Logger // optional
 	// Aside runs slow work that only reads, and then what that returns as it would a method of the Core.
 	// Without it, both run at once.
 	Aside func(work func() (then func()))

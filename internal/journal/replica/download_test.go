@@ -20,13 +20,14 @@ func (s *script) put(among string, blobs ...[]byte) {
 	s.deliver(among)
 }
 
-func (s *script) drop(among string, blobs ...[]byte) {
+// drop deletes blobs while C is away.
+func (s *script) drop(blobs ...[]byte) {
 	command := []byte("drop ")
 	for _, blob := range blobs {
 		sum := sha256.Sum256(blob)
 		command = append(command, sum[:]...)
 	}
-	s.save("A", string(command), among)
+	s.save("A", string(command), "AB")
 }
 
 // fill saves so many commands through A that whoever misses them needs a checkpoint.
@@ -56,7 +57,7 @@ func TestADownloadDropsMoreBlobsThanOneFetchLists(t *testing.T) {
 	s, blobs := newScript(t, "ABC"), randomBlobs(700, 8)
 	s.put("ABC", blobs...)
 	saved := s.fill("ABC", nil)
-	s.drop("AB", blobs...)
+	s.drop(blobs...)
 	s.heal(s.fill("AB", saved)...)
 	s.expectBlobs(0)
 }
@@ -66,7 +67,7 @@ func TestALateDeletionTakesNoBlobThatADownloadHasDeclined(t *testing.T) {
 	s.put("ABC", blob)
 	saved := s.fill("ABC", nil)
 	s.hold = func(m replica.Message) bool { return m.To == "C" }
-	s.drop("AB", blob)
+	s.drop(blob)
 	s.hold = isPageOfBlobs
 	s.put("AB", blob)
 	saved = s.fill("AB", saved)
@@ -89,7 +90,7 @@ func TestAPageOfAnEarlierDownloadIsIgnored(t *testing.T) {
 	s.put("AB", blobs...)
 	saved := s.fill("AB", nil)
 	s.actors["B"].KeepCheckpoint(t.Context())
-	s.drop("AB", blobs[0])
+	s.drop(blobs[0])
 	s.hold = func(m replica.Message) bool { return isPageOfBlobs(m) && m.Page.Next == "" }
 	s.pass(60, "ABC", "ABC")
 	early := s.held[0]
@@ -99,4 +100,35 @@ func TestAPageOfAnEarlierDownloadIsIgnored(t *testing.T) {
 	s.deliver("ABC")
 	s.heal(saved...)
 	s.expectBlobs(1)
+}
+
+func TestAnOfferStandsWhileAPageIsOnItsWayToALiveFollower(t *testing.T) {
+	for _, test := range []struct {
+		name, alive string
+		slow        bool
+		ticks       int
+		stands      bool
+	}{
+		{"a slow link", "ABC", true, 400, true},
+		{"a lost page", "ABC", false, 30, false},
+		{"a frozen follower", "AB", true, 130, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			s, blob := newScript(t, "ABC"), []byte("its deletion brings on a checkpoint")
+			s.put("AB", blob)
+			saved := s.fill("AB", nil)
+			s.slow, s.hold = test.slow, func(m replica.Message) bool { return m.Page != nil }
+			s.pass(5, "ABC", "ABC")
+			s.drop(blob)
+			s.pass(test.ticks, test.alive, test.alive)
+			s.save("A", "later", "AB")
+			s.pass(5, "ABC", "ABC")
+			first, last := s.held[0].Page, s.held[len(s.held)-1].Page
+			if test.stands != (len(s.held) == 1) || test.stands != (last.Checkpoint == first.Checkpoint) {
+				t.Errorf("%d pages were sent, of checkpoints %d to %d", len(s.held), first.Checkpoint, last.Checkpoint)
+			}
+			s.slow = false
+			s.heal(append(saved, "later")...)
+		})
+	}
 }

@@ -117,6 +117,8 @@ func Start(cfg Config) (*Node, error) {
 		Needs: cfg.Needs, Now: now, Aside: func(work func() func()) { n.aside(ctx, work) },
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.routes[m.To].enqueue(m) },
+
+		SendingPage: func(to string) bool { return n.routes[to].bulk.hasPage() },
 	})
 	if err != nil {
 		stop(nil)

@@ -24,6 +24,8 @@ type script struct {
 	// hold takes the messages that it returns true for out of the network, into held.
 	hold func(replica.Message) bool
 	held []replica.Message
+	// slow makes the senders of held pages see them as still on their way.
+	slow bool
 }
 
 type actor struct {
@@ -50,6 +52,11 @@ func (s *script) boot(name string, d *disk.Memory) {
 		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members},
 		Disk:     d, Machine: a.machine, Needs: s.needs, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
 		Send: func(m replica.Message) { s.flying = append(s.flying, m) },
+		SendingPage: func(to string) bool {
+			return s.slow && slices.ContainsFunc(s.held, func(m replica.Message) bool {
+				return m.Page != nil && m.From == name && m.To == to
+			})
+		},
 	}))
 	s.actors[name] = a
 }

@@ -64,6 +64,7 @@ type sender struct {
 	queued  int
 	// forwards holds those that are in the queue or being posted. Repeating one of them would only fill a slow link.
 	forwards map[forwardKey]bool
+	pages    int // in the queue or being posted
 }
 
 // A forwardKey names one attempt at a proposal, whose entry is never copied.
@@ -104,6 +105,9 @@ func (s *sender) enqueue(m Message) {
 		if m.Forward != nil {
 			s.forwards[m.Forward.key()] = true
 		}
+		if m.Page != nil {
+			s.pages++
+		}
 	}
 	select {
 	case s.wake <- struct{}{}:
@@ -128,7 +132,16 @@ func (s *sender) posted(messages []Message) {
 		if m.Forward != nil {
 			delete(s.forwards, m.Forward.key())
 		}
+		if m.Page != nil {
+			s.pages--
+		}
 	}
+}
+
+func (s *sender) hasPage() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pages > 0
 }
 
 func (s *sender) moveTo(address string) {

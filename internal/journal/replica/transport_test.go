@@ -6,6 +6,7 @@ import (
 	"encoding/gob"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +64,54 @@ func TestManyBlobsDoNotFloodANarrowLink(t *testing.T) {
 	c.propose(follower, "caught up")
 	check(t, c.members[follower].node().PutBlobs(t.Context(), randomBlobs(50, 25<<10)))
 }
+
+func TestAReplacementCatchesUpOverANarrowLinkWhileBlobsAreDropped(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "refill", 3)
+	var narrow atomic.Bool
+	for i, m := range c.members {
+		cfg := c.config(i)
+		cfg.Client = func(peer string) *http.Client {
+			return &http.Client{Transport: link(func(r *http.Request) (*http.Response, error) {
+				if peer == "r2" && narrow.Load() {
+					return narrowLink{certificate(cfg.Identity.Name)}.RoundTrip(r)
+				}
+				return certificate(cfg.Identity.Name).RoundTrip(r)
+			})}
+		}
+		m.machine = &list{}
+		m.running.Store(must.Have(replica.Start(cfg)))
+	}
+	c.leader()
+	c.stop(2)
+	blob := []byte("its deletion brings on a checkpoint")
+	sum := sha256.Sum256(blob)
+	putAndDrop := func() {
+		c.retry(func() error { return c.members[0].node().PutBlobs(t.Context(), [][]byte{blob}) })
+		c.propose(0, "drop "+string(sum[:]))
+	}
+	for _, command := range randomBlobs(3, 500<<10) {
+		c.propose(0, string(command))
+	}
+	for range 10 { // enough that the log no longer reaches back to the start
+		putAndDrop()
+	}
+	narrow.Store(true)
+	c.replace(2)
+	for began := time.Now(); !c.members[2].node().Status().CaughtUp; time.Sleep(500 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("the replacement has not caught up with six seconds' worth of data")
+		}
+		putAndDrop()
+	}
+	if len(c.read(2)) != 3 || c.members[2].machine.restores() < 2 {
+		t.Error("the replacement did not get the commands from a checkpoint")
+	}
+}
+
+type link func(*http.Request) (*http.Response, error)
+
+func (l link) RoundTrip(r *http.Request) (*http.Response, error) { return l(r) }
 
 func TestOnlyThisClustersReplicasAreHeard(t *testing.T) {
 	c := newCluster(t, "ours", 3)
