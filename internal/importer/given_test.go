@@ -121,7 +121,8 @@ func TestNothingThatIsGivenErasesASignal(t *testing.T) {
 		{"$OLDTAG", given{"anchors": "old new"}, `opaque|old new|old|[{updates: automatic, learned: ["old"]}, ` +
 			`{updates: manual, anchors: ["old"]}, {updates: automatic, learned: ["old", ` + pending + "]}]"},
 		{"$OLDTAG,$NEWTAG", given{"updates": "manual", "anchors": "old"}, "manual|new old|none|"},
-		{"$OLDTAG,$NEWTAG", given{"updates": "automatic", "software": "dnsmasq"}, "automatic|new old|none|"},
+		{"$OLDTAG,$NEWTAG", given{"updates": "automatic", "software": "dnsmasq"}, "opaque|||"},
+		{"$OLDTAG,$NEWTAG", given{"updates": "manual", "software": "powerdns", "anchors": "old"}, "manual|old||"},
 		{"$OTHERTAG", given{"updates": "automatic"}, "opaque|||"},
 	} {
 		row := importSource(t, "2027-02-01 a "+c.tags+"\n", c.listed)

@@ -14,7 +14,10 @@ import (
 // signalCells describes a source by its last look. kept names the keys of the rollover. It takes updates out of
 // given, unless that leaves the source only one way to be.
 func (im *inventoryImport) signalCells(last look, kept []string, given Cells) Cells {
-	cells := Cells{"group": "signals", "updates": "opaque"}
+	cells := Cells{"group": population.SignalGroup, "updates": "opaque"}
+	if given["learned"] == "" {
+		cells.assume(population.SignalMark)
+	}
 	held, day := last.held, last.day.Time()
 	if len(held) == 0 {
 		if given["learned"] == "" {
@@ -35,7 +38,7 @@ func (im *inventoryImport) signalCells(last look, kept []string, given Cells) Ce
 	var learned []string
 	image := im.image(held, day)
 	hasLater := !slices.Equal(image, held) || im.Plan == nil && len(held) > 1
-	if isFixed(given["updates"]) || !population.MayTrack(given["software"]) {
+	if isFixed(given["updates"]) {
 		hasLater = false // It has no state, so its image is what it signalled.
 		delete(given, "anchors")
 	}
@@ -81,6 +84,21 @@ func (im *inventoryImport) signalCells(last look, kept []string, given Cells) Ce
 		delete(given, "updates") // The candidates cover every outcome of a draw.
 	}
 	cells["candidates"] = recordList(candidates)
+	return cells
+}
+
+// silentCells describes a source whose program does not signal. What came from its address was a client's, so only
+// the user can say which keys it has.
+func silentCells(given Cells) Cells {
+	cells := Cells{"group": population.SignalGroup}
+	switch {
+	case given["anchors"]+given["learned"] == "":
+		delete(given, "updates") // It would trust the default anchors.
+		cells["updates"] = "opaque"
+		cells.assume(population.SignalMark)
+	case given["observed_at"] == "":
+		cells.assume(population.UndatedMark)
+	}
 	return cells
 }
 

@@ -44,7 +44,7 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 		day                 signals.Day
 	}
 	kept := sortedSet(slices.Collect(maps.Values(names)), slices.Collect(maps.Values(im.Tags)))
-	shared, counts := map[evidence]Cells{}, map[string]int{}
+	shared, counts, silent := map[evidence]Cells{}, map[string]int{}, 0
 	im.Rows = make([]Row, len(log.Sources))
 	for i, source := range log.Sources {
 		own := log.Of(i)
@@ -58,14 +58,19 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 			e.anchors, e.seenBefore = nameList(held), seenBefore(earlier)
 		}
 		cells := shared[e]
+		isSilent := !population.MayTrack(cmp.Or(im.Table[source]["software"], im.Fields["software"]))
 		if listed := im.Table[source] != nil; listed || cells == nil {
 			given := im.given(source)
 			if err := checkGivenForSource(source, given); err != nil {
 				return nil, err
 			}
-			cells = im.signalCells(look{e.day, held}, kept, given)
-			cells["seen_before"] = e.seenBefore
-			if e.seenBefore != "" && given["seen_before"] == "" {
+			if isSilent {
+				cells = silentCells(given)
+			} else {
+				cells = im.signalCells(look{e.day, held}, kept, given)
+				cells["seen_before"] = e.seenBefore
+			}
+			if cells["seen_before"] != "" && given["seen_before"] == "" {
 				cells.assume(population.LoggedMark)
 			}
 			cells.complete(given)
@@ -74,7 +79,11 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 			}
 		}
 		im.Rows[i] = Row{source, cells}
-		counts[e.anchors]++
+		if isSilent {
+			silent++
+		} else {
+			counts[e.anchors]++
+		}
 	}
 	slices.SortFunc(im.Rows, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })
 
@@ -82,6 +91,10 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 		im.notef("%s with %s.", display.Plural(counts[anchors], "source"), cmp.Or(anchors, "no key of the rollover"))
 	}
 	im.notef("Each is opaque: it may follow RFC 5011 or be stuck. It gets a verdict where both would agree.")
+	if silent > 0 {
+		im.notef("Passed over the signals of %s whose software sends none. Give their anchors in --owners.",
+			display.Plural(silent, "source"))
+	}
 	if im.Plan == nil && len(kept) == 1 {
 		im.notef("No other key is known, so none is taken to be in a hold-down. Use --plan or --key TAG=NAME.")
 	}

@@ -52,7 +52,7 @@ func newAssumedField() *kind {
 	for _, a := range assumptions {
 		names = append(names, a.name)
 	}
-	name := choice(append(names, UndatedMark, LoggedMark)...)
+	name := choice(append(names, UndatedMark, LoggedMark, SignalMark)...)
 	name.draws[opMix] = nil
 	return &kind{item: name, max: maxItems, example: "[users, upstream]"}
 }
@@ -80,8 +80,21 @@ func assumedIn(encoded string) (names []string) {
 // unmarked returns what a row lists as assumed, without the marks that only an update heeds.
 func (v *fieldValues) unmarked() []string {
 	return slices.DeleteFunc(v.names(fieldAssumed), func(name string) bool {
-		return name == UndatedMark || name == LoggedMark
+		return name == UndatedMark || name == LoggedMark || name == SignalMark
 	})
+}
+
+// takeMark takes one of those marks out of a row's list, and reports whether it was there.
+func (v *fieldValues) takeMark(mark string) bool {
+	listed := v.names(fieldAssumed)
+	if !slices.Contains(listed, mark) {
+		return false
+	}
+	v[fieldAssumed] = ""
+	if rest := slices.DeleteFunc(listed, func(name string) bool { return name == mark }); len(rest) > 0 {
+		v.set(fieldAssumed, listOfNames(rest))
+	}
+	return true
 }
 
 // unassumed reports whether a row has lost a hopeful assumption, and gives no value in its place.

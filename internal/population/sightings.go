@@ -18,6 +18,10 @@ func (v *fieldValues) sighting() sighting {
 	return sighting{at: v[fieldObservedAt], anchors: v[fieldAnchors], learned: v[fieldLearned]}
 }
 
+func (s sighting) trusted() []string {
+	return (&fieldValues{fieldAnchors: s.anchors, fieldLearned: s.learned}).trusted()
+}
+
 // sightingsAfter returns the seen_before of a row whose observation an update may have replaced.
 // The added ones join it by their dates. start is the plan's, in seconds since 1970.
 func sightingsAfter(was, is *fieldValues, added []sighting, start int64) (string, *fault.Error) {
@@ -29,6 +33,9 @@ func sightingsAfter(was, is *fieldValues, added []sighting, start int64) (string
 	if !plain || len(seen)+len(added) >= maxItems {
 		return "", fault.BadInputf("seen_before is drawn or full, so the last observation cannot be added to it").
 			WithFix("give seen_before too")
+	}
+	if last == next {
+		return encodeSightings(mergedByDate(seen, added, start)), nil
 	}
 	if last != (sighting{}) && !was.datesFilesOnly() {
 		seen = append(seen, last)
@@ -67,15 +74,11 @@ const LoggedMark = "seen_before"
 
 // takeLoggedLooks returns such a list, and leaves the update neither that nor its mark.
 func (v *fieldValues) takeLoggedLooks() []sighting {
-	listed := v.names(fieldAssumed)
 	looks, plain := sightingsIn(v[fieldSeenBefore])
-	if !plain || !slices.Contains(listed, LoggedMark) {
+	if !plain || v[fieldSeenBefore] == noItems || !v.takeMark(LoggedMark) {
 		return nil
 	}
-	v[fieldSeenBefore], v[fieldAssumed] = "", ""
-	if rest := slices.DeleteFunc(listed, func(name string) bool { return name == LoggedMark }); len(rest) > 0 {
-		v.set(fieldAssumed, listOfNames(rest))
-	}
+	v[fieldSeenBefore] = ""
 	return looks
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -45,7 +46,7 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 		return sort.Search(len(news), func(i int) bool { return news[i].id >= chunks[chunk].FirstID })
 	}
 	gathered := gathering{reader: to}
-	p := &updatePlan{r.start, r.timeline.Names(r.timeline.InitialSigners), r.timeline}
+	p := &updatePlan{r.start, r.timeline.Names(r.timeline.InitialSigners), r.timeline, r.isFixedProgram}
 	err = parallel.Each(ctx, len(changes), func(i int) (err error) {
 		var rows []row
 		if i < len(chunks) {
@@ -66,6 +67,12 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 	}
 	updated, err := r.combineWith(to)
 	return updated, slices.Concat(changes...), err
+}
+
+// isFixedProgram reports whether some software is known not to follow RFC 5011, and so not to signal.
+func (r *Roster) isFixedProgram(software string) bool {
+	i := slices.IndexFunc(r.software, func(name string) bool { return strings.EqualFold(name, software) })
+	return i >= 0 && !r.profiles[i].TracksKeys
 }
 
 // readUpdates returns the sorted rows of all the sources but the first, which stands for the stored population.

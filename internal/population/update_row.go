@@ -16,6 +16,8 @@ type updatePlan struct {
 	start    int64
 	signers  []string
 	timeline *keyset.Timeline
+
+	isFixedProgram func(software string) bool
 }
 
 // publishedAt returns the keys that are published and not revoked at an observation, or ever if its date is drawn.
@@ -45,7 +47,7 @@ func (p *updatePlan) lastSigning(names []string) int {
 // updatedBy returns the row with the fields that another gives, and which of its fields that changed.
 //
 // No series of imported rows may make a host better than its dated looks and its latest copy show, and nothing that
-// was seen may be dropped. Only a row of the operator's own, or a look that is dated no later, corrects a look.
+// was seen may be dropped. Only a row of the operator's own, or a copy that is dated no later, corrects a look.
 func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldSet, err *fault.Error) {
 	was, given := r.byField(), update.byField()
 	if update.unanswered {
@@ -58,7 +60,17 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	logged := given.takeLoggedLooks()
 	open := cmp.Or(was.takeParkedChange(), was.openChange())
+	signalled := given.takeMark(SignalMark)
+	if !signalled && given.sighting() != (sighting{}) {
+		was.takeMark(SignalMark)
+	}
 	stored := was
+	switch {
+	case signalled:
+		logged = was.limitSignal(&given, logged, p)
+	case was.disownsSignals(&given, p):
+		was.doubtKeys(&given)
+	}
 	was.keepHoldDown(&given)
 	kept := was
 	kept.yieldDefaults(&given)
@@ -76,6 +88,9 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 		parked = open
 	}
 	is := kept.with(&given)
+	if signalled {
+		is.keepAssumed(&was)
+	}
 	if is[fieldAssumed] != was[fieldAssumed] {
 		// What an importer had to assume is no news where the stored row has the answer.
 		unchanged := is
@@ -109,12 +124,13 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	if is.isUnread() && is[fieldObservedAt] == was[fieldObservedAt] {
 		is.parkChange(cmp.Or(changed, parked))
 	}
+	joined := signalled && given[fieldObservedAt] == "" // No other field tells of its looks.
 	for f := range is {
-		if is[f] != stored[f] && (f != fieldSeenBefore || said != was[f]) {
+		if is[f] != stored[f] && (f != fieldSeenBefore || said != was[f] || joined) {
 			differing |= 1 << f
 		}
 	}
-	if update.group != DefaultGroup && update.group != r.group {
+	if update.group != DefaultGroup && update.group != SignalGroup && update.group != r.group {
 		r.group = update.group
 		differing |= groupBit
 	}

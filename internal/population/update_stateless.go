@@ -144,8 +144,7 @@ func (v *fieldValues) wasSeenLacking(p *updatePlan) bool {
 		seen = append(seen, v.sighting())
 	}
 	return !plain || slices.ContainsFunc(seen, func(s sighting) bool {
-		look := fieldValues{fieldAnchors: s.anchors, fieldLearned: s.learned}
-		lacked := func(key string) bool { return !slices.Contains(look.trusted(), key) }
+		lacked := func(key string) bool { return !slices.Contains(s.trusted(), key) }
 		return s.at != "" && slices.ContainsFunc(p.publishedAt(s), lacked)
 	})
 }

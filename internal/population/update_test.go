@@ -116,7 +116,7 @@ a,opaque,K1,70d,"[{updates: manual}, ` +
 			"id,anchors,learned,observed_at,seen_before,assumed\na,K1,K1,15d1s," +
 				"at 15d anchors K1 learned K1 K2,updates observed_at",
 			"[{a false [updates learned observed_at assumed]}]"},
-		{"a signal's source that cannot learn", `id,updates,anchors,learned,candidates
+		{"an undated row that cannot learn", `id,updates,anchors,learned,candidates
 a,opaque,K1 K2,none,"[{updates: automatic, anchors: [K1], learned: [K1, K2]}]"`,
 			"id,software,updates\na,dnsmasq,automatic", "id,software,updates,anchors,learned\na,dnsmasq,automatic,K1 K2,none",
 			"[{a false [candidates software updates]}]"},

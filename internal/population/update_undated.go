@@ -1,7 +1,6 @@
 package population
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -83,9 +82,8 @@ func (v *fieldValues) regainedBy(given *fieldValues, open sighting) []sighting {
 	if !given.isWholeLook() || given.lacksState() {
 		return nil
 	}
-	between := fieldValues{fieldAnchors: open.anchors, fieldLearned: open.learned}
 	isBack := func(key string) bool {
-		return slices.Contains(given.trusted(), key) && !slices.Contains(between.trusted(), key)
+		return slices.Contains(given.trusted(), key) && !slices.Contains(open.trusted(), key)
 	}
 	if open == (sighting{}) || !slices.ContainsFunc(v.trusted(), isBack) {
 		return nil
@@ -123,11 +121,7 @@ func (v *fieldValues) trustOnly(keys []string) {
 
 // mayHaveChanged gives each of a row's candidates a twin, which has had other keys from a second after its date.
 func (v *fieldValues) mayHaveChanged(to sighting) {
-	candidates := v.value(fieldCandidates)
-	if v[fieldUpdates] != opaqueValue {
-		how := cmp.Or(v.value(fieldUpdates).text, "automatic")
-		candidates = node{shape: sequence, children: []node{candidateThatUpdates(how)}}
-	}
+	candidates := v.ways()
 	if candidates.shape != sequence {
 		return
 	}

@@ -1,0 +1,145 @@
+package importer_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// rowOrLog makes an inventory for the resolver a. The text is a row's fields in JSON, or a log's lines, which
+// " with " and pairs of a field and its value for the table may follow.
+func rowOrLog(t *testing.T, p *plan.Plan, text string) population.Source {
+	t.Helper()
+	if strings.HasPrefix(text, `"`) {
+		return population.Source{Name: "row.jsonl", Data: []byte(`{"id": "a", ` + text + "}\n")}
+	}
+	log, pairs, _ := strings.Cut(text, " with ")
+	options, listed := optionsFor(p), given{}
+	for pair := range strings.FieldsSeq(pairs) {
+		field, value, _ := strings.Cut(pair, "=")
+		listed[field] = strings.ReplaceAll(value, "+", " ")
+	}
+	options.Table = map[string]given{"a": listed}
+	log = strings.NewReplacer("both", "a $OLDTAG,$NEWTAG", "old", "a $OLDTAG", "none", "a $OTHERTAG").Replace(log)
+	path := saveWithKeys(t, "log", log+"\n2027-01-01 b $OLDTAG\n")
+	inventory := must.Have(importer.ReadSignals([]string{path}, options))
+	inventory.Rows = inventory.Rows[:1]
+	return population.Source{Name: "signals.csv", Data: inventory.CSV()}
+}
+
+func updatedWith(t *testing.T, p *plan.Plan, pop *population.Population, texts ...string) *population.Population {
+	t.Helper()
+	for _, text := range texts {
+		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, must.Have(keyset.Build(p)), 1))
+		updated, _, err := roster.Update(t.Context(), rowOrLog(t, p, text))
+		pop = must.Have(updated, err)
+	}
+	return pop
+}
+
+func TestASignalSaysOnlyWhichKeysAnAddressTrustedThatDay(t *testing.T) {
+	t.Parallel()
+	const ( // The switch is on 2 March.
+		good, older = "2027-02-20 both", "2027-02-10 both"
+		unbound     = `"software": "unbound"`
+		state       = unbound + `, "anchors": "old", "learned": "old new", "observed_at": "2027-02-01"`
+		lacking     = `"updates": "manual", "anchors": "old", "observed_at": `
+		stuck       = unbound + `, ` + lacking + `"2027-02-15"`
+		powerDNS    = `"software": "powerdns", ` + lacking + `"2027-02-15"`
+		opaque      = `"updates": "opaque", "candidates": `
+		forwarder   = state + `, ` + opaque + `"[{updates: automatic}, {updates: manual, anchors: [old], assumed: [upstream]}]"`
+	)
+	p := rolloverPlan(t)
+	for name, c := range map[string]struct {
+		rows []string
+		want standing
+	}{
+		"a sound Unbound":          {[]string{state, good}, well},
+		"one that was mended":      {[]string{stuck, good}, well},
+		"one that relapsed":        {[]string{state, "2027-03-10 old"}, failing},
+		"one without an answer":    {[]string{`"software": null`, good}, well},
+		"one that is opaque":       {[]string{unbound + `, "updates": "opaque"`, good}, well},
+		"an assumed upstream":      {[]string{state + `, "assumed": "upstream"`, good}, guessedWell},
+		"one that the table gives": {[]string{state + `, "assumed": "upstream"`, good + " with upstream=none"}, well},
+		"assumed updates":          {[]string{unbound + `, "assumed": "updates"`, good}, well},
+		"unread files":             {[]string{state + `, "updates": "opaque"`, good}, inDoubt},
+		"those, and an answer":     {[]string{state + `, "updates": "opaque"`, good, `"updates": "automatic"`}, well},
+		"those, and a lost state": {[]string{state + `, "updates": "opaque"`, good,
+			`"updates": "automatic", "state": "lost", "restarts": "2027-02-25"`}, failing},
+		"an unknown forwarder":      {[]string{forwarder, good}, inDoubt},
+		"one beside an answer":      {[]string{forwarder, good + " with updates=automatic"}, inDoubt},
+		"one that is ruled out":     {[]string{forwarder, good + " with upstream=none"}, well},
+		"a doubt about a setting":   {[]string{opaque + `"[{software: bind}, {validation: off}]"`, good}, inDoubt},
+		"one about updates":         {[]string{opaque + `"[{software: bind}, {updates: manual}]"`, good}, well},
+		"one about the program":     {[]string{opaque + `"[{software: bind}, {software: dnsmasq}]"`, good}, inDoubt},
+		"no key of the plan":        {[]string{state, "2027-02-15 none"}, inDoubt},
+		"none, and then both":       {[]string{state, "2027-02-15 none", good}, well},
+		"a program without signals": {[]string{powerDNS, good}, failing},
+		"one that is sound":         {[]string{`"software": "dnsmasq", "anchors": "old new"`, "2027-03-10 old"}, well},
+		"one in the table":          {[]string{good + " with software=powerdns updates=manual anchors=old"}, failing},
+		"a sound one there":         {[]string{"2027-02-20 old with software=powerdns anchors=old+new"}, well},
+		"one without anchors":       {[]string{good + " with software=powerdns updates=manual"}, inDoubt},
+		"one named later":           {[]string{older, good + " with software=powerdns"}, inDoubt},
+		"one named in an answer":    {[]string{good, `"software": "powerdns", "updates": "manual"`}, inDoubt},
+		"and then its anchors":      {[]string{good, `"software": "powerdns"`, `"anchors": "old new"`}, well},
+		"one that was replaced":     {[]string{powerDNS, good + " with software=unbound"}, well},
+		"an older signal":           {[]string{stuck, older}, failing},
+		"one of the same day":       {[]string{stuck, "2027-02-15 both"}, failing},
+		"an older one that is bad":  {[]string{good, "2027-01-03 old"}, well},
+		"an older outage":           {[]string{"2027-03-20 both", "2027-03-08 old\n2027-03-10 old"}, failing},
+		"a log that is corrected":   {[]string{"2027-02-20 old", good}, well},
+		"a date that is corrected":  {[]string{"2027-03-10 old", good + " with seen_before=none"}, well},
+		"the operator's own row":    {[]string{good, lacking + `"2027-02-15"`}, failing},
+		"the table's own look":      {[]string{stuck, older + " with learned=old+new"}, well},
+		"an image without a state": {[]string{unbound + `, "anchors": "old", "observed_at": "2027-02-25", ` + opaque +
+			`"[{updates: automatic, observed_at: null}, {updates: manual}]", "assumed": "learned"`, good}, well},
+	} {
+		first := rowOrLog(t, p, c.rows[0])
+		pop := updatedWith(t, p, must.Have(population.Parse(first.Name, first.Data)), c.rows[1:]...)
+		if got := standingOf(t, p, pop); got != c.want {
+			t.Errorf("%s: it stands at %d, not %d", name, got, c.want)
+		}
+		if again := updatedWith(t, p, pop, c.rows[len(c.rows)-1]); again.Manifest.Hash() != pop.Manifest.Hash() {
+			t.Errorf("%s: the last row changes it again", name)
+		}
+	}
+}
+
+func TestASignalTakesNoCacheOutOfItsGroup(t *testing.T) {
+	p := rolloverPlan(t)
+	pop := must.Have(population.Parse("rows.csv", []byte("id,group,upstream\na,core,\nclient,,core\n")))
+	if last := lastPhase(t, p, updatedWith(t, p, pop, "2027-03-10 old")); last.Fails == 0 {
+		t.Errorf("got %+v", last)
+	}
+	pop = must.Have(population.Parse("rows.csv", []byte("id,group\na,core\n")))
+	pop = updatedWith(t, p, pop, "2027-02-20 both with group=edge", `"upstream": "none"`)
+	if got := pop.Manifest.Groups; len(got) != 1 || got[0].Name != "edge" {
+		t.Errorf("a group that was given left %+v", got)
+	}
+}
+
+func TestNoOlderSignalClearsAHostThatWasSeenFailing(t *testing.T) {
+	t.Parallel()
+	p := rolloverPlan(t)
+	p.Limits = &plan.Limits{}
+	for seed := range *copySeries / 3 {
+		r := rand.New(rand.NewPCG(seed, 4))
+		copies := slices.DeleteFunc(drawSeries(r, 70, 5), func(c hostCopy) bool {
+			return c.oddity == "off" || c.undated && c.state != "" // Either would correct the look.
+		})
+		older := hostCopy{day: 65 - r.IntN(3)*r.IntN(30), kind: "log", image: "OLD NEW", state: "OLD"}
+		copies = slices.Insert(copies, r.IntN(len(copies)+1), older)
+		copies = slices.Insert(copies, 0, hostCopy{day: 65, image: "OLD", kind: "fixed"})
+		if got := lastPhase(t, p, afterCopies(t, p, copies...)).Decision; got != report.NoGo && got != report.Undecided {
+			t.Errorf("series %d is %q: %+v", seed, got, copies)
+		}
+	}
+}

@@ -1,0 +1,215 @@
+package population
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A signal says which keys an address trusted on one day, and nothing else. So its row corrects no other look, answers
+// no doubt but that about the keys, and is no evidence about a program that does not signal.
+
+const (
+	// SignalMark is what an importer lists in the "assumed" of such a row. Only an update heeds it.
+	SignalMark = "signal"
+	// SignalGroup is the group of such a row, unless the user names one. It takes no resolver out of another.
+	SignalGroup = "signals"
+)
+
+// limitSignal takes from a signal's row whatever would replace more of a stored one than its keys.
+// It returns those of the log's looks that join the earlier ones.
+func (v *fieldValues) limitSignal(given *fieldValues, logged []sighting, p *updatePlan) []sighting {
+	is := v.with(given)
+	switch {
+	case p.isSilent(v) && p.isSilent(&is):
+		given.takeLook()
+		given[fieldUpdates] = ""
+		return nil
+	case given[fieldObservedAt] == "" || p.isSilent(&is):
+		v.doubtKeys(given)
+		return nil
+	case given[fieldSeenBefore] == "" && v.outdates(given.sighting(), p.start):
+		if look := given.takeLook(); look.at != v[fieldObservedAt] {
+			logged = append(logged, look)
+		}
+	case v.hasUnreadFiles():
+		v.stayUnread(given)
+	default:
+		v.keepOtherDoubts(given, p)
+	}
+	seen, _ := sightingsIn(v[fieldSeenBefore])
+	seen = append(seen, v.sighting())
+	return slices.DeleteFunc(logged, func(look sighting) bool {
+		return slices.ContainsFunc(seen, func(s sighting) bool { return s.contradicts(look, p.start) })
+	})
+}
+
+// isSilent reports whether a row's software sends no signals, whichever of its candidates it is.
+func (p *updatePlan) isSilent(v *fieldValues) bool {
+	return !slices.ContainsFunc(v.ways().children, func(way node) bool { return p.maySignal(v, way) })
+}
+
+func (p *updatePlan) maySignal(v *fieldValues, candidate node) bool {
+	own := fieldsOf(candidate)
+	own[fieldSoftware] = cmp.Or(own[fieldSoftware], v[fieldSoftware])
+	return !p.isFixedProgram(own.value(fieldSoftware).text)
+}
+
+// ways returns a row's candidates, or else one that updates as the row does.
+func (v *fieldValues) ways() node {
+	if v[fieldUpdates] == opaqueValue && v[fieldCandidates] != "" {
+		return v.value(fieldCandidates)
+	}
+	return node{shape: sequence, children: []node{candidateThatUpdates(cmp.Or(v.value(fieldUpdates).text, "automatic"))}}
+}
+
+// takeLook returns a signal's observation, and leaves its row only what the user has added.
+func (v *fieldValues) takeLook() sighting {
+	look := v.takeKeys()
+	v[fieldObservedAt], v[fieldCandidates] = "", ""
+	if v[fieldUpdates] == opaqueValue {
+		v[fieldUpdates] = ""
+	}
+	return look
+}
+
+// outdates reports whether a row has a look that a signal must not take the place of.
+func (v *fieldValues) outdates(signal sighting, start int64) bool {
+	last := v.sighting()
+	if v.datesFilesOnly() {
+		seen, _ := sightingsIn(v[fieldSeenBefore])
+		if len(seen) == 0 {
+			return false
+		}
+		last = seen[len(seen)-1]
+	}
+	at, dated := last.date(start)
+	day, _ := signal.date(start)
+	if !dated || last.at == "" && !last.hasTimer() {
+		return false
+	}
+	return at > day || at == day && v.openChange() != (sighting{}) || last.contradicts(signal, start)
+}
+
+// contradicts reports whether a look that was no signal lacks a key which a signal of the same date has.
+// Nothing shows which came first.
+func (s sighting) contradicts(signal sighting, start int64) bool {
+	at, dated := s.date(start)
+	if day, _ := signal.date(start); !dated || at != day || s.at == "" || s.learned == noItems {
+		return false
+	}
+	held := s.trusted()
+	return slices.ContainsFunc(signal.trusted(), func(key string) bool { return !slices.Contains(held, key) })
+}
+
+// doubtKeys is for news that the stored keys may not be a resolver's own. It gives the row a candidate that has none
+// of the plan's, until the next look.
+func (v *fieldValues) doubtKeys(given *fieldValues) {
+	given.takeLook()
+	is := v.with(given)
+	if is.isUnread() {
+		return
+	}
+	keyless := fieldValues{fieldLearned: noItems}
+	keyless.set(fieldAnchors, listOfNames([]string{OtherKey}))
+	ways := is.ways()
+	if ways.shape != sequence {
+		given[fieldUpdates] = opaqueValue
+		return
+	}
+	given.setCandidates(append(ways.children, keyless.addedTo(candidateThatUpdates("manual"))))
+}
+
+// disownsSignals reports whether an answer names a program that does not signal, for keys that came from a signal.
+func (v *fieldValues) disownsSignals(given *fieldValues, p *updatePlan) bool {
+	if v[fieldLearned] != noItems || v[fieldCandidates] == "" || v[fieldObservedAt] == "" {
+		return false
+	}
+	return given.sighting() == (sighting{}) && given[fieldCandidates] == "" && given[fieldUpdates] != opaqueValue &&
+		!given.lacksState() && p.isFixedProgram(given.value(fieldSoftware).text)
+}
+
+// hasUnreadFiles tells a host whose files were not understood from one of which nobody has said how it updates.
+func (v *fieldValues) hasUnreadFiles() bool {
+	return v.isUnread() && (v[fieldValidation] != "" || v[fieldSoftware] != "" && v[fieldObservedAt]+v[fieldLearned] != "")
+}
+
+// stayUnread leaves a signal only its look. No candidate can then say that the keys may be only in a state.
+func (v *fieldValues) stayUnread(given *fieldValues) {
+	given[fieldUpdates], given[fieldCandidates] = opaqueValue, ""
+	if v[fieldLearned] != "" && v[fieldLearned] != noItems || v.lacksState() {
+		given.set(fieldLearned, listOfNames(given.trusted()))
+		given[fieldAnchors] = v[fieldAnchors]
+	}
+}
+
+// keepOtherDoubts gives a signal's candidates whatever a row's own say of other things than its keys and updates.
+func (v *fieldValues) keepOtherDoubts(given *fieldValues, p *updatePlan) {
+	if v[fieldUpdates] != opaqueValue || v[fieldCandidates] == "" {
+		return
+	}
+	stored, signalled := v.value(fieldCandidates), given.ways().children
+	if stored.shape != sequence {
+		given[fieldUpdates], given[fieldCandidates] = opaqueValue, "" // A list that is drawn cannot be joined to another.
+		return
+	}
+	var kept []node
+	for _, candidate := range stored.children {
+		settings := fieldsOf(candidate)
+		switch {
+		case standsForForwarder(&candidate):
+			if given[fieldUpstream] == "" {
+				kept = append(kept, candidate)
+			}
+		case settings == fieldValues{}: // It is drawn, or has nothing of its own.
+			kept = append(kept, candidate)
+		case given[fieldSoftware] == "" && !p.maySignal(v, candidate):
+			image := fieldValues{fieldAnchors: v[fieldAnchors]}
+			if image[fieldAnchors] == "" {
+				image.set(fieldAnchors, listOfNames(p.signers))
+			}
+			kept = append(kept, image.addedTo(candidate))
+		default:
+			for f := range settings {
+				if given[f] != "" || f == fieldSeenBefore {
+					settings[f] = ""
+				}
+			}
+			for _, way := range signalled {
+				kept = append(kept, settings.addedTo(way))
+			}
+		}
+	}
+	if all := distinct(slices.Concat(signalled, kept)); len(all) > len(signalled) {
+		given.setCandidates(all)
+	}
+}
+
+// setCandidates makes a row opaque. If they are too many, it is so in every way.
+func (v *fieldValues) setCandidates(candidates []node) {
+	v[fieldUpdates] = opaqueValue
+	v.set(fieldCandidates, node{shape: sequence, children: distinct(candidates)})
+}
+
+func distinct(candidates []node) []node {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(candidates, func(candidate node) bool {
+		encoded, _ := encodeValue(fieldCandidates, &node{shape: sequence, children: []node{candidate}})
+		again := seen[encoded]
+		seen[encoded] = true
+		return again
+	})
+}
+
+// keepAssumed adds what a stored row assumes to an updated one's list.
+func (v *fieldValues) keepAssumed(was *fieldValues) {
+	if v[fieldAssumed] == was[fieldAssumed] {
+		return
+	}
+	listed := was.names(fieldAssumed)
+	for _, name := range v.names(fieldAssumed) {
+		if !slices.Contains(listed, name) {
+			listed = append(listed, name)
+		}
+	}
+	v.set(fieldAssumed, listOfNames(listed))
+}
