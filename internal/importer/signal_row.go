@@ -11,6 +11,19 @@ import (
 	"halvard.example/rollcall/rfc5011"
 )
 
+// sourceCells makes a source's row from its last look, the cell of its earlier ones, and what the user says.
+func (im *inventoryImport) sourceCells(last look, earlier string, kept []string, given Cells) Cells {
+	if !population.MayTrack(given["software"]) {
+		return silentCells(given).complete(given)
+	}
+	cells := im.signalCells(last, kept, given)
+	cells["seen_before"] = earlier
+	if earlier != "" && given["seen_before"] == "" {
+		cells.assume(population.LoggedMark)
+	}
+	return cells.complete(given)
+}
+
 // signalCells describes a source by its last look. kept names the keys of the rollover. It takes updates out of
 // given, unless that leaves the source only one way to be.
 func (im *inventoryImport) signalCells(last look, kept []string, given Cells) Cells {

@@ -44,7 +44,8 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 		day                 signals.Day
 	}
 	kept := sortedSet(slices.Collect(maps.Values(names)), slices.Collect(maps.Values(im.Tags)))
-	shared, counts, silent := map[evidence]Cells{}, map[string]int{}, 0
+	shared, counts := map[evidence]Cells{}, map[string]int{}
+	silent := 0
 	im.Rows = make([]Row, len(log.Sources))
 	for i, source := range log.Sources {
 		own := log.Of(i)
@@ -58,31 +59,21 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 			e.anchors, e.seenBefore = nameList(held), seenBefore(earlier)
 		}
 		cells := shared[e]
-		isSilent := !population.MayTrack(cmp.Or(im.Table[source]["software"], im.Fields["software"]))
 		if listed := im.Table[source] != nil; listed || cells == nil {
 			given := im.given(source)
 			if err := checkGivenForSource(source, given); err != nil {
 				return nil, err
 			}
-			if isSilent {
-				cells = silentCells(given)
-			} else {
-				cells = im.signalCells(look{e.day, held}, kept, given)
-				cells["seen_before"] = e.seenBefore
-			}
-			if cells["seen_before"] != "" && given["seen_before"] == "" {
-				cells.assume(population.LoggedMark)
-			}
-			cells.complete(given)
+			cells = im.sourceCells(look{e.day, held}, e.seenBefore, kept, given)
 			if !listed {
 				shared[e] = cells
 			}
 		}
 		im.Rows[i] = Row{source, cells}
-		if isSilent {
-			silent++
-		} else {
+		if population.MayTrack(cells["software"]) {
 			counts[e.anchors]++
+		} else {
+			silent++
 		}
 	}
 	slices.SortFunc(im.Rows, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })

@@ -235,11 +235,7 @@ func (r *cellReader) seek(i int) {
 func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet) {
 	r.seek(i)
 	other.seek(j)
-	for f := range r.cells {
-		if r.cells[f] != other.cells[f] {
-			fields |= 1 << f
-		}
-	}
+	fields = r.cells.differingFrom(&other.cells)
 	if fields&(1<<fieldAssumed) != 0 && slices.Equal(r.cells.unmarked(), other.cells.unmarked()) {
 		fields &^= 1 << fieldAssumed
 	}

@@ -124,18 +124,25 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	if is.isUnread() && is[fieldObservedAt] == was[fieldObservedAt] {
 		is.parkChange(cmp.Or(changed, parked))
 	}
-	joined := signalled && given[fieldObservedAt] == "" // No other field tells of its looks.
-	for f := range is {
-		if is[f] != stored[f] && (f != fieldSeenBefore || said != was[f] || joined) {
-			differing |= 1 << f
-		}
+	differing = is.differingFrom(&stored)
+	if joined := signalled && given[fieldObservedAt] == ""; said == was[fieldSeenBefore] && !joined {
+		differing &^= 1 << fieldSeenBefore // The new look's fields tell of that.
 	}
-	if update.group != DefaultGroup && update.group != SignalGroup && update.group != r.group {
+	if !slices.Contains([]string{DefaultGroup, SignalGroup, r.group}, update.group) {
 		r.group = update.group
 		differing |= groupBit
 	}
 	r.cells, r.origin = is.encode(), update.origin
 	return r, differing, err
+}
+
+func (v *fieldValues) differingFrom(other *fieldValues) (fields fieldSet) {
+	for f := range v {
+		if v[f] != other[f] {
+			fields |= 1 << f
+		}
+	}
+	return fields
 }
 
 // keepHoldDown is for an answer that a source follows RFC 5011. That does not tell whether a hold-down was running

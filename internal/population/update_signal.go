@@ -59,7 +59,8 @@ func (v *fieldValues) ways() node {
 	if v[fieldUpdates] == opaqueValue && v[fieldCandidates] != "" {
 		return v.value(fieldCandidates)
 	}
-	return node{shape: sequence, children: []node{candidateThatUpdates(cmp.Or(v.value(fieldUpdates).text, "automatic"))}}
+	how := cmp.Or(v.value(fieldUpdates).text, "automatic")
+	return node{shape: sequence, children: []node{candidateThatUpdates(how)}}
 }
 
 // takeLook returns a signal's observation, and leaves its row only what the user has added.
@@ -130,7 +131,8 @@ func (v *fieldValues) disownsSignals(given *fieldValues, p *updatePlan) bool {
 
 // hasUnreadFiles tells a host whose files were not understood from one of which nobody has said how it updates.
 func (v *fieldValues) hasUnreadFiles() bool {
-	return v.isUnread() && (v[fieldValidation] != "" || v[fieldSoftware] != "" && v[fieldObservedAt]+v[fieldLearned] != "")
+	wasSeen := v[fieldSoftware] != "" && v[fieldObservedAt]+v[fieldLearned] != ""
+	return v.isUnread() && (wasSeen || v[fieldValidation] != "")
 }
 
 // stayUnread leaves a signal only its look. No candidate can then say that the keys may be only in a state.
@@ -149,7 +151,7 @@ func (v *fieldValues) keepOtherDoubts(given *fieldValues, p *updatePlan) {
 	}
 	stored, signalled := v.value(fieldCandidates), given.ways().children
 	if stored.shape != sequence {
-		given[fieldUpdates], given[fieldCandidates] = opaqueValue, "" // A list that is drawn cannot be joined to another.
+		given[fieldUpdates], given[fieldCandidates] = opaqueValue, "" // A drawn list cannot be joined to another.
 		return
 	}
 	var kept []node
