@@ -16,6 +16,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [api-dropped-a-repeated-field](api-dropped-a-repeated-field.md) | The API dropped a field that was given twice |
 | [api-ignored-parts-of-requests](api-ignored-parts-of-requests.md) | The API ignored parts of a request |
 | [api-replaced-bytes-that-are-not-utf-8](api-replaced-bytes-that-are-not-utf-8.md) | The API replaced bytes that are not UTF-8, and saved the result |
+| [backout-refused-after-a-step](backout-refused-after-a-step.md) | `backout --at` was refused if it had been asked before the latest step |
+| [backout-took-a-planned-revocation-for-a-fact](backout-took-a-planned-revocation-for-a-fact.md) | `backout --at` said that a key "was revoked" in a step that was only planned |
 | [backup-gives-up-with-its-replica](backup-gives-up-with-its-replica.md) | `backup` failed when the command that it had joined ended |
 | [backup-outgrew-the-budget](backup-outgrew-the-budget.md) | `backup` and `restore` took several times the journal's size in memory |
 | [bind-misses-a-cookie](bind-misses-a-cookie.md) | A BIND without TCP validated behind a dnsmasq that mixes cookies |
@@ -30,6 +32,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [ceremony-import-took-a-new-signer-for-established](ceremony-import-took-a-new-signer-for-established.md) | The ceremony import took a new key that already signs for an established one |
 | [ceremony-plan-was-kinder-than-its-bundles](ceremony-plan-was-kinder-than-its-bundles.md) | A ceremony's plan was kinder than its bundles |
 | [check-passes-harmful-plans](check-passes-harmful-plans.md) | `check` passed plans under which healthy resolvers fail |
+| [checkpoint-never-arrived-over-a-slow-link](checkpoint-never-arrived-over-a-slow-link.md) | A replica that needed a checkpoint never caught up over a slow link |
 | [clock-wrong-for-part-of-a-cycle](clock-wrong-for-part-of-a-cycle.md) | A clock that is wrong for part of each signing cycle seemed to defeat the model |
 | [copied-folder-counted-as-a-member](copied-folder-counted-as-a-member.md) | A copy of a member's folder let the last operator be revoked |
 | [copy-without-state-erased-the-state](copy-without-state-erased-the-state.md) | A copy of a host without its state erased the state that had been read |
@@ -82,6 +85,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [go-rests-on-estimated-load](go-rests-on-estimated-load.md) | A large run's `go` rested on an approximation of the load |
 | [grace-ends-within-a-minute](grace-ends-within-a-minute.md) | The minute in which a grace ends counted only in part |
 | [handed-out-key-could-not-be-revoked](handed-out-key-could-not-be-revoked.md) | A key whose folder had been moved away could not be revoked |
+| [harmless-cache-was-charged](harmless-cache-was-charged.md) | `owners` charged a harmless cache for the clients that another fails |
 | [healthy-hosts-were-doubted-or-failed](healthy-hosts-were-doubted-or-failed.md) | Five kinds of healthy host were doubted or failed |
 | [histories-overshot-the-budget](histories-overshot-the-budget.md) | A shared cache's history overshot the budget before the guard saw it |
 | [hold-down-of-no-length](hold-down-of-no-length.md) | With a hold-down of `0s`, the fast path never ended it |
@@ -96,6 +100,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [importer-read-files-that-the-program-does-not](importer-read-files-that-the-program-does-not.md) | The importer took anchors from files that the program does not open |
 | [importer-trusted-what-the-program-does-not-take](importer-trusted-what-the-program-does-not-take.md) | The importer trusted what the program does not take |
 | [imports-ignored-budget-and-timeout](imports-ignored-budget-and-timeout.md) | Imports and `observe` ignored the memory budget and `--timeout` |
+| [interrupted-command-printed-no-document](interrupted-command-printed-no-document.md) | An interrupted command printed no document for `--json` |
 | [joined-xml-lost-its-later-documents](joined-xml-lost-its-later-documents.md) | Of joined XML files only the first was read |
 | [json-without-a-document](json-without-a-document.md) | `verdicts` and `diff` printed no JSON document when they failed |
 | [kept-copy-restarted-every-hold-down](kept-copy-restarted-every-hold-down.md) | Ten seconds of bad signatures failed every BIND behind a Knot that cannot validate |
@@ -112,6 +117,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-hold-down-erased-a-stall](later-hold-down-erased-a-stall.md) | A hold-down that was seen later erased a BIND's stall |
 | [later-look-hid-a-restarted-hold-down](later-look-hid-a-restarted-hold-down.md) | A later observation hid that a hold-down had started again |
 | [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |
+| [letter-to-a-group-hid-its-troubles](letter-to-a-group-hid-its-troubles.md) | The letter of `remedy` to a group without an owner hid that its resolvers fail |
 | [listed-times-added-up](listed-times-added-up.md) | Times listed with commas or spaces were added up into one |
 | [load-depends-on-later-steps](load-depends-on-later-steps.md) | A phase's `needed` and `peak_at` depended on later steps |
 | [load-of-the-unknown-is-missing](load-of-the-unknown-is-missing.md) | Withholding evidence removed a resolver's load, and turned a `no-go` into a `go` |
@@ -121,6 +127,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [lower-cache-kept-an-overdue-copy](lower-cache-kept-an-overdue-copy.md) | A cache below a BIND or Unbound never kept a set past its expiry |
 | [malformed-write-kept-its-id](malformed-write-kept-its-id.md) | The API broke three small promises about ids, forms and dry runs |
 | [many-nodes-outgrow-a-small-budget](many-nodes-outgrow-a-small-budget.md) | The nodes of `up` outgrew a budget of under 96 MiB for each |
+| [mend-of-a-clock-moved-the-hold-down](mend-of-a-clock-moved-the-hold-down.md) | A mend that set a clock back left the hold-down as short as it was |
 | [needed-is-too-low](needed-is-too-low.md) | `needed` was far too low after an outage, for fragments, and under the sample |
 | [needed-misses-four-more-loads](needed-misses-four-more-loads.md) | `needed` lost bursts after an observation, in a TCP outage and under the sample, and grew with the capacity |
 | [new-folder-replaced-keys](new-folder-replaced-keys.md) | A new cluster replaced an authority's key or an operator's cluster file |
@@ -135,6 +142,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [no-go-rested-on-an-estimate](no-go-rested-on-an-estimate.md) | A `no-go` that was too large to play could rest on nothing but an estimate |
 | [no-repair-before-the-start](no-repair-before-the-start.md) | An owner's repair did not act before the plan's start |
 | [nothing-checks-blobs](nothing-checks-blobs.md) | Nothing checked that a replica or a backup held the blobs that its runs name |
+| [observation-gave-a-second-sighting](observation-gave-a-second-sighting.md) | An observed pending key always counted as seen twice |
 | [observation-hid-a-lag](observation-hid-a-lag.md) | A later observation, or a longer log, lifted a lag of the signals |
 | [observe-lost-a-race](observe-lost-a-race.md) | `observe` exited 4 if a colleague moved a date meanwhile |
 | [obsolete-forecast-was-not-marked](obsolete-forecast-was-not-marked.md) | An obsolete `go` stayed unmarked in the journal |
@@ -157,6 +165,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [played-runs-outlast-the-fault-tests](played-runs-outlast-the-fault-tests.md) | Played runs outlasted the patience of some fault tests |
 | [polling-starved-runs](polling-starved-runs.md) | Polling runs in turn kept them from finishing |
 | [powerdns-and-bind-read-five-settings-otherwise](powerdns-and-bind-read-five-settings-otherwise.md) | PowerDNS and BIND read five settings otherwise than the importer |
+| [powerdns-kept-a-reply-that-dnsmasq-relayed](powerdns-kept-a-reply-that-dnsmasq-relayed.md) | PowerDNS 5.2 recovered from a clock that was ahead behind any cache |
 | [powerdns-kept-an-anchor-past-a-second-file](powerdns-kept-an-anchor-past-a-second-file.md) | PowerDNS was taken to keep an added anchor after it read a second file |
 | [powerdns-limits-were-missing](powerdns-limits-were-missing.md) | Two ways in which PowerDNS fails were not in the model |
 | [powerdns-repeats-an-expired-set](powerdns-repeats-an-expired-set.md) | Probes through PowerDNS 5.2 never got a set that had expired in it |
@@ -185,10 +194,13 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [revoked-key-held-up-answers](revoked-key-held-up-answers.md) | One revoked key could hold up the answers to all others |
 | [revoked-replica-was-believed](revoked-replica-was-believed.md) | A revoked replica's key could erase the journal, and answer operators |
 | [revoked-signer-blamed-algorithm](revoked-signer-blamed-algorithm.md) | Revoking the only signer was blamed on the algorithm |
+| [run-was-blamed-for-one-that-had-ended](run-was-blamed-for-one-that-had-ended.md) | A run was blamed for the memory of one that had just ended |
 | [saved-lag-was-forgotten](saved-lag-was-forgotten.md) | A saved lag of the signals was lost to other findings |
+| [saved-signals-left-out-the-last-days](saved-signals-left-out-the-last-days.md) | `observe --save` left out a log's last days, and saved the older good news |
 | [saved-write-said-nothing-was-saved](saved-write-said-nothing-was-saved.md) | A command that had saved its write exited 2 |
 | [seal-missed-a-saved-lag](seal-missed-a-saved-lag.md) | `--seal` did not notice a lag that a colleague had saved |
 | [seal-of-a-reversible-step-was-ignored](seal-of-a-reversible-step-was-ignored.md) | A reversible step or a correction was saved whatever seal it named |
+| [search-ran-into-a-dated-step](search-ran-into-a-dated-step.md) | `sweep --earliest` gave up at a later step that had a date of its own |
 | [second-hosts-flag-dropped-the-first](second-hosts-flag-dropped-the-first.md) | A second `--hosts` dropped the first fleet |
 | [seed-hid-amendments](seed-hid-amendments.md) | A seed's run and its branches showed no amendment |
 | [seed-run-disagrees-with-its-run](seed-run-disagrees-with-its-run.md) | A seed's run showed performed steps as a forecast |
@@ -198,6 +210,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [settings-that-contradict-each-other-passed](settings-that-contradict-each-other-passed.md) | Settings that contradict each other passed as a host that runs |
 | [shared-caches-filled-a-worker](shared-caches-filled-a-worker.md) | A worker gave up a run for the shared caches that earlier shards had left in its memory |
 | [signal-logs-were-misread](signal-logs-were-misread.md) | Logs of signals lost tags and sources without a word |
+| [signal-replaced-more-than-the-keys](signal-replaced-more-than-the-keys.md) | A row of `import signals` replaced more than the keys |
 | [signalled-key-was-put-on-a-read-only-disk](signalled-key-was-put-on-a-read-only-disk.md) | A signalled key was put on a read-only disk |
 | [signalled-keys-went-into-the-image](signalled-keys-went-into-the-image.md) | Signalled keys were taken to be in the image |
 | [signals-lost-their-earlier-days](signals-lost-their-earlier-days.md) | `import signals` dropped the days on which a source lacked a key |
@@ -220,6 +233,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [successors-test-raced-its-relay](successors-test-raced-its-relay.md) | The test of a successor's work counted a range of the lost leader |
 | [superseded-forecast-was-refused](superseded-forecast-was-refused.md) | A read of a forecast was refused after an amendment |
 | [sweep-labelled-what-it-did-not-rehearse](sweep-labelled-what-it-did-not-rehearse.md) | `sweep` labelled a variant with values that it did not rehearse |
+| [sweep-panicked-for-a-renamed-phase](sweep-panicked-for-a-renamed-phase.md) | `sweep --phase` panicked if a variant lacked that phase |
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
 | [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` did not add up a third cause over several phases |
 | [three-slips-went-unnamed](three-slips-went-unnamed.md) | Three slips of an operator were passed over, or got advice that could not work |
