@@ -8,8 +8,10 @@
 
 **Fix.** It goes by the longest cause that reaches the client: any but `validation-off` if the cache withholds what it rejects, and otherwise one that leaves it without a set. `remedy` shares the search.
 
-**Test.** `TestACacheWhoseOwnTroubleSparesItsClientsIsNotCharged`.
+**Guessed wrong.** That a cache with only `validation-off` is never at fault. That cause hides a response that is too large for it, so the first fix charged its clients, as a tester of the fix showed. Such a cache is now the last resort.
 
-**Limits.** Of several caches that each fail the client in a phase, the first is charged for all of it.
+**Tests.** `TestACacheWhoseOwnTroubleSparesItsClientsIsNotCharged`, `TestACacheWithoutValidationIsChargedIfItGetsNoSet`.
 
-**Cost.** One more byte for each resolver in a shard with caches, for each phase that is read.
+**Limits.** Of several caches that each fail the client in a phase, the first is charged for all of it. So is the first of several that show only `validation-off`.
+
+**Cost.** Two more bytes for each resolver in a shard with caches, for each phase that is read.

@@ -74,18 +74,7 @@ func (c *cache) gap(kind Event) int64 {
 func (c *cache) secure() bool { return c.held && c.trouble == verdict.NoCause }
 
 // bogus reports whether its trouble lies in the set that it gets, and not in getting one.
-func (c *cache) bogus() bool { return c.trouble != verdict.NoCause && !isSilence(c.trouble) }
-
-// isSilence reports whether a trouble is that no set arrives.
-func isSilence(trouble verdict.Cause) bool {
-	switch trouble {
-	case verdict.ResponseTooLarge, verdict.FragmentsLost, verdict.PacketLoss,
-		verdict.RootOutage, verdict.Overload, verdict.UpstreamDown, verdict.UpstreamFailing:
-		return true
-	default:
-		return false
-	}
-}
+func (c *cache) bogus() bool { return c.trouble != verdict.NoCause && !c.trouble.IsSilence() }
 
 // hold puts a reply in the cache for a lifetime, and sets when a client will next cause a fetch.
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
@@ -182,7 +171,8 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 // keepsExpired reports whether its clients may get a set that has expired in its cache, although it has found a
 // newer one, whether or not that validates. Probes replace such a set in time.
 func (r *Resolver) keepsExpired(now int64, trouble verdict.Cause) bool {
-	return now < r.cache.ttlEnds && r.outlivesSignatures() && trouble != verdict.SignatureExpired && !isSilence(trouble)
+	return now < r.cache.ttlEnds && r.outlivesSignatures() &&
+		trouble != verdict.SignatureExpired && !trouble.IsSilence()
 }
 
 // outlivesSignatures reports whether it may serve a set until the TTL ends (keeps_expired_set, repeats_reply_for).

@@ -123,7 +123,7 @@ func (p *past) recallFailure() {
 		*refetch = Fetch{Due: p.retryAt}
 	case p.outlastsFault():
 		p.cache.trouble = p.failedBy
-		if isSilence(p.failedBy) {
+		if p.failedBy.IsSilence() {
 			p.hold(-1, new(noReply(p.failedBy)), p.failedBy, 0)
 		}
 		p.cache.byProbes, *refetch = false, Fetch{Due: p.retryAt}
@@ -136,7 +136,7 @@ func (p *past) outlastsFault() bool {
 		return false
 	}
 	// If the wait was longer than its pause, a fetch was under way, and a later try got through.
-	return !isSilence(p.failedBy) || p.heldUntil < 0 && p.retryAt-p.failedUntil <= p.profile.RetryWhenFailing
+	return !p.failedBy.IsSilence() || p.heldUntil < 0 && p.retryAt-p.failedUntil <= p.profile.RetryWhenFailing
 }
 
 // pastFault returns the first moment, from one on, at which it could get a sound set. If it got another before that,

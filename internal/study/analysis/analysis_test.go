@@ -81,6 +81,17 @@ func TestACacheWhoseOwnTroubleSparesItsClientsIsNotCharged(t *testing.T) {
 	}
 }
 
+func TestACacheWithoutValidationIsChargedIfItGetsNoSet(t *testing.T) {
+	for _, validation := range []string{"off", "permissive"} {
+		ranking := owners(t, false, `groups:
+  - {name: cache, count: 1, owner: isp, users: 0, edns: 512, tcp: false, validation: `+validation+`}
+  - {name: home, count: 1, owner: people, users: 50, software: unbound, upstream: cache}`)
+		if first := ranking.Owners[0]; first.Name != "isp" || first.Behind.Users != 50 {
+			t.Errorf("with validation %s, %s is first, with %d users behind", validation, first.Name, first.Behind.Users)
+		}
+	}
+}
+
 func TestHarmLeadsAndTheRowAgreesWithItsTypicalResolver(t *testing.T) {
 	ranking := owners(t, false, `groups:
   - {name: cache, count: 1, users: 0, anchors: [K1, K2], offline: [{at: 20d, for: 10m}]}

@@ -31,7 +31,7 @@ func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (in
 }
 
 // failingCache returns the first of a resolver's caches that fails it in the phase, and why. NoCause means none.
-// One that hands on the sets which it rejects is blamed only if no other is.
+// One whose record shows no trouble that reaches the client is blamed if no other is, since validation-off hides some.
 func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verdict.Cause, err error) {
 	if len(client.Behaviours) == 0 {
 		return 0, verdict.NoCause, nil
@@ -54,7 +54,7 @@ func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verd
 			return index, felt, nil
 		}
 		if cause == verdict.NoCause {
-			cache, cause = index, found.longest
+			cache, cause = index, found.main
 		}
 	}
 	return cache, cause, nil
@@ -62,13 +62,14 @@ func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verd
 
 func isStrict(b population.Behaviour) bool { return b.Strict }
 
-// A failure has the longest of a cache's causes that can reach a client, and the longest that leaves it without a set.
-type failure struct{ longest, silence verdict.Cause }
+// A failure has a cache's main cause, the longest that can reach a client, and the longest that leaves it no set.
+type failure struct{ main, longest, silence verdict.Cause }
 
 func failureOf(record verdict.Record) (f failure) {
 	if record.Verdict != verdict.Fails {
 		return f
 	}
+	f.main = record.MainCause()
 	var longest, silence int64
 	for cause, seconds := range record.Causes() {
 		if cause != verdict.ValidationOff && seconds > longest {
