@@ -19,3 +19,24 @@ Three real Unbounds that were given such a state an hour before or after the swi
 The lab writes a count of two into every state that it gives, so it cannot show this bug with an observation.
 
 **Cost.** Within model 4.
+
+## The count was guessed where it is open
+
+**Found by:** a tester of the fix.
+
+**How it showed.** A healthy Unbound failed for good if it was observed on the day of its first sighting, in a plan that starts after the switch. That was a regression, and a false `no-go`.
+So did one that a hasty switch reached late, through its cache or a slow site. One whose cache was off, or whose root was out, from its first sighting until the switch still validated.
+
+**Cause.** The count was always one or two, by the signer's dates, the host's own outages and the mean gap between probes.
+
+**Fix.** It is one only if no probe can have verified a set that any site served, allowing for the jitter and a cache's TTL. It is two only if the second probe was sure to, at each site that it may ask.
+Otherwise the key is unsure until a probe verifies with another, which a healthy host's next one does. A switch before the start is taken to have waited for the hold-down.
+
+**Tests.** `TestASecondSightingGoesByWhatTheHostWasServed` and `TestASwitchBeforeTheStartCostsNoSecondSighting`.
+
+**What was guessed wrong.** That the resolver's own forecast has the count. Until the observation it learns only the keys that it is seen to trust.
+
+**Limits.** What a cache had at the time is not kept, so a client of one is `unknown` if no probe verifies after the observation, even if the cache was sound.
+So is a host whose second probe met a fault, although a later one may have verified. Lost packets, overload, the reply's size and the host's clock are not weighed, nor is a cache's outage in a plan that starts after the switch.
+
+**Cost.** Within model 4.

@@ -2,6 +2,7 @@ package resolver
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
@@ -355,20 +356,60 @@ func (r *Resolver) holdLearned(o population.Observation) {
 }
 
 // weighSecondSighting follows an observation of a pending key, which does not show whether that was seen twice. It was
-// if a later probe could verify a set. But had such a probe come after the hold-down, the key would not be pending.
+// if a later probe verified a set. Where that is open, the key is unsure until one does. So it is if a probe was due
+// after the hold-down, since the key would then not be pending.
 func (r *Resolver) weighSecondSighting(learned population.Learned, firstSeen *keyset.KeySet, observed int64) {
-	ttl, vouchers := firstSeen.TTL, (firstSeen.Signers|r.store.Trusted)&^r.store.Pending
-	second := r.probesAgainBy(learned.PendingSince, r.probeCycle(ttl))
-	told := signers(firstSeen)&vouchers != 0 // A plan that starts after a switch does not date that.
-	if second > observed || told && !r.World.signsWithAny(vouchers, second, observed) {
-		r.store.SeenOnce(learned.Key)
-		return
-	}
+	since, ttl := learned.PendingSince, firstSeen.TTL
+	vouchers := (firstSeen.Signers | r.store.Trusted) &^ r.store.Pending
+	interval := r.probeInterval(r.probedTTL(ttl), keyset.Never)
+	soonest, latest := r.probesAgainBy(since, 2*r.probeCycle(ttl)-interval), r.probesAgainBy(since, interval)
 	ends := r.clock.timeOf(r.store.HoldDownEndOf(learned.Key))
-	if r.profile.PromotesUnverified && r.behaviour.Born <= ends && r.oversleeps() == 0 &&
-		r.probesAgainBy(ends, r.probeInterval(r.probedTTL(ttl), keyset.Never)) < observed {
+	var lag int64
+	if len(r.Upstreams) > 0 {
+		lag = ttl
+	}
+	var once, twice bool
+	if first := min(since, observed-1); r.World.servesSignedBy(vouchers, first-lag, first) {
+		once = soonest > observed || !r.World.servesSignedBy(vouchers, soonest-lag, observed)
+		twice = latest <= observed && r.sureToVerify(vouchers, soonest, latest)
+	} else { // A plan that starts after a switch does not date that. It is taken to have waited for the hold-down.
+		once, twice = soonest > max(observed, 0), latest <= min(ends, max(observed, 0))
+	}
+	overdue := r.profile.PromotesUnverified && r.behaviour.Born <= ends && r.oversleeps() == 0 &&
+		r.probesAgainBy(ends, interval) < observed
+	switch {
+	case once:
+		r.store.SeenOnce(learned.Key)
+	case !twice || overdue:
 		r.evidence.unsure.ended |= learned.Key
 	}
+}
+
+// sureToVerify reports whether a probe between two past moments got a set that one of some keys signs, whichever site
+// it asked. What its caches had then is not kept.
+func (r *Resolver) sureToVerify(keys keyset.Keys, from, to int64) bool {
+	if len(r.Upstreams) > 0 {
+		return false
+	}
+	w, sites := r.World, uint64(1)<<r.route.Home
+	if !r.route.Pinned {
+		sites |= w.openSites
+	}
+	for ; sites != 0; sites &= sites - 1 {
+		i := bits.TrailingZeros64(sites)
+		site := &w.Sites[i]
+		for _, transport := range []keyset.Transport{keyset.UDP, keyset.TCP} {
+			if _, until := keyset.Within(site.Outages[transport], from); until <= to || isOut(site, transport, from) {
+				return false
+			}
+		}
+		for _, s := range w.Served[i].between(from, to) {
+			if set := &w.Sets[s.Set]; signers(set)&keys == 0 || set.Expiration < min(s.To, to) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // probesAgainBy returns the latest that it does after a moment, given the gap between its probes while it runs.
@@ -382,8 +423,13 @@ func (r *Resolver) probesAgainBy(after, gap int64) int64 {
 	return next
 }
 
-// signsWithAny reports whether one of some keys signs at any time from one moment to another.
-func (w *World) signsWithAny(keys keyset.Keys, from, to int64) bool {
-	eras := w.eras[w.eraOf[w.SetAt(from)] : w.eraOf[w.SetAt(to)]+1]
-	return slices.ContainsFunc(eras, func(set *keyset.KeySet) bool { return signers(set)&keys != 0 })
+// servesSignedBy reports whether any site has a set that one of some keys signs, from one moment to another.
+func (w *World) servesSignedBy(keys keyset.Keys, from, to int64) bool {
+	signed := func(s Stretch) bool { return signers(&w.Sets[s.Set])&keys != 0 }
+	return slices.ContainsFunc(w.Served, func(site Served) bool {
+		return slices.ContainsFunc(site.between(from, to), signed)
+	})
 }
+
+// between returns the stretches from one moment to a later one.
+func (s *Served) between(from, to int64) []Stretch { return s.Stretches[s.At(from) : s.At(to)+1] }

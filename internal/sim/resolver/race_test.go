@@ -136,11 +136,53 @@ func TestAnObservationGivesNoSecondSighting(t *testing.T) {
 }
 
 func TestASwitchBeforeTheStartCostsNoSecondSighting(t *testing.T) {
+	const sameDay = "-200d}], observed_at: -199d22h"
 	text := fmt.Sprintf(propertyPlan, "2027-02-01", "2027-03-01",
 		"{publish: [A, B], sign: [B], published_since: {A: -400d}}", "{id: after, at: 2027-02-20}")
-	_, records := verdictsOf(t, text,
-		"groups: [{name: g, count: 1, software: unbound, learned: [A, {key: B, pending_since: -20d}]}]")
-	if got := records["after"][0]; got.Verdict != verdict.Validates {
-		t.Errorf("%+v", got)
+	for fields, want := range map[string]verdict.Verdict{
+		"-20d}]":                  verdict.Validates,
+		sameDay:                   verdict.Validates,
+		sameDay + ", upstream: c": verdict.Validates,
+		sameDay + ", offline: [{at: -199d23h, for: 190d}]": verdict.Unknown,
+		sameDay + ", offline: [{at: -199d23h, for: 201d}]": verdict.Fails,
+	} {
+		_, records := verdictsOf(t, text, "groups: [{name: c, count: 1, software: bind, anchors: [A, B]}, "+
+			"{name: g, count: 1, software: unbound, learned: [A, {key: B, pending_since: "+fields+"}]")
+		if got := records["after"][1]; got.Verdict != want {
+			t.Errorf("%s: %+v", fields, got)
+		}
+	}
+}
+
+// B is published on day 1, and the host first sees it an hour after day 2 has begun.
+func TestASecondSightingGoesByWhatTheHostWasServed(t *testing.T) {
+	const (
+		client = ", upstream: c"
+		out    = "outages: [{from: 2d2h, for: 2d}]"
+	)
+	for name, c := range map[string]struct {
+		site, switched, cache, host string
+		want                        verdict.Verdict
+	}{
+		"a slow site":                 {"propagation: 1d", "2d6h", "", "", verdict.Validates},
+		"a cache may have an old set": {"", "2d6h", "", client, verdict.Unknown},
+		"a sound cache":               {"", "36d", "", client, verdict.Validates},
+		"a cache that is off":         {"", "36d", ", offline: [{at: 2d2h, for: 40d}]", client, verdict.Unknown},
+		"the root is out":             {out, "4d", "", "", verdict.Unknown},
+		"and back in time":            {out, "36d", "", "", verdict.Validates},
+		"off before any second probe": {"", "36d", "", ", offline: [{at: 2d11h, for: 40d}]", verdict.Fails},
+		"off within the jitter":       {"", "36d", "", ", offline: [{at: 2d12h, for: 40d}]", verdict.Unknown},
+		"off after it":                {"", "36d", "", ", offline: [{at: 2d14h, for: 40d}]", verdict.Validates},
+	} {
+		text := fmt.Sprintf(propertyPlan, "2027-01-01", "50d", "{publish: [A], sign: [A]}",
+			"{id: publish, at: 1d, publish: [B]}, {id: switch, at: "+c.switched+", sign: [B]}, {id: after, at: 45d}")
+		text = strings.Replace(text, "dnskey_ttl: 6h", "dnskey_ttl: 2d", 1) + "sites: [{name: a, " + c.site + "}]"
+		_, records := verdictsOf(t, text,
+			"groups: [{name: c, count: 1, software: bind, updates: manual, anchors: [A, B]"+c.cache+"}, "+
+				"{name: g, count: 1, software: unbound, observed_at: 10d, learned: [A, {key: B, pending_since: 2d1h}]"+
+				c.host+"}]")
+		if got := records["after"][1]; got.Verdict != c.want {
+			t.Errorf("%s: %+v", name, got)
+		}
 	}
 }
