@@ -209,9 +209,15 @@ func (r *Resolver) isAheadBy(least, now int64) bool {
 }
 
 // toleratesExpiry reports whether it is sure to accept a set so long after its signatures have run out (skew).
-func (r *Resolver) toleratesExpiry(seconds int64) bool {
+// A fast clock counts with what it has gained that long from now.
+func (r *Resolver) toleratesExpiry(seconds, now int64) bool {
 	r.particular()
-	return seconds+max(r.clock.offset, 0)+r.clock.wander <= r.clock.late
+	c := &r.clock
+	spare := c.late - seconds - max(c.offset, 0)
+	if spare < 0 || c.driftPPB <= 0 {
+		return spare >= 0
+	}
+	return !r.reached(now, (spare-clockRounding)*draw.Billion/c.driftPPB-seconds)
 }
 
 // timely reports whether a set's signatures are valid by the resolver's clock (RFC 4035 section

@@ -165,9 +165,9 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		f.doubt = SlowCache
 	case served && a.mixesCookies && r.profile.CookieBytes > 0 && (!r.behaviour.TCP || a.noTCP):
 		f.doubt = MissingCookie
-	case served && (a.inDoubt || f.mayGetOverdue || unchecked && r.mayGetLeak()), f.relaying && a.inDoubt:
+	case served && (a.inDoubt || f.mayGetOverdue || unchecked && r.mayGetLeak(now)), f.relaying && a.inDoubt:
 		f.doubt = UnknownCache
-	case f.mayHoldExpired && !r.toleratesExpiry(int64(a.repeatsExpired)):
+	case f.mayHoldExpired && !r.toleratesExpiry(int64(a.repeatsExpired), now):
 		f.doubt = UnknownCache
 	default:
 		f.doubt = NoDoubt

@@ -86,17 +86,17 @@ func (r *Resolver) weighCopiesByOwnClock(a *answers, now int64) (until int64) {
 }
 
 // mayGetLeak reports whether its caches may give it an unsound or expired set, if it disables checking.
-func (r *Resolver) mayGetLeak() bool { return r.forwarding.leaks || r.mayGetLeftover() }
+func (r *Resolver) mayGetLeak(now int64) bool { return r.forwarding.leaks || r.mayGetLeftover(now) }
 
 // mayGetLeftover reports whether that may be a copy which it rejects.
-func (r *Resolver) mayGetLeftover() bool {
+func (r *Resolver) mayGetLeftover(now int64) bool {
 	f := &r.forwarding
-	return f.outrunsCopy || f.leaksExpired > 0 && !r.toleratesExpiry(int64(f.leaksExpired))
+	return f.outrunsCopy || f.leaksExpired > 0 && !r.toleratesExpiry(int64(f.leaksExpired), now)
 }
 
 // leftoverMayRestartHoldDowns reports whether a probe may get one, and so start them again (unverified_resets_timers).
-func (r *Resolver) leftoverMayRestartHoldDowns() bool {
+func (r *Resolver) leftoverMayRestartHoldDowns(now int64) bool {
 	f := &r.forwarding
 	return r.profile.UnverifiedResetsTimers && !f.fallenBack &&
-		(f.mayGetOverdue || f.mayReject() || r.disablesChecking() && r.mayGetLeftover())
+		(f.mayGetOverdue || f.mayReject() || r.disablesChecking() && r.mayGetLeftover(now))
 }

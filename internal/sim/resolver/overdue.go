@@ -106,7 +106,7 @@ func (r *Resolver) weighOverdueCopies(a *answers, now int64) (until int64) {
 		case now < from:
 			until = min(until, from)
 		default:
-			f.mayGetOverdue, until = f.mayGetOverdue || !r.toleratesExpiry(gone-set.Expiration), min(until, gone)
+			f.mayGetOverdue, until = f.mayGetOverdue || !r.toleratesExpiry(gone-set.Expiration, now), min(until, gone)
 		}
 	}
 	return until
