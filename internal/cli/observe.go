@@ -139,6 +139,10 @@ func (a *app) saveSignals(
 		a.notef("But %s. Only conclusive signals that are as recent and not from the future, "+
 			"for the same keys and from half as many sources, can lift that.", saved.Signals)
 	}
+	if result.Unreached != nil { // Exit codes 2 and 3 would say that nothing was saved.
+		why := fault.From(result.Unreached)
+		return fault.Unavailablef("the lag is saved, but not the later days: %s", why.Message).WithFix("%s", why.Fix)
+	}
 	return nil
 }
 

@@ -10,6 +10,8 @@
 
 **Not chosen.** Comparing the later days with a prolonged phase. Nothing tells a step that has slipped from one that was performed and is not yet saved, and the root's load on those days has not been computed.
 
-**Tests.** "No finding is saved without the log's last days" in `internal/cli/testdata/record.txtar`, and `TestNoFindingIsSavedWithoutTheReportsOfItsLastDays`.
+**Guessed wrong.** That every such log should be refused. A lag in its older days was then lost, and the advice to save the step first led through an open gate, as a tester of the fix showed. Such a lag is saved, and the command exits 4.
+
+**Tests.** "A lag is saved although the log goes on for too long" and "No good news is saved without the log's last days" in `internal/cli/testdata/record.txtar`, and `TestNoGoodNewsIsSavedWithoutTheReportsOfItsLastDays`.
 
 **Cost.** An amendment before saving a log that outruns the plan's dates. A refused log leaves no trace in the journal, so the gate is as it was without that log.

@@ -32,7 +32,8 @@ const Caveat = "Signalling sources are not a random sample of resolvers. Only so
 type Signals struct {
 	Log  *signals.Log
 	Tags map[string]string
-	// ToSave refuses a log whose last days cannot be compared, since older news must not be saved in their place.
+	// ToSave refuses a log whose last days cannot be compared, unless the others lag.
+	// Older good news must not be saved in their place.
 	ToSave bool
 }
 
@@ -55,6 +56,8 @@ type Comparison struct {
 	Caveat         string          `json:"caveat"`
 	// Signals is the finding that can be saved in the run. It is nil if no day could be compared.
 	Signals *report.Signals `json:"signals,omitempty"`
+	// Unreached is set if that is a lag to be saved, and says why the log's last days could not be compared.
+	Unreached error `json:"-"`
 }
 
 // Day is one day in UTC.
@@ -130,6 +133,8 @@ type comparing struct {
 	// The days compared run from first.
 	first signals.Day
 	days  int
+	// unreached says why they lack the last days of a log that is to be saved.
+	unreached error
 	// slack is how much sooner or later a real hold-down may begin and end, since a resolver's timers are drawn.
 	slack int64
 	// sources gives each of the log's by its name, and relays each cache by its index.
@@ -171,7 +176,10 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	}
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
 	result.judge()
-	result.Signals = result.standing()
+	result.Signals, result.Unreached = result.standing(), c.unreached
+	if c.unreached != nil && !result.Signals.Lags() {
+		return nil, c.unreached
+	}
 	slices.SortFunc(result.Contradictions, func(a, b Contradiction) int {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
 	})
@@ -249,7 +257,10 @@ func (c *comparing) chooseDays(sealed int, toSave bool) (outside int, err error)
 		}
 	}
 	if toSave && newest > latest {
-		return 0, c.outOfReach(sealed, newest)
+		c.unreached = c.outOfReach(sealed, newest)
+	}
+	if first > last && c.unreached != nil {
+		return 0, c.unreached
 	}
 	if first > last {
 		return 0, fault.BadInputf("no signal is from the time that run %s has computed, %s to %s",
@@ -263,19 +274,19 @@ func (c *comparing) chooseDays(sealed int, toSave bool) (outside int, err error)
 // outOfReach says why the sealed phases end before the log's newest day, and what would let it be saved.
 func (c *comparing) outOfReach(sealed int, newest signals.Day) error {
 	p := c.run.Job.Plan()
-	unsaved := "nothing is saved, since the signals go up to " + display.Time(newest.Time())
+	reach := "the signals go up to " + display.Time(newest.Time())
 	switch {
 	case sealed <= c.run.Saved:
-		missing := fault.Unavailablef("%s, and phase %s has no report yet", unsaved, c.run.Phases[sealed].Step).
+		missing := fault.Unavailablef("%s, and phase %s has no report yet", reach, c.run.Phases[sealed].Step).
 			WithFix("see whether coordinators and workers are up with `rollcall status`, and repeat the command")
 		return cmp.Or(c.run.Stopped(), error(missing))
 	case sealed <= len(p.Steps):
 		next := p.Steps[sealed-1]
-		return fault.BadInputf("%s, and the next step, %s, is planned for %s", unsaved, next.ID, p.Date(next.At)).
+		return fault.BadInputf("%s, and the next step, %s, is planned for %s", reach, next.ID, p.Date(next.At)).
 			WithFix("if it was performed, save it first with `rollcall step`; " +
 				"if it has slipped, move it to that day or later with `rollcall amend`")
 	}
-	return fault.BadInputf("%s, and the plan ends on %s", unsaved, p.Date(p.End)).
+	return fault.BadInputf("%s, and the plan ends on %s", reach, p.Date(p.End)).
 		WithFix("put off its `end` with `rollcall amend`, or give a log without the later days")
 }
 

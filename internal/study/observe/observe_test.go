@@ -99,7 +99,7 @@ func TestSharesBesideTheForecast(t *testing.T) {
 	}
 }
 
-func TestNoFindingIsSavedWithoutTheReportsOfItsLastDays(t *testing.T) {
+func TestNoGoodNewsIsSavedWithoutTheReportsOfItsLastDays(t *testing.T) {
 	cluster, ctx := servicetest.New(), t.Context()
 	must.Have(cluster.Rehearse(ctx, service.RehearseRequest{
 		Run: "r", Plan: servicetest.Text(servicetest.Plan), Through: "publish",
