@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
@@ -21,6 +22,8 @@ type Detour struct {
 
 // exposure is how a resolver stands with the detours of its caches.
 type exposure struct {
+	// exposed is set while it asks a cache that has one.
+	exposed bool
 	// mayGetNothing is set while one may bring it no set, mayGetUnsound while one may bring bad signatures,
 	// and mayGetUntrusted while one may bring a set that none of its anchors signs.
 	mayGetNothing, mayGetUnsound, mayGetUntrusted bool
@@ -65,58 +68,84 @@ func (r *Resolver) weighDetours(a *answers, got *reply, now int64) (until int64)
 	if !a.exposed || f.fallenBack {
 		return keyset.Never
 	}
-	r.particular()                 // A Class does not know who needs TCP.
+	r.particular() // A Class does not know who needs TCP.
+	f.exposed = true
+	until = min(r.weighSigners(a, now), r.weighTransport(got, now))
+	r.weighAnchors(now)
+	f.mayMiss = f.mayMiss || f.mayGetNothing || f.mayGetUnsound
+	return until
+}
+
+// weighSigners adds what may come of the sites' signatures. Its anchors can change at any fetch, so it looks again
+// whenever the signers do, even if it trusts them.
+func (r *Resolver) weighSigners(a *answers, now int64) (until int64) {
+	f, until := &r.forwarding, keyset.Never
+	for _, kind := range r.World.bySigners {
+		set := kind.example
+		met, changes := kind.servedBy(f.detour.Sites, r.lingers(set), now)
+		until = min(until, changes)
+		if met {
+			f.mayGetNothing = f.mayGetNothing || r.isRefused(set, a.lacks, a.checksAll)
+			f.mayGetUnsound = f.mayGetUnsound || isUnsound(set)
+		}
+	}
+	return until
+}
+
+// weighAnchors notes whether a detour may bring a set that none of them signs.
+func (r *Resolver) weighAnchors(now int64) {
+	f := &r.forwarding
+	f.mayGetUntrusted = f.exposed && !r.store.Off && slices.ContainsFunc(r.World.bySigners, func(kind setKind) bool {
+		met, _ := kind.servedBy(f.detour.Sites, r.lingers(kind.example), now)
+		return met && signers(kind.example)&r.sureAnchors() == 0
+	})
+}
+
+// weighTransport adds what may come of the sites' outages, and of those sizes that can keep a set from it.
+func (r *Resolver) weighTransport(got *reply, now int64) (until int64) {
+	f := &r.forwarding
+	out, until := r.metOutage(false, now)
+	outForTCP, untilForTCP := r.metOutage(true, now)
+	f.mayGetNothing = f.mayGetNothing || out
 	measured := r.Consulted.Ranges // Those are of the set that it gets. These sets change only with the time.
-	for site, turns := range r.World.turns {
-		for _, turn := range turns {
-			set := &r.World.Sets[turn.Set]
-			if f.detour.Sites>>site&1 == 1 && turn.From <= now && now-r.lingers(set) < turn.To {
-				r.weighDetourTo(set, a, got, now)
-			}
+	for _, kind := range r.World.bySize {
+		first, _ := r.firstToCarry(kind.example, now, got)
+		needsTCP := got.maxReply > 0 && kind.example.Bytes > min(r.behaviour.EDNS, got.maxReply)
+		if needsTCP {
+			until = min(until, untilForTCP)
+		}
+		if first == int64(r.route.Tries) || needsTCP && outForTCP {
+			met, changes := kind.servedBy(f.detour.Sites, r.recovery(), now)
+			f.mayGetNothing, until = f.mayGetNothing || met, min(until, changes)
 		}
 	}
 	r.Consulted.Ranges = measured
-	f.mayMiss = f.mayMiss || f.mayGetNothing || f.mayGetUnsound
-	return r.exposureChanges(now)
+	return until
 }
 
-// weighDetourTo adds what may come of asking a site that has some set.
-func (r *Resolver) weighDetourTo(set *keyset.KeySet, a *answers, got *reply, now int64) {
-	f := &r.forwarding
-	first, _ := r.firstToCarry(set, now, got)
-	needsTCP := got.maxReply > 0 && set.Bytes > min(r.behaviour.EDNS, got.maxReply)
-	f.mayGetNothing = f.mayGetNothing || first == int64(r.route.Tries) || r.isRefused(set, a.lacks, a.checksAll) ||
-		!f.detour.Covered && r.metOutage(needsTCP, now)
-	f.mayGetUnsound = f.mayGetUnsound || isUnsound(set)
-	f.mayGetUntrusted = f.mayGetUntrusted || !r.store.Off && signers(set)&r.sureAnchors() == 0
-}
-
-// metOutage reports whether a fetch may have lost all its tries to an outage of the sites, and not have been repeated.
-func (r *Resolver) metOutage(needsTCP bool, now int64) bool {
-	since := keyset.Never
-	for _, edge := range r.World.turnings {
+// metOutage reports whether a fetch may have lost all its tries to an outage of the sites, and not have been repeated,
+// and when that may change.
+func (r *Resolver) metOutage(needsTCP bool, now int64) (met bool, until int64) {
+	detour, from := r.forwarding.detour, keyset.Never
+	if detour.Covered {
+		return false, keyset.Never
+	}
+	for _, edge := range r.World.outageEdges {
 		switch {
-		case edge > now:
-		case r.World.allOut(r.forwarding.detour.Sites, needsTCP, edge):
-			since = min(since, edge)
-		case edge-r.lastTry() > since && now < edge+r.recovery():
-			return true
+		case detour.Sites&^edge.noUDP == 0, needsTCP && detour.Sites&^edge.noUDP&^edge.noTCP == 0:
+			from = min(from, edge.at+r.lastTry())
+		case edge.at <= from || edge.at+r.recovery() <= now:
+			from = keyset.Never
+		case now < from:
+			return false, from
 		default:
-			since = keyset.Never
+			return true, edge.at + r.recovery()
 		}
 	}
-	return now-r.lastTry() >= since
-}
-
-func (w *World) allOut(sites uint64, needsTCP bool, now int64) bool {
-	for i := range w.Sites {
-		noUDP, _ := keyset.Within(w.Sites[i].Outages[keyset.UDP], now)
-		noTCP, _ := keyset.Within(w.Sites[i].Outages[keyset.TCP], now)
-		if sites>>i&1 == 1 && !noUDP && (!noTCP || !needsTCP) {
-			return false
-		}
+	if now < from {
+		return false, from
 	}
-	return true
+	return true, keyset.Never
 }
 
 // lastTry is how long after its beginning a fetch makes that.
@@ -135,44 +164,84 @@ func (r *Resolver) lingers(set *keyset.KeySet) int64 {
 	return r.recovery()
 }
 
-// exposureChanges returns when what a detour brings may next change.
-func (r *Resolver) exposureChanges(now int64) int64 {
-	next := keyset.Never
-	consider := func(at int64) {
-		if at > now {
-			next = min(next, at)
-		}
-	}
-	for _, edge := range r.World.turnings {
-		consider(edge)
-		consider(edge + r.lastTry())
-		consider(edge + r.recovery())
-	}
-	for _, turns := range r.World.turns {
-		for _, turn := range turns[:len(turns)-1] {
-			consider(turn.To + r.lingers(&r.World.Sets[turn.Set]))
-		}
-	}
-	return next
+// A setKind is the sets that are like an example in some respect. Its turns are in the order in which they begin.
+type setKind struct {
+	example *keyset.KeySet
+	turns   []turn
 }
 
-// findTurns joins each site's stretches that differ only in their dates, and lists when they or its outages change.
-func (w *World) findTurns() {
-	for site := range w.Served {
-		var turns []Stretch
-		for _, s := range w.Served[site].Stretches {
-			if last := len(turns) - 1; last >= 0 &&
-				w.eraOf[s.Set] == w.eraOf[turns[last].Set] && w.Sets[s.Set].Bytes == w.Sets[turns[last].Set].Bytes {
-				turns[last].To = s.To
-			} else {
-				turns, w.turnings = append(turns, s), append(w.turnings, s.From)
-			}
-		}
-		w.turns = append(w.turns, turns)
-		for _, outage := range slices.Concat(w.Sites[site].Outages[:]...) {
-			w.turnings = append(w.turnings, outage.From, outage.To)
+// A turn is a time in which a site serves sets of one kind.
+type turn struct {
+	keyset.Span
+	site int
+}
+
+// servedBy reports whether any of some sites has such a set, or had one that lingers, and when that changes.
+func (k setKind) servedBy(sites uint64, lingers, now int64) (served bool, until int64) {
+	until = now
+	for _, t := range k.turns {
+		switch {
+		case sites>>t.site&1 == 0:
+		case t.From <= until:
+			until = max(until, min(t.To, keyset.Never-lingers)+lingers)
+		case until == now:
+			return false, t.From
 		}
 	}
-	slices.Sort(w.turnings)
-	w.turnings = slices.DeleteFunc(slices.Compact(w.turnings), func(at int64) bool { return at == keyset.Never })
+	if until == now {
+		return false, keyset.Never
+	}
+	return true, until
+}
+
+// findKinds sorts the sets that the sites serve into kinds.
+func (w *World) findKinds(alike func(a, b *keyset.KeySet) bool) (kinds []setKind) {
+	for site := range w.Served {
+		last := -1
+		for _, s := range w.Served[site].Stretches {
+			set := &w.Sets[s.Set]
+			i := slices.IndexFunc(kinds, func(k setKind) bool { return alike(k.example, set) })
+			if i < 0 {
+				i, kinds = len(kinds), append(kinds, setKind{example: set})
+			}
+			if k := &kinds[i]; i == last {
+				k.turns[len(k.turns)-1].To = s.To
+			} else {
+				k.turns, last = append(k.turns, turn{s.Span, site}), i
+			}
+		}
+	}
+	for _, k := range kinds {
+		slices.SortFunc(k.turns, func(a, b turn) int { return cmp.Compare(a.From, b.From) })
+	}
+	return kinds
+}
+
+// An outageEdge is a moment at which an outage begins or ends. It has a bit for each site that is out from then on.
+type outageEdge struct {
+	at           int64
+	noUDP, noTCP uint64
+}
+
+// indexDetours lists what they may meet.
+func (w *World) indexDetours() {
+	w.bySigners = w.findKinds(func(a, b *keyset.KeySet) bool {
+		return signers(a) == signers(b) && isUnsound(a) == isUnsound(b) && a.TTL == b.TTL
+	})
+	w.bySize = w.findKinds(func(a, b *keyset.KeySet) bool { return a.Bytes == b.Bytes })
+	for at := keyset.Always; at < keyset.Never; {
+		edge, next := outageEdge{at: at}, keyset.Never
+		for i := range w.Sites {
+			noUDP, udpChanges := keyset.Within(w.Sites[i].Outages[keyset.UDP], at)
+			noTCP, tcpChanges := keyset.Within(w.Sites[i].Outages[keyset.TCP], at)
+			if noUDP {
+				edge.noUDP |= 1 << i
+			}
+			if noTCP {
+				edge.noTCP |= 1 << i
+			}
+			next = min(next, udpChanges, tcpChanges)
+		}
+		w.outageEdges, at = append(w.outageEdges, edge), next
+	}
 }

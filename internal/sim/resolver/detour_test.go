@@ -1,16 +1,24 @@
 package resolver_test
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
 
 // Each cache starts two hours before each fault, so its copy outlasts that.
 func TestClientsOfADnsmasqWithSeveralCachesAreInDoubtWhileTheRootWouldFailThem(t *testing.T) {
-	const plan = `
+	const planText = `
 start: 2027-01-01
 end: 12d
 zone: {dnskey_ttl: 1d, signature_validity: 21d, resign_every: 4d, zsk: {algorithm: RSASHA256},
@@ -26,7 +34,7 @@ steps: [{id: one-out, at: 1d}, {id: all-out, at: 2d}, {id: no-tcp, at: 3d}, {id:
 	const cache = "count: 1, updates: manual, anchors: [A, B, C], restarts: [{every: 1d, offset: 0s}], software: "
 	const box = "count: 1, updates: manual, software: "
 	const sound = box + "bind, anchors: [A, B, C]"
-	ids, records := verdictsOf(t, plan, `
+	ids, records := verdictsOf(t, planText, `
 groups:
   - {name: top, `+cache+`dnsmasq}
   - {name: top2, `+cache+`dnsmasq}
@@ -66,5 +74,60 @@ groups:
 				t.Errorf("%s in %s: %+v", id, phase, got)
 			}
 		}
+	}
+}
+
+const twoCaches = `
+groups:
+  - {name: top, count: 2, software: dnsmasq, anchors: [A, B], restarts: [{at: 1d30m}, {at: 30d19h}]}
+  - {name: both, count: 1, software: dnsmasq, anchors: [A, B], restarts: [{at: 1d30m}, {at: 30d19h}],
+     upstream: [top-1, top-2]}
+  - {name: client, count: 1, upstream: both, `
+
+const twoKeys = `
+start: 2030-01-01
+end: 40d
+zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d,
+  zsk: {algorithm: RSASHA256, roll_every: 30d, first_roll: 15d}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+`
+
+func TestMoreSitesDoNotWakeTheClientOfADnsmasqMoreOften(t *testing.T) {
+	wakings := func(sites int) (n int) {
+		text := twoKeys + "steps: [{id: publish, at: 1d, publish: [B]}, {id: switch, at: 35d, sign: [B]}]\nsites:"
+		for i := range sites {
+			text += fmt.Sprintf("\n  - {name: s%d, propagation: %dm, outages: [{from: %dd, for: 1h}]}", i, 5*i, 2+i)
+		}
+		p := must.Have(plan.Parse("plan.yaml", []byte(text)))
+		pop := must.Have(population.Parse("population.yaml", []byte(twoCaches+"software: dnsmasq, anchors: [A, B]}")))
+		timeline := must.Have(keyset.Build(p))
+		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
+		around := resolver.Surroundings{World: resolver.NewWorld(timeline)}
+		around.Shares = must.Have(reference.Rehearse(t.Context(), timeline, roster)).Shares
+		actors := startAll(roster, around)
+		for client := actors[len(actors)-1]; client.Next() < timeline.End; {
+			next := slices.MinFunc(actors, func(a, b *actor) int { return cmp.Compare(a.Next(), b.Next()) })
+			if next.Step() == resolver.Life && next == client {
+				n++
+			}
+		}
+		return n
+	}
+	if few, many := wakings(2), wakings(13); few == 0 || many > few {
+		t.Errorf("it wakes %d times with 2 sites, and %d times with 13", few, many)
+	}
+}
+
+func TestAClientOfADnsmasqIsInDoubtWhileASiteSignsWithAKeyThatItHasSeenRevoked(t *testing.T) {
+	ids, records := verdictsOf(t, twoKeys+`
+sites: [{name: a, share: 99%}, {name: b, share: 1%, propagation: 1d}]
+steps: [{id: publish, at: 1d, publish: [B]}, {id: revoke, at: 32d18h, sign: [B], revoke: [A]},
+  {id: seen, at: 32d21h}, {id: late, at: 32d23h}, {id: after, at: 35d}]`,
+		twoCaches+"software: bind, restarts: [{at: 1d1h}, {at: 32d22h}]}")
+	client := slices.Index(ids, "client-1")
+	if seen, after := records["seen"][client], records["after"][client]; seen.Verdict != verdict.Unknown ||
+		after.Verdict != verdict.Validates {
+		t.Errorf("it is %+v, and then %+v", seen, after)
 	}
 }

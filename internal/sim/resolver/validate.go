@@ -39,6 +39,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		r.observe(kind, set, got.timely, now)
 	}
 	r.Consulted.Postponed |= postponed
+	r.weighAnchors(now)
 	e := &r.evidence
 	e.assumed = e.awaited && e.assumed || r.store.Verifies(set) && signers(set)&r.sureAnchors() == 0
 	switch {

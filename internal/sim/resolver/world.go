@@ -27,9 +27,9 @@ type World struct {
 	oneSiteOut []keyset.Span
 	rifts      []rift
 	leftovers  []leftover
-	// turns holds each site's runs of sets with the same keys and size, and turnings when any run or outage changes.
-	turns    [][]Stretch
-	turnings []int64
+	// These are what a Detour may meet.
+	bySigners, bySize []setKind
+	outageEdges       []outageEdge
 	// openSites has a bit for each site that has a share.
 	openSites uint64
 	// longestFreeze is that of any site.
@@ -100,7 +100,7 @@ func NewWorld(planned *keyset.Timeline) *World {
 	w.pastMoments, w.pastExpiries = w.findPastMoments()
 	w.findRifts()
 	w.findLeftovers()
-	w.findTurns()
+	w.indexDetours()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}
