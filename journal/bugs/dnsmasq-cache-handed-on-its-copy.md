@@ -58,10 +58,20 @@ So it is while they are all out for longer than its tries last, unless another c
 On Debian 12, a real PowerDNS and Unbound that restarted during bad signatures failed behind such a cache for three hours, and are now `unknown`. The outage was not tried on real programs.
 The tests are `TestADnsmasqWithSeveralCachesHidesNoOutageOfTheRoot`, `TestClientsOfADnsmasqWithSeveralCachesAreInDoubtWhileTheRootWouldFailThem` and `TestDetoursAreAsInThePlainScheduler`.
 
+**That doubt cost 100 times the processor time.** A tester of it found that, with 13 sites and no fault. Each client woke up to three times at each change of any site's keys, size or outages, and then read all of them again.
+Now the sites are taken together. It wakes when a kind of signature first appears or has gone from all, at sizes that can keep the set from it, and at outages of them all.
+For 1,000 clients over a year, that took 0.18 seconds where the tester had 17, and 0.26 for 61 with four outages at each site, in one run each (`TestMoreSitesDoNotWakeTheClientOfADnsmasqMoreOften`).
+Comparing both builds on 100 random inputs showed that those wakings had partly hidden a gap. The doubt was weighed before a fetch changed the anchors, so it missed a slow site that still signed with the key just seen revoked.
+It is now weighed after that too (`TestAClientOfADnsmasqIsInDoubtWhileASiteSignsWithAKeyThatItHasSeenRevoked`). Then only one record differed, by three seconds of failing.
+
+**A key learned from the copy counted as sure.** The same tester had a real Knot meet a revocation five hours before its hold-down ended. It failed for good, while the model's learned the key from the copy: a false `validates` in the next phase.
+Now a sighting counts as unverified while a detour may bring a set that no sure anchor signs, so that key stays unsure (`TestAKeyLearnedFromTheCopyOfADnsmasqIsUnsureIfTheRootHasMovedOn`).
+With a later revocation, both still validate. Setting `mayMiss` was rejected, since that would also say that it may give its own clients no set.
+
 **Limits.**
 
 - That doubt does not ask whether the client fetches in that time, so a sure failure is only `undecided`, and so is a fault that its own copy outlasts. No stand-in plays those clients.
-  A revocation or a roll of the zone-signing key still reaches them with the copy, and a fault that was over before the start restarts no hold-down.
+  A revocation or a roll of the zone-signing key still reaches them with the copy, so failing for good is only `unknown`, and a fault that was over before the start restarts no hold-down.
 - The shares do not drop those clients' fetches, so their records lack that harm. A `go` under a shortage must stand in the play, which has it.
 - In 11 of 890 random inputs, a figure of `needed` above 60 was still lower with the cache opaque. In ten it was for a site that the cache was kept from, where the known one's figure is only an allowance. In one it was 2,008 for 2,021.
   That shows no shortage: `needed` is a bound with half to spare, and two bounds need not be in order. Those inputs were not played again.

@@ -122,12 +122,24 @@ func TestMoreSitesDoNotWakeTheClientOfADnsmasqMoreOften(t *testing.T) {
 func TestAClientOfADnsmasqIsInDoubtWhileASiteSignsWithAKeyThatItHasSeenRevoked(t *testing.T) {
 	ids, records := verdictsOf(t, twoKeys+`
 sites: [{name: a, share: 99%}, {name: b, share: 1%, propagation: 1d}]
-steps: [{id: publish, at: 1d, publish: [B]}, {id: revoke, at: 32d18h, sign: [B], revoke: [A]},
-  {id: seen, at: 32d21h}, {id: late, at: 32d23h}, {id: after, at: 35d}]`,
-		twoCaches+"software: bind, restarts: [{at: 1d1h}, {at: 32d22h}]}")
+steps: [{id: publish, at: 1d, publish: [B]}, {id: revoke, at: 36d, sign: [B], revoke: [A]},
+  {id: seen, at: 36d21h}, {id: late, at: 36d23h}, {id: after, at: 39d}]`,
+		twoCaches+"software: bind, restarts: [{at: 34d22h}]}")
 	client := slices.Index(ids, "client-1")
 	if seen, after := records["seen"][client], records["after"][client]; seen.Verdict != verdict.Unknown ||
 		after.Verdict != verdict.Validates {
 		t.Errorf("it is %+v, and then %+v", seen, after)
+	}
+}
+
+// Its hold-down ends at 31d1h, and the cache's copy is from before the revocation until 32d19h.
+func TestAKeyLearnedFromTheCopyOfADnsmasqIsUnsureIfTheRootHasMovedOn(t *testing.T) {
+	for at, want := range map[string]verdict.Verdict{"30d20h": verdict.Unknown, "32d": verdict.Validates} {
+		ids, records := verdictsOf(t, twoKeys+`
+steps: [{id: publish, at: 1d, publish: [B]}, {id: revoke, at: `+at+`, sign: [B], revoke: [A]}, {id: after, at: 35d}]`,
+			twoCaches+"software: knot, restarts: [{at: 1d1h}, {at: 30d22h}, {at: 31d3h}]}")
+		if got := records["after"][slices.Index(ids, "client-1")]; got.Verdict != want {
+			t.Errorf("with a revocation at %s, it is %+v", at, got)
+		}
 	}
 }

@@ -94,12 +94,13 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 		u.begun, u.until = u.begun|pending, 0
 		r.blame.missed |= pending
 	}
-	if u.keys() == 0 && !r.forwarding.mayMiss {
+	mayNotVerify := r.forwarding.mayMiss || r.forwarding.mayGetUntrusted
+	if u.keys() == 0 && !mayNotVerify {
 		return
 	}
 	u.settle(^known)
 	switch {
-	case r.forwarding.mayMiss || signers(set)&before.Trusted&^u.keys() == 0:
+	case mayNotVerify || signers(set)&before.Trusted&^u.keys() == 0:
 		if added := known&^before.Trusted&^before.Pending | r.store.Pending&^before.Pending; added != 0 {
 			u.begun, u.until = u.begun|added, 0
 		}
