@@ -178,7 +178,7 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 			return fault.BadInputf("%s is in a column without a heading", input.Quote(text)).
 				WithFix("name the column, or # to have it ignored")
 		}
-		if err := to.setText(f.columns[i], unguarded(text)); err != nil {
+		if err := to.setCell(f.columns[i], text); err != nil {
 			return err
 		}
 	}
@@ -234,6 +234,28 @@ func unguarded(cell string) string {
 		return strings.TrimSpace(cell[1:])
 	}
 	return cell
+}
+
+// guardedValue also marks the name null, which would otherwise be read as the default.
+func guardedValue(column int, n *node) string {
+	if n.shape == scalar && isNullName(column, n.text) {
+		return "'" + n.text
+	}
+	return guarded(cellText(n))
+}
+
+// setCell undoes guardedValue.
+func (b *batch) setCell(column int, cell string) *fault.Error {
+	if cell[0] == '\'' && isNullName(column, cell) {
+		return b.set(column, &node{shape: scalar, text: cell[1:]})
+	}
+	return b.setText(column, unguarded(cell))
+}
+
+// isNullName reports whether some text is null, after any apostrophes, in a column of keys, sites or resolvers.
+func isNullName(column int, text string) bool {
+	return strings.TrimLeft(text, "'") == "null" &&
+		slices.Contains([]int{fieldAnchors, fieldLearned, fieldUpstream, fieldSite}, column)
 }
 
 func needsGuard(cell string) bool {

@@ -55,7 +55,7 @@ func jsonRow(flow *flowReader, text string, line int, to *batch) *fault.Error {
 			return fault.BadInputf("%s is given twice", input.Quote(value.name)).WithFix("remove one")
 		}
 		seen[column] = true
-		if value.shape == scalar {
+		if value.shape == scalar && !isNullName(column, value.text) {
 			err = to.setText(column, value.text)
 		} else {
 			err = to.set(column, value)

@@ -205,7 +205,7 @@ func (r *Roster) writeChunk(c Chunk, fields []int, width int) ([]byte, error) {
 			if err != nil {
 				return nil, err
 			}
-			texts[f] = append(texts[f], guarded(cellText(&value)))
+			texts[f] = append(texts[f], guardedValue(f, &value))
 		}
 	}
 	var out bytes.Buffer
@@ -229,7 +229,7 @@ func (r *Roster) writeChunk(c Chunk, fields []int, width int) ([]byte, error) {
 func cellText(n *node) string {
 	var words []string
 	for _, item := range n.children {
-		if item.shape == scalar && plainWord.MatchString(item.text) && item.text != "none" {
+		if item.shape == scalar && plainWord.MatchString(item.text) && item.text != "none" && item.text != "null" {
 			words = append(words, item.text)
 		}
 	}

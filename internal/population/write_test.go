@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/plan"
 )
 
 func TestWrittenFilesReadBackAsTheSamePopulation(t *testing.T) {
@@ -73,6 +74,24 @@ mends: [{owners: ["- x", "~"], tcp: true}]`,
 		"i.csv", "id,owner,anchors,installs\n\"a,\"\"b\",[x] y,none,at 2027-02-01T10:00:00Z anchors K1 K2\n"))
 	same(t, original.Manifest,
 		must.Have(population.Combine(must.Have(bind(testPlan(), original).Files(t.Context()))...)).Manifest)
+}
+
+func TestTheNameNullIsNotTheDefault(t *testing.T) {
+	hashOf := func(files ...string) any { return must.Have(combine(files...)).Manifest.Hash() }
+	p := must.Have(plan.Parse("plan.yaml", []byte(strings.ReplaceAll(planText, "K2", `"null"`))))
+	p.Sites[0].Name = "null"
+	for field, value := range map[string]string{
+		"anchors": `["null"]`, "learned": `"null"`, "site": `"null"`, "upstream": `"null"`,
+	} {
+		original := must.Have(combine("i.jsonl", `{"id": "null"}`+"\n"+`{"id": "a", "`+field+`": `+value+"}"))
+		written := must.Have(bind(p, original).Files(t.Context()))
+		same(t, original.Manifest, must.Have(population.Combine(written...)).Manifest)
+		unset := hashOf("i.csv", "id\nnull\na\n")
+		same(t, unset, hashOf("i.csv", "id,"+field+"\nnull,\na,null\n"))
+		if original.Manifest.Hash() == unset {
+			t.Errorf("%s was dropped", field)
+		}
+	}
 }
 
 func TestAMendReachesOnlyItsOwnersResolvers(t *testing.T) {

@@ -10,6 +10,8 @@ Found by: the review of d138f83. The new property test found the id `id`.
 
 **What failed.** The first fix knew a written file by its rows, which all name their group and are in order of id. A tester showed that a database's sorted totals look just so, which gave a false `go`.
 
+**The name `null`** (found by a tester, of the last fixes). A key, site or upstream with that name was written as a bare `null`, which is the default, and the JSON string `"null"` was dropped. A list now quotes it, a single name is written as `'null`, and the string is a name in `anchors`, `learned`, `site` and `upstream`. A bare `null` in CSV reads as before. `TestTheNameNullIsNotTheDefault` tests it.
+
 **Not taken.** Refusing such names would not help runs that are already saved. Moving the suspect row does not work once subtotals are found in any place.
 
 **Test.** `TestWhateverRowsAreAcceptedReadBackFromCellsThatNoSpreadsheetRuns`.
