@@ -174,7 +174,7 @@ func TestANoBreakSpaceInAConfiguredAnchorLeavesAHostOpen(t *testing.T) {
 		"named.conf --\n/* a\n^b */ options { dnssec-validation yes; version \"a^b\"; };// c^d\n" +
 			"trust-anchors {\n~.\n~static-key $NEW; };",
 		"dnsmasq.conf --\n#^a\ndnssec\ntrust-anchor=.,~$NEWCSV",
-		"kresd.conf --\n--^a\ntrust_anchors.add('.~DS $NEWDS')",
+		"kresd.conf --\n--^a\n--[[ a\nit's^b ]] --[=[ ]]\n^ ]=]\ntrust_anchors.add('.~DS $NEWDS')",
 		"kresd.conf --\nlocal ds = '.~DS $NEWDS'\ntrust_anchors.add(ds)--^a",
 		"knot-resolver/config.yaml --\ndnssec:\n  trust-anchors:\n    #^a\n    - .~DS $NEWDS",
 		"recursor.yml --\ndnssec:\n  trustanchors:\n  - name: .\n    dsrecords:\n    - '~$NEWDS' #^a",

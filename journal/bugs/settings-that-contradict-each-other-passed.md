@@ -23,6 +23,8 @@ An algorithm that BIND cannot sign with is doubted, although the checker of 9.18
 
 **BIND's ranges.** Single values passed although they were out of range or not among their choices, such as `lmdb-mapsize 1`. `ordered` could not read BIND's durations, so it missed `min-cache-ttl PT1H` too. The rule `within` now has the ranges, and the grammar has the choices. To find them, 4,733 configurations were made from BIND's own grammar, with values at the edges, and given to both checkers. Both refused 1,037, of which the importer passed 439 before and 81 now. Nine more that one checker accepts are now doubted, all for a port above 65535. Of 2,164 configurations in BIND's own tests, one that a checker accepts is newly doubted, also for such a port. `TestAValueThatBINDRefusesLeavesAHostOpen` and 37 more small configurations test it.
 
+Those rules doubted a log file with ` size ` in its name, and an `empty-contact` of eleven digits (found by a tester). Names now pass, unless a file's ends like a size that BIND refuses.
+
 **Still open.** What BIND refuses and the importer passes is mostly malformed names, words and numbers inside blocks such as `rrset-order` and `controls`, sizes beyond 64 bits, and zones that share a key directory or a file. For Unbound it is files and modules that the machine lacks, and orders of modules that only the checker refuses, with which the daemon runs. Also left: dnsmasq's `port-limit` against its range of ports, and views of BIND 9.18 that share a cache but not its size. A rule that holds only for some releases needs the host's version. `TestAWordThatBINDRefusesInsideABlockLeavesAHostOpen` shows it, as a known issue.
 
 **Cost.** An Unbound with 55,000 blocked names takes 0.9 s to import instead of 0.4 s, measured once on a busy machine. Hosts with such settings are `unknown`. So are a few that only `unbound-checkconf` refuses, such as one with a repeated `interface`, because some services run it first. A setting of Knot that is newer than 6.4.2 is doubted. One of the project's own fixtures would not have started, and was corrected.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,6 +38,9 @@ func tooManyWords() error {
 		WithFix("leave out its lists of names and zones")
 }
 
+// longComment starts one in Lua, which ends at two brackets with as many equals signs between them.
+var longComment = regexp.MustCompile(`^--\[(=*)\[`)
+
 func (x syntax) tokens(text string) (tokens []token, err error) {
 	line, first := 1, true
 	for text != "" {
@@ -49,6 +53,12 @@ func (x syntax) tokens(text string) (tokens []token, err error) {
 			length, first = 1, true
 		case c <= ' ':
 			length = 1
+		case slices.Contains(x.comments, "--") && longComment.MatchString(text):
+			_, rest, closed := strings.Cut(text, "]"+longComment.FindStringSubmatch(text)[1]+"]")
+			if !closed {
+				return nil, cutOff("comment has no end", line)
+			}
+			length = len(text) - len(rest)
 		case slices.ContainsFunc(x.comments, func(start string) bool { return strings.HasPrefix(text, start) }):
 			comment, _, _ := strings.Cut(text, "\n")
 			length = len(comment)
