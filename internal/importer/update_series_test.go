@@ -43,6 +43,8 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 	}
 	odd := func(oddity string) hostCopy { return hostCopy{day: 65, image: "OLD", kind: "fixed", oddity: oddity} }
 	unread := func(image string) hostCopy { return hostCopy{day: 70, image: image, kind: "fixed", oddity: "unknown"} }
+	missing := hostCopy{day: 72, kind: "fixed", oddity: "unreadable"}
+	bothVouched := hostCopy{day: 75, image: "OLD NEW", set: "automatic"}
 	undated := func(c hostCopy) hostCopy {
 		c.undated = true
 		return c
@@ -95,6 +97,28 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 			[2]standing{failing, inDoubt}},
 		"an old key put back": {
 			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), fixed(75, "OLD NEW")}, [2]standing{inDoubt, well}},
+		"one put back undated": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), undated(fixed(75, "OLD NEW"))},
+			[2]standing{inDoubt, well}},
+		"one taken, a file that is missing, and an answer": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), missing, answer("manual")},
+			[2]standing{inDoubt, well}},
+		"one taken, a file that is missing, and a look": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), missing, fixed(80, "OLD NEW")},
+			[2]standing{inDoubt, well}},
+		"one taken, and an image": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), bothVouched}, [2]standing{inDoubt, well}},
+		"one taken, and an undated image": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), undated(bothVouched)},
+			[2]standing{inDoubt, well}},
+		"one taken, and an undated old image": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "NEW")), undated(vouched(75))},
+			[2]standing{inDoubt, well}},
+		"none taken, and an image": {
+			[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD NEW")), missing, bothVouched}, [2]standing{well, well}},
+		"an undated mend undone": {
+			[]hostCopy{fixed(20, "OLD"), undated(fixed(70, "NEW")), undated(fixed(75, "OLD"))},
+			[2]standing{failing, failing}},
 		"an undated mend, and an answer": {
 			[]hostCopy{knot(65, "OLD"), undated(knot(70, "OLD NEW")), answer("automatic")}, [2]standing{failing, inDoubt}},
 		"a hold-down, and an answer": {[]hostCopy{log(50, "", "OLD"), answer("automatic")}, [2]standing{inDoubt, inDoubt}},
@@ -178,6 +202,32 @@ func TestSendingACopyTwiceChangesNothing(t *testing.T) {
 		once, twice := afterCopies(t, p, copies...), afterCopies(t, p, append(copies, copies[len(copies)-1])...)
 		if once.Manifest.Hash() != twice.Manifest.Hash() {
 			t.Errorf("series %d: %+v", seed, copies)
+		}
+	}
+}
+
+func TestAnUpdatePutsNoSignalledKeyOnAReadOnlyDisk(t *testing.T) {
+	t.Parallel()
+	p := rolloverPlan(t)
+	timeline := must.Have(keyset.Build(p))
+	signal := hostCopy{day: 50, image: "OLD NEW", kind: "log"}.signals(t, p)
+	updated := func(pop *population.Population) *population.Population {
+		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
+		pop, _, err := roster.Update(t.Context(), signal)
+		return must.Have(pop, err)
+	}
+	for cells, want := range map[string]standing{
+		"rfc5011,kept,,,": well, "rfc5011,read-only,,,": inDoubt, "bind,read-only,,,": failing,
+		"rfc5011,,5d,,": inDoubt, "rfc5011,,55d,,": well,
+		`rfc5011,,,opaque,"[{state: kept}, {state: read-only}]"`: inDoubt,
+	} {
+		stored := "id,restarts,software,state,read_only_from,updates,candidates\na,65d," + cells + "\n"
+		once := updated(must.Have(population.Parse("stored.csv", []byte(stored))))
+		if got := standingOf(t, p, once); got != want {
+			t.Errorf("with %s it stands at %v, not %v", cells, got, want)
+		}
+		if updated(once).Manifest.Hash() != once.Manifest.Hash() {
+			t.Errorf("with %s the same signal changes it again", cells)
 		}
 	}
 }

@@ -75,12 +75,15 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	kept := was
 	kept.yieldDefaults(&given)
 	var changed, parked sighting // Keys that it has got at an unknown time. The second are for a row that is unread.
+	isCopy := false
 	switch {
 	case given.lacksState():
 		changed = kept.limitCopy(&given, p)
 		parked = open
+		isCopy = true
 	case given.isUndatedCopy():
 		changed = kept.limitUndatedCopy(&given, p)
+		isCopy = true
 	case given.sighting() != sighting{}:
 	case given[fieldUpdates] != "" || given[fieldCandidates] != "":
 		changed = open // How it updates does not say when its keys changed.
@@ -101,7 +104,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	seen := is[fieldSeenBefore]
 	if given[fieldSeenBefore] == "" {
-		seen, err = sightingsAfter(&was, &is, slices.Concat(was.regainedBy(&given, open), logged), p.start)
+		seen, err = sightingsAfter(&was, &is, slices.Concat(was.regainedBy(&given, &is, open), logged), p.start)
 		if given[fieldObservedAt] != "" && !given.lacksState() && is.datesFilesOnly() {
 			seen = withSighting(seen, is.sighting()) // Nothing else would show that this was a look.
 		}
@@ -118,11 +121,14 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	}
 	said := is[fieldSeenBefore]
 	is[fieldSeenBefore] = seen
-	if !is.isUnread() && changed != (sighting{}) {
-		is.mayHaveChanged(changed)
+	var lost sighting
+	if isCopy && is[fieldObservedAt] == was[fieldObservedAt] && is.openChange() == (sighting{}) {
+		lost = was.lossHiddenBy(cmp.Or(changed, is.sighting()), open)
 	}
+	is.mayHaveChanged(lost)
+	is.mayHaveChanged(changed)
 	if is.isUnread() && is[fieldObservedAt] == was[fieldObservedAt] {
-		is.parkChange(cmp.Or(changed, parked))
+		is.parkChange(cmp.Or(changed, parked, lost))
 	}
 	differing = is.differingFrom(&stored)
 	if joined := signalled && given[fieldObservedAt] == ""; said == was[fieldSeenBefore] && !joined {

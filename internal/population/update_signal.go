@@ -3,6 +3,7 @@ package population
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A signal says which keys an address trusted on one day, and nothing else. So its row corrects no other look, answers
@@ -35,6 +36,7 @@ func (v *fieldValues) limitSignal(given *fieldValues, logged []sighting, p *upda
 		v.stayUnread(given)
 	default:
 		v.keepOtherDoubts(given, p)
+		v.doubtDisk(given, p)
 	}
 	seen, _ := sightingsIn(v[fieldSeenBefore])
 	seen = append(seen, v.sighting())
@@ -171,19 +173,67 @@ func (v *fieldValues) keepOtherDoubts(given *fieldValues, p *updatePlan) {
 			}
 			kept = append(kept, image.addedTo(candidate))
 		default:
-			for f := range settings {
-				if given[f] != "" || f == fieldSeenBefore {
-					settings[f] = ""
-				}
-			}
-			for _, way := range signalled {
-				kept = append(kept, settings.addedTo(way))
-			}
+			kept = append(kept, settings.joinedTo(signalled, given)...)
 		}
 	}
 	if all := distinct(slices.Concat(signalled, kept)); len(all) > len(signalled) {
 		given.setCandidates(all)
 	}
+}
+
+// joinedTo returns a signal's candidates, each with what a stored one says of things that the signal's row does not.
+func (v *fieldValues) joinedTo(signalled []node, given *fieldValues) (joined []node) {
+	forgets := v.losesState() && v[fieldLearned] != "" && v.value(fieldUpdates).text == "automatic"
+	settings := *v
+	for f := range settings {
+		if given[f] != "" || f == fieldSeenBefore {
+			settings[f] = ""
+		}
+	}
+	for _, way := range signalled {
+		if !forgets || updatesBy(way, "automatic") { // Fixed anchors have no state to lose.
+			joined = append(joined, settings.addedTo(way))
+		}
+	}
+	return joined
+}
+
+// doubtDisk gives a signal's candidates twins that lose their state, if the row could not write the keys that they
+// have learned. A signal shows only what is in memory. An importer adds such a candidate if it knows of the disk.
+func (v *fieldValues) doubtDisk(given *fieldValues, p *updatePlan) {
+	is, ways := v.with(given), given.ways()
+	day, _ := given.sighting().date(p.start)
+	var forgetful fieldValues
+	forgetful.set(fieldState, node{shape: scalar, text: "lost"})
+	doubted := false
+	var twins []node
+	for _, way := range ways.children {
+		own := fieldsOf(way)
+		if own.losesState() {
+			return
+		}
+		if standsForForwarder(&way) || !updatesBy(way, "automatic") {
+			continue
+		}
+		whole := is.with(&own)
+		hasLearned := whole[fieldLearned] != "" && whole[fieldLearned] != noItems
+		doubted = doubted || hasLearned && !whole.sighting().hasTimer() && whole.mayBeReadOnly(day, p.start)
+		twins = append(twins, own.addedTo(forgetful.addedTo(node{shape: mapping})))
+	}
+	if doubted && given[fieldUpdates] != "" && !given.isUnread() && ways.shape == sequence {
+		given.setCandidates(append(ways.children, twins...))
+	}
+}
+
+func (v *fieldValues) losesState() bool { return v.value(fieldState).text == "lost" }
+
+func (v *fieldValues) mayBeReadOnly(day, start int64) bool {
+	if v[fieldReadOnlyFrom] != "" {
+		from, dated := secondsOf(v[fieldReadOnlyFrom], start)
+		return !dated || from <= day
+	}
+	state := v.value(fieldState)
+	return strings.Contains(state.flow(), "read-only")
 }
 
 // setCandidates makes a row opaque. If they are too many, it is so in every way.

@@ -141,7 +141,7 @@ func (v *fieldValues) wouldMisdate(given *fieldValues, signers []string) bool {
 func (v *fieldValues) wasSeenLacking(p *updatePlan) bool {
 	seen, plain := sightingsIn(v[fieldSeenBefore])
 	if !v.datesFilesOnly() {
-		seen = append(seen, v.sighting())
+		seen = append(seen, v.sighting(), v.openChange())
 	}
 	return !plain || slices.ContainsFunc(seen, func(s sighting) bool {
 		lacked := func(key string) bool { return !slices.Contains(s.trusted(), key) }

@@ -76,19 +76,41 @@ func (v *fieldValues) takeParkedChange() sighting {
 	return seen[last]
 }
 
-// regainedBy returns a row's open change if that took away a key which a new look shows again.
-// The looks on either side would otherwise say that the host had it all along.
-func (v *fieldValues) regainedBy(given *fieldValues, open sighting) []sighting {
-	if !given.isWholeLook() || given.lacksState() {
-		return nil
+// regainedBy returns a row's open change if that took away a key which a new look, or a copy with a new date, shows
+// again. The dates on either side would otherwise say that the host had it all along.
+func (v *fieldValues) regainedBy(given, is *fieldValues, open sighting) []sighting {
+	isDated := given.isWholeLook()
+	if given.lacksState() {
+		isDated = is[fieldObservedAt] != v[fieldObservedAt]
 	}
-	isBack := func(key string) bool {
-		return slices.Contains(given.trusted(), key) && !slices.Contains(open.trusted(), key)
-	}
-	if open == (sighting{}) || !slices.ContainsFunc(v.trusted(), isBack) {
+	if !isDated || v.lossHiddenBy(is.sighting(), open) == (sighting{}) {
 		return nil
 	}
 	return []sighting{open}
+}
+
+// lossHiddenBy returns a row's open change if that took away a key which the latest copy has. It leaves out any key
+// that the change brought, for which only the latest copy can speak.
+func (v *fieldValues) lossHiddenBy(latest, open sighting) sighting {
+	held, left := v.trusted(), open.trusted()
+	isBack := func(key string) bool { return slices.Contains(latest.trusted(), key) && !slices.Contains(left, key) }
+	if open == (sighting{}) || !slices.ContainsFunc(held, isBack) {
+		return sighting{}
+	}
+	isNew := func(key string) bool { return key != OtherKey && !slices.Contains(held, key) }
+	if !slices.ContainsFunc(left, isNew) {
+		return open
+	}
+	left = slices.DeleteFunc(left, isNew)
+	if len(left) == 0 {
+		left = []string{OtherKey}
+	}
+	var loss fieldValues
+	loss.trustOnly(left)
+	if open.learned != "" {
+		loss.set(fieldLearned, listOfNames(left))
+	}
+	return loss.sighting()
 }
 
 // returnToLastLook puts the last of seen_before in the place of a row's observation, and reports whether there is one.
@@ -122,7 +144,7 @@ func (v *fieldValues) trustOnly(keys []string) {
 // mayHaveChanged gives each of a row's candidates a twin, which has had other keys from a second after its date.
 func (v *fieldValues) mayHaveChanged(to sighting) {
 	candidates := v.ways()
-	if candidates.shape != sequence {
+	if to == (sighting{}) || v.isUnread() || candidates.shape != sequence {
 		return
 	}
 	var remembers fieldValues // Its new image counts even if its state still has the old keys.

@@ -8,6 +8,8 @@ Found by: a tester (clients).
 
 **Fix.** A source that is imported as read-only by the day of its signal gets a further candidate, which loses its state.
 
-**Test.** `TestASignalledKeyMayNotBeOnAReadOnlyDisk`.
+A tester (clients) then showed the same through `amend --update`, where only the stored row knew of the disk. The update now adds the candidate too. A first attempt gave the candidate with fixed anchors such a twin as well, which turned a read-only BIND's failure into `unknown`.
 
-**Cost.** Such sources are `unknown` after a restart. The candidate is added only at the import, so not if a later update makes the row read-only.
+**Test.** `TestASignalledKeyMayNotBeOnAReadOnlyDisk`, `TestAnUpdatePutsNoSignalledKeyOnAReadOnlyDisk`.
+
+**Cost.** Such sources are `unknown` after a restart. The candidate is added only with the signal, so not if a later update makes the row read-only.

@@ -14,6 +14,8 @@ A tester (the last fixes) showed that a host which follows RFC 5011 then learned
 
 **An opaque row had no place for an open change** (found by a tester, of imports and updates). After `updates: opaque` and then `updates: manual`, a host that had lost the old key validated throughout. Files that were not understood, or given `candidates`, dropped the change too. Given candidates now get their twins. A row without any keeps the change at the end of `seen_before`, where a simulation passes over it because it is dated after the row. Keeping the candidates instead would have given a verdict to a row that is said to be opaque, and refusing the update would have stopped a fleet's import.
 
+**A later copy dropped the loss of a key** (found by a tester, of the last fixes). An undated copy with the look's keys, a copy whose anchor file was missing, or one without its state replaced the candidates, and the run became a `go`. A loss now outlasts any copy that has the key again: in `seen_before` if the date moves, and otherwise as a candidate. A key that only the earlier copy brought is not kept, since that would lift a failure which the latest copy shows.
+
 The mark also made a dated copy a turn when it came by `--population`. A comparison now passes over the marks.
 
 **What was rejected.** Giving the row the loss of any key fails a healthy host that has dropped the old one. Leaving out the new key, as for a copy without its state, fails a mended host for good. Dating the copy by the import makes the same files give another row on each day. Refusing it would stop a fleet's update for one host.
