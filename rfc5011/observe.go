@@ -48,6 +48,15 @@ func (s *Store) held(keys keyset.Keys, now int64) keyset.Keys {
 // Postpone starts the hold-down of pending keys again.
 func (s *Store) Postpone(keys keyset.Keys, now int64) { s.stamp(keys, now) }
 
+// Delay moves the times of some keys on, if they are known and no earlier than a moment.
+func (s *Store) Delay(keys keyset.Keys, from, by int64) {
+	for key := range each(keys & (s.Trusted | s.Pending | s.Revoked)) {
+		if at := s.stamps.get(key); at >= from && at != 0 && at != longAgo {
+			s.stamp(1<<key, min(at+by, farAhead))
+		}
+	}
+}
+
 // KeepLater puts back those of some keys' times that were later in an earlier state.
 func (s *Store) KeepLater(keys keyset.Keys, earlier *Store) {
 	for key := range each(keys) {

@@ -17,3 +17,21 @@ and `bind-70` still validated.
 **Limits.** A clock that is set forward is not taken to shorten a hold-down, although it may. An observed `pending_since` may be by either clock, so this errs towards `fails`. No trial showed it.
 
 **Cost.** None measured.
+
+## Dates that a right clock gave were moved too
+
+**Found by:** a tester of the fix. Both were regressions, and a false `fails` for good.
+
+**How it showed.** One mend set a clock 400 days ahead, and the next set it right a day later. Hold-downs then lasted 400 days longer, and a BIND distrusted a key that it had accepted before. The real programs validated.
+A clock that was behind for a day did the same to an Unbound. And a BIND that was observed to trust the new key, with a clock too far ahead to verify anything, lost that key once its clock was set.
+
+**Cause.** A step forward was left out of the elapsed time, but each step back counted in full. An observed key was dated by the host's clock, even if it cannot have accepted any by that.
+
+**Fix.** A step back first undoes earlier steps forward, and that part delays only what was dated since. A step forward counts as far as it undoes steps back. Such an observed key is dated by true time.
+
+**Tests.** `departures/clock-wrong-between-two-mends` and `departures/observed-key-under-a-hopeless-clock` in `test/scenarios`, and `TestSkippingPastMendsOfAClockChangesNothing`.
+
+**Limits.** A BIND whose clock leaps past the end of a hold-down really trusts the key. The model still starts that hold-down again while it rejects sets, so it can fail one that is mended less than a hold-down before the switch.
+If a wrong clock starts a hold-down again and also ends it, the key is not distrusted afterwards. The lab cannot set up the observed case.
+
+**Cost.** Within model 4.

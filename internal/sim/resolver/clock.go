@@ -237,6 +237,15 @@ func (r *Resolver) keepsTime(set *keyset.KeySet) (sometimes, always bool) {
 	return least <= oldest && youngest <= most, ahead == 0 || least <= youngest && oldest <= most
 }
 
+// latestAcceptance returns the last elapsed time at which it can have accepted a key that it has at a moment. If its
+// clock is too far ahead to verify anything, it did so before that went wrong.
+func (r *Resolver) latestAcceptance(at int64) int64 {
+	if sometimes, _ := r.keepsTime(r.World.signedAt(at)); !sometimes {
+		return r.clock.whenSet(at) - max(r.lastingError(at), 0)
+	}
+	return r.clock.whenSet(at)
+}
+
 // probesWakeAt returns until when its last start has put its probes off, or keyset.Always.
 func (r *Resolver) probesWakeAt() int64 {
 	if !r.profile.ProbesFollowClock || r.oversleeps() == 0 || r.life.clockSetAt != keyset.Never || r.started <= dawn {

@@ -307,7 +307,7 @@ func (r *Resolver) takeObserved(now int64) {
 		if o.Observed {
 			seenAt = cmp.Or(o.At, -1) // A store takes zero for an unknown age.
 		}
-		r.store.AcceptedBy(r.clock.whenSet(seenAt), ^r.World.InitialSigners, &forecast)
+		r.store.AcceptedBy(r.latestAcceptance(seenAt), ^r.World.InitialSigners, &forecast)
 		r.holdLearned(o)
 		r.store.Off = r.store.Off && !r.evidence.open
 	}

@@ -3,7 +3,24 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
 )
+
+// clockSettings is what mends have done to a clock, and not yet undone. Anchors keep the dates that they were given.
+// But a clock that is set forward is not taken to shorten a hold-down, so elapsed time leaves that leap out.
+type clockSettings struct {
+	back int64
+	last *leap
+}
+
+// A leap is replaced, never changed.
+type leap struct {
+	earlier *leap
+	// at is the elapsed time then.
+	at, by int64
+	// known holds the keys that it had, and ended those whose hold-down was over by the new date.
+	known, ended keyset.Keys
+}
 
 // nextMend returns when the owner next keeps a promise, or keyset.Never.
 func (r *Resolver) nextMend() int64 {
@@ -44,9 +61,10 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	r.behave(b)
 	r.automatic = r.automatic || learning
 	r.clock.origin, r.clock.jump = r.clock.run(now)-elapsed, jump
-	// Its anchors keep the dates that it gave them. A clock that is set forward is not taken to shorten a hold-down.
-	if back := ahead - r.lastingError(now); back > 0 {
-		r.clock.origin, r.life.setBack = r.clock.origin+back, true
+	if by := r.lastingError(now) - ahead; by > 0 {
+		r.setForward(by, now)
+	} else if by < 0 {
+		r.setBack(-by)
 	}
 	r.upkeep.planned = false // The helper may now have work, or none.
 	if b.LossPPB != was.LossPPB {
@@ -64,6 +82,7 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	case (b.Validation == population.Off) != (was.Validation == population.Off),
 		b.State != was.State && was.State == population.Lost:
 		r.seed()
+		r.settings = clockSettings{}
 	case b.State != was.State && r.life.frozen != nil:
 		r.store = *r.life.frozen
 	default:
@@ -71,4 +90,42 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	}
 	r.life.frozen = nil
 	r.blame.forgotten |= known &^ (r.store.Trusted | r.store.Pending)
+}
+
+// setForward counts only what makes up for a clock that was set back.
+func (r *Resolver) setForward(by, now int64) {
+	s := &r.settings
+	undone := min(by, s.back)
+	s.back, r.clock.origin = s.back-undone, r.clock.origin-undone
+	by -= undone
+	if by > 0 {
+		at := r.clock.elapsed(now)
+		s.last = &leap{s.last, at, by, r.store.Trusted | r.store.Pending, r.store.Overdue(at+by) & r.store.Pending}
+	}
+}
+
+// setBack puts all dates so much further off, but for those that are older than the leaps which it undoes.
+func (r *Resolver) setBack(by int64) {
+	s := &r.settings
+	for by > 0 && s.last != nil {
+		l := *s.last
+		undone := min(by, l.by)
+		l.undo(&r.store, undone)
+		if r.life.frozen != nil {
+			r.life.frozen = new(*r.life.frozen)
+			l.undo(r.life.frozen, undone)
+		}
+		by, l.by = by-undone, l.by-undone
+		s.last = l.earlier
+		if l.by > 0 {
+			s.last = &l
+		}
+	}
+	s.back, r.clock.origin = s.back+by, r.clock.origin+by
+	r.life.setBack = true
+}
+
+// undo delays what was dated since the leap. A hold-down that has ended keeps its date, and does not start again.
+func (l *leap) undo(anchors *rfc5011.Store, by int64) {
+	anchors.Delay(^(l.known&anchors.Stored() | l.ended), l.at, by)
 }

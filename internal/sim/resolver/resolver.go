@@ -57,7 +57,8 @@ type Resolver struct {
 	// standIn is nil, unless it is one.
 	standIn *StandIn
 	// What few events read comes last: see TouchOwn.
-	entry entry
+	entry    entry
+	settings clockSettings
 	// passedRoute is room for rootRoute.
 	passedRoute overload.Route
 	// offer and replies are room for pollUpstreams, which would otherwise allocate the one and clear the other.
