@@ -1,11 +1,13 @@
 package importer_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
@@ -57,11 +59,7 @@ func TestASignalSaysOnlyWhichKeysAnAddressTrustedThatDay(t *testing.T) {
 		opaque      = `"updates": "opaque", "candidates": `
 		forwarder   = state + `, ` + opaque + `"[{updates: automatic}, {updates: manual, anchors: [old], assumed: [upstream]}]"`
 	)
-	p := rolloverPlan(t)
-	for name, c := range map[string]struct {
-		rows []string
-		want standing
-	}{
+	checkSignalSeries(t, rolloverPlan(t), map[string]signalSeries{
 		"a sound Unbound":          {[]string{state, good}, well},
 		"one that was mended":      {[]string{stuck, good}, well},
 		"one that relapsed":        {[]string{state, "2027-03-10 old"}, failing},
@@ -101,9 +99,25 @@ func TestASignalSaysOnlyWhichKeysAnAddressTrustedThatDay(t *testing.T) {
 		"the table's own look":      {[]string{stuck, older + " with learned=old+new"}, well},
 		"an image without a state": {[]string{unbound + `, "anchors": "old", "observed_at": "2027-02-25", ` + opaque +
 			`"[{updates: automatic, observed_at: null}, {updates: manual}]", "assumed": "learned"`, good}, well},
-	} {
-		first := rowOrLog(t, p, c.rows[0])
-		pop := updatedWith(t, p, must.Have(population.Parse(first.Name, first.Data)), c.rows[1:]...)
+	})
+}
+
+// A signalSeries is some texts for rowOrLog, and how the resolver stands after them.
+type signalSeries struct {
+	rows []string
+	want standing
+}
+
+func afterRows(t *testing.T, p *plan.Plan, rows ...string) *population.Population {
+	t.Helper()
+	first := rowOrLog(t, p, rows[0])
+	return updatedWith(t, p, must.Have(population.Parse(first.Name, first.Data)), rows[1:]...)
+}
+
+func checkSignalSeries(t *testing.T, p *plan.Plan, cases map[string]signalSeries) {
+	t.Helper()
+	for name, c := range cases {
+		pop := afterRows(t, p, c.rows...)
 		if got := standingOf(t, p, pop); got != c.want {
 			t.Errorf("%s: it stands at %d, not %d", name, got, c.want)
 		}
@@ -111,6 +125,70 @@ func TestASignalSaysOnlyWhichKeysAnAddressTrustedThatDay(t *testing.T) {
 			t.Errorf("%s: the last row changes it again", name)
 		}
 	}
+}
+
+func TestTheWorseOfACopyAndASignalOfOneDayStands(t *testing.T) {
+	t.Parallel()
+	const (
+		at    = `"software": "unbound", "observed_at": "2027-02-20T08:00:00Z", "anchors": "old", `
+		sound = at + `"learned": "old new"`
+	)
+	checkSignalSeries(t, rolloverPlan(t), map[string]signalSeries{
+		"a worse signal":        {[]string{sound, "2027-02-20 old"}, inDoubt},
+		"one of the day before": {[]string{sound, "2027-02-19 old"}, well},
+		"one that agrees":       {[]string{sound, "2027-02-20 both"}, well},
+		"a worse copy":          {[]string{at + `"updates": "manual"`, "2027-02-20 both"}, failing},
+	})
+}
+
+func TestASignalSettlesARowThatGivesOnlyItsValidation(t *testing.T) {
+	t.Parallel()
+	const (
+		good, blank = "2027-02-20 both", `"software": null, "validation": "enforcing"`
+		opaque      = `"software": "unbound", "updates": "opaque", "validation": "enforcing"`
+		unread      = opaque + `, "assumed": "updates"`
+	)
+	checkSignalSeries(t, rolloverPlan(t), map[string]signalSeries{
+		"a good signal":        {[]string{blank, good}, well},
+		"a bad one":            {[]string{blank, "2027-03-08 old\n2027-03-10 old"}, failing},
+		"an opaque row":        {[]string{opaque, good}, well},
+		"no key at first":      {[]string{"2027-02-15 none with validation=enforcing", good}, well},
+		"unread files":         {[]string{unread, good}, inDoubt},
+		"those in an update":   {[]string{blank, unread, good}, inDoubt},
+		"those, with some key": {[]string{blank, unread + `, "anchors": "old"`, good}, inDoubt},
+	})
+}
+
+func TestNoOrderOfAnswersGivesASilentProgramASignalsKeys(t *testing.T) {
+	t.Parallel()
+	const (
+		good, blank      = "2027-02-20 both", `"software": null`
+		manual, powerDNS = `"updates": "manual"`, `"software": "powerdns"`
+		both             = powerDNS + ", " + manual
+	)
+	checkSignalSeries(t, rolloverPlan(t), map[string]signalSeries{
+		"updates first":        {[]string{good, manual, powerDNS}, inDoubt},
+		"the program first":    {[]string{good, powerDNS, manual}, inDoubt},
+		"after an inventory":   {[]string{blank, good, manual, powerDNS}, inDoubt},
+		"updates in the table": {[]string{good + " with updates=manual", both}, inDoubt},
+		"anchors in the table": {[]string{good + " with anchors=old", both}, failing},
+		"its own anchors":      {[]string{blank, good, manual, powerDNS, `"anchors": "old new"`, manual}, well},
+		"one that signals":     {[]string{blank, good, manual, `"software": "unbound"`}, well},
+	})
+}
+
+func TestASignalWithoutAKeyOfThePlanKeepsItsDateAndItsLog(t *testing.T) {
+	t.Parallel()
+	p := rolloverPlan(t)
+	const unbound, outage = `"software": "unbound"`, "2027-03-08 old\n2027-03-10 old"
+	var wrong error
+	if standingOf(t, p, afterRows(t, p, unbound, "2027-02-25 none", "2027-02-20 both")) == well {
+		wrong = errors.New("an older signal clears the doubt")
+	}
+	if standingOf(t, p, afterRows(t, p, unbound, outage+"\n2027-03-12 none", "2027-03-20 both")) != failing {
+		wrong = errors.Join(wrong, errors.New("the log's outage is lost"))
+	}
+	known.Issue(t, wrong)
 }
 
 func TestASignalTakesNoCacheOutOfItsGroup(t *testing.T) {

@@ -94,14 +94,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	if signalled {
 		is.keepAssumed(&was)
 	}
-	if is[fieldAssumed] != was[fieldAssumed] {
-		// What an importer had to assume is no news where the stored row has the answer.
-		unchanged := is
-		unchanged[fieldAssumed] = was[fieldAssumed]
-		if slices.Equal(assumedIn(is.encode()), assumedIn(unchanged.encode())) {
-			is = unchanged
-		}
-	}
+	is.dropAnsweredAssumptions(&was)
 	seen := is[fieldSeenBefore]
 	if given[fieldSeenBefore] == "" {
 		seen, err = sightingsAfter(&was, &is, slices.Concat(was.regainedBy(&given, &is, open), logged), p.start)
@@ -134,12 +127,29 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 	if joined := signalled && given[fieldObservedAt] == ""; said == was[fieldSeenBefore] && !joined {
 		differing &^= 1 << fieldSeenBefore // The new look's fields tell of that.
 	}
+	if signalled && given[fieldObservedAt] != "" && differing != 0 {
+		is.markSignalled()
+	}
 	if !slices.Contains([]string{DefaultGroup, SignalGroup, r.group}, update.group) {
 		r.group = update.group
 		differing |= groupBit
 	}
 	r.cells, r.origin = is.encode(), update.origin
 	return r, differing, err
+}
+
+// dropAnsweredAssumptions restores a stored row's list if an importer only had to assume what that row answers.
+// The new list stays if nothing else shows that the host's files were not understood.
+func (v *fieldValues) dropAnsweredAssumptions(was *fieldValues) {
+	if v[fieldAssumed] == was[fieldAssumed] {
+		return
+	}
+	unchanged := *v
+	unchanged[fieldAssumed] = was[fieldAssumed]
+	showsUnread := v.hasUnreadFiles() && !unchanged.hasUnreadFiles()
+	if !showsUnread && slices.Equal(assumedIn(v.encode()), assumedIn(unchanged.encode())) {
+		*v = unchanged
+	}
 }
 
 func (v *fieldValues) differingFrom(other *fieldValues) (fields fieldSet) {

@@ -90,18 +90,25 @@ func (v *fieldValues) outdates(signal sighting, start int64) bool {
 	if !dated || last.at == "" && !last.hasTimer() {
 		return false
 	}
-	return at > day || at == day && v.openChange() != (sighting{}) || last.contradicts(signal, start)
+	mayBeEarlier := isOnDay(at, day) && (at == day || signal.lacksKeyOf(last) && !last.lacksKeyOf(signal))
+	return at >= day && (!mayBeEarlier || v.openChange() != (sighting{})) || last.contradicts(signal, start)
 }
 
 // contradicts reports whether a look that was no signal lacks a key which a signal of the same date has.
 // Nothing shows which came first.
 func (s sighting) contradicts(signal sighting, start int64) bool {
 	at, dated := s.date(start)
-	if day, _ := signal.date(start); !dated || at != day || s.at == "" || s.learned == noItems {
-		return false
-	}
-	held := s.trusted()
-	return slices.ContainsFunc(signal.trusted(), func(key string) bool { return !slices.Contains(held, key) })
+	day, _ := signal.date(start)
+	return dated && isOnDay(at, day) && s.at != "" && s.learned != noItems && s.lacksKeyOf(signal)
+}
+
+// isOnDay takes the midnight by which a signal is dated, although it may be from any time of that day.
+func isOnDay(at, midnight int64) bool { return midnight <= at && at < midnight+24*60*60 }
+
+// lacksKeyOf reports whether another look has a key of the plan that this one has not.
+func (s sighting) lacksKeyOf(other sighting) bool {
+	held := append(s.trusted(), OtherKey)
+	return slices.ContainsFunc(other.trusted(), func(key string) bool { return !slices.Contains(held, key) })
 }
 
 // doubtKeys is for news that the stored keys may not be a resolver's own. It gives the row a candidate that has none
@@ -122,19 +129,31 @@ func (v *fieldValues) doubtKeys(given *fieldValues) {
 	given.setCandidates(append(ways.children, keyless.addedTo(candidateThatUpdates("manual"))))
 }
 
-// disownsSignals reports whether an answer names a program that does not signal, for keys that came from a signal.
+// disownsSignals reports whether an answer leaves a program that does not signal with keys that came from a signal.
 func (v *fieldValues) disownsSignals(given *fieldValues, p *updatePlan) bool {
-	if v[fieldLearned] != noItems || v[fieldCandidates] == "" || v[fieldObservedAt] == "" {
+	isMarked := slices.Contains(v.names(fieldAssumed), SignalMark)
+	if v[fieldObservedAt] == "" || !isMarked && (v[fieldLearned] != noItems || v[fieldCandidates] == "") {
 		return false
 	}
+	program := given.value(fieldSoftware).text
+	if isMarked && given[fieldSoftware] == "" && given[fieldUpdates] != "" {
+		program = v.value(fieldSoftware).text
+	}
 	return given.sighting() == (sighting{}) && given[fieldCandidates] == "" && given[fieldUpdates] != opaqueValue &&
-		!given.lacksState() && p.isFixedProgram(given.value(fieldSoftware).text)
+		!given.lacksState() && p.isFixedProgram(program)
+}
+
+// markSignalled records that a row's keys are a signal's. Its candidates show that only until an answer drops them.
+func (v *fieldValues) markSignalled() {
+	if listed := v.names(fieldAssumed); !slices.Contains(listed, SignalMark) {
+		v.set(fieldAssumed, listOfNames(append(listed, SignalMark)))
+	}
 }
 
 // hasUnreadFiles tells a host whose files were not understood from one of which nobody has said how it updates.
 func (v *fieldValues) hasUnreadFiles() bool {
-	wasSeen := v[fieldSoftware] != "" && v[fieldObservedAt]+v[fieldLearned] != ""
-	return v.isUnread() && (wasSeen || v[fieldValidation] != "")
+	wasSeen := v[fieldSoftware]+v[fieldValidation] != "" && v[fieldObservedAt]+v[fieldLearned] != ""
+	return v.isUnread() && (wasSeen || v[fieldValidation] != "" && v.lacksState())
 }
 
 // stayUnread leaves a signal only its look. No candidate can then say that the keys may be only in a state.

@@ -18,3 +18,13 @@
 **Test.** `TestASignalSaysOnlyWhichKeysAnAddressTrustedThatDay`, `TestASignalTakesNoCacheOutOfItsGroup`, `TestNoOlderSignalClearsAHostThatWasSeenFailing`. `TestNothingThatIsGivenErasesASignal` expected a dnsmasq to have the signalled keys, which was the second bug.
 
 **Cost.** Earlier releases refuse the mark. Rows that they wrote lack it, and so get only the rule about the group. A log with a date that was too late is taken back only by `seen_before`. The importer knows only the built-in programs that do not signal, while an update knows the population's profiles too. A program that is drawn is taken to signal.
+
+## What a tester of the fix found
+
+**A copy with a time outdated a worse signal of its day** (a regression, and a false `go`). A signal is dated at midnight, and was compared by the second. Now a signal that only lacks keys replaces any copy of its day. So a host whose hold-down ended on that day is in doubt until its next look. Test: `TestTheWorseOfACopyAndASignalOfOneDayStands`.
+
+**No signal settled a row that gave `validation`** (a regression). That field alone passed for the trace of unread files. Now the row also needs a date, a state, or the `assumed` of a copy without one, which an update keeps where nothing else would show it. To ask for `software` instead would not do: the importer cannot always name the program. An opaque row of the operator's own with `validation` and a date still needs `updates`. Test: `TestASignalSettlesARowThatGivesOnlyItsValidation`.
+
+**An answer of `updates` before or after `software` gave a PowerDNS its client's keys** (a false `go`). The signal was known by its candidates, which that answer drops. An update now stores the mark `signal` with the keys, and heeds it until other keys are given. Test: `TestNoOrderOfAnswersGivesASilentProgramASignalsKeys`.
+
+**Open: a last signal without any key of the plan has no date and no earlier looks.** So the order of imports decides whether its doubt stays, and an outage earlier in its log is lost. Two fixes were weighed and not built. To add the log's looks to `seen_before` would date them after the row's own, which `sightingsAfter` does not keep in order. To import the last look that has a key, with a candidate that has none, would lose the doubt whenever the stored row is newer. Test: `TestASignalWithoutAKeyOfThePlanKeepsItsDateAndItsLog`.
