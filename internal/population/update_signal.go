@@ -136,6 +136,9 @@ func (v *fieldValues) disownsSignals(given *fieldValues, p *updatePlan) bool {
 		return false
 	}
 	program := given.value(fieldSoftware).text
+	if !isMarked && given[fieldSoftware] == v[fieldSoftware] {
+		return false // Its keys were given, or doubted, for that very program.
+	}
 	if isMarked && given[fieldSoftware] == "" && given[fieldUpdates] != "" {
 		program = v.value(fieldSoftware).text
 	}

@@ -10,7 +10,7 @@
 
 **Not chosen.** Comparing the later days with a prolonged phase. Nothing tells a step that has slipped from one that was performed and is not yet saved, and the root's load on those days has not been computed.
 
-**Guessed wrong.** That every such log should be refused. A lag in its older days was then lost, and the advice to save the step first led through an open gate, as a tester of the fix showed. Such a lag is saved, and the command exits 4.
+**Guessed wrong.** That every such log should be refused. A lag in its older days was then lost, and the advice to save the step first led through an open gate, as a tester of the fix showed. Saving only a lag that stood at the end still lost one that was lifted after the step's real date, as the next tester showed. Every day that lags is saved, no other is, and the command exits 4.
 
 **Tests.** "A lag is saved although the log goes on for too long" and "No good news is saved without the log's last days" in `internal/cli/testdata/record.txtar`, and `TestNoGoodNewsIsSavedWithoutTheReportsOfItsLastDays`.
 

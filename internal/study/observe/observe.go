@@ -32,7 +32,7 @@ const Caveat = "Signalling sources are not a random sample of resolvers. Only so
 type Signals struct {
 	Log  *signals.Log
 	Tags map[string]string
-	// ToSave refuses a log whose last days cannot be compared, unless the others lag.
+	// ToSave refuses a log whose last days cannot be compared, unless another lags.
 	// Older good news must not be saved in their place.
 	ToSave bool
 }
@@ -176,8 +176,9 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	}
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
 	result.judge()
-	result.Signals, result.Unreached = result.standing(), c.unreached
-	if c.unreached != nil && !result.Signals.Lags() {
+	result.Unreached = c.unreached
+	result.Signals = result.standing()
+	if c.unreached != nil && result.Signals == nil {
 		return nil, c.unreached
 	}
 	slices.SortFunc(result.Contradictions, func(a, b Contradiction) int {

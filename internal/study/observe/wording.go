@@ -32,6 +32,7 @@ func (c *Comparison) Finding() string {
 }
 
 // standing returns how the signals stand against the forecast after the last day, or nil if no day was compared.
+// Without the log's last days, only those that lag count.
 func (c *Comparison) standing() *report.Signals {
 	var findings []report.Signals
 	for _, day := range c.Days {
@@ -46,7 +47,9 @@ func (c *Comparison) standing() *report.Signals {
 				found.Inconclusive = append(found.Inconclusive, share.Key)
 			}
 		}
-		findings = append(findings, found)
+		if found.Lags() || c.Unreached == nil {
+			findings = append(findings, found)
+		}
 	}
 	return report.Summarize(findings)
 }
