@@ -99,6 +99,8 @@ Seeds 58133 and 77419 were stopped early because a rule changed.
 | 45307, 93251 | 2,040 | None |
 | 24611, 24612 | 2,040 | [An expired set in a failing Knot](bugs/failing-knot-hands-on-an-expired-set.md), and [a hold-down that ends at the switch](bugs/probe-between-switch-and-hold-down.md) |
 | 51200, 51201 | 2,040 | [An expired set in a cache that lacks the new key](bugs/stale-cache-hands-on-an-expired-set.md), [an overdue copy](bugs/lower-cache-kept-an-overdue-copy.md), [a BIND that stays on UDP](bugs/bind-stays-on-udp.md), and [one that was the lab's](bugs/lab-began-without-an-observed-signer.md) |
+| 61300, 61301 | 2,040 | [A mended clock](bugs/mend-of-a-clock-moved-the-hold-down.md), [a reply that dnsmasq relayed](bugs/powerdns-kept-a-reply-that-dnsmasq-relayed.md), and [one that was the lab's](bugs/lab-began-without-an-observed-signer.md) |
+| 72400, 72401 | 2,040 | [A PowerDNS with three sites out](bugs/slow-servers-failed-nobody.md) |
 | 61300, 61301 | 2,040 | [A mend that sets a clock back](bugs/mend-of-a-clock-moved-the-hold-down.md), [PowerDNS behind a dnsmasq](bugs/powerdns-kept-a-reply-that-dnsmasq-relayed.md), and [the lab's again](bugs/lab-began-without-an-observed-signer.md) |
 
 In seed 51200 the real `powerdns-28` always fails for the first hour of a phase in which the model's recovers at once. PowerDNS keeps a bogus set for an hour in both, and

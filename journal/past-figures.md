@@ -378,6 +378,8 @@ No other row above was slower, though the 18 random workloads that both builds w
 
 ## After d138f83
 
+`remedy` on `halvard` took 82.2, 58.8 and 39.8 s at 4c11ebe, against 45.1, 28.7 and 27.4 s in d138f83. At e45eb322 it took 83.0, 47.3 and 85.7 s, against 35.6, 61.5 and 29.3 s.
+
 At 670584b, before the last fixes of the start and of `needed`, in turn with d138f83.
 
 | Row | Model 4 | d138f83 |

@@ -244,6 +244,6 @@ var settings = []Setting{
 		func(p *Profile) value { return flag{&p.RelaysTransport} }},
 	{"cookie_bytes", "What a cookie adds to a reply between it and another program that has them.",
 		func(p *Profile) value { return number{&p.CookieBytes, 0, 255} }},
-	{"gives_up_on_silent_sites", "It may spend all its tries on root sites that are out, if there are so many.",
+	{"gives_up_on_silent_sites", "It may give up while root sites are out for all its tries but one.",
 		func(p *Profile) value { return flag{&p.GivesUpOnSilentSites} }},
 }

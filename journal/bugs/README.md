@@ -162,6 +162,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [panic-in-a-request-ended-the-replica](panic-in-a-request-ended-the-replica.md) | A panic in a request's goroutines would have ended the replica |
 | [pause-in-upgrade-stopped-older-replicas](pause-in-upgrade-stopped-older-replicas.md) | A pause during an upgrade stopped the older replicas for good |
 | [phase-key-omits-what-decides-it](phase-key-omits-what-decides-it.md) | A phase's key left out things that decide the phase |
+| [plans-end-changed-a-tolerance-of-expiry](plans-end-changed-a-tolerance-of-expiry.md) | A later end of the plan changed whether a drifting clock tolerates an expired set |
 | [played-runs-outlast-the-fault-tests](played-runs-outlast-the-fault-tests.md) | Played runs outlasted the patience of some fault tests |
 | [polling-starved-runs](polling-starved-runs.md) | Polling runs in turn kept them from finishing |
 | [powerdns-and-bind-read-five-settings-otherwise](powerdns-and-bind-read-five-settings-otherwise.md) | PowerDNS and BIND read five settings otherwise than the importer |

@@ -7,9 +7,11 @@ out. A Knot without TCP was stranded behind a cache that tried a site which was 
 
 **Cause.** A second try always found a server in service, and only a root site could make a cache slow, for PowerDNS alone.
 
-**Fix.** A cache says when it may be slow for either reason. PowerDNS is `unknown` meanwhile, and so it is while as many
-sites are out as it has tries. A Knot without TCP is `unknown` from then on. All three outcomes are luck.
+**Fix.** A cache says when it may be slow for either reason. PowerDNS is `unknown` meanwhile, and so it is while three
+sites are out. A Knot without TCP is `unknown` from then on. All three outcomes are luck.
+
+**Guessed wrong.** That it takes four sites, which is its number of tries. In a held-out run (`powerdns-118` of seed 72400, Debian 12) it failed for an hour with three of four out, and again in one of 28 repeats.
 
 **Test.** `networks/slow-and-silent-servers` in `test/scenarios`.
 
-**Cost.** More phases are `undecided` in plans with outages. The limit of four sites is PowerDNS's number of tries, and was not measured.
+**Cost.** More phases are `undecided` in plans with outages. Two sites were not measured.

@@ -33,3 +33,9 @@ In 7700216, 54,808 users were cut off because their site had no TCP, which the l
 `TestANoGoThatIsNotPlayedHoldsInAPlay` has the three inputs. In 2,000 fresh ones from 8000000, and 100 of over 20,000 resolvers from 8100000, no phase was a false `no-go` or a false `go`. But the old code had none in the first 1,000 either, so that says little, and the rule is still tested and not proved.
 
 **Cost.** Other records and figures of load in model 4. In those 1,000 inputs, two phases went from `no-go` to `undecided`, of which one was a `no-go` when played.
+
+## Still open
+
+In input 9800087 of over 20,000 resolvers, a fleet restarts at once and needs TCP of a site that takes 3 queries a second. The two phases of that storm are rightly a `no-go`. In the next, overload fails 12,949 resolvers by the records and 27 when played, so its `no-go` is false. The run's decision is right. With equal users and plain restarts the phase's decision was not wrong.
+
+It was one phase in 3,100 fresh inputs, and came up too shortly before the release for a fix to be built and tested. The cause was not traced. `TestAnOverloadThatIsNotPlayedEndsAsSoonAsInAPlay` shows it.

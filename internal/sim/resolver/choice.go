@@ -74,7 +74,7 @@ func (w *World) findOutages() []keyset.Span {
 }
 
 // sitesSilent reports whether so many sites are out that a program may spend all its tries on them, and when that
-// may change (gives_up_on_silent_sites).
+// may change (gives_up_on_silent_sites). A real one has given up with one site fewer than it has tries.
 func (w *World) sitesSilent(p *profile.Profile, now int64) (silent bool, until int64) {
 	if !p.GivesUpOnSilentSites || len(w.oneSiteOut) == 0 || len(w.Sites) < p.Tries {
 		return false, keyset.Never
@@ -87,7 +87,7 @@ func (w *World) sitesSilent(p *profile.Profile, now int64) (silent bool, until i
 			out++
 		}
 	}
-	return out >= p.Tries, until
+	return out >= max(p.Tries-1, 1), until
 }
 
 // roams reports whether it asks the root itself, at any site.
