@@ -93,6 +93,7 @@ func Plan(p *plan.Plan) (*Result, error) {
 	c.algorithms()
 	c.signatures()
 	c.sizes()
+	c.denials()
 	c.keySizes()
 	c.keyTags()
 	c.ending(zone, rehearsed)

@@ -58,6 +58,10 @@ func TestRules(t *testing.T) {
 		zsk     = "zsk: {algorithm: 15}"
 	)
 	oneAlgorithm := []string{"C: {algorithm: 13}", "C: {algorithm: 15}"}
+	barelyFits := []string{
+		zsk, "zsk: {algorithm: 8, bits: 1024}",
+		"A: {algorithm: 15}", "A: {algorithm: 8}", "B: {algorithm: 15}", "B: {algorithm: 8, bits: 3736}",
+	}
 	twoAlgorithms := func(series string) []string {
 		return []string{
 			"publish: A, sign: A", "publish: [A, C], sign: [A, C]", zsk, "zsk: [" + series + ", {algorithm: 13}]",
@@ -68,6 +72,16 @@ func TestRules(t *testing.T) {
 		edits, want []string
 	}{
 		{"a patient rollover", revoke + "{id: remove, at: 130d, remove: A}", nil, nil},
+		{"a set of 1,222 bytes fits only without a cookie", publish, barelyFits, []string{"warning cookie-size publish"}},
+		{"which no site sends", publish, append([]string{"near}", "near, cookies: false}", "20m}", "20m, cookies: false}"},
+			barelyFits...), nil},
+		{"a site that truncates early", "", []string{"near}", "near, max_reply: 512}", "15}", "14}"},
+			[]string{"warning denial-size baseline"}},
+		{"signatures come before their key, and go after it",
+			"{id: publish, at: 10d, publish: C, sign: [A, C]}, {id: revoke, at: 70d, revoke: A}, " +
+				"{id: remove, at: 100d, remove: A}",
+			[]string{zsk, "zsk: [{algorithm: 15, published_until: 100d, until: 103d}, " +
+				"{algorithm: 13, from: 7d, published_from: 10d}]"}, nil},
 		{"32 days plus propagation is enough for the RFC", publish + "{id: switch, at: 42d20m, sign: B}", nil,
 			[]string{"warning replay-safe-add switch 63d"}},
 		{"a second less is not", publish + "{id: switch, at: 42d19m59s, sign: B}", nil,
@@ -136,7 +150,8 @@ func TestRules(t *testing.T) {
 		{"signatures that expire in caches", "", []string{"21d", "11d"}, []string{"warning signature-margin baseline"}},
 		{"large responses", "{id: publish, at: 10d, publish: B}, {id: both, at: 20d, sign: [A, B]}",
 			[]string{"15}}", "8, bits: 4096}}", "15}", "8}"},
-			[]string{"warning response-size publish", "warning response-size both", "warning fragmentation both"}},
+			[]string{"warning denial-size baseline",
+				"warning response-size publish", "warning response-size both", "warning fragmentation both"}},
 		// The probes are 15 days apart, not 20, and the hold-down is the TTL: 10d + 20m + 15d + 40d + 15d.
 		{"a long TTL", publish + "{id: switch, at: 80d, sign: B}", []string{"48h", "40d", "21d", "60d"},
 			[]string{"error ksk-pre-publication switch 80d20m", "warning replay-safe-add switch 140d"}},

@@ -6,12 +6,15 @@ import (
 	"github.com/miekg/dns"
 
 	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/keyset"
 )
 
 var (
-	overBuffer = rule{"response-size", Warning, "DNS Flag Day 2020"}
-	fragments  = rule{"fragmentation", Warning, "RFC 9715"}
-	smallKey   = rule{"key-size", Error, "RFC 5702 section 2.2"}
+	overBuffer     = rule{"response-size", Warning, "DNS Flag Day 2020"}
+	fragments      = rule{"fragmentation", Warning, "RFC 9715"}
+	overWithCookie = rule{"cookie-size", Warning, "RFC 9018 section 4"}
+	largeDenial    = rule{"denial-size", Warning, "RFC 4035 section 3.1.3.2"}
+	smallKey       = rule{"key-size", Error, "RFC 5702 section 2.2"}
 )
 
 // CommonBuffer is the largest UDP response that most resolvers accept.
@@ -30,9 +33,13 @@ type Response struct {
 func (c *checker) sizes() {
 	for _, p := range periods(c.timeline, func(at int64) int { return c.timeline.Sets[c.timeline.SetAt(at)].Bytes }) {
 		c.Responses = append(c.Responses, Response{From: c.plan.Time(p.From), To: c.plan.Time(p.To), Bytes: p.value})
-		if p.value > CommonBuffer {
-			c.report(overBuffer, p.From, "%s the response has %d bytes, over %d",
-				c.during(p.Span), p.value, CommonBuffer)
+		switch bytes, limit := c.tightest(p.value); {
+		case bytes <= limit:
+		case bytes == p.value:
+			c.report(overBuffer, p.From, "%s the response has %d bytes, over %d", c.during(p.Span), bytes, limit)
+		default:
+			c.report(overWithCookie, p.From, "%s the response has up to %d bytes with a DNS cookie, over %d. "+
+				"BIND sends cookies, and then needs TCP", c.during(p.Span), bytes, limit)
 		}
 		if p.value > recommendedUDP {
 			c.report(fragments, p.From,
@@ -40,6 +47,41 @@ func (c *checker) sizes() {
 				c.during(p.Span), p.value, recommendedUDP)
 		}
 	}
+}
+
+// denials checks the reply for a name that does not exist, which has three signatures by each zone-signing key.
+func (c *checker) denials() {
+	for _, p := range periods(c.timeline, c.timeline.DenialBytes) {
+		bytes, limit := c.tightest(p.value)
+		if bytes <= limit {
+			continue
+		}
+		var cookie string
+		if bytes > p.value {
+			cookie = " with a DNS cookie"
+		}
+		c.report(largeDenial, p.From, "%s the reply for a name that does not exist has about %d bytes%s, over %d. "+
+			"Resolvers without TCP give SERVFAIL for such names, and the others ask again over TCP, "+
+			"which a rehearsal's load leaves out. Use a smaller zone-signing key",
+			c.during(p.Span), bytes, cookie, limit)
+	}
+}
+
+// tightest returns the size at which a reply is truncated on its way from some site to a resolver with the common
+// buffer, and the limit that it is over. A cookie counts only where the reply fits without one.
+// For a reply that always fits, the size is not over the limit.
+func (c *checker) tightest(reply int) (bytes, limit int) {
+	plain, withCookie := CommonBuffer, dns.MaxMsgSize
+	for _, site := range c.timeline.Sites {
+		plain = min(plain, site.MaxReply)
+		if site.Cookies {
+			withCookie = min(withCookie, site.MaxReply, CommonBuffer)
+		}
+	}
+	if reply > plain {
+		return reply, plain
+	}
+	return reply + keyset.CookieBytes, withCookie
 }
 
 // keySizes checks the one algorithm that forbids sizes which the other RSA algorithms allow.

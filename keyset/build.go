@@ -47,6 +47,7 @@ func buildFrom(p *plan.Plan, lookback int64) (*Timeline, error) {
 	cycles := (lookback + p.Zone.ResignEvery - 1) / p.Zone.ResignEvery
 	served := Span{From: -cycles * p.Zone.ResignEvery, To: p.End}
 	t.ZoneKeys = zoneKeys(p.Zone, served)
+	t.BadData = faults(p.Zone, plan.BadDataSignatures)
 	if err := t.sign(p.Zone, states, served); err != nil {
 		return nil, err
 	}
@@ -162,7 +163,7 @@ func (t *Timeline) sign(zone plan.Zone, states []plan.State, served Span) error 
 		if wrong, _ := Within(bad, at); wrong {
 			content.Signers, content.BadSigners = 0, content.Signers
 		}
-		changed := content != last || !slices.Equal(zoneKeys, lastZoneKeys)
+		changed := content != last || !slices.Equal(zoneKeys, lastZoneKeys) || t.zoneSignerChanged(zoneKeys, at)
 		if !changed && !due {
 			continue
 		}
@@ -199,6 +200,9 @@ func (t *Timeline) moments(zone plan.Zone, served Span) (moments []int64) {
 	}
 	for _, key := range t.ZoneKeys {
 		moments = append(moments, key.Published.From, key.Published.To)
+		if key.SignsKeySet {
+			moments = append(moments, key.Signing.From, key.Signing.To)
+		}
 	}
 	for _, fault := range zone.Faults {
 		moments = append(moments, fault.From, fault.From+fault.For)

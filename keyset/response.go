@@ -65,7 +65,8 @@ type member struct {
 
 func (t *Timeline) members(set KeySet) (members []member) {
 	for _, key := range t.PublishedZoneKeys(set.From) {
-		members = append(members, member{name: key.Name, key: key.Key, flags: dnskey.ZSK})
+		members = append(members,
+			member{name: key.Name, key: key.Key, flags: dnskey.ZSK, signs: key.signsSetAt(set.From)})
 	}
 	for i, key := range t.Keys {
 		switch bit := Keys(1) << i; {

@@ -26,10 +26,17 @@ type Site struct {
 	Capacity    [Transports]int64
 	Changes     [Transports][]Change
 	Propagation int64
+	// MaxReply is the most bytes that the site sends over UDP. Cookies is set if it answers DNS cookies (RFC 7873).
+	MaxReply int
+	Cookies  bool
 	// Outages, and the times in which the site is Frozen, are sorted and do not touch.
 	Outages [Transports][]Span
 	Frozen  []Span
 }
+
+// CookieBytes is what a site with Cookies adds to its reply to a query that has one. The EDNS option takes 28 bytes
+// (RFC 9018 section 4), and BIND 9.18, which is such a server, packs a key set in up to 4 more than NSD does.
+const CookieBytes = 28 + 4
 
 // Change is a site's capacity for one transport from a moment on.
 type Change struct{ At, Capacity int64 }
@@ -74,7 +81,7 @@ func (t *Timeline) Served(site int, at int64) (set int, until int64) {
 func sites(p *plan.Plan) (sites []Site) {
 	for _, s := range p.Sites {
 		site := Site{
-			Name: s.Name, Share: s.Share, Propagation: s.Propagation,
+			Name: s.Name, Share: s.Share, Propagation: s.Propagation, MaxReply: s.MaxReply, Cookies: !s.NoCookies,
 			Capacity: [Transports]int64{
 				UDP: valueOr(s.UDPPerSecond, Unlimited), TCP: valueOr(s.TCPPerSecond, Unlimited),
 			},

@@ -39,13 +39,15 @@ type Key struct {
 	BytesBefore int
 }
 
-// ZoneKey is one zone-signing key. It signs the zone's data, never the key set.
+// ZoneKey is one zone-signing key. It signs the zone's data.
 type ZoneKey struct {
 	// Name depends only on the plan's zone, and is never that of a key-signing key.
 	Name string
 	dnskey.Key
-	// Published and Signing are times at the signer. Published contains Signing.
+	// Published and Signing are times at the signer. A key may sign while it is not published (RFC 6781 section 4.1.4).
 	Published, Signing Span
+	// SignsKeySet is set if the key also signs the key sets that are made while it signs and is published.
+	SignsKeySet bool
 }
 
 // KeySet is one signed version of the root's DNSKEY set.
@@ -95,7 +97,7 @@ type Timeline struct {
 	Start time.Time
 	// Keys is sorted by name.
 	Keys []Key
-	// ZoneKeys holds those that appear in Sets.
+	// ZoneKeys holds those that are published or sign in the time of Sets.
 	ZoneKeys []ZoneKey
 	// InitialSigners is what a resolver's image holds by default: the signers at the start, without any that is new.
 	InitialSigners Keys
@@ -104,6 +106,8 @@ type Timeline struct {
 	Sets []KeySet
 	// DataTTL is the longest TTL of signed zone data.
 	DataTTL int64
+	// BadData holds the times, at the signer, in which no key verifies the signatures of the zone's data.
+	BadData []Span
 	// ResignEvery is the signing cycle.
 	ResignEvery int64
 	Sites       []Site

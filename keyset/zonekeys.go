@@ -19,11 +19,24 @@ func (t *Timeline) PublishedZoneKeys(at int64) (keys []ZoneKey) {
 }
 
 // SigningZoneKeys returns the keys that sign zone data which leaves the signer at the given moment.
-func (t *Timeline) SigningZoneKeys(at int64) []ZoneKey {
-	return slices.DeleteFunc(t.PublishedZoneKeys(at), func(key ZoneKey) bool { return !key.Signing.Contains(at) })
+func (t *Timeline) SigningZoneKeys(at int64) (keys []ZoneKey) {
+	for i := range t.ZoneKeys {
+		if t.ZoneKeys[i].Signing.Contains(at) {
+			keys = append(keys, t.ZoneKeys[i])
+		}
+	}
+	return keys
 }
 
-// zoneKeys returns the keys of every series that are published at some moment of served.
+func (k *ZoneKey) signsSetAt(at int64) bool { return k.SignsKeySet && k.Signing.Contains(at) }
+
+// zoneSignerChanged reports whether any of some keys has begun or ceased to sign the key set since the last was made.
+func (t *Timeline) zoneSignerChanged(keys []ZoneKey, at int64) bool {
+	last := t.Sets[len(t.Sets)-1].From
+	return slices.ContainsFunc(keys, func(key ZoneKey) bool { return key.signsSetAt(at) != key.signsSetAt(last) })
+}
+
+// zoneKeys returns the keys of every series that are published or sign at some moment of served.
 func zoneKeys(zone plan.Zone, served Span) (keys []ZoneKey) {
 	stopped := faults(zone, plan.SignerStopped)
 	for s, series := range zone.ZSK {
@@ -31,12 +44,14 @@ func zoneKeys(zone plan.Zone, served Span) (keys []ZoneKey) {
 		for i, in := range rolls[:len(rolls)-1] {
 			out := rolls[i+1]
 			key := ZoneKey{
-				Name:      fmt.Sprintf("ZSK %d.%d", s+1, i+1),
-				Key:       dnskey.Key{Algorithm: series.Algorithm, Bits: series.Bits},
-				Published: Span{From: resumed(stopped, in.From), To: resumed(stopped, out.Until)},
-				Signing:   Span{From: resumed(stopped, in.At), To: resumed(stopped, out.At)},
+				Name:        fmt.Sprintf("ZSK %d.%d", s+1, i+1),
+				Key:         dnskey.Key{Algorithm: series.Algorithm, Bits: series.Bits},
+				Published:   Span{From: resumed(stopped, in.From), To: resumed(stopped, out.Until)},
+				Signing:     Span{From: resumed(stopped, in.At), To: resumed(stopped, out.At)},
+				SignsKeySet: series.SignsKeySet,
 			}
-			if key.Published.From < served.To && key.Published.To > served.From {
+			if min(key.Published.From, key.Signing.From) < served.To &&
+				max(key.Published.To, key.Signing.To) > served.From {
 				keys = append(keys, key)
 			}
 		}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -38,7 +39,10 @@ func (p *Plan) zoneBefore(at int64) []string {
 		rolls := z.RollsOf(series, at)
 		for i, in := range rolls[:len(rolls)-1] {
 			out := rolls[i+1]
-			f.addPeriod(in.From, out.Until-in.From, series.Algorithm, series.Bits, min(in.At, at), min(out.At, at))
+			if min(in.From, in.At) < at {
+				f.add(series.Algorithm, series.Bits, series.SignsKeySet && in.At < at,
+					min(in.From, at), min(in.At, at), min(out.At, at), min(out.Until, at))
+			}
 		}
 	}
 	for _, fault := range z.Faults {
@@ -50,7 +54,8 @@ func (p *Plan) zoneBefore(at int64) []string {
 func (p *Plan) sitesBefore(at int64) []string {
 	f := facts{before: at}
 	for i, s := range p.Sites {
-		f.add(i, s.Name, s.Share, s.Propagation, formatCapacity(s.UDPPerSecond), formatCapacity(s.TCPPerSecond))
+		f.add(i, s.Name, s.Share, s.Propagation, cmp.Or(s.MaxReply, DefaultMaxReply), s.NoCookies,
+			formatCapacity(s.UDPPerSecond), formatCapacity(s.TCPPerSecond))
 		for _, outage := range s.Outages {
 			f.addPeriod(outage.From, outage.For, i, "outage", outage.Transport)
 		}

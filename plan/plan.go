@@ -65,15 +65,17 @@ type Period struct{ From, For int64 }
 // Fault is a period in which the signer goes wrong.
 type Fault struct {
 	Period
-	// Kind is SignerStopped or BadSignatures.
+	// Kind is SignerStopped, BadSignatures or BadDataSignatures.
 	Kind string
 }
 
 // While the signer is stopped nothing is signed anew, and a step takes effect only when it resumes.
 // While its signatures are bad, the key set is served with signatures that no key verifies.
+// While its data signatures are bad, the key set is sound, and no key verifies the RRSIGs of the zone's other data.
 const (
-	SignerStopped = "signer-stopped"
-	BadSignatures = "bad-signatures"
+	BadDataSignatures = "bad-data-signatures"
+	SignerStopped     = "signer-stopped"
+	BadSignatures     = "bad-signatures"
 )
 
 // Series is a succession of zone-signing keys of one algorithm and size.
@@ -85,6 +87,11 @@ type Series struct {
 	Bits      int
 	// From and Until are nil for a series without that bound.
 	From, Until *int64
+	// PublishedFrom and PublishedUntil bound the time in which the series' keys are in the key set.
+	// Each is nil where that follows from the time in which they sign.
+	PublishedFrom, PublishedUntil *int64
+	// SignsKeySet is set if the key that signs the zone's data signs the key set too.
+	SignsKeySet bool
 	// FirstRoll and RollEvery give endless rolls, unless RollEvery is 0.
 	FirstRoll, RollEvery int64
 	// Rolls gives exact rolls instead, in order.
@@ -119,12 +126,19 @@ type Site struct {
 	// UDPPerSecond and TCPPerSecond are nil where there is no limit.
 	UDPPerSecond, TCPPerSecond *int64
 	Propagation                int64
-	Outages                    []Outage
+	// MaxReply is the most bytes that the site sends over UDP. In a plan built in code, zero is DefaultMaxReply.
+	MaxReply int
+	// NoCookies is set if the site answers a DNS cookie (RFC 7873) without one of its own.
+	NoCookies bool
+	Outages   []Outage
 	// Frozen holds the periods in which it goes on serving what it had.
 	Frozen []Period `json:",omitempty"`
 	// Changes is in strict order of time.
 	Changes []Change `json:",omitempty"`
 }
+
+// DefaultMaxReply is the size above which NSD, BIND and Knot DNS truncate a reply unless they are told otherwise.
+const DefaultMaxReply = 1232
 
 // Change gives a site new capacities from At on. One that is nil stays as it was.
 type Change struct {

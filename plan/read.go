@@ -205,6 +205,13 @@ func length(value input.Value, least, otherwise int64) int64 {
 	return seconds
 }
 
+func flag(value input.Value, otherwise bool) bool {
+	if !value.Present() {
+		return otherwise
+	}
+	return input.Read(value, input.ParseBool)
+}
+
 // limited returns the items of a list that may hold no more than most.
 func limited(value input.Value, most int) []input.Value {
 	items := value.List()

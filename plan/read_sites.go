@@ -3,6 +3,8 @@ package plan
 import (
 	"slices"
 
+	"github.com/miekg/dns"
+
 	"halvard.example/rollcall/internal/base/input"
 )
 
@@ -10,7 +12,7 @@ func (r *reader) sites(fields input.Fields) {
 	var unshared []int
 	for i, value := range limited(fields.Get("sites"), MaxSites) {
 		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "propagation",
-			"outages", "frozen", "changes")
+			"max_reply", "cookies", "outages", "frozen", "changes")
 		name := label(site.Need("name"))
 		if slices.ContainsFunc(r.Sites, func(s Site) bool { return s.Name == name }) {
 			site.Get("name").Failf("two sites are called %q", name).WithFix("give each its own name")
@@ -24,13 +26,15 @@ func (r *reader) sites(fields input.Fields) {
 			UDPPerSecond: capacity(site.Get("udp_per_second")),
 			TCPPerSecond: capacity(site.Get("tcp_per_second")),
 			Propagation:  length(site.Get("propagation"), 0, 0),
+			MaxReply:     maxReply(site.Get("max_reply")),
+			NoCookies:    !flag(site.Get("cookies"), true),
 			Outages:      r.outages(site.Get("outages")),
 			Frozen:       r.frozen(site.Get("frozen")),
 			Changes:      r.changes(site.Get("changes")),
 		})
 	}
 	if len(r.Sites) == 0 {
-		r.Sites = []Site{{Name: "root", Share: input.Whole}}
+		r.Sites = []Site{{Name: "root", Share: input.Whole, MaxReply: DefaultMaxReply}}
 	}
 	r.balanceShares(fields.Get("sites"), unshared)
 }
@@ -71,6 +75,17 @@ func capacity(value input.Value) *int64 {
 		value.Failf("a capacity cannot be negative").WithFix("leave it out for no limit")
 	}
 	return new(value.Int())
+}
+
+func maxReply(value input.Value) int {
+	if !value.Present() {
+		return DefaultMaxReply
+	}
+	bytes := value.Int()
+	if bytes < dns.MinMsgSize || bytes > dns.MaxMsgSize {
+		value.Failf("%d is out of range", bytes).WithFix("give %d to %d bytes", dns.MinMsgSize, dns.MaxMsgSize)
+	}
+	return int(bytes)
 }
 
 func (r *reader) outages(value input.Value) (outages []Outage) {

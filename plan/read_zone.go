@@ -24,12 +24,16 @@ func (r *reader) zone(fields input.Fields) {
 	for _, value := range limited(zone.Get("faults"), MaxOutages) {
 		fault := value.Fields("from", "for", "kind")
 		r.Zone.Faults = append(r.Zone.Faults, Fault{
-			r.period(fault), fault.Need("kind").OneOf(SignerStopped, BadSignatures),
+			r.period(fault), fault.Need("kind").OneOf(SignerStopped, BadSignatures, BadDataSignatures),
 		})
 	}
-	if gap := r.firstUnsigned(); gap < r.End {
+	if gap := r.firstUncovered(Series.bounds); gap < r.End {
 		zone.Get("zsk").Failf("no zone-signing key signs at %s", r.Date(gap)).
 			WithFix("let the series' from and until cover the whole plan")
+	}
+	if gap := r.firstUncovered(Series.verifiable); gap < r.End {
+		zone.Get("zsk").Failf("no published zone-signing key signs at %s", r.Date(gap)).
+			WithFix("move published_from or published_until, so that one series is always published while it signs")
 	}
 	if sets := r.keySets(); sets > MaxKeySets {
 		zone.Get("resign_every").Failf("the plan would sign about %d key sets, over the limit of %d", sets, MaxKeySets).
@@ -38,16 +42,24 @@ func (r *reader) zone(fields input.Fields) {
 }
 
 func (r *reader) series(value input.Value) Series {
-	fields := value.Fields("algorithm", "bits", "from", "until", "first_roll", "roll_every", "rolls", "overlap")
+	fields := value.Fields("algorithm", "bits", "from", "until", "first_roll", "roll_every", "rolls", "overlap",
+		"published_from", "published_until", "signs_key_set")
 	key := shape(fields)
 	series := Series{
 		Algorithm: key.Algorithm, Bits: key.Bits,
 		From: r.optionalTime(fields.Get("from")), Until: r.optionalTime(fields.Get("until")),
-		RollEvery: length(fields.Get("roll_every"), 1, 0),
-		Overlap:   length(fields.Get("overlap"), 0, defaultOverlap),
+		PublishedFrom:  r.optionalTime(fields.Get("published_from")),
+		PublishedUntil: r.optionalTime(fields.Get("published_until")),
+		SignsKeySet:    flag(fields.Get("signs_key_set"), false),
+		RollEvery:      length(fields.Get("roll_every"), 1, 0),
+		Overlap:        length(fields.Get("overlap"), 0, defaultOverlap),
 	}
 	if from, until := series.bounds(); until <= from {
 		fields.Get("until").Failf("the series ends before it begins").WithFix("give a time after from")
+	}
+	if from, until := series.verifiable(); until <= from {
+		value.Failf("the series is never published while it signs").
+			WithFix("let published_from and published_until overlap with from and until")
 	}
 	first, rolls := fields.Get("first_roll"), fields.Get("rolls")
 	switch {
@@ -101,17 +113,17 @@ func (r *reader) optionalTime(value input.Value) *int64 {
 	return new(r.time(value))
 }
 
-// firstUnsigned returns the first moment from the start on that no series covers.
-func (r *reader) firstUnsigned() (at int64) {
+// firstUncovered returns the first moment from the start on that is within the bounds of no series.
+func (r *reader) firstUncovered(bounds func(Series) (from, until int64)) (at int64) {
 	for {
 		i := slices.IndexFunc(r.Zone.ZSK, func(s Series) bool {
-			from, until := s.bounds()
+			from, until := bounds(s)
 			return from <= at && at < until
 		})
 		if i < 0 {
 			return at
 		}
-		_, at = r.Zone.ZSK[i].bounds()
+		_, at = bounds(r.Zone.ZSK[i])
 	}
 }
 

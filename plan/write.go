@@ -70,6 +70,10 @@ type seriesFile struct {
 	RollEvery string     `json:"roll_every,omitempty"`
 	Overlap   string     `json:"overlap"`
 	Rolls     []rollFile `json:"rolls,omitempty"`
+
+	PublishedFrom  string `json:"published_from,omitempty"`
+	PublishedUntil string `json:"published_until,omitempty"`
+	SignsKeySet    bool   `json:"signs_key_set,omitempty"`
 }
 
 type rollFile struct {
@@ -97,6 +101,8 @@ type siteFile struct {
 	UDPPerSecond *int64       `json:"udp_per_second,omitempty"`
 	TCPPerSecond *int64       `json:"tcp_per_second,omitempty"`
 	Propagation  string       `json:"propagation,omitempty"`
+	MaxReply     int          `json:"max_reply,omitempty"`
+	Cookies      *bool        `json:"cookies,omitempty"`
 	Outages      []periodFile `json:"outages,omitempty"`
 	Frozen       []periodFile `json:"frozen,omitempty"`
 	Changes      []changeFile `json:"changes,omitempty"`
@@ -188,13 +194,9 @@ func newKeyFile(key dnskey.Key) keyFile {
 func (p *Plan) seriesFile(series Series) seriesFile {
 	file := seriesFile{
 		keyFile: newKeyFile(dnskey.Key{Algorithm: series.Algorithm, Bits: series.Bits}),
-		Overlap: input.FormatDuration(series.Overlap),
-	}
-	if series.From != nil {
-		file.From = p.Date(*series.From)
-	}
-	if series.Until != nil {
-		file.Until = p.Date(*series.Until)
+		Overlap: input.FormatDuration(series.Overlap), SignsKeySet: series.SignsKeySet,
+		From: p.optionalDate(series.From), Until: p.optionalDate(series.Until),
+		PublishedFrom: p.optionalDate(series.PublishedFrom), PublishedUntil: p.optionalDate(series.PublishedUntil),
 	}
 	if series.RollEvery != 0 {
 		file.FirstRoll, file.RollEvery = p.Date(series.FirstRoll), input.FormatDuration(series.RollEvery)
@@ -212,6 +214,13 @@ func (p *Plan) siteFile(site Site) siteFile {
 		Name: site.Name, Share: input.FormatShare(site.Share),
 		UDPPerSecond: site.UDPPerSecond, TCPPerSecond: site.TCPPerSecond, Propagation: unlessZero(site.Propagation),
 	}
+	// The defaults are left out, so that a plan which was stored without these fields keeps its hash.
+	if site.MaxReply != DefaultMaxReply {
+		file.MaxReply = site.MaxReply
+	}
+	if site.NoCookies {
+		file.Cookies = new(false)
+	}
 	for _, o := range site.Outages {
 		file.Outages = append(file.Outages, periodFile{
 			From: p.Date(o.From), For: input.FormatDuration(o.For), Transport: o.Transport,
@@ -224,6 +233,13 @@ func (p *Plan) siteFile(site Site) siteFile {
 		file.Changes = append(file.Changes, changeFile{p.Date(c.At), c.UDPPerSecond, c.TCPPerSecond})
 	}
 	return file
+}
+
+func (p *Plan) optionalDate(at *int64) string {
+	if at == nil {
+		return ""
+	}
+	return p.Date(*at)
 }
 
 func unlessZero(seconds int64) string {

@@ -29,17 +29,36 @@ func (z Zone) RollsOf(series Series, end int64) []Roll {
 			break
 		}
 	}
-	return append(rolls, last)
+	rolls = append(rolls, last)
+	if since := series.PublishedFrom; since != nil && !z.reachesBack(series) {
+		rolls[0].From = *since
+		for i := range rolls {
+			rolls[i].From = max(rolls[i].From, *since)
+		}
+	}
+	if until := series.PublishedUntil; until != nil {
+		rolls[len(rolls)-1].Until = *until
+		for i := range rolls {
+			rolls[i].Until = min(rolls[i].Until, *until)
+		}
+	}
+	return rolls
+}
+
+// reachesBack reports whether a series is taken to have always been there. Caches hold sets from before
+// the start, so that goes for one which is in use by then and follows no other.
+func (z Zone) reachesBack(series Series) bool {
+	from, _ := series.verifiable()
+	return from <= 0 && !slices.ContainsFunc(z.ZSK, func(other Series) bool {
+		otherFrom, otherUntil := other.verifiable()
+		return otherFrom < from && otherUntil >= from
+	})
 }
 
 // boundaries returns how a series begins and ends: with overlap where it meets another, and otherwise at once.
 func (z Zone) boundaries(series Series) (first, last Roll) {
 	from, until := series.bounds()
-	// Caches hold sets from before the start, so the oldest series reaches back to them.
-	if from <= 0 && !slices.ContainsFunc(z.ZSK, func(other Series) bool {
-		otherFrom, otherUntil := other.bounds()
-		return otherFrom < from && otherUntil >= from
-	}) {
+	if z.reachesBack(series) {
 		from = Always
 	}
 	first, last = Roll{At: from, From: from}, Roll{At: until, Until: until}
@@ -62,4 +81,10 @@ func (s Series) RollAt(at int64) Roll {
 
 func (s Series) bounds() (from, until int64) {
 	return *cmp.Or(s.From, new(Always)), *cmp.Or(s.Until, new(Never))
+}
+
+// verifiable returns the time in which the series both signs and is published.
+func (s Series) verifiable() (from, until int64) {
+	from, until = s.bounds()
+	return max(from, *cmp.Or(s.PublishedFrom, &from)), min(until, *cmp.Or(s.PublishedUntil, &until))
 }

@@ -16,11 +16,11 @@ keys:
 initial: {publish: [K1], sign: [K1]}
 
 sites:
-  - {name: north, share: 34%, udp_per_second: 150000, tcp_per_second: 6000, propagation: 1m}
-  - {name: south, share: 24%, udp_per_second: 100000, tcp_per_second: 4000, propagation: 2m}
-  - {name: east, share: 19%, udp_per_second: 80000, tcp_per_second: 2500, propagation: 5m}
-  - {name: west, share: 15%, udp_per_second: 50000, tcp_per_second: 1200, propagation: 5m}
-  - {name: islands, share: 8%, udp_per_second: 20000, tcp_per_second: 300, propagation: 20m}
+  - {name: north, share: 34%, max_reply: 4096, cookies: false, udp_per_second: 150000, tcp_per_second: 6000, propagation: 1m}
+  - {name: south, share: 24%, max_reply: 4096, cookies: false, udp_per_second: 100000, tcp_per_second: 4000, propagation: 2m}
+  - {name: east, share: 19%, max_reply: 4096, cookies: false, udp_per_second: 80000, tcp_per_second: 2500, propagation: 5m}
+  - {name: west, share: 15%, max_reply: 4096, cookies: false, udp_per_second: 50000, tcp_per_second: 1200, propagation: 5m}
+  - {name: islands, share: 8%, max_reply: 4096, cookies: false, udp_per_second: 20000, tcp_per_second: 300, propagation: 20m}
 
 steps:
   - {id: publish, at: 2027-07-12, publish: [K2]}

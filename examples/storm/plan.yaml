@@ -18,9 +18,9 @@ keys:
 initial: {publish: [K1, K2], sign: [K2], published_since: {K1: -1000d}}
 
 sites:
-  - {name: north, share: 50%, udp_per_second: 150000, tcp_per_second: 9000}
-  - {name: south, share: 30%, udp_per_second: 100000, tcp_per_second: 5000}
-  - {name: islands, share: 20%, udp_per_second: 60000, tcp_per_second: 2000}
+  - {name: north, share: 50%, max_reply: 4096, cookies: false, udp_per_second: 150000, tcp_per_second: 9000}
+  - {name: south, share: 30%, max_reply: 4096, cookies: false, udp_per_second: 100000, tcp_per_second: 5000}
+  - {name: islands, share: 20%, max_reply: 4096, cookies: false, udp_per_second: 60000, tcp_per_second: 2000}
 
 steps:
   - {id: revoke, at: 10d, publish: [K3], revoke: [K1]}
