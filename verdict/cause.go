@@ -29,6 +29,8 @@ const (
 	UpstreamFailing
 	BadSignatures
 	TooManyAnchors
+	Timing
+	LoadNotPlayed
 	// Causes is the number of causes.
 	Causes
 )
@@ -84,6 +86,10 @@ var descriptions = [Causes]description{
 		"Verify each key set before it leaves the signer."},
 	TooManyAnchors: {"too-many-anchors", "It has more anchors than its software will consider.",
 		"Remove the anchors that it no longer needs."},
+	Timing: {"timing", "Its program is known, but the outcome turns on when it asks, or on which server answers.",
+		"Leave more time around the step, or remove the race that `rollcall explain` names."},
+	LoadNotPlayed: {"load-not-played", "Overload could decide its verdict, and the play of every query had ended.",
+		"Rehearse with `--play-all`, or give the sites the capacity that they need."},
 }
 
 // CauseNamed returns the cause that String names so, or NoCause.
@@ -106,7 +112,10 @@ func (c Cause) Meaning() string { return descriptions[c].meaning }
 func (c Cause) Remedy() string { return descriptions[c].remedy }
 
 // IsUnknown reports whether the cause belongs to the verdict Unknown.
-func (c Cause) IsUnknown() bool { return c == NotComputed || c == Opaque || c == Offline }
+func (c Cause) IsUnknown() bool { return c == NotComputed || c == Offline || c.IsDoubt() }
+
+// IsDoubt reports whether the cause is that of a running resolver which may or may not be failing.
+func (c Cause) IsDoubt() bool { return c == Opaque || c == Timing || c == LoadNotPlayed }
 
 // IsSilence reports whether the cause is that no key set arrives.
 func (c Cause) IsSilence() bool {

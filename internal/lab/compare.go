@@ -143,13 +143,13 @@ func (c *Case) mayMissRevocation(moment int64) bool {
 // hangsOnChance reports whether the model leaves any of a phase open, or fails it for zone data that may be cached.
 func (c *Case) hangsOnChance(phase keyset.Span) bool {
 	return slices.ContainsFunc(c.modelFailures, func(f verdict.Failure) bool {
-		return (f.Cause == verdict.Opaque || f.Cause == verdict.StaleZSK) && f.From < phase.To && phase.From < f.To
+		return (f.Cause.IsDoubt() || f.Cause == verdict.StaleZSK) && f.From < phase.To && phase.From < f.To
 	})
 }
 
 // faresBetter reports whether the real program fails no sooner and no longer than the model has it.
 func faresBetter(model, actual verdict.Record, tolerance int64) bool {
-	if model.Cause == verdict.Opaque { // It hangs on chance, so either outcome is foreseen.
+	if model.Cause.IsDoubt() { // It hangs on chance, so either outcome is foreseen.
 		return true
 	}
 	return model.Verdict == verdict.Fails && (actual.Verdict == verdict.Validates ||

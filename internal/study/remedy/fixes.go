@@ -31,7 +31,7 @@ const (
 
 var wantOfKey = []verdict.Cause{
 	verdict.LostState, verdict.MissedSightings, verdict.ShortOverlap, verdict.StaleAnchor, verdict.LateStart,
-	verdict.ValidationOff, verdict.Opaque,
+	verdict.ValidationOff, verdict.Opaque, verdict.Timing,
 }
 
 // fixes says which causes call for each, and gives it as the fields of a mend and in words.

@@ -16,7 +16,7 @@ import (
 type filter func(shard *population.Shard, i int, r verdict.Record) bool
 
 func inTrouble(_ *population.Shard, _ int, r verdict.Record) bool {
-	return r.Verdict == verdict.Fails || r.Cause == verdict.Opaque
+	return r.Verdict == verdict.Fails || r.Cause == verdict.Opaque || r.Cause == verdict.Timing
 }
 
 // tallyOwners counts each owner's resolvers that have a wanted record in one of some phases.
