@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/profile"
 )
 
@@ -230,7 +231,7 @@ func (im *inventoryImport) describeService(row *hostRow, r *host.Resolver) {
 		limit("max_reply", strconv.Itoa(r.MaxReply))
 	}
 	if r.NoTCP {
-		limit("tcp", population.TCPDisabled)
+		limit("tcp", value.TCPDisabled)
 		if open, err := input.ParseBool(row.given["tcp"]); err == nil && !open {
 			delete(row.given, "tcp")
 		}

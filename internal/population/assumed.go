@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // An assumption is a field whose default stands in for input that nobody had. An importer names
@@ -18,59 +19,48 @@ type assumption struct {
 	// hopeful is set if a resolver may validate only because of it.
 	hopeful bool
 	// defaults are the ways to spell out what a hopeful one assumes.
-	defaults []node
+	defaults []value.Node
 	// sentence has a place for a number of resolvers.
 	sentence string
 }
 
 var assumptions = []assumption{
-	{"users", fieldUsers, false, nil,
+	{"users", value.Users, false, nil,
 		"For %s no users were given, so they count as one user each. Give users to weigh them."},
-	{"updates", fieldUpdates, true, []node{{shape: scalar, text: "automatic"}},
+	{"updates", value.Updates, true, []value.Node{{Shape: value.Scalar, Text: "automatic"}},
 		"For %s no state was read, and RFC 5011 is assumed to work there. Import the state."},
-	{"upstream", fieldUpstream, true, []node{{shape: scalar, text: "none"}, {shape: sequence}},
+	{"upstream", value.Upstream, true, []value.Node{{Shape: value.Scalar, Text: "none"}, {Shape: value.Sequence}},
 		"For %s no forwarder was identified, so a fault there may not show. Give upstream."},
 	// The gate asks no reason for these. The first is unknown once it needs a new key, and the second is usual.
-	{"learned", fieldLearned, false, nil,
+	{"learned", value.Learned, false, nil,
 		"For %s no state was read, so the keys that sign today are taken to be trusted there. Import the state."},
-	{"drop-ins", fieldCount, false, nil,
+	{"drop-ins", value.FieldCount, false, nil,
 		"For %s the program reads a whole directory, and the copy is taken to have all of its files."},
 }
 
 // isDefault reports whether a stored value of its field is one of its defaults.
 func (a *assumption) isDefault(stored string) bool {
-	return stored != "" && slices.ContainsFunc(a.defaults, func(value node) bool {
+	return stored != "" && slices.ContainsFunc(a.defaults, func(value value.Node) bool {
 		encoded, err := encodeValue(a.field, &value)
 		return err == nil && encoded == stored
 	})
 }
 
-var assumedField = newAssumedField()
-
-func newAssumedField() *kind {
-	var names []string
-	for _, a := range assumptions {
-		names = append(names, a.name)
-	}
-	name := choice(append(names, UndatedMark, LoggedMark, SignalMark)...)
-	name.draws[opMix] = nil
-	return &kind{item: name, max: maxItems, example: "[users, upstream]"}
-}
-
 // assumedIn returns the assumptions that hold for the encoded fields of a row or a group.
 func assumedIn(encoded string) (names []string) {
-	var given [fieldCount + 1]bool
-	var listed node
-	for f, value := range cells(encoded) {
-		if f < fieldCount {
+	var given [value.FieldCount + 1]bool
+	var listed value.Node
+	for f, stored := range value.Cells(encoded) {
+		if f < value.FieldCount {
 			given[f] = true
 		}
-		if f == fieldAssumed {
-			listed, _ = decodeCell(f, value) // A damaged value is reported when it is bound.
+		if f == value.Assumed {
+			listed, _ = value.DecodeCell(f, stored) // A damaged value is reported when it is bound.
 		}
 	}
 	for _, a := range assumptions {
-		if !given[a.field] && slices.ContainsFunc(listed.children, func(n node) bool { return n.text == a.name }) {
+		if !given[a.field] && slices.ContainsFunc(listed.Children,
+			func(n value.Node) bool { return n.Text == a.name }) {
 			names = append(names, a.name)
 		}
 	}
@@ -79,20 +69,20 @@ func assumedIn(encoded string) (names []string) {
 
 // unmarked returns what a row lists as assumed, without the marks that only an update heeds.
 func (v *fieldValues) unmarked() []string {
-	return slices.DeleteFunc(v.names(fieldAssumed), func(name string) bool {
+	return slices.DeleteFunc(v.names(value.Assumed), func(name string) bool {
 		return name == UndatedMark || name == LoggedMark || name == SignalMark
 	})
 }
 
 // takeMark takes one of those marks out of a row's list, and reports whether it was there.
 func (v *fieldValues) takeMark(mark string) bool {
-	listed := v.names(fieldAssumed)
+	listed := v.names(value.Assumed)
 	if !slices.Contains(listed, mark) {
 		return false
 	}
-	v[fieldAssumed] = ""
+	v[value.Assumed] = ""
 	if rest := slices.DeleteFunc(listed, func(name string) bool { return name == mark }); len(rest) > 0 {
-		v.set(fieldAssumed, listOfNames(rest))
+		v.set(value.Assumed, listOfNames(rest))
 	}
 	return true
 }
@@ -159,14 +149,14 @@ func (m *Manifest) Guessed() bool {
 // assumedForwarders has a bit for each behaviour of an opaque resolver. It is set for a candidate that assumes
 // the upstream, and so stands for a fault of the forwarder and not of the resolver.
 func (d *drawing) assumedForwarders() (bits uint64) {
-	candidates, behaviour := d.field(fieldCandidates), 0
-	upstream := slices.IndexFunc(assumptions, func(a assumption) bool { return a.field == fieldUpstream })
+	candidates, behaviour := d.field(value.Candidates), 0
+	upstream := slices.IndexFunc(assumptions, func(a assumption) bool { return a.field == value.Upstream })
 	for i := range int(candidates.count) {
 		c := d.child(candidates, i)
 		if !c.given() {
 			continue
 		}
-		names := d.child(c, fieldAssumed-fieldSoftware)
+		names := d.child(c, value.Assumed-value.Software)
 		for j := range int(names.count) {
 			if name := d.child(names, j); name.given() && int(name.value) == upstream {
 				bits |= 1 << behaviour
@@ -180,11 +170,11 @@ func (d *drawing) assumedForwarders() (bits uint64) {
 // settleUnanswered makes the rows of one file opaque that say neither what they run nor how they update, if the
 // file asks for the software. The default, a flawless RFC 5011 resolver, must not stand in for a missing answer.
 func settleUnanswered(batches [][]row, asked bool) {
-	cell := string(appendCell(nil, fieldUpdates, opaqueValue))
+	cell := string(value.AppendCell(nil, value.Updates, opaqueValue))
 	parallel.For(len(batches), func(b int) {
 		for i := range batches[b] {
 			r := &batches[b][i]
-			r.unanswered = asked && r.given&(1<<fieldSoftware|1<<fieldUpdates) == 0
+			r.unanswered = asked && r.given&(1<<value.Software|1<<value.Updates) == 0
 			if r.unanswered {
 				r.cells += cell
 			}
@@ -193,4 +183,4 @@ func settleUnanswered(batches [][]row, asked bool) {
 }
 
 // opaqueValue is how "updates: opaque" is stored.
-var opaqueValue = string(binary.AppendVarint([]byte{byte(opNumber)}, opaque))
+var opaqueValue = string(binary.AppendVarint([]byte{byte(value.OpNumber)}, value.Opaque))

@@ -13,12 +13,13 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // batch encodes the rows of one block into one string.
 type batch struct {
-	*encoder
-	flow flowReader
+	*value.Encoder
+	flow value.FlowReader
 	// before is the line before the block.
 	before origin
 	bounds []rowBounds
@@ -48,24 +49,24 @@ type rowBounds struct {
 
 // newBatch returns one that remembers 2^recentBits cells.
 func newBatch(recentBits int) *batch {
-	return &batch{encoder: newEncoder(), recent: make([]recentCell, 1<<recentBits+fieldCount)}
+	return &batch{Encoder: value.NewEncoder(), recent: make([]recentCell, 1<<recentBits+value.FieldCount)}
 }
 
 // begin empties the batch for another block.
 func (b *batch) begin(before origin) {
 	clear(b.recent)
-	clear(b.upstreams)
-	b.out, b.bounds = b.out[:0], b.bounds[:0]
+	clear(b.Upstreams)
+	b.Out, b.bounds = b.Out[:0], b.bounds[:0]
 	b.id, b.group = "", ""
 	b.before, b.given = before, 0
 }
 
 // note records that the current row has a column, and whether it fills that in.
 func (b *batch) note(column int, blank bool) {
-	b.asksSoftware = b.asksSoftware || column == fieldSoftware
+	b.asksSoftware = b.asksSoftware || column == value.Software
 	switch {
 	case blank || column < 0:
-	case column < fieldCount:
+	case column < value.FieldCount:
 		b.given |= 1 << column
 	case column == columnGroup:
 		b.given |= groupBit
@@ -73,58 +74,58 @@ func (b *batch) note(column int, blank bool) {
 }
 
 // set gives the current row a value in one column.
-func (b *batch) set(column int, n *node) *fault.Error {
+func (b *batch) set(column int, n *value.Node) *fault.Error {
 	switch {
-	case column == columnIgnored || n.shape == null:
-	case column < fieldCount:
-		return b.cell(column, n)
-	case n.shape != scalar:
+	case column == columnIgnored || n.Shape == value.Null:
+	case column < value.FieldCount:
+		return b.Cell(column, n)
+	case n.Shape != value.Scalar:
 		return fault.BadInputf("%s: expected a single value", columnNames[column]).WithFix("remove the brackets")
 	case column == columnID:
-		b.id = n.text
+		b.id = n.Text
 	default:
-		b.group = n.text
+		b.group = n.Text
 	}
 	return nil
 }
 
 // setText is set for a cell or a JSON string, which is plain text unless it starts with a bracket.
 func (b *batch) setText(column int, text string) (err *fault.Error) {
-	n := node{shape: scalar, text: text}
-	if column < 0 || column >= fieldCount {
+	n := value.Node{Shape: value.Scalar, Text: text}
+	if column < 0 || column >= value.FieldCount {
 		return b.set(column, &n)
 	}
 	// One text has another place for each column, so the text alone shows a match.
 	hash := xxh3.HashString(text)
-	recent := &b.recent[column+int(hash)&(len(b.recent)-fieldCount-1)]
+	recent := &b.recent[column+int(hash)&(len(b.recent)-value.FieldCount-1)]
 	if recent.hash == hash && recent.text == text {
-		b.out = append(b.out, b.out[recent.start:recent.end]...)
+		b.Out = append(b.Out, b.Out[recent.start:recent.end]...)
 		return nil
 	}
 	if isFlow(column, text) {
-		n, err = b.flow.read(text)
+		n, err = b.flow.Read(text)
 		if err != nil {
-			return within(fieldNames[column], err)
+			return value.Within(value.FieldNames[column], err)
 		}
 	}
-	start := len(b.out)
+	start := len(b.Out)
 	err = b.set(column, &n)
-	*recent = recentCell{text, int32(start), int32(len(b.out)), hash}
+	*recent = recentCell{text, int32(start), int32(len(b.Out)), hash}
 	return err
 }
 
 func isFlow(column int, text string) bool {
-	if text == "null" && column != fieldOwner {
+	if text == "null" && column != value.Owner {
 		return true
 	}
-	if column == fieldUpstream && text[0] == '[' && strings.HasSuffix(text, "]") &&
+	if column == value.Upstream && text[0] == '[' && strings.HasSuffix(text, "]") &&
 		(strings.ContainsAny(text, `,"{`) || text == "[]" || text == "[null]") {
 		return true
 	}
-	if column == fieldOwner || column == fieldUpstream {
+	if column == value.Owner || column == value.Upstream {
 		// A name may have brackets of its own.
 		name, _, _ := strings.Cut(text, ":")
-		return text[0] == '{' && drawOps[strings.Trim(name, `{ "`)] != opAbsent
+		return text[0] == '{' && value.DrawOps[strings.Trim(name, `{ "`)] != value.OpAbsent
 	}
 	return text[0] == '{' || text[0] == '['
 }
@@ -132,17 +133,17 @@ func isFlow(column int, text string) bool {
 // endRow finishes the row that starts on a line of the block.
 func (b *batch) endRow(line int) *fault.Error {
 	id, group := b.id, cmp.Or(b.group, DefaultGroup)
-	if err := cmp.Or(within("id", checkName(id)), within("group", checkName(group))); err != nil {
+	if err := cmp.Or(value.Within("id", checkName(id)), value.Within("group", checkName(group))); err != nil {
 		return err
 	}
 	if err := checkStray(id); err != nil {
 		return err
 	}
-	end := int32(len(b.out))
-	b.out = append(append(b.out, id...), group...)
+	end := int32(len(b.Out))
+	b.Out = append(append(b.Out, id...), group...)
 	b.id, b.group = "", ""
 	b.bounds = append(b.bounds, rowBounds{
-		end, end + int32(len(id)), int32(len(b.out)), b.before.line + int32(line), b.given,
+		end, end + int32(len(id)), int32(len(b.Out)), b.before.line + int32(line), b.given,
 	})
 	b.given = 0
 	return nil
@@ -150,7 +151,7 @@ func (b *batch) endRow(line int) *fault.Error {
 
 // sorted returns the rows by id. Their text lies in that order too, so that later steps read memory in long runs.
 func (b *batch) sorted() []row {
-	text := unsafe.String(unsafe.SliceData(b.out), len(b.out)) //nolint:gosec // All of it is copied below.
+	text := unsafe.String(unsafe.SliceData(b.Out), len(b.Out)) //nolint:gosec // All of it is copied below.
 	b.written = slices.Grow(b.written[:0], len(b.bounds))[:len(b.bounds)]
 	var start int32
 	for i, end := range b.bounds {

@@ -7,11 +7,9 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
-
-// maxDepth bounds the nesting of a stored value.
-const maxDepth = 128
 
 // binder turns encoded values into a program for one plan. The bytes may have
 // crossed a network, so it accepts only what their kinds allow.
@@ -24,7 +22,7 @@ type binder struct {
 	// keys holds those of the plan that it has met.
 	keys keyset.Keys
 
-	in  cursor
+	in  value.Cursor
 	err *fault.Error
 	// culprit is the name that err is about, if any.
 	culprit string
@@ -36,15 +34,15 @@ func newBinder(r *Roster) *binder {
 
 // cell binds one field's value.
 func (b *binder) cell(field int, encoded string) (ref, *flaw) {
-	b.in = cursorAt(encoded)
+	b.in = value.CursorAt(encoded)
 	r := b.reserve(1)
-	t := b.value(resolverFields[field].kind, 0)
+	t := b.value(value.Fields[field].Kind, 0)
 	b.terms[r] = t
 	switch {
 	case b.err != nil:
 		return 0, &flaw{field: field, culprit: b.culprit, err: b.err}
 	case !b.in.Done():
-		return 0, &flaw{field: field, err: damaged()}
+		return 0, &flaw{field: field, err: value.Damaged()}
 	}
 	if err := b.checkSchedules(field, r); err != nil {
 		return 0, &flaw{field: field, err: err}
@@ -55,13 +53,13 @@ func (b *binder) cell(field int, encoded string) (ref, *flaw) {
 func (b *binder) checkSchedules(field int, r ref) (err *fault.Error) {
 	switch {
 	case !b.roster.planned:
-	case field == fieldRestarts || field == fieldOffline:
+	case field == value.Restarts || field == value.Offline:
 		return b.checkEvents(r, b.roster.timeline.End)
-	case field == fieldCandidates:
+	case field == value.Candidates:
 		b.items(r, func(c *term) {
-			for _, f := range []int{fieldRestarts, fieldOffline} {
+			for _, f := range []int{value.Restarts, value.Offline} {
 				if err == nil {
-					err = within(fieldNames[f], b.checkSchedules(f, c.field(f)))
+					err = value.Within(value.FieldNames[f], b.checkSchedules(f, c.field(f)))
 				}
 			}
 		})
@@ -77,41 +75,41 @@ func (b *binder) reserve(count int) ref {
 
 func (b *binder) stopped() bool { return b.err != nil || b.in.Damaged }
 
-func (b *binder) value(k *kind, depth int) term {
-	o := op(b.in.Byte())
+func (b *binder) value(k *value.Kind, depth int) term {
+	o := value.Op(b.in.Byte())
 	switch {
-	case b.stopped() || depth > maxDepth || o >= ops || k == nil && o != opAbsent:
-	case o <= opNull:
+	case b.stopped() || depth > value.MaxDepth || o >= value.OpCount || k == nil && o != value.OpAbsent:
+	case o <= value.OpNull:
 		return term{op: o}
-	case o == opNumber && (k.parse != nil || k.dated):
-		if n := b.in.Int(); n >= k.min && n <= k.max {
-			return term{op: opNumber, value: n}
+	case o == value.OpNumber && (k.Parse != nil || k.Dated):
+		if n := b.in.Int(); n >= k.Min && n <= k.Max {
+			return term{op: value.OpNumber, value: n}
 		}
-	case o == opDate && k.dated:
+	case o == value.OpDate && k.Dated:
 		return b.date(b.in.Int())
-	case o == opName && k.names != noNames:
-		return b.name(b.in.text(), k)
-	case o == opList && k.item != nil:
-		if count := b.in.upTo(int(k.max)); int64(count) >= k.min {
+	case o == value.OpName && k.Names != value.NoNames:
+		return b.name(b.in.Text(), k)
+	case o == value.OpList && k.Item != nil:
+		if count := b.in.Small(int(k.Max)); int64(count) >= k.Min {
 			return b.children(o, count, k, depth)
 		}
-	case o == opRecord && k.fields != nil:
-		if count := b.in.upTo(len(k.fields)); count >= len(k.fields)-k.added {
+	case o == value.OpRecord && k.Fields != nil:
+		if count := b.in.Small(len(k.Fields)); count >= len(k.Fields)-k.Added {
 			return b.children(o, count, k, depth)
 		}
-	case k.draws[o] != nil:
+	case k.Draws[o] != nil:
 		return b.draw(o, k, depth)
 	}
 	b.in.Damaged = true
 	return term{}
 }
 
-func (b *binder) children(o op, count int, k *kind, depth int) term {
-	first := b.reserve(max(count, len(k.fields))) // a field that is not stored is absent
+func (b *binder) children(o value.Op, count int, k *value.Kind, depth int) term {
+	first := b.reserve(max(count, len(k.Fields))) // a field that is not stored is absent
 	for i := 0; i < count && !b.stopped(); i++ {
-		childKind := k.item
-		if o == opRecord {
-			childKind = k.fields[i].kind
+		childKind := k.Item
+		if o == value.OpRecord {
+			childKind = k.Fields[i].Kind
 		}
 		child := b.value(childKind, depth+1) // before indexing, since this grows terms
 		b.terms[first+ref(i)] = child
@@ -121,41 +119,41 @@ func (b *binder) children(o op, count int, k *kind, depth int) term {
 
 func (b *binder) date(unix int64) term {
 	if !b.roster.planned {
-		return term{op: opNumber}
+		return term{op: value.OpNumber}
 	}
 	seconds := unix - b.roster.start
 	if seconds < -input.MaxDuration || seconds > input.MaxDuration {
 		b.err = fault.BadInputf("a date is over %d years from the plan's start", input.MaxDuration/input.Year).
 			WithFix("check the year")
 	}
-	return term{op: opNumber, value: seconds}
+	return term{op: value.OpNumber, value: seconds}
 }
 
-func (b *binder) name(name string, k *kind) term {
-	r, space := b.roster, k.names
+func (b *binder) name(name string, k *value.Kind) term {
+	r, space := b.roster, k.Names
 	var i int
 	switch {
-	case space == freeText:
+	case space == value.FreeText:
 		i, b.texts = len(b.texts), append(b.texts, name)
-	case space == softwareNames:
+	case space == value.SoftwareNames:
 		i = b.lookUp("software", name, r.software)
-	case space == groupNames:
-		return term{op: opGroup, value: int64(b.group(name))}
-	case space == cacheNames && k.single:
+	case space == value.GroupNames:
+		return term{op: value.OpGroup, value: int64(b.group(name))}
+	case space == value.CacheNames && k.Single:
 		return b.caches(name)
-	case space == cacheNames:
+	case space == value.CacheNames:
 		return b.cache(name)
 	case !r.planned:
-	case space == keyNames:
+	case space == value.KeyNames:
 		i = int(b.key(name))
-	case space == siteNames:
+	case space == value.SiteNames:
 		i = b.lookUp("site", name, r.siteNames)
 	}
-	return term{op: opNumber, value: int64(i)}
+	return term{op: value.OpNumber, value: int64(i)}
 }
 
 func (b *binder) lookUp(what, name string, known []string) int {
-	i := indexOf(name, known)
+	i := value.IndexOf(name, known)
 	if i < 0 {
 		b.err, b.culprit = input.Unknown(what, name, known), name
 	}
@@ -165,7 +163,7 @@ func (b *binder) lookUp(what, name string, known []string) int {
 // key looks up an anchor. A key that the plan itself calls OtherKey comes first.
 func (b *binder) key(name string) keyset.Keys {
 	r := b.roster
-	if strings.EqualFold(name, OtherKey) && indexOf(name, r.keyNames) < 0 {
+	if strings.EqualFold(name, OtherKey) && value.IndexOf(name, r.keyNames) < 0 {
 		if r.timeline.OtherKey() == 0 {
 			b.err = fault.BadInputf("%q counts as a key, and the plan already has the limit of %d",
 				OtherKey, keyset.MaxKeys).WithFix("remove a key from the plan, or leave this anchor out")
@@ -180,10 +178,10 @@ func (b *binder) key(name string) keyset.Keys {
 
 // caches looks up text that is one upstream's name or, failing that, the names of several.
 func (b *binder) caches(text string) term {
-	whole, words := b.cache(text), cacheWords(text)
+	whole, words := b.cache(text), value.CacheWords(text)
 	if b.err != nil && strings.EqualFold(text, "none") {
 		b.err, b.culprit = nil, ""
-		return term{op: opList}
+		return term{op: value.OpList}
 	}
 	if b.err == nil || len(words) == 0 {
 		return whole
@@ -201,7 +199,7 @@ func (b *binder) caches(text string) term {
 	for i, word := range words {
 		b.terms[first+ref(i)] = b.cache(word)
 	}
-	return term{op: opList, first: first, count: uint16(len(words))}
+	return term{op: value.OpList, first: first, count: uint16(len(words))}
 }
 
 func (b *binder) group(name string) int {
@@ -230,26 +228,26 @@ func (b *binder) findCache(name string) (t term, known bool) {
 	index, isResolver := r.findCacheID(name)
 	if !isResolver || b.count > 0 {
 		if group, ok := slices.BinarySearch(r.groupNames, name); ok {
-			return term{op: opGroup, value: int64(group)}, true
+			return term{op: value.OpGroup, value: int64(group)}, true
 		}
 	}
-	return term{op: opNumber, value: int64(index)}, isResolver
+	return term{op: value.OpNumber, value: int64(index)}, isResolver
 }
 
-func (b *binder) draw(o op, k *kind, depth int) term {
-	t := b.value(k.draws[o], depth+1)
-	b.in.Damaged = b.in.Damaged || t.op != opList && t.op != opRecord
+func (b *binder) draw(o value.Op, k *value.Kind, depth int) term {
+	t := b.value(k.Draws[o], depth+1)
+	b.in.Damaged = b.in.Damaged || t.op != value.OpList && t.op != value.OpRecord
 	if b.stopped() {
 		return term{}
 	}
 	t.op = o
 	switch o {
-	case opMix:
+	case value.OpMix:
 		t.value = b.mixTotal(t)
-	case opUniform:
-		b.checkBounds(b.terms[t.first+uniformLow], b.terms[t.first+uniformHigh], k)
-	case opLognormal:
-		t.value, b.ranges = int64(len(b.ranges)), append(b.ranges, keyset.Span{From: k.min, To: k.max})
+	case value.OpUniform:
+		b.checkBounds(b.terms[t.first+value.UniformLow], b.terms[t.first+value.UniformHigh], k)
+	case value.OpLognormal:
+		t.value, b.ranges = int64(len(b.ranges)), append(b.ranges, keyset.Span{From: k.Min, To: k.Max})
 	default:
 		t.value = b.zipf(t)
 	}
@@ -258,11 +256,11 @@ func (b *binder) draw(o op, k *kind, depth int) term {
 
 func (b *binder) mixTotal(mix term) (total int64) {
 	for _, branch := range b.terms[mix.first:][:mix.count] {
-		if branch.op != opRecord {
+		if branch.op != value.OpRecord {
 			b.err = fault.BadInputf("mix: an item is empty").WithFix("write it like {share: 5%%, value: null}")
 			return 0
 		}
-		total += b.terms[branch.first+branchShare].value
+		total += b.terms[branch.first+value.BranchShare].value
 	}
 	// Three shares of 33.33% stand for the whole.
 	const tolerance = draw.Billion / 10_000
@@ -273,23 +271,24 @@ func (b *binder) mixTotal(mix term) (total int64) {
 	return total
 }
 
-func (b *binder) checkBounds(low, high term, k *kind) {
+func (b *binder) checkBounds(low, high term, k *value.Kind) {
 	switch {
-	case low.op <= opNull || high.op <= opNull:
+	case low.op <= value.OpNull || high.op <= value.OpNull:
 		b.err = fault.BadInputf("uniform: a bound is empty").WithFix("write it like [LOW, HIGH]")
-	case low.op == opNumber && high.op == opNumber && low.value > high.value && (b.roster.planned || !k.dated):
+	case low.op == value.OpNumber && high.op == value.OpNumber && low.value > high.value &&
+		(b.roster.planned || !k.Dated):
 		b.err = fault.BadInputf("uniform: the first bound is above the second").WithFix("write it like [LOW, HIGH]")
 	}
 }
 
 func (b *binder) zipf(t term) int64 {
-	shape := zipfShape{size: b.count, exponent: b.terms[t.first+zipfExponent].value}
-	switch among, total := b.terms[t.first+zipfAmong], b.terms[t.first+zipfTotal]; {
-	case (among.op > opNull) == (total.op > opNull):
+	shape := zipfShape{size: b.count, exponent: b.terms[t.first+value.ZipfExponent].value}
+	switch among, total := b.terms[t.first+value.ZipfAmong], b.terms[t.first+value.ZipfTotal]; {
+	case (among.op > value.OpNull) == (total.op > value.OpNull):
 		b.in.Damaged = true
-	case among.op == opGroup:
+	case among.op == value.OpGroup:
 		shape.size = b.roster.groups[among.value].size
-	case among.op == opNumber:
+	case among.op == value.OpNumber:
 		shape.size = among.value
 	case b.count == 0:
 		b.err = fault.BadInputf("zipf: a total can be shared out only in a generated group").

@@ -11,6 +11,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
+
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // A chunk is its format's version in one byte, followed by zstd frames that together hold:
@@ -62,9 +64,9 @@ type column struct {
 
 // packer holds the memory that packing or unpacking one chunk after another reuses.
 type packer struct {
-	columns [fieldCount]column
+	columns [value.FieldCount]column
 	// seen finds each column's picks by the hash of their value.
-	seen [fieldCount][seenSlots]uint16
+	seen [value.FieldCount][seenSlots]uint16
 	ids  []string
 	// raw holds the bytes that have yet to be compressed into stored.
 	raw, stored []byte
@@ -102,7 +104,7 @@ func pack(rows []row) (Chunk, []byte) {
 	p.addTexts(p.ids)
 	p.addPlaces(rows)
 	columns := p.columns[:]
-	for len(columns) > fieldObservedAt && len(columns[len(columns)-1].values) == 0 {
+	for len(columns) > value.ObservedAt && len(columns[len(columns)-1].values) == 0 {
 		columns = columns[:len(columns)-1]
 	}
 	for i := range columns {
@@ -111,8 +113,8 @@ func pack(rows []row) (Chunk, []byte) {
 	stored := slices.Clone(compressor().EncodeAll(p.raw, p.stored))
 	return Chunk{
 		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows),
-		Users:   p.columns[fieldUsers].users(),
-		Assumed: countAssumed(rows, &p.columns[fieldAssumed]),
+		Users:   p.columns[value.Users].users(),
+		Assumed: countAssumed(rows, &p.columns[value.Assumed]),
 	}, stored
 }
 
@@ -134,7 +136,7 @@ func (p *packer) addPlaces(rows []row) {
 	}
 	p.raw = binary.AppendVarint(p.raw, int64(len(groups)))
 	for i, name := range slices.Sorted(maps.Keys(groups)) {
-		p.raw, groups[name] = appendText(p.raw, name), int64(i)
+		p.raw, groups[name] = value.AppendText(p.raw, name), int64(i)
 	}
 	p.endSection()
 	for i := range rows {
@@ -184,7 +186,7 @@ func (p *packer) fillColumns(rows []row) {
 		c.values, c.picks = c.values[:0], append(c.picks[:0], make([]uint16, len(rows))...)
 	}
 	for i := range rows {
-		for f, value := range cells(rows[i].cells) {
+		for f, value := range value.Cells(rows[i].cells) {
 			p.columns[f].picks[i] = p.pickFor(f, value)
 		}
 	}
@@ -214,11 +216,11 @@ func (c *column) users() *int64 {
 			total++
 			continue
 		}
-		value := cursorAt(c.values[pick-1])
-		if op(value.Byte()) != opNumber {
+		written := value.CursorAt(c.values[pick-1])
+		if value.Op(written.Byte()) != value.OpNumber {
 			return nil
 		}
-		total += value.Int()
+		total += written.Int()
 	}
 	return &total
 }

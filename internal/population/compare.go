@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -48,12 +49,12 @@ func (d Difference) MayInstall() bool { return d.Joined > 0 || d.fields&installi
 type fieldSet uint64
 
 const (
-	groupBit fieldSet = 1 << fieldCount
+	groupBit fieldSet = 1 << value.FieldCount
 	// observation holds the fields that observed_at dates.
-	observation fieldSet = 1<<fieldObservedAt | 1<<fieldLearned | 1<<fieldAnchors | 1<<fieldAnchorForm |
-		1<<fieldSeenBefore
+	observation fieldSet = 1<<value.ObservedAt | 1<<value.Learned | 1<<value.Anchors | 1<<value.AnchorForm |
+		1<<value.SeenBefore
 	// installing holds those that can bring an install.
-	installing fieldSet = 1<<fieldInstalls | 1<<fieldCandidates
+	installing fieldSet = 1<<value.Installs | 1<<value.Candidates
 )
 
 // Compare finds the Difference between two rosters whose plans have the same start.
@@ -114,7 +115,7 @@ func lastInstallOfNewcomers(ctx context.Context, earlier, later *Roster, afterwa
 }
 
 func (s fieldSet) names() (names []string) {
-	for f, name := range append(slices.Clip(fieldNames), "group") {
+	for f, name := range append(slices.Clip(value.FieldNames), "group") {
 		if s&(1<<f) != 0 {
 			names = append(names, name)
 		}
@@ -184,21 +185,21 @@ func (d *Difference) compareShard(s *Shard, later *Roster, corrected hindsight) 
 func (d *Difference) noteAltered(differing fieldSet, was *cellReader, i int, is *cellReader, j int, room *Resolver) {
 	d.Altered++
 	d.fields |= differing
-	if differing&(1<<fieldUsers) != 0 {
+	if differing&(1<<value.Users) != 0 {
 		d.ShedUsers += was.Users(i) - is.Users(j)
 	}
-	if was.cells[fieldAssumed] != "" && is.statedDate(j) <= was.statedDate(i) &&
+	if was.cells[value.Assumed] != "" && is.statedDate(j) <= was.statedDate(i) &&
 		unassumed(&was.cells, &is.cells) {
 		d.Unassumed++
 	}
 	d.TakenBack = d.TakenBack || is.observedAt(j, room) < was.observedAt(i, room) ||
-		differing&(1<<fieldSeenBefore) != 0 && len(is.observations(j)) < len(was.observations(i))
+		differing&(1<<value.SeenBefore) != 0 && len(is.observations(j)) < len(was.observations(i))
 }
 
 // A cellReader gives the fields of a shard's resolvers as they are stored.
 type cellReader struct {
 	*Shard
-	columns *[fieldCount]column
+	columns *[value.FieldCount]column
 	// cells holds those of the resolver last asked for, who is in group.
 	cells fieldValues
 	group int
@@ -224,7 +225,7 @@ func (r *cellReader) seek(i int) {
 		}
 	case group != r.group:
 		clear(r.cells[:])
-		for f, value := range cells(string(r.roster.manifest.Groups[group].Fields)) {
+		for f, value := range value.Cells(string(r.roster.manifest.Groups[group].Fields)) {
 			r.cells[f] = value
 		}
 	}
@@ -236,8 +237,8 @@ func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet
 	r.seek(i)
 	other.seek(j)
 	fields = r.cells.differingFrom(&other.cells)
-	if fields&(1<<fieldAssumed) != 0 && slices.Equal(r.cells.unmarked(), other.cells.unmarked()) {
-		fields &^= 1 << fieldAssumed
+	if fields&(1<<value.Assumed) != 0 && slices.Equal(r.cells.unmarked(), other.cells.unmarked()) {
+		fields &^= 1 << value.Assumed
 	}
 	// Generated members come first in their group, and by number. So a row of the same id has another rank in it.
 	reranked := (r.table == nil) != (other.table == nil)
@@ -277,14 +278,14 @@ func (s *Shard) observations(i int) []Observation {
 
 func (r *cellReader) statedDate(i int) int64 {
 	d := r.drawing(i, r.key(i))
-	return d.fieldOr(fieldObservedAt, 0)
+	return d.fieldOr(value.ObservedAt, 0)
 }
 
 // lastInstall returns the i-th resolver's last install after the plan's start, or zero.
 // One before its evidence does not count, unless that has been taken back to before it.
 func (s *Shard) lastInstall(i int, room *Resolver, corrected hindsight) (last int64, _ error) {
 	d := s.drawing(i, 0)
-	if d.recipe[fieldInstalls]|d.recipe[fieldCandidates] == 0 {
+	if d.recipe[value.Installs]|d.recipe[value.Candidates] == 0 {
 		return 0, nil
 	}
 	d.key, d.pastEnd = s.key(i), true // The end can be put off.

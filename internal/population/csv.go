@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // csvFormat is an inventory as a spreadsheet saves it.
@@ -68,8 +69,8 @@ func (f *csvFormat) checkTitles(titles [][]byte) *fault.Error {
 		}
 		r := b.sorted()[0]
 		resolver := !strings.Contains(r.id, " ") && strings.ContainsAny(r.id, "0123456789.")
-		for field := range cells(r.cells) {
-			resolver = resolver || field != fieldOwner || !strings.Contains(r.id, " ")
+		for field := range value.Cells(r.cells) {
+			resolver = resolver || field != value.Owner || !strings.Contains(r.id, " ")
 		}
 		if resolver {
 			return fault.BadInputf("%s looks like a resolver, but is above the headings", input.Quote(r.id)).
@@ -237,9 +238,9 @@ func unguarded(cell string) string {
 }
 
 // guardedValue also marks the name null, which would otherwise be read as the default.
-func guardedValue(column int, n *node) string {
-	if n.shape == scalar && isNullName(column, n.text) {
-		return "'" + n.text
+func guardedValue(column int, n *value.Node) string {
+	if n.Shape == value.Scalar && isNullName(column, n.Text) {
+		return "'" + n.Text
 	}
 	return guarded(cellText(n))
 }
@@ -247,7 +248,7 @@ func guardedValue(column int, n *node) string {
 // setCell undoes guardedValue.
 func (b *batch) setCell(column int, cell string) *fault.Error {
 	if cell[0] == '\'' && isNullName(column, cell) {
-		return b.set(column, &node{shape: scalar, text: cell[1:]})
+		return b.set(column, &value.Node{Shape: value.Scalar, Text: cell[1:]})
 	}
 	return b.setText(column, unguarded(cell))
 }
@@ -255,7 +256,7 @@ func (b *batch) setCell(column int, cell string) *fault.Error {
 // isNullName reports whether some text is null, after any apostrophes, in a column of keys, sites or resolvers.
 func isNullName(column int, text string) bool {
 	return strings.TrimLeft(text, "'") == "null" &&
-		slices.Contains([]int{fieldAnchors, fieldLearned, fieldUpstream, fieldSite}, column)
+		slices.Contains([]int{value.Anchors, value.Learned, value.Upstream, value.Site}, column)
 }
 
 func needsGuard(cell string) bool {

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
 // purposes addresses each field's draws by its name.
-var purposes = func() (purposes [fieldCount]draw.Purpose) {
-	for i, name := range fieldNames {
+var purposes = func() (purposes [value.FieldCount]draw.Purpose) {
+	for i, name := range value.FieldNames {
 		purposes[i] = draw.NewPurpose("population." + name)
 	}
 	return purposes
@@ -47,7 +48,7 @@ var absent term
 
 func (d *drawing) writtenField(f int) place {
 	r := d.recipe[f]
-	if t := &d.terms[r]; t.op <= opNumber {
+	if t := &d.terms[r]; t.op <= value.OpNumber {
 		return place{term: t}
 	}
 	return d.at(r, d.key.For(purposes[f]))
@@ -57,7 +58,7 @@ func (d *drawing) writtenNumber(f int, otherwise int64) int64 {
 	return d.number(d.writtenField(f), otherwise)
 }
 
-func (d *drawing) opaque() bool { return d.fieldOr(fieldUpdates, 0) == opaque }
+func (d *drawing) opaque() bool { return d.fieldOr(value.Updates, 0) == value.Opaque }
 
 // begin draws all but the behaviours.
 func (d *drawing) begin(r *Resolver) {
@@ -84,7 +85,7 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 		add(d)
 		return
 	}
-	candidates := d.field(fieldCandidates)
+	candidates := d.field(value.Candidates)
 	for i := range int(candidates.count) {
 		if c := d.child(candidates, i); c.given() {
 			overlaid := d.overlay(d.recipe, c.term)
@@ -103,14 +104,14 @@ func (r *Resolver) addBehaviour() *Behaviour {
 }
 
 // field returns a candidate's own value for a resolver's field.
-func (t *term) field(f int) ref { return t.first + ref(f-fieldSoftware) }
+func (t *term) field(f int) ref { return t.first + ref(f-value.Software) }
 
 // overlay returns a recipe with the fields that a candidate names.
 func (p *program) overlay(base *recipe, candidate *term) recipe {
 	overlaid := *base
-	overlaid[fieldUpdates] = 0
-	for f := fieldSoftware; f < fieldCount; f++ {
-		if own := candidate.field(f); p.terms[own].op != opAbsent {
+	overlaid[value.Updates] = 0
+	for f := value.Software; f < value.FieldCount; f++ {
+		if own := candidate.field(f); p.terms[own].op != value.OpAbsent {
 			overlaid[f] = own
 		}
 	}
@@ -118,9 +119,9 @@ func (p *program) overlay(base *recipe, candidate *term) recipe {
 }
 
 func (d *drawing) users() int64 {
-	v := d.field(fieldUsers)
-	if v.op == opZipf {
-		if total := d.child(v, zipfTotal); total.given() {
+	v := d.field(value.Users)
+	if v.op == value.OpZipf {
+		if total := d.child(v, value.ZipfTotal); total.given() {
 			return d.zipfs[v.value].portion(d.rank, total.value)
 		}
 	}
@@ -135,53 +136,53 @@ func (d *drawing) schedules(b *Behaviour) {
 }
 
 func (d *drawing) settings(b *Behaviour) {
-	software := d.roster.profiles[d.fieldOr(fieldSoftware, 0)]
+	software := d.roster.profiles[d.fieldOr(value.Software, 0)]
 	b.Profile = d.roster.profileOf(variant{
-		base: software, maxTTL: d.fieldOr(fieldMaxTTL, software.MaxTTL),
-		maxReply: int(d.fieldOr(fieldMaxReply, int64(software.MaxReply))),
+		base: software, maxTTL: d.fieldOr(value.MaxTTL, software.MaxTTL),
+		maxReply: int(d.fieldOr(value.MaxReply, int64(software.MaxReply))),
 	})
-	b.Updates = Updates(d.fieldOr(fieldUpdates, int64(Automatic)))
+	b.Updates = Updates(d.fieldOr(value.Updates, int64(Automatic)))
 	if b.Updates == Automatic && !b.Profile.TracksKeys {
 		b.Updates = Package
 	}
-	o := d.observation(d.field(fieldObservedAt), d.field(fieldAnchors), d.field(fieldLearned), b.Learned)
-	b.Anchors, b.AnchorsAsDS = o.Anchors, d.fieldOr(fieldAnchorForm, 0) == 1
+	o := d.observation(d.field(value.ObservedAt), d.field(value.Anchors), d.field(value.Learned), b.Learned)
+	b.Anchors, b.AnchorsAsDS = o.Anchors, d.fieldOr(value.AnchorForm, 0) == 1
 	b.Learned, b.HasLearned = o.Learned, o.HasLearned
 	b.ObservedAt, b.Observed = o.At, o.Observed
 	b.Mends = b.Mends[:0]
 	b.AnchorRefresh = d.anchorRefresh()
-	b.RepairAfter = d.fieldOr(fieldRepairAfter, 0)
-	b.Validation = Validation(d.fieldOr(fieldValidation, int64(Enforcing)))
+	b.RepairAfter = d.fieldOr(value.RepairAfter, 0)
+	b.Validation = Validation(d.fieldOr(value.Validation, int64(Enforcing)))
 
-	b.ReadOnlyFrom = d.fieldOr(fieldReadOnlyFrom, keyset.Always)
-	b.State = State(d.fieldOr(fieldState, int64(Kept)))
-	if b.State == Kept && b.ReadOnlyFrom != keyset.Always && (d.recipe[fieldState] == 0 || !d.namesReadOnly()) {
+	b.ReadOnlyFrom = d.fieldOr(value.ReadOnlyFrom, keyset.Always)
+	b.State = State(d.fieldOr(value.State, int64(Kept)))
+	if b.State == Kept && b.ReadOnlyFrom != keyset.Always && (d.recipe[value.State] == 0 || !d.namesReadOnly()) {
 		b.State = ReadOnly
 	}
-	b.Born = d.fieldOr(fieldBorn, keyset.Always)
+	b.Born = d.fieldOr(value.Born, keyset.Always)
 
-	b.ClockOffset = d.fieldOr(fieldClockOffset, 0)
-	b.ClockSetAfter = d.fieldOr(fieldClockSetAfter, 0)
-	b.ClockDriftPPB = d.fieldOr(fieldClockDrift, 0)
-	b.EDNS = int(d.fieldOr(fieldEDNS, int64(b.Profile.EDNS)))
-	tcp := d.fieldOr(fieldTCP, tcpOpen)
-	b.TCP, b.RefusesTCP = tcp == tcpOpen, tcp == tcpDisabled
-	b.Fragments = d.fieldOr(fieldFragments, 1) == 1
-	b.LossPPB = d.fieldOr(fieldLoss, 0)
+	b.ClockOffset = d.fieldOr(value.ClockOffset, 0)
+	b.ClockSetAfter = d.fieldOr(value.ClockSetAfter, 0)
+	b.ClockDriftPPB = d.fieldOr(value.ClockDrift, 0)
+	b.EDNS = int(d.fieldOr(value.EDNS, int64(b.Profile.EDNS)))
+	tcp := d.fieldOr(value.TCP, value.TCPOpen)
+	b.TCP, b.RefusesTCP = tcp == value.TCPOpen, tcp == value.TCPRefused
+	b.Fragments = d.fieldOr(value.Fragments, 1) == 1
+	b.LossPPB = d.fieldOr(value.Loss, 0)
 
 	d.upstreams(b)
-	b.Site = int(d.fieldOr(fieldSite, None))
-	b.ForwardFirst = d.fieldOr(fieldForwardFirst, 0) == 1
-	forwarding := d.fieldOr(fieldForwarding, None)
-	b.Unsigned = forwarding == forwardUnsigned
-	b.Strict = forwarding == forwardStrict || forwarding == None && b.Profile.Strict
+	b.Site = int(d.fieldOr(value.Site, None))
+	b.ForwardFirst = d.fieldOr(value.ForwardFirst, 0) == 1
+	forwarding := d.fieldOr(value.Forwarding, None)
+	b.Unsigned = forwarding == value.ForwardUnsigned
+	b.Strict = forwarding == value.ForwardStrict || forwarding == None && b.Profile.Strict
 }
 
 // namesReadOnly reports whether a mix or a candidate picks out those to whom read_only_from applies.
 func (d *drawing) namesReadOnly() (names bool) {
-	note := func(t *term) { names = names || t.op == opNumber && State(t.value) == ReadOnly }
-	d.options(d.recipe[fieldState], note)
-	d.items(d.recipe[fieldCandidates], func(c *term) { d.options(c.field(fieldState), note) })
+	note := func(t *term) { names = names || t.op == value.OpNumber && State(t.value) == ReadOnly }
+	d.options(d.recipe[value.State], note)
+	d.items(d.recipe[value.Candidates], func(c *term) { d.options(c.field(value.State), note) })
 	return names
 }
 
@@ -197,14 +198,14 @@ func (d *drawing) keys(list place, otherwise keyset.Keys) (keys keyset.Keys) {
 
 func (d *drawing) installs(b *Behaviour) {
 	b.Installs = b.Installs[:0]
-	list, imaged := d.field(fieldInstalls), false
+	list, imaged := d.field(value.Installs), false
 	for i := range int(list.count) {
 		entry := d.child(list, i)
-		if !d.applies(entry, installShare) {
+		if !d.applies(entry, value.InstallShare) {
 			continue
 		}
-		at := d.number(d.child(entry, installAt), keyset.Never)
-		anchors := d.keys(d.child(entry, installAnchors), d.roster.timeline.InitialSigners)
+		at := d.number(d.child(entry, value.InstallAt), keyset.Never)
+		anchors := d.keys(d.child(entry, value.InstallAnchors), d.roster.timeline.InitialSigners)
 		if at < d.roster.timeline.End || d.pastEnd && at != keyset.Never {
 			b.Installs = append(b.Installs, Install{at, anchors})
 		}
@@ -226,20 +227,20 @@ func (d *drawing) applies(entry place, share int) bool {
 }
 
 func (d *drawing) anchorRefresh() AnchorRefresh {
-	v := d.field(fieldAnchorRefresh)
+	v := d.field(value.AnchorRefresh)
 	if !v.given() {
 		return AnchorRefresh{}
 	}
 	return AnchorRefresh{
-		AtStart: d.number(d.child(v, refreshAtStart), 0) == 1, Every: d.number(d.child(v, refreshEvery), 0),
+		AtStart: d.number(d.child(v, value.RefreshAtStart), 0) == 1, Every: d.number(d.child(v, value.RefreshEvery), 0),
 	}
 }
 
 // upstreams draws a list's first item as if it stood alone, so adding a second cache keeps everybody's first.
 func (d *drawing) upstreams(b *Behaviour) {
 	b.Upstreams = b.Upstreams[:0]
-	v := d.field(fieldUpstream)
-	if v.op != opList {
+	v := d.field(value.Upstream)
+	if v.op != value.OpList {
 		b.Upstreams = d.appendUpstream(b.Upstreams, v)
 		return
 	}
@@ -257,13 +258,13 @@ func (d *drawing) appendUpstream(taken []int, v place) []int {
 	var caches *group
 	var drawn int64
 	switch v.op {
-	case opNumber:
+	case value.OpNumber:
 		caches = &group{first: int(v.value), count: 1, size: 1}
-	case opGroup:
+	case value.OpGroup:
 		caches = &d.roster.groups[v.value]
 		drawn = v.key.Below(0, caches.size)
-	case opZipf:
-		caches, drawn = &d.roster.groups[d.child(v, zipfAmong).value], d.number(v, 0)-1
+	case value.OpZipf:
+		caches, drawn = &d.roster.groups[d.child(v, value.ZipfAmong).value], d.number(v, 0)-1
 	default:
 		return taken
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -96,7 +97,7 @@ func (h hindsight) upholds(id string, span keyset.Span, room *Resolver) (bool, e
 			return false, err
 		}
 		at, inSpan := h[k].observedAt(i, room), func(o Observation) bool { return span.Contains(o.At) }
-		listed := at >= span.To && h[k].drawing(i, 0).recipe[fieldSeenBefore] != 0
+		listed := at >= span.To && h[k].drawing(i, 0).recipe[value.SeenBefore] != 0
 		if at < span.From || listed && !slices.ContainsFunc(h[k].observations(i), inSpan) {
 			return false, nil
 		}
@@ -107,7 +108,7 @@ func (h hindsight) upholds(id string, span keyset.Span, room *Resolver) (bool, e
 // observedAt returns the date of the i-th resolver's evidence, or keyset.Always if it has none.
 func (s *Shard) observedAt(i int, room *Resolver) int64 {
 	d := s.drawing(i, 0)
-	if d.recipe[fieldObservedAt]|d.recipe[fieldLearned]|d.recipe[fieldCandidates] == 0 {
+	if d.recipe[value.ObservedAt]|d.recipe[value.Learned]|d.recipe[value.Candidates] == 0 {
 		return keyset.Always
 	}
 	d.key = s.key(i)

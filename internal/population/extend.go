@@ -3,7 +3,6 @@ package population
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"reflect"
@@ -12,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // storedName stands for the stored population among the files that are read. Nothing in it has a line.
@@ -34,9 +34,9 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 	}
 	gathered := gathering{reader: to}
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
-		e := newEncoder()
+		e := value.NewEncoder()
 		rows, err := r.unpack(r.manifest.Inventory[i], e)
-		return cmp.Or(err, gathered.add(rows, e.upstreams, nil))
+		return cmp.Or(err, gathered.add(rows, e.Upstreams, nil))
 	})
 	if err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (r *Roster) combineWith(to *reader) (*Population, error) {
 	if err := next.prepare(); err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(to.encoder.upstreams)) {
+	for _, name := range slices.Sorted(maps.Keys(to.encoder.Upstreams)) {
 		if next.isAmbiguous(name) && !r.isAmbiguous(name) {
 			return nil, fault.BadInputf("resolvers forward to %s, which would be both a resolver's id and a group",
 				input.Quote(name)).WithFix("give the new resolver or group another name")
@@ -111,8 +111,8 @@ func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error)
 		g.Rows = 0
 		to.groups[g.Name] = &writtenGroup{Group: g, file: storedName}
 		to.generated += g.Count
-		for f, value := range cells(string(g.Fields)) {
-			if err := to.encoder.noteUpstreams(f, value); err != nil {
+		for f, value := range value.Cells(string(g.Fields)) {
+			if err := to.encoder.NoteUpstreams(f, value); err != nil {
 				return nil, err
 			}
 		}
@@ -121,14 +121,14 @@ func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error)
 }
 
 // unpack undoes pack, and tells an encoder whom the rows forward to.
-func (r *Roster) unpack(c Chunk, e *encoder) ([]row, error) {
+func (r *Roster) unpack(c Chunk, e *value.Encoder) ([]row, error) {
 	t, columns, err := r.openColumns(c)
 	if err != nil {
 		return nil, err
 	}
 	for f := range columns {
 		for _, value := range columns[f].values {
-			if err := e.noteUpstreams(f, value); err != nil {
+			if err := e.NoteUpstreams(f, value); err != nil {
 				return nil, err
 			}
 		}
@@ -139,30 +139,10 @@ func (r *Roster) unpack(c Chunk, e *encoder) ([]row, error) {
 		cells = cells[:0]
 		for f := range columns {
 			if pick := columns[f].pick(i); pick > 0 {
-				cells = appendCell(cells, f, columns[f].values[pick-1])
+				cells = value.AppendCell(cells, f, columns[f].values[pick-1])
 			}
 		}
 		rows[i] = row{id: id, group: r.groupNames[t.groups[i]], cells: string(cells)}
 	}
 	return rows, nil
-}
-
-func appendCell(cells []byte, field int, value string) []byte {
-	return append(binary.LittleEndian.AppendUint32(append(cells, byte(field)), uint32(len(value))), value...)
-}
-
-// noteUpstreams collects the names that a stored value forwards to, as encoding it did.
-func (e *encoder) noteUpstreams(field int, stored string) error {
-	if field != fieldUpstream && field != fieldCandidates {
-		return nil
-	}
-	value, err := decodeCell(field, stored)
-	if err != nil {
-		return err
-	}
-	e.out = nil
-	if err := e.cell(field, &value); err != nil {
-		return err
-	}
-	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // target is something to forward to: the resolver at an index, or any member of a group.
@@ -20,24 +21,24 @@ func (p *program) targets(rec *recipe, visit func(field int, to target)) {
 	each = func(field int, r ref) {
 		p.options(r, func(t *term) {
 			switch t.op {
-			case opList:
+			case value.OpList:
 				for i := range ref(t.count) {
 					each(field, t.first+i)
 				}
-			case opZipf:
-				each(field, t.first+zipfAmong)
-			case opGroup, opNumber:
-				visit(field, target{t.op == opGroup, int(t.value)})
+			case value.OpZipf:
+				each(field, t.first+value.ZipfAmong)
+			case value.OpGroup, value.OpNumber:
+				visit(field, target{t.op == value.OpGroup, int(t.value)})
 			default:
 			}
 		})
 	}
-	each(fieldUpstream, rec[fieldUpstream])
-	p.items(rec[fieldCandidates], func(c *term) { each(fieldCandidates, c.field(fieldUpstream)) })
+	each(value.Upstream, rec[value.Upstream])
+	p.items(rec[value.Candidates], func(c *term) { each(value.Candidates, c.field(value.Upstream)) })
 }
 
 func (p *program) canBeOpaque(rec *recipe) (can bool) {
-	p.options(rec[fieldUpdates], func(t *term) { can = can || t.value == opaque })
+	p.options(rec[value.Updates], func(t *term) { can = can || t.value == value.Opaque })
 	return can
 }
 
@@ -79,16 +80,17 @@ func (r *Roster) nameOf(index int) string {
 
 // checkRecipe refuses fields that contradict each other or the resolvers that they name.
 func (r *Roster) checkRecipe(p *program, rec *recipe) (found *flaw) {
-	if rec[fieldUpstream] == 0 && rec[fieldCandidates] == 0 {
+	if rec[value.Upstream] == 0 && rec[value.Candidates] == 0 {
 		return nil
 	}
-	if p.terms[rec[fieldCandidates]].count > 0 && p.terms[rec[fieldUpdates]].op != opMix && !p.canBeOpaque(rec) {
-		return &flaw{field: fieldCandidates,
+	if p.terms[rec[value.Candidates]].count > 0 && p.terms[rec[value.Updates]].op != value.OpMix &&
+		!p.canBeOpaque(rec) {
+		return &flaw{field: value.Candidates,
 			err: fault.BadInputf("only an opaque resolver has them").WithFix("set updates to opaque, or remove them")}
 	}
 	p.targets(rec, func(field int, to target) {
 		if to.isGroup && !r.groups[to.value].whole() {
-			found = &flaw{field: field, err: damaged()}
+			found = &flaw{field: field, err: value.Damaged()}
 		}
 	})
 	return found
@@ -175,6 +177,6 @@ func (w *chainWalk) chainFromResolver(index int) (length int) {
 
 func (w *chainWalk) fail(index int, err *fault.Error) {
 	if w.err == nil {
-		w.err = (&flaw{field: fieldUpstream, err: err}).of(index, w.nameOf(index))
+		w.err = (&flaw{field: value.Upstream, err: err}).of(index, w.nameOf(index))
 	}
 }

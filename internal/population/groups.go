@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/profile"
 )
 
@@ -18,7 +19,7 @@ type writtenGroup struct {
 	Group
 	file   string
 	line   int
-	fields [fieldCount]node
+	fields [value.FieldCount]value.Node
 }
 
 // writtenProfile is a custom profile with its place in a file.
@@ -61,7 +62,7 @@ func (r *reader) readGroups(file string, data []byte) error {
 	return doc.Err()
 }
 
-var groupFieldNames = append([]string{"name", "count"}, fieldNames...)
+var groupFieldNames = append([]string{"name", "count"}, value.FieldNames...)
 
 func (r *reader) readGroup(v input.Value) *writtenGroup {
 	fields := v.Fields(groupFieldNames...)
@@ -81,20 +82,20 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 	if g.Count > MaxResolvers || r.generated > MaxResolvers {
 		count.Check(tooManyResolvers())
 	}
-	for f, fieldName := range fieldNames {
-		g.fields[f] = fromYAML(fields.Get(fieldName))
+	for f, fieldName := range value.FieldNames {
+		g.fields[f] = value.FromYAML(fields.Get(fieldName))
 	}
 	return g
 }
 
-func (g *writtenGroup) encode(e *encoder) error {
-	e.out = nil
+func (g *writtenGroup) encode(e *value.Encoder) error {
+	e.Out = nil
 	for f := range g.fields {
-		if err := e.cell(f, &g.fields[f]); err != nil {
+		if err := e.Cell(f, &g.fields[f]); err != nil {
 			return err.At(g.file, err.Line)
 		}
 	}
-	g.Fields = e.out
+	g.Fields = e.Out
 	return nil
 }
 
@@ -107,7 +108,7 @@ func checkName(name string) *fault.Error {
 		return fault.BadInputf("%s holds a control character", input.Quote(name)).
 			WithFix("remove it, or look for a missing quote")
 	}
-	return checkText(name)
+	return value.CheckText(name)
 }
 
 func (r *reader) readProfile(entry input.Entry) {

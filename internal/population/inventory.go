@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // DefaultGroup is the group of a row that names none.
@@ -44,20 +45,20 @@ type row struct {
 
 // An inventory has these columns beside the fields of a resolver.
 const (
-	columnID = fieldCount + iota
+	columnID = value.FieldCount + iota
 	columnGroup
 	columnCount
 	columnIgnored = -1
 )
 
-var columnNames = append(slices.Clone(fieldNames), "id", "group")
+var columnNames = append(slices.Clone(value.FieldNames), "id", "group")
 
 // columnFor returns the column that a heading names. One that starts with # is the user's own.
 func columnFor(heading string) (int, *fault.Error) {
 	if strings.HasPrefix(heading, "#") {
 		return columnIgnored, nil
 	}
-	column := indexOf(heading, columnNames)
+	column := value.IndexOf(heading, columnNames)
 	if column < 0 {
 		err := input.Unknown("field", heading, columnNames)
 		return 0, err.WithFix("%s", cmp.Or(err.Fix, "remove it, or start its name with # to have it ignored"))
@@ -96,7 +97,7 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 				err.Line += linesBefore
 			}
 			asksSoftware.CompareAndSwap(false, b.asksSoftware)
-			return g.add(b.sorted(), b.upstreams, err)
+			return g.add(b.sorted(), b.Upstreams, err)
 		})
 		return !g.failed()
 	})
@@ -202,7 +203,7 @@ func (g *gathering) add(rows []row, upstreams map[string]bool, err *fault.Error)
 	for group, count := range counts {
 		r.rowCounts[strings.Clone(group)] += count
 	}
-	maps.Copy(r.encoder.upstreams, upstreams)
+	maps.Copy(r.encoder.Upstreams, upstreams)
 	if err == nil && r.rowTotal > MaxResolvers {
 		err = tooManyResolvers()
 	}

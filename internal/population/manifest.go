@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // Format is the version of chunks, and of manifests with an inventory. In format 1 a chunk was exactly a shard.
@@ -17,20 +18,18 @@ const groupsFormat = 1
 
 // Stated limits.
 const (
-	MaxResolvers  = 50_000_000
+	MaxResolvers  = value.MaxResolvers
 	MaxGroups     = 100_000
-	MaxCandidates = 16
-	MaxUpstreams  = 4
+	MaxCandidates = value.MaxCandidates
+	MaxUpstreams  = value.MaxUpstreams
 	// MaxGroupPhases bounds the groups times the phases, since each pair is counted in memory.
 	MaxGroupPhases = 2_000_000
 	// MaxUsers bounds one resolver's users and a zipf total, so that no sum overflows.
-	MaxUsers = 100_000_000_000
+	MaxUsers = value.MaxUsers
 	// MaxEvents bounds one resolver's restarts, and its outages, in one plan.
 	MaxEvents = 200_000
 	// MaxChain bounds the length of a chain of caches.
 	MaxChain = 100
-
-	maxTextBytes = 1024
 )
 
 // ShardSize is the number of resolvers in a full shard.
@@ -153,7 +152,7 @@ func (m *Manifest) check() error {
 	}
 	switch {
 	case !sound || rows != 0:
-		return damaged()
+		return value.Damaged()
 	case m.Len() > MaxResolvers:
 		return tooManyResolvers()
 	}
@@ -163,10 +162,6 @@ func (m *Manifest) check() error {
 func newerFormat(format int) *fault.Error {
 	return fault.BadInputf("the population is stored in format %d, and this program reads format %d", format, Format).
 		WithFix("use a newer release")
-}
-
-func damaged() *fault.Error {
-	return fault.BadInputf("the stored population is damaged").WithFix("register it again")
 }
 
 func tooManyResolvers() *fault.Error {

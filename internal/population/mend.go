@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // MaxMends bounds the work of drawing one resolver.
@@ -17,56 +18,52 @@ type Mend struct {
 	Owners []string `json:"owners"`
 	// Fields is encoded as a Group's is.
 	Fields []byte `json:"fields"`
-	// Terms is an encoded record of mendTerms, or empty if none of them is given.
+	// Terms is an encoded record of value.MendTerms, or empty if none of them is given.
 	Terms []byte `json:"terms,omitempty"`
 }
-
-// mendTerms holds the fields that only a mend has.
-var mendTerms = recordOf("{from: 30d, add_keys: [K2], share: 90%}",
-	field{"from", times, optional}, field{"add_keys", keySets, optional}, field{"share", shares, optional})
 
 const termFrom, termAddKeys, termShare = 0, 1, 2
 
 // mendable lists, in order, the fields of a resolver that a mend may give. All but two are settings: see Behaviour.set.
 var mendable = slices.Sorted(slices.Values([]int{
-	fieldAnchors, fieldInstalls, fieldRepairAfter, fieldValidation, fieldState,
-	fieldClockOffset, fieldClockDrift, fieldTCP, fieldFragments, fieldLoss,
+	value.Anchors, value.Installs, value.RepairAfter, value.Validation, value.State,
+	value.ClockOffset, value.ClockDrift, value.TCP, value.Fragments, value.Loss,
 }))
 
 // set takes over one field of a mend, if that is a setting.
 func (b *Behaviour) set(field int, promised *Behaviour) {
 	switch field {
-	case fieldRepairAfter:
+	case value.RepairAfter:
 		b.RepairAfter = promised.RepairAfter
-	case fieldValidation:
+	case value.Validation:
 		b.Validation = promised.Validation
-	case fieldState:
+	case value.State:
 		b.State = promised.State
-	case fieldClockOffset:
+	case value.ClockOffset:
 		b.ClockOffset = promised.ClockOffset
-	case fieldClockDrift:
+	case value.ClockDrift:
 		b.ClockDriftPPB = promised.ClockDriftPPB
-	case fieldTCP:
+	case value.TCP:
 		b.TCP, b.RefusesTCP = promised.TCP, promised.RefusesTCP || b.RefusesTCP && !promised.TCP
-	case fieldFragments:
+	case value.Fragments:
 		b.Fragments = promised.Fragments
-	case fieldLoss:
+	case value.Loss:
 		b.LossPPB = promised.LossPPB
 	}
 }
 
 // readMend reads one item of a file's mends.
 func (r *reader) readMend(v input.Value) {
-	known := append([]string{"owners"}, namesOf(mendTerms.fields)...)
+	known := append([]string{"owners"}, value.NamesOf(value.MendTerms.Fields)...)
 	for _, f := range mendable {
-		known = append(known, fieldNames[f])
+		known = append(known, value.FieldNames[f])
 	}
 	fields := v.Fields(known...)
 	var owners []string
 	for _, owner := range fields.Need("owners").List() {
 		owners = append(owners, owner.Text())
 	}
-	m, err := r.encoder.mend(owners, func(name string) node { return fromYAML(fields.Get(name)) })
+	m, err := encodeMend(r.encoder, owners, func(name string) value.Node { return value.FromYAML(fields.Get(name)) })
 	if err != nil {
 		v.Check(err.At(v.File(), err.Line))
 	}
@@ -76,42 +73,42 @@ func (r *reader) readMend(v input.Value) {
 	}
 }
 
-// mend encodes the values that written finds by name.
-func (e *encoder) mend(owners []string, written func(name string) node) (Mend, *fault.Error) {
+// encodeMend encodes the values that written finds by name.
+func encodeMend(e *value.Encoder, owners []string, written func(name string) value.Node) (Mend, *fault.Error) {
 	m := Mend{Owners: slices.Compact(slices.Sorted(slices.Values(owners)))}
-	e.out = nil
+	e.Out = nil
 	for _, f := range mendable {
-		if err := e.cell(f, new(written(fieldNames[f]))); err != nil {
+		if err := e.Cell(f, new(written(value.FieldNames[f]))); err != nil {
 			return m, err
 		}
 	}
-	m.Fields, e.out = e.out, nil
-	terms := node{shape: mapping}
-	for _, name := range namesOf(mendTerms.fields) {
-		if value := written(name); value.shape != null {
-			value.name = name
-			terms.children = append(terms.children, value)
+	m.Fields, e.Out = e.Out, nil
+	terms := value.Node{Shape: value.Mapping}
+	for _, name := range value.NamesOf(value.MendTerms.Fields) {
+		if written := written(name); written.Shape != value.Null {
+			written.Name = name
+			terms.Children = append(terms.Children, written)
 		}
 	}
-	if len(terms.children) == 0 {
+	if len(terms.Children) == 0 {
 		return m, nil
 	}
-	err := e.value(&terms, mendTerms)
-	m.Terms, e.out = e.out, nil
+	err := e.Value(&terms, value.MendTerms)
+	m.Terms, e.Out = e.Out, nil
 	return m, err
 }
 
 // Mended returns the manifest with one more mend. The values of fields are written as in a file.
 func (m *Manifest) Mended(owners []string, fields map[string]string) (*Manifest, error) {
-	written := map[string]node{}
+	written := map[string]value.Node{}
 	for name, text := range fields {
-		value, err := new(flowReader).read(text)
+		value, err := new(value.FlowReader).Read(text)
 		if err != nil {
 			return nil, err
 		}
 		written[name] = value
 	}
-	mend, err := newEncoder().mend(owners, func(name string) node { return written[name] })
+	mend, err := encodeMend(value.NewEncoder(), owners, func(name string) value.Node { return written[name] })
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +126,7 @@ type boundMend struct {
 
 func (r *Roster) bindMends(b *binder) error {
 	if len(r.manifest.Mends) > MaxMends {
-		return damaged()
+		return value.Damaged()
 	}
 	r.mendsOf = map[string]uint64{}
 	for i, m := range r.manifest.Mends {
@@ -146,24 +143,24 @@ func (r *Roster) bindMends(b *binder) error {
 }
 
 func (b *binder) mend(m Mend) (bound boundMend, err *fault.Error) {
-	for f, value := range cells(string(m.Fields)) {
+	for f, stored := range value.Cells(string(m.Fields)) {
 		if !slices.Contains(mendable, f) {
-			return bound, damaged()
+			return bound, value.Damaged()
 		}
-		cell, flaw := b.cell(f, value)
+		cell, flaw := b.cell(f, stored)
 		if flaw != nil {
-			return bound, within(fieldNames[f], flaw.err)
+			return bound, value.Within(value.FieldNames[f], flaw.err)
 		}
 		bound.recipe[f], bound.fields = cell, append(bound.fields, f)
 	}
 	if len(m.Terms) == 0 {
 		return bound, nil
 	}
-	b.in, bound.terms = cursorAt(string(m.Terms)), b.reserve(1)
-	terms := b.value(mendTerms, 0)
+	b.in, bound.terms = value.CursorAt(string(m.Terms)), b.reserve(1)
+	terms := b.value(value.MendTerms, 0)
 	b.terms[bound.terms] = terms
-	if b.err == nil && (!b.in.Done() || terms.op != opRecord) {
-		return bound, damaged()
+	if b.err == nil && (!b.in.Done() || terms.op != value.OpRecord) {
+		return bound, value.Damaged()
 	}
 	return bound, b.err
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -53,7 +54,7 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 			d.settings(&p.values)
 			// These join the resolver's own installs, so they must not repeat the draws of those, or of each other.
 			d.key = draw.Key(key.For(purposeMendInstalls).At(int64(m)))
-			p.values.Anchors = d.keys(d.field(fieldAnchors), p.values.Anchors)
+			p.values.Anchors = d.keys(d.field(value.Anchors), p.values.Anchors)
 			d.installs(&p.values)
 		}
 		all = append(all, p)
@@ -98,7 +99,7 @@ func (b *Behaviour) outranked(promised int64) bool { return b.Observed && b.Obse
 func (p *promise) install(b *Behaviour) (first int64) {
 	first = keyset.Never
 	installs := p.values.Installs
-	if slices.Contains(p.fields, fieldAnchors) {
+	if slices.Contains(p.fields, value.Anchors) {
 		installs = append([]Install{{p.from, p.values.Anchors}}, installs...)
 	}
 	for _, install := range installs {
@@ -142,7 +143,7 @@ func (p *promise) change(b *Behaviour) (at int64) {
 	m.Then.Mends = nil
 	for _, f := range p.fields {
 		// How soon an owner repairs a failure is the one thing that no observation shows.
-		if !outranked || f == fieldRepairAfter {
+		if !outranked || f == value.RepairAfter {
 			m.Then.set(f, &p.values)
 		}
 	}

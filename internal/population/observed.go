@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -68,8 +69,8 @@ func (d *drawing) observation(at, anchors, learned place, room []Learned) Observ
 		if !entry.given() {
 			continue
 		}
-		if key := keyset.Keys(d.child(entry, learnedKey).value); key&^seen != 0 {
-			since := d.number(d.child(entry, learnedPendingSince), keyset.Always)
+		if key := keyset.Keys(d.child(entry, value.LearnedKey).value); key&^seen != 0 {
+			since := d.number(d.child(entry, value.LearnedPendingSince), keyset.Always)
 			seen, o.Learned = seen|key, append(o.Learned, Learned{key, since})
 			o.At = max(o.At, since) // A timer cannot have been seen before it began.
 		}
@@ -81,16 +82,17 @@ func (d *drawing) observation(at, anchors, learned place, room []Learned) Observ
 // seenBefore leaves out an image without a date, if an install replaced it before the plan's start.
 func (d *drawing) seenBefore(b *Behaviour, imaged bool) {
 	b.SeenBefore = b.SeenBefore[:0]
-	list := d.field(fieldSeenBefore)
+	list := d.field(value.SeenBefore)
 	for i := range int(list.count) {
 		entry := d.child(list, i)
-		if !d.applies(entry, installShare) {
+		if !d.applies(entry, value.InstallShare) {
 			continue
 		}
 		// A value that an update has moved here keeps the draws that it had in its own field.
 		as := func(position ref, field int) place { return d.at(entry.first+position, d.key.For(purposes[field])) }
 		o := d.observation(
-			as(installAt, fieldObservedAt), as(installAnchors, fieldAnchors), as(sightingLearned, fieldLearned), nil)
+			as(value.InstallAt, value.ObservedAt), as(value.InstallAnchors, value.Anchors),
+			as(value.SightingLearned, value.Learned), nil)
 		// One without a date is the image before any install, from which an automatic resolver has made its state.
 		replaced := !o.Observed && imaged && b.Updates != Automatic
 		if o.At < b.ObservedAt && (!replaced || o.HasLearned) {

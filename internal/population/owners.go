@@ -2,6 +2,7 @@ package population
 
 import (
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // ReadTable reads an inventory that only adds to other rows. It returns each id's cells as text, by their columns.
@@ -20,16 +21,16 @@ func ReadTable(path string) (map[string]map[string]string, error) {
 		if err := r.checkID(rows, i); err != nil {
 			return nil, err
 		}
-		fields, err := decodeCells([]byte(row.cells))
+		fields, err := value.DecodeCells([]byte(row.cells))
 		if err != nil {
 			return nil, err
 		}
 		texts := make(map[string]string, len(fields))
 		for _, field := range fields {
-			texts[field.name] = cellText(&field)
+			texts[field.Name] = cellText(&field)
 		}
 		if row.unanswered {
-			delete(texts, fieldNames[fieldUpdates]) // The other row says what it runs.
+			delete(texts, value.FieldNames[value.Updates]) // The other row says what it runs.
 		}
 		if row.group != DefaultGroup {
 			texts["group"] = row.group

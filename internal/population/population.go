@@ -9,16 +9,18 @@
 //
 //	text  --encoder-->  bytes  --binder-->  terms  --drawing-->  Resolver
 //
-// The table of kinds in schema.go says which values each field takes.
+// Package value says which values each field takes.
 package population
 
 import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
@@ -34,6 +36,9 @@ type Population struct {
 	groups    map[string]*writtenGroup
 	rows      []origin
 }
+
+// Fields returns the names of the fields that a group or an inventory's row may have.
+func Fields() []string { return slices.Clone(value.FieldNames) }
 
 // origin is a line of one of the files that were read.
 type origin struct{ file, line int32 }
@@ -75,7 +80,7 @@ type flaw struct {
 func (f *flaw) of(index int, name string) error {
 	f.index = index
 	f.name = name
-	f.err = within(fieldNames[f.field], f.err)
+	f.err = value.Within(value.FieldNames[f.field], f.err)
 	return f
 }
 
@@ -100,5 +105,5 @@ func (p *Population) locate(err error) error {
 		return err
 	}
 	value := &g.fields[f.field]
-	return f.err.At(g.file, cmp.Or(value.lineOf(f.culprit), value.line, g.line))
+	return f.err.At(g.file, cmp.Or(value.LineOf(f.culprit), value.Line, g.line))
 }

@@ -2,6 +2,7 @@ package population
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -17,7 +18,7 @@ type program struct {
 
 // term is one value. The children of a list, record or draw lie side by side from first.
 type term struct {
-	op    op
+	op    value.Op
 	count uint16
 	first ref
 	value int64
@@ -27,7 +28,7 @@ type term struct {
 type ref int32
 
 // recipe says how to draw each field of a resolver.
-type recipe [fieldCount]ref
+type recipe [value.FieldCount]ref
 
 // place is a term with the key that addresses its draws. Each child has a key of
 // its own, made from its position alone, so no value shifts the draws of another.
@@ -36,20 +37,20 @@ type place struct {
 	key draw.Key
 }
 
-func (p place) given() bool { return p.op > opNull }
+func (p place) given() bool { return p.op > value.OpNull }
 
 // at follows any mixes at r down to the value that they choose.
 func (p *program) at(r ref, key draw.Key) place {
 	t := &p.terms[r]
-	for t.op == opMix {
+	for t.op == value.OpMix {
 		left, branch := key.Below(0, t.value), t.first
 		for ; ; branch++ {
-			left -= p.terms[p.terms[branch].first+branchShare].value
+			left -= p.terms[p.terms[branch].first+value.BranchShare].value
 			if left < 0 {
 				break
 			}
 		}
-		t, key = &p.terms[p.terms[branch].first+branchValue], draw.Key(key.At(1))
+		t, key = &p.terms[p.terms[branch].first+value.BranchValue], draw.Key(key.At(1))
 	}
 	return place{t, key}
 }
@@ -57,7 +58,7 @@ func (p *program) at(r ref, key draw.Key) place {
 // child returns the i-th item of a list, field of a record or argument of a draw.
 func (p *program) child(parent place, i int) place {
 	r := parent.first + ref(i)
-	if t := &p.terms[r]; t.op <= opNumber {
+	if t := &p.terms[r]; t.op <= value.OpNumber {
 		return place{term: t}
 	}
 	return p.at(r, draw.Key(parent.key.At(int64(i+2))))
@@ -65,7 +66,7 @@ func (p *program) child(parent place, i int) place {
 
 // number draws a number, or returns otherwise if there is none.
 func (p *program) number(v place, otherwise int64) int64 {
-	if v.op == opNumber {
+	if v.op == value.OpNumber {
 		return v.value
 	}
 	return p.drawNumber(v, otherwise)
@@ -73,19 +74,19 @@ func (p *program) number(v place, otherwise int64) int64 {
 
 func (p *program) drawNumber(v place, otherwise int64) int64 {
 	switch v.op {
-	case opUniform:
-		low, high := p.child(v, uniformLow), p.child(v, uniformHigh)
+	case value.OpUniform:
+		low, high := p.child(v, value.UniformLow), p.child(v, value.UniformHigh)
 		if low.given() && high.given() {
 			a, b := p.number(low, 0), p.number(high, 0)
 			return min(a, b) + v.key.Below(0, max(a, b)-min(a, b)+1)
 		}
-	case opLognormal:
-		if median := p.child(v, lognormalMedian); median.given() {
-			sigma := draw.FromBillionths(p.number(p.child(v, lognormalSigma), 0))
-			n := v.key.Lognormal(0, p.number(median, 0), sigma) + p.number(p.child(v, lognormalPlus), 0)
+	case value.OpLognormal:
+		if median := p.child(v, value.LognormalMedian); median.given() {
+			sigma := draw.FromBillionths(p.number(p.child(v, value.LognormalSigma), 0))
+			n := v.key.Lognormal(0, p.number(median, 0), sigma) + p.number(p.child(v, value.LognormalPlus), 0)
 			return min(max(n, p.ranges[v.value].From), p.ranges[v.value].To)
 		}
-	case opZipf:
+	case value.OpZipf:
 		return p.zipfs[v.value].pick(v.key)
 	}
 	return otherwise
@@ -94,13 +95,13 @@ func (p *program) drawNumber(v place, otherwise int64) int64 {
 // options calls visit with each value that the mixes at r, if any, can choose.
 func (p *program) options(r ref, visit func(*term)) {
 	t := &p.terms[r]
-	if t.op != opMix {
+	if t.op != value.OpMix {
 		visit(t)
 		return
 	}
 	for branch := t.first; branch < t.first+ref(t.count); branch++ {
-		if fields := p.terms[branch].first; p.terms[fields+branchShare].value > 0 {
-			p.options(fields+branchValue, visit)
+		if fields := p.terms[branch].first; p.terms[fields+value.BranchShare].value > 0 {
+			p.options(fields+value.BranchValue, visit)
 		}
 	}
 }
@@ -110,7 +111,7 @@ func (p *program) items(r ref, visit func(*term)) {
 	p.options(r, func(list *term) {
 		for i := range ref(list.count) {
 			p.options(list.first+i, func(item *term) {
-				if item.op == opRecord {
+				if item.op == value.OpRecord {
 					visit(item)
 				}
 			})
@@ -124,14 +125,16 @@ func (p *program) least(r ref, otherwise int64) int64 {
 	least := keyset.Never
 	p.options(r, func(t *term) {
 		switch t.op {
-		case opNumber:
+		case value.OpNumber:
 			least = min(least, t.value)
-		case opUniform:
-			least = min(least, p.least(t.first+uniformLow, otherwise), p.least(t.first+uniformHigh, otherwise))
-		case opLognormal:
+		case value.OpUniform:
+			least = min(least, p.least(t.first+value.UniformLow, otherwise),
+				p.least(t.first+value.UniformHigh, otherwise))
+		case value.OpLognormal:
 			const threeLog2E = 4328 * draw.One / 1000
-			spread := draw.FromBillionths(p.least(t.first+lognormalSigma, 0)).Mul(threeLog2E)
-			n := draw.Scale(p.least(t.first+lognormalMedian, 0), -spread) + p.least(t.first+lognormalPlus, 0)
+			spread := draw.FromBillionths(p.least(t.first+value.LognormalSigma, 0)).Mul(threeLog2E)
+			n := draw.Scale(p.least(t.first+value.LognormalMedian, 0), -spread) +
+				p.least(t.first+value.LognormalPlus, 0)
 			least = min(least, max(n, p.ranges[t.value].From))
 		default:
 			least = min(least, otherwise)

@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -68,7 +69,7 @@ func (r *Roster) LastObserved() (int64, error) {
 
 // observedAt draws a resolver into room, and returns the date of its evidence or keyset.Always.
 func (d *drawing) observedAt(room *Resolver) int64 {
-	at := d.fieldOr(fieldObservedAt, keyset.Always) // An opaque resolver may have a date and no behaviour.
+	at := d.fieldOr(value.ObservedAt, keyset.Always) // An opaque resolver may have a date and no behaviour.
 	d.resolver(room)
 	for i := range room.Behaviours {
 		if b := &room.Behaviours[i]; b.Observed {
@@ -116,18 +117,18 @@ func (m Mend) partOf(other Mend) bool {
 // earliest returns the first second in which a mend may act.
 func (r *Roster) earliest(m *boundMend) int64 {
 	p, from := r.program, keyset.Always
-	onlyInstalls := slices.Equal(m.fields, []int{fieldInstalls})
+	onlyInstalls := slices.Equal(m.fields, []int{value.Installs})
 	if m.terms != 0 {
 		terms := p.terms[m.terms].first
 		from = p.least(terms+termFrom, keyset.Always)
-		onlyInstalls = onlyInstalls && p.terms[terms+termAddKeys].op <= opNull
+		onlyInstalls = onlyInstalls && p.terms[terms+termAddKeys].op <= value.OpNull
 	}
 	if !onlyInstalls {
 		return from
 	}
 	first := keyset.Never
-	p.items(m.recipe[fieldInstalls], func(install *term) {
-		first = min(first, p.least(install.first+installAt, keyset.Never))
+	p.items(m.recipe[value.Installs], func(install *term) {
+		first = min(first, p.least(install.first+value.InstallAt, keyset.Never))
 	})
 	return max(from, first)
 }

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/plan"
 )
 
@@ -81,7 +82,7 @@ type reader struct {
 	// sources grows as files name inventories.
 	sources  []Source
 	profiles map[string]*writtenProfile
-	encoder  *encoder
+	encoder  *value.Encoder
 	// batches holds the inventories' rows, each batch sorted by id, and rowCounts counts them by group.
 	batches   [][]row
 	rowCounts map[string]int
@@ -97,7 +98,7 @@ func newReader(sources ...Source) *reader {
 			Manifest: &Manifest{Format: groupsFormat}, Chunks: Chunks{}, groups: map[string]*writtenGroup{},
 		},
 		profiles:  map[string]*writtenProfile{},
-		encoder:   newEncoder(),
+		encoder:   value.NewEncoder(),
 		rowCounts: map[string]int{},
 		room:      func(int64) error { return nil },
 	}
@@ -208,7 +209,7 @@ func (r *reader) packRows() error {
 		for i := range chunks[c] {
 			row := &chunks[c][i]
 			row.number = int32(i)
-			if r.encoder.upstreams[row.id] || r.encoder.upstreams[row.group] {
+			if r.encoder.Upstreams[row.id] || r.encoder.Upstreams[row.group] {
 				caches[c] = append(caches[c], *row)
 			}
 		}

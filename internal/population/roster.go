@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/profile"
@@ -196,11 +197,11 @@ func (r *Roster) bindGroups() error {
 	r.program = b.program
 	for i, g := range r.manifest.Groups {
 		b.count = int64(g.Count)
-		for f, value := range cells(string(g.Fields)) {
-			if f >= fieldCount || g.Count == 0 {
-				return damaged()
+		for f, stored := range value.Cells(string(g.Fields)) {
+			if f >= value.FieldCount || g.Count == 0 {
+				return value.Damaged()
 			}
-			bound, flaw := b.cell(f, value)
+			bound, flaw := b.cell(f, stored)
 			if flaw != nil {
 				return flaw.of(r.groups[i].first, g.Name)
 			}

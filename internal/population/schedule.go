@@ -7,22 +7,23 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
 func (d *drawing) restarts(b *Behaviour) {
-	r, list := &b.Restarts, d.field(fieldRestarts)
+	r, list := &b.Restarts, d.field(value.Restarts)
 	*r = Restarts{Times: r.Times[:0], Cycles: r.Cycles[:0]}
 	for i := range int(list.count) {
 		entry := d.child(list, i)
-		if !d.applies(entry, scheduleShare) {
+		if !d.applies(entry, value.ScheduleShare) {
 			continue
 		}
 		switch s := d.schedule(entry); {
 		case s.meanGap > 0:
 			r.addAtRandom(s.meanGap, draw.Key(entry.key.At(1)), d.roster.timeline.End)
 		case s.Every > 0:
-			if d.child(entry, scheduleEvery).op != opNumber {
+			if d.child(entry, value.ScheduleEvery).op != value.OpNumber {
 				r.DrawnGaps |= 1 << len(r.Cycles)
 			}
 			r.Cycles = append(r.Cycles, s.Cycle)
@@ -54,13 +55,13 @@ type schedule struct {
 }
 
 func (d *drawing) schedule(entry place) schedule {
-	if meanGap := d.number(d.child(entry, scheduleMeanGap), 0); meanGap > 0 {
+	if meanGap := d.number(d.child(entry, value.ScheduleMeanGap), 0); meanGap > 0 {
 		return schedule{meanGap: min(meanGap, longestMeanGap)}
 	}
-	if every := d.number(d.child(entry, scheduleEvery), 0); every > 0 {
-		return schedule{Cycle: Cycle{First: d.number(d.child(entry, scheduleOffset), 0), Every: every}}
+	if every := d.number(d.child(entry, value.ScheduleEvery), 0); every > 0 {
+		return schedule{Cycle: Cycle{First: d.number(d.child(entry, value.ScheduleOffset), 0), Every: every}}
 	}
-	return schedule{Cycle: Cycle{First: d.number(d.child(entry, scheduleAt), keyset.Never)}}
+	return schedule{Cycle: Cycle{First: d.number(d.child(entry, value.ScheduleAt), keyset.Never)}}
 }
 
 // longestMeanGap, about 95 years, keeps the arithmetic of its draws within 64 bits.
@@ -68,11 +69,11 @@ const longestMeanGap = 3_000_000_000
 
 // outages lists them up to the plan's end. The n-th of an entry does not depend on where that is.
 func (d *drawing) outages(b *Behaviour) {
-	outages, list := b.Outages[:0], d.field(fieldOffline)
+	outages, list := b.Outages[:0], d.field(value.Offline)
 	b.PlannedOutages = false
 	for i := range int(list.count) {
 		entry := d.child(list, i)
-		if !d.applies(entry, scheduleShare) {
+		if !d.applies(entry, value.ScheduleShare) {
 			continue
 		}
 		s, gaps := d.schedule(entry), draw.Key(entry.key.At(1))
@@ -87,7 +88,7 @@ func (d *drawing) outages(b *Behaviour) {
 				break
 			}
 			// Negative counters keep each outage's length apart from the entry's other draws.
-			if length := d.number(d.at(entry.first+scheduleFor, draw.Key(entry.key.At(-n))), 0); length > 0 {
+			if length := d.number(d.at(entry.first+value.ScheduleFor, draw.Key(entry.key.At(-n))), 0); length > 0 {
 				outages = append(outages, keyset.Span{From: at, To: at + length})
 			}
 		}
@@ -102,8 +103,9 @@ func (d *drawing) outages(b *Behaviour) {
 func (p *program) checkEvents(list ref, end int64) *fault.Error {
 	var events int64
 	p.items(list, func(entry *term) {
-		gap := min(p.least(entry.first+scheduleEvery, keyset.Never), p.least(entry.first+scheduleMeanGap, keyset.Never))
-		events += 1 + max(end-p.least(entry.first+scheduleOffset, 0), 0)/gap
+		gap := min(p.least(entry.first+value.ScheduleEvery, keyset.Never),
+			p.least(entry.first+value.ScheduleMeanGap, keyset.Never))
+		events += 1 + max(end-p.least(entry.first+value.ScheduleOffset, 0), 0)/gap
 	})
 	if events > MaxEvents {
 		return fault.BadInputf("a resolver could have %d of these in the plan's %s, and the limit is %d",

@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // Shard is up to ShardSize resolvers with consecutive indexes. Its methods take
@@ -143,11 +144,11 @@ func (s *Shard) Owner(i int) string {
 // AppendOwner appends the owner of a resolver whose Key is at hand.
 func (s *Shard) AppendOwner(buf []byte, i int, key draw.Key) []byte {
 	d := s.drawing(i, key)
-	switch v := d.field(fieldOwner); v.op {
-	case opNumber:
+	switch v := d.field(value.Owner); v.op {
+	case value.OpNumber:
 		return append(buf, d.texts[v.value]...)
-	case opZipf:
-		if among := d.child(v, zipfAmong); among.op == opGroup {
+	case value.OpZipf:
+		if among := d.child(v, value.ZipfAmong); among.op == value.OpGroup {
 			return appendNumbered(buf, s.roster.groupNames[among.value], d.number(v, 0))
 		}
 		return appendNumbered(append(buf, s.roster.groupNames[s.Group(i)]...), "-owner", d.number(v, 0))
@@ -230,14 +231,14 @@ func (r *Roster) drawUsers(indexes span) (total int64, err error) {
 
 // fixedUsers returns the users of a group's generated resolvers, if every seed gives the same.
 func (r *Roster) fixedUsers(g *group) (users int64, fixed bool) {
-	switch t := r.program.terms[g.recipe[fieldUsers]]; t.op {
-	case opAbsent:
+	switch t := r.program.terms[g.recipe[value.Users]]; t.op {
+	case value.OpAbsent:
 		return int64(g.count), true
-	case opNumber:
+	case value.OpNumber:
 		return int64(g.count) * t.value, true
-	case opZipf:
-		total := r.program.terms[t.first+zipfTotal]
-		return total.value, total.op == opNumber
+	case value.OpZipf:
+		total := r.program.terms[t.first+value.ZipfTotal]
+		return total.value, total.op == value.OpNumber
 	default:
 		return 0, false
 	}

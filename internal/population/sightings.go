@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -15,22 +16,22 @@ import (
 type sighting struct{ at, anchors, share, learned string }
 
 func (v *fieldValues) sighting() sighting {
-	return sighting{at: v[fieldObservedAt], anchors: v[fieldAnchors], learned: v[fieldLearned]}
+	return sighting{at: v[value.ObservedAt], anchors: v[value.Anchors], learned: v[value.Learned]}
 }
 
 func (s sighting) trusted() []string {
-	return (&fieldValues{fieldAnchors: s.anchors, fieldLearned: s.learned}).trusted()
+	return (&fieldValues{value.Anchors: s.anchors, value.Learned: s.learned}).trusted()
 }
 
 // sightingsAfter returns the seen_before of a row whose observation an update may have replaced.
 // The added ones join it by their dates. start is the plan's, in seconds since 1970.
 func sightingsAfter(was, is *fieldValues, added []sighting, start int64) (string, *fault.Error) {
 	last, next := was.sighting(), is.sighting()
-	if len(added) == 0 && (last == next || last == (sighting{}) && was[fieldSeenBefore] == "") {
-		return was[fieldSeenBefore], nil
+	if len(added) == 0 && (last == next || last == (sighting{}) && was[value.SeenBefore] == "") {
+		return was[value.SeenBefore], nil
 	}
-	seen, plain := sightingsIn(was[fieldSeenBefore])
-	if !plain || len(seen)+len(added) >= maxItems {
+	seen, plain := sightingsIn(was[value.SeenBefore])
+	if !plain || len(seen)+len(added) >= value.MaxItems {
 		return "", fault.BadInputf("seen_before is drawn or full, so the last observation cannot be added to it").
 			WithFix("give seen_before too")
 	}
@@ -74,18 +75,18 @@ const LoggedMark = "seen_before"
 
 // takeLoggedLooks returns such a list, and leaves the update neither that nor its mark.
 func (v *fieldValues) takeLoggedLooks() []sighting {
-	looks, plain := sightingsIn(v[fieldSeenBefore])
-	if !plain || v[fieldSeenBefore] == noItems || !v.takeMark(LoggedMark) {
+	looks, plain := sightingsIn(v[value.SeenBefore])
+	if !plain || v[value.SeenBefore] == noItems || !v.takeMark(LoggedMark) {
 		return nil
 	}
-	v[fieldSeenBefore] = ""
+	v[value.SeenBefore] = ""
 	return looks
 }
 
 // withSighting returns a stored seen_before that ends with s, unless it is drawn or full.
 func withSighting(stored string, s sighting) string {
 	seen, plain := sightingsIn(stored)
-	if !plain || len(seen) == maxItems || slices.Contains(seen, s) {
+	if !plain || len(seen) == value.MaxItems || slices.Contains(seen, s) {
 		return stored
 	}
 	return encodeSightings(append(seen, s))
@@ -99,16 +100,17 @@ func (s sighting) date(start int64) (seconds int64, ok bool) {
 			return 0, false
 		}
 	}
-	entries, plain := recordsIn(s.learned, learnedEntry)
+	entries, plain := recordsIn(s.learned, value.LearnedEntry)
 	if !plain {
 		return seconds, !s.hasTimer()
 	}
 	for i, entry := range entries {
-		if slices.ContainsFunc(entries[:i], func(e []string) bool { return e[learnedKey] == entry[learnedKey] }) {
+		if slices.ContainsFunc(entries[:i],
+			func(e []string) bool { return e[value.LearnedKey] == entry[value.LearnedKey] }) {
 			continue // Only a key's first entry counts.
 		}
-		since, ok := secondsOf(entry[learnedPendingSince], start)
-		if !ok && entry[learnedPendingSince] != "" {
+		since, ok := secondsOf(entry[value.LearnedPendingSince], start)
+		if !ok && entry[value.LearnedPendingSince] != "" {
 			return 0, false
 		}
 		seconds = max(seconds, since)
@@ -118,21 +120,22 @@ func (s sighting) date(start int64) (seconds int64, ok bool) {
 
 // hasTimer reports whether a pending key may put its date off.
 func (s sighting) hasTimer() bool {
-	var isTimer func(n node) bool
-	isTimer = func(n node) bool {
-		return n.name == learnedEntry.fields[learnedPendingSince].name || slices.ContainsFunc(n.children, isTimer)
+	var isTimer func(n value.Node) bool
+	isTimer = func(n value.Node) bool {
+		return n.Name == value.LearnedEntry.Fields[value.LearnedPendingSince].Name ||
+			slices.ContainsFunc(n.Children, isTimer)
 	}
-	learned, err := decodeCell(fieldLearned, cmp.Or(s.learned, noItems))
+	learned, err := value.DecodeCell(value.Learned, cmp.Or(s.learned, noItems))
 	return err != nil || isTimer(learned)
 }
 
 // secondsOf reads a stored time that is not drawn.
 func secondsOf(stored string, start int64) (seconds int64, ok bool) {
-	in := cursorAt(stored)
-	switch op(in.Byte()) {
-	case opNumber:
+	in := value.CursorAt(stored)
+	switch value.Op(in.Byte()) {
+	case value.OpNumber:
 		return in.Int(), true
-	case opDate:
+	case value.OpDate:
 		return in.Int() - start, true
 	default:
 		return keyset.Always, false
@@ -140,22 +143,22 @@ func secondsOf(stored string, start int64) (seconds int64, ok bool) {
 }
 
 // recordsIn splits a stored list of records into their stored fields. plain is false if it holds anything else.
-func recordsIn(stored string, k *kind) (records [][]string, plain bool) {
+func recordsIn(stored string, k *value.Kind) (records [][]string, plain bool) {
 	if stored == "" {
 		return nil, true
 	}
-	in := cursorAt(stored)
-	if op(in.Byte()) != opList {
+	in := value.CursorAt(stored)
+	if value.Op(in.Byte()) != value.OpList {
 		return nil, false
 	}
-	for range in.upTo(maxItems) {
-		if op(in.Byte()) != opRecord {
+	for range in.Small(value.MaxItems) {
+		if value.Op(in.Byte()) != value.OpRecord {
 			return nil, false
 		}
-		record := make([]string, len(k.fields))
-		for f := range in.upTo(len(k.fields)) {
+		record := make([]string, len(k.Fields))
+		for f := range in.Small(len(k.Fields)) {
 			before := in.Rest
-			if _, written := decodeValue(&in, k.fields[f].kind, 0); written {
+			if _, written := value.DecodeValue(&in, k.Fields[f].Kind, 0); written {
 				record[f] = before[:len(before)-len(in.Rest)]
 			}
 		}
@@ -166,10 +169,11 @@ func recordsIn(stored string, k *kind) (records [][]string, plain bool) {
 
 // sightingsIn reads a stored seen_before. plain is false if the list or a whole entry is drawn.
 func sightingsIn(stored string) (seen []sighting, plain bool) {
-	entries, plain := recordsIn(stored, earlierLook)
+	entries, plain := recordsIn(stored, value.EarlierLook)
 	for _, entry := range entries {
 		seen = append(seen,
-			sighting{entry[installAt], entry[installAnchors], entry[installShare], entry[sightingLearned]})
+			sighting{entry[value.InstallAt], entry[value.InstallAnchors], entry[value.InstallShare],
+				entry[value.SightingLearned]})
 	}
 	return seen, plain
 }
@@ -178,20 +182,20 @@ func encodeSightings(seen []sighting) string {
 	if len(seen) == 0 {
 		return ""
 	}
-	var e encoder
-	e.number(opList, int64(len(seen)))
+	var e value.Encoder
+	e.Number(value.OpList, int64(len(seen)))
 	for _, s := range seen {
 		fields := []string{s.at, s.anchors, s.share, s.learned}
 		if s.learned == "" {
-			fields = fields[:sightingLearned]
+			fields = fields[:value.SightingLearned]
 		}
-		e.number(opRecord, int64(len(fields)))
+		e.Number(value.OpRecord, int64(len(fields)))
 		for _, stored := range fields {
 			if stored == "" {
-				stored = string(rune(opAbsent))
+				stored = string(rune(value.OpAbsent))
 			}
-			e.out = append(e.out, stored...)
+			e.Out = append(e.Out, stored...)
 		}
 	}
-	return string(e.out)
+	return string(e.Out)
 }

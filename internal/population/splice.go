@@ -6,12 +6,13 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // An excerpt is the rows from first up to end of an open chunk.
 type excerpt struct {
 	// columns is at the next column to be read.
-	columns          cursor
+	columns          value.Cursor
 	format           byte
 	rows, first, end int
 }
@@ -48,17 +49,17 @@ func (t *table) eachColumn(visit func(field int, c *column) error) error {
 	excerpts := slices.Clone(t.excerpts)
 	s := splicers.Get().(*splicer)
 	defer splicers.Put(s)
-	for f := range fieldCount {
+	for f := range value.FieldCount {
 		s.values, s.picks = s.values[:0], s.picks[:0]
 		for i := range excerpts {
 			e := &excerpts[i]
-			if f < fieldObservedAt || e.columns.Rest != "" {
+			if f < value.ObservedAt || e.columns.Rest != "" {
 				s.copyRows(e)
 			} else {
 				s.skipRows(e)
 			}
-			if e.columns.Damaged || f == fieldCount-1 && !e.columns.Done() {
-				return damaged()
+			if e.columns.Damaged || f == value.FieldCount-1 && !e.columns.Done() {
+				return value.Damaged()
 			}
 		}
 		if len(s.values) == 0 {
@@ -85,16 +86,16 @@ func (s *splicer) skipRows(e *excerpt) { s.picks = append(s.picks, make([]uint16
 
 func (s *splicer) copyRows(e *excerpt) {
 	in := &e.columns
-	count := in.upTo(e.rows)
+	count := in.Small(e.rows)
 	if count == 0 {
 		s.skipRows(e)
 		return
 	}
-	in.texts(s.stored[:count], e.format)
+	readTexts(in, s.stored[:count], e.format)
 	clear(s.own[:count+1])
 	used := 0
 	for row := range e.rows {
-		pick := in.upTo(count + 1)
+		pick := in.Small(count + 1)
 		switch {
 		case e.format == 1 || pick == noValue:
 		case pick == nextValue:

@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // A saved sheet often has rows that are no resolvers: totals, comments, a footer. Each would
@@ -108,7 +109,7 @@ func checkTotals(batches [][]row) *fault.Error {
 func lastIfTotal(batches [][]row) *row {
 	var last *row
 	for r := range eachRow(batches) {
-		if r.given&(1<<fieldUsers) != 0 && (last == nil || r.line > last.line) {
+		if r.given&(1<<value.Users) != 0 && (last == nil || r.line > last.line) {
 			last = r
 		}
 	}
@@ -135,7 +136,7 @@ func lastIfTotal(batches [][]row) *row {
 // labelledSum returns the first row whose id has several words, which says nothing but its users and its owner,
 // and which has the sum of the rows of one word: of all, or of those right above or below it.
 func labelledSum(batches [][]row) *row {
-	suspect := func(r *row) bool { return r.isPhrase() && r.given&^(1<<fieldOwner|groupBit) == 1<<fieldUsers }
+	suspect := func(r *row) bool { return r.isPhrase() && r.given&^(1<<value.Owner|groupBit) == 1<<value.Users }
 	var all tally
 	suspects := false
 	for r := range eachRow(batches) {
@@ -180,8 +181,8 @@ func shapeOf(id string) [3]bool {
 
 // statedUsers is what a spreadsheet would add up: 0 unless the row has a plain number.
 func (r *row) statedUsers() int64 {
-	for field, value := range cells(r.cells) {
-		if in := cursorAt(value); field == fieldUsers && op(in.Byte()) == opNumber {
+	for field, stored := range value.Cells(r.cells) {
+		if in := value.CursorAt(stored); field == value.Users && value.Op(in.Byte()) == value.OpNumber {
 			return in.Int()
 		}
 	}

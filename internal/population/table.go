@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // table is a chunk, or the rows of a shard, in memory.
@@ -29,15 +31,15 @@ func (r *Roster) open(c Chunk) (*table, error) {
 	case sha256.Sum256(stored) != c.Hash:
 		return nil, fmt.Errorf("chunk %x of the inventory does not match its hash", c.Hash[:8])
 	case len(stored) == 0 || c.Rows < 1 || c.Rows > ShardSize:
-		return nil, damaged()
+		return nil, value.Damaged()
 	case stored[0] > Format:
 		return nil, newerFormat(int(stored[0]))
 	}
 	raw, err := decompress(stored)
-	in := cursorAt(raw)
+	in := value.CursorAt(raw)
 	in.Damaged = err != nil
 	t := &table{ids: make([]string, c.Rows), groups: make([]int32, c.Rows), numbers: make([]int32, c.Rows)}
-	in.texts(t.ids, stored[0])
+	readTexts(&in, t.ids, stored[0])
 	for i, id := range t.ids[1:] {
 		in.Damaged = in.Damaged || t.ids[i] >= id
 	}
@@ -47,17 +49,17 @@ func (r *Roster) open(c Chunk) (*table, error) {
 		r.readPlaces(t, &in)
 	}
 	if in.Damaged || t.ids[0] != c.FirstID {
-		return nil, damaged()
+		return nil, value.Damaged()
 	}
 	t.excerpts = []excerpt{{columns: in, format: stored[0], rows: c.Rows, end: c.Rows}}
 	return t, nil
 }
 
 // readPlaces reads the groups and numbers of a table's rows.
-func (r *Roster) readPlaces(t *table, in *cursor) {
-	groups := make([]int32, in.upTo(len(t.ids)))
+func (r *Roster) readPlaces(t *table, in *value.Cursor) {
+	groups := make([]int32, in.Small(len(t.ids)))
 	for i := range groups {
-		group, known := slices.BinarySearch(r.groupNames, in.text())
+		group, known := slices.BinarySearch(r.groupNames, in.Text())
 		groups[i], in.Damaged = int32(group), in.Damaged || !known
 	}
 	chunks, home := r.manifest.Inventory, r.chunkWith(t.ids[0])
@@ -66,7 +68,7 @@ func (r *Roster) readPlaces(t *table, in *cursor) {
 		return
 	}
 	for i := range t.groups {
-		t.groups[i] = groups[in.upTo(len(groups)-1)]
+		t.groups[i] = groups[in.Small(len(groups)-1)]
 	}
 	position := 0
 	for i, id := range t.ids {
@@ -78,11 +80,11 @@ func (r *Roster) readPlaces(t *table, in *cursor) {
 	}
 }
 
-func (r *Roster) readFormat1Places(t *table, in *cursor) {
+func (r *Roster) readFormat1Places(t *table, in *value.Cursor) {
 	number := 0
 	for i := range t.ids {
-		t.groups[i] = int32(in.upTo(len(r.groups) - 1))
-		number += in.upTo(r.total - r.generated - 1 - number)
+		t.groups[i] = int32(in.Small(len(r.groups) - 1))
+		number += in.Small(r.total - r.generated - 1 - number)
 		t.numbers[i] = int32(number)
 	}
 }
@@ -98,13 +100,13 @@ func (r *Roster) openInventory(i int) (*table, error) {
 	chunks := r.manifest.Inventory
 	t, err := r.open(chunks[i])
 	if err == nil && i+1 < len(chunks) && t.ids[len(t.ids)-1] >= chunks[i+1].FirstID {
-		return nil, damaged()
+		return nil, value.Damaged()
 	}
 	return t, err
 }
 
 // openColumns is open and readColumns.
-func (r *Roster) openColumns(c Chunk) (*table, *[fieldCount]column, error) {
+func (r *Roster) openColumns(c Chunk) (*table, *[value.FieldCount]column, error) {
 	t, err := r.open(c)
 	if err != nil {
 		return nil, nil, err
@@ -114,8 +116,8 @@ func (r *Roster) openColumns(c Chunk) (*table, *[fieldCount]column, error) {
 }
 
 // readColumns decodes a table's columns. One without values has no picks.
-func (t *table) readColumns() (*[fieldCount]column, error) {
-	columns := new([fieldCount]column)
+func (t *table) readColumns() (*[value.FieldCount]column, error) {
+	columns := new([value.FieldCount]column)
 	return columns, t.eachColumn(func(f int, c *column) error {
 		columns[f] = column{slices.Clone(c.values), slices.Clone(c.picks)}
 		return nil

@@ -3,6 +3,8 @@ package population
 import (
 	"encoding/binary"
 	"strings"
+
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // The texts of one column mostly differ in the middle alone, as do r17.example and r9.example, or two schedules of
@@ -12,7 +14,7 @@ import (
 // addTexts stores a list whose length the reader will know.
 func (p *packer) addTexts(texts []string) {
 	head, tail := sharedEnds(texts)
-	p.raw = appendText(appendText(p.raw, head), tail)
+	p.raw = value.AppendText(value.AppendText(p.raw, head), tail)
 	for _, text := range texts {
 		p.raw = binary.AppendVarint(p.raw, int64(len(text)-len(head)-len(tail)))
 	}
@@ -40,18 +42,18 @@ func sharedEnds(texts []string) (head, tail string) {
 	return head, tail
 }
 
-// texts fills a list with what addTexts stored. Format 1 has each one whole, after its length.
-func (c *cursor) texts(list []string, format byte) {
+// readTexts fills a list with what addTexts stored. Format 1 has each one whole, after its length.
+func readTexts(c *value.Cursor, list []string, format byte) {
 	if format == 1 {
 		for i := range list {
-			list[i] = c.text()
+			list[i] = c.Text()
 		}
 		return
 	}
-	head, tail := c.text(), c.text()
+	head, tail := c.Text(), c.Text()
 	lengths, middleBytes := *c, 0
 	for range list {
-		middleBytes += c.upTo(len(c.Rest))
+		middleBytes += c.Small(len(c.Rest))
 	}
 	middles, size := c.Take(int64(middleBytes)), middleBytes+len(list)*(len(head)+len(tail))
 	if c.Damaged || size > maxChunkBytes {
@@ -62,7 +64,7 @@ func (c *cursor) texts(list []string, format byte) {
 	var all strings.Builder
 	all.Grow(size)
 	for i := range list {
-		start, length := all.Len(), lengths.upTo(len(middles))
+		start, length := all.Len(), lengths.Small(len(middles))
 		all.WriteString(head)
 		all.WriteString(middles[:length])
 		all.WriteString(tail)

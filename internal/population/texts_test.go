@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 func TestTextsComeBackWhateverTheirEndsShare(t *testing.T) {
@@ -26,13 +27,13 @@ func TestTextsComeBackWhateverTheirEndsShare(t *testing.T) {
 		p := &packer{stored: []byte{Format}}
 		p.addTexts(texts)
 		raw := must.Have(decompress(compressor().EncodeAll(p.raw, p.stored)))
-		in, read := cursorAt(raw), make([]string, len(texts))
-		in.texts(read, Format)
+		in, read := value.CursorAt(raw), make([]string, len(texts))
+		readTexts(&in, read, Format)
 		if !in.Done() || !slices.Equal(read, texts) {
 			t.Fatalf("%q came back as %q", texts, read)
 		}
-		short := cursorAt(raw[:random.IntN(len(raw))])
-		short.texts(read, Format)
+		short := value.CursorAt(raw[:random.IntN(len(raw))])
+		readTexts(&short, read, Format)
 		if !short.Damaged {
 			t.Fatalf("a part of %q passed for the whole", texts)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // A Change is what an update did to one resolver.
@@ -50,7 +51,7 @@ func (r *Roster) Update(ctx context.Context, sources ...Source) (*Population, []
 	err = parallel.Each(ctx, len(changes), func(i int) (err error) {
 		var rows []row
 		if i < len(chunks) {
-			rows, err = r.unpack(chunks[i], newEncoder())
+			rows, err = r.unpack(chunks[i], value.NewEncoder())
 			if err != nil {
 				return err
 			}
@@ -125,20 +126,20 @@ func updateRows(stored, news []row, p *updatePlan, files []string) (rows []row, 
 }
 
 // fieldValues holds a row's stored values. That of a field which is not given is empty.
-type fieldValues [fieldCount]string
+type fieldValues [value.FieldCount]string
 
 func (v *fieldValues) encode() string {
 	encoded := make([]byte, 0, 256) // Most rows fit, and then this stays on the stack.
-	for f, value := range v {
-		if value != "" {
-			encoded = appendCell(encoded, f, value)
+	for f, stored := range v {
+		if stored != "" {
+			encoded = value.AppendCell(encoded, f, stored)
 		}
 	}
 	return string(encoded)
 }
 
 func (r row) byField() (values fieldValues) {
-	for f, value := range cells(r.cells) {
+	for f, value := range value.Cells(r.cells) {
 		values[f] = value
 	}
 	return values
@@ -146,17 +147,17 @@ func (r row) byField() (values fieldValues) {
 
 // upstreamsOf returns the names that some rows forward to.
 func upstreamsOf(rows []row) (map[string]bool, error) {
-	e, seen := newEncoder(), map[string]bool{}
+	e, seen := value.NewEncoder(), map[string]bool{}
 	for _, r := range rows {
-		for f, value := range cells(r.cells) {
-			if f != fieldUpstream && f != fieldCandidates || seen[value] {
+		for f, stored := range value.Cells(r.cells) {
+			if f != value.Upstream && f != value.Candidates || seen[stored] {
 				continue
 			}
-			seen[value] = true
-			if err := e.noteUpstreams(f, value); err != nil {
+			seen[stored] = true
+			if err := e.NoteUpstreams(f, stored); err != nil {
 				return nil, err
 			}
 		}
 	}
-	return e.upstreams, nil
+	return e.Upstreams, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
@@ -51,10 +52,10 @@ func (p *updatePlan) lastSigning(names []string) int {
 func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldSet, err *fault.Error) {
 	was, given := r.byField(), update.byField()
 	if update.unanswered {
-		given[fieldUpdates] = "" // The stored row has the answer.
+		given[value.Updates] = "" // The stored row has the answer.
 	}
-	if was.mayBeUnanswered() && given[fieldSoftware] != "" && given[fieldUpdates] == "" &&
-		!given.assumes(fieldUpdates) {
+	if was.mayBeUnanswered() && given[value.Software] != "" && given[value.Updates] == "" &&
+		!given.assumes(value.Updates) {
 		return r, 0, fault.BadInputf("%s is opaque, and its software alone does not say whether it still is",
 			input.Quote(r.id)).WithFix("give `updates` too: automatic for the program's own way, or opaque")
 	}
@@ -85,7 +86,7 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 		changed = kept.limitUndatedCopy(&given, p)
 		isCopy = true
 	case given.sighting() != sighting{}:
-	case given[fieldUpdates] != "" || given[fieldCandidates] != "":
+	case given[value.Updates] != "" || given[value.Candidates] != "":
 		changed = open // How it updates does not say when its keys changed.
 	default:
 		parked = open
@@ -95,39 +96,39 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 		is.keepAssumed(&was)
 	}
 	is.dropAnsweredAssumptions(&was)
-	seen := is[fieldSeenBefore]
-	if given[fieldSeenBefore] == "" {
+	seen := is[value.SeenBefore]
+	if given[value.SeenBefore] == "" {
 		seen, err = sightingsAfter(&was, &is, slices.Concat(was.regainedBy(&given, &is, open), logged), p.start)
-		if given[fieldObservedAt] != "" && !given.lacksState() && is.datesFilesOnly() {
+		if given[value.ObservedAt] != "" && !given.lacksState() && is.datesFilesOnly() {
 			seen = withSighting(seen, is.sighting()) // Nothing else would show that this was a look.
 		}
 	}
 	switch {
-	case given[fieldCandidates] != "" || kept[fieldCandidates] == "" || err != nil:
-	case given[fieldUpdates] != "":
-		if given[fieldAnchors] == "" && given[fieldLearned] == "" {
+	case given[value.Candidates] != "" || kept[value.Candidates] == "" || err != nil:
+	case given[value.Updates] != "":
+		if given[value.Anchors] == "" && given[value.Learned] == "" {
 			is.keepLearned()
 		}
-		is[fieldCandidates] = "" // They say in what way it is opaque, and a row without any knows of none.
+		is[value.Candidates] = "" // They say in what way it is opaque, and a row without any knows of none.
 	default:
-		is[fieldCandidates], err = (&rowUpdate{&was, &given, logged, seen, p.start}).candidates()
+		is[value.Candidates], err = (&rowUpdate{&was, &given, logged, seen, p.start}).candidates()
 	}
-	said := is[fieldSeenBefore]
-	is[fieldSeenBefore] = seen
+	said := is[value.SeenBefore]
+	is[value.SeenBefore] = seen
 	var lost sighting
-	if isCopy && is[fieldObservedAt] == was[fieldObservedAt] && is.openChange() == (sighting{}) {
+	if isCopy && is[value.ObservedAt] == was[value.ObservedAt] && is.openChange() == (sighting{}) {
 		lost = was.lossHiddenBy(cmp.Or(changed, is.sighting()), open)
 	}
 	is.mayHaveChanged(lost)
 	is.mayHaveChanged(changed)
-	if is.isUnread() && is[fieldObservedAt] == was[fieldObservedAt] {
+	if is.isUnread() && is[value.ObservedAt] == was[value.ObservedAt] {
 		is.parkChange(cmp.Or(changed, parked, lost))
 	}
 	differing = is.differingFrom(&stored)
-	if joined := signalled && given[fieldObservedAt] == ""; said == was[fieldSeenBefore] && !joined {
-		differing &^= 1 << fieldSeenBefore // The new look's fields tell of that.
+	if joined := signalled && given[value.ObservedAt] == ""; said == was[value.SeenBefore] && !joined {
+		differing &^= 1 << value.SeenBefore // The new look's fields tell of that.
 	}
-	if signalled && given[fieldObservedAt] != "" && differing != 0 {
+	if signalled && given[value.ObservedAt] != "" && differing != 0 {
 		is.markSignalled()
 	}
 	if !slices.Contains([]string{DefaultGroup, SignalGroup, r.group}, update.group) {
@@ -141,11 +142,11 @@ func (r row) updatedBy(update row, p *updatePlan) (updated row, differing fieldS
 // dropAnsweredAssumptions restores a stored row's list if an importer only had to assume what that row answers.
 // The new list stays if nothing else shows that the host's files were not understood.
 func (v *fieldValues) dropAnsweredAssumptions(was *fieldValues) {
-	if v[fieldAssumed] == was[fieldAssumed] {
+	if v[value.Assumed] == was[value.Assumed] {
 		return
 	}
 	unchanged := *v
-	unchanged[fieldAssumed] = was[fieldAssumed]
+	unchanged[value.Assumed] = was[value.Assumed]
 	showsUnread := v.hasUnreadFiles() && !unchanged.hasUnreadFiles()
 	if !showsUnread && slices.Equal(assumedIn(v.encode()), assumedIn(unchanged.encode())) {
 		*v = unchanged
@@ -165,34 +166,34 @@ func (v *fieldValues) differingFrom(other *fieldValues) (fields fieldSet) {
 // when it signalled, so if one may have been, the answer only chooses among the candidates.
 func (v *fieldValues) keepHoldDown(given *fieldValues) {
 	is := v.with(given)
-	if given.value(fieldUpdates).text != "automatic" || given.sighting() != (sighting{}) || given.lacksState() ||
-		given[fieldCandidates] != "" || v[fieldLearned] != noItems || !MayTrack(is.value(fieldSoftware).text) {
+	if given.value(value.Updates).Text != "automatic" || given.sighting() != (sighting{}) || given.lacksState() ||
+		given[value.Candidates] != "" || v[value.Learned] != noItems || !MayTrack(is.value(value.Software).Text) {
 		return
 	}
-	candidates := v.value(fieldCandidates)
-	disagrees := func(candidate node) bool { return !updatesBy(candidate, "automatic") }
-	candidates.children = slices.DeleteFunc(candidates.children, disagrees)
-	isPending := func(candidate node) bool {
+	candidates := v.value(value.Candidates)
+	disagrees := func(candidate value.Node) bool { return !updatesBy(candidate, "automatic") }
+	candidates.Children = slices.DeleteFunc(candidates.Children, disagrees)
+	isPending := func(candidate value.Node) bool {
 		own := fieldsOf(candidate)
-		return own[fieldObservedAt] == "" && own.sighting().hasTimer()
+		return own[value.ObservedAt] == "" && own.sighting().hasTimer()
 	}
-	if candidates.shape == sequence && slices.ContainsFunc(candidates.children, isPending) {
-		v.set(fieldCandidates, candidates)
-		given[fieldUpdates] = ""
+	if candidates.Shape == value.Sequence && slices.ContainsFunc(candidates.Children, isPending) {
+		v.set(value.Candidates, candidates)
+		given[value.Updates] = ""
 	}
 }
 
 // keepLearned is for a row that has become automatic, and whose anchors stood for all that it trusts, as a signal's do.
 // If a candidate tells which of them it has only learned, they must not pass for its image.
 func (v *fieldValues) keepLearned() {
-	if v[fieldLearned] != noItems || !MayTrack(v.value(fieldSoftware).text) {
+	if v[value.Learned] != noItems || !MayTrack(v.value(value.Software).Text) {
 		return
 	}
-	for _, candidate := range v.value(fieldCandidates).children {
+	for _, candidate := range v.value(value.Candidates).Children {
 		own := fieldsOf(candidate)
-		agrees := own[fieldUpdates] == v[fieldUpdates] && own[fieldLearned] != "" && own[fieldObservedAt] == ""
-		if agrees && slices.Equal(own.trusted(), v.names(fieldAnchors)) {
-			v[fieldAnchors], v[fieldLearned] = own[fieldAnchors], own[fieldLearned]
+		agrees := own[value.Updates] == v[value.Updates] && own[value.Learned] != "" && own[value.ObservedAt] == ""
+		if agrees && slices.Equal(own.trusted(), v.names(value.Anchors)) {
+			v[value.Anchors], v[value.Learned] = own[value.Anchors], own[value.Learned]
 			return
 		}
 	}
@@ -205,9 +206,9 @@ func MayTrack(software string) bool {
 }
 
 // fieldsOf returns a candidate's own values.
-func fieldsOf(candidate node) (own fieldValues) {
-	for _, field := range candidate.children {
-		if f := slices.Index(fieldNames, field.name); f >= 0 {
+func fieldsOf(candidate value.Node) (own fieldValues) {
+	for _, field := range candidate.Children {
+		if f := slices.Index(value.FieldNames, field.Name); f >= 0 {
 			own.set(f, field)
 		}
 	}
@@ -217,18 +218,18 @@ func fieldsOf(candidate node) (own fieldValues) {
 // mayBeUnanswered reports whether a stored row is like one that left its software blank.
 // That is stored in the same way as one that was said to be opaque.
 func (v *fieldValues) mayBeUnanswered() bool {
-	return v[fieldUpdates] == opaqueValue && v[fieldSoftware] == "" && v[fieldCandidates] == ""
+	return v[value.Updates] == opaqueValue && v[value.Software] == "" && v[value.Candidates] == ""
 }
 
 func (v *fieldValues) assumes(field int) bool {
-	return v[fieldAssumed] != "" && slices.Contains(assumedIn(v.encode()), fieldNames[field])
+	return v[value.Assumed] != "" && slices.Contains(assumedIn(v.encode()), value.FieldNames[field])
 }
 
 // with returns the values after some have been replaced.
 func (v *fieldValues) with(given *fieldValues) fieldValues {
 	is := *v
 	if given.isWholeLook() {
-		is[fieldLearned] = "" // A new look that found nothing learned must not lend its date to an old one that did.
+		is[value.Learned] = "" // A new look that found nothing learned must not lend its date to an old one that did.
 	}
 	for f, value := range given {
 		is[f] = cmp.Or(value, is[f])
@@ -236,7 +237,7 @@ func (v *fieldValues) with(given *fieldValues) fieldValues {
 	return is
 }
 
-func (v *fieldValues) isWholeLook() bool { return v[fieldObservedAt] != "" && v[fieldAnchors] != "" }
+func (v *fieldValues) isWholeLook() bool { return v[value.ObservedAt] != "" && v[value.Anchors] != "" }
 
 // A rowUpdate is what a row's candidates need to know of its update.
 type rowUpdate struct {
@@ -249,22 +250,22 @@ type rowUpdate struct {
 
 // candidates returns the row's, without their own values for what the update now says of all.
 func (u *rowUpdate) candidates() (string, *fault.Error) {
-	candidates, err := decodeCell(fieldCandidates, u.was[fieldCandidates])
+	candidates, err := value.DecodeCell(value.Candidates, u.was[value.Candidates])
 	if err == nil {
 		err = u.apply(&candidates)
 	}
 	if err != nil {
 		return "", fault.From(err)
 	}
-	return encodeValue(fieldCandidates, &candidates)
+	return encodeValue(value.Candidates, &candidates)
 }
 
 // apply takes a candidate, or a list or a mix of them.
-func (u *rowUpdate) apply(n *node) error {
-	isField := func(child node) bool { return slices.Contains(fieldNames, child.name) }
-	if n.shape != mapping || !slices.ContainsFunc(n.children, isField) {
-		for i := range n.children {
-			if err := u.apply(&n.children[i]); err != nil {
+func (u *rowUpdate) apply(n *value.Node) error {
+	isField := func(child value.Node) bool { return slices.Contains(value.FieldNames, child.Name) }
+	if n.Shape != value.Mapping || !slices.ContainsFunc(n.Children, isField) {
+		for i := range n.Children {
+			if err := u.apply(&n.Children[i]); err != nil {
 				return err
 			}
 		}
@@ -274,10 +275,10 @@ func (u *rowUpdate) apply(n *node) error {
 		return nil // The row's fields say nothing of that.
 	}
 	own, given := *u.was, u.given
-	own[fieldCandidates] = noItems // What the others are says nothing of this one's observation.
-	for i := range n.children {
-		child := &n.children[i]
-		f := slices.Index(fieldNames, child.name)
+	own[value.Candidates] = noItems // What the others are says nothing of this one's observation.
+	for i := range n.Children {
+		child := &n.Children[i]
+		f := slices.Index(value.FieldNames, child.Name)
 		value, err := encodeValue(f, child)
 		if err != nil {
 			return err
@@ -285,11 +286,11 @@ func (u *rowUpdate) apply(n *node) error {
 		own[f] = value
 	}
 	is := own.with(given)
-	n.children = slices.DeleteFunc(n.children, func(child node) bool {
-		f := slices.Index(fieldNames, child.name)
-		return given[f] != "" || f == fieldLearned && given.isWholeLook() || f == fieldSeenBefore
+	n.Children = slices.DeleteFunc(n.Children, func(child value.Node) bool {
+		f := slices.Index(value.FieldNames, child.Name)
+		return given[f] != "" || f == value.Learned && given.isWholeLook() || f == value.SeenBefore
 	})
-	if given[fieldSeenBefore] != "" {
+	if given[value.SeenBefore] != "" {
 		return nil
 	}
 	seen, refusal := sightingsAfter(&own, &is, u.logged, u.start)
@@ -299,26 +300,26 @@ func (u *rowUpdate) apply(n *node) error {
 	if seen == u.seen {
 		return nil
 	}
-	list, err := decodeCell(fieldSeenBefore, cmp.Or(seen, noItems))
-	n.children = append(n.children, list)
+	list, err := value.DecodeCell(value.SeenBefore, cmp.Or(seen, noItems))
+	n.Children = append(n.Children, list)
 	return err
 }
 
-func standsForForwarder(candidate *node) bool {
-	isUpstream := func(name node) bool { return name.text == fieldNames[fieldUpstream] }
-	return slices.ContainsFunc(candidate.children, func(field node) bool {
-		return field.name == fieldNames[fieldAssumed] && slices.ContainsFunc(field.children, isUpstream)
+func standsForForwarder(candidate *value.Node) bool {
+	isUpstream := func(name value.Node) bool { return name.Text == value.FieldNames[value.Upstream] }
+	return slices.ContainsFunc(candidate.Children, func(field value.Node) bool {
+		return field.Name == value.FieldNames[value.Assumed] && slices.ContainsFunc(field.Children, isUpstream)
 	})
 }
 
 // noItems is how an empty list is stored.
-const noItems = string(rune(opList)) + "\x00"
+const noItems = string(rune(value.OpList)) + "\x00"
 
 // encodeValue returns how a field's value is stored, which is nothing for null.
-func encodeValue(field int, n *node) (string, *fault.Error) {
-	e := newEncoder()
-	err := e.cell(field, n)
-	return row{cells: string(e.out)}.byField()[field], err
+func encodeValue(field int, n *value.Node) (string, *fault.Error) {
+	e := value.NewEncoder()
+	err := e.Cell(field, n)
+	return row{cells: string(e.Out)}.byField()[field], err
 }
 
 // yieldDefaults lets a whole look, or a copy without its state, put an assumption in the place of a stored default.
@@ -328,13 +329,13 @@ func (v *fieldValues) yieldDefaults(given *fieldValues) {
 		return
 	}
 	assumed := assumedIn(given.encode())
-	isLearned := func(key string) bool { return !slices.Contains(given.names(fieldAnchors), key) }
-	if slices.ContainsFunc(given.trusted(), isLearned) && v[fieldLearned] == "" && given.assumes(fieldUpdates) &&
+	isLearned := func(key string) bool { return !slices.Contains(given.names(value.Anchors), key) }
+	if slices.ContainsFunc(given.trusted(), isLearned) && v[value.Learned] == "" && given.assumes(value.Updates) &&
 		v.hasOnlyFixedAnchors() {
-		v[fieldUpdates], v[fieldCandidates] = "", "" // A state shows that they are no longer fixed.
+		v[value.Updates], v[value.Candidates] = "", "" // A state shows that they are no longer fixed.
 	}
 	for _, a := range assumptions {
-		answered := a.field == fieldUpdates && v.keepsStateAgainst(given)
+		answered := a.field == value.Updates && v.keepsStateAgainst(given)
 		if a.hopeful && slices.Contains(assumed, a.name) && a.isDefault(v[a.field]) && !answered {
 			v[a.field] = ""
 		}

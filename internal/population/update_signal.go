@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // A signal says which keys an address trusted on one day, and nothing else. So its row corrects no other look, answers
@@ -23,13 +25,13 @@ func (v *fieldValues) limitSignal(given *fieldValues, logged []sighting, p *upda
 	switch {
 	case p.isSilent(v) && p.isSilent(&is):
 		given.takeLook()
-		given[fieldUpdates] = ""
+		given[value.Updates] = ""
 		return nil
-	case given[fieldObservedAt] == "" || p.isSilent(&is):
+	case given[value.ObservedAt] == "" || p.isSilent(&is):
 		v.doubtKeys(given)
 		return nil
-	case given[fieldSeenBefore] == "" && v.outdates(given.sighting(), p.start):
-		if look := given.takeLook(); look.at != v[fieldObservedAt] {
+	case given[value.SeenBefore] == "" && v.outdates(given.sighting(), p.start):
+		if look := given.takeLook(); look.at != v[value.ObservedAt] {
 			logged = append(logged, look)
 		}
 	case v.hasUnreadFiles():
@@ -38,7 +40,7 @@ func (v *fieldValues) limitSignal(given *fieldValues, logged []sighting, p *upda
 		v.keepOtherDoubts(given, p)
 		v.doubtDisk(given, p)
 	}
-	seen, _ := sightingsIn(v[fieldSeenBefore])
+	seen, _ := sightingsIn(v[value.SeenBefore])
 	seen = append(seen, v.sighting())
 	return slices.DeleteFunc(logged, func(look sighting) bool {
 		return slices.ContainsFunc(seen, func(s sighting) bool { return s.contradicts(look, p.start) })
@@ -47,30 +49,30 @@ func (v *fieldValues) limitSignal(given *fieldValues, logged []sighting, p *upda
 
 // isSilent reports whether a row's software sends no signals, whichever of its candidates it is.
 func (p *updatePlan) isSilent(v *fieldValues) bool {
-	return !slices.ContainsFunc(v.ways().children, func(way node) bool { return p.maySignal(v, way) })
+	return !slices.ContainsFunc(v.ways().Children, func(way value.Node) bool { return p.maySignal(v, way) })
 }
 
-func (p *updatePlan) maySignal(v *fieldValues, candidate node) bool {
+func (p *updatePlan) maySignal(v *fieldValues, candidate value.Node) bool {
 	own := fieldsOf(candidate)
-	own[fieldSoftware] = cmp.Or(own[fieldSoftware], v[fieldSoftware])
-	return !p.isFixedProgram(own.value(fieldSoftware).text)
+	own[value.Software] = cmp.Or(own[value.Software], v[value.Software])
+	return !p.isFixedProgram(own.value(value.Software).Text)
 }
 
 // ways returns a row's candidates, or else one that updates as the row does.
-func (v *fieldValues) ways() node {
-	if v[fieldUpdates] == opaqueValue && v[fieldCandidates] != "" {
-		return v.value(fieldCandidates)
+func (v *fieldValues) ways() value.Node {
+	if v[value.Updates] == opaqueValue && v[value.Candidates] != "" {
+		return v.value(value.Candidates)
 	}
-	how := cmp.Or(v.value(fieldUpdates).text, "automatic")
-	return node{shape: sequence, children: []node{candidateThatUpdates(how)}}
+	how := cmp.Or(v.value(value.Updates).Text, "automatic")
+	return value.Node{Shape: value.Sequence, Children: []value.Node{candidateThatUpdates(how)}}
 }
 
 // takeLook returns a signal's observation, and leaves its row only what the user has added.
 func (v *fieldValues) takeLook() sighting {
 	look := v.takeKeys()
-	v[fieldObservedAt], v[fieldCandidates] = "", ""
-	if v[fieldUpdates] == opaqueValue {
-		v[fieldUpdates] = ""
+	v[value.ObservedAt], v[value.Candidates] = "", ""
+	if v[value.Updates] == opaqueValue {
+		v[value.Updates] = ""
 	}
 	return look
 }
@@ -79,7 +81,7 @@ func (v *fieldValues) takeLook() sighting {
 func (v *fieldValues) outdates(signal sighting, start int64) bool {
 	last := v.sighting()
 	if v.datesFilesOnly() {
-		seen, _ := sightingsIn(v[fieldSeenBefore])
+		seen, _ := sightingsIn(v[value.SeenBefore])
 		if len(seen) == 0 {
 			return false
 		}
@@ -119,79 +121,79 @@ func (v *fieldValues) doubtKeys(given *fieldValues) {
 	if is.isUnread() {
 		return
 	}
-	keyless := fieldValues{fieldLearned: noItems}
-	keyless.set(fieldAnchors, listOfNames([]string{OtherKey}))
+	keyless := fieldValues{value.Learned: noItems}
+	keyless.set(value.Anchors, listOfNames([]string{OtherKey}))
 	ways := is.ways()
-	if ways.shape != sequence {
-		given[fieldUpdates] = opaqueValue
+	if ways.Shape != value.Sequence {
+		given[value.Updates] = opaqueValue
 		return
 	}
-	given.setCandidates(append(ways.children, keyless.addedTo(candidateThatUpdates("manual"))))
+	given.setCandidates(append(ways.Children, keyless.addedTo(candidateThatUpdates("manual"))))
 }
 
 // disownsSignals reports whether an answer leaves a program that does not signal with keys that came from a signal.
 func (v *fieldValues) disownsSignals(given *fieldValues, p *updatePlan) bool {
-	isMarked := slices.Contains(v.names(fieldAssumed), SignalMark)
-	if v[fieldObservedAt] == "" || !isMarked && (v[fieldLearned] != noItems || v[fieldCandidates] == "") {
+	isMarked := slices.Contains(v.names(value.Assumed), SignalMark)
+	if v[value.ObservedAt] == "" || !isMarked && (v[value.Learned] != noItems || v[value.Candidates] == "") {
 		return false
 	}
-	program := given.value(fieldSoftware).text
-	if !isMarked && given[fieldSoftware] == v[fieldSoftware] {
+	program := given.value(value.Software).Text
+	if !isMarked && given[value.Software] == v[value.Software] {
 		return false // Its keys were given, or doubted, for that very program.
 	}
-	if isMarked && given[fieldSoftware] == "" && given[fieldUpdates] != "" {
-		program = v.value(fieldSoftware).text
+	if isMarked && given[value.Software] == "" && given[value.Updates] != "" {
+		program = v.value(value.Software).Text
 	}
-	return given.sighting() == (sighting{}) && given[fieldCandidates] == "" && given[fieldUpdates] != opaqueValue &&
+	return given.sighting() == (sighting{}) && given[value.Candidates] == "" && given[value.Updates] != opaqueValue &&
 		!given.lacksState() && p.isFixedProgram(program)
 }
 
 // markSignalled records that a row's keys are a signal's. Its candidates show that only until an answer drops them.
 func (v *fieldValues) markSignalled() {
-	if listed := v.names(fieldAssumed); !slices.Contains(listed, SignalMark) {
-		v.set(fieldAssumed, listOfNames(append(listed, SignalMark)))
+	if listed := v.names(value.Assumed); !slices.Contains(listed, SignalMark) {
+		v.set(value.Assumed, listOfNames(append(listed, SignalMark)))
 	}
 }
 
 // hasUnreadFiles tells a host whose files were not understood from one of which nobody has said how it updates.
 func (v *fieldValues) hasUnreadFiles() bool {
-	wasSeen := v[fieldSoftware]+v[fieldValidation] != "" && v[fieldObservedAt]+v[fieldLearned] != ""
-	return v.isUnread() && (wasSeen || v[fieldValidation] != "" && v.lacksState())
+	wasSeen := v[value.Software]+v[value.Validation] != "" && v[value.ObservedAt]+v[value.Learned] != ""
+	return v.isUnread() && (wasSeen || v[value.Validation] != "" && v.lacksState())
 }
 
 // stayUnread leaves a signal only its look. No candidate can then say that the keys may be only in a state.
 func (v *fieldValues) stayUnread(given *fieldValues) {
-	given[fieldUpdates], given[fieldCandidates] = opaqueValue, ""
-	if v[fieldLearned] != "" && v[fieldLearned] != noItems || v.lacksState() {
-		given.set(fieldLearned, listOfNames(given.trusted()))
-		given[fieldAnchors] = v[fieldAnchors]
+	given[value.Updates], given[value.Candidates] = opaqueValue, ""
+	if v[value.Learned] != "" && v[value.Learned] != noItems || v.lacksState() {
+		given.set(value.Learned, listOfNames(given.trusted()))
+		given[value.Anchors] = v[value.Anchors]
 	}
 }
 
 // keepOtherDoubts gives a signal's candidates whatever a row's own say of other things than its keys and updates.
 func (v *fieldValues) keepOtherDoubts(given *fieldValues, p *updatePlan) {
-	if v[fieldUpdates] != opaqueValue || v[fieldCandidates] == "" {
+	if v[value.Updates] != opaqueValue || v[value.Candidates] == "" {
 		return
 	}
-	stored, signalled := v.value(fieldCandidates), given.ways().children
-	if stored.shape != sequence {
-		given[fieldUpdates], given[fieldCandidates] = opaqueValue, "" // A drawn list cannot be joined to another.
+	stored, signalled := v.value(value.Candidates), given.ways().Children
+	if stored.Shape != value.Sequence {
+		given[value.Updates], given[value.Candidates] = opaqueValue, "" // A drawn list cannot be joined to another.
 		return
 	}
-	var kept []node
-	for _, candidate := range stored.children {
+	var kept []value.Node
+	for _, candidate := range stored.Children {
 		settings := fieldsOf(candidate)
 		switch {
 		case standsForForwarder(&candidate):
-			if given[fieldUpstream] == "" {
+			if given[value.Upstream] == "" {
 				kept = append(kept, candidate)
 			}
 		case settings == fieldValues{}: // It is drawn, or has nothing of its own.
 			kept = append(kept, candidate)
-		case given[fieldSoftware] == "" && !p.maySignal(v, candidate):
-			image := fieldValues{fieldAnchors: v[fieldAnchors]}
-			if image[fieldAnchors] == "" {
-				image.set(fieldAnchors, listOfNames(p.signers))
+		case given[value.Software] == "" && !p.maySignal(v, candidate):
+			image := fieldValues{value.Anchors: v[value.Anchors]}
+			if image[value.Anchors] == "" {
+				image.set(value.Anchors, listOfNames(p.signers))
 			}
 			kept = append(kept, image.addedTo(candidate))
 		default:
@@ -204,11 +206,11 @@ func (v *fieldValues) keepOtherDoubts(given *fieldValues, p *updatePlan) {
 }
 
 // joinedTo returns a signal's candidates, each with what a stored one says of things that the signal's row does not.
-func (v *fieldValues) joinedTo(signalled []node, given *fieldValues) (joined []node) {
-	forgets := v.losesState() && v[fieldLearned] != "" && v.value(fieldUpdates).text == "automatic"
+func (v *fieldValues) joinedTo(signalled []value.Node, given *fieldValues) (joined []value.Node) {
+	forgets := v.losesState() && v[value.Learned] != "" && v.value(value.Updates).Text == "automatic"
 	settings := *v
 	for f := range settings {
-		if given[f] != "" || f == fieldSeenBefore {
+		if given[f] != "" || f == value.SeenBefore {
 			settings[f] = ""
 		}
 	}
@@ -226,10 +228,10 @@ func (v *fieldValues) doubtDisk(given *fieldValues, p *updatePlan) {
 	is, ways := v.with(given), given.ways()
 	day, _ := given.sighting().date(p.start)
 	var forgetful fieldValues
-	forgetful.set(fieldState, node{shape: scalar, text: "lost"})
+	forgetful.set(value.State, value.Node{Shape: value.Scalar, Text: "lost"})
 	doubted := false
-	var twins []node
-	for _, way := range ways.children {
+	var twins []value.Node
+	for _, way := range ways.Children {
 		own := fieldsOf(way)
 		if own.losesState() {
 			return
@@ -238,36 +240,37 @@ func (v *fieldValues) doubtDisk(given *fieldValues, p *updatePlan) {
 			continue
 		}
 		whole := is.with(&own)
-		hasLearned := whole[fieldLearned] != "" && whole[fieldLearned] != noItems
+		hasLearned := whole[value.Learned] != "" && whole[value.Learned] != noItems
 		doubted = doubted || hasLearned && !whole.sighting().hasTimer() && whole.mayBeReadOnly(day, p.start)
-		twins = append(twins, own.addedTo(forgetful.addedTo(node{shape: mapping})))
+		twins = append(twins, own.addedTo(forgetful.addedTo(value.Node{Shape: value.Mapping})))
 	}
-	if doubted && given[fieldUpdates] != "" && !given.isUnread() && ways.shape == sequence {
-		given.setCandidates(append(ways.children, twins...))
+	if doubted && given[value.Updates] != "" && !given.isUnread() && ways.Shape == value.Sequence {
+		given.setCandidates(append(ways.Children, twins...))
 	}
 }
 
-func (v *fieldValues) losesState() bool { return v.value(fieldState).text == "lost" }
+func (v *fieldValues) losesState() bool { return v.value(value.State).Text == "lost" }
 
 func (v *fieldValues) mayBeReadOnly(day, start int64) bool {
-	if v[fieldReadOnlyFrom] != "" {
-		from, dated := secondsOf(v[fieldReadOnlyFrom], start)
+	if v[value.ReadOnlyFrom] != "" {
+		from, dated := secondsOf(v[value.ReadOnlyFrom], start)
 		return !dated || from <= day
 	}
-	state := v.value(fieldState)
-	return strings.Contains(state.flow(), "read-only")
+	state := v.value(value.State)
+	return strings.Contains(state.Flow(), "read-only")
 }
 
 // setCandidates makes a row opaque. If they are too many, it is so in every way.
-func (v *fieldValues) setCandidates(candidates []node) {
-	v[fieldUpdates] = opaqueValue
-	v.set(fieldCandidates, node{shape: sequence, children: distinct(candidates)})
+func (v *fieldValues) setCandidates(candidates []value.Node) {
+	v[value.Updates] = opaqueValue
+	v.set(value.Candidates, value.Node{Shape: value.Sequence, Children: distinct(candidates)})
 }
 
-func distinct(candidates []node) []node {
+func distinct(candidates []value.Node) []value.Node {
 	seen := map[string]bool{}
-	return slices.DeleteFunc(candidates, func(candidate node) bool {
-		encoded, _ := encodeValue(fieldCandidates, &node{shape: sequence, children: []node{candidate}})
+	return slices.DeleteFunc(candidates, func(candidate value.Node) bool {
+		encoded, _ := encodeValue(value.Candidates, &value.Node{Shape: value.Sequence,
+			Children: []value.Node{candidate}})
 		again := seen[encoded]
 		seen[encoded] = true
 		return again
@@ -276,14 +279,14 @@ func distinct(candidates []node) []node {
 
 // keepAssumed adds what a stored row assumes to an updated one's list.
 func (v *fieldValues) keepAssumed(was *fieldValues) {
-	if v[fieldAssumed] == was[fieldAssumed] {
+	if v[value.Assumed] == was[value.Assumed] {
 		return
 	}
-	listed := was.names(fieldAssumed)
-	for _, name := range v.names(fieldAssumed) {
+	listed := was.names(value.Assumed)
+	for _, name := range v.names(value.Assumed) {
 		if !slices.Contains(listed, name) {
 			listed = append(listed, name)
 		}
 	}
-	v.set(fieldAssumed, listOfNames(listed))
+	v.set(value.Assumed, listOfNames(listed))
 }

@@ -3,6 +3,8 @@ package population
 import (
 	"encoding/binary"
 	"slices"
+
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // A copy of a host without a date is no correction of the last look. If it shows other keys, they changed at some time
@@ -14,12 +16,12 @@ const UndatedMark = "observed_at"
 
 // isUndatedCopy reports whether an update says that its anchors come from such a copy.
 func (v *fieldValues) isUndatedCopy() bool {
-	return v[fieldAnchors] != "" && v[fieldObservedAt] == "" && slices.Contains(v.names(fieldAssumed), UndatedMark)
+	return v[value.Anchors] != "" && v[value.ObservedAt] == "" && slices.Contains(v.names(value.Assumed), UndatedMark)
 }
 
 // limitUndatedCopy returns the copy's keys if the row must leave open when it got them.
 func (v *fieldValues) limitUndatedCopy(given *fieldValues, p *updatePlan) (changed sighting) {
-	if v.datesFilesOnly() && !v.returnToLastLook() || v[fieldObservedAt] == "" || v.showsNoKeys() {
+	if v.datesFilesOnly() && !v.returnToLastLook() || v[value.ObservedAt] == "" || v.showsNoKeys() {
 		return sighting{}
 	}
 	held := v.trusted()
@@ -29,13 +31,13 @@ func (v *fieldValues) limitUndatedCopy(given *fieldValues, p *updatePlan) (chang
 	if slices.Equal(slices.Sorted(slices.Values(held)), slices.Sorted(slices.Values(given.trusted()))) {
 		return sighting{}
 	}
-	at, dated := secondAfter(v[fieldObservedAt])
+	at, dated := secondAfter(v[value.ObservedAt])
 	if dated && p.lastSigning(given.trusted()) < p.lastSigning(held) {
-		given[fieldObservedAt] = at
+		given[value.ObservedAt] = at
 		v.yieldDefaults(given) // It is now a whole look, and that it learns the key again is only assumed.
 		return sighting{}
 	}
-	if given[fieldLearned] == "" {
+	if given[value.Learned] == "" {
 		v.trustOnly(v.trusted())
 	}
 	return given.takeKeys()
@@ -43,9 +45,9 @@ func (v *fieldValues) limitUndatedCopy(given *fieldValues, p *updatePlan) (chang
 
 // openChange returns the keys that a row's candidates may have had from a second after its date, if there are any.
 func (v *fieldValues) openChange() sighting {
-	at, dated := secondAfter(v[fieldObservedAt])
-	for _, candidate := range v.value(fieldCandidates).children {
-		if own := fieldsOf(candidate); dated && own[fieldObservedAt] == at {
+	at, dated := secondAfter(v[value.ObservedAt])
+	for _, candidate := range v.value(value.Candidates).Children {
+		if own := fieldsOf(candidate); dated && own[value.ObservedAt] == at {
 			return own.sighting()
 		}
 	}
@@ -55,9 +57,9 @@ func (v *fieldValues) openChange() sighting {
 // parkChange keeps an open change for a row without candidates, at the end of seen_before. A simulation passes over
 // it there, because it is dated after the row.
 func (v *fieldValues) parkChange(to sighting) {
-	if at, dated := secondAfter(v[fieldObservedAt]); dated && to != (sighting{}) {
+	if at, dated := secondAfter(v[value.ObservedAt]); dated && to != (sighting{}) {
 		to.at = at
-		v[fieldSeenBefore] = withSighting(v[fieldSeenBefore], to)
+		v[value.SeenBefore] = withSighting(v[value.SeenBefore], to)
 	}
 }
 
@@ -66,13 +68,13 @@ func (v *fieldValues) takeParkedChange() sighting {
 	if !v.isUnread() {
 		return sighting{}
 	}
-	at, dated := secondAfter(v[fieldObservedAt])
-	seen, plain := sightingsIn(v[fieldSeenBefore])
+	at, dated := secondAfter(v[value.ObservedAt])
+	seen, plain := sightingsIn(v[value.SeenBefore])
 	last := len(seen) - 1
 	if !dated || !plain || last < 0 || seen[last].at != at {
 		return sighting{}
 	}
-	v[fieldSeenBefore] = encodeSightings(seen[:last])
+	v[value.SeenBefore] = encodeSightings(seen[:last])
 	return seen[last]
 }
 
@@ -81,7 +83,7 @@ func (v *fieldValues) takeParkedChange() sighting {
 func (v *fieldValues) regainedBy(given, is *fieldValues, open sighting) []sighting {
 	isDated := given.isWholeLook()
 	if given.lacksState() {
-		isDated = is[fieldObservedAt] != v[fieldObservedAt]
+		isDated = is[value.ObservedAt] != v[value.ObservedAt]
 	}
 	if !isDated || v.lossHiddenBy(is.sighting(), open) == (sighting{}) {
 		return nil
@@ -108,20 +110,20 @@ func (v *fieldValues) lossHiddenBy(latest, open sighting) sighting {
 	var loss fieldValues
 	loss.trustOnly(left)
 	if open.learned != "" {
-		loss.set(fieldLearned, listOfNames(left))
+		loss.set(value.Learned, listOfNames(left))
 	}
 	return loss.sighting()
 }
 
 // returnToLastLook puts the last of seen_before in the place of a row's observation, and reports whether there is one.
 func (v *fieldValues) returnToLastLook() bool {
-	seen, _ := sightingsIn(v[fieldSeenBefore])
+	seen, _ := sightingsIn(v[value.SeenBefore])
 	if len(seen) == 0 {
 		return false
 	}
 	last := seen[len(seen)-1]
-	v[fieldObservedAt], v[fieldAnchors] = last.at, last.anchors
-	v[fieldLearned] = last.learned
+	v[value.ObservedAt], v[value.Anchors] = last.at, last.anchors
+	v[value.Learned] = last.learned
 	v.trustOnly(v.trusted())
 	return true
 }
@@ -129,49 +131,49 @@ func (v *fieldValues) returnToLastLook() bool {
 // takeKeys returns an undated row's anchors and state, and leaves it neither.
 func (v *fieldValues) takeKeys() sighting {
 	keys := v.sighting()
-	v[fieldAnchors], v[fieldLearned] = "", ""
+	v[value.Anchors], v[value.Learned] = "", ""
 	return keys
 }
 
 // trustOnly drops a row's state, and gives it some anchors unless they are nil.
 func (v *fieldValues) trustOnly(keys []string) {
-	v[fieldLearned] = ""
+	v[value.Learned] = ""
 	if keys != nil {
-		v.set(fieldAnchors, listOfNames(keys))
+		v.set(value.Anchors, listOfNames(keys))
 	}
 }
 
 // mayHaveChanged gives each of a row's candidates a twin, which has had other keys from a second after its date.
 func (v *fieldValues) mayHaveChanged(to sighting) {
 	candidates := v.ways()
-	if to == (sighting{}) || v.isUnread() || candidates.shape != sequence {
+	if to == (sighting{}) || v.isUnread() || candidates.Shape != value.Sequence {
 		return
 	}
 	var remembers fieldValues // Its new image counts even if its state still has the old keys.
-	if held := v.names(fieldAnchors); held != nil && to.learned == "" {
-		remembers[fieldAnchors] = to.anchors
-		remembers.set(fieldLearned, listOfNames(held))
+	if held := v.names(value.Anchors); held != nil && to.learned == "" {
+		remembers[value.Anchors] = to.anchors
+		remembers.set(value.Learned, listOfNames(held))
 	}
-	for i, candidate := range slices.Clone(candidates.children) {
+	for i, candidate := range slices.Clone(candidates.Children) {
 		if standsForForwarder(&candidate) {
 			continue
 		}
 		if updatesBy(candidate, "automatic") {
-			candidates.children[i] = remembers.addedTo(candidate)
+			candidates.Children[i] = remembers.addedTo(candidate)
 		}
 		for _, twin := range v.changesTo(to) {
-			candidates.children = append(candidates.children, twin.addedTo(candidate))
+			candidates.Children = append(candidates.Children, twin.addedTo(candidate))
 		}
 	}
-	v[fieldUpdates] = opaqueValue
-	v.set(fieldCandidates, candidates) // If they are too many, it is opaque in every way.
+	v[value.Updates] = opaqueValue
+	v.set(value.Candidates, candidates) // If they are too many, it is opaque in every way.
 }
 
 // changesTo returns the fields of such twins. If one key has replaced another, it may have had both for a time.
 func (v *fieldValues) changesTo(to sighting) []fieldValues {
-	atOnce := fieldValues{fieldAnchors: to.anchors, fieldLearned: to.learned}
-	if at, dated := secondAfter(v[fieldObservedAt]); dated {
-		atOnce[fieldObservedAt], atOnce[fieldSeenBefore] = at, withSighting(v[fieldSeenBefore], v.sighting())
+	atOnce := fieldValues{value.Anchors: to.anchors, value.Learned: to.learned}
+	if at, dated := secondAfter(v[value.ObservedAt]); dated {
+		atOnce[value.ObservedAt], atOnce[value.SeenBefore] = at, withSighting(v[value.SeenBefore], v.sighting())
 	}
 	was, is := v.trusted(), atOnce.trusted()
 	keys := slices.Compact(slices.Sorted(slices.Values(slices.Concat(was, is))))
@@ -179,19 +181,20 @@ func (v *fieldValues) changesTo(to sighting) []fieldValues {
 		return []fieldValues{atOnce}
 	}
 	both := atOnce
-	both.set(fieldAnchors, listOfNames(keys))
+	both.set(value.Anchors, listOfNames(keys))
 	if to.learned != "" {
-		both.set(fieldLearned, listOfNames(keys))
+		both.set(value.Learned, listOfNames(keys))
 	}
 	return []fieldValues{atOnce, both}
 }
 
 // addedTo returns a candidate with those of the values for which it has none of its own.
-func (v *fieldValues) addedTo(candidate node) node {
-	candidate.children = slices.Clone(candidate.children)
-	for f, name := range fieldNames {
-		if v[f] != "" && !slices.ContainsFunc(candidate.children, func(own node) bool { return own.name == name }) {
-			candidate.children = append(candidate.children, v.value(f))
+func (v *fieldValues) addedTo(candidate value.Node) value.Node {
+	candidate.Children = slices.Clone(candidate.Children)
+	for f, name := range value.FieldNames {
+		if v[f] != "" && !slices.ContainsFunc(candidate.Children,
+			func(own value.Node) bool { return own.Name == name }) {
+			candidate.Children = append(candidate.Children, v.value(f))
 		}
 	}
 	return candidate

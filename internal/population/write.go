@@ -14,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
 )
 
 // YAML writes all but the inventory's rows as a file of groups. It is empty if there is nothing else.
@@ -38,9 +39,9 @@ func (m *Manifest) yamlFiles(size int) ([][]byte, error) {
 		item.Reset()
 	}
 	for _, p := range m.Profiles {
-		fmt.Fprintf(&item, "  %s:\n    base: %s\n", quoteIfNeeded(p.Name), p.Base)
+		fmt.Fprintf(&item, "  %s:\n    base: %s\n", value.QuoteIfNeeded(p.Name), p.Base)
 		for _, name := range slices.Sorted(maps.Keys(p.Settings)) {
-			fmt.Fprintf(&item, "    %s: %s\n", name, quoteIfNeeded(p.Settings[name]))
+			fmt.Fprintf(&item, "    %s: %s\n", name, value.QuoteIfNeeded(p.Settings[name]))
 		}
 		add("profiles:\n")
 	}
@@ -48,7 +49,7 @@ func (m *Manifest) yamlFiles(size int) ([][]byte, error) {
 		if g.Count == 0 {
 			continue
 		}
-		fmt.Fprintf(&item, "  - name: %s\n    count: %d\n", quoteIfNeeded(g.Name), g.Count)
+		fmt.Fprintf(&item, "  - name: %s\n    count: %d\n", value.QuoteIfNeeded(g.Name), g.Count)
 		if err := writeFields(&item, "    ", g.Fields); err != nil {
 			return files, err
 		}
@@ -57,7 +58,7 @@ func (m *Manifest) yamlFiles(size int) ([][]byte, error) {
 	for _, mend := range m.Mends {
 		item.WriteString("  - owners:\n")
 		for _, owner := range mend.Owners {
-			fmt.Fprintf(&item, "      - %s\n", quoteIfNeeded(owner))
+			fmt.Fprintf(&item, "      - %s\n", value.QuoteIfNeeded(owner))
 		}
 		if err := errors.Join(writeTerms(&item, mend.Terms), writeFields(&item, "    ", mend.Fields)); err != nil {
 			return files, err
@@ -68,9 +69,9 @@ func (m *Manifest) yamlFiles(size int) ([][]byte, error) {
 }
 
 func writeFields(out *bytes.Buffer, indent string, encoded []byte) error {
-	fields, err := decodeCells(encoded)
+	fields, err := value.DecodeCells(encoded)
 	for _, f := range fields {
-		fmt.Fprintf(out, "%s%s: %s\n", indent, f.name, f.flow())
+		fmt.Fprintf(out, "%s%s: %s\n", indent, f.Name, f.Flow())
 	}
 	return err
 }
@@ -79,13 +80,13 @@ func writeTerms(out *bytes.Buffer, encoded []byte) error {
 	if len(encoded) == 0 {
 		return nil
 	}
-	in := cursorAt(string(encoded))
-	terms, _ := decodeValue(&in, mendTerms, 0)
+	in := value.CursorAt(string(encoded))
+	terms, _ := value.DecodeValue(&in, value.MendTerms, 0)
 	if !in.Done() {
-		return damaged()
+		return value.Damaged()
 	}
-	for _, term := range terms.children {
-		fmt.Fprintf(out, "    %s: %s\n", term.name, term.flow())
+	for _, term := range terms.Children {
+		fmt.Fprintf(out, "    %s: %s\n", term.Name, term.Flow())
 	}
 	return nil
 }
@@ -167,7 +168,7 @@ func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 
 // survey lists the fields that some row has, and reports whether any ids are unlike each other.
 func (r *Roster) survey(ctx context.Context) (fields []int, unlike bool, _ error) {
-	var used [fieldCount]atomic.Bool
+	var used [value.FieldCount]atomic.Bool
 	var odd atomic.Bool
 	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
 		t, columns, err := r.openColumns(r.manifest.Inventory[i])
@@ -194,14 +195,14 @@ func (r *Roster) writeChunk(c Chunk, fields []int, width int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var texts [fieldCount][]string // by pick
+	var texts [value.FieldCount][]string // by pick
 	for _, f := range fields {
 		texts[f] = []string{""}
-		if f == fieldSoftware {
+		if f == value.Software {
 			texts[f][0] = "null" // A blank would say that it is not known.
 		}
 		for _, stored := range columns[f].values {
-			value, err := decodeCell(f, stored)
+			value, err := value.DecodeCell(f, stored)
 			if err != nil {
 				return nil, err
 			}
@@ -226,23 +227,24 @@ func (r *Roster) writeChunk(c Chunk, fields []int, width int) ([]byte, error) {
 }
 
 // cellText writes a name as it is, a list of names with spaces between them, and all else in brackets.
-func cellText(n *node) string {
+func cellText(n *value.Node) string {
 	var words []string
-	for _, item := range n.children {
-		if item.shape == scalar && plainWord.MatchString(item.text) && item.text != "none" && item.text != "null" {
-			words = append(words, item.text)
+	for _, item := range n.Children {
+		if item.Shape == value.Scalar && value.PlainWord.MatchString(item.Text) && item.Text != "none" &&
+			item.Text != "null" {
+			words = append(words, item.Text)
 		}
 	}
 	switch {
-	case n.shape == scalar:
-		return n.text
-	case n.shape != sequence || len(n.children) == 0:
-	case n.name == fieldNames[fieldUpstream]:
-		if !isFlow(fieldUpstream, n.flow()) { // A name may have brackets of its own, but not quotes inside them.
-			return `["` + n.children[0].text + `"]`
+	case n.Shape == value.Scalar:
+		return n.Text
+	case n.Shape != value.Sequence || len(n.Children) == 0:
+	case n.Name == value.FieldNames[value.Upstream]:
+		if !isFlow(value.Upstream, n.Flow()) { // A name may have brackets of its own, but not quotes inside them.
+			return `["` + n.Children[0].Text + `"]`
 		}
-	case len(words) == len(n.children):
+	case len(words) == len(n.Children):
 		return strings.Join(words, " ")
 	}
-	return n.flow()
+	return n.Flow()
 }

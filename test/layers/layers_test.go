@@ -28,6 +28,7 @@ var layers = map[string][]string{
 	"internal/base":         nil,
 	"schema":                nil,
 	"internal/transport":    nil,
+	"internal/population":   public[:slices.Index(public, "internal/population")],
 	"internal/sim":          public,
 	".":                     above("internal/sim"),
 	"internal/importer":     above("internal/sim"),
@@ -72,7 +73,7 @@ func mayImport(pkg, imported string) bool {
 	case within(pkg, unbound...), within(imported, "internal/base"):
 		return true
 	case i >= 0:
-		return slices.Contains(public[:i], imported)
+		return within(imported, public[:i+1]...)
 	}
 	for folder := pkg; ; folder = path.Dir(folder) {
 		if allowed, ok := layers[folder]; ok {

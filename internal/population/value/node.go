@@ -1,4 +1,4 @@
-package population
+package value
 
 import (
 	"encoding/json"
@@ -8,73 +8,75 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// node is a value as it was written, in YAML, JSON or a spreadsheet's cell.
-type node struct {
-	shape shape
-	// name is set for the children of a mapping.
-	name     string
-	text     string
-	children []node
-	// line is zero in an inventory, where the row has the line.
-	line int
+// Node is a value as it was written, in YAML, JSON or a spreadsheet's cell.
+type Node struct {
+	Shape shape
+	// Name is set for the children of a mapping.
+	Name     string
+	Text     string
+	Children []Node
+	// Line is zero in an inventory, where the row has the line.
+	Line int
 }
 
 type shape uint8
 
+// The shapes of a Node.
 const (
-	null shape = iota
-	scalar
-	sequence
-	mapping
+	Null shape = iota
+	Scalar
+	Sequence
+	Mapping
 )
 
-func fromYAML(v input.Value) node {
-	n := node{line: v.Line()}
+// FromYAML converts a value of a YAML file, and keeps its lines.
+func FromYAML(v input.Value) Node {
+	n := Node{Line: v.Line()}
 	switch {
 	case v.IsMap():
-		n.shape = mapping
+		n.Shape = Mapping
 		for _, entry := range v.Entries() {
-			child := fromYAML(entry.Value)
-			child.name, child.line = entry.Name, entry.Key.Line()
-			n.children = append(n.children, child)
+			child := FromYAML(entry.Value)
+			child.Name, child.Line = entry.Name, entry.Key.Line()
+			n.Children = append(n.Children, child)
 		}
 	case v.IsList():
-		n.shape = sequence
+		n.Shape = Sequence
 		for _, item := range v.List() {
-			n.children = append(n.children, fromYAML(item))
+			n.Children = append(n.Children, FromYAML(item))
 		}
 	case v.Present():
-		n.shape, n.text = scalar, v.Text()
+		n.Shape, n.Text = Scalar, v.Text()
 	}
 	return n
 }
 
-// lineOf returns the first line within n on which text is written, or zero.
-func (n *node) lineOf(text string) int {
-	if n.shape == scalar && n.text == text {
-		return n.line
+// LineOf returns the first line within n on which text is written, or zero.
+func (n *Node) LineOf(text string) int {
+	if n.Shape == Scalar && n.Text == text {
+		return n.Line
 	}
-	for i := range n.children {
-		if line := n.children[i].lineOf(text); line != 0 {
+	for i := range n.Children {
+		if line := n.Children[i].LineOf(text); line != 0 {
 			return line
 		}
 	}
 	return 0
 }
 
-// flowReader reads JSON, and YAML's flow style, which is JSON with optional quotes.
+// FlowReader reads JSON, and YAML's flow style, which is JSON with optional quotes.
 // An inventory holds millions of such values, and the YAML library is too slow for that.
-type flowReader struct {
+type FlowReader struct {
 	rest string
 	err  *fault.Error
 	// open holds the children of the values being read, and closed those of finished ones.
-	open, closed []node
+	open, closed []Node
 }
 
 const maxNesting = 64
 
-// read returns a node that is valid until the next call.
-func (r *flowReader) read(text string) (node, *fault.Error) {
+// Read returns a node that is valid until the next call.
+func (r *FlowReader) Read(text string) (Node, *fault.Error) {
 	r.rest = text
 	r.err = nil
 	r.open = r.open[:0]
@@ -87,24 +89,24 @@ func (r *flowReader) read(text string) (node, *fault.Error) {
 	return n, r.err
 }
 
-func (r *flowReader) value(depth int) node {
+func (r *FlowReader) value(depth int) Node {
 	switch {
 	case depth > maxNesting:
 		r.fail("fewer levels of brackets")
-		return node{}
+		return Node{}
 	case r.take('['):
-		return node{shape: sequence, children: r.children(']', depth)}
+		return Node{Shape: Sequence, Children: r.children(']', depth)}
 	case r.take('{'):
-		return node{shape: mapping, children: r.children('}', depth)}
+		return Node{Shape: Mapping, Children: r.children('}', depth)}
 	}
 	text, quoted := r.scalar(false)
 	if !quoted && (text == "" || text == "null" || text == "~") {
-		return node{}
+		return Node{}
 	}
-	return node{shape: scalar, text: text}
+	return Node{Shape: Scalar, Text: text}
 }
 
-func (r *flowReader) children(end byte, depth int) []node {
+func (r *FlowReader) children(end byte, depth int) []Node {
 	first := len(r.open)
 	for r.err == nil && !r.take(end) {
 		var name string
@@ -115,7 +117,7 @@ func (r *flowReader) children(end byte, depth int) []node {
 			}
 		}
 		child := r.value(depth + 1)
-		child.name = name
+		child.Name = name
 		r.open = append(r.open, child)
 		if !r.take(',') && (r.rest == "" || r.rest[0] != end) {
 			r.fail("a comma or " + string(end))
@@ -126,7 +128,7 @@ func (r *flowReader) children(end byte, depth int) []node {
 	return r.closed[start:]
 }
 
-func (r *flowReader) scalar(isName bool) (text string, quoted bool) {
+func (r *FlowReader) scalar(isName bool) (text string, quoted bool) {
 	r.skipSpace()
 	if r.rest != "" && (r.rest[0] == '"' || r.rest[0] == '\'') {
 		return strings.TrimSpace(r.quoted()), true
@@ -141,7 +143,7 @@ func (r *flowReader) scalar(isName bool) (text string, quoted bool) {
 	return text, false
 }
 
-func (r *flowReader) quoted() string {
+func (r *FlowReader) quoted() string {
 	quote, escaped := r.rest[0], false
 	for i := 1; i < len(r.rest); i++ {
 		switch c := r.rest[i]; {
@@ -159,7 +161,7 @@ func (r *flowReader) quoted() string {
 	return ""
 }
 
-func (r *flowReader) unescape(length int) (text string) {
+func (r *FlowReader) unescape(length int) (text string) {
 	if json.Unmarshal([]byte(r.rest[:length]), &text) != nil {
 		r.fail("a JSON string")
 		return ""
@@ -168,7 +170,7 @@ func (r *flowReader) unescape(length int) (text string) {
 	return text
 }
 
-func (r *flowReader) take(c byte) bool {
+func (r *FlowReader) take(c byte) bool {
 	r.skipSpace()
 	if r.rest == "" || r.rest[0] != c {
 		return false
@@ -177,13 +179,13 @@ func (r *flowReader) take(c byte) bool {
 	return true
 }
 
-func (r *flowReader) skipSpace() {
+func (r *FlowReader) skipSpace() {
 	for r.rest != "" && r.rest[0] <= ' ' {
 		r.rest = r.rest[1:]
 	}
 }
 
-func (r *flowReader) fail(expected string) {
+func (r *FlowReader) fail(expected string) {
 	if r.err != nil {
 		return
 	}

@@ -1,4 +1,4 @@
-package population
+package value
 
 import (
 	"strings"
@@ -15,63 +15,63 @@ import (
 //	none                                 an empty list, or no refresh
 
 // expand returns a list that holds only n.
-func (e *encoder) expand(n node) []node {
+func (e *Encoder) expand(n Node) []Node {
 	e.spare = append(e.spare, n)
 	return e.spare[len(e.spare)-1:]
 }
 
-func (e *encoder) shortList(n *node, k *kind) []node {
-	if strings.EqualFold(n.text, "none") {
+func (e *Encoder) shortList(n *Node, k *Kind) []Node {
+	if strings.EqualFold(n.Text, "none") {
 		return nil
 	}
 	separates := func(r rune) bool { return r == ';' || r == '\n' }
-	if k.item == keys || k.item == learnedEntry || k == assumedField {
+	if k.Item == keys || k.Item == LearnedEntry || k == assumedField {
 		separates = separatesNames
 	}
 	first := len(e.spare)
-	for item := range strings.FieldsFuncSeq(n.text, separates) {
+	for item := range strings.FieldsFuncSeq(n.Text, separates) {
 		e.add(n, "", item)
 	}
 	return e.spare[first:]
 }
 
 // shortRecord starts a field at each word that names one. Words before that belong to the first field.
-func (e *encoder) shortRecord(n *node, k *kind) []node {
+func (e *Encoder) shortRecord(n *Node, k *Kind) []Node {
 	first := len(e.spare)
-	if k == learnedEntry {
-		key, since, _ := strings.Cut(n.text, "@")
+	if k == LearnedEntry {
+		key, since, _ := strings.Cut(n.Text, "@")
 		e.add(n, "key", key)
 		e.add(n, "pending_since", since)
 		return e.spare[first:]
 	}
-	if k == anchorRefresh && strings.EqualFold(n.text, "none") {
+	if k == anchorRefresh && strings.EqualFold(n.Text, "none") {
 		return nil
 	}
-	name := k.fields[0].name
+	name := k.Fields[0].Name
 	start := 0
 	end := 0
-	for word := range strings.SplitSeq(n.text, " ") {
+	for word := range strings.SplitSeq(n.Text, " ") {
 		if next := strings.ToLower(strings.TrimSuffix(word, ":")); k.position(next) >= 0 {
-			e.addField(n, name, n.text[start:end])
+			e.addField(n, name, n.Text[start:end])
 			name, start = next, end+len(word)
 		}
 		end += len(word) + 1
 	}
-	e.addField(n, name, n.text[start:])
+	e.addField(n, name, n.Text[start:])
 	return e.spare[first:]
 }
 
 // addField lets "at_start" alone mean that it is true.
-func (e *encoder) addField(parent *node, name, text string) {
+func (e *Encoder) addField(parent *Node, name, text string) {
 	if name == "at_start" && strings.Trim(text, " ,") == "" {
 		text = "true"
 	}
 	e.add(parent, name, text)
 }
 
-// cacheWords splits text that may name several upstreams, and returns nil for one word.
+// CacheWords splits text that may name several upstreams, and returns nil for one word.
 // An id may hold spaces or brackets of its own, so only the binder can tell which is meant.
-func cacheWords(text string) []string {
+func CacheWords(text string) []string {
 	if strings.LastIndexByte(text, '[') == 0 && strings.IndexByte(text, ']') == len(text)-1 {
 		text = text[1 : len(text)-1]
 	} else if !strings.ContainsFunc(text, separatesNames) {
@@ -82,9 +82,9 @@ func cacheWords(text string) []string {
 
 func separatesNames(r rune) bool { return r == ';' || r == ',' || unicode.IsSpace(r) }
 
-func (e *encoder) add(parent *node, name, text string) {
+func (e *Encoder) add(parent *Node, name, text string) {
 	text = strings.Trim(text, " \t\r,")
 	if text != "" {
-		e.spare = append(e.spare, node{shape: scalar, name: name, text: text, line: parent.line})
+		e.spare = append(e.spare, Node{Shape: Scalar, Name: name, Text: text, Line: parent.Line})
 	}
 }

@@ -1,4 +1,4 @@
-package population
+package value
 
 import (
 	"fmt"
@@ -10,22 +10,22 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
-// maxItems bounds any list.
-const maxItems = 10_000
+// MaxItems bounds any list.
+const MaxItems = 10_000
 
-func listOf(item *kind, example string) *kind {
-	return mixable(&kind{item: item, max: maxItems, example: example})
+func listOf(item *Kind, example string) *Kind {
+	return mixable(&Kind{Item: item, Max: MaxItems, example: example})
 }
 
-func recordOf(example string, fields ...field) *kind {
-	return mixable(&kind{fields: fields, example: example})
+func recordOf(example string, fields ...Field) *Kind {
+	return mixable(&Kind{Fields: fields, example: example})
 }
 
 // choice is one of a few words, numbered from zero.
-func choice(words ...string) *kind {
+func choice(words ...string) *Kind {
 	format := func(i int64) string { return words[min(max(i, 0), int64(len(words)-1))] }
-	return mixable(&kind{max: int64(len(words) - 1), format: format, parse: func(text string) (int64, error) {
-		i := indexOf(text, words)
+	return mixable(&Kind{Max: int64(len(words) - 1), format: format, Parse: func(text string) (int64, error) {
+		i := IndexOf(text, words)
 		if i < 0 {
 			return 0, input.Unknown("value", text, words)
 		}
@@ -33,8 +33,8 @@ func choice(words ...string) *kind {
 	}})
 }
 
-// indexOf finds a word as people spell it, or returns -1.
-func indexOf(word string, known []string) int {
+// IndexOf finds a word as people spell it, or returns -1.
+func IndexOf(word string, known []string) int {
 	if i := slices.Index(known, word); i >= 0 {
 		return i
 	}
@@ -45,56 +45,56 @@ func indexOf(word string, known []string) int {
 }
 
 // mixable lets a mix stand in for a value of k.
-func mixable(k *kind) *kind {
-	branch := &kind{
-		example: "{share: 5%, value: ...}", fields: []field{{"share", plainShare, required}, {"value", k, optional}},
+func mixable(k *Kind) *Kind {
+	branch := &Kind{
+		example: "{share: 5%, value: ...}", Fields: []Field{{"share", plainShare, required}, {"value", k, optional}},
 	}
-	k.draws[opMix] = &kind{
-		item: branch, min: 1, max: maxItems, example: "[{share: 95%, value: ...}, {share: 5%, value: ...}]",
+	k.Draws[OpMix] = &Kind{
+		Item: branch, Min: 1, Max: MaxItems, example: "[{share: 95%, value: ...}, {share: 5%, value: ...}]",
 	}
 	return k
 }
 
 // skewable lets a zipf draw stand in for a value of k.
-func skewable(k *kind, among, total field) *kind {
-	exponent := &kind{parse: parseDecimal(draw.Billion), format: formatDecimal(draw.Billion), max: 10 * draw.Billion}
-	k.draws[opZipf] = &kind{
-		example: "{among: ..., exponent: 1.1}", fields: []field{among, total, {"exponent", exponent, required}},
+func skewable(k *Kind, among, total Field) *Kind {
+	exponent := &Kind{Parse: parseDecimal(draw.Billion), format: formatDecimal(draw.Billion), Max: 10 * draw.Billion}
+	k.Draws[OpZipf] = &Kind{
+		example: "{among: ..., exponent: 1.1}", Fields: []Field{among, total, {"exponent", exponent, required}},
 	}
 	return k
 }
 
 // scale is the numbers of one unit: those that are not negative, and those of either sign.
-type scale struct{ size, shift *kind }
+type scale struct{ size, shift *Kind }
 
 func newScale(parse func(string) (int64, error), format func(int64) string, limit int64) scale {
 	s := scale{
-		&kind{parse: parse, format: format, max: limit}, &kind{parse: parse, format: format, min: -limit, max: limit},
+		&Kind{Parse: parse, format: format, Max: limit}, &Kind{Parse: parse, format: format, Min: -limit, Max: limit},
 	}
 	drawable(s.size, s.size, sigma, s.shift)
 	drawable(s.shift, s.size, sigma, s.shift)
 	return s
 }
 
-func (s scale) between(low, high int64) *kind {
-	return drawable(&kind{parse: s.size.parse, format: s.size.format, min: low, max: high}, s.size, sigma, s.shift)
+func (s scale) between(low, high int64) *Kind {
+	return drawable(&Kind{Parse: s.size.Parse, format: s.size.format, Min: low, Max: high}, s.size, sigma, s.shift)
 }
 
-func newTime() *kind {
-	k := &kind{dated: true, format: input.FormatDuration, min: -input.MaxDuration, max: input.MaxDuration}
+func newTime() *Kind {
+	k := &Kind{Dated: true, format: input.FormatDuration, Min: -input.MaxDuration, Max: input.MaxDuration}
 	return drawable(k, durations.size, sigma, k)
 }
 
-func newSigma() *kind {
-	k := &kind{parse: parseDecimal(draw.Billion), format: formatDecimal(draw.Billion), max: 10 * draw.Billion}
+func newSigma() *Kind {
+	k := &Kind{Parse: parseDecimal(draw.Billion), format: formatDecimal(draw.Billion), Max: 10 * draw.Billion}
 	return drawable(k, k, k, k)
 }
 
 // drawable lets every numeric draw stand in for a value of k. The other kinds are a lognormal's arguments.
-func drawable(k, median, sigma, plus *kind) *kind {
-	k.draws[opUniform] = &kind{item: k, min: 2, max: 2, example: "[LOW, HIGH]"}
-	k.draws[opLognormal] = &kind{example: "{median: 30m, sigma: 1}",
-		fields: []field{{"median", median, required}, {"sigma", sigma, required}, {"plus", plus, optional}}}
+func drawable(k, median, sigma, plus *Kind) *Kind {
+	k.Draws[OpUniform] = &Kind{Item: k, Min: 2, Max: 2, example: "[LOW, HIGH]"}
+	k.Draws[OpLognormal] = &Kind{example: "{median: 30m, sigma: 1}",
+		Fields: []Field{{"median", median, required}, {"sigma", sigma, required}, {"plus", plus, optional}}}
 	return mixable(k)
 }
 
@@ -113,13 +113,13 @@ const TCPDisabled = "disabled"
 
 func parseTCP(text string) (int64, error) {
 	if strings.EqualFold(strings.TrimSpace(text), TCPDisabled) {
-		return tcpDisabled, nil
+		return TCPRefused, nil
 	}
 	return parseFlag(text)
 }
 
 func formatTCP(value int64) string {
-	if value == tcpDisabled {
+	if value == TCPRefused {
 		return TCPDisabled
 	}
 	return formatFlag(value)

@@ -1,0 +1,57 @@
+package value
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/varint"
+)
+
+// AppendText appends some text after its length.
+func AppendText(out []byte, text string) []byte {
+	return append(binary.AppendVarint(out, int64(len(text))), text...)
+}
+
+// Cursor reads stored bytes, whose lengths and counts are signed numbers.
+type Cursor struct{ varint.Reader[string] }
+
+// CursorAt returns a cursor at the start of some bytes.
+func CursorAt(stored string) Cursor { return Cursor{varint.Reader[string]{Rest: stored}} }
+
+// Small reads a number from zero to limit.
+func (c *Cursor) Small(limit int) int {
+	// Most are one byte, with neither a sign nor a sequel.
+	if len(c.Rest) > 0 && c.Rest[0]&0x81 == 0 && int(c.Rest[0]>>1) <= limit {
+		n := int(c.Rest[0] >> 1)
+		c.Rest = c.Rest[1:]
+		return n
+	}
+	return c.UpTo(c.Int(), limit)
+}
+
+// Text reads what AppendText wrote.
+func (c *Cursor) Text() string { return c.Take(c.Int()) }
+
+// Cells yields the field and value of each cell that encoder.cell wrote.
+func Cells(encoded string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		for c := CursorAt(encoded); c.Rest != ""; {
+			var head [5]byte
+			c.Rest = c.Rest[copy(head[:], c.Rest):]
+			if !yield(int(head[0]), c.Take(int64(binary.LittleEndian.Uint32(head[1:])))) {
+				return
+			}
+		}
+	}
+}
+
+// AppendCell appends one field, as encoder.cell does.
+func AppendCell(cells []byte, field int, value string) []byte {
+	return append(binary.LittleEndian.AppendUint32(append(cells, byte(field)), uint32(len(value))), value...)
+}
+
+// Damaged is the error for stored bytes that no release can have written.
+func Damaged() *fault.Error {
+	return fault.BadInputf("the stored population is damaged").WithFix("register it again")
+}
