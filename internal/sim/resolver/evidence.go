@@ -237,7 +237,7 @@ func (r *Resolver) adoptEvidence(now int64) {
 
 func (r *Resolver) resumeProbes(now int64, set *keyset.KeySet) {
 	usual := r.probeInterval(r.probedTTL(set.TTL), keyset.Never)
-	r.scheduleProbe(now, interval{1 + r.key.For(purposeAge).Below(now, usual), usual}, false)
+	r.scheduleProbe(now, interval{1 + r.key.For(purposeAge).Below(r.World.Calendar(now), usual), usual}, false)
 }
 
 // seenProbing reports whether its last observation shows a hold-down that began after its last start had its clock set.

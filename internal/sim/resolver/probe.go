@@ -160,7 +160,7 @@ func (r *Resolver) firstProbeGap(now, interval int64) int64 {
 	if mean == interval {
 		return interval
 	}
-	return interval - r.key.For(purposeJitter).Below(now, 2*(interval-mean)+1)
+	return interval - r.key.For(purposeJitter).Below(r.World.Calendar(now), 2*(interval-mean)+1)
 }
 
 func meanInterval(p *profile.Profile, interval int64) int64 {

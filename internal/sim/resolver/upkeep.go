@@ -223,7 +223,7 @@ func (r *Resolver) needsRefresh(set *keyset.KeySet) bool {
 // helperRuns returns the times of the helper's runs. Each resolver's timer has a phase of its own.
 func (r *Resolver) helperRuns() population.Cycle {
 	every := r.behaviour.AnchorRefresh.Every
-	return sinceDawn(r.key.For(purposeRefresh).Below(0, every), every)
+	return sinceDawn((r.key.For(purposeRefresh).Below(0, every)-r.World.Calendar(0))%every, every)
 }
 
 // nextRefresh returns the helper's first run after now that would find work, with the anchors as they are.
