@@ -24,7 +24,7 @@ func (l *Ledger) amend(b *runRecord, c Command) error {
 	if request.Inputs != b.Inputs {
 		l.recallSetbacks(b, c)
 		b.amend(c)
-	} else if c.Format > 3 && b.Actual && !b.hasWords(c.Note, request.Reason) {
+	} else if c.Format >= formatKeptWords && b.Actual && !b.hasWords(c.Note, request.Reason) {
 		b.append(c.At, c.wordedAmendment())
 	}
 	// Even an amendment that changed nothing is remembered: a late repeat of it could.
@@ -67,8 +67,10 @@ func (b *runRecord) amend(c Command) {
 	if request.Left.Resolvers > 0 && (b.Promised || b.Guessed) {
 		b.DroppedInDoubt = true
 	}
-	if c.Format > 3 {
+	if c.Format >= formatSetbacks {
 		b.LastDecided = b.lastDecided()
+	}
+	if c.Format >= formatLagByKey {
 		b.Signals = standingOf(b.findings()) // An earlier format may have dropped a lag.
 	}
 	open := unsettled{AtStake: b.atStake(request.Outline, c.Format)}
@@ -82,17 +84,17 @@ func (b *runRecord) amend(c Command) {
 	}
 	b.changeInputs(c, request.Outline, entry)
 	b.noteTimely(c)
-	b.Forecasts = b.Actual && c.Format > 1
+	b.Forecasts = b.Actual && c.Format >= formatForecasts
 
 	entry = b.Entries[len(b.Entries)-1]
 	shown := report.Amendment{
 		At: entry.SavedAt, Actor: c.Actor, Changes: slices.Concat(request.Loosens, request.Changes),
 		Reason: request.Reason,
 	}
-	if c.Format > 2 { // Earlier commands did not go by outcomes.
+	if c.Format >= formatTurns {
 		shown.Entry = entry.Hash
 		if !request.Exempt && open.matters() {
-			if c.Format > 3 {
+			if c.Format >= formatSharedTurns {
 				b.shareCredit(open.AtStake)
 			}
 			open.Amendment = shown
@@ -124,8 +126,10 @@ func (b *runRecord) changeInputs(c Command, outline Outline, entry Entry) {
 	b.append(c.At, entry)
 }
 
-// owesReason reports whether the amendment gives no reason, although it could. Commands of format 1 had none.
-func (a Amend) owesReason(format int) bool { return format > 1 && strings.TrimSpace(a.Reason) == "" }
+// owesReason reports whether the amendment gives no reason, although it could.
+func (a Amend) owesReason(format int) bool {
+	return format >= formatReasons && strings.TrimSpace(a.Reason) == ""
+}
 
 // largest is what a loss is measured against, so that many small ones add up.
 func (b *runRecord) largest() Size {

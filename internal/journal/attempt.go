@@ -56,7 +56,8 @@ func attemptOf(ctx context.Context) Attempt {
 // overtaken gives a command the answer of any copy that was answered while it was on its way.
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	a, known := l.answers[c.Attempt.Intent]
-	own := c.Format > 3 && (c.Register != nil || c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil)
+	own := c.Format >= formatKeptWords &&
+		(c.Register != nil || c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil)
 	done := known && a.Done > c.Attempt.Since
 	// Unlike a step, a registration, a finding or an amendment can have a second entry, to keep other words.
 	adds := done && own && l.bringsWords(c, a)
@@ -64,7 +65,7 @@ func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	case done && !own && l.losesWording(c, a):
 		l.remember(c, withdrawn)
 		if c.Withdraw {
-			if c.Format > 3 && a.Refused < c.Attempt.Since {
+			if c.Format >= formatKeptWords && a.Refused < c.Attempt.Since {
 				l.answered(c) // Otherwise an earlier copy could still add its words.
 			}
 			return Outcome{Err: ErrWithdrawn}, true
@@ -110,7 +111,8 @@ func (l *Ledger) losesWording(c Command, a answer) bool {
 
 // lacksWords reports whether an overtaken command has words with which no copy was carried out since it began.
 func (a answer) lacksWords(c Command) bool {
-	saved := c.Attempt.Wording == a.Wording || c.Format > 3 && a.Reworded[c.Attempt.Wording] > c.Attempt.Since
+	saved := c.Attempt.Wording == a.Wording ||
+		c.Format >= formatKeptWords && a.Reworded[c.Attempt.Wording] > c.Attempt.Since
 	return c.Attempt.Wording != "" && !saved
 }
 
@@ -131,7 +133,7 @@ func (l *Ledger) bringsWords(c Command, a answer) bool {
 
 // checkSameRun refuses a write to a run that was deleted after the attempt began, whoever has its name by now.
 func (l *Ledger) checkSameRun(c Command) error {
-	if c.Format < 3 || c.Attempt.Since == 0 || c.Register != nil || c.Withdraw {
+	if c.Format < formatSameRun || c.Attempt.Since == 0 || c.Register != nil || c.Withdraw {
 		return nil
 	}
 	name := c.Run
@@ -152,7 +154,7 @@ func (l *Ledger) checkSameRun(c Command) error {
 // namesakeHit returns a name from a deletion that another run or sweep has taken,
 // if the command would delete or cancel that one.
 func (l *Ledger) namesakeHit(c Command, d Deletion) string {
-	if c.Format < 4 || c.Delete == nil && !c.Cancel {
+	if c.Format < formatNamesakes || c.Delete == nil && !c.Cancel {
 		return ""
 	}
 	runs, sweeps := c.CancelAlso, c.CancelSweeps
@@ -196,7 +198,7 @@ func (l *Ledger) answered(c Command) {
 
 // reworded returns an answer's Reworded for when the command has been carried out.
 func (l *Ledger) reworded(c Command, a answer) map[string]uint64 {
-	if c.Format < 4 || a.Wording == "" || a.Wording == c.Attempt.Wording {
+	if c.Format < formatKeptWords || a.Wording == "" || a.Wording == c.Attempt.Wording {
 		return a.Reworded
 	}
 	if b := l.run(a.Run); b == nil || !b.Actual && c.Observe == nil {

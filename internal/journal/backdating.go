@@ -43,7 +43,7 @@ func (b *runRecord) sinceBackdating() []Entry {
 
 // outdatedSignals words a finding that is still outdated on the date of a step.
 func (b *runRecord) outdatedSignals(c Command) string {
-	if c.Format < 4 {
+	if c.Format < formatLagByKey {
 		return ""
 	}
 	findings := b.findings()

@@ -3,6 +3,7 @@ package journal_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -100,9 +101,9 @@ func TestReadHistoryRefusesRepeatedAndUnknownMembers(t *testing.T) {
 
 func TestNewerFormatsAreRefused(t *testing.T) {
 	records := disk.NewSection(disk.NewMemory(), "")
-	records.Put("format", []byte("5"))
+	records.Put("format", fmt.Append(nil, journal.CommandFormat+1))
 	if err := journal.NewLedger().Restore(records); err == nil || !strings.Contains(err.Error(), "newer release") {
-		t.Errorf("restoring format 5: %v", err)
+		t.Errorf("restoring a newer format: %v", err)
 	}
 	if _, err := journal.ReadHistory([]byte(`{"format": 2, "more": true}`)); err == nil ||
 		!strings.Contains(err.Error(), "newer release") {
@@ -110,10 +111,10 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 	}
 	defer func() {
 		if recover() == nil {
-			t.Error("a command of format 5 was passed over")
+			t.Error("a command of a newer format was passed over")
 		}
 	}()
-	journal.NewLedger().Apply([]byte(`{"format":5}`))
+	journal.NewLedger().Apply(fmt.Appendf(nil, `{"format":%d}`, journal.CommandFormat+1))
 }
 
 func TestLongNoteSavesNothing(t *testing.T) {

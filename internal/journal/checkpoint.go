@@ -34,7 +34,7 @@ func (l *Ledger) Checkpoint() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.records.Put(formatKey, []byte(strconv.Itoa(l.format)))
-	if l.format > 2 {
+	if l.format >= formatDatedReceipts {
 		l.records.Put(versionKey, mustEncode(l.version))
 		l.records.Put(forgottenKey, mustEncode(l.forgotten.before))
 	}
@@ -47,7 +47,7 @@ func (l *Ledger) Checkpoint() {
 // record returns nil for what has been deleted.
 func (l *Ledger) record(key string) []byte {
 	if id, ok := strings.CutPrefix(key, requestPrefix); ok {
-		if l.format > 2 {
+		if l.format >= formatDatedReceipts {
 			return nil
 		}
 		return []byte(l.receipts[id].Run)

@@ -10,14 +10,6 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// Format is the version of the journal's exports.
-const Format = 1
-
-// CommandFormat is the version of the commands that this release writes, and of the records
-// of a ledger that has applied one. It must rise whenever an earlier release would apply a
-// command differently: replicas then hold such commands back until they can all read them.
-const CommandFormat = 4
-
 // A Command is one write to a ledger. Exactly one of its actions is set.
 //
 // It carries all that is needed to decide it. The ledger never parses a plan, asks the

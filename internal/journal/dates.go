@@ -64,7 +64,7 @@ func (b *runRecord) noteSetbacks(setbacks ...standing) { b.Setbacks = withPhases
 // setbacksFor lists those on which other dates may bring an amendment to bear. That includes the phases which are no go
 // now, and which it leaves alone. A later end bears only on the last phase.
 func (b *runRecord) setbacksFor(c Command) []standing {
-	if c.Format < 4 || !b.Actual {
+	if c.Format < formatSetbacks || !b.Actual {
 		return b.Setbacks
 	}
 	setbacks, last := withPhases(b.Setbacks, b.setbacksFrom(b.Saved)), b.Phases[len(b.Phases)-1].Step
@@ -76,7 +76,7 @@ func (b *runRecord) setbacksFor(c Command) []standing {
 
 // leaveDates comes before a run adopts an outline, which may have other dates.
 func (b *runRecord) leaveDates(c Command, outline Outline) {
-	if c.Format > 3 && b.Actual && !maps.Equal(b.datesBefore(outline), Run{Phases: outline.Phases}.calendar()) {
+	if c.Format >= formatSetbacks && b.Actual && !maps.Equal(b.datesBefore(outline), Run{Phases: outline.Phases}.calendar()) {
 		b.noteSetbacks(b.setbacksFrom(b.Saved)...)
 	}
 }
@@ -88,7 +88,7 @@ func (l *Ledger) followForecast(c Command) {
 	if s != nil && s.SeedOf != "" {
 		s = l.runs[s.SeedOf]
 	}
-	if c.Format < 4 || s == nil || !s.forecasts() || l.runs[s.Parent] == nil || !l.runs[s.Parent].actual {
+	if c.Format < formatSetbacks || s == nil || !s.forecasts() || l.runs[s.Parent] == nil || !l.runs[s.Parent].actual {
 		return
 	}
 	if b, forecast := l.run(s.Parent), l.run(s.Name); b != nil && forecast != nil && forecast.Shared == b.Saved {
@@ -100,7 +100,7 @@ func (l *Ledger) followForecast(c Command) {
 // recallSetbacks comes before a real rollover moves to another model. Commands up to format 3 noted none, so they are
 // taken from its reports on other plans since the last irreversible step, and from the forecasts that are left.
 func (l *Ledger) recallSetbacks(b *runRecord, c Command) {
-	if c.Format < 4 || !b.Actual || c.Amend.Model == b.Model {
+	if c.Format < formatSetbacks || !b.Actual || c.Amend.Model == b.Model {
 		return
 	}
 	for _, entry := range slices.Backward(b.Entries) {

@@ -80,17 +80,17 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 			// Since the request was made, it has gone, or somebody or another sweep has adopted it.
 			return nil, ErrStale
 		case s.SeedOf != "" && !slices.Contains(note.Runs, s.SeedOf) &&
-			(c.Format < 4 || l.ownerOf(l.peek(name)) != nil):
+			(c.Format < formatFollowingTwins || l.ownerOf(l.peek(name)) != nil):
 			return nil, refuseTwin(name, s.SeedOf)
 		case s.actual:
 			return nil, fault.Refusedf("run %s is the record of an actual rollover, which is never deleted", name)
 		}
 		note.Epoch = max(note.Epoch, s.epoch)
-		if c.Format > 3 {
+		if c.Format >= formatNamesakes {
 			note.Remains = append(note.Remains, s.remains)
 		}
 	}
-	if c.Format > 3 {
+	if c.Format >= formatNamesakes {
 		note.Sweeps = slices.DeleteFunc(sweepsOf(leaving), among(sweepsOf(staying)))
 	}
 	for _, s := range staying {
@@ -166,7 +166,7 @@ func (l *Ledger) sweepOut(kept needs, format int) {
 	for _, key := range slices.Concat(l.records.Keys(attachmentPrefix), l.records.Keys(resultPrefix)) {
 		phaseKey, isResult := strings.CutPrefix(key, resultPrefix)
 		// Earlier commands dropped the fingerprints of forecasts.
-		forecast := isResult && format > 2 && kept.has(forecastPrefix+phaseKey)
+		forecast := isResult && format >= formatCheckedDecisions && kept.has(forecastPrefix+phaseKey)
 		if !kept.has(key) && !forecast {
 			l.records.Put(key, nil)
 		}

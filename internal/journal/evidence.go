@@ -48,7 +48,7 @@ func (l *Ledger) Arrivals(name string) (arrivals []Arrival, _ error) {
 // noteTimely follows the entry that gives a run its inputs. It spares Arrivals a population without early evidence.
 func (b *runRecord) noteTimely(c Command) {
 	entry := b.Entries[len(b.Entries)-1]
-	if c.Format > 3 && b.Actual && !IsAhead(b.LastObserved, entry.SavedAt) {
+	if c.Format >= formatEarlyEvidenceByID && b.Actual && !IsAhead(b.LastObserved, entry.SavedAt) {
 		b.Timely = append(slices.Clip(b.Timely), entry.Seq)
 	}
 }
@@ -76,7 +76,7 @@ func (b *runRecord) earlyEvidence(c Command) string {
 	case b.isDrill(c):
 	case found != nil:
 		early = "the evidence of " + found.ID + ", dated " + display.Time(found.Date) + ", was entered before that date"
-	case c.Format < 4 && !b.Foreseen.IsZero():
+	case c.Format < formatEarlyEvidenceByID && !b.Foreseen.IsZero():
 		early = "evidence dated " + display.Time(b.Foreseen) + " was entered before that date"
 	}
 	return together(late, early)

@@ -112,7 +112,7 @@ func (l *Ledger) forget() {
 			undated = append(undated, id)
 		}
 	}
-	if l.format < 4 && len(undated) > 0 {
+	if l.format < formatIDFingerprints && len(undated) > 0 {
 		l.forgotten.add(undated)
 		l.dirty[forgottenIDsKey] = true
 		return

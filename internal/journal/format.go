@@ -1,6 +1,74 @@
 package journal
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// Format is the version of the journal's exports.
+const Format = 1
+
+// CommandFormat is the log format that this release writes, in its commands and in the records of a ledger that has
+// applied one.
+//
+// A log is replayed by every later release, and must give the same entries and hashes each time. So each command
+// names its format, and is applied by that format's rules for ever. The format rises whenever an earlier release would
+// apply a command differently: replicas then hold such commands back until they can all read them.
+//
+// To change a rule, name the change below under the unreleased format, and guard the new code with
+// c.Format >= formatThatChange. The rules of a released format never change.
+const CommandFormat = 5
+
+// Format 1 is the first: runs, steps, seals and safe points, with the completeness gate alone.
+
+// Format 2 gates a real rollover on its decisions.
+const (
+	// formatForecasts gives a real rollover a report for each step to come. An irreversible step names their seal.
+	formatForecasts = 2
+	// formatReasons demands a reason of an amendment that drops much evidence, or an irreversible action.
+	formatReasons = 2
+)
+
+// Format 3 judges amendments by their outcomes, and bounds what the ledger remembers of requests.
+const (
+	// formatTurns notes the phases that an amendment could turn into a go, and the users that a go needs.
+	formatTurns = 3
+	// formatCheckedDecisions adds the decision to a result's fingerprint. A deletion spares those of forecasts.
+	formatCheckedDecisions = 3
+	// formatDatedReceipts gives every request a receipt with the journal's version, and forgets old receipts.
+	formatDatedReceipts = 3
+	// formatSameRun refuses a write whose run was deleted while the write was on its way.
+	formatSameRun = 3
+	// formatCancelledSweeps notes a sweep's cancellation in its runs, where its client sees it.
+	formatCancelledSweeps = 3
+)
+
+// Format 4 closes the ways around the gate that lay in dates, in signals and in repeated writes.
+const (
+	// formatSetbacks remembers the phases that were no go on other dates, or when they last had a report.
+	formatSetbacks = 4
+	// formatSharedTurns credits a turn to every amendment that changed the phase.
+	formatSharedTurns = 4
+	// formatEarlyEvidenceByID has a step name the evidence that came before its date. One date stood for all before.
+	formatEarlyEvidenceByID = 4
+	// formatLagByKey derives the lag of each key from all findings, also as of a step's date.
+	formatLagByKey = 4
+	// formatSupersededForecasts has an amendment supersede old forecasts and seeds, beside the current reports.
+	formatSupersededForecasts = 4
+	// formatKeptWords gives an entry to a repeated write that brings a real rollover another note or reason.
+	formatKeptWords = 4
+	// formatFollowingTwins shows a seed's run with the steps and amendments of the run that it serves.
+	formatFollowingTwins = 4
+	// formatSharedSweeps goes on computing a run until every sweep that has it is cancelled.
+	formatSharedSweeps = 4
+	// formatNamesakes notes what a deletion removed, so that a late copy spares a later run or sweep of that name.
+	formatNamesakes = 4
+	// formatIDFingerprints keeps forgotten request ids as fingerprints. A Bloom filter held them before.
+	formatIDFingerprints = 4
+)
+
+// Format 5 keeps evidence as dated facts. A replica of format 4 cannot read the populations that its commands name.
 
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {
@@ -16,4 +84,9 @@ func (*Ledger) FormatOf(encoded []byte) int {
 	}
 	_ = json.Unmarshal(encoded, &command) // As in Apply, the format counts even if the rest cannot be read.
 	return command.Format
+}
+
+func newerFormat(what string, format, known int) error {
+	return fault.BadInputf("%s has format %d, and this release reads only format %d", what, format, known).
+		WithFix("use a newer release of Rollcall")
 }

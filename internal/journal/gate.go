@@ -42,8 +42,7 @@ func (b *runRecord) checkGate(c Command) error {
 	if !b.next().Irreversible || !b.Complete() {
 		return nil
 	}
-	// Commands of format 1 named no seal, and knew no forecast.
-	strict := b.Actual && c.Format > 1
+	strict := b.Actual && c.Format >= formatForecasts
 	switch {
 	case strict && !b.Forecasts:
 		return fault.Refusedf("the step %s is irreversible, and run %s was judged under the earlier rule",

@@ -22,15 +22,15 @@ const cancelledBy = "it was cancelled by "
 // One that is cancelled with a sweep goes on while another sweep still wants it.
 func (l *Ledger) cancel(b *runRecord, c Command) {
 	for _, sweep := range c.CancelSweeps {
-		if c.Format > 2 && slices.Contains(b.Sweeps, sweep) {
+		if c.Format >= formatCancelledSweeps && slices.Contains(b.Sweeps, sweep) {
 			l.tellSweep(b, sweep)
-			if c.Format > 3 && !slices.Contains(b.Dormant, sweep) {
+			if c.Format >= formatSharedSweeps && !slices.Contains(b.Dormant, sweep) {
 				b.Dormant = append(b.Dormant, sweep)
 			}
 			l.changed(b, c)
 		}
 	}
-	if c.Format < 4 || len(c.CancelSweeps) == 0 || !b.wantedBySweep() {
+	if c.Format < formatSharedSweeps || len(c.CancelSweeps) == 0 || !b.wantedBySweep() {
 		l.stopComputing(b, c)
 	}
 	l.remember(c, b.Name) // A late repeat must not cancel what was resumed since.
@@ -56,7 +56,7 @@ func (l *Ledger) stopComputing(b *runRecord, c Command) {
 	b.append(c.At, Entry{Kind: KindCancel, Actor: c.Actor, Note: c.Note})
 	l.changed(b, c)
 	for _, s := range b.Seeds {
-		if c.Format > 3 { // The command does not list those of a run that sweeps share.
+		if c.Format >= formatSharedSweeps { // The command does not list those of a run that sweeps share.
 			l.stopComputing(l.run(s.Run), c)
 		}
 	}

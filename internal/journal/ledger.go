@@ -104,7 +104,7 @@ func (l *Ledger) Apply(encoded []byte) any {
 
 // answer gives a command its outcome, or the one that its request id was given before.
 func (l *Ledger) answer(command Command) Outcome {
-	if l.format < 3 && command.Format >= 3 {
+	if l.format < formatDatedReceipts && command.Format >= formatDatedReceipts {
 		l.dateReceipts()
 	}
 	l.format = max(l.format, command.Format)
@@ -113,7 +113,7 @@ func (l *Ledger) answer(command Command) Outcome {
 	}
 	before := l.version
 	outcome := l.decide(command)
-	if command.Format > 2 {
+	if command.Format >= formatDatedReceipts {
 		if _, kept := l.receipts[command.RequestID]; kept && l.version == before {
 			l.version++ // Receipts age by version, so no more of them than that may be given.
 		}
@@ -148,7 +148,7 @@ func (l *Ledger) decide(c Command) Outcome {
 	l.wake(c)
 	l.followSeeds(c)
 	l.followForecast(c)
-	if c.Format > 2 {
+	if c.Format >= formatDatedReceipts {
 		l.remember(c, c.Run) // Also if it changed nothing, since a late copy might.
 	}
 	l.answered(c)
@@ -246,9 +246,4 @@ func (l *Ledger) noSuchRun(name string) error {
 		err.Fix = "list the runs with `rollcall runs`"
 	}
 	return err
-}
-
-func newerFormat(what string, format, known int) error {
-	return fault.BadInputf("%s has format %d, and this release reads only format %d", what, format, known).
-		WithFix("use a newer release of Rollcall")
 }

@@ -25,7 +25,7 @@ func (l *Ledger) remember(c Command, run string) { l.keepReceipt(c, run, l.versi
 func (l *Ledger) keepReceipt(c Command, run string, version uint64) {
 	switch {
 	case c.RequestID == "":
-	case l.format < 3:
+	case l.format < formatDatedReceipts:
 		l.receipts[c.RequestID], l.dirty[requestPrefix+c.RequestID] = receipt{Run: run}, true
 	default:
 		l.receipts[c.RequestID], l.dirty[receiptPrefix+c.RequestID] = receipt{run, c.Attempt.Intent, version}, true
@@ -45,7 +45,7 @@ func (l *Ledger) dateReceipts() {
 func (l *Ledger) recall(c Command) (outcome Outcome, ok bool) {
 	r, known := l.receipts[c.RequestID]
 	switch {
-	case !known && c.Format > 2 && l.mayHaveForgotten(c):
+	case !known && c.Format >= formatDatedReceipts && l.mayHaveForgotten(c):
 		return Outcome{Err: ErrForgotten}, true
 	case !known:
 		return Outcome{}, false

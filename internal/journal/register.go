@@ -42,7 +42,7 @@ func (l *Ledger) open(c Command, request Register) *runRecord {
 		Name: c.Run, Actual: request.Actual, Background: request.Background, CreatedBy: c.Actor, CreatedAt: c.At,
 		Created: l.version, Epoch: l.firstEpoch(c.Run),
 	}}
-	b.Forecasts = b.Actual && c.Format > 1
+	b.Forecasts = b.Actual && c.Format >= formatForecasts
 	b.join(request.Sweep)
 	b.adopt(c.At, request.Outline)
 	l.active[c.Run] = b
@@ -113,7 +113,7 @@ func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
 		return fault.Refusedf("run %s is a rehearsal, and cannot become the record of an actual rollover", b.Name).
 			WithFix("choose a new name")
 	}
-	noted := c.Format > 3 && b.Actual && !b.hasWords(c.Note, "")
+	noted := c.Format >= formatKeptWords && b.Actual && !b.hasWords(c.Note, "")
 	if noted {
 		b.append(c.At, b.wordedTarget(c))
 	}
@@ -166,7 +166,7 @@ func (l *Ledger) branch(c Command) error {
 	b := l.open(c, request.Register)
 	b.Parent, b.Shared = parent.Name, request.Shared
 	amended := parent
-	if c.Format > 3 {
+	if c.Format >= formatFollowingTwins {
 		amended = cmp.Or(l.ownerOf(parent), parent)
 	}
 	b.Amendments, b.Unsettled = amended.Amendments, amended.Unsettled

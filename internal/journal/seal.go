@@ -88,7 +88,7 @@ func (l *Ledger) sealOne(b *runRecord, c Command, offered PackedSeal) error {
 	}
 	result := fmt.Sprintf("digest %s (%d validate, %d fail, %d unknown)",
 		counts.Digest, counts.Validates, counts.Fails, counts.Unknown)
-	if c.Format > 2 {
+	if c.Format >= formatCheckedDecisions {
 		result += " and the decision " + string(counts.Decision)
 	}
 	// A fingerprint that an earlier format left ends before the decision.
@@ -105,7 +105,7 @@ func (l *Ledger) sealOne(b *runRecord, c Command, offered PackedSeal) error {
 		l.attach(offered.SharesHash, pack(offered.Shares))
 	}
 	sealed := &Sealed{Report: hash, Digest: counts.Digest, Decision: counts.Decision, SharesHash: offered.SharesHash}
-	if c.Format > 2 && counts.Decision == report.Go {
+	if c.Format >= formatTurns && counts.Decision == report.Go {
 		sealed.FewestUsers = max(counts.Limit.FewestUsers(b.Users), counts.Stressed.FewestUsers(b.Users))
 	}
 	b.sealPhase(c.At, offered.Phase, Entry{Actor: b.Coordinator, Epoch: b.Epoch, Seal: sealed})

@@ -193,7 +193,7 @@ func (l *Ledger) followSeeds(c Command) {
 			l.changed(b, c)
 		}
 	}
-	if c.Format > 3 {
+	if c.Format >= formatFollowingTwins {
 		l.showAmendments(b, c)
 	}
 }

@@ -31,7 +31,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	for _, entry := range news {
 		b.append(c.At, entry)
 	}
-	if c.Format > 3 {
+	if c.Format >= formatLagByKey {
 		was := b.Signals
 		b.Signals = standingOf(b.findings())
 		// The gate also counts a lag that only news from after the step has lifted.
@@ -128,7 +128,7 @@ func standingOn(date time.Time, findings []Entry) *report.Signals {
 
 // lagOnDate words a lag that only signals from after a real rollover's step have lifted.
 func (b *runRecord) lagOnDate(c Command) string {
-	if c.Format < 4 || !b.Actual || b.Signals.Lags() {
+	if c.Format < formatLagByKey || !b.Actual || b.Signals.Lags() {
 		return ""
 	}
 	if then := standingOn(c.Step.PerformedAt, b.findings()); then.Lags() {
@@ -144,7 +144,7 @@ func (b *runRecord) hasFinding(c Command) bool {
 	isNew := func(e Entry) bool { return !slices.ContainsFunc(b.Entries, e.sameFinding) }
 	isOutdated := func(e Entry) bool { return !slices.ContainsFunc(b.sinceBackdating(), e.sameFinding) }
 	switch current := c.Observe.Of == b.Inputs; {
-	case c.Format < 4:
+	case c.Format < formatLagByKey:
 		return current && entries[0].sameWordedFinding(b.latest(KindSignals, ""))
 	case slices.ContainsFunc(entries, isNew), !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding):
 		return false

@@ -30,7 +30,7 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 			return err
 		}
 	}
-	if c.Format > 3 && b.Actual {
+	if c.Format >= formatSetbacks && b.Actual {
 		b.LastDecided = b.lastDecided() // The step drops its phase's forecast.
 	}
 	if !b.saveStep(c.At,
@@ -141,7 +141,7 @@ func (l *Ledger) redate(b *runRecord, c Command) error {
 	for i, s := range forecast.Seeds {
 		b.enterSeed(c, i, s.Phases)
 	}
-	if c.Format > 3 {
+	if c.Format >= formatSetbacks {
 		b.settle(c.At) // The step answers for what has turned on its date.
 	}
 	return nil

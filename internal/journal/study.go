@@ -39,7 +39,7 @@ func NewKeepStudy(kind string, of Position, document []byte) (*KeepStudy, error)
 
 func (l *Ledger) keepStudy(b *runRecord, c Command) error {
 	s, shown := c.KeepStudy, b.Run
-	if owner := l.ownerOf(b); owner != nil && c.Format > 3 {
+	if owner := l.ownerOf(b); owner != nil && c.Format >= formatFollowingTwins {
 		shown = shown.Following(owner.Run)
 	}
 	if s.Of != shown.Position() {

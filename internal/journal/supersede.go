@@ -21,7 +21,7 @@ func (b *runRecord) superseded(before Run, format int) []int {
 			entries = append(entries, b.latest(KindSafePoint, guarded.Step).Seq)
 		}
 	}
-	if format > 3 {
+	if format >= formatSupersededForecasts {
 		entries = append(entries, b.outdatedForecasts(before)...)
 	}
 	slices.Sort(entries)

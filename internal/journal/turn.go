@@ -104,7 +104,7 @@ func (b *runRecord) atStake(outline Outline, format int) []standing {
 		if !b.Actual {
 			decision = cmp.Or(decision, decisionIn(b.LastDecided, phase.Step))
 		}
-		s := standing{Step: phase.Step, Was: decision, Irreversible: phase.Irreversible && format > 3}
+		s := standing{Step: phase.Step, Was: decision, Irreversible: phase.Irreversible && format >= formatSetbacks}
 		switch {
 		case i < len(outline.Phases) && outline.Phases[i].Key == phase.Key:
 		case decision != "" && decision != report.Go, b.Actual && decision == "" && (i <= b.Saved || b.Forecasts):
