@@ -57,6 +57,7 @@ func common(name string) *Profile {
 	return &Profile{
 		Name:                 name,
 		TracksKeys:           true,
+		SendsSignals:         true,
 		AddHoldDown:          30 * day,
 		RemoveHoldDown:       30 * day,
 		InstallsReseed:       true,
@@ -150,6 +151,7 @@ func bind() *Profile {
 func knot() *Profile {
 	p := common("knot")
 	p.KeepsMissingFor = 120 * day
+	p.SignalsOnlyPublished = true
 	p.InstallsReseed = false
 	p.WhenReadOnly = Exits
 	p.RevocationNeedsOtherSigner = true
@@ -175,7 +177,7 @@ func knot() *Profile {
 // static is the base of the programs that do not implement RFC 5011.
 func static(name string) *Profile {
 	p := common(name)
-	p.TracksKeys = false
+	p.TracksKeys, p.SendsSignals = false, false
 	p.WhenAllRevoked = StaysBogus
 	p.RetryWhenFailing = minute
 	return p

@@ -32,6 +32,10 @@ type Profile struct {
 	StaticNeedsWritableState  bool
 	WritesOnceVerified        bool
 
+	// Key-tag signals (RFC 8145).
+	SendsSignals         bool
+	SignalsOnlyPublished bool
+
 	// Revocation.
 	RevocationNeedsOtherSigner bool
 	IgnoresRevokedDS           bool

@@ -34,6 +34,9 @@ func Derive(name string, base *Profile, changes map[string]string) (*Profile, er
 			return nil, fault.BadInputf("%s: %s", key, cause.Message).WithFix("%s", cause.Fix)
 		}
 	}
+	if _, given := changes["sends_signals"]; !given && base.TracksKeys && !derived.TracksKeys {
+		derived.SendsSignals = false // Otherwise a client's signals could pass for evidence of this program's keys.
+	}
 	return &derived, nil
 }
 
@@ -96,6 +99,10 @@ var settings = []Setting{
 		"so when_read_only applies only from then on.",
 		func(p *Profile) value { return flag{&p.WritesOnceVerified} }},
 
+	{"sends_signals", "It sends RFC 8145 key-tag signals. Turning tracks_keys off turns this off, unless it is given.",
+		func(p *Profile) value { return flag{&p.SendsSignals} }},
+	{"signals_only_published", "Its signals may leave out a trusted key that is no longer published.",
+		func(p *Profile) value { return flag{&p.SignalsOnlyPublished} }},
 	{"revocation_needs_other_signer", "A revocation counts only in a set that another anchor verifies.",
 		func(p *Profile) value { return flag{&p.RevocationNeedsOtherSigner} }},
 	{"ignores_revoked_ds", "It does not recognise the revocation of an anchor that it holds only as a DS.",

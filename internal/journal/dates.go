@@ -76,7 +76,8 @@ func (b *runRecord) setbacksFor(c Command) []standing {
 
 // leaveDates comes before a run adopts an outline, which may have other dates.
 func (b *runRecord) leaveDates(c Command, outline Outline) {
-	if c.Format >= formatSetbacks && b.Actual && !maps.Equal(b.datesBefore(outline), Run{Phases: outline.Phases}.calendar()) {
+	moved := !maps.Equal(b.datesBefore(outline), Run{Phases: outline.Phases}.calendar())
+	if c.Format >= formatSetbacks && b.Actual && moved {
 		b.noteSetbacks(b.setbacksFrom(b.Saved)...)
 	}
 }

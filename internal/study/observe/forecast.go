@@ -11,7 +11,6 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -25,13 +24,6 @@ type life struct {
 	*population.Resolver
 	holdings [][]engine.Holding
 	timeline *keyset.Timeline
-}
-
-// omitsMissing reports whether a program may leave out of its signals a trusted key that is no longer published.
-// Knot does, and a custom profile may be based on it.
-func omitsMissing(p *profile.Profile) bool {
-	_, builtIn := profile.Builtin(p.Name)
-	return !builtIn || profile.Program(p.Name) == "knot"
 }
 
 // publishedThroughout returns the keys that are in every set from one second up to another.
@@ -56,14 +48,13 @@ func (l life) during(from, to int64, known keyset.Keys, signalling bool) standin
 	for k, holdings := range l.holdings {
 		b := &l.Behaviours[k]
 		switch {
-		// The programs that cannot follow RFC 5011 do not implement RFC 8145 either.
-		case signalling && (!b.Profile.TracksKeys || b.Validation == population.Off):
+		case signalling && (!b.Profile.SendsSignals || b.Validation == population.Off):
 			continue
 		case b.Validation == population.Off:
 			held.add(0, 0)
 			continue
 		}
-		if omitsMissing(b.Profile) {
+		if b.Profile.SignalsOnlyPublished {
 			held.always &= l.publishedThroughout(from, to)
 		}
 		after := sort.Search(len(holdings), func(i int) bool { return holdings[i].From > from })
@@ -181,7 +172,7 @@ func (c *comparing) turningDays(days []int, l life) []int {
 		for _, h := range holdings {
 			add(h.From)
 		}
-		if omitsMissing(l.Behaviours[k].Profile) {
+		if l.Behaviours[k].Profile.SignalsOnlyPublished {
 			for _, phase := range c.timeline.Phases {
 				add(phase.From)
 			}
