@@ -69,6 +69,8 @@ func common(name string) *Profile {
 		Tries:                3,
 		TriesWhenBogus:       1,
 		TryGap:               2,
+		QueriesPerTry:        1,
+		ShrinksTo:            1472,
 		PassesOnSilence:      true,
 	}
 }
@@ -95,7 +97,7 @@ func unbound() *Profile {
 	p.MaxSkew = day
 	p.SkewAtExpiry = true
 	p.MaxReply = 1232
-	p.Tries = 5
+	p.Tries, p.QueriesPerTry = 5, 8
 	p.TriesWhenBogus = 5
 	p.HandsOnFirstReply = true
 	p.IgnoresRevokedDS = true
@@ -144,7 +146,8 @@ func bind() *Profile {
 	p.ProbesFollowClock, p.CacheFollowsClock = true, true
 	p.KeepsExpiredSet = true
 	p.CookieBytes = 30
-	p.TCPAfterTimeouts = 2
+	p.ShrinksOnTimeout, p.ShrinksTo = true, 512
+	p.FallbackAddresses = 6
 	return p
 }
 
@@ -162,8 +165,8 @@ func knot() *Profile {
 	p.MaxTTL = day
 	p.RetryWhenFailing = minute
 	p.MaxReply = 1232
-	p.Tries = 5
-	p.TCPAfterTimeouts = 2
+	p.Tries, p.QueriesPerTry = 5, 8
+	p.TCPAfterTimeouts, p.FallbackAddresses = 2, 4
 	p.StaysOnTCP = true
 	p.HandsOnFirstReply = true
 	p.KeepsUncheckedCopy = true
@@ -196,13 +199,14 @@ func powerDNS() *Profile {
 	p.UserQueryGap = userQueryGap
 	p.MinSkew, p.MaxSkew = minute, minute
 	p.MaxReply = 1232
-	p.Tries = 4
+	p.Tries, p.QueriesPerTry = 4, 2
 	return p
 }
 
 func dnsmasq() *Profile {
 	p := static("dnsmasq")
 	p.RelaysTransport = true
+	p.ShrinksTo = 1232
 	p.NeedsValidUpstream = true
 	p.TakesFirstError = true
 	p.AsksAnyUpstream = true

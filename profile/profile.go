@@ -99,8 +99,11 @@ type Profile struct {
 	Tries                int
 	TriesWhenBogus       int
 	TryGap               int64
+	QueriesPerTry        int
 	ShrinksOnTimeout     bool
+	ShrinksTo            int
 	TCPAfterTimeouts     int
+	FallbackAddresses    int
 	StaysOnTCP           bool
 	PassesOnSilence      bool
 	RelaysTransport      bool

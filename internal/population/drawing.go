@@ -168,6 +168,7 @@ func (d *drawing) settings(b *Behaviour) {
 	tcp := d.fieldOr(value.TCP, value.TCPOpen)
 	b.TCP, b.RefusesTCP = tcp == value.TCPOpen, tcp == value.TCPRefused
 	b.Fragments = d.fieldOr(value.Fragments, 1) == 1
+	b.MTU = int(d.fieldOr(value.MTU, 0))
 	b.LossPPB = d.fieldOr(value.Loss, 0)
 
 	d.upstreams(b)

@@ -66,6 +66,8 @@ type Behaviour struct {
 	// EDNS is the UDP buffer size, the software's own unless the population names one.
 	EDNS           int
 	TCP, Fragments bool
+	// MTU is that of the path to its servers, or zero for 1,500 bytes.
+	MTU int
 	// RefusesTCP is set if its clients cannot reach it over TCP either.
 	RefusesTCP bool
 	// LossPPB is the share of exchanges lost, in parts per billion.
@@ -81,6 +83,15 @@ type Behaviour struct {
 	Strict bool
 	// Unsigned is set for a cache that may give its clients no signatures.
 	Unsigned bool
+}
+
+// Unfragmented returns the largest UDP reply that the path carries in one packet.
+func (b *Behaviour) Unfragmented() int {
+	const headers = 20 + 8 // IPv4 and UDP
+	if b.MTU == 0 {
+		return keyset.UnfragmentedBytes
+	}
+	return b.MTU - headers
 }
 
 // None is the Site of a resolver that has none.

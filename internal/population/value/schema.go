@@ -132,6 +132,7 @@ const (
 	Assumed
 	SeenBefore
 	MaxReply
+	MTU
 	FieldCount
 )
 
@@ -307,6 +308,7 @@ func newResolverFields() [FieldCount]Field {
 		Assumed:       {Name: "assumed", Kind: assumedField},
 		SeenBefore:    {Name: "seen_before", Kind: listOf(EarlierLook, "[{at: 30d, anchors: [K1]}]")},
 		MaxReply:      {Name: "max_reply", Kind: replyCap},
+		MTU:           {Name: "mtu", Kind: integers.between(576, math.MaxUint16)},
 	}
 	fields[Candidates].Kind.Max = MaxCandidates
 	candidate.Fields, candidate.Added = slices.Clone(fields[Software:]), FieldCount-ObservedAt

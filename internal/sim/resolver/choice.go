@@ -160,9 +160,9 @@ func (r *Resolver) askAnySite(first int, now int64, got *reply) {
 }
 
 // mayStayOnUDP reports whether it may wait in vain for a valid reply whose fragments are lost. Once it has rejected
-// another site's reply, it does not always turn to TCP (keeps_first_reply, tcp_after_timeouts).
+// another site's reply, it does not always turn to TCP (keeps_first_reply, shrinks_on_timeout).
 func (r *Resolver) mayStayOnUDP(got *reply, now int64) bool {
-	if !got.retried || !r.profile.KeepsFirstReply || r.profile.ShrinksOnTimeout {
+	if !got.retried || !r.profile.KeepsFirstReply {
 		return false
 	}
 	_, snag := r.firstToCarry(&r.World.Sets[got.set], now, got)
