@@ -18,6 +18,8 @@ type phaseRequest struct {
 	Inputs journal.Inputs `json:"inputs"`
 	Phase  int            `json:"phase"`
 	Hash   string         `json:"hash"`
+	// Shares is as in service.Compute's Blocks.
+	Shares []string `json:"shares,omitempty"`
 }
 
 // MountCompute serves a coordinator's results to replicas.
@@ -27,9 +29,14 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 	mux.Handle("GET /internal/compute/progress/{run}", replicas, answer(func(r *http.Request) (float64, error) {
 		return compute.Progress(r.Context(), r.PathValue("run"))
 	}))
-	mux.Handle("POST /internal/compute/blocks", replicas,
-		newLine(32, blocksBytes).inTurn(answerBlobs(aboutPhase(compute.Blocks))))
-	mux.Handle("POST /internal/compute/cutoffs", replicas, answerBytes(aboutPhase(compute.Shares)))
+	blocks := aboutPhase(func(ctx context.Context, r phaseRequest) ([][]byte, error) {
+		return compute.Blocks(ctx, r.Inputs, r.Phase, r.Hash, r.Shares)
+	})
+	shares := aboutPhase(func(ctx context.Context, r phaseRequest) ([]byte, error) {
+		return compute.Shares(ctx, r.Inputs, r.Phase, r.Hash)
+	})
+	mux.Handle("POST /internal/compute/blocks", replicas, newLine(32, blocksBytes).inTurn(answerBlobs(blocks)))
+	mux.Handle("POST /internal/compute/cutoffs", replicas, answerBytes(shares))
 	mux.Handle("POST /internal/compute/discard", replicas.Limit(maxRequestBytes),
 		answer(func(r *http.Request) (keys hashList, err error) {
 			err = wire.ReadJSON(r, &keys)
@@ -40,15 +47,13 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 		}))
 }
 
-func aboutPhase[T any](
-	ask func(ctx context.Context, inputs journal.Inputs, phase int, hash string) (T, error),
-) func(*http.Request) (T, error) {
+func aboutPhase[T any](ask func(context.Context, phaseRequest) (T, error)) func(*http.Request) (T, error) {
 	return func(r *http.Request) (none T, _ error) {
 		var request phaseRequest
 		if err := wire.ReadJSON(r, &request); err != nil {
 			return none, err
 		}
-		return ask(r.Context(), request.Inputs, request.Phase, request.Hash)
+		return ask(r.Context(), request)
 	}
 }
 
@@ -69,8 +74,10 @@ func (c *ComputeClient) Progress(ctx context.Context, run string) (float64, erro
 }
 
 // Blocks implements service.Compute.
-func (c *ComputeClient) Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([][]byte, error) {
-	joined, err := c.ask(ctx, "/internal/compute/blocks", phaseRequest{inputs, phase, digest})
+func (c *ComputeClient) Blocks(
+	ctx context.Context, inputs journal.Inputs, phase int, digest string, shares []string,
+) ([][]byte, error) {
+	joined, err := c.ask(ctx, "/internal/compute/blocks", phaseRequest{inputs, phase, digest, shares})
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +86,7 @@ func (c *ComputeClient) Blocks(ctx context.Context, inputs journal.Inputs, phase
 
 // Shares implements service.Compute.
 func (c *ComputeClient) Shares(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
-	return c.ask(ctx, "/internal/compute/cutoffs", phaseRequest{inputs, phase, hash})
+	return c.ask(ctx, "/internal/compute/cutoffs", phaseRequest{Inputs: inputs, Phase: phase, Hash: hash})
 }
 
 // Discard implements service.Compute.

@@ -138,7 +138,7 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 
 // final reports whether a node's answer is the call's.
 func (e *exchange) final(n news) bool {
-	if e.mixed && fault.KindOf(n.err) == fault.Refused {
+	if kind := fault.KindOf(n.err); e.mixed && (kind == fault.Refused || kind == fault.BadInput) {
 		e.nodes[n.node].refused = true
 		return !slices.ContainsFunc(e.nodes, func(node standing) bool { return !node.refused })
 	}

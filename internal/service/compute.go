@@ -13,7 +13,8 @@ type Compute interface {
 	// It also tells them that somebody is waiting for the run.
 	Progress(ctx context.Context, run string) (float64, error)
 	// Blocks returns a phase's verdict blocks in shard order, checked against its sealed digest.
-	Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([][]byte, error)
+	// Shares holds the sealed hashes of the leading phases' shares, from which lost blocks are rebuilt.
+	Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string, shares []string) ([][]byte, error)
 	// Shares returns a phase's shares, checked against their sealed hash.
 	Shares(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error)
 	// Discard removes what the coordinators and workers keep under some phases' keys.

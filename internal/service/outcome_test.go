@@ -223,7 +223,7 @@ func TestNobodyWaitsForTheReportsOfAnotherModel(t *testing.T) {
 
 	// In an upgrade, another replica may have that model.
 	upgrading := service.NewLocal(service.Config{Store: c.Store, Nodes: func(context.Context) ([]service.Node, error) {
-		return []service.Node{{Name: "replica-2", Role: "journal", Up: true, Detail: service.OtherRelease}}, nil
+		return []service.Node{{Name: "replica-2", Role: "journal", Up: true, Condition: service.OtherRelease}}, nil
 	}})
 	_, err = upgrading.Explain(ctx, "old", "modern-1")
 	wantKind(t, err, fault.Unavailable, "ask replica-2")

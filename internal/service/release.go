@@ -3,17 +3,13 @@ package service
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 )
 
-// OtherRelease begins the Detail of a node that runs another release than the one that was asked.
-const OtherRelease = "runs another release"
-
-func (n Node) hasOtherRelease() bool { return n.Up && strings.HasPrefix(n.Detail, OtherRelease) }
+func (n Node) hasOtherRelease() bool { return n.Up && n.Condition == OtherRelease }
 
 // checkModel refuses inputs of another model. In an upgrade, it sends the client on to a replica that may have it.
 func (l *Local) checkModel(ctx context.Context, inputs journal.Inputs) error {

@@ -9,13 +9,14 @@ import (
 	"halvard.example/rollcall/internal/population"
 )
 
-// sendChunks is the fix by which a client knows that its write lacked an inventory chunk.
-const sendChunks = "upload the missing chunks, and ask again with a new request id"
+// MissingChunks is the code of a write that named an inventory chunk which the journal lacks.
+const MissingChunks fault.Code = "missing-chunks"
 
 // askForChunks words the failure of a write that needs a blob which the journal lacks.
 func askForChunks(err error) error {
 	if errors.Is(err, journal.ErrNoBlob) {
-		return fault.BadInputf("%s", fault.From(err).Message).WithFix(sendChunks)
+		return fault.BadInputf("%s", fault.From(err).Message).WithCode(MissingChunks).
+			WithFix("upload the missing chunks, and ask again with a new request id")
 	}
 	return err
 }
@@ -28,7 +29,7 @@ func Resending[T any](ctx context.Context, s Service, p *population.Population, 
 	const mostTries = 20 // Each one that fails has lost a race against another deletion.
 	for tries := 1; ; tries++ {
 		result, err := write()
-		if err == nil || p == nil || fault.From(err).Fix != sendChunks || tries == mostTries {
+		if p == nil || fault.CodeOf(err) != MissingChunks || tries == mostTries {
 			return result, err
 		}
 		if _, err := Upload(ctx, s, p); err != nil {

@@ -84,7 +84,11 @@ func (l *Local) Blocks(ctx context.Context, name, step, digest string) ([][]byte
 	if err := l.checkModel(ctx, inputs); err != nil {
 		return nil, err
 	}
-	return l.compute.Blocks(ctx, inputs, phase, digest)
+	var shares []string
+	for i := 0; inputs == run.Inputs && i < len(run.Phases) && run.Phases[i].Latest() != nil; i++ {
+		shares = append(shares, run.Phases[i].Latest().SharesHash)
+	}
+	return l.compute.Blocks(ctx, inputs, phase, digest, shares)
 }
 
 // sealedUnder returns the inputs under which a step's phase had a digest, and its place in their plan. A superseded

@@ -93,30 +93,6 @@ type Progress struct {
 	OtherModel bool `json:"other_model,omitempty"`
 }
 
-// Status describes the cluster.
-type Status struct {
-	Nodes []Node `json:"nodes"`
-}
-
-// Node is one process of the cluster.
-type Node struct {
-	Name string `json:"name"`
-	// Role is journal, coordinator or worker.
-	Role   string `json:"role"`
-	PID    int    `json:"pid"`
-	Data   string `json:"data"`
-	Up     bool   `json:"up"`
-	Leader bool   `json:"leader"`
-	// Solving is set while a coordinator solves a load or plays every query, for which it needs no worker.
-	Solving bool `json:"solving,omitempty"`
-	// HearsComputing is set on a replica that a coordinator has just told that it is computing.
-	HearsComputing bool `json:"hears_computing,omitempty"`
-	// Address is where the node listens. A worker has none.
-	Address string `json:"address,omitempty"`
-	// Detail says what is unusual about the node, such as that it is catching up.
-	Detail string `json:"detail,omitempty"`
-}
-
 type actorKey struct{}
 
 // WithActor returns a context whose writes the journal records under the actor's name.

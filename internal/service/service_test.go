@@ -202,26 +202,25 @@ func TestStepWhenReady(t *testing.T) {
 // longRound is a cluster whose report shows no progress, and is done once somebody has asked about the nodes.
 type longRound struct {
 	service.Service
-	worker service.Node
+	leader service.Node
 	finish func()
 }
 
 func (l longRound) Computing(context.Context) bool {
 	l.finish()
-	return service.Status{Nodes: []service.Node{{Role: "coordinator", Up: true, Leader: true}, l.worker}}.Computing()
+	return service.Status{Nodes: []service.Node{l.leader}}.Computing()
 }
 
 func TestALongRoundIsNoStall(t *testing.T) {
-	for worker, want := range map[service.Node]error{
-		{Role: "worker", Up: true}:                         nil,
-		{Role: "worker"}:                                   service.ErrStalled,
-		{Role: "worker", Up: true, Detail: "gets no work"}: service.ErrStalled,
+	for leader, want := range map[service.Node]error{
+		{Role: "coordinator", Up: true, Leader: true, Computing: true}: nil,
+		{Role: "coordinator", Up: true, Leader: true}:                  service.ErrStalled,
 	} {
 		c, ctx := atSwitch(t), t.Context()
 		run := must.Have(c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(laterRevoke)}))
-		cluster := longRound{c, worker, func() { c.Compute(t, "r") }}
+		cluster := longRound{c, leader, func() { c.Compute(t, "r") }}
 		if _, err := service.Await(ctx, cluster, run, service.Wait{Patience: 1}); !errors.Is(err, want) {
-			t.Errorf("with %+v: got %v, want %v", worker, err, want)
+			t.Errorf("with %+v: got %v, want %v", leader, err, want)
 		}
 	}
 }

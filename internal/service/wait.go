@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -121,16 +120,6 @@ func ReportAndState(ctx context.Context, s Service, run journal.Run) (report.Rep
 		return report.Report{}, journal.Run{}, err
 	}
 	return result, run, nil
-}
-
-// Computing reports whether a coordinator is solving or playing, or leads a run while some worker can take work.
-// One shard, or one day of the solver, shows no progress until it ends.
-func (s Status) Computing() bool {
-	leads := func(n Node) bool { return n.Role == "coordinator" && n.Up && n.Leader }
-	works := func(n Node) bool { return n.Role == "worker" && n.Up && n.Detail == "" }
-	suffices := func(n Node) bool { return n.Up && (n.Solving || n.HearsComputing) }
-	some := func(is func(Node) bool) bool { return slices.ContainsFunc(s.Nodes, is) }
-	return some(suffices) || some(leads) && some(works)
 }
 
 // StepWhenReady saves a step. If the gate is closed, it waits for the report that is being

@@ -27,7 +27,7 @@ func (w workerless) Watch(ctx context.Context, _ string, _ uint64) (service.Prog
 }
 
 func (w workerless) Computing(context.Context) bool {
-	leader := service.Node{Role: "coordinator", Up: true, Leader: true, Solving: time.Now().Before(w.solvesUntil)}
+	leader := service.Node{Role: "coordinator", Up: true, Leader: true, Computing: time.Now().Before(w.solvesUntil)}
 	return service.Status{Nodes: []service.Node{leader}}.Computing()
 }
 

@@ -60,9 +60,13 @@ func (k Kind) HTTPStatus() int {
 	}
 }
 
+// A Code names a cause that a program can mend by itself. Unlike a message or a fix, a code is never reworded.
+type Code string
+
 // Error is an error of a known kind, with its place and likely fix if it has them.
 type Error struct {
 	Kind    Kind   `json:"kind"`
+	Code    Code   `json:"code,omitempty"`
 	Message string `json:"message"`
 	File    string `json:"file,omitempty"`
 	Line    int    `json:"line,omitempty"`
@@ -101,6 +105,12 @@ func (e *Error) WithFix(format string, args ...any) *Error {
 	return e
 }
 
+// WithCode sets the code, and returns e.
+func (e *Error) WithCode(code Code) *Error {
+	e.Code = code
+	return e
+}
+
 // Error reads "file:line: message; fix".
 func (e *Error) Error() string {
 	text := e.Message
@@ -134,12 +144,20 @@ func KindOf(err error) Kind {
 	return Internal
 }
 
+// CodeOf returns the code of err, or "" if there is none.
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
 // From returns err, which is not nil, as an Error that prints the same text.
 func From(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok && e.Error() == err.Error() {
 		return e
 	}
-	return New(KindOf(err), "%w", err)
+	return New(KindOf(err), "%w", err).WithCode(CodeOf(err))
 }
 
 // ExitCode is the status with which a command that returned err ends.

@@ -85,19 +85,49 @@ func TestALeaderThatWasCutOffGivesNoWorkUntilItHearsTheJournal(t *testing.T) {
 	})
 }
 
+// startFar replaces a coordinator by one that hears no peer, and can be cut off from the journal.
+func (c *cluster) startFar(name string) *farJournal {
+	c.node(name).stop()
+	far := &farJournal{Journal: c.store}
+	alone := must(coordinator.New(coordinator.Config{Name: name, Dir: c.t.TempDir(), Journal: far}))(c.t)
+	c.start(name, &node{Coordinator: alone}, alone.Run)
+	return far
+}
+
 func TestWorkersLeaveACoordinatorThatHasLostTheJournal(t *testing.T) {
-	inCluster(t, 2, 1, func(t *testing.T, c *cluster) {
-		home := c.node(first).Workers()[0].Coordinator
-		c.node("worker-0").stop()
-		c.node(home).stop()
-		far := &farJournal{Journal: c.store}
-		stranded := must(coordinator.New(coordinator.Config{Name: home, Dir: t.TempDir(), Journal: far}))(t)
-		c.start(home, &node{Coordinator: stranded}, stranded.Run)
-		c.startWorker("worker-0")
-		c.until("the worker", func() bool { return len(stranded.Workers()) == 1 })
-		far.cut.Store(true)
+	inCluster(t, 2, 0, func(_ *testing.T, c *cluster) {
+		journals := map[string]*farJournal{}
+		for _, name := range c.names {
+			journals[name] = c.startFar(name)
+		}
+		c.startWorker("worker")
+		time.Sleep(time.Second)
+		for name, far := range journals {
+			far.cut.Store(len(c.node(name).Workers()) == 1)
+		}
 		time.Sleep(journal.LongPoll)
 		c.submitExample()
 		c.finishExample()
+	})
+}
+
+func TestACoordinatorComputesOnlyWithAWorkerAndTheJournal(t *testing.T) {
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		far := c.startFar(first)
+		leader := c.node(first)
+		c.submitExample()
+		c.until("the claim", func() bool { return len(leader.Leading()) == 1 })
+		if leader.Computing() {
+			t.Error("it is computing without a worker")
+		}
+		slow := c.impostor(jobs.Model)
+		go func() {
+			for parallel.Sleep(c.ctx, 100*time.Millisecond) {
+				slow.Send(link.Message{})
+			}
+		}()
+		c.until("the computing", leader.Computing)
+		far.cut.Store(true)
+		c.until("its end", func() bool { return !leader.Computing() })
 	})
 }

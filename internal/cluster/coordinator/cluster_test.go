@@ -132,10 +132,14 @@ func (c *cluster) startCoordinator(name string) {
 }
 
 func (c *cluster) startWorker(name string) {
+	c.startWorkerAs(name, worker.Config{Name: name, Instance: name})
+}
+
+func (c *cluster) startWorkerAs(name string, config worker.Config) {
 	n := &node{metrics: prometheus.NewRegistry()}
-	w := must(worker.New(worker.Config{
-		Name: name, Dir: filepath.Join(c.dir, name), Threads: 1, Metrics: n.metrics,
-	}))(c.t)
+	config.Dir, config.Metrics = filepath.Join(c.dir, name), n.metrics
+	config.Threads = 1
+	w := must(worker.New(config))(c.t)
 	c.start(name, n, func(ctx context.Context) error {
 		defer w.Close()
 		return w.Run(ctx, c.names, c.dialer((*coordinator.Coordinator).ServeWorker))

@@ -172,7 +172,7 @@ func TestOnlyChangedPhasesAreComputed(t *testing.T) {
 func (c *cluster) readBlocks(run journal.Run) int {
 	c.t.Helper()
 	before, phase := c.metric(first, "coordinator_blocks_rebuilt_total", ""), len(run.Phases)-1
-	blocks := must(c.node(first).Blocks(c.ctx, run.Inputs, phase, run.Phases[phase].Seal.Digest))(c.t)
+	blocks := must(c.service.Blocks(c.ctx, run.Name, run.Phases[phase].Step, run.Phases[phase].Seal.Digest))(c.t)
 	job := must(jobs.Load(c.ctx, c.store, run.Inputs))(c.t)
 	records := 0
 	for shard, block := range blocks {
@@ -261,7 +261,7 @@ func TestNothingIsHandedOutAgainstTheSeal(t *testing.T) {
 	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
 		c.submitExample()
 		run := c.finish("run")
-		if _, err := c.node(first).Blocks(c.ctx, run.Inputs, 0, "another digest"); !errors.Is(err,
+		if _, err := c.node(first).Blocks(c.ctx, run.Inputs, 0, "another digest", nil); !errors.Is(err,
 			dispatch.ErrConflict) {
 			t.Errorf("blocks: got %v", err)
 		}

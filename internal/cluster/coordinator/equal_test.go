@@ -49,7 +49,7 @@ func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 func (c *cluster) differences(run journal.Run, job *engine.Job, want *reference.Outcome) string {
 	for phase, sealed := range run.Phases {
 		resolver := 0
-		for shard, block := range must(c.node(first).Blocks(c.ctx, run.Inputs, phase, sealed.Seal.Digest))(c.t) {
+		for shard, block := range must(c.node(first).Blocks(c.ctx, run.Inputs, phase, sealed.Seal.Digest, nil))(c.t) {
 			for _, got := range must(job.Records(shard, block))(c.t) {
 				if want := want.Records[resolver][phase]; got != want {
 					return fmt.Sprintf("resolver %d in phase %d (-plain +cluster):\n%s",

@@ -77,13 +77,13 @@ func (c *Coordinator) Leading() []string {
 	return slices.Sorted(maps.Keys(c.leading))
 }
 
-// Solving reports whether this coordinator is solving the load of some run, or playing its queries.
-func (c *Coordinator) Solving() bool {
+// Computing reports whether this coordinator leads a run, and reaches the journal and any workers that the run needs.
+func (c *Coordinator) Computing() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, led := range c.leading {
-		if led.alone.Load() {
-			return true
+		if led.alone.Load() || c.pool.Threads(false) > 0 {
+			return c.machine.InTouch()
 		}
 	}
 	return false

@@ -1,11 +1,9 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -223,23 +221,7 @@ func (c *Coordinator) Workers() []link.Node {
 			workers = append(workers, m.status.Workers...)
 		}
 	}
-	return withoutEchoes(workers)
-}
-
-// withoutEchoes lists a worker that has moved or restarted once. Shorter names come first, so
-// worker-10 follows worker-9.
-func withoutEchoes(workers []link.Node) []link.Node {
-	up := map[string]bool{}
-	for _, w := range workers {
-		up[w.Name] = up[w.Name] || w.Up
-	}
-	workers = slices.DeleteFunc(workers, func(w link.Node) bool { return !w.Up && up[w.Name] })
-	slices.SortFunc(workers, func(a, b link.Node) int {
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name), cmp.Compare(a.PID, b.PID))
-	})
-	return slices.CompactFunc(workers, func(a, b link.Node) bool {
-		return a.Name == b.Name && (!a.Up || a.PID == b.PID)
-	})
+	return link.WithoutEchoes(workers, func(w link.Node) link.Node { return w })
 }
 
 func (c *Coordinator) ownWorkers() (workers []link.Node) {

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -20,6 +21,7 @@ const (
 )
 
 // outcomes keeps each computed phase's report and shares by its key, sealed or not.
+// The disk also holds the verdict blocks that the coordinator has rebuilt alone, under the keys that workers use.
 type outcomes struct {
 	disk   *store.Store
 	recent *memo.Memo[string, journal.Seal]
@@ -59,6 +61,9 @@ func (o *outcomes) put(seal journal.Seal) ([]byte, error) {
 func (o *outcomes) discard(key string) {
 	o.recent.Forget(key)
 	o.disk.Remove(diskKey(key))
+	if blocks, ok := parseKey(key); ok {
+		o.disk.Remove(blocks)
+	}
 }
 
 // learn keeps a peer's outcome.
@@ -80,14 +85,32 @@ func (o *outcomes) restore(
 	if err != nil || json.Unmarshal(report, &seal.Report) != nil {
 		return seal, false
 	}
-	if seal.SharesHash != journal.Hash(nil) {
-		seal.Shares, err = j.Blob(ctx, seal.SharesHash)
-		if err != nil {
-			return seal, false
-		}
+	shares, found := storedShares(ctx, j, seal.SharesHash)
+	if !found {
+		return seal, false
 	}
+	seal.Shares = shares
 	_, err = o.put(seal)
 	return seal, err == nil
 }
 
+// storedShares returns the shares with a hash, if the journal has them.
+func storedShares(ctx context.Context, j journal.Journal, hash string) (_ []byte, found bool) {
+	if hash == journal.Hash(nil) {
+		return nil, true
+	}
+	ctx, cancel := parallel.WithStallTimeout(ctx, journalTimeout)
+	defer cancel()
+	shares, err := j.Blob(ctx, hash)
+	return shares, err == nil
+}
+
 func diskKey(key string) store.Key { return sha256.Sum256([]byte(key)) }
+
+func parseKey(key string) (_ store.Key, ok bool) {
+	sum, err := hex.DecodeString(key)
+	if err != nil || len(sum) != len(store.Key{}) {
+		return store.Key{}, false
+	}
+	return store.Key(sum), true
+}

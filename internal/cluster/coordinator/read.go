@@ -2,14 +2,9 @@ package coordinator
 
 import (
 	"context"
-	"encoding/hex"
 	"fmt"
-	"maps"
-	"runtime"
-	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -18,52 +13,85 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
-// workerWait is how long a reader waits for a first worker before the coordinator does the work itself.
-const workerWait = 2 * time.Second
-
 // Shares returns a phase's shares, checked against their sealed hash. Lost ones are computed again.
 func (c *Coordinator) Shares(ctx context.Context, inputs journal.Inputs, phase int, hash string) ([]byte, error) {
-	shares, err := c.shares(ctx, inputs)
-	switch {
-	case err != nil:
+	job, err := c.jobWith(ctx, inputs, phase)
+	if err != nil {
 		return nil, err
-	case phase < 0 || phase >= len(shares):
-		return nil, fault.BadInputf("the plan has no phase %d", phase)
-	case journal.Hash(shares[phase]) != hash:
+	}
+	shares, err := c.allShares(ctx, job, inputs)
+	if err != nil {
+		return nil, err
+	}
+	if journal.Hash(shares[phase]) != hash {
 		return nil, fmt.Errorf("the shares of phase %d do not match their sealed hash %s: %w",
 			phase, hash, dispatch.ErrConflict)
 	}
 	return shares[phase], nil
 }
 
-func (c *Coordinator) shares(ctx context.Context, inputs journal.Inputs) ([]engine.Shares, error) {
-	seals, err := c.seals(ctx, lead.Computation{Run: journal.Run{Inputs: inputs}}, newLedRun(inputs, nil))
+// jobWith returns the job of some inputs, if their plan has the phase.
+func (c *Coordinator) jobWith(ctx context.Context, inputs journal.Inputs, phase int) (*engine.Job, error) {
+	job, err := c.jobs.Get(ctx, inputs)
+	if err == nil && (phase < 0 || phase >= job.Phases()) {
+		return nil, fault.BadInputf("the plan has no phase %d", phase)
+	}
+	return job, err
+}
+
+// allShares returns those of every phase. Unless this coordinator has kept them, that takes a whole rehearsal.
+func (c *Coordinator) allShares(ctx context.Context, job *engine.Job, inputs journal.Inputs) ([]engine.Shares, error) {
+	var seals []journal.Seal
+	err := c.withOrWithoutWorkers(ctx, inputs, func(ctx context.Context) (err error) {
+		seals, err = c.seals(ctx, lead.Computation{Run: journal.Run{Inputs: inputs}}, newLedRun(inputs, nil))
+		return err
+	}, func(ctx context.Context, threads int) error {
+		phases, shares, err := job.Run(ctx, engine.Options{Threads: threads})
+		if err == nil {
+			seals, err = c.keepAll(job, nil, phases, shares)
+		}
+		return err
+	})
 	return sharesOf(seals), err
 }
 
-// Blocks returns a phase's verdict blocks in shard order, checked against its sealed digest.
-// It takes what the workers still have on disk, and has the rest computed again.
-func (c *Coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase int, digest string) ([][]byte, error) {
-	job, err := c.jobs.Get(ctx, inputs)
-	if err != nil {
-		return nil, err
-	}
-	if phase < 0 || phase >= job.Phases() {
-		return nil, fault.BadInputf("the plan has no phase %d", phase)
-	}
-	c.awaitWorkers(ctx)
-	key := job.PhaseKey(phase)
-	stored, err := c.share(ctx, work{order: link.Order{Collect: &key}, shards: dispatch.Range{To: job.Shards()}})
-	if err != nil {
-		return nil, err
-	}
-	// A stored block may be wrong in spite of its checksum, so the second try trusts none.
-	for _, have := range []map[int][]byte{stored.Blocks, nil} {
-		blocks, err := c.complete(ctx, job, inputs, phase, have)
-		if err != nil || digestOf(blocks) == digest {
-			return blocks, err
+// sealedShares returns the shares with these hashes, up to the first that neither this coordinator nor the journal has.
+func (c *Coordinator) sealedShares(ctx context.Context, job *engine.Job, hashes []string) (shares []engine.Shares) {
+	for phase, hash := range hashes[:min(len(hashes), job.Phases())] {
+		seal, found := c.outcomes.get(job.PhaseKey(phase).String())
+		if !found || seal.SharesHash != hash {
+			seal.Shares, found = storedShares(ctx, c.config.Journal, hash)
 		}
-		c.log.Warn("verdict blocks do not match their seal", "key", key.String(), "stored", len(have))
+		if !found {
+			break
+		}
+		shares = append(shares, seal.Shares)
+	}
+	return shares
+}
+
+// Blocks returns a phase's verdict blocks in shard order, checked against its sealed digest. It takes what the nodes
+// still have on disk, and has the rest computed again. Knowing the hashes of the leading phases' shares makes that
+// one pass over the resolvers rather than a rehearsal.
+func (c *Coordinator) Blocks(
+	ctx context.Context, inputs journal.Inputs, phase int, digest string, shares []string,
+) ([][]byte, error) {
+	job, err := c.jobWith(ctx, inputs, phase)
+	if err != nil {
+		return nil, err
+	}
+	r := &reading{Coordinator: c, job: job, inputs: inputs, phase: phase, sharesHashes: shares}
+	// A stored block may be wrong in spite of its checksum, so the second try trusts none.
+	for _, fill := range []func(context.Context) error{r.collectOrRebuild, r.rebuild} {
+		r.blocks = make([][]byte, job.Shards())
+		if err := fill(ctx); err != nil {
+			return nil, err
+		}
+		if digestOf(r.blocks) == digest {
+			return r.blocks, nil
+		}
+		c.outcomes.disk.Remove(job.PhaseKey(phase))
+		c.log.Warn("verdict blocks do not match their seal", "key", job.PhaseKey(phase).String())
 	}
 	return nil, fmt.Errorf("the recomputed verdicts of phase %d do not match its sealed digest %s: %w",
 		phase, digest, dispatch.ErrConflict)
@@ -74,7 +102,7 @@ func (c *Coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase i
 func (c *Coordinator) Discard(ctx context.Context, keys []string) error {
 	var order link.Order
 	for _, key := range keys {
-		if sum, err := hex.DecodeString(key); err == nil && len(sum) == len(engine.Key{}) {
+		if sum, ok := parseKey(key); ok {
 			c.outcomes.discard(key)
 			order.Discard = append(order.Discard, engine.Key(sum))
 		}
@@ -87,55 +115,89 @@ func (c *Coordinator) Discard(ctx context.Context, keys []string) error {
 	return err
 }
 
-// complete lists a phase's blocks, rebuilding those that are not at hand.
-func (c *Coordinator) complete(
-	ctx context.Context, job *engine.Job, inputs journal.Inputs, phase int, have map[int][]byte,
-) ([][]byte, error) {
-	order := link.Rebuild{Phase: phase}
-	for shard := range job.Shards() {
-		if have[shard] == nil {
-			order.Shards = append(order.Shards, shard)
+// A reading gathers the verdict blocks of one phase.
+type reading struct {
+	*Coordinator
+	job          *engine.Job
+	inputs       journal.Inputs
+	phase        int
+	sharesHashes []string
+	blocks       [][]byte // by shard
+}
+
+// rebuilding is the priority under which readers of the same inputs take turns. No rehearsal has that priority.
+const rebuilding dispatch.Priority = -1
+
+func (r *reading) missing() (shards []int) {
+	for shard, block := range r.blocks {
+		if block == nil {
+			shards = append(shards, shard)
 		}
 	}
-	if len(order.Shards) > 0 {
-		rebuilt, err := c.rebuild(ctx, job, inputs, order)
+	return shards
+}
+
+func (r *reading) take(blocks map[int][]byte) {
+	for _, shard := range r.missing() {
+		r.blocks[shard] = blocks[shard]
+	}
+}
+
+func (r *reading) collectOrRebuild(ctx context.Context) error {
+	if err := r.collect(ctx); err != nil || r.missing() == nil {
+		return err
+	}
+	leave, err := r.takeTurn(ctx, turn{r.inputs, rebuilding})
+	if err != nil {
+		return err
+	}
+	defer leave()
+	r.awaitWorkers(ctx)
+	if err := r.collect(ctx); err != nil { // The reader of another phase may have rebuilt them meanwhile.
+		return err
+	}
+	return r.rebuild(ctx)
+}
+
+func (r *reading) collect(ctx context.Context) error {
+	key := r.job.PhaseKey(r.phase)
+	r.take(r.outcomes.disk.Read(key))
+	if r.missing() == nil {
+		return nil
+	}
+	stored, err := r.share(ctx, work{order: link.Order{Collect: &key}, shards: dispatch.Range{To: len(r.blocks)}})
+	if err == nil {
+		r.take(stored.Blocks)
+	}
+	return err
+}
+
+func (r *reading) rebuild(ctx context.Context) (err error) {
+	order := &link.Rebuild{Phase: r.phase, Shards: r.missing()}
+	if order.Shards == nil {
+		return nil
+	}
+	order.Shares = r.sealedShares(ctx, r.job, r.sharesHashes)
+	if len(order.Shares) <= r.phase {
+		order.Shares, err = r.allShares(ctx, r.job, r.inputs)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		c.metrics.rebuilt.Add(float64(len(order.Shards)))
-		have = withAll(have, rebuilt)
 	}
-	blocks := make([][]byte, job.Shards())
-	for shard := range blocks {
-		blocks[shard] = have[shard]
-	}
-	return blocks, nil
-}
-
-func withAll(a, b map[int][]byte) map[int][]byte {
-	all := make(map[int][]byte, len(a)+len(b))
-	maps.Copy(all, a)
-	maps.Copy(all, b)
-	return all
-}
-
-func (c *Coordinator) rebuild(
-	ctx context.Context, job *engine.Job, inputs journal.Inputs, order link.Rebuild,
-) (_ map[int][]byte, err error) {
-	order.Shares, err = c.shares(ctx, inputs)
-	if err != nil {
-		return nil, err
-	}
-	if c.threads() == 0 {
-		return worker.Rebuild(ctx, job, order, runtime.GOMAXPROCS(0))
-	}
-	answer, err := c.share(ctx, work{
-		order: link.Order{Inputs: inputs, Rebuild: &order}, shards: dispatch.Range{To: len(order.Shards)},
+	r.metrics.rebuilt.Add(float64(len(order.Shards)))
+	return r.withOrWithoutWorkers(ctx, r.inputs, func(ctx context.Context) error {
+		answer, err := r.share(ctx, work{
+			order: link.Order{Inputs: r.inputs, Rebuild: order}, shards: dispatch.Range{To: len(order.Shards)},
+		})
+		if err == nil {
+			r.take(answer.Blocks)
+		}
+		return err
+	}, func(ctx context.Context, threads int) error {
+		blocks, err := worker.NewRebuilder(r.job, order, r.outcomes.disk).Rebuild(ctx, r.missing(), threads)
+		r.take(blocks)
+		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	return answer.Blocks, nil
 }
 
 func digestOf(blocks [][]byte) string {
@@ -144,19 +206,4 @@ func digestOf(blocks [][]byte) string {
 		hashes[shard] = engine.BlockHash(block)
 	}
 	return engine.Digest(hashes)
-}
-
-func (c *Coordinator) awaitWorkers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, workerWait)
-	defer cancel()
-	for c.threads() == 0 && ctx.Err() == nil {
-		parallel.Sleep(ctx, time.Millisecond)
-	}
-}
-
-// threads counts the threads of the live workers, the peers' included.
-func (c *Coordinator) threads() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.pool.Threads(false)
 }

@@ -2,11 +2,16 @@ package coordinator_test
 
 import (
 	"log/slog"
+	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
+	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/cluster/worker"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 )
 
@@ -32,4 +37,69 @@ func TestStoredBlocksThatFailTheirSealAreComputedAgain(t *testing.T) {
 			t.Errorf("of %d blocks %d were wrong, and %d were rebuilt", job.Shards(), len(wrong), rebuilt)
 		}
 	})
+}
+
+// loseAllCopies finishes the example, and leaves only a coordinator with an empty folder.
+func (c *cluster) loseAllCopies() journal.Run {
+	c.submitExample()
+	run := c.finish("run")
+	for _, name := range []string{"worker-0", first} {
+		c.node(name).stop()
+		must(0, os.RemoveAll(filepath.Join(c.dir, name)))(c.t)
+	}
+	c.startCoordinator(first)
+	return run
+}
+
+// readAll asks for the blocks of all phases at once. The coordinator checks them against their digests.
+func (c *cluster) readAll(run journal.Run, namesShares bool) {
+	var shares []string
+	for _, phase := range run.Phases {
+		if namesShares {
+			shares = append(shares, phase.Seal.SharesHash)
+		}
+	}
+	var readers sync.WaitGroup
+	for i, phase := range run.Phases {
+		readers.Go(func() {
+			if _, err := c.node(first).Blocks(c.ctx, run.Inputs, i, phase.Seal.Digest, shares); err != nil {
+				c.t.Errorf("%s: %v", phase.Step, err)
+			}
+		})
+	}
+	readers.Wait()
+}
+
+func TestLostRecordsOfAllPhasesCostOnePass(t *testing.T) {
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		run := c.loseAllCopies()
+		c.startWorker("spare")
+		c.readAll(run, true)
+		if shards := c.metric("spare", "worker_shards_total", ""); shards != 4 {
+			t.Errorf("%d shards were computed, and the run has 4", shards)
+		}
+	})
+}
+
+func TestAReaderNeverWaitsLongForAWorker(t *testing.T) {
+	for _, namesShares := range []bool{true, false} {
+		for _, lostMidway := range []bool{false, true} {
+			inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+				run, began := c.loseAllCopies(), time.Now()
+				if lostMidway {
+					last := c.impostor(jobs.Model)
+					go func() {
+						for a := c.nextAssign(last); a.Collect != nil; a = c.nextAssign(last) {
+							last.Send(link.Message{Reply: &link.Reply{Ticket: a.Ticket}})
+						}
+						last.Close()
+					}()
+				}
+				c.readAll(run, namesShares)
+				if took := time.Since(began); took > 15*time.Second {
+					t.Errorf("shares named %t, worker lost midway %t: it took %v", namesShares, lostMidway, took)
+				}
+			})
+		}
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/report"
 )
 
 // longRound is how long a round must take to be logged by default.
@@ -92,6 +93,13 @@ func (c *Coordinator) rehearse(
 		return nil, err
 	}
 	phases, shares := rehearsal.Outcome()
+	return c.keepAll(job, seals, phases, shares)
+}
+
+// keepAll keeps the fresh outcomes of the phases that follow some seals, and appends them.
+func (c *Coordinator) keepAll(
+	job *engine.Job, seals []journal.Seal, phases []report.Phase, shares []engine.Shares,
+) ([]journal.Seal, error) {
 	for i, phase := range phases {
 		seal := journal.Seal{
 			Phase: len(seals), Key: job.PhaseKey(len(seals)).String(), Report: phase,

@@ -6,6 +6,7 @@
 // There are no leases. Coordinators hear from each other several times a second,
 // and when a run's leader falls silent the best-ranked survivor claims the run.
 // Two may both think it is their turn; the journal's epoch lets only one seal.
+// Two that cannot hear each other at all keep a truce: see truce.go.
 package lead
 
 import (
@@ -23,9 +24,6 @@ import (
 const (
 	retryWrite   = 2
 	retryFailure = 20
-	// truce is how long a deposed leader leaves the run alone. It doubles each time, so
-	// that two coordinators who cannot hear each other let one of them finish.
-	truce = 40
 )
 
 // maxFailures is how often a run's computation may fail, on several workers each time, before the run is halted.
@@ -57,6 +55,7 @@ type Computation struct {
 type run struct {
 	journal.Run
 	seen         int // tick at which this version arrived
+	ledSince     int // tick at which a version first named the present leader
 	notBefore    int // tick
 	failures     int
 	setbacks     int    // failures and other errors, which lengthen the next pause
@@ -223,6 +222,9 @@ func (m *Machine) update(state journal.Run) {
 	if r.Coordinator == m.name && state.Coordinator != m.name && state.Pending() {
 		r.deposed++
 	}
+	if r.Coordinator != state.Coordinator || r.ledSince == 0 {
+		r.ledSince = m.now
+	}
 	r.Run, r.seen = state, m.now
 }
 
@@ -259,11 +261,15 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 		r.displaced, c.Priority = true, priority
 		m.actions.Displace = append(m.actions.Displace, r.Name)
 	}
-	if !due || r.writing || r.computing != nil || m.now < r.notBefore {
+	if !due || r.writing || m.now < r.notBefore {
 		return
 	}
 	admitted := r.displaced && r.polled && busy.readmits() || busy.admits(priority, m.threads)
 	switch {
+	case r.computing != nil:
+		if mine && able && m.renewalDue(r) {
+			m.claim(r)
+		}
 	case mine && (r.seals != nil || r.alarm != ""):
 		m.seal(r)
 	case mine && r.halt != "":
@@ -271,9 +277,8 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 		m.actions.Halt = append(m.actions.Halt, journal.Halt{Run: r.Name, Version: r.Version, Reason: r.halt})
 	case admitted && (mine || m.myTurn(r, able)):
 		if !mine {
-			m.beginWrite(r)
+			m.claim(r)
 			r.claiming = true
-			m.actions.Claim = append(m.actions.Claim, journal.Claim{Run: r.Name, Coordinator: m.name, After: r.Epoch})
 		}
 		if r.seals == nil {
 			r.computing, r.displaced = &Computation{r.Run, priority}, false
@@ -281,6 +286,11 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 			m.actions.Compute = append(m.actions.Compute, *r.computing)
 		}
 	}
+}
+
+func (m *Machine) claim(r *run) {
+	m.beginWrite(r)
+	m.actions.Claim = append(m.actions.Claim, journal.Claim{Run: r.Name, Coordinator: m.name, After: r.Epoch})
 }
 
 func (m *Machine) beginWrite(r *run) {

@@ -259,14 +259,45 @@ func TestACoordinatorThatWasCutOffListensBeforeItClaims(t *testing.T) {
 	}
 }
 
-func TestCoordinatorsWhoCannotHearEachOtherStillFinish(t *testing.T) {
-	w := newWorld(t, 3)
-	w.split, w.takes = true, 300
+// duel returns a world whose coordinators cannot hear each other, and have contested a run for some time.
+func duel(t *testing.T, coordinators, takes int) *world {
+	w := newWorld(t, coordinators)
+	w.split, w.takes = true, takes
 	w.wait(dispatch.Silence)
 	w.register("run", false)
-	w.wait(2000)
-	if w.run("run").Pending() {
-		t.Errorf("they are still duelling in epoch %d", w.run("run").Epoch)
+	w.wait(4 * shortestTerm)
+	return w
+}
+
+func TestCoordinatorsWhoCannotHearEachOtherFinishARunOfAnyLength(t *testing.T) {
+	for _, coordinators := range []int{2, 3, 10} {
+		for _, takes := range []int{10, 300, 6000} {
+			w := duel(t, coordinators, takes)
+			w.wait(takes)
+			if run := w.run("run"); run.Pending() || run.Epoch > uint64(40+takes/100) {
+				t.Errorf("%d coordinators, %d ticks: pending %t in epoch %d", coordinators, takes, run.Pending(), run.Epoch)
+			}
+		}
+	}
+}
+
+func TestATruceEndsWhenTheRivalCannotCompute(t *testing.T) {
+	for name, fault := range map[string]func(*node){
+		"frozen":          func(n *node) { n.frozen = true },
+		"without workers": func(n *node) { n.threads = 0 },
+		"without journal": func(n *node) { n.noJournal = true },
+	} {
+		w := duel(t, 2, 10_000)
+		w.wait(1000)
+		winner := w.leader("run")
+		fault(winner)
+		w.wait(longestTerm + 2)
+		for range 1000 {
+			if w.leader("run") == winner {
+				t.Fatalf("a coordinator that is %s leads the run", name)
+			}
+			w.wait(1)
+		}
 	}
 }
 

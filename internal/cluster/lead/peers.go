@@ -115,15 +115,6 @@ func (m *Machine) awaitsPeers() bool {
 		slices.ContainsFunc(m.peers, func(p *peer) bool { return max(p.heard, p.lost) < m.isolated })
 }
 
-// keepsTruce reports whether a deposed leader still leaves a run alone. The first truce ends with
-// the successor's link, since that is far likelier to be a crash than the beginning of a duel.
-func (m *Machine) keepsTruce(r *run) bool {
-	if successor := m.peer(r.Coordinator); r.deposed == 1 && successor != nil && successor.lost >= r.seen {
-		return false
-	}
-	return r.deposed > 0 && m.now-r.seen < truce<<min(r.deposed-1, 6)
-}
-
 // rank spreads runs over coordinators, and lets each work out alone whose turn it is.
 func rank(run, coordinator string) uint64 {
 	return xxh3.HashStringSeed(coordinator, xxh3.HashString(run))

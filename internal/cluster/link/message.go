@@ -12,7 +12,7 @@ import (
 )
 
 // Protocol is the version of these messages. It must rise with any change that an earlier
-// release would misread, since gob drops unknown fields silently. Node never changes.
+// release would misread, since gob drops unknown fields silently. Node keeps its fields.
 const Protocol = 3
 
 // Message has one field set, except for heartbeats: Status and Begun going up, Rest, Crowded and Stranded
@@ -67,6 +67,8 @@ type Node struct {
 	Model    string `json:"model"`
 	Protocol int    `json:"protocol"`
 	Threads  int    `json:"threads"`
+	// Instance is drawn at each start of a worker. Clones of one image are alike in all the fields above.
+	Instance string `json:"instance,omitempty"`
 	// Coordinator and Up are filled in by the coordinator that looks after a worker.
 	Coordinator string `json:"coordinator"`
 	Up          bool   `json:"up"`

@@ -54,10 +54,11 @@ func TestAWorkerDropsTheCachesOfEarlierShardsAndGoesOn(t *testing.T) {
 	}
 	_, shares := rehearsal.Outcome()
 	rebuild := link.Rebuild{Phase: len(shares) - 1, Shares: shares}
+	blocks := link.Answer{Blocks: map[int][]byte{}}
 	for shard := range shards {
 		rebuild.Shards = append(rebuild.Shards, shard)
+		blocks.Blocks[shard] = must.Have(job.Block(t.Context(), shares, rebuild.Phase, shard))
 	}
-	blocks := link.Answer{Blocks: must.Have(Rebuild(t.Context(), job, rebuild, 2))}
 	withHistories := liveBytes()
 	runtime.KeepAlive(job)
 	without := liveBytes()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"time"
 	"weak"
 
@@ -143,49 +142,4 @@ func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards disp
 	w.log.Debug("computed a range", "task", t.Task.String(), "shards", result.Positions(),
 		"took", time.Since(began), "encoding", time.Since(computed), "bytes", len(encoded))
 	return encoded, err
-}
-
-// rebuild computes all the blocks at once or, if memory is short, one for each thread at a time.
-func (w *Worker) rebuild(ctx context.Context, job *engine.Job, t *try) error {
-	order := *t.Rebuild
-	if t.first.Blocks == nil {
-		t.first.Blocks = map[int][]byte{}
-	}
-	for t.shards < t.Shards.Len() {
-		order.Shards = t.Rebuild.Shards[t.Shards.From+t.shards : t.Shards.To]
-		if t.short {
-			order.Shards = order.Shards[:min(t.threads, len(order.Shards))]
-		}
-		blocks, err := Rebuild(ctx, job, order, t.threads)
-		if err != nil {
-			return err
-		}
-		for shard, block := range blocks {
-			w.blocks.Put(job.PhaseKey(order.Phase), shard, block)
-			t.first.Blocks[shard] = block
-		}
-		t.finishPiece(ctx, len(order.Shards))
-		w.shards.WithLabelValues("rebuild").Add(float64(len(blocks)))
-	}
-	return nil
-}
-
-// Rebuild computes verdict blocks again, and returns them by shard.
-func Rebuild(ctx context.Context, job *engine.Job, order link.Rebuild, threads int) (map[int][]byte, error) {
-	var mu sync.Mutex
-	blocks := make(map[int][]byte, len(order.Shards))
-	err := parallel.Limited(ctx, len(order.Shards), threads, func(ctx context.Context, i int) error {
-		shard := order.Shards[i]
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		return parallel.Catch(func() error {
-			block, err := job.Block(ctx, order.Shares, order.Phase, shard)
-			mu.Lock()
-			defer mu.Unlock()
-			blocks[shard] = block
-			return err
-		})
-	})
-	return blocks, err
 }

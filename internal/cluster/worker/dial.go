@@ -28,13 +28,13 @@ const (
 
 // Run serves the coordinators at these addresses, one at a time, until ctx ends.
 //
-// Each worker has its own order of preference, so the workers spread evenly
+// Each worker has its own order of preference, so even clones spread evenly
 // without being told, and those of a dead coordinator spread over the rest.
 func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) error {
 	if len(addresses) == 0 {
 		return errors.New("a worker needs the address of at least one coordinator")
 	}
-	seed := xxh3.HashString(w.node.Name)
+	seed := xxh3.HashString(w.node.Instance)
 	addresses = slices.SortedFunc(slices.Values(addresses), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})

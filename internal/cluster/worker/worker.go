@@ -7,6 +7,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"maps"
 	"os"
@@ -29,10 +30,15 @@ import (
 // DefaultDiskBudget bounds a worker's verdict blocks unless its Config says otherwise.
 const DefaultDiskBudget = 1 << 30
 
+// instanceLetters gives 50 bits, which tell a thousand clones apart.
+const instanceLetters = 10
+
 // Config describes a worker. Only Name and Dir are required.
 type Config struct {
 	Name string
 	Dir  string
+	// Instance decides which coordinator the worker prefers. By default it is random.
+	Instance string
 	// Threads is how many shards it computes at once; by default, one for each processor.
 	Threads    int
 	DiskBudget int64
@@ -80,7 +86,8 @@ func New(config Config) (*Worker, error) {
 	w := &Worker{
 		node: link.Node{
 			Name: config.Name, PID: os.Getpid(), Data: config.Dir, Model: jobs.Model, Protocol: link.Protocol,
-			Threads: cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
+			Threads:  cmp.Or(config.Threads, runtime.GOMAXPROCS(0)),
+			Instance: cmp.Or(config.Instance, rand.Text()[:instanceLetters]),
 		},
 		turns: config.Turns, resting: config.Resting,
 		log: log, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,

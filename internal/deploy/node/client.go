@@ -100,7 +100,7 @@ func (c *Client) AwaitReady(ctx context.Context, names []string) (service.Status
 func ready(status service.Status, names []string) bool {
 	sound, led := map[string]bool{}, false
 	for _, n := range status.Nodes {
-		sound[n.Name] = n.Up && n.Detail != catchingUp
+		sound[n.Name] = n.Up && n.Condition != service.CatchingUp
 		led = led || n.Leader && n.Role == Kind(pki.Replica)
 	}
 	return led && !slices.ContainsFunc(names, func(name string) bool { return !sound[name] })

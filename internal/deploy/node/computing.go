@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/service"
 )
 
 // A coordinator needs only one replica to finish a run, and nobody but its workers need be able to call it.
@@ -19,8 +18,7 @@ const (
 
 func (c coordinatorPart) keepTelling(ctx context.Context) {
 	for parallel.Sleep(ctx, tellEvery) {
-		own := service.Status{Nodes: combine([]selfReport{c.report()}, 0)}
-		if own.Computing() {
+		if c.Computing() {
 			call, cancel := context.WithTimeout(ctx, believeFor)
 			_ = c.journal.TellComputing(call) // It is repeated, and an older replica does not know the route.
 			cancel()

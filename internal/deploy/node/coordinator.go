@@ -27,7 +27,6 @@ type coordinatorPart struct {
 	replicas *wire.Client
 	journal  *api.JournalClient
 	jury     *jury
-	report   func() selfReport
 }
 
 func newCoordinator(f *frame) (part, error) {
@@ -51,7 +50,7 @@ func newCoordinator(f *frame) (part, error) {
 	api.MountCompute(f.mux, c)
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))
 	f.mux.Handle("GET "+peerPath, wire.Allow(pki.Coordinator), acceptLink(c.ServePeer))
-	return coordinatorPart{c, &f.revoked, replicas, journal, jury, f.report}, nil
+	return coordinatorPart{c, &f.revoked, replicas, journal, jury}, nil
 }
 
 // dialCoordinator returns a dialer whose links are used only once the list shows that the other end is not revoked.
@@ -80,11 +79,13 @@ func (c coordinatorPart) run(ctx context.Context) error {
 }
 
 func (c coordinatorPart) describe(report *selfReport) {
-	report.Leader, report.Solving = len(c.Leading()) > 0, c.Solving()
+	report.Leader, report.Computing = len(c.Leading()) > 0, c.Computing()
 	for _, w := range c.Workers() {
-		worker := service.Node{Name: w.Name, Role: Kind(pki.Worker), PID: w.PID, Data: w.Data, Up: w.Up}
+		worker := service.Node{
+			Name: w.Name, Role: Kind(pki.Worker), Instance: w.Instance, PID: w.PID, Data: w.Data, Up: w.Up,
+		}
 		if mismatch := w.Mismatch(); mismatch != "" {
-			worker.Detail = "gets no work: " + mismatch
+			worker.Note(service.OtherRelease, "gets no work: "+mismatch)
 		}
 		report.Workers = append(report.Workers, worker)
 	}

@@ -165,7 +165,7 @@ func (f *frame) mountMonitoring() {
 	f.mux.Handle("GET /metrics", people, plain(promhttp.HandlerFor(f.metrics, promhttp.HandlerOpts{})))
 	f.mux.Handle("GET /healthz", people, func(w http.ResponseWriter, _ *http.Request) error {
 		report := f.report()
-		if report.Detail != "" {
+		if report.Condition != "" {
 			return fault.Unavailablef("%s: %s", f.Name, report.Detail)
 		}
 		return wire.WriteJSON(w, report.Node)

@@ -149,11 +149,11 @@ func (r *replicaPart) describe(report *selfReport) {
 	report.HearsComputing = r.computing.holds()
 	switch {
 	case status.DiskError != "":
-		report.Detail = "cannot write: " + status.DiskError
+		report.Note(service.CannotWrite, "cannot write: "+status.DiskError)
 	case !status.CaughtUp:
-		report.Detail = catchingUp
+		report.Note(service.CatchingUp, "catching up")
 	case status.Leader == "":
-		report.Detail = "knows of no leader"
+		report.Note(service.NoLeader, "knows of no leader")
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -19,8 +18,8 @@ import (
 func Restore(ctx context.Context, member *config.Member, dir string, backup io.Reader) error {
 	client := wire.NewClient(member.Identity, pki.Replica)
 	defer client.Close()
-	others := survey(ctx, client, config.Layout{Replicas: member.Replicas})
-	if i := slices.IndexFunc(others, func(n service.Node) bool { return n.Up && n.Detail != catchingUp }); i >= 0 {
+	others := askAll(ctx, client, config.Layout{Replicas: member.Replicas})
+	if i := slices.IndexFunc(others, func(r selfReport) bool { return r.Up && !r.Recovering }); i >= 0 {
 		return fault.Refusedf("%s already has a history of its own", others[i].Name).
 			WithFix("restore into a new cluster; a replica that lost its disk only needs starting, and catches up")
 	}

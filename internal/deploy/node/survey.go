@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -25,9 +24,6 @@ const (
 	// answerWithin is how long a node may take to count as up.
 	answerWithin = time.Second
 )
-
-// catchingUp is the detail of a replica that may not yet vote or answer.
-const catchingUp = "catching up"
 
 // revokedKey is the detail of a node that answers with one.
 const revokedKey = "a revoked key answers at its address"
@@ -86,7 +82,7 @@ func dropRevoked(reports []selfReport, replicas int) {
 	for i, report := range reports {
 		if report.Up && listed[report.key] > replicas/2 {
 			reports[i] = selfReport{Node: report.down}
-			reports[i].Detail = revokedKey
+			reports[i].Note(service.RevokedKey, revokedKey)
 		}
 	}
 }
@@ -98,17 +94,17 @@ func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string
 	report.key, report.down = witness.Key, down
 	switch {
 	case errors.Is(err, pki.ErrRevoked):
-		down.Detail = revokedKey
+		down.Note(service.RevokedKey, revokedKey)
 	case errors.Is(err, pki.ErrStranger):
-		down.Detail = "another cluster answers at its address"
+		down.Note(service.WrongNode, "another cluster answers at its address")
 	case errors.Is(err, wire.ErrUnreachable):
-		down.Detail = "no answer"
+		down.Note(service.NoAnswer, "no answer")
 	case err != nil:
-		down.Detail = err.Error()
+		down.Note(service.NoAnswer, err.Error())
 	case report.Name != peer.Name:
-		down.Detail = report.Name + " answers at its address"
-	case report.Release != release && report.Detail == "":
-		report.Detail = service.OtherRelease + ", with " + report.Release
+		down.Note(service.WrongNode, report.Name+" answers at its address")
+	case report.Release != release && report.Condition == "":
+		report.Note(service.OtherRelease, cmp.Or(report.Detail, "runs another release, with "+report.Release))
 		return report
 	default:
 		return report
@@ -128,21 +124,15 @@ func combine(reports []selfReport, replicas int) []service.Node {
 			answering++
 		}
 	}
-	var nodes []service.Node
-	workers := map[string]service.Node{}
+	var nodes, workers []service.Node
 	for i, report := range reports {
 		if i < replicas && (report.Term < latest || answering <= replicas/2) {
 			report.Leader = false
 		}
 		nodes = append(nodes, report.Node)
-		for _, worker := range report.Workers {
-			if !workers[worker.Name].Up {
-				workers[worker.Name] = worker
-			}
-		}
+		workers = append(workers, report.Workers...)
 	}
-	// Shorter names first puts worker-9 before worker-10.
-	return append(nodes, slices.SortedFunc(maps.Values(workers), func(a, b service.Node) int {
-		return cmp.Or(cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	return append(nodes, link.WithoutEchoes(workers, func(w service.Node) link.Node {
+		return link.Node{Name: w.Name, Instance: w.Instance, Up: w.Up}
 	})...)
 }

@@ -77,7 +77,7 @@ func Complete(status service.Status, dir string) service.Status {
 	for _, process := range known.Nodes {
 		i := slices.IndexFunc(status.Nodes, func(n service.Node) bool { return n.Name == process.Name })
 		if i < 0 {
-			process.Detail = "no coordinator has heard from it"
+			process.Note(service.NoAnswer, "no coordinator has heard from it")
 			status.Nodes = append(status.Nodes, process)
 		} else if n := &status.Nodes[i]; !n.Up {
 			n.PID, n.Data = process.PID, process.Data

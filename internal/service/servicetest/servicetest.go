@@ -108,7 +108,9 @@ func (coordinator) Progress(context.Context, string) (float64, error) { return 0
 
 func (coordinator) Discard(context.Context, []string) error { return nil }
 
-func (c coordinator) Blocks(ctx context.Context, inputs journal.Inputs, phase int, _ string) ([][]byte, error) {
+func (c coordinator) Blocks(
+	ctx context.Context, inputs journal.Inputs, phase int, _ string, _ []string,
+) ([][]byte, error) {
 	job, err := jobs.Load(ctx, c.Store, inputs)
 	if err != nil {
 		return nil, err

@@ -25,13 +25,25 @@ func Digest(blockHashes [][sha256.Size]byte) string {
 
 // Block computes one verdict block again, from the shares of its phase and all before.
 func (j *Job) Block(ctx context.Context, shares []Shares, phase, shard int) ([]byte, error) {
+	if phase < 0 || phase >= len(shares) {
+		return nil, fmt.Errorf("phase %d has no shares", phase)
+	}
+	blocks, err := j.Blocks(ctx, shares[:phase+1], shard)
+	if err != nil {
+		return nil, err
+	}
+	return blocks[phase], nil
+}
+
+// Blocks computes a shard's verdict blocks again in one pass, one for each phase that has shares.
+func (j *Job) Blocks(ctx context.Context, shares []Shares, shard int) ([][]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if phase < 0 || phase >= min(len(shares), j.Phases()) {
-		return nil, fmt.Errorf("phase %d has no shares", phase)
+	if len(shares) == 0 || len(shares) > j.Phases() {
+		return nil, fmt.Errorf("%d phases have shares, and the plan has %d", len(shares), j.Phases())
 	}
-	scene, err := j.scene(ctx, shares[:phase+1])
+	scene, err := j.scene(ctx, shares)
 	if err != nil {
 		return nil, err
 	}
@@ -40,10 +52,14 @@ func (j *Job) Block(ctx context.Context, shares []Shares, phase, shard int) ([]b
 		return nil, err
 	}
 	s := shardRecords{job: j, player: newPlayer(ctx, scene)}
-	if err := s.fill(resolvers, phase, phase+1, func(int) {}); err != nil {
+	if err := s.fill(resolvers, 0, len(shares), func(int) {}); err != nil {
 		return nil, err
 	}
-	return s.block(phase), nil
+	blocks := make([][]byte, len(shares))
+	for phase := range blocks {
+		blocks[phase] = s.block(phase)
+	}
+	return blocks, nil
 }
 
 // Records decodes a shard's block. A nil block gives records that are not computed.

@@ -1,0 +1,57 @@
+package service
+
+import "slices"
+
+// Status describes the cluster.
+type Status struct {
+	Nodes []Node `json:"nodes"`
+}
+
+// Node is one process of the cluster.
+type Node struct {
+	Name string `json:"name"`
+	// Role is journal, coordinator or worker.
+	Role string `json:"role"`
+	// Instance tells workers of one name apart. A worker draws a new one at each start.
+	Instance string `json:"instance,omitempty"`
+	PID      int    `json:"pid"`
+	Data     string `json:"data"`
+	Up       bool   `json:"up"`
+	Leader   bool   `json:"leader"`
+	// Computing is set on a coordinator that leads a run, and itself reaches all that the run needs.
+	Computing bool `json:"computing,omitempty"`
+	// HearsComputing is set on a replica that a coordinator has just told that it is computing.
+	HearsComputing bool `json:"hears_computing,omitempty"`
+	// Address is where the node listens. A worker has none.
+	Address string `json:"address,omitempty"`
+	// Condition names what is unusual about the node, and Detail words that for people.
+	Condition Condition `json:"condition,omitempty"`
+	Detail    string    `json:"detail,omitempty"`
+}
+
+// A Condition is what keeps a node from doing its work.
+type Condition string
+
+// The conditions of a node that is up.
+const (
+	CatchingUp   Condition = "catching-up"   // a replica may not yet vote or answer
+	NoLeader     Condition = "no-leader"     // a replica knows of no leader
+	CannotWrite  Condition = "cannot-write"  // a replica's disk is full or does not answer
+	OtherRelease Condition = "other-release" // its release is not that of whoever reports on it
+)
+
+// The conditions of a node that is down.
+const (
+	NoAnswer   Condition = "no-answer"
+	RevokedKey Condition = "revoked-key"
+	WrongNode  Condition = "wrong-node" // another node or cluster answers at its address
+)
+
+// Note gives the node a condition.
+func (n *Node) Note(condition Condition, detail string) { n.Condition, n.Detail = condition, detail }
+
+// Computing reports whether some run is being computed, although a long shard may show no progress. Only a coordinator
+// can tell: one that leads a run and a worker that is up may be on different sides of a partition.
+func (s Status) Computing() bool {
+	return slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Up && (n.Computing || n.HearsComputing) })
+}
