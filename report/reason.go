@@ -51,8 +51,13 @@ func usersAre(n int64) string {
 }
 
 func unknownBecause(cause string) string {
-	if cause == verdict.Offline.String() {
+	switch cause {
+	case verdict.Offline.String():
 		return "mainly offline"
+	case verdict.Timing.String():
+		return "timing decides it"
+	case verdict.LoadNotPlayed.String():
+		return "their load was not played"
 	}
 	return "the population leaves it open"
 }
@@ -142,16 +147,5 @@ func (r Report) Caveats() []string {
 		caveats = append(caveats, fmt.Sprintf("Some evidence is dated %s, which is after the next step. "+
 			"Until that date it is only a promise.", display.Time(r.LastObserved)))
 	}
-	if slices.ContainsFunc(slices.Concat(r.Phases, r.Forecast), Phase.openBeforeEvidence) {
-		caveats = append(caveats, "Some resolvers validate only from the date on which they were observed, "+
-			"and the time before is open. A checkpoint after that date begins a phase without that doubt.")
-	}
 	return append(caveats, r.Assumptions...)
-}
-
-// openBeforeEvidence reports whether the phase is undecided for more users than have an unknown or failing verdict.
-// The others' verdicts are given from an observation within the phase.
-func (p Phase) openBeforeEvidence() bool {
-	return p.Decision == Undecided && p.Limit != nil && p.Limit.Margin < 0 && !p.BreachInDoubt() &&
-		p.Limit.UsersUnknown > p.UsersUnknown+p.UsersFailing
 }

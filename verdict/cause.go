@@ -128,4 +128,4 @@ func (c Cause) IsSilence() bool {
 }
 
 // IsFailure reports whether the cause belongs to the verdict Fails, or to a risk.
-func (c Cause) IsFailure() bool { return c != NoCause && !c.IsUnknown() }
+func (c Cause) IsFailure() bool { return AnyFailure.Has(c) }

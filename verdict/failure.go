@@ -2,21 +2,17 @@ package verdict
 
 import "halvard.example/rollcall/keyset"
 
-// Failure is a time in which a resolver fails of one cause.
+// Failure is a time in which a resolver fails of the same causes, or is in doubt.
 type Failure struct {
 	keyset.Span
+	// Cause is the first thing that goes wrong for the resolver, or else why nobody knows whether anything does.
 	Cause Cause
-	// MayBeUnserved is set if its caches may meanwhile give it no answers at all, which would then be the cause.
-	MayBeUnserved bool
-	// Otherwise is why it would fail even if its servers were sound, where the Cause lies with those, or Opaque if
-	// that is open.
-	Otherwise Cause
-	// Lapse is what else it may meanwhile fail of. Where the Cause is Opaque and this is set, that is the only doubt.
-	Lapse Lapse
+	// Also holds the other causes of which each alone would fail the resolver meanwhile.
+	Also CauseSet
+	// Maybe holds the causes that might fail it, along with Opaque if more than timing leaves that open.
+	// A doubt that lists none may be about any.
+	Maybe CauseSet
 }
-
-// Lapse holds the causes of which only luck spares a resolver, by its own slow clock and by those of its caches.
-type Lapse struct{ Own, Caches Cause }
 
 // Spans returns the times of failures that are in order, whatever their causes. No two of them touch.
 func Spans(failures []Failure) (spans []keyset.Span) {

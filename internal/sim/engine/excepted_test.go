@@ -80,6 +80,37 @@ func TestAnExceptedCacheHidesNoFaultOfItsClients(t *testing.T) {
 	}
 }
 
+func TestAnExceptedFaultOfAResolverHidesNoOtherOfItsOwn(t *testing.T) {
+	const ahead, small = "clock_offset: 400d", "tcp: false, edns: 512"
+	const learns = ", software: unbound"
+	for _, c := range []struct {
+		except, client string
+		want           report.Decision
+	}{
+		{"clock-error", ahead + ", anchors: [A, B]", report.Go},
+		{"clock-error", ahead, report.NoGo},
+		{"clock-error, stale-anchor", ahead, report.Go},
+		{"clock-error", ahead + ", anchors: [A, B], observed_at: 79d", report.Undecided},
+		{"response-too-large", small + ", anchors: [A, B]", report.Go},
+		{"response-too-large", small, report.NoGo},
+		{"response-too-large", small + ", anchors: [A, B], " + ahead, report.NoGo},
+		{"response-too-large, clock-error", small + ", " + ahead, report.NoGo},
+		{"packet-loss", "loss: 100%, anchors: [A, B]", report.Go},
+		{"packet-loss", "loss: 100%", report.NoGo},
+		// A key that only the excepted fault kept from it is no cause by itself.
+		{"clock-error", ahead + learns, report.Go},
+		{"packet-loss", "loss: 100%" + learns, report.Go},
+		{"clock-error", ahead + learns + ", born: 15d", report.Go},
+		{"clock-error", ahead + learns + ", born: 45d", report.NoGo},
+		{"clock-error", ahead + learns + ", offline: [{at: 5d, for: 40d}]", report.Undecided},
+		{"clock-error", ahead + learns + ", state: lost, restarts: [{every: 7d}]", report.Undecided},
+	} {
+		if got := decisionExcepting(t, c.except, "updates: automatic", c.client); got != c.want {
+			t.Errorf("%+v: the decision is %s", c, got)
+		}
+	}
+}
+
 func TestOnlyLuckSparesASlowClock(t *testing.T) {
 	const slow, right = "updates: manual, anchors: [A, B], clock_offset: -25h1s", "updates: automatic"
 	const client = "upstream: cache, anchors: [A, B], software: "

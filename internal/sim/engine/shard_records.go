@@ -51,7 +51,7 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 	for _, i := range s.lineUp(shard) {
 		shard.Draw(i, &s.drawn)
 		for k := range s.drawn.Behaviours {
-			s.player.Account = &s.accounts[k]
+			s.player.Account, s.accounts[k].Counted = &s.accounts[k], s.job.frames[0].Counted()
 			if err := s.player.Play(s.drawn.Key, &s.drawn.Behaviours[k]); err != nil {
 				return err
 			}

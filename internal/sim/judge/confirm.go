@@ -11,7 +11,7 @@ import (
 // That includes those of a cache's clients.
 func (f *Frame) RestsOnOverload(t *Tally) bool {
 	lenient := *f
-	lenient.excepted[verdict.Overload], lenient.excepted[verdict.UpstreamFailing] = true, true
+	lenient.excepted |= verdict.SetOf(verdict.Overload, verdict.UpstreamFailing)
 	judged := f.empty()
 	lenient.judge(&judged, t)
 	return judged.Decision != report.NoGo
@@ -45,11 +45,11 @@ func (f *Frame) BreaksLimitsClearly(t *Tally) bool {
 	without, withPart := limitGauge{frame: f}, limitGauge{frame: &patient}
 	calmFrom := keyset.Always
 	for s := range f.stretches(t) {
-		level, overloaded := s.known(), count(!f.excepted[verdict.Overload])*s.overloaded.users
+		level, overloaded := s.known(), count(!f.excepted.Has(verdict.Overload))*s.overloaded.users
 		if s.overloaded.resolvers > 0 && t.cacheOverloads > 0 {
 			calmFrom = s.To + aftermath
 		}
-		if s.To <= calmFrom && !f.excepted[verdict.UpstreamFailing] {
+		if s.To <= calmFrom && !f.excepted.Has(verdict.UpstreamFailing) {
 			level.total -= s.behindCaches
 		}
 		level.total -= overloaded

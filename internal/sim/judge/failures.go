@@ -8,18 +8,15 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// doubt is the cause under which a tally keeps the times in which somebody might be failing.
-const doubt = verdict.Opaque
-
-// AddFailures counts the times in which one resolver is known to fail.
+// AddFailures counts the times in which one resolver fails or is in doubt.
 // They are in order, do not overlap, and may reach beyond the phase.
 func (t *Tally) AddFailures(frame *Frame, failures []verdict.Failure, users int64) {
 	for _, failure := range frame.during(failures) {
-		if frame.exceptsDoubt(failure) {
-			continue
+		fails, doubt := frame.weigh(failure)
+		if fails != verdict.NoCause {
+			t.addSpan(frame, failure.Span, fails, users)
 		}
-		t.addSpan(frame, failure.Span, frame.causeOf(failure), users)
-		if frame.hidesDoubt(failure) {
+		if doubt != verdict.NoCause {
 			t.addSpan(frame, failure.Span, doubt, users)
 		}
 	}
@@ -29,7 +26,7 @@ func (t *Tally) AddFailures(frame *Frame, failures []verdict.Failure, users int6
 // and never make it no-go. They overlap neither each other nor its failures, and may reach beyond the phase.
 func (t *Tally) AddDoubts(frame *Frame, spans []keyset.Span, users int64) {
 	for _, span := range spans {
-		t.addSpan(frame, span, doubt, users)
+		t.addSpan(frame, span, verdict.Opaque, users)
 	}
 }
 
@@ -39,7 +36,7 @@ func (t *Tally) AddDoubts(frame *Frame, spans []keyset.Span, users int64) {
 func (t *Tally) AddCandidates(frame *Frame, candidates [][]verdict.Failure, users int64) {
 	switch len(candidates) {
 	case 0:
-		t.addSpan(frame, frame.phase.Span, doubt, users)
+		t.addSpan(frame, frame.phase.Span, verdict.Opaque, users)
 	case 1:
 		t.AddFailures(frame, candidates[0], users)
 	default:
@@ -50,7 +47,7 @@ func (t *Tally) AddCandidates(frame *Frame, candidates [][]verdict.Failure, user
 // AddPartlyOffline is AddCandidates if some of them never ran in the phase. Nothing shows that those would have
 // served its users, so it is in doubt throughout, unless the limits leave being offline out.
 func (t *Tally) AddPartlyOffline(frame *Frame, candidates [][]verdict.Failure, users int64) {
-	if !frame.excepted[verdict.Offline] {
+	if !frame.excepted.Has(verdict.Offline) {
 		candidates = nil
 	}
 	t.AddCandidates(frame, candidates, users)
@@ -75,47 +72,40 @@ func (t *Tally) addDisagreeing(frame *Frame, candidates [][]verdict.Failure, use
 				span.To = min(span.To, ahead[i][0].From)
 			default:
 				span.To = min(span.To, ahead[i][0].To)
-				cause, hides := frame.causeOf(ahead[i][0]), frame.hidesDoubt(ahead[i][0])
-				failing += int(count(cause != doubt && !hides))
-				counted += int(count(!frame.excepted[cause] && !frame.exceptsDoubt(ahead[i][0]) || hides))
+				fails, doubt := frame.weigh(ahead[i][0])
+				failing += int(count(fails != verdict.NoCause && doubt == verdict.NoCause))
+				counted += int(count(frame.Counted().Has(fails) || doubt != verdict.NoCause))
 			}
 		}
 		if failing == len(ahead) && (counted == failing || counted == 0) {
-			t.addSpan(frame, span, frame.causeOf(ahead[0][0]), users)
+			fails, _ := frame.weigh(ahead[0][0])
+			t.addSpan(frame, span, fails, users)
 		} else if counted > 0 {
-			t.addSpan(frame, span, doubt, users)
+			t.addSpan(frame, span, verdict.Opaque, users)
 		}
 	}
 }
 
-// causeOf returns that under which a failure is counted. If the limits leave out what a resolver's caches do to it,
-// they may still count a cause of its own.
-func (f *Frame) causeOf(failure verdict.Failure) verdict.Cause {
-	byCaches := failure.Cause == verdict.UpstreamFailing || failure.Cause == verdict.UpstreamDown
-	if byCaches && f.excepted[failure.Cause] && failure.Otherwise.IsFailure() && !f.excepted[failure.Otherwise] {
-		return failure.Otherwise
+// Counted returns the causes of failure that the limits do not except.
+func (f *Frame) Counted() verdict.CauseSet { return verdict.AnyFailure &^ f.excepted }
+
+// weigh returns the cause under which a span is tallied as failing, and that under which it is tallied as in doubt.
+// Either may be NoCause. A span is excepted only if all the causes that it has, or may have, are.
+func (f *Frame) weigh(failure verdict.Failure) (fails, doubt verdict.Cause) {
+	switch counted := f.Counted(); {
+	case failure.Cause.IsDoubt() && failure.Maybe != 0 && failure.Maybe&counted == 0:
+		return verdict.NoCause, verdict.NoCause
+	case failure.Cause.IsDoubt():
+		return verdict.NoCause, failure.Cause
+	case counted.Has(failure.Cause), (failure.Also|failure.Maybe)&counted == 0:
+		return failure.Cause, verdict.NoCause
+	case failure.Also&counted != 0:
+		return (failure.Also & counted).First(), verdict.NoCause
+	case failure.Maybe.Has(verdict.Opaque):
+		return failure.Cause, verdict.Opaque
 	}
-	return failure.Cause
+	return failure.Cause, verdict.Timing
 }
-
-// hidesDoubt reports whether the limits leave out a failure, but would count another that may lie behind it:
-// the resolver's own, or that of its caches.
-func (f *Frame) hidesDoubt(failure verdict.Failure) bool {
-	cachesCount := f.counts(verdict.UpstreamFailing) || f.counts(verdict.UpstreamDown)
-	return failure.Cause != doubt && f.excepted[f.causeOf(failure)] &&
-		(f.counts(failure.Otherwise) || f.countsLapse(failure.Lapse) || failure.MayBeUnserved && cachesCount)
-}
-
-// exceptsDoubt reports whether a doubt is only about causes that the limits leave out.
-func (f *Frame) exceptsDoubt(failure verdict.Failure) bool {
-	return failure.Cause == doubt && failure.Lapse != verdict.Lapse{} && !f.countsLapse(failure.Lapse)
-}
-
-func (f *Frame) counts(cause verdict.Cause) bool {
-	return cause != verdict.NoCause && !f.excepted[cause]
-}
-
-func (f *Frame) countsLapse(l verdict.Lapse) bool { return f.counts(l.Own) || f.counts(l.Caches) }
 
 // during returns the failures that reach into the phase.
 func (f *Frame) during(failures []verdict.Failure) []verdict.Failure {

@@ -25,7 +25,7 @@ type Frame struct {
 	limits *plan.Limits
 	// graceEnd is the start of the clock minute in which the grace ends.
 	graceEnd    int64
-	excepted    [verdict.Causes]bool
+	excepted    verdict.CauseSet
 	checkErrors []string
 }
 
@@ -41,7 +41,9 @@ func NewFrames(p *plan.Plan, t *keyset.Timeline) ([]*Frame, error) {
 		f.origin = phase.From - int64(p.Time(phase.From).Second())
 		f.graceEnd -= int64(p.Time(f.graceEnd).Second())
 		for cause := range verdict.Causes {
-			f.excepted[cause] = p.Limits != nil && slices.Contains(p.Limits.Except, cause.String())
+			if p.Limits != nil && slices.Contains(p.Limits.Except, cause.String()) {
+				f.excepted |= verdict.SetOf(cause)
+			}
 		}
 		for _, finding := range checked.Findings {
 			if finding.BarsGo() && finding.Step == phase.Step && !slices.Contains(f.checkErrors, finding.Rule) {

@@ -57,12 +57,15 @@ func TestAGoSaysWhatItRestsOn(t *testing.T) {
 	}
 }
 
-func TestDoubtThatNoVerdictShowsIsExplained(t *testing.T) {
-	tally := onePercent.tally(0, []member{failing(1000)})
-	tally.AddDoubts(onePercent.frames[0], []keyset.Span{{To: input.Day}}, 50)
-	r := report.Report{Phases: []report.Phase{onePercent.frames[0].Complete(tally, []string{"all"})}}
-	if caveats := r.Caveats(); len(caveats) != 1 || !strings.Contains(caveats[0], "checkpoint") {
-		t.Errorf("the caveats are %q", caveats)
+func TestAnUndecidedPhaseSaysWhatLeavesItOpen(t *testing.T) {
+	for cause, want := range map[verdict.Cause]string{
+		verdict.Opaque: "the population", verdict.Timing: "timing", verdict.LoadNotPlayed: "not played",
+	} {
+		tally, frame := onePercent.tally(0, []member{failing(1000)}), onePercent.frames[0]
+		tally.AddFailures(frame, []verdict.Failure{{Span: keyset.Span{To: input.Day}, Cause: cause}}, 50)
+		if reason := frame.Complete(tally, []string{"all"}).Reason(); !strings.Contains(reason, want) {
+			t.Errorf("%s: the reason is %q", cause, reason)
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func (s *stretch) add(f *Frame, cause verdict.Cause, spent headcount) {
 	}
 	s.behindCaches += count(cause == verdict.UpstreamFailing) * spent.users
 	switch {
-	case f.excepted[cause]:
+	case f.excepted.Has(cause):
 	case cause.IsFailure():
 		s.counted += spent.users
 	default:
@@ -124,7 +124,7 @@ func (f *Frame) mainCause(t *Tally, at int64, wanted func(verdict.Cause) bool) (
 		}
 	}
 	for cause := range verdict.Causes {
-		if wanted(cause) && !f.excepted[cause] && spent[cause] > spent[main] {
+		if wanted(cause) && !f.excepted.Has(cause) && spent[cause] > spent[main] {
 			main = cause
 		}
 	}

@@ -19,9 +19,12 @@ type Ending struct {
 type Account struct {
 	// Records has one element for each phase that has ended.
 	Records []Ending
-	// Failures holds the times in which it was failing, in order. Those in which that cannot be
-	// known have the cause Opaque.
+	// Failures holds the times in which it was failing or in doubt, in order.
 	Failures []verdict.Failure
+	// Counted may hold the causes that the limits count. No time is then spent on finding what those hide.
+	Counted verdict.CauseSet
+	// Lapsed is set once only luck has kept the resolver's fetches from a set that a slow clock rejects.
+	Lapsed bool
 
 	// current is the record of the present phase. It lies just beyond Records.
 	current  *Ending
@@ -38,7 +41,7 @@ func (c *Account) open(r *Resolver) {
 	if c != nil {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
-			on: r.life.on, failure: r.Standing(),
+			on: r.life.on, failure: r.Standing(), Counted: c.Counted,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:cap(c.Records)])
@@ -93,33 +96,54 @@ func (c *Account) credit(r *Resolver, until int64) {
 	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure.Cause != verdict.ReadOnlyState {
 		record.UsedTCP = r.World.signsLarger(r.route.Buffer, span)
 	}
-	switch {
-	case c.failure.Cause == verdict.NoCause:
+	switch cause := c.failure.Cause; {
+	case cause == verdict.NoCause:
 		if record.Cause == verdict.NoCause {
 			record.Verdict = verdict.Validates
 		}
 		c.creditLapses(&r.lapses, span)
-		return
-	case c.failure.Cause != verdict.Opaque:
-		if record.Verdict != verdict.Fails {
-			record.Verdict = verdict.Fails
-			record.Cause = c.failure.Cause
-			record.FirstFailure = span.From
-		}
-		record.SecondsFailing += span.To - span.From
-	case record.Verdict != verdict.Fails:
-		record.Verdict, record.Cause = verdict.Unknown, verdict.Opaque
+	case cause.IsDoubt():
+		c.creditDoubt(&r.lapses, span)
+	default:
+		c.creditFailure(r, span)
 	}
-	failure := verdict.Failure{Span: span, Cause: c.failure.Cause, MayBeUnserved: c.failure.mayBeUnserved}
-	for more := true; more; failure.From = failure.To {
-		lapse, until := r.lapses.at(failure.From, c.failure.supply)
-		failure.To, failure.Lapse = min(until, span.To), c.failure.hides(lapse)
-		if c.failure.blamesServers() {
-			failure.Otherwise, until = r.ownCause(c.failure, failure.From)
-			failure.To = min(failure.To, until)
+}
+
+func (c *Account) creditFailure(r *Resolver, span keyset.Span) {
+	record, cause := c.current, c.failure.Cause
+	if record.Verdict != verdict.Fails {
+		record.Verdict, record.Cause = verdict.Fails, cause
+		record.FirstFailure = span.From
+	}
+	record.SecondsFailing += span.To - span.From
+	if c.Counted.Has(cause) {
+		c.addFailure(verdict.Failure{Span: span, Cause: cause})
+		return
+	}
+	for span.From < span.To {
+		lapse, until := r.lapses.at(span.From, c.failure.supply)
+		f := verdict.Failure{Span: span, Cause: cause, Maybe: lapse | c.failure.risks}
+		if cacheFaults.Has(cause) { // Caches can do no more to a resolver that they have cut off.
+			f.Maybe &^= cacheFaults
 		}
-		c.addFailure(failure)
-		more = failure.To < span.To
+		f.To = min(f.To, until)
+		r.addHiddenCauses(&f, c.failure)
+		f.Also &^= verdict.SetOf(cause)
+		f.Maybe &^= verdict.SetOf(cause) | f.Also
+		c.addFailure(f)
+		span.From = f.To
+	}
+}
+
+func (c *Account) creditDoubt(lapses *Lapses, span keyset.Span) {
+	for span.From < span.To {
+		doubt := verdict.Failure{Span: span, Cause: c.failure.Cause, Maybe: c.failure.risks}
+		if doubt.Maybe != 0 {
+			lapse, until := lapses.at(span.From, c.failure.supply)
+			doubt.To, doubt.Maybe = min(doubt.To, until), doubt.Maybe|lapse
+		}
+		c.addDoubt(doubt)
+		span.From = doubt.To
 	}
 }
 
@@ -127,23 +151,28 @@ func (c *Account) credit(r *Resolver, until int64) {
 func (c *Account) creditLapses(lapses *Lapses, span keyset.Span) {
 	for len(lapses.stages) > 0 && span.From < span.To {
 		lapse, until := lapses.at(span.From, c.failure.supply)
-		if lapse != (verdict.Lapse{}) {
-			if c.current.Verdict != verdict.Fails {
-				c.current.Verdict, c.current.Cause = verdict.Unknown, verdict.Opaque
-			}
+		if lapse != 0 {
 			part := keyset.Span{From: span.From, To: min(until, span.To)}
-			c.addFailure(verdict.Failure{Span: part, Cause: verdict.Opaque, Lapse: lapse})
+			c.addDoubt(verdict.Failure{Span: part, Cause: verdict.Timing, Maybe: lapse})
+			c.Lapsed = true
 		}
 		span.From = until
 	}
+}
+
+// addDoubt makes the present phase unknown, unless the resolver fails in it. Opaque outranks Timing as its cause.
+func (c *Account) addDoubt(doubt verdict.Failure) {
+	if record := c.current; record.Verdict != verdict.Fails && record.Cause != verdict.Opaque {
+		record.Verdict, record.Cause = verdict.Unknown, doubt.Cause
+	}
+	c.addFailure(doubt)
 }
 
 // addFailure joins a failure to the last if it only prolongs that.
 func (c *Account) addFailure(next verdict.Failure) {
 	if len(c.Failures) > 0 {
 		last := &c.Failures[len(c.Failures)-1]
-		if last.To == next.From && last.Cause == next.Cause && last.MayBeUnserved == next.MayBeUnserved &&
-			last.Otherwise == next.Otherwise && last.Lapse == next.Lapse {
+		if last.To == next.From && last.Cause == next.Cause && last.Also == next.Also && last.Maybe == next.Maybe {
 			last.To = next.To
 			return
 		}
@@ -157,9 +186,6 @@ func (c *Account) endPhase(r *Resolver) {
 	record := c.current
 	if record.Verdict == verdict.Unknown && record.Cause == verdict.NoCause {
 		record.Cause = verdict.Offline
-	}
-	if record.Cause == verdict.Opaque && r.observationClears(c.Failures[len(c.Failures)-1].Span, w.Phases[index].Span) {
-		record.Verdict, record.Cause = verdict.Validates, verdict.NoCause
 	}
 	if record.Verdict == verdict.Fails && len(c.Failures) > 1 {
 		c.noteLaterCauses(&record.Record)
@@ -192,9 +218,9 @@ func (c *Account) noteLaterCauses(record *verdict.Record) {
 	for _, failure := range c.Failures[from:] {
 		seconds[failure.Cause] += failure.To - failure.From
 	}
-	seconds[record.Cause], seconds[verdict.Opaque] = 0, 0
+	seconds[record.Cause] = 0
 	for _, failure := range c.Failures[from:] {
-		if seconds[failure.Cause] > 0 {
+		if seconds[failure.Cause] > 0 && failure.Cause.IsFailure() {
 			record.Later = record.Later.With(failure.Cause, seconds[failure.Cause])
 			seconds[failure.Cause] = 0
 		}
@@ -207,7 +233,7 @@ func (c *Account) noteDoubt(record *verdict.Record, phase keyset.Span) {
 		if failure.To <= phase.From {
 			return
 		}
-		if failure.Cause == verdict.Opaque {
+		if failure.Cause.IsDoubt() {
 			record.MayFailLonger += int32(failure.To - max(failure.From, phase.From))
 			record.OpenAtEnd = record.OpenAtEnd || failure.To == phase.To
 		}
@@ -255,7 +281,7 @@ func reconcile(first, other Ending) Ending {
 	if risk == verdict.NoCause {
 		risk = other.Risk
 	}
-	if first.Verdict != other.Verdict || other.Cause == verdict.Opaque {
+	if first.Verdict != other.Verdict || first.Verdict == verdict.Unknown && first.Cause != other.Cause {
 		first = opaque
 	} else if first.Verdict == verdict.Fails {
 		first.OpenAtEnd = first.OpenAtEnd || other.OpenAtEnd || first.FailingAtEnd != other.FailingAtEnd

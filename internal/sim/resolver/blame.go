@@ -52,20 +52,25 @@ func (r *Resolver) whyUntrusted(g grounds, set int32) verdict.Cause {
 	if g.untrusted != verdict.NoCause {
 		return g.untrusted
 	}
-	// Go back to the step that left it behind.
 	w := r.World
-	at := int(w.eraOf[set])
-	for at > 0 && signers(w.eras[at-1])&g.held == 0 {
-		at--
-	}
-	for signers(w.eras[at]) == 0 {
-		at++
-	}
+	at := w.leftBehindIn(g.held, set)
 	cause := r.diagnose(g, signers(w.eras[at]), at, w.eras[at].From)
 	if at == 0 && cause != verdict.UnsupportedAlgorithm && cause != verdict.ClockError {
 		return verdict.StaleAnchor
 	}
 	return cause
+}
+
+// leftBehindIn returns the era whose step left some keys behind, given a set that none of them signs.
+func (w *World) leftBehindIn(held keyset.Keys, set int32) int {
+	era := int(w.eraOf[set])
+	for era > 0 && signers(w.eras[era-1])&held == 0 {
+		era--
+	}
+	for signers(w.eras[era]) == 0 {
+		era++
+	}
+	return era
 }
 
 func signers(set *keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSigners) &^ set.Revoked }

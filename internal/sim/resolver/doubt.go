@@ -5,12 +5,13 @@ import (
 
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
+	"halvard.example/rollcall/verdict"
 )
 
 // Doubt is why nobody can know whether a resolver validates.
 type Doubt uint8
 
-// Any of them makes it Opaque, unless it is known to fail.
+// Any of them makes it unknown, unless it is known to fail.
 const (
 	NoDoubt Doubt = iota
 	// Unobserved is a set that its anchors may or may not verify before they are observed.
@@ -37,6 +38,14 @@ const (
 )
 
 func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
+
+// doubtCause tells a doubt that more facts could settle from one that turns on a race.
+func (r *Resolver) doubtCause() verdict.Cause {
+	if e := &r.evidence; r.forwarding.opaque || e.assumed && (e.awaited || e.unsure.opaque) {
+		return verdict.Opaque
+	}
+	return verdict.Timing
+}
 
 func (r *Resolver) whyInDoubt() Doubt {
 	switch l := &r.life; {
@@ -69,6 +78,8 @@ type unsure struct {
 	// until is when a hold-down ends that began at its first sure sighting since, or zero before that.
 	until int64
 	race  race
+	// opaque is set if any of the keys came through a cache of which too little is known.
+	opaque bool
 }
 
 func (u *unsure) keys() keyset.Keys { return u.begun | u.ended }
@@ -77,6 +88,7 @@ func (u *unsure) keys() keyset.Keys { return u.begun | u.ended }
 func (u *unsure) settle(keys keyset.Keys) {
 	u.begun &^= keys
 	u.ended &^= keys
+	u.opaque = u.opaque && u.keys() != 0
 	if u.begun == 0 {
 		u.until = 0
 	}
@@ -108,9 +120,11 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 			u.ended |= r.store.Trusted &^ before.Trusted
 		}
 		r.blame.missed |= u.keys()
+		u.opaque = u.keys() != 0 && (u.opaque || r.forwarding.opaque)
 	case !timely || !r.store.Verifies(set):
 	default:
 		u.ended &^= set.Published
+		u.settle(0)
 		switch {
 		case u.begun&set.Published == 0, racing:
 		case u.until == 0:

@@ -199,18 +199,6 @@ func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
 	return initial&(observed|first&r.life.image&r.mayKeep()) | observed&r.life.image
 }
 
-// observationClears reports whether a phase's last time of doubt ends with the resolver being seen to hold the signing
-// key. Its verdict for that phase is then given from the observation on. The doubt still counts for the decision.
-func (r *Resolver) observationClears(doubt, phase keyset.Span) bool {
-	w, at := r.World, doubt.To
-	i := r.lookBy(at)
-	if i == noLook || len(r.Upstreams) > 0 || !phase.Contains(at) {
-		return false
-	}
-	o := r.behaviour.Observation(i)
-	return o.At == at && signers(&w.Sets[w.SetAt(at)])&r.keysShown(o) != 0
-}
-
 // adoptEvidence replaces the anchors by what was observed. Being looked at does not restart a resolver, so it keeps
 // its cache and its timers. But it cannot hold a set whose signers it is seen to lack. If it had no probes, or is seen
 // with what only a probe or a repair could have brought, the next is somewhere in its cycle.

@@ -32,6 +32,8 @@ type forwarding struct {
 	// doubt is why it is open whether they serve it, and mayMiss is set if they may give it no key set at all.
 	doubt   Doubt
 	mayMiss bool
+	// opaque is set if that doubt comes of more than timing.
+	opaque bool
 	// It passes on what any of them offers of these, and the CD bit of its own clients.
 	roams, lags, leaks, oldData, noTCP, antique bool
 	cookieBytes                                 uint8
@@ -139,6 +141,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	}
 	if a.unsigned && !r.store.Off { // One that does not validate has no use for signatures.
 		a.inDoubt, a.mayRefuse = true, true
+		a.opaque = true
 	}
 	f.roams, f.leaks = a.roams, a.leaks
 	f.relaysRoot, f.overdue = a.relaysRoot, a.overdue
@@ -172,6 +175,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	default:
 		f.doubt = NoDoubt
 	}
+	f.opaque = a.opaque && f.doubt != NoDoubt
 	f.mayMiss = served && r.mayGoWithout(a) || f.relaying && a.mayRefuse
 }
 
@@ -202,9 +206,9 @@ type answers struct {
 	cookieBytes                                          uint8
 	sites                                                uint64
 	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
-	inDoubt  bool
-	supply   supply
-	passages passages
+	inDoubt, opaque bool
+	supply          supply
+	passages        passages
 	// These are joined from the caches that answer. exposed is set if any has a Detour.
 	detour             Detour
 	lacks              keyset.Keys
@@ -217,7 +221,7 @@ func (a *answers) add(s *Service) {
 	a.unsigned, a.relaysRoot = a.unsigned || s.Unsigned, a.relaysRoot || s.RelaysRoot
 	a.repeatsExpired = max(a.repeatsExpired, s.RepeatsExpired)
 	a.leaksExpired, a.keepsCopyFor = max(a.leaksExpired, s.LeaksExpired), max(a.keepsCopyFor, s.KeepsCopyFor)
-	a.wholeTTL = max(a.wholeTTL, s.WholeTTL)
+	a.wholeTTL, a.opaque = max(a.wholeTTL, s.WholeTTL), a.opaque || s.InDoubt && s.Opaque
 	if !s.Down && !s.Failing {
 		a.overdue = a.overdue.join(s.Overdue)
 	}
@@ -263,6 +267,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		if upstream == nil {
 			*offer = Offer{Set: r.setOfOpaque(now), Expires: keyset.Never}
 			offer.InDoubt, offer.MayRefuse = true, true
+			offer.Opaque = true
 		} else {
 			upstream.Offer(now, offer)
 		}

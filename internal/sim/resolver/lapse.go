@@ -69,7 +69,7 @@ func (l *Lapses) stageAt(now int64) *stage {
 }
 
 // at returns the causes of which it may fail in a second, and until when that holds.
-func (l *Lapses) at(now int64, from supply) (lapse verdict.Lapse, until int64) {
+func (l *Lapses) at(now int64, from supply) (lapse verdict.CauseSet, until int64) {
 	if len(l.stages) == 0 {
 		return lapse, keyset.Never
 	}
@@ -77,13 +77,13 @@ func (l *Lapses) at(now int64, from supply) (lapse verdict.Lapse, until int64) {
 	own, ownUntil := keyset.Within(s.own, now)
 	switch {
 	case own && s.enforces:
-		lapse.Own = verdict.ClockError
+		lapse = verdict.SetOf(verdict.ClockError)
 	case own:
-		lapse.Own = verdict.ValidationOff
+		lapse = verdict.SetOf(verdict.ValidationOff)
 	}
 	refused, until := l.mayBeRefused(now, from, !s.setsCD, false)
 	if refused {
-		lapse.Caches = verdict.UpstreamFailing
+		lapse |= verdict.SetOf(verdict.UpstreamFailing)
 	}
 	return lapse, min(ownUntil, until)
 }

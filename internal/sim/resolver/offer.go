@@ -85,6 +85,8 @@ type Service struct {
 	// InDoubt is set when it depends on an opaque cache or on anchors that are not yet observed.
 	// MayRefuse is set if even a client that disables checking may then go without a set.
 	InDoubt, MayRefuse bool
+	// Opaque is set if that doubt comes of more than timing.
+	Opaque bool
 	// Antique is set if its set may be older than any in the timeline, the first of which stands in for it.
 	Antique bool
 }
@@ -171,6 +173,7 @@ func (r *Resolver) standingService() Service {
 		Overdue:  f.overdue.join(r.ownOverdue()),
 		MaxReply: uint16(p.MaxReply), CookieBytes: uint8(p.CookieBytes), RepeatsFor: int32(p.RepeatsReplyFor),
 		InDoubt:   p.ErraticAsCache || r.inDoubt() || f.mayHoldExpired,
+		Opaque:    p.ErraticAsCache || r.doubtCause() == verdict.Opaque,
 		MayRefuse: p.ErraticAsCache || f.mayMiss || r.evidence.assumed && b.Strict,
 	}
 	if p.RelaysTransport { // Its one buffer serves for both directions.

@@ -1,124 +1,182 @@
 package resolver
 
 import (
-	"cmp"
+	"math/bits"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
+
+// A fetch stops at the first thing that goes wrong, and that is the cause in the record. Limits may except that cause,
+// so each failure also lists the others that it hides.
 
 // Standing is why a resolver is not serving its users, as its Account has it.
 type Standing struct {
 	Cause verdict.Cause
-	// mayBeUnserved is set if its own failure hides a doubt about its caches.
-	mayBeUnserved bool
-	supply        supply
-	// While its servers fail it, anchors holds the keys that it is known to trust. It may have others if open is set,
-	// does not validate if off is, and is waiting for its clock to be set if clockUnset is.
+	// risks holds what the caches may do to the resolver. In a doubt, an empty set stands for anything.
+	risks  verdict.CauseSet
+	supply supply
+	// While hidesAnchors, anchors holds the keys that the resolver is known to trust. It may have others if open is
+	// set, and does not validate if off is. clockUnset is set while a failing resolver waits for its clock to be set.
 	open, off, clockUnset bool
 	anchors               keyset.Keys
 	grounds               grounds
 }
 
+var (
+	cacheFaults  = verdict.SetOf(verdict.UpstreamDown, verdict.UpstreamFailing)
+	serverFaults = cacheFaults | verdict.SetOf(verdict.RootOutage, verdict.SignatureExpired, verdict.BadSignatures)
+	// unknownAnchors is what may come of anchors that nobody knows.
+	unknownAnchors = verdict.AnyFailure | verdict.SetOf(verdict.Opaque)
+)
+
 // Standing returns the resolver's after its last event.
 func (r *Resolver) Standing() Standing {
-	s, f := Standing{Cause: r.failure()}, &r.forwarding
-	depends := !r.behaviour.ForwardFirst || r.profile.FallsBackAfter > 0
-	s.mayBeUnserved = (f.mayMiss || f.doubt == SlowCache) && depends && !r.life.crashed && s.Cause.IsFailure()
-	s.supply = f.supply
-	if s.blamesServers() {
-		s.grounds, s.clockUnset = r.grounds(), r.life.clockSetAt != keyset.Never
-		s.anchors, s.off = r.sureAnchors(), r.store.Off
-		s.open = r.evidence.open || s.anchors != r.store.Trusted
+	s := Standing{Cause: r.failure(), supply: r.forwarding.supply}
+	if !s.Cause.IsFailure() {
+		return s
+	}
+	s.risks, s.clockUnset = r.cacheRisks(), r.life.clockSetAt != keyset.Never
+	if s.hidesAnchors() {
+		s.grounds, s.anchors = r.grounds(), r.sureAnchors()
+		s.off, s.open = r.store.Off, r.evidence.open || s.anchors != r.store.Trusted
 	}
 	return s
 }
 
-func (s Standing) blamesServers() bool {
-	switch s.Cause { //nolint:exhaustive // All others lie with the resolver, or leave its own cause standing.
-	case verdict.UpstreamDown, verdict.UpstreamFailing, verdict.RootOutage, verdict.SignatureExpired,
-		verdict.BadSignatures:
-		return true
+// cacheRisks returns the causes of which a resolver's caches may fail it, although they seem to serve it.
+func (r *Resolver) cacheRisks() (risks verdict.CauseSet) {
+	f := &r.forwarding
+	depends := !r.behaviour.ForwardFirst || r.profile.FallsBackAfter > 0
+	if (f.mayMiss || f.doubt == SlowCache) && depends && !r.life.crashed {
+		risks = cacheFaults | verdict.SetOf(r.doubtCause())
 	}
-	return false
+	return risks
 }
 
-// hides returns the part of a lapse that may lie behind its cause. One fault of its own stands for all others of its
-// own, and caches can do no more to one that is cut off or in doubt.
-func (s Standing) hides(lapse verdict.Lapse) verdict.Lapse {
-	if !s.blamesServers() {
-		lapse.Own = verdict.NoCause
-	}
-	if s.Cause == verdict.UpstreamDown || s.Cause == verdict.UpstreamFailing || s.Cause == verdict.Opaque {
-		lapse.Caches = verdict.NoCause
-	}
-	return lapse
-}
+// hidesAnchors reports whether a failure's cause says nothing about the trust anchors.
+func (s Standing) hidesAnchors() bool { return !s.Cause.LacksKey() && s.Cause != verdict.ValidationOff }
 
-// ownCause returns why a resolver that its servers fail would fail all the same if they gave it a sound set, or Opaque
-// if that is open, and until when that holds. An Account asks when the State has moved on, so this reads none of that.
-func (r *Resolver) ownCause(s Standing, now int64) (cause verdict.Cause, until int64) {
+// addHiddenCauses completes a failure, and ends it where those causes may change. An Account asks when the State has
+// moved on, so nothing here reads the State.
+func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing) {
 	b, w := r.behaviour, r.World
-	set := w.SetAt(now)
-	byClock, until := r.clockCause(s, now)
-	if set+1 < len(w.Sets) {
-		until = min(until, w.Sets[set+1].From)
-	}
-	switch bytes := w.Sets[set].Bytes; {
-	case r.allLostPPB == draw.Billion:
-		return verdict.PacketLoss, until
-	case s.off:
-		return verdict.ValidationOff, until
-	case !b.TCP && bytes > b.EDNS:
-		cause = verdict.ResponseTooLarge
-	case !b.TCP && !b.Fragments && bytes > keyset.UnfragmentedBytes:
-		cause = verdict.FragmentsLost
-	case byClock == verdict.ClockError:
-		cause = byClock
-	default:
-		cause = cmp.Or(r.anchorsCause(s, set), byClock)
+	if s.Cause == verdict.ValidationOff { // No key set can fail a resolver that answers unvalidated.
+		return
 	}
 	switch {
-	case cause == verdict.NoCause && r.allLostPPB > draw.Billion/2: // Most of its fetches would be lost.
-		cause = verdict.Opaque
-	case cause.IsFailure() && b.Validation == population.Permissive:
-		cause = verdict.ValidationOff
+	case r.allLostPPB == draw.Billion:
+		f.Also |= verdict.SetOf(verdict.PacketLoss)
+	case r.allLostPPB > draw.Billion/2: // Most fetches would be lost.
+		f.Maybe |= verdict.SetOf(verdict.PacketLoss)
 	}
-	return cause, until
+	if s.off {
+		f.Also |= verdict.SetOf(verdict.ValidationOff)
+		return
+	}
+	set := w.SetAt(f.From)
+	if set+1 < len(w.Sets) {
+		f.To = min(f.To, w.Sets[set+1].From)
+	}
+	own := verdict.Failure{Span: f.Span, Also: verdict.SetOf(r.pathCause(&w.Sets[set]))}
+	r.addClockCause(&own, s)
+	r.addZoneCauses(&own, &w.Sets[set])
+	if s.hidesAnchors() {
+		r.addAnchorsCause(&own, s, int32(set))
+	}
+	if b.Validation == population.Permissive && own.Also != 0 {
+		own.Also = verdict.SetOf(verdict.ValidationOff)
+	}
+	f.To = own.To
+	f.Also, f.Maybe = f.Also|own.Also, f.Maybe|own.Maybe
 }
 
-// anchorsCause is what its anchors add to ownCause.
-func (r *Resolver) anchorsCause(s Standing, set int) verdict.Cause {
+// pathCause returns why the resolver's own path lets no reply with a set through, or NoCause.
+func (r *Resolver) pathCause(set *keyset.KeySet) verdict.Cause {
+	switch b := r.behaviour; {
+	case !b.TCP && set.Bytes > b.EDNS:
+		return verdict.ResponseTooLarge
+	case !b.TCP && !b.Fragments && set.Bytes > keyset.UnfragmentedBytes:
+		return verdict.FragmentsLost
+	}
+	return verdict.NoCause
+}
+
+// addZoneCauses adds what is wrong with the signer's newest set, which a cached one may outlast, and with the
+// algorithms of the zone's data.
+func (r *Resolver) addZoneCauses(f *verdict.Failure, set *keyset.KeySet) {
+	switch expires := set.Expiration + r.clock.late + 1; {
+	case isUnsound(set):
+		f.Maybe |= verdict.SetOf(verdict.BadSignatures)
+	case expires <= f.From:
+		f.Maybe |= verdict.SetOf(verdict.SignatureExpired)
+	default:
+		f.To = min(f.To, expires)
+	}
+	unreadable, until := r.World.unreadable(r.profile, f.From)
+	f.To = min(f.To, until)
+	if unreadable {
+		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
+	}
+}
+
+// addAnchorsCause adds why none of the trust anchors would verify a set.
+func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32) {
 	switch wanted := signers(&r.World.Sets[set]); {
+	case r.profile.MostAnchors > 0 && bits.OnesCount32(uint32(s.anchors)) > r.profile.MostAnchors:
+		f.Also |= verdict.SetOf(verdict.TooManyAnchors)
 	case wanted == 0 || wanted&s.anchors != 0:
-		return verdict.NoCause
 	case wanted&r.supported == 0:
-		return verdict.UnsupportedAlgorithm
-	case s.open || r.behaviour.RepairAfter > 0: // Its owner would have stepped in.
-		return verdict.Opaque
+		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
+	case s.open:
+		f.Maybe |= unknownAnchors
+	case s.grounds.untrusted == verdict.NoCause && r.wouldHaveLearned(s, set):
+	default:
+		cause := r.whyUntrusted(s.grounds, set)
+		// An owner may have stepped in by now, and the failure itself may be why a key was not learned.
+		if r.behaviour.RepairAfter > 0 || cause == verdict.MissedSightings && s.grounds.untrusted != cause {
+			f.Maybe |= verdict.SetOf(cause)
+		} else {
+			f.Also |= verdict.SetOf(cause)
+		}
 	}
-	return r.whyUntrusted(s.grounds, int32(set))
 }
 
-// clockCause is what its clock adds to ownCause, apart from its lapses. It fails while every set that it could get is
-// too new or too old for it, and may fail while a cache could still have one that is too old.
-func (r *Resolver) clockCause(s Standing, now int64) (cause verdict.Cause, until int64) {
+// wouldHaveLearned reports whether nothing but a fault of its own has kept RFC 5011 from giving the resolver a signer
+// of a set. The missing key is then no cause by itself.
+func (r *Resolver) wouldHaveLearned(s Standing, set int32) bool {
+	keepsState := r.behaviour.State == population.Kept || s.Cause == verdict.ReadOnlyState
+	w := r.World
+	era := w.leftBehindIn(s.grounds.held, set)
+	if serverFaults.Has(s.Cause) || !r.tracksKeys() || !keepsState || era == 0 {
+		return false
+	}
+	step := w.eras[era]
+	interval := rfc5011.QueryInterval(step.TTL, keyset.Never)
+	seen := r.probesAgainBy(max(w.publishedSince(signers(step), era)+w.slowest, r.behaviour.Born), interval)
+	return r.probesAgainBy(seen+r.profile.HoldDown(step.TTL), interval) < step.From
+}
+
+// addClockCause adds what the clock does, apart from its lapses. The resolver fails while every set that it could get
+// is not yet valid or has expired by that clock, and may fail while a cache could still have one that has expired.
+func (r *Resolver) addClockCause(f *verdict.Failure, s Standing) {
 	w, c := r.World, r.clock
 	if r.behaviour.ClockSetAfter > 0 && !s.clockUnset {
 		c.offset = 0
 	}
 	if c.offset == 0 && c.driftPPB == 0 || s.clockUnset && r.profile.WaitsForClock {
-		return verdict.NoCause, keyset.Never
+		return
 	}
-	first := w.oldestHeld(now)
-	until = w.goneBy(first)
+	first := w.oldestHeld(f.From)
+	f.To = min(f.To, w.goneBy(first))
 	before := func(moment int64) bool {
-		if now < moment {
-			until = min(until, moment)
+		if f.From < moment {
+			f.To = min(f.To, moment)
 		}
-		return now < moment
+		return f.From < moment
 	}
 	// A set that has really expired is the signer's fault, unless the clock would have rejected it from the first.
 	tooOld := func(set *keyset.KeySet) bool {
@@ -126,10 +184,9 @@ func (r *Resolver) clockCause(s Standing, now int64) (cause verdict.Cause, until
 		return !before(ends) && (ends <= set.From || before(set.Expiration+c.late+1))
 	}
 	switch oldest := &w.Sets[first]; {
-	case before(c.accepts(oldest).From), tooOld(&w.Sets[w.SetAt(now)]):
-		cause = verdict.ClockError
+	case before(c.accepts(oldest).From), tooOld(&w.Sets[w.SetAt(f.From)]):
+		f.Also |= verdict.SetOf(verdict.ClockError)
 	case len(r.Upstreams) > 0 && tooOld(oldest):
-		cause = verdict.Opaque
+		f.Maybe |= verdict.SetOf(verdict.ClockError)
 	}
-	return cause, until
 }

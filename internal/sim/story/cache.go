@@ -42,7 +42,7 @@ func (s Setting) replayCache(index int) (cache sharedCache, err error) {
 		cause := c.after.Failure
 		if !c.after.On {
 			cause = verdict.Offline
-		} else if cause == verdict.ValidationOff || cause == verdict.Opaque {
+		} else if cause == verdict.ValidationOff || cause.IsDoubt() {
 			cause = verdict.NoCause // It still answers.
 		}
 		if cause != last {

@@ -191,7 +191,7 @@ func (n *narrator) tellAnchors(now int64, before, after resolver.Snapshot) {
 }
 
 func (n *narrator) tellFailure(now int64, s resolver.Snapshot) {
-	if inDoubt := s.Failure == verdict.Opaque; inDoubt != n.inDoubt {
+	if inDoubt := s.Failure.IsDoubt(); inDoubt != n.inDoubt {
 		n.inDoubt = inDoubt
 		if inDoubt {
 			n.tell(now, Anchors, "Whether it validates is open. %s", n.doubt(s))

@@ -109,11 +109,9 @@ func (s Setting) summarise(
 // onLapses explains the doubt that comes of a slow clock, for which there is no event to tell.
 func onLapses(accounts []resolver.Account) string {
 	for i := range accounts {
-		for _, failure := range accounts[i].Failures {
-			if failure.Cause == verdict.Opaque && failure.Lapse != (verdict.Lapse{}) {
-				return " A slow clock, its own or a cache's, rejects each new key set for a while." +
-					" Only luck keeps its fetches out of that time."
-			}
+		if accounts[i].Lapsed {
+			return " A slow clock, its own or a cache's, rejects each new key set for a while." +
+				" Only luck keeps its fetches out of that time."
 		}
 	}
 	return ""

@@ -81,6 +81,19 @@ func TestACacheWhoseOwnTroubleSparesItsClientsIsNotCharged(t *testing.T) {
 	}
 }
 
+func TestOfSeveralCachesTheOneThatFailsLongestIsCharged(t *testing.T) {
+	for _, owner := range [][2]string{{"a", "b"}, {"b", "a"}} {
+		quick, slow := owner[0], owner[1]
+		ranking := owners(t, false, fmt.Sprintf(`groups:
+  - {name: %[1]s, count: 1, owner: %[1]s, users: 0, updates: manual, forwarding: strict, repair_after: 2d}
+  - {name: %[2]s, count: 1, owner: %[2]s, users: 0, updates: manual, forwarding: strict, repair_after: 9d}
+  - {name: home, count: 1, users: 50, software: dnsmasq, anchors: [K1, K2], upstream: [a, b]}`, quick, slow))
+		if first := ranking.Owners[0]; first.Name != slow || first.Behind.Users != 50 {
+			t.Errorf("%s is slow, but %s is first, with %d users behind", slow, first.Name, first.Behind.Users)
+		}
+	}
+}
+
 func TestACacheWithoutValidationIsChargedIfItGetsNoSet(t *testing.T) {
 	for _, validation := range []string{"off", "permissive"} {
 		ranking := owners(t, false, `groups:

@@ -8,7 +8,7 @@ import (
 )
 
 // Culprit returns the index of the resolver that answers for a cause of a shard's i-th in the phase.
-// That is itself, unless its shared cache fails it: then it is the first cache above it that fails on its own account.
+// That is itself, unless its shared cache fails it: then it is the cache above it that fails it longest.
 func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (int, error) {
 	index := shard.First + i
 	if cause != verdict.UpstreamFailing {
@@ -30,13 +30,13 @@ func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (in
 	return index, nil
 }
 
-// failingCache returns the first of a resolver's caches that fails it in the phase, and why. NoCause means none.
+// failingCache returns the one of a resolver's caches that fails it longest in the phase, and why. NoCause means none.
 // One whose record shows no trouble that reaches the client is blamed if no other is, since validation-off hides some.
 func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verdict.Cause, err error) {
 	if len(client.Behaviours) == 0 {
 		return 0, verdict.NoCause, nil
 	}
-	b := &client.Behaviours[0]
+	b, longest := &client.Behaviours[0], int32(0)
 	for _, index := range b.Upstreams {
 		upstream, err := p.run.Job.Roster().Cache(index)
 		if err != nil {
@@ -48,12 +48,12 @@ func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verd
 		}
 		felt := found.silence
 		if !b.Profile.SetsCD(b.Validation == population.Off) || slices.ContainsFunc(upstream.Behaviours, isStrict) {
-			felt = found.longest
+			felt = found.servfail
 		}
-		if felt != verdict.NoCause {
-			return index, felt, nil
-		}
-		if cause == verdict.NoCause {
+		if felt.seconds > longest {
+			cache, cause = index, felt.cause
+			longest = felt.seconds
+		} else if cause == verdict.NoCause {
 			cache, cause = index, found.main
 		}
 	}
@@ -62,21 +62,37 @@ func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verd
 
 func isStrict(b population.Behaviour) bool { return b.Strict }
 
-// A failure has a cache's main cause, the longest that can reach a client, and the longest that leaves it no set.
-type failure struct{ main, longest, silence verdict.Cause }
+// A failure has a cache's main cause, the time in which a client can get errors from it, and the part of that in which
+// it has no key set at all.
+type failure struct {
+	main              verdict.Cause
+	servfail, silence downtime
+}
+
+// A downtime is some seconds of a phase, with the cause that has the most of them.
+type downtime struct {
+	cause            verdict.Cause
+	seconds, ofCause int32
+}
+
+func (d *downtime) add(cause verdict.Cause, seconds int32) {
+	d.seconds += seconds
+	if seconds > d.ofCause {
+		d.cause, d.ofCause = cause, seconds
+	}
+}
 
 func failureOf(record verdict.Record) (f failure) {
 	if record.Verdict != verdict.Fails {
 		return f
 	}
 	f.main = record.MainCause()
-	var longest, silence int64
 	for cause, seconds := range record.Causes() {
-		if cause != verdict.ValidationOff && seconds > longest {
-			f.longest, longest = cause, seconds
+		if cause != verdict.ValidationOff {
+			f.servfail.add(cause, int32(seconds))
 		}
-		if cause.IsSilence() && seconds > silence {
-			f.silence, silence = cause, seconds
+		if cause.IsSilence() {
+			f.silence.add(cause, int32(seconds))
 		}
 	}
 	return f
