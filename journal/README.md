@@ -27,6 +27,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [inventories](inventories.md) | How two million rows are read, stored and drawn |
 | [chunks-by-id](chunks-by-id.md) | How one more row is stored without storing the rest again |
 | [guarding-files](guarding-files.md) | What is refused because it would be lost or misread |
+| [access-rules](access-rules.md) | How the importer tells whom a cache admits |
 | [reading-configurations](reading-configurations.md) | How six programs' configurations are read |
 | [missing-evidence](missing-evidence.md) | What the importer makes of evidence that is missing |
 | [key-tag-signals](key-tag-signals.md) | What a key-tag signal is taken to prove |

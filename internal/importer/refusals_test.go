@@ -74,8 +74,8 @@ func TestOnlyWhatTheProgramTakesCounts(t *testing.T) {
 
 		{options + "listen-on { any; }; listen-on port 54 { 10/8; }; };", "new old"},
 		{options + "forward only; };", "without forwarders"},
-		{options + "forwarders { dns.example; }; };", "not an address"},
-		{options + "forwarders { 192.0.2.1:53; }; };", "not an address"},
+		{options + "forwarders { dns.example; }; };", "a list of forwarders"},
+		{options + "forwarders { 192.0.2.1:53; }; };", "a list of forwarders"},
 		{options + "allow-query { 192.0.2.5/24; }; };", "longer than its prefix"},
 		{options + "recursion on; };", "does not understand"},
 		{options + "listen-on { any; } recursion no; };", "does not understand"},

@@ -1,10 +1,8 @@
 package importer_test
 
 import (
-	"errors"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/importer"
 )
 
@@ -23,14 +21,4 @@ func TestAValueThatBINDRefusesLeavesAHostOpen(t *testing.T) {
 			t.Errorf("with %s it is %q", size, got)
 		}
 	}
-}
-
-func TestAWordThatBINDRefusesInsideABlockLeavesAHostOpen(t *testing.T) {
-	var wrong error
-	if got := updatesWith(t, "rrset-order { order rndom; };"); got == "manual" {
-		wrong = errors.New("the host is taken to run")
-	} else if got != "opaque" {
-		t.Errorf("it is %q", got)
-	}
-	known.Issue(t, wrong)
 }

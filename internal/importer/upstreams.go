@@ -25,6 +25,7 @@ func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 		for _, id := range im.link(row, names) {
 			if j, imported := position[id]; imported {
 				upstreams[i] = append(upstreams[i], j)
+				row.askForAdmission(rows[j], names)
 			}
 		}
 	}
@@ -32,6 +33,37 @@ func (im *inventoryImport) linkUpstreams(rows []*hostRow) {
 		rows[i].cells["upstream"] = nameList(nil)
 		delete(rows[i].cells, "forward_first")
 		rows[i].unread("its forwarders lead back to it")
+	}
+}
+
+// askForAdmission doubts a client that an imported cache on another machine may turn away.
+func (row *hostRow) askForAdmission(cache *hostRow, names addressBook) {
+	if row.given["upstream"] != "" || row.resolver.Validation == host.Off { // The second fails in any case.
+		return
+	}
+	client := append(slices.Clip(row.resolver.Listens), host.ParseEndpoint(row.id, 0))
+	for _, forwarder := range row.resolver.Forwarders {
+		if names.idOf(forwarder) != cache.id {
+			continue
+		}
+		admission := cache.resolver.Admits(client, forwarder)
+		isReached := cache.resolver.ListensOutside() || names.givenFor(forwarder) != ""
+		switch {
+		case !isReached || admission == host.Refused && cache.resolver.HasAccessRules():
+			row.unread("its forwarder " + cache.id + " may not admit it")
+			return
+		case admission == host.Refused:
+			row.cells.assume("upstream")
+			row.noteOnce("its forwarder would refuse it by default, so its access rules are taken not to have come")
+		case admission == host.Unsettled:
+			row.noteOnce("its forwarder admits only some networks, and it is taken to be in one")
+		}
+	}
+}
+
+func (row *hostRow) noteOnce(text string) {
+	if !slices.Contains(row.notes, text) {
+		row.notes = append(row.notes, text)
 	}
 }
 
@@ -60,9 +92,13 @@ func (im *inventoryImport) nameAddresses(rows []*hostRow) addressBook {
 	return book
 }
 
+func (b addressBook) givenFor(e host.Endpoint) string {
+	return cmp.Or(b.given[e], b.given[host.Endpoint{Host: e.Host}])
+}
+
 // idOf returns the id that a forwarder stands for, or "".
 func (b addressBook) idOf(e host.Endpoint) string {
-	if id := cmp.Or(b.given[e], b.given[host.Endpoint{Host: e.Host}]); id != "" || e.IsLoopback() {
+	if id := b.givenFor(e); id != "" || e.IsLoopback() {
 		return id
 	}
 	id, listens := b.listening[e]

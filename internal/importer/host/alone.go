@@ -31,7 +31,7 @@ func readAlone(name string, at time.Time, isForeign func(string) bool) (*Resolve
 	case p == nil:
 		r.readAnchorFile(main)
 	default:
-		r.unusual = !hasName(main.name, p.mains...)
+		r.unusual = !hasName(main.name, p.mains...) && (p != &unbound || !hasName(main.name, "service.conf"))
 		r.follow(p, main)
 		if hasName(main.name, "named.conf.*") {
 			r.onlyPart(main.name, "named.conf")
@@ -40,7 +40,9 @@ func readAlone(name string, at time.Time, isForeign func(string) bool) (*Resolve
 	if r.broken != nil {
 		return nil, r.broken.At(name, r.broken.Line)
 	}
-	return r.conclude(), nil
+	resolver := r.conclude()
+	resolver.closeToOthers()
+	return resolver, nil
 }
 
 var programByOpening = func() map[string]*program {
@@ -93,6 +95,6 @@ func HasUsualName(name string) bool {
 			return true
 		}
 	}
-	return hasName(name, "named.conf.options", "bind.keys", "trust-anchors.conf",
+	return hasName(name, "named.conf.options", "bind.keys", "trust-anchors.conf", "service.conf",
 		"root.key", "root.keys", "root.ds", "root.positive", "managed-keys.bind")
 }

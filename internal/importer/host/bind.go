@@ -41,7 +41,7 @@ func readBIND(r *reading, main source) {
 			}
 		default:
 			// A stray line, such as a shell's prompt, would swallow the statement after it.
-			if !slices.Contains(bindStatements, s.name) {
+			if bindForms()["top"].formOf(s.name) == nil {
 				r.check(fault.BadInputf("%s is not a statement of named.conf", input.Quote(s.name)).
 					WithFix("remove what does not belong to the file"), s.file, s.line)
 			}
@@ -86,18 +86,13 @@ func readBIND(r *reading, main source) {
 		first.broken = r.broken
 	}
 	*r = *first
+	r.access = readBINDAccess(statements, options, views)
 	if r.Updates == Automatic && r.Validation != Off {
 		r.findBINDState(recursing, setting{block: options}.child("managed-keys-directory").arg(0))
 	}
 }
 
-// bindStatements are those of the top level, besides options, view and include.
-var bindStatements = []string{
-	"acl", "controls", "dlz", "dnssec-policy", "dyndb", "http", "key", "key-store", "logging", "lwres",
-	"managed-keys", "masters",
-	"parental-agents", "plugin", "primaries", "remote-servers", "server", "statistics-channels", "template", "tls",
-	"trust-anchors", "trusted-keys", "zone",
-}
+var bindAnchorLists = []string{"trust-anchors", "managed-keys", "trusted-keys"}
 
 // withIncludes puts the included files' statements in place, at any depth.
 func (r *reading) withIncludes(settings []setting) (whole []setting) {
@@ -110,7 +105,7 @@ func (r *reading) withIncludes(settings []setting) (whole []setting) {
 			whole = append(whole, s)
 			continue
 		}
-		r.checkForm(bindGrammar(), s.name, s)
+		r.checkStatement(bindForms()["top"], s)
 		// Debian's and Fedora's own zones and keys are in every configuration, and often not in its copy.
 		if _, copied := r.locate(s.arg(0)); !copied && hasName(s.arg(0), bindStockFiles...) {
 			continue
@@ -120,7 +115,10 @@ func (r *reading) withIncludes(settings []setting) (whole []setting) {
 			kind = noWildcards
 		}
 		r.includeAll(s, s.arg(0), kind, func(file source) {
-			whole = append(whole, r.withIncludes(r.parse(file, parseBraces))...)
+			for _, included := range r.withIncludes(r.parse(file, parseBraces)) {
+				included.opener = s.opener
+				whole = append(whole, included)
+			}
 		})
 	}
 	return whole
@@ -151,10 +149,10 @@ func (r *reading) trustBINDKeys(s setting) {
 	}
 	if file, ok := r.open(name); ok {
 		for _, statement := range r.parse(file, parseBraces) {
-			if bindGrammar().forms[statement.name+".entry"] == nil {
+			if !slices.Contains(bindAnchorLists, statement.name) {
 				r.refuse(statement, "has "+statement.name+" among its keys")
 			}
-			r.checkAnchors(statement)
+			r.checkStatement(bindForms()["top"], statement)
 			for _, entry := range statement.block {
 				r.trust(r.bindAnchor(entry))
 			}

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"net/netip"
 	"slices"
 	"strings"
 
@@ -27,7 +26,7 @@ func (r *reading) checkBIND(statements []setting) {
 			c.acls[strings.ToLower(s.arg(0))] = true
 		}
 	}
-	c.checkPlace("", statements)
+	c.checkBlock(bindForms()["top"], statements)
 	c.checkTogether(c.grammar, statements)
 	c.checkViews(statements)
 	if c.anchorLists["managed-keys"] && c.anchorLists["trust-anchors"] {
@@ -35,22 +34,35 @@ func (r *reading) checkBIND(statements []setting) {
 	}
 }
 
-// checkPlace takes the settings of the options, a view or a zone, or of the top level, which has no name.
-func (c bindCheck) checkPlace(place string, settings []setting) {
+// checkBlock takes the content of a block of some kind, and goes on into the blocks that it holds.
+func (c bindCheck) checkBlock(kind *blockKind, settings []setting) {
 	seen := map[string]bool{}
 	for _, s := range settings {
-		c.checkForm(c.grammar, s.name, s)
-		switch identity := c.identify(s); {
-		case c.has(s.name, "not-in-"+place):
-			c.refuse(s, "has "+s.name+" inside "+place)
-		case c.has(s.name, "gone-in-9.18") && c.since(9, 18), c.has(s.name, "gone-in-9.20") && c.since(9, 20):
-			c.refuse(s, "sets "+s.name+", which its release no longer has")
-		case seen[identity] && !c.has(s.name, "many"):
-			c.refuse(s, "sets "+identity+" twice")
-		default:
-			seen[identity] = true
+		switch {
+		case kind.name == "addresses":
+			c.checkAddress(s)
+		case s.name == "statistics-channels": // BIND runs without a channel whose list it cannot find.
+			c.checkStatement(kind, s)
+			continue
+		case kind.entry == nil:
+			c.checkPlace(kind.name, s, seen)
+			c.checkMeaning(s)
 		}
-		c.checkBlock(s)
+		c.matchStatement(kind, s, c.checkBlock)
+	}
+}
+
+func (c bindCheck) checkPlace(place string, s setting, seen map[string]bool) {
+	isGone := c.has(s.name, "gone-in-9.18") && c.since(9, 18) || c.has(s.name, "gone-in-9.20") && c.since(9, 20)
+	switch identity := c.identify(s); {
+	case c.has(s.name, "not-in-"+place):
+		c.refuse(s, "has "+s.name+" inside "+place)
+	case isGone && place != "plugin":
+		c.refuse(s, "sets "+s.name+", which its release no longer has")
+	case seen[identity] && !c.has(s.name, "many"):
+		c.refuse(s, "sets "+identity+" twice")
+	default:
+		seen[identity] = true
 	}
 }
 
@@ -73,7 +85,8 @@ func (c bindCheck) identify(s setting) string {
 	return strings.Join(words, " ")
 }
 
-func (c bindCheck) checkBlock(s setting) {
+// checkMeaning looks for what is refused although it has the right form.
+func (c bindCheck) checkMeaning(s setting) {
 	switch s.name {
 	case "options", "view", "zone":
 		if s.child("forward").name != "" && s.child("forwarders").name == "" && (s.name != "options" || !c.hasViews) {
@@ -82,48 +95,22 @@ func (c bindCheck) checkBlock(s setting) {
 		if s.name == "zone" {
 			c.checkZone(s)
 		}
-		c.checkPlace(s.name, s.block)
-	case "dns64", "rate-limit":
-		for _, list := range s.block {
-			c.checkBlock(list)
-		}
 	case "dnssec-policy":
 		c.checkSigningPolicy(s)
 	case "update-policy":
 		for _, rule := range s.block {
 			c.checkUpdateRule(rule)
 		}
-	case "forwarders":
-		for _, server := range s.block {
-			if _, err := netip.ParseAddr(server.name); err != nil {
-				c.refuse(server, "has the forwarder "+input.Quote(server.name)+", which is not an address")
-			}
-		}
-	case "trust-anchors", "managed-keys", "trusted-keys":
+	case "trust-anchors", "managed-keys":
 		c.anchorLists[s.name] = true
-		c.checkAnchors(s)
-	default:
-		if c.has(s.name, "holds-addresses") && !c.unusual { // The rest of the configuration may have the acl.
-			c.checkAddresses(s.block)
-		}
 	}
 }
 
-func (r *reading) checkAnchors(list setting) {
-	for _, entry := range list.block {
-		r.checkForm(bindGrammar(), list.name+".entry", entry)
-	}
-}
-
-func (c bindCheck) checkAddresses(list []setting) {
-	for _, element := range list {
-		c.checkAddresses(element.block)
-		name := strings.TrimPrefix(element.name, "!")
-		if len(element.args) == 0 && name != "" && name != "{" && !c.acls[name] && !parsePrefix(name).IsValid() {
-			c.refuse(element, "names the acl "+input.Quote(name)+", which it does not define")
-		}
-		if prefix := parsePrefix(name); prefix != prefix.Masked() && prefix.IsValid() && !c.before(9, 20) {
-			c.refuse(element, "has the network "+input.Quote(name)+", whose address is longer than its prefix")
-		}
+func (c bindCheck) checkAddress(s setting) {
+	switch e := elementOf(s); {
+	case e.isNamed() && !c.acls[e.name] && !c.unusual: // The rest of the configuration may have the acl.
+		c.refuse(s, "names the acl "+input.Quote(e.name)+", which it does not define")
+	case e.prefix != e.prefix.Masked() && e.prefix.IsValid() && !c.before(9, 20):
+		c.refuse(s, "has the network "+input.Quote(e.name)+", whose address is longer than its prefix")
 	}
 }

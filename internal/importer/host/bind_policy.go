@@ -25,19 +25,10 @@ var policyDefaults = map[string]int64{
 
 // checkSigningPolicy takes the definition of a dnssec-policy.
 func (c bindCheck) checkSigningPolicy(policy setting) {
-	times, seen := maps.Clone(policyDefaults), map[string]bool{}
+	times := maps.Clone(policyDefaults)
 	for _, s := range policy.block {
-		if seen[s.name] {
-			c.refuse(s, "sets "+s.name+" twice")
-		}
-		seen[s.name] = true
-		switch name := "dnssec-policy." + s.name; {
-		case policyDefaults[s.name] > 0:
-			times[s.name] = c.policySeconds(s, s.spelled())
-		case c.forms[name] == nil:
-			c.refuse(s, "has "+input.Quote(s.name)+" in a dnssec-policy")
-		default:
-			c.checkForm(c.grammar, name, s)
+		if seconds, ok := bindSeconds(s.arg(0)); ok {
+			times[s.name] = seconds
 		}
 	}
 	shortest := min(times["signatures-validity"], times["signatures-validity-dnskey"])
@@ -76,7 +67,7 @@ func (c bindCheck) checkPolicyKeys(policy setting, times map[string]int64) {
 		if strings.EqualFold(part[1], "unlimited") {
 			continue
 		}
-		lifetime := c.policySeconds(key, part[1])
+		lifetime, _ := bindSeconds(part[1]) // The grammar refuses any other word.
 		tooShort := func(role string) bool { return lifetime <= max(toPublish, toRetire[role]) }
 		if lifetime > 0 && slices.ContainsFunc(rolesOf[key.name], tooShort) {
 			c.refuse(key, "has a key in a dnssec-policy whose lifetime is shorter than its rollover")
@@ -125,14 +116,6 @@ var (
 	}
 )
 
-func (c bindCheck) policySeconds(s setting, text string) int64 {
-	seconds, ok := bindSeconds(text)
-	if !ok || seconds > math.MaxUint32 {
-		c.badValue(s)
-	}
-	return seconds
-}
-
 // bindSeconds reads a TTL or a duration of ISO 8601, in which a month has 31 days. It stops counting just past 32 bits.
 func bindSeconds(text string) (seconds int64, ok bool) {
 	text = strings.ToLower(text)
@@ -141,7 +124,7 @@ func bindSeconds(text string) (seconds int64, ok bool) {
 		dateEnds = strings.Index(text+"t", "t")
 	}
 	for _, at := range timePart.FindAllStringSubmatchIndex(text, -1) {
-		count, _ := strconv.ParseUint(text[at[2]:at[3]], 10, 32) // One that is too long counts as the largest.
+		count, _ := strconv.ParseUint(text[at[2]:at[3]], 10, 33) // One that is too long counts as the largest.
 		unit := timeUnits[text[at[4]:at[5]]]
 		if unit == input.Minute && at[0] < dateEnds {
 			unit = 31 * input.Day

@@ -87,13 +87,18 @@ func withoutRelays(ordered []*Resolver) []*Resolver {
 	kept := []*Resolver{ordered[len(ordered)-1]}
 	for _, r := range slices.Backward(ordered[:len(ordered)-1]) {
 		r.Forwarders = slices.DeleteFunc(r.Forwarders, func(e Endpoint) bool {
-			return r.neighbourAt(e, ordered) != nil
+			next := r.neighbourAt(e, ordered)
+			if next != nil && !next.admitsNeighbour(e) {
+				note(&r.Doubts, "the %s on its machine may not admit it", next.Software)
+			}
+			return next != nil
 		})
 		if !r.onlyRelays() {
 			kept = slices.Insert(kept, 0, r)
 			continue
 		}
 		next := *kept[0]
+		next.access = eitherAccess(r, kept[0])
 		next.Listens = slices.Concat(next.Listens, r.Listens)
 		next.takeLimits(r)
 		kept[0] = &next

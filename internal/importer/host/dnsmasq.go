@@ -84,6 +84,7 @@ func readDnsmasq(r *reading, main source) {
 	d.readService()
 	d.checkAll()
 	d.readResolvFiles()
+	r.access = d.readAccess()
 	r.listen(orElse(d.addresses, onAny), d.port)
 	if r.EDNS == 0 && r.before(2, 90) {
 		r.EDNS = 4096

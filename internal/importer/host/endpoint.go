@@ -58,10 +58,7 @@ func (e Endpoint) String() string {
 func (e Endpoint) IsLoopback() bool { return e.address().IsLoopback() }
 
 // address is not valid for a name.
-func (e Endpoint) address() netip.Addr {
-	address, _ := netip.ParseAddr(e.Host)
-	return address
-}
+func (e Endpoint) address() netip.Addr { return parseAddress(e.Host) }
 
 func endpoints(texts []string, port uint16) (all []Endpoint) {
 	for _, text := range texts {
@@ -70,9 +67,13 @@ func endpoints(texts []string, port uint16) (all []Endpoint) {
 	return all
 }
 
-// listen adds listeners. Any name, such as an interface's, stands for all the machine's addresses.
+// listen adds listeners. The name of any interface but the loopback stands for all the machine's addresses.
 func (r *reading) listen(texts []string, port uint16) {
 	for _, e := range endpoints(texts, port) {
+		if e.Host == loopbackInterface {
+			r.listen(onLoopback, e.Port)
+			continue
+		}
 		if !e.address().IsValid() || e.address().IsUnspecified() {
 			e.Host = ""
 		}

@@ -93,9 +93,13 @@ func (r *reading) refuse(s setting, what string) {
 // checkForm doubts a value that the program refuses, or reads otherwise than it is meant.
 func (r *reading) checkForm(g grammar, name string, s setting) {
 	if form := cmp.Or(g.forms[name], g.forms["*"]); form != nil && !form.MatchString(s.spelled()) {
-		r.doubtf("%s:%d gives %s the value %s, which the program does not understand",
-			s.file, s.line, strings.TrimSuffix(name, ".entry"), input.Quote(s.spelled()))
+		r.misunderstood(s, name, s.spelled())
 	}
+}
+
+func (r *reading) misunderstood(s setting, name, value string) {
+	r.doubtf("%s:%d gives %s the value %s, which the program does not understand",
+		s.file, s.line, name, input.Quote(value))
 }
 
 // checkForms reaches into blocks, by names with dots.

@@ -64,6 +64,8 @@ type Resolver struct {
 	NoSignatures bool
 	// clearsCD is set if its settings keep it from forwarding with the CD bit, whatever its profile says.
 	clearsCD bool
+	// access is nil unless a whole configuration came.
+	access *access
 
 	// Doubts are the reasons why no verdict can rest on the other fields.
 	Doubts []string
@@ -134,6 +136,9 @@ func (r *reading) follow(p *program, main source) {
 
 // conclude settles what only the whole of the files can.
 func (r *reading) conclude() *Resolver {
+	if !r.Configured || r.unusual && r.access != nil && !r.access.stated {
+		r.access = nil
+	}
 	r.Lone = r.folder.isLone()
 	r.DropIns = r.folder.globbed || r.Software == resolved.software
 	if r.Validation != Off {

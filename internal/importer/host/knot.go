@@ -40,7 +40,7 @@ var knot = program{
 func readKnot(r *reading, main source) {
 	// The packaged anchors are tracked or not as the distribution decided.
 	r.BuiltIn = true
-	k := &knotReading{reading: r, unloaded: map[string]bool{}}
+	k := &knotReading{reading: r, unloaded: map[string]bool{}, subnets: networkTable{}}
 	k.script = r.newScript(table{
 		"trust_anchors.add":          k.add,
 		"trust_anchors.add_file":     func(s setting) { k.addFile(s, s.arg(1) != "" && s.arg(1) != "false") },
@@ -78,6 +78,7 @@ func readKnot(r *reading, main source) {
 	}, knotGrammar().harmless, "root_file", "trust_anchors", "ta_update", "bufsize", "max_ttl",
 		"FORWARD", "TLS_FORWARD", "STUB", "NO_EDNS", "DNSSEC_CD",
 		"rule_forward_add", "kr_rule_forward")
+	k.script.watched = map[string]func(setting, bool){"view.addr": k.addView}
 	if isYAML(main) {
 		k.readYAML(main)
 	} else {
@@ -91,6 +92,7 @@ func readKnot(r *reading, main source) {
 	if k.unloaded["policy"] {
 		r.doubtf("%s unloads the policy module", main.name)
 	}
+	r.access = k.readAccess()
 	k.readPackaged()
 	k.checkInsecure()
 	if k.unloaded["validate"] || k.removed && !r.anchored() && len(r.Doubts) == 0 {
@@ -114,6 +116,9 @@ type knotReading struct {
 	routed bool
 	// stubs is set if that rule forwards without validating.
 	stubs bool
+	// views and subnets are its access rules, from Lua and from YAML.
+	views   []knotView
+	subnets networkTable
 }
 
 // readPackaged looks for the anchors that it starts with. Debian's are a read-only file of another package.
@@ -128,11 +133,22 @@ func (k *knotReading) readPackaged() {
 		}
 		return
 	}
+	for _, file := range k.packagedStates() {
+		k.track(file)
+	}
+}
+
+// packagedStates returns the files that show a build which tracks the anchors that it starts with.
+func (k *knotReading) packagedStates() (files []source) {
+	if !k.BuiltIn || k.Version != "" {
+		return nil
+	}
 	for _, name := range k.folder.matching("knot-resolver/root.keys", "/root.keys") {
 		if file, err := k.folder.read(name); err == nil && knotState.matches(file.text) {
-			k.track(file)
+			files = append(files, file)
 		}
 	}
+	return files
 }
 
 // vouchFor doubts each argument that is not listed under a prefix. What follows a name is a module's place.
@@ -171,7 +187,9 @@ func (k *knotReading) add(s setting) {
 		if len(keys) == 0 {
 			continue
 		}
-		if k.Updates == Automatic {
+		// The RPM builds track that file from before the configuration on, even if it has no marks yet.
+		startsTracking := k.BuiltIn && k.Version == "" && len(k.folder.matching("lib/knot-resolver/root.keys")) > 0
+		if k.Updates == Automatic || startsTracking || len(k.packagedStates()) > 0 {
 			k.doubtf("%s adds an anchor to the tracked ones of the root, so Knot does not start", s.file)
 		}
 		if len(k.Anchors) > 0 {
@@ -255,24 +273,31 @@ var literalRun = regexp.MustCompile(`^[^\[]*[a-z0-9]{3}`)
 
 // addPolicy passes over a rule that cannot match the root.
 func (k *knotReading) addPolicy(s setting) {
-	var namesRoot func(s setting) bool
-	namesRoot = func(s setting) bool {
-		return slices.Contains(s.args, ".") || slices.Contains(s.args, "\x00") || slices.Contains(s.args, "") ||
-			slices.ContainsFunc(s.block, namesRoot)
-	}
 	for _, rule := range s.block {
-		if len(rule.block) == 0 || k.routed {
-			continue
-		}
-		forRoot := namesRoot(setting{args: rule.args, block: rule.block[1:]})
 		switch {
-		case rule.name == "policy.all", rule.name == "policy.suffix" && forRoot:
+		case len(rule.block) == 0 || k.routed || !mayMatchRoot(rule):
+		case rule.name == "policy.all", rule.name == "policy.suffix":
 			k.act(rule.block[0])
-		case rule.name == "policy.domains" && forRoot,
-			rule.name == "policy.pattern" && !literalRun.MatchString(rule.arg(0)):
+		default:
 			k.doubtf("%s:%d has a rule that may match the root", s.file, s.line)
 		}
 	}
+}
+
+// mayMatchRoot takes a rule, whose block begins with its action.
+func mayMatchRoot(rule setting) bool {
+	switch rule.name {
+	case "policy.suffix", "policy.domains":
+		return namesRoot(setting{args: rule.args, block: rule.block[1:]})
+	case "policy.pattern":
+		return !literalRun.MatchString(rule.arg(0))
+	}
+	return rule.name == "policy.all"
+}
+
+func namesRoot(s setting) bool {
+	return slices.Contains(s.args, ".") || slices.Contains(s.args, "\x00") || slices.Contains(s.args, "") ||
+		slices.ContainsFunc(s.block, namesRoot)
 }
 
 // act applies what a rule does with every query.

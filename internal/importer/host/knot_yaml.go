@@ -11,6 +11,7 @@ import (
 func (k *knotReading) readYAML(main source) {
 	settings := k.parse(main, parseYAML)
 	k.checkYAML(main, settings)
+	k.readViews(settings)
 	enable := func(s setting) {
 		if !k.flag(s) {
 			k.Validation = Off

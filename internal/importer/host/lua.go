@@ -28,6 +28,8 @@ type script struct {
 	constants map[string]setting
 	// own holds the functions and tables that the script has made.
 	own map[string]bool
+	// watched is told of each call of a harmless method, wherever it is, and whether its arguments are all known.
+	watched map[string]func(call setting, isConstant bool)
 }
 
 // indirection is the words with which Lua reaches code or names that the text does not show.
@@ -36,7 +38,7 @@ var indirection = []string{
 }
 
 func (r *reading) newScript(calls table, h harmless, sensitive ...string) *script {
-	x := &script{r, calls, h, slices.Concat(sensitive, indirection), map[string]setting{}, map[string]bool{}}
+	x := &script{r, calls, h, slices.Concat(sensitive, indirection), map[string]setting{}, map[string]bool{}, nil}
 	calls["dofile"] = func(s setting) { r.include(s, s.arg(0), x.read) }
 	return x
 }
@@ -70,6 +72,11 @@ func (x *script) statement(statement ast.Stmt, here setting) {
 	if !walk(reflect.ValueOf(statement), 0, func(node any) {
 		if word, ok := node.(string); ok {
 			words[word] = true
+		}
+		if e, ok := node.(*ast.FuncCallExpr); ok && e.Receiver != nil {
+			if watch := x.watched[dottedName(e.Receiver)+"."+e.Method]; watch != nil {
+				watch(x.call(e, here))
+			}
 		}
 		touched = append(touched, x.touchedBy(node)...)
 	}) {

@@ -29,7 +29,7 @@ func readFolder(name string, at time.Time) ([]*Resolver, error) {
 	// Most Linux machines have the files of systemd-resolved, whether or not it serves anybody.
 	var idleServesOthers bool
 	if len(found) > 1 && found[0].idle && !found[0].isAskedBy(found[1:]) {
-		idleServesOthers = slices.ContainsFunc(found[0].Listens, func(e Endpoint) bool { return !e.IsLoopback() })
+		idleServesOthers = found[0].ListensOutside()
 		found = found[1:]
 	}
 	if len(found) == 0 {
@@ -41,6 +41,7 @@ func readFolder(name string, at time.Time) ([]*Resolver, error) {
 		resolvers = append(resolvers, r.conclude())
 	}
 	resolvers = chain(resolvers)
+	resolvers[0].closeToOthers()
 	if first := resolvers[0]; idleServesOthers {
 		first.NoSignatures = true
 		first.Remarks = append(first.Remarks,

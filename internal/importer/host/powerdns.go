@@ -175,12 +175,19 @@ func (p *powerDNSReading) readSettings(main source) {
 		p.checkForms(powerDNSGrammar(), "", all)
 		p.checkTogether(powerDNSGrammar(), all)
 		settings.apply("", all)
+		incoming := setting{block: all}.child("incoming")
+		var allowed setting // A later file's list adds to an earlier one's.
+		incoming.walk([]string{"allow_from"}, func(s setting) {
+			allowed.name, allowed.args = s.name, append(allowed.args, s.args...)
+		})
+		p.access = p.readAccess(allowed, incoming.child("allow_from_file"))
 	} else {
 		all := p.gatherAssignments(main)
 		p.vouch(oldPowerDNSGrammar().harmless, "", all, older)
 		p.checkForms(oldPowerDNSGrammar(), "", all)
 		p.checkTogether(oldPowerDNSGrammar(), all)
 		older.apply("", all)
+		p.access = p.readAccess(setting{block: all}.child("allow-from"), setting{block: all}.child("allow-from-file"))
 	}
 	for _, s := range p.unasked {
 		if len(p.Forwarders) == 0 {

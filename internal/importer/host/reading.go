@@ -25,6 +25,10 @@ type setting struct {
 	overrides bool
 	// isMap is set for a YAML map, and inList for one of a list of them.
 	isMap, inList bool
+	// quoted is set if BIND's first word was in quotes. A statement of BIND's may have several blocks, and opener is
+	// the length that its spelling had once the block with this setting was open.
+	quoted bool
+	opener int
 
 	file string
 	line int

@@ -236,7 +236,10 @@ func parseBraces(file source) ([]setting, error) {
 			continue
 		}
 		if between {
-			stack = append(stack, setting{name: strings.ToLower(t.text), file: file.name, line: t.line})
+			stack = append(stack, setting{
+				name: strings.ToLower(t.text), quoted: t.quoted, opener: len(stack[len(stack)-1].spelling),
+				file: file.name, line: t.line,
+			})
 		} else {
 			stack[len(stack)-1].addWord(t)
 		}

@@ -8,13 +8,28 @@ import (
 
 var unbound = program{
 	software: "unbound",
-	mains:    []string{"unbound.conf"},
+	mains:    []string{"unbound.conf", "unbound/service.conf"},
+	opens:    unboundOpens,
 	parts:    []string{"unbound.conf.d/*", "unbound/conf.d/*", "unbound/local.d/*"},
 	openings: []string{
 		"server:", "forward-zone:", "remote-control:", "include:", "include-toplevel:", "module-config:",
 		"trust-anchor:", "trust-anchor-file:", "auto-trust-anchor-file:",
 	},
 	read: readUnbound,
+}
+
+// unboundOpens prefers what the service reads on Windows, where only the command line reads unbound.conf.
+// The name is a common one, so outside Unbound's folder only a file that has one of Unbound's clauses counts.
+func unboundOpens(r *reading) []string {
+	for _, file := range r.openAll("/service.conf") {
+		if unboundGrammar().takesNoValue(strings.TrimSuffix(opening(firstLine(file.text, "#")), ":")) {
+			return []string{"/service.conf"}
+		}
+	}
+	if len(r.folder.matching("unbound/service.conf")) > len(r.folder.matching("etc/unbound/service.conf")) {
+		return []string{"unbound/service.conf"}
+	}
+	return []string{"unbound.conf"}
 }
 
 // unboundClause is a clause with what matters of it, if it is a zone's.
@@ -62,6 +77,7 @@ func readUnbound(r *reading, main source) {
 		}
 	}
 	r.listen(orElse(u.interfaces, onLoopback), port)
+	r.access = u.readAccess()
 	u.route()
 	switch {
 	case !u.hasValidator():
@@ -95,8 +111,12 @@ func (u *unboundReading) table() table {
 			})
 			begin(setting{})
 		},
-		"directory": u.setDirectory,
-		"chroot":    keep,
+		"directory": func(s setting) {
+			if !s.is("%executable%") { // On Windows that is the program's folder, which holds service.conf.
+				u.setDirectory(s)
+			}
+		},
+		"chroot": keep,
 
 		"module-config":       keep,
 		"val-permissive-mode": keepFlag, "harden-dnssec-stripped": keepFlag,
@@ -185,10 +205,14 @@ func (u *unboundReading) limitConnections(s setting) {
 }
 
 func (u *unboundReading) localZone(s setting) {
-	passing := []string{"transparent", "typetransparent", "always_transparent", "inform", "nodefault", "noview"}
-	if s.is(".") && !slices.Contains(passing, s.arg(1)) && u.clause().name != "view" {
+	if blocksRoot(s) && u.clause().name != "view" {
 		u.unmodelled(s)
 	}
+}
+
+func blocksRoot(s setting) bool {
+	passing := []string{"transparent", "typetransparent", "always_transparent", "inform", "nodefault", "noview"}
+	return s.name == "local-zone" && s.is(".") && !slices.Contains(passing, s.arg(1))
 }
 
 func (u *unboundReading) localData(s setting) {
