@@ -1,5 +1,63 @@
 package keyset
 
+import (
+	"slices"
+
+	"halvard.example/rollcall/plan"
+)
+
 // Calendar returns a moment of the plan in seconds since 1970. Draws and the phases of timers are addressed by that
 // time, so that they do not depend on where the plan starts.
 func (t *Timeline) Calendar(at int64) int64 { return t.Start.Unix() + at }
+
+// MaxPast is how long before its start a plan is simulated at most.
+const MaxPast = plan.MaxLength
+
+// BuildFromOrigin returns the timeline on which a plan is simulated, given the population's first date or Never.
+// It is that of Build, with a FirstDate and an Origin, and with Sets that reach back to a Prelude before the origin.
+func BuildFromOrigin(p *plan.Plan, firstDate int64) (*Timeline, error) {
+	p, err := p.Validated()
+	if err != nil {
+		return nil, err
+	}
+	zone := &p.Zone
+	firstDate = min(firstDate, firstChange(p))
+	origin := max(min(firstDate, 0), -MaxPast, -plan.MaxKeySets*zone.ResignEvery)
+	const mostCycles = 1000
+	prelude := min(2*zone.SignatureValidity, mostCycles*zone.ResignEvery) + zone.ResignEvery + zone.DNSKEYTTL
+	t, err := buildFrom(p, p.Lookback()+prelude-origin)
+	if err != nil {
+		return nil, err
+	}
+	t.FirstDate, t.Origin = firstDate, origin
+	t.Prelude = prelude
+	return t, nil
+}
+
+// firstChange returns the first moment at which the key-signing keys, the signer or a site change, or Never.
+func firstChange(p *plan.Plan) int64 {
+	dates := []int64{Never}
+	for _, since := range p.Initial.PublishedSince {
+		dates = append(dates, since)
+	}
+	for _, step := range p.Steps {
+		if len(slices.Concat(step.Publish, step.Sign, step.Revoke, step.Remove)) > 0 || step.DNSKEYTTL > 0 {
+			dates = append(dates, step.At)
+		}
+	}
+	for _, fault := range p.Zone.Faults {
+		dates = append(dates, fault.From)
+	}
+	for _, site := range p.Sites {
+		for _, outage := range site.Outages {
+			dates = append(dates, outage.From)
+		}
+		for _, frozen := range site.Frozen {
+			dates = append(dates, frozen.From)
+		}
+		for _, change := range site.Changes {
+			dates = append(dates, change.At)
+		}
+	}
+	return slices.Min(dates)
+}

@@ -114,6 +114,11 @@ type Timeline struct {
 	// Phases has the baseline, which is empty if a step is at the very start, and then one for each step.
 	Phases []Phase
 	End    int64
+	// FirstDate is the earliest date of the plan and its population, or Never. A simulation begins at Origin, which
+	// is that date or else the start, within MaxPast. Only BuildFromOrigin sets them.
+	FirstDate, Origin int64
+	// Prelude is how long before the origin Sets begins at least. A set of that age has long expired.
+	Prelude int64
 
 	history *Timeline
 }

@@ -54,7 +54,7 @@ func (b *binder) checkSchedules(field int, r ref) (err *fault.Error) {
 	switch {
 	case !b.roster.planned:
 	case field == value.Restarts || field == value.Offline:
-		return b.checkEvents(r, b.roster.timeline.End)
+		return b.checkEvents(r, b.roster.timeline)
 	case field == value.Candidates:
 		b.items(r, func(c *term) {
 			for _, f := range []int{value.Restarts, value.Offline} {

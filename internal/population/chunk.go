@@ -107,13 +107,15 @@ func pack(rows []row) (Chunk, []byte) {
 	for len(columns) > value.ObservedAt && len(columns[len(columns)-1].values) == 0 {
 		columns = columns[:len(columns)-1]
 	}
+	earliest := value.Undated
 	for i := range columns {
 		p.addColumn(&columns[i])
+		columns[i].addTimes(i, &earliest)
 	}
 	stored := slices.Clone(compressor().EncodeAll(p.raw, p.stored))
 	return Chunk{
 		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows),
-		Users:   p.columns[value.Users].users(),
+		Users: p.columns[value.Users].users(), Earliest: &earliest,
 		Assumed: countAssumed(rows, &p.columns[value.Assumed]),
 	}, stored
 }

@@ -75,6 +75,8 @@ type Chunk struct {
 	Users *int64 `json:"users,omitempty"`
 	// Assumed counts the rows by the fields that are assumed for want of input.
 	Assumed map[string]int `json:"assumed,omitempty"`
+	// Earliest bounds the rows' times. It is nil in the manifests of releases up to model 4.
+	Earliest *value.Earliest `json:"earliest,omitempty"`
 }
 
 // Hash is the SHA-256 of a chunk's stored bytes.

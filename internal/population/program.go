@@ -142,3 +142,21 @@ func (p *program) least(r ref, otherwise int64) int64 {
 	})
 	return least
 }
+
+// most returns about the highest number that r gives, or zero if it gives none. For a lognormal that is four sigmas up.
+func (p *program) most(r ref) (most int64) {
+	p.options(r, func(t *term) {
+		switch t.op { //nolint:exhaustive // No other gives a duration.
+		case value.OpNumber:
+			most = max(most, t.value)
+		case value.OpUniform:
+			most = max(most, p.most(t.first+value.UniformLow), p.most(t.first+value.UniformHigh))
+		case value.OpLognormal:
+			const fourLog2E = 5771 * draw.One / 1000
+			spread := draw.FromBillionths(p.most(t.first + value.LognormalSigma)).Mul(fourLog2E)
+			n := draw.Scale(p.most(t.first+value.LognormalMedian), spread) + p.most(t.first+value.LognormalPlus)
+			most = max(most, n)
+		}
+	})
+	return most
+}

@@ -18,7 +18,9 @@ type Restarts struct {
 	// MeanGap is that of its restarts at random, or zero if it has none.
 	MeanGap int64
 
-	key draw.Key
+	// key addresses the restarts at random, by the calendar. epoch is the plan's start in that.
+	key   draw.Key
+	epoch int64
 }
 
 // Cycle is a restart at First, and Every so often from then on.
@@ -127,13 +129,13 @@ func (r *Restarts) Seek(c *RestartCursor, from int64) {
 	c.Next = min(c.Next, c.random.at)
 }
 
-// SeekLast moves a cursor on to the last restart before a second. Once in millions, it stops at an earlier one.
+// SeekLast moves a cursor on to the last restart before a second. Once in many thousands, it stops at an earlier one.
 func (r *Restarts) SeekLast(c *RestartCursor, before int64) {
 	c.Next = max(c.Next, r.lastOfCycles(before))
 	if r.MeanGap == 0 || c.random.at >= before {
 		return
 	}
-	if near := before - gapsPerBlock/4*r.MeanGap; near >= c.random.blockEnd {
+	if near := before - 2*gapsPerBlock*r.MeanGap; near >= c.random.blockEnd {
 		if p := r.firstOfBlock(near); p.at < before {
 			c.random = p
 		}
@@ -143,8 +145,8 @@ func (r *Restarts) SeekLast(c *RestartCursor, before int64) {
 }
 
 // Restarts at random are a Poisson process. Since that has no memory, its gaps can start
-// afresh in each block of time, and any block can be drawn without those before it.
-const gapsPerBlock = 32
+// afresh in each block of the calendar, and any block can be drawn without those before it.
+const gapsPerBlock = 4
 
 // point is the n-th restart at random in a block of time, from 1.
 type point struct{ at, blockEnd, n int64 }
@@ -152,14 +154,14 @@ type point struct{ at, blockEnd, n int64 }
 // firstOfBlock returns the first restart at random from the start of the block that holds a second.
 func (r *Restarts) firstOfBlock(second int64) point {
 	length := gapsPerBlock * r.MeanGap
-	start := second - (second%length+length)%length
+	start := second - ((second+r.epoch)%length+length)%length
 	return r.after(point{at: start - 1, blockEnd: start + length})
 }
 
 func (r *Restarts) after(p point) point {
 	for {
 		p.n++
-		p.at += max(r.key.Exponential(p.blockEnd*math.MaxInt16+p.n, r.MeanGap), 1)
+		p.at += max(r.key.Exponential((p.blockEnd+r.epoch)*math.MaxInt16+p.n, r.MeanGap), 1)
 		if p.at < p.blockEnd {
 			return p
 		}

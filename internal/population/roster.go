@@ -28,6 +28,7 @@ type Roster struct {
 	// planned is false while Read checks what needs no plan.
 	planned  bool
 	start    int64
+	plan     *plan.Plan
 	timeline *keyset.Timeline
 
 	// Names are in the order of what they name.
@@ -84,7 +85,7 @@ type tableRow struct {
 // Bind prepares a population for drawing. Of an inventory it loads only the shared caches,
 // so an error in another row shows at its Shard, or at Verify.
 func Bind(m *Manifest, chunks ChunkSource, p *plan.Plan, t *keyset.Timeline, seed uint64) (*Roster, error) {
-	r := &Roster{manifest: m, chunks: chunks, seed: seed, planned: true, start: p.Start.Unix(), timeline: t}
+	r := &Roster{manifest: m, chunks: chunks, seed: seed, planned: true, start: p.Start.Unix(), timeline: t, plan: p}
 	for _, key := range t.Keys {
 		r.keyNames = append(r.keyNames, key.Name)
 	}
@@ -114,6 +115,9 @@ func (r *Roster) prepare() error {
 	for _, c := range r.manifest.Inventory {
 		r.chunkStarts = append(r.chunkStarts, rows)
 		rows += c.Rows
+	}
+	if err := r.findOrigin(); err != nil {
+		return err
 	}
 	tables, err := r.openCaches()
 	if err != nil {

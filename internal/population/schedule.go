@@ -21,7 +21,7 @@ func (d *drawing) restarts(b *Behaviour) {
 		}
 		switch s := d.schedule(entry); {
 		case s.meanGap > 0:
-			r.addAtRandom(s.meanGap, draw.Key(entry.key.At(1)), d.roster.timeline.End)
+			r.addAtRandom(d.atRandom(entry, s.meanGap), d.roster.timeline)
 		case s.Every > 0:
 			if d.child(entry, value.ScheduleEvery).op != value.OpNumber {
 				r.DrawnGaps |= 1 << len(r.Cycles)
@@ -36,15 +36,20 @@ func (d *drawing) restarts(b *Behaviour) {
 	}
 }
 
+// atRandom returns the Poisson process of an entry.
+func (d *drawing) atRandom(entry place, meanGap int64) Restarts {
+	return Restarts{MeanGap: meanGap, key: draw.Key(entry.key.At(1)), epoch: d.roster.timeline.Calendar(0)}
+}
+
 // addAtRandom adds a Poisson process. Each keeps its own draws, so all but the most frequent are listed in Times.
-func (r *Restarts) addAtRandom(meanGap int64, key draw.Key, end int64) {
-	rarer := Restarts{MeanGap: meanGap, key: key}
-	if r.MeanGap == 0 || meanGap < r.MeanGap {
-		r.MeanGap, rarer.MeanGap = meanGap, r.MeanGap
-		r.key, rarer.key = key, r.key
+func (r *Restarts) addAtRandom(other Restarts, t *keyset.Timeline) {
+	r.epoch = other.epoch
+	if r.MeanGap == 0 || other.MeanGap < r.MeanGap {
+		r.MeanGap, other.MeanGap = other.MeanGap, r.MeanGap
+		r.key, other.key = other.key, r.key
 	}
-	if rarer.MeanGap > 0 {
-		r.Times = append(r.Times, rarer.During(keyset.Span{From: rarer.LastAtRandom(0), To: end})...)
+	if other.MeanGap > 0 {
+		r.Times = append(r.Times, other.During(keyset.Span{From: other.LastAtRandom(t.Origin), To: t.End})...)
 	}
 }
 
@@ -76,21 +81,15 @@ func (d *drawing) outages(b *Behaviour) {
 		if !d.applies(entry, value.ScheduleShare) {
 			continue
 		}
-		s, gaps := d.schedule(entry), draw.Key(entry.key.At(1))
-		b.PlannedOutages = b.PlannedOutages || s.meanGap == 0
-		for n, at := int64(1), s.First; ; n++ {
-			if s.meanGap > 0 {
-				at += max(gaps.Exponential(n, s.meanGap), 1)
-			} else if n > 1 {
-				at += cmp.Or(s.Every, keyset.Never)
-			}
-			if at >= d.roster.timeline.End {
-				break
-			}
+		s := d.schedule(entry)
+		if s.meanGap > 0 {
+			outages = d.appendOutagesAtRandom(outages, entry, s.meanGap)
+			continue
+		}
+		b.PlannedOutages = true
+		for n, at := int64(1), s.First; at < d.roster.timeline.End; n, at = n+1, at+cmp.Or(s.Every, keyset.Never) {
 			// Negative counters keep each outage's length apart from the entry's other draws.
-			if length := d.number(d.at(entry.first+value.ScheduleFor, draw.Key(entry.key.At(-n))), 0); length > 0 {
-				outages = append(outages, keyset.Span{From: at, To: at + length})
-			}
+			outages = d.appendOutage(outages, entry, at, draw.Key(entry.key.At(-n)))
 		}
 	}
 	b.Outages = outages
@@ -99,17 +98,45 @@ func (d *drawing) outages(b *Behaviour) {
 	}
 }
 
-// checkEvents refuses a list of schedules that can pass MaxEvents before the plan's end.
-func (p *program) checkEvents(list ref, end int64) *fault.Error {
-	var events int64
+// appendOutagesAtRandom begins at the entry's offset. Without one they have always gone on, so it begins with the last
+// that is over at the origin.
+func (d *drawing) appendOutagesAtRandom(outages []keyset.Span, entry place, meanGap int64) []keyset.Span {
+	const mostGapsBack = 1000
+	t, times := d.roster.timeline, d.atRandom(entry, meanGap)
+	longest := min(d.most(entry.first+value.ScheduleFor), mostGapsBack*meanGap)
+	from := max(times.LastAtRandom(t.Origin-longest), d.number(d.child(entry, value.ScheduleOffset), keyset.Always))
+	for p := times.firstOfBlock(from); p.at < t.End; p = times.after(p) {
+		if p.at >= from {
+			outages = d.appendOutage(outages, entry, p.at, draw.Key(times.key.For(purposeLength).At(t.Calendar(p.at))))
+		}
+	}
+	return outages
+}
+
+var purposeLength = draw.NewPurpose("population.offline.for")
+
+func (d *drawing) appendOutage(outages []keyset.Span, entry place, at int64, key draw.Key) []keyset.Span {
+	if length := d.number(d.at(entry.first+value.ScheduleFor, key), 0); length > 0 {
+		return append(outages, keyset.Span{From: at, To: at + length})
+	}
+	return outages
+}
+
+// checkEvents refuses a list of schedules that can pass MaxEvents between the origin and the plan's end.
+func (p *program) checkEvents(list ref, t *keyset.Timeline) *fault.Error {
+	var events, first int64
 	p.items(list, func(entry *term) {
-		gap := min(p.least(entry.first+value.ScheduleEvery, keyset.Never),
-			p.least(entry.first+value.ScheduleMeanGap, keyset.Never))
-		events += 1 + max(end-p.least(entry.first+value.ScheduleOffset, 0), 0)/gap
+		gap, from := p.least(entry.first+value.ScheduleMeanGap, keyset.Never), t.Origin
+		if gap == keyset.Never {
+			from = 0
+		}
+		gap = min(gap, p.least(entry.first+value.ScheduleEvery, keyset.Never))
+		from = p.least(entry.first+value.ScheduleOffset, from)
+		events, first = events+1+max(t.End-from, 0)/gap, min(first, from)
 	})
 	if events > MaxEvents {
-		return fault.BadInputf("a resolver could have %d of these in the plan's %s, and the limit is %d",
-			events, input.FormatDuration(end), MaxEvents).WithFix("lengthen the shortest gap")
+		return fault.BadInputf("a resolver could have %d of these in the %s that are simulated, and the limit is %d",
+			events, input.FormatDuration(t.End-first), MaxEvents).WithFix("lengthen the shortest gap")
 	}
 	return nil
 }

@@ -96,7 +96,12 @@ func behavioursOf(roster *population.Roster, row int) []population.Behaviour {
 
 func sameSettings(got, want []population.Behaviour) bool {
 	return slices.EqualFunc(got, want, func(a, b population.Behaviour) bool {
-		a.SeenBefore, b.SeenBefore = nil, nil
+		for _, b := range []*population.Behaviour{&a, &b} {
+			// An earlier look moves the origin, back to which the events at random are listed.
+			b.SeenBefore = nil
+			b.Outages = slices.DeleteFunc(append([]keyset.Span{}, b.Outages...), func(s keyset.Span) bool { return s.From < 0 })
+			b.Restarts.Times = slices.DeleteFunc(append([]int64{}, b.Restarts.Times...), func(at int64) bool { return at < 0 })
+		}
 		return reflect.DeepEqual(a, b)
 	})
 }

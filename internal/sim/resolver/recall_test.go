@@ -229,15 +229,6 @@ func TestASiteThatIsOutServesNoSet(t *testing.T) {
 	}
 }
 
-// To play them all would take most of an hour.
-func TestDecadesOfRestartsArePlayedInBursts(t *testing.T) {
-	got := baselineOf(t, "-12000d", "[{name: a}]",
-		"[{name: g, count: 1, software: knot, restarts: [{mean_gap: 1s}], clock_offset: -400d, clock_set_after: 10m}]")[0]
-	if got.Cause != verdict.ClockError || got.Trusts != 1 {
-		t.Errorf("its clock is never set, but it has %+v", got)
-	}
-}
-
 // Its probe and its cache's restart both come in the second in which the set is signed, which its clock then rejects.
 func TestAForwarderKeepsInStepWithItsCacheBeforeTheStart(t *testing.T) {
 	h := history{
