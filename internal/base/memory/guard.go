@@ -32,7 +32,7 @@ var (
 // A Guard keeps the memory in use below the budget. It cannot tell whose memory that is, so
 // while there is too much it takes the first of these steps that is open:
 //
-//  1. It empties the caches.
+//  1. It interrupts all but the first two jobs that are at work, and empties the caches.
 //  2. It interrupts the last job in line, which then waits until those ahead of it have ended.
 //  3. It has the only job left try again on fewer threads, or without what it can do without.
 //  4. It gives that job up.
@@ -67,7 +67,8 @@ type Job struct {
 // A call is one call of Do.
 type call struct {
 	Job
-	try *try // nil while it waits
+	try   *try // nil between tries
+	waits bool // for the front of the line
 }
 
 // A try is one call of the work.
@@ -133,7 +134,12 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 	}
 	c := g.enter(job)
 	defer g.leave(c)
-	for {
+	for waits := g.crowded(c); ; waits = true {
+		if waits {
+			if err := g.awaitFront(ctx, c); err != nil {
+				return err
+			}
+		}
 		trying, interrupt := context.WithCancelCause(context.WithValue(ctx, guardKey{}, g))
 		t := &try{threads: threads, interrupt: interrupt, ended: make(chan struct{})}
 		g.setTry(c, t)
@@ -149,10 +155,17 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 		case t.blamed:
 			threads = max(threads/4, 1)
 		}
-		if err := g.awaitFront(ctx, c); err != nil {
-			return err
-		}
 	}
+}
+
+// crowded reports whether a new call should wait its turn: memory has been short, so that others are waiting for
+// theirs, and either the call's own job is among those or there is still little room.
+func (g *Guard) crowded(c *call) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return slices.ContainsFunc(g.line, func(other *call) bool {
+		return other.waits && (other.ID == c.ID || g.inUse(false) > g.Budget()/2)
+	})
 }
 
 func (g *Guard) enter(job Job) *call {
@@ -192,6 +205,7 @@ func (g *Guard) awaitFront(ctx context.Context, c *call) error {
 	for ctx.Err() == nil {
 		g.mu.Lock()
 		first, moved := g.line[0], g.moved
+		c.waits = first.ID != c.ID
 		g.mu.Unlock()
 		if first.ID == c.ID {
 			return nil
@@ -222,6 +236,9 @@ func (g *Guard) hasWork() bool {
 func (g *Guard) watch() {
 	for g.needed() {
 		time.Sleep(lookEvery)
+		if g.senior == nil && g.over(false) { // Readers are few, and an interruption may cut an answer off.
+			g.thinOut()
+		}
 		if !g.over(false) || !g.canInterrupt() || !g.over(true) || !g.canInterrupt() {
 			continue // The work may have ended during the collection.
 		}
@@ -235,6 +252,23 @@ func (g *Guard) watch() {
 			case <-t.ended:
 			case <-time.After(stopWithin):
 			}
+		}
+	}
+}
+
+// thinOut leaves two jobs at work. Finding out how many would fit takes collections, during which all of them grow.
+func (g *Guard) thinOut() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var spared []any
+	for _, c := range g.line {
+		switch {
+		case c.try == nil || c.try.interrupted || slices.Contains(spared, c.ID):
+		case len(spared) < 2:
+			spared = append(spared, c.ID)
+		default:
+			c.try.interrupted = true
+			c.try.interrupt(ErrInterrupted)
 		}
 	}
 }

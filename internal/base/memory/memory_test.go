@@ -199,3 +199,43 @@ func TestALargePieceIsNotAllocatedWithoutRoom(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+// Each job grows bit by bit, and a collection takes as long as ten of its steps.
+func TestManyJobsThatBeginAtOnceStayNearTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const needs, step = 70, 10 * time.Millisecond
+		m := newMachine()
+		m.inUse = func(collect bool) int64 {
+			if collect {
+				time.Sleep(10 * step)
+			}
+			return m.used.Load() << 20
+		}
+		var overshot atomic.Int64
+		grow := func(ctx context.Context, _ int) error {
+			var held int64
+			for ; held < needs && parallel.Sleep(ctx, step); held++ {
+				if used := m.used.Add(1); used > 130 {
+					overshot.Store(used)
+				}
+			}
+			m.used.Add(-held)
+			return ctx.Err()
+		}
+		var jobs sync.WaitGroup
+		for id := range 8 {
+			jobs.Go(func() {
+				for range 3 { // A run is one range after another.
+					if err := m.Do(t.Context(), Job{ID: id}, 1, grow); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		jobs.Wait()
+		if used := overshot.Load(); used > 0 {
+			t.Errorf("%d MiB were in use", used)
+		}
+		time.Sleep(time.Second)
+	})
+}

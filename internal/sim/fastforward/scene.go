@@ -72,6 +72,11 @@ func (s *Scene) history(index int, client *Player) (*history, error) {
 	if once.played.Load() {
 		return once.history, nil
 	}
+	if client.Interrupted != nil { // A client counts only its own steps, and may set off a new cache with each.
+		if err := client.Interrupted(); err != nil {
+			return nil, err
+		}
+	}
 	once.mutex.Lock()
 	defer once.mutex.Unlock()
 	if !once.played.Load() {
