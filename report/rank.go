@@ -21,14 +21,19 @@ func (p Phase) CausesByUsers() []string {
 }
 
 // Worst returns the phase that leaves the most additional resolvers failing at its end or, if all recover,
-// in which the most start failing. If any phase breaks the limits, it is one of those.
+// in which the most start failing. Of the phases with failures, it is one with the worst decision.
 func (r Report) Worst() (worst Phase, ok bool) {
 	var before, mostAdded int64
-	broken := slices.ContainsFunc(r.Phases, func(p Phase) bool { return p.Decision == NoGo && p.Fails > 0 })
+	decision := Go
+	for _, phase := range r.Phases {
+		if phase.Fails > 0 && phase.Decision.rank() < decision.rank() {
+			decision = phase.Decision
+		}
+	}
 	for _, phase := range r.Phases {
 		added := max(phase.FailingAtEnd-before, 0)
 		worse := cmp.Or(cmp.Compare(added, mostAdded), cmp.Compare(phase.NewlyFailing, worst.NewlyFailing)) > 0
-		if phase.Fails > 0 && (!broken || phase.Decision == NoGo) && (!ok || worse) {
+		if phase.Fails > 0 && phase.Decision == decision && (!ok || worse) {
 			worst = phase
 			mostAdded = added
 			ok = true

@@ -124,9 +124,12 @@ func (r Ruling) Why() string {
 }
 
 // Brief words one phase's ruling for a table of the run's own figures. It says so if those do not decide.
-func (r Ruling) Brief() string {
+func (r Ruling) Brief() string { return r.BriefBeside(0) }
+
+// BriefBeside is Brief for a table of the seed at some position in Decisions.
+func (r Ruling) BriefBeside(seed int) string {
 	switch {
-	case r.Decisions[0] == r.Decision:
+	case r.Decisions[seed] == r.Decision:
 		return string(r.Decision)
 	case r.Open:
 		return fmt.Sprintf("go on %d of %d seeds", r.count(Go), len(r.Decisions))

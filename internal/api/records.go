@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"strconv"
 
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
@@ -35,26 +36,23 @@ func (rr recordRoutes) mount(mux *wire.Mux, readers wire.Rule) {
 	mux.Handle("GET /v1/runs/{run}/diff/{other}", readers, studies.admit(answer(rr.diff)))
 }
 
-func (rr recordRoutes) open(r *http.Request, wildcard string) (*records.Run, error) {
-	run, err := rr.service.Run(r.Context(), r.PathValue(wildcard))
-	if err != nil {
-		return nil, err
-	}
-	return records.Open(r.Context(), rr.service, run)
-}
-
 func (rr recordRoutes) verdicts(w http.ResponseWriter, r *http.Request) error {
 	q := readQuery(r)
 	filter := export.Filter{
 		Phase: q.text("phase"), Group: q.text("group"), Owner: q.text("owner"),
 		Verdict: q.text("verdict"), Cause: q.text("cause"), AtRisk: q.flag("at_risk"),
 	}
+	seed := q.text("seed")
 	format, err := export.ParseFormat(cmp.Or(q.text("format"), string(export.CSV)))
 	err = cmp.Or(q.err(), err)
 	if err != nil {
 		return err
 	}
-	run, err := rr.open(r, "run")
+	whole, err := rr.service.Run(r.Context(), r.PathValue("run"))
+	if err != nil {
+		return err
+	}
+	run, err := records.OpenOnSeed(r.Context(), rr.service, whole, cmp.Or(seed, strconv.FormatUint(whole.Seed, 10)))
 	if err != nil {
 		return err
 	}
@@ -70,10 +68,15 @@ func (rr recordRoutes) verdicts(w http.ResponseWriter, r *http.Request) error {
 func (rr recordRoutes) owners(w http.ResponseWriter, r *http.Request) error {
 	q := readQuery(r)
 	asked := analysis.OwnersQuery{Phase: q.text("phase"), Lasting: q.flag("lasting"), Examples: q.examples()}
+	seed := q.text("seed")
 	if err := q.err(); err != nil {
 		return err
 	}
-	run, err := rr.open(r, "run")
+	whole, err := rr.service.Run(r.Context(), r.PathValue("run"))
+	if err != nil {
+		return err
+	}
+	run, err := records.OpenOnSeed(r.Context(), rr.service, whole, seed)
 	if err != nil {
 		return err
 	}
@@ -88,14 +91,19 @@ func (rr recordRoutes) owners(w http.ResponseWriter, r *http.Request) error {
 func (rr recordRoutes) diff(r *http.Request) (*analysis.Diff, error) {
 	q := readQuery(r)
 	asked := analysis.DiffQuery{Phase: q.text("phase"), AtEnd: q.flag("at_end"), Examples: q.examples()}
+	seed := q.text("seed")
 	if err := q.err(); err != nil {
 		return nil, err
 	}
-	before, err := rr.open(r, "run")
+	first, err := rr.service.Run(r.Context(), r.PathValue("run"))
 	if err != nil {
 		return nil, err
 	}
-	after, err := rr.open(r, "other")
+	second, err := rr.service.Run(r.Context(), r.PathValue("other"))
+	if err != nil {
+		return nil, err
+	}
+	before, after, err := records.OpenPair(r.Context(), rr.service, first, second, seed)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 )
@@ -62,10 +63,19 @@ func (a *app) connect(ctx context.Context, use func(context.Context, service.Ser
 	return use(ctx, client)
 }
 
-// withRecords is withService for a command that reads one run's records.
-func (a *app) withRecords(cmd *cobra.Command, name string, use func(context.Context, *records.Run) error) error {
+// withRecords is withService for a command that reads one run's records, on the seed that it picks.
+func (a *app) withRecords(
+	cmd *cobra.Command, name string, seed func(journal.Run) string, use func(context.Context, *records.Run) error,
+) error {
 	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-		run, err := a.openRecords(ctx, svc, name)
+		whole, err := a.currentRun(ctx, svc, name)
+		if err != nil {
+			return err
+		}
+		run, err := records.OpenOnSeed(ctx, svc, whole, seed(whole))
+		if err == nil {
+			err = a.noteSeed(ctx, svc, whole, run.Seed)
+		}
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,7 @@ const transitionsShown = 4
 func (a *app) diffCommand() *cobra.Command {
 	query := analysis.DiffQuery{Examples: 3}
 	var out tableOutput
+	var seed string
 	cmd := &cobra.Command{
 		Use:   "diff RUN RUN",
 		Short: "Show who changed verdict between two runs",
@@ -38,11 +40,7 @@ then keeps its restarts and outages, and each change is the effect of the inputs
 		ValidArgsFunction: a.completeRuns(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				before, err := a.openRecords(ctx, svc, args[0])
-				if err != nil {
-					return err
-				}
-				after, err := a.openRecords(ctx, svc, args[1])
+				before, after, err := a.openPair(ctx, svc, args, seed)
 				if err != nil {
 					return err
 				}
@@ -57,8 +55,27 @@ then keeps its restarts and outages, and each change is the effect of the inputs
 		"compare who is failing at each phase's end, and ignore interruptions")
 	cmd.Flags().BoolVar(&query.ByTime, "by-time", false,
 		"also count those that fail in both runs, for more or less time")
+	seedFlag(cmd, &seed, "the worst that both have")
 	out.addFlags(cmd)
 	return cmd
+}
+
+func (a *app) openPair(
+	ctx context.Context, svc service.Service, names []string, seed string,
+) (before, after *records.Run, err error) {
+	first, err := a.currentRun(ctx, svc, names[0])
+	if err != nil {
+		return nil, nil, err
+	}
+	second, err := a.currentRun(ctx, svc, names[1])
+	if err != nil {
+		return nil, nil, err
+	}
+	before, after, err = records.OpenPair(ctx, svc, first, second, seed)
+	if err != nil {
+		return nil, nil, err
+	}
+	return before, after, cmp.Or(a.noteSeed(ctx, svc, first, before.Seed), a.noteSeed(ctx, svc, second, after.Seed))
 }
 
 func (a *app) diff(ctx context.Context, before, after *records.Run, query analysis.DiffQuery, out tableOutput) error {
@@ -88,20 +105,18 @@ func (a *app) diff(ctx context.Context, before, after *records.Run, query analys
 	}
 	return a.print(diff, func(s *screen) {
 		drawDiff(s, diff, before.Seed != after.Seed)
-		drawOtherSeeds(s, before, after)
 		if slices.ContainsFunc(diff.Phases, becomesGo) {
 			drawPremises(s, after.Premises())
 		}
-		a.suggest(s, afterDiff(diff, query)...)
-	})
-}
-
-func drawOtherSeeds(s *screen, runs ...*records.Run) {
-	for _, run := range runs {
-		if text := run.OtherSeedDecides(); text != "" {
-			s.textf("%s", text)
+		next, withSeeds := afterDiff(diff, query), before.Whole
+		if len(after.Whole.Seeds) > 0 {
+			withSeeds = after.Whole
 		}
-	}
+		if before.Seed == after.Seed {
+			next = keepingSeed(withSeeds, after.Seed, next)
+		}
+		a.suggest(s, next...)
+	})
 }
 
 func becomesGo(p *analysis.PhaseDiff) bool {

@@ -12,11 +12,13 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/story"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
 )
 
 func (a *app) explainCommand() *cobra.Command {
 	var all bool
+	var seed string
 	cmd := &cobra.Command{
 		Use:               "explain RUN RESOLVER",
 		Short:             "Tell one resolver's story, and what would have saved it",
@@ -25,7 +27,14 @@ func (a *app) explainCommand() *cobra.Command {
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				run, err := a.currentRun(ctx, svc, args[0])
+				whole, err := a.currentRun(ctx, svc, args[0])
+				if err != nil {
+					return err
+				}
+				run, err := records.OnSeed(ctx, svc, whole, seed)
+				if err == nil {
+					err = a.noteSeed(ctx, svc, whole, run.Seed)
+				}
 				if err != nil {
 					return err
 				}
@@ -35,12 +44,13 @@ func (a *app) explainCommand() *cobra.Command {
 				}
 				return a.print(told, func(s *screen) {
 					drawStory(s, told, all)
-					a.suggest(s, afterStory(run.Name, told)...)
+					a.suggest(s, keepingSeed(whole, run.Seed, afterStory(whole.Name, told))...)
 				})
 			})
 		},
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "do not fold the middle of a long phase")
+	seedFlag(cmd, &seed, "the worst")
 	return cmd
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
@@ -21,9 +22,9 @@ const examplesPerOwner = 5
 type ownersOptions struct {
 	analysis.OwnersQuery
 	// top limits the answer, and shown only the terminal's table. Zero is all.
-	top, shown int
-	letters    string
-	out        tableOutput
+	top, shown    int
+	letters, seed string
+	out           tableOutput
 }
 
 func (a *app) ownersCommand() *cobra.Command {
@@ -46,7 +47,8 @@ behind a failing cache counts for that cache's owner. A real rollover includes i
 			if !cmd.Flags().Changed("top") && (a.json || options.letters != "" || options.out.wanted()) {
 				options.top = 0
 			}
-			return a.withRecords(cmd, args[0], func(ctx context.Context, run *records.Run) error {
+			seed := func(journal.Run) string { return options.seed }
+			return a.withRecords(cmd, args[0], seed, func(ctx context.Context, run *records.Run) error {
 				return a.owners(ctx, run, options)
 			})
 		},
@@ -57,6 +59,7 @@ behind a failing cache counts for that cache's owner. A real rollover includes i
 	flags.Var(parsed(&options.top, parseNatural[int]).or("10"), "top",
 		"only the first `N` owners; 0, as in files and JSON, is all")
 	flags.StringVar(&options.letters, "letters", "", "write one letter for each owner into this new `DIR`")
+	seedFlag(cmd, &options.seed, "the worst")
 	writesFolder(cmd, "letters")
 	options.out.addFlags(cmd)
 	return cmd
@@ -84,8 +87,7 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 	}
 	return printWithRows(a, options.out, result.Rows, result, func(s *screen) {
 		drawOwners(s, result, display.First(result.Owners, cmp.Or(options.shown, result.Count)))
-		drawOtherSeeds(s, run)
-		a.suggest(s, afterOwners(result, options)...)
+		a.suggest(s, keepingSeed(run.Whole, run.Seed, afterOwners(result, options))...)
 	})
 }
 

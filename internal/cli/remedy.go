@@ -29,7 +29,7 @@ func (a *app) remedyCommand() *cobra.Command {
 earliest later schedule, the least added capacity, or a step moved clear of a large response. If
 none is enough, it mixes them. It never loosens a limit or drops a resolver.
 
-Each option is a folder in DIR, whose files have been rehearsed as they are, with the run's seed,
+Each option is a folder in DIR, whose files have been rehearsed as they are, on the run's seeds,
 and are a go in every phase. So they are with at least nine of ten other seeds, and with each
 owner acting on the last day allowed. In a real rollover only the current phase and the forecast
 count, and nothing is asked for a day that has passed. It exits 3 if it finds none.`,

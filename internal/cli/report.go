@@ -99,7 +99,7 @@ func (a *app) drawReport(run journal.Run, v reportView) {
 func afterReport(run journal.Run, v reportView) []suggestion {
 	var next []suggestion
 	result, ruling := v.Report, v.whole.Ruling()
-	ownIsGo := ruling.Decisions[0] == report.Go
+	needsRemedy := ruling.Decision != report.Go && !ruling.Open
 	if v.detailed {
 		result.Phases = slices.Concat(result.Phases, result.Forecast)
 		ruling = v.rulingOn(result.Phases[0])
@@ -107,22 +107,22 @@ func afterReport(run journal.Run, v reportView) []suggestion {
 	if ruling.Decision != report.Go && ruling.Seed != result.Seed {
 		next = append(next, try("the worst seed", "report", result.RunOf(ruling.Seed), "--phase", ruling.Step))
 	}
-	if run.Complete() && !ownIsGo && result.Phases[0].Limit != nil && !onlyThePastFails(run) {
+	if run.Complete() && needsRemedy && result.Phases[0].Limit != nil && !onlyThePastFails(run) {
 		next = append(next, try("what would make it a go", "remedy", run.Name, "--output", "options"))
 	}
 	worst, failing := result.Worst()
 	atRisk := result.Phases[len(result.Phases)-1].AtRisk > 0
-	if failing || atRisk {
+	if failing || atRisk || ruling.Decision == report.NoGo && ruling.Seed != result.Seed {
 		owners := try("whom to chase", "owners", run.Name)
 		if atRisk || slices.ContainsFunc(result.Phases, func(p report.Phase) bool { return p.FailingAtEnd > 0 }) {
 			owners.words = append(owners.words, "--lasting")
 		}
 		next = append(next, owners)
 	}
-	if !failing {
+	if !failing || !v.detailed && worst.Decision != v.worstDecision() {
 		worst.Step = ruling.Step
 	}
-	if !v.detailed {
+	if !v.detailed && (failing || !needsRemedy || ruling.Seed == result.Seed) {
 		next = append(next, try("causes, groups and load", "report", run.Name, "--phase", worst.Step))
 	} else if failing && !ruling.Forecast {
 		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))

@@ -73,8 +73,11 @@ func (v reportView) headline() {
 	last := v.Phases[len(v.Phases)-1]
 	switch {
 	case failing && !v.detailed:
-		v.textf("The worst step is %s, with %s newly failing.",
-			worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
+		lead := "The worst step is"
+		if worst.Decision != v.worstDecision() {
+			lead = "The known failures are worst in"
+		}
+		v.textf("%s %s, with %s newly failing.", lead, worst.Step, display.Plural(worst.NewlyFailing, "resolver"))
 		v.textf("Failures in that phase reach %s (%s), and the main cause is %s.",
 			display.Plural(worst.UsersFailing, "user"),
 			display.Percent(worst.UsersFailing, v.Users), worst.CausesByUsers()[0])
@@ -93,6 +96,15 @@ func (v reportView) headline() {
 		v.textf("At risk when the plan next drops a signer: %s with %s.",
 			display.Plural(last.AtRisk, "resolver"), display.Plural(last.UsersAtRisk, "user"))
 	}
+}
+
+// worstDecision is that of the phases in view, on the seed in view.
+func (v reportView) worstDecision() report.Decision {
+	decision := report.Go
+	for _, phase := range v.Phases {
+		decision = decision.Worse(phase.Decision)
+	}
+	return decision
 }
 
 // alarming tints a count unless it is zero.

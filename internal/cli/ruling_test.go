@@ -139,7 +139,7 @@ func (s seeded) demand(where, text string, wanted ...string) {
 
 func TestEveryViewOfSeveralSeedsAgrees(t *testing.T) {
 	sound, early, late := seedsByFate(t)
-	onEarly := fmt.Sprintf("no-go on seed %d", early)
+	onEarly := fmt.Sprintf("seed %d is the worst", early)
 	for name, c := range map[string]struct {
 		request  service.RehearseRequest
 		computed int

@@ -52,7 +52,7 @@ A share is scaled by its odds, so 3% becomes 1.52% and 5.83%. A range is scaled 
 	}
 	cmd.Flags().Var(parsed(&query.Factor, parseFactor).or("2"), "factor",
 		"divide and multiply each value by this `NUMBER`")
-	cmd.Flags().Var(parsed(&query.Seeds, parseSeedCount).or("5"), "seeds", "try `N` seeds, from the run's own on")
+	cmd.Flags().Var(parsed(&query.Seeds, parseSeedCount).or("5"), "seeds", "try `N` seeds, the run's own included")
 	return cmd
 }
 

@@ -26,9 +26,6 @@ func study[Result any](
 		if err == nil {
 			run, err = service.Shown(ctx, svc, run)
 		}
-		if err == nil {
-			err = run.CheckOwnSeedDecides()
-		}
 		if err != nil {
 			return err
 		}

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/study/export"
 	"halvard.example/rollcall/internal/study/records"
 )
@@ -13,6 +16,9 @@ import (
 func (a *app) verdictsCommand() *cobra.Command {
 	var filter export.Filter
 	var out tableOutput
+	var chosen string
+	// By default the records are those behind the counts and digests of `report`.
+	seed := func(run journal.Run) string { return cmp.Or(chosen, strconv.FormatUint(run.Seed, 10)) }
 	cmd := &cobra.Command{
 		Use:   "verdicts RUN",
 		Short: "Export one record for each resolver and phase",
@@ -25,7 +31,7 @@ In a phase whose report is incomplete, every resolver is unknown with the cause 
 		Args:              arguments("RUN"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withRecords(cmd, args[0], func(ctx context.Context, run *records.Run) error {
+			return a.withRecords(cmd, args[0], seed, func(ctx context.Context, run *records.Run) error {
 				selection, err := export.Select(run, filter)
 				if err != nil {
 					return err
@@ -54,6 +60,7 @@ In a phase whose report is incomplete, every resolver is unknown with the cause 
 	flags.StringVar(&filter.Verdict, "verdict", "", "only this `VERDICT`: validates, fails or unknown")
 	flags.StringVar(&filter.Cause, "cause", "", "only this `CAUSE` of a verdict or of being at risk")
 	flags.BoolVar(&filter.AtRisk, "at-risk", false, "only the resolvers at risk")
+	seedFlag(cmd, &chosen, "the first")
 	out.addFlags(cmd)
 	offer(cmd, "verdict", export.VerdictNames())
 	offer(cmd, "cause", export.CauseNames())

@@ -24,7 +24,9 @@ import (
 
 // A view is one run at one head of its journal. Templates call its methods for what they draw.
 type view struct {
-	Run     journal.Run
+	Run journal.Run
+	// Shown holds the records on the seed in view, and Report has its figures.
+	Shown   journal.Run
 	Report  report.Report
 	History journal.History
 	Plan    *plan.Plan
@@ -35,19 +37,21 @@ type view struct {
 	Focus *step
 
 	timeline *keyset.Timeline
+	// ChosenSeed is empty if the view follows the deciding seed.
+	ChosenSeed string
 }
 
 // steadily calls read again if the run moved on meanwhile, so that a page never
 // shows the reports of one moment under the journal head of another.
 func steadily[T any](
-	ctx context.Context, svc service.Service, name string, read func(*view) (T, error),
+	ctx context.Context, svc service.Service, name, seed string, read func(*view) (T, error),
 ) (result T, err error) {
 	run, err := svc.Run(ctx, name)
 	if err != nil {
 		return result, err
 	}
 	for {
-		v, readErr := load(ctx, svc, run)
+		v, readErr := load(ctx, svc, run, seed)
 		if readErr == nil {
 			result, readErr = read(v)
 		}
@@ -62,7 +66,7 @@ func steadily[T any](
 	}
 }
 
-func load(ctx context.Context, svc service.Service, run journal.Run) (v *view, err error) {
+func load(ctx context.Context, svc service.Service, run journal.Run, seed string) (v *view, err error) {
 	v = &view{}
 	v.Run, err = service.Shown(ctx, svc, run)
 	if err != nil {
@@ -70,6 +74,9 @@ func load(ctx context.Context, svc service.Service, run journal.Run) (v *view, e
 	}
 	v.Report, err = svc.Report(ctx, run.Name)
 	if err != nil {
+		return nil, err
+	}
+	if err := v.showSeed(ctx, svc, seed); err != nil {
 		return nil, err
 	}
 	v.History, err = svc.Journal(ctx, run.Name)

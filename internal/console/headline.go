@@ -19,7 +19,7 @@ type headline struct {
 // The worse comes first. There are none until the saved steps' reports are complete.
 func (v *view) Headlines() []*headline {
 	switch {
-	case v.Run.FirstUnsealed() <= v.Run.Saved || v.Run.Alarm != "":
+	case v.Shown.FirstUnsealed() <= v.Shown.Saved || v.Run.Alarm != "":
 		return nil
 	case v.Plan.Limits == nil:
 		return []*headline{v.withoutLimits()}
@@ -71,8 +71,8 @@ func (v *view) withoutLimits() *headline {
 	}
 	if worst.UsersFailing > 0 {
 		h.Reason = fmt.Sprintf("In %s, resolvers with %s (%s) fail at some time. The most time is lost to %s.",
-			worst.Name(), display.Plural(worst.UsersFailing, "user"), display.Percent(worst.UsersFailing, v.Run.Users),
-			report.Ranked(worst.userMinutes())[0])
+			worst.Name(), display.Plural(worst.UsersFailing, "user"),
+			display.Percent(worst.UsersFailing, v.Shown.Users), report.Ranked(worst.userMinutes())[0])
 	}
 	return h
 }

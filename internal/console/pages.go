@@ -157,7 +157,7 @@ type builder func(context.Context, *view, url.Values) (page, error)
 func (p *pages) aboutRun(build builder) handler {
 	return p.withQuorum(func(ctx context.Context, w http.ResponseWriter, query url.Values) error {
 		status := http.StatusOK
-		built, err := steadily(ctx, p.svc, query.Get("run"), func(v *view) (page, error) {
+		built, err := steadily(ctx, p.svc, query.Get("run"), query.Get("seed"), func(v *view) (page, error) {
 			built, err := build(ctx, v, query)
 			status = http.StatusOK
 			// A request that this run cannot meet is answered among its other pages.
@@ -165,7 +165,8 @@ func (p *pages) aboutRun(build builder) handler {
 				built, status = page{Name: "error", Body: fault.From(err)}, kind.HTTPStatus()
 				err = nil
 			}
-			built.Title, built.Run = v.Run.Name, &v.Run
+			built.Title, built.View = v.Run.Name, v
+			built.Seeds = v.SeedLinks(query)
 			return built, err
 		})
 		if err != nil {
@@ -178,7 +179,7 @@ func (p *pages) aboutRun(build builder) handler {
 // onceReported keeps a page that needs records from being built before there are any.
 func onceReported(build builder) builder {
 	return func(ctx context.Context, v *view, query url.Values) (page, error) {
-		if v.Run.Reported() == 0 {
+		if v.Shown.Reported() == 0 {
 			return page{Name: "unreported", Body: v}, nil
 		}
 		return build(ctx, v, query)
@@ -207,8 +208,9 @@ func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, er
 	if err != nil {
 		return page{}, err
 	}
-	ranking, err := p.rankings.Get(rankingKey{v.Run.Head, v.Run.Saved, lasting}, func() (*analysis.Owners, error) {
-		return rankOwners(ctx, p.svc, v.Run, lasting)
+	key := rankingKey{v.Shown.Head, v.Shown.Saved, lasting}
+	ranking, err := p.rankings.Get(key, func() (*analysis.Owners, error) {
+		return rankOwners(ctx, p.svc, v.Shown, lasting)
 	})
 	return page{Name: "owners", Body: v.owners(ranking, lasting, place)}, err
 }
@@ -216,7 +218,7 @@ func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, er
 func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, storyPatience*p.Patience)
 	defer cancel()
-	told, err := p.svc.Explain(ctx, v.Run.Name, query.Get("id"))
+	told, err := p.svc.Explain(ctx, v.Shown.Name, query.Get("id"))
 	if err != nil && ctx.Err() != nil {
 		err = fault.Unavailablef("the resolver's story did not arrive within %v: %w", storyPatience*p.Patience, err)
 	}
@@ -226,7 +228,7 @@ func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, 
 // search goes straight to the story if the text is a resolver's id.
 func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, error) {
 	text := strings.TrimSpace(query.Get("q"))
-	opened, err := records.Open(ctx, p.svc, v.Run)
+	opened, err := records.Open(ctx, p.svc, v.Shown)
 	if err != nil {
 		return page{}, err
 	}
@@ -245,18 +247,18 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 		return page{}, err
 	}
 	place.Total = matches.Resolvers
-	return page{Name: "search", Query: text, Body: searchView{matches, place, v.Coverage()}}, nil
+	return page{Name: "search", Query: text, Body: searchView{matches, place, v}}, nil
 }
 
 func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Values) error {
-	comparison, err := p.compare(ctx, query.Get("run"))
+	comparison, err := p.compare(ctx, query.Get("run"), query.Get("seed"))
 	given := signalsGiven{comparison: comparison}
 	if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.Refused {
 		given.misfit = fault.From(err)
 	} else if err != nil {
 		return err
 	}
-	html, err := writeRecord(ctx, p.svc, query.Get("run"), p.Release, given)
+	html, err := writeRecord(ctx, p.svc, query.Get("run"), query.Get("seed"), p.Release, given)
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func Record(ctx context.Context, svc service.Service, name, release string) ([]b
 func RecordWithSignals(
 	ctx context.Context, svc service.Service, name, release string, comparison *observe.Comparison,
 ) ([]byte, error) {
-	return writeRecord(ctx, svc, name, release, signalsGiven{comparison: comparison})
+	return writeRecord(ctx, svc, name, "", release, signalsGiven{comparison: comparison})
 }
 
 // signalsGiven is a comparison with real signals, or the reason why they do not fit the run, or neither.
@@ -53,8 +53,10 @@ type signalsGiven struct {
 	misfit     *fault.Error
 }
 
-func writeRecord(ctx context.Context, svc service.Service, name, release string, given signalsGiven) ([]byte, error) {
-	return steadily(ctx, svc, name, func(v *view) (_ []byte, err error) {
+func writeRecord(
+	ctx context.Context, svc service.Service, name, seed, release string, given signalsGiven,
+) ([]byte, error) {
+	return steadily(ctx, svc, name, seed, func(v *view) (_ []byte, err error) {
 		r := &record{view: v, Misfit: given.misfit, Release: release, Written: time.Now().Truncate(time.Second)}
 		if given.comparison != nil {
 			r.Signals = &signalsView{given.comparison, v}
@@ -95,13 +97,13 @@ func (v *view) closeUp() (*view, error) {
 
 // addOwners ranks the owners, and tells the story of a typical resolver of each of the first few.
 func (r *record) addOwners(ctx context.Context, svc service.Service) error {
-	ranking, err := rankOwners(ctx, svc, r.Run, false)
+	ranking, err := rankOwners(ctx, svc, r.Shown, false)
 	r.Owners = r.owners(ranking, false, pager{size: ownersInRecord})
 	if ranking == nil {
 		return err
 	}
 	for _, owner := range display.First(ranking.Owners, storiesInRecord) {
-		told, err := svc.Explain(ctx, r.Run.Name, owner.Typical.ID)
+		told, err := svc.Explain(ctx, r.Shown.Name, owner.Typical.ID)
 		if err != nil {
 			return err
 		}

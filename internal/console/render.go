@@ -11,7 +11,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/sim/story"
 )
 
@@ -44,8 +43,9 @@ var (
 // A page is what the frame needs to know about its Body, which the template of that Name draws.
 type page struct {
 	Name, Title string
-	// Run is the run that the page is about, if any. The page is drawn again when that run changes.
-	Run *journal.Run
+	// View is of the run that the page is about, if any. The page is drawn again when that run changes.
+	View  *view
+	Seeds []seedLink
 	// Query is the text in the search box.
 	Query string
 	// Refresh has the page drawn again every few seconds.

@@ -42,7 +42,7 @@ func (o ownersView) Meter(owner *analysis.Owner) *chart.Meter {
 
 // Coverage says which phases a list of owners or resolvers speaks of.
 func (v *view) Coverage() string {
-	reported := v.Run.Reported()
+	reported := v.Shown.Reported()
 	text := "This covers the whole plan"
 	if reported < len(v.Steps) {
 		text = "This covers the plan only to the end of " + v.Steps[reported-1].Step
@@ -50,14 +50,17 @@ func (v *view) Coverage() string {
 	if first := v.ForecastFrom(); first != nil {
 		text += ", and is a forecast from " + first.Step + " on"
 	}
-	return strings.TrimSpace(text + ". " + v.Run.OtherSeedDecides())
+	if len(v.Run.Seeds) > 0 {
+		text += fmt.Sprint(", on seed ", v.Shown.Seed)
+	}
+	return text + "."
 }
 
 // A searchView is one page of the resolvers that a search found.
 type searchView struct {
 	*analysis.Matches
-	Page     pager
-	Coverage string
+	Page pager
+	View *view
 }
 
 // A storyView is one resolver's story in its run.

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"fmt"
+	"html/template"
 	"net/url"
 	"slices"
 	"time"
@@ -23,7 +24,7 @@ type signalsView struct {
 
 // signals is a page of its own, since the first look at a run replays all its resolvers.
 func (p *pages) signals(ctx context.Context, v *view, _ url.Values) (page, error) {
-	comparison, err := p.compare(ctx, v.Run.Name)
+	comparison, err := p.compare(ctx, v.Run.Name, fmt.Sprint(v.Shown.Seed))
 	if comparison == nil {
 		return page{Name: "signals"}, err
 	}
@@ -31,11 +32,14 @@ func (p *pages) signals(ctx context.Context, v *view, _ url.Values) (page, error
 }
 
 // compare returns nil if the console was given no signals.
-func (p *pages) compare(ctx context.Context, name string) (*observe.Comparison, error) {
+func (p *pages) compare(ctx context.Context, name, seed string) (*observe.Comparison, error) {
 	if p.Signals.Log == nil {
 		return nil, nil
 	}
 	run, err := p.svc.Run(ctx, name)
+	if err == nil {
+		run, err = records.OnSeed(ctx, p.svc, run, seed)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -119,3 +123,6 @@ func (s *signalsView) Chart(k int) *chart.Chart {
 	}
 	return c
 }
+
+// Ref is that of the view.
+func (s *signalsView) Ref() template.URL { return s.view.Ref() }

@@ -34,7 +34,11 @@ func (v *view) steps() []step {
 		s := step{
 			Action: "before the first step", Saved: i < len(v.Report.Phases), SafePoint: v.hasSafePoint(phase.Step),
 		}
-		s.Standing = phaseStanding(v.Run, v.Plan, i)
+		s.Standing = phaseStanding(v.Shown, v.Plan, i)
+		if i < len(v.Report.AcrossSeeds) && v.Shown.Phases[i].Latest() != nil && v.Plan.Limits != nil {
+			ruling := v.Report.AcrossSeeds[i]
+			s.Standing = badge{decisionBadge(ruling.Decision).Class, ruling.BriefBeside(v.seedPosition())}
+		}
 		if s.Saved {
 			s.Phase = v.Report.Phases[i]
 		} else if ahead := i - len(v.Report.Phases); ahead < len(v.Report.Forecast) {
@@ -117,8 +121,11 @@ func phaseStanding(run journal.Run, p *plan.Plan, phase int) badge {
 	case p.Limits == nil:
 		return badge{"quiet", "no limits"}
 	}
-	ruling := run.RulingOn(phase)
-	return badge{decisionBadge(ruling.Decision).Class, ruling.Brief()}
+	ruling := run.RulingOn(phase) // Seals have no margins, so this cannot tell which seed is the worst.
+	if ruling.Open {
+		return badge{decisionBadge(ruling.Decision).Class, ruling.Brief()}
+	}
+	return decisionBadge(ruling.Decision)
 }
 
 func track(run journal.Run, p *plan.Plan) []badge {

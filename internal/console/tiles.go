@@ -32,7 +32,7 @@ func (v *view) Tiles() []tile {
 	}
 	return []tile{
 		most("bad", "Resolvers affected", v.Run.Resolvers, func(s step) int64 { return s.Fails }),
-		most("bad", "Users affected", v.Run.Users, func(s step) int64 { return s.UsersFailing }),
+		most("bad", "Users affected", v.Shown.Users, func(s step) int64 { return s.UsersFailing }),
 		most("warn", "Resolvers at risk", v.Run.Resolvers, func(s step) int64 { return s.AtRisk }),
 		most("quiet", "Resolvers unknown", v.Run.Resolvers, func(s step) int64 { return s.Unknown }),
 		sizeTile(steps),

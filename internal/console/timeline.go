@@ -183,7 +183,7 @@ func (m measure) words(n int64) string {
 // UsersChart shows the users failing, and the times that decide each phase.
 func (v *view) UsersChart() *chart.Chart {
 	users := measure{
-		"user", v.Run.Users, func(s step) int64 { return s.UsersFailing },
+		"user", v.Shown.Users, func(s step) int64 { return s.UsersFailing },
 		func(p report.Point) int64 { return p.Users },
 	}
 	limited := slices.DeleteFunc(v.Computed(), func(s step) bool { return s.Limit == nil })

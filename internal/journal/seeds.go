@@ -78,42 +78,6 @@ func (r Run) DecisionOf(phase int) report.Decision {
 	return worst
 }
 
-// CheckOwnSeedDecides refuses a run that a study of its own seed would call a go, although another seed is not.
-func (r Run) CheckOwnSeedDecides() error {
-	current := 0
-	if r.Actual {
-		current = r.Saved
-	}
-	spoils := func(p Phase) bool { return p.Latest() != nil && p.Latest().Decision != report.Go }
-	if slices.ContainsFunc(r.Phases[current:], spoils) {
-		return nil
-	}
-	for _, s := range r.Seeds {
-		if slices.ContainsFunc(s.Phases[current:], spoils) {
-			return fault.Refusedf("run %s is a go on its own seed, but not on seed %d", r.Name, s.Seed).
-				WithFix("name run %s instead", s.Run)
-		}
-	}
-	return nil
-}
-
-// OtherSeedDecides says where to look if a phase's decision is not that of the run's own seed, whose resolvers are
-// the ones that are listed. Otherwise it is empty.
-func (r Run) OtherSeedDecides() string {
-	var overruled []report.Ruling
-	for i, phase := range r.Phases {
-		if ruling := r.RulingOn(i); phase.Latest() != nil && !ruling.Open && ruling.Decisions[0] != ruling.Decision {
-			overruled = append(overruled, ruling)
-		}
-	}
-	if len(overruled) == 0 {
-		return ""
-	}
-	worst := report.Together(overruled)
-	return fmt.Sprintf("The resolvers of %s are shown on seed %d, but %s is %s on seed %d. Run %s has those.",
-		r.Name, r.Seed, worst.Step, worst.Decision, worst.Seed, twinName(r.Name, worst.Seed))
-}
-
 // Following returns a twin as its readers should see it: as far along as the run whose seed it computes.
 // The ledger saves no step in a twin, and so keeps every later phase as a forecast.
 func (r Run) Following(owner Run) Run {

@@ -90,9 +90,12 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 	progress := Progress{Run: run, OtherModel: run.Computing() && run.Model != jobs.Model && l.onlyThisRelease(ctx)}
 	if run.Complete() && !run.AwaitsSeeds() {
 		progress.Fraction = 1
-	} else if len(answer) > 0 || after == 0 { // A first look has no earlier fraction to go on showing.
-		progress.Fraction = min(<-answer, almostDone)
+		return progress, nil
 	}
+	if len(answer) > 0 || after == 0 { // A first look has no earlier fraction to go on showing.
+		progress.Fraction = <-answer
+	}
+	progress.Fraction = min(l.onAllSeeds(ctx, run, progress.Fraction), almostDone)
 	return progress, nil
 }
 

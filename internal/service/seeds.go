@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -124,4 +125,30 @@ func (l *Local) judgeOnSeeds(ctx context.Context, run journal.Run, result *repor
 	}
 	result.JudgeOnSeeds(numbers, runs, others)
 	return nil
+}
+
+// onAllSeeds turns the progress of a run's own seed into the mean of all. A coordinator that is slow to answer
+// leaves only the finished seeds to count.
+func (l *Local) onAllSeeds(ctx context.Context, run journal.Run, own float64) float64 {
+	if len(run.Seeds) == 0 {
+		return own
+	}
+	if !run.Pending() {
+		own = 1
+	}
+	const patience, atOnce = 200 * time.Millisecond, 8
+	asking, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	fractions := make([]float64, len(run.Seeds))
+	_ = parallel.Limited(ctx, len(run.Seeds), atOnce, func(_ context.Context, i int) error {
+		fractions[i] = 1
+		if slices.ContainsFunc(run.Seeds[i].Phases, func(p journal.Phase) bool { return p.Forecast == nil }) {
+			fractions[i], _ = l.compute.Progress(asking, run.Seeds[i].Run)
+		}
+		return nil
+	})
+	for _, fraction := range fractions {
+		own += fraction
+	}
+	return own / float64(1+len(fractions))
 }

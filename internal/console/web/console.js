@@ -87,7 +87,18 @@ async function redraw(main) {
   const response = await fetch(location.href);
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
   if (!fresh) throw new Error(`the console answered ${response.status}`);
+  showProgress(fresh, main.querySelector("progress")?.value ?? 0);
   if (!fresh.isEqualNode(main)) main.replaceWith(fresh);
+}
+
+/**
+ * Moves the bar on, and never back: a poll that finds no coordinator has less to report than the one before.
+ * @param {HTMLElement} main
+ * @param {number} fraction
+ */
+function showProgress(main, fraction) {
+  const bar = main.querySelector("progress");
+  if (bar && fraction > bar.value) bar.value = fraction;
 }
 
 /** @param {HTMLElement} main */
@@ -99,7 +110,7 @@ async function update(main) {
   /** @type {Progress} */
   const progress = await response.json();
   if (progress.version !== version) return redraw(main);
-  main.querySelector("progress")?.setAttribute("value", String(progress.fraction));
+  showProgress(main, progress.fraction);
 }
 
 async function stayCurrent() {

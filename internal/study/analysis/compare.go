@@ -29,7 +29,7 @@ type phasePair struct {
 func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (*Diff, error) {
 	c := &comparison{
 		DiffQuery: query, before: before, after: after, kept: make([]bool, before.Job.Roster().Len()),
-		diff: &Diff{Before: before.Name, After: after.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
+		diff: &Diff{Before: before.Whole.Name, After: after.Whole.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
 	}
 	if err := c.pairPhases(ctx); err != nil {
 		return nil, err
@@ -63,12 +63,12 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 			continue
 		}
 		was, is := c.before.Phases[earlier].Latest(), c.after.Phases[later].Latest()
-		from, to := c.before.RulingOn(earlier).Decision, c.after.RulingOn(later).Decision
+		from, to := c.before.Whole.RulingOn(earlier).Decision, c.after.Whole.RulingOn(later).Decision
 		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
 			Step: step, Forecast: earlier > c.before.Saved || later > c.after.Saved,
 			DecisionBefore: from, DecisionAfter: to,
-			OnOtherSeeds: from != to && c.before.OnSeedsOf(c.after.Run).RulingOn(earlier).Decision ==
-				c.after.OnSeedsOf(c.before.Run).RulingOn(later).Decision,
+			OnOtherSeeds: from != to && c.before.Whole.OnSeedsOf(c.after.Whole).RulingOn(earlier).Decision ==
+				c.after.Whole.OnSeedsOf(c.before.Whole).RulingOn(later).Decision,
 			Transitions: []*Transition{}, Examples: []Change{},
 		})
 		if c.before.Population != c.after.Population || was.Digest != is.Digest {

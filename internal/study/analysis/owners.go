@@ -35,7 +35,8 @@ const All = -1
 
 // Owners ranks the owners of failing and at-risk resolvers.
 type Owners struct {
-	Run string `json:"run"`
+	Run  string `json:"run"`
+	Seed uint64 `json:"seed"`
 	// Phases names the phases that were looked at, and Forecast those of them that a real rollover has yet to reach.
 	Phases   []string `json:"phases"`
 	Forecast []string `json:"forecast,omitempty"`
@@ -228,7 +229,7 @@ func (o *Owner) add(f Finding, trouble Trouble, harm Harm) {
 }
 
 func (r *ranking) result() *Owners {
-	result := &Owners{Run: r.run.Name, Count: len(r.byName), Unknown: r.unknown}
+	result := &Owners{Run: r.run.Whole.Name, Seed: r.run.Seed, Count: len(r.byName), Unknown: r.unknown}
 	for _, phase := range r.phases {
 		result.Phases = append(result.Phases, phase.Step)
 		if phase.Forecast {

@@ -30,7 +30,9 @@ import (
 // A Run is one run as it stood at one moment.
 type Run struct {
 	journal.Run
-	Job *engine.Job
+	// Whole is the run that was asked for, with all its seeds. Run may be its twin for one of them.
+	Whole journal.Run
+	Job   *engine.Job
 
 	service service.Service
 }
@@ -42,7 +44,7 @@ func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, erro
 		return nil, err
 	}
 	job, err := jobs.Load(ctx, svc, run.Inputs)
-	return &Run{Run: run, Job: job, service: svc}, err
+	return &Run{Run: run, Whole: run, Job: job, service: svc}, err
 }
 
 // Steps returns the names of the phases that have begun.

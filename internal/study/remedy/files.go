@@ -1,10 +1,12 @@
 package remedy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
@@ -85,7 +87,7 @@ func (s *search) rehearseAsWritten(
 		return report.Report{}, err
 	}
 	result, err := service.Resending(ctx, s.scratch.Service, resolvers, func() (report.Report, error) {
-		return s.rehearse(ctx, p, resolvers.Manifest, s.run.Seed)
+		return s.onWorstSeed(ctx, s.scratch.Rehearse, p, resolvers.Manifest)
 	})
 	if err == nil && (result.Resolvers != t.own.Resolvers || result.Users != t.own.Users) {
 		err = fmt.Errorf("the population as written has %d resolvers and %d users, not those of the run",
@@ -96,17 +98,23 @@ func (s *search) rehearseAsWritten(
 
 // letters tells each of an option's owners of their troubles in the run, and of the option's schedule and asks.
 func (s *search) letters(ctx context.Context, o *Option) (*analysis.Letters, error) {
-	run, err := s.open(ctx, s.base)
-	if err != nil {
-		return nil, err
-	}
-	ranking, err := analysis.FindOwners(ctx, run, analysis.OwnersQuery{Examples: analysis.All, ByGroup: true})
-	if err != nil {
-		return nil, err
-	}
 	troubles := map[string]*analysis.Owner{}
-	for _, owner := range ranking.Owners {
-		troubles[owner.Name] = owner
+	err := s.eachSeed(ctx, s.base, func(t *trial) (more bool, err error) {
+		run, err := s.open(ctx, t)
+		if err != nil {
+			return false, err
+		}
+		ranking, err := analysis.FindOwners(ctx, run, analysis.OwnersQuery{Examples: analysis.All, ByGroup: true})
+		if err != nil {
+			return false, err
+		}
+		for _, owner := range ranking.Owners {
+			troubles[owner.Name] = cmp.Or(troubles[owner.Name], owner)
+		}
+		return slices.ContainsFunc(o.Owners, func(owner Owner) bool { return troubles[owner.Name] == nil }), nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	letters := &analysis.Letters{Run: s.run, Plan: o.trial.plan}
 	for _, owner := range o.Owners {

@@ -3,7 +3,6 @@ package remedy
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -104,10 +103,7 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 	o.Decision = t.own.Decision
 	o.Reason = t.own.Reason
 	o.Promised = t.own.Promised
-	o.Margin = math.MaxInt64
-	for _, phase := range t.own.Phases[s.past:] {
-		o.Margin = min(o.Margin, room(phase))
-	}
+	o.Margin = s.margin(t.own)
 	owners, err := s.listOwners(ctx, s.base, t.owners, inTrouble)
 	if len(owners) > 0 {
 		o.Owners, o.Asks = owners, s.asks(t.change)

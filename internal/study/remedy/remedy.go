@@ -26,6 +26,8 @@ const Study = "remedy"
 type Result struct {
 	Run  string `json:"run"`
 	Seed uint64 `json:"seed"`
+	// Seeds are all of the run's, if it has several. Every option is a go on each.
+	Seeds []uint64 `json:"seeds,omitempty"`
 	// SeedOf is set if the run only computes a seed of another.
 	SeedOf string `json:"seed_of,omitempty"`
 	// Output is the folder into which the options were written, as it was named.
@@ -90,6 +92,9 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 		Run: run.Name, Seed: run.Seed, Actual: run.Actual, Decision: s.base.Decision, Reason: s.base.Reason,
 		Amendments: run.Amendments, Past: pastTrouble(run), Options: []*Option{}, NotEnough: []Lever{},
 		Basis: s.base.Basis, SeedOf: run.SeedOf,
+	}
+	if len(run.Seeds) > 0 {
+		result.Seeds = run.AllSeeds()
 	}
 	if !s.base.isGo() {
 		err = s.findOptions(ctx, result, query)

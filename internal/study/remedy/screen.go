@@ -67,7 +67,7 @@ func (s *search) rehearsePart(ctx context.Context, c change, last int) ([]report
 			p.Steps, p.End = p.Steps[:last], p.Steps[last].At
 		}
 		s.paid[inputs{p.Hash(), m.Hash()}] = true
-		r, err = s.rehearse(ctx, p, m, s.run.Seed)
+		r, err = s.rehearse(ctx, p, m, s.seeds[0])
 	}
 	if fault.KindOf(err) == fault.BadInput {
 		return nil, nil

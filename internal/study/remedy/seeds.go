@@ -10,7 +10,7 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// An option must be a go on enoughSeeds of the otherSeeds that follow the run's own.
+// An option must be a go on enoughSeeds of the otherSeeds that follow the run's highest.
 const otherSeeds, enoughSeeds = 10, 9
 
 const (
@@ -117,7 +117,7 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 	for _, count := range batches {
 		batch := make(luck, count)
 		err := parallel.Limited(ctx, count, count, func(ctx context.Context, i int) (err error) {
-			seed := s.run.Seed + uint64(len(all)+i+1)
+			seed := slices.Max(s.seeds) + uint64(len(all)+i+1)
 			batch[i], err = s.rehearse(ctx, t.plan, t.manifest, seed)
 			return err
 		})
@@ -154,7 +154,7 @@ func (s *search) beyondLuck(ctx context.Context, l lever) (best *trial, err erro
 			break
 		}
 		if cushion := others.cushion(found.own, 0); cushion != nil && s.bars == nil {
-			s.lesson = &bar{s.run.Seed, cushion}
+			s.lesson = &bar{found.own.Seed, cushion}
 		}
 		// Each other seed makes every later trial cost another rehearsal, so a dear search keeps them as a last resort.
 		higher := others.higherBars(found, round < ownRounds, !s.dear() || l.name == Mixture)

@@ -70,11 +70,15 @@ func (s *search) listOwners(ctx context.Context, t *trial, names []string, wante
 	if len(names) == 0 {
 		return nil, nil
 	}
-	tallies, err := s.ownersWith(ctx, t, wanted)
 	owners := make([]Owner, len(names))
-	for i, name := range names {
-		owners[i] = Owner{name, tallies[name]}
-	}
+	err := s.eachSeed(ctx, t, func(t *trial) (more bool, err error) {
+		tallies, err := s.ownersWith(ctx, t, wanted)
+		for i, name := range names {
+			owners[i] = Owner{name, cmp.Or(owners[i].Tally, tallies[name])}
+			more = more || owners[i].Resolvers == 0
+		}
+		return more, err
+	})
 	slices.SortFunc(owners, func(a, b Owner) int {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), cmp.Compare(a.Name, b.Name))
 	})

@@ -32,6 +32,8 @@ const (
 type search struct {
 	scratch *sweep.Scratch
 	run     journal.Run
+	// seeds are the run's, with the deciding one first. A change must be a go on all.
+	seeds []uint64
 	// plan is the one that the levers change: planned, or that with a checkpoint.
 	plan, planned *plan.Plan
 	manifest      *population.Manifest
@@ -43,7 +45,7 @@ type search struct {
 
 	// oneIn says how small a part of the population screens dates. It is zero if none does.
 	oneIn int64
-	// bars are what a change must meet beyond a go with the run's own seed.
+	// bars are what a change must meet beyond a go on the run's seeds.
 	bars          []bar
 	trials        map[inputs]*trial
 	base, closest *trial
@@ -73,6 +75,10 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	if s.plan.Limits == nil {
 		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
 			WithFix("add some, such as limits: {users_failing: 0.5%%}, and rehearse it again")
+	}
+	s.seeds, err = records.DecidingFirst(ctx, scratch.Service, run)
+	if err != nil {
+		return nil, err
 	}
 	s.mendable = mendableCauses(s.plan.Limits.Except)
 	s.allowance = int(min(max(resolversPerLever/run.Resolvers, fewestRehearsals), mostRehearsals))
@@ -142,7 +148,7 @@ type trial struct {
 	change
 	key      inputs
 	manifest *population.Manifest
-	// own is the report with the run's seed. Report is that or one of the search's bars, whichever is blocked first.
+	// own is the report on the worst of the run's seeds. Report is that or a bar's, whichever is blocked first.
 	own report.Report
 	report.Report
 	// goes counts the other seeds with which it is a go, once they have been tried. See Option.Rough for rough.
@@ -202,7 +208,7 @@ func (s *search) noteClosest(t *trial) {
 
 // judge fills in a trial's reports.
 func (s *search) judge(ctx context.Context, by rehearser, t *trial) (err error) {
-	t.own, err = s.rehearseBy(ctx, by, t.plan, t.manifest, s.run.Seed)
+	t.own, err = s.onWorstSeed(ctx, by, t.plan, t.manifest)
 	if err != nil {
 		return err
 	}
@@ -219,6 +225,48 @@ func (s *search) judge(ctx context.Context, by rehearser, t *trial) (err error) 
 		}
 	}
 	return nil
+}
+
+// onWorstSeed returns a report that has the decision on all of the run's seeds.
+func (s *search) onWorstSeed(
+	ctx context.Context, by rehearser, p *plan.Plan, m *population.Manifest,
+) (report.Report, error) {
+	rehearse := func(ctx context.Context, seed uint64) (report.Report, error) {
+		return s.rehearseBy(ctx, by, p, m, seed)
+	}
+	reports, decision, err := sweep.UntilDecided(ctx, s.seeds, rehearse)
+	if err != nil {
+		return report.Report{}, err
+	}
+	reports = slices.DeleteFunc(reports, func(r report.Report) bool { return r.Decision != decision })
+	return slices.MinFunc(reports, func(a, b report.Report) int {
+		return cmp.Or(cmp.Compare(firstBlocked(a), firstBlocked(b)), cmp.Compare(s.margin(a), s.margin(b)))
+	}), nil
+}
+
+// margin is the least room in any phase that counts.
+func (s *search) margin(r report.Report) int64 {
+	least := int64(math.MaxInt64)
+	for _, phase := range r.Phases[s.past:] {
+		least = min(least, room(phase))
+	}
+	return least
+}
+
+// eachSeed visits a trial as it was judged, and then on the run's other seeds, for as long as visit wants more.
+func (s *search) eachSeed(ctx context.Context, t *trial, visit func(*trial) (more bool, err error)) error {
+	more, err := visit(t)
+	for _, seed := range s.seeds {
+		if err != nil || !more || seed == t.Seed {
+			continue
+		}
+		other := *t
+		other.Report, err = s.rehearse(ctx, t.plan, t.manifest, seed)
+		if err == nil {
+			more, err = visit(&other)
+		}
+	}
+	return err
 }
 
 type rehearsal struct {

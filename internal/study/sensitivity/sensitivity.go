@@ -1,6 +1,6 @@
 // Package sensitivity finds the assumptions about generated groups and promises on which a run's decision rests.
 //
-// It scales each share, rate and delay down and up with the run's own seed, and ranks them by what that
+// It scales each share, rate and delay down and up on the run's deciding seed, and ranks them by what that
 // does to the worst minute. Other seeds show how much of that chance alone could do. Where that would take
 // too long, each is first tried on its own group, and only the strongest on the whole population.
 package sensitivity
@@ -37,7 +37,7 @@ type Result struct {
 	report.Basis
 	// Except names the causes that the plan's limits, and so the worst minutes, leave out.
 	Except []string `json:"except,omitempty"`
-	// Seeds has the run's own first.
+	// Seeds has the one that decides the run first. The other figures are on that seed.
 	Seeds []Seed `json:"seeds"`
 	// Chance is twice the standard deviation of the worst minute across the seeds, in users.
 	Chance int64 `json:"chance"`
@@ -172,7 +172,11 @@ func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error 
 }
 
 func (s *study) trySeed(ctx context.Context, i int) error {
-	r, err := s.scratch.Rehearse(ctx, s.plan, s.manifest, s.seed+uint64(i))
+	seed := slices.Max(s.seeds) + uint64(i+1-len(s.seeds))
+	if i < len(s.seeds) {
+		seed = s.seeds[i]
+	}
+	r, err := s.scratch.Rehearse(ctx, s.plan, s.manifest, seed)
 	s.Seeds[i] = Seed{r.Seed, read(r)}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -35,15 +36,22 @@ type study struct {
 	scratch  *sweep.Scratch
 	plan     *plan.Plan
 	manifest *population.Manifest
-	seed     uint64
-	base     report.Report
+	// seed is the first of the run's seeds, which decides it. Every figure is on that one, and every decision on all.
+	seed  uint64
+	seeds []uint64
+	base  report.Report
 	// shares are those of base, once a screen needs them.
 	shares []engine.Shares
 }
 
 func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (s *study, err error) {
-	s = &study{query: query, scratch: scratch, seed: run.Seed}
-	s.Result = &Result{Run: run.Name, Users: run.Users, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
+	s = &study{query: query, scratch: scratch}
+	s.seeds, err = records.DecidingFirst(ctx, scratch.Service, run)
+	if err != nil {
+		return nil, err
+	}
+	s.seed = s.seeds[0]
+	s.Result = &Result{Run: run.Name, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
 	s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan)
 	if err != nil {
 		return nil, err
@@ -52,12 +60,26 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 	if err != nil {
 		return nil, err
 	}
-	s.base, err = scratch.Rehearse(ctx, s.plan, s.manifest, s.seed)
+	s.base, err = s.rehearse(ctx, s.manifest)
+	s.Users = s.base.Users
 	s.Reading, s.Basis = read(s.base), s.base.Basis
 	if s.plan.Limits != nil {
 		s.Except = s.plan.Limits.Except
 	}
 	return s, err
+}
+
+// rehearse returns the report on the deciding seed, with the decision on all of the run's.
+func (s *study) rehearse(ctx context.Context, m *population.Manifest) (report.Report, error) {
+	rehearse := func(ctx context.Context, seed uint64) (report.Report, error) {
+		return s.scratch.Rehearse(ctx, s.plan, m, seed)
+	}
+	reports, decision, err := sweep.UntilDecided(ctx, s.seeds, rehearse)
+	if err != nil {
+		return report.Report{}, err
+	}
+	reports[0].Decision = decision
+	return reports[0], nil
 }
 
 func (s *study) factors() [2]float64 { return [2]float64{1 / s.Factor, s.Factor} }
@@ -121,7 +143,7 @@ func (s *study) rehearseWith(ctx context.Context, a sweep.Assumption, value stri
 	m, err := s.with(s.manifest, a, value)
 	var r report.Report
 	if err == nil {
-		r, err = s.scratch.Rehearse(ctx, s.plan, m, s.seed)
+		r, err = s.rehearse(ctx, m)
 	}
 	if err != nil {
 		return r, fmt.Errorf("with %s=%s: %w", a.Path, value, err)

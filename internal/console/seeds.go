@@ -1,0 +1,83 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"html/template"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/records"
+)
+
+// showSeed gives the view the figures of one of the run's seeds, or by default of the one that its decision quotes.
+// The decisions stay those of all seeds together.
+func (v *view) showSeed(ctx context.Context, svc service.Service, chosen string) error {
+	v.Shown, v.ChosenSeed = v.Run, chosen
+	if chosen == "" {
+		chosen = strconv.FormatUint(v.Report.Ruling().Seed, 10)
+	}
+	twin, err := records.OnSeed(ctx, svc, v.Run, chosen)
+	if err != nil || twin.Name == v.Run.Name {
+		return err
+	}
+	whole := v.Report
+	v.Shown = twin.Following(v.Run)
+	v.Report, err = svc.Report(ctx, twin.Name)
+	v.Report.Run, v.Report.Basis = whole.Run, whole.Basis
+	v.Report.Seeds, v.Report.AcrossSeeds = whole.Seeds, whole.AcrossSeeds
+	return err
+}
+
+// Ref is the query with which a link to another page keeps the run and the seed.
+func (v *view) Ref() template.URL {
+	query := url.Values{"run": {v.Run.Name}}
+	if v.ChosenSeed != "" {
+		query.Set("seed", v.ChosenSeed)
+	}
+	return template.URL(query.Encode()) //nolint:gosec // Encode has escaped users' text.
+}
+
+// A seedLink leads to the same page on one of the run's seeds.
+type seedLink struct {
+	Seed              uint64
+	Standing          badge
+	Address           string
+	Shown, IsDeciding bool
+}
+
+// SeedLinks takes the page's query. There are none for a run with one seed.
+func (v *view) SeedLinks(query url.Values) (links []seedLink) {
+	ruling := v.Report.Ruling()
+	other := url.Values{}
+	maps.Copy(other, query)
+	other.Del("page")
+	for _, s := range v.Report.Seeds {
+		other.Set("seed", strconv.FormatUint(s.Seed, 10))
+		link := seedLink{
+			Seed: s.Seed, Standing: decisionBadge(s.Decision), Address: "?" + other.Encode(),
+			Shown: s.Seed == v.Shown.Seed, IsDeciding: s.Seed == ruling.Seed && !ruling.Open && v.Plan.Limits != nil,
+		}
+		if s.Open {
+			link.Standing = badge{"quiet", v.Missing()}
+		}
+		links = append(links, link)
+	}
+	return links
+}
+
+// seedPosition is that of the seed in view among the run's.
+func (v *view) seedPosition() int { return slices.Index(v.Run.AllSeeds(), v.Shown.Seed) }
+
+// OtherSeed warns that the figures in view are not those behind the decision. It is empty if they are.
+func (v *view) OtherSeed() string {
+	ruling := v.Report.Ruling()
+	if ruling.Open || ruling.Seed == v.Shown.Seed || v.Plan.Limits == nil {
+		return ""
+	}
+	return fmt.Sprintf("The figures below are those of seed %d. The decision is that of seed %d.",
+		v.Shown.Seed, ruling.Seed)
+}
