@@ -51,7 +51,7 @@ func (b *runRecord) amend(c Command) {
 	b.PromisedInstalls = b.PromisedInstalls || request.Promises
 	b.Unassumed = b.Unassumed || request.Unassumes
 	b.Largest, b.Left = b.largest(), b.leftAfter(request)
-	b.Shed = b.shedAfter(request)
+	b.Shed, b.Stakes = b.shedAfter(c), request.Stakes
 	if request.Population != b.Population {
 		b.LastLoss = loss{}
 	}
@@ -151,7 +151,13 @@ func (b *runRecord) leftAfter(request Amend) Size {
 	return left
 }
 
-func (b *runRecord) shedAfter(request Amend) int64 { return max(b.Shed+request.Shed, 0) }
+// shedAfter returns the users that those who stay count as having lost.
+func (b *runRecord) shedAfter(c Command) int64 {
+	if c.Format >= formatStakes {
+		return max(c.Amend.Shed, 0)
+	}
+	return max(b.Shed+c.Amend.Shed, 0)
+}
 
 func (s Size) plus(other Size) Size {
 	return Size{s.Resolvers + other.Resolvers, s.Users + other.Users}
@@ -163,7 +169,7 @@ func (b *runRecord) checkLoss(c Command) error {
 	request, had := *c.Amend, b.largest()
 	lost := b.leftAfter(request)
 	lost.Resolvers = max(lost.Resolvers, had.Resolvers-request.Resolvers)
-	lost.Users = max(lost.Users+b.shedAfter(request), request.Fallen, had.Users-request.Users)
+	lost.Users = max(lost.Users+b.shedAfter(c), request.Fallen, had.Users-request.Users)
 	if !request.owesReason(c.Format) || lost.Resolvers <= had.Resolvers/10 && lost.Users <= had.Users/10 {
 		return nil
 	}

@@ -117,8 +117,9 @@ type Step struct {
 	// Forecast names a run that has rehearsed Dated to its end.
 	Forecast string `json:"forecast,omitempty"`
 	// Foreseen is some evidence that was entered before its date and has not been taken back: see Arrivals.
-	// A step with a Reason need not look for any.
-	Foreseen *Evidence `json:"foreseen,omitempty"`
+	// A step with a Reason need not look for that, nor for LostUsers.
+	Foreseen  *Evidence  `json:"foreseen,omitempty"`
+	LostUsers *LostUsers `json:"lost_users,omitempty"`
 }
 
 // Amend gives a run other inputs.
@@ -136,9 +137,13 @@ type Amend struct {
 	Left Size `json:"left,omitzero"`
 	// Shed is how many fewer users those who stay have between them. It may be negative.
 	Shed int64 `json:"shed,omitempty"`
-	// Fallen is the most users that the members of an earlier population have lost, leavers too, since the last reason.
+	// Fallen is, in format 4, the most users that the members of an earlier population had lost since the last reason.
 	Fallen int64  `json:"fallen,omitempty"`
 	Reason string `json:"reason,omitempty"`
+	// Stakes replaces those of a real rollover.
+	Stakes *Stakes `json:"stakes,omitempty"`
+	// TakesBack is set if some resolver's evidence is gone, or has an earlier date than it had.
+	TakesBack bool `json:"takes_back,omitempty"`
 	// Promises is set if it gives resolvers of a real rollover installs that are still to come.
 	Promises bool `json:"promises,omitempty"`
 	// Unassumes is set if it deletes what was assumed of some of them, without an answer.

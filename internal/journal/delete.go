@@ -119,9 +119,9 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 		l.dirty[runPrefix+name] = true
 	}
 	l.sweepOut(kept, c.Format)
-	unused = slices.Concat(c.Delete.Chunks, slices.Sorted(maps.Keys(freed.plans)),
+	unused = slices.Concat(c.Delete.Chunks, slices.Sorted(maps.Keys(freed.plain)),
 		slices.Sorted(maps.Keys(freed.populations)))
-	return slices.DeleteFunc(unused, func(hash string) bool { return kept.plans[hash] || kept.populations[hash] }), nil
+	return slices.DeleteFunc(unused, func(hash string) bool { return kept.plain[hash] || kept.populations[hash] }), nil
 }
 
 // leaveSweep takes the runs that stay out of a deleted sweep, and reports whether it had any.

@@ -23,9 +23,11 @@ type Arrival struct {
 	Inputs
 	// Horizon is the latest date that evidence could have had then. It is zero if all of it is known to be timely.
 	Horizon time.Time
+	// TakesBack is set if the population may lack evidence that the one before it had.
+	TakesBack bool
 }
 
-// Arrivals lists a run's populations in order, from the first that may have brought evidence before its date.
+// Arrivals lists, in order, a run's populations that may have brought evidence before its date, or taken that back.
 func (l *Ledger) Arrivals(name string) (arrivals []Arrival, _ error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -34,22 +36,28 @@ func (l *Ledger) Arrivals(name string) (arrivals []Arrival, _ error) {
 		return nil, cmp.Or(l.failure(), l.noSuchRun(name))
 	}
 	for i, entry := range b.Entries {
-		switch {
-		case i > 0 && entry.Population == b.Entries[i-1].Population:
-		case !slices.Contains(b.Timely, entry.Seq):
-			arrivals = append(arrivals, Arrival{entry.Inputs, entry.SavedAt.Add(clockSlack)})
-		case len(arrivals) > 0:
-			arrivals = append(arrivals, Arrival{Inputs: entry.Inputs})
+		if i > 0 && entry.Population == b.Entries[i-1].Population {
+			continue
+		}
+		arrival := Arrival{Inputs: entry.Inputs, TakesBack: !slices.Contains(b.Additive, entry.Seq)}
+		if !slices.Contains(b.Timely, entry.Seq) {
+			arrival.Horizon = entry.SavedAt.Add(clockSlack)
+		}
+		if !arrival.Horizon.IsZero() || arrival.TakesBack && len(arrivals) > 0 {
+			arrivals = append(arrivals, arrival)
 		}
 	}
 	return arrivals, l.failure()
 }
 
-// noteTimely follows the entry that gives a run its inputs. It spares Arrivals a population without early evidence.
+// noteTimely follows the entry that gives a run its inputs. It spares Arrivals the populations that cannot matter.
 func (b *runRecord) noteTimely(c Command) {
 	entry := b.Entries[len(b.Entries)-1]
 	if c.Format >= formatEarlyEvidenceByID && b.Actual && !IsAhead(b.LastObserved, entry.SavedAt) {
 		b.Timely = append(slices.Clip(b.Timely), entry.Seq)
+	}
+	if c.Format >= formatStakes && b.Actual && c.Amend != nil && !c.Amend.TakesBack {
+		b.Additive = append(slices.Clip(b.Additive), entry.Seq)
 	}
 }
 

@@ -69,6 +69,11 @@ const (
 )
 
 // Format 5 keeps evidence as dated facts. A replica of format 4 cannot read the populations that its commands name.
+const (
+	// formatStakes has each amendment of a real rollover bring its Stakes, and say whether it takes evidence back.
+	// The gate judges lost users by their outcome, and the ledger no longer sums up what those who stay have lost.
+	formatStakes = 5
+)
 
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {

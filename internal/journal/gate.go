@@ -55,7 +55,8 @@ func (b *runRecord) checkGate(c Command) error {
 		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
 			WithFix("read the report, and ask again with its seal")
 	}
-	return demandReason(request, together(b.NeedsReason(), b.lagOnDate(c), b.outdatedSignals(c), b.earlyEvidence(c)))
+	return demandReason(request, together(
+		b.NeedsReason(), request.LostUsers.obstacle(), b.lagOnDate(c), b.outdatedSignals(c), b.earlyEvidence(c)))
 }
 
 // NeedsReason says why the next irreversible step of a real rollover would need a reason, or returns "".

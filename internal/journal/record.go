@@ -17,10 +17,12 @@ type runRecord struct {
 	Largest Size `json:"largest,omitzero"`
 	// Left counts the resolvers whose ids have been dropped in that time.
 	Left Size `json:"left,omitzero"`
-	// Shed is how far the users of those who stay have fallen in that time, and not come back.
+	// Shed is how far the users of those who stay have fallen in that time, for amendments up to format 4.
 	Shed int64 `json:"shed,omitempty"`
 	// LastLoss is the part of Left that the last change of population added.
 	LastLoss loss `json:"last_loss,omitzero"`
+	// Stakes is what the last amendment brought, less what an irreversible step has settled.
+	Stakes *Stakes `json:"stakes,omitempty"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.
 	Unsettled []unsettled `json:"unsettled,omitempty"`
 	// Dormant names the sweeps that have been cancelled since they last asked for the run.
@@ -33,6 +35,8 @@ type runRecord struct {
 	LastDecided []standing `json:"last_decided,omitempty"`
 	// Timely lists the entries that gave a real rollover inputs without evidence from the future.
 	Timely []int `json:"timely,omitempty"`
+	// Additive lists those that are known to have taken no evidence back.
+	Additive []int `json:"additive,omitempty"`
 	// Foreseen is the date of evidence that was entered before that date had come, for steps up to format 3.
 	Foreseen time.Time `json:"foreseen,omitzero"`
 }
@@ -84,7 +88,7 @@ func (b *runRecord) saveStep(at time.Time, entry Entry) bool {
 	if next.Irreversible {
 		b.Turned, b.Foreseen = nil, time.Time{}
 		b.DroppedInDoubt, b.PromisedInstalls = false, false
-		b.Unassumed = false
+		b.Unassumed, b.Stakes = false, b.Stakes.AfterIrreversible(entry.Reason)
 		b.forgetSetbacks()
 	}
 	b.Saved++

@@ -20,8 +20,8 @@ type Summary struct {
 	actual, pending         bool
 	created, version, epoch uint64
 	remains                 Remains
-	// plans and populations are the hashes of all that the run has ever had.
-	plans, populations []unique.Handle[string]
+	// populations has the hashes of all that the run has ever had, and plain those of its plans and lists.
+	plain, populations []unique.Handle[string]
 	// needs marks the records that it refers to, in its superseded entries too.
 	needs []mark
 }
@@ -44,7 +44,10 @@ func (b *runRecord) summary() *Summary {
 		remains: Remains{b.Seed, b.Resolvers, b.Users}, needs: b.needs(),
 	}
 	for _, entry := range b.Entries {
-		s.plans, s.populations = withHash(s.plans, entry.Plan), withHash(s.populations, entry.Population)
+		s.plain, s.populations = withHash(s.plain, entry.Plan), withHash(s.populations, entry.Population)
+	}
+	for _, hash := range b.Stakes.lists() {
+		s.plain = append(s.plain, unique.Make(hash))
 	}
 	return s
 }
@@ -105,15 +108,15 @@ func (b *runRecord) unchained() (hashes []string) {
 
 // needs holds what some runs refer to.
 type needs struct {
-	plans, populations map[string]bool
+	plain, populations map[string]bool
 	marks              map[mark]bool
 }
 
 func needsOf(runs map[string]*Summary) needs {
 	n := needs{map[string]bool{}, map[string]bool{}, map[mark]bool{}}
 	for _, s := range runs {
-		for _, hash := range s.plans {
-			n.plans[hash.Value()] = true
+		for _, hash := range s.plain {
+			n.plain[hash.Value()] = true
 		}
 		for _, hash := range s.populations {
 			n.populations[hash.Value()] = true
@@ -150,9 +153,9 @@ func (l *Ledger) Summaries() []*Summary {
 	return l.oldestFirst()
 }
 
-// Inputs returns the hashes of every plan and population that the run has ever had.
-func (s *Summary) Inputs() (plans, populations [][32]byte) {
-	return parseHashes(s.plans), parseHashes(s.populations)
+// Inputs returns the hashes of the blobs that the run names: those that name no others, and its manifests.
+func (s *Summary) Inputs() (plain, populations [][32]byte) {
+	return parseHashes(s.plain), parseHashes(s.populations)
 }
 
 // parseHashes leaves out what is no hash.

@@ -25,9 +25,7 @@ type Difference struct {
 	Fields  []string
 	// Unassumed counts those that have lost a hopeful assumption, with neither an answer nor a newer observation.
 	Unassumed int64
-	// LastInstall is the latest install of any resolver that joins, or whose installs or candidates differ, unless
-	// its own evidence is later. It is zero if there is none after the plan's start.
-	LastInstall int64
+	Stakes
 	// TakenBack is set if some resolver's evidence is gone, or has an earlier date than it had.
 	TakenBack bool
 	// Profiles and Mends are set if those differ.
@@ -42,9 +40,6 @@ func (d Difference) OnlyObserved() bool {
 	return d.Left+d.Joined+d.Altered == 0 && !d.Profiles && !d.Mends
 }
 
-// MayInstall reports whether LastInstall may be later on another seed.
-func (d Difference) MayInstall() bool { return d.Joined > 0 || d.fields&installing != 0 }
-
 // A fieldSet has a bit for each field, and one for the group.
 type fieldSet uint64
 
@@ -58,15 +53,15 @@ const (
 )
 
 // Compare finds the Difference between two rosters whose plans have the same start.
-// No evidence outranks an install if rosters that came afterwards have taken it back.
-func Compare(ctx context.Context, earlier, later *Roster, afterwards ...*Roster) (Difference, error) {
+func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
 	parts := make([]Difference, earlier.Shards())
 	err := parallel.Each(ctx, len(parts), func(i int) error {
 		s, err := earlier.Shard(i)
 		if err != nil {
 			return err
 		}
-		return parts[i].compareShard(s, later, hindsightOf(afterwards))
+		defer parts[i].packFalls()
+		return parts[i].compareShard(s, later)
 	})
 	d := Difference{
 		Profiles: !reflect.DeepEqual(earlier.manifest.Profiles, later.manifest.Profiles),
@@ -80,38 +75,8 @@ func Compare(ctx context.Context, earlier, later *Roster, afterwards ...*Roster)
 	if err != nil || d.Joined == 0 {
 		return d, err
 	}
-	promised, err := lastInstallOfNewcomers(ctx, earlier, later, afterwards)
-	d.LastInstall = max(d.LastInstall, promised)
+	err = d.noteNewcomers(ctx, earlier, later)
 	return d, err
-}
-
-func lastInstallOfNewcomers(ctx context.Context, earlier, later *Roster, afterwards []*Roster) (int64, error) {
-	last := make([]int64, later.Shards())
-	err := parallel.Each(ctx, len(last), func(number int) error {
-		s, err := later.Shard(number)
-		if err != nil {
-			return err
-		}
-		known, corrected := finder{roster: earlier}, hindsightOf(afterwards)
-		var room Resolver
-		for i := range s.Len() {
-			at, err := s.lastInstall(i, &room, corrected)
-			if err != nil {
-				return err
-			}
-			if at > last[number] {
-				_, found, err := known.find(string(s.AppendID(nil, i)))
-				if err != nil {
-					return err
-				}
-				if !found {
-					last[number] = at
-				}
-			}
-		}
-		return nil
-	})
-	return slices.Max(last), err
 }
 
 func (s fieldSet) names() (names []string) {
@@ -134,10 +99,11 @@ func (d *Difference) add(part Difference) {
 	d.Altered += part.Altered
 	d.Unassumed += part.Unassumed
 	d.fields |= part.fields
-	d.LastInstall, d.TakenBack = max(d.LastInstall, part.LastInstall), d.TakenBack || part.TakenBack
+	d.TakenBack = d.TakenBack || part.TakenBack
+	d.Stakes.add(part.Stakes)
 }
 
-func (d *Difference) compareShard(s *Shard, later *Roster, corrected hindsight) error {
+func (d *Difference) compareShard(s *Shard, later *Roster) error {
 	was, err := newCellReader(s)
 	if err != nil {
 		return err
@@ -153,6 +119,7 @@ func (d *Difference) compareShard(s *Shard, later *Roster, corrected hindsight) 
 		}
 		if !stays {
 			users := s.Users(i)
+			d.noteUsers(id, users, 0)
 			d.TakenBack = d.TakenBack || s.observedAt(i, &room) != keyset.Always
 			d.add(Difference{Left: 1, LeftUsers: users, LargestLeaver: string(id), leaverUsers: users})
 			continue
@@ -163,19 +130,16 @@ func (d *Difference) compareShard(s *Shard, later *Roster, corrected hindsight) 
 				return err
 			}
 		}
-		switch differing := was.differing(i, is, j); {
+		differing := was.differing(i, is, j)
+		if differing != 0 || s.table == nil { // A generated resolver's users may depend on its group's size.
+			d.noteUsers(id, was.Users(i), is.Users(j))
+		}
+		switch {
 		case differing == 0:
 		case differing&^observation == 0 && is.addsOneObservation(j, was, i):
 			d.Observed++
 		default:
 			d.noteAltered(differing, was, i, is, j, &room)
-			if differing&installing != 0 {
-				last, err := is.lastInstall(j, &room, corrected)
-				if err != nil {
-					return err
-				}
-				d.LastInstall = max(d.LastInstall, last)
-			}
 		}
 	}
 	return nil
@@ -187,6 +151,13 @@ func (d *Difference) noteAltered(differing fieldSet, was *cellReader, i int, is 
 	d.fields |= differing
 	if differing&(1<<value.Users) != 0 {
 		d.ShedUsers += was.Users(i) - is.Users(j)
+	}
+	if differing&installing != 0 {
+		var known installSet
+		if differing&(1<<value.Installs) == 0 {
+			known, _ = was.installs(i, room)
+		}
+		d.noteInstalls(is.Shard, j, known, room)
 	}
 	if was.cells[value.Assumed] != "" && is.statedDate(j) <= was.statedDate(i) &&
 		unassumed(&was.cells, &is.cells) {
@@ -279,28 +250,4 @@ func (s *Shard) observations(i int) []Observation {
 func (r *cellReader) statedDate(i int) int64 {
 	d := r.drawing(i, r.key(i))
 	return d.fieldOr(value.ObservedAt, 0)
-}
-
-// lastInstall returns the i-th resolver's last install after the plan's start, or zero.
-// One before its evidence does not count, unless that has been taken back to before it.
-func (s *Shard) lastInstall(i int, room *Resolver, corrected hindsight) (last int64, _ error) {
-	d := s.drawing(i, 0)
-	if d.recipe[value.Installs]|d.recipe[value.Candidates] == 0 {
-		return 0, nil
-	}
-	d.key, d.pastEnd = s.key(i), true // The end can be put off.
-	observed := d.observedAt(room)
-	for _, b := range room.Behaviours {
-		if n := len(b.Installs); n > 0 {
-			last = max(last, b.Installs[n-1].At)
-		}
-	}
-	if last == 0 || last > observed {
-		return last, nil
-	}
-	upheld, err := corrected.upholds(string(s.AppendID(nil, i)), keyset.Span{From: last, To: observed + 1}, room)
-	if upheld || err != nil {
-		return 0, err
-	}
-	return last, nil
 }

@@ -24,12 +24,17 @@ func (r *Roster) ObservedAfter(ctx context.Context, second int64, later []*Roste
 	})
 }
 
-// ObservedSince reports whether some evidence is dated no earlier than a second, as later rosters have corrected it.
-func (r *Roster) ObservedSince(ctx context.Context, second int64, later []*Roster) (bool, error) {
-	found, err := r.findEvidence(ctx, second-1, later, func(at int64) keyset.Span {
+// ObservedSince finds the first evidence that is dated no earlier than a second, also as a later roster has
+// corrected it. It returns nil if there is none.
+func (r *Roster) ObservedSince(ctx context.Context, second int64, later *Roster) (*Evidence, error) {
+	return r.findEvidence(ctx, second-1, []*Roster{later}, func(at int64) keyset.Span {
 		return keyset.Span{From: second, To: at + 1}
 	})
-	return found != nil, err
+}
+
+// Upholds reports whether some earlier roster's evidence stands, with a date that is no earlier than a second.
+func (r *Roster) Upholds(e Evidence, second int64) (bool, error) {
+	return hindsightOf([]*Roster{r}).upholds(e.ID, keyset.Span{From: second, To: e.At + 1}, new(Resolver))
 }
 
 // findEvidence finds the first from after a second that later rosters uphold, within a span given by its date.

@@ -63,12 +63,11 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 				return journal.Amend{}, err
 			}
 		}
-		return l.amendment(ctx, run, d)
+		return l.amendment(ctx, run, d, request.Reason)
 	})
 	if err != nil {
 		return journal.Run{}, err
 	}
-	amend.Reason = request.Reason
 	command := journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend}
 	return l.write(ctx, d, command)
 }

@@ -1,14 +1,10 @@
 package service_test
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -192,122 +188,6 @@ func TestNewcomersDoNotHideTheUsersThatOthersLose(t *testing.T) {
 		if !strings.Contains(got, want) || (got == "") != (want == "") {
 			t.Errorf("%q gives %q, want %q", update, got, want)
 		}
-	}
-}
-
-func TestOnlyALastingFallOfUsersAddsUp(t *testing.T) {
-	for name, c := range map[string]struct {
-		update  func(i int) string
-		refused bool
-	}{
-		"up and down": {func(i int) string { return fmt.Sprintf("isp,%d\nnew-%d,50", 950+i%2*50, i) }, false},
-		"down, with newcomers in between": {func(i int) string {
-			return []string{fmt.Sprint("isp,", 940-30*i), fmt.Sprintf("new-%d,60", i)}[i%2]
-		}, true},
-		"down, while a newcomer grows": {func(i int) string {
-			return fmt.Sprintf("isp,%d\nnew,%d", 1000-20*i, 20*i)
-		}, true},
-		"down, and then a newcomer grows": {func(i int) string {
-			return []string{fmt.Sprint("new,", 30*i), fmt.Sprint("isp,", 970-30*i)}[i%2]
-		}, true},
-		"a newcomer's, while a later one grows": {func(i int) string {
-			return []string{"bank,500", "new,0", "bank,0\nnew,500"}[min(i, 2)]
-		}, true},
-		"up and down, while a newcomer grows": {func(i int) string {
-			return fmt.Sprintf("isp,%d\nnew,%d", 950+i%2*50, 100*i)
-		}, false},
-		"a newcomer's, up and down": {func(i int) string { return fmt.Sprint("new,", 500+i%2*90) }, false},
-	} {
-		cluster := servicetest.New()
-		_, err := cluster.Rehearse(t.Context(), service.RehearseRequest{
-			Run: "real", Plan: text(limitedPlan), Population: inventory("id,users\nisp,1000"), Actual: true,
-		})
-		for i := 0; i < 8 && err == nil; i++ {
-			_, err = cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Update: inventory("id,users\n" + c.update(i))})
-		}
-		if (err != nil) != c.refused {
-			t.Errorf("%s: got %v", name, err)
-		}
-	}
-}
-
-func TestALongStandingNewcomerHidesNoFallOfAnEarlierOnesUsers(t *testing.T) {
-	c := servicetest.New()
-	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
-		Run: "real", Plan: text(limitedPlan), Population: inventory("id,users\nisp,1000"), Actual: true,
-	}))
-	update := func(rows string) (journal.Run, error) {
-		return c.Amend(t.Context(), service.AmendRequest{Run: "real", Update: inventory("id,users\n" + rows)})
-	}
-	must.Have(update("bank,500"))
-	for users := range 7 {
-		must.Have(update(fmt.Sprint("new,", users)))
-	}
-	var wrong error
-	if _, err := update("bank,0\nnew,506"); err == nil {
-		wrong = errors.New("a third of the users were dropped without a reason")
-	} else {
-		wantKind(t, err, fault.Refused, "write down why")
-	}
-	known.Issue(t, wrong)
-}
-
-func TestUsersWhoAreLostCountOnceAndWhileTheyAreGone(t *testing.T) {
-	// Each series starts from 10,000 users. Rows after "=" are the whole population, and any others an update.
-	const first = "a,8000 bank,900 x,800 y,300"
-	idle := ""
-	for i := range 20 {
-		idle += fmt.Sprintf(" idle-%d,0", i)
-	}
-	rows := func(list string) string { return "id,users\n" + strings.ReplaceAll(list, " ", "\n") }
-	for name, c := range map[string]struct {
-		amendments []string
-		refused    bool
-	}{
-		"one leaves once it has none": {[]string{"n,0", "n,900 bank,0", "=a,8000 x,800 y,300 n,900", "n,1700 x,0"}, true},
-		"a fall, and another leaves":  {[]string{"n,0", "n,1700 bank,0", "=a,8000 bank,0 y,300 n,1700"}, true},
-		"a fall is undone":            {[]string{"n,0", "bank,100 n,800", "=" + first + " n,0", "a,7700"}, false},
-		"one comes back smaller":      {[]string{"=a,8000 bank,900 y,300", "x,400", "a,8001"}, false},
-	} {
-		cluster := servicetest.New()
-		_, err := cluster.Rehearse(t.Context(), service.RehearseRequest{
-			Run: "real", Plan: text(limitedPlan), Population: inventory(rows(first + idle)), Actual: true,
-		})
-		for _, list := range c.amendments {
-			if err != nil {
-				t.Fatalf("%s, before %s: %v", name, list, err)
-			}
-			request := service.AmendRequest{Run: "real", Update: inventory(rows(list))}
-			if whole, ok := strings.CutPrefix(list, "="); ok {
-				request = service.AmendRequest{Run: "real", Population: inventory(rows(whole + idle))}
-			}
-			_, err = cluster.Amend(t.Context(), request)
-		}
-		if (err != nil) != c.refused || err != nil && fault.KindOf(err) != fault.Refused {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
-}
-
-func TestAFallOfUsersIsShownBesideANewcomersRiseAndSettledByAReason(t *testing.T) {
-	c := servicetest.New()
-	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
-		Run: "real", Plan: text(limitedPlan), Population: inventory("id,users\nisp,1000"), Actual: true,
-	}))
-	update := func(rows, reason string) error {
-		request := service.AmendRequest{Run: "real", Update: inventory("id,users\n" + rows), Reason: reason}
-		_, err := c.Amend(t.Context(), request)
-		return err
-	}
-	if err := cmp.Or(update("new,0", ""), update("isp,950\nnew,50", "")); err != nil {
-		t.Fatal(err)
-	}
-	if got := shownChanges(must.Have(c.Report(t.Context(), "real"))); !strings.Contains(got, "dropped 50 of 1,000 users") {
-		t.Errorf("the report shows %q", got)
-	}
-	wantKind(t, update("isp,500\nnew,500", ""), fault.Refused, "500 of 1,000 users")
-	if err := cmp.Or(update("isp,500\nnew,500", "They moved"), update("isp,490\nnew,510", "")); err != nil {
-		t.Errorf("after a reason: %v", err)
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 
 // amendment compares a run with what a draft would make of it. The ledger judges it by its outcome,
 // unless it is exempt. The phrases only explain, so a change that they miss opens no gate.
-func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (journal.Amend, error) {
-	amend := journal.Amend{After: run.Position()}
+func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, reason string) (journal.Amend, error) {
+	amend := journal.Amend{After: run.Position(), Reason: reason}
 	job, err := l.checkedJob(ctx, after, run.Seed)
 	if err != nil {
 		return amend, err
@@ -31,17 +31,16 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	if err != nil {
 		return amend, err
 	}
-	resolvers, promised, err := l.compareResolvers(ctx, run, before, after, amend.Population)
+	c := change{before, after, run.Inputs, amend.Inputs, run.Saved, reason}
+	resolvers, err := l.compare(ctx, c, run.Seed)
+	if err == nil && run.Actual && resolvers.Mends {
+		err = l.checkNewMends(ctx, run, c)
+	}
 	if err != nil {
 		return amend, err
 	}
 	amend.Left = journal.Size{Resolvers: resolvers.Left, Users: resolvers.LeftUsers}
-	fallen, fallenNow, err := l.fallOfUsers(ctx, run, before, after, resolvers)
-	if err != nil {
-		return amend, err
-	}
-	amend.Shed, amend.Fallen = resolvers.ShedUsers, fallen
-	resolvers.ShedUsers = max(resolvers.ShedUsers, fallenNow)
+	amend.Shed, amend.TakesBack = resolvers.ShedUsers, resolvers.TakenBack
 	onlyDated := amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
 	amend.Exempt = onlyDated && after.plan.End == before.plan.End
 	amend.Prolongs = onlyDated && after.plan.End > before.plan.End
@@ -51,75 +50,47 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft) (jo
 	w.resolvers(run, resolvers, amend.Users)
 	w.others.add(amend.Model != run.Model, "moved from model %s to model %s", run.Model, amend.Model)
 	if run.Actual {
-		amend.Promises, amend.Ungates = promised, ungated(before.plan, after.plan)
+		amend.Ungates = ungated(before.plan, after.plan)
 		amend.Unassumes = resolvers.Unassumed > 0
-		w.loosens.add(promised, promisedInstalls, after.plan.Date(resolvers.LastInstall))
 		w.loosens.add(len(amend.Ungates) > 0, "changed the plan not to %s", strings.Join(amend.Ungates, " or "))
 	}
 	amend.Loosens, amend.Changes = w.loosens, w.others
-	if run.Actual && (amend.Model != run.Model || resolvers.TakenBack) {
-		err = l.addMissedPromises(ctx, run, after, &amend)
+	if run.Actual && amend.Inputs != run.Inputs {
+		err = l.markPromises(ctx, run, c, resolvers, &amend)
 	}
 	return amend, err
 }
 
-// compareResolvers sets a run's saved population beside a later one, which has the given hash.
-// A real rollover's present is its latest date performed or observed. A new mend must not act
-// before it or before the day of any saved signals, and a new install after it is promised.
-// Evidence that came before its own date may yet be taken back, so then only a step shows that an install is past.
-func (l *Local) compareResolvers(
-	ctx context.Context, run journal.Run, saved, after draft, hash string,
-) (difference population.Difference, promised bool, err error) {
-	if hash == run.Population {
-		return difference, false, nil
-	}
-	c := change{[]draft{saved, after}, run.Saved}
-	difference, promised, err = l.compareOnSeeds(ctx, run, c)
-	if err != nil || !run.Actual {
-		return difference, false, err
-	}
-	performed := c.performed()
-	drill := run.Saved > 0 && journal.IsAhead(saved.plan.Time(performed), l.store.Now())
-	if !promised && !drill && difference.LastInstall > performed {
-		early, err := l.foreseen(ctx, run)
-		if err != nil {
-			return difference, false, err
-		}
-		promised = early != nil
-	}
-	if difference.Mends {
-		err = l.checkNewMends(ctx, run, c)
-	}
-	return difference, promised, err
-}
-
-// checkNewMends goes by the latest present of any seed, and by the earliest date that a mend could draw.
+// checkNewMends refuses a new mend that could act before a real rollover's present: its latest date performed or
+// observed on any seed, or the day of any saved signals.
 func (l *Local) checkNewMends(ctx context.Context, run journal.Run, c change) error {
-	var rosters []*population.Roster
 	present := keyset.Always
 	for _, seed := range run.AllSeeds() {
-		var err error
-		rosters, err = l.rostersOf(ctx, c.drafts, seed)
+		before, err := l.roster(ctx, c.before, seed)
 		if err != nil {
 			return err
 		}
-		observed, err := rosters[0].LastObserved()
+		observed, err := before.LastObserved()
 		if err != nil {
 			return err
 		}
 		present = max(present, observed)
 	}
 	if run.Saved > 0 {
-		present = max(present, c.performed())
+		present = max(present, c.before.performed(run.Saved))
 	}
 	history, err := l.Journal(ctx, run.Name)
 	if err != nil {
 		return err
 	}
 	if last := history.LastSignals(); !last.IsZero() {
-		present = max(present, last.Unix()-c.drafts[0].plan.Start.Unix())
+		present = max(present, last.Unix()-c.before.plan.Start.Unix())
 	}
-	return rosters[1].CheckNewMends(c.drafts[0].manifest, present)
+	after, err := l.roster(ctx, c.after, run.Seed)
+	if err != nil {
+		return err
+	}
+	return after.CheckNewMends(c.before.manifest, present)
 }
 
 // ungated words the irreversible actions that only the earlier plan has, such as "revoke K1".

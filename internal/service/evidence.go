@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 )
 
 // foreseen finds evidence that entered a real rollover before its own date, and that no amendment has taken back.
@@ -19,29 +20,25 @@ func (l *Local) foreseen(ctx context.Context, run journal.Run) (*journal.Evidenc
 	if err != nil || !slices.ContainsFunc(arrivals, suspect) {
 		return nil, err
 	}
-	drafts := make([]draft, len(arrivals))
-	for i, arrival := range arrivals {
-		drafts[i], err = l.savedDraft(ctx, arrival.Inputs)
-		if err != nil {
-			return nil, err
-		}
-	}
-	p := drafts[0].plan // All that a run has had begin at the same time.
 	for _, seed := range run.AllSeeds() {
-		rosters, err := l.rostersOf(ctx, drafts, seed)
-		if err != nil {
-			return nil, err
-		}
-		for i, arrival := range arrivals {
-			if !suspect(arrival) {
+		var later []*population.Roster
+		for _, arrival := range slices.Backward(arrivals) {
+			if !suspect(arrival) && !arrival.TakesBack {
 				continue
 			}
-			found, err := rosters[i].ObservedAfter(ctx, arrival.Horizon.Unix()-p.Start.Unix(), rosters[i+1:])
-			if err != nil {
-				return nil, err
+			arrival.Seed = seed
+			d, roster, err := l.savedRoster(ctx, arrival.Inputs)
+			var found *population.Evidence
+			if err == nil && suspect(arrival) {
+				found, err = roster.ObservedAfter(ctx, arrival.Horizon.Unix()-d.plan.Start.Unix(), later)
 			}
-			if found != nil {
-				return &journal.Evidence{ID: found.ID, Date: p.Time(found.At)}, nil
+			switch {
+			case err != nil:
+				return nil, err
+			case found != nil:
+				return &journal.Evidence{ID: found.ID, Date: d.plan.Time(found.At)}, nil
+			case arrival.TakesBack:
+				later = append(later, roster)
 			}
 		}
 	}

@@ -8,134 +8,102 @@ import (
 	"halvard.example/rollcall/internal/population"
 )
 
-const promisedInstalls = "promised installs up to %s, which nobody has seen carried out"
-
-// addMissedPromises marks the installs that were still to come when they entered a real rollover, since its last
-// irreversible step. An earlier release may have saved them without the mark, or a wrong date made them look past.
-func (l *Local) addMissedPromises(ctx context.Context, run journal.Run, latest draft, amend *journal.Amend) error {
-	if run.PromisedInstalls {
-		return nil
-	}
-	history, err := l.Journal(ctx, run.Name)
+// markPromises gives an amendment of a real rollover its stakes, and marks it if some install was still to come when
+// it entered the record. That may be one of its own, or one that looked past by a date which it corrects.
+func (l *Local) markPromises(
+	ctx context.Context, run journal.Run, c change, own population.Difference, amend *journal.Amend,
+) error {
+	stakes, unread, err := l.stakesOf(ctx, run)
 	if err != nil {
 		return err
 	}
-	// The amendments are taken from the last to the first, so that those which follow each are at hand.
-	var found phrases
-	c := change{[]draft{latest}, run.Saved}
-	for i, entry := range slices.Backward(history.Entries) {
-		if entry.Kind == journal.KindStep {
-			c.steps--
-		}
-		if i == 0 || c.steps < run.LastIrreversible() {
+	lastInstall, err := l.addStakes(ctx, run, c, own, stakes)
+	if err != nil {
+		return err
+	}
+	promised, err := l.outrunsSteps(ctx, run, c, lastInstall)
+	r := review{Local: l, change: c, takesBack: own.TakenBack, rosters: map[uint64]*population.Roster{}}
+	for i := range slices.Backward(stakes.Installs) {
+		if promised || err != nil {
 			break
 		}
-		before := history.Entries[i-1]
-		if entry.Population == before.Population {
-			continue
-		}
-		date, err := l.promiseOf(ctx, run, &c, before.Inputs, entry.Inputs)
-		if err != nil && !savesNothing(err) {
-			return err
-		}
-		// What this release cannot read must not keep the run from being carried over.
-		found.add(err != nil, "may have promised installs in entry %d, whose population cannot be compared", entry.Seq)
-		found.add(date != "", promisedInstalls, date)
+		lastInstall = stakes.Installs[i].At
+		promised, err = r.isPromise(ctx, &stakes.Installs[i])
 	}
-	slices.Reverse(found)
-	amend.Promises, amend.Loosens = amend.Promises || len(found) > 0, append(amend.Loosens, found...)
-	return nil
+	var found phrases
+	for _, seq := range unread { // What this release cannot read must not keep the run from being carried over.
+		found.add(true, "may have promised installs in entry %d, whose population cannot be compared", seq)
+	}
+	found.add(promised, "promised installs up to %s, which nobody has seen carried out", c.after.plan.Date(lastInstall))
+	amend.Promises, amend.Loosens = len(found) > 0, append(amend.Loosens, found...)
+	if amend.Promises { // The mark lasts for as long as they would be kept.
+		stakes.Installs = nil
+	}
+	amend.Stakes = stakes
+	return err
 }
 
-// promiseOf returns the date of the last install that an amendment brought, if that was still to come.
-// The change has the drafts that followed, and gains the amendment's own.
-func (l *Local) promiseOf(
-	ctx context.Context, run journal.Run, later *change, from, to journal.Inputs,
-) (date string, _ error) {
-	before, err := l.savedDraft(ctx, from)
-	if err != nil {
-		return "", err
+// outrunsSteps reports whether an install follows the last saved step while evidence stands that came before its own
+// date. Such evidence may yet be taken back, so only a step then shows that an install is past.
+func (l *Local) outrunsSteps(ctx context.Context, run journal.Run, c change, install int64) (bool, error) {
+	performed := c.after.performed(run.Saved)
+	if drill := run.Saved > 0 && journal.IsAhead(c.after.plan.Time(performed), l.store.Now()); drill {
+		return false, nil
 	}
-	after, err := l.savedDraft(ctx, to)
-	if err != nil {
-		return "", err
+	if install <= performed {
+		return false, nil
 	}
-	c := change{slices.Concat([]draft{before, after}, later.drafts), later.steps}
-	difference, promised, err := l.compareOnSeeds(ctx, run, c)
-	if err != nil {
-		return "", err
-	}
-	later.drafts = c.drafts[1:]
-	if promised {
-		date = before.plan.Date(difference.LastInstall)
-	}
-	return date, nil
+	early, err := l.foreseen(ctx, run)
+	return early != nil, err
 }
 
-// A change is an amendment that came after some steps. Its drafts are the one before it, its own, and those that have
-// followed, which show which of its dates were wrong.
-type change struct {
-	drafts []draft
-	steps  int
-}
-
-// performed returns the date of the last of those steps, or zero.
-func (c change) performed() int64 {
-	if c.steps == 0 {
+// performed returns the date of the last of the first few steps, or zero.
+func (d draft) performed(steps int) int64 {
+	if steps == 0 {
 		return 0
 	}
-	return min(c.drafts[0].plan.Steps[c.steps-1].At, c.drafts[len(c.drafts)-1].plan.Steps[c.steps-1].At)
+	return d.plan.Steps[steps-1].At
 }
 
-// compareOnSeeds returns a change's difference on a run's own seed. For a real rollover, its last install is that of
-// any seed, and promised is set if one was still to come.
-func (l *Local) compareOnSeeds(
-	ctx context.Context, run journal.Run, c change,
-) (own population.Difference, promised bool, err error) {
-	own, promised, err = l.compareOn(ctx, c, run.Seed)
-	if err != nil || !run.Actual || !own.MayInstall() {
-		return own, promised, err
+// A review holds past installs against the dates that stand after a change.
+type review struct {
+	*Local
+	change
+	// takesBack is set if the change takes evidence back. No other can cost an install its witness.
+	takesBack bool
+	// rosters has the population after the change, by seed.
+	rosters map[uint64]*population.Roster
+}
+
+// isPromise gives the install another witness, if it needs one and there is one.
+func (r review) isPromise(ctx context.Context, install *journal.PastInstall) (_ bool, err error) {
+	p, seed := r.after.plan, install.Inputs.Seed
+	if install.At <= r.after.performed(min(install.Steps, r.steps)) || install.Witness != nil && !r.takesBack {
+		return false, nil
 	}
-	for _, seed := range run.OtherSeeds() {
-		other, promises, err := l.compareOn(ctx, c, seed)
+	if r.rosters[seed] == nil {
+		r.rosters[seed], err = r.roster(ctx, r.after, seed)
 		if err != nil {
-			return own, false, err
+			return false, err
 		}
-		own.LastInstall, promised = max(own.LastInstall, other.LastInstall), promised || promises
 	}
-	return own, promised, nil
-}
-
-// compareOn does so for one seed. An install was past if a step, or evidence that still stands, was no earlier.
-func (l *Local) compareOn(ctx context.Context, c change, seed uint64) (population.Difference, bool, error) {
-	rosters, err := l.rostersOf(ctx, c.drafts, seed)
-	if err != nil {
-		return population.Difference{}, false, err
+	now := r.rosters[seed]
+	if w := install.Witness; w != nil {
+		stands, err := now.Upholds(population.Evidence{ID: w.ID, At: w.Date.Unix() - p.Start.Unix()}, install.At)
+		if stands || err != nil {
+			return false, err
+		}
 	}
-	difference, err := population.Compare(ctx, rosters[0], rosters[1], rosters[2:]...)
-	if err != nil || difference.LastInstall <= c.performed() {
-		return difference, false, err
-	}
-	past, err := rosters[0].ObservedSince(ctx, difference.LastInstall, rosters[1:])
-	return difference, !past, err
-}
-
-func (l *Local) rostersOf(ctx context.Context, drafts []draft, seed uint64) (rosters []*population.Roster, _ error) {
-	for _, d := range drafts {
-		roster, err := l.roster(ctx, d, seed)
+	then := now
+	if install.Inputs.Population != r.to.Population {
+		_, then, err = r.savedRoster(ctx, install.Inputs)
 		if err != nil {
-			return nil, err
+			return false, err
 		}
-		rosters = append(rosters, roster)
 	}
-	return rosters, nil
-}
-
-func (l *Local) savedRoster(ctx context.Context, inputs journal.Inputs) (draft, *population.Roster, error) {
-	saved, err := l.savedDraft(ctx, inputs)
-	if err != nil {
-		return saved, nil, err
+	found, err := then.ObservedSince(ctx, install.At, now)
+	if found != nil {
+		install.Witness = &journal.Evidence{ID: found.ID, Date: p.Time(found.At)}
 	}
-	roster, err := l.roster(ctx, saved, inputs.Seed)
-	return saved, roster, err
+	return found == nil, err
 }

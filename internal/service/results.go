@@ -85,10 +85,18 @@ func (l *Local) Blocks(ctx context.Context, name, step, digest string) ([][]byte
 		return nil, err
 	}
 	var shares []string
-	for i := 0; inputs == run.Inputs && i < len(run.Phases) && run.Phases[i].Latest() != nil; i++ {
-		shares = append(shares, run.Phases[i].Latest().SharesHash)
+	if inputs == run.Inputs {
+		shares = sharesHashes(run, 0)
 	}
 	return l.compute.Blocks(ctx, inputs, phase, digest, shares)
+}
+
+// sharesHashes lists those of the leading phases that have a report on the seed with some index.
+func sharesHashes(run journal.Run, seed int) (hashes []string) {
+	for i := 0; i < len(run.Phases) && run.ReportsFor(i)[seed] != nil; i++ {
+		hashes = append(hashes, run.ReportsFor(i)[seed].SharesHash)
+	}
+	return hashes
 }
 
 // sealedUnder returns the inputs under which a step's phase had a digest, and its place in their plan. A superseded

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 )
 
 // Step implements Service.
@@ -59,10 +60,8 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 	if err := l.checkModel(ctx, run.Inputs); err != nil {
 		return journal.Run{}, err
 	}
-	if run.Actual && phase == run.Saved+1 && run.Phases[phase].Irreversible && strings.TrimSpace(request.Reason) == "" {
-		var err error
-		command.Step.Foreseen, err = l.foreseen(ctx, run)
-		if err != nil {
+	if phase == run.Saved+1 && mayNeedReason(run, command.Step) {
+		if err := l.lookForObstacles(ctx, run, command.Step); err != nil {
 			return journal.Run{}, err
 		}
 	}
@@ -77,6 +76,24 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 		}
 	}
 	return decide(ctx, nil, command)
+}
+
+// mayNeedReason reports whether a run's next step has no reason, although the gate could ask for one.
+func mayNeedReason(run journal.Run, step *journal.Step) bool {
+	return run.Actual && run.Phases[run.Saved+1].Irreversible && strings.TrimSpace(step.Reason) == ""
+}
+
+// lookForObstacles gives a step what the gate needs to know of the populations, which the ledger does not read.
+func (l *Local) lookForObstacles(ctx context.Context, run journal.Run, step *journal.Step) (err error) {
+	if !run.Complete() {
+		step.Approval = "" // The step must not pass on reports that arrive before it does.
+		return nil
+	}
+	step.Foreseen, err = l.foreseen(ctx, run)
+	if err == nil {
+		step.LostUsers, err = l.lostUsers(ctx, run, run)
+	}
+	return err
 }
 
 // checkPlannedDate refuses any other date for a rehearsal's next step than the one that its verdicts use.
@@ -110,7 +127,7 @@ func (l *Local) correct(
 	if err != nil {
 		return journal.Run{}, err
 	}
-	was := d.plan.Steps[phase-1].At
+	before, was := d, d.plan.Steps[phase-1].At
 	d.plan = withDates(d.plan, map[string]time.Time{step.ID: step.PerformedAt})
 	if err := checkDate(d.plan, phase-1); err != nil {
 		return journal.Run{}, err
@@ -121,8 +138,9 @@ func (l *Local) correct(
 			d.plan.Date(was), d.plan.Date(d.plan.Steps[phase-1].At)),
 	}
 	amend.Outline, err = l.outline(ctx, d.forRun(run), run.Seed)
-	if err == nil && run.Actual && d.plan.Steps[phase-1].At < was {
-		err = l.addMissedPromises(ctx, run, d, &amend)
+	if err == nil {
+		c := change{before: before, after: d, from: run.Inputs, to: amend.Inputs, steps: run.Saved}
+		err = l.markPromises(ctx, run, c, population.Difference{}, &amend)
 	}
 	if err != nil {
 		return journal.Run{}, err
@@ -188,6 +206,9 @@ func (l *Local) stepAsPerformed(
 		err = fault.Refusedf("the step %s is irreversible, and the forecast for the date on which it was performed "+
 			"is not complete", step.ID).
 			WithFix("wait until `rollcall report %s` shows it complete, and ask again", display.Argument(forecast.Name))
+	}
+	if err == nil && mayNeedReason(run, step) {
+		step.LostUsers, err = l.lostUsers(ctx, run, forecast)
 	}
 	if err != nil {
 		return journal.Run{}, err

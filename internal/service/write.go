@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -71,7 +72,7 @@ func (l *Local) write(ctx context.Context, d draft, command journal.Command) (jo
 	command.Actor = actor(ctx)
 	chunks := d.manifest.ChunkHashes()
 	defer l.uploads.settle(chunks)
-	return l.store.WriteWith(ctx, command, blobs, chunks)
+	return l.store.WriteWith(ctx, command, blobs, slices.Concat(chunks, command.Lists()))
 }
 
 func actor(ctx context.Context) string {

@@ -1,0 +1,101 @@
+package journal
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/display"
+)
+
+// Stakes is what a real rollover's amendments have left to be judged later. The ledger reads no population, so the
+// service works this out and brings all of it with each amendment. Nobody then has to go through the history again.
+type Stakes struct {
+	// Installs looked past when they came, since the last irreversible step. A corrected date may make one a promise.
+	Installs []PastInstall `json:"installs,omitempty"`
+	// Falls is in order, since the last irreversible step that gave a reason.
+	Falls []Fall `json:"falls,omitempty"`
+}
+
+// A PastInstall is the last install that an amendment brought. It is no promise for as long as one of the
+// first Steps, or some evidence that the run had with the Inputs, stands with a date that is no earlier.
+type PastInstall struct {
+	// At is in seconds from the plan's start.
+	At     int64  `json:"at"`
+	Steps  int    `json:"steps"`
+	Inputs Inputs `json:"inputs"`
+	// Witness is such evidence, once it has been needed.
+	Witness *Evidence `json:"witness,omitempty"`
+}
+
+// A Fall names a blob that lists the resolvers which an amendment took users from, on one seed.
+type Fall struct {
+	Seed uint64 `json:"seed"`
+	List string `json:"list"`
+	// Explained is set if the amendment gave a reason. Those resolvers then count with their new figures.
+	Explained bool `json:"explained,omitempty"`
+}
+
+// LostUsers is a go whose failing and unknown resolvers have lost more Users than its margin.
+type LostUsers struct {
+	Step  string `json:"step"`
+	Users int64  `json:"users"`
+	// Largest is the id of the one that has lost the most.
+	Largest string `json:"largest"`
+}
+
+// obstacle is empty for nil.
+func (l *LostUsers) obstacle() string {
+	if l == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s may be a go only because amendments took %s from resolvers that fail or are unknown "+
+		"(the most from %s)", l.Step, display.Plural(l.Users, "user"), l.Largest)
+}
+
+// Stakes returns a copy of a run's. It is nil unless the run's last amendment brought them.
+func (l *Ledger) Stakes(name string) (*Stakes, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	b := l.peek(name)
+	switch {
+	case b == nil:
+		return nil, cmp.Or(l.failure(), l.noSuchRun(name))
+	case b.Stakes == nil:
+		return nil, l.failure()
+	}
+	return &Stakes{slices.Clone(b.Stakes.Installs), slices.Clone(b.Stakes.Falls)}, l.failure()
+}
+
+// AfterIrreversible returns what is left to be judged after such a step, which may have given a reason.
+func (s *Stakes) AfterIrreversible(reason string) *Stakes {
+	switch {
+	case s == nil:
+		return nil
+	case strings.TrimSpace(reason) != "":
+		return &Stakes{}
+	}
+	return &Stakes{Falls: s.Falls}
+}
+
+func (s *Stakes) lists() (hashes []string) {
+	if s != nil {
+		for _, fall := range s.Falls {
+			hashes = append(hashes, fall.List)
+		}
+	}
+	return hashes
+}
+
+// Lists returns the hashes of the blobs that a command names beside its plan and population.
+func (c Command) Lists() (sums [][32]byte) {
+	if c.Amend == nil {
+		return nil
+	}
+	for _, hash := range c.Amend.Stakes.lists() {
+		sum, _ := parseHash(hash) // No blob has the hash zero.
+		sums = append(sums, sum)
+	}
+	return sums
+}

@@ -1,0 +1,133 @@
+package population
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// Stakes is the part of a Difference that a real rollover's gate may have to look at again, long after the amendment.
+type Stakes struct {
+	// LastInstall is the latest new install that its resolver's own evidence does not follow, and LastSeenInstall
+	// the latest that it does. Each is zero if there is none after the plan's start.
+	LastInstall, LastSeenInstall int64
+	// Falls lists the resolvers that leave or lose users, with the users that they had. ReadFalls reads any run of
+	// these pieces.
+	Falls [][]byte
+
+	unpacked []byte
+}
+
+// MayDifferBySeed reports whether another seed may draw other Stakes.
+func (d Difference) MayDifferBySeed() bool {
+	return d.Joined+d.Left > 0 || d.fields&(installing|1<<value.Users) != 0
+}
+
+func (k *Stakes) add(part Stakes) {
+	k.LastInstall = max(k.LastInstall, part.LastInstall)
+	k.LastSeenInstall = max(k.LastSeenInstall, part.LastSeenInstall)
+	k.Falls = append(k.Falls, part.Falls...)
+}
+
+func (k *Stakes) noteUsers(id []byte, had, has int64) {
+	if has < had {
+		k.unpacked = append(binary.AppendUvarint(k.unpacked, uint64(len(id))), id...)
+		k.unpacked = binary.AppendUvarint(k.unpacked, uint64(had))
+	}
+}
+
+// packFalls ends a shard's piece of Falls.
+func (k *Stakes) packFalls() {
+	if len(k.unpacked) > 0 {
+		k.Falls, k.unpacked = append(k.Falls, slices.Clone(compressor().EncodeAll(k.unpacked, nil))), nil
+	}
+}
+
+// ReadFalls visits each resolver in some pieces of Stakes.Falls.
+func ReadFalls(pieces []byte, visit func(id string, had int64)) error {
+	rest, err := decompressor().DecodeAll(pieces, nil)
+	for err == nil && len(rest) > 0 {
+		length, n := binary.Uvarint(rest)
+		if n <= 0 || length >= uint64(len(rest)-n) {
+			return errors.New("a list of lost users is damaged")
+		}
+		id := rest[n : n+int(length)]
+		had, m := binary.Uvarint(rest[n+len(id):])
+		visit(string(id), int64(had))
+		rest = rest[n+len(id)+max(m, 1):]
+	}
+	return err
+}
+
+// noteInstalls takes those installs of a shard's i-th resolver that are not among some known ones.
+func (k *Stakes) noteInstalls(s *Shard, i int, known installSet, room *Resolver) {
+	installs, observed := s.installs(i, room)
+	for _, install := range installs.possible {
+		surer := slices.Contains(installs.certain, install) && !slices.Contains(known.certain, install)
+		switch {
+		case slices.Contains(known.possible, install) && !surer:
+		case install.At > observed:
+			k.LastInstall = max(k.LastInstall, install.At)
+		default:
+			k.LastSeenInstall = max(k.LastSeenInstall, install.At)
+		}
+	}
+}
+
+// An installSet has the installs of any of a resolver's candidates, and those of all.
+type installSet struct{ possible, certain []Install }
+
+// installs also returns the date of the resolver's evidence, if it has any installs.
+func (s *Shard) installs(i int, room *Resolver) (set installSet, observed int64) {
+	d := s.drawing(i, 0)
+	if d.recipe[value.Installs]|d.recipe[value.Candidates] == 0 {
+		return set, 0
+	}
+	d.key, d.pastEnd = s.key(i), true // The end can be put off.
+	observed = d.observedAt(room)
+	for k := range room.Behaviours {
+		own := room.Behaviours[k].Installs
+		if k == 0 {
+			set.certain = slices.Clone(own)
+		}
+		set.possible = append(set.possible, own...)
+		set.certain = slices.DeleteFunc(set.certain, func(one Install) bool { return !slices.Contains(own, one) })
+	}
+	return set, observed
+}
+
+// noteNewcomers takes the installs of the resolvers that only the later roster has.
+func (k *Stakes) noteNewcomers(ctx context.Context, earlier, later *Roster) error {
+	parts := make([]Stakes, later.Shards())
+	err := parallel.Each(ctx, len(parts), func(number int) error {
+		s, err := later.Shard(number)
+		if err != nil {
+			return err
+		}
+		known, part := finder{roster: earlier}, &parts[number]
+		var room Resolver
+		for i := range s.Len() {
+			var own Stakes
+			own.noteInstalls(s, i, installSet{}, &room)
+			if own.LastInstall <= part.LastInstall && own.LastSeenInstall <= part.LastSeenInstall {
+				continue
+			}
+			_, found, err := known.find(string(s.AppendID(nil, i)))
+			if err != nil {
+				return err
+			}
+			if !found {
+				part.add(own)
+			}
+		}
+		return nil
+	})
+	for _, part := range parts {
+		k.add(part)
+	}
+	return err
+}

@@ -1,0 +1,182 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// The limits count users, so taking users from a resolver makes room for its failure, whoever else gains them. But
+// estimates go up and down all the time. So each amendment saves whom it took users from, and the gate asks for a
+// reason only if a go would not stand with the failing and unknown resolvers at the most users that each has had.
+
+// addFalls saves the pieces of a population.Stakes, and lists each blob like the given fall.
+func (l *Local) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][]byte, fall journal.Fall) error {
+	if fall.Explained && len(stakes.Falls) == 0 {
+		return nil
+	}
+	const shardsInBlob = 16
+	var blobs [][]byte
+	for some := range slices.Chunk(pieces, shardsInBlob) {
+		blobs = append(blobs, slices.Concat(some...))
+		fall.List = journal.Hash(blobs[len(blobs)-1])
+		stakes.Falls = append(stakes.Falls, fall)
+	}
+	if len(blobs) == 0 {
+		return nil
+	}
+	return l.store.PutBlobs(ctx, blobs)
+}
+
+// lostUsers finds a go that rests on the users which a real rollover has lost, from its current phase on.
+// The reports are those of judged: the run itself, or its forecast for another date.
+func (l *Local) lostUsers(ctx context.Context, run, judged journal.Run) (*journal.LostUsers, error) {
+	stakes, _, err := l.stakesOf(ctx, run)
+	if err != nil || len(stakes.Falls) == 0 {
+		return nil, err
+	}
+	return inTurn(ctx, l.turns, true, func(ctx context.Context) (*journal.LostUsers, error) {
+		for index := range judged.AllSeeds() {
+			if lost, err := l.lostOnSeed(ctx, stakes.Falls, judged, run.Saved, index); lost != nil || err != nil {
+				return lost, err
+			}
+		}
+		return nil, nil
+	})
+}
+
+func (l *Local) lostOnSeed(
+	ctx context.Context, falls []journal.Fall, run journal.Run, current, index int,
+) (*journal.LostUsers, error) {
+	inputs := run.Inputs
+	inputs.Seed = run.AllSeeds()[index]
+	most, err := l.mostUsers(ctx, falls, inputs.Seed)
+	if err != nil || len(most) == 0 {
+		return nil, err
+	}
+	job, err := l.jobs.Get(ctx, inputs)
+	if err != nil {
+		return nil, err
+	}
+	losses, total, err := lossesOf(ctx, job.Roster(), most)
+	if err != nil {
+		return nil, err
+	}
+	for phase := current; phase < len(run.Phases); phase++ {
+		sealed := run.ReportsFor(phase)[index]
+		shown, err := l.SealedReport(ctx, sealed.Report)
+		if err != nil {
+			return nil, err
+		}
+		if sealed.Decision != report.Go || total <= shown.Limit.Margin {
+			continue
+		}
+		blocks, err := l.compute.Blocks(ctx, inputs, phase, sealed.Digest, sharesHashes(run, index))
+		if err != nil {
+			return nil, err
+		}
+		lost, err := lostByTheHarmed(ctx, job, blocks, losses)
+		if err != nil || lost.Users > shown.Limit.Margin {
+			lost.Step = shown.Step
+			return &lost, err
+		}
+	}
+	return nil, nil
+}
+
+// mostUsers returns the most that each resolver has had before a fall that no reason has explained since.
+func (l *Local) mostUsers(ctx context.Context, falls []journal.Fall, seed uint64) (map[string]int64, error) {
+	most := map[string]int64{}
+	for _, fall := range falls {
+		if fall.Seed != seed {
+			continue
+		}
+		list, err := l.store.Blob(ctx, fall.List)
+		if err != nil {
+			return nil, err
+		}
+		err = population.ReadFalls(list, func(id string, had int64) {
+			if fall.Explained {
+				delete(most, id)
+			} else {
+				most[id] = max(most[id], had)
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return most, nil
+}
+
+// A loss is how many users a resolver, which has some place in its shard, is short of its most.
+type loss struct {
+	place int
+	users int64
+}
+
+// lossesOf returns the losses in each shard, and their sum.
+func lossesOf(ctx context.Context, r *population.Roster, most map[string]int64) (_ [][]loss, total int64, _ error) {
+	losses := make([][]loss, r.Shards())
+	err := parallel.Each(ctx, len(losses), func(number int) error {
+		shard, err := r.Shard(number)
+		if err != nil {
+			return err
+		}
+		var id []byte
+		for i := range shard.Len() {
+			id = shard.AppendID(id[:0], i)
+			if had := most[string(id)]; had > 0 && had > shard.Users(i) {
+				losses[number] = append(losses[number], loss{i, had - shard.Users(i)})
+			}
+		}
+		return nil
+	})
+	for _, some := range losses {
+		for _, one := range some {
+			total += one.users
+		}
+	}
+	return losses, total, err
+}
+
+// lostByTheHarmed adds up the losses of the resolvers that do not validate in a phase.
+func lostByTheHarmed(
+	ctx context.Context, job *engine.Job, blocks [][]byte, losses [][]loss,
+) (lost journal.LostUsers, err error) {
+	harmed := make([][]loss, len(losses))
+	err = parallel.Each(ctx, len(losses), func(shard int) error {
+		if len(losses[shard]) == 0 {
+			return nil
+		}
+		records, err := job.Records(shard, blocks[shard])
+		if err == nil {
+			validates := func(l loss) bool { return records[l.place].Verdict == verdict.Validates }
+			harmed[shard] = slices.DeleteFunc(slices.Clone(losses[shard]), validates)
+		}
+		return err
+	})
+	largest, in := loss{}, 0
+	for shard, some := range harmed {
+		for _, one := range some {
+			lost.Users += one.users
+			if one.users > largest.users {
+				largest, in = one, shard
+			}
+		}
+	}
+	if err != nil || lost.Users == 0 {
+		return lost, err
+	}
+	shard, err := job.Roster().Shard(in)
+	if err == nil {
+		lost.Largest = string(shard.AppendID(nil, largest.place))
+	}
+	return lost, err
+}
