@@ -40,13 +40,16 @@ func getRun[T any](ctx context.Context, c *Client, run, rest string) (result T, 
 	return get[T](ctx, c.replicas, runPath(run)+rest)
 }
 
+// sendable is a pointer to a write's request.
+type sendable interface{ Delivered() *service.Delivery }
+
 // write sends a request with the journal's version, and with an id, for which it has the request's field.
 // However long a copy is then held up, the journal can tell that it was sent before any repeat that has been answered.
-func (c *Client) write(ctx context.Context, path string, request any, id *string) (journal.Run, error) {
-	since, err := service.Since(ctx, c)
-	if err != nil {
+func (c *Client) write(ctx context.Context, path string, request sendable, id *string) (journal.Run, error) {
+	if err := request.Delivered().Begin(ctx, c); err != nil {
 		return journal.Run{}, err
 	}
+	since := request.Delivered().Since
 	*id = cmp.Or(*id, journal.NewRequestID(since))
 	return post[journal.Run](ctx, c.replicas, fmt.Sprint(path, "?since=", since), request)
 }
@@ -57,7 +60,7 @@ func (c *Client) Version(ctx context.Context) (uint64, error) {
 	return ready.Version, err
 }
 
-func (c *Client) writeRun(ctx context.Context, run, rest string, request any, id *string) (journal.Run, error) {
+func (c *Client) writeRun(ctx context.Context, run, rest string, request sendable, id *string) (journal.Run, error) {
 	if err := journal.CheckName(run); err != nil {
 		return journal.Run{}, err
 	}

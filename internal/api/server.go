@@ -175,13 +175,13 @@ func mountBackup(mux *wire.Mux, operators wire.Rule, s service.Service) {
 // command makes a handler of an operator's write. The run's name
 // comes from the path if it is there, and the actor from the certificate.
 // A request that cannot be read uses up its id in s, which is nil for a route that saves nothing.
-func command[Request, Answer any](
+func command[Request, Answer any, Write service.Write[Request]](
 	in *intake, s service.Service, save func(context.Context, Request) (Answer, error), run func(*Request) *string,
 ) wire.Handler {
 	return in.admit(s, answerBody(func(r *http.Request, body []byte) (none Answer, _ error) {
 		var request Request
 		q := readQuery(r)
-		ctx := service.WithSince(fromSender(r), q.number("since"))
+		ctx, since := fromSender(r), q.number("since")
 		unreadable := decodeRequest(r, body, &request)
 		flaw := cmp.Or(q.err(), unreadable, nameRun(r, run(&request)))
 		switch {
@@ -190,7 +190,7 @@ func command[Request, Answer any](
 		case unreadable != nil:
 			return none, service.Refuse(ctx, s, findRequestID(r.Header, bytes.NewReader(body)), flaw)
 		}
-		ctx = service.WithFlaw(ctx, flaw)
+		*Write(&request).Delivered() = service.Delivery{Since: since, Flaw: flaw}
 		return save(service.WithActor(ctx, wire.Caller(ctx).Name), request)
 	}))
 }

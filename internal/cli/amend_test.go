@@ -21,7 +21,7 @@ type racedService struct {
 }
 
 func (s *racedService) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
-	ctx = service.WithSince(ctx, must.Have(s.Version(ctx)))
+	request.Since = must.Have(s.Version(ctx))
 	if rival := s.rival; rival != nil {
 		s.rival = nil
 		rival(ctx, request)

@@ -14,11 +14,12 @@ func TestTwoDeletionsAtOnceBothEndCleanly(t *testing.T) {
 	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
 		Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
 	}))
-	ctx := service.WithSince(t.Context(), must.Have(c.Version(t.Context())))
+	ctx := t.Context()
+	atOnce := servicetest.Delivering{Service: c, Delivery: service.Delivery{Since: must.Have(c.Version(ctx))}}
 	for _, operator := range []string{"ann", "bob"} {
 		var stdout bytes.Buffer
 		a := &app{stdout: &stdout, json: true}
-		err := a.delete(service.WithActor(ctx, operator), c, service.RunRequest{Run: "r", RequestID: operator})
+		err := a.delete(service.WithActor(ctx, operator), atOnce, service.RunRequest{Run: "r", RequestID: operator})
 		if err != nil || !bytes.Contains(stdout.Bytes(), []byte(`"actor": "ann"`)) {
 			t.Errorf("%s got %v and %s", operator, err, &stdout)
 		}

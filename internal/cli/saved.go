@@ -67,13 +67,12 @@ func (w *writeWitness) Run(ctx context.Context, name string) (journal.Run, error
 }
 
 // writeTo makes a write that acts on an existing run.
-func writeTo[Request any](
+func writeTo[Request any, Write service.Write[Request]](
 	ctx context.Context, w *writeWitness, name string,
 	write func(context.Context, Request) (journal.Run, error), request Request,
-) (_ journal.Run, err error) {
+) (journal.Run, error) {
 	if run, known := w.read.Load(name); known {
-		ctx, err = service.ForRun(ctx, w.Service, run.(journal.Run))
-		if err != nil {
+		if err := Write(&request).Delivered().ForRun(ctx, w.Service, run.(journal.Run)); err != nil {
 			return journal.Run{}, err
 		}
 	}

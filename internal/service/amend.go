@@ -12,7 +12,8 @@ import (
 // Amend implements Service.
 func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, error) {
 	w := wish{
-		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
+		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,
+		note: request.Note, reason: request.Reason,
 		intent: []any{"amend", request.Plan, request.Population, request.NewModel},
 	}
 	if present(request.Update) {

@@ -10,28 +10,31 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-type sinceKey struct{}
-
-// WithSince returns a context for a write whose sender had seen the given Version of the journal.
-// Without one, a write counts as begun when it arrives, however long it was on its way.
-func WithSince(ctx context.Context, version uint64) context.Context {
-	return context.WithValue(ctx, sinceKey{}, version)
+// A Delivery is how one copy of a write has come. Each write's request has one, which is no part of its JSON.
+type Delivery struct {
+	// Since is the Version of the journal that the sender had seen.
+	// Without one, the write counts as begun when it arrives, however long it was on its way.
+	Since uint64
+	// Flaw refuses a request that could be read. The request is still a copy of its write,
+	// so it gets the answer of one that was saved, and settles the others.
+	Flaw error
 }
 
-// Since returns the version at which a write began: the one given to WithSince, or else the present one.
-func Since(ctx context.Context, s Service) (uint64, error) {
-	if since, _ := ctx.Value(sinceKey{}).(uint64); since != 0 {
-		return since, nil
+// A Write is a pointer to a write's request.
+type Write[Request any] interface {
+	*Request
+	Delivered() *Delivery
+}
+
+// Delivered returns the Delivery of a request.
+func (d *Delivery) Delivered() *Delivery { return d }
+
+// Begin sets Since to the journal's present version, unless the write has begun already.
+func (d *Delivery) Begin(ctx context.Context, s Service) (err error) {
+	if d.Since == 0 {
+		d.Since, err = s.Version(ctx)
 	}
-	return s.Version(ctx)
-}
-
-type flawKey struct{}
-
-// WithFlaw returns a context for a write that can be read but must be refused, unless flaw is nil.
-// It is still a copy of that write, so it gets the answer of one that was saved, and settles the others.
-func WithFlaw(ctx context.Context, flaw error) context.Context {
-	return context.WithValue(ctx, flawKey{}, flaw)
+	return err
 }
 
 // Version implements Service.
@@ -45,6 +48,7 @@ func (l *Local) Version(ctx context.Context) (uint64, error) {
 
 // A wish is an operator's write, as the ledger tells it from others: see journal.Attempt.
 type wish struct {
+	Delivery
 	run, requestID string
 	// intent is what the write asks for, without the note and the reason, which its repeat might change.
 	intent []any
@@ -77,7 +81,7 @@ func (l *Local) attempt(
 		}
 	}
 	var saved journal.Run
-	refusal, _ := ctx.Value(flawKey{}).(error)
+	refusal := w.Flaw
 	if refusal == nil {
 		saved, refusal = write(ctx)
 	}
@@ -101,7 +105,8 @@ func (l *Local) begin(ctx context.Context, w wish) (attempt journal.Attempt, err
 	if w.note != "" || w.reason != "" {
 		attempt.Wording = journal.Hash(fmt.Appendf(nil, "%q %q", w.note, w.reason))
 	}
-	attempt.Since, err = Since(ctx, l)
+	err = w.Begin(ctx, l)
+	attempt.Since = w.Since
 	return attempt, err
 }
 

@@ -1,7 +1,6 @@
 package service_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 
@@ -18,15 +17,15 @@ var (
 	outdatedStep = service.StepRequest{Run: "r", Step: "publish", Inputs: &journal.Inputs{Plan: "another"}}
 )
 
-// atBaseline returns a cluster with the run r, and a context for writes that all begin now.
-func atBaseline(t *testing.T) (*servicetest.Cluster, context.Context) {
+// atBaseline returns a cluster with the run r, and a service whose writes all begin now.
+func atBaseline(t *testing.T) (*servicetest.Cluster, service.Service) {
 	t.Helper()
 	cluster := servicetest.New()
 	must.Have(cluster.Rehearse(t.Context(), service.RehearseRequest{
 		Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
 		Through: journal.Baseline,
 	}))
-	return cluster, service.WithSince(t.Context(), must.Have(cluster.Version(t.Context())))
+	return cluster, atOnce(t, cluster)
 }
 
 func TestARefusalHoldsForEveryEarlierCopy(t *testing.T) {
@@ -36,12 +35,12 @@ func TestARefusalHoldsForEveryEarlierCopy(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, began := atBaseline(t)
 			for _, repeater := range repeaters {
-				_, err := cluster.Step(service.WithActor(began, repeater), outdatedStep)
+				_, err := began.Step(service.WithActor(t.Context(), repeater), outdatedStep)
 				if fault.KindOf(err) != fault.Refused {
 					t.Fatalf("%s's step on other inputs gives %v", repeater, err)
 				}
 			}
-			_, err := cluster.Step(service.WithActor(began, "ann"), validStep)
+			_, err := began.Step(service.WithActor(t.Context(), "ann"), validStep)
 			if !errors.Is(err, journal.ErrWithdrawn) {
 				t.Fatalf("the earlier copy gives %v", err)
 			}
@@ -54,11 +53,11 @@ func TestARefusalHoldsForEveryEarlierCopy(t *testing.T) {
 }
 
 func TestAValidWriteIsNotRefusedWithAColleagues(t *testing.T) {
-	cluster, began := atBaseline(t)
-	if _, err := cluster.Step(service.WithActor(began, "bob"), outdatedStep); fault.KindOf(err) != fault.Refused {
+	_, began := atBaseline(t)
+	if _, err := began.Step(service.WithActor(t.Context(), "bob"), outdatedStep); fault.KindOf(err) != fault.Refused {
 		t.Fatalf("a step on other inputs gives %v", err)
 	}
-	_, err := cluster.Step(service.WithActor(began, "ann"), validStep)
+	_, err := began.Step(service.WithActor(t.Context(), "ann"), validStep)
 	if err != nil && !errors.Is(err, journal.ErrWithdrawn) {
 		t.Fatal(err)
 	}

@@ -24,7 +24,7 @@ func TestARealRolloverLosesNoNoteOfARepeatedRehearse(t *testing.T) {
 			repeated.Note = note
 			if note == "racing" {
 				must.Have(c.Cancel(ctx, service.RunRequest{Run: "r"}))
-				if must.Have(c.Rehearse(late, repeated)).Halted == "" {
+				if must.Have(late.Rehearse(t.Context(), repeated)).Halted == "" {
 					t.Error("a late copy undid a cancellation")
 				}
 			} else {

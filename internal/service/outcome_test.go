@@ -15,10 +15,10 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// atOnce returns a context whose writes all begin now, in whichever order they arrive.
-func atOnce(t *testing.T, c *servicetest.Cluster) context.Context {
+// atOnce returns a service whose writes all begin now, in whichever order they arrive.
+func atOnce(t *testing.T, c *servicetest.Cluster) servicetest.Delivering {
 	t.Helper()
-	return service.WithSince(t.Context(), must.Have(c.Version(t.Context())))
+	return servicetest.Delivering{Service: c, Delivery: service.Delivery{Since: must.Have(c.Version(t.Context()))}}
 }
 
 // atTheGate makes a run whose next step is revoke, with all its reports.
@@ -52,16 +52,16 @@ func TestOfTwoWordingsOfARealStepOneIsRefused(t *testing.T) {
 			request.Through = journal.Baseline
 		}
 		must.Have(c.Rehearse(t.Context(), request))
-		ctx := atOnce(t, c)
+		ctx, together := t.Context(), atOnce(t, c)
 		step := service.StepRequest{
 			Run: "r", Step: "publish", Note: "Ann was there", RequestID: "ann",
 			PerformedAt: time.Date(2027, 4, 11, second.hour, 0, 0, 0, time.UTC),
 		}
-		saved := must.Have(c.Step(ctx, step))
+		saved := must.Have(together.Step(ctx, step))
 		step.Note, step.Reason = second.note, second.reason
 		step.RequestID = "bob"
 		for range 2 { // A repeat gets the same answer.
-			if _, err := c.Step(ctx, step); fault.KindOf(err) != second.want {
+			if _, err := together.Step(ctx, step); fault.KindOf(err) != second.want {
 				t.Errorf("%s: got %v, want %q", name, err, second.want)
 			}
 		}
@@ -99,9 +99,9 @@ func TestAWriteThatWasNeverAnsweredSparesALaterRunOfThatName(t *testing.T) {
 	late := atOnce(t, c)
 	must.Have(c.Delete(t.Context(), service.RunRequest{Run: "r"}))
 	atTheGate(t, c)
-	_, stepped := c.Step(late, service.StepRequest{Run: "r", Step: "revoke"})
-	_, branched := c.Branch(late, service.BranchRequest{Run: "r", At: "switch", Name: "b"})
-	_, cancelled := c.Cancel(late, service.RunRequest{Run: "r"})
+	_, stepped := late.Step(t.Context(), service.StepRequest{Run: "r", Step: "revoke"})
+	_, branched := late.Branch(t.Context(), service.BranchRequest{Run: "r", At: "switch", Name: "b"})
+	_, cancelled := late.Cancel(t.Context(), service.RunRequest{Run: "r"})
 	for i, err := range []error{stepped, branched, cancelled} {
 		if fault.KindOf(err) != fault.NotFound || !strings.Contains(err.Error(), "r was deleted") {
 			t.Errorf("write %d gives %v", i+1, err)
@@ -124,13 +124,13 @@ func TestBadInputIsFinalToo(t *testing.T) {
 	c, request := servicetest.New(), shortRehearsal("r")
 	request.Actual = true
 	must.Have(c.Rehearse(t.Context(), request))
-	ctx := atOnce(t, c)
+	ctx, together := t.Context(), atOnce(t, c)
 	step := service.StepRequest{Run: "r", Step: "publish", PerformedAt: time.Date(2027, 4, 11, 0, 0, 0, 0, time.UTC)}
-	if _, err := c.Step(ctx, step); fault.KindOf(err) != fault.BadInput {
+	if _, err := together.Step(ctx, step); fault.KindOf(err) != fault.BadInput {
 		t.Fatalf("a step without a note gives %v", err)
 	}
 	step.Note = "Ceremony"
-	if _, err := c.Step(ctx, step); fault.KindOf(err) != fault.Refused {
+	if _, err := together.Step(ctx, step); fault.KindOf(err) != fault.Refused {
 		t.Errorf("the late copy gives %v", err)
 	}
 }
@@ -149,10 +149,10 @@ func TestARealRolloverMayBeRegisteredTwiceAtOnceWithOtherNotes(t *testing.T) {
 	c, request := servicetest.New(), shortRehearsal("r")
 	request.Actual = true
 	must.Have(c.Rehearse(t.Context(), shortRehearsal("earlier")))
-	ctx := atOnce(t, c)
+	ctx, together := t.Context(), atOnce(t, c)
 	for _, note := range []string{"first try", "second try"} {
 		request.Note, request.RequestID = note, note
-		if _, err := c.Rehearse(ctx, request); err != nil {
+		if _, err := together.Rehearse(ctx, request); err != nil {
 			t.Errorf("%s: %v", note, err)
 		}
 	}
@@ -160,18 +160,18 @@ func TestARealRolloverMayBeRegisteredTwiceAtOnceWithOtherNotes(t *testing.T) {
 
 func TestEachWordingOfAFindingIsSavedOnce(t *testing.T) {
 	c := realRollover(t, soundClinic, 1)
-	ctx, before := atOnce(t, c), must.Have(c.Run(t.Context(), "real"))
-	save := func(ctx context.Context, note string) {
+	together, before := atOnce(t, c), must.Have(c.Run(t.Context(), "real"))
+	save := func(s service.Service, note string) {
 		found := report.Signals{Day: planDay(20), Sources: 40, Keys: []string{"K2"}}
-		must.Have(c.SaveSignals(ctx, service.SignalsRequest{Run: "real", Inputs: before.Inputs, Signals: found, Note: note}))
+		must.Have(s.SaveSignals(t.Context(), service.SignalsRequest{Run: "real", Inputs: before.Inputs, Signals: found, Note: note}))
 	}
 	for _, note := range []string{"north", "south", "north"} {
-		save(ctx, note)
+		save(together, note)
 	}
 	amendResolvers(t, c, text(lateClinic))
-	save(t.Context(), "north")
+	save(c, "north")
 	var notes []string
-	for _, entry := range must.Have(c.Journal(ctx, "real")).Entries {
+	for _, entry := range must.Have(c.Journal(t.Context(), "real")).Entries {
 		if entry.Kind == journal.KindSignals {
 			notes = append(notes, entry.Note)
 		}
@@ -195,9 +195,9 @@ func TestALateWriteSparesANewSweepOfTheSameName(t *testing.T) {
 		late := atOnce(t, c)
 		must.Have(c.Delete(t.Context(), service.RunRequest{Run: service.AllSweeps}))
 		sweep(again)
-		_, err := c.Delete(late, service.RunRequest{Run: "trial"})
+		_, err := late.Delete(t.Context(), service.RunRequest{Run: "trial"})
 		wantKind(t, err, fault.NotFound, "was deleted")
-		_, err = c.Cancel(late, service.RunRequest{Run: "trial"})
+		_, err = late.Cancel(t.Context(), service.RunRequest{Run: "trial"})
 		wantKind(t, err, fault.NotFound, "was deleted")
 		if runs := must.Have(c.Runs(t.Context())); len(runs) != 2 || !runs[0].Pending() {
 			t.Errorf("%s: %d runs are left, or they were cancelled", again, len(runs))
@@ -206,7 +206,7 @@ func TestALateWriteSparesANewSweepOfTheSameName(t *testing.T) {
 		// It still takes the rest of a sweep that has only lost a run meanwhile.
 		late = atOnce(t, c)
 		must.Have(c.Delete(t.Context(), service.RunRequest{Run: again + "-1"}))
-		must.Have(c.Delete(late, service.RunRequest{Run: "trial"}))
+		must.Have(late.Delete(t.Context(), service.RunRequest{Run: "trial"}))
 	}
 }
 
@@ -232,12 +232,12 @@ func TestNobodyWaitsForTheReportsOfAnotherModel(t *testing.T) {
 func TestARealRolloverLosesNoNoteOfAnEqualAmendment(t *testing.T) {
 	c := realRollover(t, soundClinic, 1)
 	together := atOnce(t, c)
-	amend := func(ctx context.Context, note string) (journal.Run, error) {
-		return c.Amend(ctx, service.AmendRequest{Run: "real", Population: text(lateClinic), Note: note})
+	amend := func(s service.Service, note string) (journal.Run, error) {
+		return s.Amend(t.Context(), service.AmendRequest{Run: "real", Population: text(lateClinic), Note: note})
 	}
 	first := must.Have(amend(together, "north"))
 	for _, note := range []string{"", "north"} {
-		if must.Have(amend(t.Context(), note)).Head != first.Head {
+		if must.Have(amend(c, note)).Head != first.Head {
 			t.Errorf("a repeat with the note %q saved something", note)
 		}
 	}
@@ -264,7 +264,7 @@ func TestALateCopyOfAFindingLiftsNoLaterLag(t *testing.T) {
 		Note: "first try",
 	}
 	must.Have(saveFinding(t, c, finding(70, 100, "K2")))
-	head := must.Have(c.SaveSignals(late, good)).Head
+	head := must.Have(late.SaveSignals(t.Context(), good)).Head
 	if entries := must.Have(c.Journal(t.Context(), "real")).Entries; entries[len(entries)-1].Note != good.Note {
 		t.Error("the late copy's note is not kept")
 	}

@@ -18,10 +18,11 @@ type RunRequest struct {
 	Note string `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
+	Delivery  `json:"-"`
 }
 
 func (r RunRequest) wish(verb string) wish {
-	return wish{run: r.Run, requestID: r.RequestID, intent: []any{verb}}
+	return wish{Delivery: r.Delivery, run: r.Run, requestID: r.RequestID, intent: []any{verb}}
 }
 
 // AllSweeps stands for every run that a command has made for itself, unless a run or a sweep has that name.

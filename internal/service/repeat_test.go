@@ -2,7 +2,6 @@ package service_test
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"testing"
 
@@ -21,21 +20,22 @@ func TestEachWordingOfAWriteKeepsItsAnswer(t *testing.T) {
 			record.Actual = true
 			inputs := must.Have(c.Rehearse(t.Context(), record)).Inputs
 			c.Compute(t, "r")
-			write := func(ctx context.Context, note string) (err error) {
+			write := func(s service.Service, note string) (err error) {
 				switch kind {
 				case "rehearse":
 					record.Note = note
-					_, err = c.Rehearse(ctx, record)
+					_, err = s.Rehearse(t.Context(), record)
 				case "amend":
-					_, err = c.Amend(ctx, service.AmendRequest{Run: "r", Plan: text(servicetest.Plan), Note: note})
+					_, err = s.Amend(t.Context(), service.AmendRequest{Run: "r", Plan: text(servicetest.Plan), Note: note})
 				default:
-					_, err = c.SaveSignals(ctx,
+					_, err = s.SaveSignals(t.Context(),
 						service.SignalsRequest{Run: "r", Inputs: inputs, Signals: finding(0, 40), Note: note})
 				}
 				return err
 			}
 			late := atOnce(t, c)
-			flawed := service.WithFlaw(late, fault.BadInputf("a stray parameter"))
+			flawed := late
+			flawed.Flaw = fault.BadInputf("a stray parameter")
 			for _, note := range []string{"first", "second"} {
 				if err := write(late, note); err != nil {
 					t.Fatal(err)
@@ -64,14 +64,14 @@ func TestALateCopyOfAColleaguesFindingAddsNothing(t *testing.T) {
 		creation.Actual = actual
 		inputs := must.Have(c.Rehearse(t.Context(), creation)).Inputs
 		c.Compute(t, "r")
-		save := func(ctx context.Context, actor, note string) string {
+		save := func(s service.Service, actor, note string) string {
 			found := service.SignalsRequest{Run: "r", Inputs: inputs, Signals: finding(0, 40), Note: note}
-			return must.Have(c.SaveSignals(service.WithActor(ctx, actor), found)).Head
+			return must.Have(s.SaveSignals(service.WithActor(t.Context(), actor), found)).Head
 		}
 		late := atOnce(t, c)
 		save(late, "first", "seen")
 		save(late, "second", "seen")
-		if save(t.Context(), "first", "") != save(late, "second", "seen") {
+		if save(c, "first", "") != save(late, "second", "seen") {
 			t.Errorf("with actual %v, the copy got an entry after its repeat was answered", actual)
 		}
 	}

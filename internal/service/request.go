@@ -28,6 +28,7 @@ type RehearseRequest struct {
 	Sweep string `json:"sweep,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
+	Delivery  `json:"-"`
 }
 
 // StepRequest saves one step.
@@ -48,6 +49,7 @@ type StepRequest struct {
 	Inputs *journal.Inputs `json:"inputs,omitempty"`
 	// RequestID lets the request be withdrawn.
 	RequestID string `json:"request_id,omitempty"`
+	Delivery  `json:"-"`
 }
 
 // AmendRequest changes a run's inputs. What it leaves out stays as it is.
@@ -67,6 +69,7 @@ type AmendRequest struct {
 	Inputs *journal.Inputs `json:"inputs,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
+	Delivery  `json:"-"`
 }
 
 // BranchRequest starts the run Name with the steps that Run saved before the step At.
@@ -84,6 +87,7 @@ type BranchRequest struct {
 	Sweep      string `json:"sweep,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
+	Delivery  `json:"-"`
 }
 
 // Document is a plan or a population in a request. It is one of: a JSON string that holds the

@@ -74,7 +74,7 @@ type Service interface {
 
 	// Ready returns once a quorum of replicas has answered.
 	Ready(ctx context.Context) error
-	// Version returns the journal's version, for WithSince.
+	// Version returns the journal's version, for Delivery.Since.
 	Version(ctx context.Context) (uint64, error)
 	// Status lists the nodes. It needs no quorum.
 	Status(ctx context.Context) (Status, error)

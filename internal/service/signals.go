@@ -21,6 +21,7 @@ type SignalsRequest struct {
 	Note    string         `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
+	Delivery  `json:"-"`
 }
 
 // SaveSignals implements Service.
@@ -31,7 +32,10 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 	for i, part := range observe.Signals.Parts {
 		observe.Signals.Parts[i].Day = part.Day.UTC()
 	}
-	w := wish{run: request.Run, requestID: request.RequestID, note: request.Note, intent: []any{"signals", observe}}
+	w := wish{
+		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,
+		note: request.Note, intent: []any{"signals", observe},
+	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		if err := l.checkFinding(ctx, request); err != nil {
 			return journal.Run{}, err

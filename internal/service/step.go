@@ -19,7 +19,8 @@ import (
 func (l *Local) Step(ctx context.Context, request StepRequest) (journal.Run, error) {
 	request.PerformedAt = request.PerformedAt.Truncate(time.Second).UTC()
 	w := wish{
-		run: request.Run, requestID: request.RequestID, note: request.Note, reason: request.Reason,
+		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,
+		note: request.Note, reason: request.Reason,
 		intent: []any{"step", request.Step, request.PerformedAt},
 	}
 	if request.Correct {

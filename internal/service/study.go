@@ -18,12 +18,16 @@ type StudyRequest struct {
 	Note   string           `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
+	Delivery  `json:"-"`
 }
 
 // KeepStudy implements Service.
 func (l *Local) KeepStudy(ctx context.Context, request StudyRequest) (journal.Run, error) {
 	intent := []any{"study", request.Kind, request.Of, journal.Hash(request.Result)}
-	w := wish{run: request.Run, requestID: request.RequestID, intent: intent}
+	w := wish{
+		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,
+		intent: intent,
+	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) { return l.keepStudy(ctx, request) })
 }
 

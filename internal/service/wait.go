@@ -93,14 +93,14 @@ func stateOf(ctx context.Context, s Service, run journal.Run) (journal.Run, erro
 	return named, err
 }
 
-// ForRun returns a context whose writes act on this very run, and never on a later one with its name.
-// The ledger refuses them if it is deleted after their version, and ForRun fails if it was before.
-func ForRun(ctx context.Context, s Service, run journal.Run) (context.Context, error) {
-	since, err := Since(ctx, s)
+// ForRun has a write act on this very run, and never on a later one with its name.
+// The ledger refuses the write if the run is deleted after Since, and ForRun fails if it was before.
+func (d *Delivery) ForRun(ctx context.Context, s Service, run journal.Run) error {
+	err := d.Begin(ctx, s)
 	if err == nil {
 		_, err = stateOf(ctx, s, run)
 	}
-	return WithSince(ctx, since), err
+	return err
 }
 
 // ReportOf returns this very run's report, and never that of a later run with its name.
@@ -127,26 +127,24 @@ func ReportAndState(ctx context.Context, s Service, run journal.Run) (report.Rep
 //
 // It never waits on the record of a real rollover: there the operator must read the report first.
 func StepWhenReady(ctx context.Context, s Service, request StepRequest, wait Wait) (journal.Run, error) {
-	began, err := Since(ctx, s)
-	if err != nil {
+	if err := request.Begin(ctx, s); err != nil {
 		return journal.Run{}, err
 	}
-	saved, refusal := s.Step(WithSince(ctx, began), request)
+	saved, refusal := s.Step(ctx, request)
 	if fault.KindOf(refusal) != fault.Refused {
 		return saved, refusal
 	}
 	run, err := s.Run(ctx, request.Run)
 	phase, known := run.Find(request.Step)
-	if err != nil || run.Created >= began || !known || run.Actual || phase > run.Saved+1 {
+	if err != nil || run.Created >= request.Since || !known || run.Actual || phase > run.Saved+1 {
 		return saved, refusal
 	}
 	if _, err := Await(ctx, s, run, wait); errors.Is(err, ErrStalled) || ctx.Err() != nil {
 		return saved, refusal
 	}
-	ctx, err = ForRun(WithSince(ctx, 0), s, run)
-	if err != nil {
+	request.RequestID, request.Since = "", 0 // The first has been withdrawn.
+	if err := request.ForRun(ctx, s, run); err != nil {
 		return saved, refusal
 	}
-	request.RequestID = "" // The first has been withdrawn.
 	return s.Step(ctx, request)
 }

@@ -14,7 +14,10 @@ import (
 func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
 	intent := request
 	intent.Note, intent.RequestID = "", ""
-	w := wish{run: request.Run, requestID: request.RequestID, note: request.Note, intent: []any{"rehearse", intent}}
+	w := wish{
+		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,
+		note: request.Note, intent: []any{"rehearse", intent},
+	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		return l.rehearse(ctx, request)
 	})
@@ -100,7 +103,10 @@ func (l *Local) follow(
 func (l *Local) Branch(ctx context.Context, request BranchRequest) (journal.Run, error) {
 	intent := request
 	intent.Note, intent.RequestID = "", ""
-	w := wish{run: request.Name, requestID: request.RequestID, intent: []any{"branch", intent}}
+	w := wish{
+		Delivery: request.Delivery, run: request.Name, requestID: request.RequestID,
+		intent: []any{"branch", intent},
+	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		changes, err := l.readDraft(ctx, request.Plan, nil)
 		err = cmp.Or(err, journal.CheckSweep(request.Sweep))
