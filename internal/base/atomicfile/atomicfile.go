@@ -1,4 +1,4 @@
-// Package atomicfile writes small files so that a reader, or a machine that
+// Package atomicfile writes files so that a reader, or a machine that
 // loses power, sees the old contents or the new and never a mixture.
 package atomicfile
 
@@ -9,31 +9,64 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // Write replaces the file at path with data, readable only by its owner.
 // Missing folders are created, also private.
 func Write(path string, data []byte) error {
-	dir := filepath.Dir(path)
 	if holds(path, data) { // So a full disk refuses only what would change something.
-		return SyncFolder(dir)
+		return SyncFolder(filepath.Dir(path))
 	}
-	if err := MakeFolder(dir, 0o700); err != nil {
+	return put(path, os.Rename, func(draft *os.File) error {
+		_, err := draft.Write(data)
+		return err
+	})
+}
+
+// Create is Write for a file that fill makes, and that replaces no other, not even one that appears meanwhile.
+// The error then matches fs.ErrExist.
+func Create(path string, fill func(draft *os.File) error) error { return put(path, os.Link, fill) }
+
+func put(path string, publish func(draft, path string) error, fill func(draft *os.File) error) error {
+	if err := MakeFolder(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(dir, "."+filepath.Base(path)+"-*")
+	draft, err := os.CreateTemp(filepath.Dir(path), draftPrefix(path)+"*")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data)
-	err = errors.Join(err, file.Sync(), file.Close())
-	if err == nil {
-		err = os.Rename(file.Name(), path)
+	return Finish(draft, path, publish, fill)
+}
+
+// Finish fills a new file in the folder of path. Once that draft is on the disk, publish gives it its name.
+// Whatever happens, the draft is closed and its own name removed.
+func Finish(draft *os.File, path string, publish func(draft, path string) error, fill func(*os.File) error) error {
+	defer os.Remove(draft.Name()) //nolint:errcheck // After a rename it is gone.
+	defer draft.Close()
+	if err := fill(draft); err != nil {
+		return err
 	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
+	if err := draft.Sync(); err != nil {
+		return err
 	}
-	return SyncFolder(dir)
+	if err := publish(draft.Name(), path); err != nil {
+		return err
+	}
+	return SyncFolder(filepath.Dir(path))
+}
+
+func draftPrefix(path string) string { return "." + filepath.Base(path) + "-" }
+
+// RemoveDrafts removes what crashes during Write or Create have left. A draft that stays wastes only room.
+func RemoveDrafts(path string) {
+	dir := filepath.Dir(path)
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), draftPrefix(path)) {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
 }
 
 func holds(path string, data []byte) bool {

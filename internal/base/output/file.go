@@ -56,20 +56,18 @@ func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) 
 	if err != nil {
 		return cannotWrite(path, err)
 	}
-	defer os.Remove(draft.Name()) //nolint:errcheck // After a rename it is gone.
-	defer draft.Close()
-	if err := write(namedWriter{draft, path}); err != nil {
-		return err
-	}
-	if err := draft.Sync(); err != nil {
-		return cannotWrite(path, err)
-	}
-	if err := g.publish(draft.Name(), target); errors.Is(err, fs.ErrExist) {
+	var own error // of write, which words it itself
+	err = atomicfile.Finish(draft, target, g.publish, func(draft *os.File) error {
+		own = write(namedWriter{draft, path})
+		return own
+	})
+	switch {
+	case own != nil || err == nil:
+		return own
+	case errors.Is(err, fs.ErrExist):
 		return alreadyExists(path)
-	} else if err != nil {
-		return cannotWrite(path, err)
 	}
-	return atomicfile.SyncFolder(dir)
+	return cannotWrite(path, err)
 }
 
 // publish gives a draft its name. Unlike a rename, a link never replaces a file that

@@ -70,7 +70,7 @@ func Restore(backup io.Reader, dir string, id Identity) error {
 	path := filepath.Join(dir, FileName)
 	marker := filepath.Join(dir, restoringFile)
 	if _, err := os.Stat(marker); err == nil {
-		disk.RemoveDrafts(path)
+		atomicfile.RemoveDrafts(path)
 	}
 	err = disk.Create(path, func(d disk.Disk) error {
 		if err := atomicfile.Write(marker, nil); err != nil {

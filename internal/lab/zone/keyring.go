@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/keyset"
 )
@@ -158,17 +159,7 @@ func create(path string, algorithm uint8, bits int) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	draft, err := os.CreateTemp(filepath.Dir(path), "draft")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(draft.Name()) }()
-	err = json.NewEncoder(draft).Encode(storedKey{record.String(), record.PrivateKeyString(private)})
-	if err := errors.Join(err, draft.Close()); err != nil {
-		return err
-	}
-	return os.Link(draft.Name(), path)
+	return atomicfile.Create(path, func(draft *os.File) error {
+		return json.NewEncoder(draft).Encode(storedKey{record.String(), record.PrivateKeyString(private)})
+	})
 }

@@ -25,8 +25,6 @@ import (
 
 const (
 	checksumSize = 8
-	// draftMark is in the name of a file that Create has not finished.
-	draftMark = ".new-"
 	// A larger value gets a bucket of its own. bbolt keeps up to four values in a leaf
 	// however large they are, and would rewrite them all whenever one of them changes.
 	largeValue = 2 << 10
@@ -62,42 +60,17 @@ type File struct {
 // Create makes a new file, which appears under its name only once fill has succeeded.
 // It returns an error that matches fs.ErrExist if the name is taken.
 func Create(path string, fill func(Disk) error) error {
-	dir := filepath.Dir(path)
-	// The folders above it may have to let another user through, to whom a service manager hands this one.
-	err := cmp.Or(atomicfile.MakeFolder(filepath.Dir(dir), 0o755), atomicfile.MakeFolder(dir, 0o700))
-	if err != nil {
+	// The folders above its own may have to let another user through, to whom a service manager hands that one.
+	if err := atomicfile.MakeFolder(filepath.Dir(filepath.Dir(path)), 0o755); err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(dir, filepath.Base(path)+draftMark+"*")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = os.Remove(draft.Name()) }()
-	if err := draft.Close(); err != nil {
-		return err
-	}
-	db, err := openBolt(draft.Name(), false)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(fill(&File{path: draft.Name(), db: db}), db.Close()); err != nil {
-		return err
-	}
-	err = os.Link(draft.Name(), path) // Unlike a rename, this never replaces a file.
-	if err != nil {
-		return err
-	}
-	return atomicfile.SyncFolder(dir)
-}
-
-// RemoveDrafts removes what crashes during Create have left. One that stays wastes only room.
-func RemoveDrafts(path string) {
-	entries, _ := os.ReadDir(filepath.Dir(path))
-	for _, entry := range entries {
-		if suffix, ok := strings.CutPrefix(entry.Name(), filepath.Base(path)+draftMark); ok {
-			_ = os.Remove(path + draftMark + suffix)
+	return atomicfile.Create(path, func(draft *os.File) error {
+		db, err := openBolt(draft.Name(), false)
+		if err != nil {
+			return err
 		}
-	}
+		return errors.Join(fill(&File{path: draft.Name(), db: db}), db.Close())
+	})
 }
 
 // Open checks a whole file, and locks it for this process.
