@@ -36,6 +36,7 @@ type Condition string
 const (
 	CatchingUp   Condition = "catching-up"   // a replica may not yet vote or answer
 	NoLeader     Condition = "no-leader"     // a replica knows of no leader
+	OlderLeader  Condition = "older-leader"  // a replica follows one of an older release
 	CannotWrite  Condition = "cannot-write"  // a replica's disk is full or does not answer
 	OtherRelease Condition = "other-release" // its release is not that of whoever reports on it
 )

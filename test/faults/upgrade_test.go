@@ -5,6 +5,7 @@ package faults
 import (
 	"flag"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -65,7 +66,9 @@ func TestPausesDuringAnUpgrade(t *testing.T) {
 		newer, older := replicas[:upgraded], replicas[upgraded:]
 		replicas[upgraded-1].Upgrade(absolute(t, *binaryFlag))
 		awaitReady(t, cluster)
-		electOneOf(t, cluster, newer)
+		if leader := cluster.Replicas(t.Context())[0]; !slices.Contains(newer, leader) {
+			t.Fatalf("all pass for healthy, although the older %s leads", leader.Name)
+		}
 		var resumes []func()
 		for _, replica := range older {
 			resumes = append(resumes, replica.Pause())
@@ -100,15 +103,39 @@ func TestPausesDuringAnUpgrade(t *testing.T) {
 	}
 }
 
-// electOneOf restarts leaders until one of the candidates leads.
-func electOneOf(t *testing.T, cluster *rig.Cluster, candidates []rig.Replica) {
-	t.Helper()
-	for {
-		leader := cluster.Replicas(t.Context())[0]
-		if slices.Contains(candidates, leader) {
-			return
-		}
-		leader.Stop()()
+// The older replicas take the writes, and their own gate is open. No replica may save the step for an HTTP client.
+func TestNoIrreversibleStepDuringAnUpgrade(t *testing.T) {
+	old, binary := oldBench(t), absolute(t, *binaryFlag)
+	cluster := old.startCluster(t, evidenceDir(t), 3)
+	operator, replicas := cluster.Operators[0], cluster.Replicas(t.Context())
+	slices.Reverse(replicas) // The leader is the last.
+	on := "--cluster=" + operator.File
+	succeed(t, old.binary, "rehearse", "testdata/plan.yaml", on, "--name=real", "--actual",
+		"--population", writeFile(t, "few.yaml", []byte(fewResolvers)))
+	succeed(t, old.binary, "step", "real", "publish", on, "--performed=2027-01-11", "--note=Done")
+	revoke := func(at rig.Replica) int {
+		seal := decode[struct{ Seal string }](t, fetch(t, operator, at.Address, "/v1/runs/real")).Seal
+		status, _, err := operator.Post(t.Context(), at.Address, "/v1/runs/real/steps", fmt.Appendf(nil,
+			`{"step": "revoke", "performed_at": "2027-04-01T00:00:00Z", "note": "Done", "reason": "Due", "seal": %q}`, seal))
+		check(t, err)
+		return status
+	}
+	for upgraded, next := range replicas {
+		next.Upgrade(binary)
 		awaitReady(t, cluster)
+		if upgraded == 0 {
+			succeed(t, old.binary, "step", "real", "switch", on, "--performed=2027-02-20", "--note=Done")
+		}
+		for _, replica := range replicas {
+			if revoke(replica) == http.StatusOK {
+				t.Fatalf("with %d replicas upgraded, %s saved the step", upgraded+1, replica.Name)
+			}
+		}
+	}
+	cluster.UpgradeComputing(binary)
+	awaitReady(t, cluster)
+	succeed(t, binary, "amend", "real", "--new-model", on)
+	if status := revoke(replicas[0]); status != http.StatusOK {
+		t.Errorf("after the upgrade, the step gets status %d", status)
 	}
 }

@@ -154,6 +154,8 @@ func (r *replicaPart) describe(report *selfReport) {
 		report.Note(service.CatchingUp, "catching up")
 	case status.Leader == "":
 		report.Note(service.NoLeader, "knows of no leader")
+	case status.OlderLeader:
+		report.Note(service.OlderLeader, "has yet to take the lead from "+status.Leader+", which runs an older release")
 	}
 }
 

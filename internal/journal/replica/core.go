@@ -62,6 +62,7 @@ type Core struct {
 
 	ticks    int
 	timer    electionTimer
+	ousting  ousting
 	requests requests
 	download *download
 	mending  mending
@@ -169,7 +170,7 @@ func (c *Core) Status() Status {
 	state := c.raft.BasicStatus()
 	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp}
 	if state.Lead != raft.None {
-		s.Leader = c.cfg.Identity.Members[state.Lead-1]
+		s.Leader, s.OlderLeader = c.cfg.Identity.Members[state.Lead-1], c.hasOlderLeader()
 	}
 	if c.diskFull || c.cramped {
 		s.DiskError = disk.ErrFull.Error()
@@ -185,6 +186,7 @@ func (c *Core) Tick() {
 		c.noteRoom(c.cfg.Disk.Room(1))
 	}
 	c.tickElection()
+	c.oustOlderLeader()
 	c.tickTransfers()
 	c.tickMending()
 	c.answerStockQueries()

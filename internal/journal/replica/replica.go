@@ -85,6 +85,8 @@ type Status struct {
 	Applied   uint64 `json:"applied"`
 	CaughtUp  bool   `json:"caught_up"`
 	DiskError string `json:"disk_error,omitempty"` // why it cannot write, if it cannot
+	// OlderLeader is set while the leader has an older release.
+	OlderLeader bool `json:"older_leader,omitempty"`
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.

@@ -178,8 +178,12 @@ func (c *Core) receiveForward(p *peer, f *Forward) error {
 	if e.serial < a.oldest || a.serials[e.serial] || c.tooNewToAppend(p, f.Entry) {
 		return nil
 	}
+	vetted := c.vet(p, f.Entry)
+	if vetted == nil {
+		return nil
+	}
 	a.serials[e.serial] = true
-	return c.raft.Propose(f.Entry)
+	return c.raft.Propose(vetted)
 }
 
 func (c *Core) finishProposal(serial uint64, result any) {

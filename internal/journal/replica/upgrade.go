@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -14,12 +15,20 @@ import (
 //  2. Silence is no sign of an upgrade. An older peer is given up only after a long one, and only by a newer majority.
 //  3. If it returns after all, it is sent nothing that it cannot read. It has no leader until it is
 //     upgraded, and so does not pass for healthy.
+//
+// An older replica's command is applied by the older rules, even where those have since been found too lax. Only a
+// leader can keep a command out of the log. So:
+//
+//  4. A newer replica takes the lead from an older one as soon as it has caught up.
+//  5. A newer leader lets its state machine veto what an older follower forwards.
 
 const (
 	// goneTicks is the silence after which an older peer is no longer waited for.
 	goneTicks = 20 * greetingTicks
 	// unheardTicks is how long after its start a replica waits to hear which release a peer runs.
 	unheardTicks = 2 * greetingTicks
+	// oustTicks is the time that one newer replica is given to take the lead, before the next tries.
+	oustTicks = 4
 )
 
 // Formatted may be implemented by a StateMachine whose commands have formats.
@@ -28,6 +37,9 @@ type Formatted interface {
 	Format() int
 	// FormatOf returns the format of a command.
 	FormatOf(command []byte) int
+	// Veto returns what is to enter the log instead of an older replica's command, or nil to let that pass.
+	// The substitute has the command's format, and its result goes to the proposer.
+	Veto(command []byte) (substitute []byte)
 }
 
 func (c *Core) appliedFormat() int {
@@ -108,4 +120,59 @@ func (c *Core) tooNewFor(p *peer, m *raftpb.Message) bool {
 		}
 	}
 	return isFromLeader(m) && c.appliedFormat() > p.format
+}
+
+// ousting paces a newer replica's bids for the lead. Each costs an election, and one that is half cut off never wins.
+type ousting struct {
+	bids   int
+	waited int // ticks under an older leader since the last bid
+}
+
+func (c *Core) hasOlderLeader() bool {
+	leader := c.raft.BasicStatus().Lead
+	return leader != raft.None && leader != c.id && c.peer(leader).format < c.cfg.Format
+}
+
+// oustOlderLeader applies point 4, once a tick. It calls the election that Raft holds for a transfer of leadership,
+// in which voters do not stand by their leader. The start-up rule counts its votes like any others.
+func (c *Core) oustOlderLeader() {
+	state := c.raft.BasicStatus()
+	switch {
+	case state.Lead == raft.None || !c.caughtUp:
+		return
+	case !c.hasOlderLeader():
+		c.ousting = ousting{}
+		return
+	}
+	due := min(oustTicks<<min(c.ousting.bids, 10), goneTicks) - oustTicks
+	for _, p := range c.peers {
+		if p.id < c.id && p.format >= c.cfg.Format {
+			due += oustTicks
+		}
+	}
+	c.ousting.waited++
+	if c.ousting.waited > due && c.appliedTerm == state.GetTerm() {
+		c.ousting = ousting{bids: c.ousting.bids + 1}
+		c.timer.backOff(c.cfg.Random)
+		c.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(state.Lead), To: new(c.id)})
+	}
+}
+
+// vet applies point 5. It returns the entry to append for a forwarded one, or nil while a new leader's state may still
+// lack what the follower has seen. The follower then sends the entry again.
+func (c *Core) vet(from *peer, forwarded []byte) []byte {
+	e, _ := decodeEntry(forwarded)
+	machine, formatted := c.cfg.Machine.(Formatted)
+	switch {
+	case !formatted || e.kind != commandEntry || from.format >= c.cfg.Format:
+		return forwarded
+	case c.appliedTerm != c.raft.BasicStatus().GetTerm():
+		return nil
+	}
+	e.body = machine.Veto(e.body)
+	if e.body == nil {
+		return forwarded
+	}
+	c.cfg.Log.Warn("refused a write that must wait for the end of the upgrade", "through", from.name)
+	return e.encode()
 }

@@ -19,6 +19,13 @@ func (release) FormatOf(command []byte) int {
 	return 0
 }
 
+func (release) Veto(command []byte) []byte {
+	if rest, ok := strings.CutPrefix(string(command), "risky"); ok {
+		return []byte("vetoed" + rest)
+	}
+	return nil
+}
+
 func (r release) Format() (format int) {
 	for _, command := range r.read() {
 		format = max(format, r.FormatOf([]byte(command)))
@@ -90,5 +97,40 @@ func TestAnOlderReplicaThatWasGivenUpIsSentNothingNew(t *testing.T) {
 		s.save("B", "new", "ABC")
 		s.upgrade("C")
 		s.heal(append(saved, "new")...)
+	}
+}
+
+func TestANewerReplicaTakesTheLeadAndVetsWhatTheOlderOnesPropose(t *testing.T) {
+	const all = "ABCDE"
+	s := newScript(t, all)
+	var want []string
+	for name := range strings.SplitSeq("ECDB", "") {
+		s.upgrade(name)
+		s.save("A", "risky"+name, all)
+		s.save("A", "harmless"+name, all)
+		want = append(want, "vetoed"+name, "harmless"+name)
+
+		s.mustElect("A", all) // No time passes for the others meanwhile.
+		if status := s.actors[name].Status(); !status.OlderLeader {
+			t.Errorf("%s passes for healthy under %s", name, status.Leader)
+		}
+		s.pass(1, all, all)
+		if leader := s.actors["A"].Status().Leader; leader == "A" || leader == "" {
+			t.Fatalf("a tick after the older replica's election, %q leads", leader)
+		}
+	}
+	s.heal(want...)
+}
+
+func TestANewerReplicaThatCannotWinLetsTheOlderOnesWork(t *testing.T) {
+	const all = "ABCDE"
+	s := newScript(t, all)
+	s.hold = func(m replica.Message) bool { return m.From == "E" && m.To != s.actors["B"].Status().Leader }
+	s.upgrade("E")
+	s.pass(1000, all, all)
+	before := s.actors["B"].Status().Term
+	s.pass(2000, all, all)
+	if elections := s.actors["B"].Status().Term - before; elections == 0 || elections > 15 {
+		t.Errorf("100 seconds had %d elections", elections)
 	}
 }

@@ -1,0 +1,45 @@
+package journal_test
+
+import (
+	"encoding/json"
+	"errors"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/report"
+)
+
+func TestAnOlderReplicasIrreversibleStepIsWithdrawn(t *testing.T) {
+	const older = journal.CommandFormat - 1
+	r := newRollover(older, "publish,revoke!")
+	step := func(id, requestID string) []byte {
+		return must.Have(json.Marshal(journal.Command{
+			Format: older, Run: "real", Note: "note", RequestID: requestID, Step: &journal.Step{
+				ID: id, After: r.run().Position(), PerformedAt: time.Unix(1, 0), Approval: r.run().Approval,
+			},
+		}))
+	}
+	outcome := func(command []byte) error { return r.Apply(command).(journal.Outcome).Err }
+	r.sealAll(report.Go)
+	if publish := step("publish", "a"); r.Veto(publish) != nil || outcome(publish) != nil {
+		t.Fatal("a reversible step was not saved")
+	}
+
+	r.sealAll(report.Go)
+	revoke := step("revoke", "b")
+	for _, command := range [][]byte{r.Veto(revoke), revoke} { // A late copy may reach an older leader.
+		if err := outcome(command); !errors.Is(err, journal.ErrWithdrawn) {
+			t.Errorf("got %v for %s", err, command)
+		}
+	}
+	if r.run().Saved != 1 || r.Format() != older {
+		t.Errorf("%d steps are saved, in format %d", r.run().Saved, r.Format())
+	}
+
+	must.Have(0, outcome(step("revoke", "before-the-upgrade")))
+	if r.Veto(step("revoke", "c")) != nil {
+		t.Error("the repeat of a saved step was vetoed")
+	}
+}
