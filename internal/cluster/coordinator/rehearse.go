@@ -132,7 +132,7 @@ func (c *Coordinator) drive(
 ) error {
 	order := link.Order{
 		Inputs: run.Inputs, Priority: run.Priority, Blobs: c.blobs.small(ctx, run.Plan, run.Population),
-		Keep: run.KeepsRecords(),
+		Keep: run.KeepsRecords(), Operator: run.CreatedBy,
 	}
 	var spreading sync.WaitGroup
 	defer spreading.Wait() // A checkpoint must not follow the rehearsal's release.

@@ -10,6 +10,8 @@ import (
 // that is a tenth to a quarter of all the work. So rehearsals in the background, which come several at a time, do not
 // each go to every worker. Each goes to a crew whose size follows its part of the work in hand, and whoever runs out
 // helps: see help.go.
+//
+// The crews of each operator cover all the workers, and each worker shares its time evenly between the operators.
 
 const (
 	// jobsPerWorker lets one job fill the gaps between the rounds of another.
@@ -20,7 +22,8 @@ const (
 
 // A job is a rehearsal in the background.
 type job struct {
-	shards int
+	operator string
+	shards   int
 	// seen is the last tick at which it had a round.
 	seen int
 	// crew holds the workers of its last round.
@@ -49,20 +52,21 @@ func (p *Pool[R]) shareOut(r *round[R], members []*member) {
 	workers := filter(members, func(m *member) bool { return !m.relay })
 	own := Range{r.Shards.From, r.Shards.From + r.Shards.Len()*sumThreads(workers)/sumThreads(members)}
 	j := cmp.Or(p.jobs[r.Job], new(job))
-	p.jobs[r.Job] = j
+	p.jobs[r.Job], j.operator = j, r.Operator
 	j.shards, j.seen = own.Len(), p.now
 	j.crew = p.crewFor(j, workers)
 	p.dividePart(r.root, own, j.crew)
 	p.dividePart(r.root, Range{own.To, r.Shards.To}, relays)
 }
 
-// crewFor picks the workers on whom the other jobs count least. A place in the job's last crew is worth a little more.
+// crewFor picks the workers on whom the operator's other jobs count least.
+// A place in the job's last crew is worth a little more.
 func (p *Pool[R]) crewFor(own *job, workers []*member) []*member {
 	// work is in shards, and booked in shards for each thread.
 	work, booked := own.shards, map[*member]float64{}
 	for _, name := range slices.Sorted(maps.Keys(p.jobs)) {
 		other := p.jobs[name]
-		if other == own {
+		if other == own || other.operator != own.operator {
 			continue
 		}
 		work += other.shards

@@ -96,3 +96,12 @@ func TestAJobGoesOnWhenItsCrewIsLost(t *testing.T) {
 	}
 	w.await(id, thousand)
 }
+
+func TestAnOperatorsOnlyJobGoesToEveryWorkerBesideAColleaguesMany(t *testing.T) {
+	w := newWorld(t, 40, 1, 1)
+	w.eightJobs()
+	id := w.pool.Start(Round{Task: "own", Job: "own", Operator: "bob", Shards: thousand, Priority: Background})
+	if got := len(w.takers(id)); got != 40 {
+		t.Errorf("it went to %d of 40 workers", got)
+	}
+}

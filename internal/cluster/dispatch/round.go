@@ -29,7 +29,9 @@ type Round struct {
 	// Task names the work in Holdings.
 	Task string
 	// Job is the same for all rounds of one rehearsal.
-	Job      string
+	Job string
+	// Operator is whom the job is for.
+	Operator string
 	Shards   Range
 	Priority Priority
 	// Local keeps the round from relays. It is set for work that is itself being relayed.

@@ -264,7 +264,7 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 	if !due || r.writing || m.now < r.notBefore {
 		return
 	}
-	admitted := r.displaced && r.polled && busy.readmits() || busy.admits(priority, m.threads)
+	admitted := r.displaced && r.polled && busy.readmits() || busy.admits(&r.Run, priority, m.threads)
 	switch {
 	case r.computing != nil:
 		if mine && able && m.renewalDue(r) {

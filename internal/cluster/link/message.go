@@ -89,6 +89,8 @@ func (n Node) Mismatch() string {
 type Order struct {
 	Inputs   journal.Inputs
 	Priority dispatch.Priority
+	// Operator is whom the work is for.
+	Operator string
 	// Keep asks for the verdict blocks to be stored.
 	Keep bool
 	// Blobs, which may be left out, are the plan and the manifest. They spare a worker two round trips.

@@ -196,24 +196,12 @@ func (cs *computations) dismiss(c *computation) {
 	}
 }
 
-// change makes a change, and then pauses every job that is less urgent than some other.
+// change makes a change, and then decides anew which jobs go on.
 func (cs *computations) change(change func()) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	change()
-	first, own := orphaned, map[*job]dispatch.Priority{}
-	for _, c := range cs.all {
-		if !c.running {
-			continue
-		}
-		if priority, known := own[c.job]; !known || c.priority < priority {
-			own[c.job] = c.priority
-		}
-		first = min(first, c.priority)
-	}
-	for job, priority := range own {
-		job.paused.Store(priority > first)
-	}
+	shareTime(cs.all)
 }
 
 // holdings is for coordinators, one of which may be taking a run over.

@@ -1,0 +1,35 @@
+package worker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// shareTime pauses every job that is less urgent than some other. Of the rest, each operator has equally many at
+// work, the oldest first. Each job computes on all threads, so the Go scheduler then gives each operator the same time,
+// and passes on what one of them cannot use.
+func shareTime(all []*computation) {
+	running := slices.DeleteFunc(slices.Clone(all), func(c *computation) bool { return !c.running })
+	slices.SortStableFunc(running, func(a, b *computation) int { return cmp.Compare(a.priority, b.priority) })
+	seen, urgent := map[*job]bool{}, map[string][]*job{}
+	for _, c := range running {
+		switch {
+		case seen[c.job]:
+		case c.priority > running[0].priority:
+			c.job.paused.Store(true)
+		default:
+			urgent[c.Operator] = append(urgent[c.Operator], c.job)
+		}
+		seen[c.job] = true
+	}
+	fewest := math.MaxInt
+	for _, jobs := range urgent {
+		fewest = min(fewest, len(jobs))
+	}
+	for _, jobs := range urgent {
+		for place, job := range jobs {
+			job.paused.Store(place >= fewest)
+		}
+	}
+}
