@@ -103,8 +103,7 @@ func mountLargeReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 	replays := newLine(16, 16<<20)
 	handle(mux, "GET /v1/runs/{run}/cutoffs", readers, replays.admit(shares))
 	handle(mux, "GET /v1/runs/{run}/explain", readers, replays.admit(story), "resolver")
-	blob := answerBytes(func(r *http.Request) ([]byte, error) { return s.Blob(r.Context(), r.PathValue("hash")) })
-	handle(mux, "GET /v1/blobs/{hash}", readers, newLine(64, 1<<20).admit(blob))
+	mountBlobs(mux, readers, s)
 }
 
 // answerRun makes a handler of a question about the run in the path.

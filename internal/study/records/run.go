@@ -17,7 +17,6 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -39,12 +38,16 @@ type Run struct {
 
 // Open prepares to read the records of a run.
 func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
-	run, err := service.Shown(ctx, svc, run)
+	return newChunkReader(svc).open(ctx, run)
+}
+
+func (c *chunkReader) open(ctx context.Context, run journal.Run) (*Run, error) {
+	run, err := service.Shown(ctx, c.service, run)
 	if err != nil {
 		return nil, err
 	}
-	job, err := jobs.Load(ctx, svc, run.Inputs)
-	return &Run{Run: run, Whole: run, Job: job, service: svc}, err
+	job, err := c.load(ctx, run.Inputs)
+	return &Run{Run: run, Whole: run, Job: job, service: c.service}, err
 }
 
 // Steps returns the names of the phases that have begun.

@@ -55,11 +55,15 @@ func OnSeed(ctx context.Context, svc service.Service, run journal.Run, seed stri
 
 // OpenOnSeed is Open for the run that OnSeed returns.
 func OpenOnSeed(ctx context.Context, svc service.Service, run journal.Run, seed string) (*Run, error) {
-	shown, err := OnSeed(ctx, svc, run, seed)
+	return newChunkReader(svc).openOnSeed(ctx, run, seed)
+}
+
+func (c *chunkReader) openOnSeed(ctx context.Context, run journal.Run, seed string) (*Run, error) {
+	shown, err := OnSeed(ctx, c.service, run, seed)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := Open(ctx, svc, shown)
+	opened, err := c.open(ctx, shown)
 	if err == nil && shown.Name != run.Name {
 		opened.Whole = run
 	}
@@ -72,11 +76,12 @@ func OpenPair(ctx context.Context, svc service.Service, a, b journal.Run, seed s
 	if seed == "" || strings.EqualFold(seed, WorstSeed) {
 		seed, err = sharedSeed(ctx, svc, a, b)
 	}
+	chunks := newChunkReader(svc)
 	if err == nil {
-		first, err = OpenOnSeed(ctx, svc, a, seed)
+		first, err = chunks.openOnSeed(ctx, a, seed)
 	}
 	if err == nil {
-		second, err = OpenOnSeed(ctx, svc, b, seed)
+		second, err = chunks.openOnSeed(ctx, b, seed)
 	}
 	return first, second, err
 }

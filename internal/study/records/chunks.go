@@ -1,0 +1,74 @@
+package records
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/memo"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/sim/engine"
+)
+
+const chunksPerBatch, batchBytes = 48, 1 << 20
+
+// A chunkReader fetches an inventory's chunks together with their neighbours, since readers of records want them all
+// and each request costs a replica a round with its quorum. Recent batches are kept for the next phase.
+type chunkReader struct {
+	service service.Service
+	// batchOf holds the *batch for each hash that is expected.
+	batchOf sync.Map
+	fetched *memo.Memo[*batch, [][]byte]
+}
+
+type batch struct{ hashes []string }
+
+func newChunkReader(svc service.Service) *chunkReader {
+	const mostKept = 128
+	return &chunkReader{service: svc, fetched: memo.New[*batch, [][]byte](parallel.Affordable(2*batchBytes, mostKept))}
+}
+
+// load is jobs.Load for a job that reads its chunks here.
+func (c *chunkReader) load(ctx context.Context, inputs journal.Inputs) (*engine.Job, error) {
+	if err := jobs.CheckModel(inputs); err != nil {
+		return nil, err
+	}
+	p, err := jobs.Plan(ctx, c.service, inputs.Plan)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := jobs.Manifest(ctx, c.service, inputs.Population)
+	if err != nil {
+		return nil, err
+	}
+	next := new(batch)
+	for _, sum := range manifest.ChunkHashes() {
+		hash := hex.EncodeToString(sum[:])
+		if _, known := c.batchOf.LoadOrStore(hash, next); !known {
+			next.hashes = append(next.hashes, hash)
+		}
+		if len(next.hashes) == chunksPerBatch {
+			next = new(batch)
+		}
+	}
+	return engine.NewJob(p, manifest, jobs.Chunks(ctx, c), inputs.Seed)
+}
+
+// Blob implements jobs.Blobs.
+func (c *chunkReader) Blob(ctx context.Context, hash string) ([]byte, error) {
+	if found, expected := c.batchOf.Load(hash); expected {
+		b := found.(*batch)
+		blobs, err := c.fetched.Get(b, func() ([][]byte, error) { return c.service.Blobs(ctx, b.hashes) })
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.Index(b.hashes, hash); i < len(blobs) {
+			return blobs[i], nil
+		}
+	}
+	return c.service.Blob(ctx, hash)
+}
