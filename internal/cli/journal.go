@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -72,9 +73,9 @@ member's folder and in authority/ of the data folder.`,
 }
 
 func (a *app) showJournal(ctx context.Context, svc service.Service, run string, options journalOptions) (err error) {
-	record := new(audit.Record)
+	var record service.SignedHistory
 	if options.export != "" {
-		record, err = audit.Gather(ctx, svc, run)
+		record, err = audit.Sign(ctx, svc, run)
 	} else {
 		record.History, err = svc.Journal(ctx, run)
 	}
@@ -89,7 +90,8 @@ func (a *app) showJournal(ctx context.Context, svc service.Service, run string, 
 		return a.showSealedReport(ctx, svc, history, options.report)
 	}
 	if options.export != "" {
-		if err := a.output.File(options.export, 0o600, record.Write); err != nil {
+		write := func(w io.Writer) error { return audit.Write(ctx, w, record, svc) }
+		if err := a.output.File(options.export, 0o600, write); err != nil {
 			return err
 		}
 	}

@@ -8,12 +8,10 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/spool"
 	"halvard.example/rollcall/internal/service/audit"
 	"halvard.example/rollcall/internal/transport/pki"
 )
-
-// maxExportBytes bounds an exported record, which is read into memory.
-const maxExportBytes = 2 << 30
 
 // A verification is what `journal --verify` found.
 type verification struct {
@@ -33,8 +31,13 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	if err != nil {
 		return err
 	}
+	var keep *spool.Spool
+	if options.rehearse || options.inputs != "" {
+		keep = spool.InBudget()
+		defer keep.Reset()
+	}
 	record, err := limited(ctx, a, "reading the export", func(ctx context.Context) (*audit.Record, error) {
-		return readRecord(ctx, options.verify)
+		return readRecord(ctx, options.verify, keep)
 	})
 	if err != nil {
 		return err
@@ -76,16 +79,13 @@ func readAuthority(path string) (*x509.Certificate, error) {
 	return authority, nil
 }
 
-func readRecord(ctx context.Context, path string) (*audit.Record, error) {
+func readRecord(ctx context.Context, path string, keep *spool.Spool) (*audit.Record, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, input.Unreadable(path, err)
 	}
 	defer file.Close()
-	if info, err := file.Stat(); err == nil && info.Size() > maxExportBytes {
-		return nil, input.TooLarge(path, maxExportBytes)
-	}
-	record, err := audit.Read(ctx, input.Text(file))
+	record, err := audit.Read(ctx, input.Text(file), keep)
 	if err != nil {
 		return nil, fault.From(err).At(path, 0)
 	}

@@ -173,7 +173,7 @@ func TestEveryRunMovesOnToThisModel(t *testing.T) {
 			if diff := cmp.Diff(resolvers(u.shown(name).read(verdictsFile)), resolvers(got)); diff != "" {
 				t.Errorf("the resolvers of %s differ from those that were stored:\n%s", name, diff)
 			}
-			stored := must.Have(audit.Read(t.Context(), bytes.NewReader(u.shown(name).read(exportFile))))
+			stored := must.Have(audit.Read(t.Context(), bytes.NewReader(u.shown(name).read(exportFile)), nil))
 			record := filepath.Join(t.TempDir(), "record.json")
 			rollcall(t, u.data(), "journal", name, "--export", record)
 			rollcall(t, u.data(), "journal", "--verify", record, "--head", stored.Head, "--ca",

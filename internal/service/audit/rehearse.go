@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"runtime"
 	"slices"
 
@@ -24,7 +25,7 @@ type Rehearsed struct {
 // Rehearse computes every sealed report again from the record's own inputs, superseded ones too.
 // It is refused if any differs in any way, or if no report could be compared.
 func (r *Record) Rehearse(ctx context.Context) (*Rehearsed, error) {
-	if len(r.Plans) == 0 {
+	if len(r.places) == 0 {
 		return nil, fault.Refusedf("the export holds no plan or population to rehearse").WithFix("export the run again")
 	}
 	rehearsed := &Rehearsed{Same: []int{}, OtherModel: []int{}}
@@ -43,6 +44,9 @@ func (r *Record) Rehearse(ctx context.Context) (*Rehearsed, error) {
 			if err != nil {
 				return nil, err
 			}
+			maps.DeleteFunc(computed, func(other journal.Inputs, _ []report.Phase) bool {
+				return other.Seed == inputs.Seed // A run seldom returns to inputs that it has left.
+			})
 			computed[inputs] = phases
 		}
 		if err := compare(entry, computed[inputs]); err != nil {
