@@ -13,11 +13,16 @@ import (
 type Signals struct {
 	Day     time.Time `json:"day"`
 	Sources int64     `json:"sources"`
-	// Keys were compared. Fewer sources held those in Lagging than was forecast, by more than chance explains.
+	// Keys were compared. Fewer sources held those in Lagging than was forecast, by more than chance explains,
+	// or registered resolvers lacked them that have more users than the limits allow to fail.
 	Keys    []string `json:"keys"`
 	Lagging []string `json:"lagging,omitempty"`
+	// Users is set in that second case, to the most that lacked any one key.
+	Users int64 `json:"users,omitempty"`
 	// Inconclusive has the keys that do not lag, but of which the day is no good news either.
 	Inconclusive []string `json:"inconclusive,omitempty"`
+	// AllLogs is set if the finding covers every log that the run had kept of the day.
+	AllLogs bool `json:"all_logs,omitempty"`
 	// Parts is set if it sums up several findings. The other fields then hold what stands of those:
 	// if several lag, their last day, most sources and all keys.
 	Parts []Signals `json:"findings,omitempty"`
@@ -27,7 +32,7 @@ type Signals struct {
 func (s Signals) Equal(other Signals) bool {
 	return s.Day.Equal(other.Day) && s.Sources == other.Sources && slices.Equal(s.Keys, other.Keys) &&
 		slices.Equal(s.Lagging, other.Lagging) && slices.Equal(s.Inconclusive, other.Inconclusive) &&
-		slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
+		s.Users == other.Users && s.AllLogs == other.AllLogs && slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
 }
 
 // Lags reports whether any key lags. It is false of nil.
@@ -69,7 +74,7 @@ func Standing(findings []Signals) *Signals {
 	}
 	all := &Signals{Day: lags[len(lags)-1].Day, Parts: lags}
 	for _, lag := range lags {
-		all.Sources = max(all.Sources, lag.Sources)
+		all.Sources, all.Users = max(all.Sources, lag.Sources), max(all.Users, lag.Users)
 		all.Keys, all.Lagging = union(all.Keys, lag.Keys), union(all.Lagging, lag.Lagging)
 	}
 	return all
@@ -120,6 +125,7 @@ func (s Signals) leftAfter(later []Signals) Signals {
 			switch lags := slices.Contains(news.Lagging, key); {
 			case lags && news.Sources >= s.Sources:
 				return true
+			case news.Day.Equal(s.Day) && news.AllLogs != s.AllLogs: // Its sources may be other ones.
 			case !lags && slices.Contains(news.Keys, key) && news.Sources >= s.Sources-s.Sources/2:
 				lifted = !slices.Contains(news.Inconclusive, key)
 			}
@@ -144,7 +150,11 @@ func (s Signals) String() string {
 			display.Plural(s.Sources, "source"), display.Plural(len(s.Parts), "finding"), display.Time(s.Day))
 	}
 	if s.Lags() {
-		return signals + " lag the forecast for " + strings.Join(s.Lagging, " and ")
+		signals += " lag the forecast for " + strings.Join(s.Lagging, " and ")
+		if s.Users > 0 {
+			signals += " (registered resolvers with " + display.Plural(s.Users, "user") + " contradict it)"
+		}
+		return signals
 	}
 	if len(s.Inconclusive) > 0 {
 		return signals + " do not lag the forecast, but are inconclusive for " + strings.Join(s.Inconclusive, " and ")

@@ -19,7 +19,7 @@ import (
 func (a *app) observeCommand() *cobra.Command {
 	var given observe.Signals
 	var html, note string
-	var all bool
+	var all, save bool
 	cmd := &cobra.Command{
 		Use:   "observe RUN FILE...",
 		Short: "Set real key-tag signals beside a run's forecast",
@@ -37,7 +37,7 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			if len(args) < 2 {
 				return errors.New([]string{"RUN", "FILE"}[len(args)] + " is missing")
 			}
-			if note != "" && !given.ToSave {
+			if note != "" && !save {
 				return errors.New("--note needs --save")
 			}
 			return nil
@@ -47,12 +47,15 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			if err != nil {
 				return err
 			}
+			if odd := given.Log.Oddities(); odd != "" {
+				a.notef("%s", odd)
+			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
-				result, err := a.compareSignals(ctx, svc, args[0], observation{given, note})
+				result, err := a.compareSignals(ctx, svc, args[0], observation{given, save, note})
 				if err == nil && html != "" {
 					err = a.writeSignals(ctx, svc, result, html)
 					// That exit code says that nothing was saved.
-					if given.ToSave && fault.KindOf(err) == fault.BadInput {
+					if save && fault.KindOf(err) == fault.BadInput {
 						err = fault.Unavailablef("the finding is saved, but %v", err)
 					}
 				}
@@ -67,7 +70,7 @@ chance, an irreversible step of a real rollover needs --reason.`,
 		},
 	}
 	addKeyFlag(cmd, &given.Tags)
-	cmd.Flags().BoolVar(&given.ToSave, "save", false, "enter the finding in the run's journal")
+	cmd.Flags().BoolVar(&save, "save", false, "enter the finding in the run's journal")
 	cmd.Flags().StringVar(&note, "note", "", "with --save, keep this `TEXT` in the journal")
 	cmd.Flags().BoolVar(&all, "all", false, "list every day and every contradiction")
 	cmd.Flags().StringVar(&html, "html", "", "also write the run's record, with a chart of the signals, to this `FILE`")
@@ -78,6 +81,7 @@ chance, an irreversible step of a real rollover needs --reason.`,
 // An observation is the signals to compare, and the note to save with the finding.
 type observation struct {
 	observe.Signals
+	save bool
 	note string
 }
 
@@ -115,22 +119,22 @@ func (a *app) compareOnce(
 	if err != nil {
 		return nil, err
 	}
+	if o.save {
+		o.SaveIn = svc
+	}
 	result, err := observe.Compare(ctx, opened, o.Signals)
-	if err != nil || !o.ToSave {
+	if err != nil || !o.save {
 		return result, err
 	}
-	return result, a.saveSignals(ctx, svc, run, result, o.note)
+	return result, a.saveSignals(ctx, svc, result, o.note)
 }
 
-func (a *app) saveSignals(
-	ctx context.Context, svc service.Service, run journal.Run, result *observe.Comparison, note string,
-) error {
+func (a *app) saveSignals(ctx context.Context, svc service.Service, result *observe.Comparison, note string) error {
 	if result.Signals == nil {
 		return fault.BadInputf("there is no finding to save, since no day has both signals and a forecast").
 			WithFix("leave out --save to see the days")
 	}
-	request := service.SignalsRequest{Run: run.Name, Inputs: run.Inputs, Signals: *result.Signals, Note: note}
-	saved, err := svc.SaveSignals(ctx, request)
+	saved, err := result.Save(ctx, svc, note)
 	if err != nil {
 		return err
 	}

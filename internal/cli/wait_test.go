@@ -175,9 +175,9 @@ func TestSignalsWaitForReportsThatAreBeingComputed(t *testing.T) {
 }
 
 func oneSignal(save bool) observation {
-	return observation{Signals: observe.Signals{
+	return observation{save: save, Signals: observe.Signals{
 		Log:  must.Have(signals.Parse("log", strings.NewReader("2027-05-21 source 1,2\n"))),
-		Tags: map[string]string{"1": "K1", "2": "K2"}, ToSave: save,
+		Tags: map[string]string{"1": "K1", "2": "K2"},
 	}}
 }
 

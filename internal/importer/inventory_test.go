@@ -184,7 +184,7 @@ func TestBadResolverFiles(t *testing.T) {
 		{states, "\ntrust-anchor=.,1,2", "not a DNS record", 2},
 		{states, "Private-key-format: v1.3", "private key", 0},
 		{signals, "2027-01-01 a $OTHERTAG", "the plan has none of these keys", 0},
-		{signals, "2027-01-01 a 1\n2027-01-01 b 70000", "not a list of key tags", 2},
+		{signals, "2027-01-01 a 1\n2027-01-01 b 7e4", "not a list of key tags", 2},
 		{signals, "01/02/2027 a 1", "day and month", 1},
 		{signals, "2027-01-01 =cmd() 1", "formula", 1},
 		{signals, "2720-01-01 a 1", "check the year", 1},

@@ -200,6 +200,24 @@ func (s Sealing) Pack() (*PackedSealing, error) {
 	return offer, nil
 }
 
+// Lists returns the hashes of the blobs that a command names beside its plan and population.
+func (c Command) Lists() (sums [][32]byte) {
+	var hashes []string
+	switch {
+	case c.Amend != nil:
+		hashes = c.Amend.Stakes.lists()
+	case c.Observe != nil:
+		for _, log := range c.Observe.Logs {
+			hashes = append(hashes, log.Hash)
+		}
+	}
+	for _, hash := range hashes {
+		sum, _ := parseHash(hash) // No blob has the hash zero.
+		sums = append(sums, sum)
+	}
+	return sums
+}
+
 // Encode returns the bytes that Ledger.Apply takes.
 func (c Command) Encode() ([]byte, error) {
 	c.Format, c.At = CommandFormat, c.At.UTC()

@@ -74,6 +74,8 @@ type Entry struct {
 	OtherSeed *uint64 `json:"other_seed,omitempty"`
 	// Signals is what a comparison of real signals with the forecast found.
 	Signals *report.Signals `json:"signals,omitempty"`
+	// Logs holds the signals that the run lacked, of any compared day. The last entry of a finding has them.
+	Logs []SavedLog `json:"logs,omitempty"`
 	// Hash covers the fields above and the hash of the entry before.
 	Hash string `json:"hash"`
 }

@@ -73,6 +73,8 @@ const (
 	// formatStakes has each amendment of a real rollover bring its Stakes, and say whether it takes evidence back.
 	// The gate judges lost users by their outcome, and the ledger no longer sums up what those who stay have lost.
 	formatStakes = 5
+	// formatSavedLogs keeps the signals of a finding, and refuses one that has missed another's.
+	formatSavedLogs = 5
 )
 
 // Format returns that of the newest command that the ledger has applied.

@@ -13,21 +13,60 @@ type Observe struct {
 	// Of are the inputs whose forecast was compared.
 	Of      Inputs         `json:"of"`
 	Signals report.Signals `json:"signals"`
+	// Logs holds those of its signals that the run lacked when it had so many KnownLogs.
+	Logs      []SavedLog `json:"logs,omitempty"`
+	KnownLogs int        `json:"known_logs,omitempty"`
+}
+
+// A SavedLog names a blob with some signals of one day.
+type SavedLog struct {
+	Day  time.Time `json:"day"`
+	Hash string    `json:"hash"`
+}
+
+// Logs lists all that the run has saved, in order.
+func (h History) Logs() (logs []SavedLog) {
+	for _, entry := range h.Entries {
+		logs = append(logs, entry.Logs...)
+	}
+	return logs
+}
+
+// without returns those of some logs that others lack.
+func without(logs, others []SavedLog) []SavedLog {
+	return slices.DeleteFunc(slices.Clone(logs), func(log SavedLog) bool {
+		return slices.ContainsFunc(others, func(o SavedLog) bool { return o.Hash == log.Hash && o.Day.Equal(log.Day) })
+	})
+}
+
+// missesLogs reports whether a finding is said to cover all saved logs, although another has come meanwhile.
+func (c Command) missesLogs(saved []SavedLog) bool {
+	o := c.Observe
+	claims := slices.ContainsFunc(o.Signals.Each(), func(day report.Signals) bool { return day.AllLogs })
+	since := saved[min(max(o.KnownLogs, 0), len(saved)):]
+	return c.Format >= formatSavedLogs && claims && len(without(since, o.Logs)) > 0
 }
 
 func (l *Ledger) observe(b *runRecord, c Command) error {
-	found := c.Observe.Signals
+	found, saved := c.Observe.Signals, History{Entries: b.Entries}.Logs()
+	fresh := without(c.Observe.Logs, saved)
 	switch {
 	case slices.ContainsFunc(found.Each(), incomplete):
 		return fault.BadInputf("a finding needs a day, its sources and the keys that were compared")
-	case b.hasFinding(c):
+	case len(fresh) == 0 && b.hasFinding(c):
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
 	case c.Observe.Of != b.Inputs:
 		return fault.Refusedf("run %s has been amended since the signals were compared with it", b.Name).
 			WithFix("compare them again")
+	case c.missesLogs(saved):
+		return fault.Refusedf("other signals have been saved in run %s since these were compared", b.Name).
+			WithFix("compare them again")
 	}
 	before, news := b.findings(), b.news(c)
+	if len(fresh) > 0 {
+		news[len(news)-1].Logs = fresh
+	}
 	for _, entry := range news {
 		b.append(c.At, entry)
 	}

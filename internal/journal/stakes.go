@@ -87,15 +87,3 @@ func (s *Stakes) lists() (hashes []string) {
 	}
 	return hashes
 }
-
-// Lists returns the hashes of the blobs that a command names beside its plan and population.
-func (c Command) Lists() (sums [][32]byte) {
-	if c.Amend == nil {
-		return nil
-	}
-	for _, hash := range c.Amend.Stakes.lists() {
-		sum, _ := parseHash(hash) // No blob has the hash zero.
-		sums = append(sums, sum)
-	}
-	return sums
-}

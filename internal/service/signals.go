@@ -18,7 +18,10 @@ type SignalsRequest struct {
 	// Inputs are those of the forecast that was compared. The request is refused if the run now has others.
 	Inputs  journal.Inputs `json:"inputs"`
 	Signals report.Signals `json:"signals"`
-	Note    string         `json:"note,omitempty"`
+	// Logs names the uploaded signals that the run lacked when it had so many KnownLogs.
+	Logs      []journal.SavedLog `json:"logs,omitempty"`
+	KnownLogs int                `json:"known_logs,omitempty"`
+	Note      string             `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 	Delivery  `json:"-"`
@@ -32,6 +35,9 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 	for i, part := range observe.Signals.Parts {
 		observe.Signals.Parts[i].Day = part.Day.UTC()
 	}
+	for _, log := range request.Logs {
+		observe.Logs = append(observe.Logs, journal.SavedLog{Day: log.Day.UTC(), Hash: log.Hash})
+	}
 	w := wish{
 		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,
 		note: request.Note, intent: []any{"signals", observe},
@@ -40,9 +46,11 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 		if err := l.checkFinding(ctx, request); err != nil {
 			return journal.Run{}, err
 		}
-		return l.store.Write(ctx, journal.Command{
+		observe.KnownLogs = request.KnownLogs // A repeat may know more, so this is no part of the intent.
+		command := journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,
-		})
+		}
+		return l.store.WriteWith(ctx, command, nil, command.Lists())
 	})
 }
 

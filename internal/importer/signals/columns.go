@@ -95,7 +95,8 @@ func mayBeSignal(line string) bool {
 	numbered := false
 	for i, word := range words {
 		_, notAddress := netip.ParseAddr(word)
-		_, isTags := parseTags(word)
+		_, odd, readable := parseTags(word)
+		isTags := readable && !odd
 		number, notNumber := strconv.Atoi(word)
 		inDate := notNumber == nil && (number <= lastDayOfMonth || firstYear <= number && number <= lastYear)
 		// A number in prose has more words before it than a date and a source, or a word that says what it is.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 )
 
@@ -34,6 +35,8 @@ type Log struct {
 	Sources []string
 	// Sets holds each distinct set of tags, sorted.
 	Sets [][]uint16
+	// OddLines counts those whose sender wrote something else than key tags.
+	OddLines int
 
 	signals []Signal
 	// The signals of source i are those from starts[i] up to starts[i+1].
@@ -44,6 +47,14 @@ type Log struct {
 
 // Of returns the signals of the i-th source, in order of their days. A line that was repeated is repeated here.
 func (l *Log) Of(i int) []Signal { return l.signals[l.starts[i]:l.starts[i+1]] }
+
+// Oddities words the OddLines. It is empty without any.
+func (l *Log) Oddities() string {
+	if l.OddLines == 0 {
+		return ""
+	}
+	return "Passed over what is no key tag in " + display.Plural(l.OddLines, "line") + "."
+}
 
 // line is a Signal with its source.
 type line struct {

@@ -87,12 +87,13 @@ func (r *reader) read(name string, text io.Reader) error {
 	lines.Buffer(make([]byte, bufio.MaxScanTokenSize), bufio.MaxScanTokenSize)
 	lines.Split(anyLineEnd)
 	var (
-		number   int
-		found    bool
-		firstErr *fault.Error
-		line     columns
-		counts   countColumn
+		number             int
+		found              bool
+		firstErr, firstOdd *fault.Error
+		line               columns
+		counts             countColumn
 	)
+	linesBefore, oddBefore := len(r.lines), r.OddLines
 	for lines.Scan() {
 		number++
 		line.split(lines.Bytes())
@@ -103,6 +104,9 @@ func (r *reader) read(name string, text io.Reader) error {
 		if err == nil {
 			counts.add(&line, name, number)
 			found = true
+			if firstOdd == nil && r.OddLines > oddBefore {
+				firstOdd = notTags(line.cells[2]).At(name, number)
+			}
 			continue
 		}
 		// Words above the first signal are a title or headings.
@@ -116,6 +120,8 @@ func (r *reader) read(name string, text io.Reader) error {
 		return input.Unreadable(name, lines.Err()).At(name, number+1).WithFix(format)
 	case !found:
 		return cmp.Or(firstErr, fault.BadInputf("the file holds no signals").At(name, 0).WithFix(format))
+	case 2*(r.OddLines-oddBefore) > len(r.lines)-linesBefore: // No sender does that, but a spreadsheet may.
+		return firstOdd
 	}
 	r.doubtful = append(r.doubtful, counts.doubtful()...)
 	return nil
@@ -187,40 +193,59 @@ func (r *reader) set(word []byte) (int32, *fault.Error) {
 	if i, ok := r.spellings[string(word)]; ok {
 		return i, nil
 	}
-	tags, ok := parseTags(string(word))
+	tags, odd, ok := parseTags(string(word))
 	if !ok {
-		return 0, fault.BadInputf("%s is not a list of key tags", input.Quote(string(word))).
-			WithFix("write it like 19036,20326 or _ta-4a5c-4f66")
+		return 0, notTags(word)
 	}
 	if len(r.spellings) == maxSets {
 		return 0, overLimit(maxSets, "different lists of tags")
 	}
+	i := r.setOf(tags)
+	if odd {
+		r.OddLines++
+	} else {
+		r.spellings[string(word)] = i
+	}
+	return i, nil
+}
+
+func (r *reader) setOf(tags []uint16) int32 {
 	key := fmt.Sprint(tags)
 	i, ok := r.sets[key]
 	if !ok {
 		i = int32(len(r.Sets))
 		r.Sets, r.sets[key] = append(r.Sets, tags), i
 	}
-	r.spellings[string(word)] = i
-	return i, nil
+	return i
+}
+
+func notTags(word []byte) *fault.Error {
+	return fault.BadInputf("%s is not a list of key tags", input.Quote(string(word))).
+		WithFix("write it like 19036,20326 or _ta-4a5c-4f66")
 }
 
 // parseTags reads decimal tags, or the query name of RFC 8145 section 5.1.
-func parseTags(text string) (tags []uint16, ok bool) {
+//
+// Anybody can send a query, so a list may be odd although the log is sound: a number is too large, a name holds
+// something else than tags, or there are too many. Only the tags that can be read count then.
+func parseTags(text string) (tags []uint16, odd, ok bool) {
 	separators, base := ",; ", 10
-	if label, isName := strings.CutPrefix(strings.ToLower(text), "_ta-"); isName {
+	label, isName := strings.CutPrefix(strings.ToLower(text), "_ta-")
+	if isName {
 		text = strings.TrimSuffix(label, ".")
-		separators = "-"
-		base = 16
+		separators, base = "-", 16
 	}
 	for word := range strings.FieldsFuncSeq(text, func(c rune) bool { return strings.ContainsRune(separators, c) }) {
-		tag, err := strconv.ParseUint(word, base, 16)
-		if err != nil || len(tags) == maxTags {
-			return nil, false
+		switch tag, err := strconv.ParseUint(word, base, 16); {
+		case err == nil && len(tags) < maxTags:
+			tags = append(tags, uint16(tag))
+		case !isName && !isNumber([]byte(word)):
+			return nil, false, false
+		default:
+			odd = true
 		}
-		tags = append(tags, uint16(tag))
 	}
 	slices.Sort(tags)
-	// A list that ends in a mark has been cut off.
-	return slices.Compact(tags), len(tags) > 0 && !strings.ContainsAny(text[len(text)-1:], separators)
+	cutOff := text == "" || strings.ContainsAny(text[len(text)-1:], separators)
+	return slices.Compact(tags), odd || cutOff, isName || !cutOff
 }

@@ -135,7 +135,7 @@ func (r *reader) readBlob(s section, hash string) (err error) {
 	case s == reports && json.Unmarshal(blob, &said) == nil:
 		r.gists[sum] = said
 	}
-	if r.kept != nil && s != reports {
+	if r.kept != nil && s != reports && s != logs {
 		r.places[sum] = place{r.kept.Size(), int64(len(blob))}
 		_, err = r.kept.Write(blob)
 	}

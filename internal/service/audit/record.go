@@ -27,9 +27,10 @@ const (
 	populations
 	reports
 	chunks
+	logs
 )
 
-var sectionNames = []string{"plans", "populations", "reports", "chunks"}
+var sectionNames = []string{"plans", "populations", "reports", "chunks", "logs"}
 
 // isText is true of JSON, which is kept as a string so that its bytes survive a tool that indents the file anew.
 // Any other blob is in base64.
@@ -51,6 +52,9 @@ func (c contents) addEntries(history journal.History) {
 		c.add(populations, sumOf(entry.Population))
 		if entry.Seal != nil {
 			c.add(reports, sumOf(entry.Seal.Report))
+		}
+		for _, log := range entry.Logs {
+			c.add(logs, sumOf(log.Hash))
 		}
 	}
 }

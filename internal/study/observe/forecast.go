@@ -26,6 +26,11 @@ type life struct {
 	timeline *keyset.Timeline
 }
 
+// sendsSignals reports whether a signal from the resolver's address may be its own.
+func (l life) sendsSignals() bool {
+	return slices.ContainsFunc(l.Behaviours, func(b population.Behaviour) bool { return b.Profile.SendsSignals })
+}
+
 // publishedThroughout returns the keys that are in every set from one second up to another.
 func (l life) publishedThroughout(from, to int64) keyset.Keys {
 	keys := ^keyset.Keys(0)
@@ -79,13 +84,15 @@ func (l life) during(from, to int64, known keyset.Keys, signalling bool) standin
 type tally struct {
 	resolvers   []int64
 	least, most [][]int64 // by key
+	// lacking has the users, by day and key, that lack a needed key against their forecast.
+	lacking map[[2]int]int64
 
 	registered     int
 	contradictions []Contradiction
 }
 
 func (c *comparing) newTally() *tally {
-	t := &tally{resolvers: make([]int64, c.days+1)}
+	t := &tally{resolvers: make([]int64, c.days+1), lacking: map[[2]int]int64{}}
 	for range c.keys {
 		t.least, t.most = append(t.least, make([]int64, c.days+1)), append(t.most, make([]int64, c.days+1))
 	}
@@ -94,6 +101,9 @@ func (c *comparing) newTally() *tally {
 
 // fill adds the tally's counts to the days.
 func (t *tally) fill(days []Day) {
+	for at, users := range t.lacking {
+		days[at[0]].Keys[at[1]].UsersLacking += users
+	}
 	var resolvers int64
 	least, most := make([]int64, len(t.least)), make([]int64, len(t.most))
 	for i := range days {
@@ -112,6 +122,12 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 	c.sources = make(map[string]int, len(c.log.Sources))
 	for i, name := range c.log.Sources {
 		c.sources[name] = i
+	}
+	c.needed = make([]keyset.Keys, c.days)
+	for day := range c.needed {
+		for _, set := range c.timeline.Sets[c.timeline.SetAt(max(c.second(day), 0)):] {
+			c.needed[day] |= set.Signers &^ set.Revoked
+		}
 	}
 	p := c.run.Job.Plan()
 	c.slack = 2*rfc5011.QueryInterval(p.Zone.DNSKEYTTL, keyset.Never) + p.Propagation()
@@ -219,13 +235,13 @@ func (c *comparing) count(t *tally, stretches []stretch) {
 // check sets a source's signals beside the forecast of the resolver that has its name, and of those behind that.
 func (c *comparing) check(t *tally, source int, l life, heard []stretch, describe func() records.Resolver) {
 	t.registered++
-	if found := c.contradiction(l, heard, source); found.Days > 0 {
+	if found := c.contradiction(t, l, heard, source); found.Days > 0 {
 		found.Resolver = describe()
 		t.contradictions = append(t.contradictions, found)
 	}
 }
 
-func (c *comparing) contradiction(l life, heard []stretch, source int) (found Contradiction) {
+func (c *comparing) contradiction(t *tally, l life, heard []stretch, source int) (found Contradiction) {
 	var lacks, holds keyset.Keys
 	c.eachDay(source, func(day int, signalled standing) {
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
@@ -233,6 +249,11 @@ func (c *comparing) contradiction(l life, heard []stretch, source int) (found Co
 		lacking, holding := allowed.always&^signalled.ever, signalled.ever&c.known&^allowed.ever
 		if lacking|holding == 0 {
 			return
+		}
+		for k, key := range c.keys {
+			if lacking&c.needed[day]&key != 0 && l.sendsSignals() {
+				t.lacking[[2]int{day, k}] += l.Users
+			}
 		}
 		found.Days++
 		if found.Days == 1 {

@@ -7,6 +7,7 @@ package observe
 import (
 	"cmp"
 	"context"
+	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -32,9 +34,9 @@ const Caveat = "Signalling sources are not a random sample of resolvers. Only so
 type Signals struct {
 	Log  *signals.Log
 	Tags map[string]string
-	// ToSave refuses a log whose last days cannot be compared, unless another lags.
-	// Older good news must not be saved in their place.
-	ToSave bool
+	// SaveIn is set if the finding is to be saved. The log is then joined with the run's own of the same days.
+	// It is refused if its last days cannot be compared, unless another lags: older good news is not saved for them.
+	SaveIn service.Service
 }
 
 // Comparison is signals beside the forecast.
@@ -58,6 +60,8 @@ type Comparison struct {
 	Signals *report.Signals `json:"signals,omitempty"`
 	// Unreached is set if that is a lag to be saved, and says why the log's last days could not be compared.
 	Unreached error `json:"-"`
+
+	save toSave
 }
 
 // Day is one day in UTC.
@@ -82,7 +86,9 @@ type Share struct {
 	// Least resolvers hold it all day, whichever candidate they are. Most may hold it at some time.
 	Least int64 `json:"forecast_least"`
 	Most  int64 `json:"forecast_most"`
-	// These three are the same as fractions.
+	// UsersLacking are those of the registered resolvers that lack it against their forecast, if it has yet to sign.
+	UsersLacking int64 `json:"users_lacking"`
+	// These three are Sources, Least and Most as fractions.
 	Signalled    float64 `json:"signalled_share"`
 	ForecastLow  float64 `json:"forecast_low_share"`
 	ForecastHigh float64 `json:"forecast_high_share"`
@@ -128,6 +134,8 @@ type comparing struct {
 	known keyset.Keys
 	// unnamed has the keys published so far whose tags are not known. Any unknown tag may be theirs.
 	unnamed keyset.Keys
+	// needed has, for each compared day, the keys that sign on it or later.
+	needed []keyset.Keys
 	// sets holds the known keys in each of the log's sets, and the unnamed ones if it has another tag.
 	sets []keyset.Keys
 	// The days compared run from first.
@@ -148,7 +156,8 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 		return nil, err
 	}
 	c := &comparing{run: run, timeline: run.Job.Timeline(), log: given.Log}
-	bits, err := c.nameKeys(importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags})
+	names := importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags}
+	bits, err := c.nameKeys(names)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +165,14 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	if err != nil {
 		return nil, err
 	}
-	outside, err := c.chooseDays(len(shares), given.ToSave)
+	outside, err := c.chooseDays(len(shares), given.SaveIn != nil)
+	var save toSave
+	if err == nil && given.SaveIn != nil {
+		save, err = c.joinSaved(ctx, given.SaveIn)
+	}
+	if err == nil && c.log != given.Log {
+		bits, err = c.nameKeys(names)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +183,7 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	}
 	result := &Comparison{
 		Run: run.Name, Keys: c.timeline.Names(c.known), Days: c.countSources(), DaysOutside: outside,
-		Sources: len(c.log.Sources), Contradictions: []Contradiction{}, Caveat: Caveat,
+		Sources: len(c.log.Sources), Contradictions: []Contradiction{}, Caveat: Caveat, save: save,
 	}
 	for _, t := range tallies {
 		t.fill(result.Days)
@@ -177,7 +193,7 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
 	result.judge()
 	result.Unreached = c.unreached
-	result.Signals = result.standing()
+	result.Signals = result.standing(c.usersAllowed())
 	if c.unreached != nil && result.Signals == nil {
 		return nil, c.unreached
 	}
@@ -185,6 +201,16 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
 	})
 	return result, nil
+}
+
+// usersAllowed returns how many the plan's limits allow to fail for good.
+func (c *comparing) usersAllowed() int64 {
+	limits := c.run.Job.Plan().Limits
+	if limits == nil {
+		return c.run.Users
+	}
+	allowed := new(big.Int).Mul(big.NewInt(c.run.Users), big.NewInt(limits.UsersFailingPPB))
+	return allowed.Div(allowed, big.NewInt(input.Whole)).Int64()
 }
 
 // nameKeys sets the keys to compare, and returns the key that each of the log's tags stands for, if any.
@@ -213,6 +239,7 @@ func (c *comparing) nameKeys(names importer.KeyNames) (map[uint16]keyset.Keys, e
 	for _, name := range names.Tags {
 		c.known |= c.timeline.Named(name)
 	}
+	c.keys = nil
 	for _, name := range c.timeline.Names(c.known) {
 		c.keys = append(c.keys, c.timeline.Named(name))
 	}

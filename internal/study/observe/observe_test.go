@@ -113,7 +113,7 @@ func TestNoGoodNewsIsSavedWithoutTheReportsOfItsLastDays(t *testing.T) {
 		log := day("2027-05-20", 160) + day(p.Date(second), 0)
 		_, err := observe.Compare(ctx, run, observe.Signals{
 			Log:  must.Have(signals.Parse("log", strings.NewReader(log))),
-			Tags: map[string]string{"2": "K2"}, ToSave: true,
+			Tags: map[string]string{"2": "K2"}, SaveIn: cluster,
 		})
 		return err
 	}

@@ -33,15 +33,18 @@ func (c *Comparison) Finding() string {
 
 // standing returns how the signals stand against the forecast after the last day, or nil if no day was compared.
 // Without the log's last days, only those that lag count.
-func (c *Comparison) standing() *report.Signals {
+func (c *Comparison) standing(usersAllowed int64) *report.Signals {
 	var findings []report.Signals
 	for _, day := range c.Days {
 		if day.Sources == 0 || day.Resolvers == 0 {
 			continue
 		}
-		found := report.Signals{Day: day.Date, Sources: day.Sources, Keys: c.Keys}
+		found := report.Signals{Day: day.Date, Sources: day.Sources, Keys: c.Keys, AllLogs: c.save.history.Run != ""}
 		for _, share := range day.Keys {
-			if share.Parts == Below {
+			if share.UsersLacking > usersAllowed {
+				found.Users = max(found.Users, share.UsersLacking)
+			}
+			if share.Parts == Below || share.UsersLacking > usersAllowed {
 				found.Lagging = append(found.Lagging, share.Key)
 			} else if !day.clears(share) {
 				found.Inconclusive = append(found.Inconclusive, share.Key)
@@ -51,7 +54,7 @@ func (c *Comparison) standing() *report.Signals {
 			findings = append(findings, found)
 		}
 	}
-	return report.Summarize(findings)
+	return c.save.summarize(findings)
 }
 
 // Parts reports whether any key's share parts from the forecast.

@@ -1,0 +1,118 @@
+package observe_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
+)
+
+// A record is the real rollover r, whose limits allow 1% of the users to fail.
+type record struct {
+	*testing.T
+	*servicetest.Cluster
+}
+
+func newRecord(t *testing.T, resolvers service.Document) record {
+	t.Helper()
+	r := record{t, servicetest.New()}
+	must.Have(r.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "r", Plan: servicetest.Text(servicetest.Plan + "limits: {users_failing: 1%}"), Population: resolvers,
+		Actual: true,
+	}))
+	for i, step := range []string{"publish", "switch"} {
+		must.Have(r.Step(t.Context(), service.StepRequest{
+			Run: "r", Step: step, Note: "done", PerformedAt: time.Date(2027, 4, 11+50*i, 0, 0, 0, 0, time.UTC),
+		}))
+	}
+	return r
+}
+
+func (r record) compare(log string) *observe.Comparison {
+	run := must.Have(records.Open(r.Context(), r.Cluster, r.Compute(r.T, "r")))
+	return must.Have(observe.Compare(r.Context(), run, observe.Signals{
+		Log:  must.Have(signals.Parse("log", strings.NewReader(log))),
+		Tags: map[string]string{"1": "K1", "2": "K2"}, SaveIn: r.Cluster,
+	}))
+}
+
+func (r record) save(log string) journal.Run {
+	return must.Have(r.compare(log).Save(r.Context(), r.Cluster, ""))
+}
+
+const allSound = "groups: [{name: all, count: 500}]"
+
+func TestADaysFindingIsThatOfAllItsLogsInAnyOrder(t *testing.T) {
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		whole := day("2027-05-20", []int{100, 190, 200}[seed%3])
+		want := newRecord(t, servicetest.Text(allSound)).save(whole).Signals
+		lines := strings.SplitAfter(whole, "\n")
+		a, b := 1+random.IntN(99), 100+random.IntN(99)
+		parts := [][]string{lines[:a], lines[a:b], lines[b:], lines[a/2 : b]}
+		r := newRecord(t, servicetest.Text(allSound))
+		var run journal.Run
+		for _, i := range random.Perm(len(parts)) {
+			run = r.save(strings.Join(parts[i], ""))
+		}
+		if !run.Signals.Equal(*want) || want.Lags() != (seed%3 < 2) {
+			t.Errorf("seed %d: in parts %s, and at once %s", seed, run.Signals, want)
+		}
+		if r.save(whole).Head != run.Head {
+			t.Errorf("seed %d: the same signals were saved again", seed)
+		}
+	}
+}
+
+func TestAFindingThatMissedAColleaguesLogIsRefused(t *testing.T) {
+	r := newRecord(t, servicetest.Text(allSound))
+	good := r.compare(strings.ReplaceAll(day("2027-05-20", 200), "source", "other"))
+	r.save(day("2027-05-20", 100))
+	if _, err := good.Save(t.Context(), r.Cluster, ""); fault.KindOf(err) != fault.Refused {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestALagWhoseLogWasNotKeptNeedsALaterDay(t *testing.T) {
+	r := newRecord(t, servicetest.Text(allSound))
+	lag := *r.compare(day("2027-05-20", 100)).Signals
+	lag.AllLogs = false
+	must.Have(r.SaveSignals(t.Context(), service.SignalsRequest{Run: "r", Inputs: r.Compute(t, "r").Inputs, Signals: lag}))
+	if !r.save(day("2027-05-20", 200)).Signals.Lags() || r.save(day("2027-05-21", 200)).Signals.Lags() {
+		t.Error("the lag is lifted by its own day, or not by the next")
+	}
+}
+
+func TestRegisteredSourcesCountByTheirUsers(t *testing.T) {
+	const resolvers = "groups: [{name: small, count: 500, users: 2}, {name: large, count: 1, users: 1000}," +
+		"{name: silent, count: 1, users: 1000, software: dnsmasq, updates: manual, anchors: [K1, K2]}]"
+	smallOnes := func(n int) (log string) {
+		for i := range n {
+			log += fmt.Sprintf("2027-06-05 small-%d 1\n", i+1)
+		}
+		return log
+	}
+	var crowd strings.Builder
+	for i := range 20_000 {
+		fmt.Fprintf(&crowd, "2027-06-05 source-%d 1,2\n", i)
+	}
+	for log, want := range map[string]int64{
+		"2027-06-05 large-1 1": 1000, smallOnes(16): 32, smallOnes(15): 0,
+		"2027-06-05 large-1 1,2": 0, "2027-06-05 large-1 2": 0, "2027-06-05 silent-1 1": 0,
+	} {
+		found := newRecord(t, servicetest.Text(resolvers)).save(crowd.String() + log).Signals
+		if found.Users != want || found.Lags() != (want > 0) {
+			t.Errorf("with %q, %s", log, found)
+		}
+	}
+}
