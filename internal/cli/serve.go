@@ -39,7 +39,8 @@ func (a *app) serveCommand() *cobra.Command {
 
 // serveOptions are the flags of the serve commands.
 type serveOptions struct {
-	listen, name    string
+	listen, health  string
+	name            string
 	turns, portions string
 	threads         int
 	diskMiB         int64
@@ -65,6 +66,8 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.TextVar(&options.level, "log-level", slog.LevelInfo, "log from this `LEVEL` up: debug, info, warn or error")
+	flags.StringVar(&options.health, "health", "",
+		"answer /healthz and /livez on this `HOST:PORT`, without TLS or a certificate (default: no port)")
 	if role != pki.Worker {
 		flags.StringVar(&options.listen, "listen", "",
 			"listen on this `HOST:PORT` (default: the node's address in the cluster file)")
@@ -127,6 +130,9 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 		address = cmp.Or(address, own.Address)
 	}
 	cfg.Listener, err = nodeListener(address)
+	if err == nil && options.health != "" {
+		cfg.Health, err = listenOn(options.health, "--health")
+	}
 	return cfg, err
 }
 
@@ -170,9 +176,13 @@ func nodeListener(address string) (net.Listener, error) {
 	if listener, err := up.InheritedListener(); listener != nil || err != nil || address == "" {
 		return listener, err
 	}
+	return listenOn(address, "--listen")
+}
+
+func listenOn(address, flag string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fault.BadInputf("%w", err).WithFix("free that port, or choose another address with --listen")
+		return nil, fault.BadInputf("%w", err).WithFix("free that port, or choose another address with %s", flag)
 	}
 	return listener, nil
 }

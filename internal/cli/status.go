@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -19,10 +20,13 @@ import (
 // workersShown is how many healthy workers the table lists one by one.
 const workersShown = 16
 
+// queuedShown is how many runs of each queue the table lists.
+const queuedShown = 2
+
 func (a *app) statusCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
-		Short: "List the nodes, and which are up",
+		Short: "List the nodes, and what each unfinished run is waiting for",
 		Long: `Asks every replica and coordinator directly, so it needs no quorum. A node that does not
 answer within a second is down. The exit code is 4 if no node answers.`,
 		Example: "  rollcall status --cluster demo/cluster.json",
@@ -75,6 +79,47 @@ func (s *screen) status(status service.Status) {
 	}
 	if !led {
 		s.line(warning("The journal has no leader here. Unless it has moved, nothing can be saved or read just now."))
+	}
+	s.activities(status.Runs)
+}
+
+// activities lists the runs that are under way, and the first of each queue.
+func (s *screen) activities(runs []service.Activity) {
+	var rows [][]any
+	for _, run := range runs {
+		if run.Place <= queuedShown {
+			done := fmt.Sprintf("%.0f%%", 100*run.Fraction)
+			rows = append(rows, []any{run.Run, run.Operator, run.Coordinator, done, run.Workers, waitingFor(run)})
+		}
+	}
+	if len(rows) == 0 {
+		return
+	}
+	s.line()
+	s.table([]string{"run", "operator", "led by", ">done", ">workers", "stage"}, rows)
+	if more := len(runs) - len(rows); more > 0 {
+		s.line("  and ", display.Plural(more, "more run"), " in line; --json lists all")
+	}
+}
+
+func waitingFor(run service.Activity) any {
+	switch run.Stage {
+	case service.StageNoJournal:
+		return bad("its coordinator cannot reach the journal")
+	case service.StageNoWorker:
+		return bad("its coordinator reaches no worker")
+	case service.StageRetrying:
+		return warning("has failed, and will be tried again")
+	case service.StageQueued:
+		return fmt.Sprintf("number %d in line", run.Place)
+	case service.StageGivingWay:
+		return "gives way to more urgent runs"
+	case service.StageAtLeader:
+		return "with its coordinator"
+	case service.StageComputing:
+		return "computing the " + run.Round
+	default:
+		return string(run.Stage)
 	}
 }
 

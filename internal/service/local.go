@@ -17,8 +17,8 @@ type Config struct {
 	Store   *journal.Store
 	Compute Compute
 	Signer  Signer
-	// Nodes lists the cluster's nodes.
-	Nodes func(ctx context.Context) ([]Node, error)
+	// Survey asks the cluster's nodes how they are.
+	Survey func(ctx context.Context) Status
 }
 
 // Local is the Service of one journal replica.
@@ -30,7 +30,7 @@ type Local struct {
 	store   *journal.Store
 	compute Compute
 	signer  Signer
-	nodes   func(ctx context.Context) ([]Node, error)
+	survey  func(ctx context.Context) Status
 
 	uploads uploads
 	turns   turns
@@ -44,7 +44,7 @@ type Local struct {
 // NewLocal returns the service of a replica.
 func NewLocal(config Config) *Local {
 	return &Local{
-		store: config.Store, compute: config.Compute, signer: config.Signer, nodes: config.Nodes,
+		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey,
 		turns:   newTurns(),
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
@@ -139,10 +139,7 @@ func (l *Local) Ready(ctx context.Context) error {
 }
 
 // Status implements Service.
-func (l *Local) Status(ctx context.Context) (Status, error) {
-	nodes, err := l.nodes(ctx)
-	return Status{Nodes: nodes}, err
-}
+func (l *Local) Status(ctx context.Context) (Status, error) { return l.survey(ctx), nil }
 
 // Computing implements Service.
 func (l *Local) Computing(ctx context.Context) bool {

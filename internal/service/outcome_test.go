@@ -222,8 +222,8 @@ func TestNobodyWaitsForTheReportsOfAnotherModel(t *testing.T) {
 	wantKind(t, err, fault.Refused, "--new-model")
 
 	// In an upgrade, another replica may have that model.
-	upgrading := service.NewLocal(service.Config{Store: c.Store, Nodes: func(context.Context) ([]service.Node, error) {
-		return []service.Node{{Name: "replica-2", Role: "journal", Up: true, Condition: service.OtherRelease}}, nil
+	upgrading := service.NewLocal(service.Config{Store: c.Store, Survey: func(context.Context) service.Status {
+		return service.Status{Nodes: []service.Node{{Name: "replica-2", Role: "journal", Up: true, Condition: service.OtherRelease}}}
 	}})
 	_, err = upgrading.Explain(ctx, "old", "modern-1")
 	wantKind(t, err, fault.Unavailable, "ask replica-2")

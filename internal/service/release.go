@@ -17,8 +17,7 @@ func (l *Local) checkModel(ctx context.Context, inputs journal.Inputs) error {
 	if refusal == nil {
 		return nil
 	}
-	nodes, _ := l.nodes(ctx) // Without them, no other replica is known to do better.
-	for _, n := range nodes {
+	for _, n := range l.survey(ctx).Nodes {
 		if n.Role == "journal" && n.hasOtherRelease() {
 			return fault.Unavailablef("%s", fault.From(refusal).Message).WithFix("ask %s", n.Name)
 		}
@@ -28,8 +27,7 @@ func (l *Local) checkModel(ctx context.Context, inputs journal.Inputs) error {
 
 // onlyThisRelease reports whether the coordinators are known to have this release. In an upgrade, some have not.
 func (l *Local) onlyThisRelease(ctx context.Context) bool {
-	nodes, err := l.nodes(ctx)
-	nodes = slices.DeleteFunc(nodes, func(n Node) bool { return n.Role != "coordinator" })
+	nodes := slices.DeleteFunc(l.survey(ctx).Nodes, func(n Node) bool { return n.Role != "coordinator" })
 	heard := len(nodes) == 0 || slices.ContainsFunc(nodes, func(n Node) bool { return n.Up })
-	return err == nil && heard && !slices.ContainsFunc(nodes, Node.hasOtherRelease)
+	return heard && !slices.ContainsFunc(nodes, Node.hasOtherRelease)
 }

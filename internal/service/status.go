@@ -5,7 +5,44 @@ import "slices"
 // Status describes the cluster.
 type Status struct {
 	Nodes []Node `json:"nodes"`
+	// Runs holds the runs whose reports are still to come, oldest first, as far as a coordinator that answers has them.
+	Runs []Activity `json:"runs"`
 }
+
+// An Activity says what is being done about a run, and so why its reports have not come yet.
+type Activity struct {
+	Run string `json:"run"`
+	// Created and Operator are the run's Created and CreatedBy.
+	Created     uint64 `json:"created"`
+	Operator    string `json:"operator"`
+	Coordinator string `json:"coordinator"`
+	// Priority is foreground, background or unattended.
+	Priority string `json:"priority"`
+	Stage    Stage  `json:"stage"`
+	// Place is that of a queued run among those of its operator, priority and coordinator, from 1.
+	Place int `json:"place,omitempty"`
+	// Round names the pass over the resolvers that is under way, if one is.
+	Round    string  `json:"round,omitempty"`
+	Fraction float64 `json:"fraction"`
+	// Workers counts those that hold some of the run's shards, and Threads their threads.
+	Workers int `json:"workers"`
+	Threads int `json:"threads"`
+}
+
+// A Stage is what a run is waiting for.
+type Stage string
+
+// The stages.
+const (
+	StageNoJournal Stage = "no-journal" // its coordinator cannot reach the journal
+	StageNoWorker  Stage = "no-worker"  // its coordinator reaches no worker of its own release
+	StageQueued    Stage = "queued"     // for a place among the runs that are computed at once
+	StageRetrying  Stage = "retrying"   // for the end of a pause after a failure
+	StageGivingWay Stage = "giving-way" // for the workers to finish more urgent runs
+	StageAtLeader  Stage = "at-leader"  // for its coordinator to load inputs, or to add up results
+	StageComputing Stage = "computing"  // for the workers
+	StageSealing   Stage = "sealing"    // for the journal to save the reports
+)
 
 // Node is one process of the cluster.
 type Node struct {

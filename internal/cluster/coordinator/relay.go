@@ -83,7 +83,7 @@ func (c *Coordinator) status() *link.Status {
 	status := &link.Status{
 		Node: c.node, Standing: c.machine.Standing(), Workers: c.ownWorkers(), Progress: map[string]float64{},
 	}
-	status.Held = c.pool.Held()
+	status.Held, status.Crews = c.pool.Held(), c.relayedCrews()
 	// Without the journal it could not fetch its workers' inputs.
 	if c.machine.InTouch() {
 		status.Threads = c.pool.Threads(true)

@@ -89,3 +89,19 @@ func (p *Pool[R]) crewFor(own *job, workers []*member) []*member {
 	}
 	return workers
 }
+
+// Holders lists the live members that are at work on some round of a job.
+func (p *Pool[R]) Holders(job string) (holders []MemberID) {
+	for _, r := range p.rounds {
+		if r.Job != job {
+			continue
+		}
+		r.root.walk(func(pc *piece[R]) {
+			if p.underWay(pc) {
+				holders = append(holders, pc.holder.id)
+			}
+		})
+	}
+	slices.Sort(holders)
+	return slices.Compact(holders)
+}

@@ -24,6 +24,8 @@ const (
 	Unattended
 )
 
+func (p Priority) String() string { return [...]string{"foreground", "background", "unattended"}[p] }
+
 // Round is work to share out.
 type Round struct {
 	// Task names the work in Holdings.

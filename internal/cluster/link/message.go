@@ -57,7 +57,11 @@ type Status struct {
 	Standing lead.Standing
 	Workers  []Node
 	Progress map[string]float64 // by run
+	Crews    map[string]Crew    // by job
 }
+
+// A Crew counts those who are at work on a job.
+type Crew struct{ Workers, Threads int }
 
 // Node describes a worker, or a peer and the threads of its workers.
 type Node struct {

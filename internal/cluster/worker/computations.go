@@ -42,7 +42,9 @@ type computations struct {
 // together, since one may be holding a lock for which another is waiting.
 type job struct {
 	paused atomic.Bool
-	expiry *time.Timer
+	// contested is set once another operator has had a job at work beside this one.
+	contested atomic.Bool
+	expiry    *time.Timer
 	*appetite
 	// prepared finds what a range is still using after the caches have been emptied, which must not be built twice.
 	prepared atomic.Pointer[weak.Pointer[engine.Job]]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"time"
 	"weak"
 
@@ -125,6 +126,9 @@ func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards disp
 		return granted
 	}
 	options.Yield = func() {
+		if t.job.contested.Load() {
+			runtime.Gosched() // Or a colleague's small run would wait out whole time slices at each of its hops.
+		}
 		for t.job.paused.Load() && ctx.Err() == nil {
 			parallel.Sleep(ctx, linger/4)
 		}

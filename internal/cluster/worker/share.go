@@ -18,6 +18,9 @@ func shareTime(all []*computation) {
 		case seen[c.job]:
 		case c.priority > running[0].priority:
 			c.job.paused.Store(true)
+		case c.finished: // Its job holds less urgent ones back for a moment more, but takes no place.
+			c.job.paused.Store(false)
+			continue
 		default:
 			urgent[c.Operator] = append(urgent[c.Operator], c.job)
 		}
@@ -30,6 +33,7 @@ func shareTime(all []*computation) {
 	for _, jobs := range urgent {
 		for place, job := range jobs {
 			job.paused.Store(place >= fewest)
+			job.contested.CompareAndSwap(false, len(urgent) > 1)
 		}
 	}
 }

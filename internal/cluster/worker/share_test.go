@@ -34,3 +34,15 @@ func TestOperatorsShareAWorkerEvenly(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeThatHasJustFinishedTakesNoPlace(t *testing.T) {
+	var all []*computation
+	for _, operator := range []string{"alice", "bob", "bob"} {
+		all = append(all, &computation{Assign: &link.Assign{Order: link.Order{Operator: operator}}, job: &job{}, running: true})
+	}
+	all[1].finished = true
+	shareTime(all)
+	if all[2].job.paused.Load() {
+		t.Error("the operator's next job is paused")
+	}
+}

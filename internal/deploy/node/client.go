@@ -74,7 +74,7 @@ func (c *Client) AwaitShutOut(ctx context.Context, keys []string) error {
 
 // Status asks the nodes themselves, so it works even with every replica down.
 func (c *Client) Status(ctx context.Context) (service.Status, error) {
-	return service.Status{Nodes: survey(ctx, c.surveys, c.layout)}, nil
+	return survey(ctx, c.surveys, c.layout), nil
 }
 
 // AwaitReady waits until the named nodes are up and the journal takes writes, and then briefly

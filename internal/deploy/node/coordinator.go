@@ -80,6 +80,9 @@ func (c coordinatorPart) run(ctx context.Context) error {
 
 func (c coordinatorPart) describe(report *selfReport) {
 	report.Leader, report.Computing = len(c.Leading()) > 0, c.Computing()
+	for _, activity := range c.Activities() {
+		report.Runs = append(report.Runs, describeRun(report.Name, activity))
+	}
 	for _, w := range c.Workers() {
 		worker := service.Node{
 			Name: w.Name, Role: Kind(pki.Worker), Instance: w.Instance, PID: w.PID, Data: w.Data, Up: w.Up,

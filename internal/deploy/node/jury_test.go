@@ -39,12 +39,18 @@ type site struct {
 	stops map[string]func()
 }
 
-func newSite(t *testing.T) *site {
+// newEmptySite has started no node yet.
+func newEmptySite(t *testing.T) *site {
 	t.Parallel()
 	home := must.Have(folder.OpenOrCreate(t.TempDir(), 3, 1))
 	s := &site{t, home, must.Have(home.Lease()), map[string]*pki.Identity{}, map[string]func(){}}
 	must.Have(s.lease.Listen(0))
 	t.Cleanup(func() { s.lease.Close() })
+	return s
+}
+
+func newSite(t *testing.T) *site {
+	s := newEmptySite(t)
 	for _, name := range []string{"replica-1", "replica-2", "replica-3"} {
 		s.start(name, pki.Replica)
 	}
@@ -84,8 +90,12 @@ func (s *site) run(name string, work func(context.Context) error) {
 }
 
 // start runs a node with a new key.
-func (s *site) start(name string, role pki.Role) {
-	cfg := Config{Member: s.member(name, role), Name: name, Dir: s.home.Data(name), Listener: s.port(name), Log: quiet}
+func (s *site) start(name string, role pki.Role) { s.startWith(name, role, Config{}) }
+
+func (s *site) startWith(name string, role pki.Role, cfg Config) {
+	cfg.Member, cfg.Name = s.member(name, role), name
+	cfg.Dir, cfg.Listener = s.home.Data(name), s.port(name)
+	cfg.Log = quiet
 	s.ids[name] = cfg.Identity
 	s.run(name, func(ctx context.Context) error { return Run(ctx, cfg) })
 }

@@ -42,7 +42,9 @@ type Config struct {
 	Dir string
 	// Listener is the node's port. A worker may do without one.
 	Listener net.Listener
-	Log      *slog.Logger
+	// Health, unless nil, is a port that answers probes without TLS.
+	Health net.Listener
+	Log    *slog.Logger
 
 	// Threads and DiskBudget, in bytes, are for workers. Zero asks for the default.
 	Threads    int
@@ -145,6 +147,9 @@ func (f *frame) run(stop context.Context) error {
 	if f.Listener != nil {
 		guarded := wire.ShutOut(&f.Identity.Revoked, f.part.admit, f.lastWord, f.mux)
 		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, guarded, f.Log) })
+	}
+	if f.Health != nil {
+		group.Go(func() error { return f.serveHealth(ctx) })
 	}
 	if err := group.Wait(); stop.Err() == nil {
 		return err

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
@@ -54,7 +52,7 @@ func newReplica(f *frame) (part, error) {
 		compute: wire.NewClient(f.Identity, pki.Coordinator),
 		surveys: wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
 	}
-	store := journal.NewStore(ledger, log)
+	store := journal.NewStore(ledger, newTimedLog(log, f.metrics))
 	r.kept = keepKeys(f, ledger)
 	r.peers = newPeerCheck(f.Member, func() bool { return log.Status().CaughtUp })
 	read := func(ctx context.Context) ([]string, error) {
@@ -75,11 +73,11 @@ func newReplica(f *frame) (part, error) {
 		Store:   store,
 		Signer:  f.Identity,
 		Compute: api.NewComputeClient(r.compute, config.Addresses(f.Coordinators)),
-		Nodes:   func(ctx context.Context) ([]service.Node, error) { return survey(ctx, r.surveys, f.Layout), nil },
+		Survey:  func(ctx context.Context) service.Status { return survey(ctx, r.surveys, f.Layout) },
 	}))
 	sender := func(r *http.Request) string { return wire.Caller(r.Context()).Name }
 	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(maxRaftBytes), plain(log.Handler(sender)))
-	r.measure(f.metrics)
+	r.measure(f.metrics, f.Dir)
 	return r, nil
 }
 
@@ -157,27 +155,4 @@ func (r *replicaPart) describe(report *selfReport) {
 	case status.OlderLeader:
 		report.Note(service.OlderLeader, "has yet to take the lead from "+status.Leader+", which runs an older release")
 	}
-}
-
-func (r *replicaPart) measure(metrics prometheus.Registerer) {
-	gauge := func(name, help string, read func(replica.Status) uint64) {
-		options := prometheus.GaugeOpts{Namespace: "rollcall", Subsystem: "journal", Name: name, Help: help}
-		metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read(r.status())) }))
-	}
-	flag := func(name, help string, holds func(replica.Status) bool) {
-		gauge(name, help, func(s replica.Status) uint64 {
-			if holds(s) {
-				return 1
-			}
-			return 0
-		})
-	}
-	gauge("term", "The Raft term, which rises with each election.", func(s replica.Status) uint64 { return s.Term })
-	gauge("applied_index", "The last log entry that this replica applied.",
-		func(s replica.Status) uint64 { return s.Applied })
-	flag("is_leader", "1 if this replica leads.", func(s replica.Status) bool { return s.Leader == s.Name })
-	flag("has_leader", "1 if this replica knows of a leader.", func(s replica.Status) bool { return s.Leader != "" })
-	flag("caught_up", "1 once this replica may vote and answer.", func(s replica.Status) bool { return s.CaughtUp })
-	flag("disk_failing", "1 if this replica's last write failed.",
-		func(s replica.Status) bool { return s.DiskError != "" })
 }

@@ -43,6 +43,8 @@ type selfReport struct {
 	Recovering bool     `json:"recovering,omitempty"`
 	// Workers are those that a coordinator knows of.
 	Workers []service.Node `json:"workers,omitempty"`
+	// Runs are those that a coordinator leads, or is the one to claim.
+	Runs []service.Activity `json:"runs,omitempty"`
 
 	// The asker notes the key that answered, and what is known of the node without its word.
 	key  string
@@ -51,8 +53,9 @@ type selfReport struct {
 
 // survey asks every replica and coordinator directly and at once, so it needs
 // no quorum and takes no longer than answerWithin.
-func survey(ctx context.Context, client *wire.Client, layout config.Layout) []service.Node {
-	return combine(askAll(ctx, client, layout), len(layout.Replicas))
+func survey(ctx context.Context, client *wire.Client, layout config.Layout) service.Status {
+	reports := askAll(ctx, client, layout)
+	return service.Status{Nodes: combine(reports, len(layout.Replicas)), Runs: combineRuns(reports)}
 }
 
 // askAll returns the reports of the replicas, and then those of the coordinators.

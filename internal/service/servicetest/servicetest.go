@@ -59,7 +59,7 @@ func New() *Cluster {
 	c := &Cluster{Store: journaltest.New()}
 	c.Local = service.NewLocal(service.Config{
 		Store: c.Store, Compute: coordinator{c},
-		Nodes: func(context.Context) ([]service.Node, error) { return nil, nil },
+		Survey: func(context.Context) service.Status { return service.Status{} },
 	})
 	return c
 }

@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"halvard.example/rollcall/internal/cluster/lead"
+	"halvard.example/rollcall/internal/cluster/link"
+)
+
+// An Activity is what a coordinator is doing about a pending run.
+type Activity struct {
+	lead.Charge
+	link.Crew
+	Fraction float64
+	// Round names the round that is under way, if one is.
+	Round string
+	// Unstaffed is set if the coordinator reaches no worker, and Stranded if it does not reach the journal.
+	Unstaffed, Stranded bool
+}
+
+// Activities describes the runs that this coordinator leads, or is the one to claim.
+func (c *Coordinator) Activities() (activities []Activity) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	unstaffed, stranded := c.pool.Threads(false) == 0, !c.machine.InTouch()
+	for _, charge := range c.machine.Charges() {
+		a := Activity{Charge: charge, Unstaffed: unstaffed, Stranded: stranded}
+		if led := c.leading[charge.Name]; led != nil {
+			a.Fraction, a.Crew = led.fraction(), c.crew(fmt.Sprint(led.inputs), true)
+			for _, round := range c.rounds {
+				if round.order.Inputs == led.inputs && round.order.Task != nil {
+					a.Round = round.order.Task.String()
+				}
+			}
+		}
+		activities = append(activities, a)
+	}
+	return activities
+}
+
+// crew counts this coordinator's workers that are at work on a job, and perhaps its peers'. The lock is held.
+func (c *Coordinator) crew(job string, withPeers bool) (crew link.Crew) {
+	for _, id := range c.pool.Holders(job) {
+		switch m := c.members[id]; {
+		case !m.peer:
+			crew.Workers++
+			crew.Threads += m.status.Threads
+		case withPeers:
+			crew.Workers += m.status.Crews[job].Workers
+			crew.Threads += m.status.Crews[job].Threads
+		}
+	}
+	return crew
+}
+
+// relayedCrews tells leaders who is at work on the ranges that they gave this coordinator. The lock is held.
+func (c *Coordinator) relayedCrews() map[string]link.Crew {
+	crews := map[string]link.Crew{}
+	for _, round := range c.rounds {
+		if round.local {
+			job := fmt.Sprint(round.order.Inputs)
+			crews[job] = c.crew(job, false)
+		}
+	}
+	return crews
+}
