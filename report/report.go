@@ -97,6 +97,8 @@ type Phase struct {
 	Unconfirmed *Unconfirmed `json:"load_unconfirmed,omitempty"`
 	// Played is present if a site was short of capacity, and every query of the phase was played.
 	Played *Played `json:"played,omitempty"`
+	// PlayedUntil is present if the play of overload ended before the phase did. Such a phase is never Go.
+	PlayedUntil time.Time `json:"played_until,omitzero"`
 	// Digest covers the phase's per-resolver records. It is empty until the phase is complete.
 	Digest string `json:"digest"`
 

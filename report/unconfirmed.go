@@ -110,6 +110,8 @@ type Played struct {
 	// Events is what the first of the Lotteries had cost by the phase's end.
 	Lotteries int   `json:"lotteries"`
 	Events    int64 `json:"events"`
+	// Unfinished is set if a further lottery ended at its budget, so that a go could not be confirmed.
+	Unfinished bool `json:"unfinished,omitempty"`
 	// WorstUsers is as in a Limit, and OverloadSeconds as in a phase's Durations.
 	WorstUsers      int64 `json:"worst_users"`
 	OverloadSeconds int64 `json:"overload_seconds"`
@@ -140,7 +142,7 @@ func (p Phase) Caveat() string {
 
 // PlayedDiffers reports whether playing every query gave other figures than the records have.
 func (p Phase) PlayedDiffers() bool {
-	return p.Played != nil && p.Limit != nil && (differ(p.Limit.WorstUsers, p.Played.WorstUsers) ||
+	return p.Played != nil && p.Played.WorstUsers+p.Played.OverloadSeconds > 0 && p.Limit != nil && (differ(p.Limit.WorstUsers, p.Played.WorstUsers) ||
 		differ(p.Durations[verdict.Overload.String()].Seconds, p.Played.OverloadSeconds))
 }
 

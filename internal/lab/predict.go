@@ -4,7 +4,7 @@ import (
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -14,11 +14,11 @@ import (
 type model struct {
 	root *fastforward.Root
 	// shares are those of a root that nobody else is asking, as the lab's is.
-	shares *overload.Shares
+	shares *load.Shares
 }
 
 func newModel(timeline *keyset.Timeline) *model {
-	return &model{fastforward.NewRoot(resolver.NewWorld(timeline)), overload.Alone(timeline)}
+	return &model{fastforward.NewRoot(resolver.NewWorld(timeline)), load.Alone(timeline)}
 }
 
 // predict returns the model's records for the last link, and the times in which it fails.

@@ -52,24 +52,6 @@ func (r *Roster) recipeOf(index int) (p *program, rec *recipe, first int) {
 	return r.program, &g.recipe, g.first
 }
 
-// MayBeCache returns what tells whether the resolver at an index may be somebody's upstream. Beside an inventory,
-// whose rows are not at hand, any generated one may.
-func (r *Roster) MayBeCache() func(index int) bool {
-	named := map[target]bool{}
-	for i := range r.groups {
-		if g := &r.groups[i]; g.count > 0 {
-			r.program.targets(&g.recipe, func(_ int, to target) { named[to] = true })
-		}
-	}
-	return func(index int) bool {
-		if index >= r.generated {
-			_, is := r.caches[index]
-			return is
-		}
-		return r.total > r.generated || named[target{value: index}] || named[target{true, r.groupOf(index)}]
-	}
-}
-
 // nameOf returns a cache's id, or a generated resolver's group.
 func (r *Roster) nameOf(index int) string {
 	if cache, ok := r.caches[index]; ok {

@@ -34,16 +34,6 @@ func (c Cycle) From(second int64) int64 {
 	return second + (c.Every-(second-c.First)%c.Every)%c.Every
 }
 
-// Rate returns how many of the restarts that repeat come in so many seconds.
-func (r *Restarts) Rate(seconds int64) (restarts int64) {
-	if r.MeanGap > 0 {
-		restarts = seconds / r.MeanGap
-	}
-	for _, cycle := range r.Cycles {
-		restarts += seconds / cycle.Every
-	}
-	return restarts
-}
 
 // During lists the restarts in a span, which must not begin at keyset.Always.
 func (r *Restarts) During(span keyset.Span) (times []int64) {

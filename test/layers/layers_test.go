@@ -55,7 +55,7 @@ var unbound = []string{
 
 // forbidden holds the exceptions within a layer.
 var forbidden = map[string][]string{
-	"internal/sim/overload":  {"internal/sim"},
+	"internal/sim/load":  {"internal/sim"},
 	"internal/sim/resolver":  {"internal/sim/fastforward", "internal/sim/reference", "internal/sim/engine"},
 	"internal/sim/reference": {"internal/sim/fastforward", "internal/sim/engine"},
 }

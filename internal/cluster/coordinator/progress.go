@@ -4,48 +4,44 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
-// Each round takes a part of the progress that is left. The verdicts leave some for playing every query.
-const (
-	censusPart   = 0.1
-	verdictsPart = 0.9
-)
+// partOf holds how much each stage takes of the progress that is left when it begins.
+var partOf = map[engine.Stage]float64{
+	engine.Counting: 0.15, engine.Playing: 0.7, engine.Judging: 0.8, engine.Confirming: 0.9,
+}
 
 // A meter turns the stages of a rehearsal into one fraction from 0 to 1, which never falls.
-//
-// The rounds are shared out, and the solver and the play of every query are not, so their part of the wait may be
-// anything from none to nearly all. While they work, the fraction therefore moves at the pace that would
-// reach 1 when the rehearsal is expected to end.
 type meter struct {
 	// tell is given each new fraction.
-	tell     func(float64)
-	fraction float64
+	tell func(float64)
+	// stage began at the fraction from.
+	stage          engine.Stage
+	from, fraction float64
+	told           time.Time
 }
 
-// round returns what takes the share of a round that is done.
-func (m *meter) round(part float64) func(share float64) {
-	from := m.fraction
-	return func(share float64) { m.raise(from + (1-from)*part*share) }
-}
-
-// accepting returns what takes the share that is done of the leader's work on a round, which had some part and
-// took so long. All that follows is expected to go at the round's pace.
-func (m *meter) accepting(part float64, took time.Duration) func(share float64) {
-	began := time.Now()
-	last, later := began, took.Seconds()*(1-part)/part
-	return func(share float64) {
-		step := time.Since(last)
-		if step < dispatch.TickEvery || share == 0 {
-			return
-		}
-		last = last.Add(step)
-		left := last.Sub(began).Seconds()*(1-share)/share + later
-		m.raise(m.fraction + (1-m.fraction)*step.Seconds()/(step.Seconds()+left))
+// advance takes the share of a stage that the leader has done.
+func (m *meter) advance(stage engine.Stage, share float64) {
+	if stage != m.stage {
+		m.stage, m.from = stage, m.fraction
+	}
+	m.raise(share)
+	if time.Since(m.told) >= dispatch.TickEvery {
+		m.told = time.Now()
+		m.tell(m.fraction)
 	}
 }
 
-func (m *meter) raise(to float64) {
-	m.fraction = max(m.fraction, to)
+// round takes the share of a round that is done. Only that of the records is a stage by itself.
+func (m *meter) round(share float64) {
+	if m.stage == engine.Judging {
+		m.raise(share)
+	}
 	m.tell(m.fraction)
+}
+
+func (m *meter) raise(share float64) {
+	m.fraction = max(m.fraction, m.from+(1-m.from)*partOf[m.stage]*share)
 }

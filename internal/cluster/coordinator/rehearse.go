@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -87,12 +88,12 @@ func (c *Coordinator) known(ctx context.Context, job *engine.Job, run lead.Compu
 func (c *Coordinator) rehearse(
 	ctx context.Context, job *engine.Job, run lead.Computation, seals []journal.Seal, led *ledRun,
 ) (_ []journal.Seal, err error) {
-	rehearsal := job.Resume(len(seals), c.checkpoint(run.Inputs))
-	defer func() { c.leaveOff(ctx, run.Inputs, rehearsal, err) }()
-	if err := c.drive(ctx, run, rehearsal, led); err != nil {
+	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), From: c.checkpoint(run.Inputs)}
+	defer func() { c.leaveOff(ctx, run.Inputs, rehearsal.From, err) }()
+	phases, shares, err := c.drive(ctx, run, rehearsal, led)
+	if err != nil {
 		return nil, err
 	}
-	phases, shares := rehearsal.Outcome()
 	return c.keepAll(job, seals, phases, shares)
 }
 
@@ -114,22 +115,22 @@ func (c *Coordinator) keepAll(
 }
 
 // leaveOff frees what a rehearsal holds, apart from what its next try can use.
-func (c *Coordinator) leaveOff(ctx context.Context, inputs journal.Inputs, rehearsal *engine.Rehearsal, err error) {
+func (c *Coordinator) leaveOff(ctx context.Context, inputs journal.Inputs, solved engine.Checkpoint, err error) {
 	cause := context.Cause(ctx)
 	goesOn := errors.Is(cause, errStillNeeded) || cause == nil && errors.Is(err, context.Canceled)
 	if !goesOn {
 		c.release(inputs, true)
 	}
 	unwanted := errors.Is(cause, context.Canceled)
-	if task, more := rehearsal.Next(); more && !task.IsCensus() && !unwanted {
-		c.save(inputs, rehearsal.Checkpoint())
+	if err != nil && solved != (engine.Checkpoint{}) && !unwanted {
+		c.save(inputs, solved)
 	}
 }
 
 // drive takes a rehearsal through its rounds. Those that an earlier leader has done, the workers answer at once.
 func (c *Coordinator) drive(
 	ctx context.Context, run lead.Computation, rehearsal *engine.Rehearsal, led *ledRun,
-) error {
+) ([]report.Phase, []engine.Shares, error) {
 	order := link.Order{
 		Inputs: run.Inputs, Priority: run.Priority, Blobs: c.blobs.small(ctx, run.Plan, run.Population),
 		Keep: run.KeepsRecords(), Operator: run.CreatedBy,
@@ -139,31 +140,26 @@ func (c *Coordinator) drive(
 	meter := meter{tell: led.advance}
 	rounds, stop := led.untilDisplaced(ctx)
 	defer stop()
-	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		began, part := time.Now(), verdictsPart
-		if task.IsCensus() {
-			part = censusPart
-		}
-		result, err := c.round(rounds, run.Name, order, task, meter.round(part))
-		if err != nil {
-			return err
-		}
-		order.Blobs = nil
-		merged := time.Now()
-		led.alone.Store(true)
-		err = rehearsal.Accept(ctx, result, meter.accepting(part, merged.Sub(began)))
+	rehearsal.Threads, rehearsal.Progress = runtime.GOMAXPROCS(0), meter.advance
+	rehearsal.Round = func(_ context.Context, task *engine.Task) (*engine.Result, error) {
 		led.alone.Store(false)
-		if err != nil {
-			return err
-		}
-		c.log.Log(ctx, roundLevel(order, time.Since(began)), "accepted a round", "run", run.Name,
-			"task", task.String(), "took", time.Since(merged))
-		if task.IsCensus() && len(c.config.Peers) > 0 {
-			checkpoint := rehearsal.Checkpoint()
+		defer led.alone.Store(true)
+		result, err := c.round(rounds, run.Name, order, task, meter.round)
+		order.Blobs = nil
+		return result, err
+	}
+	began := time.Now()
+	rehearsal.Solved = func(checkpoint engine.Checkpoint) {
+		c.log.Log(ctx, roundLevel(order, time.Since(began)), "found the shares", "run", run.Name,
+			"took", time.Since(began))
+		rehearsal.From = checkpoint
+		if len(c.config.Peers) > 0 {
 			spreading.Go(func() { c.spread(run.Inputs, checkpoint) })
 		}
 	}
-	return nil
+	led.alone.Store(true)
+	defer led.alone.Store(false)
+	return rehearsal.Run(ctx)
 }
 
 // round returns a task's result. It tells progress the share of the task that is done.

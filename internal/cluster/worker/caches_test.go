@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"runtime"
@@ -45,14 +46,16 @@ func TestAWorkerDropsTheCachesOfEarlierShardsAndGoesOn(t *testing.T) {
 	}
 
 	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 0))
-	rehearsal := job.Rehearse(0)
 	var want link.Answer
-	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
-		result := must.Have(job.Compute(t.Context(), task, task.Shards(), engine.Options{Threads: 2}))
+	rehearsal := engine.Rehearsal{Job: job, Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+		result := must.Have(job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 2}))
 		order.Task, want.Results = task, [][]byte{must.Have(result.MarshalBinary())}
-		must.Have(0, rehearsal.Accept(t.Context(), result, func(float64) {}))
+		return result, nil
+	}}
+	_, shares, err := rehearsal.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
 	}
-	_, shares := rehearsal.Outcome()
 	rebuild := link.Rebuild{Phase: len(shares) - 1, Shares: shares}
 	blocks := link.Answer{Blocks: map[int][]byte{}}
 	for shard := range shards {

@@ -24,15 +24,15 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-// census returns the order for the first round of a run of eight shards.
-func census() link.Order {
+// verdicts returns the order for the round of a run of eight shards.
+func verdicts() link.Order {
 	p := must.Have(plan.Parse("plan.yaml", []byte(servicetest.Plan)))
 	pop := must.Have(population.Parse("population.yaml", []byte("groups: [{name: all, count: 16000}]")))
-	task, _ := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 0)).Rehearse(0).Next()
+	task := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 0)).NewTask(nil, 0)
 	text, manifest := must.Have(json.Marshal(p)), pop.Manifest.Encode()
 	return link.Order{
 		Inputs: journal.Inputs{Plan: journal.Hash(text), Population: journal.Hash(manifest), Model: jobs.Model},
-		Blobs:  [][]byte{text, manifest}, Task: task, Key: "census",
+		Blobs:  [][]byte{text, manifest}, Task: task, Key: "verdicts",
 	}
 }
 
@@ -40,7 +40,7 @@ func TestAWorkerThatIsShortOfMemoryComputesInPieces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var answers []*link.Answer
 		for _, threads := range []int{0, 1} {
-			w, order := must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Threads: 4})), census()
+			w, order := must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Threads: 4})), verdicts()
 			defer w.Close()
 			known := &job{appetite: newAppetite(), expiry: time.AfterFunc(jobExpiry, func() {})}
 			known.threads, w.computations.jobs[order.Inputs] = threads, known
@@ -57,7 +57,7 @@ func TestAWorkerThatIsShortOfMemoryComputesInPieces(t *testing.T) {
 
 func TestManyRangesOfOneRunWaitForEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, order := must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Threads: 1})), census()
+		w, order := must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Threads: 1})), verdicts()
 		defer w.Close()
 		// More urgent work pauses each range that begins.
 		urgent := &computation{Assign: &link.Assign{}, job: &job{}, running: true, stop: func() {}}
@@ -90,7 +90,7 @@ func TestAWorkerOfACrowdDropsWhatItHoldsBeforeTheNextHasItsTurn(t *testing.T) {
 	for _, resting := range []int64{1, 1 << 40} {
 		w := must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Turns: pool, Resting: resting}))
 		defer w.Close()
-		order, dropped := census(), make(chan struct{})
+		order, dropped := verdicts(), make(chan struct{})
 		defer memo.Shared.Claim(1, func() { close(dropped) }).Release()
 		l := connect(t, func(l *link.Link) error { return w.serve(t.Context(), l, link.DeadTicks) })
 		l.Send(link.Message{Assign: &link.Assign{Order: order, Ticket: 1, Shards: dispatch.Range{To: 1}}})

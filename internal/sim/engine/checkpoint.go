@@ -2,27 +2,44 @@ package engine
 
 import (
 	"encoding/json"
+	"slices"
 
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/report"
 )
 
-// solution is what the solver has found for a census. Nobody changes it.
+// solution is the census, and the lottery that the records come from. Nobody changes it.
 type solution struct {
-	// Shares and Loads are indexed by phase.
-	Shares []Shares
-	Loads  [][]report.Site
-	// Clumping is as in an overload.Solution.
-	Clumping []bool
+	Census *play.Census
+	held
+}
+
+// describe adds the load to a phase's report. One in or before which the play ended is no go.
+func (s *solution) describe(p *report.Phase, phase int, schedule *load.Schedule) {
+	p.Sites = slices.Clone(s.Census.Sites[phase])
+	if played := s.Played[phase]; played != nil {
+		p.Played = &report.Played{Lotteries: 1, Events: played.Events}
+		for i, counted := range s.Census.Sites[phase] {
+			site := played.Sites[i]
+			site.UDP.Needed, site.UDP.NeededAt = counted.UDP.Needed, counted.UDP.NeededAt
+			site.TCP.Needed, site.TCP.NeededAt = counted.TCP.Needed, counted.TCP.NeededAt
+			p.Sites[i] = site
+		}
+	}
+	if s.Until < schedule.Phases[phase].To {
+		p.PlayedUntil = schedule.Time(s.Until)
+		if p.Decision == report.Go {
+			p.Decision = report.Undecided
+		}
+	}
 }
 
 // A Checkpoint holds what has been solved in a rehearsal, so that another process
-// can take it over without counting or solving that again. The zero value holds nothing.
+// can take it over without counting or playing that again. The zero value holds nothing.
 type Checkpoint struct {
 	solved *solution
 }
-
-// Checkpoint returns what has been solved so far.
-func (r *Rehearsal) Checkpoint() Checkpoint { return Checkpoint{r.solved} }
 
 // MarshalBinary encodes the checkpoint for a process of the same Version.
 func (c Checkpoint) MarshalBinary() ([]byte, error) { return json.Marshal(c.solved) }

@@ -9,7 +9,6 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/internal/sim/judge"
-	"halvard.example/rollcall/internal/sim/overload"
 )
 
 // Tasks and results travel only between processes of one Version, and are never stored.
@@ -29,7 +28,11 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	data := appendCounts(nil, t.shards, t.firstPhase, len(t.shares))
+	var provisional int
+	if t.provisional {
+		provisional = 1
+	}
+	data := appendCounts(nil, t.shards, t.firstPhase, provisional, t.lottery, len(t.shares))
 	for _, shares := range t.shares {
 		data = appendField(data, shares)
 	}
@@ -39,7 +42,7 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
-	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint())}
+	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), provisional: in.Uint() == 1, lottery: int(in.Uint())}
 	for range in.Count() {
 		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}
@@ -55,14 +58,9 @@ func (r *Result) MarshalBinary() ([]byte, error) {
 	for _, covered := range r.covered {
 		data = appendCounts(data, covered.From, covered.To)
 	}
-	// The load is one more part beside the tallies.
 	tallies := make([][]byte, len(r.tallies))
-	err := parallel.Try(1+len(tallies), func(part int) (err error) {
-		if part == 0 {
-			data = r.load.Append(data)
-			return nil
-		}
-		tallies[part-1], err = r.tallies[part-1].MarshalBinary()
+	err := parallel.Try(len(tallies), func(part int) (err error) {
+		tallies[part], err = r.tallies[part].MarshalBinary()
 		return err
 	})
 	if err != nil {
@@ -89,17 +87,12 @@ func (r *Result) UnmarshalBinary(data []byte) error {
 	for range in.Count() {
 		r.covered = append(r.covered, Range{int(in.Uint()), int(in.Uint())})
 	}
-	load, err := overload.ReadCount(&in)
-	if err != nil {
-		return err
-	}
-	r.load = *load
 	tallies := make([][]byte, in.Count())
 	for phase := range tallies {
 		tallies[phase] = in.Take(int64(in.Uint()))
 	}
 	r.tallies = make([]*judge.Tally, len(tallies))
-	err = parallel.Try(len(tallies), func(phase int) error {
+	err := parallel.Try(len(tallies), func(phase int) error {
 		r.tallies[phase] = new(judge.Tally)
 		return r.tallies[phase].UnmarshalBinary(tallies[phase])
 	})

@@ -1,11 +1,13 @@
 package engine_test
 
 import (
+	"context"
 	"flag"
 	"sync"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
@@ -117,6 +119,7 @@ groups:
 
 func compareWithPlain(t *testing.T, job *engine.Job) {
 	t.Helper()
+	job = must.Have(job.WithBudget(engine.PlayAll))
 	want, err := reference.Rehearse(t.Context(), job.Timeline(), job.Roster())
 	if err != nil {
 		t.Fatal(err)
@@ -146,7 +149,7 @@ func compareWithPlain(t *testing.T, job *engine.Job) {
 
 func compareLoads(t *testing.T, want, got []report.Site) {
 	t.Helper()
-	if diff := cmp.Diff(want, got); diff != "" {
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")); diff != "" {
 		t.Errorf("load (-plain +engine):\n%s", diff)
 	}
 }
@@ -166,8 +169,7 @@ func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engin
 		defer mutex.Unlock()
 		blocks[blockKey{key, shard}] = block
 	}}
-	rehearsal := job.Rehearse(first)
-	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
+	phases, shares := rehearseBy(t, job, first, func(task *engine.Task) *engine.Result {
 		var sent engine.Task
 		transmit(t, task, &sent)
 		var total engine.Result
@@ -185,12 +187,31 @@ func rehearse(t *testing.T, job *engine.Job, first int) ([]report.Phase, []engin
 				t.Fatal(err)
 			}
 		}
-		if err := rehearsal.Accept(t.Context(), &total, nil); err != nil {
-			t.Fatal(err)
-		}
-	}
-	phases, shares := rehearsal.Outcome()
+		return &total
+	})
 	return phases, shares, blocks
+}
+
+func rehearseBy(
+	t *testing.T, job *engine.Job, first int, round func(*engine.Task) *engine.Result,
+) ([]report.Phase, []engine.Shares) {
+	t.Helper()
+	rehearsal := engine.Rehearsal{Job: job, FirstPhase: first, Threads: 2}
+	rehearsal.Round = func(_ context.Context, task *engine.Task) (*engine.Result, error) { return round(task), nil }
+	phases, shares, err := rehearsal.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return phases, shares
+}
+
+func run(t *testing.T, job *engine.Job) []report.Phase {
+	t.Helper()
+	phases, _, err := job.Run(t.Context(), engine.Options{Threads: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return phases
 }
 
 func transmit(

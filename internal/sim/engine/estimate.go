@@ -8,7 +8,7 @@ import (
 )
 
 // Estimate judges the job's resolvers against the shares of another rehearsal of its plan, as if nothing that they
-// do could change the load. That takes one pass on one thread, with no census and no blocks.
+// do could change the load. That takes one pass on one thread, with no play and no blocks.
 //
 // The reports have no digests and no sites. They may guide a search, but decide nothing.
 func (j *Job) Estimate(ctx context.Context, shares []Shares) ([]report.Phase, error) {

@@ -21,7 +21,7 @@ func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
 func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 	p, t := j.plan, j.Timeline()
-	common, err := json.Marshal([]any{Version, m.Hash(), j.seed, p.Start.Unix(), p.Initial, p.Limits})
+	common, err := json.Marshal([]any{Version, m.Hash(), j.seed, j.budget, p.Start.Unix(), p.Initial, p.Limits})
 	if err != nil {
 		return nil, err
 	}

@@ -9,12 +9,9 @@ import (
 	"halvard.example/rollcall/profile"
 )
 
-// The automaton, the risks of an overloaded site and the histories of caches are each larger than a processor's cache,
+// The automaton, the shares of an overloaded site and the histories of caches are each larger than a processor's cache,
 // so following them is mostly waiting for memory. Like resolvers read the same parts and take the same branches, so
 // they are quicker when they are played together. No result depends on the order.
-
-// From so many rows of shares, those who ask the same site are put together too.
-const manyRows = 256
 
 // A kind is what most decides what a resolver reads.
 type kind struct {
@@ -31,7 +28,7 @@ func (s *shardRecords) lineUp(shard *population.Shard) []int {
 	for i := range s.order {
 		s.order[i] = i
 	}
-	overloaded := s.player.Scene.Shares.Rows() >= manyRows
+	overloaded := s.player.Scene.Shares.NextDropAnywhere(keyset.Always) != keyset.Never
 	// Each place is sorted with its server and the number of its kind above it.
 	const placeBits = 16
 	numbers := map[kind]int{}

@@ -28,7 +28,7 @@ func TestAnUnreliablePoolChangesNoAnswer(t *testing.T) {
 			p, pop := c.Load(t)
 			workers := pool{t: t, random: rand.New(rand.NewPCG(seed, 0)), blocks: map[blockKey][]byte{}}
 			for range 4 {
-				workers.jobs = append(workers.jobs, newJob(t, p, pop, seed))
+				workers.jobs = append(workers.jobs, must.Have(newJob(t, p, pop, seed).WithBudget(engine.PlayAll)))
 			}
 			defer func() {
 				if t.Failed() {
@@ -58,15 +58,11 @@ type pool struct {
 }
 
 func (p *pool) rehearse(first int) ([]report.Phase, []engine.Shares) {
-	rehearsal := p.jobs[0].Rehearse(first)
-	for task, more := rehearsal.Next(); more; task, more = rehearsal.Next() {
+	return rehearseBy(p.t, p.jobs[0], first, func(task *engine.Task) *engine.Result {
 		var sent engine.Task
 		transmit(p.t, task, &sent)
-		if err := rehearsal.Accept(p.t.Context(), p.round(&sent), nil); err != nil {
-			p.t.Fatal(err)
-		}
-	}
-	return rehearsal.Outcome()
+		return p.round(&sent)
+	})
 }
 
 // round mostly leaves a position with the same worker, as a coordinator does, and sums the results through a relay.
@@ -147,7 +143,7 @@ func (p *pool) compareRecords(want *reference.Outcome, phases []report.Phase, sh
 func TestTheSumOfARelayDoesNotConflictWithOneWorkersResult(t *testing.T) {
 	p, pop := populationtest.Brief(1, 500).Load(t)
 	job, workers := newJob(t, p, pop, 1), pool{t: t, blocks: map[blockKey][]byte{}}
-	task, _ := job.Rehearse(0).Next()
+	task := job.NewTask(nil, 0)
 	all := task.Shards()
 	sum := workers.compute(job, task, all, 1)
 	if err := sum.Merge(workers.compute(job, task, engine.Range{From: 1, To: all.To}, all.To)); err != nil {

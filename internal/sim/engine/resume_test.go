@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,25 +60,21 @@ func TestStartingAtALaterPhaseGivesTheSameReports(t *testing.T) {
 func TestResumingFromACheckpointGivesTheSameReportsWithoutACensus(t *testing.T) {
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
 		job := newJob(t, p, pop, seed)
-		finish := func(r *engine.Rehearsal) (outcome string, censuses int) {
-			for task, more := r.Next(); more; task, more = r.Next() {
-				result := must.Have(job.Compute(t.Context(), task, task.Shards(), engine.Options{}))
-				if err := r.Accept(t.Context(), result, nil); err != nil {
-					t.Fatal(err)
-				}
-				if task.IsCensus() {
-					censuses++
-				}
-			}
-			phases, shares := r.Outcome()
-			return string(must.Have(json.Marshal([]any{phases, shares}))), censuses
-		}
-		first := job.Rehearse(0)
-		want, _ := finish(first)
 		var sent engine.Checkpoint
-		transmit(t, first.Checkpoint(), &sent)
-		if got, censuses := finish(job.Resume(0, sent)); got != want || censuses > 0 {
-			t.Errorf("after %d censuses (-first +resumed):\n%s", censuses, cmp.Diff(want, got))
+		finish := func() (outcome string, counted bool) {
+			r := engine.Rehearsal{
+				Job: job, From: sent, Solved: func(c engine.Checkpoint) { transmit(t, c, &sent) },
+				Progress: func(stage engine.Stage, _ float64) { counted = counted || stage == engine.Counting },
+				Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+					return job.Compute(ctx, task, task.Shards(), engine.Options{})
+				},
+			}
+			phases, shares, err := r.Run(t.Context())
+			return string(must.Have(json.Marshal([]any{must.Have(phases, err), shares}))), counted
+		}
+		want, _ := finish()
+		if got, counted := finish(); got != want || counted {
+			t.Errorf("counted again: %t (-first +resumed):\n%s", counted, cmp.Diff(want, got))
 		}
 	})
 }
@@ -109,8 +106,7 @@ func TestEqualKeysMeanEqualResults(t *testing.T) {
 func TestEachShardCountsOnce(t *testing.T) {
 	p, pop := populationtest.New(1).Load(t)
 	job := newJob(t, p, pop, 1)
-	rehearsal := job.Rehearse(0)
-	task, _ := rehearsal.Next()
+	task := job.NewTask(nil, 0)
 	firstShard := func() *engine.Result {
 		result, err := job.Compute(t.Context(), task, engine.Range{To: 1}, engine.Options{})
 		if err != nil {
@@ -124,7 +120,10 @@ func TestEachShardCountsOnce(t *testing.T) {
 	if err := firstShard().Merge(firstShard()); !errors.Is(err, engine.ErrOverlap) {
 		t.Errorf("merging a shard twice gave %v", err)
 	}
-	if err := rehearsal.Accept(t.Context(), firstShard(), nil); job.Shards() < 2 || err == nil {
+	rehearsal := engine.Rehearsal{Job: job, Round: func(context.Context, *engine.Task) (*engine.Result, error) {
+		return firstShard(), nil
+	}}
+	if _, _, err := rehearsal.Run(t.Context()); job.Shards() < 2 || err == nil {
 		t.Errorf("one shard of %d was accepted as the whole", job.Shards())
 	}
 }

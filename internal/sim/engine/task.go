@@ -9,31 +9,44 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/judge"
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 )
 
-// Shares is the stored form of one phase's overload.Shares. Stored names and routes call it cut-offs.
+// Shares is the stored form of one phase's load.Shares. Stored names and routes call it cut-offs.
 type Shares = []byte
 
 // Task is one round of a rehearsal. It must be computed exactly once for each of its Shards.
 type Task struct {
 	shards int
-	// shares holds those of every phase. Without them, the task is the census.
+	// shares holds those of each phase up to the last that is to be judged.
 	shares []Shares
 	// firstPhase is the first that is to be judged.
 	firstPhase int
+	// A provisional task gives no records, but only decides the phases in the lottery with some number.
+	provisional bool
+	lottery     int
+}
+
+// NewTask returns the round that gives the records from a phase on. Without shares, the root drops nothing.
+func (j *Job) NewTask(shares []Shares, firstPhase int) *Task {
+	if shares == nil {
+		shares = encode(load.NewShares(j.schedule), j.Phases(), keyset.Never)
+	}
+	return &Task{shards: j.Shards(), shares: shares, firstPhase: firstPhase}
+}
+
+func (j *Job) provisionalTask(shares []Shares, lottery load.Lottery) *Task {
+	return &Task{shards: j.Shards(), shares: shares, provisional: true, lottery: lottery.Number}
 }
 
 // Shards returns the positions for which the task must be computed.
 func (t *Task) Shards() Range { return Range{To: t.shards} }
 
-// IsCensus reports whether the round counts the load, rather than computing verdicts.
-func (t *Task) IsCensus() bool { return len(t.shares) == 0 }
-
 // String names the round, for logs.
 func (t *Task) String() string {
-	if t.IsCensus() {
-		return "census"
+	if t.provisional {
+		return "decisions"
 	}
 	return "verdicts"
 }
@@ -41,8 +54,6 @@ func (t *Task) String() string {
 // Result is a task's answer for some positions. The zero value covers none.
 type Result struct {
 	covered []Range
-	// load is the census.
-	load overload.Count
 	// hashes holds each shard's block hashes, and tallies the counts, by phase from the task's first.
 	hashes  map[int][][32]byte
 	tallies []*judge.Tally
@@ -84,7 +95,6 @@ func (r *Result) Merge(other *Result) error {
 }
 
 func (r *Result) add(other *Result) {
-	r.load.Merge(&other.load)
 	maps.Copy(r.hashes, other.hashes)
 	parallel.For(len(other.tallies), func(phase int) { r.tallies[phase].Merge(other.tallies[phase]) })
 }
@@ -94,8 +104,6 @@ func (r *Result) Conflicts(other *Result) bool {
 	if !slices.Equal(r.covered, other.covered) {
 		return false
 	}
-	r.load.Unpack()
-	other.load.Unpack()
 	ours, err := r.MarshalBinary()
 	theirs, otherErr := other.MarshalBinary()
 	return err != nil || otherErr != nil || !bytes.Equal(ours, theirs)

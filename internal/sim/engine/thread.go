@@ -8,7 +8,6 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/judge"
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/verdict"
 )
@@ -19,10 +18,8 @@ type thread struct {
 	task   *Task
 	keep   func(key Key, shard int, block []byte)
 	result Result
-	census *overload.Census
 	// failures holds those of each behaviour of the resolver that was judged last.
-	failures   [][]verdict.Failure
-	mayBeCache func(index int) bool
+	failures [][]verdict.Failure
 }
 
 // newPlayer returns a player that stops with ctx, and keeps to the memory budget of the work that ctx belongs to.
@@ -35,14 +32,7 @@ func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scen
 	t.player = newPlayer(ctx, scene)
 	t.player.Interrupted = func() error { return options.pause(ctx) }
 	t.result = Result{hashes: map[int][][32]byte{}}
-	if task.IsCensus() {
-		t.census = overload.NewCensus(j.calendar, &t.result.load)
-		t.result.load.Ration(memory.For(ctx))
-		t.player.Counter = t.census
-		return t
-	}
-	t.mayBeCache = j.roster.MayBeCache()
-	for range j.frames[task.firstPhase:] {
+	for range j.frames[task.firstPhase:len(task.shares)] {
 		t.result.tallies = append(t.result.tallies, new(judge.Tally))
 	}
 	return t
@@ -53,13 +43,14 @@ func (t *thread) take(index int) error {
 	if err != nil {
 		return err
 	}
-	if t.task.IsCensus() {
-		return t.count(shard)
+	phases := len(t.task.shares)
+	if t.task.provisional {
+		return t.fill(shard, phases, phases, t.tally(shard))
 	}
-	if err := t.fill(shard, t.task.firstPhase, t.job.Phases(), t.tally(shard)); err != nil {
+	if err := t.fill(shard, t.task.firstPhase, phases, t.tally(shard)); err != nil {
 		return err
 	}
-	for phase := t.task.firstPhase; phase < t.job.Phases(); phase++ {
+	for phase := t.task.firstPhase; phase < phases; phase++ {
 		block := t.block(phase)
 		t.result.hashes[index] = append(t.result.hashes[index], BlockHash(block))
 		if t.keep != nil {
@@ -69,48 +60,12 @@ func (t *thread) take(index int) error {
 	return nil
 }
 
-// count enters a shard in the census.
-func (t *thread) count(shard *population.Shard) error {
-	wanted := func() bool {
-		for k := range t.drawn.Behaviours {
-			if t.wants(k) {
-				return true
-			}
-		}
-		return len(t.drawn.Behaviours) == 0
-	}
-	for i := range shard.Len() {
-		if !shard.DrawIf(i, &t.drawn, wanted) {
-			continue
-		}
-		if len(t.drawn.Behaviours) == 0 {
-			t.census.Unknown(resolver.MostOfUnknown(t.drawn.Users))
-		}
-		for k := range t.drawn.Behaviours {
-			if !t.wants(k) {
-				continue
-			}
-			if err := t.player.Play(t.drawn.Key, &t.drawn.Behaviours[k]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// wants turns to one behaviour of the resolver at hand, and reports whether it is in the census's sample.
-func (t *thread) wants(k int) bool {
-	t.player.Candidate = k
-	world, b := t.job.root.World, &t.drawn.Behaviours[k]
-	return world.MayLoadRoot(b, t.job.roster) && t.player.Wants(world, t.drawn.Key, b)
-}
-
 // tally returns what counts each resolver of a shard, once it is judged.
 func (t *thread) tally(shard *population.Shard) func(i int) {
 	first := t.task.firstPhase
 	group := -1
 	parts := make([]*judge.GroupTally, len(t.result.tallies))
-	freshens := t.job.frames[t.job.Phases()-1].Freshens()
+	freshens := t.job.frames[len(t.task.shares)-1].Freshens()
 	return func(i int) {
 		if freshens != nil && t.isFreshened(freshens) {
 			t.result.tallies[len(parts)-1].AddFresh()
@@ -127,11 +82,7 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 			t.failures = append(t.failures, t.accounts[i].Failures)
 			troubled = troubled || len(t.accounts[i].Failures) > 0
 		}
-		isCache := troubled && t.mayBeCache(shard.First+i)
 		for k, tally := range t.result.tallies {
-			if isCache {
-				tally.AddCache(t.job.frames[first+k], t.failures)
-			}
 			tally.Add(parts[k], &t.row[first+k], t.drawn.Users)
 			if t.drawn.Opaque && resolver.PartlyOffline(t.accounts[:len(t.failures)], first+k) {
 				tally.AddPartlyOffline(t.job.frames[first+k], t.failures, t.drawn.Users)

@@ -158,8 +158,6 @@ type edge struct {
 	ending resolver.Cue
 	// asks is set if it depends on the caches' sets being within ranges.
 	asks bool
-	// atRisk is set if the lull holds only outside the resolver's risks.
-	atRisk bool
 	// unsettled is set if its anchors' times matter there, and are not known.
 	unsettled    bool
 	period, lead int32

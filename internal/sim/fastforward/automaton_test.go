@@ -10,7 +10,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/fastforward"
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -27,7 +27,7 @@ func TestResultsDependNeitherOnThreadsNorOnOrderNorOnRoom(t *testing.T) {
 			root.LearnAtOnce()
 			root.LimitTo(room)
 			return &fastforward.Scene{
-				Root: root, Shares: overload.Alone(timeline), Until: root.End, Cache: roster.Cache,
+				Root: root, Shares: load.Alone(timeline), Until: root.End, Cache: roster.Cache,
 			}
 		}
 		want := playShuffled(sceneWith(0), roster, 0)

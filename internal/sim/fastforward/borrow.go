@@ -9,11 +9,8 @@ import (
 func (p *Player) borrow(next resolver.Event, e *edge, until, now int64) {
 	r, ps := &p.r, &p.proofs
 	ps.claim(p.node)
-	if !r.InRhythm(now) {
-		return
-	}
 	t := &r.Timers
-	horizon := min(t.Life, p.notice, p.Scene.Until)
+	horizon := min(t.Life, p.notice, p.end)
 	for event, due := range [...]int64{t.Fetch[resolver.Refetch].Due, t.Fetch[resolver.Probe].Due, t.Restart.Next} {
 		switch event := resolver.Event(event); {
 		case due < ps.of[event].until, due == keyset.Never, event == resolver.Restart && due >= horizon:
@@ -28,13 +25,13 @@ func (p *Player) borrow(next resolver.Event, e *edge, until, now int64) {
 
 // prove makes a proof of an edge, if it can.
 func (p *Player) prove(event resolver.Event, e *edge, until, now int64) {
-	if e == nil || !e.repeats || !e.InRhythm && p.r.Counted() {
+	if e == nil || !e.repeats {
 		return
 	}
 	var took int64
 	if e.ending != 0 {
 		end, endUntil := p.edge(e.ending, now)
-		if end == nil || !end.steady || !end.InRhythm && p.r.Counted() {
+		if end == nil || !end.steady {
 			return
 		}
 		_, took = e.Blocked(p.r.UsualCue(event))
@@ -46,8 +43,11 @@ func (p *Player) prove(event resolver.Event, e *edge, until, now int64) {
 	}
 	made := &p.proofs.of[event]
 	*made = proof{
-		until: min(until, p.until-int64(e.lead)), spared: e.Competed, steadyUntil: keyset.Never, onlyAt: keyset.Never,
+		until: min(until, p.until-int64(e.lead)), steadyUntil: keyset.Never, onlyAt: keyset.Never,
 		took: took, period: took + int64(e.period), renews: e.Renewed, life: int64(e.Lifetime), sets: sets,
+	}
+	if e.Competed {
+		made.errand = p.r.UsualErrand()
 	}
 	if event != resolver.Restart {
 		made.postpones = e.Dating.Stamped

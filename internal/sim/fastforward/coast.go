@@ -21,11 +21,11 @@ type leg struct {
 func (p *Player) coast(now int64) bool {
 	r := &p.r
 	horizon, outages := r.Routine()
-	horizon = min(horizon, p.classUntil, p.Scene.Until)
+	horizon = min(horizon, p.classUntil, p.end)
 	if len(r.Upstreams) == 0 {
-		horizon = min(horizon, p.nextRisk(now))
+		horizon = min(horizon, r.NextRisk(now))
 	}
-	if horizon < p.Scene.Until && min(r.Timers.Restart.Next, r.Timers.Halt) >= horizon {
+	if (horizon < p.end || !p.final) && min(r.Timers.Restart.Next, r.Timers.Halt) >= horizon {
 		p.lookedTo = horizon
 		return false
 	}
@@ -33,7 +33,7 @@ func (p *Player) coast(now int64) bool {
 	if len(p.legs) == 0 {
 		return false
 	}
-	if last := p.legs[len(p.legs)-1]; last.To == p.Scene.Until && !last.lull.varied {
+	if last := p.legs[len(p.legs)-1]; p.final && last.To == p.end && !last.lull.varied {
 		p.passLegs(last.To)
 		r.Stop()
 		p.notice = keyset.Never
@@ -56,13 +56,6 @@ func (p *Player) coast(now int64) bool {
 		}
 	}
 	return false
-}
-
-func (p *Player) nextRisk(now int64) int64 {
-	if risks := p.r.Risks().From(now); len(risks) > 0 {
-		return risks[0].From
-	}
-	return keyset.Never
 }
 
 // lookAhead lists the legs from the beginning of a span, for as far into it as there are any.
@@ -153,9 +146,6 @@ func (p *Player) limit(e *edge, now int64) int64 {
 	}
 	if e.lull.varied {
 		limit = min(limit, p.Scene.Phases[p.Scene.PhaseAt(now)].To)
-	}
-	if e.atRisk && len(p.r.Upstreams) > 0 { // Any other looks no further than that.
-		limit = min(limit, p.nextRisk(now))
 	}
 	return limit
 }

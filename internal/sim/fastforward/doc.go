@@ -29,13 +29,13 @@
 //
 // For most of a plan it does not matter when a resolver fetches, restarts or is switched off: whichever shapes that
 // leads it through, it fares alike in all of them. Such a set of shapes is a lull (lull.go). A change at the root or in
-// a cache leads from one lull to the next, so lulls form an automaton too. A resolver that no Counter watches coasts
+// a cache leads from one lull to the next, so lulls form an automaton too. A resolver without a Wire coasts
 // through them without any event, up to the last start before its timers matter again (coast.go).
 // That takes it through a hold-down too, if it then runs for so long that it is sure to be done (settle.go).
 //
 // # Overload
 //
-// Where a site drops queries, a proof holds only for fetches that their lots spare. A survey of the route's risks finds
-// the first that they do not (risk.go). From a defeat on, a resolver that no Counter watches struggles: it goes from
-// edge to edge with only its fetch timers, until anything else happens to it (struggle.go).
+// Where a site drops queries, a proof holds only up to the first fetch whose lot is too high. A resolver with a Wire
+// plays each restart, and tells of the fetches that it skips as series. It can be saved between two seconds, and taken
+// up again against other shares (resume.go).
 package fastforward

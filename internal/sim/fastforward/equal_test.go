@@ -1,8 +1,6 @@
 package fastforward_test
 
 import (
-	"bytes"
-	"errors"
 	"flag"
 	"fmt"
 	"runtime"
@@ -14,10 +12,10 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/fastforward"
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
 var (
@@ -38,16 +36,16 @@ func TestSkippingHeedsTheFastestSite(t *testing.T) {
 	}
 }
 
-// Every resolver of every case is compared to the plan's end: its records, each time that it fails, and its load.
+// Every resolver of every case is compared to the plan's end: its records, and each time that it fails.
 func TestSkippingChangesNothing(t *testing.T) {
-	var taken, stepped, played, followed, reached, legs, settled, struggles atomic.Int64
+	var taken, stepped, played, followed, reached, legs, settled, defeats atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases",
 			stepped.Load(), played.Load(), followed.Load(), reached.Load())
-		t.Logf("%d legs were coasted, %d lulls settled, and %d edges struggled",
-			legs.Load(), settled.Load(), struggles.Load())
+		t.Logf("%d legs were coasted, %d lulls settled, and overload failed %d times",
+			legs.Load(), settled.Load(), defeats.Load())
 		if *cases >= 100 && (played.Load() > stepped.Load()*3/4 || reached.Load() < int64(*cases)*3/4 ||
-			min(legs.Load(), 10*settled.Load(), struggles.Load()) < int64(*cases)) {
+			min(legs.Load(), 10*settled.Load(), defeats.Load()) < int64(*cases)) {
 			t.Error("too little was skipped, or learned, for this test to mean anything")
 		}
 	})
@@ -71,7 +69,7 @@ func TestSkippingChangesNothing(t *testing.T) {
 				played.Add(work.steps)
 				legs.Add(work.legs)
 				settled.Add(work.settled)
-				struggles.Add(work.struggles)
+				defeats.Add(work.defeats)
 				followed.Add(work.edges)
 				reached.Add(min(work.edges, 1))
 			}
@@ -79,8 +77,8 @@ func TestSkippingChangesNothing(t *testing.T) {
 	}
 }
 
-// work is the events of the plain scheduler, and the Steps, Edges, Legs, Settled and Struggles of the players.
-type work struct{ events, steps, edges, legs, settled, struggles int64 }
+// work is the events of the plain scheduler, the players' Steps, Edges, Legs and Settled, and the failures of overload.
+type work struct{ events, steps, edges, legs, settled, defeats int64 }
 
 func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
@@ -92,52 +90,41 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	if seed%7 != 0 { // In the others, a class begins to learn while its members are being played, if it ever does.
 		root.LearnAtOnce()
 	}
-	calendar := overload.NewCalendar(timeline, roster.Len(), root.Discord())
-	var census overload.Count
-	counter := fastforward.Player{
-		Scene: &fastforward.Scene{Root: root, Shares: calendar.Ample, Until: root.End, Cache: roster.Cache},
-	}
 	judge := fastforward.Player{
 		Scene: &fastforward.Scene{
 			Root: root, Shares: want.Shares, Until: root.End, Cache: roster.Cache,
-		}, Account: new(resolver.Account),
+		}, Account: new(resolver.Account), EveryRestart: true,
 	}
-	// Only those who are not counted coast.
-	uncounted := fastforward.Player{Scene: judge.Scene, Account: new(resolver.Account)}
-	counting := overload.NewCensus(calendar, &census)
-	counter.Counter, judge.Counter = counting, overload.NewCensus(calendar, new(overload.Count))
+	// Only this one coasts.
+	coasting := fastforward.Player{Scene: judge.Scene, Account: new(resolver.Account)}
 	for number := range roster.Shards() {
 		shard := must.Have(roster.Shard(number))
 		for i := range shard.Len() {
 			var drawn population.Resolver
 			shard.Draw(i, &drawn)
-			if len(drawn.Behaviours) == 0 {
-				counting.Unknown(resolver.MostOfUnknown(drawn.Users))
-			}
 			for k := range drawn.Behaviours {
 				b, single := &drawn.Behaviours[k], &want.Accounts[shard.First+i][k]
-				counter.Candidate = k
-				for _, player := range []*fastforward.Player{&judge, &uncounted} {
+				for _, player := range []*fastforward.Player{&judge, &coasting} {
 					if err := player.Play(drawn.Key, b); err != nil {
 						return w, err
 					}
 					got := player.Account
 					if !slices.Equal(got.Records, single.Records) || !slices.Equal(got.Failures, single.Failures) {
-						return w, fmt.Errorf("%s, counted: %v, %+v\n%+v\nstepped %v\n        %v\nskipped %v\n        %v",
-							shard.AppendID(nil, i), player == &judge, *b, *b.Profile, single.Records, single.Failures,
+						return w, fmt.Errorf("%s, every restart: %v, %+v\n%+v\nstepped %v\n        %v\nskipped %v\n        %v",
+							shard.AppendID(nil, i), player.EveryRestart, *b, *b.Profile, single.Records, single.Failures,
 							got.Records, got.Failures)
 					}
 				}
-				err = errors.Join(err, counter.Play(drawn.Key, b))
+				for _, failure := range single.Failures {
+					if failure.Cause == verdict.Overload {
+						w.defeats++
+					}
+				}
 			}
 		}
 	}
-	err = errors.Join(err, uncounted.CheckStruggles())
-	if err == nil && !bytes.Equal(census.Append(nil), want.Census.Append(nil)) {
-		err = fmt.Errorf("the census differs:\n%s", c.Groups)
-	}
 	return work{
-		want.Events, counter.Steps + judge.Steps, counter.Edges + judge.Edges,
-		uncounted.Legs, uncounted.Settled, uncounted.Struggles,
+		want.Events, judge.Steps, judge.Edges,
+		coasting.Legs, coasting.Settled, w.defeats,
 	}, err
 }

@@ -152,7 +152,6 @@ func (s *search) takeEach(from member, cues []resolver.Cue) (ok bool) {
 		}
 		s.noteMove(from, to, move{cue: cue, edge: e.edge})
 		s.redated = s.redated || e.Dating.Cleared || e.Dating.Stamped != 0
-		s.found.atRisk = s.found.atRisk || e.Competed
 		for kind := range resolver.Fetches {
 			s.waits[kind] = max(s.waits[kind], e.Wait(kind))
 		}

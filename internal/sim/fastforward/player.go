@@ -6,7 +6,6 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -14,9 +13,8 @@ import (
 // Player plays one resolver after another through a scene. Use one for each goroutine.
 type Player struct {
 	Scene *Scene
-	// Account and Counting receive the results. Each may be left out.
+	// Account receives the results. It may be left out.
 	Account *resolver.Account
-	resolver.Counting
 	// Watch, unless nil, sees the resolver before second 0, and after each second in which it may have changed.
 	Watch func(now int64, r *resolver.Resolver)
 	// EveryRestart has none passed over, so that a Watch sees them all. It changes no record, and is off because the
@@ -29,8 +27,6 @@ type Player struct {
 	Allocate memory.Allocator
 	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
 	Steps, Edges int64
-	// Struggles counts those of the edges that were taken in a struggle.
-	Struggles int64
 	// Legs counts the lulls through which resolvers have coasted, and Settled those that settled.
 	Legs, Settled int64
 
@@ -42,21 +38,20 @@ type Player struct {
 	classesOf *automaton
 	shape     resolver.Shape
 	standIn   *resolver.StandIn
-	stations  map[*node]*station
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
 	recent    *[recentCaches]recent
+	caches    []int
 	// legs is room for coast.
 	legs []leg
 	// notice is the next second in which any of them changes its service.
 	notice int64
 	// rehearsed counts the events that the stand-in has played since Interrupted was last called.
 	rehearsed int
-	// survey is nil until it is needed. grave holds those of its risks that are not over.
-	survey  *survey
-	grave   overload.Risks
-	scanned [resolver.Fetches]scanned
+	// end is the second before which it plays. If final is set, the resolver will never go on from there.
+	end   int64
+	final bool
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }
@@ -72,40 +67,83 @@ const recentCaches = 1 << 11
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
-	s, r := p.Scene, &p.r
-	around := resolver.Surroundings{
-		World: s.World, Shares: s.Shares, Upstreams: p.upstreams[:len(b.Upstreams)], Account: p.Account,
-		Counting: p.Counting,
+	if err := p.Start(key, b); err != nil {
+		return err
 	}
-	for i, index := range b.Upstreams {
+	p.final = true
+	if err := p.Run(p.Scene.Until); err != nil {
+		return err
+	}
+	p.r.Reach(p.Scene.Until)
+	return p.CompleteHistory()
+}
+
+// surroundings returns those of a resolver with some caches.
+func (p *Player) surroundings(caches []int) (resolver.Surroundings, error) {
+	around := resolver.Surroundings{
+		World: p.Scene.World, Shares: p.Scene.Shares, Upstreams: p.upstreams[:len(caches)], Account: p.Account,
+	}
+	p.caches, p.final = caches, false
+	for i, index := range caches {
 		h, err := p.historyOf(index)
 		if err != nil {
-			return err
+			return around, err
 		}
 		p.readers[i], p.upstreams[i] = (reader{history: h}), nil
 		if h != nil {
 			p.upstreams[i] = &p.readers[i]
 		}
 	}
-	if p.Counter != nil && len(b.Upstreams) > 0 {
-		relays, err := s.RelaysOf(b, s.Cache)
-		if err != nil {
-			return err
-		}
-		around.Relays = relays
+	return around, nil
+}
+
+// Start puts a behaviour at the origin, for Run. It keeps the behaviour.
+func (p *Player) Start(key draw.Key, b *population.Behaviour) error {
+	around, err := p.surroundings(b.Upstreams)
+	if err != nil {
+		return err
 	}
-	r.Start(&around, key, b)
+	if p.history != nil {
+		p.history.cut(&Checkpoint{})
+	}
+	if err := p.findUnplayed(b); err != nil {
+		return err
+	}
+	p.r.Start(&around, key, b)
 	p.proofs.reset()
 	p.enrol(0)
 	p.findNotice(-1)
 	p.show(-1)
+	return nil
+}
 
-	for now := min(r.Next(), p.notice); now < s.Until; now = min(r.Next(), p.notice) {
+// findUnplayed tells the Account from when overload could touch a behaviour, although the play has ended.
+func (p *Player) findUnplayed(b *population.Behaviour) error {
+	s := p.Scene
+	if p.Account == nil {
+		return nil
+	}
+	p.Account.Unplayed = keyset.Span{From: s.Shares.PlayedUntil, To: keyset.Never}
+	if s.Shares.PlayedUntil == keyset.Never {
+		return nil
+	}
+	sites, err := s.SitesAskedBy(b, s.Cache)
+	p.Account.Unplayed.From = s.Shares.NextLimit(sites, s.Shares.PlayedUntil)
+	return err
+}
+
+// Run plays the resolver's events before a second.
+func (p *Player) Run(end int64) error {
+	r := &p.r
+	p.end, p.skippedTo = end, keyset.Always
+	for now := p.Next(); now < p.end; now = p.Next() {
 		if now == p.notice {
 			r.Notice(now)
 			p.findNotice(now)
 		}
-		if !p.follow(now) {
+		if r.Retry(now) {
+			p.show(now)
+		} else if !p.follow(now) {
 			p.step(now)
 		}
 		p.Steps++
@@ -116,22 +154,20 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 			}
 		}
 	}
-	r.Finish(s.Until)
-	if p.history != nil {
-		p.history.gaps, p.history.lapses = r.Gaps(), *r.Lapses()
-		return p.history.complete(s.Root, p.Allocate)
-	}
 	return nil
 }
 
-// Bring plays a behaviour to the end of the scene, and returns the resolver, with which another scheduler can go on.
-// It lasts until the Player is next used. A cache is played as one, so that it hands on the very set that it has.
-func (p *Player) Bring(key draw.Key, b *population.Behaviour, cache bool) (*resolver.Resolver, error) {
-	p.Watch, p.history = func(int64, *resolver.Resolver) {}, nil // The automaton keeps only what verdicts need.
-	if cache {
-		p.history = newHistory(p.Scene.World)
+// Next returns the second of the resolver's next event.
+func (p *Player) Next() int64 { return min(p.r.Next(), p.notice) }
+
+// CompleteHistory makes that of a shared cache ready for its clients.
+func (p *Player) CompleteHistory() error {
+	r := &p.r
+	if p.history != nil {
+		p.history.gaps, p.history.lapses = r.Gaps(), *r.Lapses()
+		return p.history.complete(p.Scene.Root, p.Allocate)
 	}
-	return &p.r, p.Play(key, b)
+	return nil
 }
 
 // historyOf is Scene.history, which is slow to look one up.
@@ -192,10 +228,6 @@ func (p *Player) examine(event resolver.Event, now int64, before *[resolver.Fetc
 		p.proofs.aligned = keyset.Always
 	} else {
 		p.learn(event, now, before)
-	}
-	if r.Consulted.NewSpell {
-		p.proofs.forget()
-		p.proofs.begun = nothingBegun
 	}
 	if event == resolver.Restart {
 		p.proofs.changedAt = now

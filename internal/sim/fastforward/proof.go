@@ -9,9 +9,9 @@ import (
 
 // A proof says that one kind of event changes nothing in some State.
 type proof struct {
-	// It holds before until, and if spared is set only outside the resolver's risks.
+	// It holds before until, for fetches whose errand the root treats as it did that one.
 	until  int64
-	spared bool
+	errand resolver.Errand
 
 	// A fetch ends so many seconds after it begins, and the next begins a period after it does. That holds before
 	// steadyUntil. If it depends on when the fetch falls in a cache's rhythm, it holds only for the one due at onlyAt.
@@ -46,8 +46,8 @@ type proofs struct {
 	of        [resolver.Life]proof
 	// begun holds, for a fetch under way, when it began and until when its beginning would go the same way.
 	begun [resolver.Fetches]keyset.Span
-	// begunSpared is set if that beginning was outside the resolver's risks.
-	begunSpared [resolver.Fetches]bool
+	// errands holds that of each such fetch.
+	errands [resolver.Fetches]resolver.Errand
 	// aligned is the last time for which a cache's expiry set a timer, if every fetch since has been a proof.
 	aligned int64
 }
@@ -126,7 +126,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 	c := &p.r.Consulted
 	aligned := ps.aligned
 	ps.aligned = keyset.Always
-	made := proof{until: c.Until, steadyUntil: keyset.Never, onlyAt: keyset.Never}
+	made := proof{until: c.Until, errand: c.Errand, steadyUntil: keyset.Never, onlyAt: keyset.Never}
 	began := now
 	if event == resolver.Restart {
 		if c.Postponed != 0 || ps.present == ps.proven && now < ps.of[event].until {
@@ -142,7 +142,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 		f, other := &t.Fetch[event], 1-event
 		switch stage := before[event].Stage; {
 		case f.Stage == resolver.Trying && stage == resolver.Idle:
-			ps.begun[event], ps.begunSpared[event] = keyset.Span{From: now, To: p.sameUntil(now)}, c.Spared
+			ps.begun[event], ps.errands[event] = keyset.Span{From: now, To: p.sameUntil(now)}, c.Errand
 			return
 		case f.Stage == resolver.Trying:
 			ps.begun[event].From = keyset.Always
@@ -152,7 +152,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 			return
 		case stage == resolver.Trying:
 			began, made.until = ps.begun[event].From, min(made.until, ps.begun[event].To)
-			made.spared = ps.begunSpared[event]
+			made.errand = ps.errands[event]
 		}
 		made.took = now - began
 		made.period = f.Due - began
@@ -164,10 +164,13 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 		return
 	}
 
-	made.until, made.spared = min(made.until, p.sameUntil(now)), made.spared || c.Spared
+	made.until = min(made.until, p.sameUntil(now))
 	if event != resolver.Restart {
 		ps.aligned = aligned
 		if c.Inherited != resolver.None {
+			if made.errand != (resolver.Errand{}) { // It asks the root in a rhythm that is not its own.
+				return
+			}
 			made.cache = c.Inherited
 			if event == resolver.Refetch && made.took == 0 {
 				made.longest = c.Longest

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -17,13 +17,11 @@ type Root struct {
 	*resolver.World
 	sites     []feed
 	automaton *automaton
-	// manyRisks is how many a route must have to be given ceilings.
-	manyRisks int
 }
 
 // NewRoot indexes a world.
 func NewRoot(w *resolver.World) *Root {
-	root := &Root{World: w, sites: make([]feed, len(w.Sites)), automaton: newAutomaton(), manyRisks: 256}
+	root := &Root{World: w, sites: make([]feed, len(w.Sites)), automaton: newAutomaton()}
 	for i, served := range w.Served {
 		root.sites[i].stretches = served.Stretches
 		root.sites[i].lookAhead(w, func(int) bool { return true })
@@ -47,7 +45,7 @@ func (root *Root) sitesUntil(c *resolver.Consulted, now int64) (alike, same int6
 // shared caches, each of which is played when it is first asked for. It is safe for concurrent use.
 type Scene struct {
 	*Root
-	Shares *overload.Shares
+	Shares *load.Shares
 	// Until is the second at which the pass ends.
 	Until int64
 	// Cache returns the resolver at an index among somebody's upstreams.

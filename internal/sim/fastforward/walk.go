@@ -18,16 +18,13 @@ const (
 // walk goes on from the event that was just played, and returns the second of the last one.
 // That one has been recorded, but not shown.
 func (p *Player) walk(now int64) int64 {
-	r, end := &p.r, min(p.notice, p.Scene.Until)
+	r := &p.r
 	// It stops one short of each interruption, so that Play sees to that.
 	last := p.Steps | (stepsPerInterruption - 1)
 	for repeatable := 0; ; {
 		r.Record(now)
-		if r.Consulted.NewSpell {
-			p.proofs.forget()
-		}
 		next := r.Next()
-		if next >= end || p.Steps == last || repeatable == patience {
+		if next >= min(p.notice, p.end) || p.Steps == last || repeatable == patience {
 			return now
 		}
 		if next > now {

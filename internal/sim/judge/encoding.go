@@ -98,7 +98,6 @@ func (t *Tally) eachTotal(visit func(*int64)) {
 	visit(&t.Users)
 	visit(&t.usersOffline)
 	visit(&t.fresh)
-	visit(&t.cacheOverloads)
 	visit(&t.resolvers)
 	visitAll(visit, t.UsersByCause[:], t.Risks[:], t.Trusting[:])
 }

@@ -45,9 +45,6 @@ type stretch struct {
 	seconds int64
 	// failing is the time spent failing of any cause.
 	failing headcount
-	// overloaded is the part of that due to overload, and behindCaches the user-seconds due to a failing cache.
-	overloaded   headcount
-	behindCaches int64
 	// counted is the user-seconds of the failures that the limits count, and inDoubt of those that might be.
 	counted, inDoubt int64
 }
@@ -61,10 +58,6 @@ func (s *stretch) add(f *Frame, cause verdict.Cause, spent headcount) {
 	if cause.IsFailure() {
 		s.failing = s.failing.plus(spent)
 	}
-	if cause == verdict.Overload {
-		s.overloaded = s.overloaded.plus(spent)
-	}
-	s.behindCaches += count(cause == verdict.UpstreamFailing) * spent.users
 	switch {
 	case f.excepted.Has(cause):
 	case cause.IsFailure():
@@ -76,10 +69,7 @@ func (s *stretch) add(f *Frame, cause verdict.Cause, spent headcount) {
 
 // over returns the stretch of a span in which, so far, each second is like the one second of s.
 func (s *stretch) over(span keyset.Span, seconds int64) stretch {
-	return stretch{
-		span, seconds, s.failing.times(seconds), s.overloaded.times(seconds), s.behindCaches * seconds,
-		s.counted * seconds, s.inDoubt * seconds,
-	}
+	return stretch{span, seconds, s.failing.times(seconds), s.counted * seconds, s.inDoubt * seconds}
 }
 
 // stretches yields the whole phase in order, at a cost that follows its changes.

@@ -19,9 +19,7 @@ type Tally struct {
 	Users               int64
 
 	resolvers, usersOffline, fresh int64
-	// cacheOverloads counts the failures of overload among those who may be somebody's upstream.
-	cacheOverloads int64
-	changes        changes
+	changes                        changes
 }
 
 // GroupTally is one group's part of a Tally.
@@ -108,7 +106,6 @@ func count(yes bool) int64 {
 // Merge adds another tally of the same phase.
 func (t *Tally) Merge(other *Tally) {
 	t.fresh += other.fresh
-	t.cacheOverloads += other.cacheOverloads
 	for group, part := range other.Groups {
 		sum := t.Group(group)
 		addCounts(&sum.Counts, part.Counts)

@@ -52,3 +52,17 @@ func (q *queue) Push(a any) { *q = append(*q, a.(queued)) }
 
 // Pop is never called, since an actor stays to the end.
 func (q *queue) Pop() any { return nil }
+
+// seconds is a heap, the earliest on top.
+type seconds []int64
+
+func (s *seconds) Len() int           { return len(*s) }
+func (s *seconds) Less(i, j int) bool { return (*s)[i] < (*s)[j] }
+func (s *seconds) Swap(i, j int)      { (*s)[i], (*s)[j] = (*s)[j], (*s)[i] }
+func (s *seconds) Push(second any)    { *s = append(*s, second.(int64)) }
+
+func (s *seconds) Pop() any {
+	last := (*s)[len(*s)-1]
+	*s = (*s)[:len(*s)-1]
+	return last
+}

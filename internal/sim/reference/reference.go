@@ -1,17 +1,18 @@
 // Package reference is the scheduler that anyone can read: one queue, every event in
 // time order, nothing skipped. It defines the right answer, and the engine must
-// give the same records.
+// give the same shares and records. Only tests and benchmarks use it.
 package reference
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -20,194 +21,102 @@ type Outcome struct {
 	// Records is indexed by resolver, then by phase. Accounts is indexed by resolver, then by behaviour.
 	Records  [][]verdict.Record
 	Accounts [][]resolver.Account
-	// Census is the count of the first pass.
-	Census overload.Count
-	overload.Solution
+	Shares   *load.Shares
+	// Loads is indexed by phase. It does not say what a site needs.
+	Loads  [][]report.Site
 	Events int64
 }
 
-// Rehearse simulates every resolver of the roster through the whole timeline, in the three steps of package overload.
+// Rehearse simulates every resolver of the roster through the whole timeline, and plays every query.
 func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population.Roster) (*Outcome, error) {
-	s := scheduler{world: resolver.NewWorld(timeline)}
-	if err := s.draw(roster, ctx.Err); err != nil {
+	return Hold(ctx, timeline, roster, load.Lottery{})
+}
+
+// Hold is Rehearse for any lottery.
+func Hold(ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery) (*Outcome, error) {
+	s := scheduler{world: resolver.NewWorld(t)}
+	s.root = newRoot(s.world.Timeline, roster.Len(), lottery)
+	if err := s.start(roster); err != nil {
 		return nil, err
 	}
-	calendar, outcome := overload.NewCalendar(timeline, roster.Len(), s.world.Discord()), new(Outcome)
-	census := overload.NewCensus(calendar, &outcome.Census)
-	census.Unknown(s.mostOfUnknown())
-	_, err := s.play(ctx, calendar.Ample, census)
-	if err != nil {
-		return nil, err
+	for now := s.next(); now < t.End && ctx.Err() == nil; now = s.next() {
+		if err := s.playSecond(now); err != nil {
+			return nil, err
+		}
 	}
-	outcome.Solution, err = overload.Solve(ctx, calendar, &outcome.Census, nil)
-	if err != nil {
-		return nil, err
+	s.root.passTo(t.End)
+	for _, a := range s.queue {
+		a.Reach(t.End)
 	}
-	outcome.Shares, err = Measure(ctx, timeline, roster, outcome.Solution, nil, nil)
-	if err != nil {
-		return nil, err
-	}
-	outcome.Accounts, err = s.play(ctx, outcome.Shares, nil)
-	if err != nil {
-		return nil, err
-	}
-	for _, accounts := range outcome.Accounts {
-		records := make([]verdict.Record, len(calendar.Phases))
+	outcome := &Outcome{Accounts: s.accounts, Shares: s.root.shares, Loads: s.root.figures(), Events: s.events}
+	for _, accounts := range s.accounts {
+		records := make([]verdict.Record, len(t.Phases))
 		resolver.Judge(records, accounts)
 		outcome.Records = append(outcome.Records, records)
 	}
-	outcome.Events = s.events
-	return outcome, nil
+	return outcome, ctx.Err()
 }
-
-// lookEvery is how many events pass before it looks whether it is still wanted.
-const lookEvery = 4096
 
 type scheduler struct {
-	// unaccounted is set if nobody will read the records, which take memory for each phase.
-	unaccounted bool
-	world       *resolver.World
-	resolvers   []population.Resolver
-	// order lists every behaviour, each cache before its clients.
-	order  []place
-	events int64
+	world    *resolver.World
+	root     *root
+	queue    queue
+	accounts [][]resolver.Account
+	events   int64
+	// before holds the actors that a trial has changed, as they were.
+	before []actor
 }
 
-type place struct{ resolver, behaviour, depth int }
+func (s *scheduler) next() int64 { return min(s.queue.next(), s.root.next()) }
 
-func (s *scheduler) draw(roster *population.Roster, interrupted func() error) error {
-	s.resolvers = make([]population.Resolver, roster.Len())
-	for i := range roster.Shards() {
-		shard, err := roster.Shard(i)
-		if err == nil {
-			err = interrupted()
-		}
-		if err != nil {
-			return err
-		}
-		for j := range shard.Len() {
-			drawn := &s.resolvers[shard.First+j]
-			shard.Draw(j, drawn)
-			for k := range drawn.Behaviours {
-				depth, err := roster.Depth(&drawn.Behaviours[k])
-				if err != nil {
-					return err
-				}
-				s.order = append(s.order, place{shard.First + j, k, depth})
-			}
-		}
+// playSecond finds a second's load by a trial, which gives its shares, and then plays it against those.
+func (s *scheduler) playSecond(now int64) error {
+	s.root.passTo(now)
+	if s.root.shares.RegimeAt(now).Limited == 0 {
+		s.handleEvents(now, false)
+		s.root.serve(now)
+		return nil
 	}
-	slices.SortStableFunc(s.order, func(a, b place) int { return a.depth - b.depth })
+	expected := s.root.try(now, func() { s.handleEvents(now, true) })
+	for i := len(s.before) - 1; i >= 0; i-- {
+		a := s.before[i].self
+		s.before[i].position = a.position
+		*a = s.before[i]
+		s.queue.move(a)
+	}
+	s.before = s.before[:0]
+	s.handleEvents(now, false)
+	if found := s.root.serve(now); !slices.Equal(found, expected) {
+		return fmt.Errorf("the load of second %d depends on its own shares: %v, and then %v", now, expected, found)
+	}
 	return nil
 }
 
-// mostOfUnknown returns what those without any behaviour could send.
-func (s *scheduler) mostOfUnknown() (most overload.Rate) {
-	for i := range s.resolvers {
-		if r := &s.resolvers[i]; len(r.Behaviours) == 0 {
-			most += resolver.MostOfUnknown(r.Users)
+// handleEvents takes those of a second in the order of rank, so each cache comes before its clients.
+func (s *scheduler) handleEvents(now int64, trial bool) {
+	touch := func(a *actor) {
+		if trial {
+			s.before = append(s.before, *a)
+			a.Account = nil
 		}
 	}
-	return most
-}
-
-// actor is one behaviour of one resolver.
-type actor struct {
-	// rank orders the actors of one second, and position is this one's in the queue.
-	rank, position int
-	// clients are those that forward to it, and service what they were last told of.
-	clients []*actor
-	service resolver.Service
-	resolver.Resolver
-}
-
-// play handles every event of every resolver, and returns their accounts.
-func (s *scheduler) play(
-	ctx context.Context, shares *overload.Shares, counter overload.Counter,
-) ([][]resolver.Account, error) {
-	accounts, all, err := s.start(shares, counter, ctx.Err)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.advance(all, s.world.End, ctx.Err); err != nil {
-		return nil, err
-	}
-	for _, a := range all {
-		a.Finish(s.world.End)
-	}
-	return accounts, nil
-}
-
-// advance handles the events before a second.
-func (s *scheduler) advance(all queue, until int64, interrupted func() error) error {
-	for all.next() < until {
-		a := all[0].actor
-		now := a.Next()
-		for ; a.Next() == now; s.events++ {
+	for s.queue.next() == now {
+		a := s.queue[0].actor
+		touch(a)
+		for a.Next() == now {
 			a.Step()
 			a.Record(now)
+			if !trial {
+				s.events++
+			}
 		}
-		all.move(a)
-		if a.changesService(now) {
+		s.queue.move(a)
+		if len(a.clients) > 0 && a.changesService(now) {
 			for _, client := range a.clients {
+				touch(client)
 				client.Notice(now)
-				all.move(client)
-			}
-		}
-		if s.events%lookEvery == 0 {
-			if err := interrupted(); err != nil {
-				return err
+				s.queue.move(client)
 			}
 		}
 	}
-	return nil
-}
-
-func (s *scheduler) start(
-	shares *overload.Shares, counter overload.Counter, interrupted func() error,
-) (accounts [][]resolver.Account, all queue, _ error) {
-	caches := make([]*actor, len(s.resolvers))
-	for i := 0; i < len(s.resolvers) && !s.unaccounted; i++ {
-		accounts = append(accounts, make([]resolver.Account, len(s.resolvers[i].Behaviours)))
-	}
-	for rank, at := range s.order {
-		if rank%lookEvery == 0 {
-			if err := interrupted(); err != nil {
-				return nil, nil, err
-			}
-		}
-		a, r := &actor{rank: rank}, &s.resolvers[at.resolver]
-		around := resolver.Surroundings{World: s.world, Shares: shares}
-		if accounts != nil {
-			around.Account = &accounts[at.resolver][at.behaviour]
-		}
-		around.Counting = resolver.Counting{Counter: counter, Candidate: at.behaviour}
-		b := &r.Behaviours[at.behaviour]
-		for _, index := range b.Upstreams {
-			var upstream resolver.Upstream
-			if cache := caches[index]; cache != nil {
-				upstream, cache.clients = cache, append(cache.clients, a)
-			}
-			around.Upstreams = append(around.Upstreams, upstream)
-		}
-		around.Relays = must.Have(s.world.RelaysOf(b, s.cacheAt))
-		a.Start(&around, r.Key, b)
-		if !r.Opaque {
-			caches[at.resolver] = a
-		}
-		a.changesService(-1)
-		all.add(a)
-	}
-	return accounts, all, nil
-}
-
-// cacheAt cannot fail, since all have been drawn.
-func (s *scheduler) cacheAt(index int) (*population.Resolver, error) { return &s.resolvers[index], nil }
-
-func (a *actor) changesService(now int64) bool {
-	var offer resolver.Offer
-	a.Offer(now, &offer)
-	changed := offer.Service != a.service
-	a.service = offer.Service
-	return changed
 }

@@ -23,6 +23,8 @@ type Account struct {
 	Failures []verdict.Failure
 	// Counted may hold the causes that the limits count. No time is then spent on finding what those hide.
 	Counted verdict.CauseSet
+	// Unplayed may hold the time after the play's end in which overload could touch the resolver.
+	Unplayed keyset.Span
 	// Lapsed is set once only luck has kept the resolver's fetches from a set that a slow clock rejects.
 	Lapsed bool
 
@@ -35,26 +37,22 @@ type Account struct {
 	failure Standing
 	// troubled is set if it was failing or in doubt when it last ran.
 	troubled bool
+	// failedFor is the running time of its present failure, if any time is Unplayed.
+	failedFor int64
+	// withheld is set if the last time that it ran was put in doubt for that.
+	withheld bool
 }
 
 func (c *Account) open(r *Resolver) {
 	if c != nil {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
-			on: r.life.on, failure: r.Standing(), Counted: c.Counted,
+			on: r.life.on, failure: r.Standing(), Counted: c.Counted, Unplayed: c.Unplayed,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:cap(c.Records)])
 		c.current = &c.Records[:1][0]
 	}
-}
-
-func (c *Account) copyTo(to *Account) {
-	records, failures := to.Records[:0], to.Failures[:0]
-	records, failures = append(records, c.Records[:cap(c.Records)]...), append(failures, c.Failures...)
-	*to = *c
-	to.Records, to.Failures = records[:len(c.Records)], failures
-	to.current = &records[len(c.Records)]
 }
 
 // reach ends every phase that is over at the given second. Call it before anything in that second changes.
@@ -96,7 +94,10 @@ func (c *Account) credit(r *Resolver, until int64) {
 	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure.Cause != verdict.ReadOnlyState {
 		record.UsedTCP = r.World.signsLarger(r.route.Buffer, span)
 	}
+	unplayed := c.unplayedPart(r.World, span)
+	span.To = unplayed.From
 	switch cause := c.failure.Cause; {
+	case span.From == span.To && unplayed.From < unplayed.To:
 	case cause == verdict.NoCause:
 		if record.Cause == verdict.NoCause {
 			record.Verdict = verdict.Validates
@@ -106,6 +107,10 @@ func (c *Account) credit(r *Resolver, until int64) {
 		c.creditDoubt(&r.lapses, span)
 	default:
 		c.creditFailure(r, span)
+	}
+	c.withheld = unplayed.From < unplayed.To
+	if c.withheld {
+		c.addDoubt(verdict.Failure{Span: unplayed, Cause: verdict.LoadNotPlayed})
 	}
 }
 
@@ -191,7 +196,7 @@ func (c *Account) endPhase(r *Resolver) {
 		c.noteLaterCauses(&record.Record)
 		c.noteDoubt(&record.Record, w.Phases[index].Span)
 	}
-	record.FailingAtEnd = c.failure.Cause.IsFailure()
+	record.FailingAtEnd = c.failure.Cause.IsFailure() && !c.withheld
 	if !c.on && c.troubled && record.Verdict == verdict.Fails {
 		record.OpenAtEnd = !record.FailingAtEnd
 	}

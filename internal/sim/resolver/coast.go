@@ -184,7 +184,7 @@ func (r *Resolver) Land(start population.RestartCursor, s *Shape) {
 	}
 	r.setLife(r.due.unscheduled)
 	r.assume(s, everywhere)
-	r.Timers.Restart, r.burst.pending = start, false
+	r.Timers.Restart = start
 	r.Record(now)
 }
 

@@ -20,12 +20,10 @@ type Consulted struct {
 	Upstreams bool
 	// ThisSet is set if a key set mattered beyond its keys and measures.
 	ThisSet bool
-	// NewSpell is set if it broke the rhythm that a Counter was told of. Then no earlier event stands for a later one.
-	NewSpell bool
 	// Renewed is set if it cached a set anew, even one that expires when the last did.
 	Renewed bool
-	// Spared is set if it relied on not meeting any of the resolver's Risks, unless its Lots spare it.
-	Spared bool
+	// Errand is that of the fetch which it began. It relied on the lottery dropping none of those tries.
+	Errand Errand
 	// Postponed holds the keys whose hold-down it started again before that had ended.
 	Postponed keyset.Keys
 	// Inherited is the place in Surroundings.Upstreams of the cache whose remaining TTL it read, or None.

@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -13,22 +12,20 @@ type Cue uint8
 const (
 	// alone is set if the timer of the other kind of fetch is not.
 	alone Cue = 2 << iota
-	// waited is set if it is Waiting.
-	waited
 	// lost is the end of one that overload has defeated, and late of one that it has delayed.
 	lost
-	late = waited | lost
+	late
 	// truncated and fragmented are the ends of those whose reply its own path does not let through.
-	truncated  = 2 * lost
-	fragmented = truncated | waited
+	truncated  = lost | late
+	fragmented = 2 * late
 
-	stages = late | fragmented
+	stages = truncated | fragmented
 )
 
 // The other cues follow those of fetches.
 const (
 	// Restarted is a Restart. All after it are Life events.
-	Restarted = truncated + lost + iota
+	Restarted = fragmented + lost + iota
 	noticed
 	restartedOnce
 	switchedOff
@@ -54,12 +51,13 @@ func (c Cue) Event() Event {
 }
 
 // Usual reports whether the cue is one that may come again and again: a Restart, or the beginning of an Idle fetch.
-func (c Cue) Usual() bool { return c < waited || c == Restarted }
+func (c Cue) Usual() bool { return c < lost || c == Restarted }
 
 // EndsBlocked reports whether the cue is the end of a fetch whose reply its path does not let through.
 func (c Cue) EndsBlocked() bool { return c >= truncated && c < Restarted }
 
 // Cue returns that of the resolver's next event, which is due now, unless no stand-in can play it.
+// Retry must have come first.
 func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 	t := &r.Timers
 	switch now {
@@ -69,20 +67,17 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 	case t.Restart.Next:
 		return Restarted, !r.fruitless()
 	}
-	return r.FetchCue(now)
+	return r.fetchCue(now)
 }
 
-// FetchCue is Cue, where the next event is known to be a fetch.
-func (r *Resolver) FetchCue(now int64) (cue Cue, ok bool) {
+// fetchCue is Cue, where the next event is known to be a fetch.
+func (r *Resolver) fetchCue(now int64) (cue Cue, ok bool) {
 	t, kind := &r.Timers, Refetch
 	if now == t.Fetch[Probe].Due {
 		kind = Probe
 	}
 	cue = r.UsualCue(kind)
-	switch t.Fetch[kind].Stage {
-	case Waiting:
-		cue |= waited
-	case Trying:
+	if t.Fetch[kind].Stage == Trying {
 		end := &r.outcomes[kind]
 		if end.trouble == verdict.NoCause {
 			return cue | late, end.drawn
@@ -161,12 +156,10 @@ func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	return cue, restarted || cue != restartedOnce || !wasOn
 }
 
-var certainDefeat = overload.Risks{{Span: keyset.Span{From: keyset.Always, To: keyset.Never}, Missed: overload.All}}
-
 // takeCue gives a stand-in the timers, schedules and luck that lead to a cue.
 func (r *Resolver) takeCue(cue Cue, now int64) {
 	if cue >= Defeated {
-		r.risks, cue = certainDefeat, cue-Defeated
+		r.standIn.defeated, cue = true, cue-Defeated
 	}
 	t, b := &r.Timers, r.behaviour
 	*t = Timers{Fetch: [Fetches]Fetch{untouched, untouched}, Expires: someTime, Life: someTime, Halt: keyset.Never}
@@ -190,8 +183,6 @@ func (r *Resolver) takeCue(cue Cue, now int64) {
 			t.Fetch[1-kind].Due = keyset.Never
 		}
 		switch f, end := &t.Fetch[kind], &r.outcomes[kind]; cue & stages {
-		case waited:
-			f.Stage = Waiting
 		case lost:
 			f.Stage, end.trouble = Trying, verdict.Overload
 			end.drawn = true

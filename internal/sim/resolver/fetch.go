@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -13,23 +12,11 @@ type Fetch struct {
 	Stage Stage
 }
 
-// outcome is how a fetch that is under way will end.
-type outcome struct {
-	began int64
-	// site is where its answer will come from, or trouble why none will. snag is what held up its first try.
-	site          uint8
-	trouble, snag verdict.Cause
-	// drawn is set if that trouble came by chance.
-	drawn bool
-	// overTCP is set if the try that gets through goes straight over TCP.
-	overTCP bool
-}
-
 // Stage is how far a fetch has come.
 type Stage uint8
 
-// An Idle timer begins a fetch when it is due. One that is Trying has lost its first try.
-// One that is Waiting has lost all of them to overload, and is due when a later one gets through.
+// An Idle timer begins a fetch when it is due. One that is Trying has lost its first try, and is due at a later one
+// or at the fetch's end. One that is Waiting has lost all of them to overload, and is due at the next draw of its Wait.
 const (
 	Idle Stage = iota
 	Trying
@@ -90,8 +77,8 @@ func (r *Resolver) fetch(kind Event, now int64) {
 	}
 	switch {
 	case f.Stage != Trying:
-		if try := r.try(kind, now, &got); try > 0 {
-			f.Due, f.Stage = now+try*r.profile.TryGap, Trying
+		if due := r.try(kind, now, &got); due > now {
+			f.Due, f.Stage = due, Trying
 			return
 		}
 	case end.trouble != verdict.NoCause:
@@ -102,8 +89,8 @@ func (r *Resolver) fetch(kind Event, now int64) {
 	case got.upstream == None && got.set != NoSet:
 		r.receive(int(end.site), now, &got)
 	}
-	if r.entry.counted && got.set != NoSet && (got.upstream == None || r.passedOn()) {
-		r.noteAnswer(kind, now, f.Stage)
+	if f.Stage == Trying && end.drawn {
+		r.byLuck()
 	}
 	f.Stage = Idle
 	r.conclude(kind, now, &got)
@@ -127,48 +114,41 @@ func (r *Resolver) usable(got *reply) bool {
 	return r.store.Off || got.timely && r.verifies(&r.World.Sets[got.set])
 }
 
-// try makes a fetch's tries, and returns how many go unanswered. If any does, it notes the outcome.
-func (r *Resolver) try(kind Event, now int64, got *reply) (unanswered int64) {
+// try begins a fetch's tries, and returns when its timer is next due. That is now if the first settles it.
+func (r *Resolver) try(kind Event, now int64, got *reply) (due int64) {
 	if got.set == NoSet {
-		return 0
+		return now
 	}
 	f := &r.outcomes[kind]
 	set := &r.World.Sets[got.set]
-	all := int64(r.route.Tries)
 	first, snag := r.firstToCarry(set, now, got)
-	*f = r.firstOutcome(first, snag, now)
+	*f = outcome{began: now, site: r.route.Home, snag: snag}
 	switch {
-	case first == all:
+	case first == int64(r.route.Tries):
 		f.trouble = snag
 	case got.refused:
 		f.trouble, f.snag = verdict.UpstreamFailing, verdict.UpstreamFailing
-		first = all
 	case !got.unanswered && r.cache.bogus() && !r.usable(got) &&
 		(got.upstream != None || r.reachesRoot(&r.route, set, first, now)):
 		// It fails whether or not this reply arrives, and retries too often for one loss to matter.
 		r.losses[kind] = loss{}
+		return now + first*r.profile.TryGap
 	case r.losesEveryTry(kind, now):
-		f.trouble = verdict.PacketLoss
-		f.snag = verdict.PacketLoss
-		first = all
-	case got.upstream == None:
-		return r.compete(kind, first, now, got)
+		f.trouble, f.snag = verdict.PacketLoss, verdict.PacketLoss
 	case got.unanswered:
 		return r.tryThroughOutage(kind, first, now, got)
-	case r.Wire == nil || !r.passedOn(): // Only the play drops a query that a cache passes on.
-	case got.passed:
-		r.sendByOthers(got.passage, now)
-		return r.send(kind, r.rootRoute(), first, now)
-	default: // Another of its caches has the set, but it may have asked this one first.
-		r.Wire.SendUnheeded(r.rootRoute(), now)
-		r.sendByOthers(r.forwarding.passage, now)
+	case got.upstream == None || got.passed && r.passedOn():
+		return r.compete(kind, r.errandBy(r.rootRoute(), first, now), now)
+	default:
+		if r.passedOn() { // Another of its caches has the set, but it may have asked this one first.
+			r.sendUnheeded(kind, 1, true, now)
+		}
+		return now + first*r.profile.TryGap
 	}
-	return first
-}
-
-// firstOutcome is that of a fetch which begins now, if its home site answers the first try that its path carries.
-func (r *Resolver) firstOutcome(first int64, snag verdict.Cause, now int64) outcome {
-	return outcome{began: now, site: r.route.Home, overTCP: r.route.Way(int(first), 0) == overload.OverTCP, snag: snag}
+	if r.goesToRoot() && !r.floodsUnanswered() {
+		r.sendUnheeded(kind, r.route.Tries, got.refused, now)
+	}
+	return now + r.route.Budget()
 }
 
 // conclude acts on the end of a fetch, and sets the timers.

@@ -2,7 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -158,7 +158,7 @@ func (p *past) oldestSet(got *pastReply, now int64) *keyset.KeySet {
 	}
 	for site := range w.Sites {
 		set := w.Served[site].SetAt(now)
-		if w.inService(got.service.sites, overload.OverUDP, now)>>site&1 == 1 && w.Sets[set].From < oldest.From {
+		if w.inService(got.service.sites, load.OverUDP, now)>>site&1 == 1 && w.Sets[set].From < oldest.From {
 			oldest = p.setAsOf(set, 1<<site, now)
 		}
 	}

@@ -110,7 +110,7 @@ func (r *Resolver) live(now int64) {
 }
 
 func (r *Resolver) followSchedules(now int64) {
-	b, wasOn := r.behaviour, r.life.on
+	wasOn := r.life.on
 	restarted := r.advanceSchedules(now)
 	r.freezeIfReadOnly(now)
 	switch {
@@ -123,12 +123,10 @@ func (r *Resolver) followSchedules(now int64) {
 		if r.life.born {
 			r.missKeys(now)
 		}
-		restarted = !r.life.born || b.PlannedOutages
 	case !restarted:
 		return
 	}
 	r.boot(now)
-	r.entry.atRandom = !restarted
 }
 
 // advanceSchedules applies every install up to now, sets whether the resolver is on, and finds the next thing due.

@@ -2,7 +2,7 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -37,7 +37,7 @@ func passageThrough(s *Service) passage {
 }
 
 // carry returns what becomes of a client's own route.
-func (p passage) carry(route overload.Route) overload.Route {
+func (p passage) carry(route load.Route) load.Route {
 	route.Home, route.Pinned = p.home, p.pinned
 	route.Buffer = min(route.Buffer, int32(p.maxReply))
 	if route.Buffer == 0 {
@@ -56,20 +56,18 @@ func (r *Resolver) reachesRootThrough(p passage, set int32, now int64) bool {
 }
 
 // tryThroughOutage is try, for a fetch that begins while no site takes what its caches pass on.
-func (r *Resolver) tryThroughOutage(kind Event, first, now int64, got *reply) (unanswered int64) {
+func (r *Resolver) tryThroughOutage(kind Event, first, now int64, got *reply) (due int64) {
 	try, through := r.firstToPass(first, now, got)
-	if r.Wire != nil && r.passedOn() {
-		if try < int64(r.route.Tries) {
-			r.sendByOthers(through, now+try*r.profile.TryGap)
-		}
-		return r.send(kind, new(through.carry(r.route)), first, now)
+	if r.passedOn() {
+		route := through.carry(r.route)
+		return r.compete(kind, r.errandBy(&route, first, now), now)
 	}
 	f := &r.outcomes[kind]
 	f.snag = verdict.RootOutage
 	if try == int64(r.route.Tries) {
 		f.trouble = verdict.RootOutage
 	}
-	return try
+	return now + try*r.profile.TryGap
 }
 
 // firstToPass returns the first of those tries that finds a site in service, or their number, and its passage.
@@ -89,12 +87,6 @@ func (r *Resolver) passedOn() bool {
 	return r.forwarding.passage.open && !r.forwarding.fallenBack && r.Validates()
 }
 
-// CountedOutOfRhythm reports whether a Counter must see each of its events. Its queries may reach the root through
-// one cache while it inherits its TTL from another, and no spell foretells that.
-func (r *Resolver) CountedOutOfRhythm() bool {
-	return r.entry.counted && len(r.Upstreams) > 1 && r.passedOn()
-}
-
 // isRefused reports whether a cache gives an error for the set that it passes on, since its own copy has none of the
 // keys that sign that. Its anchors have no say until the copy expires.
 func (r *Resolver) isRefused(set *keyset.KeySet, lacks keyset.Keys, checksAll bool) bool {
@@ -102,14 +94,18 @@ func (r *Resolver) isRefused(set *keyset.KeySet, lacks keyset.Keys, checksAll bo
 	return by != 0 && by&^lacks == 0 && !r.store.Off && (checksAll || !r.disablesChecking())
 }
 
-// loadsRoot reports whether it is running, and any query of its own for the key set reaches the root.
+// goesToRoot reports whether its own queries for the key set reach the root.
+func (r *Resolver) goesToRoot() bool {
+	return len(r.Upstreams) == 0 || r.forwarding.fallenBack || r.passedOn()
+}
+
+// loadsRoot reports whether it is running, and sends any such query.
 func (r *Resolver) loadsRoot() bool {
-	direct := len(r.Upstreams) == 0 || r.forwarding.fallenBack
-	return r.life.on && !r.life.crashed && (direct && r.Validates() || r.passedOn())
+	return r.life.on && !r.life.crashed && r.Validates() && r.goesToRoot()
 }
 
 // rootRoute returns the way that those queries take.
-func (r *Resolver) rootRoute() *overload.Route {
+func (r *Resolver) rootRoute() *load.Route {
 	if !r.passedOn() {
 		return &r.route
 	}

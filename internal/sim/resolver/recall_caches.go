@@ -3,7 +3,7 @@ package resolver
 import (
 	"cmp"
 
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -101,7 +101,7 @@ func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 		chosen = reply{set: int32(w.SetAt(s.expires - (w.Sets[0].Expiration - w.Sets[0].From)))}
 		chosen.timely = p.timely(&w.Sets[chosen.set], max(now, w.Sets[0].From))
 	case chosen.choice == Choice{}: // Any will do, so it has that of the first site.
-		serving := cmp.Or(w.inService(sites, overload.OverUDP, now), sites)
+		serving := cmp.Or(w.inService(sites, load.OverUDP, now), sites)
 		chosen, _ = p.askSites(cmp.Or(serving&(1<<home), serving&-serving), home, 1, fetched)
 	}
 	p.offer.Set = chosen.set

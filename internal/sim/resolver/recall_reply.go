@@ -5,7 +5,7 @@ import (
 	"math/bits"
 
 	"halvard.example/rollcall/internal/base/draw"
-	"halvard.example/rollcall/internal/sim/overload"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -103,7 +103,7 @@ func (p *past) fromSite(first int, now int64) pastReply {
 		got.service.sites = held
 	}
 	try, snag := p.firstToCarry(&got.set, -1, &chosen)
-	switch serving := w.inService(sites, p.route.Way(int(try), got.set.Bytes), now); {
+	switch serving := w.inService(sites, p.route.Way(int(try), &load.Site{Bytes: int32(got.set.Bytes)}), now); {
 	case try == int64(p.route.Tries):
 		if small, ok := p.unsoundThatArrives(sites, now); ok {
 			return small
@@ -123,7 +123,7 @@ func (p *past) unsoundThatArrives(sites uint64, now int64) (got pastReply, ok bo
 	if differ, _ := keyset.Within(w.discord, at); !differ {
 		return got, false
 	}
-	for rest := w.inService(sites, overload.OverUDP, now); rest != 0; rest &= rest - 1 {
+	for rest := w.inService(sites, load.OverUDP, now); rest != 0; rest &= rest - 1 {
 		var other reply
 		p.askSite(bits.TrailingZeros64(rest), at, &other)
 		got = p.dated(&other, rest&-rest, now)
@@ -139,7 +139,7 @@ func (p *past) unsoundThatArrives(sites uint64, now int64) (got pastReply, ok bo
 // askSites returns the worst reply of some sites, and those of them whose set it may end up with.
 func (p *past) askSites(sites uint64, home, tries int, now int64) (chosen reply, held uint64) {
 	w := p.World
-	if serving := w.inService(sites, overload.OverUDP, now); serving != 0 {
+	if serving := w.inService(sites, load.OverUDP, now); serving != 0 {
 		sites = serving
 	}
 	now = max(now, w.Sets[0].From)
@@ -169,10 +169,10 @@ func (p *past) askSites(sites uint64, home, tries int, now int64) (chosen reply,
 }
 
 // inService returns those of some sites that answer a try which goes a certain way.
-func (w *World) inService(sites uint64, way overload.Way, now int64) uint64 {
+func (w *World) inService(sites uint64, way load.Way, now int64) uint64 {
 	for i := range w.Sites {
 		noUDP, noTCP := isOut(&w.Sites[i], keyset.UDP, now), isOut(&w.Sites[i], keyset.TCP, now)
-		if noUDP && way&overload.OverUDP != 0 || noTCP && way&overload.OverTCP != 0 {
+		if noUDP && way&load.OverUDP != 0 || noTCP && way&load.OverTCP != 0 {
 			sites &^= 1 << i
 		}
 	}
@@ -203,7 +203,7 @@ func (p *past) dated(chosen *reply, sites uint64, now int64) pastReply {
 // setAsOf returns a set without the keys that had not come through the slowest of some sites, and its caches.
 func (p *past) setAsOf(set int32, sites uint64, now int64) keyset.KeySet {
 	var delay int64
-	sites = cmp.Or(p.World.inService(sites, overload.OverUDP, now), sites)
+	sites = cmp.Or(p.World.inService(sites, load.OverUDP, now), sites)
 	for i := range p.World.Sites {
 		if sites&(1<<i) != 0 {
 			delay = max(delay, p.World.Sites[i].Propagation)

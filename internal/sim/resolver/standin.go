@@ -2,7 +2,6 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/overload"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -42,7 +41,6 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	r := s.cast(part)
 	r.takeCue(part.Cue, now)
 	before, failure := r.Timers.Fetch, r.Standing()
-	r.openStandInEntry(now)
 	r.Step()
 
 	c = &r.Consulted
@@ -61,8 +59,8 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	}
 	s.Failure = r.Standing()
 	s.Shows = s.Failure != failure || r.life.on != part.Shape.state.life.on
-	s.InRhythm, s.Forgets = !c.NewSpell, r.clock.origin != standInOrigin
-	s.changes, s.atRandom = s.Next.differences(part.Shape), part.Cue%Defeated == backAtRandom
+	s.Forgets = r.clock.origin != standInOrigin
+	s.changes = s.Next.differences(part.Shape)
 	return c, true
 }
 
@@ -81,36 +79,4 @@ func (s *StandIn) cast(part *Part) *Resolver {
 	r.assumeUndated(part.Shape, everywhere)
 	r.store.StandIn(part.Shape.overdue)
 	return r
-}
-
-// nobody is the Counter of a stand-in.
-type nobody struct{}
-
-func (nobody) Wants(*overload.Member) bool                            { return true }
-func (nobody) Demand(*overload.Member, *overload.Demand, keyset.Span) {}
-func (nobody) Spell(*overload.Member, *overload.Spell)                {}
-
-// openStandInEntry puts a stand-in into a spell that foretells each fetch for which it has a timer.
-func (r *Resolver) openStandInEntry(now int64) {
-	r.Counter, r.entry.counted = nobody{}, true
-	r.entry.demand = r.Demand()
-	r.openSpell(now)
-}
-
-// Counted reports whether a Counter watches the resolver.
-func (r *Resolver) Counted() bool { return r.entry.counted }
-
-// InRhythm reports whether the resolver is not counted, or is in a spell like that of a stand-in.
-func (r *Resolver) InRhythm(now int64) bool {
-	e := &r.entry
-	if !e.counted || e.spell.Period == 0 {
-		return true
-	}
-	for kind, f := range r.Timers.Fetch {
-		run, _, _ := r.rhythm(Event(kind))
-		if f.Due != keyset.Never && now < e.spell.Restart && e.spell.Runs[run].Period == 0 {
-			return false
-		}
-	}
-	return e.slips == [Fetches]slip{}
 }

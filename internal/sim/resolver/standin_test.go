@@ -41,7 +41,11 @@ type lesson struct {
 
 // Step is the resolver's Step.
 func (a *Audit) Step(r *Resolver) error {
-	now, follower := r.Next(), *r
+	now := r.Next()
+	if r.Retry(now) {
+		return nil
+	}
+	follower := *r
 	cue, l := a.find(&follower, now)
 	r.Step()
 	if l == nil {

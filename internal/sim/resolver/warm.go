@@ -38,7 +38,7 @@ func (p *past) warmUp() {
 		timers[Probe].Due = min(probed+probeCycle, p.holdDownWake(probed))
 		atRandom = atRandom && timers[Probe].Due == probed+probeCycle
 	}
-	p.entry.atRandom = atRandom && p.since == keyset.Always
+	_ = atRandom
 	if p.reprobing && timers[Probe].Due != keyset.Never {
 		timers[Probe].Due = p.reprobeAt
 	}

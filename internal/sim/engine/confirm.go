@@ -1,0 +1,148 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// The records come from one lottery, with the load that is known. A go must also stand with the most that anybody
+// unknown could send, and in further lotteries where its margin is thin. Those change no record.
+
+// A trial is a phase that is a go by its records, and in or before which a site may be short.
+type trial struct {
+	phase  int
+	report *report.Phase
+	// wanted is in how many lotteries it must stand, the records' included.
+	wanted int
+}
+
+func (t *trial) open() bool {
+	return t.report.Decision == report.Go && t.report.Played.Lotteries < t.wanted
+}
+
+// confirmation holds the further lotteries of one rehearsal.
+type confirmation struct {
+	*Rehearsal
+	solved *solution
+	phases []report.Phase
+	trials []*trial
+	// stake is the most users that one resolver's luck decides for.
+	stake int64
+}
+
+func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []report.Phase) (err error) {
+	c := confirmation{Rehearsal: r, solved: solved, phases: phases}
+	for i := max(slices.Index(solved.Census.ShortOfMost, true)-1, 0); i < len(phases); i++ {
+		if p := &phases[i]; p.Decision == report.Go {
+			if p.Played == nil {
+				p.Played = &report.Played{Lotteries: 1}
+			}
+			c.trials = append(c.trials, &trial{phase: i, report: p})
+		}
+	}
+	if len(c.trials) == 0 {
+		return nil
+	}
+	r.enter(Confirming)
+	c.stake, err = r.Job.stake(ctx)
+	for _, t := range c.trials {
+		t.wanted = c.lotteriesAfter(t, t.report, solved.Played[t.phase])
+	}
+	for number := 1; err == nil; number++ {
+		c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool { return !t.open() })
+		if len(c.trials) == 0 {
+			break
+		}
+		err = c.holdAnother(ctx, c.lottery(number))
+	}
+	return err
+}
+
+// loads is how many kinds the lotteries take in turn: that of the records, the most, and each further candidate's.
+// Those count too, since more load can do less harm: it may scatter resolvers that would else have stayed in step.
+func (c *confirmation) loads() int { return 1 + max(c.solved.Census.Candidates, 1) }
+
+func (c *confirmation) lottery(number int) load.Lottery {
+	kind := number % c.loads()
+	return load.Lottery{Number: number, Most: kind == 1, Candidate: max(kind-1, 0)}
+}
+
+func (c *confirmation) holdAnother(ctx context.Context, lottery load.Lottery) error {
+	phases := c.trials[len(c.trials)-1].phase + 1
+	h, err := c.hold(ctx, lottery, c.solved.Census.ShortOfMost[:1+phases], func(judged []report.Phase) bool {
+		for i := range judged {
+			if c.phases[i].Decision != report.Go || judged[i].Limit.Margin < 0 {
+				return false
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	judged := c.phases
+	if slices.ContainsFunc(slices.Concat(h.Played, c.solved.Played[:phases]), (*playedPhase).dropped) {
+		judged, err = c.judge(ctx, c.Job.provisionalTask(h.Shares, lottery))
+	}
+	for i := 0; i < len(c.trials) && err == nil; i++ {
+		c.take(c.trials[i], &judged[c.trials[i].phase], &h)
+	}
+	return err
+}
+
+func (p *playedPhase) dropped() bool { return p != nil && p.Dropped }
+
+func (c *confirmation) take(t *trial, judged *report.Phase, h *held) {
+	p := t.report
+	p.Played.Lotteries++
+	if judged.Limit.Margin < cmp.Or(p.Stressed, p.Limit).Margin {
+		p.Stressed = judged.Limit
+	}
+	p.Limit.NotePossible(judged.Limit.MostUsers())
+	switch {
+	case judged.Limit.Margin < 0:
+		p.Decision = report.Undecided
+	case h.Until < c.Job.root.Phases[t.phase].To:
+		p.Decision, p.Played.Unfinished = report.Undecided, true
+	}
+	t.wanted = max(t.wanted, c.lotteriesAfter(t, judged, h.Played[t.phase]))
+}
+
+// lotteriesAfter returns how many a go must stand in, given one. If that dropped queries, it says little where the
+// margin is no more than the luck of a handful of resolvers, or a few times the harm of overload.
+// Cheap ones are held more often.
+func (c *confirmation) lotteriesAfter(t *trial, judged *report.Phase, played *playedPhase) int {
+	const handful, fewTimes, eventsPerResolver, eventsInAll = 6, 4, 40, 100_000_000
+	cost := eventsPerResolver * int64(c.Job.roster.Len())
+	if played != nil {
+		cost += played.Events
+	}
+	affordable, loads := int(eventsInAll/max(cost, 1)), 1
+	if c.solved.Census.Doubtful[t.phase] {
+		loads = 2
+	}
+	if !played.dropped() {
+		return loads
+	}
+	if loads > 1 && affordable >= c.loads() {
+		loads = c.loads()
+	}
+	margin := min(judged.Limit.Margin, t.report.Limit.Margin)
+	switch harm := max(unlucky(judged), unlucky(t.report), t.report.Limit.Margin-margin); {
+	case c.stake > margin/handful:
+		return max(min(max(affordable, 4), 16), loads)
+	case harm > margin/fewTimes:
+		return max(min(max(affordable, 2), 8), loads)
+	}
+	return loads
+}
+
+// unlucky returns the users whose failure in a phase a lottery may be behind.
+func unlucky(p *report.Phase) int64 {
+	return p.UsersByCause[verdict.Overload.String()] + p.UsersByCause[verdict.UpstreamFailing.String()]
+}

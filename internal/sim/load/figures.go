@@ -1,0 +1,120 @@
+package load
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
+)
+
+// Past stands for the time before the first phase.
+const Past = -1
+
+// SpanOf returns that of a phase, or of the Past.
+func (s *Schedule) SpanOf(phase int) keyset.Span {
+	if phase == Past {
+		return keyset.Span{From: s.Origin, To: s.Phases[0].From}
+	}
+	return s.Phases[phase].Span
+}
+
+// Peak returns a lane's highest load in a phase, or in the Past.
+func (g *Gauge) Peak(phase int, transport keyset.Transport) Rate {
+	return g.meters[1+phase][transport].peak
+}
+
+// Dropped reports whether the site has dropped any query so far.
+func (g *Gauge) Dropped() bool {
+	return slices.ContainsFunc(g.meters, func(m [keyset.Transports]meter) bool {
+		return m[keyset.UDP].overloaded+m[keyset.TCP].overloaded > 0
+	})
+}
+
+// LeastCapacity returns a lane's in a span, or at its beginning if it is empty.
+func (s *Schedule) LeastCapacity(site int, transport keyset.Transport, span keyset.Span) int64 {
+	g := s.RegimeAt(span.From)
+	least := g.Sites[site].Capacity[transport]
+	for g.To < span.To {
+		g = s.RegimeAt(g.To)
+		least = min(least, g.Sites[site].Capacity[transport])
+	}
+	return least
+}
+
+// Figures returns those of a phase, without what the site needs.
+func (g *Gauge) Figures(phase int) report.Site {
+	return report.Site{
+		Name: g.schedule.Sites[g.site].Name, UDP: g.read(phase, keyset.UDP), TCP: g.read(phase, keyset.TCP),
+	}
+}
+
+func (g *Gauge) read(number int, transport keyset.Transport) report.Load {
+	m, phase := g.meters[1+number][transport], g.schedule.Phases[number].Span
+	l := report.Load{
+		Threshold: m.threshold.Whole(), Peak: m.peak.Whole(), PeakAt: g.schedule.Time(max(m.peakAt, phase.From)),
+		PeakExact:         g.grain == 1 || m.peakReadings != nil,
+		OverloadedSeconds: m.overloaded, Sustained: total{parts: m.sustained}.rounded(), SaturatedSeconds: m.saturated,
+		Daily: make([]int64, (phase.To-phase.From+input.Day-1)/input.Day),
+	}
+	if capacity := g.schedule.LeastCapacity(g.site, transport, phase); capacity != keyset.Unlimited {
+		l.Capacity = &capacity
+	}
+	served := slices.Clone(l.Daily)
+	for i, day := range m.days {
+		l.Daily[i] = day.offered.rounded()
+		served[i] = l.Daily[i] - day.dropped.rounded()
+		l.Offered, l.Dropped = l.Offered+l.Daily[i], l.Dropped+day.dropped.rounded()
+	}
+	if l.Dropped > 0 {
+		l.DailyServed = served
+	}
+	if m.peakReadings != nil {
+		var from int64
+		from, l.Busiest = m.aroundPeak()
+		l.BusiestFrom = g.schedule.Time(from)
+	}
+	l.Bursts, l.MoreBursts = g.listBursts(slices.Clone(m.bursts))
+	return l
+}
+
+func (m *meter) aroundPeak() (from int64, seconds []int64) {
+	from = max(m.peakAt-beforePeak, m.peakReadings[0].From)
+	to := min(m.peakAt+afterPeak, m.peakReadings[len(m.peakReadings)-1].To)
+	seconds = make([]int64, to-from)
+	for _, r := range m.peakReadings {
+		for at := max(r.From, from); at < min(r.To, to); at++ {
+			seconds[at-from] = r.offered.Whole()
+		}
+	}
+	return from, seconds
+}
+
+// listBursts lists the worst, and sums up the others.
+func (g *Gauge) listBursts(bursts []burst) (listed []report.Burst, more *report.Bursts) {
+	const mostListed = 12
+	slices.SortStableFunc(bursts, func(a, b burst) int {
+		return cmp.Or(cmp.Compare(b.dropped.rounded(), a.dropped.rounded()), cmp.Compare(b.peak, a.peak))
+	})
+	for i, b := range bursts {
+		one := report.Burst{
+			From: g.schedule.Time(b.From), Seconds: b.To - b.From,
+			Peak: b.peak.Whole(), PeakAt: g.schedule.Time(b.peakAt), Dropped: b.dropped.rounded(),
+		}
+		if i < mostListed {
+			listed = append(listed, one)
+			continue
+		}
+		more = cmp.Or(more, new(report.Bursts))
+		more.AddOne(one)
+	}
+	slices.SortFunc(listed, func(a, b report.Burst) int { return a.From.Compare(b.From) })
+	return listed, more
+}
+
+// Time returns the moment of a second.
+func (s *Schedule) Time(second int64) time.Time {
+	return s.Start.Add(time.Duration(second) * time.Second)
+}

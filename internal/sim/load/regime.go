@@ -1,0 +1,117 @@
+package load
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// A Regime is a time in which the plan changes nothing that bears on where a query goes, or on how many are answered.
+type Regime struct {
+	keyset.Span
+	Sites []Site
+	// Limited has a bit for each site that has a limit.
+	Limited uint64
+}
+
+// Site is what the plan has one do in a Regime.
+type Site struct {
+	// Share is the part of the resolvers that call it home.
+	Share    int64
+	Capacity [keyset.Transports]int64
+	// Out holds the transports that are out of service, and Refuses those that have no capacity at all.
+	// Neither holds a lottery.
+	Out, Refuses Way
+	// Bytes is the size of its reply.
+	Bytes int32
+}
+
+// Reached returns the part of a way that loads the site.
+func (s *Site) Reached(way Way) Way {
+	if way&OverUDP&(s.Out|s.Refuses) != 0 {
+		way = OverUDP
+	}
+	return way &^ s.Out
+}
+
+// A Schedule is a plan's regimes, from keyset.Always to keyset.Never.
+type Schedule struct {
+	*keyset.Timeline
+	regimes []Regime
+	// silent holds the times in which each lane is out, or refuses.
+	silent [][keyset.Transports][]keyset.Span
+}
+
+// NewSchedule lists the regimes of a timeline.
+func NewSchedule(t *keyset.Timeline) *Schedule { return newSchedule(t, true) }
+
+// NewAmpleSchedule is NewSchedule for a root that answers even where the plan gives it no capacity.
+func NewAmpleSchedule(t *keyset.Timeline) *Schedule { return newSchedule(t, false) }
+
+func newSchedule(t *keyset.Timeline, refuses bool) *Schedule {
+	s := &Schedule{Timeline: t, silent: make([][keyset.Transports][]keyset.Span, len(t.Sites))}
+	for from := keyset.Always; from < keyset.Never; {
+		g := regimeFrom(t, from, refuses)
+		if last := len(s.regimes) - 1; last >= 0 && slices.Equal(s.regimes[last].Sites, g.Sites) {
+			s.regimes[last].To = g.To
+		} else {
+			s.regimes = append(s.regimes, g)
+		}
+		from = g.To
+	}
+	for site := range s.silent {
+		for transport := range keyset.Transports {
+			var spans []keyset.Span
+			for _, g := range s.regimes {
+				if (g.Sites[site].Out|g.Sites[site].Refuses)&(1<<transport) != 0 {
+					spans = append(spans, g.Span)
+				}
+			}
+			s.silent[site][transport] = keyset.Merge(spans)
+		}
+	}
+	return s
+}
+
+func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {
+	g := Regime{Span: keyset.Span{From: from, To: keyset.Never}, Sites: make([]Site, len(t.Sites))}
+	for i := range t.Sites {
+		planned, site := &t.Sites[i], &g.Sites[i]
+		set, until := t.Served(i, from)
+		site.Share, site.Bytes = planned.Share, int32(t.Sets[set].Bytes)
+		for transport := range keyset.Transports {
+			capacity, changes := planned.CapacityAt(transport, from)
+			out, ends := keyset.Within(planned.Outages[transport], from)
+			site.Capacity[transport], until = capacity, min(until, changes, ends)
+			if out {
+				site.Out |= 1 << transport
+			} else if capacity == 0 && refuses {
+				site.Refuses |= 1 << transport
+			}
+			if capacity != keyset.Unlimited {
+				g.Limited |= 1 << i
+			}
+		}
+		g.To = min(g.To, until)
+	}
+	return g
+}
+
+// RegimeAt returns that of a second.
+func (s *Schedule) RegimeAt(now int64) *Regime {
+	low := 0
+	for n := len(s.regimes); n > 1; n -= n / 2 {
+		if s.regimes[low+n/2].From <= now {
+			low += n / 2
+		}
+	}
+	return &s.regimes[low]
+}
+
+// NextLimit returns the first second, from a given one on, in which any of some sites has a limit.
+func (s *Schedule) NextLimit(sites uint64, now int64) int64 {
+	for now < keyset.Never && s.RegimeAt(now).Limited&sites == 0 {
+		now = s.RegimeAt(now).To
+	}
+	return now
+}

@@ -1,0 +1,112 @@
+package load
+
+import (
+	"math"
+	"math/bits"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// Rate is queries in a second, of PerSecond.
+type Rate int64
+
+const (
+	// PerSecond is one query in a second.
+	PerSecond Rate = 1 << 20
+	// MostQueries is the most that one resolver can send.
+	MostQueries = 2048 * PerSecond
+)
+
+// Whole returns the rate in whole queries, rounded up.
+func (r Rate) Whole() int64 { return int64((r + PerSecond - 1) / PerSecond) }
+
+// Share is the part of its queries that a lane answers, of All.
+type Share uint32
+
+// All is the share of a lane that drops nothing. Every lot is below it.
+const All Share = math.MaxUint32
+
+// Of returns that part of some queries.
+func (s Share) Of(r Rate) Rate {
+	if s == All {
+		return r
+	}
+	part, _ := bits.Mul64(uint64(r), uint64(s)<<32)
+	return Rate(part)
+}
+
+// both returns the share of the tries that must get through two lanes.
+func both(udp, tcp Share) Share {
+	if tcp == All {
+		return udp
+	}
+	return max(Share(udp.Of(Rate(tcp))), 1)
+}
+
+// Way is the transports that a try needs, as a set.
+type Way uint8
+
+// A truncated reply takes both (RFC 7766 section 5).
+const (
+	OverUDP  Way = 1 << keyset.UDP
+	OverTCP  Way = 1 << keyset.TCP
+	OverBoth     = OverUDP | OverTCP
+)
+
+// Traffic is the queries that a site is sent in one second, by their Way less one.
+type Traffic [OverBoth]Rate
+
+// lanes returns what reaches each transport. Only a query that is answered over UDP goes on to TCP.
+func (t *Traffic) lanes(udp Share) [keyset.Transports]Rate {
+	return [...]Rate{t[OverUDP-1] + t[OverBoth-1], t[OverTCP-1] + udp.Of(t[OverBoth-1])}
+}
+
+// Offered is a site's load in one second.
+type Offered struct{ Tries, Floods Traffic }
+
+// Serve returns the share of each transport, in a second with some load.
+func (s *Site) Serve(o *Offered) [keyset.Transports]Share {
+	shares := [...]Share{All, All}
+	for transport, capacity := range s.Capacity {
+		tries, floods := o.Tries.lanes(shares[keyset.UDP]), o.Floods.lanes(shares[keyset.UDP])
+		if capacity > 0 && (tries[transport]+floods[transport]).Whole() > capacity {
+			shares[transport] = shareOf(Rate(capacity)*PerSecond, tries[transport], floods[transport])
+		}
+	}
+	return shares
+}
+
+// Where floods saturate a lane for months, the few tries among them would give each second a share of its own.
+// So an overloaded lane counts its tries as a part of its floods at least, and rounds its load up.
+const (
+	floodsPerTry = 64
+	loadBits     = 7
+	// shareBits is the significant bits of a share, which is rounded down to them.
+	shareBits = 16
+)
+
+func shareOf(capacity, tries, floods Rate) Share {
+	load := uint64(floods + max(tries, floods/floodsPerTry))
+	load = (load - 1) | (1<<(bits.Len64(load)-loadBits) - 1) + 1
+	share, _ := bits.Div64(uint64(capacity)>>32, uint64(capacity)<<32, load)
+	spare := max(bits.Len64(share)-shareBits, 0)
+	return Share(max(share>>spare<<spare, 1))
+}
+
+// Add adds other queries.
+func (t *Traffic) Add(other *Traffic) {
+	for way, queries := range other {
+		t[way] += queries
+	}
+}
+
+// Room returns how many tries each transport can answer in a second, beside some floods.
+func (s *Site) Room(floods *Traffic) (room [keyset.Transports]Rate) {
+	for transport, flood := range floods.lanes(All) {
+		room[transport] = math.MaxInt64
+		if capacity := Rate(s.Capacity[transport]); 0 < capacity && capacity < math.MaxInt64/PerSecond {
+			room[transport] = capacity*PerSecond - flood
+		}
+	}
+	return room
+}

@@ -1,0 +1,61 @@
+package load
+
+import "halvard.example/rollcall/internal/base/input"
+
+// LongPause is the least pause after a defeat that is kept to the second, so that the losers of a burst come back
+// as one. A resolver with a shorter one makes a Wait.
+const LongPause = input.Minute
+
+// A Wait draws when the first is answered of queries that come at a steady rate. Each draw stands for all the queries
+// since the last, and has so many times the chance. The draws grow sparser as the wait goes on, so a long one costs
+// little, and they come close again with each Regime.
+type Wait struct {
+	// Due is the second of the next draw, which stands for those from last on.
+	Due, last, since int32
+}
+
+// drawsPerAge makes each gap that part of the wait so far. A wait is late by half a gap if the overload ends at once.
+const drawsPerAge = 16
+
+// NewWait begins one in a second.
+func NewWait(s *Schedule, rate Rate, lots Lots, now int64) Wait {
+	w := Wait{Due: int32(now), since: int32(now)}
+	w.Next(s, rate, lots)
+	return w
+}
+
+// Next moves on from the draw that was due.
+func (w *Wait) Next(s *Schedule, rate Rate, lots Lots) {
+	for {
+		now := int64(w.Due)
+		gap := max(int64((PerSecond+rate-1)/rate), int64(w.Due-w.since)/drawsPerAge)
+		if gap > 1 {
+			gap += lots.Key(now).Below(0, gap|1) - gap/2
+		}
+		until := s.RegimeAt(now + 1).To
+		if now+gap < until {
+			w.last, w.Due = w.Due, int32(now+gap)
+			return
+		}
+		w.Due, w.since = int32(until-1), int32(until-1)
+	}
+}
+
+// Draw makes the one that is due, for queries that go as any of a route's tries would.
+// It reports false if no site that the route may ask is in service.
+func (w *Wait) Draw(s *Shares, route *Route, rate Rate, lots Lots) (d Draw, inService bool) {
+	now := int64(w.Due)
+	g, key := s.RegimeAt(now), lots.Key(now)
+	site, try := int(route.Home), int(key.Below(1, int64(route.Tries)))
+	if home := &g.Sites[site]; try%2 == 1 || route.Way(try, home)&home.Out != 0 {
+		site = g.Elsewhere(route, try, key, 2)
+	}
+	asked := &g.Sites[site]
+	way := route.Way(try, asked)
+	if way&(asked.Out|asked.Refuses) != 0 {
+		return Draw{}, way&asked.Out == 0
+	}
+	lot := Rate(lots.Of(now)) * PerSecond / (rate * Rate(w.Due-w.last))
+	d, _ = s.Draw(site, way, now, Share(min(lot, Rate(All-1))))
+	return d, true
+}

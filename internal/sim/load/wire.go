@@ -1,0 +1,61 @@
+package load
+
+// A Wire is told all that one resolver sends to the root, and which shares its course rests on.
+type Wire interface {
+	// Send may tell of tries up to a retry budget ahead.
+	Send(Tries)
+	Draw(Draw)
+	// Flood replaces all its floods from a second on. The value must not be kept.
+	Flood(from int64, floods *Floods)
+}
+
+// Tries is a try in the second First, and one in each Period up to Last.
+type Tries struct {
+	First, Last, Period int32
+	// Weight is the Rate that each adds to its second.
+	Weight uint32
+	Site   uint8
+	Way    Way
+	// Doubtful is set if they may not be sent at all.
+	Doubtful bool
+	// Answered is zero, unless the resolver took it that each is. Then it is one more than the kind of their Lots.
+	Answered uint8
+}
+
+// A Draw is a try that goes the same way with any share from Least to Most.
+type Draw struct {
+	At          int32
+	Least, Most Share
+	Site        uint8
+	Way         Way
+	// Answered is as in Tries, if that says the same.
+	Answered uint8
+}
+
+// Draw settles a try that has some lot.
+func (s *Shares) Draw(site int, way Way, now int64, lot Share) (d Draw, share Share) {
+	d = Draw{At: int32(now), Most: lot, Site: uint8(site), Way: way}
+	share, _ = s.At(site, way, now)
+	if lot < share {
+		d.Least, d.Most = lot+1, All
+	}
+	return d, share
+}
+
+// Won reports whether the try is answered.
+func (d *Draw) Won() bool { return d.Most == All }
+
+// Volley returns how many queries the try after a dropped one stands for, up to some most: as many as it took to be
+// answered in that second. More would be queries that a real program, once answered, would not have sent.
+// It narrows the draw to the shares that give the same number.
+func (d *Draw) Volley(share Share, most uint8) uint8 {
+	if most <= 1 {
+		return 1
+	}
+	queries := min(All/share, Share(most))
+	d.Most = min(d.Most, All/queries)
+	if queries < Share(most) {
+		d.Least = All/(queries+1) + 1
+	}
+	return uint8(queries)
+}

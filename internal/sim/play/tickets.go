@@ -1,0 +1,180 @@
+package play
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/sim/load"
+)
+
+// A ticket is something that an actor's log took for granted about one second of the tile.
+type ticket struct {
+	load.Draw
+	place   int32
+	version uint32
+}
+
+// A slot holds the tickets of some seconds in a row: draws, and those that only say that a log ends there.
+type slot struct{ draws, ends []ticket }
+
+// tickets is a part's, for the tile.
+type tickets struct {
+	slots    []slot
+	slotBits int
+	// indexed has a bit for each site at which even the tries that were taken to be answered have one.
+	indexed uint64
+	// flipped is room for check.
+	flipped []ticket
+}
+
+func newTickets(actors int) tickets { return tickets{slots: make([]slot, min(actors/2+16, 1<<14))} }
+
+func (p *part) slotOf(at int64) *slot { return &p.slots[(at-p.tile.From)>>p.slotBits] }
+
+// inWindow returns the slots that the window touches.
+func (p *part) inWindow() []slot {
+	return p.slots[(p.frontier-p.tile.From)>>p.slotBits : (p.window-1-p.tile.From)>>p.slotBits+1]
+}
+
+// beginTile drops what is over from the logs, and posts the rest.
+func (p *part) beginTile() {
+	p.indexed, p.slotBits = 0, log2((p.tile.To-p.tile.From)/int64(len(p.slots)))+1
+	for i, s := range p.slots {
+		p.slots[i] = slot{emptied(s.draws), emptied(s.ends)}
+	}
+	from := int32(p.tile.From)
+	for place := range p.actors {
+		a := &p.actors[place]
+		a.tries = slices.DeleteFunc(a.tries, func(t load.Tries) bool { return t.Last < from })
+		a.draws = slices.DeleteFunc(a.draws, func(d load.Draw) bool { return d.At < from })
+		if len(a.draws) == 0 {
+			a.draws = nil
+		}
+		p.post(a, 1)
+		p.issue(int32(place))
+	}
+}
+
+// emptied keeps no room that only a storm needed.
+func emptied(list []ticket) []ticket {
+	if cap(list) > 1<<8 {
+		return nil
+	}
+	return list[:0]
+}
+
+// issue makes the tickets of an actor's log.
+func (p *part) issue(place int32) {
+	a := &p.actors[place]
+	if int64(a.horizon) < p.tile.To {
+		s := p.slotOf(int64(a.horizon))
+		s.ends = append(s.ends, ticket{load.Draw{At: a.horizon}, place, a.version})
+	}
+	for _, d := range a.draws {
+		if int64(d.At) < p.tile.To {
+			s := p.slotOf(int64(d.At))
+			s.draws = append(s.draws, ticket{d, place, a.version})
+		}
+	}
+	p.issueAnswered(place, p.indexed)
+}
+
+// issueAnswered makes those of the tries that some sites were taken to answer.
+func (p *part) issueAnswered(place int32, sites uint64) {
+	a := &p.actors[place]
+	for i := 0; i < len(a.tries) && sites != 0; i++ {
+		t := &a.tries[i]
+		if t.Answered == 0 || sites>>t.Site&1 == 0 {
+			continue
+		}
+		at, last := within(t, p.frontier, p.tile.To)
+		for lots := p.Shares.Lots(a.key, t.Answered-1); at <= last; at += int64(max(t.Period, 1)) {
+			s, d := p.slotOf(at), load.Draw{At: int32(at), Least: lots.Of(at) + 1, Most: load.All, Site: t.Site, Way: t.Way}
+			s.draws = append(s.draws, ticket{d, place, a.version})
+		}
+	}
+}
+
+// worthSharing is so many tickets that looking at them costs as much as waking other threads.
+const worthSharing = 1 << 11
+
+// weigh reports whether the window has much work for the part's tier, if each slot has some.
+func (p *part) weigh(work func(*slot) int) bool {
+	sum, slots := 0, p.inWindow()
+	for i := 0; i < len(slots) && sum < worthSharing; i++ {
+		sum += (1 + work(&slots[i])) * p.peers
+	}
+	return sum >= worthSharing
+}
+
+func (p *part) hasMuchToExtend() bool { return p.weigh(func(s *slot) int { return 16 * len(s.ends) }) }
+
+func (p *part) hasMuchToCheck() bool {
+	return p.indexed != p.contended || p.pace.flips > 16 || p.weigh(func(s *slot) int { return len(s.draws) })
+}
+
+// extend plays the actors whose logs end within the window.
+func (p *part) extend() error {
+	slots := p.inWindow()
+	for i := range slots {
+		slots[i].ends = slices.DeleteFunc(slots[i].ends, func(t ticket) bool {
+			if int64(t.At) < p.window && t.version == p.actors[t.place].version {
+				p.summon(t.place)
+			}
+			return int64(t.At) < p.window
+		})
+	}
+	return p.playWaiting()
+}
+
+// check plays again the actors that have a draw in the window which does not go as they took it to.
+// Once it has found its allowance of those, it leaves later seconds to another round.
+func (p *part) check() error {
+	if fresh := p.contended &^ p.indexed; fresh != 0 {
+		for place := range p.actors {
+			p.issueAnswered(int32(place), fresh)
+		}
+		p.indexed = p.contended
+	}
+	p.found, p.flipped = findings{first: p.window - 1, checked: p.window}, p.flipped[:0]
+	allowance, slots := p.pace.allowance/p.peers+1, p.inWindow()
+	for i := 0; i < len(slots) && len(p.flipped) <= allowance; i++ {
+		p.checkSlot(&slots[i])
+	}
+	if len(p.flipped) > allowance {
+		slices.SortFunc(p.flipped, func(a, b ticket) int { return int(a.At - b.At) })
+		p.found.checked = int64(max(p.flipped[allowance].At, p.flipped[0].At+1))
+	}
+	for _, t := range p.flipped {
+		if at := int64(t.At); at < p.found.checked {
+			p.found.first = min(p.found.first, at)
+			p.found.flips++
+			if at < p.pace.checked {
+				p.found.again++
+			}
+			p.actors[t.place].reach = nearest
+			p.summon(t.place)
+		}
+	}
+	return p.playWaiting()
+}
+
+// checkSlot lists the tickets that are wrong, and drops some that no longer count.
+func (p *part) checkSlot(s *slot) {
+	kept := s.draws[:0]
+	for _, t := range s.draws {
+		at := int64(t.At)
+		if at < p.frontier {
+			continue
+		}
+		if at < p.window {
+			if share, _ := p.Shares.At(int(t.Site), t.Way, at); share < t.Least || share > t.Most {
+				if t.version != p.actors[t.place].version&^1 {
+					continue
+				}
+				p.flipped = append(p.flipped, t)
+			}
+		}
+		kept = append(kept, t)
+	}
+	s.draws = kept
+}

@@ -1,0 +1,97 @@
+package reference
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/resolver"
+)
+
+// actor is one behaviour of one resolver.
+type actor struct {
+	self *actor
+	// rank orders the actors of one second, and position is this one's in the queue.
+	rank, position int
+	// clients are those that forward to it, and service what they were last told of.
+	clients []*actor
+	service resolver.Service
+	resolver.Resolver
+}
+
+type place struct{ resolver, behaviour, depth int }
+
+// draw returns all resolvers, and lists every behaviour, each cache before its clients.
+func draw(roster *population.Roster) (resolvers []population.Resolver, order []place, _ error) {
+	resolvers = make([]population.Resolver, roster.Len())
+	for i := range roster.Shards() {
+		shard, err := roster.Shard(i)
+		if err != nil {
+			return nil, nil, err
+		}
+		for j := range shard.Len() {
+			drawn := &resolvers[shard.First+j]
+			shard.Draw(j, drawn)
+			for k := range drawn.Behaviours {
+				depth, err := roster.Depth(&drawn.Behaviours[k])
+				if err != nil {
+					return nil, nil, err
+				}
+				order = append(order, place{shard.First + j, k, depth})
+			}
+		}
+	}
+	slices.SortStableFunc(order, func(a, b place) int { return a.depth - b.depth })
+	return resolvers, order, nil
+}
+
+func (s *scheduler) start(roster *population.Roster) error {
+	resolvers, order, err := draw(roster)
+	if err != nil {
+		return err
+	}
+	lottery := s.root.shares.Lottery
+	for _, r := range resolvers {
+		s.accounts = append(s.accounts, make([]resolver.Account, len(r.Behaviours)))
+		if len(r.Behaviours) == 0 && lottery.Most {
+			s.root.addUnknown(resolver.MostOfUnknown(r.Users))
+		}
+	}
+	caches := make([]*actor, len(resolvers))
+	for rank, at := range order {
+		a, r := &actor{rank: rank}, &resolvers[at.resolver]
+		b := &r.Behaviours[at.behaviour]
+		around := resolver.Surroundings{
+			World: s.world, Shares: s.root.shares, Account: &s.accounts[at.resolver][at.behaviour],
+		}
+		for _, index := range b.Upstreams {
+			var upstream resolver.Upstream
+			if cache := caches[index]; cache != nil {
+				upstream, cache.clients = cache, append(cache.clients, a)
+			}
+			around.Upstreams = append(around.Upstreams, upstream)
+		}
+		a.self = a
+		a.Start(&around, r.Key, b)
+		if lottery.Counts(at.behaviour, len(r.Behaviours)) {
+			relays, err := s.world.RelaysOf(b.Upstreams, roster.Cache)
+			if err != nil {
+				return err
+			}
+			a.Connect(&wire{root: s.root}, relays, s.world.Origin)
+		}
+		if !r.Opaque {
+			caches[at.resolver] = a
+		}
+		a.changesService(s.world.Origin - 1)
+		s.queue.add(a)
+	}
+	return nil
+}
+
+func (a *actor) changesService(now int64) bool {
+	var offer resolver.Offer
+	a.Offer(now, &offer)
+	changed := offer.Service != a.service
+	a.service = offer.Service
+	return changed
+}
