@@ -55,9 +55,9 @@ var unbound = []string{
 
 // forbidden holds the exceptions within a layer.
 var forbidden = map[string][]string{
-	"internal/sim/load":  {"internal/sim"},
+	"internal/sim/load":      {"internal/sim"},
 	"internal/sim/resolver":  {"internal/sim/fastforward", "internal/sim/reference", "internal/sim/engine"},
-	"internal/sim/reference": {"internal/sim/fastforward", "internal/sim/engine"},
+	"internal/sim/reference": {"internal/sim/fastforward", "internal/sim/play", "internal/sim/engine"},
 }
 
 func above(folders ...string) []string { return slices.Concat(public, folders) }

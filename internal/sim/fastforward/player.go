@@ -141,9 +141,10 @@ func (p *Player) Run(end int64) error {
 			r.Notice(now)
 			p.findNotice(now)
 		}
-		if r.Retry(now) {
+		switch retried := r.Retry(now); {
+		case retried && r.Next() > now:
 			p.show(now)
-		} else if !p.follow(now) {
+		case !retried && !p.follow(now):
 			p.step(now)
 		}
 		p.Steps++

@@ -192,7 +192,6 @@ func (p *Play) round() error {
 			found.add(&part.found)
 		}
 	}
-	p.dbg(&found) //DBG
 	p.pace.adapt(p.frontier, p.window, &found)
 	p.frontier = min(found.first+1, found.checked)
 	return nil

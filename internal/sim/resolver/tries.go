@@ -256,13 +256,14 @@ func (r *Resolver) Retry(now int64) bool {
 	timer, f := &t.Fetch[kind], &r.outcomes[kind]
 	switch {
 	case timer.Stage == Idle || now == t.Life || now == t.Restart.Next:
+		return false
 	case timer.Stage == Waiting:
 		r.drawWhileWaiting(now)
 	case f.pending:
 		r.countRefetchBeside(kind, now)
 		timer.Due = r.drawLot(f, kind, r.once())
 	}
-	return r.Next() > now
+	return timer.Due > now
 }
 
 // retry sets a timer whose fetch got no answer.
