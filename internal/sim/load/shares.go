@@ -155,6 +155,15 @@ func (s *Shares) NextRisk(r *Route, now int64) int64 {
 	}
 }
 
+// NextRiskAnywhere is NextRisk for all sites and ways.
+func (s *Shares) NextRiskAnywhere(now int64) int64 {
+	next := keyset.Never
+	for site := range s.lanes {
+		next = min(next, s.nextRisk(site, keyset.UDP, now), s.nextRisk(site, keyset.TCP, now))
+	}
+	return next
+}
+
 func (s *Shares) nextRisk(site int, transport keyset.Transport, now int64) int64 {
 	silent, until := keyset.Within(s.silent[site][transport], now)
 	if silent {
