@@ -96,7 +96,7 @@ var bugs = []bug{
 	},
 	{
 		name: "apply a write to a later run of the same name", file: "journal/attempt.go",
-		from: "c.Format < 3 || c.Attempt.Since == 0", to: "true || c.Attempt.Since == 0",
+		from: "c.Format < formatSameRun || c.Attempt.Since == 0", to: "true || c.Attempt.Since == 0",
 		caughtAs: "identity",
 	},
 	{

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -167,7 +168,9 @@ func (c *cluster) impostorAt(name, model string) *link.Link {
 	c.t.Cleanup(near.Close)
 	go c.node(name).ServeWorker(c.ctx, far)
 	near.Send(link.Message{
-		Status: &link.Status{Node: link.Node{Name: "impostor", Model: model, Protocol: link.Protocol, Threads: 1}},
+		Status: &link.Status{Node: link.Node{
+			Name: "impostor", Instance: rand.Text(), Model: model, Protocol: link.Protocol, Threads: 1,
+		}},
 	})
 	return near
 }

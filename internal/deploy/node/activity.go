@@ -44,9 +44,8 @@ func combineRuns(reports []selfReport) []service.Activity {
 	for _, report := range reports {
 		runs = append(runs, report.Runs...)
 	}
-	stuck := func(a service.Activity) int {
-		return slices.Index([]service.Stage{service.StageQueued, service.StageNoWorker, service.StageNoJournal}, a.Stage)
-	}
+	stalls := []service.Stage{service.StageQueued, service.StageNoWorker, service.StageNoJournal}
+	stuck := func(a service.Activity) int { return slices.Index(stalls, a.Stage) }
 	slices.SortStableFunc(runs, func(a, b service.Activity) int {
 		return cmp.Or(cmp.Compare(a.Created, b.Created), cmp.Compare(a.Run, b.Run), cmp.Compare(stuck(a), stuck(b)))
 	})

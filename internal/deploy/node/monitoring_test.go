@@ -39,7 +39,10 @@ func TestHealthIsProbedWithoutACertificate(t *testing.T) {
 	probe := func(path string) func() string {
 		return func() string {
 			url := "http://" + port.Addr().String() + path
-			answer := must.Have(http.DefaultClient.Do(must.Have(http.NewRequestWithContext(t.Context(), "GET", url, nil))))
+			answer, err := http.DefaultClient.Do(must.Have(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)))
+			if err != nil {
+				return err.Error()
+			}
 			defer answer.Body.Close()
 			return fmt.Sprintf("%d %s", answer.StatusCode, must.Have(io.ReadAll(answer.Body)))
 		}
@@ -56,8 +59,7 @@ func TestHealthIsProbedWithoutACertificate(t *testing.T) {
 }
 
 func TestStatusSaysWhatEachRunIsWaitingFor(t *testing.T) {
-	s := newEmptySite(t)
-	s.start("replica-1", pki.Replica)
+	s := newSite(t)
 	s.start("coordinator-1", pki.Coordinator)
 	alice := s.connect("alice", pki.Operator)
 	names := []string{"a", "b", "c"}
@@ -90,7 +92,7 @@ func TestStatusSaysWhatEachRunIsWaitingFor(t *testing.T) {
 	release()
 	s.awaitText("", stages)
 
-	metrics := must.Have(alice.surveys.Bytes(t.Context(), "GET", alice.layout.Replicas[0].Address, "/metrics", nil))
+	metrics := must.Have(alice.surveys.Bytes(t.Context(), http.MethodGet, alice.layout.Replicas[0].Address, "/metrics", nil))
 	for _, name := range []string{"file_bytes", "write_seconds_count", "read_seconds_count"} {
 		if !regexp.MustCompile(`(?m)^rollcall_journal_` + name + ` [1-9]`).Match(metrics) {
 			t.Errorf("the metric %s is missing or zero", name)
