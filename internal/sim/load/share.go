@@ -94,7 +94,7 @@ func shareOf(capacity, tries, floods Rate) Share {
 }
 
 // Add adds other queries.
-func (t *Traffic) Add(other *Traffic) {
+func (t *Traffic) Add(other Traffic) {
 	for way, queries := range other {
 		t[way] += queries
 	}

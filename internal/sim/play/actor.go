@@ -14,7 +14,6 @@ import (
 // An actor is a role, and what it means to send before its horizon.
 type actor struct {
 	role
-	horizon int32
 	// version tells its present tickets from older ones. It is odd while the actor is waiting to be played.
 	version uint32
 	// reach is how much it next logs beyond the window.
@@ -29,6 +28,7 @@ type actor struct {
 type part struct {
 	*Play
 	actors []actor
+	cues   []cue
 	// peers is the number of parts in its tier.
 	peers int
 	// clients holds the places of each cache's, by the cache's index. played lists its own caches that have just been.
@@ -36,8 +36,8 @@ type part struct {
 	played  []*cache
 	// waiting holds the places of the actors that are to be played.
 	waiting []int32
-	// changes holds those that each site has yet to add.
-	changes [][]change
+	// boxes holds the changes that each site has yet to collect, by the tile in which they begin.
+	boxes [][][]change
 	tickets
 	found findings
 
@@ -57,7 +57,7 @@ func newPart(ctx context.Context, p *Play, actors, peers int) *part {
 	half := p.Room / 2
 	own := &part{
 		Play: p, actors: make([]actor, 0, actors), peers: peers, clients: map[int][]int32{},
-		changes: make([][]change, 2*len(p.Root.Sites)), tickets: newTickets(actors), drawn: new(population.Resolver),
+		boxes: make([][][]change, p.tileOf(p.Root.End)+1), tickets: newTickets(actors), drawn: new(population.Resolver),
 		player:   fastforward.Player{Scene: p.scene, Interrupted: ctx.Err, Allocate: memory.For(ctx)},
 		furthest: int32(min(max(half/int64(p.actors+1)/bytesPerReach, nearest), furthest)),
 		spare:    half / int64(peers) / int64(unsafe.Sizeof(fastforward.Checkpoint{})+unsafe.Sizeof(population.Behaviour{})),
@@ -123,7 +123,7 @@ func (p *part) play(place int32) error {
 
 	p.post(a, -1)
 	a.tries, a.draws = append(a.tries[:0], p.log.tries...), append(a.draws[:0], p.log.draws...)
-	a.horizon, a.reach = int32(own.horizon), min(2*a.reach, p.furthest)
+	p.cues[place], a.reach = cueOf(a, own.horizon), min(2*a.reach, p.furthest)
 	a.version++
 	p.post(a, 1)
 	p.issue(place)
@@ -185,14 +185,11 @@ func (p *part) start(a *actor) error {
 	return p.player.Start(a.key, &p.drawn.Behaviours[a.behaviour])
 }
 
-// post adds an actor's log to the load from the frontier to the tile's end, or with a sign of -1 withdraws it.
+// post adds an actor's log to the load from the frontier on, or with a sign of -1 withdraws it.
 func (p *part) post(a *actor, sign load.Rate) {
-	if a.silent {
-		return
-	}
-	for i := range a.tries {
+	for i := 0; i < len(a.tries) && !a.silent; i++ {
 		t := &a.tries[i]
-		first, last := within(t, p.frontier, p.tile.To)
+		first, last := within(t, p.frontier, p.Root.End)
 		if first > last || t.Weight == 0 {
 			continue
 		}
@@ -200,10 +197,22 @@ func (p *part) post(a *actor, sign load.Rate) {
 		if p.sample != nil && (t.Doubtful || a.behaviour > 0) {
 			site += len(p.Root.Sites)
 		}
-		p.changes[site] = append(p.changes[site], change{
-			sign * load.Rate(t.Weight) << a.shift, int32(first - p.tile.From), int32(last - p.tile.From), t.Period, t.Way,
-		})
+		weight, box := sign*load.Rate(t.Weight)<<a.shift, p.box(site, first)
+		*box = append(*box, change{weight, int32(first - p.beginning), int32(last - p.beginning), t.Period, t.Way})
+		if t.Period == flowing && last+1 < p.Root.End {
+			box = p.box(site, last+1)
+			*box = append(*box, change{-weight, int32(last + 1 - p.beginning), 0, flowing, t.Way})
+		}
 	}
+}
+
+// box returns a site's for the tile of a second.
+func (p *part) box(site int, at int64) *[]change {
+	boxes := &p.boxes[p.tileOf(at)]
+	if *boxes == nil {
+		*boxes = make([][]change, len(p.sites))
+	}
+	return &(*boxes)[site]
 }
 
 // within returns the first second in a span in which some tries come, and one after which none does.

@@ -2,6 +2,7 @@ package play
 
 import (
 	"context"
+	"math"
 	"unsafe"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -170,7 +171,8 @@ func (p *Play) deal(ctx context.Context, calls []call) {
 					}
 				}
 				if own {
-					part.actors = append(part.actors, actor{role: r, horizon: int32(p.frontier), reach: part.furthest})
+					part.actors = append(part.actors, actor{role: r, reach: part.furthest})
+					part.cues = append(part.cues, cue{horizon: int32(p.frontier), drawsUntil: math.MinInt32})
 				}
 			}
 			place += len(c.roles)

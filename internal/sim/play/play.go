@@ -41,11 +41,13 @@ type Play struct {
 	// sites holds each one's load. In a census, the load that is in doubt follows as so many more.
 	sites []*site
 
-	// The sites count the seconds of the tile. Those before the frontier are final,
-	// and the present round corrects those from there up to window.
-	tile             keyset.Span
+	// From its beginning on, the sites count one tile of 1<<tileBits seconds after another. The parts have tickets for
+	// a leg of that. Seconds before the frontier are final, and the present round corrects those from there up to window.
+	beginning        int64
+	tileBits         int
+	tile, leg        keyset.Span
 	frontier, window int64
-	// contended has a bit for each site that has dropped any query in the tile, by any guess.
+	// contended has a bit for each site that has dropped any query in the leg, by any guess.
 	contended uint64
 	// paid is the second up to which Events is counted.
 	paid int64
@@ -61,7 +63,9 @@ func New(ctx context.Context, stage Stage, lottery load.Lottery, from int64) (*P
 
 func (p *Play) open(ctx context.Context, from int64) error {
 	p.Reached, p.paid = from, from
-	p.tile, p.frontier = keyset.Span{From: from, To: from}, from
+	p.beginning, p.frontier = from, from
+	p.tile.To, p.leg.To = from, from
+	p.tileBits = tileBitsFor(p.Root.Timeline)
 	p.scene = &fastforward.Scene{Root: p.Root, Shares: p.Shares, Until: p.Root.End, Cache: p.Roster.Cache}
 	if err := p.enrol(ctx); err != nil {
 		return err
@@ -70,18 +74,32 @@ func (p *Play) open(ctx context.Context, from int64) error {
 	if p.sample != nil {
 		count, grain = 2*count, 1<<p.sample.shift
 	}
-	// Each tile reads all logs, so it grows with them.
-	const shortest, longest, inAll = 1 << 13, 1 << 19, 1 << 21
-	seconds := min(max(4*p.actors, shortest), longest, inAll/len(p.Root.Sites))
+	seconds := int(p.Root.End - from)
 	p.pace = newPace(p.actors)
-	return memory.Allocate(ctx, int64(count*seconds)*bytesPerSecond, func() {
-		for i := range count {
-			number := i % len(p.Root.Sites)
-			gauge := load.NewGauge(p.Shares.Schedule, number, int64(p.Roster.Len()), grain)
-			p.sites = append(p.sites, newSite(p, number, seconds, gauge))
+	return memory.Allocate(ctx, int64(count*min(seconds, 1<<p.tileBits))*bytesPerSecond, func() {
+		for box := range count {
+			s := &site{Play: p, number: box % len(p.Root.Sites), box: box, overloadedSince: keyset.Never}
+			s.count = newCount(p.tileBits, seconds)
+			s.gauge = load.NewGauge(p.Shares.Schedule, s.number, int64(p.Roster.Len()), grain)
+			if box >= count-len(p.Root.Sites) {
+				s.count.level[load.OverBoth-1] = p.unknown
+			}
+			p.sites = append(p.sites, s)
 		}
 	})
 }
+
+// tileBitsFor keeps a tile within a processor's cache, and a series in it short.
+func tileBitsFor(t *keyset.Timeline) int {
+	const least, most, inAll, ttls = 13, 17, 1 << 20, 256
+	seconds := int64(inAll / len(t.Sites))
+	for i := range t.Sets {
+		seconds = min(seconds, ttls*t.Sets[i].TTL)
+	}
+	return min(max(log2(seconds), least), most)
+}
+
+func (p *Play) tileOf(second int64) int { return int((second - p.beginning) >> p.tileBits) }
 
 // Figures returns the load of a phase, as far as it lies before Reached.
 func (p *Play) Figures(phase int) []report.Site {
@@ -103,16 +121,16 @@ func (p *Play) Advance(ctx context.Context, until, budget int64, progress func(s
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if p.Reached == p.tile.To {
-			p.beginTile(until)
+		if p.Reached == p.leg.To {
+			p.beginLeg(until)
 		}
-		if p.frontier < p.tile.To {
+		if p.frontier < p.leg.To {
 			if err := p.round(); err != nil {
 				return err
 			}
 		}
 		p.pay(min(p.frontier, until), budget)
-		if p.paid == min(p.tile.To, until) || p.Events > budget {
+		if p.paid == min(p.leg.To, until) || p.Events > budget {
 			p.eachSite(true, func(s *site) { s.read(keyset.Span{From: p.Reached, To: p.paid}) })
 			p.Reached = p.paid
 		}
@@ -141,35 +159,34 @@ func (p *Play) pay(until, budget int64) {
 	}
 }
 
-// beginTile has the sites count all that the logs hold for the next one.
-func (p *Play) beginTile(until int64) {
-	p.eachSite(true, (*site).clear)
-	from := p.tile.To
-	p.tile = keyset.Span{From: from, To: min(from+int64(len(p.sites[0].tries)), until)}
+// beginLeg has the parts issue the tickets of the next one.
+func (p *Play) beginLeg(until int64) {
+	from := p.leg.To
+	if from == p.tile.To {
+		p.tile = keyset.Span{From: from, To: from + 1<<p.tileBits}
+	}
+	p.leg = keyset.Span{From: from, To: min(p.tile.To, until)}
 	if p.contended != 0 {
-		p.shortenTile(from)
+		p.shortenLeg(from)
 	}
 	p.contended = 0
 	for _, tier := range p.tiers {
 		_ = p.eachPart(tier, true, func(part *part) error {
-			part.beginTile()
+			part.beginLeg()
 			return nil
 		})
 	}
-	for _, s := range p.sites[len(p.sites)-len(p.Root.Sites):] {
-		s.level[load.OverBoth-1] = p.unknown
-	}
 }
 
-// shortenTile ends it a few TTLs after a second, since each try at a contended site takes a ticket.
-func (p *Play) shortenTile(from int64) {
+// shortenLeg ends it a few TTLs after a second, since each try at a contended site takes a ticket.
+func (p *Play) shortenLeg(from int64) {
 	const ttls, shortest = 3, 1 << 12
-	p.tile.To = min(p.tile.To, from+max(ttls*p.Root.Sets[p.Root.SetAt(from)].TTL, shortest))
-	p.window = min(p.window, p.tile.To)
+	p.leg.To = min(p.leg.To, from+max(ttls*p.Root.Sets[p.Root.SetAt(from)].TTL, shortest))
+	p.window = min(p.window, p.leg.To)
 }
 
 func (p *Play) round() error {
-	p.window = min(p.frontier+p.pace.width, p.tile.To)
+	p.window = min(p.frontier+p.pace.width, p.leg.To)
 	if err := p.inTiers((*part).hasMuchToExtend, (*part).extend); err != nil {
 		return err
 	}
@@ -181,7 +198,7 @@ func (p *Play) round() error {
 		}
 	}
 	if was == 0 && p.contended != 0 {
-		p.shortenTile(first)
+		p.shortenLeg(first)
 	}
 	if err := p.inTiers((*part).hasMuchToCheck, (*part).check); err != nil {
 		return err

@@ -1,12 +1,13 @@
 package play
 
 import (
+	"math"
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
 )
 
-// A ticket is something that an actor's log took for granted about one second of the tile.
+// A ticket is something that an actor's log took for granted about one second of the leg.
 type ticket struct {
 	load.Draw
 	place   int32
@@ -16,7 +17,7 @@ type ticket struct {
 // A slot holds the tickets of some seconds in a row: draws, and those that only say that a log ends there.
 type slot struct{ draws, ends []ticket }
 
-// tickets is a part's, for the tile.
+// tickets is a part's, for the leg.
 type tickets struct {
 	slots    []slot
 	slotBits int
@@ -26,31 +27,50 @@ type tickets struct {
 	flipped []ticket
 }
 
-func newTickets(actors int) tickets { return tickets{slots: make([]slot, min(actors/2+16, 1<<14))} }
+func newTickets(actors int) tickets { return tickets{slots: make([]slot, min(actors/2+16, 1<<11))} }
 
-func (p *part) slotOf(at int64) *slot { return &p.slots[(at-p.tile.From)>>p.slotBits] }
+func (p *part) slotOf(at int64) *slot { return &p.slots[(at-p.leg.From)>>p.slotBits] }
 
 // inWindow returns the slots that the window touches.
 func (p *part) inWindow() []slot {
-	return p.slots[(p.frontier-p.tile.From)>>p.slotBits : (p.window-1-p.tile.From)>>p.slotBits+1]
+	return p.slots[(p.frontier-p.leg.From)>>p.slotBits : (p.window-1-p.leg.From)>>p.slotBits+1]
 }
 
-// beginTile drops what is over from the logs, and posts the rest.
-func (p *part) beginTile() {
-	p.indexed, p.slotBits = 0, log2((p.tile.To-p.tile.From)/int64(len(p.slots)))+1
-	for i, s := range p.slots {
-		p.slots[i] = slot{emptied(s.draws), emptied(s.ends)}
-	}
-	from := int32(p.tile.From)
-	for place := range p.actors {
-		a := &p.actors[place]
-		a.tries = slices.DeleteFunc(a.tries, func(t load.Tries) bool { return t.Last < from })
-		a.draws = slices.DeleteFunc(a.draws, func(d load.Draw) bool { return d.At < from })
-		if len(a.draws) == 0 {
-			a.draws = nil
+// A cue says, without a look at an actor's log, whether a leg can have any of its tickets.
+type cue struct {
+	// The log ends at horizon, and its draws before drawsUntil.
+	horizon, drawsUntil int32
+	// sites has a bit for each that is taken to answer any try.
+	sites uint64
+}
+
+func cueOf(a *actor, horizon int64) cue {
+	c := cue{horizon: int32(horizon), drawsUntil: math.MinInt32}
+	for i := range a.tries {
+		if a.tries[i].Answered != 0 {
+			c.sites |= 1 << a.tries[i].Site
 		}
-		p.post(a, 1)
-		p.issue(int32(place))
+	}
+	for i := range a.draws {
+		c.drawsUntil = max(c.drawsUntil, a.draws[i].At+1)
+	}
+	return c
+}
+
+func (p *part) beginLeg() {
+	p.indexed, p.slotBits = 0, log2((p.leg.To-p.leg.From)/int64(len(p.slots)))+1
+	for i, s := range p.slots {
+		if len(s.draws)+len(s.ends) > 0 {
+			p.slots[i] = slot{emptied(s.draws), emptied(s.ends)}
+		}
+	}
+	if tile := p.tileOf(p.leg.From); tile > 0 {
+		p.boxes[tile-1] = nil
+	}
+	for place, c := range p.cues {
+		if int64(c.horizon) < p.leg.To || int64(c.drawsUntil) > p.leg.From {
+			p.issue(int32(place))
+		}
 	}
 }
 
@@ -65,12 +85,12 @@ func emptied(list []ticket) []ticket {
 // issue makes the tickets of an actor's log.
 func (p *part) issue(place int32) {
 	a := &p.actors[place]
-	if int64(a.horizon) < p.tile.To {
-		s := p.slotOf(int64(a.horizon))
-		s.ends = append(s.ends, ticket{load.Draw{At: a.horizon}, place, a.version})
+	if horizon := p.cues[place].horizon; int64(horizon) < p.leg.To {
+		s := p.slotOf(int64(horizon))
+		s.ends = append(s.ends, ticket{load.Draw{At: horizon}, place, a.version})
 	}
 	for _, d := range a.draws {
-		if int64(d.At) < p.tile.To {
+		if p.leg.Contains(int64(d.At)) {
 			s := p.slotOf(int64(d.At))
 			s.draws = append(s.draws, ticket{d, place, a.version})
 		}
@@ -80,13 +100,16 @@ func (p *part) issue(place int32) {
 
 // issueAnswered makes those of the tries that some sites were taken to answer.
 func (p *part) issueAnswered(place int32, sites uint64) {
+	if p.cues[place].sites&sites == 0 {
+		return
+	}
 	a := &p.actors[place]
-	for i := 0; i < len(a.tries) && sites != 0; i++ {
+	for i := range a.tries {
 		t := &a.tries[i]
 		if t.Answered == 0 || sites>>t.Site&1 == 0 {
 			continue
 		}
-		at, last := within(t, p.frontier, p.tile.To)
+		at, last := within(t, p.frontier, p.leg.To)
 		for lots := p.Shares.Lots(a.key, t.Answered-1); at <= last; at += int64(max(t.Period, 1)) {
 			s, d := p.slotOf(at), load.Draw{At: int32(at), Least: lots.Of(at) + 1, Most: load.All, Site: t.Site, Way: t.Way}
 			s.draws = append(s.draws, ticket{d, place, a.version})
