@@ -47,7 +47,7 @@ func (s *sample) has(key draw.Key, b *population.Behaviour) (shift uint8, counte
 
 // most returns a load that is all but surely no lower than the real one, given the sample's.
 func (s *sample) most(counted load.Rate) int64 {
-	const deviations, unseen = 5, 12
+	const deviations, unseen = 4, 10
 	if s.shift == 0 {
 		return counted.Whole()
 	}

@@ -26,6 +26,9 @@ type count struct {
 	level        load.Traffic
 	// tried and stepped mark the seconds that may have either.
 	tried, stepped marks
+	// used says which ways have any tries. The others are read from none, which is short and so stays near.
+	used [load.OverBoth]bool
+	none [64]load.Rate
 
 	// due holds, by tile, the changes that begin there.
 	due   [][]change
@@ -75,8 +78,15 @@ func (c *count) turn(lists [][]change) {
 	for at := c.stepped.next(0, c.length()); at < c.length(); at = c.stepped.next(at+1, c.length()) {
 		c.level.Add(c.stepsAt(at))
 	}
-	c.tried.empty(&c.tries)
-	c.stepped.empty(&c.steps)
+	for way, used := range c.used {
+		if used {
+			c.tried.clearIn(c.tries[way])
+		}
+		c.stepped.clearIn(c.steps[way])
+	}
+	clear(c.tried)
+	clear(c.stepped)
+	clear(c.used[:])
 	c.tile++
 	lists = append(lists, c.due[c.tile])
 	c.due[c.tile] = nil
@@ -140,6 +150,7 @@ func (c *count) sweep(r *ring) {
 		c.turns[turn] = append(c.turns[turn], m)
 	}
 	r.pending, r.marks[c.tile] = r.pending-len(r.marks[c.tile]), nil
+	c.used[r.way-1] = true
 	phase, tries := base%r.period, c.tries[r.way-1]
 	for turn, list := range c.turns[:turns] {
 		for _, m := range list {
@@ -170,6 +181,7 @@ func (c *count) add(next *change) {
 		c.stepped.set(at)
 		return
 	}
+	c.used[next.way-1] = true
 	tries, period := c.tries[next.way-1], max(next.period, 1)
 	for last := min(next.last-base, c.length()-1); at <= last; at += period {
 		tries[at] += next.weight
@@ -180,6 +192,14 @@ func (c *count) add(next *change) {
 		rest.first = at + base
 		c.due[rest.first>>c.tileBits] = append(c.due[rest.first>>c.tileBits], rest)
 	}
+}
+
+// triesIn returns those of some seconds within one word of the marks.
+func (c *count) triesIn(way load.Way, from, to int32) []load.Rate {
+	if !c.used[way-1] {
+		return c.none[:to-from]
+	}
+	return c.tries[way-1][from:to]
 }
 
 func (c *count) triesAt(at int32) load.Traffic {
@@ -225,8 +245,8 @@ func (c *count) firstOver(room [keyset.Transports]load.Rate, at, end int32) (int
 	var sumUDP, sumTCP, sumBoth load.Rate
 	for at = c.tried.next(at, end); at < end; at = c.tried.next(at, end) {
 		to := min(at+int32(bits.TrailingZeros64(^(c.tried[at>>6]>>(at&63)))), end)
-		overTCP, overBoth := c.tries[load.OverTCP-1][at:to], c.tries[load.OverBoth-1][at:to]
-		for i, udp := range c.tries[load.OverUDP-1][at:to] {
+		overTCP, overBoth := c.triesIn(load.OverTCP, at, to), c.triesIn(load.OverBoth, at, to)
+		for i, udp := range c.triesIn(load.OverUDP, at, to) {
 			tcp, both := overTCP[i], overBoth[i]
 			if udp+both > roomForUDP || tcp+both > roomForTCP {
 				return at + int32(i), load.Traffic{sumUDP, sumTCP, sumBoth}
@@ -256,14 +276,16 @@ func (m marks) next(from, end int32) int32 {
 	return end
 }
 
-// empty clears the set, and its members in some lists.
-func (m marks) empty(lists *[load.OverBoth][]load.Rate) {
-	for i, word := range m {
-		if word != 0 {
-			for _, list := range lists {
-				clear(list[i<<6+bits.TrailingZeros64(word) : i<<6+bits.Len64(word)])
-			}
+// clearIn clears its members in a list.
+func (m marks) clearIn(list []load.Rate) {
+	for i := 0; i < len(m); i++ {
+		if m[i] == 0 {
+			continue
 		}
+		from := i<<6 + bits.TrailingZeros64(m[i])
+		for i+1 < len(m) && m[i+1] == math.MaxUint64 {
+			i++
+		}
+		clear(list[from : i<<6+bits.Len64(m[i])])
 	}
-	clear(m)
 }
