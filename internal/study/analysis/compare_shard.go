@@ -7,14 +7,17 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
 
 // A shardDiff is one shard's part of a Diff. Only the changes that are named or listed are ever spelt out.
 type shardDiff struct {
 	*comparison
-	run   *records.Run
-	shard *population.Shard
+	run *records.Run
+	// The shard has the resolvers from the index first up to end. It is loaded only if any of them differs.
+	number, first, end int
+	shard              *population.Shard
 
 	added, retired Tally
 	// sums has one for each of the comparison's phases.
@@ -27,16 +30,10 @@ type shardDiff struct {
 // collect has find fill in each shard's part, and adds the parts up and lists them in order.
 func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*shardDiff) error) error {
 	return parallel.InOrder(ctx, run.Job.Shards(), func(number int) (parallel.Commit, error) {
-		shard, err := run.Job.Roster().Shard(number)
-		if err != nil {
-			return nil, err
-		}
-		part := &shardDiff{
-			comparison: c, run: run, shard: shard, sums: make([]phaseSums, len(c.phases)),
-			users: make([]int64, shard.Len()),
-		}
+		part := &shardDiff{comparison: c, run: run, number: number, sums: make([]phaseSums, len(c.phases))}
+		part.first, part.end = run.Span(number)
 		list := func() error { return nil }
-		err = find(part)
+		err := find(part)
 		if err == nil && len(part.changes) > 0 {
 			list, err = c.List.Prepare(part.changes)
 		}
@@ -45,6 +42,14 @@ func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*s
 			return list()
 		}, err
 	})
+}
+
+func (d *shardDiff) load() (err error) {
+	if d.shard == nil {
+		d.users = make([]int64, d.end-d.first)
+		d.shard, err = d.run.Job.Roster().Listing(d.number)
+	}
+	return err
 }
 
 func (d *shardDiff) addUp() {
@@ -84,53 +89,77 @@ func (d *shardDiff) inOneRun(i int, kind string, tally *Tally) {
 }
 
 func (d *shardDiff) findRetired() error {
-	for i := range d.shard.Len() {
-		if !d.kept[d.shard.First+i] {
-			d.inOneRun(i, Retired, &d.retired)
+	for i, kept := range d.kept[d.first:d.end] {
+		if kept {
+			continue
 		}
+		if err := d.load(); err != nil {
+			return err
+		}
+		d.inOneRun(i, Retired, &d.retired)
 	}
 	return nil
 }
 
-func (d *shardDiff) findChangedOrAdded() error {
-	earlier, err := match(d.shard, d.before.Job.Roster())
-	if err != nil {
-		return err
+// pair returns the index of each of the shard's resolvers in the earlier run, or absent.
+func (d *shardDiff) pair() ([]int, error) {
+	if d.before.Population != d.after.Population {
+		if err := d.load(); err != nil {
+			return nil, err
+		}
+		return match(d.shard, d.before.Job.Roster())
 	}
-	for i, place := range earlier {
-		if place.shard == nil {
+	same := make([]int, d.end-d.first)
+	for i := range same {
+		same[i] = d.first + i
+	}
+	return same, nil
+}
+
+func (d *shardDiff) findChangedOrAdded() error {
+	earlier, err := d.pair()
+	for i, index := range earlier {
+		if index == absent {
 			d.inOneRun(i, Added, &d.added)
 		} else {
-			d.kept[place.index()] = true
+			d.kept[index] = true
 		}
 	}
-	var before, after []verdict.Record
-	for number, pair := range d.phases {
-		if pair.after.SameAs(pair.before, d.shard) {
+	for phase := 0; phase < len(d.phases) && err == nil; phase++ {
+		if pair := d.phases[phase]; !pair.after.SameAs(pair.before, d.number) {
+			err = d.findChanged(phase, earlier)
+		}
+	}
+	return err
+}
+
+func (d *shardDiff) findChanged(phase int, earlier []int) (err error) {
+	room := recordRoom.Get().(*[plan.MaxSteps + 1][]verdict.Record)
+	defer recordRoom.Put(room)
+	before, after := &room[0], &room[1]
+	*after, err = d.phases[phase].after.RecordsOf(*after, d.number)
+	var first, end int
+	for i := 0; i < len(earlier) && err == nil; i++ {
+		index := earlier[i]
+		if index == absent {
 			continue
 		}
-		after, err = pair.after.RecordsIn(after, d.shard)
-		if err != nil {
-			return err
+		if index < first || index >= end {
+			number := d.before.Job.Roster().ShardOf(index)
+			first, end = d.before.Span(number)
+			*before, err = d.phases[phase].before.RecordsOf(*before, number)
+			if err != nil {
+				return err
+			}
 		}
-		var read *population.Shard
-		for i, place := range earlier {
-			if place.shard == nil {
-				continue
+		if s, changed := d.shift(&(*before)[index-first], &(*after)[i]); changed {
+			if err := d.load(); err != nil {
+				return err
 			}
-			if read == nil || place.shard.First != read.First {
-				before, err = pair.before.RecordsIn(before, place.shard)
-				if err != nil {
-					return err
-				}
-				read = place.shard
-			}
-			if s, changed := d.shift(&before[place.position], &after[i]); changed {
-				d.count(number, i, s)
-			}
+			d.count(phase, i, s)
 		}
 	}
-	return nil
+	return err
 }
 
 func (d *shardDiff) count(phase, i int, s shift) {

@@ -86,43 +86,73 @@ func completePhases(ctx context.Context, run *records.Run, step string) ([]*reco
 // recordRoom lends out room for a shard's records in every phase, which is megabytes in a long plan.
 var recordRoom = sync.Pool{New: func() any { return new([plan.MaxSteps + 1][]verdict.Record) }}
 
-// findTroubles returns a finding for each of a shard's resolvers whose trouble is at least the given one.
-func findTroubles(run *records.Run, phases []*records.Phase, number int, least Trouble) ([]Finding, error) {
-	shard, err := run.Job.Roster().Shard(number)
-	if err != nil {
-		return nil, err
-	}
+// findTroubles returns a finding for each of a shard's resolvers that has any trouble, or is unknown.
+func findTroubles(run *records.Run, phases []*records.Phase, number int) ([]Finding, error) {
+	var err error
 	byPhase := recordRoom.Get().(*[plan.MaxSteps + 1][]verdict.Record)
 	defer recordRoom.Put(byPhase)
 	for k, phase := range phases {
-		byPhase[k], err = phase.RecordsIn(byPhase[k], shard)
+		byPhase[k], err = phase.RecordsOf(byPhase[k], number)
 		if err != nil {
 			return nil, err
 		}
 	}
 	var findings []Finding
+	first, end := run.Span(number)
 	life := make([]verdict.Record, len(phases))
-	for i := range shard.Len() {
+	for i := range end - first {
+		sound := true
+		for k := range life {
+			sound = sound && byPhase[k][i].Verdict == verdict.Validates && byPhase[k][i].Risk == verdict.NoCause
+		}
+		if sound {
+			continue
+		}
 		for k := range life {
 			life[k] = byPhase[k][i]
 		}
-		worst := noTrouble
-		for k := range life {
-			if life[k].AtRisk() && outcomeShown(phases[k:], life[k:]) {
-				life[k].Risk = verdict.NoCause
-			}
-			worst = max(worst, troubleOf(life[k]))
+		if worst := worstTrouble(phases, life); worst != noTrouble {
+			findings = append(findings, newFinding(run, phases, first+i, life, worst))
 		}
-		if worst < least {
-			continue
-		}
-		finding, err := newFinding(run, phases, shard, i, life, worst)
-		if err != nil {
-			return nil, err
-		}
-		findings = append(findings, finding)
 	}
-	return findings, nil
+	return findings, identify(run, phases, number, findings)
+}
+
+// worstTrouble takes a resolver's record for each of the phases, and clears the risks whose outcome they show.
+func worstTrouble(phases []*records.Phase, life []verdict.Record) (worst Trouble) {
+	for k := range life {
+		if life[k].AtRisk() && outcomeShown(phases[k:], life[k:]) {
+			life[k].Risk = verdict.NoCause
+		}
+		worst = max(worst, troubleOf(life[k]))
+	}
+	return worst
+}
+
+// identify says whose some of a shard's findings are, and who answers for them. Only a resolver that fails behind
+// a cache needs more of its row than a listing has.
+func identify(run *records.Run, phases []*records.Phase, number int, findings []Finding) error {
+	if len(findings) == 0 {
+		return nil
+	}
+	load := run.Job.Roster().Listing
+	if slices.ContainsFunc(findings, func(f Finding) bool { return f.failsUpstream() }) {
+		load = run.Job.Roster().Shard
+	}
+	shard, err := load(number)
+	for i := 0; i < len(findings) && err == nil; i++ {
+		f := &findings[i]
+		f.Resolver = run.Describe(shard, f.index-shard.First)
+		if f.failsUpstream() {
+			phase := slices.IndexFunc(phases, func(p *records.Phase) bool { return p.Step == f.Phase })
+			f.culprit, err = phases[phase].Culprit(shard, f.index-shard.First, f.cause)
+		}
+	}
+	return err
+}
+
+func (f *Finding) failsUpstream() bool {
+	return f.cause == verdict.UpstreamFailing && (f.Trouble == Broken || f.Trouble == Interrupted)
 }
 
 // outcomeShown reports whether later records show what came of the risk in the first: the resolver has a verdict
@@ -138,15 +168,14 @@ func outcomeShown(phases []*records.Phase, life []verdict.Record) bool {
 	return false
 }
 
-// newFinding describes a shard's i-th resolver, given its record for each of the phases.
-func newFinding(
-	run *records.Run, phases []*records.Phase, shard *population.Shard, i int, life []verdict.Record, worst Trouble,
-) (f Finding, err error) {
+// newFinding takes a resolver's record for each of the phases.
+func newFinding(run *records.Run, phases []*records.Phase, index int, life []verdict.Record, worst Trouble) Finding {
 	k, cause := tellingPhase(life, worst)
 	phase, record := phases[k], life[k]
-	f = Finding{Resolver: run.Describe(shard, i), Trouble: worst, Phase: phase.Step, Forecast: phase.Forecast}
-	f.index, f.culprit = shard.First+i, shard.First+i
-	f.cause = cause
+	f := Finding{
+		Trouble: worst, Phase: phase.Step, Forecast: phase.Forecast,
+		cause: cause, index: index, culprit: index,
+	}
 	switch worst {
 	case AtRisk:
 		f.atStake = run.Job.Plan().End - phase.End()
@@ -156,10 +185,9 @@ func newFinding(
 		}
 		f.atStake = f.SecondsFailing
 		f.FirstFailure = run.Job.Plan().Time(record.FirstFailure)
-		f.culprit, err = phase.Culprit(shard, i, cause)
 	}
 	f.Cause, f.Remedy = f.cause.String(), f.cause.Remedy()
-	return f, err
+	return f
 }
 
 // tellingPhase returns the cause of a resolver's worst trouble, and the position of the record that best shows it.

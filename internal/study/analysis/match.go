@@ -6,43 +6,40 @@ import (
 	"halvard.example/rollcall/internal/population"
 )
 
-// A place is where a resolver stands in a population. Its shard is nil if the resolver is absent.
-type place struct {
-	shard    *population.Shard
-	position int
-}
+// absent stands for the index of a resolver that a population lacks.
+const absent = -1
 
-func (p place) index() int { return p.shard.First + p.position }
-
-// match finds each resolver of a shard in another population, by id.
+// match returns the index of each resolver of a shard in another population, by id.
 //
 // Populations are sorted, so an id nearly always follows the last one that was found,
 // and a shard's resolvers lie in one or two shards of the other.
-func match(shard *population.Shard, other *population.Roster) ([]place, error) {
-	places := make([]place, shard.Len())
-	var next place
+func match(shard *population.Shard, other *population.Roster) (indexes []int, err error) {
+	var listing *population.Shard
 	var id, expected []byte
-	for i := range places {
+	next := shard.First
+	for i := range shard.Len() {
 		id, expected = shard.AppendID(id[:0], i), expected[:0]
-		if next.shard != nil && next.position < next.shard.Len() {
-			expected = next.shard.AppendID(expected, next.position)
+		if next < other.Len() {
+			if listing == nil || next < listing.First || next >= listing.First+listing.Len() {
+				listing, err = other.Listing(other.ShardOf(next))
+				if err != nil {
+					return nil, err
+				}
+			}
+			expected = listing.AppendID(expected, next-listing.First)
 		}
-		if !bytes.Equal(id, expected) {
-			index, ok, err := other.Find(string(id))
-			if err != nil {
-				return nil, err
-			}
-			if !ok {
-				continue
-			}
-			next.shard, err = other.Shard(other.ShardOf(index))
-			if err != nil {
-				return nil, err
-			}
-			next.position = index - next.shard.First
+		index, found := next, bytes.Equal(id, expected)
+		if !found {
+			index, found, err = other.Find(string(id))
 		}
-		places[i] = next
-		next.position++
+		switch {
+		case err != nil:
+			return nil, err
+		case found:
+			indexes, next = append(indexes, index), index+1
+		default:
+			indexes = append(indexes, absent)
+		}
 	}
-	return places, nil
+	return indexes, nil
 }

@@ -151,7 +151,7 @@ func (r *ranking) eachFinding(ctx context.Context, wanted func(shard int) bool, 
 	return parallel.InOrder(ctx, r.run.Job.Shards(), func(shard int) (_ parallel.Commit, err error) {
 		var findings []Finding
 		if wanted(shard) {
-			findings, err = findTroubles(r.run, r.phases, shard, Unknown)
+			findings, err = findTroubles(r.run, r.phases, shard)
 		}
 		return func() error {
 			for _, finding := range findings {

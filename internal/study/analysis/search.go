@@ -81,7 +81,7 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 }
 
 func searchShard(run *records.Run, phases []*records.Phase, number int, query SearchQuery) ([]Finding, error) {
-	shard, err := run.Job.Roster().Shard(number)
+	shard, err := run.Job.Roster().Listing(number)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func searchShard(run *records.Run, phases []*records.Phase, number int, query Se
 	if len(findings) == 0 {
 		return nil, nil
 	}
-	troubled, err := findTroubles(run, phases, number, Unknown)
+	troubled, err := findTroubles(run, phases, number)
 	for _, finding := range troubled {
 		if i, matches := places[finding.ID]; matches {
 			findings[i] = finding

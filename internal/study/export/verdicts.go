@@ -69,11 +69,12 @@ type Selection struct {
 	filter Filter
 	phases []int
 	group  int
+	index  *memberIndex
 }
 
 // Select checks a filter's names, so that a mistyped one is an error and not an empty table.
 func Select(run *records.Run, filter Filter) (*Selection, error) {
-	s := &Selection{run: run, filter: filter}
+	s := &Selection{run: run, filter: filter, index: newMemberIndex(run.Job.Shards())}
 	var err error
 	s.phases, err = run.Select(filter.Phase)
 	if err != nil {
@@ -183,6 +184,8 @@ func (s *Selection) phasesWithMatches(ctx context.Context) (numbers []int, err e
 // rowRoom lends out room for a full batch.
 var rowRoom = sync.Pool{New: func() any { return new(make([]Verdict, 0, shardsPerBatch*population.ShardSize)) }}
 
+var recordRoom = sync.Pool{New: func() any { return new([]verdict.Record) }}
+
 func (s *Selection) writePhase(ctx context.Context, table Writer[Verdict], phase *records.Phase) error {
 	shards := s.run.Job.Shards()
 	batches := (shards + shardsPerBatch - 1) / shardsPerBatch
@@ -200,37 +203,45 @@ func (s *Selection) writePhase(ctx context.Context, table Writer[Verdict], phase
 
 // appendRows spells out the selected records of the shards from first up to end.
 func (s *Selection) appendRows(rows []Verdict, phase *records.Phase, first, end int) ([]Verdict, error) {
-	var all []verdict.Record
+	all := recordRoom.Get().(*[]verdict.Record)
+	defer recordRoom.Put(all)
 	trusts := map[keyset.Keys][]string{0: {}}
+	wanted := func(position int) bool { return s.matches((*all)[position]) }
 	for number := first; number < end; number++ {
-		shard, err := s.run.Job.Roster().Shard(number)
+		if known := s.index.byShard[number]; known != nil && len(known) == 0 {
+			continue
+		}
+		var err error
+		*all, err = phase.RecordsOf(*all, number)
 		if err != nil {
 			return nil, err
 		}
-		all, err = phase.RecordsIn(all, shard)
+		if !slices.ContainsFunc(*all, s.matches) {
+			continue
+		}
+		members, err := s.members(number, wanted)
 		if err != nil {
 			return nil, err
 		}
-		for i, record := range all {
-			if !s.matches(shard, i, &all[i]) {
+		for _, m := range members {
+			if !wanted(m.position) {
 				continue
 			}
+			record := (*all)[m.position]
 			if trusts[record.Trusts] == nil {
 				trusts[record.Trusts] = s.run.Job.Timeline().Names(record.Trusts)
 			}
-			rows = append(rows, s.row(s.run.Describe(shard, i), phase.Step, record, trusts[record.Trusts]))
+			rows = append(rows, s.row(m.Resolver, phase.Step, record, trusts[record.Trusts]))
 		}
 	}
 	return rows, nil
 }
 
-func (s *Selection) matches(shard *population.Shard, i int, record *verdict.Record) bool {
+func (s *Selection) matches(record verdict.Record) bool {
 	f := &s.filter
 	return (f.Verdict == "" || f.Verdict == record.Verdict.String()) &&
 		(f.Cause == "" || f.Cause == record.Cause.String() || f.Cause == record.Risk.String()) &&
-		(!f.AtRisk || record.AtRisk()) &&
-		(f.Group == "" || s.group == shard.Group(i)) &&
-		(f.Owner == "" || f.Owner == shard.Owner(i))
+		(!f.AtRisk || record.AtRisk())
 }
 
 func (s *Selection) row(who records.Resolver, step string, record verdict.Record, trusts []string) Verdict {

@@ -105,19 +105,15 @@ type shardFailures struct {
 }
 
 func (p *Phase) failure(index int) (failure, error) {
-	roster := p.run.Job.Roster()
-	number := roster.ShardOf(index)
+	number := p.run.Job.Roster().ShardOf(index)
 	known, ok := p.failures.Load(number)
 	if !ok {
-		shard, err := roster.Shard(number)
+		first, _ := p.run.Span(number)
+		all, err := p.RecordsOf(nil, number)
 		if err != nil {
 			return failure{}, err
 		}
-		all, err := p.Records(shard)
-		if err != nil {
-			return failure{}, err
-		}
-		found := shardFailures{shard.First, make([]failure, len(all))}
+		found := shardFailures{first, make([]failure, len(all))}
 		for i, record := range all {
 			found.each[i] = failureOf(record)
 		}

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -190,14 +191,16 @@ func pack(blocks [][]byte) [][]byte {
 
 // Records returns one record for each resolver of a shard.
 func (p *Phase) Records(shard *population.Shard) ([]verdict.Record, error) {
-	return p.RecordsIn(nil, shard)
+	return p.RecordsOf(nil, p.run.Job.Roster().ShardOf(shard.First))
 }
 
-// RecordsIn is Records for a caller that has an earlier result to reuse.
-func (p *Phase) RecordsIn(room []verdict.Record, shard *population.Shard) ([]verdict.Record, error) {
-	block := p.block(shard)
+// RecordsOf is Records by the shard's number, for a caller that has an earlier result to reuse. Records are far
+// cheaper than an inventory's shard, so a reader can tell from them whether it needs that.
+func (p *Phase) RecordsOf(room []verdict.Record, number int) ([]verdict.Record, error) {
+	first, end := p.run.Span(number)
+	block := p.blocks[number]
 	if block == nil {
-		return slices.Repeat([]verdict.Record{{Cause: verdict.NotComputed}}, shard.Len()), nil
+		return slices.Repeat([]verdict.Record{{Cause: verdict.NotComputed}}, end-first), nil
 	}
 	if p.packed {
 		var err error
@@ -206,17 +209,22 @@ func (p *Phase) RecordsIn(room []verdict.Record, shard *population.Shard) ([]ver
 			return nil, err
 		}
 	}
-	records := slices.Grow(room[:0], shard.Len())[:shard.Len()]
+	records := slices.Grow(room[:0], end-first)[:end-first]
 	return records, verdictblock.Read(block, p.run.Job.Timeline().Keys, records)
 }
 
-func (p *Phase) block(shard *population.Shard) []byte {
-	return p.blocks[p.run.Job.Roster().ShardOf(shard.First)]
+// Span returns the index of a shard's first resolver, and that after its last.
+func (r *Run) Span(number int) (first, end int) {
+	roster := r.Job.Roster()
+	start := func(number int) int {
+		return sort.Search(roster.Len(), func(index int) bool { return roster.ShardOf(index) >= number })
+	}
+	return start(number), start(number + 1)
 }
 
 // SameAs reports whether a shard has the very same records in a phase of another run of the same population.
-func (p *Phase) SameAs(other *Phase, shard *population.Shard) bool {
-	return p.run.Population == other.run.Population && bytes.Equal(p.block(shard), other.block(shard))
+func (p *Phase) SameAs(other *Phase, number int) bool {
+	return p.run.Population == other.run.Population && bytes.Equal(p.blocks[number], other.blocks[number])
 }
 
 // Report returns a phase's sealed report.
