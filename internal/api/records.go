@@ -67,7 +67,9 @@ func (rr recordRoutes) verdicts(w http.ResponseWriter, r *http.Request) error {
 
 func (rr recordRoutes) owners(w http.ResponseWriter, r *http.Request) error {
 	q := readQuery(r)
-	asked := analysis.OwnersQuery{Phase: q.text("phase"), Lasting: q.flag("lasting"), Examples: q.examples()}
+	asked := analysis.OwnersQuery{
+		Phase: q.text("phase"), Cause: q.text("cause"), Lasting: q.flag("lasting"), Examples: q.examples(),
+	}
 	seed := q.text("seed")
 	if err := q.err(); err != nil {
 		return err

@@ -55,8 +55,12 @@ func (a *app) announceConsole(address string) error {
 }
 
 // writeRecord saves a run as one HTML file.
-func (a *app) writeRecord(ctx context.Context, svc service.Service, run, path string) error {
-	html, err := console.Record(ctx, svc, run, buildVersion())
+func (a *app) writeRecord(ctx context.Context, svc service.Service, run, path string, brief bool) error {
+	write := console.Record
+	if brief {
+		write = console.Brief
+	}
+	html, err := write(ctx, svc, run, buildVersion())
 	if err != nil {
 		return err
 	}

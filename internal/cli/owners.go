@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/export"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
 )
@@ -55,6 +56,8 @@ behind a failing cache counts for that cache's owner. A real rollover includes i
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&options.Phase, "phase", "", "look only at the phase of this `STEP`")
+	flags.StringVar(&options.Cause, "cause", "", "count only the resolvers whose main `CAUSE` this is")
+	offer(cmd, "cause", export.CauseNames())
 	flags.BoolVar(&options.Lasting, "lasting", false, "leave out the resolvers that are only interrupted")
 	flags.Var(parsed(&options.top, parseNatural[int]).or("10"), "top",
 		"only the first `N` owners; 0, as in files and JSON, is all")
@@ -152,6 +155,9 @@ func afterOwners(result *analysis.Owners, options ownersOptions) []suggestion {
 	letters := try("a letter for each owner", "owners", result.Run, "--letters", "outbox")
 	if options.Phase != "" {
 		letters.words = append(letters.words, "--phase", options.Phase)
+	}
+	if options.Cause != "" {
+		letters.words = append(letters.words, "--cause", options.Cause)
 	}
 	if options.Lasting {
 		letters.words = append(letters.words, "--lasting")

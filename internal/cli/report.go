@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -15,6 +16,7 @@ import (
 
 func (a *app) reportCommand() *cobra.Command {
 	var phase, html string
+	var brief bool
 	cmd := &cobra.Command{
 		Use:   "report RUN",
 		Short: "Show who fails in each phase, and why",
@@ -26,13 +28,16 @@ On a cluster it also works while the run is being computed.`,
 		Args:              arguments("RUN"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if brief && !cmd.Flags().Changed("html") {
+				return fault.BadInputf("--brief needs --html FILE")
+			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 				run, err := a.currentRun(ctx, svc, args[0])
 				if err != nil {
 					return err
 				}
 				if cmd.Flags().Changed("html") {
-					if err := a.writeRecord(ctx, svc, run.Name, html); err != nil {
+					if err := a.writeRecord(ctx, svc, run.Name, html, brief); err != nil {
 						return err
 					}
 				}
@@ -44,6 +49,8 @@ On a cluster it also works while the run is being computed.`,
 	cmd.Flags().StringVar(&phase, "phase", "", "show only the phase of this `STEP`, with every cause, group and site")
 	cmd.Flags().StringVar(&html, "html", "",
 		"also write the whole run, with charts and hashes, to this self-contained `FILE`")
+	cmd.Flags().BoolVar(&brief, "brief", false,
+		"with --html, write one page: the decision, a chart, the options and the assumptions")
 	writesFiles(cmd, "html")
 	return cmd
 }

@@ -111,7 +111,11 @@ func (b tab) hover(selector string, share float64) string {
 
 func (b tab) openRecord(svc service.Service, name string) {
 	b.t.Helper()
-	html, err := Record(b.t.Context(), svc, name, "test")
+	b.openFile(Record(b.t.Context(), svc, name, "test"))
+}
+
+func (b tab) openFile(html []byte, err error) {
+	b.t.Helper()
 	path := filepath.Join(b.t.TempDir(), "record.html")
 	if err == nil {
 		err = os.WriteFile(path, html, 0o600)
@@ -154,6 +158,11 @@ func TestInBrowser(t *testing.T) {
 		"the deciding seed":          everyPageShowsTheDecidingSeed,
 		"studies on several seeds":   studiesHoldOnEverySeed,
 		"progress on several seeds":  oneBarForAllSeeds,
+		"narrowed owners":            ownersAreNarrowed,
+		"two runs":                   runsAreCompared,
+		"the brief":                  briefIsOnePage,
+		"contrast":                   badgesHaveContrast,
+		"focus":                      listKeepsFocus,
 		"long names":                 longNamesFit,
 		"doubt is no recovery":       doubtIsNoRecovery,
 		"the margin":                 marginHasOneArithmetic,

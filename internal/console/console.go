@@ -15,8 +15,6 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/study/analysis"
-	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -104,12 +102,11 @@ func (v *view) focused(phase string) (*view, error) {
 	if phase == "" {
 		return v, nil
 	}
-	i := slices.IndexFunc(v.Steps, func(s step) bool { return s.Step == phase })
-	if i < 0 {
+	closer := *v
+	closer.Focus = v.StepNamed(phase)
+	if closer.Focus == nil {
 		return nil, input.Unknown("phase", phase, v.Report.Steps())
 	}
-	closer := *v
-	closer.Focus = &v.Steps[i]
 	return &closer, nil
 }
 
@@ -157,16 +154,4 @@ func (v *view) ForecastFrom() *step {
 		}
 	}
 	return nil
-}
-
-// rankOwners returns nil while no report is complete.
-func rankOwners(ctx context.Context, svc service.Service, run journal.Run, lasting bool) (*analysis.Owners, error) {
-	if run.FirstUnsealed() == 0 {
-		return nil, nil
-	}
-	opened, err := records.Open(ctx, svc, run)
-	if err != nil {
-		return nil, err
-	}
-	return analysis.FindOwners(ctx, opened, analysis.OwnersQuery{Lasting: lasting})
 }

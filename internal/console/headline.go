@@ -13,6 +13,8 @@ import (
 // A headline is a decision, and why.
 type headline struct {
 	ID, Class, Title, Reason, Remedy string
+	// Step and Cause are those of a no-go.
+	Step, Cause string
 }
 
 // Headlines lead every view of a run: the decision of its saved steps, and that of a real rollover's forecast.
@@ -48,6 +50,9 @@ func headlineOf(id string, ruling report.Ruling) *headline {
 		return h
 	}
 	h.Title += " at " + ruling.Step
+	if ruling.Decision == report.NoGo {
+		h.Step, h.Cause = ruling.Step, ruling.Cause
+	}
 	if ruling.Cause != "" {
 		cause := verdict.CauseNamed(ruling.Cause)
 		h.Remedy = cause.Meaning() + " " + cause.Remedy()

@@ -38,22 +38,17 @@ type pages struct {
 	svc      service.Service
 	plans    *memo.Memo[string, *plan.Plan]
 	rankings *memo.Memo[rankingKey, *analysis.Owners]
+	diffs    *memo.Memo[diffKey, *analysis.Diff]
 	// comparisons is keyed by the head of a run's journal.
 	comparisons *memo.Memo[string, *observe.Comparison]
-}
-
-type rankingKey struct {
-	head string
-	// saved can change without the head, in a seed's run.
-	saved   int
-	lasting bool
 }
 
 func newPages(svc service.Service, cfg Config) *pages {
 	return &pages{
 		cfg, svc, memo.NewShared[string](256, memo.AsJSON[*plan.Plan]),
 		// Few are kept of these, which are large and not worth the time that weighing them takes.
-		memo.New[rankingKey, *analysis.Owners](4), memo.New[string, *observe.Comparison](4),
+		memo.New[rankingKey, *analysis.Owners](4), memo.New[diffKey, *analysis.Diff](4),
+		memo.New[string, *observe.Comparison](4),
 	}
 }
 
@@ -69,6 +64,8 @@ func (p *pages) routes() http.Handler {
 	mux.Handle("GET /resolver", p.aboutRun(onceReported(p.resolver)))
 	mux.Handle("GET /signals", p.aboutRun(onceReported(p.signals)))
 	mux.Handle("GET /journal", p.aboutRun(p.journal))
+	mux.Handle("GET /compare", p.aboutRun(onceReported(p.compareRuns)))
+	mux.Handle("GET /brief", p.withQuorum(p.brief))
 	mux.Handle("GET /record", p.withQuorum(p.record))
 	mux.Handle("GET /progress", p.withQuorum(p.progress))
 	mux.Handle("GET /nodes", handler(p.nodes))
@@ -202,19 +199,6 @@ func (p *pages) study(name string) builder {
 	}
 }
 
-func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, error) {
-	lasting := query.Has("lasting")
-	place, err := readPager(query)
-	if err != nil {
-		return page{}, err
-	}
-	key := rankingKey{v.Shown.Head, v.Shown.Saved, lasting}
-	ranking, err := p.rankings.Get(key, func() (*analysis.Owners, error) {
-		return rankOwners(ctx, p.svc, v.Shown, lasting)
-	})
-	return page{Name: "owners", Body: v.owners(ranking, lasting, place)}, err
-}
-
 func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, storyPatience*p.Patience)
 	defer cancel()
@@ -262,10 +246,13 @@ func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Val
 	if err != nil {
 		return err
 	}
-	w.Header().Set("Content-Disposition",
-		mime.FormatMediaType("attachment", map[string]string{"filename": query.Get("run") + ".html"}))
-	send(w, http.StatusOK, html)
+	download(w, query.Get("run")+".html", html)
 	return nil
+}
+
+func download(w http.ResponseWriter, name string, html []byte) {
+	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
+	send(w, http.StatusOK, html)
 }
 
 func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.Values) error {

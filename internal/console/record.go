@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/report"
 )
@@ -97,8 +98,8 @@ func (v *view) closeUp() (*view, error) {
 
 // addOwners ranks the owners, and tells the story of a typical resolver of each of the first few.
 func (r *record) addOwners(ctx context.Context, svc service.Service) error {
-	ranking, err := rankOwners(ctx, svc, r.Shown, false)
-	r.Owners = r.owners(ranking, false, pager{size: ownersInRecord})
+	ranking, err := rankOwners(ctx, svc, r.Shown, analysis.OwnersQuery{})
+	r.Owners = r.owners(ranking, analysis.OwnersQuery{}, pager{size: ownersInRecord})
 	if ranking == nil {
 		return err
 	}

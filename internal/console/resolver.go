@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,34 +10,6 @@ import (
 	"halvard.example/rollcall/internal/sim/story"
 	"halvard.example/rollcall/internal/study/analysis"
 )
-
-// An ownersView is one page of the ranking of owners. Its Ranking is nil while no report is complete.
-type ownersView struct {
-	*view
-	Ranking *analysis.Owners
-	// Lasting is set if resolvers that recover are left out.
-	Lasting bool
-	Page    pager
-}
-
-func (v *view) owners(ranking *analysis.Owners, lasting bool, page pager) ownersView {
-	if ranking != nil {
-		page.Total = int64(ranking.Count)
-	}
-	return ownersView{v, ranking, lasting, page}
-}
-
-// Listed returns the owners on the page.
-func (o ownersView) Listed() []*analysis.Owner {
-	return o.Ranking.Owners[min(o.Page.Skipped, o.Ranking.Count):o.Page.Last()]
-}
-
-// Meter shows an owner's users by trouble, on the scale of the most that any on the page has.
-func (o ownersView) Meter(owner *analysis.Owner) *chart.Meter {
-	most := slices.MaxFunc(o.Listed(), func(a, b *analysis.Owner) int { return cmp.Compare(a.Users, b.Users) })
-	return chart.NewMeter(most.Users).
-		Add("bad", owner.Broken.Users).Add("warn", owner.AtRisk.Users).Add("accent", owner.Interrupted.Users)
-}
 
 // Coverage says which phases a list of owners or resolvers speaks of.
 func (v *view) Coverage() string {

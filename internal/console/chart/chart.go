@@ -5,9 +5,11 @@
 package chart
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -180,7 +182,9 @@ func (c *Chart) Spike(class string, point Point) {
 
 // Probes returns the curves' points as JSON, for the script that follows the pointer.
 func (c *Chart) Probes() (string, error) {
-	encoded, err := json.Marshal(append([]probe{}, c.probes...))
+	probes := append([]probe{}, c.probes...)
+	slices.SortStableFunc(probes, func(a, b probe) int { return cmp.Compare(a.X, b.X) })
+	encoded, err := json.Marshal(probes)
 	return string(encoded), err
 }
 

@@ -88,7 +88,27 @@ async function redraw(main) {
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
   if (!fresh) throw new Error(`the console answered ${response.status}`);
   showProgress(fresh, main.querySelector("progress")?.value ?? 0);
-  if (!fresh.isEqualNode(main)) main.replaceWith(fresh);
+  for (const summary of main.querySelectorAll("details[open] > summary")) {
+    counterpart(summary, main, fresh)?.parentElement?.setAttribute("open", "");
+  }
+  if (fresh.isEqualNode(main)) return;
+  const focused = document.activeElement && counterpart(document.activeElement, main, fresh);
+  main.replaceWith(fresh);
+  focused?.focus({ preventScroll: true });
+}
+
+/**
+ * Finds the control that stands for another after a redraw: by its target, since rows come and go.
+ * @param {Element} control
+ * @param {HTMLElement} main
+ * @param {HTMLElement} fresh
+ * @returns {HTMLElement | undefined}
+ */
+function counterpart(control, main, fresh) {
+  const alike = (/** @type {HTMLElement} */ root) =>
+    [...root.querySelectorAll(control.localName)].filter((e) => e.getAttribute("href") === control.getAttribute("href"));
+  const found = alike(fresh)[alike(main).indexOf(control)];
+  return found instanceof HTMLElement ? found : undefined;
 }
 
 /**

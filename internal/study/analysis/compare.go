@@ -16,8 +16,9 @@ type comparison struct {
 	before, after *records.Run
 	phases        []phasePair
 	// kept marks the resolvers of the earlier run that the later one has too.
-	kept []bool
-	diff *Diff
+	kept    []bool
+	diff    *Diff
+	byOwner map[OwnerShift]*OwnerChange
 }
 
 type phasePair struct {
@@ -29,7 +30,8 @@ type phasePair struct {
 func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (*Diff, error) {
 	c := &comparison{
 		DiffQuery: query, before: before, after: after, kept: make([]bool, before.Job.Roster().Len()),
-		diff: &Diff{Before: before.Whole.Name, After: after.Whole.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
+		byOwner: map[OwnerShift]*OwnerChange{},
+		diff:    &Diff{Before: before.Whole.Name, After: after.Whole.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
 	}
 	if err := c.pairPhases(ctx); err != nil {
 		return nil, err
@@ -45,6 +47,7 @@ func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (
 	for _, phase := range c.diff.Phases {
 		slices.SortStableFunc(phase.Transitions, func(a, b *Transition) int { return largestFirst(a.Tally, b.Tally) })
 	}
+	c.diff.sortOwners()
 	return c.diff, nil
 }
 

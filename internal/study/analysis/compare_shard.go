@@ -23,6 +23,7 @@ type shardDiff struct {
 	// sums has one for each of the comparison's phases.
 	sums    []phaseSums
 	changes []Change
+	causes  []firstCauses
 	// users holds each resolver's plus one, once they have been drawn.
 	users []int64
 }
@@ -53,6 +54,7 @@ func (d *shardDiff) load() (err error) {
 }
 
 func (d *shardDiff) addUp() {
+	d.addUpOwners()
 	d.diff.Added.merge(d.added)
 	d.diff.Retired.merge(d.retired)
 	for i, sums := range d.sums {
@@ -164,6 +166,9 @@ func (d *shardDiff) findChanged(phase int, earlier []int) (err error) {
 
 func (d *shardDiff) count(phase, i int, s shift) {
 	d.sums[phase].add(example{i, d.usersOf(i), s}, d.Examples)
+	if d.ByOwner {
+		d.noteForOwner(i, s)
+	}
 	if d.List != nil {
 		d.changes = append(d.changes, d.change(i, d.phases[phase].after.Step, s))
 	}

@@ -28,6 +28,8 @@ type DiffQuery struct {
 	// ByTime also counts a resolver that fails in both runs: as broken if it fails for longer, and
 	// as repaired if for less.
 	ByTime bool
+	// ByOwner asks for Diff.Owners.
+	ByOwner bool
 	// Examples is how many resolvers to name for each phase.
 	Examples int
 	// List, unless nil, receives every change. It is not closed.
@@ -43,6 +45,8 @@ type Diff struct {
 	Phases  []*PhaseDiff `json:"phases"`
 	// Skipped names the phases that are not complete in both runs.
 	Skipped []string `json:"skipped"`
+	// Owners has the changes with the most users first.
+	Owners []*OwnerChange `json:"owners,omitempty"`
 }
 
 // A PhaseDiff counts the resolvers of both runs whose verdict differs in one phase.

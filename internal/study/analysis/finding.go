@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
@@ -66,7 +65,7 @@ type Finding struct {
 	cause verdict.Cause
 	// index is its own, and culprit that of the resolver that answers for its trouble.
 	index, culprit int
-	// atStake is SecondsFailing or, if it is at risk, the rest of the plan.
+	// atStake is the rest of the plan, if it is at risk.
 	atStake int64
 }
 
@@ -176,14 +175,13 @@ func newFinding(run *records.Run, phases []*records.Phase, index int, life []ver
 		Trouble: worst, Phase: phase.Step, Forecast: phase.Forecast,
 		cause: cause, index: index, culprit: index,
 	}
+	for _, r := range life {
+		f.SecondsFailing += r.SecondsFailing
+	}
 	switch worst {
 	case AtRisk:
 		f.atStake = run.Job.Plan().End - phase.End()
 	case Interrupted, Broken:
-		for _, r := range life {
-			f.SecondsFailing += r.SecondsFailing
-		}
-		f.atStake = f.SecondsFailing
 		f.FirstFailure = run.Job.Plan().Time(record.FirstFailure)
 	}
 	f.Cause, f.Remedy = f.cause.String(), f.cause.Remedy()

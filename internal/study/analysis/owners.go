@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/study/export"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
 )
@@ -22,6 +23,9 @@ import (
 type OwnersQuery struct {
 	// Phase is the only phase to look at. Empty means every complete one.
 	Phase string
+	// Cause, unless empty, leaves out the resolvers that count under another. Those behind a failing cache count
+	// under that cache's cause, and under upstream-failing.
+	Cause string
 	// Lasting leaves out the resolvers that are only interrupted.
 	Lasting bool
 	// Examples is how many resolvers to list for each owner, or All.
@@ -78,18 +82,27 @@ type Harm struct {
 	// UserDays is users times days spent failing, rounded up. One at risk counts for the rest of the plan.
 	// It can be too large for an integer.
 	UserDays float64 `json:"user_days"`
+	// KnownDays is the part of that for which they are known to fail, and PossibleDays the part that is only at risk.
+	KnownDays    float64 `json:"user_days_known"`
+	PossibleDays float64 `json:"user_days_possible"`
 
-	userSeconds float64
+	userSeconds, possibleSeconds float64
 }
 
 func (f *Finding) harm() Harm {
-	return Harm{Tally: Tally{1, f.Users}, userSeconds: float64(float64(f.Users) * float64(f.atStake))}
+	times := func(seconds int64) float64 { return float64(float64(f.Users) * float64(seconds)) }
+	return Harm{
+		Tally: Tally{1, f.Users}, userSeconds: times(f.SecondsFailing + f.atStake), possibleSeconds: times(f.atStake),
+	}
 }
 
 func (h *Harm) merge(other Harm) {
 	h.Tally.merge(other.Tally)
 	h.userSeconds += other.userSeconds
+	h.possibleSeconds += other.possibleSeconds
 	h.UserDays = math.Ceil(h.userSeconds / float64(input.Day))
+	h.KnownDays = math.Ceil((h.userSeconds - h.possibleSeconds) / float64(input.Day))
+	h.PossibleDays = h.UserDays - h.KnownDays
 }
 
 func mostHarmFirst(a, b Harm) int {
@@ -125,6 +138,11 @@ func FindOwners(ctx context.Context, run *records.Run, query OwnersQuery) (owner
 }
 
 func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, error) {
+	var err error
+	query.Cause, err = export.SpellCause(query.Cause)
+	if err != nil {
+		return nil, err
+	}
 	phases, err := completePhases(ctx, run, query.Phase)
 	if err != nil {
 		return nil, err
@@ -172,7 +190,7 @@ func (r *ranking) count(f Finding) {
 			r.behind[f.culprit] = new([Broken + 1]Harm)
 		}
 		r.behind[f.culprit][f.Trouble].merge(f.harm())
-	default:
+	case r.Cause == "" || r.Cause == f.Cause:
 		o := r.owner(f)
 		o.add(f, f.Trouble, f.harm())
 		if r.Examples == All {
@@ -185,7 +203,8 @@ func (r *ranking) count(f Finding) {
 
 // countBehind puts the harm to a cache's clients on its owner.
 func (r *ranking) countBehind(cache Finding) {
-	if r.behind[cache.index] == nil {
+	wanted := slices.Contains([]string{"", cache.Cause, verdict.UpstreamFailing.String()}, r.Cause)
+	if r.behind[cache.index] == nil || !wanted {
 		return
 	}
 	o := r.owner(cache)

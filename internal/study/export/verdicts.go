@@ -90,9 +90,12 @@ func Select(run *records.Run, filter Filter) (*Selection, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.filter.Cause, err = spelling("cause", filter.Cause, CauseNames())
+	s.filter.Cause, err = SpellCause(filter.Cause)
 	return s, err
 }
+
+// SpellCause returns the cause that a name in any letter case stands for. An empty one stays empty.
+func SpellCause(name string) (string, error) { return spelling("cause", name, CauseNames()) }
 
 func spelling(what, name string, known []string) (string, error) {
 	match, ok := input.Match(name, known)

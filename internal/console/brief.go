@@ -1,0 +1,81 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/report"
+)
+
+// A brief is what fits on one printed page: the decision, one chart, the options and the assumptions.
+type brief struct {
+	*view
+	studies
+	Release string
+	Written time.Time
+}
+
+// Brief returns one printed page about a run, as an HTML file that needs nothing else.
+func Brief(ctx context.Context, svc service.Service, name, release string) ([]byte, error) {
+	return writeBrief(ctx, svc, name, "", release)
+}
+
+func writeBrief(ctx context.Context, svc service.Service, name, seed, release string) ([]byte, error) {
+	return steadily(ctx, svc, name, seed, func(v *view) ([]byte, error) {
+		found, err := loadStudies(ctx, svc, v)
+		if err != nil {
+			return nil, err
+		}
+		return render(recordTemplates, page{Name: "brief", Title: name, Body: brief{v, found, release, time.Now()}})
+	})
+}
+
+func (p *pages) brief(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+	html, err := writeBrief(ctx, p.svc, query.Get("run"), query.Get("seed"), p.Release)
+	if err == nil {
+		download(w, query.Get("run")+"-brief.html", html)
+	}
+	return err
+}
+
+// Assumptions lists what the decision rests on, the gravest first, and counts those for which the page has no room.
+func (b brief) Assumptions() []string {
+	const most = 8
+	all := slices.Clone(b.Report.Caveats())
+	if !b.Check.OK {
+		all = slices.Insert(all, 0, "The plan breaks an RFC timing rule.")
+	}
+	for _, a := range slices.Backward(b.Report.Amendments) {
+		all = append(all, fmt.Sprintf("On %s, %s %s.", display.Time(a.At), a.Actor, strings.Join(a.Changes, "; ")))
+	}
+	var unknown step
+	for _, s := range b.Computed() {
+		if s.UsersUnknown > unknown.UsersUnknown {
+			unknown = s
+		}
+	}
+	if unknown.UsersUnknown > 0 {
+		all = append(all, fmt.Sprintf("The chart leaves out %s whose resolvers have no verdict in %s (%s).",
+			display.Plural(unknown.UsersUnknown, "user"), unknown.Name(),
+			strings.Join(report.Ranked(unknown.UnknownCauses), ", ")))
+	}
+	if b.Sensitivity != nil {
+		for _, e := range b.Sensitivity.Effects {
+			if e.Turn != nil {
+				all = append(all, fmt.Sprintf("%s is taken to be %s. At %s the decision would be %s.",
+					e.Label(), e.Value, e.Turn.Value, e.Turn.Decision))
+			}
+		}
+	}
+	if len(all) > most {
+		return append(all[:most], fmt.Sprintf("The full record has %d more.", len(all)-most))
+	}
+	return all
+}

@@ -1,0 +1,147 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/records"
+)
+
+// A compareView sets another run beside the page's. Until one is chosen, it has only the Others.
+type compareView struct {
+	*view
+	Others []string
+	With   string
+	// Sides are the page's run and then the other, on the seeds on which they are compared.
+	Sides []*view
+	Diff  *analysis.Diff
+	Page  pager
+}
+
+type diffKey struct {
+	heads [4]string
+	asked analysis.DiffQuery
+}
+
+func (p *pages) compareRuns(ctx context.Context, v *view, query url.Values) (page, error) {
+	c := &compareView{view: v, With: query.Get("with")}
+	runs, err := p.svc.Runs(ctx)
+	for _, run := range slices.Backward(runs) {
+		if run.Name != v.Run.Name && run.Listed() || run.Name == c.With {
+			c.Others = append(c.Others, run.Name)
+		}
+	}
+	if err == nil && c.With != "" {
+		err = p.findChanges(ctx, c, query)
+	}
+	return page{Name: "compare", Body: c}, err
+}
+
+func (p *pages) findChanges(ctx context.Context, c *compareView, query url.Values) (err error) {
+	c.Page, err = readPager(query)
+	if err != nil {
+		return err
+	}
+	other, err := p.svc.Run(ctx, c.With)
+	if err != nil {
+		return err
+	}
+	seed := c.ChosenSeed
+	if !other.HasSeed(c.Shown.Seed) {
+		seed = records.WorstSeed
+	}
+	before, after, err := records.OpenPair(ctx, p.svc, c.Run, other, seed)
+	if err != nil {
+		return err
+	}
+	for _, run := range []*records.Run{before, after} {
+		side, err := load(ctx, p.svc, run.Whole, fmt.Sprint(run.Seed))
+		if err != nil {
+			return err
+		}
+		c.Sides = append(c.Sides, side)
+	}
+	c.Shown = c.Sides[0].Shown
+	asked := analysis.DiffQuery{Phase: query.Get("phase"), AtEnd: query.Has("at_end"), ByOwner: true}
+	key := diffKey{[...]string{before.Head, after.Head, before.Whole.Head, after.Whole.Head}, asked}
+	c.Diff, err = p.diffs.Get(key, func() (diff *analysis.Diff, err error) {
+		err = memory.Read(ctx, func(ctx context.Context) error {
+			diff, err = analysis.Compare(ctx, before, after, asked)
+			return err
+		})
+		return diff, err
+	})
+	if err == nil {
+		c.Page.Total = int64(len(c.Diff.Owners))
+	}
+	return err
+}
+
+// Standing is that of the whole run.
+func (v *view) Standing() badge { return runStanding(v.Run, v.Plan) }
+
+// Filters offers the phases that both runs have computed.
+func (c *compareView) Filters() []filter {
+	phases, times := c.Page.filter("Phase", "phase", "All"), c.Page.filter("Count", "at_end", "Any failure")
+	for _, s := range c.Sides[0].Computed() {
+		if other := c.Sides[1].StepNamed(s.Step); other != nil && other.Complete {
+			phases.add(s.Step, s.Step)
+		}
+	}
+	times.add("Only at a phase's end", "true")
+	return []filter{phases, times}
+}
+
+// StepNamed returns nil if the plan has no such step.
+func (v *view) StepNamed(name string) *step {
+	if i := slices.IndexFunc(v.Steps, func(s step) bool { return s.Step == name }); i >= 0 {
+		return &v.Steps[i]
+	}
+	return nil
+}
+
+// Listed returns the owners' changes on the page.
+func (c *compareView) Listed() []*analysis.OwnerChange {
+	return c.Diff.Owners[min(c.Page.Skipped, len(c.Diff.Owners)):c.Page.Last()]
+}
+
+// Chart draws both runs' failing users on one calendar.
+func (c *compareView) Chart() *chart.Chart {
+	window, highest := c.Sides[0].window(), int64(0)
+	curves := make([][]chart.Point, len(c.Sides))
+	for i, side := range c.Sides {
+		window.From = slices.MinFunc([]time.Time{window.From, side.window().From}, time.Time.Compare)
+		window.To = slices.MaxFunc([]time.Time{window.To, side.window().To}, time.Time.Compare)
+		for _, l := range display.First(side.limits(), 1) {
+			highest = max(highest, l.Users)
+		}
+		for _, s := range side.Computed() {
+			for _, p := range s.Curve {
+				about := tip(side.Run.Name+", "+s.Name(), p.At.Format(time.DateTime),
+					display.Plural(p.Users, "user")+" failing at once")
+				curves[i] = append(curves[i], chart.Point{At: p.At, Value: float64(p.Users), Tip: about})
+				highest = max(highest, p.Users)
+			}
+		}
+	}
+	drawn := chart.New("The users failing over time in both runs", 200, window, chart.Linear(float64(highest)), timeTicks)
+	isShared := slices.Equal(display.First(c.Sides[0].limits(), 1), display.First(c.Sides[1].limits(), 1))
+	for i, side := range c.Sides {
+		drawn.Curve([]string{"users", "accent"}[i], chart.Thin(curves[i], 800))
+		for _, l := range display.First(side.limits(), 1) {
+			if label := "limit " + display.Count(l.Users); !isShared {
+				drawn.Rule("limit", float64(l.Users), label+" in "+side.Run.Name)
+			} else if i == 0 {
+				drawn.Rule("limit", float64(l.Users), label)
+			}
+		}
+	}
+	return drawn
+}

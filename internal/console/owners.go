@@ -1,0 +1,141 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/url"
+	"slices"
+
+	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
+)
+
+// An ownersView is one page of the ranking of owners. Its Ranking is nil while no report is complete.
+type ownersView struct {
+	*view
+	Ranking *analysis.Owners
+	Asked   analysis.OwnersQuery
+	Page    pager
+	Listed  []*analysis.Owner
+}
+
+type rankingKey struct {
+	head string
+	// saved can change without the head, in a seed's run.
+	saved int
+	asked analysis.OwnersQuery
+}
+
+func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, error) {
+	asked := analysis.OwnersQuery{Phase: query.Get("phase"), Cause: query.Get("cause"), Lasting: query.Has("lasting")}
+	place, err := readPager(query)
+	if err != nil {
+		return page{}, err
+	}
+	ranking, err := p.rankings.Get(rankingKey{v.Shown.Head, v.Shown.Saved, asked}, func() (*analysis.Owners, error) {
+		return rankOwners(ctx, p.svc, v.Shown, asked)
+	})
+	return page{Name: "owners", Body: v.owners(ranking, asked, place)}, err
+}
+
+// rankOwners returns nil while no report is complete.
+func rankOwners(
+	ctx context.Context, svc service.Service, run journal.Run, asked analysis.OwnersQuery,
+) (*analysis.Owners, error) {
+	if run.FirstUnsealed() == 0 {
+		return nil, nil
+	}
+	opened, err := records.Open(ctx, svc, run)
+	if err != nil {
+		return nil, err
+	}
+	return analysis.FindOwners(ctx, opened, asked)
+}
+
+// owners orders a ranking by known harm, or by possible harm if the page's query asks for that.
+func (v *view) owners(ranking *analysis.Owners, asked analysis.OwnersQuery, page pager) ownersView {
+	o := ownersView{view: v, Ranking: ranking, Asked: asked, Page: page}
+	if ranking == nil {
+		return o
+	}
+	harm := func(owner *analysis.Owner) float64 { return owner.KnownDays }
+	if page.query.Get("by") == "possible" {
+		harm = func(owner *analysis.Owner) float64 { return owner.PossibleDays }
+	}
+	ordered := slices.SortedStableFunc(slices.Values(ranking.Owners), func(a, b *analysis.Owner) int {
+		return cmp.Compare(harm(b), harm(a))
+	})
+	o.Page.Total = int64(ranking.Count)
+	o.Listed = ordered[min(page.Skipped, ranking.Count):o.Page.Last()]
+	return o
+}
+
+// Meter shows an owner's users by trouble, on the scale of the most that any on the page has.
+func (o ownersView) Meter(owner *analysis.Owner) *chart.Meter {
+	most := slices.MaxFunc(o.Listed, func(a, b *analysis.Owner) int { return cmp.Compare(a.Users, b.Users) })
+	return chart.NewMeter(most.Users).
+		Add("bad", owner.Broken.Users).Add("warn", owner.AtRisk.Users).Add("accent", owner.Interrupted.Users)
+}
+
+// Filters offers the phases that have a report, and the causes that those in view show.
+func (o ownersView) Filters() []filter {
+	phases, causes := o.Page.filter("Phase", "phase", "All"), o.Page.filter("Cause", "cause", "All")
+	users := map[string]int64{}
+	for _, s := range o.Computed() {
+		phases.add(s.Step, s.Step)
+		if o.Asked.Phase != "" && o.Asked.Phase != s.Step {
+			continue
+		}
+		for _, counts := range []map[string]int64{s.Causes, s.Risks} {
+			for cause := range counts {
+				users[cause] += s.UsersByCause[cause]
+			}
+		}
+	}
+	if o.Asked.Cause != "" {
+		users[o.Asked.Cause] += 0
+	}
+	for _, cause := range report.Ranked(users) {
+		causes.add(cause, cause)
+	}
+	troubles, order := o.Page.filter("Count", "lasting", "Every trouble"), o.Page.filter("Rank by", "by", "Known harm")
+	troubles.add("Lasting only", "true")
+	order.add("Possible harm", "possible")
+	return []filter{phases, causes, troubles, order}
+}
+
+// A filter is a row of links to the same page, each with another value of one parameter.
+type filter struct {
+	Label   string
+	Choices []choice
+
+	name  string
+	query url.Values
+}
+
+type choice struct {
+	Label, Address string
+	Current        bool
+}
+
+// filter begins with the choice that leaves the parameter out.
+func (p pager) filter(label, name, without string) filter {
+	f := filter{Label: label, name: name, query: p.query}
+	f.add(without, "")
+	return f
+}
+
+func (f *filter) add(label, value string) {
+	query := maps.Clone(f.query)
+	query.Del("page")
+	query.Del(f.name)
+	if value != "" {
+		query.Set(f.name, value)
+	}
+	f.Choices = append(f.Choices, choice{label, "?" + query.Encode(), f.query.Get(f.name) == value})
+}
