@@ -106,7 +106,9 @@ async function redraw(main) {
  */
 function counterpart(control, main, fresh) {
   const alike = (/** @type {HTMLElement} */ root) =>
-    [...root.querySelectorAll(control.localName)].filter((e) => e.getAttribute("href") === control.getAttribute("href"));
+    [...root.querySelectorAll(control.localName)].filter(
+      (e) => e.getAttribute("href") === control.getAttribute("href"),
+    );
   const found = alike(fresh)[alike(main).indexOf(control)];
   return found instanceof HTMLElement ? found : undefined;
 }
