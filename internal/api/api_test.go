@@ -26,6 +26,7 @@ import (
 func mounted() (*servicetest.Cluster, *wire.Mux) {
 	cluster, mux := servicetest.New(), wire.NewMux()
 	api.Mount(mux, cluster)
+	api.MountQuestions(mux, cluster, api.AnswerFrom(cluster, cluster.Coordinator()))
 	api.MountJournal(mux, cluster.Store)
 	return cluster, mux
 }
@@ -46,6 +47,7 @@ func rehearsal(name string) service.RehearseRequest {
 func TestEachRouteAdmitsOnlyItsRoles(t *testing.T) {
 	_, mux := mounted()
 	api.MountCompute(mux, api.NewComputeClient(nil, nil))
+	api.MountAnswers(mux, nil)
 	for _, pattern := range mux.Patterns() {
 		method, path, _ := strings.Cut(pattern, " ")
 		public := strings.HasPrefix(path, "/v1/")

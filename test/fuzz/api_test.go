@@ -39,6 +39,7 @@ func FuzzRequest(f *testing.F) {
 		ctx := wire.WithCaller(service.WithActor(t.Context(), "ann"), pki.Peer{Name: "ann", Role: pki.Operator})
 		cluster, mux := servicetest.New(), wire.NewMux()
 		api.Mount(mux, cluster)
+		api.MountQuestions(mux, cluster, api.AnswerFrom(cluster, cluster.Coordinator()))
 		must.Have(cluster.Rehearse(ctx, run))
 		for _, pattern := range slices.Sorted(slices.Values(mux.Patterns())) {
 			path, isPost := strings.CutPrefix(strings.NewReplacer("{run}", "r", "{id}", "x").Replace(pattern), "POST ")

@@ -38,3 +38,8 @@ func (b *blobs) small(ctx context.Context, hashes ...string) (found [][]byte) {
 	}
 	return found
 }
+
+// Blob implements jobs.Blobs.
+func (c *Coordinator) Blob(ctx context.Context, hash string) ([]byte, error) {
+	return c.blobs.Blob(ctx, hash)
+}

@@ -48,6 +48,7 @@ func newCoordinator(f *frame) (part, error) {
 	}
 	api.MountRelay(f.mux, journal)
 	api.MountCompute(f.mux, c)
+	api.MountAnswers(f.mux, api.AnswerFrom(c, c))
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))
 	f.mux.Handle("GET "+peerPath, wire.Allow(pki.Coordinator), acceptLink(c.ServePeer))
 	return coordinatorPart{c, &f.revoked, replicas, journal, jury}, nil

@@ -69,12 +69,15 @@ func newReplica(f *frame) (part, error) {
 	}, r.surveys, log.Peers)
 	api.MountJournal(f.mux, store)
 	api.MountComputing(f.mux, store, r.computing.hear)
-	api.Mount(f.mux, service.NewLocal(service.Config{
+	compute := api.NewComputeClient(r.compute, config.Addresses(f.Coordinators))
+	local := service.NewLocal(service.Config{
 		Store:   store,
 		Signer:  f.Identity,
-		Compute: api.NewComputeClient(r.compute, config.Addresses(f.Coordinators)),
+		Compute: compute,
 		Survey:  func(ctx context.Context) service.Status { return survey(ctx, r.surveys, f.Layout) },
-	}))
+	})
+	api.Mount(f.mux, local)
+	api.MountQuestions(f.mux, local, compute.Answer)
 	sender := func(r *http.Request) string { return wire.Caller(r.Context()).Name }
 	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(maxRaftBytes), plain(log.Handler(sender)))
 	r.measure(f.metrics, f.Dir)

@@ -101,6 +101,9 @@ func (c *Cluster) compute(ctx context.Context, name string) (journal.Run, error)
 	return c.Store.Seal(ctx, sealing)
 }
 
+// Coordinator returns what stands in for the cluster's coordinators.
+func (c *Cluster) Coordinator() service.Compute { return coordinator{c} }
+
 // coordinator implements service.Compute for the runs that have been computed.
 type coordinator struct{ *Cluster }
 

@@ -33,7 +33,7 @@ type DiffQuery struct {
 	// Examples is how many resolvers to name for each phase.
 	Examples int
 	// List, unless nil, receives every change. It is not closed.
-	List export.Writer[Change]
+	List export.Writer[Change] `json:"-"`
 }
 
 // A Diff sums up how one run differs from another. Resolvers are paired by id, and phases by step.

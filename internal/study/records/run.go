@@ -17,7 +17,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -29,26 +28,13 @@ import (
 
 // A Run is one run as it stood at one moment.
 type Run struct {
-	journal.Run
-	// Whole is the run that was asked for, with all its seeds. Run may be its twin for one of them.
-	Whole journal.Run
-	Job   *engine.Job
+	Choice
+	Job *engine.Job
 
+	// blocks returns those of a phase that has a report.
+	blocks func(ctx context.Context, phase int) ([][]byte, error)
+	// service is nil at a coordinator, whose readers ask for no Report or Shares.
 	service service.Service
-}
-
-// Open prepares to read the records of a run.
-func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
-	return newChunkReader(svc).open(ctx, run)
-}
-
-func (c *chunkReader) open(ctx context.Context, run journal.Run) (*Run, error) {
-	run, err := service.Shown(ctx, c.service, run)
-	if err != nil {
-		return nil, err
-	}
-	job, err := c.load(ctx, run.Inputs)
-	return &Run{Run: run, Whole: run, Job: job, service: c.service}, err
 }
 
 // Steps returns the names of the phases that have begun.
@@ -165,13 +151,12 @@ func (r *Run) Stream(ctx context.Context, numbers []int, to chan<- *Phase) error
 
 func (r *Run) fetch(ctx context.Context, number int) (*Phase, error) {
 	phase := &Phase{Step: r.Phases[number].Step, Forecast: number > r.Saved, run: r, number: number}
-	seal := r.Phases[number].Latest()
-	if seal == nil {
+	if r.Phases[number].Latest() == nil {
 		phase.blocks = make([][]byte, r.Job.Shards())
 		return phase, nil
 	}
 	var err error
-	phase.blocks, err = r.service.Blocks(ctx, r.Name, phase.Step, seal.Digest)
+	phase.blocks, err = r.blocks(ctx, number)
 	phase.packed = r.roomForPhases(len(r.Phases)) < len(r.Phases)
 	if phase.packed {
 		phase.blocks = pack(phase.blocks)

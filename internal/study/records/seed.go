@@ -53,37 +53,38 @@ func OnSeed(ctx context.Context, svc service.Service, run journal.Run, seed stri
 	return svc.Run(ctx, run.Seeds[twin].Run)
 }
 
-// OpenOnSeed is Open for the run that OnSeed returns.
-func OpenOnSeed(ctx context.Context, svc service.Service, run journal.Run, seed string) (*Run, error) {
-	return newChunkReader(svc).openOnSeed(ctx, run, seed)
+// A Choice is a run as its readers should see it on one seed.
+type Choice struct {
+	// Run holds the records. It may be a twin of Whole, which is the run that was asked for.
+	journal.Run `json:"run"`
+	Whole       journal.Run `json:"whole"`
 }
 
-func (c *chunkReader) openOnSeed(ctx context.Context, run journal.Run, seed string) (*Run, error) {
-	shown, err := OnSeed(ctx, c.service, run, seed)
+// Choose takes a seed as OnSeed does.
+func Choose(ctx context.Context, svc service.Service, run journal.Run, seed string) (Choice, error) {
+	whole, err := service.Shown(ctx, svc, run)
 	if err != nil {
-		return nil, err
+		return Choice{}, err
 	}
-	opened, err := c.open(ctx, shown)
-	if err == nil && shown.Name != run.Name {
-		opened.Whole = run
+	twin, err := OnSeed(ctx, svc, whole, seed)
+	if err != nil || twin.Name == whole.Name {
+		return Choice{whole, whole}, err
 	}
-	return opened, err
+	return Choice{twin.Following(whole), whole}, nil
 }
 
-// OpenPair opens two runs on one seed, so that their resolvers have the same draws. Unless a number is given, that is
+// ChoosePair puts two runs on one seed, so that their resolvers have the same draws. Unless a number is given, that is
 // the seed which decides the worse run, or else another that they share. Runs that share none are each on their worst.
-func OpenPair(ctx context.Context, svc service.Service, a, b journal.Run, seed string) (first, second *Run, err error) {
+func ChoosePair(ctx context.Context, svc service.Service, a, b journal.Run, seed string) (pair [2]Choice, err error) {
 	if seed == "" || strings.EqualFold(seed, WorstSeed) {
 		seed, err = sharedSeed(ctx, svc, a, b)
 	}
-	chunks := newChunkReader(svc)
-	if err == nil {
-		first, err = chunks.openOnSeed(ctx, a, seed)
+	for i, run := range []journal.Run{a, b} {
+		if err == nil {
+			pair[i], err = Choose(ctx, svc, run, seed)
+		}
 	}
-	if err == nil {
-		second, err = chunks.openOnSeed(ctx, b, seed)
-	}
-	return first, second, err
+	return pair, err
 }
 
 func sharedSeed(ctx context.Context, svc service.Service, a, b journal.Run) (string, error) {

@@ -1,0 +1,58 @@
+package records
+
+import (
+	"context"
+	"strconv"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service"
+)
+
+// Open prepares to read the records of a run on its own seed.
+func Open(ctx context.Context, svc service.Service, run journal.Run) (*Run, error) {
+	return OpenOnSeed(ctx, svc, run, strconv.FormatUint(run.Seed, 10))
+}
+
+// OpenOnSeed is Open for what Choose returns.
+func OpenOnSeed(ctx context.Context, svc service.Service, run journal.Run, seed string) (*Run, error) {
+	chosen, err := Choose(ctx, svc, run, seed)
+	if err != nil {
+		return nil, err
+	}
+	return chosen.open(ctx, newChunkReader(svc))
+}
+
+// OpenPair is Open for what ChoosePair returns. The chunks that both runs have are fetched once.
+func OpenPair(ctx context.Context, svc service.Service, a, b journal.Run, seed string) (first, second *Run, err error) {
+	pair, err := ChoosePair(ctx, svc, a, b, seed)
+	chunks := newChunkReader(svc)
+	if err == nil {
+		first, err = pair[0].open(ctx, chunks)
+	}
+	if err == nil {
+		second, err = pair[1].open(ctx, chunks)
+	}
+	return first, second, err
+}
+
+func (c Choice) open(ctx context.Context, chunks *chunkReader) (*Run, error) {
+	job, err := chunks.load(ctx, c.Inputs)
+	blocks := func(ctx context.Context, phase int) ([][]byte, error) {
+		return chunks.service.Blocks(ctx, c.Name, c.Phases[phase].Step, c.Phases[phase].Latest().Digest)
+	}
+	return &Run{Choice: c, Job: job, blocks: blocks, service: chunks.service}, err
+}
+
+// OpenAt is Open at a coordinator.
+func (c Choice) OpenAt(ctx context.Context, blobs jobs.Blobs, compute service.Compute) (*Run, error) {
+	job, err := jobs.Load(ctx, blobs, c.Inputs)
+	var shares []string
+	for _, phase := range c.Phases[:c.Reported()] {
+		shares = append(shares, phase.Latest().SharesHash)
+	}
+	blocks := func(ctx context.Context, phase int) ([][]byte, error) {
+		return compute.Blocks(ctx, c.Inputs, phase, c.Phases[phase].Latest().Digest, shares)
+	}
+	return &Run{Choice: c, Job: job, blocks: blocks}, err
+}
