@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -105,12 +106,18 @@ func readDnsmasq(r *reading, main source) {
 	}
 }
 
+// dnsmasqPadding matches what dnsmasq drops from a value, around the mark that it keeps.
+var dnsmasqPadding = regexp.MustCompile(`"| ?([=,]) ?`)
+
 func (d *dnsmasqReading) read(file source) {
 	if !d.seen[file.name] {
 		d.seen[file.name] = true
 		settings := d.parse(file, parseAssignments)
 		d.vouch(dnsmasqGrammar().harmless, "", settings, d.settings)
-		d.checkForms(dnsmasqGrammar(), "", settings)
+		for _, s := range settings {
+			s.spelling = strings.Fields(dnsmasqPadding.ReplaceAllString(s.spelled(), "$1"))
+			d.checkForm(dnsmasqGrammar(), s.name, s)
+		}
 		d.all = append(d.all, settings...)
 		d.settings.apply("", settings)
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"embed"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 //
 //	= PATTERN      the whole value must match this, as setting.spelled gives it; the name * stands for any other
 //	[TRAIT...]     they have these traits, which the program's reader asks for
+//	$NAME = PATTERN   defines a part of later patterns, any of which may go on after a tab on the next line
 type grammar struct {
 	forms  map[string]*regexp.Regexp
 	traits map[string][]string
@@ -38,11 +40,18 @@ func loadGrammar(name string) func() grammar {
 			harmless: parseHarmless(read("harmless")), rules: parseRules(read("together")),
 		}
 		var describe func(name string)
-		for line := range strings.Lines(read("grammar")) {
+		parts := map[string]string{}
+		expand := func(pattern string) string {
+			return "(?:" + os.Expand(strings.TrimSpace(pattern), func(name string) string { return parts[name] }) + ")"
+		}
+		for line := range strings.Lines(strings.ReplaceAll(read("grammar"), "\n\t", "")) {
 			switch line[0] {
 			case '#':
+			case '$':
+				name, pattern, _ := strings.Cut(line[1:], " = ")
+				parts[name] = expand(pattern)
 			case '=':
-				form := regexp.MustCompile("^(?:" + strings.TrimSpace(line[1:]) + ")$")
+				form := regexp.MustCompile("^" + expand(line[1:]) + "$")
 				describe = func(name string) { g.forms[name] = form }
 			case '[':
 				traits := strings.Fields(strings.Trim(line, "[]\n"))

@@ -21,7 +21,7 @@ func TestAnUnsealedPhaseExportsEveryResolverOnceAsNotComputed(t *testing.T) {
 	job, err := engine.NewJob(p, fleet.Manifest, fleet.Chunks, 1)
 	check(t, err)
 	selection, err := Select(&records.Run{
-		Choice: records.Choice{Run: journal.Run{Phases: []journal.Phase{{Step: plan.Baseline}}}, Job: job},
+		Choice: records.Choice{Run: journal.Run{Phases: []journal.Phase{{Step: plan.Baseline}}}}, Job: job,
 	}, Filter{})
 	check(t, err)
 	var out bytes.Buffer
