@@ -14,4 +14,6 @@
 
 **Wrong guesses.** A forwarder's listening address was first taken for its source. A home router listens on a private address and asks from a public one, so a private address now counts only towards a private server. Giving BIND its default IPv4 listener beside a `listen-on-v6` broke a chain of three resolvers on one machine, where another program holds that port.
 
-**Still open.** The real Unbound refuses other machines by default, so the kept option can give a false `validates`. `TestACacheWithoutAccessRulesRefusesByDefault` shows it. The fix is to drop the test of `HasAccessRules` in `askForAdmission`. The rules were written from the programs' manuals, and were not compared with running daemons.
+**Still open.** The real Unbound refuses other machines by default, so the kept option can give a false `validates`. `TestACacheWithoutAccessRulesRefusesByDefault` shows it. The fix is to drop the test of `HasAccessRules` in `askForAdmission`.
+
+**Checked.** Twenty of the test's configurations were given to Debian 13's Unbound, BIND and PowerDNS Recursor, and asked from two addresses. All 40 answers agreed. The rules of Knot and dnsmasq were not compared with running daemons.

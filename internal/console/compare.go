@@ -131,7 +131,7 @@ func (c *compareView) Chart() *chart.Chart {
 			}
 		}
 	}
-	drawn := chart.New("The users failing over time in both runs", 200, window, chart.Linear(float64(highest)), timeTicks)
+	drawn := chart.New("The users failing in both runs", 200, window, chart.Linear(float64(highest)), timeTicks)
 	isShared := slices.Equal(display.First(c.Sides[0].limits(), 1), display.First(c.Sides[1].limits(), 1))
 	for i, side := range c.Sides {
 		drawn.Curve([]string{"users", "accent"}[i], chart.Thin(curves[i], 800))

@@ -1,8 +1,10 @@
 package importer_test
 
 import (
+	"errors"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/importer"
 )
 
@@ -21,4 +23,16 @@ func TestAValueThatBINDRefusesLeavesAHostOpen(t *testing.T) {
 			t.Errorf("with %s it is %q", size, got)
 		}
 	}
+}
+
+// dnsmasq wants an address for this option.
+func TestAValueThatOnlyItsMeaningRulesOutLeavesAHostOpen(t *testing.T) {
+	row := importArchive(t, forwardingClient+"dhcp-option=option:router,192.0.2\n", func(o *importer.InventoryOptions) {
+		o.Fields = importer.Cells{"upstream": importer.Sound}
+	})["a"]
+	var wrong error
+	if row["updates"] != "opaque" {
+		wrong = errors.New("the host is taken to run")
+	}
+	known.Issue(t, wrong)
 }
