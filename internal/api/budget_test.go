@@ -72,7 +72,7 @@ func TestWritesKeepWithinTheBudget(t *testing.T) {
 		}
 	}
 	const budget = "budget of 64 MiB"
-	const update = `{"request_id": "update", "update": "id,users\nh6,7\n"}`
+	update := fmt.Sprintf(`{"request_id": "update", "update": %q}`, inventoryOf(500_000))
 	slow, sender := io.Pipe()
 	other, ended := postText(ctx, "/v1/runs", ""), make(chan struct{})
 	other.Body, other.ContentLength = slow, 1<<20

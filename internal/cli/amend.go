@@ -1,12 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,13 +39,18 @@ taking a revoke or destroy out of a real rollover's plan.`,
 		Example: `  rollcall amend early later.yaml
   rollcall amend real --population inventory.csv --note "August's inventory"
   rollcall amend real --update august.csv
+  rollcall amend real --retract wrong.csv --update right.csv --reason "The date was mistyped"
   rollcall amend real --add-population new-office.csv`,
 		Args:              arguments("RUN", "[PLAN]"),
 		ValidArgsFunction: a.completeRuns(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) == 1 && len(files.population)+len(files.added)+len(files.updates) == 0 && !request.NewModel {
+			if len(args) == 1 && len(files.population)+len(files.added) == 0 && !files.revises() && !request.NewModel {
 				return fault.BadInputf("there is nothing to amend").
 					WithFix("name a PLAN, a --population or an --update")
+			}
+			if len(files.retractions) > 0 && strings.TrimSpace(request.Reason) == "" {
+				return fault.BadInputf("a retraction needs a reason").
+					WithFix("say with --reason why the facts were wrong")
 			}
 			request.Run = args[0]
 			if len(args) > 1 {
@@ -59,10 +64,13 @@ taking a revoke or destroy out of a real rollover's plan.`,
 	flags.StringArrayVar(&files.added, "add-population", nil,
 		"keep the population, and add the resolvers of each such `FILE`")
 	flags.StringArrayVar(&files.updates, "update", nil,
-		"an inventory `FILE` whose rows replace, for the same ids, the fields that they give; new ids are added")
+		"an inventory `FILE` whose rows add facts about the same ids; new ids are added")
+	flags.StringArrayVar(&files.retractions, "retract", nil,
+		"take back the facts that the rows of this inventory `FILE` gave, before any --update")
 	flags.StringVar(&request.Reason, "reason", "",
-		"the `TEXT` that says why resolvers, users or an irreversible action are dropped")
+		"the `TEXT` that says why facts are retracted, or resolvers, users or an irreversible action are dropped")
 	cmd.MarkFlagsMutuallyExclusive("population", "add-population", "update")
+	cmd.MarkFlagsMutuallyExclusive("population", "add-population", "retract")
 	flags.BoolVar(&request.NewModel, "new-model", false, "carry a run from another release over to this one's model")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
 	flags.BoolVar(&noWait, "no-wait", false, "return once the amendment is saved")
@@ -71,8 +79,17 @@ taking a revoke or destroy out of a real rollover's plan.`,
 
 // amendedFiles names what an operator gives to amend.
 type amendedFiles struct {
-	plan                       string
-	population, added, updates []string
+	plan                                    string
+	population, added, updates, retractions []string
+}
+
+func (f *amendedFiles) revises() bool { return len(f.updates)+len(f.retractions) > 0 }
+
+func sourcesOf(files []string) (sources []population.Source) {
+	for _, file := range files {
+		sources = append(sources, population.Source{Name: file})
+	}
+	return sources
 }
 
 func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amendedFiles, noWait bool) error {
@@ -91,7 +108,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 	return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 		var run journal.Run
 		var revised revision
-		if len(files.added)+len(files.updates) > 0 {
+		if len(files.added) > 0 || files.revises() {
 			run, revised, err = a.saveRevision(ctx, svc, request, p, files)
 		} else {
 			run, err = a.saveAmendment(ctx, svc, request, p, resolvers)
@@ -104,7 +121,7 @@ func (a *app) amend(cmd *cobra.Command, request service.AmendRequest, files amen
 		if err != nil {
 			return err
 		}
-		if len(files.updates) > 0 {
+		if files.revises() {
 			return a.printUpdate(ctx, svc, run, revised.changes)
 		}
 		_, err = a.printReport(ctx, svc, run, "")
@@ -223,15 +240,13 @@ func (a *app) revise(
 	if err != nil {
 		return revision{}, err
 	}
-	var sources []population.Source
-	for _, file := range slices.Concat(files.added, files.updates) {
-		sources = append(sources, population.Source{Name: file})
-	}
 	return limited(ctx, a, "reading the population", func(ctx context.Context) (r revision, err error) {
-		if len(files.updates) > 0 {
-			r.population, r.changes, err = job.Roster().Update(ctx, sources...)
+		if files.revises() {
+			r.population, r.changes, err = job.Roster().Revise(ctx, population.Revision{
+				Retract: sourcesOf(files.retractions), Update: sourcesOf(files.updates), Now: time.Now(),
+			})
 		} else {
-			r.population, err = job.Roster().Extend(ctx, sources...)
+			r.population, err = job.Roster().Extend(ctx, sourcesOf(files.added)...)
 			r.repeats = err == nil && job.Roster().RepeatedBy(r.population.Manifest)
 		}
 		return r, err
@@ -254,26 +269,56 @@ func (a *app) printUpdate(
 		document.Changed = []population.Change{}
 	}
 	return a.print(document, func(s *screen) {
-		known := slices.DeleteFunc(slices.Clone(changes), func(c population.Change) bool { return c.Added })
-		s.textf("The update changes %s.", display.Plural(len(known), "resolver"))
-		drawChanges(s, known)
-		if len(known) < len(changes) { // A mistyped id must not hide among the others.
-			added := slices.DeleteFunc(slices.Clone(changes), func(c population.Change) bool { return !c.Added })
-			s.textf("It adds %s that the run did not know.", display.Plural(len(added), "resolver"))
-			drawChanges(s, added)
-		}
+		drawChanges(s, changes)
 		s.line()
 		a.drawReport(run, reportView{screen: s, Report: result, whole: result})
 	})
 }
 
+// drawChanges lists newcomers apart, since a mistyped id must not hide among the others.
 func drawChanges(s *screen, changes []population.Change) {
-	const mostListed = 8
-	for _, change := range display.First(changes, mostListed) {
-		s.textf("  %s: %s", change.ID, cmp.Or(strings.Join(change.Fields, ", "), "added"))
+	var altered, added, left, outranked changeList
+	for _, c := range changes {
+		altered.add(len(c.Fields) > 0, c.ID, c.Fields...)
+		added.add(c.Added, c.ID, "added")
+		left.add(c.Left, c.ID, "left")
+		outranked.add(len(c.Outranked) > 0, c.ID, c.Outranked...)
 	}
-	if len(changes) > mostListed {
-		s.line(faint("  and " + display.Count(len(changes)-mostListed) + " more, which --json lists"))
+	if altered.count == 0 {
+		s.textf("The update changes 0 resolvers.")
+	}
+	altered.draw(s, "The update changes %s.")
+	added.draw(s, "It adds %s that the run did not know.")
+	left.draw(s, "It takes out %s of which no fact is left.")
+	outranked.draw(s, "For %s, a later or worse fact outranks it. If that fact is wrong, take it back with --retract.")
+}
+
+// A changeList counts some changes, and has a line for the first few.
+type changeList struct {
+	count int
+	lines []string
+}
+
+func (l *changeList) add(applies bool, id string, words ...string) {
+	const mostListed = 8
+	if !applies {
+		return
+	}
+	l.count++
+	if l.count <= mostListed {
+		l.lines = append(l.lines, id+": "+strings.Join(words, ", "))
+	}
+}
+
+func (l *changeList) draw(s *screen, heading string) {
+	if l.count > 0 {
+		s.textf(heading, display.Plural(l.count, "resolver"))
+	}
+	for _, line := range l.lines {
+		s.textf("  %s", line)
+	}
+	if more := l.count - len(l.lines); more > 0 {
+		s.line(faint("  and " + display.Count(more) + " more, which --json lists"))
 	}
 }
 

@@ -111,6 +111,7 @@ func TestWithholdingAnyFileOfAFixtureNeverImprovesItWithoutAMark(t *testing.T) {
 	// Nothing shows that these were ever there: no other file names them.
 	traceless := []string{
 		"default/*", "*.service", "*.service.d/*", "stubby.yml", "powerdns-any/etc/powerdns/recursor.*",
+		"beside-packaged/var/lib/knot-resolver/root.keys", "windows-whole/Program Files/Unbound/service.conf",
 	}
 	for _, path := range must.Have(filepath.Glob("testdata/*.txtar")) {
 		// A host with the new key for the old one survives, unless something else is wrong with it.
@@ -188,7 +189,7 @@ func TestAPartOfThePathThatDidNotComeIsMarked(t *testing.T) {
 	} {
 		rows := importArchive(t, "-- a/etc/unbound.conf --\nserver:\ntrust-anchor: '. DNSKEY $NEW'\n"+line+"\n",
 			func(*importer.InventoryOptions) {})
-		if !survives(rows, "a") || rows["a"]["assumed"] != "observed_at "+want {
+		if !survives(rows, "a") || rows["a"]["assumed"] != want {
 			t.Errorf("with %s, got %v", line, rows["a"])
 		}
 	}
@@ -255,8 +256,8 @@ dnssec
 trust-anchor=.,$NEWCSV
 `
 	for date, want := range map[string]string{
-		"2026-12-20": "lone: updates users, copy:opaque learned users, stub:package observed_at upstream users",
-		"2026-12-26": "lone:opaque learned users, copy:opaque learned users, stub:package observed_at upstream users",
+		"2026-12-20": "lone: updates users, copy:opaque learned users, stub:package upstream users",
+		"2026-12-26": "lone:opaque learned users, copy:opaque learned users, stub:package upstream users",
 	} {
 		rows := importArchive(t, archive, func(o *importer.InventoryOptions) {
 			o.Now, _ = time.Parse(time.DateOnly, date)
@@ -276,7 +277,7 @@ func TestADirectoryThatIsTakenToBeWholeIsMarked(t *testing.T) {
 	rows := importArchive(t, "-- wild/unbound.conf --\ninclude: d/*.conf\n-- wild/d/a.conf --\n"+anchor+
 		"-- named/unbound.conf --\ninclude: d/a.conf\n-- named/d/a.conf --\n"+anchor,
 		func(*importer.InventoryOptions) {})
-	if rows["wild"]["assumed"] != "drop-ins observed_at users" || rows["named"]["assumed"] != "observed_at users" {
+	if rows["wild"]["assumed"] != "drop-ins users" || rows["named"]["assumed"] != "users" {
 		t.Errorf("got %v", rows)
 	}
 }

@@ -108,28 +108,14 @@ func importSource(t *testing.T, log string, listed given) importer.Cells {
 }
 
 func TestNothingThatIsGivenErasesASignal(t *testing.T) {
-	const pending = `{key: "new", pending_since: "2027-01-02"}`
-	for _, c := range []struct {
-		tags   string
-		listed given
-		want   string
-	}{
-		{"$OLDTAG,$NEWTAG", given{"updates": "automatic"}, "automatic|old|new old|"},
-		{"$OLDTAG,$NEWTAG", given{"updates": "manual"}, "manual|new old|none|"},
-		{"$OLDTAG", given{"updates": "automatic"},
-			"opaque|old|none|[{updates: automatic}, {updates: automatic, learned: [" + pending + "]}]"},
-		{"$OLDTAG", given{"anchors": "old new"}, `opaque|old new|old|[{updates: automatic, learned: ["old"]}, ` +
-			`{updates: manual, anchors: ["old"]}, {updates: automatic, learned: ["old", ` + pending + "]}]"},
-		{"$OLDTAG,$NEWTAG", given{"updates": "manual", "anchors": "old"}, "manual|new old|none|"},
-		{"$OLDTAG,$NEWTAG", given{"updates": "automatic", "software": "dnsmasq"}, "opaque|||"},
-		{"$OLDTAG,$NEWTAG", given{"updates": "manual", "software": "powerdns", "anchors": "old"}, "manual|old||"},
-		{"$OTHERTAG", given{"updates": "automatic"}, "opaque|||"},
-	} {
-		row := importSource(t, "2027-02-01 a "+c.tags+"\n", c.listed)
-		if strings.Join([]string{row["updates"], row["anchors"], row["learned"], row["candidates"]}, "|") != c.want {
-			t.Errorf("%s with %v: got %v", c.tags, c.listed, row)
-		}
-	}
+	checkSignalSeries(t, rolloverPlan(t), map[string]signalSeries{
+		"automatic":              {[]string{"2027-02-20 both with updates=automatic"}, well},
+		"one that lacks the key": {[]string{"2027-02-20 old with updates=automatic"}, inDoubt},
+		"a newer image":          {[]string{"2027-02-20 old with anchors=old+new"}, inDoubt},
+		"an older image":         {[]string{"2027-02-20 both with updates=manual anchors=old"}, well},
+		"a silent program":       {[]string{"2027-02-20 both with updates=automatic software=dnsmasq"}, inDoubt},
+		"no key of the plan":     {[]string{"2027-02-20 none with updates=automatic"}, inDoubt},
+	})
 
 	log := []string{saveWithKeys(t, "log", "2027-02-01 a $OLDTAG\n")}
 	for _, options := range []importer.InventoryOptions{
@@ -147,23 +133,22 @@ func TestAnUpdateDoesNotPutASignalledKeyInTheImage(t *testing.T) {
 	p := rolloverPlan(t)
 	log := []string{saveWithKeys(t, "log", "2027-02-20 a $OLDTAG,$NEWTAG\n")}
 	pop := must.Have(population.Parse("signals.csv", must.Have(importer.ReadSignals(log, optionsFor(p))).CSV()))
-	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, must.Have(keyset.Build(p)), 1))
+	roster := must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, must.Have(keyset.Build(p)), 1))
 	for cells, want := range map[string]standing{"automatic,lost": failing, "automatic,kept": well, "manual,lost": well} {
 		answer := "id,updates,state,restarts\na," + cells + ",2027-02-25\n"
-		updated, _, err := roster.Update(t.Context(), population.Source{Name: "answer.csv", Data: []byte(answer)})
+		updated, _, err := roster.Revise(t.Context(), updateBy(population.Source{Name: "answer.csv", Data: []byte(answer)}))
 		if got := standingOf(t, p, must.Have(updated, err)); got != want {
 			t.Errorf("with %s it stands at %d, want %d", cells, got, want)
 		}
 	}
 }
 
-func TestTheDaysAroundAChangeOfSignalsAreKept(t *testing.T) {
+func TestEveryDayOfALogIsKept(t *testing.T) {
 	tags := map[rune]string{'o': "$OLDTAG", 'b': "$OLDTAG,$NEWTAG", 'n': "$NEWTAG", 'x': "$OTHERTAG"}
 	short := strings.NewReplacer("{at: 2027-03-0", "", `["old"]`, "o", `["new","old"]`, "b", `["new"]`, "n",
-		", anchors: ", "", ", learned: ", "", "}", "")
+		", anchors: ", "", ", until: 2027-03-0", "-", `["other"]`, "x", "}", "")
 	for days, want := range map[string]string{
-		"bbbb": "", "oooo": "[1oo]", "obob": "[2oo]", "xbbb": "", "oooob": "[1oo, 4oo]", "obbb": "[1oo, 2bb]", "bbooo": "[1bb, 2bb, 3oo]",
-		"oobbbnn": "[1oo, 2oo, 3bb, 5bb, 6nn]",
+		"b": "", "bbbb": "[1-3b]", "obob": "[1o, 2b, 3o]", "xbbb": "[1x, 2-3b]", "oobbbnn": "[1-2o, 3-5b, 6n]",
 	} {
 		log := ""
 		for i, set := range days {
@@ -176,9 +161,10 @@ func TestTheDaysAroundAChangeOfSignalsAreKept(t *testing.T) {
 }
 
 func TestAHoldDownMayBeRunningWithoutAPlan(t *testing.T) {
-	log := saveWithKeys(t, "log", "2027-02-01 a 1111\n2027-02-01 b 1111,2222\n")
-	row := must.Have(importer.ReadSignals([]string{log}, importer.InventoryOptions{})).Rows[0]
-	if !strings.Contains(row.Cells["candidates"], `{key: "K2222", pending_since: "2027-01-02"}`) {
-		t.Errorf("got %v", row)
+	log := []string{saveWithKeys(t, "log", "2027-02-20 a 1111\n")}
+	options := importer.InventoryOptions{KeyNames: importer.KeyNames{Tags: map[string]string{"1111": "old"}}}
+	pop := must.Have(population.Parse("signals.csv", must.Have(importer.ReadSignals(log, options)).CSV()))
+	if got := standingOf(t, rolloverPlan(t), pop); got != inDoubt {
+		t.Errorf("it stands at %d", got)
 	}
 }

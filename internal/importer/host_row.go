@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/profile"
 )
@@ -29,6 +30,8 @@ type hostRow struct {
 	otherTags []uint16
 	// late is set if its state would be stuck, had it been copied today.
 	late bool
+	// mayHaveState is set if its files do not show whether it keeps one.
+	mayHaveState bool
 	// unsure holds the names of the anchors that could be compared with the plan's keys only by their tags.
 	unsure []string
 
@@ -163,7 +166,6 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 		reason, candidates = im.describeAnchors(row, r)
 	}
 	row.sayIfStateless(reason, len(doubts) > 0)
-	row.sayIfUndated()
 	if len(doubts) > 0 {
 		row.unread(strings.Join(doubts, "; "))
 		return
@@ -199,17 +201,18 @@ func (row *hostRow) sayIfStateless(reason string, doubted bool) {
 	case isFixed(r.Updates) && !r.Partial && row.cells["anchors"] != "" && row.cells["observed_at"] != "":
 		// Fixed anchors have no state, so their files are the look.
 	case doubted || r.Updates == "":
-		row.cells.assume("updates") // Such a row gives that field, so no report repeats this.
+		row.mayHaveState = true
 	}
 }
 
-// sayIfUndated marks a state or fixed anchors without a date, so that an update does not take them for a correction.
-func (row *hostRow) sayIfUndated() {
-	updates := strings.ToLower(cmp.Or(row.resolver.Updates, row.given["updates"]))
-	trusted := row.resolver.State != nil || updates == host.Manual || updates == host.Package
-	if trusted && row.cells["anchors"] != "" && row.cells["observed_at"]+row.given["observed_at"] == "" {
-		row.cells.assume(population.UndatedMark)
+// source tells a finished row that shows what the host trusts from one that lacks the state.
+func (row *hostRow) source() facts.Source {
+	assumed := strings.Fields(row.cells["assumed"])
+	mayTrack := (row.mayHaveState || slices.Contains(assumed, "updates")) && !isFixed(row.cells["updates"])
+	if row.cells["learned"] == "" && (mayTrack || slices.Contains(assumed, "learned")) {
+		return facts.Configuration
 	}
+	return facts.Files
 }
 
 // describeService says how it treats those who forward to it. That goes into its own row, since they may be in any

@@ -96,6 +96,7 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 		row.cells["candidates"] = recordList(row.candidates)
 		row.writeDefaults()
 		im.Rows = append(im.Rows, Row{row.id, row.cells.complete(row.given)})
+		row.cells[sourceColumn] = row.source().String()
 	}
 	im.noteRows(rows)
 	if err := im.noteOtherKeys(rows); err != nil {

@@ -45,7 +45,8 @@ func TestHosts(t *testing.T) {
 			inventory, err := importer.ReadHosts(hosts, optionsFor(p))
 			got := acceptedRows(t, p, inventory, err)
 			for _, cells := range got {
-				delete(cells, "assumed") // It has a test of its own.
+				delete(cells, "assumed") // These have tests of their own.
+				delete(cells, "source")
 			}
 			want := wantedRows(string(archive.Comment), got)
 			for _, id := range slices.Sorted(maps.Keys(got)) {

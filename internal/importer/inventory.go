@@ -54,6 +54,9 @@ type Row struct {
 // Cells maps an inventory's columns to their text.
 type Cells map[string]string
 
+// sourceColumn says what a row can speak for.
+const sourceColumn = "source"
+
 // noteColumn says why a row is opaque. A rehearsal passes over it.
 const noteColumn = "# note"
 
@@ -72,7 +75,7 @@ func (inv *Inventory) CSV() []byte {
 			used[name] = true
 		}
 	}
-	columns := slices.Concat([]string{"group"}, population.Fields(), []string{noteColumn})
+	columns := slices.Concat([]string{"group"}, population.Fields(), []string{sourceColumn, noteColumn})
 	columns = slices.DeleteFunc(columns, func(name string) bool { return !used[name] })
 
 	var out bytes.Buffer

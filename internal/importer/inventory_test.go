@@ -15,6 +15,7 @@ import (
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -110,51 +111,17 @@ func TestSignalsNeverMakeAHealthyResolver(t *testing.T) {
 2027-01-02 shared $OLDTAG 1
 2027-01-02 stranger $OTHERTAG 1`),
 	}, optionsFor(p))
-	anchors := map[string]string{}
-	for id, row := range acceptedRows(t, p, inventory, err) {
-		anchors[id] = strings.TrimSpace(row["anchors"] + " " + row["observed_at"])
-		if row["updates"] != "opaque" || strings.Contains(row["candidates"], "manual") != (row["anchors"] != "") ||
-			strings.Contains(row["candidates"], `pending_since: "2026-12-10"`) != (row["anchors"] == "old") {
-			t.Errorf("got %v", row)
-		}
+	got := map[string]standing{}
+	for id, cells := range acceptedRows(t, p, inventory, err) {
+		alone := importer.Inventory{Rows: []importer.Row{{ID: id, Cells: cells}}}
+		got[id] = standingOf(t, p, must.Have(population.Parse("signals.csv", alone.CSV())))
 	}
-	want := map[string]string{
-		"behind": "old 2027-01-01", "flapping": "old 2027-01-03", "promoted": "new old 2027-01-03",
-		"relapsed": "old 2027-01-03", "shared": "old 2027-01-02", "stranger": "",
+	want := map[string]standing{
+		"behind": inDoubt, "flapping": inDoubt, "promoted": well, "relapsed": inDoubt, "shared": inDoubt,
+		"stranger": inDoubt,
 	}
-	if diff := cmp.Diff(want, anchors); diff != "" {
+	if diff := cmp.Diff(want, got); diff != "" {
 		t.Error(diff)
-	}
-}
-
-func TestASignalledKeyIsNotTakenToBeInTheImage(t *testing.T) {
-	p := rolloverPlan(t)
-	log := []string{saveWithKeys(t, "log", "2027-02-01 a $OLDTAG,$NEWTAG\n")}
-	for image, names := range map[string]importer.KeyNames{
-		`["old"]`: {Plan: p}, "null": {Tags: map[string]string{withKeys("$OLDTAG"): "old", withKeys("$NEWTAG"): "new"}},
-	} {
-		inventory, err := importer.ReadSignals(log, importer.InventoryOptions{KeyNames: names})
-		want := `[{updates: automatic, anchors: ` + image + `, learned: ["new", "old"]}, {updates: manual}]`
-		if row := acceptedRows(t, p, inventory, err)["a"]; row["candidates"] != want {
-			t.Errorf("got %v", row)
-		}
-	}
-}
-
-func TestASignalledKeyMayNotBeOnAReadOnlyDisk(t *testing.T) {
-	p := rolloverPlan(t)
-	log := []string{saveWithKeys(t, "log", "2027-02-01 a $OLDTAG,$NEWTAG\n")}
-	for setting, doubted := range map[[2]string]bool{
-		{"state", "kept"}: false, {"state", "read-only"}: true,
-		{"read_only_from", "2027-01-05"}: true, {"read_only_from", "2027-02-05"}: false,
-	} {
-		options := optionsFor(p)
-		options.Fields = map[string]string{setting[0]: setting[1]}
-		inventory, err := importer.ReadSignals(log, options)
-		row := acceptedRows(t, p, inventory, err)["a"]
-		if strings.Contains(row["candidates"], "state: lost") != doubted {
-			t.Errorf("with %v, got %v", setting, row)
-		}
 	}
 }
 

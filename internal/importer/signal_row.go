@@ -1,167 +1,136 @@
 package importer
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/importer/host"
+	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/rfc5011"
+	"halvard.example/rollcall/internal/population/facts"
 )
 
-// sourceCells makes a source's row from its last look, the cell of its earlier ones, and what the user says.
-func (im *inventoryImport) sourceCells(last look, earlier string, kept []string, given Cells) Cells {
-	if !population.MayTrack(given["software"]) {
-		return silentCells(given).complete(given)
-	}
-	cells := im.signalCells(last, kept, given)
-	cells["seen_before"] = earlier
-	if earlier != "" && given["seen_before"] == "" {
-		cells.assume(population.LoggedMark)
-	}
-	return cells.complete(given)
+// A streak is one set of keys that a source signalled on each day from first to last.
+type streak struct {
+	// held is a position in a signalImport's sets.
+	held        int32
+	first, last signals.Day
 }
 
-// signalCells describes a source by its last look. kept names the keys of the rollover. It takes updates out of
-// given, unless that leaves the source only one way to be.
-func (im *inventoryImport) signalCells(last look, kept []string, given Cells) Cells {
-	cells := Cells{"group": population.SignalGroup, "updates": "opaque"}
-	if given["learned"] == "" {
-		cells.assume(population.SignalMark)
-	}
-	held, day := last.held, last.day.Time()
-	if len(held) == 0 {
-		if given["learned"] == "" {
-			delete(given, "updates") // It would trust the default anchors, or others that it did not signal.
+// A signalImport turns a log into rows.
+type signalImport struct {
+	*inventoryImport
+	// sets holds each distinct set of named keys, and named the position there of each of the log's sets of tags.
+	sets  [][]string
+	named []int32
+}
+
+// nameSets puts the smallest sets first. One without any key of the rollover is just population.OtherKey.
+func (im *signalImport) nameSets(log *signals.Log, names map[uint16]string) {
+	held := make([][]string, len(log.Sets))
+	for i, tags := range log.Sets {
+		for _, tag := range tags {
+			if name, ok := names[tag]; ok {
+				held[i] = sortedSet(held[i], []string{name})
+			}
 		}
-		return cells
+		if held[i] == nil {
+			held[i] = []string{population.OtherKey}
+		}
 	}
-	// It trusts no more than it signals, however long the new key has been published.
-	cells["anchors"], cells["learned"] = nameList(held), nameList(nil)
-	cells["observed_at"] = input.FormatDate(day)
-	if given["learned"] != "" {
+	bySize := func(a, b []string) int { return cmp.Or(len(a)-len(b), slices.Compare(a, b)) }
+	im.sets = slices.CompactFunc(slices.SortedFunc(slices.Values(held), bySize), slices.Equal)
+	for _, keys := range held {
+		i, _ := slices.BinarySearchFunc(im.sets, keys, bySize)
+		im.named = append(im.named, int32(i))
+	}
+}
+
+// appendStreaks appends all that a source has signalled, and ends with the smallest set of its last day.
+func (im *signalImport) appendStreaks(streaks []streak, own []signals.Signal) []streak {
+	for _, signal := range own {
+		streaks = append(streaks, streak{im.named[signal.Set], signal.Day, signal.Day})
+	}
+	slices.SortFunc(streaks, func(a, b streak) int { return int(cmp.Or(a.held-b.held, int32(a.last-b.last))) })
+	joined := streaks[:1]
+	for _, s := range streaks[1:] {
+		if last := &joined[len(joined)-1]; s.held == last.held && s.first <= last.last+1 {
+			last.last = s.last
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	slices.SortFunc(joined, func(a, b streak) int { return int(cmp.Or(int32(a.last-b.last), b.held-a.held)) })
+	return joined
+}
+
+// describeSources makes the rows, and counts them by the keys of their last day.
+func (im *signalImport) describeSources(log *signals.Log) (counts map[string]int, _ error) {
+	shared, holders := map[string]Cells{}, make([]int, len(im.sets))
+	var streaks []streak
+	var key []byte
+	im.Rows = make([]Row, len(log.Sources))
+	for i, source := range log.Sources {
+		streaks, key = im.appendStreaks(streaks[:0], log.Of(i)), key[:0]
+		for _, s := range streaks {
+			key = binary.AppendVarint(binary.AppendVarint(key, int64(s.held)), int64(s.first)<<32+int64(s.last))
+		}
+		cells := shared[string(key)]
+		if listed := im.Table[source] != nil; listed || cells == nil {
+			given := im.given(source)
+			if err := checkGivenForSource(source, given); err != nil {
+				return nil, err
+			}
+			cells = im.sourceCells(streaks, given)
+			if !listed {
+				shared[string(key)] = cells
+			}
+		}
+		im.Rows[i] = Row{source, cells}
+		holders[streaks[len(streaks)-1].held]++
+	}
+	slices.SortFunc(im.Rows, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })
+	counts = map[string]int{}
+	for i, sources := range holders {
+		anchors := nameList(im.sets[i])
+		if anchors == population.OtherKey {
+			anchors = "no key of the rollover"
+		}
+		if sources > 0 {
+			counts[anchors] = sources
+		}
+	}
+	return counts, nil
+}
+
+// sourceCells writes down what a source has signalled, and what the user says of it.
+func (im *signalImport) sourceCells(streaks []streak, given Cells) Cells {
+	earlier, last := streaks[:len(streaks)-1], streaks[len(streaks)-1]
+	held := im.sets[last.held]
+	cells := Cells{
+		"group": facts.SignalGroup, "updates": "opaque",
+		"anchors": nameList(held), "observed_at": input.FormatDate(last.last.Time()),
+	}
+	if given["learned"] != "" { // That is an observation of the user's own, in place of the signals.
 		cells["candidates"] = recordList(eitherWay)
-		return cells
+		return cells.complete(given)
 	}
-
-	// One that follows RFC 5011 has the later keys only in its state, which it can lose.
-	automatic, manual := "updates: automatic", "updates: manual"
-	var learned []string
-	image := im.image(held, day)
-	hasLater := !slices.Equal(image, held) || im.Plan == nil && len(held) > 1
-	if isFixed(given["updates"]) {
-		hasLater = false // It has no state, so its image is what it signalled.
-		delete(given, "anchors")
-	}
-	if im.Plan == nil {
-		image = nil // That is the default: the initial signers of whichever plan is rehearsed.
-	}
-	switch {
-	case given["anchors"] != "": // That is its image, and the signal still shows what it trusts.
+	if given["anchors"] != "" { // That is its image, and the signal still shows what it trusts.
 		cells["learned"] = learnedList(held, nil)
-		manual += ", anchors: " + jsonText(held)
-	case hasLater:
-		automatic += ", anchors: " + jsonText(image)
 	}
-	if hasLater || given["anchors"] != "" {
-		for _, name := range held {
-			learned = append(learned, jsonText(name))
-		}
+	if last.first < last.last {
+		earlier = append(slices.Clip(earlier), streak{last.held, last.first, last.last - 1})
 	}
-	having := func(records []string) string {
-		if len(records) == 0 {
-			return "{" + automatic + "}"
-		}
-		return "{" + automatic + ", learned: " + recordList(records) + "}"
-	}
-	candidates := []string{having(learned), "{" + manual + "}"}
-	if pending := im.mayBePending(last, kept); len(pending) > 0 {
-		candidates = append(candidates, having(slices.Concat(learned, pending)))
-	}
-	if hasLater && mayBeReadOnly(given, day) {
-		candidates = append(candidates, "{"+automatic+", learned: "+recordList(learned)+", state: lost}")
-	}
-
-	switch tracks := strings.EqualFold(given["updates"], host.Automatic); {
-	case tracks && len(candidates) > 2:
-		delete(given, "updates")
-		candidates = slices.Delete(candidates, 1, 2)
-	case tracks && hasLater:
-		cells["anchors"], cells["learned"] = "", learnedList(held, nil)
-		if image != nil {
-			cells["anchors"] = nameList(image)
-		}
-	case !tracks && !isFixed(given["updates"]):
-		delete(given, "updates") // The candidates cover every outcome of a draw.
-	}
-	cells["candidates"] = recordList(candidates)
-	return cells
-}
-
-// silentCells describes a source whose program does not signal. What came from its address was a client's, so only
-// the user can say which keys it has.
-func silentCells(given Cells) Cells {
-	cells := Cells{"group": population.SignalGroup}
-	switch {
-	case given["anchors"]+given["learned"] == "":
-		delete(given, "updates") // It would trust the default anchors.
-		cells["updates"] = "opaque"
-		cells.assume(population.SignalMark)
-	case given["observed_at"] == "":
-		cells.assume(population.UndatedMark)
-	}
-	return cells
-}
-
-// seenBefore writes earlier looks as a cell.
-func seenBefore(looks []look) string {
 	var records []string
-	for _, l := range looks {
-		held := jsonText(l.held)
-		records = append(records, "{at: "+input.FormatDate(l.day.Time())+", anchors: "+held+", learned: "+held+"}")
-	}
-	return recordList(records)
-}
-
-// mayBeReadOnly reports whether the user says that a source could not write its state by some day.
-// A signal shows what is in memory, so such a source may have the later keys nowhere else.
-func mayBeReadOnly(given Cells, day time.Time) bool {
-	if from := given["read_only_from"]; from != "" {
-		date, err := input.ParseDate(from)
-		return err != nil || !date.After(day)
-	}
-	return strings.Contains(strings.ToLower(given["state"]), "read")
-}
-
-// lacksSigners reports whether the plan shows that a source held none of the keys that signed on that day.
-func (im *inventoryImport) lacksSigners(l look) bool {
-	isHeld := func(name string) bool { return slices.Contains(l.held, name) }
-	return im.Plan != nil && !slices.ContainsFunc(im.stateAt(l.day.Time()).Signers, isHeld)
-}
-
-// mayBePending returns a record for each key whose hold-down may be running unseen, with the earliest start that
-// it can have had. A signal has only trusted keys (RFC 8145 section 5.1).
-func (im *inventoryImport) mayBePending(l look, kept []string) (records []string) {
-	date := l.day.Time()
-	if im.lacksSigners(l) {
-		return nil // It cannot verify the set that has them.
-	}
-	if im.Plan != nil {
-		kept = slices.DeleteFunc(im.publishedAt(date), func(name string) bool {
-			return slices.Contains(im.Plan.Initial.Established(), name)
-		})
-	}
-	for _, name := range kept {
-		if slices.Contains(l.held, name) {
-			continue
+	for _, s := range earlier {
+		dates := "at: " + input.FormatDate(s.first.Time())
+		if s.last > s.first {
+			dates += ", until: " + input.FormatDate(s.last.Time())
 		}
-		since := date.Add(-time.Duration(rfc5011.HoldDown) * time.Second)
-		if im.Plan != nil {
-			since = latest(im.firstPublished(name), since)
-		}
-		records = append(records, "{key: "+jsonText(name)+", pending_since: "+jsonText(input.FormatDate(since))+"}")
+		records = append(records, "{"+dates+", anchors: "+jsonText(im.sets[s.held])+"}")
 	}
-	return records
+	cells[sourceColumn], cells["seen_before"] = facts.Signal.String(), recordList(records)
+	return cells.complete(given)
 }

@@ -21,8 +21,8 @@ func afterCopies(t *testing.T, p *plan.Plan, copies ...hostCopy) *population.Pop
 	timeline := must.Have(keyset.Build(p))
 	pop := must.Have(population.Parse("copy.csv", copies[0].source(t, p).Data))
 	for _, c := range copies[1:] {
-		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
-		updated, _, err := roster.Update(t.Context(), c.source(t, p))
+		roster := must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, timeline, 1))
+		updated, _, err := roster.Revise(t.Context(), updateBy(c.source(t, p)))
 		pop = must.Have(updated, err)
 	}
 	return pop
@@ -128,7 +128,7 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 		"a log with a change":    {[]hostCopy{log(65, "", "OLD"), log(75, "OLD NEW", "NEW")}, [2]standing{failing, well}},
 		"healthy logs":           {[]hostCopy{log(20, "", "OLD NEW"), log(75, "OLD NEW", "NEW")}, [2]standing{well, well}},
 		"an unknown setting":     {[]hostCopy{odd("unknown"), fixed(70, "OLD NEW")}, [2]standing{failing, well}},
-		"a file that is missing": {[]hostCopy{odd("include"), fixed(70, "OLD NEW")}, [2]standing{well, well}},
+		"a file that is missing": {[]hostCopy{odd("include"), fixed(70, "OLD NEW")}, [2]standing{inDoubt, well}},
 	} {
 		got := [2]standing{
 			standingOf(t, whole, afterCopies(t, whole, c.copies...)), standingOf(t, late, afterCopies(t, late, c.copies...)),
@@ -212,8 +212,8 @@ func TestAnUpdatePutsNoSignalledKeyOnAReadOnlyDisk(t *testing.T) {
 	timeline := must.Have(keyset.Build(p))
 	signal := hostCopy{day: 50, image: "OLD NEW", kind: "log"}.signals(t, p)
 	updated := func(pop *population.Population) *population.Population {
-		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
-		pop, _, err := roster.Update(t.Context(), signal)
+		roster := must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, timeline, 1))
+		pop, _, err := roster.Revise(t.Context(), updateBy(signal))
 		return must.Have(pop, err)
 	}
 	for cells, want := range map[string]standing{

@@ -1,13 +1,11 @@
 package importer_test
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
@@ -40,8 +38,8 @@ func rowOrLog(t *testing.T, p *plan.Plan, text string) population.Source {
 func updatedWith(t *testing.T, p *plan.Plan, pop *population.Population, texts ...string) *population.Population {
 	t.Helper()
 	for _, text := range texts {
-		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, must.Have(keyset.Build(p)), 1))
-		updated, _, err := roster.Update(t.Context(), rowOrLog(t, p, text))
+		roster := must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, must.Have(keyset.Build(p)), 1))
+		updated, _, err := roster.Revise(t.Context(), updateBy(rowOrLog(t, p, text)))
 		pop = must.Have(updated, err)
 	}
 	return pop
@@ -95,10 +93,11 @@ func TestASignalSaysOnlyWhichKeysAnAddressTrustedThatDay(t *testing.T) {
 		"one of the same day":      {[]string{stuck, "2027-02-15 both"}, failing},
 		"an older one that is bad": {[]string{good, "2027-01-03 old"}, well},
 		"an older outage":          {[]string{"2027-03-20 both", "2027-03-08 old\n2027-03-10 old"}, failing},
-		"a log that is corrected":  {[]string{"2027-02-20 old", good}, well},
-		"a date that is corrected": {[]string{"2027-03-10 old", good + " with seen_before=none"}, well},
-		"the operator's own row":   {[]string{good, lacking + `"2027-02-15"`}, failing},
-		"the table's own look":     {[]string{stuck, older + " with learned=old+new"}, well},
+		"two logs of one day":      {[]string{"2027-02-20 old", good}, inDoubt},
+		"the operator's older row": {[]string{good, lacking + `"2027-02-15"`}, well},
+		"the table's older look":   {[]string{stuck, older + " with learned=old+new"}, failing},
+		"a read-only disk":         {[]string{good + " with state=read-only restarts=65d"}, inDoubt},
+		"one that comes later":     {[]string{good + " with read_only_from=55d restarts=65d"}, well},
 		"an image without a state": {[]string{unbound + `, "anchors": "old", "observed_at": "2027-02-25", ` + opaque +
 			`"[{updates: automatic, observed_at: null}, {updates: manual}]", "assumed": "learned"`, good}, well},
 	})
@@ -171,7 +170,7 @@ func TestNoOrderOfAnswersGivesASilentProgramASignalsKeys(t *testing.T) {
 	checkSignalSeries(t, rolloverPlan(t), map[string]signalSeries{
 		"updates first":        {[]string{good, manual, powerDNS}, inDoubt},
 		"the program first":    {[]string{good, powerDNS, manual}, inDoubt},
-		"after an inventory":   {[]string{blank, good, manual, powerDNS}, inDoubt},
+		"after an inventory":   {[]string{blank, good, manual, powerDNS}, failing},
 		"updates in the table": {[]string{good + " with updates=manual", both}, inDoubt},
 		"anchors in the table": {[]string{good + " with anchors=old", both}, failing},
 		"its own anchors":      {[]string{blank, good, manual, powerDNS, `"anchors": "old new"`, manual}, well},
@@ -183,14 +182,12 @@ func TestASignalWithoutAKeyOfThePlanKeepsItsDateAndItsLog(t *testing.T) {
 	t.Parallel()
 	p := rolloverPlan(t)
 	const unbound, outage = `"software": "unbound"`, "2027-03-08 old\n2027-03-10 old"
-	var wrong error
 	if standingOf(t, p, afterRows(t, p, unbound, "2027-02-25 none", "2027-02-20 both")) == well {
-		wrong = errors.New("an older signal clears the doubt")
+		t.Error("an older signal clears the doubt")
 	}
 	if standingOf(t, p, afterRows(t, p, unbound, outage+"\n2027-03-12 none", "2027-03-20 both")) != failing {
-		wrong = errors.Join(wrong, errors.New("the log's outage is lost"))
+		t.Error("the log's outage is lost")
 	}
-	known.Issue(t, wrong)
 }
 
 func TestASignalTakesNoCacheOutOfItsGroup(t *testing.T) {

@@ -139,7 +139,7 @@ const (
 
 func lastPhase(t *testing.T, p *plan.Plan, pop *population.Population) report.Phase {
 	t.Helper()
-	phases, _, err := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1)).Run(t.Context(), engine.Options{Threads: 1})
+	phases, _, err := must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1)).Run(t.Context(), engine.Options{Threads: 1})
 	return must.Have(phases, err)[len(phases)-1]
 }
 
@@ -200,7 +200,7 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 	}
 	last := copies[len(copies)-1]
 	whole, healthy := last, copies[0].state == "healthy"
-	lacked := false
+	lacked, hadState := false, false
 	for _, c := range copies {
 		understood := c.oddity != "unreadable" && c.oddity != "include"
 		switch {
@@ -213,6 +213,7 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 		reverts := c.unbound && c.set == "lost" // Unbound's state hides its image, which is taken to lack the new key.
 		healthy = healthy && c.state != "stuck" && c.image == "OLD NEW" && c.oddity == "" && !reverts &&
 			c.unbound == last.unbound
+		hadState = hadState || c.state != ""
 		lacked = lacked || c.state == "stuck" || c.state == "pending" || c.set == "lost" || c.oddity == "off"
 	}
 	// The best that it may be is its last files with the last state that their program wrote, had they come together.
@@ -229,7 +230,7 @@ func judgeCopies(t *testing.T, p *plan.Plan, copies []hostCopy) (got, least, mos
 		least = well
 	case !lacked: // Nothing showed it without the new key, so it fails only if its last files do.
 		least = min(alone, inDoubt)
-		if last.set == "automatic" && whole.state == "" {
+		if last.set == "automatic" && !hadState { // Otherwise it may have lost that state with its program.
 			least = alone
 		}
 	}

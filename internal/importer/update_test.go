@@ -1,7 +1,6 @@
 package importer_test
 
 import (
-	"cmp"
 	"maps"
 	"os"
 	"path/filepath"
@@ -9,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
@@ -55,8 +56,11 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 	rows := fixtureRows(t)
 	cache := importer.Row{ID: "cache", Cells: importer.Cells{"software": "unbound"}}
 	before, after := importer.Inventory{Rows: []importer.Row{cache}}, importer.Inventory{Rows: []importer.Row{cache}}
-	expected := importer.Inventory{Rows: []importer.Row{cache}}
 	for _, old := range rows {
+		old.Cells = maps.Clone(old.Cells)
+		if old.Cells["observed_at"] != "" {
+			old.Cells["observed_at"] = "2026-12-31"
+		}
 		for _, next := range rows {
 			// By design, a stored answer outlasts an assumption.
 			answers := func(field string) bool {
@@ -67,22 +71,25 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 				id := old.ID + ">" + next.ID
 				before.Rows = append(before.Rows, importer.Row{ID: id, Cells: old.Cells})
 				after.Rows = append(after.Rows, importer.Row{ID: id, Cells: next.Cells})
-				expected.Rows = append(expected.Rows, importer.Row{ID: id, Cells: withKnownState(old.Cells, next.Cells)})
 			}
 		}
 	}
 	bind := func(pop *population.Population) *population.Roster {
-		return must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
+		return must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, timeline, 1))
 	}
 	updated, _, err := bind(must.Have(population.Parse("before.csv", before.CSV()))).
-		Update(t.Context(), population.Source{Name: "after.csv", Data: after.CSV()})
+		Revise(t.Context(), updateBy(population.Source{Name: "after.csv", Data: after.CSV()}))
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, want := judged(bind(updated)), judged(bind(must.Have(population.Parse("expected.csv", expected.CSV()))))
+	got, want := judged(bind(updated)), judged(bind(must.Have(population.Parse("after.csv", after.CSV()))))
 	for _, row := range after.Rows {
-		if !reflect.DeepEqual(got[row.ID], want[row.ID]) {
-			t.Fatalf("%s:\n got %+v\nwant %+v", row.ID, got[row.ID], want[row.ID])
+		is, alone := got[row.ID], want[row.ID]
+		if row.Cells["source"] == "configuration" { // It shows no keys, so the earlier look stays, with its doubts.
+			is, alone = settingsOf(is), settingsOf(alone)
+		}
+		if !reflect.DeepEqual(is, alone) {
+			t.Errorf("%s: %s", row.ID, cmp.Diff(alone, is, cmp.AllowUnexported(population.Restarts{})))
 		}
 	}
 	if len(want) < 1000 {
@@ -90,40 +97,11 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 	}
 }
 
-// withKnownState returns a host's new row, with what the manual says that a copy without a state leaves of the old.
-func withKnownState(old, next importer.Cells) importer.Cells {
-	program := func(cells importer.Cells) string { return strings.Split(cells["software"], "-")[0] }
-	unread := func(cells importer.Cells) bool { return cells["updates"] == "opaque" && cells["candidates"] == "" }
-	assumed := strings.Fields(next["assumed"])
-	stateless := next["learned"] == "" && (slices.Contains(assumed, "learned") || slices.Contains(assumed, "updates"))
-	replaced := program(old) != "" && program(next) != "" && program(old) != program(next)
-	if old["learned"] == "" || !stateless || replaced && !unread(next) {
-		return next
-	}
-	row := maps.Clone(next)
-	row["learned"], row["observed_at"] = old["learned"], old["observed_at"]
-	if replaced {
-		row["software"] = old["software"]
-	}
-	shared := slices.DeleteFunc(strings.Fields(old["anchors"]), func(key string) bool {
-		return next["anchors"] != "" && !slices.Contains(strings.Fields(next["anchors"]), key)
-	})
-	row["anchors"] = cmp.Or(strings.Join(shared, " "), population.OtherKey)
-	row["candidates"] = strings.ReplaceAll(row["candidates"], ", observed_at: null", "")
-	const stuck = "{updates: manual}"
-	mayBeStuck := unread(old) || strings.Contains(old["candidates"], stuck)
-	if mayBeStuck && !unread(next) && !strings.Contains(row["candidates"], stuck) {
-		row["updates"] = "opaque"
-		row["candidates"] = strings.TrimSuffix(cmp.Or(row["candidates"], "[{updates: automatic}]"), "]") + ", " + stuck + "]"
-	}
-	return row
-}
-
 func TestACopyWithoutItsStateLeavesTheStateThatWasRead(t *testing.T) {
 	p := rolloverPlan(t)
 	timeline := must.Have(keyset.Build(p))
 	bind := func(pop *population.Population) *population.Roster {
-		return must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, 1))
+		return must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, timeline, 1))
 	}
 	stored := bind(must.Have(population.Parse("before.csv", []byte(
 		"id,software,updates,candidates,anchors,learned,observed_at\n"+
@@ -142,7 +120,7 @@ func TestACopyWithoutItsStateLeavesTheStateThatWasRead(t *testing.T) {
 			}
 		})["a"]
 		update := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}
-		updated, changes, err := stored.Update(t.Context(), population.Source{Name: "after.csv", Data: update.CSV()})
+		updated, changes, err := stored.Revise(t.Context(), updateBy(population.Source{Name: "after.csv", Data: update.CSV()}))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -157,11 +135,11 @@ func TestACopyWithoutItsStateLeavesTheStateThatWasRead(t *testing.T) {
 func TestTheImportersRowUpdatesAHostThatWasNotIdentified(t *testing.T) {
 	p := rolloverPlan(t)
 	pop := must.Have(population.Parse("before.csv", []byte("id,updates\na,opaque\n")))
-	stored := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, must.Have(keyset.Build(p)), 1))
+	stored := must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, must.Have(keyset.Build(p)), 1))
 	cells := importArchive(t, "-- a/named.conf --\noptions { dnssec-validation yes; };\n"+
 		"trust-anchors { . initial-ds $OLDDS; . initial-ds $NEWDS; };\n", func(*importer.InventoryOptions) {})["a"]
 	update := importer.Inventory{Rows: []importer.Row{{ID: "a", Cells: cells}}}
-	_, changes, err := stored.Update(t.Context(), population.Source{Name: "after.csv", Data: update.CSV()})
+	_, changes, err := stored.Revise(t.Context(), updateBy(population.Source{Name: "after.csv", Data: update.CSV()}))
 	if err != nil || !slices.Contains(changes[0].Fields, "software") || slices.Contains(changes[0].Fields, "updates") {
 		t.Errorf("got %v, %v", changes, err)
 	}
@@ -187,4 +165,33 @@ func judged(roster *population.Roster) map[string]population.Resolver {
 		}
 	}
 	return all
+}
+
+func updateBy(file population.Source) population.Revision {
+	return population.Revision{Update: []population.Source{file}}
+}
+
+// settingsOf returns a resolver's first behaviour, without its keys.
+func settingsOf(r population.Resolver) population.Resolver {
+	r.Opaque, r.Behaviours = false, r.Behaviours[:min(len(r.Behaviours), 1)]
+	for i := range r.Behaviours {
+		b := &r.Behaviours[i]
+		b.Anchors, b.Learned = 0, nil
+		b.ObservedAt, b.Observed = 0, false
+		b.HasLearned = false
+	}
+	return r
+}
+
+func TestARowSaysWhetherItsCopyShowsWhatTheHostTrusts(t *testing.T) {
+	for c, want := range map[hostCopy]string{
+		{image: "OLD", kind: "fixed"}: "files", {image: "OLD", state: "stuck"}: "files",
+		{image: "OLD", kind: "fixed", undated: true}: "files", {image: "OLD", kind: "fixed", oddity: "unknown"}: "files",
+		{image: "OLD"}: "configuration", {image: "OLD NEW"}: "configuration",
+		{image: "OLD", set: "automatic"}: "configuration", {image: "OLD", kind: "fixed", oddity: "include"}: "configuration",
+	} {
+		if row := string(c.source(t, rolloverPlan(t)).Data); !strings.Contains(row, ","+want) {
+			t.Errorf("%+v gives %s", c, row)
+		}
+	}
 }

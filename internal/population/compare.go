@@ -1,11 +1,13 @@
 package population
 
 import (
+	"cmp"
 	"context"
 	"reflect"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -45,24 +47,20 @@ type fieldSet uint64
 
 const (
 	groupBit fieldSet = 1 << value.FieldCount
-	// observation holds the fields that observed_at dates.
+	// observation holds the fields that a look may change. For the last three, facts.Stated tells whether one did.
 	observation fieldSet = 1<<value.ObservedAt | 1<<value.Learned | 1<<value.Anchors | 1<<value.AnchorForm |
-		1<<value.SeenBefore
+		1<<value.SeenBefore | 1<<value.Updates | 1<<value.Candidates | 1<<value.Assumed
 	// installing holds those that can bring an install.
 	installing fieldSet = 1<<value.Installs | 1<<value.Candidates
 )
 
 // Compare finds the Difference between two rosters whose plans have the same start.
 func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
-	parts := make([]Difference, earlier.Shards())
-	err := parallel.Each(ctx, len(parts), func(i int) error {
-		s, err := earlier.Shard(i)
-		if err != nil {
-			return err
-		}
-		defer parts[i].packFalls()
-		return parts[i].compareShard(s, later)
-	})
+	compare, revises := compareAll, later.manifest.Revises(earlier.manifest)
+	if revises {
+		compare = compareRevised
+	}
+	parts, err := compare(ctx, earlier, later)
 	d := Difference{
 		Profiles: !reflect.DeepEqual(earlier.manifest.Profiles, later.manifest.Profiles),
 		Mends:    !reflect.DeepEqual(earlier.manifest.Mends, later.manifest.Mends),
@@ -72,11 +70,37 @@ func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
 	}
 	d.Joined = int64(later.Len()-earlier.Len()) + d.Left
 	d.Fields = d.fields.names()
-	if err != nil || d.Joined == 0 {
+	if err != nil || d.Joined == 0 || revises {
 		return d, err
 	}
 	err = d.noteNewcomers(ctx, earlier, later)
 	return d, err
+}
+
+// compareAll returns a part of the Difference for each shard of the earlier roster.
+func compareAll(ctx context.Context, earlier, later *Roster) ([]Difference, error) {
+	parts := make([]Difference, earlier.Shards())
+	return parts, parallel.Each(ctx, len(parts), func(i int) error {
+		s, err := earlier.Shard(i)
+		if err != nil {
+			return err
+		}
+		defer parts[i].packFalls()
+		return parts[i].compareShard(s, later)
+	})
+}
+
+// differingFields passes over the source, which a derived row has none of, and over assumptions that are answered.
+func differingFields(a, b *value.Row) (fields fieldSet) {
+	for f := range a {
+		if a[f] != b[f] && f != value.Source {
+			fields |= 1 << f
+		}
+	}
+	if fields&(1<<value.Assumed) != 0 && facts.AssumedIn(a) == facts.AssumedIn(b) {
+		fields &^= 1 << value.Assumed
+	}
+	return fields
 }
 
 func (s fieldSet) names() (names []string) {
@@ -104,11 +128,8 @@ func (d *Difference) add(part Difference) {
 }
 
 func (d *Difference) compareShard(s *Shard, later *Roster) error {
-	was, err := newCellReader(s)
-	if err != nil {
-		return err
-	}
-	is, theirs := new(cellReader), finder{roster: later}
+	was, is := newCellReader(s), new(cellReader)
+	theirs := finder{roster: later}
 	var id []byte
 	var room Resolver
 	for i := range s.Len() {
@@ -118,31 +139,40 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 			return err
 		}
 		if !stays {
-			users := s.Users(i)
-			d.noteUsers(id, users, 0)
-			d.TakenBack = d.TakenBack || s.observedAt(i, &room) != keyset.Always
-			d.add(Difference{Left: 1, LeftUsers: users, LargestLeaver: string(id), leaverUsers: users})
+			d.noteLeaver(s, i, &room)
 			continue
 		}
 		if is.Shard != theirs.Shard {
-			is, err = newCellReader(theirs.Shard)
-			if err != nil {
-				return err
-			}
+			is = newCellReader(theirs.Shard)
 		}
-		differing := was.differing(i, is, j)
-		if differing != 0 || s.table == nil { // A generated resolver's users may depend on its group's size.
-			d.noteUsers(id, was.Users(i), is.Users(j))
-		}
-		switch {
-		case differing == 0:
-		case differing&^observation == 0 && is.addsOneObservation(j, was, i):
-			d.Observed++
-		default:
-			d.noteAltered(differing, was, i, is, j, &room)
-		}
+		d.compareRow(was, i, is, j, &room)
 	}
 	return nil
+}
+
+func (d *Difference) noteLeaver(s *Shard, i int, room *Resolver) {
+	id, users := s.AppendID(nil, i), s.Users(i)
+	d.noteUsers(id, users, 0)
+	d.TakenBack = d.TakenBack || s.observedAt(i, room) != keyset.Always
+	d.add(Difference{Left: 1, LeftUsers: users, LargestLeaver: string(id), leaverUsers: users})
+}
+
+// compareRow takes a resolver that is the i-th of one reader, and the j-th of a later one.
+func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, room *Resolver) {
+	differing := was.differing(i, is, j)
+	if differing != 0 || was.table == nil { // A generated resolver's users may depend on its group's size.
+		d.noteUsers(was.AppendID(make([]byte, 0, 64), i), was.Users(i), is.Users(j))
+	}
+	if differing == 0 && was.stated(i) == is.stated(j) {
+		return
+	}
+	looks := is.reread(j, was, i)
+	if looks.newer && differing&^observation == 0 {
+		d.Observed++
+		return
+	}
+	d.TakenBack = d.TakenBack || looks.takenBack || is.observedAt(j, room) < was.observedAt(i, room)
+	d.noteAltered(cmp.Or(differing, 1<<value.SeenBefore), was, i, is, j, room)
 }
 
 // noteAltered counts a resolver that is the i-th of one reader, and differs as the j-th of a later one.
@@ -163,42 +193,25 @@ func (d *Difference) noteAltered(differing fieldSet, was *cellReader, i int, is 
 		unassumed(&was.cells, &is.cells) {
 		d.Unassumed++
 	}
-	d.TakenBack = d.TakenBack || is.observedAt(j, room) < was.observedAt(i, room) ||
-		differing&(1<<value.SeenBefore) != 0 && len(is.observations(j)) < len(was.observations(i))
 }
 
 // A cellReader gives the fields of a shard's resolvers as they are stored.
 type cellReader struct {
 	*Shard
-	columns *[value.FieldCount]column
 	// cells holds those of the resolver last asked for, who is in group.
-	cells fieldValues
+	cells value.Row
 	group int
 }
 
-func newCellReader(s *Shard) (r *cellReader, err error) {
-	r = &cellReader{Shard: s, group: None}
-	if s.table != nil {
-		r.columns, err = s.table.readColumns()
-	}
-	return r, err
-}
+func newCellReader(s *Shard) *cellReader { return &cellReader{Shard: s, group: None} }
 
 func (r *cellReader) seek(i int) {
 	group := r.Group(i)
 	switch {
 	case r.table != nil:
-		clear(r.cells[:])
-		for f := range r.columns {
-			if c := &r.columns[f]; len(c.picks) > 0 && c.picks[i] > 0 {
-				r.cells[f] = c.values[c.picks[i]-1]
-			}
-		}
+		r.table.columns.Read(i, &r.cells)
 	case group != r.group:
-		clear(r.cells[:])
-		for f, value := range value.Cells(string(r.roster.manifest.Groups[group].Fields)) {
-			r.cells[f] = value
-		}
+		r.cells = value.RowOf(string(r.roster.manifest.Groups[group].Fields))
 	}
 	r.group = group
 }
@@ -207,33 +220,13 @@ func (r *cellReader) seek(i int) {
 func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet) {
 	r.seek(i)
 	other.seek(j)
-	fields = r.cells.differingFrom(&other.cells)
-	if fields&(1<<value.Assumed) != 0 && slices.Equal(r.cells.unmarked(), other.cells.unmarked()) {
-		fields &^= 1 << value.Assumed
-	}
+	fields = differingFields(&r.cells, &other.cells)
 	// Generated members come first in their group, and by number. So a row of the same id has another rank in it.
 	reranked := (r.table == nil) != (other.table == nil)
 	if reranked || r.roster.groupNames[r.group] != other.roster.groupNames[other.group] {
 		fields |= groupBit
 	}
 	return fields
-}
-
-// addsOneObservation reports whether its j-th resolver has a newer observation than an earlier reader's i-th,
-// and beside it just those that the other has.
-func (r *cellReader) addsOneObservation(j int, earlier *cellReader, i int) bool {
-	was, is := earlier.observations(i), r.observations(j)
-	if len(is) == 0 || !is[len(is)-1].Observed {
-		return false
-	}
-	newest, kept := is[len(is)-1], is[:len(is)-1]
-	if len(was) > 0 && newest.At <= was[len(was)-1].At {
-		return false
-	}
-	if len(was) == len(kept)+1 && earlier.cells.datesFilesOnly() {
-		was = was[:len(kept)] // An update does not keep that one.
-	}
-	return slices.EqualFunc(was, kept, Observation.equal)
 }
 
 // observations returns those of the i-th resolver that say anything, in order.

@@ -49,7 +49,7 @@ func combine(files ...string) (*population.Population, error) {
 
 func bind(p *plan.Plan, pop *population.Population) *population.Roster {
 	m := must.Have(population.DecodeManifest(pop.Manifest.Encode()))
-	return must.Have(population.Bind(m, pop.Chunks, p, must.Have(keyset.Build(p)), 7))
+	return must.Have(population.Bind(m, pop.AllChunks(), p, must.Have(keyset.Build(p)), 7))
 }
 
 // drawn is a resolver with its upstreams by id, so that two populations can be compared.

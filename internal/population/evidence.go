@@ -2,7 +2,6 @@ package population
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -101,10 +100,15 @@ func (h hindsight) upholds(id string, span keyset.Span, room *Resolver) (bool, e
 		if err != nil || !stays {
 			return false, err
 		}
-		at, inSpan := h[k].observedAt(i, room), func(o Observation) bool { return span.Contains(o.At) }
-		listed := at >= span.To && h[k].drawing(i, 0).recipe[value.SeenBefore] != 0
-		if at < span.From || listed && !slices.ContainsFunc(h[k].observations(i), inSpan) {
-			return false, nil
+		at := h[k].observedAt(i, room)
+		retracted := h[k].isDerived() && h[k].table.stated[i].Retracted != ""
+		listed := at >= span.To && (retracted || h[k].drawing(i, 0).recipe[value.SeenBefore] != 0)
+		upheld := at >= span.From
+		if listed {
+			upheld, err = h[k].seenWithin(i, span)
+		}
+		if err != nil || !upheld {
+			return false, err
 		}
 	}
 	return true, nil

@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -26,17 +27,20 @@ func whereWritten(file string, line int) string {
 }
 
 // Extend returns what Combine would make of the roster's own files and some more.
-// Its rows are taken as they are stored.
+// Its rows are taken as they are stored. Once it has had updates, new rows join it as an update's do.
 func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, error) {
+	if len(r.manifest.Facts) > 0 {
+		p, _, err := (&reviser{from: r, adding: true}).revise(ctx, sources)
+		return p, err
+	}
 	to, err := r.reopen(ctx, sources...)
 	if err != nil {
 		return nil, err
 	}
 	gathered := gathering{reader: to}
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
-		e := value.NewEncoder()
-		rows, err := r.unpack(r.manifest.Inventory[i], e)
-		return cmp.Or(err, gathered.add(rows, e.Upstreams, nil))
+		rows, upstreams, err := r.unpack(i)
+		return cmp.Or(err, gathered.add(rows, upstreams, nil))
 	})
 	if err != nil {
 		return nil, err
@@ -44,8 +48,7 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 	return r.combineWith(to)
 }
 
-// combineWith finishes a reader that reopen gave. It refuses to give a second meaning to the name of an upstream,
-// since those who forward to that name might silently move to the newcomer.
+// combineWith finishes a reader that reopen gave.
 func (r *Roster) combineWith(to *reader) (*Population, error) {
 	p, err := to.combine()
 	if err != nil {
@@ -55,13 +58,19 @@ func (r *Roster) combineWith(to *reader) (*Population, error) {
 	if err := next.prepare(); err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(to.encoder.Upstreams)) {
+	return p, r.checkNames(next, to.encoder.Upstreams)
+}
+
+// checkNames refuses a later roster that gives a second meaning to the name of an upstream,
+// since those who forward to that name might silently move to the newcomer.
+func (r *Roster) checkNames(next *Roster, upstreams map[string]bool) error {
+	for _, name := range slices.Sorted(maps.Keys(upstreams)) {
 		if next.isAmbiguous(name) && !r.isAmbiguous(name) {
-			return nil, fault.BadInputf("resolvers forward to %s, which would be both a resolver's id and a group",
+			return fault.BadInputf("resolvers forward to %s, which would be both a resolver's id and a group",
 				input.Quote(name)).WithFix("give the new resolver or group another name")
 		}
 	}
-	return p, nil
+	return nil
 }
 
 // isAmbiguous reports whether an upstream's name is that of a resolver, and of a group with other members.
@@ -120,29 +129,28 @@ func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error)
 	return to, nil
 }
 
-// unpack undoes pack, and tells an encoder whom the rows forward to.
-func (r *Roster) unpack(c Chunk, e *value.Encoder) ([]row, error) {
-	t, columns, err := r.openColumns(c)
+// unpack undoes pack for the inventory's i-th chunk, and also returns the names that the rows forward to.
+func (r *Roster) unpack(i int) (rows []row, upstreams map[string]bool, _ error) {
+	p, err := r.openRecords(i)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	for f := range columns {
-		for _, value := range columns[f].values {
-			if err := e.NoteUpstreams(f, value); err != nil {
+	for id, record := range p.records {
+		rows = append(rows, copyOf(id, record, 0))
+	}
+	upstreams, err = upstreamsIn(p.columns)
+	return rows, upstreams, err
+}
+
+// upstreamsIn returns the names that the rows of some columns forward to.
+func upstreamsIn(columns *store.Columns) (map[string]bool, error) {
+	e := value.NewEncoder()
+	for _, f := range [...]int{value.Upstream, value.Candidates} {
+		for _, stored := range columns[f].Values {
+			if err := e.NoteUpstreams(f, stored); err != nil {
 				return nil, err
 			}
 		}
 	}
-	rows := make([]row, len(t.ids))
-	var cells []byte
-	for i, id := range t.ids {
-		cells = cells[:0]
-		for f := range columns {
-			if pick := columns[f].pick(i); pick > 0 {
-				cells = value.AppendCell(cells, f, columns[f].values[pick-1])
-			}
-		}
-		rows[i] = row{id: id, group: r.groupNames[t.groups[i]], cells: string(cells)}
-	}
-	return rows, nil
+	return e.Upstreams, nil
 }

@@ -62,7 +62,7 @@ func (r *reader) readGroups(file string, data []byte) error {
 	return doc.Err()
 }
 
-var groupFieldNames = append([]string{"name", "count"}, value.FieldNames...)
+var groupFieldNames = append([]string{"name", "count"}, Fields()...)
 
 func (r *reader) readGroup(v input.Value) *writtenGroup {
 	fields := v.Fields(groupFieldNames...)
@@ -83,7 +83,9 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 		count.Check(tooManyResolvers())
 	}
 	for f, fieldName := range value.FieldNames {
-		g.fields[f] = value.FromYAML(fields.Get(fieldName))
+		if f != value.Source {
+			g.fields[f] = value.FromYAML(fields.Get(fieldName))
+		}
 	}
 	return g
 }

@@ -17,11 +17,12 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
 )
 
 // DefaultGroup is the group of a row that names none.
-const DefaultGroup = "inventory"
+const DefaultGroup = facts.DefaultGroup
 
 // blockBytes is how much of an inventory one core reads at a time, and the limit on one row.
 const blockBytes = 1 << 20
@@ -42,6 +43,8 @@ type row struct {
 	// unanswered is set if it is opaque only because it left its software blank.
 	unanswered bool
 }
+
+func (r *row) key() string { return r.id }
 
 // An inventory has these columns beside the fields of a resolver.
 const (

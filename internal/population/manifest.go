@@ -2,16 +2,16 @@ package population
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
-	"fmt"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// Format is the version of chunks, and of manifests with an inventory. In format 1 a chunk was exactly a shard.
-const Format = 2
+// Format is the version of chunks, and of manifests with an inventory.
+const Format = store.Format
 
 // groupsFormat is the version of manifests without an inventory.
 const groupsFormat = 1
@@ -33,7 +33,7 @@ const (
 )
 
 // ShardSize is the number of resolvers in a full shard.
-const ShardSize = 2000
+const ShardSize = store.MaxRows
 
 // Manifest describes a population. Everything in it is sorted, so the order of
 // files, groups and rows does not show.
@@ -46,6 +46,9 @@ type Manifest struct {
 	// Caches holds a copy of each row that is somebody's upstream,
 	// so that a shard needs no other shard's chunk.
 	Caches []Chunk `json:"caches,omitempty"`
+	// Facts holds what updates have added to the inventory, and CacheFacts a copy of that for the caches.
+	Facts      store.Stack `json:"facts,omitempty"`
+	CacheFacts store.Stack `json:"cache_facts,omitempty"`
 	// Mends alone keeps the order in which it was written, since a later one wins.
 	Mends []Mend `json:"mends,omitempty"`
 }
@@ -66,32 +69,22 @@ type Group struct {
 	Rows   int    `json:"rows,omitempty"`
 }
 
-// Chunk names up to ShardSize stored rows.
+// A Chunk stands for the rows from its first id up to the next chunk's, of which there are ShardSize at most.
 type Chunk struct {
-	Hash    Hash   `json:"hash"`
-	FirstID string `json:"first_id"`
-	Rows    int    `json:"rows"`
+	Hash    store.Hash `json:"hash,omitzero"`
+	FirstID string     `json:"first_id"`
+	Rows    int        `json:"rows"`
 	// Users is the rows' total, unless it depends on the seed.
 	Users *int64 `json:"users,omitempty"`
 	// Assumed counts the rows by the fields that are assumed for want of input.
 	Assumed map[string]int `json:"assumed,omitempty"`
+	// Signals is set if some row is derived from key-tag signals.
+	Signals bool `json:"signals,omitempty"`
+	// Stored is set once an update has brought facts about any of the ids. It counts the registered rows under Hash,
+	// which never change. There may be none, and after a split some belong to a neighbour.
+	Stored *int `json:"stored,omitempty"`
 	// Earliest bounds the rows' times. It is nil in the manifests of releases up to model 4.
 	Earliest *value.Earliest `json:"earliest,omitempty"`
-}
-
-// Hash is the SHA-256 of a chunk's stored bytes.
-type Hash [sha256.Size]byte
-
-// MarshalText writes the hash in hexadecimal.
-func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
-
-// UnmarshalText reads what MarshalText wrote.
-func (h *Hash) UnmarshalText(text []byte) error {
-	if len(text) != hex.EncodedLen(len(h)) {
-		return hex.ErrLength
-	}
-	_, err := hex.Decode(h[:], text)
-	return err
 }
 
 // Encode returns the manifest's canonical JSON.
@@ -130,16 +123,30 @@ func (m *Manifest) Len() (n int) {
 func (m *Manifest) ChunkHashes() (hashes [][sha256.Size]byte) {
 	for _, chunks := range [][]Chunk{m.Inventory, m.Caches} {
 		for _, c := range chunks {
-			hashes = append(hashes, c.Hash)
+			if c.storedRows() > 0 {
+				hashes = append(hashes, c.Hash)
+			}
 		}
 	}
-	return hashes
+	for _, layer := range slices.Concat(m.Facts, m.CacheFacts) {
+		for _, sheet := range layer.Sheets {
+			hashes = append(hashes, sheet.Hash)
+		}
+	}
+	return slices.Compact(hashes)
+}
+
+func (c *Chunk) storedRows() int {
+	if c.Stored != nil {
+		return *c.Stored
+	}
+	return c.Rows
 }
 
 // check refuses a manifest that Read cannot have made.
 func (m *Manifest) check() error {
 	if m.Format > Format {
-		return newerFormat(m.Format)
+		return store.NewerFormat(m.Format)
 	}
 	sound, rows := m.Format >= groupsFormat && len(m.Groups) > 0 && len(m.Groups) <= MaxGroups, 0
 	for i, g := range m.Groups {
@@ -153,17 +160,12 @@ func (m *Manifest) check() error {
 		rows -= c.Rows
 	}
 	switch {
-	case !sound || rows != 0:
+	case !sound || rows != 0 || !m.Facts.IsSound() || !m.CacheFacts.IsSound():
 		return value.Damaged()
 	case m.Len() > MaxResolvers:
 		return tooManyResolvers()
 	}
 	return nil
-}
-
-func newerFormat(format int) *fault.Error {
-	return fault.BadInputf("the population is stored in format %d, and this program reads format %d", format, Format).
-		WithFix("use a newer release")
 }
 
 func tooManyResolvers() *fault.Error {
@@ -177,25 +179,12 @@ func tooManyGroups(groups, phases int) *fault.Error {
 		WithFix("put what tells resolvers apart in their id or owner")
 }
 
-// ChunkSource returns a chunk's stored bytes. It must be safe for concurrent use.
-type ChunkSource interface {
-	Chunk(hash [sha256.Size]byte) ([]byte, error)
-}
-
-// ChunkFunc makes a function a ChunkSource.
-type ChunkFunc func(hash [sha256.Size]byte) ([]byte, error)
-
-// Chunk calls f.
-func (f ChunkFunc) Chunk(hash [sha256.Size]byte) ([]byte, error) { return f(hash) }
-
-// Chunks is a ChunkSource in memory.
-type Chunks map[[sha256.Size]byte][]byte
-
-// Chunk returns the chunk with that hash.
-func (c Chunks) Chunk(hash [sha256.Size]byte) ([]byte, error) {
-	data, ok := c[hash]
-	if !ok {
-		return nil, fmt.Errorf("chunk %x of the inventory is missing", hash[:8])
-	}
-	return data, nil
-}
+// The places from which a population's chunks are read.
+type (
+	// ChunkSource returns a chunk's stored bytes.
+	ChunkSource = store.Source
+	// ChunkFunc makes a function a ChunkSource.
+	ChunkFunc = store.Func
+	// Chunks is a ChunkSource in memory.
+	Chunks = store.Chunks
+)

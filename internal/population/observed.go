@@ -42,8 +42,9 @@ func (o Observation) Stored() (accepted, pending keyset.Keys) {
 	return accepted, pending
 }
 
-func (o Observation) equal(other Observation) bool {
-	return o.At == other.At && o.Anchors == other.Anchors && o.HasLearned == other.HasLearned &&
+// showsAs reports whether two observations differ in their dates at most.
+func (o Observation) showsAs(other Observation) bool {
+	return o.Anchors == other.Anchors && o.HasLearned == other.HasLearned &&
 		slices.Equal(o.Learned, other.Learned)
 }
 
@@ -97,6 +98,10 @@ func (d *drawing) seenBefore(b *Behaviour, imaged bool) {
 		replaced := !o.Observed && imaged && b.Updates != Automatic
 		if o.At < b.ObservedAt && (!replaced || o.HasLearned) {
 			b.SeenBefore = append(b.SeenBefore, o)
+			if until := min(d.number(d.child(entry, value.SightingUntil), o.At), b.ObservedAt-1); until > o.At {
+				o.At, o.Observed = until, true
+				b.SeenBefore = append(b.SeenBefore, o)
+			}
 		}
 	}
 	if len(b.SeenBefore) > 1 {

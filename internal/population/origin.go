@@ -2,6 +2,7 @@ package population
 
 import (
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -31,25 +32,21 @@ func (r *Roster) firstDate() (int64, error) {
 		all.AddCells(mend.Fields)
 		all.Add(value.MendTerms, string(mend.Terms))
 	}
-	var untold []Chunk
-	for _, c := range m.Inventory {
+	var untold []int
+	for i, c := range m.Inventory {
 		if c.Earliest == nil {
-			untold = append(untold, c)
+			untold = append(untold, i)
 		} else {
 			all.Join(*c.Earliest)
 		}
 	}
 	found := make([]value.Earliest, len(untold))
 	err := parallel.Try(len(untold), func(i int) error {
-		t, err := r.open(untold[i])
-		if err != nil {
-			return err
+		p, err := r.openRecords(untold[i])
+		if err == nil {
+			found[i] = *earliestIn(p.columns)
 		}
-		found[i] = value.Undated
-		return t.eachColumn(func(f int, c *column) error {
-			c.addTimes(f, &found[i])
-			return nil
-		})
+		return err
 	})
 	for _, earliest := range found {
 		all.Join(earliest)
@@ -57,9 +54,13 @@ func (r *Roster) firstDate() (int64, error) {
 	return all.After(r.start), err
 }
 
-// addTimes lowers a bound to the times in the column of a field.
-func (c *column) addTimes(field int, earliest *value.Earliest) {
-	for _, encoded := range c.values {
-		earliest.Add(value.Fields[field].Kind, encoded)
+// earliestIn bounds the times in some columns.
+func earliestIn(columns *store.Columns) *value.Earliest {
+	earliest := value.Undated
+	for f := range columns {
+		for _, encoded := range columns[f].Values {
+			earliest.Add(value.Fields[f].Kind, encoded)
+		}
 	}
+	return &earliest
 }

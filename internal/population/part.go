@@ -1,29 +1,130 @@
 package population
 
 import (
-	"bytes"
 	"slices"
+
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/store"
+	"halvard.example/rollcall/internal/population/value"
 )
 
-// Around returns a generated group, with every group that it may depend on or that may depend on it.
-// Where no site is overloaded, their resolvers fare as they do in the whole population.
-// With an inventory, any of whose rows may be such a resolver, it returns the whole.
-func (m *Manifest) Around(group string) *Manifest {
-	if len(m.Inventory) > 0 {
-		return m
+// A part is an open Chunk: the registered rows in its range of ids, and the facts about that range.
+// It is read once, in order of id.
+type part struct {
+	chunk *Chunk
+	// wanted holds the positions of the rows that go into a table.
+	wanted span
+
+	// The registered rows from next up to end have yet to be passed.
+	rows      *store.Rows
+	columns   *store.Columns
+	next, end int
+	walk      store.Walk
+
+	// These are room for the last record.
+	registered facts.Row
+	known      facts.Set
+}
+
+// rangeOf returns the ids that belong to the i-th of some chunks.
+func rangeOf(chunks []Chunk, i int) (ids store.Range) {
+	if i > 0 {
+		ids.From = chunks[i].FirstID
 	}
-	// A stored value holds a name as its text. A chance match only makes the part larger.
-	names := func(g, other Group) bool { return bytes.Contains(g.Fields, []byte(other.Name)) }
-	within := map[string]bool{group: true}
-	queue := slices.DeleteFunc(slices.Clone(m.Groups), func(g Group) bool { return g.Name != group })
-	for ; len(queue) > 0; queue = queue[1:] {
-		for _, g := range m.Groups {
-			if !within[g.Name] && (names(g, queue[0]) || names(queue[0], g)) {
-				within[g.Name], queue = true, append(queue, g)
-			}
+	if i+1 < len(chunks) {
+		ids.To = chunks[i+1].FirstID
+	}
+	return ids
+}
+
+func (r *Roster) openPart(chunks []Chunk, stack store.Stack, i int) (_ *part, err error) {
+	c, ids := &chunks[i], rangeOf(chunks, i)
+	p := &part{chunk: c, wanted: span{0, c.Rows}, rows: new(store.Rows)}
+	if c.Rows > ShardSize {
+		return nil, value.Damaged()
+	}
+	if c.Stored == nil || *c.Stored != 0 {
+		p.rows, err = store.Open(r.chunks, c.Hash, c.storedRows())
+		if err != nil {
+			return nil, err
 		}
 	}
-	part := *m
-	part.Groups = slices.DeleteFunc(slices.Clone(m.Groups), func(g Group) bool { return !within[g.Name] })
-	return &part
+	if p.rows.Format == 1 {
+		p.rows.GroupNames = r.groupNames
+		if int(slices.Max(p.rows.Groups)) >= len(r.groupNames) {
+			return nil, value.Damaged()
+		}
+	}
+	p.next, p.end = ids.Within(p.rows.IDs)
+	if c.Stored != nil {
+		p.walk, err = r.sheets.Walk(stack, ids)
+	} else if p.end-p.next != c.Rows || p.rows.IDs[0] != c.FirstID {
+		err = value.Damaged()
+	}
+	return p, err
+}
+
+// openRecords opens the inventory's i-th chunk with all its columns.
+func (r *Roster) openRecords(i int) (*part, error) {
+	p, err := r.openPart(r.manifest.Inventory, r.manifest.Facts, i)
+	if err != nil {
+		return nil, err
+	}
+	return p, p.readColumns(value.FieldCount)
+}
+
+func (p *part) needsDeriving() bool { return p.chunk.Signals || p.chunk.Stored != nil }
+
+// readColumns must be called before any record is read.
+func (p *part) readColumns(fields int) (err error) {
+	var excerpts []store.Excerpt
+	if len(p.rows.IDs) > 0 {
+		excerpts = append(excerpts, p.rows.Excerpt(0, len(p.rows.IDs)))
+	}
+	p.columns, err = store.Splice(fields, excerpts...)
+	return err
+}
+
+// nextID returns the first id that has not been passed, or nothing at the end.
+func (p *part) nextID() string {
+	id := p.walk.Next()
+	if p.next < p.end && (id == "" || p.rows.IDs[p.next] <= id) {
+		return p.rows.IDs[p.next]
+	}
+	return id
+}
+
+// record passes every id up to one, and returns what is known of that. It is valid until the next call.
+func (p *part) record(id string) facts.Record {
+	p.known = p.walk.Take(id, p.known).Facts
+	record := facts.Record{Facts: p.known}
+	for ; p.next < p.end && p.rows.IDs[p.next] <= id; p.next++ {
+		// The copy of a cache that an update brought has no group, and only holds its place.
+		if group := p.rows.GroupNames[p.rows.Groups[p.next]]; p.rows.IDs[p.next] == id && group != "" {
+			p.columns.Read(p.next, &p.registered.Row)
+			p.registered.Group, record.Registered = group, &p.registered
+		}
+	}
+	return record
+}
+
+// records yields each resolver that has not been passed.
+func (p *part) records(yield func(id string, record facts.Record) bool) {
+	for id := p.nextID(); id != ""; id = p.nextID() {
+		record := p.record(id)
+		if record.Exists() && !yield(id, record) {
+			return
+		}
+	}
+}
+
+// listedFields counts the first fields, which say whose a resolver is and how much it weighs.
+const listedFields = value.Users + 1
+
+// rowOf returns a record's row, which may lack the fields from some field on.
+func (r *Roster) rowOf(record facts.Record, fields int) facts.Derived {
+	if fields <= listedFields {
+		return facts.Labels(record)
+	}
+	return r.world.Derive(record)
 }

@@ -20,6 +20,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -28,28 +29,47 @@ import (
 // Population is a manifest with the chunks that it names.
 type Population struct {
 	Manifest *Manifest
-	Chunks   Chunks
+	// Chunks lacks those that a revised population has kept. AllChunks has them too.
+	Chunks Chunks
+	kept   ChunkSource
+	// checked is the hash of a plan against which the population is known to have no error.
+	checked string
 
 	// Where things were written, for messages.
 	files     []string
 	generated int
 	groups    map[string]*writtenGroup
 	rows      []origin
+	// news stands in for rows in a revised population.
+	news []row
 }
 
 // Fields returns the names of the fields that a group or an inventory's row may have.
-func Fields() []string { return slices.Clone(value.FieldNames) }
+func Fields() []string {
+	return slices.Delete(slices.Clone(value.FieldNames), value.Source, value.Source+1)
+}
+
+// AllChunks returns the source of every chunk that the manifest names.
+func (p *Population) AllChunks() ChunkSource {
+	if p.kept == nil {
+		return p.Chunks
+	}
+	return p.Chunks.Over(p.kept)
+}
 
 // origin is a line of one of the files that were read.
 type origin struct{ file, line int32 }
 
 // Check finds every error that the population has against a plan. Call it before saving either.
 func (p *Population) Check(against *plan.Plan) error {
+	if p.checked != "" && p.checked == against.Hash() {
+		return nil
+	}
 	timeline, err := keyset.Build(against)
 	if err != nil {
 		return err
 	}
-	roster, err := Bind(p.Manifest, p.Chunks, against, timeline, 0)
+	roster, err := Bind(p.Manifest, p.AllChunks(), against, timeline, 0)
 	if err == nil {
 		err = roster.Verify()
 	}
@@ -94,7 +114,7 @@ func (p *Population) locate(err error) error {
 		return err
 	}
 	if f.index >= p.generated {
-		at := p.rows[f.index-p.generated]
+		at := p.originOf(f)
 		if at.line == 0 { // It was stored before.
 			return err
 		}
@@ -106,4 +126,14 @@ func (p *Population) locate(err error) error {
 	}
 	value := &g.fields[f.field]
 	return f.err.At(g.file, cmp.Or(value.LineOf(f.culprit), value.Line, g.line))
+}
+
+func (p *Population) originOf(f *flaw) origin {
+	if p.rows != nil {
+		return p.rows[f.index-p.generated]
+	}
+	if own := rowsWithin(p.news, store.Range{From: f.name, To: f.name + "\x00"}); len(own) > 0 {
+		return own[0].origin
+	}
+	return origin{}
 }

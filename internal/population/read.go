@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/plan"
 )
@@ -203,7 +204,7 @@ func (r *reader) packRows() error {
 	if err != nil {
 		return err
 	}
-	chunks := cut(rows)
+	chunks := store.Cut(rows, (*row).key)
 	caches := make([][]row, len(chunks))
 	parallel.For(len(chunks), func(c int) {
 		for i := range chunks[c] {
@@ -216,7 +217,7 @@ func (r *reader) packRows() error {
 	})
 	r.Manifest.Format = Format
 	r.Manifest.Inventory = r.store(chunks)
-	r.Manifest.Caches = r.store(cut(slices.Concat(caches...)))
+	r.Manifest.Caches = r.store(store.Cut(slices.Concat(caches...), (*row).key))
 	return nil
 }
 

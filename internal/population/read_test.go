@@ -218,7 +218,7 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 }
 
 func TestNewerFormatsAreRefused(t *testing.T) {
-	_, err := population.DecodeManifest([]byte(`{"format": 3, "groups": "different"}`))
+	_, err := population.DecodeManifest([]byte(`{"format": 4, "groups": "different"}`))
 	if err == nil || !strings.Contains(err.Error(), "use a newer release") {
 		t.Errorf("manifest: %v", err)
 	}

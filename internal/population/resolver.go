@@ -2,6 +2,7 @@ package population
 
 import (
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
@@ -124,7 +125,7 @@ const (
 )
 
 // OtherKey is how a population names an anchor that matches no key of the plan.
-const OtherKey = "other"
+const OtherKey = facts.OtherKey
 
 // State says what happens to learned keys.
 type State uint8

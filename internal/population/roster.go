@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -23,6 +25,8 @@ import (
 type Roster struct {
 	manifest *Manifest
 	chunks   ChunkSource
+	sheets   *store.Reader
+	world    *facts.World
 	seed     uint64
 
 	// planned is false while Read checks what needs no plan.
@@ -119,6 +123,10 @@ func (r *Roster) prepare() error {
 	if err := r.findOrigin(); err != nil {
 		return err
 	}
+	r.sheets = store.NewReader(r.chunks)
+	if r.planned {
+		r.world = facts.NewWorld(r.timeline, r.sendsSignals)
+	}
 	tables, err := r.openCaches()
 	if err != nil {
 		return err
@@ -154,6 +162,20 @@ func (r *Roster) loadProfiles() error {
 	return nil
 }
 
+func (r *Roster) sendsSignals(software string) bool {
+	i := value.IndexOf(software, r.software)
+	return i < 0 || r.profiles[i].SendsSignals
+}
+
+// Publications returns the dates of the plan on which a row may depend in any phase, or nil if there are none.
+// Whether a signal shows a resolver to be late with a key depends on when that key was published.
+func (r *Roster) Publications() []int64 {
+	if !slices.ContainsFunc(r.manifest.Inventory, func(c Chunk) bool { return c.Signals }) {
+		return nil
+	}
+	return r.world.Published()
+}
+
 // A variant is a profile with the settings that a resolver's own fields replace.
 type variant struct {
 	base     *profile.Profile
@@ -178,7 +200,7 @@ func (r *Roster) profileOf(v variant) *profile.Profile {
 func (r *Roster) openCaches() ([]*table, error) {
 	tables := make([]*table, len(r.manifest.Caches))
 	err := parallel.Try(len(tables), func(i int) (err error) {
-		tables[i], err = r.open(r.manifest.Caches[i])
+		tables[i], err = r.openCacheChunk(i)
 		return err
 	})
 	if err != nil {

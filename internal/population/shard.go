@@ -39,16 +39,24 @@ func (r *Roster) Shard(i int) (*Shard, error) {
 			return s, nil
 		}
 	}
-	s, err := r.loadShard(i - r.generatedShards())
+	s, err := r.loadShard(i-r.generatedShards(), value.FieldCount)
 	if err == nil {
 		r.loaded.Store(i, weak.Make(s))
 	}
 	return s, err
 }
 
-// loadShard returns the inventory's i-th shard.
-func (r *Roster) loadShard(i int) (*Shard, error) {
-	t, err := r.openRows(i*ShardSize, min((i+1)*ShardSize, r.total-r.generated))
+// Listing is Shard for a caller that draws no resolver, and asks only for ids, groups, owners and users.
+func (r *Roster) Listing(i int) (*Shard, error) {
+	if i < r.generatedShards() || i >= r.Shards() {
+		return r.Shard(i)
+	}
+	return r.loadShard(i-r.generatedShards(), listedFields)
+}
+
+// loadShard returns the inventory's i-th shard, with so many of its fields.
+func (r *Roster) loadShard(i, fields int) (*Shard, error) {
+	t, err := r.openRows(i*ShardSize, min((i+1)*ShardSize, r.total-r.generated), fields)
 	if err != nil {
 		return nil, err
 	}

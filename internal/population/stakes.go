@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -43,13 +44,13 @@ func (k *Stakes) noteUsers(id []byte, had, has int64) {
 // packFalls ends a shard's piece of Falls.
 func (k *Stakes) packFalls() {
 	if len(k.unpacked) > 0 {
-		k.Falls, k.unpacked = append(k.Falls, slices.Clone(compressor().EncodeAll(k.unpacked, nil))), nil
+		k.Falls, k.unpacked = append(k.Falls, slices.Clone(store.Compressor().EncodeAll(k.unpacked, nil))), nil
 	}
 }
 
 // ReadFalls visits each resolver in some pieces of Stakes.Falls.
 func ReadFalls(pieces []byte, visit func(id string, had int64)) error {
-	rest, err := decompressor().DecodeAll(pieces, nil)
+	rest, err := store.Decompressor().DecodeAll(pieces, nil)
 	for err == nil && len(rest) > 0 {
 		length, n := binary.Uvarint(rest)
 		if n <= 0 || length >= uint64(len(rest)-n) {

@@ -1,92 +1,27 @@
 package population
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"slices"
 	"sort"
 	"sync"
 
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// table is a chunk, or the rows of a shard, in memory.
+// table is some of the inventory's rows in memory.
 type table struct {
 	ids     []string
 	groups  []int32
 	numbers []int32 // positions among all rows
-	// excerpts holds the rows' columns.
-	excerpts []excerpt
+	columns *store.Columns
+	// stated has what the sources say of each row, unless no row was derived from facts.
+	stated []facts.Stated
 
 	*program
 	recipes []recipe
-}
-
-// open fetches a chunk and reads who is in it.
-func (r *Roster) open(c Chunk) (*table, error) {
-	stored, err := r.chunks.Chunk(c.Hash)
-	switch {
-	case err != nil:
-		return nil, err
-	case sha256.Sum256(stored) != c.Hash:
-		return nil, fmt.Errorf("chunk %x of the inventory does not match its hash", c.Hash[:8])
-	case len(stored) == 0 || c.Rows < 1 || c.Rows > ShardSize:
-		return nil, value.Damaged()
-	case stored[0] > Format:
-		return nil, newerFormat(int(stored[0]))
-	}
-	raw, err := decompress(stored)
-	in := value.CursorAt(raw)
-	in.Damaged = err != nil
-	t := &table{ids: make([]string, c.Rows), groups: make([]int32, c.Rows), numbers: make([]int32, c.Rows)}
-	readTexts(&in, t.ids, stored[0])
-	for i, id := range t.ids[1:] {
-		in.Damaged = in.Damaged || t.ids[i] >= id
-	}
-	if stored[0] == 1 {
-		r.readFormat1Places(t, &in)
-	} else {
-		r.readPlaces(t, &in)
-	}
-	if in.Damaged || t.ids[0] != c.FirstID {
-		return nil, value.Damaged()
-	}
-	t.excerpts = []excerpt{{columns: in, format: stored[0], rows: c.Rows, end: c.Rows}}
-	return t, nil
-}
-
-// readPlaces reads the groups and numbers of a table's rows.
-func (r *Roster) readPlaces(t *table, in *value.Cursor) {
-	groups := make([]int32, in.Small(len(t.ids)))
-	for i := range groups {
-		group, known := slices.BinarySearch(r.groupNames, in.Text())
-		groups[i], in.Damaged = int32(group), in.Damaged || !known
-	}
-	chunks, home := r.manifest.Inventory, r.chunkWith(t.ids[0])
-	if in.Damaged || home < 0 || len(groups) == 0 {
-		in.Damaged = true
-		return
-	}
-	for i := range t.groups {
-		t.groups[i] = groups[in.Small(len(groups)-1)]
-	}
-	position := 0
-	for i, id := range t.ids {
-		for home+1 < len(chunks) && chunks[home+1].FirstID <= id {
-			home++
-		}
-		position = in.UpTo(int64(position)+in.Int(), chunks[home].Rows-1)
-		t.numbers[i] = int32(r.chunkStarts[home] + position)
-	}
-}
-
-func (r *Roster) readFormat1Places(t *table, in *value.Cursor) {
-	number := 0
-	for i := range t.ids {
-		t.groups[i] = int32(in.Small(len(r.groups) - 1))
-		number += in.Small(r.total - r.generated - 1 - number)
-		t.numbers[i] = int32(number)
-	}
 }
 
 // chunkWith returns the inventory's chunk in which an id belongs, or -1 if it comes before all.
@@ -95,41 +30,139 @@ func (r *Roster) chunkWith(id string) int {
 	return sort.Search(len(chunks), func(i int) bool { return chunks[i].FirstID > id }) - 1
 }
 
-// openInventory is open for the inventory's i-th chunk.
+// openRows returns a table of the inventory's rows from one number up to another, whichever chunks hold them.
+// It may lack the columns from some field on.
+func (r *Roster) openRows(from, to, fields int) (*table, error) {
+	firstChunk := sort.SearchInts(r.chunkStarts, from+1) - 1
+	parts := make([]*part, sort.SearchInts(r.chunkStarts, to)-firstChunk)
+	// A worker has to ask for each, so it asks for all at once.
+	err := parallel.Try(len(parts), func(i int) (err error) {
+		parts[i], err = r.openPart(r.manifest.Inventory, r.manifest.Facts, firstChunk+i)
+		if err == nil {
+			start := r.chunkStarts[firstChunk+i]
+			parts[i].wanted = span{max(from-start, 0), min(to-start, parts[i].chunk.Rows)}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	t, err := r.tableOf(fields, parts...)
+	if err != nil {
+		return nil, err
+	}
+	for i := range t.numbers {
+		t.numbers[i] = int32(from + i)
+	}
+	return t, nil
+}
+
+// openInventory returns a table of the inventory's i-th chunk.
 func (r *Roster) openInventory(i int) (*table, error) {
-	chunks := r.manifest.Inventory
-	t, err := r.open(chunks[i])
-	if err == nil && i+1 < len(chunks) && t.ids[len(t.ids)-1] >= chunks[i+1].FirstID {
+	return r.openRows(r.chunkStarts[i], r.chunkStarts[i]+r.manifest.Inventory[i].Rows, value.FieldCount)
+}
+
+// openCacheChunk returns a table of the i-th chunk of caches.
+func (r *Roster) openCacheChunk(i int) (*table, error) {
+	p, err := r.openPart(r.manifest.Caches, r.manifest.CacheFacts, i)
+	if err != nil {
+		return nil, err
+	}
+	t, err := r.tableOf(value.FieldCount, p)
+	if err != nil {
+		return nil, err
+	}
+	if len(t.ids) == 0 || !slices.Equal(t.ids, p.rows.IDs) {
 		return nil, value.Damaged()
 	}
+	for k, id := range t.ids {
+		home, place := r.chunkWith(id), int(p.rows.Places[k])
+		if home >= 0 && p.rows.Format == 1 {
+			place -= r.chunkStarts[home]
+		}
+		if home < 0 || place < 0 || place >= r.manifest.Inventory[home].Rows {
+			return nil, value.Damaged()
+		}
+		t.numbers[k] = int32(r.chunkStarts[home] + place)
+	}
+	return t, nil
+}
+
+// tableOf returns the rows that are wanted of some parts. Rows that need no deriving are spliced column by column.
+func (r *Roster) tableOf(fields int, parts ...*part) (*table, error) {
+	if r.planned && slices.ContainsFunc(parts, (*part).needsDeriving) {
+		return r.deriveTable(fields, parts)
+	}
+	t := new(table)
+	var excerpts []store.Excerpt
+	for _, p := range parts {
+		groups := make([]int32, len(p.rows.GroupNames))
+		for i, name := range p.rows.GroupNames {
+			group, known := slices.BinarySearch(r.groupNames, name)
+			if !known {
+				return nil, value.Damaged()
+			}
+			groups[i] = int32(group)
+		}
+		t.ids = append(t.ids, p.rows.IDs[p.wanted.first:p.wanted.end]...)
+		t.groups = slices.Grow(t.groups, p.wanted.end-p.wanted.first)
+		for _, group := range p.rows.Groups[p.wanted.first:p.wanted.end] {
+			t.groups = append(t.groups, groups[group])
+		}
+		excerpts = append(excerpts, p.rows.Excerpt(p.wanted.first, p.wanted.end))
+	}
+	columns, err := store.Splice(fields, excerpts...)
+	t.columns, t.numbers = columns, make([]int32, len(t.ids))
 	return t, err
 }
 
-// openColumns is open and readColumns.
-func (r *Roster) openColumns(c Chunk) (*table, *[value.FieldCount]column, error) {
-	t, err := r.open(c)
-	if err != nil {
-		return nil, nil, err
+func (r *Roster) deriveTable(fields int, parts []*part) (*table, error) {
+	b := newTableBuilder()
+	for _, p := range parts {
+		if err := p.readColumns(fields); err != nil {
+			return nil, err
+		}
+		count := 0
+		for id, record := range p.records {
+			if count >= p.wanted.first && count < p.wanted.end {
+				b.add(id, r.rowOf(record, fields))
+			}
+			count++
+		}
+		if count != p.chunk.Rows {
+			return nil, value.Damaged()
+		}
 	}
-	columns, err := t.readColumns()
-	return t, columns, err
+	return b.finish(r)
 }
 
-// readColumns decodes a table's columns. One without values has no picks.
-func (t *table) readColumns() (*[value.FieldCount]column, error) {
-	columns := new([value.FieldCount]column)
-	return columns, t.eachColumn(func(f int, c *column) error {
-		columns[f] = column{slices.Clone(c.values), slices.Clone(c.picks)}
-		return nil
-	})
+// A tableBuilder makes a table of up to ShardSize derived rows.
+type tableBuilder struct {
+	table
+	groupNames []string
+	cells      *store.Builder
 }
 
-// pick returns a row's pick, also in a column without values.
-func (c *column) pick(row int) uint16 {
-	if len(c.values) == 0 {
-		return 0
+func newTableBuilder() *tableBuilder { return &tableBuilder{cells: store.NewBuilder()} }
+
+func (b *tableBuilder) add(id string, row facts.Derived) {
+	b.ids, b.groupNames = append(b.ids, id), append(b.groupNames, row.Group)
+	b.stated = append(b.stated, row.Stated)
+	b.cells.Add(&row.Row)
+}
+
+func (b *tableBuilder) finish(r *Roster) (*table, error) {
+	b.columns, b.numbers = b.cells.Finish(), make([]int32, len(b.ids))
+	b.groups = make([]int32, len(b.ids))
+	for i, name := range b.groupNames {
+		group, known := slices.BinarySearch(r.groupNames, name)
+		if !known {
+			return nil, value.Damaged()
+		}
+		b.groups[i] = int32(group)
 	}
-	return c.picks[row]
+	b.groupNames = nil
+	return &b.table, nil
 }
 
 // termRooms holds the memory in which a table is bound, since its size is only known afterwards.
@@ -144,11 +177,11 @@ func (r *Roster) bind(t *table) error {
 	b.terms = append((*room)[:0], b.terms...)
 	defer func() { *room, b.terms = b.terms, slices.Clone(b.terms) }()
 	refs := make([]ref, 1, len(t.ids)+1)
-	return t.eachColumn(func(f int, c *column) error {
-		refs = refs[:1]
-		for i, pick := range c.picks {
+	for f := range t.columns {
+		c, refs := &t.columns[f], refs[:1]
+		for i, pick := range c.Picks {
 			if int(pick) == len(refs) { // This is the first row with the value.
-				bound, flaw := b.cell(f, c.values[pick-1])
+				bound, flaw := b.cell(f, c.Values[pick-1])
 				if flaw != nil {
 					return flaw.of(r.generated+int(t.numbers[i]), t.ids[i])
 				}
@@ -156,6 +189,6 @@ func (r *Roster) bind(t *table) error {
 			}
 			t.recipes[i][f] = refs[pick]
 		}
-		return nil
-	})
+	}
+	return nil
 }

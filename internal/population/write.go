@@ -108,6 +108,7 @@ func (m *Manifest) WithYAML(data []byte) (*Manifest, error) {
 	}
 	r.Manifest.Format = m.Format
 	r.Manifest.Inventory, r.Manifest.Caches = m.Inventory, m.Caches
+	r.Manifest.Facts, r.Manifest.CacheFacts = m.Facts, m.CacheFacts
 	return r.Manifest, nil
 }
 
@@ -160,7 +161,7 @@ func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 	parts := make([][]byte, 1+len(r.manifest.Inventory))
 	parts[0] = []byte(strings.Join(headings, ",") + "\n")
 	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) (err error) {
-		parts[1+i], err = r.writeChunk(r.manifest.Inventory[i], fields, len(headings))
+		parts[1+i], err = r.writeChunk(i, fields, len(headings))
 		return err
 	})
 	return slices.Concat(parts...), err
@@ -171,12 +172,12 @@ func (r *Roster) survey(ctx context.Context) (fields []int, unlike bool, _ error
 	var used [value.FieldCount]atomic.Bool
 	var odd atomic.Bool
 	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
-		t, columns, err := r.openColumns(r.manifest.Inventory[i])
+		t, err := r.openInventory(i)
 		if err != nil {
 			return err
 		}
-		for f := range columns {
-			used[f].CompareAndSwap(false, len(columns[f].values) > 0)
+		for f := range t.columns {
+			used[f].CompareAndSwap(false, len(t.columns[f].Values) > 0)
 		}
 		first := shapeOf(r.manifest.Inventory[0].FirstID)
 		odd.CompareAndSwap(false, slices.ContainsFunc(t.ids, func(id string) bool { return shapeOf(id) != first }))
@@ -190,8 +191,8 @@ func (r *Roster) survey(ctx context.Context) (fields []int, unlike bool, _ error
 	return fields, odd.Load(), err
 }
 
-func (r *Roster) writeChunk(c Chunk, fields []int, width int) ([]byte, error) {
-	t, columns, err := r.openColumns(c)
+func (r *Roster) writeChunk(chunk int, fields []int, width int) ([]byte, error) {
+	t, err := r.openInventory(chunk)
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +202,7 @@ func (r *Roster) writeChunk(c Chunk, fields []int, width int) ([]byte, error) {
 		if f == value.Software {
 			texts[f][0] = "null" // A blank would say that it is not known.
 		}
-		for _, stored := range columns[f].values {
+		for _, stored := range t.columns[f].Values {
 			value, err := value.DecodeCell(f, stored)
 			if err != nil {
 				return nil, err
@@ -215,7 +216,7 @@ func (r *Roster) writeChunk(c Chunk, fields []int, width int) ([]byte, error) {
 	for i, id := range t.ids {
 		cells = append(cells[:0], guarded(id), guarded(r.groupNames[t.groups[i]]))
 		for _, f := range fields {
-			cells = append(cells, texts[f][columns[f].pick(i)])
+			cells = append(cells, texts[f][t.columns[f].Pick(i)])
 		}
 		if len(cells) < width {
 			cells = append(cells, "")

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -19,16 +20,21 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 	if present(request.Update) {
 		w.intent = append(w.intent, request.Update)
 	}
+	if present(request.Retract) {
+		w.intent = append(w.intent, "retract", request.Retract)
+	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		changes, err := l.readDraft(ctx, request.Plan, request.Population)
 		if err != nil {
 			return journal.Run{}, err
 		}
-		switch updates := present(request.Update); {
+		switch updates := request.revises(); {
 		case changes.plan == nil && changes.manifest == nil && !updates && !request.NewModel:
 			return journal.Run{}, fault.BadInputf("an amendment needs a plan, a population, an update or a new model")
 		case changes.manifest != nil && updates:
 			return journal.Run{}, fault.BadInputf("an amendment takes a population or an update, and not both")
+		case present(request.Retract) && strings.TrimSpace(request.Reason) == "":
+			return journal.Run{}, fault.BadInputf("a retraction needs a reason").WithFix("say why the facts were wrong")
 		}
 		return l.follow(ctx, request.Run, func(run journal.Run) (journal.Run, error) {
 			return l.amend(ctx, run, changes, request)
@@ -51,15 +57,15 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 	if err != nil {
 		return journal.Run{}, err
 	}
-	large := saved.isLarge() || d.isLarge() || len(request.Update) > smallDocumentBytes
+	large := saved.isLarge() || d.isLarge() || len(request.Update)+len(request.Retract) > smallDocumentBytes
 	unchanged, prepare := d, inTurn[journal.Amend]
-	if present(request.Update) {
+	if request.revises() {
 		prepare = guarded[journal.Amend]
 	}
 	amend, err := prepare(ctx, l.turns, large, func(ctx context.Context) (_ journal.Amend, err error) {
-		if present(request.Update) {
+		if request.revises() {
 			d = unchanged // What an earlier try made of it must not count against this one.
-			d, err = l.updated(ctx, d, run, request.Update)
+			d, err = l.revised(ctx, d, run, request)
 			if err != nil {
 				return journal.Amend{}, err
 			}
@@ -73,14 +79,26 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 	return l.write(ctx, d, command)
 }
 
-// updated returns the draft with the run's population as an inventory updates it.
-func (l *Local) updated(ctx context.Context, d draft, run journal.Run, update Document) (draft, error) {
+func (r *AmendRequest) revises() bool { return present(r.Update) || present(r.Retract) }
+
+func asInventory(document Document, name string) []population.Source {
+	if !present(document) {
+		return nil
+	}
+	file, _ := asFile(document, name)
+	return []population.Source{population.Source(file)}
+}
+
+// revised returns the draft with the run's population after a request's retraction and update.
+func (l *Local) revised(ctx context.Context, d draft, run journal.Run, request AmendRequest) (draft, error) {
 	_, roster, err := l.savedRoster(ctx, run.Inputs)
 	if err != nil {
 		return d, err
 	}
-	file, _ := asFile(update, "update.csv")
-	d.posted, _, err = roster.Update(ctx, population.Source(file))
+	d.posted, _, err = roster.Revise(ctx, population.Revision{
+		Retract: asInventory(request.Retract, "retract.csv"), Update: asInventory(request.Update, "update.csv"),
+		Now: l.store.Now(),
+	})
 	if err == nil {
 		d.manifest = d.posted.Manifest
 	}

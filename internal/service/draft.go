@@ -184,7 +184,7 @@ func phasesOf(job *engine.Job) []journal.Phase {
 
 func (l *Local) chunks(ctx context.Context, d draft) population.ChunkSource {
 	if d.posted != nil {
-		return d.posted.Chunks
+		return d.posted.Chunks.Over(l.storedChunks(ctx))
 	}
 	return l.storedChunks(ctx)
 }
@@ -232,7 +232,9 @@ func (d draft) blobs() ([][]byte, error) {
 	blobs := [][]byte{encoded, d.manifest.Encode()}
 	if d.posted != nil {
 		for _, hash := range d.manifest.ChunkHashes() {
-			blobs = append(blobs, d.posted.Chunks[hash])
+			if chunk, isNew := d.posted.Chunks[hash]; isNew {
+				blobs = append(blobs, chunk)
+			}
 		}
 	}
 	return blobs, nil

@@ -134,27 +134,28 @@ func TestACorrectedDateUncoversThePromiseThatItHid(t *testing.T) {
 	const header, promise = "id,users,learned,observed_at,installs\n", "bank,10,,,at 30d anchors K1 K2\n"
 	for name, c := range map[string]struct {
 		// The publication is entered for one day and corrected to another, and the updates come in between.
+		// Each first retracts what it has before a ">".
 		published, corrected int
 		updates              []string
 		promised             bool
 	}{
 		"a step":               {35, 10, []string{promise}, true},
 		"a step, by a little":  {35, 33, []string{promise}, false},
-		"another's evidence":   {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,12d,\n"}, true},
-		"its own evidence":     {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,12d,\n"}, true},
-		"that, by a little":    {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,33d,\n"}, false},
-		"its own, by a little": {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,33d,\n"}, false},
+		"another's evidence":   {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,35d,\n>host,,K1,12d,\n"}, true},
+		"its own evidence":     {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,35d,\n>bank,,K1,12d,\n"}, true},
+		"that, by a little":    {10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,35d,\n>host,,K1,33d,\n"}, false},
+		"its own, by a little": {10, 10, []string{"bank,10,K1,35d,at 30d anchors K1 K2\n", "bank,,K1,35d,\n>bank,,K1,33d,\n"}, false},
 		"two rows in turn": {10, 10, []string{
-			"host,,K1,35d,\nnew,1,K1,35d,\n", promise, "host,,K1,12d,\n", "host,,K1,40d,\n", "new,,K1,12d,\n",
+			"host,,K1,35d,\nnew,1,K1,35d,\n", promise, "host,,K1,35d,\n>host,,K1,12d,\n", "host,,K1,40d,\n", "new,,K1,35d,\n>new,,K1,12d,\n",
 		}, true},
 		"struck from seen_before": {
-			10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,40d,\n", "id,seen_before\nhost,none\n"}, true,
+			10, 10, []string{"host,,K1,35d,\n", promise, "host,,K1,40d,\n", "host,,K1,35d,\n>host,,K1,40d,\n"}, true,
 		},
 		"after newer evidence": {
-			10, 10, []string{"host,,K1,35d,\n", promise, "new,1,K1,40d,\n", "host,,K1,12d,\n"}, true,
+			10, 10, []string{"host,,K1,35d,\n", promise, "new,1,K1,40d,\n", "host,,K1,35d,\n>host,,K1,12d,\n"}, true,
 		},
-		"other evidence stands":             {10, 10, []string{"host,,K1,35d,\nnew,1,K1,33d,\n", promise, "host,,K1,12d,\n"}, false},
-		"an install of the first inventory": {10, 10, []string{"old,,K1,35d,\n", "old,,K1,12d,\n"}, false},
+		"other evidence stands":             {10, 10, []string{"host,,K1,35d,\nnew,1,K1,33d,\n", promise, "host,,K1,35d,\n>host,,K1,12d,\n"}, false},
+		"an install of the first inventory": {10, 10, []string{"old,,K1,35d,\n", "old,,K1,35d,\n>old,,K1,12d,\n"}, false},
 	} {
 		cluster := servicetest.New()
 		cluster.Store.Now = func() time.Time { return planDay(50) }
@@ -164,10 +165,15 @@ func TestACorrectedDateUncoversThePromiseThatItHid(t *testing.T) {
 		}))
 		run := must.Have(cluster.Step(t.Context(), performed("publish", c.published)))
 		for _, rows := range c.updates {
-			if !strings.HasPrefix(rows, "id,") {
-				rows = header + rows
+			request := service.AmendRequest{Run: "real", Update: text(header + rows)}
+			if wrong, right, corrects := strings.Cut(rows, ">"); corrects {
+				request.Retract, request.Update = text(header+wrong), text(header+right)
+				if _, err := cluster.Amend(t.Context(), request); fault.KindOf(err) != fault.BadInput {
+					t.Errorf("%s: a retraction without a reason gives %v", name, err)
+				}
+				request.Reason = "mistyped"
 			}
-			run = must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Update: text(rows)}))
+			run = must.Have(cluster.Amend(t.Context(), request))
 		}
 		if c.corrected != c.published {
 			correction := performed("publish", c.corrected)

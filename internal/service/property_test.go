@@ -44,6 +44,7 @@ type keeper struct {
 	dates        []int
 	limit        int
 	looks        []look
+	rows         map[look]string
 	findings     []report.Signals
 	// outdated has the findings that a correction has outdated, each with the keys that are not compared again.
 	outdated []report.Signals
@@ -136,8 +137,23 @@ func (k *keeper) update() {
 		learned = "K1 K2"
 	}
 	k.note("%s is seen with %s on day %d", l.id, learned, l.date)
-	row := fmt.Sprintf("id,learned,observed_at\n%s,%s,%dd\n", l.id, learned, l.date)
-	k.amend(l.date <= k.lastDate(l.id), service.AmendRequest{Update: text(row)})
+	const headings = "id,learned,observed_at\n"
+	row, wrong := fmt.Sprintf("%s,%s,%dd\n", l.id, learned, l.date), ""
+	for _, other := range k.looks { // The keeper takes any look that is no earlier for a mistake.
+		if other.id == l.id && other.date >= l.date {
+			wrong += k.rows[other]
+			delete(k.rows, other)
+		}
+	}
+	request := service.AmendRequest{Update: text(headings + row)}
+	if wrong != "" {
+		request.Retract, request.Reason = text(headings+wrong), "mistyped"
+	}
+	k.amend(wrong != "", request)
+	if k.rows == nil {
+		k.rows = map[look]string{}
+	}
+	k.rows[l] = row
 	k.looks = append(k.looks, l)
 }
 

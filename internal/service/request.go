@@ -57,8 +57,10 @@ type AmendRequest struct {
 	Run        string   `json:"run,omitempty"`
 	Plan       Document `json:"plan,omitempty"`
 	Population Document `json:"population,omitempty"`
-	// Update is an inventory, as a File, whose rows replace the fields that they give. It excludes Population.
+	// Update is an inventory, as a File, whose rows add facts. It excludes Population.
 	Update Document `json:"update,omitempty"`
+	// Retract is one whose rows' facts are taken back first. It needs a Reason.
+	Retract Document `json:"retract,omitempty"`
 	// NewModel carries a run that another release computed over to this one's model.
 	NewModel bool   `json:"new_model,omitempty"`
 	Note     string `json:"note,omitempty"`

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/store"
 )
 
 // uploadLife is how long an uploaded chunk may wait for the write that names it.
@@ -60,7 +60,7 @@ func (u *uploads) expects(hash string, arrival time.Time) bool {
 
 // idleChunks returns the stored chunks that no upload is waiting to name, whether or not a run needs them.
 func (l *Local) idleChunks() (map[string]bool, error) {
-	hashes, err := l.store.FindBlobs(population.IsChunk)
+	hashes, err := l.store.FindBlobs(store.IsChunk)
 	idle := map[string]bool{}
 	for _, hash := range hashes {
 		if !l.uploads.expects(hash, l.store.Arrival(hash)) {

@@ -13,8 +13,10 @@ import (
 func Upload(ctx context.Context, s Service, p *population.Population) (Document, error) {
 	chunks, hashes := map[string][]byte{}, []string{}
 	for _, sum := range p.Manifest.ChunkHashes() {
-		hash := hex.EncodeToString(sum[:])
-		chunks[hash], hashes = p.Chunks[sum], append(hashes, hash)
+		if chunk, isNew := p.Chunks[sum]; isNew {
+			hash := hex.EncodeToString(sum[:])
+			chunks[hash], hashes = chunk, append(hashes, hash)
+		}
 	}
 	if len(hashes) == 0 {
 		return p.Manifest.Encode(), nil

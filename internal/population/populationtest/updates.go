@@ -16,8 +16,8 @@ type Row struct {
 	Candidates []map[string]string
 }
 
-// Updates returns a plan, and some versions of the same rows with any fields. Most of them are observed.
-func Updates(seed uint64, versions, rows int) (planText string, inventories [][]Row) {
+// Observed returns a plan, and some rows with any fields. Most of them are observed.
+func Observed(seed uint64, rows int) (planText string, inventory []Row) {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 8145)), unusual: true, aside: asideOf(seed)}
 	planText = g.plan()
 	g.software, g.upstreams = []string{"rfc5011", "unbound", "bind", "dnsmasq"}, []string{"cache1", "cache2"}
@@ -28,18 +28,15 @@ func Updates(seed uint64, versions, rows int) (planText string, inventories [][]
 		}))
 		return fields
 	}
-	for range versions {
-		inventory := make([]Row, rows)
-		for i := range inventory {
-			row := &inventory[i]
-			row.Fields = observed(100)
-			for g.chance(20) && len(row.Candidates) < 3 {
-				row.Fields["updates"], row.Candidates = "opaque", append(row.Candidates, observed(40))
-			}
+	inventory = make([]Row, rows)
+	for i := range inventory {
+		row := &inventory[i]
+		row.Fields = observed(100)
+		for g.chance(20) && len(row.Candidates) < 3 {
+			row.Fields["updates"], row.Candidates = "opaque", append(row.Candidates, observed(40))
 		}
-		inventories = append(inventories, inventory)
 	}
-	return planText, inventories
+	return planText, inventory
 }
 
 // CSV writes rows, with the ids row0 and so on, and their caches.
@@ -67,4 +64,14 @@ func CSV(rows []Row) []byte {
 	var text strings.Builder
 	_ = csv.NewWriter(&text).WriteAll(records) // a Builder takes every write
 	return []byte(text.String())
+}
+
+// Revision returns the update by some CSV or, if the text begins with a minus, the retraction of the rest.
+func Revision(text string) population.Revision {
+	rows, retracts := strings.CutPrefix(text, "-")
+	files := []population.Source{{Name: "update.csv", Data: []byte(rows)}}
+	if retracts {
+		return population.Revision{Retract: files}
+	}
+	return population.Revision{Update: files}
 }

@@ -125,8 +125,8 @@ func (e *Encoder) forwardsTo(name string) {
 // CheckText refuses a name that is too long, or could not be printed.
 func CheckText(text string) *fault.Error {
 	switch {
-	case len(text) > maxTextBytes:
-		return fault.BadInputf("%s is over the limit of %d bytes", input.Quote(text), maxTextBytes).
+	case len(text) > MaxTextBytes:
+		return fault.BadInputf("%s is over the limit of %d bytes", input.Quote(text), MaxTextBytes).
 			WithFix("look for a missing quote")
 	case !utf8.ValidString(text):
 		return fault.BadInputf("%s is not UTF-8 text", input.Quote(text)).WithFix("save the file as UTF-8")
@@ -282,7 +282,7 @@ func Within(field string, err *fault.Error) *fault.Error {
 
 // NoteUpstreams collects the names that a stored value forwards to, as encoding it did.
 func (e *Encoder) NoteUpstreams(field int, stored string) error {
-	if field != Upstream && field != Candidates {
+	if stored == "" || field != Upstream && field != Candidates {
 		return nil
 	}
 	value, err := DecodeCell(field, stored)

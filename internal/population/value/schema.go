@@ -17,7 +17,7 @@ const (
 	// MaxDepth bounds the nesting of a stored value.
 	MaxDepth = 128
 
-	maxTextBytes = 1024
+	MaxTextBytes = 1024
 )
 
 // Op says what a value is. Stored populations hold these numbers, so new ones go at the end.
@@ -133,6 +133,7 @@ const (
 	SeenBefore
 	MaxReply
 	MTU
+	Source // only an inventory's row has this one
 	FieldCount
 )
 
@@ -152,6 +153,7 @@ const (
 	InstallAnchors
 	InstallShare
 	SightingLearned
+	SightingUntil
 )
 
 // The positions of the fields of a learned key.
@@ -230,9 +232,9 @@ var (
 	LearnedEntry = recordOf("K2 or {key: K2, pending_since: -9d}",
 		Field{"key", keys, required}, Field{"pending_since", times, optional})
 	learnedList = listOf(LearnedEntry, "[K1, {key: K2, pending_since: -9d}]")
-	EarlierLook = mixable(&Kind{example: "{at: 30d, anchors: [K1]}", Added: 1, Fields: []Field{
+	EarlierLook = mixable(&Kind{example: "{at: 30d, anchors: [K1]}", Added: 2, Fields: []Field{
 		{"at", times, optional}, {"anchors", keySets, optional}, {"share", shares, optional},
-		{"learned", learnedList, optional},
+		{"learned", learnedList, optional}, {"until", times, optional},
 	}})
 	anchorRefresh = recordOf("{at_start: true, every: 1d}", Field{"every", gaps, optional},
 		Field{"at_start", flags, optional})
@@ -249,6 +251,7 @@ var MendTerms = recordOf("{from: 30d, add_keys: [K2], share: 90%}",
 var assumedField = newAssumedField()
 
 func newAssumedField() *Kind {
+	// The last three gave a row's source in format 2.
 	name := choice("users", "updates", "upstream", "learned", "drop-ins", "observed_at", "seen_before", "signal")
 	name.Draws[OpMix] = nil
 	return &Kind{Item: name, Max: MaxItems, example: "[users, upstream]"}
@@ -309,10 +312,12 @@ func newResolverFields() [FieldCount]Field {
 		SeenBefore:    {Name: "seen_before", Kind: listOf(EarlierLook, "[{at: 30d, anchors: [K1]}]")},
 		MaxReply:      {Name: "max_reply", Kind: replyCap},
 		MTU:           {Name: "mtu", Kind: integers.between(576, math.MaxUint16)},
+		Source:        {Name: "source", Kind: choice("operator", "files", "configuration", "signal")},
 	}
 	fields[Candidates].Kind.Max = MaxCandidates
 	candidate.Fields, candidate.Added = slices.Clone(fields[Software:]), FieldCount-ObservedAt
 	candidate.Fields[Updates-Software].Kind = choice("automatic", "package", "manual")
+	candidate.Fields[Source-Software] = Field{}
 	return fields
 }
 

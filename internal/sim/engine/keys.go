@@ -2,6 +2,7 @@ package engine
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"slices"
@@ -16,7 +17,8 @@ type Key [sha256.Size]byte
 
 func (k Key) String() string { return hex.EncodeToString(k[:]) }
 
-// PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it.
+// PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it,
+// and the dates on which keys are published if the population has signals.
 func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
 func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
@@ -24,6 +26,9 @@ func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 	common, err := json.Marshal([]any{Version, m.Hash(), j.seed, j.budget, p.Start.Unix(), p.Initial, p.Limits})
 	if err != nil {
 		return nil, err
+	}
+	for _, published := range j.roster.Publications() {
+		common = binary.AppendVarint(common, published)
 	}
 	used := map[string]dnskey.Key{}
 	introduce := func(names []string) {

@@ -1,4 +1,4 @@
-package population
+package store
 
 import (
 	"encoding/binary"

@@ -1,12 +1,10 @@
-package population
+package store
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -37,13 +35,14 @@ const (
 
 const maxChunkBytes = 256 << 20
 
+// The coders that a process shares.
 var (
-	compressor = sync.OnceValue(func() *zstd.Encoder {
+	Compressor = sync.OnceValue(func() *zstd.Encoder {
 		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<18),
 			zstd.WithAllLitEntropyCompression(true), zstd.WithEncoderCRC(false))
 		return encoder // only bad options fail
 	})
-	decompressor = sync.OnceValue(func() *zstd.Decoder {
+	Decompressor = sync.OnceValue(func() *zstd.Decoder {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxChunkBytes))
 		return decoder
 	})
@@ -55,16 +54,18 @@ func IsChunk(stored []byte) bool {
 	return len(stored) > 0 && stored[0] >= 1 && stored[0] <= Format && bytes.HasPrefix(stored[1:], []byte(zstdMagic))
 }
 
-// column is one field of a chunk's rows.
-type column struct {
-	values []string
-	// picks is 0 for a row without a value, and otherwise one more than its position in values.
-	picks []uint16
+// A Row is one resolver of an inventory.
+type Row struct {
+	ID, Group string
+	// Cells is what value.Encoder wrote for its fields.
+	Cells string
+	// Place is its position in its chunk of the inventory.
+	Place int32
 }
 
 // packer holds the memory that packing or unpacking one chunk after another reuses.
 type packer struct {
-	columns [value.FieldCount]column
+	columns Columns
 	// seen finds each column's picks by the hash of their value.
 	seen [value.FieldCount][seenSlots]uint16
 	ids  []string
@@ -77,13 +78,13 @@ const seenSlots = 4096
 
 var packers = sync.Pool{New: func() any { return new(packer) }}
 
-// cut splits sorted rows into chunks. Where one ends depends on the ids and not on their
+// Cut splits sorted rows into chunks. Where one ends depends on the ids and not on their
 // positions, so after a row that was added or removed the cuts soon fall where they did before.
-func cut(rows []row) (chunks [][]row) {
+func Cut[R any](rows []R, id func(*R) string) (chunks [][]R) {
 	const fewestRows, oneIn = 500, 512
 	for len(rows) > 0 {
 		n := min(fewestRows, len(rows))
-		for n < min(ShardSize, len(rows)) && xxh3.HashString(rows[n].id)%oneIn != 0 {
+		for n < min(MaxRows, len(rows)) && xxh3.HashString(id(&rows[n]))%oneIn != 0 {
 			n++
 		}
 		chunks, rows = append(chunks, rows[:n]), rows[n:]
@@ -91,49 +92,46 @@ func cut(rows []row) (chunks [][]row) {
 	return chunks
 }
 
-func pack(rows []row) (Chunk, []byte) {
+// Pack returns the chunk that holds some sorted rows. It first shows their columns to survey, which must not keep them.
+func Pack(rows []Row, survey func(*Columns)) []byte {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.fillColumns(rows)
+	survey(&p.columns)
 
 	p.raw, p.stored = p.raw[:0], append(p.stored[:0], Format)
 	p.ids = p.ids[:0]
 	for i := range rows {
-		p.ids = append(p.ids, rows[i].id)
+		p.ids = append(p.ids, rows[i].ID)
 	}
 	p.addTexts(p.ids)
 	p.addPlaces(rows)
 	columns := p.columns[:]
-	for len(columns) > value.ObservedAt && len(columns[len(columns)-1].values) == 0 {
+	for len(columns) > value.ObservedAt && len(columns[len(columns)-1].Values) == 0 {
 		columns = columns[:len(columns)-1]
 	}
-	earliest := value.Undated
 	for i := range columns {
 		p.addColumn(&columns[i])
-		columns[i].addTimes(i, &earliest)
 	}
-	stored := slices.Clone(compressor().EncodeAll(p.raw, p.stored))
-	return Chunk{
-		Hash: sha256.Sum256(stored), FirstID: strings.Clone(rows[0].id), Rows: len(rows),
-		Users: p.columns[value.Users].users(), Earliest: &earliest,
-		Assumed: countAssumed(rows, &p.columns[value.Assumed]),
-	}, stored
+	return p.finish()
 }
+
+func (p *packer) finish() []byte { return slices.Clone(Compressor().EncodeAll(p.raw, p.stored)) }
 
 // endSection ends a frame, unless it would be too short to pay for its table.
 // Each has a code of its own, and sections differ in which bytes are common.
 func (p *packer) endSection() {
 	const shortestFrame = 500
 	if len(p.raw) >= shortestFrame {
-		p.raw, p.stored = p.raw[:0], compressor().EncodeAll(p.raw, p.stored)
+		p.raw, p.stored = p.raw[:0], Compressor().EncodeAll(p.raw, p.stored)
 	}
 }
 
-func (p *packer) addPlaces(rows []row) {
+func (p *packer) addPlaces(rows []Row) {
 	groups := map[string]int64{}
 	for i := range rows {
-		if i == 0 || rows[i].group != rows[i-1].group {
-			groups[rows[i].group] = 0
+		if i == 0 || rows[i].Group != rows[i-1].Group {
+			groups[rows[i].Group] = 0
 		}
 	}
 	p.raw = binary.AppendVarint(p.raw, int64(len(groups)))
@@ -142,24 +140,24 @@ func (p *packer) addPlaces(rows []row) {
 	}
 	p.endSection()
 	for i := range rows {
-		p.raw = binary.AppendVarint(p.raw, groups[rows[i].group])
+		p.raw = binary.AppendVarint(p.raw, groups[rows[i].Group])
 	}
 	p.endSection()
 	var previous int32
 	for i := range rows {
-		p.raw, previous = binary.AppendVarint(p.raw, int64(rows[i].number-previous)), rows[i].number
+		p.raw, previous = binary.AppendVarint(p.raw, int64(rows[i].Place-previous)), rows[i].Place
 	}
 	p.endSection()
 }
 
-func (p *packer) addColumn(c *column) {
-	p.raw = binary.AppendVarint(p.raw, int64(len(c.values)))
-	if len(c.values) == 0 {
+func (p *packer) addColumn(c *Column) {
+	p.raw = binary.AppendVarint(p.raw, int64(len(c.Values)))
+	if len(c.Values) == 0 {
 		return
 	}
-	p.addTexts(c.values)
+	p.addTexts(c.Values)
 	var used uint16
-	for _, pick := range c.picks {
+	for _, pick := range c.Picks {
 		code := int64(pick) + 1
 		if pick == 0 {
 			code = noValue
@@ -175,21 +173,25 @@ func (p *packer) addColumn(c *column) {
 func decompress(stored []byte) (raw string, err error) {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
-	p.raw, err = decompressor().DecodeAll(stored[1:], p.raw[:0])
+	p.raw, err = Decompressor().DecodeAll(stored[1:], p.raw[:0])
 	return string(p.raw), err
 }
 
-func (p *packer) fillColumns(rows []row) {
+func (p *packer) clearColumns(rows int) {
 	for f := range p.columns {
 		c := &p.columns[f]
-		if len(c.values) > 0 {
+		if len(c.Values) > 0 {
 			clear(p.seen[f][:])
 		}
-		c.values, c.picks = c.values[:0], append(c.picks[:0], make([]uint16, len(rows))...)
+		c.Values, c.Picks = c.Values[:0], append(c.Picks[:0], make([]uint16, rows)...)
 	}
+}
+
+func (p *packer) fillColumns(rows []Row) {
+	p.clearColumns(len(rows))
 	for i := range rows {
-		for f, value := range value.Cells(rows[i].cells) {
-			p.columns[f].picks[i] = p.pickFor(f, value)
+		for f, value := range value.Cells(rows[i].Cells) {
+			p.columns[f].Picks[i] = p.pickFor(f, value)
 		}
 	}
 }
@@ -200,29 +202,12 @@ func (p *packer) pickFor(field int, value string) uint16 {
 	for slot := xxh3.HashString(value); ; slot++ {
 		pick := &p.seen[field][slot%seenSlots]
 		if *pick == 0 {
-			c.values = append(c.values, value)
-			*pick = uint16(len(c.values))
+			c.Values = append(c.Values, value)
+			*pick = uint16(len(c.Values))
 			return *pick
 		}
-		if c.values[*pick-1] == value {
+		if c.Values[*pick-1] == value {
 			return *pick
 		}
 	}
-}
-
-// users adds up a column of users, or returns nil if any is drawn.
-func (c *column) users() *int64 {
-	var total int64
-	for _, pick := range c.picks {
-		if pick == 0 {
-			total++
-			continue
-		}
-		written := value.CursorAt(c.values[pick-1])
-		if value.Op(written.Byte()) != value.OpNumber {
-			return nil
-		}
-		total += written.Int()
-	}
-	return &total
 }

@@ -1,4 +1,4 @@
-package population
+package store
 
 import (
 	"math/rand/v2"
@@ -26,7 +26,7 @@ func TestTextsComeBackWhateverTheirEndsShare(t *testing.T) {
 		}
 		p := &packer{stored: []byte{Format}}
 		p.addTexts(texts)
-		raw := must.Have(decompress(compressor().EncodeAll(p.raw, p.stored)))
+		raw := must.Have(decompress(Compressor().EncodeAll(p.raw, p.stored)))
 		in, read := value.CursorAt(raw), make([]string, len(texts))
 		readTexts(&in, read, Format)
 		if !in.Done() || !slices.Equal(read, texts) {

@@ -1,0 +1,60 @@
+package facts
+
+import "halvard.example/rollcall/internal/population/value"
+
+// Assumed is a set of the names that the field "assumed" takes.
+type Assumed uint8
+
+// The names, in the order of that field's words.
+const (
+	AssumedUsers Assumed = 1 << iota
+	AssumedUpdates
+	AssumedUpstream
+	AssumedLearned
+	AssumedDropIns
+	format2Undated
+	format2Logged
+	format2Signal
+)
+
+func listedIn(stored string) (names Assumed) {
+	if stored == "" {
+		return 0
+	}
+	items, _ := value.Split(make([]string, 0, 8), value.OpList, stored)
+	for _, item := range items {
+		if in := value.CursorAt(item); value.Op(in.Byte()) == value.OpNumber {
+			names |= 1 << in.Small(7)
+		}
+	}
+	return names
+}
+
+func (names Assumed) stored() string {
+	var items []string
+	for i := 0; names>>i != 0; i++ {
+		if names>>i&1 != 0 {
+			items = append(items, number(int64(i)))
+		}
+	}
+	if items == nil {
+		return ""
+	}
+	return value.Join(value.OpList, items...)
+}
+
+// answeredBy holds the field that settles each of the first names.
+var answeredBy = [...]uint8{value.Users, value.Updates, value.Upstream, value.Learned}
+
+// AssumedIn returns what a row lists as assumed, and does not give.
+func AssumedIn(row *value.Row) Assumed { return listedIn(row[value.Assumed]).openIn(row) }
+
+// openIn returns those of the names that a row does not answer.
+func (names Assumed) openIn(row *value.Row) Assumed {
+	for i, field := range answeredBy {
+		if row[field] != "" {
+			names &^= 1 << i
+		}
+	}
+	return names &^ (format2Undated | format2Logged | format2Signal)
+}

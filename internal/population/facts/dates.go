@@ -1,0 +1,127 @@
+package facts
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
+)
+
+// Dates is a set of moments, in seconds since 1970. It is stored as runs of moments that are a day apart, from the
+// latest back, so a look that is the same every day takes no more room on day 700 than on day 1.
+//
+// No day inside a run is forgotten. An older log that arrives later may have to be put between two of them.
+type Dates string
+
+// noDate is earlier than any date.
+const noDate = keyset.Always
+
+const day = input.Day
+
+// longestRun is more days than any plan's dates can span.
+const longestRun = 1 << 16
+
+// A run is the moments from first to last, a day apart.
+type run struct{ first, last int64 }
+
+func timeOfDay(at int64) int64 { return (at%day + day) % day }
+
+func midnight(at int64) int64 { return at - timeOfDay(at) }
+
+// on returns the set of one moment, which is empty for noDate.
+func on(at int64) Dates {
+	if at == noDate {
+		return ""
+	}
+	var room [binary.MaxVarintLen64 + 1]byte
+	return Dates(append(appendGap(room[:0], at), 0))
+}
+
+// daily returns a moment, and the same time of each day up to another.
+func daily(first, until int64) Dates {
+	return datesOf([]run{{first, first + min(max(until-first, 0)/day, longestRun)*day}})
+}
+
+// Last returns the latest moment, or keyset.Always if there is none.
+func (d Dates) Last() int64 {
+	if d == "" {
+		return noDate
+	}
+	in := value.CursorAt(string(d))
+	return readGap(&in)
+}
+
+// appendGap counts in days where it can. The lowest bit is set where it counts in seconds.
+func appendGap(out []byte, seconds int64) []byte {
+	if seconds%day == 0 {
+		return binary.AppendVarint(out, seconds/day<<1)
+	}
+	return binary.AppendVarint(out, seconds<<1|1)
+}
+
+func readGap(in *value.Cursor) int64 {
+	n := in.Int()
+	if n&1 == 0 {
+		return n >> 1 * day
+	}
+	return n >> 1
+}
+
+func (d Dates) appendRuns(runs []run) []run {
+	var last int64
+	for in := value.CursorAt(string(d)); in.Rest != ""; {
+		last += readGap(&in)
+		runs = append(runs, run{last - day*int64(in.Small(longestRun)), last})
+	}
+	return runs
+}
+
+// datesOf returns the one form of the set that some runs cover.
+func datesOf(runs []run) Dates {
+	slices.SortFunc(runs, func(a, b run) int {
+		return cmp.Or(cmp.Compare(timeOfDay(a.first), timeOfDay(b.first)), cmp.Compare(a.first, b.first))
+	})
+	joined := runs[:0]
+	for _, r := range runs {
+		if n := len(joined) - 1; n >= 0 && r.first <= joined[n].last+day && timeOfDay(r.first-joined[n].last) == 0 {
+			joined[n].last = max(joined[n].last, r.last)
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	slices.SortFunc(joined, func(a, b run) int { return cmp.Compare(b.last, a.last) })
+	out, previous := make([]byte, 0, 64), int64(0)
+	for _, r := range joined {
+		out = binary.AppendVarint(appendGap(out, r.last-previous), (r.last-r.first)/day)
+		previous = r.last
+	}
+	return Dates(out)
+}
+
+func (d Dates) with(other Dates) Dates {
+	if d == other || d == "" || other == "" {
+		return cmp.Or(d, other)
+	}
+	return datesOf(d.appendRuns(other.appendRuns(make([]run, 0, 16))))
+}
+
+func (d Dates) without(other Dates) Dates {
+	runs := d.appendRuns(make([]run, 0, 16))
+	for _, gone := range other.appendRuns(make([]run, 0, 16)) {
+		for i, r := range runs {
+			if r.first <= gone.last && gone.first <= r.last && timeOfDay(r.first-gone.first) == 0 {
+				runs[i].last = gone.first - day
+				runs = append(runs, run{gone.last + day, r.last})
+			}
+		}
+		runs = slices.DeleteFunc(runs, func(r run) bool { return r.first > r.last })
+	}
+	return datesOf(runs)
+}
+
+func (d Dates) sharedWith(other Dates) Dates { return d.without(d.without(other)) }
+
+func (d Dates) within(other Dates) bool { return d.Last() <= other.Last() && d.without(other) == "" }

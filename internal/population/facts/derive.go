@@ -1,0 +1,149 @@
+package facts
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// Derived is what a record makes of a resolver.
+type Derived struct {
+	// Row is the resolver as an inventory without sources would give it.
+	value.Row
+	Group  string
+	Stated Stated
+	// Signalled is set if any fact is a signal.
+	Signalled bool
+}
+
+// Stated is what a newer dated look leaves as it is, although the row's candidates may change with that look.
+type Stated struct {
+	Updates, Candidates string
+	Assumed             Assumed
+	// Undated counts the looks without a date, and Retracted has the dates of all retracted looks.
+	Undated   int32
+	Retracted string
+}
+
+// StatedIn returns what a row that needs no deriving states.
+func StatedIn(row *value.Row) Stated {
+	return Stated{
+		Updates: row[value.Updates], Candidates: row[value.Candidates], Assumed: AssumedIn(row) &^ AssumedUsers,
+	}
+}
+
+func (d *derivation) stated(added Set) Stated {
+	s := StatedIn(&d.row)
+	s.Assumed = d.assumed.openIn(&d.row) &^ AssumedUsers
+	for i := range added {
+		switch f := &added[i]; {
+		case f.isLook() && f.Retracted:
+			s.Retracted += string(f.Dates) + ";"
+		case f.isLook() && f.isUndated():
+			s.Undated++
+		}
+	}
+	return s
+}
+
+var signalSource = number(int64(Signal))
+
+// IsSignal reports whether a stored source is Signal. Such a row must be derived even if it is a resolver's only one.
+func IsSignal(source string) bool { return source == signalSource }
+
+// Labels is Derive for only the group, the owner and the users.
+func Labels(r Record) (row Derived) {
+	d := derivation{registered: r.Registered}
+	if r.Registered != nil {
+		copy(d.row[:value.Users+1], r.Registered.Row[:])
+	}
+	for i := range r.Facts {
+		if f := &r.Facts[i]; !f.Retracted {
+			d.note(f)
+		}
+	}
+	for _, f := range d.latest[:value.Users+1] {
+		if f != nil {
+			d.row[f.Field] = f.Value
+		}
+	}
+	return Derived{Row: d.row, Group: d.groupName()}
+}
+
+// A derivation is one resolver's row in the making.
+type derivation struct {
+	*World
+	registered *Row
+	facts      []Fact
+	row        value.Row
+
+	// latest holds the fact that stands for each field, and unknown the last source that had to assume the field.
+	latest, unknown         [value.FieldCount]*Fact
+	group, ownTCP, lastLook *Fact
+	// answer is how the resolver updates, by the table of an import of signals. It settles no other doubt.
+	answer  *Fact
+	assumed Assumed
+	// keysGiven is set if anything but a signal speaks of the keys.
+	signalled, keysGiven bool
+	// mayBeStuck is set if signals are all that shows how the resolver updates.
+	mayBeStuck bool
+}
+
+// Derive returns the row that a record's facts give. Whatever they leave open becomes a candidate.
+func (w *World) Derive(r Record) Derived {
+	if own := r.Registered; own != nil && len(r.Facts) == 0 && !IsSignal(own.Row[value.Source]) {
+		return Derived{Row: own.Row, Group: own.Group, Stated: StatedIn(&own.Row)}
+	}
+	d := &derivation{World: w, registered: r.Registered, facts: w.standing(make([]Fact, 0, 20), r)}
+	d.settings()
+	events := eventsOf(make([]event, 0, 12), d.facts)
+	holdsNewKey := false
+	if d.unknown[value.Updates] != nil {
+		seen := d.history(events, silent)
+		holdsNewKey = slices.ContainsFunc(append(seen.changes, seen.looks[max(len(seen.looks)-1, 0):]...),
+			func(l look) bool { return w.hasNewKey(l.trusted) })
+	}
+	d.assumptions(holdsNewKey)
+
+	ways, plain := d.statedWays()
+	if plain {
+		d.setWays(ways)
+	}
+	stated := d.stated(r.Facts)
+	isLook := func(f Fact) bool { return f.isLook() || f.Field == value.SeenBefore }
+	switch {
+	case r.Registered != nil && !d.signalled && !slices.ContainsFunc(r.Facts, isLook) &&
+		(d.lastLook == nil || !d.lastLook.isUndated()):
+		for _, f := range lookFields {
+			d.row[f] = r.Registered.Row[f]
+		}
+	case plain:
+		d.setWays(d.observe(d.signalledWays(ways), events))
+	default: // Candidates that are drawn cannot be given the looks.
+		d.observe(nil, events)
+		d.row[value.Candidates] = ""
+	}
+	d.row[value.Assumed] = d.storedAssumed()
+	return Derived{d.row, d.groupName(), stated, d.signalled}
+}
+
+// storedAssumed keeps the registered list for as long as that means the same.
+func (d *derivation) storedAssumed() string {
+	names := d.assumed.openIn(&d.row)
+	if r := d.registered; r != nil && listedIn(r.Row[value.Assumed]).openIn(&d.row) == names {
+		return r.Row[value.Assumed]
+	}
+	return names.stored()
+}
+
+// setWays makes the row one way if it can, and otherwise opaque. With no ways, every verdict is open.
+func (d *derivation) setWays(ways []value.Row) {
+	differs := func(way value.Row) bool { return way != ways[0] }
+	if len(ways) > 0 && ways[0] == (value.Row{value.Updates: ways[0][value.Updates]}) &&
+		!slices.ContainsFunc(ways[1:], differs) &&
+		(d.row[value.Candidates] == "" || storedWays(ways) != d.row[value.Candidates]) {
+		d.row[value.Updates], d.row[value.Candidates] = given(ways[0][value.Updates]), ""
+		return
+	}
+	d.row[value.Updates], d.row[value.Candidates] = opaque, storedWays(ways)
+}

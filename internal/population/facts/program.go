@@ -1,0 +1,42 @@
+package facts
+
+import (
+	"strings"
+
+	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/profile"
+)
+
+// isReplaced reports whether a later fact is about another program than an earlier one. Another release is the same.
+func (d *derivation) isReplaced(earlier, next *Fact) bool {
+	programAt := func(at *Fact) string {
+		var software *Fact
+		for i := range d.facts {
+			if f := &d.facts[i]; f.Field == value.Software && f.Value != "" {
+				if f.Turn == at.Turn && f.Dates.sharedWith(on(at.Dates.Last())) != "" {
+					software = f
+					break
+				} else if byRank(f, at) <= 0 {
+					software = later(software, f)
+				}
+			}
+		}
+		if software == nil {
+			return ""
+		}
+		return profile.Program(strings.ToLower(nameIn(software.Value)))
+	}
+	was, is := programAt(earlier), programAt(next)
+	return was != "" && is != "" && was != is
+}
+
+// stateOutlasts reports whether the last look showed a state, of the same program as a later copy without one.
+func (d *derivation) stateOutlasts(copied *Fact) bool {
+	var last *Fact
+	for i := range d.facts {
+		if f := &d.facts[i]; f.Field == fieldKeys && f.Source != Configuration && f.Source != Signal {
+			last = later(last, f)
+		}
+	}
+	return last != nil && last.With != "" && !d.isReplaced(last, copied)
+}

@@ -1,0 +1,289 @@
+package facts
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// A Set is the facts that updates have brought about one resolver, in one order whichever came first.
+type Set []Fact
+
+func (s Set) find(f *Fact) (i int, found bool) {
+	for i = range s {
+		if order := compare(&s[i], f); order >= 0 {
+			return i, order == 0
+		}
+	}
+	return len(s), false
+}
+
+// With returns the set with one more fact. Like append, it may reuse the set's memory.
+func (s Set) With(f Fact) Set {
+	f.written = ""
+	i, found := s.find(&f)
+	if !found {
+		return slices.Insert(s, i, f)
+	}
+	s[i].Dates = s[i].Dates.with(f.Dates)
+	return s
+}
+
+// A Record is all that is known of one resolver.
+type Record struct {
+	// Registered is its row in the registered inventory, or nil if an update brought it.
+	Registered *Row
+	Facts      Set
+}
+
+// Exists reports whether the resolver is in the population. One that an update brought leaves with its last fact.
+func (r Record) Exists() bool {
+	return r.Registered != nil || slices.ContainsFunc(r.Facts, func(f Fact) bool {
+		return !f.Retracted && !f.isTimeless()
+	})
+}
+
+// standing appends the record's facts that were not retracted, with those of its registered row.
+func (w *World) standing(all []Fact, r Record) []Fact {
+	if r.Registered != nil {
+		all = w.registered(all, r)
+	}
+	for _, f := range r.Facts {
+		if !f.Retracted {
+			all = append(all, f)
+		}
+	}
+	return all
+}
+
+func (w *World) registered(all []Fact, r Record) []Fact {
+	date := w.dateOfLook(r.Registered.Row[value.ObservedAt], r.Registered.Row[value.Learned])
+	all = w.read(all, r.Registered)
+	kept, misdated := all[:0], false
+	for _, f := range all {
+		if !f.isUndated() {
+			f.Turn = turnRegistered
+		}
+		if f.isLook() && f.Dates != "" {
+			last := f.Dates.Last()
+			f.Dates = r.Facts.unretracted(&f)
+			misdated = misdated || !f.isUndated() && last == date && f.Dates.Last() != last
+			// A simulation of the row alone also passes over a look that is later than the row's own.
+			if f.Dates == "" || date != noDate && w.date(f.written) > date {
+				continue
+			}
+		}
+		kept = append(kept, f)
+	}
+	for i := range kept {
+		if misdated && !kept[i].isLook() || isLabel(kept[i].Field) {
+			kept[i].Dates = ""
+		}
+	}
+	return kept
+}
+
+// unretracted returns those dates of a registered look for which the set holds no retraction.
+func (s Set) unretracted(look *Fact) Dates {
+	dates := look.Dates
+	for i := range s {
+		if f := &s[i]; f.Retracted && f.names(look) {
+			if look.isUndated() {
+				return ""
+			}
+			dates = dates.without(f.Dates)
+		}
+	}
+	return dates
+}
+
+// Add returns the record with the facts of a row, and those of them that are new. A row without a date speaks of
+// some time up to now, which is in seconds since 1970.
+func (w *World) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *fault.Error) {
+	facts := w.read(make([]Fact, 0, 8), row)
+	if err := cmp.Or(checkOrderable(r, facts), checkAnswer(r, row)); err != nil {
+		return r, nil, err
+	}
+	isRegistered := w.isRegistered(r, facts)
+	var undated []Fact
+	for _, f := range facts {
+		if (f.Dates == "" || f.isUndated()) && !f.isTimeless() {
+			undated = append(undated, f)
+		} else if i, known := r.Facts.find(&f); !isRegistered && (!known || !f.Dates.within(r.Facts[i].Dates)) {
+			added = added.With(f)
+		}
+	}
+	next := r.with(added)
+	if undated == nil {
+		return next, added, nil
+	}
+	undated = w.stamp(undated, next, !r.Exists(), now)
+	restated := next.with(undated)
+	if (isRegistered || next.Facts.repeats(undated)) && next.Exists() && w.giveOneRow(restated, next) {
+		return next, added, nil
+	}
+	for _, f := range undated {
+		added = added.With(f)
+	}
+	return restated, added, nil
+}
+
+// isRegistered reports whether a row's facts only repeat those of the registered row.
+func (w *World) isRegistered(r Record, facts []Fact) bool {
+	if r.Registered == nil {
+		return false
+	}
+	date := w.dateOfLook(r.Registered.Row[value.ObservedAt], r.Registered.Row[value.Learned])
+	if slices.ContainsFunc(facts, func(f Fact) bool { return f.Dates.Last() > date }) {
+		return false
+	}
+	own := w.registered(nil, r)
+	return !slices.ContainsFunc(facts, func(f Fact) bool {
+		return !slices.ContainsFunc(own, func(known Fact) bool {
+			return f.names(&known) && f.Value == known.Value && (isLabel(f.Field) || f.Dates.within(known.Dates))
+		})
+	})
+}
+
+func (w *World) giveOneRow(a, b Record) bool {
+	one, other := w.Derive(a), w.Derive(b)
+	one.Row[value.Source] = other.Row[value.Source]
+	return one.Row == other.Row && one.Group == other.Group
+}
+
+func (r Record) with(facts []Fact) Record {
+	r.Facts = append(make(Set, 0, len(r.Facts)+len(facts)), r.Facts...)
+	for _, f := range facts {
+		r.Facts = r.Facts.With(f)
+	}
+	return r
+}
+
+// repeats reports whether each of some undated facts was entered before.
+func (s Set) repeats(undated []Fact) bool {
+	return !slices.ContainsFunc(undated, func(f Fact) bool {
+		return !slices.ContainsFunc(s, func(known Fact) bool {
+			return known.Turn != 0 && !known.Retracted && f.names(&known) && f.Value == known.Value
+		})
+	})
+}
+
+// checkAnswer refuses only the software for a registered row that may be opaque for want of that. Such a row is
+// stored like one that was said to be opaque.
+func checkAnswer(r Record, row *Row) *fault.Error {
+	own, saysHow := r.Registered, func(f Fact) bool { return f.Field == value.Updates || f.Source == Signal }
+	if own == nil || own.Row[value.Updates] != opaque || own.Row[value.Software]+own.Row[value.Candidates] != "" ||
+		IsSignal(own.Row[value.Source]) ||
+		row.Row[value.Software] == "" || row.Row[value.Updates]+row.Row[value.Source] != "" ||
+		AssumedIn(&row.Row)&AssumedUpdates != 0 || slices.ContainsFunc(r.Facts, saysHow) {
+		return nil
+	}
+	return fault.BadInputf("the resolver is opaque, and its software alone does not say whether it still is").
+		WithFix("give `updates` too: automatic for the program's own way, or opaque")
+}
+
+// checkOrderable refuses looks that cannot be put in order.
+func checkOrderable(r Record, facts []Fact) *fault.Error {
+	isDrawn := func(seenBefore string) bool { return seenBefore != "" && value.Op(seenBefore[0]) != value.OpList }
+	for _, f := range facts {
+		switch {
+		case f.written != "" && f.Dates == "", f.Field == value.SeenBefore && isDrawn(f.Value):
+			return fault.BadInputf("an observation that is drawn cannot be put in order with others").
+				WithFix("give its date, or send the whole population")
+		case f.isLook() && r.Registered != nil && isDrawn(r.Registered.Row[value.SeenBefore]):
+			return fault.BadInputf("the resolver's seen_before is drawn, so no observation can be added to it").
+				WithFix("send the whole population")
+		}
+	}
+	return nil
+}
+
+// stamp places undated facts after all that a record has. Those with which a resolver joins stand for the beginning.
+func (w *World) stamp(undated []Fact, r Record, joins bool, now int64) []Fact {
+	after, turn := noDate, int32(1)
+	for _, f := range w.standing(nil, r) {
+		after, turn = max(after, f.Dates.Last()), max(turn, f.Turn+1)
+		now = max(now, f.Saved) // Clocks differ, and a later entry must not rank lower.
+	}
+	for i := range undated {
+		f := &undated[i]
+		if joins && !isLabel(f.Field) && !f.isUndated() {
+			f.Turn = turnJoined
+			continue
+		}
+		f.Dates, f.Turn = on(after), turn
+		f.Saved = midnight(now) + day - 1
+	}
+	return slices.DeleteFunc(undated, func(f Fact) bool { return !joins && f.Field == fieldGroup && f.Value == "" })
+}
+
+// names reports whether a fact of a retracted row is another one, apart from the dates.
+// A look that gives no anchors had taken them from the one before.
+func (f *Fact) names(other *Fact) bool {
+	return f.Field == other.Field && f.Source == other.Source && f.With == other.With &&
+		(f.Value == other.Value || f.isLook() && f.Value == "" && other.Turn == turnRegistered)
+}
+
+// Retract returns the record without the facts that a row gave. known is false if the record never had any of them.
+// Of the registered row, only a dated look can be retracted. Its other fields are what an update replaces.
+func (w *World) Retract(r Record, row *Row) (_ Record, known bool) {
+	all, next := w.standing(nil, r), r.with(nil)
+	for _, f := range w.read(nil, row) {
+		if f.isTimeless() {
+			continue
+		}
+		if slices.ContainsFunc(all, f.takesBack) {
+			next.Facts = next.Facts.without(&f)
+			f.Retracted, f.Turn = true, 0
+			next.Facts, known = next.Facts.With(f), true
+		}
+		named := func(other Fact) bool {
+			return f.names(&other) && (other.Retracted || other.Turn == turnRegistered) && f.Dates.within(other.Dates)
+		}
+		isBareID := f.Field == fieldGroup && f.Value == ""
+		known = known || isBareID && r.Exists() || slices.ContainsFunc(r.Facts, named) || slices.ContainsFunc(all, named)
+	}
+	w.restamp(next)
+	return next, known
+}
+
+func (f *Fact) takesBack(other Fact) bool {
+	switch {
+	case !f.names(&other), other.Turn == turnRegistered && !other.isLook():
+		return false
+	case f.Dates == "" || f.isUndated():
+		return other.isUndated() || other.Turn == turnJoined
+	}
+	return !other.isUndated() && f.Dates.sharedWith(other.Dates) != ""
+}
+
+func (s Set) without(f *Fact) Set {
+	kept := s[:0]
+	for _, other := range s {
+		if !other.Retracted && f.takesBack(other) {
+			other.Dates = other.Dates.without(f.Dates)
+			if other.Turn != 0 || other.Dates == "" {
+				continue
+			}
+		}
+		kept = append(kept, other)
+	}
+	return kept
+}
+
+// restamp takes from undated facts any date that they had only from a retracted one.
+func (w *World) restamp(r Record) {
+	latest := noDate
+	for _, f := range w.standing(nil, r) {
+		if !f.isUndated() {
+			latest = max(latest, f.Dates.Last())
+		}
+	}
+	for i := range r.Facts {
+		if f := &r.Facts[i]; f.isUndated() {
+			f.Dates = on(min(f.Dates.Last(), latest))
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package facts
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// longestSilence is the longest that a healthy resolver goes without a probe (RFC 5011 section 2.3).
+const longestSilence = 15 * day
+
+// appendSignalled appends what a way may be, if the signals from its address are its own.
+func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, events []event) []value.Row {
+	if isFixed(way[value.Updates]) {
+		h := d.history(events, fixed)
+		return h.appendWays(ways, way)
+	}
+	h, first := d.history(events, tracking), len(ways)
+	ways = h.appendWays(ways, way)
+	mayBeStuck := d.mayBeStuck || h.doubt != nil || slices.ContainsFunc(outcomes(nil, way[value.Updates]), isFixed)
+	if last := h.last(); last != nil && last.Source == Signal && last.Field == fieldKeys {
+		// A signal has only trusted keys (RFC 8145 section 5.1), so any other may be up to a hold-down from that.
+		missing, verifies := d.newerThan(last.trusted, last.at), d.verifies(last.trusted, last.at)
+		if missing != 0 && verifies {
+			pending := d.newLook(last.event, last.anchors, d.asLearned(last.trusted, missing, last.at-rfc5011.HoldDown))
+			ways = h.appendWay(ways, way, h.endingWith(pending))
+		}
+		overdue := d.newerThan(last.trusted, last.at-rfc5011.HoldDown-longestSilence) != 0
+		mayBeStuck = mayBeStuck || overdue || missing != 0 && !verifies
+		if image, _ := d.anchors(last.anchors); d.ofPlan(last.trusted)&^image != 0 && d.mayBeReadOnly(way, last.at) {
+			for _, forgetful := range ways[first:] { // A signal shows only what is in memory.
+				forgetful[value.State] = lost
+				ways = append(ways, forgetful)
+			}
+		}
+	}
+	if !mayBeStuck {
+		return ways
+	}
+	unchanging := *way
+	unchanging[value.Updates] = manual
+	h = d.history(events, stuck)
+	return h.appendWays(ways, &unchanging)
+}
+
+// mayBeReadOnly reports whether a way may have been unable to write its state by some date.
+func (d *derivation) mayBeReadOnly(way *value.Row, at int64) bool {
+	if from := overlaid(&d.row, way, value.ReadOnlyFrom); from != "" {
+		return d.date(from) <= at
+	}
+	return slices.Contains(outcomes(nil, overlaid(&d.row, way, value.State)), readOnly)
+}
+
+// signalledWays returns the ways of a resolver of which signals may be all that is known. A signal does not show
+// how the keys came there, so unless somebody has said, the resolver may follow RFC 5011 or be stuck.
+func (d *derivation) signalledWays(ways []value.Row) []value.Row {
+	stated := d.latest[value.Updates]
+	unanswered := len(ways) == 0 && !d.isUnread() && len(d.rivals()) == 0 && (stated == nil || stated.With == "")
+	unsaid := stated == nil && d.answer == nil && (!d.isKnown() || d.assumed&AssumedUpdates != 0)
+	if !d.signalled || !unanswered && !unsaid {
+		return ways
+	}
+	if sends, _ := d.signalling(d.row[value.Software]); sends && unanswered {
+		ways = make([]value.Row, 1)
+	}
+	d.mayBeStuck = true
+	return ways
+}
+
+// isKnown reports whether the resolver has keys apart from its signals, if only by default.
+func (d *derivation) isKnown() bool {
+	return d.keysGiven || d.registered != nil && !slices.ContainsFunc(d.facts, func(f Fact) bool {
+		return f.Turn == turnRegistered && f.Source == Signal
+	})
+}

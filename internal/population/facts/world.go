@@ -1,0 +1,210 @@
+package facts
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
+)
+
+// OtherKey is how a population names an anchor that matches no key of the plan.
+const OtherKey = "other"
+
+// A World is what deriving a row needs to know of the plan and the profiles. It is safe for concurrent use.
+type World struct {
+	timeline *keyset.Timeline
+	// start is the plan's, in seconds since 1970.
+	start int64
+	// names has those of the plan's keys, and stored also has OtherKey.
+	names, stored []string
+	published     []int64
+	sendsSignals  func(software string) bool
+}
+
+// NewWorld takes what tells, by a profile's name, whether that software sends key-tag signals.
+func NewWorld(t *keyset.Timeline, sendsSignals func(software string) bool) *World {
+	w := &World{timeline: t, start: t.Start.Unix(), sendsSignals: sendsSignals}
+	for i, key := range t.Keys {
+		since := key.PublishedSince
+		first := slices.IndexFunc(t.Sets, func(set keyset.KeySet) bool { return set.Published&(1<<i) != 0 })
+		if since == keyset.Never && first >= 0 {
+			since = t.Sets[first].From
+		}
+		w.names, w.published = append(w.names, key.Name), append(w.published, since)
+		w.stored = append(w.stored, value.Name(key.Name))
+	}
+	w.stored = append(w.stored, value.Name(OtherKey))
+	return w
+}
+
+// Published returns when each key is first published, in seconds from the plan's start. What a signal leaves open
+// depends on that, in every phase.
+func (w *World) Published() []int64 { return w.published }
+
+// date reads a stored time. It returns noDate for one that is drawn or not given.
+func (w *World) date(stored string) int64 {
+	switch in := value.CursorAt(stored); value.Op(in.Byte()) {
+	case value.OpNumber:
+		return w.start + in.Int()
+	case value.OpDate:
+		return in.Int()
+	default:
+		return noDate
+	}
+}
+
+// key looks up a stored name. It returns no key for a draw, or for a name that binding will refuse.
+func (w *World) key(stored string) keyset.Keys {
+	if i := slices.Index(w.stored, stored); i >= 0 {
+		return 1 << i
+	}
+	name := nameIn(stored)
+	if i := value.IndexOf(name, w.names); i >= 0 {
+		return 1 << i
+	}
+	if strings.EqualFold(name, OtherKey) {
+		return w.timeline.OtherKey()
+	}
+	return 0
+}
+
+// nameIn returns the text of a stored name, or nothing for any other value.
+func nameIn(stored string) string {
+	if in := value.CursorAt(stored); value.Op(in.Byte()) == value.OpName {
+		return in.Text()
+	}
+	return ""
+}
+
+// anchors reads a stored list of them. plain is false if any is drawn.
+func (w *World) anchors(stored string) (keys keyset.Keys, plain bool) {
+	if stored == "" {
+		return w.timeline.InitialSigners, true
+	}
+	items, plain := value.Split(make([]string, 0, 8), value.OpList, stored)
+	for _, item := range items {
+		key := w.key(item)
+		keys, plain = keys|key, plain && key != 0
+	}
+	return keys, plain
+}
+
+// A state is what a stored list of learned keys shows.
+type state struct {
+	accepted, pending keyset.Keys
+	// timer is when the last hold-down began, or noDate.
+	timer int64
+	drawn bool
+}
+
+func (w *World) state(stored string) state {
+	entries, plain := value.Split(make([]string, 0, 8), value.OpList, stored)
+	s := state{timer: noDate, drawn: !plain && stored != ""}
+	for _, entry := range entries {
+		var fields [2]string
+		_, plain := value.Split(fields[:0], value.OpRecord, entry)
+		switch key, since := w.key(fields[value.LearnedKey]), fields[value.LearnedPendingSince]; {
+		case !plain || key == 0:
+			s.drawn = true
+		case key&(s.accepted|s.pending) != 0: // Only a key's first entry counts.
+		case given(since) == "":
+			s.accepted |= key
+		default:
+			s.pending, s.timer = s.pending|key, max(s.timer, w.date(since))
+		}
+	}
+	return s
+}
+
+// given returns a value of a record, or nothing if that is null.
+func given(stored string) string {
+	if stored == value.Default {
+		return ""
+	}
+	return stored
+}
+
+// eachKey appends the stored item for each of some keys, by its position.
+func eachKey(items []string, keys keyset.Keys, item func(i int) string) []string {
+	for ; keys != 0; keys &= keys - 1 {
+		items = append(items, item(bits.TrailingZeros32(uint32(keys))))
+	}
+	return items
+}
+
+func (w *World) asAnchors(keys keyset.Keys) string {
+	return value.Join(value.OpList, eachKey(make([]string, 0, 8), keys, func(i int) string { return w.stored[i] })...)
+}
+
+// asLearned returns a state in which each pending key has been so since some date, or since its publication.
+func (w *World) asLearned(accepted, pending keyset.Keys, since int64) string {
+	return value.Join(value.OpList, eachKey(make([]string, 0, 8), accepted|pending, func(i int) string {
+		if accepted&(1<<i) != 0 {
+			return value.Join(value.OpRecord, w.stored[i], "")
+		}
+		return value.Join(value.OpRecord, w.stored[i], value.Number(value.OpDate, max(since, w.start+w.published[i])))
+	})...)
+}
+
+// orOther returns some keys or, since an empty state would not say what is trusted, one that the plan lacks.
+func (w *World) orOther(keys keyset.Keys) keyset.Keys {
+	if keys == 0 {
+		return w.timeline.OtherKey()
+	}
+	return keys
+}
+
+// ofPlan leaves out OtherKey.
+func (w *World) ofPlan(keys keyset.Keys) keyset.Keys { return keys &^ w.timeline.OtherKey() }
+
+// hasNewKey reports whether some keys include one of the plan's that no image has by default.
+func (w *World) hasNewKey(keys keyset.Keys) bool {
+	return w.ofPlan(keys)&^w.timeline.InitialSigners != 0
+}
+
+// newerThan returns the keys that were published after all of some others, and by a date.
+func (w *World) newerThan(held keyset.Keys, by int64) (keys keyset.Keys) {
+	newest := keyset.Always
+	for i, since := range w.published {
+		if held&(1<<i) != 0 {
+			newest = max(newest, since)
+		}
+	}
+	for i, since := range w.published {
+		if since >= newest && since > keyset.Always && since <= by-w.start {
+			keys |= 1 << i
+		}
+	}
+	return keys &^ held
+}
+
+// verifies reports whether one of some keys signs the key set on a date.
+func (w *World) verifies(held keyset.Keys, at int64) bool {
+	set := &w.timeline.Sets[w.timeline.SetAt(at-w.start)]
+	return (set.Signers|set.BadSigners)&^set.Revoked&held != 0
+}
+
+// outcomes appends each value that a stored mix can give, or else the value itself.
+func outcomes(all []string, stored string) []string {
+	if stored == "" || value.Op(stored[0]) != value.OpMix {
+		return append(all, given(stored))
+	}
+	branches, _ := value.Split(nil, value.OpList, stored[1:])
+	for _, branch := range branches {
+		var fields [2]string
+		value.Split(fields[:0], value.OpRecord, branch)
+		all = outcomes(all, fields[value.BranchValue])
+	}
+	return all
+}
+
+// signalling reports whether some stored software may send signals, and whether it may send none.
+func (w *World) signalling(software string) (sends, silent bool) {
+	for _, outcome := range outcomes(nil, software) {
+		does := outcome == "" || w.sendsSignals(nameIn(outcome))
+		sends, silent = sends || does, silent || !does
+	}
+	return sends, silent
+}

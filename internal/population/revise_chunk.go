@@ -1,0 +1,199 @@
+package population
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/store"
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// A revisedChunk is what a revision does to one Chunk.
+type revisedChunk struct {
+	news []row
+	// chunks takes its place: none if all its rows have left, and several if it has grown too large.
+	chunks  []Chunk
+	entries []store.Entry
+	changes []Change
+	// moved counts the rows that each group has gained, and has every group that any row came into.
+	moved map[string]int
+	// renumbered is set if any row has joined or left.
+	renumbered bool
+	// upstreams holds the names that rows now forward to.
+	upstreams *value.Encoder
+	names     map[fieldSet][]string
+}
+
+func (v *reviser) reviseChunk(i int) error {
+	c := &v.revised[i]
+	if len(c.news) == 0 {
+		return nil
+	}
+	p, err := v.openChunk(i)
+	if err != nil {
+		return err
+	}
+	c.chunks, c.upstreams = []Chunk{p.revisable()}, value.NewEncoder()
+	c.moved, c.names = map[string]int{}, map[fieldSet][]string{}
+	for news := c.news; len(news) > 0; {
+		n := 1
+		for n < len(news) && news[n].id == news[0].id {
+			n++
+		}
+		if err := v.reviseRow(c, p.record(news[0].id), news[:n]); err != nil {
+			return err
+		}
+		news = news[n:]
+	}
+	switch rows := c.chunks[0].Rows; {
+	case len(c.entries) == 0:
+		c.chunks = v.inventory[i : i+1]
+	case rows == 0:
+		c.chunks = nil
+	case rows > ShardSize:
+		return v.split(i)
+	}
+	return nil
+}
+
+func (v *reviser) openChunk(i int) (*part, error) {
+	p, err := v.from.openPart(v.inventory, v.from.manifest.Facts, i)
+	if err != nil {
+		return nil, err
+	}
+	return p, p.readColumns(value.FieldCount)
+}
+
+// reviseRow applies the rows of one id.
+func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) error {
+	world, chunk := v.from.world, &c.chunks[0]
+	record, entry := known, store.Entry{ID: rows[0].id}
+	var given facts.Row
+	for _, r := range rows {
+		given = facts.Row{Row: value.RowOf(r.cells), Group: r.group, Unanswered: r.unanswered}
+		if err := v.apply(&record, &entry, &given, v.retracts(&r)); err != nil {
+			return value.Within(input.Quote(r.id), err).At(v.files[r.file], int(r.line))
+		}
+		chunk.Earliest.AddCells([]byte(r.cells))
+	}
+	if slices.Equal(record.Facts, known.Facts) {
+		return nil
+	}
+	if entry.Whole {
+		entry.Facts = record.Facts
+	}
+	c.entries = append(c.entries, entry)
+
+	change := Change{ID: entry.ID, Added: !known.Exists(), Left: !record.Exists()}
+	var was, is facts.Derived
+	if !change.Added {
+		was = world.Derive(known)
+		chunk.count(&was, -1)
+	}
+	if !change.Left {
+		is = world.Derive(record)
+		chunk.count(&is, 1)
+		chunk.FirstID = min(chunk.FirstID, entry.ID)
+	}
+	var outranked fieldSet
+	if !v.retracts(&rows[len(rows)-1]) {
+		outranked = fieldSet(world.Outranked(&given, &is))
+	}
+	return c.note(change, &was, &is, outranked)
+}
+
+func (v *reviser) retracts(r *row) bool { return int(r.file) <= v.retractions }
+
+func (v *reviser) apply(record *facts.Record, entry *store.Entry, row *facts.Row, retracts bool) *fault.Error {
+	if retracts {
+		next, known := v.from.world.Retract(*record, row)
+		if !known {
+			return fault.BadInputf("the run has no fact that this row gives").
+				WithFix("give the row as it was entered, with its date and its source")
+		}
+		*record, entry.Whole = next, true
+		return nil
+	}
+	if v.adding && record.Exists() {
+		return fault.BadInputf("duplicate id").WithFix("remove or rename this row or the one in %s", storedName)
+	}
+	next, added, err := v.from.world.Add(*record, row, v.now)
+	for _, f := range entry.Facts {
+		added = added.With(f)
+	}
+	*record, entry.Facts = next, added
+	return err
+}
+
+func (c *revisedChunk) note(change Change, was, is *facts.Derived, outranked fieldSet) error {
+	differing := differingFields(&was.Row, &is.Row)
+	if differing&(1<<value.ObservedAt) != 0 {
+		differing &^= 1 << value.SeenBefore // The last look's fields tell of that.
+	}
+	if was.Group != is.Group {
+		differing |= groupBit
+		c.moved[was.Group]--
+		c.moved[is.Group]++
+		delete(c.moved, "")
+	}
+	if change.Added || change.Left {
+		c.renumbered = true
+	} else {
+		change.Fields, change.Outranked = c.namesOf(differing), c.namesOf(outranked)
+	}
+	if differing|outranked != 0 {
+		c.changes = append(c.changes, change)
+	}
+	if was.Stated == is.Stated && differing&(1<<value.Upstream) == 0 {
+		return nil
+	}
+	return errors.Join(c.upstreams.NoteUpstreams(value.Upstream, is.Row[value.Upstream]),
+		c.upstreams.NoteUpstreams(value.Candidates, is.Stated.Candidates))
+}
+
+func (c *revisedChunk) namesOf(fields fieldSet) []string {
+	if fields != 0 && c.names[fields] == nil {
+		c.names[fields] = fields.names()
+	}
+	return c.names[fields]
+}
+
+// split cuts a chunk that newcomers have made too large. The pieces share its registered rows, so none is stored again.
+func (v *reviser) split(i int) error {
+	p, err := v.openChunk(i)
+	if err != nil {
+		return err
+	}
+	c := &v.revised[i]
+	whole, entries := c.chunks[0], c.entries
+	c.chunks = nil
+	for id := p.nextID(); id != "" || len(entries) > 0; id = p.nextID() {
+		var entry store.Entry
+		if len(entries) > 0 && (id == "" || entries[0].ID <= id) {
+			entry, entries = entries[0], entries[1:]
+			id = entry.ID
+		}
+		record := p.record(id)
+		if entry.Whole {
+			record.Facts = nil
+		}
+		for _, f := range entry.Facts {
+			record.Facts = record.Facts.With(f)
+		}
+		if !record.Exists() {
+			continue
+		}
+		if len(c.chunks) == 0 || c.chunks[len(c.chunks)-1].Rows == ShardSize/2 {
+			c.chunks = append(c.chunks, Chunk{
+				Hash: whole.Hash, FirstID: strings.Clone(id), Users: new(int64), Stored: whole.Stored,
+				Earliest: whole.Earliest,
+			})
+		}
+		c.chunks[len(c.chunks)-1].count(new(v.from.world.Derive(record)), 1)
+	}
+	return nil
+}

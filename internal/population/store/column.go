@@ -1,0 +1,85 @@
+package store
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// A Column is one field of some rows.
+type Column struct {
+	Values []string
+	// Picks is 0 for a row without a value, and otherwise one more than its position in Values.
+	// A column without values may have no picks.
+	Picks []uint16
+}
+
+// Pick returns a row's pick, also in a column without values.
+func (c *Column) Pick(row int) uint16 {
+	if len(c.Values) == 0 {
+		return 0
+	}
+	return c.Picks[row]
+}
+
+// Columns holds every field of some rows.
+type Columns [value.FieldCount]Column
+
+// Read puts one row's values into a Row.
+func (cs *Columns) Read(i int, row *value.Row) {
+	for f := range cs {
+		row[f] = ""
+		if pick := cs[f].Pick(i); pick > 0 {
+			row[f] = cs[f].Values[pick-1]
+		}
+	}
+}
+
+// A Builder makes the columns of up to MaxRows rows.
+type Builder struct {
+	packer *packer
+	rows   int
+}
+
+// NewBuilder returns one without rows.
+func NewBuilder() *Builder {
+	p := packers.Get().(*packer)
+	p.clearColumns(0)
+	return &Builder{packer: p}
+}
+
+// Add appends a row.
+func (b *Builder) Add(row *value.Row) {
+	for f, stored := range row {
+		if stored != "" {
+			c := &b.packer.columns[f]
+			c.Picks = append(c.padded(b.rows), b.packer.pickFor(f, stored))
+		}
+	}
+	b.rows++
+}
+
+func (c *Column) padded(rows int) []uint16 {
+	return append(c.Picks, make([]uint16, rows-len(c.Picks))...)
+}
+
+// Finish returns the columns, and ends the builder.
+func (b *Builder) Finish() *Columns {
+	columns := new(Columns)
+	for f := range columns {
+		if c := &b.packer.columns[f]; len(c.Values) > 0 {
+			c.Picks = c.padded(b.rows)
+			columns[f] = c.clone()
+		}
+	}
+	packers.Put(b.packer)
+	b.packer = nil
+	return columns
+}
+
+func (c *Column) clone() Column {
+	if len(c.Values) == 0 {
+		return Column{}
+	}
+	return Column{slices.Clone(c.Values), slices.Clone(c.Picks)}
+}

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"slices"
+	"sync"
+
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// An Excerpt is consecutive rows of an open chunk.
+type Excerpt struct {
+	// columns is at the next column to be read.
+	columns          value.Cursor
+	format           byte
+	rows, first, end int
+}
+
+// Splice returns the columns of some excerpts, up to but not including a field. Each has only the values that the
+// rows use, in the order of their first use.
+func Splice(fields int, excerpts ...Excerpt) (*Columns, error) {
+	excerpts, columns := slices.Clone(excerpts), new(Columns)
+	s := splicers.Get().(*splicer)
+	defer splicers.Put(s)
+	for f := range fields {
+		s.Values, s.Picks = s.Values[:0], s.Picks[:0]
+		for i := range excerpts {
+			e := &excerpts[i]
+			if f < value.ObservedAt || e.columns.Rest != "" {
+				s.copyRows(e)
+			} else {
+				s.skipRows(e)
+			}
+			if e.columns.Damaged || f == value.FieldCount-1 && !e.columns.Done() {
+				return nil, value.Damaged()
+			}
+		}
+		columns[f] = s.clone()
+	}
+	return columns, nil
+}
+
+// A splicer joins one column of several excerpts.
+type splicer struct {
+	Column
+	// stored holds the values of an excerpt's chunk, and own the joined column's pick for each of the chunk's.
+	stored [MaxRows]string
+	own    [MaxRows + 1]uint16
+}
+
+var splicers = sync.Pool{New: func() any { return new(splicer) }}
+
+func (s *splicer) skipRows(e *Excerpt) { s.Picks = append(s.Picks, make([]uint16, e.end-e.first)...) }
+
+func (s *splicer) copyRows(e *Excerpt) {
+	in := &e.columns
+	count := in.Small(e.rows)
+	if count == 0 {
+		s.skipRows(e)
+		return
+	}
+	readTexts(in, s.stored[:count], e.format)
+	clear(s.own[:count+1])
+	used := 0
+	for row := range e.rows {
+		pick := in.Small(count + 1)
+		switch {
+		case e.format == 1 || pick == noValue:
+		case pick == nextValue:
+			used++
+			pick = used
+		default:
+			pick--
+		}
+		pick = in.UpTo(int64(pick), count)
+		if row < e.first || row >= e.end {
+			continue
+		}
+		if pick > 0 && s.own[pick] == 0 {
+			s.Values = append(s.Values, s.stored[pick-1])
+			s.own[pick] = uint16(len(s.Values))
+		}
+		s.Picks = append(s.Picks, s.own[pick])
+	}
+}

@@ -1,0 +1,86 @@
+package population
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/store"
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// A Chunk sums up its rows, so that most questions about a population need none of them.
+
+func pack(rows []row) (Chunk, []byte) {
+	stored := make([]store.Row, len(rows))
+	for i, r := range rows {
+		stored[i] = store.Row{ID: r.id, Group: r.group, Cells: r.cells, Place: r.number}
+	}
+	c := Chunk{FirstID: strings.Clone(rows[0].id), Rows: len(rows)}
+	data := store.Pack(stored, func(columns *store.Columns) {
+		c.Users, c.Assumed = totalUsers(&columns[value.Users]), countAssumed(columns)
+		c.Earliest = earliestIn(columns)
+		c.Signals = slices.ContainsFunc(columns[value.Source].Values, facts.IsSignal)
+	})
+	c.Hash = sha256.Sum256(data)
+	return c, data
+}
+
+// totalUsers adds up a column of users, or returns nil if any is drawn.
+func totalUsers(c *store.Column) *int64 {
+	var total int64
+	for _, pick := range c.Picks {
+		if pick == 0 {
+			total++
+			continue
+		}
+		written := value.CursorAt(c.Values[pick-1])
+		if value.Op(written.Byte()) != value.OpNumber {
+			return nil
+		}
+		total += written.Int()
+	}
+	return &total
+}
+
+func countAssumed(columns *store.Columns) (counts map[string]int) {
+	var row value.Row
+	for i, pick := range columns[value.Assumed].Picks {
+		if pick > 0 {
+			columns.Read(i, &row)
+			counts = addAssumed(counts, &row, 1)
+		}
+	}
+	return counts
+}
+
+// revisable returns a copy of the part's Chunk whose summary may be changed.
+func (p *part) revisable() Chunk {
+	c := *p.chunk
+	if c.Earliest == nil {
+		c.Earliest = earliestIn(p.columns)
+	}
+	c.Earliest = new(*c.Earliest)
+	c.Stored, c.Assumed = new(c.storedRows()), maps.Clone(c.Assumed)
+	if c.Users != nil {
+		c.Users = new(*c.Users)
+	}
+	return c
+}
+
+// count adds a row to the summary so many times: once, or minus once.
+func (c *Chunk) count(row *facts.Derived, times int) {
+	c.Rows += times
+	c.Assumed, c.Signals = addAssumed(c.Assumed, &row.Row, times), c.Signals || row.Signalled
+	switch users := value.CursorAt(row.Row[value.Users]); {
+	case c.Users == nil:
+	case users.Rest == "":
+		*c.Users += int64(times)
+	case value.Op(users.Byte()) == value.OpNumber:
+		*c.Users += int64(times) * users.Int()
+	default:
+		c.Users = nil
+	}
+}
