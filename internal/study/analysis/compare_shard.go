@@ -48,7 +48,7 @@ func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*s
 func (d *shardDiff) load() (err error) {
 	if d.shard == nil {
 		d.users = make([]int64, d.end-d.first)
-		d.shard, err = d.run.Job.Roster().Shard(d.number)
+		d.shard, err = d.run.Job.Roster().Listing(d.number)
 	}
 	return err
 }

@@ -134,7 +134,7 @@ func identify(run *records.Run, phases []*records.Phase, number int, findings []
 	if len(findings) == 0 {
 		return nil
 	}
-	load := run.Job.Roster().Shard
+	load := run.Job.Roster().Listing
 	if slices.ContainsFunc(findings, func(f Finding) bool { return f.failsUpstream() }) {
 		load = run.Job.Roster().Shard
 	}

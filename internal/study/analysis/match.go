@@ -21,7 +21,7 @@ func match(shard *population.Shard, other *population.Roster) (indexes []int, er
 		id, expected = shard.AppendID(id[:0], i), expected[:0]
 		if next < other.Len() {
 			if listing == nil || next < listing.First || next >= listing.First+listing.Len() {
-				listing, err = other.Shard(other.ShardOf(next))
+				listing, err = other.Listing(other.ShardOf(next))
 				if err != nil {
 					return nil, err
 				}

@@ -81,7 +81,7 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 }
 
 func searchShard(run *records.Run, phases []*records.Phase, number int, query SearchQuery) ([]Finding, error) {
-	shard, err := run.Job.Roster().Shard(number)
+	shard, err := run.Job.Roster().Listing(number)
 	if err != nil {
 		return nil, err
 	}

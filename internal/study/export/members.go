@@ -33,7 +33,7 @@ func (s *Selection) members(number int, wanted func(position int) bool) ([]membe
 	if known := s.index.byShard[number]; known != nil {
 		return known, nil
 	}
-	shard, err := s.run.Job.Roster().Shard(number)
+	shard, err := s.run.Job.Roster().Listing(number)
 	if err != nil {
 		return nil, err
 	}
