@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -90,7 +91,11 @@ func (b *binder) value(k *value.Kind, depth int) term {
 	case o == value.OpName && k.Names != value.NoNames:
 		return b.name(b.in.Text(), k)
 	case o == value.OpList && k.Item != nil:
-		if count := b.in.Small(int(k.Max)); int64(count) >= k.Min {
+		switch count := b.in.Small(int(k.Max)); {
+		case int64(count) < k.Min:
+		case k.Names == value.CacheNames:
+			return b.cacheList(count, k, depth)
+		default:
 			return b.children(o, count, k, depth)
 		}
 	case o == value.OpRecord && k.Fields != nil:
@@ -196,11 +201,36 @@ func (b *binder) caches(text string) term {
 		return term{}
 	}
 	first := b.reserve(len(words))
+	slices.SortFunc(words, shorterFirst)
 	for i, word := range words {
 		b.terms[first+ref(i)] = b.cache(word)
 	}
 	return term{op: value.OpList, first: first, count: uint16(len(words))}
 }
+
+// cacheList binds a list of upstreams. A program may ask any of them first, so the order in which they are written
+// must decide nothing, not even whose timer a client inherits. They are put in the order of their text.
+func (b *binder) cacheList(count int, k *value.Kind, depth int) term {
+	type item struct {
+		stored string
+		bound  term
+	}
+	var room [MaxUpstreams]item
+	first, items := b.reserve(count), room[:0]
+	for len(items) < count && !b.stopped() {
+		rest := b.in.Rest
+		bound := b.value(k.Item, depth+1)
+		items = append(items, item{rest[:len(rest)-len(b.in.Rest)], bound})
+	}
+	slices.SortFunc(items, func(x, y item) int { return shorterFirst(x.stored, y.stored) })
+	for i := range items {
+		b.terms[first+ref(i)] = items[i].bound
+	}
+	return term{op: value.OpList, first: first, count: uint16(count)}
+}
+
+// shorterFirst gives names the same order whether or not they are encoded.
+func shorterFirst(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) }
 
 func (b *binder) group(name string) int {
 	i, ok := slices.BinarySearch(b.roster.groupNames, name)

@@ -237,7 +237,7 @@ func (d *drawing) anchorRefresh() AnchorRefresh {
 	}
 }
 
-// upstreams draws a list's first item as if it stood alone, so adding a second cache keeps everybody's first.
+// upstreams draws a cache for each item of the field.
 func (d *drawing) upstreams(b *Behaviour) {
 	b.Upstreams = b.Upstreams[:0]
 	v := d.field(value.Upstream)
@@ -255,17 +255,28 @@ func (d *drawing) upstreams(b *Behaviour) {
 }
 
 // appendUpstream adds a cache that is not yet taken: the one drawn, or else the next in its group, if there is one.
+// The draw goes by the group's name, so adding a cache from another group keeps everybody's first.
 func (d *drawing) appendUpstream(taken []int, v place) []int {
 	var caches *group
 	var drawn int64
+	among := func(group int64) {
+		caches = &d.roster.groups[group]
+		v.key = d.field(value.Upstream).key.For(draw.NewPurpose(d.roster.groupNames[group]))
+		for _, cache := range taken {
+			if caches.has(cache) {
+				v.key = draw.Key(v.key.At(-1))
+			}
+		}
+	}
 	switch v.op {
 	case value.OpNumber:
 		caches = &group{first: int(v.value), count: 1, size: 1}
 	case value.OpGroup:
-		caches = &d.roster.groups[v.value]
+		among(v.value)
 		drawn = v.key.Below(0, caches.size)
 	case value.OpZipf:
-		caches, drawn = &d.roster.groups[d.child(v, value.ZipfAmong).value], d.number(v, 0)-1
+		among(d.child(v, value.ZipfAmong).value)
+		drawn = d.number(v, 0) - 1
 	default:
 		return taken
 	}

@@ -74,7 +74,7 @@ type Behaviour struct {
 	// LossPPB is the share of exchanges lost, in parts per billion.
 	LossPPB int64
 
-	// Upstreams holds the indexes of up to MaxUpstreams distinct shared caches, in the order written.
+	// Upstreams holds the indexes of up to MaxUpstreams distinct shared caches. How they were listed is of no account.
 	Upstreams []int
 	// Site is the index of its only root site, or None.
 	Site         int

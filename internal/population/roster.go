@@ -73,6 +73,12 @@ type group struct {
 // whole reports whether every member is at hand, as those of a group of caches must be.
 func (g *group) whole() bool { return int64(g.count+len(g.rows)) == g.size }
 
+// has reports whether the resolver at an index is a member of a whole group.
+func (g *group) has(index int) bool {
+	_, isRow := slices.BinarySearch(g.rows, index)
+	return isRow || g.first <= index && index < g.first+g.count
+}
+
 // member returns the index of the group's i-th resolver.
 func (g *group) member(i int64) int {
 	if i < int64(g.count) {

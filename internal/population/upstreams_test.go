@@ -13,9 +13,9 @@ import (
 func TestEverySpellingOfSeveralUpstreams(t *testing.T) {
 	const caches = "id,upstream\na,\nb,\nb c,\n[::1],\n"
 	for cell, want := range map[string][]string{
-		`b a`: {"b", "a"}, `b;a`: {"b", "a"}, `"b, a"`: {"b", "a"}, `"[b, a]"`: {"b", "a"}, `"[""b""]"`: {"b"},
-		`[a]`: {"a"}, "b\u00a0a": {"b", "a"}, `a a`: {"a"}, `b c`: {"b c"}, `[::1]`: {"[::1]"},
-		`[::1] a`: {"[::1]", "a"},
+		`b a`: {"a", "b"}, `b;a`: {"a", "b"}, `"b, a"`: {"a", "b"}, `"[b, a]"`: {"a", "b"}, `"[""b""]"`: {"b"},
+		`[a]`: {"a"}, "b\u00a0a": {"a", "b"}, `a a`: {"a"}, `b c`: {"b c"}, `[::1]`: {"[::1]"},
+		`[::1] a`: {"a", "[::1]"},
 	} {
 		same(t, want, drawFiles("i.csv", caches+"client,"+cell+"\n")["client"].Upstreams)
 	}

@@ -53,7 +53,7 @@ They now count as behind an opaque cache, if a chain of dnsmasqs leads from it t
 That is a bound: they need 14,327 even without the restart, so a smaller site is `undecided`. Below other programs nothing changes.
 
 **Its clients missed an outage of the root and bad signatures.** They got that cache's copy, which was a false `go`. Letting the cache pass queries on whenever one of its own does was rejected, since that would hide the older set of another.
-So they keep the copy, and the cache also names the sites that a query may reach (`resolver/detour.go`). A client is `unknown` while the set at one of them is unsound, too large for it, refused on the way or signed by no key of its own.
+So they keep the copy, and the cache also names the sites that a query may reach (`resolver/stray.go`). A client is `unknown` while the set at one of them is unsound, too large for it, refused on the way or signed by no key of its own.
 So it is while they are all out for longer than its tries last, unless another cache has a copy. The doubt lasts until it would have asked again, and for a TTL after bad signatures below a cache that does not validate.
 On Debian 12, a real PowerDNS and Unbound that restarted during bad signatures failed behind such a cache for three hours, and are now `unknown`. The outage was not tried on real programs.
 The tests are `TestADnsmasqWithSeveralCachesHidesNoOutageOfTheRoot`, `TestClientsOfADnsmasqWithSeveralCachesAreInDoubtWhileTheRootWouldFailThem` and `TestDetoursAreAsInThePlainScheduler`.

@@ -19,7 +19,7 @@ These trials on Debian 12 have the same fault, and mostly restart the middle cac
 | Knot or PowerDNS | Unbound or Knot that does not validate | Validates. |
 
 **Fix.** It is luck whether the lower cache fetched before that probe. So its clients are `unknown` from the expiry until its copy must have gone, unless their
-`skew` covers that. The rule is in `internal/sim/resolver/overdue.go`. Only a set that expires within a TTL of being replaced sets it off.
+`skew` covers that. The rule is in `internal/sim/resolver/stray.go`. Only a set that expires within a TTL of being replaced sets it off.
 
 **Tests.** `departures/lower-cache-keeps-an-overdue-copy` in `test/scenarios`, and `TestOverdueCopiesAreAsInThePlainScheduler`.
 

@@ -235,7 +235,7 @@ func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {
 // A view is all that an edge may take for granted of a shared cache. Its number is never zero,
 // which stands for an opaque cache.
 type view struct {
-	resolver.Service
+	resolver.UpstreamState
 	// keys is the first set with the same keys as the one that it hands out.
 	keys int32
 }

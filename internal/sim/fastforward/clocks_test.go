@@ -44,7 +44,7 @@ groups:
 
 func TestSkippingChangesNothingNearTheEndOfSignatures(t *testing.T) {
 	var stepped, played int64
-	for n := range *cases/10 + 1 {
+	for n := range *cases/3 + 1 {
 		seed := *firstCase + n
 		random := rand.New(rand.NewPCG(seed, 4035))
 		oneOf := func(options ...string) string { return options[random.IntN(len(options))] }

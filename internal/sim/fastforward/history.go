@@ -12,7 +12,7 @@ import (
 type history struct {
 	feed
 	// services holds each Service in turn, and notices the seconds in which they end, the last at keyset.Never.
-	services []resolver.Service
+	services []resolver.UpstreamState
 	notices  []int64
 	// serviceIn holds the place among them of each stretch's. A Service is large, and lasts for many stretches.
 	serviceIn []int32
@@ -37,7 +37,9 @@ func newHistory(w *resolver.World) *history {
 	return h
 }
 
-func (h *history) service(stretch int) resolver.Service { return h.services[h.serviceIn[stretch]] }
+func (h *history) service(stretch int) resolver.UpstreamState {
+	return h.services[h.serviceIn[stretch]]
+}
 
 // rhythm is renewals of the cached set: at first, and so many more times a period apart. Each copy lasts for life.
 type rhythm struct{ first, period, more, life int64 }
@@ -52,10 +54,10 @@ func (r *rhythm) expires(now int64) int64 {
 }
 
 // note records the offer at the end of a second.
-func (h *history) note(now int64, offer *resolver.Offer) {
+func (h *history) note(now int64, offer *resolver.UpstreamAnswer) {
 	last := len(h.stretches) - 1
-	if last < 0 || offer.Set != h.stretches[last].Set || offer.Service != h.service(last) {
-		h.begin(now, offer.Set, offer.Service)
+	if last < 0 || offer.Set != h.stretches[last].Set || offer.UpstreamState != h.service(last) {
+		h.begin(now, offer.Set, offer.UpstreamState)
 	}
 	if last := len(h.rhythms) - 1; last < 0 ||
 		offer.Set != resolver.NoSet && offer.Expires != h.rhythms[last].expires(now) {
@@ -64,7 +66,7 @@ func (h *history) note(now int64, offer *resolver.Offer) {
 }
 
 // begin starts a stretch.
-func (h *history) begin(now int64, set int32, service resolver.Service) {
+func (h *history) begin(now int64, set int32, service resolver.UpstreamState) {
 	if last := len(h.stretches) - 1; last < 0 {
 		h.services = append(h.services, service)
 	} else {
@@ -167,10 +169,10 @@ func (r *reader) seek(now int64) {
 	}
 }
 
-// Offer implements resolver.Upstream.
-func (r *reader) Offer(now int64, offer *resolver.Offer) {
+// Answer implements resolver.Upstream.
+func (r *reader) Answer(now int64, offer *resolver.UpstreamAnswer) {
 	r.seek(now)
-	*offer = resolver.Offer{Service: r.service(r.stretch), Set: r.stretches[r.stretch].Set}
+	*offer = resolver.UpstreamAnswer{UpstreamState: r.service(r.stretch), Set: r.stretches[r.stretch].Set}
 	if offer.Set != resolver.NoSet {
 		offer.Expires = r.expires(now)
 	}

@@ -82,6 +82,7 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 func (p *Player) surroundings(caches []int) (resolver.Surroundings, error) {
 	around := resolver.Surroundings{
 		World: p.Scene.World, Shares: p.Scene.Shares, Upstreams: p.upstreams[:len(caches)], Account: p.Account,
+		Leaf: p.history == nil,
 	}
 	p.caches, p.final = caches, false
 	for i, index := range caches {
@@ -253,8 +254,8 @@ func (p *Player) findNotice(after int64) {
 
 func (p *Player) show(now int64) {
 	if p.history != nil {
-		var offer resolver.Offer
-		p.r.Offer(now, &offer)
+		var offer resolver.UpstreamAnswer
+		p.r.Answer(now, &offer)
 		// The set that a cache hands on is no part of its State, so a proof from before may be for another.
 		stretches := len(p.history.stretches)
 		p.history.note(now, &offer)

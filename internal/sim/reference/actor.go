@@ -14,7 +14,7 @@ type actor struct {
 	rank, position int
 	// clients are those that forward to it, and service what they were last told of.
 	clients []*actor
-	service resolver.Service
+	service resolver.UpstreamState
 	resolver.Resolver
 }
 
@@ -89,9 +89,9 @@ func (s *scheduler) start(roster *population.Roster) error {
 }
 
 func (a *actor) changesService(now int64) bool {
-	var offer resolver.Offer
-	a.Offer(now, &offer)
-	changed := offer.Service != a.service
-	a.service = offer.Service
+	var offer resolver.UpstreamAnswer
+	a.Answer(now, &offer)
+	changed := offer.UpstreamState != a.service
+	a.service = offer.UpstreamState
 	return changed
 }

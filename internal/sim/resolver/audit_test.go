@@ -42,7 +42,7 @@ func TestAStandInDoesWhatTheRulesDo(t *testing.T) {
 type actor struct {
 	resolver.Resolver
 	clients []*actor
-	service resolver.Service
+	service resolver.UpstreamState
 }
 
 // stepAll plays the first behaviour of each resolver, with caches before their clients in each second.
@@ -120,9 +120,9 @@ func startAll(roster *population.Roster, around resolver.Surroundings) (actors [
 }
 
 func (a *actor) changesService(now int64) bool {
-	var offer resolver.Offer
-	a.Offer(now, &offer)
-	changed := offer.Service != a.service
-	a.service = offer.Service
+	var offer resolver.UpstreamAnswer
+	a.Answer(now, &offer)
+	changed := offer.UpstreamState != a.service
+	a.service = offer.UpstreamState
 	return changed
 }

@@ -19,7 +19,7 @@ type cache struct {
 	// ttlEnds is when the TTL ends of a set whose signatures ran out first (keeps_first_reply, keeps_expired_set).
 	ttlEnds int64
 	// choice is what it may as well be holding, had it asked another server.
-	choice Choice
+	choice Offers
 	// era is that of a set inherited from a cache.
 	era int32
 	// trouble is why there is no valid set. It stays as it was while a fetch is under way.
@@ -29,20 +29,16 @@ type cache struct {
 	// byProbes is set while probes renew the set before it expires.
 	byProbes         bool
 	oldData, newData bool
-	// leaks is set if a client may have got the unsound reply that came before its set (hands_on_first_reply).
-	leaks bool
+	// outlastsSignatures is set if its clients may get the set that it hands on after the RRSIGs have expired.
+	outlastsSignatures bool
 	// mayStayOnUDP is that of the reply which brought its set.
 	mayStayOnUDP bool
 	// antique is set if its set is older than any in the timeline, the first of which stands in for it.
 	antique bool
 	// starved is set while it does not ask again, whoever could answer (failure_follows_clock).
 	starved bool
-	// repeatsExpired is how long past its expiry a probe may get its last set, while that is so (repeats_reply_for).
-	repeatsExpired int32
-	// leaksExpired is how long past its expiry a client that disables checking may get a set (keeps_unchecked_copy).
-	leaksExpired int32
-	// keepsCopyFor is the longest that such a client may get a set that has been replaced.
-	keepsCopyFor int32
+	// repeatsExpired is set while a client's probe may get the set that has expired in it (repeats_reply_for).
+	repeatsExpired bool
 	// stalling is set if one more reply that it cannot verify stops its probes (stalls_without_state).
 	stalling bool
 	// hurried is set if probeRetry is by what was left of a signature.
@@ -52,7 +48,7 @@ type cache struct {
 }
 
 func (c *cache) empty() {
-	c.choice = Choice{}
+	c.choice = Offers{}
 	c.filled, c.starved = false, false
 	c.held, c.antique = false, false
 	c.byProbes = false
@@ -85,12 +81,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	c.trouble, c.mayStayOnUDP = trouble, got.mayStayOnUDP
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice
-	r.handsOn, c.leaks = got.set, got.afterUnsound && p.HandsOnFirstReply
-	c.repeatsExpired, c.leaksExpired = 0, 0
-	c.keepsCopyFor = 0
-	if p.KeepsUncheckedCopy && c.held && (trouble != verdict.NoCause || r.forwarding.relaying) {
-		r.weighUncheckedCopy(now)
-	}
+	r.handsOn, c.repeatsExpired = got.set, false
 	switch {
 	case got.retried && now < c.ttlEnds:
 		r.handsOn = got.rejected
@@ -98,7 +89,14 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	case p.KeepsExpiredSet:
 		r.handsOn = r.expired
 	default:
-		c.repeatsExpired = int32(max(c.ttlEnds-r.World.Sets[r.expired].Expiration, 0))
+		c.repeatsExpired = true
+	}
+	// A validator's copy ends with the RRSIGs, unless it lacks the key or hands on another.
+	unchecked := r.store.Off || lackOfKey.Has(trouble) || r.handsOn != got.set
+	c.outlastsSignatures = !r.Leaf && c.held && unchecked &&
+		!r.atLeast(Expiration, &r.World.Sets[r.handsOn], now, lifetime)
+	if c.outlastsSignatures {
+		r.thisSet()
 	}
 	switch {
 	case got.set == NoSet:
@@ -119,7 +117,7 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 			r.unrepeatable() // Its clients may have to wait for the next: see awaitsNewSignatures.
 		}
 	}
-	if got.set != NoSet && got.upstream != None && r.mayTrackKeys() {
+	if got.set != NoSet && got.upstream != None && (r.mayTrackKeys() || !r.Leaf) {
 		c.era = r.World.eraOf[got.set]
 	}
 	r.watchZoneKeys(now)

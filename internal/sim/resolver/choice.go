@@ -12,9 +12,6 @@ import (
 // Nobody can know which of its caches, or which root site, a program will ask. Where their replies differ, a
 // resolver therefore has the worst luck that its program allows, and validates only if it would whichever it asks.
 
-// Choice is the oldest and the newest of the key sets that a fetch may have brought. It is zero if either will do.
-type Choice struct{ Oldest, Newest int32 }
-
 // Sites that are no further apart than harmlessLag count as alike.
 const harmlessLag = input.Hour
 
@@ -176,13 +173,18 @@ func (r *Resolver) carries(got *reply, now int64) bool {
 }
 
 // askUndecided sets a cache's reply beside the others that it may as well be holding. Asking it again brings no other.
-func (r *Resolver) askUndecided(got *reply, choice Choice, now int64) {
+func (r *Resolver) askUndecided(got *reply, offers *Offers, now int64) {
 	r.Consulted.ThisSet = true
-	replies := [...]reply{*got, *got, *got}
-	for i, set := range [...]int32{choice.Oldest, choice.Newest} {
-		replies[i+1].set, replies[i+1].timely = set, r.timely(&r.World.Sets[set], now)
+	var room [len(offers) + 1]reply
+	replies := append(room[:0], *got)
+	for _, o := range slices.Backward(offers.list()) {
+		if o.kind() == cachedSet {
+			other := *got
+			other.set, other.timely = o.set(), r.timely(&r.World.Sets[o.set()], now)
+			replies = append(replies, other)
+		}
 	}
-	*got = r.choose(replies[:], 1, now)
+	*got = r.choose(replies, 1, now)
 }
 
 // choose returns the worst reply that a fetch can end with, if it takes so many before it gives up (tries_when_bogus).
@@ -233,40 +235,46 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 	}
 	chosen.disputed = disputed | published&absent
 	chosen.choice = r.choiceAmong(replies, useless < tries && most == valid && !r.store.Off, now)
+	if chosen.afterUnsound && r.profile.HandsOnFirstReply {
+		chosen.choice.add(r.World, offerOf(firstReply, chosen.rejected))
+	}
 	return chosen
 }
 
 // choiceAmong returns what a cache may be holding after a fetch from any of some servers.
 // One that asks again may still hand on a set whose signers it does not trust, to a client that disables checking.
-func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) Choice {
-	choice := Choice{Oldest: int32(len(r.World.Sets)) - 1}
+func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) (choice Offers) {
+	w := r.World
 	for i := range replies {
-		got := &replies[i]
-		if onlySound && r.worth(got, now) < untrusted {
-			continue
+		switch got := &replies[i]; {
+		case onlySound && r.worth(got, now) < untrusted:
+		case got.choice.empty():
+			choice.add(w, offerOf(cachedSet, got.set))
+		default:
+			choice.addAll(w, &got.choice)
 		}
-		own := got.choice
-		if own == (Choice{}) {
-			own = Choice{got.set, got.set}
-		}
-		choice = Choice{min(choice.Oldest, own.Oldest), max(choice.Newest, own.Newest)}
 	}
-	if r.World.eraOf[choice.Oldest] != r.World.eraOf[choice.Newest] {
+	sets := choice.list()
+	if len(sets) < 2 {
+		return Offers{}
+	}
+	first, last := sets[len(sets)-1].set(), sets[0].set()
+	if w.eraOf[first] != w.eraOf[last] {
 		return choice
 	}
-	// With the same keys, the older matters if the cache does not notice when its signatures run out. Before that, it
-	// does to a client whose clock is ahead, once a freeze has left it older than any site's usually is.
-	oldest := &r.World.Sets[choice.Oldest]
-	switch {
-	case choice.Oldest == choice.Newest:
+	// With the same keys, the older matters if it lacks the next ZSK, or if the cache does not notice when its RRSIGs
+	// expire. Before that, it does to a client whose clock is ahead, once a freeze has left it older than is usual.
+	switch oldest := &w.Sets[first]; {
+	case !r.atLeast(ZoneUntil, oldest, now, oldest.TTL):
+		return choice
 	case !r.atLeast(Expiration, oldest, now, oldest.TTL):
 		if !onlySound {
 			return choice
 		}
-	case r.World.longestFreeze > 0 && !r.atLeast(Expiration, oldest, now, r.World.spare+oldest.TTL):
+	case r.reached(now, w.firstFreeze) && !r.atLeast(Expiration, oldest, now, w.spare+oldest.TTL):
 		return choice
 	}
-	return Choice{}
+	return Offers{}
 }
 
 // worth ranks replies.
@@ -297,10 +305,4 @@ func (r *Resolver) revokesAnchor(got *reply, worth worth) bool {
 	heeds := r.automatic || r.profile.StaticDropsRevoked
 	believes := worth == valid || worth == untrusted && !r.profile.RevocationNeedsOtherSigner
 	return heeds && believes && r.World.Sets[got.set].Revoked&r.store.Trusted != 0
-}
-
-// voidsLast reports whether a set revokes every key that signed the keys before it.
-func (w *World) voidsLast(set int32) bool {
-	era := w.eraOf[set]
-	return era > 0 && w.eras[era].Revoked != 0 && signers(w.eras[era-1])&^w.eras[era].Revoked == 0
 }

@@ -102,7 +102,7 @@ func (r *Resolver) setClock(now int64) {
 // retriesExpired reports whether it soon asks again for a set that its clock had it reject (forwarder_retries_expired).
 // It does not if that may be the root's own reply.
 func (r *Resolver) retriesExpired() bool {
-	return r.profile.ForwarderRetriesExpired && len(r.Upstreams) > 0 && !r.forwarding.relaysRoot
+	return r.profile.ForwarderRetriesExpired && len(r.Upstreams) > 0 && !r.forwarding.above.RelaysRoot
 }
 
 // starves reports whether a fetch that got no set failed other than by chance.
@@ -206,18 +206,6 @@ func (r *Resolver) isAheadBy(least, now int64) bool {
 		r.changesAt(now + max(abs(margin)-clockRounding, 0)*draw.Billion/abs(c.driftPPB))
 	}
 	return margin >= 0
-}
-
-// toleratesExpiry reports whether it is sure to accept a set so long after its signatures have run out (skew).
-// A fast clock counts with what it has gained that long from now.
-func (r *Resolver) toleratesExpiry(seconds, now int64) bool {
-	r.particular()
-	c := &r.clock
-	spare := c.late - seconds - max(c.offset, 0)
-	if spare < 0 || c.driftPPB <= 0 {
-		return spare >= 0
-	}
-	return !r.reached(now, (spare-clockRounding)*draw.Billion/c.driftPPB-seconds)
 }
 
 // timely reports whether a set's signatures are valid by the resolver's clock (RFC 4035 section

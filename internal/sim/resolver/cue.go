@@ -164,6 +164,7 @@ func (r *Resolver) takeCue(cue Cue, now int64) {
 	t, b := &r.Timers, r.behaviour
 	*t = Timers{Fetch: [Fetches]Fetch{untouched, untouched}, Expires: someTime, Life: someTime, Halt: keyset.Never}
 	t.Restart.Next, r.schedules.next = keyset.Never, keyset.Never
+	t.Strays = keyset.Never
 	r.outcomes = [Fetches]outcome{{began: passed}, {began: passed}}
 	switch kind := cue.Event(); {
 	case kind == Restart:

@@ -21,7 +21,7 @@ const (
 	Stranded
 	// MissingCookie is a reply that may lack the cookie which it expects, so that it needs TCP and has none.
 	MissingCookie
-	// UnknownCache is any other doubt about a cache.
+	// UnknownCache is a cache that is in doubt itself.
 	UnknownCache
 	// UnsureKey is a signer that it may have learned through such a cache or with a slow clock, or not.
 	UnsureKey
@@ -33,15 +33,17 @@ const (
 	HoldDownRace
 	// StaysOnUDP is a rejected set from one site, after which it may not try TCP for another's that loses fragments.
 	StaysOnUDP
-	// PassedOn is a query that a cache may pass on to the root, whose reply would then fail it or not come.
-	PassedOn
+	// BadOffer is something that its caches might return, and that would fail it.
+	BadOffer
 )
 
 func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
 
 // doubtCause tells a doubt that more facts could settle from one that turns on a race.
 func (r *Resolver) doubtCause() verdict.Cause {
-	if e := &r.evidence; r.forwarding.opaque || e.assumed && (e.awaited || e.unsure.opaque) {
+	f, e := &r.forwarding, &r.evidence
+	byCaches := f.above.Doubt == verdict.Opaque || f.causes().Has(verdict.Opaque)
+	if byCaches || e.assumed && (e.awaited || e.unsure.opaque) {
 		return verdict.Opaque
 	}
 	return verdict.Timing
@@ -63,15 +65,15 @@ func (r *Resolver) whyInDoubt() Doubt {
 		return HoldDownRace
 	case r.cache.mayStayOnUDP:
 		return StaysOnUDP
-	case r.forwarding.mayGetNothing || r.forwarding.mayReject():
-		return PassedOn
+	case r.forwarding.causes() != 0:
+		return BadOffer
 	}
 	return NoDoubt
 }
 
 // unsure is what a resolver has learned only if a cache that is in doubt did serve it, or if no probe met a lapse or
-// a leftover. Its store goes on as if so. Less evidence must never give a better verdict, so a set that only those keys
-// verify is in doubt too.
+// a bad offer. Its store goes on as if so. Less evidence must never give a better verdict, so a set that only those
+// keys verify is in doubt too.
 type unsure struct {
 	// begun holds the keys whose hold-down began in doubt, and ended those whose hold-down ended so.
 	begun, ended keyset.Keys
@@ -100,13 +102,14 @@ func (r *Resolver) sureAnchors() keyset.Keys { return r.store.Trusted &^ r.evide
 // weighSighting follows one of a set, given the anchors before it.
 func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc5011.States, now int64) {
 	u, known := &r.evidence.unsure, r.store.Trusted|r.store.Pending
-	pending := before.Pending | r.store.Pending
-	racing := pending|u.begun != 0 && (r.mayRestartHoldDowns(now) || r.leftoverMayRestartHoldDowns(now))
+	f, pending := &r.forwarding, before.Pending|r.store.Pending
+	racing := pending|u.begun != 0 && (r.mayRestartHoldDowns(now) || r.profile.UnverifiedResetsTimers && f.mayReject)
 	if racing {
 		u.begun, u.until = u.begun|pending, 0
 		r.blame.missed |= pending
 	}
-	mayNotVerify := r.forwarding.mayMiss || r.forwarding.mayGetUntrusted
+	mayMiss := f.mayMiss || f.mayGetNoSoundSet()
+	mayNotVerify := mayMiss || f.risks&lackOfKey != 0
 	if u.keys() == 0 && !mayNotVerify {
 		return
 	}
@@ -116,11 +119,11 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 		if added := known&^before.Trusted&^before.Pending | r.store.Pending&^before.Pending; added != 0 {
 			u.begun, u.until = u.begun|added, 0
 		}
-		if r.forwarding.mayMiss || !r.profile.PromotesUnverified {
+		if mayMiss || !r.profile.PromotesUnverified {
 			u.ended |= r.store.Trusted &^ before.Trusted
 		}
 		r.blame.missed |= u.keys()
-		u.opaque = u.keys() != 0 && (u.opaque || r.forwarding.opaque)
+		u.opaque = u.keys() != 0 && (u.opaque || f.above.Doubt == verdict.Opaque)
 	case !timely || !r.store.Verifies(set):
 	default:
 		u.ended &^= set.Published

@@ -39,7 +39,7 @@ type reply struct {
 	mayStayOnUDP bool
 	// disputed holds the keys that only some servers' valid replies publish, and choice what else it may have got.
 	disputed keyset.Keys
-	choice   Choice
+	choice   Offers
 	// drawn is set if it was chance that no try got an answer.
 	drawn bool
 	// upstream is the cache that it came from, or None. That cache's copy lasts until expires, and

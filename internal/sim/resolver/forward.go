@@ -8,7 +8,7 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// Notice tells the resolver that the Service of one of its caches has changed in this second.
+// Notice tells the resolver that the UpstreamState of one of its caches has changed in this second.
 // Its clients ask for names that it has not cached, so it finds out at once.
 func (r *Resolver) Notice(now int64) { r.Timers.Life = min(r.Timers.Life, now) }
 
@@ -19,8 +19,6 @@ type forwarding struct {
 	silentSince, shunsUntil int64
 	// fallsBackAt is when it will give silent caches up for the root (falls_back_after), or zero.
 	fallsBackAt int64
-	// reviewAt is when a doubt may next begin or end although its caches' Service stays the same, or zero.
-	reviewAt int64
 	// cutOff is why none of them serves it, and fallenBack is set while it asks the root instead (forward_first).
 	cutOff     verdict.Cause
 	fallenBack bool
@@ -32,32 +30,18 @@ type forwarding struct {
 	// doubt is why it is open whether they serve it, and mayMiss is set if they may give it no key set at all.
 	doubt   Doubt
 	mayMiss bool
-	// opaque is set if that doubt comes of more than timing.
-	opaque bool
-	// It passes on what any of them offers of these, and the CD bit of its own clients.
-	roams, lags, leaks, oldData, noTCP, antique bool
-	cookieBytes                                 uint8
-	sites                                       uint64
-	leaksExpired, keepsCopyFor, wholeTTL        int32
-	overdue                                     Overdue
-	// passes and home are of its only cache, and the others of those that answer.
-	passes, checksAll bool
-	lacks             keyset.Keys
-	home              uint8
-	detour            Detour
+	// above joins the states of all its caches.
+	above Inherited
+	// metError is set if any of them gives SERVFAIL to a query without the CD bit.
+	metError bool
+	antique  bool
+	// passes and home are those of its only cache, and relay stands in for them if it has several.
+	passes bool
+	home   uint8
+	relay  relayPath
 	// passages holds that of each cache. passage is that of the one which serves it, or else the first that is open.
 	passages passages
 	passage  passage
-	// unsigned is set if any of them is, and relaysRoot if any does.
-	unsigned, relaysRoot bool
-	// mayHoldExpired is set while its probe may get an expired set from one of them, which it would hand on.
-	mayHoldExpired bool
-	// mayGetOverdue is set while one of them may give it an overdue copy that it rejects.
-	mayGetOverdue bool
-	// outrunsCopy is set while one may keep an unchecked copy that has expired by its clock, since that is ahead.
-	outrunsCopy bool
-	// mixesCookies is set if only some of their replies have a cookie.
-	mixesCookies bool
 	// slow is set while it is cut off, and one of them is Slow.
 	slow   bool
 	supply supply
@@ -89,7 +73,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f.rejecting = false
 	f.slow = cutOff != verdict.NoCause && answers.slow
 	timesOut := answers.down || answers.slow
-	f.stranded = f.stranded || timesOut && r.canStrand(answers.noTCP)
+	f.stranded = f.stranded || timesOut && r.canStrand(answers.NoTCP)
 	switch {
 	case f.stranded:
 		cutOff = verdict.UpstreamDown
@@ -108,128 +92,92 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	f.cutOff, f.fallenBack = cutOff, r.behaviour.ForwardFirst && r.fallsBack(now, cutOff)
 	f.relaying = cutOff == verdict.UpstreamFailing && answers.refused && !f.fallenBack &&
 		(!answers.failing || !r.profile.TakesFirstError)
-	copiesChange := min(r.weighCopiesByOwnClock(&answers, now), r.weighOverdueCopies(&answers, now))
 	r.noteAnswers(&answers, now)
+	r.weighOffers(now)
 	if f.relaying {
 		*got = answers.relayed
 	} else if cutOff != verdict.NoCause {
 		*got = noReply(cutOff)
 	}
-	r.reviewBy(min(copiesChange, r.weighDetours(&answers, got, now)), now)
 }
 
-// reviewBy has it ask its caches again at a moment, which may be keyset.Never.
-func (r *Resolver) reviewBy(moment, now int64) {
-	var at int64
-	if moment != keyset.Never {
-		r.particular()
-		r.changesAt(moment)
-		at = cmp.Or(moment, 1)
-	}
-	if at != r.forwarding.reviewAt {
-		r.forwarding.reviewAt = at
-		r.scheduleLife(now)
-	}
-}
-
-// noteAnswers notes what it passes on to its own clients, and what is left open, once it knows whether it is cut off.
+// noteAnswers notes what the resolver inherits, and what is left open, once it knows whether it is cut off.
 func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f, served := &r.forwarding, r.forwarding.cutOff == verdict.NoCause
-	f.unsigned, f.supply = a.unsigned, supply{}
+	f.supply = supply{}
 	if served {
 		f.supply = a.supply
 	}
-	if a.unsigned && !r.store.Off { // One that does not validate has no use for signatures.
-		a.inDoubt, a.mayRefuse = true, true
-		a.opaque = true
+	if a.Unsigned && !r.store.Off { // One that does not validate has no use for RRSIGs.
+		a.Doubt, a.MayRefuse = verdict.Opaque, true
 	}
-	f.roams, f.leaks = a.roams, a.leaks
-	f.relaysRoot, f.overdue = a.relaysRoot, a.overdue
-	f.leaksExpired, f.keepsCopyFor = a.leaksExpired, a.keepsCopyFor
-	f.wholeTTL = a.wholeTTL
-	if len(r.Upstreams) == 1 && r.profile.RelaysTransport {
-		f.passes, f.home = r.offer.Passes, r.offer.Home
+	f.above, f.metError = a.Inherited, a.metError
+	f.above.Lags, f.above.OldData = a.Lags || a.down || a.slow, served && a.OldData
+	f.antique = a.antique
+	f.exposed = (served || f.relaying) && (len(r.Upstreams) > 1 || a.hasOffers)
+	f.relay = relayPath{}
+	switch {
+	case !r.profile.RelaysTransport:
+	case len(r.Upstreams) == 1:
+		f.passes, f.home = r.answer.Passes, r.answer.Home
+	case a.relay.sites != 0:
+		f.relay = a.relay
 	}
-	f.lags, f.oldData = a.lags || a.down || a.slow, served && a.oldData
-	f.noTCP, f.sites = a.noTCP, a.sites
-	f.cookieBytes, f.antique = a.cookieBytes, a.antique
-	f.mixesCookies = a.mixesCookies || a.cookieBytes > 0 && a.lacksCookies
 
 	siteOut, until := r.mayTimeOut(now)
 	r.changesAt(until)
-	late := served && (a.lags || a.roams && siteOut)
-	f.mayBeStranded = f.mayBeStranded || late && r.canStrand(a.noTCP)
-	f.mayHoldExpired = served && a.repeatsExpired > 0 && r.automatic
-	unchecked := !r.store.Off && r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || a.objects)
+	late := served && (a.Lags || a.Roams && siteOut)
+	f.mayBeStranded = f.mayBeStranded || late && r.canStrand(a.NoTCP)
 	switch {
 	case served && f.mayBeStranded:
 		f.doubt = Stranded
 	case late && r.profile.GivesUpOnSlowCache:
 		f.doubt = SlowCache
-	case served && a.mixesCookies && r.profile.CookieBytes > 0 && (!r.behaviour.TCP || a.noTCP):
+	case served && a.mixesCookies && r.profile.CookieBytes > 0 && (!r.behaviour.TCP || a.NoTCP):
 		f.doubt = MissingCookie
-	case served && (a.inDoubt || f.mayGetOverdue || unchecked && r.mayGetLeak(now)), f.relaying && a.inDoubt:
-		f.doubt = UnknownCache
-	case f.mayHoldExpired && !r.toleratesExpiry(int64(a.repeatsExpired), now):
+	case (served || f.relaying) && a.Doubt != verdict.NoCause:
 		f.doubt = UnknownCache
 	default:
 		f.doubt = NoDoubt
 	}
-	f.opaque = a.opaque && f.doubt != NoDoubt
-	f.mayMiss = served && r.mayGoWithout(a) || f.relaying && a.mayRefuse
+	f.mayMiss = served && r.mayGoWithout(a) || f.relaying && a.MayRefuse
 }
 
 // mayGoWithout reports whether caches that seem to serve it may give it no key set at all.
 func (r *Resolver) mayGoWithout(a *answers) bool {
-	return r.forwarding.mayBeStranded || a.mayRefuse || a.inDoubt && !r.disablesChecking()
+	return r.forwarding.mayBeStranded || a.MayRefuse || a.Doubt != verdict.NoCause && !r.disablesChecking()
 }
 
 // answers is what a resolver's caches have for it, besides the reply that it ends up with.
 type answers struct {
-	// relayed is a reply that it gets only for a client that disables checking, if refused is set.
+	// A sound cache beside one that is in doubt does not help, since that one may hand on an old set.
+	Inherited
+	// relayed is a reply that the resolver gets only for a client that sets CD, if refused is set.
 	relayed reply
-	// refused is set if any cache gives an error for a set that it finds bogus.
-	refused bool
-	// failing is set if any cache gives an error whatever it is asked, slow if any is Slow, and roams if any Roams.
-	failing, slow, roams bool
-	// down is set if any cache is Down, leaks if any Leaks, and unsigned if any is Unsigned.
-	down, leaks, unsigned bool
-	// mixesCookies is set if any cache does, and lacksCookies if any sends none.
-	mixesCookies, lacksCookies bool
-	// These are the most of any cache.
-	repeatsExpired, leaksExpired, keepsCopyFor, wholeTTL int32
-	overdue                                              Overdue
-	// objects is set if any cache gives an error to a query that has checking enabled.
-	objects bool
-	// These are set, or joined, from any cache's Service.
-	lags, oldData, noTCP, mayRefuse, antique, relaysRoot bool
-	cookieBytes                                          uint8
-	sites                                                uint64
-	// inDoubt is set if any cache is. A sound one beside it does not help: the other may hand on an old set.
-	inDoubt, opaque bool
-	supply          supply
-	passages        passages
-	// These are joined from the caches that answer. exposed is set if any has a Detour.
-	detour             Detour
-	lacks              keyset.Keys
-	checksAll, exposed bool
+	// refused is set if any cache gives the resolver SERVFAIL for a bogus set, and failing if any does for all queries.
+	refused, failing bool
+	// Each of these is set if it holds for any cache.
+	down, slow, metError, mixesCookies, hasOffers, antique bool
+
+	supply   supply
+	passages passages
+	relay    relayPath
 }
 
-func (a *answers) add(s *Service) {
-	a.inDoubt, a.slow = a.inDoubt || s.InDoubt, a.slow || s.Slow
-	a.roams, a.leaks = a.roams || s.Roams, a.leaks || s.Leaks
-	a.unsigned, a.relaysRoot = a.unsigned || s.Unsigned, a.relaysRoot || s.RelaysRoot
-	a.repeatsExpired = max(a.repeatsExpired, s.RepeatsExpired)
-	a.leaksExpired, a.keepsCopyFor = max(a.leaksExpired, s.LeaksExpired), max(a.keepsCopyFor, s.KeepsCopyFor)
-	a.wholeTTL, a.opaque = max(a.wholeTTL, s.WholeTTL), a.opaque || s.InDoubt && s.Opaque
-	if !s.Down && !s.Failing {
-		a.overdue = a.overdue.join(s.Overdue)
+func (a *answers) add(w *World, s *UpstreamState) {
+	a.join(&s.Inherited)
+	a.slow, a.metError = a.slow || s.Slow, a.metError || s.Bogus || s.Failing
+	a.mixesCookies = a.mixesCookies || s.CookieBytes > 0 && s.OmitsCookies
+	a.hasOffers = a.hasOffers || !s.Offers.empty() && !s.Passes
+	switch {
+	case s.Down, s.Failing:
+	case !s.Passes:
+		a.relay.covered = true
+	case s.Roams:
+		a.relay.sites |= 1<<s.Home | w.openSites
+	default:
+		a.relay.sites |= 1 << s.Home
 	}
-	a.objects = a.objects || s.Bogus || s.Failing
-	a.oldData, a.noTCP = a.oldData || s.OldData, a.noTCP || s.NoTCP
-	a.lags, a.mayRefuse = a.lags || s.Lags, a.mayRefuse || s.MayRefuse
-	a.sites, a.cookieBytes = a.sites|s.Sites, max(a.cookieBytes, s.CookieBytes)
-	a.mixesCookies, a.lacksCookies = a.mixesCookies || s.MixesCookies, a.lacksCookies || s.CookieBytes == 0
 }
 
 // freshestSite returns the site whose set stands in for an opaque cache's. Nobody knows which one that asks, so a
@@ -262,44 +210,44 @@ func (r *Resolver) setOfOpaque(now int64) int32 {
 
 func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 	r.Consulted.Upstreams = true
-	offer, replies := &r.offer, r.replies[:0]
+	answer, replies := &r.answer, r.replies[:0]
 	for i, upstream := range r.Upstreams {
 		if upstream == nil {
-			*offer = Offer{Set: r.setOfOpaque(now), Expires: keyset.Never}
-			offer.InDoubt, offer.MayRefuse = true, true
-			offer.Opaque = true
+			*answer = UpstreamAnswer{Set: r.setOfOpaque(now), Expires: keyset.Never}
+			answer.Doubt, answer.MayRefuse = verdict.Opaque, true
 		} else {
-			upstream.Offer(now, offer)
+			upstream.Answer(now, answer)
 		}
-		if offer.Passes && offer.Set != NoSet {
-			r.passOn(offer, now)
+		if answer.Passes && answer.Set != NoSet {
+			r.passOn(answer, now)
 		}
-		a.add(&offer.Service)
-		a.addWay(r.World, &offer.Service)
-		*got = r.replyOf(offer, i, now)
+		a.add(r.World, &answer.UpstreamState)
+		*got = r.replyOf(answer, i, now)
 		a.passages[i] = got.passage
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
-		if got.passed && !got.unanswered && r.isRefused(&r.World.Sets[got.set], offer.Lacks, offer.ChecksAll) {
+		if got.passed && !got.unanswered && r.isRefused(&r.World.Sets[got.set], answer.Lacks, answer.ChecksAll) {
 			got.unanswered, got.refused = true, true
 		}
-		if offer.Antique { // Its stand-in has long expired. If this clock lets that through, the real one is open.
+		if answer.Antique { // Its stand-in has long expired. If this clock lets that through, the real one is open.
 			open := got.set == 0 && got.timely
 			r.thisSet()
 			a.antique = true
-			a.inDoubt, a.mayRefuse = a.inDoubt || open, a.mayRefuse || open
+			if open {
+				a.Doubt, a.MayRefuse = verdict.Opaque, true
+			}
 		}
-		if offer.Choice != (Choice{}) {
-			r.askUndecided(got, offer.Choice, now)
+		if got.set != NoSet && answer.Offers.has(cachedSet) {
+			r.askUndecided(got, &answer.Offers, now)
 		}
-		if offer.Thin {
+		if answer.Thin {
 			a.supply.thin |= 1 << i
 		}
 		switch {
-		case offer.Down:
+		case answer.Down:
 			a.down = true
-		case offer.Failing, offer.CachesErrors && r.profile.AsksWithoutCDFirst:
+		case r.isFailedBy(&answer.UpstreamState):
 			a.failing = true
-		case offer.Bogus && !r.disablesChecking():
+		case !r.isServedBy(&answer.UpstreamState):
 			a.refused, a.relayed = true, *got
 		case len(r.Upstreams) == 1:
 			return
@@ -323,19 +271,29 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 	}
 }
 
+// isServedBy reports whether a cache answers the resolver's own queries with a key set.
+func (r *Resolver) isServedBy(s *UpstreamState) bool {
+	return !s.Down && !r.isFailedBy(s) && (!s.Bogus || r.disablesChecking())
+}
+
+// isFailedBy reports whether a cache gives the resolver SERVFAIL whatever it asks.
+func (r *Resolver) isFailedBy(s *UpstreamState) bool {
+	return s.Failing || s.CachesErrors && r.profile.AsksWithoutCDFirst
+}
+
 // replyOf returns what one of its caches would send the resolver.
-func (r *Resolver) replyOf(offer *Offer, cache int, now int64) reply {
-	got := reply{set: offer.Set, upstream: cache, expires: offer.Expires, maxReply: int(offer.MaxReply)}
-	got.noTCP, got.repeatsFor = offer.NoTCP, offer.RepeatsFor
-	if offer.Passes {
-		got.passed, got.passage = true, passageThrough(&offer.Service)
-		got.unanswered = offer.Set == NoSet || !r.reachesRootThrough(got.passage, offer.Set, now)
+func (r *Resolver) replyOf(answer *UpstreamAnswer, cache int, now int64) reply {
+	got := reply{set: answer.Set, upstream: cache, expires: answer.Expires, maxReply: int(answer.MaxReply)}
+	got.noTCP, got.repeatsFor = answer.NoTCP, answer.RepeatsFor
+	if answer.Passes {
+		got.passed, got.passage = true, passageThrough(&answer.UpstreamState)
+		got.unanswered = answer.Set == NoSet || !r.reachesRootThrough(got.passage, answer.Set, now)
 		if got.unanswered {
 			got.silent = 1 << cache
 		}
 	}
-	if offer.CookieBytes > 0 && r.profile.CookieBytes > 0 {
-		got.cookie = max(offer.CookieBytes, uint8(r.profile.CookieBytes))
+	if answer.CookieBytes > 0 && r.profile.CookieBytes > 0 {
+		got.cookie = max(answer.CookieBytes, uint8(r.profile.CookieBytes))
 	}
 	return got
 }
@@ -363,13 +321,22 @@ func (r *Resolver) askAnyUpstream(replies []reply, now int64) reply {
 	if !r.profile.TakesFirstError && !r.profile.StaysOnTCP && slices.ContainsFunc(replies, fits) {
 		replies = slices.DeleteFunc(replies, func(got reply) bool { return !fits(got) })
 	}
-	tries := r.profile.TriesWhenBogus
-	if r.profile.AsksAnyUpstream {
-		tries = 1
+	// Of the sets that validate it takes the first, and the worst is one that cannot verify the zone's data.
+	outgrown := func(got reply) bool { return r.matchesZone(&r.World.Sets[got.set], now).To != keyset.Never }
+	if i := slices.IndexFunc(replies, outgrown); i > 0 {
+		replies[0], replies[i] = replies[i], replies[0]
 	}
-	chosen := r.choose(replies, tries, now)
+	chosen := r.choose(replies, r.triesAmongUpstreams(), now)
 	chosen.silent = silent
 	return chosen
+}
+
+// triesAmongUpstreams returns how many of its caches the resolver asks before it gives up on a bogus set.
+func (r *Resolver) triesAmongUpstreams() int {
+	if r.profile.AsksAnyUpstream {
+		return 1
+	}
+	return r.profile.TriesWhenBogus
 }
 
 // fallsBack reports whether it asks the root instead. It does at once after a prompt error,
@@ -422,8 +389,12 @@ func (r *Resolver) shuns(now int64, trouble verdict.Cause) bool {
 func (r *Resolver) followUpstreams(now int64) {
 	var got reply
 	r.askUpstreams(now, &got)
-	if got.choice != (Choice{}) && r.cache.held {
-		r.cache.choice = got.choice // Its clients' queries for the key set may reach any of its caches.
+	if !r.Leaf && r.cache.held && got.set != NoSet && (len(r.Upstreams) > 1 || !got.choice.empty()) {
+		// Had it asked another cache, its copy would have expired at another time, so it may hold what any has now.
+		r.cache.choice = got.choice
+		if len(r.Upstreams) > 1 && !got.passed && r.World.eraOf[got.set] != r.cache.era {
+			r.cache.choice.add(r.World, offerOf(cachedSet, got.set))
+		}
 	}
 	lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing
 	if lacking && !r.cache.starved && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {

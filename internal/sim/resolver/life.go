@@ -63,7 +63,8 @@ func (r *Resolver) scheduleLife(now int64) {
 	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
 	fallsBackAt := cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
 	reviewAt := cmp.Or(r.forwarding.reviewAt, keyset.Never)
-	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt, reviewAt} {
+	recoversAt := cmp.Or(r.forwarding.recoversAt, keyset.Never)
+	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt, reviewAt, recoversAt} {
 		if edge > now {
 			next = min(next, edge)
 		}

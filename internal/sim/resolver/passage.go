@@ -28,7 +28,7 @@ func (all *passages) first() passage {
 	return passage{}
 }
 
-func passageThrough(s *Service) passage {
+func passageThrough(s *UpstreamState) passage {
 	p := passage{open: !s.Down, pinned: !s.Roams, home: s.Home}
 	if !s.NoTCP {
 		p.maxReply = s.MaxReply

@@ -49,7 +49,7 @@ type pastAnswers struct {
 	// snag is why the last cache that is running gives no reply.
 	snag verdict.Cause
 	// misfit is set if any has a reply that it cannot send.
-	misfit bool
+	misfit, leaks bool
 }
 
 // poll is pollUpstreams.
@@ -57,20 +57,24 @@ func (p *past) poll(now int64) pastAnswers {
 	a := pastAnswers{replies: p.replies[:0]}
 	for i, upstream := range p.Upstreams {
 		s := pastService{inDoubt: true, mayRefuse: true}
-		p.offer = Offer{}
+		p.answer = UpstreamAnswer{}
 		if upstream != nil {
-			upstream.Offer(-1, &p.offer)
+			upstream.Answer(-1, &p.answer)
 			s = serviceAt(upstream, now)
 		}
-		if p.offer.Passes { // Its own copy is of no account.
+		if p.answer.Passes { // Its own copy is of no account.
 			s.awaits, s.spoilt = 0, false
 		}
-		a.down, p.offer.NoTCP = a.down || s.down, s.noTCP
-		a.add(&Service{
-			Slow: s.slow, Lags: s.lags, Leaks: s.leaks, InDoubt: s.inDoubt, MayRefuse: s.mayRefuse,
-			Roams: p.offer.Roams, Unsigned: p.offer.Unsigned, NoTCP: s.noTCP, Bogus: s.bogus, Failing: s.failing,
-			RelaysRoot: p.offer.RelaysRoot,
-		})
+		a.down, p.answer.NoTCP = a.down || s.down, s.noTCP
+		state := UpstreamState{Slow: s.slow, Bogus: s.bogus, Failing: s.failing}
+		state.Lags, state.MayRefuse = s.lags, s.mayRefuse
+		state.Roams, state.Unsigned = p.answer.Roams, p.answer.Unsigned
+		state.NoTCP, state.RelaysRoot = s.noTCP, p.answer.RelaysRoot
+		if s.inDoubt {
+			state.Doubt = verdict.Opaque
+		}
+		a.add(p.World, &state)
+		a.leaks = a.leaks || s.leaks
 		switch {
 		case s.down:
 		case s.failing:
@@ -100,12 +104,12 @@ func (p *past) askCache(cache int, s *pastService, now int64, a *pastAnswers) {
 	case s.kept:
 		chosen = reply{set: int32(w.SetAt(s.expires - (w.Sets[0].Expiration - w.Sets[0].From)))}
 		chosen.timely = p.timely(&w.Sets[chosen.set], max(now, w.Sets[0].From))
-	case chosen.choice == Choice{}: // Any will do, so it has that of the first site.
+	case chosen.choice == Offers{}: // Any will do, so it has that of the first site.
 		serving := cmp.Or(w.inService(sites, load.OverUDP, now), sites)
 		chosen, _ = p.askSites(cmp.Or(serving&(1<<home), serving&-serving), home, 1, fetched)
 	}
-	p.offer.Set = chosen.set
-	got := p.replyOf(&p.offer, cache, now)
+	p.answer.Set = chosen.set
+	got := p.replyOf(&p.answer, cache, now)
 	got.timely = chosen.timely && !expired
 	got.disputed = chosen.disputed
 	set := p.World.without(p.setAsOf(got.set, sites, now), s.awaits|s.lacks)
@@ -163,7 +167,7 @@ func (p *past) fromCaches(now int64) pastReply {
 	s, f := &got.service, &p.forwarding
 	s.slow = cutOff != verdict.NoCause && (a.slow || a.down && p.profile.PassesOnSilence)
 	s.leaks = a.leaks || chosen.afterUnsound && p.profile.HandsOnFirstReply
-	s.lags, s.noTCP = f.lags, f.noTCP
+	s.lags, s.noTCP = f.above.Lags, f.above.NoTCP
 	s.inDoubt, s.mayRefuse = f.doubt != NoDoubt, f.mayMiss
 	return got
 }
@@ -195,12 +199,13 @@ func (p *past) copyOf(chosen *reply, from *copies, now int64) pastReply {
 // weighSilence notes whether its caches have left it on TCP or shunning them, and returns why none serves it then.
 func (p *past) weighSilence(a *answers, cutOff verdict.Cause, now int64) verdict.Cause {
 	f := &p.forwarding
-	f.stranded = f.stranded || (a.down || a.slow) && p.canStrand(a.noTCP)
+	f.stranded = f.stranded || (a.down || a.slow) && p.canStrand(a.NoTCP)
 	if f.stranded || !p.behaviour.ForwardFirst && p.shuns(now, cutOff) {
 		cutOff = verdict.UpstreamDown
 	}
 	f.cutOff, f.slow = cutOff, cutOff != verdict.NoCause && a.slow
 	f.relaying = cutOff == verdict.UpstreamFailing && a.refused && (!a.failing || !p.profile.TakesFirstError)
 	p.noteAnswers(a, now)
+	f.exposed = false
 	return cutOff
 }

@@ -66,7 +66,7 @@ func (p *past) replyAt(now int64) (got pastReply) {
 		if p.behaviour.ForwardFirst && p.fallsBack(now, cutOff) {
 			got = p.fromRoot(now)
 			got.afterRejecting, p.forwarding.relaying = rejected, false
-			got.service.lags, got.service.noTCP = p.forwarding.lags, p.forwarding.noTCP
+			got.service.lags, got.service.noTCP = p.forwarding.above.Lags, p.forwarding.above.NoTCP
 			if rejected && p.profile.KeepsFirstReply && !p.rejects(&got) {
 				got.seen, got.seenTimely = got.set, false
 			}

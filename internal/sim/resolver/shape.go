@@ -17,7 +17,7 @@ type Shape struct {
 	frozen rfc5011.Store
 }
 
-const datesInState = 20
+const datesInState = 22
 
 // dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
 func (s *State) dates() [datesInState]*int64 {
@@ -26,6 +26,7 @@ func (s *State) dates() [datesInState]*int64 {
 		&s.evidence.unsure.race.From, &s.evidence.unsure.race.To,
 		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
 		&s.forwarding.silentSince, &s.forwarding.shunsUntil, &s.forwarding.fallsBackAt, &s.forwarding.reviewAt,
+		&s.forwarding.recoversAt, &s.forwarding.timesOutAt,
 		&s.losses[Refetch].until, &s.losses[Probe].until,
 		&s.upkeep.repairAt, &s.upkeep.refreshAt, &s.upkeep.sighting.since,
 		&s.upkeep.lull.repairAt, &s.upkeep.lull.until,
@@ -50,7 +51,7 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 	*s = Shape{}
 	s.state = r.State
 	s.overdue = s.state.store.Undate(r.clock.elapsed(now))
-	s.state.cache.choice = Choice{} // It matters only in a shared cache, for which nothing stands in.
+	s.state.cache.choice = Offers{} // It matters only in a shared cache, for which nothing stands in.
 	if frozen != nil {
 		s.frozen, s.readOnly = *frozen, true
 		s.state.life.frozen = nil

@@ -73,6 +73,7 @@ func (s *StandIn) cast(part *Part) *Resolver {
 	c.describe(&s.behaviour, part.Home)
 	*r = Resolver{profile: c.profile, mends: s.behaviour.Mends, standIn: s}
 	r.World, r.Upstreams = part.World, part.Upstreams
+	r.Leaf = true
 	r.behave(&s.behaviour)
 	r.route.Pinned, r.started = c.pinned, keyset.Always
 	r.clock.doubt, r.clock.origin = int64(c.clockDoubt), standInOrigin

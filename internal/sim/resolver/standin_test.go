@@ -40,7 +40,13 @@ type lesson struct {
 }
 
 // Step is the resolver's Step.
-func (a *Audit) Step(r *Resolver) error {
+func (a *Audit) Step(cache *Resolver) error {
+	defer cache.Step()
+	if cache.Next() == cache.Timers.Strays {
+		return nil
+	}
+	r := new(*cache) // Only a Leaf has a stand-in.
+	r.Leaf, r.Timers.Strays = true, keyset.Never
 	now := r.Next()
 	if r.Retry(now) {
 		return nil
@@ -52,9 +58,9 @@ func (a *Audit) Step(r *Resolver) error {
 		return nil
 	}
 	a.Compared[cue]++
-	var offer Offer
+	var offer UpstreamAnswer
 	if l.effect.Inherited != None {
-		r.Upstreams[l.effect.Inherited].Offer(now, &offer)
+		r.Upstreams[l.effect.Inherited].Answer(now, &offer)
 	}
 	follower.Follow(cue.Event(), &l.effect, &l.next, now, offer.Expires)
 	if want, got := remembered(r), remembered(&follower); !reflect.DeepEqual(got, want) {
@@ -65,7 +71,7 @@ func (a *Audit) Step(r *Resolver) error {
 
 func remembered(r *Resolver) []any {
 	state := r.State
-	state.cache.choice = Choice{}
+	state.cache.choice = Offers{}
 	return []any{state, r.Timers, r.clock, r.started, r.schedules}
 }
 

@@ -37,6 +37,9 @@ var (
 func (r *Resolver) Standing() Standing {
 	s := Standing{Cause: r.failure(), supply: r.forwarding.supply}
 	if !s.Cause.IsFailure() {
+		if s.Cause != verdict.NoCause && r.whyInDoubt() == BadOffer {
+			s.risks = r.cacheRisks()
+		}
 		return s
 	}
 	s.risks, s.clockUnset = r.cacheRisks(), r.life.clockSetAt != keyset.Never
@@ -54,7 +57,12 @@ func (r *Resolver) cacheRisks() (risks verdict.CauseSet) {
 	if (f.mayMiss || f.doubt == SlowCache) && depends && !r.life.crashed {
 		risks = cacheFaults | verdict.SetOf(r.doubtCause())
 	}
-	return risks
+	offered := f.causes()
+	if bogus := offered &^ cacheFaults &^ verdict.SetOf(verdict.RootOutage); bogus != 0 &&
+		r.behaviour.Validation != population.Enforcing {
+		offered = offered&^bogus | verdict.SetOf(verdict.ValidationOff)
+	}
+	return risks | offered
 }
 
 // hidesAnchors reports whether a failure's cause says nothing about the trust anchors.

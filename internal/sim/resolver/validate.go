@@ -16,9 +16,10 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	}
 	set := &r.World.Sets[got.set]
 	r.miss(got.disputed)
+	anchors := r.sureAnchors()
 	var postponed keyset.Keys
-	if kind == Probe && got.upstream != None && r.profile.UnverifiedResetsTimers && r.disablesChecking() &&
-		r.forwarding.leaks { // Any probe may get the unsound set, which restarts a hold-down.
+	if kind == Probe && got.upstream != None && r.profile.UnverifiedResetsTimers &&
+		r.forwarding.firstReplies { // Any probe may get the unsound set, which restarts a hold-down.
 		r.observe(kind, set, false, now)
 		postponed = r.Consulted.Postponed
 	}
@@ -39,7 +40,9 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		r.observe(kind, set, got.timely, now)
 	}
 	r.Consulted.Postponed |= postponed
-	r.weighAnchors(now)
+	if r.sureAnchors() != anchors {
+		r.weighOffers(now)
+	}
 	e := &r.evidence
 	e.assumed = e.awaited && e.assumed || r.store.Verifies(set) && signers(set)&r.sureAnchors() == 0
 	switch {

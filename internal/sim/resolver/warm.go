@@ -103,6 +103,7 @@ func (p *past) recallFetch(at int64, got *reply) {
 	if p.automatic {
 		kind = Probe
 	}
+	p.forwarding.exposure = exposure{}
 	p.conclude(kind, at, got)
 	p.store = recalled
 }

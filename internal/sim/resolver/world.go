@@ -26,14 +26,12 @@ type World struct {
 	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	oneSiteOut []keyset.Span
 	rifts      []rift
-	leftovers  []leftover
-	// These are what a Detour may meet.
-	bySigners, bySize []setKind
-	outageEdges       []outageEdge
+	// longestTTL is that of any key set.
+	longestTTL int64
 	// openSites has a bit for each site that has a share.
 	openSites uint64
-	// longestFreeze is that of any site.
-	longestFreeze int64
+	// longestFreeze is that of any site, and firstFreeze when the first begins, or keyset.Never.
+	longestFreeze, firstFreeze int64
 	// pastMoments holds those before the start at which anchors may notice a change. They notice pastExpiries
 	// each by its own clock.
 	pastMoments, pastExpiries []int64
@@ -45,8 +43,6 @@ type World struct {
 	fastest, slowest, validity int64
 	// spare is how far a clock may usually be ahead, before signatures end sooner by it than the TTL does.
 	spare int64
-	// leastSpare is how far it may be ahead before any set that a cache can still have expires sooner by it.
-	leastSpare int64
 }
 
 type size struct {
@@ -87,7 +83,7 @@ func NewWorld(planned *keyset.Timeline) *World {
 		if i == 0 || !set.SameKeys(&t.Sets[i-1]) {
 			w.eras, w.firstOfEra = append(w.eras, set), append(w.firstOfEra, int32(i))
 		}
-		w.eraOf = append(w.eraOf, int32(len(w.eras)-1))
+		w.eraOf, w.longestTTL = append(w.eraOf, int32(len(w.eras)-1)), max(w.longestTTL, set.TTL)
 		if i == 0 || set.Bytes != t.Sets[i-1].Bytes {
 			if i > 0 {
 				w.sizes[len(w.sizes)-1].To = set.From
@@ -99,8 +95,6 @@ func NewWorld(planned *keyset.Timeline) *World {
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	w.pastMoments, w.pastExpiries = w.findPastMoments()
 	w.findRifts()
-	w.findLeftovers()
-	w.indexDetours()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}

@@ -19,6 +19,7 @@ type rift struct {
 }
 
 func (w *World) findRifts() {
+	w.firstFreeze = keyset.Never
 	for i := range w.Sites {
 		site := &w.Sites[i]
 		if site.Share > 0 {
@@ -31,6 +32,7 @@ func (w *World) findRifts() {
 		}
 		for _, frozen := range site.Frozen {
 			w.longestFreeze = max(w.longestFreeze, frozen.To-frozen.From)
+			w.firstFreeze = min(w.firstFreeze, frozen.From)
 			copied := frozen.From - 1 - site.Propagation
 			sets := w.Sets[w.SetAt(copied):]
 			add(frozen, sets[0].ZoneUntil, sets[0].TTL)
@@ -63,13 +65,11 @@ func (w *World) astray(p *profile.Profile, now int64) (sites uint64, until int64
 	return sites, until
 }
 
-// sites returns a bit for each root site from which it may get anything. It is zero if none is ever stale.
+// sites returns a bit for each root site from which it may get anything. An opaque cache adds none.
 func (r *Resolver) sites() uint64 {
 	switch {
-	case r.World.longestFreeze == 0 && !r.World.anySlow():
-		return 0
 	case len(r.Upstreams) > 0 && !r.forwarding.fallenBack:
-		return r.forwarding.sites
+		return r.forwarding.above.Sites
 	case r.route.Pinned:
 		return 1 << r.route.Home
 	}
@@ -111,39 +111,45 @@ func (r *Resolver) thawed(moment int64) int64 {
 
 // watchZoneKeys works out whether the held set will be out of step with the zone's data (RFC 7583 section 3.2.1).
 func (r *Resolver) watchZoneKeys(now int64) {
-	w, c := r.World, &r.cache
+	c := &r.cache
 	oldDataUntil, newDataFrom := keyset.Always, keyset.Never
 	if c.secure() {
-		set := &w.Sets[r.set]
-		dataTTL := r.profile.CappedTTL(w.DataTTL)
-		fastest, slowest := r.delays()
-		signed, recently, soon := r.zoneSigned(set, now,
-			slowest+w.longestFreeze+dataTTL, r.profile.CappedTTL(set.TTL)+r.overstay()-fastest)
-		// Data signed by a key that this set no longer has was served until lastOldData, and cached
-		// for the longest TTL.
-		if recently {
-			lastOldData := r.thawed(signed.From + slowest)
-			r.thisSet()
-			if !r.reached(now, lastOldData) || r.started < lastOldData {
-				oldDataUntil = lastOldData + dataTTL
-			}
+		matches := r.matchesZone(&r.World.Sets[r.set], now)
+		if now < matches.To && matches.To != keyset.Never {
+			r.unrepeatable()
 		}
-		// Data signed by a key that this set does not yet have is served from newData on.
-		if soon {
-			newData := r.thawed(signed.To + fastest)
-			r.thisSet()
-			if newData > now {
-				r.unrepeatable()
-			}
-			if newData <= now || newData < r.Timers.Expires+r.overstay() {
-				newDataFrom = newData
-			}
+		oldDataUntil = matches.From
+		if matches.To <= now || matches.To < r.Timers.Expires+r.overstay() {
+			newDataFrom = matches.To
 		}
 	}
 	if oldDataUntil != c.oldDataUntil || newDataFrom != c.newDataFrom {
 		c.oldDataUntil, c.newDataFrom = oldDataUntil, newDataFrom
 		r.scheduleLife(now)
 	}
+}
+
+// matchesZone returns the time in which a set verifies all the zone data that the resolver may have. An end that is
+// more than a TTL away is left open.
+func (r *Resolver) matchesZone(set *keyset.KeySet, now int64) keyset.Span {
+	w, matches := r.World, keyset.Span{From: keyset.Always, To: keyset.Never}
+	dataTTL := r.profile.CappedTTL(w.DataTTL)
+	fastest, slowest := r.delays()
+	signed, recently, soon := r.zoneSigned(set, now,
+		slowest+w.longestFreeze+dataTTL, r.profile.CappedTTL(set.TTL)+r.overstay()-fastest)
+	// Data signed by a key that this set no longer has was served until lastOldData, and cached for the longest TTL.
+	if recently {
+		lastOldData := r.thawed(signed.From + slowest)
+		r.thisSet()
+		if !r.reached(now, lastOldData) || r.started < lastOldData {
+			matches.From = lastOldData + dataTTL
+		}
+	}
+	if soon { // Data signed by a key that this set does not yet have is served from then on.
+		r.thisSet()
+		matches.To = r.thawed(signed.To + fastest)
+	}
+	return matches
 }
 
 // zoneSigned returns the time in which the zone's data is signed by a key of a set that the

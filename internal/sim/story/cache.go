@@ -113,8 +113,8 @@ var doubts = [...]string{
 		"comes in between, and this program probes at random times.",
 	resolver.StaysOnUDP: "It rejects one root site's key set, and loses the fragments of another's. If it asks them " +
 		"in that order, this program may not try TCP.",
-	resolver.PassedOn: "A cache with several of its own may pass its query on to the root, from which it would " +
-		"now get no key set that it accepts.",
+	resolver.BadOffer: "A shared cache may now give it no key set, or one with which it would fail. " +
+		"That depends on when it asks, and on which server answers.",
 }
 
 func (n *narrator) cacheIDs() (ids []string) {

@@ -58,7 +58,7 @@ groups:
 		"of-both":    "all-out spoilt mended",
 		"of-mixed":   "spoilt mended",
 		"of-neither": "",
-		"of-relay":   "all-out spoilt mended unheard-of",
+		"of-relay":   "all-out spoilt mended",
 		"of-lax":     "all-out spoilt mended recovered",
 		"small":      "all-out no-tcp spoilt mended",
 		"udp":        "all-out spoilt mended larger unheard-of",
@@ -97,7 +97,8 @@ func TestMoreSitesDoNotWakeTheClientOfADnsmasqMoreOften(t *testing.T) {
 	wakings := func(sites int) (n int) {
 		text := twoKeys + "steps: [{id: publish, at: 1d, publish: [B]}, {id: switch, at: 35d, sign: [B]}]\nsites:"
 		for i := range sites {
-			text += fmt.Sprintf("\n  - {name: s%d, propagation: %dm, outages: [{from: %dd, for: 1h}]}", i, 5*i, 2+i)
+			text += fmt.Sprintf("\n  - {name: s%d, propagation: %dm, outages: [{from: %dd, for: 1h}]}",
+				i, 60*i/(sites-1), 2+i)
 		}
 		p := must.Have(plan.Parse("plan.yaml", []byte(text)))
 		pop := must.Have(population.Parse("population.yaml", []byte(twoCaches+"software: dnsmasq, anchors: [A, B]}")))
@@ -108,8 +109,14 @@ func TestMoreSitesDoNotWakeTheClientOfADnsmasqMoreOften(t *testing.T) {
 		actors := startAll(roster, around)
 		for client := actors[len(actors)-1]; client.Next() < timeline.End; {
 			next := slices.MinFunc(actors, func(a, b *actor) int { return cmp.Compare(a.Next(), b.Next()) })
+			now := next.Next()
 			if next.Step() == resolver.Life && next == client {
 				n++
+			}
+			if next.changesService(now) {
+				for _, below := range next.clients {
+					below.Notice(now)
+				}
 			}
 		}
 		return n
