@@ -18,7 +18,7 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-// Case is the text of a plan, of generated groups, and of an inventory in CSV.
+// Case is the text of a plan, of generated groups, and of any inventory in CSV.
 type Case struct{ Plan, Groups, Inventory string }
 
 // New returns a case of a few dozen resolvers.
@@ -38,6 +38,14 @@ func (c Case) String() string {
 	return fmt.Sprintf("-- plan.yaml --\n%s-- groups.yaml --\n%s-- inventory.csv --\n%s", c.Plan, c.Groups, c.Inventory)
 }
 
+func (c Case) sources() []population.Source {
+	sources := []population.Source{{Name: "groups.yaml", Data: []byte(c.Groups)}}
+	if c.Inventory != "" {
+		sources = append(sources, population.Source{Name: "inventory.csv", Data: []byte(c.Inventory)})
+	}
+	return sources
+}
+
 // Load reads the case, and fails the test if it cannot.
 func (c Case) Load(tb testing.TB) (*plan.Plan, *population.Population) {
 	tb.Helper()
@@ -45,9 +53,7 @@ func (c Case) Load(tb testing.TB) (*plan.Plan, *population.Population) {
 	if err != nil {
 		tb.Fatalf("%v\n%s", err, c)
 	}
-	pop, err := population.Combine(
-		population.Source{Name: "groups.yaml", Data: []byte(c.Groups)},
-		population.Source{Name: "inventory.csv", Data: []byte(c.Inventory)})
+	pop, err := population.Combine(c.sources()...)
 	if err == nil {
 		err = pop.Check(p)
 	}
@@ -68,8 +74,11 @@ func (c Case) Write(tb testing.TB) []string {
 		}
 		return path
 	}
-	return []string{write("plan.yaml", c.Plan),
-		"--population", write("groups.yaml", c.Groups), "--population", write("inventory.csv", c.Inventory)}
+	arguments := []string{write("plan.yaml", c.Plan)}
+	for _, source := range c.sources() {
+		arguments = append(arguments, "--population", write(source.Name, string(source.Data)))
+	}
+	return arguments
 }
 
 type generator struct {

@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/population/populationtest/storm"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
@@ -25,15 +26,7 @@ import (
 var (
 	cases     = flag.Uint64("cases", 12, "random inputs of each kind to compare with the plain scheduler")
 	firstCase = flag.Uint64("first-case", 1, "seed of the first")
-	resolvers = flag.Int("resolvers", 0, "the least number of resolvers in a storm, in place of a few thousand")
 )
-
-func list[T any](items ...T) []T { return items }
-
-func (in inputs) parse() (*plan.Plan, *population.Population) {
-	return must.Have(plan.Parse("plan.yaml", []byte(in.plan))),
-		must.Have(population.Parse("population.yaml", []byte(in.population)))
-}
 
 func stageOf(p *plan.Plan, people *population.Population, seed uint64) play.Stage {
 	roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), seed))
@@ -43,14 +36,8 @@ func stageOf(p *plan.Plan, people *population.Population, seed uint64) play.Stag
 
 func TestSharesAndRecordsEqualThePlainSchedulers(t *testing.T) {
 	for kind, draw := range map[string]func(*testing.T, uint64) (*plan.Plan, *population.Population){
-		"storm": func(_ *testing.T, seed uint64) (*plan.Plan, *population.Population) {
-			switch seed % 16 {
-			case 0:
-				return generateWeeks(seed).parse()
-			case 1:
-				return withScatteredFleet(generatePlain(seed), seed).parse()
-			}
-			return generate(seed).parse()
+		"storm": func(t *testing.T, seed uint64) (*plan.Plan, *population.Population) {
+			return storm.Any(seed).Load(t)
 		},
 		"rollover": func(t *testing.T, seed uint64) (*plan.Plan, *population.Population) {
 			return populationtest.Brief(seed, 40).Flooded(seed).Load(t)
@@ -95,7 +82,7 @@ func compare(t *testing.T, stage play.Stage, lottery load.Lottery) *play.Play {
 	for now := root.Origin; now < root.End; {
 		next := keyset.Never
 		for site := range root.Sites {
-			for _, way := range list(load.OverUDP, load.OverTCP) {
+			for _, way := range []load.Way{load.OverUDP, load.OverTCP} {
 				plain, plainUntil := want.Shares.At(site, way, now)
 				played, playedUntil := p.Shares.At(site, way, now)
 				if plain != played {

@@ -1,4 +1,5 @@
-package play_test
+// Package storm makes random plans and populations whose resolvers compete for the root's capacity.
+package storm
 
 import (
 	"fmt"
@@ -9,11 +10,9 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/verdict"
 )
-
-// inputs is the text of a plan and of a population.
-type inputs struct{ plan, population string }
 
 // generator draws small inputs with every field that bears on load. Its odds are set so that many are rightly go,
 // many no-go, and many near a capacity. Leave nothing out of it for the sake of agreement.
@@ -28,19 +27,23 @@ type generator struct {
 	weeks bool
 }
 
-// generate draws any input, and generatePlain one without mends, evidence or very unequal users.
-func generate(seed uint64) inputs {
-	return drawInputs(seed, &generator{Rand: rand.New(rand.NewPCG(seed, 29))})
+// New draws a few thousand resolvers, and a plan of up to three days.
+func New(seed uint64) populationtest.Case { return Large(seed, 0) }
+
+// Plain is New without mends, evidence or very unequal users.
+func Plain(seed uint64) populationtest.Case { return drawInputs(seed, nil) }
+
+// Large draws from so many resolvers to twice as many, and a plan of up to six hours.
+func Large(seed uint64, resolvers int) populationtest.Case {
+	return drawInputs(seed, &generator{Rand: rand.New(rand.NewPCG(seed, 29)), resolvers: resolvers})
 }
 
-func generatePlain(seed uint64) inputs { return drawInputs(seed, nil) }
-
-// generateWeeks draws an input in which echoes have time to fade, and signatures to run short.
-func generateWeeks(seed uint64) inputs {
+// Weeks draws a case in which echoes have time to fade, and signatures to run short.
+func Weeks(seed uint64) populationtest.Case {
 	return drawInputs(seed, &generator{Rand: rand.New(rand.NewPCG(seed, 29)), weeks: true})
 }
 
-func drawInputs(seed uint64, more *generator) inputs {
+func drawInputs(seed uint64, more *generator) populationtest.Case {
 	g := generator{Rand: rand.New(rand.NewPCG(seed, 19)), more: more}
 	g.ttl = oneOf(g, ttls...)
 	g.end = min(max(g.ttl*(3+g.Int64N(10)), 3*input.Hour), 3*input.Day)
@@ -53,8 +56,8 @@ func drawInputs(seed uint64, more *generator) inputs {
 			g.end, g.resolvers = min(g.ttl*more.between(4, 30), 28*input.Day), int(more.between(500, 4000))
 		}
 		more.end = g.end
-		if *resolvers > 0 {
-			g.resolvers = int(more.between(float64(*resolvers), 2*float64(*resolvers)))
+		if more.resolvers > 0 {
+			g.resolvers = int(more.between(float64(more.resolvers), 2*float64(more.resolvers)))
 			g.end = min(g.end, 6*input.Hour)
 			more.end = g.end
 		}
@@ -62,12 +65,14 @@ func drawInputs(seed uint64, more *generator) inputs {
 			g.sites = list("a", "b", "c", "d", "e")
 		}
 	}
-	return inputs{g.plan(), g.population()}
+	return populationtest.Case{Plan: g.plan(), Groups: g.population()}
 }
 
 var ttls = []int64{
 	5 * input.Minute, 20 * input.Minute, input.Hour, input.Hour, 2 * input.Hour, 6 * input.Hour, input.Day,
 }
+
+func list[T any](items ...T) []T { return items }
 
 func oneOf[T any](g generator, options ...T) T { return options[g.IntN(len(options))] }
 
@@ -135,8 +140,8 @@ func (g generator) site(level float64) string {
 		g.sometimes(15, ", propagation: %ds", g.between(1, 600))
 }
 
-// tail is a last phase that is not compared. A plan that ends within a TTL of its last change leaves its last phase
-// undecided whatever the load, which would hide a false go.
+// tail is a brief last phase. A plan that ends within a TTL of its last change leaves its last phase undecided
+// whatever the load, which would hide a false go.
 const tail = "tail"
 
 func (g generator) steps() (text string) {
@@ -297,26 +302,4 @@ func (g generator) clock() string {
 		return fmt.Sprintf(", clock_offset: {uniform: [-%ds, %[1]ds]}", g.between(10, 7200))
 	}
 	return g.sometimes(5, ", born: %s", g.together(g.moment())) + g.sometimes(6, ", offline: [{at: %s}]", g.spell())
-}
-
-// withScatteredFleet adds resolvers that come into step in parts, each too small for a surge: by births or by cycles
-// of restarts, on a grid of round times, with unlike programs, links and TTLs.
-func withScatteredFleet(in inputs, seed uint64) inputs {
-	g := generator{Rand: rand.New(rand.NewPCG(seed, 49))}
-	p, _ := in.parse()
-	grid := min(oneOf(g, p.Zone.DNSKEYTTL, input.Hour, 5*input.Minute), p.End/20/input.Minute*input.Minute)
-	cycle, style := grid*g.between(4, 30), g.IntN(4)
-	var fleet strings.Builder
-	for i := range g.between(20, 150) {
-		at := grid * (1 + g.Int64N(p.End/2/grid))
-		start := list(fmt.Sprintf("born: %ds", at), fmt.Sprintf("restarts: [{at: %ds}]", at),
-			fmt.Sprintf("restarts: [{every: %ds, offset: %ds}]", cycle, at%cycle),
-			fmt.Sprintf("restarts: [{every: {uniform: [%ds, %ds]}, offset: %ds}]", cycle, 2*cycle, grid))[style]
-		fmt.Fprintf(&fleet, "  - {name: part%d, count: %d, users: 1, software: %s, anchors: [K1, K2], %s%s%s%s}\n",
-			i, 1+g.IntN(3), g.software(), start, g.sometimes(40, ", loss: %d%%", g.between(2, 30)),
-			g.sometimes(40, ", edns: %d", oneOf(g, 512, 1400, 4096)),
-			g.sometimes(40, ", max_ttl: %ds", max(grid/oneOf[int64](g, 1, 2, 3, 4), 5*input.Minute)))
-	}
-	in.population = strings.Replace(in.population, "groups:\n", "groups:\n"+fleet.String(), 1)
-	return in
 }
