@@ -41,13 +41,29 @@ type Record struct {
 	Anchors []string
 }
 
+// Options change how a rehearsal is computed. The zero value is what [Rehearse] uses.
+type Options struct {
+	// PlayAll plays every query to the plan's end, whatever it costs, so that no resolver is load-not-played.
+	PlayAll bool
+}
+
 // Rehearse takes the resolvers through every step of the plan, on all of the machine's cores.
 // The same inputs give the same result. Resolvers that fail are a result, not an error.
 func Rehearse(ctx context.Context, p *plan.Plan, resolvers *population.Population, seed uint64) (*Result, error) {
+	return Options{}.Rehearse(ctx, p, resolvers, seed)
+}
+
+// Rehearse is the function [Rehearse] with options.
+func (o Options) Rehearse(
+	ctx context.Context, p *plan.Plan, resolvers *population.Population, seed uint64,
+) (*Result, error) {
 	if err := resolvers.Check(p); err != nil {
 		return nil, err
 	}
 	job, err := engine.NewJob(p, resolvers.Manifest, resolvers.Chunks, seed)
+	if err == nil && o.PlayAll {
+		job, err = job.WithBudget(engine.PlayAll)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -85,7 +85,7 @@ var fieldCases = []struct{ why, fields, want string }{
 
 	{"behind by less than the inception offset", "clock_offset: -30m, restarts: [{at: 20d}]", "ok ok ok ok"},
 	{"behind by more, just after a signing", "clock_offset: -2h, restarts: [{at: 20d}]",
-		"opaque clock-error@20d opaque opaque"},
+		"timing clock-error@20d timing timing"},
 	{"ahead by less than the 11 days left at a signing", "clock_offset: 10d", "ok ok ok ok"},
 	{"ahead by more than the validity", "clock_offset: 30d",
 		"clock-error@0s clock-error@10d clock-error@60d clock-error@100d"},

@@ -26,7 +26,7 @@ func (p Phase) Reason() string {
 	case p.Decision == NoGo:
 		return fmt.Sprintf("In %s, %s failing %s, mainly of %s, where %s.",
 			p.Step, usersAre(l.UsersFailing), l.when(), l.Cause, l.allowance())
-	case l.Margin < 0 && !p.BreachInDoubt():
+	case l.Margin < 0 && (p.Unconfirmed == nil || l.UsersFailing <= l.Allowed()):
 		return fmt.Sprintf("In %s, %s unknown (%s) and %s failing %s, where %s.",
 			p.Step, usersAre(l.UsersUnknown), unknownBecause(l.Cause), display.Count(l.UsersFailing),
 			l.when(), l.allowance())
@@ -34,7 +34,18 @@ func (p Phase) Reason() string {
 		return fmt.Sprintf("In %s the plan breaks %s, as `rollcall check` shows.",
 			p.Step, strings.Join(p.CheckErrors, " and "))
 	case p.Unconfirmed != nil:
-		return fmt.Sprintf("In %s the load is not confirmed: %s.", p.Step, p.Unconfirmed)
+		return fmt.Sprintf("In %s the load is not confirmed: an earlier model estimated the overload of site %s.",
+			p.Step, p.Unconfirmed.Site)
+	case !p.PlayedUntil.IsZero():
+		return fmt.Sprintf("The play of overload ended at %s, before %s did.", display.Time(p.PlayedUntil), p.Step)
+	case p.Stressed != nil && p.Stressed.Margin < 0:
+		l = p.Stressed
+		return fmt.Sprintf("In %s the records keep the limits, but with other luck at a full site, or the most that "+
+			"unknown resolvers could send, %s failing or unknown %s, where %s.",
+			p.Step, usersAre(l.UsersFailing+l.UsersUnknown), l.when(), l.allowance())
+	case p.Played != nil && p.Played.Unfinished:
+		return fmt.Sprintf("In %s the records keep the limits, but the further lotteries that a go needs were not "+
+			"played to the end, since an earlier phase is no go.", p.Step)
 	case l.UsersFailing+l.UsersUnknown == 0:
 		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.",
 			p.Step, display.Plural(l.Margin, "user"), l.allowance())
@@ -99,8 +110,9 @@ func Decisive(phases []Phase) Phase {
 	})]
 }
 
-// Decide sets the report's Decision and Reason from its phases, those that are forecast included.
+// Decide sets the report's Decision, Reason and PlayedUntil from its phases, those that are forecast included.
 func (r *Report) Decide() {
+	r.notePlay()
 	ruling := r.Ruling()
 	r.Decision, r.Reason = ruling.Decision, ruling.Why()
 	if r.Decision == Go && r.Promised {
@@ -137,6 +149,7 @@ func (r Report) Caveats() []string {
 			"They open no gate until `rollcall amend %s --new-model` has judged the run anew.",
 			r.EarlierModel, display.Argument(r.Run)))
 	}
+	caveats = append(caveats, r.loadCaveats()...)
 	if r.Promised {
 		caveats = append(caveats, restsOnPromises)
 	}

@@ -12,6 +12,9 @@ type Report struct {
 	// Decision is the worst in Phases, Forecast and Seeds, and Reason says why. Decide sets both.
 	Decision Decision `json:"decision"`
 	Reason   string   `json:"reason"`
+	// PlayedUntil is present if the play of overload ended before the plan did, on the run's own seed.
+	PlayedUntil time.Time   `json:"played_until,omitzero"`
+	RestOfPlay  *RestOfPlay `json:"rest_of_play,omitempty"`
 	// Seeds has the decision on each seed, the run's own first, if it was registered with several.
 	Seeds []Seed `json:"seeds,omitempty"`
 	// AcrossSeeds then has the ruling on each of Phases and Forecast, whose own figures are those of the first seed.
@@ -61,7 +64,8 @@ type Amendment struct {
 type Decision string
 
 // A phase is NoGo if it breaks a Rule. It is Undecided if unknown users could make it break one, if the
-// plan breaks a rule of package check in it or sets no limits, and until it is complete. Otherwise it is Go.
+// plan breaks a rule of package check in it or sets no limits, if the play of overload ended before it did or
+// a further lottery does not bear it out, and until it is complete. Otherwise it is Go.
 const (
 	Go        Decision = "go"
 	NoGo      Decision = "no-go"
@@ -89,13 +93,13 @@ type Phase struct {
 	Decision Decision         `json:"decision"`
 	// Limit is present when the plan has limits.
 	Limit *Limit `json:"limit,omitempty"`
-	// Stressed is Limit when every query is played, for a phase that is a go by its records and has less margin then.
+	// Stressed is Limit in the worst further lottery, if the records are a go and that has less margin.
 	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
 	// CheckErrors names the rules of package check that the plan breaks in the phase.
 	CheckErrors []string `json:"check_errors,omitempty"`
-	// Unconfirmed says where and when the load up to the phase's end was not confirmed. Such a phase is never Go.
+	// Unconfirmed is never set by this release.
 	Unconfirmed *Unconfirmed `json:"load_unconfirmed,omitempty"`
-	// Played is present if a site was short of capacity, and every query of the phase was played.
+	// Played is present if a site may have been short of capacity in or before the phase, and the play reached it.
 	Played *Played `json:"played,omitempty"`
 	// PlayedUntil is present if the play of overload ended before the phase did. Such a phase is never Go.
 	PlayedUntil time.Time `json:"played_until,omitzero"`

@@ -56,6 +56,9 @@ It exits 3 only if the plan has limits and some phase, or with --actual its fore
 	flags.StringVar(&request.Run, "name", "", "name the `RUN` (default: after the plan)")
 	flags.StringVar(&request.Through, "through", "", "stop after the phase of this `STEP`, or baseline")
 	flags.BoolVar(&request.Actual, "actual", false, "start the record of a real rollover, which advances only by step")
+	// This gives a verdict to those that are else load-not-played. It is off because months of overload can take hours,
+	// and it cannot make a go. Turn it on to learn the whole harm of a plan that fails. See journal/play-budget.md.
+	flags.BoolVar(&request.PlayAll, "play-all", false, "play every query to the plan's end, whatever it costs")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
 	require(cmd, "population")
 	return cmd
@@ -146,6 +149,9 @@ func register(
 	text := fmt.Append(nil, jobs.Model, request.Seed, string(request.Plan), string(request.Population))
 	for _, seed := range request.Seeds {
 		text = fmt.Append(text, " ", seed)
+	}
+	if request.PlayAll {
+		text = append(text, " play-all"...)
 	}
 	inputs := sha256.Sum256(text)
 	request.Run = fmt.Sprintf("%s-%x", planName, inputs[:4])

@@ -88,8 +88,10 @@ func (v reportView) limits(p report.Phase) {
 	case l.Margin < 0:
 	case len(p.CheckErrors) > 0:
 		row = []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", ""}
-	case p.Unconfirmed != nil:
-		row = []any{p.Step, "load not confirmed", display.Time(p.Unconfirmed.At), "", "", ""}
+	case p.Stressed != nil && p.Stressed.Margin < 0:
+		worse := p.Stressed
+		row = []any{p.Step, string(worse.Rule) + " (lottery)", display.Time(worse.At),
+			worse.UsersFailing, worse.UsersUnknown, worse.Allowed()}
 	}
 	v.heading("Users against the plan's limits")
 	v.table([]string{"step", "rule", "from", ">failing at once", ">unknown", ">allowed", "decision"},

@@ -49,8 +49,11 @@ func (v reportView) load(phase report.Phase) {
 		"site", "", ">capacity", ">needed", ">peak", "at", ">queries in all", ">dropped", "overloaded",
 	}, rows)
 	v.line(faint("  Needed should have dropped nothing, had every site had enough. Each TCP query is a fallback."))
-	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return estimated(s.UDP) || estimated(s.TCP) }) {
+	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return isMean(s.UDP) || isMean(s.TCP) }) {
 		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
+	}
+	if !phase.PlayedUntil.IsZero() {
+		v.line(faint("  Nothing that is dropped or retried after " + display.Time(phase.PlayedUntil) + " is counted."))
 	}
 	v.steadyLoad(phase.Sites)
 	v.bursts(busiestSite(phase))
@@ -78,22 +81,6 @@ func peakTime(peak int64, at time.Time) string {
 		return ""
 	}
 	return at.Format(time.DateTime)
-}
-
-// unconfirmed tells of each load that was not confirmed, at the first phase that it puts in doubt.
-func (v reportView) unconfirmed() {
-	var rows [][]any
-	var last string
-	for _, p := range slices.Concat(v.Phases, v.Forecast) {
-		if caveat := p.Caveat(); caveat != "" && caveat != last {
-			last = caveat
-			rows = append(rows, []any{p.Step, last})
-		}
-	}
-	if len(rows) > 0 {
-		v.heading("Load that is not confirmed, so that more or fewer may fail than is shown")
-		v.table([]string{"step", "where and when"}, rows)
-	}
 }
 
 // steadyLoad shows how much of the load is floods, and the retries of resolvers that fail whatever the root answers.
@@ -147,11 +134,11 @@ func (v reportView) bursts(site report.Site) {
 	}
 }
 
-func estimated(load report.Load) bool { return !load.PeakExact && load.Peak > 0 }
+func isMean(load report.Load) bool { return !load.PeakExact && load.Peak > 0 }
 
 func peakCell(load report.Load) any {
 	switch {
-	case estimated(load):
+	case isMean(load):
 		return "~" + display.Count(load.Peak)
 	case load.Dropped > 0:
 		return bad(display.Count(load.Peak))

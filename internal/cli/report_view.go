@@ -36,7 +36,6 @@ func (v reportView) draw() {
 		v.Phases, v.Forecast = slices.Concat(v.Phases, v.Forecast), nil
 	}
 	v.headline()
-	v.unconfirmed()
 	if !v.detailed {
 		return
 	}

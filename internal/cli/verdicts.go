@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/study/export"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
 )
 
 func (a *app) verdictsCommand() *cobra.Command {
@@ -36,12 +37,12 @@ In a phase whose report is incomplete, every resolver is unknown with the cause 
 				if err != nil {
 					return err
 				}
-				unconfirmed, err := selection.Unconfirmed(ctx)
+				until, err := selection.PlayedUntil(ctx)
 				if err != nil {
 					return err
 				}
-				for _, load := range unconfirmed {
-					a.notef("The load is not confirmed, so more or fewer may fail than these records show: %s.", load)
+				if !until.IsZero() {
+					a.notef("%s", report.PlayEnded(until))
 				}
 				err = a.writeTable(out, func(w io.Writer, format export.Format) error {
 					return selection.Write(ctx, export.NewWriter[export.Verdict](w, format))

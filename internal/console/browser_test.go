@@ -146,7 +146,7 @@ func TestInBrowser(t *testing.T) {
 		"the cause that lasts":       lastingCauseLeads,
 		"the list of runs":           runsNameTheDecidingStep,
 		"a peak of load":             peakIsDrawnWhenItHappened,
-		"load not confirmed":         unconfirmedLoadIsPlaced,
+		"load not played":            unplayedLoadIsPlaced,
 		"one name, one meaning":      figuresHaveOneName,
 		"a deleted run":              deletedRunSaysSo,
 		"a cancelled run":            cancelledRunSaysSo,

@@ -257,22 +257,20 @@ func peakIsDrawnWhenItHappened(t *testing.T, b tab, cluster *servicetest.Cluster
 	}
 }
 
-func unconfirmedLoadIsPlaced(t *testing.T, b tab, cluster *servicetest.Cluster) {
+func unplayedLoadIsPlaced(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	rehearse(t, cluster, "ample",
 		strings.ReplaceAll(stormPlan, "second: 2", "second: 999")+"limits: {users_failing: 5%}",
 		stormPopulation)
 	at := time.Date(2027, 6, 2, 8, 0, 0, 0, time.UTC)
-	finding := report.Unconfirmed{Kind: report.OverCapacity, Site: "islands", Transport: "tcp", At: at, Seconds: 7200}
 	b.openRecord(stagedService{Service: cluster, amend: func(p *report.Phase) {
 		if p.To.After(at) {
-			p.Unconfirmed, p.Decision = &finding, report.Undecided
+			p.PlayedUntil, p.Decision = at, report.Undecided
 		}
 	}}, "ample")
 	demand(t, "the decision", b.within("#decision"), "Undecided at switch")
-	demand(t, "the banner", b.within("#unconfirmed p"),
-		"In switch, revoke: site islands over TCP", "2h from 2027-06-02 08:00:00")
+	demand(t, "the banner", b.within("#caveats p"), "played until 2027-06-02 08:00", "--play-all")
 	demand(t, "the chart",
-		b.hover(`[aria-label="TCP queries a second at islands"] .unconfirmed rect`, 0.5), "Not confirmed")
+		b.hover(`[aria-label="TCP queries a second at islands"] .unplayed rect`, 0.5), "Not played")
 	forbid(t, "the tiles", b.within(".tiles"), "all within capacity")
 }
 

@@ -179,6 +179,7 @@ func (s stagedService) Report(ctx context.Context, name string) (report.Report, 
 	}
 	for i := 0; i < len(r.Phases) && s.amend != nil; i++ {
 		s.amend(&r.Phases[i])
+		r.Decide()
 	}
 	return r, err
 }

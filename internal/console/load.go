@@ -3,7 +3,6 @@ package console
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -37,41 +36,14 @@ type burst struct {
 	report.Burst
 }
 
-// A doubt is load that was not confirmed, and the phases whose reports say so.
-type doubt struct {
-	report.Unconfirmed
-	Steps []string
-}
-
-func (d doubt) window() chart.Window {
-	return chart.Window{From: d.At, To: d.At.Add(time.Duration(d.Seconds) * time.Second)}
-}
-
-// Doubts lists each finding once, though every later phase may repeat it.
-func (v *view) Doubts() (doubts []doubt) {
+// PlayedUntil is when the play of overload ended on the seed in view, if that is before the end of a phase in view.
+func (v *view) PlayedUntil() time.Time {
 	for _, s := range v.Computed() {
-		load := s.Unconfirmed
-		if load == nil {
-			continue
-		}
-		i := slices.IndexFunc(doubts, func(d doubt) bool { return d.String() == load.String() })
-		if i < 0 {
-			i = len(doubts)
-			doubts = append(doubts, doubt{Unconfirmed: *load})
-		}
-		doubts[i].Steps = append(doubts[i].Steps, s.Name())
-	}
-	return doubts
-}
-
-// Contradicted has the caveat of each phase whose figures were others when every query was played.
-func (v *view) Contradicted() (caveats []string) {
-	for _, s := range v.Computed() {
-		if s.PlayedDiffers() && s.Unconfirmed == nil {
-			caveats = append(caveats, s.Caveat())
+		if !s.PlayedUntil.IsZero() {
+			return s.PlayedUntil
 		}
 	}
-	return caveats
+	return time.Time{}
 }
 
 func (v *view) siteLoads() []siteLoad {
@@ -108,10 +80,9 @@ func (v *view) Load() loadPanel {
 		l.Chart = chart.New(l.Transport+" queries a second at "+l.Site, 84, v.window(),
 			chart.Logarithmic(float64(highest)), 4)
 		v.shade(l.Chart)
-		for _, d := range v.Doubts() {
-			if d.Site == l.Site && strings.EqualFold(d.Transport, l.Transport) {
-				l.Chart.Band("unconfirmed warn", d.window(), tip("Not confirmed", d.String()))
-			}
+		if until := v.PlayedUntil(); !until.IsZero() {
+			l.Chart.Band("unplayed warn", chart.Window{From: until, To: v.window().To},
+				tip("Not played", "Nothing that is dropped or retried after "+display.Time(until)+" is counted."))
 		}
 		l.draw(l.Chart)
 	}

@@ -86,8 +86,8 @@ func (v *view) overloadTile() tile {
 		if v.ForecastFrom() != nil {
 			t.Note += ", with the forecast"
 		}
-	case len(v.Doubts()) > 0:
-		t.Class, t.Note = "warn", "the load was not confirmed"
+	case !v.PlayedUntil().IsZero():
+		t.Class, t.Note = "warn", "not played to the end"
 	case unset == 2*int64(len(sites)):
 		t.Class, t.Note = "quiet", "no capacity is set"
 	case unset > 0:

@@ -100,6 +100,7 @@ func (b *runRecord) wordedTarget(c Command) Entry {
 }
 
 func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
+	request.NoBudget = b.NoBudget // It follows from Actual, which has refusals of its own.
 	switch {
 	case b.Inputs != request.Inputs:
 		return fault.Refusedf("run %s already exists with another %s", b.Name, differences(b.Inputs, request.Inputs)).
@@ -137,6 +138,7 @@ func differences(a, b Inputs) string {
 	note("population", a.Population != b.Population)
 	note("seed", a.Seed != b.Seed)
 	note("model version", a.Model != b.Model)
+	note("choice of --play-all", a.PlayAll != b.PlayAll)
 	return strings.Join(names, " and ")
 }
 

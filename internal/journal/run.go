@@ -20,6 +20,15 @@ type Inputs struct {
 	Seed       uint64 `json:"seed"`
 	// Model is the version of the model that computes the verdicts.
 	Model string `json:"model"`
+	Effort
+}
+
+// Effort says how far overload is played once a run can be no go. By default that is up to a budget of events.
+type Effort struct {
+	// PlayAll lifts the budget, and has everybody's load counted where a sample would do.
+	PlayAll bool `json:"play_all,omitempty"`
+	// NoBudget only lifts the budget. It is set for a real rollover, whose forecasts become its saved phases.
+	NoBudget bool `json:"no_budget,omitempty"`
 }
 
 // Run is the state of one rehearsal at one version of the journal.

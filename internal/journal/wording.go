@@ -23,6 +23,7 @@ func (e Entry) Details(previous Entry) string {
 	add(first || e.Population != previous.Population, "population %.8s", e.Population)
 	add(first, "seed %d", e.Seed)
 	add(e.Model != previous.Model, "model %s", e.Model)
+	add(first && e.PlayAll, "every query played")
 	add(e.Through != "", "through %s", e.Through)
 	add(len(e.Seeds) > 0, "and %s", display.Plural(len(e.Seeds), "other seed"))
 	add(e.OtherSeed != nil, "seed %d", e.SealedInputs().Seed)

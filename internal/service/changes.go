@@ -19,11 +19,12 @@ import (
 // unless it is exempt. The phrases only explain, so a change that they miss opens no gate.
 func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, reason string) (journal.Amend, error) {
 	amend := journal.Amend{After: run.Position(), Reason: reason}
+	after = after.forRun(run)
 	job, err := l.checkedJob(ctx, after, run.Seed)
 	if err != nil {
 		return amend, err
 	}
-	amend.Outline, err = l.outlineOf(ctx, after.forRun(run), job, run.Seed)
+	amend.Outline, err = l.outlineOf(ctx, after, job, run.Seed)
 	if err != nil {
 		return amend, err
 	}

@@ -29,6 +29,7 @@ type draft struct {
 	seeds []uint64
 	// actual is set if it is for the record of a real rollover.
 	actual bool
+	effort journal.Effort
 }
 
 // readDraft reads a request's documents. Either may be absent.
@@ -110,6 +111,7 @@ func (l *Local) over(ctx context.Context, d draft, run journal.Run, steps int) (
 // forRun returns the draft as one that changes a run, and not a branch of it.
 func (d draft) forRun(run journal.Run) draft {
 	d.seeds, d.actual = run.OtherSeeds(), run.Actual
+	d.effort = journal.Effort{PlayAll: run.PlayAll, NoBudget: run.NoBudget || run.Actual}
 	return d
 }
 
@@ -136,6 +138,7 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 	outline := journal.Outline{
 		Inputs: journal.Inputs{
 			Plan: d.plan.Hash(), Population: journal.Hash(d.manifest.Encode()), Seed: seed, Model: jobs.Model,
+			Effort: d.effort,
 		},
 		Resolvers: int64(job.Roster().Len()),
 		Phases:    phasesOf(job),
@@ -191,7 +194,7 @@ func (l *Local) chunks(ctx context.Context, d draft) population.ChunkSource {
 
 func (l *Local) newJob(ctx context.Context, d draft, seed uint64) (*engine.Job, error) {
 	return withCaches(ctx, d, func() (*engine.Job, error) {
-		return engine.NewJob(d.plan, d.manifest, l.chunks(ctx, d), seed)
+		return jobs.New(d.plan, d.manifest, l.chunks(ctx, d), seed, d.effort)
 	})
 }
 

@@ -35,7 +35,7 @@ func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.
 		return journal.Run{}, fault.BadInputf("the record of an actual rollover cannot be rehearsed through a step").
 			WithFix("save each step with `rollcall step` once it is performed")
 	}
-	d.actual = request.Actual
+	d.actual, d.effort = request.Actual, journal.Effort{PlayAll: request.PlayAll, NoBudget: request.Actual}
 	request.Seed, d.seeds, err = request.splitSeeds()
 	if err != nil {
 		return journal.Run{}, err
@@ -134,6 +134,7 @@ func (l *Local) branch(
 	if err != nil {
 		return journal.Run{}, err
 	}
+	d.effort = parent.Effort
 	branch := journal.Branch{Parent: parent.Name, ParentInputs: parent.Inputs, Shared: shared}
 	branch.Background, branch.Sweep = request.Background, request.Sweep
 	branch.Outline, err = l.outline(ctx, d, parent.Seed)

@@ -33,3 +33,5 @@ The limits could be raised, at about 5 KB a resolver and a second for every 3 mi
 
 **Cost.** Other records in model 4, and a second form of stored shares. A run that is measured takes up to about 7 more seconds of one core and a budget of 256 MiB, even without limits: 48,000 resolvers went from 0.3 s and 37 MB to 6.7 s and 330 MB. No example is measured, and none of the fault tests' inputs that were tried.
 Measured records are one lottery's, so a plan that chance decides can be a `no-go` where it was `undecided`. In 1,000 random inputs, 2 of 598 that were a `go` in a third lottery became one. There was no false `go`.
+
+**Closed in model 5.** The solver is gone, and with it this fault and its test. Records now come from playing every query, which the tests of `internal/sim/play` hold to the plain scheduler.

@@ -39,3 +39,5 @@ In 7700216, 54,808 users were cut off because their site had no TCP, which the l
 In input 9800087 of over 20,000 resolvers, a fleet restarts at once and needs TCP of a site that takes 3 queries a second. The two phases of that storm are rightly a `no-go`. In the next, overload fails 12,949 resolvers by the records and 27 when played, so its `no-go` is false. The run's decision is right. With equal users and plain restarts the phase's decision was not wrong.
 
 It was one phase in 3,100 fresh inputs, and came up too shortly before the release for a fix to be built and tested. The cause was not traced. `TestAnOverloadThatIsNotPlayedEndsAsSoonAsInAPlay` shows it.
+
+**Closed in model 5.** The solver is gone, and with it this fault and its test. Records now come from playing every query, which the tests of `internal/sim/play` hold to the plain scheduler.

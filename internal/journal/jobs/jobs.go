@@ -33,7 +33,23 @@ func Load(ctx context.Context, blobs Blobs, inputs journal.Inputs) (*engine.Job,
 	if err != nil {
 		return nil, err
 	}
-	return engine.NewJob(p, manifest, Chunks(ctx, blobs), inputs.Seed)
+	return New(p, manifest, Chunks(ctx, blobs), inputs.Seed, inputs.Effort)
+}
+
+// New is engine.NewJob for a run's effort.
+func New(
+	p *plan.Plan, m *population.Manifest, chunks population.ChunkSource, seed uint64, effort journal.Effort,
+) (*engine.Job, error) {
+	job, err := engine.NewJob(p, m, chunks, seed)
+	switch {
+	case err != nil:
+		return nil, err
+	case effort.PlayAll:
+		return job.WithBudget(engine.PlayAll)
+	case effort.NoBudget:
+		return job.WithBudget(engine.PlayAll - 1) // No play gets that far, but the census may be of a sample.
+	}
+	return job, nil
 }
 
 // Model is the version of this release's model, as the journal records it.

@@ -46,7 +46,7 @@ func busiest(phases []report.Phase, step, site string) (place, error) {
 }
 
 func peak(load report.Load) int64 {
-	if !load.PeakExact {
+	if len(load.Busiest) == 0 {
 		return 0
 	}
 	return load.Peak

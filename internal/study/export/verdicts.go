@@ -146,22 +146,17 @@ func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
 	return table.Close()
 }
 
-// Unconfirmed returns each caveat about the load that puts the selected records in doubt, once.
-func (s *Selection) Unconfirmed(ctx context.Context) ([]string, error) {
-	var found []string
+// PlayedUntil returns when the play of overload ended, if that is before the end of a selected phase.
+func (s *Selection) PlayedUntil(ctx context.Context) (time.Time, error) {
 	for _, number := range s.phases {
 		if !s.run.Sealed(number) {
 			continue
 		}
-		p, err := s.run.Report(ctx, number)
-		if err != nil {
-			return nil, err
-		}
-		if caveat := p.Caveat(); caveat != "" && !slices.Contains(found, caveat) {
-			found = append(found, caveat)
+		if p, err := s.run.Report(ctx, number); err != nil || !p.PlayedUntil.IsZero() {
+			return p.PlayedUntil, err
 		}
 	}
-	return found, nil
+	return time.Time{}, nil
 }
 
 // phasesWithMatches leaves out those whose reports show that no record can pass the filter.

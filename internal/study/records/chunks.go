@@ -55,7 +55,7 @@ func (c *chunkReader) load(ctx context.Context, inputs journal.Inputs) (*engine.
 			next = new(batch)
 		}
 	}
-	return engine.NewJob(p, manifest, jobs.Chunks(ctx, c), inputs.Seed)
+	return jobs.New(p, manifest, jobs.Chunks(ctx, c), inputs.Seed, inputs.Effort)
 }
 
 // Blob implements jobs.Blobs.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/report"
 )
@@ -48,16 +49,16 @@ type Rehearsal struct {
 type Phase struct {
 	Step string `json:"step"`
 	report.Counts
-	Limit       *report.Limit       `json:"limit,omitempty"`
-	Decision    report.Decision     `json:"decision"`
-	Unconfirmed *report.Unconfirmed `json:"load_unconfirmed,omitempty"`
+	Limit       *report.Limit   `json:"limit,omitempty"`
+	Decision    report.Decision `json:"decision"`
+	PlayedUntil time.Time       `json:"played_until,omitzero"`
 }
 
 // mainFigures drops the curves and loads, of which a thousand reports hold too many.
 func mainFigures(r report.Report) Rehearsal {
 	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed, basis: r.Basis}
 	for _, p := range r.Phases {
-		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision, p.Unconfirmed})
+		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision, p.PlayedUntil})
 	}
 	return rehearsal
 }
@@ -148,8 +149,8 @@ type Row struct {
 	UsersAtRisk  int64     `json:"users_at_risk" parquet:"users_at_risk"`
 	UsersUnknown int64     `json:"users_unknown" parquet:"users_unknown"`
 	Decision     string    `json:"decision" parquet:"decision"`
-	// Unconfirmed says in words where and when the load was not confirmed. CSV, whose columns are fixed, lacks it.
-	Unconfirmed string `json:"load_unconfirmed" parquet:"load_unconfirmed"`
+	// PlayedUntil is empty unless the play ended before the phase did. CSV, whose columns are fixed, lacks it.
+	PlayedUntil string `json:"played_until,omitempty" parquet:"played_until"`
 }
 
 // Rows returns every phase of every rehearsal.
@@ -158,14 +159,14 @@ func Rows(outcomes []*Outcome) []Row {
 	for _, outcome := range outcomes {
 		for _, run := range outcome.Runs {
 			for _, p := range run.Phases {
-				unconfirmed := ""
-				if p.Unconfirmed != nil {
-					unconfirmed = p.Unconfirmed.String()
+				until := ""
+				if !p.PlayedUntil.IsZero() {
+					until = p.PlayedUntil.Format(time.RFC3339)
 				}
 				rows = append(rows, Row{
 					outcome.Settings, run.Seed, run.Run, p.Step, p.Validates, p.Fails, p.Unknown, p.NewlyFailing,
 					p.FailingAtEnd, p.AtRisk, p.UsersFailing, p.UsersAtRisk, p.UsersUnknown,
-					string(p.Decision), unconfirmed,
+					string(p.Decision), until,
 				})
 			}
 		}
