@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,8 +18,8 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 )
 
-// size is the nodes of a cluster, apart from its five replicas.
-type size struct{ coordinators, workers int }
+// size is the nodes of a cluster, which has five replicas unless it says otherwise.
+type size struct{ replicas, coordinators, workers int }
 
 var usualSize = size{coordinators: 2, workers: 8}
 
@@ -30,9 +31,9 @@ type cluster struct {
 }
 
 type node struct {
-	Name, Role string
-	PID        int
-	Up, Leader bool
+	Name, Role, Data, Detail string
+	PID                      int
+	Up, Leader               bool
 }
 
 // onCluster runs a new cluster for as long as use does.
@@ -41,7 +42,7 @@ func (t trial) onCluster(ctx context.Context, s size, use func(cluster) (figure,
 	data := filepath.Join(t.scratch, "cluster")
 	running, end := context.WithCancel(ctx)
 	defer end()
-	up := exec.CommandContext(running, t.binary, "up", "--data", data, "--replicas", "5",
+	up := exec.CommandContext(running, t.binary, "up", "--data", data, "--replicas", fmt.Sprint(cmp.Or(s.replicas, 5)),
 		"--coordinators", fmt.Sprint(s.coordinators), "--workers", fmt.Sprint(s.workers))
 	up.Env = append(os.Environ(), t.nodeEnv...)
 	up.Cancel = func() error { return up.Process.Signal(syscall.SIGTERM) }

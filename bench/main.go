@@ -27,12 +27,12 @@ import (
 )
 
 type settings struct {
-	binaries                     []string
-	verbose                      bool
-	limit                        time.Duration
-	scale                        float64
-	runs, strikes, seeds, sample int
-	first                        uint64
+	binaries                           []string
+	verbose                            bool
+	limit                              time.Duration
+	scale                              float64
+	runs, strikes, seeds, sample, days int
+	first                              uint64
 }
 
 func main() {
@@ -47,6 +47,7 @@ func main() {
 	flag.IntVar(&s.seeds, "seeds", 20, "seeds for each of the sweep's 50 dates")
 	flag.IntVar(&s.sample, "sample", 200, "workloads in the row random")
 	flag.Uint64Var(&s.first, "first", 1, "the seed of the first of them")
+	flag.IntVar(&s.days, "days", 60, "daily updates in the row long-record, up to 730")
 	flag.Parse()
 	s.binaries = strings.Split(*binaries, ",")
 	if err := s.measure(flag.Args()); err != nil {
@@ -58,8 +59,8 @@ func main() {
 // measure goes on after a row that fails, since the others may have taken long to reach.
 // If it is interrupted, it prints the runs that it has.
 func (s settings) measure(names []string) error {
-	if min(s.runs, s.strikes, s.seeds, s.sample) < 1 || s.scale <= 0 {
-		return errors.New("-runs, -strikes, -seeds, -sample and -scale must be positive")
+	if min(s.runs, s.strikes, s.seeds, s.sample, s.days) < 1 || s.scale <= 0 {
+		return errors.New("-runs, -strikes, -seeds, -sample, -days and -scale must be positive")
 	}
 	rows, err := choose(names)
 	if err != nil {

@@ -34,6 +34,7 @@ func sets() map[string][]row {
 			{"crowd", crowd},
 		},
 		"memory":  {{"soak", soak}},
+		"records": {{"long-record", longRecord}},
 		"samples": {{sampleRow, randomRehearsal}},
 		"embedded": {
 			{"cold", cold(example)}, {"cold-2-cores", cold(example, "taskset", "--cpu-list", "0,1")},
