@@ -188,29 +188,30 @@ func (e *exchange) attempt(ctx context.Context, node int, again bool) {
 		return
 	}
 	probing, stop := context.WithCancel(ctx)
-	go e.probe(probing, node)
+	go e.probe(probing, node, func(err error) { e.tell(probing, news{node: node, probe: true, err: err}) })
 	body, err := e.client.Bytes(ctx, e.method, e.addresses[node], e.path, e.body)
 	stop()
 	e.tell(ctx, news{node: node, body: body, err: err})
 }
 
-func (e *exchange) probe(ctx context.Context, node int) {
-	address := e.addresses[node]
+// probe tells the outcome of each until ctx ends.
+func (p *peers) probe(ctx context.Context, node int, tell func(error)) {
+	address := p.addresses[node]
 	for rested := time.Now(); parallel.Sleep(ctx, probeAfter); rested = time.Now() {
 		began := time.Now()
 		bounded, cancel := context.WithTimeout(ctx, probeTimeout)
-		_, err := e.client.Bytes(bounded, http.MethodGet, address, e.probePath, nil)
+		_, err := p.client.Bytes(bounded, http.MethodGet, address, p.probePath, nil)
 		cancel()
-		if e.client.FlowedSince(address, rested) {
+		if p.client.FlowedSince(address, rested) {
 			parallel.Advance(ctx)
 		}
-		if e.client.FlowedSince(address, began) {
+		if p.client.FlowedSince(address, began) {
 			err = nil
 		} else if err != nil {
 			err = fmt.Errorf("%s is frozen, cut off or without a quorum", address)
 		}
 		if ctx.Err() == nil {
-			e.tell(ctx, news{node: node, probe: true, err: err})
+			tell(err)
 		}
 	}
 }

@@ -1,17 +1,14 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"io"
 	"net/http"
-
-	"github.com/klauspost/compress/gzip"
+	"strconv"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
@@ -26,38 +23,68 @@ const questionPath = "/internal/compute/question"
 // A Question takes a pass over all of a run's records. A replica says which runs are meant, and leaves the pass to a
 // coordinator, so that readers do not take the journal's processors or memory.
 type Question struct {
-	// Runs has one for a ranking of Owners, and two for a Diff.
-	Runs   []records.Choice      `json:"runs"`
-	Owners *analysis.OwnersQuery `json:"owners,omitempty"`
-	Diff   *analysis.DiffQuery   `json:"diff,omitempty"`
+	// Runs has two for a Diff, and otherwise one.
+	Runs     []records.Choice      `json:"runs"`
+	Owners   *analysis.OwnersQuery `json:"owners,omitempty"`
+	Diff     *analysis.DiffQuery   `json:"diff,omitempty"`
+	Verdicts *export.Filter        `json:"verdicts,omitempty"`
+	Format   export.Format         `json:"format"`
 }
 
-// An Answerer returns JSON in gzip. That is small enough to hold whole, so another can be asked if one fails.
-type Answerer func(context.Context, Question) ([]byte, error)
+// An Answerer writes nothing if the question is bad.
+type Answerer func(context.Context, io.Writer, Question) error
+
+var contentTypes = map[export.Format]string{
+	export.CSV:       "text/csv; charset=utf-8",
+	export.JSONLines: "application/jsonl",
+	export.JSON:      "application/json",
+	export.Parquet:   "application/vnd.apache.parquet",
+}
 
 // MountQuestions serves the public routes whose work an Answerer does.
 func MountQuestions(mux *wire.Mux, s service.Service, ask Answerer) {
-	readers, line := wire.Allow(pki.Operator, pki.Viewer), newLine(8, 8<<20)
-	passOn := func(read func(*http.Request, service.Service) (Question, error)) wire.Handler {
-		return line.admit(func(w http.ResponseWriter, r *http.Request) error {
+	mount := func(path string, l *line, read func(*http.Request, service.Service) (Question, error)) {
+		passOn := func(w http.ResponseWriter, r *http.Request) error {
 			question, err := read(r, s)
 			if err != nil {
 				return err
 			}
-			packed, err := ask(r.Context(), question)
-			if err != nil {
-				return err
-			}
-			text, err := gzip.NewReader(bytes.NewReader(packed))
-			if err == nil {
-				w.Header().Set("Content-Type", contentTypes[export.JSON])
-				_, err = text.WriteTo(w)
-			}
-			return err
-		})
+			w.Header().Set("Content-Type", contentTypes[question.Format])
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			return ask(r.Context(), w, question)
+		}
+		mux.Handle("GET /v1/runs/{run}/"+path, wire.Allow(pki.Operator, pki.Viewer), l.admit(passOn))
 	}
-	mux.Handle("GET /v1/runs/{run}/owners", readers, passOn(aboutOwners))
-	mux.Handle("GET /v1/runs/{run}/diff/{other}", readers, passOn(aboutChanges))
+	summaries, downloads := questionLines(8 << 20)
+	mount("owners", summaries, aboutOwners)
+	mount("diff/{other}", summaries, aboutChanges)
+	mount("verdicts", downloads, aboutVerdicts)
+}
+
+// questionLines keeps downloads, which last as long as their clients like, from holding up the other questions.
+func questionLines(bytes int64) (summaries, downloads *line) {
+	summaries, downloads = newLine(8, bytes), newLine(8, bytes)
+	downloads.priority-- // One that has begun cannot be repeated.
+	return summaries, downloads
+}
+
+func aboutVerdicts(r *http.Request, s service.Service) (Question, error) {
+	q := readQuery(r)
+	filter := export.Filter{
+		Phase: q.text("phase"), Group: q.text("group"), Owner: q.text("owner"),
+		Verdict: q.text("verdict"), Cause: q.text("cause"), AtRisk: q.flag("at_risk"),
+	}
+	seed := q.text("seed")
+	format, err := export.ParseFormat(cmp.Or(q.text("format"), string(export.CSV)))
+	if err := cmp.Or(q.err(), err); err != nil {
+		return Question{}, err
+	}
+	run, err := s.Run(r.Context(), r.PathValue("run"))
+	if err != nil {
+		return Question{}, err
+	}
+	chosen, err := records.Choose(r.Context(), s, run, cmp.Or(seed, strconv.FormatUint(run.Seed, 10)))
+	return Question{Runs: []records.Choice{chosen}, Verdicts: &filter, Format: format}, err
 }
 
 func aboutOwners(r *http.Request, s service.Service) (Question, error) {
@@ -74,7 +101,7 @@ func aboutOwners(r *http.Request, s service.Service) (Question, error) {
 		return Question{}, err
 	}
 	chosen, err := records.Choose(r.Context(), s, run, seed)
-	return Question{Runs: []records.Choice{chosen}, Owners: &asked}, err
+	return Question{Runs: []records.Choice{chosen}, Owners: &asked, Format: export.JSON}, err
 }
 
 func aboutChanges(r *http.Request, s service.Service) (Question, error) {
@@ -93,47 +120,46 @@ func aboutChanges(r *http.Request, s service.Service) (Question, error) {
 		return Question{}, err
 	}
 	chosen, err := records.ChoosePair(r.Context(), s, before, after, seed)
-	return Question{Runs: chosen[:], Diff: &asked}, err
+	return Question{Runs: chosen[:], Diff: &asked, Format: export.JSON}, err
 }
 
 // Answer is the Answerer that asks a coordinator.
-func (c *ComputeClient) Answer(ctx context.Context, q Question) ([]byte, error) {
+func (c *ComputeClient) Answer(ctx context.Context, w io.Writer, q Question) error {
 	body, err := json.Marshal(q)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return c.coordinators.call(ctx, http.MethodPost, questionPath, body)
+	return c.coordinators.stream(ctx, w, questionPath, body)
 }
 
-// MountAnswers serves a coordinator's answers to replicas.
+// MountAnswers serves a coordinator's answers to replicas, within its memory budget.
 func MountAnswers(mux *wire.Mux, ask Answerer) {
-	work := answerBytes(func(r *http.Request) ([]byte, error) {
+	summaries, downloads := questionLines(32 << 20)
+	work := func(w http.ResponseWriter, r *http.Request) error {
 		var q Question
 		if err := wire.ReadJSON(r, &q); err != nil {
-			return nil, err
+			return err
 		}
-		return ask(r.Context(), q)
-	})
-	mux.Handle("POST "+questionPath, wire.Allow(pki.Replica).Limit(maxRequestBytes), newLine(8, 32<<20).inTurn(work))
+		l := summaries
+		if q.Verdicts != nil {
+			l = downloads
+		}
+		return l.admit(func(w http.ResponseWriter, r *http.Request) error { return ask(r.Context(), w, q) })(w, r)
+	}
+	mux.Handle("POST "+questionPath, wire.Allow(pki.Replica).Limit(maxRequestBytes), work)
 }
 
-// AnswerFrom returns the Answerer that does the work in this process, within its memory budget.
+// AnswerFrom returns the Answerer that does the work in this process.
 func AnswerFrom(blobs jobs.Blobs, compute service.Compute) Answerer {
-	return func(ctx context.Context, q Question) ([]byte, error) {
-		var packed bytes.Buffer
-		err := memory.Answer(ctx, 0, func(ctx context.Context) (err error) {
-			runs := make([]*records.Run, len(q.Runs))
-			for i, chosen := range q.Runs {
-				runs[i], err = chosen.OpenAt(ctx, blobs, compute)
-				if err != nil {
-					return err
-				}
+	return func(ctx context.Context, w io.Writer, q Question) (err error) {
+		runs := make([]*records.Run, len(q.Runs))
+		for i, chosen := range q.Runs {
+			runs[i], err = chosen.OpenAt(ctx, blobs, compute)
+			if err != nil {
+				return err
 			}
-			packed.Reset()
-			text := gzip.NewWriter(&packed)
-			return cmp.Or(q.answer(ctx, text, runs), text.Close())
-		})
-		return packed.Bytes(), err
+		}
+		return q.answer(ctx, w, runs)
 	}
 }
 
@@ -151,6 +177,12 @@ func (q Question) answer(ctx context.Context, w io.Writer, runs []*records.Run) 
 			return err
 		}
 		return json.NewEncoder(w).Encode(diff)
+	case q.Verdicts != nil && len(runs) == 1:
+		selection, err := export.Select(runs[0], *q.Verdicts)
+		if err != nil {
+			return err
+		}
+		return selection.Write(ctx, export.NewWriter[export.Verdict](w, q.Format))
 	}
 	return fault.BadInputf("the question does not fit its runs")
 }

@@ -46,7 +46,6 @@ func Mount(mux *wire.Mux, s service.Service) {
 	readers := wire.Allow(pki.Operator, pki.Viewer)
 	mountReads(mux, readers, s)
 	mountLargeReads(mux, readers, s)
-	recordRoutes{s}.mount(mux, readers)
 	mountWrites(mux, wire.Allow(pki.Operator).Limit(maxRequestBytes), s)
 	mountBackup(mux, wire.Allow(pki.Operator), s)
 }

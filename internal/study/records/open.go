@@ -41,7 +41,7 @@ func (c Choice) open(ctx context.Context, chunks *chunkReader) (*Run, error) {
 	blocks := func(ctx context.Context, phase int) ([][]byte, error) {
 		return chunks.service.Blocks(ctx, c.Name, c.Phases[phase].Step, c.Phases[phase].Latest().Digest)
 	}
-	return &Run{Choice: c, Job: job, blocks: blocks, service: chunks.service}, err
+	return &Run{Choice: c, Job: job, blocks: blocks, blobs: chunks, service: chunks.service}, err
 }
 
 // OpenAt is Open at a coordinator.
@@ -54,5 +54,5 @@ func (c Choice) OpenAt(ctx context.Context, blobs jobs.Blobs, compute service.Co
 	blocks := func(ctx context.Context, phase int) ([][]byte, error) {
 		return compute.Blocks(ctx, c.Inputs, phase, c.Phases[phase].Latest().Digest, shares)
 	}
-	return &Run{Choice: c, Job: job, blocks: blocks}, err
+	return &Run{Choice: c, Job: job, blocks: blocks, blobs: blobs}, err
 }

@@ -8,6 +8,7 @@ package records
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"slices"
 	"sort"
 	"sync"
@@ -17,6 +18,8 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -33,7 +36,8 @@ type Run struct {
 
 	// blocks returns those of a phase that has a report.
 	blocks func(ctx context.Context, phase int) ([][]byte, error)
-	// service is nil at a coordinator, whose readers ask for no Report or Shares.
+	blobs  jobs.Blobs
+	// service is nil at a coordinator, whose readers ask for no Shares.
 	service service.Service
 }
 
@@ -214,7 +218,16 @@ func (p *Phase) SameAs(other *Phase, number int) bool {
 
 // Report returns a phase's sealed report.
 func (r *Run) Report(ctx context.Context, phase int) (report.Phase, error) {
-	return r.service.SealedReport(ctx, r.Phases[phase].Seal.Report)
+	return r.ReportOf(ctx, r.Phases[phase].Seal)
+}
+
+// ReportOf returns the report that any seal or forecast names.
+func (r *Run) ReportOf(ctx context.Context, seal *journal.Sealed) (sealed report.Phase, _ error) {
+	encoded, err := r.blobs.Blob(ctx, seal.Report)
+	if err == nil {
+		err = json.Unmarshal(encoded, &sealed)
+	}
+	return sealed, err
 }
 
 // A Resolver is what the population says about one resolver, whatever the phase.
