@@ -14,7 +14,7 @@ type Signals struct {
 	Day     time.Time `json:"day"`
 	Sources int64     `json:"sources"`
 	// Keys were compared. Fewer sources held those in Lagging than was forecast, by more than chance explains,
-	// or registered resolvers lacked them that have more users than the limits allow to fail.
+	// or registered resolvers lacked them that have more users than a go has to spare.
 	Keys    []string `json:"keys"`
 	Lagging []string `json:"lagging,omitempty"`
 	// Users is set in that second case, to the most that lacked any one key.

@@ -176,6 +176,10 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	if err != nil {
 		return nil, err
 	}
+	spare, err := c.usersToSpare(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c.readSets(bits)
 	tallies, err := c.forecast(ctx, shares)
 	if err != nil {
@@ -193,7 +197,7 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
 	result.judge()
 	result.Unreached = c.unreached
-	result.Signals = result.standing(c.usersAllowed())
+	result.Signals = result.standing(spare)
 	if c.unreached != nil && result.Signals == nil {
 		return nil, c.unreached
 	}
@@ -203,14 +207,28 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	return result, nil
 }
 
-// usersAllowed returns how many the plan's limits allow to fail for good.
-func (c *comparing) usersAllowed() int64 {
+// usersToSpare returns how many more could fail for good: what the limits allow, or the thinnest margin of any go
+// from the current phase on.
+func (c *comparing) usersToSpare(ctx context.Context) (int64, error) {
 	limits := c.run.Job.Plan().Limits
 	if limits == nil {
-		return c.run.Users
+		return c.run.Users, nil
 	}
 	allowed := new(big.Int).Mul(big.NewInt(c.run.Users), big.NewInt(limits.UsersFailingPPB))
-	return allowed.Div(allowed, big.NewInt(input.Whole)).Int64()
+	spare, whole := allowed.Div(allowed, big.NewInt(input.Whole)).Int64(), c.run.Whole
+	for phase := whole.Saved; phase < len(whole.Phases); phase++ {
+		for _, sealed := range whole.ReportsFor(phase) {
+			if sealed == nil || sealed.Decision != report.Go {
+				continue
+			}
+			judged, err := c.run.ReportOf(ctx, sealed)
+			if err != nil {
+				return 0, err
+			}
+			spare = min(spare, max(judged.Limit.Margin, 0))
+		}
+	}
+	return spare, nil
 }
 
 // nameKeys sets the keys to compare, and returns the key that each of the log's tags stands for, if any.

@@ -116,3 +116,14 @@ func TestRegisteredSourcesCountByTheirUsers(t *testing.T) {
 		}
 	}
 }
+
+func TestAContradictionCountsAgainstWhatTheForecastLeavesOfTheLimit(t *testing.T) {
+	const resolvers = "groups: [{name: sound, count: 991, users: 10}, {name: stale, count: 9, users: 10, updates: manual}]"
+	for log, want := range map[string]int64{
+		"2027-06-05 sound-1 1\n2027-06-05 sound-2 1,2": 0, "2027-06-05 sound-1 1\n2027-06-05 sound-2 1": 20,
+	} {
+		if found := newRecord(t, servicetest.Text(resolvers)).save(log).Signals; found.Users != want {
+			t.Errorf("with %q, %s", log, found)
+		}
+	}
+}
