@@ -15,26 +15,7 @@ func Build(p *plan.Plan) (*Timeline, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := buildFrom(p, p.Lookback())
-	if err != nil {
-		return nil, err
-	}
-	t.history, err = buildFrom(p, p.Lookback()+min(2*p.Zone.SignatureValidity, historyCycles*p.Zone.ResignEvery))
-	return t, err
-}
-
-// historyCycles bounds the signing cycles that WithHistory adds.
-const historyCycles = 1000
-
-// WithHistory returns the timeline with its signing cycle continued backwards for two more lives of a signature.
-// A cache whose clock has been set back can keep a set for that long, and any older one has long expired.
-func (t *Timeline) WithHistory() *Timeline {
-	longer := *t
-	if h := t.history; h != nil {
-		longer.Keys, longer.ZoneKeys = h.Keys, h.ZoneKeys
-		longer.Sets = h.Sets
-	}
-	return &longer
+	return buildFrom(p, p.Lookback())
 }
 
 // buildFrom begins with the last turn of the signing cycle that is so long before the start.
@@ -48,32 +29,15 @@ func buildFrom(p *plan.Plan, lookback int64) (*Timeline, error) {
 	served := Span{From: -cycles * p.Zone.ResignEvery, To: p.End}
 	t.ZoneKeys = zoneKeys(p.Zone, served)
 	t.BadData = faults(p.Zone, plan.BadDataSignatures)
-	if err := t.sign(p.Zone, states, served); err != nil {
-		return nil, err
-	}
-	return t, t.sizeEarlierSets()
-}
-
-func (t *Timeline) sizeEarlierSets() (err error) {
-	for i := range t.Keys {
-		if key := &t.Keys[i]; err == nil && Always < key.PublishedSince && key.PublishedSince <= 0 {
-			key.BytesBefore, err = t.size(t.AsOf(t.Sets[t.SetAt(key.PublishedSince)], key.PublishedSince-1))
-		}
-	}
-	return err
+	return t, t.sign(p.Zone, states, served)
 }
 
 // AsOf returns a set from before the plan's start without the keys that appeared after a moment.
 func (t *Timeline) AsOf(set KeySet, at int64) KeySet {
 	for i := range t.Keys {
-		key := &t.Keys[i]
-		if at >= key.PublishedSince {
-			continue
-		}
-		set.Published &^= 1 << i
-		set.Signers &^= 1 << i
-		if key.BytesBefore > 0 {
-			set.Bytes = min(set.Bytes, key.BytesBefore)
+		if at < t.Keys[i].PublishedSince {
+			set.Published &^= 1 << i
+			set.Signers &^= 1 << i
 		}
 	}
 	return set

@@ -35,8 +35,6 @@ type Key struct {
 	// PublishedSince is when a key of the initial set first appeared: Always
 	// for one of InitialSigners, and Never for a key outside the initial set.
 	PublishedSince int64
-	// BytesBefore is the size of the response without the key and any newer one, if it appeared by the start.
-	BytesBefore int
 }
 
 // ZoneKey is one zone-signing key. It signs the zone's data.
@@ -119,8 +117,6 @@ type Timeline struct {
 	FirstDate, Origin int64
 	// Prelude is how long before the origin Sets begins at least. A set of that age has long expired.
 	Prelude int64
-
-	history *Timeline
 }
 
 // Names returns the names of the keys, sorted.

@@ -109,7 +109,7 @@ func (r *Rehearsal) shard(number int) (*population.Shard, [][]verdict.Record, er
 func (r *Rehearsal) caseAt(shard *population.Shard, sealed [][]verdict.Record, i int) (Case, error) {
 	c := Case{Name: string(shard.AppendID(nil, i)), Trial: rig.Trial{Timeline: r.Timeline, SilentCaches: true}}
 	if r.model == nil {
-		r.model = newModel(r.Timeline)
+		r.model = newModel(r.Roster.Timeline())
 	}
 	subject := new(population.Resolver)
 	shard.Draw(i, subject)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"fmt"
 	"maps"
 	"sync"
 	"weak"
@@ -11,8 +12,8 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-// What a root has learned holds for any population and seed, and changes no result. So the jobs of one plan share it,
-// as the seeds of a sweep and the variants of a search are. It is kept only until the last of them is collected.
+// What a root has learned holds for any seed, and any population with the same first date. It changes no result.
+// So the seeds of a sweep and the variants of a search share a root, until the last of their jobs is collected.
 var roots = struct {
 	sync.Mutex
 	byPlan map[string]weak.Pointer[fastforward.Root]
@@ -20,7 +21,7 @@ var roots = struct {
 
 // rootFor returns the root of another job of a plan, if that has room to learn more, or else a new one.
 func rootFor(p *plan.Plan, timeline *keyset.Timeline) *fastforward.Root {
-	hash := p.Hash()
+	hash := fmt.Sprint(p.Hash(), " ", timeline.FirstDate)
 	roots.Lock()
 	defer roots.Unlock()
 	if root := roots.byPlan[hash].Value(); root != nil && root.Roomy() {

@@ -23,11 +23,11 @@ func TestResultsDependNeitherOnThreadsNorOnOrderNorOnRoom(t *testing.T) {
 		timeline := must.Have(keyset.Build(p))
 		roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
 		sceneWith := func(room int64) *fastforward.Scene {
-			root := fastforward.NewRoot(resolver.NewWorld(timeline))
+			root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
 			root.LearnAtOnce()
 			root.LimitTo(room)
 			return &fastforward.Scene{
-				Root: root, Shares: load.Alone(timeline), Until: root.End, Cache: roster.Cache,
+				Root: root, Shares: load.Alone(root.Timeline), Until: root.End, Cache: roster.Cache,
 			}
 		}
 		want := playShuffled(sceneWith(0), roster, 0)

@@ -86,7 +86,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
 	want := must.Have(reference.Rehearse(t.Context(), timeline, roster))
 
-	root := fastforward.NewRoot(resolver.NewWorld(timeline))
+	root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
 	if seed%7 != 0 { // In the others, a class begins to learn while its members are being played, if it ever does.
 		root.LearnAtOnce()
 	}

@@ -19,12 +19,8 @@ type history struct {
 	rhythms   []rhythm
 	// views sums up the stretches, which most clients then never have to read.
 	views  []viewed
-	gaps   []resolver.Gap
 	lapses resolver.Lapses
 }
-
-// Gaps implements resolver.Upstream.
-func (h *history) Gaps() []resolver.Gap { return h.gaps }
 
 // Lapses implements resolver.Upstream.
 func (h *history) Lapses() *resolver.Lapses { return &h.lapses }

@@ -15,7 +15,7 @@ type Player struct {
 	Scene *Scene
 	// Account receives the results. It may be left out.
 	Account *resolver.Account
-	// Watch, unless nil, sees the resolver before second 0, and after each second in which it may have changed.
+	// Watch, unless nil, sees the resolver before the origin, and after each second in which it may have changed.
 	Watch func(now int64, r *resolver.Resolver)
 	// EveryRestart has none passed over, so that a Watch sees them all. It changes no record, and is off because the
 	// work then follows the number of restarts; this switch was not timed alone. Turn it on to tell one resolver's
@@ -112,9 +112,9 @@ func (p *Player) Start(key draw.Key, b *population.Behaviour) error {
 	}
 	p.r.Start(&around, key, b)
 	p.proofs.reset()
-	p.enrol(0)
-	p.findNotice(-1)
-	p.show(-1)
+	p.enrol(p.Scene.Origin)
+	p.findNotice(p.Scene.Origin - 1)
+	p.show(p.Scene.Origin - 1)
 	return nil
 }
 
@@ -166,7 +166,7 @@ func (p *Player) Next() int64 { return min(p.r.Next(), p.notice) }
 func (p *Player) CompleteHistory() error {
 	r := &p.r
 	if p.history != nil {
-		p.history.gaps, p.history.lapses = r.Gaps(), *r.Lapses()
+		p.history.lapses = *r.Lapses()
 		return p.history.complete(p.Scene.Root, p.Allocate)
 	}
 	return nil

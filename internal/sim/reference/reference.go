@@ -34,7 +34,7 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 
 // Hold is Rehearse for any lottery.
 func Hold(ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery) (*Outcome, error) {
-	s := scheduler{world: resolver.NewWorld(t)}
+	s := scheduler{world: resolver.NewWorld(roster.Timeline())}
 	s.root = newRoot(s.world.Timeline, roster.Len(), lottery)
 	if err := s.start(roster); err != nil {
 		return nil, err

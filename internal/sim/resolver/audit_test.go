@@ -50,7 +50,7 @@ func stepAll(t *testing.T, c populationtest.Case, seed uint64, audit *resolver.A
 	p, pop := c.Load(t)
 	timeline := must.Have(keyset.Build(p))
 	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
-	around := resolver.Surroundings{World: resolver.NewWorld(timeline)}
+	around := resolver.Surroundings{World: resolver.NewWorld(roster.Timeline())}
 	around.Shares = must.Have(reference.Rehearse(t.Context(), timeline, roster)).Shares
 	actors := startAll(roster, around)
 
@@ -106,7 +106,7 @@ func startAll(roster *population.Roster, around resolver.Surroundings) (actors [
 			own.Upstreams = append(own.Upstreams, upstream)
 		}
 		a.Start(&own, drawn.Key, &drawn.Behaviours[0])
-		a.changesService(-1)
+		a.changesService(around.World.Origin - 1)
 		actors = append(actors, a)
 		if !drawn.Opaque {
 			started[index] = a

@@ -2,58 +2,140 @@ package resolver
 
 import (
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
-// begin sets up the state that the resolver has in the last second before the plan.
-func (r *Resolver) begin() {
-	const before = -1
+// A run is simulated from World.Origin, by the same rules on both sides of the plan's start. Nothing has a date before
+// World.FirstDate, so a resolver comes to that moment with only its image and the phases of its timers.
+
+// dawn stands for keyset.Always on a clock. It is longer ago than any timer runs.
+const dawn = -1 << 30
+
+// begin sets up the state that the resolver has at the end of a second, if nothing with a date has happened to it yet.
+func (r *Resolver) begin(now int64) {
 	b := r.behaviour
-	r.set = NoSet
-	r.seen = NoSet
-	r.started = b.Born
-	r.cache.probeRetry = input.Hour
+	r.State, r.schedules = State{}, schedules{next: keyset.Always}
+	r.set, r.seen = NoSet, NoSet
+	r.started, r.clock = b.Born, newClock(b, r.World)
+	r.cache.probeRetry, r.life.zoneChange = input.Hour, keyset.Always
 	r.halt()
-	r.life.image, r.Timers.Restart.Next = b.Anchors, keyset.Never
+	r.life.image = b.Anchors
 	r.life.clockSetAt, r.upkeep = keyset.Never, upkeep{repairAt: keyset.Never, refreshAt: keyset.Never}
 	r.awaitEvidence(keyset.Always)
 	if r.tracksKeys() {
 		r.life.image = b.Observation(max(r.lastLook(), 0)).Anchors
 	}
 	r.seed()
-	var p past
-	r.recall(&p)
-
-	if r.life.born {
-		r.starts = 1
-		if r.life.on && !r.life.crashed {
-			p.warmUp()
-			r.joinRace(before)
-		}
-		r.life.crashed = r.life.crashed || r.life.crashAt != keyset.Never
-		r.freezeIfReadOnly(0)
-		if !r.life.on || r.life.crashed {
-			r.halt()
-		} else if len(r.Upstreams) > 0 {
-			r.followUpstreams(before)
-		}
+	if look := r.lastLook(); look != noLook && b.Observation(look).Observed { // That was before its birth.
+		r.takeObserved(now)
 	}
-	if r.life.on {
-		r.restarts.Seek(&r.Timers.Restart, 0)
+	r.applyOldDates(now)
+	if now == lastBeforeStart && r.hasUndatedState() {
+		r.takeUndatedState()
+	} else {
+		r.playPrelude(now)
 	}
-	r.scheduleLife(before)
-	r.planUpkeep(before)
 }
 
-// oversleeps returns by how much each start puts its timers off, because its clock is ahead until it is set.
-func (r *Resolver) oversleeps() int64 {
-	if p := r.profile; r.behaviour.ClockSetAfter == 0 || !p.ProbesFollowClock && !p.CacheFollowsClock {
-		return 0
+// applyOldDates does what has no date or is older than keyset.MaxPast, in order and with no fetch in between.
+func (r *Resolver) applyOldDates(until int64) {
+	for now := keyset.Always; now <= until; now = min(r.evidence.next, r.schedules.next, r.nextMend()) {
+		if now >= r.evidence.next {
+			r.passObservation(now)
+		}
+		r.advanceSchedules(now)
+		if r.life.on && !r.life.born {
+			r.makeFirstState(now)
+		}
+		r.carryOutMends(now)
 	}
-	return max(r.clock.offset, 0)
+	r.freezeIfReadOnly(until)
 }
 
-// probeCycle returns the mean gap between probes that get a set with some TTL.
-func (r *Resolver) probeCycle(ttl int64) int64 {
-	return meanInterval(r.profile, r.probeInterval(r.probedTTL(ttl), keyset.Never))
+// makeFirstState is a first start of long ago, at which the daemon got the root's DNSKEY RRset.
+func (r *Resolver) makeFirstState(born int64) {
+	r.life.born = true
+	r.freezeIfReadOnly(born)
+	if r.automatic {
+		set := r.learnable(r.World.Sets[r.World.SetAt(r.World.Origin-1)])
+		r.store.Observe(&set, true, dawn)
+		// Anchors without a date describe the start, so a key that was shipped early has not been missing for ever.
+		r.store.MissingSince(r.clock.elapsed(lastBeforeStart))
+	}
+}
+
+// beginsAgainAt returns when a resolver that began before the run's first date begins again, or keyset.Never.
+//
+// Loss, restarts at random and wrong clocks shift timers for good, so their phases depend on how long they have been
+// simulated. Drawing them again just before the first date gives every start of the plan the same records from there.
+func (r *Resolver) beginsAgainAt() int64 {
+	b, w := r.behaviour, r.World
+	tended := b.RepairAfter > 0 || b.AnchorRefresh != population.AnchorRefresh{}
+	if w.FirstDate <= w.Origin || w.FirstDate >= w.End || r.hasUndatedState() || tended && r.tendedFrom() == 0 {
+		return keyset.Never
+	}
+	return w.FirstDate - 1
+}
+
+// beginAgain spares a resolver that overload is failing, since its timers then do not come by chance alone.
+func (r *Resolver) beginAgain(now int64) {
+	if r.cache.trouble == verdict.Overload {
+		return
+	}
+	// The present second is recorded as it was.
+	r.Account.reach(r, now+1)
+	r.Account.settle(r, now+1)
+	stranding := r.forwarding.stranding
+	r.begin(now)
+	r.forwarding.stranded = r.forwarding.stranded || stranding.stranded
+	r.forwarding.mayBeStranded = r.forwarding.mayBeStranded || stranding.mayBeStranded
+}
+
+// lastBeforeStart is when a resolver is given a state that has no date, since that describes the plan's start.
+const lastBeforeStart = -1
+
+// hasUndatedState reports whether the resolver has learned keys without an observed_at.
+func (r *Resolver) hasUndatedState() bool {
+	look := r.lookBy(0)
+	if look == noLook {
+		return false
+	}
+	o := r.behaviour.Observation(look)
+	return !o.Observed && o.HasLearned
+}
+
+// takeUndatedState gives the resolver those keys, and the cached set that goes with them.
+func (r *Resolver) takeUndatedState() {
+	take := func() {
+		r.takeObserved(lastBeforeStart)
+		for _, m := range r.mends[:r.life.mends] { // A state without a date does not outrank them.
+			r.addKeys(m.Keys)
+		}
+	}
+	take()
+	r.playPrelude(lastBeforeStart)
+	take() // The state is from after the fetches of the prelude.
+	r.joinRace(lastBeforeStart)
+	r.scheduleLife(lastBeforeStart)
+}
+
+// planFreshState returns when the resolver is next given a state that does not follow from its last, or keyset.Never.
+func (r *Resolver) planFreshState() int64 {
+	if r.World.Origin < 0 && r.hasUndatedState() {
+		return lastBeforeStart
+	}
+	return r.beginsAgainAt()
+}
+
+// takeFreshState does what planFreshState has made due.
+func (r *Resolver) takeFreshState(now int64) {
+	r.freshStateAt = keyset.Never
+	if now == lastBeforeStart {
+		r.takeUndatedState()
+	} else {
+		r.beginAgain(now)
+	}
+	r.unrepeatable()
 }

@@ -88,7 +88,7 @@ func (r *Resolver) diagnose(g grounds, wanted keyset.Keys, era int, by int64) ve
 		return verdict.ClockError
 	}
 	switch published := w.publishedSince(wanted, era); {
-	case by-published < r.profile.HoldDown(w.Sets[w.SetAt(max(published, -1))].TTL):
+	case by-published < r.profile.HoldDown(w.Sets[w.SetAt(published)].TTL):
 		return verdict.ShortOverlap
 	case g.forgotten&wanted != 0 && r.behaviour.State == population.ReadOnly,
 		g.frozen && (r.profile.LearnsOnlyWhatItWrites || r.profile.WritesOnceVerified):

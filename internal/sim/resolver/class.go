@@ -34,7 +34,7 @@ type Class struct {
 const slowPace = 15 * input.Day
 
 // Class returns the resolver's from a second on, and until when it keeps that unless it is mended.
-// It has none if its disk turns read-only during the plan, or if it meets a signature's end in each signing cycle.
+// It has none while its disk has yet to turn read-only, or if it meets a signature's end in each signing cycle.
 // Then so many events are its own that a search is a loss.
 func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	b := r.behaviour
@@ -69,8 +69,10 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	c.clockOffset, c.clockDoubt = int32((errors.Least+errors.Most)/2), int32((errors.Most-errors.Least)/2)
 	hasHome := c.pinned || r.World.Sites[r.route.Home].Share > 0
 	meetsEnds := offset > r.World.spare && offset < r.World.validity
-	return c, until, hasHome && !meetsEnds && abs(offset)+r.clock.wander < furthest &&
-		(b.State != population.ReadOnly || b.ReadOnlyFrom <= 0)
+	if b.State == population.ReadOnly && now <= b.ReadOnlyFrom {
+		return c, b.ReadOnlyFrom + 1, false
+	}
+	return c, until, hasHome && !meetsEnds && abs(offset)+r.clock.wander < furthest
 }
 
 // errors returns a round range that holds the error of a clock with some offset, from a second on and until another.
@@ -86,18 +88,21 @@ func (c *clock) errors(offset, now int64) (within Range, until int64) {
 		return Range{-ordinary, ordinary}, keyset.Never
 	case c.wander > 0 && abs(offset) <= ordinary/2:
 		leaves := (ordinary - clockRounding - abs(offset)) * draw.Billion / abs(c.driftPPB)
-		if now < leaves {
+		if abs(now) < leaves {
 			return Range{-ordinary, ordinary}, leaves
 		}
 	}
-	within = Range{offset - clockRounding, offset + c.wander}
-	if c.driftPPB < 0 {
+	within, until = Range{offset - clockRounding, offset + c.wander}, keyset.Never
+	if now < 0 { // The offset is that of the plan's start, towards which the clock drifts until then.
+		until = 0
+	}
+	if c.driftPPB < 0 != (now < 0) {
 		within = Range{offset - c.wander, offset + clockRounding}
 	}
 	if within.Least < 0 && within.Least >= -ordinary {
-		return Range{-ordinary, within.Most&^(coarse-1) + coarse}, keyset.Never
+		return Range{-ordinary, within.Most&^(coarse-1) + coarse}, until
 	}
-	return Range{within.Least &^ (coarse - 1), within.Most&^(coarse-1) + coarse}, keyset.Never
+	return Range{within.Least &^ (coarse - 1), within.Most&^(coarse-1) + coarse}, until
 }
 
 // Doubtful reports whether its members' clocks differ.

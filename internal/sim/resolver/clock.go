@@ -16,7 +16,7 @@ type clock struct {
 	origin int64
 	// jump is how far its elapsed time is ahead until it is set.
 	jump int64
-	// wander is more than it drifts in the whole plan.
+	// wander is more than it drifts from the origin to the plan's end.
 	wander int64
 	// doubt is how far the clocks that a stand-in's stands for may be from it.
 	doubt int64
@@ -24,11 +24,14 @@ type clock struct {
 	early, late int64
 }
 
+// firstOrigin lies before any simulated second, so no elapsed time is zero, which a store takes for an unknown age.
+const firstOrigin = -1 << 28
+
 func newClock(b *population.Behaviour, w *World) clock {
-	c := clock{offset: b.ClockOffset, driftPPB: b.ClockDriftPPB}
+	c := clock{offset: b.ClockOffset, driftPPB: b.ClockDriftPPB, origin: firstOrigin}
 	c.early, c.late = b.Profile.Skew(w.validity)
 	if c.driftPPB != 0 {
-		c.wander = abs(c.run(w.End)-w.End) + clockRounding
+		c.wander = abs(c.run(w.End-w.Origin)-(w.End-w.Origin)) + clockRounding
 	}
 	return c
 }
@@ -232,6 +235,14 @@ func (r *Resolver) latestAcceptance(at int64) int64 {
 		return r.clock.whenSet(at) - max(r.lastingError(at), 0)
 	}
 	return r.clock.whenSet(at)
+}
+
+// oversleeps returns by how much each start puts its timers off, because its clock is ahead until it is set.
+func (r *Resolver) oversleeps() int64 {
+	if p := r.profile; r.behaviour.ClockSetAfter == 0 || !p.ProbesFollowClock && !p.CacheFollowsClock {
+		return 0
+	}
+	return max(r.clock.offset, 0)
 }
 
 // probesWakeAt returns until when its last start has put its probes off, or keyset.Always.

@@ -14,7 +14,7 @@
 //   - Call particular if it depends on a part of the behaviour that is not in Class, or on the key.
 //   - List each time that State holds in dates.
 //   - Put what happens at a certain time, and not at a fetch, into scheduleLife.
-//   - If it leaves a trace, give the past the same rule (recall.go). TestMovingTheStartChangesNoVerdict compares them.
+//   - Treat second 0 like any other. A run begins at World.Origin, and the plan's start only begins the records.
 //
 // That is all that any scheduler needs to know of it. One may have a [StandIn] play an event for all resolvers of
 // a [Class] that have the same [Shape]. TestAStandInDoesWhatTheRulesDo fails for a rule that breaks this list.

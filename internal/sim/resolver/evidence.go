@@ -293,7 +293,7 @@ func (r *Resolver) takeObserved(now int64) {
 		}
 		seenAt := now
 		if o.Observed {
-			seenAt = cmp.Or(o.At, -1) // A store takes zero for an unknown age.
+			seenAt = o.At
 		}
 		r.store.AcceptedBy(r.latestAcceptance(seenAt), ^r.World.InitialSigners, &forecast)
 		r.holdLearned(o)
@@ -387,7 +387,8 @@ func (r *Resolver) sureToVerify(keys keyset.Keys, from, to int64) bool {
 		i := bits.TrailingZeros64(sites)
 		site := &w.Sites[i]
 		for _, transport := range []keyset.Transport{keyset.UDP, keyset.TCP} {
-			if _, until := keyset.Within(site.Outages[transport], from); until <= to || isOut(site, transport, from) {
+			out, until := keyset.Within(site.Outages[transport], from)
+			if capacity, _ := site.CapacityAt(transport, from); out || until <= to || capacity == 0 {
 				return false
 			}
 		}

@@ -398,6 +398,6 @@ func (r *Resolver) followUpstreams(now int64) {
 	}
 	lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing
 	if lacking && !r.cache.starved && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
-		r.Timers.Fetch[Refetch] = Fetch{Due: max(now, 0)}
+		r.Timers.Fetch[Refetch] = Fetch{Due: now}
 	}
 }

@@ -52,12 +52,12 @@ func (r *Resolver) Restarts() *population.Restarts { return &r.restarts }
 // scheduleLife sets the timer of everything that happens at a certain time.
 func (r *Resolver) scheduleLife(now int64) {
 	l, c := &r.life, &r.cache
-	if max(now, 0) >= l.zoneChange {
-		r.surveyRoot(max(now, 0))
+	if now >= l.zoneChange {
+		r.surveyRoot(now)
 	}
 	c.oldData, c.newData = now < c.oldDataUntil, now >= c.newDataFrom
 	_, timeoutsChange := r.mayTimeOut(now)
-	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange)
+	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange, r.freshStateAt)
 	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
 	next = min(next, r.evidence.unsure.race.follow(now))
 	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
@@ -104,6 +104,9 @@ func (r *Resolver) live(now int64) {
 	}
 	r.keepPromises(now)
 	r.doUpkeep(now)
+	if now >= r.freshStateAt {
+		r.takeFreshState(now)
+	}
 	if len(r.Upstreams) > 0 && r.life.on && !r.life.crashed {
 		r.followUpstreams(now)
 	}
@@ -284,6 +287,15 @@ func (r *Resolver) startDaemon(now int64) {
 	r.fetchFirst(now)
 }
 
+// canStart reports whether the daemon starts on its disk as that is now (when_read_only, writes_once_verified).
+func (r *Resolver) canStart(now int64) bool {
+	r.freezeIfReadOnly(now)
+	if r.life.frozen == nil || r.profile.WhenReadOnly == profile.Continues {
+		return true
+	}
+	return r.profile.WritesOnceVerified && !r.life.frozen.Heeds(&r.World.Sets[r.served(int(r.route.Home), now)], true)
+}
+
 // fetchFirst fills an empty cache.
 func (r *Resolver) fetchFirst(now int64) {
 	if r.automatic && !r.store.Off {
@@ -335,13 +347,10 @@ func (r *Resolver) reloadAnchors(now int64) {
 // heldSince returns when a key of unknown age counts as accepted, at a start: by the first date on which the
 // resolver is known to have been running, and a hold-down ago at the least.
 func (r *Resolver) heldSince(now int64) int64 {
-	since := min(0, now-r.profile.AddHoldDown)
-	if first := r.behaviour.Observation(0); first.Observed {
-		since = min(since, first.At)
-	}
-	for i := range r.World.Keys {
-		if published := r.World.Keys[i].PublishedSince; published > r.behaviour.Born {
-			since = min(since, published)
+	since := min(now-r.profile.AddHoldDown, r.behaviour.Observation(0).At)
+	for i, era := range r.World.eras[1:] {
+		if era.Published&^r.World.eras[i].Published != 0 && era.From > r.behaviour.Born {
+			return min(since, era.From)
 		}
 	}
 	return since

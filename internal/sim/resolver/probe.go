@@ -160,7 +160,12 @@ func (r *Resolver) firstProbeGap(now, interval int64) int64 {
 	if mean == interval {
 		return interval
 	}
-	return interval - r.key.For(purposeJitter).Below(r.World.Calendar(now), 2*(interval-mean)+1)
+	return interval - r.key.For(purposeJitter).Below(r.World.Calendar(now-r.lateBy), 2*(interval-mean)+1)
+}
+
+// probeCycle returns the mean gap between probes that get a set with some TTL.
+func (r *Resolver) probeCycle(ttl int64) int64 {
+	return meanInterval(r.profile, r.probeInterval(r.probedTTL(ttl), keyset.Never))
 }
 
 func meanInterval(p *profile.Profile, interval int64) int64 {

@@ -59,13 +59,10 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	}
 	s.Failure = r.Standing()
 	s.Shows = s.Failure != failure || r.life.on != part.Shape.state.life.on
-	s.Forgets = r.clock.origin != standInOrigin
+	s.Forgets = r.clock.origin != firstOrigin
 	s.changes = s.Next.differences(part.Shape)
 	return c, true
 }
-
-// standInOrigin keeps a stand-in's elapsed time from being zero, until it loses its state.
-const standInOrigin = -1
 
 func (s *StandIn) cast(part *Part) *Resolver {
 	c, r := part.Class, &s.r
@@ -76,7 +73,7 @@ func (s *StandIn) cast(part *Part) *Resolver {
 	r.Leaf = true
 	r.behave(&s.behaviour)
 	r.route.Pinned, r.started = c.pinned, keyset.Always
-	r.clock.doubt, r.clock.origin = int64(c.clockDoubt), standInOrigin
+	r.clock.doubt, r.freshStateAt = int64(c.clockDoubt), keyset.Never
 	r.assumeUndated(part.Shape, everywhere)
 	r.store.StandIn(part.Shape.overdue)
 	return r

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -22,13 +23,10 @@ var (
 	propertyFrom  = flag.Uint64("property-from", 0, "the first of them")
 )
 
-// dice draws the dates of a case. They are four days apart, so a hold-down never ends within a probe of another.
-type dice struct {
-	*rand.Rand
-	// plain is set to draw only what seldom races, so that two starts must give the very same verdicts.
-	plain bool
-}
+// dice draws a case.
+type dice struct{ *rand.Rand }
 
+// stride is the signing cycle in days. Plans sign in the same seconds if their starts are whole strides apart.
 const stride = 4
 
 func date(strides int) string { return dateOfDay(strides * stride) }
@@ -52,22 +50,6 @@ func (d dice) maybe(percent int, format string, args ...any) string {
 		return ""
 	}
 	return ", " + fmt.Sprintf(format, args...)
-}
-
-// seldom is maybe, for what is not plain.
-func (d dice) seldom(percent int, format string, args ...any) string {
-	if d.plain {
-		return ""
-	}
-	return d.maybe(percent, format, args...)
-}
-
-// oneOfSome is oneOf, where only so many of the first options are plain.
-func (d dice) oneOfSome(plain int, options ...string) string {
-	if d.plain {
-		options = options[:plain]
-	}
-	return d.oneOf(options...)
 }
 
 const propertyPlan = `
@@ -112,25 +94,21 @@ func verdictsBySeed(t *testing.T, planText, people string, seed uint64) (
 	return ids, records
 }
 
-func TestMovingTheStartChangesNoVerdict(t *testing.T) { compareStarts(t, true) }
-
-func TestMovingTheStartChangesOnlyWhatIsDrawn(t *testing.T) { compareStarts(t, false) }
-
-func compareStarts(t *testing.T, plain bool) {
-	t.Helper()
+func TestMovingTheStartChangesNoRecord(t *testing.T) {
 	seen := map[verdict.Verdict]int{}
 	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
-		compareStartsOf(t, seed, plain, seen)
+		compareStartsOf(t, seed, seen)
 	}
+	t.Logf("verdicts compared: %v", seen)
 	if min(seen[verdict.Validates], seen[verdict.Fails]) < int(*propertyCases) {
 		t.Errorf("the verdicts are too much alike to show anything: %v", seen)
 	}
 }
 
-// compareStartsOf does so for one case, and counts its verdicts.
-func compareStartsOf(t *testing.T, seed uint64, plain bool, seen map[verdict.Verdict]int) {
+// compareStartsOf rehearses one case from a start before all its dates and from one after many, and counts its verdicts.
+func compareStartsOf(t *testing.T, seed uint64, seen map[verdict.Verdict]int) {
 	t.Helper()
-	d := dice{rand.New(rand.NewPCG(seed, 1)), plain}
+	d := dice{rand.New(rand.NewPCG(seed, 1))}
 	published := d.between(3, 8)
 	start := published + d.between(1, 12)
 	switched := start + d.between(2, 6)
@@ -140,39 +118,33 @@ func compareStartsOf(t *testing.T, seed uint64, plain bool, seen map[verdict.Ver
 		return strings.TrimSuffix(dayAfter(strides), [...]string{"", oddHour}[seed%2])
 	}
 	steps := fmt.Sprintf("{id: look, at: %s}, {id: switch, at: %s, sign: [B]}", dayAfter(start), dayAfter(switched))
-	// Dates may fall in the very second of a start. Otherwise its first phase is compared too.
-	compared, hour := []string{"look", "switch"}, d.oneOfSome(1, "", "T00:07:00Z")
-	if hour != "" {
-		compared = append(compared, "begin")
-	}
+	hour := d.oneOf("", "T00:07:00Z") // Without one, dates may fall in the very second of a start.
+	first := -d.between(0, 10)
 	steps = "{id: begin, at: " + date(start) + hour + "}, " + steps
 	publish := fmt.Sprintf("{id: publish, at: %s, publish: [B], sign: %s}, ", dayAfter(published), signers)
 	sites, faults := d.sites(start), d.signerFaults(published, start)
-	early := fmt.Sprintf(propertyPlan, date(0)+hour, date(switched+3), "{publish: [A], sign: [A]}", publish+steps)
+	early := fmt.Sprintf(propertyPlan, date(first)+hour, date(switched+3), "{publish: [A], sign: [A]}", publish+steps)
 	late := fmt.Sprintf(propertyPlan, date(start)+hour, date(switched+3),
 		fmt.Sprintf("{publish: [A, B], sign: %s, published_since: {B: %s}}", signers, dayAfter(published)), steps)
 	early, late = withZone(early, faults)+sites, withZone(late, faults)+sites
-	people := d.datedPopulation(start, signers == "[A]")
+	people := d.datedPopulation(start)
 
 	ids, want := verdictsOf(t, early, people)
 	_, got := verdictsOf(t, late, people)
-	for _, step := range compared {
+	for _, step := range []string{"begin", "look", "switch"} {
 		for i, id := range ids {
 			a, b := want[step][i], got[step][i]
 			seen[a.Verdict]++
-			if alike(a, b) {
-				continue
+			if a.Verdict == verdict.Fails {
+				a.FirstFailure -= int64(start-first) * stride * input.Day
 			}
-			own := partAbout(id, people)
-			var drawn bool
-			if plain {
-				drawn = strings.Contains(own, "every: 6h") && alike(lasting(a), lasting(b))
-			} else {
-				hopeful := b.Verdict == verdict.Validates && a.Verdict != verdict.Validates
-				drawn = canCome(t, late, own, step, id, a, 300) && (!hopeful || canCome(t, early, own, step, id, b, 300))
+			if step == "begin" { // This flag refers to the phase before, which the two plans do not share.
+				a.NewlyFailing = b.NewlyFailing
 			}
-			if !drawn {
-				t.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s", seed, id, step, a, b, late, own)
+			if a != b {
+				t.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s",
+					seed, id, step, a, b, late, partAbout(id, people))
+				return
 			}
 		}
 	}
@@ -195,17 +167,7 @@ func alike(a, b verdict.Record) bool {
 	return a.Verdict == b.Verdict && a.FailingAtEnd == b.FailingAtEnd && a.AtRisk() == b.AtRisk()
 }
 
-// lasting leaves out a failure that ends within a run of the helper. Whether a cached set lasts until that run is drawn.
-func lasting(r verdict.Record) verdict.Record {
-	const helperRunsEvery = 6 * 3600
-	if r.Verdict == verdict.Fails && !r.FailingAtEnd && r.SecondsFailing <= helperRunsEvery {
-		r.Verdict = verdict.Validates
-	}
-	return r
-}
-
-// canCome reports whether some other seed gives a resolver such a record. Where two timers race, the verdict is drawn,
-// and another start draws anew, as another seed does.
+// canCome reports whether some other seed gives a resolver such a record. Where two timers race, the verdict is drawn.
 func canCome(t *testing.T, planText, people, step, id string, want verdict.Record, seeds uint64) bool {
 	t.Helper()
 	for seed := range seeds {
@@ -219,10 +181,6 @@ func canCome(t *testing.T, planText, people, step, id string, want verdict.Recor
 
 // period returns one that begins before a start, and ends before it or on its first day.
 func (d dice) period(start int) string {
-	if d.plain {
-		from := d.between(1, start-2)
-		return fmt.Sprintf("from: %sT12:00:00Z, for: %dd", dateOfDay(from*stride+2), stride*d.between(1, start-1-from))
-	}
 	from := d.between(1, start-1)
 	hours := 24*stride*d.between(1, start-from) - d.between(0, 1)*50
 	return fmt.Sprintf("from: %sT12:00:00Z, for: %dh", dateOfDay(from*stride+2), min(hours, 24*stride*(start-from)-57))
@@ -232,7 +190,7 @@ func (d dice) period(start int) string {
 func (d dice) sites(start int) string {
 	faults := func() string {
 		return d.maybe(30, "outages: [{%s, transport: %s}]", d.period(start), d.oneOf("udp", "tcp", "both")) +
-			d.maybe(30, "frozen: [{%s}]", d.period(start)) + d.seldom(15, "propagation: %s", d.oneOf("20m", "31h"))
+			d.maybe(30, "frozen: [{%s}]", d.period(start)) + d.maybe(15, "propagation: %s", d.oneOf("20m", "31h"))
 	}
 	return "sites: [{name: a" + faults() + "}" + d.maybe(60, "{name: b%s}", faults()) + "]\n"
 }
@@ -241,55 +199,56 @@ func (d dice) sites(start int) string {
 func (d dice) signerFaults(published, start int) string {
 	period := d.period(start)
 	if period > "from: "+dayAfter(published) {
-		return d.seldom(30, "faults: [{%s, kind: %s}]", period, d.oneOf("signer-stopped", "bad-signatures"))
+		return d.maybe(30, "faults: [{%s, kind: %s}]", period, d.oneOf("signer-stopped", "bad-signatures"))
 	}
-	return d.seldom(15, "faults: [{%s, kind: bad-signatures}]", period)
+	return d.maybe(15, "faults: [{%s, kind: bad-signatures}]", period)
 }
 
 func withZone(planText, fields string) string {
 	return strings.Replace(planText, "resign_every: 4d", "resign_every: 4d"+fields, 1)
 }
 
-// datedPopulation has lives in which everything has a date, up to a start.
-func (d dice) datedPopulation(start int, fitsUDP bool) string {
+// datedPopulation has lives with dates up to a start, and with events at random.
+func (d dice) datedPopulation(start int) string {
 	when := func() string {
 		at := d.between(1, start)
-		if !d.plain && at < start && d.IntN(3) == 0 {
+		if at < start && d.IntN(3) == 0 {
 			return fmt.Sprintf("%sT%02d:11:00Z", dateOfDay(at*stride+d.IntN(stride)), d.IntN(24))
 		}
 		return date(at)
 	}
+	repeated := func() string { return d.oneOf("mean_gap: 2d", "mean_gap: 50d", "every: 7d, offset: "+when()) }
 	var groups, mends strings.Builder
 	for i := range 24 {
-		fields := "software: " + d.oneOfSome(5, "rfc5011", "unbound", "bind", "knot", "powerdns", "dnsmasq", "resolved") +
+		fields := "software: " + d.oneOf("rfc5011", "unbound", "bind", "knot", "powerdns", "dnsmasq", "resolved") +
 			d.maybe(15, "updates: manual%s", d.maybe(50, "anchor_refresh: {%s}",
 				d.oneOf("every: 6h", "at_start: true"))) +
-			d.maybe(50, "offline: [{at: %s, for: %dd}]", when(), stride*d.between(1, 9)) +
-			d.maybe(30, "restarts: [{at: %s}, {at: %s}]", when(), when()) +
+			d.maybe(50, "offline: [{at: %s, for: %dd}%s]", when(), stride*d.between(1, 9),
+				d.maybe(30, "{%s, for: %s}", repeated(), d.oneOf("20m", "{lognormal: {median: 3h, sigma: 1}}"))) +
+			d.maybe(45, "restarts: [{%s}, {%s}]", d.oneOf("at: "+when(), repeated()), d.oneOf("at: "+when(), repeated())) +
 			d.maybe(30, "installs: [{at: %s, anchors: [A, B]}]", when()) +
 			d.maybe(15, "repair_after: 7d7h") +
 			d.maybe(30, "%s", d.oneOf("born: "+when(), "born: "+when()+", anchors: [A, B], anchor_form: ds",
 				"anchors: [A, B]", "anchors: [A, B], anchor_form: ds")) +
-			d.maybe(20, "site: a") + d.seldom(10, "max_ttl: 2h") + d.seldom(15, "forwarding: %s", d.oneOf("strict", "pass"))
+			d.maybe(20, "site: a") + d.maybe(10, "max_ttl: 2h") + d.maybe(15, "forwarding: %s", d.oneOf("strict", "pass"))
 		if cache := d.IntN(min(i+1, 6)); i > 2 && cache < i && d.IntN(3) == 0 {
-			if d.plain {
-				cache %= 3
-			}
-			fields += fmt.Sprintf(", upstream: [g%d%s]", cache, d.seldom(25, "g%d", (cache+1)%3)) +
-				d.seldom(20, "forward_first: true")
+			fields += fmt.Sprintf(", upstream: [g%d%s]", cache, d.maybe(25, "g%d", (cache+1)%3)) +
+				d.maybe(20, "forward_first: true")
 		}
-		fault, cure, _ := strings.Cut(d.oneOfSome(8, "state: lost|state: kept", "validation: 'off'|validation: enforcing",
+		fault, cure, _ := strings.Cut(d.oneOf("state: lost|state: kept", "validation: 'off'|validation: enforcing",
 			"read_only_from: "+when()+"|state: kept", "state: read-only|state: kept", "loss: 100%|loss: 0%",
-			"clock_offset: "+d.oneOfSome(1, "40d", "18d", "2d", "-3h")+"|clock_offset: 0s",
+			"clock_offset: "+d.oneOf("40d", "18d", "2d", "-3h")+"|clock_offset: 0s",
 			"edns: 1000, tcp: false|tcp: true", "tcp: true|add_keys: [B]", "validation: permissive|validation: enforcing"), "|")
 		if !strings.Contains(fault, "clock") {
 			const set = ", clock_set_after: 10m"
 			fields += d.maybe(25, "clock_offset: %s",
-				d.oneOfSome(5, "-400d"+set, "-156h"+set, "-30m"+set, "156h"+set, "400d"+set, "2d", "-2h", "18d"))
+				d.oneOf("-400d"+set, "-156h"+set, "-30m"+set, "156h"+set, "400d"+set, "2d", "-2h", "18d"))
+		}
+		if !strings.Contains(fault, "loss") {
+			fields += d.maybe(20, "loss: %s", d.oneOf("2%", "60%", "90%", "99.9%"))
 		}
 		if !strings.Contains(fault, "tcp") {
-			// One that is failing for want of TCP when the set shrinks races with that step, by its retries.
-			fields += d.maybe(25, "%s", d.oneOf("edns: 512", fmt.Sprintf("tcp: %t", !fitsUDP)))
+			fields += d.maybe(25, "%s", d.oneOf("edns: 512", "tcp: false"))
 		}
 		switch d.IntN(3) {
 		case 0:
@@ -297,7 +256,7 @@ func (d dice) datedPopulation(start int, fitsUDP bool) string {
 			fmt.Fprintf(&mends, "  - {owners: [g%d], from: %s, %s}\n", i, when(), cure)
 		case 1:
 			fields += d.maybe(70, "learned: %s", d.oneOf("[A]", "[A, B]", "[]", "[other]")) + ", observed_at: " + when() +
-				d.seldom(30, "seen_before: [{at: %s, learned: %s}]", when(), d.oneOf("[A]", "[A, B]", "[other]"))
+				d.maybe(30, "seen_before: [{at: %s, learned: %s}]", when(), d.oneOf("[A]", "[A, B]", "[other]"))
 		}
 		fmt.Fprintf(&groups, "  - {name: g%d, count: 1, %s}\n", i, fields)
 	}

@@ -71,7 +71,7 @@ func (r *Resolver) replanUpkeep(now int64) {
 	if r.life.on && !r.life.crashed && r.cache.trouble == verdict.SignatureExpired {
 		expired = &r.World.Sets[max(r.seen, 0)]
 	}
-	r.awaitOwner(u.wanted, expired, max(now, 0))
+	r.awaitOwner(u.wanted, expired, now)
 	outdated := !u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted
 	if b.AnchorRefresh.Every > 0 && !r.evidence.awaited && outdated {
 		u.refreshAt = r.nextRefresh(now)
@@ -96,8 +96,38 @@ func (r *Resolver) awaitOwner(wanted keyset.Keys, expired *keyset.KeySet, now in
 	case u.lull != lull{} && now <= u.lull.until:
 		u.repairAt, u.lull = max(u.lull.repairAt, now+1), lull{}
 	default:
-		u.repairAt, u.lull = now+r.behaviour.RepairAfter, lull{}
+		u.repairAt, u.lull = max(now, r.tendedFrom())+r.behaviour.RepairAfter, lull{}
 	}
+}
+
+// retryCycle returns the gap between fetches that fail, with a reply or without.
+func (r *Resolver) retryCycle(answered bool) int64 {
+	if answered {
+		return max(r.profile.RetryWhenFailing, r.profile.BogusTTL, 1)
+	}
+	return max(r.route.Budget()+r.profile.RetryWhenFailing, 1)
+}
+
+// tendedFrom returns the first moment at which an owner or a helper may replace the anchors. Anchors without a date
+// describe the plan's start. So if they are stale, nobody has replaced them before that, unless an install did.
+func (r *Resolver) tendedFrom() int64 {
+	switch b := r.behaviour; {
+	case r.hasUndatedState():
+		return 0
+	case b.Born > keyset.Always || b.Observed || b.Anchors&r.World.InitialSigners != 0:
+		return keyset.Always
+	case len(b.Installs) > 0:
+		return min(b.Installs[0].At, 0)
+	}
+	return 0
+}
+
+func (r *Resolver) isTended(now int64) bool {
+	if r.reached(now, 0) {
+		return true
+	}
+	r.particular()
+	return r.reached(now, r.tendedFrom())
 }
 
 // doUpkeep does what is due.
@@ -154,7 +184,7 @@ func (r *Resolver) refresh(now int64) bool {
 }
 
 func (r *Resolver) wouldRefresh(set *keyset.KeySet, now int64) bool {
-	return (!r.evidence.awaited || r.isSeenRestored(set)) && r.needsRefresh(set) && r.canWrite(now)
+	return (!r.evidence.awaited || r.isSeenRestored(set)) && r.needsRefresh(set) && r.canWrite(now) && r.isTended(now)
 }
 
 // isSeenRestored reports whether the awaited observation confirms that a helper gives it back an initial signer of a
@@ -168,14 +198,9 @@ func (r *Resolver) canWrite(now int64) bool {
 	return r.behaviour.State != population.ReadOnly || !r.reached(now, r.behaviour.ReadOnlyFrom)
 }
 
-// homeSet returns the set that a helper gets at any moment, however early.
+// homeSet returns the set that a helper gets.
 func (r *Resolver) homeSet(now int64) *keyset.KeySet {
-	w, home := r.World, int(r.route.Home)
-	set := &w.Sets[r.served(home, now)]
-	if now < 0 {
-		return new(w.AsOf(*set, now-w.Sites[home].Propagation))
-	}
-	return set
+	return &r.World.Sets[r.served(int(r.route.Home), now)]
 }
 
 // track follows RFC 5011 for static anchors, as unbound-anchor does at each run, and reports whether it added a key.
@@ -207,7 +232,9 @@ func (r *Resolver) newKeys(set *keyset.KeySet) (keys keyset.Keys, verified bool)
 func (r *Resolver) helperDue(set *keyset.KeySet) int64 {
 	keys, verified := r.newKeys(set)
 	switch seen := r.upkeep.sighting; {
-	case r.needsRefresh(set), verified && keys != seen.keys:
+	case r.needsRefresh(set):
+		return r.tendedFrom()
+	case verified && keys != seen.keys:
 		return keyset.Always
 	case verified && keys != 0:
 		return seen.since + rfc5011.AddHoldDown(set.TTL)
@@ -223,7 +250,8 @@ func (r *Resolver) needsRefresh(set *keyset.KeySet) bool {
 // helperRuns returns the times of the helper's runs. Each resolver's timer has a phase of its own.
 func (r *Resolver) helperRuns() population.Cycle {
 	every := r.behaviour.AnchorRefresh.Every
-	return sinceDawn((r.key.For(purposeRefresh).Below(0, every)-r.World.Calendar(0))%every, every)
+	phase := (r.key.For(purposeRefresh).Below(0, every) - r.World.Calendar(0)) % every
+	return population.Cycle{First: phase + (dawn/every-1)*every, Every: every}
 }
 
 // nextRefresh returns the helper's first run after now that would find work, with the anchors as they are.

@@ -12,7 +12,6 @@ import (
 type Upstream interface {
 	// Answer fills in what the cache answers once its own events of that second are over.
 	Answer(now int64, answer *UpstreamAnswer)
-	Gaps() []Gap
 	Lapses() *Lapses
 }
 
@@ -157,7 +156,7 @@ func (r *Resolver) edition() int32 {
 // Its clients then wait for it, since the old one would fail them.
 func (r *Resolver) awaitsNewSignatures() bool {
 	t := &r.Timers
-	if t.Fetch[Refetch].Due <= t.Expires || t.Expires < 0 || r.cache.byProbes || !r.cache.secure() || r.store.Off {
+	if t.Fetch[Refetch].Due <= t.Expires || r.cache.byProbes || !r.cache.secure() || r.store.Off {
 		return false
 	}
 	left := r.World.Sets[r.handsOn].Expiration + 1 - r.date(t.Expires)

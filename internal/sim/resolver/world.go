@@ -2,20 +2,21 @@ package resolver
 
 import (
 	"slices"
-	"sort"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
 
 // World is a timeline, indexed for the questions that resolvers ask. It is safe for concurrent use.
 type World struct {
-	// The Timeline is Planned with its history, so their sets have different places.
 	*keyset.Timeline
 	Planned *keyset.Timeline
 	// Served holds what each site serves.
 	Served []Served
+	// unloaded are the shares of a root that drops nothing.
+	unloaded *load.Shares
 	// eras holds the first of each run of sets with the same keys, and eraOf each set's place in that list.
 	eras  []*keyset.KeySet
 	eraOf []int32
@@ -32,9 +33,6 @@ type World struct {
 	openSites uint64
 	// longestFreeze is that of any site, and firstFreeze when the first begins, or keyset.Never.
 	longestFreeze, firstFreeze int64
-	// pastMoments holds those before the start at which anchors may notice a change. They notice pastExpiries
-	// each by its own clock.
-	pastMoments, pastExpiries []int64
 	// sizes holds the size of the sets as they are signed, each time it changes.
 	sizes []size
 	// zoneAlgorithms holds those of all the zone-signing keys.
@@ -54,8 +52,9 @@ type size struct {
 type Served struct {
 	// Stretches begin at keyset.Always, and the last ends at keyset.Never.
 	Stretches []Stretch
-	// stretchOfBlock holds the one in force at the start of each block of time, from the plan's start.
+	// stretchOfBlock holds the one in force at the start of each block of time, from the timeline's first set.
 	stretchOfBlock []int32
+	firstBlock     int64
 }
 
 // Stretch is a time in which one set is handed out. Set indexes the timeline's sets.
@@ -69,10 +68,9 @@ const NoSet = -1
 
 const blockBits = 16
 
-// NewWorld indexes a timeline.
-func NewWorld(planned *keyset.Timeline) *World {
-	t := planned.WithHistory()
-	w := &World{Timeline: t, Planned: planned, fastest: keyset.Never}
+// NewWorld indexes the timeline of a population.Roster.
+func NewWorld(t *keyset.Timeline) *World {
+	w := &World{Timeline: t, Planned: t, unloaded: load.Alone(t), fastest: keyset.Never}
 	w.validity = t.Sets[0].Expiration - t.Sets[0].Inception
 	for i, site := range t.Sites {
 		w.fastest, w.slowest = min(w.fastest, site.Propagation), max(w.slowest, site.Propagation)
@@ -93,7 +91,6 @@ func NewWorld(planned *keyset.Timeline) *World {
 	}
 	w.spare = w.usualSpare()
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
-	w.pastMoments, w.pastExpiries = w.findPastMoments()
 	w.findRifts()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
@@ -112,10 +109,11 @@ func (w *World) usualSpare() int64 {
 }
 
 func servedBy(t *keyset.Timeline, site int) (s Served) {
+	s.firstBlock = t.Sets[0].From
 	for from := keyset.Always; from < keyset.Never; {
 		set, until := t.Served(site, from)
 		s.Stretches, from = append(s.Stretches, Stretch{keyset.Span{From: from, To: until}, int32(set)}), until
-		for int64(len(s.stretchOfBlock))<<blockBits < min(until, t.End) {
+		for s.firstBlock+int64(len(s.stretchOfBlock))<<blockBits < min(until, t.End) {
 			s.stretchOfBlock = append(s.stretchOfBlock, int32(len(s.Stretches)-1))
 		}
 	}
@@ -124,10 +122,7 @@ func servedBy(t *keyset.Timeline, site int) (s Served) {
 
 // At returns the place of the stretch that holds a second.
 func (s *Served) At(now int64) int {
-	if now < 0 {
-		return sort.Search(int(s.stretchOfBlock[0]), func(i int) bool { return s.Stretches[i].To > now })
-	}
-	i := int(s.stretchOfBlock[min(now>>blockBits, int64(len(s.stretchOfBlock)-1))])
+	i := int(s.stretchOfBlock[min(max(now-s.firstBlock, 0)>>blockBits, int64(len(s.stretchOfBlock)-1))])
 	for s.Stretches[i].To <= now {
 		i++
 	}
@@ -136,6 +131,11 @@ func (s *Served) At(now int64) int {
 
 // SetAt returns the set of a second.
 func (s *Served) SetAt(now int64) int32 { return s.Stretches[s.At(now)].Set }
+
+// signedAt returns the last set to leave the signer by a moment.
+func (w *World) signedAt(at int64) *keyset.KeySet { return &w.Sets[w.SetAt(at)] }
+
+func (w *World) publishedAt(at int64) keyset.Keys { return w.signedAt(at).Published }
 
 // FirstLike returns the first set of the run with the same keys as a given one, or NoSet for that.
 func (w *World) FirstLike(set int32) int32 {

@@ -23,23 +23,33 @@ func (c *change) cycledPower() bool {
 // replay shows the plan's first second, and then each one in which the resolver does something.
 func (s Setting) replay(key draw.Key, b *population.Behaviour, account *resolver.Account, see func(*change)) error {
 	var c change
+	var opened bool
+	open := func() {
+		if !opened {
+			see(&change{before: c.after, after: c.after, booted: c.after})
+		}
+	}
 	player := fastforward.Player{Scene: s.Scene, Account: account, EveryRestart: true, Interrupted: s.Interrupted}
 	player.Allocate = s.Allocate
 	player.Watch = func(now int64, r *resolver.Resolver) {
 		if now < 0 {
 			c.after = r.Snapshot(0)
-			if r.Next() == 0 {
-				return
-			}
+			return
 		}
-		c = change{now: max(now, 0), before: c.after, after: r.Snapshot(max(now, 0))}
+		if now > 0 {
+			open()
+		}
+		opened = true
+		c = change{now: now, before: c.after, after: r.Snapshot(now)}
 		c.booted = c.before
 		if c.after.Starts != c.before.Starts {
 			c.booted, c.booted.Anchors = c.after, c.after.Reloaded
 		}
 		see(&c)
 	}
-	return player.Play(key, b)
+	err := player.Play(key, b)
+	open()
+	return err
 }
 
 func (s Setting) end() int64 { return s.Until }

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -191,7 +191,7 @@ func TestAFaultThatEndsJustBeforeTheStartFailsThoseWhoHaveNotAskedSince(t *testi
 					}
 				}
 			}
-			if max(failing[0]-failing[1], failing[1]-failing[0]) > count/20 {
+			if failing[0] != failing[1] {
 				t.Errorf("%s after %s: %d fail, and %d from the later start", software, fault, failing[0], failing[1])
 			}
 		}
@@ -209,14 +209,32 @@ func TestARestartBeforeTheStartSetsTheAgeOfTheCachedSet(t *testing.T) {
 	}
 }
 
-func TestAnOldDateKeepsNobodyInStep(t *testing.T) {
-	seen := map[verdict.Verdict]int{}
-	for _, got := range baselineOf(t, "-60d", "[{name: a, outages: [{from: 1m, for: 1h}]}]",
-		"[{name: g, count: 60, updates: manual, born: -200d}]") {
-		seen[got.Verdict]++
+// Their sets expire in the plan's first second, whether that date is simulated or older than the limit.
+func TestAnOldDateKeepsAFleetInStep(t *testing.T) {
+	for _, born := range []string{"-200d", "-4000d"} {
+		for from, want := range map[string]verdict.Verdict{"0s": verdict.Fails, "1m": verdict.Validates} {
+			for _, got := range baselineOf(t, "-60d", "[{name: a, outages: [{from: "+from+", for: 1h}]}]",
+				"[{name: g, count: 20, updates: manual, born: "+born+"}]") {
+				if got.Verdict != want {
+					t.Fatalf("born at %s, with an outage from %s: %+v", born, from, got)
+				}
+			}
+		}
 	}
-	if seen[verdict.Fails] < 3 || seen[verdict.Validates] < 40 {
-		t.Errorf("a sixth of the cached sets should expire in the outage, but the verdicts are %v", seen)
+}
+
+func TestDatesBeyondTheLimitKeepTheirOrder(t *testing.T) {
+	const a, both = 1, 3
+	for fields, want := range map[string]keyset.Keys{
+		"software: unbound":               both,
+		"software: unbound, born: -5000d": both,
+		"updates: manual, observed_at: -4000d, installs: [{at: -3000d, anchors: [A, B]}]": both,
+		"updates: manual, observed_at: -3000d, installs: [{at: -4000d, anchors: [A, B]}]": a,
+	} {
+		got := baselineOf(t, "-4500d", "[{name: a}]", "[{name: g, count: 1, "+fields+"}]")[0]
+		if got.Verdict != verdict.Validates || got.Trusts != want {
+			t.Errorf("%s: %+v", fields, got)
+		}
 	}
 }
 
@@ -235,20 +253,8 @@ func TestAForwarderKeepsInStepWithItsCacheBeforeTheStart(t *testing.T) {
 		cache:    "updates: manual, restarts: [{at: 2027-02-06}, {at: 2027-03-06}]",
 		resolver: "software: bind, upstream: c, clock_offset: -61m, restarts: [{at: 2027-01-09}]",
 	}
-	var wrong error
-	if got := h.records(t); !alike(got[0], got[1]) {
-		wrong = fmt.Errorf("it has %+v, but from the later start %+v", got[0], got[1])
-	}
-	known.Issue(t, wrong)
-}
-
-func TestAForwarderWithASlowClockValidatesUnderNoStart(t *testing.T) {
-	h := history{
-		cache:    "updates: manual, restarts: [{at: 2027-02-06}, {at: 2027-03-06}]",
-		resolver: "software: bind, upstream: c, clock_offset: -61m, restarts: [{at: 2027-01-09}]",
-	}
 	for _, got := range h.records(t) {
-		if got.Verdict == verdict.Validates || !got.FailingAtEnd && got.Trusts != 1 {
+		if !got.FailingAtEnd {
 			t.Errorf("got %+v", got)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -32,7 +31,7 @@ func (c nearStart) failing(t *testing.T) (early, late int) {
 
 func (c nearStart) differs(t *testing.T) error {
 	t.Helper()
-	if early, late := c.failing(t); max(early-late, late-early) > 20 {
+	if early, late := c.failing(t); early != late {
 		return fmt.Errorf("%+v: %d fail, and %d from the later start", c, early, late)
 	}
 	return nil
@@ -68,23 +67,8 @@ func TestProbesThatFailBeforeTheStartRenewNoSet(t *testing.T) {
 // Half of the caches still hold a sound set.
 func TestAShortFaultJustBeforeTheStartFailsNoMoreForwarders(t *testing.T) {
 	const bad = "{from: 2027-02-01T21:00:00Z, for: 179m, kind: bad-signatures}"
-	known.Issue(t, nearStart{bad, "", "unbound", "software: knot, upstream: c"}.differs(t))
-}
-
-// Each of these random cases had a client that failed, but validated under the later start.
-func TestACachesPastGivesNoClientAKeyTooSoon(t *testing.T) {
-	for name, c := range map[string]struct {
-		seed  uint64
-		plain bool
-	}{
-		"only an expired set fits the cache's path":       {2014836, true},
-		"an expired copy in the owner's time":             {1601753, true},
-		"only one site has a key that was shipped":        {2022899, true},
-		"an outage keeps bad signatures in the cache":     {2103212, false},
-		"the set with the key is too large for the cache": {4106788, false},
-		"a slow clock catches up with two caches' sets":   {4117232, false},
-	} {
-		t.Run(name, func(t *testing.T) { compareStartsOf(t, c.seed, c.plain, map[verdict.Verdict]int{}) })
+	if early, late := (nearStart{bad, "", "unbound", "software: knot, upstream: c"}).failing(t); early != late || late > 20 {
+		t.Errorf("%d fail, and %d from the later start", early, late)
 	}
 }
 

@@ -1,0 +1,152 @@
+package resolver
+
+import (
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+)
+
+// A prelude gives a resolver a cached set and running timers where nothing has been simulated yet. It has no rules of
+// its own. It plays the last start, moves each timer on by whole periods, and plays the last fetches.
+//
+// A start that is older than the timeline is played a whole number of signing cycles later. A resolver that is not
+// known to have started fills its cache at a moment of long ago, which is drawn by the calendar.
+
+// playPrelude takes the resolver to the end of a second. It records nothing, and sends nothing to the root.
+func (r *Resolver) playPrelude(until int64) {
+	around, starts := r.Surroundings, r.starts
+	r.Surroundings = Surroundings{World: r.World, Shares: r.World.unloaded, Leaf: true}
+	r.strays, r.Timers.Strays = strays{}, keyset.Never
+	r.Upstreams = r.steady.like(around.Upstreams, &r.World.Served[r.route.Home], until)
+	r.halt()
+	if r.life.on {
+		r.playLastStart(until)
+	}
+	r.Upstreams = around.Upstreams
+	r.Notice(until)
+	r.playWithoutRestarts(until)
+	if r.life.on {
+		r.restarts.Seek(&r.Timers.Restart, until+1)
+	}
+	r.Surroundings, r.starts = around, starts
+	r.listStrays(until)
+}
+
+func (r *Resolver) playLastStart(until int64) {
+	const beyondAnyPeriod = 1 << 40
+	w, started := r.World, r.lastBoot(until)
+	at := started
+	if started <= dawn {
+		at = -w.Calendar(0) - r.key.For(purposeAge).Below(0, beyondAnyPeriod)
+	}
+	earliest := until - w.ResignEvery - w.Sets[0].TTL
+	if r.startsWithWrongClock() { // The set of that start may be kept for long.
+		earliest = until - w.Prelude
+	}
+	now := population.Cycle{First: at, Every: w.ResignEvery}.From(earliest)
+	r.lateBy = now - at
+
+	r.Consulted, r.losses = nothingConsulted, [Fetches]loss{}
+	r.life.zoneChange = keyset.Always
+	if started > dawn {
+		r.boot(now)
+	} else {
+		r.keepRunning(now)
+	}
+	r.started = started
+	r.scheduleLife(now)
+	if setAt := at + r.behaviour.ClockSetAfter; r.life.clockSetAt != keyset.Never && setAt > until {
+		r.life.clockSetAt = setAt
+		r.scheduleLife(now)
+	} else if r.life.clockSetAt != keyset.Never {
+		r.life.clockSetAt = min(r.life.clockSetAt, until)
+		r.scheduleLife(now)
+		now = r.life.clockSetAt
+		r.playWithoutRestarts(now)
+	}
+	for kind, f := range r.Timers.Fetch {
+		if f.Due != keyset.Never && f.Stage == Idle {
+			r.leap(Event(kind), now, r.lateBy, until)
+		}
+	}
+	r.lateBy = 0
+	r.playWithoutRestarts(until - 1)
+}
+
+// keepRunning fills the cache of a daemon that has been running for ever.
+func (r *Resolver) keepRunning(now int64) {
+	if !r.automatic || r.behaviour.State == population.Lost && r.schedules.install > 0 {
+		r.seed()
+	}
+	r.life.crashed = !r.canStart(now)
+	if !r.life.crashed {
+		r.fetchFirst(now)
+	}
+}
+
+// playWithoutRestarts handles the events up to and including a second. Of a series of fetches it plays the last.
+func (r *Resolver) playWithoutRestarts(until int64) {
+	for {
+		r.Timers.Restart = population.RestartCursor{Next: keyset.Never}
+		now := r.Next()
+		if now > until {
+			return
+		}
+		if kind := r.Step(); kind < Fetches && r.Timers.Fetch[kind].Due <= until && r.Timers.Fetch[kind].Stage == Idle {
+			r.leap(kind, now, 0, until)
+		}
+	}
+}
+
+// leap moves a timer that was set at a second, so much too late, to its last turn by another second.
+// While fetches fail, it goes no further than the next moment at which one may succeed.
+func (r *Resolver) leap(kind Event, now, late, until int64) {
+	c, f := &r.cache, &r.Timers.Fetch[kind]
+	turns := population.Cycle{First: f.Due - late, Every: c.gap(kind)}
+	if !c.secure() {
+		home := &r.World.Served[r.route.Home]
+		until = min(until, r.Consulted.SetsUntil, home.Stretches[home.At(now)].To)
+		if r.losses[kind].lost {
+			until = min(until, r.losses[kind].until)
+		}
+		if kind == Refetch {
+			turns.Every = r.retryCycle(c.held)
+		}
+	}
+	by := turns.From(max(now, until-turns.Every)+1) - f.Due
+	f.Due += by
+	if c.byProbes == (kind == Probe) {
+		r.Timers.Expires += by
+	}
+}
+
+// steadyCaches stands for a resolver's upstreams in a prelude.
+type steadyCaches struct {
+	caches    [population.MaxUpstreams]steadyCache
+	upstreams [population.MaxUpstreams]Upstream
+}
+
+// like returns upstreams that have always served as the given ones do at a second.
+func (s *steadyCaches) like(upstreams []Upstream, root *Served, at int64) []Upstream {
+	for i, upstream := range upstreams {
+		s.caches[i], s.upstreams[i] = steadyCache{upstream, root, at}, nil
+		if upstream != nil {
+			s.upstreams[i] = &s.caches[i]
+		}
+	}
+	return s.upstreams[:len(upstreams)]
+}
+
+type steadyCache struct {
+	Upstream
+	root *Served
+	at   int64
+}
+
+// Answer gives no set before the root served it, and gives each with its whole TTL.
+func (c *steadyCache) Answer(now int64, answer *UpstreamAnswer) {
+	c.Upstream.Answer(c.at, answer)
+	if served := c.root.SetAt(now); served < answer.Set {
+		answer.Set, answer.Offers = served, Offers{}
+	}
+	answer.Expires = keyset.Never
+}
