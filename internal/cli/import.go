@@ -38,7 +38,7 @@ A private key is refused. The subcommands make inventories of resolvers.`,
 			return a.printImported(imported{text, []byte(text.YAML), text.Notes, "Wrote "}, output)
 		},
 	}
-	cmd.AddCommand(a.importStateCommand(), a.importSignalsCommand())
+	cmd.AddCommand(a.importStateCommand(), a.importSignalsCommand(), a.importTrafficCommand())
 	cmd.Flags().StringVar(&base, "plan", "",
 		"take the names of keys, and a ceremony's sites and limits, from this `PLAN`")
 	cmd.Flags().StringVar(&at, "at", "", "keep the trust anchors that are valid at this `DATE` (default now)")

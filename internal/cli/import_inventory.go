@@ -45,7 +45,7 @@ func (a *app) importStateCommand() *cobra.Command {
 		}
 		return importer.ReadHosts(hosts, options)
 	}
-	cmd := a.inventoryCommand(read, &cobra.Command{
+	cmd := a.inventoryCommandWithTable(read, &cobra.Command{
 		Use:   "state [ID=]PATH...",
 		Short: "Turn resolvers' configurations and anchor files into an inventory",
 		Long: `Turn each host's folder, or single file, into a row of an inventory.
@@ -77,7 +77,7 @@ A row's id is its folder's name, or its file's unless that is one of these.`,
 }
 
 func (a *app) importSignalsCommand() *cobra.Command {
-	return a.inventoryCommand(importer.ReadSignals, &cobra.Command{
+	return a.inventoryCommandWithTable(importer.ReadSignals, &cobra.Command{
 		Use:   "signals FILE...",
 		Short: "Turn RFC 8145 key-tag signals into an inventory",
 		Long: `Turn logs of RFC 8145 key-tag signals into one row for each source. A line is
@@ -91,12 +91,29 @@ with a candidate for either. Its date is that of the source's latest signal.`,
 	})
 }
 
-type inventoryReader func([]string, importer.InventoryOptions) (*importer.Inventory, error)
+// inventoryCommandWithTable is inventoryCommand for one whose --owners gives fields by id.
+func (a *app) inventoryCommandWithTable(
+	read func([]string, importer.InventoryOptions) (*importer.Inventory, error), cmd *cobra.Command,
+) *cobra.Command {
+	table := cmd.Flags().String("owners", "", "take each id's owner, users and other fields from this `TABLE`")
+	readBoth := func(_ context.Context, paths []string, o importer.InventoryOptions) (_ *importer.Inventory, err error) {
+		if *table != "" {
+			o.Table, err = population.ReadTable(*table)
+			if err != nil {
+				return nil, err
+			}
+		}
+		return read(paths, o)
+	}
+	return a.inventoryCommand(readBoth, cmd)
+}
+
+type inventoryReader func(context.Context, []string, importer.InventoryOptions) (*importer.Inventory, error)
 
 // inventoryCommand completes a command that makes an inventory.
 func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.Command {
 	var options importer.InventoryOptions
-	var planPath, tablePath, output string
+	var planPath, output string
 	var fields []string
 	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
 		if output != "" && !strings.EqualFold(filepath.Ext(output), ".csv") {
@@ -112,14 +129,8 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 				return err
 			}
 		}
-		result, err := limited(cmd.Context(), a, "importing", func(context.Context) (_ imported, err error) {
-			if tablePath != "" {
-				options.Table, err = population.ReadTable(tablePath)
-				if err != nil {
-					return imported{}, err
-				}
-			}
-			inventory, err := read(paths, options)
+		result, err := limited(cmd.Context(), a, "importing", func(ctx context.Context) (imported, error) {
+			inventory, err := read(ctx, paths, options)
 			if err != nil {
 				return imported{}, err
 			}
@@ -133,7 +144,6 @@ func (a *app) inventoryCommand(read inventoryReader, cmd *cobra.Command) *cobra.
 	}
 	cmd.Flags().StringVar(&planPath, "plan", "", "name keys as this `PLAN` does")
 	addKeyFlag(cmd, &options.Tags)
-	cmd.Flags().StringVar(&tablePath, "owners", "", "take each id's owner, users and other fields from this `TABLE`")
 	cmd.Flags().StringArrayVar(&fields, "set", nil, "give every row a field, as `FIELD=VALUE`; may be repeated")
 	cmd.Flags().StringVarP(&output, "output", "o", "", "write a new `FILE` instead of standard output")
 	writesFiles(cmd, "output")

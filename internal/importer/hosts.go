@@ -95,7 +95,7 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 	for _, row := range rows {
 		row.cells["candidates"] = recordList(row.candidates)
 		row.writeDefaults()
-		im.Rows = append(im.Rows, Row{row.id, row.cells.complete(row.given)})
+		im.Rows = append(im.Rows, Row{ID: row.id, Cells: row.cells.complete(row.given)})
 		row.cells[sourceColumn] = row.source().String()
 	}
 	im.noteRows(rows)

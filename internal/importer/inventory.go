@@ -2,7 +2,7 @@ package importer
 
 import (
 	"bytes"
-	"encoding/csv"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/capture"
 	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/population"
@@ -42,54 +43,8 @@ type Inventory struct {
 	Rows []Row `json:"rows"`
 	// Notes says what was left out or assumed.
 	Notes []string `json:"notes"`
-}
-
-// Row is one resolver.
-type Row struct {
-	ID string
-	// Cells may be shared with other rows.
-	Cells Cells
-}
-
-// Cells maps an inventory's columns to their text.
-type Cells map[string]string
-
-// sourceColumn says what a row can speak for.
-const sourceColumn = "source"
-
-// noteColumn says why a row is opaque. A rehearsal passes over it.
-const noteColumn = "# note"
-
-// MarshalJSON writes the id as one of the cells.
-func (r Row) MarshalJSON() ([]byte, error) {
-	cells := maps.Clone(r.Cells)
-	cells["id"] = r.ID
-	return json.Marshal(cells)
-}
-
-// CSV returns the rows under the headings that any of them uses.
-func (inv *Inventory) CSV() []byte {
-	used := map[string]bool{}
-	for _, row := range inv.Rows {
-		for name := range row.Cells {
-			used[name] = true
-		}
-	}
-	columns := slices.Concat([]string{"group"}, population.Fields(), []string{sourceColumn, noteColumn})
-	columns = slices.DeleteFunc(columns, func(name string) bool { return !used[name] })
-
-	var out bytes.Buffer
-	w, record := csv.NewWriter(&out), append([]string{"id"}, columns...)
-	_ = w.Write(record) // A Buffer takes every write.
-	for _, row := range inv.Rows {
-		record[0] = row.ID
-		for i, name := range columns {
-			record[i+1] = row.Cells[name]
-		}
-		_ = w.Write(record)
-	}
-	w.Flush()
-	return out.Bytes()
+	// Captures is set by an import of traffic.
+	Captures []capture.Summary `json:"captures,omitempty"`
 }
 
 type inventoryImport struct {
@@ -189,7 +144,7 @@ func (im *inventoryImport) noteUsers() {
 	without, unused := 0, maps.Clone(im.Table)
 	for _, row := range im.Rows {
 		delete(unused, row.ID)
-		if row.Cells["users"] == "" {
+		if row.Cell("users") == "" {
 			without++
 		}
 	}
@@ -197,26 +152,34 @@ func (im *inventoryImport) noteUsers() {
 		im.notef("The table has %s that nothing was imported for, such as %s.",
 			display.Plural(len(unused), "id"), input.Quote(slices.Min(slices.Collect(maps.Keys(unused)))))
 	}
+	flag := "--owners FILE"
+	if im.Captures != nil {
+		flag = "--users TOTAL"
+	}
 	if without > 0 {
-		im.notef("For %s no users were given, so they count as one user each. Use --owners FILE or --set users=N.",
-			display.Plural(without, "resolver"))
+		im.notef("For %s no users were given, so they count as one user each. Use %s or --set users=N.",
+			display.Plural(without, "resolver"), flag)
 	}
 }
 
-// finish checks the fields that the user set, by reading the first row back.
-// Software and upstreams may be defined in other files, so it leaves those out.
+// finish checks the fields that the user set, by reading the first row back. Its files may have kept out updates.
 func (im *inventoryImport) finish() (*Inventory, error) {
 	im.noteUsers()
-	row := Row{im.Rows[0].ID, maps.Clone(im.Rows[0].Cells)}
-	delete(row.Cells, "software")
-	delete(row.Cells, "upstream")
-	withdrawn := Row{row.ID, Cells{"updates": im.Fields["updates"]}} // Its files may have kept that out of the row.
-	for _, row := range []Row{row, withdrawn} {
-		if _, err := population.Parse("row.csv", (&Inventory{Rows: []Row{row}}).CSV()); err != nil {
-			return nil, fault.From(err).At("", 0)
-		}
+	if err := cmp.Or(checkCells(im.Rows[0].Cells), checkCells(Cells{"updates": im.Fields["updates"]})); err != nil {
+		return nil, err
 	}
 	return &im.Inventory, nil
+}
+
+// checkCells leaves out software and upstreams, which may be defined in other files.
+func checkCells(cells Cells) error {
+	row := Row{ID: "row-1", Cells: maps.Clone(cells)}
+	delete(row.Cells, "software")
+	delete(row.Cells, "upstream")
+	if _, err := population.Parse("row.csv", (&Inventory{Rows: []Row{row}}).CSV()); err != nil {
+		return fault.From(err).At("", 0)
+	}
+	return nil
 }
 
 // nameList writes names as a cell. An empty cell would mean the default.

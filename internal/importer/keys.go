@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/capture"
 	"halvard.example/rollcall/plan"
 )
 
@@ -51,6 +52,9 @@ type source struct {
 func ReadPlanText(paths []string, options PlanOptions) (*PlanText, error) {
 	var ceremonies, others []source
 	for _, path := range paths {
+		if capture.Is(path) {
+			return nil, fault.BadInputf("this is a capture").At(path, 0).WithFix("use `rollcall import traffic`")
+		}
 		data, err := input.ReadFile(path, input.MaxFileBytes)
 		if err != nil {
 			return nil, err

@@ -66,6 +66,14 @@ func (im *signalImport) appendStreaks(streaks []streak, own []signals.Signal) []
 	return joined
 }
 
+// appendStreakKey appends bytes that only equal streaks have.
+func appendStreakKey(key []byte, streaks []streak) []byte {
+	for _, s := range streaks {
+		key = binary.AppendVarint(binary.AppendVarint(key, int64(s.held)), int64(s.first)<<32+int64(s.last))
+	}
+	return key
+}
+
 // describeSources makes the rows, and counts them by the keys of their last day.
 func (im *signalImport) describeSources(log *signals.Log) (counts map[string]int, _ error) {
 	shared, holders := map[string]Cells{}, make([]int, len(im.sets))
@@ -73,10 +81,8 @@ func (im *signalImport) describeSources(log *signals.Log) (counts map[string]int
 	var key []byte
 	im.Rows = make([]Row, len(log.Sources))
 	for i, source := range log.Sources {
-		streaks, key = im.appendStreaks(streaks[:0], log.Of(i)), key[:0]
-		for _, s := range streaks {
-			key = binary.AppendVarint(binary.AppendVarint(key, int64(s.held)), int64(s.first)<<32+int64(s.last))
-		}
+		streaks = im.appendStreaks(streaks[:0], log.Of(i))
+		key = appendStreakKey(key[:0], streaks)
 		cells := shared[string(key)]
 		if listed := im.Table[source] != nil; listed || cells == nil {
 			given := im.given(source)
@@ -88,7 +94,7 @@ func (im *signalImport) describeSources(log *signals.Log) (counts map[string]int
 				shared[string(key)] = cells
 			}
 		}
-		im.Rows[i] = Row{source, cells}
+		im.Rows[i] = Row{ID: source, Cells: cells}
 		holders[streaks[len(streaks)-1].held]++
 	}
 	slices.SortFunc(im.Rows, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })

@@ -46,10 +46,13 @@ func ReadSignals(paths []string, options InventoryOptions) (*Inventory, error) {
 	im.notef("A signal does not show how a resolver updates. Unless that is known, it may follow RFC 5011 or be " +
 		"stuck, and it gets a verdict where both would agree.")
 	if len(leftOut) > 0 {
-		im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.",
-			listTags(leftOut))
+		im.noteLeftOut(leftOut)
 	}
 	return im.finish()
+}
+
+func (im *inventoryImport) noteLeftOut(tags []uint16) {
+	im.notef("Left out keys that take no part in the rollover: %s. Use --key TAG=NAME to keep one.", listTags(tags))
 }
 
 // checkSetForSignals refuses what cannot be said of every source without hiding what each has signalled.

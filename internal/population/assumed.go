@@ -34,6 +34,8 @@ var assumptions = []assumption{
 		"For %s no state was read, so the keys that sign today are taken to be trusted there. Import the state."},
 	{"drop-ins", facts.AssumedDropIns, false,
 		"For %s the program reads a whole directory, and the copy is taken to have all of its files."},
+	{"volume", facts.AssumedVolume, false,
+		"For %s the users are assumed from the volume of queries at the root. Give users where you know them."},
 }
 
 // unassumed reports whether a row has lost a hopeful assumption, and gives no value in its place.

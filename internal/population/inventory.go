@@ -115,7 +115,7 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	}
 	batches := r.batches[batchesBefore:]
 	err := checkCaptions(batches)
-	if table, isCSV := f.(*csvFormat); !isCSV || !slices.Contains(table.headings, noTotals) {
+	if table, isCSV := f.(*csvFormat); !isCSV || !slices.Contains(table.headings, NoTotals) {
 		err = cmp.Or(checkTotals(batches), err)
 	}
 	if err != nil {

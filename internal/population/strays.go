@@ -94,8 +94,8 @@ func totalsRow(label string) *fault.Error {
 		WithFix("remove it, or give the resolver an id like the others'")
 }
 
-// noTotals heads a note with which Roster.Files vouches for its rows, where some might pass for a sum.
-const noTotals = "# no totals"
+// NoTotals heads a note with which Rollcall vouches for its rows, where some might pass for a sum.
+const NoTotals = "# no totals"
 
 // checkTotals finds a row of totals whatever its label.
 func checkTotals(batches [][]row) *fault.Error {

@@ -156,7 +156,7 @@ func (r *Roster) writeInventory(ctx context.Context) ([]byte, error) {
 		headings = append(headings, columnNames[f])
 	}
 	if unlike {
-		headings = append(headings, noTotals)
+		headings = append(headings, NoTotals)
 	}
 	parts := make([][]byte, 1+len(r.manifest.Inventory))
 	parts[0] = []byte(strings.Join(headings, ",") + "\n")

@@ -3,7 +3,7 @@ package facts
 import "halvard.example/rollcall/internal/population/value"
 
 // Assumed is a set of the names that the field "assumed" takes.
-type Assumed uint8
+type Assumed uint16
 
 // The names, in the order of that field's words.
 const (
@@ -15,6 +15,7 @@ const (
 	format2Undated
 	format2Logged
 	format2Signal
+	AssumedVolume
 )
 
 func listedIn(stored string) (names Assumed) {
@@ -24,7 +25,7 @@ func listedIn(stored string) (names Assumed) {
 	items, _ := value.Split(make([]string, 0, 8), value.OpList, stored)
 	for _, item := range items {
 		if in := value.CursorAt(item); value.Op(in.Byte()) == value.OpNumber {
-			names |= 1 << in.Small(7)
+			names |= 1 << in.Small(8)
 		}
 	}
 	return names

@@ -28,13 +28,14 @@ type Stated struct {
 // StatedIn returns what a row that needs no deriving states.
 func StatedIn(row *value.Row) Stated {
 	return Stated{
-		Updates: row[value.Updates], Candidates: row[value.Candidates], Assumed: AssumedIn(row) &^ AssumedUsers,
+		Updates: row[value.Updates], Candidates: row[value.Candidates],
+		Assumed: AssumedIn(row) &^ (AssumedUsers | AssumedVolume),
 	}
 }
 
 func (d *derivation) stated(added Set) Stated {
 	s := StatedIn(&d.row)
-	s.Assumed = d.assumed.openIn(&d.row) &^ AssumedUsers
+	s.Assumed = d.assumed.openIn(&d.row) &^ (AssumedUsers | AssumedVolume)
 	for i := range added {
 		switch f := &added[i]; {
 		case f.isLook() && f.Retracted:
@@ -48,8 +49,8 @@ func (d *derivation) stated(added Set) Stated {
 
 var signalSource = number(int64(Signal))
 
-// IsSignal reports whether a stored source is Signal. Such a row must be derived even if it is a resolver's only one.
-func IsSignal(source string) bool { return source == signalSource }
+// IsSignal reports whether a stored source is Signal or Traffic. Such a row must be derived even if it stands alone.
+func IsSignal(source string) bool { return source == signalSource || source == trafficSource }
 
 // Labels is Derive for only the group, the owner and the users.
 func Labels(r Record) (row Derived) {
@@ -113,12 +114,12 @@ func (w *World) Derive(r Record) Derived {
 	isLook := func(f Fact) bool { return f.isLook() || f.Field == value.SeenBefore }
 	switch {
 	case r.Registered != nil && !d.signalled && !slices.ContainsFunc(r.Facts, isLook) &&
-		(d.lastLook == nil || !d.lastLook.isUndated()):
+		!IsSignal(r.Registered.Row[value.Source]) && (d.lastLook == nil || !d.lastLook.isUndated()):
 		for _, f := range lookFields {
 			d.row[f] = r.Registered.Row[f]
 		}
 	case plain:
-		d.setWays(d.observe(d.signalledWays(ways), events))
+		d.setWays(d.observe(d.trafficWays(d.signalledWays(ways)), events))
 	default: // Candidates that are drawn cannot be given the looks.
 		d.observe(nil, events)
 		d.row[value.Candidates] = ""

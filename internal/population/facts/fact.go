@@ -9,6 +9,7 @@
 //	settings.go  which fact stands for each field, and in stated.go the ways that those leave open
 //	history.go   the looks at a resolver's keys, in order
 //	observe.go   each way with its looks, and in signal.go with what a signal leaves open
+//	traffic.go   what the root's traffic leaves open
 //	derive.go    the row, with a candidate for each way
 package facts
 
@@ -52,6 +53,8 @@ const (
 	fieldImage
 	// fieldKeys is a look at what the resolver trusts.
 	fieldKeys
+	// fieldTraffic says that the resolver was seen in the root's traffic.
+	fieldTraffic
 )
 
 // The turns of facts that stand for the beginning. Any later fact outranks them.
@@ -86,7 +89,7 @@ type Fact struct {
 // IsSound reports whether a stored fact is of a kind that a row can give. Its values are checked when they are bound.
 func (f *Fact) IsSound() bool {
 	isSetting := f.Field < value.FieldCount && f.Field != value.Source && f.Field != value.Candidates
-	return (isSetting || f.Field >= fieldGroup && f.Field <= fieldKeys) && f.Source < sources && f.Turn >= turnJoined
+	return (isSetting || f.Field >= fieldGroup && f.Field <= fieldTraffic) && f.Source < sources && f.Turn >= turnJoined
 }
 
 // compare orders facts by all but their Dates.

@@ -30,13 +30,19 @@ type reading struct {
 // read appends a row's facts.
 func (w *World) read(facts []Fact, row *Row) []Fact {
 	r := reading{World: w, row: &row.Row, facts: facts}
-	if in := value.CursorAt(row.Row[value.Source]); value.Op(in.Byte()) == value.OpNumber {
+	isTraffic := row.Row[value.Source] == trafficSource
+	if isTraffic {
+		r.source = Signal
+	} else if in := value.CursorAt(row.Row[value.Source]); value.Op(in.Byte()) == value.OpNumber {
 		r.source = Source(in.Small(int(sources) - 1))
 	} else {
 		r.readFormat2()
 	}
 	r.dates = on(w.dateOfLook(r.row[value.ObservedAt], r.row[value.Learned]))
-	if row.Group != DefaultGroup && row.Group != SignalGroup {
+	if isTraffic {
+		r.traffic()
+	}
+	if row.Group != DefaultGroup && row.Group != SignalGroup && (!isTraffic || row.Group != Traffic) {
 		r.add(fieldGroup, row.Group, "")
 	}
 	for f, stored := range r.row {
@@ -84,6 +90,12 @@ func (r *reading) setting(field uint8, stored string) {
 		if r.row[value.Updates] == "" {
 			r.add(value.Updates, opaque, stored)
 		}
+	case value.Users:
+		if AssumedIn(r.row)&AssumedVolume != 0 {
+			r.add(field, stored, byVolume)
+		} else {
+			r.add(field, stored, "")
+		}
 	case value.TCP:
 		if stored == tcpOff {
 			r.add(fieldOwnTCP, tcpOff, "")
@@ -101,6 +113,9 @@ func (r *reading) setting(field uint8, stored string) {
 // assumptions adds what the source could not see. A copy's list replaces the last one even if it is empty.
 func (r *reading) assumptions() {
 	names := AssumedIn(r.row)
+	if r.row[value.Source] == trafficSource {
+		names &^= AssumedLearned
+	}
 	if names&AssumedUpdates != 0 {
 		r.add(value.Updates, "", "")
 	}

@@ -115,7 +115,10 @@ func (d *derivation) assumptions(holdsNewKey bool) {
 		f := d.unknown[field]
 		return byRank(f, d.latest[field]) > 0 && (list == nil || list.Source != Operator || byRank(f, list) >= 0)
 	}
-	d.assumed = listedIn(d.row[value.Assumed])
+	d.assumed = listedIn(d.row[value.Assumed]) &^ AssumedVolume
+	if users := d.latest[value.Users]; users != nil && users.With == byVolume {
+		d.assumed |= AssumedVolume
+	}
 	if stands(value.Users) {
 		d.assumed |= AssumedUsers
 	}

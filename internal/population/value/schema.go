@@ -251,8 +251,9 @@ var MendTerms = recordOf("{from: 30d, add_keys: [K2], share: 90%}",
 var assumedField = newAssumedField()
 
 func newAssumedField() *Kind {
-	// The last three gave a row's source in format 2.
-	name := choice("users", "updates", "upstream", "learned", "drop-ins", "observed_at", "seen_before", "signal")
+	// observed_at, seen_before and signal gave a row's source in format 2.
+	name := choice("users", "updates", "upstream", "learned", "drop-ins", "observed_at", "seen_before", "signal",
+		"volume")
 	name.Draws[OpMix] = nil
 	return &Kind{Item: name, Max: MaxItems, example: "[users, upstream]"}
 }
@@ -312,7 +313,7 @@ func newResolverFields() [FieldCount]Field {
 		SeenBefore:    {Name: "seen_before", Kind: listOf(EarlierLook, "[{at: 30d, anchors: [K1]}]")},
 		MaxReply:      {Name: "max_reply", Kind: replyCap},
 		MTU:           {Name: "mtu", Kind: integers.between(576, math.MaxUint16)},
-		Source:        {Name: "source", Kind: choice("operator", "files", "configuration", "signal")},
+		Source:        {Name: "source", Kind: choice("operator", "files", "configuration", "signal", "traffic")},
 	}
 	fields[Candidates].Kind.Max = MaxCandidates
 	candidate.Fields, candidate.Added = slices.Clone(fields[Software:]), FieldCount-ObservedAt

@@ -1,0 +1,173 @@
+// Package capture reads the DNS messages that a name server's traffic holds, from pcap, pcapng and dnstap files.
+//
+// A file is known by its content, and may be compressed. It is read as a stream, in constant memory. Anybody can
+// send a packet, so one that is malformed is only counted, and a file that breaks off gives what came before.
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/netip"
+	"os"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/keyset"
+)
+
+// Port is the one on which name servers listen.
+const Port = 53
+
+// An Address is that of a client, with IPv4 mapped into IPv6. Unlike netip.Addr, it holds no pointer.
+type Address [16]byte
+
+// Addr returns the address in its own family.
+func (a Address) Addr() netip.Addr { return netip.AddrFrom16(a).Unmap() }
+
+// A Message is a query, or a truncated reply. Other replies show nothing about their client.
+type Message struct {
+	Client Address
+	// At is in seconds since 1970.
+	At uint32
+	// Buffer is the largest reply that a query asks for over UDP.
+	Buffer    uint16
+	Transport keyset.Transport
+	// Truncated marks a reply.
+	Truncated bool
+	// ForKeys is set if the question is the root's key set.
+	ForKeys bool
+	// Signals holds each RFC 8145 signal as the label of its section 5.1, even if it came as an option.
+	// It may be shared with other messages.
+	Signals []string
+}
+
+// A Summary says what a file held.
+type Summary struct {
+	File string `json:"file"`
+	// Packets counts them all. Those that are neither Queries nor Malformed are replies, or no DNS messages.
+	Packets   int64 `json:"packets"`
+	Queries   int64 `json:"queries"`
+	Malformed int64 `json:"malformed"`
+	// Broken says why the file could not be read to its end, if so.
+	Broken string `json:"broken,omitempty"`
+	// Covered is the time from its first packet to its last.
+	Covered Coverage `json:"-"`
+}
+
+// Notes words what could not be read.
+func (s Summary) Notes() (notes []string) {
+	if s.Malformed > 0 {
+		notes = append(notes, fmt.Sprintf("Passed over %s of %s in %s.",
+			display.Plural(s.Malformed, "malformed packet"), display.Count(s.Packets), s.File))
+	}
+	if s.Broken != "" {
+		notes = append(notes, fmt.Sprintf("%s is %s. It gave the %s before that.",
+			s.File, s.Broken, display.Plural(s.Packets, "packet")))
+	}
+	return notes
+}
+
+// ErrNoCapture is wrapped by the error for a file of another kind.
+var ErrNoCapture = errors.New("this is not a pcap, pcapng or dnstap file")
+
+// Is reports whether a file begins like a capture. It leaves a pipe unread, and takes that for none.
+func Is(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	content, stop := decompressed(file)
+	defer stop()
+	return formatOf(content) != nil
+}
+
+// Read visits the messages to and from some ports of the server. A message is valid only during its visit.
+func Read(ctx context.Context, path string, ports []uint16, visit func(*Message)) (Summary, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Summary{}, input.Unreadable(path, err)
+	}
+	defer file.Close()
+	return Parse(ctx, path, file, ports, visit)
+}
+
+// Parse is Read for a stream. The name is only for messages.
+func Parse(ctx context.Context, name string, r io.Reader, ports []uint16, visit func(*Message)) (Summary, error) {
+	content, stop := decompressed(stoppable{ctx, r})
+	defer stop()
+	if _, err := content.Peek(1); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil &&
+		!errors.Is(err, io.ErrUnexpectedEOF) {
+		return Summary{}, input.Unreadable(name, err)
+	}
+	d := &decoder{Summary: Summary{File: name}, ports: ports, visit: visit, labels: map[string][]string{}}
+	err := io.ErrUnexpectedEOF
+	if read := formatOf(content); read != nil {
+		err = read(d, content)
+	} else if content.Buffered() > 0 {
+		return Summary{}, fault.BadInputf("%w", ErrNoCapture).At(name, 0).
+			WithFix("capture with `tcpdump -w FILE port 53`; gzip, zstd, xz, bzip2 and lz4 are unpacked")
+	}
+	switch {
+	case ctx.Err() != nil:
+		return Summary{}, ctx.Err()
+	case fault.KindOf(err) == fault.BadInput:
+		return Summary{}, fault.From(err).At(name, 0)
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		d.Broken = "cut off"
+	case err != nil:
+		d.Broken = fmt.Sprintf("cut off by damage (%v)", err)
+	}
+	d.Covered = keyset.Merge(d.Covered)
+	return d.Summary, nil
+}
+
+// stoppable is a reader that ends with its context.
+type stoppable struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (s stoppable) Read(p []byte) (int, error) {
+	if err := s.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return s.Reader.Read(p)
+}
+
+// A decoder turns one file's packets into messages.
+type decoder struct {
+	Summary
+	ports   []uint16
+	visit   func(*Message)
+	message Message
+	// labels holds the signals that were met, so that the usual ones cost no memory.
+	labels map[string][]string
+}
+
+// begin counts a packet, and reports whether it has a time.
+func (d *decoder) begin(at int64) bool {
+	// No resolver is silent for longer (RFC 5011 section 2.3), so a wider gap is a pause or a damaged date.
+	const longestGap, mostSpans = 15 * input.Day, 1000
+	d.Packets++
+	last := len(d.Covered) - 1
+	switch {
+	case at < 0 || at >= math.MaxUint32:
+		d.Malformed++
+		return false
+	case last >= 0 && (last == mostSpans || d.Covered[last].From-longestGap < at && at < d.Covered[last].To+longestGap):
+		span := &d.Covered[last]
+		span.From, span.To = min(span.From, at), max(span.To, at+1)
+	default:
+		d.Covered = append(d.Covered, keyset.Span{From: at, To: at + 1})
+	}
+	d.message.At = uint32(at)
+	return true
+}
