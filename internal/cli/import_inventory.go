@@ -96,7 +96,7 @@ func (a *app) inventoryCommandWithTable(
 	read func([]string, importer.InventoryOptions) (*importer.Inventory, error), cmd *cobra.Command,
 ) *cobra.Command {
 	table := cmd.Flags().String("owners", "", "take each id's owner, users and other fields from this `TABLE`")
-	readBoth := func(_ context.Context, paths []string, o importer.InventoryOptions) (_ *importer.Inventory, err error) {
+	both := func(_ context.Context, paths []string, o importer.InventoryOptions) (_ *importer.Inventory, err error) {
 		if *table != "" {
 			o.Table, err = population.ReadTable(*table)
 			if err != nil {
@@ -105,7 +105,7 @@ func (a *app) inventoryCommandWithTable(
 		}
 		return read(paths, o)
 	}
-	return a.inventoryCommand(readBoth, cmd)
+	return a.inventoryCommand(both, cmd)
 }
 
 type inventoryReader func(context.Context, []string, importer.InventoryOptions) (*importer.Inventory, error)

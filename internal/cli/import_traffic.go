@@ -64,7 +64,8 @@ type captureFlags struct {
 
 func (f *captureFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.sites, "site", nil, "read a site's capture, as `NAME=FILE`; may be repeated")
-	cmd.Flags().Var(repeated(&f.ports, parsePort), "port", "take this `PORT` for the server's, beside 53; may be repeated")
+	cmd.Flags().Var(repeated(&f.ports, parsePort), "port",
+		"take this `PORT` for the server's, beside 53; may be repeated")
 }
 
 func (f *captureFlags) allPorts() []uint16 { return append([]uint16{capture.Port}, f.ports...) }

@@ -72,7 +72,7 @@ func (inv *Inventory) CSV() []byte {
 		}
 	})
 	columns := slices.Concat([]string{"group"}, population.Fields(),
-		[]string{sourceColumn, noteColumn, familyColumn, refetchColumn, queriesColumn})
+		[]string{sourceColumn, noteColumn, familyColumn, refetchColumn, queriesColumn, population.NoTotals})
 	columns = slices.DeleteFunc(columns, func(name string) bool {
 		return !slices.ContainsFunc(used, func(cells Cells) bool {
 			_, ok := cells[name]

@@ -42,7 +42,8 @@ type trafficImport struct {
 // ReadTraffic makes one row of each source in captures of the root's traffic. It needs a plan.
 func ReadTraffic(ctx context.Context, captures TrafficOptions, options InventoryOptions) (*Inventory, error) {
 	inventory, err := newInventoryImport(options)
-	err = cmp.Or(err, checkSetForTraffic(options.Fields, captures.Users), traffic.CheckSites(options.Plan, captures.Files))
+	err = cmp.Or(err, checkSetForTraffic(options.Fields, captures.Users),
+		traffic.CheckSites(options.Plan, captures.Files))
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +106,8 @@ func (im *trafficImport) noteCaptures() {
 		}
 	}
 	if missing != nil {
-		im.notef("There is no capture of %s. Its sources are missing, and those kept to one site may use it too.",
-			strings.Join(missing, " or "))
+		im.notef("Not captured: %s. Sources there are missing, and those kept to one site may ask there too.",
+			strings.Join(missing, ", "))
 	}
 }
 
@@ -150,7 +151,8 @@ func (im *trafficImport) readSignals() error {
 	if len(leftOut) == 0 {
 		return nil
 	}
-	if len(names)+len(im.Tags) == 0 && !slices.ContainsFunc(slices.Collect(maps.Values(im.Plan.Keys)), dnskey.Key.Real) {
+	hasRealKey := slices.ContainsFunc(slices.Collect(maps.Values(im.Plan.Keys)), dnskey.Key.Real)
+	if len(names)+len(im.Tags) == 0 && !hasRealKey {
 		return im.NoneNamed(leftOut)
 	}
 	im.noteLeftOut(leftOut)

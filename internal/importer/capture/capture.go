@@ -89,28 +89,35 @@ func Is(path string) bool {
 	return formatOf(content) != nil
 }
 
-// Read visits the messages to and from some ports of the server. A message is valid only during its visit.
-func Read(ctx context.Context, path string, ports []uint16, visit func(*Message)) (Summary, error) {
+// Read hands the messages to and from some ports of the server to one or more visitors, which run side by side.
+// Among so many visitors, a client always has the same.
+func Read(ctx context.Context, path string, ports []uint16, visitors ...Visitor) (Summary, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return Summary{}, input.Unreadable(path, err)
 	}
 	defer file.Close()
-	return Parse(ctx, path, file, ports, visit)
+	return Parse(ctx, path, file, ports, visitors...)
 }
 
 // Parse is Read for a stream. The name is only for messages.
-func Parse(ctx context.Context, name string, r io.Reader, ports []uint16, visit func(*Message)) (Summary, error) {
+func Parse(ctx context.Context, name string, r io.Reader, ports []uint16, visitors ...Visitor) (Summary, error) {
 	content, stop := decompressed(stoppable{ctx, r})
 	defer stop()
 	if _, err := content.Peek(1); err != nil && !errors.Is(err, io.EOF) && ctx.Err() == nil &&
 		!errors.Is(err, io.ErrUnexpectedEOF) {
 		return Summary{}, input.Unreadable(name, err)
 	}
-	d := &decoder{Summary: Summary{File: name}, ports: ports, visit: visit, labels: map[string][]string{}}
+	d := &decoder{Summary: Summary{File: name}, ports: ports}
 	err := io.ErrUnexpectedEOF
 	if read := formatOf(content); read != nil {
+		for _, visit := range visitors {
+			d.parts = append(d.parts, startPart(visit))
+		}
 		err = read(d, content)
+		if err := d.finish(); err != nil {
+			return Summary{}, err
+		}
 	} else if content.Buffered() > 0 {
 		return Summary{}, fault.BadInputf("%w", ErrNoCapture).At(name, 0).
 			WithFix("capture with `tcpdump -w FILE port 53`; gzip, zstd, xz, bzip2 and lz4 are unpacked")
@@ -145,11 +152,10 @@ func (s stoppable) Read(p []byte) (int, error) {
 // A decoder turns one file's packets into messages.
 type decoder struct {
 	Summary
-	ports   []uint16
-	visit   func(*Message)
-	message Message
-	// labels holds the signals that were met, so that the usual ones cost no memory.
-	labels map[string][]string
+	ports []uint16
+	parts []part
+	// now is the time of the packet in hand.
+	now uint32
 }
 
 // begin counts a packet, and reports whether it has a time.
@@ -168,6 +174,6 @@ func (d *decoder) begin(at int64) bool {
 	default:
 		d.Covered = append(d.Covered, keyset.Span{From: at, To: at + 1})
 	}
-	d.message.At = uint32(at)
+	d.now = uint32(at)
 	return true
 }

@@ -47,15 +47,17 @@ var (
 func tags(data ...byte) dns.EDNS0 { return &dns.EDNS0_LOCAL{Code: 14, Data: data} }
 
 func read(content []byte) (lines []string, _ capture.Summary, _ error) {
-	summary, err := capture.Parse(context.Background(), "f", bytes.NewReader(content), ports, func(m *capture.Message) {
-		words := []string{fmt.Sprintf("%s %+d %s %d", m.Client.Addr(), int64(m.At)-noon.Unix(), m.Transport, m.Buffer)}
-		if m.ForKeys {
-			words = append(words, "keys")
+	summary, err := capture.Parse(context.Background(), "f", bytes.NewReader(content), ports, func(all []capture.Message) {
+		for _, m := range all {
+			words := []string{fmt.Sprintf("%s %+d %s %d", m.Client.Addr(), int64(m.At)-noon.Unix(), m.Transport, m.Buffer)}
+			if m.ForKeys {
+				words = append(words, "keys")
+			}
+			if m.Truncated {
+				words = append(words, "truncated")
+			}
+			lines = append(lines, strings.Join(append(words, m.Signals...), " "))
 		}
-		if m.Truncated {
-			words = append(words, "truncated")
-		}
-		lines = append(lines, strings.Join(append(words, m.Signals...), " "))
 	})
 	return lines, summary, err
 }

@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"golang.org/x/net/dns/dnsmessage"
-
-	"halvard.example/rollcall/keyset"
 )
 
 const (
@@ -22,92 +20,100 @@ const (
 
 func isReply(wire []byte) bool { return len(wire) >= headerBytes && wire[2]&0x80 != 0 }
 
+func isTruncated(wire []byte) bool { return wire[2]&0x02 != 0 }
+
 func isForKeys(q *dnsmessage.Question) bool {
 	return q.Type == typeDNSKEY && q.Class == dnsmessage.ClassINET && q.Name.Length == 1
 }
 
-func (d *decoder) reply(client Address, wire []byte) {
-	var parser dnsmessage.Parser
-	header, err := parser.Start(wire)
-	if err != nil {
-		d.Malformed++
-	} else if header.Response && header.Truncated {
-		question, _ := parser.Question() // A server may leave even that out.
-		d.message = Message{Client: client, At: d.message.At, Truncated: true, ForKeys: isForKeys(&question)}
-		d.visit(&d.message)
-	}
+// A parser completes messages from their bytes.
+type parser struct {
+	parsed
+	wire    dnsmessage.Parser
+	message *Message
+	// labels holds the signals that were met, so that the usual ones cost no memory.
+	labels map[string][]string
 }
 
-func (d *decoder) query(client Address, over keyset.Transport, wire []byte) {
-	var parser dnsmessage.Parser
-	header, err := parser.Start(wire)
-	d.message = Message{Client: client, At: d.message.At, Transport: over, Buffer: plainBuffer}
-	switch {
-	case err != nil || header.Response || d.question(&parser) != nil || d.options(&parser) != nil:
-		d.Malformed++
-	case header.OpCode == 0:
-		d.Queries++
-		d.visit(&d.message)
+// parse returns those of a batch's messages that are sound.
+func (p *parser) parse(b *batch) []Message {
+	sound, start := b.messages[:0], int32(0)
+	for i, end := range b.ends {
+		header, _ := p.wire.Start(b.wire[start:end]) // Each has a whole header.
+		p.message, start = &b.messages[i], end
+		switch {
+		case p.message.Truncated:
+			question, _ := p.wire.Question() // A server may leave even that out.
+			p.message.ForKeys = isForKeys(&question)
+			sound = append(sound, *p.message)
+		case p.question() != nil || p.options() != nil:
+			p.malformed++
+		case header.OpCode == 0:
+			p.queries++
+			sound = append(sound, *p.message)
+		}
 	}
+	return sound
 }
 
 // question goes by the name alone for a signal, since a resolver that minimises its queries changes the type.
-func (d *decoder) question(parser *dnsmessage.Parser) error {
-	q, err := parser.Question()
+func (p *parser) question() error {
+	q, err := p.wire.Question()
 	if err != nil {
 		return err
 	}
-	d.message.ForKeys = isForKeys(&q)
+	p.message.ForKeys = isForKeys(&q)
 	name := q.Name.Data[:q.Name.Length-1]
 	if len(name) > len(signalPrefix) && bytes.EqualFold(name[:len(signalPrefix)], []byte(signalPrefix)) &&
 		bytes.IndexByte(name, '.') < 0 {
-		d.signal(name)
+		p.signal(name)
 	}
-	return errors.Join(parser.SkipAllQuestions(), parser.SkipAllAnswers(), parser.SkipAllAuthorities())
+	return errors.Join(p.wire.SkipAllQuestions(), p.wire.SkipAllAnswers(), p.wire.SkipAllAuthorities())
 }
 
-func (d *decoder) options(parser *dnsmessage.Parser) error {
-	header, err := parser.AdditionalHeader()
+func (p *parser) options() error {
+	header, err := p.wire.AdditionalHeader()
 	for err == nil && header.Type != dnsmessage.TypeOPT {
-		if err := parser.SkipAdditional(); err != nil {
+		if err := p.wire.SkipAdditional(); err != nil {
 			return err
 		}
-		header, err = parser.AdditionalHeader()
+		header, err = p.wire.AdditionalHeader()
 	}
 	if errors.Is(err, dnsmessage.ErrSectionDone) {
+		p.message.Buffer = plainBuffer
 		return nil
 	}
-	d.message.Buffer = max(uint16(header.Class), plainBuffer)
-	if err != nil || !d.message.ForKeys || header.Length == 0 {
+	p.message.Buffer = max(uint16(header.Class), plainBuffer)
+	if err != nil || !p.message.ForKeys || header.Length == 0 {
 		return err
 	}
-	record, err := parser.OPTResource()
+	record, err := p.wire.OPTResource()
 	for _, option := range record.Options {
 		if option.Code == optionKeyTag && len(option.Data) > 0 && len(option.Data)%2 == 0 {
 			label := append(make([]byte, 0, 64), signalPrefix...)
 			for tag := range slices.Chunk(option.Data, 2) {
 				label = append(hex.AppendEncode(label, tag), '-')
 			}
-			d.signal(label[:len(label)-1])
+			p.signal(label[:len(label)-1])
 		}
 	}
 	return err
 }
 
 // signal adds one to the message. A cache may send its clients' beside its own (RFC 8145 section 4.2.2.1).
-func (d *decoder) signal(label []byte) {
+func (p *parser) signal(label []byte) {
 	const mostKept, mostInQuery = 1000, 8
-	alone, ok := d.labels[string(label)]
+	alone, ok := p.labels[string(label)]
 	if !ok {
 		alone = []string{string(bytes.ToLower(label))}
-		if len(d.labels) < mostKept {
-			d.labels[string(label)] = alone
+		if len(p.labels) < mostKept {
+			p.labels[string(label)] = alone
 		}
 	}
-	switch own := d.message.Signals; {
+	switch own := p.message.Signals; {
 	case own == nil:
-		d.message.Signals = alone
+		p.message.Signals = alone
 	case len(own) < mostInQuery:
-		d.message.Signals = slices.Concat(own, alone)
+		p.message.Signals = slices.Concat(own, alone)
 	}
 }

@@ -65,7 +65,6 @@ func (s *series) usual(from, to int64) (rate float64) {
 
 // bursts returns the times that have more fetches than chance explains, in order.
 func (s *series) bursts() (bursts []keyset.Span) {
-	surprising := math.Log(float64(len(s.seconds)*len(burstWidths)) / falseAlarms)
 	var crowded []keyset.Span // These are positions in seconds.
 	for _, width := range burstWidths {
 		end := 0
@@ -73,10 +72,7 @@ func (s *series) bursts() (bursts []keyset.Span) {
 			for end < len(s.seconds) && s.seconds[end] < at+width {
 				end++
 			}
-			// The window begins at a fetch, so that one is no surprise.
-			count, expected := float64(s.before[end]-s.before[first]-1), s.usual(at, at+width)*float64(width)
-			// This is Chernoff's bound on the tail of a Poisson distribution.
-			if count >= leastRise*expected && count*math.Log(count/expected)-count+expected > surprising {
+			if s.isCrowded(at, at+width, s.before[end]-s.before[first]) {
 				crowded = append(crowded, keyset.Span{From: int64(first), To: int64(end - 1)})
 			}
 		}
@@ -84,7 +80,19 @@ func (s *series) bursts() (bursts []keyset.Span) {
 	for _, span := range keyset.Merge(crowded) {
 		bursts = s.appendCores(bursts, int(span.From), int(span.To))
 	}
-	return bursts
+	return slices.DeleteFunc(bursts, func(burst keyset.Span) bool {
+		first, _ := slices.BinarySearch(s.seconds, burst.From)
+		end, _ := slices.BinarySearch(s.seconds, burst.To)
+		return !s.isCrowded(burst.From, burst.To, s.before[end]-s.before[first])
+	})
+}
+
+// isCrowded goes by Chernoff's bound on the tail of a Poisson distribution.
+func (s *series) isCrowded(from, to, fetches int64) bool {
+	// The time begins at a fetch, so that one is no surprise.
+	count, expected := float64(fetches-1), s.usual(from, to)*float64(to-from)
+	return count >= leastRise*expected &&
+		count*math.Log(count/expected)-count+expected > math.Log(float64(len(s.seconds)*len(burstWidths))/falseAlarms)
 }
 
 // appendCores appends the dense parts of the seconds from first to last, since a wide window that holds a brief burst
@@ -93,7 +101,7 @@ func (s *series) appendCores(cores []keyset.Span, first, last int) []keyset.Span
 	usual := s.usual(s.seconds[first], s.seconds[last]+1)
 	dense := float64(s.before[last+1]-s.before[first]) / float64(s.seconds[last]+1-s.seconds[first])
 	rise := max(dense/usual, leastRise)
-	// At this rate a second is as likely to be of the burst as not, and each fetch beyond it adds log(rise) to the odds.
+	// At this rate a second is as likely to be of the burst as not. Each further fetch adds log(rise) to the odds.
 	between := usual * (rise - 1) / math.Log(rise)
 	enough := -math.Log(falseAlarms) / math.Log(rise)
 	var gain, best float64

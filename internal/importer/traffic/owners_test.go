@@ -14,7 +14,9 @@ import (
 
 func TestTheLongestPrefixCounts(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	draw := func() netip.Addr { return netip.AddrFrom4([4]byte{10, 0, byte(random.IntN(64)), byte(random.Uint32())}) }
+	draw := func() netip.Addr {
+		return netip.AddrFrom4([4]byte{10, 0, byte(random.IntN(64)), byte(random.Uint32())})
+	}
 	var prefixes []netip.Prefix
 	text := []byte("prefix,owner\n::/0,six\n")
 	for range 200 {

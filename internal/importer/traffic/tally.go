@@ -1,33 +1,27 @@
 package traffic
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/importer/capture"
 	"halvard.example/rollcall/keyset"
 )
 
-// A batch is some messages of one site, for one tally.
-type batch struct {
-	site     int
-	messages []capture.Message
-}
-
-const batchSize = 1024
-
-var spareBatches = sync.Pool{New: func() any { return &batch{messages: make([]capture.Message, 0, batchSize)} }}
-
-// A tally sums up a part of the sources, on a goroutine of its own. Most of its time goes into waiting for memory.
+// A tally sums up a part of the sources. It is safe for concurrent use.
 type tally struct {
-	batches    chan *batch
+	mutex      sync.Mutex
 	sources    map[capture.Address]*Source
 	unused     []Source
 	keyQueries map[siteMinute]int64
 	// withTCP has a bit for each site at which a query came over TCP.
 	withTCP uint64
-	// sorted replaces sources at the end.
-	sorted []*Source
+
+	inHand  []*Source
+	touched byte
 }
 
 type siteMinute struct {
@@ -36,30 +30,33 @@ type siteMinute struct {
 }
 
 func newTally() *tally {
-	return &tally{
-		batches: make(chan *batch, 16), sources: map[capture.Address]*Source{}, keyQueries: map[siteMinute]int64{},
+	return &tally{sources: map[capture.Address]*Source{}, keyQueries: map[siteMinute]int64{}}
+}
+
+// add fetches all the messages' sources before it changes any, so that their waits for memory overlap.
+func (t *tally) add(messages []capture.Message, site int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.inHand = t.inHand[:0]
+	for i := range messages {
+		t.inHand = append(t.inHand, t.sourceOf(&messages[i]))
+	}
+	for _, s := range t.inHand {
+		t.touched += memory.Touch(s)
+	}
+	for i, s := range t.inHand {
+		m := &messages[i]
+		s.add(m, site)
+		if m.Transport == keyset.TCP {
+			t.withTCP |= 1 << site
+		}
+		if m.ForKeys && !m.Truncated {
+			t.keyQueries[siteMinute{m.At / 60, uint16(site), uint16(m.Transport)}]++
+		}
 	}
 }
 
-func (t *tally) count() {
-	for b := range t.batches {
-		for i := range b.messages {
-			t.add(&b.messages[i], b.site)
-		}
-		b.messages = b.messages[:0]
-		spareBatches.Put(b)
-	}
-	t.sorted = make([]*Source, 0, len(t.sources))
-	for _, s := range t.sources {
-		if s.Queries > 0 {
-			t.sorted = append(t.sorted, s)
-		}
-	}
-	t.sources = nil
-	slices.SortFunc(t.sorted, byAddress)
-}
-
-func (t *tally) add(m *capture.Message, site int) {
+func (t *tally) sourceOf(m *capture.Message) *Source {
 	s := t.sources[m.Client]
 	if s == nil {
 		if len(t.unused) == 0 {
@@ -69,11 +66,43 @@ func (t *tally) add(m *capture.Message, site int) {
 		s.Address, s.First = m.Client, m.At
 		t.sources[m.Client] = s
 	}
-	s.add(m, site)
-	if m.Transport == keyset.TCP {
-		t.withTCP |= 1 << site
+	return s
+}
+
+// ranked is a source with its address at hand.
+type ranked struct {
+	high, low uint64
+	*Source
+}
+
+func (r ranked) compare(other ranked) int {
+	return cmp.Or(cmp.Compare(r.high, other.high), cmp.Compare(r.low, other.low))
+}
+
+// sorted hands over the sources that sent any query.
+func (t *tally) sorted() []ranked {
+	list := make([]ranked, 0, len(t.sources))
+	for address, s := range t.sources {
+		list = append(list, ranked{binary.BigEndian.Uint64(address[:]), binary.BigEndian.Uint64(address[8:]), s})
 	}
-	if m.ForKeys && !m.Truncated {
-		t.keyQueries[siteMinute{m.At / 60, uint16(site), uint16(m.Transport)}]++
+	t.sources = nil
+	list = slices.DeleteFunc(list, func(r ranked) bool { return r.Queries == 0 })
+	slices.SortFunc(list, ranked.compare)
+	return list
+}
+
+// merged joins sorted lists.
+func merged(lists [][]ranked) []ranked {
+	if len(lists) == 1 {
+		return lists[0]
 	}
+	a, b := merged(lists[:len(lists)/2]), merged(lists[len(lists)/2:])
+	both := make([]ranked, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if a[0].compare(b[0]) > 0 {
+			a, b = b, a
+		}
+		both, a = append(both, a[0]), a[1:]
+	}
+	return append(append(both, a...), b...)
 }

@@ -5,13 +5,9 @@
 package traffic
 
 import (
-	"bytes"
 	"context"
 	"runtime"
 	"slices"
-	"sync"
-
-	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
@@ -55,21 +51,18 @@ func Read(ctx context.Context, files []File, ports []uint16) (*Traffic, error) {
 		t.Sites = append(t.Sites, Site{Name: name, KeyQueries: [...]map[uint32]int64{{}, {}}})
 	}
 
-	tallies, counting := make([]*tally, min(runtime.GOMAXPROCS(0), 16)), sync.WaitGroup{}
+	tallies := make([]*tally, parts())
 	for i := range tallies {
 		tallies[i] = newTally()
-		counting.Go(tallies[i].count)
 	}
-	const bytesPerReader = 16 << 20
-	readers := parallel.Affordable(bytesPerReader, len(tallies))
-	err := parallel.Limited(ctx, len(files), readers, func(ctx context.Context, i int) (err error) {
-		t.Files[i], err = deal(ctx, files[i].Path, ports, slices.Index(names, files[i].Site), tallies)
+	err := parallel.Limited(ctx, len(files), readers(), func(ctx context.Context, i int) (err error) {
+		site, visitors := slices.Index(names, files[i].Site), make([]capture.Visitor, len(tallies))
+		for k, tally := range tallies {
+			visitors[k] = func(messages []capture.Message) { tally.add(messages, site) }
+		}
+		t.Files[i], err = capture.Read(ctx, files[i].Path, ports, visitors...)
 		return err
 	})
-	for _, tally := range tallies {
-		close(tally.batches)
-	}
-	counting.Wait()
 	if err != nil {
 		return nil, err
 	}
@@ -81,39 +74,15 @@ func Read(ctx context.Context, files []File, ports []uint16) (*Traffic, error) {
 	return t, t.checkNotEmpty()
 }
 
-// deal reads a file, and hands each message to the tally of its client.
-func deal(ctx context.Context, path string, ports []uint16, site int, tallies []*tally) (capture.Summary, error) {
-	open := make([]*batch, len(tallies))
-	send := func(i int) {
-		open[i].site = site
-		tallies[i].batches <- open[i]
-		open[i] = nil
-	}
-	summary, err := capture.Read(ctx, path, ports, func(m *capture.Message) {
-		i := int(xxh3.Hash(m.Client[:]) >> 32 * uint64(len(tallies)) >> 32)
-		if open[i] == nil {
-			open[i] = spareBatches.Get().(*batch)
-		}
-		open[i].messages = append(open[i].messages, *m)
-		if len(open[i].messages) == batchSize {
-			send(i)
-		}
-	})
-	for i := range open {
-		if open[i] != nil {
-			send(i)
-		}
-	}
-	return summary, err
-}
+// parts is how many goroutines share the sources, and readers how many files are read at once.
+func parts() int   { return min(runtime.GOMAXPROCS(0), 16) }
+func readers() int { return parallel.Affordable(16<<20, parts()) }
 
-func byAddress(a, b *Source) int { return bytes.Compare(a.Address[:], b.Address[:]) }
-
-// gather joins the tallies, whose sources are sorted.
+// gather joins the tallies.
 func (t *Traffic) gather(tallies []*tally) {
-	var lists [][]*Source
+	lists := make([][]ranked, len(tallies))
+	parallel.For(len(tallies), func(i int) { lists[i] = tallies[i].sorted() })
 	for _, tally := range tallies {
-		lists = append(lists, tally.sorted)
 		for at, count := range tally.keyQueries {
 			t.Sites[at.site].KeyQueries[at.transport][at.minute] += count
 		}
@@ -121,18 +90,17 @@ func (t *Traffic) gather(tallies []*tally) {
 			t.Sites[i].hasTCP = t.Sites[i].hasTCP || tally.withTCP&(1<<i) != 0
 		}
 	}
-	for ; len(lists) > 1; lists = lists[2:] {
-		a, b := lists[0], lists[1]
-		both := make([]*Source, 0, len(a)+len(b))
-		for len(a) > 0 && len(b) > 0 {
-			if byAddress(a[0], b[0]) > 0 {
-				a, b = b, a
-			}
-			both, a = append(both, a[0]), a[1:]
+	// Each later pass goes through the sources in order, and is far quicker if they lie in memory that way.
+	const chunk = 1 << 12
+	all := merged(lists)
+	t.Sources = make([]*Source, len(all))
+	parallel.For((len(all)+chunk-1)/chunk, func(number int) {
+		first := number * chunk
+		copies := make([]Source, min(chunk, len(all)-first))
+		for i := range copies {
+			copies[i], t.Sources[first+i] = *all[first+i].Source, &copies[i]
 		}
-		lists = append(lists, append(append(both, a...), b...))
-	}
-	t.Sources = lists[0]
+	})
 }
 
 func (t *Traffic) checkNotEmpty() error {
