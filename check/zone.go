@@ -26,7 +26,7 @@ func (c *checker) zoneKeyRolls() {
 	whole := keyset.Span{From: c.timeline.Sets[0].From, To: c.plan.End}
 	for _, old := range c.timeline.ZoneKeys {
 		if at := old.Signing.To; whole.Contains(at) {
-			next := successor(old, c.verifiableZoneKeys(at),
+			next := successor(old, c.timeline.VerifiableZoneKeys(at),
 				func(k keyset.ZoneKey) int64 { return k.Published.From })
 			since := next.Published.From
 			needed := c.plan.Propagation() + c.cachedTTL(since-1)
@@ -47,12 +47,6 @@ func (c *checker) zoneKeyRolls() {
 			}
 		}
 	}
-}
-
-// verifiableZoneKeys returns the keys that both sign and are published at a moment. A valid plan always has one.
-func (c *checker) verifiableZoneKeys(at int64) []keyset.ZoneKey {
-	return slices.DeleteFunc(c.timeline.SigningZoneKeys(at),
-		func(key keyset.ZoneKey) bool { return !key.Published.Contains(at) })
 }
 
 // byMethod cites the double-signature method where the next key signs, beside the old one, from its publication.

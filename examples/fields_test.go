@@ -21,7 +21,7 @@ zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algori
 keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}, K3: {algorithm: RSASHA256}}
 initial: {publish: [K1], sign: [K1]}
 sites:
-  - {name: good, share: 100%}
+  - {name: good, share: 100%, max_reply: 4096}
   - {name: slow, share: 0%, propagation: 6h}
   - {name: down, share: 0%, outages: [{from: 20d, for: 5d}]}
   - {name: no-tcp, share: 0%, outages: [{from: 100d, for: 10d, transport: tcp}]}
@@ -98,6 +98,9 @@ var fieldCases = []struct{ why, fields, want string }{
 	{"a small buffer with TCP", "edns: 512", "ok ok ok ok"},
 	{"only the largest set is fragmented", "edns: 4096, fragments: false", "ok ok ok ok fragments-lost"},
 	{"a modest buffer takes it over TCP instead", "edns: 1232, fragments: false", "ok ok ok ok ok"},
+	{"a site truncates above 1,232 bytes", "site: slow, tcp: false, edns: 4096", "ok ok ok response-too-large"},
+	{"a small MTU fragments sooner", "edns: 4096, fragments: false, mtu: 1452", "ok ok ok fragments-lost"},
+	{"the packet just fits", "edns: 4096, fragments: false, mtu: 1453", "ok ok ok ok fragments-lost"},
 	{"every packet is lost", "loss: 100%, restarts: [{at: 0d}]",
 		"packet-loss@0s packet-loss@10d packet-loss@60d packet-loss@100d"},
 

@@ -58,6 +58,9 @@ func (s *Site) CapacityAt(transport Transport, at int64) (capacity, until int64)
 	return capacity, until
 }
 
+// Receives returns when the site begins to serve a zone that is at least as new as a moment at the signer.
+func (s *Site) Receives(signed int64) int64 { return resumed(s.Frozen, signed+s.Propagation) }
+
 // Served returns the index of the set that a site serves at a moment, and a time until which it goes on serving it.
 // A frozen site keeps the set of the second before it froze.
 func (t *Timeline) Served(site int, at int64) (set int, until int64) {

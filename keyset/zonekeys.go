@@ -28,6 +28,11 @@ func (t *Timeline) SigningZoneKeys(at int64) (keys []ZoneKey) {
 	return keys
 }
 
+// VerifiableZoneKeys returns the keys that both sign and are published at a moment. A valid plan always has one.
+func (t *Timeline) VerifiableZoneKeys(at int64) []ZoneKey {
+	return slices.DeleteFunc(t.SigningZoneKeys(at), func(key ZoneKey) bool { return !key.Published.Contains(at) })
+}
+
 func (k *ZoneKey) signsSetAt(at int64) bool { return k.SignsKeySet && k.Signing.Contains(at) }
 
 // zoneSignerChanged reports whether any of some keys has begun or ceased to sign the key set since the last was made.

@@ -200,7 +200,7 @@ var settings = []Setting{
 		func(p *Profile) value { return number{&p.MostAnchors, 0, 32} }},
 	{"erratic_as_cache", "It does not dependably hand the key set on, so its clients are unknown.",
 		func(p *Profile) value { return flag{&p.ErraticAsCache} }},
-	{"needs_every_algorithm", "The key set must be signed with every algorithm that its anchors have.",
+	{"needs_every_algorithm", "Every algorithm of its anchors must sign both the key set and the zone's data.",
 		func(p *Profile) value { return flag{&p.NeedsEveryAlgorithm} }},
 	{"strict", "As a cache, it withholds a key set that it cannot validate.",
 		func(p *Profile) value { return flag{&p.Strict} }},

@@ -86,14 +86,19 @@ type Behaviour struct {
 	Unsigned bool
 }
 
+// HeaderBytes is what IPv4 and UDP add to a reply.
+const HeaderBytes = 20 + 8
+
 // Unfragmented returns the largest UDP reply that the path carries in one packet.
 func (b *Behaviour) Unfragmented() int {
-	const headers = 20 + 8 // IPv4 and UDP
 	if b.MTU == 0 {
 		return keyset.UnfragmentedBytes
 	}
-	return b.MTU - headers
+	return b.MTU - HeaderBytes
 }
+
+// LosesFragments reports whether the buffer invites replies that the path does not carry.
+func (b *Behaviour) LosesFragments() bool { return !b.Fragments && b.EDNS > b.Unfragmented() }
 
 // None is the Site of a resolver that has none.
 const None = -1

@@ -104,7 +104,7 @@ func (g *generator) briefSite(name string) string {
 	}
 	return "{name: " + name + g.maybe(60, "udp_per_second", capacity()) + g.maybe(50, "tcp_per_second", capacity()) +
 		g.maybe(50, "propagation", pick(g, "1s", "1m", g.span(1, 3))) + g.maybe(25, "outages", g.some(3, outage)) +
-		g.siteChanges(capacity, g.briefLength) + "}"
+		g.server() + g.siteChanges(capacity, g.briefLength) + "}"
 }
 
 func (g *generator) briefLength() string { return pick(g, "1s", g.span(1, 5, 20, 60)) }
@@ -183,7 +183,7 @@ func (g *generator) briefProfile() string {
 
 // briefBehaviour sets each field with its usual chance, times a percentage.
 func (g *generator) briefBehaviour(oddness int) map[string]string {
-	return g.fieldsOf(oddness, []field{
+	fields := g.fieldsOf(oddness, []field{
 		{"users", 30, g.oneOf("0", "7", "{uniform: [0, 1000]}")},
 		{"updates", 25, g.oneOf("automatic", "package", "manual")},
 		{"anchors", 50, g.anchors},
@@ -218,6 +218,8 @@ func (g *generator) briefBehaviour(oddness int) map[string]string {
 		{"clock_set_after", 30, g.oneOf("1s", "5m", g.span(1, 6))},
 		{"max_ttl", 8, g.oneOf("0s", g.span(1, 3))},
 	})
+	g.narrowPath(fields)
+	return fields
 }
 
 func (g *generator) briefSchedule() string {

@@ -64,8 +64,13 @@ func (g *generator) zone() string {
 	rolls := pick(g, "", "", ", first_roll: 3d, roll_every: 30d, overlap: 10d",
 		", roll_every: 9d, overlap: 3h", ", rolls: [4d], overlap: 1d")
 	rolls = rarely(g, rolls, ", rolls: [-1h], overlap: 3h", ", rolls: [-2d, 3d], overlap: 1d")
+	rolls += g.aside.maybe(8, "signs_key_set", "true")
 	zsk := pick(g, "{algorithm: RSASHA256, bits: %d%s}", "{algorithm: RSASHA256, bits: %d%s}",
 		"[{algorithm: RSASHA256, bits: %d%s}, {algorithm: ED25519}]")
+	if g.aside.chance(10) { // Denials grow before the key set does, and shrink after it.
+		zsk = "[{algorithm: RSASHA256, bits: %d%s}, " +
+			"{algorithm: ECDSAP256SHA256, from: 2d, published_from: 4d, published_until: 33d, until: 35d}]"
+	}
 	if g.rsaGap {
 		zsk = "[{algorithm: RSASHA256, bits: %d%s, until: 6d}, {algorithm: ED25519, from: 3d}, {algorithm: " +
 			"RSASHA256, from: 17d}]"
@@ -153,14 +158,20 @@ func (g *generator) site(name string) string {
 	}
 	return "{name: " + name + g.maybe(45, "udp_per_second", capacity()) + g.maybe(45, "tcp_per_second", capacity()) +
 		g.maybe(60, "propagation", pick(g, "1s", "1m", "3h", "2d")) + g.maybe(35, "outages", g.some(3, outage)) +
-		g.siteChanges(capacity, g.oneOf("1s", rarely(g, "9h", "50m"), "4d", "25d")) + "}"
+		g.server() + g.siteChanges(capacity, g.oneOf("1s", rarely(g, "9h", "50m"), "4d", "25d")) + "}"
+}
+
+// server returns a site's fields that say what it does with a large reply.
+func (g *generator) server() string {
+	return g.aside.maybe(60, "max_reply", pick(g.aside, "4096", "4096", "4096", "1400", "880")) +
+		g.aside.maybe(40, "cookies", "false")
 }
 
 // faults now and then returns the zone's field of that name.
 func (g *generator) faults(length func() string) string {
 	return g.maybe(20, "faults", g.some(2, func() string {
 		return fmt.Sprintf("{from: %s, for: %s, kind: %s}",
-			g.time(), length(), pick(g, plan.SignerStopped, plan.BadSignatures))
+			g.time(), length(), rarely(g, pick(g, plan.SignerStopped, plan.BadSignatures), plan.BadDataSignatures))
 	}))
 }
 

@@ -77,6 +77,9 @@ func (g *generator) profile() string {
 			settings[change[0]] = pick(g, change[1:]...)
 		}
 	}
+	if g.aside.chance(15) {
+		settings["needs_every_algorithm"] = "true"
+	}
 	if g.rsaGap {
 		settings["algorithms"] = "RSASHA256"
 	}
@@ -164,6 +167,7 @@ func (g *generator) behaviour() map[string]string {
 		{"clock_set_after", 30, g.oneOf("1s", "5m", "{uniform: [1m, 3d]}")},
 		{"max_ttl", 8, g.oneOf("0s", "1h", "3d")},
 	})
+	g.narrowPath(fields)
 	if fields["observed_at"] != "" && rarely(g, false, true) {
 		fields["seen_before"] = g.some(3, func() string {
 			return "{at: " + g.time() + g.maybe(50, "anchors", g.anchors()) +
@@ -171,6 +175,15 @@ func (g *generator) behaviour() map[string]string {
 		})
 	}
 	return fields
+}
+
+// narrowPath now and then gives a behaviour a buffer and an MTU near the sizes of the root's replies.
+func (g *generator) narrowPath(fields map[string]string) {
+	if g.aside.chance(12) {
+		fields["mtu"] = pick(g.aside, "1280", "900", "{uniform: [800, 1500]}")
+		fields["edns"] = pick(g.aside, "4096", "4096", "{uniform: [850, 1500]}")
+		fields[pick(g.aside, "tcp", "fragments", "fragments")] = "false"
+	}
 }
 
 // field is one that a behaviour has with some chance.

@@ -60,7 +60,7 @@ func (s *shardRecords) kindOf(shard *population.Shard, i int) (k kind, server in
 	b := &s.drawn.Behaviours[0]
 	k = kind{
 		profile: b.Profile, state: b.State, upstreams: len(b.Upstreams),
-		narrow: !b.TCP || !b.Fragments && b.EDNS > keyset.UnfragmentedBytes,
+		narrow: !b.TCP || b.LosesFragments(),
 		skewed: max(b.ClockOffset, -b.ClockOffset) > input.Hour,
 	}
 	switch {

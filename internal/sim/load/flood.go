@@ -2,6 +2,7 @@ package load
 
 import (
 	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/keyset"
 )
@@ -140,11 +141,16 @@ func (s *Stream) inTurn(route Route, turns uint8, flow Flow) {
 	}
 }
 
-// retry takes together the tries that go alike: those to home or elsewhere, before TCPFrom or from then on.
+// retry takes together the tries that go alike: those to home or elsewhere, between two changes of transport.
 func (s *Stream) retry() {
 	route := &s.floods.Route
 	each, from := s.floods.Retries/Rate(route.Tries), 0
-	for _, to := range [...]int{int(route.TCPFrom), int(route.Tries)} {
+	changes := [...]int{int(route.ShrunkFrom), int(route.ShrunkTo), int(route.TCPFrom), int(route.Tries)}
+	slices.Sort(changes[:])
+	for _, to := range changes {
+		if to == from {
+			continue
+		}
 		away := to/2 - from/2
 		s.toHome(route, from, Flow{Rate: each * Rate(to-from-away)})
 		s.elsewhere(route, from, Flow{Rate: each * Rate(away)})

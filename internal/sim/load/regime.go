@@ -22,8 +22,20 @@ type Site struct {
 	// Out holds the transports that are out of service, and Refuses those that have no capacity at all.
 	// Neither holds a lottery.
 	Out, Refuses Way
-	// Bytes is the size of its reply.
-	Bytes int32
+	// Bytes is the size of its reply, which a cookie adds to if Cookies is set. MaxReply is the most over UDP.
+	Cookies         bool
+	Bytes, MaxReply int32
+}
+
+// SiteServing describes a site that serves a key set, apart from its capacity.
+func SiteServing(site *keyset.Site, set *keyset.KeySet) Site {
+	return Site{Share: site.Share, Cookies: site.Cookies, Bytes: int32(set.Bytes), MaxReply: int32(site.MaxReply)}
+}
+
+// DropsOverUDP reports whether a try of some way that the site drops is taken to be lost over UDP. Only such a try is
+// repeated quickly. One that needs both transports is lost over that with the lesser capacity.
+func (s *Site) DropsOverUDP(way Way) bool {
+	return way == OverUDP || way == OverBoth && s.Capacity[keyset.UDP] <= s.Capacity[keyset.TCP]
 }
 
 // Reached returns the part of a way that loads the site.
@@ -78,7 +90,7 @@ func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {
 	for i := range t.Sites {
 		planned, site := &t.Sites[i], &g.Sites[i]
 		set, until := t.Served(i, from)
-		site.Share, site.Bytes = planned.Share, int32(t.Sets[set].Bytes)
+		*site = SiteServing(planned, &t.Sets[set])
 		for transport := range keyset.Transports {
 			capacity, changes := planned.CapacityAt(transport, from)
 			out, ends := keyset.Within(planned.Outages[transport], from)

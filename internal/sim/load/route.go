@@ -1,6 +1,9 @@
 package load
 
-import "halvard.example/rollcall/internal/base/draw"
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/keyset"
+)
 
 // Route is how the tries of one fetch reach the root. They alternate between the home site and
 // another one that is in service, which is drawn by its share of the resolvers.
@@ -13,6 +16,11 @@ type Route struct {
 	TCPFrom uint8
 	// Queries is the most that a try stands for, after one that was dropped (queries_per_try). Zero is as one.
 	Queries uint8
+	// Cookies is set if the queries carry a DNS cookie.
+	Cookies bool
+	// The tries from ShrunkFrom up to ShrunkTo offer a buffer of only Shrunk bytes.
+	ShrunkFrom, ShrunkTo uint8
+	Shrunk               uint16
 	// Gap is the seconds from one try to the next.
 	Gap int32
 	// Buffer is the size beyond which the resolver asks again over TCP, or zero if it never does.
@@ -27,10 +35,22 @@ func (r *Route) Way(try int, site *Site) Way {
 	switch {
 	case r.TCPFrom > 0 && try >= int(r.TCPFrom):
 		return OverTCP
-	case r.Buffer > 0 && site.Bytes > r.Buffer:
+	case r.Buffer > 0 && site.Bytes > r.Largest(try, site):
 		return OverBoth
 	}
 	return OverUDP
+}
+
+// Largest returns the size beyond which a site truncates its reply to a try, not counting a cookie.
+func (r *Route) Largest(try int, site *Site) int32 {
+	largest := min(r.Buffer, site.MaxReply)
+	if try >= int(r.ShrunkFrom) && try < int(r.ShrunkTo) {
+		largest = min(largest, int32(r.Shrunk))
+	}
+	if r.Cookies && site.Cookies {
+		largest -= keyset.CookieBytes
+	}
+	return largest
 }
 
 // pull returns how strongly a site draws a try that leaves home.

@@ -92,7 +92,7 @@ func (c *Account) credit(r *Resolver, until int64) {
 	}
 	c.troubled = c.failure.Cause != verdict.NoCause
 	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure.Cause != verdict.ReadOnlyState {
-		record.UsedTCP = r.World.signsLarger(r.route.Buffer, span)
+		record.UsedTCP = r.World.signsLarger(r.largestOverUDP(), span)
 	}
 	unplayed := c.unplayedPart(r.World, span)
 	span.To = unplayed.From

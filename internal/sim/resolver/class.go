@@ -15,8 +15,8 @@ type Class struct {
 	clockOffset, clockDoubt int32
 	// restartGap is zero, unless it sets the pace of fetches that may be lost.
 	restartGap int32
-	// edns is the least buffer that carries the same replies, or zero if all arrive at the first try.
-	edns int32
+	// edns and mtu are the least that carry the same replies, or zero if all arrive at the first try.
+	edns, mtu uint16
 
 	// site is zero unless it is pinned.
 	site, upstreams uint8
@@ -42,7 +42,7 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 		profile: r.profile, pinned: r.route.Pinned,
 		updates: b.Updates, validation: b.Validation, state: b.State, anchorsAsDS: b.AnchorsAsDS,
 		upstreams: uint8(len(r.Upstreams)), forwardFirst: b.ForwardFirst,
-		tcp: b.TCP, fragments: b.Fragments || b.EDNS <= keyset.UnfragmentedBytes, lossy: r.allLostPPB > 0,
+		tcp: b.TCP, fragments: !b.LosesFragments(), lossy: r.allLostPPB > 0,
 		mended: len(r.mends) > 0, repaired: b.RepairAfter > 0,
 		refreshedAtStart: b.AnchorRefresh.AtStart, refreshedOften: b.AnchorRefresh.Every > 0,
 	}
@@ -50,7 +50,10 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 		c.site = r.route.Home
 	}
 	if !c.tcp || !c.fragments {
-		c.edns = r.World.leastBufferLike(int32(b.EDNS))
+		c.edns = uint16(r.leastLimitLike(b.EDNS))
+	}
+	if !c.fragments {
+		c.mtu = uint16(r.leastLimitLike(b.Unfragmented()) + population.HeaderBytes)
 	}
 	if c.lossy && b.Restarts.MeanGap < slowPace {
 		c.restartGap = int32(b.Restarts.MeanGap)
@@ -127,7 +130,7 @@ func (c *Class) describe(b *population.Behaviour, home int) {
 		Profile: c.profile, Site: home, Born: keyset.Always, ReadOnlyFrom: keyset.Always,
 		Updates: c.updates, Validation: c.validation, State: c.state, AnchorsAsDS: c.anchorsAsDS,
 		Upstreams: someUpstreams[:c.upstreams], ForwardFirst: c.forwardFirst,
-		TCP: c.tcp, Fragments: c.fragments, EDNS: int(c.edns), ClockOffset: int64(c.clockOffset),
+		TCP: c.tcp, Fragments: c.fragments, EDNS: int(c.edns), MTU: int(c.mtu), ClockOffset: int64(c.clockOffset),
 	}
 	b.Restarts.MeanGap, b.AnchorRefresh.AtStart = int64(c.restartGap), c.refreshedAtStart
 	// Whatever reads more of these than that they are set is unrepeatable, or writes one of a State's dates.
@@ -153,16 +156,23 @@ var (
 	neverMended   = []population.Mended{{At: keyset.Never}}
 )
 
-// leastBufferLike returns the least UDP buffer with which each set fares as it does with a given one.
-func (w *World) leastBufferLike(buffer int32) int32 {
-	least := int32(1)
-	if buffer > keyset.UnfragmentedBytes {
-		least = keyset.UnfragmentedBytes + 1
+// leastLimitLike returns the least limit on a reply's size that the same key sets and denials exceed as a given one.
+// Cookies come in many sizes, so a program that sends them keeps its own limit.
+func (r *Resolver) leastLimitLike(limit int) int {
+	if r.profile.CookieBytes > 0 {
+		return limit
 	}
-	for i := range w.sizes {
-		if bytes := w.sizes[i].bytes; bytes <= buffer {
+	least := 1
+	consider := func(bytes int) {
+		if bytes <= limit {
 			least = max(least, bytes)
 		}
+	}
+	for _, size := range r.World.sizes {
+		consider(int(size.bytes))
+	}
+	for _, data := range r.World.dataSigned {
+		consider(data.denialBytes)
 	}
 	return least
 }

@@ -35,6 +35,8 @@ const (
 	StaysOnUDP
 	// BadOffer is something that its caches might return, and that would fail it.
 	BadOffer
+	// CachedBadData is zone data with bad RRSIGs, which a cache may hold after the root has replaced it.
+	CachedBadData
 )
 
 func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
@@ -65,6 +67,8 @@ func (r *Resolver) whyInDoubt() Doubt {
 		return HoldDownRace
 	case r.cache.mayStayOnUDP:
 		return StaysOnUDP
+	case r.mayGetCachedBadData():
+		return CachedBadData
 	case r.forwarding.causes() != 0:
 		return BadOffer
 	}

@@ -22,6 +22,8 @@ type forwarding struct {
 	// cutOff is why none of them serves it, and fallenBack is set while it asks the root instead (forward_first).
 	cutOff     verdict.Cause
 	fallenBack bool
+	// noDenials is why they fail it for names that do not exist.
+	noDenials verdict.Cause
 	// rejecting is set if it has fallen back because it cannot validate their set (falls_back_when_bogus).
 	rejecting bool
 	// relaying is set if it is cut off only because it forwards without the CD bit. It passes on
@@ -35,10 +37,11 @@ type forwarding struct {
 	// metError is set if any of them gives SERVFAIL to a query without the CD bit.
 	metError bool
 	antique  bool
-	// passes and home are those of its only cache, and relay stands in for them if it has several.
-	passes bool
-	home   uint8
-	relay  relayPath
+	// passes, home and maxReply are those of its only cache, and relay stands in for them if it has several.
+	passes   bool
+	home     uint8
+	maxReply uint16
+	relay    relayPath
 	// passages holds that of each cache. passage is that of the one which serves it, or else the first that is open.
 	passages passages
 	passage  passage
@@ -104,7 +107,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 // noteAnswers notes what the resolver inherits, and what is left open, once it knows whether it is cut off.
 func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f, served := &r.forwarding, r.forwarding.cutOff == verdict.NoCause
-	f.supply = supply{}
+	f.supply, f.noDenials = supply{}, a.denials.outcome(r.profile)
 	if served {
 		f.supply = a.supply
 	}
@@ -120,6 +123,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	case !r.profile.RelaysTransport:
 	case len(r.Upstreams) == 1:
 		f.passes, f.home = r.answer.Passes, r.answer.Home
+		f.maxReply = r.answer.MaxReply
 	case a.relay.sites != 0:
 		f.relay = a.relay
 	}
@@ -159,6 +163,7 @@ type answers struct {
 	// Each of these is set if it holds for any cache.
 	down, slow, metError, mixesCookies, hasOffers, antique bool
 
+	denials  denials
 	supply   supply
 	passages passages
 	relay    relayPath
@@ -239,6 +244,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		if got.set != NoSet && answer.Offers.has(cachedSet) {
 			r.askUndecided(got, &answer.Offers, now)
 		}
+		r.addDenials(&a.denials, &answer.UpstreamState, got)
 		if answer.Thin {
 			a.supply.thin |= 1 << i
 		}

@@ -18,12 +18,13 @@ type life struct {
 	crashAt int64
 	// clockSetAt is when its clock will be set, while it is waiting for that (clock_set_after).
 	clockSetAt int64
-	// unreadable is set while the zone's data is signed only with algorithms that it lacks, and sitesSilent while
-	// it may run out of tries on sites that are out. astray has the sites in a rift. These may change at zoneChange.
-	zoneChange              int64
-	astray                  uint64
-	image                   keyset.Keys
-	unreadable, sitesSilent bool
+	// sitesSilent is set while the resolver may run out of tries on sites that are out, and astray has the sites in
+	// a rift. These and data may change at zoneChange.
+	data        dataState
+	zoneChange  int64
+	astray      uint64
+	image       keyset.Keys
+	sitesSilent bool
 	// on is set while it should be serving, and crashed when it should be but its daemon is down.
 	on, crashed, born bool
 	// setBack is set if a mend has set its clock back since it last read its anchors.
@@ -76,7 +77,7 @@ func (r *Resolver) scheduleLife(now int64) {
 func (r *Resolver) surveyRoot(now int64) {
 	var changes [3]int64
 	l, w := &r.life, r.World
-	l.unreadable, changes[0] = w.unreadable(r.profile, now)
+	l.data, changes[0] = w.dataAt(r.profile, now)
 	l.astray, changes[1] = w.astray(r.profile, now)
 	l.sitesSilent, changes[2] = w.sitesSilent(r.profile, now)
 	l.zoneChange = slices.Min(changes[:])
@@ -89,6 +90,9 @@ func (r *Resolver) setLife(unscheduled int64) {
 
 // live handles whatever scheduleLife or Notice has made due.
 func (r *Resolver) live(now int64) {
+	if now >= r.life.zoneChange {
+		r.surveyRoot(now)
+	}
 	if now >= r.life.crashAt {
 		r.halt()
 		r.life.crashed = true

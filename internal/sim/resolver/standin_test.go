@@ -129,7 +129,7 @@ func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 	var described []population.Behaviour
 	for _, setsClock := range []bool{false, true} {
 		class := Class{
-			profile: new(profile.Profile), clockOffset: 1, restartGap: 1, edns: 1, upstreams: 1,
+			profile: new(profile.Profile), clockOffset: 1, restartGap: 1, edns: 1, mtu: 1, upstreams: 1,
 			updates: 1, validation: 1, state: 1,
 			forwardFirst: true, tcp: true, fragments: true, lossy: true, anchorsAsDS: true, setsClock: setsClock,
 			mended: true, repaired: true, refreshedAtStart: true, refreshedOften: true,

@@ -17,8 +17,9 @@ import (
 type Standing struct {
 	Cause verdict.Cause
 	// risks holds what the caches may do to the resolver. In a doubt, an empty set stands for anything.
-	risks  verdict.CauseSet
-	supply supply
+	risks     verdict.CauseSet
+	supply    supply
+	dataSites uint64
 	// While hidesAnchors, anchors holds the keys that the resolver is known to trust. It may have others if open is
 	// set, and does not validate if off is. clockUnset is set while a failing resolver waits for its clock to be set.
 	open, off, clockUnset bool
@@ -43,6 +44,7 @@ func (r *Resolver) Standing() Standing {
 		return s
 	}
 	s.risks, s.clockUnset = r.cacheRisks(), r.life.clockSetAt != keyset.Never
+	s.dataSites = r.dataSites()
 	if s.hidesAnchors() {
 		s.grounds, s.anchors = r.grounds(), r.sureAnchors()
 		s.off, s.open = r.store.Off, r.evidence.open || s.anchors != r.store.Trusted
@@ -89,9 +91,10 @@ func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing) {
 	if set+1 < len(w.Sets) {
 		f.To = min(f.To, w.Sets[set+1].From)
 	}
-	own := verdict.Failure{Span: f.Span, Also: verdict.SetOf(r.pathCause(&w.Sets[set]))}
+	own := verdict.Failure{Span: f.Span, Also: verdict.SetOf(r.pathCause(w.Sets[set].Bytes))}
 	r.addClockCause(&own, s)
 	r.addZoneCauses(&own, &w.Sets[set])
+	r.addDataCauses(&own, s)
 	if s.hidesAnchors() {
 		r.addAnchorsCause(&own, s, int32(set))
 	}
@@ -102,19 +105,15 @@ func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing) {
 	f.Also, f.Maybe = f.Also|own.Also, f.Maybe|own.Maybe
 }
 
-// pathCause returns why the resolver's own path lets no reply with a set through, or NoCause.
-func (r *Resolver) pathCause(set *keyset.KeySet) verdict.Cause {
-	switch b := r.behaviour; {
-	case !b.TCP && set.Bytes > b.EDNS:
-		return verdict.ResponseTooLarge
-	case !b.TCP && !b.Fragments && set.Bytes > keyset.UnfragmentedBytes:
-		return verdict.FragmentsLost
+// pathCause returns why the resolver's own path lets no reply of some size through, or NoCause.
+func (r *Resolver) pathCause(bytes int) verdict.Cause {
+	if len(r.Upstreams) > 0 {
+		return r.blocked(r.carry(r.cacheOf(new(reply)), ofSize(bytes)))
 	}
-	return verdict.NoCause
+	return r.blocked(r.carryFromRoot(ofSize(bytes)))
 }
 
-// addZoneCauses adds what is wrong with the signer's newest set, which a cached one may outlast, and with the
-// algorithms of the zone's data.
+// addZoneCauses adds what is wrong with the signer's newest set, which a cached one may outlast.
 func (r *Resolver) addZoneCauses(f *verdict.Failure, set *keyset.KeySet) {
 	switch expires := set.Expiration + r.clock.late + 1; {
 	case isUnsound(set):
@@ -123,11 +122,6 @@ func (r *Resolver) addZoneCauses(f *verdict.Failure, set *keyset.KeySet) {
 		f.Maybe |= verdict.SetOf(verdict.SignatureExpired)
 	default:
 		f.To = min(f.To, expires)
-	}
-	unreadable, until := r.World.unreadable(r.profile, f.From)
-	f.To = min(f.To, until)
-	if unreadable {
-		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
 	}
 }
 

@@ -21,6 +21,8 @@ type Errand struct {
 	asksOn bool
 	// arrive is set if the replies before first are not lost, but only of no use.
 	arrive bool
+	// backsOff is set if the last fetch failed too, so that no query is repeated quickly (queries_per_try).
+	backsOff bool
 }
 
 // Competes reports whether the fetch depends on what the root does with it.
@@ -29,7 +31,7 @@ func (e *Errand) Competes() bool { return e.first < e.route.Tries }
 // errandBy returns that of a fetch which begins now. A forwarder learns from its caches where to ask, and what they
 // say may turn on this very second's share. So where a site has a limit, its first try comes in the next.
 func (r *Resolver) errandBy(route *load.Route, first, now int64) Errand {
-	e := Errand{route: *route, first: uint8(first), asksOn: r.asksInTurn()}
+	e := Errand{route: *route, first: uint8(first), asksOn: r.asksInTurn(), backsOff: r.cache.trouble.IsSilence()}
 	if len(r.Upstreams) > 0 && r.standIn == nil {
 		g := r.Shares.RegimeAt(now)
 		r.changesAt(g.To)
@@ -48,6 +50,8 @@ type outcome struct {
 	pending      bool
 	try, queries uint8
 	way          load.Way
+	// mostQueries bounds those of the next try, should this one be dropped.
+	mostQueries uint8
 	// site is where the answer comes from, or trouble why none does. snag is what held up the first try.
 	site          uint8
 	trouble, snag verdict.Cause
@@ -146,6 +150,14 @@ func (r *Resolver) pursue(f *outcome, kind Event, tell telling) (due int64) {
 		}
 		asked := &g.Sites[site]
 		f.site, f.way = uint8(site), f.route.Way(like, asked)
+		quick := asked.DropsOverUDP(f.way)
+		if !quick {
+			f.queries = 0
+		}
+		f.mostQueries = 0
+		if quick && !f.backsOff {
+			f.mostQueries = f.route.Queries
+		}
 		f.pending = f.way&(asked.Out|asked.Refuses) == 0
 		r.tell(f, kind, g, site, f.way, tell)
 		switch {
@@ -155,7 +167,7 @@ func (r *Resolver) pursue(f *outcome, kind Event, tell telling) (due int64) {
 			f.meet(verdict.RootOutage)
 		default:
 			f.meet(verdict.Overload)
-			f.queries = f.route.Queries
+			f.queries = f.mostQueries
 		}
 	}
 	return f.timeOf(f.route.Tries)
@@ -209,7 +221,7 @@ func (r *Resolver) drawLot(f *outcome, kind Event, tell telling) (due int64) {
 	now, lots := f.timeOf(f.try), r.lots(kind)
 	d, share := r.Shares.Draw(int(f.site), f.way, now, lots.Of(now)/load.Share(max(f.queries, 1)))
 	if !d.Won() {
-		f.queries = d.Volley(share, f.route.Queries)
+		f.queries = d.Volley(share, f.mostQueries)
 	} else if f.queries <= 1 {
 		d.Answered = uint8(kind) + 1
 	}

@@ -39,6 +39,8 @@ type UpstreamState struct {
 	Home   uint8
 	// Thin is set if the cache, or one above it, is served by only some of its upstreams.
 	Thin bool
+	// LacksDenials is set when a name that does not exist gets SERVFAIL, since its denial does not reach the cache.
+	LacksDenials bool
 	// Down is set when the cache is not running.
 	Down bool
 	// Failing is set when every query gets SERVFAIL, and Slow if the clients time out before that.
@@ -108,7 +110,7 @@ func (r *Resolver) Answer(_ int64, answer *UpstreamAnswer) {
 	*answer = UpstreamAnswer{Set: NoSet}
 	r.describeUpstream(&answer.UpstreamState)
 	f, trouble := &r.forwarding, r.cache.trouble
-	bogus := r.cache.bogus() || trouble == verdict.NoCause && r.life.unreadable
+	bogus := r.cache.bogus() || trouble == verdict.NoCause && r.unreadable()
 	if f.unserved() && !f.relaying {
 		trouble, bogus = f.cutOff, false
 	}
@@ -123,6 +125,7 @@ func (r *Resolver) Answer(_ int64, answer *UpstreamAnswer) {
 			trouble == verdict.UpstreamDown && r.profile.PassesOnSilence
 	default:
 		answer.Bogus, answer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
+		answer.LacksDenials = r.denialTrouble() != verdict.NoCause
 		r.listOffers(&answer.Offers)
 		if r.cache.held && (answer.Passes || !r.awaitsNewSignatures()) {
 			answer.Set, answer.Expires = r.handsOn, r.Timers.Expires
@@ -212,6 +215,14 @@ func (r *Resolver) describeUpstream(s *UpstreamState) {
 	}
 	s.NoTCP, s.MaxReply = s.NoTCP || !b.TCP, uint16(max(p.MaxReply, b.EDNS)) // One buffer serves for both directions.
 	s.CookieBytes = max(s.CookieBytes, uint8(p.CookieBytes))
+	if len(r.Upstreams) == 0 {
+		for _, site := range r.rootServers() {
+			s.MaxReply, s.CookieBytes = min(s.MaxReply, uint16(site.maxReply)), max(s.CookieBytes, uint8(site.cookie))
+			s.OmitsCookies = s.OmitsCookies || site.cookie == 0
+		}
+	} else if f.passes {
+		s.MaxReply = min(s.MaxReply, f.maxReply)
+	}
 	s.OmitsCookies = s.OmitsCookies && p.CookieBytes == 0 || s.CookieBytes == 0
 	s.Passes, s.Home = f.passes, f.home
 	if len(r.Upstreams) == 0 {

@@ -29,6 +29,13 @@ type World struct {
 	rifts      []rift
 	// longestTTL is that of any key set.
 	longestTTL int64
+	// servers describes each site, and openServers each kind among those that have a share.
+	servers, openServers []server
+	// dataSigned holds each version of the zone's data, and dataEras which the sites serve when.
+	dataSigned []zoneData
+	dataEras   []dataEra
+	// badData holds, for each site, the times in which it serves zone data with bad RRSIGs.
+	badData [][]keyset.Span
 	// openSites has a bit for each site that has a share.
 	openSites uint64
 	// longestFreeze is that of any site, and firstFreeze when the first begins, or keyset.Never.
@@ -92,6 +99,8 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.spare = w.usualSpare()
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	w.findRifts()
+	w.indexServers()
+	w.indexData()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
 	}
@@ -187,24 +196,4 @@ func (w *World) algorithmsOf(keys keyset.Keys) (algorithms profile.Algorithms) {
 		}
 	}
 	return algorithms
-}
-
-// unreadable reports whether the zone's data is signed only with algorithms that a program lacks,
-// and when that may change.
-func (w *World) unreadable(p *profile.Profile, now int64) (unreadable bool, until int64) {
-	if w.zoneAlgorithms&^p.Algorithms == 0 {
-		return false, keyset.Never
-	}
-	unreadable, until = true, keyset.Never
-	for i := range w.ZoneKeys {
-		key := &w.ZoneKeys[i]
-		switch from, to := key.Signing.From+w.fastest, key.Signing.To+w.fastest; {
-		case !p.Algorithms.Has(key.Algorithm):
-		case now < from:
-			until = min(until, from)
-		case now < to:
-			unreadable, until = false, min(until, to)
-		}
-	}
-	return unreadable, until
 }

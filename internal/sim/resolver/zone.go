@@ -67,10 +67,15 @@ func (w *World) astray(p *profile.Profile, now int64) (sites uint64, until int64
 
 // sites returns a bit for each root site from which it may get anything. An opaque cache adds none.
 func (r *Resolver) sites() uint64 {
-	switch {
-	case len(r.Upstreams) > 0 && !r.forwarding.fallenBack:
+	if len(r.Upstreams) > 0 && !r.forwarding.fallenBack {
 		return r.forwarding.above.Sites
-	case r.route.Pinned:
+	}
+	return r.rootSites()
+}
+
+// rootSites returns a bit for each site that the resolver may ask itself.
+func (r *Resolver) rootSites() uint64 {
+	if r.route.Pinned {
 		return 1 << r.route.Home
 	}
 	return r.World.openSites

@@ -1,0 +1,237 @@
+package resolver
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/verdict"
+)
+
+// A resolver's clients are always asking for names that it has not cached, and some of those do not exist. So whatever
+// is wrong with the zone's other RRsets fails it at once, however valid its DNSKEY RRset is.
+
+// zoneData is what one version of the zone's data asks of a validator.
+type zoneData struct {
+	// denialBytes is the size of an NXDOMAIN.
+	denialBytes int
+	// algorithms holds those whose RRSIGs a published key verifies.
+	algorithms profile.Algorithms
+}
+
+// A dataEra is a time in which each site serves one version. It lasts until the next begins.
+type dataEra struct {
+	from     int64
+	versions []dataVersion
+}
+
+type dataVersion struct {
+	zoneData
+	sites uint64
+}
+
+// indexData follows each change of the zone's data from the signer to each site.
+func (w *World) indexData() {
+	signed, versions := w.dataVersions()
+	w.dataSigned = versions
+	var moments []int64
+	for i := range w.Sites {
+		site := &w.Sites[i]
+		for _, at := range signed[1:] {
+			moments = append(moments, site.Receives(at))
+		}
+		var bad []keyset.Span
+		for _, span := range w.BadData {
+			if from, to := site.Receives(span.From), site.Receives(span.To); from < to {
+				bad = append(bad, keyset.Span{From: from, To: to})
+			}
+		}
+		w.badData = append(w.badData, keyset.Merge(bad))
+	}
+	moments = append(moments, keyset.Always)
+	slices.Sort(moments)
+	for _, at := range slices.Compact(moments) {
+		era := dataEra{from: at}
+		for i := range w.Sites {
+			isNewest := func(v int) bool { return w.Sites[i].Receives(signed[v+1]) > at }
+			data := versions[sort.Search(len(signed)-1, isNewest)]
+			v := slices.IndexFunc(era.versions, func(v dataVersion) bool { return v.zoneData == data })
+			if v < 0 {
+				v, era.versions = len(era.versions), append(era.versions, dataVersion{zoneData: data})
+			}
+			era.versions[v].sites |= 1 << i
+		}
+		w.dataEras = append(w.dataEras, era)
+	}
+}
+
+// dataVersions returns each version, and when it leaves the signer. The first has always been there.
+func (w *World) dataVersions() (signed []int64, versions []zoneData) {
+	known := keyset.Span{From: w.Sets[0].From, To: w.End}
+	moments := []int64{known.From}
+	for _, key := range w.ZoneKeys {
+		moments = append(moments, key.Signing.From, key.Signing.To, key.Published.From, key.Published.To)
+	}
+	moments = slices.DeleteFunc(moments, func(at int64) bool { return !known.Contains(at) })
+	slices.Sort(moments)
+	for _, at := range slices.Compact(moments) {
+		data := zoneData{denialBytes: w.DenialBytes(at)}
+		for _, key := range w.VerifiableZoneKeys(at) {
+			data.algorithms |= 1 << key.Algorithm
+		}
+		if len(versions) == 0 || data != versions[len(versions)-1] {
+			signed, versions = append(signed, at), append(versions, data)
+		}
+	}
+	return signed, versions
+}
+
+// dataState is how the zone's data stands for a program at some moment.
+type dataState struct {
+	// bad has a bit for each site whose bad RRSIGs the program meets, or still remembers as bogus (bogus_ttl).
+	// badCached has one for each whose bad RRSIGs a shared cache may still hold.
+	bad, badCached uint64
+	era            int32
+}
+
+// dataAt returns that, and when it may change.
+func (w *World) dataAt(p *profile.Profile, now int64) (d dataState, until int64) {
+	next := sort.Search(len(w.dataEras), func(i int) bool { return w.dataEras[i].from > now })
+	d.era, until = int32(next-1), keyset.Never
+	if next < len(w.dataEras) {
+		until = w.dataEras[next].from
+	}
+	lingering := func(seconds int64) (sites uint64) {
+		for site, spans := range w.badData {
+			switch i := sort.Search(len(spans), func(i int) bool { return spans[i].To+seconds > now }); {
+			case i == len(spans):
+			case spans[i].From > now:
+				until = min(until, spans[i].From)
+			default:
+				sites, until = sites|1<<site, min(until, spans[i].To+seconds)
+			}
+		}
+		return sites
+	}
+	if len(w.BadData) > 0 {
+		d.bad, d.badCached = lingering(p.BogusTTL), lingering(w.DataTTL+p.BogusTTL)
+	}
+	return d, until
+}
+
+// dataSites returns a bit for each site whose data the resolver may get. An opaque cache is taken to ask any.
+func (r *Resolver) dataSites() uint64 { return cmp.Or(r.sites(), r.World.openSites) }
+
+// worstData returns the largest denial at some sites, and the algorithms that all of them have.
+func (w *World) worstData(d dataState, sites uint64) zoneData {
+	worst := zoneData{algorithms: ^profile.Algorithms(0)}
+	for _, v := range w.dataEras[d.era].versions {
+		if v.sites&sites != 0 {
+			worst = zoneData{max(worst.denialBytes, v.denialBytes), worst.algorithms & v.algorithms}
+		}
+	}
+	return worst
+}
+
+// denialBytes returns the size of the largest denial that some sites now send.
+func (r *Resolver) denialBytes(sites uint64) int {
+	return r.World.worstData(r.life.data, sites).denialBytes
+}
+
+// cannotRead reports whether any of some sites has data without an algorithm that the resolver supports, or without
+// one that its anchors make it insist on (needs_every_algorithm, RFC 4035 section 2.2).
+func (r *Resolver) cannotRead(d dataState, sites uint64, anchors keyset.Keys) bool {
+	w, p := r.World, r.profile
+	if p.NeedsEveryAlgorithm && w.algorithmsOf(anchors)&^w.worstData(d, sites).algorithms != 0 {
+		return true
+	}
+	return slices.ContainsFunc(w.dataEras[d.era].versions,
+		func(v dataVersion) bool { return v.sites&sites != 0 && v.algorithms&p.Algorithms == 0 })
+}
+
+// unreadable is cannotRead as things stand.
+func (r *Resolver) unreadable() bool {
+	p := r.profile
+	return (p.NeedsEveryAlgorithm || r.World.zoneAlgorithms&^p.Algorithms != 0) &&
+		r.cannotRead(r.life.data, r.dataSites(), r.store.Trusted)
+}
+
+// meetsBadData reports whether the resolver may end up with bad RRSIGs from some sites. One that asks the root
+// itself goes on to other sites (tries_when_bogus).
+func (r *Resolver) meetsBadData(d dataState, sites uint64) bool {
+	bad := d.bad & sites
+	return bad != 0 && (bad == sites || len(r.Upstreams) > 0 || bits.OnesCount64(bad) >= r.profile.TriesWhenBogus)
+}
+
+// mayGetCachedBadData reports whether a shared cache may still hand on bad RRSIGs that the root no longer serves.
+func (r *Resolver) mayGetCachedBadData() bool {
+	return r.life.data.badCached != 0 && len(r.Upstreams) > 0 && r.life.data.badCached&r.dataSites() != 0
+}
+
+// denials is what a forwarder's caches do with a name that does not exist.
+type denials struct {
+	// arrive is set if any cache's denial reaches the forwarder, and trouble says why some other's does not.
+	arrive  bool
+	trouble verdict.Cause
+}
+
+// addDenials notes what comes of asking a cache, if that serves the resolver.
+func (r *Resolver) addDenials(d *denials, cache *UpstreamState, got *reply) {
+	if !r.isServedBy(cache) {
+		return
+	}
+	var trouble verdict.Cause
+	if cache.LacksDenials {
+		trouble = verdict.UpstreamFailing
+	} else if r.narrow() || got.noTCP {
+		trouble = r.blocked(r.carryFromCache(got, ofSize(r.denialBytes(cmp.Or(cache.Sites, r.World.openSites)))))
+	}
+	d.arrive, d.trouble = d.arrive || trouble == verdict.NoCause, max(d.trouble, trouble)
+}
+
+// outcome returns why a forwarder may get no denial from any of those caches, or NoCause (takes_first_error).
+func (d denials) outcome(p *profile.Profile) verdict.Cause {
+	if d.arrive && !p.TakesFirstError && (!p.StaysOnTCP || d.trouble == verdict.UpstreamFailing) {
+		return verdict.NoCause
+	}
+	return d.trouble
+}
+
+// denialTrouble returns why no denial reaches the resolver, or NoCause.
+func (r *Resolver) denialTrouble() verdict.Cause {
+	f := &r.forwarding
+	if len(r.Upstreams) > 0 && !f.fallenBack && (f.noDenials == verdict.NoCause || !r.behaviour.ForwardFirst) {
+		return f.noDenials
+	}
+	if !r.narrow() {
+		return verdict.NoCause
+	}
+	return r.blocked(r.carryFromRoot(ofSize(r.denialBytes(r.rootSites()))))
+}
+
+// dataTrouble returns why the zone's data fails the resolver, or NoCause.
+func (r *Resolver) dataTrouble() verdict.Cause {
+	switch {
+	case r.unreadable():
+		return verdict.UnsupportedAlgorithm
+	case r.life.data.bad != 0 && r.meetsBadData(r.life.data, r.dataSites()):
+		return verdict.BadSignatures
+	}
+	return r.denialTrouble()
+}
+
+// addDataCauses is dataTrouble for a failure that has another cause. It reads none of the State.
+func (r *Resolver) addDataCauses(f *verdict.Failure, s Standing) {
+	d, until := r.World.dataAt(r.profile, f.From)
+	f.To = min(f.To, until)
+	if r.cannotRead(d, s.dataSites, s.anchors) {
+		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
+	}
+	if r.meetsBadData(d, s.dataSites) {
+		f.Also |= verdict.SetOf(verdict.BadSignatures)
+	}
+	f.Also |= verdict.SetOf(r.pathCause(r.World.worstData(d, s.dataSites).denialBytes))
+}
