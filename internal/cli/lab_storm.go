@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -127,11 +126,6 @@ func drawCapacity(s *screen, r *storm.Result) {
 	s.table([]string{
 		"over", ">answers a second", ">server busy", "the limit was",
 	}, [][]any{row("UDP", r.UDP), row("TCP", r.TCP)})
-	s.line()
-	s.textf("  For the plan, with only what the storm's UDP leaves for TCP:")
-	s.line("  sites:")
-	s.line(fmt.Sprintf("    - {name: %s, udp_per_second: %d, tcp_per_second: %d}",
-		strconv.Quote(r.Site), r.UDP.PerSecond, *r.AsMeasured.TCPPerSecond))
 }
 
 func drawPredictions(s *screen, r *storm.Result) {

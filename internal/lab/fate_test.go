@@ -131,7 +131,8 @@ func (s situation) caseFor(t *testing.T, release rig.Release, software string) C
 name: known
 start: 2027-01-01
 end: 130d
-zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: ` + cmp.Or(s.resignEvery, "10d") + `, inception_offset: 0s, zsk: {` + rsa2048 + `}}
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: ` + cmp.Or(s.resignEvery, "10d") + `, inception_offset: 0s,
+  zsk: ` + cmp.Or(s.zsk, "{"+rsa2048+"}") + `, faults: [` + s.faults + `]}
 keys: {K1: {` + rsa2048 + `}, K2: {` + cmp.Or(s.newKey, rsa2048) + `}` + thirdKey + `}
 initial: {` + cmp.Or(s.initial, "publish: [K1], sign: [K1]") + `}
 ` + s.sites + `

@@ -47,6 +47,7 @@ func Generate(seed uint64, release rig.Release, software string, number int) Sce
 	}
 	g.calendar = calendar{dice: d, margin: g.lag + ttl + int64(len(g.caches))*ttl/2 + 6*hour, moments: []int64{0}}
 	g.rare = dice{rand.New(rand.NewPCG(seed, xxh3.HashString("rare "+name)))}
+	g.wire = dice{rand.New(rand.NewPCG(seed, xxh3.HashString("wire "+name)))}
 	if g.rare.percent(20) {
 		g.past = 60 * day
 	}
@@ -68,7 +69,9 @@ var networks = [][][]string{
 type generator struct {
 	calendar
 	// rare decides on the rarer situations, each of which leaves the rest of a scenario alone as far as it can.
-	rare    dice
+	rare dice
+	// wire decides on the sizes of replies, and on what the sites and the paths do with them.
+	wire    dice
 	release rig.Release
 	// The key set's TTL changes to newTTL, unless that is zero.
 	ttl, newTTL int64
@@ -94,8 +97,10 @@ type generator struct {
 	spareKeys []string
 	// hasBriefPhase is set if one is shorter than the margin.
 	hasBriefPhase bool
-	// fitsBarely is set if a cookie makes the key set too large.
+	// fitsBarely is set if a cookie makes the key set too large, or a denial is larger than the key set.
 	fitsBarely bool
+	// sendsLarge is set if a site sends replies that may be fragmented.
+	sendsLarge bool
 	// expires is set if signatures may run out, at a moment that a wrong clock would move.
 	expires bool
 

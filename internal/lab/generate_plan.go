@@ -59,12 +59,12 @@ func (g *generator) plan(name string) string {
 	}
 
 	trouble := g.rootTrouble()
-	g.pinned = g.pinned && strings.Contains(trouble.sites, "troubled")
+	g.pinned = g.pinned && len(trouble.sites) == 2
 
 	var text strings.Builder
 	fmt.Fprintf(&text, "name: %s\nstart: 2027-01-01\nend: %s\n", name, duration(g.end))
-	fmt.Fprintf(&text, "zone:\n  dnskey_ttl: %s\n  signature_validity: %s\n  resign_every: %s\n  zsk: {%s%s}%s\n",
-		duration(g.ttl), duration(g.validity), duration(g.resignEvery), oldKey, trouble.zsk, trouble.zone)
+	fmt.Fprintf(&text, "zone:\n  dnskey_ttl: %s\n  signature_validity: %s\n  resign_every: %s\n  zsk: %s%s\n",
+		duration(g.ttl), duration(g.validity), duration(g.resignEvery), g.zoneKeys(oldKey, trouble.zsk), trouble.zone)
 	fmt.Fprintf(&text, "keys:\n  K1: {%s}\n", oldKey)
 	for _, key := range g.keys[1:] {
 		fmt.Fprintf(&text, "  %s: {%s}\n", key, newKey)
@@ -75,8 +75,26 @@ func (g *generator) plan(name string) string {
 			fmt.Fprintf(&text, "  %s: {%s}\n", g.spareKeys[i], ecdsa)
 		}
 	}
-	fmt.Fprintf(&text, "initial: {%s}\n%ssteps:\n%s", initial, trouble.sites, steps)
+	fmt.Fprintf(&text, "initial: {%s}\n%ssteps:\n%s", initial, g.siteList(trouble.sites), steps)
 	return text.String()
+}
+
+// zoneKeys returns the zone's series: usually one of the given shape, with some rolls.
+func (g *generator) zoneKeys(shape, rolls string) string {
+	switch chance := g.wire.IntN(100); {
+	case chance < 4:
+		return "{" + shape + rolls + ", signs_key_set: true}"
+	case chance < 8:
+		g.fitsBarely = true
+		return "{" + rsa3072 + rolls + "}"
+	case chance < 16 && shape == rsa2048 && rolls == "":
+		// Another algorithm signs for a while, which makes a denial too large for the usual buffer.
+		if from, length, ok := g.bookSpan(8*day, 30*day, g.end); ok && from > 0 {
+			g.fitsBarely = true
+			return fmt.Sprintf("[{%s}, {%s, from: %s, until: %s}]", shape, ecdsa, duration(from), duration(from+length))
+		}
+	}
+	return "{" + shape + rolls + "}"
 }
 
 // steps draws a rollover and its dates.

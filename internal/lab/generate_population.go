@@ -98,7 +98,7 @@ func (g *generator) cache(f *group, shared []string) {
 	if g.percent(20) {
 		f.set("state", "lost")
 	}
-	if (g.percent(8) || relays) && software != "resolved" {
+	if (g.percent(8) || relays || g.fitsBarely && g.wire.percent(20)) && software != "resolved" {
 		f.set("tcp", "false")
 	}
 	g.evidence(f)
@@ -236,9 +236,12 @@ func (g *generator) network(f *group) {
 	if g.percent(10) || g.fitsBarely && g.rare.percent(40) {
 		f.set("tcp", "false")
 	}
-	if g.percent(15) {
+	if g.percent(15) || g.sendsLarge && g.wire.percent(15) {
 		f.set("edns", "4096")
 		// The lab drops fragments at the root, so only on the path of a resolver that asks it.
 		f.set("fragments", "%t", len(g.caches) > 0 || g.percent(50))
+		if g.wire.percent(50) {
+			f.set("mtu", "%d", pick(g.wire, 1280, 1280, 1400))
+		}
 	}
 }

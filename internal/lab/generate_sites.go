@@ -2,11 +2,41 @@ package lab
 
 import (
 	"fmt"
-	"strings"
+
+	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/plan"
 )
 
 // trouble is the text that a plan gains in its ZSK, its zone and its sites.
-type trouble struct{ zsk, zone, sites string }
+type trouble struct {
+	zsk, zone string
+	// sites holds the fields of each.
+	sites []string
+}
+
+// siteList writes the plan's sites, given those that a trouble calls for. It may add sound ones,
+// and draws what each does with a large reply.
+func (g *generator) siteList(sites []string) string {
+	if len(sites) == 0 {
+		for i := range pick(g.wire, 1, 1, 1, 1, 2, 4, 5, 6, 7, 9, rig.MostSites, rig.MostSites) {
+			sites = append(sites, fmt.Sprint("name: site-", i+1))
+		}
+	}
+	server := func() string {
+		fields := pick(g.wire, "", "", ", max_reply: 4096", ", max_reply: 4096", ", max_reply: 1450")
+		g.sendsLarge = g.sendsLarge || fields != ""
+		return fields + pick(g.wire, "", ", cookies: false")
+	}
+	usual, mixed := server(), g.wire.percent(25)
+	text := "sites:\n"
+	for _, site := range sites {
+		if mixed {
+			usual = server()
+		}
+		text += "  - {" + site + usual + "}\n"
+	}
+	return text
+}
 
 // rootTrouble draws at most one thing that changes the root's answers between the plan's steps.
 func (g *generator) rootTrouble() trouble {
@@ -18,11 +48,11 @@ func (g *generator) rootTrouble() trouble {
 		return g.lateSigner()
 	case chance < 5:
 		if outage, ok := g.period(3*day, 6*day); ok {
-			return trouble{sites: fmt.Sprintf("sites: [{name: only, share: 100%%, outages: [{%s}]}]\n", outage)}
+			return trouble{sites: []string{"name: only, " + g.outageField(outage)}}
 		}
 	case chance < 8:
 		if outage, ok := g.period(3*day, 20*day); ok {
-			return g.twoSites(fmt.Sprintf("outages: [{%s}]", outage))
+			return g.twoSites(g.outageField(outage))
 		}
 	case chance < 10:
 		g.expires = true
@@ -38,7 +68,7 @@ func (g *generator) rootTrouble() trouble {
 		}
 	case chance < 21:
 		if fault, ok := g.period(3*day, 6*day); ok {
-			return signerFault(fault, "bad-signatures")
+			return signerFault(fault, pick(g.wire, plan.BadSignatures, plan.BadDataSignatures))
 		}
 	case chance < 45:
 		return trouble{zsk: g.zskRoll()}
@@ -59,11 +89,11 @@ func (g *generator) rareTrouble() trouble {
 	case !ok:
 		return trouble{}
 	case chance < 4:
-		sites := []string{"{name: sound}"}
-		for i := range pick(g.rare, 3, 6, 9) {
-			sites = append(sites, fmt.Sprintf("{name: out-%d, outages: [{%s}]}", i+1, period))
+		sites := []string{"name: sound"}
+		for i := range pick(g.rare, 3, 6, 9, rig.MostSites-1) {
+			sites = append(sites, fmt.Sprintf("name: out-%d, outages: [{%s}]", i+1, period))
 		}
-		return trouble{sites: "sites: [" + strings.Join(sites, ", ") + "]\n"}
+		return trouble{sites: sites}
 	case chance < 8:
 		t := g.twoSites(fmt.Sprintf("frozen: [{%s}]", period))
 		t.zsk = fmt.Sprintf(", rolls: [%s], overlap: %s", duration(from+length/2), duration(length/2-hour))
@@ -79,9 +109,11 @@ func signerFault(period, kind string) trouble {
 }
 
 func (g *generator) twoSites(second string) trouble {
-	return trouble{
-		sites: fmt.Sprintf("sites: [{name: sound, share: 30%%}, {name: troubled, share: 70%%, %s}]\n", second),
-	}
+	return trouble{sites: []string{"name: sound, share: 30%", "name: troubled, share: 70%, " + second}}
+}
+
+func (g *generator) outageField(period string) string {
+	return fmt.Sprintf("outages: [{%s%s}]", period, pick(g.wire, "", "", "", ", transport: tcp", ", transport: udp"))
 }
 
 func (g *generator) period(shortest, longest int64) (fields string, ok bool) {

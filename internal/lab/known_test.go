@@ -50,13 +50,13 @@ type situation struct {
 	// resolver holds the subject's fields, and the others those of its upstreams.
 	resolver, cache, otherCache string
 	// These replace parts of the base plan.
-	steps, newKey, resignEvery, sites, initial string
+	steps, newKey, resignEvery, sites, initial, zsk, faults string
 	// mend holds the fields of one for the subject.
 	mend string
 	want fates
 }
 
-var situations = slices.Concat(anchorSituations, pathSituations, datedSituations)
+var situations = slices.Concat(anchorSituations, pathSituations, datedSituations, transportSituations)
 
 var anchorSituations = []situation{
 	{name: "an ordinary rollover", want: allThree(validates)},
@@ -220,6 +220,7 @@ var anchorSituations = []situation{
 	},
 	{
 		name: "fragments lost", resolver: "anchors: [K1, K2], edns: 4096, fragments: false", newKey: rsa3072,
+		sites: roomySites(1),
 		want: fates{
 			"unbound": validates, "bind": validates, "knot": validates, "dnsmasq-2.90": validates,
 			"dnsmasq": tooLarge, "powerdns": tooLarge, "resolved": tooLarge,

@@ -107,7 +107,7 @@ var pathSituations = []situation{
 	{
 		name: "fragments lost, and a root outage", resolver: bothKeys + ", edns: 4096, fragments: false",
 		newKey: rsa3072,
-		sites:  "sites: [{name: only, share: 100%, outages: [{from: 100d, for: 5d}]}]",
+		sites:  "sites: [{name: only, max_reply: 4096, outages: [{from: 100d, for: 5d}]}]",
 		want:   fates{"bind": failsFrom(100).until(105)},
 	},
 	{

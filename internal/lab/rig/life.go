@@ -37,6 +37,7 @@ func (t *Trial) rootDates() (dates []int64) {
 			dates = append(dates, before.Expiration+1, set.From)
 		}
 	}
+	dates = append(dates, edges(t.Timeline.BadData)...)
 	for _, site := range t.Timeline.Sites {
 		dates = append(dates, edges(slices.Concat(site.Outages[keyset.UDP], site.Outages[keyset.TCP], site.Frozen))...)
 	}

@@ -43,16 +43,25 @@ func (b *bench) examine(r *resolver) (Status, error) {
 	return status, err
 }
 
-// probe asks a resolver for a signed name.
+// probe asks a resolver for a signed name, and for one that does not exist if the denial may be too large.
 func (b *bench) probe(r *resolver) (Status, error) {
 	if r.process == nil {
 		return Off, nil
 	}
-	status, err := b.resolve(r, r.probeName(b.second()))
+	number := r.probeNumber(b.second())
+	status, err := b.resolve(r, zone.Probe(number), dns.RcodeSuccess)
+	if err == nil && status == Secure && b.mayLoseDenials() {
+		status, err = b.resolve(r, zone.Missing(number), dns.RcodeNameError)
+	}
 	if err == nil && status == Secure && len(r.Upstreams) > 0 && outlivesItsKey(b.Timeline) {
-		return b.resolve(r, zone.Lasting)
+		return b.resolve(r, zone.Lasting, dns.RcodeSuccess)
 	}
 	return status, err
+}
+
+// mayLoseDenials reports whether any path may fail to carry a reply because of its size.
+func (b *bench) mayLoseDenials() bool {
+	return slices.ContainsFunc(b.resolvers, func(r *resolver) bool { return !r.TCP || !r.Fragments })
 }
 
 // outlivesItsKey reports whether a zone-signing key is removed while its signatures may still be cached.
@@ -62,15 +71,15 @@ func outlivesItsKey(t *keyset.Timeline) bool {
 	})
 }
 
-func (b *bench) resolve(r *resolver, name string) (Status, error) {
-	status, err := b.ask(r, name, true)
+func (b *bench) resolve(r *resolver, name string, rcode int) (Status, error) {
+	status, err := b.ask(r, name, rcode, true)
 	if err == nil && status == Insecure && r.program.relaysBogus {
-		return b.ask(r, name, false)
+		return b.ask(r, name, rcode, false)
 	}
 	return status, err
 }
 
-func (b *bench) ask(r *resolver, name string, dnssecOK bool) (Status, error) {
+func (b *bench) ask(r *resolver, name string, rcode int, dnssecOK bool) (Status, error) {
 	query := new(dns.Msg).SetQuestion(name, dns.TypeA).SetEdns0(dns.DefaultMsgSize, dnssecOK)
 	query.AuthenticatedData = true
 	reply, err := b.exchange(r, query, unix.SOCK_DGRAM)
@@ -82,7 +91,7 @@ func (b *bench) ask(r *resolver, name string, dnssecOK bool) (Status, error) {
 		return Down, err
 	case reply == nil:
 		return Silent, err
-	case reply.Rcode != dns.RcodeSuccess || len(reply.Answer) == 0:
+	case reply.Rcode != rcode || rcode == dns.RcodeSuccess && len(reply.Answer) == 0:
 		return Error, err
 	case !reply.AuthenticatedData:
 		return Insecure, err

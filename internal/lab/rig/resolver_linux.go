@@ -197,13 +197,13 @@ func (r *resolver) write(name, template string, s *settings) error {
 	return os.WriteFile(r.path(name), text, 0o600)
 }
 
-// probeName returns a name that it has not cached. Knot's cache survives a restart, and keeps
+// probeNumber picks a name that it has not cached. Knot's cache survives a restart, and keeps
 // what seems to come from the future, so there is another name for when the clock is wrong.
-func (r *resolver) probeName(at int64) string {
+func (r *resolver) probeNumber(at int64) int {
 	if r.clockOffset(at) != 0 {
-		return zone.Probe(MostLinks + r.position)
+		return MostLinks + r.position
 	}
-	return zone.Probe(r.position)
+	return r.position
 }
 
 func (r *resolver) status() Status { return r.history.At(keyset.Never) }

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"slices"
 
@@ -115,16 +116,22 @@ func (b *bench) answer(wire []byte, p path) []byte {
 	question, index := query.Question[0], p.asker.siteAt(b.Timeline, p.server)
 	site := &b.Timeline.Sites[index]
 	logf := func(outcome any) {
-		b.logf("root: %s asks %s for %s %s over %s: %v",
-			p.asker.address, site.Name, question.Name, dns.Type(question.Qtype),
-			[...]string{"UDP", "TCP"}[p.over], outcome)
+		over := "TCP"
+		if p.over == keyset.UDP {
+			over = "UDP"
+			if edns := query.IsEdns0(); edns != nil {
+				over = fmt.Sprint("UDP/", edns.UDPSize())
+			}
+		}
+		b.logf("root: %s asks %s at %s for %s %s over %s: %v",
+			p.asker.address, site.Name, p.server, question.Name, dns.Type(question.Qtype), over, outcome)
 	}
 	// If every site is out, the probe's name is spared. It stands for those whose delegation the resolver has cached.
 	spared := question.Qtype != dns.TypeDNSKEY && !p.asker.reachesRoot(b.Timeline, p.over, b.second())
 	if spared || !inAny(site.Outages[p.over], b.second()) {
-		reply, _ := b.zone.Answer(&query, b.zoneDate(index), p.over).Pack()
+		reply, _ := b.zone.Answer(&query, site, b.zoneDate(index), p.over).Pack()
 		if p.over == keyset.TCP || p.asker.Fragments || b.second() < p.asker.begins ||
-			len(reply) <= keyset.UnfragmentedBytes {
+			len(reply) <= p.asker.Unfragmented() {
 			logf(len(reply))
 			return reply
 		}

@@ -69,11 +69,15 @@ func closeAll(clients []*udpClient) {
 	}
 }
 
-// send asks the n-th query of a second's demand, in which those to be truncated are evenly spread.
+// hasTCP marks the ID of a query whose sender follows a truncated answer to TCP. Above a site's max_reply
+// every answer is truncated, even for those who cannot.
+const hasTCP = 1 << 15
+
+// send asks the n-th query of a second's demand, in which those that lead to TCP are evenly spread.
 func (c *udpClient) send(id uint16, n int64, d attemptsInSecond) error {
 	query := c.roomy
 	if n*d.truncated()%d.udp < d.truncated() {
-		query = c.tight
+		query, id = c.tight, id|hasTCP
 	}
 	binary.BigEndian.PutUint16(query, id)
 	_, err := c.Write(query)

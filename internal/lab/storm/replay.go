@@ -120,15 +120,16 @@ func (r *replay) sendRetries(sender int) {
 	}
 }
 
-// receive counts answers until the socket is closed, and follows each truncated one to TCP.
+// receive counts answers until the socket is closed, and follows truncated ones to TCP.
 func (r *replay) receive(client *udpClient) {
 	for {
-		second, truncated, err := client.receive()
+		id, truncated, err := client.receive()
+		second := id &^ hasTCP
 		if err != nil || int(second) >= len(r.counts) {
 			return
 		}
 		r.counts[second].udp.answered.Add(1)
-		if truncated {
+		if truncated && id&hasTCP != 0 {
 			r.counts[second].truncated.Add(1)
 			r.fetch(int(second))
 		}

@@ -66,7 +66,7 @@ type server struct {
 	stop    func()
 }
 
-func start(ctx context.Context, o Options, timeline *keyset.Timeline, now int64) (*server, error) {
+func start(ctx context.Context, o Options, timeline *keyset.Timeline, site *keyset.Site, now int64) (*server, error) {
 	z, err := zone.New(timeline, []netip.Addr{loopback}, o.Keyring)
 	if err != nil {
 		return nil, err
@@ -81,9 +81,9 @@ func start(ctx context.Context, o Options, timeline *keyset.Timeline, now int64)
 		return nil, err
 	}
 	err = errors.Join(
-		os.WriteFile(filepath.Join(folder, "root.zone"), zoneFile(z, now), 0o600),
+		os.WriteFile(filepath.Join(folder, "root.zone"), zoneFile(z, site, now), 0o600),
 		os.WriteFile(filepath.Join(folder, "nsd.conf"),
-			fmt.Appendf(nil, configuration, s.address.Port(), o.Processes), 0o600),
+			fmt.Appendf(nil, configuration, s.address.Port(), o.Processes, min(site.MaxReply, largeBuffer)), 0o600),
 	)
 	if err == nil {
 		err = s.launch(ctx, o.Program, folder)
@@ -114,9 +114,9 @@ func freeAddress() (address netip.AddrPort, err error) {
 }
 
 // zoneFile holds the signed records at the root's apex, and its server's address.
-func zoneFile(z *zone.Zone, now int64) (text []byte) {
+func zoneFile(z *zone.Zone, site *keyset.Site, now int64) (text []byte) {
 	for _, rrtype := range []uint16{dns.TypeSOA, dns.TypeNS, dns.TypeDNSKEY} {
-		answer := z.Answer(new(dns.Msg).SetQuestion(".", rrtype).SetEdns0(largeBuffer, true), now, keyset.TCP)
+		answer := z.Answer(new(dns.Msg).SetQuestion(".", rrtype).SetEdns0(largeBuffer, true), site, now, keyset.TCP)
 		for _, rr := range slices.Concat(answer.Answer, answer.Extra) {
 			if rr.Header().Rrtype != dns.TypeOPT {
 				text = fmt.Appendln(text, rr)

@@ -107,7 +107,7 @@ func Run(ctx context.Context, in Inputs, o Options) (*Result, error) {
 	}
 	from, load := window(at.in(phases), o.Seconds)
 	now := from.Unix() - timeline.Start.Unix() - timeline.Sites[at.site].Propagation
-	s, err := start(ctx, o, timeline, now)
+	s, err := start(ctx, o, timeline, &timeline.Sites[at.site], now)
 	if err != nil {
 		return nil, err
 	}

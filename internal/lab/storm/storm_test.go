@@ -60,7 +60,7 @@ func startServer(t *testing.T, o Options) (*server, error) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return start(t.Context(), o, timeline, timeline.End-1)
+	return start(t.Context(), o, timeline, &keyset.Site{MaxReply: 4096}, timeline.End-1)
 }
 
 func TestARealServerAbsorbsASmallStorm(t *testing.T) {

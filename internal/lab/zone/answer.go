@@ -2,25 +2,29 @@ package zone
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/miekg/dns"
 
 	"halvard.example/rollcall/keyset"
 )
 
-// largestDatagram is the most that the root sends over UDP, whatever buffer a client offers.
-const largestDatagram = 4096
+// largestQuery is the buffer that the root offers.
+const largestQuery = 4096
 
-// Answer replies to a query as the root does at a moment of the plan.
-// A reply that overflows the client's UDP buffer comes back empty and truncated.
-func (z *Zone) Answer(query *dns.Msg, at int64, over keyset.Transport) *dns.Msg {
+// Answer replies to a query as a site does with the zone of a moment of the plan.
+// A reply that overflows the client's UDP buffer or the site's MaxReply comes back empty and truncated.
+func (z *Zone) Answer(query *dns.Msg, site *keyset.Site, at int64, over keyset.Transport) *dns.Msg {
 	r := reply{zone: z, at: at, Msg: new(dns.Msg).SetReply(query)}
 	r.Compress = true
 	buffer := dns.MinMsgSize
 	if edns := query.IsEdns0(); edns != nil {
 		r.withSignatures = edns.Do()
-		buffer = min(max(buffer, int(edns.UDPSize())), largestDatagram)
-		r.SetEdns0(largestDatagram, edns.Do())
+		buffer = min(max(buffer, int(edns.UDPSize())), site.MaxReply)
+		r.SetEdns0(largestQuery, edns.Do())
+		if site.Cookies {
+			r.answerCookie(edns)
+		}
 	}
 	if query.Opcode != dns.OpcodeQuery || len(query.Question) != 1 || query.Question[0].Qclass != dns.ClassINET {
 		r.Rcode = dns.RcodeRefused
@@ -42,6 +46,20 @@ type reply struct {
 	zone           *Zone
 	at             int64
 	withSignatures bool
+}
+
+// answerCookie gives a client's cookie back with the server's (RFC 7873 section 5.2), in as many bytes as
+// the model allows for. The server's cookie guards nothing here, so it is a constant.
+func (r reply) answerCookie(query *dns.OPT) {
+	const optionHeader, clientDigits = 4, 16
+	for _, option := range query.Option {
+		if client, ok := option.(*dns.EDNS0_COOKIE); ok && len(client.Cookie) >= clientDigits {
+			server := strings.Repeat("c", 2*(keyset.CookieBytes-optionHeader)-clientDigits)
+			r.IsEdns0().Option = []dns.EDNS0{
+				&dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: client.Cookie[:clientDigits] + server},
+			}
+		}
+	}
 }
 
 // size is exact, whereas Msg.Len counts base64 padding as data.

@@ -45,15 +45,16 @@ func (l *Listener) Address() netip.AddrPort { return l.tcp.Addr().(*net.TCPAddr)
 // Close frees the address.
 func (l *Listener) Close() error { return errors.Join(l.udp.Close(), l.tcp.Close()) }
 
-// Serve answers queries until the context ends. The clock says which moment of the plan it is.
+// Serve answers queries as the plan's first site, until the context ends.
+// The clock says which moment of the plan it is.
 func (z *Zone) Serve(ctx context.Context, l *Listener, clock func() int64) error {
 	handler := func(over keyset.Transport) dns.HandlerFunc {
 		return func(w dns.ResponseWriter, query *dns.Msg) {
-			_ = w.WriteMsg(z.Answer(query, clock(), over)) // The client may have gone.
+			_ = w.WriteMsg(z.Answer(query, &z.timeline.Sites[0], clock(), over)) // The client may have gone.
 		}
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go((&dns.Server{PacketConn: l.udp, Handler: handler(keyset.UDP), UDPSize: largestDatagram}).ActivateAndServe)
+	group.Go((&dns.Server{PacketConn: l.udp, Handler: handler(keyset.UDP), UDPSize: largestQuery}).ActivateAndServe)
 	group.Go((&dns.Server{Listener: l.tcp, Handler: handler(keyset.TCP)}).ActivateAndServe)
 	context.AfterFunc(running, func() { _ = l.Close() })
 	if err := group.Wait(); ctx.Err() == nil {

@@ -26,6 +26,12 @@ func Probe(number int) string {
 	return fmt.Sprintf("probe-%d.", number)
 }
 
+// Missing returns a name that does not exist. Its denial has the size that the model gives the public root's.
+func Missing(number int) string { return fmt.Sprintf("missing-name-%02d.", number) }
+
+// mailbox is as long as a denial needs it to be, for that size.
+const mailbox = "hostmaster-of-a-trial-root.lab."
+
 // Lasting is a name with the longest TTL of the zone's data, so that caches hold it across a roll of its signer.
 const Lasting = "lasting."
 
@@ -36,7 +42,7 @@ func Server(number int) string { return fmt.Sprintf("ns-%d.", number+1) }
 const (
 	probeTTL    = 5
 	serverTTL   = 6 * 24 * 3600
-	negativeTTL = 3600
+	negativeTTL = probeTTL
 	// Only the key set's signatures follow the plan. All others are made once in a dataCycle and
 	// dated back by one, so that only a clock which is months behind rejects them. They outlast the plan.
 	dataCycle  = 60 * 24 * 3600
@@ -65,6 +71,8 @@ type signatureID struct {
 	rrsetID
 	zsk   string
 	cycle int64
+	// bad is set for a signature that does not verify.
+	bad bool
 }
 
 type signed struct{ records, signatures []dns.RR }
@@ -118,7 +126,7 @@ func (z *Zone) add(rr dns.RR) {
 
 func (z *Zone) addData(addresses []netip.Addr) {
 	z.add(&dns.SOA{
-		Hdr: header(".", dns.TypeSOA, negativeTTL), Ns: Server(0), Mbox: "lab.", Serial: 1, Minttl: negativeTTL,
+		Hdr: header(".", dns.TypeSOA, negativeTTL), Ns: Server(0), Mbox: mailbox, Serial: 1, Minttl: negativeTTL,
 	})
 	for number, address := range addresses {
 		z.add(&dns.NS{Hdr: header(".", dns.TypeNS, serverTTL), Ns: Server(number)})
@@ -179,8 +187,9 @@ func (z *Zone) rrset(id rrsetID, at int64) (signed, error) {
 	if len(s.records) == 0 {
 		return s, nil
 	}
+	bad, _ := keyset.Within(z.timeline.BadData, at)
 	for _, zsk := range z.timeline.SigningZoneKeys(max(at, z.timeline.Sets[0].From)) {
-		signature, err := z.dataSignature(signatureID{id, zsk.Name, roundDown(at, dataCycle) / dataCycle})
+		signature, err := z.dataSignature(signatureID{id, zsk.Name, roundDown(at, dataCycle) / dataCycle, bad})
 		if err != nil {
 			return signed{}, err
 		}
@@ -248,6 +257,9 @@ func (z *Zone) dataSignature(id signatureID) (dns.RR, error) {
 	}
 	if err := signature.Sign(zsk.signer, records); err != nil {
 		return nil, err
+	}
+	if id.bad {
+		signature.Expiration++ // The signature covers this field.
 	}
 	z.dataSignatures[id] = signature
 	return signature, nil

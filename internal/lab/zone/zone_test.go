@@ -62,7 +62,7 @@ func TestEverySetValidatesWithItsSignersAlone(t *testing.T) {
 	z := textbook(t, Keyring(t.TempDir()))
 	for _, set := range z.timeline.Sets {
 		now := z.timeline.Start.Add(time.Duration(set.From) * time.Second)
-		keySet := z.Answer(query(".", dns.TypeDNSKEY, 512), set.From, keyset.TCP)
+		keySet := z.Answer(query(".", dns.TypeDNSKEY, 512), &z.timeline.Sites[0], set.From, keyset.TCP)
 		if wire, _ := keySet.Pack(); len(wire) != set.Bytes {
 			t.Errorf("on %v the response has %d bytes, and the model thinks %d", now, len(wire), set.Bytes)
 		}
@@ -73,7 +73,7 @@ func TestEverySetValidatesWithItsSignersAlone(t *testing.T) {
 				t.Errorf("on %v, verifying with %s gives %t", now, key.Name, got)
 			}
 		}
-		probe := z.Answer(query("PRObe.", dns.TypeA, 1232), set.From, keyset.UDP).Answer
+		probe := z.Answer(query("PRObe.", dns.TypeA, 1232), &z.timeline.Sites[0], set.From, keyset.UDP).Answer
 		if !verifies(keys, only[*dns.A](probe), only[*dns.RRSIG](probe), now) {
 			t.Errorf("on %v the probe's name does not verify", now)
 		}
@@ -83,13 +83,13 @@ func TestEverySetValidatesWithItsSignersAlone(t *testing.T) {
 func TestDenialCoversTheName(t *testing.T) {
 	z := textbook(t, Keyring(t.TempDir()))
 	for name, owner := range map[string]string{"com.": ".", "org.": Server(0), "below.probe.": Probe(0)} {
-		reply := z.Answer(query(name, dns.TypeA, 1232), 0, keyset.UDP)
+		reply := z.Answer(query(name, dns.TypeA, 1232), &z.timeline.Sites[0], 0, keyset.UDP)
 		if proof := only[*dns.NSEC](reply.Ns); reply.Rcode != dns.RcodeNameError || proof[0].Header().Name != owner {
 			t.Errorf("%s should be denied by the record of %s:\n%v", name, owner, reply)
 		}
 	}
-	if reply := z.Answer(query(Probe(0), dns.TypeTXT, 1232), 0, keyset.UDP); reply.Rcode != dns.RcodeSuccess ||
-		len(reply.Answer) > 0 {
+	reply := z.Answer(query(Probe(0), dns.TypeTXT, 1232), &z.timeline.Sites[0], 0, keyset.UDP)
+	if reply.Rcode != dns.RcodeSuccess || len(reply.Answer) > 0 {
 		t.Errorf("a missing type should give an empty answer:\n%v", reply)
 	}
 }
@@ -104,6 +104,7 @@ func TestKeysLastFromOneStartToTheNext(t *testing.T) {
 
 func TestServerTruncatesOverUDPAndAnswersOverTCP(t *testing.T) {
 	z := textbook(t, Keyring(t.TempDir()))
+	z.timeline.Sites[0].MaxReply = 4096
 	listener, err := Listen(netip.AddrPortFrom(loopback, 0))
 	if err != nil {
 		t.Fatal(err)
@@ -130,5 +131,32 @@ func TestServerTruncatesOverUDPAndAnswersOverTCP(t *testing.T) {
 	stop()
 	if err := <-stopped; err != nil {
 		t.Error(err)
+	}
+}
+
+func TestADenialHasTheSizeThatTheModelGivesIt(t *testing.T) {
+	z := textbook(t, Keyring(t.TempDir()))
+	wire, _ := z.Answer(query(Missing(3), dns.TypeA, 1232), &z.timeline.Sites[0], 0, keyset.UDP).Pack()
+	if want := z.timeline.DenialBytes(0); len(wire) != want {
+		t.Errorf("the denial has %d bytes, want %d", len(wire), want)
+	}
+}
+
+func TestASiteTruncatesAboveItsMaxReplyWithTheCookie(t *testing.T) {
+	z := textbook(t, Keyring(t.TempDir()))
+	asked := query(".", dns.TypeDNSKEY, 4096)
+	asked.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_COOKIE{Code: dns.EDNS0COOKIE, Cookie: "0123456789abcdef"}}
+	for _, test := range []struct {
+		site      keyset.Site
+		truncated bool
+	}{
+		{keyset.Site{MaxReply: 863}, true},
+		{keyset.Site{MaxReply: 864}, false},
+		{keyset.Site{MaxReply: 863 + keyset.CookieBytes, Cookies: true}, true},
+		{keyset.Site{MaxReply: 864 + keyset.CookieBytes, Cookies: true}, false},
+	} {
+		if got := z.Answer(asked, &test.site, 0, keyset.UDP).Truncated; got != test.truncated {
+			t.Errorf("%+v: truncated is %t", test.site, got)
+		}
 	}
 }
