@@ -267,7 +267,7 @@ func (r *Resolver) Retry(now int64) bool {
 	}
 	timer, f := &t.Fetch[kind], &r.outcomes[kind]
 	switch {
-	case timer.Stage == Idle || now == t.Life || now == t.Restart.Next:
+	case timer.Stage == Idle || now == t.Strays || now == t.Life || now == t.Restart.Next:
 		return false
 	case timer.Stage == Waiting:
 		r.drawWhileWaiting(now)
