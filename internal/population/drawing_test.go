@@ -176,7 +176,6 @@ func TestFields(t *testing.T) {
 		},
 		"offline: [{every: 60d, offset: -1h, for: 2h}, {at: 1h, for: 1h}, " +
 			"{at: 5d, for: 0s}, {at: -9d, for: 1d}]": func(b *behaviour) {
-			b.PlannedOutages = true
 			b.Outages = []keyset.Span{
 				{From: -9 * day, To: -8 * day}, {From: -hour, To: 2 * hour}, {From: 60*day - hour, To: 60*day + hour},
 			}

@@ -55,8 +55,6 @@ type Behaviour struct {
 	Restarts Restarts
 	// Outages is sorted. Its spans are not empty and do not touch; some may lie before the start.
 	Outages []keyset.Span
-	// PlannedOutages is set unless they all come at random, so that others may come back in the same second.
-	PlannedOutages bool
 
 	ClockOffset int64
 	// ClockSetAfter is how long ClockOffset holds after each start. Zero is for ever.

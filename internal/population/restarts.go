@@ -13,8 +13,6 @@ type Restarts struct {
 	// Times is sorted. Some may lie before the plan's start.
 	Times  []int64
 	Cycles []Cycle
-	// DrawnGaps has a bit for each of those whose gap was drawn from a range, and so keeps in step with nobody else's.
-	DrawnGaps uint64
 	// MeanGap is that of its restarts at random, or zero if it has none.
 	MeanGap int64
 
@@ -33,7 +31,6 @@ func (c Cycle) From(second int64) int64 {
 	}
 	return second + (c.Every-(second-c.First)%c.Every)%c.Every
 }
-
 
 // During lists the restarts in a span, which must not begin at keyset.Always.
 func (r *Restarts) During(span keyset.Span) (times []int64) {

@@ -23,9 +23,6 @@ func (d *drawing) restarts(b *Behaviour) {
 		case s.meanGap > 0:
 			r.addAtRandom(d.atRandom(entry, s.meanGap), d.roster.timeline)
 		case s.Every > 0:
-			if d.child(entry, value.ScheduleEvery).op != value.OpNumber {
-				r.DrawnGaps |= 1 << len(r.Cycles)
-			}
 			r.Cycles = append(r.Cycles, s.Cycle)
 		case s.First < keyset.Never:
 			r.Times = append(r.Times, s.First)
@@ -75,7 +72,6 @@ const longestMeanGap = 3_000_000_000
 // outages lists them up to the plan's end. The n-th of an entry does not depend on where that is.
 func (d *drawing) outages(b *Behaviour) {
 	outages, list := b.Outages[:0], d.field(value.Offline)
-	b.PlannedOutages = false
 	for i := range int(list.count) {
 		entry := d.child(list, i)
 		if !d.applies(entry, value.ScheduleShare) {
@@ -86,7 +82,6 @@ func (d *drawing) outages(b *Behaviour) {
 			outages = d.appendOutagesAtRandom(outages, entry, s.meanGap)
 			continue
 		}
-		b.PlannedOutages = true
 		for n, at := int64(1), s.First; at < d.roster.timeline.End; n, at = n+1, at+cmp.Or(s.Every, keyset.Never) {
 			// Negative counters keep each outage's length apart from the entry's other draws.
 			outages = d.appendOutage(outages, entry, at, draw.Key(entry.key.At(-n)))

@@ -18,7 +18,7 @@ import (
 func TestDrawIfShowsAndGivesWhatDrawDoes(t *testing.T) {
 	whole := cmp.Options{cmpopts.EquateEmpty(), cmp.AllowUnexported(population.Restarts{})}
 	early := cmpopts.IgnoreFields(population.Behaviour{}, "Anchors", "Installs", "Outages",
-		"PlannedOutages", "Restarts",
+		"Restarts",
 		// A mend may change these.
 		"Mends", "Learned", "RepairAfter", "Validation", "State", "ClockOffset", "ClockDriftPPB", "TCP", "Fragments",
 		"LossPPB")

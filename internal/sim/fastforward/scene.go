@@ -51,7 +51,7 @@ type Scene struct {
 	// Cache returns the resolver at an index among somebody's upstreams.
 	Cache func(index int) (*population.Resolver, error)
 
-	histories, surveys sync.Map
+	histories sync.Map
 }
 
 type playedOnce struct {

@@ -33,8 +33,6 @@ type cache struct {
 	outlastsSignatures bool
 	// mayStayOnUDP is that of the reply which brought its set.
 	mayStayOnUDP bool
-	// antique is set if its set is older than any in the timeline, the first of which stands in for it.
-	antique bool
 	// starved is set while it does not ask again, whoever could answer (failure_follows_clock).
 	starved bool
 	// repeatsExpired is set while a client's probe may get the set that has expired in it (repeats_reply_for).
@@ -50,8 +48,7 @@ type cache struct {
 func (c *cache) empty() {
 	c.choice = Offers{}
 	c.filled, c.starved = false, false
-	c.held, c.antique = false, false
-	c.byProbes = false
+	c.held, c.byProbes = false, false
 	c.oldData, c.newData = false, false
 	c.oldDataUntil = keyset.Always
 	c.newDataFrom = keyset.Never
@@ -76,8 +73,7 @@ func (c *cache) bogus() bool { return c.trouble != verdict.NoCause && !c.trouble
 func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime int64) {
 	c, p := &r.cache, r.profile
 	c.filled, c.starved = true, false
-	c.held, c.antique = got.set != NoSet, false
-	c.byProbes = false
+	c.held, c.byProbes = got.set != NoSet, false
 	c.trouble, c.mayStayOnUDP = trouble, got.mayStayOnUDP
 	r.set = got.set
 	r.Consulted.Renewed, c.choice = c.held, got.choice

@@ -41,7 +41,7 @@ func (t Timing) After(e *Effect) (_ Timing, ok bool) {
 // Cues returns those that can come next, unless overload or the resolver's own dates have a say.
 func (t Timing) Cues(s *Shape, outages bool) []Cue {
 	if !s.On() {
-		return []Cue{backAtRandom, restartedOnce}
+		return []Cue{restartedOnce}
 	}
 	cues := []Cue{Restarted}
 	for kind := range Fetches {
@@ -61,7 +61,7 @@ func (t Timing) Cues(s *Shape, outages bool) []Cue {
 func NoticeCues(s *Shape, outages bool) []Cue {
 	switch {
 	case !s.On():
-		return []Cue{noticed, backAtRandom, restartedOnce}
+		return []Cue{noticed, restartedOnce}
 	case outages:
 		return []Cue{noticed, switchedOff}
 	}
@@ -69,7 +69,7 @@ func NoticeCues(s *Shape, outages bool) []Cue {
 }
 
 // Starts reports whether the cue is a start.
-func (c Cue) Starts() bool { return c == Restarted || c == restartedOnce || c == backAtRandom }
+func (c Cue) Starts() bool { return c == Restarted || c == restartedOnce }
 
 // StartsLike reports whether two starts that lead to the same Shape set the same timers and times.
 func (e *Effect) StartsLike(other *Effect) bool {

@@ -29,8 +29,6 @@ const (
 	noticed
 	restartedOnce
 	switchedOff
-	// backAtRandom is the end of an outage that was not planned.
-	backAtRandom
 
 	// Defeated is added to a cue if overload defeats the fetch that it leads to.
 	Defeated
@@ -134,7 +132,7 @@ func (r *Resolver) Install(now int64) bool {
 
 // cueOfLife looks at what the schedules are about to do, and leaves them as they were.
 func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
-	b, was := r.behaviour, r.schedules
+	was := r.schedules
 	switch {
 	case r.due.unscheduled <= now:
 		return 0, false
@@ -143,13 +141,9 @@ func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	}
 	wasOn, halt := r.life.on, r.Timers.Halt
 	restarted := r.advanceSchedules(now)
-	switch {
-	case !r.life.on:
+	cue = restartedOnce
+	if !r.life.on {
 		cue = switchedOff
-	case !wasOn && !b.PlannedOutages:
-		cue = backAtRandom
-	default:
-		cue = restartedOnce
 	}
 	r.schedules, r.life.on = was, wasOn
 	r.Timers.Halt = halt
@@ -173,7 +167,6 @@ func (r *Resolver) takeCue(cue Cue, now int64) {
 		t.Life = now
 	case kind == Life:
 		t.Life, r.schedules.next = now, now
-		b.PlannedOutages = cue != backAtRandom
 		b.Restarts.Times = []int64{now}
 		if cue == switchedOff {
 			b.Outages = []keyset.Span{{From: now, To: keyset.Never}}

@@ -36,7 +36,6 @@ type forwarding struct {
 	above Inherited
 	// metError is set if any of them gives SERVFAIL to a query without the CD bit.
 	metError bool
-	antique  bool
 	// passes, home and maxReply are those of its only cache, and relay stands in for them if it has several.
 	passes   bool
 	home     uint8
@@ -116,7 +115,6 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	}
 	f.above, f.metError = a.Inherited, a.metError
 	f.above.Lags, f.above.OldData = a.Lags || a.down || a.slow, served && a.OldData
-	f.antique = a.antique
 	f.exposed = (served || f.relaying) && (len(r.Upstreams) > 1 || a.hasOffers)
 	f.relay = relayPath{}
 	switch {
@@ -161,7 +159,7 @@ type answers struct {
 	// refused is set if any cache gives the resolver SERVFAIL for a bogus set, and failing if any does for all queries.
 	refused, failing bool
 	// Each of these is set if it holds for any cache.
-	down, slow, metError, mixesCookies, hasOffers, antique bool
+	down, slow, metError, mixesCookies, hasOffers bool
 
 	denials  denials
 	supply   supply
@@ -232,14 +230,6 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if got.passed && !got.unanswered && r.isRefused(&r.World.Sets[got.set], answer.Lacks, answer.ChecksAll) {
 			got.unanswered, got.refused = true, true
-		}
-		if answer.Antique { // Its stand-in has long expired. If this clock lets that through, the real one is open.
-			open := got.set == 0 && got.timely
-			r.thisSet()
-			a.antique = true
-			if open {
-				a.Doubt, a.MayRefuse = verdict.Opaque, true
-			}
 		}
 		if got.set != NoSet && answer.Offers.has(cachedSet) {
 			r.askUndecided(got, &answer.Offers, now)

@@ -47,12 +47,6 @@ func (r *Resolver) see(set int32) {
 	}
 }
 
-// SameAs compares two states, but for what see notes: whether it does may depend on a mend of a later phase.
-func (s *State) SameAs(other State) bool {
-	other.upkeep.signers = s.upkeep.signers
-	return *s == other
-}
-
 // planUpkeep brings both times up to date after an event.
 func (r *Resolver) planUpkeep(now int64) {
 	if b := r.behaviour; b.RepairAfter|b.AnchorRefresh.Every != 0 {

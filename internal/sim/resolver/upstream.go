@@ -50,8 +50,6 @@ type UpstreamState struct {
 	Bogus bool
 	// CachesErrors is set when a client that has once asked without the CD bit gets SERVFAIL from then on.
 	CachesErrors bool
-	// Antique is set if its set may be older than any in the timeline, the first of which stands in for it.
-	Antique bool
 }
 
 // Inherited is the part of an UpstreamState that a cache has if any of its own upstreams does.
@@ -130,7 +128,6 @@ func (r *Resolver) Answer(_ int64, answer *UpstreamAnswer) {
 		if r.cache.held && (answer.Passes || !r.awaitsNewSignatures()) {
 			answer.Set, answer.Expires = r.handsOn, r.Timers.Expires
 			answer.Edition, answer.OldData = r.edition(), answer.OldData || r.cache.oldData
-			answer.Antique = r.cache.antique || f.antique
 		}
 	}
 }
