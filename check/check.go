@@ -91,6 +91,7 @@ func Plan(p *plan.Plan) (*Result, error) {
 	c.retirements()
 	c.zoneKeyRolls()
 	c.algorithms()
+	c.newAlgorithms()
 	c.signatures()
 	c.sizes()
 	c.denials()

@@ -20,6 +20,15 @@ const (
 	defaultRSABits = 2048
 )
 
+// MLDSA44 is the number of ML-DSA-44. Other stands for an algorithm that has no number yet, and is the highest that a
+// key may have.
+const (
+	MLDSA44 uint8 = 18
+	Other   uint8 = 31
+)
+
+const otherName = "OTHER"
+
 // algorithm is a signing algorithm. The lengths are in bytes, and zero for RSA, where they vary.
 type algorithm struct {
 	number               uint8
@@ -28,7 +37,7 @@ type algorithm struct {
 	keyLen, signatureLen int
 }
 
-// The lengths are those of RFC 6605 section 4 and RFC 8080 sections 3 and 4.
+// The lengths are those of RFC 6605 section 4, RFC 8080 sections 3 and 4, and FIPS 204.
 var algorithms = []algorithm{
 	{number: dns.RSASHA1, name: "RSASHA1"},
 	{number: dns.RSASHA1NSEC3SHA1, name: "RSASHA1-NSEC3-SHA1"},
@@ -38,9 +47,10 @@ var algorithms = []algorithm{
 	{number: dns.ECDSAP384SHA384, name: "ECDSAP384SHA384", bits: 384, keyLen: 96, signatureLen: 96},
 	{number: dns.ED25519, name: "ED25519", bits: 256, keyLen: 32, signatureLen: 64},
 	{number: dns.ED448, name: "ED448", bits: 456, keyLen: 57, signatureLen: 114},
+	{number: MLDSA44, name: "ML-DSA-44", keyLen: 1312, signatureLen: 2420},
 }
 
-func (a algorithm) isRSA() bool { return a.bits == 0 }
+func (a algorithm) isRSA() bool { return a.number != 0 && a.keyLen == 0 }
 
 var errUnsupported = errors.New("not supported")
 
@@ -68,6 +78,9 @@ func AlgorithmName(number uint8) string {
 	if a, err := lookUp(number); err == nil {
 		return a.name
 	}
+	if number == Other {
+		return otherName
+	}
 	return strconv.Itoa(int(number))
 }
 
@@ -82,4 +95,16 @@ func ParseAlgorithm(text string) (uint8, error) {
 		}
 	}
 	return 0, input.Unknown("algorithm", text, AlgorithmNames())
+}
+
+// ParseAnyAlgorithm is ParseAlgorithm, but also reads those whose keys need Sizes: OTHER, or a number up to that.
+func ParseAnyAlgorithm(text string) (uint8, error) {
+	if strings.EqualFold(text, otherName) {
+		return Other, nil
+	}
+	number, err := strconv.ParseUint(text, 10, 8)
+	if err == nil && number > uint64(dns.ED448) && number <= uint64(Other) {
+		return uint8(number), nil
+	}
+	return ParseAlgorithm(text)
 }

@@ -1,6 +1,7 @@
 package dnskey
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 type Key struct {
 	Algorithm uint8
 	Bits      int
+	// Sizes is zero if they follow from the algorithm.
+	Sizes Sizes `json:",omitzero"`
 	// PublicKey is in base64.
 	PublicKey string
 	Digest    Digest
@@ -49,6 +52,8 @@ func New(number uint8, bits int) (Key, error) {
 		return Key{}, fault.BadInputf("an RSA key cannot have %d bits", bits).
 			WithFix("give a size from %d to %d", minRSABits, maxRSABits)
 	case a.isRSA():
+	case a.bits == 0 && bits != 0:
+		return Key{}, fault.BadInputf("%s keys have only one size", a.name).WithFix("leave out bits")
 	case bits == 0 || (bits <= a.bits && bits >= a.bits-8): // Edwards curves also go by their field sizes, 255 and 448
 		bits = a.bits
 	default:
@@ -126,20 +131,23 @@ func (k Key) Record(flags uint16) *dns.DNSKEY {
 		Flags: flags, Protocol: 3, Algorithm: k.Algorithm, PublicKey: k.PublicKey,
 	}
 	if k.PublicKey == "" {
-		const exponentLen = 4 // 65537 after its length byte
-		a, _ := lookUp(k.Algorithm)
-		if a.isRSA() {
-			a.keyLen = exponentLen + k.SignatureLen()
-		}
-		record.PublicKey = base64.StdEncoding.EncodeToString(make([]byte, a.keyLen))
+		record.PublicKey = base64.StdEncoding.EncodeToString(make([]byte, k.publicKeyLen()))
 	}
 	return record
+}
+
+func (k Key) publicKeyLen() int {
+	const exponentLen = 4 // 65537 after its length byte
+	if a, _ := lookUp(k.Algorithm); !a.isRSA() {
+		return cmp.Or(a.keyLen, k.Sizes.Key)
+	}
+	return exponentLen + k.SignatureLen()
 }
 
 // SignatureLen is the length in bytes of a signature by this key.
 func (k Key) SignatureLen() int {
 	if a, _ := lookUp(k.Algorithm); !a.isRSA() {
-		return a.signatureLen
+		return cmp.Or(a.signatureLen, k.Sizes.Signature)
 	}
 	return (k.Bits + 7) / 8
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/plan"
 )
 
@@ -50,7 +49,7 @@ func zoneKeys(zone plan.Zone, served Span) (keys []ZoneKey) {
 			out := rolls[i+1]
 			key := ZoneKey{
 				Name:        fmt.Sprintf("ZSK %d.%d", s+1, i+1),
-				Key:         dnskey.Key{Algorithm: series.Algorithm, Bits: series.Bits},
+				Key:         series.Shape(),
 				Published:   Span{From: resumed(stopped, in.From), To: resumed(stopped, out.Until)},
 				Signing:     Span{From: resumed(stopped, in.At), To: resumed(stopped, out.At)},
 				SignsKeySet: series.SignsKeySet,

@@ -40,7 +40,7 @@ func (p *Plan) zoneBefore(at int64) []string {
 		for i, in := range rolls[:len(rolls)-1] {
 			out := rolls[i+1]
 			if min(in.From, in.At) < at {
-				f.add(series.Algorithm, series.Bits, series.SignsKeySet && in.At < at,
+				f.add(series.Shape(), series.SignsKeySet && in.At < at,
 					min(in.From, at), min(in.At, at), min(out.At, at), min(out.Until, at))
 			}
 		}

@@ -85,6 +85,8 @@ const (
 type Series struct {
 	Algorithm uint8
 	Bits      int
+	// Sizes is zero if they follow from the algorithm.
+	Sizes dnskey.Sizes `json:",omitzero"`
 	// From and Until are nil for a series without that bound.
 	From, Until *int64
 	// PublishedFrom and PublishedUntil bound the time in which the series' keys are in the key set.
@@ -97,6 +99,11 @@ type Series struct {
 	// Rolls gives exact rolls instead, in order.
 	Rolls   []Roll
 	Overlap int64
+}
+
+// Shape returns what all its keys have in common.
+func (s Series) Shape() dnskey.Key {
+	return dnskey.Key{Algorithm: s.Algorithm, Bits: s.Bits, Sizes: s.Sizes}
 }
 
 // Roll is the moment At which the next zone-signing key takes over.

@@ -47,7 +47,7 @@ func (p *Plan) NameOf(key dnskey.Key) (name string, ok bool) {
 }
 
 func (r *reader) key(value input.Value) dnskey.Key {
-	fields := value.Fields("algorithm", "bits", "file", "tag", "dnskey", "ds")
+	fields := value.Fields("algorithm", "bits", "key_bytes", "signature_bytes", "file", "tag", "dnskey", "ds")
 	bits := int(fields.Get("bits").Int())
 	sources := slices.DeleteFunc([]string{"file", "dnskey", "ds"}, func(name string) bool {
 		return !fields.Get(name).Present()
@@ -60,6 +60,9 @@ func (r *reader) key(value input.Value) dnskey.Key {
 	}
 	if len(sources) > 1 {
 		value.Failf("the key has both %s and %s", sources[0], sources[1]).WithFix("keep one")
+	}
+	if hasSizes(fields) {
+		value.Failf("a real key has its own sizes").WithFix("leave out key_bytes and signature_bytes")
 	}
 	source := fields.Get(sources[0])
 	key := input.Read(source, func(text string) (dnskey.Key, error) {
@@ -83,10 +86,37 @@ func (r *reader) key(value input.Value) dnskey.Key {
 	return key
 }
 
-// shape reads the fields algorithm and bits.
+// shape reads the fields algorithm and bits, or key_bytes and signature_bytes.
 func shape(fields input.Fields) dnskey.Key {
-	key, err := dnskey.New(input.Read(fields.Need("algorithm"), dnskey.ParseAlgorithm), int(fields.Get("bits").Int()))
+	if hasSizes(fields) {
+		return sizedShape(fields)
+	}
+	number := input.Read(fields.Need("algorithm"), dnskey.ParseAnyAlgorithm)
+	if !dnskey.IsKnown(number) {
+		fields.Get("algorithm").Failf("the sizes of algorithm %s are not known", dnskey.AlgorithmName(number)).
+			WithFix("add key_bytes and signature_bytes")
+	}
+	key, err := dnskey.New(number, int(fields.Get("bits").Int()))
 	fields.Get("bits").Check(err)
+	return key
+}
+
+func hasSizes(fields input.Fields) bool {
+	return fields.Get("key_bytes").Present() || fields.Get("signature_bytes").Present()
+}
+
+func sizedShape(fields input.Fields) dnskey.Key {
+	if bits := fields.Get("bits"); bits.Present() {
+		bits.Failf("the key has its size both in bits and in bytes").WithFix("keep one")
+	}
+	number := dnskey.Other
+	if algorithm := fields.Get("algorithm"); algorithm.Present() {
+		number = input.Read(algorithm, dnskey.ParseAnyAlgorithm)
+	}
+	key, err := dnskey.NewSized(number, dnskey.Sizes{
+		Key: int(fields.Need("key_bytes").Int()), Signature: int(fields.Need("signature_bytes").Int()),
+	})
+	fields.Get("key_bytes").Check(err)
 	return key
 }
 

@@ -43,10 +43,10 @@ func (r *reader) zone(fields input.Fields) {
 
 func (r *reader) series(value input.Value) Series {
 	fields := value.Fields("algorithm", "bits", "from", "until", "first_roll", "roll_every", "rolls", "overlap",
-		"published_from", "published_until", "signs_key_set")
+		"published_from", "published_until", "signs_key_set", "key_bytes", "signature_bytes")
 	key := shape(fields)
 	series := Series{
-		Algorithm: key.Algorithm, Bits: key.Bits,
+		Algorithm: key.Algorithm, Bits: key.Bits, Sizes: key.Sizes,
 		From: r.optionalTime(fields.Get("from")), Until: r.optionalTime(fields.Get("until")),
 		PublishedFrom:  r.optionalTime(fields.Get("published_from")),
 		PublishedUntil: r.optionalTime(fields.Get("published_until")),

@@ -87,6 +87,9 @@ type keyFile struct {
 	Bits      int    `json:"bits,omitempty"`
 	DNSKEY    string `json:"dnskey,omitempty"`
 	DS        string `json:"ds,omitempty"`
+
+	KeyBytes       int `json:"key_bytes,omitempty"`
+	SignatureBytes int `json:"signature_bytes,omitempty"`
 }
 
 type initialFile struct {
@@ -182,7 +185,10 @@ func keyFiles(keys map[string]dnskey.Key) map[string]keyFile {
 }
 
 func newKeyFile(key dnskey.Key) keyFile {
-	file := keyFile{Algorithm: dnskey.AlgorithmName(key.Algorithm), Bits: key.Bits}
+	file := keyFile{
+		Algorithm: dnskey.AlgorithmName(key.Algorithm), Bits: key.Bits,
+		KeyBytes: key.Sizes.Key, SignatureBytes: key.Sizes.Signature,
+	}
 	if key.PublicKey != "" {
 		file.DNSKEY = key.RData()
 	} else if key.Real() {
@@ -193,7 +199,7 @@ func newKeyFile(key dnskey.Key) keyFile {
 
 func (p *Plan) seriesFile(series Series) seriesFile {
 	file := seriesFile{
-		keyFile: newKeyFile(dnskey.Key{Algorithm: series.Algorithm, Bits: series.Bits}),
+		keyFile: newKeyFile(series.Shape()),
 		Overlap: input.FormatDuration(series.Overlap), SignsKeySet: series.SignsKeySet,
 		From: p.optionalDate(series.From), Until: p.optionalDate(series.Until),
 		PublishedFrom: p.optionalDate(series.PublishedFrom), PublishedUntil: p.optionalDate(series.PublishedUntil),

@@ -21,6 +21,9 @@ const (
 	rsa     Algorithms = 1<<dns.RSASHA1 | 1<<dns.RSASHA1NSEC3SHA1 | 1<<dns.RSASHA256 | 1<<dns.RSASHA512
 	ecdsa   Algorithms = 1<<dns.ECDSAP256SHA256 | 1<<dns.ECDSAP384SHA384
 	edwards Algorithms = 1<<dns.ED25519 | 1<<dns.ED448
+
+	// Deployed holds the algorithms that any built-in profile verifies.
+	Deployed = rsa | ecdsa | edwards
 )
 
 var builtins = append(
@@ -62,7 +65,7 @@ func common(name string) *Profile {
 		RemoveHoldDown:       30 * day,
 		InstallsReseed:       true,
 		ClientFetchesAreSeen: true,
-		Algorithms:           rsa | ecdsa | edwards,
+		Algorithms:           Deployed,
 		RetryWhenFailing:     15 * minute,
 		EDNS:                 1232,
 		MaxReply:             4096,

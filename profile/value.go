@@ -1,13 +1,11 @@
 package profile
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/miekg/dns"
-
+	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 )
@@ -100,24 +98,20 @@ type algorithms struct{ field *Algorithms }
 
 func (a algorithms) String() string {
 	var names []string
-	for _, number := range slices.Sorted(maps.Keys(dns.AlgorithmToString)) {
+	for number := range dnskey.Other + 1 {
 		if a.field.Has(number) {
-			names = append(names, dns.AlgorithmToString[number])
+			names = append(names, dnskey.AlgorithmName(number))
 		}
 	}
 	return strings.Join(names, " ")
 }
 
 func (a algorithms) Set(text string) error {
-	all := rsa | ecdsa | edwards
 	*a.field = 0
 	for name := range strings.FieldsSeq(text) {
-		number := dns.StringToAlgorithm[strings.ToUpper(name)]
-		if parsed, err := strconv.ParseUint(name, 10, 8); err == nil {
-			number = uint8(parsed)
-		}
-		if !all.Has(number) {
-			return input.Unknown("algorithm", name, strings.Fields(algorithms{&all}.String()))
+		number, err := dnskey.ParseAnyAlgorithm(name)
+		if err != nil {
+			return err
 		}
 		*a.field |= 1 << number
 	}

@@ -158,10 +158,7 @@ func (v *view) roles(key string) []string {
 }
 
 func describeKey(key dnskey.Key) string {
-	text := dnskey.AlgorithmName(key.Algorithm)
-	if key.IsRSA() {
-		text += ", " + display.Plural(key.Bits, "bit")
-	}
+	text := key.Kind()
 	if key.Real() {
 		text += fmt.Sprint(", tag ", key.Tag())
 	}

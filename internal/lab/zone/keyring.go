@@ -87,9 +87,8 @@ func (ring Keyring) keysFor(timeline *keyset.Timeline) (keys, error) {
 }
 
 func (ring Keyring) keyWithFreeTags(name string, like dnskey.Key, taken map[uint16]bool) (key, error) {
-	if like.Algorithm == dns.ED448 || like.Algorithm < dns.ECDSAP256SHA256 && like.Bits < 1024 {
-		return key{}, fault.BadInputf("the lab cannot make a key like %s (%s, %d bits)",
-			name, dnskey.AlgorithmName(like.Algorithm), like.Bits).
+	if like.Algorithm >= dns.ED448 || like.Algorithm < dns.ECDSAP256SHA256 && like.Bits < 1024 {
+		return key{}, fault.BadInputf("the lab cannot make a key like %s (%s)", name, like.Kind()).
 			WithFix("use RSA of at least 1024 bits, ECDSA or ED25519")
 	}
 	for attempt := 0; ; attempt++ {
