@@ -89,6 +89,7 @@ func Plan(p *plan.Plan) (*Result, error) {
 	c.standing = c.standings()
 	c.switches()
 	c.retirements()
+	c.thefts()
 	c.zoneKeyRolls()
 	c.algorithms()
 	c.newAlgorithms()

@@ -72,6 +72,11 @@ func TestRules(t *testing.T) {
 		edits, want []string
 	}{
 		{"a patient rollover", revoke + "{id: remove, at: 130d, remove: A}", nil, nil},
+		{"a theft without a revocation", "{id: theft, at: 5d, compromise: [A, B]}", nil,
+			[]string{"warning stolen-not-revoked theft"}},
+		{"a theft long before the revocation", "{id: theft, at: 5d, compromise: A}, " + revoke, nil,
+			[]string{"warning stolen-revoked-late revoke"}},
+		{"a theft after the revocation", revoke + "{id: theft, at: 150d, compromise: A}", nil, nil},
 		{"a set of 1,222 bytes fits only without a cookie", publish, barelyFits, []string{"warning cookie-size publish"}},
 		{"which no site sends", publish, append([]string{"near}", "near, cookies: false}", "20m}", "20m, cookies: false}"},
 			barelyFits...), nil},

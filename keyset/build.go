@@ -74,7 +74,8 @@ func (t *Timeline) phases(p *plan.Plan, states []plan.State) []Phase {
 	phases := []Phase{{Step: plan.Baseline, Span: Span{To: p.End}}}
 	for i, step := range p.Steps {
 		phases[i].To = step.At
-		phases = append(phases, Phase{Step: step.ID, Span: Span{From: step.At, To: p.End}})
+		phases = append(phases,
+			Phase{Step: step.ID, Span: Span{From: step.At, To: p.End}, Stolen: t.Named(states[i+1].Stolen...)})
 	}
 	// A revoked key's signature validates nothing, so its removal drops no signer.
 	var remaining Keys

@@ -88,6 +88,8 @@ type Phase struct {
 	// NextSigners holds the keys that remain signing after the plan next drops a
 	// signer, if all are published by the phase's last second. Otherwise it is empty.
 	NextSigners Keys
+	// Stolen holds the keys that have been compromised by the phase's start.
+	Stolen Keys
 }
 
 // Timeline is everything that a resolver can learn about the root during a plan.

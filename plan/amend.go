@@ -55,7 +55,7 @@ func CheckAmendment(old, amended *Plan, savedSteps int) error {
 			return fault.Refusedf("the new plan changes step %q, which is already saved", step.ID).
 				WithFix("keep it as step %d, and undo it with a later step or branch at it", i+1)
 		}
-		used = union(used, step.Publish, step.Destroy)
+		used = union(used, step.Publish, step.Destroy, step.Compromise)
 	}
 	for _, name := range used {
 		if old.Keys[name] != amended.Keys[name] {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -31,7 +32,12 @@ type Limits struct {
 	PeakPPB *int64
 	// Except names the causes that do not count. It is sorted.
 	Except []string
+	// UsersExposedPPB is nil if the plan leaves it to UsersExposed.
+	UsersExposedPPB *int64 `json:",omitempty"`
 }
+
+// UsersExposed returns the share that may still trust a stolen key at the plan's end, in parts per billion.
+func (l *Limits) UsersExposed() int64 { return *cmp.Or(l.UsersExposedPPB, &l.UsersFailingPPB) }
 
 // Peak returns the share that no minute may exceed, in parts per billion.
 func (l *Limits) Peak() int64 {
@@ -64,7 +70,7 @@ func (r *reader) limits(fields input.Fields) {
 	if !value.Present() {
 		return
 	}
-	limits := value.Fields("users_failing", "after", "peak", "for", "except")
+	limits := value.Fields("users_failing", "after", "peak", "for", "except", "users_exposed")
 	r.Limits = &Limits{
 		UsersFailingPPB: input.Read(limits.Need("users_failing"), input.ParseLimit),
 		After:           length(limits.Get("after"), 0, defaultGrace),
@@ -72,6 +78,9 @@ func (r *reader) limits(fields input.Fields) {
 	}
 	if peak := limits.Get("peak"); peak.Present() {
 		r.Limits.PeakPPB = new(input.Read(peak, input.ParseLimit))
+	}
+	if exposed := limits.Get("users_exposed"); exposed.Present() {
+		r.Limits.UsersExposedPPB = new(input.Read(exposed, input.ParseLimit))
 	}
 	for _, cause := range limits.Get("except").List() {
 		r.Limits.Except = union(r.Limits.Except, []string{cause.OneOf(Exceptable...)})
@@ -85,6 +94,7 @@ type limitsFile struct {
 	Peak         string   `json:"peak,omitempty"`
 	For          string   `json:"for,omitempty"`
 	Except       []string `json:"except,omitempty"`
+	UsersExposed string   `json:"users_exposed,omitempty"`
 }
 
 func (l *Limits) file() *limitsFile {
@@ -97,6 +107,9 @@ func (l *Limits) file() *limitsFile {
 	}
 	if l.PeakPPB != nil {
 		file.Peak = input.FormatShare(*l.PeakPPB)
+	}
+	if l.UsersExposedPPB != nil {
+		file.UsersExposed = input.FormatShare(*l.UsersExposedPPB)
 	}
 	return file
 }

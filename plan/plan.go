@@ -168,6 +168,8 @@ type Step struct {
 	// Sign is the whole new list of signers, or empty for no change.
 	Sign                    []string
 	Revoke, Remove, Destroy []string
+	// Compromise holds the keys that somebody else can sign with from now on. It changes nothing in the zone.
+	Compromise []string `json:",omitempty"`
 	// DNSKEYTTL is the new TTL, or 0 for no change.
 	DNSKEYTTL int64
 }

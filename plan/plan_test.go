@@ -87,6 +87,7 @@ func TestImpossiblePlansAreBadInput(t *testing.T) {
 		{"remove: [K1]", "remove: [K3]", "key K3 is not published"},
 		{"destroy: [K1]", "publish: [K1]", ":19: publish: in step \"destroy\", key K1 has been revoked"},
 		{last, last + "  - {id: again, at: 190d, destroy: [K1]}", "already been destroyed"},
+		{last, "compromise: K1}\n  - {id: again, at: 190d, compromise: K1}", "already been stolen"},
 		{"at: 60d", "at: 10d", `is not after step "publish"`},
 		{"at: 180d", "at: 200d", "outside the plan"},
 		{"at: 10d", "at: -1s", "outside the plan"},

@@ -140,16 +140,18 @@ func (r *reader) initial(fields input.Fields) {
 func (r *reader) steps(fields input.Fields) {
 	state := r.States()[0]
 	for _, value := range limited(fields.Get("steps"), MaxSteps) {
-		actions := value.Fields("id", "at", "publish", "sign", "revoke", "remove", "destroy", "dnskey_ttl")
+		actions := value.Fields("id", "at", "publish", "sign", "revoke", "remove", "destroy", "compromise",
+			"dnskey_ttl")
 		step := Step{
-			ID:        r.stepID(actions.Need("id")),
-			At:        r.stepTime(actions.Need("at")),
-			Publish:   r.keyList(actions.Get("publish")),
-			Sign:      r.signers(actions.Get("sign")),
-			Revoke:    r.keyList(actions.Get("revoke")),
-			Remove:    r.keyList(actions.Get("remove")),
-			Destroy:   r.keyList(actions.Get("destroy")),
-			DNSKEYTTL: length(actions.Get("dnskey_ttl"), 1, 0),
+			ID:         r.stepID(actions.Need("id")),
+			At:         r.stepTime(actions.Need("at")),
+			Publish:    r.keyList(actions.Get("publish")),
+			Sign:       r.signers(actions.Get("sign")),
+			Revoke:     r.keyList(actions.Get("revoke")),
+			Remove:     r.keyList(actions.Get("remove")),
+			Destroy:    r.keyList(actions.Get("destroy")),
+			Compromise: r.keyList(actions.Get("compromise")),
+			DNSKEYTTL:  length(actions.Get("dnskey_ttl"), 1, 0),
 		}
 		if action, reason := state.impossible(step); reason != nil {
 			actions.Get(action).Check(reason)

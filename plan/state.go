@@ -13,6 +13,8 @@ type State struct {
 	// Revoked holds the keys in the set with the revoke bit. They all sign it.
 	Revoked []string
 	TTL     int64
+	// Stolen holds the keys that any step so far has named in Compromise.
+	Stolen []string
 
 	// everRevoked includes the revoked keys that have since been removed.
 	everRevoked, destroyed []string
@@ -40,6 +42,7 @@ func (s State) after(step Step) State {
 	s.Revoked = without(union(s.Revoked, step.Revoke), step.Remove)
 	s.everRevoked = union(s.everRevoked, step.Revoke)
 	s.destroyed = union(s.destroyed, step.Destroy)
+	s.Stolen = union(s.Stolen, step.Compromise)
 	return s
 }
 
@@ -86,6 +89,7 @@ func (s State) impossible(step Step) (action string, reason *fault.Error) {
 		{"destroy", among(step.Destroy, s.destroyed), "has already been destroyed", "leave it out"},
 		{"destroy", among(step.Destroy, signing), "still signs the key set, as even a revoked key does",
 			"remove it first"},
+		{"compromise", among(step.Compromise, s.Stolen), "has already been stolen", "leave it out"},
 	} {
 		if len(rule.culprits) > 0 {
 			return rule.action, fault.BadInputf("in step %q, key %s %s", step.ID, rule.culprits[0], rule.problem).

@@ -126,14 +126,15 @@ type changeFile struct {
 }
 
 type stepFile struct {
-	ID        string   `json:"id"`
-	At        string   `json:"at"`
-	Publish   []string `json:"publish,omitempty"`
-	Sign      []string `json:"sign,omitempty"`
-	Revoke    []string `json:"revoke,omitempty"`
-	Remove    []string `json:"remove,omitempty"`
-	Destroy   []string `json:"destroy,omitempty"`
-	DNSKEYTTL string   `json:"dnskey_ttl,omitempty"`
+	ID         string   `json:"id"`
+	At         string   `json:"at"`
+	Publish    []string `json:"publish,omitempty"`
+	Sign       []string `json:"sign,omitempty"`
+	Revoke     []string `json:"revoke,omitempty"`
+	Remove     []string `json:"remove,omitempty"`
+	Destroy    []string `json:"destroy,omitempty"`
+	Compromise []string `json:"compromise,omitempty"`
+	DNSKEYTTL  string   `json:"dnskey_ttl,omitempty"`
 }
 
 func (p *Plan) file() planFile {
@@ -169,7 +170,7 @@ func (p *Plan) file() planFile {
 		file.Steps = append(file.Steps, stepFile{
 			ID: s.ID, At: p.Date(s.At), Publish: union(s.Publish), Sign: union(s.Sign),
 			Revoke: union(s.Revoke), Remove: union(s.Remove), Destroy: union(s.Destroy),
-			DNSKEYTTL: unlessZero(s.DNSKEYTTL),
+			Compromise: union(s.Compromise), DNSKEYTTL: unlessZero(s.DNSKEYTTL),
 		})
 	}
 	file.Limits = p.Limits.file()

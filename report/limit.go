@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Rule names one of the three ways in which a phase can be no-go.
+// Rule names one of the ways in which a phase can be no-go.
 type Rule string
 
 const (
@@ -16,6 +16,9 @@ const (
 	RuleSustained Rule = "sustained"
 	// RuleLastMinute is broken by one over users_failing in the phase's last minute.
 	RuleLastMinute Rule = "last-minute"
+	// RuleExposed is broken if more than users_exposed still trust a stolen key at the plan's end. A Limit has it
+	// only if it is broken or may be. Its UsersFailing are then those who are exposed.
+	RuleExposed Rule = "exposed"
 )
 
 // Limit shows how a phase's decision was reached. Users are a minute's failing share of all users, rounded up.
@@ -46,6 +49,8 @@ type Limit struct {
 	WorstPossible int64 `json:"worst_possible,omitempty"`
 	// Except names the causes that these figures leave out.
 	Except []string `json:"except,omitempty"`
+	// Exposed is present in the last phase of a plan with a stolen key.
+	Exposed *ExposureLimit `json:"exposed,omitempty"`
 }
 
 // MostUsers returns the most that may fail in any minute.
@@ -62,6 +67,9 @@ func (l *Limit) NotePossible(users int64) {
 func (l Limit) Allowed() int64 {
 	if l.Rule == RulePeak {
 		return l.PeakAllowed
+	}
+	if l.Rule == RuleExposed && l.Exposed != nil {
+		return l.Exposed.Allowed
 	}
 	return l.UsersAllowed
 }
@@ -83,7 +91,11 @@ func (l *Limit) FewestUsers(users int64) int64 {
 		scaled, _ := bits.Div64(high, low, uint64(allowed))
 		return int64(scaled)
 	}
-	return max(scale(l.UsersFailing+l.UsersUnknown, l.Allowed()), scale(l.MostUsers(), l.PeakAllowed))
+	fewest := max(scale(l.UsersFailing+l.UsersUnknown, l.Allowed()), scale(l.MostUsers(), l.PeakAllowed))
+	if l.Exposed != nil {
+		fewest = max(fewest, scale(l.Exposed.Users, l.Exposed.Allowed))
+	}
+	return fewest
 }
 
 // EarlierRule reports whether the phase was sealed when limits were looked at in one second only, Limit.At.

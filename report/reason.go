@@ -23,6 +23,9 @@ func (p Phase) Reason() string {
 			"In %s, judged under the earlier rule at %s only, %s failing and %s unknown, where the limit allows %s.",
 			p.Step, display.Time(l.At), usersAre(l.UsersFailing), display.Count(l.UsersUnknown),
 			display.Count(l.UsersAllowed))
+	case l.Rule == RuleExposed:
+		return fmt.Sprintf("At the end of %s, %s, where users_exposed allows %s.",
+			p.Step, p.Exposed, display.Count(l.Allowed()))
 	case p.Decision == NoGo:
 		return fmt.Sprintf("In %s, %s failing %s, mainly of %s, where %s.",
 			p.Step, usersAre(l.UsersFailing), l.when(), l.Cause, l.allowance())

@@ -90,7 +90,9 @@ type Phase struct {
 	Risks map[string]int64 `json:"risks"`
 	// Trusting counts the resolvers that hold each key as an anchor at the phase's end.
 	Trusting map[string]int64 `json:"trusting"`
-	Decision Decision         `json:"decision"`
+	// Exposed is present once a key has been stolen.
+	Exposed  *Exposure `json:"exposed,omitempty"`
+	Decision Decision  `json:"decision"`
 	// Limit is present when the plan has limits.
 	Limit *Limit `json:"limit,omitempty"`
 	// Stressed is Limit in the worst further lottery, if the records are a go and that has less margin.

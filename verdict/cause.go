@@ -31,6 +31,8 @@ const (
 	TooManyAnchors
 	Timing
 	LoadNotPlayed
+	// StolenKey is in no Record, whose Trusts shows it. Decisions and lists of owners name it.
+	StolenKey
 	// Causes is the number of causes.
 	Causes
 )
@@ -90,6 +92,8 @@ var descriptions = [Causes]description{
 		"Leave more time around the step, or remove the race that `rollcall explain` names."},
 	LoadNotPlayed: {"load-not-played", "Overload could decide its verdict, and the play of every query had ended.",
 		"Rehearse with `--play-all`, or give the sites the capacity that they need."},
+	StolenKey: {"stolen-key", "It still trusts a stolen key, so the thief can forge any answer for it.",
+		"Take that key out of its anchors and its image."},
 }
 
 // CauseNamed returns the cause that String names so, or NoCause.

@@ -17,7 +17,7 @@ func SetOf(causes ...Cause) (set CauseSet) {
 
 // AnyFailure holds every cause of the verdict Fails.
 const AnyFailure CauseSet = (1<<Causes - 1) &^
-	(1<<NoCause | 1<<NotComputed | 1<<Opaque | 1<<Offline | 1<<Timing | 1<<LoadNotPlayed)
+	(1<<NoCause | 1<<NotComputed | 1<<Opaque | 1<<Offline | 1<<Timing | 1<<LoadNotPlayed | 1<<StolenKey)
 
 // Has reports whether a cause is in the set.
 func (s CauseSet) Has(cause Cause) bool { return s>>cause&1 == 1 }

@@ -94,7 +94,11 @@ func (v reportView) limits(p report.Phase) {
 			worse.UsersFailing, worse.UsersUnknown, worse.Allowed()}
 	}
 	v.heading("Users against the plan's limits")
-	v.table([]string{"step", "rule", "from", ">failing at once", ">unknown", ">allowed", "decision"},
+	harmed := ">failing at once"
+	if l.Rule == report.RuleExposed {
+		harmed = ">exposed"
+	}
+	v.table([]string{"step", "rule", "from", harmed, ">unknown", ">allowed", "decision"},
 		[][]any{append(row, v.onAllSeeds(p))})
 	if l.WorstUsers > 0 {
 		except := ""
@@ -115,6 +119,11 @@ func (v reportView) counts(phases []report.Phase) {
 	v.table([]string{
 		"step", "from", ">validates", ">fails", ">unknown", ">at risk", ">users affected", "decision",
 	}, rows)
+	for _, p := range phases {
+		if p.Exposed != nil {
+			v.textf("  After %s, %s.", p.Step, p.Exposed)
+		}
+	}
 }
 
 // onAllSeeds is phaseDecision, unless another seed decides the phase.

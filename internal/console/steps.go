@@ -76,6 +76,7 @@ func action(s plan.Step) string {
 	add("revoke", s.Revoke)
 	add("remove", s.Remove)
 	add("destroy", s.Destroy)
+	add("compromise", s.Compromise)
 	if s.DNSKEYTTL > 0 {
 		parts = append(parts, "set the TTL to "+display.Duration(s.DNSKEYTTL))
 	}
@@ -178,7 +179,7 @@ func (s step) RuleInWords() string {
 	return map[report.Rule]string{
 		"":              "in one second only", // Model 1 looked at no more.
 		report.RulePeak: "at the peak", report.RuleSustained: "outside a grace",
-		report.RuleLastMinute: "in the last minute",
+		report.RuleLastMinute: "in the last minute", report.RuleExposed: "trusting a stolen key at the end",
 	}[s.Limit.Rule]
 }
 

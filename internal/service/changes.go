@@ -141,6 +141,10 @@ func (p *phrases) add(applies bool, format string, args ...any) {
 func (w *wording) plans(before, after *plan.Plan) {
 	w.loosens.limits(before.Limits, after.Limits)
 	w.others.add(len(w.loosens) == 0 && !reflect.DeepEqual(before.Limits, after.Limits), "set other limits")
+	stolen := func(p *plan.Plan) []string { return p.States()[len(p.Steps)].Stolen }
+	for _, key := range stolen(before) {
+		w.loosens.add(!slices.Contains(stolen(after), key), "took back the compromise of %s", key)
+	}
 	from, to := before.Date(before.End), after.Date(after.End)
 	w.loosens.add(after.End < before.End, "brought the end forward from %s to %s", from, to)
 	w.others.add(after.End > before.End, "moved the end from %s to %s", from, to)
@@ -193,6 +197,9 @@ func (p *phrases) limits(before, after *plan.Limits) {
 		share(before.UsersFailingPPB), share(after.UsersFailingPPB))
 	p.add(after.Peak() > before.Peak(), "raised the limit peak from %s to %s",
 		share(before.Peak()), share(after.Peak()))
+	given := before.UsersExposedPPB != nil || after.UsersExposedPPB != nil
+	p.add(given && after.UsersExposed() > before.UsersExposed(), "raised the limit users_exposed from %s to %s",
+		share(before.UsersExposed()), share(after.UsersExposed()))
 	p.add(after.After > before.After, "raised the limit after from %s to %s",
 		duration(before.After), duration(after.After))
 	p.add(after.For > before.For, "raised the limit for from %s to %s", duration(before.For), duration(after.For))

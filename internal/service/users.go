@@ -74,15 +74,15 @@ func (l *Local) lostOnSeed(
 		if err != nil {
 			return nil, err
 		}
-		if sealed.Decision != report.Go || total <= shown.Limit.Margin {
+		if sealed.Decision != report.Go || total <= shown.Limit.LeastMargin() {
 			continue
 		}
 		blocks, err := l.compute.Blocks(ctx, inputs, phase, sealed.Digest, sharesHashes(run, index))
 		if err != nil {
 			return nil, err
 		}
-		lost, err := lostByTheHarmed(ctx, job, blocks, losses)
-		if err != nil || lost.Users > shown.Limit.Margin {
+		lost, err := lostByTheHarmed(ctx, job, blocks, losses, shown.Limit.Exposed != nil)
+		if err != nil || lost.Users > shown.Limit.LeastMargin() {
 			lost.Step = shown.Step
 			return &lost, err
 		}
@@ -148,8 +148,9 @@ func lossesOf(ctx context.Context, r *population.Roster, most map[string]int64) 
 
 // lostByTheHarmed adds up the losses of the resolvers that do not validate in a phase.
 func lostByTheHarmed(
-	ctx context.Context, job *engine.Job, blocks [][]byte, losses [][]loss,
+	ctx context.Context, job *engine.Job, blocks [][]byte, losses [][]loss, withExposed bool,
 ) (lost journal.LostUsers, err error) {
+	stolen := job.Timeline().Phases[len(job.Plan().Steps)].Stolen
 	harmed := make([][]loss, len(losses))
 	err = parallel.Each(ctx, len(losses), func(shard int) error {
 		if len(losses[shard]) == 0 {
@@ -157,7 +158,10 @@ func lostByTheHarmed(
 		}
 		records, err := job.Records(shard, blocks[shard])
 		if err == nil {
-			validates := func(l loss) bool { return records[l.place].Verdict == verdict.Validates }
+			validates := func(l loss) bool {
+				r := &records[l.place]
+				return r.Verdict == verdict.Validates && (!withExposed || r.Trusts&stolen == 0)
+			}
 			harmed[shard] = slices.DeleteFunc(slices.Clone(losses[shard]), validates)
 		}
 		return err

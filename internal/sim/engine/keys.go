@@ -18,7 +18,7 @@ type Key [sha256.Size]byte
 func (k Key) String() string { return hex.EncodeToString(k[:]) }
 
 // PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it,
-// and the dates on which keys are published if the population has signals.
+// and the dates on which keys are published if the population has signals. After a theft, so does being the last.
 func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
 func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
@@ -55,6 +55,7 @@ func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 		// Even a baseline without a second in it shows the sites as they are at the start.
 		ending, err := json.Marshal([]any{
 			previous, phase.To, p.HashBefore(max(phase.To, 1)), t.Names(phase.NextSigners),
+			j.frames[i].LimitsExposure(),
 		})
 		if err != nil {
 			return nil, err

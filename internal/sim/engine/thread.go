@@ -84,6 +84,10 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 		}
 		for k, tally := range t.result.tallies {
 			tally.Add(parts[k], &t.row[first+k], t.drawn.Users)
+			if stolen := t.job.root.Phases[first+k].Stolen; stolen != 0 {
+				possible := resolver.MayTrust(t.accounts[:len(t.failures)], first+k)
+				tally.AddExposure(t.row[first+k].Trusts&stolen, possible&stolen, t.drawn.Users)
+			}
 			if t.drawn.Opaque && resolver.PartlyOffline(t.accounts[:len(t.failures)], first+k) {
 				tally.AddPartlyOffline(t.job.frames[first+k], t.failures, t.drawn.Users)
 			} else if troubled {

@@ -100,6 +100,9 @@ func (t *Tally) eachTotal(visit func(*int64)) {
 	visit(&t.fresh)
 	visit(&t.resolvers)
 	visitAll(visit, t.UsersByCause[:], t.Risks[:], t.Trusting[:])
+	for _, sum := range t.exposed() {
+		visit(sum)
+	}
 }
 
 func (g *GroupTally) eachTotal(visit func(*int64)) {

@@ -130,6 +130,7 @@ func (f *Frame) Complete(t *Tally, groupNames []string) report.Phase {
 	if t.Users <= MaxUsers {
 		f.judge(&p, t)
 	}
+	f.judgeExposure(&p, t)
 	return p
 }
 

@@ -20,6 +20,7 @@ type Tally struct {
 
 	resolvers, usersOffline, fresh int64
 	changes                        changes
+	exposure                       report.Exposure
 }
 
 // GroupTally is one group's part of a Tally.
@@ -120,6 +121,9 @@ func (t *Tally) Merge(other *Tally) {
 	t.Users += other.Users
 	t.usersOffline += other.usersOffline
 	t.changes.merge(other.changes)
+	for i, term := range other.exposed() {
+		*t.exposed()[i] += *term
+	}
 }
 
 func addEach(sums, terms []int64) {

@@ -12,6 +12,7 @@ type Ending struct {
 	verdict.Record
 	// serving is set if it validates in the phase's last second.
 	serving bool
+	trust   trust
 }
 
 // Account turns what happens to one behaviour of a resolver into a record for each phase.
@@ -204,6 +205,9 @@ func (c *Account) endPhase(r *Resolver) {
 	record.serving = c.on && c.failure.Cause == verdict.NoCause
 	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 && !r.evidence.open {
 		record.Risk = r.diagnose(r.grounds(), next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)
+	}
+	if w.Phases[len(w.Phases)-1].Stolen != 0 {
+		c.noteTrust(r)
 	}
 	c.Records = c.Records[:index+1]
 

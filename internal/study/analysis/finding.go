@@ -16,6 +16,7 @@ import (
 type Trouble uint8
 
 // Broken is still failing at a phase's end, or fails for longOutage within one. Interrupted fails for less.
+// AtRisk also covers one that trusts a stolen key at the end of the last phase that is looked at.
 // Unknown is not known to have any trouble, but has no verdict in some phase.
 const (
 	noTrouble Trouble = iota
@@ -99,7 +100,12 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int) ([]Find
 	var findings []Finding
 	first, end := run.Span(number)
 	life := make([]verdict.Record, len(phases))
+	last, t := len(phases)-1, run.Job.Timeline()
+	stolen := t.Phases[t.PhaseAt(phases[last].End()-1)].Stolen
 	for i := range end - first {
+		if r := &byPhase[last][i]; r.Trusts&stolen != 0 && !r.AtRisk() {
+			r.Risk = verdict.StolenKey
+		}
 		sound := true
 		for k := range life {
 			sound = sound && byPhase[k][i].Verdict == verdict.Validates && byPhase[k][i].Risk == verdict.NoCause

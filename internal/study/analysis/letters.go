@@ -74,13 +74,13 @@ func describeKey(name string, key dnskey.Key, isNew bool) signingKey {
 
 // Write writes one text file for each owner into the folder dir.
 func (l *Letters) Write(ctx context.Context, dir string) error {
-	keys := signingKeys(l.Plan)
+	keys, stolen := signingKeys(l.Plan), l.Plan.States()[len(l.Plan.Steps)].Stolen
 	return parallel.Each(ctx, len(l.Owners), func(i int) error {
 		owner := l.Owners[i]
 		var text bytes.Buffer
 		columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		err := letter.Execute(columns, map[string]any{
-			"Run": l.Run, "Plan": l.Plan, "Keys": keys, "Asks": l.Asks[owner.Name],
+			"Run": l.Run, "Plan": l.Plan, "Keys": keys, "Stolen": stolen, "Asks": l.Asks[owner.Name],
 			"Owner": owner, "Own": owner.Resolvers - owner.Behind.Resolvers,
 		})
 		err = errors.Join(err, columns.Flush())

@@ -1,0 +1,76 @@
+package engine_test
+
+import (
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+const theft = `
+start: 2027-01-01
+end: 90d
+zone: {dnskey_ttl: 2d, signature_validity: 60d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {A: {algorithm: ED25519}, B: {algorithm: ED25519}}
+initial: {publish: [A, B], sign: [A], published_since: {B: -100d}}
+sites: [{name: near}, {name: far}]
+limits: {users_failing: 1%}
+steps:
+  - {id: theft, at: 5d, compromise: [A], sign: [B]}
+  - {id: revoke, at: 10d, revoke: [A]}
+  - {id: remove, at: 50d, remove: [A]}`
+
+// afterTheft returns a job with ten resolvers of some kind, after replacing each old text of the plan by the next.
+func afterTheft(t *testing.T, fields string, edits ...string) *engine.Job {
+	t.Helper()
+	p := must.Have(plan.Parse("plan.yaml", []byte(strings.NewReplacer(edits...).Replace(theft))))
+	text := "groups: [{name: sound, count: 10, users: 9}, {name: tried, count: 10, " + fields + "}]"
+	return newJob(t, p, must.Have(population.Parse("population.yaml", []byte(text))), 1)
+}
+
+func TestWhoeverMayStillTrustAStolenKeyCounts(t *testing.T) {
+	const fixed = "updates: manual, anchors: [A, B]"
+	frozen := []string{"name: far", "name: far, frozen: [{from: 8d, for: 45d}]"}
+	for _, c := range []struct {
+		fields           string
+		edits            []string
+		exposed, unknown int64
+		want             report.Decision
+	}{
+		{"software: unbound", nil, 0, 0, report.Go},
+		{"software: bind, restarts: [{every: 7d}]", nil, 0, 0, report.Go},
+		{"software: knot, upstream: sound", nil, 0, 0, report.Go},
+		{"offline: [{at: 45d, for: 10d}]", nil, 0, 0, report.Go},
+		{fixed + ", installs: [{at: 60d, anchors: [B]}]", nil, 0, 0, report.Go},
+		{fixed, nil, 10, 0, report.NoGo},
+		{fixed, []string{"1%", "1%, users_exposed: 10%"}, 10, 0, report.Go},
+		{fixed, []string{"1%", "50%, users_exposed: 9.9%"}, 10, 0, report.NoGo},
+		{"offline: [{at: 9d, for: 45d}]", []string{"1%", "1%, except: offline"}, 10, 0, report.NoGo},
+		{"anchors: [A, B], state: lost, restarts: [{at: 60d}]", nil, 10, 0, report.NoGo},
+		{"updates: opaque", []string{"1%", "50%, users_exposed: 1%"}, 0, 10, report.Undecided},
+		{"updates: opaque, candidates: [{updates: automatic}, {" + fixed + "}]", nil, 0, 10, report.Undecided},
+		{"site: near", frozen, 0, 90, report.Undecided},
+		{"site: far", frozen, 10, 90, report.NoGo},
+	} {
+		phases := run(t, afterTheft(t, c.fields, c.edits...))
+		last := phases[3]
+		if last.Decision != c.want || last.Exposed.Users != c.exposed || last.Exposed.UsersUnknown != c.unknown {
+			t.Errorf("{%s} with %q: %s, and %s. %s", c.fields, c.edits, last.Decision, last.Exposed, last.Reason())
+		}
+		if phases[0].Exposed != nil || phases[1].Exposed.Users < 90 || phases[1].Decision != report.Go {
+			t.Errorf("{%s}: the theft itself should expose everybody, and decide nothing: %s", c.fields, phases[1].Reason())
+		}
+	}
+}
+
+func TestAPhaseThatIsNoLongerTheLastIsJudgedAnew(t *testing.T) {
+	last := afterTheft(t, "users: 1")
+	longer := afterTheft(t, "users: 1", "end: 90d", "end: 99d", "remove: [A]}", "remove: [A]}\n  - {id: look, at: 90d}")
+	if last.PhaseKey(2) != longer.PhaseKey(2) || last.PhaseKey(3) == longer.PhaseKey(3) {
+		t.Error("only the phase to which users_exposed applied should get another key")
+	}
+}
