@@ -76,6 +76,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 
 | Real programs | Decides |
 |---|---|
+| [closed-devices](closed-devices.md) | How a device is described from its answers and queries alone |
 | [lab-clock](lab-clock.md) | How real resolvers live through months in a second |
 | [lab-rules](lab-rules.md) | Which rules the model learned from real resolvers |
 | [lab-paths](lab-paths.md) | How the lab tries several upstreams, stale sites and signers' faults |

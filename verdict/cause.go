@@ -42,7 +42,7 @@ type description struct{ name, meaning, remedy string }
 var descriptions = [Causes]description{
 	NotComputed: {"not-computed", "Its result has not arrived.", "Wait for the report to complete."},
 	Opaque: {"opaque", "What is known of it, or of a cache that it depends on, leaves its verdict open.",
-		"Ask the maker how it updates its anchors, or test one against the lab's root."},
+		"Ask the maker how it updates its anchors, or test one with `rollcall lab device`."},
 	Offline: {"offline", "It never ran in the phase.", "Check its anchors before it is switched on."},
 	LostState: {"lost-state", "A restart erased the keys it had learned or its hold-down timer.",
 		"Keep its anchor state on storage that survives a restart, or ship the new key in its image."},

@@ -8,5 +8,6 @@ for release in bookworm trixie; do
   programs=$(mktemp -d)
   sh .ci/install-resolvers "$programs" $release
   ROLLCALL_LAB_PROGRAMS=$programs go test ./internal/lab -run 'Real|Restart'
+  ROLLCALL_LAB_PROGRAMS=$programs go test ./internal/cli -run LabDevice
   rm -r "$programs"
 done

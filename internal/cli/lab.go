@@ -77,7 +77,7 @@ With no plan and no run, it generates hard scenarios of its own.`,
 	}
 	cmd.MarkFlagsMutuallyExclusive("run", "population")
 	cmd.MarkFlagsMutuallyExclusive("run", "seed")
-	cmd.AddCommand(a.labServeCommand(&f), a.labStormCommand(&f))
+	cmd.AddCommand(a.labDeviceCommand(&f), a.labServeCommand(&f), a.labStormCommand(&f))
 	return cmd
 }
 

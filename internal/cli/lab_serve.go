@@ -47,7 +47,8 @@ func (a *app) labServeCommand(f *labFlags) *cobra.Command {
 		Short: "Serve a plan's root to a device of your own",
 		Long: `Serves a plan's root over UDP and TCP, signed with throwaway keys, until it is stopped.
 The plan is moved so that the moment given by --at is now, and runs on from there in real time.
-The keys stay the same from one start to the next.`,
+The keys stay the same from one start to the next. To find whether a device survives the rollover,
+use "rollcall lab device".`,
 		Example: `  rollcall lab serve plan.yaml
   rollcall lab serve plan.yaml --listen 192.0.2.10:53 --at switch`,
 		Args: arguments("PLAN"),

@@ -164,7 +164,7 @@ func (r *Rehearsal) addLinks(c *Case, resolver *population.Resolver, positions m
 func checkRunnable(id string, resolver *population.Resolver) error {
 	if resolver.Opaque {
 		return fault.BadInputf("%s is opaque, so the lab has no program to run", input.Quote(id)).
-			WithFix("point the device itself at `rollcall lab serve`")
+			WithFix("try the device itself with `rollcall lab device`")
 	}
 	b := &resolver.Behaviours[0]
 	if !slices.Contains(rig.Programs(), profile.Program(b.Profile.Name)) {

@@ -30,6 +30,9 @@ const longAgo = -time.Duration(LongestPast+day) * time.Second
 
 func runTrial(o *order) ([]History, error) {
 	addresses := rootAddresses(o.Timeline)
+	if o.Box != nil {
+		addresses, o.Timeline.Start = nil, time.Now()
+	}
 	z, err := zone.New(o.Timeline, addresses, o.Keyring)
 	if err != nil {
 		return nil, err
@@ -47,6 +50,9 @@ func runTrial(o *order) ([]History, error) {
 		}
 		defer r.stop()
 		b.resolvers = append(b.resolvers, r)
+	}
+	if o.Box != nil {
+		return nil, b.serveBox()
 	}
 	stops := newSchedule(&o.Trial)
 	for at := o.Begins() - warmUp; at < o.Timeline.End; at = stops.next(at) {

@@ -81,6 +81,16 @@ func (c *clock) move(to time.Duration) {
 	uptime += time.Duration(c.page.moves.Load()) * lead
 	c.page.uptime.Store(max(int64(uptime), c.page.uptime.Load()))
 	c.page.refuseTCP.Store(!c.link.TCP && to >= seconds(c.link.begins))
+	c.ring()
+}
+
+// tick lets some time pass, whatever the clock was last set to.
+func (c *clock) tick(by time.Duration) {
+	c.page.uptime.Add(int64(by))
+	c.ring()
+}
+
+func (c *clock) ring() {
 	c.page.moves.Add(1)
 	//nolint:gosec // A futex is named by its address.
 	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&c.page.moves)), futexWake, math.MaxInt32)

@@ -12,8 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const dnsPort = 53
-
 // network runs sockets without goroutines, so that "nothing is in flight" is
 // simply "no socket is readable". Over loopback a send is also the delivery.
 type network struct {
@@ -40,7 +38,8 @@ func (n *network) serve(wait time.Duration) bool {
 	// A raw call, because for waits this short the Go scheduler's handover costs more than the resolver does.
 	//nolint:gosec // Both pointers are to the structures that ppoll(2) expects.
 	_, _, errno := unix.RawSyscall6(unix.SYS_PPOLL,
-		uintptr(unsafe.Pointer(&n.polled[0])), uintptr(len(n.polled)), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		uintptr(unsafe.Pointer(unsafe.SliceData(n.polled))), uintptr(len(n.polled)),
+		uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 	if errno != 0 {
 		return true // A signal cut the wait short, so we cannot say that all is quiet.
 	}

@@ -91,12 +91,8 @@ func (b *bench) ask(r *resolver, name string, rcode int, dnssecOK bool) (Status,
 		return Down, err
 	case reply == nil:
 		return Silent, err
-	case reply.Rcode != rcode || rcode == dns.RcodeSuccess && len(reply.Answer) == 0:
-		return Error, err
-	case !reply.AuthenticatedData:
-		return Insecure, err
 	}
-	return Secure, err
+	return StatusOf(reply, rcode), err
 }
 
 // exchange returns the resolver's reply, or nil if none comes. Time passes only while it sleeps on the query.

@@ -41,11 +41,6 @@ type resolver struct {
 	history      History
 }
 
-// resolverAddress gives each link an address in 127.0.0.0/8.
-func resolverAddress(index int) netip.Addr {
-	return netip.AddrFrom4([4]byte{127, 0, 2, byte(index + 1)})
-}
-
 func newResolver(o *order, index int, z *zone.Zone) (*resolver, error) {
 	link := newLife(&o.Trial, o.Links[index])
 	r := &resolver{
@@ -111,6 +106,9 @@ func (r *resolver) settings(now int64) *settings {
 		Validates: r.Validation != population.Off, Permissive: r.Validation == population.Permissive,
 		Automatic: r.automatic(),
 		Anchors:   r.zone.Anchors(r.image), AsDS: r.AnchorsAsDS, Now: r.clock.reads(seconds(now)),
+	}
+	if r.order.Box != nil {
+		s.Root = s.Root[:1]
 	}
 	for _, index := range r.Upstreams {
 		s.Upstreams = append(s.Upstreams, resolverAddress(index))

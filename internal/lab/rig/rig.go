@@ -68,6 +68,9 @@ func New(ctx context.Context, unpacked string, keyring zone.Keyring) (*Rig, erro
 // Release returns the release whose programs it runs.
 func (r *Rig) Release() Release { return r.equipment.Release }
 
+// Keyring returns the keys that the resolvers get their anchors from.
+func (r *Rig) Keyring() zone.Keyring { return r.equipment.Keyring }
+
 func compileShim(ctx context.Context) ([]byte, error) {
 	if _, err := exec.LookPath("cc"); err != nil {
 		return nil, fault.BadInputf("the lab needs a C compiler to build the resolvers' clock").

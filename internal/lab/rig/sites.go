@@ -26,9 +26,18 @@ func OpenSites(timeline *keyset.Timeline) (open []int) {
 func rootAddresses(timeline *keyset.Timeline) []netip.Addr {
 	addresses := make([]netip.Addr, min(max(len(OpenSites(timeline)), 3), MostSites))
 	for i := range addresses {
-		addresses[i] = netip.AddrFrom4([4]byte{127, 0, 1, byte(i + 1)})
+		addresses[i] = rootAddress(i)
 	}
 	return addresses
+}
+
+const dnsPort = 53
+
+func rootAddress(index int) netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 1, byte(index + 1)}) }
+
+// resolverAddress gives each link an address in 127.0.0.0/8.
+func resolverAddress(index int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 0, 2, byte(index + 1)})
 }
 
 // siteAt returns the site that a link reaches at one of the root's addresses. Which it asks is up to its program.

@@ -13,6 +13,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/miekg/dns"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/lab/zone"
@@ -28,6 +30,8 @@ type Trial struct {
 	Timeline     *keyset.Timeline
 	// Links lists up to MostLinks resolvers, each after the caches to which it forwards.
 	Links []Link
+	// Box is set by RunBox.
+	Box *Box
 }
 
 // MostLinks is the most resolvers that one trial may have. Each is asked for two names of its own.
@@ -68,6 +72,17 @@ const (
 	// Down means that the program exited or would not start.
 	Down Status = "down"
 )
+
+// StatusOf returns what a reply shows, given the code that it should have.
+func StatusOf(reply *dns.Msg, rcode int) Status {
+	switch {
+	case reply.Rcode != rcode || rcode == dns.RcodeSuccess && len(reply.Answer) == 0:
+		return Error
+	case !reply.AuthenticatedData:
+		return Insecure
+	}
+	return Secure
+}
 
 // Failing reports whether a resolver that should be serving validated answers is not.
 func (s Status) Failing() bool { return s != Off && s != Secure }
