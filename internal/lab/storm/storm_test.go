@@ -102,7 +102,7 @@ func TestOnlyATightBufferIsTruncated(t *testing.T) {
 		err := errors.Join(clients[0].SetDeadline(time.Now().Add(time.Minute)),
 			clients[0].send(7, n, attemptsInSecond{udp: 6, tcp: 2}))
 		id, truncated, lost := clients[0].receive()
-		if err != nil || lost != nil || id != 7 {
+		if err != nil || lost != nil || id&^hasTCP != 7 {
 			t.Fatalf("query %d: id %d, %v, %v", n, id, err, lost)
 		}
 		got = append(got, truncated)

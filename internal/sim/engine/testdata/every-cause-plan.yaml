@@ -10,8 +10,8 @@ zone:
 keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}, K3: {algorithm: ED25519}}
 initial: {publish: [K1], sign: [K1]}
 sites:
-  - {name: north, share: 60%, changes: [{at: 70d, udp_per_second: 40}]}
-  - {name: south, share: 40%, propagation: 1h, frozen: [{from: 12d, for: 4d}]}
+  - {name: north, share: 60%, max_reply: 4096, changes: [{at: 70d, udp_per_second: 40}]}
+  - {name: south, share: 40%, max_reply: 4096, propagation: 1h, frozen: [{from: 12d, for: 4d}]}
   - {name: down, share: 0%, outages: [{from: 5d, for: 3d}]}
   - {name: tiny, share: 0%, udp_per_second: 1}
 steps:
