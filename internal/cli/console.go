@@ -15,10 +15,10 @@ func (a *app) consoleCommand() *cobra.Command {
 	var logs []string
 	cmd := &cobra.Command{
 		Use:   "console",
-		Short: "Show the runs in a browser",
-		Long: `Serves a read-only console on this machine's loopback until it is stopped, and prints its
-address. The address holds a new secret each time. Whoever has it, and can reach this machine's
-loopback, can read what your certificate can.`,
+		Short: "Show the runs in a browser, and try changes there",
+		Long: `Serves a console on this machine's loopback until it is stopped, and prints its address. The
+address holds a new secret each time. Whoever has it, and can reach this machine's loopback, can
+read, make and delete rehearsals as your certificate can. It never writes to a real rollover.`,
 		Example: `  rollcall console
   rollcall console --cluster demo/viewer.json --port 8053`,
 		Args: arguments(),

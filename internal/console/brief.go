@@ -40,7 +40,7 @@ func writeBrief(ctx context.Context, svc service.Service, name, seed, release st
 func (p *pages) brief(ctx context.Context, w http.ResponseWriter, query url.Values) error {
 	html, err := writeBrief(ctx, p.svc, query.Get("run"), query.Get("seed"), p.Release)
 	if err == nil {
-		download(w, query.Get("run")+"-brief.html", html)
+		download(w, query.Get("run")+"-brief.html", htmlType, html)
 	}
 	return err
 }

@@ -2,7 +2,7 @@
 //
 // Both are drawn from the same templates in web/, with SVG laid out by package
 // chart. A page holds everything it needs, and reads without its script, which
-// adds only details under the pointer and live progress.
+// adds only details under the pointer, live progress, and a draft's preview.
 package console
 
 import (
@@ -33,6 +33,8 @@ type view struct {
 	Steps []step
 	// Focus is the one phase in view, or nil for the whole plan.
 	Focus *step
+	// Origin names the run of which this one is a variation, if that is known.
+	Origin string
 
 	timeline *keyset.Timeline
 	// ChosenSeed is empty if the view follows the deciding seed.
@@ -85,16 +87,18 @@ func load(ctx context.Context, svc service.Service, run journal.Run, seed string
 	if err != nil {
 		return nil, err
 	}
+	return v, v.readPlan()
+}
+
+// readPlan works out all that follows from the view's Plan.
+func (v *view) readPlan() (err error) {
 	v.timeline, err = keyset.Build(v.Plan)
 	if err != nil {
-		return nil, err
-	}
-	v.Check, err = check.Plan(v.Plan)
-	if err != nil {
-		return nil, err
+		return err
 	}
 	v.Steps = v.steps()
-	return v, nil
+	v.Check, err = check.Plan(v.Plan)
+	return err
 }
 
 // focused returns the view of one phase, or of the whole plan if the name is empty.

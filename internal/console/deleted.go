@@ -2,10 +2,13 @@ package console
 
 import (
 	"context"
+	"net/http"
+	"net/url"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 )
 
 // A deletedError answers a request for a run that is gone, with the note that its deletion left.
@@ -34,4 +37,44 @@ func (p *pages) orDeleted(ctx context.Context, name string, cause error) error {
 		}
 	}
 	return cause
+}
+
+// A deletion is the question before a rehearsal or a sweep is deleted.
+type deletion struct {
+	Name string
+	// Swept counts the runs of a sweep.
+	Swept   int
+	Refusal error
+}
+
+func (p *pages) readDeletion(ctx context.Context, form url.Values) (deletion, error) {
+	d := deletion{Name: form.Get("name"), Refusal: refusalOf(ctx)}
+	run, err := p.svc.Run(ctx, d.Name)
+	switch {
+	case fault.KindOf(err) == fault.NotFound:
+		if runs, listErr := p.runsOfSweep(ctx, d.Name); len(runs) > 0 || listErr != nil {
+			d.Swept, err = len(runs), listErr
+		}
+	case err == nil && !isWritable(run):
+		err = fault.Refusedf("the console deletes only rehearsals and sweeps, and not %s (%s)", run.Name, run.Kind())
+	}
+	return d, err
+}
+
+func (p *pages) askToDelete(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+	d, err := p.readDeletion(ctx, query)
+	if err != nil {
+		return err
+	}
+	return show(w, statusOf(ctx), page{Name: "delete", Title: d.Name, Body: d})
+}
+
+func (p *pages) delete(ctx context.Context, form url.Values) (string, error) {
+	d, err := p.readDeletion(ctx, form)
+	if err != nil {
+		return "", err
+	}
+	p.searches.stop(ctx, d.Name)
+	_, err = p.svc.Delete(ctx, service.RunRequest{Run: d.Name})
+	return "./", err
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -83,15 +82,6 @@ const (
 	stormPlan       = servicetest.Plan + "sites: [{name: islands, share: 100%, udp_per_second: 2, tcp_per_second: 2}]\n"
 	stormPopulation = "groups: [{name: fleet, count: 60, owner: maker, restarts: {at: 90d}}]\n"
 )
-
-// link returns a page's address below the console's, from pairs of parameters and values.
-func link(page string, pairs ...string) string {
-	query := url.Values{}
-	for i := 0; i+1 < len(pairs); i += 2 {
-		query.Set(pairs[i], pairs[i+1])
-	}
-	return page + "?" + query.Encode()
-}
 
 type answer struct {
 	status int

@@ -17,11 +17,11 @@ import (
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 )
 
@@ -32,23 +32,29 @@ const (
 	storyPatience = 3
 )
 
-// pages answers the console's requests. It only ever reads.
+// pages answers the console's requests.
 type pages struct {
 	Config
 	svc      service.Service
 	plans    *memo.Memo[string, *plan.Plan]
 	rankings *memo.Memo[rankingKey, *analysis.Owners]
 	diffs    *memo.Memo[diffKey, *analysis.Diff]
-	// comparisons is keyed by the head of a run's journal.
+	// comparisons and harms are keyed by the head of a run's journal.
+	harms       *memo.Memo[string, harm]
 	comparisons *memo.Memo[string, *observe.Comparison]
+	// notes has that of a run's first entry, by the version at which it was created.
+	notes    *memo.Memo[uint64, string]
+	searches *searches
 }
 
-func newPages(svc service.Service, cfg Config) *pages {
+func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
 	return &pages{
-		cfg, svc, memo.NewShared[string](256, memo.AsJSON[*plan.Plan]),
+		cfg, svc, memo.NewShared[string](2*sweep.MaxRehearsals, memo.AsJSON[*plan.Plan]),
 		// Few are kept of these, which are large and not worth the time that weighing them takes.
 		memo.New[rankingKey, *analysis.Owners](4), memo.New[diffKey, *analysis.Diff](4),
-		memo.New[string, *observe.Comparison](4),
+		memo.New[string, harm](2 * sweep.MaxRehearsals),
+		memo.New[string, *observe.Comparison](4), memo.New[uint64, string](2 * sweep.MaxRehearsals),
+		&searches{lifetime: ctx, byKey: map[string]*search{}},
 	}
 }
 
@@ -57,8 +63,18 @@ func (p *pages) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", p.withQuorum(p.runs))
 	mux.Handle("GET /run", p.aboutRun(p.overview))
-	mux.Handle("GET /remedy", p.aboutRun(p.study("remedy")))
-	mux.Handle("GET /sensitivity", p.aboutRun(p.study("sensitivity")))
+	form := func(name string, page handler, do write) {
+		mux.Handle("GET /"+name, page)
+		mux.Handle("POST /"+name, p.post(do, page))
+	}
+	for kind := range studyKinds {
+		form(kind, p.aboutRun(p.study(kind)), p.actOnStudy(kind))
+	}
+	form("what-if", p.aboutRun(p.whatIf), p.rehearseDraft)
+	form("new-sweep", p.aboutRun(p.newSweep), p.startSweep)
+	form("sweep", p.withQuorum(p.sweep), p.stopSearch)
+	form("delete", p.withQuorum(p.askToDelete), p.delete)
+	mux.Handle("GET /plan", p.withQuorum(p.planFile))
 	mux.Handle("GET /owners", p.aboutRun(p.owners))
 	mux.Handle("GET /search", p.aboutRun(onceReported(p.search)))
 	mux.Handle("GET /resolver", p.aboutRun(onceReported(p.resolver)))
@@ -81,7 +97,14 @@ type handler func(ctx context.Context, w http.ResponseWriter, query url.Values) 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), longestRequest)
 	defer cancel()
-	err := h(ctx, w, r.URL.Query())
+	const mostFormBytes = 4 << 20
+	r.Body = http.MaxBytesReader(w, r.Body, mostFormBytes)
+	err := r.ParseForm()
+	if err != nil {
+		err = fault.BadInputf("the request cannot be read: %w", err)
+	} else {
+		err = h(ctx, w, r.Form)
+	}
 	if err == nil {
 		return
 	}
@@ -98,15 +121,17 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func show(w http.ResponseWriter, status int, p page) error {
 	html, err := render(liveTemplates, p)
 	if err == nil {
-		send(w, status, html)
+		send(w, status, htmlType, html)
 	}
 	return err
 }
 
-func send(w http.ResponseWriter, status int, html []byte) {
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+const htmlType = "text/html; charset=utf-8"
+
+func send(w http.ResponseWriter, status int, contentType string, data []byte) {
+	w.Header().Set("Content-Type", contentType)
 	w.WriteHeader(status)
-	_, _ = w.Write(html) //nolint:gosec // The templates have escaped it. A browser that has left needs no answer.
+	_, _ = w.Write(data) //nolint:gosec // The templates have escaped it. A browser that has left needs no answer.
 }
 
 // withQuorum gives up on a cluster that cannot answer, or no longer can, instead of retrying until the request ends.
@@ -156,7 +181,7 @@ func (p *pages) aboutRun(build builder) handler {
 		status := http.StatusOK
 		built, err := steadily(ctx, p.svc, query.Get("run"), query.Get("seed"), func(v *view) (page, error) {
 			built, err := build(ctx, v, query)
-			status = http.StatusOK
+			status = statusOf(ctx)
 			// A request that this run cannot meet is answered among its other pages.
 			if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.NotFound || kind == fault.Refused {
 				built, status = page{Name: "error", Body: fault.From(err)}, kind.HTTPStatus()
@@ -184,19 +209,13 @@ func onceReported(build builder) builder {
 }
 
 func (p *pages) overview(_ context.Context, v *view, query url.Values) (page, error) {
+	v.Origin = cmp.Or(query.Get("from"), v.Run.Parent)
 	v, err := v.focused(query.Get("phase"))
 	return page{Name: "overview", Body: v}, err
 }
 
 func (p *pages) journal(_ context.Context, v *view, _ url.Values) (page, error) {
 	return page{Name: "journal", Body: v}, nil
-}
-
-func (p *pages) study(name string) builder {
-	return func(ctx context.Context, v *view, _ url.Values) (page, error) {
-		s, err := loadStudies(ctx, p.svc, v)
-		return page{Name: name, Body: s}, err
-	}
 }
 
 func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, error) {
@@ -246,13 +265,13 @@ func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Val
 	if err != nil {
 		return err
 	}
-	download(w, query.Get("run")+".html", html)
+	download(w, query.Get("run")+".html", htmlType, html)
 	return nil
 }
 
-func download(w http.ResponseWriter, name string, html []byte) {
+func download(w http.ResponseWriter, name, contentType string, data []byte) {
 	w.Header().Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": name}))
-	send(w, http.StatusOK, html)
+	send(w, http.StatusOK, contentType, data)
 }
 
 func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.Values) error {
@@ -271,7 +290,8 @@ func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.V
 }
 
 type runList struct {
-	Runs []listedRun
+	Runs   []listedRun
+	Sweeps []listedSweep
 	// Hidden counts the runs that other commands made, which are left out.
 	Hidden int
 }
@@ -290,13 +310,13 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query url.Value
 	if err != nil {
 		return err
 	}
-	var list runList
+	list := runList{Sweeps: sweepsAmong(runs)}
 	for _, run := range slices.Backward(service.ShownAmong(runs)) {
 		if !run.Listed() && !query.Has("all") {
 			list.Hidden++
 			continue
 		}
-		planned, err := p.plans.Get(run.Plan, func() (*plan.Plan, error) { return jobs.Plan(ctx, p.svc, run.Plan) })
+		planned, err := p.planOf(ctx, run)
 		if err != nil {
 			return err
 		}

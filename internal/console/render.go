@@ -24,7 +24,7 @@ var (
 // styleSheet joins the files of web/style. Later rules win.
 var styleSheet = sync.OnceValue(func() template.CSS {
 	var sheet []byte
-	for _, name := range []string{"theme", "page", "panels", "tables", "charts", "studies", "media"} {
+	for _, name := range []string{"theme", "page", "panels", "tables", "charts", "studies", "forms", "media"} {
 		part, err := files.ReadFile("web/style/" + name + ".css")
 		if err != nil {
 			panic(err)
@@ -48,9 +48,9 @@ type page struct {
 	Seeds []seedLink
 	// Query is the text in the search box.
 	Query string
-	// Refresh has the page drawn again every few seconds.
-	Refresh bool
-	Body    any
+	// Refresh has the page drawn again every few seconds. Still has it left alone, for the sake of its form.
+	Refresh, Still bool
+	Body           any
 }
 
 // contentPolicy lets a page use its own style sheet and script, and load nothing.
@@ -88,6 +88,7 @@ func parse(live bool) func() *template.Template {
 			"abridge":     story.Abridge,
 			"first":       display.First[askedOwner],
 			"ownersAsked": ownersAsked,
+			"isWritable":  isWritable,
 			"command":     command,
 			"add":         func(a, b int) int { return a + b },
 		}).ParseFS(files, "web/*.html"))

@@ -83,6 +83,7 @@ func everyPageShowsTheDecidingSeed(t *testing.T, b tab, cluster *servicetest.Clu
 func studiesHoldOnEverySeed(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	whole, scratch := rehearseOnSeeds(t, cluster, "first", limited, chancyPopulation), scratchOn(cluster)
 	found := must.Have(remedy.Find(t.Context(), scratch, whole, remedy.Query{}))
+	found.Output = "options"
 	keep(t, scratch, whole, remedy.Study, found)
 	if len(found.Options) == 0 {
 		t.Fatal(found.Outcome())

@@ -32,7 +32,7 @@ type Config struct {
 	Ready func(address string) error
 }
 
-// Serve shows what svc can read until ctx ends.
+// Serve shows what svc can read, and makes rehearsals with it, until ctx ends.
 //
 // It acts with the certificate of whoever started it, so it listens on loopback only
 // and answers only below a secret path. A cookie would not do: a browser sends
@@ -43,9 +43,10 @@ func Serve(ctx context.Context, svc service.Service, cfg Config) error {
 		return fault.BadInputf("cannot serve the console: %w", err).WithFix("choose another port, or none")
 	}
 	defer listener.Close()
-	secret := rand.Text()
+	secret, pages := rand.Text(), newPages(ctx, svc, cfg)
+	defer pages.searches.close()
 	server := &http.Server{
-		Handler:           guard(secret, newPages(svc, cfg).routes()),
+		Handler:           guard(secret, pages.routes()),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
@@ -60,9 +61,9 @@ func Serve(ctx context.Context, svc service.Service, cfg Config) error {
 	return nil
 }
 
-// guard passes on the requests that know the secret, without it.
+// guard passes on the requests that know the secret, without it. Only the console's own pages may write.
 func guard(secret string, next http.Handler) http.Handler {
-	next = http.StripPrefix("/"+secret, next)
+	next = http.StripPrefix("/"+secret, http.NewCrossOriginProtection().Handler(next))
 	policy := contentPolicy() + "; frame-ancestors 'none'"
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()

@@ -22,7 +22,7 @@ func TestSignalsShowInTheConsoleAndItsRecord(t *testing.T) {
 	}
 	get := func(given observe.Signals, page string) string {
 		response := httptest.NewRecorder()
-		newPages(cluster, Config{Patience: time.Minute, Signals: given}).routes().
+		newPages(t.Context(), cluster, Config{Patience: time.Minute, Signals: given}).routes().
 			ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/"+page+"?run=first", nil))
 		return response.Body.String()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/remedy"
 	"halvard.example/rollcall/internal/study/sensitivity"
@@ -15,21 +16,31 @@ import (
 // studies holds what `remedy` and `sensitivity` have found for a run as it stands. Either may be nil.
 type studies struct {
 	Name        string
-	Remedies    *remedy.Result
+	Remedies    *remedy.Kept
 	Sensitivity *tornado
+
+	effects *sensitivity.Result
 }
 
-func loadStudies(ctx context.Context, svc service.Service, v *view) (s studies, err error) {
-	run := v.Run
+func keptStudies(ctx context.Context, svc service.Service, run journal.Run) (s studies, err error) {
 	s.Name = run.Name
-	s.Remedies, err = service.KeptResult[remedy.Result](ctx, svc, run, remedy.Study)
-	if err != nil {
-		return s, err
+	s.Remedies, err = service.KeptResult[remedy.Kept](ctx, svc, run, remedy.Study)
+	if err == nil {
+		s.effects, err = service.KeptResult[sensitivity.Result](ctx, svc, run, sensitivity.Study)
 	}
-	result, err := service.KeptResult[sensitivity.Result](ctx, svc, run, sensitivity.Study)
-	if result != nil {
-		s.Sensitivity = newTornado(result, v.limits())
+	return s, err
+}
+
+// draw lays out the charts.
+func (s *studies) draw(v *view) {
+	if s.effects != nil {
+		s.Sensitivity = newTornado(s.effects, v.limits())
 	}
+}
+
+func loadStudies(ctx context.Context, svc service.Service, v *view) (studies, error) {
+	s, err := keptStudies(ctx, svc, v.Run)
+	s.draw(v)
 	return s, err
 }
 

@@ -45,7 +45,11 @@ func (l *Local) keepStudy(ctx context.Context, request StudyRequest) (journal.Ru
 }
 
 // KeepResult keeps the result of a search that began when the run stood as given.
+// A result that has more to keep than its own JSON shows gives that with a method ToKeep.
 func KeepResult(ctx context.Context, s Service, run journal.Run, kind string, result any) error {
+	if more, ok := result.(interface{ ToKeep() any }); ok {
+		result = more.ToKeep()
+	}
 	encoded, err := json.Marshal(result)
 	if err == nil {
 		_, err = s.KeepStudy(ctx, StudyRequest{Run: run.Name, Kind: kind, Of: run.Position(), Result: encoded})

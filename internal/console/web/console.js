@@ -1,4 +1,4 @@
-// Adds details under the pointer, and keeps live pages current. Every page reads without it.
+// Adds details under the pointer, keeps live pages current, and previews a draft. Every page reads without it.
 
 /** @typedef {{x: number, y: number, tip: string}} Probe A sample of a curve, placed in percent. */
 /** @typedef {{version: string, fraction: number}} Progress */
@@ -80,14 +80,29 @@ function beside(pointer, size, room) {
 }
 
 /**
- * Replaces the page's content if it has changed. The server has escaped all users' text.
+ * Returns a page's content. The server has escaped all users' text.
+ * @param {string} address
+ */
+async function fetchMain(address) {
+  const response = await fetch(address);
+  const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
+  if (!fresh) throw new Error(`the console answered ${response.status}`);
+  return fresh;
+}
+
+/**
+ * Replaces the page's content if more than its progress has changed, so that a click on a button is not lost.
  * @param {HTMLElement} main
  */
 async function redraw(main) {
-  const response = await fetch(location.href);
-  const fresh = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
-  if (!fresh) throw new Error(`the console answered ${response.status}`);
+  const fresh = await fetchMain(location.href);
   showProgress(fresh, main.querySelector("progress")?.value ?? 0);
+  for (const selector of ["progress", "#doing"]) {
+    const part = fresh.querySelector(selector);
+    if (part && !part.isEqualNode(main.querySelector(selector))) {
+      main.querySelector(selector)?.replaceWith(part.cloneNode(true));
+    }
+  }
   for (const summary of main.querySelectorAll("details[open] > summary")) {
     counterpart(summary, main, fresh)?.parentElement?.setAttribute("open", "");
   }
@@ -135,19 +150,102 @@ async function update(main) {
   showProgress(main, progress.fraction);
 }
 
+/**
+ * Says in the page's bar whether an update has come.
+ * @param {Promise<void>} attempt
+ */
+async function noteContact(attempt) {
+  const failed = await attempt.then(
+    () => false,
+    () => true,
+  );
+  document.getElementById("offline")?.toggleAttribute("hidden", !failed);
+}
+
 async function stayCurrent() {
   const main = document.querySelector("main[data-run], main[data-refresh]");
-  const offline = document.getElementById("offline");
-  if (!(main instanceof HTMLElement) || !offline) return;
-  if (!document.hidden) {
-    offline.hidden = await update(main).then(
-      () => true,
-      () => false,
-    );
-  }
+  if (!(main instanceof HTMLElement)) return;
+  if (!document.hidden) await noteContact(update(main));
   setTimeout(stayCurrent, main.querySelector("progress") ? 250 : 2000);
 }
 
+let isPreviewing = false;
+
+/**
+ * Asks what a draft comes to, one request at a time, until the answer is for what the form holds.
+ * @param {HTMLFormElement} form
+ */
+async function preview(form) {
+  const address = () => `?${new URLSearchParams([...new FormData(form)].map(([name, value]) => [name, `${value}`]))}`;
+  if (isPreviewing) return;
+  isPreviewing = true;
+  for (let asked = ""; asked !== address(); ) {
+    asked = address();
+    await noteContact(fetchMain(asked).then((fresh) => showDraft(form, fresh)));
+  }
+  isPreviewing = false;
+  history.replaceState(null, "", address());
+}
+
+/**
+ * Takes over all but the inputs themselves. A draft with a mistake has no timeline, so the last one stays.
+ * @param {HTMLFormElement} form
+ * @param {HTMLElement} fresh
+ */
+function showDraft(form, fresh) {
+  if (!fresh.querySelector("#draft")) throw new Error("the run cannot be read");
+  for (const part of form.querySelectorAll("[data-live]")) {
+    const next = fresh.querySelector(`#${part.id}`);
+    if (next && !next.hasAttribute("hidden")) part.replaceWith(next);
+    else part.classList.add("stale");
+  }
+  for (const input of fresh.querySelectorAll("[aria-invalid]")) {
+    document.getElementById(input.id)?.setAttribute("aria-invalid", `${input.ariaInvalid}`);
+  }
+}
+
+/**
+ * Lets the pointer move a step's flag by whole days.
+ * @param {HTMLFormElement} form
+ * @param {PointerEvent} grab
+ */
+function dragStep(form, grab) {
+  const flag = grab.target instanceof Element ? grab.target.closest(".flag.planned") : null;
+  const { from, to } = document.getElementById("preview")?.dataset ?? {};
+  if (!flag?.parentElement) return;
+  const key = `at-${[...form.querySelectorAll(".flag")].indexOf(flag)}`;
+  const input = document.getElementById(key);
+  const date = Date.parse(document.getElementById(`${key}-note`)?.dataset.date ?? "");
+  if (!(input instanceof HTMLInputElement)) return;
+  const day = 86_400_000;
+  const width = flag.parentElement.getBoundingClientRect().width;
+  const span = Number(to) - Number(from);
+  const drawnAt = Number(from) + (span * Number.parseFloat(flag.getAttribute("x") ?? "0")) / 100;
+  const start = date || Math.round(drawnAt / day) * day;
+  const dragging = new AbortController();
+  const move = (/** @type {PointerEvent} */ event) => {
+    const days = Math.round(((event.clientX - grab.clientX) * span) / width / day);
+    input.value = new Date(start + days * day).toISOString().replace(".000", "").replace("T00:00:00Z", "");
+    void preview(form);
+  };
+  document.addEventListener("pointermove", move, { signal: dragging.signal });
+  for (const end of ["pointerup", "pointercancel"]) {
+    document.addEventListener(end, () => dragging.abort(), { signal: dragging.signal });
+  }
+  form.setPointerCapture(grab.pointerId); // The flag itself is replaced as it moves.
+  grab.preventDefault();
+}
+
+/** @param {Event} event */
+function editDraft(event) {
+  const form = event.target instanceof Element && event.target.closest("#draft");
+  if (!(form instanceof HTMLFormElement)) return;
+  if (event instanceof PointerEvent) dragStep(form, event);
+  else void preview(form);
+}
+
+document.addEventListener("input", editDraft);
+document.addEventListener("pointerdown", editDraft);
 document.addEventListener("pointermove", showDetails);
 document.addEventListener("pointerdown", showDetails);
 document.addEventListener("scroll", hideDetails, true);

@@ -114,13 +114,13 @@ func (s *Search) setRange() error {
 	}
 	from, until := low, planned+2*input.Year
 	if s.From != "" {
-		from, err = resolve(p, planned, s.From)
+		from, err = Resolve(p, planned, s.From)
 		if err != nil {
 			return err
 		}
 	}
 	if s.Until != "" {
-		until, err = resolve(p, planned, s.Until)
+		until, err = Resolve(p, planned, s.Until)
 		if err != nil {
 			return err
 		}

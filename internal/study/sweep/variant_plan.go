@@ -73,7 +73,7 @@ func reschedule(p *plan.Plan, dates []Setting, moveLater bool) ([]int64, error) 
 		at := step.At + carried
 		if value, ok := wanted[i]; ok {
 			var err error
-			at, err = resolve(p, at, value)
+			at, err = Resolve(p, at, value)
 			if err != nil {
 				return nil, err
 			}
@@ -100,8 +100,8 @@ func findStep(p *plan.Plan, id string) (int, error) {
 	return 0, input.Unknown("step", id, p.StepIDs())
 }
 
-// resolve reads a time of the plan, or a shift from planned.
-func resolve(p *plan.Plan, planned int64, value string) (int64, error) {
+// Resolve reads a time of the plan, or a shift from planned.
+func Resolve(p *plan.Plan, planned int64, value string) (int64, error) {
 	if isShift(value) {
 		shift, err := parseShift(value)
 		return planned + shift, err

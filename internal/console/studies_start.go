@@ -1,0 +1,123 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/remedy"
+	"halvard.example/rollcall/internal/study/sensitivity"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/internal/study/whatif"
+)
+
+// studyKinds has each search about a run, by the name of its page and of its kept result.
+var studyKinds = map[string]func(context.Context, *sweep.Scratch, journal.Run) (any, error){
+	remedy.Study: func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (any, error) {
+		return remedy.Find(ctx, scratch, run, remedy.Query{})
+	},
+	sensitivity.Study: func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (any, error) {
+		return sensitivity.Find(ctx, scratch, run, sensitivity.Query{Factor: 2, Seeds: 5})
+	},
+}
+
+// studyKey names a search about a run as it stands.
+func studyKey(kind string, run journal.Run) string {
+	return journal.Hash(fmt.Appendln(nil, kind, run.Created, run.Position()))
+}
+
+// A studyView is what has been found, and the search that may be running.
+type studyView struct {
+	studies
+	Run     journal.Run
+	Search  search
+	Refusal error
+}
+
+func (p *pages) study(kind string) builder {
+	return func(ctx context.Context, v *view, _ url.Values) (page, error) {
+		s := studyView{Search: p.searches.state(studyKey(kind, v.Run)), Refusal: refusalOf(ctx)}
+		var err error
+		s.Run, s.studies, err = p.studiesOf(ctx, v.Run.Name) // A search may have ended since the view was read.
+		s.draw(v)
+		return page{Name: kind, Refresh: s.Search.Running, Still: s.Refusal != nil, Body: s}, err
+	}
+}
+
+// studiesOf returns those that a run keeps, and those that only this console has.
+func (p *pages) studiesOf(ctx context.Context, name string) (journal.Run, studies, error) {
+	run, _, err := p.runAndPlan(ctx, url.Values{"run": {name}})
+	if err != nil {
+		return run, studies{}, err
+	}
+	found, err := keptStudies(ctx, p.svc, run)
+	for kind := range studyKinds {
+		switch result := p.searches.state(studyKey(kind, run)).result.(type) {
+		case *remedy.Result:
+			found.Remedies = result.ToKeep().(*remedy.Kept)
+		case *sensitivity.Result:
+			found.effects = result
+		}
+	}
+	return run, found, err
+}
+
+// actOnStudy starts the search, unless the form asks for something else.
+func (p *pages) actOnStudy(kind string) write {
+	return func(ctx context.Context, form url.Values) (string, error) {
+		switch {
+		case form.Has("stop"):
+			return p.stopSearch(ctx, form)
+		case form.Has("option"):
+			return p.takeOption(ctx, form)
+		}
+		run, _, err := p.runAndPlan(ctx, form)
+		if err == nil {
+			p.searches.start(studyKey(kind, run), p.studier(kind, run))
+		}
+		return link(kind, "run", run.Name), err
+	}
+}
+
+func (p *pages) studier(kind string, run journal.Run) finder {
+	return func(ctx context.Context, show func(float64, string)) (any, error) {
+		scratch := sweep.NewScratch(kind)
+		scratch.Service, scratch.Progress = p.svc, show
+		defer func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.Patience)
+			defer cancel()
+			_ = scratch.Discard(ctx) // What is left stands among the sweeps, where it can be deleted.
+		}()
+		result, err := studyKinds[kind](ctx, scratch, run)
+		switch {
+		case err != nil:
+			return nil, err
+		case isWritable(run):
+			return nil, service.KeepResult(ctx, p.svc, run, kind, result)
+		}
+		return result, nil
+	}
+}
+
+func (p *pages) takeOption(ctx context.Context, form url.Values) (string, error) {
+	run, found, err := p.studiesOf(ctx, form.Get("run"))
+	if err != nil {
+		return "", err
+	}
+	option := form.Get("option")
+	if found.Remedies == nil || found.Remedies.Inputs[option] == nil {
+		return "", fault.Refusedf("run %s as it stands has no such option", run.Name)
+	}
+	inputs := found.Remedies.Inputs[option]
+	name, err := p.unusedName(ctx, fmt.Sprintf("%.40s-remedy", run.Name))
+	if err != nil {
+		return "", err
+	}
+	return p.start(ctx, whatif.Trial{
+		Of: run, Name: name, Plan: inputs.Plan, Population: inputs.Population,
+		Note: fmt.Sprintf("option %s of the remedies for %s", option, run.Name),
+	})
+}

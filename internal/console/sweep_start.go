@@ -1,0 +1,124 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/internal/study/whatif"
+	"halvard.example/rollcall/plan"
+)
+
+// A sweepForm asks for a sweep of a run's plan.
+type sweepForm struct {
+	Run                journal.Run
+	Steps              []string
+	Step               string
+	Dates, Vary, Seeds *whatif.Field
+	MoveLater          bool
+	Refusal            error
+}
+
+func readSweepForm(run journal.Run, p *plan.Plan, form url.Values) *sweepForm {
+	field := func(key, label, usual string) *whatif.Field {
+		if form.Has(key) {
+			usual = form.Get(key)
+		}
+		return &whatif.Field{Key: key, Label: label, Value: usual, Was: strings.TrimSpace(usual)}
+	}
+	f := &sweepForm{
+		Run: run, Steps: p.StepIDs(), Step: cmp.Or(form.Get("step"), run.Ruling().Step),
+		MoveLater: form.Has("along") || !form.Has("seeds"),
+		Dates:     field("dates", "Its dates", "+0d..+90d/30d"), Vary: field("vary", "Also vary", ""),
+		Seeds: field("seeds", "Seeds", records.ListSeeds(run.AllSeeds())),
+	}
+	f.Dates.Blank, f.Vary.Blank = "as planned", "zone.dnskey_ttl=24h,48h"
+	if run.Actual {
+		f.Steps = f.Steps[run.Saved:]
+	}
+	return f
+}
+
+// variants marks each field that is not right.
+func (f *sweepForm) variants(base *sweep.Base) (variants []*sweep.Variant, seeds []uint64, _ error) {
+	seeds, f.Seeds.Error = sweep.ParseSeeds(f.Seeds.Was)
+	grid := sweep.Grid{MoveLater: f.MoveLater}
+	add := func(axes *[]sweep.Axis, field *whatif.Field, text string) {
+		axis, err := sweep.ParseAxis(text)
+		if err == nil {
+			*axes = append(*axes, axis)
+			variants, err = base.Variants(grid, len(seeds))
+		}
+		if err != nil {
+			*axes, field.Error = nil, whatif.Reword(err)
+		}
+	}
+	variants, err := base.Variants(grid, len(seeds))
+	if f.Dates.Was != "" && len(f.Steps) > 0 {
+		add(&grid.Dates, f.Dates, f.Step+"="+f.Dates.Was)
+	}
+	if f.Vary.Was != "" {
+		add(&grid.Fields, f.Vary, f.Vary.Was)
+	}
+	if cmp.Or(f.Seeds.Error, f.Dates.Error, f.Vary.Error) != nil {
+		err = errFields
+	}
+	return variants, seeds, err
+}
+
+func (p *pages) sweepBase(ctx context.Context, run journal.Run, planned *plan.Plan) (*sweep.Base, error) {
+	manifest, err := jobs.Manifest(ctx, p.svc, run.Population)
+	if err != nil {
+		return nil, err
+	}
+	return sweep.BaseOf(planned, manifest)
+}
+
+func (p *pages) newSweep(ctx context.Context, v *view, form url.Values) (page, error) {
+	f := readSweepForm(v.Run, v.Plan, form)
+	f.Refusal = refusalOf(ctx)
+	if errors.Is(f.Refusal, errFields) {
+		base, err := p.sweepBase(ctx, v.Run, v.Plan)
+		if err != nil {
+			return page{}, err
+		}
+		_, _, f.Refusal = f.variants(base)
+	}
+	return page{Name: "new-sweep", Still: true, Body: f}, nil
+}
+
+func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error) {
+	run, planned, err := p.runAndPlan(ctx, form)
+	if err != nil {
+		return "", err
+	}
+	base, err := p.sweepBase(ctx, run, planned)
+	if err != nil {
+		return "", err
+	}
+	variants, seeds, err := readSweepForm(run, planned, form).variants(base)
+	if err != nil {
+		return "", err
+	}
+	const inFlight = 8
+	runner := &sweep.Runner{Service: p.svc, Name: base.SweepName(), Seeds: seeds, InFlight: inFlight}
+	if p.searches.state(runner.Name).Running {
+		return "", fault.Refusedf("%s is still at work on this plan", runner.Name).WithFix("wait for it, or stop it")
+	}
+	p.searches.start(runner.Name, func(ctx context.Context, show func(float64, string)) (any, error) {
+		runner.Progress = func(done, asked int) {
+			show(float64(done)/float64(asked), fmt.Sprintf("%d of %d rehearsals", done, asked))
+		}
+		_, err := runner.Run(ctx, variants)
+		return nil, err
+	})
+	return link("sweep", "name", runner.Name), nil
+}

@@ -1,0 +1,77 @@
+package console
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+)
+
+// A write does what a form asks, and returns the address to go on to.
+type write func(ctx context.Context, form url.Values) (next string, _ error)
+
+type refusalKey struct{}
+
+// refusalOf returns why the form that a page is showing again was not carried out.
+func refusalOf(ctx context.Context) error {
+	err, _ := ctx.Value(refusalKey{}).(error)
+	return err
+}
+
+// post answers a write that fails with the page of its form, which so keeps what was typed.
+func (p *pages) post(do write, formPage handler) handler {
+	return func(ctx context.Context, w http.ResponseWriter, form url.Values) error {
+		err := p.withQuorum(func(ctx context.Context, w http.ResponseWriter, form url.Values) error {
+			next, err := do(ctx, form)
+			if err == nil {
+				w.Header().Set("Location", next) // http.Redirect would resolve it without the secret.
+				w.WriteHeader(http.StatusSeeOther)
+			}
+			return err
+		})(ctx, w, form)
+		if err == nil {
+			return nil
+		}
+		if formPage(context.WithValue(ctx, refusalKey{}, err), w, form) != nil {
+			// That page keeps trying, and its address holds the form.
+			w.Header().Set("Location", "?"+form.Encode())
+			w.WriteHeader(http.StatusSeeOther)
+		}
+		return nil
+	}
+}
+
+// statusOf is that of a page which could be built.
+func statusOf(ctx context.Context) int {
+	if err := refusalOf(ctx); err != nil {
+		return fault.KindOf(err).HTTPStatus()
+	}
+	return http.StatusOK
+}
+
+// link returns a page's address below the console's, from pairs of parameters and values.
+func link(page string, pairs ...string) string {
+	query := url.Values{}
+	for pair := range slices.Chunk(pairs, 2) {
+		query.Set(pair[0], pair[1])
+	}
+	return page + "?" + query.Encode()
+}
+
+// isWritable is false of a real rollover, and of the runs that exist only for another's sake.
+func isWritable(run journal.Run) bool { return !run.Actual && (run.Listed() || len(run.Sweeps) > 0) }
+
+// unusedName returns the first of stem-1, stem-2 and so on that no run has.
+func (p *pages) unusedName(ctx context.Context, stem string) (string, error) {
+	runs, err := p.svc.Runs(ctx)
+	for n := 1; ; n++ {
+		name := stem + "-" + strconv.Itoa(n)
+		if !slices.ContainsFunc(runs, func(run journal.Run) bool { return run.Name == name }) {
+			return name, err
+		}
+	}
+}
