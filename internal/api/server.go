@@ -47,6 +47,7 @@ func Mount(mux *wire.Mux, s service.Service) {
 	mountReads(mux, readers, s)
 	mountLargeReads(mux, readers, s)
 	mountWrites(mux, wire.Allow(pki.Operator).Limit(maxRequestBytes), s)
+	mountSize(mux, wire.Allow(pki.Operator), s)
 	mountBackup(mux, wire.Allow(pki.Operator), s)
 }
 

@@ -26,8 +26,9 @@ func (a *app) remedyCommand() *cobra.Command {
 		Use:   "remedy RUN --output DIR",
 		Short: "Find the smallest changes that make a run a go",
 		Long: `Find the smallest changes that make a run a go: the fewest owners to mend their resolvers, the
-earliest later schedule, the least added capacity, or a step moved clear of a large response. If
-none is enough, it mixes them. It never loosens a limit or drops a resolver.
+earliest later schedule, the least added capacity, a step moved clear of a large response, or a
+fleet's restarts spread out. If none is enough, it mixes them. It never loosens a limit or drops a
+resolver.
 
 Each option is a folder in DIR, whose files have been rehearsed as they are, on the run's seeds,
 and are a go in every phase. So they are with at least nine of ten other seeds, and with each

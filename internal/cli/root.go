@@ -26,8 +26,8 @@ func (a *app) addCommands(root *cobra.Command) {
 		a.rehearseCommand(), a.stepCommand(), a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand(),
 		a.cancelCommand(), a.deleteCommand())
 	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(),
-		a.remedyCommand(), a.sensitivityCommand(), a.diffCommand(), a.backoutCommand(), a.observeCommand(),
-		a.consoleCommand())
+		a.remedyCommand(), a.sizeCommand(), a.sensitivityCommand(), a.diffCommand(), a.backoutCommand(),
+		a.observeCommand(), a.consoleCommand())
 	addGroup(root, "Audit", a.journalCommand(), a.backupCommand())
 
 	addGroup(root, "Compare with real resolvers", a.labCommand())

@@ -141,6 +141,9 @@ func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
 	if hidden > 0 {
 		s.line(faint("  and " + display.Plural(hidden, "earlier date") + ", which --output lists"))
 	}
+	if slices.ContainsFunc(result.Tried, func(o *sweep.Outcome) bool { return o.Screened }) {
+		s.line(faint("  A date that is no go even if the root drops nothing may be shown without its overload."))
+	}
 	if result.Earliest == nil {
 		a.drawNothingFound(s, result)
 		return

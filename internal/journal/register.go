@@ -139,6 +139,7 @@ func differences(a, b Inputs) string {
 	note("seed", a.Seed != b.Seed)
 	note("model version", a.Model != b.Model)
 	note("choice of --play-all", a.PlayAll != b.PlayAll)
+	note("choice of stop_early", a.StopEarly != b.StopEarly)
 	return strings.Join(names, " and ")
 }
 

@@ -29,6 +29,8 @@ type Effort struct {
 	PlayAll bool `json:"play_all,omitempty"`
 	// NoBudget only lifts the budget. It is set for a real rollover, whose forecasts become its saved phases.
 	NoBudget bool `json:"no_budget,omitempty"`
+	// StopEarly makes the budget small, unless it is lifted. It is for a search that asks only whether a run is a go.
+	StopEarly bool `json:"stop_early,omitempty"`
 }
 
 // Run is the state of one rehearsal at one version of the journal.

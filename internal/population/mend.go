@@ -22,7 +22,7 @@ type Mend struct {
 	Terms []byte `json:"terms,omitempty"`
 }
 
-const termFrom, termAddKeys, termShare = 0, 1, 2
+const termFrom, termAddKeys, termShare, termSpread = 0, 1, 2, 3
 
 // mendable lists, in order, the fields of a resolver that a mend may give. All but two are settings: see Behaviour.set.
 var mendable = slices.Sorted(slices.Values([]int{

@@ -14,6 +14,9 @@ type promise struct {
 	// from is keyset.Always if it has no date.
 	from int64
 	keys keyset.Keys
+	// If it spreads the restarts, this resolver's come later by delay.
+	spreads bool
+	delay   int64
 	// values holds those of its fields.
 	values Behaviour
 }
@@ -22,6 +25,8 @@ type promise struct {
 var purposeMend = draw.NewPurpose("population.mends")
 
 var purposeMendInstalls = draw.NewPurpose("population.mends.installs")
+
+var purposeMendDelay = draw.NewPurpose("population.mends.delay")
 
 // mendsFor returns a bit for each mend that names a resolver's owner.
 func (s *Shard) mendsFor(i int, key draw.Key) uint64 {
@@ -46,6 +51,9 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 				continue
 			}
 			p.from, p.keys = d.number(d.child(terms, termFrom), keyset.Always), d.keys(d.child(terms, termAddKeys), 0)
+			if over := d.number(d.child(terms, termSpread), 0); over > 0 {
+				p.spreads, p.delay = true, int64(key.For(purposeMendDelay).At(0)%uint64(over))
+			}
 		}
 		if p.from >= s.roster.timeline.End {
 			continue
@@ -81,7 +89,10 @@ func (s *Shard) mend(i int, r *Resolver, mends uint64) (first int64) {
 			continue // What its owner does is no help to a forwarder.
 		}
 		b := &r.Behaviours[k]
-		// Installs come first, since each Mended has a copy of the behaviour.
+		// Restarts and installs come first, since each Mended has a copy of the behaviour.
+		for p := range promises {
+			first = min(first, promises[p].spread(b))
+		}
 		for p := range promises {
 			first = min(first, promises[p].install(b))
 		}
@@ -94,6 +105,24 @@ func (s *Shard) mend(i int, r *Resolver, mends uint64) (first int64) {
 
 // outranked reports whether the resolver was observed after something was to be done to it.
 func (b *Behaviour) outranked(promised int64) bool { return b.Observed && b.ObservedAt > promised }
+
+// spread delays a resolver's own installs and scheduled restarts, apart from those that are over.
+func (p *promise) spread(b *Behaviour) (from int64) {
+	if !p.spreads {
+		return keyset.Never
+	}
+	from = p.from
+	if b.outranked(from) {
+		from = b.ObservedAt + 1
+	}
+	for i, install := range b.Installs {
+		if install.At >= from {
+			b.Installs[i].At += p.delay
+		}
+	}
+	b.Restarts.delay(from, p.delay)
+	return from
+}
 
 // install adds the promised installs to a resolver's own. Anchors are one more.
 func (p *promise) install(b *Behaviour) (first int64) {

@@ -121,7 +121,7 @@ func (r *Roster) earliest(m *boundMend) int64 {
 	if m.terms != 0 {
 		terms := p.terms[m.terms].first
 		from = p.least(terms+termFrom, keyset.Always)
-		onlyInstalls = onlyInstalls && p.terms[terms+termAddKeys].op <= value.OpNull
+		onlyInstalls = onlyInstalls && max(p.terms[terms+termAddKeys].op, p.terms[terms+termSpread].op) <= value.OpNull
 	}
 	if !onlyInstalls {
 		return from

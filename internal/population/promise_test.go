@@ -42,6 +42,21 @@ func TestAnyObservationOutranksAMendWithoutADate(t *testing.T) {
 	}
 }
 
+func TestSpreadingDelaysOnlyTheRestartsToCome(t *testing.T) {
+	const file = `groups:
+  - {name: g, count: 100, restarts: [{at: 1d}, {at: 21d}, {every: 10d, offset: 5d}]}
+mends: [{owners: [g], from: 20d, spread_restarts: 10m}]`
+	delays := map[int64]bool{}
+	for id, drawn := range drawAll(bind(testPlan(), must.Have(combine("m.yaml", file)))) {
+		times := drawn.Behaviours[0].Restarts.During(keyset.Span{From: 0, To: 30 * day})
+		delay := times[len(times)-1] - 25*day
+		same(t, []int64{day, 5 * day, 15 * day, 21*day + delay, 25*day + delay}, times)
+		same(t, []any{id, true}, []any{id, delay >= 0 && delay < 600})
+		delays[delay] = true
+	}
+	same(t, true, len(delays) > 80)
+}
+
 func TestAMendThatChangesNobodyPromisesNothing(t *testing.T) {
 	const rows = "id,owner,clock_offset,observed_at\nseen,port,2h,25d\nsound,dock,,\nlast,mill,2h,\n"
 	for owner, promised := range map[string]bool{"port": false, "dock": false, "mill": true} {

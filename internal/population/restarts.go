@@ -2,6 +2,7 @@ package population
 
 import (
 	"math"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
@@ -30,6 +31,23 @@ func (c Cycle) From(second int64) int64 {
 		return c.First
 	}
 	return second + (c.Every-(second-c.First)%c.Every)%c.Every
+}
+
+// delay puts off the restarts from some second on, except those at random.
+func (r *Restarts) delay(from, seconds int64) {
+	for i, at := range r.Times {
+		if at >= from {
+			r.Times[i] += seconds
+		}
+	}
+	for i := range r.Cycles {
+		cycle := &r.Cycles[i]
+		for ; cycle.First < from; cycle.First += cycle.Every {
+			r.Times = append(r.Times, cycle.First)
+		}
+		cycle.First += seconds
+	}
+	slices.Sort(r.Times)
 }
 
 // During lists the restarts in a span, which must not begin at keyset.Always.

@@ -111,7 +111,8 @@ func (l *Local) over(ctx context.Context, d draft, run journal.Run, steps int) (
 // forRun returns the draft as one that changes a run, and not a branch of it.
 func (d draft) forRun(run journal.Run) draft {
 	d.seeds, d.actual = run.OtherSeeds(), run.Actual
-	d.effort = journal.Effort{PlayAll: run.PlayAll, NoBudget: run.NoBudget || run.Actual}
+	d.effort = run.Effort
+	d.effort.NoBudget = run.NoBudget || run.Actual
 	return d
 }
 

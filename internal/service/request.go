@@ -22,8 +22,8 @@ type RehearseRequest struct {
 	Note    string `json:"note,omitempty"`
 	// Actual registers the record of a real rollover, and saves no step.
 	Actual bool `json:"actual,omitempty"`
-	// PlayAll plays every query to the plan's end, whatever it costs. Amendments and branches keep it.
-	PlayAll bool `json:"play_all,omitempty"`
+	// Amendments and branches keep the Effort.
+	journal.Effort
 	// Background lets other runs go first.
 	Background bool `json:"background,omitempty"`
 	// Sweep names the sweep that a background run is part of, by which it can be cancelled and deleted.

@@ -245,8 +245,15 @@ var (
 )
 
 // MendTerms holds the fields that only a mend has.
-var MendTerms = recordOf("{from: 30d, add_keys: [K2], share: 90%}",
-	Field{"from", times, optional}, Field{"add_keys", keySets, optional}, Field{"share", shares, optional})
+var MendTerms = newMendTerms()
+
+func newMendTerms() *Kind {
+	terms := recordOf("{from: 30d, add_keys: [K2], share: 90%}",
+		Field{"from", times, optional}, Field{"add_keys", keySets, optional}, Field{"share", shares, optional},
+		Field{"spread_restarts", gaps, optional})
+	terms.Added = 1
+	return terms
+}
 
 var assumedField = newAssumedField()
 

@@ -3,10 +3,10 @@ package remedy
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
@@ -67,21 +67,23 @@ func (s *search) lowest(p *plan.Plan, l lane) int64 {
 	return lowest
 }
 
-// withCapacity returns a plan in which some lanes have at least a given capacity from capacityFrom on.
+// withCapacity returns a plan in which some lanes have another lowest capacity from capacityFrom on.
+// One that gains has at least that throughout, and one that loses has just that.
 func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 	q := *p
 	q.Sites = slices.Clone(p.Sites)
 	for l, floor := range floors {
-		site := &q.Sites[l.site]
-		raise := func(capacity **int64) {
-			if *capacity != nil {
-				*capacity = new(max(**capacity, floor))
+		site, loses := &q.Sites[l.site], floor < s.lowest(p, l)
+		changes := func(capacity *int64) bool { return loses || capacity != nil && *capacity < floor }
+		set := func(capacity **int64) {
+			if changes(*capacity) {
+				*capacity = &floor
 			}
 		}
 		site.Changes = slices.Clone(site.Changes)
 		if now := s.capacities(p, l)[0]; s.capacityFrom() == 0 {
-			raise(pick(l, &site.UDPPerSecond, &site.TCPPerSecond))
-		} else if now != nil && *now < floor {
+			set(pick(l, &site.UDPPerSecond, &site.TCPPerSecond))
+		} else if changes(now) {
 			i, exists := slices.BinarySearchFunc(site.Changes, s.capacityFrom(),
 				func(c plan.Change, at int64) int { return int(c.At - at) })
 			if !exists {
@@ -91,29 +93,41 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 		}
 		for i := range site.Changes {
 			if c := &site.Changes[i]; s.capacityFrom() == 0 || c.At >= s.capacityFrom() {
-				raise(pick(l, &c.UDPPerSecond, &c.TCPPerSecond))
+				set(pick(l, &c.UDPPerSecond, &c.TCPPerSecond))
 			}
 		}
 	}
 	return &q
 }
 
-// headroom is the part of what a lane needs that it is given besides. Another seed may need a little more, and a
-// large run that is short by any amount is undecided.
-const headroom = 8
+// loadOf returns a lane's load in each phase of a report.
+func loadOf(r report.Report, l lane) (loads []report.Load) {
+	for _, phase := range r.Phases {
+		loads = append(loads, pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP))
+	}
+	return loads
+}
 
-// ampleCapacity gives every lane what it needs to drop nothing, if overload is among a trial's
-// troubles. It never returns nil.
+// needed is the capacity at which a lane drops nothing.
+func needed(r report.Report, l lane) (most int64) {
+	for _, load := range loadOf(r, l) {
+		most = max(most, load.Needed)
+	}
+	return most
+}
+
+// withHeadroom adds a little, which another seed may need.
+func withHeadroom(capacity int64) int64 { return capacity + capacity/8 }
+
+// ampleCapacity gives every lane what it needs to drop nothing, if any may be short. It never returns nil.
 func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
-	unconfirmed := slices.ContainsFunc(t.Phases, func(p report.Phase) bool { return p.Unconfirmed != nil })
-	if !t.suffers(verdict.Overload) && !unconfirmed {
+	if t.isGo() || !s.strained && !sweep.Strained(t.Report) {
 		return t, nil
 	}
 	floors := map[lane]int64{}
 	for _, l := range lanesOf(t.plan) {
-		for _, phase := range t.Phases {
-			needed := pick(l, phase.Sites[l.site].UDP, phase.Sites[l.site].TCP).Needed
-			floors[l] = max(floors[l], needed+needed/headroom)
+		if ample := withHeadroom(needed(t.Report, l)); ample > s.lowest(t.plan, l) {
+			floors[l] = ample
 		}
 	}
 	ample, err := s.examine(ctx, t.withPlan(s.withCapacity(t.plan, floors)))
@@ -123,13 +137,18 @@ func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
 // lacksCapacity reports whether any query is dropped in a phase, or might be.
 func lacksCapacity(p report.Phase) bool {
 	drops := func(s report.Site) bool { return s.UDP.Dropped+s.TCP.Dropped > 0 }
-	mightBe := p.Unconfirmed != nil && p.Decision != report.NoGo
+	mightBe := !p.PlayedUntil.IsZero() || p.Played != nil && p.Decision == report.Undecided
 	return mightBe || slices.ContainsFunc(p.Sites, drops) || hasCause(p, []verdict.Cause{verdict.Overload})
 }
 
-// leastCapacity finds the least capacity to add. None can help a trouble that comes before any is lacking.
+// beyondLoad reports whether a trial is in trouble before any capacity is lacking.
+func (t *trial) beyondLoad() bool {
+	return t.breaksRules() || !t.isGo() && !slices.ContainsFunc(t.Phases[:t.blocked()+1], lacksCapacity)
+}
+
+// leastCapacity finds the least capacity to add.
 func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error) {
-	if from.breaksRules() || !from.isGo() && !slices.ContainsFunc(from.Phases[:from.blocked()+1], lacksCapacity) {
+	if from.beyondLoad() {
 		return nil, nil
 	}
 	ample, err := s.ampleCapacity(ctx, from)
@@ -139,71 +158,9 @@ func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error)
 	return s.trimCapacity(ctx, ample)
 }
 
-// trimCapacity takes back what a go does not need of its added capacity: first the same
-// part from every lane, and then from each lane in turn, to within a hundredth.
-// It takes back nothing where a go with less cannot be played, or only slowly.
+// trimCapacity takes back what a go does not need of its added capacity.
 func (s *search) trimCapacity(ctx context.Context, ample *trial) (*trial, error) {
-	best, playable := ample, true
-	bare := *best.plan
-	bare.Sites = s.plan.Sites
-	tooLittle, floors := map[lane]int64{}, map[lane]int64{}
-	var lanes []lane
-	for _, l := range lanesOf(s.plan) {
-		was := s.lowest(s.plan, l)
-		if is := s.lowest(best.plan, l); is > was {
-			lanes = append(lanes, l)
-			tooLittle[l] = was - 1
-			floors[l] = is
-		}
-	}
-	var err error
-	suffices := func(less map[lane]int64) bool {
-		var t *trial
-		if err == nil && playable {
-			t, err = s.try(ctx, best.withPlan(s.withCapacity(&bare, less)))
-		}
-		if t != nil && slices.ContainsFunc(t.Phases, dearToPlay) {
-			playable = false
-		}
-		if t.isGo() {
-			best, floors = t, less
-		}
-		return t.isGo()
-	}
-	const jointHalvings = 5
-	for low, i := maps.Clone(tooLittle), 0; i < jointHalvings && len(lanes) > 1; i++ {
-		middle := map[lane]int64{}
-		for _, l := range lanes {
-			middle[l] = (low[l] + floors[l] + 1) / 2
-		}
-		if !suffices(middle) {
-			low = middle
-		}
-	}
-	for round := 0; len(lanes) > 0 && err == nil && !s.cutShort; round++ {
-		lanes = slices.DeleteFunc(lanes, func(l lane) bool {
-			less := maps.Clone(floors)
-			less[l] = (tooLittle[l] + floors[l] + 1) / 2
-			if round == 0 {
-				less[l] = tooLittle[l] + 1
-			}
-			if !suffices(less) {
-				tooLittle[l] = less[l]
-			}
-			return floors[l]-tooLittle[l] <= max(floors[l]/100, 1)
-		})
-	}
-	if !playable {
-		return ample, err
-	}
-	return best, err
-}
-
-// dearToPlay reports whether a phase is a go by its records, and playing it takes more than some seconds.
-func dearToPlay(p report.Phase) bool {
-	const mostEvents = 20_000_000
-	if p.Played != nil {
-		return p.Played.Events*int64(p.Played.Lotteries) > mostEvents
-	}
-	return p.Unconfirmed != nil && p.Decision == report.Undecided && room(p) >= 0 && len(p.CheckErrors) == 0
+	z := s.newShrinking(ample)
+	err := z.takeBack(ctx)
+	return z.best, err
 }

@@ -68,7 +68,7 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 	return o, err
 }
 
-// rehearseAsWritten reads files as `rehearse` would. If they are the trial's very inputs, it has their report already.
+// rehearseAsWritten reads files as `rehearse` would. The trial's very inputs need no upload.
 func (s *search) rehearseAsWritten(
 	ctx context.Context, t *trial, planText []byte, sources []population.Source,
 ) (report.Report, error) {
@@ -81,13 +81,13 @@ func (s *search) rehearseAsWritten(
 		return report.Report{}, err
 	}
 	if p.Hash() == t.plan.Hash() && resolvers.Manifest.Hash() == t.manifest.Hash() {
-		return t.own, nil
+		return s.played(ctx, p, t.manifest)
 	}
 	if _, err := service.Upload(ctx, s.scratch.Service, resolvers); err != nil {
 		return report.Report{}, err
 	}
 	result, err := service.Resending(ctx, s.scratch.Service, resolvers, func() (report.Report, error) {
-		return s.onWorstSeed(ctx, s.scratch.Rehearse, p, resolvers.Manifest)
+		return s.played(ctx, p, resolvers.Manifest)
 	})
 	if err == nil && (result.Resolvers != t.own.Resolvers || result.Users != t.own.Users) {
 		err = fmt.Errorf("the population as written has %d resolvers and %d users, not those of the run",

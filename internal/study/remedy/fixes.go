@@ -27,6 +27,7 @@ const (
 	allowFragments
 	setClocks
 	repairPaths
+	spreadRestarts
 )
 
 var wantOfKey = []verdict.Cause{
@@ -76,12 +77,15 @@ var fixes = [...]struct {
 		causes: []verdict.Cause{verdict.PacketLoss},
 		fields: map[string]string{"loss": "0%"}, ask: "Repair paths that lose packets, and restart",
 	},
+	spreadRestarts: {ask: "From then on, spread each planned restart or update of the fleet over %s"},
 }
 
 // A task is a fix that is due before a phase begins. The keys to add are those that sign in that phase.
 type task struct {
 	fix   fix
 	phase int
+	// over is the seconds of spreadRestarts.
+	over int64
 }
 
 // keysFor returns the task of adding the keys that sign in a phase, which is due when they begin to.
@@ -89,7 +93,7 @@ func keysFor(states []plan.State, phase int) task {
 	for phase > 0 && slices.Equal(states[phase-1].Signers, states[phase].Signers) {
 		phase--
 	}
-	return task{addKeys, phase}
+	return task{fix: addKeys, phase: phase}
 }
 
 const day = 24 * time.Hour
@@ -159,6 +163,9 @@ func (s *search) mended(c change) (m *population.Manifest, err error) {
 			}
 			fields["add_keys"] = "[" + strings.Join(quoted, ", ") + "]"
 		}
+		if a.fix == spreadRestarts {
+			fields["spread_restarts"] = input.FormatDuration(a.over)
+		}
 		m, err = m.Mended(a.owners, fields)
 		if err != nil {
 			return nil, err
@@ -174,6 +181,9 @@ func (s *search) asks(c change) []Ask {
 		what := fixes[a.fix].ask
 		if a.fix == addKeys {
 			what = fmt.Sprintf(what, keyNames(c.plan, c.plan.States()[a.phase].Signers))
+		}
+		if a.fix == spreadRestarts {
+			what = fmt.Sprintf(what, display.Duration(a.over))
 		}
 		asks = append(asks, Ask{what, s.lastDay(c.plan, a.task), a.owners})
 	}

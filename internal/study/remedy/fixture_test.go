@@ -47,6 +47,9 @@ func decideWith(t *testing.T, seed uint64, p *plan.Plan, files ...population.Sou
 	if err != nil {
 		t.Fatal(err)
 	}
+	for i, phase := range phases {
+		phases[i].Limit = decidingLimit(phase)
+	}
 	r := report.Report{Phases: phases, Resolvers: int64(job.Roster().Len()), Users: must.Have(job.Roster().Users())}
 	r.Promised = must.Have(job.Roster().Promised())
 	r.Decide()
@@ -103,7 +106,6 @@ func newTestSearch(t *testing.T, planText string, files ...population.Source) *s
 	run := svc.Start(t, service.RehearseRequest{Run: "first", Seed: seed}, planText, files...)
 	s := must.Have(newSearch(t.Context(), scratch, run))
 	s.begin("testing", 1)
-	s.base = must.Have(s.try(t.Context(), change{plan: s.plan}))
 	return s
 }
 

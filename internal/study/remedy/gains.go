@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
@@ -62,7 +63,7 @@ func (g *gains) fetch(ctx context.Context, key seedPhase) (pair phasePair, err e
 }
 
 func (g *gains) fetchOf(ctx context.Context, t *trial, key seedPhase) (*records.Run, *records.Phase, error) {
-	r, err := g.rehearseBy(ctx, g.scratch.RehearseAndKeep, t.plan, t.manifest, key.seed)
+	r, err := g.screened(ctx, sweep.Manner{Keep: true}, t, key.seed)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -169,6 +170,8 @@ type moment struct {
 func (m moment) chanceOfTrouble(r verdict.Record) float64 {
 	size := func(at int64) int { return m.timeline.Sets[m.timeline.SetAt(at)].Bytes }
 	switch {
+	case r.Cause == verdict.LoadNotPlayed:
+		return 0
 	case r.Verdict == verdict.Unknown:
 		return 1
 	case r.Verdict == verdict.Validates || m.at < r.FirstFailure:

@@ -69,8 +69,12 @@ func (s *search) keepsRules(p *plan.Plan, phase int) bool {
 }
 
 // eraByEra has mend make a go of the first era that is not one, until all are or it returns nil.
+// It goes through the plan twice at most: a play may fault an era that a screen had passed.
 func eraByEra(t *trial, mend func(*trial, era) (*trial, error)) (_ *trial, err error) {
-	for err == nil && t != nil && !t.isGo() {
+	for left := 2 * len(t.Phases); err == nil && t != nil && !t.isGo(); left-- {
+		if left == 0 {
+			return nil, nil
+		}
 		t, err = mend(t, eraOf(t.plan, t.blocked()))
 	}
 	return t, err

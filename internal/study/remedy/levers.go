@@ -24,6 +24,7 @@ var (
 		{Later, "trying later dates", (*search).earliestDelay},
 		{Capacity, "adding capacity", (*search).leastCapacity},
 		{Response, "avoiding large responses", (*search).smallerResponse},
+		{Spread, "spreading restarts", (*search).shortestSpread},
 	}
 	mixed = lever{Mixture, "mixing remedies", (*search).mixture}
 )

@@ -55,11 +55,11 @@ func (s *search) trim(ctx context.Context, best *trial) (*trial, error) {
 	} else if fewest != nil {
 		best = fewest
 	}
-	if s.dear() && len(best.owners) > 0 { // The owners have used up the margin that less capacity would need.
-		s.cutShort = true
-		return best, nil
-	}
 	s.left = s.allowance * 2 / 3
+	if s.dear() && len(best.owners) > 0 { // The owners have used up the margin that a fine choice would need.
+		const coarseTrials = 4
+		s.left = coarseTrials
+	}
 	return s.trimCapacity(ctx, best)
 }
 

@@ -44,7 +44,7 @@ func (s *search) moreTasks(ctx context.Context, t *trial) (map[string][]task, er
 			case fix(f) == addKeys:
 				tasks[c.owner] = append(tasks[c.owner], keys)
 			default:
-				tasks[c.owner] = append(tasks[c.owner], task{fix(f), c.phase})
+				tasks[c.owner] = append(tasks[c.owner], task{fix: fix(f), phase: c.phase})
 			}
 		}
 	}

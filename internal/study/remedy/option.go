@@ -26,6 +26,8 @@ type Option struct {
 	Owners []Owner `json:"owners"`
 	Asks   []Ask   `json:"asks"`
 	Moves  []Move  `json:"moves"`
+	// SpreadSeconds is the time over which the Owners are asked to spread their restarts, if they are.
+	SpreadSeconds int64 `json:"spread_seconds,omitempty"`
 	// Checkpoint is a step to add, which ends a phase that can no longer be a go.
 	Checkpoint *Checkpoint `json:"checkpoint,omitempty"`
 	// End is the plan's new end, if that moves farther than any step.
@@ -107,6 +109,7 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 	owners, err := s.listOwners(ctx, s.base, t.owners, inTrouble)
 	if len(owners) > 0 {
 		o.Owners, o.Asks = owners, s.asks(t.change)
+		o.SpreadSeconds = t.assignments()[0].over
 	}
 	for _, step := range t.plan.Steps {
 		if i := s.planned.StepIndex(step.ID); i < 0 {
@@ -135,7 +138,10 @@ func (s *search) describe(ctx context.Context, t *trial) (*Option, error) {
 
 func (o *Option) summarise() string {
 	var parts []string
-	if len(o.Asks) > 0 {
+	if o.SpreadSeconds > 0 {
+		parts = append(parts, fmt.Sprintf("spread the restarts of %s over %s",
+			display.Plural(len(o.Owners), "owner"), display.Duration(o.SpreadSeconds)))
+	} else if len(o.Asks) > 0 {
 		parts = append(parts, fmt.Sprintf("mend the resolvers of %s by %s",
 			display.Plural(len(o.Owners), "owner"), display.Time(o.Asks[0].By)))
 	}

@@ -195,7 +195,9 @@ func (s *search) testFirst(ctx context.Context, t *trial) ([]Owner, error) {
 	if t.Decision != report.Undecided {
 		return nil, nil
 	}
-	unknown := func(_ *population.Shard, _ int, r verdict.Record) bool { return r.Verdict == verdict.Unknown }
+	unknown := func(_ *population.Shard, _ int, r verdict.Record) bool {
+		return r.Verdict == verdict.Unknown && r.Cause != verdict.LoadNotPlayed
+	}
 	run, err := s.open(ctx, t)
 	if err != nil {
 		return nil, err

@@ -1,8 +1,9 @@
 // Package remedy looks for the smallest changes that turn a run into a go.
 //
-// There are four levers: owners mend their resolvers, steps come later, sites gain capacity, or a
-// step moves clear of a large response. Each has a search of its own, in the file of its name, and
+// There are five levers: owners mend their resolvers, steps come later, sites gain capacity, a step moves clear of a
+// large response, or a fleet spreads its restarts. Each has a search of its own, in the file of its name, and
 // mixture.go combines them if none is enough. No lever can touch a limit or remove a resolver.
+// [Size] is the search for capacity on its own, and also goes below what the sites have.
 //
 // Estimates decide only what to rehearse next. An option is offered once
 // its files have been written, read back, rehearsed and found to be a go,
@@ -66,6 +67,7 @@ const (
 	Later    Lever = "later"
 	Capacity Lever = "capacity"
 	Response Lever = "response"
+	Spread   Lever = "spread"
 	Mixture  Lever = "mixture"
 	// Wait is a checkpoint alone, for resolvers that have recovered.
 	Wait Lever = "checkpoint"
@@ -80,11 +82,6 @@ type Query struct {
 // Find searches for options. It leaves the run as it is, and its own rehearsals in scratch.
 func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (*Result, error) {
 	s, err := newSearch(ctx, scratch, run)
-	if err != nil {
-		return nil, err
-	}
-	s.begin("rehearsing the plan as it is", 0)
-	s.base, err = s.examine(ctx, change{plan: s.plan})
 	if err != nil {
 		return nil, err
 	}

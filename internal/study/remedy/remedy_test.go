@@ -1,6 +1,8 @@
 package remedy
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,9 +12,11 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -58,14 +62,15 @@ func TestOptions(t *testing.T) {
 		{"a plan that ends too soon", strings.Replace(limited, "end: 120d", "end: 81d", 1),
 			"groups: [{name: sound, count: 3}]",
 			"mixture: Let the plan run until 2027-06-22.", ""},
+		// Each of the 60 has three tries, so it takes about 20 a second.
 		{"no one lever is enough", limited + starved, stormAndStale,
-			"mixture: Mend the resolvers of 1 owner by 2027-05-30, and add 18 a second to the capacity of 1 site.",
-			"bank"},
+			"mixture: Mend the resolvers of 1 owner by 2027-05-30, " +
+				"and add (1[89]|2[0-4]) a second to the capacity of 1 site.", "bank"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			result := find(t, c.plan, groups(c.population))
-			if got := summaries(result); got != c.want {
+			if got := summaries(result); !regexp.MustCompile("^" + c.want + "$").MatchString(got) {
 				t.Errorf("got %s\nwant %s", got, c.want)
 			} else if got != "" && strings.Join(names(result.Options[0].Owners), " ") != c.owners {
 				t.Errorf("the owners are %q, want %s", names(result.Options[0].Owners), c.owners)
@@ -270,8 +275,8 @@ func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest
 
 func TestRandomRunsKeepEveryPromise(t *testing.T) {
 	t.Parallel()
-	options := 0
-	for number := range count(3, 12) {
+	options, sound := 0, uint64(0)
+	for number := uint64(0); sound < count(3, 8); number++ {
 		c := populationtest.Sized(number, 12)
 		p, _ := c.Load(t)
 		for _, finding := range must.Have(check.Plan(p)).Findings {
@@ -280,7 +285,22 @@ func TestRandomRunsKeepEveryPromise(t *testing.T) {
 			}
 		}
 		p.Limits = &plan.Limits{UsersFailingPPB: int64(3+number%6) * input.Whole / 10, After: input.Hour}
-		options += len(find(t, string(must.Have(p.YAML())), groups(c.Groups), rows(c.Inventory)).Options)
+		text, files := string(must.Have(p.YAML())), []population.Source{groups(c.Groups), rows(c.Inventory)}
+		if number < count(3, 12) {
+			find(t, text, files...)
+		}
+		if !must.Have(check.Plan(p)).OK {
+			continue
+		}
+		// Few of these have a remedy. So a larger owner joins, whose trouble has one, and comes after all evidence.
+		p = sweep.Unlimited(p)
+		p.End += 4 * input.Day
+		large := fmt.Appendf(nil, "groups: [{name: large, count: 9, users: %d, restarts: {at: %ds}, "+
+			"clock_offset: -400d, clock_set_after: 6h}]", decide(t, p, files...).Users, p.End-input.Day)
+		result := find(t, string(must.Have(p.YAML())), append(files, population.Source{Name: "l.yaml", Data: large})...)
+		t.Logf("case %d: %s", number, result.Outcome())
+		options += len(result.Options)
+		sound++
 	}
 	if options == 0 {
 		t.Error("no case has an option")

@@ -37,12 +37,15 @@ type search struct {
 	// plan is the one that the levers change: planned, or that with a checkpoint.
 	plan, planned *plan.Plan
 	manifest      *population.Manifest
+	unchanged     inputs
 	mendable      [verdict.Causes]bool
 	// fixed counts the steps that may not move, and past the phases that need not be a go.
 	fixed, past int
 	// now is the latest second that the run knows to have come, by a fixed step, an observation or signals.
 	now int64
 
+	// strained is set if a site is short in the run as it is. Each change is then screened: see unlimited.go.
+	strained bool
 	// oneIn says how small a part of the population screens dates. It is zero if none does.
 	oneIn int64
 	// bars are what a change must meet beyond a go on the run's seeds.
@@ -104,6 +107,13 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 		s.now = max(s.now, last.Add(day).Unix()-1-s.plan.Start.Unix())
 	}
 	s.manifest, err = jobs.Manifest(ctx, scratch.Service, run.Population)
+	if err != nil {
+		return nil, err
+	}
+	s.unchanged = inputs{s.plan.Hash(), s.manifest.Hash()}
+	s.begin("rehearsing the plan as it is", 0)
+	s.base, err = s.examine(ctx, change{plan: s.plan})
+	s.strained = err == nil && sweep.Strained(s.base.Report)
 	return s, err
 }
 
@@ -158,18 +168,15 @@ type trial struct {
 
 // try judges a change, once only. It returns nil if the change is not allowed or the allowance is spent.
 func (s *search) try(ctx context.Context, c change) (*trial, error) {
-	return s.tryBy(ctx, s.scratch.Rehearse, c)
+	return s.tryBy(ctx, sweep.Manner{}, c)
 }
 
 // examine is try for a change whose records will be read.
 func (s *search) examine(ctx context.Context, c change) (*trial, error) {
-	return s.tryBy(ctx, s.scratch.RehearseAndKeep, c)
+	return s.tryBy(ctx, sweep.Manner{Keep: true}, c)
 }
 
-// A rehearser is one of the ways in which a sweep.Scratch rehearses.
-type rehearser func(context.Context, *plan.Plan, *population.Manifest, uint64) (report.Report, error)
-
-func (s *search) tryBy(ctx context.Context, by rehearser, c change) (*trial, error) {
+func (s *search) tryBy(ctx context.Context, by sweep.Manner, c change) (*trial, error) {
 	if !s.allows(c.plan) {
 		return nil, nil
 	}
@@ -207,14 +214,16 @@ func (s *search) noteClosest(t *trial) {
 }
 
 // judge fills in a trial's reports.
-func (s *search) judge(ctx context.Context, by rehearser, t *trial) (err error) {
-	t.own, err = s.onWorstSeed(ctx, by, t.plan, t.manifest)
+func (s *search) judge(ctx context.Context, by sweep.Manner, t *trial) (err error) {
+	t.own, err = s.onWorstSeed(ctx, func(ctx context.Context, seed uint64) (report.Report, error) {
+		return s.screened(ctx, by, t, seed)
+	})
 	if err != nil {
 		return err
 	}
 	t.Report = t.own
 	for _, b := range slices.Backward(s.bars) {
-		other, err := s.rehearseBy(ctx, by, t.plan, t.manifest, b.seed)
+		other, err := s.screened(ctx, by, t, b.seed)
 		if err != nil {
 			return err
 		}
@@ -229,11 +238,8 @@ func (s *search) judge(ctx context.Context, by rehearser, t *trial) (err error) 
 
 // onWorstSeed returns a report that has the decision on all of the run's seeds.
 func (s *search) onWorstSeed(
-	ctx context.Context, by rehearser, p *plan.Plan, m *population.Manifest,
+	ctx context.Context, rehearse func(context.Context, uint64) (report.Report, error),
 ) (report.Report, error) {
-	rehearse := func(ctx context.Context, seed uint64) (report.Report, error) {
-		return s.rehearseBy(ctx, by, p, m, seed)
-	}
 	reports, decision, err := sweep.UntilDecided(ctx, s.seeds, rehearse)
 	if err != nil {
 		return report.Report{}, err
@@ -261,7 +267,7 @@ func (s *search) eachSeed(ctx context.Context, t *trial, visit func(*trial) (mor
 			continue
 		}
 		other := *t
-		other.Report, err = s.rehearse(ctx, t.plan, t.manifest, seed)
+		other.Report, err = s.screened(ctx, sweep.Manner{}, t, seed)
 		if err == nil {
 			more, err = visit(&other)
 		}
@@ -278,22 +284,38 @@ type rehearsal struct {
 func (s *search) rehearse(
 	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64,
 ) (report.Report, error) {
-	return s.rehearseBy(ctx, s.scratch.Rehearse, p, m, seed)
+	return s.rehearseBy(ctx, sweep.Manner{}, p, m, seed)
 }
 
 func (s *search) rehearseBy(
-	ctx context.Context, by rehearser, p *plan.Plan, m *population.Manifest, seed uint64,
+	ctx context.Context, by sweep.Manner, p *plan.Plan, m *population.Manifest, seed uint64,
 ) (report.Report, error) {
-	return s.reports.Get(rehearsal{inputs{p.Hash(), m.Hash()}, seed}, func() (report.Report, error) {
-		r, err := by(ctx, p, m, seed)
+	key := inputs{p.Hash(), m.Hash()}
+	return s.reports.Get(rehearsal{key, seed}, func() (report.Report, error) {
+		by.Effort = s.effortFor(key)
+		r, err := s.scratch.Rehearse(ctx, by, p, m, seed)
 		if err != nil {
 			return r, err
 		}
 		for i, phase := range r.Phases {
-			r.Phases[i].Limit = cmp.Or(phase.Stressed, phase.Limit) // Where there are two, the harder one decides.
+			r.Phases[i].Limit = decidingLimit(phase)
 		}
 		return ahead(r, s.past), nil
 	})
+}
+
+// decidingLimit is the harder of a phase's two. Where the play had ended, the unknown say nothing of what is lacking.
+func decidingLimit(p report.Phase) *report.Limit {
+	if p.Limit == nil || p.PlayedUntil.IsZero() {
+		return cmp.Or(p.Stressed, p.Limit)
+	}
+	known := *p.Limit
+	known.Margin += known.UsersUnknown
+	known.UsersUnknown = 0
+	if p.Decision != report.NoGo {
+		known.Margin = max(known.Margin, 0)
+	}
+	return &known
 }
 
 // ahead returns a report as the gate sees it. The phases that are past keep their places, but decide nothing.
@@ -301,8 +323,8 @@ func ahead(r report.Report, past int) report.Report {
 	phases := slices.Clone(r.Phases)
 	r.Phases = phases[past:]
 	r.Decide()
-	for i := range past {
-		phases[i] = report.Phase{Step: phases[i].Step, Decision: report.Go, Sites: phases[i].Sites}
+	for i, p := range phases[:past] {
+		phases[i] = report.Phase{Step: p.Step, Decision: report.Go, Sites: p.Sites, Played: p.Played}
 	}
 	r.Phases = phases
 	return r
@@ -369,13 +391,6 @@ func shortfall(r report.Report) (users int64) {
 		users += math.MaxInt64 / 2
 	}
 	return users
-}
-
-// suffers reports whether a phase that is not a go has resolvers with one of the causes.
-func (t *trial) suffers(causes ...verdict.Cause) bool {
-	return slices.ContainsFunc(t.Phases, func(p report.Phase) bool {
-		return p.Decision != report.Go && hasCause(p, causes)
-	})
 }
 
 // hasCause leaves out the causes that the limits do not count.

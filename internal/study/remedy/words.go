@@ -10,6 +10,7 @@ import (
 
 var leverNames = map[Lever]string{
 	Owners: "mending owners", Later: "a later schedule", Capacity: "more capacity", Response: "a smaller response",
+	Spread:  "spread restarts",
 	Mixture: "a mixture",
 	Wait:    "a checkpoint",
 }

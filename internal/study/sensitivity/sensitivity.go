@@ -157,7 +157,7 @@ func (s *study) vary(ctx context.Context, assumptions []sweep.Assumption) error 
 		}
 		e, side := s.Effects[i/2], i%2
 		value := e.assumption.Scaled(s.factors()[side])
-		r, err := s.rehearseWith(ctx, e.assumption, value)
+		r, err := s.rehearseWith(ctx, e.assumption, value, s.measure)
 		*[]*Point{&e.Down, &e.Up}[side], e.margins[side] = Point{value, read(r)}, margin(r)
 		return err
 	})
@@ -176,7 +176,7 @@ func (s *study) trySeed(ctx context.Context, i int) error {
 	if i < len(s.seeds) {
 		seed = s.seeds[i]
 	}
-	r, err := s.scratch.Rehearse(ctx, s.plan, s.manifest, seed)
+	r, err := s.measure(ctx, s.manifest, seed)
 	s.Seeds[i] = Seed{r.Seed, read(r)}
 	return err
 }

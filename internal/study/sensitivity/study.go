@@ -37,15 +37,16 @@ type study struct {
 	plan     *plan.Plan
 	manifest *population.Manifest
 	// seed is the first of the run's seeds, which decides it. Every figure is on that one, and every decision on all.
-	seed  uint64
-	seeds []uint64
-	base  report.Report
+	seed   uint64
+	seeds  []uint64
+	effort journal.Effort
+	base   report.Report
 	// shares are those of base, once a screen needs them.
 	shares []engine.Shares
 }
 
 func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (s *study, err error) {
-	s = &study{query: query, scratch: scratch}
+	s = &study{query: query, scratch: scratch, effort: run.Effort}
 	s.seeds, err = records.DecidingFirst(ctx, scratch.Service, run)
 	if err != nil {
 		return nil, err
@@ -60,7 +61,7 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 	if err != nil {
 		return nil, err
 	}
-	s.base, err = s.rehearse(ctx, s.manifest)
+	s.base, err = s.rehearse(ctx, s.manifest, s.asTheRun)
 	s.Users = s.base.Users
 	s.Reading, s.Basis = read(s.base), s.base.Basis
 	if s.plan.Limits != nil {
@@ -69,11 +70,32 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 	return s, err
 }
 
-// rehearse returns the report on the deciding seed, with the decision on all of the run's.
-func (s *study) rehearse(ctx context.Context, m *population.Manifest) (report.Report, error) {
-	rehearse := func(ctx context.Context, seed uint64) (report.Report, error) {
-		return s.scratch.Rehearse(ctx, s.plan, m, seed)
+// A rehearser is one of the three ways below to rehearse the plan.
+type rehearser func(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error)
+
+func (s *study) asTheRun(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
+	return s.scratch.Rehearse(ctx, sweep.Manner{Effort: s.effort}, s.plan, m, seed)
+}
+
+// measure has the usual budget, since a varied population may be far worse than the run's, unless the run plays all.
+func (s *study) measure(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
+	return s.scratch.Rehearse(ctx, sweep.Manner{Effort: journal.Effort{PlayAll: s.effort.PlayAll}}, s.plan, m, seed)
+}
+
+// decide plays no overload for a population that is a no-go without any.
+func (s *study) decide(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
+	if sweep.Strained(s.base) {
+		r, err := s.scratch.Rehearse(ctx, sweep.Manner{}, sweep.Unlimited(s.plan), m, seed)
+		if err != nil || r.Decision == report.NoGo {
+			return r, err
+		}
 	}
+	return s.measure(ctx, m, seed)
+}
+
+// rehearse returns the report on the deciding seed, with the decision on all of the run's.
+func (s *study) rehearse(ctx context.Context, m *population.Manifest, by rehearser) (report.Report, error) {
+	rehearse := func(ctx context.Context, seed uint64) (report.Report, error) { return by(ctx, m, seed) }
 	reports, decision, err := sweep.UntilDecided(ctx, s.seeds, rehearse)
 	if err != nil {
 		return report.Report{}, err
@@ -136,14 +158,16 @@ func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) 
 }
 
 // rehearseWith rehearses the whole population with another value for one of its assumptions.
-func (s *study) rehearseWith(ctx context.Context, a sweep.Assumption, value string) (report.Report, error) {
+func (s *study) rehearseWith(
+	ctx context.Context, a sweep.Assumption, value string, by rehearser,
+) (report.Report, error) {
 	if value == a.Value {
 		return s.base, nil
 	}
 	m, err := s.with(s.manifest, a, value)
 	var r report.Report
 	if err == nil {
-		r, err = s.rehearse(ctx, m)
+		r, err = s.rehearse(ctx, m, by)
 	}
 	if err != nil {
 		return r, fmt.Errorf("with %s=%s: %w", a.Path, value, err)

@@ -45,7 +45,7 @@ func (s *study) turns(p Point) bool { return p.Decision != s.Decision }
 // try rehearses an assumption at some times its value.
 func (s *study) try(ctx context.Context, e *Effect, factor float64) (Point, error) {
 	value := e.assumption.Scaled(factor)
-	r, err := s.rehearseWith(ctx, e.assumption, value)
+	r, err := s.rehearseWith(ctx, e.assumption, value, s.decide)
 	return Point{value, read(r)}, err
 }
 

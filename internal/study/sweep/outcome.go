@@ -15,6 +15,8 @@ type Outcome struct {
 	// Decision is the worst of any phase and seed, and SeedsGo counts the seeds on which every phase is a go.
 	Decision report.Decision `json:"decision"`
 	SeedsGo  int             `json:"seeds_go"`
+	// Screened is set if it is no go even against a root that drops nothing. Its figures and runs are those of that.
+	Screened bool `json:"screened,omitempty"`
 	// Basis is what the decision rests on, on any of the seeds.
 	report.Basis
 	// BlockedBy is the earliest phase that has that decision on some seed, unless it is a go.
@@ -42,7 +44,8 @@ type Rehearsal struct {
 	Seed   uint64  `json:"seed"`
 	Phases []Phase `json:"phases"`
 
-	basis report.Basis
+	basis    report.Basis
+	strained bool
 }
 
 // A Phase is the main figures of one phase.
@@ -56,7 +59,7 @@ type Phase struct {
 
 // mainFigures drops the curves and loads, of which a thousand reports hold too many.
 func mainFigures(r report.Report) Rehearsal {
-	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed, basis: r.Basis}
+	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed, basis: r.Basis, strained: Strained(r)}
 	for _, p := range r.Phases {
 		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision, p.PlayedUntil})
 	}

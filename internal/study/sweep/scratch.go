@@ -32,30 +32,28 @@ func NewScratch(purpose string) *Scratch {
 	return &Scratch{Name: purpose + "-" + strings.ToLower(rand.Text()[:8])}
 }
 
+// A Manner says how to rehearse. The zero value is that of an ordinary run, whose records nobody will read.
+type Manner struct {
+	journal.Effort
+	// Keep is for a caller who will read the run's records, which then need not be computed twice.
+	Keep bool
+}
+
 // Rehearse takes a population whose chunks the journal holds through a whole plan.
 func (s *Scratch) Rehearse(
-	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64,
+	ctx context.Context, how Manner, p *plan.Plan, m *population.Manifest, seed uint64,
 ) (report.Report, error) {
-	return s.rehearse(ctx, p, m, seed, "")
-}
-
-// RehearseAndKeep is Rehearse for a caller who will read the run's records, which then need not be computed twice.
-func (s *Scratch) RehearseAndKeep(
-	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64,
-) (report.Report, error) {
-	return s.rehearse(ctx, p, m, seed, journal.RecordsSuffix)
-}
-
-func (s *Scratch) rehearse(
-	ctx context.Context, p *plan.Plan, m *population.Manifest, seed uint64, suffix string,
-) (report.Report, error) {
+	suffix := ""
+	if how.Keep {
+		suffix = journal.RecordsSuffix
+	}
 	document, err := json.Marshal(p)
 	if err != nil {
 		return report.Report{}, err
 	}
 	return complete(ctx, s.Service, service.RehearseRequest{
 		Run: fmt.Sprint(s.Name, "-", s.rehearsals.Add(1), suffix), Sweep: s.Name, Background: true,
-		Plan: document, Population: m.Encode(), Seed: seed,
+		Plan: document, Population: m.Encode(), Seed: seed, Effort: how.Effort,
 	})
 }
 

@@ -196,16 +196,15 @@ func (s *Search) Plan() *plan.Plan { return s.planned.Plan }
 func (s *Search) Run(ctx context.Context, runner *Runner) (*Found, error) {
 	tried := map[int]*Outcome{}
 	passes := func(i int) (bool, error) {
-		if tried[i] == nil && (len(tried)+1)*len(runner.Seeds) <= MaxRehearsals {
+		if tried[i] == nil && runner.canDecide() {
 			v, err := s.variant(i)
 			if err != nil {
 				return false, err
 			}
-			outcomes, err := runner.Run(ctx, []*Variant{v})
+			tried[i], err = runner.decide(ctx, v)
 			if err != nil {
 				return false, err
 			}
-			tried[i] = outcomes[0]
 		}
 		return tried[i] != nil && tried[i].Decision == report.Go, nil
 	}

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -37,6 +38,7 @@ type Runner struct {
 	Progress func(done, asked int)
 
 	uploaded map[*population.Population]service.Document
+	strained bool
 
 	mu          sync.Mutex // guards the counts, and orders the calls of Progress
 	done, asked int
@@ -44,6 +46,38 @@ type Runner struct {
 
 // Run rehearses every variant with every seed, and returns one Outcome for each variant.
 func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, error) {
+	return r.run(ctx, variants, journal.Effort{})
+}
+
+// decide is Run for one variant, of which it matters only whether it is a go. Once any has had a site that is short,
+// it plays only those that are a go against a root that drops nothing, and only while they can be one.
+func (r *Runner) decide(ctx context.Context, v *Variant) (*Outcome, error) {
+	if r.strained {
+		unlimited := *v
+		unlimited.Plan = Unlimited(v.Plan)
+		outcomes, err := r.Run(ctx, []*Variant{&unlimited})
+		if err != nil {
+			return nil, err
+		}
+		if screen := outcomes[0]; screen.Decision != report.Go {
+			screen.Screened = true
+			return screen, nil
+		}
+	}
+	outcomes, err := r.run(ctx, []*Variant{v}, journal.Effort{StopEarly: r.strained})
+	if err != nil {
+		return nil, err
+	}
+	r.strained = r.strained || outcomes[0].Runs[0].strained
+	return outcomes[0], nil
+}
+
+// canDecide reports whether the sweep has room for another call of decide.
+func (r *Runner) canDecide() bool {
+	return r.asked+len(r.Seeds) <= MaxRehearsals && (!r.strained || r.asked+2*len(r.Seeds) <= MaxRehearsals)
+}
+
+func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Effort) ([]*Outcome, error) {
 	r.asked += len(variants) * len(r.Seeds)
 	if r.asked > MaxRehearsals {
 		return nil, tooMany()
@@ -57,7 +91,7 @@ func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, erro
 	}
 	err := parallel.Limited(ctx, len(variants)*len(r.Seeds), r.InFlight, func(ctx context.Context, n int) (err error) {
 		i, j := n/len(r.Seeds), n%len(r.Seeds)
-		outcomes[i].Runs[j], err = r.rehearse(ctx, variants[i], r.Seeds[j], "")
+		outcomes[i].Runs[j], err = r.rehearse(ctx, variants[i], r.Seeds[j], effort, "")
 		r.count()
 		return err
 	})
@@ -72,7 +106,7 @@ func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, erro
 
 // Keep rehearses a variant that Run has seen with the first seed, under a name of the operator's choosing.
 func (r *Runner) Keep(ctx context.Context, v *Variant, name string) error {
-	_, err := r.rehearse(ctx, v, r.Seeds[0], name)
+	_, err := r.rehearse(ctx, v, r.Seeds[0], journal.Effort{}, name)
 	return err
 }
 
@@ -95,16 +129,20 @@ func (r *Runner) count() {
 	}
 }
 
-func (r *Runner) rehearse(ctx context.Context, v *Variant, seed uint64, name string) (Rehearsal, error) {
+func (r *Runner) rehearse(
+	ctx context.Context, v *Variant, seed uint64, effort journal.Effort, name string,
+) (Rehearsal, error) {
 	document, err := json.Marshal(v.Plan)
 	if err != nil {
 		return Rehearsal{}, err
 	}
 	request := service.RehearseRequest{
 		Run: name, Plan: document, Population: r.uploaded[v.Population], Seed: seed, Note: describe(v.Settings),
+		Effort: effort,
 	}
 	if name == "" {
-		inputs := sha256.Sum256(fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, engine.Version))
+		inputs := sha256.Sum256(
+			fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, effort, engine.Version))
 		request.Run = fmt.Sprintf("sweep-%x", inputs[:6])
 		request.Sweep = r.Name
 		request.Background = true

@@ -59,8 +59,9 @@ func (t Trial) Start(ctx context.Context, svc service.Service) (journal.Run, err
 		}
 	}
 	return svc.Rehearse(ctx, service.RehearseRequest{
-		Run: t.Name, Plan: document, Population: t.Population, Seeds: t.Of.AllSeeds(), PlayAll: t.Of.PlayAll,
-		Note: t.Note,
+		Run: t.Name, Plan: document, Population: t.Population, Seeds: t.Of.AllSeeds(),
+		Effort: journal.Effort{PlayAll: t.Of.PlayAll},
+		Note:   t.Note,
 	})
 }
 

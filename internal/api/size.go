@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/remedy"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/internal/transport/wire"
+)
+
+// mountSize serves the search for the least capacity. It reads only reports, and the workers do its rehearsals.
+func mountSize(mux *wire.Mux, operators wire.Rule, s service.Service) {
+	search := answer(func(r *http.Request) (*remedy.Sizing, error) {
+		if r.ContentLength != 0 {
+			if err := wire.ReadJSON(r, new(struct{})); err != nil {
+				return nil, err
+			}
+		}
+		ctx := fromSender(r)
+		return size(service.WithActor(ctx, wire.Caller(ctx).Name), s, r.PathValue("run"))
+	})
+	handle(mux, "POST /v1/runs/{run}/size", operators, newLine(4, 32<<20).inTurn(search))
+}
+
+func size(ctx context.Context, s service.Service, name string) (*remedy.Sizing, error) {
+	run, err := s.Run(ctx, name)
+	if err == nil {
+		run, err = service.Shown(ctx, s, run)
+	}
+	if err != nil {
+		return nil, err
+	}
+	scratch := sweep.NewScratch(remedy.SizeStudy)
+	scratch.Service = s
+	defer func() {
+		tidying, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+		defer cancel()
+		_ = scratch.Discard(tidying) // What is left is a sweep, which an operator can delete.
+	}()
+	result, err := remedy.Size(ctx, scratch, run)
+	if err != nil {
+		return nil, err
+	}
+	if err := service.KeepResult(ctx, s, run, remedy.SizeStudy, result); !errors.Is(err, journal.ErrStale) {
+		return result, err
+	}
+	return result, nil
+}

@@ -1,0 +1,121 @@
+package remedy
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+)
+
+// A shrinking lowers the capacities of a go for as long as it stays one.
+type shrinking struct {
+	*search
+	// best is the least so far, and floors is where its lanes differ from the plan's.
+	best   *trial
+	floors map[lane]int64
+	// together holds the trials in which all lanes were lowered in proportion.
+	together []*trial
+}
+
+func (s *search) newShrinking(from *trial) *shrinking {
+	z := &shrinking{search: s, best: from, floors: map[lane]int64{}}
+	for _, l := range lanesOf(s.plan) {
+		if is := s.lowest(from.plan, l); is != s.lowest(s.plan, l) {
+			z.floors[l] = is
+		}
+	}
+	return z
+}
+
+// A leeway is the capacities that a lane may be given. The most is enough.
+type leeway struct {
+	lane
+	least, most int64
+}
+
+// takeBack lowers the lanes that have more than in the plan, but not below that.
+func (z *shrinking) takeBack(ctx context.Context) error {
+	var ways []leeway
+	for _, l := range lanesOf(z.plan) {
+		if floor, raised := z.floors[l]; raised {
+			ways = append(ways, leeway{l, z.lowest(z.plan, l), floor})
+		}
+	}
+	return z.lower(ctx, ways)
+}
+
+// lower takes the same part from every lane, and then what it can from each in turn.
+func (z *shrinking) lower(ctx context.Context, ways []leeway) error {
+	tried, err := z.scale(ctx, ways)
+	z.together = append(z.together, tried...)
+	for i := 0; i < len(ways) && len(ways) > 1 && err == nil; i++ {
+		way := ways[i]
+		way.most = min(way.most, z.lowest(z.best.plan, way.lane))
+		// Most lanes have nothing to spare by now. Where rehearsals are few, one small step shows which have.
+		const trialsToScale = 8
+		if z.left < trialsToScale*(len(ways)-i) {
+			way.most = max(min(int64(float64(way.most)/z.notch()/z.notch()), way.most-1), way.least)
+			t, err := z.tryPart(ctx, []leeway{way}, 1)
+			if err != nil {
+				return err
+			} else if !t.isGo() {
+				continue
+			}
+		}
+		_, err = z.scale(ctx, []leeway{way})
+	}
+	return err
+}
+
+// notch is the ratio of two capacities that are not worth telling apart.
+func (z *shrinking) notch() float64 {
+	if z.allowance < mostRehearsals {
+		return 1.04
+	}
+	return 1.01
+}
+
+// scale finds the least part of their most with which some lanes are a go. The less capacity, the longer its overload
+// takes to play, so it comes down in strides, and halves the last one.
+func (z *shrinking) scale(ctx context.Context, ways []leeway) (tried []*trial, err error) {
+	const stride = 4
+	least := 1.0
+	for _, way := range ways {
+		least = min(least, float64(max(way.least, 1))/float64(way.most))
+	}
+	enough, tooLittle := 1.0, 0.0
+	for enough > least && enough > tooLittle*z.notch() {
+		part := max(enough/stride, least)
+		if tooLittle > 0 {
+			part = math.Sqrt(enough * tooLittle)
+		}
+		t, err := z.tryPart(ctx, ways, part)
+		switch {
+		case t == nil:
+			return tried, err
+		case t.isGo():
+			enough = part
+		default:
+			tooLittle = part
+		}
+		if !slices.Contains(tried, t) {
+			tried = append(tried, t)
+		}
+	}
+	return tried, nil
+}
+
+// tryPart gives some lanes a part of their most, and keeps that if it is a go.
+func (z *shrinking) tryPart(ctx context.Context, ways []leeway, part float64) (*trial, error) {
+	floors := maps.Clone(z.floors)
+	for _, way := range ways {
+		floors[way.lane] = max(int64(math.Round(float64(way.most)*part)), way.least)
+	}
+	bare := *z.best.plan
+	bare.Sites = z.plan.Sites
+	t, err := z.try(ctx, z.best.withPlan(z.withCapacity(&bare, floors)))
+	if t.isGo() {
+		z.best, z.floors = t, floors
+	}
+	return t, err
+}

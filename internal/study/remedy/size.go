@@ -1,0 +1,209 @@
+package remedy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// SizeStudy is the name under which a Sizing is kept with its run.
+const SizeStudy = "size"
+
+// A Sizing is the least capacity of each site that makes a run a go on its own seeds.
+type Sizing struct {
+	Run   string   `json:"run"`
+	Seeds []uint64 `json:"seeds"`
+	// Planned is the run as it stands.
+	Planned Harm `json:"planned"`
+	// Harm is at the least capacity. If none makes a go, it is at the most that was tried.
+	Harm
+	report.Basis
+	// Needed is the capacity at which nothing is dropped.
+	Needed []SiteCapacity `json:"needed"`
+	// CapacityFrom is when the sites change, unless at the plan's start.
+	CapacityFrom time.Time `json:"capacity_from,omitzero"`
+	// Curve has the harm at some capacities, from the lowest up.
+	Curve []Harm `json:"curve"`
+	// Plan is the run's with the least capacity, in YAML. It is empty if none makes a go.
+	Plan string `json:"plan,omitempty"`
+	// Rough is as in an Option.
+	Rough      bool `json:"rough"`
+	Rehearsals int  `json:"rehearsals"`
+}
+
+// A SiteCapacity is in queries a second, at its lowest. Nil is no limit.
+type SiteCapacity struct {
+	Name string `json:"name"`
+	UDP  *int64 `json:"udp_per_second"`
+	TCP  *int64 `json:"tcp_per_second"`
+}
+
+// Harm is how the run comes out with some capacities, on the worst of its seeds.
+type Harm struct {
+	Sites    []SiteCapacity  `json:"sites"`
+	Decision report.Decision `json:"decision"`
+	Reason   string          `json:"reason"`
+	// WorstUsers fail in the worst minute, of any cause that the limits count.
+	// UsersOverloaded are those whom overload fails, however briefly, in the phase with the most.
+	WorstUsers      int64 `json:"worst_users"`
+	UsersOverloaded int64 `json:"users_overloaded"`
+	// PlayedUntil is present if the play ended early, since it could be no go. The harm is then at least that shown.
+	PlayedUntil time.Time `json:"played_until,omitzero"`
+}
+
+// Size first adds the least capacity that makes a go. Then it lowers the lanes that gained none, as far as that stays
+// one. It leaves the run as it is, and its own rehearsals in scratch.
+func Size(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*Sizing, error) {
+	s, err := newSearch(ctx, scratch, run)
+	if err != nil {
+		return nil, err
+	}
+	s.begin("adding capacity", 0.5)
+	ample, err := s.ampleCapacity(ctx, s.base)
+	if err != nil {
+		return nil, err
+	}
+	s.strained = true // If it is not, it soon will be.
+	z := s.newShrinking(ample)
+	result := &Sizing{Run: run.Name, Seeds: run.AllSeeds(), Planned: s.harm(s.plan, s.base.own), Basis: s.base.Basis}
+	if ample.isGo() {
+		result.Rough, err = z.toTheLeast(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	least, err := s.played(ctx, z.best.plan, s.manifest)
+	if err != nil {
+		return nil, err
+	}
+	result.Harm, result.Rehearsals = s.harm(z.best.plan, least), scratch.Rehearsals()
+	result.Needed = s.bySite(func(l lane) int64 { return needed(s.base.own, l) })
+	result.Curve = s.curve(append(z.together, s.base, ample))
+	if s.capacityFrom() > 0 {
+		result.CapacityFrom = s.plan.Time(s.capacityFrom())
+	}
+	if least.Decision != report.Go {
+		return result, nil
+	}
+	text, err := z.best.plan.YAML()
+	result.Plan = string(text)
+	return result, err
+}
+
+// toTheLeast reports whether it ran out of rehearsals.
+func (z *shrinking) toTheLeast(ctx context.Context) (rough bool, err error) {
+	if err := z.takeBack(ctx); err != nil {
+		return false, err
+	}
+	rough, curve := z.cutShort, z.together
+	z.begin("taking capacity away", 0.5)
+	ways := z.spare()
+	if _, err := z.tryPart(ctx, ways, 1); err != nil {
+		return false, err
+	}
+	err = z.lower(ctx, ways)
+	if len(curve) > 0 { // One curve is about one set of lanes.
+		z.together = curve
+	}
+	return rough || z.cutShort, err
+}
+
+// spare returns the leeway of each lane that is used, and has gained nothing. None goes below the mean load of its
+// busiest day, since limits that allow such a lasting overload would have it played to the plan's end.
+func (z *shrinking) spare() (ways []leeway) {
+	for _, l := range lanesOf(z.plan) {
+		way, has := leeway{lane: l, least: 1}, z.lowest(z.best.plan, l)
+		for _, load := range loadOf(z.best.Report, l)[z.fixed:] {
+			way.most = min(max(way.most, withHeadroom(max(load.Needed, load.Peak))), has)
+			for _, queries := range load.Daily {
+				way.least = max(way.least, (queries+input.Day-1)/input.Day)
+			}
+		}
+		if way.least <= way.most && has == z.lowest(z.plan, l) {
+			ways = append(ways, way)
+		}
+	}
+	return ways
+}
+
+func (s *search) bySite(capacity func(lane) int64) (sites []SiteCapacity) {
+	limit := func(l lane) *int64 {
+		if perSecond := capacity(l); perSecond < math.MaxInt64 {
+			return &perSecond
+		}
+		return nil
+	}
+	for i, site := range s.plan.Sites {
+		sites = append(sites, SiteCapacity{site.Name, limit(lane{i, false}), limit(lane{i, true})})
+	}
+	return sites
+}
+
+func (s *search) harm(p *plan.Plan, r report.Report) Harm {
+	h := Harm{Decision: r.Decision, Reason: r.Reason, PlayedUntil: r.PlayedUntil}
+	h.Sites = s.bySite(func(l lane) int64 { return s.lowest(p, l) })
+	for _, phase := range r.Phases {
+		if phase.Limit != nil {
+			h.WorstUsers = max(h.WorstUsers, phase.Limit.WorstUsers)
+		}
+		h.UsersOverloaded = max(h.UsersOverloaded, phase.UsersByCause[verdict.Overload.String()])
+	}
+	return h
+}
+
+// curve takes trials of which each has no less than the next lower one in any lane.
+func (s *search) curve(trials []*trial) (curve []Harm) {
+	slices.SortFunc(trials, func(a, b *trial) (order int) {
+		for _, l := range lanesOf(s.plan) {
+			order = cmp.Or(order, cmp.Compare(s.lowest(a.plan, l), s.lowest(b.plan, l)))
+		}
+		return order
+	})
+	for _, t := range slices.Compact(trials) {
+		curve = append(curve, s.harm(t.plan, t.own))
+	}
+	return curve
+}
+
+// Outcome says what the search came to.
+func (z *Sizing) Outcome() string {
+	if z.Decision != report.Go {
+		return fmt.Sprintf("No capacity makes it a go. With all that the sites need, it is %s. %s",
+			z.Decision, z.Reason)
+	}
+	text := fmt.Sprintf("%s found the least capacity that is a go. It has nothing to spare for other seeds. %s",
+		display.Plural(z.Rehearsals, "rehearsal"), z.Reason)
+	if !z.CapacityFrom.IsZero() {
+		text += " The sites change on " + display.Time(z.CapacityFrom) + "."
+	}
+	if z.Rough {
+		text += " The search stopped at its limit of rehearsals, so some sites may do with less."
+	}
+	return text
+}
+
+// Total sums the capacities of the sites.
+func (h Harm) Total() SiteCapacity {
+	add := func(sum, capacity *int64) *int64 {
+		if sum == nil || capacity == nil {
+			return nil
+		}
+		return new(*sum + *capacity)
+	}
+	total := SiteCapacity{UDP: new(int64), TCP: new(int64)}
+	for _, site := range h.Sites {
+		total.UDP, total.TCP = add(total.UDP, site.UDP), add(total.TCP, site.TCP)
+	}
+	return total
+}

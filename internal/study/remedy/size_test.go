@@ -1,0 +1,115 @@
+package remedy
+
+import (
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+const (
+	fewHours = `start: 2030-01-01
+end: 60h
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+steps: [{id: review, at: 2h}]
+limits: {users_failing: 2%}
+`
+	pushed = `groups:
+  - {name: fleet, count: 150, owner: maker, restarts: {at: 30h}}
+  - {name: others, count: 50, owner: {zipf: {among: 10, exponent: 0}}}
+`
+)
+
+func sizeOf(t *testing.T, svc servicetest.Eager, run journal.Run) *Sizing {
+	t.Helper()
+	scratch := sweep.NewScratch("test")
+	scratch.Service = svc
+	return must.Have(Size(t.Context(), scratch, run))
+}
+
+func TestSizeIsAGoAndMuchLessIsNone(t *testing.T) {
+	t.Parallel()
+	for name, sites := range map[string]string{
+		"too little": "sites: [{name: a, udp_per_second: 3}, {name: b, udp_per_second: 2}]",
+		"too much":   "sites: [{name: a, udp_per_second: 9000}]",
+		"no limit":   "",
+		"a dip":      "sites: [{name: a, udp_per_second: 9000, changes: [{at: 20h, udp_per_second: 3}]}]",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			svc := servicetest.Eager{Cluster: servicetest.New()}
+			request := service.RehearseRequest{Run: "first", Seed: seed}
+			result := sizeOf(t, svc, svc.Start(t, request, fewHours+sites, groups(pushed)))
+			sized := parse(result.Plan)
+			if r := decide(t, sized, groups(pushed)); r.Decision != report.Go {
+				t.Errorf("it is %s with\n%s", r.Decision, result.Plan)
+			}
+			if r := decide(t, sweep.ThinnedSites(sized, 2), groups(pushed)); r.Decision == report.Go {
+				t.Errorf("half of this is a go too:\n%s", result.Plan)
+			}
+			lowest, highest := result.Curve[0], result.Curve[len(result.Curve)-1]
+			if lowest.Decision == report.Go || lowest.WorstUsers < result.WorstUsers || highest.UsersOverloaded > 0 {
+				t.Errorf("the curve runs from %+v to %+v", lowest, highest)
+			}
+		})
+	}
+}
+
+func TestSizeSaysWhatNoCapacityMends(t *testing.T) {
+	t.Parallel()
+	svc := servicetest.Eager{Cluster: servicetest.New()}
+	run := svc.Start(t, service.RehearseRequest{Run: "first"}, fewHours+starved,
+		groups(pushed+"  - {name: off, count: 30, validation: off}"))
+	if result := sizeOf(t, svc, run); result.Plan != "" || !strings.Contains(result.Outcome(), "validation-off") {
+		t.Errorf("%s\n%s", result.Outcome(), result.Plan)
+	}
+}
+
+func TestSizeKeepsARealRolloversPast(t *testing.T) {
+	t.Parallel()
+	const text = fewHours + "sites: [{name: a, udp_per_second: 3}, {name: b, udp_per_second: 900}]"
+	svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(text)
+	run := svc.Start(t, service.RehearseRequest{Run: "real", Actual: true}, text, groups(pushed))
+	must.Have(svc.Step(t.Context(), stepRequest(run, "review", p.Time(p.Steps[0].At))))
+	result := sizeOf(t, svc, svc.Compute(t, "real"))
+	if err := plan.CheckAmendment(p, parse(result.Plan), 1); err != nil || *result.Sites[1].UDP >= 900 {
+		t.Errorf("%v, with\n%s", err, result.Plan)
+	}
+}
+
+func TestSpreadingRestartsNeedsNoCapacity(t *testing.T) {
+	t.Parallel()
+	for _, push := range []string{
+		"restarts: {at: 30h}", "restarts: {every: 1d, offset: 6h}", "installs: [{at: 30h, anchors: [K1]}]",
+	} {
+		fleet := groups(strings.Replace(pushed, "restarts: {at: 30h}", push, 1))
+		o := find(t, fewHours+starved, fleet).option(Spread)
+		if o == nil {
+			t.Fatalf("with %s there is no option", push)
+		}
+		if strings.Join(names(o.Owners), " ") != "maker" || len(o.Capacity) > 0 || o.SpreadSeconds > 600 || !o.Promised {
+			t.Errorf("with %s: %s %s", push, o.Summary, o.Outcome())
+		}
+	}
+}
+
+func TestWhatFailsAnywayIsNotPlayed(t *testing.T) {
+	t.Parallel()
+	s := newTestSearch(t, limited+starved, groups(stormAndStale))
+	later := must.Have(s.try(t.Context(), change{plan: delayOf(s.plan, 1, 1).of(s.plan)}))
+	if later.isGo() || sweep.Strained(later.Report) {
+		t.Errorf("with the bank stranded it is %s, and played: %t", later.Decision, sweep.Strained(later.Report))
+	}
+	mended := must.Have(s.mendEveryone(t.Context(), s.base))
+	if mended.isGo() || !sweep.Strained(mended.Report) {
+		t.Errorf("with the storm alone it is %s, and played: %t", mended.Decision, sweep.Strained(mended.Report))
+	}
+}

@@ -1,0 +1,48 @@
+package remedy
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// screened returns a report that says whether a trial is a go on one seed. Playing overload is the dear part of a
+// rehearsal, so it first asks a root that drops nothing. That settles it, unless it is a go and some site is short.
+func (s *search) screened(ctx context.Context, by sweep.Manner, t *trial, seed uint64) (report.Report, error) {
+	if s.strained && t.key != (inputs{s.plan.Hash(), s.unchanged.population}) {
+		r, err := s.rehearseBy(ctx, by, sweep.Unlimited(t.plan), t.manifest, seed)
+		if err != nil || r.Decision != report.Go || s.capacityFrom() == 0 && s.isAmple(t.plan, r) {
+			return r, err
+		}
+	}
+	return s.rehearseBy(ctx, by, t.plan, t.manifest, seed)
+}
+
+func (s *search) isAmple(p *plan.Plan, r report.Report) bool {
+	return !slices.ContainsFunc(lanesOf(p), func(l lane) bool { return s.lowest(p, l) < needed(r, l) })
+}
+
+// played returns the report on the worst of the run's seeds, with no screen. Every go that is shown has passed it.
+func (s *search) played(ctx context.Context, p *plan.Plan, m *population.Manifest) (report.Report, error) {
+	return s.onWorstSeed(ctx, func(ctx context.Context, seed uint64) (report.Report, error) {
+		return s.rehearse(ctx, p, m, seed)
+	})
+}
+
+// effortFor says how far to play the overload of some inputs.
+func (s *search) effortFor(key inputs) journal.Effort {
+	switch {
+	case key == s.unchanged: // It has been computed.
+		return s.run.Effort
+	case s.past > s.run.Saved || pastTrouble(s.run) != "": // A budget would end the play for what no longer counts.
+		return journal.Effort{NoBudget: true}
+	case s.strained:
+		return journal.Effort{StopEarly: true}
+	}
+	return journal.Effort{}
+}
