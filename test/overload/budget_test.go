@@ -1,0 +1,76 @@
+package overload
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// A failure against a root that drops nothing is all but certain, so those that the whole play lacks are only counted.
+func TestTheWholePlayContradictsNoneThatWasCutShort(t *testing.T) {
+	var ended, failures, contradicted atomic.Uint64
+	t.Cleanup(func() {
+		t.Logf("%d of %d plays ended early; of the %d failures in their later phases, %d are contradicted",
+			ended.Load(), *cases, failures.Load(), contradicted.Load())
+		if *cases >= 12 && ended.Load() < *cases/6 {
+			t.Error("too few ended early for this test to mean anything")
+		}
+	})
+	eachCase(t, func(t *testing.T, c populationtest.Case, seed uint64) {
+		whole := playAll(t, jobOf(t, c, seed))
+		budget := 1 + rand.New(rand.NewPCG(seed, 69)).Int64N(whole.events()+1)
+		cut := rehearse(t, must.Have(whole.WithBudget(budget)))
+		compareShares(t, whole.shares(), cut.shares())
+		for phase, p := range cut.phases {
+			want := whole.phases[phase]
+			if p.Decision != report.Undecided && p.Decision != want.Decision {
+				t.Errorf("%s is %s with a budget of %d, but %s when all is played", p.Step, p.Decision, budget, want.Decision)
+			}
+			if !p.PlayedUntil.IsZero() {
+				failures.Add(uint64(p.Fails))
+				contradicted.Add(failuresContradicted(t, whole, cut, phase))
+			} else if p.Digest != want.Digest {
+				t.Errorf("%s was played to its end, but has other records", p.Step)
+			}
+		}
+		if last := cut.phases[len(cut.phases)-1]; !last.PlayedUntil.IsZero() {
+			ended.Add(1)
+			if report.Decisive(whole.phases).Decision == report.Go {
+				t.Errorf("a budget of %d ended the play of a go", budget)
+			}
+		}
+	})
+}
+
+func (r rehearsal) events() (most int64) {
+	for _, p := range r.phases {
+		if p.Played != nil {
+			most = max(most, p.Played.Events)
+		}
+	}
+	return most
+}
+
+// failuresContradicted also fails the test for a resolver that validates only in the play that was cut short.
+func failuresContradicted(t *testing.T, whole, cut rehearsal, phase int) (count uint64) {
+	t.Helper()
+	records, step := whole.records(t, phase), whole.phases[phase].Step
+	for i, record := range cut.records(t, phase) {
+		switch record.Verdict {
+		case records[i].Verdict, verdict.Unknown:
+		case verdict.Fails:
+			if count == 0 {
+				t.Logf("%s fails of %s in %s, but not when all is played", cut.id(i), record.Cause, step)
+			}
+			count++
+		default:
+			t.Fatalf("%s validates in %s, but has %+v when all is played", cut.id(i), step, records[i])
+		}
+	}
+	return count
+}

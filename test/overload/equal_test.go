@@ -1,0 +1,110 @@
+package overload
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/judge"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+func TestARehearsalEqualsThePlainSchedulers(t *testing.T) {
+	var short atomic.Uint64
+	t.Cleanup(func() {
+		t.Logf("%d of %d inputs had drops", short.Load(), *cases)
+		if *cases >= 12 && short.Load() < *cases/3 {
+			t.Error("too few had drops for this test to mean anything")
+		}
+	})
+	eachCase(t, func(t *testing.T, c populationtest.Case, seed uint64) {
+		if compareWithPlain(t, jobOf(t, c, seed)).dropped() {
+			short.Add(1)
+		}
+	})
+}
+
+// compareWithPlain returns the whole play. The usual rehearsal, which trusts its census, must agree as far as it goes.
+func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
+	t.Helper()
+	want := must.Have(reference.Rehearse(t.Context(), job.Timeline(), job.Roster()))
+	whole, usual := playAll(t, job), rehearse(t, job)
+	compareShares(t, want.Shares, whole.shares())
+	compareShares(t, want.Shares, usual.shares())
+	for phase, plain := range judgePlainly(job, want) {
+		p := whole.phases[phase]
+		for i, record := range whole.records(t, phase) {
+			if record != want.Records[i][phase] {
+				t.Fatalf("%s in %s (-plain +played):\n%s", whole.id(i), p.Step, cmp.Diff(want.Records[i][phase], record))
+			}
+		}
+		if diff := cmp.Diff(want.Loads[phase], p.Sites, cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")); diff != "" {
+			t.Fatalf("the load in %s (-plain +played):\n%s", p.Step, diff)
+		}
+		unconfirmed := plain.Decision == report.Go && p.Decision == report.Undecided && p.Stressed != nil
+		if p.Limit != nil && p.Limit.Margin != plain.Limit.Margin || p.Decision != plain.Decision && !unconfirmed {
+			t.Errorf("%s is %s by %+v, want %s by %+v", p.Step, p.Decision, p.Limit, plain.Decision, plain.Limit)
+		}
+		if u := usual.phases[phase]; u.PlayedUntil.IsZero() && u.Digest != p.Digest {
+			t.Errorf("%s has other records with the usual budget", p.Step)
+		}
+	}
+	return whole
+}
+
+func compareShares(t *testing.T, want, got *load.Shares) {
+	t.Helper()
+	for now := want.Origin; now < min(want.End, got.PlayedUntil); {
+		next := keyset.Never
+		for site := range want.Sites {
+			for _, way := range []load.Way{load.OverUDP, load.OverTCP} {
+				wanted, until := want.At(site, way, now)
+				played, playedUntil := got.At(site, way, now)
+				if played != wanted {
+					t.Fatalf("site %d has the share %d by way %d in second %d, want %d", site, played, way, now, wanted)
+				}
+				next = min(next, until, playedUntil)
+			}
+		}
+		now = next
+	}
+}
+
+// judgePlainly holds the plain scheduler's failures against the plan's limits.
+func judgePlainly(job *engine.Job, o *reference.Outcome) (phases []report.Phase) {
+	frames := must.Have(judge.NewFrames(job.Plan(), job.Timeline()))
+	tallies := make([]judge.Tally, len(frames))
+	var drawn population.Resolver
+	for i, accounts := range o.Accounts {
+		shard := must.Have(job.Roster().Shard(job.Roster().ShardOf(i)))
+		shard.Draw(i-shard.First, &drawn)
+		var failures [][]verdict.Failure
+		for _, account := range accounts {
+			failures = append(failures, account.Failures)
+		}
+		for phase, frame := range frames {
+			tally := &tallies[phase]
+			tally.Add(tally.Group(0), &o.Records[i][phase], drawn.Users)
+			if resolver.PartlyOffline(accounts, phase) {
+				tally.AddPartlyOffline(frame, failures, drawn.Users)
+			} else {
+				tally.AddCandidates(frame, failures, drawn.Users)
+			}
+		}
+	}
+	for phase, frame := range frames {
+		phases = append(phases, frame.Complete(&tallies[phase], []string{"all"}))
+	}
+	return phases
+}

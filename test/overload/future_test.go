@@ -1,0 +1,46 @@
+package overload
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// A phase with one key and two results raises an alarm. The engine's own random inputs seldom overload a site.
+func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
+	eachCase(t, func(t *testing.T, c populationtest.Case, _ uint64) {
+		whole, people := c.Load(t)
+		cutAtSteps(t, whole, people, 1)
+	})
+}
+
+// cutAtSteps rehearses a plan, and again as if it ended at every nth step. Phases with one key must be equal.
+func cutAtSteps(t *testing.T, whole *plan.Plan, people *population.Population, nth int) {
+	t.Helper()
+	plans := []*plan.Plan{whole}
+	for i := nth - 1; i < len(whole.Steps); i += nth {
+		shorter := *whole
+		shorter.Steps, shorter.End = slices.Clone(whole.Steps[:i]), whole.Steps[i].At
+		if valid, err := shorter.Validated(); err == nil && people.Check(valid) == nil {
+			plans = append(plans, valid)
+		}
+	}
+	known := map[engine.Key]report.Phase{}
+	for _, p := range plans {
+		r := rehearse(t, newJob(p, people, 1))
+		for i, phase := range r.phases {
+			if want, ok := known[r.PhaseKey(i)]; !ok {
+				known[r.PhaseKey(i)] = phase
+			} else if diff := cmp.Diff(want, phase); diff != "" {
+				t.Fatalf("%s, if the plan ends at %d (-whole +shorter):\n%s", phase.Step, p.End, diff)
+			}
+		}
+	}
+}

@@ -1,0 +1,26 @@
+package overload
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// In each of these, mean rates stay within the limits, and the queries of single seconds do not.
+func TestKnownStormsAreNoGo(t *testing.T) {
+	for _, entry := range must.Have(os.ReadDir("testdata")) {
+		t.Run(entry.Name(), func(t *testing.T) {
+			t.Parallel()
+			p := must.Have(plan.Read(filepath.Join("testdata", entry.Name(), "plan.yaml")))
+			people := must.Have(population.Read(filepath.Join("testdata", entry.Name(), "population.yaml")))
+			if worst := report.Decisive(rehearse(t, newJob(p, people, 1)).phases); worst.Decision != report.NoGo {
+				t.Errorf("%s is %s. %s", worst.Step, worst.Decision, worst.Reason())
+			}
+		})
+	}
+}
