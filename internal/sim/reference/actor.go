@@ -9,7 +9,6 @@ import (
 
 // actor is one behaviour of one resolver.
 type actor struct {
-	self *actor
 	// rank orders the actors of one second, and position is this one's in the queue.
 	rank, position int
 	// clients are those that forward to it, and service what they were last told of.
@@ -70,7 +69,6 @@ func (s *scheduler) start(roster *population.Roster) error {
 			}
 			around.Upstreams = append(around.Upstreams, upstream)
 		}
-		a.self = a
 		a.Start(&around, r.Key, b)
 		if lottery.Counts(at.behaviour, len(r.Behaviours)) {
 			relays, err := s.world.RelaysOf(b.Upstreams, roster.Cache)

@@ -5,8 +5,6 @@ package reference
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
@@ -44,7 +42,6 @@ func Hold(ctx context.Context, t *keyset.Timeline, roster *population.Roster, lo
 			return nil, err
 		}
 	}
-	s.root.passTo(t.End)
 	for _, a := range s.queue {
 		a.Reach(t.End)
 	}
@@ -63,57 +60,49 @@ type scheduler struct {
 	queue    queue
 	accounts [][]resolver.Account
 	events   int64
-	// before holds the actors that a trial has changed, as they were.
-	before []actor
+	// double is the copy of an actor that a trial plays.
+	double resolver.Resolver
 }
 
 func (s *scheduler) next() int64 { return min(s.queue.next(), s.root.next()) }
 
 // playSecond finds a second's load by a trial, which gives its shares, and then plays it against those.
 func (s *scheduler) playSecond(now int64) error {
-	s.root.passTo(now)
-	if s.root.shares.RegimeAt(now).Limited == 0 {
-		s.handleEvents(now, false)
-		s.root.serve(now)
-		return nil
+	s.root.begin(now)
+	if s.root.shares.RegimeAt(now).Limited != 0 {
+		s.root.try(func() { s.tryEvents(now, 0) })
 	}
-	expected := s.root.try(now, func() { s.handleEvents(now, true) })
-	for i := len(s.before) - 1; i >= 0; i-- {
-		a := s.before[i].self
-		s.before[i].position = a.position
-		*a = s.before[i]
-		s.queue.move(a)
+	s.handleEvents(now)
+	return s.root.end()
+}
+
+// tryEvents plays a copy of each actor that is due, from a position in the heap down. A forwarder's tries reach the
+// root only in the next second. Forwarders rank last, so all that are due below one are forwarders too.
+func (s *scheduler) tryEvents(now int64, position int) {
+	if position >= len(s.queue) || s.queue[position].at != now || len(s.queue[position].Upstreams) > 0 {
+		return
 	}
-	s.before = s.before[:0]
-	s.handleEvents(now, false)
-	if found := s.root.serve(now); !slices.Equal(found, expected) {
-		return fmt.Errorf("the load of second %d depends on its own shares: %v, and then %v", now, expected, found)
+	s.double = s.queue[position].Resolver
+	s.double.Account = nil
+	for s.double.Next() == now {
+		s.double.Step()
 	}
-	return nil
+	s.tryEvents(now, 2*position+1)
+	s.tryEvents(now, 2*position+2)
 }
 
 // handleEvents takes those of a second in the order of rank, so each cache comes before its clients.
-func (s *scheduler) handleEvents(now int64, trial bool) {
-	touch := func(a *actor) {
-		if trial {
-			s.before = append(s.before, *a)
-			a.Account = nil
-		}
-	}
+func (s *scheduler) handleEvents(now int64) {
 	for s.queue.next() == now {
 		a := s.queue[0].actor
-		touch(a)
 		for a.Next() == now {
 			a.Step()
 			a.Record(now)
-			if !trial {
-				s.events++
-			}
+			s.events++
 		}
 		s.queue.move(a)
 		if len(a.clients) > 0 && a.changesService(now) {
 			for _, client := range a.clients {
-				touch(client)
 				client.Notice(now)
 				s.queue.move(client)
 			}

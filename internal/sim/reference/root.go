@@ -2,6 +2,7 @@ package reference
 
 import (
 	"container/heap"
+	"fmt"
 
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
@@ -11,15 +12,23 @@ import (
 // root is the sites, and all that is on its way to them.
 type root struct {
 	shares *load.Shares
-	gauges []*load.Gauge
-	// served is the second before which all shares are set. floods holds each site's as they were then.
-	served int64
-	floods []load.Traffic
+	sites  []site
+	// now is the second that is being played.
+	now int64
 	// agenda holds what is to come, by the second. Its seconds are in the queue of each.
 	agenda  map[int64]*arrivals
 	seconds seconds
-	// trial holds the load of the second served, while that is only being tried.
-	trial []load.Offered
+	// trial is set while the second is only being tried.
+	trial bool
+}
+
+type site struct {
+	gauge *load.Gauge
+	// offered is its load from the second served on. Only the second that is being played has tries.
+	served  int64
+	offered load.Offered
+	// expected is the tries that the trial has found.
+	expected load.Traffic
 }
 
 // arrivals is the tries of one second, and the wires whose floods may change in it.
@@ -29,20 +38,20 @@ type arrivals struct {
 }
 
 func newRoot(t *keyset.Timeline, resolvers int, lottery load.Lottery) *root {
-	r := &root{
-		shares: load.Alone(t), served: t.Origin, floods: make([]load.Traffic, len(t.Sites)),
-		agenda: map[int64]*arrivals{},
-	}
+	r := &root{shares: load.Alone(t), now: t.Origin - 1, agenda: map[int64]*arrivals{}}
 	r.shares.Lottery = lottery
-	for site := range t.Sites {
-		r.gauges = append(r.gauges, load.NewGauge(r.shares.Schedule, site, int64(resolvers), 1))
+	for i := range t.Sites {
+		r.sites = append(r.sites, site{gauge: load.NewGauge(r.shares.Schedule, i, int64(resolvers), 1), served: t.Origin})
+	}
+	for change := t.Origin; change < t.End; change = r.shares.RegimeAt(change).To {
+		r.at(change)
 	}
 	return r
 }
 
 func (r *root) addUnknown(rate load.Rate) {
-	for site := range r.floods {
-		r.floods[site][load.OverBoth-1] += rate
+	for i := range r.sites {
+		r.sites[i].offered.Floods[load.OverBoth-1] += rate
 	}
 }
 
@@ -62,59 +71,79 @@ func (r *root) next() int64 {
 	return r.seconds[0]
 }
 
-// passTo serves the seconds before a given one, in which there are only floods, and takes up those of that one.
-func (r *root) passTo(now int64) {
-	for r.served < now {
-		r.pass(min(now, r.shares.RegimeAt(r.served).To), r.offered(nil))
+// begin takes up what the agenda has for a second.
+func (r *root) begin(now int64) {
+	r.now = now
+	if r.next() != now {
+		return
 	}
-	for _, w := range r.at(now).wires {
+	for i := range r.sites {
+		r.serve(i, now)
+	}
+	for _, w := range r.agenda[now].wires {
 		w.changeFloods(now)
 	}
-	r.setShares(r.offered(nil))
-}
-
-func (r *root) offered(tries []load.Tries) []load.Offered {
-	offered := make([]load.Offered, len(r.floods))
-	for site := range offered {
-		offered[site].Floods = r.floods[site]
+	for _, t := range r.agenda[now].tries {
+		r.expect(t)
+		r.receive(t)
 	}
-	for _, t := range tries {
-		offered[t.Site].Tries[t.Way-1] += load.Rate(t.Weight)
+	for i := range r.sites {
+		r.setShares(i, now, &r.sites[i].offered)
 	}
-	return offered
-}
-
-func (r *root) setShares(offered []load.Offered) {
-	for site, planned := range r.shares.RegimeAt(r.served).Sites {
-		r.shares.Set(site, r.served, planned.Serve(&offered[site]))
-	}
-}
-
-// pass serves the seconds up to a given one, which all have the same load.
-func (r *root) pass(until int64, offered []load.Offered) {
-	r.setShares(offered)
-	for site, planned := range r.shares.RegimeAt(r.served).Sites {
-		r.gauges[site].Pass(keyset.Span{From: r.served, To: until}, &offered[site], planned.Serve(&offered[site]))
-	}
-	r.served = until
-}
-
-// try sets a second's shares by what its events send, and returns that load. It keeps nothing else of them.
-func (r *root) try(now int64, events func()) []load.Offered {
-	offered := r.offered(r.at(now).tries)
-	r.trial = offered
-	events()
-	r.trial = nil
-	r.setShares(offered)
-	return offered
-}
-
-// serve ends a second, and returns its load.
-func (r *root) serve(now int64) []load.Offered {
-	offered := r.offered(r.at(now).tries)
-	r.pass(now+1, offered)
 	delete(r.agenda, heap.Pop(&r.seconds).(int64))
-	return offered
+}
+
+func (r *root) expect(t load.Tries) { r.sites[t.Site].expected[t.Way-1] += load.Rate(t.Weight) }
+
+func (r *root) receive(t load.Tries) {
+	r.serve(int(t.Site), r.now)
+	r.sites[t.Site].offered.Tries[t.Way-1] += load.Rate(t.Weight)
+}
+
+func (r *root) sharesOf(i int, second int64, offered *load.Offered) [keyset.Transports]load.Share {
+	return r.shares.RegimeAt(second).Sites[i].Serve(offered)
+}
+
+func (r *root) setShares(i int, from int64, offered *load.Offered) {
+	r.shares.Set(i, from, r.sharesOf(i, from, offered))
+}
+
+// serve counts a site's seconds before a given one, which all have the same load.
+func (r *root) serve(i int, until int64) {
+	if s := &r.sites[i]; s.served < until {
+		s.gauge.Pass(keyset.Span{From: s.served, To: until}, &s.offered, r.sharesOf(i, s.served, &s.offered))
+		s.served = until
+	}
+}
+
+// try sets the second's shares by what some events send. It keeps nothing else of them.
+func (r *root) try(events func()) {
+	r.trial = true
+	events()
+	r.trial = false
+	for i := range r.sites {
+		if s := &r.sites[i]; s.expected != s.offered.Tries {
+			r.setShares(i, r.now, &load.Offered{Tries: s.expected, Floods: s.offered.Floods})
+		}
+	}
+}
+
+// end serves the second's tries, which at a site with a limit must be those that its shares were set by.
+func (r *root) end() error {
+	for i := range r.sites {
+		s := &r.sites[i]
+		if s.offered.Tries != s.expected && r.shares.RegimeAt(r.now).Limited>>i&1 == 1 {
+			return fmt.Errorf("the load of site %d in second %d depends on its own shares: %v, and then %v",
+				i, r.now, s.expected, s.offered.Tries)
+		}
+		s.expected = load.Traffic{}
+		if s.offered.Tries != (load.Traffic{}) {
+			r.serve(i, r.now+1)
+			s.offered.Tries = load.Traffic{}
+			r.setShares(i, r.now+1, &s.offered)
+		}
+	}
+	return nil
 }
 
 // wire joins one resolver to the root.
@@ -128,10 +157,12 @@ type wire struct {
 // Send implements load.Wire.
 func (w *wire) Send(t load.Tries) {
 	switch r, at := w.root, int64(t.First); {
-	case r.trial == nil:
+	case at == r.now && r.trial:
+		r.expect(t)
+	case at == r.now:
+		r.receive(t)
+	case !r.trial:
 		r.at(at).tries = append(r.at(at).tries, t)
-	case at == r.served:
-		r.trial[t.Site].Tries[t.Way-1] += load.Rate(t.Weight)
 	}
 }
 
@@ -140,7 +171,7 @@ func (w *wire) Draw(load.Draw) {}
 
 // Flood implements load.Wire.
 func (w *wire) Flood(from int64, floods *load.Floods) {
-	if w.root.trial == nil {
+	if !w.root.trial {
 		w.next = new(*floods)
 		w.wakeAt(from)
 	}
@@ -169,15 +200,17 @@ func (w *wire) changeFloods(now int64) {
 
 func (w *wire) pour(sign load.Rate) {
 	for _, flow := range w.stream.Flows {
-		w.root.floods[flow.Site][flow.Way-1] += sign * flow.Rate
+		w.root.sites[flow.Site].offered.Floods[flow.Way-1] += sign * flow.Rate
 	}
 }
 
+// figures serves the plan's last seconds, and returns the load of each phase.
 func (r *root) figures() [][]report.Site {
 	loads := make([][]report.Site, len(r.shares.Phases))
-	for phase := range loads {
-		for _, gauge := range r.gauges {
-			loads[phase] = append(loads[phase], gauge.Figures(phase))
+	for i := range r.sites {
+		r.serve(i, r.shares.End)
+		for phase := range loads {
+			loads[phase] = append(loads[phase], r.sites[i].gauge.Figures(phase))
 		}
 	}
 	return loads
