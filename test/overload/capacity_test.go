@@ -37,7 +37,7 @@ start: 2030-01-01
 end: %s
 zone: {dnskey_ttl: %s, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
 keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}, K3: {algorithm: ED25519}}
-initial: {publish: [K1, K2], sign: [K2], published_since: {K1: -100d, K2: -100d}}
+initial: {publish: [K1, K2], sign: [K2], published_since: {K1: -1s}}
 sites: [%s]
 steps: [{id: later, at: 1h, %s}]
 `, c.end, c.ttl, c.sites, c.step)}
@@ -194,7 +194,7 @@ func TestReplayedResolversAreServedAtCapacityOnAverage(t *testing.T) {
 func answersBySecond(r rehearsal) []float64 {
 	end := r.Timeline().End
 	answers := make([]float64, end)
-	around := resolver.Surroundings{World: resolver.NewWorld(r.Timeline()), Shares: r.shares()}
+	around := resolver.Surroundings{World: resolver.NewWorld(r.Roster().Timeline()), Shares: r.shares()}
 	var drawn population.Resolver
 	var alone resolver.Resolver
 	for i := range r.Shards() {

@@ -83,7 +83,7 @@ func playAll(t *testing.T, job *engine.Job) rehearsal {
 }
 
 func (r rehearsal) shares() *load.Shares {
-	return must.Have(load.Decode(load.NewSchedule(r.Timeline()), r.stored...))
+	return must.Have(load.Decode(load.NewSchedule(r.Roster().Timeline()), r.stored...))
 }
 
 // records replays each resolver alone against the stored shares, and returns a phase's.

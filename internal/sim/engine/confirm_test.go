@@ -28,7 +28,7 @@ start: 2030-01-01
 end: 4h
 zone: {dnskey_ttl: 1h, signature_validity: 100m, resign_every: 30m, zsk: {algorithm: ED25519}}
 keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
-initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
+initial: {publish: [K1, K2], sign: [K1, K2]}
 sites: [%s]
 steps: [{id: step, at: 1h, %s}, {id: tail, at: 239m}]
 limits: {%s}`, s.sites, s.step, cmp.Or(s.limits, "users_failing: 1%"))))

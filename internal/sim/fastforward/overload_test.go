@@ -21,7 +21,7 @@ keys:
   K2: {algorithm: RSASHA256, bits: 4096}
 initial: {publish: [K1], sign: [K1]}
 sites:
-  - {name: east, share: 50%%, udp_per_second: %d, tcp_per_second: 1000, propagation: 1m}
+  - {name: east, share: 50%%, udp_per_second: %d, tcp_per_second: 1000, propagation: 1m, max_reply: 4096}
   - {name: west, share: 50%%, udp_per_second: %d, tcp_per_second: 1000, propagation: 9m}
 steps:
   - {id: publish, at: 2d, publish: [K2]}
@@ -55,7 +55,7 @@ func TestSkippingChangesNothingInLongOverload(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 7766))
 		programs := []string{"unbound", "bind", "knot", "rfc5011", "powerdns"}
 		program := func() string { return programs[random.IntN(len(programs))] }
-		capacity := func() int { return 15 + random.IntN(33) }
+		capacity := func() int { return 6 + random.IntN(36) }
 		c := populationtest.Case{
 			Plan:      fmt.Sprintf(overloadedRollover, 20<<random.IntN(6), capacity(), capacity()),
 			Groups:    fmt.Sprintf(floodedResolvers, program(), program()),

@@ -62,8 +62,8 @@ func WithChains(c populationtest.Case, seed uint64) populationtest.Case {
 		g.sites = append(g.sites, site.Name)
 	}
 	group := func(name string, count int64, software string, upstreams ...string) string {
-		text := fmt.Sprintf("  - {name: %s, count: %d, software: %s%s%s%s%s",
-			name, count, software, g.anchors(), g.restarts(), g.path(), g.clock())
+		text := fmt.Sprintf("  - {name: %s, count: %d, software: %s%s%s%s",
+			name, count, g.withAnchors(software), g.restarts(), g.path(), g.clock())
 		if len(upstreams) > 0 {
 			text += ", upstream: " + oneOf(g, upstreams...) + g.sometimes(40, ", forward_first: true")
 		}

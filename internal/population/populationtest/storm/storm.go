@@ -100,6 +100,7 @@ func (g generator) spell() string {
 	return fmt.Sprintf("%ds, for: %ds", g.moment(), g.between(60, float64(g.end)/3))
 }
 
+// plan has both keys sign at first. A standby key would need a date, and so weeks of past.
 func (g generator) plan() string {
 	validity, bits := oneOf(g, 21*input.Day, 21*input.Day, g.end/2, g.end/4), oneOf(g, 1024, 2048, 2048, 4096)
 	faults := g.sometimes(12, "{from: %s, kind: %s}", g.spell(), oneOf(g, "signer-stopped", "bad-signatures"))
@@ -111,8 +112,8 @@ zone:
   resign_every: %ds
   zsk: {algorithm: RSASHA256, bits: 2048}
   faults: [%s]
-keys: {K1: {algorithm: RSASHA256, bits: %d}, K2: {algorithm: RSASHA256}, K3: {algorithm: RSASHA256}}
-initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
+keys: {K1: {algorithm: RSASHA256, bits: %d}, K2: {algorithm: RSASHA256, bits: 1024}, K3: {algorithm: RSASHA256}}
+initial: {publish: [K1, K2], sign: [K1, K2]}
 sites:
 `, g.end, g.ttl, validity, validity/2, faults, bits)
 	shares := [][]int{{100}, oneOf(g, []int{50, 50}, []int{85, 15}), {50, 30, 20}, nil, {40, 30, 20, 10, 0}}[len(g.sites)-1]
@@ -137,7 +138,8 @@ func (g generator) site(level float64) string {
 			g.moment(), capacity(0.1, 2), capacity(0.05, 1)) +
 		g.sometimes(22, ", outages: [{from: %s%s}]", g.spell(), transport) +
 		g.sometimes(12, ", frozen: [{from: %s}]", g.spell()) +
-		g.sometimes(15, ", propagation: %ds", g.between(1, 600))
+		g.sometimes(15, ", propagation: %ds", g.between(1, 600)) +
+		g.sometimes(50, ", max_reply: 4096") + g.sometimes(30, ", cookies: false")
 }
 
 // tail is a brief last phase. A plan that ends within a TTL of its last change leaves its last phase undecided
@@ -183,6 +185,7 @@ func (g generator) limits() string {
 const generatedProfiles = `profiles:
   flooder: {base: unbound, flood_when_revoked: 10s}
   eager: {base: powerdns, retry_when_failing: 5s}
+  hasty: {base: %s, add_hold_down: %ds}
 groups:
 `
 
@@ -192,7 +195,7 @@ func (g generator) software() string {
 }
 
 func (g generator) population() string {
-	text := generatedProfiles
+	text := fmt.Sprintf(generatedProfiles, oneOf(g, "unbound", "bind", "knot", "rfc5011"), input.Hour+g.moment())
 	groups := 1 + g.IntN(4)
 	cached := g.IntN(100) < 35
 	if cached {
@@ -207,9 +210,9 @@ func (g generator) population() string {
 			count = max(left*int(g.between(3, 80))/100, 1)
 		}
 		left -= count
-		group := fmt.Sprintf("  - {name: g%d, count: %d, users: %s, software: %s%s%s%s%s", i, count,
-			oneOf(g, "1", "1", "3", "10", "{uniform: [1, 40]}", "200"), g.software(),
-			g.anchors(), g.restarts(), g.path(), g.clock())
+		group := fmt.Sprintf("  - {name: g%d, count: %d, users: %s, software: %s%s%s%s", i, count,
+			oneOf(g, "1", "1", "3", "10", "{uniform: [1, 40]}", "200"),
+			g.withAnchors(g.software()), g.restarts(), g.path(), g.clock())
 		if cached && (i == 0 || g.IntN(2) == 0) {
 			group += ", upstream: " + oneOf(g, "cache", "cache", "[cache, cache]")
 			group += g.sometimes(60, ", forward_first: true")
@@ -253,25 +256,25 @@ func (g *generator) complete(text string, groups int) string {
 			g.IntN(groups), g.together(g.moment()), oneOf(*g, 100, 100, 50), change)
 }
 
-// anchors says who follows the switch of keys, and so who floods the root after it.
-func (g generator) anchors() string {
+// withAnchors says who follows the switch of keys, and so who floods the root after it.
+func (g generator) withAnchors(software string) string {
 	const both = ", anchors: [K1, K2]"
 	switch odds := g.IntN(100); {
 	case odds < 8:
-		return ", updates: manual"
+		return software + ", updates: manual, anchors: [K1]"
 	case odds < 18:
-		return ", updates: package, installs: [{at: " + g.together(g.moment()) + both + "}]"
+		return software + ", updates: package, anchors: [K1], installs: [{at: " + g.together(g.moment()) + both + "}]"
 	case odds < 22: // Its hold-down ends during the plan.
-		return fmt.Sprintf(", learned: [K1, {key: K2, pending_since: %ds}]", g.moment()-30*input.Day)
+		return fmt.Sprintf("hasty, anchors: [K1], learned: [K1, {key: K2, pending_since: %ds}]", -1-g.Int64N(input.Hour))
 	case odds < 32:
 		candidates := list("{software: "+g.software()+"}", oneOf(g, "{software: "+g.software()+"}",
 			"{software: "+g.software()+", anchors: [K1], updates: manual}", "{max_ttl: 5m}", "{edns: 512}"))
 		if g.IntN(2) == 0 {
 			slices.Reverse(candidates)
 		}
-		return both + ", updates: opaque, candidates: [" + strings.Join(candidates, ", ") + "]"
+		return software + both + ", updates: opaque, candidates: [" + strings.Join(candidates, ", ") + "]"
 	}
-	return both
+	return software + both
 }
 
 func (g generator) restarts() string {
