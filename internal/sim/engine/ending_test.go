@@ -52,11 +52,13 @@ func TestAStepThatAFaultHidesFromEverybodyIsNoGo(t *testing.T) {
 		want                  report.Decision
 	}{
 		{"{" + during + ", kind: signer-stopped}", "", "K1", report.Undecided},
-		{"{" + during + ", kind: bad-signatures}", "", "K1", report.Undecided},
+		{"{" + during + ", kind: bad-signatures}", "", "K1", report.NoGo},
+		{"{" + during + ", kind: bad-signatures}", "", "K1, K2", report.Undecided},
 		{"", "frozen: [{" + during + "}]", "K1", report.Undecided},
 		{"", "frozen: [{" + during + "}]}, {name: other", "K1, K2", report.Undecided},
 		{"", "share: 0%, frozen: [{from: 30d, for: 90d}]}, {name: other", "K1, K2", report.Go},
-		{"", "outages: [{" + during + "}]", "K1", report.Undecided},
+		{"", "outages: [{" + during + "}]", "K1", report.NoGo},
+		{"", "outages: [{" + during + "}]", "K1, K2", report.Undecided},
 		{"{" + before + ", kind: signer-stopped}", "frozen: [{" + before + "}]", "K1", report.NoGo},
 		{"{" + before + ", kind: signer-stopped}", "frozen: [{" + before + "}]", "K1, K2", report.Go},
 		{"{from: 66d, for: 9d, kind: signer-stopped}", "outages: [{from: 66d, for: 9d}]", "K1, K2", report.Go},

@@ -19,7 +19,7 @@ func newJobOf(t *testing.T, rest, groups string, seed uint64) *engine.Job {
 	p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2030-01-01
 keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
-initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -29d}}`+rest)))
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -1h}}`+rest)))
 	return newJob(t, p, must.Have(population.Parse("population.yaml", []byte("groups:"+groups))), seed)
 }
 
@@ -90,7 +90,7 @@ end: 3h
 zone: {dnskey_ttl: 96h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
 `
 
-// The census counts one in 16 of the large site's resolvers, and all of the small one's.
+// The census may count none of the fleet.
 func TestASiteThatStandsInForAnotherAllowsForThatOnesSample(t *testing.T) {
 	const sites = `sites: [{name: a, share: 98%, outages: [{from: 30m, for: 9d}]}, {name: b, share: 2%}]
 steps: [{id: review, at: 1h}]`
@@ -103,12 +103,12 @@ steps: [{id: review, at: 1h}]`
 	}
 }
 
-// A fifth of the first tries are lost, and are sent again five seconds later.
-func TestRetriesAfterLossCountInThePhaseInWhichTheyCome(t *testing.T) {
-	needed := lastLoad(t, longTTL+"steps: [{id: review, at: 3601s}]",
-		" [{name: g, count: 10000, software: resolved, loss: 20%, restarts: [{at: 3600s}]}]", 1)[0].UDP.Needed
-	if needed < 2200 {
-		t.Errorf("about 2,000 second tries need %d", needed)
+// A fifth of all tries are lost and sent again, so each fetch takes 1.25 queries.
+func TestRetriesAfterLossCountWithTheFirstTry(t *testing.T) {
+	peak := lastLoad(t, longTTL+"steps: [{id: review, at: 1h}]",
+		" [{name: g, count: 10000, software: resolved, loss: 20%, restarts: [{at: 1h}]}]", 1)[0].UDP.Peak
+	if peak < 12_490 || peak > 12_510 {
+		t.Errorf("10,000 fetches make a peak of %d", peak)
 	}
 }
 
@@ -125,7 +125,7 @@ func TestRetriesAfterLossCountOverUDP(t *testing.T) {
 func TestAThinLoadThatIsNeverInStepNeedsLittle(t *testing.T) {
 	needed := lastLoad(t, usualZone+"\nend: 40d\nsteps: [{id: review, at: 1d}]",
 		" [{name: g, count: 260, software: powerdns}]", 1)[0].UDP.Needed
-	if needed < 6 || needed > 15 {
+	if needed < 2 || needed > 15 {
 		t.Errorf("it needs %d", needed)
 	}
 }

@@ -245,8 +245,8 @@ func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
 		want     report.Decision
 		played   bool
 	}{
-		{5, "cache", report.Undecided, true},
-		{5, "isp", report.Go, true},
+		{5, "cache", report.NoGo, true},
+		{5, "isp", report.Go, false},
 		{2500, "cache", report.Go, true},
 		{10000, "cache", report.Go, false},
 	} {
@@ -258,13 +258,14 @@ func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
 	}
 }
 
+// A query that is passed on reaches the root a second later, and there meets those of the large resolvers.
 func TestThePlayHasTheQueriesThatAnotherCacheMayPassOn(t *testing.T) {
 	const groups = `
   - {name: near, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2], site: a}
   - {name: far, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2], site: b}
   - {name: dark, count: 1, users: 0, anchors: [K1, K2], site: b, updates: opaque,
      candidates: [{software: unbound}, {software: dnsmasq}]}
-  - {name: large, count: 20, users: 100000, software: once, anchors: [K1, K2], site: b, restarts: [{at: 2h}]}
+  - {name: large, count: 20, users: 100000, software: once, anchors: [K1, K2], site: b, restarts: [{at: 2h1s}]}
   - {name: box, count: 1000, users: 0, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}], upstream: %s}
 profiles: {once: {base: powerdns, tries: 1}}`
 	for upstream, want := range map[string]report.Decision{
