@@ -19,14 +19,14 @@ func TestWhatAnotherJobOfThePlanHasLearnedChangesNoRecord(t *testing.T) {
 	earlier := newJob(t, p, fleet("restarts: [{mean_gap: 20d}]"), 1)
 	rehearse(t, earlier, 0)
 	job := newJob(t, p, fleet("restarts: [{mean_gap: 50d}], offline: [{mean_gap: 90d, for: 40d}]"), 2)
-	if job.Timeline() != earlier.Timeline() {
+	if !job.SharesRootWith(earlier) {
 		t.Fatal("two jobs of one plan have a root each")
 	}
 	compareWithPlain(t, job)
 
 	longer := *p
 	longer.End++
-	if newJob(t, &longer, fleet("users: 1"), 1).Timeline() == job.Timeline() {
+	if newJob(t, &longer, fleet("users: 1"), 1).SharesRootWith(job) {
 		t.Error("jobs of two plans share a root")
 	}
 }
