@@ -127,11 +127,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 							got.Records, got.Failures)
 					}
 				}
-				for _, failure := range single.Failures {
-					if failure.Cause == verdict.Overload {
-						w.defeats++
-					}
-				}
+				w.defeats += defeatsIn(single)
 			}
 		}
 	}
@@ -139,4 +135,13 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 		want.Events, judge.Steps, judge.Edges,
 		coasting.Legs, coasting.Settled, w.defeats,
 	}, err
+}
+
+func defeatsIn(account *resolver.Account) (defeats int64) {
+	for _, failure := range account.Failures {
+		if failure.Cause == verdict.Overload {
+			defeats++
+		}
+	}
+	return defeats
 }

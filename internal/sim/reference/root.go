@@ -41,7 +41,8 @@ func newRoot(t *keyset.Timeline, resolvers int, lottery load.Lottery) *root {
 	r := &root{shares: load.Alone(t), now: t.Origin - 1, agenda: map[int64]*arrivals{}}
 	r.shares.Lottery = lottery
 	for i := range t.Sites {
-		r.sites = append(r.sites, site{gauge: load.NewGauge(r.shares.Schedule, i, int64(resolvers), 1), served: t.Origin})
+		gauge := load.NewGauge(r.shares.Schedule, i, int64(resolvers), 1)
+		r.sites = append(r.sites, site{gauge: gauge, served: t.Origin})
 	}
 	for change := t.Origin; change < t.End; change = r.shares.RegimeAt(change).To {
 		r.at(change)

@@ -104,7 +104,7 @@ func (g generator) spell() string {
 func (g generator) plan() string {
 	validity, bits := oneOf(g, 21*input.Day, 21*input.Day, g.end/2, g.end/4), oneOf(g, 1024, 2048, 2048, 4096)
 	faults := g.sometimes(12, "{from: %s, kind: %s}", g.spell(), oneOf(g, "signer-stopped", "bad-signatures"))
-	text := fmt.Sprintf(`start: 2030-01-01
+	return fmt.Sprintf(`start: 2030-01-01
 end: %ds
 zone:
   dnskey_ttl: %ds
@@ -115,8 +115,15 @@ zone:
 keys: {K1: {algorithm: RSASHA256, bits: %d}, K2: {algorithm: RSASHA256, bits: 1024}, K3: {algorithm: RSASHA256}}
 initial: {publish: [K1, K2], sign: [K1, K2]}
 sites:
-`, g.end, g.ttl, validity, validity/2, faults, bits)
-	shares := [][]int{{100}, oneOf(g, []int{50, 50}, []int{85, 15}), {50, 30, 20}, nil, {40, 30, 20, 10, 0}}[len(g.sites)-1]
+`, g.end, g.ttl, validity, validity/2, faults, bits) +
+		g.allSites() + "steps:\n" + g.steps() + "limits: {" + g.limits() + "}\n"
+}
+
+func (g generator) allSites() string {
+	var text strings.Builder
+	shares := [][]int{
+		{100}, oneOf(g, []int{50, 50}, []int{85, 15}), {50, 30, 20}, nil, {40, 30, 20, 10, 0},
+	}[len(g.sites)-1]
 	// One level for all, from a little under the steady load to room for everybody within a few seconds.
 	level := float64(g.between(max(float64(g.resolvers)/float64(g.ttl)*0.7, 2), float64(g.resolvers)/4))
 	if g.more != nil && g.more.IntN(3) == 0 { // Some have about what they need, so that a go rests on that figure.
@@ -124,9 +131,9 @@ sites:
 	}
 	for i, name := range g.sites {
 		site := g.site(level * float64(max(shares[i], 1)) / 100)
-		text += fmt.Sprintf("  - {name: %s, share: %d%%%s}\n", name, shares[i], site)
+		fmt.Fprintf(&text, "  - {name: %s, share: %d%%%s}\n", name, shares[i], site)
 	}
-	return text + "steps:\n" + g.steps() + "limits: {" + g.limits() + "}\n"
+	return text.String()
 }
 
 func (g generator) site(level float64) string {
@@ -195,11 +202,12 @@ func (g generator) software() string {
 }
 
 func (g generator) population() string {
-	text := fmt.Sprintf(generatedProfiles, oneOf(g, "unbound", "bind", "knot", "rfc5011"), input.Hour+g.moment())
+	var text strings.Builder
+	fmt.Fprintf(&text, generatedProfiles, oneOf(g, "unbound", "bind", "knot", "rfc5011"), input.Hour+g.moment())
 	groups := 1 + g.IntN(4)
 	cached := g.IntN(100) < 35
 	if cached {
-		text += fmt.Sprintf("  - {name: cache, count: %d, users: 0, software: %s, anchors: [K1, K2]%s%s%s}\n",
+		fmt.Fprintf(&text, "  - {name: cache, count: %d, users: 0, software: %s, anchors: [K1, K2]%s%s%s}\n",
 			g.between(1, 30), g.software(), g.restarts(), g.sometimes(50, ", offline: [{at: %s}]", g.spell()),
 			g.sometimes(20, ", site: %s", oneOf(g, g.sites...)))
 	}
@@ -217,9 +225,9 @@ func (g generator) population() string {
 			group += ", upstream: " + oneOf(g, "cache", "cache", "[cache, cache]")
 			group += g.sometimes(60, ", forward_first: true")
 		}
-		text += g.more.widen(group) + "}\n"
+		text.WriteString(g.more.widen(group) + "}\n")
 	}
-	return g.more.complete(text, groups)
+	return g.more.complete(text.String(), groups)
 }
 
 var usersField = regexp.MustCompile(`users: (\d+|\{.*?\})`)
@@ -265,7 +273,8 @@ func (g generator) withAnchors(software string) string {
 	case odds < 18:
 		return software + ", updates: package, anchors: [K1], installs: [{at: " + g.together(g.moment()) + both + "}]"
 	case odds < 22: // Its hold-down ends during the plan.
-		return fmt.Sprintf("hasty, anchors: [K1], learned: [K1, {key: K2, pending_since: %ds}]", -1-g.Int64N(input.Hour))
+		since := -1 - g.Int64N(input.Hour)
+		return fmt.Sprintf("hasty, anchors: [K1], learned: [K1, {key: K2, pending_since: %ds}]", since)
 	case odds < 32:
 		candidates := list("{software: "+g.software()+"}", oneOf(g, "{software: "+g.software()+"}",
 			"{software: "+g.software()+", anchors: [K1], updates: manual}", "{max_ttl: 5m}", "{edns: 512}"))
