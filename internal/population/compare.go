@@ -35,6 +35,8 @@ type Difference struct {
 
 	leaverUsers int64
 	fields      fieldSet
+	// lastObserved is the latest evidence among those whose facts differ, if only they were read.
+	lastObserved *int64
 }
 
 // OnlyObserved reports whether nothing differs but newer observations of the same resolvers.
@@ -123,6 +125,9 @@ func (d *Difference) add(part Difference) {
 	d.Altered += part.Altered
 	d.Unassumed += part.Unassumed
 	d.fields |= part.fields
+	if part.lastObserved != nil {
+		d.noteObserved(*part.lastObserved)
+	}
 	d.TakenBack = d.TakenBack || part.TakenBack
 	d.Stakes.add(part.Stakes)
 }
@@ -231,7 +236,7 @@ func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet
 
 // observations returns those of the i-th resolver that say anything, in order.
 func (s *Shard) observations(i int) []Observation {
-	d := s.drawing(i, s.key(i))
+	d := s.drawing(i, s.Key(i))
 	var b Behaviour
 	d.settings(&b)
 	d.seenBefore(&b, false)
@@ -241,6 +246,6 @@ func (s *Shard) observations(i int) []Observation {
 }
 
 func (r *cellReader) statedDate(i int) int64 {
-	d := r.drawing(i, r.key(i))
+	d := r.drawing(i, r.Key(i))
 	return d.fieldOr(value.ObservedAt, 0)
 }

@@ -120,7 +120,7 @@ func (s *Shard) observedAt(i int, room *Resolver) int64 {
 	if d.recipe[value.ObservedAt]|d.recipe[value.Learned]|d.recipe[value.Candidates] == 0 {
 		return keyset.Always
 	}
-	d.key = s.key(i)
+	d.key = s.Key(i)
 	return d.observedAt(room)
 }
 

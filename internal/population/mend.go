@@ -166,7 +166,7 @@ func (b *binder) mend(m Mend) (bound boundMend, err *fault.Error) {
 }
 
 // Contact returns the name by which a mend knows a resolver: its owner or, if it has none, its group.
-func (s *Shard) Contact(i int) string { return string(s.appendContact(nil, i, s.key(i))) }
+func (s *Shard) Contact(i int) string { return string(s.appendContact(nil, i, s.Key(i))) }
 
 // Ownerless reports whether there is nobody to ask about a resolver. A generated group stands for
 // whoever runs it, but the rows of an inventory that name no owner may belong to anybody.

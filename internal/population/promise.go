@@ -37,7 +37,7 @@ func (r *Roster) Promised() (bool, error) {
 func (s *Shard) promised() bool {
 	var drawn Resolver
 	for i := range s.Len() {
-		d := s.drawing(i, s.key(i))
+		d := s.drawing(i, s.Key(i))
 		mends := s.mendsFor(i, d.key)
 		if mends == 0 {
 			continue

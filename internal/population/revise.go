@@ -222,7 +222,7 @@ func (v *reviser) check(ctx context.Context, changes []Change) error {
 			}
 		}
 		t.columns, t.numbers = cells.Finish(), make([]int32, len(t.ids))
-		return next.bindAndCheck(t, 0)
+		return next.bindAndCheck(t)
 	})
 	someLeft := slices.ContainsFunc(changes, func(c Change) bool { return c.Left })
 	if err == nil && (someLeft || !next.hasGroupsOf(v.from)) {

@@ -256,20 +256,30 @@ func (r *Roster) MayName() keyset.Keys {
 // Verify loads every chunk, and returns the first error that any Shard would.
 // It also refuses more than MaxGroupPhases, which Bind does not, so that saved runs stay open.
 func (r *Roster) Verify() error {
-	if r.planned && len(r.groups)*len(r.timeline.Phases) > MaxGroupPhases {
-		return tooManyGroups(len(r.groups), len(r.timeline.Phases))
+	if err := r.checkGroupPhases(); err != nil {
+		return err
 	}
 	return parallel.Try(len(r.manifest.Inventory), func(i int) error {
 		t, err := r.openInventory(i)
 		if err != nil {
 			return err
 		}
-		return r.bindAndCheck(t, r.chunkStarts[i])
+		return r.bindAndCheck(t)
 	})
+}
+
+func (r *Roster) checkGroupPhases() error {
+	if r.planned && len(r.groups)*len(r.timeline.Phases) > MaxGroupPhases {
+		return tooManyGroups(len(r.groups), len(r.timeline.Phases))
+	}
+	return nil
 }
 
 // Len returns the number of resolvers.
 func (r *Roster) Len() int { return r.total }
+
+// Rows counts those that come from an inventory.
+func (r *Roster) Rows() int { return r.total - r.generated }
 
 // Bytes estimates the memory that the roster holds once it has been used.
 func (r *Roster) Bytes() int {
@@ -293,6 +303,15 @@ func (r *Roster) ShardOf(index int) int {
 		return index / ShardSize
 	}
 	return r.generatedShards() + (index-r.generated)/ShardSize
+}
+
+// Extent returns the first index of a shard, and the one after its last.
+func (r *Roster) Extent(shard int) (first, end int) {
+	first, end = shard*ShardSize, r.generated
+	if shard >= r.generatedShards() {
+		first, end = r.generated+(shard-r.generatedShards())*ShardSize, r.total
+	}
+	return first, min(first+ShardSize, end)
 }
 
 // groupOf returns the group of a generated resolver.

@@ -60,20 +60,19 @@ func (r *Roster) loadShard(i, fields int) (*Shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := r.bindAndCheck(t, i*ShardSize); err != nil {
+	if err := r.bindAndCheck(t); err != nil {
 		return nil, err
 	}
 	return &Shard{First: r.generated + i*ShardSize, roster: r, length: len(t.ids), table: t}, nil
 }
 
-// bindAndCheck binds a table of the inventory's rows from the number first on.
-func (r *Roster) bindAndCheck(t *table, first int) error {
+func (r *Roster) bindAndCheck(t *table) error {
 	if err := r.bind(t); err != nil {
 		return err
 	}
 	for row := range t.recipes {
 		if flaw := r.checkRecipe(t.program, &t.recipes[row]); flaw != nil {
-			return flaw.of(r.generated+first+row, t.ids[row])
+			return flaw.of(r.generated+int(t.numbers[row]), t.ids[row])
 		}
 	}
 	return nil
@@ -82,9 +81,17 @@ func (r *Roster) bindAndCheck(t *table, first int) error {
 // Len returns the number of resolvers.
 func (s *Shard) Len() int { return s.length }
 
+// Index returns that of the resolver at a position, also in the shards of a Delta.
+func (s *Shard) Index(i int) int {
+	if s.table != nil {
+		return s.roster.generated + int(s.table.numbers[i])
+	}
+	return s.First + i
+}
+
 // Draw fills r with a resolver, reusing r's slices.
 func (s *Shard) Draw(i int, r *Resolver) {
-	d := s.drawing(i, s.key(i))
+	d := s.drawing(i, s.Key(i))
 	d.resolver(r)
 	s.applyMends(i, r)
 }
@@ -93,7 +100,7 @@ func (s *Shard) Draw(i int, r *Resolver) {
 // When wanted sees r, it has no mends, and its anchors, installs, outages and restarts may still be those of another.
 // No mend changes a resolver's software, users, upstreams or site.
 func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
-	d := s.drawing(i, s.key(i))
+	d := s.drawing(i, s.Key(i))
 	d.settingsOf(r)
 	switch {
 	case !wanted():
@@ -139,14 +146,14 @@ func appendNumbered(buf []byte, name string, n int64) []byte {
 
 // Users returns the number of a resolver's users.
 func (s *Shard) Users(i int) int64 {
-	d := s.drawing(i, s.key(i))
+	d := s.drawing(i, s.Key(i))
 	return d.users()
 }
 
 // Owner returns a resolver's owner, which may be empty.
 func (s *Shard) Owner(i int) string {
 	var buf [64]byte
-	return string(s.AppendOwner(buf[:0], i, s.key(i)))
+	return string(s.AppendOwner(buf[:0], i, s.Key(i)))
 }
 
 // AppendOwner appends the owner of a resolver whose Key is at hand.
@@ -165,7 +172,8 @@ func (s *Shard) AppendOwner(buf []byte, i int, key draw.Key) []byte {
 	}
 }
 
-func (s *Shard) key(i int) draw.Key {
+// Key returns the address of a resolver's draws.
+func (s *Shard) Key(i int) draw.Key {
 	var buf [128]byte
 	return draw.NewKey(s.roster.seed, s.AppendID(buf[:0], i))
 }

@@ -125,7 +125,7 @@ func (r *Roster) deriveTable(fields int, parts []*part) (*table, error) {
 		count := 0
 		for id, record := range p.records {
 			if count >= p.wanted.first && count < p.wanted.end {
-				b.add(id, r.rowOf(record, fields))
+				b.add(id, count, r.rowOf(record, fields))
 			}
 			count++
 		}
@@ -145,15 +145,14 @@ type tableBuilder struct {
 
 func newTableBuilder() *tableBuilder { return &tableBuilder{cells: store.NewBuilder()} }
 
-func (b *tableBuilder) add(id string, row facts.Derived) {
+func (b *tableBuilder) add(id string, number int, row facts.Derived) {
 	b.ids, b.groupNames = append(b.ids, id), append(b.groupNames, row.Group)
-	b.stated = append(b.stated, row.Stated)
+	b.stated, b.numbers = append(b.stated, row.Stated), append(b.numbers, int32(number))
 	b.cells.Add(&row.Row)
 }
 
 func (b *tableBuilder) finish(r *Roster) (*table, error) {
-	b.columns, b.numbers = b.cells.Finish(), make([]int32, len(b.ids))
-	b.groups = make([]int32, len(b.ids))
+	b.columns, b.groups = b.cells.Finish(), make([]int32, len(b.ids))
 	for i, name := range b.groupNames {
 		group, known := slices.BinarySearch(r.groupNames, name)
 		if !known {

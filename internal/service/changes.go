@@ -19,7 +19,15 @@ import (
 // unless it is exempt. The phrases only explain, so a change that they miss opens no gate.
 func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, reason string) (journal.Amend, error) {
 	amend := journal.Amend{After: run.Position(), Reason: reason}
+	before, err := l.savedDraft(ctx, run.Inputs)
+	if err != nil {
+		return amend, err
+	}
 	after = after.forRun(run)
+	c := change{before, after, run.Inputs, run.Inputs, run.Saved, reason}
+	c.to.Population = journal.Hash(after.manifest.Encode())
+	difference := l.comparer(ctx, c)
+	after.update = updateIn(c, run, difference)
 	job, err := l.checkedJob(ctx, after, run.Seed)
 	if err != nil {
 		return amend, err
@@ -28,12 +36,8 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	if err != nil {
 		return amend, err
 	}
-	before, err := l.savedDraft(ctx, run.Inputs)
-	if err != nil {
-		return amend, err
-	}
-	c := change{before, after, run.Inputs, amend.Inputs, run.Saved, reason}
-	resolvers, err := l.compare(ctx, c, run.Seed)
+	c.to = amend.Inputs
+	resolvers, err := difference(run.Seed)
 	if err == nil && run.Actual && resolvers.Mends {
 		err = l.checkNewMends(ctx, run, c)
 	}

@@ -30,6 +30,8 @@ type draft struct {
 	// actual is set if it is for the record of a real rollover.
 	actual bool
 	effort journal.Effort
+	// update is set if it differs from its run by facts alone.
+	update *update
 }
 
 // readDraft reads a request's documents. Either may be absent.
@@ -149,7 +151,7 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 	if err != nil {
 		return outline, err
 	}
-	outline.Basis, err = d.basis(job, outline.Users)
+	outline.Basis, err = d.basis(job, seed, outline.Users)
 	if err != nil {
 		return outline, err
 	}
@@ -163,12 +165,12 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 }
 
 // basis returns what the draft's decisions rest on, on a job's seed.
-func (d draft) basis(job *engine.Job, users int64) (report.Basis, error) {
+func (d draft) basis(job *engine.Job, seed uint64, users int64) (report.Basis, error) {
 	basis, err := job.Basis(users)
 	if err != nil || !d.actual {
 		return basis, err
 	}
-	observed, err := job.Roster().LastObserved()
+	observed, err := d.lastObserved(job, seed)
 	if observed != keyset.Always {
 		basis.LastObserved = d.plan.Time(observed)
 	}
@@ -207,7 +209,9 @@ func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.J
 		return l.newJob(ctx, d, seed)
 	}
 	job, err := l.newJob(ctx, d, seed)
-	if err == nil {
+	if err == nil && d.update != nil {
+		_, err = d.update.difference(seed)
+	} else if err == nil {
 		err = job.Roster().Verify()
 	}
 	if fault.KindOf(err) == fault.NotFound {

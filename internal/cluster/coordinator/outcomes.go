@@ -21,7 +21,7 @@ const (
 )
 
 // outcomes keeps each computed phase's report and shares by its key, sealed or not.
-// The disk also holds the verdict blocks that the coordinator has rebuilt alone, under the keys that workers use.
+// The disk also holds the verdict blocks that the coordinator has rebuilt or revised, under the workers' keys.
 type outcomes struct {
 	disk   *store.Store
 	recent *memo.Memo[string, journal.Seal]
@@ -38,7 +38,7 @@ func openOutcomes(dir string, log *slog.Logger) (*outcomes, error) {
 
 func (o *outcomes) get(key string) (journal.Seal, bool) {
 	seal, err := o.recent.Get(key, func() (seal journal.Seal, err error) {
-		err = json.Unmarshal(o.disk.Read(diskKey(key))[0], &seal)
+		err = json.Unmarshal(o.disk.Read(diskKey(key))[sealItem], &seal)
 		if err != nil || seal.Key != key || journal.Hash(seal.Shares) != seal.SharesHash {
 			return journal.Seal{}, errors.New("the outcome is missing or damaged")
 		}
@@ -53,7 +53,7 @@ func (o *outcomes) put(seal journal.Seal) ([]byte, error) {
 	if err == nil {
 		o.recent.Forget(seal.Key)
 		o.recent.Put(seal.Key, seal)
-		o.disk.Put(diskKey(seal.Key), 0, data)
+		o.disk.Put(diskKey(seal.Key), sealItem, data)
 	}
 	return data, err
 }
@@ -70,7 +70,7 @@ func (o *outcomes) discard(key string) {
 func (o *outcomes) learn(data []byte) {
 	var seal struct{ Key string }
 	if json.Unmarshal(data, &seal) == nil {
-		o.disk.Put(diskKey(seal.Key), 0, data)
+		o.disk.Put(diskKey(seal.Key), sealItem, data)
 	}
 }
 

@@ -35,12 +35,16 @@ func (c *Coordinator) seals(
 	}
 	defer leave()
 	job := memory.Job{ID: run.Inputs, Priority: int(run.Priority)}
-	err = c.config.Memory.Do(ctx, job, 1, func(ctx context.Context, _ int) error {
+	compute := func(ctx context.Context, _ int) error {
 		return parallel.Catch(func() (err error) {
 			seals, err = c.findOrCompute(ctx, run, led)
 			return err
 		})
-	})
+	}
+	err = c.config.Memory.Do(ctx, job, 1, compute)
+	if errors.Is(err, memory.ErrTooLarge) && c.forgetLatest(run.Name) { // The workers may have room for it.
+		err = c.config.Memory.Do(ctx, job, 1, compute)
+	}
 	return seals, err
 }
 
@@ -60,6 +64,7 @@ func (c *Coordinator) findOrCompute(
 			return nil, err
 		}
 	}
+	c.noteLatest(job, run)
 	if run.Name != "" {
 		c.metrics.phases.WithLabelValues("reused").Add(float64(reused))
 		c.log.Info("rehearsed", "run", run.Name, "phases_reused", reused, "phases_computed",
@@ -148,6 +153,7 @@ func (c *Coordinator) drive(
 		order.Blobs = nil
 		return result, err
 	}
+	c.buildOnLatest(ctx, run, rehearsal)
 	began := time.Now()
 	rehearsal.Solved = func(checkpoint engine.Checkpoint) {
 		c.log.Log(ctx, roundLevel(order, time.Since(began)), "found the shares", "run", run.Name,

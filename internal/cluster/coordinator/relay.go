@@ -58,6 +58,9 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 			}
 		},
 	})
+	if err == nil && assign.Collect != nil {
+		answer = answer.Join(&link.Answer{Blocks: c.outcomes.disk.Read(*assign.Collect)})
+	}
 	if err != nil || assign.Task == nil || merged == 0 {
 		return answer, err
 	}

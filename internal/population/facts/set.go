@@ -45,6 +45,22 @@ func (r Record) Exists() bool {
 	})
 }
 
+// Forwarding yields every stored upstream and list of candidates, whether or not it stands.
+func (r Record) Forwarding(yield func(field int, stored string) bool) {
+	give := func(field int, stored string) bool { return stored == "" || yield(field, stored) }
+	if own := r.Registered; own != nil &&
+		(!give(value.Upstream, own.Row[value.Upstream]) || !give(value.Candidates, own.Row[value.Candidates])) {
+		return
+	}
+	for i := range r.Facts {
+		f := &r.Facts[i]
+		if f.Field == value.Upstream && !give(value.Upstream, f.Value) ||
+			f.Field == value.Updates && !give(value.Candidates, f.With) {
+			return
+		}
+	}
+}
+
 // standing appends the record's facts that were not retracted, with those of its registered row.
 func (w *World) standing(all []Fact, r Record) []Fact {
 	if r.Registered != nil {
@@ -243,7 +259,8 @@ func (w *World) Retract(r Record, row *Row) (_ Record, known bool) {
 			return f.names(&other) && (other.Retracted || other.Turn == turnRegistered) && f.Dates.within(other.Dates)
 		}
 		isBareID := f.Field == fieldGroup && f.Value == ""
-		known = known || isBareID && r.Exists() || slices.ContainsFunc(r.Facts, named) || slices.ContainsFunc(all, named)
+		known = known || isBareID && r.Exists() ||
+			slices.ContainsFunc(r.Facts, named) || slices.ContainsFunc(all, named)
 	}
 	w.restamp(next)
 	return next, known

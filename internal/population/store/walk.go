@@ -100,11 +100,12 @@ func (w Walk) Take(id string, room facts.Set) Entry {
 	return e
 }
 
-// Pass is Take without reading any facts.
-func (w Walk) Pass(id string) {
+// Pass is Take without reading any facts. It reports whether there are any.
+func (w Walk) Pass(id string) (found bool) {
 	for i := range w {
-		w[i].pass(id)
+		found = w[i].pass(id) || found
 	}
+	return found
 }
 
 func (w *walker) pass(id string) (found bool) {

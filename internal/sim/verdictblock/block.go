@@ -102,6 +102,12 @@ func squeeze(keys, named keyset.Keys) (squeezed keyset.Keys) {
 // ErrDamaged is returned for bytes that are not a block of the expected records.
 var ErrDamaged = errors.New("damaged verdict block")
 
+// Heading returns that of a sound block.
+func Heading(block []byte) []byte {
+	in := varint.Reader[[]byte]{Rest: block[1:]}
+	return in.Take(int64(in.Uint()))
+}
+
 // Read fills records from a block that holds exactly that many.
 func Read(block []byte, keys []keyset.Key, records []verdict.Record) error {
 	in := varint.Reader[[]byte]{Rest: block}

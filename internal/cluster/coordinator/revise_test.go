@@ -1,0 +1,76 @@
+package coordinator_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/sim/engine"
+)
+
+// update amends the run, and requires the reports that its inputs have without any cluster.
+// It returns how many rounds were revised.
+func (c *cluster) update(rows string) (revised int) {
+	c.t.Helper()
+	count := func() (sum int) {
+		for _, name := range c.names {
+			sum += c.metric(name, "coordinator_rounds_revised_total", "")
+		}
+		return sum
+	}
+	before := count()
+	must(c.service.Amend(c.ctx, service.AmendRequest{Run: "run", Update: must(json.Marshal(rows))(c.t)}))(c.t)
+	run := c.finish("run")
+	want, _, err := must(jobs.Load(c.ctx, c.store, run.Inputs))(c.t).Run(c.ctx, engine.Options{Threads: 2})
+	for i, phase := range must(want, err)(c.t) {
+		sealed := must(c.store.Blob(c.ctx, run.Phases[i].Seal.Report))(c.t)
+		if diff := cmp.Diff(string(must(json.Marshal(phase))(c.t)), string(sealed)); diff != "" {
+			c.t.Fatalf("after %q: %s", rows, diff)
+		}
+	}
+	return count() - before
+}
+
+func TestASmallUpdateNeedsNoRoundOfVerdicts(t *testing.T) {
+	inCluster(t, 2, 2, func(t *testing.T, c *cluster) {
+		ids := make([]string, population.ShardSize+100)
+		for i := range ids {
+			ids[i] = fmt.Sprint("r", i)
+		}
+		inventory := must(population.Parse("rows.csv", []byte("id\n"+strings.Join(ids, "\n"))))(t)
+		c.submit("run", parsePlan(t, servicetest.Plan), inventory, 1)
+		c.finish("run")
+		for _, rows := range []string{"id,updates\nr7,manual", "id,upstream\nnewcomer,r7", "id,updates\nr7,automatic"} {
+			if c.update(rows) != 1 {
+				t.Errorf("%q took a round", rows)
+			}
+		}
+		run := c.run("run")
+		for _, name := range c.names {
+			must(c.node(name).Blocks(c.ctx, run.Inputs, 0, run.Phases[0].Seal.Digest, nil))(t)
+			if rebuilt := c.metric(name, "coordinator_blocks_rebuilt_total", ""); rebuilt > 0 {
+				t.Errorf("%s rebuilt %d blocks", name, rebuilt)
+			}
+		}
+		if c.update("id,users\n"+strings.Join(ids, ",2\n")+",2") != 0 {
+			t.Error("the leader took on an update of everybody")
+		}
+		for _, name := range []string{"worker-0", "worker-1"} {
+			c.node(name).stop()
+			must(0, os.RemoveAll(filepath.Join(c.dir, name)))(t)
+			c.startWorker(name)
+		}
+		if c.update("id,updates\nr8,manual") != 0 || c.update("id,updates\nr9,manual") != 1 {
+			t.Error("lost records should cost one round")
+		}
+	})
+}

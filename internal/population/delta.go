@@ -1,0 +1,205 @@
+package population
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/store"
+)
+
+// A Delta is the rows that updates may have given other records: those whose facts differ, and all that forward to one
+// of them, by way of any others. Every other resolver is drawn alike in both rosters, and so are its caches.
+type Delta struct {
+	earlier, later *Roster
+	// layers holds the ids whose facts may differ.
+	layers store.Stack
+	// changedCaches holds each id and group by which a row can forward to a cache of the delta.
+	changedCaches map[string]bool
+}
+
+func deltaOfFacts(earlier, later *Roster) *Delta {
+	return &Delta{earlier: earlier, later: later, layers: store.Differing(earlier.manifest.Facts, later.manifest.Facts)}
+}
+
+// NewDelta takes two rosters of one plan and seed. It returns nil unless only rows can differ, and only by updates.
+func NewDelta(earlier, later *Roster) *Delta {
+	m := later.manifest
+	if len(m.Inventory) == 0 || !m.Revises(earlier.manifest) || !reflect.DeepEqual(m.Mends, earlier.manifest.Mends) {
+		return nil
+	}
+	for owner := range later.mendsOf { // One that is drawn among a group's members depends on their number.
+		if group, _ := splitID(owner); earlier.sizeOf(group) != later.sizeOf(group) {
+			return nil
+		}
+	}
+	d := deltaOfFacts(earlier, later)
+	if !d.findChangedCaches() {
+		return nil
+	}
+	return d
+}
+
+func (r *Roster) sizeOf(group string) int64 {
+	if g, exists := slices.BinarySearch(r.groupNames, group); exists {
+		return r.groups[g].size
+	}
+	return 0
+}
+
+// Resizes reports whether any group has another size. A resolver outside the delta may then draw another owner.
+func (d *Delta) Resizes() bool {
+	return !reflect.DeepEqual(d.earlier.manifest.Groups, d.later.manifest.Groups)
+}
+
+// ErrLargeDelta says that a Delta has more rows than were wanted.
+var ErrLargeDelta = errors.New("too many rows have changed")
+
+// Each visits the rows as they were and as they are, a few at a time and on all cores. A row that has joined or left is
+// in only one of the two shards. It gives up as soon as they look like being more than so many.
+func (d *Delta) Each(ctx context.Context, most int, visit func(before, after *Shard) error) error {
+	const headStart = 16 // It grants this part of them before any are read, since they may lie close together.
+	inventory, rows := d.later.manifest.Inventory, int64(d.later.total-d.later.generated)
+	var read, changed atomic.Int64
+	return parallel.Each(ctx, len(inventory), func(i int) error {
+		read.Add(int64(inventory[i].Rows))
+		return d.inChunk(i, func(before, after *Shard) error {
+			allowed := int64(most) * min(read.Load()+rows/headStart, rows) / rows
+			if changed.Add(int64(max(before.Len(), after.Len()))) > allowed {
+				return ErrLargeDelta
+			}
+			return visit(before, after)
+		})
+	})
+}
+
+// inChunk visits those whose ids belong to the i-th chunk of the later roster.
+func (d *Delta) inChunk(i int, visit func(before, after *Shard) error) (err error) {
+	s := deltaScan{was: excerpt{roster: d.earlier}, is: excerpt{roster: d.later}}
+	s.touched, err = d.later.sheets.Walk(d.layers, rangeOf(d.later.manifest.Inventory, i))
+	if err == nil && len(d.changedCaches) > 0 {
+		s.clients, err = newClientTest(d.changedCaches), s.is.open(i)
+	}
+	for err == nil && s.nextID() != "" {
+		err = s.gather()
+		before, earlierErr := s.was.shard()
+		after, laterErr := s.is.shard()
+		err = cmp.Or(err, earlierErr, laterErr)
+		if err == nil && before.Len()+after.Len() > 0 {
+			err = visit(before, after)
+		}
+	}
+	return err
+}
+
+// A deltaScan goes once through the ids of a chunk.
+type deltaScan struct {
+	was, is excerpt
+	touched store.Walk
+	// clients is nil if no cache has changed. Only the touched ids are then read.
+	clients *clientTest
+}
+
+func (s *deltaScan) nextID() string {
+	id := s.touched.Next()
+	if s.clients == nil {
+		return id
+	}
+	if own := s.is.part.nextID(); own != "" && (id == "" || own < id) {
+		return own
+	}
+	return id
+}
+
+// gather fills the excerpts with the next rows of the delta.
+func (s *deltaScan) gather() error {
+	s.was.rows, s.is.rows = newTableBuilder(), newTableBuilder()
+	for id := s.nextID(); id != "" && max(len(s.was.rows.ids), len(s.is.rows.ids)) < ShardSize; id = s.nextID() {
+		isTouched := s.touched.Pass(id)
+		revised, err := s.is.record(id)
+		if err != nil {
+			return err
+		}
+		isClient := s.clients != nil && s.clients.passes(revised)
+		if !isTouched && !isClient {
+			continue
+		}
+		old, err := s.was.record(id)
+		if err != nil {
+			return err
+		}
+		if isClient || !slices.Equal(old.Facts, revised.Facts) {
+			s.was.add(id, old)
+			s.is.add(id, revised)
+		}
+	}
+	return nil
+}
+
+// An excerpt gathers some of a roster's rows, which are asked for in order of id.
+type excerpt struct {
+	roster *Roster
+	rows   *tableBuilder
+	part   *part
+	// until is the first id after those of the part, and hasNewcomers is set unless all of those were registered.
+	until        string
+	hasNewcomers bool
+	// offset turns a place among the part's registered rows into a number among all.
+	offset int
+}
+
+func (e *excerpt) open(chunk int) (err error) {
+	e.part, err = e.roster.openRecords(chunk)
+	if err == nil {
+		p := e.part
+		e.until, e.hasNewcomers = rangeOf(e.roster.manifest.Inventory, chunk).To, p.chunk.Rows > p.end-p.next
+		e.offset = e.roster.chunkStarts[chunk] - p.next
+	}
+	return err
+}
+
+func (e *excerpt) record(id string) (facts.Record, error) {
+	if len(e.roster.manifest.Inventory) == 0 {
+		return facts.Record{}, nil
+	}
+	if e.part == nil || e.until != "" && id >= e.until {
+		if err := e.open(max(e.roster.chunkWith(id), 0)); err != nil {
+			return facts.Record{}, err
+		}
+	}
+	if e.hasNewcomers {
+		for passed := e.part.nextID(); passed != "" && passed < id; passed = e.part.nextID() {
+			e.count(passed)
+		}
+	}
+	return e.count(id), nil
+}
+
+func (e *excerpt) count(id string) facts.Record {
+	record := e.part.record(id)
+	if record.Registered == nil && record.Exists() {
+		e.offset++
+	}
+	return record
+}
+
+// add takes the record that was read last.
+func (e *excerpt) add(id string, record facts.Record) {
+	if record.Exists() {
+		e.rows.add(id, e.offset+e.part.next-1, e.roster.world.Derive(record))
+	}
+}
+
+// shard returns the rows as one whose indexes are not consecutive.
+func (e *excerpt) shard() (*Shard, error) {
+	t, err := e.rows.finish(e.roster)
+	if err != nil {
+		return nil, err
+	}
+	return &Shard{roster: e.roster, length: len(t.ids), table: t}, e.roster.bindAndCheck(t)
+}

@@ -1,0 +1,58 @@
+package service
+
+import (
+	"context"
+	"sync"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/keyset"
+)
+
+// An update is an amendment that changes only facts. The other rows were checked against the same plan when they were
+// saved, so the comparison, which reads only the changed ones, is all the check that it needs.
+type update struct {
+	difference comparer
+	// lastObserved is the run's before it.
+	lastObserved int64
+}
+
+// A comparer returns the difference that a change makes on a seed.
+type comparer func(seed uint64) (population.Difference, error)
+
+// comparer returns one that finds the difference on the run's own seed only once.
+func (l *Local) comparer(ctx context.Context, c change) comparer {
+	own := sync.OnceValues(func() (population.Difference, error) { return l.compare(ctx, c, c.from.Seed) })
+	return func(seed uint64) (population.Difference, error) {
+		if seed == c.from.Seed {
+			return own()
+		}
+		return l.compare(ctx, c, seed)
+	}
+}
+
+// updateIn returns nil unless a change is an update.
+func updateIn(c change, run journal.Run, difference comparer) *update {
+	if run.Model != jobs.Model || c.before.plan.Hash() != c.after.plan.Hash() ||
+		!c.after.manifest.Revises(c.before.manifest) {
+		return nil
+	}
+	u := &update{difference, keyset.Always}
+	if !run.LastObserved.IsZero() {
+		u.lastObserved = run.LastObserved.Unix() - c.before.plan.Start.Unix()
+	}
+	return u
+}
+
+// lastObserved returns the latest date of anybody's evidence in the draft's job on a seed.
+func (d draft) lastObserved(job *engine.Job, seed uint64) (int64, error) {
+	if d.update != nil {
+		difference, err := d.update.difference(seed)
+		if last, known := difference.LastObserved(d.update.lastObserved); known || err != nil {
+			return last, err
+		}
+	}
+	return job.Roster().LastObserved()
+}
