@@ -54,8 +54,8 @@ func (v *reviser) reviseChunk(i int) error {
 		c.chunks = v.inventory[i : i+1]
 	case rows == 0:
 		c.chunks = nil
-	case rows > ShardSize:
-		return v.split(i)
+	case rows > ShardSize || slices.ContainsFunc(c.entries, func(e store.Entry) bool { return e.Whole }):
+		return v.recount(i)
 	}
 	return nil
 }
@@ -78,7 +78,6 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 		if err := v.apply(&record, &entry, &given, v.retracts(&r)); err != nil {
 			return value.Within(input.Quote(r.id), err).At(v.files[r.file], int(r.line))
 		}
-		chunk.Earliest.AddCells([]byte(r.cells))
 	}
 	if slices.Equal(record.Facts, known.Facts) {
 		return nil
@@ -87,6 +86,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 		entry.Facts = record.Facts
 	}
 	c.entries = append(c.entries, entry)
+	entry.Facts.Lower(chunk.Earliest)
 
 	change := Change{ID: entry.ID, Added: !known.Exists(), Left: !record.Exists()}
 	var was, is facts.Derived
@@ -162,15 +162,20 @@ func (c *revisedChunk) namesOf(fields fieldSet) []string {
 	return c.names[fields]
 }
 
-// split cuts a chunk that newcomers have made too large. The pieces share its registered rows, so none is stored again.
-func (v *reviser) split(i int) error {
+// recount sums a chunk up anew, since a retraction may have taken its earliest date. It cuts one that newcomers have
+// made too large. The pieces share its registered rows, so none is stored again.
+func (v *reviser) recount(i int) error {
 	p, err := v.openChunk(i)
 	if err != nil {
 		return err
 	}
 	c := &v.revised[i]
 	whole, entries := c.chunks[0], c.entries
-	c.chunks = nil
+	c.chunks, whole.Earliest = nil, earliestIn(p.columns)
+	pieceRows := whole.Rows
+	if pieceRows > ShardSize {
+		pieceRows = ShardSize / 2
+	}
 	for id := p.nextID(); id != "" || len(entries) > 0; id = p.nextID() {
 		var entry store.Entry
 		if len(entries) > 0 && (id == "" || entries[0].ID <= id) {
@@ -187,7 +192,8 @@ func (v *reviser) split(i int) error {
 		if !record.Exists() {
 			continue
 		}
-		if len(c.chunks) == 0 || c.chunks[len(c.chunks)-1].Rows == ShardSize/2 {
+		record.Facts.Lower(whole.Earliest)
+		if len(c.chunks) == 0 || c.chunks[len(c.chunks)-1].Rows == pieceRows {
 			c.chunks = append(c.chunks, Chunk{
 				Hash: whole.Hash, FirstID: strings.Clone(id), Users: new(int64), Stored: whole.Stored,
 				Earliest: whole.Earliest,

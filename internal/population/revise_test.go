@@ -172,6 +172,18 @@ func TestARetractionUndoesItsUpdate(t *testing.T) {
 	}
 }
 
+func TestARetractedDateNoLongerMovesTheOrigin(t *testing.T) {
+	p := testPlan()
+	roster, _ := revise(t, p, bind(p, must.Have(combine("i.csv", "id\na\nb"))), "id,restarts\nb,at -200d")
+	for _, mistake := range []string{"id,observed_at\na,-900d", "id,restarts\na,at -900d", "id,learned\nc,K1 K2@-900d"} {
+		mistaken, _ := revise(t, p, roster, mistake)
+		restored, _ := revise(t, p, mistaken, "-"+mistake)
+		if want := roster.Timeline().FirstDate; mistaken.Timeline().FirstDate >= want || restored.Timeline().FirstDate != want {
+			t.Errorf("after %q and its retraction, the first date is %d, not %d", mistake, restored.Timeline().FirstDate, want)
+		}
+	}
+}
+
 func TestAnUpdateChangesNothingThatItDoesNotGive(t *testing.T) {
 	t.Parallel()
 	const rows = 40

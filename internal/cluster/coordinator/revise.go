@@ -17,7 +17,7 @@ import (
 )
 
 // After an update, the leader revises the run's earlier outcome itself, in place of a round. It needs only what the
-// nodes keep on disk anyway, and each phase's tally. If any of that is gone, or many rows have changed, there is a round.
+// nodes keep on disk anyway, and each phase's tally. If any of that is gone, or many rows differ, there is a round.
 
 // The items on disk under a phase's diskKey.
 const (

@@ -175,7 +175,8 @@ func (p *patch) openVacancies(phase int) []judge.Vacancy {
 func (c *cutter) offer(phase int, open []judge.Vacancy) error {
 	records := c.byPhase[phase]
 	wanted := func(r verdict.Record) bool {
-		return r.Verdict == verdict.Fails && slices.ContainsFunc(open, func(v judge.Vacancy) bool { return v.Wants(&r) })
+		return r.Verdict == verdict.Fails &&
+			slices.ContainsFunc(open, func(v judge.Vacancy) bool { return v.Wants(&r) })
 	}
 	if len(open) == 0 || !slices.ContainsFunc(records, wanted) {
 		return nil
