@@ -40,7 +40,7 @@ func (r *Resolver) ownFloods() load.Floods {
 		f.Home = rateWhenBogus(b)
 	}
 	if f.Busy > 0 {
-		f.BusySince, f.BusyLots = r.defeatedAt, r.lots(lotsOfUsers)
+		f.BusySince, f.BusyLots = r.defeats.From, r.lots(lotsOfUsers)
 	}
 	if r.Timers.Fetch[Refetch].Stage == Waiting {
 		f.Retries = ownTries(r.profile)

@@ -302,7 +302,10 @@ func (r *Resolver) retryAfterDefeat(kind Event, now, pause int64) {
 		}
 		return
 	}
-	r.defeatedAt = now
+	if now > r.defeats.To {
+		r.defeats.From = now
+	}
+	r.defeats.To = now + pause + r.LongestFetch()
 	if pause < load.LongPause {
 		r.wait = load.NewWait(r.Shares.Schedule, r.rateAnswerable(), r.lots(lotsOfWait), now)
 		*timer = Fetch{Due: int64(r.wait.Due), Stage: Waiting}
