@@ -34,6 +34,17 @@ func Try(n int, do func(i int) error) error {
 	return cmp.Or(errs...)
 }
 
+// TryIf is Try if the work is worth waking other threads for. Otherwise it takes the turns itself, up to an error.
+func TryIf(worthSharing bool, n int, do func(i int) error) (err error) {
+	if worthSharing && n > 1 {
+		return Try(n, do)
+	}
+	for i := 0; i < n && err == nil; i++ {
+		err = do(i)
+	}
+	return err
+}
+
 // Limited is for work that waits on a disk or a network. It calls do for 0 to n-1, at most limit at a time. The first
 // error cancels the context of the calls under way, keeps the rest from starting, and is returned.
 func Limited(ctx context.Context, n, limit int, do func(ctx context.Context, i int) error) error {

@@ -4,15 +4,24 @@ import (
 	"encoding/json"
 	"slices"
 
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/report"
 )
 
 // solution is the census, and the lottery that the records come from. Nobody changes it.
 type solution struct {
-	Census *play.Census
+	Census *census.Census
 	held
+}
+
+// shortOfMost is the census's, and also takes in the first phase in which the play found drops that a sample hid.
+func (s *solution) shortOfMost() []bool {
+	short, first := slices.Clone(s.Census.ShortOfMost), slices.IndexFunc(s.Played, (*playedPhase).dropped)
+	if first >= 0 && !slices.Contains(short[:first+2], true) {
+		short[1+first] = true
+	}
+	return short
 }
 
 // describe adds the load to a phase's report. One in or before which the play ended is no go.
@@ -20,12 +29,7 @@ func (s *solution) describe(p *report.Phase, phase int, schedule *load.Schedule)
 	p.Sites = slices.Clone(s.Census.Sites[phase])
 	if played := s.Played[phase]; played != nil {
 		p.Played = &report.Played{Lotteries: 1, Events: played.Events}
-		for i, counted := range s.Census.Sites[phase] {
-			site := played.Sites[i]
-			site.UDP.Needed, site.UDP.NeededAt = counted.UDP.Needed, counted.UDP.NeededAt
-			site.TCP.Needed, site.TCP.NeededAt = counted.TCP.Needed, counted.TCP.NeededAt
-			p.Sites[i] = site
-		}
+		p.Sites = slices.Clone(played.Sites)
 	}
 	if s.Until < schedule.Phases[phase].To {
 		p.PlayedUntil = schedule.Time(s.Until)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
@@ -37,7 +38,7 @@ type confirmation struct {
 
 func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []report.Phase) (err error) {
 	c := confirmation{Rehearsal: r, solved: solved, phases: phases}
-	for i := max(slices.Index(solved.Census.ShortOfMost, true)-1, 0); i < len(phases); i++ {
+	for i := max(slices.Index(solved.shortOfMost(), true)-1, 0); i < len(phases); i++ {
 		if p := &phases[i]; p.Decision == report.Go {
 			if p.Played == nil {
 				p.Played = &report.Played{Lotteries: 1}
@@ -74,14 +75,21 @@ func (c *confirmation) lottery(number int) load.Lottery {
 
 func (c *confirmation) holdAnother(ctx context.Context, lottery load.Lottery) error {
 	phases := c.trials[len(c.trials)-1].phase + 1
-	h, err := c.hold(ctx, lottery, c.solved.Census.ShortOfMost[:1+phases], func(judged []report.Phase) bool {
+	holding := holding{Rehearsal: c.Rehearsal, lottery: lottery, shortFrom: slices.Repeat([]int64{keyset.Never}, 1+phases)}
+	for i, short := range c.solved.shortOfMost()[:1+phases] {
+		if short {
+			holding.shortFrom[i] = c.Job.schedule.SpanOf(i - 1).From
+		}
+	}
+	holding.mayGo = func(judged []report.Phase) bool {
 		for i := range judged {
 			if c.phases[i].Decision != report.Go || judged[i].Limit.Margin < 0 {
 				return false
 			}
 		}
 		return true
-	})
+	}
+	h, err := holding.run(ctx, c.Job.unheld(phases))
 	if err != nil {
 		return err
 	}

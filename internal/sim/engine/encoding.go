@@ -28,11 +28,7 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	var provisional int
-	if t.provisional {
-		provisional = 1
-	}
-	data := appendCounts(nil, t.shards, t.firstPhase, provisional, t.lottery, len(t.shares))
+	data := appendCounts(nil, t.shards, t.firstPhase, int(t.kind), t.lottery, int(t.closer), len(t.shares))
 	for _, shares := range t.shares {
 		data = appendField(data, shares)
 	}
@@ -42,7 +38,9 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
-	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), provisional: in.Uint() == 1, lottery: int(in.Uint())}
+	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint())}
+	t.kind, t.lottery = taskKind(in.UpTo(int64(in.Uint()), int(forLoad))), int(in.Uint())
+	t.closer = in.Uint()
 	for range in.Count() {
 		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}
@@ -70,6 +68,10 @@ func (r *Result) MarshalBinary() ([]byte, error) {
 	for _, encoded := range tallies {
 		data = appendField(data, encoded)
 	}
+	data = appendCounts(data, len(r.sheets))
+	for _, shard := range slices.Sorted(maps.Keys(r.sheets)) {
+		data = appendField(appendCounts(data, shard), r.sheets[shard])
+	}
 	data = appendCounts(data, len(r.hashes))
 	for _, shard := range slices.Sorted(maps.Keys(r.hashes)) {
 		data = appendCounts(data, shard)
@@ -83,7 +85,7 @@ func (r *Result) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (r *Result) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: data}
-	*r = Result{hashes: map[int][][32]byte{}}
+	*r = Result{hashes: map[int][][32]byte{}, sheets: map[int][]byte{}}
 	for range in.Count() {
 		r.covered = append(r.covered, Range{int(in.Uint()), int(in.Uint())})
 	}
@@ -98,6 +100,10 @@ func (r *Result) UnmarshalBinary(data []byte) error {
 	})
 	if err != nil {
 		return err
+	}
+	for range in.Count() {
+		shard := int(in.Uint())
+		r.sheets[shard] = in.Take(int64(in.Uint()))
 	}
 	for range in.Count() {
 		shard, hashes := int(in.Uint()), make([][32]byte, len(r.tallies))

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"math"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
@@ -14,7 +15,7 @@ import (
 // PlayAll is the budget of a job that counts everybody, and plays every query to the plan's end.
 const PlayAll = math.MaxInt64
 
-// usualBudget is in the units of play.Play.Events.
+// usualBudget is in the units of play.Progress.Events.
 func usualBudget(resolvers int) int64 {
 	const always, each = 20_000_000, 100
 	return always + each*int64(resolvers)
@@ -27,6 +28,8 @@ type held struct {
 	Until int64
 	// Played is nil for a phase that the play did not reach, or had no need to.
 	Played []*playedPhase
+	// Midway is nil once it is over.
+	Midway *midway
 }
 
 type playedPhase struct {
@@ -36,61 +39,133 @@ type playedPhase struct {
 	Dropped bool
 }
 
-// hold plays a lottery through as many phases as short has after the past. Until a query is dropped, it passes over
-// those that are not short. Each time that its budget runs out, it gets as much again if mayGo says so of the phases
-// so far, judged as if nothing more were dropped.
-func (r *Rehearsal) hold(
-	ctx context.Context, lottery load.Lottery, short []bool, mayGo func([]report.Phase) bool,
-) (h held, err error) {
-	j, phases := r.Job, len(short)-1
-	h = held{Until: keyset.Never, Played: make([]*playedPhase, phases)}
-	var p *play.Play
-	var progress func(second int64)
-	shares, budget := load.NewShares(j.schedule), j.budget
-	for phase := load.Past; phase < phases && h.Until == keyset.Never; phase++ {
-		span := j.schedule.SpanOf(phase)
-		if !short[1+phase] && (p == nil || !p.Dropped()) {
-			p = nil
-			continue
-		}
-		if p == nil {
-			p, err = play.New(ctx, r.playStage(), lottery, span.From)
-			if err != nil {
-				return h, err
-			}
-			shares, progress = p.Shares, r.reaching(span.From, j.root.Phases[phases-1].To)
-		}
-		for {
-			if err := p.Advance(ctx, span.To, budget, progress); err != nil {
-				return h, err
-			}
-			if p.Reached == span.To {
-				break
-			}
-			goesOn, err := r.mayGoOn(ctx, p, max(phase, 0)+1, mayGo)
-			if err != nil {
-				return h, err
-			}
-			if !goesOn {
-				h.Until = p.Reached
-				break
-			}
-			budget = 2 * p.Events
-		}
-		if phase != load.Past && (p.Reached > span.From || h.Until == keyset.Never) {
-			h.Played[phase] = &playedPhase{p.Figures(phase), p.Events, p.Dropped()}
-		}
-	}
-	h.Shares = encode(shares, phases, h.Until)
-	return h, nil
+// midway is how a lottery stands within a phase, or the past. Play is nil if none is going on.
+type midway struct {
+	Phase  int
+	Budget int64
+	Play   *play.Saved
 }
 
-func (r *Rehearsal) mayGoOn(ctx context.Context, p *play.Play, phases int, mayGo func([]report.Phase) bool) (bool, error) {
-	if r.Job.plan.Limits == nil {
-		return false, nil
+func (j *Job) unheld(phases int) held {
+	return held{Until: keyset.Never, Played: make([]*playedPhase, phases), Midway: &midway{load.Past, j.budget, nil}}
+}
+
+// A holding plays a lottery through as many phases as shortFrom has after the past. Until a query is dropped, it
+// passes over the time in which no site is short. Each time that its budget runs out, it gets as much again if mayGo says so of the
+// phases so far, judged as if nothing more were dropped.
+type holding struct {
+	*Rehearsal
+	lottery   load.Lottery
+	shortFrom []int64
+	mayGo     func([]report.Phase) bool
+	// between, unless nil, is called after each round of the play.
+	between func(*holding) error
+
+	held
+	midway
+	play    *play.Play
+	company Company
+}
+
+// run goes on from how the lottery stood.
+func (h *holding) run(ctx context.Context, from held) (held, error) {
+	h.held, h.midway = held{Until: from.Until, Played: slices.Clone(from.Played)}, *from.Midway
+	defer h.endPlay()
+	if h.Play != nil {
+		shares, err := load.Decode(h.Job.schedule, from.Shares...)
+		if err != nil {
+			return held{}, err
+		}
+		shares.Lottery = h.lottery
+		h.play = play.Resume(h.cast(), h.Play, shares)
 	}
-	judged, err := r.judge(ctx, r.Job.provisionalTask(encode(p.Shares, phases, p.Reached), p.Shares.Lottery))
-	return err == nil && mayGo(judged), err
+	for ; h.Phase < len(h.Played) && h.Until == keyset.Never; h.Phase++ {
+		if h.shortFrom[1+h.Phase] == keyset.Never && (h.play == nil || !h.play.Dropped()) {
+			h.endPlay()
+		} else if err := h.playPhase(ctx); err != nil {
+			return held{}, err
+		}
+	}
+	h.Shares = h.encode(len(h.Played), h.Until)
+	return h.held, nil
+}
+
+func (h *holding) cast() play.Stage {
+	j := h.Job
+	casting := Casting{h.lottery, j.root.Phases[len(h.Played)-1].To}
+	h.company = j.Alone(casting, h.Threads)
+	if h.Cast != nil {
+		h.company = h.Cast(casting)
+	}
+	return play.Stage{
+		Schedule: j.schedule, Resolvers: j.roster.Len(), Cast: h.company.Cast, Slack: h.company.Slack, Room: Room(),
+	}
+}
+
+func (h *holding) endPlay() {
+	if h.company.Dismiss != nil {
+		h.company.Dismiss()
+	}
+	h.play, h.company = nil, Company{}
+}
+
+func (h *holding) playPhase(ctx context.Context) error {
+	schedule := h.Job.schedule
+	span := schedule.SpanOf(h.Phase)
+	if h.play == nil {
+		h.play = play.New(h.cast(), h.lottery, h.shortFrom[1+h.Phase])
+	}
+	from, to := slices.Min(h.shortFrom), schedule.Phases[len(h.Played)-1].To
+	p := h.play
+	for p.Reached < span.To && h.Until == keyset.Never {
+		err := p.Advance(ctx, span.To, h.Budget)
+		h.tell(float64(p.Reached-from) / float64(max(to-from, 1)))
+		if err == nil && p.Events > h.Budget && p.Reached < span.To {
+			err = h.review(ctx)
+		} else if err == nil && h.between != nil {
+			err = h.between(h)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if h.Phase != load.Past && (p.Reached > span.From || h.Until == keyset.Never) {
+		h.Played[h.Phase] = &playedPhase{p.Figures(h.Phase), p.Events, p.Dropped()}
+	}
+	return nil
+}
+
+// review ends a play whose budget has run out, or gives it more.
+func (h *holding) review(ctx context.Context) error {
+	if h.Job.plan.Limits != nil {
+		judged, err := h.judgeSoFar(ctx)
+		if err != nil || h.mayGo(judged) {
+			h.Budget = 2 * h.play.Events
+			return err
+		}
+	}
+	h.Until = h.play.Reached
+	return nil
+}
+
+// judgeSoFar decides the phases up to the present one as if nothing more were dropped.
+func (h *holding) judgeSoFar(ctx context.Context) ([]report.Phase, error) {
+	return h.judge(ctx, h.Job.provisionalTask(h.encode(max(h.Phase, 0)+1, h.play.Reached), h.lottery))
+}
+
+// snapshot returns how the lottery stands between two rounds.
+func (h *holding) snapshot() held {
+	return held{
+		Shares: h.encode(max(h.Phase, 0)+1, h.play.Reached), Until: h.Until, Played: slices.Clone(h.Played),
+		Midway: &midway{h.Phase, h.Budget, h.play.Save()},
+	}
+}
+
+func (h *holding) encode(phases int, until int64) []Shares {
+	if h.play == nil {
+		return encode(load.NewShares(h.Job.schedule), phases, until)
+	}
+	return encode(h.play.Shares, phases, until)
 }
 
 // encode returns the shares of the first phases, as far as they are before a second.

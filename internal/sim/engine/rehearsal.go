@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/internal/sim/play"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
 
@@ -32,11 +30,14 @@ type Rehearsal struct {
 	FirstPhase int
 	// Round returns the merged result of a task.
 	Round func(context.Context, *Task) (*Result, error)
-	// Threads is how many count and play in this process.
+	// Cast returns the troupes for a play. If it is nil, so many Threads play in this process.
+	Cast    func(Casting) Company
 	Threads int
 	// From may hold what an earlier rehearsal of the job has solved. Solved is given what this one has, and may be nil.
 	From   Checkpoint
 	Solved func(Checkpoint)
+	// Due, unless nil, is often asked during the play whether Solved wants what is final so far.
+	Due func() bool
 	// Progress is told of each stage as it begins, and of the share of it that this process has done. It may be nil.
 	Progress func(stage Stage, share float64)
 
@@ -45,19 +46,13 @@ type Rehearsal struct {
 
 // Run returns the report and the shares of each phase from the first.
 func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
-	solved := r.From.solved
-	if solved == nil {
-		solved = new(solution)
-		if err := r.solve(ctx, solved); err != nil {
-			return nil, nil, err
-		}
-		if r.Solved != nil {
-			r.Solved(Checkpoint{solved})
-		}
+	solved, err := r.solve(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	r.enter(Judging)
 	task := r.Job.NewTask(solved.Shares, r.FirstPhase)
-	confirms := r.Job.plan.Limits != nil && slices.Contains(solved.Census.ShortOfMost, true)
+	confirms := r.Job.plan.Limits != nil && slices.Contains(solved.shortOfMost(), true)
 	if confirms { // How far a lottery goes depends on the earlier decisions.
 		task.firstPhase = 0
 	}
@@ -76,24 +71,42 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	return phases[r.FirstPhase-task.firstPhase:], solved.Shares[r.FirstPhase:], nil
 }
 
-func (r *Rehearsal) solve(ctx context.Context, s *solution) (err error) {
-	r.enter(Counting)
-	s.Census, err = play.Count(ctx, r.playStage(), r.Job.budget == PlayAll, r.reaching(r.Job.root.Origin, r.Job.root.End))
-	if err != nil {
-		return err
+// solve goes on from the checkpoint.
+func (r *Rehearsal) solve(ctx context.Context) (_ *solution, err error) {
+	s := &solution{held: r.Job.unheld(r.Job.Phases())}
+	switch from := r.From.solved; {
+	case from == nil:
+		r.enter(Counting)
+		s.Census, err = r.survey(ctx)
+		if err != nil {
+			return nil, err
+		}
+	case from.Midway == nil:
+		return from, nil
+	default:
+		*s = *from
 	}
-	if slices.Contains(s.Census.Short, true) {
+	if slices.Min(s.Census.ShortFrom) != keyset.Never {
 		r.enter(Playing)
 	}
-	s.held, err = r.hold(ctx, load.Lottery{}, s.Census.Short, func(phases []report.Phase) bool {
+	h := holding{Rehearsal: r, shortFrom: s.Census.ShortFrom}
+	h.mayGo = func(phases []report.Phase) bool {
 		return !slices.ContainsFunc(phases, func(p report.Phase) bool { return p.Decision != report.Go })
-	})
-	return err
-}
-
-func (r *Rehearsal) playStage() play.Stage {
-	j := r.Job
-	return play.Stage{Root: j.root, Schedule: j.schedule, Roster: j.roster, Threads: r.Threads, Room: memory.Budget() / 3}
+	}
+	h.between = func(h *holding) error {
+		if r.Due != nil && r.Due() {
+			r.Solved(Checkpoint{&solution{s.Census, h.snapshot()}})
+		}
+		return nil
+	}
+	s.held, err = h.run(ctx, s.held)
+	if err == nil {
+		err = r.gauge(ctx, s)
+	}
+	if err == nil && r.Solved != nil {
+		r.Solved(Checkpoint{s})
+	}
+	return s, err
 }
 
 func (r *Rehearsal) enter(stage Stage) {
@@ -112,20 +125,25 @@ func (r *Rehearsal) reaching(from, to int64) func(second int64) {
 	return func(second int64) { r.tell(float64(second-from) / float64(max(to-from, 1))) }
 }
 
+func (r *Rehearsal) round(ctx context.Context, task *Task) (*Result, error) {
+	result, err := r.Round(ctx, task)
+	if whole := task.Shards(); err == nil && whole.To > 0 && !slices.Equal(result.covered, []Range{whole}) {
+		return nil, fmt.Errorf("the result covers positions %v, not %v", result.covered, whole)
+	}
+	return result, err
+}
+
 // judge has a task computed, and returns the reports from its first phase on.
 func (r *Rehearsal) judge(ctx context.Context, task *Task) ([]report.Phase, error) {
 	j := r.Job
-	result, err := r.Round(ctx, task)
+	result, err := r.round(ctx, task)
 	if err != nil {
 		return nil, err
-	}
-	if whole := task.Shards(); whole.To > 0 && !slices.Equal(result.covered, []Range{whole}) {
-		return nil, fmt.Errorf("the result covers positions %v, not %v", result.covered, whole)
 	}
 	phases := make([]report.Phase, len(result.tallies))
 	parallel.For(len(phases), func(k int) {
 		phases[k] = j.frames[task.firstPhase+k].Complete(result.tallies[k], j.roster.Groups())
-		if task.provisional {
+		if task.kind == forDecisions {
 			return
 		}
 		hashes := make([][32]byte, j.Shards())

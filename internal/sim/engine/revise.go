@@ -46,7 +46,7 @@ type Precedent struct {
 
 // Tallies returns what a Precedent needs of each phase that a task has given records for. The others are nil.
 func (r *Result) Tallies(task *Task) ([][]byte, error) {
-	if task.provisional {
+	if task.kind != forRecords {
 		return nil, nil
 	}
 	tallies := make([][]byte, len(task.shares))

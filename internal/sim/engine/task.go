@@ -23,10 +23,21 @@ type Task struct {
 	shares []Shares
 	// firstPhase is the first that is to be judged.
 	firstPhase int
-	// A provisional task gives no records, but only decides the phases in the lottery with some number.
-	provisional bool
-	lottery     int
+	kind       taskKind
+	// lottery is the number of the one that the shares are of.
+	lottery int
+	// closer is as in census.Sample.
+	closer uint64
 }
+
+type taskKind uint8
+
+// A task gives the records, only the decisions, or a census. The last needs no shares.
+const (
+	forRecords taskKind = iota
+	forDecisions
+	forLoad
+)
 
 // NewTask returns the round that gives the records from a phase on. Without shares, the root drops nothing.
 func (j *Job) NewTask(shares []Shares, firstPhase int) *Task {
@@ -37,19 +48,14 @@ func (j *Job) NewTask(shares []Shares, firstPhase int) *Task {
 }
 
 func (j *Job) provisionalTask(shares []Shares, lottery load.Lottery) *Task {
-	return &Task{shards: j.Shards(), shares: shares, provisional: true, lottery: lottery.Number}
+	return &Task{shards: j.Shards(), shares: shares, kind: forDecisions, lottery: lottery.Number}
 }
 
 // Shards returns the positions for which the task must be computed.
 func (t *Task) Shards() Range { return Range{To: t.shards} }
 
 // String names the round, for logs.
-func (t *Task) String() string {
-	if t.provisional {
-		return "decisions"
-	}
-	return "verdicts"
-}
+func (t *Task) String() string { return [...]string{"verdicts", "decisions", "census"}[t.kind] }
 
 // Result is a task's answer for some positions. The zero value covers none.
 type Result struct {
@@ -57,6 +63,8 @@ type Result struct {
 	// hashes holds each shard's block hashes, and tallies the counts, by phase from the task's first.
 	hashes  map[int][][32]byte
 	tallies []*judge.Tally
+	// sheets holds each shard's in a census.
+	sheets map[int][]byte
 }
 
 // Positions counts the positions that the result covers.
@@ -96,6 +104,7 @@ func (r *Result) Merge(other *Result) error {
 
 func (r *Result) add(other *Result) {
 	maps.Copy(r.hashes, other.hashes)
+	maps.Copy(r.sheets, other.sheets)
 	parallel.For(len(other.tallies), func(phase int) { r.tallies[phase].Merge(other.tallies[phase]) })
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -18,6 +19,8 @@ type thread struct {
 	task   *Task
 	keep   func(key Key, shard int, block []byte)
 	result Result
+	// taker is nil, unless the task is a census.
+	taker *census.Taker
 	// failures holds those of each behaviour of the resolver that was judged last.
 	failures [][]verdict.Failure
 }
@@ -31,7 +34,11 @@ func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scen
 	t := &thread{shardRecords: shardRecords{job: j}, task: task, keep: options.Keep}
 	t.player = newPlayer(ctx, scene)
 	t.player.Interrupted = func() error { return options.pause(ctx) }
-	t.result = Result{hashes: map[int][][32]byte{}}
+	t.result = Result{hashes: map[int][][32]byte{}, sheets: map[int][]byte{}}
+	if task.kind == forLoad {
+		t.taker = census.NewTaker(&t.player, j.sample(task.closer))
+		return t
+	}
 	for range j.frames[task.firstPhase:len(task.shares)] {
 		t.result.tallies = append(t.result.tallies, new(judge.Tally))
 	}
@@ -43,8 +50,12 @@ func (t *thread) take(index int) error {
 	if err != nil {
 		return err
 	}
+	if t.taker != nil {
+		t.result.sheets[index], err = t.taker.Take(shard)
+		return err
+	}
 	phases := len(t.task.shares)
-	if t.task.provisional {
+	if t.task.kind == forDecisions {
 		return t.fill(shard, phases, phases, t.tally(shard))
 	}
 	if err := t.fill(shard, t.task.firstPhase, phases, t.tally(shard)); err != nil {

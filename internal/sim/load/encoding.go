@@ -3,35 +3,20 @@ package load
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
+	"slices"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/varint"
 	"halvard.example/rollcall/keyset"
 )
 
 // The stored form of one phase's shares, in varints. The first phase has those of the past too.
 //
-//	format | seconds from the play's end to the phase's | for each lane: changes | for each: seconds since the last | share
+//	format | seconds from the play's end to the phase's | for each lane: bytes | for each change: seconds since the last | place
 //
+// The place is that of the share among the lane's distinct ones so far. A new one follows it, as a Code.
 // Formats 1 to 3 are those of earlier models, which only those models can replay.
 const sharesFormat = 4
-
-const spareBits = 5
-
-func (s Share) packed() uint64 {
-	if s == All {
-		return 0
-	}
-	spare := max(bits.Len32(uint32(s))-shareBits, 0)
-	return uint64(s)>>spare<<spareBits | uint64(spare)
-}
-
-func unpacked(n uint64) Share {
-	if n == 0 {
-		return All
-	}
-	return max(Share(n>>spareBits<<(n%(1<<spareBits))), 1)
-}
 
 // stored returns a phase's span, which for the first begins with the past.
 func (s *Schedule) stored(phase int) keyset.Span {
@@ -48,14 +33,33 @@ func (s *Shares) Encode(phase int, until int64) []byte {
 	data := binary.AppendUvarint([]byte{sharesFormat}, uint64(max(span.To-until, 0)))
 	for site := range s.lanes {
 		for transport := range keyset.Transports {
-			l, last := &s.lanes[site][transport], span.From
-			levels := l.levels[l.find(min(span.From, until)-1)+1 : l.find(min(span.To, until)-1)+1]
-			data = binary.AppendUvarint(data, uint64(len(levels)))
-			for _, next := range levels {
-				data = binary.AppendUvarint(data, uint64(int64(next.from)-last))
-				data, last = binary.AppendUvarint(data, next.share.packed()), int64(next.from)
-			}
+			changes := s.lanes[site][transport].encode(span.From, min(span.To, until))
+			data = append(binary.AppendUvarint(data, uint64(len(changes))), changes...)
 		}
+	}
+	return data
+}
+
+func (l *lane) encode(from, to int64) (data []byte) {
+	var places []uint16 // by code, from one
+	last, known := l.share(from-1), uint16(0)
+	for now := from; now < to; now = l.until(now) {
+		share := l.share(now)
+		if share == last {
+			continue
+		}
+		if places == nil {
+			places = make([]uint16, int(CodeOfAll)+1)
+		}
+		data = binary.AppendUvarint(data, uint64(now-from))
+		if place := &places[share.Code()]; *place > 0 {
+			data = binary.AppendUvarint(data, uint64(*place-1))
+		} else {
+			data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(known)), uint64(share.Code()))
+			known++
+			*place = known
+		}
+		from, last = now, share
 	}
 	return data
 }
@@ -81,17 +85,34 @@ func (s *Shares) decode(span keyset.Span, in varint.Reader[[]byte]) (ok bool) {
 		return false
 	}
 	unplayed := in.UpTo(int64(in.Uint()), int(span.To-s.Origin))
-	for site := range s.lanes {
-		for transport := range keyset.Transports {
-			at := span.From
-			for range in.Count() {
-				at += int64(in.UpTo(int64(in.Uint()), int(span.To-at-1)))
-				s.lanes[site][transport].set(at, unpacked(in.Uint()))
-			}
-		}
+	span.To -= int64(unplayed)
+	changes := make([]varint.Reader[[]byte], len(s.lanes)*int(keyset.Transports))
+	for i := range changes {
+		changes[i].Rest = in.Take(int64(in.Uint()))
+	}
+	parallel.For(len(changes), func(i int) {
+		s.lanes[i/int(keyset.Transports)][i%int(keyset.Transports)].decode(span, &changes[i])
+	})
+	if slices.ContainsFunc(changes, func(lane varint.Reader[[]byte]) bool { return lane.Damaged }) {
+		return false
 	}
 	if unplayed > 0 {
-		s.endPlay(span.To - int64(unplayed))
+		s.endPlay(span.To)
 	}
 	return in.Done()
+}
+
+func (l *lane) decode(span keyset.Span, in *varint.Reader[[]byte]) {
+	var known []Share
+	for at := span.From; len(in.Rest) > 0; {
+		at += int64(in.UpTo(int64(in.Uint()), int(span.To-at-1)))
+		place := in.UpTo(int64(in.Uint()), len(known))
+		if place == len(known) {
+			known = append(known, Code(in.Uint()).Share())
+		}
+		if in.Damaged {
+			return
+		}
+		l.set(at, known[place])
+	}
 }

@@ -23,13 +23,13 @@ func (s *Schedule) SpanOf(phase int) keyset.Span {
 
 // Peak returns a lane's highest load in a phase, or in the Past.
 func (g *Gauge) Peak(phase int, transport keyset.Transport) Rate {
-	return g.meters[1+phase][transport].peak
+	return g.Meters[1+phase][transport].Peak
 }
 
 // Dropped reports whether the site has dropped any query so far.
 func (g *Gauge) Dropped() bool {
-	return slices.ContainsFunc(g.meters, func(m [keyset.Transports]meter) bool {
-		return m[keyset.UDP].overloaded+m[keyset.TCP].overloaded > 0
+	return slices.ContainsFunc(g.Meters, func(m [keyset.Transports]meter) bool {
+		return m[keyset.UDP].Overloaded+m[keyset.TCP].Overloaded > 0
 	})
 }
 
@@ -52,41 +52,44 @@ func (g *Gauge) Figures(phase int) report.Site {
 }
 
 func (g *Gauge) read(number int, transport keyset.Transport) report.Load {
-	m, phase := g.meters[1+number][transport], g.schedule.Phases[number].Span
+	m, phase := g.Meters[1+number][transport], g.schedule.Phases[number].Span
 	l := report.Load{
-		Threshold: m.threshold.Whole(), Peak: m.peak.Whole(), PeakAt: g.schedule.Time(max(m.peakAt, phase.From)),
-		PeakExact:         g.grain == 1 || m.peakReadings != nil,
-		OverloadedSeconds: m.overloaded, Sustained: total{parts: m.sustained}.rounded(), SaturatedSeconds: m.saturated,
+		Threshold: m.Threshold.Whole(), Peak: m.Peak.Whole(), PeakAt: g.schedule.Time(max(m.PeakAt, phase.From)),
+		PeakExact:         g.grain == 1 || m.PeakReadings != nil,
+		OverloadedSeconds: m.Overloaded, Sustained: total{Parts: m.Sustained}.rounded(), SaturatedSeconds: m.Saturated,
 		Daily: make([]int64, (phase.To-phase.From+input.Day-1)/input.Day),
 	}
 	if capacity := g.schedule.LeastCapacity(g.site, transport, phase); capacity != keyset.Unlimited {
-		l.Capacity = &capacity
+		l.Capacity, l.Threshold = &capacity, min(l.Threshold, capacity)
 	}
 	served := slices.Clone(l.Daily)
-	for i, day := range m.days {
-		l.Daily[i] = day.offered.rounded()
-		served[i] = l.Daily[i] - day.dropped.rounded()
-		l.Offered, l.Dropped = l.Offered+l.Daily[i], l.Dropped+day.dropped.rounded()
+	for i, day := range m.Days {
+		l.Daily[i] = day.Offered.rounded()
+		served[i] = l.Daily[i] - day.Dropped.rounded()
+		l.Offered, l.Dropped = l.Offered+l.Daily[i], l.Dropped+day.Dropped.rounded()
+	}
+	if !l.PeakExact && len(m.Days) > 0 { // The busiest second of a sample is then only noise.
+		l.Peak = max(l.Sustained, (slices.Max(l.Daily)-1)/min(phase.To-phase.From, input.Day)+min(l.Offered, 1))
 	}
 	if l.Dropped > 0 {
 		l.DailyServed = served
 	}
-	if m.peakReadings != nil {
+	if m.PeakReadings != nil {
 		var from int64
 		from, l.Busiest = m.aroundPeak()
 		l.BusiestFrom = g.schedule.Time(from)
 	}
-	l.Bursts, l.MoreBursts = g.listBursts(slices.Clone(m.bursts))
+	l.Bursts, l.MoreBursts = g.listBursts(slices.Clone(m.Bursts))
 	return l
 }
 
 func (m *meter) aroundPeak() (from int64, seconds []int64) {
-	from = max(m.peakAt-beforePeak, m.peakReadings[0].From)
-	to := min(m.peakAt+afterPeak, m.peakReadings[len(m.peakReadings)-1].To)
+	from = max(m.PeakAt-beforePeak, m.PeakReadings[0].From)
+	to := min(m.PeakAt+afterPeak, m.PeakReadings[len(m.PeakReadings)-1].To)
 	seconds = make([]int64, to-from)
-	for _, r := range m.peakReadings {
+	for _, r := range m.PeakReadings {
 		for at := max(r.From, from); at < min(r.To, to); at++ {
-			seconds[at-from] = r.offered.Whole()
+			seconds[at-from] = r.Offered.Whole()
 		}
 	}
 	return from, seconds
@@ -96,12 +99,12 @@ func (m *meter) aroundPeak() (from int64, seconds []int64) {
 func (g *Gauge) listBursts(bursts []burst) (listed []report.Burst, more *report.Bursts) {
 	const mostListed = 12
 	slices.SortStableFunc(bursts, func(a, b burst) int {
-		return cmp.Or(cmp.Compare(b.dropped.rounded(), a.dropped.rounded()), cmp.Compare(b.peak, a.peak))
+		return cmp.Or(cmp.Compare(b.Dropped.rounded(), a.Dropped.rounded()), cmp.Compare(b.Peak, a.Peak))
 	})
 	for i, b := range bursts {
 		one := report.Burst{
 			From: g.schedule.Time(b.From), Seconds: b.To - b.From,
-			Peak: b.peak.Whole(), PeakAt: g.schedule.Time(b.peakAt), Dropped: b.dropped.rounded(),
+			Peak: b.Peak.Whole(), PeakAt: g.schedule.Time(b.PeakAt), Dropped: b.Dropped.rounded(),
 		}
 		if i < mostListed {
 			listed = append(listed, one)

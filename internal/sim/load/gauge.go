@@ -1,6 +1,8 @@
 package load
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/keyset"
@@ -12,8 +14,12 @@ type Gauge struct {
 	site     int
 	// resolvers is the population's size, and grain how many of them each one that is counted stands for.
 	resolvers, grain int64
-	// meters holds those of the past, and then of each phase.
-	meters [][keyset.Transports]meter
+	// Ample has it take every query to be answered, whatever the capacity.
+	Ample  bool
+	Meters Readings
+	// AlarmAt is the first second in which a transport had more load than its Alarm.
+	Alarm   [keyset.Transports]Rate
+	AlarmAt int64
 
 	// present, its day and regime hold before the second until.
 	present *[keyset.Transports]meter
@@ -22,50 +28,66 @@ type Gauge struct {
 	until   int64
 }
 
-// meter is one lane in one phase.
-type meter struct {
-	// usual is the most tries in a second that make no burst. threshold is the most load, at the phase's start.
-	usual, threshold      Rate
-	peak, sustained       Rate
-	peakAt                int64
-	overloaded, saturated int64
-	days                  []day
-	bursts                []burst
-	// readings holds the latest of the last burst, and peakReadings those around the peak.
-	readings, peakReadings []reading
+// Readings holds a Gauge's meters of the past, and then of each phase. It can be written as JSON.
+type Readings [][keyset.Transports]meter
+
+// Clone returns a copy that shares nothing.
+func (r Readings) Clone() Readings {
+	r = slices.Clone(r)
+	for phase := range r {
+		for transport := range r[phase] {
+			m := &r[phase][transport]
+			m.Days, m.Bursts = slices.Clone(m.Days), slices.Clone(m.Bursts)
+			m.Readings, m.PeakReadings = slices.Clone(m.Readings), slices.Clone(m.PeakReadings)
+		}
+	}
+	return r
 }
 
-type day struct{ offered, dropped total }
+// meter is one lane in one phase.
+type meter struct {
+	// Usual is the most tries in a second that make no burst. Threshold is the most load, at the phase's start.
+	Usual, Threshold      Rate
+	Peak, Sustained       Rate
+	PeakAt                int64
+	Overloaded, Saturated int64
+	Days                  []day
+	Bursts                []burst
+	// Readings holds the latest of the last burst, and PeakReadings those around the peak.
+	Readings, PeakReadings []reading
+}
+
+type day struct{ Offered, Dropped total }
 
 // A total is a number of queries that may be too large for a Rate.
 type total struct {
-	whole int64
-	parts Rate
+	Whole int64
+	Parts Rate
 }
 
 func (t *total) add(r Rate, seconds int64) {
-	t.whole, t.parts = t.whole+int64(r/PerSecond)*seconds, t.parts+r%PerSecond*Rate(seconds)
+	t.Whole, t.Parts = t.Whole+int64(r/PerSecond)*seconds, t.Parts+r%PerSecond*Rate(seconds)
 }
 
-func (t total) rounded() int64 { return t.whole + int64((t.parts+PerSecond/2)/PerSecond) }
+func (t total) rounded() int64 { return t.Whole + int64((t.Parts+PerSecond/2)/PerSecond) }
 
 type burst struct {
 	keyset.Span
-	peak    Rate
-	peakAt  int64
-	dropped total
+	Peak    Rate
+	PeakAt  int64
+	Dropped total
 }
 
 type reading struct {
 	keyset.Span
-	offered Rate
+	Offered Rate
 }
 
 // NewGauge returns one for a population of some size, of which one resolver in grain is counted.
 func NewGauge(s *Schedule, site int, resolvers, grain int64) *Gauge {
 	return &Gauge{
 		schedule: s, site: site, resolvers: resolvers, grain: grain,
-		meters: make([][keyset.Transports]meter, 1+len(s.Phases)), until: keyset.Always,
+		Meters: make([][keyset.Transports]meter, 1+len(s.Phases)), until: keyset.Always, AlarmAt: keyset.Never,
 	}
 }
 
@@ -83,22 +105,22 @@ func (g *Gauge) reach(now int64, floods *Traffic) {
 	}
 	span := s.SpanOf(phase)
 	regime := s.RegimeAt(now)
-	g.present, g.regime = &g.meters[1+phase], &regime.Sites[g.site]
+	g.present, g.regime = &g.Meters[1+phase], &regime.Sites[g.site]
 	g.day = int((now - span.From) / input.Day)
 	g.until = min(span.From+int64(g.day+1)*input.Day, span.To, regime.To)
 	for transport := range keyset.Transports {
-		if m := &g.present[transport]; m.days == nil {
+		if m := &g.present[transport]; m.Days == nil {
 			steady := g.resolvers * g.regime.Share / draw.Billion * 2 / max(s.Sets[s.SetAt(now)].TTL, 1)
-			m.usual, m.peakAt = Rate(3*steady+fewestInBurst*g.grain)*PerSecond, now
-			m.threshold = g.threshold(transport, floods.lanes(All)[transport])
-			m.days = make([]day, (span.To-span.From+input.Day-1)/input.Day)
+			m.Usual, m.PeakAt = Rate(3*steady+fewestInBurst*g.grain)*PerSecond, now
+			m.Threshold = g.threshold(transport, floods.Lanes(All)[transport])
+			m.Days = make([]day, (span.To-span.From+input.Day-1)/input.Day)
 		}
 	}
 }
 
 func (g *Gauge) threshold(transport keyset.Transport, floods Rate) Rate {
-	threshold := floods + g.present[transport].usual
-	if capacity := g.regime.Capacity[transport]; capacity < threshold.Whole() {
+	threshold := floods + g.present[transport].Usual
+	if capacity := g.regime.Capacity[transport]; capacity < threshold.Whole() && !g.Ample {
 		return Rate(capacity) * PerSecond
 	}
 	return threshold
@@ -108,10 +130,10 @@ func (g *Gauge) threshold(transport keyset.Transport, floods Rate) Rate {
 // totals. That holds from a second on until another. Such seconds may be given to Sum in place of Pass.
 func (g *Gauge) Calm(now int64, floods *Traffic) (room [keyset.Transports]Rate, until int64) {
 	g.reach(now, floods)
-	for transport, flood := range floods.lanes(All) {
+	for transport, flood := range floods.Lanes(All) {
 		m := &g.present[transport]
-		room[transport] = min(g.threshold(keyset.Transport(transport), flood), m.peak) - flood
-		if flood > m.sustained {
+		room[transport] = min(g.threshold(keyset.Transport(transport), flood), m.Peak) - flood
+		if flood > m.Sustained {
 			room[transport] = -1
 		}
 	}
@@ -120,17 +142,22 @@ func (g *Gauge) Calm(now int64, floods *Traffic) (room [keyset.Transports]Rate, 
 
 // Sum counts calm seconds: all their tries, and the floods of each.
 func (g *Gauge) Sum(o *Offered, seconds int64) {
-	tries, floods := o.Tries.lanes(All), o.Floods.lanes(All)
+	tries, floods := o.Tries.Lanes(All), o.Floods.Lanes(All)
 	for transport := range keyset.Transports {
-		offered := &g.present[transport].days[g.day].offered
+		offered := &g.present[transport].Days[g.day].Offered
 		offered.add(tries[transport], 1)
 		offered.add(floods[transport], seconds)
 	}
 }
 
-// Pass counts seconds that each have the same load and shares.
-func (g *Gauge) Pass(span keyset.Span, o *Offered, shares [keyset.Transports]Share) {
-	tries, floods := o.Tries.lanes(shares[keyset.UDP]), o.Floods.lanes(shares[keyset.UDP])
+// Pass counts seconds that each have the same load, and lie in one Regime.
+func (g *Gauge) Pass(span keyset.Span, o *Offered) {
+	g.reach(span.From, &o.Floods)
+	shares := [...]Share{All, All}
+	if !g.Ample {
+		shares = g.regime.Serve(o)
+	}
+	tries, floods := o.Tries.Lanes(shares[keyset.UDP]), o.Floods.Lanes(shares[keyset.UDP])
 	for span.From < span.To {
 		g.reach(span.From, &o.Floods)
 		part := keyset.Span{From: span.From, To: min(span.To, g.until)}
@@ -146,21 +173,24 @@ func (g *Gauge) passLane(transport keyset.Transport, r reading, floods Rate, sha
 	if g.regime.Refuses&(1<<transport) != 0 {
 		share = 0
 	}
-	dropped := r.offered - share.Of(r.offered)
-	m.days[g.day].offered.add(r.offered, seconds)
+	dropped := r.Offered - share.Of(r.Offered)
+	m.Days[g.day].Offered.add(r.Offered, seconds)
 	if dropped > 0 {
-		m.days[g.day].dropped.add(dropped, seconds)
-		m.overloaded += seconds
+		m.Days[g.day].Dropped.add(dropped, seconds)
+		m.Overloaded += seconds
 	}
 	if floods.Whole() > g.regime.Capacity[transport] {
-		m.saturated += seconds
+		m.Saturated += seconds
 	}
-	m.sustained = max(m.sustained, floods)
-	if r.offered > m.peak {
-		m.peak, m.peakAt = r.offered, r.From
-		m.peakReadings = nil
+	m.Sustained = max(m.Sustained, floods)
+	if r.Offered > m.Peak {
+		m.Peak, m.PeakAt = r.Offered, r.From
+		m.PeakReadings = nil
+		if r.Offered > g.Alarm[transport] {
+			g.AlarmAt = min(g.AlarmAt, r.From)
+		}
 	}
-	if r.offered > g.threshold(transport, floods) {
+	if r.Offered > g.threshold(transport, floods) {
 		m.addToBurst(r, dropped)
 	}
 }
@@ -173,23 +203,23 @@ const (
 )
 
 func (m *meter) addToBurst(r reading, dropped Rate) {
-	if len(m.bursts) == 0 || r.From-m.bursts[len(m.bursts)-1].To > longestPause {
-		m.bursts, m.readings = append(m.bursts, burst{Span: r.Span}), m.readings[:0]
+	if len(m.Bursts) == 0 || r.From-m.Bursts[len(m.Bursts)-1].To > longestPause {
+		m.Bursts, m.Readings = append(m.Bursts, burst{Span: r.Span}), m.Readings[:0]
 	}
-	b := &m.bursts[len(m.bursts)-1]
+	b := &m.Bursts[len(m.Bursts)-1]
 	b.To = r.To
-	b.dropped.add(dropped, r.To-r.From)
-	if r.offered > b.peak {
-		b.peak, b.peakAt = r.offered, r.From
+	b.Dropped.add(dropped, r.To-r.From)
+	if r.Offered > b.Peak {
+		b.Peak, b.PeakAt = r.Offered, r.From
 	}
-	if len(m.readings) == 4*beforePeak {
-		m.readings = append(m.readings[:0], m.readings[3*beforePeak:]...)
+	if len(m.Readings) == 4*beforePeak {
+		m.Readings = append(m.Readings[:0], m.Readings[3*beforePeak:]...)
 	}
-	m.readings = append(m.readings, r)
+	m.Readings = append(m.Readings, r)
 	switch {
-	case r.From == m.peakAt:
-		m.peakReadings = append(m.peakReadings, m.readings...)
-	case m.peakReadings != nil && r.From < m.peakAt+afterPeak:
-		m.peakReadings = append(m.peakReadings, r)
+	case r.From == m.PeakAt:
+		m.PeakReadings = append(m.PeakReadings, m.Readings...)
+	case m.PeakReadings != nil && r.From < m.PeakAt+afterPeak:
+		m.PeakReadings = append(m.PeakReadings, r)
 	}
 }

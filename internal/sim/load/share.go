@@ -56,8 +56,8 @@ const (
 // Traffic is the queries that a site is sent in one second, by their Way less one.
 type Traffic [OverBoth]Rate
 
-// lanes returns what reaches each transport. Only a query that is answered over UDP goes on to TCP.
-func (t *Traffic) lanes(udp Share) [keyset.Transports]Rate {
+// Lanes returns what reaches each transport. Only a query that is answered over UDP goes on to TCP.
+func (t *Traffic) Lanes(udp Share) [keyset.Transports]Rate {
 	return [...]Rate{t[OverUDP-1] + t[OverBoth-1], t[OverTCP-1] + udp.Of(t[OverBoth-1])}
 }
 
@@ -68,12 +68,22 @@ type Offered struct{ Tries, Floods Traffic }
 func (s *Site) Serve(o *Offered) [keyset.Transports]Share {
 	shares := [...]Share{All, All}
 	for transport, capacity := range s.Capacity {
-		tries, floods := o.Tries.lanes(shares[keyset.UDP]), o.Floods.lanes(shares[keyset.UDP])
+		tries, floods := o.Tries.Lanes(shares[keyset.UDP]), o.Floods.Lanes(shares[keyset.UDP])
 		if capacity > 0 && (tries[transport]+floods[transport]).Whole() > capacity {
 			shares[transport] = shareOf(Rate(capacity)*PerSecond, tries[transport], floods[transport])
 		}
 	}
 	return shares
+}
+
+// RefusesAny reports whether any of a load reaches a transport that has no capacity at all.
+func (s *Site) RefusesAny(o *Offered) bool {
+	for way := OverUDP; way <= OverBoth && s.Refuses != 0; way++ {
+		if way&s.Refuses != 0 && o.Tries[way-1]+o.Floods[way-1] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // Where floods saturate a lane for months, the few tries among them would give each second a share of its own.
@@ -82,7 +92,7 @@ const (
 	floodsPerTry = 64
 	loadBits     = 7
 	// shareBits is the significant bits of a share, which is rounded down to them.
-	shareBits = 16
+	shareBits = 11
 )
 
 func shareOf(capacity, tries, floods Rate) Share {
@@ -95,18 +105,18 @@ func shareOf(capacity, tries, floods Rate) Share {
 
 // Add adds other queries.
 func (t *Traffic) Add(other Traffic) {
-	for way, queries := range other {
-		t[way] += queries
-	}
+	t[0] += other[0]
+	t[1] += other[1]
+	t[2] += other[2]
 }
 
-// Room returns how many tries each transport can answer in a second, beside some floods.
-func (s *Site) Room(floods *Traffic) (room [keyset.Transports]Rate) {
-	for transport, flood := range floods.lanes(All) {
-		room[transport] = math.MaxInt64
-		if capacity := Rate(s.Capacity[transport]); 0 < capacity && capacity < math.MaxInt64/PerSecond {
-			room[transport] = capacity*PerSecond - flood
-		}
+// Boundless is more than can ever be sent.
+const Boundless Rate = math.MaxInt64
+
+// RoomFor returns a capacity as a Rate.
+func RoomFor(capacity int64) Rate {
+	if Rate(capacity) >= Boundless/PerSecond {
+		return Boundless
 	}
-	return room
+	return Rate(capacity) * PerSecond
 }

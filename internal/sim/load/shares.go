@@ -17,84 +17,74 @@ type Shares struct {
 
 // NewShares returns those of a root that drops nothing.
 func NewShares(s *Schedule) *Shares {
-	return &Shares{Schedule: s, PlayedUntil: keyset.Never, lanes: make([][keyset.Transports]lane, len(s.Sites))}
+	shares := &Shares{Schedule: s, PlayedUntil: keyset.Never, lanes: make([][keyset.Transports]lane, len(s.Sites))}
+	shares.Clear()
+	return shares
 }
 
 // Alone returns the shares of a root that nobody else is asking: it answers whenever it has any capacity.
 func Alone(t *keyset.Timeline) *Shares { return NewShares(NewSchedule(t)) }
 
-// lane holds the changes of one's share. It has All before the first, and keeps the last for ever.
-type lane struct {
-	levels []level
-	// pages holds the place of the level in force as each page begins, from the first level's second to the last's.
-	pages []int32
-}
-
-type level struct {
-	from  int32
-	share Share
-}
-
-const pageBits = 10
-
-// find returns the place of a second's level, or -1.
-func (l *lane) find(now int64) int {
-	last := len(l.levels) - 1
-	if last < 0 || now >= int64(l.levels[last].from) {
-		return last
-	}
-	page := int((now - int64(l.levels[0].from)) >> pageBits)
-	if page < 0 {
-		return -1
-	}
-	low := int(l.pages[page])
-	if page+1 < len(l.pages) {
-		last = int(l.pages[page+1])
-	}
-	for n := last + 1 - low; n > 1; n -= n / 2 {
-		if int64(l.levels[low+n/2].from) <= now {
-			low += n / 2
-		}
-	}
-	return low
-}
-
-// at returns a second's share, and when that changes.
-func (l *lane) at(now int64) (share Share, until int64) {
-	share, until = All, keyset.Never
-	i := l.find(now)
-	if i >= 0 {
-		share = l.levels[i].share
-	}
-	if i+1 < len(l.levels) {
-		until = int64(l.levels[i+1].from)
-	}
-	return share, until
-}
-
-// set gives the lane a share from a second on, for ever.
-func (l *lane) set(from int64, share Share) {
-	kept := l.find(from-1) + 1
-	if kept < len(l.levels) {
-		pages := 0
-		if kept > 0 {
-			pages = int(l.levels[kept-1].from-l.levels[0].from)>>pageBits + 1
-		}
-		l.levels, l.pages = l.levels[:kept], l.pages[:pages]
-	}
-	if kept == 0 && share == All || kept > 0 && l.levels[kept-1].share == share {
-		return
-	}
-	l.levels = append(l.levels, level{int32(from), share})
-	for int64(l.levels[0].from)+int64(len(l.pages))<<pageBits <= from {
-		l.pages = append(l.pages, int32(max(kept-1, 0)))
-	}
-}
-
-// Set gives a site its shares from a second on, in place of all that it had from then.
+// Set gives a site its shares from a second on, which is not before the last that it was given.
 func (s *Shares) Set(site int, from int64, shares [keyset.Transports]Share) {
 	for transport, share := range shares {
 		s.lanes[site][transport].set(from, share)
+	}
+}
+
+// A Revision replaces one of a lane's pages. It changes no share before the second From, which lies in that.
+type Revision struct {
+	Site      int
+	Transport keyset.Transport
+	From      int64
+	Page      *Page
+}
+
+// Revise is for shares that are found out of order, and so are never Set.
+func (s *Shares) Revise(r Revision) { s.lanes[r.Site][r.Transport].put(r.From>>PageBits, r.Page) }
+
+// Revisions returns those that give all the pages.
+func (s *Shares) Revisions() (all []Revision) {
+	for site := range s.lanes {
+		for transport := range keyset.Transports {
+			l := &s.lanes[site][transport]
+			for place, page := range l.pages {
+				if page != nil {
+					all = append(all, Revision{site, transport, (l.first + int64(place)) << PageBits, page})
+				}
+			}
+		}
+	}
+	return all
+}
+
+// A Guess gives a site some shares in a span, whatever its pages say.
+// Unless Cycle is zero, all later seconds repeat so many before the span.
+type Guess struct {
+	keyset.Span
+	Cycle  int64
+	Shares [keyset.Transports]Share
+}
+
+// Guess replaces a site's.
+func (s *Shares) Guess(site int, g Guess) {
+	if g.From >= g.To && g.Cycle == 0 {
+		g.Span = keyset.Span{From: keyset.Never, To: keyset.Never}
+	}
+	for transport, share := range g.Shares {
+		l := &s.lanes[site][transport]
+		l.latest, l.latestShare = g.Span, share
+		l.cycle = 0
+		if g.Cycle > 0 && l.nextDrop(g.From-g.Cycle) < g.From {
+			l.cycle = g.Cycle
+		}
+	}
+}
+
+// Clear has the root drop nothing.
+func (s *Shares) Clear() {
+	for site := range s.lanes {
+		s.lanes[site] = [...]lane{newLane(s.Origin), newLane(s.Origin)}
 	}
 }
 
@@ -105,27 +95,33 @@ func (s *Shares) endPlay(at int64) {
 	}
 }
 
-// At returns the part of the tries of one way that a site answers in a second, and when that may change.
-func (s *Shares) At(site int, way Way, now int64) (share Share, until int64) {
+// Of returns the part of the tries of one way that a site answers in a second.
+func (s *Shares) Of(site int, way Way, now int64) Share {
 	lanes := &s.lanes[site]
-	if way == OverTCP {
-		return lanes[keyset.TCP].at(now)
-	}
-	share, until = lanes[keyset.UDP].at(now)
 	if way == OverBoth {
-		tcp, changes := lanes[keyset.TCP].at(now)
-		share, until = both(share, tcp), min(until, changes)
+		return both(lanes[keyset.UDP].share(now), lanes[keyset.TCP].share(now))
 	}
-	return share, until
+	return lanes[way/OverTCP].share(now)
+}
+
+// At is Of, and also returns when that may change.
+func (s *Shares) At(site int, way Way, now int64) (share Share, until int64) {
+	until = keyset.Never
+	for transport := range keyset.Transports {
+		if way&(1<<transport) != 0 {
+			until = min(until, s.lanes[site][transport].until(now))
+		}
+	}
+	return s.Of(site, way, now), until
 }
 
 // NextDrop returns the first second, from a given one on, in which a site drops any try of a way.
 func (s *Shares) NextDrop(site int, way Way, now int64) int64 {
-	share, until := s.At(site, way, now)
-	if share != All {
-		return now
+	lanes := &s.lanes[site]
+	if way == OverBoth {
+		return min(lanes[keyset.UDP].nextDrop(now), lanes[keyset.TCP].nextDrop(now))
 	}
-	return until
+	return lanes[way/OverTCP].nextDrop(now)
 }
 
 // NextDropAnywhere is NextDrop for all sites and ways.

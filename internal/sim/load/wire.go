@@ -35,7 +35,7 @@ type Draw struct {
 // Draw settles a try that has some lot.
 func (s *Shares) Draw(site int, way Way, now int64, lot Share) (d Draw, share Share) {
 	d = Draw{At: int32(now), Most: lot, Site: uint8(site), Way: way}
-	share, _ = s.At(site, way, now)
+	share = s.Of(site, way, now)
 	if lot < share {
 		d.Least, d.Most = lot+1, All
 	}

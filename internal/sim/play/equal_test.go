@@ -1,26 +1,33 @@
 package play_test
 
 import (
+	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/reference"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 var (
@@ -28,11 +35,100 @@ var (
 	firstCase = flag.Uint64("first-case", 1, "seed of the first")
 )
 
-func stageOf(p *plan.Plan, people *population.Population, seed uint64) play.Stage {
+func stageOf(p *plan.Plan, people *population.Population, seed uint64) troupe.Config {
 	roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), seed))
 	root := fastforward.NewRoot(resolver.NewWorld(must.Have(keyset.Build(p))))
-	return play.Stage{Root: root, Schedule: load.NewSchedule(root.Timeline), Roster: roster, Threads: 1, Room: 1 << 30}
+	return troupe.Config{Root: root, Schedule: load.NewSchedule(root.Timeline), Roster: roster, Until: root.End}
 }
+
+// company returns a cast of troupes that share only encoded messages. It loses one now and then.
+func company(config troupe.Config, random *rand.Rand) play.Cast {
+	shards := config.Roster.Shards()
+	troupes, rounds := make([]*troupe.Troupe, min(shards, 1+random.IntN(3))), 0
+	return func(ctx context.Context, sent *troupe.Cue) (answers []*troupe.Answer, err error) {
+		var cue troupe.Cue
+		must.Have(0, cue.UnmarshalBinary(must.Have(sent.MarshalBinary())))
+		for i := range troupes {
+			if troupes[i] == nil {
+				own := config
+				from, to := shards*i/len(troupes), shards*(i+1)/len(troupes)
+				for shard := range shards {
+					own.Portions, own.Size = append(own.Portions, troupe.Portion{Shard: shard, From: from, To: to}), to-from
+				}
+				troupes[i] = must.Have(troupe.New(ctx, own))
+			}
+			answers = append(answers, new(troupe.Answer))
+			must.Have(0, answers[i].UnmarshalBinary(must.Have(must.Have(troupes[i].Follow(ctx, &cue)).MarshalBinary())))
+		}
+		rounds++
+		if random.IntN(rounds+8) == 0 {
+			troupes[random.IntN(len(troupes))] = nil
+			return nil, play.ErrRecast
+		}
+		return answers, nil
+	}
+}
+
+// hold plays to the end. Now and then it goes on from what was saved, with another cast.
+func hold(t *testing.T, config troupe.Config, seed uint64) *play.Play {
+	t.Helper()
+	root, random := config.Root, rand.New(rand.NewPCG(seed, 0))
+	stage := play.Stage{
+		Schedule: config.Schedule, Resolvers: config.Roster.Len(), Cast: company(config, random),
+		Slack: func() int { return 1 << (seed % 7) }, Room: config.Room,
+	}
+	p := play.New(stage, config.Lottery, root.Origin)
+	for rounds := 0; p.Reached < root.End; rounds++ {
+		must.Have(0, p.Advance(t.Context(), root.End, math.MaxInt64))
+		if random.IntN(2*rounds+16) == 0 {
+			var saved play.Saved
+			must.Have(0, json.Unmarshal(must.Have(json.Marshal(p.Save())), &saved))
+			stage.Cast = company(config, random)
+			p = play.Resume(stage, &saved, stored(p))
+		}
+	}
+	return p
+}
+
+func stored(p *play.Play) *load.Shares {
+	phases := make([][]byte, len(p.Schedule.Phases))
+	for phase := range phases {
+		phases[phase] = p.Shares.Encode(phase, p.Reached)
+	}
+	shares := must.Have(load.Decode(p.Schedule, phases...))
+	shares.Lottery = p.Shares.Lottery
+	return shares
+}
+
+// drops returns those of some figures that only seconds with drops bear on.
+func drops(sites []report.Site) (figures [][3]int64) {
+	for _, site := range sites {
+		for _, l := range []report.Load{site.UDP, site.TCP} {
+			figures = append(figures, [3]int64{l.Dropped, l.OverloadedSeconds, l.SaturatedSeconds})
+		}
+	}
+	return figures
+}
+
+// compareCensus holds one against the final shares to the plain scheduler's load.
+func compareCensus(t *testing.T, config troupe.Config, shares *load.Shares, want *reference.Outcome) {
+	t.Helper()
+	scene := &fastforward.Scene{Root: config.Root, Shares: shares, Until: config.Until, Cache: config.Roster.Cache}
+	sample := census.Sample{Resolvers: config.Roster.Len()}
+	taker := census.NewTaker(&fastforward.Player{Scene: scene}, sample)
+	sheets := census.Sheets{Schedule: config.Schedule, Played: true, Sample: sample}
+	for shard := range config.Roster.Shards() {
+		sheets.Shards = append(sheets.Shards, must.Have(taker.Take(must.Have(config.Roster.Shard(shard)))))
+	}
+	counted := must.Have(census.Tally(t.Context(), sheets))
+	for phase, exact := range counted.Exact {
+		if diff := cmp.Diff(want.Loads[phase], counted.Sites[phase], withoutNeeds); exact && diff != "" {
+			t.Fatalf("the census of phase %d (-plain +counted):\n%s", phase, diff)
+		}
+	}
+}
+
+var withoutNeeds = cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")
 
 func TestSharesAndRecordsEqualThePlainSchedulers(t *testing.T) {
 	for kind, draw := range map[string]func(*testing.T, uint64) (*plan.Plan, *population.Population){
@@ -56,12 +152,12 @@ func TestSharesAndRecordsEqualThePlainSchedulers(t *testing.T) {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
 					p, people := draw(t, seed)
-					stage, lottery := stageOf(p, people, seed), load.Lottery{}
+					stage := stageOf(p, people, seed)
 					stage.Threads, stage.Room = 1+int(seed%3), 1<<(18+seed%5*4)
 					if seed%4 == 3 {
-						lottery = load.Lottery{Number: int(seed % 7), Most: seed%8 == 3, Candidate: 1}
+						stage.Lottery = load.Lottery{Number: int(seed % 7), Most: seed%8 == 3, Candidate: 1}
 					}
-					if compare(t, stage, lottery).Dropped() {
+					if compare(t, stage, seed).Dropped() {
 						short.Add(1)
 					}
 				})
@@ -70,15 +166,14 @@ func TestSharesAndRecordsEqualThePlainSchedulers(t *testing.T) {
 	}
 }
 
-func compare(t *testing.T, stage play.Stage, lottery load.Lottery) *play.Play {
+func compare(t *testing.T, stage troupe.Config, seed uint64) *play.Play {
 	t.Helper()
 	root := stage.Root
-	want, err := reference.Hold(t.Context(), root.Planned, stage.Roster, lottery)
+	want, err := reference.Hold(t.Context(), root.Planned, stage.Roster, stage.Lottery)
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := must.Have(play.New(t.Context(), stage, lottery, root.Origin))
-	must.Have(0, p.Advance(t.Context(), root.End, math.MaxInt64, func(int64) {}))
+	p := hold(t, stage, seed)
 	for now := root.Origin; now < root.End; {
 		next := keyset.Never
 		for site := range root.Sites {
@@ -93,21 +188,21 @@ func compare(t *testing.T, stage play.Stage, lottery load.Lottery) *play.Play {
 		}
 		now = next
 	}
-	stored := make([][]byte, len(root.Phases))
-	for phase := range stored {
-		if diff := cmp.Diff(want.Loads[phase], p.Figures(phase)); diff != "" {
-			t.Fatalf("the load of phase %d (-plain +played):\n%s", phase, diff)
+	for phase := range root.Phases {
+		if diff := cmp.Diff(drops(want.Loads[phase]), drops(p.Figures(phase))); diff != "" {
+			t.Fatalf("the drops of phase %d (-plain +played):\n%s", phase, diff)
 		}
-		stored[phase] = p.Shares.Encode(phase, keyset.Never)
 	}
-	shares := must.Have(load.Decode(stage.Schedule, stored...))
-	shares.Lottery.Number = lottery.Number
+	shares := stored(p)
+	if stage.Lottery == (load.Lottery{}) {
+		compareCensus(t, stage, shares, want)
+	}
 	compareRecords(t, stage, shares, want)
 	return p
 }
 
 // compareRecords replays each resolver alone.
-func compareRecords(t *testing.T, stage play.Stage, shares *load.Shares, want *reference.Outcome) {
+func compareRecords(t *testing.T, stage troupe.Config, shares *load.Shares, want *reference.Outcome) {
 	t.Helper()
 	alone := fastforward.Player{
 		Scene:   &fastforward.Scene{Root: stage.Root, Shares: shares, Until: stage.Root.End, Cache: stage.Roster.Cache},

@@ -1,55 +1,68 @@
 package play
 
-// findings is what checking the tickets of a window has shown.
-type findings struct {
-	// first is the first second with a draw that fell the other way. All tickets before checked were looked at.
-	first, checked int64
-	// flips counts such draws, and again those of them in seconds that an earlier round had checked.
-	flips, again int
-}
+import "halvard.example/rollcall/internal/sim/troupe"
 
-func (f *findings) add(other *findings) {
-	f.first, f.checked = min(f.first, other.first), min(f.checked, other.checked)
-	f.flips, f.again = f.flips+other.flips, f.again+other.again
-}
-
-// pace says how far a round looks beyond the frontier. Where floods set the shares, or storms lie apart, one round can
-// settle days. Where each answer changes the next second's load, whatever is played far ahead is played in vain.
+// pace says how far a round looks beyond the frontier. The narrower its window, the less is played against shares that
+// turn out wrong. So a window is only as wide as it takes to make the round worth its fixed cost.
 type pace struct {
-	width int64
-	// allowance is how many flips a round goes on for.
-	allowance, most int
-	// checked is the furthest that any round has, and flips how many the last one found.
-	checked int64
-	flips   int
-	// recent adds up the findings since the allowance was last reviewed.
-	recent findings
-	// unpaid is the events that are not yet in Play.Events.
-	unpaid int64
+	resolvers int
+	width     int64
+	// effort is the work that a round aims at, in halves of the cast's slack. It falls where each answer changes the
+	// next second's load, so that even a little ahead actors are played in vain.
+	effort int
+	// recent adds up the findings since that was last reviewed.
+	recent troupe.Findings
+	// batch is how many pages a site has watched at once.
+	batch int
 }
 
-const widest = 1 << 20
+const widest, mostEffort = 1 << 22, 16
 
-func newPace(actors int) pace {
-	return pace{width: widest, allowance: actors/256 + 1, most: actors/16 + 1, checked: -1 << 31}
+func newPace(resolvers int) pace {
+	const firstWidth, firstBatch = 1 << 12, 16
+	return pace{resolvers: resolvers + 1024, width: firstWidth, effort: mostEffort, batch: firstBatch}
 }
 
-func (p *pace) adapt(frontier, window int64, found *findings) {
-	if found.checked < window {
-		p.width = max(2*(found.checked-found.first-1), 1)
-	} else if found.flips < p.allowance && window-frontier == p.width {
-		p.width = min(2*p.width, widest)
+// allowance returns that of the next cue.
+func (p *pace) allowance(slack int) int { return p.effort * (slack + 2) }
+
+func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
+	p.adaptWidth(cue, found)
+	switch {
+	case found.Watched > 4*p.resolvers:
+		p.batch = max(p.batch/2, 1)
+	case found.Watched < p.resolvers/2:
+		for _, orders := range cue.Sites {
+			if orders.Pages() >= p.batch {
+				p.batch *= 4
+			}
+		}
 	}
-	p.checked, p.flips = max(p.checked, found.checked), found.flips
-	p.recent.add(found)
-	if p.recent.flips < 4*p.allowance+16 {
+	p.recent.Add(found)
+	if p.recent.Flips < 2*cue.Allowance+16 {
 		return
 	}
-	switch fresh := p.recent.flips - p.recent.again; {
-	case p.recent.again > 2*fresh:
-		p.allowance = max(p.allowance/2, 1)
-	case p.recent.again < fresh/2:
-		p.allowance = min(2*p.allowance, p.most)
+	switch {
+	case 3*p.recent.InVain > p.recent.Flips:
+		p.effort = max(p.effort/2, 1)
+	case 8*p.recent.InVain < p.recent.Flips:
+		p.effort = min(2*p.effort, mostEffort)
 	}
-	p.recent = findings{}
+	p.recent = troupe.Findings{}
+}
+
+func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
+	const entriesPerPlay = 16
+	switch work := found.Played + found.Logged/entriesPerPlay; {
+	case found.Checked < cue.Window:
+		p.width = max(found.Checked-found.First-1, 1)
+	case cue.Afresh:
+	case work > 2*cue.Allowance:
+		p.width = max(p.width/2, 1)
+	case 4*(cue.Window-cue.Frontier) < p.width:
+	case 8*work < cue.Allowance:
+		p.width = min(4*p.width, widest)
+	case 2*work < cue.Allowance:
+		p.width = min(2*p.width, widest)
+	}
 }

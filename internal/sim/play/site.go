@@ -1,128 +1,176 @@
 package play
 
 import (
+	"iter"
+	"unsafe"
+
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
 )
 
-// A site turns one's count into its shares and its figures.
+// A site holds what the troupes have told of one's load.
 type site struct {
 	*Play
-	// number is its place in the plan, and box that of its changes in each part.
-	number, box int
-	count       count
-	gauge       *load.Gauge
-	// corrected and gauged follow the floods up to the frontier, and up to the last second that was read.
-	corrected, gauged tide
+	// number is its place in the plan.
+	number int
+	gauge  *load.Gauge
+	// pages begins with the one numbered first. bounds and floods are the sums of the steps before that.
+	pages  []page
+	first  int64
+	bounds [keyset.Transports]load.Rate
+	floods load.Traffic
+	// watched counts the pages that are, and spare holds empty blocks.
+	watched int
+	spare   []*block
 	// overloadedSince is when the drops began that go on at the window's end.
 	overloadedSince int64
-	// lists is room for collect.
-	lists [][]change
+	storms          storms
 }
 
-var allAnswered = [...]load.Share{load.All, load.All}
+type page struct {
+	// boundSteps raises the bounds of this page and all later ones.
+	boundSteps [keyset.Transports]load.Rate
+	// block is nil, unless it is watched.
+	block *block
+}
 
-// collect counts the parts' changes that begin in the tile.
-func (s *site) collect() {
-	turning := int(s.count.tile) < s.tileOf(s.tile.From)
-	s.lists = s.lists[:0]
-	for _, tier := range s.tiers {
-		for _, part := range tier {
-			if box := part.box(s.box, s.tile.From); len(*box) > 0 {
-				s.lists, *box = append(s.lists, *box), (*box)[:0]
+func (s *site) pageAt(number int64) *page {
+	place := int(number - s.first)
+	s.pages = append(s.pages, make([]page, max(place+1-len(s.pages), 0))...)
+	return &s.pages[place]
+}
+
+func (s *site) spanOf(place int) keyset.Span {
+	from := (s.first + int64(place)) << load.PageBits
+	return keyset.Span{From: max(from, s.frontier), To: from + load.PageSeconds}
+}
+
+// blocksIn yields those that a span touches, each with its part of that.
+func (s *site) blocksIn(span keyset.Span) iter.Seq2[*block, keyset.Span] {
+	return func(yield func(*block, keyset.Span) bool) {
+		if span.From >= span.To || s.watched == 0 {
+			return
+		}
+		to := min((span.To-1)>>load.PageBits+1-s.first, int64(len(s.pages)))
+		for place := span.From>>load.PageBits - s.first; place < to; place++ {
+			b := s.pages[place].block
+			if b != nil && !yield(b, keyset.Span{From: max(span.From, b.zero), To: min(span.To, b.zero+load.PageSeconds)}) {
+				return
 			}
 		}
 	}
-	if turning {
-		s.count.turn(s.lists)
-		s.corrected, s.gauged = tide{}, tide{}
+}
+
+// watch ends a cue's window at the first page that is not watched, although its bound may not fit.
+// If there is such a page in or near the window, it has that and some more like it watched.
+func (s *site) watch(cue *troupe.Cue) {
+	orders := &cue.Sites[s.number]
+	if cue.Afresh {
+		orders.Watch = s.forget()
 		return
 	}
-	for _, list := range s.lists {
-		for i := range list {
-			s.count.add(&list[i])
+	most := max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
+	bounds, left := s.bounds, max(min(s.pace.batch, most-s.watched), 0)
+	until, follows := min(s.frontier+s.pace.width*3/2, s.complete), false
+	for place := 0; place < len(s.pages); place++ {
+		page, span := &s.pages[place], s.spanOf(place)
+		if span.From >= until {
+			break
 		}
-	}
-}
-
-// correct works out the shares of the window from what the actors now mean to send, and guesses those after it.
-func (s *site) correct() {
-	s.collect()
-	if s.sample != nil {
-		return
-	}
-	c, base := &s.count, s.tile.From
-	at := int32(s.frontier - base)
-	c.floodsAt(&s.corrected, at)
-	t, last := s.corrected, allAnswered
-	s.Shares.Set(s.number, s.frontier, last)
-	for at < int32(s.window-base) {
-		g := s.Shares.RegimeAt(base + int64(at))
-		planned, offered := &g.Sites[s.number], load.Offered{Floods: c.floodsAt(&t, at)}
-		end, room := c.stepped.next(at+1, int32(min(g.To, s.window)-base)), planned.Room(&offered.Floods)
-		for at < end {
-			if last == allAnswered {
-				at, _ = c.firstOver(room, at, end)
-			}
-			if at == end {
-				break
-			}
-			offered.Tries = c.triesAt(at)
-			if shares := planned.Serve(&offered); shares != last {
-				last = shares
-				s.Shares.Set(s.number, base+int64(at), shares)
-			}
-			at = c.sameUntil(at, end)
+		tight := s.raise(&bounds, page, span)
+		if page.block != nil || !tight && !follows {
+			follows = false
+			continue
 		}
-	}
-	s.guess(last == allAnswered)
-}
-
-// guess has an overload go on for as long again as it has lasted.
-func (s *site) guess(over bool) {
-	const atLeast = 256
-	if over {
-		s.overloadedSince = keyset.Never
-		return
-	}
-	s.overloadedSince = min(s.overloadedSince, s.Shares.NextDrop(s.number, load.OverBoth, s.frontier))
-	s.Shares.Set(s.number, 2*s.window-s.overloadedSince+atLeast, allAnswered)
-}
-
-// events counts those of some final seconds.
-func (s *site) events(span keyset.Span) (events int64) {
-	for span.From < span.To {
-		share, until := s.Shares.At(s.number, load.OverBoth, span.From)
-		until = min(until, span.To)
-		for at := span.From; at < until && share != load.All; at++ {
-			t := s.count.triesAt(int32(at - s.tile.From))
-			events += 1 + (t[0] + t[1] + t[2]).Whole()
+		cue.Window = min(cue.Window, span.From)
+		if left <= 0 && span.From > s.frontier {
+			break
 		}
-		span.From = until
+		// A storm is apt to go on into the next page, and each order costs the troupes a look at all their logs.
+		until, follows = keyset.Never, tight
+		page.block, orders.Watch = s.newBlock(span), append(orders.Watch, span)
+		left--
 	}
-	return events
+	orders.Watch = keyset.Merge(orders.Watch)
 }
 
-// read gives the gauge some final seconds.
+// raise takes some bounds on to a page, and reports whether they are then over a capacity.
+func (s *site) raise(bounds *[keyset.Transports]load.Rate, page *page, span keyset.Span) (tight bool) {
+	for transport := range keyset.Transports {
+		bounds[transport] += page.boundSteps[transport]
+		tight = tight || span.From < span.To &&
+			bounds[transport]+s.unknown > load.RoomFor(s.Schedule.LeastCapacity(s.number, transport, span))
+	}
+	return tight
+}
+
+func (s *site) newBlock(span keyset.Span) (b *block) {
+	if last := len(s.spare) - 1; last >= 0 {
+		b, s.spare = s.spare[last], s.spare[:last]
+	} else {
+		b = new(block)
+	}
+	b.open(s.number, span.From)
+	s.watched++
+	return b
+}
+
+// forget drops all that the troupes have told of the seconds from the frontier on. It returns those that are watched.
+func (s *site) forget() (watched []keyset.Span) {
+	clear(s.bounds[:])
+	floods := s.floods
+	for place := range s.pages {
+		page, span := &s.pages[place], s.spanOf(place)
+		clear(page.boundSteps[:])
+		if page.block == nil {
+			continue
+		}
+		if span.From < span.To {
+			page.block.forget(span.From, floods)
+			watched = append(watched, span)
+		}
+		floods.Add(page.block.rise)
+	}
+	return keyset.Merge(watched)
+}
+
+// appendStale adds the blocks whose shares before a second may no longer follow from their load.
+func (s *site) appendStale(stale []*block, window int64) []*block {
+	floods := s.floods
+	floods[load.OverBoth-1] += s.unknown
+	for b, span := range s.blocksIn(keyset.Span{From: s.first << load.PageBits, To: window}) {
+		if b.floods != floods {
+			b.floods, b.corrected = floods, min(b.corrected, max(b.zero, s.frontier))
+		}
+		if b.corrected < span.To {
+			stale = append(stale, b)
+		}
+		floods.Add(b.rise)
+	}
+	return stale
+}
+
+// read gives the gauge some final seconds, and drops the pages before their end.
 func (s *site) read(span keyset.Span) {
-	const mostInSum = 1 << 12 // More seconds' tries might not fit a Rate.
-	c, base := &s.count, s.tile.From
-	for at := int32(span.From - base); at < int32(span.To-base); {
-		now, offered := base+int64(at), load.Offered{Floods: c.floodsAt(&s.gauged, at)}
-		room, until := s.gauge.Calm(now, &offered.Floods)
-		end := c.stepped.next(at+1, int32(min(until, span.To, now+mostInSum)-base))
-		at, offered.Tries = c.firstOver(room, at, end)
-		s.gauge.Sum(&offered, base+int64(at)-now)
-		for planned := &s.Shares.RegimeAt(now).Sites[s.number]; at < end; at = c.sameUntil(at, end) {
-			if over, _ := c.firstOver(room, at, at+1); over > at {
-				break
-			}
-			offered.Tries = c.triesAt(at)
-			shares := allAnswered
-			if s.sample == nil {
-				shares = planned.Serve(&offered)
-			}
-			s.gauge.Pass(keyset.Span{From: base + int64(at), To: base + int64(c.sameUntil(at, end))}, &offered, shares)
+	for b, part := range s.blocksIn(span) {
+		b.read(s.Schedule, s.gauge, part)
+		if events := b.events(part); events > 0 {
+			s.storms.add(b.dropping(part), events)
 		}
 	}
+	for ; len(s.pages) > 0 && s.first < span.To>>load.PageBits; s.first++ {
+		page := s.pages[0]
+		for transport, step := range page.boundSteps {
+			s.bounds[transport] += step
+		}
+		if b := page.block; b != nil {
+			s.floods.Add(b.rise)
+			*b = block{}
+			s.spare = append(s.spare, b)
+			s.watched--
+		}
+		s.pages = s.pages[1:]
+	}
+	s.first = span.To >> load.PageBits
 }

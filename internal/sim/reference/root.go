@@ -112,7 +112,7 @@ func (r *root) setShares(i int, from int64, offered *load.Offered) {
 // serve counts a site's seconds before a given one, which all have the same load.
 func (r *root) serve(i int, until int64) {
 	if s := &r.sites[i]; s.served < until {
-		s.gauge.Pass(keyset.Span{From: s.served, To: until}, &s.offered, r.sharesOf(i, s.served, &s.offered))
+		s.gauge.Pass(keyset.Span{From: s.served, To: until}, &s.offered)
 		s.served = until
 	}
 }

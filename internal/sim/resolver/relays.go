@@ -69,11 +69,16 @@ func (w *World) RelaysOf(caches []int, cacheAt func(int) (*population.Resolver, 
 	return found, nil
 }
 
-// Known reports whether any of those caches is known to pass them on.
-func (relays *Relays) Known() bool { return relays.known }
-
-// Possible reports whether any may.
-func (relays *Relays) Possible() bool { return relays.known || relays.sites != 0 }
+// WayToRoot returns the relays that count for a behaviour in a lottery, and whether it can load the root at all.
+func (w *World) WayToRoot(
+	b *population.Behaviour, lottery load.Lottery, cacheAt func(int) (*population.Resolver, error),
+) (relays Relays, loads bool, err error) {
+	if len(b.Upstreams) == 0 {
+		return relays, true, nil
+	}
+	relays, err = w.RelaysOf(b.Upstreams, cacheAt)
+	return relays, b.ForwardFirst || relays.known || lottery.Most && relays.sites != 0, err
+}
 
 // routesBeside yields the other routes that its queries may as well take. Nobody knows which cache it asks.
 func (r *Resolver) routesBeside(taken *load.Route) iter.Seq[load.Route] {

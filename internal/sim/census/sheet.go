@@ -1,0 +1,140 @@
+package census
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/varint"
+	"halvard.example/rollcall/internal/sim/load"
+)
+
+// A sheet is what one shard sends. It travels only between processes of one model, and is never stored.
+type sheet struct {
+	heading
+	// columns holds each site's known load, and then each one's that is in doubt.
+	columns []column
+}
+
+// A heading covers all resolvers, in the sample or not.
+type heading struct {
+	// candidates is the most that any has, and unknown the most that those without a behaviour could send.
+	candidates int
+	opaque     bool
+	unknown    load.Rate
+}
+
+// A column is a list of entries, in varints:
+//
+//	age of its form | [period | weight | times | way] | first second, less the last entry's | last second, less the first
+//
+// The form follows if its age is zero.
+type column struct {
+	data  []byte
+	at    int32
+	forms []form
+}
+
+// A form is what an entry is apt to share with others. One without a way says that from its second on,
+// the site's sample has the grain times.
+type form struct {
+	period int32
+	weight uint32
+	times  int64
+	way    load.Way
+}
+
+func (s *sheet) reset(sites int) {
+	s.heading, s.columns = heading{}, append(s.columns, make([]column, 2*sites-len(s.columns))...)
+	for i, c := range s.columns {
+		s.columns[i] = column{data: c.data[:0], forms: c.forms[:0]}
+	}
+}
+
+func (s *sheet) add(log []load.Tries, w weight, doubtful bool) {
+	for _, t := range log {
+		f, place := form{t.Period, t.Weight, w.tries, t.Way}, int(t.Site)
+		if t.Period == load.Flowing {
+			f.times = w.floods
+		}
+		if doubtful || t.Doubtful {
+			place += len(s.columns) / 2
+		}
+		if f.times > 0 && f.weight > 0 {
+			s.columns[place].add(f, t.First, t.Last)
+		}
+	}
+}
+
+// coarsen notes a grain at each site that a log has loaded.
+func (s *sheet) coarsen(log []load.Tries, from, grain int64) {
+	var noted uint64
+	for _, t := range log {
+		if noted>>t.Site&1 == 0 {
+			s.columns[t.Site].add(form{times: grain}, int32(from), int32(from))
+		}
+		noted |= 1 << t.Site
+	}
+}
+
+func (c *column) add(f form, first, last int32) {
+	const remembered = 8
+	recent := c.forms[max(len(c.forms)-remembered, 0):]
+	if place := slices.Index(recent, f); place >= 0 {
+		c.data = append(c.data, byte(len(recent)-place))
+	} else {
+		c.data = binary.AppendVarint(append(c.data, 0), int64(f.period))
+		c.data = binary.AppendUvarint(binary.AppendUvarint(c.data, uint64(f.weight)), uint64(f.times))
+		c.data, c.forms = append(c.data, byte(f.way)), append(c.forms, f)
+	}
+	c.data = binary.AppendUvarint(binary.AppendVarint(c.data, int64(first-c.at)), uint64(last-first))
+	c.at = first
+}
+
+func (s *sheet) encode() []byte {
+	data := []byte{byte(s.candidates), 0}
+	if s.opaque {
+		data[1] = 1
+	}
+	data = binary.AppendUvarint(data, uint64(s.unknown))
+	for _, c := range s.columns {
+		data = append(binary.AppendUvarint(data, uint64(len(c.data))), c.data...)
+	}
+	return data
+}
+
+var errDamaged = errors.New("a sheet of the census is damaged")
+
+// read adds an encoded sheet's heading to another, and appends its columns to some lists.
+func (h *heading) read(data []byte, columns [][][]byte) error {
+	in := varint.Reader[[]byte]{Rest: data}
+	h.candidates = max(h.candidates, int(in.Byte()))
+	h.opaque = in.Byte() == 1 || h.opaque
+	h.unknown += load.Rate(in.Uint())
+	for i := range columns {
+		columns[i] = append(columns[i], in.Take(int64(in.Uint())))
+	}
+	if !in.Done() {
+		return errDamaged
+	}
+	return nil
+}
+
+func readColumn(data []byte, visit func(t *load.Tries, times int64)) error {
+	var forms []form
+	var t load.Tries
+	for in := (varint.Reader[[]byte]{Rest: data}); len(in.Rest) > 0; {
+		age := in.UpTo(int64(in.Byte()), len(forms))
+		if age == 0 {
+			forms = append(forms, form{int32(in.Int()), uint32(in.Uint()), int64(in.Uint()), load.Way(in.Byte())})
+		}
+		f := forms[len(forms)-max(age, 1)]
+		t = load.Tries{First: t.First + int32(in.Int()), Period: f.period, Weight: f.weight, Way: f.way}
+		t.Last = t.First + int32(in.Uint())
+		if in.Damaged || f.way > load.OverBoth {
+			return errDamaged
+		}
+		visit(&t, f.times)
+	}
+	return nil
+}

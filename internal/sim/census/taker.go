@@ -1,0 +1,129 @@
+package census
+
+import (
+	"math"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/resolver"
+)
+
+// A Taker notes what the sample sends, in one shard after another. Use one for each goroutine.
+type Taker struct {
+	player *fastforward.Player
+	grains []int64
+	// patience is how many entries a resolver logs before it may be left out, and left how many more it may now.
+	patience, left int
+	log            load.Log
+	drawn          population.Resolver
+	sheet          sheet
+}
+
+// NewTaker returns one for a sample. The player must have no Account.
+func NewTaker(player *fastforward.Player, sample Sample) *Taker {
+	const entriesInAll = 1 << 25
+	t := &Taker{
+		player: player, grains: sample.grains(player.Scene.Timeline),
+		patience: entriesInAll / min(max(sample.Resolvers, 1), largest),
+	}
+	t.log.Grown = func(entries int, at int64) {
+		t.left -= entries
+		if t.left <= 0 {
+			player.Shorten(at + 1)
+		}
+	}
+	return t
+}
+
+// Take returns a shard's sheet, for Tally.
+func (t *Taker) Take(shard *population.Shard) ([]byte, error) {
+	lottery := t.player.Scene.Shares.Lottery
+	t.sheet.reset(len(t.grains))
+	sampled := func() bool {
+		for k := range t.drawn.Behaviours {
+			if t.weigh(&t.drawn.Behaviours[k]).floods > 0 {
+				return true
+			}
+		}
+		return false
+	}
+	for i := range shard.Len() {
+		counted, behaviours := shard.DrawIf(i, &t.drawn, sampled), len(t.drawn.Behaviours)
+		t.sheet.candidates, t.sheet.opaque = max(t.sheet.candidates, behaviours), t.sheet.opaque || t.drawn.Opaque
+		if behaviours == 0 && lottery.Most {
+			t.sheet.unknown += resolver.MostOfUnknown(t.drawn.Users)
+		}
+		for k := 0; k < behaviours && counted; k++ {
+			if !lottery.Counts(k, behaviours) {
+				continue
+			}
+			if err := t.follow(&t.drawn.Behaviours[k], k > 0); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return t.sheet.encode(), nil
+}
+
+// A weight is how many resolvers one's tries and floods stand for. Either is zero if they are left out.
+// The grain is how many ordinary ones would make as much noise.
+type weight struct{ tries, floods, grain int64 }
+
+var purposeSample = draw.NewPurpose("load sample")
+
+// weigh returns that of a behaviour of the resolver at hand. The louder its floods, the denser their sample.
+func (t *Taker) weigh(b *population.Behaviour) (w weight) {
+	const ordinary = 2 * load.PerSecond
+	var grain int64
+	switch {
+	case len(b.Upstreams) > 0:
+		grain = slices.Min(t.grains)
+	case b.Site != population.None:
+		grain = t.grains[b.Site]
+	default:
+		grain = t.grains[t.player.Scene.HomeOf(t.drawn.Key)]
+	}
+	loudness, lot := max(int64(resolver.Loudest(b)/ordinary), 1), t.drawn.Key.For(purposeSample).At(0)
+	if lot <= math.MaxUint64/uint64(grain) {
+		w.tries = grain
+	}
+	if finer := max(grain/loudness, 1); lot <= math.MaxUint64/uint64(finer) {
+		w.floods, w.grain = finer, max(grain, loudness)
+	}
+	return w
+}
+
+// follow plays a behaviour. Each time that its log has doubled beyond the patience, it has an even chance to be left
+// out, and else counts double. That bounds the cost of the restless, and keeps their mean.
+func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
+	scene, w := t.player.Scene, t.weigh(b)
+	relays, loads, err := scene.WayToRoot(b, scene.Shares.Lottery, scene.Cache)
+	if err != nil || !loads || w.floods == 0 {
+		return err
+	}
+	if err := t.player.Start(t.drawn.Key, b); err != nil {
+		return err
+	}
+	for from, doubled := scene.Origin, int64(0); ; doubled++ {
+		t.left = t.patience << max(doubled-1, 0)
+		t.log.Open(scene.Shares, from)
+		t.player.Resolver().Connect(&t.log, relays, from)
+		if err := t.player.Run(scene.Until); err != nil {
+			return err
+		}
+		from = min(t.player.Next(), scene.Until)
+		t.log.Close(from)
+		t.sheet.add(t.log.Tries, w, doubtful)
+		if from == scene.Until {
+			return nil
+		}
+		w = weight{2 * w.tries, 2 * w.floods, 2 * w.grain}
+		t.sheet.coarsen(t.log.Tries, from, w.grain)
+		if t.drawn.Key.For(purposeSample).At(1+doubled)%2 == 0 {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/play"
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+// A Casting says what the troupes of one of a job's plays are for.
+type Casting struct {
+	Lottery load.Lottery
+	// Until is when the play ends at the latest.
+	Until int64
+}
+
+// A Company is all those troupes.
+type Company struct {
+	Cast play.Cast
+	// Slack is as in play.Stage.
+	Slack func() int
+	// Dismiss, unless nil, frees them.
+	Dismiss func()
+}
+
+// Room returns the bytes that a process can usually spend on playing more quickly.
+func Room() int64 { return memory.Budget() / 3 }
+
+// Troupe casts the resolvers for a range of positions. It takes the same part of every generated shard, so that a
+// fleet's storm is work for all troupes alike. A shard of an inventory is too costly to load for that.
+func (j *Job) Troupe(ctx context.Context, c Casting, positions Range, threads int, room int64) (*troupe.Troupe, error) {
+	config := troupe.Config{
+		Root: j.root, Schedule: j.schedule, Roster: j.roster, Lottery: c.Lottery, Until: c.Until,
+		Size: positions.To - positions.From, Threads: threads, Room: room,
+	}
+	for position := range j.Shards() {
+		switch shard := j.shardAt(position); {
+		case j.roster.Generated(shard):
+			config.Portions = append(config.Portions, troupe.Portion{Shard: shard, From: positions.From, To: positions.To})
+		case positions.From <= position && position < positions.To:
+			config.Portions = append(config.Portions, troupe.Portion{Shard: shard, To: j.Shards()})
+		}
+	}
+	slices.SortFunc(config.Portions, func(a, b troupe.Portion) int { return a.Shard - b.Shard })
+	return troupe.New(ctx, config)
+}
+
+// Alone returns a company that plays everybody in this process.
+func (j *Job) Alone(c Casting, threads int) Company {
+	var all *troupe.Troupe
+	cast := func(ctx context.Context, cue *troupe.Cue) (_ []*troupe.Answer, err error) {
+		if all == nil {
+			all, err = j.Troupe(ctx, c, Range{To: j.Shards()}, threads, Room())
+		}
+		if err != nil {
+			return nil, err
+		}
+		answer, err := all.Follow(ctx, cue)
+		return []*troupe.Answer{answer}, err
+	}
+	const resolversPerThread, slackPerThread = 1 << 10, 8
+	slack := slackPerThread * (min(threads, j.roster.Len()/resolversPerThread+1) - 1)
+	return Company{Cast: cast, Slack: func() int { return max(slack, 0) + j.roster.Len()>>14 }}
+}

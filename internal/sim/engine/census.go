@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/sim/census"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
+)
+
+// count takes a census against some shares or, without any, against a root that drops nothing.
+func (r *Rehearsal) count(ctx context.Context, shares []Shares, closer uint64) (*census.Census, error) {
+	j := r.Job
+	result, err := r.round(ctx, &Task{kind: forLoad, shards: j.Shards(), shares: shares, closer: closer})
+	if err != nil {
+		return nil, err
+	}
+	sheets := census.Sheets{Schedule: j.schedule, Played: shares != nil, Sample: j.sample(closer)}
+	for shard := range j.Shards() {
+		sheets.Shards = append(sheets.Shards, result.sheets[shard])
+	}
+	return census.Tally(ctx, sheets)
+}
+
+func (j *Job) sample(closer uint64) census.Sample {
+	return census.Sample{Resolvers: j.roster.Len(), Closer: closer}
+}
+
+// survey finds what the sites need, and when they may be short. A closer look costs less than a needless play.
+// With PlayAll no sample is trusted, and so any phase is played in which a site has a limit.
+func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
+	j := r.Job
+	c, err := r.count(ctx, nil, 0)
+	switch {
+	case err != nil || !slices.Contains(c.Exact, false):
+	case j.budget == PlayAll:
+		for i := range c.ShortFrom {
+			span := j.schedule.SpanOf(i - 1)
+			if from := j.schedule.NextLimit(^uint64(0), span.From); from < span.To {
+				c.ShortFrom[i] = from
+			}
+		}
+	case c.Close != 0 && !census.Everybody(j.roster.Len()):
+		closer, err := r.count(ctx, nil, c.Close)
+		if err != nil {
+			return nil, err
+		}
+		c.ShortFrom, c.ShortOfMost = closer.ShortFrom, closer.ShortOfMost
+	}
+	return c, err
+}
+
+// gauge gives the played phases their whole load. The play itself knows only the seconds with drops. In a population
+// that is small enough, another census finds the rest, and otherwise the first stands in for that.
+func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
+	var whole *census.Census
+	if census.Everybody(r.Job.roster.Len()) && slices.ContainsFunc(s.Played, (*playedPhase).dropped) {
+		whole, err = r.count(ctx, s.Shares, 0)
+	}
+	for phase := 0; phase < len(s.Played) && err == nil; phase++ {
+		played := s.Played[phase]
+		if played == nil {
+			continue
+		}
+		gauged := &playedPhase{slices.Clone(s.Census.Sites[phase]), played.Events, played.Dropped}
+		for i := 0; i < len(gauged.Sites) && played.Dropped; i++ {
+			if whole != nil && whole.Exact[phase] {
+				replaceLoad(&gauged.Sites[i], &whole.Sites[phase][i])
+			} else {
+				r.Job.overlayLoad(&gauged.Sites[i], &played.Sites[i], phase, i)
+			}
+		}
+		s.Played[phase] = gauged
+	}
+	return err
+}
+
+func replaceLoad(counted, whole *report.Site) {
+	for transport := range keyset.Transports {
+		own, other := load.LaneOf(counted, transport), load.LaneOf(whole, transport)
+		other.Needed, other.NeededAt = own.Needed, own.NeededAt
+		*own = *other
+	}
+}
+
+func (j *Job) overlayLoad(counted, played *report.Site, phase, site int) {
+	span := j.schedule.SpanOf(phase)
+	for transport := range keyset.Transports {
+		own := load.LaneOf(counted, transport)
+		*own = load.Overlay(*own, *load.LaneOf(played, transport), func(day int) int64 {
+			from := span.From + int64(day)*input.Day
+			return j.schedule.MostServed(site, transport, keyset.Span{From: from, To: min(from+input.Day, span.To)})
+		})
+	}
+}

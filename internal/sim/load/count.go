@@ -1,0 +1,239 @@
+package load
+
+import (
+	"iter"
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
+
+// A tile is the cells that are counted at once. One way's fit a processor's cache.
+const (
+	tileBits  = 17
+	tileCells = 1 << tileBits
+)
+
+// A cell is a second or, in a folded count, all those of a page that are so far apart. That keeps a short burst as it
+// is, and lets a tile hold weeks.
+const (
+	FoldedCells = 1 << foldedBits
+	foldedBits  = 6
+)
+
+// An Agenda holds the tries that one site is sent in a span, by the tile in which they begin.
+type Agenda struct {
+	keyset.Span
+	// A page has 1<<cellBits cells, and a tile 1<<secondBits seconds.
+	cellBits, secondBits uint8
+	tiles                [][]series
+}
+
+// A series has its seconds counted from the page with which its agenda begins.
+type series struct {
+	weight             Rate
+	next, last, period int32
+	way                Way
+}
+
+// Reset empties the agenda, for another span.
+func (a *Agenda) Reset(span keyset.Span, folded bool) {
+	a.Span, a.cellBits = span, PageBits
+	if folded {
+		a.cellBits = foldedBits
+	}
+	a.secondBits, a.tiles = tileBits+PageBits-a.cellBits, a.tiles[:cap(a.tiles)]
+	count := int((span.To-1-a.zero())>>a.secondBits) + 1
+	a.tiles = append(a.tiles, make([][]series, max(count-len(a.tiles), 0))...)[:count]
+	for i := range a.tiles {
+		a.tiles[i] = a.tiles[i][:0]
+	}
+}
+
+func (a *Agenda) zero() int64 { return a.From & -PageSeconds }
+
+// Add enters some tries so many times over, as far as they lie in the span. They must not be Flowing.
+func (a *Agenda) Add(t *Tries, times Rate) {
+	first, last := t.From(a.From)-a.zero(), min(int64(t.Last), a.To-1)-a.zero()
+	if first <= last && t.Weight > 0 {
+		tile := &a.tiles[first>>a.secondBits]
+		*tile = append(*tile, series{Rate(t.Weight) * times, int32(first), int32(last), max(t.Period, 1), t.Way})
+	}
+}
+
+// A Count adds up the tries of each cell in a tile. The zero value is ready for use.
+type Count struct {
+	// The tile begins at the second zero, and has so many pages of 1<<cellBits cells.
+	zero     int64
+	pages    int32
+	cellBits uint8
+	ways     [OverBoth]tally
+	// going holds the series that go on from earlier tiles.
+	going []series
+	// rhythms counts the tile's tries by their period, if that is short, and their way. dense holds the series that
+	// have more company than that, and steps is room for adding those up.
+	rhythms [][OverBoth]int32
+	dense   map[rhythm][]series
+	steps   []Rate
+}
+
+type rhythm struct {
+	period int32
+	way    Way
+}
+
+// tally is a Count's of one way. Its lists are empty while that has no tries.
+type tally struct {
+	cells []Rate
+	pages []pageSum
+}
+
+type pageSum struct{ peak, sum Rate }
+
+// Tiles counts one after another, and yields the part of each that lies in the agenda's span.
+func (c *Count) Tiles(a *Agenda) iter.Seq[keyset.Span] {
+	return func(yield func(keyset.Span) bool) {
+		c.going = c.going[:0]
+		for tile, beginning := range a.tiles {
+			for way := range c.ways {
+				c.ways[way].clear(c.cellBits)
+			}
+			c.zero, c.cellBits = a.zero()+int64(tile)<<a.secondBits, a.cellBits
+			span := keyset.Span{From: max(c.zero, a.From), To: min(c.zero+1<<a.secondBits, a.To)}
+			c.pages = int32((span.To-1-c.zero)>>PageBits) + 1
+			c.fill(int32(c.zero-a.zero()), beginning)
+			if !yield(span) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Count) fill(base int32, beginning []series) {
+	// With so many series, it is quicker to look at each cell afterwards than to keep the pages up to date.
+	many := len(c.going)+len(beginning) > int(c.pages)<<c.cellBits/8
+	c.going = c.add(c.add(c.going[:0], c.going, base, many), beginning, base, many)
+	for of, list := range c.dense {
+		if len(list) > 0 {
+			c.sweep(of, list)
+			many = true
+		}
+		c.dense[of] = list[:0]
+	}
+	clear(c.rhythms)
+	for way := 0; way < len(c.ways) && many; way++ {
+		c.ways[way].sumUp(c.cellBits)
+	}
+}
+
+// add counts the tile's tries of some series, and appends those that go on to a list.
+func (c *Count) add(going, all []series, base int32, many bool) []series {
+	const shortPeriod = tileCells / 16
+	bits := c.cellBits & 31
+	mask := int32(1)<<bits - 1
+	for i := range all {
+		s := &all[i]
+		at, last := s.next-base, min(s.last-base, c.pages<<PageBits-1)
+		t := &c.ways[s.way-1]
+		if len(t.pages) == 0 {
+			t.cells = slices.Grow(t.cells, int(c.pages)<<bits)[:c.pages<<bits]
+			t.pages = slices.Grow(t.pages, int(c.pages))[:c.pages]
+		}
+		weight, period := s.weight, s.period
+		if period < shortPeriod && last-at > 8*period && bits == PageBits {
+			at = c.join(*s, at, last)
+		}
+		for cells := t.cells; at <= last; at += period {
+			cell := &cells[at>>PageBits<<bits|at&mask]
+			*cell += weight
+			if !many {
+				page := &t.pages[at>>PageBits]
+				page.peak, page.sum = max(page.peak, *cell), page.sum+weight
+			}
+		}
+		if at+base <= s.last {
+			going = append(going, series{weight, at + base, s.last, period, s.way})
+		}
+	}
+	return going
+}
+
+// join leaves a series to sweep, if its rhythm has so many tries that a pass over all seconds is quicker than adding
+// each. It returns the first try that it has not taken.
+func (c *Count) join(s series, at, last int32) int32 {
+	if missing := int(s.period) + 1 - len(c.rhythms); missing > 0 {
+		c.rhythms = append(c.rhythms, make([][OverBoth]int32, missing)...)
+	}
+	tries, company := (last-at)/s.period+1, &c.rhythms[s.period][s.way-1]
+	if *company < c.pages<<PageBits/2 {
+		*company += tries
+		return at
+	}
+	if c.dense == nil {
+		c.dense = map[rhythm][]series{}
+	}
+	s.next, s.last = at, at+tries*s.period
+	of := rhythm{s.period, s.way}
+	c.dense[of] = append(c.dense[of], s)
+	return s.last
+}
+
+// sweep adds series by their beginnings and ends alone: each second has what the one a period before it had.
+func (c *Count) sweep(of rhythm, list []series) {
+	cells := c.ways[of.way-1].cells
+	c.steps = append(c.steps[:0], make([]Rate, len(cells)+2*int(of.period))...)
+	steps := c.steps[of.period:]
+	for _, s := range list {
+		steps[s.next] += s.weight
+		steps[s.last] -= s.weight
+	}
+	earlier, own := c.steps[:len(cells)], steps[:len(cells)]
+	for at := range cells {
+		weight := own[at] + earlier[at]
+		own[at], cells[at] = weight, cells[at]+weight
+	}
+}
+
+func (t *tally) sumUp(cellBits uint8) {
+	for i := range t.pages {
+		var peak, sum Rate
+		for cells := t.cells[i<<cellBits:][:1<<cellBits]; len(cells) >= 2; cells = cells[2:] {
+			peak, sum = max(peak, max(cells[0], cells[1])), sum+cells[0]+cells[1]
+		}
+		t.pages[i] = pageSum{peak, sum}
+	}
+}
+
+func (t *tally) clear(cellBits uint8) {
+	for i, page := range t.pages {
+		if page.peak > 0 {
+			clear(t.cells[i<<cellBits:][:1<<cellBits])
+		}
+	}
+	clear(t.pages)
+	t.cells, t.pages = t.cells[:0], t.pages[:0]
+}
+
+// Page returns the most tries that each way has in any cell of a second's page, and their sum.
+func (c *Count) Page(second int64) (peak, sum Traffic) {
+	for way := range c.ways {
+		if pages := c.ways[way].pages; len(pages) > 0 {
+			page := pages[(second-c.zero)>>PageBits]
+			peak[way], sum[way] = page.peak, page.sum
+		}
+	}
+	return peak, sum
+}
+
+var noTries [PageSeconds]Rate
+
+// Seconds returns the tries of each way in each second of a second's page. The count must not be folded.
+func (c *Count) Seconds(second int64) (ways [OverBoth]*[PageSeconds]Rate) {
+	page := (second - c.zero) >> PageBits
+	for way := range c.ways {
+		ways[way] = &noTries
+		if t := &c.ways[way]; len(t.pages) > 0 && t.pages[page].peak > 0 {
+			ways[way] = (*[PageSeconds]Rate)(t.cells[page<<PageBits:])
+		}
+	}
+	return ways
+}

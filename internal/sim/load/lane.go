@@ -1,0 +1,105 @@
+package load
+
+import "halvard.example/rollcall/keyset"
+
+// lane holds the shares of one transport at one site.
+type lane struct {
+	// In the span latest it has latestShare, whatever its pages say.
+	latest      keyset.Span
+	latestShare Share
+	// cycle is as in a Guess.
+	cycle int64
+	// pages begins with the one numbered first. For each that is nil, so is any before the place in skips.
+	first int64
+	pages []*Page
+	skips []int32
+}
+
+func newLane(origin int64) lane {
+	return lane{latest: keyset.Span{From: keyset.Never, To: keyset.Never}, latestShare: All, first: origin >> PageBits}
+}
+
+func (l *lane) share(now int64) Share {
+	if now >= l.latest.From {
+		if now < l.latest.To {
+			return l.latestShare
+		}
+		now -= l.repeated(now)
+	}
+	place := now>>PageBits - l.first
+	if uint64(place) >= uint64(len(l.pages)) || l.pages[place] == nil {
+		return All
+	}
+	return l.pages[place].share(now & (PageSeconds - 1))
+}
+
+// repeated returns how long before a second after the latest span is the one that it repeats.
+func (l *lane) repeated(now int64) int64 {
+	if l.cycle == 0 {
+		return 0
+	}
+	return ((now-l.latest.From)/l.cycle + 1) * l.cycle
+}
+
+// until returns a later second, before which the share does not change.
+func (l *lane) until(now int64) int64 {
+	until := keyset.Never
+	if now < l.latest.From {
+		until = l.latest.From
+	} else if now < l.latest.To {
+		return l.latest.To
+	} else if back := l.repeated(now); back > 0 {
+		return back + l.until(now-back)
+	}
+	switch place := now>>PageBits - l.first; {
+	case max(place, 0) >= int64(len(l.pages)):
+		return until
+	case place < 0:
+		return l.first << PageBits
+	case l.pages[place] == nil:
+		return min(until, (l.first+int64(l.skips[place]))<<PageBits)
+	default:
+		return min(until, now&-PageSeconds+l.pages[place].next(now&(PageSeconds-1)))
+	}
+}
+
+func (l *lane) nextDrop(now int64) int64 {
+	for now < keyset.Never && l.share(now) == All {
+		now = l.until(now)
+	}
+	return now
+}
+
+func (l *lane) put(number int64, page *Page) {
+	place := int(number - l.first)
+	if page == nil && place >= len(l.pages) {
+		return
+	}
+	for len(l.pages) <= place {
+		l.pages, l.skips = append(l.pages, nil), append(l.skips, int32(place))
+	}
+	l.pages[place], l.skips[place] = page, int32(place+1)
+	for before := place - 1; before >= 0 && l.skips[before] > int32(place); before-- {
+		l.skips[before] = int32(place)
+	}
+}
+
+// set gives the lane a share from a second on, which is not before the last that it was given.
+func (l *lane) set(from int64, share Share) {
+	if share == l.latestShare {
+		return
+	}
+	for at := l.latest.From; at < from; at = at | (PageSeconds - 1) + 1 {
+		place := int(at>>PageBits - l.first)
+		if place >= len(l.pages) {
+			if l.latestShare == All {
+				break
+			}
+			page := &Page{codes: []Code{CodeOfAll}, changes: [PageSeconds / 64]uint64{1}}
+			page.index(0)
+			l.put(at>>PageBits, page)
+		}
+		l.pages[place].add(at&(PageSeconds-1), l.latestShare.Code())
+	}
+	l.latest.From, l.latestShare = from, share
+}

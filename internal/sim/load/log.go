@@ -1,0 +1,127 @@
+package load
+
+import "slices"
+
+// Flowing is the Period of some Tries that stand for a flood. Its Weight comes in each second.
+const Flowing = -1
+
+// A Log is a Wire that keeps all that one resolver sends and draws, from some second on.
+type Log struct {
+	Tries []Tries
+	Draws []Draw
+	// Grown is told whenever it has been given so many more entries, that reach a second.
+	Grown func(entries int, at int64)
+
+	shares *Shares
+	from   int64
+	// flows have been the stream's since the second since.
+	stream Stream
+	flows  []Flow
+	since  int64
+}
+
+// Open empties the log.
+func (l *Log) Open(shares *Shares, from int64) {
+	l.Tries, l.Draws = l.Tries[:0], l.Draws[:0]
+	l.shares, l.from = shares, from
+	l.flows = l.flows[:0]
+	l.stream.Begin(shares, from, &Floods{})
+}
+
+// Close ends the floods at a second.
+func (l *Log) Close(until int64) {
+	l.follow(until)
+	l.replaceFlows(until, nil)
+}
+
+// Send implements Wire.
+func (l *Log) Send(t Tries) {
+	if int64(t.Last) < l.from {
+		return
+	}
+	l.Grown(1, int64(t.Last))
+	for i := max(len(l.Tries)-2, 0); i < len(l.Tries) && t.Period > 0; i++ {
+		if l.Tries[i].prolong(t) {
+			return
+		}
+	}
+	l.Tries = append(l.Tries, t)
+}
+
+// prolong joins a series to the tries, if it continues them.
+func (t *Tries) prolong(next Tries) bool {
+	if t.Last+next.Period != next.First || t.Period != next.Period && t.Period != 0 {
+		return false
+	}
+	joined := *t
+	joined.Last, joined.Period = next.Last, next.Period
+	next.First = joined.First
+	if joined == next {
+		*t = joined
+	}
+	return joined == next
+}
+
+// Draw implements Wire. A try that is answered at once needs no draw of its own.
+func (l *Log) Draw(d Draw) {
+	if int64(d.At) < l.from {
+		return
+	}
+	if len(l.Tries) > 0 && d.Answered != 0 {
+		t := &l.Tries[len(l.Tries)-1]
+		if t.First == d.At && t.Period == 0 && t.Site == d.Site && t.Way == d.Way && t.Answered == 0 {
+			t.Answered = d.Answered
+			return
+		}
+	}
+	l.Grown(1, int64(d.At))
+	l.Draws = append(l.Draws, d)
+}
+
+// Flood implements Wire.
+func (l *Log) Flood(from int64, floods *Floods) {
+	from = max(from, l.from)
+	l.follow(from)
+	l.stream.Begin(l.shares, from, floods)
+	l.replaceFlows(from, l.stream.Flows)
+	l.Grown(len(l.flows), from)
+}
+
+// follow takes the stream up to a second.
+func (l *Log) follow(until int64) {
+	for now := l.stream.Until; now < until; now = l.stream.Until {
+		changed, d := l.stream.Advance(l.shares)
+		if d.Way != 0 {
+			l.Draws = append(l.Draws, d)
+		}
+		if changed {
+			l.replaceFlows(now, l.stream.Flows)
+		}
+	}
+}
+
+func (l *Log) replaceFlows(now int64, flows []Flow) {
+	if slices.Equal(flows, l.flows) {
+		return
+	}
+	for i := 0; i < len(l.flows) && l.since < now; i++ {
+		f := &l.flows[i]
+		l.Tries = append(l.Tries, Tries{
+			First: int32(l.since), Last: int32(now - 1), Period: Flowing,
+			Weight: uint32(f.Rate), Site: f.Site, Way: f.Way, Doubtful: f.Doubtful,
+		})
+	}
+	l.flows, l.since = append(l.flows[:0], flows...), now
+}
+
+// From returns the first second, from a given one on, in which any of the tries comes. It is after Last if none does.
+func (t *Tries) From(second int64) int64 {
+	late := second - int64(t.First)
+	switch {
+	case late <= 0:
+		return int64(t.First)
+	case t.Period > 0 && second <= int64(t.Last):
+		return second + int64(t.Period) - 1 - int64(uint32(late-1)%uint32(t.Period))
+	}
+	return second
+}

@@ -1,0 +1,134 @@
+package load
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"halvard.example/rollcall/internal/base/varint"
+)
+
+// Shares are kept, and loads are bounded, by the page. A second's is numbered second >> PageBits.
+const (
+	PageBits    = 10
+	PageSeconds = 1 << PageBits
+)
+
+// A Code is the short form of a lane's Share.
+type Code uint16
+
+// CodeOfAll is the only one without shareBits of a share, below the number of zeros that follow those.
+const CodeOfAll Code = math.MaxUint16
+
+// Code returns that of a share which Serve gave.
+func (s Share) Code() Code {
+	if s == All {
+		return CodeOfAll
+	}
+	zeros := max(bits.Len32(uint32(s))-shareBits, 0)
+	return Code(zeros<<shareBits) | Code(s>>zeros)
+}
+
+// Share returns the one that the code stands for.
+func (c Code) Share() Share {
+	if c == CodeOfAll {
+		return All
+	}
+	return max(Share(c%(1<<shareBits))<<(c>>shareBits), 1)
+}
+
+// A Page holds one lane's shares. Nobody changes it. A nil one drops nothing.
+type Page struct {
+	codes []Code
+	// changes has a bit for each second that takes the next code. before counts the bits of the earlier words.
+	before  [PageSeconds / 64]uint16
+	changes [PageSeconds / 64]uint64
+}
+
+// NewPage packs the code of each second.
+func NewPage(seconds *[PageSeconds]Code) *Page {
+	var codes [PageSeconds]Code
+	p, count := Page{}, 0
+	for at, code := range seconds {
+		if at == 0 || code != codes[count-1] {
+			p.changes[at>>6] |= 1 << (at & 63)
+			codes[count] = code
+			count++
+		}
+	}
+	if count == 1 && codes[0] == CodeOfAll {
+		return nil
+	}
+	p.codes = append(p.codes, codes[:p.index(0)]...)
+	return new(p)
+}
+
+// index counts the changes anew from a word on, and returns how many the page has.
+func (p *Page) index(from int) int {
+	count := int(p.before[from])
+	for word := from; word < len(p.changes); word++ {
+		p.before[word] = uint16(count)
+		count += bits.OnesCount64(p.changes[word])
+	}
+	return count
+}
+
+// add gives the page a code from a second on, which is not before its last change.
+func (p *Page) add(at int64, code Code) {
+	switch word, bit := at>>6, uint64(1)<<(at&63); {
+	case p.changes[word]&bit != 0:
+		p.codes[len(p.codes)-1] = code
+	case code != p.codes[len(p.codes)-1]:
+		p.changes[word] |= bit
+		p.codes = append(p.codes, code)
+		p.index(int(word))
+	}
+}
+
+func (p *Page) share(at int64) Share {
+	word := at >> 6
+	return p.codes[int(p.before[word])+bits.OnesCount64(p.changes[word]<<(63-at&63))-1].Share()
+}
+
+// next returns the first change after a second, or the page's end.
+func (p *Page) next(at int64) int64 {
+	for at++; at < PageSeconds; at = at | 63 + 1 {
+		if rest := p.changes[at>>6] >> (at & 63); rest != 0 {
+			return at + int64(bits.TrailingZeros64(rest))
+		}
+	}
+	return PageSeconds
+}
+
+// Append adds the form in which the page travels.
+func (p *Page) Append(data []byte) []byte {
+	if p == nil {
+		return append(data, 0)
+	}
+	for _, word := range p.changes {
+		data = binary.AppendUvarint(data, word)
+	}
+	for _, code := range p.codes {
+		data = binary.LittleEndian.AppendUint16(data, uint16(code))
+	}
+	return data
+}
+
+// ReadPage reads what Append wrote.
+func ReadPage(in *varint.Reader[[]byte]) *Page {
+	first := in.Uint()
+	if first == 0 {
+		return nil
+	}
+	p := new(Page)
+	p.changes[0] = first | 1
+	for word := 1; word < len(p.changes); word++ {
+		p.changes[word] = in.Uint()
+	}
+	p.codes = make([]Code, p.index(0))
+	data := in.Take(2 * int64(len(p.codes)))
+	for i := range len(data) / 2 {
+		p.codes[i] = Code(binary.LittleEndian.Uint16(data[2*i:]))
+	}
+	return p
+}

@@ -1,0 +1,47 @@
+package play
+
+import (
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
+)
+
+// Saved is all that is final in a Play, but for its shares. It can be written as JSON.
+type Saved struct {
+	Progress
+	Gauges []load.Readings
+}
+
+// Save returns a copy of that.
+func (p *Play) Save() *Saved {
+	saved := &Saved{Progress: p.Progress}
+	for _, s := range p.sites {
+		saved.Gauges = append(saved.Gauges, s.gauge.Meters.Clone())
+	}
+	return saved
+}
+
+// Resume takes up a play that was saved, with its shares until then.
+func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
+	p := New(stage, shares.Lottery, saved.Reached)
+	p.Progress = saved.Progress
+	for site := range p.sites {
+		shares.Set(site, saved.Reached, [...]load.Share{load.All, load.All})
+	}
+	for _, r := range shares.Revisions() {
+		p.Shares.Revise(r)
+	}
+	for _, s := range p.sites {
+		s.gauge.Meters = saved.Gauges[s.number].Clone()
+		// A revision replaces a whole page, so that of the frontier must know its earlier shares.
+		b := s.newBlock(s.spanOf(0))
+		s.pageAt(s.first).block = b
+		for transport := range keyset.Transports {
+			for now := b.zero; now < saved.Reached; now++ {
+				b.codes[transport][now-b.zero] = shares.Of(s.number, 1<<transport, now).Code()
+			}
+			page := load.NewPage(&b.codes[transport])
+			p.Shares.Revise(load.Revision{Site: s.number, Transport: transport, From: b.zero, Page: page})
+		}
+	}
+	return p
+}

@@ -1,0 +1,112 @@
+package troupe
+
+import (
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
+)
+
+// An outbox holds what a part will answer.
+type outbox struct {
+	loads  [Stripes][]Point
+	bounds []Point
+	// recent may hold where a point is in its stripe, by a hash of all but its amount. Most tries of a storm join one,
+	// and most that are withdrawn are sent again at once.
+	recent [1 << 13]int32
+	used   bool
+}
+
+func (o *outbox) add(at int64, site, of uint8, amount load.Rate) {
+	list := &o.loads[at>>load.PageBits&(Stripes-1)]
+	place := &o.recent[(at+int64(site)*1531+int64(of)*331)&int64(len(o.recent)-1)]
+	if int(*place) < len(*list) {
+		if p := &(*list)[*place]; p.At == int32(at) && p.Site == site && p.Of == of {
+			p.Amount += amount
+			return
+		}
+	}
+	*place, o.used = int32(len(*list)), true
+	*list = append(*list, Point{amount, int32(at), site, of})
+}
+
+// sift drops the points that have come to nothing.
+func (o *outbox) sift() {
+	for stripe := 0; stripe < Stripes && o.used; stripe++ {
+		kept := o.loads[stripe][:0]
+		for _, p := range o.loads[stripe] {
+			if p.Amount != 0 {
+				kept = append(kept, p)
+			}
+		}
+		o.loads[stripe] = kept
+	}
+}
+
+func (o *outbox) handIn(a *Answer) {
+	for stripe := 0; stripe < Stripes && o.used; stripe++ {
+		if list := o.loads[stripe]; len(list) > 0 {
+			a.Loads[stripe], o.loads[stripe] = append(a.Loads[stripe], list), list[:0]
+		}
+	}
+	if len(o.bounds) > 0 {
+		a.Bounds, o.bounds = append(a.Bounds, o.bounds), o.bounds[:0]
+	}
+	o.used = false
+}
+
+// watch tells of the load in the spans that the cue adds.
+func (p *part) watch() {
+	sites, until := uint64(0), keyset.Always
+	for site, orders := range p.cue.Sites {
+		if len(orders.Watch) > 0 {
+			sites, until = sites|1<<site, max(until, orders.Watch[len(orders.Watch)-1].To)
+		}
+	}
+	for place, log := range p.logs(sites, until) {
+		for i := range log {
+			p.found.Watched += p.tell(place, &log[i], p.cue.Sites[log[i].Site].Watch, 1)
+		}
+	}
+}
+
+// tell adds those of an actor's tries that lie in some spans, or with a sign of -1 withdraws them.
+// It issues a ticket for each that is added and taken to be answered, and returns their number.
+func (p *part) tell(place int32, t *load.Tries, spans []keyset.Span, sign load.Rate) (tries int) {
+	if len(spans) == 0 || int64(t.Last) < spans[0].From || int64(t.First) >= spans[len(spans)-1].To {
+		return 0
+	}
+	a, of := &p.actors[place], uint8(t.Way-1)
+	amount, last := sign*load.Rate(t.Weight), int64(t.Last)
+	for at := t.From(p.cue.Frontier); at <= last; {
+		spans = endingAfter(spans, at)
+		switch {
+		case len(spans) == 0:
+			return tries
+		case at < spans[0].From:
+			at = t.From(spans[0].From)
+		case t.Period == load.Flowing:
+			p.outbox.add(at, t.Site, of+Floods, amount)
+			at = min(last+1, spans[0].To)
+			p.outbox.add(at-1, t.Site, of+Ebb, -amount)
+		default:
+			p.outbox.add(at, t.Site, of, amount)
+			if sign > 0 && t.Answered != 0 {
+				lot := p.shares.Lots(a.key, t.Answered-1).Of(at)
+				p.issue(place, load.Draw{At: int32(at), Least: lot + 1, Most: load.All, Site: t.Site, Way: t.Way})
+			}
+			at += int64(max(t.Period, 1))
+			tries++
+		}
+	}
+	return tries
+}
+
+// endingAfter returns those of some spans that do so.
+func endingAfter(spans []keyset.Span, second int64) []keyset.Span {
+	for step := 1; len(spans) > 0 && spans[0].To <= second; step *= 2 {
+		for step > len(spans) || spans[step-1].To > second {
+			step /= 2
+		}
+		spans = spans[step:]
+	}
+	return spans
+}

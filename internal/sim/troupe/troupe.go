@@ -1,0 +1,126 @@
+// Package troupe plays some of the resolvers against shares that may still change. Package play directs it.
+//
+// Each resolver that can load the root is an actor. It runs ahead, and logs what it sends and which draws its course
+// rests on (actor.go). A [Cue] brings corrected shares. The troupe then plays again those actors that have a draw which
+// now falls the other way, and those whose logs end too soon (tickets.go). Its [Answer] says how their load has changed:
+// to the second where a site is watched (outbox.go), and elsewhere only as a bound for each page (bounds.go).
+//
+// Actors are dealt out to parts, one for each thread, which share nothing but the shares and the histories of shared
+// caches. Each troupe plays the caches that its actors ask. Whenever one is played again, so are those (cast.go).
+package troupe
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
+)
+
+// A Config says who is in a troupe, and what it plays.
+type Config struct {
+	Root     *fastforward.Root
+	Schedule *load.Schedule
+	Roster   *population.Roster
+	Lottery  load.Lottery
+	// Until is when the play ends at the latest.
+	Until int64
+	// Portions lists its resolvers, which are about Size of as many parts as the roster has shards.
+	Portions []Portion
+	Size     int
+	// Threads is the most that work at once, and Room the bytes that it may spend on being quicker.
+	Threads int
+	Room    int64
+}
+
+// A Portion is some of a shard's resolvers, counted in as many parts as the roster has shards.
+type Portion struct{ Shard, From, To int }
+
+// A Troupe takes one cue at a time.
+type Troupe struct {
+	Config
+	shares *load.Shares
+	scene  *fastforward.Scene
+	cast
+	cue Cue
+	// watched holds the spans in which each site's load is told to the second. They are in order, and apart.
+	watched [][]keyset.Span
+	// All logs reach the second extended. Tickets before checked held under the last cue's shares, and unchecked is
+	// where they may not under this one's.
+	extended, checked int64
+	unchecked         []keyset.Span
+}
+
+// New casts a troupe.
+func New(ctx context.Context, config Config) (*Troupe, error) {
+	t := &Troupe{Config: config, shares: load.NewShares(config.Schedule), extended: keyset.Always}
+	t.shares.Lottery = config.Lottery
+	t.scene = &fastforward.Scene{Root: t.Root, Shares: t.shares, Until: t.Until, Cache: t.Roster.Cache}
+	return t, t.enrol(ctx)
+}
+
+// Follow carries out a cue. The first must be Afresh. After an error, the troupe is of no more use.
+func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
+	t.take(cue)
+	answer := &Answer{Findings: Findings{First: cue.Window - 1, Checked: cue.Window}, Unknown: t.unknown}
+	var played []*cache
+	for _, tier := range t.tiers {
+		follow := func(i int) error { return tier[i].follow(ctx, played) }
+		if err := parallel.TryIf(len(played) > 0 || tier[0].hasMuchToDo(), len(tier), follow); err != nil {
+			return nil, err
+		}
+		for _, p := range tier {
+			played = append(played, p.played...)
+			answer.Add(&p.found)
+			p.outbox.handIn(answer)
+		}
+	}
+	t.extended, t.checked = cue.Ahead, answer.Checked
+	return answer, nil
+}
+
+func (t *Troupe) take(cue *Cue) {
+	t.cue = *cue
+	if cue.Afresh {
+		t.shares.Clear()
+		t.watched, t.checked = make([][]keyset.Span, len(t.Root.Sites)), cue.Frontier
+	}
+	t.unchecked = append(t.unchecked[:0], keyset.Span{From: max(t.checked, cue.Frontier), To: cue.Window})
+	for _, r := range cue.Revisions {
+		t.shares.Revise(r)
+		pageEnds := r.From | (load.PageSeconds - 1) + 1
+		t.unchecked = append(t.unchecked, keyset.Span{From: max(r.From, cue.Frontier), To: min(pageEnds, cue.Window)})
+	}
+	t.unchecked = keyset.Merge(slices.DeleteFunc(t.unchecked, func(s keyset.Span) bool { return s.From >= s.To }))
+	for site, orders := range cue.Sites {
+		t.shares.Guess(site, orders.Guess)
+		spans := t.watched[site]
+		for len(spans) > 0 && spans[0].To <= cue.Frontier {
+			spans = spans[1:]
+		}
+		if len(orders.Watch) > 0 {
+			spans = keyset.Merge(append(spans, orders.Watch...))
+		}
+		t.watched[site] = spans
+	}
+}
+
+// follow does a part's share of the cue. Earlier tiers have played some caches in it.
+func (p *part) follow(ctx context.Context, played []*cache) error {
+	p.begin(ctx)
+	p.check()
+	for _, c := range played {
+		for _, place := range p.clients[c.index] {
+			p.summon(place)
+		}
+	}
+	p.extend()
+	p.watch()
+	if err := p.playWaiting(); err != nil {
+		return err
+	}
+	return p.bound()
+}
