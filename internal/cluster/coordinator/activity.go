@@ -5,6 +5,7 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/report"
 )
 
 // An Activity is what a coordinator is doing about a pending run.
@@ -14,6 +15,8 @@ type Activity struct {
 	Fraction float64
 	// Round names the round that is under way, if one is.
 	Round string
+	// Outlook holds the phases of its latest engine.Interim, if the play is a long one.
+	Outlook []report.Phase
 	// Unstaffed is set if the coordinator reaches no worker, and Stranded if it does not reach the journal.
 	Unstaffed, Stranded bool
 }
@@ -27,9 +30,14 @@ func (c *Coordinator) Activities() (activities []Activity) {
 		a := Activity{Charge: charge, Unstaffed: unstaffed, Stranded: stranded}
 		if led := c.leading[charge.Name]; led != nil {
 			a.Fraction, a.Crew = led.fraction(), c.crew(fmt.Sprint(led.inputs), true)
+			if outlook := led.outlook.Load(); outlook != nil {
+				a.Outlook = *outlook
+			}
 			for _, round := range c.rounds {
 				if round.order.Inputs == led.inputs && round.order.Task != nil {
 					a.Round = round.order.Task.String()
+				} else if round.order.Inputs == led.inputs && round.order.Play != nil {
+					a.Round = "overload"
 				}
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/report"
 )
 
 const (
@@ -29,13 +30,15 @@ var errStillNeeded = errors.New("the run will go on")
 type ledRun struct {
 	inputs  journal.Inputs
 	abandon context.CancelCauseFunc
-	// displaced ends its rounds, but neither the solver nor a play, which would have to begin again.
+	// displaced ends its rounds, but not a play, whose troupes would have to begin again.
 	displaced context.Context
 	displace  context.CancelFunc
-	// alone is set while the solver or a play is at work, for which no worker is needed.
+	// alone is set while no round is, so that no worker may be needed.
 	alone atomic.Bool
 	// progress holds the bits of a float64. It is written by the one computation of the run.
 	progress atomic.Uint64
+	// outlook holds the phases of its latest engine.Interim.
+	outlook atomic.Pointer[[]report.Phase]
 }
 
 func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -95,6 +96,11 @@ func (c *Coordinator) rehearse(
 ) (_ []journal.Seal, err error) {
 	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), From: c.checkpoint(run.Inputs)}
 	defer func() { c.leaveOff(ctx, run.Inputs, rehearsal.From, err) }()
+	if run.KeepsRecords() && run.Name != "" {
+		const soonest, rarely = 4 * time.Second, 20
+		rehearsal.InterimDue = newInterval(soonest, rarely).isOver
+		rehearsal.Interim = func(interim engine.Interim) { c.takeInterim(run.Name, led, job, slices.Clone(seals), interim) }
+	}
 	phases, shares, err := c.drive(ctx, run, rehearsal, led)
 	if err != nil {
 		return nil, err
@@ -154,11 +160,12 @@ func (c *Coordinator) drive(
 		return result, err
 	}
 	c.buildOnLatest(ctx, run, rehearsal)
-	began := time.Now()
+	rehearsal.Cast = func(casting engine.Casting) engine.Company { return c.cast(rehearsal.Job, order, casting) }
+	const seldom = 30
+	rehearsal.SaveDue = newInterval(time.Second/2, seldom).isOver
 	rehearsal.Solved = func(checkpoint engine.Checkpoint) {
-		c.log.Log(ctx, roundLevel(order, time.Since(began)), "found the shares", "run", run.Name,
-			"took", time.Since(began))
 		rehearsal.From = checkpoint
+		spreading.Wait()
 		if len(c.config.Peers) > 0 {
 			spreading.Go(func() { c.spread(run.Inputs, checkpoint) })
 		}

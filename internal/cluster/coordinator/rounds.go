@@ -63,7 +63,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	c.changePool(func() {
 		id = c.pool.Start(dispatch.Round{
 			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
-			Operator: w.order.Operator, Local: w.local, Poll: w.order.Collect != nil || w.order.Discard != nil,
+			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(), Patient: w.order.Play != nil,
 		})
 		c.rounds[id], c.idle = round, 0
 	})

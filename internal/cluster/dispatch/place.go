@@ -11,6 +11,8 @@ const (
 	patience = 10
 	// blindPatience applies when nobody has answered, so that there is no pace to compare with.
 	blindPatience = 60
+	// longPatience is that of a Patient poll.
+	longPatience = 600
 	// relayPatience multiplies the wait for a relay, which races its own workers first.
 	relayPatience = 3
 )
@@ -209,6 +211,12 @@ func (p *Pool[R]) overdue(pc *piece[R]) bool {
 		wait = patience
 	}
 	wait += r.pace / 4
+	if r.Patient && r.Poll {
+		if !r.answered || pc.holder.relay {
+			return false
+		}
+		wait = longPatience + 8*r.pace
+	}
 	if pc.holder.relay {
 		wait *= relayPatience
 	}

@@ -41,6 +41,8 @@ type Round struct {
 	// Poll asks every member about the whole range instead of splitting it,
 	// and makes do with the answers of those who reply in good time.
 	Poll bool
+	// Patient gives them far longer, since the work of whoever is left out must be done again from its beginning.
+	Patient bool
 }
 
 type round[R any] struct {

@@ -69,6 +69,7 @@ type run struct {
 	displaced    bool           // until it is computed again
 	polled       bool           // somebody has asked about it again after a pause
 	seals        []journal.Seal // computed for the run's inputs
+	early        []journal.Seal // of its first phases, while the others are being computed
 	alarm        string         // to be raised
 	halt         string         // the reason, to be saved
 }
@@ -169,6 +170,14 @@ func (m *Machine) Written(name string, state journal.Run, err error) {
 	m.decide()
 }
 
+// Interim takes the seals of a run's first phases, ahead of Computed.
+func (m *Machine) Interim(name string, seals []journal.Seal) {
+	if r := m.byName[name]; r != nil && r.computing != nil {
+		r.early = seals
+		m.decide()
+	}
+}
+
 // Computed takes the outcome of a Compute for the named run.
 func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 	r := m.byName[name]
@@ -177,6 +186,7 @@ func (m *Machine) Computed(name string, seals []journal.Seal, err error) {
 	}
 	current := r.computing.Inputs == r.Inputs && !r.abandoned
 	r.computing, r.abandoned = nil, false
+	r.early = nil
 	switch {
 	case !current, r.displaced && errors.Is(err, context.Canceled):
 	case err == nil:
@@ -266,6 +276,8 @@ func (m *Machine) advance(r *run, busy *workload, able bool) {
 	}
 	admitted := r.displaced && r.polled && busy.readmits() || busy.admits(&r.Run, priority, m.threads)
 	switch {
+	case r.early != nil && mine && !r.abandoned:
+		m.sealEarly(r)
 	case r.computing != nil:
 		if mine && able && m.renewalDue(r) {
 			m.claim(r)

@@ -17,13 +17,28 @@ func (m *Machine) seal(r *run) {
 		m.actions.Alarm = append(m.actions.Alarm, journal.Alarm{Run: r.Name, Epoch: r.Epoch, Reason: r.alarm})
 		return
 	}
+	m.actions.Seal = append(m.actions.Seal, r.sealing(r.seals))
+}
+
+// sealEarly makes one try, and leaves any trouble to seal.
+func (m *Machine) sealEarly(r *run) {
+	first, sealing := r.Run, r.sealing(r.early)
+	first.Phases = first.Phases[:min(len(r.early), len(first.Phases))]
+	if len(sealing.Seals) > 0 && contradiction(first, r.early) == "" {
+		m.beginWrite(r)
+		m.actions.Seal = append(m.actions.Seal, sealing)
+	}
+	r.early = nil
+}
+
+func (r *run) sealing(seals []journal.Seal) journal.Sealing {
 	sealing := journal.Sealing{Run: r.Name, Epoch: r.Epoch}
-	for i, seal := range r.seals {
+	for i, seal := range seals {
 		if r.Awaits(i) || i > r.Saved && i <= r.Target {
 			sealing.Seals = append(sealing.Seals, seal)
 		}
 	}
-	m.actions.Seal = append(m.actions.Seal, sealing)
+	return sealing
 }
 
 func contradiction(state journal.Run, seals []journal.Seal) string {

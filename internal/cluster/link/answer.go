@@ -10,11 +10,12 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
-// Answer holds a Task's results, or verdict blocks by shard. Nobody changes one.
+// Answer holds a Task's results, verdict blocks by shard, or a Play's seats. Nobody changes one.
 type Answer struct {
 	// Results are encoded, and for disjoint ranges.
 	Results [][]byte
 	Blocks  map[int][]byte
+	Seats   []Seat
 }
 
 // Bytes returns the size of the results.
@@ -30,6 +31,7 @@ func (a *Answer) Join(others ...*Answer) *Answer {
 	all := &Answer{Blocks: map[int][]byte{}}
 	for _, part := range append([]*Answer{a}, others...) {
 		all.Results = append(all.Results, part.Results...)
+		all.Seats = append(all.Seats, part.Seats...)
 		maps.Copy(all.Blocks, part.Blocks)
 	}
 	return all

@@ -89,7 +89,7 @@ func (n Node) Mismatch() string {
 	return ""
 }
 
-// Order says what to do for some shards. One of Task, Collect, Discard and Rebuild is set.
+// Order says what to do for some shards. One of Task, Collect, Discard, Rebuild and Play is set.
 type Order struct {
 	Inputs   journal.Inputs
 	Priority dispatch.Priority
@@ -108,6 +108,7 @@ type Order struct {
 	// Discard asks for whatever is kept of some phases to be removed.
 	Discard []engine.Key
 	Rebuild *Rebuild
+	Play    *Play
 }
 
 // Rebuild asks for verdict blocks to be computed again. The assigned range indexes Shards.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime"
 	"time"
 	"weak"
 
@@ -28,6 +27,9 @@ func (w *Worker) do(ctx context.Context, assign *link.Assign, attempt *link.Atte
 	w.engaged.Store(true)
 	for _, blob := range assign.Blobs {
 		w.inputs.add(blob)
+	}
+	if assign.Play != nil {
+		return w.direct(ctx, assign, attempt)
 	}
 	return w.computations.answer(ctx, assign, attempt, w.compute)
 }
@@ -125,14 +127,7 @@ func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards disp
 		}
 		return granted
 	}
-	options.Yield = func() {
-		if t.job.contested.Load() {
-			runtime.Gosched() // Or a colleague's small run would wait out whole time slices at each of its hops.
-		}
-		for t.job.paused.Load() && ctx.Err() == nil {
-			parallel.Sleep(ctx, linger/4)
-		}
-	}
+	options.Yield = func() { t.job.yield(ctx) }
 	if t.Keep {
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
 	}

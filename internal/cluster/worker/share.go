@@ -2,8 +2,12 @@ package worker
 
 import (
 	"cmp"
+	"context"
 	"math"
+	"runtime"
 	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // shareTime pauses every job that is less urgent than some other. Of the rest, each operator has equally many at
@@ -35,5 +39,15 @@ func shareTime(all []*computation) {
 			job.paused.Store(place >= fewest)
 			job.contested.CompareAndSwap(false, len(urgent) > 1)
 		}
+	}
+}
+
+// yield waits while the job is paused.
+func (j *job) yield(ctx context.Context) {
+	if j.contested.Load() {
+		runtime.Gosched() // Or a colleague's small run would wait out whole time slices at each of its hops.
+	}
+	for j.paused.Load() && ctx.Err() == nil {
+		parallel.Sleep(ctx, linger/4)
 	}
 }

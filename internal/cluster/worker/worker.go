@@ -62,6 +62,7 @@ type Worker struct {
 	inputs       *inputs
 	jobs         *jobs.Cache
 	computations computations
+	plays        plays
 	memory       *memory.Guard
 	turns        *turns.Pool
 	resting      int64
@@ -92,6 +93,7 @@ func New(config Config) (*Worker, error) {
 		turns: config.Turns, resting: config.Resting,
 		log: log, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
 	}
+	w.plays.byID = map[string]*play{}
 	w.computations.forget, w.computations.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
 	if config.Portions != nil {
 		portion := config.Memory.Budget()
@@ -108,7 +110,7 @@ func New(config Config) (*Worker, error) {
 
 func (w *Worker) measure(metrics promauto.Factory) {
 	w.shards = metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "rollcall_worker_shards_total", Help: "Shards computed, for a round or to rebuild a lost verdict block.",
+		Name: "rollcall_worker_shards_total", Help: "Shards computed, for a round, a play or a lost verdict block.",
 	}, []string{"purpose"})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "rollcall_worker_block_bytes", Help: "Verdict blocks on disk.",
@@ -118,6 +120,7 @@ func (w *Worker) measure(metrics promauto.Factory) {
 // Close stops the computations, and writes the verdict blocks that are still in memory.
 func (w *Worker) Close() {
 	w.computations.clear()
+	w.plays.dismiss(func(string, *play) bool { return true })
 	w.blocks.Close()
 }
 
@@ -151,6 +154,7 @@ func (w *Worker) receive(m link.Message) {
 	case m.Release != nil:
 		w.engaged.Store(false)
 		w.computations.release(*m.Release)
+		w.plays.dismiss(func(_ string, p *play) bool { return p.inputs == *m.Release })
 	default:
 		w.stranded.Store(m.Stranded)
 	}

@@ -28,7 +28,7 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	data := appendCounts(nil, t.shards, t.firstPhase, int(t.kind), t.lottery, int(t.closer), len(t.shares))
+	data := appendCounts(nil, t.shards, t.firstPhase, t.unfinished, int(t.kind), t.lottery, int(t.closer), len(t.shares))
 	for _, shares := range t.shares {
 		data = appendField(data, shares)
 	}
@@ -38,7 +38,7 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
-	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint())}
+	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), unfinished: int(in.Uint())}
 	t.kind, t.lottery = taskKind(in.UpTo(int64(in.Uint()), int(forLoad))), int(in.Uint())
 	t.closer = in.Uint()
 	for range in.Count() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -36,12 +37,16 @@ type Rehearsal struct {
 	// From may hold what an earlier rehearsal of the job has solved. Solved is given what this one has, and may be nil.
 	From   Checkpoint
 	Solved func(Checkpoint)
-	// Due, unless nil, is often asked during the play whether Solved wants what is final so far.
-	Due func() bool
+	// SaveDue and InterimDue are often asked during the play whether it is time to call Solved or Interim.
+	// Either may be nil.
+	SaveDue, InterimDue func() bool
+	Interim             func(Interim)
 	// Progress is told of each stage as it begins, and of the share of it that this process has done. It may be nil.
 	Progress func(stage Stage, share float64)
 
 	stage Stage
+	// nextInterim is the first phase in which another would have news.
+	nextInterim int
 }
 
 // Run returns the report and the shares of each phase from the first.
@@ -93,12 +98,8 @@ func (r *Rehearsal) solve(ctx context.Context) (_ *solution, err error) {
 	h.mayGo = func(phases []report.Phase) bool {
 		return !slices.ContainsFunc(phases, func(p report.Phase) bool { return p.Decision != report.Go })
 	}
-	h.between = func(h *holding) error {
-		if r.Due != nil && r.Due() {
-			r.Solved(Checkpoint{&solution{s.Census, h.snapshot()}})
-		}
-		return nil
-	}
+	r.nextInterim = load.Past
+	h.between = func(h *holding) error { return r.pause(ctx, s, h) }
 	s.held, err = h.run(ctx, s.held)
 	if err == nil {
 		err = r.gauge(ctx, s)
@@ -118,11 +119,6 @@ func (r *Rehearsal) tell(share float64) {
 	if r.Progress != nil {
 		r.Progress(r.stage, share)
 	}
-}
-
-// reaching returns what tells of the progress through some seconds.
-func (r *Rehearsal) reaching(from, to int64) func(second int64) {
-	return func(second int64) { r.tell(float64(second-from) / float64(max(to-from, 1))) }
 }
 
 func (r *Rehearsal) round(ctx context.Context, task *Task) (*Result, error) {

@@ -46,7 +46,7 @@ type Precedent struct {
 
 // Tallies returns what a Precedent needs of each phase that a task has given records for. The others are nil.
 func (r *Result) Tallies(task *Task) ([][]byte, error) {
-	if task.kind != forRecords {
+	if !task.isFinal() {
 		return nil, nil
 	}
 	tallies := make([][]byte, len(task.shares))
@@ -58,7 +58,7 @@ func (r *Result) Tallies(task *Task) ([][]byte, error) {
 
 // Repeats reports whether the task gives the records of all phases against these shares, as a Revision can.
 func (t *Task) Repeats(shares []Shares) bool {
-	return !t.provisional && t.firstPhase == 0 && slices.EqualFunc(t.shares, shares, bytes.Equal)
+	return t.isFinal() && t.firstPhase == 0 && slices.EqualFunc(t.shares, shares, bytes.Equal)
 }
 
 // Compute returns what Job.Compute would for all of a task that Repeats the earlier job's, or population.ErrLargeDelta.
@@ -204,3 +204,6 @@ func (p *patch) regroup(tally *judge.Tally) {
 	}
 	tally.Groups = groups
 }
+
+// isFinal reports whether the task gives the records that are sealed.
+func (t *Task) isFinal() bool { return t.kind == forRecords && t.unfinished == 0 }

@@ -24,6 +24,8 @@ type Task struct {
 	// firstPhase is the first that is to be judged.
 	firstPhase int
 	kind       taskKind
+	// unfinished is how many of the last phases have no final shares, so that their records must not be kept.
+	unfinished int
 	// lottery is the number of the one that the shares are of.
 	lottery int
 	// closer is as in census.Sample.

@@ -64,7 +64,7 @@ func (t *thread) take(index int) error {
 	for phase := t.task.firstPhase; phase < phases; phase++ {
 		block := t.block(phase)
 		t.result.hashes[index] = append(t.result.hashes[index], BlockHash(block))
-		if t.keep != nil {
+		if t.keep != nil && phase < phases-t.task.unfinished {
 			t.keep(t.job.keys[phase], index, block)
 		}
 	}

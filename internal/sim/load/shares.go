@@ -190,16 +190,19 @@ func (l Lots) Of(now int64) Share { return min(Share(l.Key(now)>>32), All-1) }
 
 // FirstDropped returns the first of some tries that a site drops, or one that is not before a horizon.
 func (s *Shares) FirstDropped(site int, way Way, lots Lots, first, period, horizon int64) int64 {
-	for first < horizon {
-		share, until := s.At(site, way, first)
-		until = min(until, horizon)
-		if share == All {
-			first += (until - first + period - 1) / period * period
-		}
-		for ; first < until; first += period {
+	const mostSingly = 4
+	for calm := 0; first < horizon; first += period {
+		switch share := s.Of(site, way, first); {
+		case share != All:
+			calm = 0
 			if lots.Of(first) >= share {
 				return first
 			}
+		case calm < mostSingly:
+			calm++
+		default:
+			calm = 0
+			first += (min(s.NextDrop(site, way, first), horizon) - first - 1) / period * period
 		}
 	}
 	return first

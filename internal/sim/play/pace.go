@@ -52,8 +52,7 @@ func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 }
 
 func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
-	const entriesPerPlay = 16
-	switch work := found.Played + found.Logged/entriesPerPlay; {
+	switch work := found.Work(); {
 	case found.Checked < cue.Window:
 		p.width = max(found.Checked-found.First-1, 1)
 	case cue.Afresh:

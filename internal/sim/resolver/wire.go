@@ -4,6 +4,7 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 )
 
 // Connect tells a wire all that the resolver sends from a second on, which none of its events may precede.
@@ -27,8 +28,12 @@ func (r *Resolver) tell(f *outcome, kind Event, g *load.Regime, site int, way lo
 		First: int32(at), Last: int32(at + how.more*how.period), Period: int32(how.period),
 		Site: uint8(site), Way: g.Sites[site].Reached(way),
 	}
-	if r.Validates() && (f.try > 0 || f.began != r.countedAt[kind]) {
-		tries.Weight = uint32(r.weightOf(f))
+	switch {
+	case !r.Validates():
+	case f.try > 0:
+		tries.Weight = uint32(load.Rate(max(f.queries, 1)) * load.PerSecond)
+	case f.began != r.countedAt[kind]:
+		tries.Weight = uint32(r.firstWeight)
 	}
 	if f.pending && how.period > 0 {
 		tries.Answered = uint8(kind) + 1
@@ -49,12 +54,25 @@ func (r *Resolver) tell(f *outcome, kind Event, g *load.Regime, site int, way lo
 	}
 }
 
-// weightOf returns the queries that a fetch's present try stands for. The first also stands for those that are
-// repeated because a reply is lost, in a fetch that does not lose them all.
-func (r *Resolver) weightOf(f *outcome) load.Rate {
+// sendsPlainly reports whether a fetch that begins in a second, and is answered at once, sends nothing but one try.
+func (r *Resolver) sendsPlainly(kind Event, began int64) bool {
+	return len(r.Upstreams) == 0 && began != r.countedAt[kind] && r.Validates()
+}
+
+// sendAnswered is a short way to tell of such fetches at its home, a period apart in a span.
+func (r *Resolver) sendAnswered(kind Event, way load.Way, span keyset.Span, period int64) {
+	r.Wire.Send(load.Tries{
+		First: int32(span.From), Last: int32(span.To - 1), Period: int32(period), Weight: uint32(r.firstWeight),
+		Site: r.route.Home, Way: way, Answered: uint8(kind) + 1,
+	})
+}
+
+// weighFirstTry returns the queries that a fetch's first try stands for: itself, and those that are repeated because
+// a reply is lost, in a fetch that does not lose them all.
+func (r *Resolver) weighFirstTry() load.Rate {
 	loss, tries := load.Rate(r.behaviour.LossPPB), load.Rate(r.route.Tries)*load.PerSecond
-	if f.try > 0 || loss == 0 || loss == draw.Billion {
-		return load.Rate(max(f.queries, 1)) * load.PerSecond
+	if loss == 0 || loss == draw.Billion {
+		return load.PerSecond
 	}
 	allLost := load.Rate(r.allLostPPB)
 	weight := load.PerSecond*draw.Billion/(draw.Billion-loss) - tries*allLost/(draw.Billion-allLost)

@@ -45,6 +45,12 @@ type Findings struct {
 	Played, Logged, Watched int
 }
 
+// Work is in the time that playing one actor takes, for a few entries.
+func (f *Findings) Work() int {
+	const entriesPerPlay = 16
+	return f.Played + f.Logged/entriesPerPlay
+}
+
 // Add takes in other actors' findings.
 func (f *Findings) Add(other *Findings) {
 	f.First, f.Checked = min(f.First, other.First), min(f.Checked, other.Checked)

@@ -1,0 +1,190 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/play"
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+const (
+	// fewestShardsCast is the least for which a play is worth its exchanges with workers.
+	fewestShardsCast = 8
+	// mostFailedCues is how often troupes may fail, as against being lost, before their play does.
+	mostFailedCues = 3
+	// Playing one resolver again takes about perPlay, and casting it perCasting and bytesPerActor.
+	perPlay, perCasting = 10 * time.Microsecond, 40 * time.Microsecond
+	bytesPerActor       = 1 << 10
+)
+
+// A company is the troupes of one play on the workers. Each has a seat, which is a range of positions.
+type company struct {
+	*Coordinator
+	job     *engine.Job
+	order   link.Order
+	id      string
+	casting engine.Casting
+	// seats holds those that are taken by their ID, and vacant the ranges that lack one.
+	seats    map[uint64]link.Seat
+	vacant   []dispatch.Range
+	failures int
+
+	// quickest is the time of any exchange. waited is how much longer the latest ones took than the leader would have
+	// alone, and then it plays by itself.
+	quickest, waited time.Duration
+	alone            *engine.Company
+	exchanges, bytes int
+}
+
+// cast returns the troupes for one of a job's plays.
+func (c *Coordinator) cast(job *engine.Job, order link.Order, casting engine.Casting) engine.Company {
+	if job.Shards() < fewestShardsCast {
+		return job.Alone(casting, runtime.GOMAXPROCS(0))
+	}
+	own := &company{
+		Coordinator: c, job: job, order: order, id: rand.Text(), casting: casting,
+		seats: map[uint64]link.Seat{}, vacant: []dispatch.Range{{To: job.Shards()}}, quickest: dispatch.TickEvery,
+	}
+	return engine.Company{Cast: own.exchange, Slack: own.slack, Dismiss: own.dismiss}
+}
+
+func (c *company) send(ctx context.Context, order link.Play, shards dispatch.Range) (*link.Answer, error) {
+	order.ID = c.id
+	w := work{order: c.order, shards: shards}
+	w.order.Play = &order
+	return c.share(ctx, w)
+}
+
+func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) {
+	if c.alone != nil {
+		return c.alone.Cast(ctx, cue)
+	}
+	if err := c.fill(ctx); err != nil {
+		return nil, err
+	}
+	encoded, err := cue.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	order, began := link.Play{Cue: encoded}, time.Now()
+	if cue.Afresh {
+		order.Seats = slices.Collect(maps.Keys(c.seats))
+	}
+	replies, err := c.send(ctx, order, dispatch.Range{To: 1})
+	if err != nil {
+		return nil, err
+	}
+	answers, err := c.read(replies.Seats)
+	if err == nil && c.isBetterAlone(answers, time.Since(began)) {
+		c.dismiss()
+		c.alone, err = new(c.job.Alone(c.casting, runtime.GOMAXPROCS(0))), play.ErrRecast
+	}
+	return answers, err
+}
+
+// fill finds workers for the vacant ranges.
+func (c *company) fill(ctx context.Context) error {
+	taken := make([]*link.Answer, len(c.vacant))
+	err := parallel.Limited(ctx, len(taken), len(taken), func(ctx context.Context, i int) (err error) {
+		taken[i], err = c.send(ctx, link.Play{Casting: &c.casting}, c.vacant[i])
+		return err
+	})
+	for i := 0; i < len(taken) && err == nil; i++ {
+		for _, seat := range taken[i].Seats {
+			c.seats[seat.ID] = seat
+		}
+	}
+	c.vacant = nil
+	return err
+}
+
+// read decodes the answer of each seat. If any has none, it is vacant from then on.
+func (c *company) read(replies []link.Seat) ([]*troupe.Answer, error) {
+	var failure error
+	encoded := make(map[uint64][]byte, len(replies))
+	for _, reply := range replies {
+		if _, counts := c.seats[reply.ID]; counts && reply.Failure != nil {
+			failure = reply.Failure
+		} else if counts && reply.Answer != nil {
+			encoded[reply.ID] = reply.Answer
+			c.bytes += len(reply.Answer)
+		}
+	}
+	c.exchanges++
+	if len(encoded) < len(c.seats) {
+		return nil, c.vacate(encoded, failure)
+	}
+	all, answers := slices.Collect(maps.Values(encoded)), make([]*troupe.Answer, len(encoded))
+	const worthSharing = 1 << 15
+	return answers, parallel.TryIf(len(all)*len(all[0]) > worthSharing, len(all), func(i int) error {
+		answers[i] = new(troupe.Answer)
+		return answers[i].UnmarshalBinary(all[i])
+	})
+}
+
+func (c *company) vacate(answered map[uint64][]byte, failure error) error {
+	for id, seat := range c.seats {
+		if answered[id] == nil {
+			c.vacant = append(c.vacant, seat.Shards)
+			delete(c.seats, id)
+		}
+	}
+	if failure != nil {
+		c.failures++
+	}
+	if c.failures == mostFailedCues {
+		return failure
+	}
+	c.log.Info("casting lost troupes again", "troupes", len(c.vacant), "left", len(c.seats))
+	return play.ErrRecast
+}
+
+func (c *company) threads() (threads int) {
+	for _, seat := range c.seats {
+		threads += seat.Threads
+	}
+	return max(threads, 1)
+}
+
+// isBetterAlone reports whether rounds have been so small, for so long, that the exchanges have cost more than casting
+// everybody here would. That happens where a few resolvers crowd a site for months.
+func (c *company) isBetterAlone(answers []*troupe.Answer, took time.Duration) bool {
+	useful := 0
+	for _, a := range answers {
+		useful += a.Work() - min(2*a.InVain, a.Flips)
+	}
+	threads, resolvers := time.Duration(runtime.GOMAXPROCS(0)), c.job.Roster().Len()
+	c.quickest = min(c.quickest, took)
+	c.waited = max(c.waited+min(took, 2*c.quickest)-2*time.Duration(useful)*perPlay/threads, 0)
+	return c.waited > time.Second/2+2*time.Duration(resolvers)*perCasting/threads &&
+		int64(resolvers)*bytesPerActor < engine.Room()
+}
+
+func (c *company) slack() int {
+	if c.alone != nil {
+		return c.alone.Slack()
+	}
+	return c.threads()*int(c.quickest/perPlay) + c.job.Alone(c.casting, c.threads()).Slack()
+}
+
+func (c *company) dismiss() {
+	if c.alone != nil {
+		return
+	}
+	c.log.Log(context.Background(), roundLevel(c.order, time.Hour), "dismissed the troupes",
+		"troupes", len(c.seats), "exchanges", c.exchanges, "bytes", c.bytes, "quickest", c.quickest)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), workerWait)
+		defer cancel()
+		_, _ = c.send(ctx, link.Play{}, dispatch.Range{To: 1}) // Any that miss it expire.
+	}()
+}

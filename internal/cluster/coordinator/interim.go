@@ -1,0 +1,40 @@
+package coordinator
+
+import (
+	"time"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
+)
+
+// An interval says when a long play next pauses for something that is not needed to finish it.
+type interval struct {
+	// Each pause is followed by at least least, and by factor times its own length.
+	least, factor time.Duration
+	due, paused   time.Time
+}
+
+func newInterval(least, factor time.Duration) *interval {
+	return &interval{least: least, factor: factor, due: time.Now().Add(least)}
+}
+
+// isOver reports whether a pause begins now. The next call takes it to have ended.
+func (i *interval) isOver() bool {
+	now := time.Now()
+	if !i.paused.IsZero() {
+		i.due, i.paused = now.Add(max(i.least, i.factor*now.Sub(i.paused))), time.Time{}
+	}
+	if now.After(i.due) {
+		i.paused = now
+	}
+	return !i.paused.IsZero()
+}
+
+// takeInterim seals the phases that have ended after some known ones, and keeps the outlook for the rest.
+func (c *Coordinator) takeInterim(run string, led *ledRun, job *engine.Job, known []journal.Seal, interim engine.Interim) {
+	led.outlook.Store(new(interim.Phases))
+	seals, err := c.keepAll(job, known, interim.Phases[:len(interim.Shares)], interim.Shares)
+	if err == nil { // The end of the rehearsal meets any error again.
+		c.changeMachine(func() { c.machine.Interim(run, seals) })
+	}
+}

@@ -1,0 +1,194 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+// playExpiry ends a play whose leader is lost. If it is only busy, it casts the troupes again.
+const playExpiry = 20 * time.Second
+
+// plays holds the worker's troupes between their cues, by the ID of their play.
+type plays struct {
+	mu   sync.Mutex
+	byID map[string]*play
+}
+
+type play struct {
+	inputs journal.Inputs
+	expiry *time.Timer
+	// The lock of plays guards these. Seats leave while they follow a cue, which is counted in cues.
+	seats []*seat
+	cues  int
+	// cramped is set once a troupe has been given up for want of memory.
+	cramped bool
+}
+
+type seat struct {
+	link.Seat
+	casting engine.Casting
+	troupe  *troupe.Troupe
+	// room is the bytes that the troupe may spend on being quicker.
+	room int64
+}
+
+// sit takes a seat. Any other play of the same inputs is then most likely that of a lost leader.
+func (ps *plays) sit(assign *link.Assign, threads int) link.Seat {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	id := assign.Play.ID
+	if ps.byID[id] == nil {
+		for _, other := range ps.byID {
+			if other.inputs == assign.Inputs {
+				other.expiry.Reset(orphanLife / 3)
+			}
+		}
+		p := &play{inputs: assign.Inputs}
+		p.expiry = time.AfterFunc(playExpiry, func() {
+			ps.dismiss(func(_ string, other *play) bool { return other == p && p.cues == 0 })
+		})
+		ps.byID[id] = p
+	}
+	p, s := ps.byID[id], &seat{Seat: link.Seat{ID: rand.Uint64(), Shards: assign.Shards}}
+	if len(p.seats) == 0 {
+		s.Threads = threads
+	}
+	if !p.cramped {
+		s.room = engine.Room() / int64(1+3*len(p.seats))
+	}
+	s.casting, p.seats = *assign.Play.Casting, append(p.seats, s)
+	return s.Seat
+}
+
+func (ps *plays) dismiss(over func(id string, p *play) bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for id, p := range ps.byID {
+		if over(id, p) {
+			p.expiry.Stop()
+			p.seats = nil
+			delete(ps.byID, id)
+		}
+	}
+}
+
+// borrow returns the seats that an order is for. Those that have followed its cue must be given back.
+func (ps *plays) borrow(order *link.Play) (seats []*seat, giveBack func(seats []*seat, cramped bool)) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.byID[order.ID]
+	if p == nil {
+		return nil, func([]*seat, bool) {}
+	}
+	seats = slices.DeleteFunc(p.seats, func(s *seat) bool {
+		return order.Seats != nil && !slices.Contains(order.Seats, s.ID)
+	})
+	p.seats = nil
+	p.cues++
+	return seats, func(seats []*seat, cramped bool) {
+		ps.mu.Lock()
+		defer ps.mu.Unlock()
+		p.seats, p.cramped = append(p.seats, seats...), p.cramped || cramped
+		p.cues--
+		p.expiry.Reset(playExpiry)
+	}
+}
+
+// direct carries out an order for a play.
+func (w *Worker) direct(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
+	switch order := assign.Play; {
+	case order.Casting != nil:
+		return &link.Answer{Seats: []link.Seat{w.plays.sit(assign, w.node.Threads)}}, nil
+	case order.Cue != nil:
+		return w.computations.answer(ctx, assign, attempt, w.follow)
+	}
+	w.plays.dismiss(func(id string, _ *play) bool { return id == assign.Play.ID })
+	return &link.Answer{}, nil
+}
+
+// follow gives a cue to the worker's troupes. If anything goes wrong they are gone, and the leader casts others.
+// After a lack of memory those do without all that only makes them quicker, and the next lack is a failure.
+func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer, _ error) {
+	seats, giveBack := w.plays.borrow(c.Play)
+	tries := 1
+	if slices.ContainsFunc(seats, func(s *seat) bool { return s.room > 0 }) {
+		tries = 2
+	}
+	var tried, cramped bool
+	job := memory.Job{ID: c.Inputs, Priority: int(c.Priority)}
+	err := w.memory.Do(ctx, job, tries, func(ctx context.Context, triesLeft int) error {
+		if tried {
+			cramped = triesLeft < tries
+			return memory.ErrInterrupted
+		}
+		tried = true
+		return parallel.Catch(func() (err error) {
+			answer.Seats, err = w.cueAll(ctx, c, seats)
+			return err
+		})
+	})
+	if err == nil {
+		giveBack(seats, false)
+		return answer, nil
+	}
+	giveBack(nil, cramped)
+	answer.Seats = nil
+	if ctx.Err() == nil && !errors.Is(err, memory.ErrInterrupted) {
+		w.log.Warn("cannot play the overload", "error", err)
+		for _, s := range seats {
+			answer.Seats = append(answer.Seats, link.Seat{ID: s.ID, Failure: link.Failure(err)})
+		}
+	}
+	return answer, nil
+}
+
+func (w *Worker) cueAll(ctx context.Context, c *computation, seats []*seat) ([]link.Seat, error) {
+	var cue troupe.Cue
+	if len(seats) == 0 {
+		return nil, nil
+	}
+	if err := cue.UnmarshalBinary(c.Play.Cue); err != nil {
+		return nil, err
+	}
+	w.computations.change(func() { c.running = true })
+	c.job.yield(ctx)
+	answers := make([]link.Seat, len(seats))
+	return answers, parallel.TryIf(w.node.Threads > 1, len(seats), func(i int) (err error) {
+		answers[i].ID = seats[i].ID
+		answers[i].Answer, err = w.cue(ctx, c, seats[i], &cue)
+		return err
+	})
+}
+
+func (w *Worker) cue(ctx context.Context, c *computation, s *seat, cue *troupe.Cue) ([]byte, error) {
+	if s.troupe == nil {
+		if !cue.Afresh { // It is the loser of a race for its range.
+			return nil, nil
+		}
+		job, err := w.prepare(ctx, c)
+		if err != nil {
+			return nil, err
+		}
+		s.troupe, err = job.Troupe(ctx, s.casting, engine.Range(s.Shards), w.node.Threads, s.room)
+		if err != nil {
+			return nil, err
+		}
+		w.shards.WithLabelValues("play").Add(float64(s.Shards.Len()))
+	}
+	answer, err := s.troupe.Follow(ctx, cue)
+	if err != nil {
+		return nil, err
+	}
+	return answer.MarshalBinary()
+}
