@@ -107,7 +107,11 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	if err := t.player.Start(t.drawn.Key, b); err != nil {
 		return err
 	}
-	for from, doubled := scene.Origin, int64(0); ; doubled++ {
+	from := max(scene.Shares.FirstLottery()-t.player.Resolver().LongestFetch(), scene.Origin)
+	if err := t.player.Run(from); err != nil {
+		return err
+	}
+	for doubled := int64(0); ; doubled++ {
 		t.left = t.patience << max(doubled-1, 0)
 		t.log.Open(scene.Shares, from)
 		t.player.Resolver().Connect(&t.log, relays, from)

@@ -10,13 +10,13 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// Past stands for the time before the first phase.
+// Past stands for the time from the FirstLottery to the first phase.
 const Past = -1
 
 // SpanOf returns that of a phase, or of the Past.
 func (s *Schedule) SpanOf(phase int) keyset.Span {
 	if phase == Past {
-		return keyset.Span{From: s.Origin, To: s.Phases[0].From}
+		return keyset.Span{From: s.FirstLottery(), To: s.Phases[0].From}
 	}
 	return s.Phases[phase].Span
 }

@@ -104,6 +104,9 @@ func (g *Gauge) reach(now int64, floods *Traffic) {
 		phase = s.PhaseAt(now)
 	}
 	span := s.SpanOf(phase)
+	if phase == Past {
+		span.From = s.Origin
+	}
 	regime := s.RegimeAt(now)
 	g.present, g.regime = &g.Meters[1+phase], &regime.Sites[g.site]
 	g.day = int((now - span.From) / input.Day)
