@@ -37,7 +37,7 @@ var (
 
 func stageOf(p *plan.Plan, people *population.Population, seed uint64) troupe.Config {
 	roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), seed))
-	root := fastforward.NewRoot(resolver.NewWorld(must.Have(keyset.Build(p))))
+	root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
 	return troupe.Config{Root: root, Schedule: load.NewSchedule(root.Timeline), Roster: roster, Until: root.End}
 }
 
