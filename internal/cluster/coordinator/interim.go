@@ -10,11 +10,12 @@ import (
 // An interval says when a long play next pauses for something that is not needed to finish it.
 type interval struct {
 	// Each pause is followed by at least least, and by factor times its own length.
-	least, factor time.Duration
-	due, paused   time.Time
+	least       time.Duration
+	factor      int
+	due, paused time.Time
 }
 
-func newInterval(least, factor time.Duration) *interval {
+func newInterval(least time.Duration, factor int) *interval {
 	return &interval{least: least, factor: factor, due: time.Now().Add(least)}
 }
 
@@ -22,7 +23,7 @@ func newInterval(least, factor time.Duration) *interval {
 func (i *interval) isOver() bool {
 	now := time.Now()
 	if !i.paused.IsZero() {
-		i.due, i.paused = now.Add(max(i.least, i.factor*now.Sub(i.paused))), time.Time{}
+		i.due, i.paused = now.Add(max(i.least, time.Duration(i.factor)*now.Sub(i.paused))), time.Time{}
 	}
 	if now.After(i.due) {
 		i.paused = now
@@ -31,7 +32,9 @@ func (i *interval) isOver() bool {
 }
 
 // takeInterim seals the phases that have ended after some known ones, and keeps the outlook for the rest.
-func (c *Coordinator) takeInterim(run string, led *ledRun, job *engine.Job, known []journal.Seal, interim engine.Interim) {
+func (c *Coordinator) takeInterim(
+	run string, led *ledRun, job *engine.Job, known []journal.Seal, interim engine.Interim,
+) {
 	led.outlook.Store(new(interim.Phases))
 	seals, err := c.keepAll(job, known, interim.Phases[:len(interim.Shares)], interim.Shares)
 	if err == nil { // The end of the rehearsal meets any error again.

@@ -99,7 +99,9 @@ func (c *Coordinator) rehearse(
 	if run.KeepsRecords() && run.Name != "" {
 		const soonest, rarely = 4 * time.Second, 20
 		rehearsal.InterimDue = newInterval(soonest, rarely).isOver
-		rehearsal.Interim = func(interim engine.Interim) { c.takeInterim(run.Name, led, job, slices.Clone(seals), interim) }
+		rehearsal.Interim = func(interim engine.Interim) {
+			c.takeInterim(run.Name, led, job, slices.Clone(seals), interim)
+		}
 	}
 	phases, shares, err := c.drive(ctx, run, rehearsal, led)
 	if err != nil {

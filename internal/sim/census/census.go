@@ -20,7 +20,8 @@ type Census struct {
 	// Sites holds each phase's figures.
 	Sites [][]report.Site
 	// ShortFrom holds, for the past and then for each phase, the first second in which a site may lack capacity for the
-	// load that the records rest on, or keyset.Never. ShortOfMost says whether one may for the most that anybody could send.
+	// load that the records rest on, or keyset.Never. ShortOfMost says whether one may for the most that anybody could
+	// send.
 	ShortFrom   []int64
 	ShortOfMost []bool
 	// Close has a bit for each site that is short only for want of a denser sample, before any really is.

@@ -26,7 +26,7 @@ type heading struct {
 
 // A column is a list of entries, in varints:
 //
-//	age of its form | [period | weight | times | way] | first second, less the last entry's | last second, less the first
+//	age of its form | [period | weight | times | way] | first second, less the last entry's | length
 //
 // The form follows if its age is zero.
 type column struct {

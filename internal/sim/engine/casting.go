@@ -39,7 +39,8 @@ func (j *Job) Troupe(ctx context.Context, c Casting, positions Range, threads in
 	for position := range j.Shards() {
 		switch shard := j.shardAt(position); {
 		case j.roster.Generated(shard):
-			config.Portions = append(config.Portions, troupe.Portion{Shard: shard, From: positions.From, To: positions.To})
+			config.Portions = append(config.Portions,
+				troupe.Portion{Shard: shard, From: positions.From, To: positions.To})
 		case positions.From <= position && position < positions.To:
 			config.Portions = append(config.Portions, troupe.Portion{Shard: shard, To: j.Shards()})
 		}

@@ -75,7 +75,8 @@ func (c *confirmation) lottery(number int) load.Lottery {
 
 func (c *confirmation) holdAnother(ctx context.Context, lottery load.Lottery) error {
 	phases := c.trials[len(c.trials)-1].phase + 1
-	holding := holding{Rehearsal: c.Rehearsal, lottery: lottery, shortFrom: slices.Repeat([]int64{keyset.Never}, 1+phases)}
+	holding := holding{Rehearsal: c.Rehearsal, lottery: lottery}
+	holding.shortFrom = slices.Repeat([]int64{keyset.Never}, 1+phases)
 	for i, short := range c.solved.shortOfMost()[:1+phases] {
 		if short {
 			holding.shortFrom[i] = c.Job.schedule.SpanOf(i - 1).From

@@ -147,6 +147,9 @@ func TestAPlayShowsProgressAndCanBeCancelled(t *testing.T) {
 			cancel()
 		}
 	}}
+	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+		return rehearsal.Job.Compute(ctx, task, task.Shards(), engine.Options{})
+	}
 	if _, _, err := rehearsal.Run(ctx); !errors.Is(err, context.Canceled) {
 		t.Fatalf("a play that was cancelled gave %v", err)
 	}

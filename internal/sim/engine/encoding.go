@@ -28,7 +28,8 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
-	data := appendCounts(nil, t.shards, t.firstPhase, t.unfinished, int(t.kind), t.lottery, int(t.closer), len(t.shares))
+	data := appendCounts(nil, t.shards, t.firstPhase, t.unfinished, int(t.kind))
+	data = appendCounts(data, t.lottery, int(t.closer), len(t.shares))
 	for _, shares := range t.shares {
 		data = appendField(data, shares)
 	}

@@ -51,8 +51,8 @@ func (j *Job) unheld(phases int) held {
 }
 
 // A holding plays a lottery through as many phases as shortFrom has after the past. Until a query is dropped, it
-// passes over the time in which no site is short. Each time that its budget runs out, it gets as much again if mayGo says so of the
-// phases so far, judged as if nothing more were dropped.
+// passes over the time in which no site is short. Each time that its budget runs out, it gets as much again if mayGo
+// says so of the phases so far, judged as if nothing more were dropped.
 type holding struct {
 	*Rehearsal
 	lottery   load.Lottery

@@ -12,7 +12,8 @@ import (
 
 // The stored form of one phase's shares, in varints. The first phase has those of the past too.
 //
-//	format | seconds from the play's end to the phase's | for each lane: bytes | for each change: seconds since the last | place
+//	format | seconds from the play's end to the phase's
+//	for each lane: bytes | for each change: seconds since the last | place
 //
 // The place is that of the share among the lane's distinct ones so far. A new one follows it, as a Code.
 // Formats 1 to 3 are those of earlier models, which only those models can replay.

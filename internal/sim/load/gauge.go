@@ -165,7 +165,8 @@ func (g *Gauge) Pass(span keyset.Span, o *Offered) {
 		g.reach(span.From, &o.Floods)
 		part := keyset.Span{From: span.From, To: min(span.To, g.until)}
 		for transport := range keyset.Transports {
-			g.passLane(transport, reading{part, tries[transport] + floods[transport]}, floods[transport], shares[transport])
+			r := reading{part, tries[transport] + floods[transport]}
+			g.passLane(transport, r, floods[transport], shares[transport])
 		}
 		span.From = part.To
 	}

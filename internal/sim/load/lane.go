@@ -86,10 +86,15 @@ func (l *lane) put(number int64, page *Page) {
 
 // set gives the lane a share from a second on, which is not before the last that it was given.
 func (l *lane) set(from int64, share Share) {
-	if share == l.latestShare {
-		return
+	if share != l.latestShare {
+		l.write(from)
+		l.latest.From, l.latestShare = from, share
 	}
-	for at := l.latest.From; at < from; at = at | (PageSeconds - 1) + 1 {
+}
+
+// write enters the latest share in the pages, up to that of the second before a given one.
+func (l *lane) write(until int64) {
+	for at := l.latest.From; at < until; at = at | (PageSeconds - 1) + 1 {
 		place := int(at>>PageBits - l.first)
 		if place >= len(l.pages) {
 			if l.latestShare == All {
@@ -101,5 +106,4 @@ func (l *lane) set(from int64, share Share) {
 		}
 		l.pages[place].add(at&(PageSeconds-1), l.latestShare.Code())
 	}
-	l.latest.From, l.latestShare = from, share
 }

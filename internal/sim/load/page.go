@@ -47,19 +47,18 @@ type Page struct {
 
 // NewPage packs the code of each second.
 func NewPage(seconds *[PageSeconds]Code) *Page {
-	var codes [PageSeconds]Code
-	p, count := Page{}, 0
+	p, codes := Page{}, append(make([]Code, 0, PageSeconds), seconds[0])
+	p.changes[0] = 1
 	for at, code := range seconds {
-		if at == 0 || code != codes[count-1] {
+		if code != codes[len(codes)-1] {
 			p.changes[at>>6] |= 1 << (at & 63)
-			codes[count] = code
-			count++
+			codes = append(codes, code)
 		}
 	}
-	if count == 1 && codes[0] == CodeOfAll {
+	if p.index(0) == 1 && codes[0] == CodeOfAll {
 		return nil
 	}
-	p.codes = append(p.codes, codes[:p.index(0)]...)
+	p.codes = append(p.codes, codes...)
 	return new(p)
 }
 

@@ -43,6 +43,15 @@ type Revision struct {
 // Revise is for shares that are found out of order, and so are never Set.
 func (s *Shares) Revise(r Revision) { s.lanes[r.Site][r.Transport].put(r.From>>PageBits, r.Page) }
 
+// Close writes all that has been Set before a second into pages.
+func (s *Shares) Close(until int64) {
+	for site := range s.lanes {
+		for transport := range keyset.Transports {
+			s.lanes[site][transport].write(until)
+		}
+	}
+}
+
 // Revisions returns those that give all the pages.
 func (s *Shares) Revisions() (all []Revision) {
 	for site := range s.lanes {

@@ -36,6 +36,10 @@ func (b *block) open(site int, from int64) {
 	b.codes[keyset.UDP], b.codes[keyset.TCP] = noDrops, noDrops
 }
 
+func (b *block) partOf(span keyset.Span) keyset.Span {
+	return keyset.Span{From: max(span.From, b.zero), To: min(span.To, b.zero+load.PageSeconds)}
+}
+
 func (b *block) add(p troupe.Point) {
 	at := p.At & (load.PageSeconds - 1)
 	b.corrected = min(b.corrected, int64(p.At))

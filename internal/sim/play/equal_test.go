@@ -53,8 +53,9 @@ func company(config troupe.Config, random *rand.Rand) play.Cast {
 				own := config
 				from, to := shards*i/len(troupes), shards*(i+1)/len(troupes)
 				for shard := range shards {
-					own.Portions, own.Size = append(own.Portions, troupe.Portion{Shard: shard, From: from, To: to}), to-from
+					own.Portions = append(own.Portions, troupe.Portion{Shard: shard, From: from, To: to})
 				}
+				own.Size = to - from
 				troupes[i] = must.Have(troupe.New(ctx, own))
 			}
 			answers = append(answers, new(troupe.Answer))
@@ -214,7 +215,8 @@ func compareRecords(t *testing.T, stage troupe.Config, shares *load.Shares, want
 		shard.Draw(index-shard.First, &drawn)
 		for k, plain := range accounts {
 			must.Have(0, alone.Play(drawn.Key, &drawn.Behaviours[k]))
-			if got := alone.Account; !slices.Equal(got.Records, plain.Records) || !slices.Equal(got.Failures, plain.Failures) {
+			got := alone.Account
+			if !slices.Equal(got.Records, plain.Records) || !slices.Equal(got.Failures, plain.Failures) {
 				t.Fatalf("%s:\nplain %v %v\nalone %v %v", shard.AppendID(nil, index-shard.First),
 					plain.Records, plain.Failures, got.Records, got.Failures)
 			}

@@ -24,9 +24,7 @@ func (p *Play) Save() *Saved {
 func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
 	p := New(stage, shares.Lottery, saved.Reached)
 	p.Progress = saved.Progress
-	for site := range p.sites {
-		shares.Set(site, saved.Reached, [...]load.Share{load.All, load.All})
-	}
+	shares.Close(saved.Reached)
 	for _, r := range shares.Revisions() {
 		p.Shares.Revise(r)
 	}

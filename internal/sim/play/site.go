@@ -55,7 +55,7 @@ func (s *site) blocksIn(span keyset.Span) iter.Seq2[*block, keyset.Span] {
 		to := min((span.To-1)>>load.PageBits+1-s.first, int64(len(s.pages)))
 		for place := span.From>>load.PageBits - s.first; place < to; place++ {
 			b := s.pages[place].block
-			if b != nil && !yield(b, keyset.Span{From: max(span.From, b.zero), To: min(span.To, b.zero+load.PageSeconds)}) {
+			if b != nil && !yield(b, b.partOf(span)) {
 				return
 			}
 		}
@@ -73,7 +73,7 @@ func (s *site) watch(cue *troupe.Cue) {
 	most := max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
 	bounds, left := s.bounds, max(min(s.pace.batch, most-s.watched), 0)
 	until, follows := min(s.frontier+s.pace.width*3/2, s.complete), false
-	for place := 0; place < len(s.pages); place++ {
+	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)
 		if span.From >= until {
 			break

@@ -328,7 +328,8 @@ func (r *Resolver) drawWhileWaiting(now int64) {
 		*timer = Fetch{Due: now + 1}
 		r.tellFloods(now + 1)
 	case d.Won():
-		*timer, r.outcomes[Refetch] = Fetch{Due: now, Stage: Trying}, outcome{site: d.Site, snag: verdict.Overload, drawn: true}
+		*timer = Fetch{Due: now, Stage: Trying}
+		r.outcomes[Refetch] = outcome{site: d.Site, snag: verdict.Overload, drawn: true}
 	default:
 		r.wait.Next(r.Shares.Schedule, r.rateAnswerable(), lots)
 		timer.Due = int64(r.wait.Due)

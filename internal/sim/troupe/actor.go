@@ -68,6 +68,7 @@ const nearest, furthest = 16, 256
 
 func newPart(t *Troupe, actors, peers int) *part {
 	const bytesPerReach = 12
+	const bytesPerCheckpoint = int64(unsafe.Sizeof(fastforward.Checkpoint{}) + 2*unsafe.Sizeof(population.Behaviour{}))
 	half := t.Room / 2
 	p := &part{
 		Troupe: t, actors: make([]actor, 0, actors), versions: make([]uint8, actors), sites: make([]uint64, actors),
@@ -75,7 +76,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, nearest), furthest)),
-		spare:    half / int64(peers) / int64(unsafe.Sizeof(fastforward.Checkpoint{})+2*unsafe.Sizeof(population.Behaviour{})),
+		spare:    half / int64(peers) / bytesPerCheckpoint,
 	}
 	p.log.Grown = func(entries int, at int64) {
 		if at < p.cue.Ahead {

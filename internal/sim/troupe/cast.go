@@ -61,7 +61,8 @@ func (c *call) add(r role, b *population.Behaviour) {
 func (t *Troupe) enrol(ctx context.Context) error {
 	calls := make([]call, len(t.Portions))
 	t.shards = make([]*population.Shard, t.Roster.Shards())
-	if err := parallel.Each(ctx, len(calls), func(i int) error { return t.callPortion(t.Portions[i], &calls[i]) }); err != nil {
+	err := parallel.Each(ctx, len(calls), func(i int) error { return t.callPortion(t.Portions[i], &calls[i]) })
+	if err != nil {
 		return err
 	}
 	var caches []call

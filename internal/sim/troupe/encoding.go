@@ -93,8 +93,10 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 func (a *Answer) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: data}
 	*a = Answer{
-		Findings: Findings{in.Int(), in.Int(), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int())},
-		Unknown:  load.Rate(in.Int()),
+		Findings: Findings{
+			in.Int(), in.Int(), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()),
+		},
+		Unknown: load.Rate(in.Int()),
 	}
 	var lengths [Stripes + 1]int64
 	var encoded [Stripes + 1][]byte

@@ -21,7 +21,8 @@ type Cue struct {
 // Orders is a Cue's for one site.
 type Orders struct {
 	Guess load.Guess
-	// Watch holds further spans in which to tell its load to the second. They are in order, and not before the window's end.
+	// Watch holds further spans in which to tell its load to the second. They are in order, and not before the window's
+	// end.
 	Watch []keyset.Span
 }
 
@@ -92,7 +93,8 @@ type Point struct {
 	Of uint8
 }
 
-// Floods marks a Point that holds from its second on. One that ends some is marked Ebb instead, and holds from the next.
+// Floods marks a Point that holds from its second on. One that ends some is marked Ebb instead, and holds from the
+// next.
 // So the points of a watched span all lie within it.
 const (
 	Floods = uint8(load.OverBoth)
