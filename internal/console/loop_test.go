@@ -19,7 +19,8 @@ import (
 
 func (b tab) textOf(selector string) string {
 	b.t.Helper()
-	return strings.Join(strings.Fields(run(b, chromedp.Text(chromedp.CSS(selector)))), " ")
+	text := run(b, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q).innerText`, selector)))
+	return strings.Join(strings.Fields(text), " ")
 }
 
 // Before the switch the bank is only at risk, and the shop's clock is known to be wrong.

@@ -37,7 +37,8 @@ func rehearseOnSeeds(t *testing.T, c *servicetest.Cluster, name, plan, populatio
 
 func (b tab) click(selector string) {
 	b.t.Helper()
-	b.follow(chromedp.Click(chromedp.CSS(selector)))
+	// A redraw could replace the element between the steps of chromedp.Click.
+	b.follow(chromedp.Evaluate[chromedp.Void](fmt.Sprintf(`document.querySelector(%q).click(), ({})`, selector)))
 }
 
 // With the shop, the first seed is a no-go too, but not the worst.
