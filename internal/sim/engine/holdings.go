@@ -27,15 +27,17 @@ func (h Holding) differs(other Holding) bool {
 // It must not keep them.
 type HoldingsVisitor func(i int, drawn *population.Resolver, holdings [][]Holding)
 
-// Holdings replays every resolver up to a second, which lies within the phases whose
+// Holdings replays every resolver through the part of a window that lies within the phases whose
 // shares are given. It asks for a visitor for each shard, and works on several at once.
 func (j *Job) Holdings(
-	ctx context.Context, shares []Shares, until int64, visitor func(*population.Shard) HoldingsVisitor,
+	ctx context.Context, shares []Shares, window keyset.Span, visitor func(*population.Shard) HoldingsVisitor,
 ) error {
 	scene, err := j.scene(ctx, shares)
 	if err != nil {
 		return err
 	}
+	window.To = min(window.To, scene.Until)
+	window.From = min(max(window.From, 0), window.To)
 	return parallel.Try(j.Shards(), func(number int) error {
 		shard, err := j.roster.Shard(number)
 		if err != nil {
@@ -47,8 +49,9 @@ func (j *Job) Holdings(
 		for i := 0; i < shard.Len() && ctx.Err() == nil; i++ {
 			shard.Draw(i, &drawn)
 			for k := range drawn.Behaviours {
-				holdings[k], player.Watch = holdings[k][:0], noteHoldings(&holdings[k], until)
-				if err := player.Play(drawn.Key, &drawn.Behaviours[k]); err != nil {
+				holdings[k] = holdings[k][:0]
+				watch := noteHoldings(&holdings[k])
+				if err := player.PlayWindow(drawn.Key, &drawn.Behaviours[k], window, watch); err != nil {
 					return err
 				}
 			}
@@ -58,15 +61,12 @@ func (j *Job) Holdings(
 	})
 }
 
-// noteHoldings returns a watch that appends a Holding for the plan's start, and for each change before a second.
-func noteHoldings(holdings *[]Holding, until int64) func(int64, *resolver.Resolver) {
+// noteHoldings returns a watch that appends a Holding for what it first sees, and for each change.
+func noteHoldings(holdings *[]Holding) func(int64, *resolver.Resolver) {
 	return func(now int64, r *resolver.Resolver) {
 		seen, last := r.Snapshot(now), len(*holdings)-1
-		switch held := (Holding{max(now, 0), seen.Anchors.Trusted, seen.On, seen.MayHoldOthers}); {
-		case now >= until:
-		case now == 0:
-			(*holdings)[0] = held
-		case last < 0 || held.differs((*holdings)[last]):
+		held := Holding{now, seen.Anchors.Trusted, seen.On, seen.MayHoldOthers}
+		if last < 0 || held.differs((*holdings)[last]) {
 			*holdings = append(*holdings, held)
 		}
 	}

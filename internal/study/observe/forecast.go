@@ -144,7 +144,8 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 		tallies = append(tallies, c.newTally())
 		return c.visitor(tallies[len(tallies)-1], shard)
 	}
-	if err := c.run.Job.Holdings(ctx, shares, c.second(c.days)+c.slack, newVisitor); err != nil {
+	window := keyset.Span{From: c.second(0) - c.slack, To: c.second(c.days) + c.slack}
+	if err := c.run.Job.Holdings(ctx, shares, window, newVisitor); err != nil {
 		return nil, err
 	}
 	return tallies, c.settleRelays(tallies[0])

@@ -35,8 +35,22 @@ type relay struct {
 	resolver records.Resolver
 }
 
-// findRelays returns one for the index of each resolver that is somebody's upstream.
-func findRelays(ctx context.Context, roster *population.Roster) (map[int]*relay, error) {
+// findRelays returns one for the index of each resolver that may be somebody's upstream.
+func findRelays(ctx context.Context, roster *population.Roster) (_ map[int]*relay, err error) {
+	indexes, known := roster.CacheRows()
+	if !known {
+		indexes, err = drawUpstreams(ctx, roster)
+	}
+	relays := map[int]*relay{}
+	for _, index := range indexes {
+		if relays[index] == nil {
+			relays[index] = &relay{heard: map[stretch]bool{}}
+		}
+	}
+	return relays, err
+}
+
+func drawUpstreams(ctx context.Context, roster *population.Roster) (indexes []int, _ error) {
 	found := make([]map[int]bool, roster.Shards())
 	err := parallel.Each(ctx, len(found), func(number int) error {
 		shard, err := roster.Shard(number)
@@ -53,15 +67,10 @@ func findRelays(ctx context.Context, roster *population.Roster) (map[int]*relay,
 		}
 		return nil
 	})
-	relays := map[int]*relay{}
-	for _, indexes := range found {
-		for index := range indexes {
-			if relays[index] == nil {
-				relays[index] = &relay{heard: map[stretch]bool{}}
-			}
-		}
+	for _, some := range found {
+		indexes = slices.AppendSeq(indexes, maps.Keys(some))
 	}
-	return relays, err
+	return indexes, err
 }
 
 // upstreamsOf goes by the first candidate, as load does.

@@ -1,0 +1,11 @@
+package population
+
+import (
+	"maps"
+	"slices"
+)
+
+// CacheRows returns the indexes of all that may be somebody's upstream, if the population is only an inventory.
+func (r *Roster) CacheRows() (indexes []int, ok bool) {
+	return slices.Collect(maps.Keys(r.caches)), r.generated == 0
+}
