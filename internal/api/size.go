@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"time"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -37,11 +36,7 @@ func size(ctx context.Context, s service.Service, name string) (*remedy.Sizing, 
 	}
 	scratch := sweep.NewScratch(remedy.SizeStudy)
 	scratch.Service = s
-	defer func() {
-		tidying, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
-		defer cancel()
-		_ = scratch.Discard(tidying) // What is left is a sweep, which an operator can delete.
-	}()
+	defer scratch.Tidy(ctx)
 	result, err := remedy.Size(ctx, scratch, run)
 	if err != nil {
 		return nil, err

@@ -13,10 +13,11 @@ import (
 	"halvard.example/rollcall/internal/study/sensitivity"
 )
 
-// studies holds what `remedy` and `sensitivity` have found for a run as it stands. Either may be nil.
+// studies holds what `remedy`, `size` and `sensitivity` have found for a run as it stands. Each may be nil.
 type studies struct {
 	Name        string
 	Remedies    *remedy.Kept
+	Sizing      *remedy.Sizing
 	Sensitivity *tornado
 
 	effects *sensitivity.Result
@@ -25,6 +26,9 @@ type studies struct {
 func keptStudies(ctx context.Context, svc service.Service, run journal.Run) (s studies, err error) {
 	s.Name = run.Name
 	s.Remedies, err = service.KeptResult[remedy.Kept](ctx, svc, run, remedy.Study)
+	if err == nil {
+		s.Sizing, err = service.KeptResult[remedy.Sizing](ctx, svc, run, remedy.SizeStudy)
+	}
 	if err == nil {
 		s.effects, err = service.KeptResult[sensitivity.Result](ctx, svc, run, sensitivity.Study)
 	}
@@ -166,4 +170,19 @@ func (t *tornado) x(users int64) chart.Percent {
 func (t *tornado) box(from, to int64) chart.Box {
 	a, b := t.x(from), t.x(to)
 	return chart.Box{X: min(a, b), Width: chart.Percent(math.Abs(float64(a - b)))}
+}
+
+// A sizedLane is one transport of one site. A capacity is nil for no limit.
+type sizedLane struct {
+	Site, Transport        string
+	Planned, Least, Needed *int64
+}
+
+func sizedLanes(z *remedy.Sizing) (lanes []sizedLane) {
+	for i, least := range z.Sites {
+		planned, needed := z.Planned.Sites[i], z.Needed[i]
+		lanes = append(lanes, sizedLane{least.Name, "UDP", planned.UDP, least.UDP, needed.UDP},
+			sizedLane{least.Name, "TCP", planned.TCP, least.TCP, needed.TCP})
+	}
+	return lanes
 }

@@ -12,12 +12,16 @@ import (
 	"halvard.example/rollcall/internal/study/sensitivity"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/internal/study/whatif"
+	"halvard.example/rollcall/plan"
 )
 
 // studyKinds has each search about a run, by the name of its page and of its kept result.
 var studyKinds = map[string]func(context.Context, *sweep.Scratch, journal.Run) (any, error){
 	remedy.Study: func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (any, error) {
 		return remedy.Find(ctx, scratch, run, remedy.Query{})
+	},
+	remedy.SizeStudy: func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (any, error) {
+		return remedy.Size(ctx, scratch, run)
 	},
 	sensitivity.Study: func(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (any, error) {
 		return sensitivity.Find(ctx, scratch, run, sensitivity.Query{Factor: 2, Seeds: 5})
@@ -58,6 +62,8 @@ func (p *pages) studiesOf(ctx context.Context, name string) (journal.Run, studie
 		switch result := p.searches.state(studyKey(kind, run)).result.(type) {
 		case *remedy.Result:
 			found.Remedies = result.ToKeep().(*remedy.Kept)
+		case *remedy.Sizing:
+			found.Sizing = result
 		case *sensitivity.Result:
 			found.effects = result
 		}
@@ -72,7 +78,7 @@ func (p *pages) actOnStudy(kind string) write {
 		case form.Has("stop"):
 			return p.stopSearch(ctx, form)
 		case form.Has("option"):
-			return p.takeOption(ctx, form)
+			return p.takeOption(ctx, kind, form)
 		}
 		run, _, err := p.runAndPlan(ctx, form)
 		if err == nil {
@@ -86,11 +92,7 @@ func (p *pages) studier(kind string, run journal.Run) finder {
 	return func(ctx context.Context, show func(float64, string)) (any, error) {
 		scratch := sweep.NewScratch(kind)
 		scratch.Service, scratch.Progress = p.svc, show
-		defer func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.Patience)
-			defer cancel()
-			_ = scratch.Discard(ctx) // What is left stands among the sweeps, where it can be deleted.
-		}()
+		defer scratch.Tidy(ctx)
 		result, err := studyKinds[kind](ctx, scratch, run)
 		switch {
 		case err != nil:
@@ -102,22 +104,25 @@ func (p *pages) studier(kind string, run journal.Run) finder {
 	}
 }
 
-func (p *pages) takeOption(ctx context.Context, form url.Values) (string, error) {
+func (p *pages) takeOption(ctx context.Context, kind string, form url.Values) (string, error) {
 	run, found, err := p.studiesOf(ctx, form.Get("run"))
+	trial, option := whatif.Trial{Of: run}, form.Get("option")
+	switch {
+	case err != nil:
+	case kind == remedy.SizeStudy && found.Sizing != nil && found.Sizing.Plan != "":
+		trial.Note = run.Name + " with the least capacity"
+		trial.Plan, err = plan.Parse(remedy.PlanFile, []byte(found.Sizing.Plan))
+	case kind == remedy.Study && found.Remedies != nil && found.Remedies.Inputs[option] != nil:
+		trial.Note = run.Name + " with the remedies' option " + option
+		trial.Plan, trial.Population = found.Remedies.Inputs[option].Plan, found.Remedies.Inputs[option].Population
+	default:
+		err = fault.Refusedf("run %s as it stands has no such option", run.Name)
+	}
+	if err == nil {
+		trial.Name, err = p.unusedName(ctx, fmt.Sprintf("%.40s-%s", run.Name, kind))
+	}
 	if err != nil {
 		return "", err
 	}
-	option := form.Get("option")
-	if found.Remedies == nil || found.Remedies.Inputs[option] == nil {
-		return "", fault.Refusedf("run %s as it stands has no such option", run.Name)
-	}
-	inputs := found.Remedies.Inputs[option]
-	name, err := p.unusedName(ctx, fmt.Sprintf("%.40s-remedy", run.Name))
-	if err != nil {
-		return "", err
-	}
-	return p.start(ctx, whatif.Trial{
-		Of: run, Name: name, Plan: inputs.Plan, Population: inputs.Population,
-		Note: fmt.Sprintf("option %s of the remedies for %s", option, run.Name),
-	})
+	return p.start(ctx, trial)
 }

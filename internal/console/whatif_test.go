@@ -31,6 +31,7 @@ func TestTheLoopOnRunningNodes(t *testing.T) {
 		"move a step":     stepIsMovedAndRehearsed,
 		"a mistake":       mistakeStandsAtItsField,
 		"take a remedy":   remedyIsFoundAndTaken,
+		"size the sites":  sitesAreSized,
 		"a sweep":         sweepIsStartedAndDeleted,
 		"a real rollover": realRolloverIsLeftAlone,
 	} {
@@ -46,11 +47,13 @@ func TestTheLoopOnRunningNodes(t *testing.T) {
 	}
 }
 
-// openRun rehearses the slow bank as the run first, and opens one of its pages. It returns the console's address.
+// openRun rehearses the run first, by default of the slow bank, opens a page, and returns the console's address.
 func (b tab) openRun(svc service.Service, request service.RehearseRequest, page string) string {
 	b.t.Helper()
 	request.Run = "first"
-	request.Plan, request.Population = servicetest.Text(limited), servicetest.Text(slowBank)
+	if request.Plan == nil {
+		request.Plan, request.Population = servicetest.Text(limited), servicetest.Text(slowBank)
+	}
 	must.Have(service.Await(b.t.Context(), svc, must.Have(svc.Rehearse(b.t.Context(), request)), service.Wait{}))
 	address := serve(b.t, svc)
 	b.do(chromedp.Navigate(address + "run?run=first"))
@@ -197,4 +200,17 @@ func realRolloverIsLeftAlone(t *testing.T, b tab, svc service.Service) {
 	if after := must.Have(svc.Run(t.Context(), "first")); after.Version != before.Version {
 		t.Errorf("the record was %+v, and is %+v", before, after)
 	}
+}
+
+func sitesAreSized(t *testing.T, b tab, svc service.Service) {
+	b.openRun(svc, service.RehearseRequest{
+		Plan:       servicetest.Text(stormPlan + "limits: {users_failing: 1%}"),
+		Population: servicetest.Text(stormPopulation),
+	}, "size")
+	b.click("#start")
+	b.await("main[data-run] #sizing", "found the least capacity")
+	demand(t, "the page", b.textOf("#sizing")+b.textOf("#harm"), "islands UDP 2", "no-go 2")
+	b.fits("the capacities")
+	b.click(`[name=option]`)
+	b.await("#decision.good", "Go")
 }

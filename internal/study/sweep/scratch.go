@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -89,4 +90,11 @@ func complete(ctx context.Context, svc service.Service, request service.Rehearse
 		return report.Report{}, err
 	}
 	return service.ReportOf(ctx, svc, run)
+}
+
+// Tidy is Discard for a search that may have been stopped. What it leaves is a sweep, which an operator can delete.
+func (s *Scratch) Tidy(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+	defer cancel()
+	_ = s.Discard(ctx)
 }
