@@ -21,6 +21,7 @@ A device that ignores the clock keeps its cached key set, and so passes every st
 ## What the real programs showed
 
 - **Knot, with only its date moved,** fetches the key set for its cache and never probes, since that timer goes by the uptime. It looks just like a fixed anchor. A second offer with a restart at each visit tells the two apart. It cannot tell such a Knot from a device that probes only at a start, so the result is inconclusive.
+- **With only the date moved,** BIND 9.18 did as Knot, and systemd-resolved kept its cached set. Unbound, PowerDNS and dnsmasq gave their usual results.
 - **BIND, having lost its state while an unknown key signed,** validated again once its anchor did, but then failed the plan's switch. It is now restarted once more before the plan.
 - **Unbound and Knot, started before the root was up,** left the first query unanswered. A device is restarted at the beginning if it does not validate.
 

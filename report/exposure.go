@@ -24,12 +24,12 @@ type ExposureLimit struct {
 	Allowed int64 `json:"allowed"`
 }
 
-// String gives a clause such as "the stolen K1 is trusted by 2 resolvers with 40 users".
+// String gives a clause such as "a stolen key (K1) is trusted by 2 resolvers with 40 users".
 func (e Exposure) String() string {
 	some := func(resolvers, users int64) string {
 		return display.Plural(resolvers, "resolver") + " with " + display.Plural(users, "user")
 	}
-	keys := "the stolen " + strings.Join(e.Keys, " or ")
+	keys := "a stolen key (" + strings.Join(e.Keys, ", ") + ")"
 	switch {
 	case e.Resolvers+e.Unknown == 0:
 		return "no resolver trusts " + keys

@@ -118,7 +118,8 @@ func afterReport(run journal.Run, v reportView) []suggestion {
 		next = append(next, try("what would make it a go", "remedy", run.Name, "--output", "options"))
 	}
 	worst, failing := result.Worst()
-	atRisk := result.Phases[len(result.Phases)-1].AtRisk > 0
+	last := result.Phases[len(result.Phases)-1]
+	atRisk := last.AtRisk > 0 || last.Exposed != nil && last.Exposed.Resolvers > 0
 	if failing || atRisk || ruling.Decision == report.NoGo && ruling.Seed != result.Seed {
 		owners := try("whom to chase", "owners", run.Name)
 		if atRisk || slices.ContainsFunc(result.Phases, func(p report.Phase) bool { return p.FailingAtEnd > 0 }) {

@@ -94,6 +94,9 @@ type work struct{ events, steps, edges, legs, settled, defeats int64 }
 
 func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
+	if seed%2 == 1 && len(p.Steps) > 0 { // Then the accounts also say which keys each may trust.
+		p.Steps[0].Compromise = p.Initial.Sign
+	}
 	timeline := must.Have(keyset.Build(p))
 	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, timeline, seed))
 	want := must.Have(reference.Rehearse(t.Context(), timeline, roster))

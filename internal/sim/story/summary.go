@@ -95,6 +95,10 @@ func (s Setting) summarise(
 				records[i].Cause.Meaning())
 		}
 	}
+	if stolen := records[last].Trusts & s.World.Phases[last].Stolen; stolen != 0 {
+		sentences = append(sentences, fmt.Sprintf("It is exposed: at the end of phase %s it still trusts %s, "+
+			"with which the thief can forge any answer.", s.stepName(last), s.keys(stolen)))
+	}
 	switch {
 	case len(sentences) > 0:
 		return strings.Join(sentences, " ")
