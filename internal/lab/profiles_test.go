@@ -57,7 +57,7 @@ func settingsTable(t *testing.T) string {
 			p, _ := profile.Builtin(name)
 			value := setting.Value(p)
 			if setting.Name == "algorithms" && strings.Count(value, " ") == 7 {
-				value = "all"
+				value = "RSA, ECDSA, EdDSA"
 			}
 			if isObserved(t, facts, p, setting) {
 				value = "**" + value + "**"
