@@ -1,8 +1,10 @@
 package keyset
 
 import (
+	"maps"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/plan"
 )
 
@@ -21,7 +23,7 @@ func BuildFromOrigin(p *plan.Plan, firstDate int64) (*Timeline, error) {
 		return nil, err
 	}
 	zone := &p.Zone
-	firstDate = min(firstDate, firstChange(p))
+	firstDate = withPublications(p, min(firstDate, firstChange(p)))
 	origin := max(min(firstDate, 0), -MaxPast, -plan.MaxKeySets*zone.ResignEvery)
 	const mostCycles = 1000
 	prelude := min(2*zone.SignatureValidity, mostCycles*zone.ResignEvery) + zone.ResignEvery + zone.DNSKEYTTL
@@ -34,12 +36,20 @@ func BuildFromOrigin(p *plan.Plan, firstDate int64) (*Timeline, error) {
 	return t, nil
 }
 
-// firstChange returns the first moment at which the key-signing keys, the signer or a site change, or Never.
+// withPublications takes a first date back to each published_since, unless a year without any date follows that before
+// the start. Whoever can learn a key has done so by then, so such a key counts as always published.
+func withPublications(p *plan.Plan, first int64) int64 {
+	for _, since := range slices.Backward(slices.Sorted(maps.Values(p.Initial.PublishedSince))) {
+		if since >= min(first, 0)-input.Year {
+			first = min(first, since)
+		}
+	}
+	return first
+}
+
+// firstChange returns the first moment at which a step, the signer or a site changes anything, or Never.
 func firstChange(p *plan.Plan) int64 {
 	dates := []int64{Never}
-	for _, since := range p.Initial.PublishedSince {
-		dates = append(dates, since)
-	}
 	for _, step := range p.Steps {
 		if len(slices.Concat(step.Publish, step.Sign, step.Revoke, step.Remove)) > 0 || step.DNSKEYTTL > 0 {
 			dates = append(dates, step.At)

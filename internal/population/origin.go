@@ -1,10 +1,14 @@
 package population
 
 import (
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 )
 
 // Timeline returns that on which the population is simulated. Its origin is no later than any resolver's first date.
@@ -15,6 +19,12 @@ func (r *Roster) findOrigin() error {
 		return nil
 	}
 	first, err := r.firstDate()
+	// Such a hold-down may outlast the year after which a key otherwise counts as always published.
+	if slices.ContainsFunc(r.profiles, func(p *profile.Profile) bool { return p.AddHoldDown > input.Year/4 }) {
+		for _, since := range r.plan.Initial.PublishedSince {
+			first = min(first, since)
+		}
+	}
 	if err == nil {
 		r.timeline, err = keyset.BuildFromOrigin(r.plan, first)
 	}

@@ -16,7 +16,7 @@ func (r *Resolver) playPrelude(until int64) {
 	around, starts := r.Surroundings, r.starts
 	r.Surroundings = Surroundings{World: r.World, Shares: r.World.unloaded, Leaf: true}
 	r.strays, r.Timers.Strays = strays{}, keyset.Never
-	r.Upstreams = r.steady.like(around.Upstreams, &r.World.Served[r.route.Home], until)
+	r.Upstreams = r.steady.like(around.Upstreams, r.World, until)
 	r.halt()
 	if r.life.on {
 		r.playLastStart(until)
@@ -126,9 +126,9 @@ type steadyCaches struct {
 }
 
 // like returns upstreams that have always served as the given ones do at a second.
-func (s *steadyCaches) like(upstreams []Upstream, root *Served, at int64) []Upstream {
+func (s *steadyCaches) like(upstreams []Upstream, w *World, at int64) []Upstream {
 	for i, upstream := range upstreams {
-		s.caches[i], s.upstreams[i] = steadyCache{upstream, root, at}, nil
+		s.caches[i], s.upstreams[i] = steadyCache{upstream, w, at}, nil
 		if upstream != nil {
 			s.upstreams[i] = &s.caches[i]
 		}
@@ -138,15 +138,18 @@ func (s *steadyCaches) like(upstreams []Upstream, root *Served, at int64) []Upst
 
 type steadyCache struct {
 	Upstream
-	root *Served
-	at   int64
+	world *World
+	at    int64
 }
 
-// Answer gives no set before the root served it, and gives each with its whole TTL.
+// Answer gives no set before the root served it, and lets each copy end whole TTLs before the real one.
+// So the clients of a cache are in step with it.
 func (c *steadyCache) Answer(now int64, answer *UpstreamAnswer) {
 	c.Upstream.Answer(c.at, answer)
-	if served := c.root.SetAt(now); served < answer.Set {
+	if served := int32(c.world.SetAt(now - c.world.fastest)); served < answer.Set {
 		answer.Set, answer.Offers = served, Offers{}
 	}
-	answer.Expires = keyset.Never
+	if answer.Set != NoSet && answer.Expires > now {
+		answer.Expires = now + 1 + (answer.Expires-now-1)%max(c.world.Sets[answer.Set].TTL, 1)
+	}
 }

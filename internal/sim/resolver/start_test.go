@@ -280,3 +280,15 @@ func partAbout(id, people string) (part string) {
 	}
 	return part
 }
+
+func TestAKeyOfLongAgoIsLearnedOnlyAfterItsHoldDown(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(3), "{publish: [A, B], sign: [A], published_since: {B: -500d}}",
+		"{id: switch, at: 1d, sign: [B]}")
+	for holdDown, want := range map[string]verdict.Verdict{"30d": verdict.Validates, "600d": verdict.Fails} {
+		_, records := verdictsOf(t, text, "profiles: {own: {base: bind, add_hold_down: "+holdDown+"}}\n"+
+			"groups: [{name: g, count: 1, software: own}]")
+		if got := records["switch"][0].Verdict; got != want {
+			t.Errorf("with a hold-down of %s the verdict is %s", holdDown, got)
+		}
+	}
+}
