@@ -39,6 +39,11 @@ type Limits struct {
 // UsersExposed returns the share that may still trust a stolen key at the plan's end, in parts per billion.
 func (l *Limits) UsersExposed() int64 { return *cmp.Or(l.UsersExposedPPB, &l.UsersFailingPPB) }
 
+// UsersAllowed returns how many of all the users may fail for good.
+func (l *Limits) UsersAllowed(users int64) int64 {
+	return users/input.Whole*l.UsersFailingPPB + users%input.Whole*l.UsersFailingPPB/input.Whole
+}
+
 // Peak returns the share that no minute may exceed, in parts per billion.
 func (l *Limits) Peak() int64 {
 	if l.PeakPPB != nil {

@@ -156,6 +156,9 @@ func (r Report) Caveats() []string {
 	if r.Promised {
 		caveats = append(caveats, restsOnPromises)
 	}
+	if r.Watch.Departs() {
+		caveats = append(caveats, fmt.Sprintf("The forecast may not hold: %s.", r.Watch))
+	}
 	if r.Signals.Lags() {
 		caveats = append(caveats, fmt.Sprintf("The forecast may be too hopeful: %s.", r.Signals))
 	}

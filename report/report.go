@@ -22,6 +22,8 @@ type Report struct {
 	Basis
 	// Signals is the standing of the real signals that were saved in the run, if any were.
 	Signals *Signals `json:"signals,omitempty"`
+	// Watch is what stands of the saved looks at the real root.
+	Watch Watch `json:"watch,omitempty"`
 	// EarlierModel is the model that sealed these reports, unless that is this release's.
 	EarlierModel string `json:"earlier_model,omitempty"`
 	// Stopped says why the missing reports will not come, if they will not.

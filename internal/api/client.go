@@ -90,6 +90,11 @@ func (c *Client) SaveSignals(ctx context.Context, request service.SignalsRequest
 	return c.writeRun(ctx, request.Run, "/signals", &request, &request.RequestID)
 }
 
+// SaveWatch implements service.Service.
+func (c *Client) SaveWatch(ctx context.Context, request service.WatchRequest) (journal.Run, error) {
+	return c.writeRun(ctx, request.Run, "/looks", &request, &request.RequestID)
+}
+
 // Amend implements service.Service.
 func (c *Client) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
 	return c.writeRun(ctx, request.Run, "/amendments", &request, &request.RequestID)

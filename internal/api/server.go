@@ -121,6 +121,8 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		command(in, nil, s.TryStep, func(r *service.StepRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/signals", operators,
 		command(in, s, s.SaveSignals, func(r *service.SignalsRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/looks", operators,
+		command(in, s, s.SaveWatch, func(r *service.WatchRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/amendments", operators,
 		command(in, s, s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
 	mux.Handle("POST /v1/runs/{run}/branches", operators,

@@ -16,19 +16,27 @@ import (
 )
 
 func (a *app) checkCommand() *cobra.Command {
-	return &cobra.Command{
+	var file against
+	return file.addTo(&cobra.Command{
 		Use:   "check PLAN",
 		Short: "Check a plan's timing and response sizes against the RFCs",
 		Long: `Check a plan's timing and response sizes. This needs no population or cluster.
 
 A broken RFC rule is an error, and gives exit code 3. Advice is a warning.
-A plan with errors can still be rehearsed.`,
-		Example: "  rollcall check plan.yaml",
-		Args:    arguments("PLAN"),
-		RunE: func(_ *cobra.Command, args []string) error {
+A plan with errors can still be rehearsed.
+
+With --against it holds a signed key set against the plan instead, before you publish it.
+The exit code is 3 unless its keys, signers, TTL, size and expiry are what the plan has at that time.`,
+		Example: `  rollcall check plan.yaml
+  rollcall check plan.yaml --against root.zone --at 2028-07-11T16:00:00Z`,
+		Args: arguments("PLAN"),
+		RunE: func(cmd *cobra.Command, args []string) error {
 			p, err := plan.Read(args[0])
 			if err != nil {
 				return err
+			}
+			if file.wanted(cmd) {
+				return a.checkAgainst(p, &file)
 			}
 			result, err := check.Plan(p)
 			if err != nil {
@@ -39,7 +47,7 @@ A plan with errors can still be rehearsed.`,
 			}
 			return fault.Refusedf("the check found %s", display.Plural(result.Count(check.Error), "error"))
 		},
-	}
+	})
 }
 
 func showCheck(s *screen, p *plan.Plan, result *check.Result) {

@@ -64,6 +64,10 @@ type captureFlags struct {
 
 func (f *captureFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.sites, "site", nil, "read a site's capture, as `NAME=FILE`; may be repeated")
+	f.addPortTo(cmd)
+}
+
+func (f *captureFlags) addPortTo(cmd *cobra.Command) {
 	cmd.Flags().Var(repeated(&f.ports, parsePort), "port",
 		"take this `PORT` for the server's, beside 53; may be repeated")
 }

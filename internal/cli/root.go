@@ -27,7 +27,7 @@ func (a *app) addCommands(root *cobra.Command) {
 		a.cancelCommand(), a.deleteCommand())
 	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(),
 		a.remedyCommand(), a.sizeCommand(), a.sensitivityCommand(), a.diffCommand(), a.backoutCommand(),
-		a.observeCommand(), a.consoleCommand())
+		a.observeCommand(), a.watchCommand(), a.consoleCommand())
 	addGroup(root, "Audit", a.journalCommand(), a.backupCommand())
 
 	addGroup(root, "Compare with real resolvers", a.labCommand())

@@ -98,6 +98,10 @@ func (w *writeWitness) SaveSignals(ctx context.Context, request service.SignalsR
 	return writeTo(ctx, w, request.Run, w.Service.SaveSignals, request)
 }
 
+func (w *writeWitness) SaveWatch(ctx context.Context, request service.WatchRequest) (journal.Run, error) {
+	return writeTo(ctx, w, request.Run, w.Service.SaveWatch, request)
+}
+
 func (w *writeWitness) Amend(ctx context.Context, request service.AmendRequest) (journal.Run, error) {
 	return writeTo(ctx, w, request.Run, w.Service.Amend, request)
 }

@@ -15,7 +15,7 @@ import (
 
 // name returns a key's name, or population.OtherKey.
 func (im *inventoryImport) name(row *hostRow, key dnskey.Key) string {
-	if name := im.ofKey(key); name != "" {
+	if name := im.OfKey(key); name != "" {
 		row.named = true
 		return name
 	}

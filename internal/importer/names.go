@@ -63,8 +63,8 @@ func (n KeyNames) CheckCounts(log *signals.Log) error {
 	})
 }
 
-// ofKey returns the name of a key, or "". One that is not Real is known by its tag and algorithm.
-func (n KeyNames) ofKey(key dnskey.Key) string {
+// OfKey returns the name of a key, or "". One that is not Real is known by its tag and algorithm.
+func (n KeyNames) OfKey(key dnskey.Key) string {
 	tag := key.Tag()
 	names := n.matching(tag, func(other dnskey.Key) bool {
 		return key.Same(other) || !key.Real() && other.Tag() == tag && other.Algorithm == key.Algorithm

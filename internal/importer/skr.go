@@ -97,9 +97,9 @@ func readBundles(files []source) (bundles []bundle, err error) {
 	return bundles, nil
 }
 
-func parseBundles(file source) (bundles []bundle, err error) {
-	var document ceremonyXML
-	if err := dnskey.DecodeXML(file.path, file.data, &document); err != nil {
+func parseCeremony(file source) (*ceremonyXML, error) {
+	document := &ceremonyXML{}
+	if err := dnskey.DecodeXML(file.path, file.data, document); err != nil {
 		return nil, err
 	}
 	switch {
@@ -112,6 +112,14 @@ func parseBundles(file source) (bundles []bundle, err error) {
 			WithFix("check that the file is whole")
 	case document.Domain != ".":
 		return nil, fault.From(dnskey.NotRoot(document.Domain)).At(file.path, 0)
+	}
+	return document, nil
+}
+
+func parseBundles(file source) (bundles []bundle, _ error) {
+	document, err := parseCeremony(file)
+	if err != nil {
+		return nil, err
 	}
 	for _, element := range document.Bundles {
 		b := bundle{file: file.path, line: element.Line}

@@ -37,6 +37,7 @@ type Command struct {
 	Step     *Step          `json:"step,omitempty"`
 	Amend    *Amend         `json:"amend,omitempty"`
 	Observe  *Observe       `json:"observe,omitempty"`
+	Watched  *Watched       `json:"watched,omitempty"`
 	Claim    *Claim         `json:"claim,omitempty"`
 	Sealing  *PackedSealing `json:"offer,omitempty"`
 	Alarm    *Alarm         `json:"alarm,omitempty"`

@@ -24,6 +24,7 @@ const (
 	KindTurn        Kind = "turn"
 	KindCorrection  Kind = "correction"
 	KindSignals     Kind = "signals"
+	KindWatch       Kind = "watch"
 	KindSeed        Kind = "seed"
 	KindAlarm       Kind = "alarm"
 	KindCancel      Kind = "cancel"
@@ -76,6 +77,8 @@ type Entry struct {
 	Signals *report.Signals `json:"signals,omitempty"`
 	// Logs holds the signals that the run lacked, of any compared day. The last entry of a finding has them.
 	Logs []SavedLog `json:"logs,omitempty"`
+	// Watch is what a look at the real root found.
+	Watch report.Watch `json:"watch,omitempty"`
 	// Hash covers the fields above and the hash of the entry before.
 	Hash string `json:"hash"`
 }

@@ -75,6 +75,7 @@ func (r Run) NeedsReason() string {
 	if r.Signals.Lags() {
 		causes = append(causes, r.Signals.String())
 	}
+	add(r.Watch.Departs(), r.Watch.String())
 	add(obstacle == "" && (r.Promised || r.PromisedInstalls), "the go rests on promises")
 	add(obstacle == "" && r.Guessed, "the go rests on what was assumed for want of input")
 	add(r.DroppedInDoubt, "an amendment dropped resolvers while the run rested on promises or assumptions")

@@ -176,7 +176,7 @@ func (l *Ledger) apply(c Command) error {
 		return b.Stopped()
 	case c.Deletions != nil && *c.Deletions != len(l.deletions):
 		return ErrStale
-	case exists && b.SeedOf != "" && (c.asksForReports() || c.Observe != nil):
+	case exists && b.SeedOf != "" && (c.asksForReports() || c.Observe != nil || c.Watched != nil):
 		return refuseTwin(b.Name, b.SeedOf)
 	case c.Register != nil:
 		return l.register(c)
@@ -190,6 +190,8 @@ func (l *Ledger) apply(c Command) error {
 		return l.amend(b, c)
 	case c.Observe != nil:
 		return l.observe(b, c)
+	case c.Watched != nil:
+		return l.watched(b, c)
 	case c.Claim != nil:
 		return l.claim(b, c)
 	case c.Sealing != nil:

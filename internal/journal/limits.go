@@ -72,6 +72,10 @@ func (c Command) checkLimits() error {
 	if c.Amend != nil {
 		err = cmp.Or(err, checkLength("reason", c.Amend.Reason, MaxNoteBytes))
 	}
+	if c.Watched != nil {
+		looks, _ := json.Marshal(c.Watched) // If that fails, so does Encode.
+		err = cmp.Or(err, checkLength("finding", string(looks), maxFindingBytes))
+	}
 	if c.Observe != nil {
 		found := c.Observe.Signals
 		keys := strings.Join(slices.Concat(found.Keys, found.Lagging, found.Inconclusive), " ")

@@ -68,7 +68,9 @@ type Run struct {
 	PromisedInstalls bool `json:"promised_installs,omitempty"`
 	// Signals is the standing of the real signals that were saved in the run.
 	Signals *report.Signals `json:"signals,omitempty"`
-	// LastLag is the hash of the last entry that changed a real rollover's lag. The Approval covers it.
+	// Watch is what stands of the saved looks at the real root.
+	Watch report.Watch `json:"watch,omitempty"`
+	// LastLag is the hash of the last entry that brought a real rollover a lag or a departure. The Approval covers it.
 	LastLag string `json:"last_lag,omitempty"`
 	// Background runs, such as a sweep's, give way to the others.
 	Background bool `json:"background"`

@@ -28,6 +28,7 @@ func (e Entry) Details(previous Entry) string {
 	add(len(e.Seeds) > 0, "and %s", display.Plural(len(e.Seeds), "other seed"))
 	add(e.OtherSeed != nil, "seed %d", e.SealedInputs().Seed)
 	add(e.Signals != nil, "%s", e.Signals)
+	add(e.Watch != nil, "%s", e.Watch)
 	if e.Seal != nil && e.Kind != KindSafePoint {
 		add(true, "%s, digest %.8s", e.Seal.Decision, e.Seal.Digest)
 	}

@@ -26,6 +26,8 @@ type Service interface {
 	TryStep(ctx context.Context, request StepRequest) (Trial, error)
 	// SaveSignals enters what a comparison of real signals with the forecast found.
 	SaveSignals(ctx context.Context, request SignalsRequest) (journal.Run, error)
+	// SaveWatch enters what a look at the real root found.
+	SaveWatch(ctx context.Context, request WatchRequest) (journal.Run, error)
 	// Amend changes a run's unsaved steps, its population or its model.
 	Amend(ctx context.Context, request AmendRequest) (journal.Run, error)
 	// Branch starts a run that shares another's history before one step.

@@ -40,6 +40,7 @@ var layers = map[string][]string{
 	"internal/study":        above("internal/sim", "internal/journal", "internal/service"),
 	"internal/study/observe": above("internal/sim", "internal/journal", "internal/service",
 		"internal/study", "internal/importer"),
+	"internal/study/watch": above("internal/journal", "internal/service", "internal/study", "internal/importer"),
 	"internal/api": above("internal/sim", "internal/journal", "internal/transport",
 		"internal/service", "internal/study"),
 	"internal/console": above("internal/sim", "internal/journal", "internal/service", "internal/study"),

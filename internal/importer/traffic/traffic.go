@@ -8,6 +8,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
@@ -74,8 +75,10 @@ func Read(ctx context.Context, files []File, ports []uint16) (*Traffic, error) {
 	return t, t.checkNotEmpty()
 }
 
-// parts is how many goroutines share the sources, and readers how many files are read at once.
-func parts() int   { return min(runtime.GOMAXPROCS(0), 16) }
+// parts returns how many goroutines share the sources.
+var parts = sync.OnceValue(func() int { return min(runtime.GOMAXPROCS(0), 16) })
+
+// readers returns how many files are read at once.
 func readers() int { return parallel.Affordable(16<<20, parts()) }
 
 // gather joins the tallies.

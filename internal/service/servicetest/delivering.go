@@ -43,6 +43,12 @@ func (d Delivering) SaveSignals(ctx context.Context, request service.SignalsRequ
 	return d.Service.SaveSignals(ctx, request)
 }
 
+// SaveWatch implements service.Service.
+func (d Delivering) SaveWatch(ctx context.Context, request service.WatchRequest) (journal.Run, error) {
+	request.Delivery = d.Delivery
+	return d.Service.SaveWatch(ctx, request)
+}
+
 // Cancel implements service.Service.
 func (d Delivering) Cancel(ctx context.Context, request service.RunRequest) (journal.Run, error) {
 	request.Delivery = d.Delivery

@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/watch"
+)
+
+// watching is the command watch, with its flags.
+type watching struct {
+	*app
+	watch.Watcher
+	captures        captureFlags
+	folder, listen  string
+	once, save, all bool
+	every           time.Duration
+	at              time.Time
+}
+
+func (a *app) watchCommand() *cobra.Command {
+	w := &watching{app: a}
+	cmd := &cobra.Command{
+		Use:   "watch RUN --server SITE=HOST:PORT...",
+		Short: "Hold the real root against a run's record",
+		Long: `Ask each server for the key set over UDP and TCP, and compare its keys, signers, size and expiry with
+the steps that the run has saved. Only the addresses that you give are asked.
+
+With --traffic it also reads the captures in a folder, and lists the sources whose key queries have
+jumped, as those of a stranded resolver do. That is a departure if they have more users than the plan's limit.
+
+It goes on until it is stopped, and prints each change. With --once, a departure gives exit code 3.
+While a saved departure stands, an irreversible step of a real rollover needs --reason.`,
+		Example: `  rollcall watch real --server north=192.0.2.1:53 --server south=192.0.2.2:53 --once
+  rollcall watch real --server north=192.0.2.1:53 --traffic captures --save --listen 127.0.0.1:9153`,
+		Args: cobra.MatchAll(arguments("RUN"), func(*cobra.Command, []string) error { return w.checkFlags() }),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			w.prepare(cmd, args[0])
+			if w.once {
+				return w.lookOnce(cmd.Context())
+			}
+			return w.keepLooking(cmd.Context())
+		},
+	}
+	flags := cmd.Flags()
+	flags.Var(repeated(&w.Servers, watch.ParseServer), "server", "ask this `SITE=HOST:PORT`; may be repeated")
+	flags.StringVar(&w.folder, "traffic", "", "read the captures in this `DIR`, and new ones as they come")
+	w.captures.addPortTo(cmd)
+	addKeyFlag(cmd, &w.Tags)
+	flags.BoolVar(&w.once, "once", false, "look once, and exit 3 on a departure")
+	flags.BoolVar(&w.save, "save", false, "enter the findings in the run's journal")
+	flags.BoolVar(&w.all, "all", false, "list every source and owner")
+	flags.DurationVar(&w.every, "every", 30*time.Second, "wait this long between rounds")
+	flags.StringVar(&w.listen, "listen", "", "serve metrics on this `HOST:PORT` (default: no port)")
+	flags.Var(parsed(&w.at, input.ParseDate), "at", "for a drill, take it to be this `TIME` (default now)")
+	return cmd
+}
+
+func (w *watching) checkFlags() error {
+	for i, server := range w.Servers {
+		if slices.Contains(w.Servers[:i], server) {
+			return errors.New("a --server is given twice")
+		}
+	}
+	switch {
+	case len(w.Servers) == 0 && w.folder == "":
+		return errors.New("there is nothing to watch: give --server or --traffic")
+	case w.save && !w.at.IsZero():
+		return errors.New("--save goes by the real clock, so leave out --at")
+	case w.once && w.listen != "":
+		return errors.New("--once ends before anybody could read --listen")
+	case w.every < 100*time.Millisecond:
+		return errors.New("--every must be at least 100ms")
+	}
+	return nil
+}
+
+func (w *watching) prepare(cmd *cobra.Command, run string) {
+	w.Run, w.Now = run, func() time.Time { return cmp.Or(w.at, time.Now()) }
+	// Each use has a connection of its own, which leaves a data folder free for other commands in between.
+	w.Connect = func(use func(context.Context, service.Service) error) error { return w.withService(cmd, use) }
+	if w.folder != "" {
+		w.Traffic = &traffic.Folder{Path: w.folder, Ports: w.captures.allPorts()}
+		for _, server := range w.Servers {
+			w.Traffic.Ports = append(w.Traffic.Ports, server.Address.Port())
+		}
+	}
+}
+
+// look makes a round and saves it, if that is wanted. It returns the round even if the saving fails.
+func (w *watching) look(ctx context.Context) (*watch.Round, error) {
+	for {
+		round, err := w.Look(ctx)
+		if err != nil || !w.save || round.Unread && !w.once || len(round.Looks) == 0 || !w.once && !w.IsNews(round) {
+			return round, err
+		}
+		standing, err := w.Save(round)
+		if errors.Is(err, watch.ErrOvertaken) {
+			continue
+		} else if err != nil {
+			return round, err
+		}
+		w.notef("The finding is saved in run %s.", w.Run)
+		if round.OK && standing.Departs() {
+			w.notef("But it stands that %s. Only a sure look at the same, as recent and as wide, can lift that.", standing)
+		}
+		return round, nil
+	}
+}
+
+func (w *watching) lookOnce(ctx context.Context) error {
+	round, err := limited(ctx, w.app, "watching", w.look)
+	if round == nil {
+		return err
+	}
+	err = cmp.Or(w.show(round), err)
+	switch {
+	case err != nil:
+		return err
+	case !round.OK:
+		return fault.Refusedf("the root departs from the record of run %s", w.Run)
+	case w.Traffic != nil && round.Traffic == nil && len(w.Servers) == 0:
+		return fault.BadInputf("there was nothing to look at")
+	}
+	return nil
+}
+
+// keepLooking stops at an error only in the first round, where the cause is likely to be in the command.
+func (w *watching) keepLooking(ctx context.Context) error {
+	w.timeout = cmp.Or(w.timeout, service.Patience)
+	var metrics watch.Metrics
+	if w.listen != "" {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", w.listen)
+		if err != nil {
+			return fault.BadInputf("--listen: %w", err)
+		}
+		server := &http.Server{Handler: metrics.Handler(), ReadHeaderTimeout: 10 * time.Second}
+		go func() { _ = server.Serve(listener) }() // It ends only when it is closed.
+		defer server.Close()
+		w.notef("Metrics: http://%s/metrics", listener.Addr())
+	}
+	var shown *watch.Round
+	for going := true; going; going = parallel.Sleep(ctx, w.every) {
+		round, err := w.look(ctx)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err != nil && shown == nil:
+			return err
+		case err != nil:
+			w.notef("This round failed: %v", err)
+		}
+		if round == nil {
+			continue
+		}
+		metrics.Show(round)
+		if shown == nil || round.DiffersFrom(shown) {
+			shown = round
+			if err := w.show(round); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (w *watching) show(round *watch.Round) error {
+	return w.print(round, func(s *screen) { drawRound(s, round, w.all) })
+}

@@ -1,0 +1,123 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/dnskey"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// A SignedSet is the root's keys with their signatures, none of which has been verified.
+type SignedSet struct {
+	Keys       []*dns.DNSKEY
+	Signatures []*dns.RRSIG
+	// From is the start of its slot in a signed key response, and otherwise zero.
+	From time.Time
+}
+
+// Add keeps a record if it is part of the set and new. It refuses more than can be verified quickly.
+func (s *SignedSet) Add(record dns.RR) error {
+	if header := record.Header(); header.Name != "." || header.Class != dns.ClassINET {
+		return nil
+	}
+	switch r := record.(type) {
+	case *dns.DNSKEY:
+		s.Keys = appendNew(s.Keys, r)
+	case *dns.RRSIG:
+		if r.TypeCovered == dns.TypeDNSKEY {
+			s.Signatures = appendNew(s.Signatures, r)
+		}
+	}
+	if max(len(s.Keys), len(s.Signatures)) > maxBundleRecords {
+		return fault.BadInputf("the key set has over %d keys or signatures", maxBundleRecords)
+	}
+	return nil
+}
+
+func appendNew[R dns.RR](records []R, record R) []R {
+	if slices.ContainsFunc(records, func(known R) bool { return dns.IsDuplicate(known, record) }) {
+		return records
+	}
+	return append(records, record)
+}
+
+// ReadSignedSets returns the key set in a zone file or in the output of dig, or else those of a signed key
+// response in order.
+func ReadSignedSets(path string) ([]SignedSet, error) {
+	const largestZone = 256 << 20
+	data, err := input.ReadFile(path, largestZone)
+	if err != nil {
+		return nil, err
+	}
+	return ParseSignedSets(path, data)
+}
+
+// ParseSignedSets is ReadSignedSets for a file in memory.
+func ParseSignedSets(path string, data []byte) ([]SignedSet, error) {
+	if err := dnskey.RefusePrivate(path, data); err != nil {
+		return nil, err
+	}
+	if dnskey.IsXML(data) {
+		return ceremonySets(source{path, data})
+	}
+	var set SignedSet
+	if !bytes.Contains(data, []byte("\n")) {
+		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
+	}
+	zone := dns.NewZoneParser(bytes.NewReader(data), ".", "")
+	zone.SetDefaultTTL(0)
+	// Only $GENERATE gives more records than bytes.
+	for records := 0; records < len(data)+1<<16; records++ {
+		record, ok := zone.Next()
+		if !ok {
+			return []SignedSet{set}, checkZone(path, zone.Err(), set)
+		}
+		if err := set.Add(record); err != nil {
+			return nil, fault.From(err).At(path, 0)
+		}
+	}
+	return nil, fault.BadInputf("the zone generates too many records").At(path, 0).WithFix("give the signed zone")
+}
+
+func checkZone(path string, syntax error, set SignedSet) error {
+	const fix = "give the signed zone, the output of `dig +dnssec . DNSKEY`, or a signed key response"
+	switch {
+	case syntax != nil:
+		return fault.BadInputf("not a zone file: %v", syntax).At(path, 0).WithFix(fix)
+	case len(set.Keys) == 0:
+		return fault.BadInputf("the file holds no DNSKEY record of the root").At(path, 0).WithFix(fix)
+	}
+	return nil
+}
+
+func ceremonySets(file source) (sets []SignedSet, _ error) {
+	document, err := parseCeremony(file)
+	if err != nil {
+		return nil, err
+	}
+	for _, element := range document.Bundles {
+		set := SignedSet{From: time.Unix(int64(element.Value.Inception), 0).UTC()}
+		for _, s := range element.Value.Signatures {
+			err = cmp.Or(err, set.Add(s.Value.record()))
+		}
+		for _, k := range element.Value.Keys {
+			err = cmp.Or(err, set.Add(&dns.DNSKEY{
+				Hdr:   dns.RR_Header{Name: ".", Rrtype: dns.TypeDNSKEY, Class: dns.ClassINET},
+				Flags: k.Value.Flags, Protocol: k.Value.Protocol, Algorithm: k.Value.Algorithm,
+				PublicKey: string(k.Value.PublicKey),
+			}))
+		}
+		if err != nil {
+			return nil, fault.From(err).At(file.path, element.Line)
+		}
+		sets = append(sets, set)
+	}
+	slices.SortStableFunc(sets, func(a, b SignedSet) int { return a.From.Compare(b.From) })
+	return sets, nil
+}

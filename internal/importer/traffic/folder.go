@@ -1,0 +1,121 @@
+package traffic
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+	"sort"
+	"time"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/importer/capture"
+	"halvard.example/rollcall/keyset"
+)
+
+// A Folder is one into which captures keep coming. It reads a file again only if that has changed, and what it
+// reports depends only on the files that are there now.
+type Folder struct {
+	Path  string
+	Ports []uint16
+
+	// changes is that with which the files were counted.
+	changes []int64
+	files   []*counted
+}
+
+// A stamp tells whether a file has changed.
+type stamp struct {
+	path     string
+	size     int64
+	modified time.Time
+}
+
+// counted is the key queries of one file.
+type counted struct {
+	stamp
+	capture.Summary
+	// parts has the counts of each part of the sources. It is nil until the file has been read.
+	parts [][]count
+}
+
+// A slot is one source in a short time, which lies within one era. An era is the time between two changes of the zone.
+type slot struct {
+	source capture.Address
+	number uint32
+	era    uint8
+}
+
+const slotSeconds = 300
+
+type count struct {
+	slot
+	queries [keyset.Transports]uint32
+}
+
+// refresh brings the files up to date.
+func (f *Folder) refresh(ctx context.Context, changes []int64) error {
+	known := map[stamp]*counted{}
+	for _, file := range f.files {
+		known[file.stamp] = file
+	}
+	var files, fresh []*counted
+	err := eachFileIn(f.Path, func(path string, info fs.FileInfo) {
+		now := stamp{path, info.Size(), info.ModTime()}
+		file := known[now]
+		if file == nil || !file.hasSameEras(f.changes, changes) {
+			file = &counted{stamp: now}
+			fresh = append(fresh, file)
+		}
+		files = append(files, file)
+	})
+	if err == nil {
+		err = parallel.Limited(ctx, len(fresh), readers(), func(ctx context.Context, i int) error {
+			return fresh[i].read(ctx, f.Ports, changes)
+		})
+	}
+	if err == nil {
+		f.files, f.changes = files, changes
+	}
+	return err
+}
+
+func eraOf(changes []int64, at int64) int {
+	return sort.Search(len(changes), func(i int) bool { return changes[i] > at })
+}
+
+func (c *counted) hasSameEras(was, is []int64) bool {
+	end := c.Covered.End()
+	return slices.Equal(was[:eraOf(was, end)], is[:eraOf(is, end)])
+}
+
+func (c *counted) read(ctx context.Context, ports []uint16, changes []int64) (err error) {
+	c.parts = make([][]count, parts())
+	visitors := make([]capture.Visitor, len(c.parts))
+	for part := range visitors {
+		// Packets come nearly in order, so each source needs only its latest count at hand.
+		latest := map[capture.Address]int{}
+		visitors[part] = func(messages []capture.Message) {
+			counts := c.parts[part]
+			for _, m := range messages {
+				if !m.ForKeys || m.Truncated {
+					continue
+				}
+				at := slot{m.Client, m.At / slotSeconds, uint8(eraOf(changes, int64(m.At)))}
+				i, known := latest[m.Client]
+				if !known || counts[i].slot != at {
+					i, counts = len(counts), append(counts, count{slot: at})
+					latest[m.Client] = i
+				}
+				counts[i].queries[m.Transport]++
+			}
+			c.parts[part] = counts
+		}
+	}
+	c.Summary, err = capture.Read(ctx, c.path, ports, visitors...)
+	if _, gone := os.Stat(c.path); errors.Is(err, capture.ErrNoCapture) || errors.Is(gone, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+package traffic
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/importer/capture"
+	"halvard.example/rollcall/keyset"
+)
+
+const (
+	// jumpFactor is how many times its usual rate a source must reach, and also the fewest queries that make a jump.
+	jumpFactor = 10
+	// oneFetch is how many queries a healthy resolver may send together, as at its start.
+	oneFetch = 3
+)
+
+// windows are the last stretches of the captures in which queries are counted. A program that fails quietly, with
+// a query an hour, shows only in the longer.
+var windows = [...]int64{input.Hour, input.Day}
+
+// A Jump is a source that asks for the key set far more often than it did.
+type Jump struct {
+	Address netip.Addr `json:"address"`
+	// Queries came within so many Seconds of capture.
+	Queries int64 `json:"queries"`
+	Seconds int64 `json:"seconds"`
+	// UsualPerDay is its rate before, or that of a healthy resolver if that is more.
+	UsualPerDay float64 `json:"usual_per_day"`
+}
+
+// Jumps is what a folder's captures show at their end.
+type Jumps struct {
+	// Until is their last second, or 0 if they have no query.
+	Until int64
+	// Sources counts those that asked for the keys in the longest window.
+	Sources int
+	// Jumps has the most queries first.
+	Jumps []Jump
+	Notes []string
+}
+
+// A search is one for jumps.
+type search struct {
+	files []*counted
+	ttl   int64
+	// era is the last, and firstSlot and captured say where each window begins and how many of its seconds there are.
+	era       uint8
+	firstSlot [len(windows)]uint32
+	captured  [len(windows)]int64
+	// before has the captured seconds of each earlier era. Until the first change, that is the time before the windows.
+	before []int64
+}
+
+// Jumps reads what is new. Changes has the times at which the zone changed, in order, and ttl is the key set's.
+func (f *Folder) Jumps(ctx context.Context, changes []int64, ttl int64) (*Jumps, error) {
+	if err := f.refresh(ctx, changes); err != nil {
+		return nil, err
+	}
+	result, s := &Jumps{}, search{files: f.files, ttl: ttl}
+	var covered capture.Coverage
+	for _, file := range f.files {
+		result.Notes = append(result.Notes, file.Notes()...)
+		if file.Queries > 0 {
+			covered = append(covered, withoutStrays(file.Covered)...)
+		}
+	}
+	if covered == nil {
+		return result, nil
+	}
+	covered = keyset.Merge(covered)
+	result.Until = covered.End() - 1
+	s.divide(covered, changes)
+	found, sources := make([][]Jump, parts()), make([]int, parts())
+	parallel.For(len(found), func(part int) { found[part], sources[part] = s.among(part) })
+	for part := range found {
+		result.Jumps, result.Sources = append(result.Jumps, found[part]...), result.Sources+sources[part]
+	}
+	slices.SortFunc(result.Jumps, func(a, b Jump) int {
+		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
+	})
+	return result, nil
+}
+
+// withoutStrays passes over a damaged date, which would take the windows far from all other packets.
+func withoutStrays(covered capture.Coverage) capture.Coverage {
+	kept := slices.DeleteFunc(slices.Clone(covered), func(s keyset.Span) bool { return s.To == s.From+1 })
+	if len(kept) == 0 {
+		return covered
+	}
+	return kept
+}
+
+func (s *search) divide(covered capture.Coverage, changes []int64) {
+	era := eraOf(changes, covered.End()-1)
+	starts := append([]int64{0}, changes[:era]...)
+	s.era = uint8(era)
+	for w, length := range windows {
+		s.firstSlot[w] = uint32(max(covered.End()-length, 0) / slotSeconds)
+		s.captured[w] = covered.Seconds(max(int64(s.firstSlot[w])*slotSeconds, starts[era]), keyset.Never)
+	}
+	if era == 0 {
+		starts = append(starts, int64(s.firstSlot[len(windows)-1])*slotSeconds)
+	}
+	for i := 1; i < len(starts); i++ {
+		s.before = append(s.before, covered.Seconds(starts[i-1], starts[i]))
+	}
+}
+
+// queries counts by transport. A fetch that turns to TCP is in both.
+type queries [keyset.Transports]int64
+
+func (q *queries) add(c *count) {
+	for over, n := range c.queries {
+		q[over] += int64(n)
+	}
+}
+
+func (q *queries) tries() int64 { return slices.Max(q[:]) }
+
+func (s *search) each(part int, visit func(c *count, recent bool)) {
+	for _, file := range s.files {
+		for i := range file.parts[part] {
+			c := &file.parts[part][i]
+			visit(c, c.era >= s.era && c.number >= s.firstSlot[len(windows)-1])
+		}
+	}
+}
+
+// among returns the jumps in one part of the sources, and how many of those asked lately.
+func (s *search) among(part int) (jumps []Jump, sources int) {
+	lately := map[capture.Address][len(windows)]queries{}
+	s.each(part, func(c *count, recent bool) {
+		if recent {
+			sums := lately[c.source]
+			for w := range sums {
+				if c.number >= s.firstSlot[w] {
+					sums[w].add(c)
+				}
+			}
+			lately[c.source] = sums
+		}
+	})
+	earlier := map[capture.Address][]queries{}
+	for source, sums := range lately {
+		if sums[len(windows)-1].tries() >= jumpFactor {
+			earlier[source] = make([]queries, len(s.before))
+		}
+	}
+	s.each(part, func(c *count, recent bool) {
+		if sums := earlier[c.source]; sums != nil && !recent {
+			sums[c.era].add(c)
+		}
+	})
+	for source, sums := range earlier {
+		usual := s.usual(sums)
+		for w, sum := range lately[source] {
+			if float64(sum.tries()) >= jumpFactor*max(usual*float64(s.captured[w]), 1) {
+				jumps = append(jumps, Jump{source.Addr(), sum.tries(), s.captured[w], usual * float64(input.Day)})
+				break
+			}
+		}
+	}
+	return jumps, len(lately)
+}
+
+// usual returns a source's queries a second in the quietest era in which it asked, since one that an earlier step
+// stranded has been loud ever since. It is at least two a TTL, and one an hour unless the captures show less.
+func (s *search) usual(eras []queries) float64 {
+	rate := func(era int) float64 {
+		seconds := s.before[era]
+		seen := float64(eras[era].tries()-oneFetch) / float64(max(seconds, 1))
+		return max(seen, float64(max(eras[era].tries(), 1))/float64(max(seconds, input.Hour)), 2/float64(s.ttl))
+	}
+	var rates []float64
+	for era := range eras {
+		if eras[era].tries() > 0 {
+			rates = append(rates, rate(era))
+		}
+	}
+	if rates == nil {
+		return max(1/float64(input.Hour), 2/float64(s.ttl))
+	}
+	return slices.Min(rates)
+}

@@ -1,0 +1,54 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// WatchRequest enters what package watch found in a run's journal.
+type WatchRequest struct {
+	Run string `json:"run,omitempty"`
+	// Of is where the run stood. The request is refused if it has another plan or another step by now.
+	Of    journal.Position `json:"of"`
+	Looks report.Watch     `json:"looks"`
+	// RequestID makes a repeat of this request harmless, whatever happened in between.
+	RequestID string `json:"request_id,omitempty"`
+	Delivery  `json:"-"`
+}
+
+// SaveWatch implements Service.
+func (l *Local) SaveWatch(ctx context.Context, request WatchRequest) (journal.Run, error) {
+	watched := &journal.Watched{Of: request.Of, Looks: slices.Clone(request.Looks)}
+	for i, look := range watched.Looks {
+		watched.Looks[i].At = look.At.UTC()
+	}
+	w := wish{Delivery: request.Delivery, run: request.Run, requestID: request.RequestID, intent: []any{"watch", watched}}
+	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
+		if err := checkLooks(watched.Looks); err != nil {
+			return journal.Run{}, err
+		}
+		command := journal.Command{Run: request.Run, Actor: actor(ctx), RequestID: request.RequestID, Watched: watched}
+		return l.store.WriteWith(ctx, command, nil, nil)
+	})
+}
+
+func checkLooks(looks report.Watch) error {
+	if len(looks) == 0 || len(looks) > plan.MaxSites+1 {
+		return fault.BadInputf("a finding needs from 1 to %d looks", plan.MaxSites+1)
+	}
+	for i, look := range looks {
+		switch {
+		case look.At.IsZero() || look.Sources < 0:
+			return fault.BadInputf("a look needs its time, and no fewer sources than 0")
+		case looks.Of(look.Site) != i:
+			return fault.BadInputf("there are two looks at %s", input.Quote(look.Subject()))
+		}
+	}
+	return nil
+}

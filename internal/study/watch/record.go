@@ -1,0 +1,86 @@
+package watch
+
+import (
+	"context"
+	"time"
+
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/watch/conform"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+)
+
+// A record is a run as the root is held against it.
+type record struct {
+	journal.Run
+	plan *plan.Plan
+	// saved has only the steps that are saved, and whole has them all.
+	saved, whole *conform.Reference
+}
+
+func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
+	run, err := svc.Run(ctx, w.Run)
+	if err != nil {
+		return err
+	}
+	if was := w.record; was != nil && was.Plan == run.Plan && was.Saved == run.Saved {
+		was.Run = run
+		return nil
+	}
+	r := &record{Run: run}
+	r.plan, err = jobs.Plan(ctx, svc, run.Plan)
+	if err != nil {
+		return err
+	}
+	names := importer.KeyNames{Plan: r.plan, Tags: w.Tags}
+	r.saved, err = conform.NewReference(names, run.Saved)
+	if err != nil {
+		return err
+	}
+	r.whole, err = conform.NewReference(names, len(r.plan.Steps))
+	if err == nil {
+		w.record = r
+	}
+	return err
+}
+
+// second returns the one of the plan at which the root should be. A real rollover's saved steps have been
+// performed, whatever their dates.
+func (r *record) second(now time.Time) int64 {
+	second := now.Unix() - r.plan.Start.Unix()
+	if r.Actual && r.Saved > 0 {
+		return max(second, r.plan.Steps[r.Saved-1].At)
+	}
+	return second
+}
+
+// phase returns the number of saved steps whose time has come.
+func (r *record) phase(now time.Time) (phase int) {
+	for phase < r.Saved && r.plan.Steps[phase].At <= r.second(now) {
+		phase++
+	}
+	return phase
+}
+
+// moment allows a site its time for propagation, unless the record is ahead of the clock, where that would never end.
+func (r *record) moment(site plan.Site, now time.Time) conform.Moment {
+	signed := keyset.Span{From: r.second(now), To: r.second(now)}
+	if !r.plan.Time(signed.To).After(now.Add(time.Minute)) {
+		signed.From -= site.Propagation
+	}
+	return conform.Moment{Now: now, Signed: signed}
+}
+
+// changes returns when each saved step that changes the zone was taken, in seconds since 1970.
+func (r *record) changes() (times []int64) {
+	states := r.plan.States()
+	for i, step := range r.plan.Steps[:r.Saved] {
+		if !states[i].SameZone(states[i+1]) {
+			times = append(times, r.plan.Time(step.At).Unix())
+		}
+	}
+	return times
+}

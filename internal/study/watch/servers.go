@@ -1,0 +1,130 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/study/watch/conform"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// An Answer is what one server gave over one transport.
+type Answer struct {
+	Server
+	Transport string `json:"transport"`
+	// Up is set if it replied. Unless that was Truncated, the Result then describes its key set.
+	Up        bool `json:"up"`
+	Truncated bool `json:"truncated"`
+	*conform.Result
+}
+
+// askAll asks every server over each transport, all at once.
+func (r *record) askAll(ctx context.Context, servers []Server, now time.Time) ([]Answer, error) {
+	sites := make([]plan.Site, len(servers))
+	for i, server := range servers {
+		site, err := traffic.SiteIn(r.plan, server.Site)
+		if err != nil {
+			return nil, err
+		}
+		sites[i] = r.plan.Sites[site]
+	}
+	const mostAtOnce, transports = 256, int(keyset.Transports)
+	answers := make([]Answer, len(servers)*transports)
+	err := parallel.Limited(ctx, len(answers), mostAtOnce, func(ctx context.Context, i int) error {
+		answers[i] = r.askOne(ctx, servers[i/transports], sites[i/transports], keyset.Transport(i%transports), now)
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	compareWithEachOther(answers)
+	return answers, nil
+}
+
+func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keyset.Transport, now time.Time) Answer {
+	got, err := ask(ctx, s.Address, over)
+	a := Answer{Server: s, Transport: over.String(), Up: err == nil, Truncated: got.truncated}
+	a.Result = r.saved.Compare(got.SignedSet, got.bytes, r.moment(site, now))
+	if err != nil || got.truncated {
+		a.Bytes, a.Departures = 0, []report.Departure{}
+	}
+	limit := min(site.MaxReply, dns.DefaultMsgSize)
+	switch {
+	case err != nil:
+		a.Departf("unreachable", "it gives no key set: %v", err)
+	case got.truncated:
+		if size := r.saved.Largest(r.moment(site, now)); over == keyset.TCP || size+keyset.CookieBytes <= limit {
+			a.Departf("truncation", "it truncates the key set, although the plan's %s bytes should fit", display.Count(size))
+		}
+	case !a.HasPlannedKeys():
+		a.Departures[0].Message += r.explain(got, now)
+	case over == keyset.UDP && got.bytes > max(limit, keyset.UnfragmentedBytes):
+		a.Departf("truncation", "it sends %s bytes in fragments, where the plan's max_reply is %s",
+			display.Count(got.bytes), display.Count(limit))
+	}
+	return a
+}
+
+// explain says which other phase has a server's keys, if any.
+func (r *record) explain(got reply, now time.Time) string {
+	current := r.phase(now)
+	step := r.whole.PhaseOf(got.SignedSet, current)
+	switch phase, ok := r.Find(step); {
+	case !ok || phase == current:
+		return ""
+	case phase < current:
+		return fmt.Sprintf("; it is stale, with the keys of %s", step)
+	case phase > r.Saved:
+		return fmt.Sprintf("; it has the keys of %s, which is not saved", step)
+	}
+	return fmt.Sprintf("; it has the keys of %s, which is not due", step)
+}
+
+// compareWithEachOther finds servers that each fit a plan of shapes, but only by taking other keys for one name.
+// Nothing shows which of them is right.
+func compareWithEachOther(answers []Answer) {
+	fitting := slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return !a.HasPlannedKeys() })
+	for _, a := range fitting {
+		for _, name := range slices.Sorted(maps.Keys(a.Tags)) {
+			i := slices.IndexFunc(fitting, func(other Answer) bool {
+				tag, ok := other.Tags[name]
+				return ok && tag != a.Tags[name] && !other.Changing && !a.Changing
+			})
+			if i >= 0 {
+				a.Departf("keys", "it has key %d in the place of %s, where %s has key %d",
+					a.Tags[name], name, fitting[i].Site, fitting[i].Tags[name])
+				break
+			}
+		}
+	}
+}
+
+// departuresOf words those of one server's answers. One that both transports have is said once.
+func departuresOf(udp, tcp Answer) (all []report.Departure) {
+	add := func(d report.Departure, over string) {
+		all = append(all, report.Departure{Kind: d.Kind, Message: fmt.Sprintf("at %s%s %s", udp.Address, over, d.Message)})
+	}
+	for _, d := range tcp.Departures {
+		if slices.Contains(udp.Departures, d) || udp.Truncated && tcp.Up {
+			add(d, "")
+		} else {
+			add(d, " over TCP")
+		}
+	}
+	for _, d := range udp.Departures {
+		if !slices.Contains(tcp.Departures, d) {
+			add(d, " over UDP")
+		}
+	}
+	return all
+}

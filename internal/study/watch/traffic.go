@@ -1,0 +1,168 @@
+package watch
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
+)
+
+// Traffic is the sources whose key queries have jumped.
+type Traffic struct {
+	// Until is when the captures end, and Sources counts all that asked for the keys in their last day.
+	Until   time.Time `json:"until"`
+	Sources int64     `json:"sources"`
+	// Jumps and Owners have the most users first.
+	Jumps  []Jump  `json:"jumps"`
+	Owners []Owner `json:"owners"`
+	// Users is those of all the jumps, and UsersAllowed how many the plan lets fail once a grace is over.
+	Users        int64 `json:"users"`
+	UsersAllowed int64 `json:"users_allowed"`
+}
+
+// A Jump is one source. Unless it is Registered, it has no owner and the users of a mean resolver.
+type Jump struct {
+	traffic.Jump
+	records.Resolver
+	Registered bool `json:"registered"`
+}
+
+// An Owner sums up jumps.
+type Owner struct {
+	Owner   string `json:"owner"`
+	Sources int    `json:"sources"`
+	Users   int64  `json:"users"`
+}
+
+func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
+	found, err := w.Traffic.Jumps(ctx, w.record.changes(), w.record.plan.States()[w.record.phase(round.At)].TTL)
+	if err != nil {
+		return err
+	}
+	round.Notes = append(round.Notes, found.Notes...)
+	if found.Until == 0 {
+		round.notef("There is no capture with a DNS query in %s yet.", w.Traffic.Path)
+		return nil
+	}
+	if err := w.lookUp(found.Jumps, round); err != nil {
+		return err
+	}
+	t := &Traffic{Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources)}
+	if limits := w.record.plan.Limits; limits != nil {
+		t.UsersAllowed = limits.UsersAllowed(w.record.Users)
+	}
+	w.weigh(t, found.Jumps)
+	if round.At.Sub(t.Until) > 2*time.Hour {
+		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
+	}
+	look := report.Look{At: t.Until, Sources: t.Sources}
+	if t.Users > t.UsersAllowed {
+		look.Departures = []report.Departure{{Kind: "jump", Message: fmt.Sprintf(
+			"the key queries of %s have jumped, such as %s, with %s where the limit allows %s",
+			display.Plural(len(t.Jumps), "source"), t.Jumps[0].Address, display.Plural(t.Users, "user"),
+			display.Count(t.UsersAllowed))}}
+	}
+	round.Traffic, round.Looks = t, append(round.Looks, look)
+	return nil
+}
+
+// weigh gives the jumps their users. Those of a prefix count once, for its loudest address.
+func (w *Watcher) weigh(t *Traffic, jumps []traffic.Jump) {
+	mean := (w.record.Users + w.record.Resolvers - 1) / w.record.Resolvers
+	owners, counted := map[string]Owner{}, map[string]bool{}
+	t.Jumps = []Jump{}
+	for _, found := range jumps {
+		jump := Jump{Jump: found, Resolver: records.Resolver{ID: found.Address.String(), Users: mean}}
+		ids := idsOf(found.Address)
+		if known := cmp.Or(w.known.byID[ids[0]], w.known.byID[ids[1]]); known != nil {
+			jump.Resolver, jump.Registered = *known, true
+		}
+		if counted[jump.ID] {
+			jump.Users = 0
+		}
+		counted[jump.ID] = true
+		t.Jumps, t.Users = append(t.Jumps, jump), t.Users+jump.Users
+		owners[jump.Owner] = Owner{jump.Owner, owners[jump.Owner].Sources + 1, owners[jump.Owner].Users + jump.Users}
+	}
+	slices.SortStableFunc(t.Jumps, func(a, b Jump) int { return cmp.Compare(b.Users, a.Users) })
+	t.Owners = slices.AppendSeq([]Owner{}, maps.Values(owners))
+	slices.SortFunc(t.Owners, func(a, b Owner) int {
+		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.Owner, b.Owner))
+	})
+}
+
+// idsOf returns those that an import may have given an address.
+func idsOf(address netip.Addr) [2]string {
+	return [...]string{address.String(), traffic.PrefixOf(address).String()}
+}
+
+// A directory holds the ids that were looked up in one population, with nil for those that it lacks.
+type directory struct {
+	population string
+	byID       map[string]*records.Resolver
+}
+
+// lookUp goes through the population only if a source is new.
+func (w *Watcher) lookUp(jumps []traffic.Jump, round *Round) error {
+	wanted, fresh := map[string]*records.Resolver{}, false
+	for _, jump := range jumps {
+		for _, id := range idsOf(jump.Address) {
+			_, known := w.known.byID[id]
+			wanted[id], fresh = nil, fresh || !known || w.known.population != w.record.Population
+		}
+	}
+	if !fresh {
+		return nil
+	}
+	err := w.Connect(func(ctx context.Context, svc service.Service) error {
+		run, err := records.Open(ctx, svc, w.record.Run)
+		if err != nil {
+			return err
+		}
+		return findAll(ctx, run, wanted)
+	})
+	switch {
+	case err == nil:
+		w.known = directory{w.record.Population, wanted}
+	case round.Unread && fault.KindOf(err) == fault.Unavailable:
+		return nil
+	}
+	return err
+}
+
+// findAll fills in the resolvers that have the wanted ids.
+func findAll(ctx context.Context, run *records.Run, wanted map[string]*records.Resolver) error {
+	var mutex sync.Mutex
+	roster, found := run.Job.Roster(), map[string]*records.Resolver{}
+	err := parallel.Each(ctx, roster.Shards(), func(number int) error {
+		shard, err := roster.Listing(number)
+		if err != nil {
+			return err
+		}
+		var id []byte
+		for i := range shard.Len() {
+			id = shard.AppendID(id[:0], i)
+			if _, ok := wanted[string(id)]; ok {
+				mutex.Lock()
+				found[string(id)] = new(run.Describe(shard, i))
+				mutex.Unlock()
+			}
+		}
+		return nil
+	})
+	maps.Copy(wanted, found)
+	return err
+}

@@ -1,0 +1,85 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"halvard.example/rollcall/internal/base/display"
+)
+
+// A Departure is one way in which the real root is not what its plan says.
+type Departure struct {
+	// Kind is unreachable, keys, signers, signature, expiry, ttl, size, truncation or jump.
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
+}
+
+// A Look is what watch found at one site, or in the root's traffic.
+type Look struct {
+	// Site is empty for the traffic.
+	Site string `json:"site,omitempty"`
+	// At is when the site was asked, or when the captures end.
+	At         time.Time   `json:"at"`
+	Departures []Departure `json:"departures,omitempty"`
+	// Unsure is set if the site's keys could not be told apart, or their signatures not verified.
+	Unsure bool `json:"unsure,omitempty"`
+	// Sources counts those that asked for the keys.
+	Sources int64 `json:"sources,omitempty"`
+}
+
+// Subject names what was looked at.
+func (l Look) Subject() string {
+	if l.Site == "" {
+		return "the traffic"
+	}
+	return "site " + l.Site
+}
+
+// Equal reports whether two looks are the same in every part.
+func (l Look) Equal(other Look) bool {
+	return l.Site == other.Site && l.At.Equal(other.At) && slices.Equal(l.Departures, other.Departures) &&
+		l.Unsure == other.Unsure && l.Sources == other.Sources
+}
+
+// DepartsLike reports whether two looks found the same kinds of departure.
+func (l Look) DepartsLike(other Look) bool {
+	return slices.EqualFunc(l.Departures, other.Departures, func(a, b Departure) bool { return a.Kind == b.Kind })
+}
+
+// Replaces reports whether a look stands in place of an earlier one at the same subject. Bad news always does.
+// Good news must be as recent, and to lift a departure it must also be sure, and have half as many sources.
+func (l Look) Replaces(earlier Look) bool {
+	return len(l.Departures) > 0 ||
+		!l.At.Before(earlier.At) && (len(earlier.Departures) == 0 || !l.Unsure && 2*l.Sources >= earlier.Sources)
+}
+
+// Watch holds one look for each subject.
+type Watch []Look
+
+// Of returns the position of the look at a site, or -1.
+func (w Watch) Of(site string) int {
+	return slices.IndexFunc(w, func(l Look) bool { return l.Site == site })
+}
+
+// Departs reports whether any look found a departure.
+func (w Watch) Departs() bool {
+	return slices.ContainsFunc(w, func(l Look) bool { return len(l.Departures) > 0 })
+}
+
+// String words the first departure of each subject, as a clause.
+func (w Watch) String() string {
+	var subjects, departures []string
+	for _, look := range w {
+		subjects = append(subjects, look.Subject())
+		if len(look.Departures) > 0 {
+			departures = append(departures, fmt.Sprintf("%s departed from the record on %s (%s)",
+				look.Subject(), display.Time(look.At), look.Departures[0].Message))
+		}
+	}
+	if departures == nil {
+		return "watch found no departure in " + strings.Join(subjects, ", ")
+	}
+	return "watch found that " + strings.Join(departures, ", and that ")
+}
