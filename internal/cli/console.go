@@ -22,10 +22,9 @@ read, make and delete rehearsals as your certificate can. It never writes to a r
 		Example: `  rollcall console
   rollcall console --cluster demo/viewer.json --port 8053`,
 		Args: arguments(),
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+		RunE: func(cmd *cobra.Command, _ []string) error {
 			if len(logs) > 0 {
-				cfg.Signals.Log, err = a.readSignals(cmd.Context(), logs)
-				if err != nil {
+				if err := a.readSignals(cmd.Context(), logs, captureFlags{}, &cfg.Signals); err != nil {
 					return err
 				}
 			}

@@ -7,7 +7,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
@@ -54,13 +53,6 @@ func limited[T any](ctx context.Context, a *app, doing string, work func(context
 func (a *app) readPopulation(ctx context.Context, files []string, p *plan.Plan) (*population.Population, error) {
 	return limited(ctx, a, "reading the population", func(context.Context) (*population.Population, error) {
 		return population.ReadFor(p, files...)
-	})
-}
-
-// readSignals reads logs of key-tag signals as one.
-func (a *app) readSignals(ctx context.Context, files []string) (*signals.Log, error) {
-	return limited(ctx, a, "reading the signals", func(context.Context) (*signals.Log, error) {
-		return signals.Read(files)
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 
 func (a *app) observeCommand() *cobra.Command {
 	var given observe.Signals
+	var captures captureFlags
 	var html, note string
 	var all, save bool
 	cmd := &cobra.Command{
@@ -29,12 +30,15 @@ It says when the two part by more than chance explains, and which registered res
 their own forecast. A source is registered if its name is a resolver's id. The logs are those that
 "rollcall import signals" reads.
 
+A file may also be a capture, as for "rollcall import traffic". Each site's real key queries are then
+set beside the simulated ones too. A capture that is not given by --site stands for the whole root.
+
 --save enters the finding in the run's journal. While saved signals lag the forecast by more than
 chance, an irreversible step of a real rollover needs --reason.`,
 		Example: `  rollcall observe first 2027-04-*.dat
   rollcall observe first signals.dat --key 20326=K1 --key 38696=K2 --html first.html`,
 		Args: func(_ *cobra.Command, args []string) error {
-			if len(args) < 2 {
+			if len(args) == 0 || len(args)+len(captures.sites) < 2 {
 				return errors.New([]string{"RUN", "FILE"}[len(args)] + " is missing")
 			}
 			if note != "" && !save {
@@ -42,9 +46,8 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			}
 			return nil
 		},
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			given.Log, err = a.readSignals(cmd.Context(), args[1:])
-			if err != nil {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := a.readSignals(cmd.Context(), args[1:], captures, &given); err != nil {
 				return err
 			}
 			if odd := given.Log.Oddities(); odd != "" {
@@ -69,6 +72,7 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			})
 		},
 	}
+	captures.addTo(cmd)
 	addKeyFlag(cmd, &given.Tags)
 	cmd.Flags().BoolVar(&save, "save", false, "enter the finding in the run's journal")
 	cmd.Flags().StringVar(&note, "note", "", "with --save, keep this `TEXT` in the journal")
@@ -166,6 +170,11 @@ func drawComparison(s *screen, result *observe.Comparison, all bool) {
 	if all {
 		mostDays, mostListed = len(result.Days), len(result.Gaps)+len(result.Contradictions)
 	}
+	if result.Sources == 0 {
+		s.line(strong("Run "+result.Run), ": the captures hold no key-tag signals")
+		drawLoad(s, result.Load)
+		return
+	}
 	s.line(strong("Run "+result.Run),
 		fmt.Sprintf(": %s on %s", display.Plural(result.Sources, "source"), display.Plural(len(result.Days), "day")))
 	s.textf("%s", result.Finding())
@@ -206,6 +215,7 @@ func drawComparison(s *screen, result *observe.Comparison, all bool) {
 		s.table([]string{"resolver", "owner", ">users", "against its forecast, it"}, rows)
 	}
 	drawRest(s, len(result.Contradictions)-mostListed, "more resolver")
+	drawLoad(s, result.Load)
 	s.line()
 	s.textf("%s", result.Caveat)
 }

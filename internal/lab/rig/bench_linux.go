@@ -38,6 +38,11 @@ func runTrial(o *order) ([]History, error) {
 		return nil, err
 	}
 	b := &bench{order: o, zone: z, network: network{handlers: map[int]func(){}}, now: longAgo, droppedAt: longAgo}
+	if o.Capture != "" {
+		if err := b.capture(addresses); err != nil {
+			return nil, fmt.Errorf("capturing the root's traffic: %w", err)
+		}
+	}
 	for _, address := range addresses {
 		if err := b.listen(address); err != nil {
 			return nil, fmt.Errorf("serving the root: %w", err)

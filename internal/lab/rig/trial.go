@@ -32,6 +32,8 @@ type Trial struct {
 	Links []Link
 	// Box is set by RunBox.
 	Box *Box
+	// Capture, unless it is empty, is the path of a pcap file that gets the root's traffic.
+	Capture string
 }
 
 // MostLinks is the most resolvers that one trial may have. Each is asked for two names of its own.

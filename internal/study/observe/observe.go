@@ -7,7 +7,6 @@ package observe
 import (
 	"cmp"
 	"context"
-	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
@@ -34,6 +34,8 @@ const Caveat = "Signalling sources are not a random sample of resolvers. Only so
 type Signals struct {
 	Log  *signals.Log
 	Tags map[string]string
+	// Sites is set if there are captures.
+	Sites []traffic.Site
 	// SaveIn is set if the finding is to be saved. The log is then joined with the run's own of the same days.
 	// It is refused if its last days cannot be compared, unless another lags: older good news is not saved for them.
 	SaveIn service.Service
@@ -56,6 +58,8 @@ type Comparison struct {
 	// Contradictions has the resolver with the most users first.
 	Contradictions []Contradiction `json:"contradictions"`
 	Caveat         string          `json:"caveat"`
+	// Load has each site of which there are captures.
+	Load []SiteLoad `json:"sites,omitempty"`
 	// Signals is the finding that can be saved in the run. It is nil if no day could be compared.
 	Signals *report.Signals `json:"signals,omitempty"`
 	// Unreached is set if that is a lag to be saved, and says why the log's last days could not be compared.
@@ -150,8 +154,22 @@ type comparing struct {
 	relays  map[int]*relay
 }
 
-// Compare sets signals beside the complete phases of a run.
+// Compare sets signals beside the complete phases of a run. Captures need not hold any.
 func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison, error) {
+	result := &Comparison{
+		Run: run.Name, Keys: []string{}, Days: []Day{}, Gaps: []Gap{}, Contradictions: []Contradiction{}, Caveat: Caveat,
+	}
+	var err error
+	if given.Sites == nil || len(given.Log.Holders()) > 0 {
+		result, err = compareSignals(ctx, run, given)
+	}
+	if err == nil && given.Sites != nil {
+		result.Load, err = compareLoad(ctx, run, given.Sites)
+	}
+	return result, err
+}
+
+func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comparison, error) {
 	if err := jobs.CheckModel(run.Inputs); err != nil {
 		return nil, err
 	}
@@ -214,8 +232,7 @@ func (c *comparing) usersToSpare(ctx context.Context) (int64, error) {
 	if limits == nil {
 		return c.run.Users, nil
 	}
-	allowed := new(big.Int).Mul(big.NewInt(c.run.Users), big.NewInt(limits.UsersFailingPPB))
-	spare, whole := allowed.Div(allowed, big.NewInt(input.Whole)).Int64(), c.run.Whole
+	spare, whole := limits.UsersAllowed(c.run.Users), c.run.Whole
 	for phase := whole.Saved; phase < len(whole.Phases); phase++ {
 		for _, sealed := range whole.ReportsFor(phase) {
 			if sealed == nil || sealed.Decision != report.Go {

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"os"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/importer/capture"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/study/observe"
+)
+
+// readSignals fills in what logs of key-tag signals and captures hold.
+func (a *app) readSignals(ctx context.Context, paths []string, flags captureFlags, given *observe.Signals) error {
+	type found struct {
+		log *signals.Log
+		*traffic.Traffic
+	}
+	read, err := limited(ctx, a, "reading the signals", func(ctx context.Context) (found, error) {
+		log := signals.NewBuilder()
+		files, err := readLogs(log, paths, flags.sites)
+		if err != nil || len(files) == 0 {
+			return found{log.Log(), &traffic.Traffic{}}, err
+		}
+		seen, err := traffic.Read(ctx, files, flags.allPorts())
+		if err == nil {
+			err = seen.AddSignals(log)
+		}
+		return found{log.Log(), seen}, err
+	})
+	if err != nil {
+		return err
+	}
+	given.Log, given.Sites = read.log, read.Sites
+	for _, note := range read.Notes() {
+		a.notef("%s", note)
+	}
+	return nil
+}
+
+// readLogs reads those of some arguments that are logs, and returns the captures.
+func readLogs(log *signals.Builder, arguments, named []string) (captures []traffic.File, _ error) {
+	for _, path := range arguments {
+		if _, err := os.Stat(path); err != nil && strings.Contains(path, "=") {
+			named = append(named, path)
+		} else if capture.Is(path) {
+			captures = append(captures, traffic.File{Path: path})
+		} else if err := log.ReadFile(path); err != nil {
+			return nil, err
+		}
+	}
+	files, err := traffic.Named(named)
+	return append(captures, files...), err
+}
+
+func drawLoad(s *screen, loads []observe.SiteLoad) {
+	var rows [][]any
+	var outside int64
+	for _, l := range loads {
+		rows = append(rows, []any{
+			cmp.Or(l.Site, "whole root"), display.Duration(l.Seconds),
+			l.UDP.Real, l.UDP.Simulated, l.TCP.Real, l.TCP.Simulated,
+		})
+		outside = max(outside, l.SecondsOutside)
+	}
+	if rows == nil {
+		return
+	}
+	s.heading("Key queries")
+	s.table([]string{"site", ">captured", ">real UDP", ">simulated UDP", ">real TCP", ">simulated TCP"}, rows)
+	if outside > 0 {
+		s.textf("  Left out up to %s of a site's captures, outside the run's reports.", display.Duration(outside))
+	}
+}
