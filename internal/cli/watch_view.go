@@ -98,10 +98,13 @@ func drawJumps(s *screen, round *watch.Round, all bool) {
 		if !j.Registered {
 			owner = faint("not registered; users assumed")
 		}
-		sources = append(sources,
-			[]any{j.Address, owner, j.Users, j.Queries, display.Duration(j.Seconds), display.Whole(j.UsualPerDay)})
+		row := []any{j.Address, owner, j.Users, j.Queries, display.Duration(j.Seconds), display.Whole(j.UsualPerDay), ""}
+		if j.LacksSigner {
+			row[len(row)-1] = bad("signals no signer")
+		}
+		sources = append(sources, row)
 	}
 	s.line()
-	s.table([]string{"source", "owner", ">users", ">queries", ">within", ">usual a day"}, sources)
+	s.table([]string{"source", "owner", ">users", ">queries", ">within", ">usual a day", ""}, sources)
 	drawRest(s, len(t.Jumps)-most, "more source")
 }

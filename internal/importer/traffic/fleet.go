@@ -27,8 +27,8 @@ type fetch struct {
 
 // FindFleets gives each source its Fleet, if it has one.
 //
-// Bursts that have most of their sources in common are one fleet's. Others fall into a burst by chance, so where a
-// fleet has several, a member must be in two.
+// Bursts that have most of their sources in common are one fleet's. Others fall into a burst by chance, so a source
+// belongs to the fleet with which it fetched most often, or else to the largest.
 func (t *Traffic) FindFleets(ttl int64) (fleets []*Fleet) {
 	bursts := t.series(ttl).bursts()
 	attended := map[*Source][]attendance{}
@@ -43,13 +43,16 @@ func (t *Traffic) FindFleets(ttl int64) (fleets []*Fleet) {
 		}
 		fleet.add(bursts[i], fetches, attended)
 	}
-	for _, fleet := range fleets {
-		fleet.Sources = 0
+	sizes := make([]int, len(fleets))
+	for i, fleet := range fleets {
+		sizes[i], fleet.Sources = fleet.Sources, 0
 	}
 	for source, own := range attended {
-		own = slices.DeleteFunc(own, func(a attendance) bool { return a.bursts < min(len(a.fleet.Bursts), 2) })
+		own = slices.DeleteFunc(own, func(a attendance) bool { return a.bursts < a.fleet.quorum(source) })
 		if len(own) > 0 {
-			most := slices.MaxFunc(own, func(a, b attendance) int { return a.bursts - b.bursts })
+			most := slices.MaxFunc(own, func(a, b attendance) int {
+				return cmp.Or(a.bursts-b.bursts, sizes[a.fleet.Number]-sizes[b.fleet.Number])
+			})
 			source.Fleet, source.InStep = most.fleet, uint32(most.last)
 			most.fleet.Sources++
 		}
@@ -60,6 +63,15 @@ func (t *Traffic) FindFleets(ttl int64) (fleets []*Fleet) {
 		}
 	}
 	return t.rank(fleets)
+}
+
+// quorum returns the bursts that a member must be in: over half, as far as its queries were kept.
+func (f *Fleet) quorum(s *Source) int {
+	if len(s.asked) < mostAsked {
+		return len(f.Bursts)/2 + 1
+	}
+	forgotten := sort.Search(len(f.Bursts), func(i int) bool { return f.Bursts[i].From > int64(s.asked[0]) })
+	return max((len(f.Bursts)-forgotten)/2+1, min(len(f.Bursts), 2))
 }
 
 // rank drops the fleets that are too small, and gives the others their numbers and periods.

@@ -52,6 +52,17 @@ const slotSeconds = 300
 type count struct {
 	slot
 	queries [keyset.Transports]uint32
+	// signal is the label of its last key-tag signal, or nil.
+	signal *string
+}
+
+func (c *count) add(m *capture.Message) {
+	if m.ForKeys {
+		c.queries[m.Transport]++
+	}
+	if m.Signals != nil {
+		c.signal = &m.Signals[0]
+	}
 }
 
 // refresh brings the files up to date.
@@ -99,7 +110,7 @@ func (c *counted) read(ctx context.Context, ports []uint16, changes []int64) (er
 		visitors[part] = func(messages []capture.Message) {
 			counts := c.parts[part]
 			for _, m := range messages {
-				if !m.ForKeys || m.Truncated {
+				if !m.ForKeys && m.Signals == nil || m.Truncated {
 					continue
 				}
 				at := slot{m.Client, m.At / slotSeconds, uint8(eraOf(changes, int64(m.At)))}
@@ -108,7 +119,7 @@ func (c *counted) read(ctx context.Context, ports []uint16, changes []int64) (er
 					i, counts = len(counts), append(counts, count{slot: at})
 					latest[m.Client] = i
 				}
-				counts[i].queries[m.Transport]++
+				counts[i].add(&m)
 			}
 			c.parts[part] = counts
 		}

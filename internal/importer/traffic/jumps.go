@@ -3,8 +3,10 @@ package traffic
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -13,7 +15,8 @@ import (
 )
 
 const (
-	// jumpFactor is how many times its usual rate a source must reach, and also the fewest queries that make a jump.
+	// jumpFactor is how many times its usual rate a source must reach. It is also the fewest queries that make a
+	// jump, unless the source's own signal shows why it asks.
 	jumpFactor = 10
 	// oneFetch is how many queries a healthy resolver may send together, as at its start.
 	oneFetch = 3
@@ -31,6 +34,8 @@ type Jump struct {
 	Seconds int64 `json:"seconds"`
 	// UsualPerDay is its rate before, or that of a healthy resolver if that is more.
 	UsualPerDay float64 `json:"usual_per_day"`
+	// LacksSigner is set if it has signalled keys of which none signs.
+	LacksSigner bool `json:"lacks_signer"`
 }
 
 // Jumps is what a folder's captures show at their end.
@@ -44,10 +49,24 @@ type Jumps struct {
 	Notes []string
 }
 
+// A Zone is what a search for jumps must know of the root.
+type Zone struct {
+	// Changes has the times at which its keys changed, in order.
+	Changes []int64
+	TTL     int64
+	// Signers has the tags of the keys that sign the key set, if they are known.
+	Signers []uint16
+}
+
+func (z Zone) lacksSigner(signal *string) bool {
+	return signal != nil && z.Signers != nil &&
+		!slices.ContainsFunc(z.Signers, func(tag uint16) bool { return strings.Contains(*signal, fmt.Sprintf("-%04x", tag)) })
+}
+
 // A search is one for jumps.
 type search struct {
+	Zone
 	files []*counted
-	ttl   int64
 	// era is the last, and firstSlot and captured say where each window begins and how many of its seconds there are.
 	era       uint8
 	firstSlot [len(windows)]uint32
@@ -56,12 +75,12 @@ type search struct {
 	before []int64
 }
 
-// Jumps reads what is new. Changes has the times at which the zone changed, in order, and ttl is the key set's.
-func (f *Folder) Jumps(ctx context.Context, changes []int64, ttl int64) (*Jumps, error) {
-	if err := f.refresh(ctx, changes); err != nil {
+// Jumps reads what is new, and searches all of it.
+func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
+	if err := f.refresh(ctx, zone.Changes); err != nil {
 		return nil, err
 	}
-	result, s := &Jumps{}, search{files: f.files, ttl: ttl}
+	result, s := &Jumps{}, search{Zone: zone, files: f.files}
 	var covered capture.Coverage
 	for _, file := range f.files {
 		result.Notes = append(result.Notes, file.Notes()...)
@@ -74,7 +93,7 @@ func (f *Folder) Jumps(ctx context.Context, changes []int64, ttl int64) (*Jumps,
 	}
 	covered = keyset.Merge(covered)
 	result.Until = covered.End() - 1
-	s.divide(covered, changes)
+	s.divide(covered)
 	found, sources := make([][]Jump, parts()), make([]int, parts())
 	parallel.For(len(found), func(part int) { found[part], sources[part] = s.among(part) })
 	for part := range found {
@@ -95,9 +114,9 @@ func withoutStrays(covered capture.Coverage) capture.Coverage {
 	return kept
 }
 
-func (s *search) divide(covered capture.Coverage, changes []int64) {
-	era := eraOf(changes, covered.End()-1)
-	starts := append([]int64{0}, changes[:era]...)
+func (s *search) divide(covered capture.Coverage) {
+	era := eraOf(s.Changes, covered.End()-1)
+	starts := append([]int64{0}, s.Changes[:era]...)
 	s.era = uint8(era)
 	for w, length := range windows {
 		s.firstSlot[w] = uint32(max(covered.End()-length, 0) / slotSeconds)
@@ -131,36 +150,51 @@ func (s *search) each(part int, visit func(c *count, recent bool)) {
 	}
 }
 
+// latest is what a source sent in each window.
+type latest struct {
+	queries [len(windows)]queries
+	signal  *string
+}
+
+func (s *search) latestOf(part int) map[capture.Address]latest {
+	all := map[capture.Address]latest{}
+	s.each(part, func(c *count, recent bool) {
+		if !recent {
+			return
+		}
+		sent := all[c.source]
+		sent.signal = cmp.Or(c.signal, sent.signal)
+		for w := range windows {
+			if c.number >= s.firstSlot[w] {
+				sent.queries[w].add(c)
+			}
+		}
+		all[c.source] = sent
+	})
+	return all
+}
+
 // among returns the jumps in one part of the sources, and how many of those asked lately.
 func (s *search) among(part int) (jumps []Jump, sources int) {
-	lately := map[capture.Address][len(windows)]queries{}
-	s.each(part, func(c *count, recent bool) {
-		if recent {
-			sums := lately[c.source]
-			for w := range sums {
-				if c.number >= s.firstSlot[w] {
-					sums[w].add(c)
-				}
-			}
-			lately[c.source] = sums
-		}
-	})
-	earlier := map[capture.Address][]queries{}
-	for source, sums := range lately {
-		if sums[len(windows)-1].tries() >= jumpFactor {
+	lately, earlier := s.latestOf(part), map[capture.Address][]queries{}
+	for source, sent := range lately {
+		if sent.queries[len(windows)-1].tries() > oneFetch {
 			earlier[source] = make([]queries, len(s.before))
 		}
 	}
 	s.each(part, func(c *count, recent bool) {
-		if sums := earlier[c.source]; sums != nil && !recent {
+		if sums := earlier[c.source]; int(c.era) < len(sums) && !recent {
 			sums[c.era].add(c)
 		}
 	})
 	for source, sums := range earlier {
-		usual := s.usual(sums)
-		for w, sum := range lately[source] {
-			if float64(sum.tries()) >= jumpFactor*max(usual*float64(s.captured[w]), 1) {
-				jumps = append(jumps, Jump{source.Addr(), sum.tries(), s.captured[w], usual * float64(input.Day)})
+		sent, usual := lately[source], s.usual(sums)
+		for w, sum := range sent.queries {
+			if float64(sum.tries()) < jumpFactor*usual*float64(s.captured[w]) {
+				continue
+			}
+			if lacks := s.lacksSigner(sent.signal); sum.tries() >= jumpFactor || lacks && sum.tries() > oneFetch {
+				jumps = append(jumps, Jump{source.Addr(), sum.tries(), s.captured[w], usual * float64(input.Day), lacks})
 				break
 			}
 		}
@@ -174,7 +208,7 @@ func (s *search) usual(eras []queries) float64 {
 	rate := func(era int) float64 {
 		seconds := s.before[era]
 		seen := float64(eras[era].tries()-oneFetch) / float64(max(seconds, 1))
-		return max(seen, float64(max(eras[era].tries(), 1))/float64(max(seconds, input.Hour)), 2/float64(s.ttl))
+		return max(seen, float64(max(eras[era].tries(), 1))/float64(max(seconds, input.Hour)), 2/float64(s.TTL))
 	}
 	var rates []float64
 	for era := range eras {
@@ -183,7 +217,7 @@ func (s *search) usual(eras []queries) float64 {
 		}
 	}
 	if rates == nil {
-		return max(1/float64(input.Hour), 2/float64(s.ttl))
+		return max(1/float64(input.Hour), 2/float64(s.TTL))
 	}
 	return slices.Min(rates)
 }

@@ -56,14 +56,10 @@ func serveOrder() error {
 	if err := gob.NewDecoder(os.Stdin).Decode(&o); err != nil {
 		return err
 	}
-	interfaces, err := net.Interfaces()
-	if err != nil {
+	if err := EnterNetwork(0); err != nil {
 		return err
 	}
-	if err := requireIsolation(interfaces); err != nil {
-		return err
-	}
-	if err := errors.Join(pin(o.Processor), mountFolders(&o), prepareLoopback()); err != nil {
+	if err := errors.Join(pin(o.Processor), mountFolders(&o)); err != nil {
 		return fmt.Errorf("preparing the sandbox: %w", err)
 	}
 	histories, err := runTrial(&o)
@@ -91,6 +87,19 @@ func pin(processor int) error {
 	var set unix.CPUSet
 	set.Set(processor)
 	return unix.SchedSetaffinity(0, &set)
+}
+
+// EnterNetwork brings up loopback, with the addresses of so many resolvers, but only in a new network namespace.
+func EnterNetwork(addresses int) error {
+	interfaces, err := net.Interfaces()
+	if err := errors.Join(err, requireIsolation(interfaces)); err != nil {
+		return err
+	}
+	err = prepareLoopback()
+	for index := range addresses {
+		err = errors.Join(err, addAddress(index))
+	}
+	return err
 }
 
 // requireIsolation passes only a new network namespace, where even loopback is still down.

@@ -11,12 +11,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/miekg/dns"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/lab/zone"
@@ -71,6 +68,10 @@ func start(ctx context.Context, o Options, timeline *keyset.Timeline, site *keys
 	if err != nil {
 		return nil, err
 	}
+	zoneFile, err := z.File(now)
+	if err != nil {
+		return nil, err
+	}
 	s := &server{responseBytes: timeline.Sets[timeline.SetAt(now)].Bytes, processes: o.Processes}
 	s.address, err = freeAddress()
 	if err != nil {
@@ -81,7 +82,7 @@ func start(ctx context.Context, o Options, timeline *keyset.Timeline, site *keys
 		return nil, err
 	}
 	err = errors.Join(
-		os.WriteFile(filepath.Join(folder, "root.zone"), zoneFile(z, site, now), 0o600),
+		os.WriteFile(filepath.Join(folder, "root.zone"), zoneFile, 0o600),
 		os.WriteFile(filepath.Join(folder, "nsd.conf"),
 			fmt.Appendf(nil, configuration, s.address.Port(), o.Processes, min(site.MaxReply, largeBuffer)), 0o600),
 	)
@@ -111,19 +112,6 @@ func freeAddress() (address netip.AddrPort, err error) {
 		}
 	}
 	return address, err
-}
-
-// zoneFile holds the signed records at the root's apex, and its server's address.
-func zoneFile(z *zone.Zone, site *keyset.Site, now int64) (text []byte) {
-	for _, rrtype := range []uint16{dns.TypeSOA, dns.TypeNS, dns.TypeDNSKEY} {
-		answer := z.Answer(new(dns.Msg).SetQuestion(".", rrtype).SetEdns0(largeBuffer, true), site, now, keyset.TCP)
-		for _, rr := range slices.Concat(answer.Answer, answer.Extra) {
-			if rr.Header().Rrtype != dns.TypeOPT {
-				text = fmt.Appendln(text, rr)
-			}
-		}
-	}
-	return text
 }
 
 func (s *server) launch(ctx context.Context, program Program, folder string) error {

@@ -48,7 +48,10 @@ type Owner struct {
 }
 
 func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
-	found, err := w.Traffic.Jumps(ctx, w.record.changes(), w.record.plan.States()[w.record.phase(round.At)].TTL)
+	found, err := w.Traffic.Jumps(ctx, traffic.Zone{
+		Changes: w.record.changes(), TTL: w.record.plan.States()[w.record.phase(round.At)].TTL,
+		Signers: signersOf(round.Answers),
+	})
 	if err != nil {
 		return err
 	}
@@ -71,12 +74,24 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	look := report.Look{At: t.Until, Sources: t.Sources}
 	if t.Users > t.UsersAllowed {
 		look.Departures = []report.Departure{{Kind: "jump", Message: fmt.Sprintf(
-			"the key queries of %s have jumped, such as %s, with %s where the limit allows %s",
+			"key queries have jumped from %s, led by %s, with %s where the limit allows %s",
 			display.Plural(len(t.Jumps), "source"), t.Jumps[0].Address, display.Plural(t.Users, "user"),
 			display.Count(t.UsersAllowed))}}
 	}
 	round.Traffic, round.Looks = t, append(round.Looks, look)
 	return nil
+}
+
+// signersOf returns the tags of the keys that sign at the servers which have the right ones.
+func signersOf(answers []Answer) (tags []uint16) {
+	for _, a := range answers {
+		for _, name := range a.Signers {
+			if a.HasPlannedKeys() && !slices.Contains(a.Revoked, name) && !slices.Contains(tags, a.Tags[name]) {
+				tags = append(tags, a.Tags[name])
+			}
+		}
+	}
+	return tags
 }
 
 // weigh gives the jumps their users. Those of a prefix count once, for its loudest address.

@@ -1,0 +1,65 @@
+package watch_test
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/lab/zone"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/watch"
+)
+
+// watchingServers returns the second of the plan whose zone each site serves.
+func watchingServers(t *testing.T) (*fixture, *[3]atomic.Int64) {
+	loopback := netip.MustParseAddrPort("127.0.0.1:0")
+	f, served := newFixture(t, loopback.Addr()), new([3]atomic.Int64)
+	for i, site := range sites {
+		listener := must.Have(zone.Listen(loopback))
+		t.Cleanup(func() { listener.Close() })
+		served[i].Store(switchAt)
+		go func() { _ = f.Serve(t.Context(), listener, served[i].Load) }()
+		f.Servers = append(f.Servers, watch.Server{Site: site, Address: listener.Address()})
+	}
+	return f, served
+}
+
+func TestASiteMayLagForAsLongAsItsPropagation(t *testing.T) {
+	f, served := watchingServers(t)
+	served[2].Store(switchAt - 1)
+	f.second = switchAt + 599
+	f.expect(t)
+	f.second++
+	f.expect(t, "east signers: stale")
+}
+
+func TestASiteMayNotBeAhead(t *testing.T) {
+	f, served := watchingServers(t)
+	f.second = switchAt - 60
+	served[0].Store(f.second)
+	served[1].Store(f.second)
+	f.expect(t, "east signers: it has the keys of switch, which is not due")
+}
+
+func TestSitesAreHeldToEachOtherWhereThePlanHasOnlyShapes(t *testing.T) {
+	f, served := watchingServers(t)
+	f.Tags = nil
+	if round := f.expect(t); !round.Looks[0].Unsure {
+		t.Errorf("got %+v", round.Looks)
+	}
+	served[1].Store(switchAt - 1)
+	f.expect(t, "north keys: where south has", "south keys: where north has", "east keys: where south has")
+}
+
+func TestTheWatchOutlastsTheJournal(t *testing.T) {
+	f, served := watchingServers(t)
+	f.expect(t)
+	f.Connect = func(func(context.Context, service.Service) error) error { return fault.Unavailablef("no quorum") }
+	served[0].Store(switchAt - 1)
+	if round := f.expect(t, "north signers: stale"); !round.Unread {
+		t.Error("the round does not say that its record may be old")
+	}
+}

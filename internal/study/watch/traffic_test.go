@@ -1,0 +1,94 @@
+package watch_test
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer/capture"
+	"halvard.example/rollcall/internal/importer/capture/capturetest"
+	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/study/watch"
+)
+
+const hour = input.Hour
+
+func watchingTraffic(t *testing.T) *fixture {
+	f := newFixture(t, netip.IPv6Loopback())
+	f.Traffic = &traffic.Folder{Path: t.TempDir(), Ports: []uint16{capture.Port}}
+	return f
+}
+
+// capture writes a file in which each source fetches with its own gap, and turns to TCP each time.
+func (f *fixture) capture(name string, from, length int64, gaps map[string]int64) {
+	var packets []capturetest.Packet
+	for source, gap := range gaps {
+		for at := from; at < from+length; at += gap {
+			fetch := capturetest.Fetch(f.time(at), source)
+			packets = append(packets, fetch, fetch.Truncated(), fetch.OverTCP())
+		}
+	}
+	must.Have(f, os.WriteFile(filepath.Join(f.Traffic.Path, name), capturetest.As("pcap", packets...), 0o600))
+	f.second = from + length
+}
+
+func checkJumps(t *testing.T, round *watch.Round, want ...string) {
+	t.Helper()
+	var got []string
+	for _, j := range round.Traffic.Jumps {
+		got = append(got, fmt.Sprintf("%s %s %d", j.Address, j.Owner, j.Users))
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got the jumps %q, want %q", got, want)
+	}
+}
+
+const campus, bank, stranger = "127.0.2.11", "127.0.2.12", "192.0.2.1"
+
+func TestAJumpIsMeasuredAgainstTheSourcesOwnPast(t *testing.T) {
+	f := watchingTraffic(t)
+	if round := f.expect(t); round.Traffic != nil || len(round.Looks) > 0 || len(round.Notes) != 1 {
+		t.Errorf("an empty folder gives %+v", round)
+	}
+	must.Have(f, os.WriteFile(filepath.Join(f.Traffic.Path, "README"), []byte("Our captures"), 0o600))
+	f.capture("before", switchAt-3*day, 2*day, map[string]int64{campus: 60, bank: day})
+	f.capture("after", switchAt, 20*60, map[string]int64{campus: 50, bank: day, stranger: hour})
+	checkJumps(t, f.expect(t))
+
+	f.capture("after", switchAt, hour, map[string]int64{campus: 50, bank: day, "2001:db8::1": 12, "2001:db8::2": 60})
+	checkJumps(t, f.expect(t), "2001:db8::1 Mobile 50", "2001:db8::2 Mobile 0")
+
+	f.capture("after", switchAt, day, map[string]int64{campus: 50, bank: hour, stranger: hour})
+	checkJumps(t, f.expect(t, " jump: 950 users"), bank+" Bank 950")
+
+	f.capture("later", 80*day, day, map[string]int64{campus: 60, bank: hour, stranger: 60})
+	round := f.expect(t, " jump: 4,284 users")
+	checkJumps(t, round, stranger+"  3334", bank+" Bank 950")
+
+	var metrics watch.Metrics
+	metrics.Show(round)
+	page := httptest.NewRecorder()
+	metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil))
+	for _, want := range []string{`ok{run="r"} 0`, `jumping_users{run="r"} 4284`, `allowed_users{run="r"} 100`, `grace_left_seconds{run="r"} 172800`} {
+		if !strings.Contains(page.Body.String(), "rollcall_watch_"+want+"\n") {
+			t.Errorf("%s is not in\n%s", want, page.Body)
+		}
+	}
+
+	f.capture("mended", 83*day, day, map[string]int64{campus: 60, bank: day})
+	checkJumps(t, f.expect(t))
+}
+
+func TestBeforeTheFirstStepAJumpIsMeasuredAgainstEarlierDays(t *testing.T) {
+	f := watchingTraffic(t)
+	f.capture("first", day, 2*day, map[string]int64{campus: 60, bank: day})
+	f.capture("second", 3*day, hour, map[string]int64{campus: 60, bank: 60})
+	checkJumps(t, f.expect(t, " jump: "), bank+" Bank 950")
+}
