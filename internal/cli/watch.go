@@ -114,7 +114,7 @@ func (w *watching) look(ctx context.Context) (*watch.Round, error) {
 		}
 		w.notef("The finding is saved in run %s.", w.Run)
 		if round.OK && standing.Departs() {
-			w.notef("But it stands that %s. Only a sure look at the same, as recent and as wide, can lift that.", standing)
+			w.notef("It does not lift an earlier one: %s.", standing)
 		}
 		return round, nil
 	}

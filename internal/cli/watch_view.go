@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -54,11 +55,11 @@ func drawRound(s *screen, round *watch.Round, all bool) {
 var keySetHeadings = []string{"keys", "signers", ">bytes", "expires", ""}
 
 func keySetCells(r *conform.Result) []any {
-	keys := strings.Join(r.Published, " ")
+	keys := slices.Clone(r.Published)
 	for _, name := range r.Revoked {
-		keys += " " + name + "(revoked)"
+		keys = append(keys, name+"(revoked)")
 	}
-	cells := []any{strings.TrimSpace(keys), strings.Join(r.Signers, " "), "", "", good("ok")}
+	cells := []any{strings.Join(keys, " "), strings.Join(r.Signers, " "), "", "", good("ok")}
 	if r.Bytes > 0 {
 		cells[2] = r.Bytes
 	}
@@ -98,11 +99,12 @@ func drawJumps(s *screen, round *watch.Round, all bool) {
 		if !j.Registered {
 			owner = faint("not registered; users assumed")
 		}
-		row := []any{j.Address, owner, j.Users, j.Queries, display.Duration(j.Seconds), display.Whole(j.UsualPerDay), ""}
+		row := []any{j.Address, owner, j.Users, j.Queries, display.Duration(j.Seconds), display.Whole(j.UsualPerDay)}
+		why := bad("")
 		if j.LacksSigner {
-			row[len(row)-1] = bad("signals no signer")
+			why = bad("signals no signer")
 		}
-		sources = append(sources, row)
+		sources = append(sources, append(row, why))
 	}
 	s.line()
 	s.table([]string{"source", "owner", ">users", ">queries", ">within", ">usual a day", ""}, sources)

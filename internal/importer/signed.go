@@ -73,7 +73,7 @@ func ParseSignedSets(path string, data []byte) ([]SignedSet, error) {
 	zone := dns.NewZoneParser(bytes.NewReader(data), ".", "")
 	zone.SetDefaultTTL(0)
 	// Only $GENERATE gives more records than bytes.
-	for records := 0; records < len(data)+1<<16; records++ {
+	for range len(data) + 1<<16 {
 		record, ok := zone.Next()
 		if !ok {
 			return []SignedSet{set}, checkZone(path, zone.Err(), set)

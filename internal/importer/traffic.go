@@ -169,14 +169,13 @@ func (im *trafficImport) noteWhatIsOpen() {
 		}
 	}
 	signal := len(im.log.Sources)
-	im.notef("Keys: %s signalled theirs and %s only fetched the root's, and either may follow RFC 5011 or be stuck. "+
-		"Unknown, since they did neither: %s.",
+	im.notef("Keys: %s signalled theirs, %s only fetched the root's, and %s did neither and so stay unknown.",
 		display.Count(signal), display.Count(onlyFetch), display.Count(len(im.seen.Sources)-signal-onlyFetch))
-	open := "They get a verdict only where TCP makes no difference, unless you --set tcp."
+	open := "stay open, unless you --set tcp"
 	if im.Fields["tcp"] != "" {
-		open = "They have what you set."
+		open = "have what you set"
 	}
-	im.notef("TCP: %s used it, and %s did not after a truncation. Open: %s. %s", display.Count(tcp[traffic.TCPWorks]),
+	im.notef("TCP: %s used it, %s did not after a truncation, and %s %s.", display.Count(tcp[traffic.TCPWorks]),
 		display.Count(tcp[traffic.TCPMissing]), display.Count(tcp[traffic.TCPOpen]), open)
 	if im.Users > 0 {
 		im.notef("It is assumed that the %s are spread as the queries are.", display.Plural(im.Users, "user"))

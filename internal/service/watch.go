@@ -28,7 +28,9 @@ func (l *Local) SaveWatch(ctx context.Context, request WatchRequest) (journal.Ru
 	for i, look := range watched.Looks {
 		watched.Looks[i].At = look.At.UTC()
 	}
-	w := wish{Delivery: request.Delivery, run: request.Run, requestID: request.RequestID, intent: []any{"watch", watched}}
+	w := wish{
+		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID, intent: []any{"watch", watched},
+	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		if err := checkLooks(watched.Looks); err != nil {
 			return journal.Run{}, err

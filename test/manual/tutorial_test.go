@@ -11,7 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 )
 
-var update = flag.Bool("update", false, "rewrite the output shown in docs/tutorial.md and docs/journal.md")
+var update = flag.Bool("update", false, "rewrite the output that the tutorials show")
 
 func TestTutorialPrintsWhatItShows(t *testing.T) { checkTranscript(t, "docs/tutorial.md", "walk") }
 
@@ -20,29 +20,52 @@ func TestTutorialOfTheRecordPrintsWhatItShows(t *testing.T) {
 }
 
 // checkTranscript runs a page's console blocks in a copy of its example.
-// An output that ends in a line of "..." is compared, and rewritten, only as far as it is shown.
 func checkTranscript(t *testing.T, name, example string) {
 	t.Helper()
 	t.Parallel()
-	p, dir := readPage(t, name), t.TempDir()
+	dir, status := t.TempDir(), 0
 	if err := os.CopyFS(dir, os.DirFS(repository+"/examples/"+example)); err != nil {
 		t.Fatal(err)
 	}
-	shown, status := strings.Join(p.parts, fence), 0
+	transcript{page: name, blur: strings.Clone, run: func(command string) (output string, _ int) {
+		output, status = bash(t, dir, fmt.Sprintf("(exit %d)\n%s", status, command))
+		return output, status
+	}}.check(t)
+}
+
+// A transcript is a page whose console blocks show what their commands print.
+// An output that ends in a line of "..." is compared, and rewritten, only as far as it is shown.
+type transcript struct {
+	page string
+	run  func(command string) (output string, status int)
+	// blur hides what may differ.
+	blur func(text string) string
+	// before, unless it is nil, gets the prose above each block. The page's sh blocks are then run too.
+	before func(prose string)
+}
+
+func (tr transcript) check(t *testing.T) {
+	t.Helper()
+	p := readPage(t, tr.page)
+	shown := strings.Join(p.parts, fence)
 	for i, block := range p.parts {
-		if !strings.HasPrefix(block, "console\n") {
+		showsOutput := strings.HasPrefix(block, "console\n")
+		if tr.before != nil && i%2 == 1 {
+			tr.before(p.parts[i-1])
+		} else if !showsOutput {
 			continue
 		}
 		lines := []string{"console"}
 		for _, c := range commandsIn(block) {
-			var output string
-			output, status = bash(t, dir, fmt.Sprintf("(exit %d)\n%s", status, c.text))
+			output, status := tr.run(c.text)
 			if status != 0 && status != exitRefused {
 				t.Fatalf("%s\nexits %d:\n%s", c.text, status, output)
 			}
 			lines = append(append(lines, "$ "+c.text), asShown(output, c.output)...)
 		}
-		p.parts[i] = strings.Join(lines, "\n")
+		if showsOutput {
+			p.parts[i] = strings.Join(lines, "\n")
+		}
 	}
 
 	printed := strings.Join(p.parts, fence)
@@ -50,9 +73,9 @@ func checkTranscript(t *testing.T, name, example string) {
 		if err := os.WriteFile(p.path, []byte(printed), 0o600); err != nil {
 			t.Fatal(err)
 		}
-	} else if diff := cmp.Diff(shown, printed); diff != "" {
+	} else if diff := cmp.Diff(tr.blur(shown), tr.blur(printed)); diff != "" {
 		t.Errorf("%s is out of date; run go test ./test/manual -run Tutorial -update, and read its prose again\n%s",
-			name, diff)
+			tr.page, diff)
 	}
 }
 

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"slices"
@@ -17,6 +18,15 @@ const (
 	optionKeyTag = 14
 	signalPrefix = "_ta-"
 )
+
+// The queries with which Rollcall watches a server have this EDNS option, and are no resolver's.
+// The code is one for local use, which a server ignores (RFC 6891 sections 6.1.2 and 9).
+const (
+	OwnOption = 65047
+	OwnMark   = "rollcall"
+)
+
+var errOwn = errors.New("the query is Rollcall's own")
 
 func isReply(wire []byte) bool { return len(wire) >= headerBytes && wire[2]&0x80 != 0 }
 
@@ -41,12 +51,15 @@ func (p *parser) parse(b *batch) []Message {
 	for i, end := range b.ends {
 		header, _ := p.wire.Start(b.wire[start:end]) // Each has a whole header.
 		p.message, start = &b.messages[i], end
-		switch {
-		case p.message.Truncated:
+		if p.message.Truncated {
 			question, _ := p.wire.Question() // A server may leave even that out.
 			p.message.ForKeys = isForKeys(&question)
 			sound = append(sound, *p.message)
-		case p.question() != nil || p.options() != nil:
+			continue
+		}
+		switch err := cmp.Or(p.question(), p.options()); {
+		case errors.Is(err, errOwn):
+		case err != nil:
 			p.malformed++
 		case header.OpCode == 0:
 			p.queries++
@@ -89,6 +102,9 @@ func (p *parser) options() error {
 	}
 	record, err := p.wire.OPTResource()
 	for _, option := range record.Options {
+		if option.Code == OwnOption && string(option.Data) == OwnMark {
+			return errOwn
+		}
 		if option.Code == optionKeyTag && len(option.Data) > 0 && len(option.Data)%2 == 0 {
 			label := append(make([]byte, 0, 64), signalPrefix...)
 			for tag := range slices.Chunk(option.Data, 2) {

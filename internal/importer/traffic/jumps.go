@@ -59,8 +59,8 @@ type Zone struct {
 }
 
 func (z Zone) lacksSigner(signal *string) bool {
-	return signal != nil && z.Signers != nil &&
-		!slices.ContainsFunc(z.Signers, func(tag uint16) bool { return strings.Contains(*signal, fmt.Sprintf("-%04x", tag)) })
+	has := func(tag uint16) bool { return strings.Contains(*signal, fmt.Sprintf("-%04x", tag)) }
+	return signal != nil && z.Signers != nil && !slices.ContainsFunc(z.Signers, has)
 }
 
 // A search is one for jumps.
@@ -194,7 +194,8 @@ func (s *search) among(part int) (jumps []Jump, sources int) {
 				continue
 			}
 			if lacks := s.lacksSigner(sent.signal); sum.tries() >= jumpFactor || lacks && sum.tries() > oneFetch {
-				jumps = append(jumps, Jump{source.Addr(), sum.tries(), s.captured[w], usual * float64(input.Day), lacks})
+				jumps = append(jumps,
+					Jump{source.Addr(), sum.tries(), s.captured[w], usual * float64(input.Day), lacks})
 				break
 			}
 		}

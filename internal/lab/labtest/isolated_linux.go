@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -37,7 +38,9 @@ func Isolated(t *testing.T) bool {
 	t.Parallel()
 	// As root, the programs would try to become a user that the namespace lacks.
 	const user = 1000
-	again := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=10m")
+	flags := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(f string) bool { return strings.HasPrefix(f, "-test.") })
+	flags = append([]string{"-test.run=^" + t.Name() + "$", "-test.v", "-test.timeout=5m"}, flags...)
+	again := exec.CommandContext(t.Context(), must.Have(os.Executable()), flags...)
 	again.Env = append(os.Environ(), insideVariable+"=1")
 	again.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNET | unix.CLONE_NEWPID,

@@ -157,7 +157,8 @@ type comparing struct {
 // Compare sets signals beside the complete phases of a run. Captures need not hold any.
 func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison, error) {
 	result := &Comparison{
-		Run: run.Name, Keys: []string{}, Days: []Day{}, Gaps: []Gap{}, Contradictions: []Contradiction{}, Caveat: Caveat,
+		Run: run.Name, Keys: []string{}, Days: []Day{}, Gaps: []Gap{},
+		Contradictions: []Contradiction{}, Caveat: Caveat,
 	}
 	var err error
 	if given.Sites == nil || len(given.Log.Holders()) > 0 {

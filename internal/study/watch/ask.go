@@ -73,6 +73,7 @@ func askOnce(ctx context.Context, server netip.AddrPort, over keyset.Transport) 
 
 	query := new(dns.Msg).SetQuestion(".", dns.TypeDNSKEY).SetEdns0(dns.DefaultMsgSize, true)
 	query.RecursionDesired = false
+	query.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_LOCAL{Code: capture.OwnOption, Data: []byte(capture.OwnMark)}}
 	conn := &dns.Conn{Conn: socket, UDPSize: dns.MaxMsgSize}
 	if err := errors.Join(conn.SetDeadline(time.Now().Add(patience)), conn.WriteMsg(query)); err != nil {
 		return reply{}, err

@@ -99,6 +99,9 @@ func TestAStrandedRealUnboundIsNamed(t *testing.T) {
 		t.Fatal("only the Unbound with the old key alone should fail")
 	}
 	r.running[2].Ask(".", dns.TypeNS)
+	for range 5 { // The watch must not take its own queries for a jump.
+		must.Have(r.Look(t.Context()))
+	}
 	stopNorth()
 	stopSouth()
 	stopEast()

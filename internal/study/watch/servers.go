@@ -64,7 +64,8 @@ func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keys
 		a.Departf("unreachable", "it gives no key set: %v", err)
 	case got.truncated:
 		if size := r.saved.Largest(r.moment(site, now)); over == keyset.TCP || size+keyset.CookieBytes <= limit {
-			a.Departf("truncation", "it truncates the key set, although the plan's %s bytes should fit", display.Count(size))
+			a.Departf("truncation", "it truncates the key set, although the plan's %s bytes should fit",
+				display.Count(size))
 		}
 	case !a.HasPlannedKeys():
 		a.Departures[0].Message += r.explain(got, now)
@@ -112,7 +113,8 @@ func compareWithEachOther(answers []Answer) {
 // departuresOf words those of one server's answers. One that both transports have is said once.
 func departuresOf(udp, tcp Answer) (all []report.Departure) {
 	add := func(d report.Departure, over string) {
-		all = append(all, report.Departure{Kind: d.Kind, Message: fmt.Sprintf("at %s%s %s", udp.Address, over, d.Message)})
+		d.Message = fmt.Sprintf("at %s%s %s", udp.Address, over, d.Message)
+		all = append(all, d)
 	}
 	for _, d := range tcp.Departures {
 		if slices.Contains(udp.Departures, d) || udp.Truncated && tcp.Up {

@@ -2,6 +2,7 @@ package watch_test
 
 import (
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"os"
@@ -75,7 +76,7 @@ func TestAJumpIsMeasuredAgainstTheSourcesOwnPast(t *testing.T) {
 	var metrics watch.Metrics
 	metrics.Show(round)
 	page := httptest.NewRecorder()
-	metrics.Handler().ServeHTTP(page, httptest.NewRequest("GET", "/metrics", nil))
+	metrics.Handler().ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	for _, want := range []string{`ok{run="r"} 0`, `jumping_users{run="r"} 4284`, `allowed_users{run="r"} 100`, `grace_left_seconds{run="r"} 172800`} {
 		if !strings.Contains(page.Body.String(), "rollcall_watch_"+want+"\n") {
 			t.Errorf("%s is not in\n%s", want, page.Body)

@@ -50,7 +50,8 @@ func (r *Reference) compareZoneKeys(result *Result, seen *examined, planned keys
 	}
 	slices.Sort(want)
 	if !slices.Equal(seen.zoneKeys, want) {
-		result.Departf("keys", "for signing the zone it has %s, where the plan has %s", listed(seen.zoneKeys), listed(want))
+		result.Departf("keys", "for signing the zone it has %s, where the plan has %s",
+			listed(seen.zoneKeys), listed(want))
 	}
 }
 
