@@ -18,6 +18,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [around-the-resolver](around-the-resolver.md) | How drawing, tallies, the check of the load and reading an inventory were made cheaper |
 | [timeline](timeline.md) | How responses are sized without keys |
 | [root-transport](root-transport.md) | How the root truncates, and what each program does after a timeout |
+| [open-connections](open-connections.md) | How a limit on connections fits a lottery without a memory |
 | [dated-evidence](dated-evidence.md) | What evidence says about the time before it was taken |
 | [choosing-upstreams](choosing-upstreams.md) | Which upstream a forwarder ends up with |
 | [worst-server](worst-server.md) | What becomes of a resolver that may ask any of several servers |

@@ -23,9 +23,11 @@ type Site struct {
 	// Share is the part of the resolvers that call this site home, in parts per billion.
 	Share int64
 	// Capacity is the attempts served each second, or Unlimited, until the first of Changes, which are sorted.
-	Capacity    [Transports]int64
-	Changes     [Transports][]Change
-	Propagation int64
+	Capacity [Transports]int64
+	Changes  [Transports][]Change
+	// Connections is the most that it holds open over TCP, or zero for any number. It closes each after Idle seconds.
+	Connections, Idle int64
+	Propagation       int64
 	// MaxReply is the most bytes that the site sends over UDP. Cookies is set if it answers DNS cookies (RFC 7873).
 	MaxReply int
 	Cookies  bool
@@ -88,6 +90,7 @@ func sites(p *plan.Plan) (sites []Site) {
 			Capacity: [Transports]int64{
 				UDP: valueOr(s.UDPPerSecond, Unlimited), TCP: valueOr(s.TCPPerSecond, Unlimited),
 			},
+			Connections: valueOr(s.TCPConnections, 0), Idle: s.TCPIdle,
 			Outages: [Transports][]Span{UDP: outages(s, "udp"), TCP: outages(s, "tcp")},
 		}
 		for _, frozen := range s.Frozen {

@@ -56,6 +56,9 @@ func (p *Plan) sitesBefore(at int64) []string {
 	for i, s := range p.Sites {
 		f.add(i, s.Name, s.Share, s.Propagation, cmp.Or(s.MaxReply, DefaultMaxReply), s.NoCookies,
 			formatCapacity(s.UDPPerSecond), formatCapacity(s.TCPPerSecond))
+		if s.TCPConnections != nil {
+			f.add(i, "connections", *s.TCPConnections, cmp.Or(s.TCPIdle, DefaultTCPIdle))
+		}
 		for _, outage := range s.Outages {
 			f.addPeriod(outage.From, outage.For, i, "outage", outage.Transport)
 		}

@@ -132,7 +132,10 @@ type Site struct {
 	Share int64
 	// UDPPerSecond and TCPPerSecond are nil where there is no limit.
 	UDPPerSecond, TCPPerSecond *int64
-	Propagation                int64
+	// TCPConnections is the most that it holds open, or nil. It then closes one that has been idle for TCPIdle.
+	TCPConnections *int64 `json:",omitempty"`
+	TCPIdle        int64  `json:",omitempty"`
+	Propagation    int64
 	// MaxReply is the most bytes that the site sends over UDP. In a plan built in code, zero is DefaultMaxReply.
 	MaxReply int
 	// NoCookies is set if the site answers a DNS cookie (RFC 7873) without one of its own.
@@ -146,6 +149,9 @@ type Site struct {
 
 // DefaultMaxReply is the size above which NSD, BIND and Knot DNS truncate a reply unless they are told otherwise.
 const DefaultMaxReply = 1232
+
+// DefaultTCPIdle is that of BIND.
+const DefaultTCPIdle = 30
 
 // Change gives a site new capacities from At on. One that is nil stays as it was.
 type Change struct {

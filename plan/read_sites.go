@@ -11,8 +11,8 @@ import (
 func (r *reader) sites(fields input.Fields) {
 	var unshared []int
 	for i, value := range limited(fields.Get("sites"), MaxSites) {
-		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "propagation",
-			"max_reply", "cookies", "outages", "frozen", "changes")
+		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "tcp_connections", "tcp_idle",
+			"propagation", "max_reply", "cookies", "outages", "frozen", "changes")
 		name := label(site.Need("name"))
 		if slices.ContainsFunc(r.Sites, func(s Site) bool { return s.Name == name }) {
 			site.Get("name").Failf("two sites are called %q", name).WithFix("give each its own name")
@@ -32,6 +32,7 @@ func (r *reader) sites(fields input.Fields) {
 			Frozen:       r.frozen(site.Get("frozen")),
 			Changes:      r.changes(site.Get("changes")),
 		})
+		r.Sites[i].TCPConnections, r.Sites[i].TCPIdle = connections(site)
 	}
 	if len(r.Sites) == 0 {
 		r.Sites = []Site{{Name: "root", Share: input.Whole, MaxReply: DefaultMaxReply}}
@@ -75,6 +76,23 @@ func capacity(value input.Value) *int64 {
 		value.Failf("a capacity cannot be negative").WithFix("leave it out for no limit")
 	}
 	return new(value.Int())
+}
+
+func connections(site input.Fields) (most *int64, idle int64) {
+	most = capacity(site.Get("tcp_connections"))
+	if most == nil {
+		if site.Get("tcp_idle").Present() {
+			site.Get("tcp_idle").Failf("it has no effect without tcp_connections").WithFix("give both, or neither")
+		}
+		return nil, 0
+	}
+	idle = length(site.Get("tcp_idle"), 1, DefaultTCPIdle)
+	if *most < idle {
+		site.Get("tcp_connections").
+			Failf("%d connections that stay for %s answer less than one query a second", *most, input.FormatDuration(idle)).
+			WithFix("give at least %d, a shorter tcp_idle, or tcp_per_second: 0 in their place", idle)
+	}
+	return most, idle
 }
 
 func maxReply(value input.Value) int {

@@ -99,16 +99,18 @@ type initialFile struct {
 }
 
 type siteFile struct {
-	Name         string       `json:"name"`
-	Share        string       `json:"share"`
-	UDPPerSecond *int64       `json:"udp_per_second,omitempty"`
-	TCPPerSecond *int64       `json:"tcp_per_second,omitempty"`
-	Propagation  string       `json:"propagation,omitempty"`
-	MaxReply     int          `json:"max_reply,omitempty"`
-	Cookies      *bool        `json:"cookies,omitempty"`
-	Outages      []periodFile `json:"outages,omitempty"`
-	Frozen       []periodFile `json:"frozen,omitempty"`
-	Changes      []changeFile `json:"changes,omitempty"`
+	Name           string       `json:"name"`
+	Share          string       `json:"share"`
+	UDPPerSecond   *int64       `json:"udp_per_second,omitempty"`
+	TCPPerSecond   *int64       `json:"tcp_per_second,omitempty"`
+	TCPConnections *int64       `json:"tcp_connections,omitempty"`
+	TCPIdle        string       `json:"tcp_idle,omitempty"`
+	Propagation    string       `json:"propagation,omitempty"`
+	MaxReply       int          `json:"max_reply,omitempty"`
+	Cookies        *bool        `json:"cookies,omitempty"`
+	Outages        []periodFile `json:"outages,omitempty"`
+	Frozen         []periodFile `json:"frozen,omitempty"`
+	Changes        []changeFile `json:"changes,omitempty"`
 }
 
 // periodFile is an outage, a freeze or a fault.
@@ -220,6 +222,7 @@ func (p *Plan) siteFile(site Site) siteFile {
 	file := siteFile{
 		Name: site.Name, Share: input.FormatShare(site.Share),
 		UDPPerSecond: site.UDPPerSecond, TCPPerSecond: site.TCPPerSecond, Propagation: unlessZero(site.Propagation),
+		TCPConnections: site.TCPConnections, TCPIdle: unlessZero(site.TCPIdle),
 	}
 	// The defaults are left out, so that a plan which was stored without these fields keeps its hash.
 	if site.MaxReply != DefaultMaxReply {

@@ -73,6 +73,7 @@ func common(name string) *Profile {
 		TriesWhenBogus:       1,
 		TryGap:               2,
 		QueriesPerTry:        1,
+		KeepsConnectionFor:   hour,
 		ShrinksTo:            1472,
 		PassesOnSilence:      true,
 	}
@@ -101,6 +102,7 @@ func unbound() *Profile {
 	p.SkewAtExpiry = true
 	p.MaxReply = 1232
 	p.Tries, p.QueriesPerTry = 5, 8
+	p.KeepsConnectionFor = minute
 	p.TriesWhenBogus = 5
 	p.HandsOnFirstReply = true
 	p.IgnoresRevokedDS = true
@@ -145,6 +147,7 @@ func bind() *Profile {
 	p.BogusTTL = 30
 	p.RetryWhenFailing = 2
 	p.Tries, p.TryGap = 10, 1
+	p.KeepsConnectionFor = 0
 	p.TriesWhenBogus = 13
 	p.ProbesFollowClock, p.CacheFollowsClock = true, true
 	p.KeepsExpiredSet = true
@@ -169,6 +172,7 @@ func knot() *Profile {
 	p.RetryWhenFailing = minute
 	p.MaxReply = 1232
 	p.Tries, p.QueriesPerTry = 5, 8
+	p.KeepsConnectionFor = 12
 	p.TCPAfterTimeouts, p.FallbackAddresses = 2, 4
 	p.StaysOnTCP = true
 	p.HandsOnFirstReply = true

@@ -100,6 +100,7 @@ type Profile struct {
 	TriesWhenBogus       int
 	TryGap               int64
 	QueriesPerTry        int
+	KeepsConnectionFor   int64
 	ShrinksOnTimeout     bool
 	ShrinksTo            int
 	TCPAfterTimeouts     int

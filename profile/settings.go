@@ -241,6 +241,8 @@ var settings = []Setting{
 	{"queries_per_try",
 		"The queries that it sends in one try_gap while they are dropped over UDP, until it first fails.",
 		func(p *Profile) value { return number{&p.QueriesPerTry, 1, MaxTries} }},
+	{"keeps_connection_for", "How long it leaves a TCP connection open after the answer, unless the server closes it.",
+		func(p *Profile) value { return duration{&p.KeepsConnectionFor, 0, hour} }},
 	{"shrinks_on_timeout", "After a timeout it offers a smaller buffer.",
 		func(p *Profile) value { return flag{&p.ShrinksOnTimeout} }},
 	{"shrinks_to", "That buffer in bytes.",

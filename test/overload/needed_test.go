@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/reference"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -21,7 +22,7 @@ func TestNeededSufficesInPhasesOfAFewSeconds(t *testing.T) {
 	const anywhere, bursts, some = 20, 12, 13
 	eachCase(t, func(t *testing.T, c populationtest.Case, seed uint64) {
 		p, people := c.Load(t)
-		p = withoutLimits(p)
+		p = sweep.Unlimited(p)
 		random := rand.New(rand.NewPCG(seed, 39))
 		near := func() int64 { return random.Int64N(1 << random.IntN(8)) }
 		var cuts []int64
@@ -48,17 +49,6 @@ func lanes(sites []report.Site) (loads []report.Load) {
 		loads = append(loads, site.UDP, site.TCP)
 	}
 	return loads
-}
-
-func withoutLimits(p *plan.Plan) *plan.Plan {
-	ample := *p
-	ample.Sites = slices.Clone(p.Sites)
-	for i := range ample.Sites {
-		site := &ample.Sites[i]
-		site.UDPPerSecond, site.TCPPerSecond = nil, nil
-		site.Changes = nil
-	}
-	return must.Have(ample.Validated())
 }
 
 func withCheckpoints(p *plan.Plan, times []int64) *plan.Plan {

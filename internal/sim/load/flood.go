@@ -13,6 +13,8 @@ type Floods struct {
 	// Home goes to its home site. Each round of Turns queries of InTurn goes from site to site.
 	Home, InTurn Rate
 	Turns        uint8
+	// Keeps is the seconds for which each query leaves its connection open. Those in Doubt count as never closing it.
+	Keeps uint16
 	// Retries goes as the route's tries do.
 	Retries Rate
 	// Busy goes to its home site until one is answered, from BusySince and again with each later Regime.
@@ -181,6 +183,15 @@ func (s *Stream) elsewhere(route *Route, try int, flow Flow) {
 func (s *Stream) add(route *Route, try, site int, flow Flow) {
 	asked := &s.regime.Sites[site]
 	flow.Site, flow.Way = uint8(site), asked.Reached(route.Way(try, asked))
+	if flow.Way&OverTCP != 0 && !flow.Doubtful {
+		whole := flow.Rate
+		flow.Rate = asked.overTCP(whole, int64(s.floods.Keeps))
+		s.merge(Flow{Rate: whole - flow.Rate, Site: flow.Site, Way: flow.Way & OverUDP})
+	}
+	s.merge(flow)
+}
+
+func (s *Stream) merge(flow Flow) {
 	if flow.Rate == 0 || flow.Way == 0 {
 		return
 	}

@@ -25,6 +25,7 @@ type Site struct {
 	// Bytes is the size of its reply, which a cookie adds to if Cookies is set. MaxReply is the most over UDP.
 	Cookies         bool
 	Bytes, MaxReply int32
+	connections
 }
 
 // SiteServing describes a site that serves a key set, apart from its capacity.
@@ -52,6 +53,8 @@ type Schedule struct {
 	regimes []Regime
 	// silent holds the times in which each lane is out, or refuses.
 	silent [][keyset.Transports][]keyset.Span
+	// longestIdle is that of the sites which limit their connections.
+	longestIdle int64
 }
 
 // NewSchedule lists the regimes of a timeline.
@@ -72,6 +75,7 @@ func newSchedule(t *keyset.Timeline, refuses bool) *Schedule {
 		from = g.To
 	}
 	for site := range s.silent {
+		s.longestIdle = max(s.longestIdle, t.Sites[site].Idle)
 		for transport := range keyset.Transports {
 			var spans []keyset.Span
 			for _, g := range s.regimes {
@@ -100,7 +104,10 @@ func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {
 			} else if capacity == 0 && refuses {
 				site.Refuses |= 1 << transport
 			}
-			if capacity != keyset.Unlimited {
+			if transport == keyset.TCP {
+				site.limitConnections(planned)
+			}
+			if site.Capacity[transport] != keyset.Unlimited {
 				g.Limited |= 1 << i
 			}
 			if since := lotterySince(planned); from < since && capacity > 0 {

@@ -27,7 +27,7 @@ func (r *Resolver) tellFloods(from int64) {
 
 // ownFloods returns what it sends besides the tries that are told one by one.
 func (r *Resolver) ownFloods() load.Floods {
-	f := load.Floods{Route: *r.rootRoute()}
+	f := load.Floods{Route: *r.rootRoute(), Keeps: uint16(r.profile.KeepsConnectionFor)}
 	switch b, p := r.behaviour, r.profile; {
 	case r.cache.trouble == verdict.NoCause:
 	case r.floodsUnanswered():

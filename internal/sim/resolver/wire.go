@@ -10,7 +10,7 @@ import (
 // Connect tells a wire all that the resolver sends from a second on, which none of its events may precede.
 // In a lottery with the most load, that includes what it may be sending besides, also by way of some relays.
 func (r *Resolver) Connect(wire load.Wire, relays Relays, from int64) {
-	r.Wire, r.relays = wire, relays
+	r.Wire, r.relays = r.Shares.Holding(wire, r.profile.KeepsConnectionFor), relays
 	r.floods = load.Floods{}
 	r.tellFloods(from)
 }

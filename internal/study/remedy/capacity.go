@@ -59,6 +59,9 @@ func (s *search) capacities(p *plan.Plan, l lane) []*int64 {
 // lowest returns a lane's lowest capacity from then on, which is as high as can be if there is never a limit.
 func (s *search) lowest(p *plan.Plan, l lane) int64 {
 	lowest := int64(math.MaxInt64)
+	if site := p.Sites[l.site]; l.tcp && site.TCPConnections != nil {
+		lowest = *site.TCPConnections / site.TCPIdle
+	}
 	for _, capacity := range s.capacities(p, l) {
 		if capacity != nil {
 			lowest = min(lowest, *capacity)
@@ -79,6 +82,9 @@ func (s *search) withCapacity(p *plan.Plan, floors map[lane]int64) *plan.Plan {
 			if changes(*capacity) {
 				*capacity = &floor
 			}
+		}
+		if l.tcp && site.TCPConnections != nil && s.capacityFrom() == 0 {
+			site.TCPConnections = new(max(*site.TCPConnections, floor*site.TCPIdle))
 		}
 		site.Changes = slices.Clone(site.Changes)
 		if now := s.capacities(p, l)[0]; s.capacityFrom() == 0 {

@@ -66,6 +66,10 @@ func ThinnedSites(p *plan.Plan, oneIn int64) *plan.Plan {
 	for i := range q.Sites {
 		site := &q.Sites[i]
 		thin(&site.UDPPerSecond, &site.TCPPerSecond)
+		thin(&site.TCPConnections)
+		if site.TCPConnections != nil {
+			site.TCPConnections = new(max(*site.TCPConnections, site.TCPIdle))
+		}
 		site.Changes = slices.Clone(site.Changes)
 		for j := range site.Changes {
 			thin(&site.Changes[j].UDPPerSecond, &site.Changes[j].TCPPerSecond)

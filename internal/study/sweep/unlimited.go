@@ -15,6 +15,7 @@ func Unlimited(p *plan.Plan) *plan.Plan {
 	for i := range q.Sites {
 		site := &q.Sites[i]
 		site.UDPPerSecond, site.TCPPerSecond = nil, nil
+		site.TCPConnections, site.TCPIdle = nil, 0
 		site.Changes = nil
 	}
 	return &q

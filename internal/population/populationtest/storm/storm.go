@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -146,7 +147,8 @@ func (g generator) site(level float64) string {
 		g.sometimes(22, ", outages: [{from: %s%s}]", g.spell(), transport) +
 		g.sometimes(12, ", frozen: [{from: %s}]", g.spell()) +
 		g.sometimes(15, ", propagation: %ds", g.between(1, 600)) +
-		g.sometimes(50, ", max_reply: 4096") + g.sometimes(30, ", cookies: false")
+		g.sometimes(50, ", max_reply: 4096") + g.sometimes(30, ", cookies: false") +
+		g.sometimes(20, ", tcp_connections: %d", plan.DefaultTCPIdle*capacity(0.02, 1))
 }
 
 // tail is a brief last phase. A plan that ends within a TTL of its last change leaves its last phase undecided

@@ -1,0 +1,60 @@
+package load
+
+import "halvard.example/rollcall/keyset"
+
+// A site with c connections, each of which stays for t seconds, can go on answering c/t queries a second over TCP
+// (Little's law). So its TCP lane has no more capacity than that for the longest stay, and a query that leaves sooner
+// counts as a part of one. No second is lent the connections of the next, so a brief burst fares worse than it would.
+
+// connections is how a site's limit on them shapes its TCP lane. It is zero where its rate is the lesser limit.
+type connections struct {
+	idle int64
+	// least is the part of a query that even the briefest counts as, so that the site's rate holds too.
+	least Rate
+}
+
+func (s *Site) limitConnections(planned *keyset.Site) {
+	if rate := &s.Capacity[keyset.TCP]; planned.Connections > 0 && planned.Connections/planned.Idle < *rate {
+		lesser := min(planned.Connections/planned.Idle, 1<<32)
+		s.connections = connections{planned.Idle, Rate(lesser)*PerSecond/Rate(*rate) + 1}
+		*rate = lesser
+	}
+}
+
+// overTCP returns how much of some queries counts there, if each leaves its connection open for some seconds.
+func (c *connections) overTCP(queries Rate, keeps int64) Rate {
+	const exchange = PerSecond / 10 // a few round trips
+	if c.idle == 0 {
+		return queries
+	}
+	part := min(max((Rate(keeps)*PerSecond+exchange)/Rate(c.idle), c.least), PerSecond)
+	return (queries*part + PerSecond - 1) / PerSecond
+}
+
+// Holding returns the wire for a resolver that leaves each connection open for some seconds.
+func (s *Schedule) Holding(wire Wire, keeps int64) Wire {
+	if wire == nil || keeps >= s.longestIdle {
+		return wire
+	}
+	return &holdingWire{wire, s, keeps}
+}
+
+type holdingWire struct {
+	Wire
+	schedule *Schedule
+	keeps    int64
+}
+
+// Send lightens the tries over TCP, and leaves their load over UDP as it is.
+func (w *holdingWire) Send(t Tries) {
+	if t.Way&OverTCP != 0 {
+		rest, site := t, &w.schedule.RegimeAt(int64(t.First)).Sites[t.Site]
+		t.Weight = uint32(site.overTCP(Rate(t.Weight), w.keeps))
+		rest.Weight, rest.Way = rest.Weight-t.Weight, t.Way&OverUDP
+		rest.Answered = 0
+		if rest.Weight > 0 && rest.Way != 0 {
+			w.Wire.Send(rest)
+		}
+	}
+	w.Wire.Send(t)
+}
