@@ -22,6 +22,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [dated-evidence](dated-evidence.md) | What evidence says about the time before it was taken |
 | [choosing-upstreams](choosing-upstreams.md) | Which upstream a forwarder ends up with |
 | [worst-server](worst-server.md) | What becomes of a resolver that may ask any of several servers |
+| [one-rule-for-caches](one-rule-for-caches.md) | What a cache might return, and what a failure or a doubt is charged to |
 | [stolen-keys](stolen-keys.md) | When trust in a stolen key is held to a limit, and who may have it |
 | [failing-share](failing-share.md) | How the failing share of every minute is counted and judged |
 
