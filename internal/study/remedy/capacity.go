@@ -147,14 +147,9 @@ func lacksCapacity(p report.Phase) bool {
 	return mightBe || slices.ContainsFunc(p.Sites, drops) || hasCause(p, []verdict.Cause{verdict.Overload})
 }
 
-// beyondLoad reports whether a trial is in trouble before any capacity is lacking.
-func (t *trial) beyondLoad() bool {
-	return t.breaksRules() || !t.isGo() && !slices.ContainsFunc(t.Phases[:t.blocked()+1], lacksCapacity)
-}
-
-// leastCapacity finds the least capacity to add.
+// leastCapacity finds the least capacity to add. None can help a trouble that comes before any is lacking.
 func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error) {
-	if from.beyondLoad() {
+	if from.breaksRules() || !from.isGo() && !slices.ContainsFunc(from.Phases[:from.blocked()+1], lacksCapacity) {
 		return nil, nil
 	}
 	ample, err := s.ampleCapacity(ctx, from)
@@ -167,6 +162,7 @@ func (s *search) leastCapacity(ctx context.Context, from *trial) (*trial, error)
 // trimCapacity takes back what a go does not need of its added capacity.
 func (s *search) trimCapacity(ctx context.Context, ample *trial) (*trial, error) {
 	z := s.newShrinking(ample)
+	z.setNotch(widestNotch)
 	err := z.takeBack(ctx)
 	return z.best, err
 }

@@ -32,5 +32,8 @@ func (s *search) afterCheckpoint(ctx context.Context) (ok bool, err error) {
 	s.holdTo(nil)
 	s.begin("adding a checkpoint", 0)
 	s.base, err = s.examine(ctx, change{plan: s.plan})
+	if err == nil {
+		err = s.findStrain(ctx)
+	}
 	return err == nil, err
 }

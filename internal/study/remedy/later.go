@@ -142,7 +142,11 @@ func (s *search) delay(ctx context.Context, from *trial, step, through int) (*tr
 		return nil, nil
 	}
 	longest := delayOf(from.plan, step, longestDelayOf(from.plan))
-	return s.shortestMove(ctx, from, longest, least, through, min(s.allowance/2, mostProbes))
+	probes := min(s.allowance/2, mostProbes)
+	if s.onlyOverload && s.oneIn == 0 { // Each date has to be played in full.
+		probes = fewestRehearsals / 2
+	}
+	return s.shortestMove(ctx, from, longest, least, through, probes)
 }
 
 // shortestMove tries a move with from least days up to its own, for a go up to and including a phase.

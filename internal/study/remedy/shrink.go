@@ -13,8 +13,21 @@ type shrinking struct {
 	// best is the least so far, and floors is where its lanes differ from the plan's.
 	best   *trial
 	floors map[lane]int64
+	// notch is the ratio of two capacities that are not worth telling apart.
+	notch float64
 	// together holds the trials in which all lanes were lowered in proportion.
 	together []*trial
+}
+
+// The nearer a go is to the least capacity, the more lotteries it takes. So a large population gets a wider notch,
+// and the widest where the answer is to be rounded up anyway, or is only what a site could spare.
+const fineNotch, wideNotch, widestNotch = 1.01, 1.04, 1.12
+
+func (z *shrinking) setNotch(ifLarge float64) {
+	z.notch = fineNotch
+	if z.allowance < mostRehearsals {
+		z.notch = ifLarge
+	}
 }
 
 func (s *search) newShrinking(from *trial) *shrinking {
@@ -51,10 +64,10 @@ func (z *shrinking) lower(ctx context.Context, ways []leeway) error {
 	for i := 0; i < len(ways) && len(ways) > 1 && err == nil; i++ {
 		way := ways[i]
 		way.most = min(way.most, z.lowest(z.best.plan, way.lane))
-		// Most lanes have nothing to spare by now. Where rehearsals are few, one small step shows which have.
-		const trialsToScale = 8
-		if z.left < trialsToScale*(len(ways)-i) {
-			way.most = max(min(int64(float64(way.most)/z.notch()/z.notch()), way.most-1), way.least)
+		// Most lanes have nothing to spare by now, which one small step shows. In the smallest, luck could hide it.
+		const trialsToScale, small = 8, 100
+		if z.left < trialsToScale*(len(ways)-i) || way.most > small {
+			way.most = max(min(int64(float64(way.most)/z.notch/z.notch), way.most-1), way.least)
 			t, err := z.tryPart(ctx, []leeway{way}, 1)
 			if err != nil {
 				return err
@@ -67,14 +80,6 @@ func (z *shrinking) lower(ctx context.Context, ways []leeway) error {
 	return err
 }
 
-// notch is the ratio of two capacities that are not worth telling apart.
-func (z *shrinking) notch() float64 {
-	if z.allowance < mostRehearsals {
-		return 1.04
-	}
-	return 1.01
-}
-
 // scale finds the least part of their most with which some lanes are a go. The less capacity, the longer its overload
 // takes to play, so it comes down in strides, and halves the last one.
 func (z *shrinking) scale(ctx context.Context, ways []leeway) (tried []*trial, err error) {
@@ -84,7 +89,7 @@ func (z *shrinking) scale(ctx context.Context, ways []leeway) (tried []*trial, e
 		least = min(least, float64(max(way.least, 1))/float64(way.most))
 	}
 	enough, tooLittle := 1.0, 0.0
-	for enough > least && enough > tooLittle*z.notch() {
+	for enough > least && enough > tooLittle*z.notch {
 		part := max(enough/stride, least)
 		if tooLittle > 0 {
 			part = math.Sqrt(enough * tooLittle)

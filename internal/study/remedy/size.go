@@ -103,11 +103,13 @@ func Size(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*Sizing
 
 // toTheLeast reports whether it ran out of rehearsals.
 func (z *shrinking) toTheLeast(ctx context.Context) (rough bool, err error) {
+	z.setNotch(wideNotch)
 	if err := z.takeBack(ctx); err != nil {
 		return false, err
 	}
 	rough, curve := z.cutShort, z.together
 	z.begin("taking capacity away", 0.5)
+	z.setNotch(widestNotch)
 	ways := z.spare()
 	if _, err := z.tryPart(ctx, ways, 1); err != nil {
 		return false, err

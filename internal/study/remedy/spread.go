@@ -15,7 +15,7 @@ var spreads = []int64{60, 120, 300, 600, 1800, input.Hour, 2 * input.Hour, 6 * i
 
 // shortestSpread finds the fewest owners who must spread their restarts, and then the shortest time for that.
 func (s *search) shortestSpread(ctx context.Context, from *trial) (best *trial, err error) {
-	if from.isGo() || from.beyondLoad() {
+	if from.isGo() || !s.onlyOverload {
 		return nil, nil
 	}
 	owners, err := s.overloadedOwners(ctx, from)

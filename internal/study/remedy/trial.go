@@ -44,8 +44,8 @@ type search struct {
 	// now is the latest second that the run knows to have come, by a fixed step, an observation or signals.
 	now int64
 
-	// strained is set if a site is short in the run as it is. Each change is then screened: see unlimited.go.
-	strained bool
+	// strained is set if a site is short in the run as it is, and onlyOverload if it has no other trouble.
+	strained, onlyOverload bool
 	// oneIn says how small a part of the population screens dates. It is zero if none does.
 	oneIn int64
 	// bars are what a change must meet beyond a go on the run's seeds.
@@ -113,8 +113,10 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	s.unchanged = inputs{s.plan.Hash(), s.manifest.Hash()}
 	s.begin("rehearsing the plan as it is", 0)
 	s.base, err = s.examine(ctx, change{plan: s.plan})
-	s.strained = err == nil && sweep.Strained(s.base.Report)
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	return s, s.findStrain(ctx)
 }
 
 // dear reports whether the population is so large that a search can afford only the fewest rehearsals.

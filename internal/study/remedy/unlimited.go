@@ -14,13 +14,24 @@ import (
 // screened returns a report that says whether a trial is a go on one seed. Playing overload is the dear part of a
 // rehearsal, so it first asks a root that drops nothing. That settles it, unless it is a go and some site is short.
 func (s *search) screened(ctx context.Context, by sweep.Manner, t *trial, seed uint64) (report.Report, error) {
-	if s.strained && t.key != (inputs{s.plan.Hash(), s.unchanged.population}) {
+	if s.strained && !s.onlyOverload && t.key != (inputs{s.plan.Hash(), s.unchanged.population}) {
 		r, err := s.rehearseBy(ctx, by, sweep.Unlimited(t.plan), t.manifest, seed)
 		if err != nil || r.Decision != report.Go || s.capacityFrom() == 0 && s.isAmple(t.plan, r) {
 			return r, err
 		}
 	}
 	return s.rehearseBy(ctx, by, t.plan, t.manifest, seed)
+}
+
+// findStrain sets strained and onlyOverload.
+func (s *search) findStrain(ctx context.Context) error {
+	s.strained, s.onlyOverload = sweep.Strained(s.base.Report), s.base.isGo()
+	if !s.strained || s.base.isGo() {
+		return nil
+	}
+	r, err := s.rehearseBy(ctx, sweep.Manner{Keep: true}, sweep.Unlimited(s.plan), s.manifest, s.base.Seed)
+	s.onlyOverload = r.Decision == report.Go
+	return err
 }
 
 func (s *search) isAmple(p *plan.Plan, r report.Report) bool {
