@@ -35,6 +35,17 @@ type Unconfirmed struct {
 	Candidate int       `json:"candidate,omitempty"`
 }
 
+// An Outlook names a phase that has no report yet, but is a no-go however the rest of the play of overload goes.
+type Outlook struct {
+	Step string `json:"step"`
+	// Reason has the harm that is known so far.
+	Reason string `json:"reason"`
+}
+
+func (o *Outlook) String() string {
+	return "A no-go is already certain, although overload is still being played. " + o.Reason
+}
+
 // RestOfPlay is a rough figure for what it would cost to go on from where a play ended, at its pace so far.
 type RestOfPlay struct {
 	Events           int64 `json:"events"`

@@ -147,6 +147,9 @@ func (b Basis) With(other Basis) Basis {
 // Caveats returns the sentences that belong beside the decision, wherever that is shown.
 func (r Report) Caveats() []string {
 	var caveats []string
+	if r.Outlook != nil {
+		caveats = append(caveats, r.Outlook.String())
+	}
 	if r.EarlierModel != "" {
 		caveats = append(caveats, fmt.Sprintf("These reports were sealed by model %s, which is not this release's. "+
 			"They open no gate until `rollcall amend %s --new-model` has judged the run anew.",

@@ -12,6 +12,8 @@ type Report struct {
 	// Decision is the worst in Phases, Forecast and Seeds, and Reason says why. Decide sets both.
 	Decision Decision `json:"decision"`
 	Reason   string   `json:"reason"`
+	// Outlook may be present while reports are being computed.
+	Outlook *Outlook `json:"certain_no_go,omitempty"`
 	// PlayedUntil is present if the play of overload ended before the plan did, on the run's own seed.
 	PlayedUntil time.Time   `json:"played_until,omitzero"`
 	RestOfPlay  *RestOfPlay `json:"rest_of_play,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -26,7 +27,7 @@ type phaseRequest struct {
 func MountCompute(mux *wire.Mux, compute service.Compute) {
 	replicas := wire.Allow(pki.Replica)
 	mux.Handle("GET /internal/compute/ready", replicas, func(http.ResponseWriter, *http.Request) error { return nil })
-	mux.Handle("GET /internal/compute/progress/{run}", replicas, answer(func(r *http.Request) (float64, error) {
+	mux.Handle("GET /internal/compute/progress/{run}", replicas, answer(func(r *http.Request) (jobs.Headway, error) {
 		return compute.Progress(r.Context(), r.PathValue("run"))
 	}))
 	blocks := aboutPhase(func(ctx context.Context, r phaseRequest) ([][]byte, error) {
@@ -69,8 +70,8 @@ func NewComputeClient(client *wire.Client, coordinators []string) *ComputeClient
 }
 
 // Progress implements service.Compute.
-func (c *ComputeClient) Progress(ctx context.Context, run string) (float64, error) {
-	return get[float64](ctx, c.coordinators, "/internal/compute/progress/"+url.PathEscape(run))
+func (c *ComputeClient) Progress(ctx context.Context, run string) (jobs.Headway, error) {
+	return get[jobs.Headway](ctx, c.coordinators, "/internal/compute/progress/"+url.PathEscape(run))
 }
 
 // Blocks implements service.Compute.

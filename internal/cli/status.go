@@ -100,6 +100,11 @@ func (s *screen) activities(runs []service.Activity) {
 	if more := len(runs) - len(rows); more > 0 {
 		s.line("  and ", display.Plural(more, "more run"), " in line; --json lists all")
 	}
+	for _, run := range runs {
+		if run.Outlook != nil {
+			s.textf("  In run %s, no-go is certain in %s.", run.Run, run.Outlook.Step)
+		}
+	}
 }
 
 func waitingFor(run service.Activity) any {

@@ -87,10 +87,15 @@ func (a *app) watch(
 	defer bar.stop()
 	var heard time.Time
 	var pace estimate
-	noted := time.Now()
+	noted, certain := time.Now(), ""
 	show := func(p service.Progress) {
 		heard = time.Now()
-		label := progressLabel(p.Run) + pace.left(heard, p.Fraction)
+		if p.Run.Inputs != run.Inputs {
+			certain = ""
+		} else if p.Outlook != nil && certain == "" {
+			certain, noted = "; no-go is certain in "+p.Outlook.Step, time.Time{}
+		}
+		label := progressLabel(p.Run) + pace.left(heard, p.Fraction) + certain
 		bar.set(p.Fraction, label)
 		if bar.bar == nil && heard.Sub(noted) >= noteEvery {
 			noted = heard

@@ -71,13 +71,13 @@ func (l *Local) Run(ctx context.Context, name string) (journal.Run, error) {
 func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress, error) {
 	asking, cancel := context.WithTimeout(ctx, journal.LongPoll)
 	defer cancel()
-	answer := make(chan float64, 1)
+	answer := make(chan jobs.Headway, 1)
 	go func() {
 		defer close(answer)
 		_ = parallel.Catch(func() error { // The run is worth having without its progress.
-			fraction, err := l.compute.Progress(asking, name)
+			headway, err := l.compute.Progress(asking, name)
 			if err == nil {
-				answer <- fraction
+				answer <- headway
 			}
 			return err
 		})
@@ -93,7 +93,8 @@ func (l *Local) Watch(ctx context.Context, name string, after uint64) (Progress,
 		return progress, nil
 	}
 	if len(answer) > 0 || after == 0 { // A first look has no earlier fraction to go on showing.
-		progress.Fraction = <-answer
+		headway := <-answer
+		progress.Fraction, progress.Outlook = headway.Fraction, headway.OutlookFor(run)
 	}
 	progress.Fraction = min(l.onAllSeeds(ctx, run, progress.Fraction), almostDone)
 	return progress, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -53,7 +54,19 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 		return report.Report{}, err
 	}
 	result.Decide()
+	result.Outlook = l.outlook(ctx, run)
 	return result, nil
+}
+
+// outlook waits only a moment, since a report is worth having without it.
+func (l *Local) outlook(ctx context.Context, run journal.Run) *report.Outlook {
+	if !run.Computing() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	headway, _ := l.compute.Progress(ctx, run.Name)
+	return headway.OutlookFor(run)
 }
 
 // SealedReport implements Service.

@@ -143,7 +143,8 @@ func (l *Local) onAllSeeds(ctx context.Context, run journal.Run, own float64) fl
 	_ = parallel.Limited(ctx, len(run.Seeds), atOnce, func(_ context.Context, i int) error {
 		fractions[i] = 1
 		if slices.ContainsFunc(run.Seeds[i].Phases, func(p journal.Phase) bool { return p.Forecast == nil }) {
-			fractions[i], _ = l.compute.Progress(asking, run.Seeds[i].Run)
+			headway, _ := l.compute.Progress(asking, run.Seeds[i].Run)
+			fractions[i] = headway.Fraction
 		}
 		return nil
 	})

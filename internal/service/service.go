@@ -93,6 +93,8 @@ type Progress struct {
 	Run journal.Run `json:"run"`
 	// Fraction reaches 1 only when the run is complete. It starts again if the run changes hands or is amended.
 	Fraction float64 `json:"fraction"`
+	// Outlook is as in a report. It is absent whenever no coordinator has answered in time.
+	Outlook *report.Outlook `json:"certain_no_go,omitempty"`
 	// OtherModel is set if reports are missing that will not come, since no coordinator has the run's model.
 	OtherModel bool `json:"other_model,omitempty"`
 }

@@ -1,6 +1,10 @@
 package service
 
-import "slices"
+import (
+	"slices"
+
+	"halvard.example/rollcall/report"
+)
 
 // Status describes the cluster.
 type Status struct {
@@ -24,6 +28,8 @@ type Activity struct {
 	// Round names the pass over the resolvers that is under way, if one is.
 	Round    string  `json:"round,omitempty"`
 	Fraction float64 `json:"fraction"`
+	// Outlook is as in a report.
+	Outlook *report.Outlook `json:"certain_no_go,omitempty"`
 	// Workers counts those that hold some of the run's shards, and Threads their threads.
 	Workers int `json:"workers"`
 	Threads int `json:"threads"`

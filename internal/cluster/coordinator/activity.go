@@ -5,18 +5,16 @@ import (
 
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
-	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/internal/journal/jobs"
 )
 
 // An Activity is what a coordinator is doing about a pending run.
 type Activity struct {
 	lead.Charge
 	link.Crew
-	Fraction float64
+	jobs.Headway
 	// Round names the round that is under way, if one is.
 	Round string
-	// Outlook holds the phases of its latest engine.Interim, if the play is a long one.
-	Outlook []report.Phase
 	// Unstaffed is set if the coordinator reaches no worker, and Stranded if it does not reach the journal.
 	Unstaffed, Stranded bool
 }
@@ -29,10 +27,7 @@ func (c *Coordinator) Activities() (activities []Activity) {
 	for _, charge := range c.machine.Charges() {
 		a := Activity{Charge: charge, Unstaffed: unstaffed, Stranded: stranded}
 		if led := c.leading[charge.Name]; led != nil {
-			a.Fraction, a.Crew = led.fraction(), c.crew(fmt.Sprint(led.inputs), true)
-			if outlook := led.outlook.Load(); outlook != nil {
-				a.Outlook = *outlook
-			}
+			a.Headway, a.Crew = led.headway(), c.crew(fmt.Sprint(led.inputs), true)
 			for _, round := range c.rounds {
 				if round.order.Inputs == led.inputs && round.order.Task != nil {
 					a.Round = round.order.Task.String()

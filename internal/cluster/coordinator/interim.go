@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/report"
 )
 
 // An interval says when a long play next pauses for something that is not needed to finish it.
@@ -35,7 +38,12 @@ func (i *interval) isOver() bool {
 func (c *Coordinator) takeInterim(
 	run string, led *ledRun, job *engine.Job, known []journal.Seal, interim engine.Interim,
 ) {
-	led.outlook.Store(new(interim.Phases))
+	if i := slices.IndexFunc(interim.Phases, func(p report.Phase) bool { return p.Decision == report.NoGo }); i >= 0 {
+		led.outlook.Store(&jobs.Headway{
+			Outlook: &report.Outlook{Step: interim.Phases[i].Step, Reason: interim.Phases[i].Reason()},
+			Key:     job.PhaseKey(len(known) + i).String(),
+		})
+	}
 	seals, err := c.keepAll(job, known, interim.Phases[:len(interim.Shares)], interim.Shares)
 	if err == nil { // The end of the rehearsal meets any error again.
 		c.changeMachine(func() { c.machine.Interim(run, seals) })

@@ -13,7 +13,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/internal/journal/jobs"
 )
 
 const (
@@ -37,8 +37,8 @@ type ledRun struct {
 	alone atomic.Bool
 	// progress holds the bits of a float64. It is written by the one computation of the run.
 	progress atomic.Uint64
-	// outlook holds the phases of its latest engine.Interim.
-	outlook atomic.Pointer[[]report.Phase]
+	// outlook is nil until an engine.Interim shows a no-go. It lacks the Fraction.
+	outlook atomic.Pointer[jobs.Headway]
 }
 
 func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {
@@ -56,19 +56,29 @@ func (led *ledRun) untilDisplaced(ctx context.Context) (context.Context, context
 
 func (led *ledRun) fraction() float64 { return math.Float64frombits(led.progress.Load()) }
 
+func (led *ledRun) headway() (h jobs.Headway) {
+	if outlook := led.outlook.Load(); outlook != nil {
+		h = *outlook
+	}
+	h.Fraction = led.fraction()
+	return h
+}
+
 func (led *ledRun) advance(to float64) { led.progress.Store(math.Float64bits(max(led.fraction(), to))) }
 
-// Progress returns how much of a run's computation is done, from 0 to 1, whichever coordinator leads it.
+// Progress returns how much of a run's computation is done, whichever coordinator leads it.
 // Asking shows that somebody is waiting for the run.
-func (c *Coordinator) Progress(_ context.Context, run string) (progress float64, _ error) {
+func (c *Coordinator) Progress(_ context.Context, run string) (progress jobs.Headway, _ error) {
 	c.changeMachine(func() { c.machine.Await(run) })
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if led := c.leading[run]; led != nil {
-		return led.fraction(), nil
+		return led.headway(), nil
 	}
 	for _, m := range c.members {
-		progress = max(progress, m.status.Progress[run])
+		if theirs := m.status.Headway[run]; theirs.Fraction > progress.Fraction {
+			progress = theirs
+		}
 	}
 	return progress, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/journal/jobs"
 )
 
 // mostRelayed is how many parts a relay passes on as they came. Merging
@@ -84,7 +85,7 @@ func (c *Coordinator) status() *link.Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	status := &link.Status{
-		Node: c.node, Standing: c.machine.Standing(), Workers: c.ownWorkers(), Progress: map[string]float64{},
+		Node: c.node, Standing: c.machine.Standing(), Workers: c.ownWorkers(), Headway: map[string]jobs.Headway{},
 	}
 	status.Held, status.Crews = c.pool.Held(), c.relayedCrews()
 	// Without the journal it could not fetch its workers' inputs.
@@ -92,7 +93,7 @@ func (c *Coordinator) status() *link.Status {
 		status.Threads = c.pool.Threads(true)
 	}
 	for name, led := range c.leading {
-		status.Progress[name] = led.fraction()
+		status.Headway[name] = led.headway()
 	}
 	return status
 }

@@ -56,8 +56,8 @@ type Status struct {
 	// The rest is a peer's.
 	Standing lead.Standing
 	Workers  []Node
-	Progress map[string]float64 // by run
-	Crews    map[string]Crew    // by job
+	Headway  map[string]jobs.Headway // by run
+	Crews    map[string]Crew         // by job
 }
 
 // A Crew counts those who are at work on a job.

@@ -13,6 +13,7 @@ func describeRun(coordinatorName string, a coordinator.Activity) service.Activit
 	return service.Activity{
 		Run: a.Name, Created: a.Created, Operator: a.CreatedBy, Coordinator: coordinatorName,
 		Priority: a.Priority.String(), Stage: stageOf(a), Place: a.Place, Round: a.Round, Fraction: a.Fraction,
+		Outlook: a.Outlook,
 		Workers: a.Workers, Threads: a.Threads,
 	}
 }

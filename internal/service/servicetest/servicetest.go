@@ -107,7 +107,9 @@ func (c *Cluster) Coordinator() service.Compute { return coordinator{c} }
 // coordinator implements service.Compute for the runs that have been computed.
 type coordinator struct{ *Cluster }
 
-func (coordinator) Progress(context.Context, string) (float64, error) { return 0, nil }
+func (coordinator) Progress(context.Context, string) (jobs.Headway, error) {
+	return jobs.Headway{}, nil
+}
 
 func (coordinator) Discard(context.Context, []string) error { return nil }
 
