@@ -63,6 +63,9 @@ func (s *search) rehearsePart(ctx context.Context, c change, last int) ([]report
 	m, err = sweep.Thinned(m, s.oneIn)
 	if err == nil {
 		p := sweep.ThinnedSites(c.plan, s.oneIn)
+		if !s.onlyOverload { // It may be too hopeful, and a small play is a slow one.
+			p = sweep.Unlimited(p)
+		}
 		if last < len(p.Steps) {
 			p.Steps, p.End = p.Steps[:last], p.Steps[last].At
 		}
