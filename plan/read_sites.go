@@ -89,7 +89,7 @@ func connections(site input.Fields) (most *int64, idle int64) {
 	idle = length(site.Get("tcp_idle"), 1, DefaultTCPIdle)
 	if *most < idle {
 		site.Get("tcp_connections").
-			Failf("%d connections that stay for %s answer less than one query a second", *most, input.FormatDuration(idle)).
+			Failf("%d connections that stay for %s answer under one query a second", *most, input.FormatDuration(idle)).
 			WithFix("give at least %d, a shorter tcp_idle, or tcp_per_second: 0 in their place", idle)
 	}
 	return most, idle

@@ -212,3 +212,19 @@ func answersBySecond(r rehearsal) []float64 {
 	}
 	return answers
 }
+
+// An Unbound's probes renew after 11.4 hours a copy that lasts 24, so each client inherits every second copy.
+func TestClientsThatFallBackAreInStepWithTheCopiesOfTheirCache(t *testing.T) {
+	for updates, trains := range map[string]int{"manual": 1, "automatic": 2} {
+		r := trial{ttl: "2d", end: "30h", sites: "{name: a}"}.play(t,
+			"count: 1, software: unbound, offline: [{at: 1h, for: 2d}], updates: "+updates,
+			"count: 3000, "+static+"software: bind, upstream: g0, forward_first: true")
+		bursts, inStep := r.phases[1].Sites[0].UDP.Bursts, int64(0)
+		for _, b := range bursts {
+			inStep += b.Peak
+		}
+		if len(bursts) != trains || inStep != 3000 {
+			t.Errorf("with %s updates they come in %+v", updates, bursts)
+		}
+	}
+}

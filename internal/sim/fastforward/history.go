@@ -18,12 +18,16 @@ type history struct {
 	serviceIn []int32
 	rhythms   []rhythm
 	// views sums up the stretches, which most clients then never have to read.
-	views  []viewed
-	lapses resolver.Lapses
+	views   []viewed
+	lapses  resolver.Lapses
+	renewal resolver.Renewal
 }
 
 // Lapses implements resolver.Upstream.
 func (h *history) Lapses() *resolver.Lapses { return &h.lapses }
+
+// Renewal implements resolver.Upstream.
+func (h *history) Renewal() resolver.Renewal { return h.renewal }
 
 // newHistory has room for each set that the root serves, unless a cache may well miss most, and for a few outages.
 func newHistory(w *resolver.World) *history {

@@ -166,7 +166,7 @@ func (p *Player) Next() int64 { return min(p.r.Next(), p.notice) }
 func (p *Player) CompleteHistory() error {
 	r := &p.r
 	if p.history != nil {
-		p.history.lapses = *r.Lapses()
+		p.history.lapses, p.history.renewal = *r.Lapses(), r.Renewal()
 		return p.history.complete(p.Scene.Root, p.Allocate)
 	}
 	return nil

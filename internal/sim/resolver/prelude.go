@@ -142,14 +142,15 @@ type steadyCache struct {
 	at    int64
 }
 
-// Answer gives no set before the root served it, and lets each copy end whole TTLs before the real one.
-// So the clients of a cache are in step with it.
+// Answer gives no set before the root served it, and lets each copy end whole renewals before the real one.
+// So the clients of a cache are in step with it, in several trains if its probes renew each copy early.
 func (c *steadyCache) Answer(now int64, answer *UpstreamAnswer) {
 	c.Upstream.Answer(c.at, answer)
 	if served := int32(c.world.SetAt(now - c.world.fastest)); served < answer.Set {
 		answer.Set, answer.Offers = served, Offers{}
 	}
 	if answer.Set != NoSet && answer.Expires > now {
-		answer.Expires = now + 1 + (answer.Expires-now-1)%max(c.world.Sets[answer.Set].TTL, 1)
+		every, life := c.Renewal().of(c.world.Sets[answer.Set].TTL)
+		answer.Expires -= max(answer.Expires-life-now+every-1, 0) / every * every
 	}
 }
