@@ -118,7 +118,8 @@ func (s *deltaScan) nextID() string {
 
 // gather fills the excerpts with the next rows of the delta.
 func (s *deltaScan) gather() error {
-	s.was.rows, s.is.rows = newTableBuilder(), newTableBuilder()
+	rows := min(s.touched.Fewest(), ShardSize)
+	s.was.rows, s.is.rows = newTableBuilder(rows), newTableBuilder(rows)
 	for id := s.nextID(); id != "" && max(len(s.was.rows.ids), len(s.is.rows.ids)) < ShardSize; id = s.nextID() {
 		isTouched := s.touched.Pass(id)
 		revised, err := s.is.record(id)

@@ -117,7 +117,11 @@ func (r *Roster) tableOf(fields int, parts ...*part) (*table, error) {
 }
 
 func (r *Roster) deriveTable(fields int, parts []*part) (*table, error) {
-	b := newTableBuilder()
+	rows := 0
+	for _, p := range parts {
+		rows += p.wanted.end - p.wanted.first
+	}
+	b := newTableBuilder(rows)
 	for _, p := range parts {
 		if err := p.readColumns(fields); err != nil {
 			return nil, err
@@ -143,7 +147,13 @@ type tableBuilder struct {
 	cells      *store.Builder
 }
 
-func newTableBuilder() *tableBuilder { return &tableBuilder{cells: store.NewBuilder()} }
+// newTableBuilder returns one that has room for so many rows before it grows.
+func newTableBuilder(rows int) *tableBuilder {
+	b := &tableBuilder{cells: store.NewBuilder(), groupNames: make([]string, 0, rows)}
+	b.ids, b.numbers = make([]string, 0, rows), make([]int32, 0, rows)
+	b.stated = make([]facts.Stated, 0, rows)
+	return b
+}
 
 func (b *tableBuilder) add(id string, number int, row facts.Derived) {
 	b.ids, b.groupNames = append(b.ids, id), append(b.groupNames, row.Group)

@@ -74,6 +74,7 @@ func Labels(r Record) (row Derived) {
 // A derivation is one resolver's row in the making.
 type derivation struct {
 	*World
+	*room
 	registered *Row
 	facts      []Fact
 	row        value.Row
@@ -95,9 +96,11 @@ func (w *World) Derive(r Record) Derived {
 	if own := r.Registered; own != nil && len(r.Facts) == 0 && !IsSignal(own.Row[value.Source]) {
 		return Derived{Row: own.Row, Group: own.Group, Stated: StatedIn(&own.Row)}
 	}
-	d := &derivation{World: w, registered: r.Registered, facts: w.standing(make([]Fact, 0, 20), r)}
+	d := derivations.Get().(*derivation)
+	defer derivations.Put(d)
+	d.begin(w, r)
 	d.settings()
-	events := eventsOf(make([]event, 0, 12), d.facts)
+	events := eventsOf(d.eventRoom[:0], d.facts)
 	holdsNewKey := false
 	if d.unknown[value.Updates] != nil {
 		seen := d.history(events, silent)

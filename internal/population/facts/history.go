@@ -39,7 +39,7 @@ type history struct {
 }
 
 func (d *derivation) history(events []event, m mode) history {
-	h := history{derivation: d, mode: m, looks: make([]look, 0, 6)}
+	h := history{derivation: d, mode: m, looks: d.roomForLooks()}
 	for _, e := range events {
 		switch {
 		case e.Source == Signal && e.Field == fieldKeys:
@@ -116,7 +116,7 @@ func (h *history) signal(e event) {
 	}
 	held, _ := h.anchors(e.Value)
 	if h.ofPlan(held) == 0 { // That may be another resolver at the address, so it is no look at this one.
-		h.doubt, h.lacking = &e, ^keyset.Keys(0)
+		h.doubt, h.lacking = new(e), ^keyset.Keys(0)
 		return
 	}
 	l := look{event: e, anchors: e.Value, trusted: held, whole: true}

@@ -9,7 +9,7 @@ import (
 // observe gives the row its looks, and returns each way once for everything that the looks leave open.
 func (d *derivation) observe(ways []value.Row, events []event) (observed []value.Row) {
 	var forwarders []value.Row
-	observed = make([]value.Row, 0, len(ways))
+	observed = d.observedRoom[:0]
 	for i := range ways {
 		way := &ways[i]
 		if standsForForwarder(way) {

@@ -18,7 +18,7 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, events []
 	}
 	h, first := d.history(events, tracking), len(ways)
 	ways = h.appendWays(ways, way)
-	mayBeStuck := d.mayBeStuck || h.doubt != nil || slices.ContainsFunc(outcomes(nil, way[value.Updates]), isFixed)
+	mayBeStuck := d.mayBeStuck || h.doubt != nil || anyOutcome(way[value.Updates], isFixed)
 	if last := h.last(); last != nil && last.Source == Signal && last.Field == fieldKeys {
 		// A signal has only trusted keys (RFC 8145 section 5.1), so any other may be up to a hold-down from that.
 		missing, verifies := d.newerThan(last.trusted, last.at), d.verifies(last.trusted, last.at)
@@ -49,7 +49,7 @@ func (d *derivation) mayBeReadOnly(way *value.Row, at int64) bool {
 	if from := overlaid(&d.row, way, value.ReadOnlyFrom); from != "" {
 		return d.date(from) <= at
 	}
-	return slices.Contains(outcomes(nil, overlaid(&d.row, way, value.State)), readOnly)
+	return mayBe(overlaid(&d.row, way, value.State), readOnly)
 }
 
 // signalledWays returns the ways of a resolver of which signals may be all that is known. A signal does not show

@@ -10,7 +10,7 @@ import (
 func (d *derivation) statedWays() (ways []value.Row, plain bool) {
 	stated := d.latest[value.Updates]
 	rivals := d.rivals()
-	ways, plain = d.waysOf(d.row[value.Updates], stated)
+	ways, plain = d.waysOf(d.statedRoom[:0], d.row[value.Updates], stated)
 	if !plain {
 		if len(rivals) > 0 || d.outranksDrawn(stated) {
 			d.row[value.Updates], d.row[value.Candidates] = opaque, ""
@@ -33,9 +33,9 @@ func (d *derivation) statedWays() (ways []value.Row, plain bool) {
 }
 
 // waysOf returns the ways of a fact about updates, without what later facts have settled.
-func (d *derivation) waysOf(updates string, stated *Fact) (ways []value.Row, plain bool) {
+func (d *derivation) waysOf(room []value.Row, updates string, stated *Fact) (ways []value.Row, plain bool) {
 	if updates != opaque {
-		return []value.Row{{value.Updates: updates}}, !slices.Contains(outcomes(nil, updates), opaque)
+		return append(room, value.Row{value.Updates: updates}), !mayBe(updates, opaque)
 	}
 	if stated == nil {
 		return nil, true
@@ -95,7 +95,7 @@ func (d *derivation) mayStillBeStuck(stated *Fact) bool {
 func (d *derivation) withRivals(ways []value.Row, rivals []*Fact) []value.Row {
 	for _, rival := range rivals {
 		if rival.Field == value.Updates && len(ways) > 0 {
-			others, plain := d.waysOf(rival.Value, rival)
+			others, plain := d.waysOf(nil, rival.Value, rival)
 			if !plain || len(others) == 0 {
 				return nil
 			}

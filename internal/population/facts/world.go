@@ -186,25 +186,29 @@ func (w *World) verifies(held keyset.Keys, at int64) bool {
 	return (set.Signers|set.BadSigners)&^set.Revoked&held != 0
 }
 
-// outcomes appends each value that a stored mix can give, or else the value itself.
-func outcomes(all []string, stored string) []string {
+// anyOutcome reports whether a test holds for some value that a stored mix can give, or else for the value itself.
+func anyOutcome(stored string, test func(string) bool) bool {
 	if stored == "" || value.Op(stored[0]) != value.OpMix {
-		return append(all, given(stored))
+		return test(given(stored))
 	}
 	branches, _ := value.Split(nil, value.OpList, stored[1:])
-	for _, branch := range branches {
+	return slices.ContainsFunc(branches, func(branch string) bool {
 		var fields [2]string
 		value.Split(fields[:0], value.OpRecord, branch)
-		all = outcomes(all, fields[value.BranchValue])
-	}
-	return all
+		return anyOutcome(fields[value.BranchValue], test)
+	})
+}
+
+func mayBe(stored, outcome string) bool {
+	return anyOutcome(stored, func(other string) bool { return other == outcome })
 }
 
 // signalling reports whether some stored software may send signals, and whether it may send none.
 func (w *World) signalling(software string) (sends, silent bool) {
-	for _, outcome := range outcomes(nil, software) {
+	anyOutcome(software, func(outcome string) bool {
 		does := outcome == "" || w.sendsSignals(nameIn(outcome))
 		sends, silent = sends || does, silent || !does
-	}
+		return sends && silent
+	})
 	return sends, silent
 }

@@ -89,6 +89,14 @@ func (w Walk) Next() (id string) {
 	return id
 }
 
+// Fewest returns how many ids are left at least.
+func (w Walk) Fewest() (ids int) {
+	for i := range w {
+		ids = max(ids, w[i].end-w[i].next)
+	}
+	return ids
+}
+
 // Take passes every id up to one, and returns what all layers have about that. The facts may be put in room.
 func (w Walk) Take(id string, room facts.Set) Entry {
 	e := Entry{ID: id, Facts: room[:0]}

@@ -1,0 +1,33 @@
+package facts
+
+import (
+	"sync"
+
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// A room is the memory that one derivation after another works in. Each would leave several kilobytes of garbage, and
+// collecting that costs more than deriving. No Derived points into it.
+type room struct {
+	factRoom     []Fact
+	eventRoom    [48]event
+	lookRoom     [3][8]look
+	histories    int
+	statedRoom   [1]value.Row
+	observedRoom [6]value.Row
+}
+
+var derivations = sync.Pool{New: func() any { return &derivation{room: new(room)} }}
+
+func (d *derivation) begin(w *World, r Record) {
+	d.factRoom, d.histories = w.standing(d.factRoom[:0], r), 0
+	*d = derivation{World: w, room: d.room, registered: r.Registered, facts: d.factRoom}
+}
+
+func (r *room) roomForLooks() []look {
+	if r.histories == len(r.lookRoom) {
+		return nil
+	}
+	r.histories++
+	return r.lookRoom[r.histories-1][:0]
+}
