@@ -1,6 +1,7 @@
 package population
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -251,6 +252,16 @@ func (r *Roster) MayName() keyset.Keys {
 		return ^keyset.Keys(0)
 	}
 	return r.namedKeys
+}
+
+// A Reading is the hash of a population, and of all in a plan that its rows are read against.
+// Rosters with the same have the same errors and, on one seed, the same dates of evidence.
+type Reading [sha256.Size]byte
+
+// Reading returns the roster's.
+func (r *Roster) Reading() Reading {
+	return sha256.Sum256(fmt.Appendf(r.manifest.Encode(), "%d %d %q %q %d",
+		r.start, len(r.timeline.Phases), r.keyNames, r.siteNames, r.Publications()))
 }
 
 // Verify loads every chunk, and returns the first error that any Shard would.

@@ -7,7 +7,6 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -17,6 +16,8 @@ type update struct {
 	difference comparer
 	// lastObserved is the run's before it.
 	lastObserved int64
+	// isRepeat is set if it changes nothing.
+	isRepeat bool
 }
 
 // A comparer returns the difference that a change makes on a seed.
@@ -39,20 +40,9 @@ func updateIn(c change, run journal.Run, difference comparer) *update {
 		!c.after.manifest.Revises(c.before.manifest) {
 		return nil
 	}
-	u := &update{difference, keyset.Always}
+	u := &update{difference, keyset.Always, c.from.Population == c.to.Population}
 	if !run.LastObserved.IsZero() {
 		u.lastObserved = run.LastObserved.Unix() - c.before.plan.Start.Unix()
 	}
 	return u
-}
-
-// lastObserved returns the latest date of anybody's evidence in the draft's job on a seed.
-func (d draft) lastObserved(job *engine.Job, seed uint64) (int64, error) {
-	if d.update != nil {
-		difference, err := d.update.difference(seed)
-		if last, known := difference.LastObserved(d.update.lastObserved); known || err != nil {
-			return last, err
-		}
-	}
-	return job.Roster().LastObserved()
 }

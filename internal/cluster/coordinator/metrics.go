@@ -9,7 +9,7 @@ type metrics struct {
 	phases        *prometheus.CounterVec
 	rounds        prometheus.Histogram
 	rebuilt       prometheus.Counter
-	revised       prometheus.Counter
+	revised       *prometheus.CounterVec
 	journalWrites prometheus.Counter
 }
 
@@ -38,8 +38,8 @@ func (c *Coordinator) measure(registry prometheus.Registerer) {
 			"Phases computed, or reused because their key was known."), []string{"source"}),
 		rebuilt: factory.NewCounter(counter("blocks_rebuilt_total",
 			"Verdict blocks computed again because no worker had them intact.")),
-		revised: factory.NewCounter(counter("rounds_revised_total",
-			"Rounds that were not needed, since only a few rows had changed.")),
+		revised: factory.NewCounterVec(counter("rounds_revised_total",
+			"Rounds that were not needed, since only a few rows had changed."), []string{"task"}),
 		journalWrites: factory.NewCounter(counter("journal_writes_total",
 			"Claims, seals, alarms and halts sent to the journal.")),
 		rounds: factory.NewHistogram(prometheus.HistogramOpts{

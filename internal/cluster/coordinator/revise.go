@@ -23,6 +23,8 @@ import (
 const (
 	sealItem = iota
 	tallyItem
+	// solvedItem is the rehearsal's last checkpoint, which is kept with its last phase.
+	solvedItem
 )
 
 var errNoPrecedent = errors.New("the earlier records are not all at hand")
@@ -49,9 +51,11 @@ func (c *Coordinator) forgetLatest(run string) (known bool) {
 // A reviser stands between a rehearsal and its rounds.
 type reviser struct {
 	*Coordinator
-	run   string
-	job   *engine.Job
-	round func(context.Context, *engine.Task) (*engine.Result, error)
+	run string
+	job *engine.Job
+	// solved is the rehearsal's checkpoint.
+	solved *engine.Checkpoint
+	round  func(context.Context, *engine.Task) (*engine.Result, error)
 	// revision is nil unless the job revises the earlier one, whose phases have these seals.
 	revision *engine.Revision
 	earlier  *engine.Job
@@ -63,7 +67,7 @@ func (c *Coordinator) buildOnLatest(ctx context.Context, run lead.Computation, r
 	if !mayBeUpdated(rehearsal.Job, run) {
 		return
 	}
-	r := &reviser{Coordinator: c, run: run.Name, job: rehearsal.Job, round: rehearsal.Round}
+	r := &reviser{Coordinator: c, run: run.Name, job: rehearsal.Job, solved: &rehearsal.From, round: rehearsal.Round}
 	rehearsal.Round = r.reviseOrShare
 	var inputs journal.Inputs
 	if json.Unmarshal(c.outcomes.disk.Read(latestKey(run.Name))[0], &inputs) != nil ||
@@ -77,6 +81,14 @@ func (c *Coordinator) buildOnLatest(ctx context.Context, run lead.Computation, r
 	c.jobs.Forget(inputs)
 	r.earlier, r.seals = earlier, c.known(ctx, earlier, lead.Computation{})
 	r.revision = r.job.RevisionOf(earlier, r.mostRows())
+	if r.revision == nil || rehearsal.From != (engine.Checkpoint{}) {
+		return
+	}
+	var solved engine.Checkpoint
+	if solved.UnmarshalBinary(r.item(ctx, earlier.Phases()-1, solvedItem)) == nil && r.revision.Upholds(ctx, solved) {
+		rehearsal.From = solved
+		c.metrics.revised.WithLabelValues("census").Inc()
+	}
 }
 
 // mostRows returns how many changed rows the leader can take on, and still be done before its workers would.
@@ -102,13 +114,22 @@ func (r *reviser) reviseOrShare(ctx context.Context, task *engine.Task) (result 
 	if err != nil {
 		return nil, err
 	}
+	return result, r.keepPrecedents(task, result)
+}
+
+func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error {
 	tallies, err := result.Tallies(task)
+	if err != nil || len(tallies) < r.job.Phases() {
+		return err
+	}
 	for phase, tally := range tallies {
 		if tally != nil {
 			r.outcomes.disk.Put(diskKey(r.job.PhaseKey(phase).String()), tallyItem, tally)
 		}
 	}
-	return result, err
+	solved, err := r.solved.MarshalBinary()
+	r.outcomes.disk.Put(diskKey(r.job.PhaseKey(len(tallies)-1).String()), solvedItem, solved)
+	return err
 }
 
 // revise returns nil if a round has to do the task.
@@ -121,7 +142,7 @@ func (r *reviser) revise(ctx context.Context, task *engine.Task) *engine.Result 
 		r.log.Info("computing all verdicts anew", "run", r.run, "because", err, "after", time.Since(began))
 		return nil
 	}
-	r.metrics.revised.Inc()
+	r.metrics.revised.WithLabelValues("verdicts").Inc()
 	r.log.Info("revised the verdicts", "run", r.run, "took", time.Since(began))
 	return result
 }

@@ -23,7 +23,7 @@ func (c *cluster) update(rows string) (revised int) {
 	c.t.Helper()
 	count := func() (sum int) {
 		for _, name := range c.names {
-			sum += c.metric(name, "coordinator_rounds_revised_total", "")
+			sum += c.metric(name, "coordinator_rounds_revised_total", "verdicts")
 		}
 		return sum
 	}
@@ -52,6 +52,16 @@ func TestASmallUpdateNeedsNoRoundOfVerdicts(t *testing.T) {
 		for _, rows := range []string{"id,updates\nr7,manual", "id,upstream\nnewcomer,r7", "id,updates\nr7,automatic"} {
 			if c.update(rows) != 1 {
 				t.Errorf("%q took a round", rows)
+			}
+		}
+		censuses := func() int {
+			const name = "coordinator_rounds_revised_total"
+			return c.metric(c.names[0], name, "census") + c.metric(c.names[1], name, "census")
+		}
+		for rows, spared := range map[string]int{"id,owner\nr1,Bank": 1, "id,tcp,edns\nr3,no,512": 0} {
+			before := censuses()
+			if c.update(rows) != 1 || censuses()-before != spared {
+				t.Errorf("%q was spared %d censuses", rows, censuses()-before)
 			}
 		}
 		run := c.run("run")
