@@ -81,6 +81,7 @@ func (d *Delta) Each(ctx context.Context, most int, visit func(before, after *Sh
 // inChunk visits those whose ids belong to the i-th chunk of the later roster.
 func (d *Delta) inChunk(i int, visit func(before, after *Shard) error) (err error) {
 	s := deltaScan{was: excerpt{roster: d.earlier}, is: excerpt{roster: d.later}}
+	s.was.ahead = &s.is
 	s.touched, err = d.later.sheets.Walk(d.layers, rangeOf(d.later.manifest.Inventory, i))
 	if err == nil && len(d.changedCaches) > 0 {
 		s.clients, err = newClientTest(d.changedCaches), s.is.open(i)
@@ -152,16 +153,31 @@ type excerpt struct {
 	hasNewcomers bool
 	// offset turns a place among the part's registered rows into a number among all.
 	offset int
+	// ahead, unless nil, is asked for each id first, and mostly has the same registered rows open.
+	ahead *excerpt
 }
 
 func (e *excerpt) open(chunk int) (err error) {
-	e.part, err = e.roster.openRecords(chunk)
+	e.part, err = e.openRecords(chunk)
 	if err == nil {
 		p := e.part
 		e.until, e.hasNewcomers = rangeOf(e.roster.manifest.Inventory, chunk).To, p.chunk.Rows > p.end-p.next
 		e.offset = e.roster.chunkStarts[chunk] - p.next
 	}
 	return err
+}
+
+func (e *excerpt) openRecords(chunk int) (*part, error) {
+	m := e.roster.manifest
+	if c := &m.Inventory[chunk]; e.ahead == nil || e.ahead.part == nil || e.ahead.part.rows.Format == 1 ||
+		e.ahead.part.chunk.Hash != c.Hash || e.ahead.part.chunk.storedRows() != c.storedRows() {
+		return e.roster.openRecords(chunk)
+	}
+	p, err := e.roster.partWith(e.ahead.part.rows, m.Inventory, m.Facts, chunk)
+	if err == nil {
+		p.columns = e.ahead.part.columns
+	}
+	return p, err
 }
 
 func (e *excerpt) record(id string) (facts.Record, error) {

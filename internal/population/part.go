@@ -38,16 +38,22 @@ func rangeOf(chunks []Chunk, i int) (ids store.Range) {
 }
 
 func (r *Roster) openPart(chunks []Chunk, stack store.Stack, i int) (_ *part, err error) {
-	c, ids := &chunks[i], rangeOf(chunks, i)
-	p := &part{chunk: c, wanted: span{0, c.Rows}, rows: new(store.Rows)}
-	if c.Rows > ShardSize {
-		return nil, value.Damaged()
-	}
+	c, rows := &chunks[i], new(store.Rows)
 	if c.Stored == nil || *c.Stored != 0 {
-		p.rows, err = store.Open(r.chunks, c.Hash, c.storedRows())
+		rows, err = store.Open(r.chunks, c.Hash, c.storedRows())
 		if err != nil {
 			return nil, err
 		}
+	}
+	return r.partWith(rows, chunks, stack, i)
+}
+
+// partWith is openPart for registered rows that are open already.
+func (r *Roster) partWith(rows *store.Rows, chunks []Chunk, stack store.Stack, i int) (_ *part, err error) {
+	c, ids := &chunks[i], rangeOf(chunks, i)
+	p := &part{chunk: c, wanted: span{0, c.Rows}, rows: rows}
+	if c.Rows > ShardSize {
+		return nil, value.Damaged()
 	}
 	if p.rows.Format == 1 {
 		p.rows.GroupNames = r.groupNames

@@ -105,7 +105,24 @@ func (d Dates) with(other Dates) Dates {
 	if d == other || d == "" || other == "" {
 		return cmp.Or(d, other)
 	}
+	if joined, isLater := d.followedBy(other); isLater {
+		return joined
+	}
 	return datesOf(d.appendRuns(other.appendRuns(make([]run, 0, 16))))
+}
+
+// followedBy is with, for dates that all lie over a day after its own, as those of a newer layer mostly do.
+func (d Dates) followedBy(later Dates) (_ Dates, isLater bool) {
+	own, last := value.CursorAt(string(d)), int64(0)
+	latest := readGap(&own)
+	for in := value.CursorAt(string(later)); in.Rest != ""; {
+		last += readGap(&in)
+		if last-day*int64(in.Small(longestRun)) <= latest+day {
+			return "", false
+		}
+	}
+	var room [binary.MaxVarintLen64]byte
+	return later + Dates(appendGap(room[:0], latest-last)) + Dates(own.Rest), true
 }
 
 func (d Dates) without(other Dates) Dates {
