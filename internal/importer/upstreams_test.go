@@ -24,6 +24,7 @@ start: 2027-01-01
 end: 5d
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
 keys: {old: {dnskey: "$OLD"}, new: {dnskey: "$NEW"}, large: {algorithm: RSASHA256, bits: 4096}}
+sites: [{name: root, share: 100%, max_reply: 4096}]
 initial: {publish: [old, new, large], sign: [old, new, large]}`))))
 	pop := must.Have(population.Parse("rows.csv", all.CSV()))
 	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))

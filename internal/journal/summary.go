@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"unique"
@@ -169,4 +170,19 @@ func parseHashes(hashes []unique.Handle[string]) (sums [][32]byte) {
 		}
 	}
 	return sums
+}
+
+// RunsOf yields the runs that have a population now.
+func (l *Ledger) RunsOf(population string) iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		handle := unique.Make(population)
+		for _, s := range l.Summaries() {
+			if !slices.Contains(s.populations, handle) {
+				continue
+			}
+			if run, err := l.Run(s.Name); err == nil && run.Population == population && !yield(run) {
+				return
+			}
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package population
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -254,14 +253,12 @@ func (r *Roster) MayName() keyset.Keys {
 	return r.namedKeys
 }
 
-// A Reading is the hash of a population, and of all in a plan that its rows are read against.
-// Rosters with the same have the same errors and, on one seed, the same dates of evidence.
-type Reading [sha256.Size]byte
-
-// Reading returns the roster's.
-func (r *Roster) Reading() Reading {
-	return sha256.Sum256(fmt.Appendf(r.manifest.Encode(), "%d %d %q %q %d",
-		r.start, len(r.timeline.Phases), r.keyNames, r.siteNames, r.Publications()))
+// ReadsAlikeUnder reports whether the population has the same errors, and the same dates, under another plan.
+func (r *Roster) ReadsAlikeUnder(p *plan.Plan) bool {
+	t, err := keyset.Build(p)
+	return err == nil && p.Start.Unix() == r.start && len(t.Phases) == len(r.timeline.Phases) &&
+		slices.EqualFunc(t.Keys, r.keyNames, func(key keyset.Key, name string) bool { return key.Name == name }) &&
+		slices.EqualFunc(t.Sites, r.siteNames, func(site keyset.Site, name string) bool { return site.Name == name })
 }
 
 // Verify loads every chunk, and returns the first error that any Shard would.

@@ -6,10 +6,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -62,10 +64,27 @@ func eachRow(batches [][]row) iter.Seq[*row] {
 	}
 }
 
+// anyRow reports whether a row of a file passes a test. It looks on all cores.
+func anyRow(batches [][]row, test func(*row) bool) bool {
+	var found atomic.Bool
+	parallel.For(len(batches), func(b int) {
+		for r := range eachRow(batches[b : b+1]) {
+			if test(r) {
+				found.Store(true)
+				return
+			}
+		}
+	})
+	return found.Load()
+}
+
 func (r *row) isPhrase() bool { return strings.Contains(r.id, " ") }
 
 // checkCaptions refuses a row that has only an id of several words, if most others have a field and a one-word id.
 func checkCaptions(batches [][]row) *fault.Error {
+	if !anyRow(batches, func(r *row) bool { return r.given == 0 && r.isPhrase() }) {
+		return nil
+	}
 	var first *row
 	lead := 0
 	for r := range eachRow(batches) {
@@ -137,15 +156,16 @@ func lastIfTotal(batches [][]row) *row {
 // and which has the sum of the rows of one word: of all, or of those right above or below it.
 func labelledSum(batches [][]row) *row {
 	suspect := func(r *row) bool { return r.isPhrase() && r.given&^(1<<value.Owner|groupBit) == 1<<value.Users }
+	if !anyRow(batches, suspect) {
+		return nil
+	}
 	var all tally
-	suspects := false
 	for r := range eachRow(batches) {
-		suspects = suspects || suspect(r)
 		if !r.isPhrase() {
 			all.add(r)
 		}
 	}
-	if !suspects || all.rows == 0 {
+	if all.rows == 0 {
 		return nil
 	}
 	rows := slices.SortedFunc(eachRow(batches), func(a, b *row) int { return cmp.Compare(a.line, b.line) })

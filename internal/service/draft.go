@@ -151,7 +151,7 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 	if err != nil {
 		return outline, err
 	}
-	outline.Basis, err = l.basis(d, job, seed, outline.Users)
+	outline.Basis, err = l.basis(ctx, d, job, seed, outline.Users)
 	if err != nil {
 		return outline, err
 	}
@@ -165,12 +165,12 @@ func (l *Local) outlineOf(ctx context.Context, d draft, job *engine.Job, seed ui
 }
 
 // basis returns what the draft's decisions rest on, on a job's seed.
-func (l *Local) basis(d draft, job *engine.Job, seed uint64, users int64) (report.Basis, error) {
+func (l *Local) basis(ctx context.Context, d draft, job *engine.Job, seed uint64, users int64) (report.Basis, error) {
 	basis, err := job.Basis(users)
 	if err != nil || !d.actual {
 		return basis, err
 	}
-	observed, err := l.scans.findLastObserved(d, job.Roster(), seed)
+	observed, err := l.lastObserved(ctx, d, job.Roster(), seed)
 	if observed != keyset.Always {
 		basis.LastObserved = d.plan.Time(observed)
 	}
@@ -210,7 +210,7 @@ func (l *Local) checkedJob(ctx context.Context, d draft, seed uint64) (*engine.J
 	}
 	job, err := l.newJob(ctx, d, seed)
 	if err == nil {
-		err = l.scans.verify(d, job.Roster(), seed)
+		err = l.verify(ctx, d, job.Roster(), seed)
 	}
 	if fault.KindOf(err) == fault.NotFound {
 		return nil, fault.BadInputf("the population needs an inventory chunk that was not uploaded: %w", err)

@@ -36,7 +36,6 @@ type Local struct {
 	turns   turns
 
 	// Each of these is keyed by all that determines its values, so none can go stale.
-	scans   scans
 	jobs    *jobs.Cache
 	reports *memo.Memo[string, report.Phase]
 	shares  *memo.Memo[string, engine.Shares]
@@ -47,7 +46,6 @@ func NewLocal(config Config) *Local {
 	return &Local{
 		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey,
 		turns:   newTurns(),
-		scans:   newScans(),
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
 		shares:  memo.NewShared[string](128, memo.Bytes[engine.Shares]),

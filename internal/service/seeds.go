@@ -43,7 +43,7 @@ func (l *Local) addOtherSeeds(ctx context.Context, d draft, outline *journal.Out
 		seeds[i] = journal.OtherSeed{Seed: d.seeds[i], Phases: phasesOf(job)}
 		seeds[i].Users, err = job.Users()
 		if err == nil {
-			bases[i], err = l.basis(d, job, d.seeds[i], seeds[i].Users)
+			bases[i], err = l.basis(ctx, d, job, d.seeds[i], seeds[i].Users)
 		}
 		return err
 	})

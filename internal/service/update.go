@@ -7,7 +7,6 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
-	"halvard.example/rollcall/keyset"
 )
 
 // An update is an amendment that changes only facts. The other rows were checked against the same plan when they were
@@ -16,8 +15,6 @@ type update struct {
 	difference comparer
 	// lastObserved is the run's before it.
 	lastObserved int64
-	// isRepeat is set if it changes nothing.
-	isRepeat bool
 }
 
 // A comparer returns the difference that a change makes on a seed.
@@ -40,9 +37,5 @@ func updateIn(c change, run journal.Run, difference comparer) *update {
 		!c.after.manifest.Revises(c.before.manifest) {
 		return nil
 	}
-	u := &update{difference, keyset.Always, c.from.Population == c.to.Population}
-	if !run.LastObserved.IsZero() {
-		u.lastObserved = run.LastObserved.Unix() - c.before.plan.Start.Unix()
-	}
-	return u
+	return &update{difference, c.before.lastObservedIn(run)}
 }
