@@ -29,18 +29,18 @@ func (s *Store) Timers() keyset.Keys {
 	return s.Pending | s.awaitingRemoval()
 }
 
-// Longest returns the whole length of the longest timer, leaving out those of some keys. It is zero without any.
-func (s *Store) Longest(except keyset.Keys) (longest int64) {
-	if s.Pending&^except != 0 {
-		longest = s.profile.AddHoldDown
+// Lengths returns the whole length of the shortest timer of some keys, and of the longest. That is zero without any.
+func (s *Store) Lengths(keys keyset.Keys) (shortest, longest int64) {
+	shortest = keyset.Never
+	note := func(timed keyset.Keys, length int64) {
+		if timed&keys != 0 && length > 0 {
+			shortest, longest = min(shortest, length), max(longest, length)
+		}
 	}
-	if s.awaitingRemoval()&^except != 0 {
-		longest = max(longest, s.profile.RemoveHoldDown)
-	}
-	if s.Missing&^except != 0 {
-		longest = max(longest, s.profile.KeepsMissingFor)
-	}
-	return longest
+	note(s.Pending, s.profile.AddHoldDown)
+	note(s.awaitingRemoval(), s.profile.RemoveHoldDown)
+	note(s.Missing, s.profile.KeepsMissingFor)
+	return shortest, longest
 }
 
 // Postdated reports whether any hold-down is kept as one that has yet to start. To start it again would shorten it.

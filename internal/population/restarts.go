@@ -85,9 +85,13 @@ func (r *Restarts) LastAtRandom(second int64) int64 {
 	if r.MeanGap == 0 {
 		return keyset.Always
 	}
+	return r.lastPoint(second).at
+}
+
+func (r *Restarts) lastPoint(second int64) point {
 	for from := second - 1; ; from -= gapsPerBlock * r.MeanGap {
 		if p := r.firstOfBlock(from); p.at < second {
-			return r.lastBefore(p, second).at
+			return r.lastBefore(p, second)
 		}
 	}
 }
@@ -132,6 +136,16 @@ func (r *Restarts) Seek(c *RestartCursor, from int64) {
 		c.random = r.after(c.random)
 	}
 	c.Next = min(c.Next, c.random.at)
+}
+
+// Last returns a cursor at the last restart before a second. It stands at keyset.Always if there is none.
+func (r *Restarts) Last(before int64) RestartCursor {
+	c := RestartCursor{Next: r.lastOfCycles(before)}
+	if r.MeanGap > 0 {
+		c.random = r.lastPoint(before)
+		c.Next = max(c.Next, c.random.at)
+	}
+	return c
 }
 
 // SeekLast moves a cursor on to the last restart before a second. Once in many thousands, it stops at an earlier one.

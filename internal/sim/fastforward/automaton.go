@@ -31,6 +31,7 @@ const (
 	// These keep classes without a quorum, one class, and one cue of a node from taking all the room or time.
 	mostClasses = 1 << 14
 	mostNodes   = 2048
+	mostLulls   = 4096
 	mostLessons = 2048
 )
 
@@ -52,10 +53,11 @@ type class struct {
 	seed uint64
 	// usual holds the first Plain nodes at which its members were found. Most of them begin at those.
 	usual [4]atomic.Pointer[node]
+	// images holds one more than the anchors of each install that has a turn.
+	images [mostImages]atomic.Uint64
 
-	mutex sync.Mutex
-	nodes int
-	lulls []*lull
+	mutex        sync.Mutex
+	nodes, lulls int
 }
 
 // buckets has two for each node that there is room for, since each step along a chain is a wait for memory.
@@ -87,8 +89,10 @@ func (a *automaton) join(c *class) bool {
 type node struct {
 	// edges holds those of each cue, sorted by view and then by their end. A list is replaced, never changed.
 	edges [resolver.Cues]atomic.Pointer[edges]
-	// lulls holds the edges into those, by their entrance.
-	lulls [entrances]atomic.Pointer[edges]
+	// entrances holds the lulls that have no other member, and lulls all whose first member is at this node.
+	entrances [resolver.Timings]atomic.Pointer[lull]
+	lulls     []*lull
+	openings  atomic.Pointer[opening]
 	// aged is the last node that a resolver has come to from here, as one of its timers ran out.
 	aged  atomic.Pointer[node]
 	hash  uint64
@@ -157,12 +161,8 @@ type edge struct {
 	steady bool
 	ending resolver.Cue
 	// asks is set if it depends on the caches' sets being within ranges.
-	asks bool
-	// unsettled is set if its anchors' times matter there, and are not known.
-	unsettled    bool
+	asks         bool
 	period, lead int32
-	// lull is nil, unless it is an edge into one. Then it is also that of any start there, unless to is nil.
-	lull *lull
 	resolver.Effect
 	ranges ranges
 }
@@ -178,6 +178,8 @@ type edges struct {
 type placed struct {
 	views       views
 	from, until int64
+	// crossing is nil, unless it leads from one lull to another.
+	crossing *crossing
 	*edge
 }
 

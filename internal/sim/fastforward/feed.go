@@ -32,7 +32,7 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 		}
 		set := &w.Sets[s.Set]
 		for m := range resolver.Measures {
-			o.ranges[m] = resolver.Range{Least: m.Of(set, min(s.To, w.End)-1), Most: m.Of(set, max(s.From, w.Origin))}
+			o.ranges[m] = resolver.Range{Least: m.Of(set, min(s.To, w.End)-1), Most: m.Of(set, max(s.From, w.Sets[0].From))}
 		}
 		if i+1 == len(f.stretches) || f.stretches[i+1].From >= w.End {
 			continue

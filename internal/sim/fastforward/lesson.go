@@ -31,7 +31,7 @@ func (p *Player) learnEdge(slot *atomic.Pointer[edges], now int64, learn func() 
 // Where a change at the root makes no difference to the event, one edge spans that.
 func (p *Player) lesson(cue resolver.Cue, known *edges, now int64) placed {
 	const mostSpans = 256
-	e, until := p.playForAll(cue, now)
+	e, until := p.playForAll(cue, now, false)
 	// Readers cannot look ahead.
 	for spans := 0; len(p.r.Upstreams) == 0 && now < until && until < p.Scene.End && spans < mostSpans; spans++ {
 		if later := known.at(until); later != nil {
@@ -40,7 +40,7 @@ func (p *Player) lesson(cue resolver.Cue, known *edges, now int64) placed {
 			}
 			break
 		}
-		next, nextUntil := p.playForAll(cue, until)
+		next, nextUntil := p.playForAll(cue, until, false)
 		if next != e || nextUntil <= until {
 			break
 		}
@@ -49,19 +49,14 @@ func (p *Player) lesson(cue resolver.Cue, known *edges, now int64) placed {
 	return placed{from: now, until: until, edge: new(e)}
 }
 
-// playForAll returns the edge of an event, whichever site a member asks first, and until when that holds.
-func (p *Player) playForAll(cue resolver.Cue, now int64) (e edge, until int64) {
-	if p.standIn == nil {
-		p.standIn = new(resolver.StandIn)
-	}
-	root := p.Scene.Root
-	part := resolver.Part{
-		World: root.World, Upstreams: p.r.Upstreams, Class: &p.class.Class, Shape: &p.node.shape, Cue: cue,
-	}
+// playForAll returns the edge of an event, whichever site a member asks first, and until when that holds:
+// for all sets that are alike, or only for these.
+func (p *Player) playForAll(cue resolver.Cue, now int64, theseSets bool) (e edge, until int64) {
+	root, part := p.Scene.Root, p.part(cue)
 	until = keyset.Never
 	for homes, first := p.class.Homes(root.World), true; homes != 0; first = false {
 		part.Home = bits.TrailingZeros64(homes)
-		consulted, alike := p.standIn.Play(&part, now)
+		consulted, alike := p.understudy().Play(part, now)
 		p.rehearsed++
 		if played := p.edgeOf(cue, consulted, alike); first {
 			e = played
@@ -73,12 +68,27 @@ func (p *Player) playForAll(cue resolver.Cue, now int64) (e edge, until int64) {
 			consulted.Sites |= covered
 		}
 		holds, same := root.sitesUntil(consulted, now)
-		if consulted.ThisSet {
+		if consulted.ThisSet || theseSets {
 			holds = same
 		}
 		until, homes = min(until, consulted.Until, max(holds, same)), homes&^covered
 	}
 	return e, until
+}
+
+// part returns that of an event at the resolver's node.
+func (p *Player) part(cue resolver.Cue) *resolver.Part {
+	return &resolver.Part{
+		World: p.Scene.World, Upstreams: p.r.Upstreams, Class: &p.class.Class, Shape: &p.node.shape, Cue: cue,
+	}
+}
+
+// understudy returns the Player's stand-in, which most never need.
+func (p *Player) understudy() *resolver.StandIn {
+	if p.standIn == nil {
+		p.standIn = new(resolver.StandIn)
+	}
+	return p.standIn
 }
 
 // standsFor returns those of some homes from which an event would have read the same sets as it did from one.

@@ -8,29 +8,30 @@ import (
 
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/verdict"
 )
 
-// A lull is all the places that a resolver may have come to, whatever its timers and its outages were, if it fares
-// alike in each. Lulls are the nodes of a second automaton, in which a step is a change at the root or in a cache.
+// A lull is all the places that a resolver may have come to, whenever it fetched or restarted, if it fares alike in
+// each. Lulls are the nodes of a second automaton, whose steps are turns.
 type lull struct {
-	// onward holds the edges to the next lull, and noticed those where a Notice comes first.
-	onward, noticed atomic.Pointer[edges]
-	// settles holds those to what is left of it in the end.
-	settles atomic.Pointer[edges]
+	// on says that its members are, and running that one of them has a timer that has not run out.
+	on, running bool
+	// varied is set if a phase's record would depend on the member. Otherwise shape gives that record.
+	varied bool
+	// timeless is set if no rule reads the times that their anchors have, and forgettable if a fresh state would keep
+	// nothing of theirs.
+	timeless, forgettable bool
 	traits
+	shape *resolver.Shape
+	turns [turns]atomic.Pointer[edges]
+	// failure is that of all members that are not about to fetch.
+	failure resolver.Standing
 	members []member
 }
 
+// traits is what tells two lulls with the same members apart.
 type traits struct {
-	// failure is that of all members that are on, and not about to fetch.
-	failure resolver.Standing
-	// outages is set if the resolver may be switched off.
-	outages bool
-	// redated is set once an event may have set its anchors' times. Then any of their timers may run out at any time.
-	redated bool
-	// varied is set once a phase's record would depend on the member.
-	varied bool
+	// aging is set while any timer of the anchors may run out.
+	aging bool
 	// waits holds the furthest that any event has set each fetch timer.
 	waits [resolver.Fetches]int32
 }
@@ -41,163 +42,75 @@ type member struct {
 	failure resolver.Standing
 }
 
-const mostMembers = 48
+// A turn is what happens to a resolver in a known second, and so leads from one lull to another.
+type turn uint8
 
-// anyStanding is a lull's until a member shows one.
-var anyStanding = resolver.Standing{Cause: verdict.Causes}
+const (
+	// onward is a change at the root or in a cache that nobody is told of.
+	onward turn = iota
+	noticed
+	// The anchors' timers run out between these two.
+	mayRunOut
+	haveRunOut
+	// These two come again for each image that may be installed just before.
+	started
+	switchedOff
 
-// A search finds the members of the next lull.
-type search struct {
-	*Player
-	now int64
-	lull
-	moves []move
-	// first is a member of the last lull.
-	first *resolver.Shape
-	// found is the edge so far. It holds where all those that the search has taken do.
-	found placed
-	// start is the first edge of a start. Others may be unlike it, or keep the anchors' times.
-	start         *edge
-	unlike, keeps bool
-}
+	turns  = switchedOff + 1 + 2*mostImages
+	noTurn = turns
 
-// findLull returns the edge from a lull to the next. It leads to none if timers then matter, and is that of a start if
-// all starts in the next are alike.
-func (p *Player) findLull(from *lull, noticed bool, now int64) placed {
-	s := p.newSearch(from, now)
-	if !s.run(from, noticed) {
-		return s.nothing()
-	}
-	slices.SortFunc(s.members, compareMembers)
-	s.found.lull, s.found.unsettled = p.Scene.automaton.lull(p.class, &s.lull), s.redated && s.keeps
-	if !s.unlike && !s.found.unsettled && s.start != nil {
-		s.found.to, s.found.Effect = s.start.to, s.start.Effect
-	}
-	return s.found
-}
+	mostImages = 6
+)
 
-func (p *Player) newSearch(from *lull, now int64) *search {
-	s := &search{Player: p, now: now, first: &from.members[0].node.shape}
-	s.traits = from.traits
-	s.found = placed{from: keyset.Always, until: keyset.Never, edge: &edge{asks: len(p.r.Upstreams) > 0}}
-	s.found.ranges = resolver.AnyRanges
-	return s
-}
-
-// run reports whether there is a next lull that is of any use.
-func (s *search) run(from *lull, noticed bool) (ok bool) {
-	defer func(n *node) { s.node = n }(s.node)
-	// Members that differ both in their records and after a start will not meet again, unless they settle.
-	return s.begin(from, noticed) && s.complete() && (!s.varied || !s.unlike || s.redated && s.keeps)
-}
-
-// nothing returns an edge that leads to no lull.
-func (s *search) nothing() placed {
-	*s.found.edge = edge{asks: s.found.asks, ranges: s.found.ranges}
-	return s.found
-}
-
-// begin takes over the members of the last lull.
-func (s *search) begin(from *lull, noticed bool) (ok bool) {
-	if noticed {
-		s.failure = anyStanding
-	}
-	for _, m := range from.members {
-		switch {
-		case m.Urgent:
-		case noticed && !s.takeEach(m, resolver.NoticeCues(&m.node.shape, s.outages)), !noticed && !s.reach(m):
-			return false
+// withImage returns the turn that is like started or switchedOff, after an install.
+func (c *class) withImage(t turn, anchors keyset.Keys) turn {
+	word := uint64(anchors) + 1
+	for i := range c.images {
+		if c.images[i].Load() == 0 {
+			c.images[i].CompareAndSwap(0, word)
+		}
+		if c.images[i].Load() == word {
+			return t + 2*turn(i+1)
 		}
 	}
-	return true
+	return noTurn
 }
 
-// complete adds all that the members can come to.
-func (s *search) complete() (ok bool) {
-	for followed, aged := 0, 0; followed < len(s.members) || s.redated && aged < len(s.members); {
-		if followed < len(s.members) {
-			m := s.members[followed]
-			followed++
-			if !s.takeEach(m, m.Cues(&m.node.shape, s.outages)) {
-				return false
-			}
-			continue
-		}
-		from := s.members[aged]
-		aged++
-		for _, later := range from.node.shape.Running() {
-			to := member{s.Scene.automaton.node(s.class, &later), from.Timing, from.failure}
-			if to.node == nil || !s.reach(to) {
-				return false
-			}
-			s.noteMove(from, to, move{})
-		}
-	}
-	return true
+// imageOf undoes withImage.
+func (c *class) imageOf(t turn) (plain turn, anchors keyset.Keys) {
+	return started + (t-started)%2, keyset.Keys(c.images[(t-started)/2-1].Load() - 1)
 }
 
-// takeEach adds the members to which some cues lead from one.
-func (s *search) takeEach(from member, cues []resolver.Cue) (ok bool) {
-	for _, cue := range cues {
-		s.node = from.node
-		e, _ := s.placed(cue, s.now)
-		s.narrow(e)
-		if e == nil || e.to == nil {
-			return false
-		}
-		timing, idle := from.After(&e.Effect)
-		to := member{e.to, timing, e.Failure}
-		if !idle || !s.reach(to) {
-			return false
-		}
-		s.noteMove(from, to, move{cue: cue, edge: e.edge})
-		s.redated = s.redated || e.Dating.Cleared || e.Dating.Stamped != 0
-		for kind := range resolver.Fetches {
-			s.waits[kind] = max(s.waits[kind], e.Wait(kind))
-		}
-		if cue.Starts() {
-			s.start = cmp.Or(s.start, e.edge)
-			s.unlike = s.unlike || e.to != s.start.to || !e.StartsLike(&s.start.Effect)
-			s.keeps = s.keeps || !e.Dating.Cleared
-		}
-	}
-	return true
+// A crossing is where a turn leads.
+type crossing struct {
+	lull *lull
+	// rest leads on to the members that are left after so many seconds without a turn. It is nil if those are all.
+	rest      *crossing
+	settlesIn int32
+	// shows is set if the resolver fares otherwise than before.
+	shows bool
+	// narrows is set if it is worth knowing the next restart: that leaves fewer members, though more than one.
+	narrows bool
+	// entry is the edge of the turn's own start, and restart that of any in the lull, if all members' are alike.
+	entry, restart *edge
+	// entering is what the turn may do to the anchors' times, and inside what the events in the lull may.
+	entering, inside dating
 }
 
-func (s *search) noteMove(from, to member, m move) {
-	if from.node.shape.On() && to.node.shape.On() {
-		m.from, m.to = slices.Index(s.members, from), slices.Index(s.members, to)
-		s.moves = append(s.moves, m)
-	}
+type dating struct {
+	redates bool
+	// Any timer that is started runs for between these many seconds. Without one, longest is zero.
+	shortest, longest int64
 }
 
-// narrow limits what is found to where an edge holds. Without one, it holds nowhere.
-func (s *search) narrow(e *placed) {
-	f := &s.found
-	if e == nil {
-		f.until = s.now
-		return
+func (d *dating) add(c *class, e *edge) {
+	d.redates = d.redates || e.Dating.Cleared || e.Dating.Stamped != 0
+	switch shortest, longest := c.Runs(&e.to.shape, e.Dating); {
+	case d.longest == 0:
+		d.shortest, d.longest = shortest, longest
+	case longest > 0:
+		d.shortest, d.longest = min(d.shortest, shortest), max(d.longest, longest)
 	}
-	f.from, f.until = max(f.from, e.from), min(f.until, e.until)
-	for m, r := range e.ranges {
-		if e.asks {
-			f.ranges[m] = resolver.Range{Least: max(f.ranges[m].Least, r.Least), Most: min(f.ranges[m].Most, r.Most)}
-		}
-	}
-}
-
-// reach adds a member, and reports whether it is still a lull.
-func (s *search) reach(m member) (ok bool) {
-	if slices.Contains(s.members, m) {
-		return true
-	}
-	shape := &m.node.shape
-	s.members, s.varied = append(s.members, m), s.varied || !shape.RecordsLike(s.first)
-	shows := shape.On() && !m.Urgent
-	if shows && s.failure == anyStanding {
-		s.failure = m.failure
-	}
-	return (!shows || m.failure == s.failure) && shape.DatedLike(s.first) && len(s.members) <= mostMembers
 }
 
 // compareMembers gives most equal sets one order. For the others there are two lulls.
@@ -205,19 +118,31 @@ func compareMembers(a, b member) int {
 	return cmp.Or(cmp.Compare(a.node.hash, b.node.hash), slices.Compare(bytesOf(&a.Timing), bytesOf(&b.Timing)))
 }
 
-// lull returns the class's own that is like the given one, or nil if there is no room for it.
+// lull returns the class's own with the traits and the members of a given one, or nil if there is no room for it.
 func (a *automaton) lull(c *class, like *lull) *lull {
+	members := slices.SortedFunc(slices.Values(like.members), compareMembers)
+	first := members[0].node
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, l := range c.lulls {
-		if l.traits == like.traits && slices.Equal(l.members, like.members) {
+	for _, l := range first.lulls {
+		if l.traits == like.traits && slices.Equal(l.members, members) {
 			return l
 		}
 	}
-	if len(c.lulls) == mostNodes || !a.take(unsafe.Sizeof(*like)+uintptr(len(like.members))*unsafe.Sizeof(member{})) {
+	if c.lulls == mostLulls || !a.take(unsafe.Sizeof(*like)+uintptr(len(members))*unsafe.Sizeof(member{})) {
 		return nil
 	}
-	l := &lull{traits: like.traits, members: slices.Clone(like.members)}
-	c.lulls = append(c.lulls, l)
+	l := &lull{traits: like.traits, members: members, shape: &first.shape, on: first.shape.On()}
+	l.timeless, l.forgettable = c.IgnoresOldTimes(), true
+	for _, m := range members {
+		shape := &m.node.shape
+		l.running, l.varied = l.running || shape.HasRunningTimer(), l.varied || !shape.RecordsLike(l.shape)
+		l.timeless, l.forgettable = l.timeless && !shape.Timed(), l.forgettable && shape.Forgettable()
+		if !m.Urgent {
+			l.failure = m.failure
+		}
+	}
+	first.lulls = append(first.lulls, l)
+	c.lulls++
 	return l
 }

@@ -43,8 +43,9 @@ type Player struct {
 	upstreams [population.MaxUpstreams]resolver.Upstream
 	recent    *[recentCaches]recent
 	caches    []int
-	// legs is room for coast.
-	legs []leg
+	// legs and course are those of the last lookAhead.
+	legs   []leg
+	course course
 	// notice is the next second in which any of them changes its service.
 	notice int64
 	// rehearsed counts the events that the stand-in has played since Interrupted was last called.
@@ -67,10 +68,9 @@ const recentCaches = 1 << 11
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
-	if err := p.Start(key, b); err != nil {
+	if err := p.start(key, b, true); err != nil {
 		return err
 	}
-	p.final = true
 	if err := p.Run(p.Scene.Until); err != nil {
 		return err
 	}
@@ -99,7 +99,9 @@ func (p *Player) surroundings(caches []int) (resolver.Surroundings, error) {
 }
 
 // Start puts a behaviour at the origin, for Run. It keeps the behaviour.
-func (p *Player) Start(key draw.Key, b *population.Behaviour) error {
+func (p *Player) Start(key draw.Key, b *population.Behaviour) error { return p.start(key, b, false) }
+
+func (p *Player) start(key draw.Key, b *population.Behaviour, final bool) error {
 	around, err := p.surroundings(b.Upstreams)
 	if err != nil {
 		return err
@@ -110,10 +112,12 @@ func (p *Player) Start(key draw.Key, b *population.Behaviour) error {
 	if err := p.findUnplayed(b); err != nil {
 		return err
 	}
-	p.r.Start(&around, key, b)
+	p.final, p.end = final, p.Scene.Until
+	p.r.StartDormant(&around, key, b)
 	p.proofs.reset()
 	p.enrol(p.Scene.Origin)
 	p.findNotice(p.Scene.Origin - 1)
+	p.wake(p.Scene.Origin - 1)
 	p.show(p.Scene.Origin - 1)
 	return nil
 }

@@ -13,13 +13,14 @@ import (
 // dawn stands for keyset.Always on a clock. It is longer ago than any timer runs.
 const dawn = -1 << 30
 
-// begin sets up the state that the resolver has at the end of a second, if nothing with a date has happened to it yet.
+// begin leaves the resolver dormant at the end of a second: it has its anchors, but no cached set and no timers.
 func (r *Resolver) begin(now int64) {
 	b := r.behaviour
-	r.State, r.schedules = State{}, schedules{next: keyset.Always}
+	r.State, r.schedules = State{}, Agenda{next: keyset.Always}
 	r.set, r.seen = NoSet, NoSet
 	r.started, r.clock = b.Born, newClock(b, r.World)
 	r.cache.probeRetry, r.life.zoneChange = input.Hour, keyset.Always
+	r.Timers.Strays = keyset.Never
 	r.halt()
 	r.life.image = b.Anchors
 	r.life.clockSetAt, r.upkeep = keyset.Never, upkeep{repairAt: keyset.Never, refreshAt: keyset.Never}
@@ -32,11 +33,18 @@ func (r *Resolver) begin(now int64) {
 		r.takeObserved(now)
 	}
 	r.applyOldDates(now)
+	r.Timers.Expires, r.Timers.Restart = now, population.RestartCursor{Next: now}
+	r.scheduleLife(now)
+}
+
+// Wake plays the prelude of a dormant resolver, up to the second in which it was left so.
+func (r *Resolver) Wake(now int64) {
 	if now == lastBeforeStart && r.hasUndatedState() {
 		r.takeUndatedState()
 	} else {
 		r.playPrelude(now)
 	}
+	r.Record(now)
 }
 
 // applyOldDates does what has no date or is older than keyset.MaxPast, in order and with no fetch in between.
@@ -84,13 +92,37 @@ func (r *Resolver) beginAgain(now int64) {
 	if r.cache.trouble == verdict.Overload {
 		return
 	}
-	// The present second is recorded as it was.
+	f, was := &r.forwarding, r.forwarding.stranding
+	r.fallDormant(now)
+	r.Wake(now)
+	if was != (stranding{}) {
+		f.stranding = stranding{f.stranded || was.stranded, f.mayBeStranded || was.mayBeStranded}
+		r.Notice(now)
+	}
+}
+
+// fallDormant records the present second as it was.
+func (r *Resolver) fallDormant(now int64) {
 	r.Account.reach(r, now+1)
 	r.Account.settle(r, now+1)
-	stranding := r.forwarding.stranding
 	r.begin(now)
-	r.forwarding.stranded = r.forwarding.stranded || stranding.stranded
-	r.forwarding.mayBeStranded = r.forwarding.mayBeStranded || stranding.mayBeStranded
+}
+
+// BeginsAgainAt reports whether the resolver does so in a second.
+func (r *Resolver) BeginsAgainAt(now int64) bool {
+	return now == r.freshStateAt && now != lastBeforeStart && now < r.nextMend()
+}
+
+// BeginAgain leaves a resolver dormant that has coasted to that second, and has a Forgettable shape there.
+func (r *Resolver) BeginAgain(s *Shape, now int64) {
+	r.assumeRecords(s)
+	r.freshStateAt = keyset.Never
+	r.fallDormant(now)
+}
+
+// Forgettable reports whether a resolver that begins again keeps nothing of a shape.
+func (s *Shape) Forgettable() bool {
+	return s.state.cache.trouble != verdict.Overload && s.state.forwarding.stranding == stranding{} && !s.Dated()
 }
 
 // lastBeforeStart is when a resolver is given a state that has no date, since that describes the plan's start.
@@ -134,6 +166,7 @@ func (r *Resolver) takeFreshState(now int64) {
 	r.freshStateAt = keyset.Never
 	if now == lastBeforeStart {
 		r.takeUndatedState()
+		r.Notice(now)
 	} else {
 		r.beginAgain(now)
 	}

@@ -8,8 +8,8 @@ import (
 
 // blame is what a resolver's past says about why it lacks a key.
 type blame struct {
-	// forgotten holds the keys that a restart erased, and missed those published while it could not see them,
-	// and not trusted since.
+	// forgotten holds the keys that a restart erased, and missed those published while it could not see them.
+	// It has trusted none of them since.
 	forgotten, missed keyset.Keys
 	// setBack holds the keys that it ceased to trust because it started with its clock behind.
 	setBack keyset.Keys
@@ -24,9 +24,10 @@ func (r *Resolver) missKeys(now int64) {
 	}
 }
 
+// miss leaves out the keys of which that would never be asked, so that more resolvers have the same State.
 func (r *Resolver) miss(keys keyset.Keys) {
 	if r.mayTrackKeys() {
-		r.blame.missed |= keys &^ r.store.Trusted
+		r.blame.missed |= keys &^ (r.store.Trusted | r.store.Revoked | r.blame.forgotten)
 	}
 }
 

@@ -3,6 +3,8 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+	"halvard.example/rollcall/verdict"
 )
 
 // A start sets all timers anew. So where nothing that shows depends on them, a scheduler may have a resolver coast:
@@ -14,6 +16,21 @@ type Timing struct {
 	Set [Fetches]bool
 	// Urgent is set while a Refetch is due in the present second.
 	Urgent bool
+	// blocked holds the trouble of each fetch that is under way, and whose reply its own path does not let through.
+	blocked [Fetches]verdict.Cause
+}
+
+// Timings is how many a resolver can have that has no fetch under way or urgent.
+const Timings = 1 << Fetches
+
+// Number tells those apart.
+func (t Timing) Number() (n int) {
+	for kind, set := range t.Set {
+		if set {
+			n |= 1 << kind
+		}
+	}
+	return n
 }
 
 // Timing returns the resolver's. It has none while a fetch is under way.
@@ -23,58 +40,54 @@ func (r *Resolver) Timing() (_ Timing, ok bool) {
 	return Timing{Set: set}, refetch.Stage == Idle && probe.Stage == Idle
 }
 
-// After returns the Timing that an event leaves. There is none if it leaves a fetch under way.
-func (t Timing) After(e *Effect) (_ Timing, ok bool) {
+// After returns the Timing that an event leaves, with a Shape. There is none if some cue of that could not be told.
+func (t Timing) After(e *Effect, next *Shape) (_ Timing, ok bool) {
 	for kind, s := range e.timers {
-		if s.how == kept {
-			continue
+		if s.how == byRetryRule || s.stage != Idle && blockedBy(s.trouble) == 0 {
+			return t, false
 		}
-		t.Set[kind] = s.how != cleared
-		if Event(kind) == Refetch {
-			t.Urgent = s.how == later && s.after == 0
+		if s.how != kept {
+			t.Set[kind], t.blocked[kind] = s.how != cleared, verdict.NoCause
+		}
+		if s.stage != Idle {
+			t.blocked[kind] = s.trouble
+		}
+		// A start that cuts its first fetch short must make no difference (noteFruitlessLife).
+		if c := &next.state.cache; !c.filled && t.blocked[kind] != verdict.NoCause && t.blocked[kind] != c.trouble {
+			return t, false
 		}
 	}
-	_, idle := e.Sets()
-	return t, idle
+	if s := e.timers[Refetch]; s.how != kept {
+		t.Urgent = s.how == later && s.after == 0
+	}
+	return t, true
 }
 
-// Cues returns those that can come next, unless overload or the resolver's own dates have a say.
-func (t Timing) Cues(s *Shape, outages bool) []Cue {
+// Cues returns those that can come at any time, unless overload or the resolver's own dates have a say.
+func (t Timing) Cues(s *Shape) []Cue {
 	if !s.On() {
-		return []Cue{restartedOnce}
+		return nil
 	}
-	cues := []Cue{Restarted}
+	return append(t.FetchCues(), Restarted)
+}
+
+// FetchCues returns those of them that are fetches.
+func (t Timing) FetchCues() (cues []Cue) {
 	for kind := range Fetches {
+		cue := Cue(kind) | blockedBy(t.blocked[kind])
 		if t.Set[kind] && t.Set[1-kind] {
-			cues = append(cues, Cue(kind))
+			cues = append(cues, cue)
 		} else if t.Set[kind] {
-			cues = append(cues, Cue(kind)|alone)
+			cues = append(cues, cue|alone)
 		}
-	}
-	if outages {
-		cues = append(cues, switchedOff)
 	}
 	return cues
 }
 
-// NoticeCues returns the cues with one of which a Notice is handled.
-func NoticeCues(s *Shape, outages bool) []Cue {
-	switch {
-	case !s.On():
-		return []Cue{noticed, restartedOnce}
-	case outages:
-		return []Cue{noticed, switchedOff}
-	}
-	return []Cue{noticed}
-}
-
-// Starts reports whether the cue is a start.
-func (c Cue) Starts() bool { return c == Restarted || c == restartedOnce }
-
-// StartsLike reports whether two starts that lead to the same Shape set the same timers and times.
+// StartsLike reports whether two events that lead to the same Shape are starts, and set the same timers and times.
 func (e *Effect) StartsLike(other *Effect) bool {
-	return e.Dating == other.Dating && e.Forgets == other.Forgets && e.timers == other.timers &&
-		e.probe == other.probe && e.firstProbe == other.firstProbe &&
+	return e.started && other.started && e.Dating == other.Dating && e.Forgets == other.Forgets &&
+		e.timers == other.timers && e.probe == other.probe && e.firstProbe == other.firstProbe &&
 		e.Renewed == other.Renewed && e.Lifetime == other.Lifetime && e.Inherited == other.Inherited
 }
 
@@ -89,98 +102,81 @@ func (e *Effect) Wait(kind Event) int32 {
 	return max(e.timers[Refetch].after, e.Lifetime, 1)
 }
 
-// Runs returns the longest that a member's timers run in a Shape, in true seconds, or zero if none does.
-func (c *Class) Runs(s *Shape) int64 {
-	longest := s.state.store.Longest(s.overdue)
-	if longest == 0 {
-		return 0
+// Runs returns between how many true seconds the timers run that an event has started, given the Shape after it.
+// If there are none, both are zero.
+func (c *Class) Runs(s *Shape, d rfc5011.Dating) (shortest, longest int64) {
+	keys := d.Stamped
+	if d.Cleared { // Its clock may count from this very second.
+		keys = ^keyset.Keys(0)
 	}
-	return longest + 2*int64(c.clockDoubt) + clockRounding
+	shortest, longest = s.state.store.Lengths(keys &^ s.overdue)
+	if longest == 0 {
+		return 0, 0
+	}
+	doubt := 2*int64(c.clockDoubt) + clockRounding
+	return shortest - doubt, longest + doubt
 }
 
 // IgnoresOldTimes reports whether its members never read when a key without a timer came to its state.
 func (c *Class) IgnoresOldTimes() bool { return !c.setsClock && !c.mended }
 
-// Undisturbed returns when the resolver will first have run for so long without an outage, from a second on.
-// That time begins only once its present timers are over.
-func (r *Resolver) Undisturbed(from, seconds int64) int64 {
-	from = max(from, r.Timers.Expires)
+// Routine returns until when the only Life events of a resolver with some Shape are notices and those of its Agenda.
+func (r *Resolver) Routine(now int64, s *Shape) int64 {
+	return min(r.due.unscheduled, r.nextDate(now, s))
+}
+
+// Agenda returns a copy of the resolver's.
+func (r *Resolver) Agenda() Agenda { return r.schedules }
+
+// MayStartBefore reports whether it may do so before a second.
+func (r *Resolver) MayStartBefore(second int64) bool {
+	return min(r.Timers.Restart.Next, r.Timers.Halt) < second
+}
+
+// FetchedBy returns when its present timers are over.
+func (r *Resolver) FetchedBy() int64 {
+	by := r.Timers.Expires
 	for _, f := range r.Timers.Fetch {
 		if f.Due != keyset.Never {
-			from = max(from, f.Due)
+			by = max(by, f.Due)
 		}
 	}
-	for _, outage := range r.behaviour.Outages[r.schedules.outage:] {
-		if outage.From > from+seconds {
-			break
-		}
-		from = max(from, outage.To)
-	}
-	return from + seconds
+	return by
 }
 
-// Settle has a Shape stand for the State of a resolver that coasts, from a second on.
-func (r *Resolver) Settle(s *Shape, now int64) {
-	r.Account.reach(r, now)
-	r.assume(s, everywhere)
+// Deadlines returns the time in which the running timers of its anchors run out. Without any, that begins never.
+func (r *Resolver) Deadlines(now int64) keyset.Span {
+	span := keyset.Span{From: keyset.Never, To: keyset.Always}
+	if !r.store.Timed() {
+		return span
+	}
+	for due := r.store.NextDeadline(r.clock.elapsed(now)); due != keyset.Never; due = r.store.NextDeadline(due) {
+		at := r.clock.timeOf(due)
+		span = keyset.Span{From: min(span.From, at-clockRounding), To: at + clockRounding}
+	}
+	return span
 }
 
-// Routine returns until when the resolver's only Life events are notices and outages, and whether any outage is left.
-func (r *Resolver) Routine() (until int64, outages bool) {
-	b, s := r.behaviour, &r.schedules
-	until = r.due.unscheduled
-	if s.install < len(b.Installs) {
-		until = min(until, b.Installs[s.install].At)
-	}
-	if s.restart < len(b.Restarts.Times) {
-		until = min(until, b.Restarts.Times[s.restart])
-	}
-	return until, s.outage < len(b.Outages) && b.Outages[s.outage].From < until
+// Fare records how a resolver that coasts does from a second on.
+func (r *Resolver) Fare(now int64, on bool, failure *Standing) {
+	r.life.on = on
+	r.Account.enter(r, now, *failure)
 }
 
-// LastStart returns a cursor at a running resolver's last start before a second of its Routine.
-// It stands at keyset.Always if no start is left before that.
-func (r *Resolver) LastStart(before int64) population.RestartCursor {
-	back := keyset.Always
-	for _, outage := range r.behaviour.Outages[r.schedules.outage:] {
-		if outage.To >= before {
-			before = min(before, outage.From)
-			break
-		}
-		back = outage.To
-	}
-	start := r.Timers.Restart
-	if start.Next < before {
-		r.restarts.SeekLast(&start, before)
-	} else {
-		start.Next = keyset.Always
-	}
-	start.Next = max(start.Next, back)
-	return start
-}
-
-// Coast records a part of its Routine in which the resolver has some failure, or none, whenever it is on.
-// Any phase that ends there gets a record from the State as it is.
-func (r *Resolver) Coast(span keyset.Span, failure Standing) {
-	for now := span.From; now < span.To; now = r.schedules.next {
+// CoastTo ends the phases that are over at a second, with records from a Shape.
+func (r *Resolver) CoastTo(now int64, s *Shape) {
+	if r.Account != nil && now >= r.Account.phaseEnd {
+		r.assumeRecords(s)
 		r.Account.reach(r, now)
-		if now >= r.schedules.next {
-			r.advanceSchedules(now)
-		}
-		if r.life.on {
-			r.Account.enter(r, now, failure)
-		} else {
-			r.Account.enter(r, now, Standing{})
-		}
 	}
 }
 
 // Land ends coasting. The resolver's next event is then a Restart at the cursor, which must lead to the given Shape.
 func (r *Resolver) Land(start population.RestartCursor, s *Shape) {
 	now := start.Next
-	r.Account.reach(r, now)
 	if now >= r.schedules.next {
-		r.advanceSchedules(now)
+		r.Advance(&r.schedules, now)
+		r.Timers.Halt = r.schedules.next
 	}
 	r.setLife(r.due.unscheduled)
 	r.assume(s, everywhere)

@@ -26,9 +26,12 @@ const (
 const (
 	// Restarted is a Restart. All after it are Life events.
 	Restarted = fragmented + lost + iota
-	noticed
-	restartedOnce
-	switchedOff
+	Noticed
+	RestartedOnce
+	SwitchedOff
+	// A prelude begins with one of these. No edge is kept for them.
+	lastStarted
+	keptRunning
 
 	// Defeated is added to a cue if overload defeats the fetch that it leads to.
 	Defeated
@@ -61,7 +64,7 @@ func (r *Resolver) Cue(now int64) (cue Cue, ok bool) {
 	switch now {
 	case t.Life:
 		cue, ok = r.cueOfLife(now)
-		return cue, ok && (cue == noticed || !r.fruitless())
+		return cue, ok && (cue == Noticed || !r.fruitless())
 	case t.Restart.Next:
 		return Restarted, !r.fruitless()
 	}
@@ -137,17 +140,17 @@ func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	case r.due.unscheduled <= now:
 		return 0, false
 	case now < was.next:
-		return noticed, true
+		return Noticed, true
 	}
 	wasOn, halt := r.life.on, r.Timers.Halt
 	restarted := r.advanceSchedules(now)
-	cue = restartedOnce
+	cue = RestartedOnce
 	if !r.life.on {
-		cue = switchedOff
+		cue = SwitchedOff
 	}
 	r.schedules, r.life.on = was, wasOn
 	r.Timers.Halt = halt
-	return cue, restarted || cue != restartedOnce || !wasOn
+	return cue, restarted || cue != RestartedOnce || !wasOn
 }
 
 // takeCue gives a stand-in the timers, schedules and luck that lead to a cue.
@@ -163,12 +166,12 @@ func (r *Resolver) takeCue(cue Cue, now int64) {
 	switch kind := cue.Event(); {
 	case kind == Restart:
 		t.Restart.Next = now
-	case cue == noticed:
+	case cue == Noticed:
 		t.Life = now
 	case kind == Life:
 		t.Life, r.schedules.next = now, now
 		b.Restarts.Times = []int64{now}
-		if cue == switchedOff {
+		if cue == SwitchedOff {
 			b.Outages = []keyset.Span{{From: now, To: keyset.Never}}
 		}
 	default:

@@ -33,13 +33,16 @@ type life struct {
 	mends uint8
 }
 
-// schedules is how far a resolver has come through its single restarts, its outages and its installs.
-type schedules struct {
+// An Agenda is how far a resolver has come through its single restarts, its outages and its installs.
+type Agenda struct {
 	// restart, outage and install index the first of each that is not over. next is the first
 	// second in which any is due.
 	restart, outage, install int
 	next                     int64
 }
+
+// Next returns the first second in which anything is due.
+func (s *Agenda) Next() int64 { return s.next }
 
 // due is what scheduleLife last found, apart from the schedules.
 type due struct {
@@ -110,6 +113,7 @@ func (r *Resolver) live(now int64) {
 	r.doUpkeep(now)
 	if now >= r.freshStateAt {
 		r.takeFreshState(now)
+		return
 	}
 	if len(r.Upstreams) > 0 && r.life.on && !r.life.crashed {
 		r.followUpstreams(now)
@@ -139,16 +143,28 @@ func (r *Resolver) followSchedules(now int64) {
 
 // advanceSchedules applies every install up to now, sets whether the resolver is on, and finds the next thing due.
 func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
-	b, s := r.behaviour, &r.schedules
+	for installs, s := r.behaviour.Installs, &r.schedules; s.install < len(installs) && installs[s.install].At <= now; {
+		s.install++
+		r.install(installs[s.install-1])
+		restarted = true
+	}
+	on, once, _ := r.Advance(&r.schedules, now)
+	r.life.on, r.Timers.Halt = on, r.schedules.next
+	if b := r.behaviour; b.State == population.ReadOnly && b.ReadOnlyFrom > now {
+		r.schedules.next = min(r.schedules.next, b.ReadOnlyFrom)
+	}
+	return restarted || once
+}
+
+// Advance moves an Agenda past a second. It returns whether the resolver is then on, and what was due.
+func (r *Resolver) Advance(s *Agenda, now int64) (on, restarted bool, installs []population.Install) {
+	b, first := r.behaviour, s.install
 	s.next = keyset.Never
-	for s.install < len(b.Installs) {
-		install := b.Installs[s.install]
-		if install.At > now {
-			s.next = install.At
+	for ; s.install < len(b.Installs); s.install++ {
+		if at := b.Installs[s.install].At; at > now {
+			s.next = at
 			break
 		}
-		s.install++
-		r.install(install)
 		restarted = true
 	}
 	for ; s.restart < len(b.Restarts.Times); s.restart++ {
@@ -158,8 +174,8 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 		}
 		restarted = true
 	}
-	r.life.on = now >= b.Born
-	if !r.life.on {
+	on = now >= b.Born
+	if !on {
 		s.next = min(s.next, b.Born)
 	}
 	for ; s.outage < len(b.Outages); s.outage++ {
@@ -167,15 +183,11 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 			s.next = min(s.next, outage.From)
 			break
 		} else if outage.To > now {
-			r.life.on, s.next = false, min(s.next, outage.To)
+			on, s.next = false, min(s.next, outage.To)
 			break
 		}
 	}
-	r.Timers.Halt = s.next
-	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
-		s.next = min(s.next, b.ReadOnlyFrom)
-	}
-	return restarted
+	return on, restarted, b.Installs[first:s.install]
 }
 
 // install replaces the image's anchors. Whether they reach the stored state is up to the program (installs_reseed).
@@ -336,10 +348,11 @@ func (r *Resolver) reloadAnchors(now int64) {
 		r.store = *r.life.frozen
 	}
 	r.blame.forgotten |= known &^ (r.store.Trusted | r.store.Pending)
+	r.blame.missed &^= r.blame.forgotten
 	if r.automatic {
 		r.watchHoldDowns(now)
 		r.store.Restart(r.clock.elapsed(now))
-		r.miss(known &^ r.store.Pending &^ r.blame.forgotten) // It had not stored them, nor begun to learn them.
+		r.miss(known &^ r.store.Pending) // It had not stored them, nor begun to learn them.
 	}
 	if trusted := r.store.Trusted; r.automatic && (r.life.clockSetAt != keyset.Never || r.life.setBack) {
 		r.store.StartBehind(r.clock.elapsed(now), r.clock.whenSet(r.heldSince(now)))

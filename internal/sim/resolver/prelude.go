@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"math"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 )
@@ -14,9 +16,8 @@ import (
 // playPrelude takes the resolver to the end of a second. It records nothing, and sends nothing to the root.
 func (r *Resolver) playPrelude(until int64) {
 	around, starts := r.Surroundings, r.starts
-	r.Surroundings = Surroundings{World: r.World, Shares: r.World.unloaded, Leaf: true}
+	r.Surroundings = Surroundings{World: r.World, Shares: r.World.unloaded, Leaf: true, Upstreams: r.SteadyCaches(until)}
 	r.strays, r.Timers.Strays = strays{}, keyset.Never
-	r.Upstreams = r.steady.like(around.Upstreams, r.World, until)
 	r.halt()
 	if r.life.on {
 		r.playLastStart(until)
@@ -38,22 +39,15 @@ func (r *Resolver) playLastStart(until int64) {
 	if started <= dawn {
 		at = -w.Calendar(0) - r.key.For(purposeAge).Below(0, beyondAnyPeriod)
 	}
-	earliest := until - w.ResignEvery - w.Sets[0].TTL
+	earliest := w.earliestStart(until)
 	if r.startsWithWrongClock() { // The set of that start may be kept for long.
 		earliest = until - w.Prelude
 	}
 	now := population.Cycle{First: at, Every: w.ResignEvery}.From(earliest)
 	r.lateBy = now - at
 
-	r.Consulted, r.losses = nothingConsulted, [Fetches]loss{}
-	r.life.zoneChange = keyset.Always
-	if started > dawn {
-		r.boot(now)
-	} else {
-		r.keepRunning(now)
-	}
+	r.comeUp(now, started > dawn)
 	r.started = started
-	r.scheduleLife(now)
 	if setAt := at + r.behaviour.ClockSetAfter; r.life.clockSetAt != keyset.Never && setAt > until {
 		r.life.clockSetAt = setAt
 		r.scheduleLife(now)
@@ -70,6 +64,46 @@ func (r *Resolver) playLastStart(until int64) {
 	}
 	r.lateBy = 0
 	r.playWithoutRestarts(until - 1)
+}
+
+func (w *World) earliestStart(until int64) int64 { return until - w.ResignEvery - w.Sets[0].TTL }
+
+// comeUp is the first event of a prelude.
+func (r *Resolver) comeUp(now int64, boots bool) {
+	r.Consulted, r.losses = nothingConsulted, [Fetches]loss{}
+	r.life.zoneChange = keyset.Always
+	if boots {
+		r.boot(now)
+	} else {
+		r.keepRunning(now)
+	}
+	r.scheduleLife(now)
+}
+
+// PreludeCue returns that of the first event, unless no stand-in can play the prelude of a dormant resolver.
+func (r *Resolver) PreludeCue(c *Class, until int64) (_ Cue, ok bool) {
+	ok = r.life.on && r.schedules.install == 0 && (until != lastBeforeStart || !r.hasUndatedState()) &&
+		abs(r.lastingError(r.World.earliestStart(until))-int64(c.clockOffset)) <= int64(c.clockDoubt)
+	if r.restarts.MeanGap > 0 || r.lastBoot(until) > dawn {
+		return lastStarted, ok
+	}
+	return keptRunning, ok && !r.startsWithWrongClock()
+}
+
+// PreludeFrom returns when such a prelude begins at the earliest, and whether the root answers all its queries.
+func (w *World) PreludeFrom(until int64) (from int64, calm bool) {
+	from = w.earliestStart(until)
+	return from, w.unloaded.NextRiskAnywhere(from) > until
+}
+
+// OpensFrom reports whether nothing but fetches is due in a prelude that has led to a shape from a dormant one.
+func (s *Shape) OpensFrom(dormant *Shape) bool {
+	return !s.Dated() && !s.Timed() && s.state.life.zoneChange == dormant.state.life.zoneChange
+}
+
+// LongestLeap returns the furthest that a prelude moves a timer beyond the present, where it has some shape.
+func (r *Resolver) LongestLeap(kind Event, s *Shape) int32 {
+	return int32(min(max(s.state.cache.gap(kind), r.retryCycle(s.state.cache.held)), math.MaxInt32))
 }
 
 // keepRunning fills the cache of a daemon that has been running for ever.
@@ -125,15 +159,16 @@ type steadyCaches struct {
 	upstreams [population.MaxUpstreams]Upstream
 }
 
-// like returns upstreams that have always served as the given ones do at a second.
-func (s *steadyCaches) like(upstreams []Upstream, w *World, at int64) []Upstream {
-	for i, upstream := range upstreams {
-		s.caches[i], s.upstreams[i] = steadyCache{upstream, w, at}, nil
+// SteadyCaches returns upstreams that have always served as the resolver's do at a second.
+func (r *Resolver) SteadyCaches(at int64) []Upstream {
+	s := &r.steady
+	for i, upstream := range r.Upstreams {
+		s.caches[i], s.upstreams[i] = steadyCache{upstream, r.World, at}, nil
 		if upstream != nil {
 			s.upstreams[i] = &s.caches[i]
 		}
 	}
-	return s.upstreams[:len(upstreams)]
+	return s.upstreams[:len(r.Upstreams)]
 }
 
 type steadyCache struct {
@@ -153,4 +188,12 @@ func (c *steadyCache) Answer(now int64, answer *UpstreamAnswer) {
 		every, life := c.Renewal().of(c.world.Sets[answer.Set].TTL)
 		answer.Expires -= max(answer.Expires-life-now+every-1, 0) / every * every
 	}
+}
+
+// SteadyUntil returns when such an upstream may next give another set.
+func (w *World) SteadyUntil(now int64) int64 {
+	if next := w.SetAt(now-w.fastest) + 1; next < len(w.Sets) {
+		return w.Sets[next].From + w.fastest
+	}
+	return keyset.Never
 }

@@ -89,6 +89,12 @@ func (r *Resolver) ShapeUntil(now int64, s *Shape) int64 {
 		}
 		until = r.clock.timeOf(r.store.NextDeadline(elapsed)) - clockRounding
 	}
+	return min(until, r.nextDate(now, s))
+}
+
+// nextDate returns the first of its State's dates that is yet to come.
+func (r *Resolver) nextDate(now int64, s *Shape) int64 {
+	until := keyset.Never
 	if s.Dated() {
 		for _, date := range r.dates() {
 			if *date > now {
@@ -128,6 +134,9 @@ func (s *Shape) DatedLike(other *Shape) bool { return s.dated == other.dated }
 // Timed reports whether any of its anchors has a timer, run out or not.
 func (s *Shape) Timed() bool { return s.state.store.Timers() != 0 }
 
+// HasRunningTimer reports whether any of those has yet to run out.
+func (s *Shape) HasRunningTimer() bool { return s.state.store.Timers()&^s.overdue != 0 }
+
 // On reports whether the resolver should be serving.
 func (s *Shape) On() bool { return s.state.life.on }
 
@@ -135,7 +144,21 @@ func (s *Shape) On() bool { return s.state.life.on }
 func (s *Shape) RecordsLike(other *Shape) bool {
 	a, b := &s.state, &other.state
 	return a.store.Trusted == b.store.Trusted && a.blame == b.blame && a.evidence == b.evidence &&
-		s.readOnly == other.readOnly
+		s.readOnly == other.readOnly &&
+		a.forwarding.fallenBack == b.forwarding.fallenBack && a.forwarding.above.Sites == b.forwarding.above.Sites
+}
+
+// assumeRecords gives the resolver just that much of a shape.
+func (r *Resolver) assumeRecords(s *Shape) {
+	next, e, f := &s.state, &r.evidence, &r.forwarding
+	r.store.States, r.blame = next.store.States, next.blame
+	e.open = next.evidence.open
+	e.unsure.begun, e.unsure.ended = next.evidence.unsure.begun, next.evidence.unsure.ended
+	f.fallenBack, f.above.Sites = next.forwarding.fallenBack, next.forwarding.above.Sites
+	r.life.frozen = nil
+	if s.readOnly {
+		r.life.frozen = &s.frozen
+	}
 }
 
 // parts says where two shapes differ. Most events change little, and copying all would cost more than the rest of them.

@@ -41,7 +41,12 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	r := s.cast(part)
 	r.takeCue(part.Cue, now)
 	before, failure := r.Timers.Fetch, r.Standing()
-	r.Step()
+	if part.Cue == lastStarted || part.Cue == keptRunning {
+		r.halt()
+		r.comeUp(now, part.Cue == lastStarted)
+	} else {
+		r.Step()
+	}
 
 	c = &r.Consulted
 	s.Dating, alike = r.store.Dating(r.clock.elapsed(now))
@@ -62,6 +67,13 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	s.Forgets = r.clock.origin != firstOrigin
 	s.changes = s.Next.differences(part.Shape)
 	return c, true
+}
+
+// Install gives a part's Shape another image, as a resolver's Install does. It reports whether Next is the result.
+func (s *StandIn) Install(part *Part, image keyset.Keys, now int64) bool {
+	r := s.cast(part)
+	r.install(population.Install{At: now, Anchors: image})
+	return r.Shape(now, &s.Next)
 }
 
 func (s *StandIn) cast(part *Part) *Resolver {

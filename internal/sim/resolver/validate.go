@@ -64,6 +64,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	}
 	r.blame.untrusted = verdict.NoCause
 	r.blame.missed &^= r.sureAnchors()
+	r.blame.forgotten &^= r.sureAnchors()
 	return verdict.NoCause
 }
 

@@ -1,0 +1,181 @@
+package fastforward
+
+import (
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+)
+
+// A leg is the time in which a resolver is in one lull, with the crossing that led there.
+type leg struct {
+	keyset.Span
+	*crossing
+	// These say whether the resolver is known exactly after the crossing's entry, and after any restart in the leg.
+	landsAtEntry, landsAtRestart bool
+}
+
+// A course is what a Player knows of its resolver, besides its lull, while it looks ahead.
+type course struct {
+	agenda resolver.Agenda
+	// overdue is the time in which the running timers of its anchors run out.
+	overdue keyset.Span
+	// timesKnown is set while its anchors have the times with which it began to coast, as far as any rule reads them.
+	timesKnown bool
+	// fetchedBy is when the fetches have come that were due as it began to coast.
+	fetchedBy int64
+	// restart is the next, if that is to be a turn.
+	restart int64
+}
+
+// mostLegs bounds the memory of one look ahead, and the time until the next interruption.
+const mostLegs = 1 << 14
+
+var noTimer = keyset.Span{From: keyset.Never, To: keyset.Always}
+
+// lookAhead lists the legs from the beginning of a span, for as far into it as there are any.
+func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
+	r := &p.r
+	p.legs = p.legs[:0]
+	p.course = course{agenda: r.Agenda(), overdue: r.Deadlines(span.From), timesKnown: true, fetchedBy: r.FetchedBy()}
+	readers, notice := p.readers, p.notice
+	for now := span.From; now < span.To && next != noTurn && len(p.legs) < mostLegs; {
+		c, until := p.cross(in, next, now)
+		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: min(until, p.notice, p.course.agenda.Next(), span.To)}) {
+			break
+		}
+		last := &p.legs[len(p.legs)-1]
+		in, now = last.lull, last.To
+		if now < span.To {
+			next = p.turnAt(now, in)
+		}
+	}
+	p.readers, p.notice = readers, notice
+}
+
+// cross returns where a turn leads from a lull, and until when that holds. It is nil if timers then matter.
+func (p *Player) cross(from *lull, t turn, now int64) (*crossing, int64) {
+	slot := &from.turns[t]
+	e, until := p.find(slot, now)
+	if e == nil {
+		e, until = p.learnEdge(slot, now, func() placed { return p.findLull(from, t, now) })
+	}
+	if e == nil {
+		return nil, now
+	}
+	return e.crossing, until
+}
+
+// addLegs adds that of a crossing, and another if its lull settles in a span. It reports whether coasting can go on.
+func (p *Player) addLegs(c *crossing, span keyset.Span) bool {
+	k := &p.course
+	landsAtEntry := c.entry != nil && (k.timesKnown || c.entry.Dating.Cleared)
+	if landsAtEntry && c.entry.Dating.Cleared {
+		k.overdue = noTimer
+	}
+	k.begin(c.entering, span.From)
+	k.end(c.entering, span.From)
+	for now := span.From; ; c, landsAtEntry = c.rest, false {
+		k.begin(c.inside, now)
+		k.timesKnown = k.timesKnown || c.lull.timeless
+		to := p.limitByTimers(c, keyset.Span{From: now, To: span.To})
+		k.restart = keyset.Never
+		if c.narrows {
+			var next population.RestartCursor
+			p.r.Restarts().Seek(&next, now+1)
+			k.restart, to = next.Next, min(to, next.Next)
+		}
+		restsAt := max(now, k.fetchedBy) + int64(c.settlesIn)
+		settles := c.rest != nil && restsAt < to
+		if settles {
+			to = restsAt
+		}
+		k.end(c.inside, to)
+		phaseEnd := keyset.Never
+		if c.lull.varied {
+			phaseEnd = p.Scene.Phases[p.Scene.PhaseAt(now)].To
+		}
+		landsAtRestart := c.restart != nil && (k.timesKnown || c.restart.Dating.Cleared)
+		p.legs = append(p.legs, leg{keyset.Span{From: now, To: min(to, phaseEnd)}, c, landsAtEntry, landsAtRestart})
+		if to >= phaseEnd || !settles {
+			return to < phaseEnd
+		}
+		p.Settled++
+		now = to
+	}
+}
+
+// begin and end note the first and the last second in which some events may set the anchors' times.
+func (k *course) begin(d dating, now int64) {
+	k.timesKnown = k.timesKnown && !d.redates
+	if d.longest > 0 {
+		k.overdue.From = min(k.overdue.From, now+d.shortest)
+	}
+}
+
+func (k *course) end(d dating, now int64) {
+	if d.longest > 0 {
+		k.overdue.To = max(k.overdue.To, now+d.longest)
+	}
+}
+
+// limitByTimers ends a leg where the first of the anchors' timers may run out, or where the last has.
+func (p *Player) limitByTimers(c *crossing, span keyset.Span) (to int64) {
+	overdue := &p.course.overdue
+	switch {
+	case !c.lull.running:
+		*overdue = noTimer
+		return span.To
+	case c.lull.aging && c.inside.longest > 0:
+		return span.To
+	case c.lull.aging:
+		return min(span.To, max(overdue.To, span.From))
+	}
+	// No timer runs out while restarts clear them in time.
+	for overdue.From < span.To && c.restart != nil && c.restart.Dating.Cleared && c.inside.longest > 0 {
+		restart := p.r.Restarts().Last(overdue.From).Next
+		if restart <= span.From || restart+c.inside.shortest <= overdue.From {
+			break
+		}
+		overdue.From = restart + c.inside.shortest
+	}
+	return min(span.To, max(overdue.From, span.From))
+}
+
+// turnAt returns what ends a leg in a lull, and moves the course past that.
+func (p *Player) turnAt(now int64, in *lull) turn {
+	k := &p.course
+	if in.running && !in.aging && now >= k.overdue.From {
+		return mayRunOut
+	}
+	isNoticed := now == p.notice
+	if isNoticed {
+		p.findNotice(now)
+	}
+	switch {
+	case now == k.agenda.Next():
+		return p.scheduledTurn(now, in)
+	case isNoticed:
+		return noticed
+	case now == k.restart:
+		return started
+	case in.aging && now >= k.overdue.To:
+		k.overdue = noTimer
+		return haveRunOut
+	}
+	return onward
+}
+
+func (p *Player) scheduledTurn(now int64, in *lull) turn {
+	t := started
+	on, restarted, installs := p.r.Advance(&p.course.agenda, now)
+	switch {
+	case len(installs) > 1, on && in.on && !restarted:
+		return noTurn
+	case !on:
+		t = switchedOff
+	}
+	if len(installs) == 0 {
+		return t
+	}
+	return p.class.withImage(t, installs[0].Anchors)
+}
