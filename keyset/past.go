@@ -15,6 +15,9 @@ func (t *Timeline) Calendar(at int64) int64 { return t.Start.Unix() + at }
 // MaxPast is how long before its start a plan is simulated at most.
 const MaxPast = plan.MaxLength
 
+// mostCycles is how many signing cycles are simulated for their own sake. Each can cost every resolver some events.
+const mostCycles = 1000
+
 // BuildFromOrigin returns the timeline on which a plan is simulated, given the population's first date or Never.
 // It is that of Build, with a FirstDate and an Origin, and with Sets that reach back to a Prelude before the origin.
 func BuildFromOrigin(p *plan.Plan, firstDate int64) (*Timeline, error) {
@@ -25,7 +28,6 @@ func BuildFromOrigin(p *plan.Plan, firstDate int64) (*Timeline, error) {
 	zone := &p.Zone
 	firstDate = withPublications(p, min(firstDate, firstChange(p)))
 	origin := max(min(firstDate, 0), -MaxPast, -plan.MaxKeySets*zone.ResignEvery)
-	const mostCycles = 1000
 	prelude := min(2*zone.SignatureValidity, mostCycles*zone.ResignEvery) + zone.ResignEvery + zone.DNSKEYTTL
 	t, err := buildFrom(p, p.Lookback()+prelude-origin)
 	if err != nil {
@@ -36,11 +38,12 @@ func BuildFromOrigin(p *plan.Plan, firstDate int64) (*Timeline, error) {
 	return t, nil
 }
 
-// withPublications takes a first date back to each published_since, unless a year without any date follows that before
-// the start. Whoever can learn a key has done so by then, so such a key counts as always published.
+// withPublications takes a first date back to each published_since, unless a long time without any date follows that
+// before the start. Whoever can learn a key has done so by then, so such a key counts as always published.
 func withPublications(p *plan.Plan, first int64) int64 {
+	long := min(max(mostCycles*p.Zone.ResignEvery, 90*input.Day, 3*p.Zone.DNSKEYTTL), input.Year)
 	for _, since := range slices.Backward(slices.Sorted(maps.Values(p.Initial.PublishedSince))) {
-		if since >= min(first, 0)-input.Year {
+		if since >= min(first, 0)-long {
 			first = min(first, since)
 		}
 	}

@@ -48,6 +48,9 @@ func (r *Resolver) playLastStart(until int64) {
 
 	r.comeUp(now, started > dawn)
 	r.started = started
+	if r.behaviour.State == population.Lost && started > dawn { // Its hold-downs have run since the real start.
+		r.clock.origin -= min(max(r.lateBy, 0), keyset.MaxPast)
+	}
 	if setAt := at + r.behaviour.ClockSetAfter; r.life.clockSetAt != keyset.Never && setAt > until {
 		r.life.clockSetAt = setAt
 		r.scheduleLife(now)
