@@ -32,6 +32,9 @@ type Report struct {
 	Stopped string `json:"stopped,omitempty"`
 	// Seal names these reports, once they are complete and the next step is irreversible. That step names it in turn.
 	Seal string `json:"seal,omitempty"`
+	// ApprovalsNeeded is how many other operators must approve an irreversible step, and Approvals are those of Seal.
+	ApprovalsNeeded int        `json:"approvals_needed,omitempty"`
+	Approvals       []Approval `json:"approvals,omitempty"`
 	// Amendments lists those that turned a phase into a go, loosened the limits or dropped anybody, oldest first.
 	Amendments []Amendment `json:"amendments,omitempty"`
 	Phases     []Phase     `json:"phases"`

@@ -58,7 +58,7 @@ func fromSender(r *http.Request) context.Context {
 	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
 		return r.Context()
 	}
-	return journal.WithKey(r.Context(), pki.KeyID(r.TLS.PeerCertificates[0]))
+	return journal.WithSender(r.Context(), journal.Sender{Key: pki.KeyID(r.TLS.PeerCertificates[0])})
 }
 
 // AnswerRevoked returns what a replica tells a caller whose key is revoked, or false to refuse the call.

@@ -20,8 +20,9 @@ type Command struct {
 	Actor  string    `json:"actor,omitempty"`
 	At     time.Time `json:"at"`
 	Note   string    `json:"note,omitempty"`
-	// Key, unless empty, is that of the sender's certificate. Once it is revoked, the command is refused.
-	Key string `json:"key,omitempty"`
+	// Key and Planner are the Sender's.
+	Key     string `json:"key,omitempty"`
+	Planner bool   `json:"planner,omitempty"`
 	// RequestID, unless empty, is remembered, and a later command with the same one does nothing.
 	RequestID string `json:"request_id,omitempty"`
 
@@ -38,6 +39,7 @@ type Command struct {
 	Amend    *Amend         `json:"amend,omitempty"`
 	Observe  *Observe       `json:"observe,omitempty"`
 	Watched  *Watched       `json:"watched,omitempty"`
+	Approve  *Approve       `json:"approve,omitempty"`
 	Claim    *Claim         `json:"claim,omitempty"`
 	Sealing  *PackedSealing `json:"offer,omitempty"`
 	Alarm    *Alarm         `json:"alarm,omitempty"`
@@ -93,6 +95,8 @@ type Register struct {
 	Target     int  `json:"target"`
 	Actual     bool `json:"actual,omitempty"`
 	Background bool `json:"background,omitempty"`
+	// Approvals is the run's ApprovalsNeeded.
+	Approvals int `json:"approvals,omitempty"`
 	// Sweep names the sweep that a background run is part of.
 	Sweep string `json:"sweep,omitempty"`
 }

@@ -25,6 +25,8 @@ const (
 	KindCorrection  Kind = "correction"
 	KindSignals     Kind = "signals"
 	KindWatch       Kind = "watch"
+	KindApproval    Kind = "approval"
+	KindVoid        Kind = "void"
 	KindSeed        Kind = "seed"
 	KindAlarm       Kind = "alarm"
 	KindCancel      Kind = "cancel"
@@ -79,6 +81,13 @@ type Entry struct {
 	Logs []SavedLog `json:"logs,omitempty"`
 	// Watch is what a look at the real root found.
 	Watch report.Watch `json:"watch,omitempty"`
+	// ApprovalsNeeded is the run's, on its first entry.
+	ApprovalsNeeded int `json:"approvals_needed,omitempty"`
+	// Approves is the seal that an approval names, and Key that of the certificate with which it was given.
+	Approves string `json:"approves,omitempty"`
+	Key      string `json:"key,omitempty"`
+	// Approvers names those on whose approvals a step rests, or the one whose approval is void.
+	Approvers []string `json:"approvers,omitempty"`
 	// Hash covers the fields above and the hash of the entry before.
 	Hash string `json:"hash"`
 }

@@ -134,7 +134,7 @@ func (l *Ledger) decide(c Command) Outcome {
 		return outcome
 	}
 	var unused []string
-	err := l.checkSameRun(c)
+	err := cmp.Or(l.checkSameRun(c), l.checkPlanner(c))
 	switch {
 	case err != nil:
 	case c.Delete != nil:
@@ -192,6 +192,8 @@ func (l *Ledger) apply(c Command) error {
 		return l.observe(b, c)
 	case c.Watched != nil:
 		return l.watched(b, c)
+	case c.Approve != nil:
+		return l.approve(b, c)
 	case c.Claim != nil:
 		return l.claim(b, c)
 	case c.Sealing != nil:

@@ -51,6 +51,7 @@ type Size struct {
 func (b *runRecord) state() Run {
 	run := b.Run
 	run.Phases, run.Approval = slices.Clone(run.Phases), b.approval()
+	run.Approvals = b.approvals()
 	return run
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 )
 
@@ -22,7 +23,10 @@ func (l *Ledger) register(c Command) error {
 		return err
 	}
 	b := l.open(c, request)
-	b.append(c.At, Entry{Kind: KindRegister, Actor: c.Actor, Note: c.Note, Actual: b.Actual, Seeds: b.OtherSeeds()})
+	b.append(c.At, Entry{
+		Kind: KindRegister, Actor: c.Actor, Note: c.Note, Actual: b.Actual, Seeds: b.OtherSeeds(),
+		ApprovalsNeeded: b.ApprovalsNeeded,
+	})
 	b.noteTimely(c)
 	b.aim(c, request.Target)
 	l.changed(b, c)
@@ -40,7 +44,7 @@ func (r Register) check() error {
 func (l *Ledger) open(c Command, request Register) *runRecord {
 	b := &runRecord{Run: Run{
 		Name: c.Run, Actual: request.Actual, Background: request.Background, CreatedBy: c.Actor, CreatedAt: c.At,
-		Created: l.version, Epoch: l.firstEpoch(c.Run),
+		Created: l.version, Epoch: l.firstEpoch(c.Run), ApprovalsNeeded: request.Approvals,
 	}}
 	b.Forecasts = b.Actual && c.Format >= formatForecasts
 	b.join(request.Sweep)
@@ -113,6 +117,9 @@ func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
 	case request.Actual && !b.Actual:
 		return fault.Refusedf("run %s is a rehearsal, and cannot become the record of an actual rollover", b.Name).
 			WithFix("choose a new name")
+	case request.Approvals != 0 && request.Approvals != b.ApprovalsNeeded:
+		return fault.Refusedf("run %s already exists, and needs %s", b.Name,
+			display.Plural(b.ApprovalsNeeded, "approval")).WithFix("that number never changes, so choose a new name")
 	}
 	noted := c.Format >= formatKeptWords && b.Actual && !b.hasWords(c.Note, "")
 	if noted {

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"time"
@@ -31,18 +30,6 @@ type Revocation struct {
 	Note    string    `json:"note"`
 }
 
-type senderKey struct{}
-
-// WithKey returns a context whose writes to a Store take effect only while that key is not revoked.
-func WithKey(ctx context.Context, key string) context.Context {
-	return context.WithValue(ctx, senderKey{}, key)
-}
-
-func keyOf(ctx context.Context) string {
-	key, _ := ctx.Value(senderKey{}).(string)
-	return key
-}
-
 // checkKey refuses a command that a replica took in before its sender was shut out.
 func (l *Ledger) checkKey(c Command) error {
 	if revocation, revoked := l.revocations[c.Key]; revoked && c.Key != "" {
@@ -68,6 +55,7 @@ func (l *Ledger) shutOut(c Command) error {
 		}
 		l.dirty[revocationPrefix+key] = true
 	}
+	l.voidApprovalsBy(fresh, c)
 	return nil
 }
 

@@ -56,6 +56,10 @@ type Run struct {
 	// Approval names the reports that the next step would rest on. It is empty unless that is
 	// irreversible and they are complete.
 	Approval string `json:"seal,omitempty"`
+	// ApprovalsNeeded is how many other operators must approve each irreversible step. It never changes.
+	ApprovalsNeeded int `json:"approvals_needed,omitempty"`
+	// Approvals are those that the next step has.
+	Approvals []report.Approval `json:"approvals,omitempty"`
 	// Amendments lists those that every report shows, of this run or of its parent before it.
 	Amendments []report.Amendment `json:"amendments,omitempty"`
 	// Turned names the steps whose phases an amendment has turned into a go since the last irreversible step.

@@ -25,16 +25,21 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 	if err := cmp.Or(b.checkRecord(c), b.checkGate(c)); err != nil {
 		return err
 	}
+	entry := Entry{
+		Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason,
+		Approvers: b.approversOf(c), // Another date is about to void the approvals.
+	}
 	if request.Dated != nil {
 		if err := l.redate(b, c); err != nil {
 			return err
 		}
+	} else if err := b.checkApprovals(c); err != nil {
+		return err
 	}
 	if c.Format >= formatSetbacks && b.Actual {
 		b.LastDecided = b.lastDecided() // The step drops its phase's forecast.
 	}
-	if !b.saveStep(c.At,
-		Entry{Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason}) {
+	if !b.saveStep(c.At, entry) {
 		return fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
 			request.ID, b.Phases[b.Saved].Step).
 			WithFix("%s, and ask again", b.howToComplete())
@@ -127,7 +132,7 @@ func (l *Ledger) redate(b *runRecord, c Command) error {
 	if forecast.AwaitsSeeds() || !slices.Equal(forecast.OtherSeeds(), b.OtherSeeds()) {
 		return ErrNoForecast
 	}
-	if err := demandReason(request, b.obstacleOnDate(forecast.Run)); err != nil {
+	if err := cmp.Or(demandReason(request, b.obstacleOnDate(forecast.Run)), b.checkApprovals(c)); err != nil {
 		return err
 	}
 	b.changeInputs(c, *request.Dated, moved)

@@ -55,7 +55,7 @@ func (s *Store) Write(ctx context.Context, command Command) (Run, error) {
 		return Run{}, err
 	}
 	command.At, command.Attempt = s.Now().Truncate(time.Millisecond), attemptOf(ctx)
-	command.Key = keyOf(ctx)
+	command.Key, command.Planner = SenderOf(ctx).Key, SenderOf(ctx).Planner
 	encoded, err := command.encodeRequest()
 	if err != nil {
 		return Run{}, err

@@ -22,7 +22,7 @@ func (s *Store) Try(ctx context.Context, c Command) (Run, []Entry, error) {
 		return Run{}, nil, err
 	}
 	c.Format, c.At = CommandFormat, s.Now().Truncate(time.Millisecond).UTC()
-	c.dryRun = true
+	c.dryRun, c.Planner = true, SenderOf(ctx).Planner
 	return ledger.try(c)
 }
 
@@ -32,6 +32,9 @@ func (l *Ledger) try(c Command) (Run, []Entry, error) {
 	original := l.peek(c.Run)
 	if original == nil {
 		return Run{}, nil, cmp.Or(l.failure(), l.noSuchRun(c.Run))
+	}
+	if err := l.checkPlanner(c); err != nil {
+		return Run{}, nil, err
 	}
 	b := new(runRecord)
 	if err := json.Unmarshal(mustEncode(original), b); err != nil {

@@ -18,6 +18,10 @@ func (e Entry) Details(previous Entry) string {
 	}
 	first := e.Seq == 1
 	add(e.Actual, "actual rollover")
+	add(e.ApprovalsNeeded > 0, "needs %s", display.Plural(e.ApprovalsNeeded, "approval"))
+	add(e.Approves != "", "seal %s", e.Approves)
+	add(e.Kind == KindStep && e.Approvers != nil, "approved by %s", strings.Join(e.Approvers, " and "))
+	add(e.Kind == KindVoid, "the approval of %s", strings.Join(e.Approvers, " and "))
 	add(e.Parent != "", "from %s", e.Parent)
 	add(first || e.Plan != previous.Plan, "plan %.8s", e.Plan)
 	add(first || e.Population != previous.Population, "population %.8s", e.Population)

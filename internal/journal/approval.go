@@ -1,0 +1,153 @@
+package journal
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/report"
+)
+
+// The second person.
+//
+// A real rollover may be registered so that each irreversible step needs the approvals of other operators. An approval
+// is an entry, and whether it still stands follows from the entries alone, so an auditor can tell too. It stands until
+// a step is saved, the inputs or the seal change, or a later entry voids or replaces it.
+
+// MaxApprovals bounds the approvals that a run may need.
+const MaxApprovals = 8
+
+// Approve gives the sender's approval of a run's next step, or takes that back.
+type Approve struct {
+	Step string `json:"step"`
+	// Seal is the run's Approval, as the sender saw it.
+	Seal string `json:"seal,omitempty"`
+	// Reason is the one reason that the step may give.
+	Reason   string `json:"reason,omitempty"`
+	TakeBack bool   `json:"take_back,omitempty"`
+}
+
+// approvalEntries returns the approvals that stand, oldest first.
+func (b *runRecord) approvalEntries() (standing []Entry) {
+	if b.ApprovalsNeeded == 0 {
+		return nil
+	}
+	seal, settled := b.approval(), map[string]bool{}
+	for _, entry := range slices.Backward(b.Entries) {
+		if entry.Kind == KindStep || entry.Inputs != b.Inputs {
+			break
+		}
+		if entry.Kind == KindVoid {
+			settled[entry.Approvers[0]] = true
+		}
+		if entry.Kind == KindApproval && !settled[entry.Actor] {
+			settled[entry.Actor] = true
+			if entry.Approves == seal {
+				standing = append(standing, entry)
+			}
+		}
+	}
+	slices.Reverse(standing)
+	return standing
+}
+
+func (b *runRecord) approvals() (approvals []report.Approval) {
+	for _, entry := range b.approvalEntries() {
+		approvals = append(approvals, report.Approval{Actor: entry.Actor, At: entry.SavedAt, Reason: entry.Reason})
+	}
+	return approvals
+}
+
+func (l *Ledger) approve(b *runRecord, c Command) error {
+	request := *c.Approve
+	if err := b.checkApprovable(request); err != nil {
+		return err
+	}
+	own := slices.DeleteFunc(b.approvalEntries(), func(e Entry) bool { return e.Actor != c.Actor })
+	reason := strings.TrimSpace(request.Reason)
+	switch {
+	case request.TakeBack:
+		l.void(b, c, own)
+	case len(own) == 0 || own[0].Reason != reason || own[0].Key != c.Key || c.Note != "" && c.Note != own[0].Note:
+		b.append(c.At, Entry{
+			Kind: KindApproval, Step: request.Step, Actor: c.Actor, Note: c.Note, Reason: reason,
+			Approves: request.Seal, Key: c.Key,
+		})
+		l.changed(b, c)
+	}
+	return nil
+}
+
+func (b *runRecord) checkApprovable(request Approve) error {
+	phase, known := b.Find(request.Step)
+	switch {
+	case b.ApprovalsNeeded == 0:
+		return fault.Refusedf("run %s needs no approvals", b.Name).
+			WithFix("a record that does begins with `rollcall rehearse --actual --approvals N`")
+	case phase != b.Saved+1:
+		return b.notNext(request.Step, b.next().Step, known)
+	case !b.next().Irreversible:
+		return fault.Refusedf("the step %s can be undone, and so needs no approval", request.Step)
+	case request.TakeBack:
+		return nil
+	case !b.Complete():
+		return fault.Refusedf("the reports on which the step %s would rest are not complete", request.Step).
+			WithFix("%s, and ask again", b.howToComplete())
+	case request.Seal != b.approval():
+		return fault.Refusedf("the approval does not name the seal that the reports of run %s now have", b.Name).
+			WithFix("read the report, and ask again with its seal")
+	}
+	return demandReason(Step{ID: request.Step, Reason: request.Reason}, b.NeedsReason())
+}
+
+// void ends some approvals.
+func (l *Ledger) void(b *runRecord, c Command, approvals []Entry) {
+	for _, approval := range approvals {
+		b.append(c.At, Entry{
+			Kind: KindVoid, Step: approval.Step, Actor: c.Actor, Note: c.Note, Approvers: []string{approval.Actor},
+		})
+		l.changed(b, c)
+	}
+}
+
+// voidApprovalsBy ends the approvals that were given with some keys, which a thief may have used.
+func (l *Ledger) voidApprovalsBy(keys []string, c Command) {
+	sound := func(e Entry) bool { return !slices.Contains(keys, e.Key) }
+	for _, name := range slices.Sorted(maps.Keys(l.runs)) {
+		if !l.runs[name].actual {
+			continue
+		}
+		if b := l.run(name); b != nil {
+			l.void(b, c, slices.DeleteFunc(b.approvalEntries(), sound))
+		}
+	}
+}
+
+// approversOf names the other operators who have approved a step, and the reason that it gives.
+func (b *runRecord) approversOf(c Command) (names []string) {
+	reason := strings.TrimSpace(c.Step.Reason)
+	for _, entry := range b.approvalEntries() {
+		if entry.Actor != c.Actor && (reason == "" || reason == entry.Reason) {
+			names = append(names, entry.Actor)
+		}
+	}
+	return names
+}
+
+// checkApprovals is the last part of the gate, so that a dry run first tells whether there is a reason to approve.
+func (b *runRecord) checkApprovals(c Command) error {
+	has := len(b.approversOf(c))
+	if !b.next().Irreversible || !b.Complete() || has >= b.ApprovalsNeeded {
+		return nil
+	}
+	var ofReason, withReason string
+	if strings.TrimSpace(c.Step.Reason) != "" {
+		ofReason, withReason = " for this reason", " with the very same --reason"
+	}
+	return fault.Refusedf("the step %s is irreversible, and needs the approval of %s, but has %d%s",
+		c.Step.ID, display.Plural(b.ApprovalsNeeded, "other operator"), has, ofReason).
+		WithFix("have each read the report, and run `rollcall approve %s %s --seal SEAL`%s",
+			display.Argument(b.Name), display.Argument(c.Step.ID), withReason)
+}

@@ -1,0 +1,104 @@
+package journal_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/report"
+)
+
+// newGuarded returns a rollover that needs two approvals for each of its steps.
+func newGuarded(decision report.Decision) rollover {
+	r := rollover{journal.NewLedger(), journal.CommandFormat}
+	inputs := journal.Inputs{Plan: "revoke!,destroy!", Population: "first"}
+	must.Have(r.apply(journal.Command{Register: &journal.Register{Outline: outline(inputs), Actual: true, Approvals: 2}}))
+	must.Have(r.apply(journal.Command{Claim: &journal.Claim{Coordinator: "c1"}}))
+	r.sealAll(decision)
+	return r
+}
+
+// act carries out "WHO VERB [REASON]". Each person's key is their name.
+func (r rollover) act(line string) error {
+	words := append(strings.Fields(line), "")
+	run := r.run()
+	next, c := run.Phases[run.Saved+1].Step, journal.Command{Actor: words[0], Key: words[0]}
+	switch words[1] {
+	case "approves":
+		c.Approve = &journal.Approve{Step: next, Seal: run.Approval, Reason: words[2]}
+	case "guesses":
+		c.Approve = &journal.Approve{Step: next, Seal: words[2]}
+	case "regrets":
+		c.Approve = &journal.Approve{Step: next, TakeBack: true}
+	case "steps":
+		c.Step = &journal.Step{
+			ID: next, After: run.Position(), PerformedAt: time.Unix(1, 0), Approval: run.Approval, Reason: words[2],
+		}
+	case "shuts-out":
+		c.ShutOut = &journal.ShutOut{Keys: words[2:3]}
+	case "amends":
+		r.amend(run.Plan, words[2])
+		r.sealAll(report.Go)
+		return nil
+	}
+	_, err := r.apply(c)
+	return err
+}
+
+func TestAnIrreversibleStepNeedsOtherOperators(t *testing.T) {
+	// What begins with "!" is refused.
+	for story, decision := range map[string]report.Decision{
+		"!ann steps, bob approves, !ann steps, cy approves, ann steps, !ann steps":         report.Go,
+		"bob approves, bob approves, bob approves why, !ann steps":                         report.Go,
+		"ann approves, bob approves, !ann steps, !bob steps, cy steps":                     report.Go,
+		"!bob guesses, !bob guesses 0123456789abcdef":                                      report.Go,
+		"bob approves, cy approves, cy regrets, !ann steps, cy approves, ann steps":        report.Go,
+		"bob approves, cy approves, root shuts-out cy, !ann steps, di approves, ann steps": report.Go,
+		"bob approves, cy approves, ann amends other, !ann steps":                          report.Go,
+		"bob approves, cy approves, ann amends other, ann amends first, !ann steps":        report.Go,
+		"bob approves, cy approves why, !ann steps why, ann steps":                         report.Go,
+		"!bob approves, bob approves why, cy approves whim, !ann steps why, !ann steps":    report.NoGo,
+		"bob approves why, cy approves why, !ann steps whim, !ann steps, ann steps why":    report.NoGo,
+	} {
+		r := newGuarded(decision)
+		for line := range strings.SplitSeq(story, ", ") {
+			line, refused := strings.CutPrefix(line, "!")
+			if err := r.act(line); refused && fault.KindOf(err) != fault.Refused || !refused && err != nil {
+				t.Errorf("in %q, %q gives: %v", story, line, err)
+				break
+			}
+		}
+		if err := r.Verify(); err != nil {
+			t.Errorf("%q: %v", story, err)
+		}
+	}
+}
+
+func TestAStepOnAnotherDateNeedsAndNamesItsApprovers(t *testing.T) {
+	r := newGuarded(report.Go)
+	dated := outline(journal.Inputs{Plan: "revoke!@2,destroy!", Population: "first"})
+	forecast := apply(r.Ledger, journal.Command{Run: "late", Register: &journal.Register{Outline: dated, Target: 2}}).Run
+	apply(r.Ledger, journal.Command{Run: "late", Claim: &journal.Claim{Coordinator: "c1"}})
+	apply(r.Ledger, offer("late", 1, computed(forecast)))
+	step := journal.Command{Actor: "ann", Step: &journal.Step{
+		ID: "revoke", After: r.run().Position(), PerformedAt: time.Unix(1, 0), Approval: r.run().Approval,
+		Dated: &dated, Forecast: "late",
+	}}
+	for _, approver := range []string{"bob", "cy"} {
+		head := r.run().Head
+		if _, err := r.apply(step); fault.KindOf(err) != fault.Refused || r.run().Head != head {
+			t.Fatalf("before %s approved: %v", approver, err)
+		}
+		must.Have(0, r.act(approver+" approves"))
+	}
+	must.Have(r.apply(step))
+	if !slices.ContainsFunc(must.Have(r.History("real")).Entries, func(e journal.Entry) bool {
+		return e.Kind == journal.KindStep && slices.Equal(e.Approvers, []string{"bob", "cy"})
+	}) {
+		t.Error("the step does not name them")
+	}
+}

@@ -1,0 +1,93 @@
+package journal
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// A Sender is what a certificate says of whoever writes.
+type Sender struct {
+	// Key, unless empty, is that of the certificate. Once the key is revoked, the sender's commands are refused.
+	Key string
+	// Planner is set if the sender may rehearse and branch, but change only their own rehearsals.
+	Planner bool
+}
+
+type senderKey struct{}
+
+// WithSender returns a context whose writes to a Store are the sender's.
+func WithSender(ctx context.Context, sender Sender) context.Context {
+	return context.WithValue(ctx, senderKey{}, sender)
+}
+
+// SenderOf returns what WithSender was given.
+func SenderOf(ctx context.Context) Sender {
+	sender, _ := ctx.Value(senderKey{}).(Sender)
+	return sender
+}
+
+// checkPlanner refuses a planner's command unless it is known to be within that role. The ledger decides, since
+// whose run a name stands for can change while a command is on its way.
+func (l *Ledger) checkPlanner(c Command) error {
+	switch {
+	case !c.Planner || c.Withdraw:
+		return nil
+	case l.touchesRollover(c):
+		return refusePlanner("write to the record of a real rollover")
+	case c.Register != nil, c.Branch != nil, c.KeepStudy != nil:
+		return nil // On a colleague's run these only ask for more of its reports, as sweeps that share a run do.
+	case c.Delete != nil && c.Delete.Sweep != "":
+		return l.checkOwner(c.Actor, c.Delete.Runs, c.Delete.Sweep)
+	case c.Delete != nil:
+		return l.checkOwner(c.Actor, c.Delete.Runs)
+	}
+	return l.checkOwner(c.Actor, append([]string{c.Run}, c.CancelAlso...), c.CancelSweeps...)
+}
+
+// touchesRollover includes the branches that forecast a real rollover's step, since its gate heeds those.
+func (l *Ledger) touchesRollover(c Command) bool {
+	actual := func(name string) bool { return l.runs[name] != nil && l.runs[name].actual }
+	run := l.runs[c.Run]
+	switch {
+	case c.Register != nil && c.Register.Actual:
+		return true
+	case run == nil && c.Branch != nil:
+		run = &Summary{Name: c.Run, Parent: c.Branch.Parent, actual: c.Branch.Actual}
+	case run == nil:
+		return false
+	}
+	return run.actual || actual(run.SeedOf) || run.forecasts() && actual(run.Parent)
+}
+
+// checkOwner demands that an actor has begun some sweeps, and created those of the runs that no other sweep shares.
+func (l *Ledger) checkOwner(actor string, runs []string, sweeps ...string) error {
+	for _, sweep := range sweeps {
+		if !l.began(actor, sweep) {
+			return refusePlanner("change the sweep " + sweep + ", which is a colleague's")
+		}
+	}
+	other := func(sweep string) bool { return len(sweeps) > 0 && !slices.Contains(sweeps, sweep) }
+	for _, name := range runs {
+		if s := l.runs[name]; s != nil && s.createdBy != actor && !slices.ContainsFunc(s.Sweeps, other) {
+			return refusePlanner("change run " + name + ", which is " + s.createdBy + "'s")
+		}
+	}
+	return nil
+}
+
+// began reports whether an actor has created some run for a sweep.
+func (l *Ledger) began(actor, sweep string) bool {
+	for _, s := range l.runs {
+		if s.createdBy == actor && slices.Index(s.Sweeps, sweep) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func refusePlanner(what string) error {
+	return fault.New(fault.Forbidden, "a planner may not %s", what).
+		WithFix("try it in a run of your own with `rollcall branch`, or ask an operator")
+}
