@@ -85,6 +85,11 @@ func (c *Client) TryStep(ctx context.Context, request service.StepRequest) (serv
 	return post[service.Trial](ctx, c.replicas, runPath(request.Run)+"/dry-runs", request)
 }
 
+// Approve implements service.Service.
+func (c *Client) Approve(ctx context.Context, request service.ApproveRequest) (journal.Run, error) {
+	return c.writeRun(ctx, request.Run, "/approvals", &request, &request.RequestID)
+}
+
 // SaveSignals implements service.Service.
 func (c *Client) SaveSignals(ctx context.Context, request service.SignalsRequest) (journal.Run, error) {
 	return c.writeRun(ctx, request.Run, "/signals", &request, &request.RequestID)

@@ -53,7 +53,7 @@ func MountQuestions(mux *wire.Mux, s service.Service, ask Answerer) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			return ask(r.Context(), w, question)
 		}
-		mux.Handle("GET /v1/runs/{run}/"+path, wire.Allow(pki.Operator, pki.Viewer), l.admit(passOn))
+		mux.Handle("GET /v1/runs/{run}/"+path, wire.Allow(pki.People()...), l.admit(passOn))
 	}
 	summaries, downloads := questionLines(8 << 20)
 	mount("owners", summaries, aboutOwners)

@@ -39,7 +39,7 @@ func MountRevocations(mux *wire.Mux, store *journal.Store) {
 		}
 		return revocationList{append([]journal.Revocation{}, ledger.Revocations()...)}, nil
 	}
-	handle(mux, "GET "+revocationsPath, wire.Allow(pki.Operator, pki.Viewer, pki.Admin), answer(list))
+	handle(mux, "GET "+revocationsPath, wire.Allow(pki.People(pki.Admin)...), answer(list))
 	mux.Handle("POST "+revocationsPath, wire.Allow(pki.Admin), answer(func(r *http.Request) (revocationList, error) {
 		var request RevokeRequest
 		if err := wire.ReadJSON(r, &request); err != nil {
@@ -58,7 +58,9 @@ func fromSender(r *http.Request) context.Context {
 	if r.TLS == nil || len(r.TLS.PeerCertificates) == 0 {
 		return r.Context()
 	}
-	return journal.WithSender(r.Context(), journal.Sender{Key: pki.KeyID(r.TLS.PeerCertificates[0])})
+	return journal.WithSender(r.Context(), journal.Sender{
+		Key: pki.KeyID(r.TLS.PeerCertificates[0]), Planner: wire.Caller(r.Context()).Role == pki.Planner,
+	})
 }
 
 // AnswerRevoked returns what a replica tells a caller whose key is revoked, or false to refuse the call.

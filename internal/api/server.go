@@ -42,12 +42,13 @@ type readiness struct {
 }
 
 // Mount serves the public API. Operators may use every route, and viewers those that read a run.
+// Planners may also write, as far as the ledger lets them.
 func Mount(mux *wire.Mux, s service.Service) {
-	readers := wire.Allow(pki.Operator, pki.Viewer)
+	readers := wire.Allow(pki.People()...)
 	mountReads(mux, readers, s)
 	mountLargeReads(mux, readers, s)
-	mountWrites(mux, wire.Allow(pki.Operator).Limit(maxRequestBytes), s)
-	mountSize(mux, wire.Allow(pki.Operator), s)
+	mountWrites(mux, wire.Allow(pki.Operator, pki.Planner).Limit(maxRequestBytes), s)
+	mountSize(mux, wire.Allow(pki.Operator, pki.Planner), s)
 	mountBackup(mux, wire.Allow(pki.Operator), s)
 }
 
@@ -111,28 +112,30 @@ func answerRun[T any](ask func(ctx context.Context, run string) (T, error)) wire
 	return answer(func(r *http.Request) (T, error) { return ask(r.Context(), r.PathValue("run")) })
 }
 
-func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
+func mountWrites(mux *wire.Mux, writers wire.Rule, s service.Service) {
 	in := newIntake(memory.Budget())
-	mux.Handle("POST /v1/runs", operators,
+	mux.Handle("POST /v1/runs", writers,
 		command(in, s, s.Rehearse, func(r *service.RehearseRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/steps", operators,
+	mux.Handle("POST /v1/runs/{run}/steps", writers,
 		command(in, s, s.Step, func(r *service.StepRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/dry-runs", operators,
+	mux.Handle("POST /v1/runs/{run}/dry-runs", writers,
 		command(in, nil, s.TryStep, func(r *service.StepRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/signals", operators,
+	mux.Handle("POST /v1/runs/{run}/approvals", writers,
+		command(in, s, s.Approve, func(r *service.ApproveRequest) *string { return &r.Run }))
+	mux.Handle("POST /v1/runs/{run}/signals", writers,
 		command(in, s, s.SaveSignals, func(r *service.SignalsRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/looks", operators,
+	mux.Handle("POST /v1/runs/{run}/looks", writers,
 		command(in, s, s.SaveWatch, func(r *service.WatchRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/amendments", operators,
+	mux.Handle("POST /v1/runs/{run}/amendments", writers,
 		command(in, s, s.Amend, func(r *service.AmendRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/branches", operators,
+	mux.Handle("POST /v1/runs/{run}/branches", writers,
 		command(in, s, s.Branch, func(r *service.BranchRequest) *string { return &r.Run }))
-	mux.Handle("POST /v1/runs/{run}/studies", operators,
+	mux.Handle("POST /v1/runs/{run}/studies", writers,
 		command(in, s, s.KeepStudy, func(r *service.StudyRequest) *string { return &r.Run }))
 	named := func(r *service.RunRequest) *string { return &r.Run }
-	mux.Handle("POST /v1/runs/{run}/cancellation", operators, command(in, s, s.Cancel, named))
-	mux.Handle("POST /v1/runs/{run}/deletion", operators, command(in, s, s.Delete, named))
-	handle(mux, "POST /v1/requests/{id}/withdrawal", operators, answer(func(r *http.Request) (journal.Run, error) {
+	mux.Handle("POST /v1/runs/{run}/cancellation", writers, command(in, s, s.Cancel, named))
+	mux.Handle("POST /v1/runs/{run}/deletion", writers, command(in, s, s.Delete, named))
+	handle(mux, "POST /v1/requests/{id}/withdrawal", writers, answer(func(r *http.Request) (journal.Run, error) {
 		return s.Withdraw(fromSender(r), r.PathValue("id"))
 	}))
 	missing := answerBody(func(r *http.Request, body []byte) (list hashList, err error) {
@@ -142,7 +145,7 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		}
 		return list, err
 	})
-	handle(mux, "POST /v1/blobs/missing", operators, in.admit(nil, missing))
+	handle(mux, "POST /v1/blobs/missing", writers, in.admit(nil, missing))
 	put := func(_ http.ResponseWriter, r *http.Request, joined []byte) error {
 		blobs, err := splitBlobs(joined)
 		if err != nil {
@@ -150,7 +153,7 @@ func mountWrites(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		}
 		return s.PutBlobs(r.Context(), blobs)
 	}
-	handle(mux, "POST /v1/blobs", operators, in.admit(nil, put))
+	handle(mux, "POST /v1/blobs", writers, in.admit(nil, put))
 }
 
 // mountBackup gives backups a line of their own, so that viewers cannot hold one up. No guard interrupts them.

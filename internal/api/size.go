@@ -13,7 +13,7 @@ import (
 )
 
 // mountSize serves the search for the least capacity. It reads only reports, and the workers do its rehearsals.
-func mountSize(mux *wire.Mux, operators wire.Rule, s service.Service) {
+func mountSize(mux *wire.Mux, writers wire.Rule, s service.Service) {
 	search := answer(func(r *http.Request) (*remedy.Sizing, error) {
 		if r.ContentLength != 0 {
 			if err := wire.ReadJSON(r, new(struct{})); err != nil {
@@ -23,7 +23,7 @@ func mountSize(mux *wire.Mux, operators wire.Rule, s service.Service) {
 		ctx := fromSender(r)
 		return size(service.WithActor(ctx, wire.Caller(ctx).Name), s, r.PathValue("run"))
 	})
-	handle(mux, "POST /v1/runs/{run}/size", operators, newLine(4, 32<<20).inTurn(search))
+	handle(mux, "POST /v1/runs/{run}/size", writers, newLine(4, 32<<20).inTurn(search))
 }
 
 func size(ctx context.Context, s service.Service, name string) (*remedy.Sizing, error) {

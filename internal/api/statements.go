@@ -74,7 +74,7 @@ func MountStatements(mux *wire.Mux, id *pki.Identity, read RevokedKeys, client *
 		return Statement{Nonce: nonce, Keys: keys}.sign(id)
 	}
 	mux.Handle("GET "+statementPath, wire.Allow(pki.Replica), withNonce(sign))
-	mux.Handle("GET "+statementsPath, wire.Allow(pki.Coordinator, pki.Operator, pki.Viewer, pki.Admin),
+	mux.Handle("GET "+statementsPath, wire.Allow(pki.People(pki.Coordinator, pki.Admin)...),
 		withNonce(func(ctx context.Context, nonce string) ([]string, error) {
 			own, err := sign(ctx, nonce)
 			if err != nil {

@@ -46,7 +46,7 @@ func (a *app) clusterIssueCommand() *cobra.Command {
 	var role string
 	cmd := &cobra.Command{
 		Use:   "issue DIR NAME",
-		Short: "Add an operator, a viewer or a worker certificate",
+		Short: "Issue a certificate to a person or a worker",
 		Long: `Writes DIR/members/NAME. The journal records an operator's steps under this name.
 DIR is the folder of "rollcall cluster init" or of "rollcall up".
 A member that was revoked, even a replica or a coordinator, gets a new key and keeps its role.`,
@@ -54,8 +54,8 @@ A member that was revoked, even a replica or a coordinator, gets a new key and k
 		Args:    arguments("DIR", "NAME"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			peer := pki.Peer{Name: args[1], Role: pki.Role(role)}
-			if !slices.Contains([]pki.Role{pki.Operator, pki.Viewer, pki.Worker}, peer.Role) {
-				return fault.BadInputf("--role is operator, viewer or worker, not %q", role)
+			if !slices.Contains(pki.People(pki.Worker), peer.Role) {
+				return fault.BadInputf("--role is operator, planner, viewer or worker, not %q", role)
 			}
 			home, err := folder.Open(args[0])
 			if err != nil {
@@ -70,7 +70,7 @@ A member that was revoked, even a replica or a coordinator, gets a new key and k
 			return a.printMembers(home, peer.Name)
 		},
 	}
-	cmd.Flags().StringVar(&role, "role", string(pki.Viewer), "operator, viewer or worker")
+	cmd.Flags().StringVar(&role, "role", string(pki.Viewer), "operator, planner, viewer or worker")
 	return cmd
 }
 

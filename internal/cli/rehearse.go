@@ -56,6 +56,8 @@ It exits 3 only if the plan has limits and some phase, or with --actual its fore
 	flags.StringVar(&request.Run, "name", "", "name the `RUN` (default: after the plan)")
 	flags.StringVar(&request.Through, "through", "", "stop after the phase of this `STEP`, or baseline")
 	flags.BoolVar(&request.Actual, "actual", false, "start the record of a real rollover, which advances only by step")
+	flags.IntVar(&request.Approvals, "approvals", 0,
+		"with --actual, have `N` other operators approve each irreversible step")
 	// This gives a verdict to those that are else load-not-played. It is off because months of overload can take hours,
 	// and it cannot make a go. Turn it on to learn the whole harm of a plan that fails. See journal/play-budget.md.
 	flags.BoolVar(&request.PlayAll, "play-all", false, "play every query to the plan's end, whatever it costs")

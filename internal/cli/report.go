@@ -91,6 +91,10 @@ func (a *app) drawReport(run journal.Run, v reportView) {
 	v.unfinished = run.Saved+1 < len(run.Phases)
 	v.draw()
 	s, result := v.screen, v.Report
+	if approvals := run.ApprovalsInWords(); approvals != "" {
+		v.line()
+		v.textf("%s", approvals)
+	}
 	if next := run.Saved + 1; !v.detailed && run.Approval != "" && run.NeedsReason() != "" {
 		s.line()
 		s.textf("The next step, %s, is irreversible. It needs --reason, because %s.",
@@ -134,6 +138,13 @@ func afterReport(run journal.Run, v reportView) []suggestion {
 		next = append(next, try("causes, groups and load", "report", run.Name, "--phase", worst.Step))
 	} else if failing && !ruling.Forecast {
 		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))
+	}
+	if result.Seal != "" && len(run.Approvals) < run.ApprovalsNeeded {
+		approve := try("for a colleague", "approve", run.Name, run.Phases[run.Saved+1].Step, "--seal", result.Seal)
+		if run.NeedsReason() != "" {
+			approve.words = append(approve.words, "--reason", "TEXT")
+		}
+		next = append(next, approve)
 	}
 	return append(next, nextStep(run, result))
 }

@@ -23,7 +23,8 @@ func (a *app) addCommands(root *cobra.Command) {
 	addGroup(root, "Prepare", a.initCommand(), a.importCommand(), a.checkCommand())
 
 	addGroup(root, "Rehearse",
-		a.rehearseCommand(), a.stepCommand(), a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand(),
+		a.rehearseCommand(), a.stepCommand(), a.approveCommand(),
+		a.amendCommand(), a.branchCommand(), a.sweepCommand(), a.runsCommand(),
 		a.cancelCommand(), a.deleteCommand())
 	addGroup(root, "Understand", a.reportCommand(), a.verdictsCommand(), a.ownersCommand(), a.explainCommand(),
 		a.remedyCommand(), a.sizeCommand(), a.sensitivityCommand(), a.diffCommand(), a.backoutCommand(),

@@ -94,6 +94,10 @@ func (w *writeWitness) Step(ctx context.Context, request service.StepRequest) (j
 	return writeTo(ctx, w, request.Run, w.Service.Step, request)
 }
 
+func (w *writeWitness) Approve(ctx context.Context, request service.ApproveRequest) (journal.Run, error) {
+	return writeTo(ctx, w, request.Run, w.Service.Approve, request)
+}
+
 func (w *writeWitness) SaveSignals(ctx context.Context, request service.SignalsRequest) (journal.Run, error) {
 	return writeTo(ctx, w, request.Run, w.Service.SaveSignals, request)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/report"
@@ -82,15 +83,16 @@ func (v *view) withoutLimits() *headline {
 	return h
 }
 
-// Obstacle says why a real rollover's next step needs a reason. It is empty if that needs none.
+// Obstacle says why a real rollover's next step needs a reason, and whose approvals. It is empty if it needs neither.
 func (v *view) Obstacle() string {
 	next := v.Run.Saved + 1
 	if v.Run.SeedOf != "" { // Only its run takes steps.
 		return ""
 	}
+	approvals := v.Run.ApprovalsInWords()
 	if next == len(v.Steps) || !v.Steps[next].Irreversible || !v.Run.Complete() || v.Run.NeedsReason() == "" {
-		return ""
+		return approvals
 	}
-	return fmt.Sprintf("The next step, %s, is irreversible. It needs a `--reason`, because %s.",
-		v.Steps[next].Step, v.Run.NeedsReason())
+	return strings.TrimSpace(fmt.Sprintf("The next step, %s, is irreversible. It needs a `--reason`, because %s. %s",
+		v.Steps[next].Step, v.Run.NeedsReason(), approvals))
 }

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -58,6 +60,19 @@ func (b *runRecord) approvals() (approvals []report.Approval) {
 		approvals = append(approvals, report.Approval{Actor: entry.Actor, At: entry.SavedAt, Reason: entry.Reason})
 	}
 	return approvals
+}
+
+// ApprovalsInWords says who has approved the next step, or nothing if that needs no approval.
+func (r Run) ApprovalsInWords() string {
+	if r.ApprovalsNeeded == 0 || r.Approval == "" {
+		return ""
+	}
+	var names []string
+	for _, approval := range r.Approvals {
+		names = append(names, approval.Actor)
+	}
+	return fmt.Sprintf("The step %s needs the approval of %s. Approved by: %s.", r.Phases[r.Saved+1].Step,
+		display.Plural(r.ApprovalsNeeded, "other operator"), cmp.Or(strings.Join(names, ", "), "nobody"))
 }
 
 func (l *Ledger) approve(b *runRecord, c Command) error {

@@ -75,6 +75,7 @@ func (c Command) checkLimits() error {
 	if c.Watched != nil {
 		looks, _ := json.Marshal(c.Watched) // If that fails, so does Encode.
 		err = cmp.Or(err, checkLength("finding", string(looks), maxFindingBytes))
+	}
 	if c.Approve != nil {
 		err = cmp.Or(err, checkLength("reason", c.Approve.Reason, MaxNoteBytes))
 	}

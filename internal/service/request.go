@@ -22,6 +22,8 @@ type RehearseRequest struct {
 	Note    string `json:"note,omitempty"`
 	// Actual registers the record of a real rollover, and saves no step.
 	Actual bool `json:"actual,omitempty"`
+	// Approvals is how many other operators must approve each irreversible step of that record.
+	Approvals int `json:"approvals,omitempty"`
 	// Amendments and branches keep the Effort.
 	journal.Effort
 	// Background lets other runs go first.

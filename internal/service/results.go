@@ -24,6 +24,7 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 	result := report.Report{
 		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users,
 		Basis: run.Basis, Seal: run.Approval, Amendments: run.Amendments, Signals: run.Signals, Watch: run.Watch,
+		ApprovalsNeeded: run.ApprovalsNeeded, Approvals: run.Approvals,
 	}
 	if run.Model != jobs.Model {
 		result.EarlierModel = run.Model

@@ -24,6 +24,8 @@ type Service interface {
 	Step(ctx context.Context, request StepRequest) (journal.Run, error)
 	// TryStep is refused as Step would be, and otherwise says what that would save. It saves nothing in the run.
 	TryStep(ctx context.Context, request StepRequest) (Trial, error)
+	// Approve gives the sender's approval of a real rollover's next step, or takes that back.
+	Approve(ctx context.Context, request ApproveRequest) (journal.Run, error)
 	// SaveSignals enters what a comparison of real signals with the forecast found.
 	SaveSignals(ctx context.Context, request SignalsRequest) (journal.Run, error)
 	// SaveWatch enters what a look at the real root found.

@@ -25,7 +25,7 @@ func (l *Local) Rehearse(ctx context.Context, request RehearseRequest) (journal.
 
 func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.Run, error) {
 	d, err := l.readDraft(ctx, request.Plan, request.Population)
-	err = cmp.Or(err, journal.CheckSweep(request.Sweep))
+	err = cmp.Or(err, journal.CheckSweep(request.Sweep), request.checkApprovals())
 	switch {
 	case err != nil:
 		return journal.Run{}, err
@@ -41,7 +41,9 @@ func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.
 	if err != nil {
 		return journal.Run{}, err
 	}
-	register := journal.Register{Actual: request.Actual, Background: request.Background, Sweep: request.Sweep}
+	register := journal.Register{
+		Actual: request.Actual, Approvals: request.Approvals, Background: request.Background, Sweep: request.Sweep,
+	}
 	register.Outline, err = l.outline(ctx, d, request.Seed)
 	if err != nil {
 		return journal.Run{}, err

@@ -80,13 +80,14 @@ func TestNoRouteAnswersFromADiskThatHasNotCaughtUp(t *testing.T) {
 	// The check of certificates would hold every call back, and so hide a route that does not wait by itself.
 	frames[0].revoked.readAt.Store(new(time.Now().Add(time.Hour)))
 	paths := strings.NewReplacer("{run}", run.Name, "{other}", run.Name, "{hash}", run.Plan)
+	queries := map[string]string{"GET /v1/blobs": "?hashes=" + run.Plan}
 	var asking sync.WaitGroup
 	for _, pattern := range frames[0].mux.Patterns() {
 		if needNoQuorum[pattern] != "" {
 			continue
 		}
 		method, path, _ := strings.Cut(pattern, " ")
-		path = wildcard.ReplaceAllString(paths.Replace(path), "x")
+		path = wildcard.ReplaceAllString(paths.Replace(path), "x") + queries[pattern]
 		client := clientOf(t, home, rolesFor(pattern)[0])
 		asking.Go(func() { expectNoAnswer(t, client, method, frames[0].address(), path) })
 	}

@@ -92,7 +92,10 @@ func TestStatusSaysWhatEachRunIsWaitingFor(t *testing.T) {
 	release()
 	s.awaitText("", stages)
 
-	metrics := must.Have(alice.surveys.Bytes(t.Context(), http.MethodGet, alice.layout.Replicas[0].Address, "/metrics", nil))
+	var metrics []byte // Only the replicas that were asked have timed a write.
+	for _, n := range must.Have(alice.Status(t.Context())).Nodes[:3] {
+		metrics = append(metrics, must.Have(alice.surveys.Bytes(t.Context(), http.MethodGet, n.Address, "/metrics", nil))...)
+	}
 	for _, name := range []string{"file_bytes", "write_seconds_count", "read_seconds_count"} {
 		if !regexp.MustCompile(`(?m)^rollcall_journal_` + name + ` [1-9]`).Match(metrics) {
 			t.Errorf("the metric %s is missing or zero", name)

@@ -166,7 +166,7 @@ func (f *frame) address() string {
 }
 
 func (f *frame) mountMonitoring() {
-	people := wire.Allow(pki.Operator, pki.Viewer)
+	people := wire.Allow(pki.People()...)
 	f.mux.Handle("GET /metrics", people, plain(promhttp.HandlerFor(f.metrics, promhttp.HandlerOpts{})))
 	f.mux.Handle("GET /healthz", people, func(w http.ResponseWriter, _ *http.Request) error {
 		report := f.report()
@@ -175,7 +175,7 @@ func (f *frame) mountMonitoring() {
 		}
 		return wire.WriteJSON(w, report.Node)
 	})
-	f.mux.Handle("GET "+selfPath, wire.Allow(pki.Operator, pki.Viewer, pki.Replica),
+	f.mux.Handle("GET "+selfPath, wire.Allow(pki.People(pki.Replica)...),
 		func(w http.ResponseWriter, _ *http.Request) error {
 			return wire.WriteJSON(w, f.report())
 		})

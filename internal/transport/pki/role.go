@@ -16,10 +16,11 @@ import (
 // A Role says what the holder of a certificate may do.
 type Role string
 
-// The roles. Operators and viewers are people. An admin is a command that holds the authority's
+// The roles. Operators, planners and viewers are people. An admin is a command that holds the authority's
 // own key, and its certificate is never saved. The others are nodes.
 const (
 	Operator    Role = "operator"
+	Planner     Role = "planner"
 	Viewer      Role = "viewer"
 	Admin       Role = "admin"
 	Replica     Role = "replica"
@@ -28,7 +29,10 @@ const (
 )
 
 // Roles lists every role.
-func Roles() []Role { return []Role{Operator, Viewer, Admin, Replica, Coordinator, Worker} }
+func Roles() []Role { return []Role{Operator, Planner, Viewer, Admin, Replica, Coordinator, Worker} }
+
+// People lists the roles that may read runs, and then the given ones.
+func People(and ...Role) []Role { return append([]Role{Operator, Planner, Viewer}, and...) }
 
 // IsNode reports whether the role is held by a server rather than a person.
 func (r Role) IsNode() bool { return r == Replica || r == Coordinator || r == Worker }
