@@ -128,6 +128,8 @@ func (s *stage) readRoutes(name string) []string {
 			paths[fill.Replace(match[1])] = true
 		}
 	}
+	delete(paths, "/v1/blobs")
+	paths["/v1/blobs?hashes="+run.Plan] = true
 	delete(paths, "/v1/status") // it is for when there is no quorum
 	if len(paths) < 18 {
 		s.t.Fatalf("the manual lists only these reads: %v", paths)
