@@ -18,6 +18,14 @@ type cell struct {
 	floods load.Traffic
 	grain  int64
 	gauge  *load.Gauge
+
+	// Unless everybody is counted, long series are set aside, and going is room for spreadRhythm.
+	sampled bool
+	long    map[rhythm][]series
+	going   []*series
+	// steady holds each epoch's tries that are not on the agenda. No second has over hidden more of those.
+	steady []load.Traffic
+	hidden [keyset.Transports]load.Rate
 }
 
 type step struct {
@@ -34,6 +42,7 @@ func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
 	for i := range cells {
 		cells[i].agenda.Reset(s.SpanOf(i-1), false)
 		cells[i].grain = t.grains[site]
+		cells[i].sampled, cells[i].long = !Everybody(t.Resolvers), map[rhythm][]series{}
 	}
 	first := 0
 	enter := func(tries *load.Tries, times int64) {
@@ -57,8 +66,10 @@ func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
 		defer t.counts.Put(count)
 		c.gauge = load.NewGauge(t.gauged, site, int64(t.Resolvers), c.grain)
 		c.gauge.Ample = !t.Played
+		c.spread()
 		for transport := range keyset.Transports {
-			c.gauge.Alarm[transport] = surelyWithin(s.LeastCapacity(site, transport, c.agenda.Span), c.grain)
+			capacity := s.LeastCapacity(site, transport, c.agenda.Span)
+			c.gauge.Alarm[transport] = surelyWithin(capacity-c.hidden[transport].Whole(), c.grain)
 		}
 		return c.read(ctx, count)
 	})
@@ -69,7 +80,9 @@ func (c *cell) enter(t *load.Tries, times int64) {
 	case t.Way == 0:
 		c.grain = max(c.grain, times)
 	case t.Period != load.Flowing:
-		c.agenda.Add(t, load.Rate(times))
+		if !c.setAside(t, times) {
+			c.agenda.Add(t, load.Rate(times))
+		}
 	default:
 		c.steps = append(c.steps, step{rate, t.First, t.Way}, step{-rate, t.Last + 1, t.Way})
 	}
@@ -103,6 +116,8 @@ func (c *cell) read(ctx context.Context, count *load.Count) error {
 // readPage looks at single seconds only where the page's busiest would leave a trace, or where a day ends.
 func (c *cell) readPage(count *load.Count, page keyset.Span) {
 	peak, unread := count.Page(page.From)
+	steady := c.steady[c.epochOf(page.From)]
+	peak.Add(steady)
 	busiest, whole := peak.Lanes(load.All), page.To-page.From == load.PageSeconds
 	for page.From < page.To {
 		for ; len(c.steps) > 0 && int64(c.steps[0].at) <= page.From; c.steps = c.steps[1:] {
@@ -115,7 +130,7 @@ func (c *cell) readPage(count *load.Count, page keyset.Span) {
 			part.To = min(part.To, int64(c.steps[0].at))
 		}
 		if whole && busiest[keyset.UDP] <= room[keyset.UDP] && busiest[keyset.TCP] <= room[keyset.TCP] {
-			c.gauge.Sum(&load.Offered{Floods: c.floods}, part.To-part.From)
+			c.gauge.Sum(&load.Offered{Floods: c.constant(page.From)}, part.To-part.From)
 		} else {
 			c.readSeconds(count, part, &unread)
 		}
@@ -129,7 +144,7 @@ func (c *cell) readPage(count *load.Count, page keyset.Span) {
 // readSeconds takes their tries from those that are unread.
 func (c *cell) readSeconds(count *load.Count, span keyset.Span, unread *load.Traffic) {
 	ways, calm := count.Seconds(span.From), span.To-span.From
-	room, _ := c.gauge.Calm(span.From, &c.floods)
+	room := c.room(span.From)
 	var sumUDP, sumTCP, sumBoth load.Rate
 	for now := span.From; now < span.To; now++ {
 		at := now & (load.PageSeconds - 1)
@@ -141,15 +156,32 @@ func (c *cell) readSeconds(count *load.Count, span keyset.Span, unread *load.Tra
 			continue
 		}
 		offered := load.Offered{Tries: load.Traffic{udp, tcp, both}, Floods: c.floods}
+		offered.Tries.Add(c.steady[c.epochOf(now)])
 		from := now
 		for udp|tcp|both == 0 && now+1 < span.To && ways[0][at+1]|ways[1][at+1]|ways[2][at+1] == 0 {
 			now, at = now+1, at+1
 		}
 		c.gauge.Pass(keyset.Span{From: from, To: now + 1}, &offered)
 		unread.Add(load.Traffic{-udp, -tcp, -both})
-		room, _ = c.gauge.Calm(now, &c.floods)
+		room = c.room(now)
 		calm -= now + 1 - from
 	}
-	c.gauge.Sum(&load.Offered{Tries: load.Traffic{sumUDP, sumTCP, sumBoth}, Floods: c.floods}, calm)
+	c.gauge.Sum(&load.Offered{Tries: load.Traffic{sumUDP, sumTCP, sumBoth}, Floods: c.constant(span.From)}, calm)
 	unread.Add(load.Traffic{-sumUDP, -sumTCP, -sumBoth})
+}
+
+// constant returns the load that a second has besides the tries on the agenda.
+func (c *cell) constant(now int64) load.Traffic {
+	all := c.floods
+	all.Add(c.steady[c.epochOf(now)])
+	return all
+}
+
+// room returns how many of those tries it can have, and be calm.
+func (c *cell) room(now int64) [keyset.Transports]load.Rate {
+	room, _ := c.gauge.Calm(now, &c.floods)
+	for transport, steady := range c.steady[c.epochOf(now)].Lanes(load.All) {
+		room[transport] -= steady
+	}
+	return room
 }

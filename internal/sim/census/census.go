@@ -109,6 +109,7 @@ func (c *Census) add(t *tally, phase int) (doubtful bool) {
 				more += t.unknown
 			}
 			needed, capacity := most(peak+more, known.grain), t.Schedule.LeastCapacity(i, transport, span)
+			needed += (known.hidden[transport] + inDoubt.hidden[transport]).Whole()
 			t.over, shortOfMost = t.over || peak.Whole() > capacity, shortOfMost || needed > capacity
 			doubtful = doubtful || more > 0
 			if figures := load.LaneOf(&sites[i], transport); needed > 0 {

@@ -59,5 +59,5 @@ func most(counted load.Rate, grain int64) int64 {
 func surelyWithin(capacity, grain int64) load.Rate {
 	const anyLoad = 1 << 36
 	tooMuch := func(queries int) bool { return most(load.Rate(queries)*load.PerSecond, grain) > capacity }
-	return load.Rate(sort.Search(int(min(capacity, anyLoad))+1, tooMuch)-1) * load.PerSecond
+	return load.Rate(sort.Search(int(min(max(capacity, -1), anyLoad))+1, tooMuch)-1) * load.PerSecond
 }

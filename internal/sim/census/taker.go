@@ -29,6 +29,9 @@ func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 		player: player, grains: sample.grains(player.Scene.Timeline),
 		patience: entriesInAll / min(max(sample.Resolvers, 1), largest),
 	}
+	if sample.Closer != 0 {
+		t.patience *= 2
+	}
 	t.log.Grown = func(entries int, at int64) {
 		t.left -= entries
 		if t.left <= 0 {
@@ -76,7 +79,6 @@ var purposeSample = draw.NewPurpose("load sample")
 
 // weigh returns that of a behaviour of the resolver at hand. The louder its floods, the denser their sample.
 func (t *Taker) weigh(b *population.Behaviour) (w weight) {
-	const ordinary = 2 * load.PerSecond
 	var grain int64
 	switch {
 	case len(b.Upstreams) > 0:
@@ -86,14 +88,20 @@ func (t *Taker) weigh(b *population.Behaviour) (w weight) {
 	default:
 		grain = t.grains[t.player.Scene.HomeOf(t.drawn.Key)]
 	}
-	loudness, lot := max(int64(resolver.Loudest(b)/ordinary), 1), t.drawn.Key.For(purposeSample).At(0)
+	loud, lot := loudness(b), t.drawn.Key.For(purposeSample).At(0)
 	if lot <= math.MaxUint64/uint64(grain) {
 		w.tries = grain
 	}
-	if finer := max(grain/loudness, 1); lot <= math.MaxUint64/uint64(finer) {
-		w.floods, w.grain = finer, max(grain, loudness)
+	if finer := max(grain/loud, 1); lot <= math.MaxUint64/uint64(finer) {
+		w.floods, w.grain = finer, max(grain, loud)
 	}
 	return w
+}
+
+// loudness returns how many ordinary floods a behaviour's may come to.
+func loudness(b *population.Behaviour) int64 {
+	const ordinary = 2 * load.PerSecond
+	return max(int64(resolver.Loudest(b)/ordinary), 1)
 }
 
 // follow plays a behaviour. Each time that its log has doubled beyond the patience, it has an even chance to be left
@@ -112,7 +120,7 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 		return err
 	}
 	for doubled := int64(0); ; doubled++ {
-		t.left = t.patience << max(doubled-1, 0)
+		t.left = t.patience * int(loudness(b)) << max(doubled-1, 0)
 		t.log.Open(scene.Shares, from)
 		t.player.Resolver().Connect(&t.log, relays, from)
 		if err := t.player.Run(scene.Until); err != nil {

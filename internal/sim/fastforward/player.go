@@ -27,6 +27,8 @@ type Player struct {
 	Allocate memory.Allocator
 	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
 	Steps, Edges int64
+	// Slips counts the fetches that were made singly, only to draw their lots.
+	Slips int64
 	// Legs counts the lulls through which resolvers have coasted, and Settled those that settled.
 	Legs, Settled int64
 
@@ -162,6 +164,9 @@ func (p *Player) Run(end int64) error {
 	}
 	return nil
 }
+
+// Work is in steps.
+func (p *Player) Work() int64 { return p.Steps + p.Slips/4 }
 
 // Next returns the second of the resolver's next event.
 func (p *Player) Next() int64 { return min(p.r.Next(), p.notice) }

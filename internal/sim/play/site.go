@@ -25,7 +25,9 @@ type site struct {
 	spare   []*block
 	// overloadedSince is when the drops began that go on at the window's end.
 	overloadedSince int64
-	storms          storms
+	// inVain counts the latest pages in a row that were watched, and had no drops.
+	inVain int
+	storms storms
 }
 
 type page struct {
@@ -66,6 +68,8 @@ func (s *site) blocksIn(span keyset.Span) iter.Seq2[*block, keyset.Span] {
 // If there is such a page in or near the window, it has that and some more like it watched.
 func (s *site) watch(cue *troupe.Cue) {
 	orders := &cue.Sites[s.number]
+	const nearlyFull = 48
+	orders.Tight = s.inVain > nearlyFull
 	if cue.Afresh {
 		orders.Watch = s.forget()
 		return
@@ -157,6 +161,10 @@ func (s *site) read(span keyset.Span) {
 		b.read(s.Schedule, s.gauge, part)
 		if events := b.events(part); events > 0 {
 			s.storms.add(b.dropping(part), events)
+			s.inVain = -1
+		}
+		if part.To == b.zero+load.PageSeconds {
+			s.inVain++
 		}
 	}
 	for ; len(s.pages) > 0 && s.first < span.To>>load.PageBits; s.first++ {
@@ -173,4 +181,7 @@ func (s *site) read(span keyset.Span) {
 		s.pages = s.pages[1:]
 	}
 	s.first = span.To >> load.PageBits
+	if twice := (page{boundSteps: s.bounds}); !s.raise(new(s.bounds), &twice, keyset.Span{From: span.To, To: span.To + 1}) {
+		s.inVain = 0
+	}
 }

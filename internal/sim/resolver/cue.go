@@ -54,6 +54,9 @@ func (c Cue) Event() Event {
 // Usual reports whether the cue is one that may come again and again: a Restart, or the beginning of an Idle fetch.
 func (c Cue) Usual() bool { return c < lost || c == Restarted }
 
+// Late returns the cue that ends a fetch if overload delays it.
+func (c Cue) Late() Cue { return c | late }
+
 // EndsBlocked reports whether the cue is the end of a fetch whose reply its path does not let through.
 func (c Cue) EndsBlocked() bool { return c >= truncated && c < Restarted }
 

@@ -47,6 +47,7 @@ type part struct {
 	suspects          int
 
 	tickets
+	later
 	found  Findings
 	outbox outbox
 	// bounds is empty in a tier of caches.
@@ -78,6 +79,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, nearest), furthest)),
 		spare:    half / int64(peers) / bytesPerCheckpoint,
 	}
+	p.firstChapter = keyset.Always
 	p.log.Grown = func(entries int, at int64) {
 		if at < p.cue.Ahead {
 			p.found.Logged += entries
@@ -267,7 +269,7 @@ func (p *part) bring(a *actor) error {
 	// Playing so many steps again costs as much as a checkpoint.
 	const worthSaving, worthSavingAgain = 24, 4
 	player := &p.player
-	steps, from := player.Steps, p.Root.Origin
+	steps, from := player.Work(), p.Root.Origin
 	var err error
 	if a.saved != nil {
 		from, err = a.saved.At, player.Resume(a.saved)
@@ -284,7 +286,7 @@ func (p *part) bring(a *actor) error {
 	if err := player.Run(from); err != nil {
 		return err
 	}
-	steps = player.Steps - steps
+	steps = player.Work() - steps
 	if a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.spare > 0 {
 		a.saved, p.drawn = new(fastforward.Checkpoint), new(population.Resolver) // It keeps the behaviour.
 		p.spare--

@@ -35,6 +35,8 @@ type bounds struct {
 	agenda load.Agenda
 	// folded is set if the next count may be.
 	folded bool
+	// tight is as in the Orders of the last count.
+	tight bool
 }
 
 // bounded is one page of bounds. Its steps hold for all later pages too.
@@ -88,6 +90,8 @@ func (p *part) bound() error {
 		b := &p.bounds[site]
 		changed := b.grown || b.toldUntil < cue.Ahead
 		switch {
+		case cue.Sites[site].Tight && !b.tight:
+			b.until = keyset.Always
 		case changed && p.isLoose(site):
 			b.stride, b.until = b.stride/4, keyset.Always
 		case b.until < cue.Ahead:
@@ -129,6 +133,9 @@ func (p *part) tellBounds(site int, until int64) {
 	pages := b.pages[:pageOf(until-1)+1-b.first]
 	b.grown, b.toldUntil = false, min((b.first+int64(len(pages)))<<load.PageBits, b.until)
 	for transport, grain := range b.grain {
+		if b.tight {
+			grain = min(grain, 0)
+		}
 		flowing, raised := b.flowing.counted[transport]+b.flowing.added[transport], load.Rate(0)
 		raise := func(page int, by load.Rate) {
 			if by != raised {
@@ -212,7 +219,8 @@ func (p *part) lengthen(site int) (limited bool) {
 	span.To = (min(max(p.cue.Ahead, span.From+b.stride), p.Until) + load.PageSeconds - 1) & -load.PageSeconds
 	b.until = span.To
 	b.pages = append(b.pages, make([]bounded, max(int(pageOf(span.To)+1-b.first)-len(b.pages), 0))...)
-	b.agenda.Reset(span, b.folded)
+	b.tight = p.cue.Sites[site].Tight
+	b.agenda.Reset(span, b.folded && !b.tight)
 	span.From = p.cue.Frontier
 	for transport := range keyset.Transports {
 		b.grain[transport] = -1

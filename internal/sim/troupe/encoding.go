@@ -23,13 +23,16 @@ func appendInts(data []byte, all ...int64) []byte {
 	return data
 }
 
+func appendFlag(data []byte, set bool) []byte {
+	if set {
+		return append(data, 1)
+	}
+	return append(data, 0)
+}
+
 // MarshalBinary encodes the cue.
 func (c *Cue) MarshalBinary() ([]byte, error) {
-	data := []byte{0}
-	if c.Afresh {
-		data[0] = 1
-	}
-	data = appendInts(data, c.Frontier, c.Window, c.Ahead, int64(c.Allowance))
+	data := appendInts(appendFlag(nil, c.Afresh), c.Frontier, c.Window, c.Ahead, int64(c.Allowance))
 	data = binary.AppendUvarint(data, uint64(len(c.Revisions)))
 	for _, r := range c.Revisions {
 		data = r.Page.Append(appendInts(data, int64(r.Site), int64(r.Transport), r.From))
@@ -38,7 +41,7 @@ func (c *Cue) MarshalBinary() ([]byte, error) {
 	for _, s := range c.Sites {
 		data = appendInts(data, s.Guess.From, s.Guess.To, s.Guess.Cycle)
 		data = appendInts(data, int64(s.Guess.Shares[0]), int64(s.Guess.Shares[1]))
-		data = binary.AppendUvarint(data, uint64(len(s.Watch)))
+		data = binary.AppendUvarint(appendFlag(data, s.Tight), uint64(len(s.Watch)))
 		for _, span := range s.Watch {
 			data = appendInts(data, span.From, span.To)
 		}
@@ -60,6 +63,7 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 		s := &c.Sites[i]
 		s.Guess.Span, s.Guess.Cycle = keyset.Span{From: in.Int(), To: in.Int()}, in.Int()
 		s.Guess.Shares = [...]load.Share{load.Share(in.Int()), load.Share(in.Int())}
+		s.Tight = in.Byte() == 1
 		for range in.Count() {
 			s.Watch = append(s.Watch, keyset.Span{From: in.Int(), To: in.Int()})
 		}

@@ -13,7 +13,7 @@ import (
 type ticket struct {
 	least, most load.Share
 	place       int32
-	// when holds its second in the page, above two bits for its way.
+	// when holds its second in the chapter, above two bits for its way.
 	when          uint16
 	site, version uint8
 }
@@ -78,23 +78,35 @@ func (t *tickets) slotsIn(span keyset.Span) []*slot {
 }
 
 func (p *part) issue(place int32, d load.Draw) {
-	s, at := p.slotOf(d.At), uint16(d.At&(load.PageSeconds-1))
+	t := ticket{d.Least, d.Most, place, uint16(d.At)<<2 | uint16(d.Way), d.Site, p.versions[place]}
+	if chapter := int64(d.At >> chapterBits); chapter >= p.firstChapter {
+		p.postpone(chapter, t)
+	} else {
+		p.file(chapter, t)
+	}
+}
+
+func (t *ticket) secondInPage() int64 { return int64(t.when >> 2 % load.PageSeconds) }
+
+// file puts a chapter's ticket in its slot.
+func (p *part) file(chapter int64, t ticket) {
+	s := p.slotOf(int32(chapter<<chapterBits) + int32(t.when>>2))
 	list := &s.tickets
 	if len(s.tickets) == longList {
 		s.fine = new([load.PageSeconds >> fineBits][]ticket)
 		for _, t := range s.tickets {
-			s.fine[t.when>>2>>fineBits] = append(s.fine[t.when>>2>>fineBits], t)
+			s.fine[t.secondInPage()>>fineBits] = append(s.fine[t.secondInPage()>>fineBits], t)
 		}
 		s.tickets = s.tickets[:0]
 	}
 	if s.fine != nil {
-		list = &s.fine[at>>fineBits]
+		list = &s.fine[t.secondInPage()>>fineBits]
 	}
 	if len(*list) == cap(*list) {
 		kept := slices.DeleteFunc(*list, func(t ticket) bool { return t.version != p.versions[t.place] })
 		*list = slices.Grow(kept, max(len(kept), 16))
 	}
-	*list = append(*list, ticket{d.Least, d.Most, place, at<<2 | uint16(d.Way), d.Site, p.versions[place]})
+	*list = append(*list, t)
 }
 
 // lists returns those of a slot's that hold the tickets of some of its seconds.
@@ -110,6 +122,9 @@ func (p *part) hasMuchToDo() bool {
 		if cue.Afresh || len(orders.Watch) > 0 || site < len(p.bounds) && p.bounds[site].until < cue.Ahead {
 			return true
 		}
+	}
+	for i := 0; i < len(p.chapters) && p.firstChapter+int64(i) <= cue.Window>>chapterBits; i++ {
+		work += perPlay * len(p.chapters[i].sheaves)
 	}
 	near := keyset.Span{From: cue.Frontier, To: cue.Ahead}
 	zero := near.From & -load.PageSeconds
@@ -158,6 +173,7 @@ func (p *part) extend() {
 func (p *part) check() {
 	allowance := p.cue.Allowance*p.Size/p.Roster.Shards()/p.peers + 1
 	p.flipped = p.flipped[:0]
+	p.open()
 	for i := 0; i < len(p.unchecked) && p.found.Checked == p.cue.Window; i++ {
 		p.checkSpan(p.unchecked[i], allowance)
 	}
@@ -211,7 +227,7 @@ func (p *part) checkSpan(span keyset.Span, allowance int) {
 func (p *part) checkList(list []ticket, zero int64, span keyset.Span) {
 	for i := range list {
 		t := &list[i]
-		at := zero + int64(t.when>>2)
+		at := zero + t.secondInPage()
 		if !span.Contains(at) || t.version != p.versions[t.place] {
 			continue
 		}

@@ -1,0 +1,92 @@
+package census
+
+import (
+	"math/big"
+
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
+)
+
+// With a short TTL nearly all tries are in long series of a few periods, and adding those up by the second would be
+// most of the work. But whether any are in step shows in their phases. So in each epoch a sample's series are counted
+// by the second only where a phase is crowded. The others are a steady load, and their fullest phase is a margin.
+
+const epochSeconds = 1 << 20
+
+type rhythm struct {
+	period int32
+	way    load.Way
+}
+
+type series struct {
+	load.Tries
+	times int64
+	phase int32
+}
+
+func (s *series) weight() load.Rate { return load.Rate(s.Weight) * load.Rate(s.times) }
+
+// setAside keeps a long series for spread, and reports whether it is one.
+func (c *cell) setAside(t *load.Tries, times int64) bool {
+	const longestPeriod, fewestTries = 1 << 14, 16
+	if !c.sampled || t.Period == 0 || t.Period > longestPeriod || t.Last-t.First < fewestTries*t.Period {
+		return false
+	}
+	of := rhythm{t.Period, t.Way}
+	c.long[of] = append(c.long[of], series{*t, times, (t.First%t.Period + t.Period) % t.Period})
+	return true
+}
+
+func (c *cell) epochOf(second int64) int {
+	return int((second - c.agenda.From&-load.PageSeconds) / epochSeconds)
+}
+
+// spread enters the series that were set aside.
+func (c *cell) spread() {
+	span := c.agenda.Span
+	c.steady = make([]load.Traffic, c.epochOf(span.To)+1)
+	for epoch := range c.steady {
+		from := span.From&-load.PageSeconds + int64(epoch)*epochSeconds
+		part := keyset.Span{From: max(from, span.From), To: min(from+epochSeconds, span.To)}
+		var hidden load.Traffic
+		for of, list := range c.long {
+			mean, fullest := c.spreadRhythm(list, int64(of.period), part)
+			c.steady[epoch][of.way-1] += mean
+			hidden[of.way-1] += max(fullest-mean, 0)
+		}
+		for transport, rate := range hidden.Lanes(load.All) {
+			c.hidden[transport] = max(c.hidden[transport], rate)
+		}
+	}
+	c.long = nil
+}
+
+// spreadRhythm returns the load of the series that it has not put on the agenda.
+func (c *cell) spreadRhythm(list []series, period int64, span keyset.Span) (mean, fullest load.Rate) {
+	const deviations = 5
+	phases, total := make([]load.Rate, period), load.Rate(0)
+	going := c.going[:0]
+	for i := range list {
+		if s := &list[i]; int64(s.First) < span.To && int64(s.Last) >= span.From {
+			phases[s.phase] += s.weight()
+			going, total = append(going, s), total+s.weight()
+		}
+	}
+	c.going = going
+	var crowded load.Rate
+	if usual := (total / load.Rate(period)).Whole(); 4*usual > c.grain {
+		variance := big.NewInt(usual * c.grain)
+		crowded = load.Rate(usual+deviations*(variance.Sqrt(variance).Int64()+c.grain)) * load.PerSecond
+	}
+	for _, s := range going {
+		t := s.Tries
+		t.First, t.Last = int32(t.From(span.From)), min(t.Last, int32(span.To-1))
+		if phases[s.phase] > crowded {
+			c.agenda.Add(&t, load.Rate(s.times))
+		} else if t.First <= t.Last {
+			mean, fullest = mean+s.weight()*load.Rate((t.Last-t.First)/t.Period+1)/load.Rate(span.To-span.From),
+				max(fullest, phases[s.phase])
+		}
+	}
+	return mean, fullest
+}
