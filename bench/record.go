@@ -90,6 +90,7 @@ func (k *keeper) register(ctx context.Context) {
 // live enters a day's update and then its step, if it has one. It measures the update.
 func (k *keeper) live(ctx context.Context, day int) figure {
 	f := k.update(ctx, day, dailyShare)
+	f.note = ""
 	if step, due := fleet.Steps[day]; due {
 		k.do(ctx, "step", recordRun, step, "--performed", fleet.Date(day)+"T16:00:00Z",
 			"--note", "as planned", "--reason", "a benchmark")
