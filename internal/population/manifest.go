@@ -83,6 +83,8 @@ type Chunk struct {
 	// Stored is set once an update has brought facts about any of the ids. It counts the registered rows under Hash,
 	// which never change. There may be none, and after a split some belong to a neighbour.
 	Stored *int `json:"stored,omitempty"`
+	// Relisted is set once a row may have joined or left, or got another group, owner or users.
+	Relisted bool `json:"relisted,omitempty"`
 	// Earliest bounds the rows' times. It is nil in the manifests of releases up to model 4.
 	Earliest *value.Earliest `json:"earliest,omitempty"`
 }

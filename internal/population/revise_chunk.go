@@ -140,6 +140,9 @@ func (c *revisedChunk) note(change Change, was, is *facts.Derived, outranked fie
 		c.moved[is.Group]++
 		delete(c.moved, "")
 	}
+	if differing&(groupBit|(1<<listedFields-1)) != 0 {
+		c.chunks[0].Relisted = true
+	}
 	if change.Added || change.Left {
 		c.renumbered = true
 	} else {
@@ -196,7 +199,7 @@ func (v *reviser) recount(i int) error {
 		if len(c.chunks) == 0 || c.chunks[len(c.chunks)-1].Rows == pieceRows {
 			c.chunks = append(c.chunks, Chunk{
 				Hash: whole.Hash, FirstID: strings.Clone(id), Users: new(int64), Stored: whole.Stored,
-				Earliest: whole.Earliest,
+				Earliest: whole.Earliest, Relisted: whole.Relisted,
 			})
 		}
 		c.chunks[len(c.chunks)-1].count(new(v.from.world.Derive(record)), 1)

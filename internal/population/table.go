@@ -37,7 +37,7 @@ func (r *Roster) openRows(from, to, fields int) (*table, error) {
 	parts := make([]*part, sort.SearchInts(r.chunkStarts, to)-firstChunk)
 	// A worker has to ask for each, so it asks for all at once.
 	err := parallel.Try(len(parts), func(i int) (err error) {
-		parts[i], err = r.openPart(r.manifest.Inventory, r.manifest.Facts, firstChunk+i)
+		parts[i], err = r.openFor(fields, firstChunk+i)
 		if err == nil {
 			start := r.chunkStarts[firstChunk+i]
 			parts[i].wanted = span{max(from-start, 0), min(to-start, parts[i].chunk.Rows)}
@@ -55,6 +55,14 @@ func (r *Roster) openRows(from, to, fields int) (*table, error) {
 		t.numbers[i] = int32(from + i)
 	}
 	return t, nil
+}
+
+// openFor opens the inventory's i-th chunk, and leaves out its facts if they do not bear on so many fields.
+func (r *Roster) openFor(fields, i int) (*part, error) {
+	if c := r.manifest.Inventory[i]; fields <= listedFields && !c.Relisted {
+		return r.openPart([]Chunk{{Hash: c.Hash, FirstID: c.FirstID, Rows: c.Rows}}, nil, 0)
+	}
+	return r.openPart(r.manifest.Inventory, r.manifest.Facts, i)
 }
 
 // openInventory returns a table of the inventory's i-th chunk.

@@ -125,7 +125,7 @@ type loss struct {
 func lossesOf(ctx context.Context, r *population.Roster, most map[string]int64) (_ [][]loss, total int64, _ error) {
 	losses := make([][]loss, r.Shards())
 	err := parallel.Each(ctx, len(losses), func(number int) error {
-		shard, err := r.Shard(number)
+		shard, err := r.Listing(number)
 		if err != nil {
 			return err
 		}
