@@ -84,7 +84,9 @@ func TestStormOverloadsTCPAndEchoes(t *testing.T) {
 		if site.TCP.Peak <= *site.TCP.Capacity || again.Peak <= *again.Capacity {
 			t.Errorf("%s: TCP peaks of %d and %d stay within its capacity", site.Name, site.TCP.Peak, again.Peak)
 		}
-		if gap := again.Bursts[0].From.Sub(site.TCP.Bursts[0].From); gap != 48*time.Hour {
+		// The winners of each of the storm's first nine seconds come back, and chance says which are too many.
+		gap := again.Bursts[0].From.Sub(site.TCP.Bursts[0].From)
+		if gap < 48*time.Hour || gap >= 48*time.Hour+9*time.Second {
 			t.Errorf("%s: the echo comes after %v, want a TTL", site.Name, gap)
 		}
 	}

@@ -6,17 +6,19 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
-var drawCharts = flag.Bool("draw-charts", false, "draw the charts of root-2018/README.md again")
+var drawCharts = flag.Bool("draw-charts", false, "write the charts and figures of root-2018/README.md again")
 
 const (
 	rootPlan       = "root-2018/plan.yaml"
@@ -175,15 +177,29 @@ func (c chart) moments(timeOf func(x int) time.Time) (moments []time.Time) {
 
 func (c chart) check(t *testing.T) {
 	t.Helper()
+	if *drawCharts {
+		c.rewrite(t)
+		return
+	}
 	for _, row := range c.rows {
 		if got := c.model(c.place(row.label)); math.Abs(got-row.model) > 0.1+row.model/50 {
 			t.Errorf("%s at %s: the page says %.1f, and the model %.1f", c.name, row.label, row.model, got)
 		}
 	}
-	if *drawCharts {
-		if err := os.WriteFile("root-2018/"+c.name+".svg", c.draw(), 0o644); err != nil {
-			t.Fatal(err)
-		}
+}
+
+// rewrite brings the chart, and the model's column of its table, up to date.
+func (c chart) rewrite(t *testing.T) {
+	t.Helper()
+	page := string(must.Have(os.ReadFile(rootPage)))
+	for _, row := range c.rows {
+		cell := regexp.MustCompile(fmt.Sprintf(`(?m)^(\| %s \| %.1f%%? \| )[\d.]+`, row.label, row.measured))
+		page = cell.ReplaceAllString(page, fmt.Sprintf("${1}%.1f", c.model(c.place(row.label))))
+	}
+	err := cmp.Or(os.WriteFile(rootPage, []byte(page), 0o644),
+		os.WriteFile("root-2018/"+c.name+".svg", c.draw(), 0o644))
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
