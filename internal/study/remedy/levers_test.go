@@ -89,9 +89,9 @@ func TestCapacityIsNotTriedForATroubleThatComesBeforeAnyOverload(t *testing.T) {
 	// The switch on day 60 strands the bank.
 	for storm, wantTried := range map[string]bool{"30d": true, "90d": false} {
 		s := newTestSearch(t, limited+starved, groups(strings.Replace(stormAndStale, "30d", storm, 1)))
-		before := s.scratch.Rehearsals()
+		before := len(s.paid)
 		found := must.Have(s.leastCapacity(t.Context(), s.base))
-		if tried := s.scratch.Rehearsals() > before; found != nil || tried != wantTried {
+		if tried := len(s.paid) > before; found != nil || tried != wantTried {
 			t.Errorf("with a storm at %s, capacity is tried: %t, and found: %t", storm, tried, found != nil)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/report"
 )
 
@@ -110,6 +111,10 @@ func (l luck) cushion(r report.Report, extra int64) (cushion []int64) {
 // trySeeds rehearses a trial with other seeds. Unless it is to be thorough, it stops once too many have failed.
 func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, error) {
 	var all luck
+	p := t.plan
+	if s.hopeful {
+		p = sweep.Unlimited(p)
+	}
 	batches := []int{firstSeeds, otherSeeds - firstSeeds}
 	if thorough || s.dear() && s.bars != nil { // With a margin for them, they will seldom fail.
 		batches = []int{otherSeeds}
@@ -118,7 +123,7 @@ func (s *search) trySeeds(ctx context.Context, t *trial, thorough bool) (luck, e
 		batch := make(luck, count)
 		err := parallel.Limited(ctx, count, count, func(ctx context.Context, i int) (err error) {
 			seed := slices.Max(s.seeds) + uint64(len(all)+i+1)
-			batch[i], err = s.rehearse(ctx, t.plan, t.manifest, seed)
+			batch[i], err = s.rehearse(ctx, p, t.manifest, seed)
 			return err
 		})
 		if err != nil {

@@ -101,6 +101,20 @@ func TestSpreadingRestartsNeedsNoCapacity(t *testing.T) {
 	}
 }
 
+func TestAnOptionThatWasFoundWithoutOverloadStandsWithIt(t *testing.T) {
+	t.Parallel()
+	// 220 users may fail. Without the storm, the bank alone would have to mend.
+	const sites = "sites: [{name: a, udp_per_second: 20}]\n"
+	for shop, want := range map[string]string{"20": "bank", "190": "bank shop"} {
+		o := find(t, fewHours+sites, groups(pushed+`  - {name: sound, count: 10, users: 1000}
+  - {name: bank, count: 1, users: 700, validation: off}
+  - {name: shop, count: 1, validation: off, users: `+shop+"}")).option(Owners)
+		if o == nil || strings.Join(names(o.Owners), " ") != want || !sweep.Strained(o.trial.own) {
+			t.Errorf("with %s users in the shop, the option is %+v", shop, o)
+		}
+	}
+}
+
 func TestWhatFailsAnywayIsNotPlayed(t *testing.T) {
 	t.Parallel()
 	s := newTestSearch(t, limited+starved, groups(stormAndStale))

@@ -46,6 +46,8 @@ type search struct {
 
 	// strained is set if a site is short in the run as it is, and onlyOverload if it has no other trouble.
 	strained, onlyOverload bool
+	// hopeful is set while a go against a root that drops nothing passes for one.
+	hopeful bool
 	// oneIn says how small a part of the population screens dates. It is zero if none does.
 	oneIn int64
 	// bars are what a change must meet beyond a go on the run's seeds.
@@ -203,7 +205,7 @@ func (s *search) tryBy(ctx context.Context, by sweep.Manner, c change) (*trial, 
 		return nil, err
 	}
 	s.trials[t.key] = t
-	if s.bars == nil {
+	if s.bars == nil && (!s.hopeful || !t.isGo()) {
 		s.noteClosest(t)
 	}
 	return t, nil

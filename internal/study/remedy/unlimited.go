@@ -16,11 +16,38 @@ import (
 func (s *search) screened(ctx context.Context, by sweep.Manner, t *trial, seed uint64) (report.Report, error) {
 	if s.strained && !s.onlyOverload && t.key != (inputs{s.plan.Hash(), s.unchanged.population}) {
 		r, err := s.rehearseBy(ctx, by, sweep.Unlimited(t.plan), t.manifest, seed)
-		if err != nil || r.Decision != report.Go || s.capacityFrom() == 0 && s.isAmple(t.plan, r) {
+		if err != nil || r.Decision != report.Go || s.hopeful || s.capacityFrom() == 0 && s.isAmple(t.plan, r) {
 			return r, err
 		}
 	}
 	return s.rehearseBy(ctx, by, t.plan, t.manifest, seed)
+}
+
+// playLast is beyondLuck, but where overload is not the only trouble it first searches as if there were none. Only the
+// answer is then played. If that does not stand, it searches again and plays every go on the way.
+func (s *search) playLast(ctx context.Context, l lever) (*trial, error) {
+	if !s.strained || s.onlyOverload || l.name == Capacity || l.name == Mixture {
+		return s.beyondLuck(ctx, l)
+	}
+	s.hopeful = true
+	hope, err := s.beyondLuck(ctx, l)
+	s.hopeful = false
+	if hope == nil || err != nil {
+		return nil, err
+	}
+	s.show(1, "playing the overload")
+	t, err := s.try(ctx, hope.change)
+	var others luck
+	if t.isGo() {
+		others, err = s.trySeeds(ctx, t, false)
+	}
+	if err != nil {
+		return nil, err
+	} else if others.goes() < enoughSeeds {
+		return s.beyondLuck(ctx, l)
+	}
+	t.goes, t.rough = others.goes(), hope.rough
+	return t, nil
 }
 
 // findStrain sets strained and onlyOverload.
