@@ -181,7 +181,8 @@ func (s *site) read(span keyset.Span) {
 		s.pages = s.pages[1:]
 	}
 	s.first = span.To >> load.PageBits
-	if twice := (page{boundSteps: s.bounds}); !s.raise(new(s.bounds), &twice, keyset.Span{From: span.To, To: span.To + 1}) {
+	halfFull := s.raise(new(s.bounds), &page{boundSteps: s.bounds}, keyset.Span{From: span.To, To: span.To + 1})
+	if !halfFull {
 		s.inVain = 0
 	}
 }
