@@ -12,6 +12,8 @@ const LongPause = input.Minute
 type Wait struct {
 	// Due is the second of the next draw, which stands for those from last on.
 	Due, last, since int32
+	// least is the shortest gap, until the Regime ends.
+	least int32
 }
 
 // drawsPerAge makes each gap that part of the wait so far. A wait is late by half a gap if the overload ends at once.
@@ -19,16 +21,54 @@ const drawsPerAge = 16
 
 // NewWait begins one in a second.
 func NewWait(s *Schedule, rate Rate, lots Lots, now int64) Wait {
-	w := Wait{Due: int32(now), since: int32(now)}
+	return NewLongWait(s, rate, lots, now, 0)
+}
+
+// NewLongWait is NewWait with a LastingGap.
+func NewLongWait(s *Schedule, rate Rate, lots Lots, now, gap int64) Wait {
+	w := Wait{Due: int32(now), since: int32(now), least: int32(gap)}
 	w.Next(s, rate, lots)
 	return w
+}
+
+// LastingGap returns how sparse the draws of a wait may be from its beginning, or zero. That takes an overload which
+// has long been as deep at every site that a route may ask: a gap is no more of its age than of a wait's, and has at
+// most a chance of one in three. So a starved site costs a few draws for each answer, however long they take.
+// It tells a wire, unless that is nil, which shares it has gone by.
+func (s *Shares) LastingGap(route *Route, rate Rate, now int64, wire Wire) (gap int64) {
+	const shortest, growth, oneIn = 64, 4, 3
+	g := s.RegimeAt(now)
+	for next := max(shortest, int64(drawsPerAge*PerSecond/rate)); now+2*next < g.To; next *= growth {
+		most := Share(Rate(All) * PerSecond / (oneIn * rate * Rate(next)))
+		if !s.wasStarved(route, g, most, now-drawsPerAge*next, wire) || !s.wasStarved(route, g, most, now-next, wire) {
+			break
+		}
+		gap = next
+	}
+	return gap
+}
+
+func (s *Shares) wasStarved(route *Route, g *Regime, most Share, at int64, wire Wire) bool {
+	for site := range g.Sites {
+		if site != int(route.Home) && (route.Pinned || g.pull(route, 0, site) == 0) {
+			continue
+		}
+		d, _ := s.Draw(site, route.Way(int(route.Tries)-1, &g.Sites[site]), at, most)
+		if wire != nil {
+			wire.Draw(d)
+		}
+		if d.Won() {
+			return false
+		}
+	}
+	return true
 }
 
 // Next moves on from the draw that was due.
 func (w *Wait) Next(s *Schedule, rate Rate, lots Lots) {
 	for {
 		now := int64(w.Due)
-		gap := max(int64((PerSecond+rate-1)/rate), int64(w.Due-w.since)/drawsPerAge)
+		gap := max(int64((PerSecond+rate-1)/rate), int64(w.Due-w.since)/drawsPerAge, int64(w.least))
 		if gap > 1 {
 			gap += lots.Key(now).Below(0, gap|1) - gap/2
 		}
@@ -38,6 +78,7 @@ func (w *Wait) Next(s *Schedule, rate Rate, lots Lots) {
 			return
 		}
 		w.Due, w.since = int32(until-1), int32(until-1)
+		w.least = 0
 	}
 }
 

@@ -13,7 +13,8 @@ func (r *Resolver) tellFloods(from int64) {
 		return
 	}
 	var floods load.Floods
-	if (r.cache.trouble != verdict.NoCause || r.cache.flooding) && r.loadsRoot() {
+	if (r.cache.trouble != verdict.NoCause || r.cache.flooding || r.Timers.Fetch[Probe].Stage == Waiting) &&
+		r.loadsRoot() {
 		floods = r.ownFloods()
 	}
 	if r.Shares.Lottery.Most && r.life.on && !r.life.crashed && r.Validates() {
@@ -44,6 +45,9 @@ func (r *Resolver) ownFloods() load.Floods {
 	}
 	if r.Timers.Fetch[Refetch].Stage == Waiting {
 		f.Retries = ownTries(r.profile)
+	}
+	if r.Timers.Fetch[Probe].Stage == Waiting {
+		f.Retries += r.rateWhileWaiting(Probe)
 	}
 	if r.cache.flooding {
 		f.Home += every(r.profile.FloodWhenRevoked)

@@ -254,6 +254,7 @@ func (r *Resolver) spareTries(f *outcome, kind Event) uint8 {
 const (
 	lotsOfWait = Fetches + iota
 	lotsOfUsers
+	lotsOfWaitingProbe
 )
 
 func (r *Resolver) lots(kind Event) load.Lots { return r.Shares.Lots(r.key, uint8(kind)) }
@@ -270,7 +271,7 @@ func (r *Resolver) Retry(now int64) bool {
 	case timer.Stage == Idle || now == t.Strays || now == t.Life || now == t.Restart.Next:
 		return false
 	case timer.Stage == Waiting:
-		r.drawWhileWaiting(now)
+		r.drawWhileWaiting(kind, now)
 	case f.pending:
 		r.countRefetchBeside(kind, now)
 		timer.Due = r.drawLot(f, kind, r.once())
@@ -287,51 +288,5 @@ func (r *Resolver) retry(kind Event, now, pause int64, got *reply) {
 		r.Timers.Fetch[kind] = Fetch{Due: now + pause, Stage: Waiting}
 	default:
 		r.retryAfterDefeat(kind, now, pause)
-	}
-}
-
-// retryAfterDefeat is retry where the lottery decided. A long pause is kept to the second, and so is that of a program
-// which does not jitter its probes.
-func (r *Resolver) retryAfterDefeat(kind Event, now, pause int64) {
-	timer := &r.Timers.Fetch[kind]
-	*timer = Fetch{Due: now + pause}
-	r.byLuck()
-	if kind == Probe {
-		if r.profile.ProbeJitterPPB > 0 {
-			timer.Due = now + 1 + r.lots(kind).Key(now).For(purposeWait).Exponential(0, pause)
-		}
-		return
-	}
-	if now > r.defeats.To {
-		r.defeats.From = now
-	}
-	r.defeats.To = now + pause + r.LongestFetch()
-	if pause < load.LongPause {
-		r.wait = load.NewWait(r.Shares.Schedule, r.rateAnswerable(), r.lots(lotsOfWait), now)
-		*timer = Fetch{Due: int64(r.wait.Due), Stage: Waiting}
-	}
-}
-
-// rateAnswerable is that of the tries, while it is Waiting, whose replies would not be lost.
-func (r *Resolver) rateAnswerable() load.Rate {
-	return max(ownTries(r.profile)*load.Rate(draw.Billion-r.behaviour.LossPPB)/draw.Billion, 1)
-}
-
-func (r *Resolver) drawWhileWaiting(now int64) {
-	timer, lots := &r.Timers.Fetch[Refetch], r.lots(lotsOfWait)
-	d, inService := r.wait.Draw(r.Shares, r.rootRoute(), r.rateAnswerable(), lots)
-	if r.Wire != nil && d.Way != 0 {
-		r.Wire.Draw(d)
-	}
-	switch {
-	case !inService || !r.goesToRoot(): // Overload is no longer why it fails, so it fetches in the usual way.
-		*timer = Fetch{Due: now + 1}
-		r.tellFloods(now + 1)
-	case d.Won():
-		*timer = Fetch{Due: now, Stage: Trying}
-		r.outcomes[Refetch] = outcome{site: d.Site, snag: verdict.Overload, drawn: true}
-	default:
-		r.wait.Next(r.Shares.Schedule, r.rateAnswerable(), lots)
-		timer.Due = int64(r.wait.Due)
 	}
 }

@@ -43,6 +43,10 @@ type bounds struct {
 type bounded struct {
 	tries, told              lanes
 	countedSteps, addedSteps lanes
+	// singles holds the tries that were added one by one, in quarters of a query, by the last bits of their second.
+	// fullest is the most in any of those.
+	singles [keyset.Transports][16]uint32
+	fullest lanes
 }
 
 func pageOf(second int64) int64 { return second >> load.PageBits }
@@ -72,12 +76,24 @@ func (b *bounds) add(t *load.Tries, frontier int64) {
 		b.grown = true
 	}
 	period := int64(t.Period)
-	if at <= last && (period < load.PageSeconds || last-at > mostSingly*period) {
+	if at < last && (period < load.PageSeconds || last-at > mostSingly*period) {
 		raise(at, last)
 		return
 	}
-	for ; at <= last; at += period {
-		raise(at, at)
+	for ; at <= last; at += max(period, 1) {
+		b.pages[pageOf(at)-b.first].addSingle(at, t)
+		b.grown = true
+	}
+}
+
+func (page *bounded) addSingle(at int64, t *load.Tries) {
+	const quarter = load.PerSecond / 4
+	for transport := range keyset.Transports {
+		if t.Way&(1<<transport) != 0 {
+			singles := &page.singles[transport][at&15]
+			*singles += uint32((load.Rate(t.Weight) + quarter - 1) / quarter)
+			page.fullest[transport] = max(page.fullest[transport], load.Rate(*singles)*quarter)
+		}
 	}
 }
 
@@ -114,7 +130,7 @@ func (p *part) isLoose(site int) bool {
 	for i := range b.pages[:max(pageOf(min(p.cue.Ahead, b.until)-1)+1-b.first, 0)] {
 		for transport, grain := range b.grain {
 			added[transport] += b.pages[i].addedSteps[transport]
-			if grain < 0 || added[transport] <= max(2*grain, harmless) {
+			if grain < 0 || added[transport]+b.pages[i].fullest[transport] <= max(2*grain, harmless) {
 				continue
 			}
 			second := max((b.first+int64(i))<<load.PageBits, p.cue.Frontier)
@@ -146,7 +162,7 @@ func (p *part) tellBounds(site int, until int64) {
 		for i := 0; i < len(pages) && grain >= 0; i++ {
 			page := &pages[i]
 			flowing += page.countedSteps[transport] + page.addedSteps[transport]
-			bound := max(flowing+page.tries[transport], grain)
+			bound := max(flowing+page.tries[transport]+page.fullest[transport], grain)
 			if bound > grain && grain > 0 {
 				bound += grain - 1 - (bound-1)%grain
 			}
