@@ -138,6 +138,29 @@ func (r *Restarts) Seek(c *RestartCursor, from int64) {
 	c.Next = min(c.Next, c.random.at)
 }
 
+// SeekEvenly moves a cursor on by one restart, or by as many as come at even gaps before a second. It counts them.
+func (r *Restarts) SeekEvenly(c *RestartCursor, before int64) int64 {
+	from := c.Next
+	r.Seek(c, from+1)
+	gap, even := c.Next-from, false
+	if r.MeanGap > 0 {
+		before = min(before, c.random.at)
+	}
+	for _, cycle := range r.Cycles {
+		if next := cycle.From(from + 1); next == c.Next && cycle.Every == gap {
+			even = true
+		} else {
+			before = min(before, next)
+		}
+	}
+	if !even || c.Next >= before {
+		return 1
+	}
+	count := (before - 1 - from) / gap
+	c.Next = from + count*gap
+	return count
+}
+
 // Last returns a cursor at the last restart before a second. It stands at keyset.Always if there is none.
 func (r *Restarts) Last(before int64) RestartCursor {
 	c := RestartCursor{Next: r.lastOfCycles(before)}

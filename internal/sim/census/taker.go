@@ -32,6 +32,7 @@ func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 	if sample.Closer != 0 {
 		t.patience *= 2
 	}
+	player.Rough = !Everybody(sample.Resolvers)
 	t.log.Grown = func(entries int, at int64) {
 		t.left -= entries
 		if t.left <= 0 {

@@ -21,6 +21,9 @@ type Player struct {
 	// work then follows the number of restarts; this switch was not timed alone. Turn it on to tell one resolver's
 	// story. See journal/restarts.md.
 	EveryRestart bool
+	// Rough lets a Wire be told of many lives as a few series, which makes a census of nightly restarts several times
+	// quicker. It is off because single seconds are then not exact. Turn it on for a sample. See journal/coasting.md.
+	Rough bool
 	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
 	Interrupted func() error
 	// Allocate, unless nil, is asked to make each large piece of a shared cache's history. An error ends Play.
@@ -55,6 +58,8 @@ type Player struct {
 	// end is the second before which it plays. If final is set, the resolver will never go on from there.
 	end   int64
 	final bool
+	// toldUntil is where the lives end that its Wire is being told of.
+	toldUntil int64
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }
@@ -143,6 +148,7 @@ func (p *Player) findUnplayed(b *population.Behaviour) error {
 func (p *Player) Run(end int64) error {
 	r := &p.r
 	p.end, p.skippedTo = end, keyset.Always
+	p.toldUntil = keyset.Always
 	for now := p.Next(); now < p.end; now = p.Next() {
 		if now == p.notice {
 			r.Notice(now)

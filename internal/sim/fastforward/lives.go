@@ -1,0 +1,42 @@
+package fastforward
+
+import (
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+)
+
+// tellLives is skipLives for a resolver with a Wire, whose next event is a restart with an edge that repeats.
+// It reports whether any life was passed over.
+func (p *Player) tellLives(start *edge, until, now int64) bool {
+	r, t := &p.r, &p.r.Timers
+	p.borrow(resolver.Restart, start, until, now)
+	lives := resolver.Lives{Start: &start.Effect, Rough: p.Rough}
+	horizon, sends := min(t.Life, p.notice, p.end, until, p.until-int64(start.lead)), start.Competed
+	for kind, set := range start.sets {
+		proof := &p.proofs.of[kind]
+		switch {
+		case t.Fetch[kind].Stage != resolver.Idle, set && proof.postpones != 0:
+			return false
+		case !set:
+			continue
+		case proof.errand == resolver.Errand{}:
+		case proof.errand != r.UsualErrand() || proof.took > 0 || proof.onlyAt != keyset.Never:
+			return false
+		default:
+			lives.Periods[kind], sends = proof.period, true
+		}
+		horizon = min(horizon, proof.until)
+	}
+	if sends && now < horizon {
+		horizon = r.StraightUntil(now, min(horizon, r.NextRisk(now)))
+	}
+	for t.Restart.Next < min(horizon, p.end) {
+		stint, ok := r.TakeStint(p.Rough, min(horizon, p.end))
+		if !ok {
+			break
+		}
+		p.toldUntil, t.Fetch = stint.To, noFetches
+		r.TellStint(stint, &lives)
+	}
+	return t.Restart.Next > now
+}
