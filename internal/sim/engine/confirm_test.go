@@ -28,7 +28,7 @@ start: 2030-01-01
 end: 4h
 zone: {dnskey_ttl: 1h, signature_validity: 100m, resign_every: 30m, zsk: {algorithm: ED25519}}
 keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
-initial: {publish: [K1, K2], sign: [K1, K2]}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -1000d}}
 sites: [%s]
 steps: [{id: step, at: 1h, %s}, {id: tail, at: 239m}]
 limits: {%s}`, s.sites, s.step, cmp.Or(s.limits, "users_failing: 1%"))))
@@ -102,17 +102,17 @@ func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
 	}
 }
 
-// Once site a's signatures have expired, 3,600 BINDs that keep the set for five minutes must all get it from b.
+// Once site a's signatures have expired, 900 BINDs that keep the set for five minutes must all get it from b.
 func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
-	for capacity, want := range map[int]report.Decision{8: report.NoGo, 1000: report.Go} {
+	for capacity, want := range map[int]report.Decision{2: report.NoGo, 1000: report.Go} {
 		s := storm{
 			sites: fmt.Sprintf("{name: a, share: 90%%, frozen: [{from: 10m, for: 1d}]}, "+
 				"{name: b, share: 10%%, udp_per_second: %d}", capacity),
 			limits: "users_failing: 1%, except: [signature-expired]",
 			groups: `
-  - {name: all, count: 3600, users: 1000, software: bind, updates: manual, anchors: [K1], tcp: false, max_ttl: 5m}`,
+  - {name: all, count: 900, users: 4000, software: bind, updates: manual, anchors: [K1], tcp: false, max_ttl: 5m}`,
 		}
-		if p := run(t, s.job())[1]; p.Decision != want || p.Sites[1].UDP.Needed < 12 {
+		if p := run(t, s.job())[1]; p.Decision != want || p.Sites[1].UDP.Needed < 3 {
 			t.Errorf("at %d it is %s, and b needs %d. %s", capacity, p.Decision, p.Sites[1].UDP.Needed, p.Reason())
 		}
 	}
@@ -159,7 +159,7 @@ func TestAPlayShowsProgressAndCanBeCancelled(t *testing.T) {
 func TestAChangeOfTTLDoesNotDoubleAnEcho(t *testing.T) {
 	s := storm{sites: withCapacity(140), step: "dnskey_ttl: 80m", groups: `
   - {name: box, count: 24000, software: powerdns, anchors: [K1, K2], restarts: [{at: {uniform: [10m, 14m]}}]}`}
-	job := s.job()
+	job := must.Have(s.job().WithBudget(engine.PlayAll))
 	if p := run(t, job)[1]; p.Fails > 240 || p.Sites[0].UDP.Peak > 140 {
 		t.Errorf("%d fail, and the peak is %d", p.Fails, p.Sites[0].UDP.Peak)
 	}

@@ -262,14 +262,14 @@ func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
 func TestThePlayHasTheQueriesThatAnotherCacheMayPassOn(t *testing.T) {
 	const groups = `
   - {name: near, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2], site: a}
-  - {name: far, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2], site: b}
+  - {name: remote, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2], site: b}
   - {name: dark, count: 1, users: 0, anchors: [K1, K2], site: b, updates: opaque,
      candidates: [{software: unbound}, {software: dnsmasq}]}
   - {name: large, count: 20, users: 100000, software: once, anchors: [K1, K2], site: b, restarts: [{at: 2h1s}]}
   - {name: box, count: 1000, users: 0, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}], upstream: %s}
 profiles: {once: {base: powerdns, tries: 1}}`
 	for upstream, want := range map[string]report.Decision{
-		"near": report.Go, "[near, far]": report.Undecided, "dark": report.Undecided,
+		"near": report.Go, "[near, remote]": report.Undecided, "dark": report.Undecided,
 	} {
 		s := storm{
 			sites:  "{name: a, share: 100%}, {name: b, share: 0%, udp_per_second: 100}",
