@@ -137,13 +137,17 @@ func (c *cluster) startWorker(name string) {
 }
 
 func (c *cluster) startWorkerAs(name string, config worker.Config) {
+	c.startWorkerBy(name, config, c.dialer((*coordinator.Coordinator).ServeWorker))
+}
+
+func (c *cluster) startWorkerBy(name string, config worker.Config, dial link.Dialer) {
 	n := &node{metrics: prometheus.NewRegistry()}
 	config.Dir, config.Metrics = filepath.Join(c.dir, name), n.metrics
 	config.Threads = 1
 	w := must(worker.New(config))(c.t)
 	c.start(name, n, func(ctx context.Context) error {
 		defer w.Close()
-		return w.Run(ctx, c.names, c.dialer((*coordinator.Coordinator).ServeWorker))
+		return w.Run(ctx, c.names, dial)
 	})
 }
 

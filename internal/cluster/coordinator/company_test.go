@@ -1,0 +1,98 @@
+package coordinator_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/cluster/coordinator"
+	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/cluster/worker"
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/sim/engine"
+)
+
+// It has enough shards for its play to go to the workers.
+var echoingStorm = populationtest.Case{Plan: `
+start: 2030-01-01
+end: 4h
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: a, udp_per_second: 60}, {name: b, udp_per_second: 90}]
+steps: [{id: storm, at: 1h}, {id: echo, at: 2h}]`, Groups: `
+groups:
+  - {name: relay, count: 3, software: dnsmasq}
+  - {name: steady, count: 16000, software: powerdns}
+  - {name: fleet, count: 3000, software: unbound, restarts: [{at: {uniform: [90m, 90m4s]}}]}
+  - {name: client, count: 1000, software: powerdns, upstream: relay, restarts: [{at: 90m}]}`}
+
+// A tripwire stands between a worker and its coordinator, and calls trip before it lets the third cue through.
+// From then on it lets nothing through if freezes is set.
+type tripwire struct {
+	trip    func()
+	freezes bool
+	cues    atomic.Int64
+}
+
+func (w *tripwire) tripped() bool { return w.cues.Load() >= 3 }
+
+//nolint:revive // A dialer takes this in place of a method of the coordinator.
+func (w *tripwire) serve(c *coordinator.Coordinator, ctx context.Context, toWorker *link.Link) {
+	toCoordinator, far := link.Pipe()
+	go w.pass(toWorker, toCoordinator)
+	go w.pass(toCoordinator, toWorker)
+	c.ServeWorker(ctx, far)
+}
+
+func (w *tripwire) pass(from, to *link.Link) {
+	defer to.Close()
+	for m, err := from.Receive(); err == nil; m, err = from.Receive() {
+		if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Cue != nil && w.cues.Add(1) == 3 {
+			go w.trip()
+		}
+		if !w.freezes || !w.tripped() {
+			to.Send(m)
+		}
+	}
+}
+
+func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	phases, _, err := must(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))(t).Run(t.Context(), engine.Options{Threads: 2})
+	var want []string
+	for _, phase := range must(phases, err)(t) {
+		want = append(want, phase.Digest)
+	}
+	for name, story := range map[string]struct {
+		others  int
+		freezes bool
+		fault   func(*cluster)
+	}{
+		"one worker, and no fault": {0, false, func(*cluster) {}},
+		"a worker dies":            {7, true, func(c *cluster) { c.node("watched").stop() }},
+		"a worker freezes":         {2, true, func(*cluster) {}},
+		"the only worker dies, and many join": {0, true, func(c *cluster) {
+			c.node("watched").stop()
+			for i := range 30 {
+				c.startWorker(fmt.Sprint("late-", i))
+			}
+		}},
+		"the leader dies": {3, false, func(c *cluster) { c.node(c.run("storm").Coordinator).stop() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inCluster(t, 2, story.others, func(t *testing.T, c *cluster) {
+				wire := tripwire{freezes: story.freezes, trip: func() { story.fault(c) }}
+				c.startWorkerBy("watched", worker.Config{Name: "watched", Instance: "watched"}, c.dialer(wire.serve))
+				c.awaitWorkers(story.others + 1)
+				c.submit("storm", p, pop, 1)
+				if diff := cmp.Diff(want, digests(c.finish("storm"))); diff != "" || !wire.tripped() {
+					t.Errorf("after %d cues (-alone +cluster):\n%s", wire.cues.Load(), diff)
+				}
+			})
+		})
+	}
+}
