@@ -160,8 +160,9 @@ func TestAChangeOfTTLDoesNotDoubleAnEcho(t *testing.T) {
 	s := storm{sites: withCapacity(140), step: "dnskey_ttl: 80m", groups: `
   - {name: box, count: 24000, software: powerdns, anchors: [K1, K2], restarts: [{at: {uniform: [10m, 14m]}}]}`}
 	job := must.Have(s.job().WithBudget(engine.PlayAll))
-	if p := run(t, job)[1]; p.Fails > 240 || p.Sites[0].UDP.Peak > 140 {
-		t.Errorf("%d fail, and the peak is %d", p.Fails, p.Sites[0].UDP.Peak)
+	phases := run(t, job)
+	if first, echo := phases[0].Sites[0].UDP.Peak, phases[1].Sites[0].UDP.Peak; phases[1].Fails > 0 || echo > first+5 {
+		t.Errorf("%d fail, and a peak of %d has an echo of %d", phases[1].Fails, first, echo)
 	}
 }
 
