@@ -89,7 +89,7 @@ func (k *keeper) register(ctx context.Context) {
 
 // live enters a day's update and then its step, if it has one. It measures the update.
 func (k *keeper) live(ctx context.Context, day int) figure {
-	f := k.update(ctx, day, dailyShare)
+	f := k.update(ctx, func(path string) error { return k.fleet.WriteUpdate(path, day, dailyShare) })
 	f.note = ""
 	if step, due := fleet.Steps[day]; due {
 		k.do(ctx, "step", recordRun, step, "--performed", fleet.Date(day)+"T16:00:00Z",
@@ -98,8 +98,8 @@ func (k *keeper) live(ctx context.Context, day int) figure {
 	return f
 }
 
-func (k *keeper) update(ctx context.Context, day int, share float64) figure {
-	k.err = errors.Join(k.err, k.fleet.WriteUpdate(k.path("update.csv"), day, share))
+func (k *keeper) update(ctx context.Context, write func(path string) error) figure {
+	k.err = errors.Join(k.err, write(k.path("update.csv")))
 	return k.do(ctx, "amend", recordRun, "--update", k.path("update.csv"))
 }
 
@@ -132,7 +132,7 @@ func (k *keeper) ask(ctx context.Context) {
 
 // amendOtherwise times what else may come on a day.
 func (k *keeper) amendOtherwise(ctx context.Context, day int) {
-	k.say("update of one row", k.update(ctx, -1, 0))
+	k.say("update of one row", k.update(ctx, func(path string) error { return k.fleet.WriteLook(path, day+1) }))
 	log, rows := k.path("signals.dat"), k.path("signals.csv")
 	for day := day - 1; day <= k.days-1 && k.err == nil; day++ {
 		k.err = k.fleet.WriteSignals(log, day)
@@ -154,7 +154,7 @@ func (k *keeper) handOver(ctx context.Context) {
 	k.say("backup", k.do(ctx, "backup", backup))
 	k.alone(ctx, "verify", "journal", "--verify", export)
 	k.alone(ctx, "restore", "restore", backup, "--data", k.path("restored"), "--replicas", "1")
-	restored := k.alone(ctx, "read it", "journal", recordRun, "--json", "--data", k.path("restored"))
+	restored := k.alone(ctx, "the restored journal is read", "journal", recordRun, "--json", "--data", k.path("restored"))
 	if k.err != nil {
 		return
 	}

@@ -52,10 +52,24 @@ func (f Fleet) WriteInventory(path string) error {
 
 // WriteUpdate writes a look at the files of a share of them.
 func (f Fleet) WriteUpdate(path string, day int, share float64) error {
-	return f.write(path, "id,anchors,learned,observed_at\n", day, share, func(r resolver) string {
-		anchors, learned := r.keys(day)
-		return only(r.updates != "opaque", strings.Join([]string{id(r.number), anchors, learned, Date(day)}, ",")+"\n")
-	})
+	return f.write(path, lookHeader, day, share, func(r resolver) string { return r.look(day) })
+}
+
+// WriteLook writes a look at the files of one that is no cache.
+func (f Fleet) WriteLook(path string, day int) error {
+	for number := 1; ; number++ {
+		if line := f.resolver(number).look(day); line != "" {
+			return os.WriteFile(path, []byte(lookHeader+line), 0o600)
+		}
+	}
+}
+
+const lookHeader = "id,anchors,learned,observed_at\n"
+
+// look is empty for a resolver that has no files to read.
+func (r resolver) look(day int) string {
+	anchors, learned := r.keys(day)
+	return only(r.updates != "opaque", strings.Join([]string{id(r.number), anchors, learned, Date(day)}, ",")+"\n")
 }
 
 // WriteSignals writes a log in which everybody signals. The tags of K1 and K2 are 1111 and 2222.
@@ -76,7 +90,7 @@ func (f Fleet) write(path, header string, day int, share float64, line func(reso
 	out, seen := bufio.NewWriter(file), f.dice(-1-day)
 	fmt.Fprint(out, header)
 	for number := range f.Rows {
-		if number == 0 || seen.chance(share) {
+		if seen.chance(share) {
 			fmt.Fprint(out, line(f.resolver(number)))
 		}
 	}
