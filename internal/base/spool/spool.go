@@ -3,6 +3,7 @@ package spool
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 
@@ -25,12 +26,19 @@ func New(limit int64) *Spool { return &Spool{limit: limit} }
 // InBudget returns an empty spool that takes only a small part of the memory budget.
 func InBudget() *Spool { return New(memory.Budget() / 16) }
 
+// usualBytes is the most that a spool keeps in memory if it can have a file.
+const usualBytes = 16 << 20
+
 // Write appends. After an error, it takes nothing more.
 func (s *Spool) Write(data []byte) (int, error) {
 	if s.err != nil {
 		return 0, s.err
 	}
-	if s.file == nil && s.size+int64(len(data)) <= s.limit {
+	size := s.size + int64(len(data))
+	if s.file == nil && s.size <= usualBytes && size > usualBytes {
+		_ = s.open() // Without room on the disk, it uses its whole limit.
+	}
+	if s.file == nil && size <= s.limit {
 		s.held = append(s.held, data...)
 	} else if err := s.spill(data); err != nil {
 		s.err = fault.Unavailablef("there is no room for a temporary file: %w", err).
@@ -41,20 +49,28 @@ func (s *Spool) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// open moves what is held into a file.
+func (s *Spool) open() error {
+	file, err := os.CreateTemp("", "rollcall-spool-")
+	if err != nil {
+		return err
+	}
+	err = os.Remove(file.Name())
+	if err == nil {
+		_, err = file.Write(s.held)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.file, s.held = file, nil
+	return nil
+}
+
 func (s *Spool) spill(data []byte) error {
 	if s.file == nil {
-		file, err := os.CreateTemp("", "rollcall-spool-")
-		if err != nil {
+		if err := s.open(); err != nil {
 			return err
 		}
-		s.file = file
-		if err := os.Remove(file.Name()); err != nil {
-			return err
-		}
-		if _, err := file.Write(s.held); err != nil {
-			return err
-		}
-		s.held = nil
 	}
 	_, err := s.file.Write(data)
 	return err

@@ -1,6 +1,7 @@
 package spool_test
 
 import (
+	"bytes"
 	"io"
 	"os"
 	"path/filepath"
@@ -37,5 +38,20 @@ func TestItNeedsAFolderOnlyPastItsLimit(t *testing.T) {
 	must.Have(io.WriteString(s, "abc"))
 	if _, err := io.WriteString(s, "d"); fault.KindOf(err) != fault.Unavailable || s.Err() == nil {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestALargeOneReadsTheSameWithAndWithoutAFolder(t *testing.T) {
+	part := bytes.Repeat([]byte("abcdefg"), 1<<20)
+	for _, dir := range []string{t.TempDir(), filepath.Join(t.TempDir(), "missing")} {
+		t.Setenv("TMPDIR", dir)
+		s := spool.New(1 << 30)
+		for range 4 {
+			must.Have(s.Write(part))
+		}
+		if !bytes.Equal(must.Have(io.ReadAll(s.Reader())), bytes.Repeat(part, 4)) {
+			t.Errorf("it differs in %s", dir)
+		}
+		s.Reset()
 	}
 }
