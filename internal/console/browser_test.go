@@ -163,6 +163,8 @@ func TestInBrowser(t *testing.T) {
 		"the brief":                  briefIsOnePage,
 		"contrast":                   badgesHaveContrast,
 		"focus":                      listKeepsFocus,
+		"watch and approvals":        watchAndApprovalsAreShown,
+		"a long journal":             longJournalHasPages,
 		"long names":                 longNamesFit,
 		"doubt is no recovery":       doubtIsNoRecovery,
 		"the margin":                 marginHasOneArithmetic,

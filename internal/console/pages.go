@@ -214,10 +214,6 @@ func (p *pages) overview(_ context.Context, v *view, query url.Values) (page, er
 	return page{Name: "overview", Body: v}, err
 }
 
-func (p *pages) journal(_ context.Context, v *view, _ url.Values) (page, error) {
-	return page{Name: "journal", Body: v}, nil
-}
-
 func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, storyPatience*p.Patience)
 	defer cancel()
@@ -286,6 +282,7 @@ func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.V
 	w.Header().Set("Content-Type", "application/json")
 	return json.NewEncoder(w).Encode(map[string]any{
 		"version": strconv.FormatUint(progress.Run.Version, 10), "fraction": progress.Fraction,
+		"doomed": progress.Outlook != nil,
 	})
 }
 

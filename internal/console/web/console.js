@@ -1,7 +1,7 @@
 // Adds details under the pointer, keeps live pages current, and previews a draft. Every page reads without it.
 
 /** @typedef {{x: number, y: number, tip: string}} Probe A sample of a curve, placed in percent. */
-/** @typedef {{version: string, fraction: number}} Progress */
+/** @typedef {{version: string, fraction: number, doomed: boolean}} Progress */
 
 const tip = /** @type {HTMLElement} */ (document.getElementById("tip"));
 
@@ -146,7 +146,7 @@ async function update(main) {
   if (response.status === 404) return redraw(main); // The run has been deleted, and its page says so.
   /** @type {Progress} */
   const progress = await response.json();
-  if (progress.version !== version) return redraw(main);
+  if (progress.version !== version || (progress.doomed && !main.querySelector("#outlook"))) return redraw(main);
   showProgress(main, progress.fraction);
 }
 

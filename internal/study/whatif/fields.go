@@ -137,7 +137,7 @@ func capacityFrom(s *plan.Site, at int64) (udp, tcp **int64) {
 func (d *Draft) addLimits() {
 	none := d.base.Limits == nil
 	shown := &plan.Plan{Limits: new(*cmp.Or(d.base.Limits, new(plan.Limits)))}
-	defaultPeak := shown.Limits.PeakPPB == nil
+	defaultPeak, defaultExposed := shown.Limits.PeakPPB == nil, shown.Limits.UsersExposedPPB == nil
 	d.Limits = []*Field{
 		share.field("users_failing", shown, func(p *plan.Plan) *int64 {
 			p.Limits = cmp.Or(p.Limits, new(plan.Limits))
@@ -149,6 +149,10 @@ func (d *Draft) addLimits() {
 		}).optional("ten times that", defaultPeak, func(p *plan.Plan) { p.Limits.PeakPPB = nil }),
 		duration.field("after", shown, func(p *plan.Plan) *int64 { return &p.Limits.After }),
 		duration.field("for", shown, func(p *plan.Plan) *int64 { return &p.Limits.For }),
+		share.field("users_exposed", shown, func(p *plan.Plan) *int64 {
+			p.Limits.UsersExposedPPB = new(p.Limits.UsersExposed())
+			return p.Limits.UsersExposedPPB
+		}).optional("as users_failing", defaultExposed, func(p *plan.Plan) { p.Limits.UsersExposedPPB = nil }),
 	}
 	for _, f := range d.Limits[1:] {
 		set := f.set
