@@ -53,6 +53,7 @@ func TestEachRouteAdmitsOnlyItsRoles(t *testing.T) {
 		public := strings.HasPrefix(path, "/v1/")
 		allowed := map[pki.Role]bool{
 			pki.Operator:    public,
+			pki.Planner:     public && path != "/v1/backup",
 			pki.Viewer:      public && method == http.MethodGet && path != "/v1/backup",
 			pki.Coordinator: strings.HasPrefix(path, "/internal/journal/"),
 			pki.Replica:     strings.HasPrefix(path, "/internal/compute/"),
