@@ -140,14 +140,23 @@ func (b *block) dropping(span keyset.Span) keyset.Span {
 	return span
 }
 
-// events counts those of some final seconds.
-func (b *block) events(span keyset.Span) (events int64) {
-	for now := span.From; now < span.To; now++ {
-		if t := &b.seconds[now-b.zero].tries; b.drops(now) {
-			events += 1 + (t[0] + t[1] + t[2]).Whole()
+// events counts those of some final seconds. The calm ones after the page's first drop count for a part, since they
+// too are sure to be watched, and may be most of the work.
+func (b *block) events(span keyset.Span) (dropping, calm int64) {
+	const calmPerEvent = 3
+	first := b.zero
+	for first < span.To && !b.drops(first) {
+		first++
+	}
+	for now := max(span.From, first); now < span.To; now++ {
+		t := &b.seconds[now-b.zero].tries
+		if tries := (t[0] + t[1] + t[2]).Whole(); b.drops(now) {
+			dropping += 1 + tries
+		} else {
+			calm += tries / calmPerEvent
 		}
 	}
-	return events
+	return dropping, calm
 }
 
 // read gives a gauge those of some final seconds in which any query is lost. Only those are sure to be watched.

@@ -51,7 +51,7 @@ type Play struct {
 // Progress is how far a Play has come.
 type Progress struct {
 	Reached int64
-	// Events counts the tries that met an overloaded site before that, and the seconds in which one was.
+	// Events counts the tries that met an overloaded site before that, and the seconds in which one was (block.events).
 	// It lacks those since a certain time of the calendar, which are Unpaid. So a budget runs out at the same second,
 	// however the play has come there.
 	Events, Unpaid int64
@@ -198,7 +198,8 @@ func (p *Play) settle(until, budget int64) {
 		span.To = min(due, until)
 		for _, s := range p.sites {
 			for b, part := range s.blocksIn(keyset.Span{From: from, To: span.To}) {
-				p.Unpaid += b.events(part)
+				dropping, calm := b.events(part)
+				p.Unpaid += dropping + calm
 			}
 		}
 		if span.To == due {

@@ -159,7 +159,7 @@ func (s *site) appendStale(stale []*block, window int64) []*block {
 func (s *site) read(span keyset.Span) {
 	for b, part := range s.blocksIn(span) {
 		b.read(s.Schedule, s.gauge, part)
-		if events := b.events(part); events > 0 {
+		if events, _ := b.events(part); events > 0 {
 			s.storms.add(b.dropping(part), events)
 			s.inVain = -1
 		}
