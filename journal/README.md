@@ -5,15 +5,12 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 
 | The model | Decides |
 |---|---|
-| [overload](overload.md) | Why one rule, of counts and shares, settles the root's capacity |
-| [counting-load](counting-load.md) | How load is counted from the resolvers' timers, and checked against what was served |
-| [solver](solver.md) | How the shares are solved without following every echo |
-| [needed](needed.md) | How the capacity that a site needs is made enough |
-| [yardstick](yardstick.md) | How the rule's decisions are compared with playing every query |
+| [exact-overload](exact-overload.md) | Why every query is played, and how the lottery is made fit for that |
+| [troupes](troupes.md) | How the play is shared between a leader and its workers |
+| [census](census.md) | How a sample tells what a site needs, and when to play |
 | [skipping](skipping.md) | How the rules are kept apart from skipping time, and what that costs |
 | [automaton](automaton.md) | How resolvers share an automaton that is learned from the rules |
 | [lulls](lulls.md) | How a resolver coasts while its timers make no difference |
-| [many-defeats](many-defeats.md) | What is done for resolvers that overload defeats hundreds of times |
 | [signature-ends](signature-ends.md) | What is done for resolvers that meet a signature's end in each signing cycle |
 | [around-the-resolver](around-the-resolver.md) | How drawing, tallies, the check of the load and reading an inventory were made cheaper |
 | [timeline](timeline.md) | How responses are sized without keys |
@@ -98,11 +95,19 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [restarts](restarts.md) | How frequent restarts are skipped, and measured in one pass |
 | [past-figures](past-figures.md) | Nothing: the earlier releases' timings, simulations and lab runs |
 
+| The estimate of overload | Decided |
+|---|---|
+| [overload](overload.md) | Why one rule, of counts and shares, settles the root's capacity |
+| [counting-load](counting-load.md) | How load is counted from the resolvers' timers, and checked against what was served |
+| [solver](solver.md) | How the shares are solved without following every echo |
+| [needed](needed.md) | How the capacity that a site needs is made enough |
+| [yardstick](yardstick.md) | How the rule's decisions are compared with playing every query |
+| [many-defeats](many-defeats.md) | What is done for resolvers that overload defeats hundreds of times |
+
 These files still hold, but for one part each.
 
 | File | The part that was replaced | Now in |
 |---|---|---|
-| [overload](overload.md) | A census that guessed who is in step, a solver that followed every second, and a test of mean harm alone | [counting-load](counting-load.md), [solver](solver.md), [yardstick](yardstick.md) |
 | [skipping](skipping.md) | Each resolver making all its own proofs | [automaton](automaton.md) |
 | [inventories](inventories.md) | A chunk for each shard | [chunks-by-id](chunks-by-id.md) |
 | [remedy](remedy.md) | Mends without a date | [promises](promises.md) |

@@ -11,8 +11,8 @@ import (
 
 // A sample is one resolver in thinning, but no fewer than smallest and no more than largest.
 const (
-	thinning          = 16
-	smallest, largest = 1 << 13, 1 << 16
+	thinning          = 32
+	smallest, largest = 1 << 13, 1 << 15
 )
 
 // Everybody reports whether a census leaves out none of so many resolvers.
@@ -29,7 +29,7 @@ type Sample struct {
 // the same part of the sample, since one that has few resolvers is apt to have little capacity.
 // The usual sample depends on no capacity, and so neither does what a site needs.
 func (s Sample) grains(t *keyset.Timeline) []int64 {
-	const severalTimes = 6
+	const severalTimes = 8
 	resolvers := s.Resolvers
 	size, sites := int64(min(max(resolvers/thinning, smallest), largest)), int64(len(t.Sites))
 	grains := make([]int64, sites)

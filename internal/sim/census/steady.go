@@ -13,6 +13,9 @@ import (
 
 const epochSeconds = 1 << 20
 
+// A rhythm is counted by the second all the same, unless it has a series for one phase in sparsest.
+const sparsest = 4
+
 type rhythm struct {
 	period int32
 	way    load.Way
@@ -28,7 +31,7 @@ func (s *series) weight() load.Rate { return load.Rate(s.Weight) * load.Rate(s.t
 
 // setAside keeps a long series for spread, and reports whether it is one.
 func (c *cell) setAside(t *load.Tries, times int64) bool {
-	const longestPeriod, fewestTries = 1 << 14, 16
+	const longestPeriod, fewestTries = 1 << 17, 4
 	if !c.sampled || t.Period == 0 || t.Period > longestPeriod || t.Last-t.First < fewestTries*t.Period {
 		return false
 	}
@@ -45,6 +48,14 @@ func (c *cell) epochOf(second int64) int {
 func (c *cell) spread() {
 	span := c.agenda.Span
 	c.steady = make([]load.Traffic, c.epochOf(span.To)+1)
+	for of, list := range c.long {
+		if sparsest*len(list) < int(of.period) {
+			for i := range list {
+				c.agenda.Add(&list[i].Tries, load.Rate(list[i].times))
+			}
+			delete(c.long, of)
+		}
+	}
 	for epoch := range c.steady {
 		from := span.From&-load.PageSeconds + int64(epoch)*epochSeconds
 		part := keyset.Span{From: max(from, span.From), To: min(from+epochSeconds, span.To)}
@@ -74,7 +85,7 @@ func (c *cell) spreadRhythm(list []series, period int64, span keyset.Span) (mean
 	}
 	c.going = going
 	var crowded load.Rate
-	if usual := (total / load.Rate(period)).Whole(); 4*usual > c.grain {
+	if usual := (total / load.Rate(period)).Whole(); sparsest*usual > c.grain {
 		variance := big.NewInt(usual * c.grain)
 		crowded = load.Rate(usual+deviations*(variance.Sqrt(variance).Int64()+c.grain)) * load.PerSecond
 	}

@@ -24,7 +24,7 @@ type Taker struct {
 
 // NewTaker returns one for a sample. The player must have no Account.
 func NewTaker(player *fastforward.Player, sample Sample) *Taker {
-	const entriesInAll = 1 << 25
+	const entriesInAll = 1 << 24
 	t := &Taker{
 		player: player, grains: sample.grains(player.Scene.Timeline),
 		patience: entriesInAll / min(max(sample.Resolvers, 1), largest),

@@ -103,6 +103,9 @@ func shareOf(capacity, tries, floods Rate) Share {
 	return Share(max(share>>spare<<spare, 1))
 }
 
+// Sum returns the queries of all ways.
+func (t *Traffic) Sum() Rate { return t[0] + t[1] + t[2] }
+
 // Add adds other queries.
 func (t *Traffic) Add(other Traffic) {
 	t[0] += other[0]

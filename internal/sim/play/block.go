@@ -129,41 +129,37 @@ func (b *block) drops(now int64) bool {
 	return b.codes[keyset.UDP][now-b.zero]&b.codes[keyset.TCP][now-b.zero] != load.CodeOfAll
 }
 
-// dropping returns the part of a span from its first second with drops to its last. It must have one.
-func (b *block) dropping(span keyset.Span) keyset.Span {
-	for !b.drops(span.From) {
-		span.From++
-	}
-	for !b.drops(span.To - 1) {
-		span.To--
-	}
-	return span
-}
-
 // events counts those of some final seconds. The calm ones after the page's first drop count for a part, since they
 // too are sure to be watched, and may be most of the work.
-func (b *block) events(span keyset.Span) (dropping, calm int64) {
+func (b *block) events(span keyset.Span) (events int64) {
 	const calmPerEvent = 3
 	first := b.zero
 	for first < span.To && !b.drops(first) {
 		first++
 	}
 	for now := max(span.From, first); now < span.To; now++ {
-		t := &b.seconds[now-b.zero].tries
-		if tries := (t[0] + t[1] + t[2]).Whole(); b.drops(now) {
-			dropping += 1 + tries
+		if tries := b.seconds[now-b.zero].tries.Sum().Whole(); b.drops(now) {
+			events += 1 + tries
 		} else {
-			calm += tries / calmPerEvent
+			events += tries / calmPerEvent
 		}
 	}
-	return dropping, calm
+	return events
 }
 
-// read gives a gauge those of some final seconds in which any query is lost. Only those are sure to be watched.
-func (b *block) read(s *load.Schedule, gauge *load.Gauge, span keyset.Span) {
+// read gives a gauge those of some final seconds in which any query is lost, and reports whether there are any.
+// Only those are sure to be watched.
+func (b *block) read(s *load.Schedule, gauge *load.Gauge, all *storms, span keyset.Span) (lost bool) {
+	const floodsPerTry = 4
 	for stretch, o := range b.stretches(s, span) {
-		if b.drops(stretch.From) || o.site.RefusesAny(&o.Offered) {
-			gauge.Pass(stretch, &o.Offered)
+		if !b.drops(stretch.From) && !o.site.RefusesAny(&o.Offered) {
+			continue
+		}
+		gauge.Pass(stretch, &o.Offered)
+		lost = true
+		if tries := o.Tries.Sum(); floodsPerTry*tries > o.Floods.Sum() {
+			all.add(stretch, tries.Whole())
 		}
 	}
+	return lost
 }

@@ -31,7 +31,7 @@ func (s *site) guess(window int64) (g load.Guess) {
 	return g
 }
 
-// storms holds a site's latest, in order.
+// storms holds a site's latest, in order: the times in which it dropped queries, and not for floods alone.
 type storms []storm
 
 type storm struct {
@@ -40,7 +40,7 @@ type storm struct {
 }
 
 func (all *storms) add(span keyset.Span, events int64) {
-	const longestPause, remembered = 15 * input.Minute, 256
+	const longestPause, remembered = 4 * input.Minute, 256
 	last := len(*all) - 1
 	if last < 0 || span.From-(*all)[last].To > longestPause {
 		*all = append((*all)[max(last-remembered, 0):], storm{span, events})
@@ -51,9 +51,10 @@ func (all *storms) add(span keyset.Span, events int64) {
 }
 
 // cycle returns the time between the last two great ones, unless the next is overdue. Fleets restart by the clock,
-// so it is in whole minutes.
+// so nearly whole minutes are taken to be whole.
 func (all storms) cycle(now int64) int64 {
-	var greatest, last int64
+	const least, nearly = 512, 3
+	greatest, last := int64(least), int64(0)
 	for _, s := range all {
 		greatest = max(greatest, s.events)
 	}
@@ -64,12 +65,15 @@ func (all storms) cycle(now int64) int64 {
 			continue
 		}
 		if seen {
-			cycle = (s.From - last + input.Minute/2) / input.Minute * input.Minute
+			cycle = s.From - last
 		}
 		last, seen = s.From, true
 	}
-	if now > last+cycle+input.Hour {
+	if now > last+cycle+min(cycle/2, input.Hour) {
 		return 0
+	}
+	if over := (cycle + nearly) % input.Minute; over <= 2*nearly {
+		return cycle + nearly - over
 	}
 	return cycle
 }

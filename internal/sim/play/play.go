@@ -198,8 +198,7 @@ func (p *Play) settle(until, budget int64) {
 		span.To = min(due, until)
 		for _, s := range p.sites {
 			for b, part := range s.blocksIn(keyset.Span{From: from, To: span.To}) {
-				dropping, calm := b.events(part)
-				p.Unpaid += dropping + calm
+				p.Unpaid += b.events(part)
 			}
 		}
 		if span.To == due {

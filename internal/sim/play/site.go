@@ -158,9 +158,7 @@ func (s *site) appendStale(stale []*block, window int64) []*block {
 // read gives the gauge some final seconds, and drops the pages before their end.
 func (s *site) read(span keyset.Span) {
 	for b, part := range s.blocksIn(span) {
-		b.read(s.Schedule, s.gauge, part)
-		if events, _ := b.events(part); events > 0 {
-			s.storms.add(b.dropping(part), events)
+		if b.read(s.Schedule, s.gauge, &s.storms, part) {
 			s.inVain = -1
 		}
 		if part.To == b.zero+load.PageSeconds {

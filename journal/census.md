@@ -1,0 +1,26 @@
+# A census from a sample
+
+## Problem
+
+Every rehearsal must find out whether any site is short, and what each needs. Most have no shortage, so this should cost a small part of the verdicts.
+
+## Options
+
+Processor seconds for `halvard` and `nightly`, from single runs on a busy machine.
+
+| Option | Cost | Why not |
+|---|---|---|
+| Rates, with rules for who is in step (2ef3e40e) | Least | Ten kinds of shortfall were found in those rules |
+| The play's own machinery on 130,000 to 260,000 resolvers, on the leader (4180db7a) | 31 and 116 | The leader worked alone, and loaded a whole inventory |
+| **The workers log a sample of 33,000, and the leader adds it up** | 13 and 8, both with a closer look | |
+
+## What makes the small sample do
+
+- **Each site gets the same part of it,** since a site with few resolvers is apt to have little capacity. Loud floods are sampled more densely.
+- **A closer look** takes eight times as many at a site that is short only by the margin. `needed` stays that of the first look, so that it depends on no capacity.
+- **Russian roulette.** Each time that a resolver's log has doubled, it is left out or counts double. The margin grows to match. At first that made `halvard` short in every phase, because its loud resolvers have long logs. They now get more patience.
+- **Steady series are a rate.** With a TTL of an hour, the sample had 1.7 billion tries. The phases of each period are counted for twelve days at a time, and only crowded ones go by the second. The fullest of the others joins the margin. With lives passed over in bulk, `nightly` fell from 61 to 10.
+
+## Figures in a played phase
+
+The leader knows only the watched seconds, and which those are depends on the sharding. Only seconds with drops are sure to be among them. So a small population gets a second census against the final shares, which equals the plain scheduler's load. A large one gets the drops laid over its first census.
