@@ -154,7 +154,7 @@ func (k *keeper) handOver(ctx context.Context) {
 	k.say("backup", k.do(ctx, "backup", backup))
 	k.alone(ctx, "verify", "journal", "--verify", export)
 	k.alone(ctx, "restore", "restore", backup, "--data", k.path("restored"), "--replicas", "1")
-	restored := k.alone(ctx, "the restored journal is read", "journal", recordRun, "--json", "--data", k.path("restored"))
+	restored := k.alone(ctx, "reading that", "journal", recordRun, "--json", "--data", k.path("restored"))
 	if k.err != nil {
 		return
 	}

@@ -94,11 +94,14 @@ func (p *pages) studier(kind string, run journal.Run) finder {
 		scratch.Service, scratch.Progress = p.svc, show
 		defer scratch.Tidy(ctx)
 		result, err := studyKinds[kind](ctx, scratch, run)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
-		case isWritable(run):
-			return nil, service.KeepResult(ctx, p.svc, run, kind, result)
+		}
+		if !isWritable(run) {
+			return result, nil
+		}
+		if service.KeepResult(ctx, p.svc, run, kind, result) == nil { // A planner may not, in another's run.
+			result = nil
 		}
 		return result, nil
 	}
