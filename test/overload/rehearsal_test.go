@@ -27,12 +27,14 @@ var (
 
 func randomCase(seed uint64) populationtest.Case {
 	switch {
-	case *resolvers > 0:
-		return storm.Large(seed, *resolvers)
-	case seed%5 == 0:
-		return populationtest.Brief(seed, 40).Flooded(seed)
+	case seed%5 == 0 && *resolvers < populationtest.Crowd:
+		return populationtest.Brief(seed, 40).Flooded(seed).Recent()
+	case *resolvers == 0:
+		return storm.Any(seed)
+	case seed%3 == 0:
+		return storm.WithChains(storm.Sized(seed, *resolvers), seed)
 	}
-	return storm.Any(seed)
+	return storm.Sized(seed, *resolvers)
 }
 
 // eachCase checks the random inputs side by side, and prints any that fails.

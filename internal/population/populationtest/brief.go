@@ -27,6 +27,13 @@ func Brief(seed uint64, resolvers int) Case {
 	return g.withMends(Case{Plan: g.briefPlan(), Groups: g.briefGroups(), Inventory: "id,users\nrow0,1\n"}, seed)
 }
 
+// Recent turns the days of a long past into hours. The plain scheduler would take ten times as long over those.
+func (c Case) Recent() Case {
+	hours := strings.NewReplacer("-29d", "-29h", "-45d", "-45h", "-90d", "-90h")
+	c.Plan, c.Groups = hours.Replace(c.Plan), hours.Replace(c.Groups)
+	return c
+}
+
 func (g *generator) ticks(options ...int64) int64 { return pick(g, options...) * g.tick }
 
 // span returns some ticks, or a little more or less.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -20,16 +19,12 @@ import (
 
 var poolCases = flag.Uint64("pool-cases", 4, "brief cases to compute on a pool of workers that fail, race and cede")
 
-// The plain scheduler would take minutes over a crowd's weeks of past.
-var recently = strings.NewReplacer("-29d", "-29h", "-45d", "-45h", "-90d", "-90h")
-
 // Work may be repeated, raced, thrown away or cut short. None of that may reach an answer.
 func TestAnUnreliablePoolChangesNoAnswer(t *testing.T) {
 	for seed := *firstCase; seed < *firstCase+*poolCases; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := populationtest.Brief(seed, []int{populationtest.Crowd, 500, 500, 2400}[seed%4])
-			c.Plan, c.Groups = recently.Replace(c.Plan), recently.Replace(c.Groups)
+			c := populationtest.Brief(seed, []int{populationtest.Crowd, 500, 500, 2400}[seed%4]).Recent()
 			p, pop := c.Load(t)
 			workers := pool{t: t, random: rand.New(rand.NewPCG(seed, 0)), blocks: map[blockKey][]byte{}}
 			for range 4 {

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -22,14 +21,8 @@ import (
 var (
 	cases     = flag.Uint64("cases", 600, "random cases in which to compare skipping with single steps")
 	firstCase = flag.Uint64("first-case", 1, "seed of the first case")
-	longPasts = flag.Uint64("long-pasts", 11, "compare one in so many cases with weeks of past, which take ten times as long")
+	costly    = flag.Uint64("costly", 11, "only one case in so many may have weeks of past")
 )
-
-func hasLongPast(t *testing.T, c populationtest.Case) bool {
-	p, pop := c.Load(t)
-	roster := must.Have(population.Bind(pop.Manifest, pop.Chunks, p, must.Have(keyset.Build(p)), 1))
-	return roster.Timeline().Origin < -max(p.End, 20*input.Day)
-}
 
 // In these, a slow clock's hold-down may be restarted by a site that is faster than the resolver's home.
 func TestSkippingHeedsTheFastestSite(t *testing.T) {
@@ -46,33 +39,32 @@ func TestSkippingHeedsTheFastestSite(t *testing.T) {
 
 // Every resolver of every case is compared to the plan's end: its records, and each time that it fails.
 func TestSkippingChangesNothing(t *testing.T) {
-	var drawn, taken, stepped, played, followed, reached, legs, settled, defeats atomic.Int64
+	var taken, stepped, played, followed, reached, legs, settled, defeats atomic.Int64
 	t.Cleanup(func() {
-		t.Logf("%d events, in %d steps, of which %d took an edge, in %d of the %d cases compared",
-			stepped.Load(), played.Load(), followed.Load(), reached.Load(), taken.Load())
+		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases",
+			stepped.Load(), played.Load(), followed.Load(), reached.Load())
 		t.Logf("%d legs were coasted, %d lulls settled, and overload failed %d times",
 			legs.Load(), settled.Load(), defeats.Load())
-		if taken.Load() >= 100 && (played.Load() > stepped.Load()*3/4 || reached.Load() < taken.Load()*3/4 ||
-			min(legs.Load(), 10*settled.Load(), defeats.Load()) < taken.Load()) {
+		if *cases >= 100 && (played.Load() > stepped.Load()*3/4 || reached.Load() < int64(*cases)*3/4 ||
+			min(legs.Load(), 10*settled.Load(), defeats.Load()) < int64(*cases)) {
 			t.Error("too little was skipped, or learned, for this test to mean anything")
 		}
 	})
 	for range runtime.GOMAXPROCS(0) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
-			for n := uint64(drawn.Add(1)); n <= *cases; n = uint64(drawn.Add(1)) {
+			for n := uint64(taken.Add(1)); n <= *cases; n = uint64(taken.Add(1)) {
 				seed := *firstCase + n - 1
 				c := populationtest.Brief(seed, []int{12, 12, 12, 60}[seed%4])
-				if seed%200 == 0 {
+				if seed%(20**costly) == 0 {
 					c = populationtest.Sized(seed, 3)
 				}
 				if seed%3 == 0 {
 					c = c.Flooded(seed)
 				}
-				if seed%*longPasts != 0 && hasLongPast(t, c) {
-					continue
+				if seed%*costly != 0 {
+					c = c.Recent()
 				}
-				taken.Add(1)
 				work, err := compare(t, c, seed)
 				if err != nil {
 					t.Errorf("case %d: %v\n%s", seed, err, c.Plan)

@@ -19,7 +19,7 @@ func TestAStandInDoesWhatTheRulesDo(t *testing.T) {
 	defeats := 0
 	for seed := range *resolver.StandInCases {
 		var audit resolver.Audit
-		c := populationtest.Brief(seed+1, 12)
+		c := populationtest.Brief(seed+1, 12).Recent()
 		if seed%3 == 0 {
 			c = c.Flooded(seed)
 		}

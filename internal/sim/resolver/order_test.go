@@ -34,7 +34,7 @@ func TestReorderingUpstreamsChangesNoRecord(t *testing.T) {
 	var reordered atomic.Int64
 	parallel.For(*orderCases, func(n int) {
 		seed := *firstOrderCase + uint64(n)
-		c, random := populationtest.Brief(seed, 12), rand.New(rand.NewPCG(seed, 1034))
+		c, random := populationtest.Brief(seed, 12).Recent(), rand.New(rand.NewPCG(seed, 1034))
 		other := c
 		other.Groups = upstreamList.ReplaceAllStringFunc(c.Groups, func(list string) string {
 			items := upstreamItem.FindAllString(list, -1)

@@ -72,6 +72,6 @@ func WithChains(c populationtest.Case, seed uint64) populationtest.Case {
 	relay := func() string { return oneOf(g, "dnsmasq", "dnsmasq", g.software()) }
 	return withGroups(c, group("top", g.between(1, 6), relay())+
 		group("middle", g.between(1, 12), relay(), "top", "top", "[top, top]")+
-		group("near", g.between(50, 600), g.software(), "top", "top", "[top, top]")+
-		group("far", g.between(50, 600), g.software(), "middle", "middle", "[top, middle]"))
+		group("near", g.between(20, 600), g.software(), "top", "top", "[top, top]")+
+		group("far", g.between(20, 600), g.software(), "middle", "middle", "[top, middle]"))
 }

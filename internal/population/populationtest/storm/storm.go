@@ -29,13 +29,13 @@ type generator struct {
 }
 
 // New draws a few thousand resolvers, and a plan of up to three days.
-func New(seed uint64) populationtest.Case { return Large(seed, 0) }
+func New(seed uint64) populationtest.Case { return Sized(seed, 0) }
 
 // Plain is New without mends, evidence or very unequal users.
 func Plain(seed uint64) populationtest.Case { return drawInputs(seed, nil) }
 
-// Large draws from so many resolvers to twice as many, and a plan of up to six hours.
-func Large(seed uint64, resolvers int) populationtest.Case {
+// Sized draws from so many resolvers to twice as many, and a plan of up to six hours.
+func Sized(seed uint64, resolvers int) populationtest.Case {
 	return drawInputs(seed, &generator{Rand: rand.New(rand.NewPCG(seed, 29)), resolvers: resolvers})
 }
 
