@@ -46,7 +46,7 @@ func (s *search) pullTogether(ctx context.Context, some []lever, result *Result,
 		forks[i] = s.fork()
 		forks[i].begin(l.doing, 1/float64(len(levers)+1))
 		group.Go(func() (err error) {
-			found[i], err = forks[i].beyondLuck(searching, l)
+			found[i], err = forks[i].playLast(searching, l)
 			forks[i].show(1, l.doing)
 			return err
 		})

@@ -200,7 +200,7 @@ func TestWhereNothingHelpsItShowsTheClosestAndWhomToTest(t *testing.T) {
 func TestARealRolloverKeepsItsPast(t *testing.T) {
 	t.Parallel()
 	const fleet = `groups:
-  - {name: fleet, count: 60, restarts: {at: 70d}, anchors: [K1, K2]}
+  - {name: fleet, count: 60, restarts: {at: 115d}, anchors: [K1, K2]}
   - {name: slow, count: 1, users: 40, updates: manual, installs: [{at: 64d, anchors: [K1, K2]}]}`
 	for _, c := range []struct {
 		sites string
