@@ -59,6 +59,10 @@ func (l *Link) dates() []int64 {
 	}
 	for _, mend := range l.Mends {
 		dates = append(dates, mend.At)
+		// One that has always run accepted its key long ago, so setting its clock back leaves that in the past.
+		if l.Born == keyset.Always && l.Profile.DistrustsLaterKeys && mend.Then.ClockOffset < l.ClockOffset {
+			dates = append(dates, min(mend.At, 0)-holdDown)
+		}
 	}
 	for _, look := range l.looks() {
 		if look.Observed {

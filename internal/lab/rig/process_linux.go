@@ -41,11 +41,15 @@ func startProcess(command *exec.Cmd, forks bool) (*process, error) {
 }
 
 func (p *process) kill() {
+	children := p.children()
 	_ = unix.Kill(-p.command.Process.Pid, unix.SIGKILL) // Its children too. It may have exited already.
 	if err := p.command.Wait(); p.exited {
 		fmt.Fprintf(os.Stderr, "%s had ended by itself: %v\n", p.command.Path, err)
 	}
 	p.forgetThreads()
+	for slices.ContainsFunc(children, isAlive) { // Each holds the port until it has ended.
+		time.Sleep(time.Millisecond)
+	}
 }
 
 func (p *process) forgetThreads() {
@@ -94,16 +98,21 @@ func (p *process) children() (ids []int) {
 	return ids
 }
 
-// isAwake reports whether a process with one thread is doing anything but waiting.
-func isAwake(id int) bool {
+// stateOf returns that of a process with one thread, or zero if it is gone.
+func stateOf(id int) byte {
 	stat, err := os.Open(fmt.Sprintf("/proc/%d/stat", id))
 	if err != nil {
-		return true // It has just ended, which its parent has yet to notice.
+		return 0
 	}
 	defer stat.Close()
 	state, _ := threadState(stat)
-	return state != 'S' && state != 'Z'
+	return state
 }
+
+// isAwake reports whether a child is doing anything but waiting. If it has just gone, its parent has yet to notice.
+func isAwake(id int) bool { return !slices.Contains([]byte("SZ"), stateOf(id)) }
+
+func isAlive(id int) bool { return !slices.Contains([]byte{0, 'Z'}, stateOf(id)) }
 
 // yield lets the resolvers, which share our processor, run first.
 func yield() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }
