@@ -119,6 +119,17 @@ These are from seeds 45307 and 93251. Each was tried again with one thing change
 | `unbound-136` | The lab restarts a resolver to give it a state, which ended the sleep that its clock had caused. Without `learned`, every phase agrees. |
 | `dnsmasq-76` | Its clock was 15 days ahead, and it recovered in the very second of each signing. So its dnsmasq cache seems to pass each query for the key set on. [It does, and the model now has that](bugs/dnsmasq-cache-handed-on-its-copy.md). |
 
+## Held-out runs of model 5
+
+The generator now draws [the root's transport](root-transport.md) and up to 13 sites. Seeds 4201 to 4203 gave 780 scenarios without a miss. Seeds 90410 and 90411 gave 2,040, with two:
+
+| Scenario | What the trials showed |
+|---|---|
+| `unbound-44`, Debian 12 | [A bogus reply makes Unbound set the CD bit.](bugs/bogus-reply-brings-cd.md) |
+| `bind-75`, Debian 13 | Its clock was 13 days ahead, and a mend set it back on day 10. In the lab it had accepted its anchor only at the plan's start, which was then in its future, so it trusted nothing. One that has always run has an older anchor. Begun a hold-down earlier, it agrees in every phase. |
+
+A repeat of the second stopped with a port in use, as two dnsmasqs were switched off. Their children for TCP hold the port too, so the lab now waits for those to end.
+
 ## A BIND that starts 400 days behind
 
 Unlike model 3, model 4 lets it recover if its keys are older than that, by `published_since` or an observation. With a key published 395 days before the start, real BINDs of both

@@ -24,6 +24,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [bind-stays-on-udp](bind-stays-on-udp.md) | A BIND that loses fragments was sure to get past a stale site |
 | [bind-that-wakes-late](bind-that-wakes-late.md) | A BIND that woke a second late stopped probing, but only in the lab |
 | [blanket-settings-erased-fixed-anchors](blanket-settings-erased-fixed-anchors.md) | An empty, drawn or repeated `--set` erased bad news |
+| [bogus-reply-brings-cd](bogus-reply-brings-cd.md) | An Unbound validated although both its caches could give it an expired set |
 | [burst-at-a-full-site-scatters](burst-at-a-full-site-scatters.md) | With exact timers at a full site, the seconds of failure were 11 to 40 times too low |
 | [cache-handed-on-better-than-it-held](cache-handed-on-better-than-it-held.md) | A shared cache handed on more than the real one can |
 | [cache-limits-were-forgotten-across-imports](cache-limits-were-forgotten-across-imports.md) | A cache's limits were forgotten unless its clients were in the same import |

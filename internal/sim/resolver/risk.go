@@ -59,7 +59,12 @@ func (r *Resolver) weighOffers(now int64) {
 	was := f.exposure
 	f.exposure = exposure{exposed: was.exposed}
 	if f.exposed {
-		r.weighEachUpstream(now, cmp.Or(was.timesOutAt, now+int64(r.route.Tries-1)*r.profile.TryGap, 1))
+		timesOutAt := cmp.Or(was.timesOutAt, now+int64(r.route.Tries-1)*r.profile.TryGap, 1)
+		r.weighEachUpstream(now, timesOutAt)
+		// After one cache's bogus reply it asks the others with the CD bit, which opens more of their offers.
+		if f.mayReject && r.profile.AsksWithoutCDFirst && !f.metError && len(r.Upstreams) > 1 {
+			r.weighEachUpstream(now, timesOutAt)
+		}
 	}
 	if was.aftermath != 0 && !r.reached(now, was.recoversAt) {
 		f.aftermath, f.recoversAt = was.aftermath, was.recoversAt
@@ -170,7 +175,7 @@ func (r *Resolver) weighAnswer(answer *UpstreamAnswer, cache int, now int64) (h 
 func (r *Resolver) mayGet(kind offerKind, answer *UpstreamAnswer, got *reply) bool {
 	switch kind { //nolint:exhaustive // Anybody can meet the others.
 	case firstReply, uncheckedSet:
-		return r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || r.forwarding.metError)
+		return r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || r.forwarding.metError || r.forwarding.mayReject)
 	case repeatedSet:
 		return r.automatic
 	case servfailUnlessCD:
