@@ -2,6 +2,7 @@ package lab
 
 import (
 	"fmt"
+	"strings"
 
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/plan"
@@ -28,14 +29,14 @@ func (g *generator) siteList(sites []string) string {
 		return fields + pick(g.wire, "", ", cookies: false")
 	}
 	usual, mixed := server(), g.wire.percent(25)
-	text := "sites:\n"
+	var text strings.Builder
 	for _, site := range sites {
 		if mixed {
 			usual = server()
 		}
-		text += "  - {" + site + usual + "}\n"
+		fmt.Fprintf(&text, "  - {%s%s}\n", site, usual)
 	}
-	return text
+	return "sites:\n" + text.String()
 }
 
 // rootTrouble draws at most one thing that changes the root's answers between the plan's steps.
