@@ -39,6 +39,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [promises](promises.md) | How a mend gets a date, so that a remedy holds as it is asked |
 | [sensitivity](sensitivity.md) | How many assumptions are varied quickly |
 | [play-budget](play-budget.md) | Which runs are played to the end, and how a run says so |
+| [console-writes](console-writes.md) | How the console tries changes |
 | [needless-work](needless-work.md) | Which work a search, a sweep or a back-out need not do |
 
 | The replicated journal | Decides |

@@ -24,6 +24,19 @@ Each amendment now saves its last install, unless an earlier one covers it. A co
 
 The export gathered every chunk first, and `--verify` read the whole file, up to 2 GiB. Both now stream the same JSON, so earlier exports still verify. An archive would have been simpler to stream, but it would have been a second format to keep for ever.
 
+## What a question reads
+
+These are processor seconds on a busy machine, measured once each.
+
+| Change | Measured on | Before | After |
+|---|---|--:|--:|
+| Read only the ids, groups, owners and users, in batches, and only of shards whose records matter | `owners`, 2 million rows | 12 | 4 |
+| Skip the layers of facts unless an update changed one of those in the chunk | `owners`, 200,000 rows, after four updates of 40% | 1.1 | 0.65 |
+
+An index of owners would make one owner's verdicts nearly free, but every update would have to keep it. Opening the chunks is the largest part of what is left.
+
+`observe` watched each resolver through all sealed phases, and a watched resolver cannot use the automaton. It now plays unwatched up to the days of the signals, and stops after them. It also drew the whole inventory once more to find the caches, which took 4.6 of 41 processor seconds. What is left is mostly the replay itself, which a rehearsal pays too. Keeping each resolver's keys by day with its records would avoid that, at a cost to every rehearsal.
+
 ## Who answers questions
 
 | Option | Result |
