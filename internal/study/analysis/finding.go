@@ -87,6 +87,7 @@ func completePhases(ctx context.Context, run *records.Run, step string) ([]*reco
 var recordRoom = sync.Pool{New: func() any { return new([plan.MaxSteps + 1][]verdict.Record) }}
 
 // findTroubles returns a finding for each of a shard's resolvers that has any trouble, or is unknown.
+// It leaves to identify whose they are.
 func findTroubles(run *records.Run, phases []*records.Phase, number int) ([]Finding, error) {
 	var err error
 	byPhase := recordRoom.Get().(*[plan.MaxSteps + 1][]verdict.Record)
@@ -120,7 +121,7 @@ func findTroubles(run *records.Run, phases []*records.Phase, number int) ([]Find
 			findings = append(findings, newFinding(run, phases, first+i, life, worst))
 		}
 	}
-	return findings, identify(run, phases, number, findings)
+	return findings, nil
 }
 
 // worstTrouble takes a resolver's record for each of the phases, and clears the risks whose outcome they show.

@@ -171,6 +171,9 @@ func (r *ranking) eachFinding(ctx context.Context, wanted func(shard int) bool, 
 		if wanted(shard) {
 			findings, err = findTroubles(r.run, r.phases, shard)
 		}
+		if err == nil {
+			err = identify(r.run, r.phases, shard, findings)
+		}
 		return func() error {
 			for _, finding := range findings {
 				visit(finding)

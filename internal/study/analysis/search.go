@@ -19,27 +19,37 @@ type SearchQuery struct {
 }
 
 func (q SearchQuery) matches(r records.Resolver) bool {
-	contains := func(text string) bool { return strings.Contains(strings.ToLower(text), strings.ToLower(q.Text)) }
-	return (q.Owner == "" || r.Owner == q.Owner) && (contains(r.ID) || contains(r.Group) || contains(r.Owner))
+	part := strings.ToLower(q.Text)
+	contains := func(text string) bool { return strings.Contains(strings.ToLower(text), part) }
+	return (q.Owner == "" || r.Owner == q.Owner) &&
+		(part == "" || contains(r.ID) || contains(r.Group) || contains(r.Owner))
 }
 
 // closeness is 2 if the text is the whole name of a resolver's owner, 1 if it is that of its group, and otherwise 0.
-func (q SearchQuery) closeness(f *Finding) int {
+func (q SearchQuery) closeness(r records.Resolver) int {
 	if q.Text == "" {
 		return 0
 	}
-	return slices.IndexFunc([]string{f.Group, f.Owner}, func(name string) bool {
+	return slices.IndexFunc([]string{r.Group, r.Owner}, func(name string) bool {
 		return strings.EqualFold(name, q.Text)
 	}) + 1
 }
 
-// first sorts findings, and returns up to n of them. Equal ones keep the population's order.
-func (q SearchQuery) first(findings []Finding, n int) []Finding {
-	slices.SortStableFunc(findings, func(a, b Finding) int {
-		return cmp.Or(cmp.Compare(q.closeness(&b), q.closeness(&a)), cmp.Compare(b.Trouble, a.Trouble),
-			cmp.Compare(b.Users, a.Users))
+// A hit is a resolver that matches, with all that decides its place in the list.
+type hit struct {
+	closeness, index int
+	trouble          Trouble
+	users            int64
+	finding          *Finding
+}
+
+// firstHits sorts some, and returns up to n of them. Equal ones keep the population's order.
+func firstHits(hits []hit, n int) []hit {
+	slices.SortFunc(hits, func(a, b hit) int {
+		return cmp.Or(b.closeness-a.closeness, int(b.trouble)-int(a.trouble), cmp.Compare(b.users, a.users),
+			a.index-b.index)
 	})
-	return findings[:min(len(findings), n)]
+	return hits[:min(len(hits), n)]
 }
 
 // Matches lists the resolvers that a search found.
@@ -59,47 +69,51 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 		return nil, err
 	}
 	result, wanted := &Matches{Run: run.Name, SearchQuery: query}, skip+n
-	var kept []Finding
+	var kept []hit
 	err = parallel.InOrder(ctx, run.Job.Shards(), func(shard int) (parallel.Commit, error) {
-		findings, err := searchShard(run, phases, shard, query)
-		var all Tally
-		for _, f := range findings {
-			all.add(f.Users)
-		}
-		findings = query.first(findings, wanted)
+		hits, all, err := query.inShard(run, phases, shard, wanted)
 		return func() error {
 			result.merge(all)
-			kept = append(kept, findings...)
+			kept = append(kept, hits...)
 			if len(kept)/2 > wanted {
-				kept = query.first(kept, wanted)
+				kept = firstHits(kept, wanted)
 			}
 			return nil
 		}, err
 	})
-	result.Findings = query.first(kept, wanted)[min(skip, len(kept)):]
+	for _, h := range firstHits(kept, wanted)[min(skip, len(kept)):] {
+		result.Findings = append(result.Findings, *h.finding)
+	}
 	return result, err
 }
 
-func searchShard(run *records.Run, phases []*records.Phase, number int, query SearchQuery) ([]Finding, error) {
+// inShard counts all that match, and spells out the first n.
+func (q SearchQuery) inShard(run *records.Run, phases []*records.Phase, number, n int) (_ []hit, all Tally, _ error) {
 	shard, err := run.Job.Roster().Listing(number)
 	if err != nil {
-		return nil, err
+		return nil, all, err
 	}
-	var findings []Finding
-	places := map[string]int{}
+	var hits []hit
 	for i := range shard.Len() {
-		if r := run.Describe(shard, i); query.matches(r) {
-			places[r.ID], findings = len(findings), append(findings, Finding{Resolver: r})
+		if r := run.Describe(shard, i); q.matches(r) {
+			hits = append(hits, hit{closeness: q.closeness(r), index: shard.First + i, users: r.Users})
+			all.add(r.Users)
 		}
 	}
-	if len(findings) == 0 {
-		return nil, nil
+	if len(hits) == 0 {
+		return nil, all, nil
 	}
 	troubled, err := findTroubles(run, phases, number)
-	for _, finding := range troubled {
-		if i, matches := places[finding.ID]; matches {
-			findings[i] = finding
+	byIndex := func(h hit, index int) int { return h.index - index }
+	for k := range troubled {
+		if i, matches := slices.BinarySearchFunc(hits, troubled[k].index, byIndex); matches {
+			hits[i].trouble, hits[i].finding = troubled[k].Trouble, &troubled[k]
 		}
 	}
-	return findings, err
+	hits = firstHits(hits, n)
+	for i, h := range hits {
+		hits[i].finding = new(*cmp.Or(h.finding, &Finding{}))
+		hits[i].finding.Resolver = run.Describe(shard, h.index-shard.First)
+	}
+	return hits, all, err
 }
