@@ -29,7 +29,7 @@ func Brief(seed uint64, resolvers int) Case {
 
 // Recent turns the days of a long past into hours. The plain scheduler would take ten times as long over those.
 func (c Case) Recent() Case {
-	hours := strings.NewReplacer("-29d", "-29h", "-45d", "-45h", "-90d", "-90h")
+	hours := strings.NewReplacer("-29d}", "-29h}", "-45d}", "-45h}", "-90d}", "-90h}")
 	c.Plan, c.Groups = hours.Replace(c.Plan), hours.Replace(c.Groups)
 	return c
 }
