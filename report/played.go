@@ -13,7 +13,7 @@ type Played struct {
 	// The records come from the first of the Lotteries. Events is what that had cost by the phase's end.
 	Lotteries int   `json:"lotteries"`
 	Events    int64 `json:"events"`
-	// Unfinished is set if a further lottery ended at its budget, so that a go could not be confirmed.
+	// Unfinished is set if a further lottery ended early, so that a go could not be confirmed.
 	Unfinished bool `json:"unfinished,omitempty"`
 	// WorstUsers and OverloadSeconds are only in stored reports of model 4, whose records did not come from the play.
 	WorstUsers      *int64 `json:"worst_users,omitempty"`

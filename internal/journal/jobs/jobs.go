@@ -49,8 +49,7 @@ func New(
 	case effort.NoBudget:
 		return job.WithBudget(engine.PlayAll - 1) // No play gets that far, but the census may be of a sample.
 	case effort.StopEarly:
-		const always, each = 200_000, 10 // Asking whether a go is still possible costs about as much.
-		return job.WithBudget(always + each*int64(m.Len()))
+		return job.StoppingEarly()
 	}
 	return job, nil
 }

@@ -43,6 +43,10 @@ func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []repo
 			if p.Played == nil {
 				p.Played = &report.Played{Lotteries: 1}
 			}
+			if r.Job.stopsEarly && report.Decisive(phases[:i+1]).Decision != report.Go {
+				p.Decision, p.Played.Unfinished = report.Undecided, true
+				continue
+			}
 			c.trials = append(c.trials, &trial{phase: i, report: p})
 		}
 	}

@@ -81,6 +81,9 @@ func (l luck) higherBars(t *trial, ownToo, othersToo bool) (bars []bar) {
 	worst := l.worst()
 	if own := l.cushion(t.own, extraPercent); own != nil && ownToo {
 		bars = append(bars, bar{t.own.Seed, own})
+		if !othersToo { // It may be out of reach by that much.
+			bars = append(bars, bar{t.own.Seed, l.cushion(t.own, 0)})
+		}
 	}
 	if !othersToo {
 		return bars

@@ -361,10 +361,10 @@ func firstBlocked(r report.Report) (phase int) {
 	return phase
 }
 
-// blockedPhases returns all that are not a go.
+// blockedPhases returns all that are not a go by a fault of their own.
 func (t *trial) blockedPhases() (numbers []int) {
 	for number, phase := range t.Phases {
-		if phase.Decision != report.Go {
+		if phase.Decision != report.Go && (phase.Played == nil || !phase.Played.Unfinished) {
 			numbers = append(numbers, number)
 		}
 	}

@@ -79,7 +79,7 @@ func (s *search) effortFor(key inputs) journal.Effort {
 		return s.run.Effort
 	case s.past > s.run.Saved || pastTrouble(s.run) != "": // A budget would end the play for what no longer counts.
 		return journal.Effort{NoBudget: true}
-	case s.strained:
+	case s.strained && s.past == 0:
 		return journal.Effort{StopEarly: true}
 	}
 	return journal.Effort{}
