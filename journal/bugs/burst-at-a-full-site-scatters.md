@@ -16,7 +16,7 @@ Two tries within the solver failed. With 2,200, 2,500, 3,000 and 4,000 resolvers
 - Exact pauses in the solver and the resolvers moved none of those figures by more than 1%.
 - More variance for the retries of exact timers fitted one layout of sites at a time. Sixteen times as much gave 1.07 in place of 0.34, but 1.47 in place of 0.56. For two equal sites it left 0.07 in place of 0.03, and one site alone was already right or too gloomy.
 
-**Second fix.** Where it is affordable, a play measures the shares. It begins with the resolvers as the solver's shares left them, and goes by their own draws. So they fare the same when they are replayed alone, and the records, `explain` and the phases' keys work as before. [The evidence](../../docs/evidence.md#measured-shares) has the figures. These were tried on the way:
+**Second fix.** Where it is affordable, a play measures the shares. It begins with the resolvers as the solver's shares left them, and goes by their own draws. So they fare the same when they are replayed alone, and the records, `explain` and the phases' keys work as before. The evidence has the figures. These were tried on the way:
 - Each second's served over offered, from a play with its own draws, was within 5% of the play in most layouts. But at a site of one query a second it had 0.25 of the harm, where the solver had 0.64. A resolver that is drawn again does not add itself to its second.
 - A truncated reply has one lot for the product of two shares. Rounded the wrong way, it flipped up to 2% of the tries, and the records were a quarter too gloomy. The later draws of a second were suspected first, wrongly.
 - With loss, measured shares alone gave 0.45 where the solver gave 0.61. So against them, loss and drops combine as in the play.
