@@ -97,7 +97,7 @@ func (c *Coordinator) rehearse(
 	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), From: c.checkpoint(run.Inputs)}
 	defer func() { c.leaveOff(ctx, run.Inputs, rehearsal.From, err) }()
 	if run.KeepsRecords() && run.Name != "" {
-		const soonest, rarely = 6 * time.Second, 20
+		const soonest, rarely = 10 * time.Second, 20
 		rehearsal.InterimDue = newInterval(soonest, rarely).isOver
 		rehearsal.Interim = func(interim engine.Interim) {
 			c.takeInterim(run.Name, led, job, slices.Clone(seals), interim)

@@ -11,7 +11,7 @@ import (
 
 // A sample is one resolver in thinning, but no fewer than smallest and no more than largest.
 const (
-	thinning          = 32
+	thinning          = 16
 	smallest, largest = 1 << 13, 1 << 15
 )
 

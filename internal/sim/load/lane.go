@@ -7,12 +7,15 @@ type lane struct {
 	// In the span latest it has latestShare, whatever its pages say.
 	latest      keyset.Span
 	latestShare Share
-	// cycle is as in a Guess.
-	cycle int64
+	// These are as in a Guess.
+	cycle, thenUntil int64
+	then             Share
 	// pages begins with the one numbered first. For each that is nil, so is any before the place in skips.
 	first int64
 	pages []*Page
 	skips []int32
+	// even holds the code of each page that has only one, and else zero. That spares a look at the page.
+	even []Code
 }
 
 func newLane(origin int64) lane {
@@ -24,11 +27,17 @@ func (l *lane) share(now int64) Share {
 		if now < l.latest.To {
 			return l.latestShare
 		}
+		if now < l.thenUntil {
+			return l.then
+		}
 		now -= l.repeated(now)
 	}
 	place := now>>PageBits - l.first
-	if uint64(place) >= uint64(len(l.pages)) || l.pages[place] == nil {
+	if uint64(place) >= uint64(len(l.even)) {
 		return All
+	}
+	if code := l.even[place]; code != 0 {
+		return code.Share()
 	}
 	return l.pages[place].share(now & (PageSeconds - 1))
 }
@@ -48,6 +57,8 @@ func (l *lane) until(now int64) int64 {
 		until = l.latest.From
 	} else if now < l.latest.To {
 		return l.latest.To
+	} else if now < l.thenUntil {
+		return l.thenUntil
 	} else if back := l.repeated(now); back > 0 {
 		return back + l.until(now-back)
 	}
@@ -77,8 +88,10 @@ func (l *lane) put(number int64, page *Page) {
 	}
 	for len(l.pages) <= place {
 		l.pages, l.skips = append(l.pages, nil), append(l.skips, int32(place))
+		l.even = append(l.even, CodeOfAll)
 	}
 	l.pages[place], l.skips[place] = page, int32(place+1)
+	l.even[place] = page.even()
 	for before := place - 1; before >= 0 && l.skips[before] > int32(place); before-- {
 		l.skips[before] = int32(place)
 	}
@@ -105,5 +118,6 @@ func (l *lane) write(until int64) {
 			l.put(at>>PageBits, page)
 		}
 		l.pages[place].add(at&(PageSeconds-1), l.latestShare.Code())
+		l.even[place] = l.pages[place].even()
 	}
 }

@@ -84,6 +84,17 @@ func (p *Page) add(at int64, code Code) {
 	}
 }
 
+// even returns its only code, or zero if it has several.
+func (p *Page) even() Code {
+	switch {
+	case p == nil:
+		return CodeOfAll
+	case len(p.codes) == 1:
+		return p.codes[0]
+	}
+	return 0
+}
+
 func (p *Page) share(at int64) Share {
 	word := at >> 6
 	return p.codes[int(p.before[word])+bits.OnesCount64(p.changes[word]<<(63-at&63))-1].Share()

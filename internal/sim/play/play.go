@@ -66,7 +66,8 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	p.Shares.Lottery = lottery
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
-			Play: p, number: number, first: from >> load.PageBits, overloadedSince: keyset.Never,
+			Play: p, number: number, first: from >> load.PageBits,
+			overloadedSince: keyset.Never, lastingSince: keyset.Never,
 			gauge: load.NewGauge(stage.Schedule, number, int64(stage.Resolvers), 1),
 		})
 	}

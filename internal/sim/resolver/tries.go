@@ -134,7 +134,7 @@ func (r *Resolver) pursue(f *outcome, kind Event, tell telling) (due int64) {
 	f.pending = false
 	for spare := r.spareTries(f, kind); f.try < spare; f.try++ {
 		at := f.timeOf(f.try)
-		g := r.Shares.RegimeAt(at)
+		g := r.regimeAt(at)
 		r.changesAt(g.To - (at - f.began))
 		site, like := r.aim(f, kind, g)
 		if f.try < f.first {

@@ -249,7 +249,7 @@ func (p *part) replaceLog(place int32, horizon int64) {
 		}
 		p.sites[place] |= 1 << t.Site
 		p.tell(place, &t, p.watched[t.Site], 1)
-		if !a.silent {
+		if !a.silent && !p.isWatched(&t) {
 			p.bounds[t.Site].add(&t, p.cue.Frontier)
 		}
 	}

@@ -122,6 +122,13 @@ func (p *part) bound() error {
 	return p.recount(sites, until)
 }
 
+// isWatched reports whether some tries all are, and so need no bound.
+func (t *Troupe) isWatched(tries *load.Tries) bool {
+	spans := t.watched[tries.Site]
+	return len(spans) > 0 && tries.Period != load.Flowing &&
+		spans[0].From <= max(int64(tries.First), t.cue.Frontier) && int64(tries.Last) < spans[0].To
+}
+
 // isLoose reports whether much has been added to any page that is near, and not watched.
 func (p *part) isLoose(site int) bool {
 	const harmless = 8 * load.PerSecond
@@ -177,7 +184,7 @@ func (p *part) tellBounds(site int, until int64) {
 func (p *part) recount(sites uint64, until int64) error {
 	for _, log := range p.logs(sites, until) {
 		for i := range log {
-			if t := &log[i]; sites>>t.Site&1 == 1 {
+			if t := &log[i]; sites>>t.Site&1 == 1 && !p.isWatched(t) {
 				p.bounds[t.Site].enter(t)
 			}
 		}
