@@ -32,6 +32,7 @@ These are processor seconds of single runs on a busy machine, so only large diff
 
 - **That a replay is in vain only if the same actor flips no later again.** A later flip wastes all that was logged after it. Windows grew to 48 days, and each flip replayed months.
 - **That the play could begin with a phase.** The sample's margin alone made `halvard` play 434 quiet days. It now begins at a second, after [a closer look](census.md).
+- **That a storm should be guessed apart from the overload that lasts beneath it.** `echoing-storm` at a tenth had 1.03 million flips with that, and 0.96 without: its hourly echoes flip the fleet either way. The commit "Look up even pages directly" has it, and the next takes it out.
 - **That huge pages would halve the cost.** They gained 8% on two inputs, and were left out.
 
 ## What is left

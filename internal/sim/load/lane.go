@@ -7,9 +7,8 @@ type lane struct {
 	// In the span latest it has latestShare, whatever its pages say.
 	latest      keyset.Span
 	latestShare Share
-	// These are as in a Guess.
-	cycle, thenUntil int64
-	then             Share
+	// cycle is as in a Guess.
+	cycle int64
 	// pages begins with the one numbered first. For each that is nil, so is any before the place in skips.
 	first int64
 	pages []*Page
@@ -26,9 +25,6 @@ func (l *lane) share(now int64) Share {
 	if now >= l.latest.From {
 		if now < l.latest.To {
 			return l.latestShare
-		}
-		if now < l.thenUntil {
-			return l.then
 		}
 		now -= l.repeated(now)
 	}
@@ -57,8 +53,6 @@ func (l *lane) until(now int64) int64 {
 		until = l.latest.From
 	} else if now < l.latest.To {
 		return l.latest.To
-	} else if now < l.thenUntil {
-		return l.thenUntil
 	} else if back := l.repeated(now); back > 0 {
 		return back + l.until(now-back)
 	}

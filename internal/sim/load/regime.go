@@ -148,15 +148,6 @@ func (s *Schedule) RegimeAt(now int64) *Regime {
 	return &s.regimes[low]
 }
 
-// SameUntil returns when the plan next changes what a site does.
-func (s *Schedule) SameUntil(site int, now int64) int64 {
-	same := s.RegimeAt(now).Sites[site]
-	for now < keyset.Never && s.RegimeAt(now).Sites[site] == same {
-		now = s.RegimeAt(now).To
-	}
-	return now
-}
-
 // NextLimit returns the first second, from a given one on, in which any of some sites has a limit.
 func (s *Schedule) NextLimit(sites uint64, now int64) int64 {
 	for now < keyset.Never && s.RegimeAt(now).Limited&sites == 0 {

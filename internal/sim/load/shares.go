@@ -69,25 +69,23 @@ func (s *Shares) Revisions() (all []Revision) {
 
 // A Guess gives a site some shares in a span, whatever its pages say.
 // Unless Cycle is zero, all later seconds repeat so many before the span.
-// Otherwise it has the shares Then from there, up to the second Until.
 type Guess struct {
 	keyset.Span
-	Cycle, Until int64
-	Shares, Then [keyset.Transports]Share
+	Cycle  int64
+	Shares [keyset.Transports]Share
 }
 
 // Guess replaces a site's.
 func (s *Shares) Guess(site int, g Guess) {
-	if g.From >= max(g.To, g.Until) && g.Cycle == 0 {
+	if g.From >= g.To && g.Cycle == 0 {
 		g.Span = keyset.Span{From: keyset.Never, To: keyset.Never}
 	}
 	for transport, share := range g.Shares {
 		l := &s.lanes[site][transport]
 		l.latest, l.latestShare = g.Span, share
-		l.then, l.thenUntil = g.Then[transport], g.Until
 		l.cycle = 0
 		if g.Cycle > 0 && l.nextDrop(g.From-g.Cycle) < g.From {
-			l.cycle, l.thenUntil = g.Cycle, g.To
+			l.cycle = g.Cycle
 		}
 	}
 }

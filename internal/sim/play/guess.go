@@ -1,30 +1,20 @@
 package play
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
 
 // guess returns what a site's shares may be from the window's end on. Storms that have come round once come round
-// again. Any other goes on for a while, and then gives way to the overload that lasts, if there is one.
-func (s *site) guess(window int64) load.Guess {
+// again. Any other overload goes on for as long again as it has lasted, and one that is no storm for much longer.
+func (s *site) guess(window int64) (g load.Guess) {
 	const atLeast, longestStorm, muchLonger = 256, 1 << 12, 16
-	g := load.Guess{
-		Span: keyset.Span{From: window, To: window}, Until: window, Cycle: s.storms.cycle(s.frontier),
-		Shares: s.sharesAt(window - 1),
+	g.Span, g.Cycle = keyset.Span{From: window, To: window}, s.storms.cycle(s.frontier)
+	for transport := range g.Shares {
+		g.Shares[transport] = s.Shares.Of(s.number, 1<<transport, window-1)
 	}
-	regime := s.Schedule.RegimeAt(window - 1)
-	g.Then = s.usualShares(keyset.Span{From: max(window-longestStorm, regime.From-longestStorm/4), To: window})
-	s.lastingSince = min(s.lastingSince, window-longestStorm)
-	if g.Then == noneDropped {
-		s.lastingSince = keyset.Never
-	} else {
-		g.Until = min(window+4*muchLonger*(window-s.lastingSince), s.Schedule.SameUntil(s.number, window-1))
-	}
-	if g.Shares == noneDropped {
+	if g.Shares == [...]load.Share{load.All, load.All} {
 		s.overloadedSince = keyset.Never
 		return g
 	}
@@ -33,30 +23,12 @@ func (s *site) guess(window int64) load.Guess {
 	if g.Cycle > 0 && min(now, then) > max(now, then)/4*3 {
 		return g
 	}
-	g.To += min(atLeast, int64(load.All/now-1)*muchLonger)
-	if g.Then == noneDropped {
-		g.To += max(window-s.overloadedSince, 0)
+	lasted := max(window-s.overloadedSince, 0)
+	g.To += lasted + min(atLeast, int64(load.All/now-1)*muchLonger)
+	if lasted > longestStorm {
+		g.To = max(g.To, min(window+muchLonger*lasted, s.Schedule.RegimeAt(window).To))
 	}
 	return g
-}
-
-var noneDropped = [...]load.Share{load.All, load.All}
-
-func (s *site) sharesAt(second int64) [keyset.Transports]load.Share {
-	return [...]load.Share{s.Shares.Of(s.number, load.OverUDP, second), s.Shares.Of(s.number, load.OverTCP, second)}
-}
-
-// usualShares returns the median of a few seconds in a span.
-func (s *site) usualShares(span keyset.Span) (usual [keyset.Transports]load.Share) {
-	var few [7]load.Share
-	for transport := range usual {
-		for i := range few {
-			few[i] = s.Shares.Of(s.number, 1<<transport, span.To-1-(span.To-span.From)*int64(i)/int64(len(few)))
-		}
-		slices.Sort(few[:])
-		usual[transport] = few[len(few)/2]
-	}
-	return usual
 }
 
 // storms holds a site's latest, in order: the times in which it dropped queries, and not for floods alone.

@@ -66,8 +66,7 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	p.Shares.Lottery = lottery
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
-			Play: p, number: number, first: from >> load.PageBits,
-			overloadedSince: keyset.Never, lastingSince: keyset.Never,
+			Play: p, number: number, first: from >> load.PageBits, overloadedSince: keyset.Never,
 			gauge: load.NewGauge(stage.Schedule, number, int64(stage.Resolvers), 1),
 		})
 	}

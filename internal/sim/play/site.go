@@ -23,8 +23,8 @@ type site struct {
 	// watched counts the pages that are, and spare holds empty blocks.
 	watched int
 	spare   []*block
-	// overloadedSince is when the drops began that go on at the window's end, and lastingSince when they became usual.
-	overloadedSince, lastingSince int64
+	// overloadedSince is when the drops began that go on at the window's end.
+	overloadedSince int64
 	// inVain counts the latest pages in a row that were watched, and had no drops.
 	inVain int
 	storms storms

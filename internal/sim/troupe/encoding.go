@@ -39,10 +39,8 @@ func (c *Cue) MarshalBinary() ([]byte, error) {
 	}
 	data = binary.AppendUvarint(data, uint64(len(c.Sites)))
 	for _, s := range c.Sites {
-		data = appendInts(data, s.Guess.From, s.Guess.To, s.Guess.Cycle, s.Guess.Until)
-		for transport := range keyset.Transports {
-			data = appendInts(data, int64(s.Guess.Shares[transport]), int64(s.Guess.Then[transport]))
-		}
+		data = appendInts(data, s.Guess.From, s.Guess.To, s.Guess.Cycle)
+		data = appendInts(data, int64(s.Guess.Shares[0]), int64(s.Guess.Shares[1]))
 		data = binary.AppendUvarint(appendFlag(data, s.Tight), uint64(len(s.Watch)))
 		for _, span := range s.Watch {
 			data = appendInts(data, span.From, span.To)
@@ -63,10 +61,8 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 	c.Sites = make([]Orders, in.Count())
 	for i := range c.Sites {
 		s := &c.Sites[i]
-		s.Guess = load.Guess{Span: keyset.Span{From: in.Int(), To: in.Int()}, Cycle: in.Int(), Until: in.Int()}
-		for transport := range keyset.Transports {
-			s.Guess.Shares[transport], s.Guess.Then[transport] = load.Share(in.Int()), load.Share(in.Int())
-		}
+		s.Guess.Span, s.Guess.Cycle = keyset.Span{From: in.Int(), To: in.Int()}, in.Int()
+		s.Guess.Shares = [...]load.Share{load.Share(in.Int()), load.Share(in.Int())}
 		s.Tight = in.Byte() == 1
 		for range in.Count() {
 			s.Watch = append(s.Watch, keyset.Span{From: in.Int(), To: in.Int()})
