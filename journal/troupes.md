@@ -27,6 +27,7 @@ These are processor seconds of single runs on a busy machine, so only large diff
 | A drop that only delays a fetch is handled without the automaton | `halvard`'s verdicts: 48 | 40 |
 | Sparse tries are counted in folded pages | 33 for 43% of `halvard` | 21 for all of it |
 | Tickets wait in chapters of 16 pages, and not in their slots | `halvard`: 14 | 10.5 |
+| An actor that flips often runs only a few TTLs ahead, and another site is drawn by a search | 100 resolvers at a starved site, one of 64: 83 | 25, both projected from 12 s |
 
 ## Wrong guesses
 

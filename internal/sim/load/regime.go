@@ -12,6 +12,8 @@ type Regime struct {
 	Sites []Site
 	// Limited has a bit for each site that has a limit.
 	Limited uint64
+	// pulled holds the sum of the sites' shares up to each, unless any is out.
+	pulled []int64
 }
 
 // Site is what the plan has one do in a Regime.
@@ -115,6 +117,13 @@ func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {
 			}
 		}
 		g.To = min(g.To, until)
+	}
+	if !slices.ContainsFunc(g.Sites, func(s Site) bool { return s.Out != 0 }) {
+		var sum int64
+		for _, site := range g.Sites {
+			sum += site.Share
+			g.pulled = append(g.pulled, sum)
+		}
 	}
 	return g
 }

@@ -1,6 +1,8 @@
 package load
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 )
@@ -71,6 +73,14 @@ func (g *Regime) pulls(r *Route, try int) (total int64) {
 
 // Elsewhere makes the n-th draw of where a try goes in place of home. It stays there if no other site is in service.
 func (g *Regime) Elsewhere(r *Route, try int, key draw.Key, n int64) int {
+	if home := g.Sites[r.Home].Share; g.pulled != nil && !r.Pinned && g.pulled[len(g.Sites)-1] > home {
+		lot := key.Below(n, g.pulled[len(g.Sites)-1]-home)
+		if lot >= g.pulled[r.Home]-home {
+			lot += home
+		}
+		site, _ := slices.BinarySearch(g.pulled, lot+1)
+		return site
+	}
 	total := g.pulls(r, try)
 	if total == 0 {
 		return int(r.Home)

@@ -65,7 +65,17 @@ type part struct {
 	fetched int32
 }
 
-const nearest, furthest = 16, 256
+// A flip halves a reach, to no more than wary, and each log that is used up doubles it.
+const wary, furthest = 64, 256
+
+// nearest is the least reach. Few actors stay in the processor's cache, and so cost little to play again.
+func (p *part) nearest() int32 {
+	const few = 1 << 9
+	if len(p.actors) < few {
+		return 4
+	}
+	return 16
+}
 
 func newPart(t *Troupe, actors, peers int) *part {
 	const bytesPerReach = 12
@@ -76,7 +86,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		summoned: make(places, actors/64+1), suspect: make(places, actors/64+1),
 		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
 		player:   fastforward.Player{Scene: t.scene},
-		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, nearest), furthest)),
+		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, wary/4), furthest)),
 		spare:    half / int64(peers) / bytesPerCheckpoint,
 	}
 	p.firstChapter = keyset.Always
@@ -185,6 +195,9 @@ func (p *part) play(place int32) error {
 		return err
 	}
 	limit := p.Until
+	if reach := p.reachOf(a); reach < wary { // Even one step can log a whole cycle of restarts.
+		limit = min(limit, p.cue.Ahead+int64(reach)*p.ttl)
+	}
 	for _, index := range player.Caches() {
 		if c := p.caches[index]; c != nil {
 			limit = min(limit, c.horizon)

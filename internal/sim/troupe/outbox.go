@@ -68,8 +68,19 @@ func (p *part) watch() {
 	}
 }
 
-// tell adds those of an actor's tries that lie in some spans, or with a sign of -1 withdraws them.
-// It issues a ticket for each that is added and taken to be answered, and returns their number.
+// catchUp issues the tickets that are overdue.
+func (p *part) catchUp() {
+	for place, log := range p.logs(p.overdue, keyset.Never) {
+		for i := range log {
+			if site := log[i].Site; p.overdue>>site&1 == 1 {
+				p.tell(place, &log[i], p.watched[site], 0)
+			}
+		}
+	}
+}
+
+// tell adds those of an actor's tries that lie in some spans, so many times: -1 withdraws them.
+// Otherwise it issues a ticket for each that is taken to be answered, and returns their number.
 func (p *part) tell(place int32, t *load.Tries, spans []keyset.Span, sign load.Rate) (tries int) {
 	if len(spans) == 0 || int64(t.Last) < spans[0].From || int64(t.First) >= spans[len(spans)-1].To {
 		return 0
@@ -89,7 +100,7 @@ func (p *part) tell(place int32, t *load.Tries, spans []keyset.Span, sign load.R
 			p.outbox.add(at-1, t.Site, of+Ebb, -amount)
 		default:
 			p.outbox.add(at, t.Site, of, amount)
-			if sign > 0 && t.Answered != 0 {
+			if sign >= 0 && t.Answered != 0 && p.unticketed>>t.Site&1 == 0 {
 				lot := p.shares.Lots(a.key, t.Answered-1).Of(at)
 				p.issue(place, load.Draw{At: int32(at), Least: lot + 1, Most: load.All, Site: t.Site, Way: t.Way})
 			}

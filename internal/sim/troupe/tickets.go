@@ -119,7 +119,8 @@ func (p *part) hasMuchToDo() bool {
 	const worthSharing, perPlay = 1 << 13, 1 << 8
 	cue, work := &p.cue, perPlay*len(p.flipped)
 	for site, orders := range cue.Sites {
-		if cue.Afresh || len(orders.Watch) > 0 || site < len(p.bounds) && p.bounds[site].until < cue.Ahead {
+		if cue.Afresh || p.overdue != 0 ||
+			len(orders.Watch) > 0 || site < len(p.bounds) && p.bounds[site].until < cue.Ahead {
 			return true
 		}
 	}
@@ -193,7 +194,7 @@ func (p *part) check() {
 		if f.at <= a.flippedAt {
 			p.found.InVain++
 		}
-		a.reach, a.flippedAt = max(min(a.reach/2, 4*nearest), nearest), f.at
+		a.reach, a.flippedAt = max(min(a.reach/2, wary), p.nearest()), f.at
 	}
 	for _, f := range p.flipped {
 		p.suspect.remove(f.place)

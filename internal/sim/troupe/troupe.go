@@ -46,8 +46,13 @@ type Troupe struct {
 	scene  *fastforward.Scene
 	cast
 	cue Cue
+	// ttl is that of the key set at the frontier.
+	ttl int64
 	// watched holds the spans in which each site's load is told to the second. They are in order, and apart.
 	watched [][]keyset.Span
+	// unticketed has a bit for each site whose answered tries get no tickets, since it is not expected to drop any.
+	// overdue has one for each at which the cue has ended that.
+	unticketed, overdue uint64
 	// All logs reach the second extended. Tickets before checked held under the last cue's shares, and unchecked is
 	// where they may not under this one's.
 	extended, checked int64
@@ -83,7 +88,7 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 }
 
 func (t *Troupe) take(cue *Cue) {
-	t.cue = *cue
+	t.cue, t.ttl = *cue, t.Root.Sets[t.Root.SetAt(cue.Frontier)].TTL
 	if cue.Afresh {
 		t.shares.Clear()
 		t.watched, t.checked = make([][]keyset.Span, len(t.Root.Sites)), cue.Frontier
@@ -95,7 +100,13 @@ func (t *Troupe) take(cue *Cue) {
 		t.unchecked = append(t.unchecked, keyset.Span{From: max(r.From, cue.Frontier), To: min(pageEnds, cue.Window)})
 	}
 	t.unchecked = keyset.Merge(slices.DeleteFunc(t.unchecked, func(s keyset.Span) bool { return s.From >= s.To }))
+	was := t.unticketed
+	t.unticketed = 0
 	for site, orders := range cue.Sites {
+		t.shares.Guess(site, load.Guess{})
+		if orders.Tight && t.shares.NextDrop(site, load.OverBoth, cue.Frontier) == keyset.Never {
+			t.unticketed |= 1 << site
+		}
 		t.shares.Guess(site, orders.Guess)
 		spans := t.watched[site]
 		for len(spans) > 0 && spans[0].To <= cue.Frontier {
@@ -106,11 +117,13 @@ func (t *Troupe) take(cue *Cue) {
 		}
 		t.watched[site] = spans
 	}
+	t.overdue = was &^ t.unticketed
 }
 
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
 func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.begin(ctx)
+	p.catchUp()
 	p.check()
 	for _, c := range played {
 		for _, place := range p.clients[c.index] {
