@@ -5,6 +5,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // A shrinking lowers the capacities of a go for as long as it stays one.
@@ -15,6 +20,8 @@ type shrinking struct {
 	floors map[lane]int64
 	// notch is the ratio of two capacities that are not worth telling apart.
 	notch float64
+	// If frugal is set, a capacity whose overload takes long to play counts as too little.
+	frugal bool
 	// together holds the trials in which all lanes were lowered in proportion.
 	together []*trial
 }
@@ -89,6 +96,7 @@ func (z *shrinking) scale(ctx context.Context, ways []leeway) (tried []*trial, e
 		least = min(least, float64(max(way.least, 1))/float64(way.most))
 	}
 	enough, tooLittle := 1.0, 0.0
+	var nearest *trial
 	for enough > least && enough > tooLittle*z.notch {
 		part := max(enough/stride, least)
 		if tooLittle > 0 {
@@ -96,17 +104,18 @@ func (z *shrinking) scale(ctx context.Context, ways []leeway) (tried []*trial, e
 		}
 		t, err := z.tryPart(ctx, ways, part)
 		switch {
-		case t == nil:
+		case t == nil || err != nil:
 			return tried, err
 		case t.isGo():
 			enough = part
 		default:
-			tooLittle = part
+			tooLittle, nearest = part, t
 		}
-		if !slices.Contains(tried, t) {
+		if t != unplayed && !slices.Contains(tried, t) {
 			tried = append(tried, t)
 		}
 	}
+	z.cutShort = z.cutShort || nearest == unplayed
 	return tried, nil
 }
 
@@ -118,9 +127,30 @@ func (z *shrinking) tryPart(ctx context.Context, ways []leeway, part float64) (*
 	}
 	bare := *z.best.plan
 	bare.Sites = z.plan.Sites
-	t, err := z.try(ctx, z.best.withPlan(z.withCapacity(&bare, floors)))
+	c := z.best.withPlan(z.withCapacity(&bare, floors))
+	if z.frugal && z.left > 0 {
+		if lasts, err := z.overloadLasts(ctx, c.plan); lasts || err != nil {
+			return unplayed, err
+		}
+	}
+	t, err := z.try(ctx, c)
 	if t.isGo() {
 		z.best, z.floors = t, floors
 	}
 	return t, err
+}
+
+// unplayed stands for a trial that a frugal search has passed over.
+var unplayed = new(trial)
+
+// overloadLasts reports whether a plan's play outruns a small budget. With limits, it could go on for hours as a go.
+func (z *shrinking) overloadLasts(ctx context.Context, p *plan.Plan) (bool, error) {
+	bare := *p
+	bare.Limits = nil
+	key := rehearsal{inputs{bare.Hash(), z.manifest.Hash()}, z.seeds[0]}
+	r, err := z.reports.Get(key, func() (report.Report, error) {
+		briefly := sweep.Manner{Effort: journal.Effort{StopEarly: true}}
+		return z.scratch.Rehearse(ctx, briefly, &bare, z.manifest, z.seeds[0])
+	})
+	return !r.PlayedUntil.IsZero(), err
 }

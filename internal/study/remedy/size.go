@@ -101,7 +101,7 @@ func Size(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*Sizing
 	return result, err
 }
 
-// toTheLeast reports whether it ran out of rehearsals.
+// toTheLeast reports whether it stopped short.
 func (z *shrinking) toTheLeast(ctx context.Context) (rough bool, err error) {
 	z.setNotch(wideNotch)
 	if err := z.takeBack(ctx); err != nil {
@@ -114,22 +114,25 @@ func (z *shrinking) toTheLeast(ctx context.Context) (rough bool, err error) {
 	if _, err := z.tryPart(ctx, ways, 1); err != nil {
 		return false, err
 	}
+	z.frugal = true
 	err = z.lower(ctx, ways)
 	if len(curve) > 0 { // One curve is about one set of lanes.
 		z.together = curve
 	}
-	return rough || z.cutShort, err
+	heldUp := func(way leeway) bool { return way.least > 1 && z.floors[way.lane] == way.least }
+	return rough || z.cutShort || slices.ContainsFunc(ways, heldUp), err
 }
 
-// spare returns the leeway of each lane that is used, and has gained nothing. None goes below the mean load of its
-// busiest day, since limits that allow such a lasting overload would have it played to the plan's end.
+// spare returns the leeway of each lane that is used, and has gained nothing. Each stays above the mean load of its
+// busiest day, with what unknown resolvers could add, since any less would be overloaded for good.
 func (z *shrinking) spare() (ways []leeway) {
 	for _, l := range lanesOf(z.plan) {
 		way, has := leeway{lane: l, least: 1}, z.lowest(z.best.plan, l)
 		for _, load := range loadOf(z.best.Report, l)[z.fixed:] {
 			way.most = min(max(way.most, withHeadroom(max(load.Needed, load.Peak))), has)
+			inDoubt := max(load.Needed*2/3-load.Peak, 0) // Needed is half as much again as the most that could be sent.
 			for _, queries := range load.Daily {
-				way.least = max(way.least, (queries+input.Day-1)/input.Day)
+				way.least = max(way.least, withHeadroom(inDoubt+(queries+input.Day-1)/input.Day))
 			}
 		}
 		if way.least <= way.most && has == z.lowest(z.plan, l) {
@@ -190,7 +193,7 @@ func (z *Sizing) Outcome() string {
 		text += " The sites change on " + display.Time(z.CapacityFrom) + "."
 	}
 	if z.Rough {
-		text += " The search stopped at its limit of rehearsals, so some sites may do with less."
+		text += " Some sites may do with less: the search keeps clear of lasting overload, and has few tries."
 	}
 	return text
 }

@@ -63,6 +63,16 @@ func TestSizeIsAGoAndMuchLessIsNone(t *testing.T) {
 	}
 }
 
+func TestSizeKeepsClearOfALastingOverloadThatTheLimitsAllow(t *testing.T) {
+	t.Parallel()
+	text := strings.NewReplacer("2%}", "2%, except: [overload]}", "ttl: 48h", "ttl: 1m").Replace(fewHours)
+	svc := servicetest.Eager{Cluster: servicetest.New()}
+	run := svc.Start(t, service.RehearseRequest{Run: "first"}, text, groups("groups: [{name: g, count: 600}]"))
+	if result := sizeOf(t, svc, run); !result.Rough || *result.Sites[0].UDP <= 600/60 {
+		t.Errorf("%s\n%s", result.Outcome(), result.Plan)
+	}
+}
+
 func TestSizeSaysWhatNoCapacityMends(t *testing.T) {
 	t.Parallel()
 	svc := servicetest.Eager{Cluster: servicetest.New()}
