@@ -31,7 +31,7 @@ type company struct {
 	*Coordinator
 	job     *engine.Job
 	order   link.Order
-	id      string
+	run, id string
 	casting engine.Casting
 	// seats holds those that are taken by their ID, and vacant the ranges that lack one.
 	seats    map[uint64]link.Seat
@@ -46,12 +46,12 @@ type company struct {
 }
 
 // cast returns the troupes for one of a job's plays.
-func (c *Coordinator) cast(job *engine.Job, order link.Order, casting engine.Casting) engine.Company {
+func (c *Coordinator) cast(run string, job *engine.Job, order link.Order, casting engine.Casting) engine.Company {
 	if job.Shards() < fewestShardsCast {
 		return job.Alone(casting, runtime.GOMAXPROCS(0))
 	}
 	own := &company{
-		Coordinator: c, job: job, order: order, id: rand.Text(), casting: casting,
+		Coordinator: c, job: job, order: order, run: run, id: rand.Text(), casting: casting,
 		seats: map[uint64]link.Seat{}, vacant: []dispatch.Range{{To: job.Shards()}}, quickest: dispatch.TickEvery,
 	}
 	return engine.Company{Cast: own.exchange, Slack: own.slack, Dismiss: own.dismiss}
@@ -61,6 +61,9 @@ func (c *company) send(ctx context.Context, order link.Play, shards dispatch.Ran
 	order.ID = c.id
 	w := work{order: c.order, shards: shards}
 	w.order.Play = &order
+	c.mu.Lock()
+	w.order.Priority = c.machine.Priority(c.run, c.order.Priority) // A play is not displaced, but takes its new place.
+	c.mu.Unlock()
 	return c.share(ctx, w)
 }
 

@@ -162,7 +162,9 @@ func (c *Coordinator) drive(
 		return result, err
 	}
 	c.buildOnLatest(ctx, run, rehearsal)
-	rehearsal.Cast = func(casting engine.Casting) engine.Company { return c.cast(rehearsal.Job, order, casting) }
+	rehearsal.Cast = func(casting engine.Casting) engine.Company {
+		return c.cast(run.Name, rehearsal.Job, order, casting)
+	}
 	const seldom = 30
 	rehearsal.SaveDue = newInterval(time.Second/2, seldom).isOver
 	rehearsal.Solved = func(checkpoint engine.Checkpoint) {

@@ -170,6 +170,14 @@ func (m *Machine) Written(name string, state journal.Run, err error) {
 	m.decide()
 }
 
+// Priority returns the present one of a run that is being computed, or else the given one.
+func (m *Machine) Priority(name string, given dispatch.Priority) dispatch.Priority {
+	if r := m.byName[name]; r != nil && r.computing != nil {
+		return r.computing.Priority
+	}
+	return given
+}
+
 // Interim takes the seals of a run's first phases, ahead of Computed.
 func (m *Machine) Interim(name string, seals []journal.Seal) {
 	if r := m.byName[name]; r != nil && r.computing != nil {
