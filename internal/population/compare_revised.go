@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
 )
 
 // Revises reports whether a population differs from an earlier one by facts at most. Compare then reads, and checks,
@@ -22,7 +24,8 @@ func (m *Manifest) Revises(earlier *Manifest) bool {
 		}
 		return []any{generated, m.Profiles, (&Manifest{Inventory: m.Inventory}).ChunkHashes()}
 	}
-	return len(m.Facts) > 0 && reflect.DeepEqual(registered(m), registered(earlier))
+	keepsFacts := len(m.Facts) > 0 || len(earlier.Facts) == 0 && len(m.Inventory) > 0
+	return keepsFacts && reflect.DeepEqual(registered(m), registered(earlier))
 }
 
 // hasGroupsOf reports whether no group of an earlier roster is gone.
@@ -40,7 +43,16 @@ func compareRevised(ctx context.Context, earlier, later *Roster) ([]Difference, 
 	var joined atomic.Int64
 	err := parallel.Each(ctx, len(parts), func(i int) error {
 		defer parts[i].packFalls()
-		return delta.inChunk(i, func(before, after *Shard) error {
+		parts[i].noteObserved(keyset.Always)
+		settles := func(was, is facts.Record) bool {
+			seen, prolongs := later.world.Prolongs(was, is)
+			if prolongs && seen != keyset.Always {
+				parts[i].Observed++
+				parts[i].noteObserved(seen)
+			}
+			return prolongs
+		}
+		return delta.inChunk(i, settles, func(before, after *Shard) error {
 			parts[i].compareExcerpts(before, after)
 			joined.Add(int64(after.Len() - before.Len()))
 			return nil

@@ -66,11 +66,18 @@ func (d *Delta) Each(ctx context.Context, most int, visit func(before, after *Sh
 	const headStart = 16 // It grants this part of them before any are read, since they may lie close together.
 	inventory, rows := d.later.manifest.Inventory, int64(d.later.total-d.later.generated)
 	var read, changed atomic.Int64
+	const readsPerRow = 64 // Reading so many rows costs about as much as a caller spends on a changed one.
+	if len(d.changedCaches) > 0 || d.Resizes() {
+		most -= int(rows / readsPerRow)
+	}
+	if most < 0 {
+		return ErrLargeDelta
+	}
 	return parallel.Each(ctx, len(inventory), func(i int) error {
 		read.Add(int64(inventory[i].Rows))
-		return d.inChunk(i, func(before, after *Shard) error {
+		return d.inChunk(i, nil, func(before, after *Shard) error {
 			allowed := int64(most) * min(read.Load()+rows/headStart, rows) / rows
-			if changed.Add(int64(max(before.Len(), after.Len()))) > allowed {
+			if changed.Add(int64(max(before.Len(), after.Len())+inventory[i].Rows/readsPerRow)) > allowed {
 				return ErrLargeDelta
 			}
 			return visit(before, after)
@@ -78,9 +85,12 @@ func (d *Delta) Each(ctx context.Context, most int, visit func(before, after *Sh
 	})
 }
 
-// inChunk visits those whose ids belong to the i-th chunk of the later roster.
-func (d *Delta) inChunk(i int, visit func(before, after *Shard) error) (err error) {
-	s := deltaScan{was: excerpt{roster: d.earlier}, is: excerpt{roster: d.later}}
+// A settler reports whether it has dealt with a row by its records alone.
+type settler func(was, is facts.Record) bool
+
+// inChunk visits those whose ids belong to the i-th chunk of the later roster. The settler may be nil.
+func (d *Delta) inChunk(i int, settles settler, visit func(before, after *Shard) error) (err error) {
+	s := deltaScan{was: excerpt{roster: d.earlier}, is: excerpt{roster: d.later}, settles: settles}
 	s.was.ahead = &s.is
 	s.touched, err = d.later.sheets.Walk(d.layers, rangeOf(d.later.manifest.Inventory, i))
 	if err == nil && len(d.changedCaches) > 0 {
@@ -102,6 +112,7 @@ func (d *Delta) inChunk(i int, visit func(before, after *Shard) error) (err erro
 type deltaScan struct {
 	was, is excerpt
 	touched store.Walk
+	settles settler
 	// clients is nil if no cache has changed. Only the touched ids are then read.
 	clients *clientTest
 }
@@ -135,7 +146,7 @@ func (s *deltaScan) gather() error {
 		if err != nil {
 			return err
 		}
-		if isClient || !slices.Equal(old.Facts, revised.Facts) {
+		if isClient || !slices.Equal(old.Facts, revised.Facts) && (s.settles == nil || !s.settles(old, revised)) {
 			s.was.add(id, old)
 			s.is.add(id, revised)
 		}

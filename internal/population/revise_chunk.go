@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
 )
 
 // A revisedChunk is what a revision does to one Chunk.
@@ -87,6 +88,12 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 	}
 	c.entries = append(c.entries, entry)
 	entry.Facts.Lower(chunk.Earliest)
+	if seen, prolongs := world.Prolongs(known, record); prolongs && len(rows) == 1 {
+		if seen != keyset.Always {
+			c.changes = append(c.changes, Change{ID: entry.ID, Fields: c.namesOf(1 << value.ObservedAt)})
+		}
+		return nil
+	}
 
 	change := Change{ID: entry.ID, Added: !known.Exists(), Left: !record.Exists()}
 	var was, is facts.Derived

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -43,6 +44,17 @@ func (c *Coordinator) noteLatest(job *engine.Job, run lead.Computation) {
 	}
 }
 
+// latestInputs returns what noteLatest remembered, or else those of a branch's parent, or none.
+func (c *Coordinator) latestInputs(ctx context.Context, run lead.Computation) (inputs journal.Inputs) {
+	if json.Unmarshal(c.outcomes.disk.Read(latestKey(run.Name))[0], &inputs) == nil || run.Parent == "" {
+		return inputs
+	}
+	ctx, cancel := parallel.WithStallTimeout(ctx, journalTimeout)
+	defer cancel()
+	parent, _ := c.config.Journal.Run(ctx, run.Parent) // Without it, there is a round.
+	return parent.Inputs
+}
+
 func (c *Coordinator) forgetLatest(run string) (known bool) {
 	defer c.outcomes.disk.Remove(latestKey(run))
 	return len(c.outcomes.disk.Read(latestKey(run))) > 0
@@ -69,9 +81,8 @@ func (c *Coordinator) buildOnLatest(ctx context.Context, run lead.Computation, r
 	}
 	r := &reviser{Coordinator: c, run: run.Name, job: rehearsal.Job, solved: &rehearsal.From, round: rehearsal.Round}
 	rehearsal.Round = r.reviseOrShare
-	var inputs journal.Inputs
-	if json.Unmarshal(c.outcomes.disk.Read(latestKey(run.Name))[0], &inputs) != nil ||
-		inputs.Plan != run.Plan || inputs.Population == run.Population || r.mostRows() == 0 {
+	inputs := c.latestInputs(ctx, run)
+	if inputs.Plan != run.Plan || inputs.Population == run.Population || r.mostRows() == 0 {
 		return
 	}
 	earlier, err := c.jobs.Get(ctx, inputs)

@@ -139,6 +139,15 @@ func (d Dates) without(other Dates) Dates {
 	return datesOf(runs)
 }
 
+// upTo leaves out all moments after one.
+func (d Dates) upTo(at int64) Dates {
+	runs := slices.DeleteFunc(d.appendRuns(make([]run, 0, 16)), func(r run) bool { return r.first > at })
+	for i, r := range runs {
+		runs[i].last = min(r.last, at-timeOfDay(at-r.first))
+	}
+	return datesOf(runs)
+}
+
 func (d Dates) sharedWith(other Dates) Dates { return d.without(d.without(other)) }
 
 func (d Dates) within(other Dates) bool { return d.Last() <= other.Last() && d.without(other) == "" }
