@@ -27,6 +27,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 |---|---|
 | [inventories](inventories.md) | How two million rows are read, stored and drawn |
 | [chunks-by-id](chunks-by-id.md) | How one more row is stored without storing the rest again |
+| [evidence-as-facts](evidence-as-facts.md) | Why an update only adds dated facts, and how those are stored |
+| [cost-of-an-update](cost-of-an-update.md) | How an update comes to cost what it changes |
 | [guarding-files](guarding-files.md) | What is refused because it would be lost or misread |
 | [access-rules](access-rules.md) | How the importer tells whom a cache admits |
 | [reading-configurations](reading-configurations.md) | How six programs' configurations are read |

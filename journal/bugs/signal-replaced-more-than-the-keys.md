@@ -27,4 +27,4 @@
 
 **An answer of `updates` before or after `software` gave a PowerDNS its client's keys** (a false `go`). The signal was known by its candidates, which that answer drops. An update now stores the mark `signal` with the keys, and heeds it until other keys are given. Test: `TestNoOrderOfAnswersGivesASilentProgramASignalsKeys`.
 
-**Open: a last signal without any key of the plan has no date and no earlier looks.** So the order of imports decides whether its doubt stays, and an outage earlier in its log is lost. Two fixes were weighed and not built. To add the log's looks to `seen_before` would date them after the row's own, which `sightingsAfter` does not keep in order. To import the last look that has a key, with a candidate that has none, would lose the doubt whenever the stored row is newer. Test: `TestASignalWithoutAKeyOfThePlanKeepsItsDateAndItsLog`.
+**A last signal without any key of the plan had no date and no earlier looks.** So the order of imports decided whether its doubt stayed, and an outage earlier in its log was lost. [Dated facts](../evidence-as-facts.md) mended that. Two fixes were weighed and not built. To add the log's looks to `seen_before` would date them after the row's own, which `sightingsAfter` does not keep in order. To import the last look that has a key, with a candidate that has none, would lose the doubt whenever the stored row is newer. Test: `TestASignalWithoutAKeyOfThePlanKeepsItsDateAndItsLog`.

@@ -28,8 +28,6 @@ const (
 	solvedItem
 )
 
-var errNoPrecedent = errors.New("the earlier records are not all at hand")
-
 func mayBeUpdated(job *engine.Job, run lead.Computation) bool {
 	return run.Name != "" && run.KeepsRecords() && job.Roster().Rows() > 0
 }
@@ -165,8 +163,11 @@ func (r *reviser) precedent(ctx context.Context, phase int) (engine.Precedent, e
 		return engine.Precedent{}, err
 	}
 	tally := r.item(ctx, phase, tallyItem)
-	if tally == nil || digestOf(stored.blocks) != r.seals[phase].Report.Digest {
-		return engine.Precedent{}, errNoPrecedent
+	switch {
+	case tally == nil:
+		return engine.Precedent{}, errors.New("no coordinator has an earlier tally")
+	case digestOf(stored.blocks) != r.seals[phase].Report.Digest:
+		return engine.Precedent{}, errors.New("the earlier records are not all at hand")
 	}
 	return engine.Precedent{Tally: tally, Blocks: stored.blocks}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -17,9 +18,9 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
-// update amends the run, and requires the reports that its inputs have without any cluster.
+// update amends a run, and requires the reports that its inputs have without any cluster.
 // It returns how many rounds were revised.
-func (c *cluster) update(rows string) (revised int) {
+func (c *cluster) update(name, rows string) (revised int) {
 	c.t.Helper()
 	count := func() (sum int) {
 		for _, name := range c.names {
@@ -28,8 +29,8 @@ func (c *cluster) update(rows string) (revised int) {
 		return sum
 	}
 	before := count()
-	must(c.service.Amend(c.ctx, service.AmendRequest{Run: "run", Update: must(json.Marshal(rows))(c.t)}))(c.t)
-	run := c.finish("run")
+	must(c.service.Amend(c.ctx, service.AmendRequest{Run: name, Update: must(json.Marshal(rows))(c.t)}))(c.t)
+	run := c.finish(name)
 	want, _, err := must(jobs.Load(c.ctx, c.store, run.Inputs))(c.t).Run(c.ctx, engine.Options{Threads: 2})
 	for i, phase := range must(want, err)(c.t) {
 		sealed := must(c.store.Blob(c.ctx, run.Phases[i].Seal.Report))(c.t)
@@ -41,16 +42,19 @@ func (c *cluster) update(rows string) (revised int) {
 }
 
 func TestASmallUpdateNeedsNoRoundOfVerdicts(t *testing.T) {
+	ids := make([]string, population.ShardSize+100)
+	for i := range ids {
+		ids[i] = fmt.Sprint("r", i)
+	}
+	// The chunks' coders make their channels on first use, and those must belong to no one test.
+	inventory := must(population.Parse("rows.csv", []byte("id\n"+strings.Join(ids, "\n"))))(t)
 	inCluster(t, 2, 2, func(t *testing.T, c *cluster) {
-		ids := make([]string, population.ShardSize+100)
-		for i := range ids {
-			ids[i] = fmt.Sprint("r", i)
-		}
-		inventory := must(population.Parse("rows.csv", []byte("id\n"+strings.Join(ids, "\n"))))(t)
+		const settle = 5 * time.Second // Until all nodes know each other, the run may change its leader.
+		time.Sleep(settle)
 		c.submit("run", parsePlan(t, servicetest.Plan), inventory, 1)
 		c.finish("run")
 		for _, rows := range []string{"id,updates\nr7,manual", "id,upstream\nnewcomer,r7", "id,updates\nr7,automatic"} {
-			if c.update(rows) != 1 {
+			if c.update("run", rows) != 1 {
 				t.Errorf("%q took a round", rows)
 			}
 		}
@@ -60,7 +64,7 @@ func TestASmallUpdateNeedsNoRoundOfVerdicts(t *testing.T) {
 		}
 		for rows, spared := range map[string]int{"id,owner\nr1,Bank": 1, "id,tcp,edns\nr3,no,512": 0} {
 			before := censuses()
-			if c.update(rows) != 1 || censuses()-before != spared {
+			if c.update("run", rows) != 1 || censuses()-before != spared {
 				t.Errorf("%q was spared %d censuses", rows, censuses()-before)
 			}
 		}
@@ -71,7 +75,13 @@ func TestASmallUpdateNeedsNoRoundOfVerdicts(t *testing.T) {
 				t.Errorf("%s rebuilt %d blocks", name, rebuilt)
 			}
 		}
-		if c.update("id,users\n"+strings.Join(ids, ",2\n")+",2") != 0 {
+		for _, branch := range []string{"a", "b", "c"} { // Some get another leader than their parent.
+			must(c.service.Branch(c.ctx, service.BranchRequest{Run: "run", At: "publish", Name: branch, Rehearse: true}))(t)
+			if c.update(branch, "id,updates\nr6"+branch+",manual") != 1 {
+				t.Errorf("the first update of branch %s took a round", branch)
+			}
+		}
+		if c.update("run", "id,users\n"+strings.Join(ids, ",2\n")+",2") != 0 {
 			t.Error("the leader took on an update of everybody")
 		}
 		for _, name := range []string{"worker-0", "worker-1"} {
@@ -79,7 +89,8 @@ func TestASmallUpdateNeedsNoRoundOfVerdicts(t *testing.T) {
 			must(0, os.RemoveAll(filepath.Join(c.dir, name)))(t)
 			c.startWorker(name)
 		}
-		if c.update("id,updates\nr8,manual") != 0 || c.update("id,updates\nr9,manual") != 1 {
+		time.Sleep(settle)
+		if c.update("run", "id,updates\nr8,manual") != 0 || c.update("run", "id,updates\nr9,manual") != 1 {
 			t.Error("lost records should cost one round")
 		}
 	})

@@ -73,15 +73,22 @@ func choose(members []*member, held map[*member]int, shards int, priority Priori
 }
 
 func (p *Pool[R]) poll(r *round[R]) {
-	for _, m := range p.eligible(r.Local) {
-		p.assign(r.root, share{shards: r.Shards, holder: m})
+	for _, m := range p.members {
+		if p.answersPolls(m) && (!r.Local || !m.relay) {
+			p.assign(r.root, share{shards: r.Shards, holder: m})
+		}
 	}
 	p.endPoll(r)
 }
 
+// answersPolls also holds for a relay without workers, which has a disk of its own.
+func (p *Pool[R]) answersPolls(m *member) bool {
+	return p.live(m) || m.relay && !m.gone && p.now-m.heard < Silence
+}
+
 // endPoll ends a poll once no live member is left to answer.
 func (p *Pool[R]) endPoll(r *round[R]) {
-	if !slices.ContainsFunc(r.root.parts, p.underWay) {
+	if !slices.ContainsFunc(r.root.parts, func(pc *piece[R]) bool { return pc.running && p.answersPolls(pc.holder) }) {
 		p.end(r, nil)
 	}
 }
