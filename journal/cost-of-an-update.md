@@ -1,1 +1,35 @@
-# The cost of an update
+# Making an update cost what it changes
+
+**Problem.** At 2ef3e40e and 2 million rows, an update of one row took 114 processor seconds, which was more than the first rehearsal. The command packed every chunk again (17), the replica read all rows three times (43), and the workers computed every shard (50). [Evidence](../docs/evidence.md#updates) has today's figures. Those here are processor seconds of single runs on a busy machine.
+
+## Reusing records
+
+| Option | Result |
+|---|---|
+| Key each shard by its rows, caches and shares, and let workers keep its result | Not built. An update of 2% touches every shard, and one newcomer moves all rows after it to other shards. A shard would also have to return to the worker that has it. |
+| The same, with shards that end where a hash of the id says so | Not built. It mends the newcomer, but not the 2%, and every reader counts on shards of one size. |
+| **Simulate the changed rows twice, and subtract** | Chosen. The unit is the row, so 2% costs about 6%, with the clients of changed caches. After a newcomer the records are only copied to their new places. |
+
+The leader does it, because the earlier blocks come together there anyway, to be held against their seal. Workers and the sharing of work are unchanged, and whenever anything is missing there is an ordinary round. The price is that the leader works alone. So it takes on fewer rows the more threads its workers have.
+
+Everything in a tally is a sum, but for the longest failure. If a changed row held that, the blocks are searched until an equal one is found.
+
+A random test holds the revised result against a fresh one, byte for byte. It showed one wrong guess: that a record depends only on the row, its caches and the origin. Timers are drawn again at the population's first date, so one older look moves everybody. Such an update takes a round.
+
+A poll for blocks passed over a coordinator without workers, since it could compute nothing. With revised blocks on that coordinator's disk, readers then rebuilt them all.
+
+## Each change's gain
+
+| Change | Work | Before | After |
+|---|---|--:|--:|
+| The replica checks only changed rows, and updates the latest date from them | One row of 200,000, replicas | 2.5 | 0.4 |
+| The leader revises the verdicts | The same, workers and then leader | 4.4 | 0.1 |
+| The census stands if its sample sends the same | One row of 2 million, workers | 11 | 0 |
+| A saved run vouches for its inventory | A second rehearsal of 200,000 rows, the replica that takes it | 1.5 | 0.4 |
+| Deriving reuses its memory | Loading 200,000 rows with signals | 3.4 | 2.3 |
+| Later dates are joined without sorting | Loading 200,000 rows after 730 updates | 5.2 | 3.8 |
+| A repeated look is recognised without deriving | A further day of 200,000 signals against the first, command and replica | 7.3 | 4.3 |
+
+A replica first remembered which inventories it had checked. Clients choose any replica, so that helped one write in three.
+
+`GOGC=400` saved 3% to 13% and doubled the command's memory, and was left out. Remembering derived rows by their facts was not built: it would suit a log in which every source appears every day, but real sources come and go.
