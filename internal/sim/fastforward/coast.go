@@ -28,7 +28,7 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 	last := &p.legs[len(p.legs)-1]
 	p.lookedTo = last.To
 	switch {
-	case last.To < horizon || last.lull.varied:
+	case last.To < horizon || p.course.open:
 	case ends:
 		p.passLegs(horizon)
 		r.Stop()

@@ -1,6 +1,8 @@
 package fastforward
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
@@ -25,6 +27,9 @@ type course struct {
 	fetchedBy int64
 	// restart is the next, if that is to be a turn.
 	restart int64
+	// phase is no later than the present one. open is set if the last leg ends with one whose record is not known.
+	phase int
+	open  bool
 }
 
 // mostLegs bounds the memory of one look ahead, and the time until the next interruption.
@@ -91,17 +96,34 @@ func (p *Player) addLegs(c *crossing, span keyset.Span) bool {
 		}
 		k.end(c.inside, to)
 		phaseEnd := keyset.Never
-		if c.lull.varied {
-			phaseEnd = p.Scene.Phases[p.Scene.PhaseAt(now)].To
+		if c.lull.varied || c.lull.blameVaries {
+			phaseEnd = p.firstOpenRecord(c.lull, keyset.Span{From: now, To: to})
 		}
 		landsAtRestart := c.restart != nil && (k.timesKnown || c.restart.Dating.Cleared)
 		p.legs = append(p.legs, leg{keyset.Span{From: now, To: min(to, phaseEnd)}, c, landsAtEntry, landsAtRestart})
-		if to >= phaseEnd || !settles {
-			return to < phaseEnd
+		k.open = to >= phaseEnd
+		if k.open || !settles {
+			return !k.open
 		}
 		p.Settled++
 		now = to
 	}
+}
+
+// firstOpenRecord returns the first end of a phase in a leg whose record depends on the member, or keyset.Never.
+func (p *Player) firstOpenRecord(in *lull, leg keyset.Span) int64 {
+	for k := &p.course; k.phase < len(p.Scene.Phases) && p.Scene.Phases[k.phase].To <= leg.To; k.phase++ {
+		phase := &p.Scene.Phases[k.phase]
+		if phase.To <= leg.From {
+			continue
+		}
+		risk := p.r.RiskWith(in.shape, phase)
+		differs := func(m member) bool { return p.r.RiskWith(&m.node.shape, phase) != risk }
+		if in.varied || slices.ContainsFunc(in.members[1:], differs) {
+			return phase.To
+		}
+	}
+	return keyset.Never
 }
 
 // begin and end note the first and the last second in which some events may set the anchors' times.

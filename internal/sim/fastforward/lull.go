@@ -15,8 +15,9 @@ import (
 type lull struct {
 	// on says that its members are, and running that one of them has a timer that has not run out.
 	on, running bool
-	// varied is set if a phase's record would depend on the member. Otherwise shape gives that record.
-	varied bool
+	// varied is set if a phase's record would depend on the member. Otherwise shape gives that record,
+	// unless blameVaries is set and the resolver is at risk.
+	varied, blameVaries bool
 	// timeless is set if no rule reads the times that their anchors have, and forgettable if a fresh state would keep
 	// nothing of theirs.
 	timeless, forgettable bool
@@ -138,6 +139,7 @@ func (a *automaton) lull(c *class, like *lull) *lull {
 		shape := &m.node.shape
 		l.running, l.varied = l.running || shape.HasRunningTimer(), l.varied || !shape.RecordsLike(l.shape)
 		l.timeless, l.forgettable = l.timeless && !shape.Timed(), l.forgettable && shape.Forgettable()
+		l.blameVaries = l.blameVaries || !shape.BlamedLike(l.shape)
 		if !m.Urgent {
 			l.failure = m.failure
 		}

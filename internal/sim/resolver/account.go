@@ -203,8 +203,8 @@ func (c *Account) endPhase(r *Resolver) {
 	}
 	record.Trusts = r.sureAnchors() &^ w.OtherKey()
 	record.serving = c.on && c.failure.Cause == verdict.NoCause
-	if next := w.Phases[index].NextSigners; record.serving && next != 0 && record.Trusts&next == 0 && !r.evidence.open {
-		record.Risk = r.diagnose(r.grounds(), next, int(w.eraOf[w.SetAt(c.phaseEnd-1)]), c.phaseEnd)
+	if record.serving {
+		record.Risk = r.risk(&w.Phases[index], &r.State, r.life.frozen != nil)
 	}
 	if w.Phases[len(w.Phases)-1].Stolen != 0 {
 		c.noteTrust(r)
@@ -215,6 +215,20 @@ func (c *Account) endPhase(r *Resolver) {
 	if index+1 < len(w.Phases) {
 		c.phaseEnd = w.Phases[index+1].To
 	}
+}
+
+// risk returns why a resolver that serves at the end of a phase, with some State, will then fail. That may be NoCause.
+func (r *Resolver) risk(phase *keyset.Phase, s *State, frozen bool) verdict.Cause {
+	w, next := r.World, phase.NextSigners
+	if next == 0 || s.store.Trusted&^s.evidence.unsure.keys()&next != 0 || s.evidence.open {
+		return verdict.NoCause
+	}
+	return r.diagnose(grounds{blame: s.blame, frozen: frozen}, next, int(w.eraOf[w.SetAt(phase.To-1)]), phase.To)
+}
+
+// RiskWith is risk for a Shape.
+func (r *Resolver) RiskWith(s *Shape, phase *keyset.Phase) verdict.Cause {
+	return r.risk(phase, &s.state, s.readOnly)
 }
 
 // noteLaterCauses gives each cause beside the first its time, in a phase that has just ended.

@@ -140,15 +140,19 @@ func (s *Shape) HasRunningTimer() bool { return s.state.store.Timers()&^s.overdu
 // On reports whether the resolver should be serving.
 func (s *Shape) On() bool { return s.state.life.on }
 
-// RecordsLike reports whether two shapes agree in all that an Account reads of them at the end of a phase.
+// RecordsLike reports whether two shapes agree in all that an Account reads of them at the end of a phase,
+// apart from what only RiskWith does.
 func (s *Shape) RecordsLike(other *Shape) bool {
 	a, b := &s.state, &other.state
-	return a.store.Trusted == b.store.Trusted && a.blame == b.blame && a.evidence == b.evidence &&
+	return a.store.Trusted == b.store.Trusted && a.evidence == b.evidence &&
 		s.readOnly == other.readOnly &&
 		a.forwarding.fallenBack == b.forwarding.fallenBack && a.forwarding.above.Sites == b.forwarding.above.Sites
 }
 
-// assumeRecords gives the resolver just that much of a shape.
+// BlamedLike reports whether they agree in that too.
+func (s *Shape) BlamedLike(other *Shape) bool { return s.state.blame == other.state.blame }
+
+// assumeRecords gives the resolver just those parts of a shape.
 func (r *Resolver) assumeRecords(s *Shape) {
 	next, e, f := &s.state, &r.evidence, &r.forwarding
 	r.store.States, r.blame = next.store.States, next.blame
