@@ -150,8 +150,9 @@ func (n *node) find(hash uint64, c *class, shape *resolver.Shape) *node {
 
 // An edge is how an event goes from some second until another, while a resolver's caches give it a certain view.
 type edge struct {
-	// to is nil if the rules must play the event.
-	to *node
+	// to is nil if the rules must play the event, or if it has forks.
+	to    *node
+	forks *fork
 	// repeats is set if it can be a proof. Then a fetch has a period, and a restart sets some timers.
 	// It holds until lead seconds before the resolver's shape changes.
 	repeats bool
@@ -165,6 +166,24 @@ type edge struct {
 	period, lead int32
 	resolver.Effect
 	ranges ranges
+}
+
+// A fork is how an event goes for those who ask some sites first, where that makes a difference.
+type fork struct {
+	homes uint64
+	next  *fork
+	edge
+}
+
+// branches returns the edge's forks, or else the edge.
+func (e *edge) branches() (all []*edge) {
+	if e.forks == nil {
+		return []*edge{e}
+	}
+	for f := e.forks; f != nil; f = f.next {
+		all = append(all, &f.edge)
+	}
+	return all
 }
 
 type edges struct {

@@ -1,6 +1,7 @@
 package fastforward
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"sync/atomic"
@@ -54,16 +55,20 @@ func (p *Player) lesson(cue resolver.Cue, known *edges, now int64) placed {
 func (p *Player) playForAll(cue resolver.Cue, now int64, theseSets bool) (e edge, until int64) {
 	root, part := p.Scene.Root, p.part(cue)
 	until = keyset.Never
-	for homes, first := p.class.Homes(root.World), true; homes != 0; first = false {
+	var done uint64
+	for homes := p.class.Homes(root.World); homes != 0; homes &^= done {
 		part.Home = bits.TrailingZeros64(homes)
 		consulted, alike := p.understudy().Play(part, now)
 		p.rehearsed++
-		if played := p.edgeOf(cue, consulted, alike); first {
-			e = played
-		} else if played != e {
-			e = edge{}
-		}
 		covered := root.standsFor(part.Home, homes, consulted, now)
+		switch played := p.edgeOf(cue, consulted, alike); {
+		case done == 0, played == e:
+			e = played
+		case len(part.Upstreams) > 0 || cue.EndsLate():
+			e = edge{}
+		default:
+			e = edge{forks: &fork{covered, cmp.Or(e.forks, &fork{homes: done, edge: e}), played}}
+		}
 		if consulted.Sites != 0 {
 			consulted.Sites |= covered
 		}
@@ -71,7 +76,7 @@ func (p *Player) playForAll(cue resolver.Cue, now int64, theseSets bool) (e edge
 		if consulted.ThisSet || theseSets {
 			holds = same
 		}
-		until, homes = min(until, consulted.Until, max(holds, same)), homes&^covered
+		until, done = min(until, consulted.Until, max(holds, same)), done|covered
 	}
 	return e, until
 }

@@ -106,9 +106,7 @@ func (s *search) enterOnSchedule(m member, t turn) (ok bool) {
 }
 
 func (s *search) enterBy(m member, cue resolver.Cue) (ok bool) {
-	_, e := s.take(m, cue)
-	s.entries = append(s.entries, e)
-	return e != nil
+	return s.take(m, cue, func(_ member, e *edge) { s.entries = append(s.entries, e) })
 }
 
 // complete adds all that the members can come to.
@@ -116,11 +114,10 @@ func (s *search) complete() (ok bool) {
 	for i := 0; i < len(s.members); i++ {
 		from := s.members[i]
 		for _, cue := range from.Cues(&from.node.shape) {
-			to, e := s.take(from, cue)
-			if e == nil {
+			note := func(to member, e *edge) { s.moves = append(s.moves, move{i, slices.Index(s.members, to), cue, e}) }
+			if !s.take(from, cue, note) {
 				return false
 			}
-			s.moves = append(s.moves, move{i, slices.Index(s.members, to), cue, e})
 		}
 		if s.aging && !s.age(i) {
 			return false
@@ -142,21 +139,27 @@ func (s *search) age(i int) (ok bool) {
 	return true
 }
 
-// take adds the member to which a cue leads from another. The edge is nil if that leaves no lull.
-func (s *search) take(from member, cue resolver.Cue) (to member, _ *edge) {
+// take adds each member to which a cue leads from another, and reports whether it is still a lull.
+func (s *search) take(from member, cue resolver.Cue, taken func(to member, by *edge)) (ok bool) {
 	s.node = from.node
-	e, _ := s.placed(cue, s.now)
-	s.narrow(e)
-	if e == nil || e.to == nil {
-		return to, nil
+	found, _ := s.placed(cue, s.now)
+	s.narrow(found)
+	if found == nil {
+		return false
 	}
-	timing, known := from.After(&e.Effect, &e.to.shape)
-	to = member{e.to, timing, e.Failure}
-	if !known || !s.reach(to) {
-		return to, nil
+	for _, e := range found.branches() {
+		if e.to == nil {
+			return false
+		}
+		timing, known := from.After(&e.Effect, &e.to.shape)
+		to := member{e.to, timing, e.Failure}
+		if !known || !s.reach(to) {
+			return false
+		}
+		s.noteWaits(&e.Effect)
+		taken(to, e)
 	}
-	s.noteWaits(&e.Effect)
-	return to, e.edge
+	return true
 }
 
 func (t *traits) noteWaits(e *resolver.Effect) {

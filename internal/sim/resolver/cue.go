@@ -57,6 +57,9 @@ func (c Cue) Usual() bool { return c < lost || c == Restarted }
 // Late returns the cue that ends a fetch if overload delays it.
 func (c Cue) Late() Cue { return c | late }
 
+// EndsLate reports whether the cue is the end of a fetch whose reply may come from any site.
+func (c Cue) EndsLate() bool { return c%Defeated < Restarted && c%Defeated&stages == late }
+
 // EndsBlocked reports whether the cue is the end of a fetch whose reply its path does not let through.
 func (c Cue) EndsBlocked() bool { return c >= truncated && c < Restarted }
 

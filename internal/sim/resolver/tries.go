@@ -101,8 +101,8 @@ func (r *Resolver) compete(kind Event, e Errand, now int64) (due int64) {
 
 // sendUnheeded sends tries whose replies make no difference. Only replies that arrive can lead to TCP.
 func (r *Resolver) sendUnheeded(kind Event, tries uint8, arrive bool, now int64) {
-	r.particular()
 	if r.standIn != nil {
+		r.standIn.Unheeded = true
 		return
 	}
 	route := *r.rootRoute()
