@@ -99,10 +99,13 @@ func (d *drawing) appendOutagesAtRandom(outages []keyset.Span, entry place, mean
 	const mostGapsBack = 1000
 	t, times := d.roster.timeline, d.atRandom(entry, meanGap)
 	longest := min(d.most(entry.first+value.ScheduleFor), mostGapsBack*meanGap)
-	from := max(times.LastAtRandom(t.Origin-longest), d.number(d.child(entry, value.ScheduleOffset), keyset.Always))
-	for p := times.firstOfBlock(from); p.at < t.End; p = times.after(p) {
+	p, from := times.lastPoint(t.Origin-longest), d.number(d.child(entry, value.ScheduleOffset), keyset.Always)
+	if from > p.at {
+		p = times.firstOfBlock(from)
+	}
+	for lengths := times.key.For(purposeLength); p.at < t.End; p = times.after(p) {
 		if p.at >= from {
-			outages = d.appendOutage(outages, entry, p.at, draw.Key(times.key.For(purposeLength).At(t.Calendar(p.at))))
+			outages = d.appendOutage(outages, entry, p.at, draw.Key(lengths.At(times.epoch+p.at)))
 		}
 	}
 	return outages

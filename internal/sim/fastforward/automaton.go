@@ -25,7 +25,7 @@ type automaton struct {
 }
 
 const (
-	mostBytes = 24 << 20
+	mostBytes = 64 << 20
 	// usualQuorum is about where learning begins to pay.
 	usualQuorum = 128
 	// These keep classes without a quorum, one class, and one cue of a node from taking all the room or time.
@@ -52,7 +52,8 @@ type class struct {
 	// seed makes the hashes of its nodes its own.
 	seed uint64
 	// usual holds the first Plain nodes at which its members were found. Most of them begin at those.
-	usual [4]atomic.Pointer[node]
+	// dormant holds those before a prelude.
+	usual, dormant usualNodes
 	// images holds one more than the anchors of each install that has a turn.
 	images [mostImages]atomic.Uint64
 
@@ -123,19 +124,21 @@ func (a *automaton) node(c *class, shape *resolver.Shape) *node {
 	return n
 }
 
-// usualNode returns the one that has a State, if any does.
-func (c *class) usualNode(state *resolver.State) *node {
-	for i := range c.usual {
-		if n := c.usual[i].Load(); n == nil || string(bytesOf(state)) == string(bytesOf(n.shape.State())) {
+type usualNodes [4]atomic.Pointer[node]
+
+// find returns the one that has a State, if any does.
+func (u *usualNodes) find(state *resolver.State) *node {
+	for i := range u {
+		if n := u[i].Load(); n == nil || string(bytesOf(state)) == string(bytesOf(n.shape.State())) {
 			return n
 		}
 	}
 	return nil
 }
 
-func (c *class) noteUsual(n *node) {
-	for i := 0; i < len(c.usual) && n != nil && n.shape.Plain(); i++ {
-		if known := c.usual[i].Load(); known == n || known == nil && c.usual[i].CompareAndSwap(nil, n) {
+func (u *usualNodes) note(n *node) {
+	for i := 0; i < len(u) && n != nil && n.shape.Plain(); i++ {
+		if known := u[i].Load(); known == n || known == nil && u[i].CompareAndSwap(nil, n) {
 			return
 		}
 	}

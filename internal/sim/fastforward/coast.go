@@ -13,7 +13,7 @@ import (
 func (p *Player) coast(from *lull, first turn, now int64) bool {
 	r := &p.r
 	horizon := min(r.Routine(now, &p.node.shape), p.classUntil, p.end)
-	if len(r.Upstreams) == 0 {
+	if len(r.Upstreams) == 0 && (!p.final || p.firstRisk() < horizon) {
 		horizon = min(horizon, r.NextRisk(max(now, p.Scene.Origin)))
 	}
 	ends, beginsAgain := p.final && horizon == p.end, horizon < p.end && r.BeginsAgainAt(horizon)
@@ -44,6 +44,14 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 		return true
 	}
 	return p.landAtLastStart()
+}
+
+// firstRisk returns the first second in which any site may leave a query unanswered. The shares must be final.
+func (p *Player) firstRisk() int64 {
+	if s := p.Scene; p.risk.of != s {
+		p.risk.of, p.risk.first = s, s.Shares.NextRiskAnywhere(s.Origin)
+	}
+	return p.risk.first
 }
 
 // coastOn is coast for a resolver that is awake, and has had any Notice of the present second.

@@ -51,6 +51,10 @@ type Player struct {
 	// legs and course are those of the last lookAhead.
 	legs   []leg
 	course course
+	risk   struct {
+		of    *Scene
+		first int64
+	}
 	// notice is the next second in which any of them changes its service.
 	notice int64
 	// rehearsed counts the events that the stand-in has played since Interrupted was last called.

@@ -42,7 +42,10 @@ func (p *Player) opening(until int64) *lull {
 		return nil
 	}
 	cue, ok := p.r.PreludeCue(&p.class.Class, until)
-	if !ok || !p.locate(until) || p.node.shape.Timed() {
+	if ok {
+		p.relocate(until, &p.class.dormant)
+	}
+	if !ok || p.node == nil || p.node.shape.Timed() {
 		return nil
 	}
 	c := circumstances{until: until, cue: cue, views: p.views(until)}

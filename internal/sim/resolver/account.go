@@ -42,16 +42,18 @@ type Account struct {
 	failedFor int64
 	// withheld is set if the last time that it ran was put in doubt for that.
 	withheld bool
+	// large is the present or the next time in which the key set needs TCP.
+	large keyset.Span
 }
 
 func (c *Account) open(r *Resolver) {
 	if c != nil {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
-			on: r.life.on, failure: r.Standing(), Counted: c.Counted, Unplayed: c.Unplayed,
+			Counted: c.Counted, Unplayed: c.Unplayed,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
-		clear(c.Records[:cap(c.Records)])
+		clear(c.Records[:len(r.World.Phases)+1])
 		c.current = &c.Records[:1][0]
 	}
 }
@@ -93,7 +95,10 @@ func (c *Account) credit(r *Resolver, until int64) {
 	}
 	c.troubled = c.failure.Cause != verdict.NoCause
 	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure.Cause != verdict.ReadOnlyState {
-		record.UsedTCP = r.World.signsLarger(r.largestOverUDP(), span)
+		if span.From >= c.large.To || len(r.mends) > 0 {
+			c.large = r.World.signsLarger(r.largestOverUDP(), span.From)
+		}
+		record.UsedTCP = max(c.large.From, span.From) < span.To
 	}
 	unplayed := c.unplayedPart(r.World, span)
 	span.To = unplayed.From
@@ -103,7 +108,9 @@ func (c *Account) credit(r *Resolver, until int64) {
 		if record.Cause == verdict.NoCause {
 			record.Verdict = verdict.Validates
 		}
-		c.creditLapses(&r.lapses, span)
+		if len(r.lapses.stages) > 0 {
+			c.creditLapses(&r.lapses, span)
+		}
 	case cause.IsDoubt():
 		c.creditDoubt(&r.lapses, span)
 	default:
@@ -155,7 +162,7 @@ func (c *Account) creditDoubt(lapses *Lapses, span keyset.Span) {
 
 // creditLapses puts in doubt those parts of a span without a failure in which only luck has spared it.
 func (c *Account) creditLapses(lapses *Lapses, span keyset.Span) {
-	for len(lapses.stages) > 0 && span.From < span.To {
+	for span.From < span.To {
 		lapse, until := lapses.at(span.From, c.failure.supply)
 		if lapse != 0 {
 			part := keyset.Span{From: span.From, To: min(until, span.To)}

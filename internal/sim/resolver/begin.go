@@ -18,7 +18,8 @@ func (r *Resolver) begin(now int64) {
 	b := r.behaviour
 	r.State, r.schedules = State{}, Agenda{next: keyset.Always}
 	r.set, r.seen = NoSet, NoSet
-	r.started, r.clock = b.Born, newClock(b, r.World)
+	r.started = b.Born
+	r.clock.origin, r.clock.jump = firstOrigin, 0
 	r.cache.probeRetry, r.life.zoneChange = input.Hour, keyset.Always
 	r.Timers.Strays = keyset.Never
 	r.halt()

@@ -116,7 +116,9 @@ func (r *Resolver) startsAhead() bool {
 }
 
 func (r *Resolver) bornAfter(moment int64) bool {
-	r.particular()
+	if r.behaviour.Born > keyset.Always {
+		r.particular()
+	}
 	return r.behaviour.Born > moment
 }
 

@@ -26,7 +26,7 @@ type Class struct {
 
 	pinned, forwardFirst, tcp, fragments, lossy bool
 	anchorsAsDS, setsClock                      bool
-	mended                                      bool
+	mended, born                                bool
 	repaired, refreshedAtStart, refreshedOften  bool
 }
 
@@ -43,7 +43,7 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 		updates: b.Updates, validation: b.Validation, state: b.State, anchorsAsDS: b.AnchorsAsDS,
 		upstreams: uint8(len(r.Upstreams)), forwardFirst: b.ForwardFirst,
 		tcp: b.TCP, fragments: !b.LosesFragments(), lossy: r.allLostPPB > 0,
-		mended: len(r.mends) > 0, repaired: b.RepairAfter > 0,
+		mended: len(r.mends) > 0, born: b.Born > keyset.Always && r.mayTrackKeys(), repaired: b.RepairAfter > 0,
 		refreshedAtStart: b.AnchorRefresh.AtStart, refreshedOften: b.AnchorRefresh.Every > 0,
 	}
 	if c.pinned {
@@ -142,6 +142,9 @@ func (c *Class) describe(b *population.Behaviour, home int) {
 	}
 	if c.mended {
 		b.Mends = neverMended
+	}
+	if c.born {
+		b.Born = dawn
 	}
 	if c.repaired {
 		b.RepairAfter = 1

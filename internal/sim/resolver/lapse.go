@@ -45,8 +45,12 @@ func (r *Resolver) findLapses() {
 			l.caches[i], some = cache.Lapses(), true
 		}
 	}
+	b := r.behaviour
+	if c := &r.clock; !some && len(r.mends) == 0 && min(c.offset, 0)-c.wander >= c.slowestSafe(r.World, r.World.fastest) {
+		return
+	}
 	var room [4]stage
-	b, stages := r.behaviour, room[:0]
+	stages := room[:0]
 	for i := range r.mends {
 		b, stages = &r.mends[i].Then, append(stages, r.stageOf(b, r.mends[i].At))
 	}

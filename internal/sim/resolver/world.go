@@ -40,8 +40,9 @@ type World struct {
 	openSites uint64
 	// longestFreeze is that of any site, and firstFreeze when the first begins, or keyset.Never.
 	longestFreeze, firstFreeze int64
-	// sizes holds the size of the sets as they are signed, each time it changes.
-	sizes []size
+	// sizes holds the size of the sets as they are signed, each time it changes, and sizeOf each set's place there.
+	sizes  []size
+	sizeOf []int32
 	// zoneAlgorithms holds those of all the zone-signing keys.
 	zoneAlgorithms profile.Algorithms
 	// fastest and slowest are propagation delays, and validity is the life of any signature.
@@ -95,6 +96,7 @@ func NewWorld(t *keyset.Timeline) *World {
 			}
 			w.sizes = append(w.sizes, size{keyset.Span{From: set.From, To: keyset.Never}, int32(set.Bytes)})
 		}
+		w.sizeOf = append(w.sizeOf, int32(len(w.sizes)-1))
 	}
 	w.spare = w.usualSpare()
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
@@ -166,17 +168,14 @@ func (w *World) HomeOf(key draw.Key) int {
 	return 0
 }
 
-// signsLarger reports whether a set of more than the given size is the signer's newest at any time in a span.
-func (w *World) signsLarger(bytes int32, span keyset.Span) bool {
-	for _, size := range w.sizes {
-		if size.From >= span.To {
-			break
-		}
-		if size.bytes > bytes && min(size.To, span.To) > span.From {
-			return true
+// signsLarger returns the first time, from a second on, in which the signer's newest set has more than so many bytes.
+func (w *World) signsLarger(bytes int32, from int64) keyset.Span {
+	for _, size := range w.sizes[w.sizeOf[w.Served[0].SetAt(from)]:] {
+		if size.bytes > bytes && size.To > from {
+			return size.Span
 		}
 	}
-	return false
+	return keyset.Span{From: keyset.Never, To: keyset.Never}
 }
 
 func (w *World) supportedKeys(p *profile.Profile) keyset.Keys {
