@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
 )
 
 // feed is the key sets that a root site or a shared cache hands out.
@@ -59,21 +60,24 @@ func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *ranges) 
 	}
 	for i := stretch; ; i++ {
 		s := &f.stretches[i]
-		set := &w.Sets[s.Set]
-		from := max(s.From, now)
-		until := s.To
-		for m := range resolver.Measures {
-			switch value, wanted := m.Of(set, from), c[m]; {
-			case value < wanted.Least || value > wanted.Most:
-				return from
-			case m.Of(set, until-1) < wanted.Least: // A date comes a second nearer each second.
-				until = from + value - wanted.Least + 1
-			}
-		}
+		until := withinUntil(&w.Sets[s.Set], keyset.Span{From: max(s.From, now), To: s.To}, c)
 		if until < s.To || until == o.until {
 			return until
 		}
 	}
+}
+
+// withinUntil returns for how much of a span a set's measures stay within some ranges.
+func withinUntil(set *keyset.KeySet, span keyset.Span, c *ranges) int64 {
+	for m := range resolver.Measures {
+		switch value, wanted := m.Of(set, span.From), c[m]; {
+		case value < wanted.Least || value > wanted.Most:
+			return span.From
+		case m.Of(set, span.To-1) < wanted.Least: // A date comes a second nearer each second.
+			span.To = span.From + value - wanted.Least + 1
+		}
+	}
+	return span.To
 }
 
 func (o *outlook) within(c *ranges) bool {

@@ -28,6 +28,8 @@ type proof struct {
 	// For any other that is zero.
 	longest int64
 	cache   int
+	// spotChecked is set if a spotCheck may take it beyond until.
+	spotChecked bool
 	// sets says which fetch timers a restart sets.
 	sets [resolver.Fetches]bool
 }
@@ -41,9 +43,10 @@ type proofs struct {
 	// node is that of the proven one, or nil if it is not known.
 	node *node
 	// stale is set after an edge, when the present one has yet to be copied from the resolver.
-	stale     bool
-	changedAt int64
-	of        [resolver.Life]proof
+	stale      bool
+	changedAt  int64
+	of         [resolver.Life]proof
+	spotChecks [resolver.Fetches]spotCheck
 	// begun holds, for a fetch under way, when it began and until when its beginning would go the same way.
 	begun [resolver.Fetches]keyset.Span
 	// errands holds that of each such fetch.
@@ -62,6 +65,7 @@ func (ps *proofs) reset() {
 func (ps *proofs) forget() {
 	for event := range ps.of {
 		ps.of[event].until, ps.of[event].postpones = keyset.Always, 0
+		ps.of[event].spotChecked = false
 	}
 }
 
@@ -177,6 +181,7 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 			}
 			p.followRhythm(&made, c.TTLLeft, now, t.Fetch[event].Due)
 		}
+		made.spotChecked = p.prepareSpotCheck(&ps.spotChecks[event], &made, now)
 	}
 	if ps.present != ps.proven {
 		ps.claim(nil)

@@ -127,7 +127,13 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	}
 	set := &r.World.Sets[got.set]
 	lifetime := r.profile.CappedTTL(set.TTL)
-	if trouble == verdict.NoCause && !r.store.Off && !r.hasLeft(set, now, lifetime) {
+	validated := trouble == verdict.NoCause && !r.store.Off
+	if validated && r.meetsEnds() && r.inheritsInAnyCase(got, lifetime, now) {
+		lifetime, r.Consulted.TTLLeft = r.Inherit(lifetime, got.expires-now)
+		r.Consulted.Inherited = got.upstream
+		return lifetime
+	}
+	if validated && !r.hasLeft(set, now, lifetime) {
 		inherited, alike := r.Inherit(lifetime, got.expires-now)
 		switch {
 		case !r.hasLeft(set, now, 0): // Only its tolerance lets it through.
@@ -160,6 +166,14 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	r.Consulted.Inherited, r.Consulted.Longest = got.upstream, lifetime
 	lifetime, r.Consulted.TTLLeft = r.Inherit(lifetime, got.expires-now)
 	return lifetime
+}
+
+// inheritsInAnyCase reports whether a copy ends with its cache's, whether or not the signatures last for a whole
+// lifetime. A proof then need not end each time that that changes.
+func (r *Resolver) inheritsInAnyCase(got *reply, lifetime, now int64) bool {
+	left := got.expires - now
+	return 0 < left && left < lifetime && now >= r.cache.ttlEnds &&
+		(!r.profile.KeepsFirstReply || !r.hasSeveralServers()) && r.hasLeft(&r.World.Sets[got.set], now, left)
 }
 
 // keepsExpired reports whether its clients may get a set that has expired in its cache, although it has found a

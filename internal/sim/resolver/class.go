@@ -71,11 +71,23 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	}
 	c.clockOffset, c.clockDoubt = int32((errors.Least+errors.Most)/2), int32((errors.Most-errors.Least)/2)
 	hasHome := c.pinned || r.World.Sites[r.route.Home].Share > 0
-	meetsEnds := offset > r.World.spare && offset < r.World.validity
 	if b.State == population.ReadOnly && now <= b.ReadOnlyFrom {
 		return c, b.ReadOnlyFrom + 1, false
 	}
-	return c, until, hasHome && !meetsEnds && abs(offset)+r.clock.wander < furthest
+	return c, until, hasHome && !r.meetsEnds() && abs(offset)+r.clock.wander < furthest
+}
+
+// meetsEnds reports whether, in each signing cycle, signatures end sooner by its clock than its copy would.
+func (r *Resolver) meetsEnds() bool {
+	w, offset := r.World, r.behaviour.ClockOffset
+	if r.behaviour.ClockSetAfter > 0 {
+		offset = 0
+	}
+	spare := w.spare
+	if p := r.profile; !r.tracksKeys() || p.ProbeIgnoresExpiry || p.ProbeUsesCappedTTL {
+		spare += w.Sets[0].TTL - p.CappedTTL(w.Sets[0].TTL)
+	}
+	return offset > spare && offset < w.validity
 }
 
 // errors returns a round range that holds the error of a clock with some offset, from a second on and until another.

@@ -154,7 +154,8 @@ func (s *Shape) BlamedLike(other *Shape) bool { return s.state.blame == other.st
 
 // assumeRecords gives the resolver just those parts of a shape.
 func (r *Resolver) assumeRecords(s *Shape) {
-	next, e, f := &s.state, &r.evidence, &r.forwarding
+	next := &s.state
+	e, f := &r.evidence, &r.forwarding
 	r.store.States, r.blame = next.store.States, next.blame
 	e.open = next.evidence.open
 	e.unsure.begun, e.unsure.ended = next.evidence.unsure.begun, next.evidence.unsure.ended
