@@ -45,7 +45,8 @@ func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 	readers, notice := p.readers, p.notice
 	for now := span.From; now < span.To && next != noTurn && len(p.legs) < mostLegs; {
 		c, until := p.cross(in, next, now)
-		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: min(until, p.notice, p.course.agenda.Next(), span.To)}) {
+		until = min(until, p.notice, p.course.agenda.Next(), span.To)
+		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: until}) {
 			break
 		}
 		last := &p.legs[len(p.legs)-1]

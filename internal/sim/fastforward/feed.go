@@ -32,8 +32,9 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 			continue
 		}
 		set := &w.Sets[s.Set]
+		first, last := max(s.From, w.Sets[0].From), min(s.To, w.End)-1
 		for m := range resolver.Measures {
-			o.ranges[m] = resolver.Range{Least: m.Of(set, min(s.To, w.End)-1), Most: m.Of(set, max(s.From, w.Sets[0].From))}
+			o.ranges[m] = resolver.Range{Least: m.Of(set, last), Most: m.Of(set, first)}
 		}
 		if i+1 == len(f.stretches) || f.stretches[i+1].From >= w.End {
 			continue

@@ -83,7 +83,7 @@ func (p *Player) findOpening(first resolver.Cue, until int64) *lull {
 	const mostParts = 64
 	for parts := 0; now < until; parts++ {
 		part := keyset.Span{From: now, To: p.Scene.SteadyUntil(now)}
-		for i := 0; i < len(found.members); i++ {
+		for i := 0; i < len(found.members); i++ { //nolint:intrange // The list grows.
 			from, cues := found.members[i], []resolver.Cue{first}
 			if i > 0 {
 				cues = from.FetchCues()

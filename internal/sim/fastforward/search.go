@@ -111,7 +111,7 @@ func (s *search) enterBy(m member, cue resolver.Cue) (ok bool) {
 
 // complete adds all that the members can come to.
 func (s *search) complete() (ok bool) {
-	for i := 0; i < len(s.members); i++ {
+	for i := 0; i < len(s.members); i++ { //nolint:intrange // The list grows.
 		from := s.members[i]
 		for _, cue := range from.Cues(&from.node.shape) {
 			note := func(to member, e *edge) { s.moves = append(s.moves, move{i, slices.Index(s.members, to), cue, e}) }

@@ -45,8 +45,8 @@ func (r *Resolver) findLapses() {
 			l.caches[i], some = cache.Lapses(), true
 		}
 	}
-	b := r.behaviour
-	if c := &r.clock; !some && len(r.mends) == 0 && min(c.offset, 0)-c.wander >= c.slowestSafe(r.World, r.World.fastest) {
+	b, c := r.behaviour, &r.clock
+	if !some && len(r.mends) == 0 && min(c.offset, 0)-c.wander >= c.slowestSafe(r.World, r.World.fastest) {
 		return
 	}
 	var room [4]stage

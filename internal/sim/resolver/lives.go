@@ -17,7 +17,7 @@ type Lives struct {
 	Rough bool
 }
 
-// StraightUntil returns until when, up to a horizon, each of its first tries goes the same way and is all that it sends.
+// StraightUntil returns until when, up to a horizon, each first try goes the same way and is all that it sends.
 func (r *Resolver) StraightUntil(now, horizon int64) int64 {
 	way, until := r.straightWay(now)
 	if way == 0 || !r.sendsPlainly(Refetch, now) || !r.sendsPlainly(Probe, now) {

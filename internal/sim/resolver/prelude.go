@@ -16,7 +16,8 @@ import (
 // playPrelude takes the resolver to the end of a second. It records nothing, and sends nothing to the root.
 func (r *Resolver) playPrelude(until int64) {
 	around, starts := r.Surroundings, r.starts
-	r.Surroundings = Surroundings{World: r.World, Shares: r.World.unloaded, Leaf: true, Upstreams: r.SteadyCaches(until)}
+	steady := r.SteadyCaches(until)
+	r.Surroundings = Surroundings{World: r.World, Shares: r.World.unloaded, Leaf: true, Upstreams: steady}
 	r.strays, r.Timers.Strays = strays{}, keyset.Never
 	r.halt()
 	if r.life.on {
