@@ -136,11 +136,11 @@ func (k *keeper) amendOtherwise(ctx context.Context, day int) {
 	log, rows := k.path("signals.dat"), k.path("signals.csv")
 	for day := day - 1; day <= k.days-1 && k.err == nil; day++ {
 		k.err = k.fleet.WriteSignals(log, day)
+		k.say("observe", k.do(ctx, append([]string{"observe", recordRun, log}, keyTags...)...))
 		k.do(ctx, append([]string{"import", "signals", log, "--plan", k.path("plan.yaml"), "-o", rows, "--force"},
 			keyTags...)...)
 		k.say("update of everybody's signals", k.do(ctx, "amend", recordRun, "--update", rows))
 	}
-	k.say("observe", k.do(ctx, append([]string{"observe", recordRun, log}, keyTags...)...))
 	if day >= fleet.Published {
 		k.say("corrected date", k.do(ctx, "step", recordRun, "publish", "--correct",
 			"--performed", fleet.Date(fleet.Published-1), "--reason", "a benchmark"))
