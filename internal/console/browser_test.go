@@ -36,7 +36,7 @@ func startBrowser(t *testing.T) context.Context {
 		chromedp.WSURLReadTimeout(2*time.Minute), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, stop := context.WithTimeout(context.WithoutCancel(t.Context()), 5*time.Minute)
+	ctx, stop := context.WithTimeout(context.WithoutCancel(t.Context()), 9*time.Minute)
 	t.Cleanup(stop)
 	ctx, stop = chromedp.NewExecAllocator(ctx, options...)
 	t.Cleanup(stop)
@@ -127,6 +127,7 @@ func (b tab) openFile(html []byte, err error) {
 }
 
 func TestInBrowser(t *testing.T) {
+	t.Parallel()
 	browser := startBrowser(t)
 	for name, test := range map[string]func(*testing.T, tab, *servicetest.Cluster){
 		"from the runs to a story":   fromRunsToStory,

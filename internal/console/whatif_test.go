@@ -26,6 +26,7 @@ const slowBank = `groups:
 
 // TestTheLoopOnRunningNodes has a real replica, coordinator and worker behind the console.
 func TestTheLoopOnRunningNodes(t *testing.T) {
+	t.Parallel()
 	browser := startBrowser(t)
 	for name, test := range map[string]func(*testing.T, tab, service.Service){
 		"move a step":     stepIsMovedAndRehearsed,
