@@ -47,6 +47,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | The replicated journal | Decides |
 |---|---|
 | [start-up-rule](start-up-rule.md) | How a saved step survives a replica with an old or empty disk |
+| [changing-members](changing-members.md) | How replicas and the authority are replaced, and a lost majority goes on |
+| [second-person](second-person.md) | How approvals and the planner's role are enforced |
 | [checkpoints](checkpoints.md) | How the log is bounded, and damage noticed |
 | [steps-saved-by-the-ledger](steps-saved-by-the-ledger.md) | Who saves a rehearsal's steps |
 | [waiting-at-the-gate](waiting-at-the-gate.md) | Whether `step` waits for a missing report |

@@ -239,8 +239,8 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 		if err := c.Ready(ctx); err != nil {
 			return err
 		}
-		node := c.replicas.preferred.Load()
-		written, err := c.backupFrom(ctx, c.replicas.addresses[node], w)
+		address, passOver := c.replicas.favourite()
+		written, err := c.backupFrom(ctx, address, w)
 		buffer, resets := w.(interface{ Reset() })
 		if fault.KindOf(err) != fault.Unavailable || written > 0 && !resets || tries == mostTries ||
 			!parallel.Sleep(ctx, pause) {
@@ -249,7 +249,7 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 		if resets {
 			buffer.Reset()
 		}
-		c.replicas.preferred.Store((node + 1) % int64(len(c.replicas.addresses)))
+		passOver()
 	}
 }
 

@@ -37,8 +37,9 @@ const (
 // so a probe tells the two apart: only a node that fails it is passed over.
 // On a slow link the probe waits behind large bodies, so it also passes if one of those has moved meanwhile.
 type peers struct {
-	client    *wire.Client
-	addresses []string
+	client *wire.Client
+	// addresses lists the nodes as they are now.
+	addresses func() []string
 	// what names the nodes in messages.
 	what string
 	// probePath is answered at once by a node that can serve.
@@ -52,9 +53,16 @@ type peers struct {
 }
 
 func newPeers(client *wire.Client, addresses []string, what, probePath string) *peers {
-	p := &peers{client: client, addresses: addresses, what: what, probePath: probePath, patience: giveUpAfter}
+	p := &peers{client: client, what: what, probePath: probePath, patience: giveUpAfter}
+	p.addresses = func() []string { return addresses }
 	p.preferred.Store(rand.Int64N(int64(max(len(addresses), 1)))) // Readers spread over the nodes.
 	return p
+}
+
+// favourite returns the address of the node that is asked first, and what turns to the next.
+func (p *peers) favourite() (address string, passOver func()) {
+	addresses, node := p.addresses(), p.preferred.Load()
+	return addresses[int(node)%len(addresses)], func() { p.preferred.Store((node + 1) % int64(len(addresses))) }
 }
 
 // News is a node's answer to a call, or the outcome of a probe while the call is still with it.
@@ -78,6 +86,7 @@ type exchange struct {
 
 // A standing is what an exchange knows of one node.
 type standing struct {
+	address string
 	// busy is set while the node has the call, and failed once it has had it in vain.
 	busy, failed, refused bool
 	// tried is set once the node has failed the call or a probe.
@@ -92,17 +101,24 @@ type standing struct {
 
 // call returns the first answer that is not "unavailable".
 func (p *peers) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	if len(p.addresses) == 0 {
+	e := exchange{peers: p, method: method, path: path, body: body, news: make(chan news)}
+	e.meetNodes()
+	if len(e.nodes) == 0 {
 		return nil, fault.Unavailablef("the cluster has no %s", p.what)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	e := exchange{
-		peers: p, method: method, path: path, body: body, news: make(chan news),
-		nodes: make([]standing, len(p.addresses)),
-	}
 	e.sendFrom(ctx, int(p.preferred.Load()))
 	return e.await(ctx)
+}
+
+// meetNodes adds the nodes that the exchange does not know, since some may join while it lasts.
+func (e *exchange) meetNodes() {
+	for _, address := range e.addresses() {
+		if !slices.ContainsFunc(e.nodes, func(node standing) bool { return node.address == address }) {
+			e.nodes = append(e.nodes, standing{address: address})
+		}
+	}
 }
 
 func (e *exchange) await(ctx context.Context) ([]byte, error) {
@@ -124,10 +140,11 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 		case n.probe && n.err == nil:
 			e.nodes[n.node].working, e.nodes[n.node].attending = time.Now(), true
 		case !n.probe && e.final(n):
-			e.preferred.Store(int64(n.node))
+			e.preferred.Store(int64(max(slices.Index(e.addresses(), e.nodes[n.node].address), 0)))
 			return n.body, n.err
 		default:
 			failure = fault.Unavailablef("no %s could answer: %w", e.what, n.err).WithFix(fix)
+			e.meetNodes()
 			e.passOver(ctx, n)
 			if !bounded && time.Since(began) > e.patience && e.hopeless() {
 				return nil, failure
@@ -175,7 +192,7 @@ func (e *exchange) sendFrom(ctx context.Context, first int) {
 	for i := range e.nodes {
 		if node := (first + i) % len(e.nodes); !e.nodes[node].busy {
 			e.nodes[node].busy, e.newest = true, node
-			go e.attempt(ctx, node, e.nodes[node].failed)
+			go e.attempt(ctx, node, e.nodes[node].address, e.nodes[node].failed)
 			return
 		}
 	}
@@ -183,20 +200,19 @@ func (e *exchange) sendFrom(ctx context.Context, first int) {
 	e.newest = first % len(e.nodes)
 }
 
-func (e *exchange) attempt(ctx context.Context, node int, again bool) {
+func (e *exchange) attempt(ctx context.Context, node int, address string, again bool) {
 	if again && !parallel.Sleep(ctx, retryAfter) {
 		return
 	}
 	probing, stop := context.WithCancel(ctx)
-	go e.probe(probing, node, func(err error) { e.tell(probing, news{node: node, probe: true, err: err}) })
-	body, err := e.client.Bytes(ctx, e.method, e.addresses[node], e.path, e.body)
+	go e.probe(probing, address, func(err error) { e.tell(probing, news{node: node, probe: true, err: err}) })
+	body, err := e.client.Bytes(ctx, e.method, address, e.path, e.body)
 	stop()
 	e.tell(ctx, news{node: node, body: body, err: err})
 }
 
 // probe tells the outcome of each until ctx ends.
-func (p *peers) probe(ctx context.Context, node int, tell func(error)) {
-	address := p.addresses[node]
+func (p *peers) probe(ctx context.Context, address string, tell func(error)) {
 	for rested := time.Now(); parallel.Sleep(ctx, probeAfter); rested = time.Now() {
 		began := time.Now()
 		bounded, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -106,8 +106,7 @@ func recall(store *journal.Store, w http.ResponseWriter, r *http.Request) (outco
 
 // Revoke saves a revocation, and returns all that there are. It needs an admin's certificate.
 func (c *Client) Revoke(ctx context.Context, request RevokeRequest) ([]journal.Revocation, error) {
-	replicas := newPeers(c.replicas.client, c.replicas.addresses, c.replicas.what, revocationsPath)
-	list, err := post[revocationList](ctx, replicas, revocationsPath, request)
+	list, err := post[revocationList](ctx, c.forAdmin(), revocationsPath, request)
 	return list.Revocations, err
 }
 

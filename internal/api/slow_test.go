@@ -29,7 +29,7 @@ func taking(next wire.Handler) wire.Handler {
 func serveSlowly(t *testing.T, nodes ...*fakeNode) *peers {
 	t.Helper()
 	p := serveFakes(t, nodes...)
-	p.addresses[0] = wiretest.SlowLink(t, p.addresses[0], slowRate)
+	p.addresses()[0] = wiretest.SlowLink(t, p.addresses()[0], slowRate)
 	return p
 }
 

@@ -41,6 +41,8 @@ type Statement struct {
 	// Recovering is set on it if its replica has not caught up.
 	Last       bool `json:"last,omitempty"`
 	Recovering bool `json:"recovering,omitempty"`
+	// Members is what wire.MembersHeader would hold.
+	Members string `json:"members,omitempty"`
 }
 
 func (s Statement) sign(id *pki.Identity) (string, error) {
@@ -65,25 +67,34 @@ func nonceQuery(nonce string) string { return "?nonce=" + url.QueryEscape(nonce)
 
 // MountStatements serves a replica's own statement to its peers, and to the other members a majority's,
 // or as many as it gets.
-func MountStatements(mux *wire.Mux, id *pki.Identity, read RevokedKeys, client *wire.Client, peers func() []string) {
+func MountStatements(
+	mux *wire.Mux, id *pki.Identity, read func(context.Context) (Statement, error),
+	client *wire.Client, peers func() []string,
+) {
 	sign := func(ctx context.Context, nonce string) (string, error) {
-		keys, err := read(ctx)
+		s, err := read(ctx)
 		if err != nil {
 			return "", err
 		}
-		return Statement{Nonce: nonce, Keys: keys}.sign(id)
+		s.Nonce = nonce
+		return s.sign(id)
 	}
 	mux.Handle("GET "+statementPath, wire.Allow(pki.Replica), withNonce(sign))
 	mux.Handle("GET "+statementsPath, wire.Allow(pki.People(pki.Coordinator, pki.Admin)...),
 		withNonce(func(ctx context.Context, nonce string) ([]string, error) {
-			own, err := sign(ctx, nonce)
+			s, err := read(ctx)
 			if err != nil {
 				return nil, err
 			}
+			s.Nonce = nonce
+			own, err := s.sign(id)
 			addresses := peers()
 			needed := (len(addresses) + 1) / 2
+			if s.Members != "" {
+				needed = len(addresses) // The asker may know a larger cluster, and want a majority of that.
+			}
 			others := gather[string](ctx, client, addresses, statementPath+nonceQuery(nonce), needed)
-			return append(others, own), nil
+			return append(others, own), err
 		}))
 }
 
@@ -155,7 +166,7 @@ func gather[T string | []string](
 func MountRelay(mux *wire.Mux, journal *JournalClient) {
 	mux.Handle("GET "+statementsPath+"/for-workers", wire.Allow(pki.Worker),
 		withNonce(func(ctx context.Context, nonce string) ([]string, error) {
-			all, path := journal.replicas.addresses, statementsPath+nonceQuery(nonce)
+			all, path := journal.replicas.addresses(), statementsPath+nonceQuery(nonce)
 			signed, err := get[[]string](ctx, journal.replicas, path)
 			if err != nil || len(signed) > len(all)/2 {
 				return signed, err
@@ -191,5 +202,5 @@ func ReadStatement(id *pki.Identity, signed, nonce string) (s Statement, witness
 		s.Last && id.Role != pki.Replica {
 		return s, witness, errors.New("it is no replica's answer to this question")
 	}
-	return s, wire.Witness{Name: peer.Name, Key: pki.KeyID(cert)}, nil
+	return s, wire.Witness{Name: peer.Name, Key: pki.KeyID(cert), Members: s.Members}, nil
 }

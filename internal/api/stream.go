@@ -23,8 +23,9 @@ func (p *peers) stream(ctx context.Context, w io.Writer, path string, body []byt
 		if _, err := p.call(ctx, http.MethodGet, p.probePath, nil); err != nil {
 			return err
 		}
-		node, before := p.preferred.Load(), out.written
-		err := p.streamFrom(ctx, int(node), out, path, body)
+		address, passOver := p.favourite()
+		before := out.written
+		err := p.streamFrom(ctx, address, out, path, body)
 		switch kind := fault.KindOf(err); {
 		case err == nil || out.err != nil || ctx.Err() != nil:
 			return err
@@ -35,20 +36,20 @@ func (p *peers) stream(ctx context.Context, w io.Writer, path string, body []byt
 		case out.written == before:
 			drops++
 		}
-		if refusals == len(p.addresses) || drops == mostDrops {
+		if refusals >= len(p.addresses()) || drops == mostDrops {
 			return err
 		}
-		p.preferred.Store((node + 1) % int64(len(p.addresses)))
+		passOver()
 	}
 }
 
 // streamFrom gives a node up once it has failed some probes in a row, since its work is then lost.
-func (p *peers) streamFrom(ctx context.Context, node int, out *resumable, path string, body []byte) error {
+func (p *peers) streamFrom(ctx context.Context, address string, out *resumable, path string, body []byte) error {
 	const mostMisses = 4
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	misses := 0
-	go p.probe(ctx, node, func(err error) {
+	go p.probe(ctx, address, func(err error) {
 		misses++
 		if err == nil {
 			misses = 0
@@ -56,7 +57,7 @@ func (p *peers) streamFrom(ctx context.Context, node int, out *resumable, path s
 			end(fault.Unavailablef("%w", err))
 		}
 	})
-	answer, err := p.client.Stream(ctx, http.MethodPost, p.addresses[node], path, bytes.NewReader(body))
+	answer, err := p.client.Stream(ctx, http.MethodPost, address, path, bytes.NewReader(body))
 	if err == nil {
 		defer answer.Close()
 		err = out.resume(answer)

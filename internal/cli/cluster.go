@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 
@@ -12,8 +13,9 @@ import (
 )
 
 func (a *app) clusterCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "cluster", Short: "Make certificates and configuration for many machines"}
-	cmd.AddCommand(a.clusterInitCommand(), a.clusterIssueCommand(), a.clusterRevokeCommand(), a.clusterMoveCommand())
+	cmd := &cobra.Command{Use: "cluster", Short: "Set up a cluster, and change its members and certificates"}
+	cmd.AddCommand(a.clusterInitCommand(), a.clusterIssueCommand(), a.clusterRevokeCommand(), a.clusterMoveCommand(),
+		a.clusterAddCommand(), a.clusterRemoveCommand(), a.clusterRotateCommand(), a.clusterRecoverCommand())
 	return cmd
 }
 
@@ -74,24 +76,20 @@ A member that was revoked, even a replica or a coordinator, gets a new key and k
 	return cmd
 }
 
-func (a *app) clusterMoveCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "move DIR NODE HOST:PORT",
-		Short:   "Give a replica or coordinator a new address",
-		Long:    "Rewrites every member's cluster.json, which you then hand out again.",
-		Example: "  rollcall cluster move site replica-3 spare:7100",
-		Args:    arguments("DIR", "NODE", "HOST:PORT"),
-		RunE: func(_ *cobra.Command, args []string) error {
-			home, err := folder.Open(args[0])
-			if err != nil {
-				return err
-			}
-			if err := home.Move(args[1], args[2]); err != nil {
-				return err
-			}
-			return a.printMembers(home)
-		},
+// withFolder calls change with a cluster's folder, which no other such command uses meanwhile.
+func (a *app) withFolder(cmd *cobra.Command, dir string, change func(context.Context, *folder.Folder) error) error {
+	home, err := folder.Open(dir)
+	if err != nil {
+		return err
 	}
+	lock, err := home.Lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	ctx, cancel := a.bounded(cmd.Context())
+	defer cancel()
+	return change(ctx, home)
 }
 
 // memberRow describes one member's folder.
@@ -105,7 +103,7 @@ type memberRow struct {
 // printMembers lists the named members, or all.
 func (a *app) printMembers(home *folder.Folder, names ...string) (err error) {
 	if len(names) == 0 {
-		names, err = home.IssuedTo()
+		names, err = home.Current()
 		if err != nil {
 			return err
 		}

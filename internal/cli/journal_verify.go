@@ -27,7 +27,7 @@ type verification struct {
 }
 
 func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
-	trusted, err := readAuthority(options.ca)
+	trusted, err := readAuthorities(options.ca)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	v := verification{
 		OK: true, Run: record.Run, Entries: len(record.Entries), Head: record.Head, Trusted: trusted != nil,
 	}
-	v.Signer, err = record.Verify(trusted)
+	v.Signer, err = record.Verify(trusted...)
 	if err == nil {
 		err = checkHead(record.History, options.head)
 	}
@@ -62,8 +62,8 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	return a.print(v, v.draw)
 }
 
-// readAuthority returns nil for no path.
-func readAuthority(path string) (*x509.Certificate, error) {
+// readAuthorities returns nil for no path.
+func readAuthorities(path string) ([]*x509.Certificate, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -71,12 +71,12 @@ func readAuthority(path string) (*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority, err := pki.ParseCertificate(text)
-	if err != nil || !authority.IsCA {
+	authorities, err := pki.ParseCertificates(text)
+	if err != nil || !authorities[0].IsCA {
 		return nil, fault.BadInputf("this is not a cluster's public certificate").At(path, 0).
 			WithFix("name ca.pem, from a member's folder or from authority/ in the data folder")
 	}
-	return authority, nil
+	return authorities, nil
 }
 
 func readRecord(ctx context.Context, path string, keep *spool.Spool) (*audit.Record, error) {

@@ -134,6 +134,8 @@ func nodeState(n service.Node) tinted {
 		return bad("down")
 	case n.Leader:
 		return good("leader")
+	case !n.Voter && n.Role == node.Kind(pki.Replica):
+		return warning("learner")
 	default:
 		return good("up")
 	}

@@ -129,7 +129,8 @@ func (l *Ledger) void(b *runRecord, c Command, approvals []Entry) {
 
 // voidApprovalsBy ends the approvals that were given with some keys, which a thief may have used.
 func (l *Ledger) voidApprovalsBy(keys []string, c Command) {
-	sound := func(e Entry) bool { return !slices.Contains(keys, e.Key) }
+	retired := c.ShutOut.Role == RoleOfAuthority && len(keys) > 0 // Any key may have hung on that one.
+	sound := func(e Entry) bool { return !slices.Contains(keys, e.Key) && !retired }
 	for _, name := range slices.Sorted(maps.Keys(l.runs)) {
 		if !l.runs[name].actual {
 			continue

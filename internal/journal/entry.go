@@ -27,6 +27,7 @@ const (
 	KindWatch       Kind = "watch"
 	KindApproval    Kind = "approval"
 	KindVoid        Kind = "void"
+	KindRecovery    Kind = "recovery"
 	KindSeed        Kind = "seed"
 	KindAlarm       Kind = "alarm"
 	KindCancel      Kind = "cancel"
@@ -88,6 +89,8 @@ type Entry struct {
 	Key      string `json:"key,omitempty"`
 	// Approvers names those on whose approvals a step rests, or the one whose approval is void.
 	Approvers []string `json:"approvers,omitempty"`
+	// MayLack lists the steps that may have been saved before a recovery, and lost.
+	MayLack []string `json:"may_lack,omitempty"`
 	// Hash covers the fields above and the hash of the entry before.
 	Hash string `json:"hash"`
 }

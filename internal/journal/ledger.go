@@ -130,6 +130,10 @@ func (l *Ledger) decide(c Command) Outcome {
 	if c.ShutOut != nil {
 		return Outcome{Err: l.shutOut(c)}
 	}
+	if c.Recover {
+		l.noteRecovery(c)
+		return Outcome{}
+	}
 	if outcome, ok := l.overtaken(c); ok {
 		return outcome
 	}

@@ -11,12 +11,12 @@ import (
 func TestAPlannerChangesOnlyTheirOwnRehearsals(t *testing.T) {
 	o, other := outline(journal.Inputs{Plan: "publish"}), outline(journal.Inputs{Plan: "publish@2"})
 	at := journal.Position{Inputs: o.Inputs}
-	rehearsal, real := journal.Register{Outline: o}, journal.Register{Outline: o, Actual: true}
+	rehearsal, actual := journal.Register{Outline: o}, journal.Register{Outline: o, Actual: true}
 	swept := func(sweep string) *journal.Register {
 		return &journal.Register{Outline: o, Background: true, Sweep: sweep}
 	}
 	setting := []journal.Command{
-		{Actor: "pat", Run: "real", Register: &real}, // Pat was an operator once.
+		{Actor: "pat", Run: "real", Register: &actual}, // Pat was an operator once.
 		{Actor: "pat", Run: "own", Register: &rehearsal},
 		{Actor: "ann", Run: "anns", Register: &rehearsal},
 		{Actor: "pat", Run: "s1", Register: swept("own-sweep")},
@@ -31,7 +31,7 @@ func TestAPlannerChangesOnlyTheirOwnRehearsals(t *testing.T) {
 		{Run: "s1", Cancel: true, CancelAlso: []string{"s2"}, CancelSweeps: []string{"own-sweep"}},
 	}
 	forbidden := []journal.Command{
-		{Run: "new", Register: &real},
+		{Run: "new", Register: &actual},
 		{Run: "real", Register: &rehearsal, Note: "A remark"},
 		{Run: "real", KeepStudy: must.Have(journal.NewKeepStudy("remedy", at, []byte("{}")))},
 		{Run: "real-forecast-01234567", Branch: branch},

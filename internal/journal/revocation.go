@@ -9,6 +9,9 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 )
 
+// RoleOfAuthority stands for a role where an authority's own key is revoked, and with it all that it has issued.
+const RoleOfAuthority = "authority"
+
 // ShutOut shuts a member's keys out of the cluster, for good. It belongs to no run.
 type ShutOut struct {
 	Member string   `json:"member"`

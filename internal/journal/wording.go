@@ -22,6 +22,8 @@ func (e Entry) Details(previous Entry) string {
 	add(e.Approves != "", "seal %s", e.Approves)
 	add(e.Kind == KindStep && e.Approvers != nil, "approved by %s", strings.Join(e.Approvers, " and "))
 	add(e.Kind == KindVoid, "the approval of %s", strings.Join(e.Approvers, " and "))
+	add(e.Kind == KindRecovery, "most replicas were lost, and so may be entries before this one")
+	add(len(e.MayLack) > 0, "such as the steps %s", strings.Join(e.MayLack, ", "))
 	add(e.Parent != "", "from %s", e.Parent)
 	add(first || e.Plan != previous.Plan, "plan %.8s", e.Plan)
 	add(first || e.Population != previous.Population, "population %.8s", e.Population)

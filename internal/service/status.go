@@ -61,6 +61,10 @@ type Node struct {
 	Data     string `json:"data"`
 	Up       bool   `json:"up"`
 	Leader   bool   `json:"leader"`
+	// Voter is set on each replica but one that has joined, and has yet to be given its vote.
+	Voter bool `json:"voter"`
+	// Authority names the key that issued the certificate of a replica or coordinator.
+	Authority string `json:"authority,omitempty"`
 	// Computing is set on a coordinator that leads a run, and itself reaches all that the run needs.
 	Computing bool `json:"computing,omitempty"`
 	// HearsComputing is set on a replica that a coordinator has just told that it is computing.
@@ -79,6 +83,7 @@ type Condition string
 const (
 	CatchingUp   Condition = "catching-up"   // a replica may not yet vote or answer
 	NoLeader     Condition = "no-leader"     // a replica knows of no leader
+	MajorityLost Condition = "majority-lost" // most other replicas have empty disks
 	OlderLeader  Condition = "older-leader"  // a replica follows one of an older release
 	CannotWrite  Condition = "cannot-write"  // a replica's disk is full or does not answer
 	OtherRelease Condition = "other-release" // its release is not that of whoever reports on it

@@ -23,10 +23,11 @@ const (
 // It checks the log here, and hands each command to a runAudit for the promises about runs.
 type audit struct {
 	*world
-	majority  int
-	proposals []*proposal
-	order     []*proposal // as applied by whichever replica was first
-	blobs     [][32]byte  // acknowledged ones
+	// voters has a bit for each replica that votes. Entries that are committed with a change go by the earlier ones.
+	voters, earlierVoters uint
+	proposals             []*proposal
+	order                 []*proposal // as applied by whichever replica was first
+	blobs                 [][32]byte  // acknowledged ones
 
 	ledger  *journal.Ledger // has applied order, and has never been restarted
 	runs    map[string]*runAudit
@@ -40,13 +41,15 @@ type proposal struct {
 	holders uint   // a bit for each replica that has written it
 	applied bool
 	outcome journal.Outcome
+	// votersAtFirst are the voters when it was proposed.
+	votersAtFirst uint
 	// savedIDs are its run's steps just after it was applied. The run may be deleted before the answer leaves.
 	savedIDs []string
 }
 
-func newAudit(w *world, replicas int) *audit {
+func newAudit(w *world) *audit {
 	return &audit{
-		world: w, majority: replicas/2 + 1, ledger: journal.NewLedger(),
+		world: w, ledger: journal.NewLedger(),
 		runs: map[string]*runAudit{}, revoked: map[string]bool{}, fates: map[[32]byte]fate{},
 	}
 }
@@ -57,7 +60,7 @@ func (a *audit) label(command journal.Command, w *write) []byte {
 		a.violate("a command cannot be encoded: %v", err)
 	}
 	labelled := binary.BigEndian.AppendUint32([]byte(labelMark), uint32(len(a.proposals)))
-	a.proposals = append(a.proposals, &proposal{command: command, write: w})
+	a.proposals = append(a.proposals, &proposal{command: command, write: w, votersAtFirst: a.voters})
 	return append(labelled, encoded...)
 }
 
@@ -75,8 +78,9 @@ func (a *audit) written(place int, batch []disk.Record) {
 
 // commit takes the next command in the one true order.
 func (a *audit) commit(p *proposal, encoded []byte) {
-	if holders := bits.OnesCount(p.holders); holders < a.majority {
-		a.violate("promise 1: a command took effect when only %d replicas had written it", holders)
+	majorityOf := func(voters uint) bool { return 2*bits.OnesCount(p.holders&voters) > bits.OnesCount(voters) }
+	if !majorityOf(a.voters) && (p.votersAtFirst == a.voters || !majorityOf(a.earlierVoters)) {
+		a.violate("promise 1: a command took effect when only %d replicas had written it", bits.OnesCount(p.holders))
 	}
 	if p.applied {
 		a.violate("promise 1: one proposal was applied twice")

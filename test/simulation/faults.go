@@ -139,17 +139,10 @@ func (c *cluster) rollBackOne() {
 	c.rollBack(r, c.span(time.Second))
 }
 
-// rollBack restarts a replica with an old or empty disk. It keeps to the promises'
-// one assumption: fewer than half of the disks are bad and not yet caught up.
+// rollBack restarts a replica, with an old or empty disk if the cluster can bear another.
 func (c *cluster) rollBack(r *replicaNode, downtime time.Duration) {
 	c.outage(r.process, true, downtime)
-	bad := 1
-	for _, other := range c.replicas {
-		if other.bad && other != r {
-			bad++
-		}
-	}
-	if 2*bad >= len(c.replicas) {
+	if !c.mayGoBad(r) {
 		c.note("crash", "%s for %s", r.name, downtime)
 		return
 	}
@@ -162,8 +155,8 @@ func (c *cluster) rollBack(r *replicaNode, downtime time.Duration) {
 // Then some of those forget, the rest go quiet, and the minority comes back.
 func (c *cluster) ambush() {
 	var order []*replicaNode
-	for _, i := range c.random.Perm(len(c.replicas)) {
-		order = append(order, c.replicas[i])
+	for _, i := range c.random.Perm(len(c.members())) {
+		order = append(order, c.members()[i])
 	}
 	minority, lag := len(order)/2, 200*time.Millisecond+c.upTo(2*time.Second)
 	for _, behind := range order[:minority] {

@@ -15,9 +15,9 @@ var errPowerCut = errors.New("the power failed during a write")
 // replicaNode runs a replica.Core, as replica.Node does.
 type replicaNode struct {
 	*process
-	cluster *cluster
-	members []string
-	place   int
+	cluster  *cluster
+	founders []string
+	place    int
 
 	disk   *disk.Memory
 	images []*disk.Memory // earlier states of the disk, the empty one first
@@ -31,10 +31,10 @@ type replicaNode struct {
 	watchers []func() bool // each returns true once it has been answered
 }
 
-func newReplicaNode(c *cluster, members []string, place int) *replicaNode {
-	r := &replicaNode{cluster: c, members: members, place: place, disk: disk.NewMemory()}
+func newReplicaNode(c *cluster, founders []string, place int) *replicaNode {
+	r := &replicaNode{cluster: c, founders: founders, place: place, disk: disk.NewMemory()}
 	r.images = append(r.images, disk.NewMemory())
-	r.process = c.newProcess(members[place], r.open)
+	r.process = c.newProcess(replicaName(place), r.open)
 	return r
 }
 
@@ -45,11 +45,12 @@ func (r *replicaNode) open() {
 	r.doomed = false
 	var err error
 	r.core, err = replica.NewCore(replica.CoreConfig{
-		Identity: replica.Identity{Cluster: "simulated", Name: r.name, Members: r.members},
+		Identity: replica.Identity{Cluster: "simulated", Name: r.name, Members: r.founders},
 		Disk:     watchedDisk{r.disk, r},
 		Machine:  r.machine,
 		Random:   rand.New(rand.NewPCG(r.random.Uint64(), 0)),
 		Send:     r.send,
+		Seated:   r.cluster.seated,
 		// Small values, so that checkpoints are often taken and travel in several pages.
 		CheckpointEvery: pick(r.world, []int{2, 8, 32, 256}),
 		PageBytes:       pick(r.world, []int{1 << 10, 8 << 10, 1 << 20}),
@@ -71,7 +72,7 @@ func (r *replicaNode) fail(err error) {
 }
 
 func (r *replicaNode) send(m replica.Message) {
-	to := r.cluster.replicas[slices.Index(r.members, m.To)]
+	to := r.cluster.named(m.To)
 	r.post(to.process, func() {
 		to.use(func() {
 			if err := to.core.Receive(m); err != nil {

@@ -204,6 +204,46 @@ var bugs = []bug{
 		caughtAs: lostOrForked,
 	},
 	{
+		name: "begin a change during another", file: "journal/replica/change.go",
+		from: "c.changing != changing{state.GetTerm(), c.store.roster.Version}", to: "true",
+		script: "ChangesTakeTurns", caughtAs: "two changes at once",
+	},
+	{
+		name: "leave a promoted replica out of all replicas", file: "journal/replica/members.go",
+		from: ", c.store.newestRoster().Names(Voter)", to: "",
+		script: "MayHaveBeenPromoted", caughtAs: "C leads without the step",
+	},
+	{
+		name: "promote the fifth replica behind a voter's back", file: "journal/replica/change.go",
+		from: "len(voters)%2 == 0 &&", to: "false &&",
+		script: "TwoOldDisksAndALaggard", caughtAs: "a leader of their own is true",
+	},
+	{
+		name: "promote a learner that has not caught up", file: "journal/replica/change.go",
+		from: "slices.DeleteFunc(c.others(roster.Names(Learner)), unready)", to: "c.others(roster.Names(Learner))",
+		script: "VotesOnlyOnceItHasCaughtUp", caughtAs: "has the voters ABCD",
+	},
+	{
+		name: "remove a replica that the quorum needs", file: "journal/replica/change.go",
+		from: "if 2*len(absent) < len(voters) {", to: "if true {",
+		script: "WouldLoseTheQuorum", caughtAs: "removing B",
+	},
+	{
+		name: "vote for a log without the known roster", file: "journal/replica/members.go",
+		from: "version >= c.cfg.KnownRoster", to: "true",
+		script: "DoNotReviveTheOldCluster", caughtAs: "a second history",
+	},
+	{
+		name: "learn of a change only from a leader", file: "journal/replica/core.go",
+		from: "c.learnCommit(p.rosters.at)", to: "",
+		script: "DoesNotWaitForARemovedReplica", caughtAs: "wait for A",
+	},
+	{
+		name: "go on with a majority of empty disks", file: "journal/replica/startup.go",
+		from: "if c.majorityLost() {", to: "if false {",
+		script: "EmptyReplacementsOfAMajority", caughtAs: "the survivor says",
+	},
+	{
 		name: "read without a barrier", file: "journal/replica/requests.go",
 		from: "ready := r.confirmed && r.index <= c.applied", to: "ready := true",
 		caughtAs: "stale read",

@@ -3,8 +3,8 @@
 //
 // The decisions are the product's own: replica.Core, journal.Ledger, lead.Machine and dispatch.Pool.
 // The sockets and goroutines around them are replaced, and so is the model of the resolvers.
-// Meanwhile operators race their writes, delete runs and reuse their names, and lose their keys. Checkers that share
-// no logic with the product watch every command, and once the faults end every run must finish.
+// Meanwhile replicas join and leave, and operators race their writes, delete runs, reuse names and lose their keys.
+// Checkers that share no logic with the product watch every command, and once the faults end every run must finish.
 //
 // Only tests use this package.
 package simulation
@@ -20,6 +20,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
 )
 
 const (
@@ -64,8 +65,8 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	if !w.runUntil(healed+settleTime, func() bool { return c.unfinished() == "" }) {
 		w.violate("no progress: %s after the last fault, %s", settleTime, c.unfinished())
 	}
-	c.audit.compareLedgers(c.replicas)
-	c.audit.compareBlobs(c.replicas)
+	c.audit.compareLedgers(c.members())
+	c.audit.compareBlobs(c.members())
 	return Outcome{Settled: w.now - healed}
 }
 
@@ -74,6 +75,7 @@ type cluster struct {
 	*world
 	audit        *audit
 	replicas     []*replicaNode
+	rosters      []replica.Roster // by version
 	coordinators []*coordinator
 	workers      []*worker
 	operators    []*operator
@@ -88,10 +90,10 @@ type cluster struct {
 func newCluster(w *world) *cluster {
 	c := &cluster{world: w}
 	size := pick(w, []int{1, 3, 3, 3, 3, 3, 5, 5, 5, 5})
-	c.audit = newAudit(w, size)
+	c.audit = newAudit(w)
 	var members []string
 	for i := range size {
-		members = append(members, fmt.Sprint("replica-", i+1))
+		members = append(members, replicaName(i))
 	}
 	for i := range size {
 		c.replicas = append(c.replicas, newReplicaNode(c, members, i))
@@ -109,12 +111,18 @@ func newCluster(w *world) *cluster {
 	for _, p := range w.processes {
 		p.start()
 	}
+	if size > 1 && w.chance(50) {
+		c.changeMembers()
+	}
 	return c
 }
 
 // unfinished says what is still to be done, if anything.
 func (c *cluster) unfinished() string {
-	for _, r := range c.replicas {
+	for _, r := range c.members() {
+		if c.roster().Seat(r.name).Part != replica.Voter {
+			return r.name + " has no vote"
+		}
 		if !r.up || !r.core.Status().CaughtUp || r.machine.applied != len(c.audit.order) {
 			return r.name + " has not caught up"
 		}

@@ -81,6 +81,7 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 		"range given back", "result reused",
 		"cancel", "resume", "delete", "name reused", "revoke", "revoked write", "late copy", "other note",
 		"correction", "signals", "update", "seed", "forecast", "real gate", "chunk dropped",
+		"change refused", "no founder left",
 	} {
 		if counts[kind] == 0 {
 			t.Errorf("no schedule had any %q", kind)

@@ -70,7 +70,9 @@ type Coordinator struct {
 	idle     int // ticks without a round
 	resting  bool
 	leading  map[string]*ledRun
-	running  context.Context // Run's, once it has begun
+	relays   map[string]context.CancelFunc // by the address of the peer
+	peers    []string                      // as SetPeers last gave them
+	running  context.Context               // Run's, once it has begun
 }
 
 // New opens the coordinator's folder.
@@ -96,6 +98,8 @@ func New(config Config) (*Coordinator, error) {
 		members:     map[dispatch.MemberID]*member{},
 		departed:    map[string]departure{},
 		rounds:      map[dispatch.RoundID]*openRound{},
+		relays:      map[string]context.CancelFunc{},
+		peers:       config.Peers,
 		leading:     map[string]*ledRun{},
 	}
 	c.machine.OnlyAwaited = config.Embedded
@@ -109,12 +113,10 @@ func (c *Coordinator) Run(ctx context.Context) error {
 	defer c.tasks.Wait()
 	c.mu.Lock()
 	c.running = ctx
+	c.relayForPeers()
 	c.mu.Unlock()
 	c.changeMachine(func() {})
 	c.tasks.Go(func() { c.watch(ctx) })
-	for _, address := range c.config.Peers {
-		c.tasks.Go(func() { c.relayFor(ctx, address) })
-	}
 	ticker := time.NewTicker(dispatch.TickEvery)
 	defer ticker.Stop()
 	var pace pacer

@@ -195,7 +195,7 @@ func (c *Coordinator) checkMembers(tick int, counts bool) {
 	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return time.Since(d.at) > remembered })
 }
 
-func (c *Coordinator) crowded() bool { return len(c.members)-len(c.config.Peers) > crowd }
+func (c *Coordinator) crowded() bool { return len(c.members)-len(c.peers) > crowd }
 
 func (c *Coordinator) heartbeat(m *member) link.Message {
 	return link.Message{Rest: c.resting && !m.peer, Crowded: c.crowded()}

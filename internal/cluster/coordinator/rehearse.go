@@ -170,7 +170,7 @@ func (c *Coordinator) drive(
 	rehearsal.Solved = func(checkpoint engine.Checkpoint) {
 		rehearsal.From = checkpoint
 		spreading.Wait()
-		if len(c.config.Peers) > 0 {
+		if c.hasPeers() {
 			spreading.Go(func() { c.spread(run.Inputs, checkpoint) })
 		}
 	}

@@ -9,7 +9,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"os"
 	"path/filepath"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
@@ -26,6 +28,19 @@ const maxFileBytes = 1 << 20
 type Member struct {
 	Identity *pki.Identity
 	Layout
+
+	files     pki.Files // empty unless it was loaded
+	once      sync.Once
+	directory *Directory
+}
+
+// Renew reads the member's certificates again, and reports whether it has taken on those of a new authority.
+func (m *Member) Renew() bool {
+	if cert, err := os.ReadFile(m.files.Cert); err != nil || bytes.HasPrefix(cert, m.Identity.CertificatePEM()) {
+		return false
+	}
+	next, err := pki.LoadIdentity(m.files)
+	return err == nil && m.Identity.Renew(next) // The files may be half copied.
 }
 
 // file is the JSON form of a Member.
@@ -58,7 +73,7 @@ func load(path string) (*Member, error) {
 		return nil, err
 	}
 	id.Revoked.Add(LoadRevoked(filepath.Dir(files.CA))...)
-	return &Member{Identity: id, Layout: f.Layout}, nil
+	return &Member{Identity: id, Layout: f.Layout, files: files}, nil
 }
 
 func read(path string) (f file, err error) {

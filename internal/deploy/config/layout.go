@@ -21,6 +21,10 @@ const (
 type Endpoint struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
+	// Since is the change that gave it this address.
+	Since uint64 `json:"since,omitempty"`
+	// Learner is set on a replica that has no vote yet.
+	Learner bool `json:"learner,omitempty"`
 }
 
 // A Layout lists the nodes whose addresses are fixed. Workers come and go, and
@@ -28,6 +32,13 @@ type Endpoint struct {
 type Layout struct {
 	Replicas     []Endpoint `json:"replicas"`
 	Coordinators []Endpoint `json:"coordinators"`
+	// Era counts the recoveries, and Changes the changes of members that the journal has saved since the last.
+	Era     int    `json:"era,omitempty"`
+	Changes uint64 `json:"changes,omitempty"`
+	// Founders names the replicas that the era began with, once there has been a change.
+	Founders []string `json:"founders,omitempty"`
+	// Removed holds the names that are never used again.
+	Removed []string `json:"removed,omitempty"`
 }
 
 // Addresses returns the address of each endpoint.
@@ -61,9 +72,10 @@ func (l Layout) Find(name string) (*Endpoint, bool) {
 	return nil, false
 }
 
-// Clone returns a copy that shares nothing with l.
+// Clone returns a copy whose endpoints may be changed.
 func (l Layout) Clone() Layout {
-	return Layout{slices.Clone(l.Replicas), slices.Clone(l.Coordinators)}
+	l.Replicas, l.Coordinators = slices.Clone(l.Replicas), slices.Clone(l.Coordinators)
+	return l
 }
 
 // Equal reports whether both list the same nodes at the same addresses.

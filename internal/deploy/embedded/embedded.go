@@ -29,7 +29,7 @@ import (
 // With calls use with the service of a local folder. Afterwards it stops the
 // nodes it ran; a run that is unfinished goes on when a command next waits for it.
 func With(ctx context.Context, home *folder.Folder, use func(context.Context, service.Service) error) error {
-	member, err := home.Admit(person(pki.Operator))
+	member, err := home.Admit(Person(pki.Operator))
 	if err != nil {
 		return err
 	}
@@ -38,7 +38,7 @@ func With(ctx context.Context, home *folder.Folder, use func(context.Context, se
 
 // AsAdmin is With for a command that acts as the folder's authority. The nodes may also run on other machines.
 func AsAdmin(ctx context.Context, home *folder.Folder, use func(context.Context, *node.Client) error) error {
-	member, err := home.Admit(person(pki.Admin))
+	member, err := home.Admit(Person(pki.Admin))
 	if err != nil {
 		return err
 	}
@@ -54,12 +54,7 @@ func as(
 	ctx context.Context, home *folder.Folder, member *config.Member, use func(context.Context, session) error,
 ) error {
 	// Ports may change when the nodes change hands, so the client dials names.
-	for i, replica := range member.Replicas {
-		member.Replicas[i].Address = replica.Name
-	}
-	for i, coordinator := range member.Coordinators {
-		member.Coordinators[i].Address = coordinator.Name
-	}
+	member.Directory().DialByName()
 
 	h := &host{home: home}
 	h.ctx, h.stop = context.WithCancelCause(ctx)
@@ -117,8 +112,8 @@ func Hosting(ctx context.Context) bool {
 	return ok && h.running() != nil
 }
 
-// person names the person at the terminal, for the journal to record.
-func person(role pki.Role) pki.Peer {
+// Person names the person at the terminal, for the journal to record.
+func Person(role pki.Role) pki.Peer {
 	if account, err := user.Current(); err == nil {
 		if peer := (pki.Peer{Name: account.Username, Role: role}); peer.Validate() == nil {
 			return peer

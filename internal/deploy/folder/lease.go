@@ -6,6 +6,7 @@ import (
 	"os"
 	"syscall"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -67,7 +68,12 @@ func (l *Lease) Listen(coordinators int) (config.Layout, error) {
 		return config.Layout{}, err
 	}
 	old := s.Clone()
-	if coordinators > 0 {
+	if coordinators > 0 && coordinators != len(s.Coordinators) {
+		if s.Newer(config.Layout{}) {
+			return config.Layout{}, fault.BadInputf("the journal in %s lists %s, not %d",
+				l.dir, display.Plural(len(s.Coordinators), "coordinator"), coordinators).
+				WithFix("leave --coordinators out, and use `rollcall cluster add` or `remove`")
+		}
 		s.Coordinators = unplaced(pki.Coordinator, coordinators)
 		copy(s.Coordinators, old.Coordinators)
 	}

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"net"
@@ -206,9 +207,7 @@ func (f *Folder) Move(name, address string) error {
 	return f.issue(peers[i]) // Its certificate lists its host.
 }
 
-// publish records a new layout in every member's file, and withdraws the
-// client files, which are out of date. The folder's own record comes last, so
-// that an interrupted change is made again.
+// publish records new addresses, and withdraws the client files, which are out of date.
 func (f *Folder) publish(s state) error {
 	for role, name := range clientFiles {
 		if f.foreignClientFile(role) {
@@ -218,14 +217,32 @@ func (f *Folder) publish(s state) error {
 			return err
 		}
 	}
+	for _, kind := range []string{"members", "nodes"} {
+		names, _ := fileNames(f.Path(kind))
+		for _, name := range names {
+			_ = config.Forget(f.Path(kind, name)) // What cannot be removed was not written either.
+		}
+	}
+	return f.record(s)
+}
+
+// record puts a layout in every member's file. The folder's own record comes last,
+// so that an interrupted change is made again.
+func (f *Folder) record(s state) error {
 	names, err := f.Members()
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if err := config.SetLayout(f.MemberFile(name), s.Layout); err != nil {
-			return err
+		err = cmp.Or(err, config.SetLayout(f.MemberFile(name), s.Layout))
+	}
+	for role, name := range clientFiles {
+		if f.has(name) && !f.foreignClientFile(role) {
+			err = cmp.Or(err, config.SetLayout(f.ClientFile(role), s.Layout))
 		}
+	}
+	if err != nil {
+		return err
 	}
 	return f.writeState(s)
 }

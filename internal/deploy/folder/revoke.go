@@ -46,14 +46,19 @@ func (f *Folder) revokedMark(name string) string { return f.Path("members", name
 // MarkRevoked notes that the journal has shut a member out, after which [Folder.Enroll] takes its name again.
 // It also puts all the journal's revoked keys into the folder of each other member, and of any later one.
 func (f *Folder) MarkRevoked(name string, keys []string) error {
+	return cmp.Or(f.NoteRevoked(keys, name), atomicfile.Write(f.revokedMark(name), nil))
+}
+
+// NoteRevoked puts all the journal's revoked keys into the members' folders, except for some.
+func (f *Folder) NoteRevoked(keys []string, except ...string) error {
 	names, err := f.Members()
 	err = cmp.Or(err, config.SaveRevoked(f.Path("authority"), keys))
 	for _, other := range names {
-		if other != name {
+		if !slices.Contains(except, other) {
 			err = cmp.Or(err, f.handOutRevoked(other))
 		}
 	}
-	return cmp.Or(err, atomicfile.Write(f.revokedMark(name), nil))
+	return err
 }
 
 func (f *Folder) handOutRevoked(name string) error {

@@ -40,9 +40,9 @@ func Salvage(dir, scratch string, leftOut func(error)) (*Folder, error) {
 		return nil, err
 	}
 	for _, node := range s.Replicas {
-		cluster, unreadable := replica.ClusterOf(f.Data(node.Name))
+		survivor, unreadable := replica.Inspect(f.Data(node.Name))
 		if unreadable == nil {
-			f.authority, err = pki.NewNamedAuthority(cluster)
+			f.authority, err = pki.NewNamedAuthority(survivor.Cluster)
 			return f, err
 		}
 		err = cmp.Or(err, unreadable)

@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -20,7 +21,7 @@ const shutOutWithin = 30 * time.Second
 // A Client is a person's connection to a cluster. It implements service.Service.
 type Client struct {
 	*api.Client
-	layout config.Layout
+	directory *config.Directory
 	// Requests go to replicas only; a survey also reaches coordinators.
 	requests, surveys *wire.Client
 	jury              *jury
@@ -31,10 +32,10 @@ type Client struct {
 // member's layout or, unless locate is nil, what locate makes of them.
 func Connect(member *config.Member, locate wire.Locator) *Client {
 	c := &Client{
-		layout:   member.Layout,
-		requests: wire.NewClient(member.Identity, pki.Replica),
-		surveys:  wire.NewClient(member.Identity, pki.Replica, pki.Coordinator),
-		jury:     majorityJury(member),
+		directory: member.Directory(),
+		requests:  wire.NewClient(member.Identity, pki.Replica),
+		surveys:   wire.NewClient(member.Identity, pki.Replica, pki.Coordinator),
+		jury:      majorityJury(member),
 	}
 	c.revoked.id, c.revoked.read = member.Identity, c.jury.hear
 	if len(member.Replicas) > 1 { // A lone replica cannot be revoked.
@@ -45,7 +46,8 @@ func Connect(member *config.Member, locate wire.Locator) *Client {
 		c.requests.Via(locate)
 		c.surveys.Via(locate)
 	}
-	c.Client = api.NewClient(c.requests, config.Addresses(member.Replicas))
+	c.Client = api.NewClient(c.requests, c.directory.Voters())
+	c.Follow(c.directory.Voters)
 	return c
 }
 
@@ -74,7 +76,7 @@ func (c *Client) AwaitShutOut(ctx context.Context, keys []string) error {
 
 // Status asks the nodes themselves, so it works even with every replica down.
 func (c *Client) Status(ctx context.Context) (service.Status, error) {
-	return survey(ctx, c.surveys, c.layout), nil
+	return survey(ctx, c.surveys, c.directory), nil
 }
 
 // AwaitReady waits until the named nodes are up and the journal takes writes, and then briefly
@@ -83,8 +85,12 @@ func (c *Client) AwaitReady(ctx context.Context, names []string) (service.Status
 	const agreeWithin = time.Second // On a crowded machine, some worker may always seem silent to somebody.
 	var firstReady time.Time
 	for pause := 2 * time.Millisecond; ; pause = min(pause+pause/4, 200*time.Millisecond) {
-		reports, replicas := askAll(ctx, c.surveys, c.layout), len(c.layout.Replicas)
+		layout := c.directory.Layout()
+		reports, replicas := askAll(ctx, c.surveys, layout), len(layout.Replicas)
 		status := service.Status{Nodes: combine(reports, replicas)}
+		if slices.ContainsFunc(status.Nodes, func(n service.Node) bool { return n.Condition == service.MajorityLost }) {
+			return status, replica.ErrMajorityLost
+		}
 		if ready(status, names) {
 			firstReady = cmp.Or(firstReady, time.Now())
 			if agreeOnWorkers(reports[replicas:]) || time.Since(firstReady) > agreeWithin {

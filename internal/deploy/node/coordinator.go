@@ -24,23 +24,27 @@ const (
 type coordinatorPart struct {
 	*coordinator.Coordinator
 	*revocationList
-	replicas *wire.Client
-	journal  *api.JournalClient
-	jury     *jury
+	replicas  *wire.Client
+	journal   *api.JournalClient
+	jury      *jury
+	directory *config.Directory
+	peers     func() []string
 }
 
 func newCoordinator(f *frame) (part, error) {
 	replicas := wire.NewClient(f.Identity, pki.Replica).After(f.revoked.check)
 	jury := majorityJury(f.Member)
 	f.revoked.read = jury.hear
-	peers := slices.DeleteFunc(slices.Clone(f.Coordinators), func(peer config.Endpoint) bool {
-		return peer.Name == f.Name
-	})
-	journal := api.NewJournalClient(replicas, config.Addresses(f.Replicas))
+	peers := func() []string {
+		return config.Addresses(slices.DeleteFunc(f.Directory().Layout().Clone().Coordinators,
+			func(peer config.Endpoint) bool { return peer.Name == f.Name }))
+	}
+	journal := api.NewJournalClient(replicas, f.Directory().Voters())
+	journal.Follow(f.Directory().Voters)
 	c, err := coordinator.New(coordinator.Config{
 		Name: f.Name, Dir: f.Dir, Log: f.Log, Metrics: f.metrics, Memory: f.memory, Embedded: f.Embedded,
 		Journal: journal,
-		Peers:   config.Addresses(peers),
+		Peers:   peers(),
 		Dial:    dialCoordinator(&f.revoked, peerPath),
 	})
 	if err != nil {
@@ -51,7 +55,7 @@ func newCoordinator(f *frame) (part, error) {
 	api.MountAnswers(f.mux, api.AnswerFrom(c, c))
 	f.mux.Handle("GET "+workerPath, wire.Allow(pki.Worker), acceptLink(c.ServeWorker))
 	f.mux.Handle("GET "+peerPath, wire.Allow(pki.Coordinator), acceptLink(c.ServePeer))
-	return coordinatorPart{c, &f.revoked, replicas, journal, jury}, nil
+	return coordinatorPart{c, &f.revoked, replicas, journal, jury, f.Directory(), peers}, nil
 }
 
 // dialCoordinator returns a dialer whose links are used only once the list shows that the other end is not revoked.
@@ -76,7 +80,15 @@ func (c coordinatorPart) run(ctx context.Context) error {
 	defer c.jury.dismiss()
 	go c.follow(ctx, rereadAfter)
 	go c.keepTelling(ctx)
+	go c.followPeers(ctx)
 	return c.Run(ctx)
+}
+
+func (c coordinatorPart) followPeers(ctx context.Context) {
+	for listed := []string(nil); c.directory.AwaitOtherCoordinators(ctx, listed); {
+		listed = c.directory.Coordinators()
+		c.SetPeers(c.peers())
+	}
 }
 
 func (c coordinatorPart) describe(report *selfReport) {

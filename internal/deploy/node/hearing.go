@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -40,12 +41,14 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, settleWithin)
 	defer cancel()
 	defer context.AfterFunc(j.open, cancel)()
+	defer context.AfterFunc(j.id.Term(), cancel)() // A refusal of the old key says nothing of the new.
+	relays := j.relays()
 	h := hearing{
 		jury: j, heard: map[string]testimony{}, busy: map[string]bool{}, news: make(chan testimony),
-		relayed: make(chan []testimony, len(j.relays)),
+		relayed: make(chan []testimony, len(relays)),
 	}
-	for _, i := range mathrand.Perm(len(j.relays)) {
-		h.untried = append(h.untried, j.relays[i])
+	for _, i := range mathrand.Perm(len(relays)) {
+		h.untried = append(h.untried, relays[i])
 	}
 	again, relay := time.NewTicker(askAgainAfter), time.NewTicker(relayAfter)
 	defer again.Stop()
@@ -106,7 +109,7 @@ func (h *hearing) askRelay(ctx context.Context) bool {
 		// A relay that fails brings nothing. The replicas' own failures say more.
 		signed, _ := api.AskStatements(ctx, h.relayClient, h.id.Role, relay, nonce)
 		var statements []testimony
-		most := h.replicas * (h.replicas + 1) // A coordinator passes on what each replica has gathered.
+		const most = config.MaxReplicas * (config.MaxReplicas + 1) // A coordinator passes on what each has gathered.
 		for _, statement := range signed[:min(len(signed), most)] {
 			s, witness, err := api.ReadStatement(h.id, statement, nonce)
 			if err == nil && (h.id.Role != pki.Replica || witness.Name != h.id.Name) {
@@ -121,15 +124,15 @@ func (h *hearing) askRelay(ctx context.Context) bool {
 
 func (h *hearing) tooFewAnswer() bool {
 	hopes := slices.DeleteFunc(h.addresses(), func(address string) bool { return h.heard[address].failed() })
-	return len(hopes) < h.fewest
+	return len(hopes) < h.fewest()
 }
 
 func (h *hearing) failure() error {
 	const problem = "no majority of the journal's %d replicas agrees on who is revoked"
 	for _, address := range h.addresses() {
 		if err := h.heard[address].err; err != nil {
-			return fault.Unavailablef(problem+": %w", h.replicas, err)
+			return fault.Unavailablef(problem+": %w", h.voters(), err)
 		}
 	}
-	return fault.Unavailablef(problem, h.replicas)
+	return fault.Unavailablef(problem, h.voters())
 }

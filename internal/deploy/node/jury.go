@@ -25,15 +25,16 @@ const headStart = time.Second
 type jury struct {
 	id     *pki.Identity
 	client *wire.Client
-	// listed holds the addresses in the cluster file.
-	listed []string
+	// directory learns the newest layout that a quorum tells of, and listed gives the addresses in it.
+	directory *config.Directory
+	listed    func() []string
 	// question fills in what the replica at an address says.
 	question func(ctx context.Context, address string, t *testimony) (wire.Witness, error)
 	quorum   func([]testimony) bool
-	// replicas counts them all. Once fewer than fewest can answer, only the relays can help.
-	replicas, fewest int
+	// fewest is how many must be able to answer, or else only the relays can help.
+	fewest func() int
 	// relays can fetch the replicas' signed lists, for a member that does not reach enough of them itself.
-	relays      []string
+	relays      func() []string
 	relayClient *wire.Client
 
 	open  context.Context
@@ -56,8 +57,9 @@ type testimony struct {
 
 func newJury(member *config.Member) *jury {
 	j := &jury{
-		id: member.Identity, client: wire.NewClient(member.Identity, pki.Replica), replicas: len(member.Replicas),
-		listed: config.Addresses(member.Replicas), since: time.Now(), told: map[string]string{},
+		id: member.Identity, client: wire.NewClient(member.Identity, pki.Replica), directory: member.Directory(),
+		listed: member.Directory().Voters, fewest: func() int { return 0 },
+		since: time.Now(), told: map[string]string{},
 	}
 	j.relayClient = j.client
 	j.open, j.close = context.WithCancel(context.Background())
@@ -67,9 +69,9 @@ func newJury(member *config.Member) *jury {
 // majorityJury is that of any member but a replica. It hears a majority, each of which has just read the journal.
 func majorityJury(member *config.Member) *jury {
 	j := newJury(member)
-	j.fewest, j.relays = j.majority(), j.listed
+	j.fewest, j.relays = j.majority, j.listed
 	if j.id.Role == pki.Worker {
-		j.relays, j.relayClient = config.Addresses(member.Coordinators), wire.NewClient(j.id, pki.Coordinator)
+		j.relays, j.relayClient = j.directory.Coordinators, wire.NewClient(j.id, pki.Coordinator)
 	}
 	j.quorum = func(heard []testimony) bool { return len(heard) >= j.majority() }
 	j.question = func(ctx context.Context, address string, t *testimony) (witness wire.Witness, err error) {
@@ -79,7 +81,8 @@ func majorityJury(member *config.Member) *jury {
 	return j
 }
 
-func (j *jury) majority() int { return j.replicas/2 + 1 }
+func (j *jury) voters() int   { return len(j.directory.Voters()) }
+func (j *jury) majority() int { return j.voters()/2 + 1 }
 
 // tell notes where the holder of a key says that it listens.
 func (j *jury) tell(key, address string) {
@@ -92,7 +95,7 @@ func (j *jury) tell(key, address string) {
 func (j *jury) addresses() []string {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	all := slices.Clone(j.listed)
+	all := j.listed()
 	for key, address := range j.told {
 		if time.Since(j.since) > headStart && !j.id.Revoked.Has(key) {
 			all = append(all, address)
@@ -136,6 +139,9 @@ func (j *jury) settle(heard []testimony) (keys []string, settled bool, refusal e
 		for _, t := range quorum {
 			keys = append(keys, t.revoked...)
 		}
+		if j.id.Role != pki.Replica { // That goes by its own log.
+			j.directory.Learn(newestLayout(quorum))
+		}
 		return keys, true, nil
 	}
 	majority := agreeing(nil, refusals, func(some []testimony) bool { return len(some) >= j.majority() })
@@ -146,6 +152,15 @@ func (j *jury) settle(heard []testimony) (keys []string, settled bool, refusal e
 		j.id.Revoked.Add(j.id.KeyID())
 	}
 	return nil, true, majority[0].err
+}
+
+func newestLayout(heard []testimony) (newest config.Layout) {
+	for _, t := range heard {
+		if layout := config.Announced(t.Members); layout.Newer(newest) {
+			newest = layout
+		}
+	}
+	return newest
 }
 
 // agreeing adds some of the rest to the chosen, so that they are enough and all agree. It returns nil if it cannot.

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -25,6 +26,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -32,6 +34,9 @@ import (
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
+
+// RenewedWithin is how soon a running node uses the certificate of a new authority, once its files hold one.
+const RenewedWithin = 2 * time.Second
 
 // Config describes one node.
 type Config struct {
@@ -85,6 +90,8 @@ type frame struct {
 	revoked revocationList
 	// lastWord is set on a replica, whose ledger knows what has become of a revoked caller's writes.
 	lastWord wire.LastWord
+	// members is set on a replica too, and gives its wire.MembersHeader.
+	members func() string
 }
 
 // Run runs a node until ctx ends. It returns an error only if the node fails.
@@ -111,6 +118,7 @@ func assemble(cfg Config) (f *frame, err error) {
 	cfg.Log = cfg.Log.With("node", cfg.Name)
 	f = &frame{Config: cfg, mux: wire.NewMux(), metrics: prometheus.NewRegistry(), memory: memory.Process()}
 	f.revoked.id = cfg.Identity
+	f.Directory().KeepIn(cfg.Dir)
 	f.metrics.MustRegister(collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	f.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -143,9 +151,10 @@ func (f *frame) run(stop context.Context) error {
 	f.Log.Info("started", "cluster", f.Identity.Cluster(), "data", f.Dir, "address", f.address())
 	group, ctx := errgroup.WithContext(stop)
 	group.Go(func() error { return f.part.run(ctx) })
-	group.Go(func() error { return f.revoked.awaitOwnRevocation(ctx) })
+	group.Go(func() error { return f.revoked.awaitOwnRevocation(ctx, f.Renew) })
+	go f.followRotations(ctx)
 	if f.Listener != nil {
-		guarded := wire.ShutOut(&f.Identity.Revoked, f.part.admit, f.lastWord, f.mux)
+		guarded := wire.ShutOut(&f.Identity.Revoked, f.part.admit, f.lastWord, f)
 		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, guarded, f.Log) })
 	}
 	if f.Health != nil {
@@ -156,6 +165,25 @@ func (f *frame) run(stop context.Context) error {
 	}
 	f.Log.Info("stopped")
 	return nil
+}
+
+// followRotations has the node take on the files of a new authority as soon as they are in place.
+func (f *frame) followRotations(ctx context.Context) {
+	for parallel.Sleep(ctx, RenewedWithin/2) {
+		if f.Renew() {
+			f.Log.Info("took on a certificate of the new authority", "authority", f.Identity.IssuerID())
+		}
+	}
+}
+
+// ServeHTTP implements http.Handler.
+func (f *frame) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if f.members != nil && r.Method == http.MethodGet {
+		if members := f.members(); members != "" {
+			w.Header().Set(wire.MembersHeader, members)
+		}
+	}
+	f.mux.ServeHTTP(w, r)
 }
 
 func (f *frame) address() string {
@@ -175,7 +203,7 @@ func (f *frame) mountMonitoring() {
 		}
 		return wire.WriteJSON(w, report.Node)
 	})
-	f.mux.Handle("GET "+selfPath, wire.Allow(pki.People(pki.Replica)...),
+	f.mux.Handle("GET "+selfPath, wire.Allow(pki.People(pki.Admin, pki.Replica)...),
 		func(w http.ResponseWriter, _ *http.Request) error {
 			return wire.WriteJSON(w, f.report())
 		})
@@ -184,6 +212,7 @@ func (f *frame) mountMonitoring() {
 func (f *frame) report() selfReport {
 	report := selfReport{Release: release, Node: service.Node{
 		Name: f.Name, Role: Kind(f.Identity.Role), PID: os.Getpid(), Data: f.Dir, Up: true, Address: f.address(),
+		Authority: f.Identity.IssuerID(),
 	}}
 	f.part.describe(&report)
 	return report

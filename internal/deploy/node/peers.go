@@ -29,10 +29,10 @@ func newPeerCheck(member *config.Member, caughtUp func() bool) *peerCheck {
 	j := newJury(member)
 	p := &peerCheck{jury: j}
 	p.id, p.read = member.Identity, j.hear
-	others := slices.DeleteFunc(slices.Clone(member.Replicas), func(e config.Endpoint) bool {
-		return e.Name == p.id.Name
-	})
-	j.listed = config.Addresses(others)
+	others := func(layout config.Layout) []config.Endpoint {
+		return slices.DeleteFunc(layout.Voters(), func(e config.Endpoint) bool { return e.Name == p.id.Name })
+	}
+	j.listed = func() []string { return config.Addresses(others(j.directory.Layout())) }
 	j.relays = j.listed
 	j.question = func(ctx context.Context, address string, t *testimony) (wire.Witness, error) {
 		var report selfReport
@@ -49,7 +49,11 @@ func newPeerCheck(member *config.Member, caughtUp func() bool) *peerCheck {
 		if caughtUp() {
 			sure++
 		}
-		return sure >= j.majority() || len(heard) >= len(others)
+		all := len(j.listed())
+		if told := newestLayout(heard); told.Newer(j.directory.Layout()) { // This replica may have missed a removal.
+			all = min(all, max(len(others(told)), j.majority()-1))
+		}
+		return sure >= j.majority() || len(heard) >= all
 	}
 	return p
 }

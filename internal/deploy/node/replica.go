@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -21,23 +22,24 @@ const maxRaftBytes = 64 << 20
 
 type replicaPart struct {
 	log              *replica.Node
-	alone            bool
+	alone, embedded  bool
 	compute, surveys *wire.Client
 	revoked          *revocationList
 	kept             *keptKeys
 	peers            *peerCheck
 	computing        hearsay
+	directory        *config.Directory
 }
 
 func newReplica(f *frame) (part, error) {
-	urls := map[string]string{}
-	for _, peer := range f.Replicas {
+	urls, known := map[string]string{}, f.Directory().Layout()
+	for _, peer := range known.Replicas {
 		urls[peer.Name] = "https://" + peer.Address
 	}
 	ledger := journal.NewLedger()
 	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
-		Needs: jobs.Needs(ledger), Addresses: urls, Log: f.Log, Brief: f.Embedded,
+		Needs: jobs.Needs(ledger), Addresses: urls, KnownRoster: known.Changes, Log: f.Log, Brief: f.Embedded,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},
@@ -46,11 +48,13 @@ func newReplica(f *frame) (part, error) {
 		return nil, err
 	}
 	r := &replicaPart{
-		log:     log,
-		revoked: &f.revoked,
-		alone:   len(f.Replicas) == 1,
-		compute: wire.NewClient(f.Identity, pki.Coordinator),
-		surveys: wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
+		log:       log,
+		directory: f.Directory(),
+		embedded:  f.Embedded,
+		revoked:   &f.revoked,
+		alone:     len(f.Replicas) == 1,
+		compute:   wire.NewClient(f.Identity, pki.Coordinator),
+		surveys:   wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
 	}
 	store := journal.NewStore(ledger, newTimedLog(log, f.metrics))
 	r.kept = keepKeys(f, ledger)
@@ -63,18 +67,24 @@ func newReplica(f *frame) (part, error) {
 	api.MountRevocations(f.mux, store)
 	api.MountRevokedKeys(f.mux, pki.Coordinator, read)
 	api.MountRevokedKeys(f.mux, pki.Worker, read)
-	api.MountStatements(f.mux, f.Identity, read, r.surveys, log.Peers)
+	f.members = r.announcement
+	api.MountMembers(f.mux, log)
+	api.MountStatements(f.mux, f.Identity, func(ctx context.Context) (api.Statement, error) {
+		keys, err := read(ctx)
+		return api.Statement{Keys: keys, Members: r.announcement()}, err
+	}, r.surveys, log.Peers)
 	api.MountLastStatements(f.mux, f.Identity, func() api.Statement {
-		return api.Statement{Keys: r.kept.keys(), Recovering: !log.Status().CaughtUp}
+		return api.Statement{Keys: r.kept.keys(), Recovering: !log.Status().CaughtUp, Members: r.announcement()}
 	}, r.surveys, log.Peers)
 	api.MountJournal(f.mux, store)
 	api.MountComputing(f.mux, store, r.computing.hear)
-	compute := api.NewComputeClient(r.compute, config.Addresses(f.Coordinators))
+	compute := api.NewComputeClient(r.compute, r.directory.Coordinators())
+	compute.Follow(r.directory.Coordinators)
 	local := service.NewLocal(service.Config{
 		Store:   store,
 		Signer:  f.Identity,
 		Compute: compute,
-		Survey:  func(ctx context.Context) service.Status { return survey(ctx, r.surveys, f.Layout) },
+		Survey:  func(ctx context.Context) service.Status { return survey(ctx, r.surveys, r.directory) },
 	})
 	api.Mount(f.mux, local)
 	api.MountQuestions(f.mux, local, compute.Answer)
@@ -94,13 +104,15 @@ func startReplica(cfg replica.Config) (*replica.Node, error) {
 	}
 }
 
-// replicaIdentity is stored with a replica's data, which no other cluster can then use.
 func replicaIdentity(member *config.Member) replica.Identity {
-	id := replica.Identity{Cluster: member.Identity.Cluster(), Name: member.Identity.Name}
-	for _, peer := range member.Replicas {
-		id.Members = append(id.Members, peer.Name)
-	}
-	return id
+	return member.ReplicaIdentity(member.Identity.Cluster(), member.Identity.Name)
+}
+
+func (r *replicaPart) learnMembers() { r.directory.Learn(r.directory.Layout().With(r.log.Roster())) }
+
+func (r *replicaPart) announcement() string {
+	r.learnMembers()
+	return r.directory.Layout().Announcement()
 }
 
 func (r *replicaPart) run(ctx context.Context) error {
@@ -115,6 +127,10 @@ func (r *replicaPart) run(ctx context.Context) error {
 			r.peers.reread() // If this replica is revoked, that is how it hears of it.
 		}
 		r.kept.save()
+		r.learnMembers()
+		if r.embedded && r.log.Status().MajorityLost { // Nobody will put a disk back while the command waits.
+			return cmp.Or[error](r.log.Close(), replica.ErrMajorityLost)
+		}
 		select {
 		case <-reread.C:
 		case <-ctx.Done():
@@ -151,6 +167,8 @@ func (r *replicaPart) describe(report *selfReport) {
 	switch {
 	case status.DiskError != "":
 		report.Note(service.CannotWrite, "cannot write: "+status.DiskError)
+	case status.MajorityLost:
+		report.Note(service.MajorityLost, replica.ErrMajorityLost.Error())
 	case !status.CaughtUp:
 		report.Note(service.CatchingUp, "catching up")
 	case status.Leader == "":

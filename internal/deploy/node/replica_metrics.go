@@ -36,6 +36,7 @@ func (r *replicaPart) measure(metrics prometheus.Registerer, dir string) {
 	})
 	flag("is_leader", "1 if this replica leads.", func(s replica.Status) bool { return s.Leader == s.Name })
 	flag("has_leader", "1 if this replica knows of a leader.", func(s replica.Status) bool { return s.Leader != "" })
+	flag("is_voter", "1 while this replica has a vote.", func(s replica.Status) bool { return s.Voter })
 	flag("caught_up", "1 once this replica may vote and answer.", func(s replica.Status) bool { return s.CaughtUp })
 	flag("disk_failing", "1 if this replica's last write failed.",
 		func(s replica.Status) bool { return s.DiskError != "" })

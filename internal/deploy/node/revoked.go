@@ -127,13 +127,19 @@ func (l *revocationList) follow(ctx context.Context, every time.Duration) {
 }
 
 // awaitOwnRevocation stops a node that has become useless, so that its next start can pick up a new key.
-func (l *revocationList) awaitOwnRevocation(ctx context.Context) error {
-	revoked := make(chan struct{})
-	defer l.id.Revoked.AfterFunc(l.id.KeyID(), func() { close(revoked) })()
-	select {
-	case <-revoked:
-		return wire.ErrRevoked(l.id.Name)
-	case <-ctx.Done():
-		return nil
+func (l *revocationList) awaitOwnRevocation(ctx context.Context, renew func() bool) error {
+	for ctx.Err() == nil {
+		term, revoked := l.id.Term(), make(chan struct{})
+		stop := l.id.Revoked.AfterFunc(l.id.KeyID(), func() { close(revoked) })
+		select {
+		case <-revoked:
+			if !renew() && term.Err() == nil { // One that was paused may hear of the end of a rotation first.
+				return wire.ErrRevoked(l.id.Name)
+			}
+		case <-term.Done():
+		case <-ctx.Done():
+		}
+		stop()
 	}
+	return nil
 }

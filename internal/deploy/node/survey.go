@@ -46,15 +46,25 @@ type selfReport struct {
 	// Runs are those that a coordinator leads, or is the one to claim.
 	Runs []service.Activity `json:"runs,omitempty"`
 
-	// The asker notes the key that answered, and what is known of the node without its word.
-	key  string
-	down service.Node
+	// The asker notes who answered, and what is known of the node without its word.
+	witness wire.Witness
+	learner bool
+	down    service.Node
 }
 
 // survey asks every replica and coordinator directly and at once, so it needs
-// no quorum and takes no longer than answerWithin.
-func survey(ctx context.Context, client *wire.Client, layout config.Layout) service.Status {
+// no quorum. If a replica tells of other members, it asks those, but learns nothing from that one's word.
+func survey(ctx context.Context, client *wire.Client, directory *config.Directory) service.Status {
+	layout := directory.Layout()
 	reports := askAll(ctx, client, layout)
+	var heard []testimony
+	for _, report := range reports[:len(layout.Replicas)] {
+		heard = append(heard, testimony{Witness: report.witness})
+	}
+	if told := newestLayout(heard); told.Newer(layout) {
+		layout = directory.Supposing(told)
+		reports = askAll(ctx, client, layout)
+	}
 	return service.Status{Nodes: combine(reports, len(layout.Replicas)), Runs: combineRuns(reports)}
 }
 
@@ -71,6 +81,9 @@ func askAll(ctx context.Context, client *wire.Client, layout config.Layout) []se
 	}
 	asking.Wait()
 	dropRevoked(reports, len(layout.Replicas))
+	for i, replica := range layout.Replicas {
+		reports[i].Voter, reports[i].learner = !replica.Learner, replica.Learner
+	}
 	return reports
 }
 
@@ -83,7 +96,7 @@ func dropRevoked(reports []selfReport, replicas int) {
 		}
 	}
 	for i, report := range reports {
-		if report.Up && listed[report.key] > replicas/2 {
+		if report.Up && listed[report.witness.Key] > replicas/2 {
 			reports[i] = selfReport{Node: report.down}
 			reports[i].Note(service.RevokedKey, revokedKey)
 		}
@@ -94,7 +107,7 @@ func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string
 	var report selfReport
 	witness, err := client.Question(ctx, address, selfPath, &report)
 	down := service.Node{Name: peer.Name, Role: Kind(peer.Role), Address: address}
-	report.key, report.down = witness.Key, down
+	report.witness, report.down = witness, down
 	switch {
 	case errors.Is(err, pki.ErrRevoked):
 		down.Note(service.RevokedKey, revokedKey)
@@ -120,16 +133,20 @@ func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string
 // up if any coordinator hears from it.
 func combine(reports []selfReport, replicas int) []service.Node {
 	var latest uint64
-	answering := 0
+	answering, voters := 0, 0
 	for _, report := range reports[:replicas] {
 		latest = max(latest, report.Term)
+		if report.learner {
+			continue
+		}
+		voters++
 		if report.Up {
 			answering++
 		}
 	}
 	var nodes, workers []service.Node
 	for i, report := range reports {
-		if i < replicas && (report.Term < latest || answering <= replicas/2) {
+		if i < replicas && (report.Term < latest || answering <= voters/2) {
 			report.Leader = false
 		}
 		nodes = append(nodes, report.Node)

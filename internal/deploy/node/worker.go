@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/deploy/config"
 )
@@ -14,9 +15,9 @@ const workerRereadAfter = 30 * time.Second
 
 type workerPart struct {
 	*worker.Worker
-	coordinators []string
-	revoked      *revocationList
-	jury         *jury
+	directory *config.Directory
+	revoked   *revocationList
+	jury      *jury
 }
 
 func newWorker(f *frame) (part, error) {
@@ -30,14 +31,32 @@ func newWorker(f *frame) (part, error) {
 		Log: f.Log, Metrics: f.metrics,
 		Memory: f.memory, Portions: f.Portions, Resting: f.Resting,
 	})
-	return workerPart{w, config.Addresses(f.Coordinators), &f.revoked, jury}, err
+	return workerPart{w, f.Directory(), &f.revoked, jury}, err
 }
 
 func (w workerPart) run(ctx context.Context) error {
 	defer w.Close()
 	defer w.jury.dismiss()
 	go w.revoked.follow(ctx, workerRereadAfter)
-	return w.Run(ctx, w.coordinators, dialCoordinator(w.revoked, workerPath))
+	dial := dialCoordinator(w.revoked, workerPath)
+	for ctx.Err() == nil {
+		if err := w.serveListed(ctx, dial); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// serveListed serves the coordinators that are listed now, until there are others.
+func (w workerPart) serveListed(ctx context.Context, dial link.Dialer) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listed := w.directory.Coordinators()
+	go func() {
+		defer cancel()
+		w.directory.AwaitOtherCoordinators(ctx, listed)
+	}()
+	return w.Run(ctx, listed, dial)
 }
 
 // admit goes by the last list if no fresh one is to be had at once: a worker serves only what needs no quorum.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -20,10 +21,12 @@ const tableFile = "processes.json"
 // A table tells `status` which process runs each node. A frozen node cannot
 // say so itself, and that is when an operator most needs its process id.
 type table struct {
-	path     string
+	path  string
+	home  *folder.Folder
+	dirty chan struct{}
+
+	mu       sync.Mutex
 	children []*child
-	home     *folder.Folder
-	dirty    chan struct{}
 }
 
 // processes is the content of the table's file.
@@ -32,8 +35,27 @@ type processes struct {
 	Nodes      []service.Node `json:"nodes"`
 }
 
-func newTable(home *folder.Folder, children []*child) *table {
-	return &table{path: home.Path(tableFile), children: children, home: home, dirty: make(chan struct{}, 1)}
+func newTable(home *folder.Folder) *table {
+	return &table{path: home.Path(tableFile), home: home, dirty: make(chan struct{}, 1)}
+}
+
+func (t *table) add(c *child) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.children = append(t.children, c)
+}
+
+func (t *table) remove(c *child) {
+	defer t.changed()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.children = slices.DeleteFunc(t.children, func(other *child) bool { return other == c })
+}
+
+func (t *table) list() []*child {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Clone(t.children)
 }
 
 func (t *table) changed() {
@@ -54,7 +76,7 @@ func (t *table) keepWritten(ctx context.Context) {
 		case <-t.dirty:
 		}
 		content := processes{Supervisor: os.Getpid()}
-		for _, c := range t.children {
+		for _, c := range t.list() {
 			content.Nodes = append(content.Nodes, service.Node{
 				Name: c.name, Role: c.role, PID: int(c.pid.Load()), Data: t.home.Data(c.name),
 			})

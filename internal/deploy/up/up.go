@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
@@ -104,8 +107,8 @@ func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
 	if had := len(layout.Replicas); cfg.Replicas != 0 && cfg.Replicas != had {
 		return nil,
 			fault.BadInputf("the journal in %s has %s, not %d", cfg.Dir, display.Plural(had, "replica"), cfg.Replicas).
-				WithFix(
-					"leave --replicas out, or move it to a new folder with `rollcall backup` and `rollcall restore`")
+				WithFix("leave --replicas out; for another number, use `rollcall cluster add`, " +
+					"or `rollcall backup` and `rollcall restore`")
 	}
 	wanted := size{len(layout.Replicas), cmp.Or(cfg.Coordinators, len(layout.Coordinators)), cfg.Workers}
 	if _, err := divide(wanted); err != nil {
@@ -125,24 +128,27 @@ func divide(s size) (budgets, error) {
 	return s.share(memory.Budget(), memory.Spare(), runtime.GOMAXPROCS(0))
 }
 
+// newChild describes the process of a node, which uses the named member's file.
+func newChild(cfg Config, home *folder.Folder, peer pki.Peer, member string, b budgets) *child {
+	bytes := map[pki.Role]int64{pki.Replica: b.replica, pki.Coordinator: b.coordinator, pki.Worker: b.worker}
+	kind := node.Kind(peer.Role)
+	return &child{
+		name: peer.Name, role: kind, home: home, env: []string{fmt.Sprint("GOMEMLIMIT=", bytes[peer.Role])},
+		command: []string{
+			cfg.Program, "serve", kind, "--cluster", home.MemberFile(member), "--data", home.Data(peer.Name),
+		},
+	}
+}
+
 // plan lists the processes to run.
 func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, error) {
-	newChild := func(name string, role pki.Role, member string, args ...string) *child {
-		command := []string{
-			cfg.Program, "serve", node.Kind(role), "--cluster", lease.MemberFile(member), "--data", lease.Data(name),
-		}
-		return &child{name: name, role: node.Kind(role), command: append(command, args...), home: lease.Folder}
-	}
 	b, err := divide(size{len(layout.Replicas), len(layout.Coordinators), cfg.Workers})
 	if err != nil {
 		return nil, err
 	}
-	bytes := map[pki.Role]int64{pki.Replica: b.replica, pki.Coordinator: b.coordinator, pki.Worker: b.worker}
-	limit := func(role pki.Role) string { return "GOMEMLIMIT=" + strconv.FormatInt(bytes[role], 10) }
 	var children []*child
 	for _, peer := range layout.Peers() {
-		c := newChild(peer.Name, peer.Role, peer.Name)
-		c.env = []string{limit(peer.Role)}
+		c := newChild(cfg, lease.Folder, peer, peer.Name, b)
 		c.port, err = lease.Listener(peer.Name).File()
 		if err != nil {
 			return nil, err
@@ -164,9 +170,10 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 	}
 	for i := range cfg.Workers {
 		name := folder.NodeName(pki.Worker, i+1)
-		c := newChild(name, pki.Worker, string(pki.Worker), append([]string{"--name", name}, shared...)...)
+		c := newChild(cfg, lease.Folder, pki.Peer{Name: name, Role: pki.Worker}, string(pki.Worker), b)
+		c.command = slices.Concat(c.command, []string{"--name", name}, shared)
 		// The spare thread answers the coordinator while the others compute.
-		c.env = []string{"GOMAXPROCS=" + strconv.Itoa(threads+1), limit(pki.Worker)}
+		c.env = append(c.env, "GOMAXPROCS="+strconv.Itoa(threads+1))
 		children = append(children, c)
 	}
 	return children, nil
@@ -187,19 +194,13 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 		defer time.AfterFunc(cfg.Timeout, func() { giveUp(late) }).Stop()
 	}
 
-	announce := announcer(ctx, cfg.Ended, len(children))
-	table := newTable(home, children)
-	running.Go(func() { table.keepWritten(ctx) })
+	b := &brood{
+		cfg: cfg, home: home, table: newTable(home), running: &running, giveUp: giveUp,
+		announce: announcer(ctx, cfg.Ended, len(children)), stops: map[string]context.CancelFunc{},
+	}
+	running.Go(func() { b.table.keepWritten(ctx) })
 	for _, c := range children {
-		running.Go(func() {
-			defer c.port.Close()
-			c.keepAlive(ctx, func(ended error) {
-				table.changed()
-				if ended != nil {
-					announce(c.name, ended)
-				}
-			}, giveUp)
-		})
+		b.start(ctx, c)
 	}
 
 	status, err := awaitReady(starting, home, children)
@@ -214,7 +215,9 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 	if err := cfg.Ready(home, status); err != nil {
 		return err
 	}
-	<-ctx.Done()
+	for parallel.Sleep(ctx, followEvery) {
+		b.follow(ctx)
+	}
 	return nil
 }
 

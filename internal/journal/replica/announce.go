@@ -18,7 +18,11 @@ func Announced(body io.Reader) string {
 
 // Peers returns the host:port at which each other replica was last said to listen.
 func (n *Node) Peers() (addresses []string) {
-	for _, r := range n.routes {
+	for _, name := range n.Roster().Names(Voter, Learner) {
+		if name == n.identity.Name {
+			continue
+		}
+		r := n.routes.to(name)
 		r.control.mu.Lock()
 		addresses = append(addresses, strings.TrimPrefix(r.control.address, "https://"))
 		r.control.mu.Unlock()

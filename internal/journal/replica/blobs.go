@@ -215,14 +215,14 @@ func (b *blobs) inDoubt(hash [32]byte) bool {
 }
 
 // unconfirmed lists the doubted blobs that a peer has not said it holds.
-func (b *blobs) unconfirmed(peer uint64) [][32]byte {
+func (b *blobs) unconfirmed(peer int) [][32]byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.DeleteFunc(sortedHashes(b.doubted), func(hash [32]byte) bool { return b.doubted[hash]>>peer&1 != 0 })
 }
 
 // confirm notes that one of so many peers holds some blobs. Once all do, the needed ones are beyond doubt.
-func (b *blobs) confirm(hashes [][32]byte, peer uint64, peers int, needed map[[32]byte]bool) {
+func (b *blobs) confirm(hashes [][32]byte, peer int, peers int, needed map[[32]byte]bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, hash := range hashes {

@@ -68,7 +68,8 @@ func (c *Core) checkpointIfDue() {
 	}
 	entries := int(c.applied - c.store.checkpoint.Index)
 	due := entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes ||
-		c.store.freed && stretch == 1 && entries > 0
+		c.store.freed && stretch == 1 && entries > 0 ||
+		c.store.roster.Version > c.store.savedRoster.Version // A newcomer takes only a checkpoint that lists it.
 	if !due || !c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm})) {
 		return
 	}
@@ -282,6 +283,7 @@ func (c *Core) install(ready raft.Ready) bool {
 		return false
 	}
 	c.applied, c.appliedTerm = at.Index, at.Term
+	c.seatPeers()
 	c.doubtBlobs()
 	c.stopOn(c.store.restore(c.cfg.Machine))
 	if c.failure == nil && c.mends() {

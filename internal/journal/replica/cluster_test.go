@@ -59,7 +59,9 @@ func (l *list) Restore(records *disk.Section) error {
 	defer l.mu.Unlock()
 	l.commands, l.records = nil, records
 	for _, key := range records.Keys("") {
-		l.commands = append(l.commands, string(records.Get(key)))
+		if key != replica.RosterKey {
+			l.commands = append(l.commands, string(records.Get(key)))
+		}
 	}
 	l.saved = len(l.commands)
 	l.restored++

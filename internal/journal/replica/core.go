@@ -8,7 +8,6 @@ import (
 	"log"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -27,10 +26,14 @@ type CoreConfig struct {
 	Needs Needs
 	// Format is that of the commands that this replica proposes, and the newest that it can apply.
 	Format int
+	// KnownRoster is the version of a roster that is known, from outside the disk, to have been committed.
+	KnownRoster uint64
 	// Random draws the boot ID and the election timeouts. It must differ on every start.
 	Random *rand.Rand
 	// Send takes a message for another replica. It must not block or call the Core.
 	Send func(Message)
+	// Seated is told of each roster that takes effect, before any message to its members. It is optional.
+	Seated func(Roster)
 	// SendingPage reports whether a Page that Send took for this replica has neither arrived nor been given up.
 	// It is optional.
 	SendingPage func(to string) bool
@@ -52,15 +55,18 @@ type CoreConfig struct {
 type Core struct {
 	cfg   CoreConfig
 	group string
-	id    uint64 // Raft's name for this replica: its place among the members, from 1
+	id    uint64 // Raft's name for this replica
 	store *store
 	raft  *raft.RawNode
 
 	boot     uint64
 	caughtUp bool
-	peers    []*peer
+	peers    []*peer          // the other voters and learners
+	met      map[uint64]*peer // those, and any other replica that has been heard of
+	changing changing
 
 	ticks    int
+	led      int // the last tick at which it knew of a leader
 	timer    electionTimer
 	ousting  ousting
 	requests requests
@@ -79,7 +85,9 @@ type peer struct {
 	name string
 	boot uint64 // 0 until it is heard from
 
-	format, heard int // as of its last message, and the tick of that
+	format, heard     int  // as of its last message, and the tick of that
+	recovering, empty bool // likewise; its log is empty if it has not gone on from its origin
+	rosters           rosterNews
 
 	withheld withheld
 	admitted admitted
@@ -105,13 +113,9 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 		cfg.Now = func() time.Time { return time.Time{} }
 	}
 
-	c := &Core{cfg: cfg, group: cfg.Identity.group(), boot: cfg.Random.Uint64() | 1}
-	for i, name := range cfg.Identity.Members {
-		if id := uint64(i + 1); name == cfg.Identity.Name {
-			c.id = id
-		} else {
-			c.peers = append(c.peers, &peer{id: id, name: name})
-		}
+	c := &Core{
+		cfg: cfg, group: cfg.Identity.group(), id: cfg.Identity.raftID(cfg.Identity.Name),
+		boot: cfg.Random.Uint64() | 1, met: map[uint64]*peer{},
 	}
 	c.store, err = loadStore(cfg.Disk, cfg.Identity, cfg.Machine, cfg.Now)
 	if err != nil {
@@ -119,6 +123,7 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 	}
 	c.applied, c.appliedTerm = c.store.checkpoint.Index, c.store.checkpoint.Term
 	c.caughtUp = c.alone()
+	c.seatPeers()
 	c.doubtBlobs()
 	c.restartRaft()
 	c.timer.hurry(cfg.Random)
@@ -126,7 +131,7 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 	return c, c.Flush()
 }
 
-func (c *Core) alone() bool { return len(c.peers) == 0 }
+func (c *Core) alone() bool { return len(c.cfg.Identity.Members) == 1 }
 
 func (c *Core) aside(work func() (then func())) {
 	if c.cfg.Aside == nil {
@@ -140,20 +145,21 @@ func (c *Core) aside(work func() (then func())) {
 func (c *Core) restartRaft() {
 	var err error
 	c.raft, err = raft.NewRawNode(&raft.Config{
-		ID:               c.id,
-		Storage:          c.store,
-		Applied:          c.applied,
-		HeartbeatTick:    1,
-		ElectionTick:     quorumCheckTicks,
-		PreVote:          true,
-		CheckQuorum:      true,
-		MaxSizePerMsg:    uint64(c.cfg.PageBytes),
-		MaxInflightMsgs:  256,
-		MaxInflightBytes: 4 * uint64(c.cfg.PageBytes),
-		Logger:           &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		ID:                c.id,
+		Storage:           c.store,
+		Applied:           c.applied,
+		HeartbeatTick:     1,
+		ElectionTick:      quorumCheckTicks,
+		PreVote:           true,
+		CheckQuorum:       true,
+		StepDownOnRemoval: true,
+		MaxSizePerMsg:     uint64(c.cfg.PageBytes),
+		MaxInflightMsgs:   256,
+		MaxInflightBytes:  4 * uint64(c.cfg.PageBytes),
+		Logger:            &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	c.stopOn(err)
-	for _, p := range c.peers {
+	for _, p := range c.met {
 		p.withheld, p.snapshotDue = withheld{}, 0
 	}
 }
@@ -169,8 +175,14 @@ func (c *Core) stopOn(err error) {
 func (c *Core) Status() Status {
 	state := c.raft.BasicStatus()
 	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp}
-	if state.Lead != raft.None {
-		s.Leader, s.OlderLeader = c.cfg.Identity.Members[state.Lead-1], c.hasOlderLeader()
+	s.Voter = c.store.roster.Seat(s.Name).Part == Voter
+	switch state.Lead {
+	case raft.None:
+		s.MajorityLost = c.majorityLost() && c.ticks-c.led > 2*greetingTicks // By then its news of all is fresh.
+	case c.id:
+		s.Leader = s.Name
+	default:
+		s.Leader, s.OlderLeader = c.peer(state.Lead).name, c.hasOlderLeader()
 	}
 	if c.diskFull || c.cramped {
 		s.DiskError = disk.ErrFull.Error()
@@ -181,12 +193,16 @@ func (c *Core) Status() Status {
 // Tick tells the replica that TickInterval has passed.
 func (c *Core) Tick() {
 	c.ticks++
+	if c.raft.BasicStatus().Lead != raft.None {
+		c.led = c.ticks
+	}
 	if c.ticks%greetingTicks == 0 {
 		c.greetAll()
 		c.noteRoom(c.cfg.Disk.Room(1))
 	}
 	c.tickElection()
 	c.oustOlderLeader()
+	c.promoteLearner()
 	c.tickTransfers()
 	c.tickMending()
 	c.answerStockQueries()
@@ -196,15 +212,17 @@ func (c *Core) Tick() {
 // Receive handles a message. The caller vouches for its From field.
 // An error means that the sender is no member of this cluster, or is broken.
 func (c *Core) Receive(m Message) error {
-	from, err := c.sender(m)
-	if err != nil {
+	if err := c.checkSender(m); err != nil || c.removed(m.From) {
 		return err
 	}
-	p := c.peer(from)
-	if !c.sharesHistory(p, decodeLineage(m.Lineage)) {
+	p, theirs := c.meet(m.From), decodeLineage(m.Lineage)
+	if !c.sharesHistory(p, theirs) {
 		return nil
 	}
 	p.format, p.heard = m.Format, c.ticks
+	p.recovering, p.empty = m.Recovering, !theirs.continued
+	p.rosters = theirs.rosters
+	c.learnCommit(p.rosters.at)
 	if !c.admit(p, m) {
 		return nil
 	}
@@ -223,25 +241,22 @@ func (c *Core) Receive(m Message) error {
 	return nil
 }
 
-// sender returns the Raft ID of a message's sender, if the message is meant for this replica.
-// It reads nothing that changes, so any goroutine may call it.
-func (c *Core) sender(m Message) (uint64, error) {
+// checkSender refuses a message that is not meant for this replica. Its sender may have joined since the last entry
+// here, so any name will do. It reads nothing that changes, so any goroutine may call it.
+func (c *Core) checkSender(m Message) error {
 	id := c.cfg.Identity
-	place := slices.Index(id.Members, m.From)
 	switch {
 	case m.Group != c.group:
-		return 0, fmt.Errorf("%q belongs to cluster %q, but %s to %q", m.From, m.Group, id.Name, c.group)
+		return fmt.Errorf("%q belongs to cluster %q, but %s to %q", m.From, m.Group, id.Name, c.group)
 	case m.To != id.Name:
-		return 0, fmt.Errorf("a message for %q reached %s", m.To, id.Name)
-	case place < 0 || m.From == id.Name:
-		return 0, fmt.Errorf("%q is not a peer of %s", m.From, id.Name)
+		return fmt.Errorf("a message for %q reached %s", m.To, id.Name)
+	case m.From == "" || m.From == id.Name || c.alone():
+		return fmt.Errorf("%q is not a peer of %s", m.From, id.Name)
 	}
-	return uint64(place + 1), nil
+	return nil
 }
 
-func (c *Core) peer(id uint64) *peer {
-	return c.peers[slices.IndexFunc(c.peers, func(p *peer) bool { return p.id == id })]
-}
+func (c *Core) peer(id uint64) *peer { return c.met[id] }
 
 func (c *Core) receiveRaft(p *peer, envelope Message) error {
 	m := &raftpb.Message{}
@@ -254,9 +269,10 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 	}
 	c.noteLeadership(m)
 	switch m.GetType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 		c.step(m)
-	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp,
+		raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		c.screen(p, m, envelope.Recovering)
 	case raftpb.MsgSnap:
 		c.receiveOffer(p, m)
@@ -335,6 +351,9 @@ func (c *Core) sendRaft(messages []*raftpb.Message, wanted func(*raftpb.Message)
 		data, err := proto.Marshal(m)
 		c.stopOn(err)
 		c.send(to, Message{Raft: data, bulk: m.GetType() == raftpb.MsgApp})
+		if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgPreVote {
+			c.canvassNewcomer(data)
+		}
 	}
 }
 
@@ -376,6 +395,10 @@ func (c *Core) noteRoom(err error) {
 func (c *Core) apply(e *raftpb.Entry) {
 	c.applied, c.appliedTerm = e.GetIndex(), e.GetTerm()
 	c.store.appliedBytes += len(e.GetData())
+	if e.GetType() == raftpb.EntryConfChange {
+		c.applyChange(e)
+		return
+	}
 	p, ok := decodeEntry(e.GetData())
 	if !ok {
 		return // Each leader starts with an empty entry.
@@ -390,7 +413,9 @@ func (c *Core) apply(e *raftpb.Entry) {
 		}
 	case blobEntry:
 		c.store.blobs.add(p.body)
-	case markerEntry: // It matters only to its proposer.
+	case declinedEntry:
+		result = c.resultOfDeclined(p.body)
+	case markerEntry, changeEntry: // A marker matters only to its proposer, and a change is no plain entry.
 	}
 	c.stopOn(c.store.state.Err()) // The command may have gone by a record that could not be read.
 	if p.boot == c.boot && c.failure == nil {

@@ -71,7 +71,9 @@ func (c *Core) tickElection() {
 
 func (c *Core) campaign() {
 	c.timer.backOff(c.cfg.Random)
-	c.stopOn(c.raft.Campaign())
+	if c.mayLead(c.store.newestRoster().Version) {
+		c.stopOn(c.raft.Campaign())
+	}
 }
 
 func (c *Core) forgetLeader() { c.stopOn(c.raft.ForgetLeader()) }

@@ -5,9 +5,11 @@ import "encoding/binary"
 type entryKind byte
 
 const (
-	commandEntry entryKind = iota + 1 // for the state machine
-	blobEntry                         // immutable bytes, kept under their hash
-	markerEntry                       // ends its proposer's recovery
+	commandEntry  entryKind = iota + 1 // for the state machine
+	blobEntry                          // immutable bytes, kept under their hash
+	markerEntry                        // ends its proposer's recovery
+	changeEntry                        // a Change on its way to the leader, and in the log the Roster that it leaves
+	declinedEntry                      // answers a Change that changes nothing
 )
 
 // entry is the content of a log entry. Its boot and serial lead the result back to the proposer.

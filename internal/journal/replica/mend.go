@@ -187,11 +187,11 @@ func (c *Core) stopOnDamage(err error) {
 
 func (c *Core) queryStock() {
 	wanted := c.mending.wanted[:min(len(c.mending.wanted), hashesPerQuery)]
-	for _, p := range c.peers {
+	for place, p := range c.peers {
 		if c.ticks-p.heard > 2*greetingTicks {
 			continue
 		}
-		doubted := slices.DeleteFunc(c.store.blobs.unconfirmed(p.id), func(hash [32]byte) bool {
+		doubted := slices.DeleteFunc(c.store.blobs.unconfirmed(place), func(hash [32]byte) bool {
 			_, known := c.mending.lacked[hash]
 			return known
 		})
@@ -259,11 +259,11 @@ func (c *Core) answerStockQuery(p *peer, q *stockQuery, held map[[32]byte]bool) 
 }
 
 func (c *Core) receiveStock(p *peer, stock *stockAnswer) {
-	m := &c.mending
-	if !c.mends() || stock.Asked < m.since {
+	m, place := &c.mending, slices.Index(c.peers, p)
+	if !c.mends() || stock.Asked < m.since || place < 0 {
 		return
 	}
-	c.store.blobs.confirm(stock.Held, p.id, len(c.peers), m.needed)
+	c.store.blobs.confirm(stock.Held, place, len(c.peers), m.needed)
 	for _, hash := range stock.Lacked {
 		m.lacked[hash], m.surveyDue = stock.Applied, c.ticks
 	}

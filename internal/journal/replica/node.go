@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
@@ -38,13 +39,14 @@ type Config struct {
 	Identity Identity
 	Dir      string
 	Machine  StateMachine
-	// Needs and Format are as in CoreConfig.
-	Needs  Needs
-	Format int
+	// Needs, Format and KnownRoster are as in CoreConfig.
+	Needs       Needs
+	Format      int
+	KnownRoster uint64
 	// Brief is set if the replica lives only as long as a command. It then knows no Arrival from before it
 	// caught up, or else every blob would always be new to it.
 	Brief bool
-	// Addresses holds each member's base URL. The replica announces its own, and believes
+	// Addresses holds each member's base URL, as of KnownRoster. The replica announces its own, and believes
 	// what its peers announce, so a replacement can live at a new address.
 	Addresses map[string]string
 	// Client returns a new client that only talks to the named peer. A lone replica needs none.
@@ -58,7 +60,7 @@ type Node struct {
 	log      *slog.Logger
 	file     *disk.File
 	core     *Core
-	routes   map[string]route
+	routes   *routes
 	brief    bool
 	uploads  *window
 
@@ -70,6 +72,7 @@ type Node struct {
 
 	mu        sync.Mutex
 	status    Status
+	roster    Roster
 	busySince time.Time // when the Core's turn began; zero between turns
 	changed   chan struct{}
 }
@@ -84,17 +87,11 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{
 		identity: id,
 		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		routes:   map[string]route{},
 		brief:    cfg.Brief,
 		uploads:  newWindow(),
 		inbox:    make(chan func(*Core), inboxSize),
 		done:     make(chan struct{}),
 		changed:  make(chan struct{}),
-	}
-	for _, name := range id.Members {
-		if name != id.Name {
-			n.routes[name] = newRoute(cfg, name, n.log, n.uploads.congested)
-		}
 	}
 	path := filepath.Join(cfg.Dir, FileName)
 	n.file, err = openFile(path, id)
@@ -104,6 +101,11 @@ func Start(cfg Config) (*Node, error) {
 	ctx, stop := context.WithCancelCause(context.Background())
 	n.stop = stop
 	n.file.OnDamage = stop
+	n.routes = &routes{
+		open: func(peer string) route { return newRoute(cfg, peer, n.log, n.uploads.congested) },
+		ctx:  ctx, byName: map[string]route{}, listed: map[string]string{}, version: cfg.KnownRoster,
+	}
+	maps.Copy(n.routes.listed, cfg.Addresses)
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // It never fails.
 	now := func() time.Time {
@@ -113,12 +115,13 @@ func Start(cfg Config) (*Node, error) {
 		return time.Now()
 	}
 	n.core, err = NewCore(CoreConfig{
-		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, Log: n.log,
+		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, KnownRoster: cfg.KnownRoster, Log: n.log,
 		Needs: cfg.Needs, Now: now, Aside: func(work func() func()) { n.aside(ctx, work) },
 		Random: rand.New(rand.NewChaCha8(seed)),
-		Send:   func(m Message) { n.routes[m.To].enqueue(m) },
+		Send:   func(m Message) { n.routes.to(m.To).enqueue(m) },
+		Seated: n.seat,
 
-		SendingPage: func(to string) bool { return n.routes[to].bulk.hasPage() },
+		SendingPage: func(to string) bool { return n.routes.to(to).bulk.hasPage() },
 	})
 	if err != nil {
 		stop(nil)
@@ -166,14 +169,9 @@ func (n *Node) serve(ctx context.Context, path string) {
 	var failure error
 	closed := make(chan error, 1)
 	go func() {
-		var senders sync.WaitGroup
-		for _, r := range n.routes {
-			senders.Go(func() { r.control.run(ctx) })
-			senders.Go(func() { r.bulk.run(ctx) })
-		}
 		failure = n.run(ctx, n.core)
 		n.stop(failure)
-		senders.Wait()
+		n.routes.wait()
 		n.asides.Wait()
 		closed <- n.file.Close()
 	}()
@@ -246,12 +244,26 @@ func (n *Node) publish(status Status) {
 	if status == n.status {
 		return
 	}
-	if status.Leader != n.status.Leader && len(n.routes) > 0 {
+	if status.Leader != n.status.Leader && !n.core.alone() {
 		n.log.Info("the journal's leader changed", "leader", status.Leader, "term", status.Term)
 	}
 	n.status = status
 	close(n.changed)
 	n.changed = make(chan struct{})
+}
+
+func (n *Node) seat(roster Roster) {
+	n.routes.follow(roster)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.roster = roster
+}
+
+// Roster returns the members as of the last entry that was applied. After a Barrier, it is current.
+func (n *Node) Roster() Roster {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.roster
 }
 
 // Status describes the replica.
@@ -348,7 +360,7 @@ func (n *Node) pace(blobs [][]byte) func(context.Context, int) (leave func(error
 	}
 	var line sync.Mutex
 	return func(ctx context.Context, bytes int) (func(error), error) {
-		if total <= leastWindow || len(n.routes) == 0 {
+		if total <= leastWindow || n.core.alone() {
 			return func(error) {}, ctx.Err()
 		}
 		line.Lock()

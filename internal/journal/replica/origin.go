@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -19,10 +20,11 @@ type Origin struct {
 	Hash uint64 `json:"hash"`
 }
 
-// A lineage is a replica's origin, and whether its log has gone on from there.
+// A lineage is a replica's origin, whether its log has gone on from there, and to which rosters.
 type lineage struct {
 	origin    Origin
 	continued bool
+	rosters   rosterNews
 }
 
 func (l lineage) encode() []byte {
@@ -31,7 +33,11 @@ func (l lineage) encode() []byte {
 		number |= 1
 	}
 	data := binary.AppendUvarint(binary.AppendUvarint(nil, number), l.origin.Hash)
-	return append(data, l.origin.Cluster...)
+	data = append(data, l.origin.Cluster...)
+	if l.rosters.newest == 0 {
+		return data
+	}
+	return l.rosters.append(append(data, 0))
 }
 
 // decodeLineage gives that of an empty log for nothing, which is what an earlier release sends.
@@ -44,7 +50,8 @@ func decodeLineage(data []byte) lineage {
 	if hashSize <= 0 {
 		return lineage{}
 	}
-	return lineage{Origin{string(data[size+hashSize:]), number >> 1, hash}, number&1 == 1}
+	cluster, rosters, _ := bytes.Cut(data[size+hashSize:], []byte{0})
+	return lineage{Origin{string(cluster), number >> 1, hash}, number&1 == 1, decodeRosterNews(rosters)}
 }
 
 // joins reports whether two logs are known to be parts of one history.
@@ -67,7 +74,7 @@ func readOrigin(d disk.Disk) (origin Origin, err error) {
 	return origin, err
 }
 
-func (s *store) lineage() lineage { return lineage{s.origin, s.lastIndex() > s.origin.Index} }
+func (s *store) lineage() lineage { return lineage{s.origin, s.lastIndex() > s.origin.Index, s.news()} }
 
 // sharesHistory reports whether a peer's messages may be heeded.
 func (c *Core) sharesHistory(p *peer, theirs lineage) bool {

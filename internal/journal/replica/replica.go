@@ -6,7 +6,7 @@
 // Consensus is Raft, as implemented by etcd. Raft trusts a replica's disk, so it can lose a committed
 // entry when a replica returns with an old or empty one. The start-up rule in startup.go closes that hole.
 //
-// The members of a cluster are fixed. To replace one, stop it and start an empty one under its name.
+// Members join and leave while it runs. members.go says how the rule holds through that.
 package replica
 
 import (
@@ -32,6 +32,9 @@ var (
 	ErrLocked = disk.ErrLocked
 	// ErrNoBlob means that this replica does not hold a blob, or not yet.
 	ErrNoBlob = errors.New("the journal holds no such blob")
+	// ErrMajorityLost means that a replica has a history, and most of the others have none.
+	ErrMajorityLost = fault.Unavailablef("most replicas have lost their disks, so saved steps may be missing").
+			WithFix("put one of those disks back, or go on with `rollcall cluster recover`")
 	// ErrIncomplete means that a replica lacks a blob that its state names.
 	ErrIncomplete = errors.New("the journal lacks plans, populations or inventory chunks that its runs name")
 )
@@ -46,6 +49,7 @@ type StateMachine interface {
 	Checkpoint()
 	// Restore replaces the whole state by that of the records, which the machine may go on reading and changing.
 	// Once it returns, nothing may read the earlier ones. The replica stops as soon as a read has failed.
+	// The machine must leave the record under RosterKey alone.
 	Restore(records *disk.Section) error
 }
 
@@ -59,22 +63,28 @@ type Freeing interface {
 type Identity struct {
 	Cluster string   `json:"cluster"`
 	Name    string   `json:"name"`
-	Members []string `json:"members"` // every replica's name, this one's included
+	Members []string `json:"members"` // the replicas that the cluster began with
+	// Era counts the recoveries from a lost majority. Each begins the cluster anew, and shuts the earlier disks out.
+	Era int `json:"era,omitempty"`
 }
 
 // normal checks an identity and sorts its members.
 func (id Identity) normal() (Identity, error) {
 	members := slices.Compact(slices.Sorted(slices.Values(id.Members)))
-	if len(members) != len(id.Members) || !slices.Contains(members, id.Name) {
-		return id, fault.BadInputf("the replicas %q must be distinct and include %q", id.Members, id.Name)
+	if len(members) != len(id.Members) || len(members) == 0 {
+		return id, fault.BadInputf("the replicas %q must be distinct, and at least one", id.Members)
 	}
 	id.Members = members
 	return id, nil
 }
 
-// group is what replicas must agree on before they talk. It includes the members, who define a majority.
+// group is what replicas must agree on before they talk. It includes the founders, who define the first majority.
 func (id Identity) group() string {
-	return fmt.Sprintf("%s (%s)", id.Cluster, strings.Join(id.Members, ", "))
+	group := fmt.Sprintf("%s (%s)", id.Cluster, strings.Join(id.Members, ", "))
+	if id.Era > 0 {
+		group += fmt.Sprint(" after recovery ", id.Era)
+	}
+	return group
 }
 
 // Status is what a replica knows about itself.
@@ -87,6 +97,10 @@ type Status struct {
 	DiskError string `json:"disk_error,omitempty"` // why it cannot write, if it cannot
 	// OlderLeader is set while the leader has an older release.
 	OlderLeader bool `json:"older_leader,omitempty"`
+	// Voter is set unless the replica is still to be given a vote, or has been removed.
+	Voter bool `json:"voter"`
+	// MajorityLost is set while most voters have empty disks, so that saved entries may be gone.
+	MajorityLost bool `json:"majority_lost,omitempty"`
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.

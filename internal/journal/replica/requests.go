@@ -139,6 +139,9 @@ func (c *Core) submitRequests() {
 	for _, p := range c.requests.proposals {
 		lost := p.sent.term < c.appliedTerm || p.sent.term == 0
 		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resendTicks
+		if p.kind == changeEntry && (held || state.Lead == c.id && !c.mayChange()) {
+			continue
+		}
 		if (lost || unanswered) && (c.caughtUp || p.kind == markerEntry) && (!held || p.kind != commandEntry) {
 			p.sent = now
 			c.submit(state.Lead, p)
@@ -154,7 +157,7 @@ func (c *Core) submitRequests() {
 
 func (c *Core) submit(leader uint64, p *proposal) {
 	if leader == c.id {
-		c.stopOn(c.raft.Propose(p.data))
+		c.stopOn(c.appendEntry(p.data))
 		return
 	}
 	oldest := c.requests.proposals[0].serial
@@ -179,11 +182,11 @@ func (c *Core) receiveForward(p *peer, f *Forward) error {
 		return nil
 	}
 	vetted := c.vet(p, f.Entry)
-	if vetted == nil {
+	if vetted == nil || e.kind == changeEntry && !c.mayChange() {
 		return nil
 	}
 	a.serials[e.serial] = true
-	return c.raft.Propose(vetted)
+	return c.appendEntry(vetted)
 }
 
 func (c *Core) finishProposal(serial uint64, result any) {
@@ -231,17 +234,18 @@ func (c *Core) abandonUnsaved() {
 }
 
 func (c *Core) expireRequests() {
+	removed := c.removed(c.cfg.Identity.Name)
 	c.failProposals(func(p *proposal) error {
-		if p.waited(p.since, c.ticks) < requestTicks || p.kind == markerEntry {
+		if p.waited(p.since, c.ticks) < requestTicks && !removed || p.kind == markerEntry {
 			return nil
 		}
 		return c.unavailable()
 	})
 	c.requests.reads = slices.DeleteFunc(c.requests.reads, func(r *read) bool {
-		if c.ticks >= r.deadline {
+		if c.ticks >= r.deadline || removed {
 			r.done(c.unavailable())
 		}
-		return c.ticks >= r.deadline
+		return c.ticks >= r.deadline || removed
 	})
 }
 
@@ -249,6 +253,10 @@ func (c *Core) unavailable() error {
 	name := c.cfg.Identity.Name
 	foreign := slices.IndexFunc(c.peers, func(p *peer) bool { return p.foreign != "" })
 	switch {
+	case c.removed(name):
+		return fault.Unavailablef("journal replica %s has been removed from the cluster", name)
+	case c.majorityLost():
+		return ErrMajorityLost
 	case foreign >= 0:
 		return fault.Unavailablef("journal replica %s", c.peers[foreign].foreign).WithFix(foreignFix)
 	case c.diskFull:

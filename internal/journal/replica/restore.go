@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/gob"
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -29,24 +28,6 @@ func Copy(from, to string) error {
 		return describe(path, err)
 	}
 	return nil
-}
-
-// ClusterOf returns the cluster of the replica whose file is in dir. The replica must not be running.
-func ClusterOf(dir string) (string, error) {
-	path := filepath.Join(dir, FileName)
-	file, err := disk.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return "", fault.NotFoundf("there is no journal").At(path, 0)
-	} else if err != nil {
-		return "", describe(path, err)
-	}
-	defer file.Close()
-	var owner storedIdentity
-	data, err := disk.Get(file, identityKey)
-	if err == nil {
-		err = json.Unmarshal(data, &owner)
-	}
-	return owner.Cluster, err
 }
 
 // restoringFile is in a data folder while it is being restored, so that after a crash no replica starts there empty.

@@ -20,6 +20,7 @@ type script struct {
 	random  *rand.Rand
 	actors  map[string]*actor
 	needs   replica.Needs // of those that start from now on
+	known   uint64        // likewise, their KnownRoster
 	flying  []replica.Message
 	// hold takes the messages that it returns true for out of the network, into held.
 	hold func(replica.Message) bool
@@ -51,7 +52,8 @@ func (s *script) boot(name string, d *disk.Memory) {
 	a.Core = must.Have(replica.NewCore(replica.CoreConfig{
 		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members},
 		Disk:     d, Machine: a.machine, Needs: s.needs, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
-		Send: func(m replica.Message) { s.flying = append(s.flying, m) },
+		KnownRoster: s.known,
+		Send:        func(m replica.Message) { s.flying = append(s.flying, m) },
 		SendingPage: func(to string) bool {
 			return s.slow && slices.ContainsFunc(s.held, func(m replica.Message) bool {
 				return m.Page != nil && m.From == name && m.To == to
@@ -70,7 +72,7 @@ func (s *script) deliver(among string) {
 		s.flying = s.flying[1:]
 		if s.hold != nil && s.hold(m) {
 			s.held = append(s.held, m)
-		} else if strings.Contains(among, m.From) && strings.Contains(among, m.To) {
+		} else if strings.Contains(among, m.From) && strings.Contains(among, m.To) && s.actors[m.To] != nil {
 			check(s.t, s.actors[m.To].Receive(m))
 			check(s.t, s.actors[m.To].Flush())
 		}

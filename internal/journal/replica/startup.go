@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -59,7 +61,7 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 	restarted := p.boot != 0
 	p.boot, p.admitted = boot, admitted{}
 	state := c.raft.BasicStatus()
-	if restarted && state.RaftState != raft.StateFollower {
+	if restarted && state.RaftState != raft.StateFollower && slices.Contains(c.peers, p) {
 		c.restartRaft()
 	}
 	switch {
@@ -71,10 +73,13 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 	}
 }
 
-// screen passes a vote request or a reply on to Raft, as far as points 3 to 5 allow.
+// screen passes a vote request or a reply on to Raft, as far as points 3 to 5 and 10 allow.
 func (c *Core) screen(p *peer, m *raftpb.Message, senderRecovering bool) {
 	suspect := senderRecovering || !c.caughtUp
 	switch kind := m.GetType(); {
+	case (kind == raftpb.MsgVote || kind == raftpb.MsgPreVote) && !c.mayLead(p.rosters.newest):
+	case kind == raftpb.MsgPreVote:
+		c.step(m)
 	case kind == raftpb.MsgVote:
 		if !senderRecovering || m.GetTerm() > c.raft.BasicStatus().GetTerm() {
 			c.step(m)
@@ -106,12 +111,15 @@ func (c *Core) screenGrant(p *peer, m *raftpb.Message, suspect bool) {
 	if !suspect {
 		c.step(m)
 	}
-	for _, other := range c.peers {
+	for _, other := range c.electorate() {
 		if g := other.withheld.grant; g.GetType() != m.GetType() || g.GetTerm() != m.GetTerm() {
 			return
 		}
 	}
-	for _, other := range c.peers {
+	if c.majorityLost() {
+		return
+	}
+	for _, other := range c.electorate() {
 		c.step(other.withheld.grant)
 	}
 }
@@ -119,7 +127,7 @@ func (c *Core) screenGrant(p *peer, m *raftpb.Message, suspect bool) {
 func (c *Core) screenAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
 	state := c.raft.BasicStatus()
 	term := state.GetTerm()
-	if state.RaftState != raft.StateLeader || m.GetTerm() != term {
+	if state.RaftState != raft.StateLeader || m.GetTerm() != term || !slices.Contains(c.peers, p) {
 		c.step(m)
 		return
 	}
@@ -149,7 +157,7 @@ func (c *Core) screenAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
 // harmless is the last entry for which any acknowledgement may count.
 func (c *Core) harmless() uint64 {
 	everybody := c.store.lastIndex()
-	for _, p := range c.peers {
+	for _, p := range c.electorate() {
 		everybody = min(everybody, p.withheld.acked)
 	}
 	return max(everybody, c.raft.BasicStatus().GetCommit())

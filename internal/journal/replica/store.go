@@ -70,7 +70,7 @@ type store struct {
 	format int
 	state  *disk.Section
 	blobs  *blobs
-	voters *raftpb.ConfState
+	rosters
 
 	hard       *raftpb.HardState
 	checkpoint point
@@ -82,10 +82,14 @@ type store struct {
 	appliedBytes int  // since the checkpoint
 }
 
-// jsonRecord encodes a struct of numbers and strings, which cannot fail.
-func jsonRecord(key string, value any) disk.Record {
+// encodeJSON encodes a struct of numbers and strings, which cannot fail.
+func encodeJSON(value any) []byte {
 	data, _ := json.Marshal(value)
-	return disk.Record{Key: key, Value: data}
+	return data
+}
+
+func jsonRecord(key string, value any) disk.Record {
+	return disk.Record{Key: key, Value: encodeJSON(value)}
 }
 
 func identityRecord(format int, id Identity) disk.Record {
@@ -155,14 +159,12 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine, now func() time.T
 	}
 	s := &store{
 		MemoryStorage: raft.NewMemoryStorage(), id: id, origin: origin, disk: d, format: format,
-		blobs: newBlobs(d, now), voters: &raftpb.ConfState{},
-	}
-	for i := range id.Members {
-		s.voters.Voters = append(s.voters.Voters, uint64(i+1))
+		blobs: newBlobs(d, now),
 	}
 	if err := errors.Join(s.reset(at.Checkpoint), s.Append(entries)); err != nil {
 		return nil, err
 	}
+	s.noteRosters(entries)
 	if len(id.Members) == 1 {
 		at.Commit = s.lastIndex() // One disk is a majority.
 	}
@@ -213,14 +215,17 @@ func (s *store) reset(checkpoint point) error {
 	s.checkpoint = checkpoint
 	s.earlier, s.backups = nil, nil
 	s.appliedBytes = 0
-	return s.ApplySnapshot(&raftpb.Snapshot{
-		Metadata: &raftpb.SnapshotMetadata{ConfState: s.voters, Index: &checkpoint.Index, Term: &checkpoint.Term},
-	})
+	if err := s.loadRoster(); err != nil {
+		return err
+	}
+	return s.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		ConfState: s.id.confState(s.roster), Index: &checkpoint.Index, Term: &checkpoint.Term,
+	}})
 }
 
 // InitialState implements raft.Storage.
 func (s *store) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return s.hard, s.voters, nil
+	return s.hard, s.id.confState(s.roster), nil
 }
 
 func (s *store) lastIndex() uint64 {
@@ -257,6 +262,7 @@ func (s *store) append(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 		return err
 	}
 	s.hard = hard
+	s.noteRosters(entries)
 	return s.Append(entries)
 }
 
@@ -278,7 +284,9 @@ func (s *store) saveCheckpoint(machine StateMachine, at point) error {
 	s.checkpoint, s.backups = at, nil
 	s.appliedBytes = 0
 	s.earlier = append(s.earlier, at.Index)
-	if _, err := s.CreateSnapshot(at.Index, s.voters, nil); err != nil || len(s.earlier) <= keptCheckpoints {
+	s.savedRoster = s.roster
+	_, err := s.CreateSnapshot(at.Index, s.id.confState(s.roster), nil)
+	if err != nil || len(s.earlier) <= keptCheckpoints {
 		return err
 	}
 	oldest := s.earlier[0]

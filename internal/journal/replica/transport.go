@@ -91,7 +91,7 @@ func newRoute(cfg Config, peer string, log *slog.Logger, heldUp func()) route {
 
 func newSender(cfg Config, peer string, log *slog.Logger, arrived func(time.Duration)) *sender {
 	return &sender{
-		peer: peer, origin: cfg.Addresses[cfg.Identity.Name], address: cfg.Addresses[peer],
+		peer: peer, origin: cfg.Addresses[cfg.Identity.Name],
 		client: cfg.Client(peer), log: log, wake: make(chan struct{}, 1),
 		arrived: arrived, forwards: map[forwardKey]bool{},
 	}
@@ -211,12 +211,11 @@ func (s *sender) post(ctx context.Context, address string, messages []Message) e
 }
 
 // Handler receives the peers' messages. peerName returns the name in the request's verified replica
-// certificate. That name is taken as the sender, whatever a message says.
+// certificate, if it has one. That name is taken as the sender, whatever a message says.
 func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from := peerName(r)
-		back, known := n.routes[from]
-		if !known {
+		if from == "" || from == n.identity.Name {
 			http.Error(w, "only the cluster's other replicas may send messages", http.StatusForbidden)
 			return
 		}
@@ -228,12 +227,12 @@ func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 		}
 		for i := range b.Messages {
 			b.Messages[i].From = from
-			if _, err := n.core.sender(b.Messages[i]); err != nil {
+			if err := n.core.checkSender(b.Messages[i]); err != nil {
 				http.Error(w, err.Error(), http.StatusConflict)
 				return
 			}
 		}
-		back.moveTo(b.Address)
+		n.routes.to(from).moveTo(b.Address)
 		select {
 		case n.inbox <- func(c *Core) { n.deliver(c, b.Messages) }:
 			w.WriteHeader(http.StatusNoContent)

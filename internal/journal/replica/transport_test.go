@@ -125,7 +125,7 @@ func TestOnlyThisClustersReplicasAreHeard(t *testing.T) {
 		{"a peer", "r1", replica.Message{Group: ours, To: "r0"}, http.StatusNoContent},
 		{"the certificate names the sender", "r1", replica.Message{Group: ours, From: "nobody", To: "r0"},
 			http.StatusNoContent},
-		{"a stranger with a peer's name in the message", "worker", replica.Message{Group: ours, From: "r1", To: "r0"},
+		{"a stranger with a peer's name in the message", "", replica.Message{Group: ours, From: "r1", To: "r0"},
 			http.StatusForbidden},
 		{"the replica's own name", "r0", replica.Message{Group: ours, To: "r0"}, http.StatusForbidden},
 		{"another cluster", "r1", replica.Message{Group: "theirs (r0, r1, r2)", To: "r0"}, http.StatusConflict},

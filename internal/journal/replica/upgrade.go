@@ -44,7 +44,7 @@ type Formatted interface {
 
 func (c *Core) appliedFormat() int {
 	if machine, ok := c.cfg.Machine.(Formatted); ok {
-		return machine.Format()
+		return max(machine.Format(), c.store.newestRoster().Format)
 	}
 	return 0
 }
@@ -61,8 +61,8 @@ func (c *Core) formatOf(data []byte) int {
 // olderPeer returns a peer for whose sake no command of that format may enter the log yet, if there is one.
 func (c *Core) olderPeer(format int) *peer {
 	var gone *peer
-	able := 1
-	for _, p := range c.peers {
+	able, voters := 1, c.store.roster.Names(Voter)
+	for _, p := range c.others(voters) {
 		switch {
 		case p.format >= format:
 			able++
@@ -74,7 +74,7 @@ func (c *Core) olderPeer(format int) *peer {
 			gone = p
 		}
 	}
-	if able > len(c.cfg.Identity.Members)/2 {
+	if able > len(voters)/2 {
 		return nil
 	}
 	return gone
@@ -88,7 +88,7 @@ func (c *Core) declineForOlderPeer() bool {
 	older := c.olderPeer(c.cfg.Format)
 	if older != nil && older.boot != 0 {
 		c.failProposals(func(p *proposal) error {
-			if p.kind != commandEntry || p.sent.term != 0 {
+			if p.kind != commandEntry && p.kind != changeEntry || p.sent.term != 0 {
 				return nil
 			}
 			return fault.Unavailablef("journal replica %s takes no writes while %s runs an older release",

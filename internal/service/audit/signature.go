@@ -4,6 +4,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -21,11 +22,11 @@ type Signer struct {
 
 // Verify returns who signed the record, or nil if nobody did.
 //
-// Given a cluster's public certificate, it demands that cluster's signature. Without one it
+// Given the authorities that a cluster has had, it demands that cluster's signature. Without any it
 // uses the certificate in the record, which shows only that the record agrees with itself.
-func (r *Record) Verify(trusted *x509.Certificate) (*Signer, error) {
+func (r *Record) Verify(trusted ...*x509.Certificate) (*Signer, error) {
 	if r.Signature == (service.Signature{}) {
-		if trusted != nil {
+		if len(trusted) > 0 {
 			return nil, fault.Refusedf("the export of run %q is unsigned", r.Run).
 				WithFix("export it again, or check it with --head alone")
 		}
@@ -39,10 +40,10 @@ func (r *Record) Verify(trusted *x509.Certificate) (*Signer, error) {
 	if r.Authority != string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw})) {
 		return nil, fault.Refusedf("the record's authority holds more than a certificate")
 	}
-	if trusted != nil && !trusted.Equal(authority) {
+	if len(trusted) > 0 && !slices.ContainsFunc(trusted, authority.Equal) {
 		return nil, fault.Refusedf("the record was signed under another certificate than that of cluster %q",
-			trusted.Subject.CommonName).
-			WithFix("a restored cluster has a new ca.pem; if you gave the right one, do not trust this record")
+			trusted[0].Subject.CommonName).
+			WithFix("a restore or rotation makes a new ca.pem; if you gave the right one, do not trust this record")
 	}
 	payload, cert, err := pki.Verify(r.JWS, authority)
 	if err != nil {

@@ -10,7 +10,9 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +31,10 @@ const (
 
 // An Authority issues the certificates of one cluster.
 type Authority struct {
+	// pair holds its own certificate, and then those of the authorities that it has replaced, the latest first.
 	pair tls.Certificate
+	// endorsement is its own certificate as its predecessor has signed it, if it has one.
+	endorsement []byte
 }
 
 // NewAuthority creates a cluster identity that no existing node accepts.
@@ -44,18 +49,65 @@ func NewNamedAuthority(cluster string) (*Authority, error) {
 		MaxPathLenZero:        true,
 		BasicConstraintsValid: true,
 	})
-	return &Authority{pair}, err
+	return &Authority{pair: pair}, err
+}
+
+// Successor returns a new authority for the same cluster. Members who know only a accept its certificates,
+// since each comes with a's endorsement.
+func (a *Authority) Successor() (*Authority, error) {
+	next, err := NewNamedAuthority(a.Cluster())
+	if err != nil {
+		return nil, err
+	}
+	next.pair.Certificate = append(next.pair.Certificate, a.pair.Certificate...)
+	template := *next.pair.Leaf
+	template.SerialNumber, template.AuthorityKeyId = nil, a.pair.Leaf.SubjectKeyId
+	next.endorsement, err = x509.CreateCertificate(
+		rand.Reader, &template, a.pair.Leaf, template.PublicKey, a.pair.PrivateKey)
+	return next, err
+}
+
+// KeyID names the authority's key.
+func (a *Authority) KeyID() string { return KeyID(a.pair.Leaf) }
+
+// Predecessor names the key of the authority that this one has replaced, if any.
+func (a *Authority) Predecessor() string {
+	if all, _ := a.lineage(); len(all) > 1 {
+		return KeyID(all[1])
+	}
+	return ""
+}
+
+// Issued reports whether a certificate is this authority's own work.
+func (a *Authority) Issued(cert *x509.Certificate) bool {
+	return cert.CheckSignatureFrom(a.pair.Leaf) == nil
+}
+
+func (a *Authority) lineage() ([]*x509.Certificate, error) {
+	return x509.ParseCertificates(slices.Concat(a.pair.Certificate...))
+}
+
+func (a *Authority) endorsementFile(dir string) string {
+	return filepath.Join(dir, "endorsements", a.KeyID())
 }
 
 // LoadAuthority reads what [Authority.Save] wrote to dir.
 func LoadAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, authorityCertFile), filepath.Join(dir, authorityKeyFile))
-	return &Authority{pair}, err
+	pair, err := loadPair(filepath.Join(dir, authorityCertFile), filepath.Join(dir, authorityKeyFile))
+	a := &Authority{pair: pair}
+	if len(pair.Certificate) > 1 {
+		a.endorsement, err = os.ReadFile(a.endorsementFile(dir))
+	}
+	return a, err
 }
 
-// Save writes the authority, private key included, to dir. The certificate
-// goes last, so an interrupted save reads as no authority at all.
+// Save writes the authority, private key included, to dir. An interrupted save leaves it or what was there before.
 func (a *Authority) Save(dir string) error {
+	if a.endorsement != nil {
+		if err := atomicfile.Write(a.endorsementFile(dir), a.endorsement); err != nil {
+			return err
+		}
+	}
 	return savePair(a.pair, filepath.Join(dir, authorityCertFile), filepath.Join(dir, authorityKeyFile))
 }
 
@@ -81,7 +133,14 @@ func (a *Authority) Issue(peer Peer, hosts ...string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newIdentity(a.pair.Leaf, pair)
+	if a.endorsement != nil {
+		pair.Certificate = append(pair.Certificate, a.endorsement)
+	}
+	authorities, err := a.lineage()
+	if err != nil {
+		return nil, err
+	}
+	return newIdentity(authorities, pair)
 }
 
 func addHosts(template *x509.Certificate, hosts []string) {
@@ -115,17 +174,30 @@ func sign(issuer *tls.Certificate, template *x509.Certificate) (tls.Certificate,
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, err
 }
 
+// savePair writes the key first. After a rotation, which replaces files that are in use, the key's file holds the
+// certificates too. So there is a whole pair at every moment.
 func savePair(pair tls.Certificate, certPath, keyPath string) error {
-	key, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	der, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Write(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})); err != nil {
+	key, certs := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), encodeDER(pair.Certificate...)
+	if len(pair.Certificate) > 1 {
+		key = append(key, certs...)
+	}
+	if err := atomicfile.Write(keyPath, key); err != nil {
 		return err
 	}
-	return saveCert(pair.Leaf, certPath)
+	return atomicfile.Write(certPath, certs)
 }
 
-func saveCert(cert *x509.Certificate, path string) error {
-	return atomicfile.Write(path, encodeCertificate(cert))
+func loadPair(certPath, keyPath string) (tls.Certificate, error) {
+	pair, err := tls.LoadX509KeyPair(certPath, keyPath)
+	if err == nil {
+		return pair, nil
+	}
+	if whole, unusable := tls.LoadX509KeyPair(keyPath, keyPath); unusable == nil {
+		return whole, nil
+	}
+	return pair, err
 }

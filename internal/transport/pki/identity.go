@@ -1,12 +1,16 @@
 package pki
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
 )
 
 // ErrStranger means that a server is not the member of this cluster that the
@@ -16,15 +20,13 @@ var ErrStranger = errors.New("not the expected member of this cluster")
 // ErrRevoked means that a server holds a key which the client knows to be revoked.
 var ErrRevoked = errors.New("the server's certificate was revoked")
 
-// An Identity is one member's certificate and key, with the authority it trusts.
+// An Identity is one member's certificate and key, with the authorities it trusts.
 type Identity struct {
 	Peer
 	// Revoked holds the keys that this member no longer accepts, of servers or of clients.
 	Revoked Revoked
 
-	authority *x509.Certificate
-	roots     *x509.CertPool
-	pair      tls.Certificate
+	current atomic.Pointer[credentials]
 }
 
 // Files names the three PEM files of an identity.
@@ -34,22 +36,29 @@ type Files struct {
 	Key  string `json:"key"`
 }
 
-func newIdentity(authority *x509.Certificate, pair tls.Certificate) (*Identity, error) {
-	if err := pair.Leaf.CheckSignatureFrom(authority); err != nil {
-		return nil, fmt.Errorf("the certificate was not issued by cluster %s: %w", authority.Subject.CommonName, err)
+func newIdentity(authorities []*x509.Certificate, pair tls.Certificate) (*Identity, error) {
+	c := &credentials{authorities: authorities, pair: pair}
+	for _, authority := range c.trusted() {
+		if pair.Leaf.CheckSignatureFrom(authority) == nil {
+			c.issuer = authority
+		}
+	}
+	if c.issuer == nil {
+		return nil, fmt.Errorf("the certificate was not issued by cluster %s", authorities[0].Subject.CommonName)
 	}
 	peer, err := PeerOf(pair.Leaf)
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	roots.AddCert(authority)
-	return &Identity{Peer: peer, authority: authority, roots: roots, pair: pair}, nil
+	c.term, c.end = context.WithCancel(context.Background())
+	id := &Identity{Peer: peer}
+	id.hold(c)
+	return id, nil
 }
 
 // LoadIdentity reads what [Identity.Save] wrote.
 func LoadIdentity(files Files) (*Identity, error) {
-	pair, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+	pair, err := loadPair(files.Cert, files.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -57,31 +66,43 @@ func LoadIdentity(files Files) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	authority, err := ParseCertificate(text)
+	authorities, err := ParseCertificates(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", files.CA, err)
 	}
-	return newIdentity(authority, pair)
+	return newIdentity(authorities, pair)
 }
 
 // Save writes the identity. The authority's private key is no part of it.
 func (id *Identity) Save(files Files) error {
-	if err := saveCert(id.authority, files.CA); err != nil {
+	c := id.current.Load()
+	var authorities []byte
+	for _, authority := range c.authorities {
+		authorities = append(authorities, encodeDER(authority.Raw)...)
+	}
+	if err := atomicfile.Write(files.CA, authorities); err != nil {
 		return err
 	}
-	return savePair(id.pair, files.Cert, files.Key)
+	return savePair(c.pair, files.Cert, files.Key)
 }
 
 // Cluster returns the identity of the cluster that id belongs to.
-func (id *Identity) Cluster() string { return id.authority.Subject.CommonName }
+func (id *Identity) Cluster() string { return id.current.Load().issuer.Subject.CommonName }
+
+// IssuerID names the key of the authority that issued the identity.
+func (id *Identity) IssuerID() string { return KeyID(id.current.Load().issuer) }
 
 // ServerTLS accepts only clients that hold a certificate of this cluster.
 func (id *Identity) ServerTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.pair},
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-		ClientCAs:    id.roots,
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &id.current.Load().pair, nil },
+		// The standard check would take no endorsement. ClientCAs only helps a client to choose its certificate.
+		ClientAuth: tls.RequireAnyClientCert,
+		ClientCAs:  poolOf(id.current.Load().issuer),
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return id.checkChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		},
 	}
 }
 
@@ -98,13 +119,15 @@ func (id *Identity) PeerTLS(server Peer) *tls.Config {
 
 func (id *Identity) clientTLS(expected func(Peer) bool) *tls.Config {
 	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{id.pair},
+		MinVersion: tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return &id.current.Load().pair, nil
+		},
 		// The standard check ties a certificate to a host name. VerifyConnection
 		// replaces it with one that ties it to the cluster and a role.
 		InsecureSkipVerify: true, //nolint:gosec // See above.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if err := id.checkServer(state.PeerCertificates[0], expected); err != nil {
+			if err := id.checkServer(state.PeerCertificates, expected); err != nil {
 				return fmt.Errorf("%w: %w", ErrStranger, err)
 			}
 			return nil
@@ -112,8 +135,9 @@ func (id *Identity) clientTLS(expected func(Peer) bool) *tls.Config {
 	}
 }
 
-func (id *Identity) checkServer(cert *x509.Certificate, expected func(Peer) bool) error {
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: id.roots}); err != nil {
+func (id *Identity) checkServer(chain []*x509.Certificate, expected func(Peer) bool) error {
+	cert := chain[0]
+	if err := id.checkChain(chain, x509.ExtKeyUsageServerAuth); err != nil {
 		return err
 	}
 	peer, err := PeerOf(cert)

@@ -58,7 +58,7 @@ func TestCertificateHoldsOnAWrongClock(t *testing.T) {
 		options := x509.VerifyOptions{
 			Roots: server.ClientCAs, DNSName: "r1.example", CurrentTime: time.Now().AddDate(years, 0, 0),
 		}
-		if _, err := server.Certificates[0].Leaf.Verify(options); err != nil {
+		if _, err := must.Have(server.GetCertificate(nil)).Leaf.Verify(options); err != nil {
 			t.Errorf("with the clock %d years off: %v", years, err)
 		}
 	}
@@ -66,7 +66,7 @@ func TestCertificateHoldsOnAWrongClock(t *testing.T) {
 
 func TestPeopleCannotServe(t *testing.T) {
 	server := must.Have(must.Have(pki.NewAuthority()).Issue(ada)).ServerTLS()
-	if _, err := server.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: server.ClientCAs}); err == nil {
+	if _, err := must.Have(server.GetCertificate(nil)).Leaf.Verify(x509.VerifyOptions{Roots: server.ClientCAs}); err == nil {
 		t.Error("an operator's certificate passes as a server's")
 	}
 }

@@ -17,13 +17,15 @@ func KeyID(cert *x509.Certificate) string {
 }
 
 // KeyID names the identity's own key.
-func (id *Identity) KeyID() string { return KeyID(id.pair.Leaf) }
+func (id *Identity) KeyID() string { return KeyID(id.current.Load().pair.Leaf) }
 
 // Revoked holds the keys that one member knows to be shut out. It only grows.
 // The zero value is empty, and it is safe for concurrent use.
 type Revoked struct {
 	mu   sync.Mutex
 	keys map[string]bool
+	// issuers holds, for the keys that could outlive it, the authority with which each is shut out.
+	issuers map[string]string
 	// waiting holds the key that each function waits for.
 	waiting map[*func()]string
 }
@@ -43,7 +45,7 @@ func (r *Revoked) Add(keys ...string) {
 		return
 	}
 	for f, key := range r.waiting {
-		if r.keys[key] {
+		if r.has(key) {
 			delete(r.waiting, f)
 			go (*f)()
 		}
@@ -54,7 +56,12 @@ func (r *Revoked) Add(keys ...string) {
 func (r *Revoked) Has(key string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.keys[key]
+	return r.has(key)
+}
+
+func (r *Revoked) has(key string) bool {
+	issuer, hangs := r.issuers[key]
+	return r.keys[key] || hangs && r.keys[issuer]
 }
 
 // Keys lists the keys that are shut out.
@@ -68,7 +75,7 @@ func (r *Revoked) Keys() []string {
 func (r *Revoked) AfterFunc(key string, f func()) (stop func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.keys[key] {
+	if r.has(key) {
 		go f()
 		return func() {}
 	}
@@ -81,4 +88,14 @@ func (r *Revoked) AfterFunc(key string, f func()) (stop func()) {
 		defer r.mu.Unlock()
 		delete(r.waiting, &f)
 	}
+}
+
+// hang makes a key fall with that of its issuer.
+func (r *Revoked) hang(key, issuer string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.issuers == nil {
+		r.issuers = map[string]string{}
+	}
+	r.issuers[key] = issuer
 }

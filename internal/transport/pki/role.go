@@ -1,7 +1,7 @@
 // Package pki gives a cluster its identity and each member a name and a role.
 //
 // A cluster is its certificate authority: two nodes belong together exactly
-// when one [Authority] issued both of their certificates. A certificate states
+// when one [Authority], or its successor, issued their certificates. Each states
 // one name and one [Role], and both ends of every connection check them. Host
 // names play no part in that check, so a node may move to another address.
 package pki

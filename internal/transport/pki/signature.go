@@ -15,9 +15,13 @@ import (
 
 // Sign returns a compact JSON Web Signature (RFC 7515) that holds the payload and id's certificate.
 func (id *Identity) Sign(payload []byte) (string, error) {
-	chain := []string{base64.StdEncoding.EncodeToString(id.pair.Leaf.Raw)}
+	pair := id.current.Load().pair
+	var chain []string
+	for _, der := range pair.Certificate {
+		chain = append(chain, base64.StdEncoding.EncodeToString(der))
+	}
 	signer, err := jose.NewSigner(
-		jose.SigningKey{Algorithm: jose.ES256, Key: id.pair.PrivateKey},
+		jose.SigningKey{Algorithm: jose.ES256, Key: pair.PrivateKey},
 		new(jose.SignerOptions).WithHeader("x5c", chain))
 	if err != nil {
 		return "", err
@@ -31,35 +35,39 @@ func (id *Identity) Sign(payload []byte) (string, error) {
 
 // Verify returns the payload of a signature, and the certificate of the authority's member who made it.
 func Verify(signature string, authority *x509.Certificate) (payload []byte, signer *x509.Certificate, err error) {
+	return verify(signature, func(chain []*x509.Certificate) error {
+		_, err := chain[0].Verify(x509.VerifyOptions{
+			Roots: poolOf(authority), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+			// A signature outlives the certificates, so they are judged at the last moment at which both hold.
+			CurrentTime: slices.MinFunc([]time.Time{chain[0].NotAfter, authority.NotAfter}, time.Time.Compare),
+		})
+		return err
+	})
+}
+
+// Verify is the function of that name, for the members that id's own cluster has now.
+func (id *Identity) Verify(signature string) (payload []byte, signer *x509.Certificate, err error) {
+	return verify(signature, func(chain []*x509.Certificate) error { return id.checkChain(chain, x509.ExtKeyUsageAny) })
+}
+
+func verify(signature string, check func([]*x509.Certificate) error) ([]byte, *x509.Certificate, error) {
 	signed, err := jose.ParseSignedCompact(signature, []jose.SignatureAlgorithm{jose.ES256})
 	if err != nil {
 		return nil, nil, err
 	}
-	signer, err = firstCertificate(signature)
+	chain, err := chainOf(signature)
+	if err == nil {
+		err = check(chain)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	roots := x509.NewCertPool()
-	roots.AddCert(authority)
-	_, err = signer.Verify(x509.VerifyOptions{
-		Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
-		// A signature outlives the certificates, so they are judged at the last moment at which both hold.
-		CurrentTime: slices.MinFunc([]time.Time{signer.NotAfter, authority.NotAfter}, time.Time.Compare),
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	payload, err = signed.Verify(signer.PublicKey)
-	return payload, signer, err
+	payload, err := signed.Verify(chain[0].PublicKey)
+	return payload, chain[0], err
 }
 
-// Verify is the function of that name, for the members of id's own cluster.
-func (id *Identity) Verify(signature string) (payload []byte, signer *x509.Certificate, err error) {
-	return Verify(signature, id.authority)
-}
-
-// firstCertificate reads the signer's from the header. The library gives it only once it is told when to verify it.
-func firstCertificate(signature string) (*x509.Certificate, error) {
+// chainOf reads the signer's from the header. The library gives it only once it is told how to verify it.
+func chainOf(signature string) ([]*x509.Certificate, error) {
 	encoded, _, _ := strings.Cut(signature, ".")
 	text, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil {
@@ -71,29 +79,49 @@ func firstCertificate(signature string) (*x509.Certificate, error) {
 	if err := json.Unmarshal(text, &header); err != nil {
 		return nil, err
 	}
-	if len(header.Chain) == 0 {
-		return nil, errors.New("it holds no certificate")
+	chain, err := x509.ParseCertificates(slices.Concat(header.Chain...))
+	if err == nil && len(chain) == 0 {
+		err = errors.New("it holds no certificate")
 	}
-	return x509.ParseCertificate(header.Chain[0])
+	return chain, err
 }
 
-// AuthorityPEM returns the cluster's public certificate, as ca.pem holds it.
-func (id *Identity) AuthorityPEM() string { return string(encodeCertificate(id.authority)) }
+// AuthorityPEM returns the public certificate of the authority that issued the identity.
+func (id *Identity) AuthorityPEM() string { return string(encodeDER(id.current.Load().issuer.Raw)) }
 
-// CertificatePEM returns the member's own certificate, as cert.pem holds it.
-func (id *Identity) CertificatePEM() []byte { return encodeCertificate(id.pair.Leaf) }
+// CertificatePEM returns the member's own certificate.
+func (id *Identity) CertificatePEM() []byte { return encodeDER(id.current.Load().pair.Leaf.Raw) }
 
 // ParseCertificate reads the first certificate of a PEM file.
 func ParseCertificate(text []byte) (*x509.Certificate, error) {
-	block, _ := pem.Decode(text)
-	if block == nil || block.Type != certificateBlock {
+	certs, err := ParseCertificates(text)
+	if err != nil {
+		return nil, err
+	}
+	return certs[0], nil
+}
+
+// ParseCertificates reads those with which a PEM file begins, which must be at least one.
+func ParseCertificates(text []byte) (certs []*x509.Certificate, _ error) {
+	block, rest := pem.Decode(text)
+	for ; block != nil && block.Type == certificateBlock; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		certs = append(certs, cert)
+	}
+	if len(certs) == 0 {
 		return nil, errors.New("it holds no PEM certificate")
 	}
-	return x509.ParseCertificate(block.Bytes)
+	return certs, nil
 }
 
 const certificateBlock = "CERTIFICATE"
 
-func encodeCertificate(cert *x509.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: cert.Raw})
+func encodeDER(certs ...[]byte) (text []byte) {
+	for _, der := range certs {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: der})...)
+	}
+	return text
 }

@@ -72,7 +72,7 @@ func PeerClient(id *pki.Identity, server pki.Peer) *http.Client {
 
 func plainTransport(id *pki.Identity, config *tls.Config) transport {
 	return transport{id: id, Transport: &http.Transport{
-		DialTLSContext:     dialTLS(&id.Revoked, config),
+		DialTLSContext:     dialTLS(id, config),
 		IdleConnTimeout:    idleTimeout / 2,
 		DisableCompression: true,
 	}}

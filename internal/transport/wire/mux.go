@@ -80,8 +80,8 @@ func (m *Mux) Patterns() []string { return slices.Clone(m.patterns) }
 // ServeHTTP implements [http.Handler]. The caller is whoever the connection's
 // verified certificate names or, without one, whoever [WithCaller] named.
 func (m *Mux) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
-		peer, err := pki.PeerOf(r.TLS.VerifiedChains[0][0])
+	if r.TLS != nil && len(r.TLS.PeerCertificates) > 0 { // Serve has verified them.
+		peer, err := pki.PeerOf(r.TLS.PeerCertificates[0])
 		if err != nil {
 			WriteError(w, forbidden("%v", err))
 			return

@@ -79,9 +79,9 @@ func (t transport) checkKey(response *http.Response) error {
 	return nil
 }
 
-// dialTLS returns a dialer whose connections end when the server's key is revoked.
+// dialTLS returns a dialer whose connections end when the server's key is revoked, or id is renewed.
 func dialTLS(
-	revoked *pki.Revoked, config *tls.Config,
+	id *pki.Identity, config *tls.Config,
 ) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
@@ -91,13 +91,18 @@ func dialTLS(
 			return nil, err
 		}
 		watched := &watchedConn{Conn: raw, stop: make(chan func(), 1)}
-		conn := tls.Client(watched, config)
+		conn, term := tls.Client(watched, config), id.Term()
 		if err := conn.HandshakeContext(ctx); err != nil {
 			_ = raw.Close() // The handshake's error says more.
 			return nil, err
 		}
 		key := pki.KeyID(conn.ConnectionState().PeerCertificates[0])
-		watched.stop <- revoked.AfterFunc(key, func() { _ = raw.Close() }) // Its users see the failure.
+		hangUp := func() { _ = raw.Close() } // Its users see the failure.
+		stopRevoked, stopRenewed := id.Revoked.AfterFunc(key, hangUp), context.AfterFunc(term, hangUp)
+		watched.stop <- func() {
+			stopRevoked()
+			stopRenewed()
+		}
 		return conn, nil
 	}
 }

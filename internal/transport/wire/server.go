@@ -36,10 +36,27 @@ func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // ServeTLS reports what matters.
-	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(termListener{listener, id}, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
+}
+
+// A termListener hangs up when its identity is renewed, so that each caller is judged by the new authorities.
+type termListener struct {
+	net.Listener
+	id *pki.Identity
+}
+
+func (l termListener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	watched := &watchedConn{Conn: raw, stop: make(chan func(), 1)}
+	stop := context.AfterFunc(l.id.Term(), func() { _ = raw.Close() }) // The caller dials again.
+	watched.stop <- func() { stop() }
+	return watched, nil
 }
 
 // http2Config pings a connection that has been quiet, and gives it up if the

@@ -3,6 +3,7 @@ package wire_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -65,9 +66,9 @@ func TestClientRefusesStrangers(t *testing.T) {
 func TestServerRefusesStrangers(t *testing.T) {
 	cluster, address := serve(t, wire.Allow(pki.Roles()...), whoami)
 	stranger := wiretest.New(t).Identity("ada", pki.Operator).ClientTLS()
-	for name, certificates := range map[string]int{"no certificate": 0, "another cluster's certificate": 1} {
+	for name, holder := range map[string]*tls.Config{"no certificate": {}, "another cluster's certificate": stranger} {
 		config := cluster.Identity("ada", pki.Operator).ClientTLS(pki.Replica)
-		config.Certificates = stranger.Certificates[:certificates]
+		config.GetClientCertificate = holder.GetClientCertificate
 		client := http.Client{Transport: &http.Transport{TLSClientConfig: config}}
 		if response, err := client.Post("https://"+address, "", nil); err == nil {
 			response.Body.Close()

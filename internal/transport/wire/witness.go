@@ -12,11 +12,16 @@ import (
 // maxTestimony bounds an answer from a server that is not trusted yet.
 const maxTestimony = 16 << 20
 
+// MembersHeader holds the replicas and coordinators as a replica knows them, once they have ever changed.
+const MembersHeader = "Rollcall-Members"
+
 // A Witness is a server that has answered, as its certificate names it.
 type Witness struct {
 	Name, Key string
 	// ShutsOut is set if it says that the caller's key is revoked.
 	ShutsOut bool
+	// Members is its MembersHeader.
+	Members string
 }
 
 // Question gets JSON from a server whose own key may be revoked, and says who answered, also with a refusal.
@@ -29,7 +34,7 @@ func (c *Client) Question(ctx context.Context, address, path string, out any) (W
 	cert := response.TLS.PeerCertificates[0]
 	witness := Witness{
 		Name: cert.Subject.CommonName, Key: pki.KeyID(cert),
-		ShutsOut: response.Header.Get(revokedHeader) != "",
+		ShutsOut: response.Header.Get(revokedHeader) != "", Members: response.Header.Get(MembersHeader),
 	}
 	if response.StatusCode != http.StatusOK {
 		return witness, readError(response.StatusCode, answer{response.Body, address})

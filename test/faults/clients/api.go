@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"halvard.example/rollcall/test/faults/record"
 )
@@ -24,7 +25,7 @@ type Member struct {
 	Authority string   // the file of its certificate
 	Replicas  []string // addresses
 	TLS       *tls.Config
-	http      *http.Client
+	http      *atomic.Pointer[http.Client]
 }
 
 // LoadMember reads a cluster file and the certificates that it names.
@@ -63,11 +64,21 @@ func LoadMember(file string) (*Member, error) {
 
 	m := &Member{File: file, Name: certificate.Leaf.Subject.CommonName, Authority: beside(fields.CA)}
 	m.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots, MinVersion: tls.VersionTLS13}
-	m.http = &http.Client{Transport: &http.Transport{TLSClientConfig: m.TLS.Clone(), MaxIdleConnsPerHost: readers}}
+	m.http = new(atomic.Pointer[http.Client])
+	m.http.Store(&http.Client{Transport: &http.Transport{TLSClientConfig: m.TLS.Clone(), MaxIdleConnsPerHost: readers}})
 	for _, replica := range fields.Replicas {
 		m.Replicas = append(m.Replicas, replica.Address)
 	}
 	return m, nil
+}
+
+// Renew has later calls use the certificates that the member's folder holds now.
+func (m *Member) Renew() error {
+	renewed, err := LoadMember(m.File)
+	if err == nil {
+		m.http.Store(renewed.http.Load())
+	}
+	return err
 }
 
 // Get fetches a path from one node. It returns an error unless the answer arrives whole.
@@ -106,7 +117,7 @@ func (m *Member) send(
 	if err != nil {
 		return 0, nil, err
 	}
-	response, err := m.http.Do(request)
+	response, err := m.http.Load().Do(request)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -33,6 +33,9 @@ type Cluster struct {
 	relays                          map[*node]net.Listener
 	monitor                         *clients.Member // no cut affects it
 	stopRelays                      context.CancelFunc
+	startRelay                      func(*node)
+	learners                        int // replicas that may have no vote yet
+	removed                         []*node
 
 	disks    sync.Mutex
 	badDisks []*node // replicas that lost data, and have not been seen to catch up
@@ -58,11 +61,12 @@ func Start(binary, dir string, size Size) (*Cluster, error) {
 	c.replicas = c.newNodes("replica", "journal", size.Replicas)
 	c.coordinators = c.newNodes("coordinator", "coordinator", size.Coordinators)
 	c.workers = c.newNodes("worker", "worker", size.Workers)
-	if err := errors.Join(c.reservePorts(), c.makeMembers()); err != nil {
+	if err := errors.Join(c.reservePorts(slices.Concat(c.replicas, c.coordinators)...), c.makeMembers()); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
-	for n, listener := range c.relays {
-		go c.network.relay(ctx, listener, n)
+	c.startRelay = func(n *node) { go c.network.relay(ctx, c.relays[n], n) }
+	for n := range c.relays {
+		c.startRelay(n)
 	}
 	start(c.nodes()...)
 	return c, nil
@@ -70,7 +74,7 @@ func Start(binary, dir string, size Size) (*Cluster, error) {
 
 // Stop ends the cluster. Its error tells of nodes that ended by themselves, and of faults that could not be made.
 func (c *Cluster) Stop() error {
-	kill(c.nodes()...)
+	kill(append(c.nodes(), c.removed...)...)
 	c.stopRelays()
 	for _, listener := range c.relays {
 		c.problem(listener.Close())
@@ -112,8 +116,8 @@ func (c *Cluster) newNode(name, role, clusterFile string) *node {
 }
 
 // reservePorts finds two ports for each listening node: one for its relay, and one for itself.
-func (c *Cluster) reservePorts() error {
-	for _, n := range slices.Concat(c.replicas, c.coordinators) {
+func (c *Cluster) reservePorts(nodes ...*node) error {
+	for _, n := range nodes {
 		own, err := net.Listen("tcp", net.JoinHostPort(c.host, "0"))
 		if err != nil {
 			return err
@@ -180,7 +184,7 @@ func names(nodes []*node) (list []string) {
 type NodeStatus struct {
 	Name, Role, Address string
 	PID                 int
-	Up, Leader          bool
+	Up, Leader, Voter   bool
 }
 
 // Status lists the nodes of a cluster, or none if no node answers.
@@ -213,7 +217,9 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 }
 
 // tolerated returns how many replicas may be down, and how many disks may be bad.
-func (c *Cluster) tolerated() int { return len(c.replicas) / 2 }
+func (c *Cluster) tolerated() int {
+	return max((len(c.replicas)-1-c.learners)/2, min(len(c.replicas)/2, 1))
+}
 
 // spoil wipes or rolls back the disks of stopped replicas, as far as the documented assumption allows.
 func (c *Cluster) spoil(ctx context.Context, victims []*node, how func(*node)) (spoiled []*node) {

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 )
 
 // network carries every connection between members, and can hold back what one sends to another.
@@ -179,11 +180,11 @@ func (n *network) credentials(caller *x509.Certificate) (tls.Certificate, error)
 // certificate that it never stores, so for that the authority signs a like one.
 func (n *network) readCredentials(caller *x509.Certificate) (tls.Certificate, error) {
 	folder := filepath.Join(n.site, "members", caller.Subject.CommonName)
-	own, err := tls.LoadX509KeyPair(filepath.Join(folder, "cert.pem"), filepath.Join(folder, "key.pem"))
+	own, err := loadPair(filepath.Join(folder, "cert.pem"), filepath.Join(folder, "key.pem"))
 	if !errors.Is(err, fs.ErrNotExist) {
 		return own, err
 	}
-	authority, err := tls.LoadX509KeyPair(filepath.Join(n.site, "authority", "ca.pem"),
+	authority, err := loadPair(filepath.Join(n.site, "authority", "ca.pem"),
 		filepath.Join(n.site, "authority", "ca-key.pem"))
 	if err != nil {
 		return own, err
@@ -194,6 +195,18 @@ func (n *network) readCredentials(caller *x509.Certificate) (tls.Certificate, er
 	}
 	like, err := x509.CreateCertificate(rand.Reader, caller, authority.Leaf, key.Public(), authority.PrivateKey)
 	return tls.Certificate{Certificate: [][]byte{like}, PrivateKey: key}, err
+}
+
+// loadPair waits a moment for a rotation that has replaced one of the files, and not yet the other.
+func loadPair(certFile, keyFile string) (pair tls.Certificate, err error) {
+	for range 100 {
+		pair, err = tls.LoadX509KeyPair(certFile, keyFile)
+		if err == nil || errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return pair, err
 }
 
 // wire is one direction of a connection.

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Model-checks the start-up rule, and shows that each weaker rule fails. Needs spin and gcc.
+# Model-checks the start-up rule and changes of the voters, and shows that each weaker rule fails. Needs spin and gcc.
 #
 #   check.sh        about two minutes and 2 GB
 #   check.sh deep   adds larger bounds; about 40 minutes and 10 GB
 set -euo pipefail
-model=$(cd "$(dirname "$0")" && pwd)/startup.pml
+models=$(cd "$(dirname "$0")" && pwd)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
@@ -25,6 +25,14 @@ expect() {
   [ "$got" = "$want" ]
 }
 
+model=$models/members.pml
+expect fails OLD_VOTERS_SUFFICE
+expect fails PROMOTE_WITHOUT_ALL
+expect fails TWO_AT_ONCE FOUNDERS=5 REMOVALS=2 ENTRIES=3 RESTARTS=0
+expect holds MOST=5
+expect holds MOST=4 REMOVALS=2 ENTRIES=3 TERMS=2 RESTARTS=1
+
+model=$models/startup.pml
 for weaker in PLAIN_RAFT EMPTY_ONLY ALL_BUT_ONE UNGATED_VOTES UNGATED_ACKS UNGATED_READS NO_MARKER; do
   expect fails $weaker TERMS=2 RESTARTS=2 SLOW=0
 done

@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/deploy/embedded"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// votePatience is how long `cluster add` waits for a replica that `up` starts to be given its vote.
+const votePatience = 10 * time.Second
+
+func (a *app) clusterAddCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "add DIR replica|coordinator [HOST:PORT]",
+		Short: "Add a replica or a coordinator to the running cluster",
+		Long: `Saves the new member in the journal under the next name, and writes DIR/members/NAME. Copy that to its
+machine and start it. The other members learn of it by themselves. A replica votes once it has caught up.
+
+A running "rollcall up" starts the node itself, and needs no address. It is safe to repeat with one.`,
+		Example: "  rollcall cluster add site replica r4:7100",
+		Args:    arguments("DIR", "ROLE", "[HOST:PORT]"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			role, address := pki.Role(args[1]), strings.Join(args[2:], "")
+			if role != pki.Replica && role != pki.Coordinator {
+				return fault.BadInputf("a replica or a coordinator can be added, not %q", role).
+					WithFix("people and workers need only `rollcall cluster issue`")
+			}
+			return a.withFolder(cmd, args[0], func(ctx context.Context, home *folder.Folder) error {
+				if _, err := home.Newcomer(role, address); err != nil {
+					return err
+				}
+				return withMembers(ctx, home, func(ctx context.Context, m members) error {
+					return a.addMember(ctx, m, role, address)
+				})
+			})
+		},
+	}
+}
+
+// members changes a cluster's journal, and keeps its folder in step.
+type members struct {
+	*node.Client
+	home *folder.Folder
+}
+
+// withMembers first brings the folder up to date, since the journal gives votes by itself.
+func withMembers(ctx context.Context, home *folder.Folder, use func(context.Context, members) error) error {
+	return embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) error {
+		m := members{client, home}
+		if _, err := m.adopt(m.Roster(ctx)); err != nil {
+			return err
+		}
+		return use(ctx, m)
+	})
+}
+
+func (m members) adopt(roster replica.Roster, err error) (config.Layout, error) {
+	if err != nil {
+		return config.Layout{}, err
+	}
+	return m.home.Adopt(roster)
+}
+
+func (m members) change(ctx context.Context, change replica.Change) (replica.Roster, error) {
+	layout, err := m.home.Layout()
+	if err != nil {
+		return replica.Roster{}, err
+	}
+	change.Known = layout.Seats()
+	return m.Change(ctx, change)
+}
+
+func (a *app) addMember(ctx context.Context, m members, role pki.Role, address string) error {
+	newcomer, err := m.home.Newcomer(role, address)
+	if err != nil {
+		return err
+	}
+	layout, err := m.adopt(m.change(ctx, replica.Change{Add: newcomer.Seat(role)}))
+	if err != nil {
+		return err
+	}
+	learns := func() bool {
+		node, listed := layout.Find(newcomer.Name)
+		return listed && node.Learner
+	}
+	started, deadline := !m.home.Remote() && !embedded.Hosting(ctx), time.Now().Add(votePatience)
+	for started && learns() && time.Now().Before(deadline) && parallel.Sleep(ctx, replica.TickInterval) {
+		layout, err = m.adopt(m.Roster(ctx))
+		if err != nil {
+			return err
+		}
+	}
+	if learns() {
+		a.notef("%s votes once it has started and caught up, which `rollcall status` shows.", newcomer.Name)
+	}
+	return a.printMembers(m.home, newcomer.Name)
+}
+
+func (a *app) clusterRemoveCommand() *cobra.Command {
+	var note string
+	cmd := &cobra.Command{
+		Use:   "remove DIR NAME",
+		Short: "Remove a replica or a coordinator from the running cluster",
+		Long: `Saves the removal in the journal, and revokes the node's certificate. Its name is never used again.
+It is refused if the replicas that are left and up would be no majority. It is safe to repeat.`,
+		Example: `  rollcall cluster remove site replica-1 --note "End of lease"`,
+		Args:    arguments("DIR", "NAME"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := journal.CheckNote(note); err != nil {
+				return err
+			}
+			return a.withFolder(cmd, args[0], func(ctx context.Context, home *folder.Folder) error {
+				return withMembers(ctx, home, func(ctx context.Context, m members) error {
+					return a.removeMember(ctx, m, args[1], note)
+				})
+			})
+		},
+	}
+	cmd.Flags().StringVar(&note, "note", "", "keep this `TEXT` in the journal")
+	return cmd
+}
+
+func (a *app) removeMember(ctx context.Context, m members, name, note string) error {
+	if name == "" {
+		return fault.BadInputf("the name is empty")
+	}
+	roster, err := m.change(ctx, replica.Change{Remove: name})
+	if err != nil {
+		return err
+	}
+	// Whoever holds the revocation knows that the removal is saved. Only then may `up` stop the node.
+	if err := m.shutOut(ctx, name, note); err != nil {
+		return fault.Unavailablef("%s is removed, but its key is not yet revoked: %w", name, err).
+			WithFix("repeat the command")
+	}
+	layout, err := m.home.Adopt(roster)
+	if err != nil {
+		return err
+	}
+	result := map[string]any{"removed": name, "replicas": layout.Replicas, "coordinators": layout.Coordinators}
+	return a.print(result, func(s *screen) {
+		s.line("Removed ", strong(name), ". The cluster has ", display.Plural(len(layout.Replicas), "replica"),
+			" and ", display.Plural(len(layout.Coordinators), "coordinator"), ".")
+	})
+}
+
+// shutOut revokes the keys of a node that has been removed, unless it has only ever run inside commands.
+func (m members) shutOut(ctx context.Context, name, note string) error {
+	if issued, err := m.home.IssuedTo(); err != nil || !slices.Contains(issued, name) {
+		return err
+	}
+	revoke, err := m.home.Revocation(name)
+	if err != nil {
+		return err
+	}
+	revoke.Needed = 0
+	all, err := m.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
+	if err != nil {
+		return err
+	}
+	return m.home.MarkRevoked(name, journal.KeysOf(all))
+}
+
+func (a *app) clusterMoveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "move DIR NODE HOST:PORT",
+		Short: "Give a replica or coordinator a new address",
+		Long: `Rewrites every member's cluster.json, which you then hand out again. It needs no running cluster.
+In one that runs, "rollcall cluster add" and "remove" replace a node without that.`,
+		Example: "  rollcall cluster move site replica-3 spare:7100",
+		Args:    arguments("DIR", "NODE", "HOST:PORT"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return a.withFolder(cmd, args[0], func(_ context.Context, home *folder.Folder) error {
+				if err := home.Move(args[1], args[2]); err != nil {
+					return err
+				}
+				return a.printMembers(home)
+			})
+		},
+	}
+}

@@ -1,0 +1,197 @@
+package folder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// A Recovery is the way on from a lost majority. The replica that got furthest begins a new era, in which the others
+// start empty. No disk and no key of an earlier era has a part in it.
+type Recovery struct {
+	// Survivors are the data folders that are left. A local cluster finds its own.
+	Survivors   []string
+	Actor, Note string
+	// DryRun changes nothing.
+	DryRun bool
+}
+
+// Recovered says what a Recovery has kept.
+type Recovered struct {
+	// From is the replica whose journal goes on, and Data its folder.
+	From string        `json:"from"`
+	Data string        `json:"data"`
+	Runs []journal.Gap `json:"runs"`
+}
+
+// A survivor is a replica's data folder, and a copy to work on.
+type survivor struct {
+	replica.Survivor
+	dir, draft string
+}
+
+// draftFolder is in a survivor's data folder during a recovery.
+const draftFolder = ".recovering"
+
+// Recover carries out a Recovery. No survivor may be running. One that was interrupted can be repeated.
+func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
+	s, err := f.readState()
+	if err != nil {
+		return result, err
+	}
+	dirs := slices.Clone(r.Survivors)
+	for _, node := range s.Replicas {
+		if !s.Remote {
+			dirs = append(dirs, f.Data(node.Name))
+		}
+	}
+	defer func() {
+		for _, dir := range dirs {
+			_ = os.RemoveAll(filepath.Join(dir, draftFolder)) // The next recovery removes it too.
+		}
+	}()
+	best, err := f.furthest(s, dirs)
+	if err != nil {
+		return result, err
+	}
+	s.Layout = nextEra(s.Layout)
+	result = Recovered{From: best.Name, Data: best.dir}
+	ledger := journal.NewLedger()
+	err = replica.Refound(best.draft, s.ReplicaIdentity(f.Cluster(), best.Name), ledger, func() ([][]byte, error) {
+		result.Runs, err = ledger.Gaps()
+		if err != nil {
+			return nil, err
+		}
+		return f.beginEra(r, s.Layout, ledger)
+	})
+	if err != nil || r.DryRun {
+		return result, err
+	}
+	if err := install(best, dirs, s.Era); err != nil {
+		return result, err
+	}
+	return result, f.reissueReplicas(s, journal.KeysOf(ledger.Revocations()))
+}
+
+// furthest copies each survivor, and returns the one whose log goes furthest.
+func (f *Folder) furthest(s state, dirs []string) (best survivor, _ error) {
+	sound := 0
+	for _, dir := range dirs {
+		found, err := copySurvivor(dir)
+		_, listed := s.Find(found.Name)
+		switch {
+		case !s.Remote && (isUnusable(dir, err) || fault.KindOf(err) == fault.NotFound):
+		case err != nil:
+			return best, err
+		case found.Cluster != f.Cluster() || found.Era < s.Era || !listed:
+			return best, fault.BadInputf("%s is not the folder of a replica that this cluster has now", dir)
+		case !found.Empty():
+			sound++
+			if found.Compare(best.Survivor) > 0 {
+				best = found
+			}
+		}
+	}
+	switch {
+	case sound == 0:
+		return best, fault.Refusedf("no replica's journal is left").WithFix("use `rollcall restore` with a backup")
+	case !s.Remote && 2*sound > len(s.Replicas):
+		return best, fault.Refusedf("%d of the %d replicas have their journals, so no majority is lost",
+			sound, len(s.Replicas)).WithFix("empty the data folders of the others, which then catch up")
+	}
+	return best, nil
+}
+
+func copySurvivor(dir string) (found survivor, err error) {
+	found = survivor{dir: dir, draft: filepath.Join(dir, draftFolder)}
+	if _, err := os.Stat(filepath.Join(dir, replica.FileName)); err != nil {
+		return found, fault.NotFoundf("%s holds no journal", dir)
+	}
+	err = cmp.Or(os.RemoveAll(found.draft), replica.Copy(dir, found.draft))
+	if err == nil {
+		found.Survivor, err = replica.Inspect(found.draft)
+	}
+	return found, err
+}
+
+func nextEra(layout config.Layout) config.Layout {
+	founding := func(nodes []config.Endpoint) (all []config.Endpoint) {
+		for _, node := range nodes {
+			all = append(all, config.Endpoint{Name: node.Name, Address: node.Address})
+		}
+		return all
+	}
+	return config.Layout{
+		Replicas: founding(layout.Replicas), Coordinators: founding(layout.Coordinators),
+		Era: layout.Era + 1, Removed: layout.Removed,
+	}
+}
+
+// beginEra applies and returns the commands that note the recovery, and shut out the replicas' keys.
+// They also repeat any revocation that the authority knows of and the survivor has missed.
+func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledger) (encoded [][]byte, _ error) {
+	commands := []journal.Command{{Recover: true}}
+	if _, err := f.IssuedTo(); err != nil {
+		return nil, err
+	}
+	for _, node := range layout.Replicas {
+		keys, _ := f.keysOf(node.Name) // One that has only run inside commands has none.
+		shutOut := &journal.ShutOut{Member: node.Name, Role: string(pki.Replica), Keys: keys}
+		commands = append(commands, journal.Command{ShutOut: shutOut})
+	}
+	missed := &journal.ShutOut{Member: "a former member", Keys: config.LoadRevoked(f.Path("authority"))}
+	for _, c := range append(commands, journal.Command{ShutOut: missed}) {
+		c.Actor, c.Note = r.Actor, r.Note
+		c.At = time.Now().Truncate(time.Millisecond)
+		data, err := c.Encode()
+		if err != nil {
+			return nil, err
+		}
+		if outcome, _ := ledger.Apply(data).(journal.Outcome); outcome.Err != nil {
+			return nil, outcome.Err
+		}
+		encoded = append(encoded, data)
+	}
+	return encoded, nil
+}
+
+// install puts the draft in the place of its original. Every old file is kept under another name.
+func install(best survivor, dirs []string, era int) error {
+	for _, dir := range dirs {
+		path := filepath.Join(dir, replica.FileName)
+		keep := os.Rename
+		if dir == best.dir {
+			keep = os.Link // A repeat must find it.
+		}
+		err := keep(path, fmt.Sprint(path, ".before-recovery-", era))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	err := os.Rename(filepath.Join(best.draft, replica.FileName), filepath.Join(best.dir, replica.FileName))
+	return cmp.Or(err, atomicfile.SyncFolder(best.dir))
+}
+
+func (f *Folder) reissueReplicas(s state, revoked []string) error {
+	if err := f.NoteRevoked(revoked); err != nil {
+		return err
+	}
+	for _, node := range s.Replicas {
+		if err := f.issue(pki.Peer{Name: node.Name, Role: pki.Replica}); err != nil {
+			return err
+		}
+	}
+	return f.publish(s)
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"halvard.example/rollcall/internal/base/fault"
+)
+
+// liveTicks is how lately a leader must have heard a replica, to count on it after a change.
+const liveTicks = loyaltyTicks
+
+// Change changes the members, and calls done once with the Roster that results. done must not call the Core.
+func (c *Core) Change(change Change, done func(any, error)) {
+	c.propose(changeEntry, encodeJSON(change), func(result any, err error) {
+		if refusal, refused := result.(error); refused {
+			result, err = nil, refusal
+		}
+		done(result, err)
+	})
+}
+
+// Change changes the members. Any replica will do. After an Unavailable error, repeat it.
+func (n *Node) Change(ctx context.Context, change Change) (Roster, error) {
+	result, err := n.call(ctx, func(c *Core, done func(any, error)) { c.Change(change, done) })
+	roster, _ := result.(Roster)
+	return roster, err
+}
+
+// mayChange applies point 7 on a leader.
+func (c *Core) mayChange() bool {
+	state := c.raft.BasicStatus()
+	return state.RaftState == raft.StateLeader && c.appliedTerm == state.GetTerm() &&
+		c.changing != changing{state.GetTerm(), c.store.roster.Version}
+}
+
+// changing names a leader's latest change by its term, and by the version that it replaces.
+type changing struct{ term, from uint64 }
+
+// A declined is the body of the entry by which a leader answers a change that it does not make.
+type declined struct {
+	Kind    fault.Kind `json:"kind,omitempty"`
+	Message string     `json:"message,omitempty"` // empty if there was nothing to do
+	Fix     string     `json:"fix,omitempty"`
+}
+
+func (c *Core) resultOfDeclined(body []byte) any {
+	var d declined
+	if json.Unmarshal(body, &d) != nil || d.Message == "" {
+		return c.store.roster
+	}
+	return fault.New(d.Kind, "%s", d.Message).WithFix("%s", d.Fix)
+}
+
+// appendEntry adds a proposal to a leader's log. Only the leader knows who answers, so it decides a change.
+func (c *Core) appendEntry(data []byte) error {
+	e, _ := decodeEntry(data)
+	if e.kind != changeEntry {
+		return c.raft.Propose(data)
+	}
+	var change Change
+	unreadable := json.Unmarshal(e.body, &change)
+	next, err := c.store.roster.after(change)
+	err = cmp.Or(unreadable, err)
+	if err == nil && !slices.Equal(next.Seats, c.store.roster.Seats) {
+		err = c.checkQuorum(next)
+		if err == nil {
+			return c.appendChange(e, next, cmp.Or(change.Remove, change.Add.Name))
+		}
+	}
+	var answer declined
+	if err != nil {
+		refusal := fault.From(err)
+		answer = declined{refusal.Kind, refusal.Message, refusal.Fix}
+	}
+	e.kind, e.body = declinedEntry, encodeJSON(answer)
+	return c.raft.Propose(e.encode())
+}
+
+// appendChange proposes a roster, in which at most the named member has another part.
+func (c *Core) appendChange(e entry, next Roster, name string) error {
+	change := &raftpb.ConfChange{NodeId: new(c.cfg.Identity.raftID(name))}
+	switch next.Seat(name).Part {
+	case Voter:
+		change.Type = raftpb.ConfChangeAddNode.Enum()
+	case Learner:
+		change.Type = raftpb.ConfChangeAddLearnerNode.Enum()
+	default:
+		change.Type = raftpb.ConfChangeRemoveNode.Enum() // Raft passes over one that it does not know.
+	}
+	c.changing = changing{c.raft.BasicStatus().GetTerm(), next.Version}
+	next.Version, next.Format = next.Version+1, c.cfg.Format
+	e.body = encodeJSON(next)
+	change.Context = e.encode()
+	return c.raft.ProposeConfChange(change)
+}
+
+func (c *Core) live(p *peer) bool { return p.boot != 0 && !p.recovering && c.ticks-p.heard < liveTicks }
+
+// checkQuorum refuses a roster that could not work with the replicas that now answer.
+func (c *Core) checkQuorum(next Roster) error {
+	for _, p := range c.others(next.Names(Voter)) {
+		if p.boot != 0 && p.format < c.cfg.Format {
+			return fault.Refusedf("%s runs an older release", p.name).WithFix("upgrade it first")
+		}
+	}
+	voters := next.Names(Voter)
+	var absent []string
+	for _, p := range slices.DeleteFunc(c.others(voters), c.live) {
+		absent = append(absent, p.name)
+	}
+	if 2*len(absent) < len(voters) {
+		return nil
+	}
+	return fault.Refusedf("the journal would lose its quorum: of %d voters, it could not count on %s",
+		len(voters), strings.Join(absent, " and ")).WithFix("first start or remove those that are down")
+}
+
+// promoteLearner gives a vote to a learner that has caught up, as far as point 9 allows.
+func (c *Core) promoteLearner() {
+	roster := c.store.roster
+	unready := func(p *peer) bool { return !c.live(p) || p.rosters.saved < roster.Version }
+	ready := slices.DeleteFunc(c.others(roster.Names(Learner)), unready)
+	if len(ready) == 0 || !c.mayChange() {
+		return
+	}
+	if voters := roster.Names(Voter); len(voters)%2 == 0 && slices.ContainsFunc(c.others(voters), unready) {
+		return
+	}
+	roster.Seats = slices.Clone(roster.Seats)
+	roster.Seats[roster.place(ready[0].name)].Part = Voter
+	if c.checkQuorum(roster) == nil {
+		c.stopOn(c.appendChange(entry{kind: changeEntry}, roster, ready[0].name))
+	}
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"encoding/json"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+// RosterKey is the one record of the state that is the replica's own. So it travels with every checkpoint.
+const RosterKey = "~roster"
+
+// rosters is what a store knows of the members.
+type rosters struct {
+	// roster is as of the last entry that was applied, and savedRoster as of the checkpoint.
+	roster, savedRoster Roster
+	// logged holds those in the log that have not been applied.
+	logged []Roster
+}
+
+// newestRoster is the one that the whole log would leave.
+func (r *rosters) newestRoster() Roster {
+	if len(r.logged) == 0 {
+		return r.roster
+	}
+	return r.logged[len(r.logged)-1]
+}
+
+func (r *rosters) news() rosterNews {
+	return rosterNews{r.savedRoster.Version, r.savedRoster.At, r.newestRoster().Version}
+}
+
+// loadRoster reads that of the checkpoint on disk.
+func (s *store) loadRoster() error {
+	var saved Roster
+	data, err := disk.Get(s.disk, placeOfState(s.format)+RosterKey)
+	if data != nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	if saved.Group != s.id.group() {
+		saved = s.id.founders()
+	}
+	s.rosters = rosters{roster: saved, savedRoster: saved}
+	return err
+}
+
+// noteRosters follows the saving of entries, which replace any at or after their place.
+func (s *store) noteRosters(entries []*raftpb.Entry) {
+	for _, e := range entries {
+		s.logged = slices.DeleteFunc(s.logged, func(r Roster) bool { return r.At.Index >= e.GetIndex() })
+		if _, _, next, ok := decodeChange(e); ok && next.Group == s.roster.Group {
+			s.logged = append(s.logged, next)
+		}
+	}
+}
+
+// seat takes a roster that has been applied.
+func (s *store) seat(next Roster) {
+	s.roster = next
+	s.logged = slices.DeleteFunc(s.logged, func(r Roster) bool { return r.Version <= next.Version })
+	s.state.Put(RosterKey, encodeJSON(next))
+}

@@ -1,0 +1,76 @@
+package pki
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"slices"
+)
+
+// credentials are what a member's files hold. They are never modified.
+type credentials struct {
+	// authorities has the current one first. The second is trusted until it is revoked,
+	// and the rest only tell who signed old exports.
+	authorities []*x509.Certificate
+	issuer      *x509.Certificate // the one of them that signed pair
+	pair        tls.Certificate
+
+	// term ends when others take their place.
+	term context.Context
+	end  context.CancelFunc
+}
+
+func (c *credentials) trusted() []*x509.Certificate {
+	return c.authorities[:min(len(c.authorities), 2)]
+}
+
+func poolOf(certs ...*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, cert := range certs {
+		pool.AddCert(cert)
+	}
+	return pool
+}
+
+// endorsed returns the successor of the current authority, if a member's chain brings one.
+func (c *credentials) endorsed(chain []*x509.Certificate) []*x509.Certificate {
+	if len(chain) > 1 && chain[1].IsCA && chain[1].CheckSignatureFrom(c.authorities[0]) == nil {
+		return chain[1:2]
+	}
+	return nil
+}
+
+// checkChain demands that a certificate is of this cluster. One of the earlier authority then falls with that.
+func (id *Identity) checkChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	c := id.current.Load()
+	verified, err := chain[0].Verify(x509.VerifyOptions{
+		Roots: poolOf(slices.Concat(c.trusted(), c.endorsed(chain))...), KeyUsages: []x509.ExtKeyUsage{usage},
+	})
+	if err != nil {
+		return err
+	}
+	if issuer := verified[0][len(verified[0])-1]; !issuer.Equal(c.authorities[0]) {
+		id.Revoked.hang(KeyID(chain[0]), KeyID(issuer))
+	}
+	return nil
+}
+
+// Term returns a context that ends when the identity is renewed. Connections must not outlast it.
+func (id *Identity) Term() context.Context { return id.current.Load().term }
+
+// Renew takes on the certificate of next, and reports true, if that is the same member's under a later authority.
+func (id *Identity) Renew(next *Identity) bool {
+	old, renewed := id.current.Load(), next.current.Load()
+	earlier := renewed.authorities[slices.Index(renewed.authorities, renewed.issuer)+1:]
+	if next.Peer != id.Peer || !slices.ContainsFunc(earlier, old.issuer.Equal) {
+		return false
+	}
+	id.hold(renewed)
+	old.end()
+	return true
+}
+
+func (id *Identity) hold(c *credentials) {
+	id.Revoked.hang(KeyID(c.pair.Leaf), KeyID(c.issuer))
+	id.current.Store(c)
+}
