@@ -19,14 +19,14 @@ import (
 	"halvard.example/rollcall/test/faults/record"
 )
 
-// A question gives a run priority for two seconds, and its load takes longer than that to solve.
+// A question gives a run priority for two seconds, and its load takes longer than that to play.
 func TestRunsThatArePolledInTurnFinish(t *testing.T) {
 	s := newStageOf(t, 1, 1)
 	operator, runs := s.Operators[0], []string{"first", "second"}
 	replica := operator.Replicas[0]
 	s.Node("coordinator-2").Stop()
 	read := func(file string) string { return string(must.Have(os.ReadFile("testdata/starved/" + file))) }
-	plan := strings.NewReplacer("end: 60d", "end: 300d", "at: 59d", "at: 299d").Replace(read("plan.yaml"))
+	plan := strings.NewReplacer("end: 3d", "end: 15d", "at: 2d", "at: 14d").Replace(read("plan.yaml"))
 	for seed, run := range runs {
 		status, body, err := operator.Post(s.ctx, replica, "/v1/runs", must.Have(json.Marshal(map[string]any{
 			"run": run, "seed": seed, "plan": plan, "population": read("population.yaml"),

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
@@ -20,7 +19,7 @@ import (
 
 var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under this many fault schedules")
 
-// TestStorms has the faults of TestSchedules, and inputs that are played query by query, or solved in legs.
+// TestStorms has the faults of TestSchedules, and inputs whose sites are overloaded, or whose fleets restart daily.
 // The seeds of a plan share what the workers have learned, and an amendment computes only the last phases again.
 // The reference does neither, and has other cores.
 func TestStorms(t *testing.T) {
@@ -85,7 +84,7 @@ func rehearseAndAmend(ctx context.Context, operator clients.Client, seed uint64)
 	return operator.Audit(ctx, run, 1, last)
 }
 
-// TestThePlay kills a worker and the leading coordinator while that plays every query, at once and a little later.
+// TestThePlay kills a worker and the leading coordinator in the play, and in the lottery that confirms its go.
 // Last, the run is amended during its play.
 func TestThePlay(t *testing.T) {
 	t.Parallel()
@@ -93,14 +92,11 @@ func TestThePlay(t *testing.T) {
 	b.cores = busyCores
 	s := b.newStriker(t, dir, rig.Size{Replicas: 5, Coordinators: 3, Workers: 3})
 	session := s.operator.Session
-	after := func(delay time.Duration) aim {
-		return func(ctx context.Context, _ rig.NodeStatus, misses int) { clients.Sleep(ctx, delay>>misses) }
+	for round, results := range map[int]int{thePlay: 16, usualRounds: 0} {
+		s.hit("worker", syscall.SIGKILL, round, s.afterResults(results))
+		s.hit("coordinator", syscall.SIGKILL, round, s.afterResults(results))
 	}
-	for _, delay := range []time.Duration{0, time.Second} {
-		s.hit("worker", syscall.SIGKILL, usualRounds, after(delay))
-		s.hit("coordinator", syscall.SIGKILL, usualRounds, after(delay))
-	}
-	s.during("an amendment", usualRounds, after(0), func(ctx context.Context, _ rig.NodeStatus) bool {
+	s.during("an amendment", thePlay, s.afterResults(0), func(ctx context.Context, _ rig.NodeStatus) bool {
 		answer := s.operator.Command(context.WithoutCancel(ctx), addNewcomers(s.run()), "--no-wait")
 		return answer.Outcome == record.Done && ctx.Err() == nil
 	})

@@ -19,10 +19,10 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
-// rounds names those of a rehearsal. After the usualRounds, the leader may play every query.
-var rounds = []string{"census", "verdicts", "play"}
+// rounds names those of a rehearsal with an overload. Further lotteries follow the usualRounds only after a go.
+var rounds = []string{"census", "play", "verdicts", "lottery"}
 
-const usualRounds = 2
+const thePlay, usualRounds = 1, 3
 
 // tries bounds the rehearsals that may miss one aim.
 const tries = 5

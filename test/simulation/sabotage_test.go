@@ -236,7 +236,7 @@ var bugs = []bug{
 	{
 		name: "learn of a change only from a leader", file: "journal/replica/core.go",
 		from: "c.learnCommit(p.rosters.at)", to: "",
-		script: "DoesNotWaitForARemovedReplica", caughtAs: "wait for A",
+		script: "DoesNotWaitForARemovedReplica", caughtAs: "wait for E",
 	},
 	{
 		name: "go on with a majority of empty disks", file: "journal/replica/startup.go",

@@ -33,6 +33,7 @@ type company struct {
 	order   link.Order
 	run, id string
 	casting engine.Casting
+	began   time.Time
 	// seats holds those that are taken by their ID, and vacant the ranges that lack one.
 	seats    map[uint64]link.Seat
 	vacant   []dispatch.Range
@@ -52,6 +53,7 @@ func (c *Coordinator) cast(run string, job *engine.Job, order link.Order, castin
 	}
 	own := &company{
 		Coordinator: c, job: job, order: order, run: run, id: rand.Text(), casting: casting,
+		began: time.Now(),
 		seats: map[uint64]link.Seat{}, vacant: []dispatch.Range{{To: job.Shards()}}, quickest: dispatch.TickEvery,
 	}
 	return engine.Company{Cast: own.exchange, Slack: own.slack, Dismiss: own.dismiss}
@@ -183,6 +185,7 @@ func (c *company) dismiss() {
 	if c.alone != nil {
 		return
 	}
+	c.metrics.rounds.Observe(time.Since(c.began).Seconds())
 	c.log.Log(context.Background(), roundLevel(c.order, time.Hour), "dismissed the troupes",
 		"troupes", len(c.seats), "exchanges", c.exchanges, "bytes", c.bytes, "quickest", c.quickest)
 	go func() {

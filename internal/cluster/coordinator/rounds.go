@@ -72,7 +72,9 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		if err := done.Err(); err != nil {
 			return nil, err
 		}
-		c.metrics.rounds.Observe(time.Since(began).Seconds())
+		if w.order.Play == nil { // A whole play counts as one round.
+			c.metrics.rounds.Observe(time.Since(began).Seconds())
+		}
 		return new(link.Answer).Join(done.Parts...), nil
 	case <-ctx.Done():
 		c.changePool(func() {

@@ -173,27 +173,25 @@ func TestRemovedFoundersWithEmptyDisksDoNotReviveTheOldCluster(t *testing.T) {
 	}
 }
 
+// Only C can win, and only B knows that E's removal is committed.
 func TestAColdStartDoesNotWaitForARemovedReplica(t *testing.T) {
-	s := newScript(t, "ABC")
-	s.actors["A"].Change(replica.Change{Remove: "A"}, func(any, error) {})
-	check(t, s.actors["A"].Flush())
+	s := newScript(t, "ABCDE")
 	s.hold = func(m replica.Message) bool { return m.To == "A" }
-	s.deliver("ABC")
-	s.propose("A", "C has the longer log", "AC")
-	s.hold = func(m replica.Message) bool { return m.To == "C" || raftType(m) == raftpb.MsgApp }
-	s.flying = s.held[:1]
-	s.deliver("ABC")
-	s.pass(20, "A", "AB")
-	s.pass(20, "B", "")
-	s.pass(20, "A", "AB")
-	s.expectVoters("B", "BC")
-	s.expectVoters("C", "ABC")
+	s.change("A", replica.Change{Remove: "E"}, "ABCE")
+	s.propose("A", "C has the longest log", "AC")
+	s.hold = func(m replica.Message) bool { return raftType(m) == raftpb.MsgApp }
+	s.flying = s.held
+	s.pass(2, "A", "ABE")
+	s.expectVoters("B", "ABCD")
+	s.expectVoters("C", "ABCDE")
 	s.hold = nil
-	s.restart("B")
-	s.restart("C")
-	s.run("BC")
-	if !s.read("B", "BC").ok {
-		t.Error("violation: B and C wait for A")
+	s.boot("A", disk.NewMemory())
+	for _, name := range []string{"B", "C", "D"} {
+		s.restart(name)
+	}
+	s.run("ABCD")
+	if !s.read("B", "ABCD").ok {
+		t.Error("violation: they wait for E")
 	}
 }
 
