@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -131,6 +132,7 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	defer direct.Close()
 
 	server := to.identity.Load().Clone()
+	server.RootCAs = n.authorities(server.RootCAs)
 	server.ClientAuth, server.ClientCAs = tls.RequireAndVerifyClientCert, server.RootCAs
 	server.NextProtos = []string{"h2", "http/1.1"}
 	caller := tls.Server(conn, server)
@@ -146,7 +148,7 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 		return
 	}
 	client := to.identity.Load().Clone()
-	client.Certificates = []tls.Certificate{certificate}
+	client.Certificates, client.RootCAs = []tls.Certificate{certificate}, server.RootCAs
 	client.ServerName, _, _ = net.SplitHostPort(to.listen)
 	if agreed.NegotiatedProtocol != "" {
 		client.NextProtos = []string{agreed.NegotiatedProtocol}
@@ -162,6 +164,14 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	directions.Go(func() { carry(callee, caller, from, to.name) })
 	directions.Go(func() { carry(caller, callee, to.name, from) })
 	directions.Wait()
+}
+
+// authorities adds those of a rotation that is under way, so that a relay turns nobody away whom its node would take.
+func (n *network) authorities(known *x509.CertPool) *x509.CertPool {
+	text, _ := os.ReadFile(filepath.Join(n.site, "authority", "ca.pem")) // Without it, there are no others.
+	pool := known.Clone()
+	pool.AppendCertsFromPEM(text)
+	return pool
 }
 
 // credentials returns a caller's certificate and key.
