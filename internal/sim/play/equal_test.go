@@ -111,6 +111,19 @@ func drops(sites []report.Site) (figures [][3]int64) {
 	return figures
 }
 
+// compareProgress checks that neither losses nor the pace bear on what is reported of a play.
+func compareProgress(t *testing.T, p, other *play.Play) {
+	t.Helper()
+	if p.Progress != other.Progress {
+		t.Fatalf("one play ends with %+v, and another with %+v", p.Progress, other.Progress)
+	}
+	for phase := range p.Schedule.Phases {
+		if diff := cmp.Diff(p.Figures(phase), other.Figures(phase)); diff != "" {
+			t.Fatalf("two plays differ in phase %d:\n%s", phase, diff)
+		}
+	}
+}
+
 // compareCensus holds one against the final shares to the plain scheduler's load.
 func compareCensus(t *testing.T, config troupe.Config, shares *load.Shares, want *reference.Outcome) {
 	t.Helper()
@@ -194,6 +207,7 @@ func compare(t *testing.T, stage troupe.Config, seed uint64) *play.Play {
 			t.Fatalf("the drops of phase %d (-plain +played):\n%s", phase, diff)
 		}
 	}
+	compareProgress(t, p, hold(t, stage, ^seed))
 	shares := stored(p)
 	if stage.Lottery == (load.Lottery{}) {
 		compareCensus(t, stage, shares, want)
