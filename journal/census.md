@@ -21,6 +21,12 @@ Processor seconds for `halvard` and `nightly`, from single runs on a busy machin
 - **Russian roulette.** Each time that a resolver's log has doubled, it is left out or counts double. The margin grows to match. At first that made `halvard` short in every phase, because its loud resolvers have long logs. They now get more patience.
 - **Steady series are a rate.** With a TTL of an hour, the sample had 1.7 billion tries. The phases of each period are counted for twelve days at a time, and only crowded ones go by the second. The fullest of the others joins the margin. With lives passed over in bulk, `nightly` fell from 61 to 10.
 
+## The same figures everywhere
+
+The fault test found two reports of one run that differed by one query. The tries of a log are exact, but how they are cut into series depends on whether the automaton or the rules played them. The roulette, the steady rates and the lives that are told roughly all go by those series, and the first 128 members of a class were played by the rules.
+
+Making all three independent of the cut would have meant counting every life. In place of that, a census follows the automaton from the first member on, and stops at each phase's end. What is left is an automaton that has run out of room. Two sheets for one range are therefore not compared, since a difference would raise an alarm.
+
 ## Figures in a played phase
 
 The leader knows only the watched seconds, and which those are depends on the sharding. Only seconds with drops are sure to be among them. So a small population gets a second census against the final shares, which equals the plain scheduler's load. A large one gets the drops laid over its first census.

@@ -32,7 +32,8 @@ func (s *series) weight() load.Rate { return load.Rate(s.Weight) * load.Rate(s.t
 // setAside keeps a long series for spread, and reports whether it is one.
 func (c *cell) setAside(t *load.Tries, times int64) bool {
 	const longestPeriod, fewestTries = 1 << 17, 4
-	if !c.sampled || t.Period == 0 || t.Period > longestPeriod || t.Last-t.First < fewestTries*t.Period {
+	length := min(t.Last, int32(c.agenda.To-1)) - t.First
+	if !c.sampled || t.Period == 0 || t.Period > longestPeriod || length < fewestTries*t.Period {
 		return false
 	}
 	of := rhythm{t.Period, t.Way}

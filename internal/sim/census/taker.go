@@ -15,8 +15,8 @@ import (
 type Taker struct {
 	player *fastforward.Player
 	grains []int64
-	// patience is how many entries a resolver logs before it may be left out, and left how many more it may now.
-	patience, left int
+	// patience is how many entries a resolver logs before it may be left out, and most how many it may now.
+	patience, most int
 	log            load.Log
 	drawn          population.Resolver
 	sheet          sheet
@@ -32,10 +32,9 @@ func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 	if sample.Closer != 0 {
 		t.patience *= 2
 	}
-	player.Rough = !Everybody(sample.Resolvers)
-	t.log.Grown = func(entries int, at int64) {
-		t.left -= entries
-		if t.left <= 0 {
+	player.Eager, player.Rough = true, !Everybody(sample.Resolvers)
+	t.log.Grown = func(_ int, at int64) {
+		if t.isFull() {
 			player.Shorten(at + 1)
 		}
 	}
@@ -121,10 +120,10 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 		return err
 	}
 	for doubled := int64(0); ; doubled++ {
-		t.left = t.patience * int(loudness(b)) << max(doubled-1, 0)
+		t.most = t.patience * int(loudness(b)) << max(doubled-1, 0)
 		t.log.Open(scene.Shares, from)
 		t.player.Resolver().Connect(&t.log, relays, from)
-		if err := t.player.Run(scene.Until); err != nil {
+		if err := t.run(); err != nil {
 			return err
 		}
 		from = min(t.player.Next(), scene.Until)
@@ -139,4 +138,21 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 			return nil
 		}
 	}
+}
+
+func (t *Taker) isFull() bool { return len(t.log.Tries)+len(t.log.Draws) >= t.most }
+
+// run plays on until the log is full. It stops at the end of each phase, so that no later one bears on how that is
+// told.
+func (t *Taker) run() error {
+	scene := t.player.Scene
+	for _, phase := range scene.Phases {
+		if t.player.Next() >= phase.To {
+			continue
+		}
+		if err := t.player.Run(min(phase.To, scene.Until)); err != nil || t.isFull() {
+			return err
+		}
+	}
+	return nil
 }

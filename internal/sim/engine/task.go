@@ -111,8 +111,9 @@ func (r *Result) add(other *Result) {
 }
 
 // Conflicts reports whether two results for the same positions give different answers.
+// Two sheets of a census may put the same load in different ways.
 func (r *Result) Conflicts(other *Result) bool {
-	if !slices.Equal(r.covered, other.covered) {
+	if !slices.Equal(r.covered, other.covered) || len(r.sheets) > 0 && len(other.sheets) > 0 {
 		return false
 	}
 	ours, err := r.MarshalBinary()

@@ -76,9 +76,9 @@ func (a *automaton) class(key resolver.Class) *class {
 	return c
 }
 
-// join counts a member, and reports whether the class has its quorum.
-func (a *automaton) join(c *class) bool {
-	if c.members.Load() < a.quorum && c.members.Add(1) < a.quorum {
+// join counts a member, and reports whether the class has its quorum, or need not.
+func (a *automaton) join(c *class, eager bool) bool {
+	if !eager && c.members.Load() < a.quorum && c.members.Add(1) < a.quorum {
 		return false
 	}
 	if a.nodes.Load() == nil {

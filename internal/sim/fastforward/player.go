@@ -24,6 +24,9 @@ type Player struct {
 	// Rough lets a Wire be told of many lives as a few series, which makes a census of nightly restarts several times
 	// quicker. It is off because single seconds are then not exact. Turn it on for a sample. See journal/coasting.md.
 	Rough bool
+	// Eager follows the automaton even for the first members of a class. How a Wire is told of the tries then does not
+	// depend on who was played before.
+	Eager bool
 	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
 	Interrupted func() error
 	// Allocate, unless nil, is asked to make each large piece of a shared cache's history. An error ends Play.
