@@ -1,6 +1,7 @@
 package importer_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -218,5 +219,14 @@ func TestTheOrderOfPacketsAndFilesChangesNothing(t *testing.T) {
 	slices.SortFunc(all, func(a, b capturetest.Packet) int { return a.At.Compare(b.At) })
 	if diff := cmp.Diff(string(importTraffic(t, 1e6, nil, atSite(t, "north", all...)).CSV()), string(split.CSV())); diff != "" {
 		t.Error(diff)
+	}
+}
+
+func TestALargeInventoryIsWrittenAsAnEncoderWould(t *testing.T) {
+	inventory := importTraffic(t, 7, nil, atSite(t, "north", asks(0, "192.0.2.1", "."), asks(1, "192.0.2.2", oldKey)))
+	inventory.Rows = slices.Repeat(inventory.Rows, 5000)
+	var got strings.Builder
+	if err := inventory.WriteJSON(&got, "  "); err != nil || got.String() != string(must.Have(json.MarshalIndent(inventory, "", "  ")))+"\n" {
+		t.Errorf("got %.300s and %v", got.String(), err)
 	}
 }
