@@ -34,6 +34,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [reading-configurations](reading-configurations.md) | How six programs' configurations are read |
 | [missing-evidence](missing-evidence.md) | What the importer makes of evidence that is missing |
 | [key-tag-signals](key-tag-signals.md) | What a key-tag signal is taken to prove |
+| [reading-traffic](reading-traffic.md) | How captures are read quickly, and fleets found in them |
+| [watching](watching.md) | What counts as a departure of the real root, and as a jump |
 | [signals-beside-the-forecast](signals-beside-the-forecast.md) | How a gap is told from chance |
 | [comparing-runs](comparing-runs.md) | How `diff` pairs resolvers without holding them |
 | [earliest-date](earliest-date.md) | How to search dates when later is not always safer |
