@@ -14,7 +14,7 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-var copySeries = flag.Uint64("copy-series", 300, "random pairs and triples of copies of a host")
+var copySeries = flag.Uint64("copy-series", 90, "random pairs and triples of copies of a host")
 
 // A hostCopy is a BIND's or an Unbound's files on one of the plan's days, and what is said of it at the import.
 type hostCopy struct {

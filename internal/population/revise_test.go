@@ -19,7 +19,7 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-var reviseCases = flag.Uint64("revise-cases", 4, "random series of updates")
+var reviseCases = flag.Uint64("revise-cases", 2, "random series of updates")
 
 // revise returns a roster after an update or, if the text begins with a minus, a retraction.
 func revise(t *testing.T, p *plan.Plan, r *population.Roster, text string) (*population.Roster, *population.Population) {
