@@ -26,7 +26,7 @@ func TestRunsThatArePolledInTurnFinish(t *testing.T) {
 	replica := operator.Replicas[0]
 	s.Node("coordinator-2").Stop()
 	read := func(file string) string { return string(must.Have(os.ReadFile("testdata/starved/" + file))) }
-	plan := strings.NewReplacer("end: 3d", "end: 15d", "at: 2d", "at: 14d").Replace(read("plan.yaml"))
+	plan := strings.NewReplacer("end: 3d", "end: 25d", "at: 2d", "at: 24d").Replace(read("plan.yaml"))
 	for seed, run := range runs {
 		status, body, err := operator.Post(s.ctx, replica, "/v1/runs", must.Have(json.Marshal(map[string]any{
 			"run": run, "seed": seed, "plan": plan, "population": read("population.yaml"),

@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"flag"
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
@@ -31,7 +32,7 @@ func TestEveryRound(t *testing.T) {
 				s.hit(role, signal, round, s.afterResults(0))
 				s.hit(role, signal, round, s.afterResults(length/2))
 			}
-			s.keepHitting(role, signal, slices.Min(lengths)/2)
+			s.keepHitting(role, signal, shortest(lengths)/2)
 		}
 	}
 	b.judge(t, s.operator.Session, dir)
@@ -41,35 +42,34 @@ func (s *striker) afterResults(count int) aim {
 	return func(ctx context.Context, _ rig.NodeStatus, misses int) { s.pass(ctx, count>>misses) }
 }
 
-// measure counts the results of each round without a fault, and fails if the engine has other rounds.
-// On a busy machine the lead may change by itself, and that rehearsal tells nothing.
-// Nor do the two in three whose census ends within a few results, so those have more tries.
-func (s *striker) measure() (lengths []int) {
-	const several, mostShort = 4, 40
+func shortest(lengths map[round]int) int { return slices.Min(slices.Collect(maps.Values(lengths))) }
+
+// measure counts the results of the first census, the play and the verdicts without a fault, and fails if the engine
+// has other kinds of round. On a busy machine the lead may change by itself, and that rehearsal tells nothing.
+// Nor do those whose census ends within a few results, so those have more tries.
+func (s *striker) measure() map[round]int {
+	const kinds, several, mostShort = 3, 4, 40
 	for misses, short := 0, 0; misses < tries && short < mostShort; {
-		var leader rig.NodeStatus
-		ended, leads := 0, false
-		lengths = nil
+		lengths := map[round]int{}
 		s.rehearse(func(ctx context.Context) {
-			leader = s.awaitLeader(ctx, 0)
-			for round := range usualRounds {
-				lengths = append(lengths, s.awaitRound(ctx, leader, round+1))
+			leader := s.awaitLeader(ctx, 0)
+			for r, ended := range s.rounds(ctx, leader) {
+				if r.earlier == 0 {
+					lengths[r] = s.awaitRound(ctx, leader, ended+1)
+				}
 			}
-		}, func(ctx context.Context) { ended, leads = s.look(ctx, leader) })
-		s.t.Logf("%d rounds, with %v results", ended, lengths)
-		if leads && ended > usualRounds {
-			break
-		}
-		if ended == usualRounds && slices.Min(lengths) >= several {
+		})
+		s.t.Logf("the rounds have these results: %v", lengths)
+		switch {
+		case len(lengths) != kinds:
+			misses++
+		case shortest(lengths) < several:
+			short++
+		default:
 			return lengths
 		}
-		if ended == usualRounds && lengths[0] > 0 && slices.Min(lengths[1:]) >= several {
-			short++
-		} else {
-			misses++
-		}
 	}
-	s.t.Fatalf("no rehearsal had %d rounds of several results each", usualRounds)
+	s.t.Fatalf("no rehearsal had %d kinds of round, of several results each", kinds)
 	return nil
 }
 

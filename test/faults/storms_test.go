@@ -92,11 +92,11 @@ func TestThePlay(t *testing.T) {
 	b.cores = busyCores
 	s := b.newStriker(t, dir, rig.Size{Replicas: 5, Coordinators: 3, Workers: 3})
 	session := s.operator.Session
-	for round, results := range map[int]int{thePlay: 16, usualRounds: 0} {
+	for round, results := range map[round]int{{thePlay, 0}: 16, {thePlay, 1}: 0} {
 		s.hit("worker", syscall.SIGKILL, round, s.afterResults(results))
 		s.hit("coordinator", syscall.SIGKILL, round, s.afterResults(results))
 	}
-	s.during("an amendment", thePlay, s.afterResults(0), func(ctx context.Context, _ rig.NodeStatus) bool {
+	s.during("an amendment", round{thePlay, 0}, s.afterResults(0), func(ctx context.Context, _ rig.NodeStatus) bool {
 		answer := s.operator.Command(context.WithoutCancel(ctx), addNewcomers(s.run()), "--no-wait")
 		return answer.Outcome == record.Done && ctx.Err() == nil
 	})

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -19,10 +20,14 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
-// rounds names those of a rehearsal with an overload. Further lotteries follow the usualRounds only after a go.
-var rounds = []string{"census", "play", "verdicts", "lottery"}
+// thePlay is what status calls the round in which overload is played, and each further lottery.
+const thePlay = "overload"
 
-const thePlay, usualRounds = 1, 3
+// A round is one of a rehearsal, by its name in status and the number of earlier ones with that name.
+type round struct {
+	name    string
+	earlier int
+}
 
 // tries bounds the rehearsals that may miss one aim.
 const tries = 5
@@ -69,34 +74,40 @@ func (s *striker) step(ctx context.Context) int {
 type aim func(ctx context.Context, leader rig.NodeStatus, misses int)
 
 // hit makes one fault within a round. If the round ends too soon, it tries again in the next rehearsal.
-func (s *striker) hit(role string, signal syscall.Signal, round int, moment aim) {
-	s.during(fmt.Sprintf("a %s %v", role, signal), round, moment, func(ctx context.Context, leader rig.NodeStatus) bool {
+func (s *striker) hit(role string, signal syscall.Signal, target round, moment aim) {
+	s.during(fmt.Sprintf("a %s %v", role, signal), target, moment, func(ctx context.Context, leader rig.NodeStatus) bool {
 		return s.strike(ctx, s.choose(ctx, role, leader), leader, signal)
 	})
 }
 
 // during does something within a round, and reports an error if it never could.
-func (s *striker) during(what string, round int, moment aim, act func(context.Context, rig.NodeStatus) bool) {
+func (s *striker) during(what string, target round, moment aim, act func(context.Context, rig.NodeStatus) bool) {
 	for misses := range tries {
 		hit := false
 		took := s.rehearse(func(ctx context.Context) {
 			leader := s.awaitLeader(ctx, 0)
-			s.awaitRound(ctx, leader, round)
+			var before int
+			for r, ended := range s.rounds(ctx, leader) {
+				if r == target {
+					before = ended
+					break
+				}
+			}
 			moment(ctx, leader, misses)
-			if ended, leads := s.look(ctx, leader); leads && ended == round {
+			if ended, leads := s.look(ctx, leader); leads && ended == before {
 				hit = act(ctx, leader)
 			}
 		})
 		if hit {
-			s.t.Logf("%s in the %s, after %d misses: %.1f s", what, rounds[round], misses, took.Seconds())
+			s.t.Logf("%s in the round %v, after %d misses: %.1f s", what, target, misses, took.Seconds())
 			return
 		}
 	}
-	s.t.Errorf("never %s in the %s", what, rounds[round])
+	s.t.Errorf("never %s in the round %v", what, target)
 }
 
 // rehearse runs a whole plan, and exports its last phase. The context of meanwhile ends with the rehearsal.
-func (s *striker) rehearse(meanwhile func(context.Context), afterwards ...func(context.Context)) time.Duration {
+func (s *striker) rehearse(meanwhile func(context.Context)) time.Duration {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), 3**patienceFlag)
 	defer cancel()
@@ -134,9 +145,6 @@ func (s *striker) rehearse(meanwhile func(context.Context), afterwards ...func(c
 	answer := <-done
 	if answer.Outcome != record.Done || len(answer.Report.Phases) != last+1 {
 		s.t.Fatalf("the rehearsal did not reach its end: %v", answer)
-	}
-	for _, check := range afterwards {
-		check(ctx)
 	}
 	if err := s.operator.Audit(ctx, call.Run, last); err != nil {
 		s.t.Error(err)
@@ -195,6 +203,34 @@ func (s *striker) awaitLeader(ctx context.Context, exceptPID int) rig.NodeStatus
 			return rig.NodeStatus{}
 		}
 	}
+}
+
+// rounds yields each round of this rehearsal as it begins, with the number that have ended.
+func (s *striker) rounds(ctx context.Context, leader rig.NodeStatus) iter.Seq2[round, int] {
+	return func(yield func(round, int) bool) {
+		seen := map[string]int{}
+		for ended, leads := s.look(ctx, leader); leads; ended, leads = s.look(ctx, leader) {
+			name := s.roundUnderWay(ctx, leader)
+			if again, _ := s.look(ctx, leader); name == "" || again != ended {
+				clients.Sleep(ctx, 2*time.Millisecond)
+				continue
+			}
+			if !yield(round{name, seen[name]}, ended) {
+				return
+			}
+			seen[name]++
+			s.awaitRound(ctx, leader, ended+1)
+		}
+	}
+}
+
+func (s *striker) roundUnderWay(ctx context.Context, leader rig.NodeStatus) string {
+	var node struct{ Runs []struct{ Round string } }
+	_, body, err := s.member.Get(ctx, leader.Address, "/v1/node")
+	if err != nil || json.Unmarshal(body, &node) != nil || len(node.Runs) == 0 {
+		return ""
+	}
+	return node.Runs[0].Round
 }
 
 // awaitRound waits until a coordinator has ended so many rounds of this rehearsal, or stops leading.

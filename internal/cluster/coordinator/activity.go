@@ -31,7 +31,7 @@ func (c *Coordinator) Activities() (activities []Activity) {
 			for _, round := range c.rounds {
 				if round.order.Inputs == led.inputs && round.order.Task != nil {
 					a.Round = round.order.Task.String()
-				} else if round.order.Inputs == led.inputs && round.order.Play != nil {
+				} else if round.order.Inputs == led.inputs && round.order.Play != nil && !dismisses(round.order.Play) {
 					a.Round = "overload"
 				}
 			}
@@ -67,3 +67,6 @@ func (c *Coordinator) relayedCrews() map[string]link.Crew {
 	}
 	return crews
 }
+
+// dismisses reports whether an order only ends a play, which is over by then.
+func dismisses(order *link.Play) bool { return order.Casting == nil && order.Cue == nil }
