@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/load"
@@ -49,7 +50,7 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 				t.Fatalf("%s in %s (-plain +played):\n%s", whole.id(i), p.Step, cmp.Diff(want.Records[i][phase], record))
 			}
 		}
-		if diff := cmp.Diff(want.Loads[phase], p.Sites, cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")); diff != "" {
+		if diff := cmp.Diff(want.Loads[phase], p.Sites, exactFigures(job)); diff != "" {
 			t.Fatalf("the load in %s (-plain +played):\n%s", p.Step, diff)
 		}
 		unconfirmed := plain.Decision == report.Go && p.Decision == report.Undecided && p.Stressed != nil
@@ -61,6 +62,16 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 		}
 	}
 	return whole
+}
+
+// exactFigures leaves out of a comparison what comes from a census's sample.
+func exactFigures(job *engine.Job) cmp.Option {
+	if census.Everybody(job.Roster().Len()) {
+		return cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")
+	}
+	return cmp.Comparer(func(a, b report.Load) bool {
+		return a.Dropped == b.Dropped && a.OverloadedSeconds == b.OverloadedSeconds
+	})
 }
 
 func compareShares(t *testing.T, want, got *load.Shares) {

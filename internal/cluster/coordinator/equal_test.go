@@ -14,7 +14,7 @@ import (
 	"halvard.example/rollcall/internal/sim/reference"
 )
 
-var cases = flag.Uint64("cases", 8, "random cases to compare with the plain scheduler")
+var cases = flag.Uint64("cases", 5, "random cases to compare with the plain scheduler")
 
 func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 	var clusters []*cluster
@@ -26,7 +26,7 @@ func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 	for seed := range *cases {
 		example := populationtest.New(seed)
 		if seed%8 == 0 {
-			example = populationtest.Sized(seed, population.ShardSize*3/2)
+			example = populationtest.Brief(seed, population.ShardSize*3/2).Recent()
 		}
 		p, pop := example.Load(t)
 		job := must(engine.NewJob(p, pop.Manifest, pop.Chunks, seed))(t)

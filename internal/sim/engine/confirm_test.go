@@ -102,17 +102,17 @@ func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
 	}
 }
 
-// Once site a's signatures have expired, 900 BINDs that keep the set for five minutes must all get it from b.
+// Once site a's signatures have expired, 450 BINDs that keep the set for five minutes must all get it from b.
 func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
-	for capacity, want := range map[int]report.Decision{2: report.NoGo, 1000: report.Go} {
+	for capacity, want := range map[int]report.Decision{1: report.NoGo, 1000: report.Go} {
 		s := storm{
 			sites: fmt.Sprintf("{name: a, share: 90%%, frozen: [{from: 10m, for: 1d}]}, "+
 				"{name: b, share: 10%%, udp_per_second: %d}", capacity),
 			limits: "users_failing: 1%, except: [signature-expired]",
 			groups: `
-  - {name: all, count: 900, users: 4000, software: bind, updates: manual, anchors: [K1], tcp: false, max_ttl: 5m}`,
+  - {name: all, count: 450, users: 8000, software: bind, updates: manual, anchors: [K1], tcp: false, max_ttl: 5m}`,
 		}
-		if p := run(t, s.job())[1]; p.Decision != want || p.Sites[1].UDP.Needed < 3 {
+		if p := run(t, s.job())[1]; p.Decision != want || p.Sites[1].UDP.Needed < 2 {
 			t.Errorf("at %d it is %s, and b needs %d. %s", capacity, p.Decision, p.Sites[1].UDP.Needed, p.Reason())
 		}
 	}

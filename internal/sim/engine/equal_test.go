@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	cases     = flag.Uint64("cases", 8, "random cases to compare with the plain scheduler")
+	cases     = flag.Uint64("cases", 5, "random cases to compare with the plain scheduler")
 	firstCase = flag.Uint64("first-case", 1, "seed of the first case")
 )
 

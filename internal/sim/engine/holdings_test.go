@@ -16,7 +16,7 @@ func TestHoldingsDoNotDependOnWhereTheirWindowBegins(t *testing.T) {
 	for seed := range uint64(14) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			p, pop := populationtest.Brief(seed, 500).Load(t)
+			p, pop := populationtest.Brief(seed, 500).Recent().Load(t)
 			for i := range p.Sites {
 				p.Sites[i].UDPPerSecond, p.Sites[i].TCPPerSecond = nil, nil
 				p.Sites[i].Changes = nil

@@ -141,7 +141,7 @@ func (p *pool) compareRecords(want *reference.Outcome, phases []report.Phase, sh
 
 // A false conflict would raise an alarm, and stop the run for good.
 func TestTheSumOfARelayDoesNotConflictWithOneWorkersResult(t *testing.T) {
-	p, pop := populationtest.Brief(1, 500).Load(t)
+	p, pop := populationtest.Brief(1, 500).Recent().Load(t)
 	job, workers := newJob(t, p, pop, 1), pool{t: t, blocks: map[blockKey][]byte{}}
 	task := job.NewTask(nil, 0)
 	all := task.Shards()

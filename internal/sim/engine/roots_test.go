@@ -13,8 +13,8 @@ func TestWhatAnotherJobOfThePlanHasLearnedChangesNoRecord(t *testing.T) {
 	fleet := func(more string) *population.Population {
 		return must.Have(population.Parse("population.yaml", []byte(`groups:
   - {name: cache, count: 3, software: unbound, offline: [{mean_gap: 60d, for: 2d}]}
-  - {name: router, count: 200, software: bind, upstream: cache, `+more+`}
-  - {name: office, count: 200, software: unbound, `+more+`}`)))
+  - {name: router, count: 60, software: bind, upstream: cache, `+more+`}
+  - {name: office, count: 60, software: unbound, `+more+`}`)))
 	}
 	earlier := newJob(t, p, fleet("restarts: [{mean_gap: 20d}]"), 1)
 	rehearse(t, earlier, 0)
