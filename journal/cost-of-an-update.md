@@ -18,6 +18,12 @@ A random test holds the revised result against a fresh one, byte for byte. It sh
 
 A poll for blocks passed over a coordinator without workers, since it could compute nothing. With revised blocks on that coordinator's disk, readers then rebuilt them all.
 
+## The census
+
+A new census derives every row to find the few of its sample, which takes four times as long after two years of looks. So the leader edits the earlier sheets: it takes out the entries of the changed rows, and puts in their new ones.
+
+That passed a random test at 20,000 rows, and at 2 million it did not find all the entries to take out. How a resolver's queries were cut into entries depended on what the automaton had learned, and so did the census itself. The edit was withdrawn, and came back once [that was mended](census.md#the-same-figures-everywhere). Where an entry is not found, the census is still taken anew.
+
 ## Each change's gain
 
 | Change | Work | Before | After |

@@ -61,6 +61,7 @@ func (o *outcomes) put(seal journal.Seal) ([]byte, error) {
 func (o *outcomes) discard(key string) {
 	o.recent.Forget(key)
 	o.disk.Remove(diskKey(key))
+	o.disk.Remove(censusKey(key))
 	if blocks, ok := parseKey(key); ok {
 		o.disk.Remove(blocks)
 	}

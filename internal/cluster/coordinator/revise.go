@@ -96,6 +96,9 @@ func (c *Coordinator) buildOnLatest(ctx context.Context, run lead.Computation, r
 	var solved engine.Checkpoint
 	if solved.UnmarshalBinary(r.item(ctx, earlier.Phases()-1, solvedItem)) == nil && r.revision.Upholds(ctx, solved) {
 		rehearsal.From = solved
+		if sheets := c.outcomes.disk.Read(censusKey(lastKey(earlier)))[0]; sheets != nil {
+			c.outcomes.disk.Put(censusKey(lastKey(r.job)), 0, sheets)
+		}
 		c.metrics.revised.WithLabelValues("census").Inc()
 	}
 }
@@ -113,20 +116,36 @@ func (r *reviser) mostRows() int {
 	return int(min(max(quicker, min(few, resolvers/costInRound)), room/phases/replayedBytes))
 }
 
-func (r *reviser) reviseOrShare(ctx context.Context, task *engine.Task) (result *engine.Result, err error) {
-	if r.revision != nil && task.Repeats(sharesOf(r.seals)) {
-		result = r.revise(ctx, task)
+func (r *reviser) reviseOrShare(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+	began := time.Now()
+	result, err := r.revise(ctx, task)
+	if err == nil {
+		r.metrics.revised.WithLabelValues(task.String()).Inc()
+		r.log.Info("revised a round", "run", r.run, "task", task.String(), "took", time.Since(began))
+		return result, r.keepPrecedents(task, result)
 	}
-	if result == nil {
-		result, err = r.round(ctx, task)
+	if !errors.Is(err, errNotRevisable) {
+		r.log.Info("cannot revise a round", "run", r.run, "task", task.String(), "because", err,
+			"after", time.Since(began))
 	}
+	result, err = r.round(ctx, task)
 	if err != nil {
 		return nil, err
 	}
 	return result, r.keepPrecedents(task, result)
 }
 
+// censusKey is that under which a job's first census is kept. It has a file of its own, since it is large.
+func censusKey(lastPhase string) store.Key { return diskKey("the census before " + lastPhase) }
+
+func lastKey(job *engine.Job) string { return job.PhaseKey(job.Phases() - 1).String() }
+
 func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error {
+	if task.IsFirstCensus() {
+		encoded, err := result.MarshalBinary()
+		r.outcomes.disk.Put(censusKey(lastKey(r.job)), 0, encoded)
+		return err
+	}
 	tallies, err := result.Tallies(task)
 	if err != nil || len(tallies) < r.job.Phases() {
 		return err
@@ -137,23 +156,26 @@ func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error
 		}
 	}
 	solved, err := r.solved.MarshalBinary()
-	r.outcomes.disk.Put(diskKey(r.job.PhaseKey(len(tallies)-1).String()), solvedItem, solved)
+	r.outcomes.disk.Put(diskKey(lastKey(r.job)), solvedItem, solved)
 	return err
 }
 
-// revise returns nil if a round has to do the task.
-func (r *reviser) revise(ctx context.Context, task *engine.Task) *engine.Result {
-	began := time.Now()
-	keep := func(key engine.Key, shard int, block []byte) { r.outcomes.disk.Put(key, shard, block) }
-	precedent := func(phase int) (engine.Precedent, error) { return r.precedent(ctx, phase) }
-	result, err := r.revision.Compute(ctx, task, precedent, engine.Options{Threads: runtime.GOMAXPROCS(0), Keep: keep})
-	if err != nil {
-		r.log.Info("computing all verdicts anew", "run", r.run, "because", err, "after", time.Since(began))
-		return nil
+var errNotRevisable = errors.New("the task is not one of an earlier job")
+
+func (r *reviser) revise(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+	switch {
+	case r.revision == nil:
+	case task.IsFirstCensus():
+		earlier := new(engine.Result)
+		if earlier.UnmarshalBinary(r.outcomes.disk.Read(censusKey(lastKey(r.earlier)))[0]) == nil {
+			return r.revision.Census(ctx, earlier)
+		}
+	case task.Repeats(sharesOf(r.seals)):
+		keep := func(key engine.Key, shard int, block []byte) { r.outcomes.disk.Put(key, shard, block) }
+		precedent := func(phase int) (engine.Precedent, error) { return r.precedent(ctx, phase) }
+		return r.revision.Compute(ctx, task, precedent, engine.Options{Threads: runtime.GOMAXPROCS(0), Keep: keep})
 	}
-	r.metrics.revised.WithLabelValues("verdicts").Inc()
-	r.log.Info("revised the verdicts", "run", r.run, "took", time.Since(began))
-	return result
+	return nil, errNotRevisable
 }
 
 func (r *reviser) precedent(ctx context.Context, phase int) (engine.Precedent, error) {

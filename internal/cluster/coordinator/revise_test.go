@@ -62,10 +62,10 @@ func TestASmallUpdateNeedsNoRoundOfVerdicts(t *testing.T) {
 			const name = "coordinator_rounds_revised_total"
 			return c.metric(c.names[0], name, "census") + c.metric(c.names[1], name, "census")
 		}
-		for rows, spared := range map[string]int{"id,owner\nr1,Bank": 1, "id,tcp,edns\nr3,no,512": 0} {
+		for _, rows := range []string{"id,owner\nr1,Bank", "id,tcp,edns\nr3,no,512", "id,upstream\nr4,r5"} {
 			before := censuses()
-			if c.update("run", rows) != 1 || censuses()-before != spared {
-				t.Errorf("%q was spared %d censuses", rows, censuses()-before)
+			if c.update("run", rows) != 1 || censuses() == before {
+				t.Errorf("%q took a round", rows)
 			}
 		}
 		run := c.run("run")

@@ -9,7 +9,7 @@ import (
 	"halvard.example/rollcall/internal/sim/load"
 )
 
-// A sheet is what one shard sends. It travels only between processes of one model, and is never stored.
+// A sheet is what one shard sends. Only processes of one model read it, and it can always be taken again.
 type sheet struct {
 	heading
 	// columns holds each site's known load, and then each one's that is in doubt.

@@ -11,7 +11,7 @@ import (
 	"halvard.example/rollcall/internal/sim/judge"
 )
 
-// Tasks and results travel only between processes of one Version, and are never stored.
+// Tasks and results are read only by processes of one Version, and never enter the journal.
 
 var errDamaged = errors.New("damaged task or result")
 

@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/verdict"
 )
@@ -22,6 +23,9 @@ type Revision struct {
 	delta          *population.Delta
 	// mostRows is how many may have changed.
 	mostRows int
+	// change is that to the census, unless there is a reason why it is uncounted.
+	change    *census.Change
+	uncounted error
 }
 
 // RevisionOf returns nil unless the job is one of an earlier job. Past so many changed rows it is not worth its while.
@@ -34,7 +38,7 @@ func (j *Job) RevisionOf(earlier *Job, mostRows int) *Revision {
 	if delta == nil {
 		return nil
 	}
-	return &Revision{earlier, j, delta, mostRows}
+	return &Revision{earlier: earlier, later: j, delta: delta, mostRows: mostRows}
 }
 
 // A Precedent is what the earlier job found for one phase.
@@ -66,6 +70,9 @@ func (t *Task) Repeats(shares []Shares) bool {
 func (r *Revision) Compute(
 	ctx context.Context, task *Task, precedent func(phase int) (Precedent, error), options Options,
 ) (*Result, error) {
+	if errors.Is(r.uncounted, population.ErrLargeDelta) {
+		return nil, r.uncounted
+	}
 	p := &patch{Revision: r, keep: options.Keep, precedents: make([]Precedent, len(task.shares))}
 	if err := p.replay(ctx, task, options); err != nil {
 		return nil, err

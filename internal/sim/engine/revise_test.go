@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
 )
@@ -175,5 +177,55 @@ func TestARevisionCountsTheClientsOfAChangedCache(t *testing.T) {
 				t.Errorf("an update of %s, with room for %d rows, gives %v", id, most, err)
 			}
 		}
+	}
+}
+
+// censusOf returns the result of a job's first census and all that is solved from it. The revision may be nil.
+func censusOf(t *testing.T, job *engine.Job, revision *engine.Revision, earlier *engine.Result) (*engine.Result, []byte) {
+	var first *engine.Result
+	var solved []byte
+	rehearsal := engine.Rehearsal{Job: job, Solved: func(c engine.Checkpoint) { solved = must.Have(c.MarshalBinary()) }}
+	rehearsal.Round = func(ctx context.Context, task *engine.Task) (_ *engine.Result, err error) {
+		switch {
+		case !task.IsFirstCensus():
+			return nil, context.Canceled
+		case revision != nil:
+			first, err = revision.Census(ctx, earlier)
+		default:
+			first, err = job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 2})
+		}
+		return first, err
+	}
+	_, _, err := rehearsal.Run(t.Context())
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, census.ErrRecount) {
+		t.Fatal(err)
+	}
+	return first, solved
+}
+
+func TestARevisionGivesWhatACensusWould(t *testing.T) {
+	t.Parallel()
+	const steps = 4
+	var revised uint64
+	for seed := *revisionFrom; seed < *revisionFrom+*revisionCases/4; seed++ {
+		r, ids := rand.New(rand.NewPCG(seed, 44)), []int{300, 300, 20_000}[seed%3]
+		last := jobToRevise("groups: [{name: fleet, count: 3}]", drawRows(r, ids, ids))
+		sheets, _ := censusOf(t, last, nil, nil)
+		for step := range steps {
+			job := must.Have(updated(t, last, strings.ReplaceAll(drawRows(r, ids/20, ids), "-new,fleet", ",")))
+			fresh, want := censusOf(t, job, nil, nil)
+			edited, got := censusOf(t, job, job.RevisionOf(last, population.MaxResolvers), sheets)
+			last, sheets = job, fresh
+			if edited == nil {
+				continue
+			}
+			if !bytes.Equal(got, want) {
+				t.Fatalf("case %d differs after update %d: %.2000s", seed, step, cmp.Diff(want, got))
+			}
+			sheets, revised = edited, revised+1
+		}
+	}
+	if revised < *revisionCases/4*steps/2 {
+		t.Errorf("only %d censuses were revised", revised)
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// A tally travels only between processes of one model version, and is never stored.
+// A tally is read only by processes of one model version, and never enters the journal.
 // It is a list of varints: its totals, its groups, and then the pages that have changes, each with its place and size.
 
 // MarshalBinary encodes the tally. The bytes depend only on what was counted, not on the order or on merging.
