@@ -34,7 +34,7 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 		r.Stop()
 		p.notice = keyset.Never
 		return true
-	case beginsAgain && last.lull.forgettable && p.course.agenda.Next() > horizon:
+	case beginsAgain && p.canForget(last):
 		p.passLegs(horizon)
 		r.BeginAgain(last.lull.shape, horizon)
 		p.proofs.reset()
@@ -44,6 +44,12 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 		return true
 	}
 	return p.landAtLastStart()
+}
+
+// canForget reports whether the resolver can begin again after a leg, whose lull then stands for one more second.
+func (p *Player) canForget(last *leg) bool {
+	return last.lull.forgettable && p.course.agenda.Next() > last.To &&
+		p.firstOpenRecord(last.lull, keyset.Span{From: last.To, To: last.To + 1}) == keyset.Never
 }
 
 // firstRisk returns the first second in which any site may leave a query unanswered. The shares must be final.

@@ -37,6 +37,28 @@ func TestSkippingHeedsTheFastestSite(t *testing.T) {
 	}
 }
 
+func caseOf(seed uint64) populationtest.Case {
+	c := populationtest.Brief(seed, []int{12, 12, 12, 60}[seed%4])
+	if seed%(20**costly) == 0 {
+		c = populationtest.Sized(seed, 3)
+	}
+	if seed%3 == 0 {
+		c = c.Flooded(seed)
+	}
+	if seed%*costly != 0 {
+		c = c.Recent()
+	}
+	return c
+}
+
+// Here a phase ends at the first date, and its record depends on whether a resolver has restarted.
+func TestCoastingToTheFirstDateKeepsTheRecordBeforeIt(t *testing.T) {
+	const seed = 31000237
+	if _, err := compare(t, caseOf(seed), seed); err != nil {
+		t.Error(err)
+	}
+}
+
 // Every resolver of every case is compared to the plan's end: its records, and each time that it fails.
 func TestSkippingChangesNothing(t *testing.T) {
 	var taken, stepped, played, followed, reached, legs, settled, defeats atomic.Int64
@@ -55,16 +77,7 @@ func TestSkippingChangesNothing(t *testing.T) {
 			t.Parallel()
 			for n := uint64(taken.Add(1)); n <= *cases; n = uint64(taken.Add(1)) {
 				seed := *firstCase + n - 1
-				c := populationtest.Brief(seed, []int{12, 12, 12, 60}[seed%4])
-				if seed%(20**costly) == 0 {
-					c = populationtest.Sized(seed, 3)
-				}
-				if seed%3 == 0 {
-					c = c.Flooded(seed)
-				}
-				if seed%*costly != 0 {
-					c = c.Recent()
-				}
+				c := caseOf(seed)
 				work, err := compare(t, c, seed)
 				if err != nil {
 					t.Errorf("case %d: %v\n%s", seed, err, c.Plan)
