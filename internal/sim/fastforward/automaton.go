@@ -27,7 +27,7 @@ type automaton struct {
 const (
 	mostBytes = 64 << 20
 	// usualQuorum is about where learning begins to pay.
-	usualQuorum = 128
+	usualQuorum = 32
 	// These keep classes without a quorum, one class, and one cue of a node from taking all the room or time.
 	mostClasses = 1 << 14
 	mostNodes   = 2048
