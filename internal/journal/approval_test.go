@@ -40,6 +40,10 @@ func (r rollover) act(line string) error {
 		}
 	case "shuts-out":
 		c.ShutOut = &journal.ShutOut{Keys: words[2:3]}
+	case "rotates":
+		c.ShutOut = &journal.ShutOut{Role: journal.RoleOfAuthority, Keys: []string{"old"}}
+	case "recovers":
+		c.Recover = true
 	case "amends":
 		r.amend(run.Plan, words[2])
 		r.sealAll(report.Go)
@@ -58,6 +62,8 @@ func TestAnIrreversibleStepNeedsOtherOperators(t *testing.T) {
 		"!bob guesses, !bob guesses 0123456789abcdef":                                      report.Go,
 		"bob approves, cy approves, cy regrets, !ann steps, cy approves, ann steps":        report.Go,
 		"bob approves, cy approves, root shuts-out cy, !ann steps, di approves, ann steps": report.Go,
+		"bob approves, cy approves, root rotates, !ann steps":                              report.Go,
+		"bob approves, cy approves, root recovers, !ann steps":                             report.Go,
 		"bob approves, cy approves, ann amends other, !ann steps":                          report.Go,
 		"bob approves, cy approves, ann amends other, ann amends first, !ann steps":        report.Go,
 		"bob approves, cy approves why, !ann steps why, ann steps":                         report.Go,

@@ -23,6 +23,8 @@ type bug struct {
 	caughtAs   string // a regular expression for the violation
 	// script names a test of the replica package, for a bug that needs a story too rare to draw at random.
 	script string
+	// unit names a test beside the file, for a rule that the simulation's operators do not meet.
+	unit string
 }
 
 const lostOrForked = "promise 1|stale read|panic"
@@ -244,6 +246,56 @@ var bugs = []bug{
 		script: "EmptyReplacementsOfAMajority", caughtAs: "the survivor says",
 	},
 	{
+		name: "take a disk from before a recovery", file: "journal/replica/replica.go",
+		from: "if id.Era > 0 {", to: "if false {",
+		script: "EarlierEraIsRefused", caughtAs: "the start gave",
+	},
+	{
+		name: "count one's own approval", file: "journal/approval.go",
+		from: `entry.Actor != c.Actor && `, to: "",
+		unit: "NeedsOtherOperators", caughtAs: "ann approves",
+	},
+	{
+		name: "count the approval of another reason", file: "journal/approval.go",
+		from: `reason == entry.Reason`, to: "true",
+		unit: "NeedsOtherOperators", caughtAs: "steps wh",
+	},
+	{
+		name: "keep an approval across an amendment", file: "journal/approval.go",
+		from: ` || entry.Inputs != b.Inputs`, to: "",
+		unit: "NeedsOtherOperators", caughtAs: "amends",
+	},
+	{
+		name: "keep the approval of a revoked key", file: "journal/revocation.go",
+		from: `l.voidApprovalsBy(fresh, c)`, to: "",
+		unit: "NeedsOtherOperators", caughtAs: "shuts-out|rotates",
+	},
+	{
+		name: "keep an approval across a recovery", file: "journal/recovery.go",
+		from: `l.void(b, c, b.approvalEntries())`, to: "",
+		unit: "NeedsOtherOperators", caughtAs: "recovers",
+	},
+	{
+		name: "let a planner write to a real rollover", file: "journal/planner.go",
+		from: `case l.touchesRollover(c):`, to: "case false:",
+		unit: "APlanner", caughtAs: "forbidden",
+	},
+	{
+		name: "let a planner change a colleague's run", file: "journal/planner.go",
+		from: `s.createdBy != actor`, to: "false",
+		unit: "APlanner", caughtAs: "forbidden",
+	},
+	{
+		name: "trust an authority after its overlap", file: "transport/pki/revoked.go",
+		from: `hangs && r.keys[issuer]`, to: "hangs && r.keys[issuer] && false",
+		unit: "AcrossRotations", caughtAs: "once it is revoked",
+	},
+	{
+		name: "take anybody's endorsement", file: "transport/pki/credentials.go",
+		from: ` && chain[1].CheckSignatureFrom(c.authorities[0]) == nil`, to: "",
+		unit: "AcrossRotations", caughtAs: "endorsement",
+	},
+	{
 		name: "read without a barrier", file: "journal/replica/requests.go",
 		from: "ready := r.confirmed && r.index <= c.applied", to: "ready := true",
 		caughtAs: "stale read",
@@ -278,10 +330,16 @@ func TestEachBugIsCaught(t *testing.T) {
 			if b.script != "" {
 				target = []string{"-run", b.script, "../../internal/journal/replica"}
 			}
+			if b.unit != "" {
+				target = []string{"-run", b.unit, "../../internal/" + filepath.Dir(b.file)}
+			}
 			command := exec.CommandContext(t.Context(), "go",
 				append([]string{"test", "-vet=off", "-overlay", b.overlay(t)}, target...)...)
 			output, _ := command.CombinedOutput() // It must fail, and the output says whether for the right reason.
 			found := violation.Find(output)
+			if b.unit != "" {
+				found = regexp.MustCompile(`_test\.go:\d+: .*`).Find(output)
+			}
 			if !regexp.MustCompile(b.caughtAs).Match(found) {
 				t.Fatalf("want a violation like %q, got:\n%s", b.caughtAs, output)
 			}

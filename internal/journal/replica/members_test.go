@@ -208,3 +208,13 @@ func TestEmptyReplacementsOfAMajorityDoNotGoOn(t *testing.T) {
 	s.boot("B", found)
 	s.heal("step")
 }
+
+func TestADiskOfAnEarlierEraIsRefused(t *testing.T) {
+	c := startCluster(t, "own", 1)
+	c.stop(0)
+	cfg := c.config(0)
+	cfg.Identity.Era = 1
+	if _, err := replica.Start(cfg); fault.KindOf(err) != fault.BadInput {
+		t.Errorf("violation: the start gave %v", err)
+	}
+}
