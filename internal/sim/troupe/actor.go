@@ -287,9 +287,7 @@ func (p *part) bring(a *actor) error {
 	if a.saved != nil {
 		from, err = a.saved.At, player.Resume(a.saved)
 	} else {
-		shard := p.shards[p.Roster.ShardOf(int(a.index))]
-		shard.Draw(int(a.index)-shard.First, p.drawn)
-		err = player.Start(a.key, &p.drawn.Behaviours[a.behaviour])
+		err = p.start(a)
 	}
 	if err != nil {
 		return err
@@ -316,4 +314,18 @@ func (p *part) bring(a *actor) error {
 	p.log.Open(p.shares, p.cue.Frontier)
 	r.Connect(&p.log, relays, from)
 	return err
+}
+
+// start puts an actor at the origin. A cache may be of a shard of which the troupe has no portion.
+func (p *part) start(a *actor) error {
+	if a.silent {
+		drawn, err := p.Roster.Cache(int(a.index))
+		if err != nil {
+			return err
+		}
+		return p.player.Start(a.key, &drawn.Behaviours[0])
+	}
+	shard := p.shards[p.Roster.ShardOf(int(a.index))]
+	shard.Draw(int(a.index)-shard.First, p.drawn)
+	return p.player.Start(a.key, &p.drawn.Behaviours[a.behaviour])
 }
