@@ -42,9 +42,6 @@ func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
 	for i := range cells {
 		cells[i].agenda.Reset(s.SpanOf(i-1), false)
 		cells[i].grain = t.grains[site]
-		if s.HasOutage(cells[i].agenda.Span) { // It may then serve the sample of any other site.
-			cells[i].grain = slices.Max(t.grains)
-		}
 		cells[i].sampled, cells[i].long = !Everybody(t.Resolvers), map[rhythm][]series{}
 	}
 	first := 0

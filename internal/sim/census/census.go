@@ -121,9 +121,6 @@ func (c *Census) add(t *tally, phase int) (doubtful bool) {
 		sampled := slices.ContainsFunc(t.cells, func(cells []cell) bool { return cells[1+phase].grain > 1 })
 		c.Sites, c.Exact = append(c.Sites, sites), append(c.Exact, !sampled)
 	}
-	if short != 0 && t.Schedule.HasOutage(span) {
-		short = 1<<len(sites) - 1
-	}
 	if !t.over {
 		c.Close |= short
 	}

@@ -4,7 +4,6 @@ import (
 	"math/big"
 	"sort"
 
-	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -25,22 +24,32 @@ type Sample struct {
 	Closer    uint64
 }
 
-// grains returns how many resolvers each one that is counted stands for, by its home site. Each site gets about
-// the same part of the sample, since one that has few resolvers is apt to have little capacity.
+// grains returns how many resolvers each one that is counted stands for, by its home site. All sites with a share have
+// one grain, since each gets the others' retries, floods and spill. A site without any is asked only by its own few
+// resolvers and is apt to have little capacity, so its sample is denser.
 // The usual sample depends on no capacity, and so neither does what a site needs.
 func (s Sample) grains(t *keyset.Timeline) []int64 {
-	const severalTimes = 8
-	resolvers := s.Resolvers
-	size, sites := int64(min(max(resolvers/thinning, smallest), largest)), int64(len(t.Sites))
-	grains := make([]int64, sites)
+	const severalTimes, denserApart = 8, 4
+	usual := int64(1)
+	if !Everybody(s.Resolvers) {
+		usual = int64(s.Resolvers / min(max(s.Resolvers/thinning, smallest), largest))
+	}
+	var shared uint64
+	for i := range t.Sites {
+		if t.Sites[i].Share > 0 {
+			shared |= 1 << i
+		}
+	}
+	grains := make([]int64, len(t.Sites))
 	for i := range grains {
-		grains[i] = 1
-		if !Everybody(resolvers) {
-			grains[i] = max(int64(resolvers)*max(t.Sites[i].Share*sites, draw.Billion/4)/draw.Billion/size, 1)
+		grain, alike := usual, shared
+		if t.Sites[i].Share == 0 {
+			grain, alike = usual/denserApart, 1<<i
 		}
-		if s.Closer>>i&1 == 1 {
-			grains[i] = max(grains[i]/severalTimes, 1)
+		if s.Closer&alike != 0 {
+			grain /= severalTimes
 		}
+		grains[i] = max(grain, 1)
 	}
 	return grains
 }

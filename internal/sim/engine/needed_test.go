@@ -103,6 +103,18 @@ steps: [{id: review, at: 1h}]`
 	}
 }
 
+// A resolver that rejects every reply asks each site in turn, and the census may count none of these.
+func TestASmallSiteIsPlayedForTheFloodsOfAnothersResolvers(t *testing.T) {
+	const sites = "sites: [{name: a, share: 99.9%}, {name: b, share: 0.1%, tcp_per_second: 1}]"
+	const groups = ` [{name: small, count: 130000, validation: off},
+  {name: stale, count: 8, software: bind, updates: manual, edns: 512, anchors: [other]}]`
+	for seed := range uint64(4) {
+		if lastLoad(t, longTTL+sites, groups, seed)[1].TCP.Dropped == 0 {
+			t.Errorf("with seed %d, nothing is dropped", seed)
+		}
+	}
+}
+
 // A fifth of all tries are lost and sent again, so each fetch takes 1.25 queries.
 func TestRetriesAfterLossCountWithTheFirstTry(t *testing.T) {
 	peak := lastLoad(t, longTTL+"steps: [{id: review, at: 1h}]",

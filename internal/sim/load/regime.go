@@ -157,14 +157,6 @@ func (s *Schedule) RegimeAt(now int64) *Regime {
 	return &s.regimes[low]
 }
 
-// HasOutage reports whether any site is out at any time in a span.
-func (s *Schedule) HasOutage(span keyset.Span) bool {
-	for span.From < span.To && s.RegimeAt(span.From).pulled != nil {
-		span.From = s.RegimeAt(span.From).To
-	}
-	return span.From < span.To
-}
-
 // NextLimit returns the first second, from a given one on, in which any of some sites has a limit.
 func (s *Schedule) NextLimit(sites uint64, now int64) int64 {
 	for now < keyset.Never && s.RegimeAt(now).Limited&sites == 0 {
