@@ -47,14 +47,24 @@ type holdingWire struct {
 
 // Send lightens the tries over TCP, and leaves their load over UDP as it is.
 func (w *holdingWire) Send(t Tries) {
-	if t.Way&OverTCP != 0 {
-		rest, site := t, &w.schedule.RegimeAt(int64(t.First)).Sites[t.Site]
-		t.Weight = uint32(site.overTCP(Rate(t.Weight), w.keeps))
-		rest.Weight, rest.Way = rest.Weight-t.Weight, t.Way&OverUDP
-		rest.Answered = 0
-		if rest.Weight > 0 && rest.Way != 0 {
-			w.Wire.Send(rest)
-		}
+	if t.Way&OverTCP == 0 {
+		w.Wire.Send(t)
+		return
+	}
+	g, later := w.schedule.RegimeAt(int64(t.First)), t
+	if int64(t.Last) >= g.To { // Their weight may change with the site's rate.
+		later.First = int32(t.From(g.To))
+		t.Last = later.First - t.Period
+	}
+	rest := t
+	t.Weight = uint32(g.Sites[t.Site].overTCP(Rate(t.Weight), w.keeps))
+	rest.Weight, rest.Way = rest.Weight-t.Weight, t.Way&OverUDP
+	rest.Answered = 0
+	if rest.Weight > 0 && rest.Way != 0 {
+		w.Wire.Send(rest)
 	}
 	w.Wire.Send(t)
+	if t.Last < later.First && later.First <= later.Last {
+		w.Send(later)
+	}
 }
