@@ -38,3 +38,7 @@ Nodes take on new files while they run, because restarting all replicas is a col
 ## A lost majority
 
 A restore from the survivor would have worked, but gives everybody new files and says nothing of the loss. A recovery instead begins a new era of the same cluster. Its notes and revocations are appended to the survivor's log offline, so there is no moment at which the cluster answers without them.
+
+## Measured
+
+In `TestNoWriteWaitsForAChange`, on 32 cores shared with other work, the longest of about 150 writes took 0.38 s and 0.57 s in two runs. A third took 2.7 s, because the test's relays refused the new authority until `cluster rotate` had ended. They now trust it at once.

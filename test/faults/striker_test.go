@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -45,6 +46,9 @@ type striker struct {
 	seed     uint64
 	before   map[int]int // the rounds that each coordinator had ended when this rehearsal began, by process
 	results  chan struct{}
+	// truth is computed beside the later rehearsals, which mostly wait.
+	truth    *clients.Reference
+	learning sync.WaitGroup
 }
 
 func (b *bench) newStriker(t *testing.T, dir string, size rig.Size) *striker {
@@ -53,8 +57,9 @@ func (b *bench) newStriker(t *testing.T, dir string, size rig.Size) *striker {
 	member := cluster.Operators[0]
 	s := &striker{
 		t: t, cluster: cluster, member: member, operator: b.newSession(*patienceFlag, member).Client("operator", 0),
-		seed: *seedFlag, random: rand.New(rand.NewPCG(*seedFlag, 0)), results: make(chan struct{}),
+		seed: *seedFlag, random: rand.New(rand.NewPCG(*seedFlag, 0)), results: make(chan struct{}), truth: b.truth,
 	}
+	t.Cleanup(s.learning.Wait)
 	await(t, "the workers", func() bool { return len(s.up(t.Context(), "worker")) == size.Workers })
 	return s
 }
@@ -149,6 +154,7 @@ func (s *striker) rehearse(meanwhile func(context.Context)) time.Duration {
 	if err := s.operator.Audit(ctx, call.Run, last); err != nil {
 		s.t.Error(err)
 	}
+	s.learning.Go(func() { s.truth.Export(call.Inputs, last) })
 	return answer.Answered - answer.Sent
 }
 

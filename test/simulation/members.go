@@ -78,7 +78,8 @@ func (c *cluster) seated(roster replica.Roster) {
 // the voters. That goes for each earlier set of voters too, once a member has been removed, since here it runs on.
 func (c *cluster) mayGoBad(victim *replicaNode) bool {
 	bad := func(names []string) int {
-		return len(slices.DeleteFunc(names, func(name string) bool { return !c.named(name).bad && name != victim.name }))
+		sound := func(name string) bool { return !c.named(name).bad && name != victim.name }
+		return len(slices.DeleteFunc(names, sound))
 	}
 	for _, roster := range c.rosters {
 		outgrown := roster.Version < c.roster().Version && len(roster.Former) == len(c.roster().Former)

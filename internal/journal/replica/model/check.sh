@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Model-checks the start-up rule and changes of the voters, and shows that each weaker rule fails. Needs spin and gcc.
 #
-#   check.sh        about two minutes and 2 GB
+#   check.sh        about three minutes and 2 GB
 #   check.sh deep   adds larger bounds; about 40 minutes and 10 GB
 set -euo pipefail
 models=$(cd "$(dirname "$0")" && pwd)
