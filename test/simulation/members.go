@@ -16,7 +16,7 @@ const mostReplicas = 10
 // changeMembers is an administrator who adds and removes replicas throughout the storm, and never waits for an answer.
 // Removed replicas are left running.
 func (c *cluster) changeMembers() {
-	if c.now >= stormTime {
+	if c.now >= stormTime || len(c.replicas) == 1 {
 		return
 	}
 	c.schedule(c.upTo(time.Second), c.changeMembers)

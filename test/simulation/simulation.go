@@ -30,6 +30,9 @@ const (
 	settleTime = 30 * time.Second
 )
 
+// Changing is set in the seeds of the schedules in which replicas join and leave.
+const Changing = 1 << 32
+
 // Outcome describes one schedule.
 type Outcome struct {
 	// Violation is the first broken promise, or nil.
@@ -55,6 +58,9 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	}()
 
 	c := newCluster(w)
+	if seed&Changing != 0 {
+		c.changeMembers()
+	}
 	c.scheduleFault()
 	w.runUntil(stormTime, nil)
 	w.runUntil(c.calm, nil)
@@ -110,9 +116,6 @@ func newCluster(w *world) *cluster {
 	w.note("cluster", "%d replicas, %d coordinators, %d workers", size, len(c.coordinators), len(c.workers))
 	for _, p := range w.processes {
 		p.start()
-	}
-	if size > 1 && w.chance(50) {
-		c.changeMembers()
 	}
 	return c
 }

@@ -25,7 +25,14 @@ var (
 		"a regular expression: pass over other violations, when one bug causes several kinds")
 )
 
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { playSchedules(t, *firstSeed) }
+
+func TestChangingMembers(t *testing.T) {
+	playSchedules(t, *firstSeed|simulation.Changing, "change refused", "no founder left")
+}
+
+func playSchedules(t *testing.T, first uint64, alsoCovered ...string) {
+	t.Helper()
 	var (
 		mu      sync.Mutex
 		counts  = map[string]int{}
@@ -35,7 +42,7 @@ func TestSchedules(t *testing.T) {
 	wanted := regexp.MustCompile(*lookFor)
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+uint64(*schedules) && ctx.Err() == nil; seed++ {
+	for seed := first; seed < first+uint64(*schedules) && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
 			var story bytes.Buffer
 			outcome := simulation.Run(seed, &story)
@@ -68,21 +75,20 @@ func TestSchedules(t *testing.T) {
 		t.Logf("%10d %s", counts[kind], kind)
 	}
 	if *schedules >= 60 {
-		checkCoverage(t, counts)
+		checkCoverage(t, counts, alsoCovered)
 	}
 }
 
 // checkCoverage keeps the schedules from passing because nothing happens in them.
-func checkCoverage(t *testing.T, counts map[string]int) {
+func checkCoverage(t *testing.T, counts map[string]int, also []string) {
 	t.Helper()
-	for _, kind := range []string{
+	for _, kind := range append([]string{
 		"crash", "pause", "cut off", "rollback", "power loss", "write refused", "stop", "transfer", "result ignored",
 		"deposed seal", "refused", "read", "step", "amend", "branch", "report", "safe-point",
 		"range given back", "result reused",
 		"cancel", "resume", "delete", "name reused", "revoke", "revoked write", "late copy", "other note",
 		"correction", "signals", "update", "seed", "forecast", "real gate", "chunk dropped",
-		"change refused", "no founder left",
-	} {
+	}, also...) {
 		if counts[kind] == 0 {
 			t.Errorf("no schedule had any %q", kind)
 		}
