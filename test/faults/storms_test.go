@@ -19,24 +19,24 @@ import (
 
 var stormsFlag = flag.Int("storms", 1, "rehearse each kind of overload under this many fault schedules")
 
-// TestStorms has the faults of TestSchedules, and inputs whose sites are overloaded, or whose fleets restart daily.
+// TestStorms has the faults of TestSchedules, and inputs whose sites are overloaded once or every night.
 // The seeds of a plan share what the workers have learned, and an amendment computes only the last phases again.
 // The reference does neither, and has other cores.
 func TestStorms(t *testing.T) {
 	t.Parallel()
-	for folder, played := range map[string]bool{"doubtful": true, "played": true, "nightly": false} {
+	for _, folder := range []string{"doubtful", "played", "nightly"} {
 		b := newBench(t, "testdata/"+folder, 1)
 		b.cores = busyCores
 		for _, seed := range seedRange(*seedFlag, *stormsFlag) {
 			t.Run(fmt.Sprint(folder, "-", seed), func(t *testing.T) {
 				t.Parallel()
-				b.runStorm(t, seed, played)
+				b.runStorm(t, seed)
 			})
 		}
 	}
 }
 
-func (b *bench) runStorm(t *testing.T, seed uint64, played bool) {
+func (b *bench) runStorm(t *testing.T, seed uint64) {
 	dir := evidenceDir(t)
 	cluster := b.startCluster(t, dir, 3+2*int(seed%2))
 	session := b.newSession(*patienceFlag, cluster.Operators...)
@@ -58,8 +58,8 @@ func (b *bench) runStorm(t *testing.T, seed uint64, played bool) {
 	t.Log(cluster.Break(storm, seed, session.Start))
 	working.Wait()
 	member := cluster.Operators[0]
-	if bytes.Contains(fetch(t, member, member.Replicas[0], "/v1/runs/run-1/report"), []byte(`"played"`)) != played {
-		t.Errorf("want a report that is played: %v", played)
+	if !bytes.Contains(fetch(t, member, member.Replicas[0], "/v1/runs/run-1/report"), []byte(`"played"`)) {
+		t.Error("no overload was played")
 	}
 	b.judge(t, session, dir)
 }
