@@ -24,8 +24,9 @@ type Census struct {
 	// send.
 	ShortFrom   []int64
 	ShortOfMost []bool
-	// Close has a bit for each site that is short only for want of a denser sample, before any really is.
-	Close uint64
+	// Close holds, likewise, a Sample.Closer for the sites that have by then been short only for want of a denser
+	// sample, before any really was.
+	Close []uint64
 	// Doubtful is set from the first phase by whose end the load could have been another.
 	Doubtful []bool
 	// Exact says of each phase whether nobody was left out.
@@ -86,8 +87,9 @@ type tally struct {
 	// cells holds each column's, for the past and then for each phase.
 	cells  [][]cell
 	counts sync.Pool
-	// over is set once the sample itself has been over a capacity.
-	over bool
+	// over is set once the sample itself has been over a capacity. closer is the latest of Census.Close.
+	over   bool
+	closer uint64
 }
 
 // add appends the next phase, and reports whether any of its load is in doubt.
@@ -101,7 +103,7 @@ func (c *Census) add(t *tally, phase int) (doubtful bool) {
 			sites[i] = known.gauge.Figures(phase)
 		}
 		if from := known.shortFrom(span); from < span.To {
-			shortFrom, short = min(shortFrom, from), short|1<<i
+			shortFrom, short = min(shortFrom, from), short|sampledWith(t.Schedule.Timeline, i)
 		}
 		for transport := keyset.UDP; transport < keyset.Transports && span.From < span.To; transport++ {
 			peak, more := known.gauge.Peak(phase, transport), inDoubt.gauge.Peak(phase, transport)
@@ -122,8 +124,9 @@ func (c *Census) add(t *tally, phase int) (doubtful bool) {
 		c.Sites, c.Exact = append(c.Sites, sites), append(c.Exact, !sampled)
 	}
 	if !t.over {
-		c.Close |= short
+		t.closer |= short
 	}
+	c.Close = append(c.Close, t.closer)
 	c.ShortFrom, c.ShortOfMost = append(c.ShortFrom, shortFrom), append(c.ShortOfMost, shortOfMost)
 	return doubtful
 }

@@ -34,24 +34,28 @@ func (s Sample) grains(t *keyset.Timeline) []int64 {
 	if !Everybody(s.Resolvers) {
 		usual = int64(s.Resolvers / min(max(s.Resolvers/thinning, smallest), largest))
 	}
-	var shared uint64
-	for i := range t.Sites {
-		if t.Sites[i].Share > 0 {
-			shared |= 1 << i
-		}
-	}
 	grains := make([]int64, len(t.Sites))
 	for i := range grains {
-		grain, alike := usual, shared
+		grain := usual
 		if t.Sites[i].Share == 0 {
-			grain, alike = usual/denserApart, 1<<i
+			grain /= denserApart
 		}
-		if s.Closer&alike != 0 {
+		if s.Closer>>i&1 == 1 {
 			grain /= severalTimes
 		}
 		grains[i] = max(grain, 1)
 	}
 	return grains
+}
+
+// sampledWith returns a bit for a site, and for each that must have the same grain.
+func sampledWith(t *keyset.Timeline, site int) (sites uint64) {
+	for i := range t.Sites {
+		if i == site || t.Sites[i].Share > 0 && t.Sites[site].Share > 0 {
+			sites |= 1 << i
+		}
+	}
+	return sites
 }
 
 // most returns a load that is all but surely no lower than the real one, given that of a sample with some grain.

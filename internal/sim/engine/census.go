@@ -43,14 +43,28 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 				c.ShortFrom[i] = from
 			}
 		}
-	case c.Close != 0 && !census.Everybody(j.roster.Len()):
-		closer, err := r.count(ctx, nil, c.Close)
-		if err != nil {
-			return nil, err
-		}
-		c.ShortFrom, c.ShortOfMost = closer.ShortFrom, closer.ShortOfMost
+	case !census.Everybody(j.roster.Len()):
+		err = r.lookCloser(ctx, c)
 	}
 	return c, err
+}
+
+// lookCloser lets each denser sample decide only from the phase that calls for it, so that none depends on a later one.
+func (r *Rehearsal) lookCloser(ctx context.Context, c *census.Census) error {
+	var looked uint64
+	for i, sites := range c.Close {
+		if sites == looked {
+			continue
+		}
+		closer, err := r.count(ctx, nil, sites)
+		if err != nil {
+			return err
+		}
+		copy(c.ShortFrom[i:], closer.ShortFrom[i:])
+		copy(c.ShortOfMost[i:], closer.ShortOfMost[i:])
+		looked = sites
+	}
+	return nil
 }
 
 // gauge gives the played phases their whole load. The play itself knows only the seconds with drops. In a population

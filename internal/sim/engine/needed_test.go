@@ -141,3 +141,17 @@ func TestAThinLoadThatIsNeverInStepNeedsLittle(t *testing.T) {
 		t.Errorf("it needs %d", needed)
 	}
 }
+
+// The opaque resolvers could fill the site only by the usual sample's margin, so the first phase takes two lotteries.
+func TestACloserLookForALaterPhaseChangesNoEarlierReport(t *testing.T) {
+	const groups = " [{name: g, count: 40000, software: powerdns}, {name: o, count: 30, updates: opaque}]"
+	var first []report.Phase
+	for _, later := range []int{5000, 60} {
+		first = append(first, run(t, newJobOf(t, longTTL+fmt.Sprintf(`limits: {users_failing: 1%%}
+steps: [{id: review, at: 1h}]
+sites: [{name: a, udp_per_second: 120, changes: [{at: 2h, udp_per_second: %d}]}]`, later), groups, 1))[0])
+	}
+	if diff := cmp.Diff(first[0], first[1]); diff != "" {
+		t.Errorf("(-with ample capacity later +with little):\n%s", diff)
+	}
+}

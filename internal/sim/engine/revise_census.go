@@ -16,7 +16,7 @@ import (
 // anywhere near short, and those of the changed rows that a census counts send just what they did.
 func (r *Revision) Upholds(ctx context.Context, earlier Checkpoint) bool {
 	s := earlier.solved
-	if s == nil || s.Census.Close != 0 || slices.Min(s.Census.ShortFrom) != keyset.Never ||
+	if s == nil || slices.Max(s.Census.Close) != 0 || slices.Min(s.Census.ShortFrom) != keyset.Never ||
 		slices.Contains(s.Census.ShortOfMost, true) {
 		return false
 	}
