@@ -3,6 +3,7 @@ package remedy
 import (
 	"flag"
 	"slices"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -24,6 +25,9 @@ var thorough = flag.Bool("thorough", false, "try every random case, and not only
 
 // limited publishes K2 on day 10, switches on day 60, revokes K1 on day 80, and ends on day 120.
 const limited = servicetest.Plan + "limits: {users_failing: 5%, after: 72h, peak: 100%}\n"
+
+// brief ends on day 85, so that a storm on day 84 leaves little to play.
+var brief = strings.Replace(limited, "end: 120d", "end: 85d", 1)
 
 var groups = servicetest.Groups
 

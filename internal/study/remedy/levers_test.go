@@ -11,13 +11,13 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-// In luckyOwners the seed decides who is stale, and a fleet restarts on day 30.
+// In luckyOwners the seed decides who is stale, and a fleet restarts on day 84.
 const luckyOwners = `groups:
   - name: g
     count: 400
     owner: {zipf: {among: 40, exponent: 0.6}}
     updates: {mix: [{share: 12%, value: manual}, {share: 88%}]}
-  - {name: fleet, count: 60, owner: maker, restarts: {at: 30d}}`
+  - {name: fleet, count: 60, owner: maker, restarts: {at: 84d}}`
 
 func TestLeversSideBySideFindTheSameEveryTime(t *testing.T) {
 	t.Parallel()
@@ -51,13 +51,13 @@ func TestADearMixtureBeginsWithWhatAnEarlierLeverLearnedOfLuck(t *testing.T) {
 		s.allowance = fewestRehearsals
 		return s
 	}
-	teacher := dearSearch(limited)
+	teacher := dearSearch(brief)
 	must.Have(teacher.beyondLuck(t.Context(), levers[0]))
 	if teacher.lesson == nil {
 		t.Fatal("the fewest owners for one seed were safe with the others")
 	}
 	mix := func(lesson *bar) (rehearsals int) {
-		s, result := dearSearch(limited+starved), new(Result)
+		s, result := dearSearch(brief+starved), new(Result)
 		s.lesson = lesson
 		if err := s.pullTogether(t.Context(), []lever{mixed}, result, Query{}); err != nil || len(result.Options) != 1 {
 			t.Fatalf("there are %d options: %v", len(result.Options), err)

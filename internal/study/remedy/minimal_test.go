@@ -113,10 +113,10 @@ func TestNoLessCapacityWouldDo(t *testing.T) {
 	t.Parallel()
 	for number := range count(1, 3) {
 		fleet := groups(fmt.Sprintf(`groups:
-  - {name: east, count: %d, site: east, restarts: {at: 115d}}
-  - {name: west, count: %d, site: west, restarts: {at: 115d}}`, 30+11*number, 70-9*number))
+  - {name: east, count: %d, site: east, restarts: {at: 84d}}
+  - {name: west, count: %d, site: west, restarts: {at: 84d}}`, 30+11*number, 70-9*number))
 		planWith := func(east, west int) string {
-			return servicetest.Plan +
+			return strings.Replace(servicetest.Plan, "end: 120d", "end: 85d", 1) +
 				fmt.Sprintf("limits: {users_failing: 1%%}\nsites: [{name: east, udp_per_second: %d}, "+
 					"{name: west, udp_per_second: %d}, {name: idle, udp_per_second: 2}]\n", east, west)
 		}

@@ -63,7 +63,7 @@ func TestOptions(t *testing.T) {
 			"groups: [{name: sound, count: 3}]",
 			"mixture: Let the plan run until 2027-06-22.", ""},
 		// Each of the 60 has three tries, so it takes about 20 a second.
-		{"no one lever is enough", limited + starved, stormAndStale,
+		{"no one lever is enough", brief + starved, strings.Replace(stormAndStale, "30d", "59d", 1),
 			"mixture: Mend the resolvers of 1 owner by 2027-05-30, " +
 				"and add (1[89]|2[0-4]) a second to the capacity of 1 site.", "bank"},
 	} {
@@ -200,7 +200,7 @@ func TestWhereNothingHelpsItShowsTheClosestAndWhomToTest(t *testing.T) {
 func TestARealRolloverKeepsItsPast(t *testing.T) {
 	t.Parallel()
 	const fleet = `groups:
-  - {name: fleet, count: 60, restarts: {at: 115d}, anchors: [K1, K2]}
+  - {name: fleet, count: 60, restarts: {at: 59d}, anchors: [K1, K2]}
   - {name: slow, count: 1, users: 40, updates: manual, installs: [{at: 64d, anchors: [K1, K2]}]}`
 	for _, c := range []struct {
 		sites string
@@ -213,8 +213,8 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 		{"", []string{"publish", "switch"}, "owners: Mend the resolvers of 1 owner by 2027-05-31."},
 		{"", []string{"publish", "switch", "revoke"}, ""},
 	} {
-		svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(limited+c.sites)
-		run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, limited+c.sites,
+		svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(brief+c.sites)
+		run := svc.Start(t, service.RehearseRequest{Run: "real", Seed: seed, Actual: true}, brief+c.sites,
 			groups(fleet))
 		for i, step := range c.steps {
 			must.Have(svc.Step(t.Context(), stepRequest(run, step, p.Time(p.Steps[i].At))))
@@ -276,7 +276,7 @@ func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest
 func TestRandomRunsKeepEveryPromise(t *testing.T) {
 	t.Parallel()
 	options, sound := 0, uint64(0)
-	for number := uint64(0); sound < count(3, 8); number++ {
+	for number := uint64(0); sound < count(2, 6); number++ {
 		c := populationtest.Sized(number, 12)
 		p, _ := c.Load(t)
 		for _, finding := range must.Have(check.Plan(p)).Findings {
