@@ -42,6 +42,9 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 	o.Rough = t.rough
 	o.Goes = t.goes
 	o.OtherSeeds = otherSeeds
+	if t.roomy > 0 {
+		o.OtherSeeds, o.SeedsWithRoom = 0, t.roomy
+	}
 	run, err := s.open(ctx, t)
 	if err != nil {
 		return nil, err

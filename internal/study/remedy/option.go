@@ -47,6 +47,9 @@ type Option struct {
 	// Goes counts the OtherSeeds with which it is a go too.
 	Goes       int `json:"seeds_go"`
 	OtherSeeds int `json:"other_seeds"`
+	// SeedsWithRoom stands in for both where those seeds were too dear to play. It counts the ones, of ten, whose
+	// margins against a root that drops nothing cover what overload takes on the run's own.
+	SeedsWithRoom int `json:"seeds_with_room,omitempty"`
 	// Rough is set if the search ran out of rehearsals, so that a little less may do.
 	Rough bool `json:"rough"`
 

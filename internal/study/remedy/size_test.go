@@ -125,6 +125,21 @@ func TestAnOptionThatWasFoundWithoutOverloadStandsWithIt(t *testing.T) {
 	}
 }
 
+func TestSeedsThatAreTooDearToPlayAreNotCalledGoes(t *testing.T) {
+	t.Parallel()
+	s := newTestSearch(t, fewHours+"sites: [{name: a, udp_per_second: 20}]",
+		groups(pushed+"  - {name: sound, count: 10, users: 1000}\n  - {name: bank, count: 700, validation: off}"))
+	s.allowance, s.dearPlay = fewestRehearsals, 0
+	result := new(Result)
+	if err := s.pullTogether(t.Context(), levers[:1], result, Query{}); err != nil || len(result.Options) != 1 {
+		t.Fatalf("there are %d options: %v", len(result.Options), err)
+	}
+	o := result.Options[0]
+	if o.Goes > 0 || o.SeedsWithRoom < enoughSeeds || !sweep.Strained(o.trial.own) {
+		t.Errorf("%+v", o)
+	}
+}
+
 func TestWhatFailsAnywayIsNotPlayed(t *testing.T) {
 	t.Parallel()
 	s := newTestSearch(t, limited+starved, groups(stormAndStale))

@@ -46,6 +46,8 @@ type search struct {
 
 	// strained is set if a site is short in the run as it is, and onlyOverload if it has no other trouble.
 	strained, onlyOverload bool
+	// dearPlay is the events above which a large population's other seeds may go unplayed.
+	dearPlay int64
 	// hopeful is set while a go against a root that drops nothing passes for one.
 	hopeful bool
 	// oneIn says how small a part of the population screens dates. It is zero if none does.
@@ -76,6 +78,7 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	}
 	s := &search{scratch: scratch, run: run, plan: job.Plan(), planned: job.Plan(), trials: map[inputs]*trial{}}
 	s.reports, s.paid = memo.New[rehearsal, report.Report](math.MaxInt32), map[inputs]bool{}
+	s.dearPlay = 20_000_000
 	s.progress.whole = new(atomic.Int64)
 	if s.plan.Limits == nil {
 		return nil, fault.BadInputf("the plan of run %s has no limits, so nothing can make it a go", run.Name).
@@ -168,6 +171,8 @@ type trial struct {
 	// goes counts the other seeds with which it is a go, once they have been tried. See Option.Rough for rough.
 	goes  int
 	rough bool
+	// roomy is Option.SeedsWithRoom.
+	roomy int
 }
 
 // try judges a change, once only. It returns nil if the change is not allowed or the allowance is spent.

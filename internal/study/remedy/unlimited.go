@@ -37,6 +37,13 @@ func (s *search) playLast(ctx context.Context, l lever) (*trial, error) {
 	}
 	s.show(1, "playing the overload")
 	t, err := s.try(ctx, hope.change)
+	if t.isGo() && s.dear() && effortOf(t.own) > s.dearPlay {
+		t.roomy, err = s.seedsWithRoom(ctx, t, hope)
+		if t.roomy >= enoughSeeds || err != nil {
+			t.rough = hope.rough
+			return t, err
+		}
+	}
 	var others luck
 	if t.isGo() {
 		others, err = s.trySeeds(ctx, t, false)
@@ -48,6 +55,31 @@ func (s *search) playLast(ctx context.Context, l lever) (*trial, error) {
 	}
 	t.goes, t.rough = others.goes(), hope.rough
 	return t, nil
+}
+
+// effortOf is about the events that a rehearsal played, in all its lotteries.
+func effortOf(r report.Report) (events int64) {
+	for _, p := range r.Phases {
+		if p.Played != nil {
+			events = max(events, p.Played.Events*int64(p.Played.Lotteries))
+		}
+	}
+	return events
+}
+
+// seedsWithRoom counts the other seeds whose margins without overload cover what that takes on the run's own.
+func (s *search) seedsWithRoom(ctx context.Context, played, hope *trial) (int, error) {
+	taken := make([]int64, len(played.own.Phases))
+	for i, phase := range played.own.Phases {
+		taken[i] = room(hope.own.Phases[i]) - room(phase)
+	}
+	unlimited := *hope
+	unlimited.plan = sweep.Unlimited(hope.plan)
+	others, err := s.trySeeds(ctx, &unlimited, true)
+	for i := range others {
+		others[i] = cushioned(others[i], taken)
+	}
+	return others.goes(), err
 }
 
 // findStrain sets strained and onlyOverload.

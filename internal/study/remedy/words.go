@@ -61,6 +61,10 @@ func (o *Option) Outcome() string {
 	}
 	text := fmt.Sprintf("It is a go with a margin of %s, and with %d of %d other seeds.",
 		display.Plural(o.Margin, "user"), o.Goes, o.OtherSeeds)
+	if o.SeedsWithRoom > 0 {
+		text = fmt.Sprintf("It is a go with a margin of %s. On %d of %d other seeds there is room for as much "+
+			"overload, but theirs was not played.", display.Plural(o.Margin, "user"), o.SeedsWithRoom, otherSeeds)
+	}
 	if len(o.Asks) > 0 {
 		text += " That rests on promises, each kept on the last day allowed."
 	} else if o.Promised {
