@@ -31,6 +31,7 @@ That passed a random test at 20,000 rows, and at 2 million it did not find all t
 | The replica checks only changed rows, and updates the latest date from them | One row of 200,000, replicas | 2.5 | 0.4 |
 | The leader revises the verdicts | The same, workers and then leader | 4.4 | 0.1 |
 | The census stands if its sample sends the same | One row of 2 million, workers | 11 | 0 |
+| The census is edited | 2% of 2 million, workers | 9.8 | 0.1 |
 | A saved run vouches for its inventory | A second rehearsal of 200,000 rows, the replica that takes it | 1.5 | 0.4 |
 | Deriving reuses its memory | Loading 200,000 rows with signals | 3.4 | 2.3 |
 | Later dates are joined without sorting | Loading 200,000 rows after 730 updates | 5.2 | 3.8 |
@@ -39,3 +40,9 @@ That passed a random test at 20,000 rows, and at 2 million it did not find all t
 A replica first remembered which inventories it had checked. Clients choose any replica, so that helped one write in three.
 
 `GOGC=400` saved 3% to 13% and doubled the command's memory, and was left out. Remembering derived rows by their facts was not built: it would suit a log in which every source appears every day, but real sources come and go.
+
+## What is left
+
+A day of signals from everybody was to take 70, and takes 152. The workers have 96 of that, which is over twice their 42 for the same rows without signals: each row is derived for the census and again for the verdicts, and a resolver with looks is dearer to simulate. The command has 28, and the replicas 23. To get near 70, a look that only confirms a resolver's forecast would have to leave its records alone without a simulation.
+
+From a file, the command spends 18 on reading 2 million rows. Half is parsing the CSV and its cells, and no other part is over a fifth. That was left as it is.
