@@ -35,7 +35,7 @@ These are processor seconds on a busy machine, measured once each.
 
 An index of owners would make one owner's verdicts nearly free, but every update would have to keep it. Opening the chunks is the largest part of what is left.
 
-`observe` watched each resolver through all sealed phases, and a watched resolver cannot use the automaton. It now plays unwatched up to the days of the signals, and stops after them. It also drew the whole inventory once more to find the caches, which took 4.6 of 41 processor seconds. What is left is mostly the replay itself, which a rehearsal pays too. Keeping each resolver's keys by day with its records would avoid that, at a cost to every rehearsal.
+`observe` watched each resolver through all sealed phases, and a watched resolver cannot use the automaton. It now plays unwatched up to the days of the signals, and stops after them. It also drew the whole inventory once more to find the caches, which took 4.6 of 41 processor seconds. At 200,000 fresh rows it now takes 4.4, and at 2 million after 60 updates 103, where the aim was 25. That is mostly the replay itself, which a rehearsal pays too. Keeping each resolver's keys by day with its records would avoid that, at a cost to every rehearsal.
 
 ## Who answers questions
 
