@@ -80,14 +80,13 @@ func verdictsBySeed(t *testing.T, planText, people string, seed uint64) (
 		t.Fatalf("%v\n%s", err, people)
 	}
 	job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, seed))
-	_, shares, err := job.Run(t.Context(), engine.Options{Threads: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
+	// No site here is short. There is one shard, whose blocks come in the order of the phases.
 	records = map[string][]verdict.Record{}
-	for i, phase := range job.Timeline().Phases {
-		records[phase.Step] = must.Have(job.Records(0, must.Have(job.Block(t.Context(), shares, i, 0))))
+	keep := func(_ engine.Key, _ int, block []byte) {
+		records[job.Timeline().Phases[len(records)].Step] = must.Have(job.Records(0, block))
 	}
+	task := job.NewTask(nil, 0)
+	must.Have(job.Compute(t.Context(), task, task.Shards(), engine.Options{Threads: 1, Keep: keep}))
 	for i := range job.Roster().Len() {
 		ids = append(ids, must.Have(job.Roster().ID(i)))
 	}
