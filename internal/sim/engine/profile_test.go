@@ -15,18 +15,20 @@ import (
 //	go test -trimpath -run '^$' -bench Rehearsals -benchtime 1x \
 //		-cpuprofile cmd/rollcall/default.pgo ./internal/sim/engine
 func BenchmarkRehearsals(b *testing.B) {
-	for _, folder := range []string{
-		"examples/halvard", "examples/recurring", "bench/cases/lossy-forwarders", "bench/cases/giant-caches",
-	} {
+	options := engine.Options{Threads: runtime.GOMAXPROCS(0)}
+	jobIn := func(folder string) *engine.Job {
 		p := must.Have(plan.Read("../../../" + folder + "/plan.yaml"))
 		pop := must.Have(population.Read("../../../" + folder + "/population.yaml"))
-		b.Run(p.Name, func(b *testing.B) {
-			for b.Loop() {
-				job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
-				if _, _, err := job.Run(b.Context(), engine.Options{Threads: runtime.GOMAXPROCS(0)}); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
+		return must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
+	}
+	for b.Loop() {
+		if _, _, err := jobIn("examples/halvard").Run(b.Context(), options); err != nil {
+			b.Fatal(err)
+		}
+		// A part of each of these is enough to show the paths that the example seldom takes.
+		for _, name := range []string{"lossy-forwarders", "giant-caches", "many-steps"} {
+			job := jobIn("bench/cases/" + name)
+			must.Have(job.Compute(b.Context(), job.NewTask(nil, 0), engine.Range{To: job.Shards() / 20}, options))
+		}
 	}
 }
