@@ -110,12 +110,15 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [solver](solver.md) | How the shares are solved without following every echo |
 | [needed](needed.md) | How the capacity that a site needs is made enough |
 | [yardstick](yardstick.md) | How the rule's decisions are compared with playing every query |
+| [coasting](coasting.md) | How most resolvers come to play no event at all |
+| [origin](origin.md) | How the time before the start is simulated, and how far back |
 | [many-defeats](many-defeats.md) | What is done for resolvers that overload defeats hundreds of times |
 
 These files still hold, but for one part each.
 
 | File | The part that was replaced | Now in |
 |---|---|---|
+| [lulls](lulls.md) | Outages at any time within a lull, and settling a whole hold-down at once | [coasting](coasting.md) |
 | [skipping](skipping.md) | Each resolver making all its own proofs | [automaton](automaton.md) |
 | [inventories](inventories.md) | A chunk for each shard | [chunks-by-id](chunks-by-id.md) |
 | [remedy](remedy.md) | Mends without a date | [promises](promises.md) |

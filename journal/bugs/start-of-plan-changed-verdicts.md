@@ -1,5 +1,7 @@
 # Moving a plan's start turned failures into a go
 
+Model 5 replaced the fixes below by [one simulation from an origin](../origin.md).
+
 **Found by:** the review of d138f83.
 
 **How it showed.** An install before the start reached the stored state. A mend of the day before had held for ever.

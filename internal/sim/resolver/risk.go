@@ -175,7 +175,8 @@ func (r *Resolver) weighAnswer(answer *UpstreamAnswer, cache int, now int64) (h 
 func (r *Resolver) mayGet(kind offerKind, answer *UpstreamAnswer, got *reply) bool {
 	switch kind { //nolint:exhaustive // Anybody can meet the others.
 	case firstReply, uncheckedSet:
-		return r.disablesChecking() && (!r.profile.AsksWithoutCDFirst || r.forwarding.metError || r.forwarding.mayReject)
+		return r.disablesChecking() &&
+			(!r.profile.AsksWithoutCDFirst || r.forwarding.metError || r.forwarding.mayReject)
 	case repeatedSet:
 		return r.automatic
 	case servfailUnlessCD:

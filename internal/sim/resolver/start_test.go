@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -290,4 +291,24 @@ func TestAKeyOfLongAgoIsLearnedOnlyAfterItsHoldDown(t *testing.T) {
 			t.Errorf("with a hold-down of %s the verdict is %s", holdDown, got)
 		}
 	}
+}
+
+// Outages at random have always gone on, so the first has long since left this client on TCP.
+func TestAnOutageBeforeTheOriginStrandsAClient(t *testing.T) {
+	const people = "groups: [{name: cache, count: 1, offline: [{mean_gap: 100d, for: 20m}]},\n" +
+		"  {name: client, count: 1, software: knot, tcp: false, upstream: cache}]"
+	verdictFrom := func(start int) verdict.Verdict {
+		text := fmt.Sprintf(propertyPlan, date(start), date(2), "{publish: [A], sign: [A]}",
+			"{id: look, at: "+date(1)+"}")
+		ids, records := verdictsOf(t, text, people)
+		return records["look"][slices.Index(ids, "client-1")].Verdict
+	}
+	if early := verdictFrom(-200); early != verdict.Fails {
+		t.Fatalf("after years of outages the verdict is %s", early)
+	}
+	var wrong error
+	if late := verdictFrom(0); late != verdict.Fails {
+		wrong = fmt.Errorf("from a later start the verdict is %s", late)
+	}
+	known.Issue(t, wrong)
 }

@@ -1,0 +1,45 @@
+# One simulation from an origin
+
+## Problem
+
+Up to model 4, a second simulator of 1,608 lines worked out what had happened before the plan's start. Each rule had to be
+written twice, and [three rounds of fixes](bugs/start-of-plan-changed-verdicts.md) still left five known wrong answers.
+Two of them were a false `go`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Go on mending the second simulator | In a trial at 2ef3e40e it differed from an early start in 57 of 120,312 verdicts. |
+| **Simulate from before the earliest date, with draws by the calendar** | In the same trial two origins 100 days apart differed in no verdict. Built in 4291ceb2 and 35edf82a, which removes 1,400 lines net. |
+
+A resolver still needs a cached set and running timers at the origin. A **prelude** plays its last start by the ordinary rules,
+moves each timer on by whole periods, and plays the last fetches.
+
+Loss, random restarts and wrong clocks shift timers for good, so their phases depend on how long they have been simulated.
+A run whose start lies before its first date therefore plays the prelude again just before that date. From there on, every start
+gives the same records.
+
+## What went wrong
+
+The trial said that a far origin costs no time. That held only for resolvers that coast.
+
+| Surprise | Cause | Fix |
+|---|---|---|
+| Plans of a few hours took 20 to over 100 core-seconds | A standby key had `published_since: -1000d`, and lossy resolvers played all those days | A key counts as always published once a year without any date has followed. Four such cases then took 0.8 to 4 core-seconds for their verdicts. |
+| A plan of four hours still took over a minute | 100 days of hourly signing are 2,400 cycles | 1,000 cycles are enough too, if they cover 90 days. |
+| Small sites were played through years of overload | A capacity had no date | It describes the start, unless `changes` dates it earlier. |
+| A false `go` for 20,000 clients that fall back to the root | The prelude gave each a whole TTL, which scattered them | Their copies end with their cache's. |
+
+We did not take 90 quiet days as enough for every zone. With a key 100 days old and a switch next week, the few resolvers that were
+off for most of that time are just what an operator is asking about.
+
+## What is left
+
+Of 20,000 fresh cases of 24 resolvers, from 9000000, one gave another record under a later start (9011675). A Knot without TCP
+failed under both, but began 6,098 seconds apart. The plain scheduler agrees with both runs.
+
+We did not trace it to the end. Its cache has outages by `mean_gap`, and that suggested a gap which a small test confirms: such
+an outage strands the client for good, and those before the origin are not played. Stranding all such clients at the origin would
+close the gap, but would also fail them in every baseline, although their owners would have noticed long ago. Forgetting a stranding
+at the first date would close it too, and hide a failure that was simulated. We chose neither, and the README lists the issue.
