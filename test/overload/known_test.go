@@ -24,3 +24,12 @@ func TestKnownStormsAreNoGo(t *testing.T) {
 		})
 	}
 }
+
+// The census's root has always answered, so it lacks the retries of those whom the real one refused before the start.
+func TestRetriesAfterARefusalInThePastLoadTheFirstPhase(t *testing.T) {
+	c := overTCP(trial{ttl: "2d", end: "2h", sites: "{name: a, tcp_per_second: 0}"}.with(
+		"count: 3, " + static + "software: powerdns, born: -2h"))
+	if compareWithPlain(t, jobOf(t, c, 1)).phases[0].Sites[0].TCP.Dropped == 0 {
+		t.Error("nothing is dropped")
+	}
+}

@@ -35,15 +35,16 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 	j := r.Job
 	c, err := r.count(ctx, nil, 0)
 	switch {
-	case err != nil || !slices.Contains(c.Exact, false):
-	case j.budget == PlayAll:
+	case err != nil:
+	// The census's root has always answered, so it lacks the retries of those who were refused before the first lottery.
+	case j.schedule.RefusedInThePast(), j.budget == PlayAll && slices.Contains(c.Exact, false):
 		for i := range c.ShortFrom {
 			span := j.schedule.SpanOf(i - 1)
 			if from := j.schedule.NextLimit(^uint64(0), span.From); from < span.To {
 				c.ShortFrom[i] = from
 			}
 		}
-	case !census.Everybody(j.roster.Len()):
+	case slices.Contains(c.Exact, false) && !census.Everybody(j.roster.Len()):
 		err = r.lookCloser(ctx, c)
 	}
 	return c, err

@@ -146,6 +146,13 @@ func (s *Schedule) FirstLottery() (first int64) {
 	return max(first, s.Origin)
 }
 
+// RefusedInThePast reports whether any lane has had no capacity at all before the FirstLottery.
+func (s *Schedule) RefusedInThePast() bool {
+	return slices.ContainsFunc(s.regimes, func(g Regime) bool {
+		return g.From < s.FirstLottery() && slices.ContainsFunc(g.Sites, func(site Site) bool { return site.Refuses != 0 })
+	})
+}
+
 // RegimeAt returns that of a second.
 func (s *Schedule) RegimeAt(now int64) *Regime {
 	low := 0
