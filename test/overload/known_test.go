@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -31,5 +32,12 @@ func TestRetriesAfterARefusalInThePastLoadTheFirstPhase(t *testing.T) {
 		"count: 3, " + static + "software: powerdns, born: -2h"))
 	if compareWithPlain(t, jobOf(t, c, 1)).phases[0].Sites[0].TCP.Dropped == 0 {
 		t.Error("nothing is dropped")
+	}
+}
+
+// In each, a client of several caches is brought up to the play by a proof that leaves out what one of them passes on.
+func TestAClientThatIsPlayedAgainSendsAllThatItDid(t *testing.T) {
+	for _, seed := range []uint64{160770, 160850} {
+		compareWithPlain(t, jobOf(t, populationtest.Brief(seed, 40).Flooded(seed).Recent(), seed))
 	}
 }

@@ -122,7 +122,7 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	for doubled := int64(0); ; doubled++ {
 		t.most = t.patience * int(loudness(b)) << max(doubled-1, 0)
 		t.log.Open(scene.Shares, from)
-		t.player.Resolver().Connect(&t.log, relays, from)
+		t.player.Connect(&t.log, relays, from)
 		if err := t.run(); err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 	c, err := r.count(ctx, nil, 0)
 	switch {
 	case err != nil:
-	// The census's root has always answered, so it lacks the retries of those who were refused before the first lottery.
+	// The census's root has always answered, so it lacks the retries of those who were refused in the past.
 	case j.schedule.RefusedInThePast(), j.budget == PlayAll && slices.Contains(c.Exact, false):
 		for i := range c.ShortFrom {
 			span := j.schedule.SpanOf(i - 1)

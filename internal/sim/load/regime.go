@@ -149,7 +149,8 @@ func (s *Schedule) FirstLottery() (first int64) {
 // RefusedInThePast reports whether any lane has had no capacity at all before the FirstLottery.
 func (s *Schedule) RefusedInThePast() bool {
 	return slices.ContainsFunc(s.regimes, func(g Regime) bool {
-		return g.From < s.FirstLottery() && slices.ContainsFunc(g.Sites, func(site Site) bool { return site.Refuses != 0 })
+		return g.From < s.FirstLottery() &&
+			slices.ContainsFunc(g.Sites, func(site Site) bool { return site.Refuses != 0 })
 	})
 }
 

@@ -312,7 +312,7 @@ func (p *part) bring(a *actor) error {
 	}
 	p.left = p.reachOf(a)
 	p.log.Open(p.shares, p.cue.Frontier)
-	r.Connect(&p.log, relays, from)
+	player.Connect(&p.log, relays, from)
 	return err
 }
 
