@@ -1,0 +1,12 @@
+# The play lacked a few queries that the plain scheduler sends
+
+Six of 5,800 random inputs differed from the plain scheduler in their load or their shares. There were three causes.
+
+| Cause | Mend | Test |
+|---|---|---|
+| A series of tries kept the weight of its first, although the site's rate changed and with it what a connection counts as. | The series is cut where the plan changes. | `TestASeriesHoldsConnectionsAsItsTriesWouldOneByOne` |
+| A lane without any capacity refuses queries before the start too, but the census's root answers them. So the play began too late for the retries that they left behind. | Such a plan is played from its start. | `TestRetriesAfterARefusalInThePastLoadTheFirstPhase` |
+| A resolver is brought up to the play without a wire, and kept the proofs that it borrowed on the way. Those leave out the queries that a second cache passes on. | It forgets them when it is connected. | `TestAClientThatIsPlayedAgainSendsAllThatItDid` |
+
+The third needs an automaton that has already learned the edge. It showed only because the test rehearses each input
+twice in one process. The first guess, that following a cache's TTL passes over such queries, was wrong.
