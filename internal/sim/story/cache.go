@@ -113,7 +113,8 @@ var doubts = [...]string{
 		"comes in between, and this program probes at random times.",
 	resolver.StaysOnUDP: "It rejects one root site's key set, and loses the fragments of another's. If it asks them " +
 		"in that order, this program may not try TCP.",
-	resolver.CachedBadData: "The zone's data had bad signatures, and a shared cache may keep those until their TTL ends.",
+	resolver.CachedBadData: "The zone's data had bad signatures, " +
+		"and a shared cache may keep those until their TTL ends.",
 	resolver.BadOffer: "A shared cache may now give it no key set, or one with which it would fail. " +
 		"That depends on when it asks, and on which server answers.",
 }
