@@ -1,10 +1,12 @@
 package overload
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/report"
@@ -73,4 +75,19 @@ func failuresContradicted(t *testing.T, whole, cut rehearsal, phase int) (count 
 		}
 	}
 	return count
+}
+
+func TestTheDaysAfterThePlayHaveTheLoadOfARootThatDropsNothing(t *testing.T) {
+	for _, count := range []int64{2000, 20000} { // The second has a sampled census.
+		c := trial{ttl: "2d", end: "97h", step: "revoke: [K1]", sites: oneSite(100)}.with(fmt.Sprintf(
+			"count: %d, software: flooder, updates: automatic, anchors: [K1, K2], born: {uniform: [61m, 90m]}", count))
+		p := rehearse(t, must.Have(jobOf(t, c, 1).WithBudget(5000))).phases[1]
+		udp, want := p.Sites[0].UDP, count*input.Day/10
+		if p.PlayedUntil.IsZero() || udp.Dropped == 0 {
+			t.Fatalf("the play of %d was to drop queries and then end, but dropped %d", count, udp.Dropped)
+		}
+		if got := udp.Daily[3]; got < want*97/100 || got > want*103/100 {
+			t.Errorf("%d resolvers offer %d queries on the last day, want about %d", count, got, want)
+		}
+	}
 }

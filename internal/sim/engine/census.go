@@ -85,7 +85,7 @@ func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
 			if whole != nil && whole.Exact[phase] {
 				replaceLoad(&gauged.Sites[i], &whole.Sites[phase][i])
 			} else {
-				r.Job.overlayLoad(&gauged.Sites[i], &played.Sites[i], phase, i)
+				r.Job.overlayLoad(&gauged.Sites[i], &played.Sites[i], phase, i, s.Until)
 			}
 		}
 		s.Played[phase] = gauged
@@ -101,13 +101,17 @@ func replaceLoad(counted, whole *report.Site) {
 	}
 }
 
-func (j *Job) overlayLoad(counted, played *report.Site, phase, site int) {
+// overlayLoad takes the site to serve all that it is offered from until, when the play ended.
+func (j *Job) overlayLoad(counted, played *report.Site, phase, site int, until int64) {
 	span := j.schedule.SpanOf(phase)
 	for transport := range keyset.Transports {
 		own := load.LaneOf(counted, transport)
 		*own = load.Overlay(*own, *load.LaneOf(played, transport), func(day int) int64 {
 			from := span.From + int64(day)*input.Day
-			return j.schedule.MostServed(site, transport, keyset.Span{From: from, To: min(from+input.Day, span.To)})
+			to := min(from+input.Day, span.To)
+			end := min(max(until, from), to)
+			unplayed := own.Daily[day] * (to - end) / max(to-from, 1)
+			return j.schedule.MostServed(site, transport, keyset.Span{From: from, To: end}) + unplayed
 		})
 	}
 }
