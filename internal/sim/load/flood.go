@@ -48,6 +48,8 @@ type Stream struct {
 	// Flows holds until the second Until.
 	Flows []Flow
 	Until int64
+	// Earlier holds the draws that Begin made for the seconds before its own.
+	Earlier []Draw
 
 	floods Floods
 	regime *Regime
@@ -57,6 +59,7 @@ type Stream struct {
 
 // Begin replaces the floods from a second on.
 func (s *Stream) Begin(shares *Shares, from int64, floods *Floods) {
+	s.Earlier = s.Earlier[:0]
 	if *floods == (Floods{}) {
 		s.Flows, s.Until = s.Flows[:0], keyset.Never
 		return
@@ -64,7 +67,7 @@ func (s *Stream) Begin(shares *Shares, from int64, floods *Floods) {
 	s.floods = *floods
 	s.enter(shares, from)
 	for s.asking && int64(s.busy.Due) < from {
-		s.draw(shares)
+		s.Earlier = append(s.Earlier, s.draw(shares))
 	}
 	s.spread()
 	s.setUntil()

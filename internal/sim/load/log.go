@@ -83,6 +83,11 @@ func (l *Log) Flood(from int64, floods *Floods) {
 	from = max(from, l.from)
 	l.follow(from)
 	l.stream.Begin(l.shares, from, floods)
+	for _, d := range l.stream.Earlier {
+		if d.Way != 0 && int64(d.At) >= l.from {
+			l.Draws = append(l.Draws, d)
+		}
+	}
 	l.replaceFlows(from, l.stream.Flows)
 	l.Grown(len(l.flows), from)
 }

@@ -180,6 +180,15 @@ func TestSharesAndRecordsEqualThePlainSchedulers(t *testing.T) {
 	}
 }
 
+// A busy resolver that an outage fails floods only if none of its draws since the outage began was won.
+func TestAFloodRestsOnTheDrawsBeforeItBegan(t *testing.T) {
+	const seed = 275
+	p, people := populationtest.Brief(seed, 40).Flooded(seed).Load(t)
+	stage := stageOf(p, people, seed)
+	stage.Threads, stage.Room, stage.Lottery = 3, 1<<18, load.Lottery{Number: 2, Most: true, Candidate: 1}
+	compare(t, stage, seed)
+}
+
 func compare(t *testing.T, stage troupe.Config, seed uint64) *play.Play {
 	t.Helper()
 	root := stage.Root
