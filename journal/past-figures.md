@@ -393,3 +393,34 @@ At 670584b, before the last fixes of the start and of `needed`, in turn with d13
 | `expired-copies` | 37.6, 35.7, 35.2 | 31.4, 34.5, 32.4 |
 | `sensitivity` | 26.6, 26.4, 25.5 | 22.8, 18.8, 20.2 |
 | `backout` | 19.2, 20.3, 19.7 | 20.8, 18.4, 19.3 |
+
+## At 2ef3e40e
+
+The machines had 32 AMD EPYC cores, and each run its own seed. Overload was estimated.
+
+### Beside release d138f83
+
+This table is for commit 200e14d0. The fixes cost `halvard` about a fifth more processor time, and `twenty-million` and `cold-2-cores` nearly half. `remedy` varies too much with the seed to tell here. In [earlier turns](#after-d138f83) it took up to three times as long, because a `go` under overload is played.
+
+| Row | 2ef3e40e | d138f83 | Core-seconds, now and before (median) | GiB, now and before (most) |
+|---|---|---|--:|--:|
+| `halvard` | 2.07, 1.88, 2.14 | 1.89, 1.75, 1.46 | 40, 33 | 1.3, 1.4 |
+| `cold-2-cores`: the same without a cluster, on two cores | 10.6, 10.4, 11.1 | 8.09, 7.37, 7.33 | 21, 14 | 0.2, 0.2 |
+| `recurring` | 5.66, 5.31, 5.79 | 6.21, 5.69, 4.70 | 141, 130 | 2.2, 2.7 |
+| `twenty-million` | 11.2, 10.3, 11.3 | 9.16, 7.81, 6.97 | 311, 213 | 5.2, 5.3 |
+| `remedy`, on `halvard` with limits | 51.8, 41.4, 46.2 | 63.0, 34.9, 63.8 | 1,022, 1,272 | 4.1, 4.6 |
+
+The journal has [earlier timings of the other rows](#after-d138f83).
+
+### Random workloads
+
+The engine was not tuned to the 50 workloads from `random-201`. They ran once each at 9ae64a8, with `-limit 20s`, in three turns of 16 or 17.
+
+| | 2ef3e40e | d138f83 |
+|---|--:|--:|
+| The median wait | 5.4 s | 5.7 s |
+| Finished within 10 s | 28 | 29 |
+| Given up at 20 s | **18** | The same 18 |
+
+The 32 that finished took a median of 1.05 times as long as before, and at worst 1.29 times.
+Without a limit, all 18 ended, on a busy machine. Fifteen took 10 to 65 processor minutes at 052a747, and `random-245` 175 at 8aa6cfe. At 2cf2103, with a budget of 32 GiB, `random-226` took 100 and `random-228` 600. With 8 GiB, `random-226` computes on one thread, and was given up after 130.
