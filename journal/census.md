@@ -30,3 +30,9 @@ Making all three independent of the cut would have meant counting every life. In
 ## Figures in a played phase
 
 The leader knows only the watched seconds, and which those are depends on the sharding. Only seconds with drops are sure to be among them. So a small population gets a second census against the final shares, which equals the plain scheduler's load. A large one gets the drops laid over its first census.
+
+## What is left
+
+One grain for all sites has a price at a small site that is near its capacity. In `nightly`, the first sample puts 303 to 379 TCP queries a second on a site that has 300, and the closer look does not clear it. The play then drops nothing, but takes the wait from 1.6 s to 7. Four times the patience in the closer look did not help. A census of everybody, for only the doubtful phases, has not been tried.
+
+The margin takes a flood to weigh no more than a fetch, although one can send four queries a second. That was found by reading, and no input is known to slip through.

@@ -10,3 +10,8 @@ Six of 5,800 random inputs differed from the plain scheduler in their load or th
 
 The third needs an automaton that has already learned the edge. It showed only because the test rehearses each input
 twice in one process. The first guess, that following a cache's TTL passes over such queries, was wrong.
+
+A fourth showed in one of 800 inputs, when two plays with different losses were compared. A busy resolver's flood lasts
+until one of its draws is won, and those can lie before the second in which it is told. They got no tickets, so a guess
+at their shares was never checked. `TestAFloodRestsOnTheDrawsBeforeItBegan` covers it. The rule is that every share
+which a log has read must leave a ticket.
