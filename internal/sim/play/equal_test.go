@@ -185,7 +185,8 @@ func TestAFloodRestsOnTheDrawsBeforeItBegan(t *testing.T) {
 	const seed = 275
 	p, people := populationtest.Brief(seed, 40).Flooded(seed).Load(t)
 	stage := stageOf(p, people, seed)
-	stage.Threads, stage.Room, stage.Lottery = 3, 1<<18, load.Lottery{Number: 2, Most: true, Candidate: 1}
+	stage.Threads, stage.Room = 3, 1<<18
+	stage.Lottery = load.Lottery{Number: 2, Most: true, Candidate: 1}
 	compare(t, stage, seed)
 }
 
