@@ -46,6 +46,8 @@ type peers struct {
 	probePath string
 	// mixed is set if a refusal may only mean that the node is of another release, so that the next is worth asking.
 	mixed bool
+	// relayed is set if the calls are made for somebody else.
+	relayed bool
 	// patience is how long a call without a deadline waits for the first sign that a node is working on it.
 	patience time.Duration
 	// preferred indexes the node that is asked first.
@@ -141,7 +143,7 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 			e.nodes[n.node].working, e.nodes[n.node].attending = time.Now(), true
 		case !n.probe && e.final(n):
 			e.preferred.Store(int64(max(slices.Index(e.addresses(), e.nodes[n.node].address), 0)))
-			return n.body, n.err
+			return n.body, e.forCaller(n.err)
 		default:
 			failure = fault.Unavailablef("no %s could answer: %w", e.what, n.err).WithFix(fix)
 			e.meetNodes()
@@ -151,6 +153,14 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 			}
 		}
 	}
+}
+
+// forCaller sends a caller on to another replica if this one's own certificate is refused, as after its removal.
+func (p *peers) forCaller(err error) error {
+	if p.relayed && fault.KindOf(err) == fault.Forbidden {
+		return fault.Unavailablef("a %s refused this replica: %s", p.what, err.Error())
+	}
+	return err
 }
 
 // final reports whether a node's answer is the call's.

@@ -109,6 +109,14 @@ func TestACoordinatorOfAnotherModelIsPassedOver(t *testing.T) {
 	}
 }
 
+func TestARemovedReplicaDoesNotHandItsOwnRefusalOn(t *testing.T) {
+	p := serveFakes(t, &fakeNode{probe: healthy, call: failing(fault.New(fault.Forbidden, "replica-2 was revoked"))})
+	p.relayed = true
+	if _, err := p.call(t.Context(), http.MethodPost, "/call", nil); fault.KindOf(err) != fault.Unavailable {
+		t.Errorf("got %v of kind %q, which sends no client to another replica", err, fault.KindOf(err))
+	}
+}
+
 func TestACallIsNotGivenUpBeforeEveryNodeHasHadIt(t *testing.T) {
 	p := serveFakes(t,
 		&fakeNode{probe: healthy, call: failing(fault.Unavailablef("no coordinator could answer"))},

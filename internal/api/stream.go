@@ -32,7 +32,7 @@ func (p *peers) stream(ctx context.Context, w io.Writer, path string, body []byt
 		case p.mixed && (kind == fault.Refused || kind == fault.BadInput || kind == fault.NotFound):
 			refusals++
 		case kind != fault.Unavailable:
-			return err
+			return p.forCaller(err)
 		case out.written == before:
 			drops++
 		}
