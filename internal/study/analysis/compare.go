@@ -18,7 +18,7 @@ type comparison struct {
 	// kept marks the resolvers of the earlier run that the later one has too.
 	kept    []bool
 	diff    *Diff
-	byOwner map[OwnerShift]*OwnerChange
+	byOwner map[ownerKey]*OwnerChange
 }
 
 type phasePair struct {
@@ -30,7 +30,7 @@ type phasePair struct {
 func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (*Diff, error) {
 	c := &comparison{
 		DiffQuery: query, before: before, after: after, kept: make([]bool, before.Job.Roster().Len()),
-		byOwner: map[OwnerShift]*OwnerChange{},
+		byOwner: map[ownerKey]*OwnerChange{},
 		diff:    &Diff{Before: before.Whole.Name, After: after.Whole.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
 	}
 	if err := c.pairPhases(ctx); err != nil {

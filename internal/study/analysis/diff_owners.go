@@ -39,27 +39,36 @@ func (d *shardDiff) noteForOwner(i int, s shift) {
 	}
 }
 
+// ownerKey is an OwnerShift before it is put into words.
+type ownerKey struct {
+	owner    string
+	cause    verdict.Cause
+	repaired bool
+}
+
 func (d *shardDiff) addUpOwners() {
 	for i, first := range d.causes {
-		d.countForOwner(i, Repaired, first.repaired)
-		d.countForOwner(i, Broke, first.broken)
+		if first == (firstCauses{}) {
+			continue
+		}
+		owner := d.shard.Owner(i)
+		d.countForOwner(i, Repaired, ownerKey{owner, first.repaired, true})
+		d.countForOwner(i, Broke, ownerKey{owner, first.broken, false})
 	}
 }
 
-func (d *shardDiff) countForOwner(i int, kind string, cause verdict.Cause) {
-	if cause == verdict.NoCause {
+func (d *shardDiff) countForOwner(i int, kind string, key ownerKey) {
+	if key.cause == verdict.NoCause {
 		return
 	}
-	who := d.run.Describe(d.shard, i)
-	key := OwnerShift{who.Owner, kind, cause.String()}
 	sum := d.byOwner[key]
 	if sum == nil {
-		sum = &OwnerChange{OwnerShift: key, Largest: who}
+		sum = &OwnerChange{OwnerShift: OwnerShift{key.owner, kind, key.cause.String()}}
 		d.byOwner[key], d.diff.Owners = sum, append(d.diff.Owners, sum)
 	}
-	sum.add(who.Users)
-	if who.Users > sum.Largest.Users {
-		sum.Largest = who
+	sum.add(d.usersOf(i))
+	if sum.Resolvers == 1 || d.usersOf(i) > sum.Largest.Users {
+		sum.Largest = d.run.Describe(d.shard, i)
 	}
 }
 

@@ -35,7 +35,7 @@ func (t Trouble) String() string {
 // MarshalText writes the name.
 func (t Trouble) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
-func troubleOf(record verdict.Record) Trouble {
+func troubleOf(record *verdict.Record) Trouble {
 	switch {
 	case record.Verdict == verdict.Fails && (record.FailingAtEnd || record.SecondsFailing >= longOutage):
 		return Broken
@@ -86,39 +86,77 @@ func completePhases(ctx context.Context, run *records.Run, step string) ([]*reco
 // recordRoom lends out room for a shard's records in every phase, which is megabytes in a long plan.
 var recordRoom = sync.Pool{New: func() any { return new([plan.MaxSteps + 1][]verdict.Record) }}
 
-// findTroubles returns a finding for each of a shard's resolvers that has any trouble, or is unknown.
-// It leaves to identify whose they are.
-func findTroubles(run *records.Run, phases []*records.Phase, number int) ([]Finding, error) {
-	var err error
-	byPhase := recordRoom.Get().(*[plan.MaxSteps + 1][]verdict.Record)
-	defer recordRoom.Put(byPhase)
+// shardLives holds a shard's records in some phases, until it is released.
+type shardLives struct {
+	run     *records.Run
+	phases  []*records.Phase
+	byPhase *[plan.MaxSteps + 1][]verdict.Record
+	// first is the index of the shard's first resolver.
+	first, length int
+	// life is room for one resolver's records.
+	life []verdict.Record
+}
+
+func readLives(run *records.Run, phases []*records.Phase, number int) (_ *shardLives, err error) {
+	first, end := run.Span(number)
+	l := &shardLives{
+		run: run, phases: phases, first: first, length: end - first, life: make([]verdict.Record, len(phases)),
+		byPhase: recordRoom.Get().(*[plan.MaxSteps + 1][]verdict.Record),
+	}
 	for k, phase := range phases {
-		byPhase[k], err = phase.RecordsOf(byPhase[k], number)
+		l.byPhase[k], err = phase.RecordsOf(l.byPhase[k], number)
 		if err != nil {
 			return nil, err
 		}
 	}
-	var findings []Finding
-	first, end := run.Span(number)
-	life := make([]verdict.Record, len(phases))
 	last, t := len(phases)-1, run.Job.Timeline()
 	stolen := t.Phases[t.PhaseAt(phases[last].End()-1)].Stolen
-	for i := range end - first {
-		if r := &byPhase[last][i]; r.Trusts&stolen != 0 && !r.AtRisk() {
+	for i := 0; i < l.length && stolen != 0; i++ {
+		if r := &l.byPhase[last][i]; r.Trusts&stolen != 0 && !r.AtRisk() {
 			r.Risk = verdict.StolenKey
 		}
-		sound := true
-		for k := range life {
-			sound = sound && byPhase[k][i].Verdict == verdict.Validates && byPhase[k][i].Risk == verdict.NoCause
-		}
-		if sound {
-			continue
-		}
-		for k := range life {
-			life[k] = byPhase[k][i]
-		}
-		if worst := worstTrouble(phases, life); worst != noTrouble {
-			findings = append(findings, newFinding(run, phases, first+i, life, worst))
+	}
+	return l, nil
+}
+
+func (l *shardLives) release() { recordRoom.Put(l.byPhase) }
+
+// trouble returns the worst of the resolver at a position. If it has any, life then holds its records.
+func (l *shardLives) trouble(i int) Trouble {
+	sound := true
+	for k := range l.life {
+		r := &l.byPhase[k][i]
+		sound = sound && r.Verdict == verdict.Validates && r.Risk == verdict.NoCause
+	}
+	if sound {
+		return noTrouble
+	}
+	for k := range l.life {
+		l.life[k] = l.byPhase[k][i]
+	}
+	return worstTrouble(l.phases, l.life)
+}
+
+// finding leaves out whose the resolver is.
+func (l *shardLives) finding(i int) Finding {
+	worst := l.trouble(i)
+	if worst == noTrouble {
+		return Finding{}
+	}
+	return newFinding(l.run, l.phases, l.first+i, l.life, worst)
+}
+
+// findTroubles appends a finding for each of a shard's resolvers that has any trouble, or is unknown.
+// It leaves to identify whose they are.
+func findTroubles(findings []Finding, run *records.Run, phases []*records.Phase, number int) ([]Finding, error) {
+	lives, err := readLives(run, phases, number)
+	if err != nil {
+		return nil, err
+	}
+	defer lives.release()
+	for i := range lives.length {
+		if worst := lives.trouble(i); worst != noTrouble {
+			findings = append(findings, newFinding(run, phases, lives.first+i, lives.life, worst))
 		}
 	}
 	return findings, nil
@@ -130,7 +168,7 @@ func worstTrouble(phases []*records.Phase, life []verdict.Record) (worst Trouble
 		if life[k].AtRisk() && outcomeShown(phases[k:], life[k:]) {
 			life[k].Risk = verdict.NoCause
 		}
-		worst = max(worst, troubleOf(life[k]))
+		worst = max(worst, troubleOf(&life[k]))
 	}
 	return worst
 }
@@ -148,6 +186,10 @@ func identify(run *records.Run, phases []*records.Phase, number int, findings []
 	shard, err := load(number)
 	for i := 0; i < len(findings) && err == nil; i++ {
 		f := &findings[i]
+		if f.Trouble == Unknown { // It is only counted.
+			f.Users = shard.Users(f.index - shard.First)
+			continue
+		}
 		f.Resolver = run.Describe(shard, f.index-shard.First)
 		if f.failsUpstream() {
 			phase := slices.IndexFunc(phases, func(p *records.Phase) bool { return p.Step == f.Phase })
@@ -197,7 +239,7 @@ func newFinding(run *records.Run, phases []*records.Phase, index int, life []ver
 
 // tellingPhase returns the cause of a resolver's worst trouble, and the position of the record that best shows it.
 func tellingPhase(life []verdict.Record, worst Trouble) (telling int, main verdict.Cause) {
-	first := slices.IndexFunc(life, func(r verdict.Record) bool { return troubleOf(r) == worst })
+	first := slices.IndexFunc(life, func(r verdict.Record) bool { return troubleOf(&r) == worst })
 	switch worst {
 	case AtRisk:
 		return first, life[first].Risk
@@ -211,7 +253,7 @@ func tellingPhase(life []verdict.Record, worst Trouble) (telling int, main verdi
 	for k, r := range life {
 		for cause := range r.Causes() {
 			longer := blame.Seconds(cause) > blame.Seconds(main)
-			if longer || cause == main && main != verdict.NoCause && troubleOf(r) > troubleOf(life[telling]) {
+			if longer || cause == main && main != verdict.NoCause && troubleOf(&r) > troubleOf(&life[telling]) {
 				telling, main = k, cause
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
@@ -164,26 +165,32 @@ func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, er
 	return r.result(), nil
 }
 
-// eachFinding visits those of the wanted shards, in order.
-func (r *ranking) eachFinding(ctx context.Context, wanted func(shard int) bool, visit func(Finding)) error {
+// findingRoom lends out room for a shard's findings.
+var findingRoom = sync.Pool{New: func() any { return new([]Finding) }}
+
+// eachFinding visits those of the wanted shards, in order. The visitor must not keep the pointer.
+func (r *ranking) eachFinding(ctx context.Context, wanted func(shard int) bool, visit func(*Finding)) error {
 	return parallel.InOrder(ctx, r.run.Job.Shards(), func(shard int) (_ parallel.Commit, err error) {
-		var findings []Finding
+		room := findingRoom.Get().(*[]Finding)
+		findings := (*room)[:0]
 		if wanted(shard) {
-			findings, err = findTroubles(r.run, r.phases, shard)
+			findings, err = findTroubles(findings, r.run, r.phases, shard)
 		}
 		if err == nil {
 			err = identify(r.run, r.phases, shard, findings)
 		}
 		return func() error {
-			for _, finding := range findings {
-				visit(finding)
+			for i := range findings {
+				visit(&findings[i])
 			}
+			*room = findings
+			findingRoom.Put(room)
 			return nil
 		}, err
 	})
 }
 
-func (r *ranking) count(f Finding) {
+func (r *ranking) count(f *Finding) {
 	switch {
 	case f.Trouble == Unknown:
 		r.unknown.add(f.Users)
@@ -197,15 +204,15 @@ func (r *ranking) count(f Finding) {
 		o := r.owner(f)
 		o.add(f, f.Trouble, f.harm())
 		if r.Examples == All {
-			o.Findings = append(o.Findings, f)
-		} else {
-			o.Findings = keepTop(o.Findings, f, r.Examples, func(f Finding) int64 { return f.Users })
+			o.Findings = append(o.Findings, *f)
+		} else if r.Examples > 0 {
+			o.Findings = keepTop(o.Findings, *f, r.Examples, func(f Finding) int64 { return f.Users })
 		}
 	}
 }
 
 // countBehind puts the harm to a cache's clients on its owner.
-func (r *ranking) countBehind(cache Finding) {
+func (r *ranking) countBehind(cache *Finding) {
 	wanted := slices.Contains([]string{"", cache.Cause, verdict.UpstreamFailing.String()}, r.Cause)
 	if r.behind[cache.index] == nil || !wanted {
 		return
@@ -219,19 +226,21 @@ func (r *ranking) countBehind(cache Finding) {
 	}
 }
 
-func (r *ranking) owner(f Finding) *Owner {
+func (r *ranking) owner(f *Finding) *Owner {
 	name := f.Owner
 	if r.ByGroup {
 		name = cmp.Or(name, f.Group)
 	}
-	if r.byName[name] == nil {
-		r.byName[name] = &Owner{Name: name, Findings: []Finding{}}
+	o := r.byName[name]
+	if o == nil {
+		o = &Owner{Name: name, Findings: []Finding{}}
+		r.byName[name] = o
 	}
-	return r.byName[name]
+	return o
 }
 
 // add counts some harm for which one of the owner's resolvers answers.
-func (o *Owner) add(f Finding, trouble Trouble, harm Harm) {
+func (o *Owner) add(f *Finding, trouble Trouble, harm Harm) {
 	o.merge(harm)
 	o.finder.see(f, harm.Tally)
 	switch trouble {

@@ -5,8 +5,10 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 )
 
@@ -18,21 +20,30 @@ type SearchQuery struct {
 	Owner string `json:"owner"`
 }
 
-func (q SearchQuery) matches(r records.Resolver) bool {
-	part := strings.ToLower(q.Text)
-	contains := func(text string) bool { return strings.Contains(strings.ToLower(text), part) }
-	return (q.Owner == "" || r.Owner == q.Owner) &&
-		(part == "" || contains(r.ID) || contains(r.Group) || contains(r.Owner))
-}
-
-// closeness is 2 if the text is the whole name of a resolver's owner, 1 if it is that of its group, and otherwise 0.
-func (q SearchQuery) closeness(r records.Resolver) int {
-	if q.Text == "" {
+// closeness is -1 for a resolver that does not match. It is 2 if the text, which must be in lower case, is the whole
+// name of its owner, 1 if it is that of its group, and otherwise 0.
+func (q SearchQuery) closeness(shard *population.Shard, i int, groups []string) int {
+	if q == (SearchQuery{}) {
 		return 0
 	}
-	return slices.IndexFunc([]string{r.Group, r.Owner}, func(name string) bool {
-		return strings.EqualFold(name, q.Text)
-	}) + 1
+	owner := shard.Owner(i)
+	if q.Owner != "" && owner != q.Owner {
+		return -1
+	}
+	owner, group := strings.ToLower(owner), groups[shard.Group(i)]
+	var id [64]byte
+	switch {
+	case q.Text == "":
+		return 0
+	case group == q.Text:
+		return 1
+	case owner == q.Text:
+		return 2
+	case strings.Contains(group, q.Text) || strings.Contains(owner, q.Text) ||
+		strings.Contains(strings.ToLower(string(shard.AppendID(id[:0], i))), q.Text):
+		return 0
+	}
+	return -1
 }
 
 // A hit is a resolver that matches, with all that decides its place in the list.
@@ -43,12 +54,15 @@ type hit struct {
 	finding          *Finding
 }
 
-// firstHits sorts some, and returns up to n of them. Equal ones keep the population's order.
+// compareHits gives the order of the list. Equal ones keep the population's order.
+func compareHits(a, b hit) int {
+	return cmp.Or(b.closeness-a.closeness, int(b.trouble)-int(a.trouble), cmp.Compare(b.users, a.users),
+		a.index-b.index)
+}
+
+// firstHits sorts some, and returns up to n of them.
 func firstHits(hits []hit, n int) []hit {
-	slices.SortFunc(hits, func(a, b hit) int {
-		return cmp.Or(b.closeness-a.closeness, int(b.trouble)-int(a.trouble), cmp.Compare(b.users, a.users),
-			a.index-b.index)
-	})
+	slices.SortFunc(hits, compareHits)
 	return hits[:min(len(hits), n)]
 }
 
@@ -62,58 +76,81 @@ type Matches struct {
 	Findings []Finding `json:"findings"`
 }
 
+// A search is the state of one call to Search. Its Text and groups are in lower case.
+type search struct {
+	SearchQuery
+	run    *records.Run
+	phases []*records.Phase
+	groups []string
+	wanted int
+	// last, once set, is a hit after which none can be among the wanted.
+	last atomic.Pointer[hit]
+}
+
 // Search counts the resolvers that match a query, and lists n of them after skipping some.
 func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n int) (*Matches, error) {
 	phases, err := completePhases(ctx, run, "")
 	if err != nil {
 		return nil, err
 	}
-	result, wanted := &Matches{Run: run.Name, SearchQuery: query}, skip+n
+	s := &search{SearchQuery: query, run: run, phases: phases, wanted: skip + n}
+	s.Text = strings.ToLower(s.Text)
+	for _, group := range run.Job.Roster().Groups() {
+		s.groups = append(s.groups, strings.ToLower(group))
+	}
+	result := &Matches{Run: run.Name, SearchQuery: query}
 	var kept []hit
 	err = parallel.InOrder(ctx, run.Job.Shards(), func(shard int) (parallel.Commit, error) {
-		hits, all, err := query.inShard(run, phases, shard, wanted)
+		hits, all, err := s.inShard(shard)
 		return func() error {
 			result.merge(all)
 			kept = append(kept, hits...)
-			if len(kept)/2 > wanted {
-				kept = firstHits(kept, wanted)
+			if s.wanted > 0 && len(kept)/2 >= s.wanted {
+				kept = firstHits(kept, s.wanted)
+				s.last.Store(new(kept[s.wanted-1]))
 			}
 			return nil
 		}, err
 	})
-	for _, h := range firstHits(kept, wanted)[min(skip, len(kept)):] {
+	kept = firstHits(kept, s.wanted)
+	for _, h := range kept[min(skip, len(kept)):] {
 		result.Findings = append(result.Findings, *h.finding)
 	}
 	return result, err
 }
 
-// inShard counts all that match, and spells out the first n.
-func (q SearchQuery) inShard(run *records.Run, phases []*records.Phase, number, n int) (_ []hit, all Tally, _ error) {
-	shard, err := run.Job.Roster().Listing(number)
+// inShard counts all that match, and spells out those that may be among the wanted.
+func (s *search) inShard(number int) (hits []hit, all Tally, _ error) {
+	shard, err := s.run.Job.Roster().Listing(number)
 	if err != nil {
 		return nil, all, err
 	}
-	var hits []hit
+	last := s.last.Load()
+	canLead := func(h hit) bool { return last == nil || compareHits(h, *last) < 0 }
 	for i := range shard.Len() {
-		if r := run.Describe(shard, i); q.matches(r) {
-			hits = append(hits, hit{closeness: q.closeness(r), index: shard.First + i, users: r.Users})
-			all.add(r.Users)
+		if closeness := s.closeness(shard, i, s.groups); closeness >= 0 {
+			atWorst := hit{closeness: closeness, index: shard.First + i, trouble: Broken, users: shard.Users(i)}
+			all.add(atWorst.users)
+			if canLead(atWorst) {
+				hits = append(hits, atWorst)
+			}
 		}
 	}
 	if len(hits) == 0 {
 		return nil, all, nil
 	}
-	troubled, err := findTroubles(run, phases, number)
-	byIndex := func(h hit, index int) int { return h.index - index }
-	for k := range troubled {
-		if i, matches := slices.BinarySearchFunc(hits, troubled[k].index, byIndex); matches {
-			hits[i].trouble, hits[i].finding = troubled[k].Trouble, &troubled[k]
-		}
+	lives, err := readLives(s.run, s.phases, number)
+	if err != nil {
+		return nil, all, err
 	}
-	hits = firstHits(hits, n)
+	defer lives.release()
+	for i := range hits {
+		hits[i].trouble = lives.trouble(hits[i].index - shard.First)
+	}
+	hits = firstHits(slices.DeleteFunc(hits, func(h hit) bool { return !canLead(h) }), s.wanted)
 	for i, h := range hits {
-		hits[i].finding = new(*cmp.Or(h.finding, &Finding{}))
-		hits[i].finding.Resolver = run.Describe(shard, h.index-shard.First)
+		hits[i].finding = new(lives.finding(h.index - shard.First))
+		hits[i].finding.Resolver = s.run.Describe(shard, h.index-shard.First)
 	}
-	return hits, all, err
+	return hits, all, nil
 }

@@ -21,18 +21,19 @@ type troubleKind struct {
 }
 
 // see counts a finding, which answers for some resolvers: itself, or those behind it.
-func (t *typicalFinder) see(f Finding, answersFor Tally) {
+func (t *typicalFinder) see(f *Finding, answersFor Tally) {
 	magnitude := bits.Len64(uint64(f.SecondsFailing))
-	i := slices.IndexFunc(t.kinds, func(k troubleKind) bool {
-		return k.magnitude == magnitude && k.largest.cause == f.cause
-	})
-	if i < 0 {
-		i, t.kinds = len(t.kinds), append(t.kinds, troubleKind{magnitude: magnitude, largest: f})
+	i := 0
+	for i < len(t.kinds) && (t.kinds[i].magnitude != magnitude || t.kinds[i].largest.cause != f.cause) {
+		i++
+	}
+	if i == len(t.kinds) {
+		t.kinds = append(t.kinds, troubleKind{magnitude: magnitude, largest: *f})
 	}
 	kind := &t.kinds[i]
 	kind.resolvers += answersFor.Resolvers
 	if answersFor.Users > kind.users {
-		kind.largest, kind.users = f, answersFor.Users
+		kind.largest, kind.users = *f, answersFor.Users
 	}
 }
 

@@ -25,7 +25,12 @@ type chunkReader struct {
 	fetched *memo.Memo[*batch, [][]byte]
 }
 
-type batch struct{ hashes []string }
+type batch struct {
+	hashes []string
+	// next is fetched ahead when this one is first read, since most readers go through all in order.
+	next      *batch
+	readAhead sync.Once
+}
 
 func newChunkReader(svc service.Service) *chunkReader {
 	const mostKept = 128
@@ -52,17 +57,27 @@ func (c *chunkReader) load(ctx context.Context, inputs journal.Inputs) (*engine.
 			next.hashes = append(next.hashes, hash)
 		}
 		if len(next.hashes) == chunksPerBatch {
-			next = new(batch)
+			next.next = new(batch)
+			next = next.next
 		}
 	}
 	return jobs.New(p, manifest, jobs.Chunks(ctx, c), inputs.Seed, inputs.Effort)
+}
+
+func (c *chunkReader) fetch(ctx context.Context, b *batch) ([][]byte, error) {
+	return c.fetched.Get(b, func() ([][]byte, error) { return c.service.Blobs(ctx, b.hashes) })
 }
 
 // Blob implements jobs.Blobs.
 func (c *chunkReader) Blob(ctx context.Context, hash string) ([]byte, error) {
 	if found, expected := c.batchOf.Load(hash); expected {
 		b := found.(*batch)
-		blobs, err := c.fetched.Get(b, func() ([][]byte, error) { return c.service.Blobs(ctx, b.hashes) })
+		if b.next != nil && len(b.next.hashes) > 0 {
+			b.readAhead.Do(func() {
+				go func() { _, _ = c.fetch(ctx, b.next) }() // Whoever needs the batch tries again.
+			})
+		}
+		blobs, err := c.fetch(ctx, b)
 		if err != nil {
 			return nil, err
 		}
