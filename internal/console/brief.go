@@ -48,7 +48,7 @@ func (p *pages) brief(ctx context.Context, w http.ResponseWriter, query url.Valu
 // Assumptions lists what the decision rests on, the gravest first, and counts those for which the page has no room.
 func (b brief) Assumptions() []string {
 	const most = 8
-	all := slices.Clone(b.Report.Caveats())
+	all := b.Caveats()
 	if !b.Check.OK {
 		all = slices.Insert(all, 0, "The plan breaks an RFC timing rule.")
 	}

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/report"
 )
 
 // A tab is a page of headless Chromium. Anything that it logs but an error page's status, such as a
@@ -132,6 +134,8 @@ func TestInBrowser(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, tab, *servicetest.Cluster){
 		"from the runs to a story":   fromRunsToStory,
 		"live progress":              liveProgress,
+		"a certain no-go":            certainNoGoIsAnnounced,
+		"a slow replay":              signalsFillIn,
 		"record without script":      recordWithoutScript,
 		"text stays text":            textStaysText,
 		"everything fits":            everythingFits,
@@ -202,6 +206,28 @@ func liveProgress(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	cluster.Compute(t, "live")
 	b.do(chromedp.WaitReady(chromedp.CSS(".banner.bad")))
 	demand(t, "the page", b.text(), "No-go at switch")
+}
+
+// The journal does not move when a no-go becomes certain, so an open page must learn of it from the progress.
+func certainNoGoIsAnnounced(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	register(t, cluster, service.RehearseRequest{Run: "live"}, limited, servicetest.Population)
+	var outlook atomic.Pointer[report.Outlook]
+	address := serve(t, stagedService{Service: cluster, fraction: 0.25, outlook: &outlook})
+	for _, page := range []string{"owners", "run"} {
+		outlook.Store(nil)
+		b.do(chromedp.Navigate(address+page+"?run=live"), chromedp.WaitReady(chromedp.CSS(`progress[value="0.25"]`)))
+		forbid(t, page, b.text(), "is certain")
+		outlook.Store(&report.Outlook{Step: "switch", Reason: "So far 10 users are failing."})
+		b.await("#outlook", "No-go is certain in switch")
+		if text := b.text(); strings.Count(text, "So far 10 users") != 1 || !strings.Contains(text, "Computing") {
+			t.Errorf("%s should give the reason once, beside the progress: %s", page, text)
+		}
+	}
+	b.fits("a certain no-go")
+	outlook.Store(nil)
+	cluster.Compute(t, "live")
+	b.await("#decision", "No-go at switch")
+	forbid(t, "the finished run", b.text(), "is certain")
 }
 
 func recordWithoutScript(t *testing.T, b tab, cluster *servicetest.Cluster) {

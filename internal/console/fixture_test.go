@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,13 +25,13 @@ var stepless, _, _ = strings.Cut(servicetest.Plan, "steps:")
 // serve starts a console for the length of a test, and returns its address.
 func serve(t *testing.T, svc service.Service) string {
 	t.Helper()
-	return serveWithPatience(t, svc, time.Minute)
+	return serveWith(t, svc, Config{Patience: time.Minute})
 }
 
-func serveWithPatience(t *testing.T, svc service.Service, patience time.Duration) string {
+func serveWith(t *testing.T, svc service.Service, cfg Config) string {
 	t.Helper()
 	address, ended := make(chan string), make(chan error, 1)
-	cfg := Config{Patience: patience, Release: "test", Ready: func(a string) error { address <- a; return nil }}
+	cfg.Release, cfg.Ready = "test", func(a string) error { address <- a; return nil }
 	go func() { ended <- Serve(t.Context(), svc, cfg) }()
 	select {
 	case a := <-address:
@@ -129,6 +130,10 @@ type stagedService struct {
 	basis       report.Basis
 	// amend, unless nil, may replace fields of each phase's report.
 	amend func(*report.Phase)
+	// outlook, unless nil, holds a no-go once that is certain.
+	outlook *atomic.Pointer[report.Outlook]
+	// beforeShares, unless nil, is called when resolvers are about to be replayed.
+	beforeShares func()
 	// beforeExplain, unless nil, may fail the request.
 	beforeExplain func(context.Context) error
 }
@@ -142,6 +147,13 @@ func (s stagedService) Explain(ctx context.Context, name, resolver string) (*sto
 	return s.Service.Explain(ctx, name, resolver)
 }
 
+func (s stagedService) Shares(ctx context.Context, name string) ([][]byte, error) {
+	if s.beforeShares != nil {
+		s.beforeShares()
+	}
+	return s.Service.Shares(ctx, name)
+}
+
 func (s stagedService) Ready(context.Context) error { return s.ready }
 
 func (s stagedService) Status(context.Context) (service.Status, error) {
@@ -151,6 +163,9 @@ func (s stagedService) Status(context.Context) (service.Status, error) {
 func (s stagedService) Watch(ctx context.Context, name string, after uint64) (service.Progress, error) {
 	progress, err := s.Service.Watch(ctx, name, after)
 	progress.Fraction = s.fraction
+	if s.outlook != nil {
+		progress.Outlook = s.outlook.Load()
+	}
 	return progress, err
 }
 
@@ -163,6 +178,9 @@ func (s stagedService) Report(ctx context.Context, name string) (report.Report, 
 		r.EarlierModel = "1"
 	}
 	r.Basis = s.basis
+	if s.outlook != nil {
+		r.Outlook = s.outlook.Load()
+	}
 	for i := 0; i < len(r.Phases) && s.earlierRule; i++ {
 		l := r.Phases[i].Limit
 		r.Phases[i].Limit = &report.Limit{At: l.At, UsersAllowed: l.UsersAllowed, UsersFailing: l.UsersFailing}

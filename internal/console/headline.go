@@ -83,6 +83,13 @@ func (v *view) withoutLimits() *headline {
 	return h
 }
 
+// Caveats are the report's, but for a certain no-go, which has a banner on every page.
+func (v *view) Caveats() []string {
+	rest := v.Report
+	rest.Outlook = nil
+	return rest.Caveats()
+}
+
 // Obstacle says why a real rollover's next step needs a reason, and whose approvals. It is empty if it needs neither.
 func (v *view) Obstacle() string {
 	next := v.Run.Saved + 1

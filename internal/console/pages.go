@@ -19,7 +19,6 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
-	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
@@ -41,7 +40,7 @@ type pages struct {
 	diffs    *memo.Memo[diffKey, *analysis.Diff]
 	// comparisons and harms are keyed by the head of a run's journal.
 	harms       *memo.Memo[string, harm]
-	comparisons *memo.Memo[string, *observe.Comparison]
+	comparisons *memo.Memo[string, *replay]
 	// notes has that of a run's first entry, by the version at which it was created.
 	notes    *memo.Memo[uint64, string]
 	searches *searches
@@ -49,11 +48,11 @@ type pages struct {
 
 func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
 	return &pages{
-		cfg, svc, memo.NewShared[string](2*sweep.MaxRehearsals, memo.AsJSON[*plan.Plan]),
+		cfg, keepReads(svc), memo.NewShared[string](2*sweep.MaxRehearsals, memo.AsJSON[*plan.Plan]),
 		// Few are kept of these, which are large and not worth the time that weighing them takes.
 		memo.New[rankingKey, *analysis.Owners](4), memo.New[diffKey, *analysis.Diff](4),
 		memo.New[string, harm](2 * sweep.MaxRehearsals),
-		memo.New[string, *observe.Comparison](4), memo.New[uint64, string](2 * sweep.MaxRehearsals),
+		memo.New[string, *replay](4), memo.New[uint64, string](2 * sweep.MaxRehearsals),
 		&searches{lifetime: ctx, byKey: map[string]*search{}},
 	}
 }
@@ -250,7 +249,7 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 }
 
 func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Values) error {
-	comparison, err := p.compare(ctx, query.Get("run"), query.Get("seed"))
+	comparison, err := p.compare(ctx, query.Get("run"), query.Get("seed"), nil)
 	given := signalsGiven{comparison: comparison}
 	if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.Refused {
 		given.misfit = fault.From(err)

@@ -106,7 +106,7 @@ func storyThatFails(t *testing.T, b tab, cluster *servicetest.Cluster) {
 			}
 			return failure(ctx)
 		}, nodes: oneCoordinator}
-		b.do(chromedp.Navigate(serveWithPatience(t, staged, 500*time.Millisecond) + "resolver?run=first&id=stuck-1"))
+		b.do(chromedp.Navigate(serveWith(t, staged, Config{Patience: 500 * time.Millisecond}) + "resolver?run=first&id=stuck-1"))
 		demand(t, "the failed story", b.text(), want)
 		run(b, chromedp.Evaluate[bool](`!!document.querySelector("main").toggleAttribute("data-refresh", false)`))
 		mend()

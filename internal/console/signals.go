@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"html/template"
 	"net/url"
@@ -9,7 +10,10 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/console/chart"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 )
@@ -22,17 +26,30 @@ type signalsView struct {
 	view *view
 }
 
-// signals is a page of its own, since the first look at a run replays all its resolvers.
+// signals is a page of its own, since the first look at a run replays all its resolvers. It does not wait for that.
 func (p *pages) signals(ctx context.Context, v *view, _ url.Values) (page, error) {
-	comparison, err := p.compare(ctx, v.Run.Name, fmt.Sprint(v.Shown.Seed))
-	if comparison == nil {
+	const moment = 500 * time.Millisecond
+	comparison, err := p.compare(ctx, v.Run.Name, fmt.Sprint(v.Shown.Seed), time.After(moment))
+	switch {
+	case errors.Is(err, errReplaying):
+		return page{Name: "replaying", Refresh: true, Body: v}, nil
+	case comparison == nil:
 		return page{Name: "signals"}, err
 	}
 	return page{Name: "signals", Body: &signalsView{comparison, v}}, nil
 }
 
-// compare returns nil if the console was given no signals.
-func (p *pages) compare(ctx context.Context, name, seed string) (*observe.Comparison, error) {
+// A replay is a comparison in the making, which outlasts the request that began it.
+type replay struct {
+	done   chan struct{}
+	result *observe.Comparison
+	err    error
+}
+
+var errReplaying = errors.New("the resolvers are still being replayed")
+
+// compare returns nil if the console was given no signals, and errReplaying if enough fires first.
+func (p *pages) compare(ctx context.Context, name, seed string, enough <-chan time.Time) (*observe.Comparison, error) {
 	if p.Signals.Log == nil {
 		return nil, nil
 	}
@@ -43,13 +60,35 @@ func (p *pages) compare(ctx context.Context, name, seed string) (*observe.Compar
 	if err != nil {
 		return nil, err
 	}
-	return p.comparisons.Get(run.Head, func() (*observe.Comparison, error) {
-		opened, err := records.Open(ctx, p.svc, run)
-		if err != nil {
-			return nil, err
-		}
-		return observe.Compare(ctx, opened, p.Signals)
-	})
+	r, _ := p.comparisons.Get(run.Head, func() (*replay, error) { return p.startReplay(run), nil })
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-enough:
+		return nil, errReplaying
+	case <-r.done:
+	}
+	if r.err != nil && fault.KindOf(r.err) != fault.BadInput {
+		p.comparisons.Forget(run.Head)
+	}
+	return r.result, r.err
+}
+
+func (p *pages) startReplay(run journal.Run) *replay {
+	r := &replay{done: make(chan struct{})}
+	go func() {
+		defer close(r.done)
+		ctx, cancel := context.WithTimeout(p.searches.lifetime, longestRequest)
+		defer cancel()
+		r.err = parallel.Catch(func() error {
+			opened, err := records.Open(ctx, p.svc, run)
+			if err == nil {
+				r.result, err = observe.Compare(ctx, opened, p.Signals)
+			}
+			return err
+		})
+	}()
+	return r
 }
 
 // Shown returns the contradictions that there is room for.

@@ -2,11 +2,13 @@ package console
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/observe"
@@ -21,10 +23,12 @@ func TestSignalsShowInTheConsoleAndItsRecord(t *testing.T) {
 		t.Fatal(err)
 	}
 	get := func(given observe.Signals, page string) string {
-		response := httptest.NewRecorder()
-		newPages(t.Context(), cluster, Config{Patience: time.Minute, Signals: given}).routes().
-			ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/"+page+"?run=first", nil))
-		return response.Body.String()
+		address := serveWith(t, cluster, Config{Patience: time.Minute, Signals: given})
+		for {
+			if body := ask(t, http.MethodGet, address+page+"?run=first", "").body; !strings.Contains(body, `"replaying"`) {
+				return body
+			}
+		}
 	}
 	for _, page := range []string{"signals", "record"} {
 		demand(t, page, get(observe.Signals{Log: log, Tags: map[string]string{"1": "K1", "2": "K2"}}, page),
@@ -34,4 +38,17 @@ func TestSignalsShowInTheConsoleAndItsRecord(t *testing.T) {
 	demand(t, "without signals", get(observe.Signals{}, "signals"), "rollcall console --signals FILE")
 	demand(t, "unnamed keys", get(observe.Signals{Log: log}, "signals"), "--key 1=K1")
 	demand(t, "a record that they do not fit", get(observe.Signals{Log: log}, "record"), "Timeline", "Left out: ")
+}
+
+func signalsFillIn(t *testing.T, b tab, cluster *servicetest.Cluster) {
+	rehearse(t, cluster, "first", limited, servicetest.Population)
+	log := must.Have(signals.Parse("log", strings.NewReader("2027-05-21 modern-1 1")))
+	proceed := make(chan struct{})
+	address := serveWith(t, stagedService{Service: cluster, beforeShares: func() { <-proceed }}, Config{
+		Patience: time.Minute, Signals: observe.Signals{Log: log, Tags: map[string]string{"1": "K1", "2": "K2"}},
+	})
+	b.do(chromedp.Navigate(address + "signals?run=first"))
+	demand(t, "the page that waits", b.text(), "Replaying")
+	close(proceed)
+	b.await("#signals", "The share that holds K2")
 }
