@@ -34,12 +34,16 @@ The trial said that a far origin costs no time. That held only for resolvers tha
 We did not take 90 quiet days as enough for every zone. With a key 100 days old and a switch next week, the few resolvers that were
 off for most of that time are just what an operator is asking about.
 
-## What is left
+## Outages before the origin
 
-Of 20,000 fresh cases of 24 resolvers, from 9000000, one gave another record under a later start (9011675). A Knot without TCP
-failed under both, but began 6,098 seconds apart. The plain scheduler agrees with both runs.
+Of 20,000 fresh cases of 24 resolvers, from 9000000, one gave another record under a later start (9011675). An outage by `mean_gap`
+had stranded a Knot without TCP between the two origins. That lasts for good, and outages before the origin are not played.
 
-We did not trace it to the end. Its cache has outages by `mean_gap`, and that suggested a gap which a small test confirms: such
-an outage strands the client for good, and those before the origin are not played. Stranding all such clients at the origin would
-close the gap, but would also fail them in every baseline, although their owners would have noticed long ago. Forgetting a stranding
-at the first date would close it too, and hide a failure that was simulated. We chose neither, and the README lists the issue.
+| Option | Result |
+|---|---|
+| Forget a stranding at the first date | It hides a failure that was simulated, and gives a false `go` from any start. |
+| Strand every such client at the origin | Wrong for one that has lost its state since the last outage. |
+| **Let each prelude look at the caches' last outage, which is drawn by the calendar** | Chosen. The first date then gives the same stranding, whatever was simulated before. |
+
+Such a client now fails in every baseline, although its owner would have noticed long ago. But nothing in the model frees it after
+a simulated outage either, and the population says that those have always gone on.

@@ -18,9 +18,10 @@ type history struct {
 	serviceIn []int32
 	rhythms   []rhythm
 	// views sums up the stretches, which most clients then never have to read.
-	views   []viewed
-	lapses  resolver.Lapses
-	renewal resolver.Renewal
+	views    []viewed
+	lapses   resolver.Lapses
+	renewal  resolver.Renewal
+	silences resolver.Silences
 }
 
 // Lapses implements resolver.Upstream.
@@ -28,6 +29,9 @@ func (h *history) Lapses() *resolver.Lapses { return &h.lapses }
 
 // Renewal implements resolver.Upstream.
 func (h *history) Renewal() resolver.Renewal { return h.renewal }
+
+// Silences implements resolver.Upstream.
+func (h *history) Silences() resolver.Silences { return h.silences }
 
 // newHistory has room for each set that the root serves, unless a cache may well miss most, and for a few outages.
 func newHistory(w *resolver.World) *history {

@@ -189,6 +189,7 @@ func (p *Player) CompleteHistory() error {
 	r := &p.r
 	if p.history != nil {
 		p.history.lapses, p.history.renewal = *r.Lapses(), r.Renewal()
+		p.history.silences = r.Silences()
 		return p.history.complete(p.Scene.Root, p.Allocate)
 	}
 	return nil

@@ -93,11 +93,11 @@ func (r *Resolver) beginAgain(now int64) {
 	if r.cache.trouble == verdict.Overload {
 		return
 	}
-	f, was := &r.forwarding, r.forwarding.stranding
+	was := r.forwarding.stranding
 	r.fallDormant(now)
 	r.Wake(now)
-	if was != (stranding{}) {
-		f.stranding = stranding{f.stranded || was.stranded, f.mayBeStranded || was.mayBeStranded}
+	if was != (stranding{}) && r.oldStranding(now) == (stranding{}) { // No outage at random accounts for it.
+		r.forwarding.strand(was)
 		r.Notice(now)
 	}
 }

@@ -51,14 +51,6 @@ type forwarding struct {
 	exposure
 }
 
-// stranding is whether it has come to ask its caches only over TCP, which does not get through (stays_on_tcp).
-// That is sure once one was silent, and a matter of luck once one was slow.
-type stranding struct{ stranded, mayBeStranded bool }
-
-func (r *Resolver) canStrand(cacheLacksTCP bool) bool {
-	return r.profile.StaysOnTCP && (!r.behaviour.TCP || cacheLacksTCP)
-}
-
 // unserved reports whether its users go without answers for want of a cache.
 func (f *forwarding) unserved() bool { return f.cutOff != verdict.NoCause && !f.fallenBack }
 

@@ -24,6 +24,7 @@ func (r *Resolver) playPrelude(until int64) {
 		r.playLastStart(until)
 	}
 	r.Upstreams = around.Upstreams
+	r.forwarding.strand(r.oldStranding(until))
 	r.Notice(until)
 	r.playWithoutRestarts(until)
 	if r.life.on {
@@ -87,7 +88,8 @@ func (r *Resolver) comeUp(now int64, boots bool) {
 // PreludeCue returns that of the first event, unless no stand-in can play the prelude of a dormant resolver.
 func (r *Resolver) PreludeCue(c *Class, until int64) (_ Cue, ok bool) {
 	ok = r.life.on && r.schedules.install == 0 && (until != lastBeforeStart || !r.hasUndatedState()) &&
-		abs(r.lastingError(r.World.earliestStart(until))-int64(c.clockOffset)) <= int64(c.clockDoubt)
+		abs(r.lastingError(r.World.earliestStart(until))-int64(c.clockOffset)) <= int64(c.clockDoubt) &&
+		r.oldStranding(until) == stranding{}
 	if r.restarts.MeanGap > 0 || r.lastBoot(until) > dawn {
 		return lastStarted, ok
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -295,20 +294,29 @@ func TestAKeyOfLongAgoIsLearnedOnlyAfterItsHoldDown(t *testing.T) {
 
 // Outages at random have always gone on, so the first has long since left this client on TCP.
 func TestAnOutageBeforeTheOriginStrandsAClient(t *testing.T) {
-	const people = "groups: [{name: cache, count: 1, offline: [{mean_gap: 100d, for: 20m}]},\n" +
-		"  {name: client, count: 1, software: knot, tcp: false, upstream: cache}]"
-	verdictFrom := func(start int) verdict.Verdict {
-		text := fmt.Sprintf(propertyPlan, date(start), date(2), "{publish: [A], sign: [A]}",
-			"{id: look, at: "+date(1)+"}")
-		ids, records := verdictsOf(t, text, people)
-		return records["look"][slices.Index(ids, "client-1")].Verdict
+	const caches = "groups: [{name: cache, count: 1, offline: [{mean_gap: 100d, for: 20m}]},\n" +
+		"  {name: relay, count: 1, software: dnsmasq, upstream: cache},\n" +
+		"  {name: sound, count: 1}, {name: both, count: 1, upstream: [cache, sound]},\n" +
+		"  {name: client, count: 1, software: knot, "
+	for fields, want := range map[string]verdict.Verdict{
+		"upstream: cache, tcp: false": verdict.Fails,
+		"upstream: relay, tcp: false": verdict.Fails,
+		"upstream: both, tcp: false":  verdict.Unknown,
+		"upstream: cache":             verdict.Validates,
+		"upstream: cache, tcp: false, state: lost, restarts: [{mean_gap: 1h}]": verdict.Validates,
+	} {
+		for _, start := range []int{-200, 0} {
+			text := fmt.Sprintf(propertyPlan, date(start), date(2), "{publish: [A], sign: [A]}",
+				"{id: look, at: "+date(1)+"}")
+			ids, records := verdictsOf(t, text, caches+fields+"}]")
+			if got := records["look"][slices.Index(ids, "client-1")].Verdict; got != want {
+				t.Errorf("%s, from %s: the verdict is %s", fields, date(start), got)
+			}
+		}
 	}
-	if early := verdictFrom(-200); early != verdict.Fails {
-		t.Fatalf("after years of outages the verdict is %s", early)
-	}
-	var wrong error
-	if late := verdictFrom(0); late != verdict.Fails {
-		wrong = fmt.Errorf("from a later start the verdict is %s", late)
-	}
-	known.Issue(t, wrong)
+}
+
+// In this case such an outage fell between the two origins.
+func TestMovingTheStartPastAnOutageAtRandomChangesNoRecord(t *testing.T) {
+	compareStartsOf(t, 9011675, map[verdict.Verdict]int{})
 }

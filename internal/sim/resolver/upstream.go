@@ -16,6 +16,7 @@ type Upstream interface {
 	Answer(now int64, answer *UpstreamAnswer)
 	Lapses() *Lapses
 	Renewal() Renewal
+	Silences() Silences
 }
 
 // Renewal is how a cache keeps its copy fresh while nothing happens.
