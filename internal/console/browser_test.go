@@ -132,7 +132,6 @@ func TestInBrowser(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)
 	for name, test := range map[string]func(*testing.T, tab, *servicetest.Cluster){
-		"from the runs to a story":   fromRunsToStory,
 		"live progress":              liveProgress,
 		"a certain no-go":            certainNoGoIsAnnounced,
 		"a slow replay":              signalsFillIn,
@@ -160,14 +159,8 @@ func TestInBrowser(t *testing.T) {
 		"a breach":                   breachIsDrawnWhole,
 		"an owner's row":             ownersRowAgreesWithItsStory,
 		"an unknown resolver":        unknownIsNotSound,
-		"the deciding seed":          everyPageShowsTheDecidingSeed,
 		"studies on several seeds":   studiesHoldOnEverySeed,
 		"progress on several seeds":  oneBarForAllSeeds,
-		"narrowed owners":            ownersAreNarrowed,
-		"two runs":                   runsAreCompared,
-		"the brief":                  briefIsOnePage,
-		"contrast":                   badgesHaveContrast,
-		"focus":                      listKeepsFocus,
 		"watch and approvals":        watchAndApprovalsAreShown,
 		"a long journal":             longJournalHasPages,
 		"long names":                 longNamesFit,
@@ -183,7 +176,7 @@ func TestInBrowser(t *testing.T) {
 	}
 }
 
-func fromRunsToStory(t *testing.T, b tab, cluster *servicetest.Cluster) {
+func fromRunsToStory(t *testing.T, b tab, cluster service.Service) {
 	rehearse(t, cluster, "first", limited, servicetest.Population)
 	b.do(chromedp.Navigate(serve(t, cluster)))
 	b.follow(chromedp.Click(chromedp.CSS("tbody a")))

@@ -132,16 +132,33 @@ func (c *compareView) Chart() *chart.Chart {
 		}
 	}
 	drawn := chart.New("The users failing in both runs", 200, window, chart.Linear(float64(highest)), timeTicks)
-	isShared := slices.Equal(display.First(c.Sides[0].limits(), 1), display.First(c.Sides[1].limits(), 1))
-	for i, side := range c.Sides {
+	for i := range c.Sides {
 		drawn.Curve([]string{"users", "accent"}[i], chart.Thin(curves[i], 800))
-		for _, l := range display.First(side.limits(), 1) {
-			if label := "limit " + display.Count(l.Users); !isShared {
-				drawn.Rule("limit", float64(l.Users), label+" in "+side.Run.Name)
-			} else if i == 0 {
-				drawn.Rule("limit", float64(l.Users), label)
-			}
+	}
+	c.drawLimits(drawn, highest)
+	return drawn
+}
+
+// drawLimits gives two limits one label where theirs would cover each other.
+func (c *compareView) drawLimits(drawn *chart.Chart, highest int64) {
+	before, after := c.Sides[0].limits(), c.Sides[1].limits()
+	if len(before) > 0 && len(after) > 0 {
+		low, high := min(before[0].Users, after[0].Users), max(before[0].Users, after[0].Users)
+		const labelsInHeight = 8
+		switch {
+		case low == high:
+			drawn.Rule("limit", float64(high), "limit "+display.Count(high))
+			return
+		case high-low < highest/labelsInHeight:
+			drawn.Rule("limit", float64(low), "")
+			drawn.Rule("limit", float64(high),
+				"limits "+display.Count(before[0].Users)+" before, "+display.Count(after[0].Users)+" after")
+			return
 		}
 	}
-	return drawn
+	for _, side := range c.Sides {
+		for _, l := range display.First(side.limits(), 1) {
+			drawn.Rule("limit", float64(l.Users), "limit "+display.Count(l.Users)+" in "+side.Run.Name)
+		}
+	}
 }

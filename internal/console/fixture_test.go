@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -47,7 +48,7 @@ func serveWith(t *testing.T, svc service.Service, cfg Config) string {
 	}
 }
 
-func register(t *testing.T, c *servicetest.Cluster, request service.RehearseRequest, plan, population string) {
+func register(t *testing.T, c service.Service, request service.RehearseRequest, plan, population string) {
 	t.Helper()
 	request.Plan, request.Population = servicetest.Text(plan), servicetest.Text(population)
 	if _, err := c.Rehearse(service.WithActor(t.Context(), "ada"), request); err != nil {
@@ -55,10 +56,23 @@ func register(t *testing.T, c *servicetest.Cluster, request service.RehearseRequ
 	}
 }
 
-func rehearse(t *testing.T, c *servicetest.Cluster, name, plan, population string) journal.Run {
+func rehearse(t *testing.T, c service.Service, name, plan, population string) journal.Run {
 	t.Helper()
 	register(t, c, service.RehearseRequest{Run: name, Seed: 4711}, plan, population)
-	return c.Compute(t, name)
+	return finish(t, c, name)
+}
+
+// finish waits for running nodes to compute a run, or has a cluster without any do so.
+func finish(t *testing.T, svc service.Service, name string) journal.Run {
+	t.Helper()
+	cluster, byHand := svc.(*servicetest.Cluster)
+	if !byHand {
+		return must.Have(service.Await(t.Context(), svc, must.Have(svc.Run(t.Context(), name)), service.Wait{}))
+	}
+	for _, twin := range cluster.Compute(t, name).Seeds {
+		cluster.Compute(t, twin.Run)
+	}
+	return must.Have(cluster.Run(t.Context(), name))
 }
 
 // crowded is the most steps that a plan may have, on 13 sites, after an empty baseline.

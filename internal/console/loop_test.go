@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/remedy"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/report"
 )
 
@@ -24,10 +25,10 @@ func (b tab) textOf(selector string) string {
 }
 
 // Before the switch the bank is only at risk, and the shop's clock is known to be wrong.
-func ownersAreNarrowed(t *testing.T, b tab, cluster *servicetest.Cluster) {
+func ownersAreNarrowed(t *testing.T, b tab, cluster service.Service) {
 	population := servicetest.Population + "  - {name: late, count: 1, owner: shop, clock_offset: 400d}\n"
 	register(t, cluster, service.RehearseRequest{Run: "early", Through: "publish"}, limited, population)
-	cluster.Compute(t, "early")
+	finish(t, cluster, "early")
 	address := serve(t, cluster)
 	b.do(chromedp.Navigate(address + "owners?run=early"))
 	demand(t, "the first by known harm", b.textOf("tbody tr"), "shop 1 resolver 60 0 ")
@@ -46,7 +47,7 @@ func ownersAreNarrowed(t *testing.T, b tab, cluster *servicetest.Cluster) {
 }
 
 // A later switch saves the bank, which installs the key late. The school has stopped tracking keys meanwhile.
-func runsAreCompared(t *testing.T, b tab, cluster *servicetest.Cluster) {
+func runsAreCompared(t *testing.T, b tab, cluster service.Service) {
 	const population = `groups:
   - {name: modern, count: 1, users: 70}
   - {name: slow, count: 30, owner: "<u>bank</u>", updates: manual, installs: {at: 65d, anchors: [K1, K2]}}
@@ -68,8 +69,9 @@ func runsAreCompared(t *testing.T, b tab, cluster *servicetest.Cluster) {
 
 var pdfPage = regexp.MustCompile(`/Type /Page\b`)
 
-func briefIsOnePage(t *testing.T, b tab, cluster *servicetest.Cluster) {
-	whole, scratch := rehearse(t, cluster, "first", limited, servicetest.Population), scratchOn(cluster)
+func briefIsOnePage(t *testing.T, b tab, cluster service.Service) {
+	whole, scratch := rehearse(t, cluster, "first", limited, servicetest.Population), sweep.NewScratch("test")
+	scratch.Service = cluster
 	keep(t, scratch, whole, remedy.Study, must.Have(remedy.Find(t.Context(), scratch, whole, remedy.Query{})))
 	rehearse(t, cluster, "crowded", crowded(), servicetest.Population)
 	var basis report.Basis
@@ -110,7 +112,7 @@ const faintBadges = `{
 	faint;
 }`
 
-func badgesHaveContrast(t *testing.T, b tab, cluster *servicetest.Cluster) {
+func badgesHaveContrast(t *testing.T, b tab, cluster service.Service) {
 	b.do(chromedp.Navigate(serve(t, cluster)))
 	for _, scheme := range []string{"light", "dark"} {
 		must.Have(chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{
@@ -122,7 +124,7 @@ func badgesHaveContrast(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	}
 }
 
-func listKeepsFocus(t *testing.T, b tab, cluster *servicetest.Cluster) {
+func listKeepsFocus(t *testing.T, b tab, cluster service.Service) {
 	rehearse(t, cluster, "first", limited, servicetest.Population)
 	b.do(chromedp.Navigate(serve(t, cluster)), chromedp.Focus(chromedp.CSS("tbody a")))
 	rehearse(t, cluster, "second", limited, servicetest.Population)

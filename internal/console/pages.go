@@ -307,6 +307,9 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query url.Value
 		return err
 	}
 	list := runList{Sweeps: sweepsAmong(runs)}
+	for i, listed := range list.Sweeps {
+		list.Sweeps[i].Settings, _ = p.settingsOf(ctx, listed.Latest) // It may have been deleted since.
+	}
 	for _, run := range slices.Backward(service.ShownAmong(runs)) {
 		if !run.Listed() && !query.Has("all") {
 			list.Hidden++

@@ -26,13 +26,10 @@ const chancyUpdates = "{mix: [{share: 70%, value: automatic}, {share: 30%, value
 
 var chancySeeds = []uint64{1, 2, 3, 5, 7}
 
-func rehearseOnSeeds(t *testing.T, c *servicetest.Cluster, name, plan, population string) journal.Run {
+func rehearseOnSeeds(t *testing.T, c service.Service, name, plan, population string) journal.Run {
 	t.Helper()
 	register(t, c, service.RehearseRequest{Run: name, Seeds: chancySeeds}, plan, population)
-	for _, twin := range c.Compute(t, name).Seeds {
-		c.Compute(t, twin.Run)
-	}
-	return must.Have(c.Run(t.Context(), name))
+	return finish(t, c, name)
 }
 
 func (b tab) click(selector string) {
@@ -42,7 +39,7 @@ func (b tab) click(selector string) {
 }
 
 // With the shop, the first seed is a no-go too, but not the worst.
-func everyPageShowsTheDecidingSeed(t *testing.T, b tab, cluster *servicetest.Cluster) {
+func everyPageShowsTheDecidingSeed(t *testing.T, b tab, cluster service.Service) {
 	address := serve(t, cluster)
 	for name, shop := range map[string]string{
 		"plain": "", "shop": "  - {name: shop, count: 1, owner: Small Shop, users: 9, updates: manual}\n",

@@ -39,11 +39,14 @@ type studyView struct {
 	Run     journal.Run
 	Search  search
 	Refusal error
+	// Limitless is set for a plan that has no limits, and so no go to search for.
+	Limitless bool
 }
 
 func (p *pages) study(kind string) builder {
 	return func(ctx context.Context, v *view, _ url.Values) (page, error) {
 		s := studyView{Search: p.searches.state(studyKey(kind, v.Run)), Refusal: refusalOf(ctx)}
+		s.Limitless = v.Plan.Limits == nil
 		var err error
 		s.Run, s.studies, err = p.studiesOf(ctx, v.Run.Name) // A search may have ended since the view was read.
 		s.draw(v)

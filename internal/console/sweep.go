@@ -106,7 +106,7 @@ func (s *sweepView) group(runs []journal.Run) {
 	}
 }
 
-// describe reads a variant's plan and harm, and the settings that the sweep has noted in its first entry.
+// describe reads a variant's plan, harm and settings.
 func (p *pages) describe(ctx context.Context, v *variant) (err error) {
 	for _, run := range v.Runs {
 		own, err := p.harmOf(ctx, run)
@@ -120,14 +120,19 @@ func (p *pages) describe(ctx context.Context, v *variant) (err error) {
 	if err != nil {
 		return err
 	}
-	v.Settings, err = p.notes.Get(first.Created, func() (string, error) {
-		history, err := p.svc.Journal(ctx, first.Name)
+	v.Settings, err = p.settingsOf(ctx, first)
+	return err
+}
+
+// settingsOf returns what a sweep has noted in the first entry of one of its runs.
+func (p *pages) settingsOf(ctx context.Context, run journal.Run) (string, error) {
+	return p.notes.Get(run.Created, func() (string, error) {
+		history, err := p.svc.Journal(ctx, run.Name)
 		if err != nil {
 			return "", err
 		}
 		return cmp.Or(history.Entries[0].Note, "as planned"), nil
 	})
-	return err
 }
 
 func (s *sweepView) sortByDate() {
@@ -193,6 +198,8 @@ type listedSweep struct {
 	Name   string
 	Runs   int
 	Latest journal.Run
+	// Settings are those of the Latest.
+	Settings string
 }
 
 // sweepsAmong returns the one with the newest run first.

@@ -29,12 +29,20 @@ func TestTheLoopOnRunningNodes(t *testing.T) {
 	t.Parallel()
 	browser := startBrowser(t)
 	for name, test := range map[string]func(*testing.T, tab, service.Service){
-		"move a step":     stepIsMovedAndRehearsed,
-		"a mistake":       mistakeStandsAtItsField,
-		"take a remedy":   remedyIsFoundAndTaken,
-		"size the sites":  sitesAreSized,
-		"a sweep":         sweepIsStartedAndDeleted,
-		"a real rollover": realRolloverIsLeftAlone,
+		"move a step":              stepIsMovedAndRehearsed,
+		"the deciding seed":        everyPageShowsTheDecidingSeed,
+		"narrowed owners":          ownersAreNarrowed,
+		"two runs":                 runsAreCompared,
+		"focus":                    listKeepsFocus,
+		"from the runs to a story": fromRunsToStory,
+		"the brief":                briefIsOnePage,
+		"contrast":                 badgesHaveContrast,
+		"no limits":                limitsAreAskedFor,
+		"a mistake":                mistakeStandsAtItsField,
+		"take a remedy":            remedyIsFoundAndTaken,
+		"size the sites":           sitesAreSized,
+		"a sweep":                  sweepIsStartedAndDeleted,
+		"a real rollover":          realRolloverIsLeftAlone,
 	} {
 		t.Run(name, func(t *testing.T) {
 			home := must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1))
@@ -171,6 +179,7 @@ func sweepIsStartedAndDeleted(t *testing.T, b tab, svc service.Service) {
 	demand(t, "the chart", b.hover(".dot.good", 0.5), "2027-06-20")
 	b.fits("the sweep")
 	b.click(".brand")
+	demand(t, "the sweeps", b.textOf("#sweeps"), "switch=2027-0")
 	b.click("#sweeps a")
 	b.click(`a[href^="delete"]`)
 	demand(t, "the question", b.text(), "sweep and its 4 runs")
@@ -201,6 +210,16 @@ func realRolloverIsLeftAlone(t *testing.T, b tab, svc service.Service) {
 	if after := must.Have(svc.Run(t.Context(), "first")); after.Version != before.Version {
 		t.Errorf("the record was %+v, and is %+v", before, after)
 	}
+}
+
+func limitsAreAskedFor(_ *testing.T, b tab, svc service.Service) {
+	b.openRun(svc, service.RehearseRequest{
+		Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(slowBank),
+	}, "remedy")
+	b.click(".empty a")
+	b.retype("#users_failing", "5%")
+	b.click("#rehearse")
+	b.await("#decision.bad", "No-go at switch")
 }
 
 func sitesAreSized(t *testing.T, b tab, svc service.Service) {
