@@ -18,7 +18,7 @@ import (
 
 // consolePages has the address of each page about the run "ample", without the run.
 var consolePages = []string{
-	"./?", "nodes?", "run?", "run?phase=switch&", "what-if?", "new-sweep?", "remedy?", "size?", "sensitivity?",
+	"?", "nodes?", "run?", "run?phase=switch&", "what-if?", "new-sweep?", "remedy?", "size?", "sensitivity?",
 	"journal?", "owners?", "owners?phase=switch&cause=stale-anchor&", "search?", "search?q=owner-7&",
 	"compare?with=ample-early&", "signals?", "brief?",
 }
@@ -60,7 +60,7 @@ func (c cluster) openPages(ctx context.Context, run string) (slowest figure, _ e
 			return slowest, fmt.Errorf("%s: %w", page, err)
 		}
 		slowest.wait = max(slowest.wait, waits.opened)
-		slowest.note += fmt.Sprintf("\n    %.2fs %s", waits.opened.Seconds(), strings.TrimRight(page, "?&"))
+		slowest.note += fmt.Sprintf("\n    %.2fs %s", waits.opened.Seconds(), "/"+strings.TrimRight(page, "?&"))
 		if waits.filled > waits.opened {
 			slowest.note += fmt.Sprintf(", filled in after %.2fs", waits.filled.Seconds())
 		}
