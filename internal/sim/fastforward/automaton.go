@@ -178,6 +178,16 @@ type fork struct {
 	edge
 }
 
+// forHome returns the fork of those who ask a site first, or else the edge.
+func (e *edge) forHome(site uint8) *edge {
+	for f := e.forks; f != nil; f = f.next {
+		if f.homes>>site&1 == 1 {
+			return &f.edge
+		}
+	}
+	return e
+}
+
 // branches returns the edge's forks, or else the edge.
 func (e *edge) branches() (all []*edge) {
 	if e.forks == nil {

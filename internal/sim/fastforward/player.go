@@ -33,13 +33,15 @@ type Player struct {
 	Allocate memory.Allocator
 	// Steps counts the events and skips that took any work. Of those events, Edges took one of the automaton.
 	Steps, Edges int64
-	// Slips counts the fetches that were made singly, only to draw their lots.
-	Slips int64
+	// Strides counts the events and skips of Runners.
+	Strides int64
 	// Legs counts the lulls through which resolvers have coasted, and Settled those that settled.
 	Legs, Settled int64
 
 	r      resolver.Resolver
 	proofs proofs
+	runner Runner
+	track  resolver.Track
 	place
 	// classes holds those of the automaton classesOf that it has met, and shape is room for locate.
 	classes   map[resolver.Class]*class
@@ -161,11 +163,8 @@ func (p *Player) Run(end int64) error {
 			r.Notice(now)
 			p.findNotice(now)
 		}
-		switch retried := r.Retry(now); {
-		case retried && r.Next() > now:
-			p.show(now)
-		case !retried && !p.follow(now):
-			p.step(now)
+		if !p.race(now) {
+			p.handle(now)
 		}
 		p.Steps++
 		if (p.Steps%stepsPerInterruption == 0 || p.rehearsed > stepsPerInterruption/8) && p.Interrupted != nil {
@@ -178,8 +177,18 @@ func (p *Player) Run(end int64) error {
 	return nil
 }
 
+// handle plays the next event, by an edge if it has one.
+func (p *Player) handle(now int64) {
+	switch retried := p.r.Retry(now); {
+	case retried && p.r.Next() > now:
+		p.show(now)
+	case !retried && !p.follow(now):
+		p.step(now)
+	}
+}
+
 // Work is in steps.
-func (p *Player) Work() int64 { return p.Steps + p.Slips/4 }
+func (p *Player) Work() int64 { return p.Steps + p.Strides/4 }
 
 // Next returns the second of the resolver's next event.
 func (p *Player) Next() int64 { return min(p.r.Next(), p.notice) }

@@ -31,9 +31,12 @@ func (c *connections) overTCP(queries Rate, keeps int64) Rate {
 	return (queries*part + PerSecond - 1) / PerSecond
 }
 
+// Lightens reports whether any query counts for less, of a resolver that leaves each connection open for some seconds.
+func (s *Schedule) Lightens(keeps int64) bool { return keeps < s.longestIdle }
+
 // Holding returns the wire for a resolver that leaves each connection open for some seconds.
 func (s *Schedule) Holding(wire Wire, keeps int64) Wire {
-	if wire == nil || keeps >= s.longestIdle {
+	if wire == nil || !s.Lightens(keeps) {
 		return wire
 	}
 	return &holdingWire{wire, s, keeps}

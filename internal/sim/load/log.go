@@ -48,6 +48,14 @@ func (l *Log) Send(t Tries) {
 	l.Tries = append(l.Tries, t)
 }
 
+// SendOne is Send for a single try.
+func (l *Log) SendOne(t Tries) {
+	if int64(t.First) >= l.from {
+		l.Grown(1, int64(t.First))
+		l.Tries = append(l.Tries, t)
+	}
+}
+
 // prolong joins a series to the tries, if it continues them.
 func (t *Tries) prolong(next Tries) bool {
 	if t.Last+next.Period != next.First || t.Period != next.Period && t.Period != 0 {

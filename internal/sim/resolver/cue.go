@@ -54,9 +54,6 @@ func (c Cue) Event() Event {
 // Usual reports whether the cue is one that may come again and again: a Restart, or the beginning of an Idle fetch.
 func (c Cue) Usual() bool { return c < lost || c == Restarted }
 
-// Late returns the cue that ends a fetch if overload delays it.
-func (c Cue) Late() Cue { return c | late }
-
 // EndsLate reports whether the cue is the end of a fetch whose reply may come from any site.
 func (c Cue) EndsLate() bool { return c%Defeated < Restarted && c%Defeated&stages == late }
 

@@ -34,7 +34,7 @@ func (r *Resolver) ownFloods() load.Floods {
 	case r.floodsUnanswered():
 		f.Home = rateWhenUnanswered(b)
 	case !r.cache.bogus():
-		f.Busy = rateWhenUnanswered(b) - ownTries(p)
+		f.Busy = rateWhenBusy(b)
 	case r.asksInTurn():
 		f.InTurn, f.Turns = min(rateWhenBogus(b), load.MostQueries), uint8(p.TriesWhenBogus)
 	default:
@@ -92,6 +92,11 @@ func ownTries(p *profile.Profile) load.Rate {
 
 func rateWhenUnanswered(b *population.Behaviour) load.Rate {
 	return max(ownTries(b.Profile), rateForClients(b, 1))
+}
+
+// rateWhenBusy is what its users add to those.
+func rateWhenBusy(b *population.Behaviour) load.Rate {
+	return rateWhenUnanswered(b) - ownTries(b.Profile)
 }
 
 // rateWhenBogus is the queries of a resolver that rejects every reply (tries_when_bogus, bogus_ttl).

@@ -156,11 +156,15 @@ func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
 }
 
 func (r *Resolver) firstProbeGap(now, interval int64) int64 {
-	mean := meanInterval(r.profile, interval)
+	return jitteredGap(r.profile, r.key, r.World.Calendar(now-r.lateBy), interval)
+}
+
+func jitteredGap(p *profile.Profile, key draw.Key, date, interval int64) int64 {
+	mean := meanInterval(p, interval)
 	if mean == interval {
 		return interval
 	}
-	return interval - r.key.For(purposeJitter).Below(r.World.Calendar(now-r.lateBy), 2*(interval-mean)+1)
+	return interval - key.For(purposeJitter).Below(date, 2*(interval-mean)+1)
 }
 
 // probeCycle returns the mean gap between probes that get a set with some TTL.

@@ -41,6 +41,7 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	r := s.cast(part)
 	r.takeCue(part.Cue, now)
 	before, failure := r.Timers.Fetch, r.Standing()
+	ran, doubt := r.runs(), r.whyInDoubt()
 	if part.Cue == lastStarted || part.Cue == keptRunning {
 		r.halt()
 		r.comeUp(now, part.Cue == lastStarted)
@@ -66,6 +67,9 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	s.Shows = s.Failure != failure || r.life.on != part.Shape.state.life.on
 	s.Forgets = r.clock.origin != firstOrigin
 	s.changes = s.Next.differences(part.Shape)
+	if ran {
+		s.noteRunning(part.Shape, doubt)
+	}
 	return c, true
 }
 

@@ -242,12 +242,18 @@ func (r *Resolver) drawLot(f *outcome, kind Event, tell telling) (due int64) {
 
 // spareTries returns how many a fetch has. After a drop, those count too that loss took before its first reply.
 func (r *Resolver) spareTries(f *outcome, kind Event) uint8 {
-	loss := r.behaviour.LossPPB
-	if !f.drawn || loss == 0 {
+	if !f.drawn {
 		return f.route.Tries
 	}
-	lost := r.lots(kind).Key(f.began).For(purposeLoss).Geometric(1, max(draw.Billion-loss, 1))
-	return f.route.Tries - uint8(lost%int64(f.route.Tries))
+	return triesAfterDrop(&f.route, r.lots(kind).Key(f.began), r.behaviour.LossPPB)
+}
+
+func triesAfterDrop(route *load.Route, draws draw.Key, lossPPB int64) uint8 {
+	if lossPPB == 0 {
+		return route.Tries
+	}
+	lost := draws.For(purposeLoss).Geometric(1, max(draw.Billion-lossPPB, 1))
+	return route.Tries - uint8(lost%int64(route.Tries))
 }
 
 // These kinds of lots follow those of the fetches.

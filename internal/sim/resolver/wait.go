@@ -3,6 +3,7 @@ package resolver
 import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -33,7 +34,11 @@ func (r *Resolver) probeAtRandom(now int64) {
 		r.wait(Probe, now, gap)
 		return
 	}
-	r.Timers.Fetch[Probe] = Fetch{Due: now + 1 + r.lots(Probe).Key(now).For(purposeWait).Exponential(0, r.probePause)}
+	r.Timers.Fetch[Probe] = Fetch{Due: now + pauseAtRandom(r.lots(Probe), now, r.probePause)}
+}
+
+func pauseAtRandom(lots load.Lots, now, mean int64) int64 {
+	return 1 + lots.Key(now).For(purposeWait).Exponential(0, mean)
 }
 
 func (r *Resolver) lastingGap(kind Event, now int64) int64 {
@@ -45,20 +50,30 @@ func (r *Resolver) wait(kind Event, now, gap int64) {
 	r.Timers.Fetch[kind] = Fetch{Due: int64(r.waits[kind].Due), Stage: Waiting}
 }
 
-func (r *Resolver) lotsOfWait(kind Event) load.Lots {
-	return r.lots([...]Event{lotsOfWait, lotsOfWaitingProbe}[kind])
+func (r *Resolver) lotsOfWait(kind Event) load.Lots { return waitingLots(r.Shares, r.key, kind) }
+
+func waitingLots(s *load.Shares, key draw.Key, kind Event) load.Lots {
+	return s.Lots(key, uint8([...]Event{lotsOfWait, lotsOfWaitingProbe}[kind]))
 }
 
 func (r *Resolver) rateWhileWaiting(kind Event) load.Rate {
+	return waitingRate(r.profile, kind, r.probePause)
+}
+
+func waitingRate(p *profile.Profile, kind Event, probePause int64) load.Rate {
 	if kind == Probe {
-		return load.Rate(r.route.Tries) * load.PerSecond / load.Rate(r.probePause+r.route.Budget())
+		return load.Rate(p.Tries) * load.PerSecond / load.Rate(probePause+int64(p.Tries)*p.TryGap)
 	}
-	return ownTries(r.profile)
+	return ownTries(p)
 }
 
 // rateAnswerable is that of the tries, while a fetch is Waiting, whose replies would not be lost.
 func (r *Resolver) rateAnswerable(kind Event) load.Rate {
-	return max(r.rateWhileWaiting(kind)*load.Rate(draw.Billion-r.behaviour.LossPPB)/draw.Billion, 1)
+	return survivingRate(r.rateWhileWaiting(kind), r.behaviour.LossPPB)
+}
+
+func survivingRate(rate load.Rate, lossPPB int64) load.Rate {
+	return max(rate*load.Rate(draw.Billion-lossPPB)/draw.Billion, 1)
 }
 
 func (r *Resolver) drawWhileWaiting(kind Event, now int64) {
