@@ -98,7 +98,8 @@ func (p *Player) runEvent(u *Runner, cue resolver.Cue, now int64) bool {
 	var way load.Way
 	if e != nil && e.Competed {
 		var until int64
-		switch way, until = t.StraightWay(&u.Runner, now); {
+		way, until = t.StraightWay(&u.Runner, now)
+		switch {
 		case way == 0:
 			return false
 		case !u.Wins(t, e.Rival, way, now):
@@ -149,7 +150,8 @@ func (p *Player) edgeFor(u *Runner, cue resolver.Cue, now int64) (*edge, int64) 
 	found := u.node.edges[cue].Load().at(now)
 	if found == nil {
 		p.node = u.node
-		if found, _ = p.placed(cue, now); found == nil {
+		found, _ = p.placed(cue, now)
+		if found == nil {
 			return nil, now
 		}
 	}

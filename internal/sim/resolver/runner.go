@@ -237,7 +237,8 @@ func (t *Track) StraightWay(u *Runner, now int64) (way load.Way, until int64) {
 	}
 	g := t.regimeAt(now)
 	home := &g.Sites[u.route.Home]
-	if way = u.route.Way(0, home); way&(home.Out|home.Refuses) != 0 {
+	way = u.route.Way(0, home)
+	if way&(home.Out|home.Refuses) != 0 {
 		return 0, now
 	}
 	return way, min(g.To, t.agreed.To)

@@ -101,7 +101,8 @@ func (u *Runner) pursue(t *Track, f *running, draws draw.Key) {
 			weight := uint32(max(f.queries, 1)) * uint32(load.PerSecond)
 			t.log.SendOne(load.Tries{First: int32(f.due), Last: int32(f.due), Weight: weight, Site: f.site, Way: reached})
 		}
-		if f.pending = f.way&(asked.Out|asked.Refuses) == 0; f.pending {
+		f.pending = f.way&(asked.Out|asked.Refuses) == 0
+		if f.pending {
 			return
 		}
 		if f.way&asked.Out == 0 {
