@@ -105,6 +105,14 @@ func (d *drawing) seenBefore(b *Behaviour, imaged bool) {
 		}
 	}
 	if len(b.SeenBefore) > 1 {
-		slices.SortStableFunc(b.SeenBefore, func(x, y Observation) int { return cmp.Compare(x.At, y.At) })
+		slices.SortStableFunc(b.SeenBefore, func(x, y Observation) int { return cmp.Compare(x.rank(), y.rank()) })
 	}
+}
+
+// rank puts one without a date just before those that are dated at the plan's start, since they outrank it.
+func (o Observation) rank() int64 {
+	if o.Observed {
+		return 2 * o.At
+	}
+	return 2*o.At - 1
 }
