@@ -16,9 +16,14 @@ const Crowd = 6000
 // Brief returns a case whose whole rollover takes days, with timers to match. Even the plain
 // scheduler takes thousands of its resolvers a second. Nearly all durations are multiples of
 // one tick, so that unrelated timers meet, and chains of forwarders are up to five deep.
-func Brief(seed uint64, resolvers int) Case {
+func Brief(seed uint64, resolvers int) Case { return brief(seed, resolvers, false) }
+
+// Watched is Brief with resolvers that are observed again and again, as those of a real rollover are.
+func Watched(seed uint64, resolvers int) Case { return brief(seed, resolvers, true) }
+
+func brief(seed uint64, resolvers int, watched bool) Case {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 8145)), resolvers: resolvers, rsaGap: seed%16 == 15}
-	g.aside = asideOf(seed)
+	g.aside, g.watched = asideOf(seed), watched
 	g.tick = pick(g, 10*minute, 30*minute, hour, hour, 3*hour, 1001)
 	g.ttl, g.end = g.ticks(1, 2, 3, 4, 6, 8, 12, 24), g.ticks(60, 120, 240)
 	if resolvers >= Crowd {
@@ -226,7 +231,40 @@ func (g *generator) briefBehaviour(oddness int) map[string]string {
 		{"max_ttl", 8, g.oneOf("0s", g.span(1, 3))},
 	})
 	g.narrowPath(fields)
+	if g.watched && g.chance(85) {
+		g.watch(fields)
+	}
 	return fields
+}
+
+// watch gives a behaviour a series of observations, of which most are like the one before.
+func (g *generator) watch(fields map[string]string) {
+	anchors, learned := "[K1]", pick(g, "", "[{key: K1}]")
+	next := func() {
+		if g.chance(20) {
+			anchors = g.anchors()
+		}
+		if g.chance(40) {
+			learned = pick(g, "", "[{key: K1}]", "[{key: K1}, {key: K2}]", "[{key: K1}, {key: K2}]", "[{key: K2}]",
+				"[{key: K1}, {key: K2, pending_since: "+g.time()+"}]")
+		}
+	}
+	date := func() string {
+		return pick(g, g.drawnTime(), "{uniform: [0s, "+input.FormatDuration(g.end)+"]}")
+	}
+	fields["seen_before"] = g.some(5, func() string {
+		defer next()
+		entry := "{anchors: " + anchors + g.maybe(92, "at", date())
+		if learned != "" {
+			entry += ", learned: " + learned
+		}
+		return entry + "}"
+	})
+	fields["observed_at"], fields["anchors"] = pick(g, date(), input.FormatDuration(g.end-g.ticks(0, 1, 20))), anchors
+	fields["learned"] = learned
+	if learned == "" {
+		delete(fields, "learned")
+	}
 }
 
 func (g *generator) briefSchedule() string {

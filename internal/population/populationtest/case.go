@@ -90,6 +90,8 @@ type generator struct {
 	rsaGap bool
 	// unusual is set if the case may have more keys and sites than most, and values that few users write.
 	unusual bool
+	// watched is set if most resolvers are observed, and many times.
+	watched bool
 
 	// tick is zero unless the case is brief.
 	end, ttl, tick int64

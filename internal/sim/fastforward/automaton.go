@@ -56,6 +56,8 @@ type class struct {
 	usual, dormant usualNodes
 	// images holds one more than the anchors of each install that has a turn.
 	images [mostImages]atomic.Uint64
+	// sights holds those that have a turn.
+	sights [mostSights]atomic.Pointer[resolver.Sight]
 
 	mutex        sync.Mutex
 	nodes, lulls int

@@ -48,7 +48,7 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 
 // canForget reports whether the resolver can begin again after a leg, whose lull then stands for one more second.
 func (p *Player) canForget(last *leg) bool {
-	return last.lull.forgettable && p.course.agenda.Next() > last.To &&
+	return last.lull.forgettable && p.course.next() > last.To &&
 		p.firstOpenRecord(last.lull, keyset.Span{From: last.To, To: last.To + 1}) == keyset.Never
 }
 

@@ -19,6 +19,9 @@ type leg struct {
 // A course is what a Player knows of its resolver, besides its lull, while it looks ahead.
 type course struct {
 	agenda resolver.Agenda
+	looks  resolver.Looks
+	// then is the observation that it awaits after the last that it has passed.
+	then resolver.Sight
 	// overdue is the time in which the running timers of its anchors run out.
 	overdue keyset.Span
 	// timesKnown is set while its anchors have the times with which it began to coast, as far as any rule reads them.
@@ -32,6 +35,9 @@ type course struct {
 	open  bool
 }
 
+// next returns the second of the next turn that is the resolver's own.
+func (k *course) next() int64 { return min(k.agenda.Next(), k.looks.Next()) }
+
 // mostLegs bounds the memory of one look ahead, and the time until the next interruption.
 const mostLegs = 1 << 14
 
@@ -42,12 +48,16 @@ func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 	r := &p.r
 	p.legs = p.legs[:0]
 	p.course = course{agenda: r.Agenda(), overdue: r.Deadlines(span.From), timesKnown: true, fetchedBy: r.FetchedBy()}
+	p.course.looks = r.Looks()
 	readers, notice := p.readers, p.notice
 	for now := span.From; now < span.To && next != noTurn && len(p.legs) < mostLegs; {
 		c, until := p.cross(in, next, now)
-		until = min(until, p.notice, p.course.agenda.Next(), span.To)
+		until = min(until, p.notice, p.course.next(), span.To)
 		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: until}) {
 			break
+		}
+		if next >= looked && next < started {
+			p.Looks++
 		}
 		last := &p.legs[len(p.legs)-1]
 		in, now = last.lull, last.To
@@ -175,6 +185,8 @@ func (p *Player) turnAt(now int64, in *lull) turn {
 		p.findNotice(now)
 	}
 	switch {
+	case now == k.looks.Next():
+		return p.lookTurn(now)
 	case now == k.agenda.Next():
 		return p.scheduledTurn(now, in)
 	case isNoticed:
@@ -186,6 +198,17 @@ func (p *Player) turnAt(now int64, in *lull) turn {
 		return haveRunOut
 	}
 	return onward
+}
+
+// lookTurn returns that of an observation, which stops all timers of the anchors.
+func (p *Player) lookTurn(now int64) turn {
+	k := &p.course
+	then, ok := p.r.PassLook(&k.looks)
+	if !ok || now == k.agenda.Next() {
+		return noTurn
+	}
+	k.then, k.overdue = then, noTimer
+	return p.class.lookBefore(then)
 }
 
 func (p *Player) scheduledTurn(now int64, in *lull) turn {

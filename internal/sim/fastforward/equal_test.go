@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -59,6 +60,26 @@ func TestCoastingToTheFirstDateKeepsTheRecordBeforeIt(t *testing.T) {
 	}
 }
 
+func TestCoastingThroughObservationsChangesNothing(t *testing.T) {
+	var looks atomic.Int64
+	parallel.For(int(*cases/2), func(n int) {
+		seed := *firstCase + uint64(n)
+		c := populationtest.Watched(seed, []int{12, 36}[seed/2%2]).Recent()
+		if seed%5 == 0 {
+			c = c.Flooded(seed)
+		}
+		work, err := compare(t, c, seed)
+		if err != nil {
+			t.Errorf("case %d: %v\n%s", seed, err, c.Plan)
+		}
+		looks.Add(work.looks)
+	})
+	t.Logf("%d observations were turns", looks.Load())
+	if *cases >= 100 && looks.Load() < int64(*cases) {
+		t.Error("too few for this test to mean anything")
+	}
+}
+
 // Every resolver of every case is compared to the plan's end: its records, and each time that it fails.
 func TestSkippingChangesNothing(t *testing.T) {
 	var taken, stepped, played, followed, reached, legs, settled, defeats atomic.Int64
@@ -94,8 +115,8 @@ func TestSkippingChangesNothing(t *testing.T) {
 	}
 }
 
-// work is the events of the plain scheduler, the players' Steps, Edges, Legs and Settled, and the failures of overload.
-type work struct{ events, steps, edges, legs, settled, defeats int64 }
+// work is the events of the plain scheduler, the players' Steps, counts, and the failures of overload.
+type work struct{ events, steps, edges, legs, settled, looks, defeats int64 }
 
 func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
@@ -141,7 +162,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	}
 	return work{
 		want.Events, judge.Steps, judge.Edges,
-		coasting.Legs, coasting.Settled, w.defeats,
+		coasting.Legs, coasting.Settled, coasting.Looks, w.defeats,
 	}, err
 }
 
@@ -152,4 +173,12 @@ func defeatsIn(account *resolver.Account) (defeats int64) {
 		}
 	}
 	return defeats
+}
+
+// One of these resolvers lists a state without a date after an observation of the plan's first second.
+func TestAnObservationAtTheStartOutranksOneWithoutADate(t *testing.T) {
+	const seed = 2073
+	if _, err := compare(t, populationtest.Watched(seed, 12).Recent(), seed); err != nil {
+		t.Error(err)
+	}
 }

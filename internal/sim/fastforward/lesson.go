@@ -85,6 +85,7 @@ func (p *Player) playForAll(cue resolver.Cue, now int64, theseSets bool) (e edge
 func (p *Player) part(cue resolver.Cue) *resolver.Part {
 	return &resolver.Part{
 		World: p.Scene.World, Upstreams: p.r.Upstreams, Class: &p.class.Class, Shape: &p.node.shape, Cue: cue,
+		Then: p.course.then,
 	}
 }
 

@@ -53,15 +53,30 @@ const (
 	// The anchors' timers run out between these two.
 	mayRunOut
 	haveRunOut
+	// looked is an observation. It comes again for each Sight that may be awaited afterwards.
+	looked
 	// These two come again for each image that may be installed just before.
-	started
-	switchedOff
+	started     = looked + mostSights
+	switchedOff = started + 1
 
 	turns  = switchedOff + 1 + 2*mostImages
 	noTurn = turns
 
-	mostImages = 6
+	mostImages, mostSights = 6, 12
 )
+
+// lookBefore returns the turn of an observation, after which another is awaited or none is.
+func (c *class) lookBefore(then resolver.Sight) turn {
+	for i := range c.sights {
+		if c.sights[i].Load() == nil {
+			c.sights[i].CompareAndSwap(nil, new(then))
+		}
+		if *c.sights[i].Load() == then {
+			return looked + turn(i)
+		}
+	}
+	return noTurn
+}
 
 // withImage returns the turn that is like started or switchedOff, after an install.
 func (c *class) withImage(t turn, anchors keyset.Keys) turn {

@@ -35,8 +35,9 @@ type Player struct {
 	Steps, Edges int64
 	// Strides counts the events and skips of Runners.
 	Strides int64
-	// Legs counts the lulls through which resolvers have coasted, and Settled those that settled.
-	Legs, Settled int64
+	// Legs counts the lulls through which resolvers have coasted, Settled those that settled, and Looks
+	// those that an observation began.
+	Legs, Settled, Looks int64
 
 	r      resolver.Resolver
 	proofs proofs

@@ -64,7 +64,7 @@ func (p *Player) findLull(from *lull, t turn, now int64) placed {
 
 // enter takes the members of the last lull through a turn.
 func (s *search) enter(t turn) (ok bool) {
-	if t == mayRunOut || t == haveRunOut {
+	if t >= mayRunOut && t < started {
 		s.aging = t == mayRunOut
 	}
 	if t >= started {
@@ -78,6 +78,8 @@ func (s *search) enter(t turn) (ok bool) {
 			ok = s.enterBy(m, resolver.Noticed)
 		case t >= started:
 			ok = s.enterOnSchedule(m, t)
+		case t >= looked:
+			ok = s.enterByLook(m)
 		default:
 			ok = s.reach(m)
 		}
@@ -105,8 +107,15 @@ func (s *search) enterOnSchedule(m member, t turn) (ok bool) {
 	return m.node != nil && s.enterBy(m, cue)
 }
 
-func (s *search) enterBy(m member, cue resolver.Cue) (ok bool) {
-	return s.take(m, cue, func(_ member, e *edge) { s.entries = append(s.entries, e) })
+func (s *search) enterBy(m member, cue resolver.Cue) (ok bool) { return s.take(m, cue, s.noteEntry) }
+
+func (s *search) noteEntry(_ member, e *edge) { s.entries = append(s.entries, e) }
+
+// enterByLook keeps no edge for the member, since it would need one for each Sight.
+func (s *search) enterByLook(m member) (ok bool) {
+	s.node = m.node
+	e, until := s.playForAll(m.LookCue(), s.now, false)
+	return s.follow(m, &placed{from: s.now, until: until, edge: &e}, s.noteEntry)
 }
 
 // complete adds all that the members can come to.
@@ -143,6 +152,11 @@ func (s *search) age(i int) (ok bool) {
 func (s *search) take(from member, cue resolver.Cue, taken func(to member, by *edge)) (ok bool) {
 	s.node = from.node
 	found, _ := s.placed(cue, s.now)
+	return s.follow(from, found, taken)
+}
+
+// follow is take, given the edge.
+func (s *search) follow(from member, found *placed, taken func(to member, by *edge)) (ok bool) {
 	s.narrow(found)
 	if found == nil {
 		return false

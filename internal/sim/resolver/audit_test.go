@@ -20,6 +20,9 @@ func TestAStandInDoesWhatTheRulesDo(t *testing.T) {
 	for seed := range *resolver.StandInCases {
 		var audit resolver.Audit
 		c := populationtest.Brief(seed+1, 12).Recent()
+		if seed%4 == 1 {
+			c = populationtest.Watched(seed+1, 12).Recent()
+		}
 		if seed%3 == 0 {
 			c = c.Flooded(seed)
 		}

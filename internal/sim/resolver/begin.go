@@ -50,8 +50,8 @@ func (r *Resolver) Wake(now int64) {
 
 // applyOldDates does what has no date or is older than keyset.MaxPast, in order and with no fetch in between.
 func (r *Resolver) applyOldDates(until int64) {
-	for now := keyset.Always; now <= until; now = min(r.evidence.next, r.schedules.next, r.nextMend()) {
-		if now >= r.evidence.next {
+	for now := keyset.Always; now <= until; now = min(r.looks.next, r.schedules.next, r.nextMend()) {
+		if now >= r.looks.next {
 			r.passObservation(now)
 		}
 		r.advanceSchedules(now)

@@ -84,6 +84,14 @@ func (t Timing) FetchCues() (cues []Cue) {
 	return cues
 }
 
+// LookCue returns that of an observation. Nobody can Follow its Effect, since that only bounds the timers.
+func (t Timing) LookCue() Cue {
+	if t.Set[Probe] {
+		return looked
+	}
+	return lookedUnprobed
+}
+
 // StartsLike reports whether two events that lead to the same Shape are starts, and set the same timers and times.
 func (e *Effect) StartsLike(other *Effect) bool {
 	return e.started && other.started && e.Dating == other.Dating && e.Forgets == other.Forgets &&
@@ -120,7 +128,7 @@ func (c *Class) Runs(s *Shape, d rfc5011.Dating) (shortest, longest int64) {
 // IgnoresOldTimes reports whether its members never read when a key without a timer came to its state.
 func (c *Class) IgnoresOldTimes() bool { return !c.setsClock && !c.mended }
 
-// Routine returns until when the only Life events of a resolver with some Shape are notices and those of its Agenda.
+// Routine returns until when the only Life events of a resolver with some Shape are notices, its Agenda and its Looks.
 func (r *Resolver) Routine(now int64, s *Shape) int64 {
 	return min(r.due.unscheduled, r.nextDate(now, s))
 }
@@ -178,8 +186,12 @@ func (r *Resolver) Land(start population.RestartCursor, s *Shape) {
 		r.Advance(&r.schedules, now)
 		r.Timers.Halt = r.schedules.next
 	}
-	r.setLife(r.due.unscheduled)
 	r.assume(s, everywhere)
+	for now >= r.looks.next {
+		r.PassLook(&r.looks)
+		r.automatic = r.followsRFC5011()
+	}
+	r.setLife(r.due.unscheduled)
 	r.Timers.Restart = start
 	r.Record(now)
 }

@@ -32,6 +32,9 @@ const (
 	// A prelude begins with one of these. No edge is kept for them.
 	lastStarted
 	keptRunning
+	// These are an observation, with and without a probe due. They only lead from lull to lull.
+	looked
+	lookedUnprobed
 
 	// Defeated is added to a cue if overload defeats the fetch that it leads to.
 	Defeated
@@ -125,7 +128,7 @@ func (r *Resolver) fruitless() bool {
 // no harm, and the rest of their event is a start like any other. It must come before the Cue of a Life event.
 func (r *Resolver) Install(now int64) bool {
 	due := r.behaviour.Installs[r.schedules.install:]
-	if len(due) == 0 || due[0].At > now || r.due.unscheduled <= now {
+	if len(due) == 0 || due[0].At > now || min(r.due.unscheduled, r.looks.next) <= now {
 		return false
 	}
 	r.Account.reach(r, now)
@@ -140,7 +143,7 @@ func (r *Resolver) Install(now int64) bool {
 func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	was := r.schedules
 	switch {
-	case r.due.unscheduled <= now:
+	case min(r.due.unscheduled, r.looks.next) <= now:
 		return 0, false
 	case now < was.next:
 		return Noticed, true
@@ -169,8 +172,10 @@ func (r *Resolver) takeCue(cue Cue, now int64) {
 	switch kind := cue.Event(); {
 	case kind == Restart:
 		t.Restart.Next = now
-	case cue == Noticed:
+	case cue == Noticed, cue == looked:
 		t.Life = now
+	case cue == lookedUnprobed:
+		t.Life, t.Fetch[Probe].Due = now, keyset.Never
 	case kind == Life:
 		t.Life, r.schedules.next = now, now
 		b.Restarts.Times = []int64{now}

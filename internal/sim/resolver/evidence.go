@@ -27,24 +27,27 @@ type evidence struct {
 	awaited, open bool
 	// assumed is set while its cached set rests on the assumption, or on keys that are unsure.
 	assumed bool
-	// next is when the observation is due.
-	next   int64
+	// learns is set if it follows RFC 5011 before the observation, and sight is that of the observation.
+	learns bool
+	sight  Sight
 	unsure unsure
 }
 
 // awaitEvidence sets the anchors aside until they are next observed after now.
 func (r *Resolver) awaitEvidence(now int64) {
 	b := r.behaviour
-	r.evidence.next = keyset.Never
+	r.looks = Looks{next: keyset.Never}
 	if !b.Observed || b.ObservedAt <= b.Born || b.Validation == population.Off {
 		return
 	}
-	r.evidence = evidence{awaited: true, next: b.ObservedAt}
+	r.looks.next = b.ObservedAt
 	for _, seen := range slices.Backward(b.SeenBefore) {
 		if seen.Observed && seen.At > max(b.Born, now) {
-			r.evidence.next = seen.At
+			r.looks.next = seen.At
 		}
 	}
+	r.looks.awaited = r.lookBy(r.looks.next)
+	r.evidence = evidence{awaited: true, sight: r.sight(r.looks.awaited)}
 	observed := r.observedKeys()
 	stuck := observed&r.World.InitialSigners != 0 && observed&^(r.World.InitialSigners|r.World.OtherKey()) == 0
 	if i := r.lastLook(); i != noLook {
@@ -64,7 +67,7 @@ func (r *Resolver) awaitEvidence(now int64) {
 	// Once it probes it goes on, and learnable hides what it must not learn. A probe can also meet a read-only disk.
 	probing := r.automatic && now > keyset.Always || b.State == population.ReadOnly
 	r.automatic = r.tracksKeys() && (hasLearnt || probing)
-	r.blame.missed = ^observed
+	r.evidence.learns, r.blame.missed = r.automatic, ^observed
 }
 
 // learnable hides from a resolver, until it is observed, the new keys that it is then seen to lack.
@@ -112,14 +115,17 @@ func (r *Resolver) lookBy(at int64) int {
 // lastLook returns the place of the observation that it goes on from, or noLook while it awaits the first.
 func (r *Resolver) lastLook() int {
 	if r.evidence.awaited {
-		return r.lookBy(r.evidence.next - 1)
+		return r.lookBy(r.looks.next - 1)
 	}
 	return len(r.behaviour.SeenBefore)
 }
 
 // observedKeys returns the keys that it is seen to trust at the observation that it awaits.
 func (r *Resolver) observedKeys() keyset.Keys {
-	return r.keysShown(r.behaviour.Observation(r.lookBy(r.evidence.next)))
+	if s := &r.evidence.sight; !s.has(isOwn) {
+		return s.keys
+	}
+	return r.keysShown(r.behaviour.Observation(r.lookBy(r.looks.next)))
 }
 
 // keysShown returns the keys that an observation shows it to trust.
@@ -142,7 +148,7 @@ func (r *Resolver) mayKeep() keyset.Keys {
 	switch {
 	case !r.evidence.awaited:
 		return ^keyset.Keys(0)
-	case r.automatic && r.behaviour.Observation(r.lookBy(r.evidence.next)).HasLearned:
+	case r.automatic && r.behaviour.Observation(r.lookBy(r.looks.next)).HasLearned:
 		return r.observedKeys() | r.World.InitialSigners
 	}
 	return r.observedKeys()
@@ -193,7 +199,7 @@ func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
 	}
 	// What it lacks now and is seen with may have come back by RFC 5011 or upkeep, and otherwise by a later install.
 	if !r.evidence.open || !r.tracksKeys() && b.AnchorRefresh == (population.AnchorRefresh{}) && b.RepairAfter == 0 {
-		left |= ^b.ImageAt(first, r.evidence.next-1)
+		left |= ^b.ImageAt(first, r.looks.next-1)
 	}
 	initial &= left
 	return initial&(observed|first&r.life.image&r.mayKeep()) | observed&r.life.image
@@ -205,6 +211,12 @@ func (r *Resolver) anchorsBeforeAnyLook() keyset.Keys {
 func (r *Resolver) adoptEvidence(now int64) {
 	probing, trusted := r.automatic && !r.store.Off, r.store.Trusted
 	refuted := r.passObservation(now)
+	if r.store.Timed() || r.behaviour.ClockSetAfter > 0 { // Then it matters since when it has had each key.
+		r.particular()
+	}
+	if w := r.World; int(w.eraOf[w.SetAt(now)])+1 < len(w.eras) {
+		r.changesAt(w.eras[w.eraOf[w.SetAt(now)]+1].From)
+	}
 	set, probe := &r.World.Sets[r.served(int(r.route.Home), now)], &r.Timers.Fetch[Probe]
 	if !r.life.on || r.life.crashed {
 		return
@@ -225,7 +237,11 @@ func (r *Resolver) adoptEvidence(now int64) {
 
 func (r *Resolver) resumeProbes(now int64, set *keyset.KeySet) {
 	usual := r.probeInterval(r.probedTTL(set.TTL), keyset.Never)
-	r.scheduleProbe(now, interval{1 + r.key.For(purposeAge).Below(r.World.Calendar(now), usual), usual}, false)
+	first := usual // A stand-in tells how late it may be.
+	if r.standIn == nil {
+		first = 1 + r.key.For(purposeAge).Below(r.World.Calendar(now), usual)
+	}
+	r.scheduleProbe(now, interval{first, usual}, false)
 }
 
 // seenProbing reports whether its last observation shows a hold-down that began after its last start had its clock set.
@@ -241,6 +257,7 @@ func (r *Resolver) yetToBeSeenProbing(now int64) bool {
 	if b := r.behaviour; !r.evidence.awaited || b.RepairAfter > 0 || b.AnchorRefresh.Every > 0 {
 		return false
 	}
+	r.particular()
 	for i := range len(r.behaviour.SeenBefore) + 1 {
 		for _, learned := range r.behaviour.Observation(i).Learned {
 			if !r.reached(now, learned.PendingSince) && r.reached(now, r.lastBoot(learned.PendingSince)) {
@@ -259,7 +276,7 @@ func (r *Resolver) passObservation(now int64) (refuted bool) {
 		r.awaitEvidence(now)
 		r.evidence.assumed = assumed && refuted
 	} else {
-		r.evidence = evidence{next: keyset.Never}
+		r.evidence, r.looks = evidence{}, Looks{next: keyset.Never}
 		r.automatic = r.tracksKeys()
 	}
 	r.takeObserved(now)
@@ -288,7 +305,7 @@ func (r *Resolver) takeObserved(now int64) {
 		}
 		r.store.Seed(r.profile, r.supported, trusted, b.AnchorsAsDS)
 		r.store.ResumeWith(stored, &forecast)
-		if r.life.born && r.restartedOnItsState(now) {
+		if r.life.born && r.store.Stored() != r.store.Trusted && r.restartedOnItsState(now) {
 			r.store.ForgetUnsaved()
 		}
 		seenAt := now
@@ -315,11 +332,17 @@ func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int6
 	if signing&image == 0 { // It has had no set to make a state from.
 		return image
 	}
-	if r.behaviour.State == population.Lost {
-		first = r.started
-	}
 	if !forecast.Seeded() {
 		signing |= forecast.Stored()
+	}
+	if image&^signing == 0 {
+		return image
+	}
+	if first > keyset.Always || r.behaviour.State == population.Lost {
+		r.particular()
+	}
+	if r.behaviour.State == population.Lost {
+		first = r.started
 	}
 	return signing | w.publishedAt(max(first, dawn))
 }
@@ -327,6 +350,7 @@ func (r *Resolver) storable(forecast *rfc5011.Store, image keyset.Keys, now int6
 // restartedOnItsState reports whether it has started again before a moment, on the state that its first start made.
 func (r *Resolver) restartedOnItsState(now int64) bool {
 	b := r.behaviour
+	r.particular()
 	return b.State != population.Lost && (r.started > max(b.Born, dawn) || r.restarts.Before(now) > b.Born)
 }
 

@@ -44,7 +44,7 @@ type Agenda struct {
 // Next returns the first second in which anything is due.
 func (s *Agenda) Next() int64 { return s.next }
 
-// due is what scheduleLife last found, apart from the schedules.
+// due is what scheduleLife last found, apart from the schedules and the observations.
 type due struct {
 	// unscheduled is the first Life event, and undated the first that is not at one of its State's dates.
 	unscheduled, undated int64
@@ -62,7 +62,7 @@ func (r *Resolver) scheduleLife(now int64) {
 	c.oldData, c.newData = now < c.oldDataUntil, now >= c.newDataFrom
 	_, timeoutsChange := r.mayTimeOut(now)
 	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange, r.freshStateAt)
-	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt, r.evidence.next)
+	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt)
 	next = min(next, r.evidence.unsure.race.follow(now))
 	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
 	fallsBackAt := cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
@@ -86,9 +86,9 @@ func (r *Resolver) surveyRoot(now int64) {
 	l.zoneChange = slices.Min(changes[:])
 }
 
-// setLife sets that timer, given when the first Life event is due that is none of its schedules'.
+// setLife sets that timer, given when the first Life event is due that is neither scheduled nor an observation.
 func (r *Resolver) setLife(unscheduled int64) {
-	r.due.unscheduled, r.Timers.Life = unscheduled, min(r.schedules.next, unscheduled)
+	r.due.unscheduled, r.Timers.Life = unscheduled, min(r.schedules.next, r.looks.next, unscheduled)
 }
 
 // live handles whatever scheduleLife or Notice has made due.
@@ -103,7 +103,7 @@ func (r *Resolver) live(now int64) {
 	if now >= r.life.clockSetAt {
 		r.setClock(now)
 	}
-	if now >= r.evidence.next {
+	if now >= r.looks.next {
 		r.adoptEvidence(now)
 	}
 	if now >= r.schedules.next {

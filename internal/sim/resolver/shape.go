@@ -17,12 +17,12 @@ type Shape struct {
 	frozen rfc5011.Store
 }
 
-const datesInState = 22
+const datesInState = 21
 
 // dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
 func (s *State) dates() [datesInState]*int64 {
 	return [...]*int64{
-		&s.life.crashAt, &s.life.clockSetAt, &s.evidence.next, &s.evidence.unsure.until,
+		&s.life.crashAt, &s.life.clockSetAt, &s.evidence.unsure.until,
 		&s.evidence.unsure.race.From, &s.evidence.unsure.race.To,
 		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
 		&s.forwarding.silentSince, &s.forwarding.shunsUntil, &s.forwarding.fallsBackAt, &s.forwarding.reviewAt,
@@ -44,7 +44,7 @@ func isSet(date int64) bool { return date != 0 && date != keyset.Never && date !
 // Shape fills in the resolver's. It has none while it remembers anything else that is its own.
 func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 	frozen := r.life.frozen
-	if !r.life.born || r.evidence.awaited || r.life.clockSetAt != keyset.Never || r.cache.hurried ||
+	if !r.life.born || r.evidence.sight.has(isOwn) || r.life.clockSetAt != keyset.Never || r.cache.hurried ||
 		frozen != nil && (frozen.Timed() || frozen.Dated()) {
 		return false
 	}

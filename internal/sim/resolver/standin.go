@@ -21,9 +21,10 @@ type StandIn struct {
 	Next Shape
 
 	// own is set if the event depended on something that a stand-in lacks.
-	own       bool
-	r         Resolver
-	behaviour population.Behaviour
+	own          bool
+	r            Resolver
+	behaviour    population.Behaviour
+	observations observations
 }
 
 // Part is what a StandIn plays: one event of any member of a Class that has some Shape and asks some site first.
@@ -34,12 +35,21 @@ type Part struct {
 	Shape     *Shape
 	Home      int
 	Cue       Cue
+	// Then is what it awaits after the event, if that is an observation.
+	Then Sight
 }
 
 // Play reports whether all who have that part fare alike. In either case it returns what that depends on.
 func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	r := s.cast(part)
 	r.takeCue(part.Cue, now)
+	if part.Cue == looked || part.Cue == lookedUnprobed {
+		if r.evidence.sight.has(hasPending) {
+			r.Consulted = nothingConsulted
+			return &r.Consulted, false
+		}
+		s.await(now, part.Then)
+	}
 	before, failure := r.Timers.Fetch, r.Standing()
 	ran, doubt := r.runs(), r.whyInDoubt()
 	if part.Cue == lastStarted || part.Cue == keptRunning {
@@ -92,5 +102,7 @@ func (s *StandIn) cast(part *Part) *Resolver {
 	r.clock.doubt, r.freshStateAt = int64(c.clockDoubt), keyset.Never
 	r.assumeUndated(part.Shape, everywhere)
 	r.store.StandIn(part.Shape.overdue)
+	r.automatic = r.followsRFC5011()
+	s.await(ahead, Sight{})
 	return r
 }

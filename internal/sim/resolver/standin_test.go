@@ -72,7 +72,7 @@ func (a *Audit) Step(cache *Resolver) error {
 func remembered(r *Resolver) []any {
 	state := r.State
 	state.cache.choice = Offers{}
-	return []any{state, r.Timers, r.clock, r.started, r.schedules}
+	return []any{state, r.Timers, r.clock, r.started, r.schedules, r.looks, r.automatic}
 }
 
 func (a *Audit) find(r *Resolver, now int64) (Cue, *lesson) {
@@ -102,7 +102,7 @@ func (a *Audit) learn(r *Resolver, key lessonKey, now int64) *lesson {
 	if l := a.lessons[key]; l != nil && l.holds.Contains(now) {
 		return l
 	}
-	part := Part{r.World, r.Upstreams, &key.class, &key.shape, int(key.home), key.cue}
+	part := Part{r.World, r.Upstreams, &key.class, &key.shape, int(key.home), key.cue, Sight{}}
 	c, alike := a.standIn.Play(&part, now)
 	if !alike {
 		return nil

@@ -134,7 +134,7 @@ func (r *Resolver) doUpkeep(now int64) {
 	switch {
 	case now < r.upkeep.repairAt:
 	case r.evidence.awaited: // It is yet to be seen without the keys, so its owner was not in time.
-		r.upkeep.repairAt = r.evidence.next + r.behaviour.RepairAfter
+		r.upkeep.repairAt = r.looks.next + r.behaviour.RepairAfter
 	default:
 		r.upkeep.repairAt = keyset.Never
 		if r.wantedKeys() != 0 {
