@@ -36,8 +36,8 @@ type World struct {
 	dataEras   []dataEra
 	// badData holds, for each site, the times in which it serves zone data with bad RRSIGs.
 	badData [][]keyset.Span
-	// openSites has a bit for each site that has a share.
-	openSites uint64
+	// openSites has a bit for each site that has a share, and everFrozen for each that is frozen at any time.
+	openSites, everFrozen uint64
 	// longestFreeze is that of any site, and firstFreeze when the first begins, or keyset.Never.
 	longestFreeze, firstFreeze int64
 	// sizes holds the size of the sets as they are signed, each time it changes, and sizeOf each set's place there.

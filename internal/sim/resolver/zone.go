@@ -32,7 +32,7 @@ func (w *World) findRifts() {
 		}
 		for _, frozen := range site.Frozen {
 			w.longestFreeze = max(w.longestFreeze, frozen.To-frozen.From)
-			w.firstFreeze = min(w.firstFreeze, frozen.From)
+			w.firstFreeze, w.everFrozen = min(w.firstFreeze, frozen.From), w.everFrozen|1<<i
 			copied := frozen.From - 1 - site.Propagation
 			sets := w.Sets[w.SetAt(copied):]
 			add(frozen, sets[0].ZoneUntil, sets[0].TTL)
@@ -140,13 +140,16 @@ func (r *Resolver) matchesZone(set *keyset.KeySet, now int64) keyset.Span {
 	w, matches := r.World, keyset.Span{From: keyset.Always, To: keyset.Never}
 	dataTTL := r.profile.CappedTTL(w.DataTTL)
 	fastest, slowest := r.delays()
-	signed, recently, soon := r.zoneSigned(set, now,
-		slowest+w.longestFreeze+dataTTL, r.profile.CappedTTL(set.TTL)+r.overstay()-fastest)
+	ago := slowest + dataTTL
+	if r.sites()&^w.everFrozen == 0 { // Otherwise one of its sites always has the new data.
+		ago += w.longestFreeze
+	}
+	signed, recently, soon := r.zoneSigned(set, now, ago, r.profile.CappedTTL(set.TTL)+r.overstay()-fastest)
 	// Data signed by a key that this set no longer has was served until lastOldData, and cached for the longest TTL.
 	if recently {
 		lastOldData := r.thawed(signed.From + slowest)
 		r.thisSet()
-		if !r.reached(now, lastOldData) || r.started < lastOldData {
+		if !r.reached(now, lastOldData+dataTTL) && (!r.reached(now, lastOldData) || r.started < lastOldData) {
 			matches.From = lastOldData + dataTTL
 		}
 	}
