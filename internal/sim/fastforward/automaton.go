@@ -167,7 +167,8 @@ type edge struct {
 	steady bool
 	ending resolver.Cue
 	// asks is set if it depends on the caches' sets being within ranges.
-	asks         bool
+	// exact is set if no ranges say so, and it depends on those very sets.
+	asks, exact  bool
 	period, lead int32
 	resolver.Effect
 	ranges ranges
@@ -178,6 +179,17 @@ type fork struct {
 	homes uint64
 	next  *fork
 	edge
+}
+
+// with returns the forks of an edge, given how the event goes from some more homes.
+func (f *fork) with(homes uint64, played *edge) *fork {
+	for known := f; known != nil; known = known.next {
+		if known.edge == *played {
+			known.homes |= homes
+			return f
+		}
+	}
+	return &fork{homes, f, *played}
 }
 
 // forHome returns the fork of those who ask a site first, or else the edge.
@@ -209,20 +221,31 @@ type edges struct {
 	few [3]placed
 }
 
+// showing is what a resolver's caches must show for an edge to hold.
+type showing struct {
+	views views
+	// copies is zero, unless the edge is exact. It then has the number of the set that each hands out.
+	copies uint64
+}
+
+func (c showing) less(other showing) bool {
+	return c.views < other.views || c.views == other.views && c.copies < other.copies
+}
+
 type placed struct {
-	views       views
+	showing
 	from, until int64
 	// crossing is nil, unless it leads from one lull to another.
 	crossing *crossing
 	*edge
 }
 
-// search returns the place of the first edge for some views that ends after a second.
-func (es *edges) search(views views, now int64) int {
+// search returns the place of the first edge for a showing that ends after a second.
+func (es *edges) search(c showing, now int64) int {
 	low, high := 0, len(es.list)
 	for low < high {
 		middle := int(uint(low+high) / 2)
-		if e := &es.list[middle]; e.views < views || e.views == views && e.until <= now {
+		if e := &es.list[middle]; e.less(c) || e.showing == c && e.until <= now {
 			low = middle + 1
 		} else {
 			high = middle
@@ -236,7 +259,7 @@ func (es *edges) at(now int64) *placed {
 	if es == nil {
 		return nil
 	}
-	for i := es.search(0, now); i < len(es.list); i++ {
+	for i := es.search(showing{}, now); i < len(es.list); i++ {
 		if es.list[i].from <= now {
 			return &es.list[i]
 		}
@@ -257,9 +280,10 @@ func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {
 	if e.edge != nil {
 		size := len(grown.list)
 		grown.list = slices.DeleteFunc(slices.Clone(grown.list), func(old placed) bool {
-			return old.views == e.views && old.from >= e.from && old.until <= e.until && *old.edge == *e.edge
+			return old.showing == e.showing && old.from >= e.from && old.until <= e.until &&
+				*old.edge == *e.edge
 		})
-		grown.list = slices.Insert(grown.list, grown.search(e.views, e.until), e)
+		grown.list = slices.Insert(grown.list, grown.search(e.showing, e.until), e)
 		a.room.Add(int64(size-len(grown.list)) * int64(unsafe.Sizeof(e)+unsafe.Sizeof(*e.edge)))
 	}
 	if len(grown.list) <= len(grown.few) {

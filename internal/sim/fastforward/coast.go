@@ -1,6 +1,8 @@
 package fastforward
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
@@ -13,8 +15,8 @@ import (
 func (p *Player) coast(from *lull, first turn, now int64) bool {
 	r := &p.r
 	horizon := min(r.Routine(now, &p.node.shape), p.classUntil, p.end)
-	if len(r.Upstreams) == 0 && (!p.final || p.firstRisk() < horizon) {
-		horizon = min(horizon, r.NextRisk(max(now, p.Scene.Origin)))
+	if len(r.Upstreams) == 0 {
+		horizon = min(horizon, p.nextRisk(max(now, p.Scene.Origin)))
 	}
 	ends, beginsAgain := p.final && horizon == p.end, horizon < p.end && r.BeginsAgainAt(horizon)
 	if !ends && !beginsAgain && !r.MayStartBefore(horizon) {
@@ -52,12 +54,38 @@ func (p *Player) canForget(last *leg) bool {
 		p.firstOpenRecord(last.lull, keyset.Span{From: last.To, To: last.To + 1}) == keyset.Never
 }
 
-// firstRisk returns the first second in which any site may leave a query unanswered. The shares must be final.
-func (p *Player) firstRisk() int64 {
-	if s := p.Scene; p.risk.of != s {
-		p.risk.of, p.risk.first = s, s.Shares.NextRiskAnywhere(s.Origin)
+// risks holds, for each errand, the first times in which the root answers it at once.
+type risks struct {
+	of   *Scene
+	safe map[resolver.Errand]*[8]keyset.Span
+}
+
+// nextRisk is the resolver's NextRisk. Once the shares are final, all who have its errand share what was found.
+func (p *Player) nextRisk(now int64) int64 {
+	const mostErrands = 1 << 10
+	if !p.final {
+		return p.r.NextRisk(now)
 	}
-	return p.risk.first
+	if p.risks.of != p.Scene || len(p.risks.safe) == mostErrands {
+		p.risks = risks{p.Scene, map[resolver.Errand]*[8]keyset.Span{}}
+	}
+	errand := p.r.UsualErrand()
+	known := p.risks.safe[errand]
+	if known == nil {
+		known = new([8]keyset.Span)
+		p.risks.safe[errand] = known
+	}
+	for _, safe := range known {
+		if safe.Contains(now) {
+			p.r.BeSafe(safe)
+			return safe.To
+		}
+	}
+	safe := keyset.Span{From: now, To: p.r.NextRisk(now)}
+	if i := slices.IndexFunc(known[:], func(s keyset.Span) bool { return s.To == safe.To || s.From == s.To }); i >= 0 {
+		known[i] = safe
+	}
+	return safe.To
 }
 
 // coastOn is coast for a resolver that is awake, and has had any Notice of the present second.
@@ -73,7 +101,7 @@ func (p *Player) coastOn(now int64) bool {
 		from = p.Scene.automaton.lull(p.class, &lull{members: []member{own}})
 		entrance.Store(from)
 	}
-	return from != nil && p.coast(from, onward, now)
+	return from != nil && (from != p.stuckIn || now >= p.stuckUntil) && p.coast(from, onward, now)
 }
 
 // landAtLastStart reports whether any of the legs has a start that leaves no doubt about the resolver.

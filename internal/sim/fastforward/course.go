@@ -33,6 +33,15 @@ type course struct {
 	// phase is no later than the present one. open is set if the last leg ends with one whose record is not known.
 	phase int
 	open  bool
+	// taken holds where the last start and the last halt led. One with many outages takes those again and again.
+	taken [2]taken
+}
+
+type taken struct {
+	from  *lull
+	by    turn
+	to    *crossing
+	until int64
 }
 
 // next returns the second of the next turn that is the resolver's own.
@@ -53,6 +62,9 @@ func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 	for now := span.From; now < span.To && next != noTurn && len(p.legs) < mostLegs; {
 		c, until := p.cross(in, next, now)
 		until = min(until, p.notice, p.course.next(), span.To)
+		if c == nil && len(p.legs) == 0 {
+			p.stuckIn, p.stuckUntil = in, until
+		}
 		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: until}) {
 			break
 		}
@@ -70,13 +82,19 @@ func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 
 // cross returns where a turn leads from a lull, and until when that holds. It is nil if timers then matter.
 func (p *Player) cross(from *lull, t turn, now int64) (*crossing, int64) {
-	slot := &from.turns[t]
+	slot, last := &from.turns[t], &p.course.taken[t%2]
+	if last.from == from && last.by == t && now < last.until {
+		return last.to, last.until
+	}
 	e, until := p.find(slot, now)
 	if e == nil {
 		e, until = p.learnEdge(slot, now, func() placed { return p.findLull(from, t, now) })
 	}
 	if e == nil {
 		return nil, now
+	}
+	if t >= started {
+		*last = taken{from, t, e.crossing, until}
 	}
 	return e.crossing, until
 }

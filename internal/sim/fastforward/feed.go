@@ -1,6 +1,7 @@
 package fastforward
 
 import (
+	"math"
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -22,6 +23,9 @@ type outlook struct {
 
 type ranges = [resolver.Measures]resolver.Range
 
+// noValues is within any ranges.
+var noValues = ranges(slices.Repeat([]resolver.Range{{Least: math.MaxInt64, Most: math.MinInt64}}, len(ranges{})))
+
 // lookAhead fills in the outlooks. A run goes on into a stretch only if joins says that it may.
 func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 	f.outlooks = slices.Grow(f.outlooks, len(f.stretches))[:len(f.stretches)]
@@ -29,6 +33,7 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 		s, o := &f.stretches[i], &f.outlooks[i]
 		o.until = s.To
 		if s.Set == resolver.NoSet {
+			o.ranges = noValues
 			continue
 		}
 		set := &w.Sets[s.Set]
@@ -56,7 +61,7 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 // with measures in the consulted ranges.
 func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *ranges) int64 {
 	o := &f.outlooks[stretch]
-	if f.stretches[stretch].Set == resolver.NoSet || o.within(c) {
+	if o.within(c) {
 		return o.until
 	}
 	for i := stretch; ; i++ {

@@ -149,6 +149,9 @@ func (h *history) complete(root *Root, allocator memory.Allocator) error {
 	for i, s := range h.stretches {
 		if last := len(h.views) - 1; last < 0 || h.views[last].until <= s.From {
 			number := root.automaton.number(view{h.service(i), w.FirstLike(s.Set)})
+			if len(w.Sets) >= unknownView { // Their numbers would not fit into a showing.
+				number = unknownView
+			}
 			h.views = append(h.views, viewed{h.outlooks[i], number})
 		}
 	}

@@ -19,6 +19,9 @@ func (p *Player) learnEdge(slot *atomic.Pointer[edges], now int64, learn func() 
 	}
 	learned := learn()
 	learned.views = seen
+	if learned.exact {
+		learned.copies = p.copies(now)
+	}
 	until = p.holdsUntil(&learned, now)
 	if until <= now {
 		a.add(p.class, slot, placed{})
@@ -33,6 +36,11 @@ func (p *Player) learnEdge(slot *atomic.Pointer[edges], now int64, learn func() 
 func (p *Player) lesson(cue resolver.Cue, known *edges, now int64) placed {
 	const mostSpans = 256
 	e, until := p.playForAll(cue, now, false)
+	if e.asks && (e.exact || p.holdsUntil(&placed{from: now, until: until, edge: &e}, now) <= now) {
+		e, until = p.playForAll(cue, now, true)
+		e.asks, e.exact = true, true
+		e.ranges = resolver.AnyRanges
+	}
 	// Readers cannot look ahead.
 	for spans := 0; len(p.r.Upstreams) == 0 && now < until && until < p.Scene.End && spans < mostSpans; spans++ {
 		if later := known.at(until); later != nil {
@@ -67,7 +75,7 @@ func (p *Player) playForAll(cue resolver.Cue, now int64, theseSets bool) (e edge
 		case len(part.Upstreams) > 0 || cue.EndsLate():
 			e = edge{}
 		default:
-			e = edge{forks: &fork{covered, cmp.Or(e.forks, &fork{homes: done, edge: e}), played}}
+			e = edge{forks: cmp.Or(e.forks, &fork{homes: done, edge: e}).with(covered, &played)}
 		}
 		if consulted.Sites != 0 {
 			consulted.Sites |= covered
@@ -121,7 +129,7 @@ func (root *Root) standsFor(home int, homes uint64, c *resolver.Consulted, now i
 func (p *Player) edgeOf(cue resolver.Cue, c *resolver.Consulted, alike bool) (e edge) {
 	e.asks = c.Upstreams
 	if e.asks {
-		e.ranges = c.Ranges
+		e.ranges, e.exact = c.Ranges, c.ThisCopy
 	}
 	if !alike {
 		return e

@@ -57,10 +57,7 @@ type Player struct {
 	// legs and course are those of the last lookAhead.
 	legs   []leg
 	course course
-	risk   struct {
-		of    *Scene
-		first int64
-	}
+	risks  risks
 	// notice is the next second in which any of them changes its service.
 	notice int64
 	// rehearsed counts the events that the stand-in has played since Interrupted was last called.
@@ -81,7 +78,7 @@ type recent struct {
 	history *history
 }
 
-const recentCaches = 1 << 11
+const recentCaches = 1 << 13
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {

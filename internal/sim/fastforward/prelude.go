@@ -4,7 +4,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -23,8 +22,7 @@ type opening struct {
 type circumstances struct {
 	until int64
 	cue   resolver.Cue
-	views views
-	sets  [population.MaxUpstreams]int32
+	showing
 }
 
 // wake takes a dormant resolver to the end of a second, or further.
@@ -48,13 +46,7 @@ func (p *Player) opening(until int64) *lull {
 	if !ok || p.node == nil || p.node.shape.Timed() {
 		return nil
 	}
-	c := circumstances{until: until, cue: cue, views: p.views(until)}
-	for i, upstream := range p.r.Upstreams {
-		if reader := &p.readers[i]; upstream != nil {
-			reader.seek(until)
-			c.sets[i] = reader.stretches[reader.stretch].Set
-		}
-	}
+	c := circumstances{until, cue, showing{p.views(until), p.copies(until)}}
 	const mostOpenings = 64
 	first, known := p.node.openings.Load(), 0
 	for o := first; o != nil; o, known = o.next, known+1 {

@@ -190,6 +190,7 @@ func (s *search) narrow(e *placed) {
 		return
 	}
 	f.from, f.until = max(f.from, e.from), min(f.until, e.until)
+	f.exact = f.exact || e.exact
 	for m, r := range e.ranges {
 		if e.asks {
 			f.ranges[m] = resolver.Range{Least: max(f.ranges[m].Least, r.Least), Most: min(f.ranges[m].Most, r.Most)}

@@ -67,7 +67,7 @@ func (s *spotCheck) holdsUntil(w *resolver.World, first, period, horizon int64) 
 // firstUnlike returns the first second of a series in which a measure is out of its range, or else the series' end.
 func (f feedAt) firstUnlike(w *resolver.World, series keyset.Span, period int64, wanted *ranges) int64 {
 	stretches, at := f.stretches, f.stretch
-	if stretches[at].Set == resolver.NoSet || f.outlooks[at].within(wanted) {
+	if f.outlooks[at].within(wanted) {
 		return series.To
 	}
 	at = gallop(at, len(stretches), func(i int) bool { return stretches[i].From <= series.From })

@@ -25,7 +25,7 @@ type Class struct {
 	state           population.State
 
 	pinned, forwardFirst, tcp, fragments, lossy bool
-	anchorsAsDS, setsClock                      bool
+	anchorsAsDS, setsClock, drifts              bool
 	mended, born                                bool
 	repaired, refreshedAtStart, refreshedOften  bool
 }
@@ -63,8 +63,11 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	if b.ClockSetAfter > 0 {
 		c.setsClock, offset = offset != 0, 0
 	}
-	const furthest = 1 << 29
 	errors, until := r.clock.errors(offset, now)
+	c.drifts, ok = r.clock.wander > 0, abs(offset)+r.clock.wander < furthest && !r.meetsEnds()
+	if !c.drifts && abs(offset) > ordinary {
+		errors, ok = r.errorsLike(offset)
+	}
 	if c.setsClock { // Once it is set, a stand-in's has no offset.
 		errors.Most = max(errors.Most, -errors.Least)
 		errors.Least = -errors.Most
@@ -74,26 +77,50 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	if b.State == population.ReadOnly && now <= b.ReadOnlyFrom {
 		return c, b.ReadOnlyFrom + 1, false
 	}
-	return c, until, hasHome && !r.meetsEnds() && abs(offset)+r.clock.wander < furthest
+	return c, until, hasHome && ok
+}
+
+// errorsLike returns the widest range about a lasting offset in which a clock usually accepts the same sets: all or
+// none. There is no such range if it rejects them for a part of each signing cycle.
+func (r *Resolver) errorsLike(offset int64) (_ Range, ok bool) {
+	w, c := r.World, &r.clock
+	safe := c.slowestSafe(w, w.fastest)
+	for _, errors := range [...]Range{
+		{-furthest, safe - w.ResignEvery - w.slowest - w.longestTTL - coarse},
+		{max(safe, -furthest) + 2, min(r.spare(), furthest) - coarse},
+		{w.validity + c.late + coarse, furthest},
+	} {
+		if errors.Least < offset && offset < errors.Most {
+			return errors, true
+		}
+	}
+	return Range{}, false
 }
 
 // meetsEnds reports whether, in each signing cycle, signatures end sooner by its clock than its copy would.
 func (r *Resolver) meetsEnds() bool {
-	w, offset := r.World, r.behaviour.ClockOffset
+	offset := r.behaviour.ClockOffset
 	if r.behaviour.ClockSetAfter > 0 {
 		offset = 0
 	}
-	spare := w.spare
-	if p := r.profile; !r.tracksKeys() || p.ProbeIgnoresExpiry || p.ProbeUsesCappedTTL {
-		spare += w.Sets[0].TTL - p.CappedTTL(w.Sets[0].TTL)
-	}
-	return offset > spare && offset < w.validity
+	return offset > r.spare() && offset < r.World.validity
 }
+
+// spare returns how far its clock may be ahead without that.
+func (r *Resolver) spare() int64 {
+	w := r.World
+	if p := r.profile; !r.tracksKeys() || p.ProbeIgnoresExpiry || p.ProbeUsesCappedTTL {
+		return w.spare + w.Sets[0].TTL - p.CappedTTL(w.Sets[0].TTL)
+	}
+	return w.spare
+}
+
+// These are sizes of a clock's error, in seconds. No class has one beyond furthest.
+const fine, ordinary, coarse, furthest = 1 << 9, 7 << 9, 1 << 13, 1 << 29
 
 // errors returns a round range that holds the error of a clock with some offset, from a second on and until another.
 // The finer steps keep ordinary clocks within the hour by which signers usually backdate a signature.
 func (c *clock) errors(offset, now int64) (within Range, until int64) {
-	const fine, ordinary, coarse = 1 << 9, 7 << 9, 1 << 13
 	switch {
 	case c.wander == 0 && offset == 0:
 		return Range{}, keyset.Never

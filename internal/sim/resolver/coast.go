@@ -121,7 +121,10 @@ func (c *Class) Runs(s *Shape, d rfc5011.Dating) (shortest, longest int64) {
 	if longest == 0 {
 		return 0, 0
 	}
-	doubt := 2*int64(c.clockDoubt) + clockRounding
+	doubt := int64(clockRounding)
+	if c.drifts {
+		doubt += 2 * int64(c.clockDoubt)
+	}
 	return shortest - doubt, longest + doubt
 }
 
@@ -132,6 +135,9 @@ func (c *Class) IgnoresOldTimes() bool { return !c.setsClock && !c.mended }
 func (r *Resolver) Routine(now int64, s *Shape) int64 {
 	return min(r.due.unscheduled, r.nextDate(now, s))
 }
+
+// BeSafe tells the resolver what NextRisk has found for another with the same UsualErrand.
+func (r *Resolver) BeSafe(span keyset.Span) { r.safe = span }
 
 // Agenda returns a copy of the resolver's.
 func (r *Resolver) Agenda() Agenda { return r.schedules }

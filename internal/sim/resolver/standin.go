@@ -20,8 +20,9 @@ type StandIn struct {
 	Effect
 	Next Shape
 
-	// own is set if the event depended on something that a stand-in lacks.
+	// own is set if the event depended on something that a stand-in lacks, and ownBy is what had led to that.
 	own          bool
+	ownBy        Consulted
 	r            Resolver
 	behaviour    population.Behaviour
 	observations observations
@@ -59,9 +60,12 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 		r.Step()
 	}
 
+	if s.own {
+		return &s.ownBy, false
+	}
 	c = &r.Consulted
 	s.Dating, alike = r.store.Dating(r.clock.elapsed(now))
-	if !alike || s.own {
+	if !alike {
 		return c, false
 	}
 	were := part.Shape.state.dates()
