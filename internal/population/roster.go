@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/store"
@@ -57,6 +58,8 @@ type Roster struct {
 	drawnCaches sync.Map  // index to *drawnCache
 	variants    *sync.Map // variant to *profile.Profile
 	loaded      sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
+	listedOnce  sync.Once
+	listed      *memo.Memo[store.Hash, *store.Rows] // the chunks that Listing has opened last
 	usersMu     sync.Mutex
 	users       *int64
 }

@@ -118,6 +118,27 @@ func Pack(rows []Row, survey func(*Columns)) []byte {
 
 func (p *packer) finish() []byte { return slices.Clone(Compressor().EncodeAll(p.raw, p.stored)) }
 
+// No frame ends within a section, so the first n frames hold at least the first n sections.
+const (
+	sectionsBeforeColumns = 5
+	sectionsInColumn      = 3
+	allFrames             = -1
+)
+
+// firstFrames cuts a chunk after some frames. It leaves one whole that has a frame of several blocks among those.
+func firstFrames(stored []byte, frames int) []byte {
+	const blockHeaderBytes = 3
+	end := 1
+	for range frames {
+		var h zstd.Header
+		if end >= len(stored) || h.Decode(stored[end:]) != nil || !h.FirstBlock.Last || h.HasCheckSum {
+			return stored
+		}
+		end += h.HeaderSize + blockHeaderBytes + h.FirstBlock.CompressedSize
+	}
+	return stored[:min(end, len(stored))]
+}
+
 // endSection ends a frame, unless it would be too short to pay for its table.
 // Each has a code of its own, and sections differ in which bytes are common.
 func (p *packer) endSection() {

@@ -17,7 +17,16 @@ type Rows struct {
 
 // Open fetches a chunk of so many rows, and reads who is in it.
 func Open(from Source, hash Hash, rows int) (*Rows, error) {
-	in, format, err := fetch(from, hash)
+	return open(from, hash, rows, allFrames)
+}
+
+// OpenFirst is Open for a reader of only so many fields.
+func OpenFirst(from Source, hash Hash, rows, fields int) (*Rows, error) {
+	return open(from, hash, rows, sectionsBeforeColumns+fields*sectionsInColumn)
+}
+
+func open(from Source, hash Hash, rows, frames int) (*Rows, error) {
+	in, format, err := fetch(from, hash, frames)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +73,12 @@ func (r *Rows) readPlaces(in *value.Cursor) {
 		place = in.UpTo(int64(place)+in.Int(), MaxRows-1)
 		r.Places[i] = int32(place)
 	}
+}
+
+// Bytes estimates the memory that it holds.
+func (r *Rows) Bytes() int {
+	const rowBytes = 100
+	return len(r.IDs)*rowBytes + len(r.columns.Rest)
 }
 
 // Excerpt returns the rows from first up to end.

@@ -140,7 +140,7 @@ type shape struct {
 }
 
 func readSheet(from Source, sheet Sheet) (*openSheet, error) {
-	in, _, err := fetch(from, sheet.Hash)
+	in, _, err := fetch(from, sheet.Hash, allFrames)
 	if err != nil {
 		return nil, err
 	}

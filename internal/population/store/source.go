@@ -65,8 +65,8 @@ func (c Chunks) Over(other Source) Source {
 	})
 }
 
-// fetch returns a cursor at what a blob holds, and the blob's format.
-func fetch(from Source, hash Hash) (in value.Cursor, format byte, err error) {
+// fetch returns a cursor at what a blob holds, and the blob's format. What lies beyond some frames may be left out.
+func fetch(from Source, hash Hash, frames int) (in value.Cursor, format byte, err error) {
 	stored, err := from.Chunk(hash)
 	switch {
 	case err != nil:
@@ -77,6 +77,9 @@ func fetch(from Source, hash Hash) (in value.Cursor, format byte, err error) {
 		return in, 0, value.Damaged()
 	case stored[0] > Format:
 		return in, 0, NewerFormat(int(stored[0]))
+	}
+	if frames != allFrames && stored[0] == Format {
+		stored = firstFrames(stored, frames)
 	}
 	raw, err := decompress(stored)
 	if err != nil {

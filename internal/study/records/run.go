@@ -10,7 +10,6 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -203,13 +202,7 @@ func (p *Phase) RecordsOf(room []verdict.Record, number int) ([]verdict.Record, 
 }
 
 // Span returns the index of a shard's first resolver, and that after its last.
-func (r *Run) Span(number int) (first, end int) {
-	roster := r.Job.Roster()
-	start := func(number int) int {
-		return sort.Search(roster.Len(), func(index int) bool { return roster.ShardOf(index) >= number })
-	}
-	return start(number), start(number + 1)
-}
+func (r *Run) Span(number int) (first, end int) { return r.Job.Roster().Extent(number) }
 
 // SameAs reports whether a shard has the very same records in a phase of another run of the same population.
 func (p *Phase) SameAs(other *Phase, number int) bool {
