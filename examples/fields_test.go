@@ -278,7 +278,7 @@ func TestACandidateInDoubtKeepsAResolverFromBeingKnownToFail(t *testing.T) {
 }
 
 // Sixty resolvers are stuck on K1, so the queries of all in a second are those of one in a minute.
-// The real programs' figures are in docs/profiles.md.
+// The real programs' figures are in docs/reference/profiles.md.
 func TestFailingResolversAskAsOftenAsTheRealPrograms(t *testing.T) {
 	for fields, eachMinute := range map[string]int64{
 		"software: unbound, users: 6000": 5, "software: bind, users: 6000": 26, "software: powerdns, users: 6000": 0,

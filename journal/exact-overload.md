@@ -16,7 +16,7 @@ Models 2 to 4 estimated each second's shares with a solver on the leader, and pl
 | Cost follows | The census | The tries that meet an overloaded site |
 | A long overload | Gets an answer, perhaps a wrong one | Ends at a budget once it can be no `go` |
 
-The play is several times slower: see [the evidence](../docs/evidence.md#speed). It was chosen all the same, since no threshold made estimated verdicts safe. e7d692e7 deleted the estimate.
+The play is several times slower: see [the evidence](../docs/internals/measurements.md#speed). It was chosen all the same, since no threshold made estimated verdicts safe. e7d692e7 deleted the estimate.
 
 ## Making the lottery fit
 

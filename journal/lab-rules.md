@@ -4,7 +4,7 @@
 reading had missed.
 
 **Method.** Tune on seeds 1 to 7, turn each disagreement into a rule or a repair of the lab, and then run a fresh seed.
-The held-out figures are in [the manual](../docs/evidence.md#real-resolvers). To reach rare cases sooner, some tuning runs used a
+The held-out figures are in [the manual](../docs/internals/testing.md#real-resolvers). To reach rare cases sooner, some tuning runs used a
 private variant of the generator in which every chance was at least 35%.
 
 | Seed | Generator | Scenarios | Disagreed |

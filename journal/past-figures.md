@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-The last sections are for the releases [76e6ec1](#release-76e6ec1-against-010) and [d138f83](#release-d138f83). The other runs were made with model 1, whose engine has since been replaced. [The manual](../docs/evidence.md) has the present figures.
+The last sections are for the releases [76e6ec1](#release-76e6ec1-against-010) and [d138f83](#release-d138f83). The other runs were made with model 1, whose engine has since been replaced. [The manual](../docs/internals/testing.md) has the present figures.
 
 On 32 cores, the example's 2 million resolvers go through two years in 1.8 to 2.5 s, against a target of 3 s.
 Of 27 uneven cases, 18 always took less than their target of 10 s, and five had runs of over 20 s. [Each miss](#misses) has its cause below.
@@ -144,7 +144,7 @@ The rehearsal in brackets ended before its strike. A lost coordinator costs the 
 ## Many machines
 
 These are virtual machines with AMD EPYC processors (family 26 for the first four rows): one core and 4 GiB for each worker,
-and four cores for each of ten coordinators (two for 4 workers). The command is `rollcall rehearse`, on [a cluster of separate machines](../docs/cluster.md).
+and four cores for each of ten coordinators (two for 4 workers). The command is `rollcall rehearse`, on [a cluster of separate machines](../docs/guides/cluster.md).
 Every measured run had the digests of embedded mode. [The journal](coordinator-tier.md#against-the-first-commit) has the method, and the figures for fewer coordinators.
 
 | Case | Target | Measured | Baseline | Result |
@@ -252,7 +252,7 @@ The 50 workloads from `random-101` had a median of 7.1 s at 246a39b. Nineteen we
 
 ## Release d138f83
 
-Its model is model 3. The method is that of [the manual](../docs/evidence.md#speed).
+Its model is model 3. The method is that of [the manual](../docs/internals/measurements.md#speed).
 
 ### Model 3 beside release 76e6ec1
 

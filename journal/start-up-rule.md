@@ -5,7 +5,7 @@ that this never happens. Two replicas of three save a step, one of them forgets 
 which overwrites the step. The forgetful replica cannot tell, because an old disk looks like a good one.
 
 **Choice.** Every start is suspect, and a quorum is a majority of caught-up replicas or all replicas. The six points
-are in [the manual](../docs/architecture.md#the-start-up-rule). They are a filter in front of etcd's `RawNode`,
+are in [the manual](../docs/internals/replication.md#the-start-up-rule). They are a filter in front of etcd's `RawNode`,
 which is unmodified ("Add the replicated log with its start-up rule", 483c907).
 
 The price is availability: with three replicas, one down and another restarting stops the journal. Each cheaper rule

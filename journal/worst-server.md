@@ -40,7 +40,7 @@ Seeds 301 to 306 guided the rules. Seeds 303 to 306 were filtered for troubled s
 | 404 | BIND 9.20, which I had just exempted, handed the set to another BIND's probe. That restarted its hold-down, and it failed for good at the switch. | No release is exempt, and such a client's hold-down starts again at each probe. |
 
 Seeds 401 to 404 were drawn only from caches below a site that is always past its signatures, which the generator had left out until then.
-Seed 84719 was meant to be held out, as were 84457 (see [lab-rules](lab-rules.md)) and 61543. Seeds 71203, 52817, 96341 and 30977 had no missed failure. [The manual](../docs/evidence.md#real-resolvers)
+Seed 84719 was meant to be held out, as were 84457 (see [lab-rules](lab-rules.md)) and 61543. Seeds 71203, 52817, 96341 and 30977 had no missed failure. [The manual](../docs/internals/testing.md#real-resolvers)
 has the runs that followed the last repair.
 
 ## Wrong guesses

@@ -1,5 +1,5 @@
 // Package population reads the resolvers that take part in a rehearsal, from files of generated groups and from
-// inventories of real resolvers. docs/populations.md describes those files.
+// inventories of real resolvers. docs/reference/population-file.md describes those files.
 package population
 
 import "halvard.example/rollcall/internal/population"

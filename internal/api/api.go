@@ -6,7 +6,7 @@
 //	journal.Journal   MountJournal   JournalClient   coordinators to replicas
 //	service.Compute   MountCompute   ComputeClient   replicas to coordinators
 //
-// Only the first is a public interface, documented in docs/api.md. Any node of
+// Only the first is a public interface, documented in docs/reference/api.md. Any node of
 // the right role can answer any call, so a client turns to another when one fails.
 package api
 

@@ -40,5 +40,5 @@ func TestDocsListEveryCause(t *testing.T) {
 	for cause := verdict.NoCause + 1; cause < verdict.Causes; cause++ {
 		fmt.Fprintf(&page, "| `%s` | %s | %s |\n", cause, cause.Meaning(), cause.Remedy())
 	}
-	checkGenerated(t, "results.md", page.String())
+	checkGenerated(t, "reference/causes.md", page.String())
 }

@@ -294,7 +294,7 @@ func BenchmarkDrawInventory(b *testing.B) {
 }
 
 func TestDocsDescribeEveryFieldWithExamplesThatWork(t *testing.T) {
-	page := string(must.Have(os.ReadFile("../../docs/populations.md")))
+	page := string(must.Have(os.ReadFile("../../docs/reference/population-file.md")))
 	for _, field := range population.Fields() {
 		if !strings.Contains(page, "`"+field+"`") {
 			t.Errorf("the docs lack the field %s", field)

@@ -21,7 +21,7 @@ import (
 
 var rollovers = flag.Uint64("rollovers", 40, "the number of random real rollovers")
 
-// The words by which a refusal names each case of docs/journal.md.
+// The words by which a refusal names each case of docs/concepts/gate.md.
 const (
 	causeNoGo     = " for "
 	causeTurn     = "an amendment turned"

@@ -17,7 +17,7 @@ Found by: the review of d138f83.
 - Sixteen lotteries for every thin `go` made tiny runs take seconds. One is now enough if it drops nothing or overload does little of the harm, and idle seconds are passed over.
 - The play is bound by the latency of memory, and a profile showed nothing cheap to gain.
 
-**Cost.** Model 4. Some rightful `go`s are `undecided`: [the evidence](../../docs/evidence.md#the-overload-rule) counts them. `examples/storm` with limits that it meets takes 70 s in place of 0.4, and a budget of 2.5 GiB; with 1 GiB it stops and says so. A successor, or an amendment of a later phase, plays again from the first short phase.
+**Cost.** Model 4. Some rightful `go`s are `undecided`: [the evidence](../../docs/internals/testing.md#the-overload-rule) counts them. `examples/storm` with limits that it meets takes 70 s in place of 0.4, and a budget of 2.5 GiB; with 1 GiB it stops and says so. A successor, or an amendment of a later phase, plays again from the first short phase.
 The corrections also gave some `go`s records with the load that overload itself causes. Those records now lack it, and the report says what playing showed.
 
 Three fault tests changed. `TestThePlay` replaces `TestEveryFurtherRound`, since there are no further rounds. `TestVerdictsThatFailedTheCheckAreNeverServed` is gone with such verdicts, and `TestStoredBlocksThatFailTheirSealAreComputedAgain` has its wrong blocks. The plan `nightly`, which tests the solver's legs, has lost its limits, because two plays took nearly all of the test's patience.

@@ -5,7 +5,7 @@
 **How it showed.** An Unbound with `anchors: [other]` was seen on day 9 with K1 in its state. The real one failed until then in all five repeats, where the model said `validates`.
 Its caches played no part. At d138f83, the lab and the model agreed.
 
-**Cause.** The lab's. By [the rule for dated evidence](../../docs/model.md#dated-evidence), it has had that key all along, and its image does not count. The lab started it
+**Cause.** The lab's. By [the rule for dated evidence](../../docs/concepts/evidence.md#dated-evidence), it has had that key all along, and its image does not count. The lab started it
 from the image, from which it could never have learned K1, and wrote the state only on day 9. So it tried a resolver that was mended on that day, which nobody had described.
 
 **Fix.** Where the image has no initial signer and the first dated state has one, the resolver begins with a state that holds it. The scenario now agrees.

@@ -12,4 +12,4 @@ A tester of the fix found that a small site which stands in for a large one allo
 
 **Test.** `TestNeededAllowsFor` and `TestDecisionsAgreeInRandomInputs`, whose inputs now have mends, dated evidence, validation off, opaque caches, five sites and very unequal users.
 
-**Cost.** `needed` is higher by 20, and by up to some hundreds in a run of millions. It is a bound by construction only in part; the rest is [tested](../../docs/evidence.md#the-overload-rule).
+**Cost.** `needed` is higher by 20, and by up to some hundreds in a run of millions. It is a bound by construction only in part; the rest is [tested](../../docs/internals/testing.md#the-overload-rule).

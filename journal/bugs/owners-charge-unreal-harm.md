@@ -2,7 +2,7 @@
 
 Found by: the review of d138f83.
 
-**How it showed.** An owner who installed the key the day before the switch was ranked first. In the walk of `docs/journal.md` the bank had 3 million user-days for half a day's failure, its story said "recovers" where nobody knew, and the text called the switch failed where it is undecided.
+**How it showed.** An owner who installed the key the day before the switch was ranked first. In the walk of `docs/guides/record.md` the bank had 3 million user-days for half a day's failure, its story said "recovers" where nobody knew, and the text called the switch failed where it is undecided.
 
 **Cause.** A risk at the end of any phase counted for the rest of the plan. A story took every failure that was not certain at a phase's end for a recovery.
 

@@ -153,7 +153,7 @@ slow clocks and small paths. Of its 12,000 fresh cases from 6000000, 185 differe
 
 In the other two, a cache hands on its last set for some hours after a fault has begun, and the client's fetch falls into those hours or not.
 
-**Still open.** [Both tests still find differences](../../docs/evidence.md#properties-of-the-verdicts), in either direction. A slow clock may fail under one start and be `unknown` under the
+**Still open.** [Both tests still find differences](../../docs/internals/testing.md#properties-of-the-verdicts), in either direction. A slow clock may fail under one start and be `unknown` under the
 other (`TestAForwarderKeepsInStepWithItsCacheBeforeTheStart`). In 18,000 fresh cases, what only the later start lets validate was short: the last second of a retry
 with a clock that is 18 days ahead, or three minutes before a helper's run, where an observation had put the timers in step. Earlier cases had such a clock fail for up to 83 minutes.
 A few clients of a cache beside a fault learn a key under only one of the starts, so a later one can still give a false `validates` that lasts.

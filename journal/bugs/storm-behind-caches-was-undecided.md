@@ -12,4 +12,4 @@ Found by: a tester (load).
 
 **What failed.** Judging only when the budget was spent took 55 s for this input. Letting fewer failing caches make a `no-go` clear would have been one more untested allowance.
 
-**Cost.** This input takes 11 s on four busy cores, and took 1.6. Such a run now needs [a play's memory](../../docs/cluster.md#memory), and stops without it. Runs of over a million resolvers are not played for this, so they stay `undecided`.
+**Cost.** This input takes 11 s on four busy cores, and took 1.6. Such a run now needs [a play's memory](../../docs/guides/cluster.md#memory), and stops without it. Runs of over a million resolvers are not played for this, so they stay `undecided`.

@@ -118,7 +118,7 @@ func (s *stage) readRoutes(name string) []string {
 		"/blocks?phase=baseline&digest="+run.Phases[0].Seal.Digest)
 
 	paths := map[string]bool{}
-	pages, _ := filepath.Glob("../../docs/*.md") // the pattern is sound
+	pages, _ := filepath.Glob("../../docs/*/*.md") // the pattern is sound
 	for _, page := range pages {
 		text, err := os.ReadFile(page)
 		if err != nil {

@@ -28,7 +28,8 @@ func oldBench(t *testing.T) *bench {
 	return &bench{binary: absolute(t, *oldFlag), cores: busyCores}
 }
 
-// TestUpgrade follows docs/cluster.md. Meanwhile a replica of each release loses its disk, and the other has to fill it.
+// TestUpgrade follows docs/guides/cluster.md. Meanwhile a replica of each release loses its disk, and the other has to
+// fill it.
 func TestUpgrade(t *testing.T) {
 	old := oldBench(t)
 	b, dir := newBench(t, "testdata", 1), evidenceDir(t)

@@ -1,4 +1,4 @@
-// Package layers holds the tree to the direction of imports that docs/architecture.md describes, and
+// Package layers holds the tree to the direction of imports that docs/internals/architecture.md describes, and
 // to statements that do one thing each.
 package layers
 

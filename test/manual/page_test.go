@@ -42,7 +42,9 @@ func readPage(t *testing.T, name string) page {
 }
 
 // manual matches the pages that users read.
-var manual = []string{"README.md", "docs/*.md", "internal/lab/README.md", "internal/lab/storm/README.md"}
+var manual = []string{
+	"README.md", "docs/*.md", "docs/*/*.md", "internal/lab/README.md", "internal/lab/storm/README.md",
+}
 
 // eachPage runs a subtest for each page that the patterns match.
 func eachPage(t *testing.T, patterns []string, test func(*testing.T, page)) {

@@ -16,7 +16,7 @@ var update = flag.Bool("update", false, "rewrite the output that the tutorials s
 func TestTutorialPrintsWhatItShows(t *testing.T) { checkTranscript(t, "docs/tutorial.md", "walk") }
 
 func TestTutorialOfTheRecordPrintsWhatItShows(t *testing.T) {
-	checkTranscript(t, "docs/journal.md", "record")
+	checkTranscript(t, "docs/guides/record.md", "record")
 }
 
 // checkTranscript runs a page's console blocks in a copy of its example.

@@ -114,7 +114,7 @@ func TestTutorialOfWatchingPrintsWhatItShows(t *testing.T) {
 	s := newScene(t)
 	const oldKey, bothKeys = 1, 3
 	transcript{
-		page: "docs/watching.md", run: s.shell(),
+		page: "docs/guides/watch.md", run: s.shell(),
 		blur: func(text string) string { return figures.ReplaceAllString(text, "\n") },
 		before: func(prose string) {
 			switch {

@@ -61,7 +61,7 @@ func (e *Entry) UnmarshalJSON(data []byte) (err error) {
 	return err
 }
 
-// link computes the entry's hash as docs/journal.md defines it.
+// link computes the entry's hash as docs/reference/journal.md defines it.
 func (e *Entry) link(run, previous string) string {
 	unhashed := strings.Replace(e.text, `"hash":"`+e.Hash+`"`, `"hash":""`, 1)
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(run+"\n"+previous+"\n"+unhashed)))

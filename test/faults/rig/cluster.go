@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package rig runs a cluster of real processes on this machine, and breaks it by a seeded schedule.
-// It sets the cluster up as docs/cluster.md does for many machines. It needs Linux.
+// It sets the cluster up as docs/guides/cluster.md does for many machines. It needs Linux.
 package rig
 
 import (
