@@ -1,7 +1,7 @@
 # Design journal
 
 One file for each key decision: the problem, the options with their figures, the choice, and the wrong guesses.
-A figure is that of its day. [The manual](../docs) describes the product as it is. [Bugs](bugs/README.md) have a file each too.
+A figure is that of its day. [The manual](../docs) describes the product as it is. [Bugs](bugs/README.md) have a file each too, and [the notes of earlier releases](earlier-releases.md) are kept here.
 
 | The model | Decides |
 |---|---|

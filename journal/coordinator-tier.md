@@ -142,3 +142,19 @@ Each run of b6dcd78 had the digests of an embedded run in every phase. The first
 - **A crash under the race detector.** The coordinator's tests died in ThreadSanitizer in two runs of three. All timers of a `synctest` bubble share one context there (Go issue 78156). Under `-race` the bubbles now have one thread, and three runs of three passed.
 - **Idle heartbeats.** Five a second each way kept 4.3 cores busy for 1,000 idle workers. A large idle cluster now beats once a second.
 - **Large results.** Results were planned at 1 MB, but the first engine's reached 92 MB. Encoding one held a link for 0.7 s, nearly the silence limit, so results are now encoded and decoded apart from the heartbeats.
+
+## How work is shared at model 5
+
+The manual has this in short.
+
+A worker gets a range that fits its number of threads, and hands in what it has finished every few seconds. When it runs out, it takes over shards that slower workers have not begun. Coordinators merge results as they come, so little merging is left when the last arrives.
+
+The leader sends what it has solved to every other coordinator. A successor therefore goes on from there, and the workers give it the ranges that they already hold. So does a leader that tries again after a failure.
+
+A coordinator that hears neither the journal nor any of several peers takes itself to be cut off. It claims no run until it has heard them again, or has listened for up to 3 s. It gives them no work until the journal has said which runs are still wanted.
+
+A command waits for as long as it, or its replica, finds that some coordinator is computing. A coordinator says so when asked, and also tells a replica every second, so a wait outlasts a cut between the coordinator and any who ask.
+
+A coordinator computes several runs at a time. Runs that somebody is waiting for come first, then those of a sweep that somebody is waiting for, and then the rest. A run changes its place between two exchanges or by beginning its round again, so no play is lost to that. Each worker has to learn a run's automaton and play its shared caches for itself, so the runs of a sweep or a search do not each go to every worker. Each goes to a part of them, and a worker that runs out helps the others. Near its [memory budget](../docs/guides/cluster.md#memory), a node has them take turns.
+
+Workers keep each resolver's verdicts in checksummed files. A sweep makes many runs whose verdicts nobody reads, so those are not kept. A search can ask to keep them for a trial, by ending its name in `-records`. An export recomputes whatever is missing, and checks each phase against its sealed digest first. Coordinators keep a cache of reports and shares on disk.

@@ -46,3 +46,13 @@ A replica first remembered which inventories it had checked. Clients choose any 
 A day of signals from everybody was to take 70, and takes 152. The workers have 96 of that, which is over twice their 42 for the same rows without signals: each row is derived for the census and again for the verdicts, and a resolver with looks is dearer to simulate. The command has 28, and the replicas 23. To get near 70, a look that only confirms a resolver's forecast would have to leave its records alone without a simulation.
 
 From a file, the command spends 18 on reading 2 million rows. Half is parsing the CSV and its cells, and no other part is over a fifth. That was left as it is.
+
+## When an update goes through all rows, at model 5
+
+| After an update | Does only this | Goes through all rows if |
+|---|---|---|
+| The replica | Checks the rows whose facts differ | Evidence is taken back, or a row or a group leaves |
+| The leader, in place of the census | Replaces the queries of the changed rows in the earlier sample. If they are the same and no site is near short, it need not even add them up. | The sample's size changes, or as below |
+| The leader, in place of the round of verdicts | Simulates the changed rows and their clients, as they were and as they are. It puts the difference into the earlier tallies and verdict blocks, which it keeps on its own disk. | The shares, the plan, the mends or the population's first date differ; a generated group forwards to a changed row; the earlier records are gone; or the workers would be quicker, as they are from a sixth of the rows on |
+
+A saved run vouches for its inventory under any plan with the same start, keys and sites and as many steps. So a branch, a sweep or a moved date costs the replica no pass either.

@@ -51,3 +51,14 @@ Keeping the older date when the anchors are the same would have been a few lines
 date is what outranks a promise. So a row now keeps its earlier observations in `seen_before`, and the resolver goes from one to the next.
 Of a series that is the same only the first and last are kept, so that monthly updates do not make a row grow. Anchors that follow
 RFC 5011 need no such list, since the state machine already says how they got from one observation to the next.
+
+## The finest rules at model 5
+
+The manual has these in short.
+
+A program that has a stored state ignores its image, so `learned` alone says what it trusts. If that lists no accepted key, `anchors` does.
+Fixed anchors are those that both fields have. A date on the image alone does not store a key that was shipped before its publication: BIND, and an Unbound with digests, must still learn it.
+
+An observation shows what a resolver trusted on one date, `observed_at`. From that date on, the resolver is simulated with those anchors. Being looked at moves no timer. But a hold-down that began after its last start shows that its probes are not put off, and had not stalled since that start, unless its owner or a helper may have restarted it. A new key also shows that they have not stalled. But the observation does not show when it got them. If it is seen with a key that signed at the plan's start, it must have had that key all along, unless an install took the key away, and another, its owner, a helper or RFC 5011 can have brought it back. A helper does so at a start, if the observation shows every key that it would install. If its state lacks such a key, it may have seen that revoked, so it has it for as long as it would unobserved. While any other key signs, this table applies:
+
+Unbound trusts a pending key only once it has seen it twice. An observed one counts as seen twice if its second probe was sure to verify a set by then, and as seen once if no probe could. Otherwise, as for any client of a cache, Unbound is `unknown` under that key until a probe verifies with another. So it is if the key is still pending although a probe was due after its hold-down. Its probes are taken to go on, and a switch before the plan's start is taken to have waited for the hold-down.

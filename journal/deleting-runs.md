@@ -17,3 +17,7 @@ A replica that missed a deletion and is sent a checkpoint must lose the blobs to
 bbolt never gives pages back. Punching holes in free pages would need no copy, but a reader may still be using a page that is listed as free. The file is copied instead, once a quarter of it is free. The replica stands still meanwhile.
 
 Deleting a sweep of 500 small runs took 0.15 s, embedded. The replica's folder went from 3,316 to 164 KiB, and the coordinator's from 16,176 to 176 KiB.
+
+## What a deletion removes, at model 5
+
+A run that two sweeps share stays, and goes on, until both are deleted. `delete` also removes the inputs and reports that no other run needs. Any deletion also removes inventories that were uploaded for a command that was then refused or interrupted. An upload is spared for ten minutes, because its write may still come. Replicas that run inside a command spare only that command's uploads. A replica shrinks its file once a quarter is free. A worker that is down keeps its blocks until they are evicted.

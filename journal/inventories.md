@@ -80,3 +80,7 @@ rows, which restart seldom and have no caches or outages.
 
 Rewriting a sample file in 79 ways found one misreading that mattered: a last row labelled `Total` became a resolver
 with everybody's users. It is now refused.
+
+## How a row of totals is told, at model 5
+
+A row is taken for totals if its id says so. So is a row whose id is unlike the others, and whose users are the sum of theirs: the last row that has users, or any with an id of several words. Rollcall writes the note column `# no totals` where the ids are unlike each other, and sums are not looked for in such a file. In JSON Lines, the string `"null"` is the name of a key, site or upstream.

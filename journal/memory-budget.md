@@ -79,3 +79,30 @@ did, to 125 MiB with those of the program, and the system can take them back.
 
 A wrong guess: adding clients to the simulation seemed unable to weaken it. But they thinned out the story behind one
 deliberate bug, which then survived a thousand schedules. Copies of answered writes are now held up on purpose.
+
+## The fractions at model 5
+
+The manual has a sizing table. These are the shares and thresholds behind it.
+
+The nodes of `up` share its budget. The replicas get a quarter, but at most 1 GiB each, and the coordinators and the workers about half of the rest each. A worker whose part is too small for a run borrows those of others, who wait meanwhile. With more than four workers to a core nobody borrows. They then take turns, at most two for each core, and between its turns a worker drops what it has no room for.
+
+`up` exits 3 at once unless the budget has 48 MiB for each replica and coordinator, 48 MiB for the workers together, and 16 MiB for each worker, or 6 MiB if they take turns. That is 448 MiB for the default nodes, and enough only for small runs. One node of each kind cannot be made fewer. So under 304 MiB each of those three gets 96 MiB, or the whole budget if that is less, provided that three quarters of the machine hold them all.
+
+A node keeps inputs, prepared runs and results in one pool, only to save time. When the pool is full, what was used longest ago is dropped. The pool is a quarter of the budget and at most 256 MiB, and `rollcall_cache_bytes` shows how full it is.
+
+A replica keeps its runs and reports in its file, and reads them when somebody asks. For a run that is not in use, it holds only a summary of about half a kilobyte. Beyond that it holds the last 20 MiB or so of its log, and the answers to recent requests. Tools such as `top` also count the pages of its file, which the system takes back when it needs them.
+
+When more than four fifths of the budget is in use, a node takes the first of these steps that is open to it:
+
+1. It empties the pool.
+2. It interrupts the last run in line, which waits until those ahead of it have ended. Runs line up by urgency and then by age, so the first always comes to an end, and runs that fit one by one take turns.
+3. It has the only run left try again on fewer threads, and on fewer shards at a time. A worker keeps the results that it has, and drops what it knows of shared caches, as often as need be. That can make a run many times slower.
+4. It stops that run if even that is too much, and the report names the budget.
+
+A command keeps to its own budget in the same way while it reads or writes a population, reads a run's records or verifies an export, and exits 3 if that does not fit. Reading takes about five times the size of an inventory's file, and ranking takes a kilobyte for each owner.
+
+`backup` and `restore` hold a backup in memory if it takes at most a sixteenth of their budget. Otherwise they need room under `TMPDIR` for it and for its unpacked contents.
+
+A coordinator computes the API's `verdicts`, `owners` and `diff`, and the replica only passes the answer on. If that coordinator fails, another goes on from the same byte. It takes as many at a time as it can afford: for `verdicts`, and for the other two together, one for each 256 MiB of its budget and at most eight. The others wait, and get status 503 if none has ended for a minute. One that does not fit alone is refused with status 409, and names the budget. That holds for `explain` too, which a replica replays. When memory is short, an answer that has already begun is cut off unless it ends within 3 s. A client is cut off if the next 256 KiB of its answer cannot be sent for 30 s. Over a fast link the system's buffers free room in larger steps, so read at least 100 KB a second. Backups have a line of their own, with a place for each 64 MiB and at most eight.
+
+Writes are held to the budget too. Their bodies may take a sixth of it together, so the largest request needs 192 MiB. Those with large documents or inventories are checked one at a time for each 256 MiB, and at most eight. The others wait, or get status 503 if their bodies find no room. To read an inventory or apply an `update`, a replica needs about 250 bytes for each row of the whole inventory. If that does not fit, the write gets 503 while another is under way or half the budget is otherwise in use, and else is refused with 409. The command line does both on its own machine instead. Any write is refused if the budget lacks 500 bytes for each shared cache of an inventory. A client that takes over 30 s for 256 KiB of its request is cut off.

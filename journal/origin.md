@@ -47,3 +47,14 @@ had stranded a Knot without TCP between the two origins. That lasts for good, an
 
 Such a client now fails in every baseline, although its owner would have noticed long ago. But nothing in the model frees it after
 a simulated outage either, and the population says that those have always gone on.
+
+## The finest rules at model 5
+
+The manual has these in short.
+
+| Part | Rule |
+|---|---|
+| Before the first date | A running resolver has learned whatever it could, but no key with `published_since`, even if its image has that key. Its timers count from its last start, or from a random moment if it has none. |
+| Schedules | Restarts and outages by `mean_gap`, and a helper's timer, have always gone on. So a cache's last outage has left a client with `stays_on_tcp` and no TCP failing, unless that has since lost its state. An outage further up makes it `unknown`, unless a relay passes the silence on. Other schedules, and outages with an `offset`, begin there. |
+| What has no date | `learned` without `observed_at` describes the start, and so does `clock_offset` for a clock that drifts. No owner or helper replaces stale anchors without a date before the start. |
+| The limit | At most six years before the start are simulated, or 20,000 signing cycles if that is less. Older dates are applied at the origin, in their order and with no fetch between them. An older fault leaves no trace unless it lasts until the origin. An older `published_since` counts as always published, and so does one that is over a year before both the start and every other date, unless a profile has a hold-down of over three months. If 1,000 signing cycles take less than a year, those are enough, or 90 days at the least. |

@@ -61,3 +61,15 @@ to 418. Programs that keep the whole TTL, and forwarders, still take a step or m
 - Packet loss by the try would put single attempts all through every series. The model keeps only the fetch that loses
   every try, found by a geometric draw.
 - A forwarder's fetches follow its cache's expiries, and have no period of their own: see [forwarders](forwarders.md).
+
+## The finest rules for clocks at model 5
+
+The manual has these in short.
+
+| Part | Assumption |
+|---|---|
+| Clock | Signatures and hold-downs go by its own clock, and caches and probes by true time. But Unbound, BIND and PowerDNS keep those timers as dates. If their clock is ahead at a start and then set, they wait so much longer. So does an Unbound that had got no key set by then. A mend that sets a clock back makes each running hold-down so much longer, and one that sets it forward shortens none. But one that undoes an earlier mend leaves what was dated before that as it was. A key that is observed under a clock too far ahead to verify any set is dated by true time. For `distrusts_later_keys`, a key of unknown age is a hold-down old, or dates from the first observation, `published_since` or the plan's start if that is earlier. |
+| A slow clock | One that is behind by more than `inception_offset` and its `skew` rejects each new set for a while. Whether a fetch falls into that time is drawn. If none does, it is `unknown` meanwhile, and so are the clients that it would fail: those with no other cache to turn to, or with `takes_first_error`. Further down a chain, once a cache has lost one upstream, any slow one above it counts. A BIND with such a clock is `unknown` under any key that it learns, since one rejected probe starts a hold-down again. |
+| A hold-down that ends at the switch | A program with `probe_jitter`, such as Unbound, may really probe at any moment. So if a key signs alone less than a probe interval before its hold-down ends, the resolver and its clients are `unknown` until that has surely ended, unless they fail. It may have begun up to an interval after the key's publication, or else one probe's jitter later than drawn, but not after the next start or an observed `pending_since`. If its last anchor is revoked in that time, the doubt lasts. |
+| Repair | The time of `repair_after` runs on through restarts, and through a set that has expired for no longer than its TTL, but not through outages. It runs even if users notice nothing. If it ends before an observation, it starts again there. A repair does not set the clock. |
+| Refresh | `anchor_refresh` sees the keys of the resolver's home site. Like `unbound-anchor`, it leaves a read-only or wholly revoked state alone. On a timer it also follows RFC 5011 for static anchors that are kept, so a new key is added at the first run 30 days after the one that saw it. Runs at a start are not counted for that. |

@@ -28,6 +28,11 @@ contents:
   - {src: internal/importer/host/grammar, dst: /usr/share/doc/rollcall/internal/importer/host/grammar, type: tree}
   - {src: internal/importer/host/harmless, dst: /usr/share/doc/rollcall/internal/importer/host/harmless, type: tree}
   - {src: internal/importer/host/together, dst: /usr/share/doc/rollcall/internal/importer/host/together, type: tree}
+  - {src: internal/importer/README.md, dst: /usr/share/doc/rollcall/internal/importer/}
+  - {src: internal/importer/host/README.md, dst: /usr/share/doc/rollcall/internal/importer/host/}
+  - {src: internal/importer/traffic/README.md, dst: /usr/share/doc/rollcall/internal/importer/traffic/}
+  - {src: internal/journal/replica/README.md, dst: /usr/share/doc/rollcall/internal/journal/replica/}
+  - {src: internal/study/README.md, dst: /usr/share/doc/rollcall/internal/study/}
   - {src: internal/lab/README.md, dst: /usr/share/doc/rollcall/internal/lab/}
   - {src: internal/lab/storm/README.md, dst: /usr/share/doc/rollcall/internal/lab/storm/}
   - {src: test/faults/README.md, dst: /usr/share/doc/rollcall/test/faults/}

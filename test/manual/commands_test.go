@@ -18,8 +18,8 @@ const exitRefused = 3
 
 var (
 	callsRollcall = regexp.MustCompile(`^(rollcall|rc) `)
-	// elsewhere matches what needs other machines, lost ones or real resolvers, or runs until it is stopped.
-	elsewhere = regexp.MustCompile(`^rollcall (lab|serve|console|cluster recover)\b|^rollcall up[^&]*$|/var/lib/`)
+	// elsewhere matches what needs other machines, lost ones, captures or real resolvers, or runs until stopped.
+	elsewhere = regexp.MustCompile(`^rollcall (lab|serve|console|cluster recover|import traffic)\b|^rollcall up[^&]*$|/var/lib/`)
 	// afterArguments matches a command's comment, redirection, pipe or "&".
 	afterArguments = regexp.MustCompile(`(?s)\s[#<>|&].*`)
 )
