@@ -32,11 +32,13 @@ func pages(ofInventory bool) measure {
 			return figure{}, err
 		}
 		return t.with(ctx, "ample", func(c cluster, r rehearsal) (figure, error) {
+			resolver := "enterprise-7"
 			if ofInventory {
 				r.population = filepath.Join(t.scratch, "inventory.csv")
 				if err := writeInventory(r.population, int(2e6*t.scale), uint64(t.seed)); err != nil {
 					return figure{}, err
 				}
+				resolver = firstID(r.population)
 			}
 			early.population = r.population
 			for _, run := range []rehearsal{r, early} {
@@ -44,17 +46,25 @@ func pages(ofInventory bool) measure {
 					return f, err
 				}
 			}
-			return c.openPages(ctx, r.name)
+			return c.openPages(ctx, r.name, resolver)
 		})
 	}
 }
 
-func (c cluster) openPages(ctx context.Context, run string) (slowest figure, _ error) {
+// firstID returns that of the first row of a CSV file whose first column is the id.
+func firstID(path string) string {
+	text, _ := os.ReadFile(path) // The page of an empty id fails.
+	_, rows, _ := bytes.Cut(text, []byte("\n"))
+	id, _, _ := bytes.Cut(rows, []byte(","))
+	return string(id)
+}
+
+func (c cluster) openPages(ctx context.Context, run, resolver string) (slowest figure, _ error) {
 	signals := filepath.Join(c.scratch, "signals")
 	if err := writeSignals(signals); err != nil {
 		return slowest, err
 	}
-	for _, page := range consolePages {
+	for _, page := range append([]string{"resolver?id=" + resolver + "&"}, consolePages...) {
 		waits, err := c.openPage(ctx, page+"run="+run, signals)
 		if err != nil {
 			return slowest, fmt.Errorf("%s: %w", page, err)
