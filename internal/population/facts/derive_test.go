@@ -2,6 +2,7 @@ package facts_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -171,5 +172,18 @@ func TestEqualLooksAreOneSpanAndOnlyANewerOneIsExempt(t *testing.T) {
 	}
 	if d := compare(days, "-"+days[3]); d.OnlyObserved() || !d.TakenBack {
 		t.Errorf("a retraction gives %+v", d)
+	}
+}
+
+func TestLooksWithATimeOfDayAmongDailySignalsAreOneSpan(t *testing.T) {
+	t.Parallel()
+	signals := signal + "50d,K1 K2"
+	for day := 51; day <= 70; day++ {
+		signals += "\na,signal," + strconv.Itoa(day) + "d,K1 K2"
+	}
+	want := written(t, after(t, unbound, signals))
+	got := written(t, after(t, unbound, signals, state+"55d8h,K1 K2\na,60d15h,K1 K2"))
+	if got != want {
+		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
 }

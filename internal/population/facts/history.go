@@ -41,6 +41,7 @@ type history struct {
 func (d *derivation) history(events []event, m mode) history {
 	h := history{derivation: d, mode: m, looks: d.roomForLooks()}
 	for _, e := range events {
+		h.closeDay(midnight(e.at))
 		switch {
 		case e.Source == Signal && e.Field == fieldKeys:
 			h.signal(e)
@@ -51,6 +52,7 @@ func (d *derivation) history(events []event, m mode) history {
 			h.addUndated(h.lookAt(e))
 		}
 	}
+	h.closeDay(keyset.Never)
 	h.doubtWavering()
 	return h
 }
@@ -149,14 +151,19 @@ func (h *history) add(l look) {
 		}
 	}
 	n := len(h.looks)
-	same := func(other *look) bool {
-		return other.at != noDate && other.anchors == l.anchors && other.learned == l.learned
-	}
 	if n > 0 && h.looks[n-1].at == l.at ||
-		n > 1 && same(&h.looks[n-1]) && same(&h.looks[n-2]) && h.looks[n-1].at != midnight(l.at) {
+		n > 1 && l.repeats(&h.looks[n-1]) && l.repeats(&h.looks[n-2]) && h.looks[n-1].at != midnight(l.at) {
 		n--
 	}
 	h.looks = append(h.looks[:n], l)
+}
+
+// closeDay leaves out a look inside a span that was kept only because more of its day could follow.
+func (h *history) closeDay(today int64) {
+	if n := len(h.looks); n > 2 && h.looks[n-2].at < today &&
+		h.looks[n-1].repeats(&h.looks[n-2]) && h.looks[n-1].repeats(&h.looks[n-3]) {
+		h.looks = slices.Delete(h.looks, n-2, n-1)
+	}
 }
 
 // addUndated takes keys without a date. Before any dated look they stand for the plan's start. Otherwise the

@@ -29,6 +29,11 @@ func (w *World) newLook(e event, anchors, learned string) look {
 	return l
 }
 
+// repeats reports whether a look shows just what an earlier one with a date does.
+func (l *look) repeats(earlier *look) bool {
+	return earlier.at != noDate && earlier.anchors == l.anchors && earlier.learned == l.learned
+}
+
 // holding returns a look like another, at a resolver that trusts just some keys.
 func (w *World) holding(l look, keys keyset.Keys) look {
 	keys = w.orOther(keys)
