@@ -111,17 +111,26 @@ func (d Dates) with(other Dates) Dates {
 	return datesOf(d.appendRuns(other.appendRuns(make([]run, 0, 16))))
 }
 
-// followedBy is with, for dates that all lie over a day after its own, as those of a newer layer mostly do.
+// followedBy is with, for dates that all lie a day or more after its own, as those of a newer layer mostly do.
 func (d Dates) followedBy(later Dates) (_ Dates, isLater bool) {
 	own, last := value.CursorAt(string(d)), int64(0)
 	latest := readGap(&own)
+	var room [2 * binary.MaxVarintLen64]byte
 	for in := value.CursorAt(string(later)); in.Rest != ""; {
 		last += readGap(&in)
-		if last-day*int64(in.Small(longestRun)) <= latest+day {
+		head := later[:len(later)-len(in.Rest)]
+		switch first := last - day*int64(in.Small(longestRun)); {
+		case first > latest+day:
+		case first == latest+day && in.Rest == "": // The two runs become one.
+			joint := binary.AppendVarint(room[:0], (last-latest)/day+int64(own.Small(longestRun)))
+			if own.Rest != "" {
+				joint = appendGap(joint, latest-last+readGap(&own))
+			}
+			return head + Dates(joint) + Dates(own.Rest), true
+		default:
 			return "", false
 		}
 	}
-	var room [binary.MaxVarintLen64]byte
 	return later + Dates(appendGap(room[:0], latest-last)) + Dates(own.Rest), true
 }
 

@@ -100,10 +100,9 @@ func (w *World) Derive(r Record) Derived {
 	defer derivations.Put(d)
 	d.begin(w, r)
 	d.settings()
-	events := eventsOf(d.eventRoom[:0], d.facts)
 	holdsNewKey := false
 	if d.unknown[value.Updates] != nil {
-		seen := d.history(events, silent)
+		seen := d.history(d.facts, silent)
 		holdsNewKey = slices.ContainsFunc(append(seen.changes, seen.looks[max(len(seen.looks)-1, 0):]...),
 			func(l look) bool { return w.hasNewKey(l.trusted) })
 	}
@@ -122,9 +121,9 @@ func (w *World) Derive(r Record) Derived {
 			d.row[f] = r.Registered.Row[f]
 		}
 	case plain:
-		d.setWays(d.observe(d.trafficWays(d.signalledWays(ways)), events))
+		d.setWays(d.observe(d.trafficWays(d.signalledWays(ways))))
 	default: // Candidates that are drawn cannot be given the looks.
-		d.observe(nil, events)
+		d.observe(nil)
 		d.row[value.Candidates] = ""
 	}
 	d.row[value.Assumed] = d.storedAssumed()
@@ -142,9 +141,8 @@ func (d *derivation) storedAssumed() string {
 
 // setWays makes the row one way if it can, and otherwise opaque. With no ways, every verdict is open.
 func (d *derivation) setWays(ways []value.Row) {
-	differs := func(way value.Row) bool { return way != ways[0] }
-	if len(ways) > 0 && ways[0] == (value.Row{value.Updates: ways[0][value.Updates]}) &&
-		!slices.ContainsFunc(ways[1:], differs) &&
+	if len(ways) > 0 && saysOnlyUpdates(&ways[0]) &&
+		!slices.ContainsFunc(ways[1:], func(way value.Row) bool { return way != ways[0] }) &&
 		(d.row[value.Candidates] == "" || storedWays(ways) != d.row[value.Candidates]) {
 		d.row[value.Updates], d.row[value.Candidates] = given(ways[0][value.Updates]), ""
 		return

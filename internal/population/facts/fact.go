@@ -94,12 +94,19 @@ func (f *Fact) IsSound() bool {
 
 // compare orders facts by all but their Dates.
 func compare(a, b *Fact) int {
-	order := cmp.Or(cmp.Compare(a.Field, b.Field), cmp.Compare(a.Turn, b.Turn), cmp.Compare(a.Source, b.Source))
-	if order != 0 {
-		return order
+	switch {
+	case a.Field != b.Field:
+		return cmp.Compare(a.Field, b.Field)
+	case a.Turn != b.Turn:
+		return cmp.Compare(a.Turn, b.Turn)
+	case a.Source != b.Source:
+		return cmp.Compare(a.Source, b.Source)
+	case a.Value != b.Value:
+		return strings.Compare(a.Value, b.Value)
+	case a.With != b.With:
+		return strings.Compare(a.With, b.With)
 	}
-	return cmp.Or(strings.Compare(a.Value, b.Value), strings.Compare(a.With, b.With),
-		compareFlags(a.Retracted, b.Retracted))
+	return compareFlags(a.Retracted, b.Retracted)
 }
 
 func compareFlags(a, b bool) int {
@@ -144,6 +151,13 @@ func isLabel(field uint8) bool {
 }
 
 func (f *Fact) isLook() bool { return f.Field == fieldImage || f.Field == fieldKeys }
+
+func (f *Fact) isSignal() bool { return f.Field == fieldKeys && f.Source == Signal }
+
+// isPlainLook reports whether the fact is dated, and shows what was trusted.
+func (f *Fact) isPlainLook() bool {
+	return f.Field == fieldKeys && f.Source != Configuration && !f.isUndated()
+}
 
 // isTimeless reports whether the fact only says that nobody gave the users or the software.
 func (f *Fact) isTimeless() bool {

@@ -38,12 +38,14 @@ type history struct {
 	lacking keyset.Keys
 }
 
-func (d *derivation) history(events []event, m mode) history {
+func (d *derivation) history(facts []Fact, m mode) history { return d.follow(d.events(facts, m), m) }
+
+func (d *derivation) follow(events []event, m mode) history {
 	h := history{derivation: d, mode: m, looks: d.roomForLooks()}
 	for _, e := range events {
 		h.closeDay(midnight(e.at))
 		switch {
-		case e.Source == Signal && e.Field == fieldKeys:
+		case e.isSignal():
 			h.signal(e)
 		case h.takesImage(e):
 		case e.Field == fieldKeys && e.at != noDate && !e.isUndated():
@@ -107,9 +109,6 @@ func (h *history) takesImage(e event) bool {
 }
 
 func (h *history) signal(e event) {
-	if h.mode == silent {
-		return
-	}
 	if last := h.last(); last != nil && last.Fact == e.Fact && last.whole {
 		l := *last
 		l.at = e.at
@@ -267,28 +266,31 @@ func (h *history) alternatives() (all [][]look) {
 // write puts some looks into the fields of a row. The last is the row's own, and seen_before has the others.
 func (h *history) write(looks []look, row *value.Row) {
 	clearLook(row)
-	entries := make([]string, 0, 8)
+	entries, count := make([]byte, 0, 256), 0
 	for i := range h.facts {
 		if f := &h.facts[i]; f.Field == value.SeenBefore {
-			entries, _ = value.Split(entries, value.OpList, f.Value)
+			items, _ := value.Split(nil, value.OpList, f.Value)
+			entries, count = value.AppendParts(entries, items...), count+len(items)
 		}
 	}
-	for i, l := range looks {
-		at := h.storedDate(&l)
+	for i := range looks {
+		l := &looks[i]
+		at, anchors := h.storedDate(l), l.anchors
 		if h.mode == stuck && l.accepted != 0 {
-			l.anchors = h.asAnchors(l.accepted)
+			anchors = h.asAnchors(l.accepted)
 		}
-		switch {
-		case i == len(looks)-1:
-			row[value.ObservedAt], row[value.Anchors] = at, l.anchors
+		if i == len(looks)-1 {
+			row[value.ObservedAt], row[value.Anchors] = at, anchors
 			row[value.Learned] = l.learned
-		case l.learned == "":
-			entries = append(entries, value.Join(value.OpRecord, at, l.anchors, ""))
-		default:
-			entries = append(entries, value.Join(value.OpRecord, at, l.anchors, "", l.learned))
+			break
 		}
+		fields := []string{at, anchors, "", l.learned}
+		if l.learned == "" {
+			fields = fields[:value.SightingLearned]
+		}
+		entries, count = value.AppendParts(value.AppendHead(entries, value.OpRecord, len(fields)), fields...), count+1
 	}
-	if len(entries) > 0 {
-		row[value.SeenBefore] = value.Join(value.OpList, entries...)
+	if count > 0 {
+		row[value.SeenBefore] = string(value.AppendHead(make([]byte, 0, 8), value.OpList, count)) + string(entries)
 	}
 }

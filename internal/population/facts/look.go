@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/bits"
 
-	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -70,12 +69,12 @@ func (w *World) worse(a, b look) look {
 }
 
 // storedDate returns a look's observed_at, as it was written if that is known.
-func (w *World) storedDate(l *look) string {
+func (d *derivation) storedDate(l *look) string {
 	switch l.at {
-	case w.date(l.written):
+	case d.date(l.written):
 		return given(l.written)
 	case noDate:
 		return ""
 	}
-	return value.Number(value.OpDate, l.at)
+	return d.dateText(l.at)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // observe gives the row its looks, and returns each way once for everything that the looks leave open.
-func (d *derivation) observe(ways []value.Row, events []event) (observed []value.Row) {
+func (d *derivation) observe(ways []value.Row) (observed []value.Row) {
 	var forwarders []value.Row
 	observed = d.observedRoom[:0]
 	for i := range ways {
@@ -24,7 +24,7 @@ func (d *derivation) observe(ways []value.Row, events []event) (observed []value
 			observed = nil // Only its clients were ever seen.
 			break
 		}
-		own := d.eventsFor(way, events)
+		own := d.looksFor(way)
 		if sends {
 			observed = d.appendSignalled(observed, way, own)
 		}
@@ -34,7 +34,7 @@ func (d *derivation) observe(ways []value.Row, events []event) (observed []value
 		}
 	}
 	if len(observed) == 0 {
-		h := d.history(events, tracking)
+		h := d.history(d.facts, tracking)
 		h.write(h.looks, &d.row)
 		return nil
 	}
@@ -52,10 +52,10 @@ func (d *derivation) observe(ways []value.Row, events []event) (observed []value
 	return append(observed, forwarders...)
 }
 
-// eventsFor returns the events of a way. What a candidate says of the keys replaces only the look that it came with.
-func (d *derivation) eventsFor(way *value.Row, events []event) []event {
+// looksFor returns the facts about a way's keys. What a candidate says replaces only the look that it came with.
+func (d *derivation) looksFor(way *value.Row) []Fact {
 	if !slices.ContainsFunc(lookFields[:], func(f int) bool { return way[f] != "" }) {
-		return events
+		return d.facts
 	}
 	stated := d.latest[value.Updates]
 	var theirs value.Row
@@ -93,7 +93,7 @@ func (d *derivation) eventsFor(way *value.Row, events []event) []event {
 			own.Dates, own.written = stated.Dates, value.Default
 		}
 	}
-	return eventsOf(nil, append(others, r.facts...))
+	return append(others, r.facts...)
 }
 
 // appendWays appends a way with its looks, and once more for each alternative.

@@ -101,20 +101,24 @@ func (w *World) registered(all []Fact, r Record) []Fact {
 	date := w.dateOfLook(r.Registered.Row[value.ObservedAt], r.Registered.Row[value.Learned])
 	all = w.read(all, r.Registered)
 	kept, misdated := all[:0], false
-	for _, f := range all {
+	for i := range all {
+		f := &all[i]
 		if !f.isUndated() {
 			f.Turn = turnRegistered
 		}
 		if f.isLook() && f.Dates != "" {
 			last := f.Dates.Last()
-			f.Dates = r.Facts.unretracted(&f)
+			f.Dates = r.Facts.unretracted(f)
 			misdated = misdated || !f.isUndated() && last == date && f.Dates.Last() != last
 			// A simulation of the row alone also passes over a look that is later than the row's own.
 			if f.Dates == "" || date != noDate && w.date(f.written) > date {
 				continue
 			}
 		}
-		kept = append(kept, f)
+		kept = kept[:len(kept)+1]
+		if len(kept) <= i {
+			kept[len(kept)-1] = *f
+		}
 	}
 	for i := range kept {
 		if misdated && !kept[i].isLook() || isLabel(kept[i].Field) {

@@ -11,12 +11,12 @@ import (
 const longestSilence = 15 * day
 
 // appendSignalled appends what a way may be, if the signals from its address are its own.
-func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, events []event) []value.Row {
+func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []Fact) []value.Row {
 	if isFixed(way[value.Updates]) {
-		h := d.history(events, fixed)
+		h := d.history(looks, fixed)
 		return h.appendWays(ways, way)
 	}
-	h, first := d.history(events, tracking), len(ways)
+	h, first := d.history(looks, tracking), len(ways)
 	ways = h.appendWays(ways, way)
 	mayBeStuck := d.mayBeStuck || h.doubt != nil || anyOutcome(way[value.Updates], isFixed)
 	if last := h.last(); last != nil && last.Source == Signal && last.Field == fieldKeys {
@@ -40,7 +40,7 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, events []
 	}
 	unchanging := *way
 	unchanging[value.Updates] = manual
-	h = d.history(events, stuck)
+	h = d.history(looks, stuck)
 	return h.appendWays(ways, &unchanging)
 }
 

@@ -41,6 +41,14 @@ func storedWays(ways []value.Row) string {
 	return value.Join(value.OpList, items...)
 }
 
+func saysOnlyUpdates(way *value.Row) bool {
+	size := 0
+	for f := range way {
+		size += len(way[f])
+	}
+	return size == len(way[value.Updates])
+}
+
 // standsForForwarder reports whether a way is a fault of an unknown forwarder, of which no fact about the resolver
 // itself says anything.
 func standsForForwarder(way *value.Row) bool {

@@ -21,6 +21,8 @@ type World struct {
 	names, stored []string
 	published     []int64
 	sendsSignals  func(software string) bool
+	// usual holds how each set of the first few keys is stored, as anchors and as a state. Nearly every look is one.
+	usual []struct{ anchors, learned string }
 }
 
 // NewWorld takes what tells, by a profile's name, whether that software sends key-tag signals.
@@ -36,6 +38,10 @@ func NewWorld(t *keyset.Timeline, sendsSignals func(software string) bool) *Worl
 		w.stored = append(w.stored, value.Name(key.Name))
 	}
 	w.stored = append(w.stored, value.Name(OtherKey))
+	const fewKeys = 3
+	for keys := range keyset.Keys(1) << min(len(t.Keys), fewKeys) {
+		w.usual = append(w.usual, struct{ anchors, learned string }{w.asAnchors(keys), w.asLearned(keys, 0, 0)})
+	}
 	return w
 }
 
@@ -83,6 +89,11 @@ func (w *World) anchors(stored string) (keys keyset.Keys, plain bool) {
 	if stored == "" {
 		return w.timeline.InitialSigners, true
 	}
+	for i := range w.usual {
+		if w.usual[i].anchors == stored {
+			return keyset.Keys(i), true
+		}
+	}
 	items, plain := value.Split(make([]string, 0, 8), value.OpList, stored)
 	for _, item := range items {
 		key := w.key(item)
@@ -100,8 +111,13 @@ type state struct {
 }
 
 func (w *World) state(stored string) state {
+	for i := range w.usual {
+		if stored == "" || w.usual[i].learned == stored {
+			return state{accepted: keyset.Keys(i), timer: noDate}
+		}
+	}
 	entries, plain := value.Split(make([]string, 0, 8), value.OpList, stored)
-	s := state{timer: noDate, drawn: !plain && stored != ""}
+	s := state{timer: noDate, drawn: !plain}
 	for _, entry := range entries {
 		var fields [2]string
 		_, plain := value.Split(fields[:0], value.OpRecord, entry)
@@ -135,11 +151,17 @@ func eachKey(items []string, keys keyset.Keys, item func(i int) string) []string
 }
 
 func (w *World) asAnchors(keys keyset.Keys) string {
+	if int(keys) < len(w.usual) {
+		return w.usual[keys].anchors
+	}
 	return value.Join(value.OpList, eachKey(make([]string, 0, 8), keys, func(i int) string { return w.stored[i] })...)
 }
 
 // asLearned returns a state in which each pending key has been so since some date, or since its publication.
 func (w *World) asLearned(accepted, pending keyset.Keys, since int64) string {
+	if pending == 0 && int(accepted) < len(w.usual) {
+		return w.usual[accepted].learned
+	}
 	return value.Join(value.OpList, eachKey(make([]string, 0, 8), accepted|pending, func(i int) string {
 		if accepted&(1<<i) != 0 {
 			return value.Join(value.OpRecord, w.stored[i], "")

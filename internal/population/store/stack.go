@@ -132,11 +132,16 @@ func (w *Writer) Push(ctx context.Context, s Stack, l Layer, resolvers int) (Sta
 		return s, nil
 	}
 	// A layer about most resolvers has paid for their ids, so it takes in a like one at little cost.
-	isDense := 2*l.entries() > resolvers
+	// Each such layer costs a reader as much as all thin ones, so it pays more to keep a third from forming.
+	isDense := func(l *Layer) bool { return 2*l.entries() > resolvers }
+	const usually, atMost = 3, 12
 	from, newer := len(s), l.Bytes
+	room := usually * l.Bytes
 	for i, older := range slices.Backward(s) {
-		if newer >= outweigh*older.Bytes || isDense && newer+older.Bytes <= 3*l.Bytes {
+		if newer >= outweigh*older.Bytes || isDense(&l) && newer+older.Bytes <= room {
 			from = i
+		} else if isDense(&older) {
+			room = atMost * l.Bytes
 		}
 		newer += older.Bytes
 	}

@@ -45,14 +45,23 @@ func Name(text string) string { return string(AppendText([]byte{byte(OpName)}, t
 
 // Join returns the stored list or record that has some stored parts. An empty part is absent.
 func Join(o Op, parts ...string) string {
-	out := binary.AppendVarint(append(make([]byte, 0, 256), byte(o)), int64(len(parts)))
+	return string(AppendParts(AppendHead(make([]byte, 0, 256), o, len(parts)), parts...))
+}
+
+// AppendHead begins a list or record of so many parts.
+func AppendHead(out []byte, o Op, parts int) []byte {
+	return binary.AppendVarint(append(out, byte(o)), int64(parts))
+}
+
+// AppendParts appends some of those.
+func AppendParts(out []byte, parts ...string) []byte {
 	for _, part := range parts {
 		if part == "" {
 			out = append(out, byte(OpAbsent))
 		}
 		out = append(out, part...)
 	}
-	return string(out)
+	return out
 }
 
 // Split undoes Join, and appends the parts to room. plain is false if the value is anything else, such as a draw.
