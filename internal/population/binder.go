@@ -23,10 +23,20 @@ type binder struct {
 	// keys holds those of the plan that it has met.
 	keys keyset.Keys
 
+	// keyLists holds those that were bound last. A resolver's observations repeat the same few.
+	keyLists [8]boundList
+	listed   int
+
 	in  value.Cursor
 	err *fault.Error
 	// culprit is the name that err is about, if any.
 	culprit string
+}
+
+type boundList struct {
+	kind   *value.Kind
+	stored string
+	term
 }
 
 func newBinder(r *Roster) *binder {
@@ -90,14 +100,10 @@ func (b *binder) value(k *value.Kind, depth int) term {
 		return b.date(b.in.Int())
 	case o == value.OpName && k.Names != value.NoNames:
 		return b.name(b.in.Text(), k)
+	case o == value.OpList && k.Item != nil && (k.Item.Names == value.KeyNames || k.Item == value.LearnedEntry):
+		return b.keyList(k, depth)
 	case o == value.OpList && k.Item != nil:
-		switch count := b.in.Small(int(k.Max)); {
-		case int64(count) < k.Min:
-		case k.Names == value.CacheNames:
-			return b.cacheList(count, k, depth)
-		default:
-			return b.children(o, count, k, depth)
-		}
+		return b.list(k, depth)
 	case o == value.OpRecord && k.Fields != nil:
 		if count := b.in.Small(len(k.Fields)); count >= len(k.Fields)-k.Added {
 			return b.children(o, count, k, depth)
@@ -107,6 +113,35 @@ func (b *binder) value(k *value.Kind, depth int) term {
 	}
 	b.in.Damaged = true
 	return term{}
+}
+
+func (b *binder) list(k *value.Kind, depth int) term {
+	switch count := b.in.Small(int(k.Max)); {
+	case int64(count) < k.Min:
+		b.in.Damaged = true
+		return term{}
+	case k.Names == value.CacheNames:
+		return b.cacheList(count, k, depth)
+	default:
+		return b.children(value.OpList, count, k, depth)
+	}
+}
+
+// keyList is list, but shares the terms of a recent one with the same bytes.
+func (b *binder) keyList(k *value.Kind, depth int) term {
+	rest := b.in.Rest
+	for i := range b.keyLists {
+		if known := &b.keyLists[i]; known.kind == k && strings.HasPrefix(rest, known.stored) {
+			b.in.Rest = rest[len(known.stored):]
+			return known.term
+		}
+	}
+	t := b.list(k, depth)
+	if !b.stopped() {
+		b.keyLists[b.listed%len(b.keyLists)] = boundList{k, rest[:len(rest)-len(b.in.Rest)], t}
+		b.listed++
+	}
+	return t
 }
 
 func (b *binder) children(o value.Op, count int, k *value.Kind, depth int) term {

@@ -224,7 +224,8 @@ func sortInstalls(installs []Install) {
 
 // applies reports whether the resolver is within an entry's share.
 func (d *drawing) applies(entry place, share int) bool {
-	return entry.given() && entry.key.Chance(0, d.number(d.child(entry, share), draw.Billion))
+	return entry.given() && (d.terms[entry.first+ref(share)].op == value.OpAbsent ||
+		entry.key.Chance(0, d.number(d.child(entry, share), draw.Billion)))
 }
 
 func (d *drawing) anchorRefresh() AnchorRefresh {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -84,28 +85,39 @@ func (d *drawing) observation(at, anchors, learned place, room []Learned) Observ
 func (d *drawing) seenBefore(b *Behaviour, imaged bool) {
 	b.SeenBefore = b.SeenBefore[:0]
 	list := d.field(value.SeenBefore)
+	if list.count == 0 {
+		return
+	}
+	// A value that an update has moved here keeps the draws that it had in its own field.
+	keys := [...]draw.Key{
+		d.key.For(purposes[value.ObservedAt]), d.key.For(purposes[value.Anchors]), d.key.For(purposes[value.Learned]),
+	}
 	for i := range int(list.count) {
 		entry := d.child(list, i)
 		if !d.applies(entry, value.InstallShare) {
 			continue
 		}
-		// A value that an update has moved here keeps the draws that it had in its own field.
-		as := func(position ref, field int) place { return d.at(entry.first+position, d.key.For(purposes[field])) }
+		n := len(b.SeenBefore)
+		b.SeenBefore = slices.Grow(b.SeenBefore, 1)
 		o := d.observation(
-			as(value.InstallAt, value.ObservedAt), as(value.InstallAnchors, value.Anchors),
-			as(value.SightingLearned, value.Learned), nil)
+			d.at(entry.first+value.InstallAt, keys[0]), d.at(entry.first+value.InstallAnchors, keys[1]),
+			d.at(entry.first+value.SightingLearned, keys[2]), b.SeenBefore[:n+1][n].Learned)
 		// One without a date is the image before any install, from which an automatic resolver has made its state.
 		replaced := !o.Observed && imaged && b.Updates != Automatic
 		if o.At < b.ObservedAt && (!replaced || o.HasLearned) {
 			b.SeenBefore = append(b.SeenBefore, o)
 			if until := min(d.number(d.child(entry, value.SightingUntil), o.At), b.ObservedAt-1); until > o.At {
 				o.At, o.Observed = until, true
+				o.Learned = slices.Clone(o.Learned) // Each has room of its own, for the next draw.
 				b.SeenBefore = append(b.SeenBefore, o)
 			}
 		}
 	}
-	if len(b.SeenBefore) > 1 {
-		slices.SortStableFunc(b.SeenBefore, func(x, y Observation) int { return cmp.Compare(x.rank(), y.rank()) })
+	for i := 1; i < len(b.SeenBefore); i++ {
+		if b.SeenBefore[i-1].rank() > b.SeenBefore[i].rank() {
+			slices.SortStableFunc(b.SeenBefore, func(x, y Observation) int { return cmp.Compare(x.rank(), y.rank()) })
+			return
+		}
 	}
 }
 

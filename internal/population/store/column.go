@@ -53,7 +53,10 @@ func (b *Builder) Add(row *value.Row) {
 	for f, stored := range row {
 		if stored != "" {
 			c := &b.packer.columns[f]
-			c.Picks = append(c.padded(b.rows), b.packer.pickFor(f, stored))
+			if len(c.Picks) < b.rows {
+				c.Picks = c.padded(b.rows)
+			}
+			c.Picks = append(c.Picks, b.packer.pickFor(f, stored))
 		}
 	}
 	b.rows++
