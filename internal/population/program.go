@@ -81,15 +81,42 @@ func (p *program) drawNumber(v place, otherwise int64) int64 {
 			return min(a, b) + v.key.Below(0, max(a, b)-min(a, b)+1)
 		}
 	case value.OpLognormal:
-		if median := p.child(v, value.LognormalMedian); median.given() {
-			sigma := draw.FromBillionths(p.number(p.child(v, value.LognormalSigma), 0))
-			n := v.key.Lognormal(0, p.number(median, 0), sigma) + p.number(p.child(v, value.LognormalPlus), 0)
-			return min(max(n, p.ranges[v.value].From), p.ranges[v.value].To)
+		if l, ok := p.lognormal(v); ok {
+			return l.draw(v.key)
 		}
 	case value.OpZipf:
 		return p.zipfs[v.value].pick(v.key)
 	}
 	return otherwise
+}
+
+// A lognormal is a draw whose arguments have been drawn.
+type lognormal struct {
+	median, plus, least, most int64
+	sigma                     draw.Fixed
+}
+
+func (p *program) lognormal(v place) (_ lognormal, given bool) {
+	median, bounds := p.child(v, value.LognormalMedian), p.ranges[v.value]
+	return lognormal{
+		median: p.number(median, 0), plus: p.number(p.child(v, value.LognormalPlus), 0),
+		sigma: draw.FromBillionths(p.number(p.child(v, value.LognormalSigma), 0)), least: bounds.From, most: bounds.To,
+	}, median.given()
+}
+
+// plainLognormal returns the one at r, if that is one whose arguments are the same for any key.
+func (p *program) plainLognormal(r ref) (_ lognormal, ok bool) {
+	t := &p.terms[r]
+	drawn := func(argument ref) bool { return p.terms[t.first+argument].op > value.OpNumber }
+	if t.op != value.OpLognormal || drawn(value.LognormalMedian) || drawn(value.LognormalSigma) ||
+		drawn(value.LognormalPlus) {
+		return lognormal{}, false
+	}
+	return p.lognormal(place{term: t})
+}
+
+func (l *lognormal) draw(key draw.Key) int64 {
+	return min(max(key.Lognormal(0, l.median, l.sigma)+l.plus, l.least), l.most)
 }
 
 // options calls visit with each value that the mixes at r, if any, can choose.

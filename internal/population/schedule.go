@@ -103,12 +103,24 @@ func (d *drawing) appendOutagesAtRandom(outages []keyset.Span, entry place, mean
 	if from > p.at {
 		p = times.firstOfBlock(from)
 	}
-	for lengths := times.key.For(purposeLength); p.at < t.End; p = times.after(p) {
+	first := len(outages)
+	for ; p.at < t.End; p = times.after(p) {
 		if p.at >= from {
-			outages = d.appendOutage(outages, entry, p.at, draw.Key(lengths.At(times.epoch+p.at)))
+			outages = append(outages, keyset.Span{From: p.at})
 		}
 	}
-	return outages
+	// In a loop of their own, the processor works on several lengths at once.
+	lengths, term := times.key.For(purposeLength), entry.first+value.ScheduleFor
+	usual, isUsual := d.plainLognormal(term)
+	for i := range outages[first:] {
+		outage := &outages[first+i]
+		if key := draw.Key(lengths.At(times.epoch + outage.From)); isUsual {
+			outage.To = outage.From + usual.draw(key)
+		} else {
+			outage.To = outage.From + d.number(d.at(term, key), 0)
+		}
+	}
+	return slices.DeleteFunc(outages, func(outage keyset.Span) bool { return outage.To <= outage.From })
 }
 
 var purposeLength = draw.NewPurpose("population.offline.for")

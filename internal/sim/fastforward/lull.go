@@ -23,9 +23,9 @@ type lull struct {
 	timeless, forgettable bool
 	traits
 	shape *resolver.Shape
-	turns [turns]atomic.Pointer[edges]
 	// failure is that of all members that are not about to fetch.
 	failure resolver.Standing
+	turns   [turns]atomic.Pointer[edges]
 	members []member
 }
 

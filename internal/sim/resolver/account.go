@@ -67,15 +67,15 @@ func (c *Account) reach(r *Resolver, now int64) {
 
 func (c *Account) note(r *Resolver, now int64) {
 	if c != nil {
-		c.enter(r, now, r.Standing())
+		c.enter(r, now, new(r.Standing()))
 	}
 }
 
 // enter notes the resolver's failure from a second on, and whether it is on.
-func (c *Account) enter(r *Resolver, now int64, failure Standing) {
-	if c != nil && (c.on != r.life.on || c.failure != failure) {
+func (c *Account) enter(r *Resolver, now int64, failure *Standing) {
+	if c != nil && (c.on != r.life.on || c.failure != *failure) {
 		c.settle(r, now)
-		c.on, c.failure = r.life.on, failure
+		c.on, c.failure = r.life.on, *failure
 	}
 }
 

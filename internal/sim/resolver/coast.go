@@ -174,7 +174,7 @@ func (r *Resolver) Deadlines(now int64) keyset.Span {
 // Fare records how a resolver that coasts does from a second on.
 func (r *Resolver) Fare(now int64, on bool, failure *Standing) {
 	r.life.on = on
-	r.Account.enter(r, now, *failure)
+	r.Account.enter(r, now, failure)
 }
 
 // CoastTo ends the phases that are over at a second, with records from a Shape.

@@ -88,7 +88,7 @@ func (u *Runner) Follow(t *Track, e *Effect, way load.Way, now int64) {
 		u.begin(t, e.Rival, way, now)
 	}
 	if e.Shows && t.owner != nil {
-		t.owner.Account.enter(t.owner, now, e.Failure)
+		t.owner.Account.enter(t.owner, now, &e.Failure)
 	}
 	u.TellFloods(t, now+1)
 }
