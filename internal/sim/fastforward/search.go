@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
@@ -58,8 +59,31 @@ func (p *Player) findLull(from *lull, t turn, now int64) placed {
 		}
 		s.settle(c)
 		s.found.crossing = c
+		if t == onward && len(p.r.Upstreams) == 0 {
+			s.joinNext()
+		}
 	}
 	return s.found
+}
+
+// joinNext prolongs a brief crossing by the next, if that is brief too and stays in its lull.
+// A change of keys would otherwise be a turn for each site that it reaches.
+func (s *search) joinNext() {
+	f, c := &s.found, s.found.crossing
+	if !c.isBrief(s.now, f.until) {
+		return
+	}
+	next, until := s.cross(c.lull, onward, f.until)
+	if next != nil && next.lull == c.lull && next.inside == c.inside && next.isBrief(f.until, until) {
+		f.from, f.until = s.now, until
+		c.rest, c.restart = nil, nil
+		c.narrows = false
+	}
+}
+
+// isBrief reports whether little is lost if a resolver neither settles nor lands between two seconds.
+func (c *crossing) isBrief(from, until int64) bool {
+	return until-from <= input.Hour && (c.rest == nil || until-from <= int64(c.settlesIn))
 }
 
 // enter takes the members of the last lull through a turn.
