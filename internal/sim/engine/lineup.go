@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -17,9 +18,10 @@ import (
 type kind struct {
 	profile *profile.Profile
 	state   population.State
-	// upstreams is their number, and the others say that its path or its clock is unusual.
-	upstreams      int
-	narrow, skewed bool
+	// upstreams is their number, and skew the sign of its clock's error, if that is large.
+	upstreams, skew                                        int8
+	validation                                             population.Validation
+	tcp, losesFragments, forwardFirst, repaired, refreshed bool
 }
 
 // lineUp returns the places of a shard's resolvers, in the order in which to play them.
@@ -39,8 +41,12 @@ func (s *shardRecords) lineUp(shard *population.Shard) []int {
 			number = len(numbers)
 			numbers[k] = number
 		}
-		if overloaded || k.upstreams > 0 {
+		if overloaded {
 			number |= server << placeBits
+		} else if k.upstreams > 0 {
+			number = number<<32 | server
+		} else {
+			number <<= 32
 		}
 		s.order[i] |= number << placeBits
 	}
@@ -59,9 +65,10 @@ func (s *shardRecords) kindOf(shard *population.Shard, i int) (k kind, server in
 	}
 	b := &s.drawn.Behaviours[0]
 	k = kind{
-		profile: b.Profile, state: b.State, upstreams: len(b.Upstreams),
-		narrow: !b.TCP || b.LosesFragments(),
-		skewed: max(b.ClockOffset, -b.ClockOffset) > input.Hour,
+		profile: b.Profile, state: b.State, validation: b.Validation,
+		upstreams: int8(len(b.Upstreams)), skew: int8(cmp.Compare(b.ClockOffset/input.Hour, 0)),
+		tcp: b.TCP, losesFragments: b.LosesFragments(), forwardFirst: b.ForwardFirst,
+		repaired: b.RepairAfter > 0, refreshed: b.AnchorRefresh.AtStart,
 	}
 	switch {
 	case len(b.Upstreams) > 0:

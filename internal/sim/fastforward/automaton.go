@@ -156,8 +156,9 @@ func (n *node) find(hash uint64, c *class, shape *resolver.Shape) *node {
 // An edge is how an event goes from some second until another, while a resolver's caches give it a certain view.
 type edge struct {
 	// to is nil if the rules must play the event, or if it has forks.
-	to    *node
-	forks *fork
+	to     *node
+	forks  *fork
+	isFork bool
 	// repeats is set if it can be a proof. Then a fetch has a period, and a restart sets some timers.
 	// It holds until lead seconds before the resolver's shape changes.
 	repeats bool
@@ -267,7 +268,7 @@ func (es *edges) at(now int64) *placed {
 	return nil
 }
 
-// add puts an edge among those of a cue, in place of any that is the same but begins later.
+// add puts an edge among those of a cue, in place of any that it spans and that is the same, or forked like it.
 // A nil one only counts as a lesson.
 func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {
 	c.mutex.Lock()
@@ -281,7 +282,7 @@ func (a *automaton) add(c *class, slot *atomic.Pointer[edges], e placed) {
 		size := len(grown.list)
 		grown.list = slices.DeleteFunc(slices.Clone(grown.list), func(old placed) bool {
 			return old.showing == e.showing && old.from >= e.from && old.until <= e.until &&
-				*old.edge == *e.edge
+				(*old.edge == *e.edge || old.forks != nil && e.forks != nil)
 		})
 		grown.list = slices.Insert(grown.list, grown.search(e.showing, e.until), e)
 		a.room.Add(int64(size-len(grown.list)) * int64(unsafe.Sizeof(e)+unsafe.Sizeof(*e.edge)))

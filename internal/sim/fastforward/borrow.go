@@ -29,13 +29,14 @@ func (p *Player) prove(event resolver.Event, e *edge, until, now int64) {
 		return
 	}
 	var took int64
+	until = p.prolong(p.r.UsualCue(event), e, until)
 	if e.ending != 0 {
 		end, endUntil := p.edge(e.ending, now)
 		if end == nil || !end.steady {
 			return
 		}
 		_, took = e.Blocked(p.r.UsualCue(event))
-		e, until = end, min(until, endUntil)
+		e, until = end, min(until, p.prolong(e.ending, end, endUntil))
 	}
 	sets := p.setTimers()
 	if event == resolver.Restart && e.sets != sets {
@@ -57,6 +58,22 @@ func (p *Player) prove(event resolver.Event, e *edge, until, now int64) {
 		made.cache, made.longest = int(e.Inherited), made.life
 		made.onlyAt = keyset.Always
 	}
+}
+
+// prolong returns until when a fork that holds until some second is the same for the resolver's home.
+// Each site's new set ends a forked edge, but few of them make a difference to one home.
+func (p *Player) prolong(cue resolver.Cue, e *edge, until int64) int64 {
+	if !e.isFork {
+		return until
+	}
+	known := p.node.edges[cue].Load()
+	for _, later := range known.list[known.search(showing{}, until):] {
+		if later.from > until || !identical(later.forHome(p.r.Home()), e) {
+			break
+		}
+		until = later.until
+	}
+	return until
 }
 
 func (p *Player) setTimers() [resolver.Fetches]bool {

@@ -179,7 +179,8 @@ func (r *reader) seek(now int64) {
 // Answer implements resolver.Upstream.
 func (r *reader) Answer(now int64, offer *resolver.UpstreamAnswer) {
 	r.seek(now)
-	*offer = resolver.UpstreamAnswer{UpstreamState: r.service(r.stretch), Set: r.stretches[r.stretch].Set}
+	offer.UpstreamState = r.services[r.serviceIn[r.stretch]]
+	offer.Set, offer.Expires = r.stretches[r.stretch].Set, 0
 	if offer.Set != resolver.NoSet {
 		offer.Expires = r.expires(now)
 	}

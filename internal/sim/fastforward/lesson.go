@@ -75,6 +75,7 @@ func (p *Player) playForAll(cue resolver.Cue, now int64, theseSets bool) (e edge
 		case len(part.Upstreams) > 0 || cue.EndsLate():
 			e = edge{}
 		default:
+			e.isFork, played.isFork = true, true
 			e = edge{forks: cmp.Or(e.forks, &fork{homes: done, edge: e}).with(covered, &played)}
 		}
 		if consulted.Sites != 0 {
