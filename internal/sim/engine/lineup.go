@@ -31,8 +31,8 @@ func (s *shardRecords) lineUp(shard *population.Shard) []int {
 		s.order[i] = i
 	}
 	overloaded := s.player.Scene.Shares.NextDropAnywhere(keyset.Always) != keyset.Never
-	// Each place is sorted with its server and the number of its kind above it.
-	const placeBits = 16
+	// Each place is sorted with the number of its kind and its server above it. Under overload the server comes first.
+	const placeBits, serverBits = 16, 32
 	numbers := map[kind]int{}
 	for i := range s.order {
 		k, server := s.kindOf(shard, i)
@@ -41,12 +41,13 @@ func (s *shardRecords) lineUp(shard *population.Shard) []int {
 			number = len(numbers)
 			numbers[k] = number
 		}
-		if overloaded {
+		switch {
+		case overloaded:
 			number |= server << placeBits
-		} else if k.upstreams > 0 {
-			number = number<<32 | server
-		} else {
-			number <<= 32
+		case k.upstreams > 0:
+			number = number<<serverBits | server
+		default:
+			number <<= serverBits
 		}
 		s.order[i] |= number << placeBits
 	}

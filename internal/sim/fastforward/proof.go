@@ -43,16 +43,26 @@ type proofs struct {
 	// node is that of the proven one, or nil if it is not known.
 	node *node
 	// stale is set after an edge, when the present one has yet to be copied from the resolver.
-	stale      bool
-	changedAt  int64
-	of         [resolver.Life]proof
-	spotChecks [resolver.Fetches]spotCheck
+	stale     bool
+	changedAt int64
+	proofSet
+	// shelf holds the proofs of the State that had any before that. One that fails in each signing cycle has two.
+	shelf struct {
+		full  bool
+		state resolver.State
+		proofSet
+	}
 	// begun holds, for a fetch under way, when it began and until when its beginning would go the same way.
 	begun [resolver.Fetches]keyset.Span
 	// errands holds that of each such fetch.
 	errands [resolver.Fetches]resolver.Errand
 	// aligned is the last time for which a cache's expiry set a timer, if every fetch since has been a proof.
 	aligned int64
+}
+
+type proofSet struct {
+	of         [resolver.Life]proof
+	spotChecks [resolver.Fetches]spotCheck
 }
 
 var nothingBegun = [resolver.Fetches]keyset.Span{{From: keyset.Always}, {From: keyset.Always}}
@@ -63,6 +73,11 @@ func (ps *proofs) reset() {
 }
 
 func (ps *proofs) forget() {
+	ps.shelf.full = false
+	ps.clear()
+}
+
+func (ps *proofSet) clear() {
 	for event := range ps.of {
 		ps.of[event].until, ps.of[event].postpones = keyset.Always, 0
 		ps.of[event].spotChecked = false
@@ -80,8 +95,30 @@ func (ps *proofs) follow(state *resolver.State, now int64) bool {
 	} else {
 		ps.present = 1 - ps.proven
 		ps.states[ps.present] = *state
+		if ps.shelf.full && identical(state, &ps.shelf.state) {
+			ps.shelve()
+		}
 	}
 	return true
+}
+
+// makeRoom is claim for a proof of the resolver's own. It shelves any that a spot check could take into another cycle.
+func (ps *proofs) makeRoom() {
+	if ps.present == ps.proven {
+		return
+	}
+	if ps.of[resolver.Refetch].spotChecked || ps.of[resolver.Probe].spotChecked {
+		ps.shelve()
+	}
+	ps.proven, ps.node = ps.present, nil
+	ps.clear()
+}
+
+// shelve swaps the proofs for those on the shelf, which become the present State's. Borrowed ones are not kept.
+func (ps *proofs) shelve() {
+	ps.proofSet, ps.shelf.proofSet = ps.shelf.proofSet, ps.proofSet
+	ps.shelf.state, ps.shelf.full = ps.states[ps.proven], ps.node == nil
+	ps.proven, ps.node = ps.present, nil
 }
 
 // resume takes up a State again after events that were not followed.
@@ -181,11 +218,9 @@ func (p *Player) learn(event resolver.Event, now int64, before *[resolver.Fetche
 			}
 			p.followRhythm(&made, c.TTLLeft, now, t.Fetch[event].Due)
 		}
-		made.spotChecked = p.prepareSpotCheck(&ps.spotChecks[event], &made, now)
 	}
-	if ps.present != ps.proven {
-		ps.claim(nil)
-	}
+	ps.makeRoom()
+	made.spotChecked = event != resolver.Restart && p.prepareSpotCheck(&ps.spotChecks[event], &made, now)
 	ps.of[event] = made
 }
 
