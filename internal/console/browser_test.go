@@ -161,7 +161,6 @@ func TestInBrowser(t *testing.T) {
 		"an unknown resolver":        unknownIsNotSound,
 		"studies on several seeds":   studiesHoldOnEverySeed,
 		"progress on several seeds":  oneBarForAllSeeds,
-		"watch and approvals":        watchAndApprovalsAreShown,
 		"a long journal":             longJournalHasPages,
 		"long names":                 longNamesFit,
 		"doubt is no recovery":       doubtIsNoRecovery,

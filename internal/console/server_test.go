@@ -71,7 +71,9 @@ func TestPages(t *testing.T) {
 		{"run?run=storm", 200, []string{
 			"No limits set", "<dd>1 of 1</dd>", "Peak at 2027-06-30 00:00:00", "60 offered",
 		}},
-		{"run?run=halfway", 200, []string{"Go so far", "no report yet", "step irreversible planned"}},
+		{"run?run=halfway", 200, []string{
+			"Go so far", "no report yet", "step irreversible planned", `"quiet"><dt>Users affected`, "none so far",
+		}},
 		{"run?run=halfway&phase=revoke", 200, []string{"Close-up: revoke", "no report yet"}},
 		{"run?run=swept", 200, []string{"Computing", "no report yet"}},
 		{"owners?run=first", 200, []string{"bank", "10 broken", "stuck-1"}},

@@ -20,7 +20,7 @@ func (v *view) Tiles() []tile {
 	most := func(class, label string, whole int64, count func(step) int64) tile {
 		s := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(count(a), count(b)) })
 		if count(s) == 0 {
-			return tile{"good", label, "0", v.none()}
+			return tile{"good", label, "0", "none"}
 		}
 		note := display.Percent(count(s), whole)
 		if len(steps) > 1 {
@@ -30,7 +30,7 @@ func (v *view) Tiles() []tile {
 		}
 		return tile{class, label, display.Count(count(s)), note}
 	}
-	return []tile{
+	tiles := []tile{
 		most("bad", "Resolvers affected", v.Run.Resolvers, func(s step) int64 { return s.Fails }),
 		most("bad", "Users affected", v.Shown.Users, func(s step) int64 { return s.UsersFailing }),
 		most("warn", "Resolvers at risk", v.Run.Resolvers, func(s step) int64 { return s.AtRisk }),
@@ -38,14 +38,13 @@ func (v *view) Tiles() []tile {
 		sizeTile(steps),
 		v.overloadTile(),
 	}
-}
-
-// none qualifies a count of nothing that covers only part of the time in view.
-func (v *view) none() string {
-	if v.Focus == nil && len(v.Computed()) < len(v.Steps) {
-		return "none so far"
+	// Good news of only some phases may stand under a no-go that is certain in another.
+	for i := range tiles {
+		if tiles[i].Class == "good" && v.Focus == nil && len(steps) < len(v.Steps) {
+			tiles[i].Class, tiles[i].Note = "quiet", tiles[i].Note+" so far"
+		}
 	}
-	return "none"
+	return tiles
 }
 
 func sizeTile(steps []step) tile {

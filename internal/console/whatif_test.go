@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +39,8 @@ func TestTheLoopOnRunningNodes(t *testing.T) {
 		"the brief":                briefIsOnePage,
 		"contrast":                 badgesHaveContrast,
 		"no limits":                limitsAreAskedFor,
+		"another origin":           formOfAnotherOriginIsRefused,
+		"watch and approvals":      watchAndApprovalsAreShown,
 		"a mistake":                mistakeStandsAtItsField,
 		"take a remedy":            remedyIsFoundAndTaken,
 		"size the sites":           sitesAreSized,
@@ -210,6 +213,19 @@ func realRolloverIsLeftAlone(t *testing.T, b tab, svc service.Service) {
 	if after := must.Have(svc.Run(t.Context(), "first")); after.Version != before.Version {
 		t.Errorf("the record was %+v, and is %+v", before, after)
 	}
+}
+
+// Another program on this machine has learned the console's address, and serves a form that posts to it.
+func formOfAnotherOriginIsRefused(t *testing.T, b tab, svc service.Service) {
+	address := b.openRun(svc, service.RehearseRequest{}, "journal")
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprintf(w, `<html><form method=post action="%sdelete"><button name=name value=first>`, address)
+	}))
+	defer other.Close()
+	b.do(chromedp.Navigate(other.URL))
+	b.click("button")
+	demand(t, "the answer", b.text(), "cross-origin request")
+	must.Have(svc.Run(t.Context(), "first"))
 }
 
 func limitsAreAskedFor(_ *testing.T, b tab, svc service.Service) {
