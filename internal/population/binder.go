@@ -218,12 +218,16 @@ func (b *binder) key(name string) keyset.Keys {
 
 // caches looks up text that is one upstream's name or, failing that, the names of several.
 func (b *binder) caches(text string) term {
-	whole, words := b.cache(text), value.CacheWords(text)
-	if b.err != nil && strings.EqualFold(text, "none") {
+	whole := b.cache(text)
+	if b.err == nil {
+		return whole
+	}
+	if strings.EqualFold(text, "none") {
 		b.err, b.culprit = nil, ""
 		return term{op: value.OpList}
 	}
-	if b.err == nil || len(words) == 0 {
+	words := value.CacheWords(text)
+	if len(words) == 0 {
 		return whole
 	}
 	if _, known := b.findCache(words[0]); !known {

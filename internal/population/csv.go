@@ -108,7 +108,8 @@ func (f *csvFormat) newReader(text []byte) *csv.Reader {
 	r.Comma = f.separator
 	r.FieldsPerRecord = -1
 	r.ReuseRecord = true
-	r.TrimLeadingSpace = f.separator != '\t'
+	// Cells are trimmed anyway. Only a quote after a space needs the reader to do so, which is slow.
+	r.TrimLeadingSpace = f.separator != '\t' && bytes.IndexByte(text, '"') >= 0
 	return r
 }
 

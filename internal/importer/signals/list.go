@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
-	"github.com/zeebo/xxh3"
 
 	"halvard.example/rollcall/internal/base/parallel"
 )
@@ -48,9 +47,7 @@ func (l *Log) Join(saved []List, first, last Day) (joined *Log, fresh []List, _ 
 func (l *Log) reopen() *reader {
 	r := newReader()
 	r.Sources = slices.Clip(l.Sources)
-	for i, source := range l.Sources {
-		r.sources[xxh3.HashString128(source)] = int32(i)
-	}
+	maps.Copy(r.sources, l.sources)
 	for _, tags := range l.Sets {
 		r.setOf(tags)
 	}

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/input"
 )
@@ -38,6 +40,9 @@ type Log struct {
 	// OddLines counts those whose sender wrote something else than key tags.
 	OddLines int
 
+	// sources is keyed by the hash of a name. Most of the time goes into waiting for
+	// this map's memory, and a key without a pointer saves one wait in three.
+	sources map[xxh3.Uint128]int32
 	signals []Signal
 	// The signals of source i are those from starts[i] up to starts[i+1].
 	starts []int32
@@ -47,6 +52,12 @@ type Log struct {
 
 // Of returns the signals of the i-th source, in order of their days. A line that was repeated is repeated here.
 func (l *Log) Of(i int) []Signal { return l.signals[l.starts[i]:l.starts[i+1]] }
+
+// Find returns the place of a name among the Sources.
+func (l *Log) Find(name []byte) (i int, found bool) {
+	place, found := l.sources[xxh3.Hash128(name)]
+	return int(place), found
+}
 
 // Oddities words the OddLines. It is empty without any.
 func (l *Log) Oddities() string {

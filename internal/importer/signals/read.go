@@ -54,9 +54,6 @@ func Parse(name string, text io.Reader) (*Log, error) {
 type reader struct {
 	Log
 	lines []line
-	// sources is keyed by the hash of a name. Most of the time goes into waiting for
-	// this map's memory, and a key without a pointer saves one wait in three.
-	sources map[xxh3.Uint128]int32
 	// spellings finds a set by its text, and sets by its tags.
 	spellings, sets map[string]int32
 	lastDate        []byte
@@ -64,7 +61,9 @@ type reader struct {
 }
 
 func newReader() *reader {
-	return &reader{sources: map[xxh3.Uint128]int32{}, spellings: map[string]int32{}, sets: map[string]int32{}}
+	return &reader{
+		Log: Log{sources: map[xxh3.Uint128]int32{}}, spellings: map[string]int32{}, sets: map[string]int32{},
+	}
 }
 
 func (r *reader) finish() *Log {

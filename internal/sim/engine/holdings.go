@@ -2,25 +2,19 @@ package engine
 
 import (
 	"context"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
 
-// A Holding is the keys that a resolver trusts, from one second until that of the next Holding.
+// A Holding is what a resolver holds from one second until that of the next Holding.
 type Holding struct {
-	From    int64
-	Trusts  keyset.Keys
-	Running bool
-	// Open is set if its evidence leaves open whether it has other keys too.
-	Open bool
-}
-
-func (h Holding) differs(other Holding) bool {
-	h.From = other.From
-	return h != other
+	From int64
+	resolver.Holding
 }
 
 // A HoldingsVisitor is given a shard's i-th resolver, and the holdings of each of its behaviours.
@@ -38,20 +32,27 @@ func (j *Job) Holdings(
 	}
 	window.To = min(window.To, scene.Until)
 	window.From = min(max(window.From, 0), window.To)
+	players := sync.Pool{New: func() any { return new(newPlayer(ctx, scene)) }}
 	return parallel.Try(j.Shards(), func(number int) error {
 		shard, err := j.roster.Shard(number)
 		if err != nil {
 			return err
 		}
+		player, visit := players.Get().(*fastforward.Player), visitor(shard)
+		defer players.Put(player)
 		var drawn population.Resolver
 		var holdings [population.MaxCandidates][]Holding
-		player, visit := newPlayer(ctx, scene), visitor(shard)
+		var list *[]Holding
+		note := func(from int64, held resolver.Holding) {
+			if len(*list) == 0 || (*list)[len(*list)-1].Holding != held {
+				*list = append(*list, Holding{from, held})
+			}
+		}
 		for i := 0; i < shard.Len() && ctx.Err() == nil; i++ {
 			shard.Draw(i, &drawn)
 			for k := range drawn.Behaviours {
-				holdings[k] = holdings[k][:0]
-				watch := noteHoldings(&holdings[k])
-				if err := player.PlayWindow(drawn.Key, &drawn.Behaviours[k], window, watch); err != nil {
+				list, holdings[k] = &holdings[k], holdings[k][:0]
+				if err := player.PlayWindow(drawn.Key, &drawn.Behaviours[k], window, note); err != nil {
 					return err
 				}
 			}
@@ -59,15 +60,4 @@ func (j *Job) Holdings(
 		}
 		return ctx.Err()
 	})
-}
-
-// noteHoldings returns a watch that appends a Holding for what it first sees, and for each change.
-func noteHoldings(holdings *[]Holding) func(int64, *resolver.Resolver) {
-	return func(now int64, r *resolver.Resolver) {
-		seen, last := r.Snapshot(now), len(*holdings)-1
-		held := Holding{now, seen.Anchors.Trusted, seen.On, seen.MayHoldOthers}
-		if last < 0 || held.differs((*holdings)[last]) {
-			*holdings = append(*holdings, held)
-		}
-	}
 }

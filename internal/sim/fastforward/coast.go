@@ -14,11 +14,11 @@ import (
 // The resolver is at one of a lull's members, and the first turn is that of the present second.
 func (p *Player) coast(from *lull, first turn, now int64) bool {
 	r := &p.r
-	horizon := min(r.Routine(now, &p.node.shape), p.classUntil, p.end)
+	horizon := min(r.Routine(now, &p.node.shape), p.classUntil, p.coastsUntil())
 	if len(r.Upstreams) == 0 {
 		horizon = min(horizon, p.nextRisk(max(now, p.Scene.Origin)))
 	}
-	ends, beginsAgain := p.final && horizon == p.end, horizon < p.end && r.BeginsAgainAt(horizon)
+	ends, beginsAgain := p.final && horizon == p.coastsUntil(), horizon < p.end && r.BeginsAgainAt(horizon)
 	if !ends && !beginsAgain && !r.MayStartBefore(horizon) {
 		p.lookedTo = horizon
 		return false
@@ -26,6 +26,10 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 	p.lookAhead(from, first, keyset.Span{From: now, To: horizon})
 	if len(p.legs) == 0 {
 		return false
+	}
+	if p.window.tell != nil {
+		p.enterWindow(ends && p.legs[len(p.legs)-1].To == horizon && !p.course.open)
+		ends = p.window.told
 	}
 	last := &p.legs[len(p.legs)-1]
 	p.lookedTo = last.To

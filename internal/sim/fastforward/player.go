@@ -65,6 +65,8 @@ type Player struct {
 	// end is the second before which it plays. If final is set, the resolver will never go on from there.
 	end   int64
 	final bool
+	// window is zero outside PlayWindow.
+	window window
 	// toldUntil is where the lives end that its Wire is being told of.
 	toldUntil int64
 	// history is set when the resolver is played as a shared cache.
@@ -127,6 +129,9 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, final bool) error 
 		return err
 	}
 	p.final, p.end = final, p.Scene.Until
+	if p.window.tell != nil {
+		p.end = p.window.From
+	}
 	p.r.StartDormant(&around, key, b)
 	p.proofs.reset()
 	p.enrol(p.Scene.Origin)

@@ -119,10 +119,6 @@ func (t *tally) fill(days []Day) {
 
 // forecast returns one tally for each shard and one for the caches, in no particular order.
 func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*tally, err error) {
-	c.sources = make(map[string]int, len(c.log.Sources))
-	for i, name := range c.log.Sources {
-		c.sources[name] = i
-	}
 	c.needed = make([]keyset.Keys, c.days)
 	for day := range c.needed {
 		for _, set := range c.timeline.Sets[c.timeline.SetAt(max(c.second(day), 0)):] {
@@ -170,7 +166,7 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 			c.count(t, stretches)
 		}
 		id = shard.AppendID(id[:0], i)
-		if source, ok := c.sources[string(id)]; ok {
+		if source, ok := c.log.Find(id); ok {
 			c.check(t, source, l, nil, describe)
 		}
 	}

@@ -149,9 +149,8 @@ type comparing struct {
 	unreached error
 	// slack is how much sooner or later a real hold-down may begin and end, since a resolver's timers are drawn.
 	slack int64
-	// sources gives each of the log's by its name, and relays each cache by its index.
-	sources map[string]int
-	relays  map[int]*relay
+	// relays gives each cache by its index.
+	relays map[int]*relay
 }
 
 // Compare sets signals beside the complete phases of a run. Captures need not hold any.

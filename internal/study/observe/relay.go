@@ -115,7 +115,7 @@ func (c *comparing) settleRelays(t *tally) error {
 		if !c.passOn(r.life.Resolver, all) {
 			c.count(t, c.merge(all))
 		}
-		if source, ok := c.sources[r.resolver.ID]; ok {
+		if source, ok := c.log.Find([]byte(r.resolver.ID)); ok {
 			c.check(t, source, r.life, heard, func() records.Resolver { return r.resolver })
 		}
 	}
