@@ -6,8 +6,10 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/store"
@@ -21,6 +23,9 @@ type Delta struct {
 	layers store.Stack
 	// changedCaches holds each id and group by which a row can forward to a cache of the delta.
 	changedCaches map[string]bool
+	clientTests   sync.Pool
+	// visited holds the shards that Each has visited, once it has seen all, if they are few enough to keep.
+	visited [][2]*Shard
 }
 
 func deltaOfFacts(earlier, later *Roster) *Delta {
@@ -42,6 +47,7 @@ func NewDelta(earlier, later *Roster) *Delta {
 	if !d.findChangedCaches() {
 		return nil
 	}
+	d.clientTests.New = func() any { return newClientTest(d.changedCaches) }
 	return d
 }
 
@@ -63,6 +69,9 @@ var ErrLargeDelta = errors.New("too many rows have changed")
 // Each visits the rows as they were and as they are, a few at a time and on all cores. A row that has joined or left is
 // in only one of the two shards. It gives up as soon as they look like being more than so many.
 func (d *Delta) Each(ctx context.Context, most int, visit func(before, after *Shard) error) error {
+	if d.visited != nil {
+		return parallel.Each(ctx, len(d.visited), func(i int) error { return visit(d.visited[i][0], d.visited[i][1]) })
+	}
 	const headStart = 16 // It grants this part of them before any are read, since they may lie close together.
 	inventory, rows := d.later.manifest.Inventory, int64(d.later.total-d.later.generated)
 	var read, changed atomic.Int64
@@ -73,16 +82,25 @@ func (d *Delta) Each(ctx context.Context, most int, visit func(before, after *Sh
 	if most < 0 {
 		return ErrLargeDelta
 	}
-	return parallel.Each(ctx, len(inventory), func(i int) error {
+	const rowBytes = 2 << 10 // as it was and as it is
+	visited, keptRows := make([][][2]*Shard, len(inventory)), memory.Budget()/8/rowBytes
+	err := parallel.Each(ctx, len(inventory), func(i int) error {
 		read.Add(int64(inventory[i].Rows))
 		return d.inChunk(i, nil, func(before, after *Shard) error {
 			allowed := int64(most) * min(read.Load()+rows/headStart, rows) / rows
 			if changed.Add(int64(max(before.Len(), after.Len())+inventory[i].Rows/readsPerRow)) > allowed {
 				return ErrLargeDelta
 			}
+			if changed.Load() <= keptRows {
+				visited[i] = append(visited[i], [2]*Shard{before, after})
+			}
 			return visit(before, after)
 		})
 	})
+	if err == nil && changed.Load() <= keptRows {
+		d.visited = slices.Concat(visited...)
+	}
+	return err
 }
 
 // A settler reports whether it has dealt with a row by its records alone.
@@ -94,7 +112,12 @@ func (d *Delta) inChunk(i int, settles settler, visit func(before, after *Shard)
 	s.was.ahead = &s.is
 	s.touched, err = d.later.sheets.Walk(d.layers, rangeOf(d.later.manifest.Inventory, i))
 	if err == nil && len(d.changedCaches) > 0 {
-		s.clients, err = newClientTest(d.changedCaches), s.is.open(i)
+		s.clients = d.clientTests.Get().(*clientTest)
+		defer d.clientTests.Put(s.clients)
+		err = s.is.open(i)
+		if err == nil {
+			s.suspects = s.clients.suspectsIn(s.is.part)
+		}
 	}
 	for err == nil && s.nextID() != "" {
 		err = s.gather()
@@ -113,17 +136,15 @@ type deltaScan struct {
 	was, is excerpt
 	touched store.Walk
 	settles settler
-	// clients is nil if no cache has changed. Only the touched ids are then read.
-	clients *clientTest
+	// clients is nil if no cache has changed. suspects holds the ids that it may yet pass.
+	clients  *clientTest
+	suspects []string
 }
 
 func (s *deltaScan) nextID() string {
 	id := s.touched.Next()
-	if s.clients == nil {
-		return id
-	}
-	if own := s.is.part.nextID(); own != "" && (id == "" || own < id) {
-		return own
+	if len(s.suspects) > 0 && (id == "" || s.suspects[0] < id) {
+		return s.suspects[0]
 	}
 	return id
 }
@@ -134,6 +155,9 @@ func (s *deltaScan) gather() error {
 	s.was.rows, s.is.rows = newTableBuilder(rows), newTableBuilder(rows)
 	for id := s.nextID(); id != "" && max(len(s.was.rows.ids), len(s.is.rows.ids)) < ShardSize; id = s.nextID() {
 		isTouched := s.touched.Pass(id)
+		if len(s.suspects) > 0 && s.suspects[0] == id {
+			s.suspects = s.suspects[1:]
+		}
 		revised, err := s.is.record(id)
 		if err != nil {
 			return err
@@ -202,7 +226,10 @@ func (e *excerpt) record(id string) (facts.Record, error) {
 	}
 	if e.hasNewcomers {
 		for passed := e.part.nextID(); passed != "" && passed < id; passed = e.part.nextID() {
-			e.count(passed)
+			registered := e.part.next
+			if e.part.pass(passed) && e.part.next == registered {
+				e.offset++
+			}
 		}
 	}
 	return e.count(id), nil

@@ -2,6 +2,7 @@ package population
 
 import (
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/value"
@@ -72,18 +73,48 @@ func newClientTest(names map[string]bool) *clientTest {
 
 func (c *clientTest) passes(record facts.Record) bool {
 	for field, stored := range record.Forwarding {
-		answer, known := c.answers[stored]
-		if !known {
-			clear(c.encoder.Upstreams)
-			answer = c.encoder.NoteUpstreams(field, stored) != nil // Binding the row then says what is wrong.
-			for name := range c.encoder.Upstreams {
-				answer = answer || c.names[name]
-			}
-			c.answers[stored] = answer
-		}
-		if answer {
+		if c.reaches(field, stored) {
 			return true
 		}
 	}
 	return false
+}
+
+func (c *clientTest) reaches(field int, stored string) bool {
+	if stored == "" {
+		return false
+	}
+	answer, known := c.answers[stored]
+	if !known {
+		clear(c.encoder.Upstreams)
+		answer = c.encoder.NoteUpstreams(field, stored) != nil // Binding the row then says what is wrong.
+		for name := range c.encoder.Upstreams {
+			answer = answer || c.names[name]
+		}
+		const mostAnswers = 1 << 16
+		if len(c.answers) == mostAnswers {
+			clear(c.answers)
+		}
+		c.answers[strings.Clone(stored)] = answer
+	}
+	return answer
+}
+
+// suspectsIn returns in order the ids of a part whose records may pass. It reads no record.
+func (c *clientTest) suspectsIn(p *part) []string {
+	ids := p.walk.Having(nil, func(f *facts.Fact) bool { return c.reaches(f.Forwarding()) })
+	for _, field := range [...]int{value.Upstream, value.Candidates} {
+		column := &p.columns[field]
+		reaches := make([]bool, 1+len(column.Values))
+		for i, stored := range column.Values {
+			reaches[1+i] = c.reaches(field, stored)
+		}
+		for row := p.next; row < p.end; row++ {
+			if reaches[column.Pick(row)] {
+				ids = append(ids, p.rows.IDs[row])
+			}
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }

@@ -114,6 +114,16 @@ func (p *part) record(id string) facts.Record {
 	return record
 }
 
+// pass is record for a caller who asks only whether the resolver exists.
+func (p *part) pass(id string) (exists bool) {
+	if p.next < p.end && p.rows.IDs[p.next] == id && p.rows.GroupNames[p.rows.Groups[p.next]] != "" {
+		p.next++
+		p.walk.Pass(id)
+		return true
+	}
+	return p.record(id).Exists()
+}
+
 // records yields each resolver that has not been passed.
 func (p *part) records(yield func(id string, record facts.Record) bool) {
 	for id := p.nextID(); id != ""; id = p.nextID() {

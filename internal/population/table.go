@@ -152,13 +152,17 @@ func (r *Roster) deriveTable(fields int, parts []*part) (*table, error) {
 			return nil, err
 		}
 		count := 0
-		for id, record := range p.records {
-			if count >= p.wanted.first && count < p.wanted.end {
+		for id := p.nextID(); id != "" && (count < p.wanted.end || count == p.chunk.Rows); id = p.nextID() {
+			if count < p.wanted.first {
+				if p.pass(id) {
+					count++
+				}
+			} else if record := p.record(id); record.Exists() {
 				b.add(id, count, r.rowOf(record, fields))
+				count++
 			}
-			count++
 		}
-		if count != p.chunk.Rows {
+		if count != p.wanted.end {
 			return nil, value.Damaged()
 		}
 	}

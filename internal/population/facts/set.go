@@ -21,13 +21,21 @@ func (s Set) find(f *Fact) (i int, found bool) {
 }
 
 // With returns the set with one more fact. Like append, it may reuse the set's memory.
-func (s Set) With(f Fact) Set {
-	f.written = ""
-	i, found := s.find(&f)
-	if !found {
-		return slices.Insert(s, i, f)
+func (s Set) With(f Fact) Set { return s.WithDates(&f, f.Dates) }
+
+// WithDates is With for a fact that is given other dates than it has.
+func (s Set) WithDates(f *Fact, dates Dates) Set {
+	i, found := s.find(f)
+	if found {
+		s[i].Dates = s[i].Dates.with(dates)
+		return s
 	}
-	s[i].Dates = s[i].Dates.with(f.Dates)
+	s = append(s, *f)
+	if i < len(s)-1 {
+		copy(s[i+1:], s[i:])
+		s[i] = *f
+	}
+	s[i].Dates, s[i].written = dates, ""
 	return s
 }
 
@@ -76,12 +84,21 @@ func (r Record) Forwarding(yield func(field int, stored string) bool) {
 		return
 	}
 	for i := range r.Facts {
-		f := &r.Facts[i]
-		if f.Field == value.Upstream && !give(value.Upstream, f.Value) ||
-			f.Field == value.Updates && !give(value.Candidates, f.With) {
+		if !give(r.Facts[i].Forwarding()) {
 			return
 		}
 	}
+}
+
+// Forwarding returns the fact's stored upstream or list of candidates, if it has either.
+func (f *Fact) Forwarding() (field int, stored string) {
+	switch f.Field {
+	case value.Upstream:
+		return value.Upstream, f.Value
+	case value.Updates:
+		return value.Candidates, f.With
+	}
+	return 0, ""
 }
 
 // standing appends the record's facts that were not retracted, with those of its registered row.

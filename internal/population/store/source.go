@@ -65,18 +65,27 @@ func (c Chunks) Over(other Source) Source {
 	})
 }
 
-// fetch returns a cursor at what a blob holds, and the blob's format. What lies beyond some frames may be left out.
-func fetch(from Source, hash Hash, frames int) (in value.Cursor, format byte, err error) {
+// blob returns the stored bytes of one that this release can read.
+func blob(from Source, hash Hash) ([]byte, error) {
 	stored, err := from.Chunk(hash)
 	switch {
 	case err != nil:
-		return in, 0, err
+		return nil, err
 	case sha256.Sum256(stored) != hash:
-		return in, 0, fmt.Errorf("chunk %x of the inventory does not match its hash", hash[:8])
+		return nil, fmt.Errorf("chunk %x of the inventory does not match its hash", hash[:8])
 	case len(stored) == 0:
-		return in, 0, value.Damaged()
+		return nil, value.Damaged()
 	case stored[0] > Format:
-		return in, 0, NewerFormat(int(stored[0]))
+		return nil, NewerFormat(int(stored[0]))
+	}
+	return stored, nil
+}
+
+// fetch returns a cursor at what a blob holds, and the blob's format. What lies beyond some frames may be left out.
+func fetch(from Source, hash Hash, frames int) (in value.Cursor, format byte, err error) {
+	stored, err := blob(from, hash)
+	if err != nil {
+		return in, 0, err
 	}
 	if frames != allFrames && stored[0] == Format {
 		stored = firstFrames(stored, frames)

@@ -45,6 +45,7 @@ type splicer struct {
 	// stored holds the values of an excerpt's chunk, and own the joined column's pick for each of the chunk's.
 	stored [MaxRows]string
 	own    [MaxRows + 1]uint16
+	codes  [MaxRows]uint16
 }
 
 var splicers = sync.Pool{New: func() any { return new(splicer) }}
@@ -60,9 +61,11 @@ func (s *splicer) copyRows(e *Excerpt) {
 	}
 	readTexts(in, s.stored[:count], e.format)
 	clear(s.own[:count+1])
-	used := 0
-	for row := range e.rows {
-		pick := in.Small(count + 1)
+	codes, used := s.codes[:e.rows], 0
+	in.Smalls(codes, count+1)
+	picks := s.Picks
+	for row, code := range codes[:e.end] {
+		pick := int(code)
 		switch {
 		case e.format == 1 || pick == noValue:
 		case pick == nextValue:
@@ -71,14 +74,18 @@ func (s *splicer) copyRows(e *Excerpt) {
 		default:
 			pick--
 		}
-		pick = in.UpTo(int64(pick), count)
-		if row < e.first || row >= e.end {
+		if pick > count {
+			in.Damaged = true
+			return
+		}
+		if row < e.first {
 			continue
 		}
 		if pick > 0 && s.own[pick] == 0 {
 			s.Values = append(s.Values, s.stored[pick-1])
 			s.own[pick] = uint16(len(s.Values))
 		}
-		s.Picks = append(s.Picks, s.own[pick])
+		picks = append(picks, s.own[pick])
 	}
+	s.Picks = picks
 }

@@ -5,8 +5,8 @@ import (
 	"sort"
 	"strings"
 	"sync"
-	"weak"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/population/facts"
 )
 
@@ -23,40 +23,60 @@ func (r Range) Within(ids []string) (first, end int) {
 	return first, max(first, end)
 }
 
-// A Reader reads stacks. A sheet of a thin layer spans many chunks, so the reader keeps each that it has opened
-// until the garbage is next collected. It is safe for concurrent use.
+// A Reader reads stacks. It is safe for concurrent use.
 type Reader struct {
 	source Source
-	slots  sync.Map // Sheet to *slot
-}
-
-type slot struct {
-	sync.Mutex
-	sheet weak.Pointer[openSheet]
+	// found holds the sheets that its source is known to have.
+	found sync.Map
 }
 
 // NewReader returns a Reader of a source's blobs.
 func NewReader(source Source) *Reader { return &Reader{source: source} }
 
+// openSheets serves all readers, since a population has nearly all the sheets of the one that it revises.
+var openSheets = memo.NewShared[Sheet](1<<15, (*openSheet).bytes)
+
 func (r *Reader) open(sheet Sheet) (*openSheet, error) {
-	found, _ := r.slots.LoadOrStore(sheet, new(slot))
-	held := found.(*slot)
-	held.Lock()
-	defer held.Unlock()
-	if s := held.sheet.Value(); s != nil {
-		return s, nil
+	_, found := r.found.Load(sheet.Hash)
+	s, err := openSheets.Get(sheet, func() (*openSheet, error) {
+		in, _, err := fetch(r.source, sheet.Hash, allFrames)
+		if err != nil {
+			return nil, err
+		}
+		found = true
+		return indexSheet(in, sheet)
+	})
+	if err == nil && !found {
+		_, err = blob(r.source, sheet.Hash)
 	}
-	s, err := readSheet(r.source, sheet)
-	held.sheet = weak.Make(s)
+	if err == nil {
+		r.found.LoadOrStore(sheet.Hash, true)
+	}
 	return s, err
 }
 
 // A Walk goes once through the entries of a stack, in order of id.
 type Walk []walker
 
+// A walker has some entries of one sheet.
 type walker struct {
-	*openSheet
+	// head is the id of the entry at next, or empty at the end.
+	head      string
 	next, end int
+	*openSheet
+	places []place
+	// The i-th id lies in ids between ends i and i+1.
+	ids  string
+	ends []int32
+}
+
+func (w *walker) id(i int) string { return w.ids[w.ends[i]:w.ends[i+1]] }
+
+func (w *walker) moveTo(i int) {
+	w.next, w.head = i, ""
+	if i < w.end {
+		w.head = w.id(i)
+	}
 }
 
 // Walk opens what a stack has within a range.
@@ -71,8 +91,8 @@ func (r *Reader) Walk(s Stack, within Range) (walk Walk, _ error) {
 			if err != nil {
 				return nil, err
 			}
-			if next, end := within.Within(open.ids); next < end {
-				walk = append(walk, walker{open, next, end})
+			if w := open.within(within); w.head != "" {
+				walk = append(walk, w)
 			}
 		}
 	}
@@ -82,8 +102,8 @@ func (r *Reader) Walk(s Stack, within Range) (walk Walk, _ error) {
 // Next returns the first id that has not been passed, or nothing at the end.
 func (w Walk) Next() (id string) {
 	for i := range w {
-		if at := &w[i]; at.next < at.end && (id == "" || at.ids[at.next] < id) {
-			id = at.ids[at.next]
+		if head := w[i].head; head != "" && (id == "" || head < id) {
+			id = head
 		}
 	}
 	return id
@@ -97,12 +117,28 @@ func (w Walk) Fewest() (ids int) {
 	return ids
 }
 
+// Having appends the id of each entry that is left, in any layer, which has a fact that passes a test.
+// The facts have no dates.
+func (w Walk) Having(ids []string, passes func(*facts.Fact) bool) []string {
+	for i := range w {
+		at := &w[i]
+		for k := at.next; k < at.end; k++ {
+			if slices.ContainsFunc(at.shapes[at.places[k].shape].facts, func(f int32) bool {
+				return passes(&at.undated[f])
+			}) {
+				ids = append(ids, at.id(k))
+			}
+		}
+	}
+	return ids
+}
+
 // Take passes every id up to one, and returns what all layers have about that. The facts may be put in room.
 func (w Walk) Take(id string, room facts.Set) Entry {
 	e := Entry{ID: id, Facts: room[:0]}
 	for i := range w {
 		if at := &w[i]; at.pass(id) {
-			at.addTo(&e, at.next-1)
+			at.addTo(&e, at.places[at.next-1])
 		}
 	}
 	return e
@@ -117,8 +153,8 @@ func (w Walk) Pass(id string) (found bool) {
 }
 
 func (w *walker) pass(id string) (found bool) {
-	for ; w.next < w.end && !found; w.next++ {
-		order := strings.Compare(w.ids[w.next], id)
+	for ; w.head != "" && !found; w.moveTo(w.next + 1) {
+		order := strings.Compare(w.head, id)
 		if order > 0 {
 			break
 		}

@@ -30,6 +30,25 @@ func (c *Cursor) Small(limit int) int {
 	return c.UpTo(c.Int(), limit)
 }
 
+// Smalls fills a list with what Small would read, for a limit that two bytes hold.
+func (c *Cursor) Smalls(list []uint16, limit int) {
+	rest, at := c.Rest, 0
+	for i := range list {
+		n := -1
+		switch {
+		case at < len(rest) && rest[at] < 0x80:
+			n, at = int(rest[at]), at+1
+		case at+1 < len(rest) && rest[at+1] < 0x80:
+			n, at = int(rest[at]&0x7f)|int(rest[at+1])<<7, at+2
+		}
+		if n&1 != 0 || n>>1 > limit {
+			n, c.Damaged = 0, true
+		}
+		list[i] = uint16(n >> 1)
+	}
+	c.Rest = rest[at:]
+}
+
 // Text reads what AppendText wrote.
 func (c *Cursor) Text() string { return c.Take(c.Int()) }
 
