@@ -206,11 +206,12 @@ func (r *reader) packRows() error {
 	}
 	chunks := store.Cut(rows, (*row).key)
 	caches := make([][]row, len(chunks))
+	hasCacheGroup := slices.ContainsFunc(r.Manifest.Groups, func(g Group) bool { return r.encoder.Upstreams[g.Name] })
 	parallel.For(len(chunks), func(c int) {
 		for i := range chunks[c] {
 			row := &chunks[c][i]
 			row.number = int32(i)
-			if r.encoder.Upstreams[row.id] || r.encoder.Upstreams[row.group] {
+			if r.encoder.Upstreams[row.id] || hasCacheGroup && r.encoder.Upstreams[row.group] {
 				caches[c] = append(caches[c], *row)
 			}
 		}

@@ -103,14 +103,15 @@ func (v *reviser) revise(ctx context.Context, sources []Source) (_ *Population, 
 	for _, g := range v.from.manifest.Groups {
 		v.rowCounts[g.Name] = g.Rows
 	}
-	m := v.Manifest
+	m, changed := v.Manifest, make([][]Change, len(v.revised))
 	for i := range v.revised {
 		c := &v.revised[i]
-		m.Inventory, changes = append(m.Inventory, c.chunks...), append(changes, c.changes...)
+		m.Inventory, changed[i] = append(m.Inventory, c.chunks...), c.changes
 		for group, rows := range c.moved {
 			v.rowCounts[strings.Clone(group)] += rows
 		}
 	}
+	changes = slices.Concat(changed...)
 	maps.DeleteFunc(v.rowCounts, func(_ string, rows int) bool { return rows == 0 })
 	if err := v.finish(); err != nil {
 		return nil, nil, err
@@ -186,7 +187,7 @@ func (v *reviser) reviseChunks(ctx context.Context) (store.Layer, error) {
 		if err != nil {
 			return err
 		}
-		var entries []store.Entry
+		entries := make([]store.Entry, 0, store.MaxEntries)
 		for i := range chunks {
 			entries = append(entries, chunks[i].entries...)
 			chunks[i].entries = slices.Clone(slices.DeleteFunc(chunks[i].entries, func(e store.Entry) bool {

@@ -27,6 +27,7 @@ type revisedChunk struct {
 	// upstreams holds the names that rows now forward to.
 	upstreams *value.Encoder
 	names     map[fieldSet][]string
+	adder     facts.Adder
 }
 
 func (v *reviser) reviseChunk(i int) error {
@@ -40,6 +41,8 @@ func (v *reviser) reviseChunk(i int) error {
 	}
 	c.chunks, c.upstreams = []Chunk{p.revisable()}, value.NewEncoder()
 	c.moved, c.names = map[string]int{}, map[fieldSet][]string{}
+	c.adder.World = v.from.world
+	c.entries, c.changes = make([]store.Entry, 0, len(c.news)), make([]Change, 0, len(c.news))
 	for news := c.news; len(news) > 0; {
 		n := 1
 		for n < len(news) && news[n].id == news[0].id {
@@ -76,7 +79,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 	var given facts.Row
 	for _, r := range rows {
 		given = facts.Row{Row: value.RowOf(r.cells), Group: r.group, Unanswered: r.unanswered}
-		if err := v.apply(&record, &entry, &given, v.retracts(&r)); err != nil {
+		if err := v.apply(c, &record, &entry, &given, v.retracts(&r)); err != nil {
 			return value.Within(input.Quote(r.id), err).At(v.files[r.file], int(r.line))
 		}
 	}
@@ -84,7 +87,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 		return nil
 	}
 	if entry.Whole {
-		entry.Facts = record.Facts
+		entry.Facts = slices.Clone(record.Facts)
 	}
 	c.entries = append(c.entries, entry)
 	entry.Facts.Lower(chunk.Earliest)
@@ -115,7 +118,9 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 
 func (v *reviser) retracts(r *row) bool { return int(r.file) <= v.retractions }
 
-func (v *reviser) apply(record *facts.Record, entry *store.Entry, row *facts.Row, retracts bool) *fault.Error {
+func (v *reviser) apply(
+	c *revisedChunk, record *facts.Record, entry *store.Entry, row *facts.Row, retracts bool,
+) *fault.Error {
 	if retracts {
 		next, known := v.from.world.Retract(*record, row)
 		if !known {
@@ -128,7 +133,7 @@ func (v *reviser) apply(record *facts.Record, entry *store.Entry, row *facts.Row
 	if v.adding && record.Exists() {
 		return fault.BadInputf("duplicate id").WithFix("remove or rename this row or the one in %s", storedName)
 	}
-	next, added, err := v.from.world.Add(*record, row, v.now)
+	next, added, err := c.adder.Add(*record, row, v.now)
 	for _, f := range entry.Facts {
 		added = added.With(f)
 	}

@@ -159,10 +159,18 @@ func (s Set) unretracted(look *Fact) Dates {
 	return dates
 }
 
+// An Adder adds one row after another. Each record that it returns is valid until the next.
+type Adder struct {
+	*World
+	given, known []Fact
+}
+
 // Add returns the record with the facts of a row, and those of them that are new. A row without a date speaks of
 // some time up to now, which is in seconds since 1970.
-func (w *World) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *fault.Error) {
-	facts := w.read(make([]Fact, 0, 8), row)
+func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *fault.Error) {
+	w := a.World
+	a.given = w.read(a.given[:0], row)
+	facts := a.given
 	if err := cmp.Or(checkOrderable(r, facts), checkAnswer(r, row)); err != nil {
 		return r, nil, err
 	}
@@ -175,7 +183,11 @@ func (w *World) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 			added = added.With(f)
 		}
 	}
-	next := r.with(added)
+	next := Record{r.Registered, append(a.known[:0], r.Facts...)}
+	for i := range added {
+		next.Facts = next.Facts.With(added[i])
+	}
+	a.known = next.Facts
 	if undated == nil {
 		return next, added, nil
 	}

@@ -58,11 +58,11 @@ func TestAProlongedLookChangesOnlyTheObservations(t *testing.T) {
 		for range 1 + r.IntN(4) {
 			last = rows[r.IntN(len(rows))]
 			last.Row[[]int{value.Software, value.Software, value.Owner, value.Owner, value.ObservedAt}[r.IntN(5)]] = ""
-			was, _, _ = world.Add(was, &last, start+r.Int64N(100)*input.Day)
+			was, _, _ = (&facts.Adder{World: world}).Add(was, &last, start+r.Int64N(100)*input.Day)
 		}
 		at := r.Int64N(600) * 6 * input.Hour
 		last.Row[value.ObservedAt] = value.Number(value.OpNumber, at)
-		is, _, _ := world.Add(was, &last, start)
+		is, _, _ := (&facts.Adder{World: world}).Add(was, &last, start)
 		seen, prolongs := world.Prolongs(was, is)
 		if !prolongs {
 			continue

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 
@@ -38,6 +39,9 @@ type dictionary[T comparable] struct {
 func (d *dictionary[T]) appendNumber(out []byte, item T) []byte {
 	n, known := d.numbers[item]
 	if !known {
+		if d.numbers == nil {
+			d.numbers = map[T]int64{}
+		}
 		n = int64(len(d.items))
 		d.numbers[item], d.items = n, append(d.items, item)
 	}
@@ -51,54 +55,62 @@ func flag(set bool) byte {
 	return 0
 }
 
-func packSheet(entries []Entry) []byte {
-	undated, shapes := dictionary[facts.Fact]{numbers: map[facts.Fact]int64{}},
-		dictionary[string]{numbers: map[string]int64{}}
-	var shape, picks, dates []byte
-	for _, e := range entries {
-		shape = binary.AppendVarint(append(shape[:0], flag(e.Whole)), int64(len(e.Facts)))
-		for _, f := range e.Facts {
-			dates, f.Dates = value.AppendText(dates, string(f.Dates)), ""
-			shape = undated.appendNumber(shape, f)
-		}
-		picks = shapes.appendNumber(picks, string(shape))
+// A sheetPacker takes entries one by one, and keeps none of their memory but for the facts' texts.
+type sheetPacker struct {
+	firstID, lastID string
+	entries         int
+	undated         dictionary[facts.Fact]
+	shapes          dictionary[string]
+	// These are the sections, and shape is room for one.
+	lengths, middles, picks, dates, shape []byte
+}
+
+func (s *sheetPacker) add(e *Entry) {
+	s.addID(e.ID)
+	s.shape = binary.AppendVarint(append(s.shape[:0], flag(e.Whole)), int64(len(e.Facts)))
+	for _, f := range e.Facts {
+		s.dates, f.Dates = value.AppendText(s.dates, string(f.Dates)), ""
+		s.shape = s.undated.appendNumber(s.shape, f)
 	}
+	s.picks = s.shapes.appendNumber(s.picks, string(s.shape))
+}
+
+func (s *sheetPacker) addID(id string) {
+	var head, tail int
+	previous := s.lastID
+	most := min(len(id), len(previous))
+	for head < most && id[head] == previous[head] {
+		head++
+	}
+	for head+tail < most && id[len(id)-1-tail] == previous[len(previous)-1-tail] {
+		tail++
+	}
+	for _, length := range [...]int{head, len(id) - head - tail, tail} {
+		s.lengths = binary.AppendVarint(s.lengths, int64(length))
+	}
+	s.middles = append(s.middles, id[head:len(id)-tail]...)
+	s.firstID, s.lastID = cmp.Or(s.firstID, id), id
+	s.entries++
+}
+
+func (s *sheetPacker) pack() []byte {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
 	p.raw, p.stored = p.raw[:0], append(p.stored[:0], Format)
-	p.addIDs(entries)
-	p.raw = binary.AppendVarint(p.raw, int64(len(undated.items)))
-	for _, f := range undated.items {
+	addSections := func(sections ...[]byte) {
+		for _, section := range sections {
+			p.raw = append(p.raw, section...)
+			p.endSection()
+		}
+	}
+	addSections(s.lengths, s.middles)
+	p.raw = binary.AppendVarint(p.raw, int64(len(s.undated.items)))
+	for _, f := range s.undated.items {
 		p.raw = append(p.raw, f.Field, byte(f.Source), flag(f.Retracted))
 		p.raw = binary.AppendVarint(binary.AppendVarint(p.raw, int64(f.Turn)), f.Saved)
 		p.raw = value.AppendText(value.AppendText(p.raw, f.Value), f.With)
 	}
-	p.raw = binary.AppendVarint(p.raw, int64(len(shapes.items)))
-	for _, section := range [][]byte{[]byte(strings.Join(shapes.items, "")), picks, dates} {
-		p.raw = append(p.raw, section...)
-		p.endSection()
-	}
+	p.raw = binary.AppendVarint(p.raw, int64(len(s.shapes.items)))
+	addSections([]byte(strings.Join(s.shapes.items, "")), s.picks, s.dates)
 	return p.finish()
-}
-
-func (p *packer) addIDs(entries []Entry) {
-	var middles []byte
-	previous := ""
-	for _, e := range entries {
-		var head, tail int
-		most := min(len(e.ID), len(previous))
-		for head < most && e.ID[head] == previous[head] {
-			head++
-		}
-		for head+tail < most && e.ID[len(e.ID)-1-tail] == previous[len(previous)-1-tail] {
-			tail++
-		}
-		for _, length := range [...]int{head, len(e.ID) - head - tail, tail} {
-			p.raw = binary.AppendVarint(p.raw, int64(length))
-		}
-		middles, previous = append(middles, e.ID[head:len(e.ID)-tail]...), e.ID
-	}
-	p.endSection()
-	p.raw = append(p.raw, middles...)
-	p.endSection()
 }

@@ -118,12 +118,20 @@ func (w *Writer) Made(hashes [][sha256.Size]byte) Chunks {
 // Layer stores some sorted entries.
 func (w *Writer) Layer(entries []Entry) (l Layer) {
 	for sheets := (len(entries) + MaxEntries - 1) / MaxEntries; sheets > 0; sheets-- {
-		n := len(entries) / sheets
-		data := packSheet(entries[:n])
-		l.Sheets = append(l.Sheets, Sheet{w.Put(data), strings.Clone(entries[0].ID), n})
-		l.Bytes, entries = l.Bytes+int64(len(data)), entries[n:]
+		var sheet sheetPacker
+		for i := range len(entries) / sheets {
+			sheet.add(&entries[i])
+		}
+		w.addSheet(&l, &sheet)
+		entries = entries[sheet.entries:]
 	}
 	return l
+}
+
+func (w *Writer) addSheet(l *Layer, sheet *sheetPacker) {
+	data := sheet.pack()
+	l.Sheets = append(l.Sheets, Sheet{w.Put(data), strings.Clone(sheet.firstID), sheet.entries})
+	l.Bytes += int64(len(data))
 }
 
 // Push returns a stack with one more layer. The stack is about so many resolvers.
@@ -173,11 +181,17 @@ func (w *Writer) merge(ctx context.Context, s Stack) (Layer, error) {
 		if err != nil {
 			return err
 		}
-		var entries []Entry
-		for id := walk.Next(); id != ""; id = walk.Next() {
-			entries = append(entries, walk.Take(id, nil))
+		var sheet sheetPacker
+		var e Entry
+		for id := walk.Next(); id != ""; {
+			e = walk.Take(id, e.Facts)
+			sheet.add(&e)
+			id = walk.Next()
+			if sheet.entries == MaxEntries || id == "" {
+				w.addSheet(&parts[i], &sheet)
+				sheet = sheetPacker{}
+			}
 		}
-		parts[i] = w.Layer(entries)
 		return nil
 	})
 	return Join(parts), err
