@@ -101,7 +101,7 @@ func (page *bounded) addSingle(at int64, t *load.Tries) {
 func (p *part) bound() error {
 	p.outbox.sift()
 	cue := &p.cue
-	sites, until := uint64(0), keyset.Always
+	sites := uint64(0)
 	for site := range p.bounds {
 		b := &p.bounds[site]
 		changed := b.grown || b.toldUntil < cue.Ahead
@@ -116,10 +116,10 @@ func (p *part) bound() error {
 			p.tellBounds(site, cue.Ahead)
 		}
 		if b.until < cue.Ahead && p.lengthen(site) {
-			sites, until = sites|1<<site, max(until, b.until)
+			sites |= 1 << site
 		}
 	}
-	return p.recount(sites, until)
+	return p.recount(sites)
 }
 
 // isWatched reports whether some tries all are, and so need no bound.
@@ -180,9 +180,9 @@ func (p *part) tellBounds(site int, until int64) {
 	}
 }
 
-// recount works out the bounds of some sites, in the spans of their agendas. Those end by a second.
-func (p *part) recount(sites uint64, until int64) error {
-	for _, log := range p.logs(sites, until) {
+// recount works out the bounds of some sites, in the spans of their agendas.
+func (p *part) recount(sites uint64) error {
+	for _, log := range p.logs(sites) {
 		for i := range log {
 			if t := &log[i]; sites>>t.Site&1 == 1 && !p.isWatched(t) {
 				p.bounds[t.Site].enter(t)

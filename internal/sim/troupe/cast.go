@@ -2,7 +2,6 @@ package troupe
 
 import (
 	"context"
-	"unsafe"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/memory"
@@ -75,7 +74,7 @@ func (t *Troupe) enrol(ctx context.Context) error {
 			}
 		}
 	}
-	return memory.Allocate(ctx, int64(t.count)*int64(unsafe.Sizeof(actor{})), func() {
+	return memory.Allocate(ctx, int64(t.count)*bytesPerActor, func() {
 		for depth := range caches {
 			t.deal(caches[depth : depth+1])
 		}

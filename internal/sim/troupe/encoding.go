@@ -86,7 +86,7 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 		return nil
 	})
 	encoded[0] = appendInts(nil, a.First, a.Checked, int64(a.Flips), int64(a.InVain),
-		int64(a.Played), int64(a.Logged), int64(a.Watched), int64(a.Unknown))
+		int64(a.Played), int64(a.Ran), int64(a.Logged), int64(a.Watched), int64(a.Unknown))
 	for _, points := range encoded[1:] {
 		encoded[0] = appendInts(encoded[0], int64(len(points)))
 	}
@@ -99,6 +99,7 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 	*a = Answer{
 		Findings: Findings{
 			in.Int(), in.Int(), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()),
+			int(in.Int()),
 		},
 		Unknown: load.Rate(in.Int()),
 	}

@@ -43,22 +43,22 @@ type Findings struct {
 	First, Checked int64
 	// Flips counts the actors that have such a draw, and InVain those of them whose last one came no sooner.
 	Flips, InVain int
-	// Played counts the actors that were, and Logged their entries before Ahead.
+	// Played and Ran count the turns of whole resolvers and of runners, and Logged their entries before Ahead.
 	// Watched counts the tries in the spans that newly are.
-	Played, Logged, Watched int
+	Played, Ran, Logged, Watched int
 }
 
 // Work is in the time that playing one actor takes, for a few entries.
 func (f *Findings) Work() int {
-	const entriesPerPlay = 16
-	return f.Played + f.Logged/entriesPerPlay
+	const runsPerPlay, entriesPerPlay = 16, 64
+	return f.Played + f.Ran/runsPerPlay + f.Logged/entriesPerPlay
 }
 
 // Add takes in other actors' findings.
 func (f *Findings) Add(other *Findings) {
 	f.First, f.Checked = min(f.First, other.First), min(f.Checked, other.Checked)
 	f.Flips, f.InVain = f.Flips+other.Flips, f.InVain+other.InVain
-	f.Played += other.Played
+	f.Played, f.Ran = f.Played+other.Played, f.Ran+other.Ran
 	f.Logged, f.Watched = f.Logged+other.Logged, f.Watched+other.Watched
 }
 

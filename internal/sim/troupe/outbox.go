@@ -55,13 +55,13 @@ func (o *outbox) handIn(a *Answer) {
 
 // watch tells of the load in the spans that the cue adds.
 func (p *part) watch() {
-	sites, until := uint64(0), keyset.Always
+	sites := uint64(0)
 	for site, orders := range p.cue.Sites {
 		if len(orders.Watch) > 0 {
-			sites, until = sites|1<<site, max(until, orders.Watch[len(orders.Watch)-1].To)
+			sites |= 1 << site
 		}
 	}
-	for place, log := range p.logs(sites, until) {
+	for place, log := range p.logs(sites) {
 		for i := range log {
 			p.found.Watched += p.tell(place, &log[i], p.cue.Sites[log[i].Site].Watch, 1)
 		}
@@ -70,7 +70,7 @@ func (p *part) watch() {
 
 // catchUp issues the tickets that are overdue.
 func (p *part) catchUp() {
-	for place, log := range p.logs(p.overdue, keyset.Never) {
+	for place, log := range p.logs(p.overdue) {
 		for i := range log {
 			if site := log[i].Site; p.overdue>>site&1 == 1 {
 				p.tell(place, &log[i], p.watched[site], 0)

@@ -10,6 +10,7 @@
 package troupe
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -18,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 // A Config says who is in a troupe, and what it plays.
@@ -53,15 +55,17 @@ type Troupe struct {
 	// unticketed has a bit for each site whose answered tries get no tickets, since it is not expected to drop any.
 	// overdue has one for each at which the cue has ended that.
 	unticketed, overdue uint64
-	// All logs reach the second extended. Tickets before checked held under the last cue's shares, and unchecked is
-	// where they may not under this one's.
-	extended, checked int64
-	unchecked         []keyset.Span
+	// calm holds, for each site, until when it is worth playing those who ask it first.
+	calm []int64
+	// Tickets before checked held under the last cue's shares. doubts lists, in order, where they may not under this
+	// one's.
+	checked int64
+	doubts  []doubt
 }
 
 // New casts a troupe.
 func New(ctx context.Context, config Config) (*Troupe, error) {
-	t := &Troupe{Config: config, shares: load.NewShares(config.Schedule), extended: keyset.Always}
+	t := &Troupe{Config: config, shares: load.NewShares(config.Schedule), calm: make([]int64, len(config.Root.Sites))}
 	t.shares.Lottery = config.Lottery
 	t.scene = &fastforward.Scene{Root: t.Root, Shares: t.shares, Until: t.Until, Cache: t.Roster.Cache}
 	return t, t.enrol(ctx)
@@ -83,7 +87,7 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 			p.outbox.handIn(answer)
 		}
 	}
-	t.extended, t.checked = cue.Ahead, answer.Checked
+	t.checked = answer.Checked
 	return answer, nil
 }
 
@@ -93,13 +97,10 @@ func (t *Troupe) take(cue *Cue) {
 		t.shares.Clear()
 		t.watched, t.checked = make([][]keyset.Span, len(t.Root.Sites)), cue.Frontier
 	}
-	t.unchecked = append(t.unchecked[:0], keyset.Span{From: max(t.checked, cue.Frontier), To: cue.Window})
 	for _, r := range cue.Revisions {
 		t.shares.Revise(r)
-		pageEnds := r.From | (load.PageSeconds - 1) + 1
-		t.unchecked = append(t.unchecked, keyset.Span{From: max(r.From, cue.Frontier), To: min(pageEnds, cue.Window)})
 	}
-	t.unchecked = keyset.Merge(slices.DeleteFunc(t.unchecked, func(s keyset.Span) bool { return s.From >= s.To }))
+	t.findDoubts()
 	was := t.unticketed
 	t.unticketed = 0
 	for site, orders := range cue.Sites {
@@ -116,9 +117,44 @@ func (t *Troupe) take(cue *Cue) {
 			spans = keyset.Merge(append(spans, orders.Watch...))
 		}
 		t.watched[site] = spans
+		calm := min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until)
+		if len(spans) > 0 {
+			calm = min(calm, spans[0].From)
+		}
+		t.calm[site] = max(calm, cue.Ahead)
 	}
 	t.overdue = was &^ t.unticketed
 }
+
+func (t *Troupe) findDoubts() {
+	cue := &t.cue
+	t.doubts = t.doubts[:0]
+	doubtOf := func(second int64) *doubt {
+		page := pageOf(second)
+		if last := len(t.doubts) - 1; last < 0 || t.doubts[last].page != page {
+			t.doubts = append(t.doubts, doubt{page, nowhere, uint16(min(cue.Window-page<<load.PageBits, load.PageSeconds))})
+		}
+		return &t.doubts[len(t.doubts)-1]
+	}
+	checked := max(t.checked, cue.Frontier)
+	revisions := slices.SortedFunc(slices.Values(cue.Revisions), func(a, b load.Revision) int {
+		return cmp.Compare(a.From, b.From)
+	})
+	for _, r := range revisions {
+		if r.From < min(checked, cue.Window) && pageOf(r.From) >= pageOf(cue.Frontier) {
+			from := &doubtOf(r.From).froms[r.Site]
+			*from = min(*from, uint16(r.From&(load.PageSeconds-1)))
+		}
+	}
+	for at := checked; at < cue.Window; at = at | (load.PageSeconds - 1) + 1 {
+		in := doubtOf(at)
+		for site := range cue.Sites {
+			in.froms[site] = min(in.froms[site], uint16(at&(load.PageSeconds-1)))
+		}
+	}
+}
+
+var nowhere = [plan.MaxSites]uint16(slices.Repeat([]uint16{load.PageSeconds}, plan.MaxSites))
 
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
 func (p *part) follow(ctx context.Context, played []*cache) error {
@@ -127,12 +163,11 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.check()
 	for _, c := range played {
 		for _, place := range p.clients[c.index] {
-			p.summon(place)
+			p.summoned.add(place)
 		}
 	}
-	p.extend()
 	p.watch()
-	if err := p.playWaiting(); err != nil {
+	if err := p.giveTurns(); err != nil {
 		return err
 	}
 	return p.bound()
