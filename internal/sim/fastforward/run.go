@@ -127,7 +127,7 @@ func (p *Player) stride(u *Runner, way load.Way, now, horizon int64) bool {
 			continue
 		}
 		e, until := p.edgeFor(u, u.UsualCue(kind), due)
-		if !begins || e == nil || !e.steady || !e.Competed || e.Shows {
+		if !begins || e == nil || !e.steady || !e.Competed || e.Shows || e.Redates {
 			horizon = due
 			continue
 		}
@@ -145,7 +145,7 @@ func (p *Player) stride(u *Runner, way load.Way, now, horizon int64) bool {
 	return true
 }
 
-// edgeFor is edge for a Runner, which can take only some.
+// edgeFor is edge for a Runner, which can take only some. The Player's own must be fit to be unpacked.
 func (p *Player) edgeFor(u *Runner, cue resolver.Cue, now int64) (*edge, int64) {
 	found := u.node.edges[cue].Load().at(now)
 	if found == nil {
@@ -155,7 +155,7 @@ func (p *Player) edgeFor(u *Runner, cue resolver.Cue, now int64) (*edge, int64) 
 			return nil, now
 		}
 	}
-	if e := found.forHome(u.Home()); e.to != nil && e.Runs {
+	if e := found.forHome(u.Home()); e.to != nil && e.Runs && (!e.Redates || u != &p.runner) {
 		return e, found.until
 	}
 	return nil, now

@@ -3,6 +3,7 @@ package load
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/keyset"
 )
@@ -25,8 +26,18 @@ type Agenda struct {
 	keyset.Span
 	// A page has 1<<cellBits cells, and a tile 1<<secondBits seconds.
 	cellBits, secondBits uint8
-	tiles                [][]series
+	tiles                [][]*bundle
 }
+
+// A bundle holds a few series. Lists that grow would leave several times their size behind, on each machine's memory.
+type bundle struct {
+	count  int
+	series [inBundle]series
+}
+
+const inBundle = 128
+
+var bundles = sync.Pool{New: func() any { return new(bundle) }}
 
 // A series has its seconds counted from the page with which its agenda begins.
 type series struct {
@@ -41,12 +52,8 @@ func (a *Agenda) Reset(span keyset.Span, folded bool) {
 	if folded {
 		a.cellBits = foldedBits
 	}
-	a.secondBits, a.tiles = tileBits+PageBits-a.cellBits, a.tiles[:cap(a.tiles)]
-	count := int((span.To-1-a.zero())>>a.secondBits) + 1
-	a.tiles = append(a.tiles, make([][]series, max(count-len(a.tiles), 0))...)[:count]
-	for i := range a.tiles {
-		a.tiles[i] = a.tiles[i][:0]
-	}
+	a.secondBits = tileBits + PageBits - a.cellBits
+	a.tiles = make([][]*bundle, int((span.To-1-a.zero())>>a.secondBits)+1)
 }
 
 func (a *Agenda) zero() int64 { return a.From & -PageSeconds }
@@ -56,7 +63,13 @@ func (a *Agenda) Add(t *Tries, times Rate) {
 	first, last := t.From(a.From)-a.zero(), min(int64(t.Last), a.To-1)-a.zero()
 	if first <= last && t.Weight > 0 {
 		tile := &a.tiles[first>>a.secondBits]
-		*tile = append(*tile, series{Rate(t.Weight) * times, int32(first), int32(last), max(t.Period, 1), t.Way})
+		if len(*tile) == 0 || (*tile)[len(*tile)-1].count == inBundle {
+			b, _ := bundles.Get().(*bundle)
+			b.count, *tile = 0, append(*tile, b)
+		}
+		b := (*tile)[len(*tile)-1]
+		b.series[b.count] = series{Rate(t.Weight) * times, int32(first), int32(last), max(t.Period, 1), t.Way}
+		b.count++
 	}
 }
 
@@ -89,7 +102,7 @@ type tally struct {
 
 type pageSum struct{ peak, sum Rate }
 
-// Tiles counts one after another, and yields the part of each that lies in the agenda's span.
+// Tiles counts one after another, and yields the part of each that lies in the agenda's span. It empties the agenda.
 func (c *Count) Tiles(a *Agenda) iter.Seq[keyset.Span] {
 	return func(yield func(keyset.Span) bool) {
 		c.going = c.going[:0]
@@ -101,6 +114,7 @@ func (c *Count) Tiles(a *Agenda) iter.Seq[keyset.Span] {
 			span := keyset.Span{From: max(c.zero, a.From), To: min(c.zero+1<<a.secondBits, a.To)}
 			c.pages = int32((span.To-1-c.zero)>>PageBits) + 1
 			c.fill(int32(c.zero-a.zero()), beginning)
+			a.tiles[tile] = nil
 			if !yield(span) {
 				return
 			}
@@ -108,10 +122,14 @@ func (c *Count) Tiles(a *Agenda) iter.Seq[keyset.Span] {
 	}
 }
 
-func (c *Count) fill(base int32, beginning []series) {
+func (c *Count) fill(base int32, beginning []*bundle) {
 	// With so many series, it is quicker to look at each cell afterwards than to keep the pages up to date.
-	many := len(c.going)+len(beginning) > int(c.pages)<<c.cellBits/8
-	c.going = c.add(c.add(c.going[:0], c.going, base, many), beginning, base, many)
+	many := len(c.going)+len(beginning)*inBundle > int(c.pages)<<c.cellBits/8
+	c.going = c.add(c.going[:0], c.going, base, many)
+	for _, b := range beginning {
+		c.going = c.add(c.going, b.series[:b.count], base, many)
+		bundles.Put(b)
+	}
 	for of, list := range c.dense {
 		if len(list) > 0 {
 			c.sweep(of, list)

@@ -4,9 +4,11 @@ import (
 	"math"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -17,10 +19,12 @@ import (
 type Runner struct {
 	fetches [Fetches]running
 	Until   moment
-	// Its restarts come a restartGap apart.
-	restart, restartGap moment
+	// Its restarts come a restartGap apart, and there may be a single one besides.
+	restart, restartGap, single moment
 	// starved is set while overload is failing it.
 	starved bool
+	// vague is set once wake is only the soonest that it can be.
+	vague bool
 
 	key         draw.Key
 	route       load.Route
@@ -92,10 +96,28 @@ func (r *Resolver) runs() bool {
 func (s *StandIn) noteRunning(from *Shape, doubt Doubt) {
 	e := &s.Effect
 	e.starves = s.r.cache.trouble == verdict.Overload
-	e.Runs = s.r.runs() && s.r.whyInDoubt() == doubt && s.Next.DatedLike(from) && e.changes&inStore == 0 &&
-		!e.Unheeded && !e.Forgets && e.Dating == (Effect{}).Dating
+	e.Runs = s.r.runs() && s.r.whyInDoubt() == doubt && s.Next.DatedLike(from) && !e.Unheeded
 	for kind, set := range e.timers {
 		e.Runs = e.Runs && (set.stage == Idle || e.defeated && e.Rival == Event(kind))
+	}
+	e.Redates = e.changes&inStore != 0 || e.Forgets || e.Dating != rfc5011.Dating{}
+
+	was, is := &from.state.store, &s.Next.state.store
+	running := is.Timers() &^ s.Next.overdue
+	moved := (was.Pending ^ is.Pending) | (was.Missing ^ is.Missing) | (was.Revoked ^ is.Revoked) | from.overdue
+	if e.Forgets || e.Dating.Cleared {
+		moved = running
+	}
+	e.Runs = e.Runs && running&^e.Dating.Stamped&(moved|^was.Timers()) == 0
+	shortest, _ := is.Lengths(running & e.Dating.Stamped)
+	e.lasts = moment(min(shortest/2, keyset.MaxPast))
+}
+
+// redate follows an Effect that does so. The Runner then knows only how long its timers last at least.
+func (u *Runner) redate(t *Track, e *Effect, now moment) {
+	u.Until, u.vague = min(u.Until, now+e.lasts), true
+	if t.profile.WakesAtHoldDown {
+		u.wake = min(u.wake, now+e.lasts)
 	}
 }
 
@@ -127,13 +149,14 @@ func (r *Resolver) Pack(u *Runner, now, until int64) bool {
 		}
 	}
 	u.key, u.route = r.key, r.route
+	u.vague = false
 	u.firstWeight, u.lossPPB = uint32(r.firstWeight), int32(b.LossPPB)
 	u.starved, u.busy = r.cache.trouble == verdict.Overload, uint32(rateWhenBusy(b))
 	u.wake, u.expires = momentOf(r.holdDownWake(now)), momentOf(t.Expires)
 	u.started, u.probePause = momentOf(r.started), momentOf(r.probePause)
 	u.defeatsFrom, u.defeatsTo = momentOf(r.defeats.From), momentOf(r.defeats.To)
 
-	until = min(until, t.Life, t.Strays, r.World.End)
+	until = min(until, r.packLife(u), t.Strays, r.World.End)
 	u.restart, u.restartGap = momentOf(t.Restart.Next), 0
 	if uneven := t.Restart; uneven.Next < until {
 		count := r.restarts.SeekEvenly(&uneven, until)
@@ -144,6 +167,21 @@ func (r *Resolver) Pack(u *Runner, now, until int64) bool {
 	}
 	u.Until = momentOf(until)
 	return true
+}
+
+// packLife gives the Runner the next Life event, if that is only a restart. It returns when the first other one is.
+func (r *Resolver) packLife(u *Runner) int64 {
+	at, s := r.Timers.Life, r.schedules
+	u.single = never
+	if times := r.behaviour.Restarts.Times[s.restart:]; len(times) == 0 || times[0] != at {
+		return at
+	}
+	on, _, installs := r.Advance(&s, at)
+	if !on || len(installs) > 0 || r.due.unscheduled <= at || r.behaviour.State == population.ReadOnly {
+		return at
+	}
+	u.single = moment(at)
+	return min(s.next, r.due.unscheduled)
 }
 
 func (r *Resolver) packFetch(kind Event, f *running) bool {
@@ -186,6 +224,10 @@ func (r *Resolver) Unpack(u *Runner, t *Track, s *Shape) {
 	if u.started != momentOf(r.started) {
 		r.started = int64(u.started)
 		r.restarts.Seek(&r.Timers.Restart, r.started+1)
+		if r.started >= r.schedules.next {
+			r.advanceSchedules(r.started)
+			r.setLife(r.due.unscheduled)
+		}
 	}
 	if t.changes != 0 {
 		r.assume(s, t.changes)
@@ -258,7 +300,7 @@ func (t *Track) findAccord(now int64) bool {
 
 // Next returns the second of the Runner's next event, which may be one that it cannot have.
 func (u *Runner) Next() int64 {
-	return int64(min(u.fetches[Refetch].due, u.fetches[Probe].due, u.restart, u.Until))
+	return int64(min(u.fetches[Refetch].due, u.fetches[Probe].due, u.restart, u.single, u.Until))
 }
 
 // Home returns the root site that it asks first.

@@ -12,10 +12,16 @@ func (u *Runner) KindDue(now int64) Event {
 	return Refetch
 }
 
+func (u *Runner) restartsAt(now int64) bool { return int64(min(u.restart, u.single)) == now }
+
 // Cue is as for a Resolver. It is not ok for a restart that a fetch is under way at.
 func (u *Runner) Cue(now int64) (cue Cue, ok bool) {
-	if int64(u.restart) == now {
-		return Restarted, u.fetches[Refetch].stage != Trying && u.fetches[Probe].stage != Trying
+	if u.restartsAt(now) {
+		cue = Restarted
+		if int64(u.single) == now {
+			cue = RestartedOnce
+		}
+		return cue, u.fetches[Refetch].stage != Trying && u.fetches[Probe].stage != Trying && u.single != u.restart
 	}
 	kind := u.KindDue(now)
 	cue = u.UsualCue(kind)
@@ -45,7 +51,7 @@ func (u *Runner) Due(kind Event) (at int64, begins bool) {
 func (u *Runner) MeetsRefetch(t *Track, now int64) bool {
 	f := &u.fetches
 	return f[Refetch].due == f[Probe].due && int64(f[Probe].due) == now && f[Refetch].stage == Idle &&
-		t.log != nil && int64(u.restart) != now
+		t.log != nil && !u.restartsAt(now)
 }
 
 // Wins reports whether the first try of a fetch that begins in a second is answered.
@@ -56,8 +62,13 @@ func (u *Runner) Wins(t *Track, kind Event, way load.Way, now int64) bool {
 
 // Follow is as for a Resolver. If the event asks the root, its first try goes some straight way.
 func (u *Runner) Follow(t *Track, e *Effect, way load.Way, now int64) {
-	if e.started {
+	if e.started && int64(u.single) == now {
+		u.started, u.single = moment(now), never
+	} else if e.started {
 		u.started, u.restart = moment(now), u.restart+u.restartGap
+	}
+	if e.Redates {
+		u.redate(t, e, moment(now))
 	}
 	if e.Renewed {
 		u.expires = moment(now) + moment(e.Lifetime)
@@ -99,7 +110,9 @@ func (u *Runner) scheduleProbe(t *Track, e *Effect, now int64) {
 		gap = jitteredGap(t.profile, u.key, t.world.Calendar(now), e.probe.now)
 	}
 	due := moment(now + gap)
-	if u.wake != never {
+	if due > u.wake && u.vague {
+		u.Until = moment(now) + 1
+	} else if u.wake != never {
 		due = max(min(due, u.wake), moment(now)+1)
 	}
 	u.fetches[Probe].due, u.fetches[Probe].stage = due, Idle
@@ -107,7 +120,7 @@ func (u *Runner) scheduleProbe(t *Track, e *Effect, now int64) {
 
 // SteadyUntil returns the first second in which its fetches may no longer come a period apart, given some lead.
 func (u *Runner) SteadyUntil(lead int32) int64 {
-	return min(int64(min(u.Until, u.restart)), int64(u.wake)-int64(lead))
+	return min(int64(min(u.Until, u.restart, u.single)), int64(u.wake)-int64(lead))
 }
 
 // FirstDropped is that of the fetches of a kind, from the next on and a period apart, whose tries go a straight way.

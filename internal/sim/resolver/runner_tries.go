@@ -41,7 +41,7 @@ func (u *Runner) begin(t *Track, kind Event, way load.Way, now int64) {
 func (u *Runner) Retry(t *Track, beside load.Way, now int64) bool {
 	kind := u.KindDue(now)
 	f := &u.fetches[kind]
-	if f.stage == Idle || int64(u.restart) == now || f.stage == Trying && !f.pending {
+	if f.stage == Idle || u.restartsAt(now) || f.stage == Trying && !f.pending {
 		return false
 	}
 	if beside != 0 {

@@ -1,7 +1,7 @@
 package troupe
 
 import (
-"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
