@@ -13,8 +13,25 @@ type lane struct {
 	first int64
 	pages []*Page
 	skips []int32
-	// even holds the code of each page that has only one, and else zero. That spares a look at the page.
-	even []Code
+	// bands holds that of each page. It mostly spares a look at the page, which is a wait for memory.
+	bands []band
+}
+
+// A band is the least share of some seconds, and the greatest.
+type band struct{ least, most Share }
+
+// bandAt returns one that holds a second's share.
+func (l *lane) bandAt(now int64) band {
+	if now >= l.latest.From {
+		if now < l.latest.To {
+			return band{l.latestShare, l.latestShare}
+		}
+		now -= l.repeated(now)
+	}
+	if place := now>>PageBits - l.first; uint64(place) < uint64(len(l.bands)) {
+		return l.bands[place]
+	}
+	return band{All, All}
 }
 
 func newLane(origin int64) lane {
@@ -29,11 +46,11 @@ func (l *lane) share(now int64) Share {
 		now -= l.repeated(now)
 	}
 	place := now>>PageBits - l.first
-	if uint64(place) >= uint64(len(l.even)) {
+	if uint64(place) >= uint64(len(l.bands)) {
 		return All
 	}
-	if code := l.even[place]; code != 0 {
-		return code.Share()
+	if b := l.bands[place]; b.least == b.most {
+		return b.least
 	}
 	return l.pages[place].share(now & (PageSeconds - 1))
 }
@@ -82,10 +99,10 @@ func (l *lane) put(number int64, page *Page) {
 	}
 	for len(l.pages) <= place {
 		l.pages, l.skips = append(l.pages, nil), append(l.skips, int32(place))
-		l.even = append(l.even, CodeOfAll)
+		l.bands = append(l.bands, band{All, All})
 	}
 	l.pages[place], l.skips[place] = page, int32(place+1)
-	l.even[place] = page.even()
+	l.bands[place] = page.band()
 	for before := place - 1; before >= 0 && l.skips[before] > int32(place); before-- {
 		l.skips[before] = int32(place)
 	}
@@ -111,7 +128,11 @@ func (l *lane) write(until int64) {
 			page.index(0)
 			l.put(at>>PageBits, page)
 		}
-		l.pages[place].add(at&(PageSeconds-1), l.latestShare.Code())
-		l.even[place] = l.pages[place].even()
+		page, b := l.pages[place], &l.bands[place]
+		page.add(at&(PageSeconds-1), l.latestShare.Code())
+		b.least, b.most = min(b.least, l.latestShare), max(b.most, l.latestShare)
+		if len(page.codes) == 1 {
+			*b = page.band()
+		}
 	}
 }

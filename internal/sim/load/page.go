@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/varint"
 )
@@ -14,7 +15,7 @@ const (
 	PageSeconds = 1 << PageBits
 )
 
-// A Code is the short form of a lane's Share.
+// A Code is the short form of a lane's Share. Codes are in the order of their shares.
 type Code uint16
 
 // CodeOfAll is the only one without shareBits of a share, below the number of zeros that follow those.
@@ -84,15 +85,11 @@ func (p *Page) add(at int64, code Code) {
 	}
 }
 
-// even returns its only code, or zero if it has several.
-func (p *Page) even() Code {
-	switch {
-	case p == nil:
-		return CodeOfAll
-	case len(p.codes) == 1:
-		return p.codes[0]
+func (p *Page) band() band {
+	if p == nil {
+		return band{All, All}
 	}
-	return 0
+	return band{slices.Min(p.codes).Share(), slices.Max(p.codes).Share()}
 }
 
 func (p *Page) share(at int64) Share {

@@ -53,11 +53,15 @@ func (s *Site) Reached(way Way) Way {
 type Schedule struct {
 	*keyset.Timeline
 	regimes []Regime
+	// chapters holds the place of the first regime in each so many seconds from the origin.
+	chapters []int32
 	// silent holds the times in which each lane is out, or refuses.
 	silent [][keyset.Transports][]keyset.Span
 	// longestIdle is that of the sites which limit their connections.
 	longestIdle int64
 }
+
+const chapterBits = 15
 
 // NewSchedule lists the regimes of a timeline.
 func NewSchedule(t *keyset.Timeline) *Schedule { return newSchedule(t, true) }
@@ -75,6 +79,12 @@ func newSchedule(t *keyset.Timeline, refuses bool) *Schedule {
 			s.regimes = append(s.regimes, g)
 		}
 		from = g.To
+	}
+	s.chapters = []int32{0}
+	for i, g := range s.regimes {
+		for t.Origin+int64(len(s.chapters))<<chapterBits < min(g.To, t.End) {
+			s.chapters = append(s.chapters, int32(i))
+		}
 	}
 	for site := range s.silent {
 		s.longestIdle = max(s.longestIdle, t.Sites[site].Idle)
@@ -156,13 +166,11 @@ func (s *Schedule) RefusedInThePast() bool {
 
 // RegimeAt returns that of a second.
 func (s *Schedule) RegimeAt(now int64) *Regime {
-	low := 0
-	for n := len(s.regimes); n > 1; n -= n / 2 {
-		if s.regimes[low+n/2].From <= now {
-			low += n / 2
-		}
+	i := s.chapters[min(max(now-s.Origin, 0)>>chapterBits, int64(len(s.chapters)-1))]
+	for s.regimes[i].To <= now && int(i) < len(s.regimes)-1 {
+		i++
 	}
-	return &s.regimes[low]
+	return &s.regimes[i]
 }
 
 // NextLimit returns the first second, from a given one on, in which any of some sites has a limit.

@@ -58,9 +58,9 @@ func TestADrawGoesTheSameWayWithEveryShareInItsRange(t *testing.T) {
 	random, shares := rand.New(rand.NewPCG(1, 2)), NewShares(scheduleOf("{name: a}"))
 	settle := func(share, lot Share, most uint8) (d Draw, queries uint8) {
 		shares.Guess(0, Guess{Span: keyset.Span{To: 1}, Shares: [...]Share{share, All}})
-		d, share = shares.Draw(0, OverUDP, 0, lot)
+		d = shares.Draw(0, OverUDP, 0, lot)
 		if !d.Won() {
-			queries = d.Volley(share, most)
+			queries = d.Volley(shares, most)
 		}
 		return d, queries
 	}

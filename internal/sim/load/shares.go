@@ -113,6 +113,30 @@ func (s *Shares) Of(site int, way Way, now int64) Share {
 	return lanes[way/OverTCP].share(now)
 }
 
+// Answers reports whether a lot is below that.
+func (s *Shares) Answers(site int, way Way, now int64, lot Share) bool {
+	b := s.bandAt(site, way, now)
+	return lot < b.least || lot < b.most && lot < s.Of(site, way, now)
+}
+
+// Within reports whether it is neither below one share nor above another.
+func (s *Shares) Within(site int, way Way, now int64, least, most Share) bool {
+	if b := s.bandAt(site, way, now); least <= b.least && b.most <= most {
+		return true
+	}
+	share := s.Of(site, way, now)
+	return least <= share && share <= most
+}
+
+func (s *Shares) bandAt(site int, way Way, now int64) band {
+	lanes := &s.lanes[site]
+	if way != OverBoth {
+		return lanes[way/OverTCP].bandAt(now)
+	}
+	udp, tcp := lanes[keyset.UDP].bandAt(now), lanes[keyset.TCP].bandAt(now)
+	return band{both(udp.least, tcp.least), both(udp.most, tcp.most)}
+}
+
 // At is Of, and also returns when that may change.
 func (s *Shares) At(site int, way Way, now int64) (share Share, until int64) {
 	until = keyset.Never
@@ -201,10 +225,10 @@ func (l Lots) Of(now int64) Share { return min(Share(l.Key(now)>>32), All-1) }
 func (s *Shares) FirstDropped(site int, way Way, lots Lots, first, period, horizon int64) int64 {
 	const mostSingly = 4
 	for calm := 0; first < horizon; first += period {
-		switch share := s.Of(site, way, first); {
-		case share != All:
+		switch b := s.bandAt(site, way, first); {
+		case b.least != All:
 			calm = 0
-			if lots.Of(first) >= share {
+			if lot := lots.Of(first); lot >= b.least && (lot >= b.most || lot >= s.Of(site, way, first)) {
 				return first
 			}
 		case calm < mostSingly:

@@ -53,7 +53,7 @@ func (s *Shares) wasStarved(route *Route, g *Regime, most Share, at int64, wire 
 		if site != int(route.Home) && (route.Pinned || g.pull(route, 0, site) == 0) {
 			continue
 		}
-		d, _ := s.Draw(site, route.Way(int(route.Tries)-1, &g.Sites[site]), at, most)
+		d := s.Draw(site, route.Way(int(route.Tries)-1, &g.Sites[site]), at, most)
 		if wire != nil {
 			wire.Draw(d)
 		}
@@ -97,6 +97,5 @@ func (w *Wait) Draw(s *Shares, route *Route, rate Rate, lots Lots) (d Draw, inSe
 		return Draw{}, way&asked.Out == 0
 	}
 	lot := Rate(lots.Of(now)) * PerSecond / (rate * Rate(w.Due-w.last))
-	d, _ = s.Draw(site, way, now, Share(min(lot, Rate(All-1))))
-	return d, true
+	return s.Draw(site, way, now, Share(min(lot, Rate(All-1)))), true
 }

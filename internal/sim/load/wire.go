@@ -33,13 +33,12 @@ type Draw struct {
 }
 
 // Draw settles a try that has some lot.
-func (s *Shares) Draw(site int, way Way, now int64, lot Share) (d Draw, share Share) {
-	d = Draw{At: int32(now), Most: lot, Site: uint8(site), Way: way}
-	share = s.Of(site, way, now)
-	if lot < share {
+func (s *Shares) Draw(site int, way Way, now int64, lot Share) Draw {
+	d := Draw{At: int32(now), Most: lot, Site: uint8(site), Way: way}
+	if s.Answers(site, way, now, lot) {
 		d.Least, d.Most = lot+1, All
 	}
-	return d, share
+	return d
 }
 
 // Won reports whether the try is answered.
@@ -48,11 +47,11 @@ func (d *Draw) Won() bool { return d.Most == All }
 // Volley returns how many queries the try after a dropped one stands for, up to some most: as many as it took to be
 // answered in that second. More would be queries that a real program, once answered, would not have sent.
 // It narrows the draw to the shares that give the same number.
-func (d *Draw) Volley(share Share, most uint8) uint8 {
+func (d *Draw) Volley(s *Shares, most uint8) uint8 {
 	if most <= 1 {
 		return 1
 	}
-	queries := min(All/share, Share(most))
+	queries := min(All/s.Of(int(d.Site), d.Way, int64(d.At)), Share(most))
 	d.Most = min(d.Most, All/queries)
 	if queries < Share(most) {
 		d.Least = All/(queries+1) + 1

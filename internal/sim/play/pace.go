@@ -16,7 +16,7 @@ type pace struct {
 	batch int
 }
 
-const widest, mostEffort = 1 << 22, 16
+const widest, mostEffort, flipsPerPlay = 1 << 20, 16, 4
 
 func newPace(resolvers int) pace {
 	const firstWidth, firstBatch = 1 << 12, 16
@@ -24,7 +24,7 @@ func newPace(resolvers int) pace {
 }
 
 // allowance returns that of the next cue.
-func (p *pace) allowance(slack int) int { return p.effort * (slack + 2) }
+func (p *pace) allowance(slack int) int { return p.effort * flipsPerPlay * (slack + 2) }
 
 func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 	p.adaptWidth(cue, found)
@@ -52,7 +52,8 @@ func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 }
 
 func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
-	switch work := found.Work(); {
+	const entriesEach = 2
+	switch work := max(found.Flips, (found.Logged+found.Watched+found.Counted/2)/entriesEach*cue.Allowance/max(p.resolvers, cue.Allowance)); {
 	case found.Checked < cue.Window:
 		p.width = max(found.Checked-found.First-1, 1)
 	case cue.Afresh:

@@ -41,8 +41,8 @@ type Play struct {
 
 	sites []*site
 	// Seconds before the frontier are final. The troupes have told of all before complete, unless afresh is set.
-	frontier, complete int64
-	afresh             bool
+	frontier, complete, horizon int64
+	afresh                      bool
 	// unknown is a flood at every site.
 	unknown load.Rate
 	pace    pace
@@ -61,7 +61,7 @@ type Progress struct {
 func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	p := &Play{
 		Stage: stage, Shares: load.NewShares(stage.Schedule), Progress: Progress{Reached: from},
-		frontier: from, complete: from, afresh: true, pace: newPace(stage.Resolvers),
+		frontier: from, complete: from, horizon: from, afresh: true, pace: newPace(stage.Resolvers),
 	}
 	p.Shares.Lottery = lottery
 	for number := range stage.Schedule.Sites {
@@ -131,12 +131,14 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 		Ahead: min(p.frontier+2*p.pace.width, until), Allowance: p.pace.allowance(p.Slack()),
 		Sites: make([]troupe.Orders, len(p.sites)),
 	}
+	cue.Horizon = max(p.horizon, (cue.Ahead+troupe.ChapterSeconds-1)&-troupe.ChapterSeconds)
 	if p.afresh {
 		cue.Revisions = p.Shares.Revisions()
 	}
 	for _, s := range p.sites {
 		s.watch(cue)
 	}
+	p.horizon = cue.Horizon
 	var stale []*block
 	for _, s := range p.sites {
 		stale = s.appendStale(stale, cue.Window)

@@ -79,7 +79,7 @@ func (s *site) watch(cue *troupe.Cue) {
 	until, follows := min(s.frontier+s.pace.width*3/2, s.complete), false
 	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)
-		if span.From >= until {
+		if span.From >= min(until, s.horizon) {
 			break
 		}
 		tight := s.raise(&bounds, page, span)
@@ -96,7 +96,22 @@ func (s *site) watch(cue *troupe.Cue) {
 		page.block, orders.Watch = s.newBlock(span), append(orders.Watch, span)
 		left--
 	}
+	if cue.Horizon > s.horizon && s.overloadedSince != keyset.Never && s.pageAt((s.horizon-1)>>load.PageBits).block != nil {
+		s.watchOn(cue, most)
+	}
 	orders.Watch = keyset.Merge(orders.Watch)
+}
+
+// watchOn follows an overload to the cue's horizon, which spares the troupes its bounds. It leaves at most so many
+// pages watched.
+func (s *site) watchOn(cue *troupe.Cue, most int) {
+	span := keyset.Span{From: s.horizon, To: s.horizon}
+	for ; span.To < cue.Horizon && s.watched < most; span.To += load.PageSeconds {
+		s.pageAt(span.To >> load.PageBits).block = s.newBlock(keyset.Span{From: span.To})
+	}
+	if orders := &cue.Sites[s.number]; span.From < span.To {
+		orders.Watch = append(orders.Watch, span)
+	}
 }
 
 // raise takes some bounds on to a page, and reports whether they are then over a capacity.

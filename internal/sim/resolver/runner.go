@@ -134,7 +134,7 @@ func (r *Resolver) IsContested(now int64) bool {
 		return false
 	}
 	way, _ := r.straightWay(now)
-	return way != 0 && r.Shares.Of(int(r.route.Home), way, now) != load.All
+	return way != 0 && !r.Shares.Answers(int(r.route.Home), way, now, load.All-1)
 }
 
 // Pack makes a Runner of the resolver, which keeps its Shape until some second, and reports whether it could.

@@ -56,8 +56,7 @@ func (u *Runner) MeetsRefetch(t *Track, now int64) bool {
 
 // Wins reports whether the first try of a fetch that begins in a second is answered.
 func (u *Runner) Wins(t *Track, kind Event, way load.Way, now int64) bool {
-	share := t.shares.Of(int(u.route.Home), way, now)
-	return share == load.All || t.lots[kind].Of(now) < share
+	return t.shares.Answers(int(u.route.Home), way, now, t.lots[kind].Of(now))
 }
 
 // Follow is as for a Resolver. If the event asks the root, its first try goes some straight way.

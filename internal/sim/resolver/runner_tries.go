@@ -62,9 +62,9 @@ func (u *Runner) drawLot(t *Track, kind Event) {
 	if f.queries > 1 {
 		lot /= load.Share(f.queries)
 	}
-	d, share := t.shares.Draw(int(f.site), f.way, now, lot)
+	d := t.shares.Draw(int(f.site), f.way, now, lot)
 	if !d.Won() {
-		f.queries = d.Volley(share, f.mostQueries)
+		f.queries = d.Volley(t.shares, f.mostQueries)
 	} else if f.queries <= 1 {
 		d.Answered = uint8(kind) + 1
 	}

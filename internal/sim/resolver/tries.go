@@ -219,9 +219,9 @@ func (r *Resolver) askOn(f *outcome, kind Event, g *load.Regime, site int, tell 
 // drawLot settles the try that is pending, and returns when the timer is next due.
 func (r *Resolver) drawLot(f *outcome, kind Event, tell telling) (due int64) {
 	now, lots := f.timeOf(f.try), r.lots(kind)
-	d, share := r.Shares.Draw(int(f.site), f.way, now, lots.Of(now)/load.Share(max(f.queries, 1)))
+	d := r.Shares.Draw(int(f.site), f.way, now, lots.Of(now)/load.Share(max(f.queries, 1)))
 	if !d.Won() {
-		f.queries = d.Volley(share, f.mostQueries)
+		f.queries = d.Volley(r.Shares, f.mostQueries)
 	} else if f.queries <= 1 {
 		d.Answered = uint8(kind) + 1
 	}

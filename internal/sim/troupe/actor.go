@@ -2,7 +2,6 @@ package troupe
 
 import (
 	"context"
-	"iter"
 	"math"
 	"slices"
 	"unsafe"
@@ -17,7 +16,8 @@ import (
 // An actor is a role, and what it means to send before its horizon.
 type actor struct {
 	role
-	log []load.Tries
+	// told holds the entries of its log that the leader has been told of, to the second.
+	told []load.Tries
 	// saved is nil while it is quick to play it from the origin.
 	saved *fastforward.Checkpoint
 	// reach is how many entries it next logs beyond those that it must.
@@ -34,10 +34,9 @@ type part struct {
 	*Troupe
 	actors  []actor
 	runners []runners
-	// These hold what is often asked of each actor: the version of its tickets, a bit for each site in its log, the
-	// second of the last draw for which it was played again, and its horizon.
-	versions            []uint8
-	sites               []uint64
+	// These hold what is often asked of each actor: the version of its log, the second of the last draw for which it was
+	// played again, and when it needs its next turn.
+	versions            []uint32
 	flippedAt, horizons []int32
 	// soonest holds the least of each 64 horizons, and summoned the actors that must be played again.
 	soonest  []int32
@@ -48,17 +47,18 @@ type part struct {
 	clients map[int][]int32
 	played  []*cache
 
+	script
 	tickets
-	found  Findings
-	outbox outbox
-	// bounds is empty in a tier of caches.
+	found   Findings
+	outbox  outbox
 	bounds  []bounds
+	agenda  load.Agenda
 	counter load.Count
 
 	player fastforward.Player
 	log    load.Log
 	drawn  *population.Resolver
-	// paper is room for logs. Those that are taken from it in the order of the actors are quick to go through.
+	// paper is room for what they have told. Those that are taken from it in the order of the actors are quick to go through.
 	paper []load.Tries
 	// left is the reach of the actor at hand, furthest the greatest of any, and spare how many more checkpoints there
 	// is room for.
@@ -68,10 +68,10 @@ type part struct {
 	fetched int32
 }
 
-// A flip halves a reach, to no more than wary, and each log that is used up doubles it.
-const wary, furthest = 64, 256
+// Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much.
+const runnersReach, wary, furthest = 32, 64, 256
 
-// nearest is the least reach. Few actors stay in the processor's cache, and so cost little to play again.
+// nearest is the least reach of a whole resolver. Few actors stay in the processor's cache, and so cost little to play again.
 func (p *part) nearest() int32 {
 	const few = 1 << 9
 	if len(p.actors) < few {
@@ -89,7 +89,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 	longAgo := func(count int) []int32 { return slices.Repeat([]int32{math.MinInt32}, count) }
 	p := &part{
 		Troupe: t, actors: make([]actor, 0, actors), runners: memory.Fresh[runners](actors),
-		versions: make([]uint8, actors), sites: make([]uint64, actors),
+		versions: memory.Fresh[uint32](actors), script: script{going: make([][]line, len(t.Root.Sites))},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1),
 		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
@@ -110,14 +110,17 @@ func newPart(t *Troupe, actors, peers int) *part {
 	return p
 }
 
-func (p *part) add(r role) { p.actors = append(p.actors, actor{role: r, reach: p.furthest}) }
+func (p *part) add(r role) {
+	p.actors = append(p.actors, actor{role: r, reach: min(p.furthest, runnersReach)})
+}
 
 // begin makes the part ready for a cue.
 func (p *part) begin(ctx context.Context) {
 	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
 	p.found, p.played = Findings{First: p.cue.Window - 1, Checked: p.cue.Window}, p.played[:0]
-	if p.cue.Afresh && len(p.actors) > 0 && !p.actors[0].silent {
-		p.bounds = slices.Repeat([]bounds{{until: keyset.Always}}, len(p.Root.Sites))
+	if p.cue.Afresh {
+		p.bounds = make([]bounds, len(p.Root.Sites))
+		p.untell()
 	}
 	p.pass(p.cue.Frontier)
 	for site := range p.bounds {
@@ -129,11 +132,8 @@ func (p *part) begin(ctx context.Context) {
 func (p *part) hasMuchToDo() bool {
 	const worthSharing, perTurn = 1 << 13, 1 << 6
 	cue, work := &p.cue, perTurn*p.found.Flips
-	for site, orders := range cue.Sites {
-		if cue.Afresh || p.overdue != 0 ||
-			len(orders.Watch) > 0 || site < len(p.bounds) && p.bounds[site].until < cue.Ahead {
-			return true
-		}
+	if p.counted < cue.Horizon || p.overdue != 0 || slices.ContainsFunc(cue.Sites, Orders.watches) {
+		return true
 	}
 	for _, horizon := range p.soonest {
 		if int64(horizon) < cue.Ahead {
@@ -146,37 +146,18 @@ func (p *part) hasMuchToDo() bool {
 	return work*p.peers >= worthSharing
 }
 
-// roomFor returns a log that begins as a given one, and has room for so many more entries.
-func (p *part) roomFor(log []load.Tries, more int) []load.Tries {
-	const least, sheet = 6, 1 << 15
-	if len(log)+more <= cap(log) {
-		return log
-	}
-	size := max(len(log)+more, 2*cap(log), least)
-	if size > len(p.paper) {
-		p.paper = make([]load.Tries, max(size, min(least*len(p.actors), sheet)))
-	}
-	log, p.paper = append(p.paper[:0:size], log...), p.paper[size:]
-	return log
-}
-
-// logs yields those that have any of some sites.
-func (p *part) logs(sites uint64) iter.Seq2[int32, []load.Tries] {
-	const atOnce = 32
-	return func(yield func(int32, []load.Tries) bool) {
-		for from := 0; from < len(p.actors) && sites != 0; from += atOnce {
-			var room [atOnce]int32
-			batch := room[:0]
-			for place := from; place < min(from+atOnce, len(p.actors)); place++ {
-				if log := &p.actors[place].log; p.sites[place]&sites != 0 && len(*log) > 0 {
-					batch, p.fetched = append(batch, int32(place)), p.fetched+(*log)[0].First
-				}
+// keep adds to what an actor has told.
+func (p *part) keep(a *actor, t *load.Tries) {
+	const least, sheet = 6, 1 << 14
+	if len(a.told) == cap(a.told) {
+		a.told = slices.DeleteFunc(a.told, func(t load.Tries) bool { return int64(t.Last) < p.cue.Frontier })
+		if size := max(2*len(a.told), least); size > cap(a.told) {
+			size = max(size, 2*cap(a.told))
+			if size > len(p.paper) {
+				p.paper = make([]load.Tries, max(size, min(least*len(p.actors), sheet)))
 			}
-			for _, place := range batch {
-				if !yield(place, p.actors[place].log) {
-					return
-				}
-			}
+			a.told, p.paper = append(p.paper[:0:size], a.told...), p.paper[size:]
 		}
 	}
+	a.told = append(a.told, *t)
 }

@@ -32,7 +32,7 @@ func appendFlag(data []byte, set bool) []byte {
 
 // MarshalBinary encodes the cue.
 func (c *Cue) MarshalBinary() ([]byte, error) {
-	data := appendInts(appendFlag(nil, c.Afresh), c.Frontier, c.Window, c.Ahead, int64(c.Allowance))
+	data := appendInts(appendFlag(nil, c.Afresh), c.Frontier, c.Window, c.Ahead, c.Horizon, int64(c.Allowance))
 	data = binary.AppendUvarint(data, uint64(len(c.Revisions)))
 	for _, r := range c.Revisions {
 		data = r.Page.Append(appendInts(data, int64(r.Site), int64(r.Transport), r.From))
@@ -52,7 +52,10 @@ func (c *Cue) MarshalBinary() ([]byte, error) {
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (c *Cue) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: data}
-	*c = Cue{Afresh: in.Byte() == 1, Frontier: in.Int(), Window: in.Int(), Ahead: in.Int(), Allowance: int(in.Int())}
+	*c = Cue{
+		Afresh: in.Byte() == 1, Frontier: in.Int(), Window: in.Int(), Ahead: in.Int(), Horizon: in.Int(),
+		Allowance: int(in.Int()),
+	}
 	for range in.Count() {
 		c.Revisions = append(c.Revisions, load.Revision{
 			Site: int(in.Int()), Transport: keyset.Transport(in.Int()), From: in.Int(), Page: load.ReadPage(&in),
@@ -86,7 +89,7 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 		return nil
 	})
 	encoded[0] = appendInts(nil, a.First, a.Checked, int64(a.Flips), int64(a.InVain),
-		int64(a.Played), int64(a.Ran), int64(a.Logged), int64(a.Watched), int64(a.Unknown))
+		int64(a.Played), int64(a.Ran), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown))
 	for _, points := range encoded[1:] {
 		encoded[0] = appendInts(encoded[0], int64(len(points)))
 	}
@@ -99,7 +102,7 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 	*a = Answer{
 		Findings: Findings{
 			in.Int(), in.Int(), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()),
-			int(in.Int()),
+			int(in.Int()), int(in.Int()),
 		},
 		Unknown: load.Rate(in.Int()),
 	}

@@ -12,6 +12,8 @@ type Cue struct {
 	// All before Frontier is final. The shares before Window have been corrected, and later ones are guesses.
 	// Every log must reach Ahead.
 	Frontier, Window, Ahead int64
+	// Horizon is a whole chapter, neither before Ahead nor before any earlier Horizon. No load is told from then on.
+	Horizon int64
 	// Allowance is about how many actors all the troupes should play again. They leave later draws to another round.
 	Allowance int
 	Revisions []load.Revision
@@ -28,8 +30,10 @@ type Orders struct {
 	Watch []keyset.Span
 }
 
+func (o Orders) watches() bool { return len(o.Watch) > 0 }
+
 // Pages counts those that are to be watched.
-func (o *Orders) Pages() (pages int) {
+func (o Orders) Pages() (pages int) {
 	for _, span := range o.Watch {
 		pages += int(pageOf(span.To-1) + 1 - pageOf(span.From))
 	}
@@ -44,13 +48,13 @@ type Findings struct {
 	// Flips counts the actors that have such a draw, and InVain those of them whose last one came no sooner.
 	Flips, InVain int
 	// Played and Ran count the turns of whole resolvers and of runners, and Logged their entries before Ahead.
-	// Watched counts the tries in the spans that newly are.
-	Played, Ran, Logged, Watched int
+	// Watched counts the tries in the spans that newly are, and Counted the entries that went into new bounds.
+	Played, Ran, Logged, Watched, Counted int
 }
 
 // Work is in the time that playing one actor takes, for a few entries.
 func (f *Findings) Work() int {
-	const runsPerPlay, entriesPerPlay = 16, 64
+	const runsPerPlay, entriesPerPlay = 8, 64
 	return f.Played + f.Ran/runsPerPlay + f.Logged/entriesPerPlay
 }
 
@@ -58,6 +62,7 @@ func (f *Findings) Work() int {
 func (f *Findings) Add(other *Findings) {
 	f.First, f.Checked = min(f.First, other.First), min(f.Checked, other.Checked)
 	f.Flips, f.InVain = f.Flips+other.Flips, f.InVain+other.InVain
+	f.Counted += other.Counted
 	f.Played, f.Ran = f.Played+other.Played, f.Ran+other.Ran
 	f.Logged, f.Watched = f.Logged+other.Logged, f.Watched+other.Watched
 }

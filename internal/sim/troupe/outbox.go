@@ -1,6 +1,8 @@
 package troupe
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -25,6 +27,9 @@ func (o *outbox) add(at int64, site, of uint8, amount load.Rate) {
 		}
 	}
 	*place, o.used = int32(len(*list)), true
+	if len(*list) == cap(*list) {
+		*list = slices.Grow(*list, max(len(*list), 16))
+	}
 	*list = append(*list, Point{amount, int32(at), site, of})
 }
 
@@ -55,28 +60,34 @@ func (o *outbox) handIn(a *Answer) {
 
 // watch tells of the load in the spans that the cue adds.
 func (p *part) watch() {
-	sites := uint64(0)
 	for site, orders := range p.cue.Sites {
-		if len(orders.Watch) > 0 {
-			sites |= 1 << site
-		}
-	}
-	for place, log := range p.logs(sites) {
-		for i := range log {
-			p.found.Watched += p.tell(place, &log[i], p.cue.Sites[log[i].Site].Watch, 1)
+		for i := 0; i < len(p.going[site]) && orders.watches(); i++ {
+			if l := &p.going[site][i]; p.stands(l) {
+				p.found.Watched += p.tellLine(l, orders.Watch)
+			}
 		}
 	}
 }
 
 // catchUp issues the tickets that are overdue.
 func (p *part) catchUp() {
-	for place, log := range p.logs(p.overdue) {
-		for i := range log {
-			if site := log[i].Site; p.overdue>>site&1 == 1 {
-				p.tell(place, &log[i], p.watched[site], 0)
+	for place := 0; place < len(p.actors) && p.overdue != 0; place++ {
+		for _, t := range p.actors[place].told {
+			if p.overdue>>t.Site&1 == 1 {
+				p.tell(int32(place), &t, p.watched[t.Site], 0)
 			}
 		}
 	}
+}
+
+// tellLine is tell for a line that stands.
+func (p *part) tellLine(l *line, spans []keyset.Span) (told int) {
+	told = p.tell(l.place, &l.Tries, spans, 1)
+	if told > 0 && !l.told {
+		l.told = true
+		p.keep(&p.actors[l.place], &l.Tries)
+	}
+	return told
 }
 
 // tell adds those of an actor's tries that lie in some spans, so many times: -1 withdraws them.
@@ -98,6 +109,7 @@ func (p *part) tell(place int32, t *load.Tries, spans []keyset.Span, sign load.R
 			p.outbox.add(at, t.Site, of+Floods, amount)
 			at = min(last+1, spans[0].To)
 			p.outbox.add(at-1, t.Site, of+Ebb, -amount)
+			tries++
 		default:
 			p.outbox.add(at, t.Site, of, amount)
 			if sign >= 0 && t.Answered != 0 && p.unticketed>>t.Site&1 == 0 {

@@ -1,7 +1,6 @@
 package troupe
 
 import (
-	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -70,7 +69,7 @@ func (p *part) issue(place int32, d load.Draw) {
 		p.makeRoom(s, int64(d.At)&-load.PageSeconds)
 	}
 	when := uint16(d.At)%load.PageSeconds<<2 | uint16(d.Way)
-	s.last[uint32(s.count)%inSheaf] = ticket{d.Least, d.Most, place, when, d.Site, p.versions[place]}
+	s.last[uint32(s.count)%inSheaf] = ticket{d.Least, d.Most, place, when, d.Site, uint8(p.versions[place])}
 	s.count++
 }
 
@@ -85,14 +84,7 @@ func (p *part) makeRoom(s *slot, zero int64) {
 	if last := len(p.spareLists) - 1; s.sheaves == nil && last >= 0 {
 		s.sheaves, p.spareLists = p.spareLists[last], p.spareLists[:last]
 	}
-	if len(p.spareSheaves) == 0 {
-		fresh := memory.Fresh[sheaf](min(len(p.actors)/inSheaf+1, 256))
-		for i := range fresh {
-			p.spareSheaves = append(p.spareSheaves, &fresh[len(fresh)-1-i])
-		}
-	}
-	last := len(p.spareSheaves) - 1
-	s.last, p.spareSheaves = p.spareSheaves[last], p.spareSheaves[:last]
+	s.last = takeSpare(&p.spareSheaves, len(p.actors)/inSheaf)
 	s.sheaves = append(s.sheaves, s.last)
 }
 
@@ -116,7 +108,7 @@ func (p *part) sift(s *slot, zero int64, in *doubt) {
 		}
 		for _, t := range from[:min(int(s.count)-i*inSheaf, inSheaf)] {
 			second := t.when >> 2
-			if int64(second) < final || t.version != p.versions[t.place] {
+			if int64(second) < final || t.version != uint8(p.versions[t.place]) {
 				continue
 			}
 			s.sheaves[kept/inSheaf][kept%inSheaf] = t
@@ -125,7 +117,7 @@ func (p *part) sift(s *slot, zero int64, in *doubt) {
 				continue
 			}
 			at := zero + int64(second)
-			if share := p.shares.Of(int(t.site), load.Way(t.when&3), at); share < t.least || share > t.most {
+			if !p.shares.Within(int(t.site), load.Way(t.when&3), at, t.least, t.most) {
 				p.flipped = append(p.flipped, flip{t.place, int32(at)})
 			}
 		}

@@ -55,6 +55,8 @@ type Troupe struct {
 	// unticketed has a bit for each site whose answered tries get no tickets, since it is not expected to drop any.
 	// overdue has one for each at which the cue has ended that.
 	unticketed, overdue uint64
+	// The bounds have been counted for the seconds before counted.
+	counted int64
 	// calm holds, for each site, until when it is worth playing those who ask it first.
 	calm []int64
 	// Tickets before checked held under the last cue's shares. doubts lists, in order, where they may not under this
@@ -87,7 +89,7 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 			p.outbox.handIn(answer)
 		}
 	}
-	t.checked = answer.Checked
+	t.checked, t.counted = answer.Checked, cue.Horizon
 	return answer, nil
 }
 
@@ -95,6 +97,7 @@ func (t *Troupe) take(cue *Cue) {
 	t.cue, t.ttl = *cue, t.Root.Sets[t.Root.SetAt(cue.Frontier)].TTL
 	if cue.Afresh {
 		t.shares.Clear()
+		t.counted = cue.Frontier
 		t.watched, t.checked = make([][]keyset.Span, len(t.Root.Sites)), cue.Frontier
 	}
 	for _, r := range cue.Revisions {
@@ -117,11 +120,7 @@ func (t *Troupe) take(cue *Cue) {
 			spans = keyset.Merge(append(spans, orders.Watch...))
 		}
 		t.watched[site] = spans
-		calm := min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until)
-		if len(spans) > 0 {
-			calm = min(calm, spans[0].From)
-		}
-		t.calm[site] = max(calm, cue.Ahead)
+		t.calm[site] = max(min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until), cue.Ahead)
 	}
 	t.overdue = was &^ t.unticketed
 }
@@ -159,6 +158,8 @@ var nowhere = [plan.MaxSites]uint16(slices.Repeat([]uint16{load.PageSeconds}, pl
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
 func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.begin(ctx)
+	p.open()
+	p.watch()
 	p.catchUp()
 	p.check()
 	for _, c := range played {
@@ -166,7 +167,6 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 			p.summoned.add(place)
 		}
 	}
-	p.watch()
 	if err := p.giveTurns(); err != nil {
 		return err
 	}

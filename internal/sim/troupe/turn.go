@@ -54,24 +54,26 @@ func (p *part) fetch(first int, some uint64) {
 			int32(u.base.Home()) + int32(u.base.Until)
 	}
 	for ; some != 0; some &= some - 1 {
-		if log := p.actors[first+bits.TrailingZeros64(some)].log; len(log) > 0 {
-			p.fetched += log[0].First
+		if log := p.actors[first+bits.TrailingZeros64(some)].told; len(log) > 0 {
+			p.fetched += log[0].First + log[len(log)/2].First + log[len(log)-1].First
 		}
 	}
 }
 
 func (p *part) turn(place int32, again bool) error {
 	a := &p.actors[place]
+	if !again {
+		a.reach = min(2*a.reach+2, p.furthest)
+	} else if int64(p.flippedAt[place]) >= p.cue.Frontier {
+		a.reach, a.stumbles = min(a.reach, runnersReach)/4, 0
+	}
 	if again && p.rerun(place) || !again && p.runOn(place) {
-		a.stumbles /= 2
+		a.reach, a.stumbles = min(a.reach, runnersReach), a.stumbles/2
 		p.found.Ran++
 		return nil
 	}
-	switch {
-	case !again:
-		a.reach, a.stumbles = min(2*a.reach, p.furthest), a.stumbles+1
-	case int64(p.flippedAt[place]) >= p.cue.Frontier:
-		a.reach, a.stumbles = max(min(a.reach/2, wary), p.nearest()), 0
+	if !again {
+		a.stumbles++
 	}
 	p.found.Played++
 	return p.play(place)
@@ -80,13 +82,13 @@ func (p *part) turn(place int32, again bool) error {
 // runOn lengthens an actor's log, and reports whether its runner could.
 func (p *part) runOn(place int32) bool {
 	u := &p.runners[place].head
-	if !u.Stands() || int64(u.Until) < p.cue.Ahead {
+	if !u.Stands() || int64(u.Until) < p.cue.Ahead || int64(u.Until) == u.Next() {
 		return false
 	}
 	if int64(u.Last)+u.LongestFetch() < p.cue.Frontier {
 		p.runners[place].base = *u
 	}
-	if !p.run(u, max(int64(p.horizons[place]), p.cue.Frontier)) {
+	if !p.run(place, max(u.Next(), p.cue.Frontier)) {
 		return false
 	}
 	p.extendLog(place, u.Next())
@@ -104,7 +106,7 @@ func (p *part) rerun(place int32) bool {
 		p.player.RunOn(u, from, nil, 0)
 	}
 	*head = *u
-	if u.Next() < from || !p.run(head, from) {
+	if u.Next() < from || !p.run(place, from) {
 		return false
 	}
 	p.replaceLog(place, head.Next())
@@ -112,11 +114,15 @@ func (p *part) rerun(place int32) bool {
 }
 
 // run logs from a second on what an actor's head sends, and reports whether that has come far enough.
-func (p *part) run(u *fastforward.Runner, from int64) bool {
-	const reach = 32
-	p.left = reach
+func (p *part) run(place int32, from int64) bool {
+	u := &p.runners[place].head
+	p.left = min(p.actors[place].reach, runnersReach)
+	limit := p.limitAt(u.Home(), p.left)
+	if p.calm[u.Home()] == limit {
+		p.left = runnersReach
+	}
 	p.log.Open(p.shares, p.cue.Frontier)
-	p.player.RunOn(u, p.calm[u.Home()], &p.log, from)
+	p.player.RunOn(u, limit, &p.log, from)
 	if u.Next() < p.cue.Ahead {
 		return false
 	}
@@ -136,7 +142,6 @@ func (p *part) play(place int32) error {
 		return err
 	}
 	limit := p.limitOf(a, &p.runners[place].base)
-	p.left = p.reachOf(a)
 	if err := player.Run(limit); err != nil {
 		return err
 	}
@@ -146,9 +151,6 @@ func (p *part) play(place int32) error {
 		own.horizon = head.Next()
 	}
 	p.log.Close(own.horizon)
-	if curtailed := p.curtail(own.horizon, p.reachOf(a)); curtailed < own.horizon {
-		own.horizon, *head = curtailed, fastforward.Runner{}
-	}
 	a.plays++
 	p.replaceLog(place, own.horizon)
 	if !a.silent {
@@ -158,13 +160,22 @@ func (p *part) play(place int32) error {
 	return player.CompleteHistory()
 }
 
-// limitOf returns how far the actor that has been brought is played at most.
+// limitAt returns how far an actor with some home and reach is played at most. One entry can stand for any time.
+func (p *part) limitAt(home uint8, reach int32) int64 {
+	return min(max(p.calm[home], p.cue.Ahead+int64(reach)*p.ttl/4), p.Until)
+}
+
+// limitOf returns that for the actor that has been brought, and gives it its reach.
 func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
 	limit := p.Until
-	if base.Stands() && a.stumbles < 8 {
-		limit = min(limit, max(p.calm[base.Home()], p.cue.Ahead+(1<<a.stumbles-1)*p.ttl))
-	} else if reach := p.reachOf(a); reach < wary { // Even one step can log a whole cycle of restarts.
-		limit = min(limit, p.cue.Ahead+int64(reach)*p.ttl)
+	p.left = max(a.reach, p.nearest())
+	switch {
+	case a.silent: // Each time, it costs all its clients.
+		p.left = 2 * furthest
+	case base.Stands() && a.stumbles < 8:
+		limit = p.limitAt(base.Home(), min(a.reach, runnersReach)<<a.stumbles)
+	case p.left < wary:
+		limit = min(limit, p.cue.Ahead+int64(p.left)*p.ttl)
 	}
 	for _, index := range p.player.Caches() {
 		if c := p.caches[index]; c != nil {
@@ -174,73 +185,42 @@ func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
 	return limit
 }
 
-func (p *part) reachOf(a *actor) int32 {
-	if a.silent { // Each time, it costs all its clients.
-		return 2 * furthest
-	}
-	return a.reach
-}
-
-// curtail moves a horizon back, so that no series of the new log has more watched tries than some reach. Each would
-// take a ticket, and be withdrawn at the next flip.
-func (p *part) curtail(horizon int64, reach int32) int64 {
-	for i := range p.log.Tries {
-		t := &p.log.Tries[i]
-		if watched := p.watched[t.Site]; t.Period > 0 && len(watched) > 0 {
-			far := max(int64(t.First), p.cue.Ahead) + int64(reach)*int64(t.Period)
-			if far < min(int64(t.Last), watched[len(watched)-1].To) {
-				horizon = min(horizon, far)
-			}
-		}
-	}
-	return horizon
-}
-
 // replaceLog gives an actor the part's, which ends at a horizon.
 func (p *part) replaceLog(place int32, horizon int64) {
 	a := &p.actors[place]
-	for i := range a.log {
-		p.tell(place, &a.log[i], p.watched[a.log[i].Site], -1)
+	for i := range a.told {
+		p.tell(place, &a.told[i], p.watched[a.told[i].Site], -1)
 	}
 	p.versions[place]++
-	a.log = a.log[:0]
+	a.told = a.told[:0]
 	p.extendLog(place, horizon)
 }
 
-// extendLog adds the part's to what is not over of an actor's. A runner will go on from the horizon, so if it has one,
-// the tries that have been told ahead of that stay.
+// extendLog adds the part's to an actor's. If a runner will go on from the horizon, the tries stay that have been told
+// ahead of that.
 func (p *part) extendLog(place int32, horizon int64) {
-	a, sites := &p.actors[place], uint64(0)
-	log, end := a.log[:0], int32(horizon)
-	for _, t := range a.log {
-		if int64(t.Last) >= p.cue.Frontier {
-			log, sites = append(log, t), sites|1<<t.Site
-		}
-	}
-	log, p.horizons[place] = p.roomFor(log, len(p.log.Tries)), end
-	if horizon >= p.Until {
+	switch early := horizon &^ (ChapterSeconds - 1); {
+	case horizon >= p.Until:
 		p.horizons[place] = math.MaxInt32
+	case early > p.cue.Horizon+ChapterSeconds: // Its next lines then come in time to be counted.
+		p.horizons[place] = int32(early)
+	default:
+		p.horizons[place] = int32(horizon)
 	}
 	if p.runners[place].head.Stands() {
-		end = int32(p.Until)
+		horizon = p.Until
 	}
 	for _, t := range p.log.Tries {
-		t.Last = min(t.Last, end-1)
-		if a.silent {
+		t.Last = min(t.Last, int32(horizon-1))
+		if p.actors[place].silent {
 			t.Weight = 0
 		}
-		if t.First > t.Last || t.Weight == 0 && t.Answered == 0 {
-			continue
-		}
-		log, sites = append(log, t), sites|1<<t.Site
-		p.tell(place, &t, p.watched[t.Site], 1)
-		if !a.silent && !p.isWatched(&t) {
-			p.bounds[t.Site].add(&t, p.cue.Frontier)
+		if t.First <= t.Last && (t.Weight > 0 || t.Answered != 0) {
+			p.enter(line{Tries: t, place: place, version: p.versions[place]})
 		}
 	}
-	a.log, p.sites[place] = log, sites
 	for _, d := range p.log.Draws {
-		if d.At < end {
+		if int64(d.At) < horizon {
 			p.issue(place, d)
 		}
 	}

@@ -1,0 +1,144 @@
+package troupe
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/sim/load"
+)
+
+// Most actors log weeks ahead, and going through all their logs for each day would be all waiting for memory. So what
+// they send is kept by the time at which it begins, and read once, as the cue's Horizon comes to it.
+
+// A line is an entry of an actor's log. It is void once the actor has another version.
+type line struct {
+	load.Tries
+	place   int32
+	version uint32
+	// told is set once the actor has it among those that the leader was told of.
+	told bool
+}
+
+// ChapterSeconds is what a Horizon is a multiple of.
+const (
+	ChapterSeconds = 1 << chapterBits
+	chapterBits    = 17
+)
+
+const inQuire = 64
+
+type quire [inQuire]line
+
+// A chapter holds the lines that begin in it.
+type chapter struct {
+	last   *quire
+	quires []*quire
+	count  int
+}
+
+// script is all the lines of a part.
+type script struct {
+	// going holds each site's that begin before the horizon, unless all their tries have been told.
+	going [][]line
+	// chapters begins with the one at the horizon.
+	chapters    []chapter
+	opened      int64
+	spareQuires []*quire
+}
+
+// enter takes a new line. It tells what is watched of that, and bounds what has been counted without it.
+func (p *part) enter(l line) {
+	if int64(l.First) >= p.cue.Horizon {
+		p.postpone(&l)
+		return
+	}
+	p.tellLine(&l, p.watched[l.Site])
+	if p.isWatched(&l.Tries) {
+		return
+	}
+	if l.Weight > 0 {
+		p.bounds[l.Site].add(&l.Tries, p.cue.Frontier, p.counted)
+	}
+	p.keepGoing(&l)
+}
+
+func (p *part) keepGoing(l *line) {
+	going := &p.going[l.Site]
+	if len(*going) == cap(*going) {
+		p.weed(going)
+		*going = slices.Grow(*going, max(len(*going), 16))
+	}
+	*going = append(*going, *l)
+}
+
+// weed drops the lines that are void or over.
+func (p *part) weed(lines *[]line) {
+	kept := (*lines)[:0]
+	for i := range *lines {
+		if l := &(*lines)[i]; p.stands(l) {
+			kept = append(kept, *l)
+		}
+	}
+	*lines = kept
+}
+
+func (p *part) stands(l *line) bool {
+	return int64(l.Last) >= p.cue.Frontier && l.version == p.versions[l.place]
+}
+
+func (p *part) postpone(l *line) {
+	place := int((int64(l.First) - p.opened) >> chapterBits)
+	if place >= len(p.chapters) {
+		p.chapters = append(p.chapters, make([]chapter, place+1-len(p.chapters))...)
+	}
+	c := &p.chapters[place]
+	if c.count%inQuire == 0 {
+		c.last = takeSpare(&p.spareQuires, len(p.actors)/inQuire)
+		c.quires = append(c.quires, c.last)
+	}
+	c.last[uint(c.count)%inQuire] = *l
+	c.count++
+}
+
+// takeSpare removes one from a list. If that is empty, it first gets about so many new ones.
+func takeSpare[T any](spares *[]*T, many int) (taken *T) {
+	if len(*spares) == 0 {
+		fresh := memory.Fresh[T](min(many+1, 128))
+		for i := range slices.Backward(fresh) {
+			*spares = append(*spares, &fresh[i])
+		}
+	}
+	last := len(*spares) - 1
+	taken, *spares = (*spares)[last], (*spares)[:last]
+	return taken
+}
+
+// open has the lines going that begin before the horizon.
+func (p *part) open() {
+	for ; len(p.chapters) > 0 && p.opened < p.cue.Horizon; p.opened += ChapterSeconds {
+		c := &p.chapters[0]
+		for i, q := range c.quires {
+			for k := range min(c.count-i*inQuire, inQuire) {
+				if p.stands(&q[k]) {
+					p.keepGoing(&q[k])
+				}
+			}
+		}
+		p.spareQuires, p.chapters = append(p.spareQuires, c.quires...), p.chapters[1:]
+	}
+	p.opened = p.cue.Horizon
+}
+
+// untell makes the lines as they were before the leader was told of any.
+func (p *part) untell() {
+	for site := range p.going {
+		p.going[site] = slices.DeleteFunc(p.going[site], func(l line) bool { return l.told })
+	}
+	for place := range p.actors {
+		a := &p.actors[place]
+		for _, t := range a.told {
+			p.keepGoing(&line{Tries: t, place: int32(place), version: p.versions[place]})
+		}
+		a.told = a.told[:0]
+	}
+}
