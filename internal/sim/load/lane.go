@@ -55,6 +55,15 @@ func (l *lane) share(now int64) Share {
 	return l.pages[place].share(now & (PageSeconds - 1))
 }
 
+// least returns a share that none in a span is below. After the latest span, that is only a guess.
+func (l *lane) least(span keyset.Span) Share {
+	least := l.bandAt(span.To - 1).least
+	for now := span.From; now < span.To; now = now | (PageSeconds - 1) + 1 {
+		least = min(least, l.bandAt(now).least)
+	}
+	return least
+}
+
 // repeated returns how long before a second after the latest span is the one that it repeats.
 func (l *lane) repeated(now int64) int64 {
 	if l.cycle == 0 {

@@ -119,6 +119,12 @@ func (s *Shares) Answers(site int, way Way, now int64, lot Share) bool {
 	return lot < b.least || lot < b.most && lot < s.Of(site, way, now)
 }
 
+// Least returns a share that no way at a site is below in a span.
+func (s *Shares) Least(site int, span keyset.Span) Share {
+	lanes := &s.lanes[site]
+	return both(lanes[keyset.UDP].least(span), lanes[keyset.TCP].least(span))
+}
+
 // Within reports whether it is neither below one share nor above another.
 func (s *Shares) Within(site int, way Way, now int64, least, most Share) bool {
 	if b := s.bandAt(site, way, now); least <= b.least && b.most <= most {

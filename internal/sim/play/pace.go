@@ -12,32 +12,22 @@ type pace struct {
 	effort int
 	// recent adds up the findings since that was last reviewed.
 	recent troupe.Findings
-	// batch is how many pages a site has watched at once.
-	batch int
 }
 
-const widest, mostEffort, flipsPerPlay = 1 << 20, 16, 4
+const widest, mostEffort, flipsPerPlay = 1 << 19, 16, 4
 
 func newPace(resolvers int) pace {
-	const firstWidth, firstBatch = 1 << 12, 16
-	return pace{resolvers: resolvers + 1024, width: firstWidth, effort: mostEffort, batch: firstBatch}
+	return pace{resolvers: resolvers + 1024, width: 1 << 12, effort: mostEffort}
 }
+
+// beware narrows the window where the load may be about to change.
+func (p *pace) beware() { p.width = min(p.width, troupe.ChapterSeconds/2) }
 
 // allowance returns that of the next cue.
 func (p *pace) allowance(slack int) int { return p.effort * flipsPerPlay * (slack + 2) }
 
 func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 	p.adaptWidth(cue, found)
-	switch {
-	case found.Watched > 4*p.resolvers:
-		p.batch = max(p.batch/2, 1)
-	case found.Watched < p.resolvers/2:
-		for _, orders := range cue.Sites {
-			if orders.Pages() >= p.batch {
-				p.batch *= 4
-			}
-		}
-	}
 	p.recent.Add(found)
 	if p.recent.Flips < 2*cue.Allowance+16 {
 		return

@@ -42,7 +42,9 @@ type Play struct {
 	sites []*site
 	// Seconds before the frontier are final. The troupes have told of all before complete, unless afresh is set.
 	frontier, complete, horizon int64
-	afresh                      bool
+	// until is where the last round was on the way to.
+	until  int64
+	afresh bool
 	// unknown is a flood at every site.
 	unknown load.Rate
 	pace    pace
@@ -98,6 +100,10 @@ func (p *Play) Advance(ctx context.Context, until, budget int64) error {
 
 func (p *Play) round(ctx context.Context, until, budget int64) error {
 	const worthSharing = 4 * load.PageSeconds
+	if p.frontier == p.until {
+		p.pace.beware()
+	}
+	p.until = until
 	cue := p.nextCue(until)
 	var answers []*troupe.Answer
 	err := parallel.TryIf(p.frontier-p.Reached > worthSharing, 2, func(i int) (err error) {

@@ -75,7 +75,7 @@ func (s *site) watch(cue *troupe.Cue) {
 		return
 	}
 	most := max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
-	bounds, left := s.bounds, max(min(s.pace.batch, most-s.watched), 0)
+	bounds, left := s.bounds, max(most-s.watched, 0)
 	until, follows := min(s.frontier+s.pace.width*3/2, s.complete), false
 	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)

@@ -54,6 +54,36 @@ func (w *World) findDiscord() []keyset.Span {
 	return keyset.Merge(discord)
 }
 
+// areAcceptedAlike reports whether all sets that are served in a span have the same keys, and are valid by any
+// ordinary clock.
+func (w *World) areAcceptedAlike(span keyset.Span) bool {
+	first := &w.Sets[w.Served[0].SetAt(span.From)]
+	for site := range w.Served {
+		served := &w.Served[site]
+		for _, s := range served.Stretches[served.At(span.From) : served.At(span.To-1)+1] {
+			set := &w.Sets[s.Set]
+			if !set.SameKeys(first) || set.Inception > max(s.From, span.From)-ordinary ||
+				set.Expiration < min(s.To, span.To)+ordinary {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isPunctual reports whether its clock is ordinary at all times.
+func (r *Resolver) isPunctual() bool {
+	return r.behaviour.ClockSetAfter == 0 && abs(r.behaviour.ClockOffset)+r.clock.wander <= ordinary
+}
+
+// detours returns the times in which a resolver may go on from a site's reply to another site.
+func (w *World) detours(punctual bool) []keyset.Span {
+	if punctual {
+		return w.quarrels
+	}
+	return w.discord
+}
+
 // findOutages returns the times in which one of several sites is out, over either transport.
 func (w *World) findOutages() []keyset.Span {
 	var outages []keyset.Span

@@ -24,7 +24,7 @@ type Runner struct {
 	// starved is set while overload is failing it.
 	starved bool
 	// vague is set once wake is only the soonest that it can be.
-	vague bool
+	vague, punctual bool
 
 	key         draw.Key
 	route       load.Route
@@ -80,9 +80,10 @@ type Track struct {
 	floods    load.Floods
 	changes   parts
 
-	// The regime is the last that was looked up, and agreed a time without discord.
-	regime *load.Regime
-	agreed keyset.Span
+	// The regime is the last that was looked up, and agreed a time without detours for those who are as punctual.
+	regime   *load.Regime
+	agreed   keyset.Span
+	punctual bool
 }
 
 // runs reports whether a Runner could stand for the resolver, as far as its Shape goes.
@@ -149,7 +150,7 @@ func (r *Resolver) Pack(u *Runner, now, until int64) bool {
 		}
 	}
 	u.key, u.route = r.key, r.route
-	u.vague = false
+	u.vague, u.punctual = false, r.isPunctual()
 	u.firstWeight, u.lossPPB = uint32(r.firstWeight), int32(b.LossPPB)
 	u.starved, u.busy = r.cache.trouble == verdict.Overload, uint32(rateWhenBusy(b))
 	u.wake, u.expires = momentOf(r.holdDownWake(now)), momentOf(t.Expires)
@@ -197,7 +198,7 @@ func (r *Resolver) packFetch(kind Event, f *running) bool {
 	f.answered = o.trouble == verdict.NoCause
 	usual := Errand{route: r.route, asksOn: r.asksInTurn(), backsOff: o.backsOff}
 	if o.pending {
-		differ, _ := keyset.Within(r.World.discord, o.began)
+		differ, _ := keyset.Within(r.World.detours(r.isPunctual()), o.began)
 		return o.drawn && o.snag == verdict.Overload && o.Errand == usual && !differ
 	}
 	return o.drawn && o.snag == verdict.Overload
@@ -245,6 +246,9 @@ func (t *Track) Lay(w *World, shares *load.Shares, log *load.Log, c *Class, u *R
 	if t.world != w || t.shares != shares {
 		*t = Track{world: w, shares: shares, regime: shares.RegimeAt(w.Origin)}
 	}
+	if t.punctual != u.punctual {
+		t.punctual, t.agreed = u.punctual, keyset.Span{}
+	}
 	t.log, t.owner = log, nil
 	t.profile, t.changes = c.profile, 0
 	t.floods.Retries, t.floods.Busy = 0, 0
@@ -288,7 +292,7 @@ func (t *Track) StraightWay(u *Runner, now int64) (way load.Way, until int64) {
 
 func (t *Track) findAccord(now int64) bool {
 	t.agreed = keyset.Span{From: keyset.Always, To: keyset.Never}
-	for _, span := range t.world.discord {
+	for _, span := range t.world.detours(t.punctual) {
 		if span.To > now {
 			t.agreed.To = span.From
 			break

@@ -98,8 +98,8 @@ func (u *Runner) pursue(t *Track, f *running, draws draw.Key) {
 			f.mostQueries = route.Queries
 		}
 		if reached := asked.Reached(f.way); t.log != nil && reached != 0 {
-			weight := uint32(max(f.queries, 1)) * uint32(load.PerSecond)
-			t.log.SendOne(load.Tries{First: int32(f.due), Last: int32(f.due), Weight: weight, Site: f.site, Way: reached})
+			at, weight := int32(f.due), uint32(max(f.queries, 1))*uint32(load.PerSecond)
+			t.log.SendOne(load.Tries{First: at, Last: at, Weight: weight, Site: f.site, Way: reached})
 		}
 		f.pending = f.way&(asked.Out|asked.Refuses) == 0
 		if f.pending {
@@ -149,8 +149,8 @@ func (u *Runner) lastingGap(t *Track, kind Event, now int64) int64 {
 }
 
 func (u *Runner) wait(t *Track, kind Event, now, gap int64) {
-	f := &u.fetches[kind]
-	f.wait = load.NewLongWait(t.shares.Schedule, u.rateAnswerable(t, kind), waitingLots(t.shares, u.key, kind), now, gap)
+	f, lots := &u.fetches[kind], waitingLots(t.shares, u.key, kind)
+	f.wait = load.NewLongWait(t.shares.Schedule, u.rateAnswerable(t, kind), lots, now, gap)
 	f.due, f.stage = moment(f.wait.Due), Waiting
 }
 

@@ -24,6 +24,8 @@ type World struct {
 	firstOfEra []int32
 	// discord holds the times in which it may matter which site is asked.
 	discord []keyset.Span
+	// quarrels holds those in which even a resolver with an ordinary clock may accept one site's set and not another's.
+	quarrels []keyset.Span
 	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	oneSiteOut []keyset.Span
 	rifts      []rift
@@ -100,6 +102,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	}
 	w.spare = w.usualSpare()
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
+	w.quarrels = slices.DeleteFunc(slices.Clone(w.discord), w.areAcceptedAlike)
 	w.findRifts()
 	w.indexServers()
 	w.indexData()

@@ -1,6 +1,7 @@
 package troupe
 
 import (
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -23,6 +24,8 @@ type bounds struct {
 	// pages begins with the one numbered first.
 	first int64
 	pages []bounded
+	// room is the whole of the list that they are a part of.
+	room []bounded
 	// flowing is the sum of the steps before those.
 	flowing lanes
 	// grown is set if anything has been added since the pages before toldUntil were told.
@@ -141,7 +144,7 @@ func (p *part) tellBounds(site int) {
 // count works out a site's bounds up to the horizon.
 func (p *part) count(site int) error {
 	b, span := &p.bounds[site], keyset.Span{From: p.counted, To: p.cue.Horizon}
-	b.pages = append(b.pages, make([]bounded, int(pageOf(span.To)+1-b.first)-len(b.pages))...)
+	b.lengthen(int(pageOf(span.To) + 1 - b.first))
 	b.tight = p.cue.Sites[site].Tight
 	p.weed(&p.going[site])
 	watched := endingAfter(p.watched[site], span.From)
@@ -158,6 +161,14 @@ func (p *part) count(site int) error {
 	}
 	p.found.Counted += len(p.going[site])
 	return p.countTries(b)
+}
+
+func (b *bounds) lengthen(pages int) {
+	if pages > len(b.room) {
+		b.room = memory.Fresh[bounded](pages + pages/2)
+	}
+	clear(b.room[copy(b.room, b.pages):pages])
+	b.pages = b.room[:pages]
 }
 
 // countTries also decides whether to fold the next time. That pays where tries are sparse, unless it would have many

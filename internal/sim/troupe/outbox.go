@@ -69,17 +69,6 @@ func (p *part) watch() {
 	}
 }
 
-// catchUp issues the tickets that are overdue.
-func (p *part) catchUp() {
-	for place := 0; place < len(p.actors) && p.overdue != 0; place++ {
-		for _, t := range p.actors[place].told {
-			if p.overdue>>t.Site&1 == 1 {
-				p.tell(int32(place), &t, p.watched[t.Site], 0)
-			}
-		}
-	}
-}
-
 // tellLine is tell for a line that stands.
 func (p *part) tellLine(l *line, spans []keyset.Span) (told int) {
 	told = p.tell(l.place, &l.Tries, spans, 1)
@@ -91,12 +80,16 @@ func (p *part) tellLine(l *line, spans []keyset.Span) (told int) {
 }
 
 // tell adds those of an actor's tries that lie in some spans, so many times: -1 withdraws them.
-// Otherwise it issues a ticket for each that is taken to be answered, and returns their number.
+// Otherwise it vouches for each that is taken to be answered. It returns their number.
 func (p *part) tell(place int32, t *load.Tries, spans []keyset.Span, sign load.Rate) (tries int) {
 	if len(spans) == 0 || int64(t.Last) < spans[0].From || int64(t.First) >= spans[len(spans)-1].To {
 		return 0
 	}
-	a, of := &p.actors[place], uint8(t.Way-1)
+	of, vouches := uint8(t.Way-1), sign >= 0 && t.Answered != 0 && p.floors[t.Site].present != load.All
+	var lots load.Lots
+	if vouches {
+		lots = p.shares.Lots(p.actors[place].key, t.Answered-1)
+	}
 	amount, last := sign*load.Rate(t.Weight), int64(t.Last)
 	for at := t.From(p.cue.Frontier); at <= last; {
 		spans = endingAfter(spans, at)
@@ -111,10 +104,11 @@ func (p *part) tell(place int32, t *load.Tries, spans []keyset.Span, sign load.R
 			p.outbox.add(at-1, t.Site, of+Ebb, -amount)
 			tries++
 		default:
-			p.outbox.add(at, t.Site, of, amount)
-			if sign >= 0 && t.Answered != 0 && p.unticketed>>t.Site&1 == 0 {
-				lot := p.shares.Lots(a.key, t.Answered-1).Of(at)
-				p.issue(place, load.Draw{At: int32(at), Least: lot + 1, Most: load.All, Site: t.Site, Way: t.Way})
+			if sign != 0 {
+				p.outbox.add(at, t.Site, of, amount)
+			}
+			if vouches {
+				p.vouch(place, t, at, lots.Of(at), sign == 0)
 			}
 			at += int64(max(t.Period, 1))
 			tries++

@@ -52,9 +52,8 @@ type Troupe struct {
 	ttl int64
 	// watched holds the spans in which each site's load is told to the second. They are in order, and apart.
 	watched [][]keyset.Span
-	// unticketed has a bit for each site whose answered tries get no tickets, since it is not expected to drop any.
-	// overdue has one for each at which the cue has ended that.
-	unticketed, overdue uint64
+	// floors holds each site's.
+	floors []floor
 	// The bounds have been counted for the seconds before counted.
 	counted int64
 	// calm holds, for each site, until when it is worth playing those who ask it first.
@@ -68,7 +67,7 @@ type Troupe struct {
 // New casts a troupe.
 func New(ctx context.Context, config Config) (*Troupe, error) {
 	t := &Troupe{Config: config, shares: load.NewShares(config.Schedule), calm: make([]int64, len(config.Root.Sites))}
-	t.shares.Lottery = config.Lottery
+	t.shares.Lottery, t.floors = config.Lottery, make([]floor, len(t.calm))
 	t.scene = &fastforward.Scene{Root: t.Root, Shares: t.shares, Until: t.Until, Cache: t.Roster.Cache}
 	return t, t.enrol(ctx)
 }
@@ -104,13 +103,7 @@ func (t *Troupe) take(cue *Cue) {
 		t.shares.Revise(r)
 	}
 	t.findDoubts()
-	was := t.unticketed
-	t.unticketed = 0
 	for site, orders := range cue.Sites {
-		t.shares.Guess(site, load.Guess{})
-		if orders.Tight && t.shares.NextDrop(site, load.OverBoth, cue.Frontier) == keyset.Never {
-			t.unticketed |= 1 << site
-		}
 		t.shares.Guess(site, orders.Guess)
 		spans := t.watched[site]
 		for len(spans) > 0 && spans[0].To <= cue.Frontier {
@@ -121,8 +114,8 @@ func (t *Troupe) take(cue *Cue) {
 		}
 		t.watched[site] = spans
 		t.calm[site] = max(min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until), cue.Ahead)
+		t.review(site)
 	}
-	t.overdue = was &^ t.unticketed
 }
 
 func (t *Troupe) findDoubts() {
