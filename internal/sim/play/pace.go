@@ -43,7 +43,8 @@ func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 
 func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
 	const entriesEach = 2
-	switch work := max(found.Flips, (found.Logged+found.Watched+found.Counted/2)/entriesEach*cue.Allowance/max(p.resolvers, cue.Allowance)); {
+	entries := found.Logged + found.Watched + found.Counted/2
+	switch work := max(found.Flips, entries/entriesEach*cue.Allowance/max(p.resolvers, cue.Allowance)); {
 	case found.Checked < cue.Window:
 		p.width = max(found.Checked-found.First-1, 1)
 	case cue.Afresh:

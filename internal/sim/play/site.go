@@ -96,7 +96,8 @@ func (s *site) watch(cue *troupe.Cue) {
 		page.block, orders.Watch = s.newBlock(span), append(orders.Watch, span)
 		left--
 	}
-	if cue.Horizon > s.horizon && s.overloadedSince != keyset.Never && s.pageAt((s.horizon-1)>>load.PageBits).block != nil {
+	lasts := cue.Horizon > s.horizon && s.overloadedSince != keyset.Never
+	if lasts && s.pageAt((s.horizon-1)>>load.PageBits).block != nil {
 		s.watchOn(cue, most)
 	}
 	orders.Watch = keyset.Merge(orders.Watch)

@@ -34,8 +34,8 @@ type part struct {
 	*Troupe
 	actors  []actor
 	runners []runners
-	// These hold what is often asked of each actor: the version of its log, the second of the last draw for which it was
-	// played again, and when it needs its next turn.
+	// These hold what is often asked of each actor: the version of its log, the second of the last draw for which it
+	// was played again, and when it needs its next turn.
 	versions            []uint32
 	flippedAt, horizons []int32
 	// soonest holds the least of each 64 horizons, and summoned the actors that must be played again.
@@ -58,7 +58,7 @@ type part struct {
 	player fastforward.Player
 	log    load.Log
 	drawn  *population.Resolver
-	// paper is room for what they have told. Those that are taken from it in the order of the actors are quick to go through.
+	// paper is room for what they have told, which spares the collector a list for each.
 	paper []load.Tries
 	// left is the reach of the actor at hand, furthest the greatest of any, and spare how many more checkpoints there
 	// is room for.
@@ -71,7 +71,8 @@ type part struct {
 // Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much.
 const runnersReach, wary, furthest = 32, 64, 256
 
-// nearest is the least reach of a whole resolver. Few actors stay in the processor's cache, and so cost little to play again.
+// nearest is the least reach of a whole resolver.
+// Few actors stay in the processor's cache, and so cost little to play again.
 func (p *part) nearest() int32 {
 	const few = 1 << 9
 	if len(p.actors) < few {

@@ -25,7 +25,8 @@ func (t *Troupe) review(site int) {
 	for i := range t.doubts {
 		if in := &t.doubts[i]; in.froms[site] < in.to {
 			zero := in.page << load.PageBits
-			least = min(least, t.shares.Least(site, keyset.Span{From: max(zero, cue.Frontier), To: zero + int64(in.to)}))
+			span := keyset.Span{From: max(zero, cue.Frontier), To: zero + int64(in.to)}
+			least = min(least, t.shares.Least(site, span))
 		}
 	}
 	if least >= f.highest && t.counted == cue.Horizon {

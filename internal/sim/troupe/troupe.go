@@ -124,7 +124,8 @@ func (t *Troupe) findDoubts() {
 	doubtOf := func(second int64) *doubt {
 		page := pageOf(second)
 		if last := len(t.doubts) - 1; last < 0 || t.doubts[last].page != page {
-			t.doubts = append(t.doubts, doubt{page, nowhere, uint16(min(cue.Window-page<<load.PageBits, load.PageSeconds))})
+			to := min(cue.Window-page<<load.PageBits, load.PageSeconds)
+			t.doubts = append(t.doubts, doubt{page, nowhere, uint16(to)})
 		}
 		return &t.doubts[len(t.doubts)-1]
 	}
