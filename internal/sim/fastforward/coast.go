@@ -1,8 +1,6 @@
 package fastforward
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
@@ -15,8 +13,9 @@ import (
 func (p *Player) coast(from *lull, first turn, now int64) bool {
 	r := &p.r
 	horizon := min(r.Routine(now, &p.node.shape), p.classUntil, p.coastsUntil())
+	p.detours = p.detours[:0]
 	if len(r.Upstreams) == 0 {
-		horizon = min(horizon, p.nextRisk(max(now, p.Scene.Origin)))
+		horizon = p.answeredUntil(keyset.Span{From: max(now, p.Scene.Origin), To: horizon})
 	}
 	ends, beginsAgain := p.final && horizon == p.coastsUntil(), horizon < p.end && r.BeginsAgainAt(horizon)
 	if !ends && !beginsAgain && !r.MayStartBefore(horizon) {
@@ -56,40 +55,6 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 func (p *Player) canForget(last *leg) bool {
 	return last.lull.forgettable && p.course.next() > last.To &&
 		p.firstOpenRecord(last.lull, keyset.Span{From: last.To, To: last.To + 1}) == keyset.Never
-}
-
-// risks holds, for each errand, the first times in which the root answers it at once.
-type risks struct {
-	of   *Scene
-	safe map[resolver.Errand]*[8]keyset.Span
-}
-
-// nextRisk is the resolver's NextRisk. Once the shares are final, all who have its errand share what was found.
-func (p *Player) nextRisk(now int64) int64 {
-	const mostErrands = 1 << 10
-	if !p.final {
-		return p.r.NextRisk(now)
-	}
-	if p.risks.of != p.Scene || len(p.risks.safe) == mostErrands {
-		p.risks = risks{p.Scene, map[resolver.Errand]*[8]keyset.Span{}}
-	}
-	errand := p.r.UsualErrand()
-	known := p.risks.safe[errand]
-	if known == nil {
-		known = new([8]keyset.Span)
-		p.risks.safe[errand] = known
-	}
-	for _, safe := range known {
-		if safe.Contains(now) {
-			p.r.BeSafe(safe)
-			return safe.To
-		}
-	}
-	safe := keyset.Span{From: now, To: p.r.NextRisk(now)}
-	if i := slices.IndexFunc(known[:], func(s keyset.Span) bool { return s.To == safe.To || s.From == s.To }); i >= 0 {
-		known[i] = safe
-	}
-	return safe.To
 }
 
 // coastOn is coast for a resolver that is awake, and has had any Notice of the present second.

@@ -22,6 +22,8 @@ type course struct {
 	looks  resolver.Looks
 	// then is the observation that it awaits after the last that it has passed.
 	then resolver.Sight
+	// detours holds those that are not over.
+	detours []keyset.Span
 	// overdue is the time in which the running timers of its anchors run out.
 	overdue keyset.Span
 	// timesKnown is set while its anchors have the times with which it began to coast, as far as any rule reads them.
@@ -57,7 +59,7 @@ func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 	r := &p.r
 	p.legs = p.legs[:0]
 	p.course = course{agenda: r.Agenda(), overdue: r.Deadlines(span.From), timesKnown: true, fetchedBy: r.FetchedBy()}
-	p.course.looks = r.Looks()
+	p.course.looks, p.course.detours = r.Looks(), p.detours
 	readers, notice := p.readers, p.notice
 	for now := span.From; now < span.To && next != noTurn && len(p.legs) < mostLegs; {
 		c, until := p.cross(in, next, now)
@@ -65,11 +67,13 @@ func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 		if c == nil && len(p.legs) == 0 {
 			p.stuckIn, p.stuckUntil = in, until
 		}
-		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: until}) {
+		if c == nil || !p.addLegs(c, keyset.Span{From: now, To: min(until, p.course.nextDetourTurn(c.lull))}) {
 			break
 		}
 		if next >= looked && next < started {
 			p.Looks++
+		} else if next == detourEnds {
+			p.Detours++
 		}
 		last := &p.legs[len(p.legs)-1]
 		in, now = last.lull, last.To
@@ -195,8 +199,13 @@ func (p *Player) limitByTimers(c *crossing, span keyset.Span) (to int64) {
 // turnAt returns what ends a leg in a lull, and moves the course past that.
 func (p *Player) turnAt(now int64, in *lull) turn {
 	k := &p.course
-	if in.running && !in.aging && now >= k.overdue.From {
+	switch {
+	case now == k.nextDetourTurn(in):
+		return k.passDetourTurn(in)
+	case in.running && !in.aging && now >= k.overdue.From:
 		return mayRunOut
+	case in.detoured && now == k.next(): // It might cut a fetch short.
+		return noTurn
 	}
 	isNoticed := now == p.notice
 	if isNoticed {

@@ -30,7 +30,7 @@
 // For most of a plan it does not matter when a resolver fetches or restarts: whichever shapes that leads it through, it
 // fares alike in all of them. Such a set of shapes is a lull (lull.go). A turn, such as a change at the root, an
 // outage, an install or an observation, leads from one lull to the next, so lulls form an automaton too (search.go).
-// Left alone, a lull settles to fewer members (settle.go).
+// Left alone, a lull settles to fewer members (settle.go). An outage of one site only adds members (detour.go).
 //
 // A resolver without a Wire looks ahead through its lulls (course.go), and coasts through them without any event, up to
 // the last start before its timers matter again (coast.go). Most do so from the origin (prelude.go) to the end.

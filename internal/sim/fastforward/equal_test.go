@@ -116,7 +116,7 @@ func TestSkippingChangesNothing(t *testing.T) {
 }
 
 // work is the events of the plain scheduler, the players' Steps, counts, and the failures of overload.
-type work struct{ events, steps, edges, legs, settled, looks, defeats int64 }
+type work struct{ events, steps, edges, legs, settled, looks, detours, defeats int64 }
 
 func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
@@ -162,7 +162,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	}
 	return work{
 		want.Events, judge.Steps, judge.Edges,
-		coasting.Legs, coasting.Settled, coasting.Looks, w.defeats,
+		coasting.Legs, coasting.Settled, coasting.Looks, coasting.Detours, w.defeats,
 	}, err
 }
 

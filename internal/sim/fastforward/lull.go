@@ -31,8 +31,8 @@ type lull struct {
 
 // traits is what tells two lulls with the same members apart.
 type traits struct {
-	// aging is set while any timer of the anchors may run out.
-	aging bool
+	// aging is set while any timer of the anchors may run out, and detoured while any fetch may be delayed.
+	aging, detoured bool
 	// waits holds the furthest that any event has set each fetch timer.
 	waits [resolver.Fetches]int32
 }
@@ -50,6 +50,8 @@ const (
 	// onward is a change at the root or in a cache that nobody is told of.
 	onward turn = iota
 	noticed
+	detourBegins
+	detourEnds
 	// The anchors' timers run out between these two.
 	mayRunOut
 	haveRunOut

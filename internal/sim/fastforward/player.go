@@ -35,9 +35,9 @@ type Player struct {
 	Steps, Edges int64
 	// Strides counts the events and skips of Runners.
 	Strides int64
-	// Legs counts the lulls through which resolvers have coasted, Settled those that settled, and Looks
-	// those that an observation began.
-	Legs, Settled, Looks int64
+	// Legs counts the lulls through which resolvers have coasted, Settled those that settled, Looks
+	// those that an observation began, and Detours those that the end of one did.
+	Legs, Settled, Looks, Detours int64
 
 	r      resolver.Resolver
 	proofs proofs
@@ -54,10 +54,11 @@ type Player struct {
 	upstreams [population.MaxUpstreams]resolver.Upstream
 	recent    *[recentCaches]recent
 	caches    []int
-	// legs and course are those of the last lookAhead.
-	legs   []leg
-	course course
-	risks  risks
+	// legs, course and detours are those of the last lookAhead.
+	legs     []leg
+	course   course
+	detours  []keyset.Span
+	passages passages
 	// notice is the next second in which any of them changes its service.
 	notice int64
 	// rehearsed counts the events that the stand-in has played since Interrupted was last called.

@@ -91,12 +91,15 @@ func (s *search) enter(t turn) (ok bool) {
 	if t >= mayRunOut && t < started {
 		s.aging = t == mayRunOut
 	}
+	if t == detourBegins || t == detourEnds {
+		s.detoured = t == detourBegins
+	}
 	if t >= started {
 		s.waits = [resolver.Fetches]int32{}
 	}
 	for _, m := range s.from.members {
 		switch {
-		case m.Urgent, t == haveRunOut && m.node.shape.HasRunningTimer():
+		case m.Urgent, t == detourEnds && m.Delayed(), t == haveRunOut && m.node.shape.HasRunningTimer():
 			ok = true
 		case t == noticed:
 			ok = s.enterBy(m, resolver.Noticed)
@@ -176,6 +179,13 @@ func (s *search) age(i int) (ok bool) {
 func (s *search) take(from member, cue resolver.Cue, taken func(to member, by *edge)) (ok bool) {
 	s.node = from.node
 	found, _ := s.placed(cue, s.now)
+	if !s.follow(from, found, taken) {
+		return false
+	}
+	if !s.detoured || !slices.ContainsFunc(found.branches(), func(e *edge) bool { return e.Competed }) {
+		return true
+	}
+	found, _ = s.placed(cue+resolver.Defeated, s.now)
 	return s.follow(from, found, taken)
 }
 

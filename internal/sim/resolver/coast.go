@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
@@ -16,7 +18,8 @@ type Timing struct {
 	Set [Fetches]bool
 	// Urgent is set while a Refetch is due in the present second.
 	Urgent bool
-	// blocked holds the trouble of each fetch that is under way, and whose reply its own path does not let through.
+	// blocked holds the trouble of each fetch that is under way: its own path does not let the reply through, or it has
+	// met a RootOutage in a detour.
 	blocked [Fetches]verdict.Cause
 }
 
@@ -43,6 +46,10 @@ func (r *Resolver) Timing() (_ Timing, ok bool) {
 // After returns the Timing that an event leaves, with a Shape. There is none if some cue of that could not be told.
 func (t Timing) After(e *Effect, next *Shape) (_ Timing, ok bool) {
 	for kind, s := range e.timers {
+		if s.stage != Idle && e.defeated && Event(kind) == e.Rival {
+			t.Set[kind], t.blocked[kind] = true, verdict.RootOutage
+			continue
+		}
 		if s.how == byRetryRule || s.stage != Idle && blockedBy(s.trouble) == 0 {
 			return t, false
 		}
@@ -53,7 +60,7 @@ func (t Timing) After(e *Effect, next *Shape) (_ Timing, ok bool) {
 			t.blocked[kind] = s.trouble
 		}
 		// A start that cuts its first fetch short must make no difference (noteFruitlessLife).
-		if c := &next.state.cache; !c.filled && t.blocked[kind] != verdict.NoCause && t.blocked[kind] != c.trouble {
+		if c := &next.state.cache; !c.filled && blockedBy(t.blocked[kind]) != 0 && t.blocked[kind] != c.trouble {
 			return t, false
 		}
 	}
@@ -62,6 +69,9 @@ func (t Timing) After(e *Effect, next *Shape) (_ Timing, ok bool) {
 	}
 	return t, true
 }
+
+// Delayed reports whether a detour has held up any fetch.
+func (t Timing) Delayed() bool { return slices.Contains(t.blocked[:], verdict.RootOutage) }
 
 // Cues returns those that can come at any time, unless overload or the resolver's own dates have a say.
 func (t Timing) Cues(s *Shape) []Cue {
@@ -75,6 +85,9 @@ func (t Timing) Cues(s *Shape) []Cue {
 func (t Timing) FetchCues() (cues []Cue) {
 	for kind := range Fetches {
 		cue := Cue(kind) | blockedBy(t.blocked[kind])
+		if t.blocked[kind] == verdict.RootOutage {
+			cue |= late
+		}
 		if t.Set[kind] && t.Set[1-kind] {
 			cues = append(cues, cue)
 		} else if t.Set[kind] {
@@ -135,9 +148,6 @@ func (c *Class) IgnoresOldTimes() bool { return !c.setsClock && !c.mended }
 func (r *Resolver) Routine(now int64, s *Shape) int64 {
 	return min(r.due.unscheduled, r.nextDate(now, s))
 }
-
-// BeSafe tells the resolver what NextRisk has found for another with the same UsualErrand.
-func (r *Resolver) BeSafe(span keyset.Span) { r.safe = span }
 
 // Agenda returns a copy of the resolver's.
 func (r *Resolver) Agenda() Agenda { return r.schedules }
