@@ -23,6 +23,13 @@ type Inputs struct {
 	Effort
 }
 
+// Names reports whether a request that gives these inputs means a run's.
+// It need not give the Effort, which nobody can amend.
+func (in Inputs) Names(own Inputs) bool {
+	in.Effort = own.Effort
+	return in == own
+}
+
 // Effort says how far overload is played once a run can be no go. By default that is up to a budget of events.
 type Effort struct {
 	// PlayAll lifts the budget, and has everybody's load counted where a sample would do.

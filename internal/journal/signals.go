@@ -56,7 +56,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	case len(fresh) == 0 && b.hasFinding(c):
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
-	case c.Observe.Of != b.Inputs:
+	case !c.Observe.Of.Names(b.Inputs):
 		return fault.Refusedf("run %s has been amended since the signals were compared with it", b.Name).
 			WithFix("compare them again")
 	case c.missesLogs(saved):
@@ -182,7 +182,7 @@ func (b *runRecord) hasFinding(c Command) bool {
 	entries := c.findingEntries()
 	isNew := func(e Entry) bool { return !slices.ContainsFunc(b.Entries, e.sameFinding) }
 	isOutdated := func(e Entry) bool { return !slices.ContainsFunc(b.sinceBackdating(), e.sameFinding) }
-	switch current := c.Observe.Of == b.Inputs; {
+	switch current := c.Observe.Of.Names(b.Inputs); {
 	case c.Format < formatLagByKey:
 		return current && entries[0].sameWordedFinding(b.latest(KindSignals, ""))
 	case slices.ContainsFunc(entries, isNew), !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding):

@@ -42,7 +42,7 @@ func (l *Ledger) keepStudy(b *runRecord, c Command) error {
 	if owner := l.ownerOf(b); owner != nil && c.Format >= formatFollowingTwins {
 		shown = shown.Following(owner.Run)
 	}
-	if s.Of != shown.Position() {
+	if !s.Of.Names(shown.Inputs) || s.Of.Saved != shown.Saved {
 		return ErrStale
 	}
 	if _, replaces := b.Studies[s.Kind]; !replaces && len(b.Studies) >= maxStudiesOfRun {
@@ -51,7 +51,7 @@ func (l *Ledger) keepStudy(b *runRecord, c Command) error {
 	l.records.Put(attachmentPrefix+s.Hash, s.Packed)
 	studies := map[string]Study{} // Readers may hold the old map.
 	maps.Copy(studies, b.Studies)
-	studies[s.Kind], b.Studies = Study{s.Hash, s.Of}, studies
+	studies[s.Kind], b.Studies = Study{s.Hash, shown.Position()}, studies
 	l.changed(b, c)
 	return nil
 }

@@ -158,12 +158,7 @@ func (l *Local) correct(
 
 // checkInputs refuses a request that names other inputs than the run has.
 func checkInputs(run journal.Run, named *journal.Inputs) error {
-	if named == nil {
-		return nil
-	}
-	inputs := *named
-	inputs.Effort = run.Effort // Nobody can amend that, so it need not be named.
-	if inputs != run.Inputs {
+	if named != nil && !named.Names(run.Inputs) {
 		return fault.Refusedf("run %s no longer has the inputs that the request names", run.Name).
 			WithFix("read its report again")
 	}
