@@ -64,7 +64,7 @@ type ComputeClient struct{ coordinators *peers }
 // NewComputeClient calls the coordinators at the given host:port addresses.
 func NewComputeClient(client *wire.Client, coordinators []string) *ComputeClient {
 	peers := newPeers(client, coordinators, "coordinator", "/internal/compute/ready")
-	peers.mixed, peers.relayed = true, true
+	peers.relayed = true
 	peers.patience = 5 * time.Second // Then the client turns to another replica, which may reach them.
 	return &ComputeClient{peers}
 }

@@ -44,9 +44,7 @@ type peers struct {
 	what string
 	// probePath is answered at once by a node that can serve.
 	probePath string
-	// mixed is set if a refusal may only mean that the node is of another release, so that the next is worth asking.
-	mixed bool
-	// relayed is set if the calls are made for somebody else.
+	// relayed is set if a replica makes the calls for its client, so that a refusal need not be the client's: see sort.
 	relayed bool
 	// patience is how long a call without a deadline waits for the first sign that a node is working on it.
 	patience time.Duration
@@ -81,13 +79,13 @@ type exchange struct {
 	method, path string
 	body         []byte
 	news         chan news
-	nodes        []standing
+	nodes        []nodeView
 	// newest is the node that was sent the call last.
 	newest int
 }
 
-// A standing is what an exchange knows of one node.
-type standing struct {
+// A nodeView is what an exchange knows of one node.
+type nodeView struct {
 	address string
 	// busy is set while the node has the call, and failed once it has had it in vain.
 	busy, failed, refused bool
@@ -117,8 +115,8 @@ func (p *peers) call(ctx context.Context, method, path string, body []byte) ([]b
 // meetNodes adds the nodes that the exchange does not know, since some may join while it lasts.
 func (e *exchange) meetNodes() {
 	for _, address := range e.addresses() {
-		if !slices.ContainsFunc(e.nodes, func(node standing) bool { return node.address == address }) {
-			e.nodes = append(e.nodes, standing{address: address})
+		if !slices.ContainsFunc(e.nodes, func(node nodeView) bool { return node.address == address }) {
+			e.nodes = append(e.nodes, nodeView{address: address})
 		}
 	}
 }
@@ -138,12 +136,13 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 			}
 			return nil, failure
 		}
+		bearing, err := e.sort(n.err)
 		switch {
 		case n.probe && n.err == nil:
 			e.nodes[n.node].working, e.nodes[n.node].attending = time.Now(), true
-		case !n.probe && e.final(n):
+		case !n.probe && e.final(n.node, bearing):
 			e.preferred.Store(int64(max(slices.Index(e.addresses(), e.nodes[n.node].address), 0)))
-			return n.body, e.forCaller(n.err)
+			return n.body, err
 		default:
 			failure = fault.Unavailablef("no %s could answer: %w", e.what, n.err).WithFix(fix)
 			e.meetNodes()
@@ -155,21 +154,37 @@ func (e *exchange) await(ctx context.Context) ([]byte, error) {
 	}
 }
 
-// forCaller sends a caller on to another replica if this one's own certificate is refused, as after its removal.
-func (p *peers) forCaller(err error) error {
-	if p.relayed && fault.KindOf(err) == fault.Forbidden {
-		return fault.Unavailablef("a %s refused this replica: %s", p.what, err.Error())
+// A bearing is what a node's answer means for a call.
+type bearing int
+
+const (
+	// settles is an answer that any node would give.
+	settles bearing = iota
+	// mayBeItsOwn is a refusal that may only mean that the node is of another release. It settles once all agree.
+	mayBeItsOwn
+	// saysNothing is that of a node which cannot answer.
+	saysNothing
+)
+
+// sort returns the bearing of a node's answer, and the error that the caller is to get for it.
+func (p *peers) sort(err error) (bearing, error) {
+	switch kind := fault.KindOf(err); {
+	case kind == fault.Unavailable:
+		return saysNothing, err
+	case !p.relayed:
+	case kind == fault.Forbidden: // This replica's own certificate is refused, so the client must ask another.
+		return settles, fault.Unavailablef("a %s refused this replica: %s", p.what, err.Error())
+	case kind == fault.Refused, kind == fault.BadInput, kind == fault.NotFound:
+		return mayBeItsOwn, err
 	}
-	return err
+	return settles, err
 }
 
 // final reports whether a node's answer is the call's.
-func (e *exchange) final(n news) bool {
-	if kind := fault.KindOf(n.err); e.mixed && (kind == fault.Refused || kind == fault.BadInput) {
-		e.nodes[n.node].refused = true
-		return !slices.ContainsFunc(e.nodes, func(node standing) bool { return !node.refused })
-	}
-	return fault.KindOf(n.err) != fault.Unavailable
+func (e *exchange) final(node int, b bearing) bool {
+	e.nodes[node].refused = e.nodes[node].refused || b == mayBeItsOwn
+	open := func(other nodeView) bool { return !other.refused }
+	return b == settles || b == mayBeItsOwn && !slices.ContainsFunc(e.nodes, open)
 }
 
 // passOver notes a node's failure, and turns to the next if that node was the latest hope.
@@ -192,7 +207,7 @@ func (e *exchange) passOver(ctx context.Context, n news) {
 
 // hopeless reports whether every node has had its chance, and none has been at work lately.
 func (e *exchange) hopeless() bool {
-	return !slices.ContainsFunc(e.nodes, func(node standing) bool {
+	return !slices.ContainsFunc(e.nodes, func(node nodeView) bool {
 		return !node.tried || node.drops < mostDrops && time.Since(node.working) < giveUpAfter
 	})
 }

@@ -102,7 +102,7 @@ func TestACoordinatorOfAnotherModelIsPassedOver(t *testing.T) {
 	}
 	for want, second := range map[fault.Kind]*fakeNode{"": {probe: healthy, call: healthy}, fault.Refused: old()} {
 		p := serveFakes(t, old(), second)
-		p.mixed = true
+		p.relayed = true
 		if _, err := p.call(t.Context(), http.MethodPost, "/call", nil); fault.KindOf(err) != want {
 			t.Errorf("got %v, want %q", err, want)
 		}

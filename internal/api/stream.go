@@ -25,14 +25,12 @@ func (p *peers) stream(ctx context.Context, w io.Writer, path string, body []byt
 		}
 		address, passOver := p.favourite()
 		before := out.written
-		err := p.streamFrom(ctx, address, out, path, body)
-		switch kind := fault.KindOf(err); {
-		case err == nil || out.err != nil || ctx.Err() != nil:
+		bearing, err := p.sort(p.streamFrom(ctx, address, out, path, body))
+		switch {
+		case bearing == settles || out.err != nil || ctx.Err() != nil:
 			return err
-		case p.mixed && (kind == fault.Refused || kind == fault.BadInput || kind == fault.NotFound):
+		case bearing == mayBeItsOwn:
 			refusals++
-		case kind != fault.Unavailable:
-			return p.forCaller(err)
 		case out.written == before:
 			drops++
 		}

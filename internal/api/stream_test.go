@@ -52,7 +52,7 @@ func TestADownloadThatNobodyGivesEnds(t *testing.T) {
 	for _, failure := range []error{fault.Refusedf("another model"), fault.Unavailablef("no memory")} {
 		p := serveFakes(t, &fakeNode{probe: healthy, call: failing(failure)},
 			&fakeNode{probe: healthy, call: failing(failure)})
-		p.mixed = true
+		p.relayed = true
 		if err := p.stream(t.Context(), io.Discard, "/call", nil); fault.KindOf(err) != fault.KindOf(failure) {
 			t.Errorf("got %v, want %v", err, failure)
 		}
