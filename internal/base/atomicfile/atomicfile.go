@@ -18,7 +18,7 @@ func Write(path string, data []byte) error {
 	if holds(path, data) { // So a full disk refuses only what would change something.
 		return SyncFolder(filepath.Dir(path))
 	}
-	return put(path, os.Rename, func(draft *os.File) error {
+	return put(path, "."+filepath.Base(path)+"-", os.Rename, func(draft *os.File) error {
 		_, err := draft.Write(data)
 		return err
 	})
@@ -26,13 +26,15 @@ func Write(path string, data []byte) error {
 
 // Create is Write for a file that fill makes, and that replaces no other, not even one that appears meanwhile.
 // The error then matches fs.ErrExist.
-func Create(path string, fill func(draft *os.File) error) error { return put(path, os.Link, fill) }
+func Create(path string, fill func(draft *os.File) error) error {
+	return put(path, draftPrefix(path), os.Link, fill)
+}
 
-func put(path string, publish func(draft, path string) error, fill func(draft *os.File) error) error {
+func put(path, prefix string, publish func(draft, path string) error, fill func(draft *os.File) error) error {
 	if err := MakeFolder(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	draft, err := os.CreateTemp(filepath.Dir(path), draftPrefix(path)+"*")
+	draft, err := os.CreateTemp(filepath.Dir(path), prefix+"*")
 	if err != nil {
 		return err
 	}
@@ -56,9 +58,10 @@ func Finish(draft *os.File, path string, publish func(draft, path string) error,
 	return SyncFolder(filepath.Dir(path))
 }
 
-func draftPrefix(path string) string { return "." + filepath.Base(path) + "-" }
+// draftPrefix is that of Create, whose drafts are not hidden: one that a crash has left may fill much of a disk.
+func draftPrefix(path string) string { return filepath.Base(path) + ".new-" }
 
-// RemoveDrafts removes what crashes during Write or Create have left. A draft that stays wastes only room.
+// RemoveDrafts removes what crashes during Create have left. A draft that stays wastes only room.
 func RemoveDrafts(path string) {
 	dir := filepath.Dir(path)
 	entries, _ := os.ReadDir(dir)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -70,6 +71,18 @@ func TestARestoreNeedsANewIdentityAndAnEmptyFolder(t *testing.T) {
 	if err := replica.Restore(bytes.NewReader(backup), c.members[0].dir,
 		identity("new", 0, 1)); fault.KindOf(err) != fault.Refused {
 		t.Errorf("restoring over a journal gave %v", err)
+	}
+}
+
+func TestARepeatedRestoreRemovesTheDraftOfOneThatWasKilled(t *testing.T) {
+	c, dir := startCluster(t, "old", 1), t.TempDir()
+	c.propose(0, "saved")
+	for _, left := range []string{".restoring-journal", replica.FileName + ".new-1234"} { // As every release leaves them.
+		must.Have(0, os.WriteFile(filepath.Join(dir, left), nil, 0o600))
+	}
+	err := replica.Restore(bytes.NewReader(c.backup(0)), dir, identity("new", 0, 1))
+	if left := must.Have(os.ReadDir(dir)); err != nil || len(left) != 1 {
+		t.Errorf("got %v, and the folder holds %v", err, left)
 	}
 }
 
