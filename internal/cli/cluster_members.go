@@ -152,6 +152,10 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 	if err != nil {
 		return err
 	}
+	// A member needs a majority of the replicas that it knows, so it must hear of this removal before the next.
+	if !parallel.Sleep(ctx, node.RevokedWithin) {
+		return fault.Unavailablef("%s is removed, but time ran out before every node had to know of it", name)
+	}
 	result := map[string]any{"removed": name, "replicas": layout.Replicas, "coordinators": layout.Coordinators}
 	return a.print(result, func(s *screen) {
 		s.line("Removed ", strong(name), ". The cluster has ", display.Plural(len(layout.Replicas), "replica"),
