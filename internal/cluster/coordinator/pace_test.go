@@ -7,7 +7,7 @@ import (
 	"halvard.example/rollcall/internal/cluster/dispatch"
 )
 
-func TestTimeSlowsAfterAStallAndRecovers(t *testing.T) {
+func TestTimeSlowsAfterRepeatedStallsAndRecovers(t *testing.T) {
 	var p pacer
 	now := time.Unix(0, 0)
 	counted := func(ticks int) (n int) {
@@ -21,10 +21,17 @@ func TestTimeSlowsAfterAStallAndRecovers(t *testing.T) {
 	}
 	before := counted(20)
 	now = now.Add(time.Minute)
+	if thawed := counted(20); thawed != 20 {
+		t.Errorf("of 20 ticks, %d counted after a single stall", thawed)
+	}
+	for range 2 {
+		now = now.Add(time.Second)
+		counted(2)
+	}
 	stalled := counted(20)
 	counted(160)
 	if later := counted(20); before != 20 || stalled > 4 || later != 20 {
-		t.Errorf("of 20 ticks, %d counted before a stall, %d just after and %d ten seconds later",
+		t.Errorf("of 20 ticks, %d counted before two stalls, %d just after and %d ten seconds later",
 			before, stalled, later)
 	}
 }

@@ -59,12 +59,12 @@ type run struct {
 	notBefore    int // tick
 	failures     int
 	setbacks     int    // failures and other errors, which lengthen the next pause
-	deposed      int    // times
 	writing      bool   // a write is under way
 	writtenOver  uint64 // the run's version when that write began
 	writingSince int    // tick of the first write that the journal has not answered, or 0
 	claiming     bool   // that write is a claim
 	computing    *Computation
+	defeats      defeats
 	abandoned    bool
 	displaced    bool           // until it is computed again
 	polled       bool           // somebody has asked about it again after a pause
@@ -238,7 +238,8 @@ func (m *Machine) update(state journal.Run) {
 	}
 	r.notBefore, r.writingSince = 0, 0
 	if r.Coordinator == m.name && state.Coordinator != m.name && state.Pending() {
-		r.deposed++
+		r.defeats.all++
+		r.defeats.latest = state.Version
 	}
 	if r.Coordinator != state.Coordinator || r.ledSince == 0 {
 		r.ledSince = m.now

@@ -301,6 +301,37 @@ func TestATruceEndsWhenTheRivalCannotCompute(t *testing.T) {
 	}
 }
 
+func TestLeadersThatFreezeInTurnAreEachReplacedAsSoonAsTheFirst(t *testing.T) {
+	w := newWorld(t, 2)
+	w.takes = 10_000
+	w.register("run", false)
+	for freeze := range 2*excusedPerDefeat - 1 {
+		w.wait(300)
+		old := w.leader("run")
+		old.frozen = true
+		w.wait(dispatch.Silence + 2)
+		if w.leader("run") == old {
+			t.Fatalf("the leader is not replaced after %d earlier freezes", freeze)
+		}
+		old.frozen = false
+	}
+}
+
+func TestCoordinatorsWhoseLinkComesAndGoesFinishALongRun(t *testing.T) {
+	w := newWorld(t, 2)
+	w.takes = 3000
+	w.register("run", false)
+	for range 40 {
+		w.split = false
+		w.wait(10)
+		w.split = true
+		w.wait(90)
+	}
+	if run := w.run("run"); run.Pending() {
+		t.Errorf("it is pending in epoch %d", run.Epoch)
+	}
+}
+
 func TestADeposedLeaderTakesOverAtOnceFromASuccessorThatCrashes(t *testing.T) {
 	w := newWorld(t, 2)
 	w.takes = 300

@@ -56,6 +56,11 @@ func (m *Machine) Hear(name string, standing Standing) {
 	for _, run := range standing.Awaited {
 		m.awaited[run] = m.now
 	}
+	for _, r := range m.runs {
+		if r.Coordinator == name {
+			r.defeats.hearWinner(standing)
+		}
+	}
 }
 
 // Lose notes that a peer's link has broken, which spares the wait for its silence.
