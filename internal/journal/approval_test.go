@@ -1,6 +1,7 @@
 package journal_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -106,5 +107,15 @@ func TestAStepOnAnotherDateNeedsAndNamesItsApprovers(t *testing.T) {
 		return e.Kind == journal.KindStep && slices.Equal(e.Approvers, []string{"bob", "cy"})
 	}) {
 		t.Error("the step does not name them")
+	}
+}
+
+func TestARequestFromBeforeARecoveryNeverActs(t *testing.T) {
+	r := newGuarded(report.Go)
+	lostVersion := r.Version() + 100 // It may have been refused there.
+	must.Have(0, r.act("root recovers"))
+	_, err := r.apply(journal.Command{Cancel: true, Attempt: journal.Attempt{Intent: "cancel", Since: lostVersion}})
+	if !errors.Is(err, journal.ErrForgotten) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -108,10 +108,13 @@ func (l *Ledger) Runs() ([]Run, error) {
 	return runs, l.failure()
 }
 
-// Changes returns the runs that changed after a version, or the pending runs if that is zero.
+// Changes returns the runs that changed after a version, or the pending runs if that is zero or of an earlier Era.
 func (l *Ledger) Changes(after uint64) (Changes, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
+	if Era(after) < Era(l.version) {
+		after = 0
+	}
 	changes := Changes{Version: max(l.version, after), Runs: l.deletedSince(after)}
 	for _, s := range l.runs {
 		if s.version > after && (after > 0 || s.pending) {

@@ -6,6 +6,13 @@ import (
 	"time"
 )
 
+// eraVersions is more than a journal has between two recoveries. Each begins at the next multiple, so no version
+// that was lost is used again, and a request from before the recovery is too old to act.
+const eraVersions = 1 << 32
+
+// Era counts the recoveries before a version.
+func Era(version uint64) uint64 { return version / eraVersions }
+
 // A Gap says what one run may lack after a recovery: whatever was saved after its last entry.
 type Gap struct {
 	Run    string `json:"run"`
@@ -49,6 +56,7 @@ func (l *Ledger) Gaps() ([]Gap, error) {
 
 // noteRecovery enters each gap in its run. No approval outlasts it, since what ended one may be in the gap.
 func (l *Ledger) noteRecovery(c Command) {
+	l.version = (Era(l.version) + 1) * eraVersions
 	for _, name := range l.namedRuns() {
 		if b := l.run(name); b != nil {
 			gap := b.gap()

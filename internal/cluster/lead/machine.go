@@ -121,6 +121,11 @@ func (m *Machine) Needs(run string, inputs journal.Inputs) bool {
 
 // See takes an answer from the journal's Changes, empty or not.
 func (m *Machine) See(changes journal.Changes) {
+	if journal.Era(changes.Version) > journal.Era(m.version) {
+		for _, r := range m.runs { // A recovery may have lost it, or any of its versions. If not, it is listed.
+			r.Run = journal.Run{Name: r.Name, Deleted: true}
+		}
+	}
 	for _, state := range changes.Runs {
 		if r := m.byName[state.Name]; m.version > 0 && (r == nil || r.Head != state.Head) {
 			m.awaited[state.Name] = m.now // Whoever has just written to it has had no time to ask.

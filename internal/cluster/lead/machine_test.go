@@ -351,6 +351,23 @@ func TestADeposedLeaderTakesOverAtOnceFromASuccessorThatCrashes(t *testing.T) {
 	}
 }
 
+func TestACoordinatorThatOutlivesARecoveryGoesByWhatWasRecovered(t *testing.T) {
+	w := newWorld(t, 2)
+	w.register("lost-seals", true)
+	w.finish("lost-seals", w.takes+4, 1)
+	w.register("lost-run", false)
+	w.wait(5)
+	w.ledger = journal.NewLedger()
+	w.register("lost-seals", true)
+	w.must(journal.Command{Recover: true})
+	w.register("new", false)
+	w.finish("new", w.takes+4, 1)
+	w.finish("lost-seals", w.takes+4, 1)
+	if slices.ContainsFunc(w.nodes, func(n *node) bool { return len(n.runs) > 0 }) {
+		t.Error("a coordinator still knows of the run that was lost")
+	}
+}
+
 func TestAmendmentRestartsTheComputation(t *testing.T) {
 	w := newWorld(t, 1)
 	w.register("run", false)
