@@ -3,9 +3,7 @@
 package faults
 
 import (
-	"context"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -25,17 +23,7 @@ func TestBooks(t *testing.T) {
 			cluster := b.startCluster(t, dir, 3+2*int(seed%2))
 			session := b.newSession(3*time.Second, cluster.Operators...)
 			books := &clients.Books{Contests: &clients.Contests{Session: session, Seed: seed}}
-
-			ctx, cancel := context.WithTimeout(t.Context(), *durationFlag+*patienceFlag)
-			defer cancel()
-			storm, calm := context.WithTimeout(ctx, *durationFlag)
-			defer calm()
-			var working sync.WaitGroup
-			working.Go(func() { books.Run(ctx, storm) })
-			for _, event := range cluster.Break(storm, seed, books.Start) {
-				t.Log(event)
-			}
-			working.Wait()
+			underSchedule(t, cluster, books.Contests, books.Run)
 			conclude(t, books.Calls(), record.CheckBooks(books.Calls(), books.Replay), dir)
 		})
 	}

@@ -3,10 +3,8 @@
 package faults
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -26,20 +24,7 @@ func TestContests(t *testing.T) {
 			cluster := b.startCluster(t, dir, 3+2*int(seed%2))
 			contests := &clients.Contests{Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed}
 			contests.Site = cluster.Site()
-
-			ctx, cancel := context.WithTimeout(t.Context(), *durationFlag+*patienceFlag)
-			defer cancel()
-			storm, calm := context.WithTimeout(ctx, *durationFlag)
-			defer calm()
-			var working sync.WaitGroup
-			working.Go(func() { contests.Run(ctx, storm) })
-			for _, event := range cluster.Break(storm, seed, contests.Start) {
-				t.Log(event)
-			}
-			working.Wait()
-			if ctx.Err() != nil {
-				t.Error("a contest did not end after the faults had")
-			}
+			underSchedule(t, cluster, contests, contests.Run)
 			conclude(t, contests.Calls(), record.CheckContests(contests.Calls()), dir)
 		})
 	}

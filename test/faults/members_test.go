@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -107,6 +108,93 @@ func awaitVoters(t *testing.T, cluster *rig.Cluster) (addresses []string) {
 	return addresses
 }
 
+// calmly makes a change without faults.
+func calmly(t *testing.T, cluster *rig.Cluster, change rig.Change) {
+	t.Helper()
+	check(t, patiently(t, change.Do))
+	change.End()
+	replicas := awaitVoters(t, cluster)
+	for _, operator := range cluster.Operators {
+		operator.Replicas = replicas
+	}
+}
+
+// TestTheRulesOfAChange stages the moment at which each rule alone stands in the way, under the load of TestSchedules.
+func TestTheRulesOfAChange(t *testing.T) {
+	t.Parallel()
+	b, dir := newBench(t, "testdata", 1), evidenceDir(t)
+	b.cores = busyCores
+	cluster := b.startCluster(t, dir, 3)
+	load := b.newLoad(cluster, *seedFlag)
+	load.Site = ""
+	expectVoid := b.approveTwice(t, cluster, dir)
+	busy, rest := context.WithCancel(t.Context())
+	var working sync.WaitGroup
+	defer working.Wait()
+	defer rest()
+	working.Go(func() { load.Run(busy) })
+	growBesideADeadReplica(t, b.binary, cluster)
+	rotateBesideAnOldFolder(t, b.binary, cluster)
+	await(t, "a step", func() bool { return hasStepped(load) })
+	rest()
+	working.Wait()
+
+	expectVoid()
+	settle(t, load)
+	b.judge(t, load.Session, dir)
+}
+
+func growBesideADeadReplica(t *testing.T, binary string, cluster *rig.Cluster) {
+	t.Helper()
+	const ample = 3 * time.Second // for a leader to miss a replica, or to give a vote
+	expectNoVote := func(name, why string) {
+		time.Sleep(ample)
+		if cluster.Votes(t.Context(), name) {
+			t.Fatalf("%s votes, although %s", name, why)
+		}
+	}
+	fourth := cluster.Add("replica-4")
+	check(t, patiently(t, fourth.Do))
+	expectNoVote("replica-4", "it has never started")
+
+	restart := cluster.Node("replica-3").Stop()
+	time.Sleep(ample)
+	_, code, message := clients.Outside(t.Context(), binary, "cluster", "remove", cluster.Site(), "replica-2",
+		"--timeout", patienceFlag.String())
+	if code != 3 {
+		t.Fatalf("a removal that loses the quorum is not refused: exit code %d: %s", code, message)
+	}
+	fourth.End()
+	await(t, "the fourth vote", func() bool { return cluster.Votes(t.Context(), "replica-4") })
+
+	fifth := cluster.Add("replica-5")
+	check(t, patiently(t, fifth.Do))
+	fifth.End()
+	fetch(t, cluster.Operators[0], cluster.Node("replica-5").Address, "/v1/ready")
+	expectNoVote("replica-5", "a voter has never heard of it")
+	restart()
+	awaitVoters(t, cluster)
+}
+
+func rotateBesideAnOldFolder(t *testing.T, binary string, cluster *rig.Cluster) {
+	t.Helper()
+	operator, own := cluster.Operators[0], t.TempDir()
+	check(t, os.CopyFS(own, os.DirFS(filepath.Dir(operator.File))))
+	old, export := must.Have(clients.LoadMember(filepath.Join(own, "cluster.json"))), filepath.Join(own, "export.json")
+	succeed(t, binary, "rehearse", "testdata/plan.yaml", "--population=testdata/population.yaml", "--cluster", old.File)
+	succeed(t, binary, "journal", "faults", "--export", export, "--cluster", old.File)
+
+	check(t, patiently(t, cluster.Rotate().Do))
+	time.Sleep(node.RenewedWithin)
+	succeed(t, binary, "runs", "--cluster", old.File)
+	check(t, patiently(t, cluster.FinishRotation().Do))
+	_, code, message := clients.Outside(t.Context(), binary, "runs", "--cluster", old.File)
+	if !strings.Contains(message, "revoked") {
+		t.Errorf("the old authority is not shut out: exit code %d: %s", code, message)
+	}
+	succeed(t, binary, "journal", "--verify", export, "--ca", operator.Authority)
+}
+
 // TestNoWriteWaitsForAChange makes such changes without faults, beside a client that has only its first cluster file.
 // Whichever replica leads, it is removed at some time.
 func TestNoWriteWaitsForAChange(t *testing.T) {
@@ -134,18 +222,13 @@ func TestNoWriteWaitsForAChange(t *testing.T) {
 			waits = append(waits, time.Since(began))
 		}
 	})
-	calmly := func(change rig.Change) {
-		check(t, patiently(t, change.Do))
-		change.End()
-		awaitVoters(t, cluster)
-	}
 	for _, name := range []string{"replica-4", "replica-5", "replica-6"} {
-		calmly(cluster.Add(name))
+		calmly(t, cluster, cluster.Add(name))
 	}
-	calmly(cluster.Rotate())
+	calmly(t, cluster, cluster.Rotate())
 	time.Sleep(node.RenewedWithin)
 	for _, name := range []string{"replica-1", "replica-2", "replica-3"} {
-		calmly(cluster.Remove(name))
+		calmly(t, cluster, cluster.Remove(name))
 	}
 	time.Sleep(node.RevokedWithin)
 	rest()

@@ -74,6 +74,24 @@ func breakUntilTested(t *testing.T, cluster *rig.Cluster, load *clients.Load, re
 	t.Errorf("no step was acknowledged in %d schedules, so the record shows too little", mostSchedules)
 }
 
+// underSchedule breaks a cluster for -duration, beside a load that ends by itself once the faults have.
+func underSchedule(t *testing.T, cluster *rig.Cluster, c *clients.Contests, load func(ctx, storm context.Context)) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), *durationFlag+*patienceFlag)
+	defer cancel()
+	storm, calm := context.WithTimeout(ctx, *durationFlag)
+	defer calm()
+	var working sync.WaitGroup
+	working.Go(func() { load(ctx, storm) })
+	for _, event := range cluster.Break(storm, c.Seed, c.Start) {
+		t.Log(event)
+	}
+	working.Wait()
+	if ctx.Err() != nil {
+		t.Error("the load did not end after the faults had")
+	}
+}
+
 // hasStepped reports whether a step has been acknowledged.
 func hasStepped(load *clients.Load) bool {
 	return slices.ContainsFunc(load.Calls(), func(c *record.Call) bool {

@@ -29,7 +29,7 @@ const fewResolvers = `groups:
   - {name: forgetful, count: 100, state: lost, restarts: [{mean_gap: 100d}]}
 `
 
-// A booking is one write, worded both as a command and as the fields of a request.
+// A booking is one write, worded as the fields of a request and, unless args is nil, as a command.
 type booking struct {
 	call   record.Call
 	args   []string
@@ -50,7 +50,7 @@ func (b *Books) Run(ctx, storm context.Context) {
 func (b *Books) keep(ctx context.Context, p *player) {
 	run := b.newRun("books")
 	b.book(ctx, p, b.registration(run))
-	b.book(ctx, p, b.firstStep(run.Run))
+	b.book(ctx, p, b.step(run.Run, 1))
 	clerk := func(word func(*player, int) booking) func(*player) {
 		return func(clerk *player) {
 			var lateCopies []func()
@@ -86,9 +86,10 @@ func isFinished(report *record.Report) bool {
 // book repeats a write until it is answered. If that was over HTTP, the function that it returns sends a late copy.
 func (b *Books) book(ctx context.Context, p *player, w booking) (sendLateCopy func()) {
 	w.call.Note = b.newNote()
+	overHTTP := p.oneIn(2) || w.args == nil
 	w.args = append(w.args, "--note", w.call.Note, "--json")
 	b.commands.Store(w.call.Note, w.args)
-	if p.oneIn(2) {
+	if overHTTP {
 		w.call.Request = rand.Text()
 		w.fields["note"], w.fields["request_id"] = w.call.Note, w.call.Request
 		r := request{w.call, w.path, must.Have(json.Marshal(w.fields))}
@@ -120,8 +121,8 @@ func (b *Books) registration(run record.Call) booking {
 	}
 }
 
-func (b *Books) firstStep(run string) booking {
-	call, step := b.Files.Perform(run, 1, record.OnTime, nil), b.Files.Script.Phases[1]
+func (b *Books) step(run string, phase int) booking {
+	call, step := b.Files.Perform(run, phase, record.OnTime, nil), b.Files.Script.Phases[phase]
 	return booking{
 		call: call, path: "/v1/runs/" + run + "/steps",
 		args:   []string{"step", run, step, "--performed", call.Performed},
@@ -149,6 +150,12 @@ func (b *Books) update(run string) booking {
 		args:   []string{"amend", run, "--update", b.scratchFile(".csv", rows)},
 		fields: map[string]any{"update": rows},
 	}
+}
+
+// with adds a text both as a flag and as a field.
+func (w booking) with(name, text string) booking {
+	w.args, w.fields[name] = append(w.args, "--"+name, text), text
+	return w
 }
 
 // finding is about the signals of the plan's nth day.

@@ -16,7 +16,6 @@ import (
 	"syscall"
 	"time"
 
-	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/test/faults/record"
 )
 
@@ -170,11 +169,7 @@ func (p *player) reuseName(ctx context.Context, c *Contests) {
 // loseKey revokes an operator who keeps writing, and reads the journal as soon as the key is listed.
 func (p *player) loseKey(ctx context.Context, c *Contests) {
 	run := c.newRun("revoked")
-	issue := exec.Command(p.Binary, "cluster", "issue", p.Site, run.Run, "--role", "operator")
-	if output, err := issue.CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("no certificate for %s: %v: %s", run.Run, err, output))
-	}
-	guest := must.Have(LoadMember(filepath.Join(p.Site, "members", run.Run, "cluster.json")))
+	guest := p.Issue(run.Run, "operator")
 	p.insist(ctx, run)
 	amend := func(writer *player) {
 		writer.Client = writer.As(guest)

@@ -14,11 +14,7 @@ import (
 // host issues a certificate to a guest, and revokes it while that guest and an earlier one keep calling.
 func (p *player) host(ctx context.Context) {
 	name := fmt.Sprintf("%s-guest-%d", p.Prefix, len(p.load.guests))
-	output, issueErr := exec.Command(p.Binary, "cluster", "issue", p.Site, name).CombinedOutput()
-	guest, err := LoadMember(filepath.Join(p.Site, "members", name, "cluster.json"))
-	if err != nil {
-		panic(fmt.Sprintf("no certificate for %s: %v, %v: %s", name, err, issueErr, output))
-	}
+	guest := p.Issue(name, "viewer")
 	p.load.guests = append(p.load.guests, guest)
 
 	stay, leave := context.WithCancel(ctx)
@@ -41,6 +37,16 @@ func (p *player) host(ctx context.Context) {
 	Sleep(ctx, p.Timeout/6)
 	leave()
 	visits.Wait()
+}
+
+// Issue gives a guest a certificate.
+func (s *Session) Issue(name, role string) *Member {
+	output, issueErr := exec.Command(s.Binary, "cluster", "issue", s.Site, name, "--role", role).CombinedOutput()
+	guest, err := LoadMember(filepath.Join(s.Site, "members", name, "cluster.json"))
+	if err != nil {
+		panic(fmt.Sprintf("no certificate for %s: %v, %v: %s", name, err, issueErr, output))
+	}
+	return guest
 }
 
 // Revoke shuts a guest out.

@@ -43,6 +43,9 @@ type Entry struct {
 	Loosens    []string `json:"loosens,omitempty"`
 	Changes    []string `json:"changes,omitempty"`
 	Amendment  string   `json:"amendment,omitempty"`
+	Approves   string   `json:"approves,omitempty"`
+	Approvers  []string `json:"approvers,omitempty"`
+	MayLack    []string `json:"may_lack,omitempty"`
 	Hash       string   `json:"hash"`
 
 	text string // as received, without white space

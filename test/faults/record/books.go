@@ -8,6 +8,7 @@ import (
 // bookEntries holds the kind of entry that each write to a real rollover's books saves.
 var bookEntries = map[Kind]string{
 	RehearseSeeds: "register", Step: "step", Update: "amend", Correct: "correction", SaveSignals: "signals",
+	Rehearse: "register", Amend: "amend", Approve: "approval", TakeBack: "void",
 }
 
 // CheckBooks returns every violation in a record of real rollovers with several seeds, whose clerks update rows,
@@ -16,6 +17,10 @@ var bookEntries = map[Kind]string{
 //
 // The function replay returns the report that the given writes lead to, one after the other and without a fault.
 func CheckBooks(calls []*Call, replay func(saved []*Call) *Report) []Violation {
+	return checkEachRun(calls, func(b books) { b.check(replay) })
+}
+
+func checkEachRun(calls []*Call, check func(books)) []Violation {
 	c, runs := new(checker), map[string][]*Call{}
 	for _, call := range calls {
 		runs[call.Run] = append(runs[call.Run], call)
@@ -27,7 +32,7 @@ func CheckBooks(calls []*Call, replay func(saved []*Call) *Report) []Violation {
 				b.reads = append(b.reads, call)
 			}
 		}
-		b.check(replay)
+		check(b)
 	}
 	return c.violations
 }
@@ -44,14 +49,7 @@ func (b books) check(replay func([]*Call) *Report) {
 		b.broke(OnlyTime, "the rollover does not end with its reports: %v", last)
 		return
 	}
-	final := b.reads[len(b.reads)-1].Journal.Entries
-	for _, read := range b.reads {
-		seen := read.Journal.Entries
-		sameHash := func(a, b Entry) bool { return a.Hash == b.Hash }
-		if !slices.EqualFunc(seen, final[:min(len(seen), len(final))], sameHash) {
-			b.broke(OneChain, "%v shows entries that the last journal lacks", read)
-		}
-	}
+	final := b.finalEntries()
 	for _, call := range b.calls {
 		switch {
 		case call.Outcome == Broken || call.Outcome == Refused && !b.wasOvertaken(call, final):
@@ -65,6 +63,22 @@ func (b books) check(replay func([]*Call) *Report) {
 		!slices.Equal(got.everyPhase(), want.everyPhase()) || !slices.Equal(got.Seeds, want.Seeds) {
 		b.broke(Identical, "%v shows %+v, but its saved writes give %+v", last, got, want)
 	}
+}
+
+// finalEntries returns those of the last journal, which must hold all that the others have shown.
+func (b books) finalEntries() []Entry {
+	final := b.reads[len(b.reads)-1].Journal.Entries
+	for _, read := range b.reads {
+		if !begins(final, read.Journal.Entries) {
+			b.broke(OneChain, "%v shows entries that the last journal lacks", read)
+		}
+	}
+	return final
+}
+
+func begins(entries, first []Entry) bool {
+	sameHash := func(a, b Entry) bool { return a.Hash == b.Hash }
+	return slices.EqualFunc(first, entries[:min(len(first), len(entries))], sameHash)
 }
 
 // wasOvertaken reports whether a finding was refused because an amendment had replaced its forecast.

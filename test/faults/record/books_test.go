@@ -43,8 +43,6 @@ func TestDoctoredBooksAreRejected(t *testing.T) {
 	} {
 		calls := keptBooks()
 		test.doctor(calls)
-		if !slices.ContainsFunc(CheckBooks(calls, replay), func(v Violation) bool { return v.Promise == test.breaks }) {
-			t.Errorf("%s: %q is not reported as broken", name, test.breaks)
-		}
+		expectBroken(t, name, CheckBooks(calls, replay), test.breaks)
 	}
 }

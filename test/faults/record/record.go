@@ -26,6 +26,10 @@ const (
 	Correct       Kind = "step-correct"
 	SaveSignals   Kind = "observe-save"
 
+	// Only CheckApprovals knows these.
+	Approve  Kind = "approve"
+	TakeBack Kind = "approve-take-back"
+
 	ReadJournal   Kind = "journal"
 	ReadSigned    Kind = "signed-journal"
 	ReadReport    Kind = "report"
@@ -107,6 +111,9 @@ type Call struct {
 	Reason    string  `json:",omitempty"`
 	Saw       *Report `json:",omitempty"` // the report whose seal a step names
 
+	// Due is the outcome that a story demands, unless the call is in a race.
+	Due Outcome `json:",omitempty"`
+
 	Edition int `json:",omitempty"` // of the study that was sent or read, from 1
 
 	Sent, Answered time.Duration
@@ -168,6 +175,8 @@ const (
 	Identity  Promise = "a run is more than its name"
 	Fits      Promise = "runs that fit one by one all finish"
 	BackedUp  Promise = "a backup holds all that was saved"
+	Seconded  Promise = "nobody revokes a key alone"
+	Told      Promise = "a recovery tells what is lost"
 	OnlyTime  Promise = "a fault costs only time"
 )
 

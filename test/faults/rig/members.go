@@ -4,6 +4,7 @@ package rig
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -88,6 +89,46 @@ func (c *Cluster) FinishRotation() Change {
 	return Change{Do: func(ctx context.Context) error { return c.insist(ctx, "rotate", "--finish") }, End: func() {}}
 }
 
+// LoseDisks kills some replicas at once, keeps their folders in another, and starts them empty.
+// It calls meanwhile when they are down.
+func (c *Cluster) LoseDisks(lost []Replica, keep string, meanwhile func()) {
+	var nodes []*node
+	for _, r := range lost {
+		nodes = append(nodes, r.node)
+	}
+	kill(nodes...)
+	for _, n := range nodes {
+		c.problem(os.CopyFS(filepath.Join(keep, n.name), os.DirFS(n.data)))
+		n.wipe()
+	}
+	meanwhile()
+	start(nodes...)
+}
+
+// Recover stops the replicas, runs `cluster recover`, and starts them as that says. The other nodes run on.
+// It returns the command's JSON, and calls meanwhile before the start.
+func (c *Cluster) Recover(ctx context.Context, survivors []Replica, meanwhile func()) ([]byte, error) {
+	kill(c.replicas...)
+	args := []string{"cluster", "recover", c.Site(), "--json"}
+	for _, r := range survivors {
+		args = append(args, "--survivor", r.node.data)
+	}
+	output, code, message := clients.Outside(ctx, c.binary, args...)
+	var chosen struct{ From string }
+	if err := json.Unmarshal(output, &chosen); err != nil || code != 0 {
+		return nil, fmt.Errorf("rollcall %v: exit code %d: %s", args, code, message)
+	}
+	for _, n := range c.replicas {
+		c.readIdentity(n)
+		if n.name != chosen.From {
+			n.wipe()
+		}
+	}
+	meanwhile()
+	start(c.replicas...)
+	return output, nil
+}
+
 func (c *Cluster) named(name string) *node { return c.nodes()[slices.Index(names(c.nodes()), name)] }
 
 func (c *Cluster) readIdentity(n *node) {
@@ -98,11 +139,16 @@ func (c *Cluster) readIdentity(n *node) {
 	}
 }
 
+// Votes reports whether `status` shows a replica with a vote.
+func (c *Cluster) Votes(ctx context.Context, name string) bool {
+	votes := func(s NodeStatus) bool { return s.Name == name && s.Voter }
+	return slices.ContainsFunc(Status(ctx, c.binary, c.monitor.File), votes)
+}
+
 // AwaitVoters waits until every replica has caught up and has its vote, and returns their addresses.
 func (c *Cluster) AwaitVoters(ctx context.Context) (addresses []string, _ error) {
 	for _, n := range c.replicas {
-		votes := func(s NodeStatus) bool { return s.Name == n.name && s.Voter }
-		for !slices.ContainsFunc(Status(ctx, c.binary, c.monitor.File), votes) {
+		for !c.Votes(ctx, n.name) {
 			if !clients.Sleep(ctx, 50*time.Millisecond) {
 				return nil, fmt.Errorf("%s got no vote", n.name)
 			}
