@@ -1,0 +1,110 @@
+package simulation_test
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// This shows that the fault test can fail for the rules of members, approvals and recovery. It is off because each
+// bug is a build and a cluster of its own. Turn it on after a change to those tests. See journal/changing-members.md.
+var sabotageProcesses = flag.Bool("sabotage-processes", false,
+	"rebuild the binary with each of some deliberate bugs, and expect the fault test to fail")
+
+const (
+	inApprovals = "-run TestApprovals -schedules 1"
+	inChange    = "-run TestTheRulesOfAChange"
+	inRecovery  = "-run TestRecovery -recoveries 1 -seed 2"
+	inGrown     = "-run TestRecovery -recoveries 1 -seed 1"
+)
+
+// processBugs have the flags of the fault test that must catch them. One without a file is that of bugs by its name.
+var processBugs = []struct {
+	flags string
+	bug
+}{
+	{inApprovals, bug{name: "count one's own approval", caughtAs: "step of .* must be refused"}},
+	{inApprovals, bug{name: "count the approval of another reason", caughtAs: "step of .* must be refused"}},
+	{inApprovals, bug{name: "keep an approval across an amendment", caughtAs: "step of .* must be refused"}},
+	{inApprovals, bug{name: "keep the approval of a revoked key", caughtAs: "step of .* must be refused"}},
+	{inApprovals, bug{name: "let a planner write to a real rollover", caughtAs: "rehearse of .* must be refused"}},
+	{inApprovals, bug{name: "let a planner change a colleague's run", caughtAs: "delete of .* must be refused"}},
+	{inApprovals, bug{
+		name: "make do with one approval", file: "journal/approval.go",
+		from: "has >= b.ApprovalsNeeded", to: "has > 0", caughtAs: "step of .* must be refused",
+	}},
+	{inApprovals, bug{
+		name: "keep an approval across a change of the seal", file: "journal/approval.go",
+		from: "entry.Approves == seal", to: `seal != ""`, caughtAs: "step of .* must be refused",
+	}},
+	{inApprovals, bug{
+		name: "approve an outdated seal", file: "journal/approval.go",
+		from: "request.Seal != b.approval()", to: "false", caughtAs: "approve of .* must be refused",
+	}},
+	{inApprovals, bug{
+		name: "keep an approval that was taken back", file: "journal/approval.go",
+		from: "l.void(b, c, own)", to: "", caughtAs: "step of .* must be refused",
+	}},
+
+	{inChange, bug{name: "promote a learner that has not caught up", caughtAs: "it has never started"}},
+	{inChange, bug{name: "remove a replica that the quorum needs", caughtAs: "loses the quorum is not refused"}},
+	{inChange, bug{name: "promote the fifth replica behind a voter's back", caughtAs: "never heard of it"}},
+	{inChange, bug{name: "trust an authority after its overlap", caughtAs: "old authority is not shut out"}},
+	{inChange, bug{
+		name: "keep an approval across a rotation", file: "journal/approval.go",
+		from: " && !retired }", to: " || retired }", caughtAs: "step of .* must be refused",
+	}},
+
+	{inGrown, bug{name: "vote for a log without the known roster", caughtAs: "between the loss and the recovery"}},
+	{inRecovery, bug{name: "go on with a majority of empty disks", caughtAs: "between the loss and the recovery"}},
+	{inRecovery, bug{name: "take a disk from before a recovery", caughtAs: "disk from before the recovery"}},
+	{inRecovery, bug{name: "keep an approval across a recovery", caughtAs: "step of .* must be refused"}},
+	{inGrown, bug{
+		name: "recover from the first survivor", file: "deploy/folder/recover.go",
+		from: "found.Compare(best.Survivor) > 0", to: "sound == 1", caughtAs: "the longest journal lacks just",
+	}},
+	{inRecovery, bug{
+		name: "leave the missing steps out of the journal", file: "journal/recovery.go",
+		from: " MayLack: gap.MayLack,", to: "", caughtAs: "does not say what the command did",
+	}},
+	{inRecovery, bug{
+		name: "leave the old replicas their keys", file: "deploy/folder/recover.go",
+		from: "Keys: keys}", to: "Keys: keys[:0]}", caughtAs: "replica-1 is not shut out",
+	}},
+	{inRecovery, bug{
+		name: "forget a revocation that the survivor has missed", file: "deploy/folder/recover.go",
+		from: `config.LoadRevoked(f.Path("authority"))`, to: "nil", caughtAs: "guest is not shut out",
+	}},
+	{inRecovery, bug{
+		name: "use the lost versions again", file: "journal/recovery.go",
+		from: "l.version = (Era(l.version) + 1) * eraVersions", to: "", caughtAs: "no progress",
+	}},
+}
+
+func TestTheFaultTestCatchesEachBug(t *testing.T) {
+	for _, b := range processBugs {
+		t.Run(b.name, func(t *testing.T) {
+			patch := b.bug
+			if patch.file == "" {
+				patch = bugs[slices.IndexFunc(bugs, func(other bug) bool { return other.name == b.name })]
+			}
+			overlay := patch.overlay(t)
+			if !*sabotageProcesses {
+				t.Skip("the bug still applies; to run the fault test with it, give -sabotage-processes")
+			}
+			command := exec.CommandContext(t.Context(), "go",
+				append([]string{"test", "../faults", "-vet=off"}, strings.Fields(b.flags)...)...)
+			command.Env = append(os.Environ(), "GOFLAGS=-pgo=off -overlay="+overlay, "TMPDIR="+t.TempDir())
+			output, _ := command.CombinedOutput() // It must fail, and the output says whether for the right reason.
+			found := regexp.MustCompile(`_test\.go:\d+: .*` + b.caughtAs).Find(output)
+			if found == nil {
+				t.Fatalf("want a failure like %q, got:\n%s", b.caughtAs, output)
+			}
+			t.Logf("%s", found)
+		})
+	}
+}
