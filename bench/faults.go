@@ -48,6 +48,8 @@ func worker(n node) bool { return n.Role == "worker" }
 
 func coordinator(n node) bool { return n.Role == "coordinator" && n.Leader }
 
+func relay(n node) bool { return n.Role == "coordinator" && !n.Leader }
+
 func journalLeader(n node) bool { return !worker(n) && n.Role != "coordinator" && n.Leader }
 
 // A disturbance runs beside a rehearsal until ctx ends, and returns how often it struck. usual is the wait without it.

@@ -66,6 +66,7 @@ func sets() map[string][]row {
 			{"coordinator-crash", atWorst(fault{coordinator, 1, crash})}, {
 				"coordinator-freeze", atWorst(fault{coordinator, 1, freeze}),
 			},
+			{"relay-crash", atWorst(fault{relay, 1, crash})}, {"relay-freeze", atWorst(fault{relay, 1, freeze})},
 			{"journal-crash", atWorst(fault{journalLeader, 1, crash})}, {
 				"journal-freeze", atWorst(fault{journalLeader, 1, freeze}),
 			},

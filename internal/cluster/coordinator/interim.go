@@ -22,16 +22,21 @@ func newInterval(least time.Duration, factor int) *interval {
 	return &interval{least: least, factor: factor, due: time.Now().Add(least)}
 }
 
-// isOver reports whether a pause begins now. The next call takes it to have ended.
+// isOver reports whether a pause begins now. The next call takes it to have ended, unless endPause has said so.
 func (i *interval) isOver() bool {
-	now := time.Now()
-	if !i.paused.IsZero() {
-		i.due, i.paused = now.Add(max(i.least, time.Duration(i.factor)*now.Sub(i.paused))), time.Time{}
-	}
-	if now.After(i.due) {
+	i.endPause(0)
+	if now := time.Now(); now.After(i.due) {
 		i.paused = now
 	}
 	return !i.paused.IsZero()
+}
+
+// endPause ends any that is under way, and counts some work that is done beside the play as a part of it.
+func (i *interval) endPause(beside time.Duration) {
+	if !i.paused.IsZero() {
+		length := time.Since(i.paused) + beside
+		i.due, i.paused = time.Now().Add(max(i.least, time.Duration(i.factor)*length)), time.Time{}
+	}
 }
 
 // takeInterim seals the phases that have ended after some known ones, and keeps the outlook for the rest.

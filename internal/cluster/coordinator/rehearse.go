@@ -166,12 +166,18 @@ func (c *Coordinator) drive(
 		return c.cast(run.Name, rehearsal.Job, order, casting)
 	}
 	const seldom = 30
-	rehearsal.SaveDue = newInterval(time.Second/2, seldom).isOver
+	saves, lastSpread := newInterval(time.Second/2, seldom), time.Duration(0)
+	rehearsal.SaveDue = saves.isOver
 	rehearsal.Solved = func(checkpoint engine.Checkpoint) {
 		rehearsal.From = checkpoint
 		spreading.Wait()
+		saves.endPause(lastSpread)
 		if c.hasPeers() {
-			spreading.Go(func() { c.spread(run.Inputs, checkpoint) })
+			spreading.Go(func() {
+				began := time.Now()
+				c.spread(run.Inputs, checkpoint)
+				lastSpread = time.Since(began)
+			})
 		}
 	}
 	led.alone.Store(true)
