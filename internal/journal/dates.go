@@ -35,7 +35,7 @@ func (r Run) datesBefore(outline Outline) calendar {
 }
 
 // withPhases adds those phases to a list whose steps it lacks.
-func withPhases(list, phases []standing) []standing {
+func withPhases(list, phases []priorDecision) []priorDecision {
 	for _, phase := range phases {
 		if !slices.ContainsFunc(list, phase.sameStep) {
 			list = append(slices.Clip(list), phase)
@@ -45,7 +45,7 @@ func withPhases(list, phases []standing) []standing {
 }
 
 // setbacksFrom lists the phases from some one on that are no go. An amended branch may end before that one.
-func (b *runRecord) setbacksFrom(from int) (setbacks []standing) {
+func (b *runRecord) setbacksFrom(from int) (setbacks []priorDecision) {
 	decided := b.lastDecided()
 	for _, phase := range b.Phases[min(from, len(b.Phases)):] {
 		if was := decisionIn(decided, phase.Step); was != "" {
@@ -55,21 +55,21 @@ func (b *runRecord) setbacksFrom(from int) (setbacks []standing) {
 	return setbacks
 }
 
-func setback(step string, was report.Decision, irreversible bool) standing {
-	return standing{Step: step, Was: was, Withstood: true, Irreversible: irreversible}
+func setback(step string, was report.Decision, irreversible bool) priorDecision {
+	return priorDecision{Step: step, Was: was, Withstood: true, Irreversible: irreversible}
 }
 
-func (b *runRecord) noteSetbacks(setbacks ...standing) { b.Setbacks = withPhases(b.Setbacks, setbacks) }
+func (b *runRecord) noteSetbacks(setbacks ...priorDecision) { b.Setbacks = withPhases(b.Setbacks, setbacks) }
 
 // setbacksFor lists those on which other dates may bring an amendment to bear. That includes the phases which are no go
 // now, and which it leaves alone. A later end bears only on the last phase.
-func (b *runRecord) setbacksFor(c Command) []standing {
+func (b *runRecord) setbacksFor(c Command) []priorDecision {
 	if c.Format < formatSetbacks || !b.Actual {
 		return b.Setbacks
 	}
 	setbacks, last := withPhases(b.Setbacks, b.setbacksFrom(b.Saved)), b.Phases[len(b.Phases)-1].Step
 	if c.Amend.Prolongs {
-		return slices.DeleteFunc(slices.Clone(setbacks), func(s standing) bool { return s.Step != last })
+		return slices.DeleteFunc(slices.Clone(setbacks), func(s priorDecision) bool { return s.Step != last })
 	}
 	return setbacks
 }
@@ -141,8 +141,8 @@ func (u unsettled) on(dates calendar) unsettled {
 }
 
 // turnedOn lists the phases that a forecast for other dates brings to be at stake, and shows to be a go.
-func (u unsettled) turnedOn(forecast Run) []standing {
-	return slices.DeleteFunc(slices.Clone(u.on(forecast.calendar()).AtStake[len(u.AtStake):]), func(s standing) bool {
+func (u unsettled) turnedOn(forecast Run) []priorDecision {
+	return slices.DeleteFunc(slices.Clone(u.on(forecast.calendar()).AtStake[len(u.AtStake):]), func(s priorDecision) bool {
 		phase, kept := forecast.Find(s.Step)
 		return kept && forecast.DecisionOf(phase) != report.Go
 	})

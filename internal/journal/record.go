@@ -28,11 +28,11 @@ type runRecord struct {
 	// Dormant names the sweeps that have been cancelled since they last asked for the run.
 	Dormant []string `json:"dormant,omitempty"`
 	// Setbacks holds the phases of a real rollover that were no go on other dates, since its last irreversible step.
-	Setbacks []standing `json:"setbacks,omitempty"`
+	Setbacks []priorDecision `json:"setbacks,omitempty"`
 	// Echoes lists the entries that only repeat a finding in other words, and so are no news.
 	Echoes []int `json:"echoes,omitempty"`
 	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment or step.
-	LastDecided []standing `json:"last_decided,omitempty"`
+	LastDecided []priorDecision `json:"last_decided,omitempty"`
 	// Timely lists the entries that gave a real rollover inputs without evidence from the future.
 	Timely []int `json:"timely,omitempty"`
 	// Additive lists those that are known to have taken no evidence back.

@@ -20,29 +20,29 @@ import (
 // An unsettled amendment has changed phases that have not been a go since, or has added users.
 type unsettled struct {
 	report.Amendment
-	AtStake []standing `json:"at_stake"`
+	AtStake []priorDecision `json:"at_stake"`
 	// UsersBefore is how many users a real rollover had, if the amendment raised that.
 	UsersBefore *int64 `json:"users_before,omitempty"`
 	// Setbacks were known before it, when the run had the Dates.
-	Setbacks []standing `json:"setbacks,omitempty"`
-	Dates    calendar   `json:"dates,omitempty"`
+	Setbacks []priorDecision `json:"setbacks,omitempty"`
+	Dates    calendar        `json:"dates,omitempty"`
 }
 
 func (u unsettled) matters() bool { return len(u.AtStake)+len(u.Setbacks) > 0 || u.UsersBefore != nil }
 
 // padded lists the phases of a run, from one on, whose go needs the users that the amendment added.
-func (u unsettled) padded(r Run, from int) (phases []standing) {
+func (u unsettled) padded(r Run, from int) (phases []priorDecision) {
 	needsThem := func(s *Sealed) bool { return s.FewestUsers > *u.UsersBefore }
 	for i := from; u.UsersBefore != nil && i < len(r.Phases); i++ {
 		if r.DecisionOf(i) == report.Go && slices.ContainsFunc(r.ReportsFor(i), needsThem) {
-			phases = append(phases, standing{Step: r.Phases[i].Step, Was: report.Go})
+			phases = append(phases, priorDecision{Step: r.Phases[i].Step, Was: report.Go})
 		}
 	}
 	return phases
 }
 
-// A standing is the decision that a phase had before an amendment. It is empty if the report had not arrived.
-type standing struct {
+// A priorDecision is the one that a phase had before an amendment. It is empty if the report had not arrived.
+type priorDecision struct {
 	Step string          `json:"step"`
 	Was  report.Decision `json:"was,omitempty"`
 	// Withstood is set if the amendment alone did not make it a go, or another came before that was known.
@@ -51,9 +51,9 @@ type standing struct {
 	Irreversible bool `json:"irreversible,omitempty"`
 }
 
-func (s standing) sameStep(other standing) bool { return s.Step == other.Step }
+func (s priorDecision) sameStep(other priorDecision) bool { return s.Step == other.Step }
 
-func (s standing) turnPhrase() string {
+func (s priorDecision) turnPhrase() string {
 	if s.Was == report.Go {
 		return fmt.Sprintf("added users without whom %s may not be a go", s.Step)
 	}
@@ -65,25 +65,25 @@ func (s standing) turnPhrase() string {
 }
 
 // lastDecided lists the phases that are not a go or, if their reports are awaited, were none before.
-func (b *runRecord) lastDecided() (phases []standing) {
+func (b *runRecord) lastDecided() (phases []priorDecision) {
 	for i, phase := range b.Phases {
 		decision := cmp.Or(b.DecisionOf(i), decisionIn(b.LastDecided, phase.Step))
 		if decision != "" && decision != report.Go {
-			phases = append(phases, standing{Step: phase.Step, Was: decision})
+			phases = append(phases, priorDecision{Step: phase.Step, Was: decision})
 		}
 	}
 	return phases
 }
 
-func decisionIn(phases []standing, step string) report.Decision {
-	if i := slices.IndexFunc(phases, func(s standing) bool { return s.Step == step }); i >= 0 {
+func decisionIn(phases []priorDecision, step string) report.Decision {
+	if i := slices.IndexFunc(phases, func(s priorDecision) bool { return s.Step == step }); i >= 0 {
 		return phases[i].Was
 	}
 	return ""
 }
 
 // shareCredit notes that another amendment changes some phases, so that no earlier one turns them alone.
-func (b *runRecord) shareCredit(changed []standing) {
+func (b *runRecord) shareCredit(changed []priorDecision) {
 	b.Unsettled = slices.Clone(b.Unsettled) // Branches share the lists.
 	for i, u := range b.Unsettled {
 		b.Unsettled[i].AtStake = slices.Clone(u.AtStake)
@@ -97,14 +97,14 @@ func (b *runRecord) shareCredit(changed []standing) {
 
 // atStake lists the phases that an outline would change, and that are not a go. Amending quickly must hide none.
 // So one whose report is awaited counts with its last decision in a rehearsal, and as no go in a real rollover.
-func (b *runRecord) atStake(outline Outline, format int) []standing {
-	var phases []standing
+func (b *runRecord) atStake(outline Outline, format int) []priorDecision {
+	var phases []priorDecision
 	for i, phase := range b.Phases {
 		decision := b.DecisionOf(i)
 		if !b.Actual {
 			decision = cmp.Or(decision, decisionIn(b.LastDecided, phase.Step))
 		}
-		s := standing{Step: phase.Step, Was: decision, Irreversible: phase.Irreversible && format >= formatSetbacks}
+		s := priorDecision{Step: phase.Step, Was: decision, Irreversible: phase.Irreversible && format >= formatSetbacks}
 		switch {
 		case i < len(outline.Phases) && outline.Phases[i].Key == phase.Key:
 		case decision != "" && decision != report.Go, b.Actual && decision == "" && (i <= b.Saved || b.Forecasts):
@@ -122,7 +122,7 @@ func (b *runRecord) settle(at time.Time) {
 	var still []unsettled
 	for _, u := range b.Unsettled {
 		u = u.on(b.calendar())
-		var turned, open []standing
+		var turned, open []priorDecision
 		for _, s := range u.AtStake {
 			if now := b.decisionFor(s); now == report.Go {
 				turned = append(turned, s)
@@ -150,7 +150,7 @@ func (b *runRecord) settle(at time.Time) {
 
 // decisionFor is empty for a phase without a report, such as one that a branch has yet to reach.
 // If the step was dropped or renamed, the remaining ones answer for it.
-func (b *runRecord) decisionFor(s standing) report.Decision {
+func (b *runRecord) decisionFor(s priorDecision) report.Decision {
 	phase, kept := b.Find(s.Step)
 	switch {
 	case kept && (!s.Irreversible || b.Phases[phase].Irreversible):
@@ -162,7 +162,7 @@ func (b *runRecord) decisionFor(s standing) report.Decision {
 }
 
 // saveTurn returns the amendment as reports show it from now on.
-func (b *runRecord) saveTurn(at time.Time, amendment report.Amendment, turned []standing) report.Amendment {
+func (b *runRecord) saveTurn(at time.Time, amendment report.Amendment, turned []priorDecision) report.Amendment {
 	entry := Entry{Kind: KindTurn, Step: turned[0].Step, Actor: amendment.Actor, Amendment: amendment.Entry}
 	for _, s := range turned {
 		entry.Changes = append(entry.Changes, s.turnPhrase())

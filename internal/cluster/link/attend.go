@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,7 @@ var ErrMismatch = errors.New("the coordinator is of another release")
 const AwaitUpgrade = time.Second
 
 func (m Message) checkHello() error {
-	if m.Hello == nil {
-		return fmt.Errorf("%w: it speaks protocol 1, not %d", ErrMismatch, Protocol)
-	}
-	if mismatch := m.Hello.Mismatch(); mismatch != "" {
+	if mismatch := cmp.Or(m.Hello, new(Node)).Mismatch(); mismatch != "" {
 		return fmt.Errorf("%w: %s", ErrMismatch, mismatch)
 	}
 	return nil

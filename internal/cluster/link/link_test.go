@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/journal/jobs"
 )
 
 func overStream() (*Link, *Link) {
@@ -143,7 +144,9 @@ func TestALongAttemptIsHandedInByInstalments(t *testing.T) {
 }
 
 func TestAWorkerNamesACoordinatorOfAnotherRelease(t *testing.T) {
-	for want, hello := range map[string]*Node{"protocol 1": nil, "model 0": {Model: "0", Protocol: Protocol}} {
+	for want, hello := range map[string]*Node{
+		"another release": nil, "protocol 2": {Model: jobs.Model, Protocol: 2}, "model 0": {Model: "0", Protocol: Protocol},
+	} {
 		worker := attendant
 		worker.Choosy = true
 		near, far := Pipe()

@@ -84,7 +84,7 @@ func (n Node) Mismatch() string {
 	case n.Model != jobs.Model:
 		return fmt.Sprintf("it has model %s, not %s", n.Model, jobs.Model)
 	case n.Protocol != Protocol:
-		return fmt.Sprintf("it speaks protocol %d, not %d", max(n.Protocol, 1), Protocol)
+		return fmt.Sprintf("it speaks protocol %d, not %d", n.Protocol, Protocol)
 	}
 	return ""
 }

@@ -20,7 +20,7 @@ func (c coordinatorPart) keepTelling(ctx context.Context) {
 	for parallel.Sleep(ctx, tellEvery) {
 		if c.Computing() {
 			call, cancel := context.WithTimeout(ctx, believeFor)
-			_ = c.journal.TellComputing(call) // It is repeated, and an older replica does not know the route.
+			_ = c.journal.TellComputing(call) // It is repeated.
 			cancel()
 		}
 	}

@@ -90,7 +90,7 @@ func (c *Core) mayLead(version uint64) bool { return version >= c.cfg.KnownRoste
 func (c *Core) majorityLost() bool {
 	voters, empty := c.store.roster.Names(Voter), 0
 	for _, p := range c.others(voters) {
-		if p.empty && p.format >= c.cfg.Format { // An older release may not say how far its log goes.
+		if p.empty {
 			empty++
 		}
 	}

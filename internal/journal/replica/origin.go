@@ -40,7 +40,7 @@ func (l lineage) encode() []byte {
 	return l.rosters.append(append(data, 0))
 }
 
-// decodeLineage gives that of an empty log for nothing, which is what an earlier release sends.
+// decodeLineage gives that of an empty log for what it cannot read.
 func decodeLineage(data []byte) lineage {
 	number, size := binary.Uvarint(data)
 	if size <= 0 {
