@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -72,7 +73,11 @@ func load(path string) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	id.Revoked.Add(LoadRevoked(filepath.Dir(files.CA))...)
+	revoked, err := readRevoked(filepath.Dir(files.CA))
+	if err != nil {
+		return nil, err
+	}
+	id.Revoked.Add(revoked...)
 	return &Member{Identity: id, Layout: f.Layout, files: files}, nil
 }
 
@@ -84,6 +89,9 @@ func read(path string) (f file, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(&f)
+	if errors.Is(err, io.EOF) {
+		return f, fault.BadInputf("it is empty")
+	}
 	// A newer format is the likeliest reason for a field that is not known.
 	if f.Version > Version || err == nil && f.Version != Version {
 		return f, fault.BadInputf("it has format version %d, and this release reads version %d", f.Version, Version)

@@ -99,6 +99,11 @@ func (l Layout) Validate() error {
 	if err := CheckSize(len(l.Replicas), len(l.Coordinators)); err != nil {
 		return err
 	}
+	for _, peer := range l.Peers() {
+		if err := peer.Validate(); err != nil {
+			return fault.BadInputf("%w", err)
+		}
+	}
 	names, addresses := map[string]bool{}, map[string]bool{}
 	for _, node := range slices.Concat(l.Replicas, l.Coordinators) {
 		if !dialable(node.Address) {

@@ -169,6 +169,24 @@ func TestJoinedClusterFilesAreRefused(t *testing.T) {
 	}
 }
 
+func TestAMembersFileThatWasSpoiltOnItsWayIsRefused(t *testing.T) {
+	for _, spoilt := range []struct{ file, from, to, want string }{
+		{"cluster.json", `"replica-1"`, `" replica-1 "`, `the name " replica-1 "`},
+		{"cluster.json", `"name": "coordinator-1",`, "", `the name ""`},
+		{"revoked-keys.json", "\n]", "", "not a usable list of revoked keys"},
+	} {
+		home := remote(t)
+		must.Have(0, home.NoteRevoked([]string{"key"}))
+		path := home.Path("members", "viewer", spoilt.file)
+		text := strings.Replace(string(must.Have(os.ReadFile(path))), spoilt.from, spoilt.to, 1)
+		must.Have(0, os.WriteFile(path, []byte(text), 0o600))
+		_, err := config.Load(home.MemberFile("viewer"))
+		if fault.KindOf(err) != fault.BadInput || !strings.Contains(err.Error(), spoilt.want) {
+			t.Errorf("got %v, want %q", err, spoilt.want)
+		}
+	}
+}
+
 func TestNewerFormatsAreRefused(t *testing.T) {
 	home := remote(t)
 	member := home.MemberFile("viewer")
