@@ -69,7 +69,7 @@ func (d *disaster) run() {
 	d.lost, d.survivors = replicas[:len(replicas)/2+1], replicas[len(replicas)/2+1:]
 	expectVoid := d.approveTwice(t, d.Cluster, d.dir)
 	guest := d.load.Issue("guest", "operator")
-	oldKey := must.Have(clients.LoadMember(filepath.Join(d.Site(), "members", d.lost[0].Name, "cluster.json")))
+	oldKey := must.Have(clients.LoadMember(d.lostMemberFile()))
 	d.do(rehearsal(staged, 0))
 
 	busy, rest := context.WithCancel(t.Context())
@@ -93,6 +93,10 @@ func (d *disaster) run() {
 	for _, member := range []*clients.Member{guest, oldKey} {
 		expectShutOut(t, member, d.survivors[0].Address)
 	}
+}
+
+func (d *disaster) lostMemberFile() string {
+	return filepath.Join(d.Site(), "members", d.lost[0].Name, "cluster.json")
 }
 
 func (d *disaster) do(call record.Call) *record.Call {
@@ -133,9 +137,9 @@ func (d *disaster) recover(oldDisks string) {
 	output, err := d.Recover(ctx, d.survivors, func() {
 		briefly, cancel := context.WithTimeout(ctx, *durationFlag)
 		defer cancel()
-		args := slices.Concat([]string{"serve", "journal"}, d.lost[0].Flags(),
-			[]string{"--data", filepath.Join(oldDisks, d.lost[0].Name), "--listen", "127.0.0.1:0"})
-		if _, code, message := clients.Outside(briefly, d.binary, args...); code != 2 {
+		_, code, message := clients.Outside(briefly, d.binary, "serve", "journal", "--cluster", d.lostMemberFile(),
+			"--data", filepath.Join(oldDisks, d.lost[0].Name), "--listen", "127.0.0.1:0")
+		if code != 2 || !strings.Contains(message, "the journal belongs to") {
 			d.t.Errorf("a disk from before the recovery is not refused: exit code %d: %.300s", code, message)
 		}
 		d.Restarted = time.Since(d.load.Start)

@@ -187,9 +187,6 @@ func (n Node) Flags() []string {
 	return []string{"--cluster", n.cluster.memberFile(n.Name), "--data", n.node.data}
 }
 
-// Data returns its folder.
-func (n Node) Data() string { return n.node.data }
-
 // Upgrade restarts it with another release.
 func (r Replica) Upgrade(binary string) { r.restart(func(n *node) { n.command[0] = binary }) }
 
