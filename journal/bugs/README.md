@@ -35,6 +35,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [check-passes-harmful-plans](check-passes-harmful-plans.md) | `check` passed plans under which healthy resolvers fail |
 | [checkpoint-never-arrived-over-a-slow-link](checkpoint-never-arrived-over-a-slow-link.md) | A replica that needed a checkpoint never caught up over a slow link |
 | [clock-wrong-for-part-of-a-cycle](clock-wrong-for-part-of-a-cycle.md) | A clock that is wrong for part of each signing cycle seemed to defeat the model |
+| [coordinators-idled-after-a-recovery](coordinators-idled-after-a-recovery.md) | Coordinators that ran on through a recovery computed nothing |
 | [copied-folder-counted-as-a-member](copied-folder-counted-as-a-member.md) | A copy of a member's folder let the last operator be revoked |
 | [copy-without-state-erased-the-state](copy-without-state-erased-the-state.md) | A copy of a host without its state erased the state that had been read |
 | [corrected-date-hid-a-promise](corrected-date-hid-a-promise.md) | A wrong date hid a promised install, also after it was corrected |
@@ -67,6 +68,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [erased-evidence-is-exempt](erased-evidence-is-exempt.md) | Erasing evidence passed for bringing newer evidence |
 | [excepted-cache-hid-clocks-and-loss](excepted-cache-hid-clocks-and-loss.md) | A cache that the limits except still hid its clients' clocks and packet loss |
 | [excepted-cache-hid-its-clients-faults](excepted-cache-hid-its-clients-faults.md) | A cache that the limits except hid its clients' own faults |
+| [inputs-lacked-the-effort](inputs-lacked-the-effort.md) | A finding or a study over HTTP was refused for every real rollover |
 | [play-missed-queries](play-missed-queries.md) | The play lacked a few queries that the plain scheduler sends |
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |
 | [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
@@ -178,6 +180,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [promise-on-another-seed](promise-on-another-seed.md) | A promise that only another seed needed called for no reason |
 | [promise-past-the-end-was-not-marked](promise-past-the-end-was-not-marked.md) | An install that was promised for after the plan's end was never marked |
 | [quick-amendments-hid-a-turn](quick-amendments-hid-a-turn.md) | Two quick amendments of a rehearsal hid a turn, or blamed the wrong one |
+| [quick-removals-stranded-a-client](quick-removals-stranded-a-client.md) | Three quick removals stranded a client that was at work |
 | [ranges-outgrew-a-worker](ranges-outgrew-a-worker.md) | A worker computed all the ranges of a run at once |
 | [read-only-date-stopped-the-helper-early](read-only-date-stopped-the-helper-early.md) | `read_only_from` stopped a helper before its date |
 | [readers-outgrew-the-budget](readers-outgrew-the-budget.md) | Readers of records outgrew the memory budget |
