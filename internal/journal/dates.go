@@ -59,7 +59,9 @@ func setback(step string, was report.Decision, irreversible bool) priorDecision 
 	return priorDecision{Step: step, Was: was, Withstood: true, Irreversible: irreversible}
 }
 
-func (b *runRecord) noteSetbacks(setbacks ...priorDecision) { b.Setbacks = withPhases(b.Setbacks, setbacks) }
+func (b *runRecord) noteSetbacks(setbacks ...priorDecision) {
+	b.Setbacks = withPhases(b.Setbacks, setbacks)
+}
 
 // setbacksFor lists those on which other dates may bring an amendment to bear. That includes the phases which are no go
 // now, and which it leaves alone. A later end bears only on the last phase.
@@ -142,7 +144,8 @@ func (u unsettled) on(dates calendar) unsettled {
 
 // turnedOn lists the phases that a forecast for other dates brings to be at stake, and shows to be a go.
 func (u unsettled) turnedOn(forecast Run) []priorDecision {
-	return slices.DeleteFunc(slices.Clone(u.on(forecast.calendar()).AtStake[len(u.AtStake):]), func(s priorDecision) bool {
+	added := u.on(forecast.calendar()).AtStake[len(u.AtStake):]
+	return slices.DeleteFunc(slices.Clone(added), func(s priorDecision) bool {
 		phase, kept := forecast.Find(s.Step)
 		return kept && forecast.DecisionOf(phase) != report.Go
 	})

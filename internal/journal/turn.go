@@ -104,7 +104,9 @@ func (b *runRecord) atStake(outline Outline, format int) []priorDecision {
 		if !b.Actual {
 			decision = cmp.Or(decision, decisionIn(b.LastDecided, phase.Step))
 		}
-		s := priorDecision{Step: phase.Step, Was: decision, Irreversible: phase.Irreversible && format >= formatSetbacks}
+		s := priorDecision{
+			Step: phase.Step, Was: decision, Irreversible: phase.Irreversible && format >= formatSetbacks,
+		}
 		switch {
 		case i < len(outline.Phases) && outline.Phases[i].Key == phase.Key:
 		case decision != "" && decision != report.Go, b.Actual && decision == "" && (i <= b.Saved || b.Forecasts):

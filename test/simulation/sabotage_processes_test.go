@@ -11,7 +11,7 @@ import (
 )
 
 // This shows that the fault test can fail for the rules of members, approvals and recovery. It is off because each
-// bug is a build and a cluster of its own. Turn it on after a change to those tests. See journal/changing-members.md.
+// one is a build and a cluster of its own. Turn it on after a change to those tests. See journal/changing-members.md.
 var sabotageProcesses = flag.Bool("sabotage-processes", false,
 	"rebuild the binary with each of some deliberate bugs, and expect the fault test to fail")
 

@@ -27,7 +27,8 @@ func CheckRecovery(calls []*Call, script Script, r Recovery) []Violation {
 	return checkEachRun(calls, func(b books) {
 		for _, call := range b.calls {
 			switch {
-			case call.Outcome == Unknown, call.Kind == Visit && call.Outcome == Refused: // A revocation needs no journal.
+			case call.Outcome == Unknown:
+			case call.Kind == Visit && call.Outcome == Refused: // A revocation needs no journal.
 			case call.Outcome == Broken && !strings.Contains(call.Message, "no longer knows whether"):
 				b.broke(OnlyTime, "%v", call)
 			case call.Sent > r.Lost && call.Answered < r.Restarted:
