@@ -50,13 +50,9 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 	}
 	for _, i := range s.lineUp(shard) {
 		shard.Draw(i, &s.drawn)
-		for k := range s.drawn.Behaviours {
-			s.player.Account, s.accounts[k].Counted = &s.accounts[k], s.job.frames[0].Counted()
-			if err := s.player.Play(s.drawn.Key, &s.drawn.Behaviours[k]); err != nil {
-				return err
-			}
+		if err := s.judge(); err != nil {
+			return err
 		}
-		resolver.Judge(s.row, s.accounts[:len(s.drawn.Behaviours)])
 		for phase := first; phase < phases; phase++ {
 			s.byPhase[phase][i] = s.row[phase]
 		}
@@ -64,6 +60,18 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 		judged(i)
 	}
 	s.identify(shard)
+	return nil
+}
+
+// judge plays the resolver at hand, for as many phases as the row has.
+func (s *shardRecords) judge() error {
+	for k := range s.drawn.Behaviours {
+		s.player.Account, s.accounts[k].Counted = &s.accounts[k], s.job.frames[0].Counted()
+		if err := s.player.Play(s.drawn.Key, &s.drawn.Behaviours[k]); err != nil {
+			return err
+		}
+	}
+	resolver.Judge(s.row, s.accounts[:len(s.drawn.Behaviours)])
 	return nil
 }
 

@@ -73,7 +73,6 @@ func (t *thread) take(index int) error {
 
 // tally returns what counts each resolver of a shard, once it is judged.
 func (t *thread) tally(shard *population.Shard) func(i int) {
-	first := t.task.firstPhase
 	group := -1
 	parts := make([]*judge.GroupTally, len(t.result.tallies))
 	freshens := t.job.frames[len(t.task.shares)-1].Freshens()
@@ -87,23 +86,29 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 				parts[k] = tally.Group(group)
 			}
 		}
-		t.failures = t.failures[:0]
-		troubled := len(t.drawn.Behaviours) == 0
-		for i := range t.drawn.Behaviours {
-			t.failures = append(t.failures, t.accounts[i].Failures)
-			troubled = troubled || len(t.accounts[i].Failures) > 0
+		t.count(parts)
+	}
+}
+
+// count adds the resolver at hand to each phase's tally, and to its group's part of that.
+func (t *thread) count(parts []*judge.GroupTally) {
+	first := t.task.firstPhase
+	t.failures = t.failures[:0]
+	troubled := len(t.drawn.Behaviours) == 0
+	for i := range t.drawn.Behaviours {
+		t.failures = append(t.failures, t.accounts[i].Failures)
+		troubled = troubled || len(t.accounts[i].Failures) > 0
+	}
+	for k, tally := range t.result.tallies {
+		tally.Add(parts[k], &t.row[first+k], t.drawn.Users)
+		if stolen := t.job.root.Phases[first+k].Stolen; stolen != 0 {
+			possible := resolver.MayTrust(t.accounts[:len(t.failures)], first+k)
+			tally.AddExposure(t.row[first+k].Trusts&stolen, possible&stolen, t.drawn.Users)
 		}
-		for k, tally := range t.result.tallies {
-			tally.Add(parts[k], &t.row[first+k], t.drawn.Users)
-			if stolen := t.job.root.Phases[first+k].Stolen; stolen != 0 {
-				possible := resolver.MayTrust(t.accounts[:len(t.failures)], first+k)
-				tally.AddExposure(t.row[first+k].Trusts&stolen, possible&stolen, t.drawn.Users)
-			}
-			if t.drawn.Opaque && resolver.PartlyOffline(t.accounts[:len(t.failures)], first+k) {
-				tally.AddPartlyOffline(t.job.frames[first+k], t.failures, t.drawn.Users)
-			} else if troubled {
-				tally.AddCandidates(t.job.frames[first+k], t.failures, t.drawn.Users)
-			}
+		if t.drawn.Opaque && resolver.PartlyOffline(t.accounts[:len(t.failures)], first+k) {
+			tally.AddPartlyOffline(t.job.frames[first+k], t.failures, t.drawn.Users)
+		} else if troubled {
+			tally.AddCandidates(t.job.frames[first+k], t.failures, t.drawn.Users)
 		}
 	}
 }
