@@ -41,7 +41,6 @@ type Player struct {
 
 	r      resolver.Resolver
 	proofs proofs
-	orbit  orbit
 	runner Runner
 	track  resolver.Track
 	place
@@ -237,11 +236,8 @@ func (p *Player) step(now int64) {
 	if r.Consulted.Until <= now {
 		now = p.walk(now)
 		p.proofs.resume(&r.State, now)
-		p.orbit.began = keyset.Always
-	} else if changed := p.examine(event, now, &before); p.orbits && event < resolver.Fetches {
-		now = p.circle(now, changed)
 	} else {
-		p.orbit.began = keyset.Always
+		p.examine(event, now, &before)
 	}
 	is := r.Mark()
 	if is.Origin != was.Origin && p.proofs.node != nil { // A borrowed proof holds for a shape, and not for a State.
@@ -260,14 +256,12 @@ func (p *Player) step(now int64) {
 }
 
 // examine follows an event that can be repeated, and makes a proof of it if it changed nothing.
-// It reports whether it changed the State.
-func (p *Player) examine(event resolver.Event, now int64, before *[resolver.Fetches]resolver.Fetch) (changed bool) {
+func (p *Player) examine(event resolver.Event, now int64, before *[resolver.Fetches]resolver.Fetch) {
 	r := &p.r
 	if keys := r.Consulted.Postponed; keys != 0 && event < resolver.Fetches {
 		r.Postpone(&p.proofs.states[p.proofs.present], keys, now)
 	}
-	changed = p.proofs.follow(&r.State, now)
-	if changed || event == resolver.Life {
+	if changed := p.proofs.follow(&r.State, now); changed || event == resolver.Life {
 		r.Record(now)
 		p.proofs.aligned = keyset.Always
 	} else {
@@ -276,7 +270,6 @@ func (p *Player) examine(event resolver.Event, now int64, before *[resolver.Fetc
 	if event == resolver.Restart {
 		p.proofs.changedAt = now
 	}
-	return changed
 }
 
 const stepsPerInterruption = 1 << 15

@@ -227,7 +227,7 @@ func (s *search) narrow(e *placed) {
 	f.exact = f.exact || e.exact
 	for m, r := range e.ranges {
 		if e.asks {
-			f.ranges[m] = f.ranges[m].And(r)
+			f.ranges[m] = resolver.Range{Least: max(f.ranges[m].Least, r.Least), Most: min(f.ranges[m].Most, r.Most)}
 		}
 	}
 }

@@ -40,11 +40,6 @@ const None = -1
 // Range is the values from Least to Most.
 type Range struct{ Least, Most int64 }
 
-// And returns the values that are in another range too.
-func (r Range) And(other Range) Range {
-	return Range{max(r.Least, other.Least), min(r.Most, other.Most)}
-}
-
 var anything = Range{math.MinInt64, math.MaxInt64}
 
 // AnyRanges holds every value of each measure.
