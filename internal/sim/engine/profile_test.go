@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"testing"
 
+	"halvard.example/rollcall/bench/workload"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -29,6 +30,13 @@ func BenchmarkRehearsals(b *testing.B) {
 		for _, name := range []string{"lossy-forwarders", "giant-caches", "many-steps"} {
 			job := jobIn("bench/cases/" + name)
 			must.Have(job.Compute(b.Context(), job.NewTask(nil, 0), engine.Range{To: job.Shards() / 20}, options))
+		}
+		for _, seed := range []uint64{308, 310, 322, 326} {
+			w := must.Have(workload.Random(seed))
+			pop := must.Have(population.Parse(workload.PopulationFile, []byte(w.Population)))
+			p := must.Have(plan.Parse(workload.PlanFile, []byte(w.Plan)))
+			job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
+			must.Have(job.Compute(b.Context(), job.NewTask(nil, 0), engine.Range{To: job.Shards() / 8}, options))
 		}
 	}
 }
