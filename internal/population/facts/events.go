@@ -132,7 +132,8 @@ func (s *series) thin(obstacles []run) {
 		}
 		later = r
 	}
-	s.runs = append(kept, s.runs[len(s.runs)-1])
+	kept = append(kept, s.runs[len(s.runs)-1])
+	s.runs = kept
 }
 
 func compareEvents(a, b event) int {
