@@ -6,6 +6,7 @@ import (
 	"sync"
 	"weak"
 
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
@@ -31,6 +32,7 @@ func rootFor(p *plan.Plan, timeline *keyset.Timeline) *fastforward.Root {
 		return root.Value() == nil
 	})
 	root := fastforward.NewRoot(resolver.NewWorld(timeline))
+	root.Enlarge(memory.Budget() / 16)
 	roots.byPlan[hash] = weak.Make(root)
 	return root
 }

@@ -18,14 +18,15 @@ type automaton struct {
 	views   map[view]uint16
 	// nodes holds those of all classes, by their hash. It is nil until a class has its quorum.
 	nodes atomic.Pointer[buckets]
-	// room is the bytes that it may still take. Once they are gone, the rules play whatever it lacks.
+	// room is how many of size bytes it may still take. Once they are gone, the rules play whatever it lacks.
+	size int64
 	room atomic.Int64
 	// quorum is how many members a class must have had before anything is learned for it.
 	quorum int64
 }
 
 const (
-	mostBytes = 64 << 20
+	usualBytes, mostBytes = 64 << 20, 256 << 20
 	// usualQuorum is about where learning begins to pay.
 	usualQuorum = 32
 	// These keep classes without a quorum, one class, and one cue of a node from taking all the room or time.
@@ -37,7 +38,8 @@ const (
 
 func newAutomaton() *automaton {
 	a := &automaton{classes: map[resolver.Class]*class{}, views: map[view]uint16{}, quorum: usualQuorum}
-	a.room.Store(mostBytes)
+	a.size = usualBytes
+	a.room.Store(a.size)
 	return a
 }
 
@@ -63,7 +65,7 @@ type class struct {
 	nodes, lulls int
 }
 
-// buckets has two for each node that there is room for, since each step along a chain is a wait for memory.
+// buckets has two for each node of the usual room, since each step along a chain is a wait for memory.
 type buckets [1 << 16]atomic.Pointer[node]
 
 // class returns nil if there is no room for another.
