@@ -16,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -236,7 +237,7 @@ func (a *app) revise(
 	ctx context.Context, svc service.Service, inputs journal.Inputs, files amendedFiles,
 ) (revision, error) {
 	inputs.Model = jobs.Model // A population reads the same under every model.
-	job, err := jobs.Load(ctx, svc, inputs)
+	job, err := records.LoadJob(ctx, svc, inputs)
 	if err != nil {
 		return revision{}, err
 	}

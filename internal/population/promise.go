@@ -3,7 +3,6 @@ package population
 import (
 	"bytes"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,26 +50,37 @@ func (s *Shard) promised() bool {
 }
 
 // LastObserved returns the latest date of anybody's evidence, or keyset.Always if none has one.
+// It reads the rows only once, and Verify then need not.
 func (r *Roster) LastObserved() (int64, error) {
-	var mu sync.Mutex
-	last := keyset.Always
-	err := r.eachShard(func(s *Shard) {
-		latest := keyset.Always
-		var drawn Resolver
-		for i := range s.Len() {
-			latest = max(latest, s.observedAt(i, &drawn))
+	if known := r.lastObserved.Load(); known != nil {
+		return *known, nil
+	}
+	generated := r.generatedShards()
+	dates := slices.Repeat([]int64{keyset.Always}, 1+generated+len(r.manifest.Inventory))
+	err := parallel.Try(len(dates)-1, func(part int) (err error) {
+		var s *Shard
+		if part < generated {
+			s, err = r.Shard(part)
+		} else {
+			s, err = r.checkedChunk(part - generated)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		last = max(last, latest)
+		var drawn Resolver
+		for i := 0; err == nil && i < s.Len(); i++ {
+			dates[part] = max(dates[part], s.observedAt(i, &drawn))
+		}
+		return err
 	})
+	last := slices.Max(dates)
+	if err == nil {
+		r.lastObserved.Store(&last)
+	}
 	return last, err
 }
 
-// observedAt draws a resolver into room, and returns the date of its evidence or keyset.Always.
+// observedAt draws a resolver's settings into room, and returns the date of its evidence or keyset.Always.
 func (d *drawing) observedAt(room *Resolver) int64 {
 	at := d.fieldOr(value.ObservedAt, keyset.Always) // An opaque resolver may have a date and no behaviour.
-	d.resolver(room)
+	d.settingsOf(room)
 	for i := range room.Behaviours {
 		if b := &room.Behaviours[i]; b.Observed {
 			at = max(at, b.ObservedAt)
@@ -80,16 +90,6 @@ func (d *drawing) observedAt(room *Resolver) int64 {
 		}
 	}
 	return at
-}
-
-func (r *Roster) eachShard(visit func(*Shard)) error {
-	return parallel.Try(r.Shards(), func(i int) error {
-		s, err := r.Shard(i)
-		if err == nil {
-			visit(s)
-		}
-		return err
-	})
 }
 
 // CheckNewMends refuses a mend that would act before the present, unless a known population has it for those owners.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -55,13 +56,14 @@ type Roster struct {
 	cacheIDs map[string]int
 	caches   map[int]tableRow
 
-	drawnCaches sync.Map  // index to *drawnCache
-	variants    *sync.Map // variant to *profile.Profile
-	loaded      sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
-	listedOnce  sync.Once
-	listed      *memo.Memo[store.Hash, *store.Rows] // the chunks that Listing has opened last
-	usersMu     sync.Mutex
-	users       *int64
+	drawnCaches  sync.Map  // index to *drawnCache
+	variants     *sync.Map // variant to *profile.Profile
+	loaded       sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
+	listedOnce   sync.Once
+	listed       *memo.Memo[store.Hash, *store.Rows] // the chunks that Listing has opened last
+	lastObserved atomic.Pointer[int64]
+	usersMu      sync.Mutex
+	users        *int64
 }
 
 type group struct {
@@ -267,16 +269,22 @@ func (r *Roster) ReadsAlikeUnder(p *plan.Plan) bool {
 // Verify loads every chunk, and returns the first error that any Shard would.
 // It also refuses more than MaxGroupPhases, which Bind does not, so that saved runs stay open.
 func (r *Roster) Verify() error {
-	if err := r.checkGroupPhases(); err != nil {
+	if err := r.checkGroupPhases(); err != nil || r.lastObserved.Load() != nil {
 		return err
 	}
 	return parallel.Try(len(r.manifest.Inventory), func(i int) error {
-		t, err := r.openInventory(i)
-		if err != nil {
-			return err
-		}
-		return r.bindAndCheck(t)
+		_, err := r.checkedChunk(i)
+		return err
 	})
+}
+
+// checkedChunk returns the rows of the inventory's i-th chunk as a shard.
+func (r *Roster) checkedChunk(i int) (*Shard, error) {
+	t, err := r.openInventory(i)
+	if err != nil {
+		return nil, err
+	}
+	return &Shard{roster: r, length: len(t.ids), table: t}, r.bindAndCheck(t)
 }
 
 func (r *Roster) checkGroupPhases() error {

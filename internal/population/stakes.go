@@ -90,6 +90,7 @@ func (s *Shard) installs(i int, room *Resolver) (set installSet, observed int64)
 	}
 	d.key, d.pastEnd = s.Key(i), true // The end can be put off.
 	observed = d.observedAt(room)
+	d.resolver(room)
 	for k := range room.Behaviours {
 		own := room.Behaviours[k].Installs
 		if k == 0 {

@@ -45,6 +45,11 @@ func (l *Local) verify(ctx context.Context, d draft, roster *population.Roster, 
 	if _, found := l.findTwin(ctx, d, roster, func(journal.Run) bool { return true }); found {
 		return nil
 	}
+	if d.actual { // One pass then does for both.
+		if _, err := roster.LastObserved(); err != nil {
+			return err
+		}
+	}
 	return roster.Verify()
 }
 

@@ -37,6 +37,11 @@ func newChunkReader(svc service.Service) *chunkReader {
 	return &chunkReader{service: svc, fetched: memo.New[*batch, [][]byte](parallel.Affordable(2*batchBytes, mostKept))}
 }
 
+// LoadJob is jobs.Load for a command that may read many of the inventory's rows.
+func LoadJob(ctx context.Context, svc service.Service, inputs journal.Inputs) (*engine.Job, error) {
+	return newChunkReader(svc).load(ctx, inputs)
+}
+
 // load is jobs.Load for a job that reads its chunks here.
 func (c *chunkReader) load(ctx context.Context, inputs journal.Inputs) (*engine.Job, error) {
 	if err := jobs.CheckModel(inputs); err != nil {
