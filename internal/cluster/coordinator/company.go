@@ -165,7 +165,7 @@ func (c *company) threads() (threads int) {
 func (c *company) isBetterAlone(answers []*troupe.Answer, took time.Duration) bool {
 	useful := 0
 	for _, a := range answers {
-		useful += a.Work() - min(2*a.InVain, a.Flips)
+		useful += (a.Work - a.Again*min(2*a.InVain, a.Flips)/max(a.Flips, 1)) / troupe.WorkOfPlay
 	}
 	threads, resolvers := time.Duration(runtime.GOMAXPROCS(0)), c.job.Roster().Len()
 	c.quickest = min(c.quickest, took)

@@ -7,27 +7,35 @@ import "halvard.example/rollcall/internal/sim/troupe"
 type pace struct {
 	resolvers int
 	width     int64
-	// effort is the work that a round aims at, in halves of the cast's slack. It falls where each answer changes the
-	// next second's load, so that even a little ahead actors are played in vain.
-	effort int
-	// recent adds up the findings since that was last reviewed.
+	// stride is about how far the frontier has lately moved in a round.
+	stride int64
+	// perFlip is about the work that one has lately cost.
+	perFlip int
+	// recent adds up the findings since effort was last reviewed.
 	recent troupe.Findings
+	// effort is the work that a round may spend on flips, in halves of its fixed cost. It falls where each answer
+	// changes the next second's load, so that even a little ahead actors are played in vain.
+	effort int
 }
 
-const widest, mostEffort, flipsPerPlay = 1 << 19, 16, 4
+const widest, mostEffort = 1 << 19, 16
 
 func newPace(resolvers int) pace {
-	return pace{resolvers: resolvers + 1024, width: 1 << 12, effort: mostEffort}
+	const firstWidth = 1 << 12
+	return pace{resolvers: resolvers + 1024, width: firstWidth, stride: firstWidth, perFlip: 32, effort: mostEffort}
 }
 
 // beware narrows the window where the load may be about to change.
 func (p *pace) beware() { p.width = min(p.width, troupe.ChapterSeconds/2) }
 
-// allowance returns that of the next cue.
-func (p *pace) allowance(slack int) int { return p.effort * flipsPerPlay * (slack + 2) }
+// allowance returns that of the next cue, given a Stage's slack.
+func (p *pace) allowance(slack int) int { return p.effort*(slack+2)*troupe.WorkOfPlay/p.perFlip + 1 }
 
 func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 	p.adaptWidth(cue, found)
+	if found.Flips > 0 {
+		p.perFlip = max((3*p.perFlip+found.Again/found.Flips)/4, 1)
+	}
 	p.recent.Add(found)
 	if p.recent.Flips < 2*cue.Allowance+16 {
 		return
@@ -42,9 +50,14 @@ func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 }
 
 func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
-	const entriesEach = 2
-	entries := found.Logged + found.Watched + found.Counted/2
-	switch work := max(found.Flips, entries/entriesEach*cue.Allowance/max(p.resolvers, cue.Allowance)); {
+	// What a round logs should stay in the processors' caches, and its flips should settle in a few rounds.
+	const entriesEach, roundsToSettle = 2, 8
+	entries := (found.Logged + found.Watched + found.Counted/2) / entriesEach
+	work := max(found.Flips, entries*cue.Allowance/max(p.resolvers, cue.Allowance))
+	if found.First+1 < cue.Window || cue.Window-cue.Frontier > p.stride {
+		p.stride = (3*p.stride + found.First + 1 - cue.Frontier + 3) / 4
+	}
+	switch {
 	case found.Checked < cue.Window:
 		p.width = max(found.Checked-found.First-1, 1)
 	case cue.Afresh:
@@ -55,5 +68,8 @@ func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
 		p.width = min(4*p.width, widest)
 	case 2*work < cue.Allowance:
 		p.width = min(2*p.width, widest)
+	}
+	if 8*found.InVain > found.Flips {
+		p.width = min(p.width, roundsToSettle*p.stride)
 	}
 }

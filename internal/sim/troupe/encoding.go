@@ -89,7 +89,7 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 		return nil
 	})
 	encoded[0] = appendInts(nil, a.First, a.Checked, int64(a.Flips), int64(a.InVain),
-		int64(a.Played), int64(a.Ran), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown))
+		int64(a.Work), int64(a.Again), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown))
 	for _, points := range encoded[1:] {
 		encoded[0] = appendInts(encoded[0], int64(len(points)))
 	}

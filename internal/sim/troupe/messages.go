@@ -47,23 +47,22 @@ type Findings struct {
 	First, Checked int64
 	// Flips counts the actors that have such a draw, and InVain those of them whose last one came no sooner.
 	Flips, InVain int
-	// Played and Ran count the turns of whole resolvers and of runners, and Logged their entries before Ahead.
-	// Watched counts the tries in the spans that newly are, and Counted the entries that went into new bounds.
-	Played, Ran, Logged, Watched, Counted int
+	// Work is that of all turns, and Again that of the actors which were summoned.
+	Work, Again int
+	// Logged counts the entries before Ahead, Watched the tries in the spans that newly are, and Counted the entries
+	// that went into new bounds.
+	Logged, Watched, Counted int
 }
 
-// Work is in the time that playing one actor takes, for a few entries.
-func (f *Findings) Work() int {
-	const runsPerPlay, entriesPerPlay = 8, 64
-	return f.Played + f.Ran/runsPerPlay + f.Logged/entriesPerPlay
-}
+// Work is in the time that an entry takes. A turn takes so much besides, of a whole resolver and of a runner.
+const WorkOfPlay, workOfRun = 64, 8
 
 // Add takes in other actors' findings.
 func (f *Findings) Add(other *Findings) {
 	f.First, f.Checked = min(f.First, other.First), min(f.Checked, other.Checked)
 	f.Flips, f.InVain = f.Flips+other.Flips, f.InVain+other.InVain
 	f.Counted += other.Counted
-	f.Played, f.Ran = f.Played+other.Played, f.Ran+other.Ran
+	f.Work, f.Again = f.Work+other.Work, f.Again+other.Again
 	f.Logged, f.Watched = f.Logged+other.Logged, f.Watched+other.Watched
 }
 

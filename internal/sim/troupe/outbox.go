@@ -15,9 +15,38 @@ type outbox struct {
 	// and most that are withdrawn are sent again at once.
 	recent [1 << 13]int32
 	used   bool
+	// crowds holds those of some figures, by a hash. crowded lists the ones that have their seconds.
+	crowds       [1 << 11]crowd
+	crowded      []*crowd
+	spareSeconds []*[load.PageSeconds]load.Rate
+}
+
+// A crowd is one of a site's figures in a page. Once that has had many points, they are added up by the second.
+type crowd struct {
+	// name is the page, the site and the figure.
+	name, points int32
+	seconds      *[load.PageSeconds]load.Rate
 }
 
 func (o *outbox) add(at int64, site, of uint8, amount load.Rate) {
+	name := int32(pageOf(at))<<10 | int32(site)<<4 | int32(of)
+	c := &o.crowds[(int(pageOf(at))+int(site)*157+int(of)*619)&(len(o.crowds)-1)]
+	switch {
+	case c.seconds != nil && c.name == name:
+		c.seconds[at&(load.PageSeconds-1)] += amount
+		return
+	case c.seconds != nil:
+	case c.name != name:
+		c.name, c.points = name, 0
+	case c.points < load.PageSeconds/8:
+		c.points++
+	default:
+		c.seconds, o.crowded = takeSpare(&o.spareSeconds, 4), append(o.crowded, c)
+	}
+	o.addPoint(at, site, of, amount)
+}
+
+func (o *outbox) addPoint(at int64, site, of uint8, amount load.Rate) {
 	list := &o.loads[at>>load.PageBits&(Stripes-1)]
 	place := &o.recent[(at+int64(site)*1531+int64(of)*331)&int64(len(o.recent)-1)]
 	if int(*place) < len(*list) {
@@ -33,8 +62,22 @@ func (o *outbox) add(at int64, site, of uint8, amount load.Rate) {
 	*list = append(*list, Point{amount, int32(at), site, of})
 }
 
-// sift drops the points that have come to nothing.
+// sift makes points of the crowds, and drops those that have come to nothing.
 func (o *outbox) sift() {
+	for _, c := range o.crowded {
+		list := &o.loads[c.name>>10&(Stripes-1)]
+		point := Point{At: c.name >> 10 << load.PageBits, Site: uint8(c.name >> 4 & 63), Of: uint8(c.name & 15)}
+		for _, amount := range c.seconds {
+			point.Amount = amount
+			if amount != 0 {
+				*list = append(*list, point)
+			}
+			point.At++
+		}
+		clear(c.seconds[:])
+		o.spareSeconds, *c = append(o.spareSeconds, c.seconds), crowd{}
+	}
+	o.crowded = o.crowded[:0]
 	for stripe := 0; stripe < Stripes && o.used; stripe++ {
 		kept := o.loads[stripe][:0]
 		for _, p := range o.loads[stripe] {

@@ -69,14 +69,23 @@ func (p *part) turn(place int32, again bool) error {
 	}
 	if again && p.rerun(place) || !again && p.runOn(place) {
 		a.reach, a.stumbles = min(a.reach, runnersReach), a.stumbles/2
-		p.found.Ran++
+		p.charge(workOfRun, again)
 		return nil
 	}
 	if !again {
 		a.stumbles++
 	}
-	p.found.Played++
-	return p.play(place)
+	err := p.play(place)
+	p.charge(WorkOfPlay, again)
+	return err
+}
+
+func (p *part) charge(turn int, again bool) {
+	work := turn + len(p.log.Tries) + len(p.log.Draws)
+	p.found.Work += work
+	if again {
+		p.found.Again += work
+	}
 }
 
 // runOn lengthens an actor's log, and reports whether its runner could.
