@@ -14,24 +14,30 @@ type lane struct {
 	pages []*Page
 	skips []int32
 	// bands holds that of each page. It mostly spares a look at the page, which is a wait for memory.
-	bands []band
+	bands []Band
 }
 
-// A band is the least share of some seconds, and the greatest.
-type band struct{ least, most Share }
+// A Band is the least share of some seconds, and the greatest.
+type Band struct{ Least, Most Share }
+
+// With returns the narrowest band that holds both.
+func (b Band) With(other Band) Band { return Band{min(b.Least, other.Least), max(b.Most, other.Most)} }
+
+// Holds reports whether all of another's shares are among its own.
+func (b Band) Holds(other Band) bool { return b.Least <= other.Least && other.Most <= b.Most }
 
 // bandAt returns one that holds a second's share.
-func (l *lane) bandAt(now int64) band {
+func (l *lane) bandAt(now int64) Band {
 	if now >= l.latest.From {
 		if now < l.latest.To {
-			return band{l.latestShare, l.latestShare}
+			return Band{l.latestShare, l.latestShare}
 		}
 		now -= l.repeated(now)
 	}
 	if place := now>>PageBits - l.first; uint64(place) < uint64(len(l.bands)) {
 		return l.bands[place]
 	}
-	return band{All, All}
+	return Band{All, All}
 }
 
 func newLane(origin int64) lane {
@@ -49,19 +55,10 @@ func (l *lane) share(now int64) Share {
 	if uint64(place) >= uint64(len(l.bands)) {
 		return All
 	}
-	if b := l.bands[place]; b.least == b.most {
-		return b.least
+	if b := l.bands[place]; b.Least == b.Most {
+		return b.Least
 	}
 	return l.pages[place].share(now & (PageSeconds - 1))
-}
-
-// least returns a share that none in a span is below. After the latest span, that is only a guess.
-func (l *lane) least(span keyset.Span) Share {
-	least := l.bandAt(span.To - 1).least
-	for now := span.From; now < span.To; now = now | (PageSeconds - 1) + 1 {
-		least = min(least, l.bandAt(now).least)
-	}
-	return least
 }
 
 // repeated returns how long before a second after the latest span is the one that it repeats.
@@ -108,7 +105,7 @@ func (l *lane) put(number int64, page *Page) {
 	}
 	for len(l.pages) <= place {
 		l.pages, l.skips = append(l.pages, nil), append(l.skips, int32(place))
-		l.bands = append(l.bands, band{All, All})
+		l.bands = append(l.bands, Band{All, All})
 	}
 	l.pages[place], l.skips[place] = page, int32(place+1)
 	l.bands[place] = page.band()
@@ -139,7 +136,7 @@ func (l *lane) write(until int64) {
 		}
 		page, b := l.pages[place], &l.bands[place]
 		page.add(at&(PageSeconds-1), l.latestShare.Code())
-		b.least, b.most = min(b.least, l.latestShare), max(b.most, l.latestShare)
+		b.Least, b.Most = min(b.Least, l.latestShare), max(b.Most, l.latestShare)
 		if len(page.codes) == 1 {
 			*b = page.band()
 		}

@@ -85,11 +85,11 @@ func (p *Page) add(at int64, code Code) {
 	}
 }
 
-func (p *Page) band() band {
+func (p *Page) band() Band {
 	if p == nil {
-		return band{All, All}
+		return Band{All, All}
 	}
-	return band{slices.Min(p.codes).Share(), slices.Max(p.codes).Share()}
+	return Band{slices.Min(p.codes).Share(), slices.Max(p.codes).Share()}
 }
 
 func (p *Page) share(at int64) Share {

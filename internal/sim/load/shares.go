@@ -116,31 +116,37 @@ func (s *Shares) Of(site int, way Way, now int64) Share {
 // Answers reports whether a lot is below that.
 func (s *Shares) Answers(site int, way Way, now int64, lot Share) bool {
 	b := s.bandAt(site, way, now)
-	return lot < b.least || lot < b.most && lot < s.Of(site, way, now)
+	return lot < b.Least || lot < b.Most && lot < s.Of(site, way, now)
 }
 
-// Least returns a share that no way at a site is below in a span.
-func (s *Shares) Least(site int, span keyset.Span) Share {
-	lanes := &s.lanes[site]
-	return both(lanes[keyset.UDP].least(span), lanes[keyset.TCP].least(span))
+// BandOver returns one that holds the shares of a way at a site, in a span. Where they are guessed, it may not.
+func (s *Shares) BandOver(site int, way Way, span keyset.Span) Band {
+	b := s.bandAt(site, way, span.To-1)
+	for now := span.From; now < span.To; now = now | (PageSeconds - 1) + 1 {
+		b = b.With(s.bandAt(site, way, now))
+	}
+	return b
 }
 
 // Within reports whether it is neither below one share nor above another.
 func (s *Shares) Within(site int, way Way, now int64, least, most Share) bool {
-	if b := s.bandAt(site, way, now); least <= b.least && b.most <= most {
+	if b := s.bandAt(site, way, now); least <= b.Least && b.Most <= most {
 		return true
 	}
 	share := s.Of(site, way, now)
 	return least <= share && share <= most
 }
 
-func (s *Shares) bandAt(site int, way Way, now int64) band {
+func (s *Shares) bandAt(site int, way Way, now int64) Band {
 	lanes := &s.lanes[site]
 	if way != OverBoth {
 		return lanes[way/OverTCP].bandAt(now)
 	}
 	udp, tcp := lanes[keyset.UDP].bandAt(now), lanes[keyset.TCP].bandAt(now)
-	return band{both(udp.least, tcp.least), both(udp.most, tcp.most)}
+	if udp.Least == All {
+		return tcp
+	}
+	return Band{both(udp.Least, tcp.Least), both(udp.Most, tcp.Most)}
 }
 
 // At is Of, and also returns when that may change.
@@ -232,9 +238,9 @@ func (s *Shares) FirstDropped(site int, way Way, lots Lots, first, period, horiz
 	const mostSingly = 4
 	for calm := 0; first < horizon; first += period {
 		switch b := s.bandAt(site, way, first); {
-		case b.least != All:
+		case b.Least != All:
 			calm = 0
-			if lot := lots.Of(first); lot >= b.least && (lot >= b.most || lot >= s.Of(site, way, first)) {
+			if lot := lots.Of(first); lot >= b.Least && (lot >= b.Most || lot >= s.Of(site, way, first)) {
 				return first
 			}
 		case calm < mostSingly:

@@ -41,6 +41,9 @@ func (s *Shares) Draw(site int, way Way, now int64, lot Share) Draw {
 	return d
 }
 
+// Band returns the shares with which it goes so.
+func (d *Draw) Band() Band { return Band{d.Least, d.Most} }
+
 // Won reports whether the try is answered.
 func (d *Draw) Won() bool { return d.Most == All }
 

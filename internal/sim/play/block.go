@@ -14,7 +14,8 @@ type block struct {
 	revisions []load.Revision
 	site      int
 	// The page begins at the second zero. Its shares before corrected follow from its load.
-	zero, corrected int64
+	// None has been worked out from untouched on.
+	zero, corrected, untouched int64
 	// floods is what flows in from the earlier pages, and rise what this one adds to that for the later ones.
 	floods, rise load.Traffic
 	// The steps of a second change its floods, and those of all later ones.
@@ -33,6 +34,7 @@ var noDrops = func() (codes [load.PageSeconds]load.Code) {
 func (b *block) open(site int, from int64) {
 	b.site = site
 	b.zero, b.corrected = from&-load.PageSeconds, from
+	b.untouched = from
 	b.codes[keyset.UDP], b.codes[keyset.TCP] = noDrops, noDrops
 }
 
@@ -117,8 +119,12 @@ func (b *block) correct(s *load.Schedule, until int64) {
 		}
 	}
 	b.corrected, b.revisions = span.To, b.revisions[:0]
+	b.untouched = max(b.untouched, span.To)
 	for transport := range keyset.Transports {
 		if from := changed[transport]; from != keyset.Never {
+			for at := b.untouched - b.zero; at < load.PageSeconds; at++ { // That keeps the page's band narrow.
+				b.codes[transport][at] = b.codes[transport][at-1]
+			}
 			page := load.NewPage(&b.codes[transport])
 			b.revisions = append(b.revisions, load.Revision{Site: b.site, Transport: transport, From: from, Page: page})
 		}

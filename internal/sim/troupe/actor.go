@@ -133,7 +133,7 @@ func (p *part) begin(ctx context.Context) {
 func (p *part) hasMuchToDo() bool {
 	const worthSharing, perTurn = 1 << 13, 1 << 6
 	cue, work := &p.cue, perTurn*p.found.Flips
-	if p.counted < cue.Horizon || p.isOverdue() || slices.ContainsFunc(cue.Sites, Orders.watches) {
+	if p.counted < cue.Horizon || p.isDisappointed() || slices.ContainsFunc(cue.Sites, Orders.watches) {
 		return true
 	}
 	for _, horizon := range p.soonest {

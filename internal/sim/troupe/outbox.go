@@ -128,7 +128,7 @@ func (p *part) tell(place int32, t *load.Tries, spans []keyset.Span, sign load.R
 	if len(spans) == 0 || int64(t.Last) < spans[0].From || int64(t.First) >= spans[len(spans)-1].To {
 		return 0
 	}
-	of, vouches := uint8(t.Way-1), sign >= 0 && t.Answered != 0 && p.floors[t.Site].present != load.All
+	of, vouches := uint8(t.Way-1), sign >= 0 && t.Answered != 0 && p.trustOf(t.Site, t.Way).present.Least != load.All
 	var lots load.Lots
 	if vouches {
 		lots = p.shares.Lots(p.actors[place].key, t.Answered-1)

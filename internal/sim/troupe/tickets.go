@@ -40,6 +40,9 @@ type tickets struct {
 	spareSheaves []*sheaf
 	spareLists   [][]*sheaf
 	flipped      []flip
+	// pile had so many heaps when its void draws were last dropped.
+	pile, spareHeaps []*heap
+	piled            int
 }
 
 // pass drops the slots before a second's.

@@ -52,8 +52,8 @@ type Troupe struct {
 	ttl int64
 	// watched holds the spans in which each site's load is told to the second. They are in order, and apart.
 	watched [][]keyset.Span
-	// floors holds each site's.
-	floors []floor
+	// trusts holds that of each way at each site.
+	trusts []trust
 	// The bounds have been counted for the seconds before counted.
 	counted int64
 	// calm holds, for each site, until when it is worth playing those who ask it first.
@@ -67,7 +67,8 @@ type Troupe struct {
 // New casts a troupe.
 func New(ctx context.Context, config Config) (*Troupe, error) {
 	t := &Troupe{Config: config, shares: load.NewShares(config.Schedule), calm: make([]int64, len(config.Root.Sites))}
-	t.shares.Lottery, t.floors = config.Lottery, make([]floor, len(t.calm))
+	t.shares.Lottery = config.Lottery
+	t.trusts = slices.Repeat([]trust{{narrowest: anyShare}}, len(t.calm)*int(load.OverBoth))
 	t.scene = &fastforward.Scene{Root: t.Root, Shares: t.shares, Until: t.Until, Cache: t.Roster.Cache}
 	return t, t.enrol(ctx)
 }
@@ -114,7 +115,9 @@ func (t *Troupe) take(cue *Cue) {
 		}
 		t.watched[site] = spans
 		t.calm[site] = max(min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until), cue.Ahead)
-		t.review(site)
+		for way := load.OverUDP; way <= load.OverBoth; way++ {
+			t.review(site, way)
+		}
 	}
 }
 

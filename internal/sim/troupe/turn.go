@@ -230,7 +230,7 @@ func (p *part) extendLog(place int32, horizon int64) {
 	}
 	for _, d := range p.log.Draws {
 		if int64(d.At) < horizon {
-			p.issue(place, d)
+			p.note(place, d)
 		}
 	}
 }
