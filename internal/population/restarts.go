@@ -217,3 +217,29 @@ func (r *Restarts) lastBefore(p point, second int64) point {
 	}
 	return p
 }
+
+// Dice are a resolver's restarts at random, from the one At on, in few bytes. Without any, At is the greatest.
+type Dice struct {
+	key                      draw.Key
+	At, blockEnd, n, meanGap int32
+}
+
+// Dice returns those from a cursor's on, and reports whether they fit.
+func (r *Restarts) Dice(c RestartCursor) (_ Dice, ok bool) {
+	const longestGap = 1 << 26
+	if r.MeanGap == 0 || c.Next == keyset.Never {
+		return Dice{At: math.MaxInt32}, true
+	}
+	r.Seek(&c, c.Next)
+	p := c.random
+	return Dice{r.key, int32(p.at), int32(p.blockEnd), int32(p.n), int32(r.MeanGap)},
+		r.MeanGap <= longestGap && p.blockEnd < math.MaxInt32
+}
+
+// Roll moves on to the next, given the calendar's time of second zero.
+func (d *Dice) Roll(epoch int64) {
+	r := Restarts{MeanGap: int64(d.meanGap), key: d.key, epoch: epoch}
+	p := r.after(point{int64(d.At), int64(d.blockEnd), int64(d.n)})
+	d.At, d.blockEnd = int32(min(p.at, math.MaxInt32)), int32(min(p.blockEnd, math.MaxInt32))
+	d.n = int32(p.n)
+}

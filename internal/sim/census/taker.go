@@ -112,7 +112,7 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	if err != nil || !loads || w.floods == 0 {
 		return err
 	}
-	if err := t.player.Start(t.drawn.Key, b); err != nil {
+	if err := t.player.Start(t.drawn.Key, b, scene.Origin); err != nil {
 		return err
 	}
 	from := max(scene.Shares.FirstLottery()-t.player.Resolver().LongestFetch(), scene.Origin)

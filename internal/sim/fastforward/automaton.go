@@ -18,6 +18,8 @@ type automaton struct {
 	views   map[view]uint16
 	// nodes holds those of all classes, by their hash. It is nil until a class has its quorum.
 	nodes atomic.Pointer[buckets]
+	// numbered holds those that a Runner has been at, from place one on. It only grows.
+	numbered atomic.Pointer[[]*node]
 	// room is how many of size bytes it may still take. Once they are gone, the rules play whatever it lacks.
 	size int64
 	room atomic.Int64
@@ -40,6 +42,7 @@ func newAutomaton() *automaton {
 	a := &automaton{classes: map[resolver.Class]*class{}, views: map[view]uint16{}, quorum: usualQuorum}
 	a.size = usualBytes
 	a.room.Store(a.size)
+	a.numbered.Store(&[]*node{nil})
 	return a
 }
 
@@ -99,11 +102,13 @@ type node struct {
 	lulls     []*lull
 	openings  atomic.Pointer[opening]
 	// aged is the last node that a resolver has come to from here, as one of its timers ran out.
-	aged  atomic.Pointer[node]
-	hash  uint64
-	next  *node
-	class *class
-	shape resolver.Shape
+	aged atomic.Pointer[node]
+	// number is its place among the numbered, or zero.
+	number atomic.Int32
+	hash   uint64
+	next   *node
+	class  *class
+	shape  resolver.Shape
 }
 
 var hashSeed = maphash.MakeSeed()
@@ -126,6 +131,21 @@ func (a *automaton) node(c *class, shape *resolver.Shape) *node {
 		c.nodes++
 	}
 	return n
+}
+
+// numberOf lets a Runner name a node without a pointer, so that the collector need not read millions of those.
+func (a *automaton) numberOf(n *node) int32 {
+	if number := n.number.Load(); number != 0 {
+		return number
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if n.number.Load() == 0 {
+		all := append(*a.numbered.Load(), n)
+		a.numbered.Store(&all)
+		n.number.Store(int32(len(all) - 1))
+	}
+	return n.number.Load()
 }
 
 type usualNodes [4]atomic.Pointer[node]

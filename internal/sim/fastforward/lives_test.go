@@ -94,7 +94,7 @@ func tellLives(t *testing.T, planText, people string) (single, exact, rough coun
 		}
 		for _, wire := range []*counter{&exact, &rough} {
 			player := fastforward.Player{Scene: scene, Rough: wire == &rough}
-			if err := player.Start(drawn.Key, &drawn.Behaviours[0]); err != nil {
+			if err := player.Start(drawn.Key, &drawn.Behaviours[0], player.Scene.Origin); err != nil {
 				t.Fatal(err)
 			}
 			player.Resolver().Connect(wire, resolver.Relays{}, 0)

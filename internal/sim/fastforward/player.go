@@ -85,7 +85,7 @@ const recentCaches = 1 << 13
 
 // Play takes one behaviour from the start of the plan to the end of the scene.
 func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
-	if err := p.start(key, b, true); err != nil {
+	if err := p.start(key, b, p.Scene.Until, true); err != nil {
 		return err
 	}
 	if err := p.Run(p.Scene.Until); err != nil {
@@ -115,10 +115,12 @@ func (p *Player) surroundings(caches []int) (resolver.Surroundings, error) {
 	return around, nil
 }
 
-// Start puts a behaviour at the origin, for Run. It keeps the behaviour.
-func (p *Player) Start(key draw.Key, b *population.Behaviour) error { return p.start(key, b, false) }
+// Start puts a behaviour at the origin, or further on the way to the end of its first Run. It keeps the behaviour.
+func (p *Player) Start(key draw.Key, b *population.Behaviour, end int64) error {
+	return p.start(key, b, end, false)
+}
 
-func (p *Player) start(key draw.Key, b *population.Behaviour, final bool) error {
+func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final bool) error {
 	around, err := p.surroundings(b.Upstreams)
 	if err != nil {
 		return err
@@ -129,10 +131,7 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, final bool) error 
 	if err := p.findUnplayed(b); err != nil {
 		return err
 	}
-	p.final, p.end = final, p.Scene.Until
-	if p.window.tell != nil {
-		p.end = p.window.From
-	}
+	p.final, p.end = final, end
 	p.r.StartDormant(&around, key, b)
 	p.proofs.reset()
 	p.enrol(p.Scene.Origin)

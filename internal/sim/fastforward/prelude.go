@@ -36,7 +36,7 @@ func (p *Player) wake(until int64) {
 
 // opening returns the resolver's, or nil.
 func (p *Player) opening(until int64) *lull {
-	if !p.final || p.class == nil || p.EveryRestart {
+	if p.end <= until+1 || p.r.Wire != nil || p.class == nil || p.EveryRestart {
 		return nil
 	}
 	cue, ok := p.r.PreludeCue(&p.class.Class, until)

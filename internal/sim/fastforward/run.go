@@ -8,20 +8,20 @@ import (
 
 // A Runner is a resolver's, with its place in the automaton. The zero value stands for nobody.
 type Runner struct {
-	node *node
+	node int32
 	// Last is the second of its last event, or a later one.
 	Last int32
 	resolver.Runner
 }
 
 // Stands reports whether it does so for anybody.
-func (u *Runner) Stands() bool { return u.node != nil }
+func (u *Runner) Stands() bool { return u.node != 0 }
 
 // Pack makes a Runner of the resolver after a Run, or else the zero one.
 func (p *Player) Pack(u *Runner) {
-	u.node, u.Last = nil, int32(p.end-1)
-	if now := p.Next(); now < p.Scene.End {
-		p.pack(u, now)
+	u.node, u.Last = 0, int32(p.end-1)
+	if now := p.Next(); now < p.Scene.End && p.pack(u, now) {
+		u.node = p.Scene.automaton.numberOf(p.node)
 	}
 }
 
@@ -29,21 +29,19 @@ func (p *Player) pack(u *Runner, now int64) bool {
 	if now >= p.classUntil {
 		p.enrol(now)
 	}
-	if p.class == nil || len(p.caches) > 0 || !p.locate(now) || !p.r.Pack(&u.Runner, now, p.until) {
-		return false
-	}
-	u.node = p.node
-	return true
+	return p.class != nil && len(p.caches) == 0 && p.locate(now) && p.r.Pack(&u.Runner, now, p.until)
 }
 
 // RunOn plays a Runner's events before a second, as far as it can have them. The Player's own resolver is then void.
 // A log, unless nil, is told all that it sends from some second on, which none of those events may precede.
 func (p *Player) RunOn(u *Runner, end int64, log *load.Log, from int64) {
 	p.end, p.toldUntil = end, keyset.Always
-	p.r.Upstreams, p.class = nil, u.node.class
+	p.node = (*p.Scene.automaton.numbered.Load())[u.node]
+	p.r.Upstreams, p.class = nil, p.node.class
 	p.track.Lay(p.Scene.World, p.Scene.Shares, log, &p.class.Class, &u.Runner)
 	u.TellFloods(&p.track, from)
 	p.run(u, false)
+	u.node = p.Scene.automaton.numberOf(p.node)
 }
 
 // race has a Runner take the resolver through as many events as it can, and reports whether there are any.
@@ -57,11 +55,11 @@ func (p *Player) race(now int64) bool {
 	p.track.Adopt(r, &u.Runner, now)
 	before := p.Strides
 	p.run(u, log == nil)
-	p.racedTo, p.node = u.Next(), u.node
+	p.racedTo = u.Next()
 	if p.Strides == before {
 		return false
 	}
-	r.Unpack(&u.Runner, &p.track, &u.node.shape)
+	r.Unpack(&u.Runner, &p.track, &p.node.shape)
 	p.idled = 0
 	p.proofs.leave(int64(u.Last), false)
 	return true
@@ -112,7 +110,7 @@ func (p *Player) runEvent(u *Runner, cue resolver.Cue, now int64) bool {
 		return false
 	}
 	u.Follow(t, &e.Effect, way, now)
-	u.node, u.Last = e.to, int32(now)
+	p.node, u.Last = e.to, int32(now)
 	return true
 }
 
@@ -147,9 +145,8 @@ func (p *Player) stride(u *Runner, way load.Way, now, horizon int64) bool {
 
 // edgeFor is edge for a Runner, which can take only some. The Player's own must be fit to be unpacked.
 func (p *Player) edgeFor(u *Runner, cue resolver.Cue, now int64) (*edge, int64) {
-	found := u.node.edges[cue].Load().at(now)
+	found := p.node.edges[cue].Load().at(now)
 	if found == nil {
-		p.node = u.node
 		found, _ = p.placed(cue, now)
 		if found == nil {
 			return nil, now

@@ -24,7 +24,7 @@ func (p *Player) PlayWindow(
 ) error {
 	p.Watch, p.window = nil, window{Span: span, tell: tell}
 	defer func() { p.window = window{} }()
-	if err := p.start(key, b, true); err != nil {
+	if err := p.start(key, b, span.From, true); err != nil {
 		return err
 	}
 	if err := p.Run(span.From); err != nil || p.window.told {

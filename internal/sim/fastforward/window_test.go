@@ -57,7 +57,7 @@ func TestAWindowTellsWhatAWatchSees(t *testing.T) {
 			got, want := holdings{since: from - 1}, holdings{since: from - 1}
 			watcher := fastforward.Player{Scene: scene}
 			watcher.Watch = func(now int64, r *resolver.Resolver) { want.note(now, r.Holding()) }
-			must.Have(0, watcher.Start(drawn.Key, &drawn.Behaviours[0]))
+			must.Have(0, watcher.Start(drawn.Key, &drawn.Behaviours[0], watcher.Scene.Origin))
 			must.Have(0, watcher.Run(span.To))
 			must.Have(0, player.PlayWindow(drawn.Key, &drawn.Behaviours[0], span, got.note))
 			if !slices.Equal(got.list, want.list) {

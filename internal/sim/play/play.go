@@ -137,7 +137,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 		Ahead: min(p.frontier+2*p.pace.width, until), Allowance: p.pace.allowance(p.Slack()),
 		Sites: make([]troupe.Orders, len(p.sites)),
 	}
-	cue.Horizon = max(p.horizon, (cue.Ahead+troupe.ChapterSeconds-1)&-troupe.ChapterSeconds)
+	cue.Horizon = max(p.horizon, troupe.EndOfChapter(cue.Ahead))
 	if p.afresh {
 		cue.Revisions = p.Shares.Revisions()
 	}

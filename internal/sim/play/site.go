@@ -79,10 +79,10 @@ func (s *site) watch(cue *troupe.Cue) {
 	until, follows := min(s.frontier+s.pace.width*3/2, s.complete), false
 	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)
-		if span.From >= min(until, s.horizon) {
+		if span.From >= min(until, troupe.EndOfChapter(s.complete)) {
 			break
 		}
-		tight := s.raise(&bounds, page, span)
+		tight := s.raise(&bounds, page, span) && span.From < s.complete
 		if page.block != nil || !tight && !follows {
 			follows = false
 			continue

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
@@ -19,19 +20,22 @@ import (
 type Runner struct {
 	fetches [Fetches]running
 	Until   moment
-	// Its restarts come a restartGap apart, and there may be a single one besides.
-	restart, restartGap, single moment
+	// restart is the next that repeats: by its dice, or by a cycle. There may be a single one besides.
+	restart, single moment
 	// starved is set while overload is failing it.
 	starved bool
 	// vague is set once wake is only the soonest that it can be.
 	vague, punctual bool
 
 	key         draw.Key
+	dice        population.Dice
 	route       load.Route
 	firstWeight uint32
 	lossPPB     int32
 	// busy is what its users add to its queries while it is starved.
 	busy uint32
+	// cycle is the next restart of one that comes so often.
+	cycle, every moment
 	// wake is as in holdDownWake. The others are as in a Resolver.
 	wake, expires, started, probePause, defeatsFrom, defeatsTo moment
 }
@@ -157,17 +161,24 @@ func (r *Resolver) Pack(u *Runner, now, until int64) bool {
 	u.started, u.probePause = momentOf(r.started), momentOf(r.probePause)
 	u.defeatsFrom, u.defeatsTo = momentOf(r.defeats.From), momentOf(r.defeats.To)
 
-	until = min(until, r.packLife(u), t.Strays, r.World.End)
-	u.restart, u.restartGap = momentOf(t.Restart.Next), 0
-	if uneven := t.Restart; uneven.Next < until {
-		count := r.restarts.SeekEvenly(&uneven, until)
-		if uneven.Next-t.Restart.Next > keyset.MaxPast {
-			uneven.Next = t.Restart.Next
+	u.Until = momentOf(min(until, r.packLife(u), r.packCycles(u), t.Strays, r.World.End))
+	dice, fits := r.restarts.Dice(t.Restart)
+	u.restart, u.dice = momentOf(t.Restart.Next), dice
+	return fits
+}
+
+// packCycles gives the Runner the cycle that is next due. It returns when any other is.
+func (r *Resolver) packCycles(u *Runner) (other int64) {
+	first, other := keyset.Never, keyset.Never
+	for _, cycle := range r.restarts.Cycles {
+		next := cycle.From(min(r.Timers.Restart.Next, r.World.End))
+		if next < first {
+			u.every = moment(min(cycle.Every, 2*keyset.MaxPast))
 		}
-		u.restartGap, until = moment((uneven.Next-t.Restart.Next)/count), min(until, uneven.Next)
+		first, other = min(first, next), min(other, max(first, next))
 	}
-	u.Until = momentOf(until)
-	return true
+	u.cycle = momentOf(first)
+	return other
 }
 
 // packLife gives the Runner the next Life event, if that is only a restart. It returns when the first other one is.
@@ -313,8 +324,8 @@ func (u *Runner) Home() uint8 { return u.route.Home }
 // LongestFetch is as for a Resolver.
 func (u *Runner) LongestFetch() int64 { return u.route.Budget() + 1 }
 
-// IsCalm reports whether no fetch is under way, and the root can leave no first try unanswered for two lives.
+// IsCalm reports whether no fetch is under way, and the root can leave no first try unanswered for long.
 func (u *Runner) IsCalm(t *Track, now int64) bool {
-	return u.fetches[Refetch].stage|u.fetches[Probe].stage == Idle &&
-		t.shares.NextRisk(&u.route, now) > now+2*int64(u.restartGap)
+	const long = 3 * input.Day
+	return u.fetches[Refetch].stage|u.fetches[Probe].stage == Idle && t.shares.NextRisk(&u.route, now) > now+long
 }

@@ -61,10 +61,8 @@ func (u *Runner) Wins(t *Track, kind Event, way load.Way, now int64) bool {
 
 // Follow is as for a Resolver. If the event asks the root, its first try goes some straight way.
 func (u *Runner) Follow(t *Track, e *Effect, way load.Way, now int64) {
-	if e.started && int64(u.single) == now {
-		u.started, u.single = moment(now), never
-	} else if e.started {
-		u.started, u.restart = moment(now), u.restart+u.restartGap
+	if e.started {
+		u.start(t, moment(now))
 	}
 	if e.Redates {
 		u.redate(t, e, moment(now))
@@ -101,6 +99,21 @@ func (u *Runner) Follow(t *Track, e *Effect, way load.Way, now int64) {
 		t.owner.Account.enter(t.owner, now, &e.Failure)
 	}
 	u.TellFloods(t, now+1)
+}
+
+func (u *Runner) start(t *Track, now moment) {
+	u.started = now
+	if u.single == now {
+		u.single = never
+		return
+	}
+	if u.cycle == now {
+		u.cycle += u.every
+	}
+	if moment(u.dice.At) == now {
+		u.dice.Roll(t.world.Calendar(0))
+	}
+	u.restart = min(u.cycle, moment(u.dice.At))
 }
 
 func (u *Runner) scheduleProbe(t *Track, e *Effect, now int64) {

@@ -79,5 +79,10 @@ func (r *Resolver) weighFirstTry() load.Rate {
 	return min(max(weight, load.PerSecond), tries)
 }
 
+// LongestFetchOf returns that of a resolver with a behaviour.
+func LongestFetchOf(b *population.Behaviour) int64 {
+	return int64(b.Profile.Tries)*b.Profile.TryGap + 1
+}
+
 // LongestFetch returns more seconds than any try is told ahead.
 func (r *Resolver) LongestFetch() int64 { return r.route.Budget() + 1 }

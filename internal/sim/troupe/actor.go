@@ -120,7 +120,7 @@ func (p *part) begin(ctx context.Context) {
 	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
 	p.found, p.played = Findings{First: p.cue.Window - 1, Checked: p.cue.Window}, p.played[:0]
 	if p.cue.Afresh {
-		p.bounds = make([]bounds, len(p.Root.Sites))
+		p.bounds = slices.Repeat([]bounds{{until: keyset.Always}}, len(p.Root.Sites))
 		p.untell()
 	}
 	p.pass(p.cue.Frontier)
@@ -133,7 +133,7 @@ func (p *part) begin(ctx context.Context) {
 func (p *part) hasMuchToDo() bool {
 	const worthSharing, perTurn = 1 << 13, 1 << 6
 	cue, work := &p.cue, perTurn*p.found.Flips
-	if p.counted < cue.Horizon || p.isDisappointed() || slices.ContainsFunc(cue.Sites, Orders.watches) {
+	if cue.Afresh || p.bounds[0].until < cue.Ahead || p.isDisappointed() || slices.ContainsFunc(cue.Sites, Orders.watches) {
 		return true
 	}
 	for _, horizon := range p.soonest {

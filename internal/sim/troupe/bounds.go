@@ -9,7 +9,7 @@ import (
 // Most of the time a site has room to spare, and it is enough to prove that. So each part counts its own load, and
 // tells only the most that a page has in any second. Where the sum of those fits, nothing is dropped.
 //
-// An actor that is played after the count only adds to a bound. If that makes it too loose, the page is watched.
+// An actor that is played after the count only adds to a bound. Once many have, the part counts again.
 
 // lanes holds a load for each transport.
 type lanes [keyset.Transports]load.Rate
@@ -21,6 +21,9 @@ func (l *lanes) add(way load.Way, amount load.Rate) {
 
 // bounds is a part's for one site.
 type bounds struct {
+	// The count was of the seconds before until, and so many lines have been added since.
+	until int64
+	added int
 	// pages begins with the one numbered first.
 	first int64
 	pages []bounded
@@ -61,10 +64,13 @@ func (b *bounds) pass(frontier int64) {
 	b.first = pageOf(frontier)
 }
 
-// add raises the bounds by tries that were not counted, in each page from the frontier up to a second.
-func (b *bounds) add(t *load.Tries, frontier, until int64) {
+// add raises the bounds by tries that were not counted, in each page from the frontier on.
+func (b *bounds) add(t *load.Tries, frontier int64) {
 	const mostSingly = 32
-	at, last := t.From(frontier), min(int64(t.Last), until-1)
+	at, last := t.From(frontier), min(int64(t.Last), b.until-1)
+	if at <= last {
+		b.added++
+	}
 	period := int64(t.Period)
 	if at < last && (period < load.PageSeconds || last-at > mostSingly*period) {
 		b.raise(t, keyset.Span{From: at, To: last + 1})
@@ -87,12 +93,16 @@ func (page *bounded) addSingle(at int64, t *load.Tries) {
 	}
 }
 
-// bound counts up to the horizon, and tells of the bounds that have changed.
+// bound counts as far as the cue needs, and tells of the bounds that have changed.
 func (p *part) bound() error {
+	const worthRecounting = 8
 	p.outbox.sift()
 	for site := range p.bounds {
 		b := &p.bounds[site]
-		if p.counted < p.cue.Horizon {
+		if b.until <= p.cue.Frontier || worthRecounting*b.added > len(p.going[site])+worthRecounting {
+			b.forget(p.cue.Frontier)
+		}
+		if b.until < p.cue.Ahead {
 			if err := p.count(site); err != nil {
 				return err
 			}
@@ -102,6 +112,15 @@ func (p *part) bound() error {
 		}
 	}
 	return nil
+}
+
+// forget leaves nothing counted from the frontier on.
+func (b *bounds) forget(frontier int64) {
+	b.until, b.added = frontier, 0
+	b.flowing, b.grown = lanes{}, true
+	for i := range b.pages {
+		b.pages[i] = bounded{told: b.pages[i].told}
+	}
 }
 
 // isWatched reports whether some tries all are, and so need no bound.
@@ -141,9 +160,10 @@ func (p *part) tellBounds(site int) {
 	}
 }
 
-// count works out a site's bounds up to the horizon.
+// count works out a site's bounds up to the end of Ahead's chapter.
 func (p *part) count(site int) error {
-	b, span := &p.bounds[site], keyset.Span{From: p.counted, To: p.cue.Horizon}
+	b, span := &p.bounds[site], keyset.Span{From: p.bounds[site].until, To: EndOfChapter(p.cue.Ahead)}
+	b.until = span.To
 	b.lengthen(int(pageOf(span.To) + 1 - b.first))
 	b.tight = p.cue.Sites[site].Tight
 	p.weed(&p.going[site])
@@ -164,6 +184,7 @@ func (p *part) count(site int) error {
 }
 
 func (b *bounds) lengthen(pages int) {
+	pages = max(pages, len(b.pages))
 	if pages > len(b.room) {
 		b.room = memory.Fresh[bounded](pages + pages/2)
 	}

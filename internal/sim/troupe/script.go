@@ -25,6 +25,9 @@ const (
 	chapterBits    = 17
 )
 
+// EndOfChapter returns the first multiple of that which is not before a second.
+func EndOfChapter(second int64) int64 { return (second + ChapterSeconds - 1) & -ChapterSeconds }
+
 const inQuire = 64
 
 type quire [inQuire]line
@@ -57,7 +60,7 @@ func (p *part) enter(l line) {
 		return
 	}
 	if l.Weight > 0 {
-		p.bounds[l.Site].add(&l.Tries, p.cue.Frontier, p.counted)
+		p.bounds[l.Site].add(&l.Tries, p.cue.Frontier)
 	}
 	p.keepGoing(&l)
 }

@@ -54,8 +54,8 @@ type Troupe struct {
 	watched [][]keyset.Span
 	// trusts holds that of each way at each site.
 	trusts []trust
-	// The bounds have been counted for the seconds before counted.
-	counted int64
+	// horizon is that of the last cue.
+	horizon int64
 	// calm holds, for each site, until when it is worth playing those who ask it first.
 	calm []int64
 	// Tickets before checked held under the last cue's shares. doubts lists, in order, where they may not under this
@@ -89,7 +89,7 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 			p.outbox.handIn(answer)
 		}
 	}
-	t.checked, t.counted = answer.Checked, cue.Horizon
+	t.checked, t.horizon = answer.Checked, cue.Horizon
 	return answer, nil
 }
 
@@ -97,7 +97,7 @@ func (t *Troupe) take(cue *Cue) {
 	t.cue, t.ttl = *cue, t.Root.Sets[t.Root.SetAt(cue.Frontier)].TTL
 	if cue.Afresh {
 		t.shares.Clear()
-		t.counted = cue.Frontier
+		t.horizon = cue.Frontier
 		t.watched, t.checked = make([][]keyset.Span, len(t.Root.Sites)), cue.Frontier
 	}
 	for _, r := range cue.Revisions {

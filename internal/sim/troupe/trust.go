@@ -16,6 +16,8 @@ type trust struct {
 	present, narrowest load.Band
 	// broken is what that was, if the cue has other shares.
 	broken load.Band
+	// doubts grows with each break, and lowers the least share of the next. It fades with each new horizon.
+	doubts uint8
 }
 
 var anyShare = load.Band{Most: load.All}
@@ -26,7 +28,7 @@ func (t *Troupe) trustOf(site uint8, way load.Way) *trust {
 
 // review changes a trust if the cue has broken it, or has a new horizon.
 func (t *Troupe) review(site int, way load.Way) {
-	const leeway = 8
+	const leeway, perBreak = 8, 4
 	trusted, cue := t.trustOf(uint8(site), way), &t.cue
 	seen := load.Band{Least: load.All}
 	for i := range t.doubts {
@@ -39,12 +41,16 @@ func (t *Troupe) review(site int, way load.Way) {
 	trusted.broken = anyShare
 	if !trusted.narrowest.Holds(seen) {
 		trusted.broken, trusted.narrowest = trusted.narrowest, anyShare
-	} else if t.counted == cue.Horizon {
+		trusted.doubts = min(trusted.doubts+perBreak, 8*perBreak)
+	} else if t.horizon == cue.Horizon {
 		return
+	} else if trusted.doubts > 0 {
+		trusted.doubts--
 	}
 	b := seen.With(t.shares.BandOver(site, way, keyset.Span{From: cue.Frontier, To: cue.Ahead}))
-	if b.Least != load.All {
-		b = load.Band{Least: b.Least - b.Least/leeway, Most: b.Most + min(b.Most/leeway, load.All-b.Most)}
+	if b.Least != load.All || trusted.doubts > perBreak {
+		quarters := max(trusted.doubts, perBreak)/perBreak - 1
+		b.Least, b.Most = (b.Least-b.Least/leeway)>>(2*quarters), b.Most+min(b.Most/leeway, load.All-b.Most)
 	}
 	trusted.present = b
 	trusted.narrowest = load.Band{Least: max(trusted.narrowest.Least, b.Least), Most: min(trusted.narrowest.Most, b.Most)}
@@ -86,7 +92,7 @@ func (p *part) note(place int32, d load.Draw) {
 // catchUp drops the heaps that are final, and issues the tickets that a broken trust calls for.
 func (p *part) catchUp() {
 	broken, void := p.isDisappointed(), len(p.pile) > 4*p.piled+len(p.actors)/8+16
-	if !broken && !void && p.counted == p.cue.Horizon {
+	if !broken && !void && p.horizon == p.cue.Horizon {
 		return
 	}
 	all := p.pile

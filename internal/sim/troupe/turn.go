@@ -281,9 +281,10 @@ func (p *part) start(a *actor) error {
 		if err != nil {
 			return err
 		}
-		return p.player.Start(a.key, &drawn.Behaviours[0])
+		return p.player.Start(a.key, &drawn.Behaviours[0], p.Root.Origin)
 	}
 	shard := p.shards[p.Roster.ShardOf(int(a.index))]
 	shard.Draw(int(a.index)-shard.First, p.drawn)
-	return p.player.Start(a.key, &p.drawn.Behaviours[a.behaviour])
+	b := &p.drawn.Behaviours[a.behaviour]
+	return p.player.Start(a.key, b, max(p.cue.Frontier-resolver.LongestFetchOf(b), p.Root.Origin))
 }
