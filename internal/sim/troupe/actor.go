@@ -133,7 +133,8 @@ func (p *part) begin(ctx context.Context) {
 func (p *part) hasMuchToDo() bool {
 	const worthSharing, perTurn = 1 << 13, 1 << 6
 	cue, work := &p.cue, perTurn*p.found.Flips
-	if cue.Afresh || p.bounds[0].until < cue.Ahead || p.isDisappointed() || slices.ContainsFunc(cue.Sites, Orders.watches) {
+	if cue.Afresh || p.bounds[0].until < cue.Ahead ||
+		p.isDisappointed() || slices.ContainsFunc(cue.Sites, Orders.watches) {
 		return true
 	}
 	for _, horizon := range p.soonest {

@@ -54,7 +54,7 @@ type Findings struct {
 	Logged, Watched, Counted int
 }
 
-// Work is in the time that an entry takes. A turn takes so much besides, of a whole resolver and of a runner.
+// WorkOfPlay is that of a whole resolver's turn, besides one for each entry. A runner's is workOfRun.
 const WorkOfPlay, workOfRun = 64, 8
 
 // Add takes in other actors' findings.

@@ -39,12 +39,13 @@ func (t *Troupe) review(site int, way load.Way) {
 		}
 	}
 	trusted.broken = anyShare
-	if !trusted.narrowest.Holds(seen) {
+	switch {
+	case !trusted.narrowest.Holds(seen):
 		trusted.broken, trusted.narrowest = trusted.narrowest, anyShare
 		trusted.doubts = min(trusted.doubts+perBreak, 8*perBreak)
-	} else if t.horizon == cue.Horizon {
+	case t.horizon == cue.Horizon:
 		return
-	} else if trusted.doubts > 0 {
+	case trusted.doubts > 0:
 		trusted.doubts--
 	}
 	b := seen.With(t.shares.BandOver(site, way, keyset.Span{From: cue.Frontier, To: cue.Ahead}))
@@ -53,7 +54,8 @@ func (t *Troupe) review(site int, way load.Way) {
 		b.Least, b.Most = (b.Least-b.Least/leeway)>>(2*quarters), b.Most+min(b.Most/leeway, load.All-b.Most)
 	}
 	trusted.present = b
-	trusted.narrowest = load.Band{Least: max(trusted.narrowest.Least, b.Least), Most: min(trusted.narrowest.Most, b.Most)}
+	narrowest := &trusted.narrowest
+	narrowest.Least, narrowest.Most = max(narrowest.Least, b.Least), min(narrowest.Most, b.Most)
 }
 
 func (t *Troupe) isDisappointed() bool {
