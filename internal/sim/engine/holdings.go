@@ -32,6 +32,8 @@ func (j *Job) Holdings(
 	}
 	window.To = min(window.To, scene.Until)
 	window.From = min(max(window.From, 0), window.To)
+	// The caches need not be played any further either.
+	scene = &fastforward.Scene{Root: scene.Root, Shares: scene.Shares, Until: window.To, Cache: scene.Cache}
 	players := sync.Pool{New: func() any { return new(newPlayer(ctx, scene)) }}
 	return parallel.Try(j.Shards(), func(number int) error {
 		shard, err := j.roster.Shard(number)

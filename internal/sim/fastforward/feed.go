@@ -26,8 +26,9 @@ type ranges = [resolver.Measures]resolver.Range
 // noValues is within any ranges.
 var noValues = ranges(slices.Repeat([]resolver.Range{{Least: math.MaxInt64, Most: math.MinInt64}}, len(ranges{})))
 
-// lookAhead fills in the outlooks. A run goes on into a stretch only if joins says that it may.
-func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
+// lookAhead fills in the outlooks, for those who read before an end.
+// A run goes on into a stretch only if joins says that it may.
+func (f *feed) lookAhead(w *resolver.World, end int64, joins func(stretch int) bool) {
 	f.outlooks = slices.Grow(f.outlooks, len(f.stretches))[:len(f.stretches)]
 	for i := len(f.stretches) - 1; i >= 0; i-- {
 		s, o := &f.stretches[i], &f.outlooks[i]
@@ -37,11 +38,11 @@ func (f *feed) lookAhead(w *resolver.World, joins func(stretch int) bool) {
 			continue
 		}
 		set := &w.Sets[s.Set]
-		first, last := max(s.From, w.Sets[0].From), min(s.To, w.End)-1
+		first, last := max(s.From, w.Sets[0].From), min(s.To, end)-1
 		for m := range resolver.Measures {
 			o.ranges[m] = resolver.Range{Least: m.Of(set, last), Most: m.Of(set, first)}
 		}
-		if i+1 == len(f.stretches) || f.stretches[i+1].From >= w.End {
+		if i+1 == len(f.stretches) || f.stretches[i+1].From >= end {
 			continue
 		}
 		// A cache may miss a short run of other keys. The same keys after that have another past, by which blame goes.

@@ -36,7 +36,7 @@ func TestAnOutlookEndsWhereACacheHasMissedOtherKeys(t *testing.T) {
 		{Span: keyset.Span{From: 0, To: renewed}, Set: before},
 		{Span: keyset.Span{From: renewed, To: keyset.Never}, Set: after},
 	}}
-	f.lookAhead(w, func(int) bool { return true })
+	f.lookAhead(w, w.End, func(int) bool { return true })
 	if got := f.outlooks[0].until; got != renewed {
 		t.Errorf("the first outlook lasts until %d, not %d", got, renewed)
 	}

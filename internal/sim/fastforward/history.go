@@ -130,13 +130,13 @@ func (h *history) grow(allocator memory.Allocator) error {
 		growEarly(&h.services, allocator), growEarly(&h.notices, allocator), growEarly(&h.rhythms, allocator))
 }
 
-func (h *history) complete(root *Root, allocator memory.Allocator) error {
+func (h *history) complete(root *Root, end int64, allocator memory.Allocator) error {
 	w := root.World
 	h.notices = append(h.notices, keyset.Never)
 	if err := memory.Reserve(allocator, &h.outlooks, len(h.stretches)); err != nil {
 		return err
 	}
-	h.lookAhead(w, func(i int) bool { return h.serviceIn[i] == h.serviceIn[i-1] })
+	h.lookAhead(w, end, func(i int) bool { return h.serviceIn[i] == h.serviceIn[i-1] })
 	views := 0
 	for i, s := range h.stretches {
 		if h.outlooks[i].until == s.To {

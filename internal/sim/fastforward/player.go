@@ -202,7 +202,7 @@ func (p *Player) CompleteHistory() error {
 	if p.history != nil {
 		p.history.lapses, p.history.renewal = *r.Lapses(), r.Renewal()
 		p.history.silences = r.Silences()
-		return p.history.complete(p.Scene.Root, p.Allocate)
+		return p.history.complete(p.Scene.Root, p.Scene.Until, p.Allocate)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func NewRoot(w *resolver.World) *Root {
 	root := &Root{World: w, sites: make([]feed, len(w.Sites)), automaton: newAutomaton()}
 	for i, served := range w.Served {
 		root.sites[i].stretches = served.Stretches
-		root.sites[i].lookAhead(w, func(int) bool { return true })
+		root.sites[i].lookAhead(w, w.End, func(int) bool { return true })
 	}
 	return root
 }
