@@ -68,8 +68,8 @@ type Player struct {
 	final bool
 	// window is zero outside PlayWindow.
 	window window
-	// toldUntil is where the lives end that its Wire is being told of.
-	toldUntil int64
+	// now is the second of the event at hand, and toldUntil where those end that its Wire is being told of.
+	now, toldUntil int64
 	// history is set when the resolver is played as a shared cache.
 	history *history
 }
@@ -162,6 +162,7 @@ func (p *Player) Run(end int64) error {
 	p.end, p.skippedTo = end, keyset.Always
 	p.toldUntil = keyset.Always
 	for now := p.Next(); now < p.end; now = p.Next() {
+		p.now = now
 		if now == p.notice {
 			r.Notice(now)
 			p.findNotice(now)

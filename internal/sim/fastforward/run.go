@@ -19,7 +19,7 @@ func (u *Runner) Stands() bool { return u.node != 0 }
 
 // Pack makes a Runner of the resolver after a Run, or else the zero one.
 func (p *Player) Pack(u *Runner) {
-	u.node, u.Last = 0, int32(p.end-1)
+	u.node, u.Last = 0, int32(max(p.end, p.toldUntil)-1)
 	if now := p.Next(); now < p.Scene.End && p.pack(u, now) {
 		u.node = p.Scene.automaton.numberOf(p.node)
 	}
@@ -69,6 +69,7 @@ func (p *Player) race(now int64) bool {
 func (p *Player) run(u *Runner, mayCoast bool) {
 	t := &p.track
 	for now := u.Next(); now < p.end && now < int64(u.Until); now = u.Next() {
+		p.now = now
 		var beside load.Way
 		if u.MeetsRefetch(t, now) {
 			beside, _ = t.StraightWay(&u.Runner, now)

@@ -30,8 +30,8 @@ func (p *Player) walk(now int64) int64 {
 		if next > now {
 			p.show(now)
 		}
+		now, p.now = next, next
 		event := r.Step()
-		now = next
 		p.Steps++
 		switch {
 		case r.Consulted.Until <= now:

@@ -1,6 +1,8 @@
 package troupe
 
 import (
+	"math"
+
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
@@ -24,6 +26,8 @@ type bounds struct {
 	// The count was of the seconds before until, and so many lines have been added since.
 	until int64
 	added int
+	// effort is what that count took, in lines.
+	effort int
 	// pages begins with the one numbered first.
 	first int64
 	pages []bounded
@@ -99,7 +103,7 @@ func (p *part) bound() error {
 	p.outbox.sift()
 	for site := range p.bounds {
 		b := &p.bounds[site]
-		if b.until <= p.cue.Frontier || worthRecounting*b.added > len(p.going[site])+worthRecounting {
+		if b.until <= p.cue.Frontier || worthRecounting*b.added > max(len(p.going[site]), b.effort) {
 			b.forget(p.cue.Frontier)
 		}
 		if b.until < p.cue.Ahead {
@@ -163,7 +167,7 @@ func (p *part) tellBounds(site int) {
 // count works out a site's bounds up to the end of Ahead's chapter.
 func (p *part) count(site int) error {
 	b, span := &p.bounds[site], keyset.Span{From: p.bounds[site].until, To: EndOfChapter(p.cue.Ahead)}
-	b.until = span.To
+	b.until, b.effort = span.To, math.MaxInt
 	b.lengthen(int(pageOf(span.To) + 1 - b.first))
 	b.tight = p.cue.Sites[site].Tight
 	p.weed(&p.going[site])
@@ -212,6 +216,8 @@ func (p *part) countTries(b *bounds) error {
 			return err
 		}
 	}
+	const triesPerLine = 4
+	b.effort = int(all/triesPerLine + (p.agenda.To-p.agenda.From)/load.FoldedCells)
 	b.folded = all < 4*(p.agenda.To-p.agenda.From) && crowded <= all/8
 	return nil
 }

@@ -45,7 +45,7 @@ type Findings struct {
 	// First is the first second with a draw that fell the other way, or else the window's last.
 	// All draws before Checked were looked at.
 	First, Checked int64
-	// Flips counts the actors that have such a draw, and InVain those of them whose last one came no sooner.
+	// Flips counts the actors that have such a draw, and InVain those of them whose last one has hardly become final.
 	Flips, InVain int
 	// Work is that of all turns, and Again that of the actors which were summoned.
 	Work, Again int

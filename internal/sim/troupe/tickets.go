@@ -178,7 +178,7 @@ func (p *part) summonFor(f flip) {
 		return
 	}
 	p.found.Flips++
-	if f.at <= p.flippedAt[f.place] {
+	if int64(p.flippedAt[f.place]) >= p.cue.Frontier-1 {
 		p.found.InVain++
 	}
 	p.flippedAt[f.place] = f.at
