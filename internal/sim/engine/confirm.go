@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
@@ -32,12 +33,14 @@ type confirmation struct {
 	solved *solution
 	phases []report.Phase
 	trials []*trial
-	// stake is the most users that one resolver's luck decides for.
-	stake int64
+	// stakes holds the largest. All but the last are worth replaying.
+	stakes []stake
+	// No lottery drops a query before calmUntil, since that with the most load did not. Till then, lots change nothing.
+	calmUntil int64
 }
 
 func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []report.Phase) (err error) {
-	c := confirmation{Rehearsal: r, solved: solved, phases: phases}
+	c := confirmation{Rehearsal: r, solved: solved, phases: phases, calmUntil: keyset.Always}
 	for i := max(slices.Index(solved.shortOfMost(), true)-1, 0); i < len(phases); i++ {
 		if p := &phases[i]; p.Decision == report.Go {
 			if p.Played == nil {
@@ -54,9 +57,9 @@ func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []repo
 		return nil
 	}
 	r.enter(Confirming)
-	c.stake, err = r.Job.stake(ctx)
-	for _, t := range c.trials {
-		t.wanted = c.lotteriesAfter(t, t.report, solved.Played[t.phase])
+	c.stakes, err = r.Job.stakes(ctx, 1+mostReplayed(r.Job.roster.Len()))
+	if err == nil {
+		err = c.want(ctx, phases, &solved.held, load.Lottery{})
 	}
 	for number := 1; err == nil; number++ {
 		c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool { return !t.open() })
@@ -79,13 +82,7 @@ func (c *confirmation) lottery(number int) load.Lottery {
 
 func (c *confirmation) holdAnother(ctx context.Context, lottery load.Lottery) error {
 	phases := c.trials[len(c.trials)-1].phase + 1
-	holding := holding{Rehearsal: c.Rehearsal, lottery: lottery}
-	holding.shortFrom = slices.Repeat([]int64{keyset.Never}, 1+phases)
-	for i, short := range c.solved.shortOfMost()[:1+phases] {
-		if short {
-			holding.shortFrom[i] = c.Job.schedule.SpanOf(i - 1).From
-		}
-	}
+	holding := holding{Rehearsal: c.Rehearsal, lottery: lottery, shortFrom: c.shortFrom()[:1+phases]}
 	holding.mayGo = func(judged []report.Phase) bool {
 		for i := range judged {
 			if c.phases[i].Decision != report.Go || judged[i].Limit.Margin < 0 {
@@ -95,6 +92,9 @@ func (c *confirmation) holdAnother(ctx context.Context, lottery load.Lottery) er
 		return true
 	}
 	h, err := holding.run(ctx, c.Job.unheld(phases))
+	if err == nil && lottery.Most {
+		c.calmUntil, err = c.firstDrop(ctx, &h, lottery)
+	}
 	if err != nil {
 		return err
 	}
@@ -102,10 +102,35 @@ func (c *confirmation) holdAnother(ctx context.Context, lottery load.Lottery) er
 	if slices.ContainsFunc(slices.Concat(h.Played, c.solved.Played[:phases]), (*playedPhase).dropped) {
 		judged, err = c.judge(ctx, c.Job.provisionalTask(h.Shares, lottery))
 	}
-	for i := 0; i < len(c.trials) && err == nil; i++ {
-		c.take(c.trials[i], &judged[c.trials[i].phase], &h)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, t := range c.trials {
+		c.take(t, &judged[t.phase], &h)
+	}
+	return c.want(ctx, judged, &h, lottery)
+}
+
+// shortFrom returns from when a further lottery has to be played, in the past and in each phase.
+func (c *confirmation) shortFrom() []int64 {
+	var from []int64
+	for i, short := range c.solved.shortOfMost() {
+		span := c.Job.schedule.SpanOf(i - 1)
+		from = append(from, keyset.Never)
+		if short && c.calmUntil < span.To {
+			from[i] = max(span.From, c.calmUntil)
+		}
+	}
+	return from
+}
+
+// firstDrop returns the second of a lottery's, or else its end.
+func (c *confirmation) firstDrop(ctx context.Context, h *held, lottery load.Lottery) (int64, error) {
+	scene, err := c.Job.sceneOf(ctx, c.Job.provisionalTask(h.Shares, lottery))
+	if err != nil {
+		return 0, err
+	}
+	return min(scene.Shares.NextDropAnywhere(keyset.Always), scene.Until, h.Until), nil
 }
 
 func (p *playedPhase) dropped() bool { return p != nil && p.Dropped }
@@ -123,13 +148,36 @@ func (c *confirmation) take(t *trial, judged *report.Phase, h *held) {
 	case h.Until < c.Job.root.Phases[t.phase].To:
 		p.Decision, p.Played.Unfinished = report.Undecided, true
 	}
-	t.wanted = max(t.wanted, c.lotteriesAfter(t, judged, h.Played[t.phase]))
 }
+
+// want raises what each trial wants to what one of its lotteries calls for.
+func (c *confirmation) want(ctx context.Context, judged []report.Phase, h *held, lottery load.Lottery) (err error) {
+	var swings []swing
+	replayed := c.stakes[:slices.IndexFunc(c.stakes, func(s stake) bool { return s.users == c.leastStake() })]
+	for _, t := range c.trials {
+		after := func(s swing) int { return c.lotteriesAfter(t, &judged[t.phase], h.Played[t.phase], s) }
+		t.wanted = max(t.wanted, after(swing{}))
+		if t.report.Decision != report.Go || t.wanted >= after(swing{math.MaxInt64, math.MaxInt64}) {
+			continue
+		}
+		if swings == nil {
+			swings, err = c.Job.swings(ctx, h.Shares, lottery, replayed)
+		}
+		if err != nil {
+			return err
+		}
+		t.wanted = max(t.wanted, after(swings[t.phase]))
+	}
+	return nil
+}
+
+// leastStake returns the largest of those who are not replayed.
+func (c *confirmation) leastStake() int64 { return c.stakes[len(c.stakes)-1].users }
 
 // lotteriesAfter returns how many a go must stand in, given one. If that dropped queries, it says little where the
 // margin is no more than the luck of a handful of resolvers, or a few times the harm of overload.
-// Cheap ones are held more often.
-func (c *confirmation) lotteriesAfter(t *trial, judged *report.Phase, played *playedPhase) int {
+// Cheap ones are held more often, and few are for the sake of large resolvers whose luck does not swing.
+func (c *confirmation) lotteriesAfter(t *trial, judged *report.Phase, played *playedPhase, s swing) int {
 	const handful, fewTimes, eventsPerResolver, eventsInAll = 6, 4, 40, 100_000_000
 	cost := eventsPerResolver * int64(c.Job.roster.Len())
 	if played != nil {
@@ -146,13 +194,17 @@ func (c *confirmation) lotteriesAfter(t *trial, judged *report.Phase, played *pl
 		loads = c.loads()
 	}
 	margin := min(judged.Limit.Margin, t.report.Limit.Margin)
-	switch harm := max(unlucky(judged), unlucky(t.report), t.report.Limit.Margin-margin); {
-	case c.stake > margin/handful:
-		return max(min(max(affordable, 4), 16), loads)
-	case harm > margin/fewTimes:
-		return max(min(max(affordable, 2), 8), loads)
+	wanted := loads
+	if harm := max(unlucky(judged), unlucky(t.report), t.report.Limit.Margin-margin); harm > margin/fewTimes {
+		wanted = max(wanted, min(max(affordable, 2), 8))
 	}
-	return loads
+	if c.stakes[0].users <= margin/handful {
+		return wanted
+	}
+	if c.leastStake() > margin/handful || s.threatens(judged.Limit) || s.threatens(t.report.Limit) {
+		return max(wanted, min(max(affordable, 4), 16))
+	}
+	return max(wanted, min(affordable/4, 16)) // Other luck could still give other shares.
 }
 
 // unlucky returns the users whose failure in a phase a lottery may be behind.

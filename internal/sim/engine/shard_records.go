@@ -63,15 +63,23 @@ func (s *shardRecords) fill(shard *population.Shard, first, phases int, judged f
 	return nil
 }
 
-// judge plays the resolver at hand, for as many phases as the row has.
+// judge gives the row the records of the resolver at hand.
 func (s *shardRecords) judge() error {
+	err := s.play()
+	if err == nil {
+		resolver.Judge(s.row, s.accounts[:len(s.drawn.Behaviours)])
+	}
+	return err
+}
+
+// play gives it its accounts.
+func (s *shardRecords) play() error {
 	for k := range s.drawn.Behaviours {
 		s.player.Account, s.accounts[k].Counted = &s.accounts[k], s.job.frames[0].Counted()
 		if err := s.player.Play(s.drawn.Key, &s.drawn.Behaviours[k]); err != nil {
 			return err
 		}
 	}
-	resolver.Judge(s.row, s.accounts[:len(s.drawn.Behaviours)])
 	return nil
 }
 

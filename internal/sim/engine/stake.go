@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,37 +9,65 @@ import (
 	"halvard.example/rollcall/internal/population"
 )
 
-// stake returns the most users that one resolver's luck decides for: its own, and those of all who depend on it.
-func (j *Job) stake(ctx context.Context) (int64, error) {
-	largest, below := make([]int64, j.Shards()+1), make([]map[int]int64, j.Shards())
+// A stake is the users that one resolver's luck decides for: its own, and those of all who depend on it.
+type stake struct {
+	index int
+	users int64
+}
+
+// stakes returns so many of the largest, in order. Those that the population lacks are zero.
+func (j *Job) stakes(ctx context.Context, count int) ([]stake, error) {
+	own, below := make([][]stake, j.Shards()), make([]map[int]int64, j.Shards())
 	err := parallel.Each(ctx, j.Shards(), func(number int) error {
 		shard, err := j.roster.Shard(number)
+		if err != nil {
+			return err
+		}
 		var drawn population.Resolver
+		stakes := make([]stake, shard.Len())
 		below[number] = map[int]int64{}
-		for i := 0; err == nil && i < shard.Len(); i++ {
+		for i := range stakes {
 			shard.DrawIf(i, &drawn, func() bool { return false })
-			largest[number] = max(largest[number], drawn.Users)
+			stakes[i] = stake{shard.Index(i), drawn.Users}
 			addToCaches(below[number], &drawn, drawn.Users)
 		}
-		return err
+		own[number] = largest(stakes, count)
+		return nil
 	})
-	most, stakes := slices.Max(largest), map[int]int64{}
-	for ; err == nil && len(below) > 0; below = below[1:] {
+	if err != nil {
+		return nil, err
+	}
+	ofCaches, err := j.stakesOfCaches(below)
+	stakes := slices.DeleteFunc(slices.Concat(own...), func(s stake) bool { return ofCaches[s.index] > 0 })
+	for index, users := range ofCaches {
+		stakes = append(stakes, stake{index, users})
+	}
+	return largest(append(stakes, make([]stake, count)...), count), err
+}
+
+func largest(stakes []stake, count int) []stake {
+	slices.SortFunc(stakes, func(a, b stake) int { return cmp.Or(cmp.Compare(b.users, a.users), a.index-b.index) })
+	return slices.Clone(stakes[:min(count, len(stakes))])
+}
+
+// stakesOfCaches returns them by index, given some lists of the users who are directly below each cache.
+func (j *Job) stakesOfCaches(below []map[int]int64) (map[int]int64, error) {
+	stakes := map[int]int64{}
+	for ; len(below) > 0; below = below[1:] {
 		above := map[int]int64{}
 		for index, users := range below[0] {
 			cache, err := j.roster.Cache(index)
 			if err != nil {
-				return 0, err
+				return nil, err
 			}
-			stakes[index] += users
-			most = max(most, cache.Users+stakes[index])
+			stakes[index] = cmp.Or(stakes[index], cache.Users) + users
 			addToCaches(above, cache, users)
 		}
 		if len(above) > 0 {
 			below = append(below, above)
 		}
 	}
-	return most, err
+	return stakes, nil
 }
 
 func addToCaches(stakes map[int]int64, r *population.Resolver, users int64) {

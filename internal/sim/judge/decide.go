@@ -165,3 +165,17 @@ func (f *Frame) judge(p *report.Phase, t *Tally) {
 	}
 	p.Limit.NotePossible(possible.peak.level.roundedUp())
 }
+
+// Levels returns the most users of a tally who may be failing in any minute: of those in which users_failing applies,
+// and of all.
+func (f *Frame) Levels(t *Tally) (limited, all int64) {
+	t.changes.settle()
+	for s := range f.stretches(t) {
+		level := s.possible().roundedUp()
+		all = max(all, level)
+		if s.To > f.graceEnd || s.To == f.phase.To {
+			limited = max(limited, level)
+		}
+	}
+	return limited, all
+}
