@@ -22,6 +22,18 @@ func newInterval(least time.Duration, factor int) *interval {
 	return &interval{least: least, factor: factor, due: time.Now().Add(least)}
 }
 
+// newPolls times the search for a no-go. It leaves a play of a few seconds alone.
+func newPolls() *interval {
+	const first, often = 4 * time.Second, 10
+	return &interval{least: time.Second, factor: often, due: time.Now().Add(first)}
+}
+
+// newInterims times the rounds that only seal phases sooner, which nobody is in a hurry for.
+func newInterims() *interval {
+	const soonest, rarely = 30 * time.Second, 20
+	return newInterval(soonest, rarely)
+}
+
 // isOver reports whether a pause begins now. The next call takes it to have ended, unless endPause has said so.
 func (i *interval) isOver() bool {
 	i.endPause(0)

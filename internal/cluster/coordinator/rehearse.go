@@ -97,10 +97,11 @@ func (c *Coordinator) rehearse(
 	rehearsal := &engine.Rehearsal{Job: job, FirstPhase: len(seals), From: c.checkpoint(run.Inputs)}
 	defer func() { c.leaveOff(ctx, run.Inputs, rehearsal.From, err) }()
 	if run.KeepsRecords() && run.Name != "" {
-		const soonest, rarely = 10 * time.Second, 20
-		rehearsal.InterimDue = newInterval(soonest, rarely).isOver
+		polls, interims := newPolls(), newInterims()
+		rehearsal.PollDue, rehearsal.InterimDue = polls.isOver, interims.isOver
 		rehearsal.Interim = func(interim engine.Interim) {
 			c.takeInterim(run.Name, led, job, slices.Clone(seals), interim)
+			interims.endPause(0)
 		}
 	}
 	phases, shares, err := c.drive(ctx, run, rehearsal, led)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"halvard.example/rollcall/report"
@@ -15,20 +16,56 @@ type Interim struct {
 	Shares []Shares
 }
 
+// told is what the interims so far have had, so that no round is held for one without news.
+type told struct {
+	noGo bool
+	// falseAlarm is by how many users a poll was over the limits, when the last interim had no no-go after all.
+	falseAlarm int64
+	// sealsFrom is the first phase whose play would give another more final phases.
+	sealsFrom int
+}
+
 // pause comes between two rounds of the records' play.
 func (r *Rehearsal) pause(ctx context.Context, s *solution, h *holding) error {
 	if r.SaveDue != nil && r.SaveDue() {
 		r.Solved(Checkpoint{&solution{s.Census, h.snapshot()}})
 	}
-	if r.InterimDue == nil || h.Phase < r.nextInterim || !r.InterimDue() {
+	polls := r.PollDue != nil && !r.told.noGo && r.Job.plan.Limits != nil && r.PollDue()
+	seals := r.InterimDue != nil && h.Phase >= r.told.sealsFrom && r.InterimDue()
+	if !polls && !seals {
 		return nil
 	}
-	r.nextInterim = h.Phase + 1
 	soFar := &solution{s.Census, held{
 		Shares: h.encode(r.Job.Phases(), h.play.Reached), Until: h.play.Reached, Played: slices.Clone(h.Played),
 	}}
 	task := r.Job.NewTask(soFar.Shares, r.FirstPhase)
 	task.unfinished = r.Job.Phases() - max(h.Phase, 0)
+	if !seals {
+		if alarm, err := r.raisesAlarm(ctx, task); !alarm {
+			return err
+		}
+	}
+	return r.giveInterim(ctx, task, soFar, h.Phase)
+}
+
+// raisesAlarm reports whether the poll foretells a no-go, and by clearly more than at any false alarm.
+func (r *Rehearsal) raisesAlarm(ctx context.Context, task *Task) (alarm bool, err error) {
+	const clearly = 8
+	phases, err := r.foretell(ctx, task)
+	last := r.told.falseAlarm
+	for _, p := range phases {
+		if p.Decision != report.NoGo {
+			continue
+		}
+		if over := p.Limit.UsersFailing - p.Limit.Allowed(); last == 0 || over > last+p.Limit.UsersFailing/clearly {
+			alarm, r.told.falseAlarm = true, max(r.told.falseAlarm, over)
+		}
+	}
+	return alarm, err
+}
+
+// giveInterim has the task judged of a play that has come to some phase.
+func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution, playing int) error {
 	phases, err := r.judge(ctx, task)
 	if err == nil {
 		err = r.gauge(ctx, soFar)
@@ -36,13 +73,17 @@ func (r *Rehearsal) pause(ctx context.Context, s *solution, h *holding) error {
 	if err != nil {
 		return err
 	}
-	interim, open := Interim{Phases: phases}, false
+	interim := Interim{Phases: phases}
+	r.told.sealsFrom = max(playing, r.FirstPhase) + 1
 	for i := range phases {
-		phase := r.FirstPhase + i
-		soFar.describe(&phases[i], phase, r.Job.schedule)
-		unconfirmed := phases[i].Decision == report.Go && slices.Contains(soFar.shortOfMost()[:phase+2], true)
-		open = open || unconfirmed || phase >= h.Phase
-		if !open {
+		p, phase := &phases[i], r.FirstPhase+i
+		soFar.describe(p, phase, r.Job.schedule)
+		r.told.noGo = r.told.noGo || p.Decision == report.NoGo
+		switch {
+		case phase >= playing || len(interim.Shares) < i:
+		case p.Decision == report.Go && slices.Contains(soFar.shortOfMost()[:phase+2], true):
+			r.told.sealsFrom = math.MaxInt // It waits for further lotteries, and all later phases wait for it.
+		default:
 			interim.Shares = append(interim.Shares, soFar.Shares[phase])
 		}
 	}

@@ -138,7 +138,12 @@ func (h *holding) playPhase(ctx context.Context) error {
 // review ends a play whose budget has run out, or gives it more.
 func (h *holding) review(ctx context.Context) error {
 	if h.Job.plan.Limits != nil {
-		judged, err := h.judgeSoFar(ctx)
+		// More play is never wrong, so the poll's word is enough for that. Only a round can end it.
+		task := h.Job.provisionalTask(h.encode(max(h.Phase, 0)+1, h.play.Reached), h.lottery)
+		judged, err := h.foretell(ctx, task)
+		if err == nil && !h.mayGo(judged) {
+			judged, err = h.judge(ctx, task)
+		}
 		if err != nil || h.mayGo(judged) {
 			h.Budget = 2 * h.play.Events
 			return err
@@ -146,11 +151,6 @@ func (h *holding) review(ctx context.Context) error {
 	}
 	h.Until = h.play.Reached
 	return nil
-}
-
-// judgeSoFar decides the phases up to the present one as if nothing more were dropped.
-func (h *holding) judgeSoFar(ctx context.Context) ([]report.Phase, error) {
-	return h.judge(ctx, h.Job.provisionalTask(h.encode(max(h.Phase, 0)+1, h.play.Reached), h.lottery))
 }
 
 // snapshot returns how the lottery stands between two rounds.

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
-	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -38,15 +37,17 @@ type Rehearsal struct {
 	From   Checkpoint
 	Solved func(Checkpoint)
 	// SaveDue and InterimDue are often asked during the play whether it is time to call Solved or Interim.
-	// Either may be nil.
-	SaveDue, InterimDue func() bool
-	Interim             func(Interim)
+	// PollDue is asked whether to look for a no-go, which is cheap, and calls Interim only if one is likely.
+	// Any may be nil.
+	SaveDue, InterimDue, PollDue func() bool
+	Interim                      func(Interim)
 	// Progress is told of each stage as it begins, and of the share of it that this process has done. It may be nil.
 	Progress func(stage Stage, share float64)
 
 	stage Stage
-	// nextInterim is the first phase in which another would have news.
-	nextInterim int
+	told  told
+	// poll is nil until it is needed.
+	poll *poll
 }
 
 // Run returns the report and the shares of each phase from the first.
@@ -98,7 +99,7 @@ func (r *Rehearsal) solve(ctx context.Context) (_ *solution, err error) {
 	h.mayGo = func(phases []report.Phase) bool {
 		return !slices.ContainsFunc(phases, func(p report.Phase) bool { return p.Decision != report.Go })
 	}
-	r.nextInterim = load.Past
+	r.told = told{sealsFrom: r.FirstPhase + 1}
 	h.between = func(h *holding) error { return r.pause(ctx, s, h) }
 	s.held, err = h.run(ctx, s.held)
 	if err == nil {

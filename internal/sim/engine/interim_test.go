@@ -1,0 +1,62 @@
+package engine_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/report"
+)
+
+// polled rehearses a job with a poll after every round of its play, and counts the rounds by their kind.
+func polled(t *testing.T, job *engine.Job) (phases []report.Phase, interims []engine.Interim, rounds map[string]int) {
+	t.Helper()
+	rounds = map[string]int{}
+	rehearsal := engine.Rehearsal{Job: job, Threads: 2, PollDue: func() bool { return true }}
+	rehearsal.Interim = func(interim engine.Interim) { interims = append(interims, interim) }
+	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+		rounds[task.String()]++
+		return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 2})
+	}
+	phases, _, err := rehearsal.Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return phases, interims, rounds
+}
+
+func TestANoGoIsToldOnceAndAGoHasNoInterim(t *testing.T) {
+	const stuck = "\n  - {name: stuck, count: 20000, users: 3, software: powerdns, updates: manual, anchors: [K1]}"
+	for name, c := range map[string]struct {
+		storm
+		// most is that of the interims. Harm that grows slowly may raise a false alarm on its way.
+		most int
+	}{
+		"a go":                 {bearable, 0},
+		"a no-go in any case":  {storm{sites: bearable.sites, step: "sign: [K2]", groups: bearable.groups + stuck}, 1},
+		"a no-go for overload": {storm{sites: withCapacity(3), groups: bearable.groups}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			phases, interims, _ := polled(t, c.job())
+			if len(interims) > c.most || len(interims) == 0 && c.most > 0 {
+				t.Fatalf("there are %d interims. %s", len(interims), phases[1].Reason())
+			}
+			for k, interim := range interims {
+				i := slices.IndexFunc(interim.Phases, func(p report.Phase) bool { return p.Decision == report.NoGo })
+				if (i >= 0) != (k == len(interims)-1) || i >= 0 && phases[i].Decision != report.NoGo {
+					t.Errorf("interim %d has a no-go in phase %d. %s", k, i, phases[1].Reason())
+				}
+			}
+		})
+	}
+}
+
+func TestAClearGoOutrunsItsBudgetWithoutARound(t *testing.T) {
+	_, _, usual := polled(t, bearable.job())
+	phases, _, rounds := polled(t, must.Have(bearable.job().WithBudget(1)))
+	if p := phases[1]; p.Decision != report.Go || p.Played.Events < 2 || rounds["decisions"] != usual["decisions"] {
+		t.Errorf("it is %s with %+v after the rounds %v, and usually %v", p.Decision, p.Played, rounds, usual)
+	}
+}
