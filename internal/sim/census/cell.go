@@ -4,29 +4,56 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
 
-// A cell is one column's load in one phase.
+// A cell is one column's load in one phase, as far as that is in view.
 type cell struct {
 	agenda load.Agenda
-	// steps holds the changes of its floods that are yet to be read, and floods the sum of the others.
-	steps  []step
-	floods load.Traffic
-	grain  int64
-	gauge  *load.Gauge
+	view   View
+	// entered holds the changes of its floods, and steps those that are yet to be read. floods is the others' sum.
+	entered pile[step]
+	steps   []step
+	floods  load.Traffic
+	grain   int64
+	gauge   *load.Gauge
+	// slots holds a load for each that none of its seconds is above.
+	slots [][keyset.Transports]load.Rate
+	// overFrom is the first second in which a lane has more load than over.
+	over     [keyset.Transports]load.Rate
+	overFrom int64
 
-	// Unless everybody is counted, long series are set aside, and going is room for spreadRhythm.
-	sampled bool
-	long    map[rhythm][]series
-	going   []*series
+	// If it spreads, long series are set aside. That costs a margin, which the closest look cannot afford.
+	spreads bool
+	long    map[rhythm]*pile[series]
 	// steady holds each epoch's tries that are not on the agenda. No second has over hidden more of those.
 	steady []load.Traffic
 	hidden [keyset.Transports]load.Rate
 }
+
+// A slot is about 18 hours.
+const slotBits = 16
+
+func (c *cell) slotOf(second int64) int { return int(second>>slotBits - c.view.From>>slotBits) }
+
+func (c *cell) slotSpan(slot int) keyset.Span {
+	from := (c.view.From>>slotBits + int64(slot)) << slotBits
+	return keyset.Span{From: max(from, c.view.From), To: min(from+1<<slotBits, c.view.To)}
+}
+
+// A workspace is what it takes to read a cell.
+type workspace struct {
+	count  load.Count
+	phases []load.Rate
+	going  []*series
+	steps  []step
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 type step struct {
 	rate load.Rate
@@ -39,20 +66,25 @@ func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
 	s, site := t.Schedule, column%len(t.grains)
 	cells := make([]cell, 1+len(s.Phases))
 	t.cells[column] = cells
+	var ends []int64
 	for i := range cells {
-		cells[i].agenda.Reset(s.SpanOf(i-1), false)
-		cells[i].grain = t.grains[site]
-		cells[i].sampled, cells[i].long = !Everybody(t.Resolvers), map[rhythm][]series{}
+		c := &cells[i]
+		c.grain, ends = t.grains[site], append(ends, s.SpanOf(i-1).To)
+		c.spreads = !Everybody(t.Resolvers) && t.Closer < closest
+		if t.views[i].sites()>>site&1 == 1 {
+			c.view, c.long = t.views[i], map[rhythm]*pile[series]{}
+			c.agenda.Reset(c.view.Span, false)
+		}
 	}
 	first := 0
 	enter := func(tries *load.Tries, times int64) {
-		if int64(tries.First) < cells[first].agenda.From {
+		if first > 0 && int64(tries.First) < ends[first-1] {
 			first = 0
 		}
-		for first+1 < len(cells) && cells[first].agenda.To <= int64(tries.First) {
+		for first+1 < len(cells) && ends[first] <= int64(tries.First) {
 			first++
 		}
-		for i := first; i < len(cells) && (tries.Way == 0 || cells[i].agenda.From <= int64(tries.Last)); i++ {
+		for i := first; i < len(cells) && (tries.Way == 0 || i == first || ends[i-1] <= int64(tries.Last)); i++ {
 			cells[i].enter(tries, times)
 		}
 	}
@@ -62,43 +94,63 @@ func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
 		}
 	}
 	return parallel.Each(ctx, len(cells), func(i int) error {
-		c, count := &cells[i], t.counts.Get().(*load.Count)
-		defer t.counts.Put(count)
+		c := &cells[i]
 		c.gauge = load.NewGauge(t.gauged, site, int64(t.Resolvers), c.grain)
-		c.gauge.Ample = !t.Played
-		c.spread()
-		for transport := range keyset.Transports {
-			capacity := s.LeastCapacity(site, transport, c.agenda.Span)
-			c.gauge.Alarm[transport] = surelyWithin(capacity-c.hidden[transport].Whole(), c.grain)
+		c.gauge.Ample, c.overFrom = t.isAmple(), keyset.Never
+		if c.view.From >= c.view.To {
+			return nil
 		}
-		return c.read(ctx, count)
+		w, _ := workspaces.Get().(*workspace)
+		defer workspaces.Put(w)
+		c.spread(w)
+		t.setAlarms(c, site)
+		return c.read(ctx, w)
 	})
+}
+
+// setAlarms takes a first sample to be over a capacity only by the whole margin, since a closer look costs little.
+func (t *tally) setAlarms(c *cell, site int) {
+	for transport := range keyset.Transports {
+		c.gauge.Alarm[transport], c.over[transport] = load.Boundless, load.Boundless
+		capacity := t.Schedule.LeastCapacity(site, transport, c.view.Span)
+		if !c.view.has(site, transport) {
+			continue
+		}
+		c.gauge.Alarm[transport] = surelyWithin(capacity-c.hidden[transport].Whole(), c.grain)
+		c.over[transport] = load.RoomFor(capacity)
+		if t.Closer == 0 && capacity < anyLoad {
+			c.over[transport] = load.RoomFor(most(c.over[transport], c.grain))
+		}
+	}
 }
 
 func (c *cell) enter(t *load.Tries, times int64) {
 	switch rate := load.Rate(t.Weight) * load.Rate(times); {
 	case t.Way == 0:
 		c.grain = max(c.grain, times)
+	case int64(t.First) >= c.view.To || int64(t.Last) < c.view.From || c.long == nil:
 	case t.Period != load.Flowing:
 		if !c.setAside(t, times) {
 			c.agenda.Add(t, load.Rate(times))
 		}
 	default:
-		c.steps = append(c.steps, step{rate, t.First, t.Way}, step{-rate, t.Last + 1, t.Way})
+		c.entered.add(step{rate, t.First, t.Way})
+		if int64(t.Last)+1 < c.view.To {
+			c.entered.add(step{-rate, t.Last + 1, t.Way})
+		}
 	}
-}
-
-// shortFrom returns the first second of its span in which the site may lack capacity, or keyset.Never.
-func (c *cell) shortFrom(span keyset.Span) int64 {
-	if slices.Min(c.gauge.Alarm[:]) < 0 {
-		return span.From
-	}
-	return c.gauge.AlarmAt
 }
 
 // read gives the gauge all the seconds.
-func (c *cell) read(ctx context.Context, count *load.Count) error {
+func (c *cell) read(ctx context.Context, w *workspace) error {
+	w.steps = slices.Grow(w.steps[:0], c.entered.count)
+	for _, layer := range c.entered.layers {
+		w.steps = append(w.steps, layer...)
+	}
+	count := &w.count
+	c.steps, c.entered = w.steps, pile[step]{}
 	slices.SortFunc(c.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	c.slots = make([][keyset.Transports]load.Rate, c.slotOf(c.view.To-1)+1)
 	for tile := range count.Tiles(&c.agenda) {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -122,6 +174,10 @@ func (c *cell) readPage(count *load.Count, page keyset.Span) {
 	for page.From < page.To {
 		for ; len(c.steps) > 0 && int64(c.steps[0].at) <= page.From; c.steps = c.steps[1:] {
 			c.floods[c.steps[0].way-1] += c.steps[0].rate
+		}
+		slot := &c.slots[c.slotOf(page.From)]
+		for transport, flood := range c.floods.Lanes(load.All) {
+			slot[transport] = max(slot[transport], flood+busiest[transport])
 		}
 		room, until := c.gauge.Calm(page.From, &c.floods)
 		part := keyset.Span{From: page.From, To: min(until, page.To)}
@@ -162,12 +218,21 @@ func (c *cell) readSeconds(count *load.Count, span keyset.Span, unread *load.Tra
 			now, at = now+1, at+1
 		}
 		c.gauge.Pass(keyset.Span{From: from, To: now + 1}, &offered)
+		c.noteOver(from, offered)
 		unread.Add(load.Traffic{-udp, -tcp, -both})
 		room = c.room(now)
 		calm -= now + 1 - from
 	}
 	c.gauge.Sum(&load.Offered{Tries: load.Traffic{sumUDP, sumTCP, sumBoth}, Floods: c.constant(span.From)}, calm)
 	unread.Add(load.Traffic{-sumUDP, -sumTCP, -sumBoth})
+}
+
+func (c *cell) noteOver(now int64, o load.Offered) {
+	o.Tries.Add(o.Floods)
+	lanes := o.Tries.Lanes(load.All)
+	if lanes[keyset.UDP] > c.over[keyset.UDP] || lanes[keyset.TCP] > c.over[keyset.TCP] {
+		c.overFrom = min(c.overFrom, now)
+	}
 }
 
 // constant returns the load that a second has besides the tries on the agenda.

@@ -7,7 +7,6 @@ package census
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
@@ -17,16 +16,14 @@ import (
 
 // A Census is the load of a whole plan.
 type Census struct {
-	// Sites holds each phase's figures.
+	// Sites holds each phase's figures, unless the census has Views.
 	Sites [][]report.Site
 	// ShortFrom holds, for the past and then for each phase, the first second in which a site may lack capacity for the
-	// load that the records rest on, or keyset.Never. ShortOfMost says whether one may for the most that anybody could
-	// send.
-	ShortFrom   []int64
-	ShortOfMost []bool
-	// Close holds, likewise, a Sample.Closer for the sites that have by then been short only for want of a denser
-	// sample, before any really was.
-	Close []uint64
+	// load that the records rest on, or keyset.Never. MostFrom does for the most that anybody could send, and OverFrom
+	// for when the sample leaves little doubt of it.
+	ShortFrom, MostFrom, OverFrom []int64
+	// Doubts holds, likewise, what Sharpen has to look at.
+	Doubts []View
 	// Doubtful is set from the first phase by whose end the load could have been another.
 	Doubtful []bool
 	// Exact says of each phase whether nobody was left out.
@@ -54,11 +51,10 @@ type Sheets struct {
 // Tally adds them up.
 func Tally(ctx context.Context, sheets Sheets) (*Census, error) {
 	s := sheets.Schedule
-	t := tally{Sheets: sheets, gauged: s, grains: sheets.grains(s.Timeline)}
-	if !sheets.Played {
+	t := tally{Sheets: sheets, gauged: s, grains: sheets.grains(s.Timeline), views: sheets.views(s)}
+	if t.isAmple() {
 		t.gauged = load.NewAmpleSchedule(s.Timeline)
 	}
-	t.counts.New = func() any { return new(load.Count) }
 	columns := make([][][]byte, 2*len(s.Sites))
 	for _, data := range sheets.Shards {
 		if err := t.read(data, columns); err != nil {
@@ -84,36 +80,38 @@ type tally struct {
 	heading
 	gauged *load.Schedule
 	grains []int64
+	views  []View
 	// cells holds each column's, for the past and then for each phase.
-	cells  [][]cell
-	counts sync.Pool
-	// over is set once the sample itself has been over a capacity. closer is the latest of Census.Close.
-	over   bool
-	closer uint64
+	cells [][]cell
 }
+
+// isAmple reports whether every query is taken to be answered. Only the whole load of a play gives its drops.
+func (t *tally) isAmple() bool { return !t.Played || t.Views != nil }
 
 // add appends the next phase, and reports whether any of its load is in doubt.
 func (c *Census) add(t *tally, phase int) (doubtful bool) {
-	span, sites := t.Schedule.SpanOf(phase), make([]report.Site, len(t.grains))
-	shortFrom, shortOfMost := keyset.Never, false
-	var short uint64
+	view, sites := t.views[1+phase], make([]report.Site, len(t.grains))
+	short := shortage{shortFrom: keyset.Never, mostFrom: keyset.Never, overFrom: keyset.Never}
 	for i := range sites {
 		known, inDoubt := &t.cells[i][1+phase], &t.cells[len(sites)+i][1+phase]
-		if phase != load.Past {
+		if phase != load.Past && t.Views == nil {
 			sites[i] = known.gauge.Figures(phase)
 		}
-		if from := known.shortFrom(span); from < span.To {
-			shortFrom, short = min(shortFrom, from), short|sampledWith(t.Schedule.Timeline, i)
-		}
-		for transport := keyset.UDP; transport < keyset.Transports && span.From < span.To; transport++ {
-			peak, more := known.gauge.Peak(phase, transport), inDoubt.gauge.Peak(phase, transport)
-			if peak+more > 0 { // Those without a behaviour can harm nobody on a lane that nobody uses.
-				more += t.unknown
+		for transport := range keyset.Transports {
+			l := lane{known, inDoubt, i, transport, t.Schedule.LeastCapacity(i, transport, view.Span)}
+			if !view.has(i, transport) || t.firstUse(&l) == keyset.Never {
+				continue
 			}
-			needed, capacity := most(peak+more, known.grain), t.Schedule.LeastCapacity(i, transport, span)
-			needed += (known.hidden[transport] + inDoubt.hidden[transport]).Whole()
-			t.over, shortOfMost = t.over || peak.Whole() > capacity, shortOfMost || needed > capacity
-			doubtful = doubtful || more > 0
+			peak, more := known.gauge.Peak(phase, transport), inDoubt.gauge.Peak(phase, transport)
+			var unknown load.Rate
+			if peak+more > 0 { // Those without a behaviour can harm nobody on a lane that nobody uses.
+				unknown = t.unknown
+			}
+			needed := most(peak+more+unknown, known.grain) + l.hidden()
+			if needed > l.capacity {
+				short.add(t, &l, unknown)
+			}
+			doubtful = doubtful || more+unknown > 0
 			if figures := load.LaneOf(&sites[i], transport); needed > 0 {
 				figures.Needed, figures.NeededAt = needed+(needed+1)/2, figures.PeakAt
 			}
@@ -123,10 +121,6 @@ func (c *Census) add(t *tally, phase int) (doubtful bool) {
 		sampled := slices.ContainsFunc(t.cells, func(cells []cell) bool { return cells[1+phase].grain > 1 })
 		c.Sites, c.Exact = append(c.Sites, sites), append(c.Exact, !sampled)
 	}
-	if !t.over {
-		t.closer |= short
-	}
-	c.Close = append(c.Close, t.closer)
-	c.ShortFrom, c.ShortOfMost = append(c.ShortFrom, shortFrom), append(c.ShortOfMost, shortOfMost)
+	c.addShortage(t, &short)
 	return doubtful
 }

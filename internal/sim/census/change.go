@@ -104,10 +104,12 @@ func (c *Change) Apply(earlier [][]byte, count int) ([][]byte, error) {
 		}
 	}
 	// A heading does not say whether anybody else has what those who are replaced had.
-	if c.is.candidates < c.was.candidates && c.was.candidates == all.candidates || c.was.opaque && !c.is.opaque {
+	if c.is.candidates < c.was.candidates && c.was.candidates == all.candidates || c.was.opaque && !c.is.opaque ||
+		c.is.narrowing < c.was.narrowing && c.was.narrowing == all.narrowing {
 		return nil, ErrRecount
 	}
 	all.candidates, all.opaque = max(all.candidates, c.is.candidates), all.opaque || c.is.opaque
+	all.narrowing = max(all.narrowing, c.is.narrowing)
 	all.unknown += c.is.unknown - c.was.unknown
 	for column, gains := range left {
 		for e, more := range gains {

@@ -22,6 +22,8 @@ type heading struct {
 	candidates int
 	opaque     bool
 	unknown    load.Rate
+	// narrowing is the most that Taker.narrowing returns.
+	narrowing int
 }
 
 // A column is a list of entries, in varints:
@@ -51,8 +53,16 @@ func (s *sheet) reset(sites int) {
 	}
 }
 
-func (s *sheet) add(log []load.Tries, w weight, doubtful bool) {
-	for _, t := range log {
+// add notes the tries of a log that are in any of some views, or all if those are nil.
+func (s *sheet) add(log []load.Tries, views []View, w weight, doubtful bool) {
+	for i := range log {
+		t, shown := &log[i], views == nil
+		for k := 0; k < len(views) && !shown; k++ {
+			shown = views[k].shows(t)
+		}
+		if !shown {
+			continue
+		}
 		f, place := form{t.Period, t.Weight, w.tries, t.Way}, int(t.Site)
 		if t.Period == load.Flowing {
 			f.times = w.floods
@@ -92,11 +102,15 @@ func (c *column) add(f form, first, last int32) {
 }
 
 func (s *sheet) encode() []byte {
-	data := []byte{byte(s.candidates), 0}
+	size := 2 + 2*binary.MaxVarintLen64
+	for _, c := range s.columns {
+		size += binary.MaxVarintLen32 + len(c.data)
+	}
+	data := append(make([]byte, 0, size), byte(s.candidates), 0)
 	if s.opaque {
 		data[1] = 1
 	}
-	data = binary.AppendUvarint(data, uint64(s.unknown))
+	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(s.unknown)), uint64(s.narrowing))
 	for _, c := range s.columns {
 		data = append(binary.AppendUvarint(data, uint64(len(c.data))), c.data...)
 	}
@@ -111,6 +125,7 @@ func (h *heading) read(data []byte, columns [][][]byte) error {
 	h.candidates = max(h.candidates, int(in.Byte()))
 	h.opaque = in.Byte() == 1 || h.opaque
 	h.unknown += load.Rate(in.Uint())
+	h.narrowing = max(h.narrowing, in.UpTo(int64(in.Uint()), usualBuffer))
 	for i := range columns {
 		columns[i] = append(columns[i], in.Take(int64(in.Uint())))
 	}

@@ -2,6 +2,7 @@ package census
 
 import (
 	"math/big"
+	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
@@ -22,22 +23,29 @@ type rhythm struct {
 }
 
 type series struct {
-	load.Tries
-	times int64
-	phase int32
+	weight             load.Rate
+	first, last, phase int32
 }
 
-func (s *series) weight() load.Rate { return load.Rate(s.Weight) * load.Rate(s.times) }
+// tries returns those of a series, each with the least weight.
+func (r rhythm) tries(s *series) load.Tries {
+	return load.Tries{First: s.first, Last: s.last, Period: r.period, Weight: 1, Way: r.way}
+}
 
 // setAside keeps a long series for spread, and reports whether it is one.
 func (c *cell) setAside(t *load.Tries, times int64) bool {
 	const longestPeriod, fewestTries = 1 << 17, 4
 	length := min(t.Last, int32(c.agenda.To-1)) - t.First
-	if !c.sampled || t.Period == 0 || t.Period > longestPeriod || length < fewestTries*t.Period {
+	if !c.spreads || t.Period == 0 || t.Period > longestPeriod || length < fewestTries*t.Period {
 		return false
 	}
 	of := rhythm{t.Period, t.Way}
-	c.long[of] = append(c.long[of], series{*t, times, (t.First%t.Period + t.Period) % t.Period})
+	p := c.long[of]
+	if p == nil {
+		p = new(pile[series])
+		c.long[of] = p
+	}
+	p.add(series{load.Rate(t.Weight) * load.Rate(times), t.First, t.Last, (t.First%t.Period + t.Period) % t.Period})
 	return true
 }
 
@@ -46,13 +54,13 @@ func (c *cell) epochOf(second int64) int {
 }
 
 // spread enters the series that were set aside.
-func (c *cell) spread() {
+func (c *cell) spread(w *workspace) {
 	span := c.agenda.Span
 	c.steady = make([]load.Traffic, c.epochOf(span.To)+1)
 	for of, list := range c.long {
-		if sparsest*len(list) < int(of.period) {
-			for i := range list {
-				c.agenda.Add(&list[i].Tries, load.Rate(list[i].times))
+		if sparsest*list.count < int(of.period) {
+			for s := range list.all {
+				c.agenda.Add(new(of.tries(s)), s.weight)
 			}
 			delete(c.long, of)
 		}
@@ -62,7 +70,7 @@ func (c *cell) spread() {
 		part := keyset.Span{From: max(from, span.From), To: min(from+epochSeconds, span.To)}
 		var hidden load.Traffic
 		for of, list := range c.long {
-			mean, fullest := c.spreadRhythm(list, int64(of.period), part)
+			mean, fullest := c.spreadRhythm(w, of, list, part)
 			c.steady[epoch][of.way-1] += mean
 			hidden[of.way-1] += max(fullest-mean, 0)
 		}
@@ -74,31 +82,38 @@ func (c *cell) spread() {
 }
 
 // spreadRhythm returns the load of the series that it has not put on the agenda.
-func (c *cell) spreadRhythm(list []series, period int64, span keyset.Span) (mean, fullest load.Rate) {
+func (c *cell) spreadRhythm(
+	w *workspace, of rhythm, list *pile[series], span keyset.Span,
+) (mean, fullest load.Rate) {
 	const deviations = 5
-	phases, total := make([]load.Rate, period), load.Rate(0)
-	going := c.going[:0]
-	for i := range list {
-		if s := &list[i]; int64(s.First) < span.To && int64(s.Last) >= span.From {
-			phases[s.phase] += s.weight()
-			going, total = append(going, s), total+s.weight()
+	w.phases = append(w.phases, make([]load.Rate, max(int(of.period)-len(w.phases), 0))...)
+	phases, total := w.phases, load.Rate(0)
+	going := slices.Grow(w.going[:0], list.count)
+	for s := range list.all {
+		if int64(s.first) < span.To && int64(s.last) >= span.From {
+			phases[s.phase] += s.weight
+			going, total = append(going, s), total+s.weight
 		}
 	}
-	c.going = going
 	var crowded load.Rate
-	if usual := (total / load.Rate(period)).Whole(); sparsest*usual > c.grain {
+	if usual := (total / load.Rate(of.period)).Whole(); sparsest*usual > c.grain {
 		variance := big.NewInt(usual * c.grain)
 		crowded = load.Rate(usual+deviations*(variance.Sqrt(variance).Int64()+c.grain)) * load.PerSecond
 	}
 	for _, s := range going {
-		t := s.Tries
+		t := of.tries(s)
 		t.First, t.Last = int32(t.From(span.From)), min(t.Last, int32(span.To-1))
 		if phases[s.phase] > crowded {
-			c.agenda.Add(&t, load.Rate(s.times))
+			c.agenda.Add(&t, s.weight)
 		} else if t.First <= t.Last {
-			mean, fullest = mean+s.weight()*load.Rate((t.Last-t.First)/t.Period+1)/load.Rate(span.To-span.From),
+			mean, fullest = mean+s.weight*load.Rate((t.Last-t.First)/t.Period+1)/load.Rate(span.To-span.From),
 				max(fullest, phases[s.phase])
 		}
 	}
+	for _, s := range going {
+		phases[s.phase] = 0
+	}
+	clear(going)
+	w.going = going
 	return mean, fullest
 }

@@ -9,29 +9,37 @@ import (
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
 )
 
 // A Taker notes what the sample sends, in one shard after another. Use one for each goroutine.
 type Taker struct {
 	player *fastforward.Player
 	grains []int64
+	// views holds those of the look that are not empty. It logs from the second from, and stops at each of stops.
+	views []View
+	from  int64
+	stops []int64
 	// patience is how many entries a resolver logs before it may be left out, and most how many it may now.
 	patience, most int
 	log            load.Log
 	drawn          population.Resolver
 	sheet          sheet
+	// anything says, by a cache's index, whether it is opaque and has no candidates.
+	anything map[int]bool
 }
 
 // NewTaker returns one for a sample. The player must have no Account.
 func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 	const entriesInAll = 1 << 24
 	t := &Taker{
-		player: player, grains: sample.grains(player.Scene.Timeline),
+		player: player, grains: sample.grains(player.Scene.Timeline), anything: map[int]bool{},
 		patience: entriesInAll / min(max(sample.Resolvers, 1), largest),
 	}
 	if sample.Closer != 0 {
 		t.patience *= 2
 	}
+	t.planStops(sample.Views)
 	player.Eager, player.Rough = true, !Everybody(sample.Resolvers)
 	t.log.Grown = func(_ int, at int64) {
 		if t.isFull() {
@@ -39,6 +47,24 @@ func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 		}
 	}
 	return t
+}
+
+// planStops has each resolver stop at the end of each phase and view, so that no later one bears on how that is told.
+func (t *Taker) planStops(views []View) {
+	scene := t.player.Scene
+	t.views = slices.DeleteFunc(slices.Clone(views), func(v View) bool { return v == View{} })
+	span := keyset.Span{From: scene.Shares.FirstLottery(), To: scene.Until}
+	if len(t.views) > 0 {
+		span = keyset.Span{From: t.views[0].From, To: min(t.views[len(t.views)-1].To, scene.Until)}
+	}
+	for _, phase := range scene.Phases {
+		t.stops = append(t.stops, min(phase.To, span.To))
+	}
+	for _, v := range t.views {
+		t.stops = append(t.stops, min(v.To, span.To))
+	}
+	slices.Sort(t.stops)
+	t.from, t.stops = span.From, slices.Compact(t.stops)
 }
 
 // Take returns a shard's sheet, for Tally.
@@ -56,6 +82,11 @@ func (t *Taker) Take(shard *population.Shard) ([]byte, error) {
 	for i := range shard.Len() {
 		counted, behaviours := shard.DrawIf(i, &t.drawn, sampled), len(t.drawn.Behaviours)
 		t.sheet.candidates, t.sheet.opaque = max(t.sheet.candidates, behaviours), t.sheet.opaque || t.drawn.Opaque
+		narrowing, err := t.narrowing()
+		if err != nil {
+			return nil, err
+		}
+		t.sheet.narrowing = max(t.sheet.narrowing, narrowing)
 		if behaviours == 0 && lottery.Most {
 			t.sheet.unknown += resolver.MostOfUnknown(t.drawn.Users)
 		}
@@ -115,7 +146,7 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	if err := t.player.Start(t.drawn.Key, b, scene.Origin); err != nil {
 		return err
 	}
-	from := max(scene.Shares.FirstLottery()-t.player.Resolver().LongestFetch(), scene.Origin)
+	from, until := max(t.from-t.player.Resolver().LongestFetch(), scene.Origin), t.stops[len(t.stops)-1]
 	if err := t.player.Run(from); err != nil {
 		return err
 	}
@@ -126,10 +157,10 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 		if err := t.run(); err != nil {
 			return err
 		}
-		from = min(t.player.Next(), scene.Until)
+		from = min(t.player.Next(), until)
 		t.log.Close(from)
-		t.sheet.add(t.log.Tries, w, doubtful)
-		if from == scene.Until {
+		t.sheet.add(t.log.Tries, t.views, w, doubtful)
+		if from == until {
 			return nil
 		}
 		w = weight{2 * w.tries, 2 * w.floods, 2 * w.grain}
@@ -142,15 +173,13 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 
 func (t *Taker) isFull() bool { return len(t.log.Tries)+len(t.log.Draws) >= t.most }
 
-// run plays on until the log is full. It stops at the end of each phase, so that no later one bears on how that is
-// told.
+// run plays on until the log is full.
 func (t *Taker) run() error {
-	scene := t.player.Scene
-	for _, phase := range scene.Phases {
-		if t.player.Next() >= phase.To {
+	for _, stop := range t.stops {
+		if t.player.Next() >= stop {
 			continue
 		}
-		if err := t.player.Run(min(phase.To, scene.Until)); err != nil || t.isFull() {
+		if err := t.player.Run(stop); err != nil || t.isFull() {
 			return err
 		}
 	}

@@ -11,29 +11,32 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// count takes a census against some shares or, without any, against a root that drops nothing.
-func (r *Rehearsal) count(ctx context.Context, shares []Shares, closer uint64) (*census.Census, error) {
+// count takes a census against the shares of a lottery or, without any, against a root that drops nothing.
+func (r *Rehearsal) count(
+	ctx context.Context, shares []Shares, lottery load.Lottery, look census.Look,
+) (*census.Census, error) {
 	j := r.Job
-	result, err := r.round(ctx, &Task{kind: forLoad, shards: j.Shards(), shares: shares, closer: closer})
+	result, err := r.round(ctx, &Task{kind: forLoad, shards: j.Shards(), shares: shares, lottery: lottery, look: look})
 	if err != nil {
 		return nil, err
 	}
-	sheets := census.Sheets{Schedule: j.schedule, Played: shares != nil, Sample: j.sample(closer)}
+	sheets := census.Sheets{Schedule: j.schedule, Played: shares != nil, Sample: j.sample(look)}
 	for shard := range j.Shards() {
 		sheets.Shards = append(sheets.Shards, result.sheets[shard])
 	}
 	return census.Tally(ctx, sheets)
 }
 
-func (j *Job) sample(closer uint64) census.Sample {
-	return census.Sample{Resolvers: j.roster.Len(), Closer: closer}
+func (j *Job) sample(look census.Look) census.Sample {
+	return census.Sample{Resolvers: j.roster.Len(), Look: look}
 }
 
 // survey finds what the sites need, and when they may be short. A closer look costs less than a needless play.
 // With PlayAll no sample is trusted, and so any phase is played in which a site has a limit.
 func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 	j := r.Job
-	c, err := r.count(ctx, nil, 0)
+	count := func(look census.Look) (*census.Census, error) { return r.count(ctx, nil, load.Lottery{}, look) }
+	c, err := count(census.Look{})
 	switch {
 	case err != nil:
 	// The census's root has always answered, so it lacks the retries of those who were refused in the past.
@@ -44,28 +47,10 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 				c.ShortFrom[i] = from
 			}
 		}
-	case slices.Contains(c.Exact, false) && !census.Everybody(j.roster.Len()):
-		err = r.lookCloser(ctx, c)
+	default:
+		err = c.Sharpen(j.schedule.Timeline, count)
 	}
 	return c, err
-}
-
-// lookCloser lets each denser sample decide only from the phase that calls for it, so that none depends on a later one.
-func (r *Rehearsal) lookCloser(ctx context.Context, c *census.Census) error {
-	var looked uint64
-	for i, sites := range c.Close {
-		if sites == looked {
-			continue
-		}
-		closer, err := r.count(ctx, nil, sites)
-		if err != nil {
-			return err
-		}
-		copy(c.ShortFrom[i:], closer.ShortFrom[i:])
-		copy(c.ShortOfMost[i:], closer.ShortOfMost[i:])
-		looked = sites
-	}
-	return nil
 }
 
 // gauge gives the played phases their whole load. The play itself knows only the seconds with drops. In a population
@@ -73,7 +58,7 @@ func (r *Rehearsal) lookCloser(ctx context.Context, c *census.Census) error {
 func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
 	var whole *census.Census
 	if census.Everybody(r.Job.roster.Len()) && slices.ContainsFunc(s.Played, (*playedPhase).dropped) {
-		whole, err = r.count(ctx, s.Shares, 0)
+		whole, err = r.count(ctx, s.Shares, load.Lottery{}, census.Look{})
 	}
 	for phase := 0; phase < len(s.Played) && err == nil; phase++ {
 		played := s.Played[phase]

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
 
@@ -15,11 +16,23 @@ type solution struct {
 	held
 }
 
-// shortOfMost is the census's, and also takes in the first phase in which the play found drops that a sample hid.
-func (s *solution) shortOfMost() []bool {
-	short, first := slices.Clone(s.Census.ShortOfMost), slices.IndexFunc(s.Played, (*playedPhase).dropped)
-	if first >= 0 && !slices.Contains(short[:first+2], true) {
-		short[1+first] = true
+// mostFrom is the census's, and also takes in the first phase in which the play found drops that a sample hid.
+// None comes after the second from which the records were played.
+func (s *solution) mostFrom() []int64 {
+	from, first := slices.Clone(s.Census.MostFrom), slices.IndexFunc(s.Played, (*playedPhase).dropped)
+	hid := first >= 0 && slices.Min(from[:first+2]) == keyset.Never
+	for i := range from {
+		if from[i] != keyset.Never || hid && i == 1+first {
+			from[i] = min(from[i], s.Census.ShortFrom[i])
+		}
+	}
+	return from
+}
+
+// shortOfMost says which phases have such a second.
+func (s *solution) shortOfMost() (short []bool) {
+	for _, from := range s.mostFrom() {
+		short = append(short, from != keyset.Never)
 	}
 	return short
 }

@@ -8,7 +8,9 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/base/varint"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/judge"
+	"halvard.example/rollcall/internal/sim/load"
 )
 
 // Tasks and results are read only by processes of one Version, and never enter the journal.
@@ -29,7 +31,11 @@ func appendField[T string | []byte](data []byte, field T) []byte {
 // MarshalBinary encodes the task.
 func (t *Task) MarshalBinary() ([]byte, error) {
 	data := appendCounts(nil, t.shards, t.firstPhase, t.unfinished, int(t.kind))
-	data = appendCounts(data, t.lottery, int(t.closer), len(t.shares))
+	most := 0
+	if t.lottery.Most {
+		most = 1
+	}
+	data = appendCounts(t.look.Append(data), t.lottery.Number, t.lottery.Candidate, most, len(t.shares))
 	for _, shares := range t.shares {
 		data = appendField(data, shares)
 	}
@@ -40,8 +46,9 @@ func (t *Task) MarshalBinary() ([]byte, error) {
 func (t *Task) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: slices.Clone(data)}
 	*t = Task{shards: int(in.Uint()), firstPhase: int(in.Uint()), unfinished: int(in.Uint())}
-	t.kind, t.lottery = taskKind(in.UpTo(int64(in.Uint()), int(forLoad))), int(in.Uint())
-	t.closer = in.Uint()
+	t.kind = taskKind(in.UpTo(int64(in.Uint()), int(forLoad)))
+	t.look = census.ReadLook(&in)
+	t.lottery = load.Lottery{Number: int(in.Uint()), Candidate: int(in.Uint()), Most: in.Uint() == 1}
 	for range in.Count() {
 		t.shares = append(t.shares, in.Take(int64(in.Uint())))
 	}

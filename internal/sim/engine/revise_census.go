@@ -9,22 +9,22 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/census"
-	"halvard.example/rollcall/keyset"
 )
 
 // Upholds reports whether all that was solved for the earlier job holds for the later one. It does if no site was
 // anywhere near short, and those of the changed rows that a census counts send just what they did.
 func (r *Revision) Upholds(ctx context.Context, earlier Checkpoint) bool {
 	s := earlier.solved
-	if s == nil || slices.Max(s.Census.Close) != 0 || slices.Min(s.Census.ShortFrom) != keyset.Never ||
-		slices.Contains(s.Census.ShortOfMost, true) {
+	if s == nil || s.Census.IsNearlyShort() {
 		return false
 	}
 	return r.count(ctx) == nil && r.change.IsNothing()
 }
 
 // IsFirstCensus reports whether the task is the one with which every rehearsal begins.
-func (t *Task) IsFirstCensus() bool { return t.kind == forLoad && t.shares == nil && t.closer == 0 }
+func (t *Task) IsFirstCensus() bool {
+	return t.kind == forLoad && t.shares == nil && t.look.Views == nil
+}
 
 // Census returns a result for the later job's first census, given the earlier job's.
 func (r *Revision) Census(ctx context.Context, earlier *Result) (*Result, error) {

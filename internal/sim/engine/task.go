@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
@@ -26,10 +27,10 @@ type Task struct {
 	kind       taskKind
 	// unfinished is how many of the last phases have no final shares, so that their records must not be kept.
 	unfinished int
-	// lottery is the number of the one that the shares are of.
-	lottery int
-	// closer is as in census.Sample.
-	closer uint64
+	// lottery is the one that the shares are of. Only a census minds whose load it counts.
+	lottery load.Lottery
+	// look is that of a census.
+	look census.Look
 }
 
 type taskKind uint8
@@ -50,7 +51,7 @@ func (j *Job) NewTask(shares []Shares, firstPhase int) *Task {
 }
 
 func (j *Job) provisionalTask(shares []Shares, lottery load.Lottery) *Task {
-	return &Task{shards: j.Shards(), shares: shares, kind: forDecisions, lottery: lottery.Number}
+	return &Task{shards: j.Shards(), shares: shares, kind: forDecisions, lottery: load.Lottery{Number: lottery.Number}}
 }
 
 // Shards returns the positions for which the task must be computed.

@@ -36,7 +36,7 @@ func (j *Job) newThread(ctx context.Context, task *Task, scene *fastforward.Scen
 	t.player.Interrupted = func() error { return options.pause(ctx) }
 	t.result = Result{hashes: map[int][][32]byte{}, sheets: map[int][]byte{}}
 	if task.kind == forLoad {
-		t.taker = census.NewTaker(&t.player, j.sample(task.closer))
+		t.taker = census.NewTaker(&t.player, j.sample(task.look))
 		return t
 	}
 	for range j.frames[task.firstPhase:len(task.shares)] {

@@ -99,3 +99,11 @@ func (w *Wait) Draw(s *Shares, route *Route, rate Rate, lots Lots) (d Draw, inSe
 	lot := Rate(lots.Of(now)) * PerSecond / (rate * Rate(w.Due-w.last))
 	return s.Draw(site, way, now, Share(min(lot, Rate(All-1)))), true
 }
+
+// Settled reports whether the last drop before a second is so long ago that every Wait has ended.
+func (s *Shares) Settled(now int64) bool {
+	const afterwards = input.Day
+	overloaded := max(now-s.NextDropAnywhere(s.Origin), 0)
+	since := max(now-afterwards-2*overloaded/drawsPerAge, s.RegimeAt(now-afterwards).From)
+	return s.NextDropAnywhere(since) >= now
+}
