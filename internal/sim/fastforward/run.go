@@ -42,6 +42,9 @@ func (p *Player) RunOn(u *Runner, end int64, log *load.Log, from int64) {
 	u.TellFloods(&p.track, from)
 	p.run(u, false)
 	u.node = p.Scene.automaton.numberOf(p.node)
+	if u.Next() <= int64(u.Last) { // Only the track knows what it has told of that second.
+		u.Stop()
+	}
 }
 
 // race has a Runner take the resolver through as many events as it can, and reports whether there are any.

@@ -318,6 +318,9 @@ func (u *Runner) Next() int64 {
 	return int64(min(u.fetches[Refetch].due, u.fetches[Probe].due, u.restart, u.single, u.Until))
 }
 
+// Stop lets it have no further event.
+func (u *Runner) Stop() { u.Until = moment(u.Next()) }
+
 // Home returns the root site that it asks first.
 func (u *Runner) Home() uint8 { return u.route.Home }
 
