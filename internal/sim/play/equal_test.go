@@ -190,6 +190,15 @@ func TestAFloodRestsOnTheDrawsBeforeItBegan(t *testing.T) {
 	compare(t, stage, seed)
 }
 
+// A resolver that is brought just to a single restart has passed over those that repeat, and must take them up again.
+func TestRestartsGoOnAfterASingleOne(t *testing.T) {
+	const seed = 5201
+	p, people := storm.Any(seed).Load(t)
+	stage := stageOf(p, people, seed)
+	stage.Threads, stage.Room = 3, 1<<22
+	compare(t, stage, seed)
+}
+
 func compare(t *testing.T, stage troupe.Config, seed uint64) *play.Play {
 	t.Helper()
 	root := stage.Root

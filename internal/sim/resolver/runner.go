@@ -188,6 +188,9 @@ func (r *Resolver) packLife(u *Runner) int64 {
 	if times := r.behaviour.Restarts.Times[s.restart:]; len(times) == 0 || times[0] != at {
 		return at
 	}
+	if r.Timers.Restart.Next == keyset.Never && (r.restarts.MeanGap > 0 || len(r.restarts.Cycles) > 0) {
+		return at // Those that repeat have been passed over until then.
+	}
 	on, _, installs := r.Advance(&s, at)
 	if !on || len(installs) > 0 || r.due.unscheduled <= at || r.behaviour.State == population.ReadOnly {
 		return at
