@@ -36,8 +36,6 @@ These are processor seconds of single runs on a busy machine, so only large diff
 - **That a storm should be guessed apart from the overload that lasts beneath it.** `echoing-storm` at a tenth had 1.03 million flips with that, and 0.96 without: its hourly echoes flip the fleet either way. The commit "Look up even pages directly" has it, and the next takes it out.
 - **That huge pages would halve the cost.** They gained 8% on two inputs, and were left out.
 
-## What is left
+## What came next
 
-A try that meets an overloaded site costs about 2 µs in all: it is played once or twice with a log, told, filed, checked, and played again for the verdicts. A kernel without rules has taken 26 ns a step. Besides, everybody is logged and bounded from the first short second to the plan's end, which is about half of `halvard`'s play although only one site of five is short for most of it.
-
-Not tried: tickets only for draws near the share, where floods set it; telling no tries where they are under a 64th of the floods; letting the resolvers of a site with much room sleep behind their sample; and taking the records from the play, in place of another round.
+[Runners](runners.md) replaced the logs of single actors, the chapters of tickets and the slips.

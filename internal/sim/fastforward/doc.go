@@ -37,7 +37,9 @@
 //
 // # Overload
 //
-// Where a site drops queries, a proof holds only up to the first fetch whose lot is too high. A resolver with a Wire
-// plays each restart, and tells of the fetches that it skips as series. It can be saved between two seconds, and taken
-// up again against other shares (resume.go).
+// Where a site drops queries, a proof holds only up to the first fetch whose lot is too high. From there a [Runner]
+// follows the edges with nothing but the resolver's timers, for as long as overload is its only trouble (run.go).
+//
+// A resolver with a Wire plays each restart, and tells of the fetches that it skips as series. It can be saved between
+// two seconds, whole (resume.go) or as a Runner, and taken up again against other shares.
 package fastforward
