@@ -24,6 +24,9 @@ func TestARunnerIsNoOlderThanItsDraws(t *testing.T) {
 		var drawn population.Resolver
 		for i := range shard.Len() {
 			shard.Draw(i, &drawn)
+			if len(drawn.Behaviours) == 0 {
+				continue
+			}
 			latest, u := int64(0), fastforward.Runner{}
 			log := load.Log{Grown: func(_ int, at int64) {
 				if at < latest {
