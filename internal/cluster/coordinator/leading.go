@@ -135,6 +135,7 @@ func (c *Coordinator) changeMachine(event func()) {
 	if ctx == nil || ctx.Err() != nil {
 		return
 	}
+	c.dropSuperseded()
 	actions := c.machine.Actions()
 	for _, name := range actions.Abandon {
 		if led := c.leading[name]; c.machine.Needs(name, led.inputs) {

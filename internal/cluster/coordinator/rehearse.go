@@ -148,6 +148,7 @@ func (c *Coordinator) drive(
 	order := link.Order{
 		Inputs: run.Inputs, Priority: run.Priority, Blobs: c.blobs.small(ctx, run.Plan, run.Population),
 		Keep: run.KeepsRecords(), Operator: run.CreatedBy,
+		Claim: journal.Claim{Run: run.Name, Coordinator: c.config.Name, After: run.Epoch},
 	}
 	var spreading sync.WaitGroup
 	defer spreading.Wait() // A checkpoint must not follow the rehearsal's release.

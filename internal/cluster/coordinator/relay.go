@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -13,6 +14,8 @@ import (
 // mostRelayed is how many parts a relay passes on as they came. Merging
 // so few would hold the round up for longer than it spares the leader.
 const mostRelayed = 8
+
+var errSuperseded = fault.Unavailablef("another coordinator has taken the run over")
 
 // relayFor offers this coordinator's workers to a peer until ctx ends.
 func (c *Coordinator) relayFor(ctx context.Context, address string) {
@@ -45,13 +48,14 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 // relay shares a leader's range among this coordinator's workers. It merges their results
 // if they are many, so that the leader's work does not grow with the cluster.
 func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	began, sum := time.Now(), link.NewSum(ctx)
 	var parts []*link.Answer
 	merged := 0
 	answer, err := c.share(ctx, work{
 		order: assign.Order, shards: assign.Shards, local: true, progress: attempt.Progress().Report,
+		drop: func() { cancel(errSuperseded) },
 		part: func(part *link.Answer) {
 			parts = append(parts, part)
 			for ; len(parts) > mostRelayed && merged < len(parts); merged++ {
@@ -59,6 +63,9 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 			}
 		},
 	})
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	if err == nil && assign.Collect != nil {
 		answer = answer.Join(&link.Answer{Blocks: c.outcomes.disk.Read(*assign.Collect)})
 	}

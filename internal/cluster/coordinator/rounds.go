@@ -15,6 +15,8 @@ type work struct {
 	shards dispatch.Range
 	// local keeps it among this coordinator's own workers.
 	local bool
+	// drop, unless nil, ends it once whoever ordered it has lost the run.
+	drop func()
 	// progress, unless nil, hears now and then how many shards are done. It is called with the lock held.
 	progress func(shards int)
 	// part, unless nil, is given each part of the answer as it comes. It too is called with the lock held.
@@ -82,6 +84,15 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 			delete(c.rounds, id)
 		})
 		return nil, ctx.Err()
+	}
+}
+
+// dropSuperseded keeps a frozen leader's rounds from competing with its successor's. The lock is held.
+func (c *Coordinator) dropSuperseded() {
+	for _, round := range c.rounds {
+		if round.drop != nil && c.machine.Superseded(round.order.Claim) {
+			round.drop()
+		}
 	}
 }
 

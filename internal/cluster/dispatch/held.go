@@ -11,7 +11,8 @@ import (
 // and so has its answer at once, or as soon as it would have come anyway.
 
 // regroup is how many ticks the workers of a lost coordinator are given to find another.
-const regroup = 10
+// It outlasts a dial that fails or an election in the journal, and then a relay's heartbeat.
+const regroup = 24
 
 // Holdings lists, by task, the ranges that a member has computed or is computing.
 type Holdings map[string][]Range

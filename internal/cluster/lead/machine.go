@@ -119,6 +119,12 @@ func (m *Machine) Needs(run string, inputs journal.Inputs) bool {
 	return r != nil && m.wanted(r) && r.Inputs == inputs
 }
 
+// Superseded reports whether another coordinator has taken a run over since a claim.
+func (m *Machine) Superseded(claim journal.Claim) bool {
+	r := m.byName[claim.Run]
+	return r != nil && r.Epoch > claim.After && r.Coordinator != claim.Coordinator
+}
+
 // See takes an answer from the journal's Changes, empty or not.
 func (m *Machine) See(changes journal.Changes) {
 	if journal.Era(changes.Version) > journal.Era(m.version) {

@@ -232,6 +232,26 @@ func TestAnotherCoordinatorTakesOver(t *testing.T) {
 	}
 }
 
+func TestAClaimIsSupersededOnlyByAnothersLaterOne(t *testing.T) {
+	w := newWorld(t, 3)
+	w.takes = 300
+	w.register("run", false)
+	w.wait(5)
+	old := w.leader("run")
+	old.frozen = true
+	w.wait(dispatch.Silence + 4)
+	next := w.leader("run")
+	for claim, want := range map[journal.Claim]bool{
+		{Run: "run", Coordinator: old.name}: true, {Run: "run", Coordinator: old.name, After: 1}: true,
+		{Run: "run", Coordinator: old.name, After: 2}: false, {Run: "run", Coordinator: next.name, After: 1}: false,
+		{Coordinator: old.name}: false,
+	} {
+		if next.Superseded(claim) != want {
+			t.Errorf("for %+v, want %t", claim, want)
+		}
+	}
+}
+
 func TestACoordinatorThatWasCutOffListensBeforeItClaims(t *testing.T) {
 	const away = 40
 	for _, leaderIsWell := range []bool{true, false} {

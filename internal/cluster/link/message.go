@@ -95,6 +95,8 @@ type Order struct {
 	Priority dispatch.Priority
 	// Operator is whom the work is for.
 	Operator string
+	// Claim, unless it names no run, is the one under which the order is given.
+	Claim journal.Claim
 	// Keep asks for the verdict blocks to be stored.
 	Keep bool
 	// Blobs, which may be left out, are the plan and the manifest. They spare a worker two round trips.

@@ -98,7 +98,7 @@ func (w *Worker) awaitBetter(ctx context.Context, addresses []string, at int, di
 		}
 		return err == nil
 	}
-	for len(addresses) > 1 && parallel.Sleep(ctx, homesick) {
+	for len(addresses) > 1 && w.restUnlessStranded(ctx) {
 		if at != 0 && !w.engaged.Load() && answers(addresses[0]) && !w.engaged.Load() {
 			return 0
 		}
@@ -111,4 +111,14 @@ func (w *Worker) awaitBetter(ctx context.Context, addresses []string, at int, di
 	}
 	<-ctx.Done()
 	return 0
+}
+
+// restUnlessStranded waits until it is time to look for a better coordinator, and reports false if ctx ends first.
+func (w *Worker) restUnlessStranded(ctx context.Context) bool {
+	select {
+	case <-time.After(homesick):
+	case <-w.stranding:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }

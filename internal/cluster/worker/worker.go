@@ -73,7 +73,9 @@ type Worker struct {
 	engaged atomic.Bool
 	// stranded is what the last heartbeat said of the coordinator.
 	stranded atomic.Bool
-	shards   *prometheus.CounterVec
+	// stranding is signalled when that becomes true.
+	stranding chan struct{}
+	shards    *prometheus.CounterVec
 }
 
 // New opens the worker's folder.
@@ -92,6 +94,7 @@ func New(config Config) (*Worker, error) {
 		},
 		turns: config.Turns, resting: config.Resting,
 		log: log, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
+		stranding: make(chan struct{}, 1),
 	}
 	w.plays.byID = map[string]*play{}
 	w.computations.forget, w.computations.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
@@ -156,6 +159,8 @@ func (w *Worker) receive(m link.Message) {
 		w.computations.release(*m.Release)
 		w.plays.dismiss(func(_ string, p *play) bool { return p.inputs == *m.Release })
 	default:
-		w.stranded.Store(m.Stranded)
+		if was := w.stranded.Swap(m.Stranded); m.Stranded && !was && len(w.stranding) == 0 {
+			w.stranding <- struct{}{}
+		}
 	}
 }
