@@ -42,3 +42,19 @@ A restore from the survivor would have worked, but gives everybody new files and
 ## Measured
 
 In `TestNoWriteWaitsForAChange`, on 32 cores shared with other work, the longest of about 150 writes took 0.38 s and 0.57 s in two runs. A third took 2.7 s, because the test's relays refused the new authority until `cluster rotate` had ended. They now trust it at once.
+
+## Can the fault test fail?
+
+`TestTheFaultTestCatchesEachBug` builds the binary with one planted bug, and demands that the fault test fails for that reason. All 24 were caught, each in one run on two cores.
+
+| Test | Bugs |
+|---|---|
+| `TestApprovals` | One approval is enough. An approval counts that is one's own, of another reason, taken back, revoked, or from before an amendment or a new seal. An outdated seal is approved. A planner writes to a real rollover, or to a colleague's run. |
+| `TestTheRulesOfAChange` | A learner votes before it has started. The fifth votes behind a voter's back (point 9). A removal loses the quorum. The old authority, or an approval, outlasts a rotation. |
+| `TestRecovery` | Founders with empty disks begin again (point 10), or go on beside a survivor (point 11). The recovery takes the first survivor, leaves the missing steps out, uses the lost versions again, or forgets a revocation. An old disk, an old key or an approval outlasts it. |
+
+The old disk went uncaught at first. The test gave `--data` twice, and took the complaint about that for the refusal.
+
+Four bugs are caught only inside the process, by `TestEachBugIsCaught`: points 7 and 8, a cold start that waits for a removed replica, and a stranger's endorsement. The first three need single messages held back, which the rig's relays cannot pick out.
+
+The fault test also found two real bugs: [idle coordinators](bugs/coordinators-idled-after-a-recovery.md) and, on two cores, [a stranded client](bugs/quick-removals-stranded-a-client.md).
