@@ -113,12 +113,11 @@ func (c *confirmation) holdAnother(ctx context.Context, lottery load.Lottery) er
 
 // shortFrom returns from when a further lottery has to be played, in the past and in each phase.
 func (c *confirmation) shortFrom() []int64 {
-	var from []int64
-	for i, short := range c.solved.shortOfMost() {
-		span := c.Job.schedule.SpanOf(i - 1)
-		from = append(from, keyset.Never)
-		if short && c.calmUntil < span.To {
-			from[i] = max(span.From, c.calmUntil)
+	from := c.solved.mostFrom()
+	for i := range from {
+		from[i] = max(from[i], c.calmUntil)
+		if from[i] >= c.Job.schedule.SpanOf(i-1).To {
+			from[i] = keyset.Never
 		}
 	}
 	return from
