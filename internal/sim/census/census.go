@@ -61,6 +61,11 @@ func Tally(ctx context.Context, sheets Sheets) (*Census, error) {
 			return nil, err
 		}
 	}
+	if half := len(s.Sites); sheets.Played && sheets.Views != nil { // In a play, all that counts is load alike.
+		for i := range half {
+			columns[i], columns[half+i] = append(columns[i], columns[half+i]...), nil
+		}
+	}
 	t.cells = make([][]cell, len(columns))
 	if err := parallel.Each(ctx, len(columns), func(i int) error { return t.addUp(ctx, i, columns[i]) }); err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ func (t *Taker) mayBeAnything(cache int) (bool, error) {
 	return anything, nil
 }
 
-// idlesTCP reports whether nobody can use it in a span, provided that the span's Shares are Settled.
+// idlesTCP reports whether nobody can use it in a span, provided that no earlier drop lingers (Shares.MaySettle).
 func (h *heading) idlesTCP(s *load.Schedule, span keyset.Span) bool {
 	const longerThanAnyFetch = input.Day / 2
 	fits, largest := int32(usualBuffer-h.narrowing), int32(0)

@@ -86,7 +86,7 @@ func ReadLook(in *varint.Reader[[]byte]) Look {
 
 // Sharpen has denser samples decide where a site is short only for want of one. What a phase gets from them depends on
 // no later phase. The figures stay those of the first look, so that they depend on no capacity.
-func (c *Census) Sharpen(t *keyset.Timeline, count func(Look) (*Census, error)) error {
+func (c *Census) Sharpen(t *keyset.Timeline, affords func(Look) bool, count func(Look) (*Census, error)) error {
 	doubts := c.Doubts
 	for closer := 1; closer <= closest; closer++ {
 		left, next := slices.Clone(doubts), make([]View, len(doubts))
@@ -95,6 +95,9 @@ func (c *Census) Sharpen(t *keyset.Timeline, count func(Look) (*Census, error)) 
 				continue
 			}
 			look := Look{closer, takeAlike(t, left, left[first].sampledWith(t))}
+			if !affords(look) {
+				continue
+			}
 			found, err := count(look)
 			if err != nil {
 				return err

@@ -48,7 +48,7 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 			}
 		}
 	default:
-		err = c.Sharpen(j.schedule.Timeline, count)
+		err = c.Sharpen(j.schedule.Timeline, func(census.Look) bool { return true }, count)
 	}
 	return c, err
 }

@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/play"
+	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -44,15 +45,19 @@ type midway struct {
 	Phase  int
 	Budget int64
 	Play   *play.Saved
+	// Resting is set if the play has passed over a calm to the end of a phase. It looks for none before NextLook.
+	Resting  bool
+	NextLook int64
 }
 
 func (j *Job) unheld(phases int) held {
-	return held{Until: keyset.Never, Played: make([]*playedPhase, phases), Midway: &midway{load.Past, j.budget, nil}}
+	start := &midway{Phase: load.Past, Budget: j.budget}
+	return held{Until: keyset.Never, Played: make([]*playedPhase, phases), Midway: start}
 }
 
 // A holding plays a lottery through as many phases as shortFrom has after the past. Until a query is dropped, it
-// passes over the time in which no site is short. Each time that its budget runs out, it gets as much again if mayGo
-// says so of the phases so far, judged as if nothing more were dropped.
+// passes over the time in which no site is short by those, and later over calms (calm.go). Each time that its budget
+// runs out, it gets as much again if mayGo says so of the phases so far, judged as if nothing more were dropped.
 type holding struct {
 	*Rehearsal
 	lottery   load.Lottery
@@ -77,7 +82,7 @@ func (h *holding) run(ctx context.Context, from held) (held, error) {
 			return held{}, err
 		}
 		shares.Lottery = h.lottery
-		h.play = play.Resume(h.cast(), h.Play, shares)
+		h.play = play.Resume(h.newStage(), h.Play, shares)
 	}
 	for ; h.Phase < len(h.Played) && h.Until == keyset.Never; h.Phase++ {
 		if h.shortFrom[1+h.Phase] == keyset.Never && (h.play == nil || !h.play.Dropped()) {
@@ -90,35 +95,47 @@ func (h *holding) run(ctx context.Context, from held) (held, error) {
 	return h.held, nil
 }
 
-func (h *holding) cast() play.Stage {
-	j := h.Job
-	casting := Casting{h.lottery, j.root.Phases[len(h.Played)-1].To}
-	h.company = j.Alone(casting, h.Threads)
-	if h.Cast != nil {
-		h.company = h.Cast(casting)
-	}
-	return play.Stage{
-		Schedule: j.schedule, Resolvers: j.roster.Len(), Cast: h.company.Cast, Slack: h.company.Slack, Room: Room(),
-	}
+// newStage returns one whose troupes are cast whenever they are needed.
+func (h *holding) newStage() play.Stage {
+	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) { return h.cast().Cast(ctx, cue) }
+	slack := func() int { return h.cast().Slack() }
+	return play.Stage{Schedule: h.Job.schedule, Resolvers: h.Job.roster.Len(), Cast: cast, Slack: slack, Room: Room()}
 }
 
-func (h *holding) endPlay() {
+func (h *holding) cast() Company {
+	switch casting := (Casting{h.lottery, h.Job.root.Phases[len(h.Played)-1].To}); {
+	case h.company.Cast != nil:
+	case h.Cast != nil:
+		h.company = h.Cast(casting)
+	default:
+		h.company = h.Job.Alone(casting, h.Threads)
+	}
+	return h.company
+}
+
+func (h *holding) dismiss() {
 	if h.company.Dismiss != nil {
 		h.company.Dismiss()
 	}
-	h.play, h.company = nil, Company{}
+	h.company = Company{}
+}
+
+func (h *holding) endPlay() {
+	h.dismiss()
+	h.play = nil
 }
 
 func (h *holding) playPhase(ctx context.Context) error {
 	schedule := h.Job.schedule
 	span := schedule.SpanOf(h.Phase)
 	if h.play == nil {
-		h.play = play.New(h.cast(), h.lottery, h.shortFrom[1+h.Phase])
+		h.play = play.New(h.newStage(), h.lottery, h.shortFrom[1+h.Phase])
+		h.Resting, h.NextLook = false, h.play.Reached+1
 	}
 	from, to := slices.Min(h.shortFrom), schedule.Phases[len(h.Played)-1].To
-	p := h.play
-	for p.Reached < span.To && h.Until == keyset.Never {
-		err := p.Advance(ctx, span.To, h.Budget)
+	for h.play.Reached < span.To && h.Until == keyset.Never {
+		err := h.advance(ctx, span)
+		p := h.play
 		h.tell(float64(p.Reached-from) / float64(max(to-from, 1)))
 		if err == nil && p.Events > h.Budget && p.Reached < span.To {
 			err = h.review(ctx)
@@ -129,10 +146,17 @@ func (h *holding) playPhase(ctx context.Context) error {
 			return err
 		}
 	}
-	if h.Phase != load.Past && (p.Reached > span.From || h.Until == keyset.Never) {
+	if p := h.play; h.Phase != load.Past && (p.Reached > span.From || h.Until == keyset.Never) {
 		h.Played[h.Phase] = &playedPhase{p.Figures(h.Phase), p.Events, p.Dropped()}
 	}
 	return nil
+}
+
+func (h *holding) advance(ctx context.Context, phase keyset.Span) error {
+	if stop := h.nextLook(phase); stop > h.play.Reached {
+		return h.play.Advance(ctx, stop, h.Budget)
+	}
+	return h.passCalm(ctx, phase)
 }
 
 // review ends a play whose budget has run out, or gives it more.
@@ -157,7 +181,7 @@ func (h *holding) review(ctx context.Context) error {
 func (h *holding) snapshot() held {
 	return held{
 		Shares: h.encode(max(h.Phase, 0)+1, h.play.Reached), Until: h.Until, Played: slices.Clone(h.Played),
-		Midway: &midway{h.Phase, h.Budget, h.play.Save()},
+		Midway: &midway{h.Phase, h.Budget, h.play.Save(), h.Resting, h.NextLook},
 	}
 }
 

@@ -100,10 +100,10 @@ func (w *Wait) Draw(s *Shares, route *Route, rate Rate, lots Lots) (d Draw, inSe
 	return s.Draw(site, way, now, Share(min(lot, Rate(All-1)))), true
 }
 
-// Settled reports whether the last drop before a second is so long ago that every Wait has ended.
-func (s *Shares) Settled(now int64) bool {
+// MaySettle reports whether every Wait has ended by a second, unless there are drops from an earlier one on.
+func (s *Shares) MaySettle(at, knownUntil int64) bool {
 	const afterwards = input.Day
-	overloaded := max(now-s.NextDropAnywhere(s.Origin), 0)
-	since := max(now-afterwards-2*overloaded/drawsPerAge, s.RegimeAt(now-afterwards).From)
-	return s.NextDropAnywhere(since) >= now
+	overloaded := max(at-s.NextDropAnywhere(s.Origin), 0)
+	since := max(at-afterwards-2*overloaded/drawsPerAge, s.RegimeAt(at-afterwards).From)
+	return s.NextDropAnywhere(since) >= knownUntil
 }

@@ -43,3 +43,10 @@ func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
 	}
 	return p
 }
+
+// Skip returns the play at a later second, before which nothing more is dropped. Its cast begins afresh.
+func (p *Play) Skip(until int64) *Play {
+	saved := p.Save()
+	saved.Reached = until
+	return Resume(p.Stage, saved, p.Shares)
+}
