@@ -17,7 +17,7 @@ Processor seconds for `halvard` and `nightly`, from single runs on a busy machin
 ## What makes the small sample do
 
 - **All sites with a share have one grain,** and a site without any a finer one. Giving each site the same part of the sample failed: a small site gets the spill, retries and floods of a large one, and its margin was too fine for those. Thirty stale BINDs of 200,000 went unseen in one seed of six, and made a false `go`. Widening the margin only in outages left that. Loud floods are sampled more densely.
-- **A closer look** takes eight times as many of all who may ask a site that is short only by the margin. `needed` stays that of the first look, so that it depends on no capacity.
+- **A closer look** takes eight times as many of all who may ask a site that is short only by the margin. A third takes 24 times as many. `needed` stays that of the first look, so that it depends on no capacity.
 - **Russian roulette.** Each time that a resolver's log has doubled, it is left out or counts double. The margin grows to match. At first that made `halvard` short in every phase, because its loud resolvers have long logs. They now get more patience.
 - **Steady series are a rate.** With a TTL of an hour, the sample had 1.7 billion tries. The phases of each period are counted for twelve days at a time, and only crowded ones go by the second. The fullest of the others joins the margin. With lives passed over in bulk, `nightly` fell from 61 to 10.
 

@@ -22,7 +22,7 @@ Versions: model 4. The commands in a replica's log are format 4. Measured shares
 
 **A false `go` or `validates`**
 
-- A large run's `go` could rest on an estimate of the load. From the first phase in which a site has less than it `needed`, a `go` now stands only if [every query was played](../docs/concepts/overload.md#overload). `needed` was far too low in several kinds of storm. It also lacked the queries that a dnsmasq cache passes on and the overlap after a cut of the TTL, and a `go` could rest on one lucky lottery. A `no-go` that is too dear to play whole stands if the beginning of a play shows it.
+- A large run's `go` could rest on an estimate of the load. From the first phase in which a site has less than it `needed`, a `go` now stands only if [every query was played](../docs/concepts/overload.md). `needed` was far too low in several kinds of storm. It also lacked the queries that a dnsmasq cache passes on and the overlap after a cut of the TTL, and a `go` could rest on one lucky lottery. A `no-go` that is too dear to play whole stands if the beginning of a play shows it.
 - An amended run could keep a phase that a fresh run decides otherwise.
 - A step was a `go` although a fault hid it from every resolver. `check` missed a ZSK takeover just before the start, and a revocation that overtakes a slow site (`revoke-before-propagation`).
 - A stored state now outranks the image, and what is dated before the plan's start acts at its date. An observation no longer wakes probes that a clock has put off.
@@ -98,7 +98,7 @@ A run that d138f83 stopped by an alarm stays stopped, even if the alarm was fals
 | The time of `repair_after` runs on through a set that has expired for at most its TTL, so some resolvers are repaired sooner. | Nothing. |
 | A resolver with a slow clock can be `unknown` where it validated. | Correct its clock, or except `clock-error`. |
 | `load_unconfirmed` is on every phase in or after a shortage that playing has not borne out, and has [other kinds](../docs/reference/reports.md#load). | Accept the new kinds. The former ones occur only in stored reports. |
-| A `no-go` that rests on overload is `undecided` if it is too large to play and [not a clear one](../docs/concepts/overload.md#overload). It exits 3 as before. | Treat it as no `go`. |
+| A `no-go` that rests on overload is `undecided` if it is too large to play and [not a clear one](../docs/concepts/overload.md). It exits 3 as before. | Treat it as no `go`. |
 | `learned` with an accepted key is all that a resolver trusts. | List every trusted key in it. |
 | A BIND, or an Unbound with digests, that has always run must learn a key with `published_since`, even if its image has it. | Give `learned` where its state is known. |
 | `check` has the error `revoke-before-propagation`, and `ends-too-soon` counts faults. | Give the step or the end the finding's `earliest`. |
@@ -307,7 +307,7 @@ Versions: model 2. Cut-offs and the commands in a replica's log are format 2. Jo
 
 | Break | What to do |
 |---|---|
-| A seed gives other records: rules were corrected, restarts at random are drawn differently, and [overload follows a new rule](../docs/concepts/overload.md#overload). | Rehearse both sides of a comparison with this release, and renew noted digests. |
+| A seed gives other records: rules were corrected, restarts at random are drawn differently, and [overload follows a new rule](../docs/concepts/overload.md). | Rehearse both sides of a comparison with this release, and renew noted digests. |
 | Load figures are expected values. `fell_back_to_tcp` and `used_tcp` count resolvers that ran, with TCP, while a set larger than their buffer was signed. | Take TCP queries from a site's load. |
 | Some `go`s no longer are, and an error of `check` leaves its phase `undecided`. `check` finds more, and warns of fragments above 1,400 bytes. | Read the reason. Set `peak`, `for` or `except` if the harm is acceptable. |
 | `limit.at`, `users_failing` and `users_unknown`, and a sweep's `users_at_limit` and `users_allowed`, describe the deciding time. `curve` holds worst minutes. | Read `decision` instead of comparing them. |
