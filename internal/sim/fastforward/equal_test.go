@@ -60,6 +60,15 @@ func TestCoastingToTheFirstDateKeepsTheRecordBeforeIt(t *testing.T) {
 	}
 }
 
+// In the first a repair is due at the plan's start. In the second an observation follows a restart under overload.
+func TestSkippingPassesOverNoDate(t *testing.T) {
+	for _, seed := range []uint64{60002935, 60014274} {
+		if _, err := compare(t, caseOf(seed), seed); err != nil {
+			t.Errorf("case %d: %v", seed, err)
+		}
+	}
+}
+
 func TestCoastingThroughObservationsChangesNothing(t *testing.T) {
 	var looks atomic.Int64
 	parallel.For(int(*cases/2), func(n int) {

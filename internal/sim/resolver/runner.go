@@ -192,11 +192,12 @@ func (r *Resolver) packLife(u *Runner) int64 {
 		return at // Those that repeat have been passed over until then.
 	}
 	on, _, installs := r.Advance(&s, at)
-	if !on || len(installs) > 0 || r.due.unscheduled <= at || r.behaviour.State == population.ReadOnly {
+	other := min(r.due.unscheduled, r.looks.next)
+	if !on || len(installs) > 0 || other <= at || r.behaviour.State == population.ReadOnly {
 		return at
 	}
 	u.single = moment(at)
-	return min(s.next, r.due.unscheduled)
+	return min(s.next, other)
 }
 
 func (r *Resolver) packFetch(kind Event, f *running) bool {

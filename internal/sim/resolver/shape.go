@@ -48,6 +48,9 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 		frozen != nil && (frozen.Timed() || frozen.Dated()) {
 		return false
 	}
+	if r.due.unscheduled == 0 && r.due.undated != 0 { // A date at the plan's start would pass for one that is not set.
+		return false
+	}
 	*s = Shape{}
 	s.state = r.State
 	s.overdue = s.state.store.Undate(r.clock.elapsed(now))
