@@ -3,13 +3,13 @@ package engine
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
+	"sync"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
-	"halvard.example/rollcall/verdict"
 )
 
 // The records come from one lottery, with the load that is known. A go must also stand with the most that anybody
@@ -37,6 +37,8 @@ type confirmation struct {
 	stakes []stake
 	// No lottery drops a query before calmUntil, since that with the most load did not. Till then, lots change nothing.
 	calmUntil int64
+	// mostEvents is of the dearest lottery so far.
+	mostEvents int64
 }
 
 func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []report.Phase) (err error) {
@@ -46,13 +48,10 @@ func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []repo
 			if p.Played == nil {
 				p.Played = &report.Played{Lotteries: 1}
 			}
-			if r.Job.stopsEarly && report.Decisive(phases[:i+1]).Decision != report.Go {
-				p.Decision, p.Played.Unfinished = report.Undecided, true
-				continue
-			}
 			c.trials = append(c.trials, &trial{phase: i, report: p})
 		}
 	}
+	c.dropNeedless()
 	if len(c.trials) == 0 {
 		return nil
 	}
@@ -61,12 +60,8 @@ func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []repo
 	if err == nil {
 		err = c.want(ctx, phases, &solved.held, load.Lottery{})
 	}
-	for number := 1; err == nil; number++ {
-		c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool { return !t.open() })
-		if len(c.trials) == 0 {
-			break
-		}
-		err = c.holdAnother(ctx, c.lottery(number))
+	for err == nil && len(c.trials) > 0 {
+		err = c.holdMore(ctx)
 	}
 	return err
 }
@@ -80,35 +75,82 @@ func (c *confirmation) lottery(number int) load.Lottery {
 	return load.Lottery{Number: number, Most: kind == 1, Candidate: max(kind-1, 0)}
 }
 
-func (c *confirmation) holdAnother(ctx context.Context, lottery load.Lottery) error {
-	phases := c.trials[len(c.trials)-1].phase + 1
-	holding := holding{Rehearsal: c.Rehearsal, lottery: lottery, shortFrom: c.shortFrom()[:1+phases]}
-	holding.mayGo = func(judged []report.Phase) bool {
-		for i := range judged {
-			if c.phases[i].Decision != report.Go || judged[i].Limit.Margin < 0 {
-				return false
-			}
+// holdMore plays the next lotteries, and takes them in order. So it does not matter how many were played at once.
+func (c *confirmation) holdMore(ctx context.Context) error {
+	last := c.trials[len(c.trials)-1]
+	first := last.report.Played.Lotteries
+	batch, err := c.playAtOnce(ctx, first, c.atOnce(last), last.phase+1)
+	if err == nil && c.goesFirst(last) {
+		c.calmUntil, err = c.firstDrop(ctx, &batch[0], c.lottery(first))
+	}
+	for i := 0; i < len(batch) && err == nil; i++ {
+		trials := slices.Clone(c.trials)
+		err = c.weigh(ctx, &batch[i], c.lottery(first+i))
+		if slices.ContainsFunc(trials, func(t *trial) bool { return t.report.Decision != report.Go }) {
+			break // The others might have ended sooner.
 		}
-		return true
 	}
-	h, err := holding.run(ctx, c.Job.unheld(phases))
-	if err == nil && lottery.Most {
-		c.calmUntil, err = c.firstDrop(ctx, &h, lottery)
+	return err
+}
+
+// goesFirst reports whether the next lottery is the first with more load than the records'.
+func (c *confirmation) goesFirst(last *trial) bool {
+	return last.report.Played.Lotteries == 1 && c.solved.Census.Doubtful[last.phase]
+}
+
+// atOnce returns how many to play side by side. The play of a small population has work for hardly two threads.
+func (c *confirmation) atOnce(last *trial) int {
+	const small = 1 << 15
+	if c.Job.roster.Len() > small || c.goesFirst(last) {
+		return 1
 	}
-	if err != nil {
+	return max(min(last.wanted-last.report.Played.Lotteries, c.Threads, c.affordable(c.mostEvents)), 1)
+}
+
+// playAtOnce plays some lotteries, from a number on, through the first phases.
+func (c *confirmation) playAtOnce(ctx context.Context, first, count, phases int) ([]held, error) {
+	shared := *c.Rehearsal
+	if count > 1 {
+		var turn sync.Mutex
+		shared.Cast, shared.Progress = nil, nil
+		shared.Threads /= count
+		shared.Round = func(ctx context.Context, task *Task) (*Result, error) {
+			turn.Lock()
+			defer turn.Unlock()
+			return c.Round(ctx, task)
+		}
+	}
+	batch := make([]held, count)
+	return batch, parallel.Limited(ctx, count, count, func(ctx context.Context, i int) (err error) {
+		h := holding{Rehearsal: new(shared), lottery: c.lottery(first + i), mayGo: c.mayGo}
+		h.shortFrom = c.shortFrom()[:1+phases]
+		batch[i], err = h.run(ctx, c.Job.unheld(phases))
 		return err
+	})
+}
+
+func (c *confirmation) mayGo(judged []report.Phase) bool {
+	for i := range judged {
+		if c.phases[i].Decision != report.Go || judged[i].Limit.Margin < 0 {
+			return false
+		}
 	}
+	return true
+}
+
+// weigh has a lottery judged, and holds each trial to it.
+func (c *confirmation) weigh(ctx context.Context, h *held, lottery load.Lottery) (err error) {
 	judged := c.phases
-	if slices.ContainsFunc(slices.Concat(h.Played, c.solved.Played[:phases]), (*playedPhase).dropped) {
+	if slices.ContainsFunc(slices.Concat(h.Played, c.solved.Played[:len(h.Played)]), (*playedPhase).dropped) {
 		judged, err = c.judge(ctx, c.Job.provisionalTask(h.Shares, lottery))
 	}
 	if err != nil {
 		return err
 	}
 	for _, t := range c.trials {
-		c.take(t, &judged[t.phase], &h)
+		c.take(t, &judged[t.phase], h)
 	}
-	return c.want(ctx, judged, &h, lottery)
+	return c.want(ctx, judged, h, lottery)
 }
 
 // shortFrom returns from when a further lottery has to be played, in the past and in each phase.
@@ -134,6 +176,13 @@ func (c *confirmation) firstDrop(ctx context.Context, h *held, lottery load.Lott
 
 func (p *playedPhase) dropped() bool { return p != nil && p.Dropped }
 
+func (p *playedPhase) events() int64 {
+	if p == nil {
+		return 0
+	}
+	return p.Events
+}
+
 func (c *confirmation) take(t *trial, judged *report.Phase, h *held) {
 	p := t.report
 	p.Played.Lotteries++
@@ -149,64 +198,12 @@ func (c *confirmation) take(t *trial, judged *report.Phase, h *held) {
 	}
 }
 
-// want raises what each trial wants to what one of its lotteries calls for.
-func (c *confirmation) want(ctx context.Context, judged []report.Phase, h *held, lottery load.Lottery) (err error) {
-	var swings []swing
-	replayed := c.stakes[:slices.IndexFunc(c.stakes, func(s stake) bool { return s.users == c.leastStake() })]
-	for _, t := range c.trials {
-		after := func(s swing) int { return c.lotteriesAfter(t, &judged[t.phase], h.Played[t.phase], s) }
-		t.wanted = max(t.wanted, after(swing{}))
-		if t.report.Decision != report.Go || t.wanted >= after(swing{math.MaxInt64, math.MaxInt64}) {
-			continue
+// dropNeedless gives up the trials after a phase that is no go, if it matters only whether the run is one.
+func (c *confirmation) dropNeedless() {
+	c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool {
+		if c.Job.stopsEarly && report.Decisive(c.phases[:t.phase+1]).Decision != report.Go {
+			t.report.Decision, t.report.Played.Unfinished = report.Undecided, true
 		}
-		if swings == nil {
-			swings, err = c.Job.swings(ctx, h.Shares, lottery, replayed)
-		}
-		if err != nil {
-			return err
-		}
-		t.wanted = max(t.wanted, after(swings[t.phase]))
-	}
-	return nil
-}
-
-// leastStake returns the largest of those who are not replayed.
-func (c *confirmation) leastStake() int64 { return c.stakes[len(c.stakes)-1].users }
-
-// lotteriesAfter returns how many a go must stand in, given one. If that dropped queries, it says little where the
-// margin is no more than the luck of a handful of resolvers, or a few times the harm of overload.
-// Cheap ones are held more often, and few are for the sake of large resolvers whose luck does not swing.
-func (c *confirmation) lotteriesAfter(t *trial, judged *report.Phase, played *playedPhase, s swing) int {
-	const handful, fewTimes, eventsPerResolver, eventsInAll = 6, 4, 40, 100_000_000
-	cost := eventsPerResolver * int64(c.Job.roster.Len())
-	if played != nil {
-		cost += played.Events
-	}
-	affordable, loads := int(eventsInAll/max(cost, 1)), 1
-	if c.solved.Census.Doubtful[t.phase] {
-		loads = 2
-	}
-	if !played.dropped() {
-		return loads
-	}
-	if loads > 1 && affordable >= c.loads() {
-		loads = c.loads()
-	}
-	margin := min(judged.Limit.Margin, t.report.Limit.Margin)
-	wanted := loads
-	if harm := max(unlucky(judged), unlucky(t.report), t.report.Limit.Margin-margin); harm > margin/fewTimes {
-		wanted = max(wanted, min(max(affordable, 2), 8))
-	}
-	if c.stakes[0].users <= margin/handful {
-		return wanted
-	}
-	if c.leastStake() > margin/handful || s.threatens(judged.Limit) || s.threatens(t.report.Limit) {
-		return max(wanted, min(max(affordable, 4), 16))
-	}
-	return max(wanted, min(affordable/4, 16)) // Other luck could still give other shares.
-}
-
-// unlucky returns the users whose failure in a phase a lottery may be behind.
-func unlucky(p *report.Phase) int64 {
-	return p.UsersByCause[verdict.Overload.String()] + p.UsersByCause[verdict.UpstreamFailing.String()]
+		return t.report.Decision != report.Go
+	})
 }

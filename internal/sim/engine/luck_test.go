@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
 )
 
@@ -32,5 +35,27 @@ func TestALargeStakeCallsForLotteriesOnlyIfLuckCouldFailIt(t *testing.T) {
 				t.Errorf("it is %s with %+v. %s", p.Decision, p.Played, p.Reason())
 			}
 		})
+	}
+}
+
+// As the capacity falls, it is first a go in all its lotteries, and then in only some.
+func TestLotteriesSideBySideDecideAsOneAfterAnother(t *testing.T) {
+	seen := map[report.Decision]bool{}
+	for capacity := int64(300); capacity > 200 && len(seen) < 2; capacity -= 10 {
+		s := bearable
+		s.sites = withCapacity(capacity)
+		s.groups += `
+  - {name: large, count: 3, users: 50000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}]}`
+		alone, _, err := s.job().Run(t.Context(), engine.Options{Threads: 1})
+		together, _, otherErr := s.job().Run(t.Context(), engine.Options{Threads: 8})
+		if diff := cmp.Diff(alone, together); diff != "" || err != nil || otherErr != nil {
+			t.Fatalf("at %d: %v, %v (-alone +together):\n%s", capacity, err, otherErr, diff)
+		}
+		if alone[1].Played.Lotteries > 2 {
+			seen[alone[1].Decision] = true
+		}
+	}
+	if len(seen) < 2 {
+		t.Errorf("further lotteries gave only %v", seen)
 	}
 }

@@ -1,0 +1,78 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// want raises what each trial wants to what one of its lotteries calls for, and drops those that are settled.
+func (c *confirmation) want(ctx context.Context, judged []report.Phase, h *held, lottery load.Lottery) (err error) {
+	var swings []swing
+	replayed := c.stakes[:slices.IndexFunc(c.stakes, func(s stake) bool { return s.users == c.leastStake() })]
+	for _, t := range c.trials {
+		c.mostEvents = max(c.mostEvents, h.Played[t.phase].events())
+		after := func(s swing) int { return c.lotteriesAfter(t, &judged[t.phase], h.Played[t.phase], s) }
+		t.wanted = max(t.wanted, after(swing{}))
+		if t.report.Decision != report.Go || t.wanted >= after(swing{math.MaxInt64, math.MaxInt64}) {
+			continue
+		}
+		if swings == nil {
+			swings, err = c.Job.swings(ctx, h.Shares, lottery, replayed)
+		}
+		if err != nil {
+			return err
+		}
+		t.wanted = max(t.wanted, after(swings[t.phase]))
+	}
+	c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool { return !t.open() })
+	c.dropNeedless()
+	return nil
+}
+
+// leastStake returns the largest of those who are not replayed.
+func (c *confirmation) leastStake() int64 { return c.stakes[len(c.stakes)-1].users }
+
+// lotteriesAfter returns how many a go must stand in, given one. If that dropped queries, it says little where the
+// margin is no more than the luck of a handful of resolvers, or a few times the harm of overload.
+// Cheap ones are held more often, and few are for the sake of large resolvers whose luck does not swing.
+func (c *confirmation) lotteriesAfter(t *trial, judged *report.Phase, played *playedPhase, s swing) int {
+	const handful, fewTimes = 6, 4
+	affordable, loads := c.affordable(played.events()), 1
+	if c.solved.Census.Doubtful[t.phase] {
+		loads = 2
+	}
+	if !played.dropped() {
+		return loads
+	}
+	if loads > 1 && affordable >= c.loads() {
+		loads = c.loads()
+	}
+	margin := min(judged.Limit.Margin, t.report.Limit.Margin)
+	wanted := loads
+	if harm := max(unlucky(judged), unlucky(t.report), t.report.Limit.Margin-margin); harm > margin/fewTimes {
+		wanted = max(wanted, min(max(affordable, 2), 8))
+	}
+	if c.stakes[0].users <= margin/handful {
+		return wanted
+	}
+	if c.leastStake() > margin/handful || s.threatens(judged.Limit) || s.threatens(t.report.Limit) {
+		return max(wanted, min(max(affordable, 4), 16))
+	}
+	return max(wanted, min(affordable/4, 16)) // Other luck could still give other shares.
+}
+
+// affordable returns how many lotteries of so many events are cheap.
+func (c *confirmation) affordable(events int64) int {
+	const eventsPerResolver, eventsInAll = 40, 100_000_000
+	return int(eventsInAll / max(eventsPerResolver*int64(c.Job.roster.Len())+events, 1))
+}
+
+// unlucky returns the users whose failure in a phase a lottery may be behind.
+func unlucky(p *report.Phase) int64 {
+	return p.UsersByCause[verdict.Overload.String()] + p.UsersByCause[verdict.UpstreamFailing.String()]
+}
