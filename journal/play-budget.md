@@ -15,3 +15,5 @@
 The last is also right for the gate, which asks only about the current phase and those ahead. After a past `no-go`, a budget would leave those `undecided` although they might be a `go`.
 
 **How long the rest would take** is the events so far, scaled by the simulated time that is left. Either time counts as a day at least, or a budget that ran out in a storm's first minutes would foretell years. It is worked out when the report is read, and is in no seal.
+
+**Two budgets.** `recurring` has 766 million events, or 383 for each resolver, so the first budget of 100 cut it short. One budget of 450 would make every deep `no-go` wait four times as long for records that its reader will hardly use, since the plan has to change. So only a plan without limits gets 450. `recurring` is one, and has nothing to give but its records.

@@ -43,6 +43,7 @@ These are single runs of the play alone, in core-seconds, on 12 to 16 threads of
 - **That wide windows save rounds for free.** With 97 days, `halvard` told 102 million tries where 19 million were contested, and held 5 GB. Twelve days at most are better.
 - **That a bound may only grow.** After a storm, everybody who was played again counted twice, and twelve days were watched for nothing.
 - **That flips are a measure of waste.** One ship's flip cost 300 entries, and the frontier moved a hundredth of the window in a round.
+- **That spelling out each second of a storm's page would spare waits for memory.** `recurring` without its ships, at a twentieth, took 69 core-seconds with that and 66 without.
 - **That huge pages would help.** Their first touch cost as much or more.
 
 ## Faults that the plain scheduler and a second run found

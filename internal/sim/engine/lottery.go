@@ -16,10 +16,14 @@ import (
 // PlayAll is the budget of a job that counts everybody, and plays every query to the plan's end.
 const PlayAll = math.MaxInt64
 
-// usualBudget is in the units of play.Progress.Events.
-func usualBudget(resolvers int) int64 {
-	const always, each = 20_000_000, 100
-	return always + each*int64(resolvers)
+// usualBudget is in the units of play.Progress.Events. Where it ends a plan with limits, the decision is known.
+// A plan without any has nothing to give but its records, so it gets enough for months of daily storms.
+func usualBudget(resolvers int, limited bool) int64 {
+	const always, each, eachWithoutLimits = 20_000_000, 100, 450
+	if limited {
+		return always + each*int64(resolvers)
+	}
+	return always + eachWithoutLimits*int64(resolvers)
 }
 
 // held is how a lottery went. Its lists are indexed by phase.
