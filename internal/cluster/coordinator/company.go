@@ -23,7 +23,7 @@ const (
 	mostFailedCues = 3
 	// Playing one resolver again takes about perPlay, and casting it perCasting and bytesPerActor.
 	perPlay, perCasting = 10 * time.Microsecond, 40 * time.Microsecond
-	bytesPerActor       = 1 << 10
+	bytesPerActor       = 2 << 10
 )
 
 // A company is the troupes of one play on the workers. Each has a seat, which is a range of positions.

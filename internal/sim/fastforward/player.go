@@ -61,7 +61,7 @@ type Player struct {
 	passages passages
 	// notice is the next second in which any of them changes its service.
 	notice int64
-	// rehearsed counts the events that the stand-in has played since Interrupted was last called.
+	// rehearsed counts the events of the stand-in, and an eighth of those of Runners, since the last Interrupted.
 	rehearsed int
 	// end is the second before which it plays. If final is set, the resolver will never go on from there.
 	end   int64

@@ -1,6 +1,8 @@
 package fastforward
 
 import (
+	"math"
+
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
@@ -40,7 +42,7 @@ func (p *Player) RunOn(u *Runner, end int64, log *load.Log, from int64) {
 	p.r.Upstreams, p.class = nil, p.node.class
 	p.track.Lay(p.Scene.World, p.Scene.Shares, log, &p.class.Class, &u.Runner)
 	u.TellFloods(&p.track, from)
-	p.run(u, false)
+	p.run(u, false, math.MaxInt64)
 	u.node = p.Scene.automaton.numberOf(p.node)
 	if u.Next() <= int64(u.Last) { // Only the track knows what it has told of that second.
 		u.Stop()
@@ -57,7 +59,8 @@ func (p *Player) race(now int64) bool {
 	p.track.Lay(r.World, r.Shares, log, &p.class.Class, &u.Runner)
 	p.track.Adopt(r, &u.Runner, now)
 	before := p.Strides
-	p.run(u, log == nil)
+	p.run(u, log == nil, before+stepsPerInterruption)
+	p.rehearsed += int(p.Strides-before) / 8
 	p.racedTo = u.Next()
 	if p.Strides == before {
 		return false
@@ -68,10 +71,11 @@ func (p *Player) race(now int64) bool {
 	return true
 }
 
-// run stops at the first event that the Runner cannot have. If it may coast, it also stops where that is quicker.
-func (p *Player) run(u *Runner, mayCoast bool) {
+// run stops at the first event that the Runner cannot have, or once Strides has come to some most.
+// If it may coast, it also stops where that is quicker.
+func (p *Player) run(u *Runner, mayCoast bool, most int64) {
 	t := &p.track
-	for now := u.Next(); now < p.end && now < int64(u.Until); now = u.Next() {
+	for now := u.Next(); now < p.end && now < int64(u.Until) && p.Strides < most; now = u.Next() {
 		p.now = now
 		var beside load.Way
 		if u.MeetsRefetch(t, now) {

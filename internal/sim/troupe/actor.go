@@ -84,7 +84,7 @@ func (p *part) nearest() int32 {
 const bytesPerActor = int64(unsafe.Sizeof(actor{}) + unsafe.Sizeof(runners{}))
 
 func newPart(t *Troupe, actors, peers int) *part {
-	const bytesPerReach = 12
+	const bytesPerReach = int64(unsafe.Sizeof(line{}))
 	const bytesPerCheckpoint = int64(unsafe.Sizeof(fastforward.Checkpoint{}) + 2*unsafe.Sizeof(population.Behaviour{}))
 	half := t.Room / 2
 	longAgo := func(count int) []int32 { return slices.Repeat([]int32{math.MinInt32}, count) }

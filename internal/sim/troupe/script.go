@@ -1,6 +1,7 @@
 package troupe
 
 import (
+	"math"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/memory"
@@ -47,6 +48,47 @@ type script struct {
 	chapters    []chapter
 	opened      int64
 	spareQuires []*quire
+}
+
+// replaceLog gives an actor the part's, which ends at a horizon.
+func (p *part) replaceLog(place int32, horizon int64) {
+	a := &p.actors[place]
+	for i := range a.told {
+		p.tell(place, &a.told[i], p.watched[a.told[i].Site], -1)
+	}
+	p.versions[place]++
+	a.told = a.told[:0]
+	p.extendLog(place, horizon)
+}
+
+// extendLog adds the part's to an actor's. If a runner will go on from the horizon, the tries stay that have been told
+// ahead of that.
+func (p *part) extendLog(place int32, horizon int64) {
+	switch early := horizon &^ (ChapterSeconds - 1); {
+	case horizon >= p.Until:
+		p.horizons[place] = math.MaxInt32
+	case early > p.cue.Horizon+ChapterSeconds: // Its next lines then come in time to be counted.
+		p.horizons[place] = int32(early)
+	default:
+		p.horizons[place] = int32(horizon)
+	}
+	if p.runners[place].head.Stands() {
+		horizon = p.Until
+	}
+	for _, t := range p.log.Tries {
+		t.Last = min(t.Last, int32(horizon-1))
+		if p.actors[place].silent {
+			t.Weight = 0
+		}
+		if t.First <= t.Last && (t.Weight > 0 || t.Answered != 0) {
+			p.enter(line{Tries: t, place: place, version: p.versions[place]})
+		}
+	}
+	for _, d := range p.log.Draws {
+		if int64(d.At) < horizon {
+			p.note(place, d)
+		}
+	}
 }
 
 // enter takes a new line. It tells what is watched of that, and bounds what has been counted without it.
