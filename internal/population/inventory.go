@@ -125,12 +125,14 @@ func (r *reader) readInventory(content io.Reader, f format) error {
 	return nil
 }
 
+// blockRooms serves all files. A pool for each would keep its rooms through two collections, however small the file.
+var blockRooms = sync.Pool{New: func() any { return new([2 * blockBytes]byte) }}
+
 // eachBlock calls visit with each block of whole rows until it returns false. A block is valid until done is called.
 func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore int, done func()) bool) *fault.Error {
 	var rest []byte
-	rooms := sync.Pool{New: func() any { return new([2 * blockBytes]byte) }}
 	for lines, first := 0, true; ; first = false {
-		room := rooms.Get().(*[2 * blockBytes]byte)
+		room := blockRooms.Get().(*[2 * blockBytes]byte)
 		block := room[: len(rest) : len(rest)+blockBytes]
 		copy(block, rest)
 		n, err := io.ReadFull(text, block[len(rest):cap(block)])
@@ -157,7 +159,7 @@ func eachBlock(text io.Reader, f format, visit func(block []byte, linesBefore in
 		}
 		linesBefore := lines
 		lines, rest = lines+bytes.Count(block[:end], newline), append(rest[:0], block[end:]...)
-		if !visit(block[:end], linesBefore, func() { rooms.Put(room) }) || last {
+		if !visit(block[:end], linesBefore, func() { blockRooms.Put(room) }) || last {
 			return nil
 		}
 	}
