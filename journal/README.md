@@ -57,6 +57,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [steps-saved-by-the-ledger](steps-saved-by-the-ledger.md) | Who saves a rehearsal's steps |
 | [waiting-at-the-gate](waiting-at-the-gate.md) | Whether `step` waits for a missing report |
 | [gate-by-outcomes](gate-by-outcomes.md) | Which amendments make the gate ask for a reason |
+| [looks-as-turns](looks-as-turns.md) | How a resolver with two years of observations stays cheap to load and replay |
 | [long-record](long-record.md) | What keeps a long record cheap to judge, read and hand over |
 | [several-seeds](several-seeds.md) | How a real rollover is held to several seeds |
 | [retrying-writes](retrying-writes.md) | How a client gets past a frozen replica without saving twice |

@@ -43,7 +43,7 @@ A replica first remembered which inventories it had checked. Clients choose any 
 
 ## What is left
 
-A day of signals from everybody was to take 70, and takes 152. The workers have 96 of that, which is over twice their 42 for the same rows without signals: each row is derived for the census and again for the verdicts, and a resolver with looks is dearer to simulate. The command has 28, and the replicas 23. To get near 70, a look that only confirms a resolver's forecast would have to leave its records alone without a simulation.
+[A later round](looks-as-turns.md) took these up. A day of signals from everybody was to take 70, and took 152. The workers have 96 of that, which is over twice their 42 for the same rows without signals: each row is derived for the census and again for the verdicts, and a resolver with looks is dearer to simulate. The command has 28, and the replicas 23. To get near 70, a look that only confirms a resolver's forecast would have to leave its records alone without a simulation.
 
 From a file, the command spends 18 on reading 2 million rows. Half is parsing the CSV and its cells, and no other part is over a fifth. That was left as it is.
 
