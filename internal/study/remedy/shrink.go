@@ -22,6 +22,8 @@ type shrinking struct {
 	notch float64
 	// If frugal is set, a capacity whose overload takes long to play counts as too little.
 	frugal bool
+	// brief holds the plans whose overload has proved not to.
+	brief []*plan.Plan
 	// together holds the trials in which all lanes were lowered in proportion.
 	together []*trial
 }
@@ -144,7 +146,13 @@ func (z *shrinking) tryPart(ctx context.Context, ways []leeway, part float64) (*
 var unplayed = new(trial)
 
 // overloadLasts reports whether a plan's play outruns a small budget. With limits, it could go on for hours as a go.
+// One that has no less in any lane than a brief one is taken to be brief too. At worst, that costs time.
 func (z *shrinking) overloadLasts(ctx context.Context, p *plan.Plan) (bool, error) {
+	if slices.ContainsFunc(z.brief, func(brief *plan.Plan) bool {
+		return !slices.ContainsFunc(lanesOf(p), func(l lane) bool { return z.lowest(p, l) < z.lowest(brief, l) })
+	}) {
+		return false, nil
+	}
 	bare := *p
 	bare.Limits = nil
 	key := rehearsal{inputs{bare.Hash(), z.manifest.Hash()}, z.seeds[0]}
@@ -152,5 +160,8 @@ func (z *shrinking) overloadLasts(ctx context.Context, p *plan.Plan) (bool, erro
 		briefly := sweep.Manner{Effort: journal.Effort{StopEarly: true}}
 		return z.scratch.Rehearse(ctx, briefly, &bare, z.manifest, z.seeds[0])
 	})
+	if err == nil && r.PlayedUntil.IsZero() {
+		z.brief = append(z.brief, p)
+	}
 	return !r.PlayedUntil.IsZero(), err
 }
