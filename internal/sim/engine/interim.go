@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/report"
 )
 
@@ -19,6 +20,8 @@ type Interim struct {
 // told is what the interims so far have had, so that no round is held for one without news.
 type told struct {
 	noGo bool
+	// breached is set if that lay in the time already played, so that every later round would find it again.
+	breached bool
 	// falseAlarm is by how many users a poll was over the limits, when the last interim had no no-go after all.
 	falseAlarm int64
 	// sealsFrom is the first phase whose play would give another more final phases.
@@ -79,6 +82,7 @@ func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution
 		p, phase := &phases[i], r.FirstPhase+i
 		soFar.describe(p, phase, r.Job.schedule)
 		r.told.noGo = r.told.noGo || p.Decision == report.NoGo
+		r.told.breached = r.told.breached || r.Job.isBreachedBefore(p, soFar.Until)
 		switch {
 		case phase >= playing || len(interim.Shares) < i:
 		case p.Decision == report.Go && slices.Contains(soFar.shortOfMost()[:phase+2], true):
@@ -89,4 +93,10 @@ func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution
 	}
 	r.Interim(interim)
 	return nil
+}
+
+// isBreachedBefore reports whether a phase is a no-go by its whole minutes before some second.
+func (j *Job) isBreachedBefore(p *report.Phase, second int64) bool {
+	return p.Decision == report.NoGo && p.Limit.Rule != report.RuleExposed &&
+		p.Limit.At.Before(j.schedule.Time(second-j.plan.Limits.For-2*input.Minute))
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
@@ -58,5 +60,18 @@ func TestAClearGoOutrunsItsBudgetWithoutARound(t *testing.T) {
 	phases, _, rounds := polled(t, must.Have(bearable.job().WithBudget(1)))
 	if p := phases[1]; p.Decision != report.Go || p.Played.Events < 2 || rounds["decisions"] != usual["decisions"] {
 		t.Errorf("it is %s with %+v after the rounds %v, and usually %v", p.Decision, p.Played, rounds, usual)
+	}
+}
+
+func TestABreachThatHasBeenToldIsNotJudgedAgainAtTheBudget(t *testing.T) {
+	s := storm{sites: withCapacity(2), groups: bearable.groups}
+	whole, _, usual := polled(t, s.job())
+	job := must.Have(s.job().WithBudget(whole[1].Played.Events * 9 / 10))
+	phases, _, rounds := polled(t, job)
+	if diff := cmp.Diff(run(t, job), phases); diff != "" {
+		t.Errorf("(-without polls +with):\n%s", diff)
+	}
+	if phases[1].PlayedUntil.IsZero() || rounds["decisions"] != usual["decisions"] {
+		t.Errorf("it was played until %v, with the rounds %v for %v", phases[1].PlayedUntil, rounds, usual)
 	}
 }

@@ -166,10 +166,10 @@ func (h *holding) advance(ctx context.Context, phase keyset.Span) error {
 // review ends a play whose budget has run out, or gives it more.
 func (h *holding) review(ctx context.Context) error {
 	if h.Job.plan.Limits != nil {
-		// More play is never wrong, so the poll's word is enough for that. Only a round can end it.
+		// More play is never wrong, so the poll's word is enough for that. Only a round ends it: here or earlier.
 		task := h.Job.provisionalTask(h.encode(max(h.Phase, 0)+1, h.play.Reached), h.lottery)
 		judged, err := h.foretell(ctx, task)
-		if err == nil && !h.mayGo(judged) {
+		if err == nil && !h.mayGo(judged) && (h.lottery.Number > 0 || !h.told.breached) {
 			judged, err = h.judge(ctx, task)
 		}
 		if err != nil || h.mayGo(judged) {
