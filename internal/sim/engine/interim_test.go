@@ -12,11 +12,16 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// polled rehearses a job with a poll after every round of its play, and counts the rounds by their kind.
-func polled(t *testing.T, job *engine.Job) (phases []report.Phase, interims []engine.Interim, rounds map[string]int) {
+// polled rehearses a job with a poll after every round of its play, from some share of that on.
+// It counts the other rounds by their kind.
+func polled(
+	t *testing.T, job *engine.Job, from float64,
+) (phases []report.Phase, interims []engine.Interim, rounds map[string]int) {
 	t.Helper()
 	rounds = map[string]int{}
-	rehearsal := engine.Rehearsal{Job: job, Threads: 2, PollDue: func() bool { return true }}
+	due := false
+	rehearsal := engine.Rehearsal{Job: job, Threads: 2, PollDue: func() bool { return due }}
+	rehearsal.Progress = func(_ engine.Stage, share float64) { due = share >= from }
 	rehearsal.Interim = func(interim engine.Interim) { interims = append(interims, interim) }
 	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 		rounds[task.String()]++
@@ -41,7 +46,7 @@ func TestANoGoIsToldOnceAndAGoHasNoInterim(t *testing.T) {
 		"a no-go for overload": {storm{sites: withCapacity(3), groups: bearable.groups}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			phases, interims, _ := polled(t, c.job())
+			phases, interims, _ := polled(t, c.job(), 0)
 			if len(interims) > c.most || len(interims) == 0 && c.most > 0 {
 				t.Fatalf("there are %d interims. %s", len(interims), phases[1].Reason())
 			}
@@ -56,8 +61,8 @@ func TestANoGoIsToldOnceAndAGoHasNoInterim(t *testing.T) {
 }
 
 func TestAClearGoOutrunsItsBudgetWithoutARound(t *testing.T) {
-	_, _, usual := polled(t, bearable.job())
-	phases, _, rounds := polled(t, must.Have(bearable.job().WithBudget(1)))
+	_, _, usual := polled(t, bearable.job(), 0)
+	phases, _, rounds := polled(t, must.Have(bearable.job().WithBudget(1)), 0)
 	if p := phases[1]; p.Decision != report.Go || p.Played.Events < 2 || rounds["decisions"] != usual["decisions"] {
 		t.Errorf("it is %s with %+v after the rounds %v, and usually %v", p.Decision, p.Played, rounds, usual)
 	}
@@ -65,9 +70,9 @@ func TestAClearGoOutrunsItsBudgetWithoutARound(t *testing.T) {
 
 func TestABreachThatHasBeenToldIsNotJudgedAgainAtTheBudget(t *testing.T) {
 	s := storm{sites: withCapacity(2), groups: bearable.groups}
-	whole, _, usual := polled(t, s.job())
+	whole, _, usual := polled(t, s.job(), 0.7)
 	job := must.Have(s.job().WithBudget(whole[1].Played.Events * 9 / 10))
-	phases, _, rounds := polled(t, job)
+	phases, _, rounds := polled(t, job, 0.7)
 	if diff := cmp.Diff(run(t, job), phases); diff != "" {
 		t.Errorf("(-without polls +with):\n%s", diff)
 	}
