@@ -32,11 +32,21 @@ func BenchmarkRehearsals(b *testing.B) {
 			must.Have(job.Compute(b.Context(), job.NewTask(nil, 0), engine.Range{To: job.Shards() / 20}, options))
 		}
 		for _, seed := range []uint64{308, 310, 322, 326} {
-			w := must.Have(workload.Random(seed))
-			pop := must.Have(population.Parse(workload.PopulationFile, []byte(w.Population)))
-			p := must.Have(plan.Parse(workload.PlanFile, []byte(w.Plan)))
-			job := must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
+			job := jobOfWorkload(must.Have(workload.Random(seed)))
 			must.Have(job.Compute(b.Context(), job.NewTask(nil, 0), engine.Range{To: job.Shards() / 8}, options))
 		}
+		// These have lasting overload.
+		for _, seed := range []uint64{239, 244} {
+			w := must.Have(workload.Random(seed)).Scaled(0.05)
+			if _, _, err := jobOfWorkload(w).Run(b.Context(), options); err != nil {
+				b.Fatal(err)
+			}
+		}
 	}
+}
+
+func jobOfWorkload(w workload.Workload) *engine.Job {
+	pop := must.Have(population.Parse(workload.PopulationFile, []byte(w.Population)))
+	p := must.Have(plan.Parse(workload.PlanFile, []byte(w.Plan)))
+	return must.Have(engine.NewJob(p, pop.Manifest, pop.Chunks, 1))
 }
