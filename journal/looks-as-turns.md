@@ -27,7 +27,7 @@ At 2 million rows the automaton then ran out of its 64 MiB, which no smaller run
 
 The rules still play a look that shows a pending key, since the hold-down's date is the resolver's own, and so is whether it has seen the key twice. A quarter of these rows have one, and they take half of all steps.
 
-The new generator of watched resolvers also found a panic in the rules: `seen_before` with an undated state after a look at the plan's first second.
+The look's timer was missed by the runner of contested fetches, which was written at the same time, and fresh cases against the plain scheduler showed that. The new generator of watched resolvers also found a panic in the rules: `seen_before` with an undated state after a look at the plan's first second.
 
 ## Loading a row
 
@@ -41,6 +41,8 @@ The new generator of watched resolvers also found a panic in the rules: `seen_be
 The benchmark has signals on only two days, and had hidden the worst case: each look at a host's files made events of the four days of signals around it. Leaving dates out is exact only if nothing inside a span survives. One thing did: a look with a time of day kept that day's signal, against the manual. That was mended first, and can change the records of such rows.
 
 Timing shards in order had hidden another. Workers visit them in a scattered order, and each collection of garbage dropped the sheets that they had unpacked.
+
+Each file that was read had its own pool of 2 MB blocks, which outlives two collections. With `GOGC=400`, a test that reads thousands of small files grew until the machine had no memory left. The pool is now the process's.
 
 ## `observe`
 
@@ -73,9 +75,11 @@ These are microseconds for a row on day 60, as this design does each part once. 
 | Draw, simulate and tally, or compare with the log | 5 | 8 | 11 |
 | Sum | 12.5 | 25.5 | 16 |
 
-A cluster adds about 8 seconds: three replicas write each byte, each worker plays the 10,000 caches and learns the automaton, and the nodes' heartbeats take a quarter of a core for as long as the command waits. No function has a tenth of any of these profiles, and the simulation mostly waits for the automaton's memory.
+The measured sums are 35, 73 and about 30 seconds. A cluster adds about 10 to the first two: three replicas write each byte, each worker plays the 10,000 caches and learns the automaton, and the nodes' heartbeats take a quarter of a core for as long as the command waits. No function has a tenth of any of these profiles, and the simulation mostly waits for the automaton's memory.
 
-So half of 2ef3e40e's cost from a file is below this design's floor, and 25 seconds for `observe` are too once rows have several looks. On a first day of signals each row gains a fact, so the command and a replica derive it as it was and as it is, which adds about 10 µs.
+So half of 2ef3e40e's 53 from a file is below this design's floor on a cluster, and 25 seconds for `observe` are too once rows have several looks. Of a day of signals, another 10 are unexplained but for the machine's load. On a first day of signals each row gains a fact, so the command and a replica derive it as it was and as it is, which adds about 10 µs.
+
+Day 700 was not run at 2 million rows. With signals on every day, 40,000 rows took 11 µs each for the census and 10 to 20 for the verdicts, against 26 and 50 before. That puts such a day at about 100 seconds.
 
 | Not built | Would save | Why not |
 |---|---|---|
