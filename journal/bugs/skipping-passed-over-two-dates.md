@@ -1,6 +1,6 @@
 # Skipping passed over two dates
 
-**Found by:** the comparison with the plain scheduler, in cases 60002935 and 60014274 of 15,000.
+**Found by:** the comparison with the plain scheduler, in cases 60002935 and 60014274 of 20,000.
 
 | Case | How it showed | Cause | Fix |
 |---|---|---|---|
