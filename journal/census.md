@@ -31,8 +31,42 @@ Making all three independent of the cut would have meant counting every life. In
 
 The leader knows only the watched seconds, and which those are depends on the sharding. Only seconds with drops are sure to be among them. So a small population gets a second census against the final shares, which equals the plain scheduler's load. A large one gets the drops laid over its first census.
 
+## A cheaper closer look
+
+Processor seconds for the whole census on three cores, from single runs.
+
+| Change | `halvard` | `nightly` | `echoing-storm` |
+|---|--:|--:|--:|
+| Before: the closer look counted all load of the whole plan | 11.3 | 10.2, and then a play of 83 | 12.5 |
+| It takes in only the lanes and the time in doubt, before the first real shortage; series are kept in piles | 6.0 | not timed alone | 5.6 |
+| A third look, 24 times as dense | 6.0 | 14.9, and the play | 5.6 |
+| That look counts its steady series by the second | 6.0 | 14.7, and no play | 5.6 |
+| Idle TCP, and piles for the floods' steps | 4.8 | 13.4 | 5.7 |
+
+In `halvard` the closer look's sheets fell from 70 MB to 11, the leader's tally from 4.8 seconds to 0.9, and all that is allocated from 2.7 GB to 0.2. `nightly` as a whole fell from 99 seconds to 19. The digests of all three stayed the same.
+
+- **A view is one span and some lanes for each phase.** It ends where the first sample is over a capacity by its whole margin, since the play begins there anyway. Merely being over is no sign: at a grain of 122, three tries in one second are.
+- **The third look alone did not clear `nightly`.** Its peak of 456 and the fullest steady phase of 173 came at different times, but were added up. The sheets of that look are small enough to count by the second.
+- **No sample clears a lane of under 20 queries a second,** because the margin is ten grains. All four random workloads that were examined for a play from the first day had such TCP lanes, with no load at all. Hence the rule for idle TCP. It rests on the rules' never turning to TCP for loss or an outage alone, which a test holds over random inputs (3,000 passed).
+- **The least buffer is taken as at most 1,232 bytes.** A heading holds only the least, so an observation that replaced the last such row would force a new census. With the ceiling, it hardly ever changes.
+- **A look must be able to spare more than it costs.** The unit is one fetch by everybody, about 12 processor milliseconds at 2 million. A calm day cost the play 0.3 seconds at a TTL of an hour, and 0.03 to 0.07 at a day or two.
+
+## Passing over a calm
+
+`nightly` at a quarter of its size, with `tcp_per_second: 400` at the islands, has its last drop on day 400 of 549. Passing over the rest took its play from 49.7 processor seconds to 37.0, with two censuses of under 0.5 each and the same digest.
+
+The first guess was that calm time is most of a play. It is not, at a long TTL: 3 of 66 seconds in `halvard`, and 14 of 215 in `echoing-storm`. Neither passes over anything, since their last phases are too short to pay for it. The random workloads that were timed at a tenth of their size spend most in the overload itself.
+
+- **It goes by the phase at hand alone.** Knowing that no later phase is short would let more plays end. But where a census errs, a phase's records would then depend on later steps. So a calm that reaches the phase's end is taken at a quarter of the usual length, as a bet that no recast follows.
+- **It waits for the last drop to fade.** A resolver that waits sends its retries, also over TCP, for up to a tenth of the overload's length more. Until then TCP cannot be called idle.
+- With the thresholds at zero and a look every six hours, 150 random inputs passed over 290 calms. All but one equalled the plain scheduler, and that one differed in the same second before this work.
+
 ## What is left
 
-One grain for all sites has a price at a small site that is near its capacity. In `nightly`, the first sample puts 303 to 379 TCP queries a second on a site that has 300, and the closer look does not clear it. The play then drops nothing, but takes the wait from 1.6 s to 7. Four times the patience in the closer look did not help. A census of everybody, for only the doubtful phases, has not been tried.
+The closer look logs from its first view to its last, gaps included, and has to draw every resolver's settings to find its sample. Together those are most of what `halvard`'s census still costs.
+
+A third look is taken in about half of the random workloads, for 3 to 18 processor seconds. It cannot know that a later phase will be played anyway.
+
+A lane that is short only of the most load gets a closer look only if another called for one.
 
 The margin takes a flood to weigh no more than a fetch, although one can send four queries a second. That was found by reading, and no input is known to slip through.
