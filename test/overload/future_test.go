@@ -21,6 +21,29 @@ func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
 	})
 }
 
+// Resolvers begin again in the second before a run's first date, and so send nothing in that.
+func TestTheFirstChangeLeavesNoKeyWithTwoLoads(t *testing.T) {
+	const hour = `
+start: 2030-01-01
+zone: {dnskey_ttl: 1m, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+end: 2h
+`
+	baseline := func(step string) (engine.Key, int64) {
+		c := populationtest.Case{
+			Plan:   hour + "steps: [{id: later, at: 1h" + step + "}]",
+			Groups: "groups: [{name: all, count: 600, software: unbound}]",
+		}
+		r := rehearse(t, jobOf(t, c, 1))
+		return r.PhaseKey(0), r.phases[0].Sites[0].UDP.Offered
+	}
+	key, want := baseline("")
+	if other, got := baseline(", dnskey_ttl: 2m"); other == key && got != want {
+		t.Errorf("one key has %d queries and %d", want, got)
+	}
+}
+
 // cutAtSteps rehearses a plan, and again as if it ended at every nth step. Phases with one key must be equal.
 func cutAtSteps(t *testing.T, whole *plan.Plan, people *population.Population, nth int) {
 	t.Helper()

@@ -19,6 +19,7 @@ func (k Key) String() string { return hex.EncodeToString(k[:]) }
 
 // PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it,
 // and the dates on which keys are published if the population has signals. After a theft, so does being the last.
+// So does ending at the run's first date, since resolvers begin again in the second before that, and send nothing.
 func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
 func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
@@ -55,7 +56,7 @@ func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 		// Even a baseline without a second in it shows the sites as they are at the start.
 		ending, err := json.Marshal([]any{
 			previous, phase.To, p.HashBefore(max(phase.To, 1)), t.Names(phase.NextSigners),
-			j.frames[i].LimitsExposure(),
+			j.frames[i].LimitsExposure(), phase.To == j.root.FirstDate,
 		})
 		if err != nil {
 			return nil, err
