@@ -69,6 +69,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [excepted-cache-hid-clocks-and-loss](excepted-cache-hid-clocks-and-loss.md) | A cache that the limits except still hid its clients' clocks and packet loss |
 | [excepted-cache-hid-its-clients-faults](excepted-cache-hid-its-clients-faults.md) | A cache that the limits except hid its clients' own faults |
 | [inputs-lacked-the-effort](inputs-lacked-the-effort.md) | A finding or a study over HTTP was refused for every real rollover |
+| [one-key-had-two-baselines](one-key-had-two-baselines.md) | A baseline had one key and two loads |
 | [play-missed-queries](play-missed-queries.md) | The play lacked a few queries that the plain scheduler sends |
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |
 | [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
