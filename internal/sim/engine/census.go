@@ -53,12 +53,31 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 	return c, err
 }
 
-// gauge gives the played phases their whole load. The play itself knows only the seconds with drops. In a population
-// that is small enough, another census finds the rest, and otherwise the first stands in for that.
+// recountable returns for how many phases the play has had so few tries that another census has room for them.
+func (s *solution) recountable() int {
+	const mostTries = 1 << 20
+	var seconds int64
+	for phase, played := range s.Played {
+		if played == nil {
+			continue
+		}
+		for _, site := range played.Sites {
+			seconds += max(site.UDP.OverloadedSeconds, site.TCP.OverloadedSeconds)
+		}
+		if played.Events-seconds > mostTries {
+			return phase
+		}
+	}
+	return len(s.Played)
+}
+
+// gauge gives the played phases their whole load. The play itself knows only the seconds with drops. Where the
+// population and the play are small enough, another census finds the rest, and otherwise the first stands in for that.
 func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
 	var whole *census.Census
-	if census.Everybody(r.Job.roster.Len()) && slices.ContainsFunc(s.Played, (*playedPhase).dropped) {
-		whole, err = r.count(ctx, s.Shares, load.Lottery{}, census.Look{})
+	small := s.Played[:s.recountable()]
+	if census.Everybody(r.Job.roster.Len()) && slices.ContainsFunc(small, (*playedPhase).dropped) {
+		whole, err = r.count(ctx, s.Shares[:len(small)], load.Lottery{}, census.Look{})
 	}
 	for phase := 0; phase < len(s.Played) && err == nil; phase++ {
 		played := s.Played[phase]
@@ -67,7 +86,7 @@ func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
 		}
 		gauged := &playedPhase{slices.Clone(s.Census.Sites[phase]), played.Events, played.Dropped}
 		for i := 0; i < len(gauged.Sites) && played.Dropped; i++ {
-			if whole != nil && whole.Exact[phase] {
+			if whole != nil && phase < len(small) && whole.Exact[phase] {
 				replaceLoad(&gauged.Sites[i], &whole.Sites[phase][i])
 			} else {
 				r.Job.overlayLoad(&gauged.Sites[i], &played.Sites[i], phase, i, s.Until)
