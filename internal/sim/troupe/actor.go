@@ -32,8 +32,10 @@ type runners struct{ head, base fastforward.Runner }
 // A part is the actors of one thread.
 type part struct {
 	*Troupe
-	actors  []actor
+	actors []actor
+	// runners is nil if there is no room for them, and nobody then stands in for each.
 	runners []runners
+	nobody  runners
 	// These hold what is often asked of each actor: the version of its log, the second of the last draw for which it
 	// was played again, and when it needs its next turn.
 	versions            []uint32
@@ -81,15 +83,21 @@ func (p *part) nearest() int32 {
 	return 16
 }
 
-const bytesPerActor = int64(unsafe.Sizeof(actor{}) + unsafe.Sizeof(runners{}))
+// runnerBytes returns what runners take for each actor: nothing, if there is no room for all.
+func (t *Troupe) runnerBytes() int64 {
+	if bytes := int64(unsafe.Sizeof(runners{})); bytes*int64(t.count) <= t.Room {
+		return bytes
+	}
+	return 0
+}
 
 func newPart(t *Troupe, actors, peers int) *part {
 	const bytesPerReach = int64(unsafe.Sizeof(line{}))
 	const bytesPerCheckpoint = int64(unsafe.Sizeof(fastforward.Checkpoint{}) + 2*unsafe.Sizeof(population.Behaviour{}))
-	half := t.Room / 2
+	half := (t.Room - t.runnerBytes()*int64(t.count)) / 2
 	longAgo := func(count int) []int32 { return slices.Repeat([]int32{math.MinInt32}, count) }
 	p := &part{
-		Troupe: t, actors: make([]actor, 0, actors), runners: memory.Fresh[runners](actors),
+		Troupe: t, actors: make([]actor, 0, actors),
 		versions: memory.Fresh[uint32](actors), script: script{going: make([][]line, len(t.Root.Sites))},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1),
@@ -97,6 +105,9 @@ func newPart(t *Troupe, actors, peers int) *part {
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, wary/4), furthest)),
 		spare:    half / int64(peers) / bytesPerCheckpoint,
+	}
+	if t.runnerBytes() > 0 {
+		p.runners = memory.Fresh[runners](actors)
 	}
 	p.log.Grown = func(entries int, at int64) {
 		if at < p.cue.Ahead {

@@ -2,6 +2,7 @@ package troupe
 
 import (
 	"context"
+	"unsafe"
 
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/memory"
@@ -74,7 +75,7 @@ func (t *Troupe) enrol(ctx context.Context) error {
 			}
 		}
 	}
-	return memory.Allocate(ctx, int64(t.count)*bytesPerActor, func() {
+	return memory.Allocate(ctx, int64(t.count)*(int64(unsafe.Sizeof(actor{}))+t.runnerBytes()), func() {
 		for depth := range caches {
 			t.deal(caches[depth : depth+1])
 		}

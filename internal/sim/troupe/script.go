@@ -72,7 +72,7 @@ func (p *part) extendLog(place int32, horizon int64) {
 	default:
 		p.horizons[place] = int32(horizon)
 	}
-	if p.runners[place].head.Stands() {
+	if p.runners != nil && p.runners[place].head.Stands() {
 		horizon = p.Until
 	}
 	for _, t := range p.log.Tries {

@@ -46,7 +46,7 @@ func (p *part) giveTurns() error {
 
 // fetch brings some actors near, so that the waits for their memory overlap.
 func (p *part) fetch(first int, some uint64) {
-	for rest := some; rest != 0; rest &= rest - 1 {
+	for rest := some; rest != 0 && p.runners != nil; rest &= rest - 1 {
 		place := first + bits.TrailingZeros64(rest)
 		p.fetched += p.actors[place].reach + int32(memory.Touch(&p.runners[place]))
 	}
@@ -64,7 +64,7 @@ func (p *part) turn(place int32, again bool) error {
 	} else if int64(p.flippedAt[place]) >= p.cue.Frontier {
 		a.reach, a.stumbles = min(a.reach, runnersReach)/4, 0
 	}
-	if again && p.rerun(place) || !again && p.runOn(place) {
+	if p.runners != nil && (again && p.rerun(place) || !again && p.runOn(place)) {
 		a.reach, a.stumbles = min(a.reach, runnersReach), a.stumbles/2
 		p.charge(workOfRun, again)
 		return nil

@@ -9,22 +9,28 @@ import (
 // play is rerun for the whole resolver.
 func (p *part) play(place int32) error {
 	a, player := &p.actors[place], &p.player
-	own, head := &cache{}, &p.runners[place].head
+	own, u := &cache{}, &p.nobody
 	if a.silent {
 		own = p.caches[int(a.index)]
 	}
 	player.Become(own.Cache)
-	if err := p.bring(a, &p.runners[place].base); err != nil {
+	if err := p.bring(a); err != nil {
 		return err
 	}
-	limit := p.limitOf(a, &p.runners[place].base)
+	if p.runners != nil {
+		u = &p.runners[place]
+		player.Pack(&u.base)
+	}
+	limit := p.limitOf(a, &u.base)
 	if err := player.Run(limit); err != nil {
 		return err
 	}
 	own.horizon = min(player.Next(), limit)
-	player.Pack(head)
-	if head.Stands() {
-		own.horizon = head.Next()
+	if p.runners != nil {
+		player.Pack(&u.head)
+	}
+	if u.head.Stands() {
+		own.horizon = u.head.Next()
 	}
 	p.log.Close(own.horizon)
 	a.plays++
@@ -57,7 +63,7 @@ func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
 }
 
 // bring takes an actor to where it must begin to log: so early that it tells of every try from the frontier on.
-func (p *part) bring(a *actor, base *fastforward.Runner) error {
+func (p *part) bring(a *actor) error {
 	// Playing so many steps again costs as much as a checkpoint.
 	const worthSaving, worthSavingAgain = 24, 4
 	player := &p.player
@@ -85,7 +91,6 @@ func (p *part) bring(a *actor, base *fastforward.Runner) error {
 		player.Save(a.saved)
 	}
 
-	player.Pack(base)
 	var relays resolver.Relays
 	if p.Lottery.Most && len(player.Caches()) > 0 {
 		relays, err = p.Root.RelaysOf(player.Caches(), p.Roster.Cache)
