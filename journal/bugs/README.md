@@ -59,6 +59,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [download-loses-or-keeps-blobs](download-loses-or-keeps-blobs.md) | A download of a checkpoint lost some blobs and kept deleted ones |
 | [drawn-timer-erased-an-observation](drawn-timer-erased-an-observation.md) | An update with a drawn timer erased the earlier observation |
 | [draws-and-fields-against-the-manual](draws-and-fields-against-the-manual.md) | Three fields did not do what the manual says |
+| [drops-hid-a-withdrawal](drops-hid-a-withdrawal.md) | A no-go was told as certain, although drops spared the resolvers |
 | [dry-run-heeded-only-its-own-seed](dry-run-heeded-only-its-own-seed.md) | A dry run said `go` for a step that is a `no-go` on another seed |
 | [earliest-stride-claims-rule](earliest-stride-claims-rule.md) | `sweep --earliest` blamed a timing rule for dates that only its stride had passed over |
 | [early-evidence-escaped](early-evidence-escaped.md) | Evidence that was entered before its date escaped the gate |

@@ -2,13 +2,17 @@ package engine_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
@@ -51,7 +55,7 @@ func TestANoGoIsToldOnceAndAGoHasNoInterim(t *testing.T) {
 				t.Fatalf("there are %d interims. %s", len(interims), phases[1].Reason())
 			}
 			for k, interim := range interims {
-				i := slices.IndexFunc(interim.Phases, func(p report.Phase) bool { return p.Decision == report.NoGo })
+				i := slices.IndexFunc(interim.Phases, isNoGo)
 				if (i >= 0) != (k == len(interims)-1) || i >= 0 && phases[i].Decision != report.NoGo {
 					t.Errorf("interim %d has a no-go in phase %d. %s", k, i, phases[1].Reason())
 				}
@@ -79,4 +83,59 @@ func TestABreachThatHasBeenToldIsNotJudgedAgainAtTheBudget(t *testing.T) {
 	if phases[1].PlayedUntil.IsZero() || rounds["decisions"] != usual["decisions"] {
 		t.Errorf("it was played until %v, with the rounds %v for %v", phases[1].PlayedUntil, rounds, usual)
 	}
+}
+
+// hiddenWithdrawal has its site starved for the hour in which K2 is withdrawn, so that few hold-downs restart.
+// An earlier shortage begins the play.
+func hiddenWithdrawal(t *testing.T, others string) *engine.Job {
+	t.Helper()
+	p := must.Have(plan.Parse("plan.yaml", []byte(`
+start: 2027-01-01
+end: 36d
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+sites:
+  - name: a
+    udp_per_second: 100000
+    changes:
+      - {at: 2d, udp_per_second: 3}
+      - {at: 2d1h, udp_per_second: 100000}
+      - {at: 20d, udp_per_second: 1}
+      - {at: 20d1h, udp_per_second: 100000}
+steps:
+  - {id: publish, at: 1d, publish: [K2]}
+  - {id: pull, at: 20d, remove: [K2]}
+  - {id: again, at: 20d1h, publish: [K2]}
+  - {id: switch, at: 35d, sign: [K2]}
+limits: {users_failing: 30%, peak: 60%, except: [overload]}`)))
+	groups := "groups: [{name: m, count: 15000}, " + others + "]"
+	return newJob(t, p, must.Have(population.Parse("population.yaml", []byte(groups))), 1)
+}
+
+func isNoGo(p report.Phase) bool { return p.Decision == report.NoGo }
+
+func TestANoGoThatDropsMayAvertIsNotTold(t *testing.T) {
+	phases, interims, _ := polled(t, hiddenWithdrawal(t, ""), 0)
+	if slices.ContainsFunc(phases, isNoGo) || len(interims) == 0 {
+		t.Fatalf("after %d interims: %s", len(interims), phases[len(phases)-1].Reason())
+	}
+	for k, interim := range interims {
+		if slices.ContainsFunc(interim.Phases, isNoGo) {
+			t.Errorf("interim %d has a no-go", k)
+		}
+	}
+}
+
+func TestAPlayThatEndsEarlyBlamesNobodyWhomDropsWouldSpare(t *testing.T) {
+	var wrong error
+	// The unknown users rule out a go, so the budget applies.
+	job := hiddenWithdrawal(t, "{name: box, count: 1, users: 8000, updates: opaque}")
+	if slices.ContainsFunc(run(t, job), isNoGo) {
+		t.Fatal("the whole play is a no-go")
+	}
+	if slices.ContainsFunc(run(t, must.Have(job.WithBudget(1))), isNoGo) {
+		wrong = errors.New("it is a no-go, which the whole play is not")
+	}
+	known.Issue(t, wrong)
 }
