@@ -56,3 +56,7 @@ These are single runs of the play alone, in core-seconds, on 12 to 16 threads of
 - **Letting the resolvers of a roomy site sleep behind the census.** By estimate it would take `nightly-storm` to a third, and `starved-spill` to two thirds. But their floods, and their tries after a rejected reply, reach the other sites, so they cannot coast. And the play would rest on a sample in every second.
 - **Taking the records from the play.** That would save a fifth, but each actor would need its account.
 - **A coarser rounding of the load,** which would spare most flips. A 32nd adds 5% to 38% to the time spent failing, by the kernel's prototype.
+
+## The waits afterwards
+
+On 32 idle cores, in seconds, medians of three, at 10c1fb75 and then c79ef120. These include the census's and the lotteries' changes, and come from different machines: `halvard` 10.7 to 8.0, the README's example 13.7 to 10.6, `storm` with limits 3.7 to 1.8, `echoing-storm` 28.5 to 17.8, `starved-spill` 33.1 to 22.1. `halvard` with 2% went from over 45 to 24.7, and `nightly-storm` takes 21.0.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -96,7 +97,9 @@ func verdictsBySeed(t *testing.T, planText, people string, seed uint64) (
 func TestMovingTheStartChangesNoRecord(t *testing.T) {
 	seen := map[verdict.Verdict]int{}
 	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
-		compareStartsOf(t, seed, seen)
+		if err := compareStartsOf(t, seed, seen); err != nil {
+			t.Error(err)
+		}
 	}
 	t.Logf("verdicts compared: %v", seen)
 	if min(seen[verdict.Validates], seen[verdict.Fails]) < int(*propertyCases) {
@@ -105,7 +108,7 @@ func TestMovingTheStartChangesNoRecord(t *testing.T) {
 }
 
 // compareStartsOf rehearses one case from a start before all its dates and from one after many, and counts its verdicts.
-func compareStartsOf(t *testing.T, seed uint64, seen map[verdict.Verdict]int) {
+func compareStartsOf(t *testing.T, seed uint64, seen map[verdict.Verdict]int) error {
 	t.Helper()
 	d := dice{rand.New(rand.NewPCG(seed, 1))}
 	published := d.between(3, 8)
@@ -141,12 +144,12 @@ func compareStartsOf(t *testing.T, seed uint64, seen map[verdict.Verdict]int) {
 				a.NewlyFailing = b.NewlyFailing
 			}
 			if a != b {
-				t.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s",
+				return fmt.Errorf("case %d, %s in %s:\n%+v, but from the later start\n%+v%s%s",
 					seed, id, step, a, b, late, partAbout(id, people))
-				return
 			}
 		}
 	}
+	return nil
 }
 
 func TestAnOwnerRepairsBeforeTheStart(t *testing.T) {
@@ -318,5 +321,11 @@ func TestAnOutageBeforeTheOriginStrandsAClient(t *testing.T) {
 
 // In this case such an outage fell between the two origins.
 func TestMovingTheStartPastAnOutageAtRandomChangesNoRecord(t *testing.T) {
-	compareStartsOf(t, 9011675, map[verdict.Verdict]int{})
+	if err := compareStartsOf(t, 9011675, map[verdict.Verdict]int{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestMovingTheStartKeepsEachSecondOfAFailureBehindAChainOfCaches(t *testing.T) {
+	known.Issue(t, compareStartsOf(t, 9310110, map[verdict.Verdict]int{}))
 }
