@@ -60,3 +60,5 @@ These are single runs of the play alone, in core-seconds, on 12 to 16 threads of
 ## The waits afterwards
 
 On 32 idle cores, in seconds, medians of three, at 10c1fb75 and then c79ef120. These include the census's and the lotteries' changes, and come from different machines: `halvard` 10.7 to 8.0, the README's example 13.7 to 10.6, `storm` with limits 3.7 to 1.8, `echoing-storm` 28.5 to 17.8, `starved-spill` 33.1 to 22.1. `halvard` with 2% went from over 45 to 24.7, and `nightly-storm` takes 21.0.
+
+`random-201` to `-221` with the 2% limit ran once each at 47bd1289, for 30 s, without a cluster. The host was crowded, and gave only 6 to 11 of the 32 cores, so this says little about the wait: three ended, two more had a certain no-go, and 16 were undecided. Eight of those foretold from 11 minutes to 18 hours at their pace. A cheaper try will not close that gap: lasting overload needs fewer events.
