@@ -32,6 +32,7 @@ contents:
   - {src: internal/importer/host/README.md, dst: /usr/share/doc/rollcall/internal/importer/host/}
   - {src: internal/importer/traffic/README.md, dst: /usr/share/doc/rollcall/internal/importer/traffic/}
   - {src: internal/journal/replica/README.md, dst: /usr/share/doc/rollcall/internal/journal/replica/}
+  - {src: internal/sim/README.md, dst: /usr/share/doc/rollcall/internal/sim/}
   - {src: internal/study/README.md, dst: /usr/share/doc/rollcall/internal/study/}
   - {src: internal/lab/README.md, dst: /usr/share/doc/rollcall/internal/lab/}
   - {src: internal/lab/storm/README.md, dst: /usr/share/doc/rollcall/internal/lab/storm/}
