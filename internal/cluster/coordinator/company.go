@@ -88,12 +88,27 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 	if err != nil {
 		return nil, err
 	}
+	c.logExchange(cue, len(encoded), replies.Seats, time.Since(began))
 	answers, err := c.read(replies.Seats)
 	if err == nil && c.isBetterAlone(answers, time.Since(began)) {
 		c.dismiss()
 		c.alone, err = new(c.job.Alone(c.casting, runtime.GOMAXPROCS(0))), play.ErrRecast
 	}
 	return answers, err
+}
+
+func (c *company) logExchange(cue *troupe.Cue, cueBytes int, replies []link.Seat, took time.Duration) {
+	var slowest link.Seat
+	all, bytes := time.Duration(0), 0
+	for _, reply := range replies {
+		all, bytes = all+reply.Took, bytes+len(reply.Answer)
+		if reply.Took > slowest.Took {
+			slowest = reply
+		}
+	}
+	c.log.Debug("finished an exchange", "run", c.run, "frontier", cue.Frontier, "width", cue.Window-cue.Frontier,
+		"afresh", cue.Afresh, "took", took, "mean", all/time.Duration(max(len(replies), 1)), "slowest", slowest.Took,
+		"slowest_from", c.seats[slowest.ID].Shards.From, "bytes", bytes, "cue_bytes", cueBytes)
 }
 
 // fill finds workers for the vacant ranges.

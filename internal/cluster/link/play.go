@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -25,6 +27,8 @@ type Seat struct {
 	// Answer is an encoded troupe.Answer, unless the troupe is gone for some Failure.
 	Answer  []byte
 	Failure *fault.Error
+	// Took is how long the troupe worked on it.
+	Took time.Duration
 }
 
 // Polls reports whether the order goes to everybody, and makes do with whoever answers.

@@ -155,6 +155,7 @@ func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer
 
 func (w *Worker) cueAll(ctx context.Context, c *computation, seats []*seat) ([]link.Seat, error) {
 	var cue troupe.Cue
+	began := time.Now()
 	if len(seats) == 0 {
 		return nil, nil
 	}
@@ -165,8 +166,8 @@ func (w *Worker) cueAll(ctx context.Context, c *computation, seats []*seat) ([]l
 	c.job.yield(ctx)
 	answers := make([]link.Seat, len(seats))
 	return answers, parallel.TryIf(w.node.Threads > 1, len(seats), func(i int) (err error) {
-		answers[i].ID = seats[i].ID
 		answers[i].Answer, err = w.cue(ctx, c, seats[i], &cue)
+		answers[i].ID, answers[i].Took = seats[i].ID, time.Since(began)
 		return err
 	})
 }
@@ -176,6 +177,7 @@ func (w *Worker) cue(ctx context.Context, c *computation, s *seat, cue *troupe.C
 		if !cue.Afresh { // It is the loser of a race for its range.
 			return nil, nil
 		}
+		began := time.Now()
 		job, err := w.prepare(ctx, c)
 		if err != nil {
 			return nil, err
@@ -185,6 +187,7 @@ func (w *Worker) cue(ctx context.Context, c *computation, s *seat, cue *troupe.C
 			return nil, err
 		}
 		w.shards.WithLabelValues("play").Add(float64(s.Shards.Len()))
+		w.log.Debug("cast a troupe", "shards", s.Shards.Len(), "took", time.Since(began))
 	}
 	answer, err := s.troupe.Follow(ctx, cue)
 	if err != nil {
