@@ -1,0 +1,7 @@
+# The exact play on separate machines
+
+## The first question
+
+With 128 workers as processes on one machine, `halvard` takes 84 exchanges, and 316 MB of answers reach the leader. With 32, `echoing-storm` takes 488 exchanges and 460 MB, and `starved-spill` 439 and 682 MB. The digests do not depend on the number of workers. But those processes share a few cores and a loopback, so they cannot say what the wait is made of.
+
+**Is a play on 128 machines held up by those bytes, by round trips, by the leader's own work, or by the slowest worker of each exchange? And is that always the same worker?** Each answer calls for another design. The targets are set for 128 workers, and the slowest of 128 cannot be told from fewer.
