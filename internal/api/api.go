@@ -13,6 +13,7 @@ package api
 import (
 	"net/http"
 	"slices"
+	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -49,6 +50,7 @@ func answerBlobs(ask func(*http.Request) ([][]byte, error)) wire.Handler {
 		if err != nil {
 			return err
 		}
+		w.Header().Set("Content-Length", strconv.Itoa(joinedBytes(blobs)))
 		const atOnce = 32
 		for some := range slices.Chunk(blobs, atOnce) {
 			if err := wire.WriteBytes(w, joinBlobs(some)); err != nil {
@@ -59,13 +61,16 @@ func answerBlobs(ask func(*http.Request) ([][]byte, error)) wire.Handler {
 	}
 }
 
-// joinBlobs writes each blob after its length as a varint.
-func joinBlobs(blobs [][]byte) []byte {
-	size := 0
+func joinedBytes(blobs [][]byte) (size int) {
 	for _, blob := range blobs {
 		size += protowire.SizeBytes(len(blob))
 	}
-	joined := make([]byte, 0, size)
+	return size
+}
+
+// joinBlobs writes each blob after its length as a varint.
+func joinBlobs(blobs [][]byte) []byte {
+	joined := make([]byte, 0, joinedBytes(blobs))
 	for _, blob := range blobs {
 		joined = protowire.AppendBytes(joined, blob)
 	}

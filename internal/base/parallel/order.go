@@ -1,13 +1,14 @@
 package parallel
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"runtime/debug"
 )
 
 // InOrder holds at most maxInFlight pieces of work in memory, each of about pieceBytes.
-const maxInFlight, pieceBytes = 16, 2 << 20
+const maxInFlight, pieceBytes = 32, 2 << 20
 
 // Affordable returns how many pieces of work to have in hand at once, from 1 to most, if each takes so many bytes.
 // Together they get an eighth of the process's memory limit.
@@ -20,41 +21,44 @@ type Commit func() error
 
 // InOrder calls prepare for 0 to n-1, several at once, and runs the commits
 // that it returns one at a time and in order. It stops at the first error.
+// The commits share one goroutine, so what they add up stays in one core's cache.
 func InOrder(ctx context.Context, n int, prepare func(i int) (Commit, error)) error {
 	group, running := WithContext(ctx)
-	group.SetLimit(Affordable(pieceBytes, min(runtime.GOMAXPROCS(0)+1, maxInFlight)))
-	previous := make(chan struct{})
-	close(previous)
-	for i := 0; i < n && running.Err() == nil; i++ {
-		turn, done := previous, make(chan struct{})
-		previous = done
-		take := func() error {
+	window := make([]chan Commit, Affordable(pieceBytes, min(2*runtime.GOMAXPROCS(0), maxInFlight)))
+	begin := func(i int) {
+		ready := make(chan Commit, 1)
+		window[i%len(window)] = ready
+		group.Go(func() error {
 			commit, err := prepare(i)
-			if err != nil {
-				return err
+			if err == nil {
+				ready <- commit
+			}
+			return err
+		})
+	}
+	group.Go(func() (err error) {
+		for i, begun := 0, 0; i < n && err == nil && running.Err() == nil; i++ {
+			for ; begun < min(i+len(window), n); begun++ {
+				begin(begun)
 			}
 			select {
-			case <-turn:
+			case commit := <-window[i%len(window)]:
+				err = commit()
 			case <-running.Done():
-				return running.Err()
 			}
-			if err := commit(); err != nil {
-				return err
-			}
-			close(done)
-			return nil
 		}
-		group.Go(take)
-	}
-	if err := group.Wait(); err != nil {
 		return err
-	}
-	return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // Each calls work for 0 to n-1, several at once. It stops at the first error.
 func Each(ctx context.Context, n int, work func(i int) error) error {
-	return InOrder(ctx, n, func(i int) (Commit, error) {
-		return func() error { return nil }, work(i)
+	err := Limited(ctx, n, Affordable(pieceBytes, runtime.GOMAXPROCS(0)+1), func(running context.Context, i int) error {
+		if err := running.Err(); err != nil {
+			return err
+		}
+		return work(i)
 	})
+	return cmp.Or(err, ctx.Err())
 }

@@ -18,7 +18,8 @@ type comparison struct {
 	// kept marks the resolvers of the earlier run that the later one has too.
 	kept    []bool
 	diff    *Diff
-	byOwner map[ownerKey]*OwnerChange
+	byOwner [lanes]map[ownerKey]*OwnerChange
+	waiting backlog
 }
 
 type phasePair struct {
@@ -30,8 +31,10 @@ type phasePair struct {
 func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (*Diff, error) {
 	c := &comparison{
 		DiffQuery: query, before: before, after: after, kept: make([]bool, before.Job.Roster().Len()),
-		byOwner: map[ownerKey]*OwnerChange{},
-		diff:    &Diff{Before: before.Whole.Name, After: after.Whole.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
+		diff: &Diff{Before: before.Whole.Name, After: after.Whole.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
+	}
+	for lane := range c.byOwner {
+		c.byOwner[lane] = map[ownerKey]*OwnerChange{}
 	}
 	if err := c.pairPhases(ctx); err != nil {
 		return nil, err
@@ -47,7 +50,7 @@ func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (
 	for _, phase := range c.diff.Phases {
 		slices.SortStableFunc(phase.Transitions, func(a, b *Transition) int { return largestFirst(a.Tally, b.Tally) })
 	}
-	c.diff.sortOwners()
+	c.diff.Owners = c.sortedOwners()
 	return c.diff, nil
 }
 

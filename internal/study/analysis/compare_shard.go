@@ -38,7 +38,11 @@ func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*s
 		if err == nil && len(part.changes) > 0 {
 			list, err = c.List.Prepare(part.changes)
 		}
+		forOwners := part.forOwners()
 		return func() error {
+			if part.causes != nil {
+				c.waiting.add(forOwners)
+			}
 			part.addUp()
 			return list()
 		}, err
@@ -54,7 +58,6 @@ func (d *shardDiff) load() (err error) {
 }
 
 func (d *shardDiff) addUp() {
-	d.addUpOwners()
 	d.diff.Added.merge(d.added)
 	d.diff.Retired.merge(d.retired)
 	for i, sums := range d.sums {

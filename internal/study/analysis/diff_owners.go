@@ -2,7 +2,9 @@ package analysis
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
@@ -15,6 +17,9 @@ type OwnerChange struct {
 	Tally
 	// Largest is the one with the most users.
 	Largest records.Resolver `json:"largest"`
+
+	// first is the lowest index among them.
+	first int
 }
 
 // An OwnerShift tells OwnerChanges apart.
@@ -46,25 +51,31 @@ type ownerKey struct {
 	repaired bool
 }
 
-func (d *shardDiff) addUpOwners() {
+// forOwners looks up whose the repaired and the broken are.
+func (d *shardDiff) forOwners() consignment {
+	c, owners := consignment{laneOf: make([]uint8, len(d.causes)), done: func() {}}, make([]string, len(d.causes))
 	for i, first := range d.causes {
-		if first == (firstCauses{}) {
-			continue
+		c.laneOf[i] = noLane
+		if first != (firstCauses{}) {
+			owners[i] = d.shard.Owner(i)
+			c.laneOf[i] = laneOf(owners[i])
 		}
-		owner := d.shard.Owner(i)
-		d.countForOwner(i, Repaired, ownerKey{owner, first.repaired, true})
-		d.countForOwner(i, Broke, ownerKey{owner, first.broken, false})
 	}
+	c.count = func(lane, i int) {
+		d.countForOwner(d.byOwner[lane], i, Repaired, ownerKey{owners[i], d.causes[i].repaired, true})
+		d.countForOwner(d.byOwner[lane], i, Broke, ownerKey{owners[i], d.causes[i].broken, false})
+	}
+	return c
 }
 
-func (d *shardDiff) countForOwner(i int, kind string, key ownerKey) {
+func (d *shardDiff) countForOwner(sums map[ownerKey]*OwnerChange, i int, kind string, key ownerKey) {
 	if key.cause == verdict.NoCause {
 		return
 	}
-	sum := d.byOwner[key]
+	sum := sums[key]
 	if sum == nil {
-		sum = &OwnerChange{OwnerShift: OwnerShift{key.owner, kind, key.cause.String()}}
-		d.byOwner[key], d.diff.Owners = sum, append(d.diff.Owners, sum)
+		sum = &OwnerChange{OwnerShift: OwnerShift{key.owner, kind, key.cause.String()}, first: d.first + i}
+		sums[key] = sum
 	}
 	sum.add(d.usersOf(i))
 	if sum.Resolvers == 1 || d.usersOf(i) > sum.Largest.Users {
@@ -72,6 +83,13 @@ func (d *shardDiff) countForOwner(i int, kind string, key ownerKey) {
 	}
 }
 
-func (d *Diff) sortOwners() {
-	slices.SortStableFunc(d.Owners, func(a, b *OwnerChange) int { return largestFirst(a.Tally, b.Tally) })
+func (c *comparison) sortedOwners() (all []*OwnerChange) {
+	c.waiting.flush()
+	for _, sums := range c.byOwner {
+		all = slices.AppendSeq(all, maps.Values(sums))
+	}
+	slices.SortFunc(all, func(a, b *OwnerChange) int {
+		return cmp.Or(largestFirst(a.Tally, b.Tally), a.first-b.first, strings.Compare(b.Kind, a.Kind))
+	})
+	return all
 }

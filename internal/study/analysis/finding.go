@@ -3,6 +3,7 @@ package analysis
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -147,14 +148,24 @@ func (l *shardLives) finding(i int) Finding {
 }
 
 // findTroubles appends a finding for each of a shard's resolvers that has any trouble, or is unknown.
-// It leaves to identify whose they are.
-func findTroubles(findings []Finding, run *records.Run, phases []*records.Phase, number int) ([]Finding, error) {
+// Unless only is nil, it looks at no more than those sorted indexes. It leaves to identify whose they are.
+func findTroubles(
+	findings []Finding, run *records.Run, phases []*records.Phase, number int, only []int,
+) ([]Finding, error) {
+	first, end := run.Span(number)
+	only = only[sort.SearchInts(only, first):sort.SearchInts(only, end)]
+	if only != nil && len(only) == 0 {
+		return findings, nil
+	}
 	lives, err := readLives(run, phases, number)
 	if err != nil {
 		return nil, err
 	}
 	defer lives.release()
 	for i := range lives.length {
+		if _, listed := slices.BinarySearch(only, first+i); only != nil && !listed {
+			continue
+		}
 		if worst := lives.trouble(i); worst != noTrouble {
 			findings = append(findings, newFinding(run, phases, lives.first+i, lives.life, worst))
 		}

@@ -75,6 +75,8 @@ type Owner struct {
 	Typical Finding `json:"typical"`
 
 	finder typicalFinder
+	// plainName is what look-alikes share.
+	plainName string
 }
 
 // Harm is some resolvers, and the time that their users lose.
@@ -121,8 +123,13 @@ type OwnerCause struct {
 // A ranking is the state of one call to FindOwners.
 type ranking struct {
 	OwnersQuery
-	run     *records.Run
-	phases  []*records.Phase
+	run    *records.Run
+	phases []*records.Phase
+	lanes  [lanes]*rankingLane
+}
+
+type rankingLane struct {
+	*OwnersQuery
 	byName  map[string]*Owner
 	unknown Tally
 	// behind holds the harm to each failing cache's clients, by the cache's index and their trouble.
@@ -148,18 +155,19 @@ func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, er
 	if err != nil {
 		return nil, err
 	}
-	r := &ranking{
-		OwnersQuery: query, run: run, phases: phases,
-		byName: map[string]*Owner{}, behind: map[int]*[Broken + 1]Harm{},
+	r := &ranking{OwnersQuery: query, run: run, phases: phases}
+	for i := range r.lanes {
+		r.lanes[i] = &rankingLane{OwnersQuery: &query, byName: map[string]*Owner{}, behind: map[int]*[Broken + 1]Harm{}}
 	}
-	if err := r.eachFinding(ctx, func(int) bool { return true }, r.count); err != nil {
+	if err := r.eachFinding(ctx, nil, r.laneFor, (*rankingLane).count); err != nil {
 		return nil, err
 	}
-	withCaches := map[int]bool{}
-	for cache := range r.behind {
-		withCaches[run.Job.Roster().ShardOf(cache)] = true
+	caches := []int{}
+	for _, l := range r.lanes {
+		caches = slices.AppendSeq(caches, maps.Keys(l.behind))
 	}
-	if err := r.eachFinding(ctx, func(shard int) bool { return withCaches[shard] }, r.countBehind); err != nil {
+	slices.Sort(caches)
+	if err := r.eachFinding(ctx, caches, r.ownersLane, r.countBehind); err != nil {
 		return nil, err
 	}
 	return r.result(), nil
@@ -168,29 +176,49 @@ func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, er
 // findingRoom lends out room for a shard's findings.
 var findingRoom = sync.Pool{New: func() any { return new([]Finding) }}
 
-// eachFinding visits those of the wanted shards, in order. The visitor must not keep the pointer.
-func (r *ranking) eachFinding(ctx context.Context, wanted func(shard int) bool, visit func(*Finding)) error {
-	return parallel.InOrder(ctx, r.run.Job.Shards(), func(shard int) (_ parallel.Commit, err error) {
+// eachFinding gives the findings of some sorted indexes, or with nil everybody's, to their lanes.
+// The visitor must not keep the pointer.
+func (r *ranking) eachFinding(
+	ctx context.Context, only []int, laneFor func(*Finding) uint8, visit func(*rankingLane, *Finding),
+) error {
+	var waiting backlog
+	defer waiting.flush()
+	return parallel.InOrder(ctx, r.run.Job.Shards(), func(shard int) (parallel.Commit, error) {
 		room := findingRoom.Get().(*[]Finding)
-		findings := (*room)[:0]
-		if wanted(shard) {
-			findings, err = findTroubles(findings, r.run, r.phases, shard)
-		}
+		findings, err := findTroubles((*room)[:0], r.run, r.phases, shard, only)
 		if err == nil {
 			err = identify(r.run, r.phases, shard, findings)
 		}
-		return func() error {
-			for i := range findings {
-				visit(&findings[i])
-			}
-			*room = findings
-			findingRoom.Put(room)
-			return nil
-		}, err
+		*room = findings
+		c := consignment{
+			laneOf: make([]uint8, len(findings)), done: func() { findingRoom.Put(room) },
+			count: func(lane, i int) { visit(r.lanes[lane], &findings[i]) },
+		}
+		for i := range findings {
+			c.laneOf[i] = laneFor(&findings[i])
+		}
+		return func() error { waiting.add(c); return nil }, err
 	})
 }
 
-func (r *ranking) count(f *Finding) {
+func (q *OwnersQuery) nameOf(f *Finding) string {
+	if q.ByGroup {
+		return cmp.Or(f.Owner, f.Group)
+	}
+	return f.Owner
+}
+
+func (r *ranking) ownersLane(f *Finding) uint8 { return laneOf(r.nameOf(f)) }
+
+// laneFor keeps a cache's clients together.
+func (r *ranking) laneFor(f *Finding) uint8 {
+	if f.culprit != f.index || f.Trouble == Unknown {
+		return uint8(f.culprit % lanes)
+	}
+	return r.ownersLane(f)
+}
+
+func (r *rankingLane) count(f *Finding) {
 	switch {
 	case f.Trouble == Unknown:
 		r.unknown.add(f.Users)
@@ -212,13 +240,12 @@ func (r *ranking) count(f *Finding) {
 }
 
 // countBehind puts the harm to a cache's clients on its owner.
-func (r *ranking) countBehind(cache *Finding) {
-	wanted := slices.Contains([]string{"", cache.Cause, verdict.UpstreamFailing.String()}, r.Cause)
-	if r.behind[cache.index] == nil || !wanted {
+func (r *ranking) countBehind(l *rankingLane, cache *Finding) {
+	if !slices.Contains([]string{"", cache.Cause, verdict.UpstreamFailing.String()}, r.Cause) {
 		return
 	}
-	o := r.owner(cache)
-	for trouble, harm := range r.behind[cache.index] {
+	o := l.owner(cache)
+	for trouble, harm := range r.lanes[cache.index%lanes].behind[cache.index] {
 		if harm.Resolvers > 0 {
 			o.add(cache, Trouble(trouble), harm)
 			o.Behind.merge(harm.Tally)
@@ -226,11 +253,8 @@ func (r *ranking) countBehind(cache *Finding) {
 	}
 }
 
-func (r *ranking) owner(f *Finding) *Owner {
-	name := f.Owner
-	if r.ByGroup {
-		name = cmp.Or(name, f.Group)
-	}
+func (r *rankingLane) owner(f *Finding) *Owner {
+	name := r.nameOf(f)
 	o := r.byName[name]
 	if o == nil {
 		o = &Owner{Name: name, Findings: []Finding{}}
@@ -260,40 +284,48 @@ func (o *Owner) add(f *Finding, trouble Trouble, harm Harm) {
 }
 
 func (r *ranking) result() *Owners {
-	result := &Owners{Run: r.run.Whole.Name, Seed: r.run.Seed, Count: len(r.byName), Unknown: r.unknown}
+	result := &Owners{Run: r.run.Whole.Name, Seed: r.run.Seed, Owners: []*Owner{}}
 	for _, phase := range r.phases {
 		result.Phases = append(result.Phases, phase.Step)
 		if phase.Forecast {
 			result.Forecast = append(result.Forecast, phase.Step)
 		}
 	}
-	result.Owners = slices.AppendSeq([]*Owner{}, maps.Values(r.byName))
-	slices.SortFunc(result.Owners, func(a, b *Owner) int {
-		return cmp.Or(mostHarmFirst(a.Harm, b.Harm), cmp.Compare(a.Name, b.Name))
+	parallel.For(lanes, func(lane int) {
+		for _, o := range r.lanes[lane].byName {
+			o.finish()
+		}
 	})
+	for _, l := range r.lanes {
+		result.Owners = slices.AppendSeq(result.Owners, maps.Values(l.byName))
+		result.Unknown.merge(l.unknown)
+	}
+	slices.SortFunc(result.Owners, func(a, b *Owner) int {
+		if order := mostHarmFirst(a.Harm, b.Harm); order != 0 {
+			return order
+		}
+		return strings.Compare(a.Name, b.Name)
+	})
+	result.Count = len(result.Owners)
+	firstNamed := make(map[string]string, result.Count)
 	for _, o := range result.Owners {
 		result.merge(o.Tally)
-		slices.SortStableFunc(o.Causes, func(a, b *OwnerCause) int { return mostHarmFirst(a.Harm, b.Harm) })
-		slices.SortStableFunc(o.Findings, func(a, b Finding) int { return cmp.Compare(b.Users, a.Users) })
-		o.Typical = o.finder.typical(verdict.CauseNamed(o.Causes[0].Cause), o.Causes[0].Resolvers)
-		o.finder = typicalFinder{}
+		if other, taken := firstNamed[o.plainName]; taken {
+			result.LookAlikes = append(result.LookAlikes, [2]string{other, o.Name})
+		} else {
+			firstNamed[o.plainName] = o.Name
+		}
 	}
-	result.LookAlikes = lookAlikes(result.Owners)
 	return result
 }
 
-func lookAlikes(owners []*Owner) (pairs [][2]string) {
-	seen := map[string]string{}
-	for _, owner := range owners {
-		words := strings.FieldsFunc(strings.ToLower(norm.NFKC.String(owner.Name)), func(r rune) bool {
-			return unicode.IsSpace(r) || unicode.IsPunct(r)
-		})
-		plain := strings.Join(words, " ")
-		if other, ok := seen[plain]; ok {
-			pairs = append(pairs, [2]string{other, owner.Name})
-		} else {
-			seen[plain] = owner.Name
-		}
-	}
-	return pairs
+func (o *Owner) finish() {
+	slices.SortStableFunc(o.Causes, func(a, b *OwnerCause) int { return mostHarmFirst(a.Harm, b.Harm) })
+	slices.SortStableFunc(o.Findings, func(a, b Finding) int { return cmp.Compare(b.Users, a.Users) })
+	o.Typical = o.finder.typical(verdict.CauseNamed(o.Causes[0].Cause), o.Causes[0].Resolvers)
+	o.finder = typicalFinder{}
+	words := strings.FieldsFunc(strings.ToLower(norm.NFKC.String(o.Name)), func(r rune) bool {
+		return unicode.IsSpace(r) || unicode.IsPunct(r)
+	})
+	o.plainName = strings.Join(words, " ")
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -21,20 +22,25 @@ const chunksPerBatch, batchBytes = 48, 1 << 20
 type chunkReader struct {
 	service service.Service
 	// batchOf holds the *batch for each hash that is expected.
-	batchOf sync.Map
-	fetched *memo.Memo[*batch, [][]byte]
+	batchOf   sync.Map
+	fetched   *memo.Memo[*batch, [][]byte]
+	reads     atomic.Int64
+	mostAhead int64
 }
 
 type batch struct {
 	hashes []string
-	// next is fetched ahead when this one is first read, since most readers go through all in order.
-	next      *batch
-	readAhead sync.Once
+	next   *batch
+	// begun is set once it has been asked for.
+	begun atomic.Bool
 }
 
 func newChunkReader(svc service.Service) *chunkReader {
-	const mostKept = 128
-	return &chunkReader{service: svc, fetched: memo.New[*batch, [][]byte](parallel.Affordable(2*batchBytes, mostKept))}
+	const mostKept, mostAhead = 128, 6
+	kept := parallel.Affordable(2*batchBytes, mostKept)
+	return &chunkReader{
+		service: svc, fetched: memo.New[*batch, [][]byte](kept), mostAhead: int64(min(1+kept/16, mostAhead)),
+	}
 }
 
 // LoadJob is jobs.Load for a command that may read many of the inventory's rows.
@@ -73,15 +79,26 @@ func (c *chunkReader) fetch(ctx context.Context, b *batch) ([][]byte, error) {
 	return c.fetched.Get(b, func() ([][]byte, error) { return c.service.Blobs(ctx, b.hashes) })
 }
 
+// fetchAhead asks for the batches after one that is being read, since most readers go through all in order.
+// It begins with one, and goes further ahead as more are read.
+func (c *chunkReader) fetchAhead(ctx context.Context, b *batch) {
+	b.begun.Store(true)
+	for range min(1+c.reads.Add(1)/4, c.mostAhead) {
+		b = b.next
+		if b == nil || len(b.hashes) == 0 {
+			return
+		}
+		if begun := b.begun.Swap(true); !begun {
+			go func(b *batch) { _, _ = c.fetch(ctx, b) }(b) // Whoever needs the batch tries again.
+		}
+	}
+}
+
 // Blob implements jobs.Blobs.
 func (c *chunkReader) Blob(ctx context.Context, hash string) ([]byte, error) {
 	if found, expected := c.batchOf.Load(hash); expected {
 		b := found.(*batch)
-		if b.next != nil && len(b.next.hashes) > 0 {
-			b.readAhead.Do(func() {
-				go func() { _, _ = c.fetch(ctx, b.next) }() // Whoever needs the batch tries again.
-			})
-		}
+		c.fetchAhead(ctx, b)
 		blobs, err := c.fetch(ctx, b)
 		if err != nil {
 			return nil, err

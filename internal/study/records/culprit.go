@@ -2,10 +2,13 @@ package records
 
 import (
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/verdict"
 )
+
+var clientRoom = sync.Pool{New: func() any { return new(population.Resolver) }}
 
 // Culprit returns the index of the resolver that answers for a cause of a shard's i-th in the phase.
 // That is itself, unless its shared cache fails it: then it is the cache above it that fails it longest.
@@ -14,8 +17,9 @@ func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (in
 	if cause != verdict.UpstreamFailing {
 		return index, nil
 	}
-	client := new(population.Resolver)
-	shard.Draw(i, client)
+	client := clientRoom.Get().(*population.Resolver)
+	defer clientRoom.Put(client)
+	shard.DrawIf(i, client, func() bool { return false })
 	for cause == verdict.UpstreamFailing {
 		cache, failure, err := p.failingCache(client)
 		if err != nil || failure == verdict.NoCause {

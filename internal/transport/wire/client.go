@@ -98,16 +98,22 @@ func (c *Client) Close() {
 // Stream sends body, which may be nil, to path at address (host:port) and
 // returns the answer as it arrives. The caller closes it.
 func (c *Client) Stream(ctx context.Context, method, address, path string, body io.Reader) (io.ReadCloser, error) {
+	answer, _, err := c.open(ctx, method, address, path, body)
+	return answer, err
+}
+
+// open is Stream, and also returns the answer's length if that is told.
+func (c *Client) open(ctx context.Context, method, address, path string, body io.Reader) (io.ReadCloser, int64, error) {
 	response, err := c.send(ctx, method, address, path, body) //nolint:bodyclose // It is closed as answer.
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	answer := answer{&flowingBody{ReadCloser: response.Body, sign: func() { c.flows.note(address) }}, address}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		defer answer.Close()
-		return nil, readError(response.StatusCode, answer)
+		return nil, 0, readError(response.StatusCode, answer)
 	}
-	return answer, nil
+	return answer, response.ContentLength, nil
 }
 
 func (c *Client) send(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
@@ -132,12 +138,17 @@ func (c *Client) send(ctx context.Context, method, address, path string, body io
 
 // Bytes sends body and returns the whole answer.
 func (c *Client) Bytes(ctx context.Context, method, address, path string, body []byte) ([]byte, error) {
-	answer, err := c.Stream(ctx, method, address, path, bytes.NewReader(body))
+	answer, length, err := c.open(ctx, method, address, path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	defer answer.Close()
-	return io.ReadAll(http.MaxBytesReader(nil, answer, maxResponse))
+	if length <= 0 || length > maxResponse {
+		return io.ReadAll(http.MaxBytesReader(nil, answer, maxResponse))
+	}
+	whole := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
+	_, err = whole.ReadFrom(answer)
+	return whole.Bytes(), err
 }
 
 // JSON sends in and decodes the answer into out. Either may be nil.
