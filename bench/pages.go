@@ -14,41 +14,48 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"halvard.example/rollcall/bench/fleet"
 )
 
-// consolePages has the address of each page about the run "ample", without the run.
+// consolePages has the address of each page, without the run. The run "early" has an earlier switch.
 var consolePages = []string{
 	"?", "nodes?", "run?", "run?phase=switch&", "what-if?", "new-sweep?", "remedy?", "size?", "sensitivity?",
 	"journal?", "owners?", "owners?phase=switch&cause=stale-anchor&", "search?", "search?q=owner-7&",
-	"compare?with=ample-early&", "signals?", "brief?",
+	"compare?with=early&", "signals?", "brief?",
 }
 
-// pages times the first look at each page of the console, for the example's population or for an inventory.
-// Its figure is the slowest.
-func pages(ofInventory bool) measure {
+// pages times the first look at each page of the console. Its figure is the slowest.
+func pages(workload string) measure {
 	return func(ctx context.Context, t trial) (figure, error) {
-		early, err := t.prepare("ample-early")
+		first, err := t.prepare(workload)
 		if err != nil {
 			return figure{}, err
 		}
-		return t.with(ctx, "ample", func(c cluster, r rehearsal) (figure, error) {
-			resolver := "enterprise-7"
-			if ofInventory {
-				r.population = filepath.Join(t.scratch, "inventory.csv")
-				if err := writeInventory(r.population, int(2e6*t.scale), uint64(t.seed)); err != nil {
-					return figure{}, err
-				}
-				resolver = firstID(r.population)
-			}
-			early.population = r.population
-			for _, run := range []rehearsal{r, early} {
-				if f, err := c.measure(ctx, run.args()); err != nil && !isNoGo(err) {
-					return f, err
-				}
-			}
-			return c.openPages(ctx, r.name, resolver)
-		})
+		early, err := t.prepare(workload + "-early")
+		if err != nil {
+			return figure{}, err
+		}
+		signals := filepath.Join(t.scratch, "signals")
+		if err := writeSignals(signals); err != nil {
+			return figure{}, err
+		}
+		return t.tour(ctx, first, early.plan, "enterprise-7", signals)
 	}
+}
+
+// inventoryPages is pages for single rows. The early switch comes within the hold-down, so nearly all of them fail.
+func inventoryPages(ctx context.Context, t trial) (figure, error) {
+	path := func(name string) string { return filepath.Join(t.scratch, name) }
+	rows := fleet.Fleet{Rows: int(2e6 * t.scale), Seed: uint64(t.seed)}
+	first := rehearsal{plan: path("plan.yaml"), population: path("inventory.csv"), seed: t.seed}
+	early := bytes.Replace(fleet.Plan, []byte("2026-04-14"), []byte("2025-01-25"), 1)
+	err := errors.Join(os.WriteFile(first.plan, fleet.Plan, 0o600), os.WriteFile(path("early.yaml"), early, 0o600),
+		rows.WriteInventory(first.population), rows.WriteSignals(path("signals"), 60))
+	if err != nil {
+		return figure{}, err
+	}
+	return t.tour(ctx, first, path("early.yaml"), firstID(first.population), path("signals"))
 }
 
 // firstID returns that of the first row of a CSV file whose first column is the id.
@@ -59,18 +66,30 @@ func firstID(path string) string {
 	return string(id)
 }
 
-func (c cluster) openPages(ctx context.Context, run, resolver string) (slowest figure, _ error) {
-	signals := filepath.Join(c.scratch, "signals")
-	if err := writeSignals(signals); err != nil {
-		return slowest, err
-	}
-	for _, page := range append([]string{"resolver?id=" + resolver + "&"}, consolePages...) {
-		waits, err := c.openPage(ctx, page+"run="+run, signals)
+func (t trial) tour(ctx context.Context, first rehearsal, earlyPlan, resolver, signals string) (figure, error) {
+	first.name = "first"
+	return t.onCluster(ctx, usualSize, func(c cluster) (figure, error) {
+		for _, run := range []rehearsal{first, {"early", earlyPlan, first.population, first.seed}} {
+			if f, err := c.measure(ctx, run.args()); err != nil && !isNoGo(err) {
+				return f, err
+			}
+		}
+		addresses := []string{"resolver?id=" + resolver + "&run=first", "owners?run=early", "search?run=early"}
+		for _, page := range consolePages {
+			addresses = append(addresses, page+"run=first")
+		}
+		return c.openPages(ctx, addresses, signals)
+	})
+}
+
+func (c cluster) openPages(ctx context.Context, addresses []string, signals string) (slowest figure, _ error) {
+	for _, page := range addresses {
+		waits, err := c.openPage(ctx, page, signals)
 		if err != nil {
 			return slowest, fmt.Errorf("%s: %w", page, err)
 		}
 		slowest.wait = max(slowest.wait, waits.opened)
-		slowest.note += fmt.Sprintf("\n    %.2fs %s", waits.opened.Seconds(), "/"+strings.TrimRight(page, "?&"))
+		slowest.note += fmt.Sprintf("\n    %.2fs %s", waits.opened.Seconds(), "/"+page)
 		if waits.filled > waits.opened {
 			slowest.note += fmt.Sprintf(", filled in after %.2fs", waits.filled.Seconds())
 		}
@@ -82,8 +101,8 @@ func (c cluster) openPages(ctx context.Context, run, resolver string) (slowest f
 func (c cluster) openPage(ctx context.Context, page, signals string) (waits pageWaits, _ error) {
 	ctx, stop := context.WithTimeout(ctx, c.limit)
 	defer stop()
-	console := exec.CommandContext(ctx, c.binary, "console", "--cluster", c.clientFile,
-		"--signals", signals, "--key", "1=K1", "--key", "2=K2")
+	args := append([]string{"console", "--cluster", c.clientFile, "--signals", signals}, keyTags...)
+	console := exec.CommandContext(ctx, c.binary, args...)
 	output, err := console.StdoutPipe()
 	if err == nil {
 		err = console.Start()
@@ -138,9 +157,9 @@ func writeSignals(path string) error {
 	for day := range 60 {
 		date := time.Date(2027, time.July, 12+day, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
 		for source := 1; source <= 2000; source++ {
-			tags := "1"
+			tags := "1111"
 			if day > 30+source%3 {
-				tags = "1,2"
+				tags = "1111,2222"
 			}
 			fmt.Fprintf(&log, "%s enterprise-%d %s\n", date, source, tags)
 		}

@@ -56,7 +56,9 @@ func sets() map[string][]row {
 			{"explain", explain(example, 20, "enterprise", "home-router", "container", "appliance", "set-top-box")},
 			{"report", reads(example, 20, func(run string, _ int) []string { return []string{"report", run} })},
 		},
-		"console": {{"pages", pages(false)}, {"pages-inventory", pages(true)}},
+		"console": {
+			{"pages", pages("ample")}, {"pages-played", pages("with-limits")}, {"pages-inventory", inventoryPages},
+		},
 		"inventory": {
 			{"import", importInventory}, {"rehearse-inventory", rehearseInventory},
 			{"export-csv", export("csv")}, {"export-jsonl", export("jsonl")}, {"export-parquet", export("parquet")},

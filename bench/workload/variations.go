@@ -90,6 +90,7 @@ var others = []variation{
 	{name: "with-limits", plan: edit{`\nsteps:`, "\nlimits: {users_failing: 0.5%, after: 72h}\n$0"}},
 	{name: "ample", of: "with-limits", plan: edit{`per_second: \d+`, "${0}000"}},
 	{name: "ample-early", of: "ample", plan: edit{`2028-07-11T16:00:00Z`, "2027-09-01"}},
+	{name: "with-limits-early", of: "with-limits", plan: edit{`2028-07-11T16:00:00Z`, "2027-09-01"}},
 	{name: "twenty-million", plan: tenfoldCapacity, population: tenfoldCount},
 	{name: "recurring-tenfold", of: "recurring", plan: tenfoldCapacity, population: tenfoldCount},
 	{name: "later-revoke", plan: edit{`2028-10-10T`, "2028-10-11T"}},
