@@ -173,7 +173,7 @@ func (a *app) saveRevision(
 			return saved, revised, refusal
 		}
 		base, err = svc.Run(ctx, request.Run)
-		raced := base.Inputs != was.Inputs || fault.From(refusal).Message == journal.ErrWithdrawn.Message
+		raced := base.Inputs != was.Inputs || fault.CodeOf(refusal) == journal.ErrWithdrawn.Code
 		if err == nil && (base.Created != was.Created || !raced) {
 			err = refusal
 		}

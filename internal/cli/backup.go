@@ -59,7 +59,7 @@ func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error
 	err := a.withAnyJournal(cmd, func(ctx context.Context, svc service.Service) error {
 		backup.Reset()
 		err := svc.Backup(ctx, backup)
-		if err != nil && fault.From(err).Fix == replica.IncompleteFix { // Reading what is there names the runs.
+		if fault.CodeOf(err) == replica.IncompleteBackup { // Reading what is there names the runs.
 			return svc.Backup(replica.AllowIncomplete(ctx), backup)
 		}
 		return err

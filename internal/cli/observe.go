@@ -102,7 +102,7 @@ func (a *app) compareSignals(
 		}
 		was := run
 		run, err = svc.Run(ctx, name)
-		raced := run.Head != was.Head || fault.From(refusal).Message == journal.ErrWithdrawn.Message
+		raced := run.Head != was.Head || fault.CodeOf(refusal) == journal.ErrWithdrawn.Code
 		if err == nil && (run.Created != was.Created || !raced) {
 			err = refusal
 		}

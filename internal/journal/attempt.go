@@ -39,7 +39,7 @@ type answer struct {
 
 // ErrWithdrawn says that a request has not taken effect and never will.
 var ErrWithdrawn = fault.Refusedf("the request, or a repeat of it, has been refused or withdrawn").
-	WithFix("ask again, with a new request id")
+	WithCode("withdrawn").WithFix("ask again, with a new request id")
 
 type attemptKey struct{}
 

@@ -88,7 +88,8 @@ func (r Run) Position() Position { return Position{r.Inputs, r.Saved} }
 
 // ErrStale refuses a command that follows a position which the run has left.
 // The sender may read the run again and decide anew.
-var ErrStale = fault.Refusedf("the run changed while the request was on its way").WithFix("read it and ask again")
+var ErrStale = fault.Refusedf("the run changed while the request was on its way").
+	WithCode("stale").WithFix("read it and ask again")
 
 // Register creates a run, or resumes the one that has the same name and inputs.
 type Register struct {

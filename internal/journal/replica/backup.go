@@ -59,8 +59,8 @@ func AllowIncomplete(ctx context.Context) context.Context {
 // AllowsIncomplete reports whether ctx comes from AllowIncomplete.
 func AllowsIncomplete(ctx context.Context) bool { return ctx.Value(incompleteKey{}) != nil }
 
-// IncompleteFix is the fix by which a client knows that a backup was refused because blobs are missing.
-const IncompleteFix = "`rollcall backup` names those runs, and with --incomplete saves all that is there"
+// IncompleteBackup is the code of a backup that was refused because blobs are missing.
+const IncompleteBackup fault.Code = "incomplete-backup"
 
 // checkBlobs refuses a backup that would lack a blob.
 func (n *Node) checkBlobs(ctx context.Context) error {
@@ -77,7 +77,8 @@ func (n *Node) checkBlobs(ctx context.Context) error {
 	if n.core.alone() {
 		kind = fault.Refused
 	}
-	return fault.New(kind, "%w", ErrIncomplete).WithFix(IncompleteFix)
+	return fault.New(kind, "%w", ErrIncomplete).WithCode(IncompleteBackup).
+		WithFix("`rollcall backup` names those runs, and with --incomplete saves all that is there")
 }
 
 func (n *Node) writeBackup(ctx context.Context, w io.Writer, m moment, keys []string) error {

@@ -134,7 +134,7 @@ func (w *Watcher) Save(round *Round) (standing report.Watch, _ error) {
 		standing = run.Watch
 		return err
 	})
-	if err != nil && fault.From(err).Message == journal.ErrStale.Message {
+	if fault.CodeOf(err) == journal.ErrStale.Code {
 		err = ErrOvertaken
 	}
 	return standing, err
