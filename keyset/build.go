@@ -194,3 +194,17 @@ func (t *Timeline) content(at int64, state plan.State, zoneKeys []ZoneKey) KeySe
 }
 
 func valueOr(value *int64, otherwise int64) int64 { return *cmp.Or(value, &otherwise) }
+
+// Without returns the parts of some spans that are in none of some others. Both are in order.
+func Without(spans, others []Span) (rest []Span) {
+	for _, span := range spans {
+		for span.From < span.To {
+			inside, until := Within(others, span.From)
+			if !inside {
+				rest = append(rest, Span{From: span.From, To: min(until, span.To)})
+			}
+			span.From = until
+		}
+	}
+	return rest
+}

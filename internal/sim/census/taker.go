@@ -159,12 +159,13 @@ func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 		}
 		from = min(t.player.Next(), until)
 		t.log.Close(from)
-		t.sheet.add(t.log.Tries, t.views, w, doubtful)
+		sent := t.log.Sent()
+		t.sheet.add(sent, t.views, w, doubtful)
 		if from == until {
 			return nil
 		}
 		w = weight{2 * w.tries, 2 * w.floods, 2 * w.grain}
-		t.sheet.coarsen(t.log.Tries, from, w.grain)
+		t.sheet.coarsen(sent, from, w.grain)
 		if t.drawn.Key.For(purposeSample).At(1+doubled)%2 == 0 {
 			return nil
 		}

@@ -86,26 +86,12 @@ func (s *swing) widen(frame *judge.Frame, large []population.Resolver, own, othe
 	var more judge.Tally
 	for i := range large {
 		for range large[i].Behaviours {
-			more.AddDoubts(frame, without(other[0], own[0]), large[i].Users)
+			more.AddDoubts(frame, keyset.Without(other[0], own[0]), large[i].Users)
 			own, other = own[1:], other[1:]
 		}
 	}
 	lasting, brief := frame.Levels(&more)
 	*s = swing{max(s.lasting, lasting), max(s.brief, brief)}
-}
-
-// without returns the parts of some spans that are in none of some others. Both are in order.
-func without(spans, others []keyset.Span) (rest []keyset.Span) {
-	for _, span := range spans {
-		for span.From < span.To {
-			inside, until := keyset.Within(others, span.From)
-			if !inside {
-				rest = append(rest, keyset.Span{From: span.From, To: min(until, span.To)})
-			}
-			span.From = until
-		}
-	}
-	return rest
 }
 
 // threatens reports whether twice the swing would use up a limit's room.

@@ -70,20 +70,34 @@ func (t *Tries) prolong(next Tries) bool {
 	return joined == next
 }
 
-// Draw implements Wire. A try that is answered at once needs no draw of its own.
+// Draw implements Wire. A first try that is answered needs no draw of its own, and any other becomes a part of that.
 func (l *Log) Draw(d Draw) {
 	if int64(d.At) < l.from {
 		return
 	}
-	if len(l.Tries) > 0 && d.Answered != 0 {
-		t := &l.Tries[len(l.Tries)-1]
-		if t.First == d.At && t.Period == 0 && t.Site == d.Site && t.Way == d.Way && t.Answered == 0 {
-			t.Answered = d.Answered
+	if last := len(l.Tries) - 1; last >= 0 {
+		t := &l.Tries[last]
+		if t.First == d.At && t.Period == 0 && t.Site == d.Site && t.Way == d.Way && t.Answered == 0 && !t.Doubtful {
+			t.Answered, d.Weight = d.Answered, t.Weight
+			if d.Answered == 0 {
+				l.Tries, l.Draws = l.Tries[:last], append(l.Draws, d)
+			}
 			return
 		}
 	}
 	l.Grown(1, int64(d.At))
 	l.Draws = append(l.Draws, d)
+}
+
+// Sent returns the tries, with those that have become parts of draws.
+func (l *Log) Sent() []Tries {
+	sent := l.Tries
+	for _, d := range l.Draws {
+		if d.Weight > 0 {
+			sent = append(sent, Tries{First: d.At, Last: d.At, Weight: d.Weight, Site: d.Site, Way: d.Way})
+		}
+	}
+	return sent
 }
 
 // Flood implements Wire.

@@ -15,19 +15,44 @@ const (
 	PageSeconds = 1 << PageBits
 )
 
+// Seconds is a set of those of a page.
+type Seconds [PageSeconds / 64]uint64
+
+// Has reports whether one is in it, counted from the page's first.
+func (s *Seconds) Has(at int64) bool { return s[at>>6]>>(at&63)&1 == 1 }
+
+// Add puts one in.
+func (s *Seconds) Add(at int64) { s[at>>6] |= 1 << (at & 63) }
+
+// Join puts in those of another.
+func (s *Seconds) Join(other *Seconds) {
+	for i, word := range other {
+		s[i] |= word
+	}
+}
+
 // A Code is the short form of a lane's Share. Codes are in the order of their shares.
 type Code uint16
 
 // CodeOfAll is the only one without shareBits of a share, below the number of zeros that follow those.
 const CodeOfAll Code = math.MaxUint16
 
-// Code returns that of a share which Serve gave.
+// Code returns that of a share which Serve gave. It rounds any other down.
 func (s Share) Code() Code {
 	if s == All {
 		return CodeOfAll
 	}
 	zeros := max(bits.Len32(uint32(s))-shareBits, 0)
 	return Code(zeros<<shareBits) | Code(s>>zeros)
+}
+
+// Codes returns those of the least share in a band that has one, and of the greatest.
+func (b Band) Codes() (least, most Code) {
+	least = b.Least.Code()
+	if floor := least.Share(); floor < b.Least {
+		least = Share(min(uint64(floor)+1<<(least>>shareBits), uint64(All))).Code()
+	}
+	return least, b.Most.Code()
 }
 
 // Share returns the one that the code stands for.

@@ -32,16 +32,17 @@ func (s *Shares) Set(site int, from int64, shares [keyset.Transports]Share) {
 	}
 }
 
-// A Revision replaces one of a lane's pages. It changes no share before the second From, which lies in that.
+// A Revision replaces one of a lane's pages. Of the seconds that were corrected before, only some have Changed.
 type Revision struct {
 	Site      int
 	Transport keyset.Transport
-	From      int64
+	Number    int64
 	Page      *Page
+	Changed   Seconds
 }
 
 // Revise is for shares that are found out of order, and so are never Set.
-func (s *Shares) Revise(r Revision) { s.lanes[r.Site][r.Transport].put(r.From>>PageBits, r.Page) }
+func (s *Shares) Revise(r Revision) { s.lanes[r.Site][r.Transport].put(r.Number, r.Page) }
 
 // Close writes all that has been Set before a second into pages.
 func (s *Shares) Close(until int64) {
@@ -59,7 +60,7 @@ func (s *Shares) Revisions() (all []Revision) {
 			l := &s.lanes[site][transport]
 			for place, page := range l.pages {
 				if page != nil {
-					all = append(all, Revision{site, transport, (l.first + int64(place)) << PageBits, page})
+					all = append(all, Revision{Site: site, Transport: transport, Number: l.first + int64(place), Page: page})
 				}
 			}
 		}

@@ -26,8 +26,10 @@ type Tries struct {
 type Draw struct {
 	At          int32
 	Least, Most Share
-	Site        uint8
-	Way         Way
+	// Weight is that of the try, if a Log has joined the two.
+	Weight uint32
+	Site   uint8
+	Way    Way
 	// Answered is as in Tries, if that says the same.
 	Answered uint8
 }

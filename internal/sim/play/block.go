@@ -107,13 +107,14 @@ func (b *block) repeats(at int64) bool {
 // correct works out its shares before a second, from what the actors now mean to send.
 func (b *block) correct(s *load.Schedule, until int64) {
 	span := keyset.Span{From: b.corrected, To: min(until, b.zero+load.PageSeconds)}
-	changed := [...]int64{keyset.Never, keyset.Never}
+	var changed [keyset.Transports]load.Seconds
 	for stretch, o := range b.stretches(s, span) {
 		for transport, share := range o.site.Serve(&o.Offered) {
 			code, codes := share.Code(), &b.codes[transport]
 			for now := stretch.From; now < stretch.To; now++ {
 				if codes[now-b.zero] != code {
-					codes[now-b.zero], changed[transport] = code, min(changed[transport], now)
+					codes[now-b.zero] = code
+					changed[transport].Add(now - b.zero)
 				}
 			}
 		}
@@ -121,12 +122,14 @@ func (b *block) correct(s *load.Schedule, until int64) {
 	b.corrected, b.revisions = span.To, b.revisions[:0]
 	b.untouched = max(b.untouched, span.To)
 	for transport := range keyset.Transports {
-		if from := changed[transport]; from != keyset.Never {
+		if changed[transport] != (load.Seconds{}) {
 			for at := b.untouched - b.zero; at < load.PageSeconds; at++ { // That keeps the page's band narrow.
 				b.codes[transport][at] = b.codes[transport][at-1]
 			}
-			page := load.NewPage(&b.codes[transport])
-			b.revisions = append(b.revisions, load.Revision{Site: b.site, Transport: transport, From: from, Page: page})
+			b.revisions = append(b.revisions, load.Revision{
+				Site: b.site, Transport: transport, Number: b.zero >> load.PageBits,
+				Page: load.NewPage(&b.codes[transport]), Changed: changed[transport],
+			})
 		}
 	}
 }

@@ -38,7 +38,7 @@ func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
 				b.codes[transport][now-b.zero] = shares.Of(s.number, 1<<transport, now).Code()
 			}
 			page := load.NewPage(&b.codes[transport])
-			p.Shares.Revise(load.Revision{Site: s.number, Transport: transport, From: b.zero, Page: page})
+			p.Shares.Revise(load.Revision{Site: s.number, Transport: transport, Number: s.first, Page: page})
 		}
 	}
 	return p

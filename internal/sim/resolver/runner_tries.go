@@ -65,7 +65,7 @@ func (u *Runner) drawLot(t *Track, kind Event) {
 	d := t.shares.Draw(int(f.site), f.way, now, lot)
 	if !d.Won() {
 		f.queries = d.Volley(t.shares, f.mostQueries)
-	} else if f.queries <= 1 {
+	} else if f.try == 0 {
 		d.Answered = uint8(kind) + 1
 	}
 	if t.log != nil {

@@ -222,7 +222,7 @@ func (r *Resolver) drawLot(f *outcome, kind Event, tell telling) (due int64) {
 	d := r.Shares.Draw(int(f.site), f.way, now, lots.Of(now)/load.Share(max(f.queries, 1)))
 	if !d.Won() {
 		f.queries = d.Volley(r.Shares, f.mostQueries)
-	} else if f.queries <= 1 {
+	} else if f.try == 0 {
 		d.Answered = uint8(kind) + 1
 	}
 	if tell.wire != nil {

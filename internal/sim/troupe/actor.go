@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -16,8 +17,6 @@ import (
 // An actor is a role, and what it means to send before its horizon.
 type actor struct {
 	role
-	// told holds the entries of its log that the leader has been told of, to the second.
-	told []load.Tries
 	// saved is nil while it is quick to play it from the origin.
 	saved *fastforward.Checkpoint
 	// reach is how many entries it next logs beyond those that it must.
@@ -36,10 +35,16 @@ type part struct {
 	// runners is nil if there is no room for them, and nobody then stands in for each.
 	runners []runners
 	nobody  runners
-	// These hold what is often asked of each actor: the version of its log, the second of the last draw for which it
-	// was played again, and when it needs its next turn.
+	// These hold what is often asked of each actor: its key, the version of its log, the second of the last draw for
+	// which it was played again, and when it needs its next turn. A version is the round that began the log.
+	keys                []draw.Key
 	versions            []uint32
 	flippedAt, horizons []int32
+	// voided is the latest version, and nowhere a place whose version no ticket has.
+	voided  uint32
+	nowhere int32
+	// silent is set if its actors are.
+	silent bool
 	// soonest holds the least of each 64 horizons, and summoned the actors that must be played again.
 	soonest  []int32
 	summoned places
@@ -50,18 +55,21 @@ type part struct {
 	played  []*cache
 
 	script
-	tickets
-	found   Findings
-	outbox  outbox
-	bounds  []bounds
-	agenda  load.Agenda
-	counter load.Count
+	rack
+	// picked is room for the places of some tickets in a slot, and newlyWatched for the sites of each slot.
+	picked       [1 << 10]int32
+	newlyWatched []uint64
+	poured       poured
+	flipped      []flip
+	found        Findings
+	outbox       outbox
+	bounds       []bounds
+	agenda       load.Agenda
+	counter      load.Count
 
 	player fastforward.Player
 	log    load.Log
 	drawn  *population.Resolver
-	// paper is room for what they have told, which spares the collector a list for each.
-	paper []load.Tries
 	// left is the reach of the actor at hand, furthest the greatest of any, and spare how many more checkpoints there
 	// is room for.
 	left, furthest int32
@@ -98,7 +106,8 @@ func newPart(t *Troupe, actors, peers int) *part {
 	longAgo := func(count int) []int32 { return slices.Repeat([]int32{math.MinInt32}, count) }
 	p := &part{
 		Troupe: t, actors: make([]actor, 0, actors),
-		versions: memory.Fresh[uint32](actors), script: script{going: make([][]line, len(t.Root.Sites))},
+		keys: make([]draw.Key, 0, actors), versions: memory.Fresh[uint32](actors + 1), nowhere: int32(actors),
+		script:    script{going: make([][]line, len(t.Root.Sites))},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1),
 		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
@@ -123,6 +132,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 }
 
 func (p *part) add(r role) {
+	p.keys, p.silent = append(p.keys, r.key), r.silent
 	p.actors = append(p.actors, actor{role: r, reach: min(p.furthest, runnersReach)})
 }
 
@@ -132,11 +142,27 @@ func (p *part) begin(ctx context.Context) {
 	p.found, p.played = Findings{First: p.cue.Window - 1, Checked: p.cue.Window}, p.played[:0]
 	if p.cue.Afresh {
 		p.bounds = slices.Repeat([]bounds{{until: keyset.Always}}, len(p.Root.Sites))
-		p.untell()
+		p.tellAgain()
 	}
 	p.pass(p.cue.Frontier)
+	if p.round%(1<<(versionBits-1)) == 0 { // No void ticket may last until its stamp comes round again.
+		p.siftAll()
+	}
 	for site := range p.bounds {
 		p.bounds[site].pass(p.cue.Frontier)
+	}
+}
+
+// tellAgain has it tell all that the leader has forgotten.
+func (p *part) tellAgain() {
+	p.siftAll()
+	for i := range p.slots {
+		p.slots[i].told = 0
+	}
+	for _, l := range p.poured.lines {
+		w := &p.watches[l.Site]
+		p.tellFlood(&l.Tries, w.all, 1)
+		p.tellFlood(&l.Tries, w.added, -1) // That is left to watch.
 	}
 }
 
@@ -144,8 +170,7 @@ func (p *part) begin(ctx context.Context) {
 func (p *part) hasMuchToDo() bool {
 	const worthSharing, perTurn = 1 << 13, 1 << 6
 	cue, work := &p.cue, perTurn*p.found.Flips
-	if cue.Afresh || p.bounds[0].until < cue.Ahead ||
-		p.isDisappointed() || slices.ContainsFunc(cue.Sites, Orders.watches) {
+	if cue.Afresh || p.bounds[0].until < cue.Ahead || slices.ContainsFunc(p.watches, watch.grows) {
 		return true
 	}
 	for _, horizon := range p.soonest {
@@ -153,24 +178,8 @@ func (p *part) hasMuchToDo() bool {
 			work += perTurn
 		}
 	}
-	for _, s := range p.slotsIn(keyset.Span{From: cue.Frontier, To: cue.Window}) {
-		work += 1 + int(s.count)
+	for i := range p.slotsBefore(cue.Ahead) {
+		work += 1 + len(p.slots[i].stubs)
 	}
 	return work*p.peers >= worthSharing
-}
-
-// keep adds to what an actor has told.
-func (p *part) keep(a *actor, t *load.Tries) {
-	const least, sheet = 6, 1 << 14
-	if len(a.told) == cap(a.told) {
-		a.told = slices.DeleteFunc(a.told, func(t load.Tries) bool { return int64(t.Last) < p.cue.Frontier })
-		if size := max(2*len(a.told), least); size > cap(a.told) {
-			size = max(size, 2*cap(a.told))
-			if size > len(p.paper) {
-				p.paper = make([]load.Tries, max(size, min(least*len(p.actors), sheet)))
-			}
-			a.told, p.paper = append(p.paper[:0:size], a.told...), p.paper[size:]
-		}
-	}
-	a.told = append(a.told, *t)
 }

@@ -32,7 +32,8 @@ type bounds struct {
 	first int64
 	pages []bounded
 	// room is the whole of the list that they are a part of.
-	room []bounded
+	room       []bounded
+	spareFolds []*fold
 	// flowing is the sum of the steps before those.
 	flowing lanes
 	// grown is set if anything has been added since the pages before toldUntil were told.
@@ -53,6 +54,39 @@ type bounded struct {
 	// fullest is the most in any of those.
 	singles [keyset.Transports][16]uint32
 	fullest lanes
+	// tickets is nil if it has none.
+	tickets *fold
+}
+
+// A fold holds the tickets of a page, by the last bits of their second. Its peaks are wrong while it is stale.
+type fold struct {
+	stale bool
+	peaks lanes
+	cells [load.FoldedCells]lanes
+}
+
+func (f *fold) most(transport int) load.Rate {
+	if f == nil {
+		return 0
+	}
+	if f.stale {
+		var udp, tcp load.Rate
+		for i := range f.cells {
+			udp, tcp = max(udp, f.cells[i][keyset.UDP]), max(tcp, f.cells[i][keyset.TCP])
+		}
+		f.stale, f.peaks = false, lanes{udp, tcp}
+	}
+	return f.peaks[transport]
+}
+
+func (b *bounds) addTicket(at int64, way load.Way, amount load.Rate) {
+	page := &b.pages[pageOf(at)-b.first]
+	if page.tickets == nil {
+		page.tickets = takeSpare(&b.spareFolds, 0)
+		*page.tickets = fold{}
+	}
+	page.tickets.cells[at&(load.FoldedCells-1)].add(way, amount)
+	page.tickets.stale, b.grown = true, true
 }
 
 func pageOf(second int64) int64 { return second >> load.PageBits }
@@ -62,6 +96,9 @@ func (b *bounds) pass(frontier int64) {
 	for ; len(b.pages) > 0 && b.first < pageOf(frontier); b.first++ {
 		for transport := range keyset.Transports {
 			b.flowing[transport] += b.pages[0].steps[transport]
+		}
+		if f := b.pages[0].tickets; f != nil {
+			b.spareFolds = append(b.spareFolds, f)
 		}
 		b.pages = b.pages[1:]
 	}
@@ -97,10 +134,9 @@ func (page *bounded) addSingle(at int64, t *load.Tries) {
 	}
 }
 
-// bound counts as far as the cue needs, and tells of the bounds that have changed.
+// bound counts as far as the cue needs.
 func (p *part) bound() error {
 	const worthRecounting = 8
-	p.outbox.sift()
 	for site := range p.bounds {
 		b := &p.bounds[site]
 		if b.until <= p.cue.Frontier || worthRecounting*b.added > max(len(p.going[site]), b.effort) {
@@ -111,9 +147,6 @@ func (p *part) bound() error {
 				return err
 			}
 		}
-		if b.grown || b.toldUntil < p.cue.Ahead {
-			p.tellBounds(site)
-		}
 	}
 	return nil
 }
@@ -123,20 +156,16 @@ func (b *bounds) forget(frontier int64) {
 	b.until, b.added = frontier, 0
 	b.flowing, b.grown = lanes{}, true
 	for i := range b.pages {
-		b.pages[i] = bounded{told: b.pages[i].told}
+		b.pages[i] = bounded{told: b.pages[i].told, tickets: b.pages[i].tickets}
 	}
 }
 
-// isWatched reports whether some tries all are, and so need no bound.
-func (t *Troupe) isWatched(tries *load.Tries) bool {
-	spans := t.watched[tries.Site]
-	return len(spans) > 0 && tries.Period != load.Flowing &&
-		spans[0].From <= max(int64(tries.First), t.cue.Frontier) && int64(tries.Last) < spans[0].To
-}
-
-// tellBounds does so for the pages before Ahead.
+// tellBounds does so for the pages before Ahead whose bounds have changed.
 func (p *part) tellBounds(site int) {
 	b := &p.bounds[site]
+	if !b.grown && b.toldUntil >= p.cue.Ahead {
+		return
+	}
 	pages := b.pages[:pageOf(p.cue.Ahead-1)+1-b.first]
 	b.grown, b.toldUntil = false, (b.first+int64(len(pages)))<<load.PageBits
 	for transport, grain := range b.grain {
@@ -153,7 +182,7 @@ func (p *part) tellBounds(site int) {
 		for i := 0; i < len(pages) && grain >= 0; i++ {
 			page := &pages[i]
 			flowing += page.steps[transport]
-			bound := max(flowing+page.tries[transport]+page.fullest[transport], grain)
+			bound := max(flowing+page.tries[transport]+page.fullest[transport]+page.tickets.most(transport), grain)
 			if bound > grain && grain > 0 {
 				bound += grain - 1 - (bound-1)%grain
 			}
@@ -171,7 +200,7 @@ func (p *part) count(site int) error {
 	b.lengthen(int(pageOf(span.To) + 1 - b.first))
 	b.tight = p.cue.Sites[site].Tight
 	p.weed(&p.going[site])
-	watched := endingAfter(p.watched[site], span.From)
+	watched := endingAfter(p.watches[site].all, span.From)
 	if !p.findGrains(site) || len(watched) > 0 && watched[0].From <= span.From && watched[0].To >= span.To {
 		return nil
 	}

@@ -35,7 +35,10 @@ func (c *Cue) MarshalBinary() ([]byte, error) {
 	data := appendInts(appendFlag(nil, c.Afresh), c.Frontier, c.Window, c.Ahead, c.Horizon, int64(c.Allowance))
 	data = binary.AppendUvarint(data, uint64(len(c.Revisions)))
 	for _, r := range c.Revisions {
-		data = r.Page.Append(appendInts(data, int64(r.Site), int64(r.Transport), r.From))
+		data = r.Page.Append(appendInts(data, int64(r.Site), int64(r.Transport), r.Number))
+		for _, word := range r.Changed {
+			data = binary.AppendUvarint(data, word)
+		}
 	}
 	data = binary.AppendUvarint(data, uint64(len(c.Sites)))
 	for _, s := range c.Sites {
@@ -57,9 +60,13 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 		Allowance: int(in.Int()),
 	}
 	for range in.Count() {
-		c.Revisions = append(c.Revisions, load.Revision{
-			Site: int(in.Int()), Transport: keyset.Transport(in.Int()), From: in.Int(), Page: load.ReadPage(&in),
-		})
+		r := load.Revision{
+			Site: int(in.Int()), Transport: keyset.Transport(in.Int()), Number: in.Int(), Page: load.ReadPage(&in),
+		}
+		for i := range r.Changed {
+			r.Changed[i] = in.Uint()
+		}
+		c.Revisions = append(c.Revisions, r)
 	}
 	c.Sites = make([]Orders, in.Count())
 	for i := range c.Sites {

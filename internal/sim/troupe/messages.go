@@ -30,16 +30,6 @@ type Orders struct {
 	Watch []keyset.Span
 }
 
-func (o Orders) watches() bool { return len(o.Watch) > 0 }
-
-// Pages counts those that are to be watched.
-func (o Orders) Pages() (pages int) {
-	for _, span := range o.Watch {
-		pages += int(pageOf(span.To-1) + 1 - pageOf(span.From))
-	}
-	return pages
-}
-
 // Findings is what checking the draws of a window has shown.
 type Findings struct {
 	// First is the first second with a draw that fell the other way, or else the window's last.

@@ -1,10 +1,11 @@
 package troupe
 
 import (
+	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 // An outbox holds what a part will answer.
@@ -15,40 +16,57 @@ type outbox struct {
 	// and most that are withdrawn are sent again at once.
 	recent [1 << 13]int32
 	used   bool
-	// crowds holds those of some figures, by a hash. crowded lists the ones that have their seconds.
-	crowds       [1 << 11]crowd
-	crowded      []*crowd
-	spareSeconds []*[load.PageSeconds]load.Rate
+	// sheets adds up the tries of the page at hand, by their site and way. written lists those that have any.
+	sheets  [plan.MaxSites << 2]*sheet
+	written []uint8
 }
 
-// A crowd is one of a site's figures in a page. Once that has had many points, they are added up by the second.
-type crowd struct {
-	// name is the page, the site and the figure.
-	name, points int32
-	seconds      *[load.PageSeconds]load.Rate
+type sheet struct {
+	written bool
+	seconds load.Seconds
+	amounts [load.PageSeconds]load.Rate
+}
+
+func (o *outbox) addInPage(second int64, site uint8, way load.Way, amount load.Rate) {
+	name := site<<2 | uint8(way-1)
+	s := o.sheets[name]
+	if s == nil || !s.written {
+		s = o.openSheet(name)
+	}
+	s.seconds.Add(second)
+	s.amounts[second] += amount
+}
+
+func (o *outbox) openSheet(name uint8) *sheet {
+	if o.sheets[name] == nil {
+		o.sheets[name] = new(sheet)
+	}
+	o.sheets[name].written, o.written = true, append(o.written, name)
+	return o.sheets[name]
+}
+
+// endPage makes points of the sheets, for a page that begins at some second.
+func (o *outbox) endPage(zero int64) {
+	list := &o.loads[pageOf(zero)&(Stripes-1)]
+	for _, name := range o.written {
+		s := o.sheets[name]
+		for word, seconds := range s.seconds {
+			for ; seconds != 0; seconds &= seconds - 1 {
+				second := word*64 + bits.TrailingZeros64(seconds)
+				if amount := s.amounts[second]; amount != 0 {
+					*list = append(*list, Point{amount, int32(zero) + int32(second), name >> 2, name & 3})
+				}
+				s.amounts[second] = 0
+			}
+		}
+		s.written, s.seconds, o.used = false, load.Seconds{}, true
+	}
+	o.written = o.written[:0]
 }
 
 func (o *outbox) add(at int64, site, of uint8, amount load.Rate) {
-	name := int32(pageOf(at))<<10 | int32(site)<<4 | int32(of)
-	c := &o.crowds[(int(pageOf(at))+int(site)*157+int(of)*619)&(len(o.crowds)-1)]
-	switch {
-	case c.seconds != nil && c.name == name:
-		c.seconds[at&(load.PageSeconds-1)] += amount
-		return
-	case c.seconds != nil:
-	case c.name != name:
-		c.name, c.points = name, 0
-	case c.points < load.PageSeconds/8:
-		c.points++
-	default:
-		c.seconds, o.crowded = takeSpare(&o.spareSeconds, 4), append(o.crowded, c)
-	}
-	o.addPoint(at, site, of, amount)
-}
-
-func (o *outbox) addPoint(at int64, site, of uint8, amount load.Rate) {
 	list := &o.loads[at>>load.PageBits&(Stripes-1)]
-	place := &o.recent[(at+int64(site)*1531+int64(of)*331)&int64(len(o.recent)-1)]
+	place := &o.recent[(at+int64(site)*3079+int64(of)*1024)&int64(len(o.recent)-1)]
 	if int(*place) < len(*list) {
 		if p := &(*list)[*place]; p.At == int32(at) && p.Site == site && p.Of == of {
 			p.Amount += amount
@@ -62,22 +80,8 @@ func (o *outbox) addPoint(at int64, site, of uint8, amount load.Rate) {
 	*list = append(*list, Point{amount, int32(at), site, of})
 }
 
-// sift makes points of the crowds, and drops those that have come to nothing.
+// sift drops the points that have come to nothing.
 func (o *outbox) sift() {
-	for _, c := range o.crowded {
-		list := &o.loads[c.name>>10&(Stripes-1)]
-		point := Point{At: c.name >> 10 << load.PageBits, Site: uint8(c.name >> 4 & 63), Of: uint8(c.name & 15)}
-		for _, amount := range c.seconds {
-			point.Amount = amount
-			if amount != 0 {
-				*list = append(*list, point)
-			}
-			point.At++
-		}
-		clear(c.seconds[:])
-		o.spareSeconds, *c = append(o.spareSeconds, c.seconds), crowd{}
-	}
-	o.crowded = o.crowded[:0]
 	for stripe := 0; stripe < Stripes && o.used; stripe++ {
 		kept := o.loads[stripe][:0]
 		for _, p := range o.loads[stripe] {
@@ -99,74 +103,4 @@ func (o *outbox) handIn(a *Answer) {
 		a.Bounds, o.bounds = append(a.Bounds, o.bounds), o.bounds[:0]
 	}
 	o.used = false
-}
-
-// watch tells of the load in the spans that the cue adds.
-func (p *part) watch() {
-	for site, orders := range p.cue.Sites {
-		for i := 0; i < len(p.going[site]) && orders.watches(); i++ {
-			if l := &p.going[site][i]; p.stands(l) {
-				p.found.Watched += p.tellLine(l, orders.Watch)
-			}
-		}
-	}
-}
-
-// tellLine is tell for a line that stands.
-func (p *part) tellLine(l *line, spans []keyset.Span) (told int) {
-	told = p.tell(l.place, &l.Tries, spans, 1)
-	if told > 0 && !l.told {
-		l.told = true
-		p.keep(&p.actors[l.place], &l.Tries)
-	}
-	return told
-}
-
-// tell adds those of an actor's tries that lie in some spans, so many times: -1 withdraws them.
-// Otherwise it vouches for each that is taken to be answered. It returns their number.
-func (p *part) tell(place int32, t *load.Tries, spans []keyset.Span, sign load.Rate) (tries int) {
-	if len(spans) == 0 || int64(t.Last) < spans[0].From || int64(t.First) >= spans[len(spans)-1].To {
-		return 0
-	}
-	of, vouches := uint8(t.Way-1), sign >= 0 && t.Answered != 0 && p.trustOf(t.Site, t.Way).present.Least != load.All
-	var lots load.Lots
-	if vouches {
-		lots = p.shares.Lots(p.actors[place].key, t.Answered-1)
-	}
-	amount, last := sign*load.Rate(t.Weight), int64(t.Last)
-	for at := t.From(p.cue.Frontier); at <= last; {
-		spans = endingAfter(spans, at)
-		switch {
-		case len(spans) == 0:
-			return tries
-		case at < spans[0].From:
-			at = t.From(spans[0].From)
-		case t.Period == load.Flowing:
-			p.outbox.add(at, t.Site, of+Floods, amount)
-			at = min(last+1, spans[0].To)
-			p.outbox.add(at-1, t.Site, of+Ebb, -amount)
-			tries++
-		default:
-			if sign != 0 {
-				p.outbox.add(at, t.Site, of, amount)
-			}
-			if vouches {
-				p.vouch(place, t, at, lots.Of(at), sign == 0)
-			}
-			at += int64(max(t.Period, 1))
-			tries++
-		}
-	}
-	return tries
-}
-
-// endingAfter returns those of some spans that do so.
-func endingAfter(spans []keyset.Span, second int64) []keyset.Span {
-	for step := 1; len(spans) > 0 && spans[0].To <= second; step *= 2 {
-		for step > len(spans) || spans[step-1].To > second {
-			step /= 2
-		}
-		spans = spans[step:]
-	}
-	return spans
 }

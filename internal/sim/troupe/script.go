@@ -16,8 +16,8 @@ type line struct {
 	load.Tries
 	place   int32
 	version uint32
-	// told is set once the actor has it among those that the leader was told of.
-	told bool
+	// poured is set for a flood once it is among those.
+	poured bool
 }
 
 // ChapterSeconds is what a Horizon is a multiple of.
@@ -52,12 +52,7 @@ type script struct {
 
 // replaceLog gives an actor the part's, which ends at a horizon.
 func (p *part) replaceLog(place int32, horizon int64) {
-	a := &p.actors[place]
-	for i := range a.told {
-		p.tell(place, &a.told[i], p.watched[a.told[i].Site], -1)
-	}
-	p.versions[place]++
-	a.told = a.told[:0]
+	p.versions[place], p.voided = p.round, p.round
 	p.extendLog(place, horizon)
 }
 
@@ -77,34 +72,42 @@ func (p *part) extendLog(place int32, horizon int64) {
 	}
 	for _, t := range p.log.Tries {
 		t.Last = min(t.Last, int32(horizon-1))
-		if p.actors[place].silent {
+		if p.silent {
 			t.Weight = 0
 		}
 		if t.First <= t.Last && (t.Weight > 0 || t.Answered != 0) {
-			p.enter(line{Tries: t, place: place, version: p.versions[place]})
+			p.enter(&line{Tries: t, place: place, version: p.versions[place]})
 		}
 	}
-	for _, d := range p.log.Draws {
+	for i := range p.log.Draws {
+		d := &p.log.Draws[i]
+		if p.silent {
+			d.Weight = 0
+		}
 		if int64(d.At) < horizon {
-			p.note(place, d)
+			p.issue(place, d)
 		}
 	}
 }
 
 // enter takes a new line. It tells what is watched of that, and bounds what has been counted without it.
-func (p *part) enter(l line) {
+func (p *part) enter(l *line) {
 	if int64(l.First) >= p.cue.Horizon {
-		p.postpone(&l)
+		p.postpone(l)
 		return
 	}
-	p.tellLine(&l, p.watched[l.Site])
-	if p.isWatched(&l.Tries) {
-		return
+	w := &p.watches[l.Site]
+	if l.Period == load.Flowing {
+		p.pour(l, w.all)
+	} else {
+		p.spell(l, w.spelled)
 	}
-	if l.Weight > 0 {
+	if l.Weight > 0 && !p.covers(w.all, l) {
 		p.bounds[l.Site].add(&l.Tries, p.cue.Frontier)
 	}
-	p.keepGoing(&l)
+	if !p.isDone(l) {
+		p.keepGoing(l)
+	}
 }
 
 func (p *part) keepGoing(l *line) {
@@ -172,18 +175,4 @@ func (p *part) open() {
 		p.spareQuires, p.chapters = append(p.spareQuires, c.quires...), p.chapters[1:]
 	}
 	p.opened = p.cue.Horizon
-}
-
-// untell makes the lines as they were before the leader was told of any.
-func (p *part) untell() {
-	for site := range p.going {
-		p.going[site] = slices.DeleteFunc(p.going[site], func(l line) bool { return l.told })
-	}
-	for place := range p.actors {
-		a := &p.actors[place]
-		for _, t := range a.told {
-			p.keepGoing(&line{Tries: t, place: int32(place), version: p.versions[place]})
-		}
-		a.told = a.told[:0]
-	}
 }

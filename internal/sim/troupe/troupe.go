@@ -1,9 +1,9 @@
 // Package troupe plays some of the resolvers against shares that may still change. Package play directs it.
 //
 // Each resolver that can load the root is an actor (actor.go). It runs ahead, and logs what it sends (script.go) and
-// which draws its course rests on (tickets.go, trust.go). A [Cue] brings corrected shares. The troupe then gives a turn
-// to those actors that have a draw which now falls the other way, and to those whose logs end too soon (turn.go). Its
-// [Answer] says how their load has changed: to the second where a site is watched (outbox.go), and elsewhere only as a
+// which draws its course rests on (tickets.go). A [Cue] brings corrected shares. The troupe then gives a turn to those
+// actors that have a draw which now falls the other way (check.go), and to those whose logs end too soon (turn.go). Its
+// [Answer] says how their load has changed: to the second where a site is watched (watch.go), and elsewhere only as a
 // bound for each page (bounds.go).
 //
 // Actors are dealt out to parts, one for each thread, which share nothing but the shares and the histories of shared
@@ -11,16 +11,13 @@
 package troupe
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/plan"
 )
 
 // A Config says who is in a troupe, and what it plays.
@@ -51,25 +48,23 @@ type Troupe struct {
 	cue Cue
 	// ttl is that of the key set at the frontier.
 	ttl int64
-	// watched holds the spans in which each site's load is told to the second. They are in order, and apart.
-	watched [][]keyset.Span
-	// trusts holds that of each way at each site.
-	trusts []trust
-	// horizon is that of the last cue.
-	horizon int64
+	// round counts the cues.
+	round uint32
+	// watches holds each site's. They are spelled before the second spelled.
+	watches []watch
+	spelled int64
 	// calm holds, for each site, until when it is worth playing those who ask it first.
 	calm []int64
-	// Tickets before checked held under the last cue's shares. doubts lists, in order, where they may not under this
-	// one's.
+	// Tickets before checked held under the last cue's shares. doubts is as in findDoubts.
 	checked int64
-	doubts  []doubt
+	doubts  []load.Seconds
 }
 
 // New casts a troupe.
 func New(ctx context.Context, config Config) (*Troupe, error) {
 	t := &Troupe{Config: config, shares: load.NewShares(config.Schedule), calm: make([]int64, len(config.Root.Sites))}
 	t.shares.Lottery = config.Lottery
-	t.trusts = slices.Repeat([]trust{{narrowest: anyShare}}, len(t.calm)*int(load.OverBoth))
+	t.watches, t.spelled = make([]watch, len(t.calm)), keyset.Always
 	t.scene = &fastforward.Scene{Root: t.Root, Shares: t.shares, Until: t.Until, Cache: t.Roster.Cache}
 	return t, t.enrol(ctx)
 }
@@ -90,7 +85,7 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 			p.outbox.handIn(answer)
 		}
 	}
-	t.checked, t.horizon = answer.Checked, cue.Horizon
+	t.checked = answer.Checked
 	return answer, nil
 }
 
@@ -98,8 +93,11 @@ func (t *Troupe) take(cue *Cue) {
 	t.cue, t.ttl = *cue, t.Root.Sets[t.Root.SetAt(cue.Frontier)].TTL
 	if cue.Afresh {
 		t.shares.Clear()
-		t.horizon = cue.Frontier
-		t.watched, t.checked = make([][]keyset.Span, len(t.Root.Sites)), cue.Frontier
+		t.checked = cue.Frontier
+	}
+	t.round++
+	if t.spelled < cue.Ahead {
+		t.spelled = min((cue.Ahead+t.ttl/2)|(load.PageSeconds-1)+1, cue.Horizon)
 	}
 	for _, r := range cue.Revisions {
 		t.shares.Revise(r)
@@ -107,58 +105,16 @@ func (t *Troupe) take(cue *Cue) {
 	t.findDoubts()
 	for site, orders := range cue.Sites {
 		t.shares.Guess(site, orders.Guess)
-		spans := t.watched[site]
-		for len(spans) > 0 && spans[0].To <= cue.Frontier {
-			spans = spans[1:]
-		}
-		if len(orders.Watch) > 0 {
-			spans = keyset.Merge(append(spans, orders.Watch...))
-		}
-		t.watched[site] = spans
+		t.watches[site].follow(orders.Watch, cue.Frontier, t.spelled)
 		t.calm[site] = max(min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until), cue.Ahead)
-		for way := load.OverUDP; way <= load.OverBoth; way++ {
-			t.review(site, way)
-		}
 	}
 }
-
-func (t *Troupe) findDoubts() {
-	cue := &t.cue
-	t.doubts = t.doubts[:0]
-	doubtOf := func(second int64) *doubt {
-		page := pageOf(second)
-		if last := len(t.doubts) - 1; last < 0 || t.doubts[last].page != page {
-			to := min(cue.Window-page<<load.PageBits, load.PageSeconds)
-			t.doubts = append(t.doubts, doubt{page, nowhere, uint16(to)})
-		}
-		return &t.doubts[len(t.doubts)-1]
-	}
-	checked := max(t.checked, cue.Frontier)
-	revisions := slices.SortedFunc(slices.Values(cue.Revisions), func(a, b load.Revision) int {
-		return cmp.Compare(a.From, b.From)
-	})
-	for _, r := range revisions {
-		if r.From < min(checked, cue.Window) && pageOf(r.From) >= pageOf(cue.Frontier) {
-			from := &doubtOf(r.From).froms[r.Site]
-			*from = min(*from, uint16(r.From&(load.PageSeconds-1)))
-		}
-	}
-	for at := checked; at < cue.Window; at = at | (load.PageSeconds - 1) + 1 {
-		in := doubtOf(at)
-		for site := range cue.Sites {
-			in.froms[site] = min(in.froms[site], uint16(at&(load.PageSeconds-1)))
-		}
-	}
-}
-
-var nowhere = [plan.MaxSites]uint16(slices.Repeat([]uint16{load.PageSeconds}, plan.MaxSites))
 
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
 func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.begin(ctx)
 	p.open()
 	p.watch()
-	p.catchUp()
 	p.check()
 	for _, c := range played {
 		for _, place := range p.clients[c.index] {
@@ -168,5 +124,14 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 	if err := p.giveTurns(); err != nil {
 		return err
 	}
-	return p.bound()
+	if err := p.bound(); err != nil {
+		return err
+	}
+	p.withdrawFloods()
+	p.sweep()
+	p.outbox.sift()
+	for site := range p.bounds {
+		p.tellBounds(site)
+	}
+	return nil
 }

@@ -50,11 +50,6 @@ func (p *part) fetch(first int, some uint64) {
 		place := first + bits.TrailingZeros64(rest)
 		p.fetched += p.actors[place].reach + int32(memory.Touch(&p.runners[place]))
 	}
-	for ; some != 0; some &= some - 1 {
-		if log := p.actors[first+bits.TrailingZeros64(some)].told; len(log) > 0 {
-			p.fetched += log[0].First + log[len(log)/2].First + log[len(log)-1].First
-		}
-	}
 }
 
 func (p *part) turn(place int32, again bool) error {

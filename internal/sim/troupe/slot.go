@@ -1,0 +1,106 @@
+package troupe
+
+import (
+	"math/bits"
+
+	"halvard.example/rollcall/internal/sim/load"
+)
+
+// A ticket is a try, a draw, or both. It is void once its actor has another version.
+type ticket struct {
+	// It holds at least with the shares from least to most.
+	least, most load.Code
+	weight      uint32
+	// stamp holds the last bits of the version, above the site and the way.
+	stamp uint32
+}
+
+const versionBits = 24
+
+func stampOf(version uint32, site uint8, way load.Way) uint32 {
+	return version<<(32-versionBits) | uint32(site)<<2 | uint32(way)
+}
+
+func (t *ticket) site() uint8   { return uint8(t.stamp) >> 2 }
+func (t *ticket) way() load.Way { return load.Way(t.stamp & 3) }
+
+// A stub is all that most rounds read of a ticket: its actor's place, above its second in the page.
+type stub uint32
+
+const mostInPart = 1<<(32-load.PageBits) - 1
+
+func (s stub) place() int32  { return int32(s >> load.PageBits) }
+func (s stub) second() int64 { return int64(s % load.PageSeconds) }
+
+// A roll is some tickets with their stubs. Each list is in one piece, so that the processor reads ahead in it.
+type roll struct {
+	stubs   []stub
+	tickets []ticket
+}
+
+// A slot holds the tickets of one page.
+type slot struct {
+	roll
+	// The first so many have been told, and some of those withdrawn.
+	told, withdrawn int32
+	// swept is the round in which the void ones were last withdrawn.
+	swept uint32
+	// watched has a bit for each site whose tickets are told to the second. The others' only raise a bound.
+	watched uint64
+}
+
+// A rack is the slots of a part.
+type rack struct {
+	// slots begins with that of the page numbered firstSlot.
+	slots     []slot
+	firstSlot int64
+	// spareRolls holds empty ones, by the logarithm of their room.
+	spareRolls [32][]roll
+}
+
+// pass drops the slots before a second's.
+func (r *rack) pass(frontier int64) {
+	for ; len(r.slots) > 0 && r.firstSlot < pageOf(frontier); r.firstSlot++ {
+		r.free(r.slots[0].roll)
+		r.slots = r.slots[1:]
+	}
+	r.firstSlot = pageOf(frontier)
+}
+
+func (r *rack) free(used roll) {
+	if room := cap(used.stubs); room > 0 {
+		spare := &r.spareRolls[bits.Len(uint(room-1))]
+		*spare = append(*spare, roll{used.stubs[:0], used.tickets[:0]})
+	}
+}
+
+// enlarge gives a slot more room.
+func (r *rack) enlarge(s *slot) {
+	const least, small = 16, 1 << 12
+	room := max(2*cap(s.stubs), least)
+	if cap(s.stubs) < small && room > least {
+		room *= 2
+	}
+	var larger roll
+	if spare := &r.spareRolls[bits.Len(uint(room-1))]; len(*spare) > 0 {
+		larger, *spare = (*spare)[len(*spare)-1], (*spare)[:len(*spare)-1]
+	} else {
+		larger = roll{make([]stub, 0, room), make([]ticket, 0, room)}
+	}
+	larger = roll{append(larger.stubs, s.stubs...), append(larger.tickets, s.tickets...)}
+	r.free(s.roll)
+	s.roll = larger
+}
+
+// slotsBefore returns those that begin before a second.
+func (r *rack) slotsBefore(second int64) []slot {
+	return r.slots[:min(pageOf(second-1)+1-r.firstSlot, int64(len(r.slots)))]
+}
+
+func (r *rack) slotOf(page int64) *slot {
+	place := int(page - r.firstSlot)
+	if place >= len(r.slots) {
+		r.slots = append(r.slots, make([]slot, place+1-len(r.slots))...)
+	}
+	return &r.slots[place]
+}
