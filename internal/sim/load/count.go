@@ -21,12 +21,20 @@ const (
 	foldedBits  = 6
 )
 
+func cellBitsOf(folded bool) uint8 {
+	if folded {
+		return foldedBits
+	}
+	return PageBits
+}
+
 // An Agenda holds the tries that one site is sent in a span, by the tile in which they begin.
 type Agenda struct {
 	keyset.Span
-	// A page has 1<<cellBits cells, and a tile 1<<secondBits seconds.
-	cellBits, secondBits uint8
-	tiles                [][]*bundle
+	folded bool
+	// A tile has 1<<secondBits seconds.
+	secondBits uint8
+	tiles      [][]*bundle
 }
 
 // A bundle holds a few series. Lists that grow would leave several times their size behind, on each machine's memory.
@@ -48,11 +56,8 @@ type series struct {
 
 // Reset empties the agenda, for another span.
 func (a *Agenda) Reset(span keyset.Span, folded bool) {
-	a.Span, a.cellBits = span, PageBits
-	if folded {
-		a.cellBits = foldedBits
-	}
-	a.secondBits = tileBits + PageBits - a.cellBits
+	a.Span, a.folded = span, folded
+	a.secondBits = tileBits + PageBits - cellBitsOf(folded)
 	a.tiles = make([][]*bundle, int((span.To-1-a.zero())>>a.secondBits)+1)
 }
 
@@ -75,11 +80,13 @@ func (a *Agenda) Add(t *Tries, times Rate) {
 
 // A Count adds up the tries of each cell in a tile. The zero value is ready for use.
 type Count struct {
-	// The tile begins at the second zero, and has so many pages of 1<<cellBits cells.
-	zero     int64
-	pages    int32
-	cellBits uint8
-	ways     [OverBoth]tally
+	// The tile begins at the second zero, and has so many pages of 1<<cellBits cells. Nothing counts before from.
+	zero, from int64
+	pages      int32
+	cellBits   uint8
+	// many is set if it is quicker to look at each cell afterwards than to keep the pages up to date.
+	many bool
+	ways [OverBoth]tally
 	// going holds the series that go on from earlier tiles.
 	going []series
 	// rhythms counts the tile's tries by their period, if that is short, and their way. dense holds the series that
@@ -107,13 +114,15 @@ func (c *Count) Tiles(a *Agenda) iter.Seq[keyset.Span] {
 	return func(yield func(keyset.Span) bool) {
 		c.going = c.going[:0]
 		for tile, beginning := range a.tiles {
-			for way := range c.ways {
-				c.ways[way].clear(c.cellBits)
+			from := max(a.zero()+int64(tile)<<a.secondBits, a.From)
+			span := c.Begin(keyset.Span{From: from, To: a.To}, a.folded, len(c.going)+len(beginning)*inBundle)
+			base := int32(c.zero - a.zero())
+			c.going = c.addAll(c.going[:0], c.going, base)
+			for _, b := range beginning {
+				c.going = c.addAll(c.going, b.series[:b.count], base)
+				bundles.Put(b)
 			}
-			c.zero, c.cellBits = a.zero()+int64(tile)<<a.secondBits, a.cellBits
-			span := keyset.Span{From: max(c.zero, a.From), To: min(c.zero+1<<a.secondBits, a.To)}
-			c.pages = int32((span.To-1-c.zero)>>PageBits) + 1
-			c.fill(int32(c.zero-a.zero()), beginning)
+			c.End()
 			a.tiles[tile] = nil
 			if !yield(span) {
 				return
@@ -122,74 +131,89 @@ func (c *Count) Tiles(a *Agenda) iter.Seq[keyset.Span] {
 	}
 }
 
-func (c *Count) fill(base int32, beginning []*bundle) {
-	// With so many series, it is quicker to look at each cell afterwards than to keep the pages up to date.
-	many := len(c.going)+len(beginning)*inBundle > int(c.pages)<<c.cellBits/8
-	c.going = c.add(c.going[:0], c.going, base, many)
-	for _, b := range beginning {
-		c.going = c.add(c.going, b.series[:b.count], base, many)
-		bundles.Put(b)
-	}
-	for of, list := range c.dense {
-		if len(list) > 0 {
-			c.sweep(of, list)
-			many = true
-		}
-		c.dense[of] = list[:0]
-	}
-	clear(c.rhythms)
-	for way := 0; way < len(c.ways) && many; way++ {
-		c.ways[way].sumUp(c.cellBits)
-	}
-}
-
-// add counts the tile's tries of some series, and appends those that go on to a list.
-func (c *Count) add(going, all []series, base int32, many bool) []series {
-	const shortPeriod = tileCells / 16
-	bits := c.cellBits & 31
-	mask := int32(1)<<bits - 1
-	for i := range all {
-		s := &all[i]
-		at, last := s.next-base, min(s.last-base, c.pages<<PageBits-1)
-		t := &c.ways[s.way-1]
-		if len(t.pages) == 0 {
-			t.cells = slices.Grow(t.cells, int(c.pages)<<bits)[:c.pages<<bits]
-			t.pages = slices.Grow(t.pages, int(c.pages))[:c.pages]
-		}
-		weight, period := s.weight, s.period
-		if period < shortPeriod && last-at > 8*period && bits == PageBits {
-			at = c.join(*s, at, last)
-		}
-		for cells := t.cells; at <= last; at += period {
-			cell := &cells[at>>PageBits<<bits|at&mask]
-			*cell += weight
-			if !many {
-				page := &t.pages[at>>PageBits]
-				page.peak, page.sum = max(page.peak, *cell), page.sum+weight
-			}
-		}
-		if at+base <= s.last {
-			going = append(going, series{weight, at + base, s.last, period, s.way})
+// addAll counts the tile's tries of some series, and appends those that go on to a list.
+func (c *Count) addAll(going, all []series, base int32) []series {
+	for _, s := range all {
+		s.next = base + c.add(s.weight, s.next-base, s.last-base, s.period, s.way)
+		if s.next <= s.last {
+			going = append(going, s)
 		}
 	}
 	return going
 }
 
+// Begin empties the count for about so many series, and returns the beginning of a span that fits one tile.
+func (c *Count) Begin(span keyset.Span, folded bool, series int) keyset.Span {
+	for way := range c.ways {
+		c.ways[way].clear(c.cellBits)
+	}
+	c.zero, c.cellBits = span.From&-PageSeconds, cellBitsOf(folded)
+	span.To = min(span.To, c.zero+1<<(tileBits+PageBits-c.cellBits))
+	c.from, c.pages = span.From, int32((span.To-1-c.zero)>>PageBits)+1
+	c.many = series > int(c.pages)<<c.cellBits/8
+	return span
+}
+
+// Add counts those of some tries that lie in the tile's pages. They must not be Flowing.
+func (c *Count) Add(t *Tries) {
+	if at := t.From(c.from) - c.zero; at < int64(c.pages)<<PageBits {
+		c.add(Rate(t.Weight), int32(at), t.Last-int32(c.zero), max(t.Period, 1), t.Way)
+	}
+}
+
+// End makes the count ready to be read.
+func (c *Count) End() {
+	for of, list := range c.dense {
+		if len(list) > 0 {
+			c.sweep(of, list)
+			c.many = true
+		}
+		c.dense[of] = list[:0]
+	}
+	clear(c.rhythms)
+	for way := 0; way < len(c.ways) && c.many; way++ {
+		c.ways[way].sumUp(c.cellBits)
+	}
+}
+
+// add counts the tile's tries of a series, and returns the first that it has left.
+func (c *Count) add(weight Rate, at, last, period int32, way Way) int32 {
+	const shortPeriod = tileCells / 16
+	t, bits := &c.ways[way-1], c.cellBits&31
+	if len(t.pages) == 0 {
+		t.cells = slices.Grow(t.cells, int(c.pages)<<bits)[:c.pages<<bits]
+		t.pages = slices.Grow(t.pages, int(c.pages))[:c.pages]
+	}
+	last = min(last, c.pages<<PageBits-1)
+	if bits == PageBits && period < shortPeriod && last-at > 8*period {
+		at = c.join(series{weight, at, last, period, way})
+	}
+	for cells, mask, many := t.cells, int32(1)<<bits-1, c.many; at <= last; at += period {
+		cell := &cells[at>>PageBits<<bits|at&mask]
+		*cell += weight
+		if !many {
+			page := &t.pages[at>>PageBits]
+			page.peak, page.sum = max(page.peak, *cell), page.sum+weight
+		}
+	}
+	return at
+}
+
 // join leaves a series to sweep, if its rhythm has so many tries that a pass over all seconds is quicker than adding
 // each. It returns the first try that it has not taken.
-func (c *Count) join(s series, at, last int32) int32 {
+func (c *Count) join(s series) int32 {
 	if missing := int(s.period) + 1 - len(c.rhythms); missing > 0 {
 		c.rhythms = append(c.rhythms, make([][OverBoth]int32, missing)...)
 	}
-	tries, company := (last-at)/s.period+1, &c.rhythms[s.period][s.way-1]
+	tries, company := (s.last-s.next)/s.period+1, &c.rhythms[s.period][s.way-1]
 	if *company < c.pages<<PageBits/2 {
 		*company += tries
-		return at
+		return s.next
 	}
 	if c.dense == nil {
 		c.dense = map[rhythm][]series{}
 	}
-	s.next, s.last = at, at+tries*s.period
+	s.last = s.next + tries*s.period
 	of := rhythm{s.period, s.way}
 	c.dense[of] = append(c.dense[of], s)
 	return s.last

@@ -28,6 +28,9 @@ func newPace(resolvers int) pace {
 // beware narrows the window where the load may be about to change.
 func (p *pace) beware() { p.width = min(p.width, troupe.ChapterSeconds/2) }
 
+// lead returns how far the logs must reach, so that the next window can be whole.
+func (p *pace) lead() int64 { return p.width + min(p.width, 3*p.stride) }
+
 // allowance returns that of the next cue, given a Stage's slack.
 func (p *pace) allowance(slack int) int { return p.effort*(slack+2)*troupe.WorkOfPlay/p.perFlip + 1 }
 

@@ -134,10 +134,11 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	const worthSharing = 16
 	cue := &troupe.Cue{
 		Afresh: p.afresh, Frontier: p.frontier, Window: min(p.frontier+p.pace.width, p.complete),
-		Ahead: min(p.frontier+2*p.pace.width, until), Allowance: p.pace.allowance(p.Slack()),
+		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()),
 		Sites: make([]troupe.Orders, len(p.sites)),
 	}
-	cue.Horizon = max(p.horizon, troupe.EndOfChapter(cue.Ahead))
+	volume := troupe.VolumeSeconds(p.Schedule.Sets[p.Schedule.SetAt(p.frontier)].TTL)
+	cue.Horizon = max(p.horizon, (cue.Ahead+volume-1)&-volume)
 	if p.afresh {
 		cue.Revisions = p.Shares.Revisions()
 	}

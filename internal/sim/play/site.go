@@ -79,7 +79,7 @@ func (s *site) watch(cue *troupe.Cue) {
 	until, follows := min(s.frontier+s.pace.width*3/2, s.complete), false
 	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)
-		if span.From >= min(until, troupe.EndOfChapter(s.complete)) {
+		if span.From >= min(until, s.complete+load.PageSeconds, s.horizon) {
 			break
 		}
 		tight := s.raise(&bounds, page, span) && span.From < s.complete

@@ -64,7 +64,6 @@ type part struct {
 	found        Findings
 	outbox       outbox
 	bounds       []bounds
-	agenda       load.Agenda
 	counter      load.Count
 
 	player fastforward.Player

@@ -193,27 +193,49 @@ func (p *part) tellBounds(site int) {
 	}
 }
 
-// count works out a site's bounds up to the end of Ahead's chapter.
+// count works out a site's bounds up to the horizon.
 func (p *part) count(site int) error {
-	b, span := &p.bounds[site], keyset.Span{From: p.bounds[site].until, To: EndOfChapter(p.cue.Ahead)}
+	b, span := &p.bounds[site], keyset.Span{From: p.bounds[site].until, To: p.cue.Horizon}
 	b.until, b.effort = span.To, math.MaxInt
 	b.lengthen(int(pageOf(span.To) + 1 - b.first))
 	b.tight = p.cue.Sites[site].Tight
-	p.weed(&p.going[site])
 	watched := endingAfter(p.watches[site].all, span.From)
 	if !p.findGrains(site) || len(watched) > 0 && watched[0].From <= span.From && watched[0].To >= span.To {
 		return nil
 	}
-	p.agenda.Reset(span, b.folded && !b.tight)
-	for i := range p.going[site] {
-		if t := &p.going[site][i].Tries; t.Period != load.Flowing {
-			p.agenda.Add(t, 1)
-		} else {
-			b.raise(t, span)
+	p.found.Counted += len(p.going[site])
+	var all, crowded int64
+	for tile := (keyset.Span{To: span.From}); tile.To < span.To; {
+		tile = p.counter.Begin(keyset.Span{From: tile.To, To: span.To}, b.folded && !b.tight, len(p.going[site]))
+		p.countLines(site, tile)
+		tries, inCrowds := b.read(&p.counter, tile)
+		all, crowded = all+tries, crowded+inCrowds
+		if err := p.player.Interrupted(); err != nil {
+			return err
 		}
 	}
-	p.found.Counted += len(p.going[site])
-	return p.countTries(b)
+	// Folding pays where tries are sparse, unless it would have many of them watched.
+	const triesPerLine = 4
+	b.effort = int(all/triesPerLine + (span.To-span.From)/load.FoldedCells)
+	b.folded = all < 4*(span.To-span.From) && crowded <= all/8
+	return nil
+}
+
+func (p *part) countLines(site int, tile keyset.Span) {
+	going := p.going[site]
+	for i := 0; i < len(going); i++ {
+		switch l := &going[i]; {
+		case !p.stands(l):
+			*l, going = going[len(going)-1], going[:len(going)-1]
+			i--
+		case l.Period == load.Flowing:
+			p.bounds[site].raise(&l.Tries, tile)
+		default:
+			p.counter.Add(&l.Tries)
+		}
+	}
+	p.going[site] = going
+	p.counter.End()
 }
 
 func (b *bounds) lengthen(pages int) {
@@ -225,30 +247,20 @@ func (b *bounds) lengthen(pages int) {
 	b.pages = b.room[:pages]
 }
 
-// countTries also decides whether to fold the next time. That pays where tries are sparse, unless it would have many
-// of them watched.
-func (p *part) countTries(b *bounds) error {
-	var all, crowded int64
-	for tile := range p.counter.Tiles(&p.agenda) {
-		for page := pageOf(tile.From); page <= pageOf(tile.To-1); page++ {
-			peak, sum := p.counter.Page(page << load.PageBits)
-			peaks, sums := peak.Lanes(load.All), sum.Lanes(load.All)
-			b.pages[page-b.first].tries = peaks
-			for transport, grain := range b.grain {
-				all += sums[transport].Whole()
-				if grain >= 0 && sums[transport]/load.FoldedCells > 3*grain {
-					crowded += sums[transport].Whole()
-				}
+// read takes the bounds of a tile from its count. It returns the number of tries, and of those in crowded pages.
+func (b *bounds) read(count *load.Count, tile keyset.Span) (all, crowded int64) {
+	for page := pageOf(tile.From); page <= pageOf(tile.To-1); page++ {
+		peak, sum := count.Page(page << load.PageBits)
+		peaks, sums := peak.Lanes(load.All), sum.Lanes(load.All)
+		b.pages[page-b.first].tries = peaks
+		for transport, grain := range b.grain {
+			all += sums[transport].Whole()
+			if grain >= 0 && sums[transport]/load.FoldedCells > 3*grain {
+				crowded += sums[transport].Whole()
 			}
 		}
-		if err := p.player.Interrupted(); err != nil {
-			return err
-		}
 	}
-	const triesPerLine = 4
-	b.effort = int(all/triesPerLine + (p.agenda.To-p.agenda.From)/load.FoldedCells)
-	b.folded = all < 4*(p.agenda.To-p.agenda.From) && crowded <= all/8
-	return nil
+	return all, crowded
 }
 
 // findGrains does so for a site, and reports whether it has a limit before the horizon.

@@ -2,6 +2,7 @@ package troupe
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/memory"
@@ -26,8 +27,12 @@ const (
 	chapterBits    = 17
 )
 
-// EndOfChapter returns the first multiple of that which is not before a second.
-func EndOfChapter(second int64) int64 { return (second + ChapterSeconds - 1) & -ChapterSeconds }
+// VolumeSeconds returns by how much the Horizon moves at least. Each move costs a look at every line, so there
+// should be several tries in it for each.
+func VolumeSeconds(ttl int64) int64 {
+	const fetches, most = 6, 4 * ChapterSeconds
+	return min(max(int64(1)<<bits.Len64(uint64(fetches*ttl/2)), ChapterSeconds), most)
+}
 
 const inQuire = 64
 
@@ -59,10 +64,10 @@ func (p *part) replaceLog(place int32, horizon int64) {
 // extendLog adds the part's to an actor's. If a runner will go on from the horizon, the tries stay that have been told
 // ahead of that.
 func (p *part) extendLog(place int32, horizon int64) {
-	switch early := horizon &^ (ChapterSeconds - 1); {
+	switch early := horizon & -VolumeSeconds(p.ttl); {
 	case horizon >= p.Until:
 		p.horizons[place] = math.MaxInt32
-	case early > p.cue.Horizon+ChapterSeconds: // Its next lines then come in time to be counted.
+	case early > p.cue.Horizon: // Its next lines then come in time to be counted.
 		p.horizons[place] = int32(early)
 	default:
 		p.horizons[place] = int32(horizon)

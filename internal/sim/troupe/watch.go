@@ -39,22 +39,21 @@ func (p *part) watch() {
 		if !w.grows() {
 			continue
 		}
-		kept := p.going[site][:0]
-		for i := range p.going[site] {
-			l := &p.going[site][i]
-			if !p.stands(l) {
-				continue
-			}
-			if l.Period == load.Flowing {
+		going := p.going[site]
+		for i := 0; i < len(going); i++ {
+			l := &going[i]
+			stands := p.stands(l)
+			if stands && l.Period == load.Flowing {
 				p.found.Watched += p.pour(l, w.added)
-			} else {
+			} else if stands {
 				p.found.Watched += p.spell(l, w.toSpell)
 			}
-			if !p.isDone(l) {
-				kept = append(kept, *l)
+			if !stands || p.isDone(l) {
+				*l, going = going[len(going)-1], going[:len(going)-1]
+				i--
 			}
 		}
-		p.going[site] = kept
+		p.going[site] = going
 	}
 }
 
