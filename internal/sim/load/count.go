@@ -188,7 +188,8 @@ func (c *Count) add(weight Rate, at, last, period int32, way Way) int32 {
 	if bits == PageBits && period < shortPeriod && last-at > 8*period {
 		at = c.join(series{weight, at, last, period, way})
 	}
-	for cells, mask, many := t.cells, int32(1)<<bits-1, c.many; at <= last; at += period {
+	many := c.many
+	for cells, mask := t.cells, int32(1)<<bits-1; at <= last; at += period {
 		cell := &cells[at>>PageBits<<bits|at&mask]
 		*cell += weight
 		if !many {

@@ -60,7 +60,7 @@ func (s *Shares) Revisions() (all []Revision) {
 			l := &s.lanes[site][transport]
 			for place, page := range l.pages {
 				if page != nil {
-					all = append(all, Revision{Site: site, Transport: transport, Number: l.first + int64(place), Page: page})
+					all = append(all, Revision{site, transport, l.first + int64(place), page, Seconds{}})
 				}
 			}
 		}

@@ -59,7 +59,8 @@ func (o *outbox) endPage(zero int64) {
 				s.amounts[second] = 0
 			}
 		}
-		s.written, s.seconds, o.used = false, load.Seconds{}, true
+		s.written, s.seconds = false, load.Seconds{}
+		o.used = true
 	}
 	o.written = o.written[:0]
 }

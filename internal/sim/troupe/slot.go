@@ -38,6 +38,8 @@ type roll struct {
 	tickets []ticket
 }
 
+func (r *roll) cut(length int) { r.stubs, r.tickets = r.stubs[:length], r.tickets[:length] }
+
 // A slot holds the tickets of one page.
 type slot struct {
 	roll

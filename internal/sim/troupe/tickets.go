@@ -43,7 +43,8 @@ func (p *part) sift(s *slot, zero int64) {
 			told++
 		}
 	}
-	s.roll, s.told, s.withdrawn = roll{s.stubs[:kept], s.tickets[:kept]}, told, 0
+	s.cut(kept)
+	s.told, s.withdrawn = told, 0
 }
 
 func (p *part) siftAll() {
@@ -68,7 +69,8 @@ func (p *part) sweep() {
 				kept++
 			}
 		}
-		s.roll, s.told, s.swept = roll{s.stubs[:kept], s.tickets[:kept]}, int32(kept), p.round
+		s.cut(kept)
+		s.told, s.swept = int32(kept), p.round
 		p.outbox.endPage(zero)
 		if 2*s.withdrawn > s.told {
 			p.sift(s, zero)

@@ -142,7 +142,8 @@ func (p *part) withdrawFloods() {
 
 // tellFlood adds one so many times in some spans: -1 withdraws it.
 func (p *part) tellFlood(t *load.Tries, spans []keyset.Span, sign load.Rate) (flows int) {
-	from, of, amount := max(int64(t.First), p.cue.Frontier), uint8(t.Way-1), sign*load.Rate(t.Weight)
+	from := max(int64(t.First), p.cue.Frontier)
+	of, amount := uint8(t.Way-1), sign*load.Rate(t.Weight)
 	for _, span := range endingAfter(spans, from) {
 		if max(span.From, from) > int64(t.Last) {
 			break
