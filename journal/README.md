@@ -45,6 +45,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [promises](promises.md) | How a mend gets a date, so that a remedy holds as it is asked |
 | [sensitivity](sensitivity.md) | How many assumptions are varied quickly |
 | [play-budget](play-budget.md) | Which runs are played to the end, and how a run says so |
+| [failing-anyway](failing-anyway.md) | Which failures are sure once the play has ended |
 | [console-writes](console-writes.md) | How the console tries changes |
 | [size](size.md) | How the least capacity is found, and how little of the overload a search plays |
 | [needless-work](needless-work.md) | Which work a search, a sweep or a back-out need not do |

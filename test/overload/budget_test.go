@@ -9,12 +9,19 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/population/populationtest/storm"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
-// A failure against a root that drops nothing is all but certain, so those that the whole play lacks are only counted.
-func TestTheWholePlayContradictsNoneThatWasCutShort(t *testing.T) {
+func TestTheWholePlayContradictsNoneThatWasCutShort(t *testing.T) { cutShort(t, randomCase) }
+
+func TestNoFailureIsSureThatRestsOnWhatTheRootTakesBack(t *testing.T) { cutShort(t, storm.TakenBack) }
+
+// cutShort compares whole plays with those that have a budget at random. A drop may move the end of a failure across
+// that of a phase, so a few that the whole play lacks are only counted.
+func cutShort(t *testing.T, draw func(seed uint64) populationtest.Case) {
+	t.Helper()
 	var ended, failures, contradicted atomic.Uint64
 	t.Cleanup(func() {
 		t.Logf("%d of %d plays ended early; of the %d failures in their later phases, %d are contradicted",
@@ -22,8 +29,11 @@ func TestTheWholePlayContradictsNoneThatWasCutShort(t *testing.T) {
 		if *cases >= 12 && ended.Load() < *cases/6 {
 			t.Error("too few ended early for this test to mean anything")
 		}
+		if contradicted.Load() > failures.Load()/10_000 {
+			t.Error("that is too many")
+		}
 	})
-	eachCase(t, func(t *testing.T, c populationtest.Case, seed uint64) {
+	eachOf(t, draw, func(t *testing.T, c populationtest.Case, seed uint64) {
 		whole := playAll(t, jobOf(t, c, seed))
 		budget := 1 + rand.New(rand.NewPCG(seed, 69)).Int64N(whole.events()+1)
 		cut := rehearse(t, must.Have(whole.WithBudget(budget)))

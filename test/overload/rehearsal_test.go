@@ -40,10 +40,15 @@ func randomCase(seed uint64) populationtest.Case {
 // eachCase checks the random inputs side by side, and prints any that fails.
 func eachCase(t *testing.T, check func(t *testing.T, c populationtest.Case, seed uint64)) {
 	t.Helper()
+	eachOf(t, randomCase, check)
+}
+
+func eachOf(t *testing.T, draw func(uint64) populationtest.Case, check func(*testing.T, populationtest.Case, uint64)) {
+	t.Helper()
 	for seed := *firstCase; seed < *firstCase+*cases; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c := randomCase(seed)
+			c := draw(seed)
 			t.Cleanup(func() {
 				if t.Failed() {
 					t.Log(c)

@@ -12,7 +12,7 @@ import (
 // An Interim is what a rehearsal knows while its play goes on.
 type Interim struct {
 	// Phases holds the reports from the first phase on, as if the play had ended. So they show who fails anyway, and a
-	// no-go among them stands: they end before one that drops could still avert. Those are final that have Shares.
+	// no-go among them stands. Those are final that have Shares.
 	Phases []report.Phase
 	Shares []Shares
 }
@@ -81,10 +81,6 @@ func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution
 	for i := range phases {
 		p, phase := &phases[i], r.FirstPhase+i
 		soFar.describe(p, phase, r.Job.schedule)
-		if phase >= playing && r.Job.mayBeAverted(p, soFar.Until) {
-			interim.Phases = phases[:i]
-			break
-		}
 		r.told.noGo = r.told.noGo || p.Decision == report.NoGo
 		r.told.breached = r.told.breached || r.Job.isBreachedBefore(p, soFar.Until)
 		switch {
@@ -103,23 +99,4 @@ func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution
 func (j *Job) isBreachedBefore(p *report.Phase, second int64) bool {
 	return p.Decision == report.NoGo && p.Limit.Rule != report.RuleExposed &&
 		p.Limit.At.Before(j.schedule.Time(second-j.plan.Limits.For-2*input.Minute))
-}
-
-// mayBeAverted reports whether a phase is a no-go that drops after some second could avert. Drops otherwise only harm,
-// but they can hide that a key was withdrawn for a while, and so spare a resolver a new hold-down.
-func (j *Job) mayBeAverted(p *report.Phase, second int64) bool {
-	if p.Decision != report.NoGo || j.isBreachedBefore(p, second) {
-		return false
-	}
-	for _, site := range j.timeline.Sites {
-		var withdrawn []string
-		for _, step := range j.plan.Steps {
-			returns := slices.ContainsFunc(step.Publish, func(k string) bool { return slices.Contains(withdrawn, k) })
-			if returns && step.At+site.Propagation > second && j.schedule.Time(step.At).Before(p.To) {
-				return true
-			}
-			withdrawn = append(withdrawn, step.Remove...)
-		}
-	}
-	return false
 }

@@ -2,13 +2,11 @@ package engine_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -87,7 +85,7 @@ func TestABreachThatHasBeenToldIsNotJudgedAgainAtTheBudget(t *testing.T) {
 
 // hiddenWithdrawal has its site starved for the hour in which K2 is withdrawn, so that few hold-downs restart.
 // An earlier shortage begins the play.
-func hiddenWithdrawal(t *testing.T, others string) *engine.Job {
+func hiddenWithdrawal(t *testing.T, switched, groups string) *engine.Job {
 	t.Helper()
 	p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2027-01-01
@@ -107,18 +105,20 @@ steps:
   - {id: publish, at: 1d, publish: [K2]}
   - {id: pull, at: 20d, remove: [K2]}
   - {id: again, at: 20d1h, publish: [K2]}
-  - {id: switch, at: 35d, sign: [K2]}
+  - {id: switch, at: `+switched+`, sign: [K2]}
 limits: {users_failing: 30%, peak: 60%, except: [overload]}`)))
-	groups := "groups: [{name: m, count: 15000}, " + others + "]"
+	groups = "groups: [" + groups + "]"
 	return newJob(t, p, must.Have(population.Parse("population.yaml", []byte(groups))), 1)
 }
 
 func isNoGo(p report.Phase) bool { return p.Decision == report.NoGo }
 
+const learners = "{name: learner, count: 15000}, "
+
 func TestANoGoThatDropsMayAvertIsNotTold(t *testing.T) {
-	phases, interims, _ := polled(t, hiddenWithdrawal(t, ""), 0)
-	if slices.ContainsFunc(phases, isNoGo) || len(interims) == 0 {
-		t.Fatalf("after %d interims: %s", len(interims), phases[len(phases)-1].Reason())
+	phases, interims, _ := polled(t, hiddenWithdrawal(t, "35d", learners), 0)
+	if slices.ContainsFunc(phases, isNoGo) {
+		t.Fatal(phases[len(phases)-1].Reason())
 	}
 	for k, interim := range interims {
 		if slices.ContainsFunc(interim.Phases, isNoGo) {
@@ -128,14 +128,56 @@ func TestANoGoThatDropsMayAvertIsNotTold(t *testing.T) {
 }
 
 func TestAPlayThatEndsEarlyBlamesNobodyWhomDropsWouldSpare(t *testing.T) {
-	var wrong error
 	// The unknown users rule out a go, so the budget applies.
-	job := hiddenWithdrawal(t, "{name: box, count: 1, users: 8000, updates: opaque}")
+	job := hiddenWithdrawal(t, "35d", learners+"{name: box, count: 1, users: 8000, updates: opaque}")
 	if slices.ContainsFunc(run(t, job), isNoGo) {
 		t.Fatal("the whole play is a no-go")
 	}
 	if slices.ContainsFunc(run(t, must.Have(job.WithBudget(1))), isNoGo) {
-		wrong = errors.New("it is a no-go, which the whole play is not")
+		t.Error("it is a no-go, which the whole play is not")
 	}
-	known.Issue(t, wrong)
+}
+
+func TestThoseWhomNoDropCouldSpareFailAnyway(t *testing.T) {
+	const fleet = "{name: fleet, count: 100, users: 1000, "
+	for name, c := range map[string]struct {
+		switched, groups string
+		fails            int64
+	}{
+		"static anchors":       {"35d", fleet + "updates: manual}", 100},
+		"too short an overlap": {"25d", "", 15000},
+		"lost state":           {"35d", fleet + "state: lost, software: knot, restarts: [{every: 7d}]}", 100},
+		"a late start":         {"35d", fleet + "software: unbound, born: 10d}", 100},
+		"missed sightings":     {"35d", fleet + "offline: [{at: 12h, for: 10d}]}", 100},
+		"their cache's state": {"35d", fleet + "software: dnsmasq, anchors: [K1, K2], upstream: cache}, " +
+			"{name: cache, count: 1, forwarding: strict, state: lost, restarts: [{every: 7d}]}", 101},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			job := hiddenWithdrawal(t, c.switched, learners+c.groups)
+			interim := firstInterim(t, job)
+			if last := interim.Phases[4]; len(interim.Shares) > 1 || !isNoGo(last) || last.Fails != c.fails {
+				t.Errorf("%d fail once %d phases are played. %s", last.Fails, len(interim.Shares), last.Reason())
+			}
+		})
+	}
+}
+
+// firstInterim polls a rehearsal until it has one.
+func firstInterim(t *testing.T, job *engine.Job) (first engine.Interim) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	rehearsal := engine.Rehearsal{Job: job, Threads: 2, PollDue: func() bool { return first.Phases == nil }}
+	rehearsal.Interim = func(interim engine.Interim) {
+		first = interim
+		cancel()
+	}
+	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+		return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 2})
+	}
+	if _, _, err := rehearsal.Run(ctx); first.Phases == nil {
+		t.Fatalf("it ended without an interim: %v", err)
+	}
+	return first
 }

@@ -128,7 +128,7 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 	if p.history != nil {
 		p.history.cut(&Checkpoint{})
 	}
-	if err := p.findUnplayed(b); err != nil {
+	if err := p.Account.Expect(p.Scene.World, p.Scene.Shares, b, p.Scene.Cache); err != nil {
 		return err
 	}
 	p.final, p.end = final, end
@@ -139,21 +139,6 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 	p.wake(p.Scene.Origin - 1)
 	p.show(p.Scene.Origin - 1)
 	return nil
-}
-
-// findUnplayed tells the Account from when overload could touch a behaviour, although the play has ended.
-func (p *Player) findUnplayed(b *population.Behaviour) error {
-	s := p.Scene
-	if p.Account == nil {
-		return nil
-	}
-	p.Account.Unplayed = keyset.Span{From: s.Shares.PlayedUntil, To: keyset.Never}
-	if s.Shares.PlayedUntil == keyset.Never {
-		return nil
-	}
-	sites, err := s.SitesAskedBy(b, s.Cache)
-	p.Account.Unplayed.From = s.Shares.NextLimit(sites, s.Shares.PlayedUntil)
-	return err
 }
 
 // Run plays the resolver's events before a second.

@@ -24,8 +24,6 @@ type Account struct {
 	Failures []verdict.Failure
 	// Counted may hold the causes that the limits count. No time is then spent on finding what those hide.
 	Counted verdict.CauseSet
-	// Unplayed may hold the time after the play's end in which overload could touch the resolver.
-	Unplayed keyset.Span
 	// Lapsed is set once only luck has kept the resolver's fetches from a set that a slow clock rejects.
 	Lapsed bool
 
@@ -38,8 +36,7 @@ type Account struct {
 	failure Standing
 	// troubled is set if it was failing or in doubt when it last ran.
 	troubled bool
-	// failedFor is the running time of its present failure, if any time is Unplayed.
-	failedFor int64
+	unplayed unplayed
 	// withheld is set if the last time that it ran was put in doubt for that.
 	withheld bool
 	// large is the present or the next time in which the key set needs TCP.
@@ -50,7 +47,7 @@ func (c *Account) open(r *Resolver) {
 	if c != nil {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
-			Counted: c.Counted, Unplayed: c.Unplayed,
+			Counted: c.Counted, unplayed: c.unplayed,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:len(r.World.Phases)+1])

@@ -262,8 +262,10 @@ func (r *Resolver) boot(now int64) {
 }
 
 // lastBoot returns the last one that is dated no later than a moment, or keyset.Always.
-func (r *Resolver) lastBoot(by int64) int64 {
-	b, last := r.behaviour, r.restarts.Before(by+1)
+func (r *Resolver) lastBoot(by int64) int64 { return lastBoot(r.behaviour, r.mends, by) }
+
+func lastBoot(b *population.Behaviour, mends []population.Mended, by int64) int64 {
+	last := b.Restarts.Before(by + 1)
 	consider := func(at int64) {
 		if at <= by {
 			last = max(last, at)
@@ -276,9 +278,9 @@ func (r *Resolver) lastBoot(by int64) int64 {
 	for _, outage := range b.Outages {
 		consider(outage.To)
 	}
-	for i := range r.mends {
-		if r.mends[i].Restarts {
-			consider(r.mends[i].At)
+	for i := range mends {
+		if mends[i].Restarts {
+			consider(mends[i].At)
 		}
 	}
 	return last

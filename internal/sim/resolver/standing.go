@@ -17,7 +17,9 @@ import (
 type Standing struct {
 	Cause verdict.Cause
 	// risks holds what the caches may do to the resolver. In a doubt, an empty set stands for anything.
-	risks     verdict.CauseSet
+	risks verdict.CauseSet
+	// unlearned holds why it fails for want of a key that it or a cache was to learn.
+	unlearned verdict.CauseSet
 	supply    supply
 	dataSites uint64
 	// While hidesAnchors, anchors holds the keys that the resolver is known to trust. It may have others if open is
@@ -45,6 +47,7 @@ func (r *Resolver) Standing() Standing {
 	}
 	s.risks, s.clockUnset = r.cacheRisks(), r.life.clockSetAt != keyset.Never
 	s.dataSites = r.dataSites()
+	s.unlearned = r.unlearnedBehind(s.Cause)
 	if s.hidesAnchors() {
 		s.grounds, s.anchors = r.grounds(), r.sureAnchors()
 		s.off, s.open = r.store.Off, r.evidence.open || s.anchors != r.store.Trusted

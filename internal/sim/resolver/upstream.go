@@ -82,6 +82,8 @@ type Inherited struct {
 	// Sites has a bit for each root site from which the cache may get anything.
 	Sites uint64
 	Relayed
+	// Unlearned holds why the cache lacks a key that RFC 5011 was to give it.
+	Unlearned verdict.CauseSet
 	// Roams is set if the cache may ask any root site, and Lags if it may first ask a cache that is silent.
 	Roams, Lags bool
 	// Unsigned is set if its replies may lack RRSIGs.
@@ -119,7 +121,7 @@ func (a *Inherited) join(b *Inherited) {
 	a.Unsigned, a.OldData = a.Unsigned || b.Unsigned, a.OldData || b.OldData
 	a.ChecksAll, a.RelaysRoot = a.ChecksAll || b.ChecksAll, a.RelaysRoot || b.RelaysRoot
 	a.NoTCP, a.OmitsCookies = a.NoTCP || b.NoTCP, a.OmitsCookies || b.OmitsCookies
-	a.MayRefuse = a.MayRefuse || b.MayRefuse
+	a.MayRefuse, a.Unlearned = a.MayRefuse || b.MayRefuse, a.Unlearned|b.Unlearned
 	if a.Doubt != verdict.Opaque {
 		a.Doubt = cmp.Or(b.Doubt, a.Doubt)
 	}
@@ -138,6 +140,9 @@ func (r *Resolver) Answer(_ int64, answer *UpstreamAnswer) {
 		trouble, bogus = f.cutOff, false
 	}
 	withholds := bogus && r.behaviour.Validation == population.Enforcing && !r.profile.ErraticAsCache
+	if withholds && trouble.LacksKey() {
+		answer.Unlearned |= r.unlearned()
+	}
 	switch {
 	case !r.life.on || r.life.crashed:
 		answer.Down = true

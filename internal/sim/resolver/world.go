@@ -22,6 +22,10 @@ type World struct {
 	eraOf []int32
 	// firstOfEra holds the place of each of eras among the sets.
 	firstOfEra []int32
+	// eraGone holds when the last site ceases to serve each of eras.
+	eraGone []int64
+	// retractions holds the times from when the root takes something back until no cache has it.
+	retractions []keyset.Span
 	// discord holds the times in which it may matter which site is asked.
 	discord []keyset.Span
 	// quarrels holds those in which even a resolver with an ordinary clock may accept one site's set and not another's.
@@ -104,6 +108,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	w.quarrels = slices.DeleteFunc(slices.Clone(w.discord), w.areAcceptedAlike)
 	w.findRifts()
+	w.findRetractions()
 	w.indexServers()
 	w.indexData()
 	for _, key := range t.ZoneKeys {
