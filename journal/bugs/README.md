@@ -211,6 +211,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [seal-of-a-reversible-step-was-ignored](seal-of-a-reversible-step-was-ignored.md) | A reversible step or a correction was saved whatever seal it named |
 | [search-ran-into-a-dated-step](search-ran-into-a-dated-step.md) | `sweep --earliest` gave up at a later step that had a date of its own |
 | [second-hosts-flag-dropped-the-first](second-hosts-flag-dropped-the-first.md) | A second `--hosts` dropped the first fleet |
+| [second-zero-meant-unset](second-zero-meant-unset.md) | Moving the start shifted one second of a record |
 | [seed-hid-amendments](seed-hid-amendments.md) | A seed's run and its branches showed no amendment |
 | [seed-run-disagrees-with-its-run](seed-run-disagrees-with-its-run.md) | A seed's run showed performed steps as a forecast |
 | [seeds-give-several-answers](seeds-give-several-answers.md) | With several seeds, each view had its own decision and step |

@@ -13,7 +13,7 @@
 //   - Call unrepeatable if the outcome depends on anything else, such as a draw or the very second.
 //   - Call particular if it depends on a part of the behaviour that is not in Class, or on the key.
 //   - Read of an awaited observation only what its Sight tells, or else call particular.
-//   - List each time that State holds in dates.
+//   - List each time that State holds in dates. One that zero must leave unset is a when.
 //   - Put what happens at a certain time, and not at a fetch, into scheduleLife.
 //   - Treat second 0 like any other. A run begins at World.Origin, and the plan's start only begins the records.
 //

@@ -82,7 +82,7 @@ type unsure struct {
 	// begun holds the keys whose hold-down began in doubt, and ended those whose hold-down ended so.
 	begun, ended keyset.Keys
 	// until is when a hold-down ends that began at its first sure sighting since, or zero before that.
-	until int64
+	until when
 	race  race
 	// opaque is set if any of the keys came through a cache of which too little is known.
 	opaque bool
@@ -136,8 +136,8 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 		case u.begun&set.Published == 0, racing:
 		case u.until == 0:
 			r.unrepeatable()
-			u.until = now + max(r.profile.HoldDown(set.TTL), 1)
-		case r.reached(now, u.until):
+			u.until = whenAt(now + max(r.profile.HoldDown(set.TTL), 1))
+		case r.reached(now, u.until.second()):
 			u.settle(set.Published)
 		}
 	}

@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/keyset"
@@ -16,9 +15,9 @@ func (r *Resolver) Notice(now int64) { r.Timers.Life = min(r.Timers.Life, now) }
 type forwarding struct {
 	// silentSince is when they all fell silent, and shunsUntil when it will ask them again now that one is back.
 	// Each is zero unless it applies (shuns_upstream_for).
-	silentSince, shunsUntil int64
+	silentSince, shunsUntil when
 	// fallsBackAt is when it will give silent caches up for the root (falls_back_after), or zero.
-	fallsBackAt int64
+	fallsBackAt when
 	// cutOff is why none of them serves it, and fallenBack is set while it asks the root instead (forward_first).
 	cutOff     verdict.Cause
 	fallenBack bool
@@ -336,11 +335,11 @@ func (r *Resolver) fallsBack(now int64, cutOff verdict.Cause) bool {
 		return cutOff != verdict.NoCause
 	}
 	if f.fallsBackAt == 0 {
-		f.fallsBackAt = cmp.Or(now+r.profile.FallsBackAfter, 1)
+		f.fallsBackAt = whenAt(now + r.profile.FallsBackAfter)
 		r.unrepeatable()
 		r.scheduleLife(now)
 	}
-	return r.reached(now, f.fallsBackAt)
+	return r.reached(now, f.fallsBackAt.second())
 }
 
 // disablesChecking reports whether it forwards with the CD bit (needs_valid_upstream, drops_cd_when_off,
@@ -359,13 +358,13 @@ func (r *Resolver) shuns(now int64, trouble verdict.Cause) bool {
 			r.scheduleLife(now)
 		}
 		if f.silentSince == 0 {
-			f.silentSince = cmp.Or(now, 1)
+			f.silentSince = whenAt(now)
 		}
-	case f.silentSince != 0 && f.shunsUntil == 0 && trouble == verdict.NoCause && now > f.silentSince:
-		f.shunsUntil = cmp.Or(now+min(now-f.silentSince, longest), 1)
+	case f.silentSince != 0 && f.shunsUntil == 0 && trouble == verdict.NoCause && now > f.silentSince.second():
+		f.shunsUntil = whenAt(now + min(now-f.silentSince.second(), longest))
 		r.scheduleLife(now)
 		return true
-	case f.shunsUntil != 0 && !r.reached(now, f.shunsUntil):
+	case f.shunsUntil != 0 && !r.reached(now, f.shunsUntil.second()):
 		return trouble == verdict.NoCause
 	default:
 		f.silentSince, f.shunsUntil = 0, 0

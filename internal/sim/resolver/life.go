@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/population"
@@ -64,11 +63,11 @@ func (r *Resolver) scheduleLife(now int64) {
 	r.due.undated = min(l.zoneChange, r.nextMend(), timeoutsChange, r.freshStateAt)
 	next := min(r.due.undated, l.crashAt, l.clockSetAt, r.upkeep.repairAt, r.upkeep.refreshAt)
 	next = min(next, r.evidence.unsure.race.follow(now))
-	shunsUntil := cmp.Or(r.forwarding.shunsUntil, keyset.Never)
-	fallsBackAt := cmp.Or(r.forwarding.fallsBackAt, keyset.Never)
-	reviewAt := cmp.Or(r.forwarding.reviewAt, keyset.Never)
-	recoversAt := cmp.Or(r.forwarding.recoversAt, keyset.Never)
-	for _, edge := range [...]int64{c.oldDataUntil, c.newDataFrom, shunsUntil, fallsBackAt, reviewAt, recoversAt} {
+	f := &r.forwarding
+	for _, edge := range [...]int64{ // A when that is not set has long passed.
+		c.oldDataUntil, c.newDataFrom,
+		f.shunsUntil.second(), f.fallsBackAt.second(), f.reviewAt.second(), f.recoversAt.second(),
+	} {
 		if edge > now {
 			next = min(next, edge)
 		}

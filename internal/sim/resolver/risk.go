@@ -1,8 +1,6 @@
 package resolver
 
 import (
-	"cmp"
-
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -15,11 +13,11 @@ type exposure struct {
 	risks verdict.CauseSet
 	// aftermath holds risks that are over, but from which the client may not have recovered before recoversAt.
 	aftermath  verdict.CauseSet
-	recoversAt int64
+	recoversAt when
 	// reviewAt is when a set that is on offer goes bad, or zero.
-	reviewAt int64
+	reviewAt when
 	// timesOutAt is when a fetch has lost its last try, if it began as a cache first offered a timeout. Otherwise zero.
-	timesOutAt int64
+	timesOutAt when
 	// passedOn is what the client in turn offers to clients of its own.
 	passedOn Offers
 	// exposed is set while there is more than one thing that the client might get.
@@ -59,21 +57,21 @@ func (r *Resolver) weighOffers(now int64) {
 	was := f.exposure
 	f.exposure = exposure{exposed: was.exposed}
 	if f.exposed {
-		timesOutAt := cmp.Or(was.timesOutAt, now+int64(r.route.Tries-1)*r.profile.TryGap, 1)
+		timesOutAt := was.timesOutAt.or(now + int64(r.route.Tries-1)*r.profile.TryGap)
 		r.weighEachUpstream(now, timesOutAt)
 		// After one cache's bogus reply it asks the others with the CD bit, which opens more of their offers.
 		if f.mayReject && r.profile.AsksWithoutCDFirst && !f.metError && len(r.Upstreams) > 1 {
 			r.weighEachUpstream(now, timesOutAt)
 		}
 	}
-	if was.aftermath != 0 && !r.reached(now, was.recoversAt) {
+	if was.aftermath != 0 && !r.reached(now, was.recoversAt.second()) {
 		f.aftermath, f.recoversAt = was.aftermath, was.recoversAt
 	}
 	// A client that has really met a risk recovers by its own timer.
 	if over := was.risks &^ f.risks; over != 0 && r.cache.trouble == verdict.NoCause {
 		r.unrepeatable()
 		f.aftermath |= over
-		f.recoversAt = cmp.Or(now+r.recovery(f.aftermath), 1)
+		f.recoversAt = whenAt(now + r.recovery(f.aftermath))
 	}
 	if f.recoversAt != was.recoversAt || f.reviewAt != was.reviewAt {
 		r.scheduleLife(now)
@@ -96,7 +94,7 @@ func (r *Resolver) weighEachUpstream(now, timesOutAt int64) {
 		h := r.weighAnswer(&r.answer, i, now)
 		if h.silence != 0 {
 			r.particular()
-			f.timesOutAt = timesOutAt
+			f.timesOutAt = whenAt(timesOutAt)
 			if now < timesOutAt {
 				h.silence = 0
 				r.reviewBy(timesOutAt)
@@ -276,11 +274,11 @@ func (r *Resolver) cannotVerifyZone(set *keyset.KeySet, now int64) bool {
 	return !matches.Contains(now)
 }
 
-func (r *Resolver) reviewBy(moment int64) {
+func (r *Resolver) reviewBy(second int64) {
 	r.particular()
-	r.changesAt(moment)
+	r.changesAt(second)
 	f := &r.forwarding
-	f.reviewAt = min(cmp.Or(f.reviewAt, keyset.Never), cmp.Or(moment, 1))
+	f.reviewAt = whenAt(min(f.reviewAt.or(second), second))
 }
 
 // storesUnchecked reports whether the resolver caches whatever it gets.

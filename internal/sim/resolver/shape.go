@@ -17,20 +17,30 @@ type Shape struct {
 	frozen rfc5011.Store
 }
 
-const datesInState = 21
+const datesInState, whensInState = 21, 7
 
 // dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
+// Each that is a when comes first.
 func (s *State) dates() [datesInState]*int64 {
+	f := &s.forwarding
 	return [...]*int64{
-		&s.life.crashAt, &s.life.clockSetAt, &s.evidence.unsure.until,
+		(*int64)(&f.silentSince), (*int64)(&f.shunsUntil), (*int64)(&f.fallsBackAt), (*int64)(&f.reviewAt),
+		(*int64)(&f.recoversAt), (*int64)(&f.timesOutAt), (*int64)(&s.evidence.unsure.until),
+		&s.life.crashAt, &s.life.clockSetAt,
 		&s.evidence.unsure.race.From, &s.evidence.unsure.race.To,
 		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
-		&s.forwarding.silentSince, &s.forwarding.shunsUntil, &s.forwarding.fallsBackAt, &s.forwarding.reviewAt,
-		&s.forwarding.recoversAt, &s.forwarding.timesOutAt,
 		&s.losses[Refetch].until, &s.losses[Probe].until,
 		&s.upkeep.repairAt, &s.upkeep.refreshAt, &s.upkeep.sighting.since,
 		&s.upkeep.lull.repairAt, &s.upkeep.lull.until,
 	}
+}
+
+// secondOf returns that of the i-th of those.
+func secondOf(i int, date *int64) int64 {
+	if i < whensInState {
+		return when(*date).second()
+	}
+	return *date
 }
 
 // In a Shape, each date that is set is one of these. No rule would ever work one of them out.
@@ -62,7 +72,7 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 	for i, date := range s.state.dates() {
 		switch {
 		case !isSet(*date):
-		case *date <= now:
+		case secondOf(i, date) <= now:
 			*date, s.dated = passed, s.dated|1<<i
 		default:
 			*date, s.dated = ahead, s.dated|1<<i
@@ -99,9 +109,9 @@ func (r *Resolver) ShapeUntil(now int64, s *Shape) int64 {
 func (r *Resolver) nextDate(now int64, s *Shape) int64 {
 	until := keyset.Never
 	if s.Dated() {
-		for _, date := range r.dates() {
-			if *date > now {
-				until = min(until, *date)
+		for i, date := range r.dates() {
+			if second := secondOf(i, date); second > now {
+				until = min(until, second)
 			}
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -326,6 +325,9 @@ func TestMovingTheStartPastAnOutageAtRandomChangesNoRecord(t *testing.T) {
 	}
 }
 
+// In this case the caches fall silent in the very second of the later start.
 func TestMovingTheStartKeepsEachSecondOfAFailureBehindAChainOfCaches(t *testing.T) {
-	known.Issue(t, compareStartsOf(t, 9310110, map[verdict.Verdict]int{}))
+	if err := compareStartsOf(t, 9310110, map[verdict.Verdict]int{}); err != nil {
+		t.Error(err)
+	}
 }
