@@ -108,3 +108,40 @@ func (s *Store) Date(d Dating, now int64) {
 	}
 	s.stamp(d.Stamped, now)
 }
+
+// Times holds a few of a store's, without a pointer. With an undated store, they make a whole one.
+type Times struct {
+	keys keyset.Keys
+	at   [fewKeys]int32
+}
+
+// GetTimes fills in those of some keys, and reports whether they fit.
+func (s *Store) GetTimes(keys keyset.Keys, t *Times) bool {
+	if s.stamps.rest == nil {
+		keys &= 1<<fewKeys - 1
+	}
+	*t = Times{}
+	count := 0
+	for key := range each(keys) {
+		at := s.stamps.get(key)
+		if at == 0 {
+			continue
+		}
+		if count == len(t.at) {
+			return false
+		}
+		t.keys, t.at[count] = t.keys|1<<key, int32(at)
+		count++
+	}
+	return true
+}
+
+// SetTimes replaces all of the store's.
+func (s *Store) SetTimes(t *Times) {
+	s.stamps = stamps{}
+	count := 0
+	for key := range each(t.keys) {
+		s.stamps.set(key, t.at[count])
+		count++
+	}
+}

@@ -20,7 +20,7 @@ func (k Key) Geometric(n, ppb int64) int64 {
 	switch {
 	case ppb <= 0:
 		return Huge
-	case ppb >= Billion:
+	case ppb >= Billion, k.Below(n, Billion) > 2*(Billion-ppb): // No rounding could make that a failure.
 		return 0
 	}
 	// Rounding down an exponential of rate -ln(1-p) gives a geometric.

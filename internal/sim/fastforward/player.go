@@ -42,7 +42,8 @@ type Player struct {
 	r      resolver.Resolver
 	proofs proofs
 	runner Runner
-	track  resolver.Track
+	guide  guide
+	track  *resolver.Track
 	place
 	// classes holds those of the automaton classesOf that it has met, and shape is room for locate.
 	classes   map[resolver.Class]*class

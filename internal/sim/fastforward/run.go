@@ -3,50 +3,71 @@ package fastforward
 import (
 	"math"
 
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 )
 
-// A Runner is a resolver's, with its place in the automaton. The zero value stands for nobody.
-type Runner struct {
-	node int32
-	// Last is the second of its last event, or a later one.
-	Last int32
-	resolver.Runner
-}
+// A Runner follows the automaton with nothing but a resolver's timers.
+type Runner = resolver.Runner
 
-// Stands reports whether it does so for anybody.
-func (u *Runner) Stands() bool { return u.node != 0 }
-
-// Pack makes a Runner of the resolver after a Run, or else the zero one.
+// Pack makes a Runner of the resolver after a Run, or else one that stands for nobody.
 func (p *Player) Pack(u *Runner) {
-	u.node, u.Last = 0, int32(max(p.end, p.toldUntil)-1)
-	if now := p.Next(); now < p.Scene.End && p.pack(u, now) {
-		u.node = p.Scene.automaton.numberOf(p.node)
+	if now := p.Next(); now >= p.Scene.End || !p.pack(u, now) {
+		u.Node = 0
 	}
+	u.Last = int32(max(p.end, p.toldUntil) - 1)
 }
 
 func (p *Player) pack(u *Runner, now int64) bool {
 	if now >= p.classUntil {
 		p.enrol(now)
 	}
-	return p.class != nil && len(p.caches) == 0 && p.locate(now) && p.r.Pack(&u.Runner, now, p.until)
+	if p.class == nil || len(p.caches) > 0 || !p.locate(now) ||
+		!p.r.Pack(u, &p.class.Class, &p.node.shape, now, p.classUntil) {
+		return false
+	}
+	u.Node, u.Last = p.Scene.automaton.numberOf(p.node), int32(now-1)
+	return true
+}
+
+func (p *Player) lay(u *Runner, log *load.Log) *resolver.Track {
+	if p.guide.automaton != p.Scene.automaton || p.guide.player != p {
+		p.guide = guide{p, p.Scene.automaton}
+		p.track = resolver.NewTrack(&p.guide, &p.now, &p.end)
+	}
+	p.track.Lay(p.Scene.World, p.Scene.Shares, log, u)
+	return p.track
 }
 
 // RunOn plays a Runner's events before a second, as far as it can have them. The Player's own resolver is then void.
 // A log, unless nil, is told all that it sends from some second on, which none of those events may precede.
 func (p *Player) RunOn(u *Runner, end int64, log *load.Log, from int64) {
 	p.end, p.toldUntil = end, keyset.Always
-	p.node = (*p.Scene.automaton.numbered.Load())[u.node]
-	p.r.Upstreams, p.class = nil, p.node.class
-	p.track.Lay(p.Scene.World, p.Scene.Shares, log, &p.class.Class, &u.Runner)
-	u.TellFloods(&p.track, from)
-	p.run(u, false, math.MaxInt64)
-	u.node = p.Scene.automaton.numberOf(p.node)
-	if u.Next() <= int64(u.Last) { // Only the track knows what it has told of that second.
-		u.Stop()
+	p.r.Upstreams = nil
+	t := p.lay(u, log)
+	u.TellFloods(t, from)
+	u.Run(t, math.MaxInt64, false)
+}
+
+// TakeOver is Start for the resolver of a Runner that IsWhole, just after its RunOn. It goes on with the same log.
+func (p *Player) TakeOver(u *Runner, key draw.Key, b *population.Behaviour) error {
+	around, err := p.surroundings(nil)
+	if err != nil {
+		return err
 	}
+	node := p.guide.node(u.Node)
+	p.r.StartDormant(&around, key, b)
+	p.r.Restore(u, p.track, &node.shape)
+	p.proofs.reset()
+	p.proofs.changedAt, p.notice = u.Next(), keyset.Never
+	p.enrol(u.Next())
+	if p.class == node.class && !node.shape.Dated() {
+		p.node, p.until = node, min(p.r.ShapeUntilBy(u, u.Next(), &node.shape), p.classUntil)
+	}
+	return nil
 }
 
 // race has a Runner take the resolver through as many events as it can, and reports whether there are any.
@@ -56,112 +77,74 @@ func (p *Player) race(now int64) bool {
 		return false
 	}
 	log, _ := r.Wire.(*load.Log)
-	p.track.Lay(r.World, r.Shares, log, &p.class.Class, &u.Runner)
-	p.track.Adopt(r, &u.Runner, now)
-	before := p.Strides
-	p.run(u, log == nil, before+stepsPerInterruption)
-	p.rehearsed += int(p.Strides-before) / 8
+	t := p.lay(u, log)
+	t.Adopt(r, u, now)
+	t.Events = 0
+	u.Run(t, stepsPerInterruption, log == nil)
+	p.Strides, p.rehearsed = p.Strides+t.Events, p.rehearsed+int(t.Events)/8
 	p.racedTo = u.Next()
-	if p.Strides == before {
+	if t.Events == 0 {
 		return false
 	}
-	r.Unpack(&u.Runner, &p.track, &p.node.shape)
-	p.idled = 0
-	p.proofs.leave(int64(u.Last), false)
+	p.node, p.idled = p.guide.node(u.Node), 0
+	redated := r.Unpack(u, t, &p.node.shape)
+	p.until = min(r.ShapeUntilBy(u, now, &p.node.shape), p.classUntil)
+	p.proofs.leave(int64(u.Last), redated)
 	return true
 }
 
-// run stops at the first event that the Runner cannot have, or once Strides has come to some most.
-// If it may coast, it also stops where that is quicker.
-func (p *Player) run(u *Runner, mayCoast bool, most int64) {
-	t := &p.track
-	for now := u.Next(); now < p.end && now < int64(u.Until) && p.Strides < most; now = u.Next() {
-		p.now = now
-		var beside load.Way
-		if u.MeetsRefetch(t, now) {
-			beside, _ = t.StraightWay(&u.Runner, now)
-			if e, _ := p.edgeFor(u, u.UsualCue(resolver.Refetch), now); beside == 0 || e == nil || !e.Competed {
-				return
-			}
-		}
-		if at, begins := u.Due(u.KindDue(now)); !begins && at == now {
-			p.Strides, u.Last = p.Strides+1, int32(now)
-			if u.Retry(t, beside, now) {
-				continue
-			}
-		}
-		cue, ok := u.Cue(now)
-		if !ok || mayCoast && cue == resolver.Restarted && u.IsCalm(t, now) || !p.runEvent(u, cue, now) {
-			return
-		}
-		p.Strides++
-	}
+// A guide is the automaton as Runners see it. Its player learns the edges that they lack.
+type guide struct {
+	player    *Player
+	automaton *automaton
 }
 
-func (p *Player) runEvent(u *Runner, cue resolver.Cue, now int64) bool {
-	t := &p.track
-	e, _ := p.edgeFor(u, cue, now)
-	var way load.Way
-	if e != nil && e.Competed {
-		var until int64
-		way, until = t.StraightWay(&u.Runner, now)
-		switch {
-		case way == 0:
-			return false
-		case !u.Wins(t, e.Rival, way, now):
-			e, _ = p.edgeFor(u, cue+resolver.Defeated, now)
-		case e.steady && min(until, p.end)-now > int64(e.period) && p.stride(u, way, now, until):
-			return true
-		}
-	}
-	if e == nil {
-		return false
-	}
-	u.Follow(t, &e.Effect, way, now)
-	p.node, u.Last = e.to, int32(now)
-	return true
+func (g *guide) node(number int32) *node { return (*g.automaton.numbered.Load())[number] }
+
+// Node implements resolver.Automaton.
+func (g *guide) Node(number int32) (*resolver.Class, *resolver.Shape) {
+	n := g.node(number)
+	return &n.class.Class, &n.shape
 }
 
-// stride is skipFetches for a Runner, whose first tries go some way until a horizon. It reports whether it made any.
-func (p *Player) stride(u *Runner, way load.Way, now, horizon int64) bool {
-	t := &p.track
-	var steady [resolver.Fetches]*edge
-	horizon = min(horizon, p.end, u.SteadyUntil(0))
-	for kind := range resolver.Fetches {
-		due, begins := u.Due(kind)
-		if due >= horizon {
-			continue
-		}
-		e, until := p.edgeFor(u, u.UsualCue(kind), due)
-		if !begins || e == nil || !e.steady || !e.Competed || e.Shows || e.Redates {
-			horizon = due
-			continue
-		}
-		horizon = min(horizon, until, u.SteadyUntil(e.lead))
-		steady[kind], horizon = e, min(horizon, u.FirstDropped(t, kind, way, int64(e.period), horizon))
-	}
-	if horizon <= now || t.HasCounted(now) {
-		return false
-	}
-	for kind, e := range steady {
-		if due, _ := u.Due(resolver.Event(kind)); due < horizon {
-			u.Last = max(u.Last, u.Repeat(t, resolver.Event(kind), &e.Effect, way, int64(e.period), horizon))
-		}
-	}
-	return true
-}
-
-// edgeFor is edge for a Runner, which can take only some. The Player's own must be fit to be unpacked.
-func (p *Player) edgeFor(u *Runner, cue resolver.Cue, now int64) (*edge, int64) {
-	found := p.node.edges[cue].Load().at(now)
+// Edge implements resolver.Automaton.
+func (g *guide) Edge(from int32, cue resolver.Cue, home uint8, now int64) resolver.Edge {
+	n, p := g.node(from), g.player
+	found := n.edges[cue].Load().at(now)
 	if found == nil {
+		own := p.place
+		p.node, p.class = n, n.class
 		found, _ = p.placed(cue, now)
-		if found == nil {
-			return nil, now
+		p.place = own
+	}
+	if found == nil {
+		return resolver.Edge{}
+	}
+	e := found.edge
+	known := resolver.Edge{Span: keyset.Span{From: found.from, To: found.until}, Homes: math.MaxUint64}
+	for f := e.forks; f != nil; f = f.next {
+		known.Homes = 1 << home
+		if f.homes>>home&1 == 1 {
+			e, known.Homes = &f.edge, f.homes
+			break
 		}
 	}
-	if e := found.forHome(u.Home()); e.to != nil && e.Runs && (!e.Redates || u != &p.runner) {
-		return e, found.until
+	if e.to != nil && e.Runs {
+		known.Effect, known.To = &e.Effect, g.automaton.numberOf(e.to)
+		known.Steady = e.steady
 	}
-	return nil, now
+	return known
+}
+
+// Aged implements resolver.Automaton.
+func (g *guide) Aged(number int32, overdue keyset.Keys) int32 {
+	n := g.node(number)
+	aged := n.aged.Load()
+	if aged == nil || aged.shape.Overdue() != overdue {
+		aged = g.automaton.node(n.class, new(n.shape.Aged(overdue)))
+	}
+	if aged == nil {
+		return 0
+	}
+	return g.automaton.numberOf(aged)
 }

@@ -1,8 +1,6 @@
 package load
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/keyset"
 )
@@ -78,7 +76,10 @@ func (g *Regime) Elsewhere(r *Route, try int, key draw.Key, n int64) int {
 		if lot >= g.pulled[r.Home]-home {
 			lot += home
 		}
-		site, _ := slices.BinarySearch(g.pulled, lot+1)
+		site := 0
+		for left := len(g.pulled); left > 1; left -= left / 2 { // A search that does not branch on the lot.
+			site += left / 2 & int((g.pulled[site+left/2-1]-lot-1)>>63)
+		}
 		return site
 	}
 	total := g.pulls(r, try)

@@ -58,11 +58,8 @@ func TestADrawGoesTheSameWayWithEveryShareInItsRange(t *testing.T) {
 	random, shares := rand.New(rand.NewPCG(1, 2)), NewShares(scheduleOf("{name: a}"))
 	settle := func(share, lot Share, most uint8) (d Draw, queries uint8) {
 		shares.Guess(0, Guess{Span: keyset.Span{To: 1}, Shares: [...]Share{share, All}})
-		d = shares.Draw(0, OverUDP, 0, lot)
-		if !d.Won() {
-			queries = d.Volley(shares, most)
-		}
-		return d, queries
+		same, queries := shares.Try(0, OverUDP, 0, lot, most)
+		return Draw{Least: same.Least, Most: same.Most}, queries
 	}
 	for range 20_000 {
 		share, lot := max(Share(random.Uint32()>>random.IntN(6)), 1), Share(random.Uint32N(uint32(All)))

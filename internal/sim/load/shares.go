@@ -120,6 +120,30 @@ func (s *Shares) Answers(site int, way Way, now int64, lot Share) bool {
 	return lot < b.Least || lot < b.Most && lot < s.Of(site, way, now)
 }
 
+// Try settles one that has some lot, and returns the shares with which it goes the same way. They hold All if it is
+// answered. Otherwise the next try stands for so many queries, up to some most: as many as it took to be answered in
+// that second. More would be queries that a real program, once answered, would not have sent.
+func (s *Shares) Try(site int, way Way, now int64, lot Share, most uint8) (_ Band, queries uint8) {
+	b := s.bandAt(site, way, now)
+	if lot >= b.Least && (lot < b.Most || most > 1 && volley(b.Least, most) != volley(b.Most, most)) {
+		b.Least = s.Of(site, way, now)
+	}
+	switch {
+	case lot < b.Least:
+		return Band{lot + 1, All}, 0
+	case most <= 1:
+		return Band{0, lot}, 1
+	}
+	needed := volley(b.Least, most)
+	same := Band{0, min(lot, All/needed)}
+	if needed < Share(most) {
+		same.Least = All/(needed+1) + 1
+	}
+	return same, uint8(needed)
+}
+
+func volley(share Share, most uint8) Share { return min(All/share, Share(most)) }
+
 // BandOver returns one that holds the shares of a way at a site, in a span. Where they are guessed, it may not.
 func (s *Shares) BandOver(site int, way Way, span keyset.Span) Band {
 	b := s.bandAt(site, way, span.To-1)

@@ -48,18 +48,3 @@ func (d *Draw) Band() Band { return Band{d.Least, d.Most} }
 
 // Won reports whether the try is answered.
 func (d *Draw) Won() bool { return d.Most == All }
-
-// Volley returns how many queries the try after a dropped one stands for, up to some most: as many as it took to be
-// answered in that second. More would be queries that a real program, once answered, would not have sent.
-// It narrows the draw to the shares that give the same number.
-func (d *Draw) Volley(s *Shares, most uint8) uint8 {
-	if most <= 1 {
-		return 1
-	}
-	queries := min(All/s.Of(int(d.Site), d.Way, int64(d.At)), Share(most))
-	d.Most = min(d.Most, All/queries)
-	if queries < Share(most) {
-		d.Least = All/(queries+1) + 1
-	}
-	return uint8(queries)
-}

@@ -122,7 +122,7 @@ func (r *Resolver) try(kind Event, now int64, got *reply) (due int64) {
 	f := &r.outcomes[kind]
 	set := &r.World.Sets[got.set]
 	first, snag := r.firstToCarry(set, now, got)
-	*f = outcome{began: now, site: r.route.Home, snag: snag}
+	*f = outcome{began: now, attempt: attempt{site: r.route.Home}, snag: snag}
 	switch {
 	case first == int64(r.route.Tries):
 		f.trouble = snag

@@ -41,13 +41,13 @@ func (r *Resolver) ownFloods() load.Floods {
 		f.Home = rateWhenBogus(b)
 	}
 	if f.Busy > 0 {
-		f.BusySince, f.BusyLots = r.defeats.From, r.lots(lotsOfUsers)
+		f.BusySince, f.BusyLots = r.setbacks.defeatsFrom.second(), r.lots(lotsOfUsers)
 	}
 	if r.Timers.Fetch[Refetch].Stage == Waiting {
 		f.Retries = ownTries(r.profile)
 	}
 	if r.Timers.Fetch[Probe].Stage == Waiting {
-		f.Retries += r.rateWhileWaiting(Probe)
+		f.Retries += r.setbacks.rateWhileWaiting(r.profile, Probe)
 	}
 	if r.cache.flooding {
 		f.Home += every(r.profile.FloodWhenRevoked)

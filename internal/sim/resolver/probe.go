@@ -156,11 +156,10 @@ func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
 }
 
 func (r *Resolver) firstProbeGap(now, interval int64) int64 {
-	return jitteredGap(r.profile, r.key, r.World.Calendar(now-r.lateBy), interval)
+	return jitteredGap(r.key, r.World.Calendar(now-r.lateBy), interval, meanInterval(r.profile, interval))
 }
 
-func jitteredGap(p *profile.Profile, key draw.Key, date, interval int64) int64 {
-	mean := meanInterval(p, interval)
+func jitteredGap(key draw.Key, date, interval, mean int64) int64 {
 	if mean == interval {
 		return interval
 	}
@@ -177,8 +176,12 @@ func meanInterval(p *profile.Profile, interval int64) int64 {
 }
 
 func (r *Resolver) holdDownWake(now int64) int64 {
-	if r.store.Pending == 0 || !r.profile.WakesAtHoldDown {
+	return r.clock.holdDownWake(&r.store, r.profile, now)
+}
+
+func (c *clock) holdDownWake(store *rfc5011.Store, p *profile.Profile, now int64) int64 {
+	if store.Pending == 0 || !p.WakesAtHoldDown {
 		return keyset.Never
 	}
-	return min(r.clock.timeOf(r.store.HoldDownEnd(r.clock.elapsed(now)))+clockRounding, keyset.Never)
+	return min(c.timeOf(store.HoldDownEnd(c.elapsed(now)))+clockRounding, keyset.Never)
 }

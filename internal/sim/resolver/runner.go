@@ -4,28 +4,30 @@ import (
 	"math"
 
 	"halvard.example/rollcall/internal/base/draw"
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
-	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
 // Under overload nearly every event is a try, and changes only timers and which Shape a resolver has. A Runner is just
-// those timers, in a twentieth of the bytes. It can follow any Effect that Runs.
+// those timers, in a fifteenth of the bytes. It can follow any Effect that Runs.
 
 // A Runner is a resolver without caches, whose only trouble can be overload. It holds before Until.
+// The zero value stands for nobody.
 type Runner struct {
 	fetches [Fetches]running
-	Until   moment
+	// Node is the number of its Shape in the Automaton. Last is the second of its last event, or a later one.
+	Node, Last int32
+	Until      moment
 	// restart is the next that repeats: by its dice, or by a cycle. There may be a single one besides.
 	restart, single moment
+	// cycle is the next restart of one that comes so often.
+	cycle, every moment
+	// These are as in a Resolver.
+	expires, started moment
 	// starved is set while overload is failing it.
-	starved bool
-	// vague is set once wake is only the soonest that it can be.
-	vague, punctual bool
+	starved, punctual bool
 
 	key         draw.Key
 	dice        population.Dice
@@ -34,10 +36,8 @@ type Runner struct {
 	lossPPB     int32
 	// busy is what its users add to its queries while it is starved.
 	busy uint32
-	// cycle is the next restart of one that comes so often.
-	cycle, every moment
-	// wake is as in holdDownWake. The others are as in a Resolver.
-	wake, expires, started, probePause, defeatsFrom, defeatsTo moment
+	setbacks
+	diary
 }
 
 // A moment is a second, in the few bytes that any plan needs.
@@ -57,38 +57,29 @@ func (m moment) second() int64 {
 	return int64(m)
 }
 
-// running is a Fetch with its outcome and its wait. One that is Trying has had a try dropped.
+// running is a Fetch with its outcome. One that is Trying has had a try dropped.
 type running struct {
 	due, began moment
-	stage      Stage
-	way        load.Way
-
-	site, try, queries, mostQueries uint8
-	pending, answered, backsOff     bool
-
-	wait load.Wait
+	attempt
+	stage              Stage
+	answered, backsOff bool
 }
 
-// A Track is what Runners have around them, one after another. Its zero value needs Lay.
-type Track struct {
-	world  *World
-	shares *load.Shares
-	// log may be nil, and so may owner, whose Account is told of failures.
-	log   *load.Log
-	owner *Resolver
+func (f *running) set(timer Fetch) { f.due, f.stage = momentOf(timer.Due), timer.Stage }
 
-	// These are of the Runner at hand.
-	profile   *profile.Profile
-	lots      [Fetches]load.Lots
-	countedAt [Fetches]int64
-	floods    load.Floods
-	changes   parts
+// Stands reports whether it does so for anybody.
+func (u *Runner) Stands() bool { return u.Node != 0 }
 
-	// The regime is the last that was looked up, and agreed a time without detours for those who are as punctual.
-	regime   *load.Regime
-	agreed   keyset.Span
-	punctual bool
+// Next returns the second of the Runner's next event, which may be one that it cannot have.
+func (u *Runner) Next() int64 {
+	return int64(min(u.fetches[Refetch].due, u.fetches[Probe].due, u.restart, u.single, u.Until))
 }
+
+// Home returns the root site that it asks first.
+func (u *Runner) Home() uint8 { return u.route.Home }
+
+// LongestFetch is as for a Resolver.
+func (u *Runner) LongestFetch() int64 { return u.route.Budget() + 1 }
 
 // runs reports whether a Runner could stand for the resolver, as far as its Shape goes.
 func (r *Resolver) runs() bool {
@@ -104,25 +95,6 @@ func (s *StandIn) noteRunning(from *Shape, doubt Doubt) {
 	e.Runs = s.r.runs() && s.r.whyInDoubt() == doubt && s.Next.DatedLike(from) && !e.Unheeded
 	for kind, set := range e.timers {
 		e.Runs = e.Runs && (set.stage == Idle || e.defeated && e.Rival == Event(kind))
-	}
-	e.Redates = e.changes&inStore != 0 || e.Forgets || e.Dating != rfc5011.Dating{}
-
-	was, is := &from.state.store, &s.Next.state.store
-	running := is.Timers() &^ s.Next.overdue
-	moved := (was.Pending ^ is.Pending) | (was.Missing ^ is.Missing) | (was.Revoked ^ is.Revoked) | from.overdue
-	if e.Forgets || e.Dating.Cleared {
-		moved = running
-	}
-	e.Runs = e.Runs && running&^e.Dating.Stamped&(moved|^was.Timers()) == 0
-	shortest, _ := is.Lengths(running & e.Dating.Stamped)
-	e.lasts = moment(min(shortest/2, keyset.MaxPast))
-}
-
-// redate follows an Effect that does so. The Runner then knows only how long its timers last at least.
-func (u *Runner) redate(t *Track, e *Effect, now moment) {
-	u.Until, u.vague = min(u.Until, now+e.lasts), true
-	if t.profile.WakesAtHoldDown {
-		u.wake = min(u.wake, now+e.lasts)
 	}
 }
 
@@ -142,10 +114,13 @@ func (r *Resolver) IsContested(now int64) bool {
 	return way != 0 && !r.Shares.Answers(int(r.route.Home), way, now, load.All-1)
 }
 
-// Pack makes a Runner of the resolver, which keeps its Shape until some second, and reports whether it could.
-func (r *Resolver) Pack(u *Runner, now, until int64) bool {
+// Pack makes a Runner of the resolver, but for its Node and Last, and reports whether it could.
+// It is given its Shape, and until when it keeps its Class.
+func (r *Resolver) Pack(u *Runner, c *Class, s *Shape, now, until int64) bool {
 	t, b := &r.Timers, r.behaviour
-	if !r.runs() || r.Shares.Lottery.Most && r.inDoubt() || r.Shares.Lightens(r.profile.KeepsConnectionFor) {
+	silent := !r.life.on && len(r.Upstreams) == 0
+	sendsOtherwise := r.Shares.Lottery.Most && r.inDoubt() || r.Shares.Lightens(r.profile.KeepsConnectionFor)
+	if !silent && (!r.runs() || sendsOtherwise) {
 		return false
 	}
 	for kind := range Fetches {
@@ -154,17 +129,15 @@ func (r *Resolver) Pack(u *Runner, now, until int64) bool {
 		}
 	}
 	u.key, u.route = r.key, r.route
-	u.vague, u.punctual = false, r.isPunctual()
+	u.setbacks, u.punctual = r.setbacks, r.isPunctual()
 	u.firstWeight, u.lossPPB = uint32(r.firstWeight), int32(b.LossPPB)
-	u.starved, u.busy = r.cache.trouble == verdict.Overload, uint32(rateWhenBusy(b))
-	u.wake, u.expires = momentOf(r.holdDownWake(now)), momentOf(t.Expires)
-	u.started, u.probePause = momentOf(r.started), momentOf(r.probePause)
-	u.defeatsFrom, u.defeatsTo = momentOf(r.defeats.From), momentOf(r.defeats.To)
+	u.starved, u.busy = r.cache.trouble == verdict.Overload && !silent, uint32(rateWhenBusy(b))
+	u.started, u.expires = momentOf(r.started), momentOf(t.Expires)
 
-	u.Until = momentOf(min(until, r.packLife(u), r.packCycles(u), t.Strays, r.World.End))
+	u.Until = momentOf(min(until, r.nextDate(now, s), r.packLife(u), r.packCycles(u), t.Strays, r.World.End))
 	dice, fits := r.restarts.Dice(t.Restart)
 	u.restart, u.dice = momentOf(t.Restart.Next), dice
-	return fits
+	return fits && r.packDiary(&u.diary, c, s, now)
 }
 
 // packCycles gives the Runner the cycle that is next due. It returns when any other is.
@@ -185,7 +158,7 @@ func (r *Resolver) packCycles(u *Runner) (other int64) {
 func (r *Resolver) packLife(u *Runner) int64 {
 	at, s := r.Timers.Life, r.schedules
 	u.single = never
-	if times := r.behaviour.Restarts.Times[s.restart:]; len(times) == 0 || times[0] != at {
+	if times := r.behaviour.Restarts.Times[s.restart:]; len(times) == 0 || times[0] != at || !r.life.on {
 		return at
 	}
 	if r.Timers.Restart.Next == keyset.Never && (r.restarts.MeanGap > 0 || len(r.restarts.Cycles) > 0) {
@@ -201,16 +174,13 @@ func (r *Resolver) packLife(u *Runner) int64 {
 }
 
 func (r *Resolver) packFetch(kind Event, f *running) bool {
-	timer, o := &r.Timers.Fetch[kind], &r.outcomes[kind]
-	*f = running{due: momentOf(timer.Due), stage: timer.Stage, wait: r.waits[kind]}
+	timer, o := r.Timers.Fetch[kind], &r.outcomes[kind]
+	f.set(timer)
 	if timer.Stage != Trying {
 		return true
 	}
-	f.began, f.way = moment(o.began), o.way
-	f.site, f.try = o.site, o.try
-	f.queries, f.mostQueries = o.queries, o.mostQueries
-	f.pending, f.backsOff = o.pending, o.backsOff
-	f.answered = o.trouble == verdict.NoCause
+	f.began, f.attempt = moment(o.began), o.attempt
+	f.answered, f.backsOff = o.trouble == verdict.NoCause, o.backsOff
 	usual := Errand{route: r.route, asksOn: r.asksInTurn(), backsOff: o.backsOff}
 	if o.pending {
 		differ, _ := keyset.Within(r.World.detours(r.isPunctual()), o.began)
@@ -220,23 +190,8 @@ func (r *Resolver) packFetch(kind Event, f *running) bool {
 }
 
 // Unpack gives the resolver what has become of its Runner on a track, where that has come to some Shape.
-func (r *Resolver) Unpack(u *Runner, t *Track, s *Shape) {
-	for kind := range Fetches {
-		f := &u.fetches[kind]
-		r.Timers.Fetch[kind], r.waits[kind] = Fetch{Due: f.due.second(), Stage: f.stage}, f.wait
-		if f.stage != Trying {
-			continue
-		}
-		o := &r.outcomes[kind]
-		*o = outcome{
-			began: int64(f.began), Errand: Errand{route: r.route, asksOn: r.asksInTurn(), backsOff: f.backsOff},
-			pending: f.pending, try: f.try, queries: f.queries, way: f.way, mostQueries: f.mostQueries, site: f.site,
-			snag: verdict.Overload, drawn: true,
-		}
-		if !f.answered {
-			o.trouble = verdict.Overload
-		}
-	}
+// It reports whether the times of its anchors may have changed.
+func (r *Resolver) Unpack(u *Runner, t *Track, s *Shape) (redated bool) {
 	if u.started != momentOf(r.started) {
 		r.started = int64(u.started)
 		r.restarts.Seek(&r.Timers.Restart, r.started+1)
@@ -248,91 +203,60 @@ func (r *Resolver) Unpack(u *Runner, t *Track, s *Shape) {
 	if t.changes != 0 {
 		r.assume(s, t.changes)
 	}
-	r.Timers.Expires, r.probePause = u.expires.second(), int64(u.probePause)
-	r.defeats = keyset.Span{From: u.defeatsFrom.second(), To: u.defeatsTo.second()}
-	r.countedAt = t.countedAt
-	if t.log != nil {
-		r.floods = t.floods
+	if t.redated {
+		r.unpackTimes(&u.diary)
 	}
+	r.unpackTimers(u, t)
+	return t.redated
 }
 
-// Lay readies the track for a Runner of some class, which has told its log of nothing yet. The log may be nil.
-func (t *Track) Lay(w *World, shares *load.Shares, log *load.Log, c *Class, u *Runner) {
-	if t.world != w || t.shares != shares {
-		*t = Track{world: w, shares: shares, regime: shares.RegimeAt(w.Origin)}
+// Restore makes a dormant resolver the whole of what a Runner that IsWhole has become on a track, with some Shape.
+// It goes on telling that track's log.
+func (r *Resolver) Restore(u *Runner, t *Track, s *Shape) {
+	r.started = u.started.second()
+	now := max(u.Next()-1, r.started)
+	r.assumeUndated(s, everywhere)
+	r.unpackTimes(&u.diary)
+	r.unpackDates(&u.diary, s)
+	r.Advance(&r.schedules, now)
+	r.Timers.Halt, r.Timers.Restart = r.schedules.next, population.RestartCursor{Next: keyset.Never}
+	if u.restart != never {
+		r.restarts.Seek(&r.Timers.Restart, int64(u.restart))
 	}
-	if t.punctual != u.punctual {
-		t.punctual, t.agreed = u.punctual, keyset.Span{}
+	for now >= r.looks.next {
+		r.PassLook(&r.looks)
 	}
-	t.log, t.owner = log, nil
-	t.profile, t.changes = c.profile, 0
-	t.floods.Retries, t.floods.Busy = 0, 0
+	r.automatic = r.followsRFC5011()
+	if now >= r.freshStateAt {
+		r.freshStateAt = keyset.Never
+	}
+	r.scheduleLife(now)
+	if t.log != nil {
+		r.Wire = r.Shares.Holding(t.log, r.profile.KeepsConnectionFor)
+	}
+	r.unpackTimers(u, t)
+}
+
+func (r *Resolver) unpackTimers(u *Runner, t *Track) {
 	for kind := range Fetches {
-		t.lots[kind], t.countedAt[kind] = shares.Lots(u.key, uint8(kind)), keyset.Always
-	}
-}
-
-// Adopt has a track go on from a second for the resolver whose Runner it was laid for. That ends with the phase.
-func (t *Track) Adopt(r *Resolver, u *Runner, now int64) {
-	t.countedAt = r.countedAt
-	if t.log != nil {
-		t.floods = r.floods
-	}
-	if r.Account != nil {
-		r.Account.reach(r, now)
-		t.owner, u.Until = r, min(u.Until, momentOf(r.Account.phaseEnd))
-	}
-}
-
-func (t *Track) regimeAt(now int64) *load.Regime {
-	if !t.regime.Contains(now) {
-		t.regime = t.shares.RegimeAt(now)
-	}
-	return t.regime
-}
-
-// StraightWay is a Resolver's straightWay.
-func (t *Track) StraightWay(u *Runner, now int64) (way load.Way, until int64) {
-	if !t.agreed.Contains(now) && !t.findAccord(now) {
-		return 0, now
-	}
-	g := t.regimeAt(now)
-	home := &g.Sites[u.route.Home]
-	way = u.route.Way(0, home)
-	if way&(home.Out|home.Refuses) != 0 {
-		return 0, now
-	}
-	return way, min(g.To, t.agreed.To)
-}
-
-func (t *Track) findAccord(now int64) bool {
-	t.agreed = keyset.Span{From: keyset.Always, To: keyset.Never}
-	for _, span := range t.world.detours(t.punctual) {
-		if span.To > now {
-			t.agreed.To = span.From
-			break
+		f, o := &u.fetches[kind], &r.outcomes[kind]
+		r.Timers.Fetch[kind] = Fetch{Due: f.due.second(), Stage: f.stage}
+		if f.stage == Idle {
+			continue
 		}
-		t.agreed.From = span.To
+		*o = outcome{
+			began: int64(f.began), Errand: Errand{route: r.route, asksOn: r.asksInTurn(), backsOff: f.backsOff},
+			attempt: f.attempt, snag: verdict.Overload, drawn: true,
+		}
+		if !f.answered {
+			o.trouble = verdict.Overload
+		}
 	}
-	return now < t.agreed.To
-}
-
-// Next returns the second of the Runner's next event, which may be one that it cannot have.
-func (u *Runner) Next() int64 {
-	return int64(min(u.fetches[Refetch].due, u.fetches[Probe].due, u.restart, u.single, u.Until))
-}
-
-// Stop lets it have no further event.
-func (u *Runner) Stop() { u.Until = moment(u.Next()) }
-
-// Home returns the root site that it asks first.
-func (u *Runner) Home() uint8 { return u.route.Home }
-
-// LongestFetch is as for a Resolver.
-func (u *Runner) LongestFetch() int64 { return u.route.Budget() + 1 }
-
-// IsCalm reports whether no fetch is under way, and the root can leave no first try unanswered for long.
-func (u *Runner) IsCalm(t *Track, now int64) bool {
-	const long = 3 * input.Day
-	return u.fetches[Refetch].stage|u.fetches[Probe].stage == Idle && t.shares.NextRisk(&u.route, now) > now+long
+	r.Timers.Expires, r.setbacks = u.expires.second(), u.setbacks
+	r.countedAt = t.countedAt
+	if t.log != nil && t.flooding() {
+		r.floods = t.floods
+	} else if t.log != nil {
+		r.floods = load.Floods{}
+	}
 }

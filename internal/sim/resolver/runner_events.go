@@ -1,104 +1,148 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/sim/load"
 )
 
-// KindDue returns that of the fetch which comes first in a second.
-func (u *Runner) KindDue(now int64) Event {
-	if int64(u.fetches[Probe].due) == now {
-		return Probe
-	}
-	return Refetch
-}
-
-func (u *Runner) restartsAt(now int64) bool { return int64(min(u.restart, u.single)) == now }
-
-// Cue is as for a Resolver. It is not ok for a restart that a fetch is under way at.
-func (u *Runner) Cue(now int64) (cue Cue, ok bool) {
-	if u.restartsAt(now) {
-		cue = Restarted
-		if int64(u.single) == now {
-			cue = RestartedOnce
+// Run stops at the track's end, at the first event that the Runner cannot have, or after some most.
+// If its resolver may coast, it also stops where that is quicker.
+func (u *Runner) Run(t *Track, most int64, mayCoast bool) {
+	for goes := true; goes && most > 0; most-- {
+		probe, restart := u.fetches[Probe].due, min(u.restart, u.single)
+		now := min(u.fetches[Refetch].due, probe, restart)
+		if now >= u.Until || int64(now) >= *t.end || now >= u.deadline && !u.age(t, int64(now)) {
+			break
 		}
-		return cue, u.fetches[Refetch].stage != Trying && u.fetches[Probe].stage != Trying && u.single != u.restart
+		*t.now = int64(now)
+		kind := Refetch
+		if now == probe {
+			kind = Probe
+		}
+		if now == restart {
+			goes = (!mayCoast || !u.isCalm(t, now)) && u.startAgain(t, now)
+		} else {
+			goes = u.fetch(t, kind, now)
+		}
 	}
-	kind := u.KindDue(now)
-	cue = u.UsualCue(kind)
-	switch f := &u.fetches[kind]; {
-	case f.stage != Trying:
-		return cue, true
-	case f.answered:
-		return cue | late, true
+	if next := u.Next(); next <= int64(u.Last) { // Only the track knows what it has told of that second.
+		u.Until = moment(next)
 	}
-	return cue | lost, true
 }
 
-// UsualCue is as for a Resolver, for a fetch.
-func (u *Runner) UsualCue(kind Event) Cue {
-	if u.fetches[1-kind].due == never {
+// isCalm reports whether no fetch is under way, and the root can leave no first try unanswered for long.
+func (u *Runner) isCalm(t *Track, now moment) bool {
+	const long = 3 * input.Day
+	return u.fetches[Refetch].stage|u.fetches[Probe].stage == Idle && u.single != now &&
+		t.shares.NextRisk(&u.route, int64(now)) > int64(now)+long
+}
+
+func (u *Runner) startAgain(t *Track, now moment) bool {
+	cue := Restarted
+	if u.single == now {
+		cue = RestartedOnce
+	}
+	return u.fetches[Refetch].stage != Trying && u.fetches[Probe].stage != Trying && u.single != u.restart &&
+		u.take(t, cue, t.move(u, cue, now), now)
+}
+
+// usualCue is as for a Resolver, for a fetch.
+func (u *Runner) usualCue(kind Event) Cue {
+	if u.fetches[kind&1^1].due == never {
 		return Cue(kind) | alone
 	}
 	return Cue(kind)
 }
 
-// Due returns when a fetch is, and whether one then begins.
-func (u *Runner) Due(kind Event) (at int64, begins bool) {
-	return int64(u.fetches[kind].due), u.fetches[kind].stage == Idle
+// fetch has the event of a timer, and reports whether it could.
+func (u *Runner) fetch(t *Track, kind Event, now moment) bool {
+	f, cue := &u.fetches[kind&1], u.usualCue(kind)
+	beside := u.meetsRefetch(t, kind, now)
+	if beside && (!t.isStraight(u, now) || !t.move(u, u.usualCue(Refetch), now).competed) {
+		return false
+	}
+	if f.stage == Idle {
+		m := t.move(u, cue, now)
+		if m.steady && t.isStraight(u, now) {
+			return u.stride(t, kind, m, now)
+		}
+		return u.take(t, cue, m, now)
+	}
+	if f.stage == Waiting || f.pending {
+		if beside {
+			u.tellFirst(t, Refetch, now, false)
+		}
+		if f.stage == Waiting {
+			u.drawWhileWaiting(t, kind, now)
+		} else {
+			u.drawLot(t, kind)
+		}
+		t.Events, u.Last = t.Events+1, int32(now)
+		if f.due > now {
+			return true
+		}
+	}
+	cue |= lost
+	if f.answered {
+		cue ^= lost | late
+	}
+	return u.take(t, cue, t.move(u, cue, now), now)
 }
 
-// MeetsRefetch reports whether a client's query leaves beside a probe in a second, and must be told.
-func (u *Runner) MeetsRefetch(t *Track, now int64) bool {
+// meetsRefetch reports whether a client's query leaves beside a probe, and must be told: see countRefetchBeside.
+func (u *Runner) meetsRefetch(t *Track, kind Event, now moment) bool {
 	f := &u.fetches
-	return f[Refetch].due == f[Probe].due && int64(f[Probe].due) == now && f[Refetch].stage == Idle &&
-		t.log != nil && !u.restartsAt(now)
+	return f[Refetch].due == f[Probe].due && kind == Probe && f[Refetch].due == now && f[Refetch].stage == Idle &&
+		t.log != nil
 }
 
-// Wins reports whether the first try of a fetch that begins in a second is answered.
-func (u *Runner) Wins(t *Track, kind Event, way load.Way, now int64) bool {
-	return t.shares.Answers(int(u.route.Home), way, now, t.lots[kind].Of(now))
+// take is given the move of a cue. It makes that, or the one of a defeat, and reports whether it could.
+func (u *Runner) take(t *Track, cue Cue, m *move, now moment) bool {
+	if m.competed {
+		if !t.isStraight(u, now) {
+			return false
+		}
+		if !t.shares.Answers(int(u.route.Home), t.way, int64(now), t.lots[m.rival&1].Of(int64(now))) {
+			m = t.move(u, cue+Defeated, now)
+		}
+	}
+	return u.follow(t, m, now)
 }
 
-// Follow is as for a Resolver. If the event asks the root, its first try goes some straight way.
-func (u *Runner) Follow(t *Track, e *Effect, way load.Way, now int64) {
-	if e.started {
-		u.start(t, moment(now))
+// follow is a Resolver's Follow, and reports whether the Runner could.
+func (u *Runner) follow(t *Track, m *move, now moment) bool {
+	if m.effect == nil || m.redates && !u.redate(t, m, int64(now)) {
+		return false
 	}
-	if e.Redates {
-		u.redate(t, e, moment(now))
+	if m.started {
+		u.start(t, now)
 	}
-	if e.Renewed {
-		u.expires = moment(now) + moment(e.Lifetime)
+	if m.renewed {
+		u.expires = now + m.lifetime
 	}
-	u.starved, t.changes = e.starves, t.changes|e.changes
-	if e.Competed && t.log != nil {
-		if e.Rival == Probe && !e.started {
-			u.countRefetchBeside(t, way, now)
+	u.Node, u.starved = m.to, m.starves
+	t.changes, t.redated = t.changes|m.changes, t.redated || m.redates
+	t.Events, u.Last = t.Events+1, int32(now)
+	if m.competed && t.log != nil {
+		if !m.started && u.meetsRefetch(t, m.rival, now) {
+			u.tellFirst(t, Refetch, now, false)
 		}
-		u.tellFirst(t, e.Rival, way, now, !e.defeated)
+		u.tellFirst(t, m.rival, now, !m.defeated)
 	}
-	for kind := range Fetches {
-		switch s, f := &e.timers[kind], &u.fetches[kind]; s.how {
-		case kept:
-		case cleared:
-			f.due, f.stage = never, Idle
-		case later:
-			f.due, f.stage = moment(now)+moment(s.after), Idle
-		case atExpiry:
-			f.due, f.stage = max(u.expires, moment(now)+1), Idle
-		case byProbeRule:
-			u.scheduleProbe(t, e, now)
-		case byRetryRule:
-			u.retryAfterDefeat(t, kind, now, int64(s.after))
-		}
+	if m.how[Refetch] != kept {
+		u.setTimer(t, Refetch, m, now)
 	}
-	if e.defeated {
-		u.begin(t, e.Rival, way, now)
+	if m.how[Probe] != kept {
+		u.setTimer(t, Probe, m, now)
 	}
-	if e.Shows && t.owner != nil {
-		t.owner.Account.enter(t.owner, now, &e.Failure)
+	if m.defeated {
+		u.begin(t, m.rival, now)
 	}
-	u.TellFloods(t, now+1)
+	if m.shows && t.owner != nil {
+		t.owner.Account.enter(t.owner, int64(now), &m.effect.Failure)
+	}
+	u.TellFloods(t, int64(now)+1)
+	return true
 }
 
 func (u *Runner) start(t *Track, now moment) {
@@ -116,84 +160,87 @@ func (u *Runner) start(t *Track, now moment) {
 	u.restart = min(u.cycle, moment(u.dice.At))
 }
 
-func (u *Runner) scheduleProbe(t *Track, e *Effect, now int64) {
-	gap := meanInterval(t.profile, e.probe.now)
-	if e.firstProbe {
-		gap = jitteredGap(t.profile, u.key, t.world.Calendar(now), e.probe.now)
+func (u *Runner) setTimer(t *Track, kind Event, m *move, now moment) {
+	f, after := &u.fetches[kind&1], m.after[kind&1]
+	f.due, f.stage = now+after, Idle
+	switch m.how[kind&1] {
+	case kept, later:
+	case cleared:
+		f.due = never
+	case atExpiry:
+		f.due = max(u.expires, now+1)
+	case byProbeRule:
+		if m.firstProbe {
+			f.due = now + moment(jitteredGap(u.key, t.world.Calendar(int64(now)), int64(m.interval), int64(after)))
+		}
+		if u.wake != never {
+			f.due = max(min(f.due, u.wake), now+1)
+		}
+	case byRetryRule:
+		f.set(u.retryAfterDefeat(t.callerOf(u), kind, int64(now), int64(after)))
 	}
-	due := moment(now + gap)
-	if due > u.wake && u.vague {
-		u.Until = moment(now) + 1
-	} else if u.wake != never {
-		due = max(min(due, u.wake), moment(now)+1)
+}
+
+// stride is given a steady move of the fetch that is due. It makes all of both kinds, up to the first that is dropped.
+func (u *Runner) stride(t *Track, kind Event, m *move, now moment) bool {
+	other, cue := &u.fetches[kind&1^1], u.usualCue(kind)
+	horizon := min(t.wayUntil, momentOf(*t.end), u.Until, u.deadline, u.restart, u.single, m.until, u.wake-m.interval)
+	if other.stage != Idle {
+		horizon = min(horizon, other.due)
 	}
-	u.fetches[Probe].due, u.fetches[Probe].stage = due, Idle
+	if horizon <= now || max(t.countedAt[Refetch], t.countedAt[Probe]) == int64(now) {
+		return u.take(t, cue, m, now)
+	}
+	horizon = u.firstDropped(t, kind, m, horizon)
+	if horizon == now {
+		return u.follow(t, t.move(u, cue+Defeated, now), now)
+	}
+	if horizon <= other.due {
+		return u.repeat(t, kind, m, horizon)
+	}
+
+	own := *m
+	m = t.move(u, u.usualCue(kind^1), other.due)
+	if !m.steady || m.redates && own.redates {
+		horizon = other.due
+	} else {
+		horizon = u.firstDropped(t, kind^1, m, max(min(horizon, m.until, u.wake-m.interval), other.due))
+	}
+	switch {
+	case horizon == now:
+		return u.take(t, cue, &own, now)
+	case horizon == other.due:
+		return u.repeat(t, kind, &own, horizon)
+	case m.redates: // Only such a move can fail.
+		return u.repeat(t, kind^1, m, horizon) && u.repeat(t, kind, &own, horizon)
+	}
+	return u.repeat(t, kind, &own, horizon) && u.repeat(t, kind^1, m, horizon)
 }
 
-// SteadyUntil returns the first second in which its fetches may no longer come a period apart, given some lead.
-func (u *Runner) SteadyUntil(lead int32) int64 {
-	return min(int64(min(u.Until, u.restart, u.single)), int64(u.wake)-int64(lead))
+// firstDropped returns that of the fetches which a steady move makes, or a horizon if that is sooner.
+func (u *Runner) firstDropped(t *Track, kind Event, m *move, horizon moment) moment {
+	first, period := int64(u.fetches[kind&1].due), int64(m.after[kind&1])
+	first = t.shares.FirstDropped(int(u.route.Home), t.way, t.lots[kind&1], first, period, int64(horizon))
+	return moment(min(first, int64(horizon)))
 }
 
-// FirstDropped is that of the fetches of a kind, from the next on and a period apart, whose tries go a straight way.
-func (u *Runner) FirstDropped(t *Track, kind Event, way load.Way, period, horizon int64) int64 {
-	return t.shares.FirstDropped(int(u.route.Home), way, t.lots[kind], int64(u.fetches[kind].due), period, horizon)
-}
-
-// Repeat makes those that come before a second, and returns the last. Each is answered at once, and changes nothing.
-func (u *Runner) Repeat(t *Track, kind Event, e *Effect, way load.Way, period, before int64) int32 {
-	f := &u.fetches[kind]
-	last := f.due
-	if before-int64(last) > period {
-		last += moment(uint32(before-1-int64(last)) / uint32(period) * uint32(period))
+// repeat makes those that come before a second, and reports whether it could. Each is answered at once.
+func (u *Runner) repeat(t *Track, kind Event, m *move, before moment) bool {
+	f, period := &u.fetches[kind&1], m.after[kind&1]
+	last := before - 1 - moment(uint32(before-1-f.due)%uint32(period))
+	if m.redates && !u.redate(t, m, int64(last)) {
+		return false
 	}
 	if t.log != nil {
 		t.log.Send(load.Tries{
 			First: int32(f.due), Last: int32(last), Period: int32(period), Weight: u.firstWeight,
-			Site: u.route.Home, Way: way, Answered: uint8(kind) + 1,
+			Site: u.route.Home, Way: t.way, Answered: uint8(kind) + 1,
 		})
 	}
-	if e.Renewed {
-		u.expires = last + moment(e.Lifetime)
+	if m.renewed {
+		u.expires = last + m.lifetime
 	}
-	f.due = last + moment(period)
-	return int32(last)
-}
-
-// HasCounted reports whether a first try of the present second has been told ahead of its fetch.
-func (t *Track) HasCounted(now int64) bool {
-	return t.countedAt[Refetch] == now || t.countedAt[Probe] == now
-}
-
-// TellFloods is as for a Resolver.
-func (u *Runner) TellFloods(t *Track, from int64) {
-	f := &u.fetches
-	if t.log != nil && (u.starved || f[Probe].stage == Waiting || t.floods.Retries|t.floods.Busy != 0) {
-		u.replaceFloods(t, from)
-	}
-}
-
-func (u *Runner) replaceFloods(t *Track, from int64) {
-	var retries, busy load.Rate
-	for kind := range Fetches {
-		if u.fetches[kind].stage == Waiting {
-			retries += u.rateWhileWaiting(t, kind)
-		}
-	}
-	if u.starved {
-		busy = load.Rate(u.busy)
-	}
-	told := &t.floods
-	if retries == told.Retries && busy == told.Busy && (busy == 0 || told.BusySince == u.defeatsFrom.second()) {
-		return
-	}
-	*told = load.Floods{}
-	if retries|busy != 0 {
-		told.Route, told.Keeps = u.route, uint16(t.profile.KeepsConnectionFor)
-		told.Retries, told.Busy = retries, busy
-	}
-	if busy > 0 {
-		told.BusySince, told.BusyLots = u.defeatsFrom.second(), t.shares.Lots(u.key, uint8(lotsOfUsers))
-	}
-	t.log.Flood(from, told)
+	f.due, t.redated = last+period, t.redated || m.redates
+	t.Events, u.Last = t.Events+1, max(u.Last, int32(last))
+	return true
 }

@@ -94,15 +94,19 @@ func (r *Resolver) HasAged(s *Shape, now int64) bool {
 
 // ShapeUntil returns until when the resolver keeps its Shape if nothing happens to it. That may be now.
 func (r *Resolver) ShapeUntil(now int64, s *Shape) int64 {
-	until := keyset.Never
-	if r.store.Timed() {
-		elapsed := r.clock.elapsed(now)
-		if r.store.Postdated(elapsed) { // Those who skip rely on a deadline only ever moving away.
-			return now
-		}
-		until = r.clock.timeOf(r.store.NextDeadline(elapsed)) - clockRounding
+	return min(r.clock.anchorsUntil(&r.store, now), r.nextDate(now, s))
+}
+
+// anchorsUntil is ShapeUntil for the timers of a store.
+func (c *clock) anchorsUntil(store *rfc5011.Store, now int64) int64 {
+	if !store.Timed() {
+		return keyset.Never
 	}
-	return min(until, r.nextDate(now, s))
+	elapsed := c.elapsed(now)
+	if store.Postdated(elapsed) { // Those who skip rely on a deadline only ever moving away.
+		return now
+	}
+	return c.timeOf(store.NextDeadline(elapsed)) - clockRounding
 }
 
 // nextDate returns the first of its State's dates that is yet to come.
@@ -131,11 +135,19 @@ func (r *Resolver) Mark() Mark { return Mark{r.life.mends, r.clock.origin} }
 // Running returns the shapes to which this one can come as one of its keys' timers runs out.
 func (s *Shape) Running() (later []Shape) {
 	for keys := s.state.store.Timers() &^ s.overdue; keys != 0; keys &= keys - 1 {
-		next := *s
-		next.overdue |= keys & -keys
-		later = append(later, next)
+		later = append(later, s.Aged(s.overdue|keys&-keys))
 	}
 	return later
+}
+
+// Overdue returns the keys whose timers have run out.
+func (s *Shape) Overdue() keyset.Keys { return s.overdue }
+
+// Aged returns the shape in which those of other keys have.
+func (s *Shape) Aged(overdue keyset.Keys) Shape {
+	aged := *s
+	aged.overdue = overdue
+	return aged
 }
 
 // Dated reports whether the shape has any date, apart from those of its anchors.

@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -46,14 +45,8 @@ func (r *Resolver) errandBy(route *load.Route, first, now int64) Errand {
 type outcome struct {
 	began int64
 	Errand
-	// While pending is set, the timer is due when a try reaches a site by some way. It stands for so many queries.
-	pending      bool
-	try, queries uint8
-	way          load.Way
-	// mostQueries bounds those of the next try, should this one be dropped.
-	mostQueries uint8
-	// site is where the answer comes from, or trouble why none does. snag is what held up the first try.
-	site          uint8
+	// Its site is where the answer comes from, or trouble why none does. snag is what held up the first try.
+	attempt
 	trouble, snag verdict.Cause
 	// drawn is set once the lottery has dropped a try.
 	drawn bool
@@ -149,26 +142,12 @@ func (r *Resolver) pursue(f *outcome, kind Event, tell telling) (due int64) {
 			site = r.askOn(f, kind, g, site, tell)
 		}
 		asked := &g.Sites[site]
-		f.site, f.way = uint8(site), f.route.Way(like, asked)
-		quick := asked.DropsOverUDP(f.way)
-		if !quick {
-			f.queries = 0
-		}
-		f.mostQueries = 0
-		if quick && !f.backsOff {
-			f.mostQueries = f.route.Queries
-		}
-		f.pending = f.way&(asked.Out|asked.Refuses) == 0
+		f.turnTo(&f.route, g, site, f.route.Way(like, asked), f.backsOff)
 		r.tell(f, kind, g, site, f.way, tell)
-		switch {
-		case f.pending:
+		if f.pending {
 			return at
-		case f.way&asked.Out != 0:
-			f.meet(verdict.RootOutage)
-		default:
-			f.meet(verdict.Overload)
-			f.queries = f.mostQueries
 		}
+		f.meet(f.meetSilence(asked))
 	}
 	return f.timeOf(f.route.Tries)
 }
@@ -219,17 +198,12 @@ func (r *Resolver) askOn(f *outcome, kind Event, g *load.Regime, site int, tell 
 // drawLot settles the try that is pending, and returns when the timer is next due.
 func (r *Resolver) drawLot(f *outcome, kind Event, tell telling) (due int64) {
 	now, lots := f.timeOf(f.try), r.lots(kind)
-	d := r.Shares.Draw(int(f.site), f.way, now, lots.Of(now)/load.Share(max(f.queries, 1)))
-	if !d.Won() {
-		f.queries = d.Volley(r.Shares, f.mostQueries)
-	} else if f.try == 0 {
-		d.Answered = uint8(kind) + 1
-	}
+	band := f.draw(r.Shares, lots, now)
 	if tell.wire != nil {
-		tell.wire.Draw(d)
+		tell.wire.Draw(f.told(kind, band, now))
 	}
 	// Loss alone is left to losesEveryTry. But after a drop, each further try must survive both.
-	if d.Won() && (!f.drawn || !lots.Key(now).For(purposeLoss).Chance(0, r.behaviour.LossPPB)) {
+	if band.Most == load.All && (!f.drawn || survives(lots, now, r.behaviour.LossPPB)) {
 		f.pending, f.trouble = false, verdict.NoCause
 		return now
 	}
@@ -240,20 +214,12 @@ func (r *Resolver) drawLot(f *outcome, kind Event, tell telling) (due int64) {
 	return r.pursue(f, kind, tell)
 }
 
-// spareTries returns how many a fetch has. After a drop, those count too that loss took before its first reply.
+// spareTries returns how many a fetch has.
 func (r *Resolver) spareTries(f *outcome, kind Event) uint8 {
 	if !f.drawn {
 		return f.route.Tries
 	}
 	return triesAfterDrop(&f.route, r.lots(kind).Key(f.began), r.behaviour.LossPPB)
-}
-
-func triesAfterDrop(route *load.Route, draws draw.Key, lossPPB int64) uint8 {
-	if lossPPB == 0 {
-		return route.Tries
-	}
-	lost := draws.For(purposeLoss).Geometric(1, max(draw.Billion-lossPPB, 1))
-	return route.Tries - uint8(lost%int64(route.Tries))
 }
 
 // These kinds of lots follow those of the fetches.

@@ -5,6 +5,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 )
 
 // Connect tells a wire all that the resolver sends from a second on, which none of its events may precede.
@@ -31,7 +32,7 @@ func (r *Resolver) tell(f *outcome, kind Event, g *load.Regime, site int, way lo
 	switch {
 	case !r.Validates():
 	case f.try > 0:
-		tries.Weight = uint32(load.Rate(max(f.queries, 1)) * load.PerSecond)
+		tries.Weight = f.weight()
 	case f.began != r.countedAt[kind]:
 		tries.Weight = uint32(r.firstWeight)
 	}
@@ -80,9 +81,9 @@ func (r *Resolver) weighFirstTry() load.Rate {
 }
 
 // LongestFetchOf returns that of a resolver with a behaviour.
-func LongestFetchOf(b *population.Behaviour) int64 {
-	return int64(b.Profile.Tries)*b.Profile.TryGap + 1
-}
+func LongestFetchOf(b *population.Behaviour) int64 { return longestFetchOf(b.Profile) }
+
+func longestFetchOf(p *profile.Profile) int64 { return int64(p.Tries)*p.TryGap + 1 }
 
 // LongestFetch returns more seconds than any try is told ahead.
 func (r *Resolver) LongestFetch() int64 { return r.route.Budget() + 1 }
