@@ -33,6 +33,7 @@ type closedBox struct {
 	fields string
 	// setClock and restart replace the commands that work.
 	setClock, restart string
+	slowDisk          bool
 	// want has whether it learns, keeps its state and has TCP, or else a part of why the trial is inconclusive.
 	// verdict is that for the switch, in a rehearsal of the population that is written.
 	want, verdict string
@@ -40,6 +41,7 @@ type closedBox struct {
 
 func TestLabDeviceDescribesRealProgramsAsClosedBoxes(t *testing.T) {
 	bench := labtest.Rig(t)
+	const permissive = "software: unbound, validation: permissive"
 	dateAlone := rig.BoxOrder("date $ROLLCALL_UNIX")
 	onlyOnce := "test -e started && exit; touch started; " + rig.BoxOrder("restart")
 	for name, box := range map[string]closedBox{
@@ -57,6 +59,8 @@ func TestLabDeviceDescribesRealProgramsAsClosedBoxes(t *testing.T) {
 		"bind has no TCP":    {fields: "software: bind, tcp: false", want: "yes yes no", verdict: "validates"},
 		"knot has no TCP":    {fields: "software: knot, tcp: false", want: "yes yes no", verdict: "validates"},
 		"dnsmasq has no TCP": {fields: "software: dnsmasq, tcp: false", want: "no open no", verdict: "fails"},
+		"bind saves slowly":  {fields: "software: bind", slowDisk: true, want: "yes yes yes", verdict: "validates"},
+		"permissive":         {fields: permissive, want: "yes yes yes", verdict: "validates"},
 		"never restarted":    {fields: "software: unbound", restart: onlyOnce, want: "yes open yes", verdict: "unknown"},
 		"ignores the clock":  {fields: "software: unbound", setClock: "true", want: "ignores the clock", verdict: "unknown"},
 		"probes by uptime":   {fields: "software: knot", setClock: dateAlone, want: "its probes ignore", verdict: "unknown"},
@@ -68,6 +72,10 @@ func TestLabDeviceDescribesRealProgramsAsClosedBoxes(t *testing.T) {
 			got := cmp.Or(result.Inconclusive, string(result.Learns+" "+result.KeepsState+" "+result.TCP))
 			if !strings.Contains(got, box.want) {
 				t.Fatalf("got %q, want %q: %+v\n%s", got, box.want, result, log[max(len(log)-3000, 0):])
+			}
+			enforces := box.fields != permissive
+			if result.Inconclusive == "" && (result.Enforces == device.Open || (result.Enforces == device.Yes) != enforces) {
+				t.Errorf("whether it enforces is found to be %s", result.Enforces)
 			}
 			rehearse := exec.Command("sh", "-c", "rollcall rehearse plan.yaml --population box.yaml --seed 1 --name box && "+
 				"rollcall verdicts box --phase switch --format csv")
@@ -89,7 +97,7 @@ func (b closedBox) try(t *testing.T, bench *rig.Rig, dir string) (result device.
 	}
 	root, address := rig.BoxAddresses()
 	log, err := bench.RunBox(t.Context(), c.Trial, rig.Box{
-		Environment: append(os.Environ(), "DIR="+dir),
+		Environment: append(os.Environ(), "DIR="+dir), SlowDisk: b.slowDisk,
 		Command: []string{
 			"/bin/sh", "-c", `cd "$DIR"; "$@" >result.json; echo $? >code`, "sh",
 			"rollcall", "lab", "device", "plan.yaml", "--json", "--output", "box.yaml", "--keys", string(bench.Keyring()),

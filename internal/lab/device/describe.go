@@ -59,8 +59,8 @@ func (r *Result) candidates(lost string) []string {
 	if r.EDNS > 0 {
 		vary(Yes, fmt.Sprint("edns: ", r.EDNS), "")
 	}
-	if r.Enforces == No {
-		vary(No, "", "validation: permissive")
+	if r.Enforces != Yes {
+		vary(r.Enforces, "validation: enforcing", "validation: permissive")
 	}
 	return all
 }

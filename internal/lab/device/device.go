@@ -123,7 +123,13 @@ func Try(ctx context.Context, p *plan.Plan, o Options) (*Result, error) {
 		if err := t.examine(ctx, exam); err != nil {
 			return err
 		}
-		return t.walk(ctx, rollover, p)
+		if err := t.walk(ctx, rollover, p); err != nil {
+			return err
+		}
+		if err := t.tryForgery(ctx, rollover, p); err != nil {
+			return err
+		}
+		return t.tryTCP(ctx)
 	})
 	err = group.Wait()
 	seen := t.root.traffic()

@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
@@ -18,22 +19,25 @@ const (
 	offerFor = 13 * stride
 
 	leapAt       = 24 * day // The first signatures have expired.
-	forgeAt      = leapAt + stride
-	offerAt      = forgeAt + stride
+	offerAt      = leapAt + stride
 	switchAt     = offerAt + offerFor
 	offerAgainAt = switchAt + 2*stride
 	backAt       = offerAgainAt + offerFor + stride
-	examEnd      = backAt + leapAt + 2*stride
+	leaveAt      = backAt + leapAt + stride
+	// The operator's plan is walked between these two.
+	forgeAt = leaveAt + stride
+	examEnd = forgeAt + stride
 )
 
-// examKey is the key that the exam offers.
-const examKey = "~exam"
+// The exam offers examKey for a hold-down. forgedKey signs without ever having been published.
+const examKey, forgedKey = "~exam", "~forged"
 
 // examFor returns a rollover from the plan's anchors that every validator can follow without TCP or another algorithm.
 func examFor(p *plan.Plan) *plan.Plan {
-	anchors, offered := p.Initial.Established(), []string{examKey}
+	anchors, offered, forged := p.Initial.Established(), []string{examKey}, []string{forgedKey}
 	like := p.Keys[anchors[0]]
-	keys := map[string]dnskey.Key{examKey: {Algorithm: like.Algorithm, Bits: min(like.Bits, 2048), Sizes: like.Sizes}}
+	small := dnskey.Key{Algorithm: like.Algorithm, Bits: min(like.Bits, 2048), Sizes: like.Sizes}
+	keys := map[string]dnskey.Key{examKey: small, forgedKey: small}
 	for _, name := range anchors {
 		keys[name] = p.Keys[name]
 	}
@@ -46,19 +50,19 @@ func examFor(p *plan.Plan) *plan.Plan {
 		},
 		Sites: []plan.Site{{Name: "lab", Share: whole, MaxReply: plan.DefaultMaxReply}},
 		Steps: []plan.Step{
-			{ID: "forge", At: forgeAt, Publish: offered, Sign: offered},
-			{ID: "offer", At: offerAt, Sign: anchors[:1]},
+			{ID: "offer", At: offerAt, Publish: offered},
 			{ID: "switch", At: switchAt, Sign: offered},
 			{ID: "offer-again", At: offerAgainAt, Sign: anchors[:1]},
 			{ID: "switch-again", At: offerAgainAt + offerFor, Sign: offered},
 			{ID: "back", At: backAt, Sign: anchors, Remove: offered},
+			{ID: "forge", At: forgeAt, Publish: forged, Sign: forged},
 		},
 	}
 }
 
 func (t *trial) examine(ctx context.Context, exam *stage) error {
 	for _, part := range []func(context.Context, *stage) error{
-		t.meet, t.tryClock, t.tryForgery, t.tryLearning, t.tryRestart, t.tryLearningAtStarts, t.comeBack,
+		t.meet, t.tryClock, t.tryLearning, t.tryRestart, t.tryLearningAtStarts, t.comeBack,
 	} {
 		if err := part(ctx, exam); err != nil {
 			return cmp.Or(ctx.Err(), err)
@@ -119,39 +123,29 @@ func (t *trial) tryClock(ctx context.Context, exam *stage) error {
 	return t.pass(ctx, exam, leapAt)
 }
 
-// tryForgery has a key sign that the device has never seen.
-func (t *trial) tryForgery(ctx context.Context, exam *stage) error {
-	status, err := t.sit(ctx, exam, forgeAt)
-	switch {
-	case err != nil:
-		return err
-	case status == rig.Secure:
-		return inconclusivef("It took a key set as valid that none of its anchors signed.")
-	}
-	t.Enforces = factOf(status != rig.Insecure)
-	return nil
-}
-
-// offer publishes the key for longer than a hold-down, and reports whether it can then sign alone.
-func (t *trial) offer(ctx context.Context, exam *stage, from int64, afterVisit func() error) (bool, error) {
+// offer publishes the key for longer than a hold-down, and returns the status once it signs alone.
+func (t *trial) offer(ctx context.Context, exam *stage, from int64, afterVisit func() error) (rig.Status, error) {
 	for at := from; at < from+offerFor; at += stride {
 		if err := t.pass(ctx, exam, at); err != nil {
-			return false, err
+			return "", err
 		}
 		if err := afterVisit(); err != nil {
-			return false, err
+			return "", err
 		}
 	}
-	status, err := t.sit(ctx, exam, from+offerFor)
-	return status == rig.Secure, err
+	return t.sit(ctx, exam, from+offerFor)
 }
 
 func (t *trial) tryLearning(ctx context.Context, exam *stage) error {
-	learned, err := t.offer(ctx, exam, offerAt, func() error { return nil })
-	if err == nil {
-		t.Learns = factOf(learned)
+	status, err := t.offer(ctx, exam, offerAt, func() error { return nil })
+	if err != nil {
+		return err
 	}
-	return err
+	t.Learns = factOf(status == rig.Secure)
+	if t.Learns == No {
+		t.Enforces = factOf(status != rig.Insecure)
+	}
+	return nil
 }
 
 // restart returns the device's status once it answers again. A command may return before the device is down, or do
@@ -194,11 +188,11 @@ func (t *trial) tryLearningAtStarts(ctx context.Context, exam *stage) error {
 		return nil
 	}
 	t.Notef("It has not learned the key. Offering it again, with restarts.")
-	learned, err := t.offer(ctx, exam, offerAgainAt, func() error {
+	status, err := t.offer(ctx, exam, offerAgainAt, func() error {
 		_, _, err := t.restart(ctx, false)
 		return err
 	})
-	if err != nil || !learned {
+	if err != nil || status != rig.Secure {
 		return err
 	}
 	t.Learns = Open
@@ -228,5 +222,37 @@ func (t *trial) comeBack(ctx context.Context, exam *stage) error {
 			return err
 		}
 	}
-	return t.pass(ctx, exam, examEnd-stride)
+	return t.pass(ctx, exam, leaveAt)
+}
+
+// tryForgery has a key sign that a learner has never seen. Nothing that needs a probe may follow it: a BIND whose
+// probe fails while it is writing its state makes no further one. See journal/bugs/forgery-stopped-binds-probes.md.
+func (t *trial) tryForgery(ctx context.Context, walked *stage, p *plan.Plan) error {
+	if t.Learns != Yes || t.Phases[len(t.Phases)-1].FailingAtEnd {
+		return nil
+	}
+	exam, err := newStage(examFor(p), t.Listen.Addr(), t.Keyring)
+	if err != nil {
+		return err
+	}
+	cachedFor := walked.Sets[walked.SetAt(walked.End-1)].TTL
+	exam.Start = t.clock.Add(time.Duration(max(emptying, cachedFor)-forgeAt) * time.Second)
+	status, err := t.sit(ctx, exam, forgeAt)
+	switch {
+	case err != nil:
+		return err
+	case status == rig.Secure:
+		t.Learns = Open
+		return inconclusivef("It took a key set as valid that none of its anchors signed.")
+	}
+	t.Enforces = factOf(status != rig.Insecure)
+	return nil
+}
+
+// tryTCP comes last, since a program may give up for good on a server whose TCP it cannot reach.
+func (t *trial) tryTCP(ctx context.Context) error {
+	if !t.root.traffic().overTCP {
+		t.ask(ctx, tooLarge, true)
+	}
+	return ctx.Err()
 }

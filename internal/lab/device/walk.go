@@ -13,10 +13,11 @@ import (
 // learningTime is a hold-down, with room for the probes around it.
 const learningTime = rfc5011.HoldDown + 15*day
 
-// walk takes the device through the plan, from the publication of any standby key, and then tries its TCP.
-// That comes last, since a program may give up for good on a server whose TCP it cannot reach.
+// emptying lies between two stages, so that all that the device has cached of the first expires.
+const emptying = 8 * day
+
+// walk takes the device through the plan, from the publication of any standby key.
 func (t *trial) walk(ctx context.Context, s *stage, p *plan.Plan) error {
-	const emptying = 8 * day // All that it has cached of the exam expires.
 	moments := stops(s.Timeline)
 	t.Notef("Taking it through the plan, in %d moves of its clock.", len(moments))
 	s.Start = t.clock.Add(time.Duration(emptying-moments[0]) * time.Second)
@@ -36,10 +37,7 @@ func (t *trial) walk(ctx context.Context, s *stage, p *plan.Plan) error {
 			}
 		}
 	}
-	if !t.root.traffic().overTCP {
-		t.ask(ctx, tooLarge, true)
-	}
-	return ctx.Err()
+	return nil
 }
 
 // stops returns the moments of the walk: each phase's first and last, one a day while anything may be changing

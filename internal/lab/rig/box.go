@@ -11,6 +11,8 @@ import (
 // The resolver is off until its first restart.
 type Box struct {
 	Command, Environment []string
+	// SlowDisk makes replacing a file take longer than any reply of the root.
+	SlowDisk bool
 }
 
 const boxOrders, boxDone = "/run/box-orders", "/run/box-done"

@@ -16,6 +16,7 @@ import (
 func (b *bench) serveBox() error {
 	r := b.resolvers[0]
 	b.moveClocks(0)
+	r.clock.page.slowDisk.Store(b.Box.SlowDisk)
 	orders, ordersErr := openFIFO(boxOrders)
 	done, doneErr := openFIFO(boxDone)
 	if err := errors.Join(ordersErr, doneErr); err != nil {
@@ -36,7 +37,9 @@ func (b *bench) serveBox() error {
 		size, err := orders.Read(line)
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			r.clock.tick(idle)
+			if b.allAsleep() { // Else it is waiting for a busy machine, and would time out for that.
+				r.clock.tick(idle)
+			}
 		case err != nil:
 			return <-ended
 		default:

@@ -14,7 +14,7 @@ import (
 type clockPage struct {
 	uptime, boot, nextAlarm atomic.Int64
 	moves                   atomic.Uint32
-	refuseTCP               atomic.Bool
+	refuseTCP, slowDisk     atomic.Bool
 }
 
 const (

@@ -25,6 +25,9 @@ type program struct {
 	files map[string]string
 	// stateFile is where it keeps RFC 5011 state, if it does.
 	stateFile string
+	// savesBehind is set if a thread of its own writes that file. A reply that overtakes the thread can end the probes,
+	// as on a starved host. The lab's host is sound, so there the root answers once the thread has finished.
+	savesBehind bool
 	// forks is set if it serves each TCP connection from a new process.
 	forks bool
 	// relaysBogus is set if it may answer a client that sets the DO bit although validation has failed.
@@ -41,7 +44,7 @@ var programs = map[string]program{
 	"bind": {
 		path: "/usr/sbin/named", debian: "bind9", arguments: "-g -4 -n 1 -c named.conf",
 		files:     map[string]string{"named.conf": "named.conf", "bind.keys": "bind.keys", "hints": "hints"},
-		stateFile: "managed-keys.bind",
+		stateFile: "managed-keys.bind", savesBehind: true,
 	},
 	"knot": {
 		path: "/usr/sbin/kresd", debian: "knot-resolver", arguments: "-n -c kresd.conf .",

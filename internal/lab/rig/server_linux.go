@@ -62,6 +62,8 @@ func (b *bench) serveDatagram(server netip.Addr, fd int) {
 	case reply == nil:
 	case b.hasFailingRival(asker):
 		b.heldBack = append(b.heldBack, send)
+	case asker.program.savesBehind && asker.automatic():
+		b.heldBack = slices.Insert(b.heldBack, 0, send)
 	default:
 		send()
 	}

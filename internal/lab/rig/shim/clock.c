@@ -41,6 +41,7 @@ struct page {
 	_Atomic int64_t next_alarm;
 	_Atomic uint32_t moves;
 	_Atomic uint32_t refuse_tcp;
+	_Atomic uint32_t slow_disk;
 };
 
 // Some allocators read the clock before any constructor has run.
@@ -241,6 +242,12 @@ int connect(int fd, const struct sockaddr *address, socklen_t size) {
 	struct sockaddr_in closed = *(const struct sockaddr_in *)address;
 	closed.sin_port = htons(CLOSED_PORT);
 	return syscall(SYS_connect, fd, &closed, sizeof closed);
+}
+
+// On a slow disk, a file is replaced only once the clock has moved.
+int rename(const char *from, const char *to) {
+	if (page()->slow_disk) poll(&(struct pollfd){-1}, 1, 20);
+	return syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0);
 }
 
 // systemd-resolved sends nothing while loopback is the only link, so we describe it as an ordinary one.
