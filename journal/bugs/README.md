@@ -82,6 +82,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [fault-test-could-not-measure-its-rounds](fault-test-could-not-measure-its-rounds.md) | `TestEveryRound` failed now and then before it made any fault |
 | [fault-test-did-not-wait-for-seeds](fault-test-did-not-wait-for-seeds.md) | The fault test of a rollover's books stopped waiting before the other seeds had their reports |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
+| [forgery-stopped-binds-probes](forgery-stopped-binds-probes.md) | The exam's forged key set stopped a BIND's probes |
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |
 | [given-date-skipped-the-checks-of-observed](given-date-skipped-the-checks-of-observed.md) | An `observed_at` from `--owners` or `--set` skipped the checks of `--observed` |
 | [given-fields-erased-a-signal](given-fields-erased-a-signal.md) | A field from `--owners` or `--set` erased what a signal showed |
