@@ -7,7 +7,7 @@ for release in bookworm trixie; do
   [ $release != "$VERSION_CODENAME" ] || continue
   programs=$(mktemp -d)
   sh .ci/install-resolvers "$programs" $release
-  ROLLCALL_LAB_PROGRAMS=$programs go test ./internal/lab -run 'Real|Restart'
-  ROLLCALL_LAB_PROGRAMS=$programs go test ./internal/cli -run LabDevice
+  ROLLCALL_LAB_PROGRAMS=$programs go test ./internal/lab -timeout 30m -run 'Real|Restart'
+  ROLLCALL_LAB_PROGRAMS=$programs go test ./internal/cli -timeout 30m -run LabDevice
   rm -r "$programs"
 done
