@@ -59,9 +59,8 @@ func (c *Coordinator) cast(run string, job *engine.Job, order link.Order, castin
 	return engine.Company{Cast: own.exchange, Slack: own.slack, Dismiss: own.dismiss}
 }
 
-func (c *company) send(ctx context.Context, order link.Play, shards dispatch.Range) (*link.Answer, error) {
-	order.ID = c.id
-	w := work{order: c.order, shards: shards}
+func (c *company) send(ctx context.Context, order link.Play, w work) (*link.Answer, error) {
+	order.ID, w.order = c.id, c.order
 	w.order.Play = &order
 	c.mu.Lock()
 	w.order.Priority = c.machine.Priority(c.run, c.order.Priority) // A play is not displaced, but takes its new place.
@@ -76,7 +75,7 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 	if err := c.fill(ctx); err != nil {
 		return nil, err
 	}
-	encoded, err := cue.MarshalBinary()
+	encoded, err := link.Pack(cue)
 	if err != nil {
 		return nil, err
 	}
@@ -84,12 +83,16 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 	if cue.Afresh {
 		order.Seats = slices.Collect(maps.Keys(c.seats))
 	}
-	replies, err := c.send(ctx, order, dispatch.Range{To: 1})
+	hearing := link.NewHearing()
+	replies, err := c.send(ctx, order, work{shards: dispatch.Range{To: 1}, part: hearing.Add})
 	if err != nil {
 		return nil, err
 	}
-	c.logExchange(cue, len(encoded), replies.Seats, time.Since(began))
-	answers, err := c.read(replies.Seats)
+	c.logExchange(cue, len(encoded), replies, time.Since(began))
+	if err := c.callRoll(replies.Seats); err != nil {
+		return nil, err
+	}
+	answers, err := hearing.Answers()
 	if err == nil && c.isBetterAlone(answers, time.Since(began)) {
 		c.dismiss()
 		c.alone, err = new(c.job.Alone(c.casting, runtime.GOMAXPROCS(0))), play.ErrRecast
@@ -97,25 +100,26 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 	return answers, err
 }
 
-func (c *company) logExchange(cue *troupe.Cue, cueBytes int, replies []link.Seat, took time.Duration) {
+func (c *company) logExchange(cue *troupe.Cue, cueBytes int, replies *link.Answer, took time.Duration) {
+	c.exchanges, c.bytes = c.exchanges+1, c.bytes+replies.Bytes()
 	var slowest link.Seat
-	all, bytes := time.Duration(0), 0
-	for _, reply := range replies {
-		all, bytes = all+reply.Took, bytes+len(reply.Answer)
+	var all time.Duration
+	for _, reply := range replies.Seats {
+		all += reply.Took
 		if reply.Took > slowest.Took {
 			slowest = reply
 		}
 	}
 	c.log.Debug("finished an exchange", "run", c.run, "frontier", cue.Frontier, "width", cue.Window-cue.Frontier,
-		"afresh", cue.Afresh, "took", took, "mean", all/time.Duration(max(len(replies), 1)), "slowest", slowest.Took,
-		"slowest_from", c.seats[slowest.ID].Shards.From, "bytes", bytes, "cue_bytes", cueBytes)
+		"afresh", cue.Afresh, "took", took, "mean", all/time.Duration(max(len(replies.Seats), 1)),
+		"slowest", slowest.Took, "worker", c.seats[slowest.ID].Worker, "bytes", replies.Bytes(), "cue_bytes", cueBytes)
 }
 
 // fill finds workers for the vacant ranges.
 func (c *company) fill(ctx context.Context) error {
 	taken := make([]*link.Answer, len(c.vacant))
 	err := parallel.Limited(ctx, len(taken), len(taken), func(ctx context.Context, i int) (err error) {
-		taken[i], err = c.send(ctx, link.Play{Casting: &c.casting}, c.vacant[i])
+		taken[i], err = c.send(ctx, link.Play{Casting: &c.casting}, work{shards: c.vacant[i]})
 		return err
 	})
 	for i := 0; i < len(taken) && err == nil; i++ {
@@ -127,33 +131,31 @@ func (c *company) fill(ctx context.Context) error {
 	return err
 }
 
-// read decodes the answer of each seat. If any has none, it is vacant from then on.
-func (c *company) read(replies []link.Seat) ([]*troupe.Answer, error) {
+// callRoll returns nil if each seat has answered, and nobody else has. A worker that was given up may answer late, and
+// a relay cannot take that out of its sum. A seat without an answer is vacant from then on.
+func (c *company) callRoll(replies []link.Seat) error {
 	var failure error
-	encoded := make(map[uint64][]byte, len(replies))
+	answered, strangers := make(map[uint64]bool, len(replies)), 0
 	for _, reply := range replies {
-		if _, counts := c.seats[reply.ID]; counts && reply.Failure != nil {
+		switch _, counts := c.seats[reply.ID]; {
+		case counts && reply.Failure != nil:
 			failure = reply.Failure
-		} else if counts && reply.Answer != nil {
-			encoded[reply.ID] = reply.Answer
-			c.bytes += len(reply.Answer)
+		case reply.Failure != nil:
+		case counts && !answered[reply.ID]:
+			answered[reply.ID] = true
+		default:
+			strangers++
 		}
 	}
-	c.exchanges++
-	if len(encoded) < len(c.seats) {
-		return nil, c.vacate(encoded, failure)
+	if len(answered) == len(c.seats) && strangers == 0 {
+		return nil
 	}
-	all, answers := slices.Collect(maps.Values(encoded)), make([]*troupe.Answer, len(encoded))
-	const worthSharing = 1 << 15
-	return answers, parallel.TryIf(len(all)*len(all[0]) > worthSharing, len(all), func(i int) error {
-		answers[i] = new(troupe.Answer)
-		return answers[i].UnmarshalBinary(all[i])
-	})
+	return c.vacate(answered, failure)
 }
 
-func (c *company) vacate(answered map[uint64][]byte, failure error) error {
+func (c *company) vacate(answered map[uint64]bool, failure error) error {
 	for id, seat := range c.seats {
-		if answered[id] == nil {
+		if !answered[id] {
 			c.vacant = append(c.vacant, seat.Shards)
 			delete(c.seats, id)
 		}
@@ -206,6 +208,6 @@ func (c *company) dismiss() {
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), workerWait)
 		defer cancel()
-		_, _ = c.send(ctx, link.Play{}, dispatch.Range{To: 1}) // Any that miss it expire.
+		_, _ = c.send(ctx, link.Play{}, work{shards: dispatch.Range{To: 1}}) // Any that miss it expire.
 	}()
 }

@@ -191,11 +191,11 @@ func (c *Coordinator) drive(
 func (c *Coordinator) round(
 	ctx context.Context, run string, order link.Order, task *engine.Task, progress func(float64),
 ) (*engine.Result, error) {
-	encoded, err := task.MarshalBinary()
+	packed, err := link.NewTask(task)
 	if err != nil {
 		return nil, err
 	}
-	order.Task, order.Key = task, journal.Hash(fmt.Append(nil, order.Inputs, journal.Hash(encoded)))[:32]
+	order.Task, order.Key = packed, journal.Hash(fmt.Append(nil, order.Inputs, journal.Hash(packed.Packed)))[:32]
 	shards, began := dispatch.Range(task.Shards()), time.Now()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -212,7 +212,7 @@ func (c *Coordinator) round(
 	took := time.Since(began)
 	c.log.Log(ctx, roundLevel(order, took), "finished a round", "run", run, "task", task.String(), "took", took,
 		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(),
-		"task_bytes", len(encoded))
+		"task_bytes", len(packed.Packed))
 	return result, err
 }
 

@@ -50,7 +50,7 @@ func (c *Coordinator) relayFor(ctx context.Context, address string) {
 func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	began, sum := time.Now(), link.NewSum(ctx)
+	began, sum := time.Now(), newMerger(ctx, &assign.Order)
 	var parts []*link.Answer
 	merged := 0
 	answer, err := c.share(ctx, work{
@@ -69,23 +69,34 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 	if err == nil && assign.Collect != nil {
 		answer = answer.Join(&link.Answer{Blocks: c.outcomes.disk.Read(*assign.Collect)})
 	}
-	if err != nil || assign.Task == nil || merged == 0 {
+	if err != nil || answer.Bytes() == 0 || merged == 0 {
 		return answer, err
 	}
 	shared := time.Now()
-	result, err := sum.Result()
+	var total *link.Answer
+	err = parallel.Catch(func() (err error) {
+		total, err = sum.Merged()
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	var encoded []byte
-	err = parallel.Catch(func() (err error) {
-		encoded, err = result.MarshalBinary()
-		return err
-	})
 	c.log.Debug("relayed a range", "shards", assign.Shards.Len(), "took", time.Since(began),
-		"merging", time.Since(shared), "results", len(answer.Results), "bytes", answer.Bytes(),
-		"bytes_out", len(encoded))
-	return &link.Answer{Results: [][]byte{encoded}}, err
+		"merging", time.Since(shared), "parts", merged, "bytes", answer.Bytes(), "bytes_out", total.Bytes())
+	return total, nil
+}
+
+// A merger makes one answer of many.
+type merger interface {
+	Add(*link.Answer)
+	Merged() (*link.Answer, error)
+}
+
+func newMerger(ctx context.Context, order *link.Order) merger {
+	if order.Play != nil {
+		return link.NewHearing()
+	}
+	return link.NewSum(ctx)
 }
 
 func (c *Coordinator) status() *link.Status {

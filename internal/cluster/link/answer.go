@@ -16,11 +16,13 @@ type Answer struct {
 	Results [][]byte
 	Blocks  map[int][]byte
 	Seats   []Seat
+	// Told holds the seats' answers to a cue. Each is an encoded troupe.Answer, for one seat or several.
+	Told [][]byte
 }
 
-// Bytes returns the size of the results.
+// Bytes returns the size of the results, and of what is told.
 func (a *Answer) Bytes() (size int) {
-	for _, result := range a.Results {
+	for _, result := range slices.Concat(a.Results, a.Told) {
 		size += len(result)
 	}
 	return size
@@ -32,6 +34,7 @@ func (a *Answer) Join(others ...*Answer) *Answer {
 	for _, part := range append([]*Answer{a}, others...) {
 		all.Results = append(all.Results, part.Results...)
 		all.Seats = append(all.Seats, part.Seats...)
+		all.Told = append(all.Told, part.Told...)
 		maps.Copy(all.Blocks, part.Blocks)
 	}
 	return all

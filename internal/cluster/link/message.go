@@ -13,7 +13,7 @@ import (
 
 // Protocol is the version of these messages. It must rise with any change that an earlier
 // release would misread, since gob drops unknown fields silently. Node keeps its fields.
-const Protocol = 3
+const Protocol = 4
 
 // Message has one field set, except for heartbeats: Status and Begun going up, Rest, Crowded and Stranded
 // going down.
@@ -103,7 +103,7 @@ type Order struct {
 	Blobs [][]byte
 	// Task is a round of a rehearsal, and Key the hash of that and the inputs.
 	// An Assign that has the Key of the one before it on its link may leave out the Task.
-	Task *engine.Task
+	Task *Task
 	Key  string
 	// Collect asks for whichever verdict blocks of a phase are on disk.
 	Collect *engine.Key

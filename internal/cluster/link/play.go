@@ -14,21 +14,20 @@ type Play struct {
 	ID string
 	// Casting asks for a seat for the assigned range. Its troupe is made at its first cue.
 	Casting *engine.Casting
-	// Cue is an encoded troupe.Cue for all seats. If Seats is set too, those that it does not list are given up.
+	// Cue is a packed troupe.Cue for all seats. If Seats is set too, those that it does not list are given up.
 	Cue   []byte
 	Seats []uint64
 }
 
-// A Seat is a worker's promise to keep the troupe for a range, or that troupe's answer.
+// A Seat is a worker's promise to keep the troupe for a range, or its word that the troupe has had a cue.
 type Seat struct {
 	ID      uint64
+	Worker  string
 	Shards  dispatch.Range
 	Threads int
-	// Answer is an encoded troupe.Answer, unless the troupe is gone for some Failure.
-	Answer  []byte
+	// Took is how long the troupe worked on the cue. Its answer is among those told, unless it is gone for a Failure.
+	Took    time.Duration
 	Failure *fault.Error
-	// Took is how long the troupe worked on it.
-	Took time.Duration
 }
 
 // Polls reports whether the order goes to everybody, and makes do with whoever answers.

@@ -72,3 +72,13 @@ func (s *Sum) Result() (*engine.Result, error) {
 	}
 	return nil, errors.New("a worker answered a task without a result")
 }
+
+// Merged is Result in the form that travels.
+func (s *Sum) Merged() (*Answer, error) {
+	result, err := s.Result()
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := result.MarshalBinary()
+	return &Answer{Results: [][]byte{encoded}}, err
+}

@@ -49,7 +49,7 @@ func TestAWorkerDropsTheCachesOfEarlierShardsAndGoesOn(t *testing.T) {
 	var want link.Answer
 	rehearsal := engine.Rehearsal{Job: job, Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 		result := must.Have(job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 2}))
-		order.Task, want.Results = task, [][]byte{must.Have(result.MarshalBinary())}
+		order.Task, want.Results = &link.Task{Task: task}, [][]byte{must.Have(result.MarshalBinary())}
 		return result, nil
 	}}
 	_, shares, err := rehearsal.Run(t.Context())

@@ -132,7 +132,7 @@ func (w *Worker) piece(ctx context.Context, job *engine.Job, t *try, shards disp
 		options.Keep = func(key engine.Key, shard int, block []byte) { w.blocks.Put(key, shard, block) }
 	}
 	began := time.Now()
-	result, err := job.Compute(ctx, t.Task, engine.Range(shards), options)
+	result, err := job.Compute(ctx, t.Task.Task, engine.Range(shards), options)
 	if err != nil {
 		return nil, err
 	}

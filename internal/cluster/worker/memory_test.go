@@ -32,7 +32,7 @@ func verdicts() link.Order {
 	text, manifest := must.Have(json.Marshal(p)), pop.Manifest.Encode()
 	return link.Order{
 		Inputs: journal.Inputs{Plan: journal.Hash(text), Population: journal.Hash(manifest), Model: jobs.Model},
-		Blobs:  [][]byte{text, manifest}, Task: task, Key: "verdicts",
+		Blobs:  [][]byte{text, manifest}, Task: &link.Task{Task: task}, Key: "verdicts",
 	}
 }
 

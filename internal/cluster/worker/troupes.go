@@ -44,7 +44,7 @@ type seat struct {
 }
 
 // sit takes a seat. Any other play of the same inputs is then most likely that of a lost leader.
-func (ps *plays) sit(assign *link.Assign, threads int) link.Seat {
+func (ps *plays) sit(assign *link.Assign, node link.Node) link.Seat {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	id := assign.Play.ID
@@ -60,9 +60,9 @@ func (ps *plays) sit(assign *link.Assign, threads int) link.Seat {
 		})
 		ps.byID[id] = p
 	}
-	p, s := ps.byID[id], &seat{Seat: link.Seat{ID: rand.Uint64(), Shards: assign.Shards}}
+	p, s := ps.byID[id], &seat{Seat: link.Seat{ID: rand.Uint64(), Worker: node.Name, Shards: assign.Shards}}
 	if len(p.seats) == 0 {
-		s.Threads = threads
+		s.Threads = node.Threads
 	}
 	if !p.cramped {
 		s.room = engine.Room() / int64(1+3*len(p.seats))
@@ -109,7 +109,7 @@ func (ps *plays) borrow(order *link.Play) (seats []*seat, giveBack func(seats []
 func (w *Worker) direct(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	switch order := assign.Play; {
 	case order.Casting != nil:
-		return &link.Answer{Seats: []link.Seat{w.plays.sit(assign, w.node.Threads)}}, nil
+		return &link.Answer{Seats: []link.Seat{w.plays.sit(assign, w.node)}}, nil
 	case order.Cue != nil:
 		return w.computations.answer(ctx, assign, attempt, w.follow)
 	}
@@ -134,7 +134,7 @@ func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer
 		}
 		tried = true
 		return parallel.Catch(func() (err error) {
-			answer.Seats, err = w.cueAll(ctx, c, seats)
+			answer, err = w.cueAll(ctx, c, seats)
 			return err
 		})
 	})
@@ -143,7 +143,7 @@ func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer
 		return answer, nil
 	}
 	giveBack(nil, cramped)
-	answer.Seats = nil
+	answer = link.Answer{}
 	if ctx.Err() == nil && !errors.Is(err, memory.ErrInterrupted) {
 		w.log.Warn("cannot play the overload", "error", err)
 		for _, s := range seats {
@@ -153,30 +153,29 @@ func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer
 	return answer, nil
 }
 
-func (w *Worker) cueAll(ctx context.Context, c *computation, seats []*seat) ([]link.Seat, error) {
+func (w *Worker) cueAll(ctx context.Context, c *computation, seats []*seat) (answer link.Answer, _ error) {
 	var cue troupe.Cue
 	began := time.Now()
 	if len(seats) == 0 {
-		return nil, nil
+		return answer, nil
 	}
-	if err := cue.UnmarshalBinary(c.Play.Cue); err != nil {
-		return nil, err
+	if err := link.Unpack(c.Play.Cue, &cue); err != nil {
+		return answer, err
 	}
+	lostRace := func(s *seat) bool { return s.troupe == nil && !cue.Afresh }
+	seats = slices.DeleteFunc(slices.Clone(seats), lostRace)
 	w.computations.change(func() { c.running = true })
 	c.job.yield(ctx)
-	answers := make([]link.Seat, len(seats))
-	return answers, parallel.TryIf(w.node.Threads > 1, len(seats), func(i int) (err error) {
-		answers[i].Answer, err = w.cue(ctx, c, seats[i], &cue)
-		answers[i].ID, answers[i].Took = seats[i].ID, time.Since(began)
+	answer = link.Answer{Seats: make([]link.Seat, len(seats)), Told: make([][]byte, len(seats))}
+	return answer, parallel.TryIf(w.node.Threads > 1, len(seats), func(i int) (err error) {
+		answer.Told[i], err = w.cue(ctx, c, seats[i], &cue)
+		answer.Seats[i] = link.Seat{ID: seats[i].ID, Took: time.Since(began)}
 		return err
 	})
 }
 
 func (w *Worker) cue(ctx context.Context, c *computation, s *seat, cue *troupe.Cue) ([]byte, error) {
 	if s.troupe == nil {
-		if !cue.Afresh { // It is the loser of a race for its range.
-			return nil, nil
-		}
 		began := time.Now()
 		job, err := w.prepare(ctx, c)
 		if err != nil {

@@ -3,7 +3,6 @@ package troupe
 import (
 	"encoding/binary"
 	"errors"
-	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -84,27 +83,44 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-// So many points, or bytes of them, are worth sharing out.
-const manyPoints = 1 << 14
+// Join returns the answer of one troupe with all these troupes' actors. There must be one at least.
+func Join(answers []*Answer) *Answer {
+	all := &Answer{Findings: Findings{First: keyset.Never, Checked: keyset.Never}}
+	for _, a := range answers {
+		all.Add(&a.Findings)
+		all.Unknown, all.Bounds = all.Unknown+a.Unknown, append(all.Bounds, a.Bounds...)
+		for stripe, lists := range &a.Loads {
+			all.Loads[stripe] = append(all.Loads[stripe], lists...)
+		}
+	}
+	return all
+}
 
-// MarshalBinary encodes the answer.
+// MarshalBinary encodes the answer, with the points of each figure and second added up.
 func (a *Answer) MarshalBinary() ([]byte, error) {
-	sets := append(a.Loads[:], a.Bounds)
+	// A large one goes in several sets, so that threads can share the work at both ends.
+	const worthSharing = 1 << 14
+	sets, points := [][][]Point{a.Bounds}, a.Points()
+	for stripes := range slices.Chunk(a.Loads[:], max(Stripes*worthSharing/(points+1), 1)) {
+		sets = append(sets, slices.Concat(stripes...))
+	}
 	encoded := make([][]byte, 1+len(sets))
-	_ = parallel.TryIf(a.Points() > manyPoints, len(sets), func(i int) error {
+	_ = parallel.TryIf(points > worthSharing, len(sets), func(i int) error {
 		encoded[1+i] = encodePoints(sets[i])
 		return nil
 	})
 	encoded[0] = appendInts(nil, a.First, a.Checked, int64(a.Flips), int64(a.InVain),
 		int64(a.Work), int64(a.Again), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown))
-	for _, points := range encoded[1:] {
-		encoded[0] = appendInts(encoded[0], int64(len(points)))
+	encoded[0] = binary.AppendUvarint(encoded[0], uint64(len(sets)))
+	for _, set := range encoded[1:] {
+		encoded[0] = appendInts(encoded[0], int64(len(set)))
 	}
 	return slices.Concat(encoded...), nil
 }
 
 // UnmarshalBinary reads what MarshalBinary wrote.
 func (a *Answer) UnmarshalBinary(data []byte) error {
+	const worthSharing = 1 << 15
 	in := varint.Reader[[]byte]{Rest: data}
 	*a = Answer{
 		Findings: Findings{
@@ -113,87 +129,28 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 		},
 		Unknown: load.Rate(in.Int()),
 	}
-	var lengths [Stripes + 1]int64
-	var encoded [Stripes + 1][]byte
-	var sets [Stripes + 1][][]Point
+	lengths := make([]int64, in.Count())
 	for i := range lengths {
 		lengths[i] = in.Int()
 	}
+	encoded, sets := make([][]byte, len(lengths)), make([][Stripes][]Point, len(lengths))
 	for i, length := range lengths {
 		encoded[i] = in.Take(length)
 	}
-	if !in.Done() {
+	if !in.Done() || len(sets) == 0 {
 		return errDamaged
 	}
-	err := parallel.TryIf(len(data) > manyPoints, len(sets), func(i int) (err error) {
+	err := parallel.TryIf(len(data) > worthSharing, len(sets), func(i int) (err error) {
 		sets[i], err = decodePoints(encoded[i])
 		return err
 	})
-	a.Loads, a.Bounds = [Stripes][][]Point(sets[:]), sets[Stripes]
+	a.Bounds = sets[0][:]
+	for _, set := range sets[1:] {
+		for stripe, list := range set {
+			if len(list) > 0 {
+				a.Loads[stripe] = append(a.Loads[stripe], list)
+			}
+		}
+	}
 	return err
-}
-
-// A point is written as its distance from the one before. Two bits say whether its figure and its amount follow.
-const newFigure, newAmount = 1, 2
-
-func encodePoints(lists [][]Point) []byte {
-	count := 0
-	for _, list := range lists {
-		count += len(list)
-	}
-	if count == 0 {
-		return nil
-	}
-	data := binary.AppendUvarint(make([]byte, 0, 6*count), uint64(count))
-	var last Point
-	for _, list := range lists {
-		for _, p := range list {
-			data, last = appendPoint(data, p, last), p
-		}
-	}
-	return data
-}
-
-func appendPoint(data []byte, p, last Point) []byte {
-	head := (int64(p.At) - int64(last.At)) << 2
-	if p.Site != last.Site || p.Of != last.Of {
-		head |= newFigure
-	}
-	if p.Amount != last.Amount {
-		head |= newAmount
-	}
-	data = binary.AppendVarint(data, head)
-	if head&newFigure != 0 {
-		data = append(data, p.Site, p.Of)
-	}
-	if head&newAmount != 0 { // Most are whole queries, and so end in zeros.
-		zeros := min(bits.TrailingZeros64(uint64(p.Amount))/10, 3)
-		data = binary.AppendVarint(data, int64(p.Amount)>>(10*zeros)<<2|int64(zeros))
-	}
-	return data
-}
-
-func decodePoints(data []byte) ([][]Point, error) {
-	if len(data) == 0 {
-		return nil, nil
-	}
-	in := varint.Reader[[]byte]{Rest: data}
-	points := make([]Point, in.Count())
-	var p Point
-	for i := range points {
-		head := in.Int()
-		p.At += int32(head >> 2)
-		if head&newFigure != 0 {
-			p.Site, p.Of = in.Byte(), in.Byte()
-		}
-		if head&newAmount != 0 {
-			amount := in.Int()
-			p.Amount = load.Rate(amount >> 2 << (10 * (amount & 3)))
-		}
-		points[i] = p
-	}
-	if !in.Done() {
-		return nil, errDamaged
-	}
-	return [][]Point{points}, nil
 }

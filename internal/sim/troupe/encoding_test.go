@@ -1,0 +1,83 @@
+package troupe
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/load"
+)
+
+// randomAnswer has some points within so many seconds, and so many different amounts.
+func randomAnswer(r *rand.Rand, points int, seconds int32, amounts int64) *Answer {
+	a := &Answer{Findings: Findings{First: r.Int64N(99), Checked: r.Int64N(99), Flips: r.IntN(9)}, Unknown: 7}
+	for range points {
+		p := Point{
+			Amount: load.PerSecond - load.Rate(r.Int64N(amounts))*load.PerSecond/3,
+			At:     r.Int32N(seconds) - seconds/4, Site: uint8(r.IntN(2) * 31), Of: uint8(r.IntN(2)) * (Ebb + 2),
+		}
+		a.Loads[p.stripe()] = append(a.Loads[p.stripe()], []Point{p})
+		if r.IntN(50) == 0 {
+			a.Bounds = append(a.Bounds, []Point{p})
+		}
+	}
+	return a
+}
+
+// sums adds up the points of each stripe, and then the bounds.
+func sums(answers ...*Answer) map[[4]int]load.Rate {
+	all := map[[4]int]load.Rate{}
+	for _, a := range answers {
+		for set, lists := range append(a.Loads[:], a.Bounds) {
+			for _, p := range slices.Concat(lists...) {
+				all[[4]int{set, int(p.At), int(p.Site), int(p.Of)}] += p.Amount
+			}
+		}
+	}
+	maps.DeleteFunc(all, func(_ [4]int, sum load.Rate) bool { return sum == 0 })
+	return all
+}
+
+func travel(t *testing.T, a *Answer) *Answer {
+	t.Helper()
+	arrived := new(Answer)
+	if err := arrived.UnmarshalBinary(must.Have(a.MarshalBinary())); err != nil {
+		t.Fatal(err)
+	}
+	return arrived
+}
+
+func TestAnswersKeepTheirSumsThroughARelay(t *testing.T) {
+	for seed := range uint64(60) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		seconds, amounts := int32(1)<<r.IntN(31), int64(1)<<r.IntN(24)
+		a, b := randomAnswer(r, 1<<(seed%18)-1, seconds, amounts), randomAnswer(r, r.IntN(300), seconds, amounts)
+		got := travel(t, Join([]*Answer{travel(t, a), travel(t, b)}))
+		a.Add(&b.Findings)
+		if got.Findings != a.Findings || got.Unknown != 14 || !maps.Equal(sums(got), sums(a, b)) {
+			t.Errorf("seed %d: the sums differ, or %+v is not %+v", seed, got.Findings, a.Findings)
+		}
+	}
+}
+
+func TestATryTakesAboutAByte(t *testing.T) {
+	const tries = 100_000
+	a := randomAnswer(rand.New(rand.NewPCG(1, 0)), tries, 1<<20, 1)
+	if bytes := len(must.Have(a.MarshalBinary())); bytes > tries*5/4 {
+		t.Errorf("%d tries take %d bytes", tries, bytes)
+	}
+}
+
+func TestADamagedAnswerIsNoPanic(t *testing.T) {
+	data := must.Have(randomAnswer(rand.New(rand.NewPCG(1, 0)), 600, 1<<12, 4).MarshalBinary())
+	for i := range data {
+		if new(Answer).UnmarshalBinary(data[:i]) == nil {
+			t.Errorf("the first %d of %d bytes pass for an answer", i, len(data))
+		}
+		damaged := slices.Clone(data)
+		damaged[i] ^= 0x91
+		_ = new(Answer).UnmarshalBinary(damaged) // It may be another answer.
+	}
+}
