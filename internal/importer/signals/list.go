@@ -47,7 +47,7 @@ func (l *Log) Join(saved []List, first, last Day) (joined *Log, fresh []List, _ 
 func (l *Log) reopen() *reader {
 	r := newReader()
 	r.Sources = slices.Clip(l.Sources)
-	maps.Copy(r.sources, l.sources)
+	r.sources = slices.Clone(l.sources)
 	for _, tags := range l.Sets {
 		r.setOf(tags)
 	}

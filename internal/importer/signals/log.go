@@ -40,9 +40,7 @@ type Log struct {
 	// OddLines counts those whose sender wrote something else than key tags.
 	OddLines int
 
-	// sources is keyed by the hash of a name. Most of the time goes into waiting for
-	// this map's memory, and a key without a pointer saves one wait in three.
-	sources map[xxh3.Uint128]int32
+	sources index
 	signals []Signal
 	// The signals of source i are those from starts[i] up to starts[i+1].
 	starts []int32
@@ -53,9 +51,9 @@ type Log struct {
 // Of returns the signals of the i-th source, in order of their days. A line that was repeated is repeated here.
 func (l *Log) Of(i int) []Signal { return l.signals[l.starts[i]:l.starts[i+1]] }
 
-// Find returns the place of a name among the Sources.
+// Find returns the place of a name among the Sources, or -1.
 func (l *Log) Find(name []byte) (i int, found bool) {
-	place, found := l.sources[xxh3.Hash128(name)]
+	place, found := l.sources.find(xxh3.Hash128(name))
 	return int(place), found
 }
 

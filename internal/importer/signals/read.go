@@ -61,9 +61,7 @@ type reader struct {
 }
 
 func newReader() *reader {
-	return &reader{
-		Log: Log{sources: map[xxh3.Uint128]int32{}}, spellings: map[string]int32{}, sets: map[string]int32{},
-	}
+	return &reader{spellings: map[string]int32{}, sets: map[string]int32{}}
 }
 
 func (r *reader) finish() *Log {
@@ -169,7 +167,7 @@ func overLimit(limit int, what string) *fault.Error {
 
 func (r *reader) source(word []byte) (int32, *fault.Error) {
 	hash := xxh3.Hash128(word)
-	if i, ok := r.sources[hash]; ok {
+	if i, ok := r.sources.find(hash); ok {
 		return i, nil
 	}
 	name := string(word)
@@ -184,7 +182,7 @@ func (r *reader) source(word []byte) (int32, *fault.Error) {
 		return 0, overLimit(population.MaxResolvers, "sources")
 	}
 	i := int32(len(r.Sources))
-	r.Sources, r.sources[hash] = append(r.Sources, name), i
+	r.Sources, r.sources = append(r.Sources, name), r.sources.with(hash, i)
 	return i, nil
 }
 

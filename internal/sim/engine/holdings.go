@@ -18,7 +18,7 @@ type Holding struct {
 }
 
 // A HoldingsVisitor is given a shard's i-th resolver, and the holdings of each of its behaviours.
-// It must not keep them.
+// They come in any order, and it must not keep them.
 type HoldingsVisitor func(i int, drawn *population.Resolver, holdings [][]Holding)
 
 // Holdings replays every resolver through the part of a window that lies within the phases whose
@@ -34,14 +34,17 @@ func (j *Job) Holdings(
 	window.From = min(max(window.From, 0), window.To)
 	// The caches need not be played any further either.
 	scene = &fastforward.Scene{Root: scene.Root, Shares: scene.Shares, Until: window.To, Cache: scene.Cache}
-	players := sync.Pool{New: func() any { return new(newPlayer(ctx, scene)) }}
+	players := sync.Pool{New: func() any { return &shardRecords{job: j, player: newPlayer(ctx, scene)} }}
 	return parallel.Try(j.Shards(), func(number int) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		shard, err := j.roster.Shard(number)
 		if err != nil {
 			return err
 		}
-		player, visit := players.Get().(*fastforward.Player), visitor(shard)
-		defer players.Put(player)
+		s, visit := players.Get().(*shardRecords), visitor(shard)
+		defer players.Put(s)
 		var drawn population.Resolver
 		var holdings [population.MaxCandidates][]Holding
 		var list *[]Holding
@@ -50,11 +53,14 @@ func (j *Job) Holdings(
 				*list = append(*list, Holding{from, held})
 			}
 		}
-		for i := 0; i < shard.Len() && ctx.Err() == nil; i++ {
+		for _, i := range s.lineUp(shard) {
+			if ctx.Err() != nil {
+				break
+			}
 			shard.Draw(i, &drawn)
 			for k := range drawn.Behaviours {
 				list, holdings[k] = &holdings[k], holdings[k][:0]
-				if err := player.PlayWindow(drawn.Key, &drawn.Behaviours[k], window, note); err != nil {
+				if err := s.player.PlayWindow(drawn.Key, &drawn.Behaviours[k], window, note); err != nil {
 					return err
 				}
 			}

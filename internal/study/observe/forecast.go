@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/records"
@@ -147,9 +148,34 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 	return tallies, c.settleRelays(tallies[0])
 }
 
-func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVisitor {
+// signalsOf returns those of each resolver of a shard. They lie anywhere in the log, and in loops as short as these the
+// processor waits for many of them at once.
+func (c *comparing) signalsOf(shard *population.Shard) [][]signals.Signal {
 	var id []byte
-	var stretches []stretch
+	sources, each := make([]int, shard.Len()), make([][]signals.Signal, shard.Len())
+	for i := range sources {
+		id = shard.AppendID(id[:0], i)
+		sources[i], _ = c.log.Find(id)
+	}
+	for i, source := range sources {
+		if source >= 0 {
+			each[i] = c.log.Of(source)
+		}
+	}
+	near := make([]signals.Signal, 0, shard.Len())
+	for i, own := range each {
+		if len(own) == 1 {
+			near = append(near, own[0])
+			each[i] = near[len(near)-1:]
+		}
+	}
+	return each
+}
+
+func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVisitor {
+	var stretches, passedOn []stretch
+	var passedTo []int
+	sent := c.signalsOf(shard)
 	return func(i int, drawn *population.Resolver, holdings [][]engine.Holding) {
 		describe := func() records.Resolver { return c.run.Describe(shard, i) }
 		if r := c.relays[shard.First+i]; r != nil {
@@ -162,12 +188,15 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 		}
 		l := life{drawn, holdings, c.timeline}
 		stretches = c.stretches(stretches[:0], l)
-		if !c.passOn(drawn, stretches) {
+		switch upstreams := upstreamsOf(drawn); {
+		case len(upstreams) == 0:
 			c.count(t, stretches)
+		case !slices.Equal(upstreams, passedTo) || !slices.Equal(stretches, passedOn): // Like clients come together.
+			c.passOn(drawn, stretches)
+			passedTo, passedOn = append(passedTo[:0], upstreams...), append(passedOn[:0], stretches...)
 		}
-		id = shard.AppendID(id[:0], i)
-		if source, ok := c.log.Find(id); ok {
-			c.check(t, source, l, nil, describe)
+		if sent[i] != nil {
+			c.check(t, sent[i], l, nil, describe)
 		}
 	}
 }
@@ -230,17 +259,17 @@ func (c *comparing) count(t *tally, stretches []stretch) {
 }
 
 // check sets a source's signals beside the forecast of the resolver that has its name, and of those behind that.
-func (c *comparing) check(t *tally, source int, l life, heard []stretch, describe func() records.Resolver) {
+func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stretch, describe func() records.Resolver) {
 	t.registered++
-	if found := c.contradiction(t, l, heard, source); found.Days > 0 {
+	if found := c.contradiction(t, l, heard, sent); found.Days > 0 {
 		found.Resolver = describe()
 		t.contradictions = append(t.contradictions, found)
 	}
 }
 
-func (c *comparing) contradiction(t *tally, l life, heard []stretch, source int) (found Contradiction) {
+func (c *comparing) contradiction(t *tally, l life, heard []stretch, sent []signals.Signal) (found Contradiction) {
 	var lacks, holds keyset.Keys
-	c.eachDay(source, func(day int, signalled standing) {
+	c.eachDay(sent, func(day int, signalled standing) {
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
 		allowOthers(&allowed, heard, day)
 		lacking, holding := allowed.always&^signalled.ever, signalled.ever&c.known&^allowed.ever

@@ -362,8 +362,7 @@ func (c *comparing) date(day int) time.Time { return (c.first + signals.Day(day)
 
 // eachDay visits the compared days on which a source signalled, with the keys
 // in all of that day's signals and those in any. Signals without a known key add nothing.
-func (c *comparing) eachDay(source int, visit func(day int, held standing)) {
-	own := c.log.Of(source)
+func (c *comparing) eachDay(own []signals.Signal, visit func(day int, held standing)) {
 	for len(own) > 0 {
 		today, held := own[0].Day, standing{always: c.known}
 		for ; len(own) > 0 && own[0].Day == today; own = own[1:] {
@@ -386,7 +385,7 @@ func (c *comparing) countSources() []Day {
 		}
 	}
 	for source := range c.log.Sources {
-		c.eachDay(source, func(i int, held standing) {
+		c.eachDay(c.log.Of(source), func(i int, held standing) {
 			day := &days[i]
 			if held.ever == 0 {
 				day.OtherSources++

@@ -84,8 +84,8 @@ func upstreamsOf(r *population.Resolver) []int {
 // passOn tells a resolver's upstreams what it sends them, and reports whether it has any.
 func (c *comparing) passOn(from *population.Resolver, stretches []stretch) bool {
 	upstreams := upstreamsOf(from)
-	for _, index := range upstreams {
-		r := c.relays[index]
+	for i := 0; i < len(upstreams) && len(stretches) > 0; i++ {
+		r := c.relays[upstreams[i]]
 		r.mutex.Lock()
 		for _, s := range stretches {
 			s.unsure = s.unsure || len(upstreams) > 1
@@ -116,7 +116,7 @@ func (c *comparing) settleRelays(t *tally) error {
 			c.count(t, c.merge(all))
 		}
 		if source, ok := c.log.Find([]byte(r.resolver.ID)); ok {
-			c.check(t, source, r.life, heard, func() records.Resolver { return r.resolver })
+			c.check(t, c.log.Of(source), r.life, heard, func() records.Resolver { return r.resolver })
 		}
 	}
 	return nil
