@@ -42,7 +42,7 @@ func (s *Shard) isDerived() bool { return s.table != nil && s.table.stated != ni
 
 func (r *cellReader) stated(i int) facts.Stated {
 	if r.isDerived() {
-		return r.table.stated[i]
+		return *r.table.stated[i]
 	}
 	return facts.StatedIn(&r.cells)
 }

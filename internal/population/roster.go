@@ -59,6 +59,7 @@ type Roster struct {
 	drawnCaches  sync.Map  // index to *drawnCache
 	variants     *sync.Map // variant to *profile.Profile
 	loaded       sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
+	kept         *keptTables
 	listedOnce   sync.Once
 	listed       *memo.Memo[store.Hash, *store.Rows] // the chunks that Listing has opened last
 	lastObserved atomic.Pointer[int64]
@@ -134,7 +135,7 @@ func (r *Roster) prepare() error {
 	if err := r.findOrigin(); err != nil {
 		return err
 	}
-	r.sheets = store.NewReader(r.chunks)
+	r.sheets, r.kept = store.NewReader(r.chunks), new(keptTables)
 	if r.planned {
 		r.world = facts.NewWorld(r.timeline, r.sendsSignals)
 	}

@@ -56,7 +56,7 @@ func (r *Roster) Listing(i int) (*Shard, error) {
 
 // loadShard returns the inventory's i-th shard, with so many of its fields.
 func (r *Roster) loadShard(i, fields int) (*Shard, error) {
-	t, err := r.openRows(i*ShardSize, min((i+1)*ShardSize, r.total-r.generated), fields)
+	t, err := r.openShard(i, fields)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +64,13 @@ func (r *Roster) loadShard(i, fields int) (*Shard, error) {
 		return nil, err
 	}
 	return &Shard{First: r.generated + i*ShardSize, roster: r, length: len(t.ids), table: t}, nil
+}
+
+func (r *Roster) openShard(i, fields int) (*table, error) {
+	if kept, ok := r.kept.byShard.Load(r.generatedShards() + i); ok && fields == value.FieldCount {
+		return kept.(*keptTable).thaw()
+	}
+	return r.openRows(i*ShardSize, min((i+1)*ShardSize, r.total-r.generated), fields)
 }
 
 func (r *Roster) bindAndCheck(t *table) error {

@@ -20,7 +20,7 @@ type table struct {
 	numbers []int32 // positions among all rows
 	columns *store.Columns
 	// stated has what the sources say of each row, unless no row was derived from facts.
-	stated []facts.Stated
+	stated []*facts.Stated
 
 	*program
 	recipes []recipe
@@ -174,20 +174,31 @@ type tableBuilder struct {
 	table
 	groupNames []string
 	cells      *store.Builder
+	// usual holds the first few distinct ones of stated. Most rows share those.
+	usual []*facts.Stated
 }
 
 // newTableBuilder returns one that has room for so many rows before it grows.
 func newTableBuilder(rows int) *tableBuilder {
 	b := &tableBuilder{cells: store.NewBuilder(), groupNames: make([]string, 0, rows)}
 	b.ids, b.numbers = make([]string, 0, rows), make([]int32, 0, rows)
-	b.stated = make([]facts.Stated, 0, rows)
+	b.stated = make([]*facts.Stated, 0, rows)
 	return b
 }
 
 func (b *tableBuilder) add(id string, number int, row facts.Derived) {
 	b.ids, b.groupNames = append(b.ids, id), append(b.groupNames, row.Group)
-	b.stated, b.numbers = append(b.stated, row.Stated), append(b.numbers, int32(number))
+	b.stated, b.numbers = append(b.stated, b.share(row.Stated)), append(b.numbers, int32(number))
 	b.cells.Add(&row.Row)
+}
+
+func (b *tableBuilder) share(stated facts.Stated) *facts.Stated {
+	const few = 16
+	if i := slices.IndexFunc(b.usual, func(known *facts.Stated) bool { return *known == stated }); i >= 0 {
+		return b.usual[i]
+	}
+	b.usual = append(b.usual[:min(len(b.usual), few)], new(stated))
+	return b.usual[len(b.usual)-1]
 }
 
 func (b *tableBuilder) finish(r *Roster) (*table, error) {
@@ -199,8 +210,7 @@ func (b *tableBuilder) finish(r *Roster) (*table, error) {
 		}
 		b.groups[i] = int32(group)
 	}
-	b.groupNames = nil
-	return &b.table, nil
+	return new(b.table), nil
 }
 
 // termRooms holds the memory in which a table is bound, since its size is only known afterwards.

@@ -1,15 +1,18 @@
 package facts_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/sim/engine"
 )
 
@@ -101,5 +104,31 @@ func TestAnyOrderSplitOrRepeatOfUpdatesGivesTheSameDigests(t *testing.T) {
 	}
 	if min(validates, fails, unknown) < int64(*orderCases)/2 {
 		t.Errorf("%d validate, %d fail and %d are unknown, which shows too little", validates, fails, unknown)
+	}
+}
+
+func TestAKeptShardDrawsAsADerivedOneWithoutItsChunks(t *testing.T) {
+	r, files := rand.New(rand.NewPCG(*orderFrom, 2)), []string{headings + "\ncache,,,,,,bind,,,,,,,,,,", headings}
+	for i := range 1500 {
+		files[min(i%3, 1)] += "\n" + drawLine(r, fmt.Sprint("r", i/3))
+	}
+	pop, gone := after(t, files[0], files[1]), false
+	source := store.Func(func(hash [32]byte) ([]byte, error) {
+		if gone {
+			return nil, errors.New("the chunk is gone")
+		}
+		return pop.AllChunks().Chunk(hash)
+	})
+	roster, derived := must.Have(population.Bind(pop.Manifest, source, rollover, timeline, 1)), must.Have(bind(pop).Shard(0))
+	roster.Keep(derived)
+	gone = true
+	kept := must.Have(roster.Shard(0))
+	for i := range derived.Len() {
+		var got, want population.Resolver
+		kept.Draw(i, &got)
+		derived.Draw(i, &want)
+		if !reflect.DeepEqual(got, want) || kept.Group(i) != derived.Group(i) || kept.Index(i) != i {
+			t.Fatalf("row %d is %+v, not %+v", i, got, want)
+		}
 	}
 }

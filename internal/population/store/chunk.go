@@ -69,7 +69,7 @@ type packer struct {
 	// seen finds each column's picks by the hash of their value.
 	seen [value.FieldCount][seenSlots]uint16
 	ids  []string
-	// raw holds the bytes that have yet to be compressed into stored.
+	// raw holds the bytes that have yet to be compressed into stored. Without a format in that, none are.
 	raw, stored []byte
 }
 
@@ -143,7 +143,7 @@ func firstFrames(stored []byte, frames int) []byte {
 // Each has a code of its own, and sections differ in which bytes are common.
 func (p *packer) endSection() {
 	const shortestFrame = 500
-	if len(p.raw) >= shortestFrame {
+	if len(p.raw) >= shortestFrame && len(p.stored) > 0 {
 		p.raw, p.stored = p.raw[:0], Compressor().EncodeAll(p.raw, p.stored)
 	}
 }

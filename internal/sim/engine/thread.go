@@ -51,6 +51,7 @@ func (t *thread) take(index int) error {
 		return err
 	}
 	if t.taker != nil {
+		t.job.roster.Keep(shard)
 		t.result.sheets[index], err = t.taker.Take(shard)
 		return err
 	}
