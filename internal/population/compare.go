@@ -37,6 +37,8 @@ type Difference struct {
 	fields      fieldSet
 	// lastObserved is the latest evidence among those whose facts differ, if only they were read.
 	lastObserved *int64
+	// backdated is set if a row's date, which was only that of its files, gave way to that of an earlier look.
+	backdated bool
 }
 
 // OnlyObserved reports whether nothing differs but newer observations of the same resolvers.
@@ -129,6 +131,7 @@ func (d *Difference) add(part Difference) {
 		d.noteObserved(*part.lastObserved)
 	}
 	d.TakenBack = d.TakenBack || part.TakenBack
+	d.backdated = d.backdated || part.backdated
 	d.Stakes.add(part.Stakes)
 }
 
@@ -174,6 +177,7 @@ func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, r
 	looks := is.reread(j, was, i)
 	if looks.newer && differing&^observation == 0 {
 		d.Observed++
+		d.backdated = d.backdated || is.statedDate(j) < was.statedDate(i)
 		return
 	}
 	d.TakenBack = d.TakenBack || looks.takenBack || is.observedAt(j, room) < was.observedAt(i, room)

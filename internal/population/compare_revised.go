@@ -45,12 +45,15 @@ func compareRevised(ctx context.Context, earlier, later *Roster) ([]Difference, 
 		defer parts[i].packFalls()
 		parts[i].noteObserved(keyset.Always)
 		settles := func(was, is facts.Record) bool {
-			seen, prolongs := later.world.Prolongs(was, is)
-			if prolongs && seen != keyset.Always {
+			seen, onlyNewer := later.world.Prolongs(was, is)
+			if !onlyNewer {
+				seen, onlyNewer = later.world.Follows(was, is)
+			}
+			if onlyNewer && seen != keyset.Always {
 				parts[i].Observed++
 				parts[i].noteObserved(seen)
 			}
-			return prolongs
+			return onlyNewer
 		}
 		return delta.inChunk(i, settles, func(before, after *Shard) error {
 			parts[i].compareExcerpts(before, after)
@@ -100,7 +103,7 @@ func (d *Difference) noteObserved(at int64) {
 // LastObserved returns the later roster's, given the earlier one's. It cannot be told if evidence was taken back, or
 // if more than facts differ.
 func (d Difference) LastObserved(earlier int64) (later int64, known bool) {
-	if d.lastObserved == nil || d.TakenBack {
+	if d.lastObserved == nil || d.TakenBack || d.backdated {
 		return 0, false
 	}
 	return max(earlier, *d.lastObserved), true

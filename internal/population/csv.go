@@ -128,6 +128,7 @@ func (f *csvFormat) cut(block []byte) int {
 }
 
 func (f *csvFormat) rows(block []byte, to *batch) *fault.Error {
+	quoted := bytes.IndexByte(block, '"') >= 0
 	for r := f.newReader(block); ; {
 		record, err := r.Read()
 		if errors.Is(err, io.EOF) {
@@ -138,7 +139,7 @@ func (f *csvFormat) rows(block []byte, to *batch) *fault.Error {
 				WithFix("put quotes around the whole cell, and double each quote inside it")
 		}
 		line, _ := r.FieldPos(0)
-		if f.swallowsRows(record) {
+		if quoted && f.swallowsRows(record) {
 			return fault.BadInputf("a quoted cell holds what look like further rows").At("", line).
 				WithFix("remove the stray quote on this line, or the line breaks in the cell")
 		}

@@ -28,6 +28,8 @@ type revisedChunk struct {
 	upstreams *value.Encoder
 	names     map[fieldSet][]string
 	adder     facts.Adder
+	// given is room for one row.
+	given facts.Row
 }
 
 func (v *reviser) reviseChunk(i int) error {
@@ -76,10 +78,11 @@ func (v *reviser) openChunk(i int) (*part, error) {
 func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) error {
 	world, chunk := v.from.world, &c.chunks[0]
 	record, entry := known, store.Entry{ID: rows[0].id}
-	var given facts.Row
+	given := &c.given
 	for _, r := range rows {
-		given = facts.Row{Row: value.RowOf(r.cells), Group: r.group, Unanswered: r.unanswered}
-		if err := v.apply(c, &record, &entry, &given, v.retracts(&r)); err != nil {
+		given.Row = value.RowOf(r.cells)
+		given.Group, given.Unanswered = r.group, r.unanswered
+		if err := v.apply(c, &record, &entry, given, v.retracts(&r)); err != nil {
 			return value.Within(input.Quote(r.id), err).At(v.files[r.file], int(r.line))
 		}
 	}
@@ -97,6 +100,10 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 		}
 		return nil
 	}
+	if seen, follows := world.Follows(known, record); follows && seen == keyset.Always {
+		chunk.Signals = true
+		return nil
+	}
 
 	change := Change{ID: entry.ID, Added: !known.Exists(), Left: !record.Exists()}
 	var was, is facts.Derived
@@ -111,7 +118,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 	}
 	var outranked fieldSet
 	if !v.retracts(&rows[len(rows)-1]) {
-		outranked = fieldSet(world.Outranked(&given, &is))
+		outranked = fieldSet(world.Outranked(given, &is))
 	}
 	return c.note(change, &was, &is, outranked)
 }
@@ -137,7 +144,7 @@ func (v *reviser) apply(
 	for _, f := range entry.Facts {
 		added = added.With(f)
 	}
-	*record, entry.Facts = next, added
+	*record, entry.Facts = next, slices.Clone(added)
 	return err
 }
 

@@ -83,7 +83,7 @@ func (r *reading) setting(field uint8, stored string) {
 	switch field {
 	case value.Source, value.Assumed, value.Anchors, value.Learned, value.ObservedAt, value.SeenBefore:
 	case value.Updates:
-		if r.source != Signal || stored != opaque || r.row[value.Candidates] != "" { // No signal shows that.
+		if r.source != Signal || !showsNoUpdates(r.row) {
 			r.add(field, stored, r.row[value.Candidates])
 		}
 	case value.Candidates:
@@ -108,6 +108,11 @@ func (r *reading) setting(field uint8, stored string) {
 	default:
 		r.add(field, stored, "")
 	}
+}
+
+// showsNoUpdates reports whether the row of a signal is opaque only because no signal shows how a resolver updates.
+func showsNoUpdates(row *value.Row) bool {
+	return row[value.Updates] == opaque && row[value.Candidates] == ""
 }
 
 // assumptions adds what the source could not see. A copy's list replaces the last one even if it is empty.

@@ -159,10 +159,10 @@ func (s Set) unretracted(look *Fact) Dates {
 	return dates
 }
 
-// An Adder adds one row after another. Each record that it returns is valid until the next.
+// An Adder adds one row after another. All that it returns is valid until the next.
 type Adder struct {
 	*World
-	given, known []Fact
+	given, known, added []Fact
 }
 
 // Add returns the record with the facts of a row, and those of them that are new. A row without a date speaks of
@@ -176,6 +176,7 @@ func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 	}
 	isRegistered := w.isRegistered(r, facts)
 	var undated []Fact
+	added = a.added[:0]
 	for _, f := range facts {
 		if (f.Dates == "" || f.isUndated()) && !f.isTimeless() {
 			undated = append(undated, f)
@@ -187,7 +188,7 @@ func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 	for i := range added {
 		next.Facts = next.Facts.With(added[i])
 	}
-	a.known = next.Facts
+	a.known, a.added = next.Facts, added
 	if undated == nil {
 		return next, added, nil
 	}

@@ -180,9 +180,12 @@ func (w *World) Outranked(row *Row, is *Derived) (fields uint64) {
 				continue
 			}
 		case value.Updates:
+			if row.Unanswered || IsSignal(row.Row[value.Source]) && showsNoUpdates(&row.Row) {
+				continue
+			}
 			standing = is.Stated.Updates
 		}
-		if stored != "" && stored != standing && (f != value.Updates || !row.Unanswered) {
+		if stored != "" && stored != standing {
 			fields |= 1 << f
 		}
 	}

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -12,10 +13,68 @@ import (
 // because the signals are a client's.
 func (w *World) Prolongs(was, is Record) (seen int64, does bool) {
 	place := prolonged(was.Facts, is.Facts)
-	if place < 0 || !w.isLatest(was, place) {
+	if place < 0 || !w.endsBefore(was, place, was.Facts[place].Dates.Last()) {
 		return noDate, false
 	}
-	look := &is.Facts[place]
+	return w.dateAfter(is, &is.Facts[place])
+}
+
+// Follows is Prolongs for a record that gains its first signal, or its first with those keys, on a later day than all
+// else in it. Any field of the observations may differ then, but they only gain a newer one.
+func (w *World) Follows(was, is Record) (seen int64, does bool) {
+	if !w.hasOnlyPlainFacts(was) {
+		return noDate, false
+	}
+	var signal *Fact
+	known := was.Facts
+	for i := range is.Facts {
+		switch f := &is.Facts[i]; {
+		case len(known) > 0 && *f == known[0]:
+			known = known[1:]
+		case f.isSignal() && f.Turn == 0 && !f.Retracted && f.With == "" && signal == nil:
+			signal = f
+		case *f != Fact{Field: value.Users} || is.Registered.Row[value.Users] == "":
+			return noDate, false
+		}
+	}
+	if signal == nil || len(known) > 0 {
+		return noDate, false
+	}
+	at := signal.Dates.Last()
+	_, plain := w.anchors(signal.Value)
+	if !plain || signal.Dates != on(at) || at <= w.start || at-w.start > input.MaxDuration ||
+		!w.endsBefore(was, -1, at) {
+		return noDate, false
+	}
+	return w.dateAfter(is, signal)
+}
+
+// hasOnlyPlainFacts reports whether a resolver was registered, and nothing about it was opaque, assumed, retracted,
+// entered without a date or read from a copy without its state. A look can reach back to any of those.
+func (w *World) hasOnlyPlainFacts(r Record) bool {
+	if r.Registered == nil {
+		return false
+	}
+	for i := range r.Facts {
+		if f := &r.Facts[i]; f.Turn != 0 && !isLabel(f.Field) || f.Retracted || f.Source == Configuration ||
+			f.Field == value.SeenBefore || f.Field == fieldImage || f.Field == fieldTraffic ||
+			f.Field == value.Assumed && listedIn(f.Value)&^AssumedUsers != 0 ||
+			f.Field == value.Updates && (f.Value == "" || f.Value == opaque || f.Source == Signal) {
+			return false
+		}
+	}
+	row := &r.Registered.Row
+	isLook := (row[value.Source] == "" || row[value.Source] == filesSource) &&
+		(row[value.Anchors] != "" || row[value.Source]+row[value.ObservedAt] == "")
+	return isLook && row[value.SeenBefore] == "" && row[value.Updates] != opaque &&
+		listedIn(row[value.Assumed])&^AssumedUsers == 0 &&
+		w.dateOfLook(row[value.ObservedAt], row[value.Learned]) == w.date(row[value.ObservedAt])
+}
+
+var filesSource = number(int64(Files))
+
+// dateAfter returns that of a record's row, if a look is its latest.
+func (w *World) dateAfter(is Record, look *Fact) (seen int64, known bool) {
 	software, isOpaque, isPlain := is.program()
 	switch sends, isSilent := w.signalling(software); {
 	case look.Source != Signal:
@@ -33,9 +92,9 @@ func (r *Row) mayBeSignal() bool {
 	return IsSignal(r.Row[value.Source]) || r.Row[value.Source] == "" && r.Row[value.Assumed] != ""
 }
 
-// isLatest reports whether one of a record's facts is of a later day than all else in it.
-func (w *World) isLatest(r Record, place int) bool {
-	today := midnight(r.Facts[place].Dates.Last())
+// endsBefore reports whether all of a record, but the fact at one place, is of an earlier day than some moment.
+func (w *World) endsBefore(r Record, place int, at int64) bool {
+	today := midnight(at)
 	for i := range r.Facts {
 		if i != place && r.Facts[i].until() >= today {
 			return false
@@ -79,11 +138,10 @@ func prolonged(was, is Set) (look int) {
 		return -1
 	}
 	for i := range is {
-		before := was[i]
-		if before == is[i] {
+		if was[i] == is[i] {
 			continue
 		}
-		dates := before.Dates
+		before, dates := was[i], was[i].Dates
 		before.Dates = is[i].Dates
 		if look >= 0 || before != is[i] || before.Field != fieldKeys || before.Turn != 0 || before.Retracted ||
 			is[i].Dates.upTo(dates.Last()) != dates {
