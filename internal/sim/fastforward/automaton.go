@@ -246,8 +246,8 @@ type edges struct {
 
 // showing is what a resolver's caches must show for an edge to hold.
 type showing struct {
-	views views
-	// copies is zero, unless the edge is exact. It then has the number of the set that each hands out.
+	// The views are undated and copies is zero, unless the edge is exact. That then numbers the set which each hands out.
+	views  views
 	copies uint64
 }
 

@@ -27,51 +27,56 @@ type ranges = [resolver.Measures]resolver.Range
 var noValues = ranges(slices.Repeat([]resolver.Range{{Least: math.MaxInt64, Most: math.MinInt64}}, len(ranges{})))
 
 // lookAhead fills in the outlooks, for those who read before an end.
-// A run goes on into a stretch only if joins says that it may.
-func (f *feed) lookAhead(w *resolver.World, end int64, joins func(stretch int) bool) {
+// A run ends with the service in which it is handed out.
+func (f *feed) lookAhead(w *resolver.World, end int64, service func(stretch int) *resolver.UpstreamState) {
 	f.outlooks = slices.Grow(f.outlooks, len(f.stretches))[:len(f.stretches)]
+	var later *resolver.UpstreamState
 	for i := len(f.stretches) - 1; i >= 0; i-- {
-		s, o := &f.stretches[i], &f.outlooks[i]
-		o.until = s.To
-		if s.Set == resolver.NoSet {
-			o.ranges = noValues
-			continue
-		}
-		set := &w.Sets[s.Set]
-		first, last := max(s.From, w.Sets[0].From), min(s.To, end)-1
-		for m := range resolver.Measures {
-			o.ranges[m] = resolver.Range{Least: m.Of(set, last), Most: m.Of(set, first)}
-		}
-		if i+1 == len(f.stretches) || f.stretches[i+1].From >= end {
-			continue
-		}
+		s, o, serves := &f.stretches[i], &f.outlooks[i], service(i)
 		// A cache may miss a short run of other keys. The same keys after that have another past, by which blame goes.
-		if w.FirstLike(f.stretches[i+1].Set) == w.FirstLike(s.Set) && joins(i+1) {
-			later := &f.outlooks[i+1]
-			o.until = later.until
-			for m, r := range later.ranges {
-				o.ranges[m] = resolver.Range{
-					Least: min(o.ranges[m].Least, r.Least), Most: max(o.ranges[m].Most, r.Most),
-				}
-			}
+		if serves == later && s.Set != resolver.NoSet && s.To < end &&
+			w.FirstLike(f.stretches[i+1].Set) == w.FirstLike(s.Set) {
+			*o = f.outlooks[i+1]
+		} else {
+			*o = outlook{s.To, noValues}
 		}
+		read := keyset.Span{From: max(s.From, w.Sets[0].From), To: min(s.To, end)}
+		if s.Set != resolver.NoSet {
+			o.include(&w.Sets[s.Set], read)
+		}
+		for set := range serves.Offers.Sets {
+			o.include(&w.Sets[set], read)
+		}
+		later = serves
+	}
+}
+
+func (o *outlook) include(set *keyset.KeySet, read keyset.Span) {
+	for m := range resolver.Measures {
+		r := &o.ranges[m]
+		r.Least, r.Most = min(r.Least, m.Of(set, read.To-1)), max(r.Most, m.Of(set, read.From))
 	}
 }
 
 // alikeUntil returns until when the feed, now in the given stretch, has sets with the same keys and
-// with measures in the consulted ranges.
-func (f *feed) alikeUntil(w *resolver.World, stretch int, now int64, c *ranges) int64 {
+// with measures in the consulted ranges. So must any that it offers beside those.
+func (f *feed) alikeUntil(w *resolver.World, stretch int, offers *resolver.Offers, now int64, c *ranges) int64 {
 	o := &f.outlooks[stretch]
 	if o.within(c) {
 		return o.until
 	}
-	for i := stretch; ; i++ {
-		s := &f.stretches[i]
-		until := withinUntil(&w.Sets[s.Set], keyset.Span{From: max(s.From, now), To: s.To}, c)
-		if until < s.To || until == o.until {
-			return until
+	run := keyset.Span{From: now, To: o.until}
+	for set := range offers.Sets {
+		run.To = withinUntil(&w.Sets[set], run, c)
+	}
+	for ; run.From < run.To && f.stretches[stretch].Set != resolver.NoSet; stretch++ {
+		s := &f.stretches[stretch]
+		run.From = withinUntil(&w.Sets[s.Set], keyset.Span{From: run.From, To: min(s.To, run.To)}, c)
+		if run.From < s.To {
+			return run.From
 		}
 	}
+	return run.To
 }
 
 // withinUntil returns for how much of a span a set's measures stay within some ranges.

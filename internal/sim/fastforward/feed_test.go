@@ -36,7 +36,8 @@ func TestAnOutlookEndsWhereACacheHasMissedOtherKeys(t *testing.T) {
 		{Span: keyset.Span{From: 0, To: renewed}, Set: before},
 		{Span: keyset.Span{From: renewed, To: keyset.Never}, Set: after},
 	}}
-	f.lookAhead(w, w.End, func(int) bool { return true })
+	service := new(resolver.UpstreamState)
+	f.lookAhead(w, w.End, func(int) *resolver.UpstreamState { return service })
 	if got := f.outlooks[0].until; got != renewed {
 		t.Errorf("the first outlook lasts until %d, not %d", got, renewed)
 	}

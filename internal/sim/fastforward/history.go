@@ -131,12 +131,11 @@ func (h *history) grow(allocator memory.Allocator) error {
 }
 
 func (h *history) complete(root *Root, end int64, allocator memory.Allocator) error {
-	w := root.World
 	h.notices = append(h.notices, keyset.Never)
 	if err := memory.Reserve(allocator, &h.outlooks, len(h.stretches)); err != nil {
 		return err
 	}
-	h.lookAhead(w, end, func(i int) bool { return h.serviceIn[i] == h.serviceIn[i-1] })
+	h.lookAhead(root.World, end, func(i int) *resolver.UpstreamState { return &h.services[h.serviceIn[i]] })
 	views := 0
 	for i, s := range h.stretches {
 		if h.outlooks[i].until == s.To {
@@ -148,11 +147,7 @@ func (h *history) complete(root *Root, end int64, allocator memory.Allocator) er
 	}
 	for i, s := range h.stretches {
 		if last := len(h.views) - 1; last < 0 || h.views[last].until <= s.From {
-			number := root.automaton.number(view{h.service(i), w.FirstLike(s.Set)})
-			if len(w.Sets) >= unknownView { // Their numbers would not fit into a showing.
-				number = unknownView
-			}
-			h.views = append(h.views, viewed{h.outlooks[i], number})
+			h.views = append(h.views, root.viewOf(h.service(i), s.Set, &h.outlooks[i]))
 		}
 	}
 	return nil
@@ -161,7 +156,17 @@ func (h *history) complete(root *Root, end int64, allocator memory.Allocator) er
 // viewed is a time in which a cache gives one view.
 type viewed struct {
 	outlook
-	view uint16
+	// view is the number of that without its dates, and exact with them.
+	view, exact uint16
+}
+
+func (root *Root) viewOf(service resolver.UpstreamState, set int32, ahead *outlook) viewed {
+	a, keys := root.automaton, root.FirstLike(set)
+	v := viewed{*ahead, a.number(view{service.Undated(root.World), keys}), a.number(view{service, keys})}
+	if v.exact == unknownView || len(root.Sets) >= unknownView { // Their numbers would not fit into a showing.
+		v.view = unknownView
+	}
+	return v
 }
 
 // reader is one client's place in a history. It only moves forwards.
@@ -205,7 +210,7 @@ func (r *reader) withinUntil(w *resolver.World, now int64, wanted *ranges) int64
 		return v.until
 	}
 	r.seek(now)
-	return r.alikeUntil(w, r.stretch, now, wanted)
+	return r.alikeUntil(w, r.stretch, &r.services[r.serviceIn[r.stretch]].Offers, now, wanted)
 }
 
 // gallop returns the last place below end that has begun, given one that has. It looks near that one first.

@@ -20,7 +20,7 @@ func (p *Player) learnEdge(slot *atomic.Pointer[edges], now int64, learn func() 
 	learned := learn()
 	learned.views = seen
 	if learned.exact {
-		learned.copies = p.copies(now)
+		learned.showing = p.exactly(now)
 	}
 	until = p.holdsUntil(&learned, now)
 	if until <= now {
@@ -130,7 +130,7 @@ func (root *Root) standsFor(home int, homes uint64, c *resolver.Consulted, now i
 func (p *Player) edgeOf(cue resolver.Cue, c *resolver.Consulted, alike bool) (e edge) {
 	e.asks = c.Upstreams
 	if e.asks {
-		e.ranges, e.exact = c.Ranges, c.ThisCopy
+		e.ranges, e.exact = c.Ranges, c.ThisSet
 	}
 	if !alike {
 		return e

@@ -46,7 +46,7 @@ func (p *Player) opening(until int64) *lull {
 	if !ok || p.node == nil || p.node.shape.Timed() {
 		return nil
 	}
-	c := circumstances{until, cue, showing{p.views(until), p.copies(until)}}
+	c := circumstances{until, cue, p.exactly(until)}
 	const mostOpenings = 64
 	first, known := p.node.openings.Load(), 0
 	for o := first; o != nil; o, known = o.next, known+1 {
@@ -54,7 +54,7 @@ func (p *Player) opening(until int64) *lull {
 			return o.lull
 		}
 	}
-	if known == mostOpenings || c.views == unknownViews || !p.Scene.automaton.take(unsafe.Sizeof(*first)) {
+	if known == mostOpenings || p.views(until) == unknownViews || !p.Scene.automaton.take(unsafe.Sizeof(*first)) {
 		return nil
 	}
 	o := &opening{c, p.findOpening(cue, until), first}

@@ -244,7 +244,7 @@ func (p *Player) sameUntil(now int64) int64 {
 	alike, same := root.sitesUntil(c, now)
 	for i, upstream := range p.r.Upstreams {
 		if reader := &p.readers[i]; c.Upstreams && upstream != nil {
-			alike = min(alike, reader.alikeUntil(root.World, reader.stretch, now, &c.Ranges))
+			alike = min(alike, reader.withinUntil(root.World, now, &c.Ranges))
 			same = min(same, reader.stretches[reader.stretch].To)
 		}
 	}

@@ -22,9 +22,10 @@ type Root struct {
 // NewRoot indexes a world.
 func NewRoot(w *resolver.World) *Root {
 	root := &Root{World: w, sites: make([]feed, len(w.Sites)), automaton: newAutomaton()}
+	plain := new(resolver.UpstreamState)
 	for i, served := range w.Served {
 		root.sites[i].stretches = served.Stretches
-		root.sites[i].lookAhead(w, w.End, func(int) bool { return true })
+		root.sites[i].lookAhead(w, w.End, func(int) *resolver.UpstreamState { return plain })
 	}
 	return root
 }
@@ -36,7 +37,8 @@ func (root *Root) sitesUntil(c *resolver.Consulted, now int64) (alike, same int6
 	for sites := c.Sites; sites != 0; sites &= sites - 1 {
 		site := bits.TrailingZeros64(sites)
 		f, stretch := &root.sites[site], root.Served[site].At(now)
-		alike, same = min(alike, f.alikeUntil(root.World, stretch, now, &c.Ranges)), min(same, f.stretches[stretch].To)
+		alike = min(alike, f.alikeUntil(root.World, stretch, &resolver.Offers{}, now, &c.Ranges))
+		same = min(same, f.stretches[stretch].To)
 	}
 	return alike, same
 }

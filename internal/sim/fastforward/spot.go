@@ -39,6 +39,9 @@ func (p *Player) prepareSpotCheck(s *spotCheck, made *proof, now int64) bool {
 	}
 	for i, upstream := range p.r.Upstreams {
 		if reader := &p.readers[i]; c.Upstreams && upstream != nil {
+			if reader.service(reader.stretch).Offers != (resolver.Offers{}) {
+				return false
+			}
 			s.feeds = append(s.feeds, feedAt{&reader.feed, reader.stretch})
 		}
 	}

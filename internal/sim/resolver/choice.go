@@ -204,7 +204,6 @@ func (r *Resolver) carries(got *reply, now int64) bool {
 
 // askUndecided sets a cache's reply beside the others that it may as well be holding. Asking it again brings no other.
 func (r *Resolver) askUndecided(got *reply, offers *Offers, now int64) {
-	r.Consulted.ThisSet = true
 	var room [len(offers) + 1]reply
 	replies := append(room[:0], *got)
 	for _, o := range slices.Backward(offers.list()) {
@@ -264,6 +263,9 @@ func (r *Resolver) choose(replies []reply, tries int, now int64) reply {
 		}
 	}
 	chosen.disputed = disputed | published&absent
+	if r.Leaf {
+		return chosen
+	}
 	chosen.choice = r.choiceAmong(replies, useless < tries && most == valid && !r.store.Off, now)
 	if chosen.afterUnsound && r.profile.HandsOnFirstReply {
 		chosen.choice.add(r.World, offerOf(firstReply, chosen.rejected))

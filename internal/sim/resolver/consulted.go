@@ -18,8 +18,8 @@ type Consulted struct {
 	// Sites has a bit for each root site whose key set it read, and Upstreams is set if it asked its caches.
 	Sites     uint64
 	Upstreams bool
-	// ThisSet is set if a key set mattered beyond its keys and measures, and ThisCopy unless an offer named that.
-	ThisSet, ThisCopy bool
+	// ThisSet is set if a key set mattered beyond its keys and measures.
+	ThisSet bool
 	// Renewed is set if it cached a set anew, even one that expires when the last did.
 	Renewed bool
 	// Errand is that of the fetch which it began. It relied on the lottery dropping none of those tries.
@@ -120,7 +120,7 @@ func (r *Resolver) byLuck() {
 }
 
 // thisSet says that the set which it received matters beyond its keys and measures.
-func (r *Resolver) thisSet() { r.Consulted.ThisSet, r.Consulted.ThisCopy = true, true }
+func (r *Resolver) thisSet() { r.Consulted.ThisSet = true }
 
 // served returns the key set that a root site serves.
 func (r *Resolver) served(site int, now int64) int32 {

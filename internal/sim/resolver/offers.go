@@ -96,6 +96,15 @@ func (all *Offers) addAll(w *World, others *Offers) {
 	}
 }
 
+// Sets yields those that are offered.
+func (all *Offers) Sets(yield func(set int32) bool) {
+	for _, o := range all.list() {
+		if o.hasSet() && !yield(o.set()) {
+			return
+		}
+	}
+}
+
 func (all *Offers) has(kind offerKind) bool {
 	return slices.ContainsFunc(all.list(), func(o offer) bool { return o.kind() == kind })
 }

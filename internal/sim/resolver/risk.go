@@ -134,7 +134,6 @@ func (r *Resolver) weighAnswer(answer *UpstreamAnswer, cache int, now int64) (h 
 	if answer.Offers.empty() {
 		return h
 	}
-	measured := r.Consulted.Ranges // Those are of the caches' copies. An offer names its very set.
 	for _, o := range answer.Offers.list() {
 		kind, rejected := o.kind(), false
 		gets := r.mayGet(kind, answer, &got)
@@ -162,7 +161,6 @@ func (r *Resolver) weighAnswer(answer *UpstreamAnswer, cache int, now int64) (h 
 			f.passedOn.add(r.World, offerOf(passed, o.set()))
 		}
 	}
-	r.Consulted.Ranges, r.Consulted.ThisSet = measured, true
 	if r.behaviour.ForwardFirst { // It takes an error to the root at once.
 		h.refusal = 0
 	}

@@ -77,6 +77,15 @@ type UpstreamState struct {
 	CachesErrors bool
 }
 
+// Undated names each set by the first with the same keys. A Leaf tells such sets apart only by their measures.
+func (s UpstreamState) Undated(w *World) UpstreamState {
+	for i, o := range s.Offers.list() {
+		s.Offers[i] = offerOf(o.kind(), w.FirstLike(o.set()))
+	}
+	s.Edition = 0
+	return s
+}
+
 // Inherited is the part of an UpstreamState that a cache has if any of its own upstreams does.
 type Inherited struct {
 	// Sites has a bit for each root site from which the cache may get anything.
