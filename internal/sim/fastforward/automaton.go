@@ -246,7 +246,7 @@ type edges struct {
 
 // showing is what a resolver's caches must show for an edge to hold.
 type showing struct {
-	// The views are undated and copies is zero, unless the edge is exact. That then numbers the set which each hands out.
+	// The views are undated and copies is zero, unless the edge is exact. That then numbers the set of each.
 	views  views
 	copies uint64
 }

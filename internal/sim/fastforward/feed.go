@@ -32,7 +32,8 @@ func (f *feed) lookAhead(w *resolver.World, end int64, service func(stretch int)
 	f.outlooks = slices.Grow(f.outlooks, len(f.stretches))[:len(f.stretches)]
 	var later *resolver.UpstreamState
 	for i := len(f.stretches) - 1; i >= 0; i-- {
-		s, o, serves := &f.stretches[i], &f.outlooks[i], service(i)
+		s, o := &f.stretches[i], &f.outlooks[i]
+		serves := service(i)
 		// A cache may miss a short run of other keys. The same keys after that have another past, by which blame goes.
 		if serves == later && s.Set != resolver.NoSet && s.To < end &&
 			w.FirstLike(f.stretches[i+1].Set) == w.FirstLike(s.Set) {

@@ -145,7 +145,7 @@ func (p *Player) edgeOf(cue resolver.Cue, c *resolver.Consulted, alike bool) (e 
 	case cue == resolver.Restarted:
 		e.sets, e.repeats = e.Sets()
 		// Only the last of many restarts is played, so that one must undo any timers that the others start.
-		e.repeats = e.repeats && (e.Dating.Stamped == 0 || e.Dating.Cleared)
+		e.repeats = e.repeats && (e.Dating.Stamped == 0 || e.Dating.Cleared) && !e.UnsetsClock
 	case cue.Event() < resolver.Fetches:
 		period, steady := p.class.Period(cue.Event(), &e.Effect)
 		e.period, e.steady = int32(period), steady && period <= math.MaxInt32

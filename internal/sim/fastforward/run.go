@@ -140,7 +140,7 @@ func (g *guide) Edge(from int32, cue resolver.Cue, home uint8, now int64) resolv
 func (g *guide) Aged(number int32, overdue keyset.Keys) int32 {
 	n := g.node(number)
 	aged := n.aged.Load()
-	if aged == nil || aged.shape.Overdue() != overdue {
+	if aged == nil || aged.shape.Overdue() != overdue || !aged.shape.DatedLike(&n.shape) {
 		aged = g.automaton.node(n.class, new(n.shape.Aged(overdue)))
 	}
 	if aged == nil {

@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"cmp"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
@@ -13,6 +15,8 @@ type Class struct {
 	profile *profile.Profile
 	// Its members' clocks are never further than clockDoubt from clockOffset.
 	clockOffset, clockDoubt int32
+	// unsetOffset is the middle of the offsets with which they start, if they all start alike. Otherwise it is zero.
+	unsetOffset int32
 	// restartGap is zero, unless it sets the pace of fetches that may be lost.
 	restartGap int32
 	// edns and mtu are the least that carry the same replies, or zero if all arrive at the first try.
@@ -71,6 +75,9 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	if c.setsClock { // Once it is set, a stand-in's has no offset.
 		errors.Most = max(errors.Most, -errors.Least)
 		errors.Least = -errors.Most
+		if r.startsLikeOthers() {
+			c.unsetOffset = int32((r.farBehind().Most - furthest) / 2)
+		}
 	}
 	c.clockOffset, c.clockDoubt = int32((errors.Least+errors.Most)/2), int32((errors.Most-errors.Least)/2)
 	hasHome := c.pinned || r.World.Sites[r.route.Home].Share > 0
@@ -86,7 +93,7 @@ func (r *Resolver) errorsLike(offset int64) (_ Range, ok bool) {
 	w, c := r.World, &r.clock
 	safe := c.slowestSafe(w, w.fastest)
 	for _, errors := range [...]Range{
-		{-furthest, safe - w.ResignEvery - w.slowest - w.longestTTL - coarse},
+		r.farBehind(),
 		{max(safe, -furthest) + 2, min(r.spare(), furthest) - coarse},
 		{w.validity + c.late + coarse, furthest},
 	} {
@@ -95,6 +102,12 @@ func (r *Resolver) errorsLike(offset int64) (_ Range, ok bool) {
 		}
 	}
 	return Range{}, false
+}
+
+// farBehind returns the errors with which a clock usually finds every set too new.
+func (r *Resolver) farBehind() Range {
+	w := r.World
+	return Range{-furthest, r.clock.slowestSafe(w, w.fastest) - w.ResignEvery - w.slowest - w.longestTTL - coarse}
 }
 
 // meetsEnds reports whether, in each signing cycle, signatures end sooner by its clock than its copy would.
@@ -177,7 +190,7 @@ func (c *Class) describe(b *population.Behaviour, home int) {
 		b.LossPPB = draw.Billion
 	}
 	if c.setsClock {
-		b.ClockSetAfter, b.ClockOffset = 1, 1
+		b.ClockSetAfter, b.ClockOffset = 1, int64(cmp.Or(c.unsetOffset, 1))
 	}
 	if c.mended {
 		b.Mends = neverMended

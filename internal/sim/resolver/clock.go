@@ -18,7 +18,7 @@ type clock struct {
 	jump int64
 	// wander is more than it drifts from the origin to the plan's end.
 	wander int64
-	// doubt is how far the clocks that a stand-in's stands for may be from it.
+	// doubt is how far the clocks that a stand-in's stands for may be from it, once they are set.
 	doubt int64
 	// early and late are the program's tolerances before inception and after expiry (skew).
 	early, late int64
@@ -67,15 +67,33 @@ func (r *Resolver) startsWithWrongClock() bool {
 	return r.behaviour.ClockSetAfter > 0 && r.clock.offset != 0
 }
 
+// startsLikeOthers reports whether all that its clock does until it is set is to reject every set as too new.
+func (r *Resolver) startsLikeOthers() bool {
+	c, behind := &r.clock, r.farBehind()
+	return r.startsWithWrongClock() && behind.Least < c.offset && c.offset < behind.Most && !r.mayTrackKeys() &&
+		c.driftPPB == 0
+}
+
 // awaitClock notes a start after which the clock's offset holds only for a while (clock_set_after).
 func (r *Resolver) awaitClock(started int64) {
-	if r.startsWithWrongClock() {
+	switch {
+	case !r.startsWithWrongClock():
+		r.clock.jumpTo(0)
+	case r.standIn != nil && r.startsLikeOthers():
+		r.life.clockSetAt, r.standIn.UnsetsClock = ahead, true
+	default:
 		r.unrepeatable()
 		r.life.clockSetAt = started + r.behaviour.ClockSetAfter
 		r.clock.jumpTo(r.clock.offset)
-	} else {
-		r.clock.jumpTo(0)
 	}
+}
+
+// clockDoubt returns how far the clocks that a stand-in's stands for may now be from it.
+func (r *Resolver) clockDoubt() int64 {
+	if r.standIn != nil && r.life.clockSetAt != keyset.Never {
+		return r.clock.offset + furthest
+	}
+	return r.clock.doubt
 }
 
 func (c *clock) jumpTo(ahead int64) { c.origin, c.jump = c.origin+c.jump-ahead, ahead }
@@ -166,8 +184,9 @@ func (c *clock) timeOf(elapsed int64) int64 {
 func (r *Resolver) hasLeft(set *keyset.KeySet, now, seconds int64) bool {
 	c, bound := &r.clock, seconds+r.date(now)-now
 	if c.driftPPB == 0 {
-		has := r.atLeast(Expiration, set, now, bound+c.doubt)
-		if !has && c.doubt > 0 && r.atLeast(Expiration, set, now, bound-c.doubt) {
+		doubt := r.clockDoubt()
+		has := r.atLeast(Expiration, set, now, bound+doubt)
+		if !has && doubt > 0 && r.atLeast(Expiration, set, now, bound-doubt) {
 			r.particular()
 		}
 		return has
@@ -202,7 +221,7 @@ func (r *Resolver) driftMargin(now, distance int64) int64 {
 // isAheadBy compares its clock's error with a bound, which may be negative.
 func (r *Resolver) isAheadBy(least, now int64) bool {
 	c, margin := &r.clock, r.date(now)-now-least
-	if c.doubt > 0 && abs(margin) <= c.doubt {
+	if doubt := r.clockDoubt(); doubt > 0 && abs(margin) <= doubt {
 		r.particular()
 	}
 	if c.driftPPB != 0 && abs(margin) <= c.wander {

@@ -67,7 +67,7 @@ func (t Timing) After(e *Effect, next *Shape) (_ Timing, ok bool) {
 	if s := e.timers[Refetch]; s.how != kept {
 		t.Urgent = s.how == later && s.after == 0
 	}
-	return t, true
+	return t, !e.UnsetsClock
 }
 
 // Delayed reports whether a detour has held up any fetch.

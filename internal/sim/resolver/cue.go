@@ -26,6 +26,7 @@ const (
 const (
 	// Restarted is a Restart. All after it are Life events.
 	Restarted = fragmented + lost + iota
+	// Noticed is a Notice, or the passing of one of its State's dates.
 	Noticed
 	RestartedOnce
 	SwitchedOff
@@ -143,10 +144,10 @@ func (r *Resolver) Install(now int64) bool {
 func (r *Resolver) cueOfLife(now int64) (cue Cue, ok bool) {
 	was := r.schedules
 	switch {
+	case now < min(was.next, r.due.undated, r.looks.next):
+		return Noticed, true
 	case min(r.due.unscheduled, r.looks.next) <= now:
 		return 0, false
-	case now < was.next:
-		return Noticed, true
 	}
 	wasOn, halt := r.life.on, r.Timers.Halt
 	restarted := r.advanceSchedules(now)

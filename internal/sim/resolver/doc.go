@@ -9,6 +9,7 @@
 //
 //   - Keep what it remembers in State. Timers may only decide when things happen, and a start sets them all anew.
 //   - Get key sets from served, receive or askUpstreams. A set's keys, signers and TTL may then be read freely.
+//     So may those of a set that a cache offers.
 //   - Compare its dates and size only through atLeast and hasLeft, and the time only through reached.
 //   - Call unrepeatable if the outcome depends on anything else, such as a draw or the very second.
 //   - Call particular if it depends on a part of the behaviour that is not in Class, or on the key.

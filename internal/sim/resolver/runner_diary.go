@@ -25,12 +25,9 @@ func (d *diary) IsWhole() bool { return d.whole }
 
 func (r *Resolver) packDiary(d *diary, c *Class, s *Shape, now int64) bool {
 	d.origin, d.driftPPB = int32(r.clock.origin), int32(r.clock.driftPPB)
-	d.whole = len(r.mends) == 0 && r.clock.jump == 0 && bits.OnesCount32(s.dated) <= len(d.dates)
-	if d.whole && s.Dated() {
-		dates := r.dates()
-		for i, rest := 0, s.dated; rest != 0; i, rest = i+1, rest&(rest-1) {
-			d.dates[i] = min(momentOf(*dates[bits.TrailingZeros32(rest)]), never-1)
-		}
+	d.whole = len(r.mends) == 0 && r.clock.jump == 0 && bits.OnesCount32(uint32(s.dated)) <= len(d.dates)
+	for i, rest := 0, s.dated; rest != 0 && d.whole; i, rest = i+1, rest&(rest-1) {
+		d.dates[i] = min(momentOf(*r.first(rest)), never-1)
 	}
 	return int64(d.origin) == r.clock.origin && d.note(&r.store, c, now)
 }
@@ -41,11 +38,8 @@ func (r *Resolver) unpackTimes(d *diary) {
 }
 
 func (r *Resolver) unpackDates(d *diary, s *Shape) {
-	if s.Dated() {
-		dates := r.dates()
-		for i, rest := 0, s.dated; rest != 0; i, rest = i+1, rest&(rest-1) {
-			*dates[bits.TrailingZeros32(rest)] = int64(d.dates[i])
-		}
+	for i, rest := 0, s.dated; rest != 0; i, rest = i+1, rest&(rest-1) {
+		*r.first(rest) = int64(d.dates[i])
 	}
 }
 

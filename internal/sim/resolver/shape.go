@@ -1,6 +1,9 @@
 package resolver
 
 import (
+	"math/bits"
+	"unsafe"
+
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 )
@@ -10,9 +13,9 @@ type Shape struct {
 	// overdue holds the keys whose timers have run out.
 	overdue  keyset.Keys
 	readOnly bool
-	// dated has a bit for each of its dates that is set.
-	dated uint32
-	state State
+	// dated holds those of its dates that are set, and coming those of them that have not passed.
+	dated, coming dateSet
+	state         State
 	// frozen is what a read-only disk holds, if readOnly is set.
 	frozen rfc5011.Store
 }
@@ -35,12 +38,29 @@ func (s *State) dates() [datesInState]*int64 {
 	}
 }
 
-// secondOf returns that of the i-th of those.
-func secondOf(i int, date *int64) int64 {
-	if i < whensInState {
-		return when(*date).second()
+// A dateSet has a bit for each of those.
+type dateSet uint32
+
+var dateOffsets = func() (offsets [32]uintptr) {
+	s := new(State)
+	for i, date := range s.dates() {
+		offsets[i] = uintptr(unsafe.Pointer(date)) - uintptr(unsafe.Pointer(s)) //nolint:gosec // It lies within s.
 	}
-	return *date
+	return offsets
+}()
+
+// first returns the first of some dates. To list them all would take as long as the rest of an edge.
+func (s *State) first(of dateSet) *int64 {
+	offset := dateOffsets[bits.TrailingZeros32(uint32(of))]
+	return (*int64)(unsafe.Add(unsafe.Pointer(s), offset)) //nolint:gosec // That is the offset of a field.
+}
+
+// firstSecond returns the second for which that stands.
+func (s *State) firstSecond(of dateSet) int64 {
+	if of&(1<<whensInState-1) != 0 {
+		return when(*s.first(of)).second()
+	}
+	return *s.first(of)
 }
 
 // In a Shape, each date that is set is one of these. No rule would ever work one of them out.
@@ -54,28 +74,31 @@ func isSet(date int64) bool { return date != 0 && date != keyset.Never && date !
 // Shape fills in the resolver's. It has none while it remembers anything else that is its own.
 func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 	frozen := r.life.frozen
-	if !r.life.born || r.evidence.sight.has(isOwn) || r.life.clockSetAt != keyset.Never || r.cache.hurried ||
+	if !r.life.born || r.evidence.sight.has(isOwn) || r.cache.hurried ||
+		r.life.clockSetAt != keyset.Never && !r.startsLikeOthers() ||
 		frozen != nil && (frozen.Timed() || frozen.Dated()) {
 		return false
 	}
 	if r.due.unscheduled == 0 && r.due.undated != 0 { // A date at the plan's start would pass for one that is not set.
 		return false
 	}
-	*s = Shape{}
 	s.state = r.State
+	s.dated, s.coming = 0, 0
+	s.frozen, s.readOnly = rfc5011.Store{}, false
 	s.overdue = s.state.store.Undate(r.clock.elapsed(now))
 	s.state.cache.choice = Offers{} // It matters only in a shared cache, for which nothing stands in.
 	if frozen != nil {
 		s.frozen, s.readOnly = *frozen, true
 		s.state.life.frozen = nil
 	}
-	for i, date := range s.state.dates() {
-		switch {
+	for rest := dateSet(1<<datesInState - 1); rest != 0; rest &= rest - 1 {
+		switch date, bit := s.state.first(rest), rest&-rest; {
 		case !isSet(*date):
-		case secondOf(i, date) <= now:
-			*date, s.dated = passed, s.dated|1<<i
+		case s.state.firstSecond(rest) <= now:
+			*date, s.dated = passed, s.dated|bit
 		default:
-			*date, s.dated = ahead, s.dated|1<<i
+			*date, s.dated = ahead, s.dated|bit
+			s.coming |= bit
 		}
 	}
 	return true
@@ -87,8 +110,13 @@ func (s *Shape) Plain() bool { return !s.Dated() && !s.Timed() && !s.readOnly }
 // State returns what the shape has of one. It must not be changed.
 func (s *Shape) State() *State { return &s.state }
 
-// HasAged reports whether the same timers of its anchors have run out as in a Shape.
+// HasAged reports whether the same timers have run out, and the same dates have passed, as in a Shape.
 func (r *Resolver) HasAged(s *Shape, now int64) bool {
+	for rest := s.dated; rest != 0; rest &= rest - 1 {
+		if r.firstSecond(rest) > now != (s.coming&rest&-rest != 0) {
+			return false
+		}
+	}
 	return r.store.Overdue(r.clock.elapsed(now)) == s.overdue
 }
 
@@ -112,11 +140,9 @@ func (c *clock) anchorsUntil(store *rfc5011.Store, now int64) int64 {
 // nextDate returns the first of its State's dates that is yet to come.
 func (r *Resolver) nextDate(now int64, s *Shape) int64 {
 	until := keyset.Never
-	if s.Dated() {
-		for i, date := range r.dates() {
-			if second := secondOf(i, date); second > now {
-				until = min(until, second)
-			}
+	for rest := s.coming; rest != 0; rest &= rest - 1 {
+		if date := r.firstSecond(rest); date > now {
+			until = min(until, date)
 		}
 	}
 	return until
@@ -154,7 +180,9 @@ func (s *Shape) Aged(overdue keyset.Keys) Shape {
 func (s *Shape) Dated() bool { return s.dated != 0 }
 
 // DatedLike reports whether two shapes have the same dates.
-func (s *Shape) DatedLike(other *Shape) bool { return s.dated == other.dated }
+func (s *Shape) DatedLike(other *Shape) bool {
+	return s.dated == other.dated && s.coming == other.coming
+}
 
 // Timed reports whether any of its anchors has a timer, run out or not.
 func (s *Shape) Timed() bool { return s.state.store.Timers() != 0 }
@@ -230,15 +258,12 @@ func (r *Resolver) assume(s *Shape, p parts) {
 		return
 	}
 	var own [datesInState]int64
-	dates := r.dates()
-	for i, date := range dates {
-		own[i] = *date
+	for i, rest := 0, s.dated; rest != 0; i, rest = i+1, rest&(rest-1) {
+		own[i] = *r.first(rest)
 	}
 	r.assumeUndated(s, p)
-	for i, date := range dates {
-		if isSet(*date) {
-			*date = own[i]
-		}
+	for i, rest := 0, s.dated; rest != 0; i, rest = i+1, rest&(rest-1) {
+		*r.first(rest) = own[i]
 	}
 }
 

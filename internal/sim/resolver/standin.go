@@ -70,7 +70,7 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	}
 	were := part.Shape.state.dates()
 	for i, date := range r.dates() {
-		if isSet(*date) && *date != *were[i] {
+		if isSet(*date) && *date != *were[i] && (date != &r.life.clockSetAt || !s.UnsetsClock) {
 			return c, false
 		}
 	}
@@ -80,8 +80,9 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	s.Failure = r.Standing()
 	s.Shows = s.Failure != failure || r.life.on != part.Shape.state.life.on
 	s.Forgets = r.clock.origin != firstOrigin
+	s.setsClock = part.Shape.state.life.clockSetAt != r.life.clockSetAt
 	s.changes = s.Next.differences(part.Shape)
-	if ran {
+	if ran && !s.UnsetsClock {
 		s.noteRunning(part.Shape, doubt)
 	}
 	return c, true

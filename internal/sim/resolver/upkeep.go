@@ -126,6 +126,10 @@ func (r *Resolver) isTended(now int64) bool {
 
 // doUpkeep does what is due.
 func (r *Resolver) doUpkeep(now int64) {
+	if now < min(r.upkeep.refreshAt, r.upkeep.repairAt) {
+		return
+	}
+	r.particular()
 	if now >= r.upkeep.refreshAt && r.life.on && !r.life.crashed &&
 		(r.refresh(now) || r.track(r.homeSet(now), now)) {
 		r.halt()

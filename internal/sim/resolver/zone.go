@@ -141,7 +141,7 @@ func (r *Resolver) matchesZone(set *keyset.KeySet, now int64) keyset.Span {
 	dataTTL := r.profile.CappedTTL(w.DataTTL)
 	fastest, slowest := r.delays()
 	ago := slowest + dataTTL
-	if sites := r.sites(); sites != 0 && sites&^w.everFrozen == 0 { // Otherwise one of its sites always has the new data.
+	if sites := r.sites(); sites != 0 && sites&^w.everFrozen == 0 { // Otherwise one always has the new data.
 		ago += w.longestFreeze
 	}
 	signed, recently, soon := r.zoneSigned(set, now, ago, r.profile.CappedTTL(set.TTL)+r.overstay()-fastest)
