@@ -73,10 +73,10 @@ func (p *Player) TakeOver(u *Runner, key draw.Key, b *population.Behaviour) erro
 // race has a Runner take the resolver through as many events as it can, and reports whether there are any.
 func (p *Player) race(now int64) bool {
 	u, r := &p.runner, &p.r
-	if now == p.racedTo || !r.IsContested(now) || !p.pack(u, now) {
+	log, _ := r.Wire.(*load.Log)
+	if now == p.racedTo || !r.IsForRunner(now, log != nil && !p.Eager) || !p.pack(u, now) {
 		return false
 	}
-	log, _ := r.Wire.(*load.Log)
 	t := p.lay(u, log)
 	t.Adopt(r, u, now)
 	t.Events = 0

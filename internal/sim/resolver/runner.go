@@ -75,6 +75,9 @@ func (u *Runner) Next() int64 {
 	return int64(min(u.fetches[Refetch].due, u.fetches[Probe].due, u.restart, u.single, u.Until))
 }
 
+// IsMidway reports whether it has stopped within a second. Only its track knew what it has told of that.
+func (u *Runner) IsMidway() bool { return int32(u.Until) <= u.Last }
+
 // Home returns the root site that it asks first.
 func (u *Runner) Home() uint8 { return u.route.Home }
 
@@ -98,14 +101,18 @@ func (s *StandIn) noteRunning(from *Shape, doubt Doubt) {
 	}
 }
 
-// IsContested reports whether the next event, in a second, may be a draw that can be lost.
-func (r *Resolver) IsContested(now int64) bool {
+// IsForRunner reports whether a Runner may be quicker at the next event, in a second. It is at a draw that can be lost,
+// and at telling all that is sent, unless the restarts of a cycle can be told as a series.
+func (r *Resolver) IsForRunner(now int64, tellsAll bool) bool {
 	t := &r.Timers
 	if len(r.Upstreams) > 0 || now >= r.World.End || now == t.Life {
 		return false
 	}
 	if t.Fetch[Refetch].Stage|t.Fetch[Probe].Stage != Idle {
 		return r.outcomes[Refetch].drawn || r.outcomes[Probe].drawn
+	}
+	if tellsAll && len(r.restarts.Cycles) == 0 {
+		return r.runs()
 	}
 	if r.safe.Contains(now) {
 		return false
@@ -215,16 +222,18 @@ func (r *Resolver) Unpack(u *Runner, t *Track, s *Shape) (redated bool) {
 func (r *Resolver) Restore(u *Runner, t *Track, s *Shape) {
 	r.started = u.started.second()
 	now := max(u.Next()-1, r.started)
+	if now >= max(r.looks.next, r.behaviour.ObservedAt) {
+		r.looks = Looks{next: keyset.Never}
+	} else if now >= r.looks.next {
+		r.awaitEvidence(now)
+	}
 	r.assumeUndated(s, everywhere)
 	r.unpackTimes(&u.diary)
 	r.unpackDates(&u.diary, s)
 	r.Advance(&r.schedules, now)
 	r.Timers.Halt, r.Timers.Restart = r.schedules.next, population.RestartCursor{Next: keyset.Never}
 	if u.restart != never {
-		r.restarts.Seek(&r.Timers.Restart, int64(u.restart))
-	}
-	for now >= r.looks.next {
-		r.PassLook(&r.looks)
+		r.restarts.Seek(&r.Timers.Restart, now+1)
 	}
 	r.automatic = r.followsRFC5011()
 	if now >= r.freshStateAt {

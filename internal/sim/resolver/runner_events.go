@@ -25,7 +25,7 @@ func (u *Runner) Run(t *Track, most int64, mayCoast bool) {
 			goes = u.fetch(t, kind, now)
 		}
 	}
-	if next := u.Next(); next <= int64(u.Last) { // Only the track knows what it has told of that second.
+	if next := u.Next(); next <= int64(u.Last) {
 		u.Until = moment(next)
 	}
 }

@@ -16,6 +16,9 @@ func (r *Resolver) Connect(wire load.Wire, relays Relays, from int64) {
 	r.tellFloods(from)
 }
 
+// Behaviour returns the one that it has at present.
+func (r *Resolver) Behaviour() *population.Behaviour { return r.behaviour }
+
 // Validates reports whether it has any use for the key set at present.
 func (r *Resolver) Validates() bool { return r.behaviour.Validation != population.Off }
 

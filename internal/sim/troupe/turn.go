@@ -59,17 +59,31 @@ func (p *part) turn(place int32, again bool) error {
 	} else if int64(p.flippedAt[place]) >= p.cue.Frontier {
 		a.reach, a.stumbles = min(a.reach, runnersReach)/4, 0
 	}
-	if p.runners != nil && (again && p.rerun(place) || !again && p.runOn(place)) {
+	from, stands := p.ready(place, again)
+	if stands && p.run(place, from) {
 		a.reach, a.stumbles = min(a.reach, runnersReach), a.stumbles/2
+		p.file(place, p.runners[place].head.Next(), again)
 		p.charge(workOfRun, again)
 		return nil
 	}
 	if !again {
 		a.stumbles++
 	}
-	err := p.play(place)
-	p.charge(WorkOfPlay, again)
-	return err
+	defer p.charge(WorkOfPlay, again)
+	if stands && p.runners[place].head.IsWhole() {
+		return p.takeOver(place, again)
+	}
+	return p.play(place)
+}
+
+// file closes the log at a horizon, and adds it to the actor's, or puts it in place of that.
+func (p *part) file(place int32, horizon int64, replaces bool) {
+	p.log.Close(horizon)
+	if replaces {
+		p.replaceLog(place, horizon)
+	} else {
+		p.extendLog(place, horizon)
+	}
 }
 
 func (p *part) charge(turn int, again bool) {
@@ -80,38 +94,30 @@ func (p *part) charge(turn int, again bool) {
 	}
 }
 
-// runOn lengthens an actor's log, and reports whether its runner could.
-func (p *part) runOn(place int32) bool {
-	u := &p.runners[place].head
-	if !u.Stands() || int64(u.Until) < p.cue.Ahead || int64(u.Until) == u.Next() {
-		return false
+// ready puts an actor's head where its log goes on, or begins again. It returns from when that must tell, if it can.
+func (p *part) ready(place int32, again bool) (from int64, ok bool) {
+	if p.runners == nil {
+		return 0, false
 	}
-	if int64(u.Last)+u.LongestFetch() < p.cue.Frontier {
-		p.runners[place].base = *u
+	base, head := &p.runners[place].base, &p.runners[place].head
+	if !again {
+		if !head.Stands() || head.IsMidway() {
+			return 0, false
+		}
+		if int64(head.Last)+head.LongestFetch() < p.cue.Frontier {
+			*base = *head
+		}
+		return max(head.Next(), p.cue.Frontier), true
 	}
-	if !p.run(place, max(u.Next(), p.cue.Frontier)) {
-		return false
+	if !base.Stands() {
+		return 0, false
 	}
-	p.extendLog(place, u.Next())
-	return true
-}
-
-// rerun replaces an actor's log from the frontier on, and reports whether its runner could.
-func (p *part) rerun(place int32) bool {
-	u, head := &p.runners[place].base, &p.runners[place].head
-	if !u.Stands() || int64(u.Until) < p.cue.Ahead {
-		return false
+	from = p.cue.Frontier - base.LongestFetch()
+	if base.Next() < from {
+		p.player.RunOn(base, from, nil, 0)
 	}
-	from := p.cue.Frontier - u.LongestFetch()
-	if u.Next() < from {
-		p.player.RunOn(u, from, nil, 0)
-	}
-	*head = *u
-	if u.Next() < from || !p.run(place, from) {
-		return false
-	}
-	p.replaceLog(place, head.Next())
-	return true
+	*head = *base
+	return from, base.Next() >= from
 }
 
 // run logs from a second on what an actor's head sends, and reports whether that has come far enough.
@@ -124,11 +130,7 @@ func (p *part) run(place int32, from int64) bool {
 	}
 	p.log.Open(p.shares, p.cue.Frontier)
 	p.player.RunOn(u, limit, &p.log, from)
-	if u.Next() < p.cue.Ahead {
-		return false
-	}
-	p.log.Close(u.Next())
-	return true
+	return u.Next() >= p.cue.Ahead
 }
 
 // limitAt returns how far an actor with some home and reach is played at most. One entry can stand for any time.

@@ -6,40 +6,60 @@ import (
 	"halvard.example/rollcall/internal/sim/resolver"
 )
 
-// play is rerun for the whole resolver.
+// play has the whole resolver replace an actor's log from the frontier on.
 func (p *part) play(place int32) error {
 	a, player := &p.actors[place], &p.player
 	own, u := &cache{}, &p.nobody
 	if a.silent {
 		own = p.caches[int(a.index)]
 	}
-	player.Become(own.Cache)
-	if err := p.bring(a); err != nil {
-		return err
-	}
 	if p.runners != nil {
 		u = &p.runners[place]
-		player.Pack(&u.base)
 	}
-	limit := p.limitOf(a, &u.base)
-	if err := player.Run(limit); err != nil {
+	player.Become(own.Cache)
+	err := p.bring(a, &u.base)
+	if err != nil {
 		return err
 	}
-	own.horizon = min(player.Next(), limit)
-	if p.runners != nil {
-		player.Pack(&u.head)
+	own.horizon, err = p.playOn(&u.head, p.limitOf(a, &u.base))
+	if err != nil {
+		return err
 	}
-	if u.head.Stands() {
-		own.horizon = u.head.Next()
-	}
-	p.log.Close(own.horizon)
 	a.plays++
-	p.replaceLog(place, own.horizon)
+	p.file(place, own.horizon, true)
 	if !a.silent {
 		return nil
 	}
 	p.played = append(p.played, p.caches[int(a.index)])
 	return player.CompleteHistory()
+}
+
+// takeOver has the whole resolver go on where its head has just stopped.
+func (p *part) takeOver(place int32, again bool) error {
+	a, head := &p.actors[place], &p.runners[place].head
+	p.player.Become(fastforward.Cache{})
+	if err := p.player.TakeOver(head, a.key, p.behaviourOf(a)); err != nil {
+		return err
+	}
+	horizon, err := p.playOn(head, p.limitOf(a, head))
+	if err == nil {
+		p.file(place, horizon, again)
+	}
+	return err
+}
+
+// playOn plays the resolver at hand up to a limit, and makes a head of it. It returns how far that has come.
+func (p *part) playOn(head *fastforward.Runner, limit int64) (horizon int64, err error) {
+	if err := p.player.Run(limit); err != nil {
+		return 0, err
+	}
+	if p.runners != nil {
+		p.player.Pack(head)
+	}
+	if head.Stands() {
+		return head.Next(), nil
+	}
+	return min(p.player.Next(), limit), nil
 }
 
 // limitOf is limitAt for the actor that has been brought. It also gives it its reach.
@@ -63,17 +83,11 @@ func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
 }
 
 // bring takes an actor to where it must begin to log: so early that it tells of every try from the frontier on.
-func (p *part) bring(a *actor) error {
-	// Playing so many steps again costs as much as a checkpoint.
-	const worthSaving, worthSavingAgain = 24, 4
+// Its base moves there too, if it can.
+func (p *part) bring(a *actor, base *fastforward.Runner) error {
 	player := &p.player
-	steps, from := player.Work(), p.Root.Origin
-	var err error
-	if a.saved != nil {
-		from, err = a.saved.At, player.Resume(a.saved)
-	} else {
-		err = p.start(a)
-	}
+	steps := player.Work()
+	from, err := p.takeUp(a, base)
 	if err != nil {
 		return err
 	}
@@ -82,13 +96,15 @@ func (p *part) bring(a *actor) error {
 	if err := player.Run(from); err != nil {
 		return err
 	}
-	steps = player.Work() - steps
-	if a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.spare > 0 {
-		a.saved, p.drawn = new(fastforward.Checkpoint), new(population.Resolver) // It keeps the behaviour.
-		p.spare--
-		player.Save(a.saved)
-	} else if a.saved != nil && steps > worthSavingAgain {
-		player.Save(a.saved)
+	var packed fastforward.Runner
+	if p.runners != nil {
+		player.Pack(&packed)
+	}
+	if packed.Stands() {
+		*base = packed
+	}
+	if !packed.Stands() || !packed.IsWhole() {
+		p.save(a, player.Work()-steps)
 	}
 
 	var relays resolver.Relays
@@ -100,17 +116,47 @@ func (p *part) bring(a *actor) error {
 	return err
 }
 
-// start puts an actor at the origin. A cache may be of a shard of which the troupe has no portion.
-func (p *part) start(a *actor) error {
-	if a.silent {
+// save keeps a checkpoint of the resolver at hand, if it took enough steps to bring it.
+func (p *part) save(a *actor, steps int64) {
+	// Playing so many steps again costs as much as a checkpoint.
+	const worthSaving, worthSavingAgain = 24, 4
+	switch {
+	case a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.spare > 0:
+		a.saved = new(fastforward.Checkpoint)
+		p.drawn = new(population.Resolver) // The checkpoint keeps the behaviour.
+		p.spare--
+	case a.saved == nil || steps <= worthSavingAgain:
+		return
+	}
+	p.player.Save(a.saved)
+}
+
+// takeUp gives the player the latest that is kept of an actor, and returns from when that can tell.
+// A cache may be of a shard of which the troupe has no portion.
+func (p *part) takeUp(a *actor, base *fastforward.Runner) (from int64, err error) {
+	origin := p.Root.Origin
+	switch {
+	case base.Stands() && base.IsWhole() && (a.saved == nil || a.saved.At < base.Next()):
+		p.player.RunOn(base, p.cue.Frontier-base.LongestFetch(), nil, 0)
+		return origin, p.player.TakeOver(base, a.key, p.behaviourOf(a))
+	case a.saved != nil:
+		return a.saved.At, p.player.Resume(a.saved)
+	case a.silent:
 		drawn, err := p.Roster.Cache(int(a.index))
 		if err != nil {
-			return err
+			return 0, err
 		}
-		return p.player.Start(a.key, &drawn.Behaviours[0], p.Root.Origin)
+		return origin, p.player.Start(a.key, &drawn.Behaviours[0], origin)
+	}
+	b := p.behaviourOf(a)
+	return origin, p.player.Start(a.key, b, max(p.cue.Frontier-resolver.LongestFetchOf(b), origin))
+}
+
+func (p *part) behaviourOf(a *actor) *population.Behaviour {
+	if a.saved != nil {
+		return a.saved.Behaviour()
 	}
 	shard := p.shards[p.Roster.ShardOf(int(a.index))]
 	shard.Draw(int(a.index)-shard.First, p.drawn)
-	b := &p.drawn.Behaviours[a.behaviour]
-	return p.player.Start(a.key, b, max(p.cue.Frontier-resolver.LongestFetchOf(b), p.Root.Origin))
+	return &p.drawn.Behaviours[a.behaviour]
 }
