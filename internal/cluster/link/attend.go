@@ -48,8 +48,8 @@ type Attendant struct {
 	Do func(ctx context.Context, assign *Assign, attempt *Attempt) (*Answer, error)
 	// Other takes every message but Assign, AskBack and Cancel, and must not block.
 	Other func(Message)
-	// Patience is how many ticks of silence end the link.
-	Patience int
+	// Patience is how many ticks of silence end the link. It is at least InCrowd, once the coordinator is Crowded.
+	Patience, InCrowd int
 	// Choosy ends the link at once, with ErrMismatch, if the coordinator is of another release.
 	Choosy bool
 }
@@ -162,7 +162,7 @@ func (s *session) end(ticket dispatch.Ticket) {
 
 // keepAlive counts beats rather than reading the clock, so that waking from a stall is not taken for silence.
 func (s *session) keepAlive(ctx context.Context) error {
-	for silent := 0; silent < s.Patience || s.crowded.Load() && silent < DeadTicks; {
+	for silent := 0; silent < s.Patience || s.crowded.Load() && silent < s.InCrowd; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

@@ -28,7 +28,7 @@ type Message struct {
 	// From a coordinator.
 	Hello *Node // its first message
 	Rest  bool  // until the next message without it, ticks are RestFactor times as long
-	// Crowded asks for the utmost patience from now on. A crowd that leaves a busy
+	// Crowded asks for more patience from now on. A crowd that leaves a busy
 	// coordinator all at once overloads the next one with handshakes.
 	Crowded bool
 	// Stranded says that it has lost the journal, so that its workers are of no use to anybody.

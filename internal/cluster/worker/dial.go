@@ -65,6 +65,15 @@ func (w *Worker) Run(ctx context.Context, addresses []string, dial link.Dialer) 
 	}
 }
 
+// patienceInCrowd brings a lost leader's workers to its successor while that still waits for them. It is the utmost
+// for a worker that shares its processors with many, or has just found another coordinator silent.
+func (w *Worker) patienceInCrowd(patience int) int {
+	if w.turns != nil || patience > dispatch.Silence {
+		return link.DeadTicks
+	}
+	return patience * 3 / 2
+}
+
 // stay serves one coordinator, and returns which to try next and why.
 func (w *Worker) stay(
 	ctx context.Context, l *link.Link, addresses []string, at int, dial link.Dialer, patience int,

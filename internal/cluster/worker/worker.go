@@ -146,6 +146,7 @@ func (w *Worker) serve(ctx context.Context, l *link.Link, patience int) error {
 		Do:       w.do,
 		Other:    w.receive,
 		Patience: patience,
+		InCrowd:  w.patienceInCrowd(patience),
 		Choosy:   true,
 	}.Attend(ctx, l)
 }
