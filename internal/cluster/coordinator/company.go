@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -19,14 +18,12 @@ import (
 const (
 	// fewestShardsCast is the least for which a play is worth its exchanges with workers.
 	fewestShardsCast = 8
-	// mostFailedCues is how often troupes may fail, as against being lost, before their play does.
-	mostFailedCues = 3
 	// Playing one resolver again takes about perPlay, and casting it perCasting and bytesPerActor.
 	perPlay, perCasting = 10 * time.Microsecond, 40 * time.Microsecond
 	bytesPerActor       = 2 << 10
 )
 
-// A company is the troupes of one play on the workers. Each has a seat, which is a range of positions.
+// A company is the troupes of one play on the workers.
 type company struct {
 	*Coordinator
 	job     *engine.Job
@@ -34,10 +31,7 @@ type company struct {
 	run, id string
 	casting engine.Casting
 	began   time.Time
-	// seats holds those that are taken by their ID, and vacant the ranges that lack one.
-	seats    map[uint64]link.Seat
-	vacant   []dispatch.Range
-	failures int
+	seating
 
 	// quickest is the time of any exchange. waited is how much longer the latest ones took than the leader would have
 	// alone, and then it plays by itself.
@@ -53,19 +47,22 @@ func (c *Coordinator) cast(run string, job *engine.Job, order link.Order, castin
 	}
 	own := &company{
 		Coordinator: c, job: job, order: order, run: run, id: rand.Text(), casting: casting,
-		began: time.Now(),
-		seats: map[uint64]link.Seat{}, vacant: []dispatch.Range{{To: job.Shards()}}, quickest: dispatch.TickEvery,
+		began: time.Now(), seating: newSeating(job.Shards()), quickest: dispatch.TickEvery,
 	}
 	return engine.Company{Cast: own.exchange, Slack: own.slack, Dismiss: own.dismiss}
 }
 
 func (c *company) send(ctx context.Context, order link.Play, w work) (*link.Answer, error) {
 	order.ID, w.order = c.id, c.order
-	w.order.Play = &order
-	c.mu.Lock()
-	w.order.Priority = c.machine.Priority(c.run, c.order.Priority) // A play is not displaced, but takes its new place.
-	c.mu.Unlock()
+	w.order.Play, w.order.Priority = &order, c.priority()
 	return c.share(ctx, w)
+}
+
+// priority may change between two exchanges. A play is not displaced, but takes its new place.
+func (c *company) priority() dispatch.Priority {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.machine.Priority(c.run, c.order.Priority)
 }
 
 func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) {
@@ -102,79 +99,39 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 
 func (c *company) logExchange(cue *troupe.Cue, cueBytes int, replies *link.Answer, took time.Duration) {
 	c.exchanges, c.bytes = c.exchanges+1, c.bytes+replies.Bytes()
-	var slowest link.Seat
+	slowest, worker := slowestOf(replies.Seats), ""
+	if seat, counts := c.seats[slowest.ID]; counts {
+		worker = seat.Worker.Name
+	}
 	var all time.Duration
 	for _, reply := range replies.Seats {
 		all += reply.Took
-		if reply.Took > slowest.Took {
-			slowest = reply
-		}
 	}
 	c.log.Debug("finished an exchange", "run", c.run, "frontier", cue.Frontier, "width", cue.Window-cue.Frontier,
 		"afresh", cue.Afresh, "took", took, "mean", all/time.Duration(max(len(replies.Seats), 1)),
-		"slowest", slowest.Took, "worker", c.seats[slowest.ID].Worker, "bytes", replies.Bytes(), "cue_bytes", cueBytes)
+		"slowest", slowest.Took, "worker", worker, "bytes", replies.Bytes(), "cue_bytes", cueBytes)
 }
 
 // fill finds workers for the vacant ranges.
 func (c *company) fill(ctx context.Context) error {
-	taken := make([]*link.Answer, len(c.vacant))
-	err := parallel.Limited(ctx, len(taken), len(taken), func(ctx context.Context, i int) (err error) {
-		taken[i], err = c.send(ctx, link.Play{Casting: &c.casting}, work{shards: c.vacant[i]})
-		return err
-	})
-	for i := 0; i < len(taken) && err == nil; i++ {
-		for _, seat := range taken[i].Seats {
-			c.seats[seat.ID] = seat
-		}
+	if c.priority() == dispatch.Foreground && c.isOutgrown(c.threads()) {
+		c.log.Info("casting all troupes again, on more workers", "troupes", len(c.seats))
+		c.seating = newSeating(c.shards)
+		return play.ErrRecast
 	}
-	c.vacant = nil
-	return err
-}
-
-// callRoll returns nil if each seat has answered, and nobody else has. A worker that was given up may answer late, and
-// a relay cannot take that out of its sum. A seat without an answer is vacant from then on.
-func (c *company) callRoll(replies []link.Seat) error {
-	var failure error
-	answered, strangers := make(map[uint64]bool, len(replies)), 0
-	for _, reply := range replies {
-		switch _, counts := c.seats[reply.ID]; {
-		case counts && reply.Failure != nil:
-			failure = reply.Failure
-		case reply.Failure != nil:
-		case counts && !answered[reply.ID]:
-			answered[reply.ID] = true
-		default:
-			strangers++
-		}
-	}
-	if len(answered) == len(c.seats) && strangers == 0 {
+	order, vacant := c.offer()
+	if vacant == 0 {
 		return nil
 	}
-	return c.vacate(answered, failure)
-}
-
-func (c *company) vacate(answered map[uint64]bool, failure error) error {
-	for id, seat := range c.seats {
-		if !answered[id] {
-			c.vacant = append(c.vacant, seat.Shards)
-			delete(c.seats, id)
-		}
+	if vacant < c.shards {
+		c.log.Info("casting lost troupes again", "shards", vacant, "left", len(c.seats))
 	}
-	if failure != nil {
-		c.failures++
+	order.Casting = &c.casting
+	taken, err := c.send(ctx, order, work{shards: dispatch.Range{To: vacant}})
+	if err == nil {
+		c.take(taken.Seats)
 	}
-	if c.failures == mostFailedCues {
-		return failure
-	}
-	c.log.Info("casting lost troupes again", "troupes", len(c.vacant), "left", len(c.seats))
-	return play.ErrRecast
-}
-
-func (c *company) threads() (threads int) {
-	for _, seat := range c.seats {
-		threads += seat.Threads
-	}
-	return max(threads, 1)
+	return err
 }
 
 // isBetterAlone reports whether rounds have been so small, for so long, that the exchanges have cost more than casting
@@ -195,7 +152,8 @@ func (c *company) slack() int {
 	if c.alone != nil {
 		return c.alone.Slack()
 	}
-	return c.threads()*int(c.quickest/perPlay) + c.job.Alone(c.casting, c.threads()).Slack()
+	threads := max(c.seatedThreads, 1)
+	return threads*int(c.quickest/perPlay) + c.job.Alone(c.casting, threads).Slack()
 }
 
 func (c *company) dismiss() {

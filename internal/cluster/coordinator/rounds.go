@@ -66,6 +66,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		id = c.pool.Start(dispatch.Round{
 			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
 			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(), Patient: w.order.Play != nil,
+			Seated: c.seated(w.order.Play),
 		})
 		c.rounds[id], c.idle = round, 0
 	})
@@ -85,6 +86,20 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		})
 		return nil, ctx.Err()
 	}
+}
+
+// seated counts the shards that each member, or its workers, have in a play that is being cast. The lock is held.
+func (c *Coordinator) seated(order *link.Play) map[dispatch.MemberID]int {
+	if order == nil || order.Seated == nil {
+		return nil
+	}
+	shards := map[dispatch.MemberID]int{}
+	for id, m := range c.members {
+		for _, worker := range append([]link.Node{m.status.Node}, m.status.Workers...) {
+			shards[id] += order.Seated[worker.Instance]
+		}
+	}
+	return shards
 }
 
 // dropSuperseded keeps a frozen leader's rounds from competing with its successor's. The lock is held.

@@ -26,12 +26,13 @@ func (p *Pool[R]) Held() Holdings {
 		}
 	}
 	for task, ranges := range all {
-		all[task] = joinRanges(ranges)
+		all[task] = JoinRanges(ranges)
 	}
 	return all
 }
 
-func joinRanges(ranges []Range) (joined []Range) {
+// JoinRanges sorts some, and returns the fewest that have the same shards.
+func JoinRanges(ranges []Range) (joined []Range) {
 	slices.SortFunc(ranges, func(a, b Range) int { return a.From - b.From })
 	for _, r := range ranges {
 		if last := len(joined) - 1; last >= 0 && r.From <= joined[last].To {

@@ -27,6 +27,9 @@ func (p *Pool[R]) divide(pc *piece[R], members []*member) { p.dividePart(pc, pc.
 // dividePart is divide for some of a piece's shards.
 func (p *Pool[R]) dividePart(pc *piece[R], shards Range, members []*member) {
 	held := map[*member]int{}
+	for _, m := range members {
+		held[m] = pc.round.Seated[m.id]
+	}
 	for _, other := range pc.round.root.awaited(nil) {
 		if other.running {
 			held[other.holder] += other.shards.Len() - other.begun

@@ -43,6 +43,8 @@ type Round struct {
 	Poll bool
 	// Patient gives them far longer, since the work of whoever is left out must be done again from its beginning.
 	Patient bool
+	// Seated, unless nil, counts the shards of lasting work that each member has. The round evens that out.
+	Seated map[MemberID]int
 }
 
 type round[R any] struct {

@@ -12,19 +12,33 @@ import (
 type Play struct {
 	// ID is drawn by the leader.
 	ID string
-	// Casting asks for a seat for the assigned range. Its troupe is made at its first cue.
+	// Casting asks for seats, whose troupes are made at their first cue. The assigned range counts the shards that are
+	// Vacant. Seated counts those that each worker has already, by its Instance.
 	Casting *engine.Casting
+	Vacant  []dispatch.Range
+	Seated  map[string]int
 	// Cue is a packed troupe.Cue for all seats. If Seats is set too, those that it does not list are given up.
 	Cue   []byte
 	Seats []uint64
 }
 
+// Offered returns the vacant shards that an assigned range stands for.
+func (p *Play) Offered(assigned dispatch.Range) (offered []dispatch.Range) {
+	for _, vacant := range p.Vacant {
+		if from, to := max(assigned.From, 0), min(assigned.To, vacant.Len()); from < to {
+			offered = append(offered, dispatch.Range{From: vacant.From + from, To: vacant.From + to})
+		}
+		assigned.From, assigned.To = assigned.From-vacant.Len(), assigned.To-vacant.Len()
+	}
+	return offered
+}
+
 // A Seat is a worker's promise to keep the troupe for a range, or its word that the troupe has had a cue.
 type Seat struct {
-	ID      uint64
-	Worker  string
-	Shards  dispatch.Range
-	Threads int
+	ID     uint64
+	Shards dispatch.Range
+	// Worker comes only with the promise.
+	Worker *Node
 	// Took is how long the troupe worked on the cue. Its answer is among those told, unless it is gone for a Failure.
 	Took    time.Duration
 	Failure *fault.Error

@@ -43,8 +43,8 @@ type seat struct {
 	room int64
 }
 
-// sit takes a seat. Any other play of the same inputs is then most likely that of a lost leader.
-func (ps *plays) sit(assign *link.Assign, node link.Node) link.Seat {
+// sit takes the seats that it is offered. Any other play of the same inputs is most likely a lost leader's.
+func (ps *plays) sit(assign *link.Assign, node *link.Node) (taken []link.Seat) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	id := assign.Play.ID
@@ -60,15 +60,18 @@ func (ps *plays) sit(assign *link.Assign, node link.Node) link.Seat {
 		})
 		ps.byID[id] = p
 	}
-	p, s := ps.byID[id], &seat{Seat: link.Seat{ID: rand.Uint64(), Worker: node.Name, Shards: assign.Shards}}
-	if len(p.seats) == 0 {
-		s.Threads = node.Threads
+	p := ps.byID[id]
+	if assign.Play.Seated[node.Instance] == 0 { // The leader has given up any troupes that are here.
+		p.seats = slices.DeleteFunc(p.seats, func(s *seat) bool { return s.troupe != nil })
 	}
-	if !p.cramped {
-		s.room = engine.Room() / int64(1+3*len(p.seats))
+	for _, shards := range assign.Play.Offered(assign.Shards) {
+		s := &seat{Seat: link.Seat{ID: rand.Uint64(), Shards: shards, Worker: node}, casting: *assign.Play.Casting}
+		if !p.cramped {
+			s.room = engine.Room() / int64(1+3*len(p.seats))
+		}
+		p.seats, taken = append(p.seats, s), append(taken, s.Seat)
 	}
-	s.casting, p.seats = *assign.Play.Casting, append(p.seats, s)
-	return s.Seat
+	return taken
 }
 
 func (ps *plays) dismiss(over func(id string, p *play) bool) {
@@ -109,7 +112,7 @@ func (ps *plays) borrow(order *link.Play) (seats []*seat, giveBack func(seats []
 func (w *Worker) direct(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	switch order := assign.Play; {
 	case order.Casting != nil:
-		return &link.Answer{Seats: []link.Seat{w.plays.sit(assign, w.node)}}, nil
+		return &link.Answer{Seats: w.plays.sit(assign, &w.node)}, nil
 	case order.Cue != nil:
 		return w.computations.answer(ctx, assign, attempt, w.follow)
 	}
