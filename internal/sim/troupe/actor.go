@@ -17,24 +17,23 @@ import (
 // An actor is a role, and what it means to send before its horizon.
 type actor struct {
 	role
-	// saved is nil while it is quick to play it from the origin.
-	saved *fastforward.Checkpoint
+	// saved is nil while it is quick to play it from the origin or from a runner. For middle, see runners.
+	saved  *fastforward.Checkpoint
+	middle *fastforward.Runner
 	// reach is how many entries it next logs beyond those that it must.
 	reach, plays int32
 	// stumbles counts the latest times in a row that a runner could not go on for it.
 	stumbles int32
 }
 
-// Where runners can stand for an actor, head is at its horizon, and nothing before base can change any more.
-type runners struct{ head, base fastforward.Runner }
-
 // A part is the actors of one thread.
 type part struct {
 	*Troupe
 	actors []actor
 	// runners is nil if there is no room for them, and nobody then stands in for each.
-	runners []runners
-	nobody  runners
+	runners      []runners
+	nobody       runners
+	spareRunners []*fastforward.Runner
 	// These hold what is often asked of each actor: its key, the version of its log, the second of the last draw for
 	// which it was played again, and when it needs its next turn. A version is the round that began the log.
 	keys                []draw.Key
@@ -69,8 +68,8 @@ type part struct {
 	player fastforward.Player
 	log    load.Log
 	drawn  *population.Resolver
-	// left is the reach of the actor at hand, furthest the greatest of any, and spare how many more checkpoints there
-	// is room for.
+	// left is the reach of the actor at hand, furthest the greatest of any, and spare the bytes that are left for
+	// checkpoints and middles.
 	left, furthest int32
 	spare          int64
 	// fetched keeps what was read only to bring it near.
@@ -100,7 +99,6 @@ func (t *Troupe) runnerBytes() int64 {
 
 func newPart(t *Troupe, actors, peers int) *part {
 	const bytesPerReach = int64(unsafe.Sizeof(line{}))
-	const bytesPerCheckpoint = int64(unsafe.Sizeof(fastforward.Checkpoint{}) + 2*unsafe.Sizeof(population.Behaviour{}))
 	half := (t.Room - t.runnerBytes()*int64(t.count)) / 2
 	longAgo := func(count int) []int32 { return slices.Repeat([]int32{math.MinInt32}, count) }
 	p := &part{
@@ -112,7 +110,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, wary/4), furthest)),
-		spare:    half / int64(peers) / bytesPerCheckpoint,
+		spare:    half / int64(peers),
 	}
 	if t.runnerBytes() > 0 {
 		p.runners = memory.Fresh[runners](actors)

@@ -50,6 +50,11 @@ func (p *part) fetch(first int, some uint64) {
 		place := first + bits.TrailingZeros64(rest)
 		p.fetched += p.actors[place].reach + int32(memory.Touch(&p.runners[place]))
 	}
+	for ; some != 0; some &= some - 1 {
+		if middle := p.actors[first+bits.TrailingZeros64(some)].middle; middle != nil {
+			p.fetched += int32(memory.Touch(middle))
+		}
+	}
 }
 
 func (p *part) turn(place int32, again bool) error {
@@ -92,32 +97,6 @@ func (p *part) charge(turn int, again bool) {
 	if again {
 		p.found.Again += work
 	}
-}
-
-// ready puts an actor's head where its log goes on, or begins again. It returns from when that must tell, if it can.
-func (p *part) ready(place int32, again bool) (from int64, ok bool) {
-	if p.runners == nil {
-		return 0, false
-	}
-	base, head := &p.runners[place].base, &p.runners[place].head
-	if !again {
-		if !head.Stands() || head.IsMidway() {
-			return 0, false
-		}
-		if int64(head.Last)+head.LongestFetch() < p.cue.Frontier {
-			*base = *head
-		}
-		return max(head.Next(), p.cue.Frontier), true
-	}
-	if !base.Stands() {
-		return 0, false
-	}
-	from = p.cue.Frontier - base.LongestFetch()
-	if base.Next() < from {
-		p.player.RunOn(base, from, nil, 0)
-	}
-	*head = *base
-	return from, base.Next() >= from
 }
 
 // run logs from a second on what an actor's head sends, and reports whether that has come far enough.

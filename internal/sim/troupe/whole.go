@@ -1,6 +1,8 @@
 package troupe
 
 import (
+	"unsafe"
+
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
@@ -17,6 +19,7 @@ func (p *part) play(place int32) error {
 		u = &p.runners[place]
 	}
 	player.Become(own.Cache)
+	a.dropMiddle()
 	err := p.bring(a, &u.base)
 	if err != nil {
 		return err
@@ -120,11 +123,11 @@ func (p *part) bring(a *actor, base *fastforward.Runner) error {
 func (p *part) save(a *actor, steps int64) {
 	// Playing so many steps again costs as much as a checkpoint.
 	const worthSaving, worthSavingAgain = 24, 4
+	const bytes = unsafe.Sizeof(fastforward.Checkpoint{}) + 2*unsafe.Sizeof(population.Behaviour{})
 	switch {
-	case a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.spare > 0:
+	case a.saved == nil && a.plays > 0 && steps+8*int64(a.plays) > worthSaving && p.afford(bytes):
 		a.saved = new(fastforward.Checkpoint)
 		p.drawn = new(population.Resolver) // The checkpoint keeps the behaviour.
-		p.spare--
 	case a.saved == nil || steps <= worthSavingAgain:
 		return
 	}

@@ -1,0 +1,74 @@
+package troupe
+
+import (
+	"unsafe"
+
+	"halvard.example/rollcall/internal/sim/fastforward"
+)
+
+// Where runners can stand for an actor, head is at its horizon, and nothing before base can change any more.
+//
+// A head is seldom final when it goes on, so at a flip the base would have to catch up on all since the last one.
+// An actor that has flipped therefore also keeps an earlier head, its middle, until that is final.
+type runners struct{ head, base fastforward.Runner }
+
+// ready puts an actor's head where its log goes on, or begins again. It returns from when that must tell, if it can.
+func (p *part) ready(place int32, again bool) (from int64, ok bool) {
+	if p.runners == nil {
+		return 0, false
+	}
+	a, u := &p.actors[place], &p.runners[place]
+	if a.middle != nil && a.middle.Stands() && p.isFinal(a.middle) {
+		u.base = *a.middle
+		a.dropMiddle()
+	}
+	if again {
+		return p.goBack(a, u)
+	}
+	switch {
+	case !u.head.Stands() || u.head.IsMidway():
+		return 0, false
+	case p.isFinal(&u.head):
+		u.base = u.head
+		a.dropMiddle()
+	case a.middle != nil && !a.middle.Stands():
+		*a.middle = u.head
+	}
+	return max(u.head.Next(), p.cue.Frontier), true
+}
+
+// goBack is ready for a log that begins again.
+func (p *part) goBack(a *actor, u *runners) (from int64, ok bool) {
+	if !u.base.Stands() {
+		return 0, false
+	}
+	from = p.cue.Frontier - u.base.LongestFetch()
+	if u.base.Next() < from {
+		p.player.RunOn(&u.base, from, nil, 0)
+		if a.middle == nil && p.afford(unsafe.Sizeof(*a.middle)) {
+			a.middle = takeSpare(&p.spareRunners, len(p.actors)/16)
+		}
+	}
+	a.dropMiddle()
+	u.head = u.base
+	return from, u.base.Next() >= from
+}
+
+func (p *part) isFinal(u *fastforward.Runner) bool {
+	return int64(u.Last)+u.LongestFetch() < p.cue.Frontier
+}
+
+func (a *actor) dropMiddle() {
+	if a.middle != nil {
+		a.middle.Node = 0
+	}
+}
+
+// afford takes so many of the spare bytes, if there are enough.
+func (p *part) afford(bytes uintptr) bool {
+	enough := p.spare >= int64(bytes)
+	if enough {
+		p.spare -= int64(bytes)
+	}
+	return enough
+}
