@@ -108,7 +108,7 @@ func (l *lane) put(number int64, page *Page) {
 		l.bands = append(l.bands, Band{All, All})
 	}
 	l.pages[place], l.skips[place] = page, int32(place+1)
-	l.bands[place] = page.band()
+	l.bands[place] = page.Band()
 	for before := place - 1; before >= 0 && l.skips[before] > int32(place); before-- {
 		l.skips[before] = int32(place)
 	}
@@ -138,7 +138,7 @@ func (l *lane) write(until int64) {
 		page.add(at&(PageSeconds-1), l.latestShare.Code())
 		b.Least, b.Most = min(b.Least, l.latestShare), max(b.Most, l.latestShare)
 		if len(page.codes) == 1 {
-			*b = page.band()
+			*b = page.Band()
 		}
 	}
 }

@@ -110,7 +110,8 @@ func (p *Page) add(at int64, code Code) {
 	}
 }
 
-func (p *Page) band() Band {
+// Band returns that of its seconds.
+func (p *Page) Band() Band {
 	if p == nil {
 		return Band{All, All}
 	}

@@ -53,6 +53,14 @@ const (
 	OverBoth     = OverUDP | OverTCP
 )
 
+// Share returns that of its tries, given each transport's.
+func (w Way) Share(lanes [keyset.Transports]Share) Share {
+	if w == OverBoth {
+		return both(lanes[keyset.UDP], lanes[keyset.TCP])
+	}
+	return lanes[w/OverTCP]
+}
+
 // Traffic is the queries that a site is sent in one second, by their Way less one.
 type Traffic [OverBoth]Rate
 
@@ -66,14 +74,17 @@ type Offered struct{ Tries, Floods Traffic }
 
 // Serve returns the share of each transport, in a second with some load.
 func (s *Site) Serve(o *Offered) [keyset.Transports]Share {
-	shares := [...]Share{All, All}
-	for transport, capacity := range s.Capacity {
-		tries, floods := o.Tries.Lanes(shares[keyset.UDP]), o.Floods.Lanes(shares[keyset.UDP])
-		if capacity > 0 && (tries[transport]+floods[transport]).Whole() > capacity {
-			shares[transport] = shareOf(Rate(capacity)*PerSecond, tries[transport], floods[transport])
-		}
+	tries, floods := o.Tries[OverUDP-1]+o.Tries[OverBoth-1], o.Floods[OverUDP-1]+o.Floods[OverBoth-1]
+	udp := serve(s.Capacity[keyset.UDP], tries, floods)
+	tries, floods = o.Tries[OverTCP-1]+udp.Of(o.Tries[OverBoth-1]), o.Floods[OverTCP-1]+udp.Of(o.Floods[OverBoth-1])
+	return [...]Share{udp, serve(s.Capacity[keyset.TCP], tries, floods)}
+}
+
+func serve(capacity int64, tries, floods Rate) Share {
+	if capacity == 0 || (tries+floods).Whole() <= capacity {
+		return All
 	}
-	return shares
+	return shareOf(Rate(capacity)*PerSecond, tries, floods)
 }
 
 // RefusesAny reports whether any of a load reaches a transport that has no capacity at all.

@@ -2,6 +2,8 @@ package play
 
 import (
 	"iter"
+	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
@@ -18,8 +20,12 @@ type block struct {
 	zero, corrected, untouched int64
 	// floods is what flows in from the earlier pages, and rise what this one adds to that for the later ones.
 	floods, rise load.Traffic
-	// The steps of a second change its floods, and those of all later ones.
-	seconds [load.PageSeconds + 1]struct{ tries, steps load.Traffic }
+	// tight is set once any second has not fitted.
+	tight bool
+	tries [load.OverBoth]row
+	// The steps of a second change its floods, and those of all later ones. Only those in stepped have any.
+	stepped load.Seconds
+	steps   [load.PageSeconds]load.Traffic
 	codes   [keyset.Transports][load.PageSeconds]load.Code
 }
 
@@ -30,9 +36,11 @@ var noDrops = func() (codes [load.PageSeconds]load.Code) {
 	return codes
 }()
 
-// open readies an empty block for the rest of a second's page.
+// open empties a block for the rest of a second's page.
 func (b *block) open(site int, from int64) {
-	b.site = site
+	b.site, b.tight = site, false
+	b.floods, b.rise = load.Traffic{}, load.Traffic{}
+	b.tries, b.stepped = [load.OverBoth]row{}, load.Seconds{}
 	b.zero, b.corrected = from&-load.PageSeconds, from
 	b.untouched = from
 	b.codes[keyset.UDP], b.codes[keyset.TCP] = noDrops, noDrops
@@ -43,49 +51,64 @@ func (b *block) partOf(span keyset.Span) keyset.Span {
 }
 
 func (b *block) add(p troupe.Point) {
-	at := p.At & (load.PageSeconds - 1)
+	at := int64(p.At) & (load.PageSeconds - 1)
 	b.corrected = min(b.corrected, int64(p.At))
-	if p.Of < troupe.Floods {
-		b.seconds[at].tries[p.Of] += p.Amount
+	if !p.IsFlood() {
+		b.tries[p.Way()-1][at] += p.Amount
 		return
 	}
-	way := p.Of % troupe.Floods
-	b.seconds[at+int32(p.Of/troupe.Ebb)].steps[way] += p.Amount
-	b.rise[way] += p.Amount
+	b.rise[p.Way()-1] += p.Amount
+	if p.IsEbb() {
+		at++
+	}
+	if at < load.PageSeconds {
+		b.stepsOf(at)[p.Way()-1] += p.Amount
+	}
+}
+
+func (b *block) stepsOf(at int64) *load.Traffic {
+	if !b.stepped.Has(at) {
+		b.stepped.Add(at)
+		b.steps[at] = load.Traffic{}
+	}
+	return &b.steps[at]
+}
+
+// floodsBefore returns those of the second before one of its own, given those before the page.
+func (b *block) floodsBefore(at int64, floods load.Traffic) load.Traffic {
+	for i := range at {
+		if b.stepped.Has(i) {
+			floods.Add(b.steps[i])
+		}
+	}
+	return floods
 }
 
 // forget leaves it without any load from a second on, given the floods that the troupes had told of before the page.
 func (b *block) forget(from int64, before load.Traffic) {
 	at := from - b.zero
-	clear(b.seconds[at:])
+	clear(b.steps[at:])
 	b.corrected = min(b.corrected, from)
-	for way, floods := range before {
-		b.rise[way] = -floods
-		for i := range at {
-			floods += b.seconds[i].steps[way]
-		}
-		b.seconds[at].steps[way] = -floods
+	for way, floods := range b.floodsBefore(at, before) {
+		clear(b.tries[way][at:])
+		b.rise[way], b.stepsOf(at)[way] = -before[way], -floods
 	}
 }
 
-// stretches yields those of a span that each have one load, and lie in one regime.
-func (b *block) stretches(s *load.Schedule, span keyset.Span) iter.Seq2[keyset.Span, *offer] {
+// excesses yields the stretches of a span whose load may not fit. Each has one load, and lies in one regime.
+func (b *block) excesses(s *load.Schedule, span keyset.Span) iter.Seq2[keyset.Span, *offer] {
 	return func(yield func(keyset.Span, *offer) bool) {
-		o := offer{Offered: load.Offered{Floods: b.floods}}
-		for i := range span.From - b.zero {
-			o.Floods.Add(b.seconds[i].steps)
-		}
-		for now := span.From; now < span.To; {
-			regime := s.RegimeAt(now)
+		o := offer{Offered: load.Offered{Floods: b.floodsBefore(span.From-b.zero, b.floods)}}
+		for at := span.From - b.zero; at < span.To-b.zero; {
+			regime := s.RegimeAt(b.zero + at)
 			o.site = &regime.Sites[b.site]
-			for end := min(regime.To, span.To); now < end; {
-				from, second := now, &b.seconds[now-b.zero]
-				o.Tries = second.tries
-				o.Floods.Add(second.steps)
-				for now++; now < end && b.repeats(now-b.zero); {
-					now++
+			end := min(regime.To, span.To) - b.zero
+			for at = b.nextExcess(&o, at, end); at < end; at = b.nextExcess(&o, at, end) {
+				from := at
+				for at++; at < end && b.triesOf(at) == o.Tries && !b.stepped.Has(at); {
+					at++
 				}
-				if !yield(keyset.Span{From: from, To: now}, &o) {
+				if !yield(keyset.Span{From: b.zero + from, To: b.zero + at}, &o) {
 					return
 				}
 			}
@@ -98,40 +121,66 @@ type offer struct {
 	site *load.Site
 }
 
-// repeats reports whether a second has the load of the one before.
-func (b *block) repeats(at int64) bool {
-	was, is := &b.seconds[at-1].tries, &b.seconds[at]
-	return (was[0]^is.tries[0])|(was[1]^is.tries[1])|(was[2]^is.tries[2])|is.steps[0]|is.steps[1]|is.steps[2] == 0
+func (b *block) triesOf(at int64) load.Traffic {
+	return load.Traffic{b.tries[0][at], b.tries[1][at], b.tries[2][at]}
+}
+
+// nextExcess takes an offer on to the first such second from a given one on, and returns that, or else an end.
+func (b *block) nextExcess(o *offer, at, end int64) int64 {
+	for at < end {
+		if b.stepped.Has(at) {
+			o.Floods.Add(b.steps[at])
+		}
+		udp := load.RoomFor(o.site.Capacity[keyset.UDP]) - o.Floods[load.OverUDP-1] - o.Floods[load.OverBoth-1]
+		tcp := load.RoomFor(o.site.Capacity[keyset.TCP]) - o.Floods[load.OverTCP-1] - o.Floods[load.OverBoth-1]
+		for even := min(at+1+int64(bits.TrailingZeros64(b.stepped[at>>6]>>(at&63)>>1)), at|63+1, end); at < even; at++ {
+			both := b.tries[load.OverBoth-1][at]
+			if b.tries[load.OverUDP-1][at]+both > udp || b.tries[load.OverTCP-1][at]+both > tcp {
+				o.Tries = b.triesOf(at)
+				return at
+			}
+		}
+	}
+	return end
 }
 
 // correct works out its shares before a second, from what the actors now mean to send.
 func (b *block) correct(s *load.Schedule, until int64) {
 	span := keyset.Span{From: b.corrected, To: min(until, b.zero+load.PageSeconds)}
-	var changed [keyset.Transports]load.Seconds
-	for stretch, o := range b.stretches(s, span) {
-		for transport, share := range o.site.Serve(&o.Offered) {
-			code, codes := share.Code(), &b.codes[transport]
-			for now := stretch.From; now < stretch.To; now++ {
-				if codes[now-b.zero] != code {
-					codes[now-b.zero] = code
-					changed[transport].Add(now - b.zero)
-				}
-			}
-		}
-	}
 	b.corrected, b.revisions = span.To, b.revisions[:0]
 	b.untouched = max(b.untouched, span.To)
+	codes := [...][load.PageSeconds]load.Code{noDrops, noDrops}
+	for stretch, o := range b.excesses(s, span) {
+		shares := o.site.Serve(&o.Offered)
+		udp, tcp := shares[keyset.UDP].Code(), shares[keyset.TCP].Code()
+		for at := stretch.From - b.zero; at < stretch.To-b.zero; at++ {
+			codes[keyset.UDP][at], codes[keyset.TCP][at] = udp, tcp
+		}
+		b.tight = true
+	}
 	for transport := range keyset.Transports {
-		if changed[transport] != (load.Seconds{}) {
-			for at := b.untouched - b.zero; at < load.PageSeconds; at++ { // That keeps the page's band narrow.
-				b.codes[transport][at] = b.codes[transport][at-1]
-			}
-			b.revisions = append(b.revisions, load.Revision{
-				Site: b.site, Transport: transport, Number: b.zero >> load.PageBits,
-				Page: load.NewPage(&b.codes[transport]), Changed: changed[transport],
-			})
+		if b.tight {
+			b.revise(transport, codes[transport][:span.To-b.zero], span.From-b.zero)
 		}
 	}
+}
+
+// revise takes a transport's codes from some place on.
+func (b *block) revise(transport keyset.Transport, codes []load.Code, from int64) {
+	own := &b.codes[transport]
+	if slices.Equal(own[from:len(codes)], codes[from:]) {
+		return
+	}
+	r := load.Revision{Site: b.site, Transport: transport, Number: b.zero >> load.PageBits}
+	for at := from; at < int64(len(codes)); at++ {
+		r.Changed[at>>6] |= uint64(min(own[at]^codes[at], 1)) << (at & 63)
+		own[at] = codes[at]
+	}
+	for at := b.untouched - b.zero; at < load.PageSeconds; at++ { // That keeps the page's band narrow.
+		own[at] = own[at-1]
+	}
+	r.Page = load.NewPage(own)
+	b.revisions = append(b.revisions, r)
 }
 
 func (b *block) drops(now int64) bool {
@@ -147,7 +196,7 @@ func (b *block) events(span keyset.Span) (events int64) {
 		first++
 	}
 	for now := max(span.From, first); now < span.To; now++ {
-		if tries := b.seconds[now-b.zero].tries.Sum().Whole(); b.drops(now) {
+		if tries := new(b.triesOf(now - b.zero)).Sum().Whole(); b.drops(now) {
 			events += 1 + tries
 		} else {
 			events += tries / calmPerEvent
@@ -160,7 +209,7 @@ func (b *block) events(span keyset.Span) (events int64) {
 // Only those are sure to be watched.
 func (b *block) read(s *load.Schedule, gauge *load.Gauge, all *storms, span keyset.Span) (lost bool) {
 	const floodsPerTry = 4
-	for stretch, o := range b.stretches(s, span) {
+	for stretch, o := range b.excesses(s, span) {
 		if !b.drops(stretch.From) && !o.site.RefusesAny(&o.Offered) {
 			continue
 		}

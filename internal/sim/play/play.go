@@ -68,7 +68,8 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	p.Shares.Lottery = lottery
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
-			Play: p, number: number, first: from >> load.PageBits, overloadedSince: keyset.Never,
+			Play: p, number: number, first: from >> load.PageBits, built: from >> load.PageBits,
+			overloadedSince: keyset.Never, streak: keyset.Span{From: from, To: from},
 			gauge: load.NewGauge(stage.Schedule, number, int64(stage.Resolvers), 1),
 		})
 	}
@@ -137,14 +138,19 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()),
 		Sites: make([]troupe.Orders, len(p.sites)),
 	}
-	volume := troupe.VolumeSeconds(p.Schedule.Sets[p.Schedule.SetAt(p.frontier)].TTL)
-	cue.Horizon = max(p.horizon, (cue.Ahead+volume-1)&-volume)
+	cue.Horizon = max(p.horizon, (cue.Ahead+p.volume()-1)&-p.volume())
 	if p.afresh {
 		cue.Revisions = p.Shares.Revisions()
 	}
 	for _, s := range p.sites {
 		s.watch(cue)
+		s.limit(cue)
 	}
+	isFar := func(s *site) bool { return s.blocks > 0 && cue.Window>>load.PageBits > s.built+2 }
+	_ = parallel.TryIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) error {
+		p.sites[i].build(cue.Window)
+		return nil
+	})
 	p.horizon = cue.Horizon
 	var stale []*block
 	for _, s := range p.sites {
@@ -166,6 +172,10 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	return cue
 }
 
+func (p *Play) volume() int64 {
+	return troupe.VolumeSeconds(p.Schedule.Sets[p.Schedule.SetAt(p.frontier)].TTL)
+}
+
 // collect adds up the troupes' answers.
 func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Findings {
 	const worthSharing = 1 << 13
@@ -176,7 +186,7 @@ func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Finding
 		p.unknown, points = p.unknown+a.Unknown, points+a.Points()
 		for _, list := range a.Bounds {
 			for _, point := range list {
-				p.sites[point.Site].pageAt(int64(point.At)).boundSteps[point.Of] += point.Amount
+				p.sites[point.Site()].pageAt(int64(point.At)).boundSteps[point.Way()/load.OverTCP] += point.Amount
 			}
 		}
 	}
@@ -184,11 +194,14 @@ func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Finding
 		for _, a := range answers {
 			for _, list := range a.Loads[stripe] {
 				for _, point := range list {
-					s := p.sites[point.Site]
-					s.pages[int64(point.At)>>load.PageBits-s.first].block.add(point)
+					p.sites[point.Site()].take(point)
 				}
 			}
 		}
+		return nil
+	})
+	_ = parallel.TryIf(points > worthSharing, len(p.sites), func(site int) error {
+		p.sites[site].takeBeats(answers)
 		return nil
 	})
 	return found
@@ -207,7 +220,9 @@ func (p *Play) settle(until, budget int64) {
 		span.To = min(due, until)
 		for _, s := range p.sites {
 			for b, part := range s.blocksIn(keyset.Span{From: from, To: span.To}) {
-				p.Unpaid += b.events(part)
+				if b.tight {
+					p.Unpaid += b.events(part)
+				}
 			}
 		}
 		if span.To == due {

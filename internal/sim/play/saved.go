@@ -31,8 +31,10 @@ func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
 	for _, s := range p.sites {
 		s.gauge.Meters = saved.Gauges[s.number].Clone()
 		// A revision replaces a whole page, so that of the frontier must know its earlier shares.
-		b := s.newBlock(s.spanOf(0))
-		s.pageAt(s.first).block = b
+		s.pageAt(s.first).watched = true
+		s.build(saved.Reached + 1)
+		b := s.pages[0].block
+		b.tight = true
 		for transport := range keyset.Transports {
 			for now := b.zero; now < saved.Reached; now++ {
 				b.codes[transport][now-b.zero] = shares.Of(s.number, 1<<transport, now).Code()

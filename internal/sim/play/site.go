@@ -20,9 +20,13 @@ type site struct {
 	first  int64
 	bounds [keyset.Transports]load.Rate
 	floods load.Traffic
-	// watched counts the pages that are, and spare holds empty blocks.
-	watched int
+	// The watched pages before the one numbered built have blocks: so many. spare holds others.
+	built   int64
+	blocks  int
 	spare   []*block
+	rhythms []*rhythm
+	// streak is the latest time in which nearly all pages are watched.
+	streak keyset.Span
 	// overloadedSince is when the drops began that go on at the window's end.
 	overloadedSince int64
 	// inVain counts the latest pages in a row that were watched, and had no drops.
@@ -33,8 +37,10 @@ type site struct {
 type page struct {
 	// boundSteps raises the bounds of this page and all later ones.
 	boundSteps [keyset.Transports]load.Rate
-	// block is nil, unless it is watched.
-	block *block
+	watched    bool
+	// waiting holds its points until it has a block.
+	waiting []troupe.Point
+	block   *block
 }
 
 func (s *site) pageAt(number int64) *page {
@@ -51,7 +57,7 @@ func (s *site) spanOf(place int) keyset.Span {
 // blocksIn yields those that a span touches, each with its part of that.
 func (s *site) blocksIn(span keyset.Span) iter.Seq2[*block, keyset.Span] {
 	return func(yield func(*block, keyset.Span) bool) {
-		if span.From >= span.To || s.watched == 0 {
+		if span.From >= span.To || s.blocks == 0 {
 			return
 		}
 		to := min((span.To-1)>>load.PageBits+1-s.first, int64(len(s.pages)))
@@ -74,8 +80,7 @@ func (s *site) watch(cue *troupe.Cue) {
 		orders.Watch = s.forget()
 		return
 	}
-	most := max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
-	bounds, left := s.bounds, max(most-s.watched, 0)
+	bounds, tights := s.bounds, int64(0)
 	until, follows := min(s.frontier+s.pace.width*3/2, s.complete), false
 	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)
@@ -83,35 +88,90 @@ func (s *site) watch(cue *troupe.Cue) {
 			break
 		}
 		tight := s.raise(&bounds, page, span) && span.From < s.complete
-		if page.block != nil || !tight && !follows {
+		if page.watched || !tight && !follows {
 			follows = false
 			continue
 		}
 		cue.Window = min(cue.Window, span.From)
-		if left <= 0 && span.From > s.frontier {
-			break
-		}
-		// A storm is apt to go on into the next page, and each order costs the troupes a look at all their logs.
+		// A storm is apt to go on into the next page, and each order costs the troupes a look at all their lines.
 		until, follows = keyset.Never, tight
-		page.block, orders.Watch = s.newBlock(span), append(orders.Watch, span)
-		left--
+		s.order(orders, span)
+		if tight {
+			tights++
+		}
 	}
-	lasts := cue.Horizon > s.horizon && s.overloadedSince != keyset.Never
-	if lasts && s.pageAt((s.horizon-1)>>load.PageBits).block != nil {
-		s.watchOn(cue, most)
+	const many, oneIn = 8, 6
+	if tights >= many && tights*oneIn*load.PageSeconds > s.complete-orders.Watch[0].From {
+		s.watchOn(cue, orders.Watch[0].From)
+	} else if from := max(s.horizon, s.streak.To); cue.Horizon > from && s.overloadedSince != keyset.Never &&
+		s.pageAt((from-1)>>load.PageBits).watched {
+		s.watchOn(cue, from)
 	}
 	orders.Watch = keyset.Merge(orders.Watch)
 }
 
-// watchOn follows an overload to the cue's horizon, which spares the troupes its bounds. It leaves at most so many
-// pages watched.
-func (s *site) watchOn(cue *troupe.Cue, most int) {
-	span := keyset.Span{From: s.horizon, To: s.horizon}
-	for ; span.To < cue.Horizon && s.watched < most; span.To += load.PageSeconds {
-		s.pageAt(span.To >> load.PageBits).block = s.newBlock(keyset.Span{From: span.To})
+// watchOn has all watched from a second on: to the horizon, or for as long again as the streak has lasted. That spares
+// the troupes their bounds, and they tell of each series only once.
+func (s *site) watchOn(cue *troupe.Cue, from int64) {
+	if from > s.streak.To+troupe.ChapterSeconds {
+		s.streak.From = from
 	}
-	if orders := &cue.Sites[s.number]; span.From < span.To {
-		orders.Watch = append(orders.Watch, span)
+	s.streak.To = max(s.streak.To, cue.Horizon, min(2*from-s.streak.From, s.until)&-s.volume())
+	s.order(&cue.Sites[s.number], keyset.Span{From: from, To: s.streak.To})
+}
+
+func (s *site) order(orders *troupe.Orders, span keyset.Span) {
+	orders.Watch = append(orders.Watch, span)
+	for number := span.From >> load.PageBits; number < span.To>>load.PageBits; number++ {
+		page := s.pageAt(number)
+		if !page.watched && number < s.built {
+			page.block = s.newBlock(number)
+		}
+		page.watched = true
+	}
+}
+
+// limit ends a cue's window where there is no room for more blocks.
+func (s *site) limit(cue *troupe.Cue) {
+	left := max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8) - s.blocks
+	for number := s.built; number<<load.PageBits < cue.Window; number++ {
+		if !s.pageAt(number).watched {
+			continue
+		}
+		left--
+		if left < 0 && number<<load.PageBits > s.frontier {
+			cue.Window = number << load.PageBits
+		}
+	}
+}
+
+// build gives the watched pages before a second their blocks.
+func (s *site) build(until int64) {
+	for s.built<<load.PageBits < until {
+		page := s.pageAt(s.built)
+		s.built++
+		if !page.watched {
+			continue
+		}
+		page.block = s.newBlock(s.built - 1)
+		for _, r := range s.rhythms {
+			r.sound(page.block)
+		}
+		for _, point := range page.waiting {
+			s.take(point)
+		}
+		page.waiting = nil
+	}
+}
+
+func (s *site) take(p troupe.Point) {
+	switch page := &s.pages[int64(p.At)>>load.PageBits-s.first]; {
+	case page.block == nil:
+		page.waiting = append(page.waiting, p)
+	case p.Period() != 0:
+		s.beat(p)
+	default:
+		page.block.add(p)
 	}
 }
 
@@ -119,36 +179,40 @@ func (s *site) watchOn(cue *troupe.Cue, most int) {
 func (s *site) raise(bounds *[keyset.Transports]load.Rate, page *page, span keyset.Span) (tight bool) {
 	for transport := range keyset.Transports {
 		bounds[transport] += page.boundSteps[transport]
-		tight = tight || span.From < span.To &&
+		tight = tight || span.From < span.To && !page.watched &&
 			bounds[transport]+s.unknown > load.RoomFor(s.Schedule.LeastCapacity(s.number, transport, span))
 	}
 	return tight
 }
 
-func (s *site) newBlock(span keyset.Span) (b *block) {
+func (s *site) newBlock(number int64) (b *block) {
 	if last := len(s.spare) - 1; last >= 0 {
 		b, s.spare = s.spare[last], s.spare[:last]
 	} else {
 		b = new(block)
 	}
-	b.open(s.number, span.From)
-	s.watched++
+	b.open(s.number, max(number<<load.PageBits, s.frontier))
+	s.blocks++
 	return b
 }
 
 // forget drops all that the troupes have told of the seconds from the frontier on. It returns those that are watched.
 func (s *site) forget() (watched []keyset.Span) {
 	clear(s.bounds[:])
+	s.rhythms = nil
 	floods := s.floods
 	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)
 		clear(page.boundSteps[:])
+		page.waiting = nil
+		if page.watched && span.From < span.To {
+			watched = append(watched, span)
+		}
 		if page.block == nil {
 			continue
 		}
 		if span.From < span.To {
 			page.block.forget(span.From, floods)
-			watched = append(watched, span)
 		}
 		floods.Add(page.block.rise)
 	}
@@ -174,7 +238,7 @@ func (s *site) appendStale(stale []*block, window int64) []*block {
 // read gives the gauge some final seconds, and drops the pages before their end.
 func (s *site) read(span keyset.Span) {
 	for b, part := range s.blocksIn(span) {
-		if b.read(s.Schedule, s.gauge, &s.storms, part) {
+		if b.tight && b.read(s.Schedule, s.gauge, &s.storms, part) {
 			s.inVain = -1
 		}
 		if part.To == b.zero+load.PageSeconds {
@@ -188,13 +252,13 @@ func (s *site) read(span keyset.Span) {
 		}
 		if b := page.block; b != nil {
 			s.floods.Add(b.rise)
-			*b = block{}
 			s.spare = append(s.spare, b)
-			s.watched--
+			s.blocks--
 		}
 		s.pages = s.pages[1:]
 	}
 	s.first = span.To >> load.PageBits
+	s.built = max(s.built, s.first)
 	halfFull := s.raise(new(s.bounds), &page{boundSteps: s.bounds}, keyset.Span{From: span.To, To: span.To + 1})
 	if !halfFull {
 		s.inVain = 0

@@ -47,6 +47,8 @@ type part struct {
 	// soonest holds the least of each 64 horizons, and summoned the actors that must be played again.
 	soonest  []int32
 	summoned places
+	// replaced holds those whose logs this round has replaced.
+	replaced places
 	// peers is the number of parts in its tier.
 	peers int
 	// clients holds the places of each cache's, by the cache's index. played lists its own caches that have just been.
@@ -58,7 +60,7 @@ type part struct {
 	// picked is room for the places of some tickets in a slot, and newlyWatched for the sites of each slot.
 	picked       [1 << 10]int32
 	newlyWatched []uint64
-	poured       poured
+	told         told
 	flipped      []flip
 	found        Findings
 	outbox       outbox
@@ -106,7 +108,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		keys: make([]draw.Key, 0, actors), versions: memory.Fresh[uint32](actors + 1), nowhere: int32(actors),
 		script:    script{going: make([][]line, len(t.Root.Sites))},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
-		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1),
+		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make(places, actors/64+1),
 		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, wary/4), furthest)),
@@ -137,6 +139,9 @@ func (p *part) add(r role) {
 func (p *part) begin(ctx context.Context) {
 	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
 	p.found, p.played = Findings{First: p.cue.Window - 1, Checked: p.cue.Window}, p.played[:0]
+	if p.voided == p.round-1 {
+		clear(p.replaced)
+	}
 	if p.cue.Afresh {
 		p.bounds = slices.Repeat([]bounds{{until: keyset.Always}}, len(p.Root.Sites))
 		p.tellAgain()
@@ -156,10 +161,10 @@ func (p *part) tellAgain() {
 	for i := range p.slots {
 		p.slots[i].told = 0
 	}
-	for _, l := range p.poured.lines {
+	for _, l := range p.told.lines {
 		w := &p.watches[l.Site]
-		p.tellFlood(&l.Tries, w.all, 1)
-		p.tellFlood(&l.Tries, w.added, -1) // That is left to watch.
+		p.tellTries(&l.Tries, w.all, 1)
+		p.tellTries(&l.Tries, w.added, -1) // That is left to review.
 	}
 }
 
@@ -167,8 +172,13 @@ func (p *part) tellAgain() {
 func (p *part) hasMuchToDo() bool {
 	const worthSharing, perTurn = 1 << 13, 1 << 6
 	cue, work := &p.cue, perTurn*p.found.Flips
-	if cue.Afresh || p.bounds[0].until < cue.Ahead || slices.ContainsFunc(p.watches, watch.grows) {
+	if cue.Afresh || p.bounds[0].until < cue.Ahead {
 		return true
+	}
+	for site, lines := range p.going {
+		if p.hasNews(site) {
+			work += len(lines)
+		}
 	}
 	for _, horizon := range p.soonest {
 		if int64(horizon) < cue.Ahead {

@@ -175,7 +175,7 @@ func (p *part) tellBounds(site int) {
 		flowing, raised := b.flowing[transport], load.Rate(0)
 		raise := func(page int, by load.Rate) {
 			if by != raised {
-				point := Point{by - raised, int32(b.first) + int32(page), uint8(site), uint8(transport)}
+				point := Point{by - raised, int32(b.first) + int32(page), figureOf(uint8(site), 1<<transport)}
 				p.outbox.bounds, raised = append(p.outbox.bounds, point), by
 			}
 		}

@@ -104,3 +104,6 @@ func (s places) add(place int32) bool {
 	*word |= bit
 	return fresh
 }
+
+// count returns one if it has a place, and else zero.
+func (s places) count(place int32) int { return int(s[place>>6] >> (place & 63) & 1) }

@@ -89,6 +89,7 @@ func Join(answers []*Answer) *Answer {
 	for _, a := range answers {
 		all.Add(&a.Findings)
 		all.Unknown, all.Bounds = all.Unknown+a.Unknown, append(all.Bounds, a.Bounds...)
+		all.Beats = append(all.Beats, a.Beats...)
 		for stripe, lists := range &a.Loads {
 			all.Loads[stripe] = append(all.Loads[stripe], lists...)
 		}
@@ -100,7 +101,7 @@ func Join(answers []*Answer) *Answer {
 func (a *Answer) MarshalBinary() ([]byte, error) {
 	// A large one goes in several sets, so that threads can share the work at both ends.
 	const worthSharing = 1 << 14
-	sets, points := [][][]Point{a.Bounds}, a.Points()
+	sets, points := [][][]Point{a.Bounds, a.Beats}, a.Points()
 	for stripes := range slices.Chunk(a.Loads[:], max(Stripes*worthSharing/(points+1), 1)) {
 		sets = append(sets, slices.Concat(stripes...))
 	}
@@ -137,15 +138,15 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 	for i, length := range lengths {
 		encoded[i] = in.Take(length)
 	}
-	if !in.Done() || len(sets) == 0 {
+	if !in.Done() || len(sets) < 2 {
 		return errDamaged
 	}
 	err := parallel.TryIf(len(data) > worthSharing, len(sets), func(i int) (err error) {
 		sets[i], err = decodePoints(encoded[i])
 		return err
 	})
-	a.Bounds = sets[0][:]
-	for _, set := range sets[1:] {
+	a.Bounds, a.Beats = sets[0][:], sets[1][:]
+	for _, set := range sets[2:] {
 		for stripe, list := range set {
 			if len(list) > 0 {
 				a.Loads[stripe] = append(a.Loads[stripe], list)

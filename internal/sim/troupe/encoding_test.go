@@ -16,27 +16,30 @@ func randomAnswer(r *rand.Rand, points int, seconds int32, amounts int64) *Answe
 	for range points {
 		p := Point{
 			Amount: load.PerSecond - load.Rate(r.Int64N(amounts))*load.PerSecond/3,
-			At:     r.Int32N(seconds) - seconds/4, Site: uint8(r.IntN(2) * 31), Of: uint8(r.IntN(2)) * (Ebb + 2),
+			At:     r.Int32N(seconds) - seconds/4, Figure: figureOf(uint8(r.IntN(2)*31), 1) | Figure(r.IntN(2))*ebb,
 		}
 		a.Loads[p.stripe()] = append(a.Loads[p.stripe()], []Point{p})
 		if r.IntN(50) == 0 {
 			a.Bounds = append(a.Bounds, []Point{p})
+		} else if r.IntN(200) == 0 {
+			p.Figure = p.every(longestPeriod >> r.IntN(3))
+			a.Beats = append(a.Beats, []Point{p})
 		}
 	}
 	return a
 }
 
-// sums adds up the points of each stripe, and then the bounds.
-func sums(answers ...*Answer) map[[4]int]load.Rate {
-	all := map[[4]int]load.Rate{}
+// sums adds up the points of each stripe, the bounds and the beats.
+func sums(answers ...*Answer) map[[3]int]load.Rate {
+	all := map[[3]int]load.Rate{}
 	for _, a := range answers {
-		for set, lists := range append(a.Loads[:], a.Bounds) {
+		for set, lists := range append(a.Loads[:], a.Bounds, a.Beats) {
 			for _, p := range slices.Concat(lists...) {
-				all[[4]int{set, int(p.At), int(p.Site), int(p.Of)}] += p.Amount
+				all[[3]int{set, int(p.At), int(p.Figure)}] += p.Amount
 			}
 		}
 	}
-	maps.DeleteFunc(all, func(_ [4]int, sum load.Rate) bool { return sum == 0 })
+	maps.DeleteFunc(all, func(_ [3]int, sum load.Rate) bool { return sum == 0 })
 	return all
 }
 

@@ -12,7 +12,7 @@ type Cue struct {
 	// All before Frontier is final. The shares before Window have been corrected, and later ones are guesses.
 	// Every log must reach Ahead.
 	Frontier, Window, Ahead int64
-	// Horizon is a whole chapter, neither before Ahead nor before any earlier Horizon. No load is told from then on.
+	// Horizon is a whole chapter, neither before Ahead nor before any earlier Horizon. Bounds are counted up to it.
 	Horizon int64
 	// Allowance is about how many actors all the troupes should play again. They leave later draws to another round.
 	Allowance int
@@ -39,7 +39,7 @@ type Findings struct {
 	Flips, InVain int
 	// Work is that of all turns, and Again that of the actors which were summoned.
 	Work, Again int
-	// Logged counts the entries before Ahead, Watched the tries in the spans that newly are, and Counted the entries
+	// Logged counts the entries before Ahead, Watched those that were told or vouched for, and Counted the entries
 	// that went into new bounds.
 	Logged, Watched, Counted int
 }
@@ -64,13 +64,17 @@ type Answer struct {
 	Findings
 	// Unknown is the most that its resolvers without any behaviour could send, if that counts.
 	Unknown load.Rate
-	// Loads holds lists of changes to the watched load, by stripe. Bounds holds lists of changes to the bounds.
-	Loads  [Stripes][][]Point
-	Bounds [][]Point
+	// Loads holds lists of changes to the watched load, by stripe. Beats holds those that have a period, and Bounds
+	// the changes to the bounds.
+	Loads         [Stripes][][]Point
+	Beats, Bounds [][]Point
 }
 
-// Points counts those of its Loads.
+// Points counts those of its Loads and Beats.
 func (a *Answer) Points() (count int) {
+	for _, list := range a.Beats {
+		count += len(list)
+	}
 	for _, lists := range &a.Loads {
 		for _, list := range lists {
 			count += len(list)
@@ -83,16 +87,45 @@ func (a *Answer) Points() (count int) {
 type Point struct {
 	Amount load.Rate
 	// At is a second, or for a bound the number of the page from which it is higher.
-	At   int32
-	Site uint8
-	// Of is the load.Way of some tries less one, or that plus Floods. For a bound it is the transport.
-	Of uint8
+	At int32
+	Figure
 }
 
-// Floods marks a Point that holds from its second on. One that ends some is marked Ebb instead, and holds from the
-// next.
-// So the points of a watched span all lie within it.
+// A Figure is the tries of one way at a site, or its floods, or its series of one period. A point of the last two
+// holds from its second on, or from the next if it is an ebb. So the points of a watched span all lie within it.
+// The way of a bound is its transport.
+type Figure uint32
+
 const (
-	Floods = uint8(load.OverBoth)
-	Ebb    = 2 * Floods
+	siteShift          = 2
+	flowing     Figure = 1 << 8
+	ebb         Figure = 1 << 9
+	periodShift        = 10
+
+	longestPeriod = 1<<(32-periodShift) - 1
 )
+
+func figureOf(site uint8, way load.Way) Figure { return Figure(site)<<siteShift | Figure(way) }
+
+// every returns that of the same tries as a series, or as a flood.
+func (f Figure) every(period int32) Figure {
+	if period == load.Flowing {
+		return f | flowing
+	}
+	return f | Figure(period)<<periodShift
+}
+
+// Site returns its place in the plan.
+func (f Figure) Site() uint8 { return uint8(f) >> siteShift }
+
+// Way returns the transports.
+func (f Figure) Way() load.Way { return load.Way(f) & load.OverBoth }
+
+// Period is zero, but for series.
+func (f Figure) Period() int64 { return int64(f >> periodShift) }
+
+// IsFlood reports whether it is one.
+func (f Figure) IsFlood() bool { return f&flowing != 0 }
+
+// IsEbb reports whether it ends a flood or a series.
+func (f Figure) IsEbb() bool { return f&ebb != 0 }

@@ -10,7 +10,8 @@ import (
 
 // An outbox holds what a part will answer.
 type outbox struct {
-	loads  [Stripes][]Point
+	// loads holds those of each stripe, and then the beats.
+	loads  [Stripes + 1][]Point
 	bounds []Point
 	// recent may hold where a point is in its stripe, by a hash of all but its amount. Most tries of a storm join one,
 	// and most that are withdrawn are sent again at once.
@@ -28,7 +29,7 @@ type sheet struct {
 }
 
 func (o *outbox) addInPage(second int64, site uint8, way load.Way, amount load.Rate) {
-	name := site<<2 | uint8(way-1)
+	name := uint8(figureOf(site, way))
 	s := o.sheets[name]
 	if s == nil || !s.written {
 		s = o.openSheet(name)
@@ -54,7 +55,7 @@ func (o *outbox) endPage(zero int64) {
 			for ; seconds != 0; seconds &= seconds - 1 {
 				second := word*64 + bits.TrailingZeros64(seconds)
 				if amount := s.amounts[second]; amount != 0 {
-					*list = append(*list, Point{amount, int32(zero) + int32(second), name >> 2, name & 3})
+					*list = append(*list, Point{amount, int32(zero) + int32(second), Figure(name)})
 				}
 				s.amounts[second] = 0
 			}
@@ -65,11 +66,14 @@ func (o *outbox) endPage(zero int64) {
 	o.written = o.written[:0]
 }
 
-func (o *outbox) add(at int64, site, of uint8, amount load.Rate) {
+func (o *outbox) add(at int64, figure Figure, amount load.Rate) {
 	list := &o.loads[at>>load.PageBits&(Stripes-1)]
-	place := &o.recent[(at+int64(site)*3079+int64(of)*1024)&int64(len(o.recent)-1)]
+	if figure.Period() != 0 {
+		list = &o.loads[Stripes]
+	}
+	place := &o.recent[(uint32(at)+uint32(figure)*0x9e3779b1>>16)%uint32(len(o.recent))]
 	if int(*place) < len(*list) {
-		if p := &(*list)[*place]; p.At == int32(at) && p.Site == site && p.Of == of {
+		if p := &(*list)[*place]; p.At == int32(at) && p.Figure == figure {
 			p.Amount += amount
 			return
 		}
@@ -78,12 +82,12 @@ func (o *outbox) add(at int64, site, of uint8, amount load.Rate) {
 	if len(*list) == cap(*list) {
 		*list = slices.Grow(*list, max(len(*list), 16))
 	}
-	*list = append(*list, Point{amount, int32(at), site, of})
+	*list = append(*list, Point{amount, int32(at), figure})
 }
 
 // sift drops the points that have come to nothing.
 func (o *outbox) sift() {
-	for stripe := 0; stripe < Stripes && o.used; stripe++ {
+	for stripe := 0; stripe < len(o.loads) && o.used; stripe++ {
 		kept := o.loads[stripe][:0]
 		for _, p := range o.loads[stripe] {
 			if p.Amount != 0 {
@@ -99,6 +103,9 @@ func (o *outbox) handIn(a *Answer) {
 		if list := o.loads[stripe]; len(list) > 0 {
 			a.Loads[stripe], o.loads[stripe] = append(a.Loads[stripe], list), list[:0]
 		}
+	}
+	if list := o.loads[Stripes]; len(list) > 0 {
+		a.Beats, o.loads[Stripes] = append(a.Beats, list), list[:0]
 	}
 	if len(o.bounds) > 0 {
 		a.Bounds, o.bounds = append(a.Bounds, o.bounds), o.bounds[:0]

@@ -48,12 +48,12 @@ func encodePoints(lists [][]Point) (data []byte) {
 	var table [256]load.Rate
 	distances := d.columns[gaps][:0]
 	places, news := d.columns[slots][:0], d.columns[amounts][:0]
-	last := Point{Site: ^points[0].Site}
+	last := Point{Figure: ^points[0].Figure}
 	for _, p := range points {
-		if p.Site == last.Site && p.Of == last.Of {
+		if p.Figure == last.Figure {
 			distances = binary.AppendUvarint(distances, uint64(int64(p.At)-int64(last.At)))
 		} else {
-			distances = binary.AppendVarint(append(distances, 0, p.Site, p.Of), int64(p.At))
+			distances = appendInts(distances, 0, int64(p.Figure), int64(p.At))
 		}
 		slot := slotOf(p.Amount)
 		if table[slot] != p.Amount {
@@ -77,25 +77,25 @@ func (d *desk) sort(lists [][]Point) []Point {
 	const widestDigit = 11
 	first, last := int32(math.MaxInt32), int32(math.MinInt32)
 	var count int
-	var sites, ofs uint8
+	var figures Figure
 	for _, list := range lists {
 		count += len(list)
 		for _, p := range list {
 			first, last = min(first, p.At), max(last, p.At)
-			sites, ofs = sites|p.Site, ofs|p.Of
+			figures |= p.Figure
 		}
 	}
 	if count == 0 {
 		return nil
 	}
-	timeBits, ofBits := bits.Len32(uint32(last-first)), bits.Len8(ofs)
-	keyBits := max(timeBits+ofBits+bits.Len8(sites), 1)
+	timeBits := bits.Len32(uint32(last - first))
+	keyBits := max(timeBits+bits.Len32(uint32(figures)), 1)
 	passes := (keyBits-1)/min(bits.Len(uint(count))+3, widestDigit) + 1
 	width := (keyBits-1)/passes + 1
 	var starts [1 << widestDigit]int32
 	for shift := 0; shift < keyBits; shift += width {
 		digit := func(p *Point) uint64 {
-			key := (uint64(p.Site)<<(ofBits&63)|uint64(p.Of))<<(timeBits&63) | uint64(uint32(p.At-first))
+			key := uint64(p.Figure)<<(timeBits&63) | uint64(uint32(p.At-first))
 			return key >> (shift & 63) & (1<<(width&63) - 1) % (1 << widestDigit)
 		}
 		d.points, d.spare = slices.Grow(d.spare[:0], count)[:count], d.points
@@ -126,11 +126,11 @@ func addUp(points []Point) []Point {
 	kept, sum := points[:0], load.Rate(0)
 	for i, p := range points {
 		sum += p.Amount
-		if i+1 < len(points) && points[i+1].At == p.At && points[i+1].Site == p.Site && points[i+1].Of == p.Of {
+		if i+1 < len(points) && points[i+1].At == p.At && points[i+1].Figure == p.Figure {
 			continue
 		}
 		if sum != 0 {
-			kept, sum = append(kept, Point{sum, p.At, p.Site, p.Of}), 0
+			kept, sum = append(kept, Point{sum, p.At, p.Figure}), 0
 		}
 	}
 	return kept
@@ -162,7 +162,7 @@ func decodePoints(data []byte) (stripes [Stripes][]Point, _ error) {
 		gap := distances.Uint()
 		p.At += int32(gap)
 		if gap == 0 {
-			p = Point{Site: distances.Byte(), Of: distances.Byte(), At: int32(distances.Int())}
+			p = Point{Figure: Figure(distances.Int()), At: int32(distances.Int())}
 		}
 		p.Amount = table[slot]
 		if slot == 0 {

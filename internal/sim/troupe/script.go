@@ -17,8 +17,8 @@ type line struct {
 	load.Tries
 	place   int32
 	version uint32
-	// poured is set for a flood once it is among those.
-	poured bool
+	// told is set once it is among those.
+	told bool
 }
 
 // ChapterSeconds is what a Horizon is a multiple of.
@@ -47,7 +47,7 @@ type chapter struct {
 
 // script is all the lines of a part.
 type script struct {
-	// going holds each site's that begin before the horizon, unless all their tries have been told.
+	// going holds each site's that begin before the horizon, unless they need nothing more.
 	going [][]line
 	// chapters begins with the one at the horizon.
 	chapters    []chapter
@@ -58,6 +58,7 @@ type script struct {
 // replaceLog gives an actor the part's, which ends at a horizon.
 func (p *part) replaceLog(place int32, horizon int64) {
 	p.versions[place], p.voided = p.round, p.round
+	p.replaced.add(place)
 	p.extendLog(place, horizon)
 }
 
@@ -97,20 +98,16 @@ func (p *part) extendLog(place int32, horizon int64) {
 
 // enter takes a new line. It tells what is watched of that, and bounds what has been counted without it.
 func (p *part) enter(l *line) {
-	if int64(l.First) >= p.cue.Horizon {
-		p.postpone(l)
-		return
-	}
 	w := &p.watches[l.Site]
-	if l.Period == load.Flowing {
-		p.pour(l, w.all)
-	} else {
-		p.spell(l, w.spelled)
-	}
-	if l.Weight > 0 && !p.covers(w.all, l) {
-		p.bounds[l.Site].add(&l.Tries, p.cue.Frontier)
-	}
-	if !p.isDone(l) {
+	covered := w.covers(l, p.cue.Frontier)
+	switch {
+	case int64(l.First) >= p.cue.Horizon && (!covered || l.Period != load.Flowing && !p.isShort(l)):
+		p.postpone(l)
+	case !p.tellLine(l, w.all):
+		p.vouch(l, p.trusts[l.Site].doubted, false)
+		if l.Weight > 0 && !covered {
+			p.bounds[l.Site].add(&l.Tries, p.cue.Frontier)
+		}
 		p.keepGoing(l)
 	}
 }
@@ -173,7 +170,7 @@ func (p *part) open() {
 		for i, q := range c.quires {
 			for k := range min(c.count-i*inQuire, inQuire) {
 				if p.stands(&q[k]) {
-					p.keepGoing(&q[k])
+					p.enter(&q[k])
 				}
 			}
 		}

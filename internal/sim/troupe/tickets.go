@@ -79,21 +79,33 @@ func (p *part) sweep() {
 }
 
 func (p *part) withdraw(s *slot, zero int64) {
-	versions, swept := p.versions, s.swept
 	for from := 0; from < int(s.told); from += len(p.picked) {
-		count := 0
-		for i, stub := range s.stubs[from:min(from+len(p.picked), int(s.told))] {
-			p.picked[count%len(p.picked)] = int32(from + i)
-			if versions[stub.place()] > swept {
-				count++
-			}
-		}
+		count := p.pickVoid(s, from)
 		for _, i := range p.pick(s, count) {
 			p.tell(s, int(i), zero, -1)
 			s.stubs[i], s.tickets[i] = stub(p.nowhere)<<load.PageBits, ticket{0, load.CodeOfAll, 0, stampOf(0, 0, 1)}
 		}
 		s.withdrawn += int32(count)
 	}
+}
+
+// pickVoid picks those among a slot's told tickets, from some place on, and returns their number.
+func (p *part) pickVoid(s *slot, from int) (count int) {
+	stubs := s.stubs[from:min(from+len(p.picked), int(s.told))]
+	if replaced := p.replaced; s.swept == p.round-1 {
+		for i, stub := range stubs {
+			p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
+			count += replaced.count(stub.place())
+		}
+		return count
+	}
+	for i, stub := range stubs {
+		if p.versions[stub.place()] > s.swept {
+			p.picked[count] = int32(from + i)
+			count++
+		}
+	}
+	return count
 }
 
 // pick returns the first of those that are picked. It brings their tickets near, so that the waits for those overlap.

@@ -1,7 +1,8 @@
 // Package troupe plays some of the resolvers against shares that may still change. Package play directs it.
 //
 // Each resolver that can load the root is an actor (actor.go). It runs ahead, and logs what it sends (script.go) and
-// which draws its course rests on (tickets.go). A [Cue] brings corrected shares. The troupe then gives a turn to those
+// which draws its course rests on (tickets.go, trust.go).
+// A [Cue] brings corrected shares. The troupe then gives a turn to those
 // actors that have a draw which now falls the other way (check.go), and to those whose logs end too soon (turn.go). Its
 // [Answer] says how their load has changed: to the second where a site is watched (watch.go), and elsewhere only as a
 // bound for each page (bounds.go).
@@ -17,7 +18,6 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/keyset"
 )
 
 // A Config says who is in a troupe, and what it plays.
@@ -50,9 +50,9 @@ type Troupe struct {
 	ttl int64
 	// round counts the cues.
 	round uint32
-	// watches holds each site's. They are spelled before the second spelled.
+	// These hold each site's.
 	watches []watch
-	spelled int64
+	trusts  []trust
 	// calm holds, for each site, until when it is worth playing those who ask it first.
 	calm []int64
 	// Tickets before checked held under the last cue's shares. doubts is as in findDoubts.
@@ -64,7 +64,7 @@ type Troupe struct {
 func New(ctx context.Context, config Config) (*Troupe, error) {
 	t := &Troupe{Config: config, shares: load.NewShares(config.Schedule), calm: make([]int64, len(config.Root.Sites))}
 	t.shares.Lottery = config.Lottery
-	t.watches, t.spelled = make([]watch, len(t.calm)), keyset.Always
+	t.watches, t.trusts = make([]watch, len(t.calm)), make([]trust, len(t.calm))
 	t.scene = &fastforward.Scene{Root: t.Root, Shares: t.shares, Until: t.Until, Cache: t.Roster.Cache}
 	return t, t.enrol(ctx)
 }
@@ -96,25 +96,23 @@ func (t *Troupe) take(cue *Cue) {
 		t.checked = cue.Frontier
 	}
 	t.round++
-	if t.spelled < cue.Ahead {
-		t.spelled = min((cue.Ahead+t.ttl/2)|(load.PageSeconds-1)+1, cue.Horizon)
-	}
 	for _, r := range cue.Revisions {
 		t.shares.Revise(r)
 	}
 	t.findDoubts()
 	for site, orders := range cue.Sites {
 		t.shares.Guess(site, orders.Guess)
-		t.watches[site].follow(orders.Watch, cue.Frontier, t.spelled)
+		t.watches[site].follow(orders.Watch, cue.Frontier)
 		t.calm[site] = max(min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until), cue.Ahead)
 	}
+	t.distrust()
 }
 
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
 func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.begin(ctx)
+	p.review()
 	p.open()
-	p.watch()
 	p.check()
 	for _, c := range played {
 		for _, place := range p.clients[c.index] {
@@ -127,7 +125,7 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 	if err := p.bound(); err != nil {
 		return err
 	}
-	p.withdrawFloods()
+	p.withdrawLines()
 	p.sweep()
 	p.outbox.sift()
 	for site := range p.bounds {

@@ -7,152 +7,165 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// Where a site is watched, its floods are told at once. Its series are spelled out as tickets, but only a little ahead,
-// since a short TTL makes very many.
+// Where a site is watched, a few tries become tickets. A flood or a longer series is told by its beginning and its end.
 
 // A watch is what a troupe tells of one site to the second. Each list is in order, and its spans are apart.
 type watch struct {
-	// spelled is the part of all that has tickets.
-	all, spelled []keyset.Span
-	// added and toSpell are what the cue adds to each.
-	added, toSpell []keyset.Span
+	// added is what the cue adds to all.
+	all, added []keyset.Span
 }
 
-// follow takes in a cue's orders, and spells all before a second.
-func (w *watch) follow(orders []keyset.Span, frontier, until int64) {
-	w.all, w.spelled = endingAfter(w.all, frontier), endingAfter(w.spelled, frontier)
-	w.added, w.toSpell = keyset.Without(orders, w.all), nil
+func (w *watch) follow(orders []keyset.Span, frontier int64) {
+	w.all = endingAfter(w.all, frontier)
+	w.added = keyset.Without(orders, w.all)
 	if len(w.added) > 0 {
 		w.all = keyset.Merge(append(w.all, w.added...))
 	}
-	spelled := keyset.Without(w.all, []keyset.Span{{From: until, To: keyset.Never}})
-	w.toSpell, w.spelled = keyset.Without(spelled, w.spelled), spelled
 }
 
-func (w watch) grows() bool { return len(w.added)+len(w.toSpell) > 0 }
+// covers reports whether it does so for all of a line, from a second on.
+func (w *watch) covers(l *line, from int64) bool {
+	spans := endingAfter(w.all, int64(l.Last))
+	return len(spans) > 0 && spans[0].From <= max(int64(l.First), from)
+}
 
-// watch tells of the load in the spans that the cue adds.
-func (p *part) watch() {
+// hasNews reports whether the cue calls for a look at all the lines of a site.
+func (t *Troupe) hasNews(site int) bool {
+	return len(t.watches[site].added)+len(t.trusts[site].lowered) > 0
+}
+
+// review tells of the load in the spans that the cue adds, and issues the tickets that its drops call for.
+func (p *part) review() {
 	p.watchTickets()
-	for site := range p.watches {
-		w := &p.watches[site]
-		if !w.grows() {
-			continue
-		}
-		going := p.going[site]
-		for i := 0; i < len(going); i++ {
+	for site, going := range p.going {
+		added, trusted := p.watches[site].added, &p.trusts[site]
+		for i := 0; i < len(going) && p.hasNews(site); i++ {
 			l := &going[i]
-			stands := p.stands(l)
-			if stands && l.Period == load.Flowing {
-				p.found.Watched += p.pour(l, w.added)
-			} else if stands {
-				p.found.Watched += p.spell(l, w.toSpell)
+			if p.stands(l) && (len(added) == 0 || !p.tellLine(l, added)) {
+				p.vouch(l, trusted.lowered, true)
+				continue
 			}
-			if !stands || p.isDone(l) {
-				*l, going = going[len(going)-1], going[:len(going)-1]
-				i--
-			}
+			*l, going = going[len(going)-1], going[:len(going)-1]
+			i--
 		}
 		p.going[site] = going
 	}
 }
 
-// isDone reports whether nothing is left of a line to tell or to bound.
-func (t *Troupe) isDone(l *line) bool {
-	if l.Period == load.Flowing {
-		return t.covers(t.watches[l.Site].all, l)
+// tellLine does so in some spans, and reports whether that is the last that it needs.
+func (p *part) tellLine(l *line, spans []keyset.Span) (done bool) {
+	if !overlaps(l, spans) {
+		return false
 	}
-	return t.covers(t.watches[l.Site].spelled, l)
+	p.found.Watched++
+	done = (l.Period == load.Flowing || !l.told && p.isShort(l)) && p.watches[l.Site].covers(l, p.cue.Frontier)
+	if done && l.Period != load.Flowing {
+		p.spell(l)
+	} else if p.tellTries(&l.Tries, spans, 1) && !l.told {
+		l.told = true
+		p.told.add(l, p.cue.Frontier)
+	}
+	return done
 }
 
-func (t *Troupe) covers(spans []keyset.Span, l *line) bool {
-	return len(spans) > 0 && spans[0].From <= max(int64(l.First), t.cue.Frontier) && int64(l.Last) < spans[0].To
+func overlaps(l *line, spans []keyset.Span) bool {
+	return len(spans) > 0 && int64(l.Last) >= spans[0].From && int64(l.First) < spans[len(spans)-1].To
 }
 
-// spell issues a ticket for each try of a series that lies in some spans, and returns their number.
-func (p *part) spell(l *line, spans []keyset.Span) (tries int) {
-	if len(spans) == 0 || int64(l.Last) < spans[0].From || int64(l.First) >= spans[len(spans)-1].To {
-		return 0
-	}
+// isShort reports whether a line's tries cost less as tickets. Many would need one anyway, while an overload lasts.
+func (t *Troupe) isShort(l *line) bool {
+	const few, inOverload = 2, 8
+	return l.Last-l.First <= (few-1)*l.Period || l.Last-l.First < inOverload*l.Period && t.trusts[l.Site].lasts
+}
+
+// spell issues a ticket for each try of a line.
+func (p *part) spell(l *line) {
 	d := load.Draw{Most: load.All, Weight: l.Weight, Site: l.Site, Way: l.Way}
-	var lots load.Lots
-	for at := l.From(max(spans[0].From, p.cue.Frontier)); at <= int64(l.Last); {
-		spans = endingAfter(spans, at)
-		if len(spans) == 0 {
-			break
-		}
-		if at < spans[0].From {
-			at = l.From(spans[0].From)
-			continue
-		}
+	lots := p.shares.Lots(p.keys[l.place], l.Answered-1)
+	for at := l.From(p.cue.Frontier); at <= int64(l.Last); at += int64(max(l.Period, 1)) {
 		if l.Answered != 0 {
-			if tries == 0 {
-				lots = p.shares.Lots(p.keys[l.place], l.Answered-1)
-			}
 			d.Least = lots.Of(at) + 1
 		}
 		d.At = int32(at)
 		p.issue(l.place, &d)
-		at += int64(max(l.Period, 1))
-		tries++
 	}
-	return tries
 }
 
-// poured holds the floods that the leader has been told of, and apart from them their actors' places.
-type poured struct {
+// told holds the lines that the leader has been told of, and apart from them their actors' places.
+type told struct {
 	lines  []line
 	places []int32
 }
 
-// pour tells of a flood in some spans, and returns in how many it flows.
-func (p *part) pour(l *line, spans []keyset.Span) int {
-	flows := p.tellFlood(&l.Tries, spans, 1)
-	if all := &p.poured; flows > 0 && !l.poured {
-		if len(all.lines) == cap(all.lines) {
-			all.dropBefore(p.cue.Frontier)
-		}
-		l.poured = true
-		all.lines, all.places = append(all.lines, *l), append(all.places, l.place)
+// add makes room by dropping those that have ended before the frontier.
+func (all *told) add(l *line, frontier int64) {
+	if len(all.lines) == cap(all.lines) {
+		all.dropBefore(frontier)
+		all.lines = slices.Grow(all.lines, len(all.lines)/2+1)
 	}
-	return flows
+	all.lines, all.places = append(all.lines, *l), append(all.places, l.place)
 }
 
-// dropBefore does so with those that have ended, and leaves room for as many more as are left.
-func (all *poured) dropBefore(second int64) {
-	all.lines = slices.DeleteFunc(all.lines, func(l line) bool { return int64(l.Last) < second })
-	all.lines, all.places = slices.Grow(all.lines, len(all.lines)+1), all.places[:len(all.lines)]
-	for i := range all.lines {
-		all.places[i] = all.lines[i].place
-	}
-}
-
-// withdrawFloods does so with those of the actors that this round has played again.
-func (p *part) withdrawFloods() {
-	all := &p.poured
-	for i := len(all.places) - 1; i >= 0 && p.voided == p.round; i-- {
-		if l := &all.lines[i]; p.versions[all.places[i]] == p.round && l.version != p.round {
-			p.tellFlood(&l.Tries, p.watches[l.Site].all, -1)
-			last := len(all.places) - 1
-			*l, all.places[i] = all.lines[last], all.places[last]
-			all.lines, all.places = all.lines[:last], all.places[:last]
+func (all *told) dropBefore(second int64) {
+	for i := range slices.Backward(all.lines) {
+		if int64(all.lines[i].Last) < second {
+			all.drop(i)
 		}
 	}
 }
 
-// tellFlood adds one so many times in some spans: -1 withdraws it.
-func (p *part) tellFlood(t *load.Tries, spans []keyset.Span, sign load.Rate) (flows int) {
-	from := max(int64(t.First), p.cue.Frontier)
-	of, amount := uint8(t.Way-1), sign*load.Rate(t.Weight)
-	for _, span := range endingAfter(spans, from) {
-		if max(span.From, from) > int64(t.Last) {
+func (all *told) drop(i int) {
+	last := len(all.lines) - 1
+	all.lines[i], all.places[i] = all.lines[last], all.places[last]
+	all.lines, all.places = all.lines[:last], all.places[:last]
+}
+
+// withdrawLines does so with those of the actors that this round has played again.
+func (p *part) withdrawLines() {
+	all := &p.told
+	for to := len(all.places); to > 0 && p.voided == p.round; to -= len(p.picked) {
+		count := 0
+		for i := to - 1; i >= max(to-len(p.picked), 0); i-- {
+			p.picked[count%len(p.picked)] = int32(i)
+			count += p.replaced.count(all.places[i])
+		}
+		for _, i := range p.picked[:count] {
+			p.fetched += all.lines[i].First
+		}
+		for _, i := range p.picked[:count] {
+			if l := &all.lines[i]; l.version != p.round {
+				p.tellTries(&l.Tries, p.watches[l.Site].all, -1)
+				all.drop(int(i))
+			}
+		}
+	}
+}
+
+// tellTries adds those that lie in some spans so many times: -1 withdraws them. It reports whether there are any.
+func (p *part) tellTries(t *load.Tries, spans []keyset.Span, sign load.Rate) (told bool) {
+	const mostSingly = 3
+	amount, period := sign*load.Rate(t.Weight), int64(max(t.Period, 1))
+	for at := t.From(p.cue.Frontier); at <= int64(t.Last) && amount != 0; {
+		spans = endingAfter(spans, at)
+		if len(spans) == 0 {
 			break
 		}
-		p.outbox.add(max(span.From, from), t.Site, of+Floods, amount)
-		p.outbox.add(min(span.To-1, int64(t.Last)), t.Site, of+Ebb, -amount)
-		flows++
+		switch last := min(spans[0].To-1, int64(t.Last)); {
+		case at < spans[0].From:
+			at = t.From(spans[0].From)
+			continue
+		case t.Period == load.Flowing || last-at >= mostSingly*period && period <= longestPeriod:
+			last -= int64(uint32(last-at) % uint32(period))
+			figure := figureOf(t.Site, t.Way).every(t.Period)
+			p.outbox.add(at, figure, amount)
+			p.outbox.add(last, figure|ebb, -amount)
+			at = last
+		default:
+			p.outbox.add(at, figureOf(t.Site, t.Way), amount)
+		}
+		at, told = at+period, true
 	}
-	return flows
+	return told
 }
 
 // endingAfter returns those of some spans that do so.
