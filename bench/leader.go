@@ -15,7 +15,7 @@ import (
 
 // leaderWork is the part of a rehearsal that more machines do not share.
 type leaderWork struct {
-	// serial runs from the merged census to the start of the verdicts.
+	// serial is the longest time for which it awaited no worker.
 	serial time.Duration
 	// bytesRead is all that the busiest coordinator read, from its own workers, its peers and the journal.
 	bytesRead int64
@@ -32,38 +32,31 @@ func (c cluster) watchLeader(ctx context.Context, r rehearsal) (figure, error) {
 		}
 		log, logErr := os.ReadFile(filepath.Join(filepath.Dir(c.clientFile), "logs", n.Name+".log"))
 		err = errors.Join(err, logErr)
-		f.leader.serial = max(f.leader.serial, serialStep(log, time.Now()))
+		f.leader.serial = max(f.leader.serial, longestAlone(log))
 		f.leader.bytesRead = max(f.leader.bytesRead, sumIn(fmt.Sprintf("/proc/%d/io", n.PID), bytesRead))
 	}
 	return f, err
 }
 
-// serialStep reads a coordinator's log, which leaves out short rounds. Where one is missing, the answer is too long
-// rather than too short: it counts from the claim, or until the run's end, or until now if that has not come.
-// Where a run was given up during its verdicts, it counts until the census was solved.
-func serialStep(log []byte, now time.Time) time.Duration {
-	from, until := now, now
+// longestAlone reads a coordinator's log. If a run was claimed and has not ended, all its time may have been alone.
+func longestAlone(log []byte) (longest time.Duration) {
 	for line := range bytes.Lines(log) {
 		var entry struct {
-			Time      time.Time
-			Msg, Task string
-			Took      time.Duration
+			Time  time.Time
+			Msg   string
+			Alone time.Duration `json:"longest_alone"`
 		}
 		if json.Unmarshal(line, &entry) != nil {
 			continue
 		}
-		switch {
-		case entry.Msg == "accepted a round":
-			until = entry.Time
-		case entry.Msg == "claiming a run", entry.Task == "census":
-			from = entry.Time
-		case entry.Task == "verdicts":
-			return entry.Time.Sub(from) - entry.Took
-		case entry.Msg == "rehearsed":
-			return entry.Time.Sub(from)
+		switch entry.Msg {
+		case "claiming a run":
+			longest = time.Since(entry.Time)
+		case "rehearsed":
+			longest = entry.Alone
 		}
 	}
-	return until.Sub(from)
+	return longest
 }
 
 func summariseLeaders(figures []figure) string {

@@ -28,6 +28,7 @@ type company struct {
 	*Coordinator
 	job     *engine.Job
 	order   link.Order
+	led     *ledRun
 	run, id string
 	casting engine.Casting
 	began   time.Time
@@ -41,12 +42,12 @@ type company struct {
 }
 
 // cast returns the troupes for one of a job's plays.
-func (c *Coordinator) cast(run string, job *engine.Job, order link.Order, casting engine.Casting) engine.Company {
+func (c *Coordinator) cast(led *ledRun, job *engine.Job, order link.Order, casting engine.Casting) engine.Company {
 	if job.Shards() < fewestShardsCast {
 		return job.Alone(casting, runtime.GOMAXPROCS(0))
 	}
 	own := &company{
-		Coordinator: c, job: job, order: order, run: run, id: rand.Text(), casting: casting,
+		Coordinator: c, job: job, order: order, led: led, run: order.Claim.Run, id: rand.Text(), casting: casting,
 		began: time.Now(), seating: newSeating(job.Shards()), quickest: dispatch.TickEvery,
 	}
 	return engine.Company{Cast: own.exchange, Slack: own.slack, Dismiss: own.dismiss}
@@ -69,6 +70,8 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 	if c.alone != nil {
 		return c.alone.Cast(ctx, cue)
 	}
+	c.led.alone.end()
+	defer c.led.alone.begin()
 	if err := c.fill(ctx); err != nil {
 		return nil, err
 	}

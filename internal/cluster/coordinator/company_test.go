@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -95,4 +96,19 @@ func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A command waits for as long as a coordinator says that it is computing.
+func TestAPlayWithoutWorkersIsNotComputing(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		wire := tripwire{freezes: true, trip: func() { c.node("watched").stop() }}
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.awaitWorkers(1)
+		c.submit("storm", p, pop, 1)
+		time.Sleep(time.Minute)
+		if leader := c.node(c.run("storm").Coordinator); !wire.tripped() || leader.Computing() {
+			t.Errorf("after %d cues, it is still computing", wire.cues.Load())
+		}
+	})
 }

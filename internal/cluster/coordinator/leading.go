@@ -33,8 +33,7 @@ type ledRun struct {
 	// displaced ends its rounds, but not a play, whose troupes would have to begin again.
 	displaced context.Context
 	displace  context.CancelFunc
-	// alone is set while no round is, so that no worker may be needed.
-	alone atomic.Bool
+	alone     solitude
 	// progress holds the bits of a float64. It is written by the one computation of the run.
 	progress atomic.Uint64
 	// outlook is nil until an engine.Interim shows a no-go. It lacks the Fraction.
@@ -95,7 +94,7 @@ func (c *Coordinator) Computing() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, led := range c.leading {
-		if led.alone.Load() || c.pool.Threads(false) > 0 {
+		if led.alone.now.Load() || c.pool.Threads(false) > 0 {
 			return c.machine.InTouch()
 		}
 	}

@@ -69,7 +69,7 @@ func (c *Coordinator) findOrCompute(
 	if run.Name != "" {
 		c.metrics.phases.WithLabelValues("reused").Add(float64(reused))
 		c.log.Info("rehearsed", "run", run.Name, "phases_reused", reused, "phases_computed",
-			len(seals)-reused, "took", time.Since(began))
+			len(seals)-reused, "took", time.Since(began), "longest_alone", led.alone.longest)
 	}
 	return seals, nil
 }
@@ -157,15 +157,15 @@ func (c *Coordinator) drive(
 	defer stop()
 	rehearsal.Threads, rehearsal.Progress = runtime.GOMAXPROCS(0), meter.advance
 	rehearsal.Round = func(_ context.Context, task *engine.Task) (*engine.Result, error) {
-		led.alone.Store(false)
-		defer led.alone.Store(true)
+		led.alone.end()
+		defer led.alone.begin()
 		result, err := c.round(rounds, run.Name, order, task, meter.round)
 		order.Blobs = nil
 		return result, err
 	}
 	c.buildOnLatest(ctx, run, rehearsal)
 	rehearsal.Cast = func(casting engine.Casting) engine.Company {
-		return c.cast(run.Name, rehearsal.Job, order, casting)
+		return c.cast(led, rehearsal.Job, order, casting)
 	}
 	const seldom = 30
 	saves, lastSpread := newInterval(time.Second/2, seldom), time.Duration(0)
@@ -182,8 +182,8 @@ func (c *Coordinator) drive(
 			})
 		}
 	}
-	led.alone.Store(true)
-	defer led.alone.Store(false)
+	led.alone.begin()
+	defer led.alone.end()
 	return rehearsal.Run(ctx)
 }
 

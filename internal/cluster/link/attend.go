@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +33,10 @@ var ErrMismatch = errors.New("the coordinator is of another release")
 const AwaitUpgrade = time.Second
 
 func (m Message) checkHello() error {
-	if mismatch := cmp.Or(m.Hello, new(Node)).Mismatch(); mismatch != "" {
+	if m.Hello == nil {
+		return fmt.Errorf("%w: it does not name its model", ErrMismatch)
+	}
+	if mismatch := m.Hello.Mismatch(); mismatch != "" {
 		return fmt.Errorf("%w: %s", ErrMismatch, mismatch)
 	}
 	return nil
