@@ -48,7 +48,16 @@ func JoinRanges(ranges []Range) (joined []Range) {
 func (p *Pool[R]) awaitWorkersOf(relay *member) {
 	if relay.relay && relay.threads > 0 {
 		p.regroupTill, p.regroupThreads = p.now+regroup, p.Threads(false)+relay.threads
+		p.lostThreads = relay.threads
 	}
+}
+
+// welcome follows any growth of the pool. Once most of the awaited workers are back, the rest are close behind or dead.
+func (p *Pool[R]) welcome() {
+	if 4*(p.regroupThreads-p.Threads(false)) < p.lostThreads {
+		p.regroupTill = min(p.regroupTill, p.now+regroup/4)
+	}
+	p.repair()
 }
 
 func (p *Pool[R]) regrouping() bool {

@@ -149,8 +149,8 @@ type Pool[R Result[R]] struct {
 	serial  uint64
 	actions Actions[R]
 	stats   Stats
-	// Since a relay was lost, this many threads are awaited until this tick.
-	regroupThreads, regroupTill int
+	// Since a relay was lost, this many threads are awaited until this tick. It had lostThreads of them.
+	regroupThreads, regroupTill, lostThreads int
 }
 
 // NewPool returns a pool without members.
@@ -174,7 +174,7 @@ func (p *Pool[R]) Join(threads int, relay bool, held Holdings) MemberID {
 	m := &member{id: MemberID(p.serial), relay: relay, threads: threads, heard: p.now, held: held}
 	p.members = append(p.members, m)
 	p.byID[m.id] = m
-	p.repair()
+	p.welcome()
 	return m.id
 }
 
@@ -191,7 +191,7 @@ func (p *Pool[R]) Update(id MemberID, threads int, held Holdings) {
 		grown := threads > m.threads
 		m.threads, m.held = threads, held
 		if grown {
-			p.repair()
+			p.welcome()
 		}
 	}
 }

@@ -343,6 +343,20 @@ func TestLostRelaysWorkersAreAwaited(t *testing.T) {
 	}
 }
 
+func TestTheLastFewOfALostRelaysWorkersAreHardlyAwaited(t *testing.T) {
+	w := newWorld(t, 10, 1, 1)
+	w.join(10, 10, true)
+	w.kill(10)
+	for range 9 {
+		w.join(1, 1, false)
+	}
+	w.pool.Start(Round{Shards: thousand})
+	w.wait(regroup / 3)
+	if len(w.assigned) != 19 {
+		t.Errorf("%d of 19 workers have begun", len(w.assigned))
+	}
+}
+
 func TestShardsGoToThoseWhoHoldThem(t *testing.T) {
 	w := newWorld(t, 0, 0, 0)
 	want := map[Range]MemberID{}
