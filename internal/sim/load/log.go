@@ -89,6 +89,19 @@ func (l *Log) Draw(d Draw) {
 	l.Draws = append(l.Draws, d)
 }
 
+// Contest is SendOne and Draw in one, for any but a first try that is answered.
+func (l *Log) Contest(at int64, b Band, weight uint32, site uint8, way Way) {
+	if at < l.from {
+		return
+	}
+	l.Draws = append(l.Draws, Draw{})
+	d := &l.Draws[len(l.Draws)-1] // To copy one that has just been put together would stall the processor.
+	d.At, d.Weight = int32(at), weight
+	d.Least, d.Most = b.Least, b.Most
+	d.Site, d.Way = site, way
+	l.Grown(1, at)
+}
+
 // Sent returns the tries, with those that have become parts of draws.
 func (l *Log) Sent() []Tries {
 	sent := l.Tries

@@ -68,19 +68,17 @@ func (u *Runner) fetch(t *Track, kind Event, now moment) bool {
 		}
 		return u.take(t, cue, m, now)
 	}
-	if f.stage == Waiting || f.pending {
-		if beside {
-			u.tellFirst(t, Refetch, now, false)
-		}
-		if f.stage == Waiting {
-			u.drawWhileWaiting(t, kind, now)
-		} else {
-			u.drawLot(t, kind)
-		}
+	if beside && (f.stage == Waiting || f.pending) {
+		u.tellFirst(t, Refetch, now, 0)
+	}
+	if f.stage == Waiting {
 		t.Events, u.Last = t.Events+1, int32(now)
-		if f.due > now {
-			return true
-		}
+		u.drawWhileWaiting(t, kind, now)
+	} else if f.pending {
+		u.drawLots(t, kind, 0)
+	}
+	if f.due > now {
+		return true
 	}
 	cue |= lost
 	if f.answered {
@@ -125,9 +123,11 @@ func (u *Runner) follow(t *Track, m *move, now moment) bool {
 	t.Events, u.Last = t.Events+1, int32(now)
 	if m.competed && t.log != nil {
 		if !m.started && u.meetsRefetch(t, m.rival, now) {
-			u.tellFirst(t, Refetch, now, false)
+			u.tellFirst(t, Refetch, now, 0)
 		}
-		u.tellFirst(t, m.rival, now, !m.defeated)
+		if !m.defeated {
+			u.tellFirst(t, m.rival, now, uint8(m.rival)+1)
+		}
 	}
 	if m.how[Refetch] != kept {
 		u.setTimer(t, Refetch, m, now)
@@ -135,13 +135,13 @@ func (u *Runner) follow(t *Track, m *move, now moment) bool {
 	if m.how[Probe] != kept {
 		u.setTimer(t, Probe, m, now)
 	}
-	if m.defeated {
-		u.begin(t, m.rival, now)
-	}
 	if m.shows && t.owner != nil {
 		t.owner.Account.enter(t.owner, int64(now), &m.effect.Failure)
 	}
 	u.TellFloods(t, int64(now)+1)
+	if m.defeated {
+		u.begin(t, m.rival, now)
+	}
 	return true
 }
 

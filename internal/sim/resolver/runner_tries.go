@@ -1,54 +1,66 @@
 package resolver
 
-import "halvard.example/rollcall/internal/sim/load"
+import (
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/sim/load"
+)
 
 // A Runner's first tries always go straight home, and it accepts any site's reply. So it needs only a part of tries.go.
 
-func (u *Runner) tellFirst(t *Track, kind Event, now moment, answered bool) {
-	var weight uint32
-	var lots uint8
-	if t.countedAt[kind&1] != int64(now) {
-		weight = u.firstWeight
+// countFirst returns the weight of a first try that has yet to be told.
+func (u *Runner) countFirst(t *Track, kind Event, now moment) (weight uint32) {
+	if t.log != nil && t.countedAt[kind&1] != int64(now) {
+		t.countedAt[kind&1], weight = int64(now), u.firstWeight
 	}
-	if answered {
-		lots = uint8(kind) + 1
-	}
-	t.countedAt[kind&1] = int64(now)
+	return weight
+}
+
+// tellFirst is given what Tries call Answered.
+func (u *Runner) tellFirst(t *Track, kind Event, now moment, answered uint8) {
 	t.log.SendOne(load.Tries{
-		First: int32(now), Last: int32(now), Weight: weight, Site: u.route.Home, Way: t.way, Answered: lots,
+		First: int32(now), Last: int32(now), Weight: u.countFirst(t, kind, now),
+		Site: u.route.Home, Way: t.way, Answered: answered,
 	})
 }
 
-// begin makes the first try of a fetch, which is dropped.
+// begin makes the first try of a fetch, which is dropped, and goes on as drawLots does.
 func (u *Runner) begin(t *Track, kind Event, now moment) {
 	f := &u.fetches[kind&1]
 	f.due, f.began = now, now
 	f.stage, f.backsOff = Trying, u.starved
 	f.try, f.queries = 0, 0
 	f.turnTo(&u.route, t.regimeAt(now), int(u.route.Home), t.way, f.backsOff)
-	u.drawLot(t, kind)
+	u.drawLots(t, kind, u.countFirst(t, kind, now))
 }
 
-// drawLot is as for a Resolver.
-func (u *Runner) drawLot(t *Track, kind Event) {
+// drawLots settles the try that is pending, and all that follow it before any other event.
+// It is given the weight of that try, unless the log has been told of it.
+func (u *Runner) drawLots(t *Track, kind Event, weight uint32) {
 	f, lots := &u.fetches[kind&1], t.lots[kind&1]
-	now := int64(f.due)
-	band := f.draw(t.shares, lots, now)
-	if t.log != nil {
-		t.log.Draw(f.told(kind, band, now))
-	}
-	f.answered = band.Most == load.All && survives(lots, now, int64(u.lossPPB))
-	f.pending = false
-	if !f.answered {
-		u.pursue(t, f, lots)
+	other := min(u.fetches[kind&1^1].due, u.restart, u.single, u.Until)
+	draws := lots.Key(int64(f.began))
+	for spare := triesAfterDrop(&u.route, draws, int64(u.lossPPB)); ; weight = f.weight() {
+		now := int64(f.due)
+		*t.now, u.Last = now, int32(now)
+		t.Events++
+		band := f.draw(t.shares, lots, now)
+		if t.log != nil && weight > 0 {
+			t.log.Contest(now, band, weight, f.site, f.way)
+		} else if t.log != nil {
+			t.log.Draw(f.told(kind, band, now))
+		}
+		f.pending, f.answered = false, band.Most == load.All && survives(lots, now, int64(u.lossPPB))
+		if f.answered || !u.pursue(t, f, draws, spare, other) {
+			return
+		}
 	}
 }
 
-// pursue is as for a Resolver, after a drop.
-func (u *Runner) pursue(t *Track, f *running, lots load.Lots) {
-	route, draws := &u.route, lots.Key(int64(f.began))
-	f.try++
-	for spare := triesAfterDrop(route, draws, int64(u.lossPPB)); f.try < spare; f.try++ {
+// pursue is as for a Resolver, after a drop. It reports whether the next try has a lot that can be drawn at once,
+// before some other event. The log is then yet to be told of that try.
+func (u *Runner) pursue(t *Track, f *running, draws draw.Key, spare uint8, other moment) bool {
+	route := &u.route
+	for f.try++; f.try < spare; f.try++ {
 		f.due = f.began + moment(f.try)*moment(route.Gap)
 		g, site := t.regimeAt(f.due), int(route.Home)
 		if f.try%2 == 1 {
@@ -56,16 +68,20 @@ func (u *Runner) pursue(t *Track, f *running, lots load.Lots) {
 		}
 		asked := &g.Sites[site]
 		f.turnTo(route, g, site, route.Way(int(f.try), asked), f.backsOff)
+		if f.pending && f.due < other && int64(f.due) < *t.end {
+			return true
+		}
 		if t.log != nil && asked.Reached(f.way) != 0 {
 			at := int32(f.due)
 			t.log.SendOne(load.Tries{First: at, Last: at, Weight: f.weight(), Site: f.site, Way: asked.Reached(f.way)})
 		}
 		if f.pending {
-			return
+			return false
 		}
 		f.meetSilence(asked)
 	}
 	f.due = f.began + moment(route.Budget())
+	return false
 }
 
 func (u *Runner) drawWhileWaiting(t *Track, kind Event, now moment) {
