@@ -123,24 +123,3 @@ func (s *Shard) observedAt(i int, room *Resolver) int64 {
 	d.key = s.Key(i)
 	return d.observedAt(room)
 }
-
-// A finder looks up ids that come mostly in the roster's own order, and holds on to the shard of the last.
-type finder struct {
-	roster *Roster
-	*Shard
-}
-
-// find returns a resolver's place in the finder's shard.
-func (f *finder) find(id string) (i int, found bool, err error) {
-	index, found, err := f.roster.Find(id)
-	if err != nil || !found {
-		return 0, false, err
-	}
-	if f.Shard == nil || index < f.First || index >= f.First+f.Len() {
-		f.Shard, err = f.roster.Shard(f.roster.ShardOf(index))
-		if err != nil {
-			return 0, false, err
-		}
-	}
-	return index - f.First, true, nil
-}

@@ -60,6 +60,7 @@ type Roster struct {
 	variants     *sync.Map // variant to *profile.Profile
 	loaded       sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
 	kept         *keptTables
+	searched     *memo.Memo[searchedShard, *table]
 	listedOnce   sync.Once
 	listed       *memo.Memo[store.Hash, *store.Rows] // the chunks that Listing has opened last
 	lastObserved atomic.Pointer[int64]
@@ -136,6 +137,7 @@ func (r *Roster) prepare() error {
 		return err
 	}
 	r.sheets, r.kept = store.NewReader(r.chunks), new(keptTables)
+	r.searched = newSearched()
 	if r.planned {
 		r.world = facts.NewWorld(r.timeline, r.sendsSignals)
 	}
@@ -337,28 +339,6 @@ func (r *Roster) Extent(shard int) (first, end int) {
 // groupOf returns the group of a generated resolver.
 func (r *Roster) groupOf(index int) int {
 	return sort.Search(len(r.groups), func(g int) bool { return r.groups[g].first > index }) - 1
-}
-
-// Find returns the index of the resolver with an id. It may have to load two shards.
-func (r *Roster) Find(id string) (index int, ok bool, err error) {
-	if index, ok := r.findGenerated(id); ok {
-		return index, true, nil
-	}
-	chunk := r.chunkWith(id)
-	if chunk < 0 {
-		return 0, false, nil
-	}
-	first := r.generated + r.chunkStarts[chunk]
-	for number := r.ShardOf(first); number <= r.ShardOf(first+r.manifest.Inventory[chunk].Rows-1); number++ {
-		s, err := r.Shard(number)
-		if err != nil {
-			return 0, false, err
-		}
-		if row, ok := slices.BinarySearch(s.table.ids, id); row < s.Len() {
-			return s.First + row, ok, nil
-		}
-	}
-	return 0, false, nil
 }
 
 // findCacheID finds a resolver that is generated, or somebody's upstream.

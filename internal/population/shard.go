@@ -39,7 +39,7 @@ func (r *Roster) Shard(i int) (*Shard, error) {
 			return s, nil
 		}
 	}
-	s, err := r.loadShard(i-r.generatedShards(), value.FieldCount)
+	s, err := r.loadShard(i, value.FieldCount)
 	if err == nil {
 		r.loaded.Store(i, weak.Make(s))
 	}
@@ -51,26 +51,33 @@ func (r *Roster) Listing(i int) (*Shard, error) {
 	if i < r.generatedShards() || i >= r.Shards() {
 		return r.Shard(i)
 	}
-	return r.loadShard(i-r.generatedShards(), listedFields)
+	return r.loadShard(i, listedFields)
 }
 
-// loadShard returns the inventory's i-th shard, with so many of its fields.
-func (r *Roster) loadShard(i, fields int) (*Shard, error) {
-	t, err := r.openShard(i, fields)
+// loadShard returns one of the inventory's shards, with so many of its fields.
+func (r *Roster) loadShard(number, fields int) (*Shard, error) {
+	t, err := r.boundTable(number, fields)
 	if err != nil {
 		return nil, err
 	}
-	if err := r.bindAndCheck(t); err != nil {
-		return nil, err
-	}
-	return &Shard{First: r.generated + i*ShardSize, roster: r, length: len(t.ids), table: t}, nil
+	return r.shardOf(t), nil
 }
 
-func (r *Roster) openShard(i, fields int) (*table, error) {
-	if kept, ok := r.kept.byShard.Load(r.generatedShards() + i); ok && fields == value.FieldCount {
-		return kept.(*keptTable).thaw()
+func (r *Roster) shardOf(t *table) *Shard {
+	return &Shard{First: r.generated + int(t.numbers[0]), roster: r, length: len(t.ids), table: t}
+}
+
+func (r *Roster) boundTable(number, fields int) (t *table, err error) {
+	if kept, ok := r.kept.byShard.Load(number); ok && fields == value.FieldCount {
+		t, err = kept.(*keptTable).thaw()
+	} else {
+		first, end := r.Extent(number)
+		t, err = r.openRows(first-r.generated, end-r.generated, fields)
 	}
-	return r.openRows(i*ShardSize, min((i+1)*ShardSize, r.total-r.generated), fields)
+	if err != nil {
+		return nil, err
+	}
+	return t, r.bindAndCheck(t)
 }
 
 func (r *Roster) bindAndCheck(t *table) error {

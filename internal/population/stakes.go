@@ -110,23 +110,14 @@ func (k *Stakes) noteNewcomers(ctx context.Context, earlier, later *Roster) erro
 		if err != nil {
 			return err
 		}
-		known, part := finder{roster: earlier}, &parts[number]
+		indexes, err := earlier.Match(s)
 		var room Resolver
-		for i := range s.Len() {
-			var own Stakes
-			own.noteInstalls(s, i, installSet{}, &room)
-			if own.LastInstall <= part.LastInstall && own.LastSeenInstall <= part.LastSeenInstall {
-				continue
-			}
-			_, found, err := known.find(string(s.AppendID(nil, i)))
-			if err != nil {
-				return err
-			}
-			if !found {
-				part.add(own)
+		for i, index := range indexes {
+			if index == None {
+				parts[number].noteInstalls(s, i, installSet{}, &room)
 			}
 		}
-		return nil
+		return err
 	})
 	for _, part := range parts {
 		k.add(part)

@@ -61,25 +61,29 @@ func (r *Roster) openRows(from, to, fields int) (*table, error) {
 
 // openFor opens the inventory's i-th chunk, and leaves out its facts if they do not bear on so many fields.
 func (r *Roster) openFor(fields, i int) (*part, error) {
-	if c := r.manifest.Inventory[i]; fields <= listedFields && !c.Relisted {
-		return r.openListed(Chunk{Hash: c.Hash, FirstID: c.FirstID, Rows: c.Rows})
+	c := r.manifest.Inventory[i]
+	if fields > listedFields || c.storedRows() == 0 {
+		return r.openPart(r.manifest.Inventory, r.manifest.Facts, i)
 	}
-	return r.openPart(r.manifest.Inventory, r.manifest.Facts, i)
+	rows, err := r.openListed(c)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.Relisted:
+		return r.partWith(new(*rows), r.manifest.Inventory, r.manifest.Facts, i)
+	}
+	return r.partWith(new(*rows), []Chunk{{Hash: c.Hash, FirstID: c.FirstID, Rows: c.Rows}}, nil, 0)
 }
 
 // openListed opens the listed fields of a chunk, once for both of the shards that it may reach into.
-func (r *Roster) openListed(c Chunk) (*part, error) {
+func (r *Roster) openListed(c Chunk) (*store.Rows, error) {
 	r.listedOnce.Do(func() {
 		const chunksInShard = 4
 		r.listed = memo.NewShared[store.Hash](chunksInShard*runtime.GOMAXPROCS(0), (*store.Rows).Bytes)
 	})
-	rows, err := r.listed.Get(c.Hash, func() (*store.Rows, error) {
-		return store.OpenFirst(r.chunks, c.Hash, c.Rows, listedFields)
+	return r.listed.Get(c.Hash, func() (*store.Rows, error) {
+		return store.OpenFirst(r.chunks, c.Hash, c.storedRows(), listedFields)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return r.partWith(new(*rows), []Chunk{c}, nil, 0)
 }
 
 // openInventory returns a table of the inventory's i-th chunk.
