@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
@@ -22,7 +23,10 @@ func (l *Local) markPromises(
 		return err
 	}
 	promised, err := l.outrunsSteps(ctx, run, c, lastInstall)
-	r := review{Local: l, change: c, takesBack: own.TakenBack, rosters: map[uint64]*population.Roster{}}
+	r := review{
+		Local: l, change: c, takesBack: own.TakenBack, lastObserved: amend.LastObserved,
+		rosters: map[uint64]*population.Roster{},
+	}
 	for i := range slices.Backward(stakes.Installs) {
 		if promised || err != nil {
 			break
@@ -71,6 +75,8 @@ type review struct {
 	change
 	// takesBack is set if the change takes evidence back. No other can cost an install its witness.
 	takesBack bool
+	// lastObserved is the latest date of any evidence after the change, on any seed.
+	lastObserved time.Time
 	// rosters has the population after the change, by seed.
 	rosters map[uint64]*population.Roster
 }
@@ -80,6 +86,9 @@ func (r review) isPromise(ctx context.Context, install *journal.PastInstall) (_ 
 	p, seed := r.after.plan, install.Inputs.Seed
 	if install.At <= r.after.performed(min(install.Steps, r.steps)) || install.Witness != nil && !r.takesBack {
 		return false, nil
+	}
+	if r.lastObserved.Before(p.Time(install.At)) {
+		return true, nil
 	}
 	if r.rosters[seed] == nil {
 		r.rosters[seed], err = r.roster(ctx, r.after, seed)
