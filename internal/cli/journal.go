@@ -14,6 +14,8 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/audit"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
 )
 
@@ -95,7 +97,8 @@ func (a *app) showJournal(ctx context.Context, svc service.Service, run string, 
 			return err
 		}
 	}
-	if err := a.writeInputs(ctx, options.inputs, svc, history); err != nil {
+	load := func(inputs journal.Inputs) (*engine.Job, error) { return records.LoadJob(ctx, svc, inputs) }
+	if err := a.writeInputs(ctx, options.inputs, history, load); err != nil {
 		return err
 	}
 	return a.print(history, func(s *screen) { drawJournal(s, history) })

@@ -8,16 +8,19 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 // writeInputs writes a run's latest plan and population as files that rehearse takes, unless dir is empty.
-func (a *app) writeInputs(ctx context.Context, dir string, blobs jobs.Blobs, history journal.History) error {
+func (a *app) writeInputs(
+	ctx context.Context, dir string, history journal.History, load func(journal.Inputs) (*engine.Job, error),
+) error {
 	if dir == "" {
 		return nil
 	}
 	inputs := history.Entries[len(history.Entries)-1].Inputs
 	inputs.Model = jobs.Model // Nothing is computed, so any model will do.
-	job, err := jobs.Load(ctx, blobs, inputs)
+	job, err := load(inputs)
 	if err != nil {
 		return err
 	}

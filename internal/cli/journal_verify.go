@@ -9,7 +9,10 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/spool"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service/audit"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -56,7 +59,8 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	if err != nil {
 		return fault.From(err).At(options.verify, 0)
 	}
-	if err := a.writeInputs(ctx, options.inputs, record, record.History); err != nil {
+	load := func(inputs journal.Inputs) (*engine.Job, error) { return jobs.Load(ctx, record, inputs) }
+	if err := a.writeInputs(ctx, options.inputs, record.History, load); err != nil {
 		return err
 	}
 	return a.print(v, v.draw)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/facts"
@@ -97,7 +98,7 @@ func (im *signalImport) describeSources(log *signals.Log) (counts map[string]int
 		im.Rows[i] = Row{ID: source, Cells: cells}
 		holders[streaks[len(streaks)-1].held]++
 	}
-	slices.SortFunc(im.Rows, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })
+	parallel.Sort(im.Rows, func(a, b Row) int { return strings.Compare(a.ID, b.ID) })
 	counts = map[string]int{}
 	for i, sources := range holders {
 		anchors := nameList(im.sets[i])

@@ -93,7 +93,7 @@ func (l *Log) lists(first, last Day, known func(source int) []Signal) []List {
 	lists := make([][]List, len(days))
 	parallel.For(len(days), func(d int) {
 		lines := byDay[days[d]]
-		slices.SortFunc(lines, func(a, b line) int {
+		parallel.Sort(lines, func(a, b line) int {
 			if a.source == b.source {
 				return strings.Compare(spellings[a.Set], spellings[b.Set])
 			}

@@ -106,13 +106,13 @@ func (d *shardDiff) findRetired() error {
 	return nil
 }
 
-// pair returns the index of each of the shard's resolvers in the earlier run, or absent.
+// pair returns the index of each of the shard's resolvers in the earlier run, or population.None.
 func (d *shardDiff) pair() ([]int, error) {
 	if d.before.Population != d.after.Population {
 		if err := d.load(); err != nil {
 			return nil, err
 		}
-		return match(d.shard, d.before.Job.Roster())
+		return d.before.Job.Roster().Match(d.shard)
 	}
 	same := make([]int, d.end-d.first)
 	for i := range same {
@@ -124,7 +124,7 @@ func (d *shardDiff) pair() ([]int, error) {
 func (d *shardDiff) findChangedOrAdded() error {
 	earlier, err := d.pair()
 	for i, index := range earlier {
-		if index == absent {
+		if index == population.None {
 			d.inOneRun(i, Added, &d.added)
 		} else {
 			d.kept[index] = true
@@ -146,7 +146,7 @@ func (d *shardDiff) findChanged(phase int, earlier []int) (err error) {
 	var first, end int
 	for i := 0; i < len(earlier) && err == nil; i++ {
 		index := earlier[i]
-		if index == absent {
+		if index == population.None {
 			continue
 		}
 		if index < first || index >= end {

@@ -3,11 +3,16 @@ package analysis
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/parallel"
 )
 
-// WriteJSON writes the ranking as one document, but an owner at a time, since the text may not fit in memory.
+// WriteJSON writes the ranking as one document, but a few owners at a time, since the text may not fit in memory.
 func (o Owners) WriteJSON(w io.Writer, indent string) error {
 	encode, newline := json.Marshal, ""
 	if indent != "" {
@@ -24,19 +29,25 @@ func (o Owners) WriteJSON(w io.Writer, indent string) error {
 	null := name + bytes.Index(frame[name:], []byte("null"))
 	out := bufio.NewWriterSize(w, 64<<10) // It keeps its first error.
 	_, _ = out.WriteString(string(frame[:null]) + "[")
-	for i, owner := range owners {
-		text, err := encode(owner)
+	const atOnce = 256
+	batches, between := slices.Collect(slices.Chunk(owners, atOnce)), ""
+	err = parallel.InOrder(context.Background(), len(batches), func(i int) (parallel.Commit, error) {
+		list, err := encode(batches[i])
 		if err != nil {
+			return nil, err
+		}
+		items := strings.ReplaceAll(strings.TrimSuffix(string(list[1:len(list)-1]), "\n"), "\n", newline)
+		return func() error {
+			_, err := out.WriteString(between + items)
+			between = ","
 			return err
-		}
-		before, after := newline+indent, ","
-		if i == len(owners)-1 {
-			after = newline
-		}
-		text = bytes.ReplaceAll(text, []byte("\n"), []byte(before))
-		if _, err := out.WriteString(before + string(text) + after); err != nil {
-			return err
-		}
+		}, nil
+	})
+	if err != nil {
+		return err
+	}
+	if len(owners) > 0 {
+		_, _ = out.WriteString(newline)
 	}
 	_, _ = out.WriteString("]" + string(frame[null+len("null"):]) + "\n")
 	return out.Flush()
