@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"flag"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -15,12 +16,14 @@ import (
 // busyCores are for a test that has to compute much within its patience.
 const busyCores = 4
 
+var crowdedFlag = flag.Bool("crowded", false, "do not wait until other programs leave the cores free")
+
 var freeCores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 
 // reserveCores waits until the machine has room for a cluster, so that tests overlap without starving each other.
 func (b *bench) reserveCores(t *testing.T) {
 	t.Helper()
-	if b.cores >= busyCores {
+	if b.cores >= busyCores && !*crowdedFlag {
 		t.Logf("the busy tests waited %.0f s for other packages", awaitOtherPackages().Seconds())
 	}
 	cores := int64(min(max(b.cores, 1), runtime.GOMAXPROCS(0)))

@@ -6,8 +6,10 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +20,7 @@ import (
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/rig"
 )
@@ -187,6 +190,7 @@ func rotateBesideAnOldFolder(t *testing.T, binary string, cluster *rig.Cluster) 
 	check(t, patiently(t, cluster.Rotate().Do))
 	time.Sleep(node.RenewedWithin)
 	succeed(t, binary, "runs", "--cluster", old.File)
+	expectNoStranger(t, cluster)
 	check(t, patiently(t, cluster.FinishRotation().Do))
 	_, code, message := clients.Outside(t.Context(), binary, "runs", "--cluster", old.File)
 	if !strings.Contains(message, "revoked") {
@@ -195,11 +199,30 @@ func rotateBesideAnOldFolder(t *testing.T, binary string, cluster *rig.Cluster) 
 	succeed(t, binary, "journal", "--verify", export, "--ca", operator.Authority)
 }
 
+// expectNoStranger calls with a certificate from the rotation of another cluster of the same name.
+func expectNoStranger(t *testing.T, cluster *rig.Cluster) {
+	t.Helper()
+	operator, own := cluster.Operators[0], t.TempDir()
+	check(t, os.CopyFS(own, os.DirFS(filepath.Dir(operator.File))))
+	namesake := must.Have(pki.NewNamedAuthority(operator.TLS.Certificates[0].Leaf.Issuer.CommonName))
+	identity := must.Have(must.Have(namesake.Successor()).Issue(pki.Peer{Name: operator.Name, Role: pki.Operator}))
+	check(t, identity.Save(pki.Files{
+		CA: filepath.Join(own, "namesake.pem"), Cert: filepath.Join(own, "cert.pem"), Key: filepath.Join(own, "key.pem"),
+	}))
+	stranger := must.Have(clients.LoadMember(filepath.Join(own, "cluster.json")))
+	status, _, _ := stranger.Get(t.Context(), cluster.Node("replica-1").Unrelayed(), "/metrics") // It may hang up.
+	if status == http.StatusOK {
+		t.Error("a stranger's endorsement is taken")
+	}
+}
+
 // TestNoWriteWaitsForAChange makes such changes without faults, beside a client that has only its first cluster file.
 // Whichever replica leads, it is removed at some time.
 func TestNoWriteWaitsForAChange(t *testing.T) {
 	const longest = 2 * time.Second
-	b := newBench(t, "testdata", 1) // It runs before the parallel tests, which would be timed too.
+	t.Parallel()
+	b := newBench(t, "testdata", 1)
+	b.cores = max(runtime.GOMAXPROCS(0), busyCores) // Any other test would be timed too.
 	cluster := b.startCluster(t, evidenceDir(t), 3)
 	own := t.TempDir()
 	check(t, os.CopyFS(own, os.DirFS(filepath.Dir(cluster.Operators[0].File))))

@@ -36,9 +36,22 @@ func newStage(t *testing.T) *stage {
 // newStageOf makes a stage for a test that is as long as so many stories.
 func newStageOf(t *testing.T, replicas int, stories int) *stage {
 	t.Helper()
+	return newSizedStage(t, rig.Size{Replicas: replicas, Coordinators: 2, Workers: 3}, 1, stories)
+}
+
+// newBusyStage makes a stage for a test that computes much, and whose nodes can be probed.
+func newBusyStage(t *testing.T) *stage {
+	t.Helper()
+	const stories = 5
+	return newSizedStage(t, rig.Size{Replicas: 3, Coordinators: 2, Workers: 3, Probed: true}, busyCores, stories)
+}
+
+func newSizedStage(t *testing.T, size rig.Size, cores, stories int) *stage {
+	t.Helper()
 	t.Parallel()
 	s := &stage{bench: newBench(t, "testdata", 1), t: t, dir: evidenceDir(t)}
-	s.Cluster = s.startCluster(t, s.dir, replicas)
+	s.cores = cores
+	s.Cluster = s.startSized(t, s.dir, size)
 	s.Client = s.newSession(*patienceFlag, s.Operators[0]).Client("operator", 0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Duration(2*stories)**patienceFlag)
 	t.Cleanup(cancel)

@@ -10,16 +10,18 @@ import (
 	"testing"
 )
 
-// This shows that the fault test can fail for the rules of members, approvals and recovery. It is off because each
+// This shows that the fault test can fail for each rule of a long-lived cluster. It is off because each
 // one is a build and a cluster of its own. Turn it on after a change to those tests. See journal/changing-members.md.
 var sabotageProcesses = flag.Bool("sabotage-processes", false,
 	"rebuild the binary with each of some deliberate bugs, and expect the fault test to fail")
 
 const (
-	inApprovals = "-run TestApprovals -schedules 1"
-	inChange    = "-run TestTheRulesOfAChange"
-	inRecovery  = "-run TestRecovery -recoveries 1 -seed 2"
-	inGrown     = "-run TestRecovery -recoveries 1 -seed 1"
+	inApprovals  = "-run TestApprovals -schedules 1"
+	inChange     = "-run TestTheRulesOfAChange"
+	inRecovery   = "-run TestRecovery -recoveries 1 -seed 2"
+	inGrown      = "-run TestRecovery -recoveries 1 -seed 1"
+	inShares     = "-run TestFairShares"
+	inMonitoring = "-run TestMonitoring"
 )
 
 // processBugs have the flags of the fault test that must catch them. One without a file is that of bugs by its name.
@@ -57,6 +59,52 @@ var processBugs = []struct {
 	{inChange, bug{
 		name: "keep an approval across a rotation", file: "journal/approval.go",
 		from: " && !retired }", to: " || retired }", caughtAs: "step of .* must be refused",
+	}},
+	{inChange, bug{name: "take anybody's endorsement", caughtAs: "endorsement is taken"}},
+	{"-run MayHaveBeenPromoted", bug{
+		name: "leave a promoted replica out of all replicas", caughtAs: "go on without the new one",
+	}},
+	{"-run ForARemovedReplica", bug{name: "learn of a change only from a leader", caughtAs: "did not become healthy"}},
+	{"-run TestTwoChangesAtOnce", bug{
+		name: "commit two changes from one roster", file: "journal/replica/change.go",
+		from: "c.changing != changing{state.GetTerm(), c.store.roster.Version}", to: "true", caughtAs: "both removals",
+		also: &bug{ // Raft has the same rule, and by itself would only make the second change wait for its repeat.
+			file: "journal/replica/core.go",
+			from: "StepDownOnRemoval: true,", to: "StepDownOnRemoval: true, DisableConfChangeValidation: true,",
+		},
+	}},
+
+	{inShares, bug{
+		name: "put all operators in one line", file: "cluster/lead/workload.go",
+		from: "queue{r.CreatedBy, priority}", to: "queue{r.CreatedBy[:0], priority}", caughtAs: "her share|sweep.*exit code",
+	}},
+	{inShares, bug{
+		name: "share a worker between runs, not operators", file: "cluster/worker/share.go",
+		from: "place >= fewest", to: "place < 0", caughtAs: "her share",
+	}},
+	{inMonitoring, bug{
+		name: "call a replica healthy that has no leader", file: "deploy/node/replica.go",
+		from: `case status.Leader == "":`, to: "case false:", caughtAs: "the health 503 no-leader",
+	}},
+	{inMonitoring, bug{
+		name: "tell a probe more than the condition", file: "deploy/node/health.go",
+		from: "string(condition), http", to: "f.report().Detail, http", caughtAs: "the health port of",
+	}},
+	{inMonitoring, bug{
+		name: "give a queued run no place", file: "cluster/lead/charges.go",
+		from: "c.Place = lengths[q]", to: "", caughtAs: "status makes no sense",
+	}},
+	{inMonitoring, bug{
+		name: "hide that there is no worker", file: "deploy/node/activity.go",
+		from: "case a.Unstaffed:", to: "case false:", caughtAs: "the stage no-worker",
+	}},
+	{inMonitoring, bug{
+		name: "leave a run's workers out", file: "deploy/node/activity.go",
+		from: "Workers: a.Workers, ", to: "", caughtAs: "the stage computing",
+	}},
+	{inMonitoring, bug{
+		name: "time no write", file: "deploy/node/replica_metrics.go",
+		from: "defer prometheus.NewTimer(l.writes).ObserveDuration()", to: "", caughtAs: "the metric write_seconds",
 	}},
 
 	{inGrown, bug{name: "vote for a log without the known roster", caughtAs: "between the loss and the recovery"}},
@@ -97,10 +145,10 @@ func TestTheFaultTestCatchesEachBug(t *testing.T) {
 				t.Skip("the bug still applies; to run the fault test with it, give -sabotage-processes")
 			}
 			command := exec.CommandContext(t.Context(), "go",
-				append([]string{"test", "../faults", "-vet=off"}, strings.Fields(b.flags)...)...)
+				append([]string{"test", "../faults", "-vet=off", "-crowded"}, strings.Fields(b.flags)...)...)
 			command.Env = append(os.Environ(), "GOFLAGS=-pgo=off -overlay="+overlay, "TMPDIR="+t.TempDir())
 			output, _ := command.CombinedOutput() // It must fail, and the output says whether for the right reason.
-			found := regexp.MustCompile(`_test\.go:\d+: .*` + b.caughtAs).Find(output)
+			found := regexp.MustCompile(`_test\.go:\d+: .*(` + b.caughtAs + `)`).Find(output)
 			if found == nil {
 				t.Fatalf("want a failure like %q, got:\n%s", b.caughtAs, output)
 			}

@@ -25,6 +25,8 @@ type bug struct {
 	script string
 	// unit names a test beside the file, for a rule that the simulation's operators do not meet.
 	unit string
+	// also is a part of it in another file.
+	also *bug
 }
 
 const lostOrForked = "promise 1|stale read|panic"
@@ -351,18 +353,21 @@ func TestEachBugIsCaught(t *testing.T) {
 // overlay writes the altered source, and returns the file for the go command's -overlay flag.
 func (b bug) overlay(t *testing.T) string {
 	t.Helper()
-	path, err := filepath.Abs(filepath.Join("../../internal", b.file))
-	check(t, err)
-	source, err := os.ReadFile(path)
-	check(t, err)
-	if n := strings.Count(string(source), b.from); n != 1 {
-		t.Fatalf("the bug %q must replace one place in %s, but matches %d; update it in sabotage_test.go",
-			b.name, b.file, n)
+	altered := map[string]string{}
+	for part := &b; part != nil; part = part.also {
+		path, err := filepath.Abs(filepath.Join("../../internal", part.file))
+		check(t, err)
+		source, err := os.ReadFile(path)
+		check(t, err)
+		if n := strings.Count(string(source), part.from); n != 1 {
+			t.Fatalf("the bug %q must replace one place in %s, but matches %d; update it in sabotage_test.go",
+				b.name, part.file, n)
+		}
+		altered[path] = filepath.Join(t.TempDir(), "altered.go")
+		check(t, os.WriteFile(altered[path], []byte(strings.Replace(string(source), part.from, part.to, 1)), 0o600))
 	}
-	dir := t.TempDir()
-	altered, overlay := filepath.Join(dir, "altered.go"), filepath.Join(dir, "overlay.json")
-	check(t, os.WriteFile(altered, []byte(strings.Replace(string(source), b.from, b.to, 1)), 0o600))
-	replacements, err := json.Marshal(map[string]map[string]string{"Replace": {path: altered}})
+	overlay := filepath.Join(t.TempDir(), "overlay.json")
+	replacements, err := json.Marshal(map[string]map[string]string{"Replace": altered})
 	check(t, err)
 	check(t, os.WriteFile(overlay, replacements, 0o600))
 	return overlay

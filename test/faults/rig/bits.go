@@ -35,7 +35,7 @@ func (r Replica) FlipBits(flip Flip, oneIn int, random *rand.Rand) (replace func
 	r.node.killed.Store(true)
 	logged := len(r.node.readLog())
 	resume := r.Pause()
-	r.cluster.problem(flipBits(filepath.Join(r.node.data, "journal.db"), flip, oneIn, random))
+	r.cluster.problem(flipBits(r.file(), flip, oneIn, random))
 	resume()
 	return func() {
 		ended := r.Ended()
@@ -57,6 +57,8 @@ func (n Node) Ended() bool {
 		return false
 	}
 }
+
+func (r Replica) file() string { return filepath.Join(r.node.data, "journal.db") }
 
 func flipBits(path string, flip Flip, oneIn int, random *rand.Rand) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)

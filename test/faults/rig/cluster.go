@@ -6,7 +6,6 @@ package rig
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -28,6 +27,7 @@ type Cluster struct {
 
 	binary, dir                     string
 	host                            string
+	probed                          bool
 	replicas, coordinators, workers []*node
 	network                         network
 	relays                          map[*node]net.Listener
@@ -47,13 +47,17 @@ type Cluster struct {
 var clusters atomic.Int64
 
 // Size counts a cluster's nodes.
-type Size struct{ Replicas, Coordinators, Workers int }
+type Size struct {
+	Replicas, Coordinators, Workers int
+	// Probed gives the replicas and coordinators a port for Probe. The last release has none.
+	Probed bool
+}
 
 // Start starts a cluster in dir. It does not wait until it is ready.
 func Start(binary, dir string, size Size) (*Cluster, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &Cluster{
-		binary: binary, dir: dir, relays: map[*node]net.Listener{}, stopRelays: cancel,
+		binary: binary, dir: dir, relays: map[*node]net.Listener{}, stopRelays: cancel, probed: size.Probed,
 		network: network{site: filepath.Join(dir, "site"), changed: make(chan struct{})},
 		// With a loopback address of its own, nobody else takes a node's port while the node is down.
 		host: fmt.Sprintf("127.%d.%d.%d", 1+os.Getpid()/250%250, os.Getpid()%250, 1+clusters.Add(1)%250),
@@ -115,7 +119,7 @@ func (c *Cluster) newNode(name, role, clusterFile string) *node {
 	}
 }
 
-// reservePorts finds two ports for each listening node: one for its relay, and one for itself.
+// reservePorts finds ports for each listening node: one for its relay, one for itself, and perhaps one for probes.
 func (c *Cluster) reservePorts(nodes ...*node) error {
 	for _, n := range nodes {
 		own, err := net.Listen("tcp", net.JoinHostPort(c.host, "0"))
@@ -129,6 +133,16 @@ func (c *Cluster) reservePorts(nodes ...*node) error {
 		}
 		c.relays[n], n.listen = relay, own.Addr().String()
 		n.command = append(n.command, "--listen", n.listen)
+		if !c.probed {
+			continue
+		}
+		health, err := net.Listen("tcp", net.JoinHostPort(c.host, "0"))
+		if err != nil {
+			return err
+		}
+		defer health.Close()
+		n.health = health.Addr().String()
+		n.command = append(n.command, "--health", n.health)
 	}
 	return nil
 }
@@ -178,23 +192,6 @@ func names(nodes []*node) (list []string) {
 		list = append(list, n.name)
 	}
 	return list
-}
-
-// NodeStatus is one node in the output of `rollcall status`.
-type NodeStatus struct {
-	Name, Role, Address string
-	PID                 int
-	Up, Leader, Voter   bool
-}
-
-// Status lists the nodes of a cluster, or none if no node answers.
-func Status(ctx context.Context, binary, clusterFile string) []NodeStatus {
-	output, err := exec.CommandContext(ctx, binary, "status", "--json", "--cluster", clusterFile).Output()
-	var status struct{ Nodes []NodeStatus }
-	if err != nil || json.Unmarshal(output, &status) != nil {
-		return nil
-	}
-	return status.Nodes
 }
 
 func (c *Cluster) healthy(ctx context.Context, n *node) bool {

@@ -20,11 +20,13 @@ import (
 type Change struct {
 	Do  func(context.Context) error
 	End func()
+	// Address is that of a node which it adds.
+	Address string
 }
 
 // insist repeats a command until it succeeds. Faults may make it time out, or be refused for the quorum's sake.
-func (c *Cluster) insist(ctx context.Context, verb string, args ...string) error {
-	args = append([]string{"cluster", verb, c.Site(), "--timeout=10s"}, args...)
+func (c *Cluster) insist(ctx context.Context, verb, site string, args ...string) error {
+	args = append([]string{"cluster", verb, site, "--timeout=10s"}, args...)
 	for {
 		_, code, message := clients.Outside(ctx, c.binary, args...)
 		if code == 0 {
@@ -46,8 +48,10 @@ func (c *Cluster) Add(name string) Change {
 	}
 	n := c.newNode(name, role, c.memberFile(name))
 	c.problem(c.reservePorts(n))
+	address := c.relays[n].Addr().String()
 	return Change{
-		Do: func(ctx context.Context) error { return c.insist(ctx, "add", title, c.relays[n].Addr().String()) },
+		Address: address,
+		Do:      func(ctx context.Context) error { return c.insist(ctx, "add", c.Site(), title, address) },
 		End: func() {
 			c.readIdentity(n)
 			c.startRelay(n)
@@ -61,19 +65,22 @@ func (c *Cluster) Add(name string) Change {
 }
 
 // Remove removes a replica or coordinator. It runs on until it stops by itself, but meets no more faults.
-func (c *Cluster) Remove(name string) Change {
+func (c *Cluster) Remove(name string) Change { return c.RemoveFrom(c.Site(), name) }
+
+// RemoveFrom is Remove with a copy of the authority's folder.
+func (c *Cluster) RemoveFrom(site, name string) Change {
 	n := c.named(name)
 	isIt := func(other *node) bool { return other == n }
 	c.replicas, c.coordinators = slices.DeleteFunc(c.replicas, isIt), slices.DeleteFunc(c.coordinators, isIt)
 	c.badDisks, c.removed = slices.DeleteFunc(c.badDisks, isIt), append(c.removed, n)
-	n.killed.Store(true)
-	return Change{Do: func(ctx context.Context) error { return c.insist(ctx, "remove", name) }, End: func() {}}
+	n.removed.Store(true)
+	return Change{Do: func(ctx context.Context) error { return c.insist(ctx, "remove", site, name) }, End: func() {}}
 }
 
 // Rotate begins a rotation, and hands the new certificates to the relays and the clients.
 func (c *Cluster) Rotate() Change {
 	return Change{End: func() {}, Do: func(ctx context.Context) error {
-		err := c.insist(ctx, "rotate")
+		err := c.insist(ctx, "rotate", c.Site())
 		for _, n := range c.nodes() {
 			c.readIdentity(n)
 		}
@@ -86,7 +93,9 @@ func (c *Cluster) Rotate() Change {
 
 // FinishRotation ends the overlap.
 func (c *Cluster) FinishRotation() Change {
-	return Change{Do: func(ctx context.Context) error { return c.insist(ctx, "rotate", "--finish") }, End: func() {}}
+	return Change{End: func() {}, Do: func(ctx context.Context) error {
+		return c.insist(ctx, "rotate", c.Site(), "--finish")
+	}}
 }
 
 // LoseDisks kills some replicas at once, keeps their folders in another, and starts them empty.

@@ -24,6 +24,7 @@ type node struct {
 	name, role string
 	data       string
 	listen     string // behind its relay; workers have none
+	health     string
 	identity   atomic.Pointer[tls.Config]
 	command    []string
 	env        []string
@@ -33,6 +34,7 @@ type node struct {
 	busy    sync.Mutex // held by the fault that is acting on it
 	process *os.Process
 	killed  *atomic.Bool
+	removed atomic.Bool // it may end by itself
 	ended   chan struct{}
 }
 
@@ -59,7 +61,7 @@ func (n *node) start() {
 	go func() {
 		defer close(ended)
 		_ = cmd.Wait() // the state says more
-		if !killed.Load() {
+		if !killed.Load() && !n.removed.Load() {
 			n.problem(fmt.Errorf("%s ended by itself (%v); see %s", n.name, cmd.ProcessState, n.log))
 		}
 	}()

@@ -6,10 +6,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"halvard.example/rollcall/test/faults/clients"
 )
@@ -137,6 +139,33 @@ func (r Replica) DelayWrites() (deliver func()) {
 	})
 }
 
+// HoldBack holds what the replicas send to some of them, from each message with a text on.
+func (c *Cluster) HoldBack(naming string, to ...string) (deliver func()) {
+	return c.network.sever(cut{from: names(c.replicas), to: to, naming: naming})
+}
+
+// Holds reports whether a text is in its file.
+func (r Replica) Holds(text string) bool {
+	file, err := os.ReadFile(r.file())
+	r.cluster.problem(err)
+	return bytes.Contains(file, []byte(text))
+}
+
+// HasAppliedAChange reports whether it has saved other members than the founders.
+// It logs those before it saves them, and answers no read in between.
+func (r Replica) HasAppliedAChange() bool {
+	if !bytes.Contains(r.node.readLog(), []byte("the members have changed")) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	status, _, err := r.cluster.monitor.Get(ctx, r.node.listen, "/v1/runs")
+	return err == nil && status == http.StatusOK
+}
+
+// Unrelayed returns the address at which the node itself checks a caller's certificate.
+func (n Node) Unrelayed() string { return n.node.listen }
+
 // CutOff stops all that the other replicas send it, with those exceptions. Clients and coordinators still reach it.
 func (r Replica) CutOff(except ...string) (heal func()) {
 	others := slices.DeleteFunc(names(r.cluster.replicas), func(name string) bool {
@@ -158,6 +187,9 @@ func (r Replica) Ration(size int) (spent <-chan struct{}, heal func()) {
 func (r Replica) Installed() int {
 	return bytes.Count(r.node.readLog(), []byte("installed a checkpoint"))
 }
+
+// Leads counts the elections that it has won, in all its lives.
+func (r Replica) Leads() int { return bytes.Count(r.node.readLog(), []byte(`"leader":"`+r.Name+`"`)) }
 
 // Secede puts a journal of its own at the address of a replica that is stopped, under that replica's key.
 func (r Replica) Secede() (stop func()) {
