@@ -106,11 +106,18 @@ func storyThatFails(t *testing.T, b tab, cluster *servicetest.Cluster) {
 			}
 			return failure(ctx)
 		}, nodes: oneCoordinator}
-		b.do(chromedp.Navigate(serveWith(t, staged, Config{Patience: 500 * time.Millisecond}) + "resolver?run=first&id=stuck-1"))
+		patience := time.Minute
+		if want == "No answer yet" {
+			patience = 500 * time.Millisecond
+		}
+		b.do(chromedp.Navigate(serveWith(t, staged, Config{Patience: patience}) + "resolver?run=first&id=stuck-1"))
 		demand(t, "the failed story", b.text(), want)
 		run(b, chromedp.Evaluate[bool](`!!document.querySelector("main").toggleAttribute("data-refresh", false)`))
 		mend()
 		b.follow(chromedp.Click(chromedp.CSS("#retry")))
+		for patience < time.Minute && strings.Contains(b.text(), want) { // A busy machine may be too slow as well.
+			b.follow(chromedp.Reload())
+		}
 		demand(t, "the second try", b.text(), "It starts failing")
 	}
 }

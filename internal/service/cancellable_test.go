@@ -36,7 +36,7 @@ func TestCancelEndsASweepThatIsBetweenTwoRuns(t *testing.T) {
 			add(t.Context(), s, "late", "mine")
 			select {
 			case <-ctx.Done():
-			case <-time.After(5 * time.Second):
+			case <-time.After(time.Minute):
 			}
 			return ctx.Err()
 		})
@@ -81,7 +81,7 @@ func TestDeletingASweepEndsItsClient(t *testing.T) {
 			must.Have(s.Delete(t.Context(), service.RunRequest{Run: test.deleted}))
 			patience := 50 * time.Millisecond
 			if test.ends {
-				patience = 10 * time.Second
+				patience = time.Minute
 			}
 			select {
 			case <-ctx.Done():

@@ -53,7 +53,8 @@ func TestAColdStartWaitsForAReplicaThatMayHaveBeenPromoted(t *testing.T) {
 	calmly(t, s.Cluster, s.Add("replica-4"))
 	s.do(rehearsal("run", 0))
 	replicas := s.Replicas(s.ctx)
-	a, b, c, d := replicas[0], replicas[1], replicas[2], replicas[3]
+	a, b := replicas[0], replicas[1]
+	c, d := replicas[2], replicas[3]
 	fifth := s.Add("replica-5")
 	check(t, patiently(t, fifth.Do))
 	for _, replica := range replicas {
@@ -97,7 +98,9 @@ func TestAColdStartDoesNotWaitForARemovedReplica(t *testing.T) {
 	s.run(s.Operators[0], "rehearse testdata/plan.yaml --population testdata/population.yaml --name other")
 	resume := s.StopComputing()
 	replicas := s.Replicas(s.ctx)
-	a, b, c, d, e := replicas[0], replicas[1], replicas[2], replicas[3], replicas[4]
+	a, b := replicas[0], replicas[1]
+	c, d := replicas[2], replicas[3]
+	e := replicas[4]
 	heals := []func(){s.HoldBack(anyRoster, d.Name, e.Name), s.HoldBack(anyCommand, b.Name)}
 	deliver := s.HoldBack(anyRoster, b.Name)
 	removal := s.Remove(e.Name)
@@ -116,10 +119,11 @@ func TestAColdStartDoesNotWaitForARemovedReplica(t *testing.T) {
 	known := s.reached("the removal", b.HasAppliedAChange)
 	giveUp()
 
-	restartB, restartD, restartE := b.Stop(), d.Stop(), e.Stop()
+	heals = append(heals, b.Stop(), restartC, d.Stop(), resume)
+	restartE := e.Stop()
 	a.Wipe()
-	for _, undo := range append(heals, restartB, restartC, restartD, resume) {
-		undo()
+	for _, heal := range heals {
+		heal()
 	}
 	if !known {
 		restartE()
@@ -138,7 +142,7 @@ func TestTwoChangesAtOnceBothTakeEffect(t *testing.T) {
 	var removing sync.WaitGroup
 	for _, replica := range replicas[3:] {
 		site := t.TempDir()
-		check(t, os.CopyFS(site, os.DirFS(s.Cluster.Site())))
+		check(t, os.CopyFS(site, os.DirFS(s.Site())))
 		removal := s.RemoveFrom(site, replica.Name)
 		removing.Go(func() {
 			if err := patiently(t, removal.Do); err != nil {

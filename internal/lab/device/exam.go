@@ -34,7 +34,8 @@ const examKey, forgedKey = "~exam", "~forged"
 
 // examFor returns a rollover from the plan's anchors that every validator can follow without TCP or another algorithm.
 func examFor(p *plan.Plan) *plan.Plan {
-	anchors, offered, forged := p.Initial.Established(), []string{examKey}, []string{forgedKey}
+	anchors := p.Initial.Established()
+	offered, forged := []string{examKey}, []string{forgedKey}
 	like := p.Keys[anchors[0]]
 	small := dnskey.Key{Algorithm: like.Algorithm, Bits: min(like.Bits, 2048), Sizes: like.Sizes}
 	keys := map[string]dnskey.Key{examKey: small, forgedKey: small}
