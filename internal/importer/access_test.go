@@ -99,6 +99,16 @@ func TestAResolverMustAdmitItsNeighbour(t *testing.T) {
 
 // Unbound admits only its own machine unless it is told otherwise.
 func TestACacheWithoutAccessRulesRefusesByDefault(t *testing.T) {
+	cache := strings.Replace(unboundCache, "cache/", "cache/etc/unbound/", 1)
+	for rule, want := range map[string]string{"": "opaque", "access-control: 0.0.0.0/0 allow\n": "package"} {
+		row := importArchive(t, forwardingClient+cache+rule, func(*importer.InventoryOptions) {})["a"]
+		if row["updates"] != want {
+			t.Errorf("with the rule %q the client is %v", rule, row)
+		}
+	}
+}
+
+func TestALoneFileWithoutAccessRulesRefusesByDefault(t *testing.T) {
 	var wrong error
 	if row := importArchive(t, forwardingClient+unboundCache, func(*importer.InventoryOptions) {})["a"]; row["updates"] != "opaque" {
 		wrong = errors.New("the client is taken to get answers")

@@ -1,10 +1,8 @@
 package importer_test
 
 import (
-	"errors"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/importer"
 )
 
@@ -25,14 +23,35 @@ func TestAValueThatBINDRefusesLeavesAHostOpen(t *testing.T) {
 	}
 }
 
-// dnsmasq wants an address for this option.
+// The answers are those of `dnsmasq --test`, release 2.90.
 func TestAValueThatOnlyItsMeaningRulesOutLeavesAHostOpen(t *testing.T) {
-	row := importArchive(t, forwardingClient+"dhcp-option=option:router,192.0.2\n", func(o *importer.InventoryOptions) {
-		o.Fields = importer.Cells{"upstream": importer.Sound}
-	})["a"]
-	var wrong error
-	if row["updates"] != "opaque" {
-		wrong = errors.New("the host is taken to run")
+	for line, starts := range map[string]bool{
+		"dhcp-option=option:router,192.0.2":                   false,
+		"dhcp-option=option:router,192.0.2.1":                 true,
+		"dhcp-option=option:router":                           true,
+		"dhcp-option=tag:red,6,192.0.2.1, ns.example":         false,
+		"dhcp-option=vendor:PXEClient,6,2b":                   true,
+		"dhcp-option=121,192.0.2.0/24,192.0.2.256":            false,
+		"dhcp-option=121,192.0.2.0/24,192.0.2.1":              true,
+		"dhcp-option=43,6.03":                                 false,
+		`dhcp-option=43,"6.03"`:                               true,
+		`dhcp-option=67,"a #1`:                                false,
+		`dhcp-option=67,"a #1" # a 5" disk`:                   true,
+		"dhcp-option=option6:dns-server,[2001:db8:1]":         false,
+		"dhcp-option=option6:dns-server,[::],[2001:db8::1]":   true,
+		"dhcp-range=192.0.2.50,192.0.3.150,255.255.255.0":     false,
+		"dhcp-range=192.0.2.50,192.0.3.150,255.255.254.0,120": true,
+		"dhcp-range=2001:db8::2,2001:db9::500,slaac":          false,
+		"dhcp-range=::2,::500,constructor:eth0,slaac,12h":     true,
+		"dhcp-host=id:01:0z,192.0.2.60":                       false,
+		"domain=example.org,192.0.2/24":                       false,
+		"domain=example.org,192.0.2.0/24,local":               true,
+	} {
+		row := importArchive(t, forwardingClient+line+"\n", func(o *importer.InventoryOptions) {
+			o.Fields = importer.Cells{"upstream": importer.Sound}
+		})["a"]
+		if (row["updates"] != "opaque") != starts {
+			t.Errorf("with %s the row is %v", line, row)
+		}
 	}
-	known.Issue(t, wrong)
 }

@@ -49,7 +49,7 @@ func (row *hostRow) askForAdmission(cache *hostRow, names addressBook) {
 		admission := cache.resolver.Admits(client, forwarder)
 		isReached := cache.resolver.ListensOutside() || names.givenFor(forwarder) != ""
 		switch {
-		case !isReached || admission == host.Refused && cache.resolver.HasAccessRules():
+		case !isReached || admission == host.Refused && (cache.resolver.HasAccessRules() || !cache.resolver.Lone):
 			row.unread("its forwarder " + cache.id + " may not admit it")
 			return
 		case admission == host.Refused:

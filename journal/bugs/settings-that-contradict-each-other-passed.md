@@ -27,7 +27,9 @@ Those rules doubted a log file with ` size ` in its name, and an `empty-contact`
 
 **BIND's whole grammar.** Patterns for single options left the inside of most blocks unread, so `rrset-order { order rndom; }` passed. Now every statement at every depth must match a form in `grammar/bind-statements.txt`, which replaced those patterns. Of BIND's own test configurations, 217 are accepted by a checker and were not doubted, and none of them is now. One word was changed at random in 3,000 copies of them. Both checkers refused 2,702, of which the importer passed 676 before and 15 with the grammar. Of 282 that a checker accepts, 2 are newly doubted. The first draft had left out the `tls` statement and numbered classes, which doubted 22 of the 217.
 
-**dnsmasq's values.** Most of its options took any value. One character was changed in 1,500 copies of the lines of its example file. `dnsmasq --test` refused 497, of which the importer passed 409 before and 100 with forms for those options. None of the 158 examples is newly doubted. Of 1,161 lines that it accepts, 31 are, mostly for a mistyped address or prefix that it takes for a name. What still passes is mostly the data of DHCP options, and unpaired quotes.
+**dnsmasq's values.** Most of its options took any value. One character was changed in 1,500 copies of the lines of its example file. `dnsmasq --test` refused 497, of which the importer passed 409 before and 100 with forms for those options. None of the 158 examples is newly doubted. Of 1,161 lines that it accepts, 31 are, mostly for a mistyped address or prefix that it takes for a name. What still passed was mostly the data of DHCP options, and unpaired quotes.
+
+Those are now checked by their meaning, as are the ends of a `dhcp-range`. Of 2,000 spoilt DHCP lines that were used for the work, dnsmasq 2.90 refused 674, of which the importer had passed 197. Of 2,000 fresh ones it refuses 691, and the importer passes 9. It doubts 116 that dnsmasq takes, and none of the 95 examples.
 
 **Still open.** What BIND refuses and the importer passes is mostly references between zones and views, and directories that the machine lacks. For Unbound it is files and modules that the machine lacks, and orders of modules that only the checker refuses, with which the daemon runs. Also left: dnsmasq's `port-limit` against its range of ports, and views of BIND 9.18 that share a cache but not its size. A rule that holds only for some releases needs the host's version.
 

@@ -112,9 +112,15 @@ var dnsmasqPadding = regexp.MustCompile(`"| ?([=,]) ?`)
 func (d *dnsmasqReading) read(file source) {
 	if !d.seen[file.name] {
 		d.seen[file.name] = true
+		// No comment begins within quotes.
+		file.text = quotedText.ReplaceAllStringFunc(file.text, strings.NewReplacer(" #", "_#", "\t#", "_#").Replace)
 		settings := d.parse(file, parseAssignments)
 		d.vouch(dnsmasqGrammar().harmless, "", settings, d.settings)
 		for _, s := range settings {
+			if !makesSense(s) {
+				d.misunderstood(s, s.name, s.spelled())
+				continue
+			}
 			s.spelling = strings.Fields(dnsmasqPadding.ReplaceAllString(s.spelled(), "$1"))
 			d.checkForm(dnsmasqGrammar(), s.name, s)
 		}
