@@ -52,6 +52,17 @@ The target of 0.4 of the old time is below what these 20 events cost. It needs [
 
 What is left in the slow cases is real: a resolver behind a starved site fails and recovers hundreds of times, at three to five events each.
 
+## Which declarations the tests hold
+
+The rules say by hand what they have read, in 38 calls of `unrepeatable` and `particular`. Just before a074bbd2, each was switched off in turn, and the tests of `resolver` and `fastforward` were run at their default sizes. They failed for 15, and **passed for 23**. The tests of `engine` and `test/overload` were not run.
+
+| Call | Passed without the one in |
+|---|---|
+| `unrepeatable` | `begin.go:174`, `cache.go:113` and `144`, `clock.go:73`, `doubt.go:138`, `forward.go:340`, `path.go:134`, `resolver.go:200`, `risk.go:74`, `upkeep.go:76`, `validate.go:117` and `120` |
+| `particular` | All four in `evidence.go`, `lapse.go:230`, `path.go:97` and `148`, all three in `risk.go`, `upstream.go:193` |
+
+Cases were then aimed at three of them, 160 for each: caches whose late fetch meets the end of the signatures (`cache.go:113`), and BINDs whose clock is behind after each start (`clock.go:73`, `validate.go:117`). No record differed without the call. So each of the 23 is either made needless by another guard, or needed only in cases that nobody has found. None was taken out.
+
 ## Wrong guesses
 
 - The first run took four minutes. A forwarder with a bogus set inherited its cache's TTL, so no two retries were alike.
