@@ -249,8 +249,8 @@ var settings = []Setting{
 		func(p *Profile) value { return number{&p.ShrinksTo, 512, 65535} }},
 	{"tcp_after_timeouts", "The UDP timeouts after which it tries TCP; 0 is never.",
 		func(p *Profile) value { return number{&p.TCPAfterTimeouts, 0, MaxTries} }},
-	{"fallback_addresses", "It turns to TCP or a smaller buffer only on coming back to an address, " +
-		"and runs out of tries first if the root has more than this many; 0 is a program that does not wait for that.",
+	{"fallback_addresses", "With more root addresses than this, its tries run out before it turns to TCP " +
+		"or a smaller buffer; 0 is no limit.",
 		func(p *Profile) value { return number{&p.FallbackAddresses, 0, 64} }},
 	{"stays_on_tcp", "Once any of its caches has left it without a reply, it asks only over TCP until it gets an " +
 		"answer or loses its state.",
