@@ -82,7 +82,7 @@ func (p *Player) race(now int64) bool {
 	t.Events = 0
 	u.Run(t, stepsPerInterruption, log == nil)
 	p.Strides, p.rehearsed = p.Strides+t.Events, p.rehearsed+int(t.Events)/8
-	p.racedTo = u.Next()
+	p.racedTo, p.toldUntil = u.Next(), max(p.toldUntil, int64(u.Last)+1)
 	if t.Events == 0 {
 		return false
 	}
