@@ -95,10 +95,8 @@ func (t *thread) tally(shard *population.Shard) func(i int) {
 func (t *thread) count(parts []*judge.GroupTally) {
 	first := t.task.firstPhase
 	t.failures = t.failures[:0]
-	troubled := len(t.drawn.Behaviours) == 0
 	for i := range t.drawn.Behaviours {
 		t.failures = append(t.failures, t.accounts[i].Failures)
-		troubled = troubled || len(t.accounts[i].Failures) > 0
 	}
 	for k, tally := range t.result.tallies {
 		tally.Add(parts[k], &t.row[first+k], t.drawn.Users)
@@ -106,9 +104,11 @@ func (t *thread) count(parts []*judge.GroupTally) {
 			possible := resolver.MayTrust(t.accounts[:len(t.failures)], first+k)
 			tally.AddExposure(t.row[first+k].Trusts&stolen, possible&stolen, t.drawn.Users)
 		}
-		if t.drawn.Opaque && resolver.PartlyOffline(t.accounts[:len(t.failures)], first+k) {
+		switch {
+		case t.row[first+k].Verdict == verdict.Validates:
+		case t.drawn.Opaque && resolver.PartlyOffline(t.accounts[:len(t.failures)], first+k):
 			tally.AddPartlyOffline(t.job.frames[first+k], t.failures, t.drawn.Users)
-		} else if troubled {
+		default:
 			tally.AddCandidates(t.job.frames[first+k], t.failures, t.drawn.Users)
 		}
 	}

@@ -30,8 +30,9 @@ type course struct {
 	timesKnown bool
 	// fetchedBy is when the fetches have come that were due as it began to coast.
 	fetchedBy int64
-	// restart is the next, if that is to be a turn.
-	restart int64
+	// restart is the next, if that is to be a turn. restarts stands no later than that.
+	restart  int64
+	restarts population.RestartCursor
 	// phase is no later than the present one. open is set if the last leg ends with one whose record is not known.
 	phase int
 	open  bool
@@ -58,8 +59,11 @@ var noTimer = keyset.Span{From: keyset.Never, To: keyset.Always}
 func (p *Player) lookAhead(in *lull, next turn, span keyset.Span) {
 	r := &p.r
 	p.legs = p.legs[:0]
-	p.course = course{agenda: r.Agenda(), overdue: r.Deadlines(span.From), timesKnown: true, fetchedBy: r.FetchedBy()}
-	p.course.looks, p.course.detours = r.Looks(), p.detours
+	k := &p.course
+	*k = course{}
+	k.agenda, k.looks = r.Agenda(), r.Looks()
+	k.overdue, k.fetchedBy = r.Deadlines(span.From), r.FetchedBy()
+	k.detours, k.timesKnown = p.detours, true
 	readers, notice := p.readers, p.notice
 	for now := span.From; now < span.To && next != noTurn && len(p.legs) < mostLegs; {
 		c, until := p.cross(in, next, now)
@@ -118,9 +122,8 @@ func (p *Player) addLegs(c *crossing, span keyset.Span) bool {
 		to := p.limitByTimers(c, keyset.Span{From: now, To: span.To})
 		k.restart = keyset.Never
 		if c.narrows {
-			var next population.RestartCursor
-			p.r.Restarts().Seek(&next, now+1)
-			k.restart, to = next.Next, min(to, next.Next)
+			p.r.Restarts().Seek(&k.restarts, now+1)
+			k.restart, to = k.restarts.Next, min(to, k.restarts.Next)
 		}
 		restsAt := max(now, k.fetchedBy) + int64(c.settlesIn)
 		settles := c.rest != nil && restsAt < to

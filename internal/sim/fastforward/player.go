@@ -48,6 +48,7 @@ type Player struct {
 	// classes holds those of the automaton classesOf that it has met, and shape is room for locate.
 	classes   map[resolver.Class]*class
 	classesOf *automaton
+	lastClass *class
 	shape     resolver.Shape
 	standIn   *resolver.StandIn
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.

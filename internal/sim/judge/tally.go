@@ -72,7 +72,7 @@ func (t *Tally) Add(group *GroupTally, r *verdict.Record, users int64) {
 		t.Trusting[bits.TrailingZeros32(uint32(keys))]++
 	}
 	group.FellBackToTCP += count(r.UsedTCP)
-	if r.AtRisk() {
+	if r.Risk != verdict.NoCause {
 		t.Risks[r.Risk]++
 		group.AtRisk++
 		group.UsersAtRisk += users

@@ -173,7 +173,7 @@ func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) 
 		set := &w.Sets[i]
 		from, to := set.From+delay, min(c.accepts(set).From, w.goneBy(i-1))
 		if from < to && to+retry > 0 && c.accepts(&w.Sets[w.oldestHeld(from)]).From < to {
-			spans = append(spans, keyset.Span{From: from, To: to + retry})
+			spans = append(slices.Grow(spans, len(w.Sets)-i), keyset.Span{From: from, To: to + retry})
 		}
 	}
 	return keyset.Merge(spans)

@@ -20,9 +20,9 @@ type passages [population.MaxUpstreams]passage
 
 // first returns the first that is open, if any is.
 func (all *passages) first() passage {
-	for _, p := range all {
-		if p.open {
-			return p
+	for i := range all {
+		if all[i].open {
+			return all[i]
 		}
 	}
 	return passage{}

@@ -13,8 +13,9 @@ import (
 type World struct {
 	*keyset.Timeline
 	Planned *keyset.Timeline
-	// Served holds what each site serves.
+	// Served holds what each site serves, and signer the newest set at each time.
 	Served []Served
+	signer Served
 	// unloaded are the shares of a root that drops nothing.
 	unloaded *load.Shares
 	// eras holds the first of each run of sets with the same keys, and eraOf each set's place in that list.
@@ -88,8 +89,14 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.validity = t.Sets[0].Expiration - t.Sets[0].Inception
 	for i, site := range t.Sites {
 		w.fastest, w.slowest = min(w.fastest, site.Propagation), max(w.slowest, site.Propagation)
-		w.Served = append(w.Served, servedBy(t, i))
+		w.Served = append(w.Served, indexServed(t, func(at int64) (int, int64) { return t.Served(i, at) }))
 	}
+	w.signer = indexServed(t, func(at int64) (int, int64) {
+		if set := t.SetAt(at); set+1 < len(t.Sets) {
+			return set, t.Sets[set+1].From
+		}
+		return len(t.Sets) - 1, keyset.Never
+	})
 	for i := range t.Sets {
 		set := &t.Sets[i]
 		if i == 0 || !set.SameKeys(&t.Sets[i-1]) {
@@ -127,10 +134,10 @@ func (w *World) usualSpare() int64 {
 	return spares[len(spares)/2]
 }
 
-func servedBy(t *keyset.Timeline, site int) (s Served) {
+func indexServed(t *keyset.Timeline, served func(at int64) (set int, until int64)) (s Served) {
 	s.firstBlock = t.Sets[0].From
 	for from := keyset.Always; from < keyset.Never; {
-		set, until := t.Served(site, from)
+		set, until := served(from)
 		s.Stretches, from = append(s.Stretches, Stretch{keyset.Span{From: from, To: until}, int32(set)}), until
 		for s.firstBlock+int64(len(s.stretchOfBlock))<<blockBits < min(until, t.End) {
 			s.stretchOfBlock = append(s.stretchOfBlock, int32(len(s.Stretches)-1))
@@ -150,6 +157,9 @@ func (s *Served) At(now int64) int {
 
 // SetAt returns the set of a second.
 func (s *Served) SetAt(now int64) int32 { return s.Stretches[s.At(now)].Set }
+
+// SetAt is the timeline's, without a search.
+func (w *World) SetAt(at int64) int { return int(w.signer.SetAt(at)) }
 
 // signedAt returns the last set to leave the signer by a moment.
 func (w *World) signedAt(at int64) *keyset.KeySet { return &w.Sets[w.SetAt(at)] }

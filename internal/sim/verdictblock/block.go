@@ -56,10 +56,10 @@ func appendText(block, text []byte) []byte {
 
 func appendRecord(block []byte, r *verdict.Record, named keyset.Keys) []byte {
 	flags := uint64(r.Verdict) | flag(r.FailingAtEnd, failingAtEnd) | flag(r.NewlyFailing, newlyFailing) |
-		flag(r.UsedTCP, usedTCP) | flag(r.AtRisk(), atRisk) | flag(r.Later != "", laterCauses) |
+		flag(r.UsedTCP, usedTCP) | flag(r.Risk != verdict.NoCause, atRisk) | flag(r.Later != "", laterCauses) |
 		flag(r.OpenAtEnd, openAtEnd) | flag(r.MayFailLonger+r.MayFailLess > 0, uncertainTime)
 	block = binary.AppendUvarint(binary.AppendUvarint(block, flags), uint64(squeeze(r.Trusts, named)))
-	if r.AtRisk() {
+	if flags&atRisk != 0 {
 		block = append(block, byte(r.Risk))
 	}
 	if r.Verdict != verdict.Validates {
