@@ -106,7 +106,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 	}
 	f.above, f.metError = a.Inherited, a.metError
 	f.above.Lags, f.above.OldData = a.Lags || a.down || a.slow, served && a.OldData
-	f.exposed = (served || f.relaying) && (len(r.Upstreams) > 1 || a.hasOffers)
+	r.exposed = (served || f.relaying) && (len(r.Upstreams) > 1 || a.hasOffers)
 	f.relay = relayPath{}
 	switch {
 	case !r.profile.RelaysTransport:

@@ -20,8 +20,6 @@ type exposure struct {
 	timesOutAt when
 	// passedOn is what the client in turn offers to clients of its own.
 	passedOn Offers
-	// exposed is set while there is more than one thing that the client might get.
-	exposed bool
 	// mayReject is set if any of that is bogus, even if another cache would make up for it. firstReplies is set if
 	// a bogus one is a firstReply.
 	mayReject, firstReplies bool
@@ -51,12 +49,12 @@ func (h *harm) all() verdict.CauseSet { return h.bogus | h.refusal | h.silence |
 // them, and each change of its anchors.
 func (r *Resolver) weighOffers(now int64) {
 	f := &r.forwarding
-	if f.exposure == (exposure{}) {
+	if !r.exposed && f.exposure == (exposure{}) {
 		return
 	}
 	was := f.exposure
-	f.exposure = exposure{exposed: was.exposed}
-	if f.exposed {
+	f.exposure = exposure{}
+	if r.exposed {
 		timesOutAt := was.timesOutAt.or(now + int64(r.route.Tries-1)*r.profile.TryGap)
 		r.weighEachUpstream(now, timesOutAt)
 		// After one cache's bogus reply it asks the others with the CD bit, which opens more of their offers.
