@@ -60,12 +60,9 @@ func (p *Player) prove(event resolver.Event, e *edge, until, now int64) {
 	}
 }
 
-// prolong returns until when an edge that holds until some second is the same for this resolver.
+// prolong returns until when a fork that holds until some second is the same for the resolver's home.
 // Each site's new set ends a forked edge, but few of them make a difference to one home.
 func (p *Player) prolong(cue resolver.Cue, e *edge, until int64) int64 {
-	if p.node == p.quietAt {
-		return max(until, p.quietUntil)
-	}
 	if !e.isFork {
 		return until
 	}

@@ -19,7 +19,7 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 	}
 	ends, beginsAgain := p.final && horizon == p.coastsUntil(), horizon < p.end && r.BeginsAgainAt(horizon)
 	if !ends && !beginsAgain && !r.MayStartBefore(horizon) {
-		p.lookedTo, p.legs = horizon, p.legs[:0]
+		p.lookedTo = horizon
 		return false
 	}
 	p.lookAhead(from, first, keyset.Span{From: now, To: horizon})

@@ -109,9 +109,6 @@ type crossing struct {
 	shows bool
 	// narrows is set if it is worth knowing the next restart: that leaves fewer members, though more than one.
 	narrows bool
-	// idle is set if the turn leaves the lull's only member and its timers as they were.
-	idle bool
-	pace pace
 	// entry is the edge of the turn's own start, and restart that of any in the lull, if all members' are alike.
 	entry, restart *edge
 	// entering is what the turn may do to the anchors' times, and inside what the events in the lull may.

@@ -152,7 +152,7 @@ func (p *Player) Run(end int64) error {
 		p.now = now
 		if now == p.notice {
 			r.Notice(now)
-			p.passNotices(now)
+			p.findNotice(now)
 		}
 		if !p.race(now) {
 			p.handle(now)

@@ -58,7 +58,6 @@ func (p *Player) findLull(from *lull, t turn, now int64) placed {
 			c.entering.add(s.class, e)
 		}
 		s.settle(c)
-		s.notePace(c, t)
 		s.found.crossing = c
 		if t == onward && len(p.r.Upstreams) == 0 {
 			s.joinNext()

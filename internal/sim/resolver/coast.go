@@ -115,11 +115,6 @@ func (e *Effect) StartsLike(other *Effect) bool {
 // Touches reports whether the event sets or clears a timer.
 func (e *Effect) Touches(kind Event) bool { return e.timers[kind].how != kept }
 
-// Retimes reports whether the event changes any timer or time.
-func (e *Effect) Retimes() bool {
-	return e.Touches(Refetch) || e.Touches(Probe) || e.Renewed || e.Dating != rfc5011.Dating{}
-}
-
 // Wait returns the furthest that the event sets a timer ahead, or for a Refetch the expiry that may set it later.
 func (e *Effect) Wait(kind Event) int32 {
 	if kind == Probe {
