@@ -79,7 +79,7 @@ type part struct {
 }
 
 // Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much.
-const runnersReach, wary, furthest = 32, 64, 256
+const runnersReach, wary, furthest = 12, 64, 128
 
 // nearest is the least reach of a whole resolver.
 // Few actors stay in the processor's cache, and so cost little to play again.
@@ -132,7 +132,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 
 func (p *part) add(r role) {
 	p.keys, p.silent = append(p.keys, r.key), r.silent
-	p.actors = append(p.actors, actor{role: r, reach: min(p.furthest, runnersReach)})
+	p.actors = append(p.actors, actor{role: r, reach: 4})
 }
 
 // begin makes the part ready for a cue.

@@ -114,5 +114,5 @@ func (p *part) run(place int32, from int64) bool {
 
 // limitAt returns how far an actor with some home and reach is played at most. One entry can stand for any time.
 func (p *part) limitAt(home uint8, reach int32) int64 {
-	return min(max(p.calm[home], p.cue.Ahead+int64(reach)*p.ttl/4), p.Until)
+	return min(max(p.calm[home], p.cue.Ahead+int64(reach)*p.ttl/2), p.Until)
 }
