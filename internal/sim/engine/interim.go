@@ -95,6 +95,13 @@ func (r *Rehearsal) giveInterim(ctx context.Context, task *Task, soFar *solution
 	return nil
 }
 
+// tellNoGo gives an interim of the records, if they have one that is news. It need not wait for further lotteries.
+func (r *Rehearsal) tellNoGo(phases []report.Phase) {
+	if r.Interim != nil && !r.told.noGo && report.Decisive(phases).Decision == report.NoGo {
+		r.Interim(Interim{Phases: slices.Clone(phases)})
+	}
+}
+
 // isBreachedBefore reports whether a phase is a no-go by its whole minutes before some second.
 func (j *Job) isBreachedBefore(p *report.Phase, second int64) bool {
 	return p.Decision == report.NoGo && p.Limit.Rule != report.RuleExposed &&

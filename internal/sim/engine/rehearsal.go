@@ -70,6 +70,7 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 		solved.describe(&phases[i], task.firstPhase+i, r.Job.schedule)
 	}
 	if confirms {
+		r.tellNoGo(phases[r.FirstPhase:])
 		if err := r.confirm(ctx, solved, phases); err != nil {
 			return nil, nil, err
 		}
