@@ -205,19 +205,16 @@ func (b *block) events(span keyset.Span) (events int64) {
 	return events
 }
 
-// read gives a gauge those of some final seconds in which any query is lost, and reports whether there are any.
-// Only those are sure to be watched.
-func (b *block) read(s *load.Schedule, gauge *load.Gauge, all *storms, span keyset.Span) (lost bool) {
+// read gives a gauge those of some final seconds in which any query is lost. Only those are sure to be watched.
+func (b *block) read(s *load.Schedule, gauge *load.Gauge, all *storms, span keyset.Span) {
 	const floodsPerTry = 4
 	for stretch, o := range b.excesses(s, span) {
 		if !b.drops(stretch.From) && !o.site.RefusesAny(&o.Offered) {
 			continue
 		}
 		gauge.Pass(stretch, &o.Offered)
-		lost = true
 		if tries := o.Tries.Sum(); floodsPerTry*tries > o.Floods.Sum() {
 			all.add(stretch, tries.Whole())
 		}
 	}
-	return lost
 }

@@ -2,6 +2,7 @@ package play
 
 import (
 	"iter"
+	"sync"
 	"unsafe"
 
 	"halvard.example/rollcall/internal/sim/load"
@@ -29,9 +30,7 @@ type site struct {
 	streak keyset.Span
 	// overloadedSince is when the drops began that go on at the window's end.
 	overloadedSince int64
-	// inVain counts the latest pages in a row that were watched, and had no drops.
-	inVain int
-	storms storms
+	storms          storms
 }
 
 type page struct {
@@ -74,8 +73,6 @@ func (s *site) blocksIn(span keyset.Span) iter.Seq2[*block, keyset.Span] {
 // If there is such a page in or near the window, it has that and some more like it watched.
 func (s *site) watch(cue *troupe.Cue) {
 	orders := &cue.Sites[s.number]
-	const nearlyFull = 48
-	orders.Tight = s.inVain > nearlyFull
 	if cue.Afresh {
 		orders.Watch = s.forget()
 		return
@@ -160,13 +157,22 @@ func (s *site) build(until int64) {
 		for _, point := range page.waiting {
 			s.take(point)
 		}
-		page.waiting = nil
+		if page.waiting != nil {
+			lists.Put(new(page.waiting[:0]))
+			page.waiting = nil
+		}
 	}
 }
+
+var lists = sync.Pool{New: func() any { return new([]troupe.Point) }}
 
 func (s *site) take(p troupe.Point) {
 	switch page := &s.pages[int64(p.At)>>load.PageBits-s.first]; {
 	case page.block == nil:
+		if page.waiting == nil {
+			spare, _ := lists.Get().(*[]troupe.Point)
+			page.waiting = *spare
+		}
 		page.waiting = append(page.waiting, p)
 	case p.Period() != 0:
 		s.beat(p)
@@ -238,11 +244,8 @@ func (s *site) appendStale(stale []*block, window int64) []*block {
 // read gives the gauge some final seconds, and drops the pages before their end.
 func (s *site) read(span keyset.Span) {
 	for b, part := range s.blocksIn(span) {
-		if b.tight && b.read(s.Schedule, s.gauge, &s.storms, part) {
-			s.inVain = -1
-		}
-		if part.To == b.zero+load.PageSeconds {
-			s.inVain++
+		if b.tight {
+			b.read(s.Schedule, s.gauge, &s.storms, part)
 		}
 	}
 	for ; len(s.pages) > 0 && s.first < span.To>>load.PageBits; s.first++ {
@@ -259,8 +262,4 @@ func (s *site) read(span keyset.Span) {
 	}
 	s.first = span.To >> load.PageBits
 	s.built = max(s.built, s.first)
-	halfFull := s.raise(new(s.bounds), &page{boundSteps: s.bounds}, keyset.Span{From: span.To, To: span.To + 1})
-	if !halfFull {
-		s.inVain = 0
-	}
 }

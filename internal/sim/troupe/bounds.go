@@ -41,10 +41,8 @@ type bounds struct {
 	toldUntil int64
 	// grain is what each bound is a multiple of, so that few differ. It is negative for a lane without a limit.
 	grain lanes
-	// folded is set if the next count may be.
-	folded bool
-	// tight is as in the Orders of the last count.
-	tight bool
+	// dense is set if the last count had so many tries that it is quicker not to fold them.
+	dense bool
 }
 
 // bounded is one page of bounds. Its steps hold for all later pages too.
@@ -169,9 +167,6 @@ func (p *part) tellBounds(site int) {
 	pages := b.pages[:pageOf(p.cue.Ahead-1)+1-b.first]
 	b.grown, b.toldUntil = false, (b.first+int64(len(pages)))<<load.PageBits
 	for transport, grain := range b.grain {
-		if b.tight {
-			grain = min(grain, 0)
-		}
 		flowing, raised := b.flowing[transport], load.Rate(0)
 		raise := func(page int, by load.Rate) {
 			if by != raised {
@@ -198,26 +193,23 @@ func (p *part) count(site int) error {
 	b, span := &p.bounds[site], keyset.Span{From: p.bounds[site].until, To: p.cue.Horizon}
 	b.until, b.effort = span.To, math.MaxInt
 	b.lengthen(int(pageOf(span.To) + 1 - b.first))
-	b.tight = p.cue.Sites[site].Tight
 	watched := endingAfter(p.watches[site].all, span.From)
 	if !p.findGrains(site) || len(watched) > 0 && watched[0].From <= span.From && watched[0].To >= span.To {
 		return nil
 	}
 	p.found.Counted += len(p.going[site])
-	var all, crowded int64
+	var all int64
 	for tile := (keyset.Span{To: span.From}); tile.To < span.To; {
-		tile = p.counter.Begin(keyset.Span{From: tile.To, To: span.To}, b.folded && !b.tight, len(p.going[site]))
+		tile = p.counter.Begin(keyset.Span{From: tile.To, To: span.To}, !b.dense, len(p.going[site]))
 		p.countLines(site, tile)
-		tries, inCrowds := b.read(&p.counter, tile)
-		all, crowded = all+tries, crowded+inCrowds
+		all += b.read(&p.counter, tile)
 		if err := p.player.Interrupted(); err != nil {
 			return err
 		}
 	}
-	// Folding pays where tries are sparse, unless it would have many of them watched.
 	const triesPerLine = 4
 	b.effort = int(all/triesPerLine + (span.To-span.From)/load.FoldedCells)
-	b.folded = all < 4*(span.To-span.From) && crowded <= all/8
+	b.dense = all > 4*(span.To-span.From)
 	return nil
 }
 
@@ -247,20 +239,14 @@ func (b *bounds) lengthen(pages int) {
 	b.pages = b.room[:pages]
 }
 
-// read takes the bounds of a tile from its count. It returns the number of tries, and of those in crowded pages.
-func (b *bounds) read(count *load.Count, tile keyset.Span) (all, crowded int64) {
+// read takes the bounds of a tile from its count. It returns the number of tries.
+func (b *bounds) read(count *load.Count, tile keyset.Span) (all int64) {
 	for page := pageOf(tile.From); page <= pageOf(tile.To-1); page++ {
 		peak, sum := count.Page(page << load.PageBits)
-		peaks, sums := peak.Lanes(load.All), sum.Lanes(load.All)
-		b.pages[page-b.first].tries = peaks
-		for transport, grain := range b.grain {
-			all += sums[transport].Whole()
-			if grain >= 0 && sums[transport]/load.FoldedCells > 3*grain {
-				crowded += sums[transport].Whole()
-			}
-		}
+		b.pages[page-b.first].tries = peak.Lanes(load.All)
+		all += sum.Sum().Whole()
 	}
-	return all, crowded
+	return all
 }
 
 // findGrains does so for a site, and reports whether it has a limit before the horizon.

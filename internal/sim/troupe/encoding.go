@@ -43,7 +43,7 @@ func (c *Cue) MarshalBinary() ([]byte, error) {
 	for _, s := range c.Sites {
 		data = appendInts(data, s.Guess.From, s.Guess.To, s.Guess.Cycle)
 		data = appendInts(data, int64(s.Guess.Shares[0]), int64(s.Guess.Shares[1]))
-		data = binary.AppendUvarint(appendFlag(data, s.Tight), uint64(len(s.Watch)))
+		data = binary.AppendUvarint(data, uint64(len(s.Watch)))
 		for _, span := range s.Watch {
 			data = appendInts(data, span.From, span.To)
 		}
@@ -72,7 +72,6 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 		s := &c.Sites[i]
 		s.Guess.Span, s.Guess.Cycle = keyset.Span{From: in.Int(), To: in.Int()}, in.Int()
 		s.Guess.Shares = [...]load.Share{load.Share(in.Int()), load.Share(in.Int())}
-		s.Tight = in.Byte() == 1
 		for range in.Count() {
 			s.Watch = append(s.Watch, keyset.Span{From: in.Int(), To: in.Int()})
 		}

@@ -23,8 +23,6 @@ type Cue struct {
 // Orders is a Cue's for one site.
 type Orders struct {
 	Guess load.Guess
-	// Tight asks for bounds without any slack, since the site is nearly full.
-	Tight bool
 	// Watch holds further spans in which to tell its load to the second. They are in order, and not before the window's
 	// end.
 	Watch []keyset.Span
