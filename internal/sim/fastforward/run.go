@@ -74,7 +74,7 @@ func (p *Player) TakeOver(u *Runner, key draw.Key, b *population.Behaviour) erro
 func (p *Player) race(now int64) bool {
 	u, r := &p.runner, &p.r
 	log, _ := r.Wire.(*load.Log)
-	if now == p.racedTo || !r.IsForRunner(now, log != nil && !p.Eager) || !p.pack(u, now) {
+	if now == p.racedTo || p.class == nil || !r.IsForRunner(now, log != nil && !p.Eager) || !p.pack(u, now) {
 		return false
 	}
 	t := p.lay(u, log)

@@ -84,7 +84,7 @@ func (l *lane) until(now int64) int64 {
 		return until
 	case place < 0:
 		return l.first << PageBits
-	case l.pages[place] == nil:
+	case l.bands[place].Least == All:
 		return min(until, (l.first+int64(l.skips[place]))<<PageBits)
 	default:
 		return min(until, now&-PageSeconds+l.pages[place].next(now&(PageSeconds-1)))
@@ -93,6 +93,14 @@ func (l *lane) until(now int64) int64 {
 
 func (l *lane) nextDrop(now int64) int64 {
 	for now < keyset.Never && l.share(now) == All {
+		now = l.until(now)
+	}
+	return now
+}
+
+// calmUntil is nextDrop, or else the beginning of its page. That spares a look at any page.
+func (l *lane) calmUntil(now int64) int64 {
+	for now < keyset.Never && l.bandAt(now).Least == All {
 		now = l.until(now)
 	}
 	return now

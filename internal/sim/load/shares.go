@@ -204,6 +204,7 @@ func (s *Shares) NextDropAnywhere(now int64) int64 {
 }
 
 // NextRisk returns the first second, from a given one on, in which a route's home may leave a first try unanswered.
+// Any second of a page that has a drop counts as one.
 func (s *Shares) NextRisk(r *Route, now int64) int64 {
 	for home := int(r.Home); ; {
 		overUDP, overTCP := s.nextRisk(home, keyset.UDP, now), s.nextRisk(home, keyset.TCP, now)
@@ -235,7 +236,7 @@ func (s *Shares) nextRisk(site int, transport keyset.Transport, now int64) int64
 	if silent {
 		return now
 	}
-	return min(until, s.NextDrop(site, 1<<transport, now))
+	return min(until, s.lanes[site][transport].calmUntil(now))
 }
 
 // Lots holds one resolver's draws for one kind of query, by the second.
@@ -272,8 +273,16 @@ func (s *Shares) FirstDropped(site int, way Way, lots Lots, first, period, horiz
 			calm++
 		default:
 			calm = 0
-			first += (min(s.NextDrop(site, way, first), horizon) - first - 1) / period * period
+			first += (min(s.calmUntil(site, way, first), horizon) - first - 1) / period * period
 		}
 	}
 	return first
+}
+
+func (s *Shares) calmUntil(site int, way Way, now int64) int64 {
+	lanes := &s.lanes[site]
+	if way == OverBoth {
+		return min(lanes[keyset.UDP].calmUntil(now), lanes[keyset.TCP].calmUntil(now))
+	}
+	return lanes[way/OverTCP].calmUntil(now)
 }

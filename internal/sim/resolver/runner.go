@@ -101,24 +101,21 @@ func (s *StandIn) noteRunning(from *Shape, doubt Doubt) {
 	}
 }
 
-// IsForRunner reports whether a Runner may be quicker at the next event, in a second. It is at a draw that can be lost,
-// and at telling all that is sent, unless the restarts of a cycle can be told as a series.
-func (r *Resolver) IsForRunner(now int64, tellsAll bool) bool {
+// IsForRunner reports whether a Runner may be quicker from the next event on, in a second. It is near a draw that can
+// be lost, and at telling a Wire of each life, unless the restarts of a cycle can be told as a series.
+func (r *Resolver) IsForRunner(now int64, eachLife bool) bool {
 	t := &r.Timers
-	if len(r.Upstreams) > 0 || now >= r.World.End || now == t.Life {
+	switch {
+	case len(r.Upstreams) > 0 || now >= r.World.End || now == t.Life:
 		return false
-	}
-	if t.Fetch[Refetch].Stage|t.Fetch[Probe].Stage != Idle {
+	case t.Fetch[Refetch].Stage|t.Fetch[Probe].Stage != Idle:
 		return r.outcomes[Refetch].drawn || r.outcomes[Probe].drawn
-	}
-	if tellsAll && len(r.restarts.Cycles) == 0 {
-		return r.runs()
-	}
-	if r.safe.Contains(now) {
+	case r.Wire == nil && r.NextRisk(now) > now+worthCoasting || !r.runs():
 		return false
 	}
 	way, _ := r.straightWay(now)
-	return way != 0 && !r.Shares.Answers(int(r.route.Home), way, now, load.All-1)
+	return way != 0 && (r.Wire == nil || eachLife && len(r.restarts.Cycles) == 0 ||
+		!r.safe.Contains(now) && !r.Shares.Answers(int(r.route.Home), way, now, load.All-1))
 }
 
 // Pack makes a Runner of the resolver, but for its Node and Last, and reports whether it could.

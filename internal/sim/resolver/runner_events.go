@@ -30,11 +30,13 @@ func (u *Runner) Run(t *Track, most int64, mayCoast bool) {
 	}
 }
 
+// worthCoasting is the least time without a risk through which that is quicker than a Runner.
+const worthCoasting = 3 * input.Day
+
 // isCalm reports whether no fetch is under way, and the root can leave no first try unanswered for long.
 func (u *Runner) isCalm(t *Track, now moment) bool {
-	const long = 3 * input.Day
 	return u.fetches[Refetch].stage|u.fetches[Probe].stage == Idle && u.single != now &&
-		t.shares.NextRisk(&u.route, int64(now)) > int64(now)+long
+		t.shares.NextRisk(&u.route, int64(now)) > int64(now)+worthCoasting
 }
 
 func (u *Runner) startAgain(t *Track, now moment) bool {
