@@ -73,7 +73,7 @@ func (p *Player) TakeOver(u *Runner, key draw.Key, b *population.Behaviour) erro
 // race has a Runner take the resolver through as many events as it can, and reports whether there are any.
 func (p *Player) race(now int64) bool {
 	u, r := &p.runner, &p.r
-	log, _ := r.Wire.(*load.Log)
+	log := load.LogOf(r.Wire)
 	if now == p.racedTo || p.class == nil || !r.IsForRunner(now, log != nil && !p.Eager) || !p.pack(u, now) {
 		return false
 	}

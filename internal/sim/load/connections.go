@@ -42,6 +42,15 @@ func (s *Schedule) Holding(wire Wire, keeps int64) Wire {
 	return &holdingWire{wire, s, keeps}
 }
 
+// LogOf returns the one that a wire leads to, or nil.
+func LogOf(wire Wire) *Log {
+	if holding, ok := wire.(*holdingWire); ok {
+		wire = holding.Wire
+	}
+	log, _ := wire.(*Log)
+	return log
+}
+
 type holdingWire struct {
 	Wire
 	schedule *Schedule

@@ -28,6 +28,8 @@ type Runner struct {
 	expires, started moment
 	// starved is set while overload is failing it.
 	starved, punctual bool
+	// keeps is for how long it leaves each connection open.
+	keeps uint16
 
 	key         draw.Key
 	dice        population.Dice
@@ -123,8 +125,7 @@ func (r *Resolver) IsForRunner(now int64, eachLife bool) bool {
 func (r *Resolver) Pack(u *Runner, c *Class, s *Shape, now, until int64) bool {
 	t, b := &r.Timers, r.behaviour
 	silent := !r.life.on && len(r.Upstreams) == 0
-	sendsOtherwise := r.Shares.Lottery.Most && r.inDoubt() || r.Shares.Lightens(r.profile.KeepsConnectionFor)
-	if !silent && (!r.runs() || sendsOtherwise) {
+	if !silent && (!r.runs() || r.Shares.Lottery.Most && r.inDoubt()) {
 		return false
 	}
 	for kind := range Fetches {
@@ -133,6 +134,7 @@ func (r *Resolver) Pack(u *Runner, c *Class, s *Shape, now, until int64) bool {
 		}
 	}
 	u.key, u.route = r.key, r.route
+	u.keeps = uint16(r.profile.KeepsConnectionFor)
 	u.setbacks, u.punctual = r.setbacks, r.isPunctual()
 	u.firstWeight, u.lossPPB = uint32(r.firstWeight), int32(b.LossPPB)
 	u.starved, u.busy = r.cache.trouble == verdict.Overload && !silent, uint32(rateWhenBusy(b))
@@ -237,9 +239,7 @@ func (r *Resolver) Restore(u *Runner, t *Track, s *Shape) {
 		r.freshStateAt = keyset.Never
 	}
 	r.scheduleLife(now)
-	if t.log != nil {
-		r.Wire = r.Shares.Holding(t.log, r.profile.KeepsConnectionFor)
-	}
+	r.Wire = t.wire
 	r.unpackTimers(u, t)
 }
 

@@ -234,7 +234,7 @@ func (u *Runner) repeat(t *Track, kind Event, m *move, before moment) bool {
 		return false
 	}
 	if t.log != nil {
-		t.log.Send(load.Tries{
+		t.wire.Send(load.Tries{
 			First: int32(f.due), Last: int32(last), Period: int32(period), Weight: u.firstWeight,
 			Site: u.route.Home, Way: t.way, Answered: uint8(kind) + 1,
 		})

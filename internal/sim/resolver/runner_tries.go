@@ -17,7 +17,7 @@ func (u *Runner) countFirst(t *Track, kind Event, now moment) (weight uint32) {
 
 // tellFirst is given what Tries call Answered.
 func (u *Runner) tellFirst(t *Track, kind Event, now moment, answered uint8) {
-	t.log.SendOne(load.Tries{
+	t.sendOne(load.Tries{
 		First: int32(now), Last: int32(now), Weight: u.countFirst(t, kind, now),
 		Site: u.route.Home, Way: t.way, Answered: answered,
 	})
@@ -44,9 +44,10 @@ func (u *Runner) drawLots(t *Track, kind Event, weight uint32) {
 		*t.now, u.Last = now, int32(now)
 		t.Events++
 		band := f.draw(t.shares, lots, now)
-		if t.log != nil && weight > 0 {
+		if t.direct && weight > 0 {
 			t.log.Contest(now, band, weight, f.site, f.way)
 		} else if t.log != nil {
+			t.tellTry(f, f.way, weight)
 			t.log.Draw(f.told(kind, band, now))
 		}
 		f.pending, f.answered = false, band.Most == load.All && survives(lots, now, int64(u.lossPPB))
@@ -71,9 +72,8 @@ func (u *Runner) pursue(t *Track, f *running, draws draw.Key, spare uint8, other
 		if f.pending && f.due < other && int64(f.due) < *t.end {
 			return true
 		}
-		if t.log != nil && asked.Reached(f.way) != 0 {
-			at := int32(f.due)
-			t.log.SendOne(load.Tries{First: at, Last: at, Weight: f.weight(), Site: f.site, Way: asked.Reached(f.way)})
+		if t.log != nil {
+			t.tellTry(f, asked.Reached(f.way), f.weight())
 		}
 		if f.pending {
 			return false
@@ -82,6 +82,13 @@ func (u *Runner) pursue(t *Track, f *running, draws draw.Key, spare uint8, other
 	}
 	f.due = f.began + moment(route.Budget())
 	return false
+}
+
+// tellTry does so for the one that is due, which loads its site by some way.
+func (t *Track) tellTry(f *running, way load.Way, weight uint32) {
+	if way != 0 && weight > 0 {
+		t.sendOne(load.Tries{First: int32(f.due), Last: int32(f.due), Weight: weight, Site: f.site, Way: way})
+	}
 }
 
 func (u *Runner) drawWhileWaiting(t *Track, kind Event, now moment) {
@@ -118,7 +125,7 @@ func (u *Runner) replaceFloods(t *Track, from int64) {
 	}
 	*told = load.Floods{}
 	if retries|busy != 0 {
-		told.Route, told.Keeps = u.route, uint16(t.callerOf(u).profile.KeepsConnectionFor)
+		told.Route, told.Keeps = u.route, u.keeps
 		told.Retries, told.Busy = retries, busy
 	}
 	if busy > 0 {

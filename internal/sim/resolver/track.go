@@ -61,6 +61,9 @@ type Track struct {
 	// log may be nil, and so may owner, whose Account is told of failures.
 	log   *load.Log
 	owner *Resolver
+	// wire leads to the log. Where it lightens tries, they must take that way, and direct is not set.
+	wire   load.Wire
+	direct bool
 
 	// These are of the Runner at hand. The caller is not known until it has a profile.
 	lots      [Fetches]load.Lots
@@ -95,6 +98,10 @@ func (t *Track) Lay(w *World, shares *load.Shares, log *load.Log, u *Runner) {
 		t.regime = shares.RegimeAt(w.Origin)
 	}
 	t.log, t.owner = log, nil
+	t.wire, t.direct = nil, false
+	if log != nil {
+		t.wire, t.direct = shares.Holding(log, int64(u.keeps)), !shares.Lightens(int64(u.keeps))
+	}
 	t.changes, t.redated = 0, false
 	t.floods.Retries, t.floods.Busy = 0, 0
 	t.caller.profile, t.wayUntil = nil, -never
@@ -158,12 +165,18 @@ func (t *Track) learn(m *move, u *Runner, cue Cue, now moment) {
 func (t *Track) callerOf(u *Runner) *caller {
 	if t.caller.profile == nil {
 		class, _ := t.automaton.Node(u.Node)
-		t.caller = caller{t.shares, nil, class.profile, &u.route, u.key, int64(u.lossPPB)}
-		if t.log != nil {
-			t.caller.wire = t.log
-		}
+		t.caller = caller{t.shares, t.wire, class.profile, &u.route, u.key, int64(u.lossPPB)}
 	}
 	return &t.caller
+}
+
+// sendOne tells of a single try.
+func (t *Track) sendOne(try load.Tries) {
+	if t.direct {
+		t.log.SendOne(try)
+	} else {
+		t.wire.Send(try)
+	}
 }
 
 func (t *Track) flooding() bool { return t.floods.Retries|t.floods.Busy != 0 }
