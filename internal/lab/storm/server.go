@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -24,6 +25,8 @@ import (
 type Program struct {
 	path      string
 	libraries []string
+	// loader starts a program of another Debian release, whose C library works with no other.
+	loader []string
 }
 
 // FindProgram looks among the Debian packages unpacked in a folder, or the installed ones if it is empty.
@@ -36,6 +39,7 @@ func FindProgram(folder string) (Program, error) {
 			return p, err
 		}
 		p.libraries, _ = filepath.Glob(filepath.Join(folder, "usr/lib/*-linux-*"))
+		p.loader, _ = filepath.Glob(filepath.Join(folder, "usr/lib/*-linux-*/ld-linux*.so.?"))
 	}
 	p.path = folder + "/usr/sbin/nsd"
 	if _, err := exec.LookPath(p.path); err != nil {
@@ -117,7 +121,8 @@ func freeAddress() (address netip.AddrPort, err error) {
 func (s *server) launch(ctx context.Context, program Program, folder string) error {
 	alive, end := context.WithCancelCause(ctx)
 	log := &serverLog{started: make(chan struct{})}
-	command := exec.CommandContext(alive, program.path, "-d", "-c", "nsd.conf")
+	line := slices.Concat(program.loader, []string{program.path, "-d", "-c", "nsd.conf"})
+	command := exec.CommandContext(alive, line[0], line[1:]...)
 	command.Dir, command.Stderr = folder, log
 	command.Env = []string{"LD_LIBRARY_PATH=" + strings.Join(program.libraries, ":")}
 	command.SysProcAttr = endsWithParent()
