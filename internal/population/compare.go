@@ -177,7 +177,7 @@ func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, r
 	looks := is.reread(j, was, i)
 	if looks.newer && differing&^observation == 0 {
 		d.Observed++
-		d.backdated = d.backdated || is.statedDate(j) < was.statedDate(i)
+		d.backdated = d.backdated || is.observedAt(j, room) < was.observedAt(i, room)
 		return
 	}
 	d.TakenBack = d.TakenBack || looks.takenBack || is.observedAt(j, room) < was.observedAt(i, room)

@@ -182,3 +182,12 @@ func TestASignalIsNotOutrankedForWhatItCannotShow(t *testing.T) {
 		t.Errorf("the changes are %+v, with the error %v", changes, err)
 	}
 }
+
+func TestALookInThePlansFirstSecondIsNotTakenBackByALaterOne(t *testing.T) {
+	t.Parallel()
+	const registered, first = "id,anchors\na,K2", state + "0d,K1\na,19d,K1"
+	earlier, later := after(t, registered, first), after(t, registered, first, state+"50d,K1 K2")
+	if d := must.Have(population.Compare(t.Context(), bind(earlier), bind(later))); d.TakenBack || !d.OnlyObserved() {
+		t.Errorf("the difference is %+v", d)
+	}
+}
