@@ -16,6 +16,10 @@ type pace struct {
 	// effort is the work that a round may spend on flips, in halves of its fixed cost. It falls where each answer
 	// changes the next second's load, so that even a little ahead actors are played in vain.
 	effort int
+	// idle is the work that the troupes could do while a round travels, if they are many and far away. loose is set
+	// while they play less than that again. What is in vain then costs nothing, and a narrower window would cost rounds.
+	idle  int
+	loose bool
 }
 
 const widest, mostEffort = 1 << 19, 16
@@ -29,10 +33,19 @@ func newPace(resolvers int) pace {
 func (p *pace) beware() { p.width = min(p.width, troupe.ChapterSeconds/2) }
 
 // lead returns how far the logs must reach, so that the next window can be whole.
-func (p *pace) lead() int64 { return p.width + min(p.width, 3*p.stride) }
+func (p *pace) lead() int64 {
+	if p.loose {
+		return 2 * p.width
+	}
+	return p.width + min(p.width, 3*p.stride)
+}
 
 // allowance returns that of the next cue, given a Stage's slack.
-func (p *pace) allowance(slack int) int { return p.effort*(slack+2)*troupe.WorkOfPlay/p.perFlip + 1 }
+func (p *pace) allowance(slack int) int {
+	const distant = 1 << 14
+	p.idle = max(slack-distant, 0) * troupe.WorkOfPlay
+	return p.effort*(slack+2)*troupe.WorkOfPlay/p.perFlip + 1
+}
 
 func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 	p.adaptWidth(cue, found)
@@ -72,7 +85,8 @@ func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
 	case 2*work < cue.Allowance:
 		p.width = min(2*p.width, widest)
 	}
-	if 8*found.InVain > found.Flips {
+	p.loose = found.Again < p.idle
+	if 8*found.InVain > found.Flips && !p.loose {
 		p.width = min(p.width, roundsToSettle*p.stride)
 	}
 }
