@@ -130,6 +130,7 @@ func (c *company) fill(ctx context.Context) error {
 		c.log.Info("casting lost troupes again", "shards", vacant, "left", len(c.seats))
 	}
 	order.Casting = &c.casting
+	spareLaggards(order.Seated, c.Workers(), c.shards)
 	taken, err := c.send(ctx, order, work{shards: dispatch.Range{To: vacant}})
 	if err == nil {
 		c.take(taken.Seats)

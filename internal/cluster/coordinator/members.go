@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -26,6 +27,7 @@ type member struct {
 	status link.Status
 	silent int    // ticks
 	task   string // the key of the last one that it was sent
+	lag    lag
 }
 
 // assign leaves out a task that the member has just been sent, since its shares can take megabytes.
@@ -225,13 +227,16 @@ func (c *Coordinator) Workers() []link.Node {
 }
 
 func (c *Coordinator) ownWorkers() (workers []link.Node) {
+	laggards := c.laggards()
 	add := func(node link.Node, up bool) {
 		node.Coordinator, node.Up = c.node.Name, up
 		workers = append(workers, node)
 	}
 	for _, m := range c.members {
 		if !m.peer {
-			add(m.status.Node, m.silent < dispatch.Silence)
+			node := m.status.Node
+			node.Lags = slices.Contains(laggards, m)
+			add(node, m.silent < dispatch.Silence)
 		}
 	}
 	for _, d := range c.departed {

@@ -26,6 +26,8 @@ type work struct {
 type openRound struct {
 	work
 	done chan dispatch.Done[*link.Answer]
+	// laps holds the time that each of this coordinator's workers took for a cue.
+	laps []lap
 }
 
 // changePool gives the pool an event and sends what it decides.
@@ -44,11 +46,16 @@ func (c *Coordinator) changePool(event func()) {
 		c.members[cancel.Member].link.Send(link.Message{Cancel: cancel.Ticket})
 	}
 	for _, part := range actions.Part {
-		if take := c.rounds[part.Round].part; take != nil {
-			take(part.Result)
+		round := c.rounds[part.Round]
+		if round.part != nil {
+			round.part(part.Result)
+		}
+		if m, took := c.members[part.Member], slowestOf(part.Result.Seats).Took; took > 0 && m != nil && !m.peer {
+			round.laps = append(round.laps, lap{&m.lag, took})
 		}
 	}
 	for _, done := range actions.Done {
+		compareLaps(c.rounds[done.Round].laps)
 		c.rounds[done.Round].done <- done
 		delete(c.rounds, done.Round)
 	}
@@ -60,7 +67,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		c.outcomes.discard(key.String())
 	}
 	began := time.Now()
-	round := &openRound{w, make(chan dispatch.Done[*link.Answer], 1)}
+	round := &openRound{work: w, done: make(chan dispatch.Done[*link.Answer], 1)}
 	var id dispatch.RoundID
 	c.changePool(func() {
 		id = c.pool.Start(dispatch.Round{

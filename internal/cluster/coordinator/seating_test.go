@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -35,6 +36,7 @@ func (h *house) join() {
 
 func (h *house) fill() {
 	order, vacant := h.offer()
+	spareLaggards(order.Seated, h.c.Workers(), h.shards)
 	round := h.c.pool.Start(dispatch.Round{Shards: dispatch.Range{To: vacant}, Seated: h.c.seated(&order)})
 	var seats []link.Seat
 	for _, a := range h.c.pool.Actions().Assign {
@@ -108,4 +110,35 @@ func TestWorkersWhoComeLateAreBroughtInOnceThatPays(t *testing.T) {
 			t.Errorf("with %d threads for 10, it is cast again after %d cues, want %d", threads, cues, want)
 		}
 	}
+}
+
+func TestTheSlowestFewSitOutTheNextPlaysForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHouse(190, 20)
+		unseated := func() (workers []int) {
+			h.seating = newSeating(h.shards)
+			h.fill()
+			for id := range dispatch.MemberID(20) {
+				if len(h.replies(id+1)) == len(h.seats) {
+					workers = append(workers, int(id+1))
+				}
+			}
+			return workers
+		}
+		var laps []lap
+		for id, m := range h.c.members {
+			late := map[dispatch.MemberID]int{3: 3, 5: 1, 9: 2}[id]
+			laps = append(laps, lap{&m.lag, time.Duration(1+late) * leastJudged / 2})
+		}
+		for _, want := range [][]int{nil, {3, 9}} {
+			compareLaps(laps)
+			if got := unseated(); !slices.Equal(got, want) {
+				t.Errorf("workers %v sit out, want %v", got, want)
+			}
+		}
+		time.Sleep(lagLasts + time.Second)
+		if got := unseated(); got != nil {
+			t.Errorf("workers %v still sit out", got)
+		}
+	})
 }

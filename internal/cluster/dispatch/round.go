@@ -199,7 +199,11 @@ func (p *Pool[R]) settle(pc *piece[R], result R) {
 
 	switch parent := pc.parent; {
 	case parent == r.root:
-		p.actions.Part = append(p.actions.Part, Part[R]{r.id, result})
+		part := Part[R]{Round: r.id, Result: result}
+		if pc.byHolder {
+			part.Member = pc.holder.id
+		}
+		p.actions.Part = append(p.actions.Part, part)
 	case parent.partsSettled():
 		results := parent.results()
 		p.settle(parent, results[0].Join(results[1:]...))

@@ -17,7 +17,7 @@ type pace struct {
 	// changes the next second's load, so that even a little ahead actors are played in vain.
 	effort int
 	// idle is the work that the troupes could do while a round travels, if they are many and far away. loose is set
-	// while they play less than that again. What is in vain then costs nothing, and a narrower window would cost rounds.
+	// while they play less than that again. What is in vain then costs nothing, and a narrow window would cost rounds.
 	idle  int
 	loose bool
 }
