@@ -37,7 +37,7 @@
 //
 // # Overload
 //
-// Where a site drops queries, a proof holds only up to the first fetch whose lot is too high. From there a [Runner]
+// Where a site drops queries, a proof holds only up to the first fetch whose lot is too high. So there a [Runner]
 // follows the edges with nothing but the resolver's timers, for as long as overload is its only trouble (run.go).
 //
 // A resolver with a Wire plays each restart, and tells of the fetches that it skips as series. It can be saved between
