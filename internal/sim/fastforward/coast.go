@@ -7,7 +7,7 @@ import (
 )
 
 // coast looks ahead through the resolver's lulls, and takes it as far as it can be known exactly again: to the scene's
-// end, to a fresh state, or to its last start. It reports whether it did.
+// end, to a fresh state, to a mend, or to its last start. It reports whether it did.
 //
 // The resolver is at one of a lull's members, and the first turn is that of the present second.
 func (p *Player) coast(from *lull, first turn, now int64) bool {
@@ -18,7 +18,8 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 		horizon = p.answeredUntil(keyset.Span{From: max(now, p.Scene.Origin), To: horizon})
 	}
 	ends, beginsAgain := p.final && horizon == p.coastsUntil(), horizon < p.end && r.BeginsAgainAt(horizon)
-	if !ends && !beginsAgain && !r.MayStartBefore(horizon) {
+	mended := horizon < p.end && r.RestartsForMend(horizon)
+	if !ends && !beginsAgain && !mended && !r.MayStartBefore(horizon) {
 		p.lookedTo = horizon
 		return false
 	}
@@ -46,6 +47,9 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 		p.enrol(horizon + 1)
 		p.findNotice(horizon)
 		p.wake(horizon)
+		return true
+	case mended && last.isExact():
+		p.landBefore(last)
 		return true
 	}
 	return p.landAtLastStart()
@@ -107,6 +111,20 @@ func (p *Player) passLegs(until int64) {
 		}
 		p.r.CoastTo(min(leg.To, until), leg.lull.shape)
 	}
+}
+
+// isExact reports whether all but the resolver's timers is known in the leg's last second.
+func (l *leg) isExact() bool { return l.From < l.To-1 && len(l.lull.members) == 1 && l.lull.timeless }
+
+// landBefore takes the resolver to the end of such a leg, where an event will set its timers anew.
+func (p *Player) landBefore(last *leg) {
+	now, t := last.To-1, &p.r.Timers
+	p.passLegs(now)
+	p.r.Land(population.RestartCursor{Next: now}, last.lull.shape)
+	t.Restart.Next, t.Fetch = keyset.Never, noFetches
+	p.findNotice(now)
+	p.node, p.until = nil, keyset.Always
+	p.proofs.reset()
 }
 
 // land takes the resolver through a start of one of its legs.

@@ -30,7 +30,8 @@ type Class struct {
 
 	pinned, forwardFirst, tcp, fragments, lossy bool
 	anchorsAsDS, setsClock, drifts              bool
-	mended, born                                bool
+	prospects                                   prospects
+	born                                        bool
 	repaired, refreshedAtStart, refreshedOften  bool
 }
 
@@ -47,7 +48,7 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 		updates: b.Updates, validation: b.Validation, state: b.State, anchorsAsDS: b.AnchorsAsDS,
 		upstreams: uint8(len(r.Upstreams)), forwardFirst: b.ForwardFirst,
 		tcp: b.TCP, fragments: !b.LosesFragments(), lossy: r.allLostPPB > 0,
-		mended: len(r.mends) > 0, born: b.Born > keyset.Always && r.mayTrackKeys(), repaired: b.RepairAfter > 0,
+		prospects: r.prospects, born: b.Born > keyset.Always && r.mayTrackKeys(), repaired: b.RepairAfter > 0,
 		refreshedAtStart: b.AnchorRefresh.AtStart, refreshedOften: b.AnchorRefresh.Every > 0,
 	}
 	if c.pinned {
@@ -192,9 +193,6 @@ func (c *Class) describe(b *population.Behaviour, home int) {
 	if c.setsClock {
 		b.ClockSetAfter, b.ClockOffset = 1, int64(cmp.Or(c.unsetOffset, 1))
 	}
-	if c.mended {
-		b.Mends = neverMended
-	}
 	if c.born {
 		b.Born = dawn
 	}
@@ -206,10 +204,7 @@ func (c *Class) describe(b *population.Behaviour, home int) {
 	}
 }
 
-var (
-	someUpstreams [population.MaxUpstreams]int
-	neverMended   = []population.Mended{{At: keyset.Never}}
-)
+var someUpstreams [population.MaxUpstreams]int
 
 // leastLimitLike returns the least limit on a reply's size that the same key sets and denials exceed as a given one.
 // Cookies come in many sizes, so a program that sends them keeps its own limit.

@@ -142,7 +142,9 @@ func (c *Class) Runs(s *Shape, d rfc5011.Dating) (shortest, longest int64) {
 }
 
 // IgnoresOldTimes reports whether its members never read when a key without a timer came to its state.
-func (c *Class) IgnoresOldTimes() bool { return !c.setsClock && !c.mended }
+func (c *Class) IgnoresOldTimes() bool {
+	return !c.profile.DistrustsLaterKeys || !c.setsClock && !c.prospects.clockChanges
+}
 
 // Routine returns until when the only Life events of a resolver with some Shape are notices, its Agenda and its Looks.
 func (r *Resolver) Routine(now int64, s *Shape) int64 {

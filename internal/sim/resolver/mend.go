@@ -22,6 +22,28 @@ type leap struct {
 	known, ended keyset.Keys
 }
 
+// prospects says what a resolver has to remember for the sake of its mends. Without any, it is zero.
+type prospects struct {
+	// tracksKeys and repaired are set if that holds for any of its behaviours, and clockChanges if theirs differ.
+	tracksKeys, repaired, clockChanges bool
+}
+
+func prospectsOf(b *population.Behaviour) (p prospects) {
+	for i := range b.Mends {
+		then := &b.Mends[i].Then
+		p.tracksKeys = p.tracksKeys || tracksKeys(b) || tracksKeys(then)
+		p.repaired = p.repaired || b.RepairAfter > 0 || then.RepairAfter > 0
+		p.clockChanges = p.clockChanges || then.ClockOffset != b.ClockOffset ||
+			then.ClockDriftPPB != b.ClockDriftPPB || then.ClockSetAfter != b.ClockSetAfter
+	}
+	return p
+}
+
+// RestartsForMend reports whether it does so in a second, and is not observed then.
+func (r *Resolver) RestartsForMend(now int64) bool {
+	return now == r.nextMend() && r.mends[r.life.mends].Restarts && r.looks.next > now
+}
+
 // nextMend returns when the owner next keeps a promise, or keyset.Never.
 func (r *Resolver) nextMend() int64 {
 	if done := int(r.life.mends); done < len(r.mends) {

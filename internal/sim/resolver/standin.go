@@ -99,7 +99,7 @@ func (s *StandIn) cast(part *Part) *Resolver {
 	c, r := part.Class, &s.r
 	s.Effect, s.own = Effect{}, false
 	c.describe(&s.behaviour, part.Home)
-	*r = Resolver{profile: c.profile, mends: s.behaviour.Mends, standIn: s}
+	*r = Resolver{profile: c.profile, prospects: c.prospects, standIn: s}
 	r.World, r.Upstreams = part.World, part.Upstreams
 	r.Leaf = true
 	r.behave(&s.behaviour)

@@ -124,7 +124,7 @@ func (a *Audit) learn(r *Resolver, key lessonKey, now int64) *lesson {
 func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 	own := []string{
 		"Users", "Anchors", "Learned", "HasLearned", "ObservedAt", "Observed", "Installs", "Outages",
-		"ClockDriftPPB", "Strict", "Unsigned", "RefusesTCP", "SeenBefore",
+		"ClockDriftPPB", "Strict", "Unsigned", "RefusesTCP", "SeenBefore", "Mends",
 	}
 	var described []population.Behaviour
 	for _, setsClock := range []bool{false, true} {
@@ -132,7 +132,7 @@ func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 			profile: new(profile.Profile), clockOffset: 1, restartGap: 1, edns: 1, mtu: 1, upstreams: 1,
 			updates: 1, validation: 1, state: 1,
 			forwardFirst: true, tcp: true, fragments: true, lossy: true, anchorsAsDS: true, setsClock: setsClock,
-			mended: true, repaired: true, refreshedAtStart: true, refreshedOften: true,
+			repaired: true, refreshedAtStart: true, refreshedOften: true,
 		}
 		described = append(described, population.Behaviour{})
 		class.describe(&described[len(described)-1], 1)

@@ -42,7 +42,7 @@ var purposeRefresh = draw.NewPurpose("anchor refresh")
 // see notes a set that it has received.
 func (r *Resolver) see(set int32) {
 	r.seen = set
-	if r.behaviour.RepairAfter > 0 || len(r.mends) > 0 {
+	if r.behaviour.RepairAfter > 0 || r.prospects.repaired {
 		r.upkeep.signers = signers(&r.World.Sets[set])
 	}
 }
