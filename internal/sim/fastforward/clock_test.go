@@ -33,3 +33,36 @@ func TestSkippingPastMendsOfAClockChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+// A Knot cache without the new key offers each set that the root has replaced.
+const unsetClocks = `
+groups:
+  - {name: cache, count: 3, software: %s, updates: %s, offline: [{mean_gap: 15d, for: 2h}]}
+  - {name: box, count: 12, software: %s, updates: package, upstream: %s, restarts: [{mean_gap: 1d}],
+      installs: [{at: {uniform: [0d, 30d]}, anchors: [K1, K2]}], offline: [{mean_gap: 10d, for: 5m}],
+      clock_offset: {uniform: [-400d, -5d]}, clock_set_after: {lognormal: {median: 5m, sigma: 2.5}}}
+`
+
+func TestClocksThatAreSetAfterEachStartTakeEdges(t *testing.T) {
+	var steps, edges int64
+	for n := range *cases/60 + 1 {
+		seed := *firstCase + n
+		random := rand.New(rand.NewPCG(seed, 5905))
+		oneOf := func(options ...string) string { return options[random.IntN(len(options))] }
+		c := populationtest.Case{
+			Plan: fmt.Sprintf(leftovers, 72+random.IntN(400), 24+random.IntN(48), 0), Inventory: "id,users\nrow0,1\n",
+			Groups: fmt.Sprintf(unsetClocks, oneOf("knot", "knot", "unbound", "bind"), oneOf("manual", "automatic"),
+				oneOf("dnsmasq", "resolved", "unbound", "bind", "knot", "powerdns"),
+				oneOf("null", "cache", "[cache, cache]")),
+		}
+		work, err := compare(t, c, seed)
+		if err != nil {
+			t.Fatalf("case %d: %v\n%s", seed, err, c)
+		}
+		steps, edges = steps+work.steps, edges+work.edges
+	}
+	t.Logf("%d steps, of which %d took an edge", steps, edges)
+	if *cases >= 300 && edges < steps/3 {
+		t.Error("the rules played too many")
+	}
+}
