@@ -141,6 +141,9 @@ func (c *Class) Runs(s *Shape, d rfc5011.Dating) (shortest, longest int64) {
 	return shortest - doubt, longest + doubt
 }
 
+// Coasts reports whether its members ever can. No lull holds a start with a wrong clock.
+func (c *Class) Coasts() bool { return !c.setsClock }
+
 // IgnoresOldTimes reports whether its members never read when a key without a timer came to its state.
 func (c *Class) IgnoresOldTimes() bool {
 	return !c.profile.DistrustsLaterKeys || !c.setsClock && !c.prospects.clockChanges

@@ -150,7 +150,7 @@ type answers struct {
 	// refused is set if any cache gives the resolver SERVFAIL for a bogus set, and failing if any does for all queries.
 	refused, failing bool
 	// Each of these is set if it holds for any cache.
-	down, slow, metError, mixesCookies, hasOffers bool
+	asked, down, slow, metError, mixesCookies, hasOffers bool
 
 	denials  denials
 	supply   supply
@@ -159,7 +159,11 @@ type answers struct {
 }
 
 func (a *answers) add(w *World, s *UpstreamState) {
-	a.join(&s.Inherited)
+	if a.asked {
+		a.join(&s.Inherited)
+	} else {
+		a.Inherited, a.asked = s.Inherited, true
+	}
 	a.slow, a.metError = a.slow || s.Slow, a.metError || s.Bogus || s.Failing
 	a.mixesCookies = a.mixesCookies || s.CookieBytes > 0 && s.OmitsCookies
 	a.hasOffers = a.hasOffers || !s.Offers.empty() && !s.Passes
@@ -216,7 +220,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			r.passOn(answer, now)
 		}
 		a.add(r.World, &answer.UpstreamState)
-		*got = r.replyOf(answer, i, now)
+		r.takeReply(answer, i, now, got)
 		a.passages[i] = got.passage
 		got.timely = got.set != NoSet && r.timely(&r.World.Sets[got.set], now)
 		if got.passed && !got.unanswered && r.isRefused(&r.World.Sets[got.set], answer.Lacks, answer.ChecksAll) {
@@ -268,9 +272,11 @@ func (r *Resolver) isFailedBy(s *UpstreamState) bool {
 	return s.Failing || s.CachesErrors && r.profile.AsksWithoutCDFirst
 }
 
-// replyOf returns what one of its caches would send the resolver.
-func (r *Resolver) replyOf(answer *UpstreamAnswer, cache int, now int64) reply {
-	got := reply{set: answer.Set, upstream: cache, expires: answer.Expires, maxReply: int(answer.MaxReply)}
+// takeReply fills in what one of its caches would send the resolver.
+func (r *Resolver) takeReply(answer *UpstreamAnswer, cache int, now int64, got *reply) {
+	*got = reply{}
+	got.set, got.upstream = answer.Set, cache
+	got.expires, got.maxReply = answer.Expires, int(answer.MaxReply)
 	got.noTCP, got.repeatsFor = answer.NoTCP, answer.RepeatsFor
 	if answer.Passes {
 		got.passed, got.passage = true, passageThrough(&answer.UpstreamState)
@@ -282,7 +288,6 @@ func (r *Resolver) replyOf(answer *UpstreamAnswer, cache int, now int64) reply {
 	if answer.CookieBytes > 0 && r.profile.CookieBytes > 0 {
 		got.cookie = max(answer.CookieBytes, uint8(r.profile.CookieBytes))
 	}
-	return got
 }
 
 // askAnyUpstream returns what comes of asking whichever of several caches (asks_any_upstream).
@@ -309,9 +314,11 @@ func (r *Resolver) askAnyUpstream(replies []reply, now int64) reply {
 		replies = slices.DeleteFunc(replies, func(got reply) bool { return !fits(got) })
 	}
 	// Of the sets that validate it takes the first, and the worst is one that cannot verify the zone's data.
-	outgrown := func(got reply) bool { return r.matchesZone(&r.World.Sets[got.set], now).To != keyset.Never }
-	if i := slices.IndexFunc(replies, outgrown); i > 0 {
-		replies[0], replies[i] = replies[i], replies[0]
+	for i := range replies {
+		if r.matchesZone(&r.World.Sets[replies[i].set], now).To != keyset.Never {
+			replies[0], replies[i] = replies[i], replies[0]
+			break
+		}
 	}
 	chosen := r.choose(replies, r.triesAmongUpstreams(), now)
 	chosen.silent = silent

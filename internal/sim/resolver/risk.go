@@ -124,7 +124,8 @@ func (r *Resolver) weighAnswer(answer *UpstreamAnswer, cache int, now int64) (h 
 	if answer.Passes { // Each fetch gets the root's reply of its moment, as if there were no cache.
 		return h
 	}
-	got := r.replyOf(answer, cache, now)
+	var got reply
+	r.takeReply(answer, cache, now, &got)
 	// The copy of an only cache is no matter of luck: the client's own expires with it.
 	if len(r.Upstreams) > 1 && got.set != NoSet {
 		r.weighSet(&h, &got, now)
