@@ -184,8 +184,12 @@ func (s *search) curve(trials []*trial) (curve []Harm) {
 // Outcome says what the search came to.
 func (z *Sizing) Outcome() string {
 	if z.Decision != report.Go {
-		return fmt.Sprintf("No capacity makes it a go. With all that the sites need, it is %s. %s",
-			z.Decision, z.Reason)
+		var since string
+		if !z.CapacityFrom.IsZero() {
+			since = " from " + display.Time(z.CapacityFrom) + " on, since the days before are past"
+		}
+		return fmt.Sprintf("No capacity makes it a go. With all that the sites need%s, it is %s. %s",
+			since, z.Decision, z.Reason)
 	}
 	text := fmt.Sprintf("%s found the least capacity that is a go. It has nothing to spare for other seeds. %s",
 		display.Plural(z.Rehearsals, "rehearsal"), z.Reason)
