@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/internal/population/populationtest/storm"
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/judge"
@@ -33,6 +34,12 @@ func TestARehearsalEqualsThePlainSchedulers(t *testing.T) {
 		if compareWithPlain(t, jobOf(t, c, seed)).dropped() {
 			short.Add(1)
 		}
+	})
+}
+
+func TestHoldDownsRunUnderOverloadAsInThePlainScheduler(t *testing.T) {
+	eachOf(t, storm.Learning, func(t *testing.T, c populationtest.Case, seed uint64) {
+		compareWithPlain(t, jobOf(t, c, seed))
 	})
 }
 
