@@ -46,6 +46,14 @@ func (s *Store) Lengths(keys keyset.Keys) (shortest, longest int64) {
 // Postdated reports whether any hold-down is kept as one that has yet to start. To start it again would shorten it.
 func (s *Store) Postdated(now int64) bool { return s.older(s.Pending, now, 0) != s.Pending }
 
+// SoonestDeadline is NextDeadline, unless a missing key's timer would run out sooner if it began again now.
+func (s *Store) SoonestDeadline(now int64) int64 {
+	if s.Missing == 0 || s.profile.KeepsMissingFor == 0 || s.older(s.Missing, now, 0) == s.Missing {
+		return s.NextDeadline(now)
+	}
+	return min(s.NextDeadline(now), now+s.profile.KeepsMissingFor)
+}
+
 // Overdue returns the keys whose timers have run out.
 func (s *Store) Overdue(now int64) (overdue keyset.Keys) {
 	if s.Timed() {

@@ -52,6 +52,14 @@ func caseOf(seed uint64) populationtest.Case {
 	return c
 }
 
+// Here a key counts as missing from the plan's start, until a restart in the past has that begin sooner.
+func TestSkippingStopsForATimerThatARestartBringsForward(t *testing.T) {
+	const seed = 63078955
+	if _, err := compare(t, populationtest.Brief(seed, 60).Recent(), seed); err != nil {
+		t.Error(err)
+	}
+}
+
 // Here a phase ends at the first date, and its record depends on whether a resolver has restarted.
 func TestCoastingToTheFirstDateKeepsTheRecordBeforeIt(t *testing.T) {
 	const seed = 31000237

@@ -134,7 +134,7 @@ func (c *clock) anchorsUntil(store *rfc5011.Store, now int64) int64 {
 	if store.Postdated(elapsed) { // Those who skip rely on a deadline only ever moving away.
 		return now
 	}
-	return c.timeOf(store.NextDeadline(elapsed)) - clockRounding
+	return c.timeOf(store.SoonestDeadline(elapsed)) - clockRounding
 }
 
 // nextDate returns the first of its State's dates that is yet to come.
