@@ -65,7 +65,8 @@ func takenBack(seed uint64, flood, capacity int64) populationtest.Case {
 		starved := func(from, to int64) string {
 			return fmt.Sprintf("{at: %ds, udp_per_second: 1}, {at: %ds, udp_per_second: %d}", from, to, capacity)
 		}
-		fmt.Fprintf(&sites, "  - {name: %s, udp_per_second: %d, max_reply: 4096, changes: [%s, %s]%s}\n", name, capacity,
+		fmt.Fprintf(&sites, "  - {name: %s, udp_per_second: %d, max_reply: 4096, changes: [%s, %s]%s}\n",
+			name, capacity,
 			starved(10*input.Minute, 50*input.Minute), starved(from-g.between(1, 900), to+g.between(1, 900)-60),
 			g.sometimes(30, ", propagation: %ds", g.between(1, 600)))
 	}
