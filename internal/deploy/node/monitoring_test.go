@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -69,11 +68,9 @@ func TestStatusSaysWhatEachRunIsWaitingFor(t *testing.T) {
 			Population: servicetest.Text("groups: [{name: all, count: 20000}]"),
 		}))
 	}
+	// Nobody polls them. That would change their priority at moments which decide how many are let in.
 	stages := func() string {
 		var seen []string
-		for _, name := range names {
-			must.Have(alice.Watch(t.Context(), name, 0))
-		}
 		for _, run := range must.Have(alice.Client.Status(t.Context())).Runs {
 			seen = append(seen, fmt.Sprintf("%s's %s %s %d %d", run.Operator, run.Run, run.Stage, run.Place, run.Workers))
 		}
@@ -81,15 +78,11 @@ func TestStatusSaysWhatEachRunIsWaitingFor(t *testing.T) {
 	}
 	s.awaitText("alice's a no-worker 0 0, alice's b no-worker 0 0, alice's c no-worker 1 0", stages)
 
-	// Until the worker gets its turn, the runs are like ones with a long shard.
-	path := filepath.Join(t.TempDir(), "turns")
-	must.Have(0, turns.Create(path, 1))
-	pool := must.Have(turns.Open(path))
-	release := must.Have(pool.Take(t.Context()))
-	defer release()
-	s.startWith("worker-1", pki.Worker, Config{Turns: pool, Threads: 1})
+	// On a worker that never gets a turn, the runs are like ones with a long shard.
+	s.startWith("worker-1", pki.Worker, Config{Turns: new(turns.Pool), Threads: 1})
 	s.awaitText("alice's a computing 0 1, alice's b computing 0 1, alice's c queued 1 0", stages)
-	release()
+	s.stops["worker-1"]()
+	s.startWith("worker-1", pki.Worker, Config{Threads: 1})
 	s.awaitText("", stages)
 
 	var metrics []byte // Only the replicas that were asked have timed a write.
