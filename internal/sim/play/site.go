@@ -5,6 +5,7 @@ import (
 	"sync"
 	"unsafe"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
@@ -144,24 +145,49 @@ func (s *site) limit(cue *troupe.Cue) {
 
 // build gives the watched pages before a second their blocks.
 func (s *site) build(until int64) {
+	s.openBlocks(until)
 	for s.built<<load.PageBits < until {
 		page := s.pageAt(s.built)
 		s.built++
 		if !page.watched {
 			continue
 		}
-		page.block = s.newBlock(s.built - 1)
 		for _, r := range s.rhythms {
 			r.sound(page.block)
 		}
 		for _, point := range page.waiting {
-			s.take(point)
+			s.beat(point)
 		}
 		if page.waiting != nil {
 			lists.Put(new(page.waiting[:0]))
 			page.waiting = nil
 		}
 	}
+}
+
+// openBlocks does all of that which needs no order among the pages. Only the points of series are left waiting.
+func (s *site) openBlocks(until int64) {
+	const worthSharing = 16
+	var numbers []int64
+	for number := s.built; number<<load.PageBits < until; number++ {
+		if page := s.pageAt(number); page.watched {
+			page.block, numbers = s.spareBlock(), append(numbers, number)
+		}
+	}
+	_ = parallel.TryIf(len(numbers) > worthSharing, len(numbers), func(i int) error {
+		page := &s.pages[numbers[i]-s.first]
+		page.block.open(s.number, max(numbers[i]<<load.PageBits, s.frontier))
+		beats := page.waiting[:0]
+		for _, point := range page.waiting {
+			if point.Period() == 0 {
+				page.block.add(point)
+			} else {
+				beats = append(beats, point)
+			}
+		}
+		page.waiting = beats
+		return nil
+	})
 }
 
 var lists = sync.Pool{New: func() any { return new([]troupe.Point) }}
@@ -191,13 +217,18 @@ func (s *site) raise(bounds *[keyset.Transports]load.Rate, page *page, span keys
 	return tight
 }
 
-func (s *site) newBlock(number int64) (b *block) {
+func (s *site) newBlock(number int64) *block {
+	b := s.spareBlock()
+	b.open(s.number, max(number<<load.PageBits, s.frontier))
+	return b
+}
+
+func (s *site) spareBlock() (b *block) {
 	if last := len(s.spare) - 1; last >= 0 {
 		b, s.spare = s.spare[last], s.spare[:last]
 	} else {
 		b = new(block)
 	}
-	b.open(s.number, max(number<<load.PageBits, s.frontier))
 	s.blocks++
 	return b
 }

@@ -100,10 +100,20 @@ func Join(answers []*Answer) *Answer {
 func (a *Answer) MarshalBinary() ([]byte, error) {
 	// A large one goes in several sets, so that threads can share the work at both ends.
 	const worthSharing = 1 << 14
-	sets, points := [][][]Point{a.Bounds, a.Beats}, a.Points()
-	for stripes := range slices.Chunk(a.Loads[:], max(Stripes*worthSharing/(points+1), 1)) {
-		sets = append(sets, slices.Concat(stripes...))
+	points := a.Points()
+	stripesInSet := max(Stripes*worthSharing/(points+1), 1)
+	sets := make([][][]Point, 2*((Stripes-1)/stripesInSet+1), 2*Stripes+1) // of loads and of beats, in turn
+	for stripe, lists := range &a.Loads {
+		set := &sets[stripe/stripesInSet*2]
+		*set = append(*set, lists...)
 	}
+	for _, list := range a.Beats {
+		if len(list) > 0 { // One that has travelled lies in one stripe.
+			set := &sets[int(list[0].stripe())/stripesInSet*2+1]
+			*set = append(*set, list)
+		}
+	}
+	sets = append(sets, a.Bounds)
 	encoded := make([][]byte, 1+len(sets))
 	_ = parallel.TryIf(points > worthSharing, len(sets), func(i int) error {
 		encoded[1+i] = encodePoints(sets[i])
@@ -137,18 +147,22 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 	for i, length := range lengths {
 		encoded[i] = in.Take(length)
 	}
-	if !in.Done() || len(sets) < 2 {
+	if !in.Done() || len(sets) == 0 {
 		return errDamaged
 	}
 	err := parallel.TryIf(len(data) > worthSharing, len(sets), func(i int) (err error) {
 		sets[i], err = decodePoints(encoded[i])
 		return err
 	})
-	a.Bounds, a.Beats = sets[0][:], sets[1][:]
-	for _, set := range sets[2:] {
+	a.Bounds = sets[len(sets)-1][:]
+	for i, set := range sets[:len(sets)-1] {
 		for stripe, list := range set {
-			if len(list) > 0 {
+			switch {
+			case len(list) == 0:
+			case i%2 == 0:
 				a.Loads[stripe] = append(a.Loads[stripe], list)
+			default:
+				a.Beats = append(a.Beats, list)
 			}
 		}
 	}
