@@ -11,3 +11,9 @@ With 128 workers as processes on one machine, `halvard` takes 84 exchanges, and 
 It was all four. The bytes have since been cut to a fifth. On one machine, far wider windows cut the exchanges to under a half, but cost the troupes up to twice the work.
 
 **Where an exchange costs 10 ms and waits for the slowest of 128, which window is quickest? And does a relay's sum pay for its extra hop?** The same machines show whether `twenty-million` fits 32 workers of 4 GiB, which is more memory than one machine here has to spare.
+
+## The third question
+
+Wider windows lost, and a few workers turned out to be slow for minutes on end.
+
+**With those left out, what are the waits on 128 workers, also after losing a tenth of them and the leader?** The relay's sum is tried once more, against passing answers on, since its sort ran on one thread. `twenty-million` on 32 workers is still to be run.
