@@ -107,11 +107,12 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	p.until = until
 	cue := p.nextCue(until)
 	var answers []*troupe.Answer
-	err := parallel.TryIf(p.frontier-p.Reached > worthSharing, 2, func(i int) (err error) {
+	err := parallel.TryIf(cue.Ahead-p.Reached > worthSharing, 2, func(i int) (err error) {
 		if i == 0 {
 			answers, err = p.Cast(ctx, cue)
 		} else {
 			p.settle(p.frontier, budget)
+			p.build(cue.Ahead)
 		}
 		return err
 	})
@@ -144,13 +145,8 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	}
 	for _, s := range p.sites {
 		s.watch(cue)
-		s.limit(cue)
+		cue.Window = s.build(cue.Window)
 	}
-	isFar := func(s *site) bool { return s.blocks > 0 && cue.Window>>load.PageBits > s.built+2 }
-	_ = parallel.TryIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) error {
-		p.sites[i].build(cue.Window)
-		return nil
-	})
 	p.horizon = cue.Horizon
 	var stale []*block
 	for _, s := range p.sites {
@@ -170,6 +166,16 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 		cue.Sites[s.number].Guess = s.guess(cue.Window)
 	}
 	return cue
+}
+
+// build has each site do so, while the cast is at work.
+func (p *Play) build(until int64) {
+	const worthSharing = 4
+	isFar := func(s *site) bool { return s.blocks > 0 && until>>load.PageBits > s.built+worthSharing }
+	_ = parallel.TryIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) error {
+		p.sites[i].build(until)
+		return nil
+	})
 }
 
 func (p *Play) volume() int64 {

@@ -51,34 +51,91 @@ func (r *rhythm) sound(b *block) {
 	}
 }
 
-// beat takes in the beginning or the end of some series, in a page that has a block.
-func (s *site) beat(p troupe.Point) {
-	at, period := int64(p.At), p.Period()
-	place := slices.IndexFunc(s.rhythms, func(r *rhythm) bool { return r.period == period && r.way == p.Way() })
-	if place < 0 {
-		s.rhythms = slices.DeleteFunc(s.rhythms, func(r *rhythm) bool { return r.sounding == 0 && len(s.rhythms) > 16 })
-		place = len(s.rhythms)
-		s.rhythms = append(s.rhythms, &rhythm{period, p.Way(), make([]*row, period>>load.PageBits+1), 0})
+// rhythms holds some of a site's.
+type rhythms []*rhythm
+
+// of returns that of a figure.
+func (all *rhythms) of(f troupe.Figure) *rhythm {
+	const many = 16
+	for _, r := range *all {
+		if r.period == f.Period() && r.way == f.Way() {
+			return r
+		}
 	}
-	s.rhythms[place].add(at, p.Amount)
-	if p.IsEbb() {
-		at += period
+	if len(*all) > many {
+		*all = slices.DeleteFunc(*all, func(r *rhythm) bool { return r.sounding == 0 })
 	}
-	for ; at>>load.PageBits < s.built; at += period {
-		if b := s.pages[at>>load.PageBits-s.first].block; b != nil {
-			b.add(troupe.Point{Amount: p.Amount, At: int32(at), Figure: p.Figure})
+	r := &rhythm{period: f.Period(), way: f.Way(), phases: make([]*row, f.Period()>>load.PageBits+1)}
+	*all = append(*all, r)
+	return r
+}
+
+// fill adds the rhythms' tries to a block, and then some points of its page, which may change the rhythms.
+func (all *rhythms) fill(b *block, points []troupe.Point) {
+	for _, r := range *all {
+		r.sound(b)
+	}
+	for _, p := range points {
+		if p.Period() == 0 {
+			b.add(p)
+			continue
+		}
+		all.of(p.Figure).add(int64(p.At), p.Amount)
+		for at := firstChanged(p) - b.zero; at < load.PageSeconds; at += p.Period() {
+			b.tries[p.Way()-1][at] += p.Amount
 		}
 	}
 }
 
+// firstChanged returns the first second whose load the beginning or the end of a series changes.
+func firstChanged(beat troupe.Point) int64 {
+	if beat.IsEbb() {
+		return int64(beat.At) + beat.Period()
+	}
+	return int64(beat.At)
+}
+
+// takeBeats does so with the site's among some answers. Those of pages that have blocks change all the later blocks
+// too: each by itself at first, and then, once that has cost as much, all the rest in one pass.
 func (s *site) takeBeats(answers []*troupe.Answer) {
+	const triesPerBlock = 256
+	left, from := s.blocks*triesPerBlock, s.built
 	for _, a := range answers {
 		for _, list := range a.Beats {
-			for _, point := range list {
-				if int(point.Site()) == s.number {
-					s.take(point)
+			for _, p := range list {
+				number := int64(p.At) >> load.PageBits
+				switch {
+				case int(p.Site()) != s.number:
+				case number < s.built && (left > 0 || int64(p.At)+4*p.Period() > s.built<<load.PageBits):
+					left -= s.repeat(p)
+				default:
+					s.pages[number-s.first].wait(p)
+					from = min(from, number)
 				}
 			}
 		}
 	}
+	var late rhythms
+	for ; from < s.built; from++ {
+		page := &s.pages[from-s.first]
+		for _, p := range page.waiting {
+			s.rhythms.of(p.Figure).add(int64(p.At), p.Amount)
+		}
+		if b := page.block; b != nil {
+			page.fill(&late)
+			b.corrected = min(b.corrected, max(b.zero, s.frontier))
+		}
+	}
+}
+
+// repeat takes one such beat, and returns how many seconds that has changed.
+func (s *site) repeat(p troupe.Point) (changed int) {
+	s.rhythms.of(p.Figure).add(int64(p.At), p.Amount)
+	for at := firstChanged(p); at>>load.PageBits < s.built; at += p.Period() {
+		if b := s.pages[at>>load.PageBits-s.first].block; b != nil {
+			b.add(troupe.Point{Amount: p.Amount, At: int32(at), Figure: p.Figure})
+		}
+		changed++
+	}
+	return changed
 }

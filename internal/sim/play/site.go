@@ -5,7 +5,6 @@ import (
 	"sync"
 	"unsafe"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
 	"halvard.example/rollcall/keyset"
@@ -26,7 +25,7 @@ type site struct {
 	built   int64
 	blocks  int
 	spare   []*block
-	rhythms []*rhythm
+	rhythms rhythms
 	// streak is the latest time in which nearly all pages are watched.
 	streak keyset.Span
 	// overloadedSince is when the drops began that go on at the window's end.
@@ -129,81 +128,47 @@ func (s *site) order(orders *troupe.Orders, span keyset.Span) {
 	}
 }
 
-// limit ends a cue's window where there is no room for more blocks.
-func (s *site) limit(cue *troupe.Cue) {
-	left := max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8) - s.blocks
-	for number := s.built; number<<load.PageBits < cue.Window; number++ {
-		if !s.pageAt(number).watched {
-			continue
-		}
-		left--
-		if left < 0 && number<<load.PageBits > s.frontier {
-			cue.Window = number << load.PageBits
-		}
-	}
-}
-
-// build gives the watched pages before a second their blocks.
-func (s *site) build(until int64) {
-	s.openBlocks(until)
-	for s.built<<load.PageBits < until {
+// build gives the watched pages before a second their blocks, as far as there is room. It returns how far that is.
+func (s *site) build(until int64) int64 {
+	most := max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
+	for ; s.built<<load.PageBits < until; s.built++ {
 		page := s.pageAt(s.built)
-		s.built++
 		if !page.watched {
 			continue
 		}
-		for _, r := range s.rhythms {
-			r.sound(page.block)
+		if s.blocks >= most && s.built<<load.PageBits > s.frontier {
+			return s.built << load.PageBits
 		}
-		for _, point := range page.waiting {
-			s.beat(point)
-		}
-		if page.waiting != nil {
-			lists.Put(new(page.waiting[:0]))
-			page.waiting = nil
-		}
+		page.block = s.newBlock(s.built)
+		page.fill(&s.rhythms)
 	}
+	return until
 }
 
-// openBlocks does all of that which needs no order among the pages. Only the points of series are left waiting.
-func (s *site) openBlocks(until int64) {
-	const worthSharing = 16
-	var numbers []int64
-	for number := s.built; number<<load.PageBits < until; number++ {
-		if page := s.pageAt(number); page.watched {
-			page.block, numbers = s.spareBlock(), append(numbers, number)
-		}
+func (p *page) fill(all *rhythms) {
+	all.fill(p.block, p.waiting)
+	if p.waiting != nil {
+		lists.Put(new(p.waiting[:0]))
+		p.waiting = nil
 	}
-	_ = parallel.TryIf(len(numbers) > worthSharing, len(numbers), func(i int) error {
-		page := &s.pages[numbers[i]-s.first]
-		page.block.open(s.number, max(numbers[i]<<load.PageBits, s.frontier))
-		beats := page.waiting[:0]
-		for _, point := range page.waiting {
-			if point.Period() == 0 {
-				page.block.add(point)
-			} else {
-				beats = append(beats, point)
-			}
-		}
-		page.waiting = beats
-		return nil
-	})
 }
 
 var lists = sync.Pool{New: func() any { return new([]troupe.Point) }}
 
+func (p *page) wait(point troupe.Point) {
+	if p.waiting == nil {
+		spare, _ := lists.Get().(*[]troupe.Point)
+		p.waiting = *spare
+	}
+	p.waiting = append(p.waiting, point)
+}
+
+// take does so with a point that has no period.
 func (s *site) take(p troupe.Point) {
-	switch page := &s.pages[int64(p.At)>>load.PageBits-s.first]; {
-	case page.block == nil:
-		if page.waiting == nil {
-			spare, _ := lists.Get().(*[]troupe.Point)
-			page.waiting = *spare
-		}
-		page.waiting = append(page.waiting, p)
-	case p.Period() != 0:
-		s.beat(p)
-	default:
+	if page := &s.pages[int64(p.At)>>load.PageBits-s.first]; page.block != nil {
 		page.block.add(p)
+	} else {
+		page.wait(p)
 	}
 }
 
@@ -217,18 +182,13 @@ func (s *site) raise(bounds *[keyset.Transports]load.Rate, page *page, span keys
 	return tight
 }
 
-func (s *site) newBlock(number int64) *block {
-	b := s.spareBlock()
-	b.open(s.number, max(number<<load.PageBits, s.frontier))
-	return b
-}
-
-func (s *site) spareBlock() (b *block) {
+func (s *site) newBlock(number int64) (b *block) {
 	if last := len(s.spare) - 1; last >= 0 {
 		b, s.spare = s.spare[last], s.spare[:last]
 	} else {
 		b = new(block)
 	}
+	b.open(s.number, max(number<<load.PageBits, s.frontier))
 	s.blocks++
 	return b
 }

@@ -60,6 +60,7 @@ type part struct {
 	// picked is room for the places of some tickets in a slot, and newlyWatched for the sites of each slot.
 	picked       [1 << 10]int32
 	newlyWatched []uint64
+	lookedUp     [1 << 11]lookedUp
 	told         told
 	flipped      []flip
 	found        Findings
@@ -107,6 +108,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		Troupe: t, actors: make([]actor, 0, actors),
 		keys: make([]draw.Key, 0, actors), versions: memory.Fresh[uint32](actors + 1), nowhere: int32(actors),
 		script:    script{going: make([][]line, len(t.Root.Sites))},
+		told:      told{latest: memory.Fresh[int32](actors)},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make(places, actors/64+1),
 		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
@@ -148,6 +150,7 @@ func (p *part) begin(ctx context.Context) {
 	}
 	p.pass(p.cue.Frontier)
 	if p.round%(1<<(versionBits-1)) == 0 { // No void ticket may last until its stamp comes round again.
+		clear(p.lookedUp[:])
 		p.siftAll()
 	}
 	for site := range p.bounds {
@@ -162,6 +165,9 @@ func (p *part) tellAgain() {
 		p.slots[i].told = 0
 	}
 	for _, l := range p.told.lines {
+		if l.place < 0 {
+			continue
+		}
 		w := &p.watches[l.Site]
 		p.tellTries(&l.Tries, w.all, 1)
 		p.tellTries(&l.Tries, w.added, -1) // That is left to review.

@@ -63,11 +63,30 @@ func (p *part) findFlips(s *slot, zero int64, doubts *load.Seconds) {
 		}
 		for _, i := range p.pick(s, count) {
 			t, at := &s.tickets[i], zero+s.stubs[i].second()
-			if !p.shares.Within(int(t.site()), t.way(), at, t.least.Share(), t.most.Share()) && !p.isVoid(s, int(i)) {
+			if share := p.lookUp(t, at); (share.below < t.least || share.above > t.most) && !p.isVoid(s, int(i)) {
 				p.flipped = append(p.flipped, flip{s.stubs[i].place(), int32(at)})
 			}
 		}
 	}
+}
+
+// A lookedUp is the codes next to a share, which most tickets of a storm have in common with many others.
+type lookedUp struct {
+	at int32
+	// stamp has the round for a version.
+	stamp        uint32
+	below, above load.Code
+}
+
+func (p *part) lookUp(t *ticket, at int64) *lookedUp {
+	stamp := stampOf(p.round, t.site(), t.way())
+	known := &p.lookedUp[(uint(at)+uint(uint8(stamp))*67)%uint(len(p.lookedUp))]
+	if known.at != int32(at) || known.stamp != stamp {
+		share := p.shares.Of(int(t.site()), t.way(), at)
+		known.at, known.stamp = int32(at), stamp
+		known.above, known.below = load.Band{Least: share, Most: share}.Codes()
+	}
+	return known
 }
 
 // secondsWith returns how many of a page's first seconds it takes to have some number of its flips.

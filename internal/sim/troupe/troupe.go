@@ -125,7 +125,6 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 	if err := p.bound(); err != nil {
 		return err
 	}
-	p.withdrawLines()
 	p.sweep()
 	p.outbox.sift()
 	for site := range p.bounds {

@@ -23,6 +23,7 @@ func (p *part) giveTurns() error {
 		for i, horizon := range horizons {
 			due |= uint64(int64(horizon)-int64(ahead)) >> 63 << i
 		}
+		p.withdrawLines(first, summoned)
 		p.fetch(first, due)
 		for ; due != 0; due &= due - 1 {
 			i := bits.TrailingZeros64(due)

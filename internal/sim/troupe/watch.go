@@ -1,8 +1,6 @@
 package troupe
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 )
@@ -88,56 +86,6 @@ func (p *part) spell(l *line) {
 		}
 		d.At = int32(at)
 		p.issue(l.place, &d)
-	}
-}
-
-// told holds the lines that the leader has been told of, and apart from them their actors' places.
-type told struct {
-	lines  []line
-	places []int32
-}
-
-// add makes room by dropping those that have ended before the frontier.
-func (all *told) add(l *line, frontier int64) {
-	if len(all.lines) == cap(all.lines) {
-		all.dropBefore(frontier)
-		all.lines = slices.Grow(all.lines, len(all.lines)/2+1)
-	}
-	all.lines, all.places = append(all.lines, *l), append(all.places, l.place)
-}
-
-func (all *told) dropBefore(second int64) {
-	for i := range slices.Backward(all.lines) {
-		if int64(all.lines[i].Last) < second {
-			all.drop(i)
-		}
-	}
-}
-
-func (all *told) drop(i int) {
-	last := len(all.lines) - 1
-	all.lines[i], all.places[i] = all.lines[last], all.places[last]
-	all.lines, all.places = all.lines[:last], all.places[:last]
-}
-
-// withdrawLines does so with those of the actors that this round has played again.
-func (p *part) withdrawLines() {
-	all := &p.told
-	for to := len(all.places); to > 0 && p.voided == p.round; to -= len(p.picked) {
-		count := 0
-		for i := to - 1; i >= max(to-len(p.picked), 0); i-- {
-			p.picked[count%len(p.picked)] = int32(i)
-			count += p.replaced.count(all.places[i])
-		}
-		for _, i := range p.picked[:count] {
-			p.fetched += all.lines[i].First
-		}
-		for _, i := range p.picked[:count] {
-			if l := &all.lines[i]; l.version != p.round {
-				p.tellTries(&l.Tries, p.watches[l.Site].all, -1)
-				all.drop(int(i))
-			}
-		}
 	}
 }
 
