@@ -48,6 +48,7 @@ type Play struct {
 	// unknown is a flood at every site.
 	unknown load.Rate
 	pace    pace
+	trays   [troupe.Stripes]tray
 }
 
 // Progress is how far a Play has come.
@@ -173,6 +174,7 @@ func (p *Play) build(until int64) {
 	const worthSharing = 4
 	isFar := func(s *site) bool { return s.blocks > 0 && until>>load.PageBits > s.built+worthSharing }
 	_ = parallel.TryIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) error {
+		p.sites[i].takeSlowBeats()
 		p.sites[i].build(until)
 		return nil
 	})
@@ -180,37 +182,6 @@ func (p *Play) build(until int64) {
 
 func (p *Play) volume() int64 {
 	return troupe.VolumeSeconds(p.Schedule.Sets[p.Schedule.SetAt(p.frontier)].TTL)
-}
-
-// collect adds up the troupes' answers.
-func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Findings {
-	const worthSharing = 1 << 13
-	found, points := troupe.Findings{First: cue.Window - 1, Checked: cue.Window}, 0
-	p.unknown = 0
-	for _, a := range answers {
-		found.Add(&a.Findings)
-		p.unknown, points = p.unknown+a.Unknown, points+a.Points()
-		for _, list := range a.Bounds {
-			for _, point := range list {
-				p.sites[point.Site()].pageAt(int64(point.At)).boundSteps[point.Way()/load.OverTCP] += point.Amount
-			}
-		}
-	}
-	_ = parallel.TryIf(points > worthSharing, troupe.Stripes, func(stripe int) error {
-		for _, a := range answers {
-			for _, list := range a.Loads[stripe] {
-				for _, point := range list {
-					p.sites[point.Site()].take(point)
-				}
-			}
-		}
-		return nil
-	})
-	_ = parallel.TryIf(points > worthSharing, len(p.sites), func(site int) error {
-		p.sites[site].takeBeats(answers)
-		return nil
-	})
-	return found
 }
 
 // settle moves Reached on through final seconds, unless the budget runs out on the way.

@@ -95,25 +95,36 @@ func firstChanged(beat troupe.Point) int64 {
 	return int64(beat.At)
 }
 
-// takeBeats does so with the site's among some answers. Those of pages that have blocks change all the later blocks
-// too: each by itself at first, and then, once that has cost as much, all the rest in one pass.
-func (s *site) takeBeats(answers []*troupe.Answer) {
-	const triesPerBlock = 256
+// lateBeats holds a stripe's that lie in pages with blocks, and which the rhythms still lack.
+// The slow ones have few tries there, and the blocks have those already.
+type lateBeats struct {
+	quick, slow []troupe.Point
+	_           [16]byte // Each is on a cache line of its own.
+}
+
+func (s *site) takeSlowBeats() {
+	for i := range s.late {
+		for _, p := range s.late[i].slow {
+			s.rhythms.of(p.Figure).add(int64(p.At), p.Amount)
+		}
+		s.late[i].slow = s.late[i].slow[:0]
+	}
+}
+
+// takeQuickBeats does so one by one, until that has cost as much as a pass through the blocks. One takes the rest.
+func (s *site) takeQuickBeats() {
+	const triesPerBlock = 128
 	left, from := s.blocks*triesPerBlock, s.built
-	for _, a := range answers {
-		for _, list := range a.Beats {
-			for _, p := range list {
-				number := int64(p.At) >> load.PageBits
-				switch {
-				case int(p.Site()) != s.number:
-				case number < s.built && (left > 0 || int64(p.At)+4*p.Period() > s.built<<load.PageBits):
-					left -= s.repeat(p)
-				default:
-					s.pages[number-s.first].wait(p)
-					from = min(from, number)
-				}
+	for i := range s.late {
+		for _, p := range s.late[i].quick {
+			if left > 0 {
+				left -= s.repeat(p)
+			} else {
+				s.pageOf(p).wait(p)
+				from = min(from, int64(p.At)>>load.PageBits)
 			}
 		}
+		s.late[i].quick = s.late[i].quick[:0]
 	}
 	var late rhythms
 	for ; from < s.built; from++ {
@@ -132,9 +143,7 @@ func (s *site) takeBeats(answers []*troupe.Answer) {
 func (s *site) repeat(p troupe.Point) (changed int) {
 	s.rhythms.of(p.Figure).add(int64(p.At), p.Amount)
 	for at := firstChanged(p); at>>load.PageBits < s.built; at += p.Period() {
-		if b := s.pages[at>>load.PageBits-s.first].block; b != nil {
-			b.add(troupe.Point{Amount: p.Amount, At: int32(at), Figure: p.Figure})
-		}
+		s.addIfWatched(troupe.Point{Amount: p.Amount, At: int32(at), Figure: p.Figure})
 		changed++
 	}
 	return changed

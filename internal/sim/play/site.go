@@ -26,6 +26,7 @@ type site struct {
 	blocks  int
 	spare   []*block
 	rhythms rhythms
+	late    [troupe.Stripes]lateBeats
 	// streak is the latest time in which nearly all pages are watched.
 	streak keyset.Span
 	// overloadedSince is when the drops began that go on at the window's end.
@@ -139,6 +140,7 @@ func (s *site) build(until int64) int64 {
 		if s.blocks >= most && s.built<<load.PageBits > s.frontier {
 			return s.built << load.PageBits
 		}
+		s.takeSlowBeats()
 		page.block = s.newBlock(s.built)
 		page.fill(&s.rhythms)
 	}
@@ -163,12 +165,12 @@ func (p *page) wait(point troupe.Point) {
 	p.waiting = append(p.waiting, point)
 }
 
-// take does so with a point that has no period.
-func (s *site) take(p troupe.Point) {
-	if page := &s.pages[int64(p.At)>>load.PageBits-s.first]; page.block != nil {
-		page.block.add(p)
-	} else {
-		page.wait(p)
+func (s *site) pageOf(p troupe.Point) *page { return &s.pages[int64(p.At)>>load.PageBits-s.first] }
+
+// addIfWatched does so with a try of a beat. Elsewhere, those of a series' two beats come to nothing.
+func (s *site) addIfWatched(try troupe.Point) {
+	if b := s.pageOf(try).block; b != nil {
+		b.add(try)
 	}
 }
 
@@ -196,7 +198,7 @@ func (s *site) newBlock(number int64) (b *block) {
 // forget drops all that the troupes have told of the seconds from the frontier on. It returns those that are watched.
 func (s *site) forget() (watched []keyset.Span) {
 	clear(s.bounds[:])
-	s.rhythms = nil
+	s.rhythms, s.late = nil, [troupe.Stripes]lateBeats{}
 	floods := s.floods
 	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)

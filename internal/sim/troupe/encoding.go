@@ -88,9 +88,9 @@ func Join(answers []*Answer) *Answer {
 	for _, a := range answers {
 		all.Add(&a.Findings)
 		all.Unknown, all.Bounds = all.Unknown+a.Unknown, append(all.Bounds, a.Bounds...)
-		all.Beats = append(all.Beats, a.Beats...)
 		for stripe, lists := range &a.Loads {
 			all.Loads[stripe] = append(all.Loads[stripe], lists...)
+			all.Beats[stripe] = append(all.Beats[stripe], a.Beats[stripe]...)
 		}
 	}
 	return all
@@ -104,14 +104,8 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 	stripesInSet := max(Stripes*worthSharing/(points+1), 1)
 	sets := make([][][]Point, 2*((Stripes-1)/stripesInSet+1), 2*Stripes+1) // of loads and of beats, in turn
 	for stripe, lists := range &a.Loads {
-		set := &sets[stripe/stripesInSet*2]
-		*set = append(*set, lists...)
-	}
-	for _, list := range a.Beats {
-		if len(list) > 0 { // One that has travelled lies in one stripe.
-			set := &sets[int(list[0].stripe())/stripesInSet*2+1]
-			*set = append(*set, list)
-		}
+		pair := sets[stripe/stripesInSet*2:]
+		pair[0], pair[1] = append(pair[0], lists...), append(pair[1], a.Beats[stripe]...)
 	}
 	sets = append(sets, a.Bounds)
 	encoded := make([][]byte, 1+len(sets))
@@ -162,7 +156,7 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 			case i%2 == 0:
 				a.Loads[stripe] = append(a.Loads[stripe], list)
 			default:
-				a.Beats = append(a.Beats, list)
+				a.Beats[stripe] = append(a.Beats[stripe], list)
 			}
 		}
 	}

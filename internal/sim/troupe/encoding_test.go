@@ -23,17 +23,17 @@ func randomAnswer(r *rand.Rand, points int, seconds int32, amounts int64) *Answe
 			a.Bounds = append(a.Bounds, []Point{p})
 		} else if r.IntN(200) == 0 {
 			p.Figure = p.every(longestPeriod >> r.IntN(3))
-			a.Beats = append(a.Beats, []Point{p})
+			a.Beats[p.stripe()] = append(a.Beats[p.stripe()], []Point{p})
 		}
 	}
 	return a
 }
 
-// sums adds up the points of each stripe, the bounds and the beats.
+// sums adds up the points of each stripe of loads and of beats, and then the bounds.
 func sums(answers ...*Answer) map[[3]int]load.Rate {
 	all := map[[3]int]load.Rate{}
 	for _, a := range answers {
-		for set, lists := range append(a.Loads[:], a.Bounds, a.Beats) {
+		for set, lists := range append(slices.Concat(a.Loads[:], a.Beats[:]), a.Bounds) {
 			for _, p := range slices.Concat(lists...) {
 				all[[3]int{set, int(p.At), int(p.Figure)}] += p.Amount
 			}

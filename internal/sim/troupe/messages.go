@@ -64,18 +64,18 @@ type Answer struct {
 	Unknown load.Rate
 	// Loads holds lists of changes to the watched load, by stripe. Beats holds those that have a period, and Bounds
 	// the changes to the bounds.
-	Loads         [Stripes][][]Point
-	Beats, Bounds [][]Point
+	Loads  [Stripes][][]Point
+	Beats  [Stripes][][]Point
+	Bounds [][]Point
 }
 
 // Points counts those of its Loads and Beats.
 func (a *Answer) Points() (count int) {
-	for _, list := range a.Beats {
-		count += len(list)
-	}
-	for _, lists := range &a.Loads {
-		for _, list := range lists {
-			count += len(list)
+	for stripe := range Stripes {
+		for _, lists := range [...][][]Point{a.Loads[stripe], a.Beats[stripe]} {
+			for _, list := range lists {
+				count += len(list)
+			}
 		}
 	}
 	return count

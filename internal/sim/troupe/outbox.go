@@ -10,8 +10,8 @@ import (
 
 // An outbox holds what a part will answer.
 type outbox struct {
-	// loads holds those of each stripe, and then the beats.
-	loads  [Stripes + 1][]Point
+	// loads holds those of each stripe, and then the beats of each.
+	loads  [2 * Stripes][]Point
 	bounds []Point
 	// recent may hold where a point is in its stripe, by a hash of all but its amount. Most tries of a storm join one,
 	// and most that are withdrawn are sent again at once.
@@ -69,7 +69,7 @@ func (o *outbox) endPage(zero int64) {
 func (o *outbox) add(at int64, figure Figure, amount load.Rate) {
 	list := &o.loads[at>>load.PageBits&(Stripes-1)]
 	if figure.Period() != 0 {
-		list = &o.loads[Stripes]
+		list = &o.loads[Stripes+at>>load.PageBits&(Stripes-1)]
 	}
 	place := &o.recent[(uint32(at)+uint32(figure)*0x9e3779b1>>16)%uint32(len(o.recent))]
 	if int(*place) < len(*list) {
@@ -103,9 +103,9 @@ func (o *outbox) handIn(a *Answer) {
 		if list := o.loads[stripe]; len(list) > 0 {
 			a.Loads[stripe], o.loads[stripe] = append(a.Loads[stripe], list), list[:0]
 		}
-	}
-	if list := o.loads[Stripes]; len(list) > 0 {
-		a.Beats, o.loads[Stripes] = append(a.Beats, list), list[:0]
+		if list := o.loads[Stripes+stripe]; len(list) > 0 {
+			a.Beats[stripe], o.loads[Stripes+stripe] = append(a.Beats[stripe], list), list[:0]
+		}
 	}
 	if len(o.bounds) > 0 {
 		a.Bounds, o.bounds = append(a.Bounds, o.bounds), o.bounds[:0]

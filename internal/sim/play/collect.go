@@ -1,0 +1,82 @@
+package play
+
+import (
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+// collect adds up the troupes' answers.
+func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Findings {
+	const worthSharing = 1 << 13
+	found, points := troupe.Findings{First: cue.Window - 1, Checked: cue.Window}, 0
+	p.unknown = 0
+	for _, a := range answers {
+		found.Add(&a.Findings)
+		p.unknown, points = p.unknown+a.Unknown, points+a.Points()
+		for _, list := range a.Bounds {
+			for _, point := range list {
+				p.sites[point.Site()].pageAt(int64(point.At)).boundSteps[point.Way()/load.OverTCP] += point.Amount
+			}
+		}
+	}
+	share := func(count int, do func(int)) {
+		_ = parallel.TryIf(points > worthSharing, count, func(i int) error {
+			do(i)
+			return nil
+		})
+	}
+	share(troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
+	share(troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
+	share(len(p.sites), func(site int) { p.sites[site].takeQuickBeats() })
+	return found
+}
+
+// A tray holds the tries that the beats of one stripe add to the blocks of each.
+type tray [troupe.Stripes][]troupe.Point
+
+// takeBeats does so with a stripe's. One in a page that has its block changes the later blocks too.
+func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
+	const mostSingly = 16
+	tray := &p.trays[stripe]
+	for _, a := range answers {
+		for _, list := range a.Beats[stripe] {
+			for _, beat := range list {
+				s := p.sites[beat.Site()]
+				switch end, late := s.built<<load.PageBits, &s.late[stripe]; {
+				case int64(beat.At) >= end:
+					s.pageOf(beat).wait(beat)
+				case int64(beat.At)+mostSingly*beat.Period() < end:
+					late.quick = append(late.quick, beat)
+				default:
+					late.slow = append(late.slow, beat)
+					for at := firstChanged(beat); at < end; at += beat.Period() {
+						tries := &tray[at>>load.PageBits&(troupe.Stripes-1)]
+						*tries = append(*tries, troupe.Point{Amount: beat.Amount, At: int32(at), Figure: beat.Figure})
+					}
+				}
+			}
+		}
+	}
+}
+
+func (p *Play) takeLoads(answers []*troupe.Answer, stripe int) {
+	for _, a := range answers {
+		for _, list := range a.Loads[stripe] {
+			for _, point := range list {
+				if page := p.sites[point.Site()].pageOf(point); page.block != nil {
+					page.block.add(point)
+				} else {
+					page.wait(point)
+				}
+			}
+		}
+	}
+	for i := range p.trays {
+		tries := &p.trays[i][stripe]
+		for _, try := range *tries {
+			p.sites[try.Site()].addIfWatched(try)
+		}
+		*tries = (*tries)[:0]
+	}
+}
