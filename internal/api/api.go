@@ -11,9 +11,9 @@
 package api
 
 import (
+	"io"
 	"net/http"
 	"slices"
-	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -44,20 +44,21 @@ func answerBytes(ask func(*http.Request) ([]byte, error)) wire.Handler {
 }
 
 // answerBlobs makes a handler of a function whose results are sent as joinBlobs would have them, without the copy.
-func answerBlobs(ask func(*http.Request) ([][]byte, error)) wire.Handler {
+func answerBlobs(repetitive bool, ask func(*http.Request) ([][]byte, error)) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		blobs, err := ask(r)
 		if err != nil {
 			return err
 		}
-		w.Header().Set("Content-Length", strconv.Itoa(joinedBytes(blobs)))
-		const atOnce = 32
-		for some := range slices.Chunk(blobs, atOnce) {
-			if err := wire.WriteBytes(w, joinBlobs(some)); err != nil {
-				return err
+		return wire.WriteLarge(w, r, joinedBytes(blobs), repetitive, func(w io.Writer) error {
+			const atOnce = 32
+			for some := range slices.Chunk(blobs, atOnce) {
+				if _, err := w.Write(joinBlobs(some)); err != nil {
+					return err
+				}
 			}
-		}
-		return nil
+			return nil
+		})
 	}
 }
 

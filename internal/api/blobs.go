@@ -12,7 +12,7 @@ import (
 
 func mountBlobs(mux *wire.Mux, readers wire.Rule, s service.Service) {
 	one := answerBytes(func(r *http.Request) ([]byte, error) { return s.Blob(r.Context(), r.PathValue("hash")) })
-	several := answerBlobs(func(r *http.Request) ([][]byte, error) {
+	several := answerBlobs(false, func(r *http.Request) ([][]byte, error) {
 		return s.Blobs(r.Context(), strings.Fields(r.FormValue("hashes")))
 	})
 	handle(mux, "GET /v1/blobs/{hash}", readers, newLine(64, 1<<20).admit(one))

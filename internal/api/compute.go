@@ -36,7 +36,7 @@ func MountCompute(mux *wire.Mux, compute service.Compute) {
 	shares := aboutPhase(func(ctx context.Context, r phaseRequest) ([]byte, error) {
 		return compute.Shares(ctx, r.Inputs, r.Phase, r.Hash)
 	})
-	mux.Handle("POST /internal/compute/blocks", replicas, newLine(32, blocksBytes).inTurn(answerBlobs(blocks)))
+	mux.Handle("POST /internal/compute/blocks", replicas, newLine(32, blocksBytes).inTurn(answerBlobs(true, blocks)))
 	mux.Handle("POST /internal/compute/cutoffs", replicas, answerBytes(shares))
 	mux.Handle("POST /internal/compute/discard", replicas.Limit(maxRequestBytes),
 		answer(func(r *http.Request) (keys hashList, err error) {

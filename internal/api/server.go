@@ -90,7 +90,7 @@ func mountReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 }
 
 func mountLargeReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
-	blocks := answerBlobs(func(r *http.Request) ([][]byte, error) {
+	blocks := answerBlobs(true, func(r *http.Request) ([][]byte, error) {
 		return s.Blocks(r.Context(), r.PathValue("run"), r.FormValue("phase"), r.FormValue("digest"))
 	})
 	handle(mux, "GET /v1/runs/{run}/blocks", readers, newLine(32, blocksBytes).admit(blocks), "phase", "digest")

@@ -104,7 +104,7 @@ func (c *Client) Stream(ctx context.Context, method, address, path string, body 
 
 // open is Stream, and also returns the answer's length if that is told.
 func (c *Client) open(ctx context.Context, method, address, path string, body io.Reader) (io.ReadCloser, int64, error) {
-	response, err := c.send(ctx, method, address, path, body) //nolint:bodyclose // It is closed as answer.
+	response, err := c.send(ctx, method, address, path, body)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -113,7 +113,8 @@ func (c *Client) open(ctx context.Context, method, address, path string, body io
 		defer answer.Close()
 		return nil, 0, readError(response.StatusCode, answer)
 	}
-	return answer, response.ContentLength, nil
+	plain, length := decoded(response, answer)
+	return plain, length, nil
 }
 
 func (c *Client) send(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
@@ -126,6 +127,7 @@ func (c *Client) send(ctx context.Context, method, address, path string, body io
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("Accept-Encoding", compression)
 	if request.ContentLength > frameBytes {
 		request = request.WithContext(c.flows.askForReceipts(ctx, address, request.Header))
 	}

@@ -38,6 +38,8 @@ func WriteError(w http.ResponseWriter, err error) {
 }
 
 func writeFailure(w http.ResponseWriter, status int, failure *fault.Error) {
+	w.Header().Del("Content-Length") // These may be set for an answer that did not begin.
+	w.Header().Del("Content-Encoding")
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(errorBody{failure}) // A client that has gone needs no answer.
