@@ -87,3 +87,33 @@ Day 700 was not run at 2 million rows. With signals on every day, 40,000 rows to
 | The census and the verdicts in one round | One loading | Provisional blocks would be kept under the keys of final ones. |
 | Workers that keep their shards between rounds | One loading | A bound row takes 1 kB, and a shard need not return to its worker. |
 | Sheets that name a row by its place in its chunk | Under 1 µs of a loading | Newcomers, caches and repacked chunks would each need a second way. |
+
+## Fewer passes
+
+Deriving has no hot spot, but a first day of signals did it six times for each row: twice in the command, twice on a replica, and once in each round. These are processor seconds at 2 million rows on day 60, from the profiles of single runs with a load of 50 to 70. The runs before were up to a fifth slower for that alone.
+
+| Change | Part | Before | After |
+|---|---|--:|--:|
+| `World.Follows` tells from the facts that a first signal only adds a newer look | The replicas | 28 | 10 |
+| The same for a program that sends none, and rooms for each row's facts | The command | 25 | 18 |
+| A worker freezes derived rows in the census, and thaws them for later rounds | The workers' loading | 18 | 9 |
+| `observe` plays like resolvers together | Its replay | 16 | 8 |
+| The log has an index of its own, and a shard's signals are fetched in one loop | Reading and finding | 5.5 | 2.5 |
+
+Keeping shards had been rejected above, because a bound row takes 1 kB. An unbound one in a chunk's encoding takes a small part of that, and has no pointers.
+
+The gate relies on `Follows`, so a random test holds it against the comparison of whole rows. That found four kinds of record in which a later signal reaches back, each of which now takes the long way. It also found [two slips in the long way](bugs/signals-were-called-outranked.md).
+
+Day 700 was then run at 2 million rows, with a signal from each on every earlier day and 2% looked at daily. That past was entered in eight large updates.
+
+| Processor seconds | Day 60 | Day 700 |
+|---|--:|--:|
+| The command, the replicas and the coordinators | 17 | 31 |
+| Loading and deriving | 9 | 25 |
+| Drawing, simulating and the rest of the workers' time | 19 | 37 |
+| A further day of signals, against an aim of 70 | 45 | 93 |
+| `observe`, against an aim of 25 | 24 | 52 |
+
+The left column is for other rows than [the manual's](../docs/internals/measurements.md#a-long-record), which came out higher. On day 700 the next day took 92, and both aims are missed. One loading and one simulation of everybody take 62, and reading and storing the signals 13, so this design's floor is about 75 here. `observe` is mostly that same loading and simulation. Only a proof that a repeated look changes no record would get under it.
+
+A third of deriving on day 700 is making and sorting events. Keeping three days of signals beside each look, and not four, passed 200,000 random cases. It was left out: it would save under 2, and looks that are not at midnight seem to need the fourth.
