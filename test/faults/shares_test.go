@@ -19,9 +19,9 @@ import (
 // One operator keeps crowdingSweeps going that never end. A colleague's has smallSweep rehearsals of the same size.
 const crowdingSweeps, endlessSweep, smallSweep = 8, 1000, 16
 
-func sweepOf(first, seeds int, where ...string) []string {
+func sweepOf(first, seeds int, flags ...string) []string {
 	return append(strings.Fields(fmt.Sprintf("sweep testdata/plan.yaml --population testdata/population.yaml "+
-		"--population testdata/bystanders.yaml --format csv --seeds %d..%d", first, first+seeds-1)), where...)
+		"--population testdata/bystanders.yaml --format csv --seeds %d..%d", first, first+seeds-1)), flags...)
 }
 
 // TestFairShares holds a small sweep to three times its length alone, and to its answer under faults.
@@ -41,7 +41,10 @@ func TestFairShares(t *testing.T) {
 	defer sweeping.Wait()
 	defer rest()
 	for n := range crowdingSweeps {
-		sweeping.Go(func() { s.insistOn(busy, sweepOf((n+1)*endlessSweep, endlessSweep, "--cluster", crowding.File)) })
+		// Sweeps of the same files would count as one.
+		own := writeFile(t, "own.yaml", fmt.Appendf(nil, "groups: [{name: own, count: %d}]", n+1))
+		sweep := sweepOf(1, endlessSweep, "--population", own, "--cluster", crowding.File)
+		sweeping.Go(func() { s.insistOn(busy, sweep) })
 	}
 	await(t, "a line of runs", func() bool {
 		return s.finishedBy(crowding) > 0 &&

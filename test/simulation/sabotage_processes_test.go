@@ -80,7 +80,7 @@ var processBugs = []struct {
 	}},
 	{inShares, bug{
 		name: "share a worker between runs, not operators", file: "cluster/worker/share.go",
-		from: "place >= fewest", to: "place < 0", caughtAs: "her share",
+		from: "[c.Operator] = append(urgent[c.Operator]", to: `[""] = append(urgent[""]`, caughtAs: "her share",
 	}},
 	{inMonitoring, bug{
 		name: "call a replica healthy that has no leader", file: "deploy/node/replica.go",
