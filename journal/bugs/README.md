@@ -134,6 +134,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [lower-cache-kept-an-overdue-copy](lower-cache-kept-an-overdue-copy.md) | A cache below a BIND or Unbound never kept a set past its expiry |
 | [malformed-write-kept-its-id](malformed-write-kept-its-id.md) | The API broke three small promises about ids, forms and dry runs |
 | [many-nodes-outgrow-a-small-budget](many-nodes-outgrow-a-small-budget.md) | The nodes of `up` outgrew a budget of under 96 MiB for each |
+| [many-sweeps-took-most-of-the-work](many-sweeps-took-most-of-the-work.md) | An operator with many sweeps took most of the work |
 | [mend-of-a-clock-moved-the-hold-down](mend-of-a-clock-moved-the-hold-down.md) | A mend that set a clock back left the hold-down as short as it was |
 | [needed-is-too-low](needed-is-too-low.md) | `needed` was far too low after an outage, for fragments, and under the sample |
 | [needed-misses-four-more-loads](needed-misses-four-more-loads.md) | `needed` lost bursts after an observation, in a TCP outage and under the sample, and grew with the capacity |

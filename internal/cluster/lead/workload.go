@@ -20,7 +20,8 @@ const (
 	manyThreads = 16
 	// backlogPerThread is how many resolvers of background work keep one thread busy.
 	backlogPerThread = 8000
-	// maxSweeps is how many sweeps of one operator are each sure of a place.
+	// maxSweeps is how many sweeps of one operator are each sure of a place, unless that would be at a
+	// colleague's cost.
 	maxSweeps = 8
 )
 
@@ -112,7 +113,7 @@ func (w *workload) admits(r *journal.Run, priority dispatch.Priority, threads in
 		if threads >= manyThreads {
 			least *= 2
 		}
-		return own.runs < least || own.lacksSweepOf(r) && len(own.sweeps) < maxSweeps ||
+		return own.runs < least || sharers == 1 && own.lacksSweepOf(r) && len(own.sweeps) < maxSweeps ||
 			own.runs*sharers < maxBackground && own.resolvers*int64(sharers) < int64(threads)*backlogPerThread
 	default:
 		return own.runs < maxUnattended
