@@ -23,28 +23,30 @@ var freeCores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 // reserveCores waits until the machine has room for a cluster, so that tests overlap without starving each other.
 func (b *bench) reserveCores(t *testing.T) {
 	t.Helper()
+	needs := float64(max(b.cores, 1))
 	if b.cores >= busyCores && !*crowdedFlag {
-		t.Logf("the busy tests waited %.0f s for other packages", awaitOtherPackages().Seconds())
+		needs /= awaitOtherPackages()
 	}
-	cores := int64(min(max(b.cores, 1), runtime.GOMAXPROCS(0)))
+	cores := int64(min(needs, float64(runtime.GOMAXPROCS(0))))
 	check(t, freeCores.Acquire(t.Context(), cores))
 	t.Cleanup(func() { freeCores.Release(cores) })
 }
 
 // awaitOtherPackages returns once most cores have been free for some seconds, or after ten minutes in any case.
-// It returns how long that took.
+// It returns the part of each core that can then be had, which on a crowded host stays small.
 // `go test ./...` starts all packages together, and some of them fill every core for minutes.
-var awaitOtherPackages = sync.OnceValue(func() time.Duration {
+var awaitOtherPackages = sync.OnceValue(func() (share float64) {
 	const enough, samples = 0.8, 3
 	began := time.Now()
 	for good := 0; good < samples && time.Since(began) < 10*time.Minute; {
 		time.Sleep(2 * time.Second)
 		good++
-		if shareOfCores(max(runtime.GOMAXPROCS(0)*3/4, 1)) < enough {
+		share = shareOfCores(max(runtime.GOMAXPROCS(0)*3/4, 1))
+		if share < enough {
 			good = 0
 		}
 	}
-	return time.Since(began)
+	return share
 })
 
 // shareOfCores keeps some cores busy for a moment, and returns the part of that time in which it really had them.

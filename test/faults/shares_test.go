@@ -5,6 +5,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,8 +17,12 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
+// This holds fair shares to their figure, where otherwise only starving fails. It is off because a crowded machine
+// moves that figure. Turn it on after a change to the scheduling. See journal/bugs/many-sweeps-took-most-of-the-work.md.
+var timedFlag = flag.Bool("timed", false, "fail if a sweep takes over three times as long beside a colleague's")
+
 // One operator keeps crowdingSweeps going that never end. A colleague's has smallSweep rehearsals of the same size.
-const crowdingSweeps, endlessSweep, smallSweep = 8, 1000, 16
+const crowdingSweeps, endlessSweep, smallSweep = 8, 1000, 32
 
 func sweepOf(first, seeds int, flags ...string) []string {
 	return append(strings.Fields(fmt.Sprintf("sweep testdata/plan.yaml --population testdata/population.yaml "+
@@ -31,7 +36,10 @@ func TestFairShares(t *testing.T) {
 	crowding, modest := s.Operators[0], s.Operators[1]
 	timed := func(first int) time.Duration {
 		began := time.Now()
-		succeed(t, s.binary, sweepOf(first, smallSweep, "--cluster", modest.File)...)
+		s.insistOn(s.ctx, sweepOf(first, smallSweep, "--cluster", modest.File))
+		if s.ctx.Err() != nil {
+			t.Fatal("no progress: the small sweep starves")
+		}
 		return time.Since(began)
 	}
 	alone := timed(1)
@@ -54,17 +62,17 @@ func TestFairShares(t *testing.T) {
 	beside := timed(1 + smallSweep)
 	hers := s.finishedBy(crowding) - before
 	t.Logf("%d rehearsals took %v alone, and %v beside %d of a colleague's", smallSweep, alone, beside, hers)
-	if beside > 3*alone && hers > 2*smallSweep {
+	if *timedFlag && beside > 3*alone && hers > 2*smallSweep {
 		t.Error("the colleague took more than her share")
 	}
 
 	storm, calm := context.WithTimeout(busy, *durationFlag)
 	defer calm()
 	sweeping.Go(func() { t.Log(s.Break(storm, *seedFlag, time.Now())) })
-	const first = 1 + 2*smallSweep
-	got := s.insistOn(s.ctx, sweepOf(first, smallSweep, "--cluster", modest.File))
+	const first, seeds = 1 + 2*smallSweep, smallSweep / 2
+	got := s.insistOn(s.ctx, sweepOf(first, seeds, "--cluster", modest.File))
 	rest()
-	if want := succeed(t, s.binary, sweepOf(first, smallSweep, "--data", t.TempDir())...); !bytes.Equal(got, want) {
+	if want := succeed(t, s.binary, sweepOf(first, seeds, "--data", t.TempDir())...); !bytes.Equal(got, want) {
 		t.Errorf("under faults, beside a colleague:\n%s\nalone:\n%s", got, want)
 	}
 }

@@ -20,7 +20,7 @@ const (
 	inChange     = "-run TestTheRulesOfAChange"
 	inRecovery   = "-run TestRecovery -recoveries 1 -seed 2"
 	inGrown      = "-run TestRecovery -recoveries 1 -seed 1"
-	inShares     = "-run TestFairShares"
+	inShares     = "-run TestFairShares -timed"
 	inMonitoring = "-run TestMonitoring"
 )
 
@@ -76,11 +76,11 @@ var processBugs = []struct {
 
 	{inShares, bug{
 		name: "put all operators in one line", file: "cluster/lead/workload.go",
-		from: "queue{r.CreatedBy, priority}", to: "queue{r.CreatedBy[:0], priority}", caughtAs: "her share|sweep.*exit code",
+		from: "queue{r.CreatedBy, priority}", to: "queue{r.CreatedBy[:0], priority}", caughtAs: "her share|starves",
 	}},
 	{inShares, bug{
-		name: "share a worker between runs, not operators", file: "cluster/worker/share.go",
-		from: "[c.Operator] = append(urgent[c.Operator]", to: `[""] = append(urgent[""]`, caughtAs: "her share",
+		name: "give places to sweeps, not operators", file: "cluster/lead/workload.go",
+		from: "sharers == 1 && ", to: "", caughtAs: "her share",
 	}},
 	{inMonitoring, bug{
 		name: "call a replica healthy that has no leader", file: "deploy/node/replica.go",

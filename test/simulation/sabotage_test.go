@@ -298,6 +298,11 @@ var bugs = []bug{
 		unit: "AcrossRotations", caughtAs: "endorsement",
 	},
 	{
+		name: "share a worker between runs, not operators", file: "cluster/worker/share.go",
+		from: "[c.Operator] = append(urgent[c.Operator]", to: `[""] = append(urgent[""]`,
+		unit: "ShareAWorkerEvenly", caughtAs: "became",
+	},
+	{
 		name: "read without a barrier", file: "journal/replica/requests.go",
 		from: "ready := r.confirmed && r.index <= c.applied", to: "ready := true",
 		caughtAs: "stale read",
