@@ -55,6 +55,15 @@ In `TestNoWriteWaitsForAChange`, on 32 cores shared with other work, the longest
 
 The old disk went uncaught at first. The test gave `--data` twice, and took the complaint about that for the refusal.
 
-Four bugs are caught only inside the process, by `TestEachBugIsCaught`: points 7 and 8, a cold start that waits for a removed replica, and a stranger's endorsement. The first three need single messages held back, which the rig's relays cannot pick out.
+Four bugs were long caught only inside the process, on the guess that the relays cannot pick out single messages. They can, by an entry's text. Eight more came with the tests of shares and monitoring.
+
+| Test | Bugs |
+|---|---|
+| The stories of `halfway_test.go` | Points 7 and 8, and a cold start that waits for a removed replica |
+| `TestTheRulesOfAChange` | A stranger's endorsement |
+| `TestFairShares` | One line for all operators. [Places go by sweeps.](bugs/many-sweeps-took-most-of-the-work.md) |
+| `TestMonitoring` | A replica without a leader is healthy, a probe learns too much, a run lacks its place or its workers, a lack of workers is hidden, and no write is timed. |
+
+Point 7 alone cannot be seen from outside: Raft has the same rule, and drops the second change, which the command repeats. Its planted bug lifts both.
 
 The fault test also found two real bugs: [idle coordinators](bugs/coordinators-idled-after-a-recovery.md) and, on two cores, [a stranded client](bugs/quick-removals-stranded-a-client.md).

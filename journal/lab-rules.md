@@ -130,6 +130,10 @@ The generator now draws [the root's transport](root-transport.md) and up to 13 s
 
 A repeat of the second stopped with a port in use, as two dnsmasqs were switched off. Their children for TCP hold the port too, so the lab now waits for those to end.
 
+Seeds 110801 and 110802 gave another 2,040, with one miss. They ran at 24cb402f and 7182c833, and the model of an hour later gave the same verdict in all 10,849 phases.
+
+In `resolved-123` of Debian 13, a clock is so far ahead that it rejects a set 11 hours after a step has replaced it. Whether the cache above still holds that set depends on the hour of its refresh. The real one did, twice. The model draws that hour, and fails the phase on 20 of 40 seeds, though not on the scenario's. So no rule is missing: it is a knife edge that the generator does not know. It stays counted, since hiding it would take a narrower generator or a wider tolerance.
+
 ## A BIND that starts 400 days behind
 
 Unlike model 3, model 4 lets it recover if its keys are older than that, by `published_since` or an observation. With a key published 395 days before the start, real BINDs of both
