@@ -144,7 +144,7 @@ func (t *Troupe) deal(calls []call) {
 	for _, c := range calls {
 		count += len(c.roles)
 	}
-	tier := make([]*part, min(count/fewestInPart+1, max(t.Threads, count/(mostInPart-atOnce)+1)))
+	tier := make([]*part, min(count/fewestInPart+1, max(t.Threads, 2*count/mostInPart+1)))
 	parallel.For(len(tier), func(number int) {
 		part, place := newPart(t, count/len(tier)+atOnce, len(tier)), 0
 		for _, c := range calls {

@@ -4,35 +4,21 @@ import (
 	"halvard.example/rollcall/internal/sim/load"
 )
 
-// A doubt is the seconds of a page in which tickets may not hold: those whose shares have been revised, or have not
-// been checked yet. It tells sites apart as far as a stub does.
-type doubt struct {
-	any   bool
-	sites [sitesInStub]load.Seconds
-}
-
-// count returns one if a ticket is in it, and else zero.
-func (d *doubt) count(s stub) int {
-	return int(d.sites[s/load.PageSeconds%sitesInStub][s%load.PageSeconds/64] >> (s % 64) & 1)
-}
-
+// findDoubts lists the seconds of each page of the window in which tickets may not hold: those whose shares have been
+// revised, or have not been checked yet.
 func (t *Troupe) findDoubts() {
 	cue, first := &t.cue, pageOf(t.cue.Frontier)
-	t.doubts = append(t.doubts[:0], make([]doubt, pageOf(cue.Window-1)+1-first)...)
+	t.doubts = append(t.doubts[:0], make([]load.Seconds, pageOf(cue.Window-1)+1-first)...)
 	for i := range cue.Revisions {
 		if r := &cue.Revisions[i]; r.Number >= first && r.Number < first+int64(len(t.doubts)) {
-			t.doubts[r.Number-first].sites[r.Site%sitesInStub].Join(&r.Changed)
+			t.doubts[r.Number-first].Join(&r.Changed)
 		}
 	}
 	for i := range t.doubts {
-		d, zero := &t.doubts[i], (first+int64(i))<<load.PageBits
-		for word := range len(load.Seconds{}) {
+		zero := (first + int64(i)) << load.PageBits
+		for word := range t.doubts[i] {
 			from := func(second int64) uint64 { return ^uint64(0) << max(second-zero-int64(word)*64, 0) }
-			unchecked, window := from(t.checked), from(cue.Frontier)&^from(cue.Window)
-			for site := range d.sites {
-				d.sites[site][word] = (d.sites[site][word] | unchecked) & window
-				d.any = d.any || d.sites[site][word] != 0
-			}
+			t.doubts[i][word] = (t.doubts[i][word] | from(t.checked)) & from(cue.Frontier) &^ from(cue.Window)
 		}
 	}
 }
@@ -46,7 +32,7 @@ func (p *part) check() {
 	allowance := p.cue.Allowance*p.Size/p.Roster.Shards()/p.peers + 1
 	for i := 0; i < min(len(p.doubts), len(p.slots)) && p.found.Checked == p.cue.Window; i++ {
 		in, zero := &p.doubts[i], (p.firstSlot+int64(i))<<load.PageBits
-		if !in.any {
+		if *in == (load.Seconds{}) {
 			continue
 		}
 		if p.found.Flips >= allowance {
@@ -65,13 +51,15 @@ func (p *part) check() {
 	}
 }
 
-func (p *part) findFlips(s *slot, zero int64, in *doubt) {
+func (p *part) findFlips(s *slot, zero int64, doubts *load.Seconds) {
 	p.flipped = p.flipped[:0]
 	for from := 0; from < len(s.stubs); from += len(p.picked) {
 		count := 0
 		for i, stub := range s.stubs[from:min(from+len(p.picked), len(s.stubs))] {
-			p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
-			count += in.count(stub)
+			p.picked[count%len(p.picked)] = int32(from + i)
+			if doubts.Has(stub.second()) {
+				count++
+			}
 		}
 		for _, i := range p.pick(s, count) {
 			t, at := &s.tickets[i], zero+s.stubs[i].second()

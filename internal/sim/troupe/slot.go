@@ -24,21 +24,12 @@ func stampOf(version uint32, site uint8, way load.Way) uint32 {
 func (t *ticket) site() uint8   { return uint8(t.stamp) >> 2 }
 func (t *ticket) way() load.Way { return load.Way(t.stamp & 3) }
 
-// A stub is all that most rounds read of a ticket: its actor's place, the last bits of its site, and its second in the
-// page.
+// A stub is all that most rounds read of a ticket: its actor's place, above its second in the page.
 type stub uint32
 
-const (
-	sitesInStub = 1 << 3
-	perPlace    = sitesInStub * load.PageSeconds
-	mostInPart  = 1<<32/perPlace - 1
-)
+const mostInPart = 1<<(32-load.PageBits) - 1
 
-func stubOf(place int32, site uint8, at int32) stub {
-	return stub(place)*perPlace + stub(site)%sitesInStub*load.PageSeconds + stub(at)%load.PageSeconds
-}
-
-func (s stub) place() int32  { return int32(s / perPlace) }
+func (s stub) place() int32  { return int32(s >> load.PageBits) }
 func (s stub) second() int64 { return int64(s % load.PageSeconds) }
 
 // A roll is some tickets with their stubs. Each list is in one piece, so that the processor reads ahead in it.

@@ -12,7 +12,7 @@ func (p *part) issue(place int32, d *load.Draw) {
 		p.makeRoom(s, int64(d.At)&-load.PageSeconds)
 	}
 	least, most := d.Band().Codes()
-	s.stubs = append(s.stubs, stubOf(place, d.Site, d.At))
+	s.stubs = append(s.stubs, stub(place)<<load.PageBits|stub(d.At)%load.PageSeconds)
 	s.tickets = append(s.tickets, ticket{least, most, d.Weight, stampOf(p.versions[place], d.Site, d.Way)})
 }
 
@@ -83,7 +83,7 @@ func (p *part) withdraw(s *slot, zero int64) {
 		count := p.pickVoid(s, from)
 		for _, i := range p.pick(s, count) {
 			p.tell(s, int(i), zero, -1)
-			s.stubs[i], s.tickets[i] = stubOf(p.nowhere, 0, 0), ticket{0, load.CodeOfAll, 0, stampOf(0, 0, 1)}
+			s.stubs[i], s.tickets[i] = stub(p.nowhere)<<load.PageBits, ticket{0, load.CodeOfAll, 0, stampOf(0, 0, 1)}
 		}
 		s.withdrawn += int32(count)
 	}

@@ -55,9 +55,9 @@ type Troupe struct {
 	trusts  []trust
 	// calm holds, for each site, until when it is worth playing those who ask it first.
 	calm []int64
-	// Tickets before checked held under the last cue's shares. doubts holds that of each page in the window.
+	// Tickets before checked held under the last cue's shares. doubts is as in findDoubts.
 	checked int64
-	doubts  []doubt
+	doubts  []load.Seconds
 }
 
 // New casts a troupe.
