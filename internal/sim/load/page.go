@@ -46,13 +46,10 @@ func (s Share) Code() Code {
 	return Code(zeros<<shareBits) | Code(s>>zeros)
 }
 
-// Codes returns those of the least share in a band that has one, and of the greatest.
-func (b Band) Codes() (least, most Code) {
-	least = b.Least.Code()
-	if floor := least.Share(); floor < b.Least {
-		least = Share(min(uint64(floor)+1<<(least>>shareBits), uint64(All))).Code()
-	}
-	return least, b.Most.Code()
+// CodeAbove is Code, but rounds up.
+func (s Share) CodeAbove() Code {
+	below := Share(1)<<max(bits.Len32(uint32(s))-shareBits, 0) - 1
+	return (s + min(below, All-s)).Code()
 }
 
 // Share returns the one that the code stands for.

@@ -60,7 +60,7 @@ type part struct {
 	// picked is room for the places of some tickets in a slot, and newlyWatched for the sites of each slot.
 	picked       [1 << 10]int32
 	newlyWatched []uint64
-	lookedUp     [1 << 11]lookedUp
+	lookedUp     [1 << 13]lookedUp
 	told         told
 	flipped      []flip
 	found        Findings

@@ -2,6 +2,8 @@ package troupe
 
 import (
 	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 // findDoubts lists the seconds of each page of the window in which tickets may not hold: those whose shares have been
@@ -53,6 +55,7 @@ func (p *part) check() {
 
 func (p *part) findFlips(s *slot, zero int64, doubts *load.Seconds) {
 	p.flipped = p.flipped[:0]
+	var bands [plan.MaxSites << siteShift]codes
 	for from := 0; from < len(s.stubs); from += len(p.picked) {
 		count := 0
 		for i, stub := range s.stubs[from:min(from+len(p.picked), len(s.stubs))] {
@@ -63,30 +66,34 @@ func (p *part) findFlips(s *slot, zero int64, doubts *load.Seconds) {
 		}
 		for _, i := range p.pick(s, count) {
 			t, at := &s.tickets[i], zero+s.stubs[i].second()
-			if share := p.lookUp(t, at); (share.below < t.least || share.above > t.most) && !p.isVoid(s, int(i)) {
+			band := &bands[uint8(t.stamp)]
+			if band.most == 0 {
+				span := keyset.Span{From: max(zero, p.cue.Frontier), To: min(zero+load.PageSeconds, p.cue.Window)}
+				*band = codesAround(p.shares.BandOver(int(t.site()), t.way(), span))
+			}
+			if !t.holds(*band) && !t.holds(p.lookUp(t, at)) && !p.isVoid(s, int(i)) {
 				p.flipped = append(p.flipped, flip{s.stubs[i].place(), int32(at)})
 			}
 		}
 	}
 }
 
-// A lookedUp is the codes next to a share, which most tickets of a storm have in common with many others.
+// A lookedUp is the codes around a share, which most tickets of a storm have in common with many others.
 type lookedUp struct {
 	at int32
 	// stamp has the round for a version.
-	stamp        uint32
-	below, above load.Code
+	stamp uint32
+	codes
 }
 
-func (p *part) lookUp(t *ticket, at int64) *lookedUp {
+func (p *part) lookUp(t *ticket, at int64) codes {
 	stamp := stampOf(p.round, t.site(), t.way())
-	known := &p.lookedUp[(uint(at)+uint(uint8(stamp))*67)%uint(len(p.lookedUp))]
+	known := &p.lookedUp[(uint(at)+uint(uint8(stamp))*157)%uint(len(p.lookedUp))]
 	if known.at != int32(at) || known.stamp != stamp {
 		share := p.shares.Of(int(t.site()), t.way(), at)
-		known.at, known.stamp = int32(at), stamp
-		known.above, known.below = load.Band{Least: share, Most: share}.Codes()
+		*known = lookedUp{int32(at), stamp, codesAround(load.Band{Least: share, Most: share})}
 	}
-	return known
+	return known.codes
 }
 
 // secondsWith returns how many of a page's first seconds it takes to have some number of its flips.

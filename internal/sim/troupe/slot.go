@@ -8,12 +8,20 @@ import (
 
 // A ticket is a try, a draw, or both. It is void once its actor has another version.
 type ticket struct {
-	// It holds at least with the shares from least to most.
-	least, most load.Code
-	weight      uint32
+	// It goes the same way with all the shares of its codes, and perhaps with a few beside those.
+	codes
+	weight uint32
 	// stamp holds the last bits of the version, above the site and the way.
 	stamp uint32
 }
+
+// codes is a short form of a load.Band.
+type codes struct{ least, most load.Code }
+
+// codesAround returns the narrowest that hold one.
+func codesAround(b load.Band) codes { return codes{b.Least.Code(), b.Most.CodeAbove()} }
+
+func (c codes) holds(other codes) bool { return c.least <= other.least && other.most <= c.most }
 
 const versionBits = 24
 

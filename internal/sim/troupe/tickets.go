@@ -11,9 +11,9 @@ func (p *part) issue(place int32, d *load.Draw) {
 	if len(s.stubs) == cap(s.stubs) {
 		p.makeRoom(s, int64(d.At)&-load.PageSeconds)
 	}
-	least, most := d.Band().Codes()
+	within := codes{d.Least.CodeAbove(), d.Most.Code()}
 	s.stubs = append(s.stubs, stub(place)<<load.PageBits|stub(d.At)%load.PageSeconds)
-	s.tickets = append(s.tickets, ticket{least, most, d.Weight, stampOf(p.versions[place], d.Site, d.Way)})
+	s.tickets = append(s.tickets, ticket{within, d.Weight, stampOf(p.versions[place], d.Site, d.Way)})
 }
 
 // makeRoom does so for another ticket, in the slot of a page that begins at some second.
@@ -83,7 +83,8 @@ func (p *part) withdraw(s *slot, zero int64) {
 		count := p.pickVoid(s, from)
 		for _, i := range p.pick(s, count) {
 			p.tell(s, int(i), zero, -1)
-			s.stubs[i], s.tickets[i] = stub(p.nowhere)<<load.PageBits, ticket{0, load.CodeOfAll, 0, stampOf(0, 0, 1)}
+			s.stubs[i] = stub(p.nowhere) << load.PageBits
+			s.tickets[i] = ticket{codes{0, load.CodeOfAll}, 0, stampOf(0, 0, load.OverUDP)}
 		}
 		s.withdrawn += int32(count)
 	}
