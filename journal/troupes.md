@@ -38,4 +38,4 @@ These are processor seconds of single runs on a busy machine, so only large diff
 
 ## What came next
 
-[Runners](runners.md) replaced the logs of single actors, the chapters of tickets and the slips.
+[Runners](runners.md) replaced the logs of single actors, the chapters of tickets and the slips. [Beats](beats.md) then changed what is told.
