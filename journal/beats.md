@@ -4,7 +4,7 @@
 
 Most of `random-201` to `-250` were not decided in 30 s. A profile of all 50, at a twentieth of their size, gave the rules a seventh of the time. Keeping, telling and checking the logs took nearly half of the play, at about 560 ns for an event.
 
-A count at full size then showed something else. With 32 threads, 60% to 100% of the tries that were told to the second lay in pages without a drop, in six of nine workloads, and mostly at under a quarter of the room. A bound is the sum of each thread's busiest second, so a site with room for fewer than a few queries for each thread is always watched. More machines make that worse.
+A count at full size then showed something else. With 32 threads, half or more of the tries that were told to the second lay in pages without a drop, in six of nine workloads, and mostly at under a quarter of the room. A bound is the sum of each thread's busiest second, so a site with room for fewer than a few queries for each thread is always watched. More machines make that worse.
 
 ## Options
 
@@ -20,7 +20,7 @@ A count at full size then showed something else. With 32 threads, 60% to 100% of
 
 ## What each change gained
 
-These are core-seconds of the play alone, at an eighth to a quarter of full size, on a busy machine. From the third row on, both builds ran at once on the same cores, unless the figure is in days.
+These are core-seconds of the play alone, at a 25th to a quarter of full size, on a busy machine. Where a row has several inputs, from the fourth on, both builds ran at once on the same cores.
 
 | Change | Inputs | Before | After |
 |---|---|--:|--:|
@@ -31,8 +31,9 @@ These are core-seconds of the play alone, at an eighth to a quarter of full size
 | | `random-201`, `-202`, `-204`, `-209`, `-250` | | About the same |
 | Logging 4 entries at the cast for 32, and at most 12 later | Ten | 158 | 151 |
 | A chain through each actor's told lines, in place of a search in each round | `recurring`, to day 200 | Over 76 | 40 |
-| Shares are looked up once for a second of a storm, and first by the page | Six, the check alone | 9.6 | About 6 |
-| Beats in pages that have blocks go in one pass, or are shared out by stripe | `random-227` at full size, the leader's wait for each simulated month | 6 s | 0.3 s |
+| A share is looked up once for a second of a storm | Six, the check alone | 9.6 | 7.7 |
+| A ticket is first held against its whole page | Four, the check alone | 4.8 | 3.6 |
+| Beats in pages that have blocks go in one pass, or are shared out by stripe | `random-227` at full size, the leader's wait for each simulated month | About 6 s | 0.3 s |
 
 ## Wrong guesses
 
