@@ -118,6 +118,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [needed](needed.md) | How the capacity that a site needs is made enough |
 | [yardstick](yardstick.md) | How the rule's decisions are compared with playing every query |
 | [coasting](coasting.md) | How most resolvers come to play no event at all |
+| [slow-tail](slow-tail.md) | What made the dearest random workloads cheaper, and why the median stays where it is |
 | [dear-kinds](dear-kinds.md) | Which kinds of resolver cost the most in random workloads, and what made them cheaper |
 | [origin](origin.md) | How the time before the start is simulated, and how far back |
 | [many-defeats](many-defeats.md) | What is done for resolvers that overload defeats hundreds of times |
