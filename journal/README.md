@@ -86,6 +86,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [fault-simulation](fault-simulation.md) | How faults are simulated so that a seed replays them |
 | [fault-test](fault-test.md) | How real processes are broken, and their answers checked from outside |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
+| [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
 | [real-machines](real-machines.md) | What holds on 200 and 1,000 machines, and what is slower there |
 
 | Real programs | Decides |
