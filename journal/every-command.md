@@ -69,6 +69,15 @@ On four cores the pages wait for a free core, so the usual ones took as long as 
 - Chunks were fetched one batch ahead, and now up to six.
 - Verdict blocks pass two HTTP/2 connections in frames of 16 kB. With S2 the example's 42 MB become 10, and the worst run's 64 become 27, for the same processor time.
 
+One run of `go run ./bench console` at cfef868a, with its 15 nodes on those four cores, gave these waits. Signals opened in 0.58 s at most.
+
+| Seconds | Groups | Played | Rows |
+|---|--:|--:|--:|
+| Owners | 0.53 | 0.80 | 0.66 |
+| Resolvers, searched | 0.46 | 0.53 | 0.79 |
+| Compare with an early switch, after which nearly all of the rows fail | 0.82 | 1.04 | 1.94 |
+| Owners of that run | 0.79 | 1.35 | 3.53 |
+
 | Tried and left out | Result |
 |---|---|
 | Huge pages for the heap | Within the noise for pages and `observe`, and about 6% for a rehearsal |
