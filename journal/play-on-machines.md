@@ -41,6 +41,8 @@ The roofline is the mean worker's time in all rounds, and two round trips of 2 m
 
 Losing the leader and 13 workers added less than the 5 s that are allowed in 15 of 16 runs, against the median without a fault. One of `twenty-million` added 5.7 s. Its leader also worked alone for 0.48, 0.69 and 0.30 s at a stretch, against a limit of 0.5.
 
+At 7a6ffadc, `halvard` at a quarter of its size also gave one process's digests on 1, 8 and 200 local workers. On 8 and 200 it did so too with the leader and every tenth worker killed, and frozen, during the play.
+
 ## What each change gained
 
 | Commit | Change | Its own gain |
