@@ -21,3 +21,5 @@ Drops helped in more ways than were expected. They hid withdrawals, bad and expi
 Only the last was built. It reads the timeline and the behaviour, so no scheduler knows of it. A client is told only the causes for which its caches lack a key.
 
 **What is left.** An owner's `repair_after` counts from the first failure, so a drop can move a repair across a phase's end. And if the limits except `overload`, the whole play may call a phase `undecided` that is a `no-go` without the drops: the resolvers fail either way, but overload hides the other cause. That was one decision in 2,436.
+
+In the usual storms, what is left also comes of timers that drops have moved, such as a retry pause of six hours that outlasts the TTL. [The manual](../docs/internals/testing.md#the-overload-rule) has the counts on fresh inputs.
