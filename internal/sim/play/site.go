@@ -91,6 +91,9 @@ func (s *site) watch(cue *troupe.Cue) {
 			continue
 		}
 		cue.Window = min(cue.Window, span.From)
+		if span.From > s.frontier && !s.affords(span) {
+			break
+		}
 		// A storm is apt to go on into the next page, and each order costs the troupes a look at all their lines.
 		until, follows = keyset.Never, tight
 		s.order(orders, span)
@@ -99,7 +102,8 @@ func (s *site) watch(cue *troupe.Cue) {
 		}
 	}
 	const many, oneIn = 8, 6
-	if tights >= many && tights*oneIn*load.PageSeconds > s.complete-orders.Watch[0].From {
+	if tights >= many && tights*oneIn*load.PageSeconds > s.complete-orders.Watch[0].From &&
+		s.affords(keyset.Span{From: orders.Watch[0].From, To: cue.Horizon}) {
 		s.watchOn(cue, orders.Watch[0].From)
 	} else if from := max(s.horizon, s.streak.To); cue.Horizon > from && s.overloadedSince != keyset.Never &&
 		s.pageAt((from-1)>>load.PageBits).watched {
@@ -118,7 +122,21 @@ func (s *site) watchOn(cue *troupe.Cue, from int64) {
 	s.order(&cue.Sites[s.number], keyset.Span{From: from, To: s.streak.To})
 }
 
+// mostBlocks returns how many there is room for.
+func (s *site) mostBlocks() int {
+	return max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
+}
+
+// affords reports whether there is room for those that an order needs at once.
+func (s *site) affords(span keyset.Span) bool {
+	needed := int(min(span.To>>load.PageBits, s.built) - span.From>>load.PageBits)
+	return s.blocks == 0 || needed <= max(s.mostBlocks()-s.blocks, 0)
+}
+
 func (s *site) order(orders *troupe.Orders, span keyset.Span) {
+	if s.blocks == 0 {
+		s.built = min(s.built, span.From>>load.PageBits)
+	}
 	orders.Watch = append(orders.Watch, span)
 	for number := span.From >> load.PageBits; number < span.To>>load.PageBits; number++ {
 		page := s.pageAt(number)
@@ -131,7 +149,7 @@ func (s *site) order(orders *troupe.Orders, span keyset.Span) {
 
 // build gives the watched pages before a second their blocks, as far as there is room. It returns how far that is.
 func (s *site) build(until int64) int64 {
-	most := max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
+	most := s.mostBlocks()
 	for ; s.built<<load.PageBits < until; s.built++ {
 		page := s.pageAt(s.built)
 		if !page.watched {
