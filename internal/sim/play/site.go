@@ -124,7 +124,8 @@ func (s *site) watchOn(cue *troupe.Cue, from int64) {
 
 // mostBlocks returns how many there is room for.
 func (s *site) mostBlocks() int {
-	return max(int(s.Room/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
+	const forBlocks = 3 // The rest is for points and rhythms.
+	return max(int(s.Room/forBlocks/int64(len(s.sites)+1)/int64(unsafe.Sizeof(block{}))), 8)
 }
 
 // affords reports whether there is room for those that an order needs at once.

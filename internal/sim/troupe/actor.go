@@ -80,7 +80,10 @@ type part struct {
 }
 
 // Each log that is used up doubles a reach, and a flip cuts it. A runner's turn is too cheap to need much.
-const runnersReach, wary, furthest = 12, 64, 128
+const (
+	firstReach, runnersReach = 4, 12
+	wary, furthest           = 64, 128
+)
 
 // nearest is the least reach of a whole resolver.
 // Few actors stay in the processor's cache, and so cost little to play again.
@@ -101,7 +104,7 @@ func (t *Troupe) runnerBytes() int64 {
 }
 
 func newPart(t *Troupe, actors, peers int) *part {
-	const bytesPerReach = int64(unsafe.Sizeof(line{}))
+	const bytesPerReach = 4 * int64(unsafe.Sizeof(line{})) // with its copies, and its lists' spare room
 	half := (t.Room - t.runnerBytes()*int64(t.count)) / 2
 	longAgo := func(count int) []int32 { return slices.Repeat([]int32{math.MinInt32}, count) }
 	p := &part{
@@ -113,7 +116,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make(places, actors/64+1),
 		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
 		player:   fastforward.Player{Scene: t.scene},
-		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, wary/4), furthest)),
+		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, firstReach), furthest)),
 		spare:    half / int64(peers),
 	}
 	if t.runnerBytes() > 0 {
@@ -134,7 +137,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 
 func (p *part) add(r role) {
 	p.keys, p.silent = append(p.keys, r.key), r.silent
-	p.actors = append(p.actors, actor{role: r, reach: 4})
+	p.actors = append(p.actors, actor{role: r, reach: firstReach})
 }
 
 // begin makes the part ready for a cue.

@@ -106,7 +106,7 @@ func (p *part) run(place int32, from int64) bool {
 	p.left = min(p.actors[place].reach, runnersReach)
 	limit := p.limitAt(u.Home(), p.left)
 	if p.calm[u.Home()] == limit {
-		p.left = runnersReach
+		p.left = min(runnersReach, p.furthest)
 	}
 	p.log.Open(p.shares, p.cue.Frontier)
 	p.player.RunOn(u, limit, &p.log, from)
