@@ -149,7 +149,7 @@ func (c *company) isBetterAlone(answers []*troupe.Answer, took time.Duration) bo
 	c.quickest = min(c.quickest, took)
 	c.waited = max(c.waited+min(took, 2*c.quickest)-2*time.Duration(useful)*perPlay/threads, 0)
 	return c.waited > time.Second/2+2*time.Duration(resolvers)*perCasting/threads &&
-		int64(resolvers)*bytesPerActor < engine.Room()
+		int64(resolvers)*bytesPerActor < c.casting.Room()
 }
 
 func (c *company) slack() int {

@@ -3,6 +3,7 @@ package coordinator_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,6 +38,8 @@ type tripwire struct {
 	trip    func()
 	freezes bool
 	cues    atomic.Int64
+	// holds, unless nil, is asked of each order and each cancellation whether to keep it back.
+	holds func(link.Message) bool
 }
 
 func (w *tripwire) tripped() bool { return w.cues.Load() >= 3 }
@@ -54,6 +57,9 @@ func (w *tripwire) pass(from, to *link.Link) {
 	for m, err := from.Receive(); err == nil; m, err = from.Receive() {
 		if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Cue != nil && w.cues.Add(1) == 3 {
 			go w.trip()
+		}
+		if w.holds != nil && (m.Assign != nil || m.Cancel != 0) && w.holds(m) {
+			continue
 		}
 		if !w.freezes || !w.tripped() {
 			to.Send(m)
@@ -109,6 +115,38 @@ func TestAPlayWithoutWorkersIsNotComputing(t *testing.T) {
 		time.Sleep(time.Minute)
 		if leader := c.node(c.run("storm").Coordinator); !wire.tripped() || leader.Computing() {
 			t.Errorf("after %d cues, it is still computing", wire.cues.Load())
+		}
+	})
+}
+
+// The budget has room for the play, but not for the ballast that comes with any casting that is not cramped.
+func TestALeaderThatRunsOutOfMemoryPlaysAgainWithLess(t *testing.T) {
+	const room = 256 << 20
+	p, pop := echoingStorm.Load(t)
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // for the guard's last look
+		c.node(first).stop()
+		c.guard = guardWithRoomFor(room)
+		c.startCoordinator(first)
+		var cramped []bool
+		var ballast []byte
+		wire := tripwire{trip: func() {}, holds: func(m link.Message) bool {
+			ballast = nil
+			if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Casting != nil {
+				cramped = append(cramped, m.Assign.Play.Casting.Cramped)
+				if !m.Assign.Play.Casting.Cramped {
+					ballast = make([]byte, room*5/4)
+					runtime.GC() // The guard looks at what the last collection found.
+				}
+			}
+			return ballast != nil
+		}}
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.awaitWorkers(1)
+		c.submit("storm", p, pop, 1)
+		c.finish("storm")
+		if diff := cmp.Diff([]bool{false, true}, cramped); diff != "" {
+			t.Errorf("the castings were cramped (-want +got):\n%s", diff)
 		}
 	})
 }

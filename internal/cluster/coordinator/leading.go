@@ -38,6 +38,8 @@ type ledRun struct {
 	progress atomic.Uint64
 	// outlook is nil until an engine.Interim shows a no-go. It lacks the Fraction.
 	outlook atomic.Pointer[jobs.Headway]
+	// cramped is set once memory has run out after it hasCast a play.
+	hasCast, cramped atomic.Bool
 }
 
 func newLedRun(inputs journal.Inputs, abandon context.CancelCauseFunc) *ledRun {

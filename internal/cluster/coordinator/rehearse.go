@@ -46,6 +46,9 @@ func (c *Coordinator) seals(
 	if errors.Is(err, memory.ErrTooLarge) && c.forgetLatest(run.Name) { // The workers may have room for it.
 		err = c.config.Memory.Do(ctx, job, 1, compute)
 	}
+	if errors.Is(err, memory.ErrTooLarge) && led.hasCast.Load() && !led.cramped.Swap(true) {
+		err = c.config.Memory.Do(ctx, job, 1, compute)
+	}
 	return seals, err
 }
 
@@ -164,7 +167,9 @@ func (c *Coordinator) drive(
 		return result, err
 	}
 	c.buildOnLatest(ctx, run, rehearsal)
+	rehearsal.Cramped = led.cramped.Load()
 	rehearsal.Cast = func(casting engine.Casting) engine.Company {
+		led.hasCast.Store(true)
 		return c.cast(led, rehearsal.Job, order, casting)
 	}
 	const seldom = 30

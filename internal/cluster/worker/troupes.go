@@ -67,7 +67,7 @@ func (ps *plays) sit(assign *link.Assign, node *link.Node) (taken []link.Seat) {
 	for _, shards := range assign.Play.Offered(assign.Shards) {
 		s := &seat{Seat: link.Seat{ID: rand.Uint64(), Shards: shards, Worker: node}, casting: *assign.Play.Casting}
 		if !p.cramped {
-			s.room = engine.Room() / int64(1+3*len(p.seats))
+			s.room = s.casting.Room() / int64(1+3*len(p.seats))
 		}
 		p.seats, taken = append(p.seats, s), append(taken, s.Seat)
 	}
@@ -102,6 +102,9 @@ func (ps *plays) borrow(order *link.Play) (seats []*seat, giveBack func(seats []
 	return seats, func(seats []*seat, cramped bool) {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
+		if ps.byID[order.ID] != p { // It was dismissed meanwhile, and its timer would keep the troupes.
+			return
+		}
 		p.seats, p.cramped = append(p.seats, seats...), p.cramped || cramped
 		p.cues--
 		p.expiry.Reset(playExpiry)

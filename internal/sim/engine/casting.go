@@ -15,6 +15,16 @@ type Casting struct {
 	Lottery load.Lottery
 	// Until is when the play ends at the latest.
 	Until int64
+	// Cramped is as in a Rehearsal.
+	Cramped bool
+}
+
+// Room returns the bytes that a process may spend on playing more quickly.
+func (c Casting) Room() int64 {
+	if c.Cramped {
+		return 0
+	}
+	return memory.Budget() / 3
 }
 
 // A Company is all those troupes.
@@ -25,9 +35,6 @@ type Company struct {
 	// Dismiss, unless nil, frees them.
 	Dismiss func()
 }
-
-// Room returns the bytes that a process can usually spend on playing more quickly.
-func Room() int64 { return memory.Budget() / 3 }
 
 // Troupe casts the resolvers for a range of positions. It takes the same part of every generated shard, so that a
 // fleet's storm is work for all troupes alike. A shard of an inventory is too costly to load for that.
@@ -54,7 +61,7 @@ func (j *Job) Alone(c Casting, threads int) Company {
 	var all *troupe.Troupe
 	cast := func(ctx context.Context, cue *troupe.Cue) (_ []*troupe.Answer, err error) {
 		if all == nil {
-			all, err = j.Troupe(ctx, c, Range{To: j.Shards()}, threads, Room())
+			all, err = j.Troupe(ctx, c, Range{To: j.Shards()}, threads, c.Room())
 		}
 		if err != nil {
 			return nil, err

@@ -103,11 +103,17 @@ func (h *holding) run(ctx context.Context, from held) (held, error) {
 func (h *holding) newStage() play.Stage {
 	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) { return h.cast().Cast(ctx, cue) }
 	slack := func() int { return h.cast().Slack() }
-	return play.Stage{Schedule: h.Job.schedule, Resolvers: h.Job.roster.Len(), Cast: cast, Slack: slack, Room: Room()}
+	return play.Stage{
+		Schedule: h.Job.schedule, Resolvers: h.Job.roster.Len(), Cast: cast, Slack: slack, Room: h.casting().Room(),
+	}
+}
+
+func (h *holding) casting() Casting {
+	return Casting{h.lottery, h.Job.root.Phases[len(h.Played)-1].To, h.Cramped}
 }
 
 func (h *holding) cast() Company {
-	switch casting := (Casting{h.lottery, h.Job.root.Phases[len(h.Played)-1].To}); {
+	switch casting := h.casting(); {
 	case h.company.Cast != nil:
 	case h.Cast != nil:
 		h.company = h.Cast(casting)

@@ -33,6 +33,8 @@ type Rehearsal struct {
 	// Cast returns the troupes for a play. If it is nil, so many Threads play in this process.
 	Cast    func(Casting) Company
 	Threads int
+	// Cramped has its plays do without all the memory that only makes them quicker.
+	Cramped bool
 	// From may hold what an earlier rehearsal of the job has solved. Solved is given what this one has, and may be nil.
 	From   Checkpoint
 	Solved func(Checkpoint)
