@@ -65,7 +65,7 @@ var bugs = []bug{
 	{
 		name: "hand the leader a repeated result", file: "cluster/dispatch/round.go",
 		from:     "			r.doubles = append(r.doubles, double[R]{pc.shards, pc.result, result})\n",
-		to:       "			p.actions.Part = append(p.actions.Part, Part[R]{r.id, result})\n",
+		to:       "			p.actions.Part = append(p.actions.Part, Part[R]{Round: r.id, Result: result})\n",
 		caughtAs: "promises? [23]",
 	},
 	{
