@@ -1,8 +1,10 @@
 package importer_test
 
 import (
+	"errors"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/importer"
 )
 
@@ -54,4 +56,17 @@ func TestAValueThatOnlyItsMeaningRulesOutLeavesAHostOpen(t *testing.T) {
 			t.Errorf("with %s the row is %v", line, row)
 		}
 	}
+}
+
+// dnsmasq 2.90 wants a prefix of 64 bits at least here.
+func TestEveryDHCPValueThatDnsmasqRefusesLeavesAHostOpen(t *testing.T) {
+	const line = "dhcp-range=2001:db8::2,2001:db8::500,slaac,32\n"
+	row := importArchive(t, forwardingClient+line, func(o *importer.InventoryOptions) {
+		o.Fields = importer.Cells{"upstream": importer.Sound}
+	})["a"]
+	var wrong error
+	if row["updates"] != "opaque" {
+		wrong = errors.New("the host is taken to run")
+	}
+	known.Issue(t, wrong)
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
@@ -35,7 +36,7 @@ func cutShort(t *testing.T, draw func(seed uint64) populationtest.Case) {
 	})
 	eachOf(t, draw, func(t *testing.T, c populationtest.Case, seed uint64) {
 		whole := playAll(t, jobOf(t, c, seed))
-		budget := 1 + rand.New(rand.NewPCG(seed, 69)).Int64N(whole.events()+1)
+		budget := whole.randomBudget(seed)
 		cut := rehearse(t, must.Have(whole.WithBudget(budget)))
 		compareShares(t, whole.shares(), cut.shares())
 		for phase, p := range cut.phases {
@@ -57,6 +58,21 @@ func cutShort(t *testing.T, draw func(seed uint64) populationtest.Case) {
 			}
 		}
 	})
+}
+
+func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
+	const seed = 504409
+	whole := playAll(t, jobOf(t, randomCase(seed), seed))
+	cut := rehearse(t, must.Have(whole.WithBudget(whole.randomBudget(seed))))
+	var wrong error
+	if count := failuresContradicted(t, whole, cut, len(cut.phases)-1); count > 0 {
+		wrong = fmt.Errorf("%d fail only in the play that was cut short", count)
+	}
+	known.Issue(t, wrong)
+}
+
+func (r rehearsal) randomBudget(seed uint64) int64 {
+	return 1 + rand.New(rand.NewPCG(seed, 69)).Int64N(r.events()+1)
 }
 
 func (r rehearsal) events() (most int64) {
