@@ -208,6 +208,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [revoked-signer-blamed-algorithm](revoked-signer-blamed-algorithm.md) | Revoking the only signer was blamed on the algorithm |
 | [run-was-blamed-for-one-that-had-ended](run-was-blamed-for-one-that-had-ended.md) | A run was blamed for the memory of one that had just ended |
 | [runner-was-final-too-soon](runner-was-final-too-soon.md) | A play lost one try, and so found other shares |
+| [polling-restarted-the-lotteries](polling-restarted-the-lotteries.md) | Two runs that were asked about in turn never ended |
 | [saved-lag-was-forgotten](saved-lag-was-forgotten.md) | A saved lag of the signals was lost to other findings |
 | [saved-signals-left-out-the-last-days](saved-signals-left-out-the-last-days.md) | `observe --save` left out a log's last days, and saved the older good news |
 | [saved-write-said-nothing-was-saved](saved-write-said-nothing-was-saved.md) | A command that had saved its write exited 2 |

@@ -55,15 +55,15 @@ func (c *Coordinator) cast(led *ledRun, job *engine.Job, order link.Order, casti
 
 func (c *company) send(ctx context.Context, order link.Play, w work) (*link.Answer, error) {
 	order.ID, w.order = c.id, c.order
-	w.order.Play, w.order.Priority = &order, c.priority()
+	w.order.Play, w.order.Priority = &order, c.priorityOf(c.order)
 	return c.share(ctx, w)
 }
 
-// priority may change between two exchanges. A play is not displaced, but takes its new place.
-func (c *company) priority() dispatch.Priority {
+// priorityOf returns the present one of an order's run. A play is not displaced, but takes its new place.
+func (c *Coordinator) priorityOf(order link.Order) dispatch.Priority {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.machine.Priority(c.run, c.order.Priority)
+	return c.machine.Priority(order.Claim.Run, order.Priority)
 }
 
 func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) {
@@ -117,7 +117,7 @@ func (c *company) logExchange(cue *troupe.Cue, cueBytes int, replies *link.Answe
 
 // fill finds workers for the vacant ranges.
 func (c *company) fill(ctx context.Context) error {
-	if c.priority() == dispatch.Foreground && c.isOutgrown(c.threads()) {
+	if c.priorityOf(c.order) == dispatch.Foreground && c.isOutgrown(c.threads()) {
 		c.log.Info("casting all troupes again, on more workers", "troupes", len(c.seats))
 		c.seating = newSeating(c.shards)
 		return play.ErrRecast

@@ -150,3 +150,32 @@ func TestALeaderThatRunsOutOfMemoryPlaysAgainWithLess(t *testing.T) {
 		}
 	})
 }
+
+// Asking for a run's progress changes its priority, which displaces its computation.
+func TestAskingForProgressCostsNoFurtherLottery(t *testing.T) {
+	storm := echoingStorm
+	storm.Plan += "\nlimits: {users_failing: 100%, peak: 100%}"
+	storm.Groups += "\n  - {name: box, count: 1, updates: opaque}"
+	p, pop := storm.Load(t)
+	inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+		castings := 0
+		wire := tripwire{trip: func() {}, holds: func(m link.Message) bool {
+			if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Casting != nil &&
+				m.Assign.Play.Casting.Lottery.Number == 1 {
+				castings++
+				_, _ = c.node(first).Progress(t.Context(), "storm")
+				time.Sleep(time.Second / 4)
+			}
+			return false
+		}}
+		c.submit("storm", p, pop, 1)
+		time.Sleep(10 * time.Second)
+		c.submitExample() // Nobody attends to the storm any more, so it gives way.
+		time.Sleep(10 * time.Second)
+		c.startWorkerBy("watched", worker.Config{Name: "watched"}, c.dialer(wire.serve))
+		c.finish("storm")
+		if castings != 1 {
+			t.Errorf("the first further lottery was cast %d times", castings)
+		}
+	})
+}
