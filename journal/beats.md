@@ -49,3 +49,11 @@ The profile is flat: the resolvers' own turns are half of the play, and nothing 
 On 32 cores the workers compute for 45% to 70% of a play. The rest is the slowest worker (a fifth more than the mean), 1.5 ms for each exchange, and the leader. Giving actors their next turns while an answer travels could hide about a fifth of the wait, by estimate. It was not built.
 
 Some workloads are beyond any such gain. `random-237` has a TTL of five minutes, and plays a tenth of a day in a second. No `no-go` can come before its grace of three days has ended.
+
+## Memory
+
+Without a cluster, three random workloads of 200,000 resolvers stopped at a budget of 400 MiB, before these changes and after. The leader shares the worker's guard there, and gave up before the worker could do without its runners. A troupe that was dismissed in the middle of a cue also stayed for 20 s. With both mended, two of the three ended within 300 MiB, and the third was still playing after 40 s.
+
+## The waits afterwards
+
+On 32 idle cores, in seconds, medians of three, at c79ef120 and then d6e7030d, on different machines: `halvard` 8.0 to 5.3, with 2% 24.7 to 18.0, `echoing-storm` 17.8 to 11.5, `starved-spill` 22.1 to 15.4, `nightly-storm` 21.0 to 15.3. They include [taking over](taking-over.md) and a new profile for the compiler. The earlier build took 7.1 and 16.9 for the first and the third on a machine like the later one, so a part of the gain is the machine's.
