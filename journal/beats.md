@@ -57,3 +57,5 @@ Without a cluster, three random workloads of 200,000 resolvers stopped at a budg
 ## The waits afterwards
 
 On 32 idle cores, in seconds, medians of three, at c79ef120 and then d6e7030d, on different machines: `halvard` 8.0 to 5.3, with 2% 24.7 to 18.0, `echoing-storm` 17.8 to 11.5, `starved-spill` 22.1 to 15.4, `nightly-storm` 21.0 to 15.3. They include [taking over](taking-over.md) and a new profile for the compiler. The earlier build took 7.1 and 16.9 for the first and the third on a machine like the later one, so a part of the gain is the machine's.
+
+Of the 50 random workloads, 29 had their answer within 30 s at d6e7030d, and 28 at cc7690d9, by a count that missed one whose no-go may have been sealed. Three more were in their last lottery. So the leader's later changes moved no workload across that line, although `random-227` went from 25 s to 16.
