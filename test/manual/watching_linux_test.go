@@ -127,7 +127,7 @@ func TestTutorialOfWatchingPrintsWhatItShows(t *testing.T) {
 				s.serve(switchAt, 1, 2, 3) // The stranded Unbound could turn to a stale site, and validate.
 				s.capture("-2.pcap", bothKeys, bothKeys, oldKey)
 				s.serve(switchAt-1, 3)
-			case strings.Contains(prose, "### Mend"):
+			case strings.Contains(prose, "### Clear the departure"):
 				s.serve(switchAt, 3)
 			}
 		},
