@@ -18,7 +18,7 @@ func (p *Player) coast(from *lull, first turn, now int64) bool {
 		horizon = p.answeredUntil(keyset.Span{From: max(now, p.Scene.Origin), To: horizon})
 	}
 	ends, beginsAgain := p.final && horizon == p.coastsUntil(), horizon < p.end && r.BeginsAgainAt(horizon)
-	mended := horizon < p.end && r.RestartsForMend(horizon)
+	mended := horizon < p.end && !p.class.Hurried() && r.RestartsForMend(horizon)
 	if !ends && !beginsAgain && !mended && !r.MayStartBefore(horizon) {
 		p.lookedTo = horizon
 		return false
@@ -82,6 +82,9 @@ func (p *Player) landAtLastStart() bool {
 	restart := population.RestartCursor{Next: keyset.Never}
 	for i := len(p.legs) - 1; i >= 0; i-- {
 		leg := &p.legs[i]
+		if p.class.Hurried() && !leg.mayStartTwice() {
+			continue
+		}
 		if leg.landsAtRestart && restart.Next >= leg.To {
 			restart = p.r.Restarts().Last(leg.To)
 		}
@@ -134,6 +137,10 @@ func (p *Player) land(start population.RestartCursor, e *edge) {
 	p.r.Land(start, &e.to.shape)
 	p.findNotice(now)
 	p.take(resolver.Restart, e, now)
+	if p.class.Hurried() {
+		p.r.Timers.Restart = start
+		p.SecondStarts++
+	}
 	p.until, p.idled = p.shapeUntil(now, &e.to.shape), 0
 	p.proofs.reset()
 	p.proofs.changedAt = now

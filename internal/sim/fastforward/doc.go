@@ -34,6 +34,7 @@
 //
 // A resolver without a Wire looks ahead through its lulls (course.go), and coasts through them without any event, up to
 // the last start before its timers matter again (coast.go). Most do so from the origin (prelude.go) to the end.
+// So can one whose timers are brought forward in each signing cycle, although it can follow no edge (hurry.go).
 //
 // # Overload
 //

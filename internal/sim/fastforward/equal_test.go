@@ -133,7 +133,7 @@ func TestSkippingChangesNothing(t *testing.T) {
 }
 
 // work is the events of the plain scheduler, the players' Steps, counts, and the failures of overload.
-type work struct{ events, steps, edges, legs, settled, looks, detours, defeats int64 }
+type work struct{ events, steps, edges, legs, settled, looks, detours, secondStarts, defeats int64 }
 
 func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err error) {
 	p, pop := c.Load(t)
@@ -179,7 +179,7 @@ func compare(t *testing.T, c populationtest.Case, seed uint64) (w work, err erro
 	}
 	return work{
 		want.Events, judge.Steps, judge.Edges,
-		coasting.Legs, coasting.Settled, coasting.Looks, coasting.Detours, w.defeats,
+		coasting.Legs, coasting.Settled, coasting.Looks, coasting.Detours, coasting.SecondStarts, w.defeats,
 	}, err
 }
 

@@ -38,6 +38,8 @@ type Player struct {
 	// Legs counts the lulls through which resolvers have coasted, Settled those that settled, Looks
 	// those that an observation began, and Detours those that the end of one did.
 	Legs, Settled, Looks, Detours int64
+	// SecondStarts counts the landings of hurried resolvers.
+	SecondStarts int64
 
 	r      resolver.Resolver
 	proofs proofs

@@ -25,7 +25,7 @@ func (p *Player) pack(u *Runner, now int64) bool {
 	if now >= p.classUntil {
 		p.enrol(now)
 	}
-	if p.class == nil || len(p.caches) > 0 || !p.locate(now) ||
+	if p.class == nil || p.class.Hurried() || len(p.caches) > 0 || !p.locate(now) ||
 		!p.r.Pack(u, &p.class.Class, &p.node.shape, now, p.classUntil) {
 		return false
 	}

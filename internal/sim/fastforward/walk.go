@@ -24,7 +24,7 @@ func (p *Player) walk(now int64) int64 {
 	for repeatable := 0; ; {
 		r.Record(now)
 		next := r.Next()
-		if next >= min(p.notice, p.end) || p.Steps == last || repeatable == patience {
+		if next >= min(p.notice, p.end, p.nextLook()) || p.Steps == last || repeatable == patience {
 			return now
 		}
 		if next > now {

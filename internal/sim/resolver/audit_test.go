@@ -16,7 +16,7 @@ import (
 // makes it, whether or not that would ever show in a record.
 func TestAStandInDoesWhatTheRulesDo(t *testing.T) {
 	var byEvent [resolver.Life + 1]int
-	defeats := 0
+	defeats, hurried := 0, 0
 	for seed := range *resolver.StandInCases {
 		var audit resolver.Audit
 		c := populationtest.Brief(seed+1, 12).Recent()
@@ -29,6 +29,7 @@ func TestAStandInDoesWhatTheRulesDo(t *testing.T) {
 		if err := stepAll(t, c, seed+1, &audit); err != nil {
 			t.Fatalf("case %d: %v\n%s", seed+1, err, c)
 		}
+		hurried += audit.Hurried
 		for cue, n := range audit.Compared {
 			byEvent[resolver.Cue(cue).Event()] += n
 			if cue >= int(resolver.Defeated) {
@@ -36,8 +37,8 @@ func TestAStandInDoesWhatTheRulesDo(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("compared %v events by kind, with %d defeats", byEvent, defeats)
-	if slices.Min(byEvent[:]) < 100 || defeats < 100 {
+	t.Logf("compared %v events by kind, with %d defeats and %d in a hurry", byEvent, defeats, hurried)
+	if slices.Min(byEvent[:]) < 100 || min(defeats, hurried) < 100 {
 		t.Error("too few were compared")
 	}
 }

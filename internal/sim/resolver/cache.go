@@ -7,10 +7,8 @@ import (
 
 // cache is the key set that a resolver validates with, and how it is renewed.
 type cache struct {
-	// period is the usual gap from one renewal to the next, and jitter the range of the first.
-	period, jitter int64
-	// grace is how long the set outlives a probe that fails, while byProbes is set.
-	grace int64
+	// period is the usual gap from one renewal to the next.
+	period int64
 	// probeGap is the usual gap to the next probe. probeRetry is RFC 5011's retryTime, from the last validated set.
 	probeGap, probeRetry int64
 	// Before oldDataUntil it holds zone data, and from newDataFrom receives
@@ -104,12 +102,12 @@ func (r *Resolver) hold(now int64, got *reply, trouble verdict.Cause, lifetime i
 	default:
 		r.Timers.Expires = now + lifetime
 		r.Timers.Fetch[Refetch] = Fetch{Due: now + max(lifetime, 1)}
-		c.period, c.jitter = max(p.CappedTTL(r.World.Sets[got.set].TTL), 1), 0
-		if lifetime <= p.RetryWhenFailing && !r.store.Off && !r.hasLeft(&r.World.Sets[got.set], now, 0) {
+		set, heedsEnd := &r.World.Sets[got.set], !r.store.Off && !r.onlyBounds()
+		c.period = max(p.CappedTTL(set.TTL), 1)
+		if heedsEnd && lifetime <= p.RetryWhenFailing && !r.hasLeft(set, now, 0) {
 			c.period = min(c.period, p.RetryWhenFailing) // Only its tolerance lets the set through.
 		}
-		set := &r.World.Sets[got.set]
-		if !r.store.Off && !r.hasLeft(set, now, lifetime+r.route.Budget()) && r.hasLeft(set, now, lifetime) {
+		if heedsEnd && !r.hasLeft(set, now, lifetime+r.route.Budget()) && r.hasLeft(set, now, lifetime) {
 			r.unrepeatable() // Its clients may have to wait for the next: see awaitsNewSignatures.
 		}
 	}
@@ -127,13 +125,13 @@ func (r *Resolver) lifetime(now int64, got *reply, trouble verdict.Cause) int64 
 	}
 	set := &r.World.Sets[got.set]
 	lifetime := r.profile.CappedTTL(set.TTL)
-	validated := trouble == verdict.NoCause && !r.store.Off
-	if validated && r.meetsEnds() && r.inheritsInAnyCase(got, lifetime, now) {
+	heedsEnd := trouble == verdict.NoCause && !r.store.Off && !r.onlyBounds()
+	if heedsEnd && r.meetsEnds() && r.inheritsInAnyCase(got, lifetime, now) {
 		lifetime, r.Consulted.TTLLeft = r.Inherit(lifetime, got.expires-now)
 		r.Consulted.Inherited = got.upstream
 		return lifetime
 	}
-	if validated && !r.hasLeft(set, now, lifetime) {
+	if heedsEnd && !r.hasLeft(set, now, lifetime) {
 		inherited, alike := r.Inherit(lifetime, got.expires-now)
 		switch {
 		case !r.hasLeft(set, now, 0): // Only its tolerance lets it through.

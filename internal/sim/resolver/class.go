@@ -31,7 +31,7 @@ type Class struct {
 	pinned, forwardFirst, tcp, fragments, lossy bool
 	anchorsAsDS, setsClock, drifts              bool
 	prospects                                   prospects
-	born                                        bool
+	born, hurried                               bool
 	repaired, refreshedAtStart, refreshedOften  bool
 }
 
@@ -39,8 +39,8 @@ type Class struct {
 const slowPace = 15 * input.Day
 
 // Class returns the resolver's from a second on, and until when it keeps that unless it is mended.
-// It has none while its disk has yet to turn read-only, or if it meets a signature's end in each signing cycle.
-// Then so many events are its own that a search is a loss.
+// It has none while its disk has yet to turn read-only, or if it meets a signature's end in each signing cycle and is
+// not only hurried by that. Then so many events are its own that a search is a loss.
 func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	b := r.behaviour
 	c = Class{
@@ -69,8 +69,13 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 		c.setsClock, offset = offset != 0, 0
 	}
 	errors, until := r.clock.errors(offset, now)
-	c.drifts, ok = r.clock.wander > 0, abs(offset)+r.clock.wander < furthest && !r.meetsEnds()
-	if !c.drifts && abs(offset) > ordinary {
+	c.drifts, c.hurried = r.clock.wander > 0, r.isHurried()
+	ok = abs(offset)+r.clock.wander < furthest && (c.hurried || !r.meetsEnds())
+	switch {
+	case c.drifts:
+	case c.hurried && offset <= 0: // No copy that a right clock lets a cache keep has expired by these.
+		errors.Most = min(errors.Most, 0)
+	case !c.hurried && abs(offset) > ordinary:
 		errors, ok = r.errorsLike(offset)
 	}
 	if c.setsClock { // Once it is set, a stand-in's has no offset.

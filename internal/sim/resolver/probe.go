@@ -42,6 +42,9 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 	// A probe that comes sooner than the set expires keeps the cache fresh by itself. One that comes
 	// later, or that gets what is left of a cache's TTL, leaves an unchanged set to its own timer.
 	byProbes := secure && !r.store.Off && got.hasWholeTTL() && p.CappedTTL(r.World.Sets[got.set].TTL) >= next.usual
+	if secure && got.hasWholeTTL() && r.onlyBounds() {
+		r.watchRenewal(got, now)
+	}
 	var lifetime int64
 	if byProbes {
 		lifetime = r.lifetime(now, got, trouble)
@@ -59,10 +62,6 @@ func (r *Resolver) concludeProbe(now int64, got *reply, trouble verdict.Cause) {
 			r.Timers.Fetch[Refetch].Due = keyset.Never
 			c.byProbes = true
 			c.period = c.probeGap
-			c.jitter = 2 * (next.usual - c.probeGap)
-			if p.FailedProbe != profile.EvictsCache {
-				c.grace = max(p.CappedTTL(r.World.Sets[got.set].TTL)-c.probeGap-r.route.Budget(), 1)
-			}
 		}
 	case c.byProbes:
 		c.byProbes, r.Timers.Fetch[Refetch] = false, Fetch{Due: max(r.Timers.Expires, now+1)}
@@ -96,19 +95,21 @@ func (r *Resolver) probeDisplaces(got *reply) bool {
 // interval is the time until the next probe: now, and the one that repeats. They differ as a signature nears its end.
 type interval struct{ now, usual int64 }
 
+// No TTL or signature that is shorter than shortestHeeded changes RFC 5011's times any further.
+const shortestHeeded = 2 * input.Hour
+
 // refreshInterval is RFC 5011's queryInterval after a validated fetch. It also notes the retryTime
 // (probe_ignores_expiry).
 func (r *Resolver) refreshInterval(now int64, got *reply) interval {
-	const shortest = 2 * input.Hour // No shorter TTL or signature changes either time.
 	set := &r.World.Sets[got.set]
 	ttl := r.probedTTL(set.TTL)
 	usual := r.probeInterval(ttl, keyset.Never)
-	if r.profile.ProbeIgnoresExpiry || ttl <= shortest || r.hasLeft(set, now, ttl) {
+	if r.profile.ProbeIgnoresExpiry || ttl <= shortestHeeded || r.onlyBounds() || r.hasLeft(set, now, ttl) {
 		r.cache.probeRetry, r.cache.hurried = rfc5011.RetryTime(ttl, keyset.Never), false
 		return interval{usual, usual}
 	}
 	left := set.Expiration - r.date(now)
-	if r.hasLeft(set, now, shortest) {
+	if r.hasLeft(set, now, shortestHeeded) {
 		r.unrepeatable()
 	} else {
 		usual = r.probeInterval(ttl, left)

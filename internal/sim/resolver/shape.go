@@ -73,8 +73,8 @@ func isSet(date int64) bool { return date != 0 && date != keyset.Never && date !
 
 // Shape fills in the resolver's. It has none while it remembers anything else that is its own.
 func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
-	frozen := r.life.frozen
-	if !r.life.born || r.evidence.sight.has(isOwn) || r.cache.hurried ||
+	frozen, hurried := r.life.frozen, r.isHurried()
+	if !r.life.born || r.evidence.sight.has(isOwn) || r.cache.hurried && !hurried ||
 		r.life.clockSetAt != keyset.Never && !r.startsLikeOthers() ||
 		frozen != nil && (frozen.Timed() || frozen.Dated()) {
 		return false
@@ -87,6 +87,9 @@ func (r *Resolver) Shape(now int64, s *Shape) (ok bool) {
 	s.frozen, s.readOnly = rfc5011.Store{}, false
 	s.overdue = s.state.store.Undate(r.clock.elapsed(now))
 	s.state.cache.choice = Offers{} // It matters only in a shared cache, for which nothing stands in.
+	if hurried {
+		r.blur(&s.state.cache)
+	}
 	if frozen != nil {
 		s.frozen, s.readOnly = *frozen, true
 		s.state.life.frozen = nil

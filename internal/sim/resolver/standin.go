@@ -20,6 +20,8 @@ type StandIn struct {
 	Effect
 	Next Shape
 
+	// hurried is that of the Class.
+	hurried bool
 	// own is set if the event depended on something that a stand-in lacks, and ownBy is what had led to that.
 	own          bool
 	ownBy        Consulted
@@ -79,6 +81,7 @@ func (s *StandIn) Play(part *Part, now int64) (c *Consulted, alike bool) {
 	}
 	s.Failure = r.Standing()
 	s.Shows = s.Failure != failure || r.life.on != part.Shape.state.life.on
+	s.OverwritesHurry = s.hurried && s.started && r.overwritesHurry()
 	s.Forgets = r.clock.origin != firstOrigin
 	s.setsClock = part.Shape.state.life.clockSetAt != r.life.clockSetAt
 	s.changes = s.Next.differences(part.Shape)
@@ -98,6 +101,7 @@ func (s *StandIn) Install(part *Part, image keyset.Keys, now int64) bool {
 func (s *StandIn) cast(part *Part) *Resolver {
 	c, r := part.Class, &s.r
 	s.Effect, s.own = Effect{}, false
+	s.hurried = c.hurried
 	c.describe(&s.behaviour, part.Home)
 	*r = Resolver{profile: c.profile, prospects: c.prospects, standIn: s}
 	r.World, r.Upstreams = part.World, part.Upstreams

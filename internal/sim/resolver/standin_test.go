@@ -20,6 +20,8 @@ var StandInCases = flag.Uint64("stand-in-cases", 90, "random cases in which to c
 type Audit struct {
 	// Compared counts the events for which a stand-in would do, by their Cue.
 	Compared [Cues]int
+	// Hurried counts those of them for which it only bounds the timers.
+	Hurried int
 
 	standIn StandIn
 	// lessons holds what stand-ins did earlier, which must hold for as long as they said.
@@ -63,10 +65,32 @@ func (a *Audit) Step(cache *Resolver) error {
 		r.Upstreams[l.effect.Inherited].Answer(now, &offer)
 	}
 	follower.Follow(cue.Event(), &l.effect, &l.next, now, offer.Expires)
+	if r.isHurried() {
+		a.Hurried++
+		allowForHurry(r, &follower, &l.effect, now)
+	}
 	if want, got := remembered(r), remembered(&follower); !reflect.DeepEqual(got, want) {
 		return fmt.Errorf("cue %d in second %d:\nthe rules  %+v\na stand-in %+v", cue, now, want, got)
 	}
 	return nil
+}
+
+// allowForHurry gives a resolver those of a follower's times that bound its own.
+func allowForHurry(r, follower *Resolver, e *Effect, now int64) {
+	t, bounds := &r.Timers, &follower.Timers
+	for kind := range Fetches {
+		if e.Touches(kind) && t.Fetch[kind].Due <= now+int64(e.Wait(kind)) && bounds.Fetch[kind].Due != keyset.Never &&
+			t.Fetch[kind].Due > now == (bounds.Fetch[kind].Due > now) {
+			t.Fetch[kind].Due = bounds.Fetch[kind].Due
+		}
+	}
+	if e.Renewed && t.Expires <= now+int64(e.Lifetime) {
+		t.Expires = bounds.Expires
+	}
+	r.blur(&r.cache)
+	r.blur(&follower.cache)
+	r.cache.period = max(r.cache.period, follower.cache.period)
+	r.cache.probeGap = max(r.cache.probeGap, follower.cache.probeGap)
 }
 
 func remembered(r *Resolver) []any {
@@ -149,7 +173,7 @@ func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 
 // A time that is left out of dates would be taken for part of a Shape, and handed on to resolvers at other times.
 func TestEachNumberInAStateIsADateOrKnownNotToBe(t *testing.T) {
-	shared := []string{"zoneChange", "period", "jitter", "grace", "probeGap", "probeRetry", "pace"}
+	shared := []string{"zoneChange", "period", "probeGap", "probeRetry", "pace"}
 	var state State
 	for _, date := range state.dates() {
 		*date = ahead
