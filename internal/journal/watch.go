@@ -16,13 +16,13 @@ type Watched struct {
 func (l *Ledger) watched(b *runRecord, c Command) error {
 	last := b.latest(KindWatch, "")
 	switch {
-	case slices.EqualFunc(last.Watch, c.Watched.Looks, report.Look.Equal):
+	case slices.EqualFunc(last.Watch, c.Watched.Looks, report.Look.Equal) && (c.Note == "" || c.Note == last.Note):
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
 	case c.Watched.Of.Plan != b.Plan || c.Watched.Of.Saved != b.Saved:
 		return ErrStale
 	}
-	b.append(c.At, Entry{Kind: KindWatch, Actor: c.Actor, Watch: c.Watched.Looks})
+	b.append(c.At, Entry{Kind: KindWatch, Actor: c.Actor, Note: c.Note, Watch: c.Watched.Looks})
 	standing := slices.Clone(b.Watch)
 	for _, look := range c.Watched.Looks {
 		i := standing.Of(look.Site)

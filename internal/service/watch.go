@@ -17,6 +17,7 @@ type WatchRequest struct {
 	// Of is where the run stood. The request is refused if it has another plan or another step by now.
 	Of    journal.Position `json:"of"`
 	Looks report.Watch     `json:"looks"`
+	Note  string           `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 	Delivery  `json:"-"`
@@ -29,13 +30,16 @@ func (l *Local) SaveWatch(ctx context.Context, request WatchRequest) (journal.Ru
 		watched.Looks[i].At = look.At.UTC()
 	}
 	w := wish{
-		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID, intent: []any{"watch", watched},
+		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,
+		note: request.Note, intent: []any{"watch", watched},
 	}
 	return l.attempt(ctx, w, func(ctx context.Context) (journal.Run, error) {
 		if err := checkLooks(watched.Looks); err != nil {
 			return journal.Run{}, err
 		}
-		command := journal.Command{Run: request.Run, Actor: actor(ctx), RequestID: request.RequestID, Watched: watched}
+		command := journal.Command{
+			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Watched: watched,
+		}
 		return l.store.WriteWith(ctx, command, nil, nil)
 	})
 }

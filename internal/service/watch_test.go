@@ -40,10 +40,13 @@ func TestADepartureStandsUntilAsGoodALookLiftsIt(t *testing.T) {
 		{"half of the sources", report.Look{At: now, Sources: 50}, false, false},
 		{"older bad news", report.Look{At: now.Add(-time.Hour), Departures: stale}, true, true},
 	} {
-		was, request := run, service.WatchRequest{Run: "real", Of: run.Position(), Looks: report.Watch{step.look}}
+		was, request := run, service.WatchRequest{Run: "real", Of: run.Position(), Looks: report.Watch{step.look}, Note: step.what}
 		run = must.Have(c.SaveWatch(t.Context(), request))
 		if (run.NeedsReason() != "") != step.departs || (run.Approval != was.Approval) != step.newSeal || run.Head == was.Head {
 			t.Fatalf("after %s: the gate says %q, and the seal went from %s to %s", step.what, run.NeedsReason(), was.Approval, run.Approval)
+		}
+		if entries := must.Have(c.Journal(t.Context(), "real")).Entries; entries[len(entries)-1].Note != step.what {
+			t.Errorf("the note of %s is lost", step.what)
 		}
 		if must.Have(c.SaveWatch(t.Context(), request)).Head != run.Head {
 			t.Errorf("repeating %s made another entry", step.what)
