@@ -4,9 +4,7 @@ package faults
 
 import (
 	"context"
-	"fmt"
 	"testing"
-	"time"
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
@@ -15,26 +13,13 @@ import (
 
 // TestApprovals has the faults of TestSchedules, and people who try to get past a second person.
 func TestApprovals(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, "testdata", 1)
-	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-			t.Parallel()
-			dir := evidenceDir(t)
-			cluster := b.startCluster(t, dir, 3+2*int(seed%2))
-			approvals := b.newApprovals(cluster, seed)
-			ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
-			defer cancel()
-			underSchedule(t, cluster, approvals.Contests, approvals.Begin(ctx))
-			b.judgeApprovals(t, approvals, dir)
-		})
-	}
-}
-
-func (b *bench) newApprovals(cluster *rig.Cluster, seed uint64) clients.Approvals {
-	session := b.newSession(3*time.Second, cluster.Operators...)
-	session.Site = cluster.Site()
-	return clients.Approvals{Books: &clients.Books{Contests: &clients.Contests{Session: session, Seed: seed}}}
+	eachSchedule(t, 1, func(t *testing.T, b *bench, cluster *rig.Cluster, seed uint64, dir string) {
+		approvals := clients.Approvals{Books: b.newBooks(cluster, seed)}
+		ctx, cancel := context.WithTimeout(t.Context(), *patienceFlag)
+		defer cancel()
+		underSchedule(t, cluster, approvals.Contests, approvals.Begin(ctx))
+		b.judgeApprovals(t, approvals, dir)
+	})
 }
 
 func (b *bench) judgeApprovals(t *testing.T, approvals clients.Approvals, dir string) {
@@ -47,7 +32,7 @@ func (b *bench) judgeApprovals(t *testing.T, approvals clients.Approvals, dir st
 // It returns what demands that this step needs new approvals, and is saved with them.
 func (b *bench) approveTwice(t *testing.T, cluster *rig.Cluster, dir string) (expectVoid func()) {
 	t.Helper()
-	approvals := b.newApprovals(cluster, *seedFlag)
+	approvals := clients.Approvals{Books: b.newBooks(cluster, *seedFlag)}
 	story := approvals.NewStory()
 	tell := func(lines string) {
 		check(t, patiently(t, func(ctx context.Context) error {

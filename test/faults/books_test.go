@@ -3,28 +3,31 @@
 package faults
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
+	"halvard.example/rollcall/test/faults/rig"
 )
 
 // TestBooks has the faults of TestSchedules, and clerks who update, correct and observe rollovers of several seeds.
 func TestBooks(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, "testdata", 1)
-	b.cores = busyCores
-	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-			t.Parallel()
-			dir := evidenceDir(t)
-			cluster := b.startCluster(t, dir, 3+2*int(seed%2))
-			session := b.newSession(3*time.Second, cluster.Operators...)
-			books := &clients.Books{Contests: &clients.Contests{Session: session, Seed: seed}}
-			underSchedule(t, cluster, books.Contests, books.Run)
-			conclude(t, books.Calls(), record.CheckBooks(books.Calls(), books.Replay), dir)
-		})
-	}
+	eachSchedule(t, busyCores, func(t *testing.T, b *bench, cluster *rig.Cluster, seed uint64, dir string) {
+		books := b.newBooks(cluster, seed)
+		underSchedule(t, cluster, books.Contests, books.Run)
+		conclude(t, books.Calls(), record.CheckBooks(books.Calls(), books.Replay), dir)
+	})
+}
+
+// TestFacts has the faults of TestSchedules, and clerks who race to enter and retract facts, and to save looks.
+func TestFacts(t *testing.T) {
+	eachSchedule(t, busyCores, func(t *testing.T, b *bench, cluster *rig.Cluster, seed uint64, dir string) {
+		facts := clients.Facts{Books: b.newBooks(cluster, seed)}
+		underSchedule(t, cluster, facts.Contests, facts.Run)
+		conclude(t, facts.Calls(), record.CheckFacts(facts.Calls(), facts.Replay), dir)
+	})
+}
+
+func (b *bench) newBooks(cluster *rig.Cluster, seed uint64) *clients.Books {
+	return &clients.Books{Contests: b.newContests(cluster, seed)}
 }

@@ -4,7 +4,6 @@ package faults
 
 import (
 	"encoding/json"
-	"fmt"
 	"testing"
 	"time"
 
@@ -15,19 +14,17 @@ import (
 
 // TestContests has the faults of TestSchedules, and clients who reuse names, lose keys and race each other.
 func TestContests(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, "testdata", 1)
-	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
-		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
-			t.Parallel()
-			dir := evidenceDir(t)
-			cluster := b.startCluster(t, dir, 3+2*int(seed%2))
-			contests := &clients.Contests{Session: b.newSession(3*time.Second, cluster.Operators...), Seed: seed}
-			contests.Site = cluster.Site()
-			underSchedule(t, cluster, contests, contests.Run)
-			conclude(t, contests.Calls(), record.CheckContests(contests.Calls()), dir)
-		})
-	}
+	eachSchedule(t, 1, func(t *testing.T, b *bench, cluster *rig.Cluster, seed uint64, dir string) {
+		contests := b.newContests(cluster, seed)
+		underSchedule(t, cluster, contests, contests.Run)
+		conclude(t, contests.Calls(), record.CheckContests(contests.Calls()), dir)
+	})
+}
+
+func (b *bench) newContests(cluster *rig.Cluster, seed uint64) *clients.Contests {
+	session := b.newSession(3*time.Second, cluster.Operators...)
+	session.Site = cluster.Site()
+	return &clients.Contests{Session: session, Seed: seed}
 }
 
 // The first run of a sweep is saved and computed, and the sweep is cancelled, before its command gets any answer.

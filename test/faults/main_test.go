@@ -145,6 +145,9 @@ func summarize(calls []*record.Call) string {
 		if call.Report != nil && !call.Report.Complete() {
 			counts["report/partial"]++
 		}
+		if call.CertainNoGo() != nil {
+			counts["report/certain"]++
+		}
 		if call.Export != nil && call.Export.NotComputed > 0 {
 			counts["verdicts/partial"]++
 		}

@@ -18,16 +18,23 @@ import (
 
 var schedulesFlag = flag.Int("schedules", 2, "run this many fault schedules, -parallel at a time")
 
-// Odd seeds have five replicas, and even ones three.
 func TestSchedules(t *testing.T) {
+	eachSchedule(t, busyCores, func(t *testing.T, b *bench, cluster *rig.Cluster, seed uint64, dir string) {
+		b.runSchedule(t, cluster, seed, dir)
+	})
+}
+
+// eachSchedule gives each seed a cluster, and a folder for its evidence.
+// Odd seeds have five replicas, and even ones three.
+func eachSchedule(t *testing.T, cores int, run func(_ *testing.T, _ *bench, _ *rig.Cluster, seed uint64, dir string)) {
 	t.Parallel()
 	b := newBench(t, "testdata", 1)
-	b.cores = busyCores
+	b.cores = cores
 	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
 			dir := evidenceDir(t)
-			b.runSchedule(t, b.startCluster(t, dir, 3+2*int(seed%2)), seed, dir)
+			run(t, b, b.startCluster(t, dir, 3+2*int(seed%2)), seed, dir)
 		})
 	}
 }

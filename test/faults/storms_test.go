@@ -36,7 +36,8 @@ func TestStorms(t *testing.T) {
 	}
 }
 
-func (b *bench) runStorm(t *testing.T, seed uint64) {
+// runStorm gives each of the other jobs a client, and returns the record.
+func (b *bench) runStorm(t *testing.T, seed uint64, others ...func(context.Context, clients.Client)) []*record.Call {
 	dir := evidenceDir(t)
 	cluster := b.startCluster(t, dir, 3+2*int(seed%2))
 	session := b.newSession(*patienceFlag, cluster.Operators...)
@@ -55,6 +56,9 @@ func (b *bench) runStorm(t *testing.T, seed uint64) {
 			}
 		})
 	}
+	for n, job := range others {
+		working.Go(func() { job(ctx, session.Client("colleague", operators+n)) })
+	}
 	t.Log(cluster.Break(storm, seed, session.Start))
 	working.Wait()
 	member := cluster.Operators[0]
@@ -62,6 +66,7 @@ func (b *bench) runStorm(t *testing.T, seed uint64) {
 		t.Error("no overload was played")
 	}
 	b.judge(t, session, dir)
+	return session.Calls()
 }
 
 // rehearseAndAmend puts the last step off, takes it, and exports the first storm and the end.
@@ -73,11 +78,7 @@ func rehearseAndAmend(ctx context.Context, operator clients.Client, seed uint64)
 		{Kind: record.Amend, Run: run, Inputs: late},
 		{Kind: record.Step, Run: run, Phase: last},
 	} {
-		answer := operator.Command(ctx, call)
-		for answer.Outcome == record.Unknown && ctx.Err() == nil {
-			answer = operator.Command(ctx, call)
-		}
-		if answer.Outcome != record.Done {
+		if answer := operator.Repeat(ctx, call); answer.Outcome != record.Done {
 			return fmt.Errorf("no progress: %v", answer)
 		}
 	}

@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/test/faults/clients"
+	"halvard.example/rollcall/test/faults/record"
 	"halvard.example/rollcall/test/faults/rig"
 )
 
@@ -52,6 +54,42 @@ func TestUpgrade(t *testing.T) {
 	b.runSchedule(t, cluster, *seedFlag, dir)
 	for _, replica := range replicas {
 		stored.expectOn(replica, b.binary)
+	}
+}
+
+// TestUpgradeUnderLoad has the clerks of TestBooks use the older command line throughout, and faults after each restart.
+func TestUpgradeUnderLoad(t *testing.T) {
+	old, b := oldBench(t), newBench(t, "testdata", 1)
+	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			dir := evidenceDir(t)
+			cluster := old.startCluster(t, dir, 3+2*int(seed%2))
+			books := b.newBooks(cluster, seed)
+			books.Binary = old.binary
+			ctx, cancel := context.WithTimeout(t.Context(), 3**durationFlag+3**patienceFlag)
+			defer cancel()
+			carryOver := books.KeepDuring(ctx, func() { upgradeUnderFaults(t, cluster, b.binary, books.Contests) })
+			books.Binary = b.binary
+			carryOver()
+			conclude(t, books.Calls(), record.CheckUpgrade(books.Calls(), books.Replay), dir)
+		})
+	}
+}
+
+func upgradeUnderFaults(t *testing.T, cluster *rig.Cluster, binary string, load *clients.Contests) {
+	steps := []func(){func() {}}
+	for _, replica := range cluster.Replicas(t.Context()) {
+		steps = append(steps, func() { replica.Upgrade(binary) })
+	}
+	for n, step := range append(steps, func() { cluster.UpgradeComputing(binary) }) {
+		step()
+		awaitReady(t, cluster)
+		clients.Sleep(t.Context(), *durationFlag/10)
+		storm, calm := context.WithTimeout(t.Context(), *durationFlag/3)
+		t.Log("after step", n, cluster.Break(storm, load.Seed+uint64(n)<<32, load.Start))
+		calm()
+		awaitReady(t, cluster)
 	}
 }
 

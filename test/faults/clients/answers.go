@@ -25,7 +25,7 @@ func readAnswer(call *record.Call, answer []byte) {
 		err = json.Unmarshal(answer, &call.Standing)
 	case record.ReadProgress, record.ReadRuns, record.ReadDeletions, record.ReadRevocations:
 		err = readWrapped(call, answer)
-	case record.Remedy, record.Observe, record.Explain, record.Owners:
+	case record.Remedy, record.Observe, record.Explain, record.Owners, record.Size:
 		var text bytes.Buffer
 		err = json.Compact(&text, answer)
 		call.Answer = strings.ReplaceAll(text.String(), call.Run, "RUN")
@@ -42,6 +42,7 @@ func readWrapped(call *record.Call, answer []byte) error {
 	var got struct {
 		Run         record.Standing
 		Fraction    float64
+		CertainNoGo *record.Outlook `json:"certain_no_go"`
 		Runs        []record.Standing
 		Deletions   []record.Deletion
 		Revocations []struct{ Member string }
@@ -49,7 +50,8 @@ func readWrapped(call *record.Call, answer []byte) error {
 	err := json.Unmarshal(answer, &got)
 	switch call.Kind {
 	case record.ReadProgress:
-		call.Standing, got.Run.Fraction = &got.Run, got.Fraction
+		got.Run.Fraction, got.Run.CertainNoGo = got.Fraction, got.CertainNoGo
+		call.Standing = &got.Run
 	case record.ReadRuns:
 		if i := slices.IndexFunc(got.Runs, func(r record.Standing) bool { return r.Name == call.Run }); i >= 0 {
 			call.Standing = new(got.Runs[i])

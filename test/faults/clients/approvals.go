@@ -25,6 +25,7 @@ var stories = []string{
 	"ann begins, bob approves, cy approves, cy regrets, !ann steps, di approves, ann steps",
 	"ann begins, cy approves, ann amends more, ann amends, bob approves, !ann steps, cy approves, ann steps",
 	"ann begins, cy approves, di observes, !bob presumes, bob approves, !ann steps, cy approves, ann steps",
+	"ann begins, cy approves, di watches, !bob presumes, bob approves, !ann steps, cy approves, ann steps",
 	"ann begins, bob approves, guest approves, ann revokes, !ann steps, cy approves, ann steps",
 	"ann begins, bob approves, cy approves, ann steps | cy regrets",
 	"ann begins, bob approves, cy approves, ann steps | di amends more",
@@ -176,6 +177,8 @@ func (s *Story) word(ctx context.Context, verb, object string) []booking {
 		w.fields["population"] = few(object)
 	case "observes":
 		w = s.lag(ctx)
+	case "watches":
+		w = s.departure(ctx, s.newPlayer(), run, 1)
 	case "cancels":
 		w = s.simple(record.Cancel, "/cancellation")
 	case "deletes":

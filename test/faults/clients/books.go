@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -41,41 +42,83 @@ type booking struct {
 func (b *Books) Run(ctx, storm context.Context) {
 	keep := func(p *player) {
 		for storm.Err() == nil {
-			b.keep(ctx, p)
+			p.closeBooks(ctx, b.keep(ctx, p))
 		}
 	}
 	b.together(keep, keep, keep)
 }
 
-func (b *Books) keep(ctx context.Context, p *player) {
-	run := b.newRun("books")
-	b.book(ctx, p, b.registration(run))
-	b.book(ctx, p, b.step(run.Run, 1))
-	clerk := func(word func(*player, int) booking) func(*player) {
-		return func(clerk *player) {
-			var lateCopies []func()
-			for n := 1; n <= 3; n++ {
-				Sleep(ctx, clerk.upTo(400*time.Millisecond))
-				lateCopies = append(lateCopies, b.book(ctx, clerk, word(clerk, n)))
-				clerk.look(ctx, record.Call{Kind: record.ReadJournal, Run: run.Run})
-			}
-			for _, send := range lateCopies {
-				send()
+// KeepDuring begins rollovers until an upgrade has ended. It returns what carries them over to the new model.
+func (b *Books) KeepDuring(ctx context.Context, upgrade func()) (carryOver func()) {
+	var upgraded atomic.Bool
+	var runs [2][]string
+	keeper := func(n int) func(*player) {
+		return func(p *player) {
+			for !upgraded.Load() && ctx.Err() == nil {
+				runs[n] = append(runs[n], b.keep(ctx, p))
 			}
 		}
 	}
-	update := clerk(func(*player, int) booking { return b.update(run.Run) })
-	b.together(update, update,
-		clerk(func(_ *player, n int) booking { return b.correction(run.Run, n) }),
-		clerk(func(clerk *player, n int) booking { return b.finding(ctx, clerk, run.Run, n) }))
+	var keeping sync.WaitGroup
+	keeping.Go(func() { b.together(keeper(0), keeper(1)) })
+	upgrade()
+	upgraded.Store(true)
+	keeping.Wait()
+	return func() {
+		p := b.newPlayer()
+		for _, run := range slices.Concat(runs[:]...) {
+			b.book(ctx, p, booking{
+				call: record.Call{Kind: record.NewModel, Run: run}, path: "/v1/runs/" + run + "/amendments",
+				args: []string{"amend", run, "--new-model"}, fields: map[string]any{"new_model": true},
+			})
+			p.awaitReports(ctx, run)
+			p.Export(ctx, run, false)
+			p.closeBooks(ctx, run)
+		}
+	}
+}
 
-	for Sleep(ctx, 50*time.Millisecond) {
-		if report := p.learn(ctx, record.ReadReport, run.Run).Report; report == nil || isFinished(report) {
-			break
+// keep makes all the writes of one rollover, and returns its name.
+func (b *Books) keep(ctx context.Context, p *player) string {
+	run := b.newRun("books")
+	b.book(ctx, p, b.registration(run, fewResolvers))
+	b.book(ctx, p, b.step(run.Run, 1))
+	update := b.clerk(ctx, func(*player, int) booking { return b.newcomer(run.Run) })
+	b.together(update, update,
+		b.clerk(ctx, func(_ *player, n int) booking { return b.correction(run.Run, n) }),
+		b.clerk(ctx, func(clerk *player, n int) booking { return b.finding(ctx, clerk, run.Run, n) }))
+	return run.Run
+}
+
+// clerk returns the job of making three writes, and then sending late copies of them.
+func (b *Books) clerk(ctx context.Context, word func(clerk *player, n int) booking) func(*player) {
+	return func(clerk *player) {
+		var lateCopies []func()
+		for n := 1; n <= 3; n++ {
+			Sleep(ctx, clerk.upTo(400*time.Millisecond))
+			w := word(clerk, n)
+			lateCopies = append(lateCopies, b.book(ctx, clerk, w))
+			clerk.look(ctx, record.Call{Kind: record.ReadJournal, Run: w.call.Run})
+		}
+		for _, send := range lateCopies {
+			send()
 		}
 	}
-	p.learn(ctx, record.ReadJournal, run.Run)
-	p.learn(ctx, record.ReadReport, run.Run)
+}
+
+// closeBooks waits for a rollover's reports, and makes the last reads that its record needs.
+func (p *player) closeBooks(ctx context.Context, run string) {
+	p.awaitReports(ctx, run)
+	p.learn(ctx, record.ReadJournal, run)
+	p.learn(ctx, record.ReadReport, run)
+}
+
+func (p *player) awaitReports(ctx context.Context, run string) {
+	for Sleep(ctx, 50*time.Millisecond) {
+		if report := p.learn(ctx, record.ReadReport, run).Report; report == nil || isFinished(report) {
+			return
+		}
+	}
 }
 
 func isFinished(report *record.Report) bool {
@@ -104,10 +147,10 @@ func (b *Books) book(ctx context.Context, p *player, w booking) (sendLateCopy fu
 	return func() {}
 }
 
-func (b *Books) registration(run record.Call) booking {
+func (b *Books) registration(run record.Call, groups string) booking {
 	run.Kind = record.RehearseSeeds
 	seed := run.Inputs.Seed
-	plan, population := b.Files.plans[b.Files.Script.Limited()], b.scratchFile(".yaml", fewResolvers)
+	plan, population := b.Files.plans[b.Files.Script.Limited()], b.scratchFile(".yaml", groups)
 	return booking{
 		call: run, path: "/v1/runs",
 		args: []string{
@@ -115,7 +158,7 @@ func (b *Books) registration(run record.Call) booking {
 			"--seeds", fmt.Sprint(seed, "..", seed+2),
 		},
 		fields: map[string]any{
-			"plan": string(must.Have(os.ReadFile(plan))), "population": fewResolvers,
+			"plan": string(must.Have(os.ReadFile(plan))), "population": groups,
 			"run": run.Run, "actual": true, "seeds": []uint64{seed, seed + 1, seed + 2},
 		},
 	}
@@ -142,9 +185,12 @@ func (b *Books) correction(run string, hours int) booking {
 	}
 }
 
-// update adds a resolver of its own, so the last report shows whether a rival's update has undone it.
-func (b *Books) update(run string) booking {
-	rows := fmt.Sprintf("id,users\nnew-%s,7\n", rand.Text())
+// newcomer adds a resolver of its own, so the last report shows whether a rival's update has undone it.
+func (b *Books) newcomer(run string) booking {
+	return b.update(run, fmt.Sprintf("id,users\nnew-%s,7\n", rand.Text()))
+}
+
+func (b *Books) update(run, rows string) booking {
 	return booking{
 		call: record.Call{Kind: record.Update, Run: run}, path: "/v1/runs/" + run + "/amendments",
 		args:   []string{"amend", run, "--update", b.scratchFile(".csv", rows)},

@@ -62,6 +62,15 @@ func (c Client) Command(ctx context.Context, call record.Call, flags ...string) 
 	})
 }
 
+// Repeat is Command until the outcome is known, or ctx ends.
+func (c Client) Repeat(ctx context.Context, call record.Call) *record.Call {
+	for {
+		if answer := c.Command(ctx, call); answer.Outcome != record.Unknown || ctx.Err() != nil {
+			return answer
+		}
+	}
+}
+
 func (s *Session) newNote() string { return fmt.Sprintf("call %d", s.notes.Add(1)) }
 
 // Ask makes a read over HTTP, at one replica.

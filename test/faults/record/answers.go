@@ -46,6 +46,7 @@ type Entry struct {
 	Approves   string   `json:"approves,omitempty"`
 	Approvers  []string `json:"approvers,omitempty"`
 	MayLack    []string `json:"may_lack,omitempty"`
+	Watch      []Look   `json:"watch,omitempty"`
 	Hash       string   `json:"hash"`
 
 	text string // as received, without white space
@@ -81,7 +82,21 @@ type Report struct {
 	Phases     []Phase     `json:"phases"`
 	Forecast   []Phase     `json:"forecast"`
 
-	Seeds []SeedOutcome `json:"seeds,omitempty"`
+	Seeds       []SeedOutcome `json:"seeds,omitempty"`
+	Watch       []Look        `json:"watch,omitempty"`
+	PlayedUntil string        `json:"played_until,omitempty"`
+	CertainNoGo *Outlook      `json:"certain_no_go,omitempty"`
+}
+
+// Look is what was found at a site of the real root.
+type Look struct {
+	Site string `json:"site"`
+	At   string `json:"at"`
+}
+
+// Outlook names a phase that is a no-go however the rest of the play goes.
+type Outlook struct {
+	Step string `json:"step"`
 }
 
 // SeedOutcome is what a report says of one of its run's seeds.
@@ -115,8 +130,9 @@ type Standing struct {
 	Head   string `json:"head"`
 	Saved  int    `json:"saved"`
 	Halted string `json:"halted"`
-	// Fraction comes only with a read of the progress.
-	Fraction float64 `json:"fraction"`
+	// These come only with a read of the progress.
+	Fraction    float64  `json:"fraction"`
+	CertainNoGo *Outlook `json:"certain_no_go,omitempty"`
 }
 
 // Deletion is the note that a deleted run leaves.

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -8,6 +9,7 @@ import (
 // bookEntries holds the kind of entry that each write to a real rollover's books saves.
 var bookEntries = map[Kind]string{
 	RehearseSeeds: "register", Step: "step", Update: "amend", Correct: "correction", SaveSignals: "signals",
+	Mistake: "amend", Retract: "amend", SaveLook: "watch", NewModel: "model-change",
 	Rehearse: "register", Amend: "amend", Approve: "approval", TakeBack: "void",
 }
 
@@ -19,6 +21,21 @@ var bookEntries = map[Kind]string{
 func CheckBooks(calls []*Call, replay func(saved []*Call) *Report) []Violation {
 	return checkEachRun(calls, func(b books) { b.check(replay) })
 }
+
+// CheckUpgrade is CheckBooks while a cluster is upgraded. A write may also be refused because another release has
+// computed or stored the run, and then so may its late copy.
+func CheckUpgrade(calls []*Call, replay func(saved []*Call) *Report) []Violation {
+	excused := map[string]bool{}
+	for _, call := range calls {
+		hasExcuse := excused[call.Note] || otherRelease.MatchString(call.Message)
+		if call.Outcome == Refused && call.Note != "" && hasExcuse {
+			excused[call.Note], call.Due = true, Refused
+		}
+	}
+	return CheckBooks(calls, replay)
+}
+
+var otherRelease = regexp.MustCompile(`and this release has model|and this program reads format`)
 
 func checkEachRun(calls []*Call, check func(books)) []Violation {
 	c, runs := new(checker), map[string][]*Call{}
@@ -52,7 +69,7 @@ func (b books) check(replay func([]*Call) *Report) {
 	final := b.finalEntries()
 	for _, call := range b.calls {
 		switch {
-		case call.Outcome == Broken || call.Outcome == Refused && !b.wasOvertaken(call, final):
+		case call.Outcome == Broken || call.Outcome == Refused && call.Due != Refused && !b.wasOvertaken(call, final):
 			b.broke(OnlyTime, "%v", call)
 		case bookEntries[call.Kind] != "":
 			b.checkWrite(call, final)
@@ -124,7 +141,9 @@ func (b books) saved(final []Entry) (writes []*Call) {
 }
 
 func (e Entry) cameFrom(write *Call) bool {
-	return e.Kind == bookEntries[write.Kind] && e.Note == write.Note && e.Actor == write.Actor
+	// Of a run that has the new model already, only the note is kept.
+	fits := e.Kind == bookEntries[write.Kind] || write.Kind == NewModel && e.Kind == bookEntries[Amend]
+	return fits && e.Note == write.Note && e.Actor == write.Actor
 }
 
 func countSaved(entries []Entry, write *Call) (count int) {

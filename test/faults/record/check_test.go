@@ -316,6 +316,9 @@ func TestDoctoredAnswersFail(t *testing.T) {
 		{"a partial report has a seal", Identical, "fault-free report", func(s *story) {
 			s.calls["partial"].Report.Seal = "seal"
 		}},
+		{"a no-go is told in vain", Certain, "does not come", func(s *story) {
+			s.calls["partial"].Report.CertainNoGo = &Outlook{Step: "switch"}
+		}},
 		{"a partial report is a go", Gated, "is a go", func(s *story) { s.calls["partial"].Report.Decision = "go" }},
 		{"a step is refused with a copy that was answered before", Saved, "at most 6", func(s *story) {
 			s.add("colleague", Call{Kind: Step, Phase: 2, Outcome: Refused, Message: "has been refused or withdrawn"})

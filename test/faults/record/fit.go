@@ -4,6 +4,12 @@ import "slices"
 
 // placeAnswer finds the states of a run in which a call's answer would have been right.
 func (c *checker) placeAnswer(h *history, call *Call) {
+	if told := call.CertainNoGo(); told != nil {
+		comesTrue := func(p Phase) bool { return p.Step == told.Step && p.Decision == "no-go" }
+		c.sight(h, call, Certain, "foretells a no-go that does not come", func(_ int, s state) bool {
+			return s.exists && slices.ContainsFunc(c.truth.Report(s.inputs).Phases, comesTrue)
+		})
+	}
 	switch {
 	case call.Journal != nil:
 		c.sight(h, call, Gated, "has the wrong last safe point", func(n int, s state) bool {

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -25,6 +26,10 @@ const (
 	Update        Kind = "amend-update"
 	Correct       Kind = "step-correct"
 	SaveSignals   Kind = "observe-save"
+	Mistake       Kind = "amend-mistake" // an update that is later retracted
+	Retract       Kind = "amend-retract"
+	SaveLook      Kind = "looks"
+	NewModel      Kind = "amend-new-model"
 
 	// Only CheckApprovals knows these.
 	Approve  Kind = "approve"
@@ -44,6 +49,7 @@ const (
 	Observe Kind = "observe"
 	Explain Kind = "explain"
 	Owners  Kind = "owners"
+	Size    Kind = "size"
 
 	// These are about the study that one writer keeps beside a run.
 	KeepStudy Kind = "studies"
@@ -142,6 +148,11 @@ type write struct {
 
 func (c *Call) write() write { return write{c.Kind, c.Run, c.Parent, c.Phase, c.Inputs, c.Timing} }
 
+// CertainNoGo returns the one that its answer tells of, if any.
+func (c *Call) CertainNoGo() *Outlook {
+	return cmp.Or(cmp.Or(c.Report, new(Report)).CertainNoGo, cmp.Or(c.Standing, new(Standing)).CertainNoGo)
+}
+
 func (c *Call) String() string {
 	return fmt.Sprintf("%s's %s of %s (phase %d, note %q, %.3f s to %.3f s, %s %s)",
 		c.Client, c.Kind, c.Run+c.Guest, c.Phase, c.Note, c.Sent.Seconds(), c.Answered.Seconds(), c.Outcome, c.Message)
@@ -177,6 +188,8 @@ const (
 	BackedUp  Promise = "a backup holds all that was saved"
 	Seconded  Promise = "nobody revokes a key alone"
 	Told      Promise = "a recovery tells what is lost"
+	Heeded    Promise = "a saved departure is heeded"
+	Certain   Promise = "an early no-go is certain"
 	OnlyTime  Promise = "a fault costs only time"
 )
 

@@ -1,0 +1,71 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/test/faults/clients"
+	"halvard.example/rollcall/test/faults/record"
+)
+
+// This breaks a cluster during plays that end at their budget, which no other test reaches. It is off because
+// each takes ten processor seconds. Turn it on after a change to the play or the cluster. See journal/promises.md.
+var budgetsFlag = flag.Int("budgets", 0, "play to the budget, and size the sites, under this many fault schedules")
+
+func eachLongPlay(t *testing.T, folder string, run func(t *testing.T, b *bench, seed uint64)) {
+	if *budgetsFlag == 0 {
+		t.Skip("needs -budgets")
+	}
+	t.Parallel()
+	b := newBench(t, folder, 1)
+	b.cores = busyCores
+	for _, seed := range seedRange(*seedFlag, *budgetsFlag) {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			run(t, b, seed)
+		})
+	}
+}
+
+// TestBudgets is TestStorms for a play that ends early, while a reader looks for a no-go that is told before that.
+func TestBudgets(t *testing.T) {
+	eachLongPlay(t, "testdata/hopeless", func(t *testing.T, b *bench, seed uint64) {
+		calls := b.runStorm(t, seed, func(ctx context.Context, reader clients.Client) {
+			replicas := reader.Members[0].Replicas
+			for n := 0; clients.Sleep(ctx, 100*time.Millisecond); n++ {
+				briefly, cancel := context.WithTimeout(ctx, time.Second)
+				kind := []record.Kind{record.ReadReport, record.ReadProgress}[n%2]
+				seen := reader.Ask(briefly, replicas[n%len(replicas)], record.Call{Kind: kind, Run: "run-1"}).Report
+				cancel()
+				if seen != nil && seen.Complete() && len(seen.Phases) > reader.Files.Script.Last() {
+					return
+				}
+			}
+		})
+		if !slices.ContainsFunc(calls, func(c *record.Call) bool { return c.Report != nil && c.Report.PlayedUntil != "" }) {
+			t.Error("no play ended at its budget")
+		}
+	})
+}
+
+// TestSizes is TestStorms beside a search for the least capacity, whose tries end once they can be no go.
+func TestSizes(t *testing.T) {
+	eachLongPlay(t, "testdata/played", func(t *testing.T, b *bench, seed uint64) {
+		b.runStorm(t, seed, func(ctx context.Context, analyst clients.Client) {
+			run := rehearsal("sized", analyst.Files.Script.Last())
+			analyst.Repeat(ctx, run)
+			if answer := analyst.Repeat(ctx, record.Call{Kind: record.Size, Run: run.Run}); answer.Outcome != record.Done {
+				t.Errorf("no progress: %v", answer)
+			}
+			if err := analyst.Audit(ctx, run.Run); err != nil {
+				t.Error(err)
+			}
+		})
+	})
+}

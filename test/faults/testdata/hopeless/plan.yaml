@@ -1,0 +1,13 @@
+# The site never recovers from the switch. So a no-go is certain early, and the play ends at its budget.
+name: hopeless
+start: 2030-01-01
+end: 6d
+zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
+initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
+sites: [{name: a, udp_per_second: 1000, changes: [{at: 3h, udp_per_second: 2}]}]
+steps:
+  - {id: switch, at: 3h, sign: [K2]}
+  - {id: review, at: 3d}
+  - {id: revoke, at: 5d, revoke: [K1]}
+limits: {users_failing: 2%, for: 30m, peak: 100%}
