@@ -124,18 +124,13 @@ func Read(block []byte, keys []keyset.Key, records []verdict.Record) error {
 		}
 		named[i] = 1 << bit
 	}
-	// Most records are two bytes long, and the same as the last of that length.
-	var short verdict.Record
-	shortBytes := -1
-	for i := range records {
-		rest := in.Rest
-		if len(rest) >= 2 && int(binary.LittleEndian.Uint16(rest)) == shortBytes {
-			records[i], in.Rest = short, rest[2:]
-		} else {
+	var heads heads
+	for i := 0; i < len(records); i++ {
+		i += heads.readKnown(&in, records[i:])
+		if i < len(records) {
+			rest := in.Rest
 			records[i] = readRecord(&in, named)
-			if len(rest)-len(in.Rest) == 2 {
-				short, shortBytes = records[i], int(binary.LittleEndian.Uint16(rest))
-			}
+			heads.note(rest[:len(rest)-len(in.Rest)], &records[i])
 		}
 	}
 	if !in.Done() {
