@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/lead"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -202,8 +203,6 @@ func (r *reading) rebuild(ctx context.Context) (err error) {
 
 func digestOf(blocks [][]byte) string {
 	hashes := make([][32]byte, len(blocks))
-	for shard, block := range blocks {
-		hashes[shard] = engine.BlockHash(block)
-	}
+	parallel.For(len(blocks), func(shard int) { hashes[shard] = engine.BlockHash(blocks[shard]) })
 	return engine.Digest(hashes)
 }

@@ -13,6 +13,8 @@ import (
 // by side.
 const (
 	compression, compressedBlockBytes = "s2", 256 << 10
+	// compressors keep up with one connection.
+	compressors = 3
 	// lengthHeader gives the length of a compressed answer as it was before.
 	lengthHeader = "Rollcall-Length"
 )
@@ -27,7 +29,7 @@ func WriteLarge(w http.ResponseWriter, r *http.Request, bytes int, repetitive bo
 	}
 	w.Header().Set("Content-Encoding", compression)
 	w.Header().Set(lengthHeader, strconv.Itoa(bytes))
-	packer := s2.NewWriter(w, s2.WriterConcurrency(1), s2.WriterBlockSize(compressedBlockBytes))
+	packer := s2.NewWriter(w, s2.WriterConcurrency(compressors), s2.WriterBlockSize(compressedBlockBytes))
 	return errors.Join(write(packer), packer.Close())
 }
 
