@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -67,11 +68,19 @@ func (v *view) owners(ranking *analysis.Owners, asked analysis.OwnersQuery, page
 	if page.query.Get("by") == "possible" {
 		harm = func(owner *analysis.Owner) float64 { return owner.PossibleDays }
 	}
-	ordered := slices.SortedStableFunc(slices.Values(ranking.Owners), func(a, b *analysis.Owner) int {
-		return cmp.Compare(harm(b), harm(a))
-	})
+	type place struct {
+		harm float64
+		rank int
+	}
+	places := make([]place, ranking.Count)
+	for rank, owner := range ranking.Owners {
+		places[rank] = place{harm(owner), rank}
+	}
+	parallel.Sort(places, func(a, b place) int { return cmp.Or(cmp.Compare(b.harm, a.harm), a.rank-b.rank) })
 	o.Page.Total = int64(ranking.Count)
-	o.Listed = ordered[min(page.Skipped, ranking.Count):o.Page.Last()]
+	for _, p := range places[min(page.Skipped, ranking.Count):o.Page.Last()] {
+		o.Listed = append(o.Listed, ranking.Owners[p.rank])
+	}
 	return o
 }
 

@@ -29,7 +29,7 @@ type batch struct {
 	recent    []recentCell
 	id, group string
 	// given is that of the current row.
-	given fieldSet
+	given value.FieldSet
 	// asksSoftware is set once a row has had that column, even an empty one.
 	asksSoftware bool
 }
@@ -44,7 +44,7 @@ type recentCell struct {
 // rowBounds says where a row's cells, id and group end in the batch's bytes.
 type rowBounds struct {
 	cells, id, group, line int32
-	given                  fieldSet
+	given                  value.FieldSet
 }
 
 // newBatch returns one that remembers 2^recentBits cells.

@@ -34,7 +34,7 @@ type Difference struct {
 	Profiles, Mends bool
 
 	leaverUsers int64
-	fields      fieldSet
+	fields      value.FieldSet
 	// lastObserved is the latest evidence among those whose facts differ, if only they were read.
 	lastObserved *int64
 	// backdated is set if a row's date, which was only that of its files, gave way to that of an earlier look.
@@ -46,16 +46,14 @@ func (d Difference) OnlyObserved() bool {
 	return d.Left+d.Joined+d.Altered == 0 && !d.Profiles && !d.Mends
 }
 
-// A fieldSet has a bit for each field, and one for the group.
-type fieldSet uint64
-
 const (
-	groupBit fieldSet = 1 << value.FieldCount
+	// groupBit stands for the group, beside the fields.
+	groupBit value.FieldSet = 1 << value.FieldCount
 	// observation holds the fields that a look may change. For the last three, facts.Stated tells whether one did.
-	observation fieldSet = 1<<value.ObservedAt | 1<<value.Learned | 1<<value.Anchors | 1<<value.AnchorForm |
+	observation value.FieldSet = 1<<value.ObservedAt | 1<<value.Learned | 1<<value.Anchors | 1<<value.AnchorForm |
 		1<<value.SeenBefore | 1<<value.Updates | 1<<value.Candidates | 1<<value.Assumed
 	// installing holds those that can bring an install.
-	installing fieldSet = 1<<value.Installs | 1<<value.Candidates
+	installing value.FieldSet = 1<<value.Installs | 1<<value.Candidates
 )
 
 // Compare finds the Difference between two rosters whose plans have the same start.
@@ -73,7 +71,7 @@ func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
 		d.add(part)
 	}
 	d.Joined = int64(later.Len()-earlier.Len()) + d.Left
-	d.Fields = d.fields.names()
+	d.Fields = fieldNames(d.fields)
 	if err != nil || d.Joined == 0 || revises {
 		return d, err
 	}
@@ -95,7 +93,7 @@ func compareAll(ctx context.Context, earlier, later *Roster) ([]Difference, erro
 }
 
 // differingFields passes over the source, which a derived row has none of, and over assumptions that are answered.
-func differingFields(a, b *value.Row) (fields fieldSet) {
+func differingFields(a, b *value.Row) (fields value.FieldSet) {
 	for f := range a {
 		if a[f] != b[f] && f != value.Source {
 			fields |= 1 << f
@@ -107,7 +105,7 @@ func differingFields(a, b *value.Row) (fields fieldSet) {
 	return fields
 }
 
-func (s fieldSet) names() (names []string) {
+func fieldNames(s value.FieldSet) (names []string) {
 	for f, name := range append(slices.Clip(value.FieldNames), "group") {
 		if s&(1<<f) != 0 {
 			names = append(names, name)
@@ -185,7 +183,9 @@ func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, r
 }
 
 // noteAltered counts a resolver that is the i-th of one reader, and differs as the j-th of a later one.
-func (d *Difference) noteAltered(differing fieldSet, was *cellReader, i int, is *cellReader, j int, room *Resolver) {
+func (d *Difference) noteAltered(
+	differing value.FieldSet, was *cellReader, i int, is *cellReader, j int, room *Resolver,
+) {
 	d.Altered++
 	d.fields |= differing
 	if differing&(1<<value.Users) != 0 {
@@ -226,7 +226,7 @@ func (r *cellReader) seek(i int) {
 }
 
 // differing returns the fields in which its i-th resolver differs from another reader's j-th.
-func (r *cellReader) differing(i int, other *cellReader, j int) (fields fieldSet) {
+func (r *cellReader) differing(i int, other *cellReader, j int) (fields value.FieldSet) {
 	r.seek(i)
 	other.seek(j)
 	fields = differingFields(&r.cells, &other.cells)

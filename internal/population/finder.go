@@ -64,7 +64,8 @@ func (f *finder) search(id string) (i int, found bool, _ error) {
 
 // A searchedShard is one that a finder has needed. The finders of its neighbours will too.
 type searchedShard struct {
-	number, fields int
+	number int
+	fields value.FieldSet
 }
 
 func newSearched() *memo.Memo[searchedShard, *table] {
@@ -84,7 +85,7 @@ func (f *finder) moveTo(number int) (err error) {
 		f.Shard, err = r.Shard(number)
 		return err
 	}
-	fields := value.FieldCount
+	fields := value.AllFields
 	if f.listed {
 		fields = listedFields
 	}

@@ -39,7 +39,7 @@ type row struct {
 	// number is its position in its chunk of the inventory.
 	number int32
 	// given holds the fields and the group that its file fills in, even with their defaults.
-	given fieldSet
+	given value.FieldSet
 	// unanswered is set if it is opaque only because it left its software blank.
 	unanswered bool
 }

@@ -76,13 +76,13 @@ func (r *Roster) openRecords(i int) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, p.readColumns(value.FieldCount)
+	return p, p.readColumns(value.AllFields)
 }
 
 func (p *part) needsDeriving() bool { return p.chunk.Signals || p.chunk.Stored != nil }
 
 // readColumns must be called before any record is read.
-func (p *part) readColumns(fields int) (err error) {
+func (p *part) readColumns(fields value.FieldSet) (err error) {
 	var excerpts []store.Excerpt
 	if len(p.rows.IDs) > 0 {
 		excerpts = append(excerpts, p.rows.Excerpt(0, len(p.rows.IDs)))
@@ -134,12 +134,16 @@ func (p *part) records(yield func(id string, record facts.Record) bool) {
 	}
 }
 
-// listedFields counts the first fields, which say whose a resolver is and how much it weighs.
-const listedFields = value.Users + 1
+// listedFields say whose a resolver is and how much it weighs.
+const listedFields value.FieldSet = 1<<value.Owner | 1<<value.Users
 
-// rowOf returns a record's row, which may lack the fields from some field on.
-func (r *Roster) rowOf(record facts.Record, fields int) facts.Derived {
-	if fields <= listedFields {
+// routedFields also say which caches it asks, and whether it leaves the checking to them.
+const routedFields = listedFields |
+	1<<value.Candidates | 1<<value.Software | 1<<value.Updates | 1<<value.Upstream | 1<<value.Validation
+
+// rowOf returns a record's row, which may lack the other fields.
+func (r *Roster) rowOf(record facts.Record, fields value.FieldSet) facts.Derived {
+	if fields == listedFields {
 		return facts.Labels(record)
 	}
 	return r.world.Derive(record)

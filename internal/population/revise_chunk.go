@@ -26,7 +26,7 @@ type revisedChunk struct {
 	renumbered bool
 	// upstreams holds the names that rows now forward to.
 	upstreams *value.Encoder
-	names     map[fieldSet][]string
+	names     map[value.FieldSet][]string
 	adder     facts.Adder
 	// given is room for one row.
 	given facts.Row
@@ -42,7 +42,7 @@ func (v *reviser) reviseChunk(i int) error {
 		return err
 	}
 	c.chunks, c.upstreams = []Chunk{p.revisable()}, value.NewEncoder()
-	c.moved, c.names = map[string]int{}, map[fieldSet][]string{}
+	c.moved, c.names = map[string]int{}, map[value.FieldSet][]string{}
 	c.adder.World = v.from.world
 	c.entries, c.changes = make([]store.Entry, 0, len(c.news)), make([]Change, 0, len(c.news))
 	for news := c.news; len(news) > 0; {
@@ -71,7 +71,7 @@ func (v *reviser) openChunk(i int) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, p.readColumns(value.FieldCount)
+	return p, p.readColumns(value.AllFields)
 }
 
 // reviseRow applies the rows of one id.
@@ -116,9 +116,9 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 		chunk.count(&is, 1)
 		chunk.FirstID = min(chunk.FirstID, entry.ID)
 	}
-	var outranked fieldSet
+	var outranked value.FieldSet
 	if !v.retracts(&rows[len(rows)-1]) {
-		outranked = fieldSet(world.Outranked(given, &is))
+		outranked = value.FieldSet(world.Outranked(given, &is))
 	}
 	return c.note(change, &was, &is, outranked)
 }
@@ -148,7 +148,7 @@ func (v *reviser) apply(
 	return err
 }
 
-func (c *revisedChunk) note(change Change, was, is *facts.Derived, outranked fieldSet) error {
+func (c *revisedChunk) note(change Change, was, is *facts.Derived, outranked value.FieldSet) error {
 	differing := differingFields(&was.Row, &is.Row)
 	if differing&(1<<value.ObservedAt) != 0 {
 		differing &^= 1 << value.SeenBefore // The last look's fields tell of that.
@@ -159,7 +159,7 @@ func (c *revisedChunk) note(change Change, was, is *facts.Derived, outranked fie
 		c.moved[is.Group]++
 		delete(c.moved, "")
 	}
-	if differing&(groupBit|(1<<listedFields-1)) != 0 {
+	if differing&(groupBit|listedFields) != 0 {
 		c.chunks[0].Relisted = true
 	}
 	if change.Added || change.Left {
@@ -177,9 +177,9 @@ func (c *revisedChunk) note(change Change, was, is *facts.Derived, outranked fie
 		c.upstreams.NoteUpstreams(value.Candidates, is.Stated.Candidates))
 }
 
-func (c *revisedChunk) namesOf(fields fieldSet) []string {
+func (c *revisedChunk) namesOf(fields value.FieldSet) []string {
 	if fields != 0 && c.names[fields] == nil {
-		c.names[fields] = fields.names()
+		c.names[fields] = fieldNames(fields)
 	}
 	return c.names[fields]
 }

@@ -61,8 +61,8 @@ type Roster struct {
 	loaded       sync.Map  // number of an inventory's shard to weak.Pointer[Shard]
 	kept         *keptTables
 	searched     *memo.Memo[searchedShard, *table]
-	listedOnce   sync.Once
-	listed       *memo.Memo[store.Hash, *store.Rows] // the chunks that Listing has opened last
+	partialOnce  sync.Once
+	partial      *memo.Memo[partialChunk, *store.Rows] // the chunks that Listing and Routing have opened last
 	lastObserved atomic.Pointer[int64]
 	usersMu      sync.Mutex
 	users        *int64
@@ -370,7 +370,7 @@ func splitID(id string) (group string, n int) {
 
 // ID returns the id of the resolver at an index. Unless that is generated or a cache, it loads its shard.
 func (r *Roster) ID(index int) (string, error) {
-	s, i, err := r.shardWith(index)
+	s, i, err := r.ShardWith(index)
 	if err != nil {
 		return "", err
 	}
@@ -410,7 +410,7 @@ func (r *Roster) cache(index int) (*drawnCache, error) {
 	if drawn, ok := r.drawnCaches.Load(index); ok {
 		return drawn.(*drawnCache), nil
 	}
-	s, i, err := r.shardWith(index)
+	s, i, err := r.ShardWith(index)
 	if err != nil {
 		return nil, err
 	}
@@ -427,8 +427,8 @@ func (r *Roster) cache(index int) (*drawnCache, error) {
 	return cache, nil
 }
 
-// shardWith returns a shard and a position in it that stand for the resolver at an index.
-func (r *Roster) shardWith(index int) (*Shard, int, error) {
+// ShardWith returns a shard and a position in it that stand for the resolver at an index. A cache needs no loading.
+func (r *Roster) ShardWith(index int) (*Shard, int, error) {
 	if cache, ok := r.caches[index]; ok {
 		return &Shard{roster: r, table: cache.table}, cache.i, nil
 	}

@@ -39,7 +39,7 @@ func (r *Roster) Shard(i int) (*Shard, error) {
 			return s, nil
 		}
 	}
-	s, err := r.loadShard(i, value.FieldCount)
+	s, err := r.loadShard(i, value.AllFields)
 	if err == nil {
 		r.loaded.Store(i, weak.Make(s))
 	}
@@ -47,15 +47,20 @@ func (r *Roster) Shard(i int) (*Shard, error) {
 }
 
 // Listing is Shard for a caller that draws no resolver, and asks only for ids, groups, owners and users.
-func (r *Roster) Listing(i int) (*Shard, error) {
+func (r *Roster) Listing(i int) (*Shard, error) { return r.partialShard(i, listedFields) }
+
+// Routing is Listing for a caller that also asks for a Route.
+func (r *Roster) Routing(i int) (*Shard, error) { return r.partialShard(i, routedFields) }
+
+func (r *Roster) partialShard(i int, fields value.FieldSet) (*Shard, error) {
 	if i < r.generatedShards() || i >= r.Shards() {
 		return r.Shard(i)
 	}
-	return r.loadShard(i, listedFields)
+	return r.loadShard(i, fields)
 }
 
-// loadShard returns one of the inventory's shards, with so many of its fields.
-func (r *Roster) loadShard(number, fields int) (*Shard, error) {
+// loadShard returns one of the inventory's shards, with some of its fields.
+func (r *Roster) loadShard(number int, fields value.FieldSet) (*Shard, error) {
 	t, err := r.boundTable(number, fields)
 	if err != nil {
 		return nil, err
@@ -67,8 +72,8 @@ func (r *Roster) shardOf(t *table) *Shard {
 	return &Shard{First: r.generated + int(t.numbers[0]), roster: r, length: len(t.ids), table: t}
 }
 
-func (r *Roster) boundTable(number, fields int) (t *table, err error) {
-	if kept, ok := r.kept.byShard.Load(number); ok && fields == value.FieldCount {
+func (r *Roster) boundTable(number int, fields value.FieldSet) (t *table, err error) {
+	if kept, ok := r.kept.byShard.Load(number); ok && fields == value.AllFields {
 		t, err = kept.(*keptTable).thaw()
 	} else {
 		first, end := r.Extent(number)
@@ -160,14 +165,42 @@ func appendNumbered(buf []byte, name string, n int64) []byte {
 
 // Users returns the number of a resolver's users.
 func (s *Shard) Users(i int) int64 {
+	if users := s.written(i, value.Users); users != nil {
+		return users.value
+	}
 	d := s.drawing(i, s.Key(i))
 	return d.users()
 }
 
-// Owner returns a resolver's owner, which may be empty.
+// Owner returns a resolver's owner, which may be empty. A caller that keeps a few from many shards should copy them.
 func (s *Shard) Owner(i int) string {
+	if owner := s.written(i, value.Owner); owner != nil {
+		return s.table.texts[owner.value]
+	}
 	var buf [64]byte
 	return string(s.AppendOwner(buf[:0], i, s.Key(i)))
+}
+
+// written returns a row's field if that needs no draw, and otherwise nil.
+func (s *Shard) written(i, field int) *term {
+	if s.table != nil {
+		if t := &s.table.terms[s.table.recipes[i][field]]; t.op == value.OpNumber {
+			return t
+		}
+	}
+	return nil
+}
+
+// Route returns the caches that a resolver asks, and whether it sets the CD bit. For an opaque one, that is its first
+// candidate. The list lies in room.
+func (s *Shard) Route(i int, room *Resolver) (upstreams []int, setsCD bool) {
+	d := s.drawing(i, s.Key(i))
+	d.settingsOf(room)
+	if len(room.Behaviours) == 0 {
+		return nil, false
+	}
+	b := &room.Behaviours[0]
+	return b.Upstreams, b.Profile.SetsCD(b.Validation == Off)
 }
 
 // AppendOwner appends the owner of a resolver whose Key is at hand.

@@ -33,8 +33,8 @@ func (r *Roster) chunkWith(id string) int {
 }
 
 // openRows returns a table of the inventory's rows from one number up to another, whichever chunks hold them.
-// It may lack the columns from some field on.
-func (r *Roster) openRows(from, to, fields int) (*table, error) {
+// It may lack the columns of other fields.
+func (r *Roster) openRows(from, to int, fields value.FieldSet) (*table, error) {
 	firstChunk := sort.SearchInts(r.chunkStarts, from+1) - 1
 	parts := make([]*part, sort.SearchInts(r.chunkStarts, to)-firstChunk)
 	// A worker has to ask for each, so it asks for all at once.
@@ -59,36 +59,41 @@ func (r *Roster) openRows(from, to, fields int) (*table, error) {
 	return t, nil
 }
 
-// openFor opens the inventory's i-th chunk, and leaves out its facts if they do not bear on so many fields.
-func (r *Roster) openFor(fields, i int) (*part, error) {
+// openFor opens the inventory's i-th chunk, and leaves out its facts if they do not bear on some fields.
+func (r *Roster) openFor(fields value.FieldSet, i int) (*part, error) {
 	c := r.manifest.Inventory[i]
-	if fields > listedFields || c.storedRows() == 0 {
+	if fields == value.AllFields || c.storedRows() == 0 {
 		return r.openPart(r.manifest.Inventory, r.manifest.Facts, i)
 	}
-	rows, err := r.openListed(c)
+	rows, err := r.openPartly(c, fields)
 	switch {
 	case err != nil:
 		return nil, err
-	case c.Relisted:
+	case c.Relisted || fields != listedFields:
 		return r.partWith(new(*rows), r.manifest.Inventory, r.manifest.Facts, i)
 	}
 	return r.partWith(new(*rows), []Chunk{{Hash: c.Hash, FirstID: c.FirstID, Rows: c.Rows}}, nil, 0)
 }
 
-// openListed opens the listed fields of a chunk, once for both of the shards that it may reach into.
-func (r *Roster) openListed(c Chunk) (*store.Rows, error) {
-	r.listedOnce.Do(func() {
+type partialChunk struct {
+	hash   store.Hash
+	fields value.FieldSet
+}
+
+// openPartly opens some fields of a chunk, once for both of the shards that it may reach into.
+func (r *Roster) openPartly(c Chunk, fields value.FieldSet) (*store.Rows, error) {
+	r.partialOnce.Do(func() {
 		const chunksInShard = 4
-		r.listed = memo.NewShared[store.Hash](chunksInShard*runtime.GOMAXPROCS(0), (*store.Rows).Bytes)
+		r.partial = memo.NewShared[partialChunk](chunksInShard*runtime.GOMAXPROCS(0), (*store.Rows).Bytes)
 	})
-	return r.listed.Get(c.Hash, func() (*store.Rows, error) {
-		return store.OpenFirst(r.chunks, c.Hash, c.storedRows(), listedFields)
+	return r.partial.Get(partialChunk{c.Hash, fields}, func() (*store.Rows, error) {
+		return store.OpenFirst(r.chunks, c.Hash, c.storedRows(), fields)
 	})
 }
 
 // openInventory returns a table of the inventory's i-th chunk.
 func (r *Roster) openInventory(i int) (*table, error) {
-	return r.openRows(r.chunkStarts[i], r.chunkStarts[i]+r.manifest.Inventory[i].Rows, value.FieldCount)
+	return r.openRows(r.chunkStarts[i], r.chunkStarts[i]+r.manifest.Inventory[i].Rows, value.AllFields)
 }
 
 // openCacheChunk returns a table of the i-th chunk of caches.
@@ -97,7 +102,7 @@ func (r *Roster) openCacheChunk(i int) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := r.tableOf(value.FieldCount, p)
+	t, err := r.tableOf(value.AllFields, p)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +123,7 @@ func (r *Roster) openCacheChunk(i int) (*table, error) {
 }
 
 // tableOf returns the rows that are wanted of some parts. Rows that need no deriving are spliced column by column.
-func (r *Roster) tableOf(fields int, parts ...*part) (*table, error) {
+func (r *Roster) tableOf(fields value.FieldSet, parts ...*part) (*table, error) {
 	if r.planned && slices.ContainsFunc(parts, (*part).needsDeriving) {
 		return r.deriveTable(fields, parts)
 	}
@@ -145,7 +150,7 @@ func (r *Roster) tableOf(fields int, parts ...*part) (*table, error) {
 	return t, err
 }
 
-func (r *Roster) deriveTable(fields int, parts []*part) (*table, error) {
+func (r *Roster) deriveTable(fields value.FieldSet, parts []*part) (*table, error) {
 	rows := 0
 	for _, p := range parts {
 		rows += p.wanted.end - p.wanted.first
@@ -228,6 +233,7 @@ func (r *Roster) bind(t *table) error {
 	defer termRooms.Put(room)
 	b.terms = append((*room)[:0], b.terms...)
 	defer func() { *room, b.terms = b.terms, slices.Clone(b.terms) }()
+	b.texts = make([]string, 0, len(t.columns[value.Owner].Values))
 	refs := make([]ref, 1, len(t.ids)+1)
 	for f := range t.columns {
 		c, refs := &t.columns[f], refs[:1]

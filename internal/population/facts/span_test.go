@@ -34,7 +34,7 @@ func storedRows(r *rand.Rand) (rows []facts.Row) {
 	pop := must.Have(population.Parse("rows.csv", []byte(text.String())))
 	chunk := pop.Manifest.Inventory[0]
 	opened := must.Have(store.Open(pop.Chunks, chunk.Hash, chunk.Rows))
-	columns := must.Have(store.Splice(value.FieldCount, opened.Excerpt(0, chunk.Rows)))
+	columns := must.Have(store.Splice(value.AllFields, opened.Excerpt(0, chunk.Rows)))
 	rows = make([]facts.Row, chunk.Rows)
 	for i := range rows {
 		rows[i].Group = opened.GroupNames[opened.Groups[i]]

@@ -27,6 +27,6 @@ func (f Frozen) Thaw() ([]string, *Columns, error) {
 	in := value.CursorAt(string(f))
 	ids := make([]string, in.Small(MaxRows))
 	readTexts(&in, ids, Format)
-	columns, err := Splice(value.FieldCount, Excerpt{columns: in, format: Format, rows: len(ids), end: len(ids)})
+	columns, err := Splice(value.AllFields, Excerpt{columns: in, format: Format, rows: len(ids), end: len(ids)})
 	return ids, columns, err
 }

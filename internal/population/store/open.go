@@ -20,9 +20,9 @@ func Open(from Source, hash Hash, rows int) (*Rows, error) {
 	return open(from, hash, rows, allFrames)
 }
 
-// OpenFirst is Open for a reader of only so many fields.
-func OpenFirst(from Source, hash Hash, rows, fields int) (*Rows, error) {
-	return open(from, hash, rows, sectionsBeforeColumns+fields*sectionsInColumn)
+// OpenFirst is Open for a reader of only some fields.
+func OpenFirst(from Source, hash Hash, rows int, fields value.FieldSet) (*Rows, error) {
+	return open(from, hash, rows, sectionsBeforeColumns+fields.End()*sectionsInColumn)
 }
 
 func open(from Source, hash Hash, rows, frames int) (*Rows, error) {

@@ -26,12 +26,17 @@ func TestTheFirstFieldsOpenAloneAsTheyDoWithTheRest(t *testing.T) {
 			rows[i].Cells = string(cells)
 		}
 		stored := Pack(rows, func(*Columns) {})
-		hash, fields := sha256.Sum256(stored), 1+random.IntN(3)
+		hash, fields := sha256.Sum256(stored), value.FieldSet(1+random.IntN(7))
 		whole := must.Have(Open(Chunks{hash: stored}, hash, len(rows)))
 		first := must.Have(OpenFirst(Chunks{hash: stored}, hash, len(rows), fields))
-		if !reflect.DeepEqual(must.Have(Splice(fields, first.Excerpt(0, len(rows)))),
-			must.Have(Splice(fields, whole.Excerpt(0, len(rows))))) {
-			t.Fatalf("%d fields of %d rows differ", fields, len(rows))
+		want := must.Have(Splice(value.AllFields, whole.Excerpt(0, len(rows))))
+		for f := range want {
+			if fields&(1<<f) == 0 {
+				want[f] = Column{}
+			}
+		}
+		if !reflect.DeepEqual(must.Have(Splice(fields, first.Excerpt(0, len(rows)))), want) {
+			t.Fatalf("the fields %b of %d rows differ", fields, len(rows))
 		}
 		if first.Bytes() < whole.Bytes() {
 			shortened++

@@ -15,20 +15,23 @@ type Excerpt struct {
 	rows, first, end int
 }
 
-// Splice returns the columns of some excerpts, up to but not including a field. Each has only the values that the
-// rows use, in the order of their first use.
-func Splice(fields int, excerpts ...Excerpt) (*Columns, error) {
+// Splice returns some columns of some excerpts. Each has only the values that the rows use, in the order of their
+// first use.
+func Splice(fields value.FieldSet, excerpts ...Excerpt) (*Columns, error) {
 	excerpts, columns := slices.Clone(excerpts), new(Columns)
 	s := splicers.Get().(*splicer)
 	defer splicers.Put(s)
-	for f := range fields {
+	for f := range fields.End() {
 		s.Values, s.Picks = s.Values[:0], s.Picks[:0]
 		for i := range excerpts {
 			e := &excerpts[i]
-			if f < value.ObservedAt || e.columns.Rest != "" {
-				s.copyRows(e)
-			} else {
+			switch {
+			case f >= value.ObservedAt && e.columns.Rest == "":
 				s.skipRows(e)
+			case fields&(1<<f) == 0:
+				s.passColumn(e)
+			default:
+				s.copyRows(e)
 			}
 			if e.columns.Damaged || f == value.FieldCount-1 && !e.columns.Done() {
 				return nil, value.Damaged()
@@ -51,6 +54,13 @@ type splicer struct {
 var splicers = sync.Pool{New: func() any { return new(splicer) }}
 
 func (s *splicer) skipRows(e *Excerpt) { s.Picks = append(s.Picks, make([]uint16, e.end-e.first)...) }
+
+func (s *splicer) passColumn(e *Excerpt) {
+	if count := e.columns.Small(e.rows); count > 0 {
+		passTexts(&e.columns, count, e.format)
+		e.columns.Smalls(s.codes[:e.rows], count+1)
+	}
+}
 
 func (s *splicer) copyRows(e *Excerpt) {
 	in := &e.columns

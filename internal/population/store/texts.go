@@ -51,11 +51,9 @@ func readTexts(c *value.Cursor, list []string, format byte) {
 		return
 	}
 	head, tail := c.Text(), c.Text()
-	lengths, middleBytes := *c, 0
-	for range list {
-		middleBytes += c.Small(len(c.Rest))
-	}
-	middles, size := c.Take(int64(middleBytes)), middleBytes+len(list)*(len(head)+len(tail))
+	lengths := *c
+	middles := takeMiddles(c, len(list))
+	size := len(middles) + len(list)*(len(head)+len(tail))
 	if c.Damaged || size > maxChunkBytes {
 		c.Damaged = true
 		clear(list)
@@ -70,4 +68,24 @@ func readTexts(c *value.Cursor, list []string, format byte) {
 		all.WriteString(tail)
 		list[i], middles = all.String()[start:], middles[length:]
 	}
+}
+
+// passTexts is readTexts for a list that is not wanted.
+func passTexts(c *value.Cursor, count int, format byte) {
+	if format == 1 {
+		readTexts(c, make([]string, count), format)
+		return
+	}
+	c.Text() // the head
+	c.Text() // the tail
+	takeMiddles(c, count)
+}
+
+// takeMiddles passes the lengths of so many middles, and returns their bytes.
+func takeMiddles(c *value.Cursor, count int) string {
+	bytes := 0
+	for range count {
+		bytes += c.Small(len(c.Rest))
+	}
+	return c.Take(int64(bytes))
 }

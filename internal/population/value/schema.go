@@ -2,6 +2,7 @@ package value
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -136,6 +137,15 @@ const (
 	Source // only an inventory's row has this one
 	FieldCount
 )
+
+// A FieldSet has a bit for each field.
+type FieldSet uint64
+
+// AllFields has every field of a resolver.
+const AllFields FieldSet = 1<<FieldCount - 1
+
+// End returns the field after its last.
+func (s FieldSet) End() int { return bits.Len64(uint64(s)) }
 
 // The positions of the fields of a schedule.
 const (

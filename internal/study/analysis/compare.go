@@ -19,7 +19,7 @@ type comparison struct {
 	kept    []bool
 	diff    *Diff
 	byOwner [lanes]map[ownerKey]*OwnerChange
-	waiting backlog
+	sorter  sorter[ownerItem]
 }
 
 type phasePair struct {
@@ -33,6 +33,7 @@ func Compare(ctx context.Context, before, after *records.Run, query DiffQuery) (
 		DiffQuery: query, before: before, after: after, kept: make([]bool, before.Job.Roster().Len()),
 		diff: &Diff{Before: before.Whole.Name, After: after.Whole.Name, Phases: []*PhaseDiff{}, Skipped: []string{}},
 	}
+	c.sorter.laneOf, c.sorter.count = (*ownerItem).lane, c.countForOwner
 	for lane := range c.byOwner {
 		c.byOwner[lane] = map[ownerKey]*OwnerChange{}
 	}
@@ -93,7 +94,7 @@ func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) err
 	var before, after []*records.Phase
 	group, ctx := parallel.WithContext(ctx)
 	group.Go(func() (err error) { before, err = c.before.Fetch(ctx, fromBefore); return err })
-	group.Go(func() (err error) { after, err = c.after.Fetch(ctx, fromAfter); return err })
+	group.Go(func() (err error) { after, err = c.after.FetchWithRows(ctx, fromAfter); return err })
 	if err := group.Wait(); err != nil {
 		return err
 	}

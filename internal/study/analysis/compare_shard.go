@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -38,13 +39,13 @@ func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*s
 		if err == nil && len(part.changes) > 0 {
 			list, err = c.List.Prepare(part.changes)
 		}
-		forOwners := part.forOwners()
+		if err != nil {
+			return nil, err
+		}
+		toOwners, err := c.sorter.prepare(part.forOwners)
 		return func() error {
-			if part.causes != nil {
-				c.waiting.add(forOwners)
-			}
 			part.addUp()
-			return list()
+			return cmp.Or(toOwners(), list())
 		}, err
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
 )
@@ -46,50 +48,63 @@ func (d *shardDiff) noteForOwner(i int, s shift) {
 
 // ownerKey is an OwnerShift before it is put into words.
 type ownerKey struct {
-	owner    string
+	owner    nameHash
 	cause    verdict.Cause
 	repaired bool
 }
 
-// forOwners looks up whose the repaired and the broken are.
-func (d *shardDiff) forOwners() consignment {
-	c, owners := consignment{laneOf: make([]uint8, len(d.causes)), done: func() {}}, make([]string, len(d.causes))
-	for i, first := range d.causes {
-		c.laneOf[i] = noLane
-		if first != (firstCauses{}) {
-			owners[i] = d.shard.Owner(i)
-			c.laneOf[i] = laneOf(owners[i])
-		}
-	}
-	c.count = func(lane, i int) {
-		d.countForOwner(d.byOwner[lane], i, Repaired, ownerKey{owners[i], d.causes[i].repaired, true})
-		d.countForOwner(d.byOwner[lane], i, Broke, ownerKey{owners[i], d.causes[i].broken, false})
-	}
-	return c
+// An ownerItem is one resolver on its way to an OwnerChange.
+type ownerItem struct {
+	key      ownerKey
+	users    int64
+	shard    *population.Shard
+	position int
 }
 
-func (d *shardDiff) countForOwner(sums map[ownerKey]*OwnerChange, i int, kind string, key ownerKey) {
-	if key.cause == verdict.NoCause {
-		return
+// forOwners appends the repaired and the broken.
+func (d *shardDiff) forOwners(items []ownerItem) ([]ownerItem, error) {
+	add := func(i int, cause verdict.Cause, repaired bool) {
+		if cause != verdict.NoCause {
+			key := ownerKey{hashName(d.shard.Owner(i)), cause, repaired}
+			items = append(items, ownerItem{key, d.usersOf(i), d.shard, i})
+		}
 	}
-	sum := sums[key]
+	for i, first := range d.causes {
+		add(i, first.repaired, true)
+		add(i, first.broken, false)
+	}
+	return items, nil
+}
+
+func (item *ownerItem) lane() int { return item.key.owner.lane() }
+
+func (c *comparison) countForOwner(lane int, item *ownerItem) {
+	sum := c.byOwner[lane][item.key]
 	if sum == nil {
-		sum = &OwnerChange{OwnerShift: OwnerShift{key.owner, kind, key.cause.String()}, first: d.first + i}
-		sums[key] = sum
+		sum = &OwnerChange{first: item.shard.First + item.position}
+		sum.Largest = c.after.Describe(item.shard, item.position)
+		sum.OwnerShift = OwnerShift{sum.Largest.Owner, Broke, item.key.cause.String()}
+		if item.key.repaired {
+			sum.Kind = Repaired
+		}
+		c.byOwner[lane][item.key] = sum
 	}
-	sum.add(d.usersOf(i))
-	if sum.Resolvers == 1 || d.usersOf(i) > sum.Largest.Users {
-		sum.Largest = d.run.Describe(d.shard, i)
+	sum.add(item.users)
+	if item.users > sum.Largest.Users {
+		sum.Largest = c.after.Describe(item.shard, item.position)
 	}
 }
 
 func (c *comparison) sortedOwners() (all []*OwnerChange) {
-	c.waiting.flush()
+	c.sorter.flush()
 	for _, sums := range c.byOwner {
 		all = slices.AppendSeq(all, maps.Values(sums))
 	}
-	slices.SortFunc(all, func(a, b *OwnerChange) int {
-		return cmp.Or(largestFirst(a.Tally, b.Tally), a.first-b.first, strings.Compare(b.Kind, a.Kind))
+	parallel.Sort(all, func(a, b *OwnerChange) int {
+		if a.first == b.first && a.Tally == b.Tally {
+			return strings.Compare(b.Kind, a.Kind)
+		}
+		return cmp.Or(largestFirst(a.Tally, b.Tally), a.first-b.first)
 	})
 	return all
 }

@@ -149,8 +149,8 @@ func (s *search) inShard(number int) (hits []hit, all Tally, _ error) {
 	}
 	hits = firstHits(slices.DeleteFunc(hits, func(h hit) bool { return !canLead(h) }), s.wanted)
 	for i, h := range hits {
-		hits[i].finding = new(lives.finding(h.index - shard.First))
-		hits[i].finding.Resolver = s.run.Describe(shard, h.index-shard.First)
+		a := lives.ailment(h.index - shard.First)
+		hits[i].finding = new(a.finding(s.run, s.phases, s.run.Describe(shard, h.index-shard.First)))
 	}
 	return hits, all, nil
 }

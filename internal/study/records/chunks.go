@@ -23,6 +23,8 @@ type chunkReader struct {
 	service service.Service
 	// batchOf holds the *batch for each hash that is expected.
 	batchOf   sync.Map
+	batches   []*batch
+	kept      int
 	fetched   *memo.Memo[*batch, [][]byte]
 	reads     atomic.Int64
 	mostAhead int64
@@ -39,7 +41,8 @@ func newChunkReader(svc service.Service) *chunkReader {
 	const mostKept, mostAhead = 128, 6
 	kept := parallel.Affordable(2*batchBytes, mostKept)
 	return &chunkReader{
-		service: svc, fetched: memo.New[*batch, [][]byte](kept), mostAhead: int64(min(1+kept/16, mostAhead)),
+		service: svc, kept: kept, fetched: memo.New[*batch, [][]byte](kept),
+		mostAhead: int64(min(1+kept/16, mostAhead)),
 	}
 }
 
@@ -65,6 +68,9 @@ func (c *chunkReader) load(ctx context.Context, inputs journal.Inputs) (*engine.
 	for _, sum := range manifest.ChunkHashes() {
 		hash := hex.EncodeToString(sum[:])
 		if _, known := c.batchOf.LoadOrStore(hash, next); !known {
+			if len(next.hashes) == 0 {
+				c.batches = append(c.batches, next)
+			}
 			next.hashes = append(next.hashes, hash)
 		}
 		if len(next.hashes) == chunksPerBatch {
@@ -92,6 +98,17 @@ func (c *chunkReader) fetchAhead(ctx context.Context, b *batch) {
 			go func(b *batch) { _, _ = c.fetch(ctx, b) }(b) // Whoever needs the batch tries again.
 		}
 	}
+}
+
+// fetchUntil asks for as many of the first batches as can be kept, until it is told to stop.
+func (c *chunkReader) fetchUntil(ctx context.Context, stop *atomic.Bool) {
+	// Whoever needs a batch tries again.
+	_ = parallel.Limited(ctx, min(len(c.batches), c.kept/2), int(c.mostAhead), func(_ context.Context, i int) error {
+		if b := c.batches[i]; !stop.Load() && !b.begun.Swap(true) {
+			_, _ = c.fetch(ctx, b)
+		}
+		return nil
+	})
 }
 
 // Blob implements jobs.Blobs.

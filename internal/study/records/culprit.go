@@ -8,25 +8,26 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-var clientRoom = sync.Pool{New: func() any { return new(population.Resolver) }}
+var (
+	clientRoom = sync.Pool{New: func() any { return new(population.Resolver) }}
+	recordRoom = sync.Pool{New: func() any { return new([population.ShardSize]verdict.Record) }}
+)
 
-// Culprit returns the index of the resolver that answers for a cause of a shard's i-th in the phase.
+// Culprit returns the index of the resolver that answers for a cause of a shard's i-th in the phase. A Routing will do.
 // That is itself, unless its shared cache fails it: then it is the cache above it that fails it longest.
 func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (int, error) {
 	index := shard.First + i
-	if cause != verdict.UpstreamFailing {
-		return index, nil
-	}
-	client := clientRoom.Get().(*population.Resolver)
-	defer clientRoom.Put(client)
-	shard.DrawIf(i, client, func() bool { return false })
+	room := clientRoom.Get().(*population.Resolver)
+	defer clientRoom.Put(room)
 	for cause == verdict.UpstreamFailing {
-		cache, failure, err := p.failingCache(client)
+		cache, failure, err := p.failingCache(shard.Route(i, room))
 		if err != nil || failure == verdict.NoCause {
 			return index, err
 		}
 		index, cause = cache, failure
-		client, err = p.run.Job.Roster().Cache(cache)
+		if cause == verdict.UpstreamFailing {
+			shard, i, err = p.run.Job.Roster().ShardWith(cache)
+		}
 		if err != nil {
 			return index, err
 		}
@@ -36,12 +37,9 @@ func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (in
 
 // failingCache returns the one of a resolver's caches that fails it longest in the phase, and why. NoCause means none.
 // One whose record shows no trouble that reaches the client is blamed if no other is, since validation-off hides some.
-func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verdict.Cause, err error) {
-	if len(client.Behaviours) == 0 {
-		return 0, verdict.NoCause, nil
-	}
-	b, longest := &client.Behaviours[0], int32(0)
-	for _, index := range b.Upstreams {
+func (p *Phase) failingCache(upstreams []int, setsCD bool) (cache int, cause verdict.Cause, err error) {
+	var longest int32
+	for _, index := range upstreams {
 		upstream, err := p.run.Job.Roster().Cache(index)
 		if err != nil {
 			return 0, verdict.NoCause, err
@@ -51,7 +49,7 @@ func (p *Phase) failingCache(client *population.Resolver) (cache int, cause verd
 			return 0, verdict.NoCause, err
 		}
 		felt := found.silence
-		if !b.Profile.SetsCD(b.Validation == population.Off) || slices.ContainsFunc(upstream.Behaviours, isStrict) {
+		if !setsCD || slices.ContainsFunc(upstream.Behaviours, isStrict) {
 			felt = found.servfail
 		}
 		if felt.seconds > longest {
@@ -113,7 +111,9 @@ func (p *Phase) failure(index int) (failure, error) {
 	known, ok := p.failures.Load(number)
 	if !ok {
 		first, _ := p.run.Span(number)
-		all, err := p.RecordsOf(nil, number)
+		room := recordRoom.Get().(*[population.ShardSize]verdict.Record)
+		defer recordRoom.Put(room)
+		all, err := p.RecordsOf(room[:], number)
 		if err != nil {
 			return failure{}, err
 		}

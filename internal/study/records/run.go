@@ -10,7 +10,9 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
 
@@ -134,6 +136,16 @@ func (r *Run) Fetch(ctx context.Context, numbers []int) ([]*Phase, error) {
 	return phases, err
 }
 
+// FetchWithRows is Fetch for a reader who will go through the inventory too. That is fetched during the wait.
+func (r *Run) FetchWithRows(ctx context.Context, numbers []int) ([]*Phase, error) {
+	if chunks, ok := r.blobs.(*chunkReader); ok {
+		var fetched atomic.Bool
+		defer fetched.Store(true)
+		go chunks.fetchUntil(ctx, &fetched)
+	}
+	return r.Fetch(ctx, numbers)
+}
+
 // Stream sends the records of some phases in order, and fetches a few at a time.
 func (r *Run) Stream(ctx context.Context, numbers []int, to chan<- *Phase) error {
 	for some := range slices.Chunk(numbers, r.PhasesAtOnce()) {
@@ -237,7 +249,7 @@ func (r *Run) Describe(shard *population.Shard, i int) Resolver {
 	return Resolver{
 		ID:    string(shard.AppendID(id[:0], i)),
 		Group: r.Job.Roster().Groups()[shard.Group(i)],
-		Owner: shard.Owner(i),
+		Owner: strings.Clone(shard.Owner(i)),
 		Users: shard.Users(i),
 	}
 }

@@ -1,0 +1,226 @@
+package analysis
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/study/export"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/verdict"
+)
+
+// A ranking is the state of one call to FindOwners.
+type ranking struct {
+	OwnersQuery
+	run    *records.Run
+	phases []*records.Phase
+	lanes  [lanes]*rankingLane
+}
+
+type rankingLane struct {
+	*ranking
+	byName  map[nameHash]*account
+	unknown Tally
+	// behind holds the loss of each failing cache's clients, by the cache's index and their trouble.
+	behind map[int]*[Broken + 1]loss
+}
+
+// A patient is a resolver with an ailment.
+type patient struct {
+	ailment
+	owner    nameHash
+	shard    *population.Shard
+	position int
+	// index is its own, and culprit that of the resolver that answers for its trouble.
+	index, culprit int
+}
+
+func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, error) {
+	var err error
+	query.Cause, err = export.SpellCause(query.Cause)
+	if err != nil {
+		return nil, err
+	}
+	phases, err := completePhases(ctx, run, query.Phase)
+	if err != nil {
+		return nil, err
+	}
+	r := &ranking{OwnersQuery: query, run: run, phases: phases}
+	for i := range r.lanes {
+		r.lanes[i] = &rankingLane{ranking: r, byName: map[nameHash]*account{}, behind: map[int]*[Broken + 1]loss{}}
+	}
+	if err := r.eachPatient(ctx, r.findPatients, (*rankingLane).count); err != nil {
+		return nil, err
+	}
+	var caches []int
+	for _, l := range r.lanes {
+		caches = slices.AppendSeq(caches, maps.Keys(l.behind))
+	}
+	slices.Sort(caches)
+	findCaches := func(room []patient, number int) ([]patient, error) { return r.findCaches(room, number, caches) }
+	if err := r.eachPatient(ctx, findCaches, (*rankingLane).countBehind); err != nil {
+		return nil, err
+	}
+	return r.result(), nil
+}
+
+// eachPatient gives those that find appends for each shard to their lanes.
+func (r *ranking) eachPatient(
+	ctx context.Context, find func(room []patient, number int) ([]patient, error), visit func(*rankingLane, *patient),
+) error {
+	s := sorter[patient]{laneOf: (*patient).lane, count: func(lane int, p *patient) { visit(r.lanes[lane], p) }}
+	defer s.flush()
+	return parallel.InOrder(ctx, r.run.Job.Shards(), func(number int) (parallel.Commit, error) {
+		return s.prepare(func(room []patient) ([]patient, error) { return find(room, number) })
+	})
+}
+
+// lane keeps a cache's clients together.
+func (p *patient) lane() int {
+	if p.culprit != p.index || p.trouble == Unknown {
+		return p.culprit % lanes
+	}
+	return p.owner.lane()
+}
+
+// findPatients appends each of a shard's resolvers that has any trouble, or is unknown.
+func (r *ranking) findPatients(patients []patient, number int) ([]patient, error) {
+	lives, err := readLives(r.run, r.phases, number)
+	if err != nil {
+		return nil, err
+	}
+	defer lives.release()
+	load := r.run.Job.Roster().Listing
+	for i := range lives.length {
+		if a := lives.ailment(i); a.trouble != noTrouble {
+			patients = append(patients, patient{ailment: a, position: i, index: lives.first + i})
+			if a.failsUpstream() {
+				load = r.run.Job.Roster().Routing
+			}
+		}
+	}
+	if len(patients) == 0 {
+		return patients, nil
+	}
+	shard, err := load(number)
+	for i := 0; i < len(patients) && err == nil; i++ {
+		p := &patients[i]
+		r.identify(p, shard)
+		if p.failsUpstream() {
+			p.culprit, err = r.phases[p.phase].Culprit(shard, p.position, p.cause)
+		}
+	}
+	return patients, err
+}
+
+func (a *ailment) failsUpstream() bool { return a.cause == verdict.UpstreamFailing && a.fails() }
+
+// findCaches appends those of some sorted indexes that lie in a shard, each as its own culprit.
+func (r *ranking) findCaches(patients []patient, number int, caches []int) ([]patient, error) {
+	first, end := r.run.Span(number)
+	caches = caches[sort.SearchInts(caches, first):sort.SearchInts(caches, end)]
+	if len(caches) == 0 {
+		return patients, nil
+	}
+	lives, err := readLives(r.run, r.phases, number)
+	if err != nil {
+		return nil, err
+	}
+	defer lives.release()
+	for _, index := range caches {
+		shard, position, err := r.run.Job.Roster().ShardWith(index)
+		if err != nil {
+			return nil, err
+		}
+		p := patient{ailment: lives.ailment(index - first), position: position, index: index}
+		r.identify(&p, shard)
+		patients = append(patients, p)
+	}
+	return patients, nil
+}
+
+// identify says whose a patient is.
+func (r *ranking) identify(p *patient, shard *population.Shard) {
+	p.shard, p.culprit = shard, p.index
+	p.users = shard.Users(p.position)
+	if p.trouble != Unknown { // Such a one is only counted.
+		p.owner = hashName(r.nameOf(p))
+	}
+}
+
+func (r *ranking) nameOf(p *patient) string {
+	if r.ByGroup {
+		return p.shard.Contact(p.position)
+	}
+	return p.shard.Owner(p.position)
+}
+
+func (l *rankingLane) count(p *patient) {
+	switch {
+	case p.trouble == Unknown:
+		l.unknown.add(p.users)
+	case p.trouble == Interrupted && l.Lasting:
+	case p.culprit != p.index:
+		sums := l.behind[p.culprit]
+		if sums == nil {
+			sums = new([Broken + 1]loss)
+			l.behind[p.culprit] = sums
+		}
+		sums[p.trouble].merge(p.loss())
+	case l.Cause == "" || l.Cause == p.cause.String():
+		a := l.accountOf(p)
+		a.add(p, p.trouble, p.loss())
+		a.list(p, l.Examples)
+	}
+}
+
+// countBehind puts the loss of a cache's clients on its owner.
+func (l *rankingLane) countBehind(cache *patient) {
+	if !slices.Contains([]string{"", cache.cause.String(), verdict.UpstreamFailing.String()}, l.Cause) {
+		return
+	}
+	a := l.accountOf(cache)
+	for trouble, lost := range l.lanes[cache.index%lanes].behind[cache.index] {
+		if lost.Resolvers > 0 {
+			a.add(cache, Trouble(trouble), lost)
+			a.behind.merge(lost.Tally)
+		}
+	}
+}
+
+func (l *rankingLane) accountOf(p *patient) *account {
+	a := l.byName[p.owner]
+	if a == nil {
+		a = &account{name: strings.Clone(l.nameOf(p))}
+		l.byName[p.owner] = a
+	}
+	return a
+}
+
+func (r *ranking) result() *Owners {
+	result := &Owners{Run: r.run.Whole.Name, Seed: r.run.Seed, Owners: []*Owner{}}
+	for _, phase := range r.phases {
+		result.Phases = append(result.Phases, phase.Step)
+		if phase.Forecast {
+			result.Forecast = append(result.Forecast, phase.Step)
+		}
+	}
+	var owners [lanes][]*Owner
+	parallel.For(lanes, func(lane int) {
+		for _, a := range r.lanes[lane].byName {
+			owners[lane] = append(owners[lane], r.owner(a))
+		}
+		r.lanes[lane].byName = nil
+	})
+	for lane, l := range r.lanes {
+		result.Owners = append(result.Owners, owners[lane]...)
+		result.Unknown.merge(l.unknown)
+	}
+	result.arrange()
+	return result
+}
