@@ -3,6 +3,7 @@ package verdictblock_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -55,5 +56,32 @@ func TestABlockOfAnotherLengthIsDamaged(t *testing.T) {
 		if errors.Is(err, verdictblock.ErrDamaged) != (length != len(block)) {
 			t.Errorf("%d bytes of %d: %v", length, len(block), err)
 		}
+	}
+}
+
+func TestRecordsThatBeginAlikeKeepWhatTheyDifferIn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	all := keys("A", "B", "C", "D", "E", "F", "G", "H")
+	want := make([]verdict.Record, 5000)
+	for i := range want {
+		r := records(1<<random.IntN(8), 1<<random.IntN(8))[random.IntN(4)]
+		if r.Verdict == verdict.Fails {
+			r.FirstFailure, r.SecondsFailing = random.Int64N(1<<28), random.Int64N(1<<random.IntN(28))
+			if random.IntN(4) > 0 {
+				r.OpenAtEnd = false
+				r.MayFailLonger, r.MayFailLess = 0, 0
+			}
+			if random.IntN(4) > 0 {
+				r.Later = ""
+			}
+		}
+		want[i] = r
+	}
+	got := make([]verdict.Record, len(want))
+	if err := verdictblock.Read(verdictblock.Append(nil, nil, all, want), all, got); err != nil {
+		t.Fatal(err)
+	}
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Error(diff)
 	}
 }
