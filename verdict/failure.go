@@ -7,6 +7,9 @@ type Failure struct {
 	keyset.Span
 	// Cause is the first thing that goes wrong for the resolver, or else why nobody knows whether anything does.
 	Cause Cause
+	// Movable is set if drops that were not played could move the failure out of this time. A record has it all the
+	// same, but no decision may rest on it.
+	Movable bool
 	// Also holds the other causes of which each alone would fail the resolver meanwhile.
 	Also CauseSet
 	// Maybe holds the causes that might fail it, along with Opaque if more than timing leaves that open.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
@@ -19,56 +18,64 @@ func TestTheWholePlayContradictsNoneThatWasCutShort(t *testing.T) { cutShort(t, 
 
 func TestNoFailureIsSureThatRestsOnWhatTheRootTakesBack(t *testing.T) { cutShort(t, storm.TakenBack) }
 
-// cutShort compares whole plays with those that have a budget at random. A drop may move the end of a failure across
-// that of a phase, so a few that the whole play lacks are only counted.
+func TestNoFailureIsSureThatOtherTimersWouldMoveOutOfItsPhase(t *testing.T) { cutShort(t, storm.Moved) }
+
+// cutShort compares whole plays with those that have a budget at random.
 func cutShort(t *testing.T, draw func(seed uint64) populationtest.Case) {
 	t.Helper()
-	var ended, failures, contradicted atomic.Uint64
+	var ended, failures atomic.Uint64
 	t.Cleanup(func() {
-		t.Logf("%d of %d plays ended early; of the %d failures in their later phases, %d are contradicted",
-			ended.Load(), *cases, failures.Load(), contradicted.Load())
+		t.Logf("%d of %d plays ended early, with %d failures in their later phases", ended.Load(), *cases, failures.Load())
 		if *cases >= 12 && ended.Load() < *cases/6 {
 			t.Error("too few ended early for this test to mean anything")
-		}
-		if contradicted.Load() > failures.Load()/10_000 {
-			t.Error("that is too many")
 		}
 	})
 	eachOf(t, draw, func(t *testing.T, c populationtest.Case, seed uint64) {
 		whole := playAll(t, jobOf(t, c, seed))
-		budget := whole.randomBudget(seed)
-		cut := rehearse(t, must.Have(whole.WithBudget(budget)))
-		compareShares(t, whole.shares(), cut.shares())
-		for phase, p := range cut.phases {
-			want := whole.phases[phase]
-			if p.Decision != report.Undecided && p.Decision != want.Decision {
-				t.Errorf("%s is %s with a budget of %d, but %s when all is played", p.Step, p.Decision, budget, want.Decision)
-			}
-			if !p.PlayedUntil.IsZero() {
-				failures.Add(uint64(p.Fails))
-				contradicted.Add(failuresContradicted(t, whole, cut, phase))
-			} else if p.Digest != want.Digest {
-				t.Errorf("%s was played to its end, but has other records", p.Step)
-			}
-		}
-		if last := cut.phases[len(cut.phases)-1]; !last.PlayedUntil.IsZero() {
-			ended.Add(1)
-			if report.Decisive(whole.phases).Decision == report.Go {
-				t.Errorf("a budget of %d ended the play of a go", budget)
-			}
+		later := compareWithCut(t, whole, whole.randomBudget(seed))
+		ended.Add(uint64(min(len(later), 1)))
+		for _, p := range later {
+			failures.Add(uint64(p.Fails))
 		}
 	})
 }
 
-func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
-	const seed = 504409
-	whole := playAll(t, jobOf(t, randomCase(seed), seed))
-	cut := rehearse(t, must.Have(whole.WithBudget(whole.randomBudget(seed))))
-	var wrong error
-	if count := failuresContradicted(t, whole, cut, len(cut.phases)-1); count > 0 {
-		wrong = fmt.Errorf("%d fail only in the play that was cut short", count)
+// compareWithCut returns the phases that a budget leaves unfinished.
+func compareWithCut(t *testing.T, whole rehearsal, budget int64) (later []report.Phase) {
+	t.Helper()
+	cut := rehearse(t, must.Have(whole.WithBudget(budget)))
+	compareShares(t, whole.shares(), cut.shares())
+	for phase, p := range cut.phases {
+		want := whole.phases[phase]
+		if p.Decision != report.Undecided && p.Decision != want.Decision {
+			t.Errorf("%s is %s with a budget of %d, but %s when all is played", p.Step, p.Decision, budget, want.Decision)
+		}
+		if !p.PlayedUntil.IsZero() {
+			later = append(later, p)
+			compareVerdicts(t, whole, cut, phase)
+		} else if p.Digest != want.Digest {
+			t.Errorf("%s was played to its end, but has other records", p.Step)
+		}
 	}
-	known.Issue(t, wrong)
+	if len(later) > 0 && report.Decisive(whole.phases).Decision == report.Go {
+		t.Errorf("a budget of %d ended the play of a go", budget)
+	}
+	return later
+}
+
+// In these, drops move a long pause, a probe, a repair or the lapse of a slow clock across the end of a phase.
+func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
+	for seed, draw := range map[uint64]func(uint64) populationtest.Case{
+		504409: randomCase, 600210: randomCase, 600895: randomCase, 10467: storm.TakenBack,
+		27: storm.Moved, 86: storm.Moved, 164: storm.Moved, 184: storm.Moved, 582: storm.Moved,
+	} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if len(compareWithCut(t, playAll(t, jobOf(t, draw(seed), seed)), 1)) == 0 {
+				t.Error("the play was not cut short")
+			}
+		})
+	}
 }
 
 func (r rehearsal) randomBudget(seed uint64) int64 {
@@ -84,23 +91,14 @@ func (r rehearsal) events() (most int64) {
 	return most
 }
 
-// failuresContradicted also fails the test for a resolver that validates only in the play that was cut short.
-func failuresContradicted(t *testing.T, whole, cut rehearsal, phase int) (count uint64) {
+func compareVerdicts(t *testing.T, whole, cut rehearsal, phase int) {
 	t.Helper()
-	records, step := whole.records(t, phase), whole.phases[phase].Step
+	records := whole.records(t, phase)
 	for i, record := range cut.records(t, phase) {
-		switch record.Verdict {
-		case records[i].Verdict, verdict.Unknown:
-		case verdict.Fails:
-			if count == 0 {
-				t.Logf("%s fails of %s in %s, but not when all is played", cut.id(i), record.Cause, step)
-			}
-			count++
-		default:
-			t.Fatalf("%s validates in %s, but has %+v when all is played", cut.id(i), step, records[i])
+		if record.Verdict != records[i].Verdict && record.Verdict != verdict.Unknown {
+			t.Fatalf("%s has %+v in %s, but %+v when all is played", cut.id(i), record, cut.phases[phase].Step, records[i])
 		}
 	}
-	return count
 }
 
 func TestTheDaysAfterThePlayHaveTheLoadOfARootThatDropsNothing(t *testing.T) {

@@ -102,7 +102,8 @@ func TestAnExceptedFaultOfAResolverHidesNoOtherOfItsOwn(t *testing.T) {
 		{"packet-loss", "loss: 100%" + learns, report.Go},
 		{"clock-error", ahead + learns + ", born: 15d", report.Go},
 		{"clock-error", ahead + learns + ", born: 45d", report.NoGo},
-		{"clock-error", ahead + learns + ", offline: [{at: 5d, for: 40d}]", report.Undecided},
+		{"clock-error", ahead + learns + ", offline: [{at: 5d, for: 40d}]", report.NoGo},
+		{"clock-error", ahead + learns + ", offline: [{at: 5d, for: 24d12h}]", report.Undecided},
 		{"clock-error", ahead + learns + ", state: lost, restarts: [{every: 7d}]", report.Undecided},
 	} {
 		if got := decisionExcepting(t, c.except, "updates: automatic", c.client); got != c.want {

@@ -2,13 +2,11 @@ package engine_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -182,26 +180,4 @@ func firstInterim(t *testing.T, job *engine.Job) (first engine.Interim) {
 		t.Fatalf("it ended without an interim: %v", err)
 	}
 	return first
-}
-
-// No repair comes in time. But in the whole play they get no answer to reject, so their other cause is in doubt.
-func TestAnExceptedOverloadHidesNoFailureThatWouldComeAnyway(t *testing.T) {
-	p := must.Have(plan.Parse("plan.yaml", []byte(`
-start: 2027-01-01
-end: 4h
-zone: {dnskey_ttl: 5m, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
-keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
-initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -60d}}
-sites: [{name: a, udp_per_second: 100000, changes: [{at: 2h, udp_per_second: 1, tcp_per_second: 1}]}]
-steps: [{id: cut, at: 2h}, {id: switch, at: 3h, sign: [K2]}]
-limits: {users_failing: 30%, peak: 60%, except: [overload]}`)))
-	const groups = "groups: [{name: static, count: 5000, updates: manual, anchors: [K1], repair_after: 3h}, " +
-		"{name: box, count: 1, users: 3000, updates: opaque}]"
-	job := newJob(t, p, must.Have(population.Parse("population.yaml", []byte(groups))), 1)
-	whole, cut := run(t, must.Have(job.WithBudget(engine.PlayAll)))[2], run(t, must.Have(job.WithBudget(1)))[2]
-	var wrong error
-	if cut.Decision == report.NoGo && whole.Decision != report.NoGo {
-		wrong = fmt.Errorf("a no-go is %s when all is played", whole.Decision)
-	}
-	known.Issue(t, wrong)
 }

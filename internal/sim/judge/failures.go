@@ -93,6 +93,8 @@ func (f *Frame) Counted() verdict.CauseSet { return verdict.AnyFailure &^ f.exce
 // Either may be NoCause. A span is excepted only if all the causes that it has, or may have, are.
 func (f *Frame) weigh(failure verdict.Failure) (fails, doubt verdict.Cause) {
 	switch counted := f.Counted(); {
+	case failure.Movable:
+		return verdict.NoCause, verdict.LoadNotPlayed
 	case failure.Cause.IsDoubt() && failure.Maybe != 0 && failure.Maybe&counted == 0:
 		return verdict.NoCause, verdict.NoCause
 	case failure.Cause.IsDoubt():

@@ -36,7 +36,9 @@ type Account struct {
 	failure Standing
 	// troubled is set if it was failing or in doubt when it last ran.
 	troubled bool
-	unplayed unplayed
+	// failingSince is when the running time that has been credited last became a failure.
+	failingSince int64
+	unplayed     unplayed
 	// withheld is set if the last time that it ran was put in doubt for that.
 	withheld bool
 	// large is the present or the next time in which the key set needs TCP.
@@ -47,7 +49,7 @@ func (c *Account) open(r *Resolver) {
 	if c != nil {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
-			Counted: c.Counted, unplayed: c.unplayed,
+			Counted: c.Counted, unplayed: c.unplayed, failingSince: keyset.Always,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:len(r.World.Phases)+1])
@@ -87,6 +89,9 @@ func (c *Account) settle(r *Resolver, now int64) {
 func (c *Account) credit(r *Resolver, until int64) {
 	record, span := c.current, keyset.Span{From: c.since, To: until}
 	c.since = until
+	if !c.on || !c.failure.Cause.IsFailure() {
+		c.failingSince = until
+	}
 	if !c.on {
 		return
 	}
@@ -97,7 +102,7 @@ func (c *Account) credit(r *Resolver, until int64) {
 		}
 		record.UsedTCP = max(c.large.From, span.From) < span.To
 	}
-	unplayed := c.unplayedPart(r.World, span)
+	unplayed := c.unplayedPart(r, span)
 	span.To = unplayed.From
 	switch cause := c.failure.Cause; {
 	case span.From == span.To && unplayed.From < unplayed.To:
@@ -126,6 +131,26 @@ func (c *Account) creditFailure(r *Resolver, span keyset.Span) {
 		record.FirstFailure = span.From
 	}
 	record.SecondsFailing += span.To - span.From
+	if c.unplayed.From == c.unplayed.To {
+		c.addSure(r, span)
+		return
+	}
+	for span.From < span.To {
+		sure, until := c.unplayed.isSure(span.From)
+		part := keyset.Span{From: span.From, To: min(until, span.To)}
+		if sure {
+			c.addSure(r, part)
+		} else {
+			record.MayFailLess += int32(part.To - part.From)
+			c.addFailure(verdict.Failure{Span: part, Cause: cause, Movable: true})
+		}
+		span.From = part.To
+	}
+}
+
+// addSure adds a span of the present failure, with the causes that it hides.
+func (c *Account) addSure(r *Resolver, span keyset.Span) {
+	cause := c.failure.Cause
 	if c.Counted.Has(cause) {
 		c.addFailure(verdict.Failure{Span: span, Cause: cause})
 		return
@@ -137,7 +162,7 @@ func (c *Account) creditFailure(r *Resolver, span keyset.Span) {
 			f.Maybe &^= cacheFaults
 		}
 		f.To = min(f.To, until)
-		r.addHiddenCauses(&f, c.failure)
+		r.addHiddenCauses(&f, c.failure, c.failingSince)
 		f.Also &^= verdict.SetOf(cause)
 		f.Maybe &^= verdict.SetOf(cause) | f.Also
 		c.addFailure(f)
@@ -182,7 +207,8 @@ func (c *Account) addDoubt(doubt verdict.Failure) {
 func (c *Account) addFailure(next verdict.Failure) {
 	if len(c.Failures) > 0 {
 		last := &c.Failures[len(c.Failures)-1]
-		if last.To == next.From && last.Cause == next.Cause && last.Also == next.Also && last.Maybe == next.Maybe {
+		if last.To == next.From && last.Cause == next.Cause && last.Movable == next.Movable &&
+			last.Also == next.Also && last.Maybe == next.Maybe {
 			last.To = next.To
 			return
 		}
@@ -314,7 +340,7 @@ func reconcile(first, other Ending) Ending {
 		first.OpenAtEnd = first.OpenAtEnd || other.OpenAtEnd || first.FailingAtEnd != other.FailingAtEnd
 		longer := int32(other.SecondsFailing - first.SecondsFailing)
 		first.MayFailLonger = max(first.MayFailLonger, longer+other.MayFailLonger)
-		first.MayFailLess = max(first.MayFailLess, -longer)
+		first.MayFailLess = max(first.MayFailLess, other.MayFailLess-longer)
 	}
 	first.serving = serving
 	first.Risk = risk

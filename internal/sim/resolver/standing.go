@@ -73,9 +73,9 @@ func (r *Resolver) cacheRisks() (risks verdict.CauseSet) {
 // hidesAnchors reports whether a failure's cause says nothing about the trust anchors.
 func (s Standing) hidesAnchors() bool { return !s.Cause.LacksKey() && s.Cause != verdict.ValidationOff }
 
-// addHiddenCauses completes a failure, and ends it where those causes may change. An Account asks when the State has
-// moved on, so nothing here reads the State.
-func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing) {
+// addHiddenCauses completes a part of a failure that has lasted since some second, and ends it where those causes may
+// change. An Account asks when the State has moved on, so nothing here reads the State.
+func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing, since int64) {
 	b, w := r.behaviour, r.World
 	if s.Cause == verdict.ValidationOff { // No key set can fail a resolver that answers unvalidated.
 		return
@@ -96,10 +96,10 @@ func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing) {
 	}
 	own := verdict.Failure{Span: f.Span, Also: verdict.SetOf(r.pathCause(w.Sets[set].Bytes))}
 	r.addClockCause(&own, s)
-	r.addZoneCauses(&own, &w.Sets[set])
+	r.addZoneCauses(&own, s, set)
 	r.addDataCauses(&own, s)
 	if s.hidesAnchors() {
-		r.addAnchorsCause(&own, s, int32(set))
+		r.addAnchorsCause(&own, s, int32(set), since)
 	}
 	if b.Validation == population.Permissive && own.Also != 0 {
 		own.Also = verdict.SetOf(verdict.ValidationOff)
@@ -117,19 +117,41 @@ func (r *Resolver) pathCause(bytes int) verdict.Cause {
 }
 
 // addZoneCauses adds what is wrong with the signer's newest set, which a cached one may outlast.
-func (r *Resolver) addZoneCauses(f *verdict.Failure, set *keyset.KeySet) {
+func (r *Resolver) addZoneCauses(f *verdict.Failure, s Standing, newest int) {
+	w, set := r.World, &r.World.Sets[newest]
 	switch expires := set.Expiration + r.clock.late + 1; {
 	case isUnsound(set):
-		f.Maybe |= verdict.SetOf(verdict.BadSignatures)
-	case expires <= f.From:
+		addCause(f, verdict.BadSignatures, keyset.Span{From: w.lastSoundCopy(newest), To: keyset.Never})
+	case expires > f.From:
+		f.To = min(f.To, expires)
+	case s.clockUnset:
 		f.Maybe |= verdict.SetOf(verdict.SignatureExpired)
 	default:
-		f.To = min(f.To, expires)
+		addCause(f, verdict.SignatureExpired, keyset.Span{From: r.clock.accepts(set).To, To: keyset.Never})
 	}
 }
 
+// addCause adds one that is sure within a span, and otherwise only possible.
+func addCause(f *verdict.Failure, cause verdict.Cause, sure keyset.Span) {
+	within, until := keyset.Within([]keyset.Span{sure}, f.From)
+	f.To = min(f.To, until)
+	if within {
+		f.Also |= verdict.SetOf(cause)
+	} else {
+		f.Maybe |= verdict.SetOf(cause)
+	}
+}
+
+// lastSoundCopy returns when no cache has any set left from before the era of an unsound one.
+func (w *World) lastSoundCopy(set int) int64 {
+	if era := w.eraOf[set]; era > 0 {
+		return w.eraGone[era-1] + w.Sets[w.firstOfEra[era]-1].TTL
+	}
+	return keyset.Always
+}
+
 // addAnchorsCause adds why none of the trust anchors would verify a set.
-func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32) {
+func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32, since int64) {
 	switch wanted := signers(&r.World.Sets[set]); {
 	case r.profile.MostAnchors > 0 && bits.OnesCount32(uint32(s.anchors)) > r.profile.MostAnchors:
 		f.Also |= verdict.SetOf(verdict.TooManyAnchors)
@@ -140,13 +162,13 @@ func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32) {
 		f.Maybe |= unknownAnchors
 	case s.grounds.untrusted == verdict.NoCause && r.wouldHaveLearned(s, set):
 	default:
-		cause := r.whyUntrusted(s.grounds, set)
-		// An owner may have stepped in by now, and the failure itself may be why a key was not learned.
-		if r.behaviour.RepairAfter > 0 || cause == verdict.MissedSightings && s.grounds.untrusted != cause {
-			f.Maybe |= verdict.SetOf(cause)
-		} else {
-			f.Also |= verdict.SetOf(cause)
+		w, cause := r.World, r.whyUntrusted(s.grounds, set)
+		// But for the failure, an owner may have stepped in by now, or the key may have been learned.
+		mended := r.soonestRepair(max(since, w.eras[w.leftBehindIn(s.anchors, set)].From))
+		if b := r.behaviour; cause == verdict.MissedSightings && s.grounds.untrusted != cause {
+			mended = min(mended, w.overlapOf(wanted, f.From+1, true).soonestTrust(w, b, b.Born, keyset.Always))
 		}
+		addCause(f, cause, keyset.Span{From: keyset.Always, To: mended})
 	}
 }
 

@@ -16,8 +16,14 @@ type unplayed struct {
 	keyset.Span
 	// learners holds the behaviours that follow RFC 5011, among its own and those of all caches above it.
 	learners []*population.Behaviour
-	// longestPause is the longest that it or any of those caches waits after a fetch has failed.
-	longestPause int64
+	// longestFetch is that of any of them, and longestPause the longest that any waits after a fetch has failed.
+	longestFetch, longestPause int64
+	// cachesLag is set if any of those caches has one of its own, and cachesRepaired if any has an owner who steps in.
+	cachesLag, cachesRepaired bool
+	// repaired holds the keys that its owner may have given it by now.
+	repaired keyset.Keys
+	// sure is the part of the last span of running time in which it fails, whatever is dropped.
+	sure keyset.Span
 	// failedFor is the running time of its present failure, and wanted holds the signers from when that first came of
 	// a key that was not learned.
 	failedFor int64
@@ -44,6 +50,7 @@ func (c *Account) Expect(w *World, shares *load.Shares, b *population.Behaviour,
 // follow notes the learners from a behaviour upwards, and returns a bit for each site that any on the way may ask.
 func (u *unplayed) follow(w *World, b *population.Behaviour, cacheAt CacheAt) (sites uint64, _ error) {
 	u.longestPause = max(u.longestPause, b.Profile.BogusTTL, b.Profile.RetryWhenFailing)
+	u.longestFetch = max(u.longestFetch, LongestFetchOf(b))
 	if tracksKeys(b) {
 		u.learners = append(u.learners, b)
 	}
@@ -60,7 +67,10 @@ func (u *unplayed) follow(w *World, b *population.Behaviour, cacheAt CacheAt) (s
 			return 0, err
 		}
 		for k := range cache.Behaviours {
-			above, err := u.follow(w, &cache.Behaviours[k], cacheAt)
+			own := &cache.Behaviours[k]
+			u.cachesLag = u.cachesLag || len(own.Upstreams) > 0
+			u.cachesRepaired = u.cachesRepaired || own.RepairAfter > 0 || prospectsOf(own).repaired
+			above, err := u.follow(w, own, cacheAt)
 			if err != nil {
 				return 0, err
 			}
@@ -71,23 +81,25 @@ func (u *unplayed) follow(w *World, b *population.Behaviour, cacheAt CacheAt) (s
 }
 
 // unplayedPart returns the end of a span of running time that rests on shares which nobody knows.
-func (c *Account) unplayedPart(w *World, span keyset.Span) keyset.Span {
+func (c *Account) unplayedPart(r *Resolver, span keyset.Span) keyset.Span {
 	if u := &c.unplayed; u.From < u.To {
-		span.From = min(max(span.From, u.From, u.sureUntil(w, &c.failure, span)), span.To)
+		span.From = min(max(span.From, u.From, c.standsUntil(r, span)), span.To)
 		return span
 	}
 	return keyset.Span{From: span.To, To: span.To}
 }
 
-// sureUntil returns until when no drops could change how the resolver stands in its next span of running time.
-// A failure is sure once it has outlasted a TTL, unless it comes by the luck of a draw, or of what the resolver has
-// happened to see: see spared.go.
-func (u *unplayed) sureUntil(w *World, s *Standing, span keyset.Span) int64 {
+// standsUntil returns until when the record has how the resolver stands in its next span of running time.
+// A failure stands if any of it is sure to come whatever is dropped: see moved.go and spared.go.
+func (c *Account) standsUntil(r *Resolver, span keyset.Span) int64 {
+	u, s := &c.unplayed, &c.failure
+	w := r.World
 	if s.unlearned == 0 {
 		u.wanted = 0
 	} else if u.wanted == 0 {
 		u.wanted = signers(w.signedAt(span.From))
 	}
+	u.sure = keyset.Span{}
 	if !s.Cause.IsFailure() || s.Cause == verdict.PacketLoss {
 		u.failedFor = 0
 		if s.Cause.IsDoubt() {
@@ -96,11 +108,26 @@ func (u *unplayed) sureUntil(w *World, s *Standing, span keyset.Span) int64 {
 		return span.From
 	}
 	ttl := w.signedAt(span.From).TTL
-	until := w.leftOverFrom(span, ttl+u.longestPause)
-	lasted := u.failedFor + until - span.From
+	from := max(span.From, max(span.From+ttl-u.failedFor, c.failingSince)+u.longestFetch)
 	u.failedFor += span.To - span.From
-	if lasted <= ttl {
+	repaired := c.mayBeRepaired(r, span, ttl)
+	if max(from, u.From) >= span.To {
 		return span.From
 	}
-	return min(until, u.mayHaveLearned(w, s.unlearned, span))
+	until := min(w.leftOverFrom(span, ttl+u.longestPause), u.mayHaveLearned(w, s.unlearned, span))
+	sure := c.unmoved(r, keyset.Span{From: from, To: span.To}, ttl)
+	sure.To = min(sure.To, until, repaired)
+	if sure.From >= sure.To {
+		return span.From
+	}
+	u.sure = sure
+	return until
+}
+
+// isSure reports whether a second of the last span was played or is sure to fail, and until when that stays so.
+func (u *unplayed) isSure(now int64) (sure bool, until int64) {
+	if now < u.From {
+		return true, u.From
+	}
+	return keyset.Within([]keyset.Span{u.sure}, now)
 }

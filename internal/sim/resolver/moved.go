@@ -1,0 +1,105 @@
+package resolver
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// A drop moves the timers of a resolver and its caches for good, and with them each later failure. With other timers
+// a failure may begin up to a TTL later. It may also end sooner: a resolver goes on failing until its next fetch after
+// the cause has gone, and an owner's repair_after counts from the first failure.
+
+// unmoved returns a part of a span at the end of the present failure, in which that surely has a cause.
+func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span {
+	u, cause := &c.unplayed, c.failure.Cause
+	recent := keyset.Span{From: span.To - u.longestPause, To: span.To}
+	if u.cachesLag || len(r.Upstreams) > 0 && !cacheFaults.Has(cause) || cause == verdict.TooManyAnchors {
+		recent.From -= ttl // It waits for a cache's copy to expire, or for a probe.
+	}
+	var lasts bool
+	switch {
+	case cause == verdict.UpstreamDown,
+		cause == verdict.ValidationOff && r.behaviour.Validation != population.Permissive:
+		lasts = true
+	case cause.LacksKey():
+		lasts = !r.World.gainsSigner(recent)
+	case cause == verdict.ClockError, byLapses.Has(cause) && len(r.lapses.stages) > 0:
+		// Its pauses may have skipped each time in which a clock accepts a set.
+		return c.longestWith(r, verdict.SetOf(verdict.ClockError), span)
+	case cause == verdict.UpstreamFailing && u.cachesRepaired:
+		recent.From -= ttl
+	default:
+		lasts = r.World.isUneventful(recent) || c.longestWith(r, beyondProbes, recent) == recent
+	}
+	if !lasts {
+		span.To = recent.From
+	}
+	return span
+}
+
+var (
+	byLapses     = verdict.SetOf(verdict.ValidationOff, verdict.UpstreamFailing)
+	beyondProbes = verdict.AnyFailure &^ verdict.SetOf(verdict.TooManyAnchors)
+)
+
+// longestWith returns the longest part of a span in which the timeline alone shows any of some causes.
+func (c *Account) longestWith(r *Resolver, causes verdict.CauseSet, span keyset.Span) (longest keyset.Span) {
+	for from := span.From; span.From < span.To; {
+		part := verdict.Failure{Span: span}
+		r.addHiddenCauses(&part, c.failure, c.failingSince)
+		if part.Also&causes == 0 {
+			from = part.To
+		} else if part.To-from > longest.To-longest.From {
+			longest = keyset.Span{From: from, To: part.To}
+		}
+		span.From = part.To
+	}
+	return longest
+}
+
+// mayBeRepaired returns from when its owner might have ended the failure of a span, or keyset.Never.
+func (c *Account) mayBeRepaired(r *Resolver, span keyset.Span, ttl int64) int64 {
+	u, wanted := &c.unplayed, signers(r.World.signedAt(span.To-1))
+	switch {
+	case span.To <= u.From || c.failure.hidesAnchors() || !r.Validates():
+		return keyset.Never
+	case wanted&u.repaired != 0:
+		return span.From
+	}
+	soonest := r.soonestRepair(c.failingSince - ttl - u.longestPause)
+	if soonest < span.To {
+		u.repaired |= wanted
+	}
+	return soonest
+}
+
+// soonestRepair returns when its owner steps in, if it fails for want of a key from a second on, or keyset.Never.
+func (r *Resolver) soonestRepair(from int64) int64 {
+	if r.behaviour.RepairAfter == 0 {
+		return keyset.Never
+	}
+	return from + r.behaviour.RepairAfter
+}
+
+// gainsSigner reports whether any site gets a set in a span that a further key signs.
+func (w *World) gainsSigner(span keyset.Span) bool {
+	return slices.ContainsFunc(w.Served, func(site Served) bool {
+		return w.servesSignedBy(^signers(&w.Sets[site.SetAt(span.From)]), span.From, span.To-1)
+	})
+}
+
+// isUneventful reports whether no site gets another set in a span, or comes back into service.
+func (w *World) isUneventful(span keyset.Span) bool {
+	anyEnds := func(outages []keyset.Span) bool {
+		return slices.ContainsFunc(outages, func(outage keyset.Span) bool { return span.Contains(outage.To) })
+	}
+	for i := range w.Sites {
+		if len(w.Served[i].between(span.From, span.To-1)) > 1 || slices.ContainsFunc(w.Sites[i].Outages[:], anyEnds) {
+			return false
+		}
+	}
+	return true
+}
