@@ -60,6 +60,7 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 		if diff := cmp.Diff(want.Loads[phase], p.Sites, exactFigures(job, whole.phases[:phase+1])); diff != "" {
 			t.Fatalf("the load in %s (-plain +played):\n%s", p.Step, diff)
 		}
+		comparePeaks(t, job, want.Shares, want.Loads[phase], p.Sites)
 		unconfirmed := plain.Decision == report.Go && p.Decision == report.Undecided && p.Stressed != nil
 		if p.Limit != nil && p.Limit.Margin != plain.Limit.Margin || p.Decision != plain.Decision && !unconfirmed {
 			t.Errorf("%s is %s by %+v, want %s by %+v", p.Step, p.Decision, p.Limit, plain.Decision, plain.Limit)
@@ -87,8 +88,22 @@ func exactFigures(job *engine.Job, soFar []report.Phase) cmp.Option {
 		return cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")
 	}
 	return cmp.Comparer(func(a, b report.Load) bool {
-		return a.Dropped == b.Dropped && a.OverloadedSeconds == b.OverloadedSeconds
+		return a.Dropped == b.Dropped && a.OverloadedSeconds == b.OverloadedSeconds && cmp.Equal(a.Capacity, b.Capacity)
 	})
+}
+
+// comparePeaks demands each peak that falls in a second with drops, however large the play is.
+func comparePeaks(t *testing.T, job *engine.Job, shares *load.Shares, want, got []report.Site) {
+	t.Helper()
+	for site := range want {
+		for transport := range keyset.Transports {
+			plain, played := load.LaneOf(&want[site], transport), load.LaneOf(&got[site], transport)
+			second := plain.PeakAt.Unix() - job.Plan().Start.Unix()
+			if plain.Peak > 0 && shares.Of(site, 1<<transport, second) != load.All && played.Peak != plain.Peak {
+				t.Errorf("site %d has the peak %d over %v, want %d at %v", site, played.Peak, transport, plain.Peak, plain.PeakAt)
+			}
+		}
+	}
 }
 
 func compareShares(t *testing.T, want, got *load.Shares) {

@@ -17,7 +17,7 @@ import (
 // polled rehearses a job with a poll after every round of its play, from some share of that on.
 // It counts the other rounds by their kind.
 func polled(
-	t *testing.T, job *engine.Job, from float64,
+	t *testing.T, job *engine.Job, from float64, options ...func(*engine.Rehearsal),
 ) (phases []report.Phase, interims []engine.Interim, rounds map[string]int) {
 	t.Helper()
 	rounds = map[string]int{}
@@ -28,6 +28,9 @@ func polled(
 	rehearsal.Round = func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
 		rounds[task.String()]++
 		return job.Compute(ctx, task, task.Shards(), engine.Options{Threads: 2})
+	}
+	for _, set := range options {
+		set(&rehearsal)
 	}
 	phases, _, err := rehearsal.Run(t.Context())
 	if err != nil {
@@ -116,9 +119,13 @@ func isNoGo(p report.Phase) bool { return p.Decision == report.NoGo }
 const learners = "{name: learner, count: 15000}, "
 
 func TestANoGoThatDropsMayAvertIsNotTold(t *testing.T) {
-	phases, interims, _ := polled(t, hiddenWithdrawal(t, "35d", learners), 0)
-	if slices.ContainsFunc(phases, isNoGo) {
-		t.Fatal(phases[len(phases)-1].Reason())
+	// No poll raises an alarm, so an interim is also asked for after each phase.
+	phases, interims, _ := polled(t, hiddenWithdrawal(t, "35d", learners), 0, func(r *engine.Rehearsal) {
+		r.InterimDue = r.PollDue
+	})
+	const pull = 2
+	if slices.ContainsFunc(phases, isNoGo) || len(interims) == 0 || len(interims[0].Shares) >= pull {
+		t.Fatalf("after %d interims: %s", len(interims), phases[len(phases)-1].Reason())
 	}
 	for k, interim := range interims {
 		if slices.ContainsFunc(interim.Phases, isNoGo) {
