@@ -109,6 +109,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [speed](speed.md) | Where the time of a rehearsal goes |
 | [amending](amending.md) | Whether a moved date starts from a checkpoint |
 | [restarts](restarts.md) | How frequent restarts are skipped, and measured in one pass |
+| [runs-of-model-5](runs-of-model-5.md) | Nothing: single timings and checks of model 5 |
 | [past-figures](past-figures.md) | Nothing: the earlier releases' timings, simulations and lab runs |
 
 | The estimate of overload | Decided |

@@ -1,6 +1,6 @@
 # Making an update cost what it changes
 
-**Problem.** At 2ef3e40e and 2 million rows, an update of one row took 114 processor seconds, which was more than the first rehearsal. The command packed every chunk again (17), the replica read all rows three times (43), and the workers computed every shard (50). [Evidence](../docs/internals/measurements.md#updates) has today's figures. Before [observations were made cheap](looks-as-turns.md), on an overloaded machine, a rehearsal from the file took 82, an update of 2% from 39 to 68 within 60 days, a day of signals 235 and then 186, `observe` 114 and a corrected date 144. Those here are processor seconds of single runs on a busy machine.
+**Problem.** At 2ef3e40e and 2 million rows, an update of one row took 114 processor seconds, which was more than the first rehearsal. The command packed every chunk again (17), the replica read all rows three times (43), and the workers computed every shard (50). [Evidence](runs-of-model-5.md#updates) has today's figures. Before [observations were made cheap](looks-as-turns.md), on an overloaded machine, a rehearsal from the file took 82, an update of 2% from 39 to 68 within 60 days, a day of signals 235 and then 186, `observe` 114 and a corrected date 144. Those here are processor seconds of single runs on a busy machine.
 
 ## Reusing records
 
