@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/base/memory"
@@ -42,7 +41,6 @@ type seat struct {
 	troupe  *troupe.Troupe
 	// room is the bytes that the troupe may spend on being quicker.
 	room int64
-	wait func() error
 }
 
 // sit takes the seats that it is offered. Any other play of the same inputs is most likely a lost leader's.
@@ -196,19 +194,9 @@ func (w *Worker) cue(ctx context.Context, c *computation, s *seat, cue *troupe.C
 		w.shards.WithLabelValues("play").Add(float64(s.Shards.Len()))
 		w.log.Debug("cast a troupe", "shards", s.Shards.Len(), "took", time.Since(began))
 	}
-	if s.wait != nil {
-		if err := s.wait(); err != nil {
-			return nil, err
-		}
-	}
 	answer, err := s.troupe.Follow(ctx, cue)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := answer.MarshalBinary()
-	var stop atomic.Bool
-	g := parallel.NewGroup()
-	g.Go(func() error { time.Sleep(200*time.Microsecond); return s.troupe.Prepare(context.Background(), stop.Load) })
-	s.wait = func() error { stop.Store(true); return g.Wait() }
-	return encoded, err
+	return answer.MarshalBinary()
 }

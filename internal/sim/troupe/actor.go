@@ -47,9 +47,8 @@ type part struct {
 	// soonest holds the least of each 64 horizons, and summoned the actors that must be played again.
 	soonest  []int32
 	summoned places
-	// replaced holds those whose logs have been since the round in which it last swept.
+	// replaced holds those whose logs this round has replaced.
 	replaced places
-	swept    uint32
 	// peers is the number of parts in its tier.
 	peers int
 	// clients holds the places of each cache's, by the cache's index. played lists its own caches that have just been.
@@ -141,21 +140,19 @@ func (p *part) add(r role) {
 	p.actors = append(p.actors, actor{role: r, reach: firstReach})
 }
 
-func (p *part) attend(ctx context.Context) {
-	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
-}
-
 // begin makes the part ready for a cue.
 func (p *part) begin(ctx context.Context) {
-	p.attend(ctx)
-	p.found.First, p.found.Checked = p.cue.Window-1, p.cue.Window
-	p.played = p.played[:0]
+	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
+	p.found, p.played = Findings{First: p.cue.Window - 1, Checked: p.cue.Window}, p.played[:0]
+	if p.voided == p.round-1 {
+		clear(p.replaced)
+	}
 	if p.cue.Afresh {
 		p.bounds = slices.Repeat([]bounds{{until: keyset.Always}}, len(p.Root.Sites))
 		p.tellAgain()
 	}
 	p.pass(p.cue.Frontier)
-	if p.round%(1<<(versionBits-1)) <= 1 { // No void ticket may last until its stamp comes round again.
+	if p.round%(1<<(versionBits-1)) == 0 { // No void ticket may last until its stamp comes round again.
 		clear(p.lookedUp[:])
 		p.siftAll()
 	}

@@ -76,10 +76,6 @@ func (p *part) sweep() {
 			p.sift(s, zero)
 		}
 	}
-	if p.voided > p.swept {
-		clear(p.replaced)
-	}
-	p.swept = p.round
 }
 
 func (p *part) withdraw(s *slot, zero int64) {
@@ -97,7 +93,7 @@ func (p *part) withdraw(s *slot, zero int64) {
 // pickVoid picks those among a slot's told tickets, from some place on, and returns their number.
 func (p *part) pickVoid(s *slot, from int) (count int) {
 	stubs := s.stubs[from:min(from+len(p.picked), int(s.told))]
-	if replaced := p.replaced; s.swept == p.swept {
+	if replaced := p.replaced; s.swept == p.round-1 {
 		for i, stub := range stubs {
 			p.picked[uint(count)%uint(len(p.picked))] = int32(from + i)
 			count += replaced.count(stub.place())

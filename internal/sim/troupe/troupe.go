@@ -47,10 +47,7 @@ type Troupe struct {
 	cue Cue
 	// ttl is that of the key set at the frontier.
 	ttl int64
-	// stride is about how far the frontier has lately moved with a cue.
-	stride int64
-	preparing bool
-	// round counts the cues, and the preparations for them.
+	// round counts the cues.
 	round uint32
 	// These hold each site's.
 	watches []watch
@@ -84,7 +81,6 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 		for _, p := range tier {
 			played = append(played, p.played...)
 			answer.Add(&p.found)
-			p.found = Findings{}
 			p.outbox.handIn(answer)
 		}
 	}
@@ -93,9 +89,6 @@ func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 }
 
 func (t *Troupe) take(cue *Cue) {
-	if step := cue.Frontier - t.cue.Frontier; !cue.Afresh {
-		t.stride = (t.stride + step) / 2
-	}
 	t.cue, t.ttl = *cue, t.Root.Sets[t.Root.SetAt(cue.Frontier)].TTL
 	if cue.Afresh {
 		t.shares.Clear()
@@ -109,15 +102,9 @@ func (t *Troupe) take(cue *Cue) {
 	for site, orders := range cue.Sites {
 		t.shares.Guess(site, orders.Guess)
 		t.watches[site].follow(orders.Watch, cue.Frontier)
+		t.calm[site] = max(min(t.shares.NextDrop(site, load.OverBoth, cue.Frontier), t.Until), cue.Ahead)
 	}
-	t.findCalms()
 	t.distrust()
-}
-
-func (t *Troupe) findCalms() {
-	for site := range t.calm {
-		t.calm[site] = max(min(t.shares.NextDrop(site, load.OverBoth, t.cue.Frontier), t.Until), t.cue.Ahead)
-	}
 }
 
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
@@ -131,7 +118,7 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 			p.summoned.add(place)
 		}
 	}
-	if err := p.giveTurns(func() bool { return false }); err != nil {
+	if err := p.giveTurns(); err != nil {
 		return err
 	}
 	if err := p.bound(); err != nil {

@@ -11,15 +11,12 @@ import (
 // of what it costs to play the whole resolver.
 
 // giveTurns does so in the order of the actors' places.
-func (p *part) giveTurns(enough func() bool) error {
+func (p *part) giveTurns() error {
 	const lookEvery = 1 << 14 // in work
 	ahead, looked := int32(p.cue.Ahead), 0
 	for word, summoned := range p.summoned {
 		if summoned == 0 && p.soonest[word] >= ahead {
 			continue
-		}
-		if enough() {
-			break
 		}
 		first, due := word*64, summoned
 		horizons := p.horizons[min(first, len(p.actors)):min(first+64, len(p.actors))]
@@ -63,9 +60,6 @@ func (p *part) fetch(first int, some uint64) {
 
 func (p *part) turn(place int32, again bool) error {
 	a := &p.actors[place]
-	if p.preparing && (!p.runners[place].head.Stands() || p.runners[place].head.IsMidway()) {
-		return nil
-	}
 	if !again {
 		a.reach = min(2*a.reach+2, p.furthest)
 	} else if int64(p.flippedAt[place]) >= p.cue.Frontier {
@@ -84,11 +78,6 @@ func (p *part) turn(place int32, again bool) error {
 	defer p.charge(WorkOfPlay, again)
 	if stands && p.runners[place].head.IsWhole() {
 		return p.takeOver(place, again)
-	}
-	if p.preparing {
-		p.runners[place].head.Node = 0
-		a.stumbles--
-		return nil
 	}
 	return p.play(place)
 }
