@@ -26,6 +26,17 @@ func For(n int, do func(i int)) {
 	}
 }
 
+// ForIf is For if the work is worth waking other threads for. Otherwise it takes the turns itself.
+func ForIf(worthSharing bool, n int, do func(i int)) {
+	if worthSharing && n > 1 {
+		For(n, do)
+		return
+	}
+	for i := range n {
+		do(i)
+	}
+}
+
 // Try is For for work that can fail. Of several errors it returns
 // the one with the lowest number, so that a message does not depend on timing.
 func Try(n int, do func(i int) error) error {
@@ -34,7 +45,7 @@ func Try(n int, do func(i int) error) error {
 	return cmp.Or(errs...)
 }
 
-// TryIf is Try if the work is worth waking other threads for. Otherwise it takes the turns itself, up to an error.
+// TryIf is ForIf for work that can fail. By itself it stops at an error.
 func TryIf(worthSharing bool, n int, do func(i int) error) (err error) {
 	if worthSharing && n > 1 {
 		return Try(n, do)

@@ -43,24 +43,23 @@ func (s *Shares) Encode(phase int, until int64) []byte {
 
 func (l *lane) encode(from, to int64) (data []byte) {
 	var places []uint16 // by code, from one
-	last, known := l.share(from-1), uint16(0)
-	for now := from; now < to; now = l.until(now) {
-		share := l.share(now)
-		if share == last {
+	last, known := l.share(from-1).Code(), uint16(0)
+	for now, code := range l.codes(keyset.Span{From: from, To: to}) {
+		if code == last {
 			continue
 		}
 		if places == nil {
 			places = make([]uint16, int(CodeOfAll)+1)
 		}
 		data = binary.AppendUvarint(data, uint64(now-from))
-		if place := &places[share.Code()]; *place > 0 {
+		if place := &places[code]; *place > 0 {
 			data = binary.AppendUvarint(data, uint64(*place-1))
 		} else {
-			data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(known)), uint64(share.Code()))
+			data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(known)), uint64(code))
 			known++
 			*place = known
 		}
-		from, last = now, share
+		from, last = now, code
 	}
 	return data
 }

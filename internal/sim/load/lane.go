@@ -1,6 +1,11 @@
 package load
 
-import "halvard.example/rollcall/keyset"
+import (
+	"iter"
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
 
 // lane holds the shares of one transport at one site.
 type lane struct {
@@ -91,6 +96,34 @@ func (l *lane) until(now int64) int64 {
 	}
 }
 
+// codes yields that of a span's first second, and of each later one in which it may change.
+func (l *lane) codes(span keyset.Span) iter.Seq2[int64, Code] {
+	return func(yield func(int64, Code) bool) {
+		for now := span.From; now < span.To && yield(now, l.share(now).Code()); {
+			page, zero := l.page(now>>PageBits), now&-PageSeconds
+			if page == nil || now >= l.latest.From {
+				now = l.until(now)
+				continue
+			}
+			from, place := now+1-zero, page.placeOf(now-zero)
+			now = min(zero+PageSeconds, span.To, l.latest.From)
+			for at := range page.changes.Each(from, now-zero) {
+				place++
+				if !yield(zero+at, page.codes[place]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (l *lane) page(number int64) *Page {
+	if place := number - l.first; uint64(place) < uint64(len(l.pages)) {
+		return l.pages[place]
+	}
+	return nil
+}
+
 func (l *lane) nextDrop(now int64) int64 {
 	for now < keyset.Never && l.share(now) == All {
 		now = l.until(now)
@@ -138,9 +171,7 @@ func (l *lane) write(until int64) {
 			if l.latestShare == All {
 				break
 			}
-			page := &Page{codes: []Code{CodeOfAll}, changes: [PageSeconds / 64]uint64{1}}
-			page.index(0)
-			l.put(at>>PageBits, page)
+			l.put(at>>PageBits, newPage(noDrops.changes, slices.Clone(noDrops.codes)))
 		}
 		page, b := l.pages[place], &l.bands[place]
 		page.add(at&(PageSeconds-1), l.latestShare.Code())

@@ -15,22 +15,6 @@ const (
 	PageSeconds = 1 << PageBits
 )
 
-// Seconds is a set of those of a page.
-type Seconds [PageSeconds / 64]uint64
-
-// Has reports whether one is in it, counted from the page's first.
-func (s *Seconds) Has(at int64) bool { return s[at>>6]>>(at&63)&1 == 1 }
-
-// Add puts one in.
-func (s *Seconds) Add(at int64) { s[at>>6] |= 1 << (at & 63) }
-
-// Join puts in those of another.
-func (s *Seconds) Join(other *Seconds) {
-	for i, word := range other {
-		s[i] |= word
-	}
-}
-
 // A Code is the short form of a lane's Share. Codes are in the order of their shares.
 type Code uint16
 
@@ -65,24 +49,13 @@ type Page struct {
 	codes []Code
 	// changes has a bit for each second that takes the next code. before counts the bits of the earlier words.
 	before  [PageSeconds / 64]uint16
-	changes [PageSeconds / 64]uint64
+	changes Seconds
 }
 
-// NewPage packs the code of each second.
-func NewPage(seconds *[PageSeconds]Code) *Page {
-	p, codes := Page{}, append(make([]Code, 0, PageSeconds), seconds[0])
-	p.changes[0] = 1
-	for at, code := range seconds {
-		if code != codes[len(codes)-1] {
-			p.changes[at>>6] |= 1 << (at & 63)
-			codes = append(codes, code)
-		}
-	}
-	if p.index(0) == 1 && codes[0] == CodeOfAll {
-		return nil
-	}
-	p.codes = append(p.codes, codes...)
-	return new(p)
+func newPage(changes Seconds, codes []Code) *Page {
+	p := &Page{codes: codes, changes: changes}
+	p.index(0)
+	return p
 }
 
 // index counts the changes anew from a word on, and returns how many the page has.
@@ -115,20 +88,16 @@ func (p *Page) Band() Band {
 	return Band{slices.Min(p.codes).Share(), slices.Max(p.codes).Share()}
 }
 
-func (p *Page) share(at int64) Share {
+// placeOf returns that of a second's code.
+func (p *Page) placeOf(at int64) int {
 	word := at >> 6
-	return p.codes[int(p.before[word])+bits.OnesCount64(p.changes[word]<<(63-at&63))-1].Share()
+	return int(p.before[word]) + bits.OnesCount64(p.changes[word]<<(63-at&63)) - 1
 }
 
+func (p *Page) share(at int64) Share { return p.codes[p.placeOf(at)].Share() }
+
 // next returns the first change after a second, or the page's end.
-func (p *Page) next(at int64) int64 {
-	for at++; at < PageSeconds; at = at | 63 + 1 {
-		if rest := p.changes[at>>6] >> (at & 63); rest != 0 {
-			return at + int64(bits.TrailingZeros64(rest))
-		}
-	}
-	return PageSeconds
-}
+func (p *Page) next(at int64) int64 { return p.changes.First(at+1, PageSeconds) }
 
 // Append adds the form in which the page travels.
 func (p *Page) Append(data []byte) []byte {

@@ -44,6 +44,11 @@ type Revision struct {
 // Revise is for shares that are found out of order, and so are never Set.
 func (s *Shares) Revise(r Revision) { s.lanes[r.Site][r.Transport].put(r.Number, r.Page) }
 
+// Page returns a lane's of some number.
+func (s *Shares) Page(site int, transport keyset.Transport, number int64) *Page {
+	return s.lanes[site][transport].page(number)
+}
+
 // Close writes all that has been Set before a second into pages.
 func (s *Shares) Close(until int64) {
 	for site := range s.lanes {

@@ -1,9 +1,7 @@
 package play
 
 import (
-	"iter"
 	"math/bits"
-	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
@@ -14,36 +12,28 @@ import (
 type block struct {
 	// revisions holds those of the last correction.
 	revisions []load.Revision
+	drafts    [keyset.Transports]load.Draft
 	site      int
 	// The page begins at the second zero. Its shares before corrected follow from its load.
 	// None has been worked out from untouched on.
 	zero, corrected, untouched int64
 	// floods is what flows in from the earlier pages, and rise what this one adds to that for the later ones.
 	floods, rise load.Traffic
-	// tight is set once any second has not fitted.
-	tight bool
-	tries [load.OverBoth]row
-	// The steps of a second change its floods, and those of all later ones. Only those in stepped have any.
-	stepped load.Seconds
-	steps   [load.PageSeconds]load.Traffic
-	codes   [keyset.Transports][load.PageSeconds]load.Code
+	// Only the seconds in tried have tries, and only those in stepped have steps. The others are never read, so a page
+	// costs little if it has few. The steps of a second change its floods, and those of all later ones.
+	tried, stepped load.Seconds
+	// losing holds the seconds in which any query is dropped or refused, and dropping those in which any is dropped.
+	losing, dropping load.Seconds
+	tries, steps     [load.PageSeconds]load.Traffic
 }
-
-var noDrops = func() (codes [load.PageSeconds]load.Code) {
-	for i := range codes {
-		codes[i] = load.CodeOfAll
-	}
-	return codes
-}()
 
 // open empties a block for the rest of a second's page.
 func (b *block) open(site int, from int64) {
-	b.site, b.tight = site, false
+	b.site, b.zero = site, from&-load.PageSeconds
+	b.corrected, b.untouched = from, from
 	b.floods, b.rise = load.Traffic{}, load.Traffic{}
-	b.tries, b.stepped = [load.OverBoth]row{}, load.Seconds{}
-	b.zero, b.corrected = from&-load.PageSeconds, from
-	b.untouched = from
-	b.codes[keyset.UDP], b.codes[keyset.TCP] = noDrops, noDrops
+	b.tried, b.stepped = load.Seconds{}, load.Seconds{}
+	b.losing, b.dropping = load.Seconds{}, load.Seconds{}
 }
 
 func (b *block) partOf(span keyset.Span) keyset.Span {
@@ -54,7 +44,7 @@ func (b *block) add(p troupe.Point) {
 	at := int64(p.At) & (load.PageSeconds - 1)
 	b.corrected = min(b.corrected, int64(p.At))
 	if !p.IsFlood() {
-		b.tries[p.Way()-1][at] += p.Amount
+		b.triesOf(at)[p.Way()-1] += p.Amount
 		return
 	}
 	b.rise[p.Way()-1] += p.Amount
@@ -66,20 +56,32 @@ func (b *block) add(p troupe.Point) {
 	}
 }
 
-func (b *block) stepsOf(at int64) *load.Traffic {
-	if !b.stepped.Has(at) {
-		b.stepped.Add(at)
-		b.steps[at] = load.Traffic{}
+func (b *block) triesOf(at int64) *load.Traffic { return entry(&b.tries, &b.tried, at) }
+func (b *block) stepsOf(at int64) *load.Traffic { return entry(&b.steps, &b.stepped, at) }
+
+// entry returns a second's, which it first empties unless that is among the used ones.
+func entry(all *[load.PageSeconds]load.Traffic, used *load.Seconds, at int64) *load.Traffic {
+	if !used.Has(at) {
+		used.Add(at)
+		all[at] = load.Traffic{}
 	}
-	return &b.steps[at]
+	return &all[at]
+}
+
+// tryAll gives each second an entry for its tries.
+func (b *block) tryAll() {
+	for word, tried := range b.tried {
+		for rest := ^tried; rest != 0; rest &= rest - 1 {
+			b.tries[word*64+bits.TrailingZeros64(rest)] = load.Traffic{}
+		}
+	}
+	b.tried.Fill(0, load.PageSeconds)
 }
 
 // floodsBefore returns those of the second before one of its own, given those before the page.
 func (b *block) floodsBefore(at int64, floods load.Traffic) load.Traffic {
-	for i := range at {
-		if b.stepped.Has(i) {
-			floods.Add(b.steps[i])
-		}
+	for earlier := range b.stepped.Each(0, at) {
+		floods.Add(b.steps[earlier])
 	}
 	return floods
 }
@@ -87,120 +89,61 @@ func (b *block) floodsBefore(at int64, floods load.Traffic) load.Traffic {
 // forget leaves it without any load from a second on, given the floods that the troupes had told of before the page.
 func (b *block) forget(from int64, before load.Traffic) {
 	at := from - b.zero
-	clear(b.steps[at:])
+	b.tried.Clear(at, load.PageSeconds)
+	b.stepped.Clear(at, load.PageSeconds)
 	b.corrected = min(b.corrected, from)
 	for way, floods := range b.floodsBefore(at, before) {
-		clear(b.tries[way][at:])
 		b.rise[way], b.stepsOf(at)[way] = -before[way], -floods
 	}
 }
 
-// excesses yields the stretches of a span whose load may not fit. Each has one load, and lies in one regime.
-func (b *block) excesses(s *load.Schedule, span keyset.Span) iter.Seq2[keyset.Span, *offer] {
-	return func(yield func(keyset.Span, *offer) bool) {
-		o := offer{Offered: load.Offered{Floods: b.floodsBefore(span.From-b.zero, b.floods)}}
-		for at := span.From - b.zero; at < span.To-b.zero; {
-			regime := s.RegimeAt(b.zero + at)
-			o.site = &regime.Sites[b.site]
-			end := min(regime.To, span.To) - b.zero
-			for at = b.nextExcess(&o, at, end); at < end; at = b.nextExcess(&o, at, end) {
-				from := at
-				for at++; at < end && b.triesOf(at) == o.Tries && !b.stepped.Has(at); {
-					at++
-				}
-				if !yield(keyset.Span{From: b.zero + from, To: b.zero + at}, &o) {
-					return
-				}
-			}
-		}
-	}
-}
-
-type offer struct {
-	load.Offered
-	site *load.Site
-}
-
-func (b *block) triesOf(at int64) load.Traffic {
-	return load.Traffic{b.tries[0][at], b.tries[1][at], b.tries[2][at]}
-}
-
-// nextExcess takes an offer on to the first such second from a given one on, and returns that, or else an end.
-func (b *block) nextExcess(o *offer, at, end int64) int64 {
-	for at < end {
-		if b.stepped.Has(at) {
-			o.Floods.Add(b.steps[at])
-		}
-		udp := load.RoomFor(o.site.Capacity[keyset.UDP]) - o.Floods[load.OverUDP-1] - o.Floods[load.OverBoth-1]
-		tcp := load.RoomFor(o.site.Capacity[keyset.TCP]) - o.Floods[load.OverTCP-1] - o.Floods[load.OverBoth-1]
-		for even := min(at+1+int64(bits.TrailingZeros64(b.stepped[at>>6]>>(at&63)>>1)), at|63+1, end); at < even; at++ {
-			both := b.tries[load.OverBoth-1][at]
-			if b.tries[load.OverUDP-1][at]+both > udp || b.tries[load.OverTCP-1][at]+both > tcp {
-				o.Tries = b.triesOf(at)
-				return at
-			}
-		}
-	}
-	return end
-}
-
 // correct works out its shares before a second, from what the actors now mean to send.
-func (b *block) correct(s *load.Schedule, until int64) {
-	span := keyset.Span{From: b.corrected, To: min(until, b.zero+load.PageSeconds)}
+func (b *block) correct(shares *load.Shares, until int64) {
+	span := b.partOf(keyset.Span{From: b.corrected, To: until})
+	from, to := span.From-b.zero, span.To-b.zero
 	b.corrected, b.revisions = span.To, b.revisions[:0]
 	b.untouched = max(b.untouched, span.To)
-	codes := [...][load.PageSeconds]load.Code{noDrops, noDrops}
-	for stretch, o := range b.excesses(s, span) {
-		shares := o.site.Serve(&o.Offered)
-		udp, tcp := shares[keyset.UDP].Code(), shares[keyset.TCP].Code()
-		for at := stretch.From - b.zero; at < stretch.To-b.zero; at++ {
-			codes[keyset.UDP][at], codes[keyset.TCP][at] = udp, tcp
-		}
-		b.tight = true
+	b.losing.Clear(from, to)
+	b.dropping.Clear(from, to)
+	for transport := range keyset.Transports {
+		b.drafts[transport].Begin(shares.Page(b.site, transport, b.zero>>load.PageBits), from)
+	}
+	for e := range b.excesses(shares.Schedule, span, &b.tried) {
+		b.serve(e)
 	}
 	for transport := range keyset.Transports {
-		if b.tight {
-			b.revise(transport, codes[transport][:span.To-b.zero], span.From-b.zero)
+		r := load.Revision{Site: b.site, Transport: transport, Number: b.zero >> load.PageBits}
+		if b.drafts[transport].End(to, span.To < b.untouched, &r) {
+			b.revisions = append(b.revisions, r)
 		}
 	}
 }
 
-// revise takes a transport's codes from some place on.
-func (b *block) revise(transport keyset.Transport, codes []load.Code, from int64) {
-	own := &b.codes[transport]
-	if slices.Equal(own[from:len(codes)], codes[from:]) {
-		return
+func (b *block) serve(e *excess) {
+	shares := e.site.Serve(&e.Offered)
+	drops := shares != [...]load.Share{load.All, load.All}
+	if drops {
+		b.dropping.Fill(e.from, e.to)
+		b.drafts[keyset.UDP].Set(e.from, e.to, shares[keyset.UDP].Code())
+		b.drafts[keyset.TCP].Set(e.from, e.to, shares[keyset.TCP].Code())
 	}
-	r := load.Revision{Site: b.site, Transport: transport, Number: b.zero >> load.PageBits}
-	for at := from; at < int64(len(codes)); at++ {
-		r.Changed[at>>6] |= uint64(min(own[at]^codes[at], 1)) << (at & 63)
-		own[at] = codes[at]
+	if drops || e.site.RefusesAny(&e.Offered) {
+		b.losing.Fill(e.from, e.to)
 	}
-	for at := b.untouched - b.zero; at < load.PageSeconds; at++ { // That keeps the page's band narrow.
-		own[at] = own[at-1]
-	}
-	r.Page = load.NewPage(own)
-	b.revisions = append(b.revisions, r)
-}
-
-func (b *block) drops(now int64) bool {
-	return b.codes[keyset.UDP][now-b.zero]&b.codes[keyset.TCP][now-b.zero] != load.CodeOfAll
 }
 
 // events counts those of some final seconds. The calm ones after the page's first drop count for a part, since they
 // too are sure to be watched, and may be most of the work.
-func (b *block) events(span keyset.Span) (events int64) {
+func (b *block) events(span keyset.Span) int64 {
 	const calmPerEvent = 3
-	first := b.zero
-	for first < span.To && !b.drops(first) {
-		first++
-	}
-	for now := max(span.From, first); now < span.To; now++ {
-		if tries := new(b.triesOf(now - b.zero)).Sum().Whole(); b.drops(now) {
-			events += 1 + tries
-		} else {
-			events += tries / calmPerEvent
+	from, to := span.From-b.zero, span.To-b.zero
+	events := b.dropping.Count(from, to)
+	for at := range b.tried.Each(max(from, b.dropping.First(0, to)), to) {
+		tries := b.tries[at].Sum().Whole()
+		if !b.dropping.Has(at) {
+			tries /= calmPerEvent
 		}
+		events += tries
 	}
 	return events
 }
@@ -208,12 +151,18 @@ func (b *block) events(span keyset.Span) (events int64) {
 // read gives a gauge those of some final seconds in which any query is lost. Only those are sure to be watched.
 func (b *block) read(s *load.Schedule, gauge *load.Gauge, all *storms, span keyset.Span) {
 	const floodsPerTry = 4
-	for stretch, o := range b.excesses(s, span) {
-		if !b.drops(stretch.From) && !o.site.RefusesAny(&o.Offered) {
+	if b.losing == (load.Seconds{}) {
+		return
+	}
+	suspects := b.tried
+	suspects.Meet(&b.losing)
+	for e := range b.excesses(s, span, &suspects) {
+		if !b.losing.Has(e.from) {
 			continue
 		}
-		gauge.Pass(stretch, &o.Offered)
-		if tries := o.Tries.Sum(); floodsPerTry*tries > o.Floods.Sum() {
+		stretch := keyset.Span{From: b.zero + e.from, To: b.zero + e.to}
+		gauge.Pass(stretch, &e.Offered)
+		if tries := e.Tries.Sum(); floodsPerTry*tries > e.Floods.Sum() {
 			all.add(stretch, tries.Whole())
 		}
 	}

@@ -20,15 +20,10 @@ func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Finding
 			}
 		}
 	}
-	share := func(count int, do func(int)) {
-		_ = parallel.TryIf(points > worthSharing, count, func(i int) error {
-			do(i)
-			return nil
-		})
-	}
-	share(troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
-	share(troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
-	share(len(p.sites), func(site int) { p.sites[site].takeQuickBeats() })
+	many := points > worthSharing
+	parallel.ForIf(many, troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
+	parallel.ForIf(many, troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
+	parallel.ForIf(many, len(p.sites), func(site int) { p.sites[site].takeQuickBeats() })
 	return found
 }
 

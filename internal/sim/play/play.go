@@ -153,10 +153,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	for _, s := range p.sites {
 		stale = s.appendStale(stale, cue.Window)
 	}
-	_ = parallel.TryIf(len(stale) > worthSharing, len(stale), func(i int) error {
-		stale[i].correct(p.Schedule, cue.Window)
-		return nil
-	})
+	parallel.ForIf(len(stale) > worthSharing, len(stale), func(i int) { stale[i].correct(p.Shares, cue.Window) })
 	for _, b := range stale {
 		for _, r := range b.revisions {
 			p.Shares.Revise(r)
@@ -173,10 +170,9 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 func (p *Play) build(until int64) {
 	const worthSharing = 4
 	isFar := func(s *site) bool { return s.blocks > 0 && until>>load.PageBits > s.built+worthSharing }
-	_ = parallel.TryIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) error {
+	parallel.ForIf(slices.ContainsFunc(p.sites, isFar), len(p.sites), func(i int) {
 		p.sites[i].takeSlowBeats()
 		p.sites[i].build(until)
-		return nil
 	})
 }
 
@@ -197,18 +193,13 @@ func (p *Play) settle(until, budget int64) {
 		span.To = min(due, until)
 		for _, s := range p.sites {
 			for b, part := range s.blocksIn(keyset.Span{From: from, To: span.To}) {
-				if b.tight {
-					p.Unpaid += b.events(part)
-				}
+				p.Unpaid += b.events(part)
 			}
 		}
 		if span.To == due {
 			p.Events, p.Unpaid = p.Events+p.Unpaid, 0
 		}
 	}
-	_ = parallel.TryIf(p.Events-before > worthSharing, len(p.sites), func(i int) error {
-		p.sites[i].read(span)
-		return nil
-	})
+	parallel.ForIf(p.Events-before > worthSharing, len(p.sites), func(i int) { p.sites[i].read(span) })
 	p.Reached = span.To
 }

@@ -14,40 +14,57 @@ type rhythm struct {
 	// phases holds the tries that the series which go on have in each second of a period. A part may be nil.
 	phases []*row
 	// sounding counts the seconds that have any.
-	sounding int
+	sounding int64
 }
 
-// A row holds a figure for each second of a page.
-type row [load.PageSeconds]load.Rate
+// A row holds the tries in so many seconds as a page has. Those that are sounding have any.
+type row struct {
+	sounding load.Seconds
+	tries    [load.PageSeconds]load.Rate
+}
 
 func (r *rhythm) phaseOf(second int64) int64 { return (second%r.period + r.period) % r.period }
 
 func (r *rhythm) add(second int64, amount load.Rate) {
 	phase := r.phaseOf(second)
-	part := &r.phases[phase>>load.PageBits]
-	if *part == nil {
-		*part = new(row)
+	if r.phases[phase>>load.PageBits] == nil {
+		r.phases[phase>>load.PageBits] = new(row)
 	}
-	tries := &(*part)[phase%load.PageSeconds]
-	if *tries != 0 {
-		r.sounding--
-	}
-	*tries += amount
-	if *tries != 0 {
+	part, at := r.phases[phase>>load.PageBits], phase&(load.PageSeconds-1)
+	if part.tries[at] == 0 {
+		part.sounding.Add(at)
 		r.sounding++
+	}
+	part.tries[at] += amount
+	if part.tries[at] == 0 {
+		part.sounding.Remove(at)
+		r.sounding--
 	}
 }
 
 // sound adds its tries to a block.
 func (r *rhythm) sound(b *block) {
-	for rest, phase := b.tries[r.way-1][:], r.phaseOf(b.zero); len(rest) > 0 && r.sounding > 0; {
-		length := min(int64(len(rest)), load.PageSeconds-phase%load.PageSeconds, r.period-phase)
-		if part := r.phases[phase>>load.PageBits]; part != nil {
-			for i, tries := range part[phase%load.PageSeconds:][:length] {
-				rest[i] += tries
+	const oneIn = 3
+	dense := oneIn*r.sounding > r.period
+	if dense {
+		b.tryAll()
+	}
+	for at, phase := int64(0), r.phaseOf(b.zero); at < load.PageSeconds && r.sounding > 0; {
+		part, from := r.phases[phase>>load.PageBits], phase&(load.PageSeconds-1)
+		length := min(load.PageSeconds-max(at, from), r.period-phase)
+		switch way := r.way - 1; {
+		case part == nil:
+		case dense:
+			seconds := b.tries[at:][:length]
+			for i, tries := range part.tries[from:][:length] {
+				seconds[i][way] += tries
+			}
+		default:
+			for i := range part.sounding.Each(from, from+length) {
+				b.triesOf(at + i - from)[way] += part.tries[i]
 			}
 		}
-		rest, phase = rest[length:], (phase+length)%r.period
+		at, phase = at+length, (phase+length)%r.period
 	}
 }
 
@@ -82,7 +99,7 @@ func (all *rhythms) fill(b *block, points []troupe.Point) {
 		}
 		all.of(p.Figure).add(int64(p.At), p.Amount)
 		for at := firstChanged(p) - b.zero; at < load.PageSeconds; at += p.Period() {
-			b.tries[p.Way()-1][at] += p.Amount
+			b.triesOf(at)[p.Way()-1] += p.Amount
 		}
 	}
 }

@@ -1,9 +1,6 @@
 package play
 
-import (
-	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/keyset"
-)
+import "halvard.example/rollcall/internal/sim/load"
 
 // Saved is all that is final in a Play, but for its shares. It can be written as JSON.
 type Saved struct {
@@ -30,17 +27,14 @@ func Resume(stage Stage, saved *Saved, shares *load.Shares) *Play {
 	}
 	for _, s := range p.sites {
 		s.gauge.Meters = saved.Gauges[s.number].Clone()
-		// A revision replaces a whole page, so that of the frontier must know its earlier shares.
+		// The frontier's page may have shares to correct, and its earlier drops bear on its events.
 		s.pageAt(s.first).watched = true
 		s.build(saved.Reached + 1)
 		b := s.pages[0].block
-		b.tight = true
-		for transport := range keyset.Transports {
-			for now := b.zero; now < saved.Reached; now++ {
-				b.codes[transport][now-b.zero] = shares.Of(s.number, 1<<transport, now).Code()
+		for now := b.zero; now < saved.Reached; now++ {
+			if shares.Of(s.number, load.OverBoth, now) != load.All {
+				b.dropping.Add(now - b.zero)
 			}
-			page := load.NewPage(&b.codes[transport])
-			p.Shares.Revise(load.Revision{Site: s.number, Transport: transport, Number: s.first, Page: page})
 		}
 	}
 	return p

@@ -256,9 +256,7 @@ func (s *site) appendStale(stale []*block, window int64) []*block {
 // read gives the gauge some final seconds, and drops the pages before their end.
 func (s *site) read(span keyset.Span) {
 	for b, part := range s.blocksIn(span) {
-		if b.tight {
-			b.read(s.Schedule, s.gauge, &s.storms, part)
-		}
+		b.read(s.Schedule, s.gauge, &s.storms, part)
 	}
 	for ; len(s.pages) > 0 && s.first < span.To>>load.PageBits; s.first++ {
 		page := s.pages[0]

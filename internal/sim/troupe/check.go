@@ -18,10 +18,10 @@ func (t *Troupe) findDoubts() {
 	}
 	for i := range t.doubts {
 		zero := (first + int64(i)) << load.PageBits
-		for word := range t.doubts[i] {
-			from := func(second int64) uint64 { return ^uint64(0) << max(second-zero-int64(word)*64, 0) }
-			t.doubts[i][word] = (t.doubts[i][word] | from(t.checked)) & from(cue.Frontier) &^ from(cue.Window)
-		}
+		within := func(second int64) int64 { return min(max(second-zero, 0), load.PageSeconds) }
+		t.doubts[i].Fill(within(t.checked), load.PageSeconds)
+		t.doubts[i].Clear(0, within(cue.Frontier))
+		t.doubts[i].Clear(within(cue.Window), load.PageSeconds)
 	}
 }
 

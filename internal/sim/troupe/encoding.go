@@ -109,10 +109,7 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 	}
 	sets = append(sets, a.Bounds)
 	encoded := make([][]byte, 1+len(sets))
-	_ = parallel.TryIf(points > worthSharing, len(sets), func(i int) error {
-		encoded[1+i] = encodePoints(sets[i])
-		return nil
-	})
+	parallel.ForIf(points > worthSharing, len(sets), func(i int) { encoded[1+i] = encodePoints(sets[i]) })
 	encoded[0] = appendInts(nil, a.First, a.Checked, int64(a.Flips), int64(a.InVain),
 		int64(a.Work), int64(a.Again), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown))
 	encoded[0] = binary.AppendUvarint(encoded[0], uint64(len(sets)))
