@@ -91,6 +91,28 @@ func TestNoSlowClockGetsAGoByLuck(t *testing.T) {
 	}
 }
 
+// A set that is replaced after ten days has eleven left, so a clock that is 10d12h ahead accepts it for 12 hours more.
+func TestNoFastClockGetsAGoByTheLuckOfACachesTimer(t *testing.T) {
+	const (
+		fast = "clock_offset: 10d12h, upstream: a"
+		// This cache is simulated to fetch an hour after each signing.
+		lucky = "software: powerdns, restarts: [{at: 1h}]"
+	)
+	for _, c := range []clockCase{
+		{resolvers: []string{lucky, fast}, want: report.Undecided},
+		{resolvers: []string{lucky, fast, "upstream: b"}, want: report.Undecided},
+		{resolvers: []string{lucky, "upstream: a", "clock_offset: 10d12h, upstream: b"}, want: report.Undecided},
+		{resolvers: []string{lucky, "upstream: a", "clock_offset: 9d23h, upstream: b"}, want: report.Go},
+		{resolvers: []string{lucky + ", max_ttl: 11h", fast}, want: report.Go},
+		{resolvers: []string{"software: dnsmasq", fast}, want: report.Go},
+		{resolvers: []string{"clock_offset: 10d12h"}, want: report.Go},
+		{resolvers: []string{lucky, fast + ", software: bind, forward_first: true"}, want: report.Go},
+		{limits: "except: [clock-error]", resolvers: []string{lucky, fast}, want: report.Go},
+	} {
+		c.check(t)
+	}
+}
+
 func TestAnExceptedCacheHidesNoClockOrLossOfItsClients(t *testing.T) {
 	for client, want := range map[string]report.Decision{
 		"clock_offset: 5d":        report.Go,

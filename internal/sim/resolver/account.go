@@ -24,7 +24,7 @@ type Account struct {
 	Failures []verdict.Failure
 	// Counted may hold the causes that the limits count. No time is then spent on finding what those hide.
 	Counted verdict.CauseSet
-	// Lapsed is set once only luck has kept the resolver's fetches from a set that a slow clock rejects.
+	// Lapsed is set once only luck has kept the resolver's fetches from a set that a wrong clock rejects.
 	Lapsed bool
 
 	// current is the record of the present phase. It lies just beyond Records.

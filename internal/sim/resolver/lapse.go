@@ -8,8 +8,9 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// A slow clock rejects each new key set for a while. Whether a fetch falls into that time hangs on the minute of its
-// timers and its caches', which no date fixes for long. So where none does, that is not taken for validating.
+// A slow clock rejects each new key set for a while, and a fast one a replaced set that a cache may still hand on.
+// Whether a fetch gets such a set hangs on the minute of the resolver's timers and its caches', which no date fixes for
+// long. So where none does, that is not taken for validating.
 
 // Lapses are the times in which a resolver may fail so, by its own clock or that of a cache.
 // They have no stages if there are none.
@@ -46,7 +47,8 @@ func (r *Resolver) findLapses() {
 		}
 	}
 	b, c := r.behaviour, &r.clock
-	if !some && len(r.mends) == 0 && min(c.offset, 0)-c.wander >= c.slowestSafe(r.World, r.World.fastest) {
+	slow := min(c.offset, 0)-c.wander < c.slowestSafe(r.World, r.World.fastest)
+	if !some && len(r.mends) == 0 && !slow && !r.mayFindCopiesExpired(max(c.offset, 0)+c.wander) {
 		return
 	}
 	var room [4]stage
@@ -123,26 +125,31 @@ func (l *Lapses) mayRefuse(now int64, checking, thin bool) (may bool, until int6
 	return refused || own && checking && s.enforces, min(ownUntil, until)
 }
 
-// rejections returns the times in which a behaviour's clock rejects a new set, or has only just ceased to,
-// and it may still be holding an older one.
+// rejections returns the times in which a behaviour's clock rejects one set that it may get and accepts another, or
+// has only just ceased to.
 func (r *Resolver) rejections(b *population.Behaviour) []keyset.Span {
-	if b.ClockOffset >= 0 && b.ClockDriftPPB >= 0 || b.Validation == population.Off {
+	if b.Validation == population.Off {
 		return nil
 	}
-	w, c := r.World, newClock(b, r.World)
+	c := newClock(b, r.World)
 	if b.ClockSetAfter == 0 {
-		return w.tooNew(b, &c)
+		return r.untimely(b, &c)
 	}
 	var spans []keyset.Span
-	if b.ClockOffset < 0 && !b.Profile.WaitsForClock {
-		for _, span := range w.tooNew(b, &c) {
+	if c.offset != 0 && !b.Profile.WaitsForClock {
+		for _, span := range r.untimely(b, &c) {
 			for _, start := range r.startsIn(keyset.Span{From: span.From - b.ClockSetAfter + 1, To: span.To}) {
 				spans = append(spans, keyset.Span{From: max(span.From, start), To: min(span.To, start+b.ClockSetAfter)})
 			}
 		}
 	}
 	c.offset = 0
-	return keyset.Merge(append(spans, w.tooNew(b, &c)...))
+	return keyset.Merge(append(spans, r.untimely(b, &c)...))
+}
+
+// untimely is rejections, for a clock that keeps its offset.
+func (r *Resolver) untimely(b *population.Behaviour, c *clock) []keyset.Span {
+	return keyset.Merge(append(r.World.tooNew(b, c), r.tooOld(b, c)...))
 }
 
 // startsIn lists the starts that its schedules have in a span, in no order.
@@ -163,7 +170,7 @@ func (r *Resolver) startsIn(span keyset.Span) []int64 {
 	return slices.DeleteFunc(starts, func(at int64) bool { return !span.Contains(at) })
 }
 
-// tooNew is rejections, for a clock that keeps its offset.
+// tooNew returns the times in which a clock rejects a new set, while an older one may still be held.
 func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) {
 	if c.offset-c.wander >= c.slowestSafe(w, w.soonest(b)) {
 		return nil
@@ -176,7 +183,43 @@ func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) 
 			spans = append(slices.Grow(spans, len(w.Sets)-i), keyset.Span{From: from, To: to + retry})
 		}
 	}
-	return keyset.Merge(spans)
+	return spans
+}
+
+// tooOld returns the times in which a clock takes a replaced set for expired, while a cache may still hand that on.
+// A set that has really expired is the signer's fault.
+func (r *Resolver) tooOld(b *population.Behaviour, c *clock) (spans []keyset.Span) {
+	if !r.mayFindCopiesExpired(c.offset+c.wander) || b.ForwardFirst && b.Profile.FallsBackWhenBogus {
+		return nil
+	}
+	w, retry := r.World, max(b.Profile.RetryWhenFailing, b.Profile.BogusTTL)
+	for _, m := range w.margins {
+		if m.seconds >= c.offset+c.wander {
+			break
+		}
+		set, next := &w.Sets[m.set], &w.Sets[m.set+1]
+		from := max(c.accepts(set).To, next.From+w.fastest)
+		to := min(next.From+w.slowest+r.lingersAbove(set.TTL), set.Expiration+c.late+1)
+		if from < min(to, c.accepts(next).To) {
+			spans = append(spans, keyset.Span{From: from, To: to + retry})
+		}
+	}
+	return spans
+}
+
+// mayFindCopiesExpired reports whether a clock that is so far ahead can take any cache's copy for expired.
+func (r *Resolver) mayFindCopiesExpired(ahead int64) bool {
+	return len(r.Upstreams) > 0 && ahead > max(r.World.margins[0].seconds, 0)
+}
+
+// lingersAbove returns the longest that any of the resolver's caches hands on a replaced set with some TTL.
+func (r *Resolver) lingersAbove(ttl int64) (longest int64) {
+	for _, cache := range r.Upstreams {
+		if cache != nil { // An opaque cache is a doubt of its own.
+			longest = max(longest, cache.Renewal().lingers(ttl))
+		}
+	}
+	return longest
 }
 
 // accepts returns the time in which a set's signatures are valid by a clock that keeps its offset.

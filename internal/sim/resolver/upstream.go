@@ -5,8 +5,6 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
-	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -17,27 +15,6 @@ type Upstream interface {
 	Lapses() *Lapses
 	Renewal() Renewal
 	Silences() Silences
-}
-
-// Renewal is how a cache keeps its copy fresh while nothing happens.
-type Renewal struct {
-	profile  *profile.Profile
-	byProbes bool
-}
-
-// Renewal implements Upstream.
-func (r *Resolver) Renewal() Renewal { return r.renewal }
-
-// of returns how often the cache gets a new copy of a set with some TTL, and how long each lasts.
-func (n Renewal) of(ttl int64) (every, life int64) {
-	life = max(n.profile.CappedTTL(ttl), 1)
-	if !n.byProbes {
-		return life, life
-	}
-	if n.profile.ProbeUsesCappedTTL {
-		ttl = life
-	}
-	return min(meanInterval(n.profile, rfc5011.QueryInterval(ttl, keyset.Never)), life), life
 }
 
 // UpstreamAnswer is what a shared cache can answer at one moment.

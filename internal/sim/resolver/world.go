@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -56,6 +57,8 @@ type World struct {
 	fastest, slowest, validity int64
 	// spare is how far a clock may usually be ahead, before signatures end sooner by it than the TTL does.
 	spare int64
+	// margins holds that time for each set that is replaced, the least first. The last is keyset.Never.
+	margins []margin
 }
 
 type size struct {
@@ -111,7 +114,8 @@ func NewWorld(t *keyset.Timeline) *World {
 		}
 		w.sizeOf = append(w.sizeOf, int32(len(w.sizes)-1))
 	}
-	w.spare = w.usualSpare()
+	w.margins = w.findMargins()
+	w.spare = w.margins[len(w.margins)/2].seconds
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	w.quarrels = slices.DeleteFunc(slices.Clone(w.discord), w.areAcceptedAlike)
 	w.findRifts()
@@ -124,14 +128,19 @@ func NewWorld(t *keyset.Timeline) *World {
 	return w
 }
 
-// usualSpare returns the median of the time that signatures have beyond the TTL when their set is last served.
-func (w *World) usualSpare() int64 {
-	spares := []int64{keyset.Never}
-	for i, next := range w.Sets[1:] {
-		spares = append(spares, w.Sets[i].Expiration-w.Sets[i].TTL-next.From-w.slowest)
+// A margin is the time that a set's signatures have beyond the TTL when it is last served.
+type margin struct {
+	seconds int64
+	set     int
+}
+
+func (w *World) findMargins() []margin {
+	margins := []margin{{seconds: keyset.Never}}
+	for set := range len(w.Sets) - 1 {
+		margins = append(margins, margin{w.Sets[set].Expiration - w.goneBy(set), set})
 	}
-	slices.Sort(spares)
-	return spares[len(spares)/2]
+	slices.SortFunc(margins, func(a, b margin) int { return cmp.Compare(a.seconds, b.seconds) })
+	return margins
 }
 
 func indexServed(t *keyset.Timeline, served func(at int64) (set int, until int64)) (s Served) {

@@ -110,11 +110,11 @@ func (s Setting) summarise(
 	return "It validates in every phase."
 }
 
-// onLapses explains the doubt that comes of a slow clock, for which there is no event to tell.
+// onLapses explains the doubt that comes of a wrong clock, for which there is no event to tell.
 func onLapses(accounts []resolver.Account) string {
 	for i := range accounts {
 		if accounts[i].Lapsed {
-			return " A slow clock, its own or a cache's, rejects each new key set for a while." +
+			return " A wrong clock, its own or a cache's, rejects the new or the old key set for a while after a signing." +
 				" Only luck keeps its fetches out of that time."
 		}
 	}
