@@ -58,6 +58,11 @@ var transportSituations = []situation{
 		want: fates{"unbound": withoutDenials, "bind": withoutDenials, "powerdns": withoutDenials},
 	},
 	{
+		name: "denials are too large, and the root's TCP is out", resolver: "tcp: true", zsk: twoAlgorithms,
+		steps: onlyLook, sites: "sites: [{name: only, outages: [{from: 15d, for: 10d, transport: tcp}]}]",
+		want: allSix(failsFrom(20).until(25)),
+	},
+	{
 		name: "denials are too large for UDP alone", resolver: "tcp: true", zsk: twoAlgorithms, steps: onlyLook,
 		cache: soundCache, otherCache: "software: unbound, tcp: false", want: fates{"bind": validates},
 	},

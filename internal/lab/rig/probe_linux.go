@@ -61,7 +61,10 @@ func (b *bench) probe(r *resolver) (Status, error) {
 
 // mayLoseDenials reports whether any path may fail to carry a reply because of its size.
 func (b *bench) mayLoseDenials() bool {
-	return slices.ContainsFunc(b.resolvers, func(r *resolver) bool { return !r.TCP || !r.Fragments })
+	return slices.ContainsFunc(b.resolvers, func(r *resolver) bool { return !r.TCP || !r.Fragments }) ||
+		slices.ContainsFunc(b.Timeline.Sites, func(site keyset.Site) bool {
+			return !slices.Equal(site.Outages[keyset.TCP], site.Outages[keyset.UDP])
+		})
 }
 
 // outlivesItsKey reports whether a zone-signing key is removed while its signatures may still be cached.

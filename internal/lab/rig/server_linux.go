@@ -9,6 +9,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sys/unix"
 
+	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -128,9 +129,7 @@ func (b *bench) answer(wire []byte, p path) []byte {
 		b.logf("root: %s asks %s at %s for %s %s over %s: %v",
 			p.asker.address, site.Name, p.server, question.Name, dns.Type(question.Qtype), over, outcome)
 	}
-	// If every site is out, the probe's name is spared. It stands for those whose delegation the resolver has cached.
-	spared := question.Qtype != dns.TypeDNSKEY && !p.asker.reachesRoot(b.Timeline, p.over, b.second())
-	if spared || !inAny(site.Outages[p.over], b.second()) {
+	if b.spares(question, p) || !inAny(site.Outages[p.over], b.second()) {
 		reply, _ := b.zone.Answer(&query, site, b.zoneDate(index), p.over).Pack()
 		if p.over == keyset.TCP || p.asker.Fragments || b.second() < p.asker.begins ||
 			len(reply) <= p.asker.Unfragmented() {
@@ -141,6 +140,13 @@ func (b *bench) answer(wire []byte, p path) []byte {
 	logf("dropped")
 	b.droppedAt = b.now
 	return nil
+}
+
+// spares reports whether a query is answered although every site is out. The probe's name then stands for those whose
+// delegation the resolver has cached. A denial that has been truncated is lost, as the key set is.
+func (b *bench) spares(question dns.Question, p path) bool {
+	truncated := zone.IsMissing(question.Name) && p.asker.reachesRoot(b.Timeline, keyset.UDP, b.second())
+	return question.Qtype != dns.TypeDNSKEY && !truncated && !p.asker.reachesRoot(b.Timeline, p.over, b.second())
 }
 
 // zoneDate returns when the signer had the zone that a site is serving.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/miekg/dns"
@@ -27,7 +28,12 @@ func Probe(number int) string {
 }
 
 // Missing returns a name that does not exist. Its denial has the size that the model gives the public root's.
-func Missing(number int) string { return fmt.Sprintf("missing-name-%02d.", number) }
+func Missing(number int) string { return fmt.Sprintf("%s%02d.", missingPrefix, number) }
+
+// IsMissing reports whether a name is one of those.
+func IsMissing(name string) bool { return strings.HasPrefix(strings.ToLower(name), missingPrefix) }
+
+const missingPrefix = "missing-name-"
 
 // mailbox is as long as a denial needs it to be, for that size.
 const mailbox = "hostmaster-of-a-trial-root.lab."

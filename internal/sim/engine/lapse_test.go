@@ -91,21 +91,20 @@ func TestNoSlowClockGetsAGoByLuck(t *testing.T) {
 	}
 }
 
-// A set that is replaced after ten days has eleven left, so a clock that is 10d12h ahead accepts it for 12 hours more.
+// A set that is replaced after ten days has eleven left, so a clock that is 10d1m ahead rejects it in the last
+// minute of a day's TTL. No simulated copy here is so late.
 func TestNoFastClockGetsAGoByTheLuckOfACachesTimer(t *testing.T) {
-	const (
-		fast = "clock_offset: 10d12h, upstream: a"
-		// This cache is simulated to fetch an hour after each signing.
-		lucky = "software: powerdns, restarts: [{at: 1h}]"
-	)
+	const lucky, fast = "software: powerdns", "clock_offset: 10d1m, upstream: a"
 	for _, c := range []clockCase{
 		{resolvers: []string{lucky, fast}, want: report.Undecided},
 		{resolvers: []string{lucky, fast, "upstream: b"}, want: report.Undecided},
-		{resolvers: []string{lucky, "upstream: a", "clock_offset: 10d12h, upstream: b"}, want: report.Undecided},
+		{resolvers: []string{lucky, "upstream: a", "clock_offset: 10d1m, upstream: b"}, want: report.Undecided},
 		{resolvers: []string{lucky, "upstream: a", "clock_offset: 9d23h, upstream: b"}, want: report.Go},
-		{resolvers: []string{lucky + ", max_ttl: 11h", fast}, want: report.Go},
+		{resolvers: []string{lucky + ", max_ttl: 23h", fast}, want: report.Go},
+		{resolvers: []string{lucky + ", restarts: [{at: 1h}]", fast}, want: report.Go},
+		{resolvers: []string{lucky + ", restarts: [{at: 23h59m30s}]", fast}, want: report.NoGo},
 		{resolvers: []string{"software: dnsmasq", fast}, want: report.Go},
-		{resolvers: []string{"clock_offset: 10d12h"}, want: report.Go},
+		{resolvers: []string{"clock_offset: 10d1m"}, want: report.Go},
 		{resolvers: []string{lucky, fast + ", software: bind, forward_first: true"}, want: report.Go},
 		{limits: "except: [clock-error]", resolvers: []string{lucky, fast}, want: report.Go},
 	} {

@@ -54,7 +54,7 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	if c.pinned {
 		c.site = r.route.Home
 	}
-	if !c.tcp || !c.fragments {
+	if !c.tcp || !c.fragments || r.World.hasTCPGaps {
 		c.edns = uint16(r.leastLimitLike(b.EDNS))
 	}
 	if !c.fragments {

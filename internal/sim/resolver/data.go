@@ -22,10 +22,11 @@ type zoneData struct {
 	algorithms profile.Algorithms
 }
 
-// A dataEra is a time in which each site serves one version. It lasts until the next begins.
+// A dataEra is a time in which each site serves one version, by the same transports. It lasts until the next begins.
 type dataEra struct {
 	from     int64
 	versions []dataVersion
+	gap      tcpGap
 }
 
 type dataVersion struct {
@@ -37,7 +38,8 @@ type dataVersion struct {
 func (w *World) indexData() {
 	signed, versions := w.dataVersions()
 	w.dataSigned = versions
-	var moments []int64
+	moments := w.tcpGapEdges()
+	w.hasTCPGaps = len(moments) > 0
 	for i := range w.Sites {
 		site := &w.Sites[i]
 		for _, at := range signed[1:] {
@@ -55,6 +57,7 @@ func (w *World) indexData() {
 	slices.Sort(moments)
 	for _, at := range slices.Compact(moments) {
 		era := dataEra{from: at}
+		era.gap, _ = w.tcpGapAt(at)
 		for i := range w.Sites {
 			isNewest := func(v int) bool { return w.Sites[i].Receives(signed[v+1]) > at }
 			data := versions[sort.Search(len(signed)-1, isNewest)]
@@ -136,11 +139,6 @@ func (w *World) worstData(d dataState, sites uint64) zoneData {
 	return worst
 }
 
-// denialBytes returns the size of the largest denial that some sites now send.
-func (r *Resolver) denialBytes(sites uint64) int {
-	return r.World.worstData(r.life.data, sites).denialBytes
-}
-
 // cannotRead reports whether any of some sites has data without an algorithm that the resolver supports, or without
 // one that its anchors make it insist on (needs_every_algorithm, RFC 4035 section 2.2).
 func (r *Resolver) cannotRead(d dataState, sites uint64, anchors keyset.Keys) bool {
@@ -159,10 +157,10 @@ func (r *Resolver) unreadable() bool {
 		r.cannotRead(r.life.data, r.dataSites(), r.store.Trusted)
 }
 
-// meetsBadData reports whether the resolver may end up with bad RRSIGs from some sites. One that asks the root
-// itself goes on to other sites (tries_when_bogus).
-func (r *Resolver) meetsBadData(d dataState, sites uint64) bool {
-	bad := d.bad & sites
+// mayEndUpAt reports whether the resolver may keep the bogus reply of one of the bad among some sites. One that asks the
+// root itself goes on to other sites (tries_when_bogus).
+func (r *Resolver) mayEndUpAt(bad, sites uint64) bool {
+	bad &= sites
 	return bad != 0 && (bad == sites || len(r.Upstreams) > 0 || bits.OnesCount64(bad) >= r.profile.TriesWhenBogus)
 }
 
@@ -171,67 +169,13 @@ func (r *Resolver) mayGetCachedBadData() bool {
 	return r.life.data.badCached != 0 && len(r.Upstreams) > 0 && r.life.data.badCached&r.dataSites() != 0
 }
 
-// denials is what a forwarder's caches do with a name that does not exist.
-type denials struct {
-	// arrive is set if any cache's denial reaches the forwarder, and trouble says why some other's does not.
-	arrive  bool
-	trouble verdict.Cause
-}
-
-// addDenials notes what comes of asking a cache, if that serves the resolver.
-func (r *Resolver) addDenials(d *denials, cache *UpstreamState, got *reply) {
-	if !r.isServedBy(cache) {
-		return
-	}
-	var trouble verdict.Cause
-	if cache.LacksDenials {
-		trouble = verdict.UpstreamFailing
-	} else if r.narrow() || got.noTCP {
-		trouble = r.blocked(r.carryFromCache(got, ofSize(r.denialBytes(cmp.Or(cache.Sites, r.World.openSites)))))
-	}
-	d.arrive, d.trouble = d.arrive || trouble == verdict.NoCause, max(d.trouble, trouble)
-}
-
-// outcome returns why a forwarder may get no denial from any of those caches, or NoCause (takes_first_error).
-func (d denials) outcome(p *profile.Profile) verdict.Cause {
-	if d.arrive && !p.TakesFirstError && (!p.StaysOnTCP || d.trouble == verdict.UpstreamFailing) {
-		return verdict.NoCause
-	}
-	return d.trouble
-}
-
-// denialTrouble returns why no denial reaches the resolver, or NoCause.
-func (r *Resolver) denialTrouble() verdict.Cause {
-	f := &r.forwarding
-	if len(r.Upstreams) > 0 && !f.fallenBack && (f.noDenials == verdict.NoCause || !r.behaviour.ForwardFirst) {
-		return f.noDenials
-	}
-	if !r.narrow() {
-		return verdict.NoCause
-	}
-	return r.blocked(r.carryFromRoot(ofSize(r.denialBytes(r.rootSites()))))
-}
-
 // dataTrouble returns why the zone's data fails the resolver, or NoCause.
 func (r *Resolver) dataTrouble() verdict.Cause {
 	switch {
 	case r.unreadable():
 		return verdict.UnsupportedAlgorithm
-	case r.life.data.bad != 0 && r.meetsBadData(r.life.data, r.dataSites()):
+	case r.life.data.bad != 0 && r.mayEndUpAt(r.life.data.bad, r.dataSites()):
 		return verdict.BadSignatures
 	}
 	return r.denialTrouble()
-}
-
-// addDataCauses is dataTrouble for a failure that has another cause. It reads none of the State.
-func (r *Resolver) addDataCauses(f *verdict.Failure, s Standing) {
-	d, until := r.World.dataAt(r.profile, f.From)
-	f.To = min(f.To, until)
-	if r.cannotRead(d, s.dataSites, s.anchors) {
-		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
-	}
-	if r.meetsBadData(d, s.dataSites) {
-		f.Also |= verdict.SetOf(verdict.BadSignatures)
-	}
-	f.Also |= verdict.SetOf(r.pathCause(r.World.worstData(d, s.dataSites).denialBytes))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -23,6 +24,8 @@ type forwarding struct {
 	fallenBack bool
 	// noDenials is why they fail it for names that do not exist.
 	noDenials verdict.Cause
+	// awaiting is why they would give it no key set, while its daemon is down.
+	awaiting verdict.Cause
 	// rejecting is set if it has fallen back because it cannot validate their set (falls_back_when_bogus).
 	rejecting bool
 	// relaying is set if it is cut off only because it forwards without the CD bit. It passes on
@@ -70,7 +73,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 	switch {
 	case f.stranded:
 		cutOff = verdict.UpstreamDown
-	case (answers.refused || answers.failing) && (r.profile.TakesFirstError || cutOff != verdict.NoCause):
+	case answers.endInError(r.profile, got):
 		cutOff = verdict.UpstreamFailing
 	case r.behaviour.ForwardFirst && got.refused:
 		cutOff = verdict.UpstreamFailing
@@ -156,6 +159,11 @@ type answers struct {
 	supply   supply
 	passages passages
 	relay    relayPath
+}
+
+// endInError reports whether a program is left with a cache's SERVFAIL, given the best reply (takes_first_error).
+func (a *answers) endInError(p *profile.Profile, best *reply) bool {
+	return (a.refused || a.failing) && (p.TakesFirstError || best.trouble != verdict.NoCause)
 }
 
 func (a *answers) add(w *World, s *UpstreamState) {
@@ -381,6 +389,10 @@ func (r *Resolver) shuns(now int64, trouble verdict.Cause) bool {
 
 // followUpstreams finds out how its caches stand. If it was failing for want of them, it fetches as soon as it can.
 func (r *Resolver) followUpstreams(now int64) {
+	if r.life.crashed {
+		r.watchUpstreams(now)
+		return
+	}
 	var got reply
 	r.askUpstreams(now, &got)
 	if !r.Leaf && r.cache.held && got.set != NoSet && (len(r.Upstreams) > 1 || !got.choice.empty()) {
@@ -393,5 +405,20 @@ func (r *Resolver) followUpstreams(now int64) {
 	lacking := r.cache.trouble == verdict.UpstreamDown || r.cache.trouble == verdict.UpstreamFailing
 	if lacking && !r.cache.starved && (got.trouble == verdict.NoCause || r.forwarding.fallenBack) {
 		r.Timers.Fetch[Refetch] = Fetch{Due: now}
+	}
+}
+
+// watchUpstreams notes how its caches would serve a daemon that is down, so that its own fault hides none of theirs.
+func (r *Resolver) watchUpstreams(now int64) {
+	var got reply
+	var a answers
+	r.pollUpstreams(now, &got, &a)
+	f := &r.forwarding
+	f.awaiting, f.noDenials = got.trouble, a.denials.outcome(r.profile)
+	if a.endInError(r.profile, &got) {
+		f.awaiting = verdict.UpstreamFailing
+	} else if got.set != NoSet {
+		try, snag := r.firstToCarry(&r.World.Sets[got.set], now, &got)
+		f.awaiting = r.blocked(int(try), snag)
 	}
 }

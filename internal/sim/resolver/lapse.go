@@ -187,7 +187,7 @@ func (w *World) tooNew(b *population.Behaviour, c *clock) (spans []keyset.Span) 
 }
 
 // tooOld returns the times in which a clock takes a replaced set for expired, while a cache may still hand that on.
-// A set that has really expired is the signer's fault.
+// A set that has really expired is the signer's fault, and a cache with a dated start leaves nothing to luck.
 func (r *Resolver) tooOld(b *population.Behaviour, c *clock) (spans []keyset.Span) {
 	if !r.mayFindCopiesExpired(c.offset+c.wander) || b.ForwardFirst && b.Profile.FallsBackWhenBogus {
 		return nil
@@ -199,8 +199,9 @@ func (r *Resolver) tooOld(b *population.Behaviour, c *clock) (spans []keyset.Spa
 		}
 		set, next := &w.Sets[m.set], &w.Sets[m.set+1]
 		from := max(c.accepts(set).To, next.From+w.fastest)
-		to := min(next.From+w.slowest+r.lingersAbove(set.TTL), set.Expiration+c.late+1)
-		if from < min(to, c.accepts(next).To) {
+		lingers := r.lingersAbove(set.TTL, from)
+		to := min(next.From+w.slowest+lingers, set.Expiration+c.late+1)
+		if lingers > 0 && from < min(to, c.accepts(next).To) {
 			spans = append(spans, keyset.Span{From: from, To: to + retry})
 		}
 	}
@@ -212,10 +213,11 @@ func (r *Resolver) mayFindCopiesExpired(ahead int64) bool {
 	return len(r.Upstreams) > 0 && ahead > max(r.World.margins[0].seconds, 0)
 }
 
-// lingersAbove returns the longest that any of the resolver's caches hands on a replaced set with some TTL.
-func (r *Resolver) lingersAbove(ttl int64) (longest int64) {
+// lingersAbove returns the longest that any of the resolver's caches hands on a replaced set with some TTL. It counts
+// only those whose timers are still drawn at a moment.
+func (r *Resolver) lingersAbove(ttl, drawnAt int64) (longest int64) {
 	for _, cache := range r.Upstreams {
-		if cache != nil { // An opaque cache is a doubt of its own.
+		if cache != nil && drawnAt <= cache.Renewal().drawnUntil { // An opaque cache is a doubt of its own.
 			longest = max(longest, cache.Renewal().lingers(ttl))
 		}
 	}

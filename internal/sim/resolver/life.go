@@ -114,7 +114,7 @@ func (r *Resolver) live(now int64) {
 		r.takeFreshState(now)
 		return
 	}
-	if len(r.Upstreams) > 0 && r.life.on && !r.life.crashed {
+	if len(r.Upstreams) > 0 && r.life.on {
 		r.followUpstreams(now)
 	}
 	r.scheduleLife(now)
@@ -295,6 +295,9 @@ func (r *Resolver) startDaemon(now int64) {
 	r.starts++
 	r.life.crashed = !r.canStart(now)
 	if r.life.crashed {
+		if len(r.Upstreams) > 0 {
+			r.watchUpstreams(now)
+		}
 		return
 	}
 	r.reloadAnchors(now)

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -131,6 +132,53 @@ func (r *Resolver) carryFromCache(got *reply, exceeds func(bytes int) bool) (try
 		return 0, verdict.NoCause
 	}
 	return r.carry(r.cacheOf(got), exceeds)
+}
+
+// A tcpGap is a state of the root in which some sites answer only over UDP. It is zero if none does.
+type tcpGap struct {
+	// udpOnly has a bit for each of those, and whole for each site that serves both transports.
+	udpOnly, whole uint64
+}
+
+// tcpGapAt returns that of a second, and when it may change.
+func (w *World) tcpGapAt(now int64) (gap tcpGap, until int64) {
+	regime := w.unloaded.RegimeAt(now)
+	for i, site := range regime.Sites {
+		if silent := site.Out | site.Refuses; silent == 0 {
+			gap.whole |= 1 << i
+		} else if silent&load.OverUDP == 0 {
+			gap.udpOnly |= 1 << i
+		}
+	}
+	if gap.udpOnly == 0 {
+		gap.whole = 0
+	}
+	return gap, regime.To
+}
+
+// tcpGapEdges lists the moments at which that changes.
+func (w *World) tcpGapEdges() (edges []int64) {
+	var last tcpGap
+	for now := keyset.Always; now < keyset.Never; {
+		gap, until := w.tcpGapAt(now)
+		if gap != last {
+			edges = append(edges, now)
+		}
+		last, now = gap, until
+	}
+	return edges
+}
+
+// stoppedBy returns RootOutage if a reply needs TCP and none of some sites has that, or else NoCause.
+func (r *Resolver) stoppedBy(gap tcpGap, sites uint64, exceeds func(bytes int) bool) verdict.Cause {
+	for asked := gap.udpOnly & sites; asked != 0 && gap.whole&sites == 0; asked &= asked - 1 {
+		s := r.World.servers[bits.TrailingZeros64(asked)]
+		s.noTCP = true
+		if r.blocked(r.carry(s, exceeds)) != verdict.NoCause {
+			return verdict.RootOutage
+		}
+	}
+	return verdict.NoCause
 }
 
 // blocked turns what carry returns into why no try brings the reply, or NoCause.

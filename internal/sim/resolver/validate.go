@@ -59,7 +59,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		return verdict.TooManyAnchors
 	case !r.verifies(set):
 		return r.blameUntrusted(got.set)
-	case r.profile.NeedsEveryAlgorithm && r.lacksAlgorithm(set):
+	case r.lacksAlgorithm(r.store.Trusted, set):
 		return verdict.UnsupportedAlgorithm
 	}
 	r.blame.untrusted = verdict.NoCause
@@ -85,10 +85,10 @@ func (r *Resolver) verifies(set *keyset.KeySet) bool {
 	return r.store.Verifies(set) || r.evidence.open && set.Signers&^set.Revoked&r.supported != 0
 }
 
-// lacksAlgorithm reports whether it has an anchor of an algorithm with which none of them signs a
-// set (needs_every_algorithm).
-func (r *Resolver) lacksAlgorithm(set *keyset.KeySet) bool {
-	return r.World.algorithmsOf(r.store.Trusted) != r.World.algorithmsOf(r.store.Trusted&signers(set))
+// lacksAlgorithm reports whether the program insists on the algorithm of one of some anchors, and none of them signs a
+// set with that (needs_every_algorithm).
+func (r *Resolver) lacksAlgorithm(anchors keyset.Keys, set *keyset.KeySet) bool {
+	return r.profile.NeedsEveryAlgorithm && r.World.algorithmsOf(anchors) != r.World.algorithmsOf(anchors&signers(set))
 }
 
 // observe applies RFC 5011 section 4 to a fetched set (client_fetches_are_seen, learns_only_what_it_writes).

@@ -42,6 +42,10 @@ type World struct {
 	// dataSigned holds each version of the zone's data, and dataEras which the sites serve when.
 	dataSigned []zoneData
 	dataEras   []dataEra
+	// hasTCPGaps is set if any of those has a tcpGap.
+	hasTCPGaps bool
+	// ailing holds the times in which some site is out, or serves a set that is unsound or has expired.
+	ailing []keyset.Span
 	// badData holds, for each site, the times in which it serves zone data with bad RRSIGs.
 	badData [][]keyset.Span
 	// openSites has a bit for each site that has a share, and everFrozen for each that is frozen at any time.
@@ -118,6 +122,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.spare = w.margins[len(w.margins)/2].seconds
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	w.quarrels = slices.DeleteFunc(slices.Clone(w.discord), w.areAcceptedAlike)
+	w.ailing = w.findAiling()
 	w.findRifts()
 	w.findRetractions()
 	w.indexServers()

@@ -160,15 +160,23 @@ func (r *Resolver) matchesZone(set *keyset.KeySet, now int64) keyset.Span {
 	return matches
 }
 
-// zoneSigned returns the time in which the zone's data is signed by a key of a set that the
-// resolver can use, and whether that began less than so long ago, and ends less than so far ahead.
+// signedBy returns the time in which the zone's data is signed by a key of a set that the resolver can use.
 // Each algorithm rolls by itself (RFC 7583 section 5).
+func (r *Resolver) signedBy(set *keyset.KeySet) keyset.Span {
+	if r.readsEveryZSK() {
+		return keyset.Span{From: set.ZoneSince, To: set.ZoneUntil}
+	}
+	return r.World.ZoneSigned(set, r.profile.Algorithms.Has)
+}
+
+func (r *Resolver) readsEveryZSK() bool { return r.World.zoneAlgorithms&^r.profile.Algorithms == 0 }
+
+// zoneSigned returns signedBy, and whether that began less than so long ago, and ends less than so far ahead.
 func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed keyset.Span, recently, soon bool) {
-	if r.World.zoneAlgorithms&^r.profile.Algorithms == 0 {
-		signed = keyset.Span{From: set.ZoneSince, To: set.ZoneUntil}
+	signed = r.signedBy(set)
+	if r.readsEveryZSK() {
 		return signed, r.atLeast(ZoneSince, set, now, 1-ago), !r.atLeast(ZoneUntil, set, now, ahead)
 	}
 	r.thisSet()
-	signed = r.World.ZoneSigned(set, r.profile.Algorithms.Has)
 	return signed, !r.reached(now, signed.From+ago), r.reached(now, signed.To-ahead+1)
 }

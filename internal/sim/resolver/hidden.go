@@ -1,0 +1,297 @@
+package resolver
+
+import (
+	"cmp"
+	"math/bits"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+	"halvard.example/rollcall/verdict"
+)
+
+// A fetch stops at the first thing that goes wrong, and that is the cause in the record. Limits may except that cause,
+// so each failure also lists the others that it hides. They are found by looking at each stage of a fetch alone: the
+// caches, the path, the sites, the signer, the clock, the anchors and the zone's data.
+
+// hidesAnchors reports whether a failure's cause says nothing about the trust anchors.
+func (s Standing) hidesAnchors() bool { return !s.Cause.LacksKey() && s.Cause != verdict.ValidationOff }
+
+// addHiddenCauses completes a part of a failure that has lasted since some second, and ends it where those causes may
+// change. An Account asks when the State has moved on, so nothing here reads the State.
+func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing, since int64) {
+	w := r.World
+	data, until := w.dataAt(r.profile, f.From)
+	f.To = min(f.To, until)
+	r.addDenialCauses(f, s, data)
+	if s.Cause == verdict.ValidationOff { // No key set can fail a resolver that answers unvalidated.
+		return
+	}
+	switch {
+	case r.allLostPPB == draw.Billion:
+		f.Also |= verdict.SetOf(verdict.PacketLoss)
+	case r.allLostPPB > draw.Billion/2: // Most fetches would be lost.
+		f.Maybe |= verdict.SetOf(verdict.PacketLoss)
+	}
+	f.Also |= verdict.SetOf(s.byCaches)
+	if s.off {
+		f.Also |= verdict.SetOf(verdict.ValidationOff)
+		return
+	}
+	set := w.SetAt(f.From)
+	if set+1 < len(w.Sets) {
+		f.To = min(f.To, w.Sets[set+1].From)
+	}
+	own := verdict.Failure{Span: f.Span, Also: verdict.SetOf(r.pathCause(w.Sets[set].Bytes))}
+	if own.Also == 0 {
+		own.Maybe = r.gapCauses(data, s.dataSites, w.Sets[set].Bytes)
+	}
+	r.addSiteCauses(&own, s.dataSites)
+	r.addSignerCauses(&own, s, set)
+	r.addClockCause(&own, s)
+	r.addAnchorsCause(&own, s, int32(set), since)
+	r.addZSKCause(&own, s.dataSites)
+	r.addDataCauses(&own, s, data)
+	if r.behaviour.Validation == population.Permissive && own.Also != 0 {
+		own.Also = verdict.SetOf(verdict.ValidationOff)
+	}
+	f.To = own.To
+	f.Also, f.Maybe = f.Also|own.Also, f.Maybe|own.Maybe
+}
+
+// precedes reports whether a failure begins before a moment, and if so ends it by then.
+func precedes(f *verdict.Failure, moment int64) bool {
+	if f.From < moment {
+		f.To = min(f.To, moment)
+	}
+	return f.From < moment
+}
+
+// addDenialCauses adds why no denial would reach the resolver. One that does not validate may not ask for its RRSIGs.
+func (r *Resolver) addDenialCauses(f *verdict.Failure, s Standing, data dataState) {
+	bytes := r.World.worstData(data, s.dataSites).denialBytes
+	causes := cmp.Or(verdict.SetOf(r.pathCause(bytes), s.noDenials), r.gapCauses(data, s.dataSites, bytes))
+	if r.behaviour.Validation == population.Off {
+		f.Maybe |= causes
+	} else {
+		f.Also |= causes
+	}
+}
+
+// gapCauses returns what comes of a reply of some size if it needs TCP, and none of some sites has that.
+func (r *Resolver) gapCauses(data dataState, sites uint64, bytes int) verdict.CauseSet {
+	if r.stoppedBy(r.World.dataEras[data.era].gap, sites, ofSize(bytes)) == verdict.NoCause {
+		return 0
+	}
+	return r.outageCauses()
+}
+
+// outageCauses returns what the resolver fails of when no site answers.
+func (r *Resolver) outageCauses() verdict.CauseSet {
+	if len(r.Upstreams) > 0 && !r.behaviour.ForwardFirst {
+		return verdict.SetOf(verdict.UpstreamFailing)
+	}
+	return verdict.SetOf(verdict.RootOutage)
+}
+
+// pathCause returns why the resolver's own path lets no reply of some size through, or NoCause.
+func (r *Resolver) pathCause(bytes int) verdict.Cause {
+	if len(r.Upstreams) > 0 {
+		return r.blocked(r.carry(r.cacheOf(new(reply)), ofSize(bytes)))
+	}
+	return r.blocked(r.carryFromRoot(ofSize(bytes)))
+}
+
+// addSignerCauses adds what is wrong with the signer's newest set, which a cached one may outlast.
+func (r *Resolver) addSignerCauses(f *verdict.Failure, s Standing, newest int) {
+	w, set := r.World, &r.World.Sets[newest]
+	switch expires := set.Expiration + r.clock.late + 1; {
+	case isUnsound(set):
+		addCause(f, verdict.BadSignatures, keyset.Span{From: w.lastSoundCopy(newest), To: keyset.Never})
+	case expires > f.From:
+		f.To = min(f.To, expires)
+	case s.clockUnset:
+		f.Maybe |= verdict.SetOf(verdict.SignatureExpired)
+	default:
+		addCause(f, verdict.SignatureExpired, keyset.Span{From: r.clock.accepts(set).To, To: keyset.Never})
+	}
+}
+
+// addCause adds one that is sure within a span, and otherwise only possible.
+func addCause(f *verdict.Failure, cause verdict.Cause, sure keyset.Span) {
+	within, until := keyset.Within([]keyset.Span{sure}, f.From)
+	f.To = min(f.To, until)
+	if within {
+		f.Also |= verdict.SetOf(cause)
+	} else {
+		f.Maybe |= verdict.SetOf(cause)
+	}
+}
+
+// lastSoundCopy returns when no cache has any set left from before the era of an unsound one.
+func (w *World) lastSoundCopy(set int) int64 {
+	if era := w.eraOf[set]; era > 0 {
+		return w.eraGone[era-1] + w.Sets[w.firstOfEra[era]-1].TTL
+	}
+	return keyset.Always
+}
+
+// addSiteCauses adds what may come of sites that are out, or that have an older set than the signer.
+func (r *Resolver) addSiteCauses(f *verdict.Failure, sites uint64) {
+	w := r.World
+	ailing, until := keyset.Within(w.ailing, f.From)
+	f.To = min(f.To, until)
+	if !ailing {
+		return
+	}
+	var up, unsound, expired uint64
+	for ; sites != 0; sites &= sites - 1 {
+		site := bits.TrailingZeros64(sites)
+		out, changes := keyset.Within(w.Sites[site].Outages[keyset.UDP], f.From)
+		served := w.Served[site].Stretches[w.Served[site].At(f.From)]
+		f.To = min(f.To, changes, served.To)
+		if out {
+			continue
+		}
+		up |= 1 << site
+		if set := &w.Sets[served.Set]; isUnsound(set) {
+			unsound |= 1 << site
+		} else if !precedes(f, set.Expiration+r.clock.late+1) {
+			expired |= 1 << site
+		}
+	}
+	if up == 0 {
+		f.Maybe |= r.outageCauses()
+	}
+	if !r.mayEndUpAt(unsound|expired, up) {
+		return
+	}
+	if unsound != 0 {
+		f.Maybe |= verdict.SetOf(verdict.BadSignatures)
+	}
+	if expired != 0 {
+		f.Maybe |= verdict.SetOf(verdict.SignatureExpired)
+	}
+}
+
+func (w *World) findAiling() (spans []keyset.Span) {
+	for site := range w.Sites {
+		spans = append(spans, w.Sites[site].Outages[keyset.UDP]...)
+		for _, s := range w.Served[site].Stretches {
+			if set := &w.Sets[s.Set]; !isUnsound(set) {
+				s.From = max(s.From, set.Expiration+1)
+			}
+			if s.From < s.To {
+				spans = append(spans, s.Span)
+			}
+		}
+	}
+	return keyset.Merge(spans)
+}
+
+// addZSKCause adds that the resolver may hold a key set and zone data from different sides of a ZSK roll.
+func (r *Resolver) addZSKCause(f *verdict.Failure, sites uint64) {
+	w := r.World
+	astray, until := w.astray(r.profile, f.From)
+	f.To = min(f.To, until)
+	stale := astray&sites != 0 && bits.OnesCount64(sites) > 1
+	held := func(ttl int64) int64 {
+		return w.slowest + max(r.profile.CappedTTL(ttl), r.lingersAbove(ttl, keyset.Always))
+	}
+	newest := w.SetAt(f.From)
+	if signed := r.signedBy(&w.Sets[newest]); precedes(f, signed.From+held(w.DataTTL)) {
+		stale = true
+	}
+	// The older a set, the sooner its keys cease to sign, so the oldest that may be held decides.
+	oldest := w.oldestHeld(f.From)
+	for oldest < newest && !precedes(f, w.Sets[oldest+1].From+held(w.Sets[oldest].TTL)) {
+		oldest++
+	}
+	if signed := r.signedBy(&w.Sets[oldest]); !precedes(f, signed.To+w.fastest) || stale {
+		f.Maybe |= verdict.SetOf(verdict.StaleZSK)
+	}
+}
+
+// addDataCauses is dataTrouble, apart from denials.
+func (r *Resolver) addDataCauses(f *verdict.Failure, s Standing, data dataState) {
+	if r.cannotRead(data, s.dataSites, s.anchors) {
+		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
+	}
+	if r.mayEndUpAt(data.bad, s.dataSites) {
+		f.Also |= verdict.SetOf(verdict.BadSignatures)
+	}
+}
+
+// addAnchorsCause adds why none of the trust anchors would verify a set.
+func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32, since int64) {
+	switch wanted := signers(&r.World.Sets[set]); {
+	case wanted != 0 && wanted&r.supported == 0:
+		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
+	case !s.hidesAnchors():
+	case r.profile.MostAnchors > 0 && bits.OnesCount32(uint32(s.anchors)) > r.profile.MostAnchors:
+		f.Also |= verdict.SetOf(verdict.TooManyAnchors)
+	case wanted == 0:
+	case wanted&s.anchors != 0:
+		if r.lacksAlgorithm(s.anchors, &r.World.Sets[set]) {
+			f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
+		}
+	case s.open:
+		f.Maybe |= unknownAnchors
+	case s.grounds.untrusted == verdict.NoCause && r.wouldHaveLearned(s, set):
+	default:
+		w, cause := r.World, r.whyUntrusted(s.grounds, set)
+		// But for the failure, an owner may have stepped in by now, or the key may have been learned.
+		mended := r.soonestRepair(max(since, w.eras[w.leftBehindIn(s.anchors, set)].From))
+		if b := r.behaviour; cause == verdict.MissedSightings && s.grounds.untrusted != cause {
+			mended = min(mended, w.overlapOf(wanted, f.From+1, true).soonestTrust(w, b, b.Born, keyset.Always))
+		}
+		addCause(f, cause, keyset.Span{From: keyset.Always, To: mended})
+	}
+}
+
+// wouldHaveLearned reports whether nothing but a fault of its own has kept RFC 5011 from giving the resolver a signer
+// of a set. The missing key is then no cause by itself.
+func (r *Resolver) wouldHaveLearned(s Standing, set int32) bool {
+	keepsState := r.behaviour.State == population.Kept || s.Cause == verdict.ReadOnlyState
+	w := r.World
+	era := w.leftBehindIn(s.grounds.held, set)
+	if serverFaults.Has(s.Cause) || !r.tracksKeys() || !keepsState || era == 0 {
+		return false
+	}
+	step := w.eras[era]
+	interval := rfc5011.QueryInterval(step.TTL, keyset.Never)
+	seen := r.probesAgainBy(max(w.publishedSince(signers(step), era)+w.slowest, r.behaviour.Born), interval)
+	learned := func() int64 { return r.probesAgainBy(seen+r.profile.HoldDown(step.TTL), interval) }
+	for _, span := range w.ailing { // The root may hide the key at first, or restart its hold-down.
+		if span.Contains(seen) || r.profile.UnverifiedResetsTimers && seen < span.From && span.From < learned() {
+			seen = r.probesAgainBy(min(span.To, step.From), interval)
+		}
+	}
+	return learned() < step.From
+}
+
+// addClockCause adds what the clock does, apart from its lapses. The resolver fails while every set that it could get
+// is not yet valid or has expired by that clock, and may fail while a cache could still have one that has expired.
+func (r *Resolver) addClockCause(f *verdict.Failure, s Standing) {
+	w, c := r.World, r.clock
+	if r.behaviour.ClockSetAfter > 0 && !s.clockUnset {
+		c.offset = 0
+	}
+	if c.offset == 0 && c.driftPPB == 0 || s.clockUnset && r.profile.WaitsForClock {
+		return
+	}
+	first := w.oldestHeld(f.From)
+	f.To = min(f.To, w.goneBy(first))
+	// A set that has really expired is the signer's fault, unless the clock would have rejected it from the first.
+	tooOld := func(set *keyset.KeySet) bool {
+		ends := c.accepts(set).To
+		return !precedes(f, ends) && (ends <= set.From || precedes(f, set.Expiration+c.late+1))
+	}
+	switch oldest := &w.Sets[first]; {
+	case precedes(f, c.accepts(oldest).From), tooOld(&w.Sets[w.SetAt(f.From)]):
+		f.Also |= verdict.SetOf(verdict.ClockError)
+	case len(r.Upstreams) > 0 && tooOld(oldest):
+		f.Maybe |= verdict.SetOf(verdict.ClockError)
+	}
+}
