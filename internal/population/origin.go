@@ -19,8 +19,7 @@ func (r *Roster) findOrigin() error {
 		return nil
 	}
 	first, err := r.firstDate()
-	// Such a hold-down may outlast the year after which a key otherwise counts as always published.
-	if slices.ContainsFunc(r.profiles, func(p *profile.Profile) bool { return p.AddHoldDown > input.Year/4 }) {
+	if r.mayLackOldKeys() {
 		for _, since := range r.plan.Initial.PublishedSince {
 			first = min(first, since)
 		}
@@ -29,6 +28,13 @@ func (r *Roster) findOrigin() error {
 		r.timeline, err = keyset.BuildFromOrigin(r.plan, first)
 	}
 	return err
+}
+
+// mayLackOldKeys reports whether a working resolver may not have learned a key in the year after which that otherwise
+// counts as always published. Its hold-down may be long, or it may have had a fault all that time which a mend cures.
+func (r *Roster) mayLackOldKeys() bool {
+	return slices.ContainsFunc(r.profiles, func(p *profile.Profile) bool { return p.AddHoldDown > input.Year/4 }) ||
+		slices.ContainsFunc(r.manifest.Mends, func(m Mend) bool { return len(m.Fields) > 0 })
 }
 
 // firstDate returns the earliest time that any seed can draw for the population.

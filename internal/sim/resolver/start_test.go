@@ -294,6 +294,25 @@ func TestAKeyOfLongAgoIsLearnedOnlyAfterItsHoldDown(t *testing.T) {
 	}
 }
 
+func TestAFaultKeepsAKeyOfLongAgoFromAResolverUntilItIsMended(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(3), "{publish: [A, B], sign: [A], published_since: {B: -800d}}",
+		"{id: switch, at: 1d, sign: [B]}")
+	for fault, cure := range map[string]string{
+		"loss: 100%": "loss: 0%", "tcp: false, edns: 1000": "tcp: true", "clock_offset: -40d": "clock_offset: 0s",
+	} {
+		for from, want := range map[string]verdict.Verdict{"-8d": verdict.Fails, "-40d": verdict.Validates} {
+			ids, records := verdictsOf(t, text, fmt.Sprintf(`
+groups: [{name: cache, count: 1, %s}, {name: client, count: 1, software: knot, upstream: cache}]
+mends: [{owners: [cache], from: %s, %s}]`, fault, from, cure))
+			for i, got := range records["switch"] {
+				if got.Verdict != want {
+					t.Errorf("with %s until %s, %s %s", fault, from, ids[i], got.Verdict)
+				}
+			}
+		}
+	}
+}
+
 // Outages at random have always gone on, so the first has long since left this client on TCP.
 func TestAnOutageBeforeTheOriginStrandsAClient(t *testing.T) {
 	const caches = "groups: [{name: cache, count: 1, offline: [{mean_gap: 100d, for: 20m}]},\n" +
