@@ -132,7 +132,7 @@ A repeat of the second stopped with a port in use, as two dnsmasqs were switched
 
 Seeds 110801 and 110802 gave another 2,040, with one miss. They ran at 24cb402f and 7182c833, and the model of an hour later gave the same verdict in all 10,849 phases.
 
-In `resolved-123` of Debian 13, a clock is so far ahead that it rejects a set 11 hours after a step has replaced it. Whether the cache above still holds that set depends on the hour of its refresh. The real one did, twice. The model draws that hour, and fails the phase on 20 of 40 seeds, though not on the scenario's. So no rule is missing: it is a knife edge that the generator does not know. It stays counted, since hiding it would take a narrower generator or a wider tolerance.
+In `resolved-123` of Debian 13, a clock is so far ahead that it rejects a set 11 hours after a step has replaced it. Whether the cache above still holds that set depends on the hour of its refresh. The real one did, twice. The model draws that hour, and fails the phase on 20 of 40 seeds, though not on the scenario's. That was first put down to a knife edge. But a `validates` that is only a draw is wrong for a slow clock, [and so it is for a fast one](bugs/fast-clock-validated-by-luck.md).
 
 ## A BIND that starts 400 days behind
 

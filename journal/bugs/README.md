@@ -48,6 +48,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [deleted-runs-report-had-seed-0](deleted-runs-report-had-seed-0.md) | The report of a run that was deleted before its write was answered named seed 0 |
 | [deletion-looks-like-lost-blob](deletion-looks-like-lost-blob.md) | A deletion during a backup looked like a lost inventory |
 | [deletion-took-other-runs](deletion-took-other-runs.md) | A deletion took runs that were not part of what it named |
+| [denial-arrived-without-tcp](denial-arrived-without-tcp.md) | A truncated denial arrived from a root without TCP |
 | [derived-name-clashed-after-an-upgrade](derived-name-clashed-after-an-upgrade.md) | After an upgrade, `rehearse` without a name refused inputs that it had seen before |
 | [diff-and-backout-miscount](diff-and-backout-miscount.md) | `diff` passed over a forecast, and `diff` and `backout` did not count as the manual says |
 | [diff-took-doubt-for-repair](diff-took-doubt-for-repair.md) | `diff` called a resolver repaired when it had only become unknown |
@@ -69,7 +70,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [erased-evidence-is-exempt](erased-evidence-is-exempt.md) | Erasing evidence passed for bringing newer evidence |
 | [excepted-cache-hid-clocks-and-loss](excepted-cache-hid-clocks-and-loss.md) | A cache that the limits except still hid its clients' clocks and packet loss |
 | [excepted-cache-hid-its-clients-faults](excepted-cache-hid-its-clients-faults.md) | A cache that the limits except hid its clients' own faults |
+| [excepted-fault-hid-the-root](excepted-fault-hid-the-root.md) | An excepted fault hid harm from the root and from caches |
+| [fast-clock-validated-by-luck](fast-clock-validated-by-luck.md) | A fast clock validated by the luck of its cache's timer |
 | [inputs-lacked-the-effort](inputs-lacked-the-effort.md) | A finding or a study over HTTP was refused for every real rollover |
+| [old-key-was-learned-through-a-fault](old-key-was-learned-through-a-fault.md) | An old key counted as learned by a resolver that could fetch nothing |
 | [one-key-had-two-baselines](one-key-had-two-baselines.md) | A baseline had one key and two loads |
 | [play-missed-queries](play-missed-queries.md) | The play lacked a few queries that the plain scheduler sends |
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |

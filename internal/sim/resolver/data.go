@@ -157,8 +157,8 @@ func (r *Resolver) unreadable() bool {
 		r.cannotRead(r.life.data, r.dataSites(), r.store.Trusted)
 }
 
-// mayEndUpAt reports whether the resolver may keep the bogus reply of one of the bad among some sites. One that asks the
-// root itself goes on to other sites (tries_when_bogus).
+// mayEndUpAt reports whether the resolver may keep the bogus reply of one of the bad among some sites. One that asks
+// the root itself goes on to other sites (tries_when_bogus).
 func (r *Resolver) mayEndUpAt(bad, sites uint64) bool {
 	bad &= sites
 	return bad != 0 && (bad == sites || len(r.Upstreams) > 0 || bits.OnesCount64(bad) >= r.profile.TriesWhenBogus)
