@@ -12,20 +12,22 @@ import (
 
 // An interval says when a long play next pauses for something that is not needed to finish it.
 type interval struct {
-	// Each pause is followed by at least least, and by factor times its own length.
+	// The first comes so long after the play has begun.
+	first time.Duration
+	// Each is followed by at least least, and by factor times its own length.
 	least       time.Duration
 	factor      int
 	due, paused time.Time
 }
 
 func newInterval(least time.Duration, factor int) *interval {
-	return &interval{least: least, factor: factor, due: time.Now().Add(least)}
+	return &interval{first: least, least: least, factor: factor}
 }
 
 // newPolls times the search for a no-go. It leaves a play of a few seconds alone.
 func newPolls() *interval {
-	const first, often = 4 * time.Second, 10
-	return &interval{least: time.Second, factor: often, due: time.Now().Add(first)}
+	const often = 10
+	return &interval{first: 4 * time.Second, least: time.Second, factor: often}
 }
 
 // newInterims times the rounds that only seal phases sooner, which nobody is in a hurry for.
@@ -37,7 +39,9 @@ func newInterims() *interval {
 // isOver reports whether a pause begins now. The next call takes it to have ended, unless endPause has said so.
 func (i *interval) isOver() bool {
 	i.endPause(0)
-	if now := time.Now(); now.After(i.due) {
+	if now := time.Now(); i.due.IsZero() {
+		i.due = now.Add(i.first)
+	} else if now.After(i.due) {
 		i.paused = now
 	}
 	return !i.paused.IsZero()

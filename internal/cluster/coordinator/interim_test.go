@@ -10,6 +10,7 @@ func TestALongExchangeDoesNotPutTheNextCheckpointOff(t *testing.T) {
 	for spreading, want := range map[time.Duration]int{0: 60, time.Second / 2: 4} {
 		synctest.Test(t, func(t *testing.T) {
 			saves, saved := newInterval(time.Second/2, 30), 0
+			saves.isOver() // The play begins.
 			for range 60 {
 				time.Sleep(time.Second)
 				if saves.isOver() {

@@ -158,18 +158,10 @@ func (c *Coordinator) drive(
 	meter := meter{tell: led.advance}
 	rounds, stop := led.untilDisplaced(ctx)
 	defer stop()
-	rehearsal.Threads = runtime.GOMAXPROCS(0)
-	confirming := false
-	rehearsal.Progress = func(stage engine.Stage, share float64) {
-		confirming = stage == engine.Confirming
-		meter.advance(stage, share)
-	}
+	rehearsal.Threads, rehearsal.Progress = runtime.GOMAXPROCS(0), meter.advance
 	rehearsal.Round = func(_ context.Context, task *engine.Task) (*engine.Result, error) {
 		led.alone.end()
 		defer led.alone.begin()
-		if confirming { // No checkpoint holds the further lotteries, so they are not displaced.
-			rounds, order.Priority = ctx, c.priorityOf(order)
-		}
 		result, err := c.round(rounds, run.Name, order, task, meter.round)
 		order.Blobs = nil
 		return result, err

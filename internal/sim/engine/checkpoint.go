@@ -14,6 +14,8 @@ import (
 type solution struct {
 	Census *census.Census
 	held
+	// Tried is nil until a further lottery has begun.
+	Tried *tried
 }
 
 // mostFrom is the census's, and also takes in the first phase in which the play found drops that a sample hid.
@@ -50,6 +52,57 @@ func (s *solution) describe(p *report.Phase, phase int, schedule *load.Schedule)
 			p.Decision = report.Undecided
 		}
 	}
+}
+
+// tried is how the further lotteries stand.
+type tried struct {
+	// Findings holds each phase's.
+	Findings              []finding
+	CalmUntil, MostEvents int64
+	Begun                 *held
+}
+
+// A finding is what they have made of a phase's report. Wanted is that of its trial, or zero if it has none left.
+type finding struct {
+	Decision        report.Decision
+	Played          *report.Played
+	Limit, Stressed *report.Limit
+	Wanted          int
+}
+
+func (c *confirmation) save(begun *held) {
+	if c.Solved == nil {
+		return
+	}
+	soFar := &tried{CalmUntil: c.calmUntil, MostEvents: c.mostEvents, Begun: begun}
+	for _, p := range c.phases {
+		soFar.Findings = append(soFar.Findings, finding{p.Decision, copyOf(p.Played), copyOf(p.Limit), p.Stressed, 0})
+	}
+	for _, t := range c.trials {
+		soFar.Findings[t.phase].Wanted = t.wanted
+	}
+	c.Solved(Checkpoint{&solution{c.solved.Census, c.solved.held, soFar}})
+}
+
+func (c *confirmation) resume(soFar *tried) {
+	c.calmUntil, c.mostEvents = soFar.CalmUntil, soFar.MostEvents
+	c.begun = soFar.Begun
+	for i, f := range soFar.Findings {
+		p := &c.phases[i]
+		p.Decision, p.Stressed = f.Decision, f.Stressed
+		p.Played, p.Limit = copyOf(f.Played), copyOf(f.Limit)
+	}
+	c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool {
+		t.wanted = soFar.Findings[t.phase].Wanted
+		return !t.open()
+	})
+}
+
+func copyOf[T any](value *T) *T {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
 }
 
 // A Checkpoint holds what has been solved in a rehearsal, so that another process

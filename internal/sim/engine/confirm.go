@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
@@ -39,6 +37,8 @@ type confirmation struct {
 	calmUntil int64
 	// mostEvents is of the dearest lottery so far.
 	mostEvents int64
+	// begun, unless nil, is how far an earlier rehearsal of the job came with the next lottery.
+	begun *held
 }
 
 func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []report.Phase) (err error) {
@@ -57,8 +57,10 @@ func (r *Rehearsal) confirm(ctx context.Context, solved *solution, phases []repo
 	}
 	r.enter(Confirming)
 	c.stakes, err = r.Job.stakes(ctx, 1+mostReplayed(r.Job.roster.Len()))
-	if err == nil {
-		err = c.want(ctx, phases, &solved.held, load.Lottery{})
+	if solved.Tried != nil {
+		c.resume(solved.Tried)
+	} else if err == nil {
+		err = c.want(ctx, &further{held: solved.held, judged: phases})
 	}
 	for err == nil && len(c.trials) > 0 {
 		err = c.holdMore(ctx)
@@ -78,17 +80,22 @@ func (c *confirmation) lottery(number int) load.Lottery {
 // holdMore plays the next lotteries, and takes them in order. So it does not matter how many were played at once.
 func (c *confirmation) holdMore(ctx context.Context) error {
 	last := c.trials[len(c.trials)-1]
-	first := last.report.Played.Lotteries
-	batch, err := c.playAtOnce(ctx, first, c.atOnce(last), last.phase+1)
+	batch, err := c.playNext(ctx, last)
 	if err == nil && c.goesFirst(last) {
-		c.calmUntil, err = c.firstDrop(ctx, &batch[0], c.lottery(first))
+		c.calmUntil, err = c.firstDrop(ctx, &batch[0])
 	}
 	for i := 0; i < len(batch) && err == nil; i++ {
 		trials := slices.Clone(c.trials)
-		err = c.weigh(ctx, &batch[i], c.lottery(first+i))
+		for _, t := range trials {
+			c.take(t, &batch[i])
+		}
+		err = c.want(ctx, &batch[i])
 		if slices.ContainsFunc(trials, func(t *trial) bool { return t.report.Decision != report.Go }) {
 			break // The others might have ended sooner.
 		}
+	}
+	if err == nil && len(c.trials) > 0 {
+		c.save(nil)
 	}
 	return err
 }
@@ -98,37 +105,6 @@ func (c *confirmation) goesFirst(last *trial) bool {
 	return last.report.Played.Lotteries == 1 && c.solved.Census.Doubtful[last.phase]
 }
 
-// atOnce returns how many to play side by side. The play of a small population has work for hardly two threads.
-func (c *confirmation) atOnce(last *trial) int {
-	const small = 1 << 15
-	if c.Job.roster.Len() > small || c.goesFirst(last) {
-		return 1
-	}
-	return max(min(last.wanted-last.report.Played.Lotteries, c.Threads, c.affordable(c.mostEvents)), 1)
-}
-
-// playAtOnce plays some lotteries, from a number on, through the first phases.
-func (c *confirmation) playAtOnce(ctx context.Context, first, count, phases int) ([]held, error) {
-	shared := *c.Rehearsal
-	if count > 1 {
-		var turn sync.Mutex
-		shared.Cast, shared.Progress = nil, nil
-		shared.Threads /= count
-		shared.Round = func(ctx context.Context, task *Task) (*Result, error) {
-			turn.Lock()
-			defer turn.Unlock()
-			return c.Round(ctx, task)
-		}
-	}
-	batch := make([]held, count)
-	return batch, parallel.Limited(ctx, count, count, func(ctx context.Context, i int) (err error) {
-		h := holding{Rehearsal: new(shared), lottery: c.lottery(first + i), mayGo: c.mayGo}
-		h.shortFrom = c.shortFrom()[:1+phases]
-		batch[i], err = h.run(ctx, c.Job.unheld(phases))
-		return err
-	})
-}
-
 func (c *confirmation) mayGo(judged []report.Phase) bool {
 	for i := range judged {
 		if c.phases[i].Decision != report.Go || judged[i].Limit.Margin < 0 {
@@ -136,21 +112,6 @@ func (c *confirmation) mayGo(judged []report.Phase) bool {
 		}
 	}
 	return true
-}
-
-// weigh has a lottery judged, and holds each trial to it.
-func (c *confirmation) weigh(ctx context.Context, h *held, lottery load.Lottery) (err error) {
-	judged := c.phases
-	if slices.ContainsFunc(slices.Concat(h.Played, c.solved.Played[:len(h.Played)]), (*playedPhase).dropped) {
-		judged, err = c.judge(ctx, c.Job.provisionalTask(h.Shares, lottery))
-	}
-	if err != nil {
-		return err
-	}
-	for _, t := range c.trials {
-		c.take(t, &judged[t.phase], h)
-	}
-	return c.want(ctx, judged, h, lottery)
 }
 
 // shortFrom returns from when a further lottery has to be played, in the past and in each phase.
@@ -166,12 +127,12 @@ func (c *confirmation) shortFrom() []int64 {
 }
 
 // firstDrop returns the second of a lottery's, or else its end.
-func (c *confirmation) firstDrop(ctx context.Context, h *held, lottery load.Lottery) (int64, error) {
-	scene, err := c.Job.sceneOf(ctx, c.Job.provisionalTask(h.Shares, lottery))
+func (c *confirmation) firstDrop(ctx context.Context, f *further) (int64, error) {
+	scene, err := c.Job.sceneOf(ctx, c.Job.provisionalTask(f.Shares, f.lottery))
 	if err != nil {
 		return 0, err
 	}
-	return min(scene.Shares.NextDropAnywhere(keyset.Always), scene.Until, h.Until), nil
+	return min(scene.Shares.NextDropAnywhere(keyset.Always), scene.Until, f.Until), nil
 }
 
 func (p *playedPhase) dropped() bool { return p != nil && p.Dropped }
@@ -183,8 +144,8 @@ func (p *playedPhase) events() int64 {
 	return p.Events
 }
 
-func (c *confirmation) take(t *trial, judged *report.Phase, h *held) {
-	p := t.report
+func (c *confirmation) take(t *trial, f *further) {
+	p, judged := t.report, &f.judged[t.phase]
 	p.Played.Lotteries++
 	if judged.Limit.Margin < cmp.Or(p.Stressed, p.Limit).Margin {
 		p.Stressed = judged.Limit
@@ -193,7 +154,7 @@ func (c *confirmation) take(t *trial, judged *report.Phase, h *held) {
 	switch {
 	case judged.Limit.Margin < 0:
 		p.Decision = report.Undecided
-	case h.Until < c.Job.root.Phases[t.phase].To:
+	case f.Until < c.Job.root.Phases[t.phase].To:
 		p.Decision, p.Played.Unfinished = report.Undecided, true
 	}
 }

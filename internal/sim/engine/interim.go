@@ -31,14 +31,14 @@ type told struct {
 // pause comes between two rounds of the records' play.
 func (r *Rehearsal) pause(ctx context.Context, s *solution, h *holding) error {
 	if r.SaveDue != nil && r.SaveDue() {
-		r.Solved(Checkpoint{&solution{s.Census, h.snapshot()}})
+		r.Solved(Checkpoint{&solution{Census: s.Census, held: h.snapshot()}})
 	}
 	polls := r.PollDue != nil && !r.told.noGo && r.Job.plan.Limits != nil && r.PollDue()
 	seals := r.InterimDue != nil && h.Phase >= r.told.sealsFrom && r.InterimDue()
 	if !polls && !seals {
 		return nil
 	}
-	soFar := &solution{s.Census, held{
+	soFar := &solution{Census: s.Census, held: held{
 		Shares: h.encode(r.Job.Phases(), h.play.Reached), Until: h.play.Reached, Played: slices.Clone(h.Played),
 	}}
 	task := r.Job.NewTask(soFar.Shares, r.FirstPhase)

@@ -78,6 +78,9 @@ type holding struct {
 
 // run goes on from how the lottery stood.
 func (h *holding) run(ctx context.Context, from held) (held, error) {
+	if from.Midway == nil {
+		return from, nil
+	}
 	h.held, h.midway = held{Until: from.Until, Played: slices.Clone(from.Played)}, *from.Midway
 	defer h.endPlay()
 	if h.Play != nil {

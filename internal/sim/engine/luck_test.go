@@ -1,11 +1,15 @@
 package engine_test
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
 )
@@ -38,14 +42,20 @@ func TestALargeStakeCallsForLotteriesOnlyIfLuckCouldFailIt(t *testing.T) {
 	}
 }
 
+// thin returns a storm with a few resolvers that are large enough to decide it.
+func thin(capacity int64) storm {
+	s := bearable
+	s.sites = withCapacity(capacity)
+	s.groups += `
+  - {name: large, count: 3, users: 50000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}]}`
+	return s
+}
+
 // As the capacity falls, it is first a go in all its lotteries, and then in only some.
 func TestLotteriesSideBySideDecideAsOneAfterAnother(t *testing.T) {
 	seen := map[report.Decision]bool{}
 	for capacity := int64(300); capacity > 200 && len(seen) < 2; capacity -= 10 {
-		s := bearable
-		s.sites = withCapacity(capacity)
-		s.groups += `
-  - {name: large, count: 3, users: 50000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}]}`
+		s := thin(capacity)
 		alone, _, err := s.job().Run(t.Context(), engine.Options{Threads: 1})
 		together, _, otherErr := s.job().Run(t.Context(), engine.Options{Threads: 8})
 		if diff := cmp.Diff(alone, together); diff != "" || err != nil || otherErr != nil {
@@ -57,5 +67,44 @@ func TestLotteriesSideBySideDecideAsOneAfterAnother(t *testing.T) {
 	}
 	if len(seen) < 2 {
 		t.Errorf("further lotteries gave only %v", seen)
+	}
+}
+
+func TestFurtherLotteriesAreTakenOverWhereTheyStood(t *testing.T) {
+	t.Parallel()
+	job := thin(300).job()
+	finish := func(from engine.Checkpoint, threads int) (reports string, saved []engine.Checkpoint, lotteries []int) {
+		r := engine.Rehearsal{
+			Job: job, Threads: threads, SaveDue: func() bool { return true },
+			Solved: func(c engine.Checkpoint) { saved = append(saved, c) },
+			Round: func(ctx context.Context, task *engine.Task) (*engine.Result, error) {
+				return job.Compute(ctx, task, task.Shards(), engine.Options{})
+			},
+			Cast: func(c engine.Casting) engine.Company {
+				lotteries = append(lotteries, c.Lottery.Number)
+				return job.Alone(c, 1)
+			},
+		}
+		transmit(t, from, &r.From)
+		phases, _, err := r.Run(t.Context())
+		return string(must.Have(json.Marshal(must.Have(phases, err)))), saved, slices.Compact(lotteries)
+	}
+	want, saved, all := finish(engine.Checkpoint{}, 1)
+	left := all
+	const spread = 6
+	for part := 1; part <= spread; part++ {
+		from := saved[len(saved)*part/spread-1]
+		got, _, played := finish(from, 1)
+		together, _, _ := finish(from, 4)
+		if got != want || together != want {
+			t.Fatalf("after %d parts (-first +taken over):\n%s%s", part, cmp.Diff(want, got), cmp.Diff(want, together))
+		}
+		if len(played) >= len(left) {
+			t.Fatalf("after %d parts the lotteries %v were played, and a part earlier %v", part, played, left)
+		}
+		left = played
+	}
+	if len(left) > 0 {
+		t.Errorf("after the last checkpoint, %v of %v were played again", left, all)
 	}
 }

@@ -157,8 +157,11 @@ func (r *Rehearsal) judge(ctx context.Context, task *Task) ([]report.Phase, erro
 
 // Run computes a whole rehearsal in this process.
 func (j *Job) Run(ctx context.Context, options Options) ([]report.Phase, []Shares, error) {
-	r := Rehearsal{Job: j, Threads: options.Threads, Round: func(ctx context.Context, task *Task) (*Result, error) {
+	return j.rehearsal(options).Run(ctx)
+}
+
+func (j *Job) rehearsal(options Options) *Rehearsal {
+	return &Rehearsal{Job: j, Threads: options.Threads, Round: func(ctx context.Context, task *Task) (*Result, error) {
 		return j.Compute(ctx, task, task.Shards(), options)
 	}}
-	return r.Run(ctx)
 }

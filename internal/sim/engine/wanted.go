@@ -5,24 +5,23 @@ import (
 	"math"
 	"slices"
 
-	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
 )
 
 // want raises what each trial wants to what one of its lotteries calls for, and drops those that are settled.
-func (c *confirmation) want(ctx context.Context, judged []report.Phase, h *held, lottery load.Lottery) (err error) {
+func (c *confirmation) want(ctx context.Context, f *further) (err error) {
 	var swings []swing
 	replayed := c.stakes[:slices.IndexFunc(c.stakes, func(s stake) bool { return s.users == c.leastStake() })]
 	for _, t := range c.trials {
-		c.mostEvents = max(c.mostEvents, h.Played[t.phase].events())
-		after := func(s swing) int { return c.lotteriesAfter(t, &judged[t.phase], h.Played[t.phase], s) }
+		c.mostEvents = max(c.mostEvents, f.Played[t.phase].events())
+		after := func(s swing) int { return c.lotteriesAfter(t, &f.judged[t.phase], f.Played[t.phase], s) }
 		t.wanted = max(t.wanted, after(swing{}))
 		if t.report.Decision != report.Go || t.wanted >= after(swing{math.MaxInt64, math.MaxInt64}) {
 			continue
 		}
 		if swings == nil {
-			swings, err = c.Job.swings(ctx, h.Shares, lottery, replayed)
+			swings, err = c.Job.swings(ctx, f.Shares, f.lottery, replayed)
 		}
 		if err != nil {
 			return err
