@@ -25,7 +25,19 @@ Processor seconds for `halvard` and `nightly`, from single runs on a busy machin
 
 The fault test found two reports of one run that differed by one query. The tries of a log are exact, but how they are cut into series depends on whether the automaton or the rules played them. The roulette, the steady rates and the lives that are told roughly all go by those series, and the first 128 members of a class were played by the rules.
 
-Making all three independent of the cut would have meant counting every life. In place of that, a census follows the automaton from the first member on, and stops at each phase's end. What is left is an automaton that has run out of room. Two sheets for one range are therefore not compared, since a difference would raise an alarm.
+Making all three independent of the cut would have meant counting every life. In place of that, a census follows the automaton from the first member on, and stops at each phase's end.
+
+We then blamed what was left on an automaton that had run out of room. That was a wrong guess: none of 18 large workloads filled it, and yet `many-steps`, `bad-clocks` and `expired-copies` had other figures with their shards in reverse. There were three causes.
+
+| Cause | Mend | Its cost |
+|---|---|---|
+| A walk stopped whenever the player's count of steps, over all resolvers, reached a multiple of 32,768. | It counts from its own beginning. | None |
+| A proof was prolonged only over the edges that others had already learned. | A census learns the rest. | `bad-clocks` 3.3 to 4.3 s, `halvard` none |
+| A class lacked room. | Its members are played with a spare automaton of 4 MiB, and again with a new one if that fills. | With no room at all, `halvard` none, `many-steps` 3.8 to 7.9 s |
+
+Times are of the first look on one thread, from single runs. The sheets of 19 large workloads are now the same to the byte in reverse, 11 of them also with an automaton of 1 MiB. That is no proof, so two sheets for one range are still not compared: a difference would raise an alarm.
+
+Doing without the automaton would be a proof. With a stand-in of its own for each resolver's lives, that took 2.1 s for `halvard` against 0.9, 3.1 against 0.8 for `nightly`, and 5.4 against 0.9 for `lossy-chain`.
 
 ## Figures in a played phase
 

@@ -20,6 +20,23 @@ Drops helped in more ways than were expected. They hid withdrawals, bad and expi
 
 Only the last was built. It reads the timeline and the behaviour, so no scheduler knows of it. A client is told only the causes for which its caches lack a key.
 
-**What is left.** An owner's `repair_after` counts from the first failure, so a drop can move a repair across a phase's end. And if the limits except `overload`, the whole play may call a phase `undecided` that is a `no-go` without the drops: the resolvers fail either way, but overload hides the other cause. That was one decision in 2,436.
+## Timers that drops have moved
 
-In the usual storms, what is left also comes of timers that drops have moved, such as a retry pause of six hours that outlasts the TTL. [The manual](../docs/internals/testing.md#the-overload-rule) has the counts on fresh inputs.
+About one `fails` in 100,000 was still not one in the whole play. We took that for a curiosity, but it was rare only because random plans have few phases. `storm.Moved` has dozens, with repairs, long pauses and wrong clocks, and there the whole play also contradicted `no-go`s.
+
+| Rule | Inputs | Phases with a contradicted failure | `no-go`s contradicted |
+|---|--:|--:|--:|
+| As above | 200 | 114, of 459,638 failures | 11 of 3,454 |
+| Only the middle of a failure is sure | The same | 2, of 437,921 | 1 of 3,080 |
+| An owner may count from the first failure of any cause, and a cause must last through the pause | 500 | 2, of 1,096,055 | 0 of 7,677 |
+| A wrong clock fails only where the timeline says so, and a start may first wait for a fetch | 400 others | 0, of 873,558 | 0 of 6,166 |
+
+All had a budget of 1. The price is about 5% of such failures, and a tenth of the `no-go`s in these short phases.
+
+- **The record keeps the edges.** Cutting them off would date each first failure a TTL late, which is the hopeful side. They count as unknown only for the decision.
+- **A cause must be shown to last.** Cutting a pause off every failure would leave nobody failing in a phase's last minute.
+- **A pause can skip each good window.** A PowerDNS that waits an hour, under signatures that are made every 75 minutes, fails for three hours with one set of timers and not at all with another.
+
+## Causes behind an excepted overload
+
+If the limits except `overload`, the whole play called some phases `undecided` that a shorter one rightly called a `no-go`. It listed three hidden causes as only possible, where each is sure for a time: a missing key until an owner could first step in, missed sightings until a hold-down could first end, and bad or expired signatures once no sound copy is left. The other way to agree was to make the shorter play `undecided` too, which would have thrown a right answer away.

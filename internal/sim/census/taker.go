@@ -14,8 +14,9 @@ import (
 
 // A Taker notes what the sample sends, in one shard after another. Use one for each goroutine.
 type Taker struct {
-	player *fastforward.Player
-	grains []int64
+	// player is the one at work: the usual one, or one apart, which is nil until it is needed.
+	player, usual, apart *fastforward.Player
+	grains               []int64
 	// views holds those of the look that are not empty. It logs from the second from, and stops at each of stops.
 	views []View
 	from  int64
@@ -25,6 +26,8 @@ type Taker struct {
 	log            load.Log
 	drawn          population.Resolver
 	sheet          sheet
+	// before holds the sheet's columns as they were before the behaviour at hand.
+	before []column
 	// anything says, by a cache's index, whether it is opaque and has no candidates.
 	anything map[int]bool
 }
@@ -33,7 +36,7 @@ type Taker struct {
 func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 	const entriesInAll = 1 << 24
 	t := &Taker{
-		player: player, grains: sample.grains(player.Scene.Timeline), anything: map[int]bool{},
+		player: player, usual: player, grains: sample.grains(player.Scene.Timeline), anything: map[int]bool{},
 		patience: entriesInAll / min(max(sample.Resolvers, 1), largest),
 	}
 	if sample.Closer != 0 {
@@ -43,7 +46,7 @@ func NewTaker(player *fastforward.Player, sample Sample) *Taker {
 	player.Eager, player.Rough = true, !Everybody(sample.Resolvers)
 	t.log.Grown = func(_ int, at int64) {
 		if t.isFull() {
-			player.Shorten(at + 1)
+			t.player.Shorten(at + 1)
 		}
 	}
 	return t
@@ -135,17 +138,35 @@ func loudness(b *population.Behaviour) int64 {
 	return max(int64(resolver.Loudest(b)/ordinary), 1)
 }
 
-// follow plays a behaviour. Each time that its log has doubled beyond the patience, it has an even chance to be left
-// out, and else counts double. That bounds the cost of the restless, and keeps their mean.
+// follow notes what a behaviour sends. The figures depend on how that is cut into series, and so on which events the
+// automaton has. If that lacks room, which depends on who came first, the behaviour is therefore played with another.
 func (t *Taker) follow(b *population.Behaviour, doubtful bool) error {
 	scene, w := t.player.Scene, t.weigh(b)
 	relays, loads, err := scene.WayToRoot(b, scene.Shares.Lottery, scene.Cache)
 	if err != nil || !loads || w.floods == 0 {
 		return err
 	}
-	if err := t.player.Start(t.drawn.Key, b, scene.Origin); err != nil {
-		return err
+	t.player, t.before = t.usual, append(t.before[:0], t.sheet.columns...)
+	for isNew := false; ; copy(t.sheet.columns, t.before) {
+		err = t.player.Start(t.drawn.Key, b, scene.Origin)
+		if err == nil && (isNew || !t.player.Cramped()) {
+			err = t.play(b, relays, w, doubtful)
+		}
+		if err != nil || isNew || !t.player.Cramped() {
+			return err
+		}
+		isNew = t.apart == nil || t.apart == t.player
+		if isNew {
+			t.apart = t.usual.Apart()
+		}
+		t.player = t.apart
 	}
+}
+
+// play takes the player's resolver to the end. Each time that its log has doubled beyond the patience, it has an even
+// chance to be left out, and else counts double. That bounds the cost of the restless, and keeps their mean.
+func (t *Taker) play(b *population.Behaviour, relays resolver.Relays, w weight, doubtful bool) error {
+	scene := t.player.Scene
 	from, until := max(t.from-t.player.Resolver().LongestFetch(), scene.Origin), t.stops[len(t.stops)-1]
 	if err := t.player.Run(from); err != nil {
 		return err

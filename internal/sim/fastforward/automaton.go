@@ -54,6 +54,8 @@ func (a *automaton) take(bytes uintptr) bool {
 type class struct {
 	resolver.Class
 	members atomic.Int64
+	// cramped is set once it has lacked the room for a node, an edge or a lull.
+	cramped atomic.Bool
 	// seed makes the hashes of its nodes its own.
 	seed uint64
 	// usual holds the first Plain nodes at which its members were found. Most of them begin at those.
@@ -117,8 +119,11 @@ var hashSeed = maphash.MakeSeed()
 func (a *automaton) node(c *class, shape *resolver.Shape) *node {
 	hash := maphash.Bytes(hashSeed, bytesOf(shape)) + c.seed
 	bucket := &a.nodes.Load()[hash%uint64(len(buckets{}))]
-	if n := bucket.Load().find(hash, c, shape); n != nil || a.room.Load() <= 0 {
+	if n := bucket.Load().find(hash, c, shape); n != nil {
 		return n
+	} else if a.room.Load() <= 0 {
+		c.cramp()
+		return nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -129,6 +134,8 @@ func (a *automaton) node(c *class, shape *resolver.Shape) *node {
 			n.next = bucket.Load()
 		}
 		c.nodes++
+	} else if n == nil {
+		c.cramp()
 	}
 	return n
 }

@@ -1,14 +1,13 @@
 package fastforward_test
 
 import (
-	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/census"
@@ -36,8 +35,12 @@ groups:
 // changed.
 func sampleRestless(t *testing.T, day int, change func(root *fastforward.Root, order []int)) *census.Census {
 	t.Helper()
-	p := must.Have(plan.Parse("plan.yaml", fmt.Appendf(nil, restlessPlan, day)))
-	people := must.Have(population.Parse("population.yaml", []byte(restless)))
+	return must.Have(census.Tally(t.Context(), sample(fmt.Sprintf(restlessPlan, day), restless, change)))
+}
+
+func sample(planText, groups string, change func(root *fastforward.Root, order []int)) census.Sheets {
+	p := must.Have(plan.Parse("plan.yaml", []byte(planText)))
+	people := must.Have(population.Parse("population.yaml", []byte(groups)))
 	roster := must.Have(population.Bind(people.Manifest, people.Chunks, p, must.Have(keyset.Build(p)), 1))
 	root := fastforward.NewRoot(resolver.NewWorld(roster.Timeline()))
 	sheets := census.Sheets{Schedule: load.NewSchedule(root.Timeline), Sample: census.Sample{Resolvers: roster.Len()}}
@@ -47,18 +50,32 @@ func sampleRestless(t *testing.T, day int, change func(root *fastforward.Root, o
 		order[i] = i
 	}
 	change(root, order)
+	sheets.Shards = make([][]byte, len(order))
 	for _, i := range order {
-		sheets.Shards = append(sheets.Shards, must.Have(taker.Take(must.Have(roster.Shard(i)))))
+		sheets.Shards[i] = must.Have(taker.Take(must.Have(roster.Shard(i))))
 	}
-	return must.Have(census.Tally(t.Context(), sheets))
+	return sheets
+}
+
+func asItIs(*fastforward.Root, []int)            {}
+func backwards(_ *fastforward.Root, order []int) { slices.Reverse(order) }
+
+// These walk near each signature's end, and have edges that fork by their home.
+func TestWrongClocksAreToldAlikeInAnyOrder(t *testing.T) {
+	t.Parallel()
+	planText := fmt.Sprintf(restlessPlan, 90) + "\nsites: [{name: a}, {name: b, propagation: 20m}]"
+	const groups = "groups: [{name: g, count: 4000, software: unbound, clock_offset: {uniform: [-20d, 20d]}, " +
+		"restarts: [{mean_gap: 40d}]}]"
+	if !reflect.DeepEqual(sample(planText, groups, asItIs).Shards, sample(planText, groups, backwards).Shards) {
+		t.Error("the sheets differ")
+	}
 }
 
 func TestASampledCensusDependsOnNothingButItsPhases(t *testing.T) {
 	t.Parallel()
-	asItIs := func(*fastforward.Root, []int) {}
 	want := sampleRestless(t, 31, asItIs)
 	t.Run("the order of the shards", func(t *testing.T) {
-		got := sampleRestless(t, 31, func(_ *fastforward.Root, order []int) { slices.Reverse(order) })
+		got := sampleRestless(t, 31, backwards)
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Error(diff)
 		}
@@ -68,11 +85,12 @@ func TestASampledCensusDependsOnNothingButItsPhases(t *testing.T) {
 			t.Error(diff)
 		}
 	})
-	t.Run("a full automaton", func(t *testing.T) {
-		var wrong error
-		if !cmp.Equal(want, sampleRestless(t, 31, func(root *fastforward.Root, _ []int) { root.LimitTo(0) })) {
-			wrong = errors.New("the figures differ")
-		}
-		known.Issue(t, wrong)
-	})
+	for _, room := range []int64{0, 20_000} {
+		t.Run(fmt.Sprintf("an automaton of %d bytes", room), func(t *testing.T) {
+			got := sampleRestless(t, 31, func(root *fastforward.Root, _ []int) { root.LimitTo(room) })
+			if diff := cmp.Diff(want, got); diff != "" {
+				t.Error(diff)
+			}
+		})
+	}
 }

@@ -10,6 +10,7 @@ import (
 func (p *Player) tellLives(start *edge, until, now int64) bool {
 	r, t := &p.r, &p.r.Timers
 	p.borrow(resolver.Restart, start, until, now)
+	until = p.prolong(resolver.Restarted, start, until)
 	lives := resolver.Lives{Start: &start.Effect, Rough: p.Rough}
 	horizon, sends := min(t.Life, p.notice, p.end, until, p.until-int64(start.lead)), start.Competed
 	for kind, set := range start.sets {

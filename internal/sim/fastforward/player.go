@@ -25,7 +25,7 @@ type Player struct {
 	// quicker. It is off because single seconds are then not exact. Turn it on for a sample. See journal/coasting.md.
 	Rough bool
 	// Eager follows the automaton even for the first members of a class. How a Wire is told of the tries then does not
-	// depend on who was played before.
+	// depend on who was played before, unless it is Cramped.
 	Eager bool
 	// Interrupted, unless nil, is called every few milliseconds. An error ends Play.
 	Interrupted func() error
@@ -53,6 +53,8 @@ type Player struct {
 	lastClass *class
 	shape     resolver.Shape
 	standIn   *resolver.StandIn
+	// enrolled holds each class that an Eager player's resolver has been in, or nil if there was no room for it.
+	enrolled []*class
 	// readers holds the resolver's caches that are not opaque, at their places among upstreams.
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
@@ -67,6 +69,8 @@ type Player struct {
 	notice int64
 	// rehearsed counts the events of the stand-in, and an eighth of those of Runners, since the last Interrupted.
 	rehearsed int
+	// interruptAt is the Steps at which that is next due.
+	interruptAt int64
 	// end is the second before which it plays. If final is set, the resolver will never go on from there.
 	end   int64
 	final bool
@@ -136,6 +140,7 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 		return err
 	}
 	p.final, p.end = final, end
+	p.enrolled = p.enrolled[:0]
 	p.r.StartDormant(&around, key, b)
 	p.proofs.reset()
 	p.enrol(p.Scene.Origin)
@@ -160,8 +165,8 @@ func (p *Player) Run(end int64) error {
 			p.handle(now)
 		}
 		p.Steps++
-		if (p.Steps%stepsPerInterruption == 0 || p.rehearsed > stepsPerInterruption/8) && p.Interrupted != nil {
-			p.rehearsed = 0
+		if (p.Steps >= p.interruptAt || p.rehearsed > stepsPerInterruption/8) && p.Interrupted != nil {
+			p.rehearsed, p.interruptAt = 0, p.Steps+stepsPerInterruption
 			if err := cmp.Or(p.Interrupted(), p.history.grow(p.Allocate)); err != nil {
 				return err
 			}

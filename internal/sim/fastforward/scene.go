@@ -1,6 +1,7 @@
 package fastforward
 
 import (
+	"cmp"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,8 @@ type Scene struct {
 	Cache func(index int) (*population.Resolver, error)
 
 	histories sync.Map
+	// lender, unless nil, has the histories.
+	lender *Scene
 }
 
 type playedOnce struct {
@@ -64,6 +67,7 @@ type playedOnce struct {
 
 // history returns nil for an opaque cache.
 func (s *Scene) history(index int, client *Player) (*history, error) {
+	s = cmp.Or(s.lender, s)
 	known, ok := s.histories.Load(index)
 	if !ok {
 		known, _ = s.histories.LoadOrStore(index, new(playedOnce))

@@ -19,8 +19,8 @@ const (
 // That one has been recorded, but not shown.
 func (p *Player) walk(now int64) int64 {
 	r := &p.r
-	// It stops one short of each interruption, so that Play sees to that.
-	last := p.Steps | (stepsPerInterruption - 1)
+	// Where it stops for an interruption must not depend on who was played before.
+	last := p.Steps + stepsPerInterruption
 	for repeatable := 0; ; {
 		r.Record(now)
 		next := r.Next()
