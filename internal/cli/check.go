@@ -25,7 +25,7 @@ func (a *app) checkCommand() *cobra.Command {
 A broken RFC rule is an error, and gives exit code 3. Advice is a warning.
 A plan with errors can still be rehearsed.
 
-With --against it holds a signed key set against the plan instead, before you publish it.
+With --against it compares a signed key set with the plan instead, before you publish it.
 The exit code is 3 unless its keys, signers, TTL, size and expiry are what the plan has at that time.`,
 		Example: `  rollcall check plan.yaml
   rollcall check plan.yaml --against root.zone --at 2028-07-11T16:00:00Z`,

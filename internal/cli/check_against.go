@@ -23,7 +23,7 @@ type against struct {
 
 func (o *against) addTo(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVar(&o.file, "against", "",
-		"hold this zone, key set or signed key response `FILE` against the plan")
+		"compare this zone, key set or signed key response `FILE` with the plan")
 	cmd.Flags().StringVar(&o.at, "at", "",
 		"the `TIME` at which it is to be served (default now, or each slot of a signed key response)")
 	addKeyFlag(cmd, &o.tags)

@@ -41,7 +41,7 @@ read, make and delete rehearsals as your certificate can. It never writes to a r
 	}
 	cmd.Flags().Uint16Var(&cfg.Port, "port", 0, "listen on this `PORT` of 127.0.0.1 (default a free one)")
 	cmd.Flags().StringArrayVar(&logs, "signals", nil,
-		"set the key-tag signals in this `FILE` beside each run; may be repeated")
+		"compare the key-tag signals in this `FILE` with each run; may be repeated")
 	addKeyFlag(cmd, &cfg.Signals.Tags)
 	return cmd
 }

@@ -84,8 +84,8 @@ func (a *app) importSignalsCommand() *cobra.Command {
 
   2027-08-10 192.0.2.1 19036,20326 2     date, source, key tags, and an optional count
 
-A signal does not show whether a resolver is learning the new key or is stuck, so each row is opaque,
-with a candidate for either. Its date is that of the source's latest signal.`,
+A signal does not show whether a resolver is learning the new key or is stuck, so it gets a verdict
+only where both would agree. A row has the keys of each day on which its source signalled.`,
 		Example: `  rollcall import signals 2027-08-*.dat --plan plan.yaml --output signals.csv`,
 		Args:    cobra.MinimumNArgs(1),
 	})

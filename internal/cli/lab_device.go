@@ -32,7 +32,7 @@ func (a *app) labDeviceCommand(lab *labFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "device PLAN",
 		Short: "Take a closed device through a plan, and describe it",
-		Long: `Plays the root for a device, and moves its clock through a trial rollover and then through the plan.
+		Long: `Acts as the root for a device, and moves its clock through a trial rollover and then the plan.
 It finds whether the device learns a key, keeps it over a restart and has TCP, and writes a population.
 
 First give the device the anchor that --anchor prints, and --listen as its only root server or forwarder.

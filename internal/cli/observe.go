@@ -23,15 +23,15 @@ func (a *app) observeCommand() *cobra.Command {
 	var all, save bool
 	cmd := &cobra.Command{
 		Use:   "observe RUN FILE...",
-		Short: "Set real key-tag signals beside a run's forecast",
-		Long: `Set logs of RFC 8145 key-tag signals beside a run's forecast: the share that holds each key, day by day.
+		Short: "Compare real key-tag signals with a run's forecast",
+		Long: `Compare logs of RFC 8145 key-tag signals with a run's forecast of who holds each key, day by day.
 
 It says when the two part by more than chance explains, and which registered resolvers contradict
 their own forecast. A source is registered if its name is a resolver's id. The logs are those that
 "rollcall import signals" reads.
 
 A file may also be a capture, as for "rollcall import traffic". Each site's real key queries are then
-set beside the simulated ones too. A capture that is not given by --site stands for the whole root.
+compared with the simulated ones too. A capture that is not given by --site stands for the whole root.
 
 --save enters the finding in the run's journal. While saved signals lag the forecast by more than
 chance, an irreversible step of a real rollover needs --reason.`,

@@ -60,7 +60,7 @@ It exits 3 only if the plan has limits and some phase, or with --actual its fore
 		"with --actual, have `N` other operators approve each irreversible step")
 	// This gives a verdict to those that are else load-not-played. It is off because months of overload can take hours,
 	// and it cannot make a go. Turn it on to learn the whole harm of a plan that fails. See journal/play-budget.md.
-	flags.BoolVar(&request.PlayAll, "play-all", false, "play every query to the plan's end, whatever it costs")
+	flags.BoolVar(&request.PlayAll, "play-all", false, "simulate every query to the plan's end, however slow")
 	flags.StringVar(&request.Note, "note", "", "keep this `TEXT` in the journal")
 	require(cmd, "population")
 	return cmd

@@ -25,7 +25,7 @@ func (a *app) remedyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remedy RUN --output DIR",
 		Short: "Find the smallest changes that make a run a go",
-		Long: `Find the smallest changes that make a run a go: the fewest owners to mend their resolvers, the
+		Long: `Find the smallest changes that make a run a go: the fewest owners to fix their resolvers, the
 earliest later schedule, the least added capacity, a step moved clear of a large response, or a
 fleet's restarts spread out. If none is enough, it mixes them. It never loosens a limit or drops a
 resolver.

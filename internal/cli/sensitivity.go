@@ -28,7 +28,7 @@ func (a *app) sensitivityCommand() *cobra.Command {
 		Short: "Find which assumptions a run's decision rests on",
 		Long: `Make each share, rate and delay of the generated groups smaller and larger, and rank them by what
 that does to the users failing in the worst minute. It looks for the value at which the decision
-turns, and tries other seeds to tell an effect from chance. If the population has mends, it also
+changes, and tries other seeds to tell an effect from chance. If owners have promised fixes, it also
 varies how many owners comply, and for how many of their resolvers.
 
 A share is scaled by its odds, so 3% becomes 1.52% and 5.83%. A range is scaled by its width.`,

@@ -19,7 +19,7 @@ func (a *app) sizeCommand() *cobra.Command {
 		Long: `Find the least capacity of each site that makes a run a go, and show how many users are harmed
 with more or less. It first adds what is lacking, and then lowers the capacities that gained nothing.
 
-The answer is a go on the run's own seeds, with every query played, and has no room to spare.
+The answer is a go on the run's own seeds, with every query simulated, and has no room to spare.
 For an answer that holds on other seeds too, use remedy. It exits 3 if no capacity makes a go.`,
 		Example: `  rollcall size first
   rollcall size first --output sized.yaml`,

@@ -34,7 +34,7 @@ func (a *app) watchCommand() *cobra.Command {
 	w := &watching{app: a}
 	cmd := &cobra.Command{
 		Use:   "watch RUN --server SITE=HOST:PORT...",
-		Short: "Hold the real root against a run's record",
+		Short: "Compare the real root with a run's record",
 		Long: `Ask each server for the key set over UDP and TCP, and compare its keys, signers, size and expiry with
 the steps that the run has saved. Only the addresses that you give are asked.
 
