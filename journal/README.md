@@ -15,6 +15,10 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [skipping](skipping.md) | How the rules are kept apart from skipping time, and what that costs |
 | [automaton](automaton.md) | How resolvers share an automaton that is learned from the rules |
 | [lulls](lulls.md) | How a resolver coasts while its timers make no difference |
+| [coasting](coasting.md) | How most resolvers come to play no event at all |
+| [dear-kinds](dear-kinds.md) | Which kinds of resolver cost the most in random workloads, and what made them cheaper |
+| [slow-tail](slow-tail.md) | What made the slowest random workloads cheaper, and why the median stays where it is |
+| [origin](origin.md) | How the time before the start is simulated, and how far back |
 | [signature-ends](signature-ends.md) | What is done for resolvers that meet a signature's end in each signing cycle |
 | [around-the-resolver](around-the-resolver.md) | How drawing, tallies, the check of the load and reading an inventory were made cheaper |
 | [timeline](timeline.md) | How responses are sized without keys |
@@ -32,6 +36,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [inventories](inventories.md) | How two million rows are read, stored and drawn |
 | [chunks-by-id](chunks-by-id.md) | How one more row is stored without storing the rest again |
 | [evidence-as-facts](evidence-as-facts.md) | Why an update only adds dated facts, and how those are stored |
+| [amending](amending.md) | Whether a moved date starts from a checkpoint |
 | [cost-of-an-update](cost-of-an-update.md) | How an update comes to cost what it changes |
 | [guarding-files](guarding-files.md) | What is refused because it would be lost or misread |
 | [access-rules](access-rules.md) | How the importer tells whom a cache admits |
@@ -97,7 +102,15 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [lab-paths](lab-paths.md) | How the lab tries several upstreams, stale sites and signers' faults |
 | [storm-replay](storm-replay.md) | How a server's limit is told from the load generator's |
 
+| The manual, and records | Holds |
+|---|---|
+| [manual](manual.md) | What the manual keeps, and where the rest is |
+| [runs-of-model-5](runs-of-model-5.md) | The single timings and checks of model 5, with their commits |
+| [past-figures](past-figures.md) | The earlier releases' timings, simulations and lab runs |
+
 ## Replaced designs
+
+The first engine gave way to [skipping](skipping.md) and to an estimate of overload. That estimate gave way to [exact-overload](exact-overload.md) and the [census](census.md).
 
 | The first engine | Decided |
 |---|---|
@@ -107,10 +120,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [overload-settlement](overload-settlement.md) | How the overloaded seconds are settled |
 | [background-load](background-load.md) | How steady retries and floods are counted |
 | [speed](speed.md) | Where the time of a rehearsal goes |
-| [amending](amending.md) | Whether a moved date starts from a checkpoint |
 | [restarts](restarts.md) | How frequent restarts are skipped, and measured in one pass |
-| [runs-of-model-5](runs-of-model-5.md) | Nothing: single timings and checks of model 5 |
-| [past-figures](past-figures.md) | Nothing: the earlier releases' timings, simulations and lab runs |
 
 | The estimate of overload | Decided |
 |---|---|
@@ -119,10 +129,6 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [solver](solver.md) | How the shares are solved without following every echo |
 | [needed](needed.md) | How the capacity that a site needs is made enough |
 | [yardstick](yardstick.md) | How the rule's decisions are compared with playing every query |
-| [coasting](coasting.md) | How most resolvers come to play no event at all |
-| [slow-tail](slow-tail.md) | What made the dearest random workloads cheaper, and why the median stays where it is |
-| [dear-kinds](dear-kinds.md) | Which kinds of resolver cost the most in random workloads, and what made them cheaper |
-| [origin](origin.md) | How the time before the start is simulated, and how far back |
 | [many-defeats](many-defeats.md) | What is done for resolvers that overload defeats hundreds of times |
 
 These files still hold, but for one part each.
@@ -132,6 +138,9 @@ These files still hold, but for one part each.
 | [lulls](lulls.md) | Outages at any time within a lull, and settling a whole hold-down at once | [coasting](coasting.md) |
 | [skipping](skipping.md) | Each resolver making all its own proofs | [automaton](automaton.md) |
 | [inventories](inventories.md) | A chunk for each shard | [chunks-by-id](chunks-by-id.md) |
+| [choosing-upstreams](choosing-upstreams.md) | A profile's choice of the first or the best reply | [worst-server](worst-server.md), [one-rule-for-caches](one-rule-for-caches.md) |
+| [key-tag-signals](key-tag-signals.md) | Candidates that the importer wrote into each row | [evidence-as-facts](evidence-as-facts.md) |
+| [real-machines](real-machines.md) | The engine that it measured, which estimated overload | [play-on-machines](play-on-machines.md) |
 | [remedy](remedy.md) | Mends without a date | [promises](promises.md) |
 | [final-refusals](final-refusals.md) | Layers that refused a write by themselves | [one-outcome](one-outcome.md) |
 | [abandoned-runs](abandoned-runs.md#memory) | A guard that interrupted the oldest run | [memory-budget](memory-budget.md) |

@@ -1,5 +1,7 @@
 # Counting load, and checking it
 
+This mechanism has been replaced: see [census](census.md).
+
 ## Problem
 
 At 76e6ec1 the census guessed who was in step: those just restarted, those who recovered, and a few more. Fifteen small inputs

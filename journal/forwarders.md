@@ -1,5 +1,7 @@
 # Stepping over a forwarder's fetches
 
+This engine has been replaced: see [skipping](skipping.md).
+
 ## Problem
 
 A forwarder's copy expires with its cache's, so each fetch fixes the time of the next, and a stretch is not a series.

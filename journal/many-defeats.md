@@ -1,5 +1,7 @@
 # Resolvers that overload defeats hundreds of times
 
+This mechanism has been replaced: see [exact-overload](exact-overload.md).
+
 ## Problem
 
 `ttl-5m` and `minute-ttl-tenth` were slower than at 76e6ec1, and 19 of `random-101` to `random-150` took over 12 seconds.

@@ -1,5 +1,7 @@
 # Making `needed` enough
 
+This mechanism has been replaced: see [census](census.md).
+
 ## The problem
 
 In 27 of 3,000 random inputs, a site without limits was offered more in some second than its `needed`. In 7 more, the yardstick and the engine

@@ -1,5 +1,7 @@
 # One rule for overload
 
+This mechanism has been replaced: see [exact-overload](exact-overload.md).
+
 ## Problem
 
 At 33345c2 three mechanisms settled overload, and each had inputs on which it took minutes. A storm that came back twice a

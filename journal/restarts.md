@@ -1,5 +1,7 @@
 # Resolvers that restart all the time
 
+This engine has been replaced: see [skipping](skipping.md).
+
 ## Problem
 
 `daily-restarts` took 13 to 14 s against a target of 10. Its resolvers live through about a billion lives of the daemon.

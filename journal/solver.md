@@ -1,5 +1,7 @@
 # A solver whose echoes sleep
 
+This mechanism has been replaced: see [exact-overload](exact-overload.md).
+
 ## Problem
 
 The step between the two passes runs on one core. At 76e6ec1 it took 62 s on `nightly`, where nothing is ever dropped, and a median of

@@ -1,5 +1,7 @@
 # Where the time goes
 
+This engine has been replaced: see [skipping](skipping.md).
+
 ## Problem
 
 The first end-to-end rehearsal (cdd7655) took 17 to 21 s on 32 cores, against a target of 3 s. In one process it used

@@ -1,5 +1,7 @@
 # Timers that can be stepped over
 
+This engine has been replaced: see [skipping](skipping.md).
+
 ## Problem
 
 Two years at a 48-hour TTL is over a thousand fetches for each resolver, and a failing one that retries every minute

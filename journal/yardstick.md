@@ -1,5 +1,7 @@
 # What the overload rule is judged by
 
+This mechanism has been replaced: see [exact-overload](exact-overload.md).
+
 ## The problem
 
 `reference.PlayEveryQuery` was the measure of the overload rule, but its tests compared only mean harm, in inputs without forwarders, TTL changes, clocks or loss.
