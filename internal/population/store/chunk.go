@@ -20,7 +20,7 @@ import (
 //	each row's group, and its position in the inventory's chunk that holds its id
 //	for each field, its distinct values in the order of their first use, and then which of them each row has
 //
-// The columns from fieldObservedAt on are left out if they and all after them are empty.
+// The columns from value.ObservedAt on are left out if they and all after them are empty.
 // Most columns have few distinct values, and each is bound only once.
 // Saving an inventory is mostly waiting for the replicas' disks, so chunks are worth keeping small.
 //

@@ -76,7 +76,7 @@ func DecodeValue(in *Cursor, k *Kind, depth int) (n Node, written bool) {
 	return Node{}, false
 }
 
-// Flow writes a value on one line, in a form that both YAML and flowReader read.
+// Flow writes a value on one line, in a form that both YAML and FlowReader read.
 func (n *Node) Flow() string {
 	parts := make([]string, len(n.Children))
 	for i := range n.Children {

@@ -30,7 +30,7 @@ const (
 	OpNull             // written as null: the default, even in a candidate
 	OpNumber
 	OpDate // becomes a number once the plan's start is known
-	OpName // becomes a number, or opGroup, once it is looked up
+	OpName // becomes a number, or OpGroup, once it is looked up
 	OpList
 	OpRecord
 	OpMix
