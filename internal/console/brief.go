@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -37,7 +36,7 @@ func writeBrief(ctx context.Context, svc service.Service, name, seed, release st
 	})
 }
 
-func (p *pages) brief(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+func (p *pages) brief(ctx context.Context, w http.ResponseWriter, query request) error {
 	html, err := writeBrief(ctx, p.svc, query.Get("run"), query.Get("seed"), p.Release)
 	if err == nil {
 		download(w, query.Get("run")+"-brief.html", htmlType, html)

@@ -30,7 +30,7 @@ type diffKey struct {
 	asked analysis.DiffQuery
 }
 
-func (p *pages) compareRuns(ctx context.Context, v *view, query url.Values) (page, error) {
+func (p *pages) compareRuns(ctx context.Context, v *view, query request) (page, error) {
 	c := &compareView{view: v, With: query.Get("with")}
 	runs, err := p.svc.Runs(ctx)
 	for _, run := range slices.Backward(runs) {
@@ -39,7 +39,7 @@ func (p *pages) compareRuns(ctx context.Context, v *view, query url.Values) (pag
 		}
 	}
 	if err == nil && c.With != "" {
-		err = p.findChanges(ctx, c, query)
+		err = p.findChanges(ctx, c, query.Values)
 	}
 	return page{Name: "compare", Body: c}, err
 }

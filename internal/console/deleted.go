@@ -48,7 +48,7 @@ type deletion struct {
 }
 
 func (p *pages) readDeletion(ctx context.Context, form url.Values) (deletion, error) {
-	d := deletion{Name: form.Get("name"), Refusal: refusalOf(ctx)}
+	d := deletion{Name: form.Get("name")}
 	run, err := p.svc.Run(ctx, d.Name)
 	switch {
 	case fault.KindOf(err) == fault.NotFound:
@@ -61,12 +61,13 @@ func (p *pages) readDeletion(ctx context.Context, form url.Values) (deletion, er
 	return d, err
 }
 
-func (p *pages) askToDelete(ctx context.Context, w http.ResponseWriter, query url.Values) error {
-	d, err := p.readDeletion(ctx, query)
+func (p *pages) askToDelete(ctx context.Context, w http.ResponseWriter, query request) error {
+	d, err := p.readDeletion(ctx, query.Values)
 	if err != nil {
 		return err
 	}
-	return show(w, statusOf(ctx), page{Name: "delete", Title: d.Name, Body: d})
+	d.Refusal = query.refusal
+	return show(w, query.status(), page{Name: "delete", Title: d.Name, Body: d})
 }
 
 func (p *pages) delete(ctx context.Context, form url.Values) (string, error) {

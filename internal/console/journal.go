@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"net/url"
 	"slices"
 
 	"halvard.example/rollcall/internal/journal"
@@ -35,8 +34,8 @@ func (v *view) entries(first, end int) journalView {
 }
 
 // journal has the newest entries first, since a real rollover has thousands.
-func (p *pages) journal(_ context.Context, v *view, query url.Values) (page, error) {
-	place, err := readPager(query)
+func (p *pages) journal(_ context.Context, v *view, query request) (page, error) {
+	place, err := readPager(query.Values)
 	place.Total = int64(len(v.History.Entries))
 	end := len(v.History.Entries) - place.Skipped
 	j := v.entries(end-place.size, end)

@@ -32,9 +32,9 @@ type rankingKey struct {
 	asked analysis.OwnersQuery
 }
 
-func (p *pages) owners(ctx context.Context, v *view, query url.Values) (page, error) {
+func (p *pages) owners(ctx context.Context, v *view, query request) (page, error) {
 	asked := analysis.OwnersQuery{Phase: query.Get("phase"), Cause: query.Get("cause"), Lasting: query.Has("lasting")}
-	place, err := readPager(query)
+	place, err := readPager(query.Values)
 	if err != nil {
 		return page{}, err
 	}

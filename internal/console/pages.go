@@ -84,14 +84,29 @@ func (p *pages) routes() http.Handler {
 	mux.Handle("GET /record", p.withQuorum(p.record))
 	mux.Handle("GET /progress", p.withQuorum(p.progress))
 	mux.Handle("GET /nodes", handler(p.nodes))
-	mux.Handle("GET /", handler(func(context.Context, http.ResponseWriter, url.Values) error {
+	mux.Handle("GET /", handler(func(context.Context, http.ResponseWriter, request) error {
 		return fault.NotFoundf("there is no such page")
 	}))
 	return mux
 }
 
+// A request is a page's parameters, or a form's fields.
+type request struct {
+	url.Values
+	// refusal is why a form that is being shown again was not carried out.
+	refusal error
+}
+
+// status is that of a page which could be built.
+func (r request) status() int {
+	if r.refusal != nil {
+		return fault.KindOf(r.refusal).HTTPStatus()
+	}
+	return http.StatusOK
+}
+
 // A handler writes nothing if it returns an error, which is then shown as a page.
-type handler func(ctx context.Context, w http.ResponseWriter, query url.Values) error
+type handler func(ctx context.Context, w http.ResponseWriter, query request) error
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), longestRequest)
@@ -102,7 +117,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		err = fault.BadInputf("the request cannot be read: %w", err)
 	} else {
-		err = h(ctx, w, r.Form)
+		err = h(ctx, w, request{Values: r.Form})
 	}
 	if err == nil {
 		return
@@ -135,7 +150,7 @@ func send(w http.ResponseWriter, status int, contentType string, data []byte) {
 
 // withQuorum gives up on a cluster that cannot answer, or no longer can, instead of retrying until the request ends.
 func (p *pages) withQuorum(next handler) handler {
-	return func(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+	return func(ctx context.Context, w http.ResponseWriter, query request) error {
 		if err := p.ready(ctx); err != nil {
 			return err
 		}
@@ -173,21 +188,21 @@ func (p *pages) coordinating(ctx context.Context) error {
 }
 
 // A builder makes one of the pages about a run.
-type builder func(context.Context, *view, url.Values) (page, error)
+type builder func(context.Context, *view, request) (page, error)
 
 func (p *pages) aboutRun(build builder) handler {
-	return p.withQuorum(func(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+	return p.withQuorum(func(ctx context.Context, w http.ResponseWriter, query request) error {
 		status := http.StatusOK
 		built, err := steadily(ctx, p.svc, query.Get("run"), query.Get("seed"), func(v *view) (page, error) {
 			built, err := build(ctx, v, query)
-			status = statusOf(ctx)
+			status = query.status()
 			// A request that this run cannot meet is answered among its other pages.
 			if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.NotFound || kind == fault.Refused {
 				built, status = page{Name: "error", Body: fault.From(err)}, kind.HTTPStatus()
 				err = nil
 			}
 			built.Title, built.View = v.Run.Name, v
-			built.Seeds = v.SeedLinks(query)
+			built.Seeds = v.SeedLinks(query.Values)
 			return built, err
 		})
 		if err != nil {
@@ -199,7 +214,7 @@ func (p *pages) aboutRun(build builder) handler {
 
 // onceReported keeps a page that needs records from being built before there are any.
 func onceReported(build builder) builder {
-	return func(ctx context.Context, v *view, query url.Values) (page, error) {
+	return func(ctx context.Context, v *view, query request) (page, error) {
 		if v.Shown.Reported() == 0 {
 			return page{Name: "unreported", Body: v}, nil
 		}
@@ -207,13 +222,13 @@ func onceReported(build builder) builder {
 	}
 }
 
-func (p *pages) overview(_ context.Context, v *view, query url.Values) (page, error) {
+func (p *pages) overview(_ context.Context, v *view, query request) (page, error) {
 	v.Origin = cmp.Or(query.Get("from"), v.Run.Parent)
 	v, err := v.focused(query.Get("phase"))
 	return page{Name: "overview", Body: v}, err
 }
 
-func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, error) {
+func (p *pages) resolver(ctx context.Context, v *view, query request) (page, error) {
 	ctx, cancel := context.WithTimeout(ctx, storyPatience*p.Patience)
 	defer cancel()
 	told, err := p.svc.Explain(ctx, v.Shown.Name, query.Get("id"))
@@ -224,7 +239,7 @@ func (p *pages) resolver(ctx context.Context, v *view, query url.Values) (page, 
 }
 
 // search goes straight to the story if the text is a resolver's id.
-func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, error) {
+func (p *pages) search(ctx context.Context, v *view, query request) (page, error) {
 	text := strings.TrimSpace(query.Get("q"))
 	opened, err := records.Open(ctx, p.svc, v.Shown)
 	if err != nil {
@@ -233,9 +248,9 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 	if _, isID, err := opened.Job.Roster().Find(text); err != nil {
 		return page{}, err
 	} else if isID {
-		return p.resolver(ctx, v, url.Values{"id": {text}})
+		return p.resolver(ctx, v, request{Values: url.Values{"id": {text}}})
 	}
-	place, err := readPager(query)
+	place, err := readPager(query.Values)
 	if err != nil {
 		return page{}, err
 	}
@@ -248,7 +263,7 @@ func (p *pages) search(ctx context.Context, v *view, query url.Values) (page, er
 	return page{Name: "search", Query: text, Body: searchView{matches, place, v}}, nil
 }
 
-func (p *pages) record(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+func (p *pages) record(ctx context.Context, w http.ResponseWriter, query request) error {
 	comparison, err := p.compare(ctx, query.Get("run"), query.Get("seed"), nil)
 	given := signalsGiven{comparison: comparison}
 	if kind := fault.KindOf(err); kind == fault.BadInput || kind == fault.Refused {
@@ -269,7 +284,7 @@ func download(w http.ResponseWriter, name, contentType string, data []byte) {
 	send(w, http.StatusOK, contentType, data)
 }
 
-func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+func (p *pages) progress(ctx context.Context, w http.ResponseWriter, query request) error {
 	after, err := strconv.ParseUint(query.Get("after"), 10, 64)
 	if err != nil {
 		return fault.BadInputf("after must be a version of the journal")
@@ -301,7 +316,7 @@ type listedRun struct {
 	Track []badge
 }
 
-func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query request) error {
 	runs, err := p.svc.Runs(ctx)
 	if err != nil {
 		return err
@@ -335,7 +350,7 @@ type roleList struct {
 	Nodes []service.Node
 }
 
-func (p *pages) nodes(ctx context.Context, w http.ResponseWriter, _ url.Values) error {
+func (p *pages) nodes(ctx context.Context, w http.ResponseWriter, _ request) error {
 	status, err := p.svc.Status(ctx)
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
-	"net/url"
 	"slices"
 	"time"
 
@@ -27,7 +26,7 @@ type signalsView struct {
 }
 
 // signals is a page of its own, since the first look at a run replays all its resolvers. It does not wait for that.
-func (p *pages) signals(ctx context.Context, v *view, _ url.Values) (page, error) {
+func (p *pages) signals(ctx context.Context, v *view, _ request) (page, error) {
 	const moment = 500 * time.Millisecond
 	comparison, err := p.compare(ctx, v.Run.Name, fmt.Sprint(v.Shown.Seed), time.After(moment))
 	switch {

@@ -44,8 +44,8 @@ type studyView struct {
 }
 
 func (p *pages) study(kind string) builder {
-	return func(ctx context.Context, v *view, _ url.Values) (page, error) {
-		s := studyView{Search: p.searches.state(studyKey(kind, v.Run)), Refusal: refusalOf(ctx)}
+	return func(ctx context.Context, v *view, form request) (page, error) {
+		s := studyView{Search: p.searches.state(studyKey(kind, v.Run)), Refusal: form.refusal}
 		s.Limitless = v.Plan.Limits == nil
 		var err error
 		s.Run, s.studies, err = p.studiesOf(ctx, v.Run.Name) // A search may have ended since the view was read.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 
@@ -70,7 +69,7 @@ func (p *pages) runsOfSweep(ctx context.Context, name string) ([]journal.Run, er
 	return slices.DeleteFunc(slices.Clone(runs), isOutside), err
 }
 
-func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query url.Values) error {
+func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request) error {
 	s := &sweepView{Name: query.Get("name"), Search: p.searches.state(query.Get("name"))}
 	runs, err := p.runsOfSweep(ctx, s.Name)
 	if err != nil {

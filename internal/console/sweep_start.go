@@ -82,9 +82,9 @@ func (p *pages) sweepBase(ctx context.Context, run journal.Run, planned *plan.Pl
 	return sweep.BaseOf(planned, manifest)
 }
 
-func (p *pages) newSweep(ctx context.Context, v *view, form url.Values) (page, error) {
-	f := readSweepForm(v.Run, v.Plan, form)
-	f.Refusal = refusalOf(ctx)
+func (p *pages) newSweep(ctx context.Context, v *view, form request) (page, error) {
+	f := readSweepForm(v.Run, v.Plan, form.Values)
+	f.Refusal = form.refusal
 	if errors.Is(f.Refusal, errFields) {
 		base, err := p.sweepBase(ctx, v.Run, v.Plan)
 		if err != nil {

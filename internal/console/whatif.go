@@ -45,8 +45,8 @@ func (p *pages) planOf(ctx context.Context, run journal.Run) (*plan.Plan, error)
 	return p.plans.Get(run.Plan, func() (*plan.Plan, error) { return jobs.Plan(ctx, p.svc, run.Plan) })
 }
 
-func (p *pages) whatIf(ctx context.Context, v *view, form url.Values) (page, error) {
-	draft, err := whatif.New(v.Run, v.Plan, form, form.Has("along"))
+func (p *pages) whatIf(ctx context.Context, v *view, form request) (page, error) {
+	draft, err := whatif.New(v.Run, v.Plan, form.Values, form.Has("along"))
 	if err != nil {
 		return page{}, err
 	}
@@ -57,9 +57,9 @@ func (p *pages) whatIf(ctx context.Context, v *view, form url.Values) (page, err
 	}
 	w.Name.Was = strings.TrimSpace(w.Name.Value)
 	if draft.Plan == nil {
-		w.Refusal = refusalOf(ctx)
+		w.Refusal = form.refusal
 	} else if err == nil {
-		w.Name.Error = refusalOf(ctx)
+		w.Name.Error = form.refusal
 		w.Preview, err = v.preview(draft.Plan)
 	}
 	return page{Name: "what-if", Still: true, Body: w}, err
@@ -122,8 +122,8 @@ func (p *pages) start(ctx context.Context, trial whatif.Trial) (string, error) {
 }
 
 // planFile sends a run's plan with the changes that the query has. If one is not right, it shows the form instead.
-func (p *pages) planFile(ctx context.Context, w http.ResponseWriter, query url.Values) error {
-	draft, err := p.soundDraft(ctx, query)
+func (p *pages) planFile(ctx context.Context, w http.ResponseWriter, query request) error {
+	draft, err := p.soundDraft(ctx, query.Values)
 	if err != nil {
 		return p.aboutRun(p.whatIf)(ctx, w, query)
 	}

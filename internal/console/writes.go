@@ -7,26 +7,17 @@ import (
 	"slices"
 	"strconv"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 )
 
 // A write does what a form asks, and returns the address to go on to.
 type write func(ctx context.Context, form url.Values) (next string, _ error)
 
-type refusalKey struct{}
-
-// refusalOf returns why the form that a page is showing again was not carried out.
-func refusalOf(ctx context.Context) error {
-	err, _ := ctx.Value(refusalKey{}).(error)
-	return err
-}
-
 // post answers a write that fails with the page of its form, which so keeps what was typed.
 func (p *pages) post(do write, formPage handler) handler {
-	return func(ctx context.Context, w http.ResponseWriter, form url.Values) error {
-		err := p.withQuorum(func(ctx context.Context, w http.ResponseWriter, form url.Values) error {
-			next, err := do(ctx, form)
+	return func(ctx context.Context, w http.ResponseWriter, form request) error {
+		err := p.withQuorum(func(ctx context.Context, w http.ResponseWriter, form request) error {
+			next, err := do(ctx, form.Values)
 			if err == nil {
 				w.Header().Set("Location", next) // http.Redirect would resolve it without the secret.
 				w.WriteHeader(http.StatusSeeOther)
@@ -36,21 +27,13 @@ func (p *pages) post(do write, formPage handler) handler {
 		if err == nil {
 			return nil
 		}
-		if formPage(context.WithValue(ctx, refusalKey{}, err), w, form) != nil {
+		if formPage(ctx, w, request{form.Values, err}) != nil {
 			// That page keeps trying, and its address holds the form.
 			w.Header().Set("Location", "?"+form.Encode())
 			w.WriteHeader(http.StatusSeeOther)
 		}
 		return nil
 	}
-}
-
-// statusOf is that of a page which could be built.
-func statusOf(ctx context.Context) int {
-	if err := refusalOf(ctx); err != nil {
-		return fault.KindOf(err).HTTPStatus()
-	}
-	return http.StatusOK
 }
 
 // link returns a page's address below the console's, from pairs of parameters and values.

@@ -284,7 +284,7 @@ func (b *binder) cache(name string) term {
 	t, known := b.findCache(name)
 	if !known {
 		b.err, b.culprit = input.Unknown("cache", name, b.roster.groupNames), name
-		if !strings.HasSuffix(b.err.Fix, "?") {
+		if input.Nearest(name, b.roster.groupNames) == "" {
 			b.err.Fix = "name a group or a resolver's id, and give its file with --population"
 		}
 	}

@@ -44,7 +44,7 @@ func fold(name string) string {
 func Unknown(what, name string, known []string) *fault.Error {
 	const mostListed = 24
 	err := fault.BadInputf("unknown %s %s", what, Quote(name))
-	switch nearest := nearest(name, known); {
+	switch nearest := Nearest(name, known); {
 	case nearest != "":
 		return err.WithFix("did you mean %s?", Quote(nearest))
 	case len(known) > 0 && len(known) <= mostListed:
@@ -53,8 +53,8 @@ func Unknown(what, name string, known []string) *fault.Error {
 	return err
 }
 
-// nearest returns the known name that a slip of the hand would turn into name, or "".
-func nearest(name string, known []string) (best string) {
+// Nearest returns the known name that a slip of the hand would turn into name, or "".
+func Nearest(name string, known []string) (best string) {
 	name = fold(name)
 	fewest := min(len(name)/3, 3) + 1
 	for _, candidate := range known {

@@ -145,7 +145,9 @@ func (b *Base) variant(dates, fields []Setting, moveLater bool) (*Variant, error
 	}
 	if err != nil {
 		// The line is one of the edited file, which the operator has never seen.
-		return nil, fault.BadInputf("with %s: %w", describe(slices.Concat(dates, fields)), fault.From(err).At("", 0))
+		cause := fault.From(err)
+		return nil, fault.BadInputf("with %s: %s", describe(slices.Concat(dates, fields)), cause.Message).
+			WithCode(cause.Code).WithFix("%s", cause.Fix)
 	}
 	return v, nil
 }

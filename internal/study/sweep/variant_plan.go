@@ -10,6 +10,9 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
+// Overtakes is the code of a date that passes a later step which was not moved.
+const Overtakes fault.Code = "overtakes"
+
 // editPlan makes the variant's plan. A setting of a time that the dates move is rewritten as the date that it came to.
 func (v *Variant) editPlan(root *yaml.Node, dates, fields []Setting, moveLater bool) error {
 	e := newEditor()
@@ -81,7 +84,7 @@ func reschedule(p *plan.Plan, dates []Setting, moveLater bool) ([]int64, error) 
 		if i > 0 && at <= times[i-1] {
 			problem := fault.BadInputf("%s would not come before %s", p.Steps[i-1].ID, step.ID)
 			if _, moved := wanted[i]; !moved {
-				problem.Fix = "add --move-later to move the later steps along"
+				problem.Code, problem.Fix = Overtakes, "add --move-later to move the later steps along"
 			}
 			return nil, problem
 		}

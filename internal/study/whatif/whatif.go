@@ -90,8 +90,10 @@ func (d *Draft) blame(changes []*Field, flaw error) int {
 func Reword(err error) error {
 	plain := *fault.From(err)
 	plain.File, plain.Line = "", 0
-	text := strings.Replace(plain.Error(), "add --move-later to move", "move", 1)
-	return fault.New(plain.Kind, "%s", text)
+	if fault.CodeOf(err) == sweep.Overtakes {
+		plain.Fix = "move the later steps along"
+	}
+	return fault.New(plain.Kind, "%s", plain.Error())
 }
 
 // with returns the run's plan after some changes.
