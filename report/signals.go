@@ -19,6 +19,10 @@ type Signals struct {
 	Lagging []string `json:"lagging,omitempty"`
 	// Users is set in that second case, to the most that lacked any one key.
 	Users int64 `json:"users,omitempty"`
+	// Awaited names the largest of those resolvers. The signals of others are no news of them, so the lag stands until
+	// later findings have each among the Heard: large resolvers that signalled as forecast, or have been observed.
+	Awaited []string `json:"awaited,omitempty"`
+	Heard   []string `json:"heard,omitempty"`
 	// Inconclusive has the keys that do not lag, but of which the day is no good news either.
 	Inconclusive []string `json:"inconclusive,omitempty"`
 	// AllLogs is set if the finding covers every log that the run had kept of the day.
@@ -32,6 +36,7 @@ type Signals struct {
 func (s Signals) Equal(other Signals) bool {
 	return s.Day.Equal(other.Day) && s.Sources == other.Sources && slices.Equal(s.Keys, other.Keys) &&
 		slices.Equal(s.Lagging, other.Lagging) && slices.Equal(s.Inconclusive, other.Inconclusive) &&
+		slices.Equal(s.Awaited, other.Awaited) && slices.Equal(s.Heard, other.Heard) &&
 		s.Users == other.Users && s.AllLogs == other.AllLogs && slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
 }
 
@@ -76,6 +81,7 @@ func Standing(findings []Signals) *Signals {
 	for _, lag := range lags {
 		all.Sources, all.Users = max(all.Sources, lag.Sources), max(all.Users, lag.Users)
 		all.Keys, all.Lagging = union(all.Keys, lag.Keys), union(all.Lagging, lag.Lagging)
+		all.Awaited = union(all.Awaited, lag.Awaited)
 	}
 	return all
 }
@@ -90,7 +96,7 @@ func Summarize(days []Signals) *Signals {
 		matters := day.Lags()
 		for j, lag := range lags {
 			lags[j] = lag.leftAfter(days[i : i+1])
-			matters = matters || len(lags[j].Lagging) < len(lag.Lagging)
+			matters = matters || len(lags[j].Lagging) < len(lag.Lagging) || len(lags[j].Awaited) < len(lag.Awaited)
 		}
 		lags = slices.DeleteFunc(append(lags, day), func(s Signals) bool { return !s.Lags() })
 		if matters || (i == len(days)-1 || i == full) && len(lags) == 0 {
@@ -117,6 +123,7 @@ func lastFullDay(days []Signals) (last int) {
 
 // leftAfter returns the finding without the keys whose lag later ones lift, or repeat with as many sources.
 func (s Signals) leftAfter(later []Signals) Signals {
+	s.Awaited, later = stillAwaited(s.Awaited, later)
 	settled := func(key string) (lifted bool) {
 		if !slices.Contains(s.Lagging, key) {
 			return false
@@ -138,6 +145,19 @@ func (s Signals) leftAfter(later []Signals) Signals {
 	return left
 }
 
+// stillAwaited returns those of whom some findings have no news or, if there are none, the findings since the last.
+func stillAwaited(awaited []string, later []Signals) ([]string, []Signals) {
+	for i, news := range later {
+		awaited = slices.DeleteFunc(slices.Clone(awaited), func(id string) bool {
+			return slices.Contains(news.Heard, id) || slices.Contains(news.Awaited, id)
+		})
+		if len(awaited) == 0 {
+			return nil, later[i:]
+		}
+	}
+	return awaited, nil
+}
+
 func union(a, b []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
@@ -152,7 +172,11 @@ func (s Signals) String() string {
 	if s.Lags() {
 		signals += " lag the forecast for " + strings.Join(s.Lagging, " and ")
 		if s.Users > 0 {
-			signals += " (registered resolvers with " + display.Plural(s.Users, "user") + " contradict it)"
+			signals += " (registered resolvers with " + display.Plural(s.Users, "user") + " contradict it"
+			if len(s.Awaited) > 0 {
+				signals += ", such as " + s.Awaited[0]
+			}
+			signals += ")"
 		}
 		return signals
 	}

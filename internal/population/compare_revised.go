@@ -77,7 +77,7 @@ func (d *Difference) compareExcerpts(before, after *Shard) {
 	was, is := newCellReader(before), newCellReader(after)
 	var room Resolver
 	for j := range after.Len() {
-		d.noteObserved(after.observedAt(j, &room))
+		d.noteObserved(after.datedAt(j, &room))
 	}
 	for i, j := 0, 0; i < was.Len() || j < is.Len(); {
 		switch {

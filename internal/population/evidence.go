@@ -123,3 +123,16 @@ func (s *Shard) observedAt(i int, room *Resolver) int64 {
 	d.key = s.Key(i)
 	return d.observedAt(room)
 }
+
+// datedAt is observedAt, but also counts the settings that updates have dated. Those show nothing to be past, but with
+// a date in the future they would outrank all that is entered until then.
+func (s *Shard) datedAt(i int, room *Resolver) int64 {
+	return max(s.observedAt(i, room), s.settingsAt(i))
+}
+
+func (s *Shard) settingsAt(i int) int64 {
+	if !s.isDerived() || s.table.dated[i] == 0 {
+		return keyset.Always
+	}
+	return s.table.dated[i] - s.roster.start
+}

@@ -30,8 +30,10 @@ func (r *Roster) Keep(s *Shard) {
 		return
 	}
 	t := s.table
-	k := &keptTable{table{groups: t.groups, numbers: t.numbers, stated: t.stated}, store.Freeze(t.ids, t.columns)}
-	const rowBytes = 16
+	k := &keptTable{
+		table{groups: t.groups, numbers: t.numbers, stated: t.stated, dated: t.dated}, store.Freeze(t.ids, t.columns),
+	}
+	const rowBytes = 24
 	bytes := int64(len(k.frozen) + s.Len()*rowBytes)
 	kept.bytes.Add(bytes)
 	kept.byShard.Store(number, k)

@@ -66,7 +66,7 @@ func (r *Roster) LastObserved() (int64, error) {
 		}
 		var drawn Resolver
 		for i := 0; err == nil && i < s.Len(); i++ {
-			dates[part] = max(dates[part], s.observedAt(i, &drawn))
+			dates[part] = max(dates[part], s.datedAt(i, &drawn))
 		}
 		return err
 	})

@@ -210,6 +210,9 @@ func (v *reviser) check(ctx context.Context, changes []Change) error {
 	if err := v.from.checkNames(next, v.encoder.Upstreams); err != nil {
 		return err
 	}
+	if err := v.checkSpellings(ctx, changes); err != nil {
+		return err
+	}
 	err = parallel.Each(ctx, (len(v.news)+ShardSize-1)/ShardSize, func(i int) error {
 		t, cells := new(table), store.NewBuilder()
 		for _, r := range v.news[i*ShardSize : min((i+1)*ShardSize, len(v.news))] {

@@ -79,6 +79,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 	world, chunk := v.from.world, &c.chunks[0]
 	record, entry := known, store.Entry{ID: rows[0].id}
 	given := &c.given
+	given.Partial = !v.adding
 	for _, r := range rows {
 		given.Row = value.RowOf(r.cells)
 		given.Group, given.Unanswered = r.group, r.unanswered
@@ -129,13 +130,9 @@ func (v *reviser) apply(
 	c *revisedChunk, record *facts.Record, entry *store.Entry, row *facts.Row, retracts bool,
 ) *fault.Error {
 	if retracts {
-		next, known := v.from.world.Retract(*record, row)
-		if !known {
-			return fault.BadInputf("the run has no fact that this row gives").
-				WithFix("give the row as it was entered, with its date and its source")
-		}
+		next, err := v.from.world.Retract(*record, row)
 		*record, entry.Whole = next, true
-		return nil
+		return err
 	}
 	if v.adding && record.Exists() {
 		return fault.BadInputf("duplicate id").WithFix("remove or rename this row or the one in %s", storedName)

@@ -21,6 +21,8 @@ type table struct {
 	columns *store.Columns
 	// stated has what the sources say of each row, unless no row was derived from facts.
 	stated []*facts.Stated
+	// dated has each derived row's Dated.
+	dated []int64
 
 	*program
 	recipes []recipe
@@ -191,13 +193,14 @@ type tableBuilder struct {
 func newTableBuilder(rows int) *tableBuilder {
 	b := &tableBuilder{cells: store.NewBuilder(), groupNames: make([]string, 0, rows)}
 	b.ids, b.numbers = make([]string, 0, rows), make([]int32, 0, rows)
-	b.stated = make([]*facts.Stated, 0, rows)
+	b.stated, b.dated = make([]*facts.Stated, 0, rows), make([]int64, 0, rows)
 	return b
 }
 
 func (b *tableBuilder) add(id string, number int, row facts.Derived) {
 	b.ids, b.groupNames = append(b.ids, id), append(b.groupNames, row.Group)
 	b.stated, b.numbers = append(b.stated, b.share(row.Stated)), append(b.numbers, int32(number))
+	b.dated = append(b.dated, row.Dated)
 	b.cells.Add(&row.Row)
 }
 

@@ -45,6 +45,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [damaged-root-passed-for-empty](damaged-root-passed-for-empty.md) | A running replica whose root page was damaged took its file for empty |
 | [damaged-tree-ends-process](damaged-tree-ends-process.md) | Opening a damaged replica file could end in a panic, or never end |
 | [dated-image-undid-a-restart](dated-image-undid-a-restart.md) | A date on BIND's image gave it back a key that a restart had taken |
+| [dated-row-invented-a-look](dated-row-invented-a-look.md) | A dated row without keys counted as a look at the keys |
 | [deleted-runs-report-had-seed-0](deleted-runs-report-had-seed-0.md) | The report of a run that was deleted before its write was answered named seed 0 |
 | [deletion-looks-like-lost-blob](deletion-looks-like-lost-blob.md) | A deletion during a backup looked like a lost inventory |
 | [deletion-took-other-runs](deletion-took-other-runs.md) | A deletion took runs that were not part of what it named |
@@ -75,6 +76,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [inputs-lacked-the-effort](inputs-lacked-the-effort.md) | A finding or a study over HTTP was refused for every real rollover |
 | [old-key-was-learned-through-a-fault](old-key-was-learned-through-a-fault.md) | An old key counted as learned by a resolver that could fetch nothing |
 | [one-key-had-two-baselines](one-key-had-two-baselines.md) | A baseline had one key and two loads |
+| [others-lifted-a-named-lag](others-lifted-a-named-lag.md) | Another source's signal lifted the lag of a named resolver |
 | [play-missed-queries](play-missed-queries.md) | The play lacked a few queries that the plain scheduler sends |
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |
 | [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
@@ -198,6 +200,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [repair-advice-left-out-amendments](repair-advice-left-out-amendments.md) | The advice for a lost population did not repair a run that had been updated |
 | [repeated-addition-was-not-recognised](repeated-addition-was-not-recognised.md) | A repeated addition or finding could be saved again, or refused |
 | [repeated-flag-took-its-last-value](repeated-flag-took-its-last-value.md) | A flag that was given twice silently took its last value |
+| [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |
 | [restart-brought-a-timer-forward](restart-brought-a-timer-forward.md) | Skipping missed that a missing key was dropped in the past |
 | [restarts-ended-a-long-call](restarts-ended-a-long-call.md) | Restarting the replicas one at a time ended a long call with exit 4 |
 | [restless-shares-stop-a-run](restless-shares-stop-a-run.md) | A legal plan whose shares change very often stopped for good |
@@ -205,6 +208,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [restore-locks-service-user-out](restore-locks-service-user-out.md) | After a restore by root, a packaged replica could not reach its folder |
 | [restore-removed-a-cluster-below](restore-removed-a-cluster-below.md) | `restore` removed a cluster in a hidden folder below its own |
 | [result-mixed-into-piped-file](result-mixed-into-piped-file.md) | A backup or export that was sent to standard output was corrupt |
+| [retraction-missed-its-look](retraction-missed-its-look.md) | A retraction was saved although it missed the look that it was for |
 | [retries-cross-into-the-next-phase](retries-cross-into-the-next-phase.md) | `needed` missed the tries that follow a burst, and more in short phases |
 | [retry-solved-again](retry-solved-again.md) | A retry solved the load again |
 | [revoked-key-held-up-answers](revoked-key-held-up-answers.md) | One revoked key could hold up the answers to all others |

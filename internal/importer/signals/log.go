@@ -51,9 +51,12 @@ type Log struct {
 // Of returns the signals of the i-th source, in order of their days. A line that was repeated is repeated here.
 func (l *Log) Of(i int) []Signal { return l.signals[l.starts[i]:l.starts[i+1]] }
 
-// Find returns the place of a name among the Sources, or -1.
+// Find returns the place of a name among the Sources, however either is spelt, or -1.
 func (l *Log) Find(name []byte) (i int, found bool) {
 	place, found := l.sources.find(xxh3.Hash128(name))
+	if !found {
+		place, found = l.sources.find(hashOf(string(name)))
+	}
 	return int(place), found
 }
 

@@ -166,11 +166,14 @@ func overLimit(limit int, what string) *fault.Error {
 }
 
 func (r *reader) source(word []byte) (int32, *fault.Error) {
-	hash := xxh3.Hash128(word)
-	if i, ok := r.sources.find(hash); ok {
+	if i, ok := r.sources.find(xxh3.Hash128(word)); ok {
 		return i, nil
 	}
 	name := string(word)
+	hash := hashOf(name)
+	if i, ok := r.sources.find(hash); ok {
+		return i, nil
+	}
 	if strings.ContainsAny(name, `";|`) {
 		return 0, fault.BadInputf("%s is not a source", input.Quote(name)).WithFix(format)
 	}

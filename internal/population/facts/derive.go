@@ -14,6 +14,8 @@ type Derived struct {
 	Stated Stated
 	// Signalled is set if any fact is a signal.
 	Signalled bool
+	// Dated is the latest date that an update gives any of its settings, in seconds since 1970, or zero.
+	Dated int64
 }
 
 // Stated is what a newer dated look leaves as it is, although the row's candidates may change with that look.
@@ -127,7 +129,16 @@ func (w *World) Derive(r Record) Derived {
 		d.row[value.Candidates] = ""
 	}
 	d.row[value.Assumed] = d.storedAssumed()
-	return Derived{d.row, d.groupName(), stated, d.signalled}
+	return Derived{d.row, d.groupName(), stated, d.signalled, r.Facts.lastSetting()}
+}
+
+func (s Set) lastSetting() (at int64) {
+	for i := range s {
+		if f := &s[i]; f.Source == Operator && f.Turn == 0 && !f.Retracted && !f.isLook() {
+			at = max(at, f.Dates.Last())
+		}
+	}
+	return at
 }
 
 // storedAssumed keeps the registered list for as long as that means the same.

@@ -1,12 +1,14 @@
 package facts_test
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -112,6 +114,10 @@ a,"{mix: [{share: 50%, value: powerdns}, {share: 50%, value: dnsmasq}]}"`,
 			"id,source,observed_at,anchors,seen_before\na,signal,170d,K1 K2,at 50d until 169d anchors K1 K2",
 			state + "110d,K1", state + "111d,K1", state + "112d,K1", state + "113d,K1",
 		}, "fails validates"},
+		{"dated users", unbound, []string{"id,users,observed_at\na,5,110d"}, healthy},
+		{"a dated owner after a look", "id,state,restarts\na,lost,90d",
+			[]string{state + "60d,K1 K2", "id,owner,observed_at\na,Bank,95d"}, "fails fails"},
+		{"a date alone", unbound, []string{state + "5d,K1", "id,observed_at\na,110d"}, "fails fails"},
 		{"two settings of one day", unbound, []string{
 			"id,observed_at,learned,updates\na,20d,K1,manual", "id,observed_at,learned,updates\na,20d,K1,automatic",
 		}, "unknown unknown"},
@@ -135,6 +141,10 @@ func TestOnlyARetractionTakesAFactBack(t *testing.T) {
 	}{
 		{"the same date again", unbound, []string{wrong, right}, "fails fails"},
 		{"a retraction", unbound, []string{wrong, right, "-" + wrong}, healthy},
+		{"one in another spelling", "id,updates\na,manual",
+			[]string{fixed + "60d,K1 K2", "-" + fixed + "60d,k2 k1"}, "fails fails"},
+		{"one of dated users", "id,observed_at,anchors\na,110d,K1",
+			[]string{"id,users,observed_at\na,5,110d", "-id,users,observed_at\na,5,110d"}, "fails fails"},
 		{"one that is undone", unbound, []string{wrong, "-" + wrong, wrong}, "fails fails"},
 		{"one of a registered look", wrong, []string{"-" + wrong}, healthy},
 		{"one of another day", unbound, []string{wrong, state + "111d,K1", "-" + wrong}, "fails fails"},
@@ -186,4 +196,44 @@ func TestLooksWithATimeOfDayAmongDailySignalsAreOneSpan(t *testing.T) {
 	if got != want {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
+}
+
+func TestARevisionThatWouldMissItsFactIsRefused(t *testing.T) {
+	t.Parallel()
+	const look = "id,owner,users,observed_at,learned\nNS1.example,Bank,"
+	roster := bind(after(t, "id,owner\nNS1.example,Bank\n2001:DB8:0::53,Bank", look+"5,60d,K1 K2"))
+	for text, want := range map[string]string{
+		"-" + look + "5,60d,K1":    "gives for its keys",
+		"-" + look + ",,K1 K2":     "gives for its keys",
+		"-" + look + "6,60d,K1 K2": "gives for users",
+		"id,users\nns1.example.,5": `the run has "NS1.example"`,
+		"id,users\n2001:db8::53,5": `the run has "2001:DB8:0::53"`,
+	} {
+		_, _, err := roster.Revise(t.Context(), populationtest.Revision(text))
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestADatedSettingIsEvidenceOfThatDate(t *testing.T) {
+	t.Parallel()
+	const registered, setting = "id,tcp\na,true", "id,tcp,observed_at\na,true,190d"
+	dated, retracted := bind(after(t, registered, setting)), bind(after(t, registered, setting, "-"+setting))
+	if got := must.Have(dated.LastObserved()); got != 190*24*3600 {
+		t.Errorf("the last evidence is of second %d", got)
+	}
+	if d := must.Have(population.Compare(t.Context(), dated, retracted)); !d.TakenBack {
+		t.Errorf("its retraction gives %+v", d)
+	}
+}
+
+func TestALaterSettingLeavesAnEarlierFailure(t *testing.T) {
+	t.Parallel()
+	const seen = "id,learned,observed_at,validation\na,K1 K2,"
+	var wrong error
+	if got := verdicts(t, after(t, seen+"110d,off", seen+"150d,enforcing")); got != "fails validates" {
+		wrong = errors.New("it " + got)
+	}
+	known.Issue(t, wrong)
 }

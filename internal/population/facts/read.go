@@ -1,6 +1,8 @@
 package facts
 
 import (
+	"slices"
+
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -16,6 +18,8 @@ type Row struct {
 	Group string
 	// Unanswered is set if the row is opaque only because it left its software blank.
 	Unanswered bool
+	// Partial is set if an empty cell says nothing, as in an update. Otherwise it is the default.
+	Partial bool
 }
 
 // A reading collects the facts of one row. Those without a date have no Dates yet.
@@ -62,6 +66,14 @@ func (w *World) read(facts []Fact, row *Row) []Fact {
 		r.facts = append(r.facts, Fact{Field: value.Users})
 	}
 	return r.facts
+}
+
+// onlyDatesSettings reports whether a fact of a row is a look that nobody may have taken: the row gives no keys, and
+// other things that its date may be for.
+func (row *Row) onlyDatesSettings(look *Fact, facts []Fact) bool {
+	isSetting := func(f Fact) bool { return !f.isLook() && !f.isTimeless() }
+	return row.Partial && look.Field == fieldKeys && look.Source == Operator && look.Value == "" && look.With == "" &&
+		row.Row[value.Candidates]+row.Row[value.SeenBefore] == "" && slices.ContainsFunc(facts, isSetting)
 }
 
 // dateOfLook returns noDate for a look that has none. A hold-down cannot have been seen before it began.

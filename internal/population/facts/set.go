@@ -174,6 +174,9 @@ func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 	if err := cmp.Or(checkOrderable(r, facts), checkAnswer(r, row)); err != nil {
 		return r, nil, err
 	}
+	if i := slices.IndexFunc(facts, func(f Fact) bool { return row.onlyDatesSettings(&f, facts) }); i >= 0 {
+		facts = slices.Delete(facts, i, i+1)
+	}
 	isRegistered := w.isRegistered(r, facts)
 	var undated []Fact
 	added = a.added[:0]
@@ -297,67 +300,4 @@ func (w *World) stamp(undated []Fact, r Record, joins bool, now int64) []Fact {
 func (f *Fact) names(other *Fact) bool {
 	return f.Field == other.Field && f.Source == other.Source && f.With == other.With &&
 		(f.Value == other.Value || f.isLook() && f.Value == "" && other.Turn == turnRegistered)
-}
-
-// Retract returns the record without the facts that a row gave. known is false if the record never had any of them.
-// Of the registered row, only a dated look can be retracted. Its other fields are what an update replaces.
-func (w *World) Retract(r Record, row *Row) (_ Record, known bool) {
-	all, next := w.standing(nil, r), r.with(nil)
-	for _, f := range w.read(nil, row) {
-		if f.isTimeless() {
-			continue
-		}
-		if slices.ContainsFunc(all, f.takesBack) {
-			next.Facts = next.Facts.without(&f)
-			f.Retracted, f.Turn = true, 0
-			next.Facts, known = next.Facts.With(f), true
-		}
-		named := func(other Fact) bool {
-			return f.names(&other) && (other.Retracted || other.Turn == turnRegistered) && f.Dates.within(other.Dates)
-		}
-		isBareID := f.Field == fieldGroup && f.Value == ""
-		known = known || isBareID && r.Exists() ||
-			slices.ContainsFunc(r.Facts, named) || slices.ContainsFunc(all, named)
-	}
-	w.restamp(next)
-	return next, known
-}
-
-func (f *Fact) takesBack(other Fact) bool {
-	switch {
-	case !f.names(&other), other.Turn == turnRegistered && !other.isLook():
-		return false
-	case f.Dates == "" || f.isUndated():
-		return other.isUndated() || other.Turn == turnJoined
-	}
-	return !other.isUndated() && f.Dates.sharedWith(other.Dates) != ""
-}
-
-func (s Set) without(f *Fact) Set {
-	kept := s[:0]
-	for _, other := range s {
-		if !other.Retracted && f.takesBack(other) {
-			other.Dates = other.Dates.without(f.Dates)
-			if other.Turn != 0 || other.Dates == "" {
-				continue
-			}
-		}
-		kept = append(kept, other)
-	}
-	return kept
-}
-
-// restamp takes from undated facts any date that they had only from a retracted one.
-func (w *World) restamp(r Record) {
-	latest := noDate
-	for _, f := range w.standing(nil, r) {
-		if !f.isUndated() {
-			latest = max(latest, f.Dates.Last())
-		}
-	}
-	for i := range r.Facts {
-		if f := &r.Facts[i]; f.isUndated() {
-			f.Dates = on(min(f.Dates.Last(), latest))
-		}
-	}
 }

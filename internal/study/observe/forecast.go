@@ -90,6 +90,7 @@ type tally struct {
 
 	registered     int
 	contradictions []Contradiction
+	witnesses      []witness
 }
 
 func (c *comparing) newTally() *tally {
@@ -104,6 +105,9 @@ func (c *comparing) newTally() *tally {
 func (t *tally) fill(days []Day) {
 	for at, users := range t.lacking {
 		days[at[0]].Keys[at[1]].UsersLacking += users
+	}
+	for _, w := range t.witnesses {
+		days[w.day].witnesses = append(days[w.day].witnesses, w)
 	}
 	var resolvers int64
 	least, most := make([]int64, len(t.least)), make([]int64, len(t.most))
@@ -178,6 +182,7 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 	sent := c.signalsOf(shard)
 	return func(i int, drawn *population.Resolver, holdings [][]engine.Holding) {
 		describe := func() records.Resolver { return c.run.Describe(shard, i) }
+		c.hearObservation(t, drawn, describe)
 		if r := c.relays[shard.First+i]; r != nil {
 			r.resolver, r.life = describe(), life{Resolver: new(population.Resolver), timeline: c.timeline}
 			shard.Draw(i, r.life.Resolver)
@@ -261,18 +266,15 @@ func (c *comparing) count(t *tally, stretches []stretch) {
 // check sets a source's signals beside the forecast of the resolver that has its name, and of those behind that.
 func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stretch, describe func() records.Resolver) {
 	t.registered++
-	if found := c.contradiction(t, l, heard, sent); found.Days > 0 {
-		found.Resolver = describe()
-		t.contradictions = append(t.contradictions, found)
-	}
-}
-
-func (c *comparing) contradiction(t *tally, l life, heard []stretch, sent []signals.Signal) (found Contradiction) {
+	var found Contradiction
 	var lacks, holds keyset.Keys
 	c.eachDay(sent, func(day int, signalled standing) {
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
 		allowOthers(&allowed, heard, day)
 		lacking, holding := allowed.always&^signalled.ever, signalled.ever&c.known&^allowed.ever
+		if l.sendsSignals() {
+			c.hearSignal(t, l, describe, day, lacking&c.needed[day])
+		}
 		if lacking|holding == 0 {
 			return
 		}
@@ -289,7 +291,10 @@ func (c *comparing) contradiction(t *tally, l life, heard []stretch, sent []sign
 		lacks |= lacking
 		holds |= holding
 	})
-	found.Lacks = append([]string{}, c.timeline.Names(lacks)...)
-	found.Holds = append([]string{}, c.timeline.Names(holds)...)
-	return found
+	if found.Days > 0 {
+		found.Resolver = describe()
+		found.Lacks = append([]string{}, c.timeline.Names(lacks)...)
+		found.Holds = append([]string{}, c.timeline.Names(holds)...)
+		t.contradictions = append(t.contradictions, found)
+	}
 }

@@ -79,6 +79,8 @@ type Day struct {
 	Resolvers int64 `json:"resolvers"`
 	// Keys is in the order of Comparison.Keys.
 	Keys []Share `json:"keys"`
+
+	witnesses []witness
 }
 
 // Share is who holds one key on one day.
@@ -151,6 +153,10 @@ type comparing struct {
 	slack int64
 	// relays gives each cache by its index.
 	relays map[int]*relay
+	// spare is how many more users could fail for good.
+	spare int64
+	// awaited has, for each resolver for which a lag waits, the second from which anything is news of it.
+	awaited map[string]int64
 }
 
 // Compare sets signals beside the complete phases of a run. Captures need not hold any.
@@ -194,11 +200,12 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err != nil {
 		return nil, err
 	}
-	spare, err := c.usersToSpare(ctx)
+	c.spare, err = c.usersToSpare(ctx)
 	if err != nil {
 		return nil, err
 	}
 	c.readSets(bits)
+	c.findAwaited()
 	tallies, err := c.forecast(ctx, shares)
 	if err != nil {
 		return nil, err
@@ -215,7 +222,7 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
 	result.judge()
 	result.Unreached = c.unreached
-	result.Signals = result.standing(spare)
+	result.Signals = result.standing(c)
 	if c.unreached != nil && result.Signals == nil {
 		return nil, c.unreached
 	}

@@ -1,6 +1,7 @@
 package observe_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -125,5 +126,39 @@ func TestAContradictionCountsAgainstWhatTheForecastLeavesOfTheLimit(t *testing.T
 		if found := newRecord(t, servicetest.Text(resolvers)).save(log).Signals; found.Users != want {
 			t.Errorf("with %q, %s", log, found)
 		}
+	}
+}
+
+func TestALagOfALargeResolverIsLiftedOnlyByNewsOfIt(t *testing.T) {
+	inventory := must.Have(json.Marshal(service.File{
+		Name: "hosts.csv", Data: []byte("id,users\n2001:DB8:0::53,1000\nother,9000\n"),
+	}))
+	const (
+		lag, others = "2027-06-02 2001:db8::53 1\n", "2027-06-03 other 1,2\n"
+		mended      = "2027-06-04 2001:db8::53 1,2\n"
+	)
+	for _, c := range []struct {
+		logs []string
+		lags bool
+	}{
+		{[]string{lag, others}, true}, {[]string{others, lag}, true}, {[]string{lag + others}, true},
+		{[]string{lag, others, mended}, false}, {[]string{mended, lag}, false}, {[]string{lag + others + mended}, false},
+	} {
+		r := newRecord(t, inventory)
+		var run journal.Run
+		for _, log := range c.logs {
+			run = r.save(log)
+		}
+		if run.Signals.Lags() != c.lags {
+			t.Errorf("after %q, %s", c.logs, run.Signals)
+		}
+	}
+	r := newRecord(t, inventory)
+	r.save(lag)
+	must.Have(r.Amend(t.Context(), service.AmendRequest{
+		Run: "r", Update: servicetest.Text("id,learned,observed_at\n2001:DB8:0::53,K1 K2,2027-06-03"),
+	}))
+	if found := r.save(others).Signals; found.Lags() {
+		t.Errorf("after a newer observation, %s", found)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
 
@@ -24,6 +25,8 @@ func (c *Comparison) Finding() string {
 	switch {
 	case compared == 0:
 		return "There are no shares to compare: on those days, the forecast has no resolver that would signal."
+	case parted == 0 && c.Signals.Lags():
+		return "Registered resolvers with more users than the margin lack a key, against their forecast."
 	case parted == 0:
 		return "The signals differ from the forecast by no more than chance explains."
 	}
@@ -33,23 +36,26 @@ func (c *Comparison) Finding() string {
 
 // standing returns how the signals stand against the forecast after the last day, or nil if no day was compared.
 // Without the log's last days, only those that lag count.
-func (c *Comparison) standing(usersAllowed int64) *report.Signals {
+func (c *Comparison) standing(from *comparing) *report.Signals {
 	var findings []report.Signals
 	for _, day := range c.Days {
 		if day.Sources == 0 || day.Resolvers == 0 {
 			continue
 		}
 		found := report.Signals{Day: day.Date, Sources: day.Sources, Keys: c.Keys, AllLogs: c.save.history.Run != ""}
-		for _, share := range day.Keys {
-			if share.UsersLacking > usersAllowed {
+		var contradicted keyset.Keys
+		for k, share := range day.Keys {
+			if share.UsersLacking > from.spare {
+				contradicted |= from.keys[k]
 				found.Users = max(found.Users, share.UsersLacking)
 			}
-			if share.Parts == Below || share.UsersLacking > usersAllowed {
+			if share.Parts == Below || share.UsersLacking > from.spare {
 				found.Lagging = append(found.Lagging, share.Key)
 			} else if !day.clears(share) {
 				found.Inconclusive = append(found.Inconclusive, share.Key)
 			}
 		}
+		found.Awaited, found.Heard = from.name(day.witnesses, contradicted)
 		if found.Lags() || c.Unreached == nil {
 			findings = append(findings, found)
 		}

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
@@ -170,9 +171,10 @@ func findAll(ctx context.Context, run *records.Run, wanted map[string]*records.R
 		var id []byte
 		for i := range shard.Len() {
 			id = shard.AppendID(id[:0], i)
-			if _, ok := wanted[string(id)]; ok {
+			plain := population.PlainID(string(id))
+			if _, ok := wanted[plain]; ok {
 				mutex.Lock()
-				found[string(id)] = new(run.Describe(shard, i))
+				found[plain] = new(run.Describe(shard, i))
 				mutex.Unlock()
 			}
 		}

@@ -1,0 +1,99 @@
+package observe
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/keyset"
+)
+
+// A few large resolvers can make a lag by themselves, and no sample of other sources says whether they are mended.
+// So a finding names them, and later ones say when each is heard of again.
+
+// A resolver is large if it has over one part in largeParts of the users to spare. A finding names mostNamed of them.
+const largeParts, mostNamed = 10, 32
+
+// A witness is news of a large resolver on one of the compared days.
+type witness struct {
+	records.Resolver
+	day int
+	// lacks holds the needed keys that it did not signal, against its forecast.
+	lacks keyset.Keys
+}
+
+// findAwaited notes whom the run's saved lags wait for.
+func (c *comparing) findAwaited() {
+	c.awaited = map[string]int64{}
+	if saved := c.run.Whole.Signals; saved.Lags() {
+		for _, lag := range saved.Each() {
+			for _, id := range lag.Awaited {
+				c.awaited[id] = lag.Day.Unix() + input.Day - c.timeline.Start.Unix()
+			}
+		}
+	}
+}
+
+// observedAt returns the date of a resolver's last observation, whichever candidate it is.
+func observedAt(r *population.Resolver) int64 {
+	at := keyset.Always
+	for i, b := range r.Behaviours {
+		if !b.Observed {
+			return keyset.Always
+		}
+		if i == 0 || b.ObservedAt < at {
+			at = b.ObservedAt
+		}
+	}
+	return at
+}
+
+// hearSignal takes one day of a resolver's own signals. A later observation outranks what they lack.
+func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolver, day int, lacks keyset.Keys) {
+	if l.Users <= c.spare/largeParts && len(c.awaited) == 0 {
+		return
+	}
+	w := witness{describe(), day, lacks}
+	if observedAt(l.Resolver) >= c.second(day+1) {
+		w.lacks = 0
+	}
+	if _, awaited := c.awaited[w.ID]; awaited || l.Users > c.spare/largeParts {
+		t.witnesses = append(t.witnesses, w)
+	}
+}
+
+// hearObservation counts an awaited resolver as heard on each day from an observation that is newer than its lag.
+func (c *comparing) hearObservation(t *tally, r *population.Resolver, describe func() records.Resolver) {
+	if len(c.awaited) == 0 {
+		return
+	}
+	who, at := describe(), observedAt(r)
+	if since, awaited := c.awaited[who.ID]; awaited && at >= since {
+		for day := range c.days {
+			if at < c.second(day+1) {
+				t.witnesses = append(t.witnesses, witness{Resolver: who, day: day})
+			}
+		}
+	}
+}
+
+// name returns those of a day's witnesses that lack any of some keys, and those that lack none at all.
+func (c *comparing) name(witnesses []witness, lagging keyset.Keys) (awaited, heard []string) {
+	slices.SortFunc(witnesses, func(a, b witness) int {
+		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID), cmp.Compare(b.lacks, a.lacks))
+	})
+	for _, w := range slices.CompactFunc(witnesses, func(a, b witness) bool { return a.ID == b.ID }) {
+		_, wasAwaited := c.awaited[w.ID]
+		switch {
+		case w.lacks == 0 && (wasAwaited || len(heard) < mostNamed):
+			heard = append(heard, w.ID)
+		case w.lacks&lagging != 0 && len(awaited) < mostNamed:
+			awaited = append(awaited, w.ID)
+			c.awaited[w.ID] = c.second(w.day + 1)
+		}
+	}
+	return awaited, heard
+}
