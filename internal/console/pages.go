@@ -145,7 +145,7 @@ const htmlType = "text/html; charset=utf-8"
 func send(w http.ResponseWriter, status int, contentType string, data []byte) {
 	w.Header().Set("Content-Type", contentType)
 	w.WriteHeader(status)
-	_, _ = w.Write(data) //nolint:gosec // The templates have escaped it. A browser that has left needs no answer.
+	_, _ = w.Write(data) // A browser that has left needs no answer.
 }
 
 // withQuorum gives up on a cluster that cannot answer, or no longer can, instead of retrying until the request ends.
