@@ -112,6 +112,24 @@ func TestAnExceptedFaultOfAResolverHidesNoOtherOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestOneReasonForLackingAKeyHidesNoOther(t *testing.T) {
+	const forgets = "software: knot, state: lost, restarts: [{every: 7d}], "
+	for _, c := range []struct {
+		except, client string
+		want           report.Decision
+	}{
+		{"lost-state", forgets + "born: 15d, offline: [{at: 20d, for: 9d}]", report.Go},
+		{"lost-state", forgets + "born: 45d", report.Undecided},
+		{"lost-state", forgets + "offline: [{at: 5d, for: 40d}]", report.Undecided},
+		{"late-start", "software: knot, born: 45d", report.Go},
+		{"late-start", "software: knot, born: 12d, offline: [{at: 5d, for: 40d}]", report.Undecided},
+	} {
+		if got := decisionExcepting(t, c.except, "updates: automatic", c.client); got != c.want {
+			t.Errorf("%+v: the decision is %s", c, got)
+		}
+	}
+}
+
 func TestOnlyLuckSparesASlowClock(t *testing.T) {
 	const slow, right = "updates: manual, anchors: [A, B], clock_offset: -25h1s", "updates: automatic"
 	const client = "upstream: cache, anchors: [A, B], software: "

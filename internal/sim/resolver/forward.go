@@ -24,6 +24,8 @@ type forwarding struct {
 	fallenBack bool
 	// noDenials is why they fail it for names that do not exist.
 	noDenials verdict.Cause
+	// dataRefused is how they refuse it the zone's data.
+	dataRefused refusal
 	// awaiting is why they would give it no key set, while its daemon is down.
 	awaiting verdict.Cause
 	// rejecting is set if it has fallen back because it cannot validate their set (falls_back_when_bogus).
@@ -101,6 +103,7 @@ func (r *Resolver) askUpstreams(now int64, got *reply) {
 func (r *Resolver) noteAnswers(a *answers, now int64) {
 	f, served := &r.forwarding, r.forwarding.cutOff == verdict.NoCause
 	f.supply, f.noDenials = supply{}, a.denials.outcome(r.profile)
+	f.dataRefused = r.leftWith(a.refusals)
 	if served {
 		f.supply = a.supply
 	}
@@ -156,6 +159,7 @@ type answers struct {
 	asked, down, slow, metError, mixesCookies, hasOffers bool
 
 	denials  denials
+	refusals refusals
 	supply   supply
 	passages passages
 	relay    relayPath
@@ -238,6 +242,7 @@ func (r *Resolver) pollUpstreams(now int64, got *reply, a *answers) {
 			r.askUndecided(got, &answer.Offers, now)
 		}
 		r.addDenials(&a.denials, &answer.UpstreamState, got)
+		r.addRefusal(&a.refusals, &answer.UpstreamState)
 		if answer.Thin {
 			a.supply.thin |= 1 << i
 		}

@@ -197,7 +197,10 @@ func (r *Resolver) addZSKCause(f *verdict.Failure, sites uint64) {
 	f.To = min(f.To, until)
 	stale := astray&sites != 0 && bits.OnesCount64(sites) > 1
 	held := func(ttl int64) int64 {
-		return w.slowest + max(r.profile.CappedTTL(ttl), r.lingersAbove(ttl, keyset.Always))
+		if len(r.Upstreams) == 0 { // A cache may keep either for the whole TTL.
+			ttl = r.profile.CappedTTL(ttl)
+		}
+		return w.slowest + ttl
 	}
 	newest := w.SetAt(f.From)
 	if signed := r.signedBy(&w.Sets[newest]); precedes(f, signed.From+held(w.DataTTL)) {
@@ -229,6 +232,7 @@ func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32, si
 	case wanted != 0 && wanted&r.supported == 0:
 		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
 	case !s.hidesAnchors():
+		f.Maybe |= r.absences(set)
 	case r.profile.MostAnchors > 0 && bits.OnesCount32(uint32(s.anchors)) > r.profile.MostAnchors:
 		f.Also |= verdict.SetOf(verdict.TooManyAnchors)
 	case wanted == 0:
@@ -254,18 +258,38 @@ func (r *Resolver) addAnchorsCause(f *verdict.Failure, s Standing, set int32, si
 // of a set. The missing key is then no cause by itself.
 func (r *Resolver) wouldHaveLearned(s Standing, set int32) bool {
 	keepsState := r.behaviour.State == population.Kept || s.Cause == verdict.ReadOnlyState
-	w := r.World
-	era := w.leftBehindIn(s.grounds.held, set)
-	if serverFaults.Has(s.Cause) || !r.tracksKeys() || !keepsState || era == 0 {
-		return false
+	era := r.World.leftBehindIn(s.grounds.held, set)
+	return !serverFaults.Has(s.Cause) && r.tracksKeys() && keepsState && era > 0 &&
+		r.learnsInTime(era, r.behaviour.Born, r.probesAgainBy)
+}
+
+// absences returns those by which alone the resolver could miss the signers of a set: its late birth, or its outages.
+func (r *Resolver) absences(set int32) (causes verdict.CauseSet) {
+	b, era := r.behaviour, r.World.leftBehindIn(^signers(&r.World.Sets[set]), set)
+	alwaysOn := func(after, gap int64) int64 { return after + gap }
+	if !r.tracksKeys() || era == 0 || !r.learnsInTime(era, keyset.Always, alwaysOn) {
+		return 0
 	}
-	step := w.eras[era]
+	trustsAtOnce := r.profile.TrustsAllAtFirstStart && b.Born < r.World.eras[era].From
+	if !trustsAtOnce && !r.learnsInTime(era, b.Born, alwaysOn) {
+		causes |= verdict.SetOf(verdict.LateStart)
+	}
+	if !r.learnsInTime(era, keyset.Always, r.probesAgainBy) {
+		causes |= verdict.SetOf(verdict.MissedSightings)
+	}
+	return causes
+}
+
+// learnsInTime reports whether a resolver that was born at a moment is sure to trust the signers of an era when that
+// begins, given the latest that it probes after any moment.
+func (r *Resolver) learnsInTime(era int, born int64, probesBy func(after, gap int64) int64) bool {
+	w, step := r.World, r.World.eras[era]
 	interval := rfc5011.QueryInterval(step.TTL, keyset.Never)
-	seen := r.probesAgainBy(max(w.publishedSince(signers(step), era)+w.slowest, r.behaviour.Born), interval)
-	learned := func() int64 { return r.probesAgainBy(seen+r.profile.HoldDown(step.TTL), interval) }
+	seen := probesBy(max(w.publishedSince(signers(step), era)+w.slowest, born), interval)
+	learned := func() int64 { return probesBy(seen+r.profile.HoldDown(step.TTL), interval) }
 	for _, span := range w.ailing { // The root may hide the key at first, or restart its hold-down.
 		if span.Contains(seen) || r.profile.UnverifiedResetsTimers && seen < span.From && span.From < learned() {
-			seen = r.probesAgainBy(min(span.To, step.From), interval)
+			seen = probesBy(min(span.To, step.From), interval)
 		}
 	}
 	return learned() < step.From

@@ -43,6 +43,8 @@ type UpstreamState struct {
 	Thin bool
 	// LacksDenials is set when a name that does not exist gets SERVFAIL, since its denial does not reach the cache.
 	LacksDenials bool
+	// RefusesData says who gets SERVFAIL for the zone's data, since no key of the cache's copy signs that.
+	RefusesData refusal
 	// Down is set when the cache is not running.
 	Down bool
 	// Failing is set when every query gets SERVFAIL, and Slow if the clients time out before that.
@@ -139,7 +141,7 @@ func (r *Resolver) Answer(_ int64, answer *UpstreamAnswer) {
 			trouble == verdict.UpstreamDown && r.profile.PassesOnSilence
 	default:
 		answer.Bogus, answer.CachesErrors = withholds || f.relaying, f.relaying && r.profile.AsksWithoutCDFirst
-		answer.LacksDenials = r.denialTrouble() != verdict.NoCause
+		answer.LacksDenials, answer.RefusesData = r.denialTrouble() != verdict.NoCause, r.refusesData()
 		r.listOffers(&answer.Offers)
 		if r.cache.held && (answer.Passes || !r.awaitsNewSignatures()) {
 			answer.Set, answer.Expires = r.handsOn, r.Timers.Expires

@@ -3,6 +3,7 @@ package resolver
 import (
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 )
@@ -179,4 +180,50 @@ func (r *Resolver) zoneSigned(set *keyset.KeySet, now, ago, ahead int64) (signed
 	}
 	r.thisSet()
 	return signed, !r.reached(now, signed.From+ago), r.reached(now, signed.To-ahead+1)
+}
+
+// A refusal says which queries a cache answers with SERVFAIL (RFC 4035 section 3.2.2).
+type refusal uint8
+
+const (
+	refusesNone refusal = iota
+	refusesUnlessCD
+	refusesAll
+)
+
+// refusesData returns a cache's, for zone data that it or a cache above cannot verify. The client's own set may.
+func (r *Resolver) refusesData() refusal {
+	refuses := r.forwarding.dataRefused
+	if r.cache.newData && r.behaviour.Validation == population.Enforcing && !r.store.Off {
+		refuses = max(refuses, refusesUnlessCD)
+	}
+	if refuses != refusesNone && r.behaviour.Strict {
+		return refusesAll
+	}
+	return refuses
+}
+
+// refusals is what the caches that serve a resolver refuse it.
+type refusals struct {
+	worst refusal
+	// spared is set if any of them answers it.
+	spared bool
+}
+
+func (r *Resolver) addRefusal(all *refusals, cache *UpstreamState) {
+	switch refuses := cache.RefusesData; {
+	case !r.isServedBy(cache):
+	case refuses == refusesAll, refuses == refusesUnlessCD && !r.disablesChecking():
+		all.worst = max(all.worst, refuses)
+	default:
+		all.spared = true
+	}
+}
+
+// leftWith returns the refusal after which the resolver asks nobody else (takes_first_error, forward_first).
+func (r *Resolver) leftWith(all refusals) refusal {
+	if r.behaviour.ForwardFirst || all.spared && !r.profile.TakesFirstError {
+		return refusesNone
+	}
+	return all.worst
 }
