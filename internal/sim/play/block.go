@@ -40,13 +40,18 @@ func (b *block) partOf(span keyset.Span) keyset.Span {
 	return keyset.Span{From: max(span.From, b.zero), To: min(span.To, b.zero+load.PageSeconds)}
 }
 
-func (b *block) add(p troupe.Point) {
-	at := int64(p.At) & (load.PageSeconds - 1)
+func (b *block) addTry(p troupe.Point) {
 	b.corrected = min(b.corrected, int64(p.At))
+	b.triesOf(int64(p.At) & (load.PageSeconds - 1))[p.Way()-1] += p.Amount
+}
+
+func (b *block) add(p troupe.Point) {
 	if !p.IsFlood() {
-		b.triesOf(at)[p.Way()-1] += p.Amount
+		b.addTry(p)
 		return
 	}
+	at := int64(p.At) & (load.PageSeconds - 1)
+	b.corrected = min(b.corrected, int64(p.At))
 	b.rise[p.Way()-1] += p.Amount
 	if p.IsEbb() {
 		at++

@@ -45,9 +45,9 @@ func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
 					late.quick = append(late.quick, beat)
 				default:
 					late.slow = append(late.slow, beat)
-					for at := firstChanged(beat); at < end; at += beat.Period() {
-						tries := &tray[at>>load.PageBits&(troupe.Stripes-1)]
-						*tries = append(*tries, troupe.Point{Amount: beat.Amount, At: int32(at), Figure: beat.Figure})
+					for try := range changesOf(beat, end) {
+						tries := &tray[try.At>>load.PageBits&(troupe.Stripes-1)]
+						*tries = append(*tries, try)
 					}
 				}
 			}

@@ -6,7 +6,7 @@
 //
 //  1. Each site adds up the troupes' bounds. A page of seconds in which that sum may not fit is watched from then on:
 //     the troupes tell its load to the second (site.go, collect.go), and each series by its two beats (rhythm.go).
-//  2. It corrects its shares in a window of seconds, by that load (block.go), and guesses those after it.
+//  2. It corrects its shares in a window of seconds, by that load (block.go, excess.go), and guesses those after it.
 //  3. The troupes play again whoever has a draw that now falls the other way, and tell what that has changed.
 //
 // No second's load depends on its own share, so everything up to the first such draw is final. That is the frontier.

@@ -1,6 +1,7 @@
 package play
 
 import (
+	"iter"
 	"slices"
 
 	"halvard.example/rollcall/internal/sim/load"
@@ -71,6 +72,9 @@ func (r *rhythm) sound(b *block) {
 // rhythms holds some of a site's.
 type rhythms []*rhythm
 
+// add takes in the beginning or the end of a series.
+func (all *rhythms) add(beat troupe.Point) { all.of(beat.Figure).add(int64(beat.At), beat.Amount) }
+
 // of returns that of a figure.
 func (all *rhythms) of(f troupe.Figure) *rhythm {
 	const many = 16
@@ -97,19 +101,24 @@ func (all *rhythms) fill(b *block, points []troupe.Point) {
 			b.add(p)
 			continue
 		}
-		all.of(p.Figure).add(int64(p.At), p.Amount)
-		for at := firstChanged(p) - b.zero; at < load.PageSeconds; at += p.Period() {
-			b.triesOf(at)[p.Way()-1] += p.Amount
+		all.add(p)
+		for try := range changesOf(p, b.zero+load.PageSeconds) {
+			b.addTry(try)
 		}
 	}
 }
 
-// firstChanged returns the first second whose load the beginning or the end of a series changes.
-func firstChanged(beat troupe.Point) int64 {
-	if beat.IsEbb() {
-		return int64(beat.At) + beat.Period()
+// changesOf yields the tries before a second that the beginning of a series adds, or that its end takes away.
+func changesOf(beat troupe.Point, end int64) iter.Seq[troupe.Point] {
+	return func(yield func(troupe.Point) bool) {
+		at := int64(beat.At)
+		if beat.IsEbb() {
+			at += beat.Period()
+		}
+		for at < end && yield(troupe.Point{Amount: beat.Amount, At: int32(at), Figure: beat.Figure}) {
+			at += beat.Period()
+		}
 	}
-	return int64(beat.At)
 }
 
 // lateBeats holds a stripe's that lie in pages with blocks, and which the rhythms still lack.
@@ -122,7 +131,7 @@ type lateBeats struct {
 func (s *site) takeSlowBeats() {
 	for i := range s.late {
 		for _, p := range s.late[i].slow {
-			s.rhythms.of(p.Figure).add(int64(p.At), p.Amount)
+			s.rhythms.add(p)
 		}
 		s.late[i].slow = s.late[i].slow[:0]
 	}
@@ -147,7 +156,7 @@ func (s *site) takeQuickBeats() {
 	for ; from < s.built; from++ {
 		page := &s.pages[from-s.first]
 		for _, p := range page.waiting {
-			s.rhythms.of(p.Figure).add(int64(p.At), p.Amount)
+			s.rhythms.add(p)
 		}
 		if b := page.block; b != nil {
 			page.fill(&late)
@@ -158,9 +167,9 @@ func (s *site) takeQuickBeats() {
 
 // repeat takes one such beat, and returns how many seconds that has changed.
 func (s *site) repeat(p troupe.Point) (changed int) {
-	s.rhythms.of(p.Figure).add(int64(p.At), p.Amount)
-	for at := firstChanged(p); at>>load.PageBits < s.built; at += p.Period() {
-		s.addIfWatched(troupe.Point{Amount: p.Amount, At: int32(at), Figure: p.Figure})
+	s.rhythms.add(p)
+	for try := range changesOf(p, s.built<<load.PageBits) {
+		s.addIfWatched(try)
 		changed++
 	}
 	return changed

@@ -189,7 +189,7 @@ func (s *site) pageOf(p troupe.Point) *page { return &s.pages[int64(p.At)>>load.
 // addIfWatched does so with a try of a beat. Elsewhere, those of a series' two beats come to nothing.
 func (s *site) addIfWatched(try troupe.Point) {
 	if b := s.pageOf(try).block; b != nil {
-		b.add(try)
+		b.addTry(try)
 	}
 }
 

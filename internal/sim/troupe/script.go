@@ -79,13 +79,17 @@ func (p *part) extendLog(place int32, horizon int64) {
 	if p.runners != nil && p.runners[place].head.Stands() {
 		horizon = p.Until
 	}
-	for _, t := range p.log.Tries {
-		t.Last = min(t.Last, int32(horizon-1))
-		if p.silent {
-			t.Weight = 0
+	l := line{place: place, version: p.versions[place]}
+	for i := range p.log.Tries {
+		l.Tries, l.told = p.log.Tries[i], false
+		if int64(l.Last) >= horizon {
+			l.Last = int32(horizon - 1)
 		}
-		if t.First <= t.Last && (t.Weight > 0 || t.Answered != 0) {
-			p.enter(&line{Tries: t, place: place, version: p.versions[place]})
+		if p.silent {
+			l.Weight = 0
+		}
+		if l.First <= l.Last && (l.Weight > 0 || l.Answered != 0) {
+			p.enter(&l)
 		}
 	}
 	for i := range p.log.Draws {

@@ -90,7 +90,8 @@ func (p *part) withdraw(s *slot, zero int64) {
 	}
 }
 
-// pickVoid picks those among a slot's told tickets, from some place on, and returns their number.
+// pickVoid picks those among a slot's told tickets, from some place on, and returns their number. Most slots were
+// swept in the last round, and for those a bit of each actor is enough, which stays in the processor's cache.
 func (p *part) pickVoid(s *slot, from int) (count int) {
 	stubs := s.stubs[from:min(from+len(p.picked), int(s.told))]
 	if replaced := p.replaced; s.swept == p.round-1 {
