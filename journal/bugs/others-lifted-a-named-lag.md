@@ -8,4 +8,6 @@ Found by following the guide to a record with the binary.
 
 **Fix.** A finding names up to 32 large resolvers that lack the key, and those that signalled as forecast. The lag stands until each has been heard of or observed. Comparing all saved logs since the lag again would also cover many small resolvers, but costs a day's log more for each day that it stands, so it was not built. For those, the rule of samples still holds.
 
-**Test.** `TestALagOfALargeResolverIsLiftedOnlyByNewsOfIt`.
+Two more of the kind made no lag at all: a cache counted only its own users, which are mostly none, and resolvers that signalled on different days were not added up.
+
+**Tests.** `TestALagOfALargeResolverIsLiftedOnlyByNewsOfIt`, `TestALackCountsForACachesClientsAndUntilTheNextSignal`.

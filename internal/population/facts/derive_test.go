@@ -237,3 +237,13 @@ func TestALaterSettingLeavesAnEarlierFailure(t *testing.T) {
 	}
 	known.Issue(t, wrong)
 }
+
+func TestACachesSignalInItsHoldDownSparesItsClients(t *testing.T) {
+	t.Parallel()
+	roster := bind(after(t, "id,software,upstream\na,unbound,\nb,unbound,a", signal+"20d,K1"))
+	var wrong error
+	if must.Have(roster.Cache(0)).Opaque {
+		wrong = errors.New("the cache is opaque, so its client is unknown")
+	}
+	known.Issue(t, wrong)
+}

@@ -25,6 +25,8 @@ type life struct {
 	*population.Resolver
 	holdings [][]engine.Holding
 	timeline *keyset.Timeline
+	// served counts its users, and for a cache also those of its clients.
+	served int64
 }
 
 // sendsSignals reports whether a signal from the resolver's address may be its own.
@@ -191,7 +193,8 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 			}
 			return
 		}
-		l := life{drawn, holdings, c.timeline}
+		l := life{drawn, holdings, c.timeline, drawn.Users}
+		c.dependOn(upstreamsOf(drawn), drawn.Users)
 		stretches = c.stretches(stretches[:0], l)
 		switch upstreams := upstreamsOf(drawn); {
 		case len(upstreams) == 0:
@@ -268,20 +271,18 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 	t.registered++
 	var found Contradiction
 	var lacks, holds keyset.Keys
+	var last lack
 	c.eachDay(sent, func(day int, signalled standing) {
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
 		allowOthers(&allowed, heard, day)
 		lacking, holding := allowed.always&^signalled.ever, signalled.ever&c.known&^allowed.ever
 		if l.sendsSignals() {
 			c.hearSignal(t, l, describe, day, lacking&c.needed[day])
+			c.countLack(t, l, last, day)
+			last = lack{day, lacking}
 		}
 		if lacking|holding == 0 {
 			return
-		}
-		for k, key := range c.keys {
-			if lacking&c.needed[day]&key != 0 && l.sendsSignals() {
-				t.lacking[[2]int{day, k}] += l.Users
-			}
 		}
 		found.Days++
 		if found.Days == 1 {
@@ -291,10 +292,32 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 		lacks |= lacking
 		holds |= holding
 	})
+	c.countLack(t, l, last, c.days)
 	if found.Days > 0 {
 		found.Resolver = describe()
 		found.Lacks = append([]string{}, c.timeline.Names(lacks)...)
 		found.Holds = append([]string{}, c.timeline.Names(holds)...)
 		t.contradictions = append(t.contradictions, found)
+	}
+}
+
+// A lack is the keys that a resolver did not signal on one day, against its forecast.
+type lack struct {
+	day  int
+	keys keyset.Keys
+}
+
+// countLack lets a lack last until the day of the resolver's next signal, or of a later observation.
+func (c *comparing) countLack(t *tally, l life, found lack, next int) {
+	seen := observedAt(l.Resolver)
+	for day := found.day; day < next && found.keys&c.needed[day] != 0; day++ {
+		if day > found.day && c.second(day) <= seen && seen < c.second(day+1) {
+			return
+		}
+		for k, key := range c.keys {
+			if found.keys&c.needed[day]&key != 0 {
+				t.lacking[[2]int{day, k}] += l.served
+			}
+		}
 	}
 }

@@ -93,6 +93,7 @@ type Share struct {
 	Least int64 `json:"forecast_least"`
 	Most  int64 `json:"forecast_most"`
 	// UsersLacking are those of the registered resolvers that lack it against their forecast, if it has yet to sign.
+	// Each counts by its latest signal, and a cache with its clients' users.
 	UsersLacking int64 `json:"users_lacking"`
 	// These three are Sources, Least and Most as fractions.
 	Signalled    float64 `json:"signalled_share"`

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
@@ -30,6 +31,8 @@ type relay struct {
 	mutex sync.Mutex
 	// heard has the distinct stretches of those behind it.
 	heard map[stretch]bool
+	// behind counts the users of all who may ask it.
+	behind atomic.Int64
 
 	life     life
 	resolver records.Resolver
@@ -81,6 +84,12 @@ func upstreamsOf(r *population.Resolver) []int {
 	return r.Behaviours[0].Upstreams
 }
 
+func (c *comparing) dependOn(upstreams []int, users int64) {
+	for _, index := range upstreams {
+		c.relays[index].behind.Add(users)
+	}
+}
+
 // passOn tells a resolver's upstreams what it sends them, and reports whether it has any.
 func (c *comparing) passOn(from *population.Resolver, stretches []stretch) bool {
 	upstreams := upstreamsOf(from)
@@ -110,6 +119,8 @@ func (c *comparing) settleRelays(t *tally) error {
 	}
 	deepestFirst := func(a, b *relay) int { return depths[b] - depths[a] }
 	for _, r := range slices.SortedFunc(maps.Values(c.relays), deepestFirst) {
+		r.life.served = min(r.life.Users+r.behind.Load(), c.run.Users)
+		c.dependOn(upstreamsOf(r.life.Resolver), r.life.served)
 		heard := slices.Collect(maps.Keys(r.heard))
 		all := c.stretches(slices.Clone(heard), r.life)
 		if !c.passOn(r.life.Resolver, all) {

@@ -2,6 +2,7 @@ package observe_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
@@ -161,4 +163,28 @@ func TestALagOfALargeResolverIsLiftedOnlyByNewsOfIt(t *testing.T) {
 	if found := r.save(others).Signals; found.Lags() {
 		t.Errorf("after a newer observation, %s", found)
 	}
+}
+
+func TestALackCountsForACachesClientsAndUntilTheNextSignal(t *testing.T) {
+	const resolvers = "groups: [{name: sound, count: 50, users: 10}, {name: top, count: 1, users: 0}," +
+		"{name: cache, count: 1, users: 0, upstream: top}, {name: home, count: 5, users: 100, upstream: cache}]"
+	const first, second = "2027-06-02 sound-1 1\n", "2027-06-04 sound-2 1\n"
+	for log, want := range map[string]int64{
+		"2027-06-05 cache-1 1": 500, "2027-06-05 top-1 1": 500, "2027-06-05 top-1 1,2": 0,
+		first + second: 20, first + "2027-06-03 sound-1 1,2\n" + second: 0,
+	} {
+		if found := newRecord(t, servicetest.Text(resolvers)).save(log).Signals; found.Users != want {
+			t.Errorf("with %q, %s", log, found)
+		}
+	}
+}
+
+func TestLacksThatWereSavedApartAddUp(t *testing.T) {
+	r := newRecord(t, servicetest.Text("groups: [{name: sound, count: 100, users: 10}]"))
+	r.save("2027-06-02 sound-1 1")
+	var wrong error
+	if found := r.save("2027-06-04 sound-2 1").Signals; !found.Lags() {
+		wrong = errors.New(found.String())
+	}
+	known.Issue(t, wrong)
 }

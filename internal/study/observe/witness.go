@@ -20,9 +20,7 @@ const largeParts, mostNamed = 10, 32
 // A witness is news of a large resolver on one of the compared days.
 type witness struct {
 	records.Resolver
-	day int
-	// lacks holds the needed keys that it did not signal, against its forecast.
-	lacks keyset.Keys
+	lack
 }
 
 // findAwaited notes whom the run's saved lags wait for.
@@ -53,14 +51,15 @@ func observedAt(r *population.Resolver) int64 {
 
 // hearSignal takes one day of a resolver's own signals. A later observation outranks what they lack.
 func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolver, day int, lacks keyset.Keys) {
-	if l.Users <= c.spare/largeParts && len(c.awaited) == 0 {
+	if l.served <= c.spare/largeParts && len(c.awaited) == 0 {
 		return
 	}
-	w := witness{describe(), day, lacks}
+	w := witness{describe(), lack{day, lacks}}
+	w.Users = l.served
 	if observedAt(l.Resolver) >= c.second(day+1) {
-		w.lacks = 0
+		w.keys = 0
 	}
-	if _, awaited := c.awaited[w.ID]; awaited || l.Users > c.spare/largeParts {
+	if _, awaited := c.awaited[w.ID]; awaited || l.served > c.spare/largeParts {
 		t.witnesses = append(t.witnesses, w)
 	}
 }
@@ -74,7 +73,7 @@ func (c *comparing) hearObservation(t *tally, r *population.Resolver, describe f
 	if since, awaited := c.awaited[who.ID]; awaited && at >= since {
 		for day := range c.days {
 			if at < c.second(day+1) {
-				t.witnesses = append(t.witnesses, witness{Resolver: who, day: day})
+				t.witnesses = append(t.witnesses, witness{who, lack{day: day}})
 			}
 		}
 	}
@@ -83,14 +82,14 @@ func (c *comparing) hearObservation(t *tally, r *population.Resolver, describe f
 // name returns those of a day's witnesses that lack any of some keys, and those that lack none at all.
 func (c *comparing) name(witnesses []witness, lagging keyset.Keys) (awaited, heard []string) {
 	slices.SortFunc(witnesses, func(a, b witness) int {
-		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID), cmp.Compare(b.lacks, a.lacks))
+		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID), cmp.Compare(b.keys, a.keys))
 	})
 	for _, w := range slices.CompactFunc(witnesses, func(a, b witness) bool { return a.ID == b.ID }) {
 		_, wasAwaited := c.awaited[w.ID]
 		switch {
-		case w.lacks == 0 && (wasAwaited || len(heard) < mostNamed):
+		case w.keys == 0 && (wasAwaited || len(heard) < mostNamed):
 			heard = append(heard, w.ID)
-		case w.lacks&lagging != 0 && len(awaited) < mostNamed:
+		case w.keys&lagging != 0 && len(awaited) < mostNamed:
 			awaited = append(awaited, w.ID)
 			c.awaited[w.ID] = c.second(w.day + 1)
 		}
