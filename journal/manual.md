@@ -11,6 +11,6 @@
 | **Keep only the rules that an operator can meet and act on** | Chosen. The finer ones are in the comments of `sim/resolver` and `population/facts`. `rules.md` went from 1,793 words to 1,010. |
 | **State each figure once, as a range** | Chosen. [The single runs](runs-of-model-5.md) are here. The two pages went from 3,374 words to 2,140. |
 
-**Result.** About 27,700 words by `wc -w`, which counts each bar of a table as a word. What is left is mostly fields, routes, limits and promises that scripts rely on, so the aim is missed by that count.
+**Result.** About 28,000 words by `wc -w`, which counts each bar of a table as a word. What is left is mostly fields, routes, limits and promises that scripts rely on, so the aim is missed by that count.
 
-**Wrong guess.** I expected to find many special cases that no longer exist. The redesigns had already removed them, and nearly every sentence was still true.
+**Wrong guess.** I expected to find many special cases that no longer exist. I found none in `docs/`, and only a few in the help and the notes in the tree.
