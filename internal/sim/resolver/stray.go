@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -30,6 +31,8 @@ type straySources struct {
 	// expiredFor after that, or only until its own clock shows the expiry, if byClock is set.
 	wholeTTL, expiredFor int64
 	byClock              bool
+	// lapsedFor is the longest that it keeps a set which expired while the root still served it, if no probe comes.
+	lapsedFor int64
 	// mends stands for the clock, which only a mend changes.
 	mends uint8
 	relay relayPath
@@ -59,6 +62,10 @@ func (r *Resolver) straySources() (s straySources) {
 		(keeps || r.clock.offset < 0 || r.clock.driftPPB != 0) {
 		s.wholeTTL, s.expiredFor = ttl, p.CappedTTL(ttl)
 		s.byClock, s.mends = !keeps, r.life.mends
+	}
+	// Probes replace a set before it expires, unless the root has no other. The next may then be a whole interval away.
+	if p.KeepsExpiredSet && p.RetriesOnlySilence && r.tracksKeys() && len(r.World.ailing) > 0 {
+		s.lapsedFor = p.CappedTTL(math.MaxInt32)
 	}
 	s.relay = f.relay
 	if s != (straySources{}) {
@@ -94,6 +101,15 @@ func (r *Resolver) listStrays(now int64) {
 				return keyset.Span{}
 			}
 			return keyset.Span{From: served.To, To: gone}
+		})
+	}
+	if s.lapsedFor > 0 {
+		r.offerStrays(keptSet, s.sites, now, func(served keyset.Span, set *keyset.KeySet) keyset.Span {
+			if isUnsound(set) || served.To <= set.Expiration+1 {
+				return keyset.Span{}
+			}
+			probed := served.To + rfc5011.QueryInterval(set.TTL, keyset.Never)
+			return keyset.Span{From: served.To, To: min(probed, set.Expiration+min(set.TTL, s.lapsedFor))}
 		})
 	}
 	if s.relay.sites != 0 {
