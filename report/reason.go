@@ -48,7 +48,7 @@ func (p Phase) Reason() string {
 			p.Step, usersAre(l.UsersFailing+l.UsersUnknown), l.when(), l.allowance())
 	case p.Played != nil && p.Played.Unfinished:
 		return fmt.Sprintf("In %s the records keep the limits, but the further lotteries that a go needs were not "+
-			"played to the end, since an earlier phase is no go.", p.Step)
+			"played to the end, since another phase is no go.", p.Step)
 	case l.UsersFailing+l.UsersUnknown == 0:
 		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.",
 			p.Step, display.Plural(l.Margin, "user"), l.allowance())

@@ -179,6 +179,9 @@ func (a *app) drawNothingFound(s *screen, result searchResult) {
 	s.textf("  From %s to %s the search tried %s, and passed over %s.",
 		display.Time(result.From), display.Time(result.Until),
 		display.Plural(len(result.Tried), "date"), display.Count(result.Untried))
+	if result.LostIn != "" {
+		s.textf("  No date can help, since %s is over its limits whenever %s comes.", result.LostIn, result.Step)
+	}
 	closest := slices.MinFunc(result.Tried, func(a, b *sweep.Outcome) int {
 		return cmp.Compare(a.UsersAtLimit.Max, b.UsersAtLimit.Max)
 	})

@@ -115,3 +115,19 @@ func TestTheDaysAfterThePlayHaveTheLoadOfARootThatDropsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestASearchHoldsNoLotteriesOnceAnyPhaseIsNoGo(t *testing.T) {
+	c := trial{ttl: "2d", end: "3h", sites: oneSite(20)}.with(
+		"count: 300, "+static+"restarts: [{at: 10m}]", "count: 3000, "+static+pushed)
+	for limit, want := range map[string]report.Decision{"10%": report.NoGo, "100%": report.Go} {
+		limited := c
+		limited.Plan += fmt.Sprintf("limits: {users_failing: %s, peak: %[1]s}", limit)
+		limited.Groups += "\n  - {name: dark, count: 1, updates: opaque}"
+		phases := rehearse(t, must.Have(jobOf(t, limited, 1).StoppingEarly())).phases
+		first, confirms := phases[0], want == report.Go
+		if phases[1].Decision != want || first.Played.Lotteries > 1 != confirms ||
+			first.Decision == report.Go != confirms {
+			t.Errorf("before a %s, the baseline is %s by %+v", phases[1].Decision, first.Decision, first.Played)
+		}
+	}
+}

@@ -159,10 +159,11 @@ func (c *confirmation) take(t *trial, f *further) {
 	}
 }
 
-// dropNeedless gives up the trials after a phase that is no go, if it matters only whether the run is one.
+// dropNeedless gives up all trials once any phase is no go, if it matters only whether the run is one.
 func (c *confirmation) dropNeedless() {
+	needless := c.Job.stopsEarly && report.Decisive(c.phases).Decision != report.Go
 	c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool {
-		if c.Job.stopsEarly && report.Decisive(c.phases[:t.phase+1]).Decision != report.Go {
+		if needless {
 			t.report.Decision, t.report.Played.Unfinished = report.Undecided, true
 		}
 		return t.report.Decision != report.Go

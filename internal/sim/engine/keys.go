@@ -31,6 +31,9 @@ func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 	for _, published := range j.roster.Publications() {
 		common = binary.AppendVarint(common, published)
 	}
+	if j.stopsEarly {
+		common = append(common, p.Hash()...)
+	}
 	used := map[string]dnskey.Key{}
 	introduce := func(names []string) {
 		for _, name := range names {

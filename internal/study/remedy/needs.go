@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -87,7 +88,7 @@ func (s *search) complaints(ctx context.Context, t *trial) (map[complaint]bool, 
 	if err != nil {
 		return nil, err
 	}
-	numbers := t.blockedPhases()
+	numbers := sweep.AtFault(t.Report)
 	phases, err := run.Fetch(ctx, numbers)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -62,7 +63,7 @@ func (s *search) ownersWith(ctx context.Context, t *trial, wanted filter) (map[s
 	if err != nil {
 		return nil, err
 	}
-	return tallyOwners(ctx, run, t.blockedPhases(), wanted)
+	return tallyOwners(ctx, run, sweep.AtFault(t.Report), wanted)
 }
 
 // listOwners counts the wanted records of some owners, and puts those with the most users first.

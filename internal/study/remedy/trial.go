@@ -356,24 +356,17 @@ func (s *search) allows(p *plan.Plan) bool {
 // isGo is false for a change that was not rehearsed.
 func (t *trial) isGo() bool { return t != nil && t.Decision == report.Go }
 
-// blocked returns the first phase that is not a go, or the number of phases.
+// blocked returns the first phase that keeps it from being a go, or the number of phases.
 func (t *trial) blocked() int { return firstBlocked(t.Report) }
 
 func firstBlocked(r report.Report) (phase int) {
+	if atFault := sweep.AtFault(r); len(atFault) > 0 {
+		return atFault[0]
+	}
 	for phase < len(r.Phases) && r.Phases[phase].Decision == report.Go {
 		phase++
 	}
 	return phase
-}
-
-// blockedPhases returns all that are not a go by a fault of their own.
-func (t *trial) blockedPhases() (numbers []int) {
-	for number, phase := range t.Phases {
-		if phase.Decision != report.Go && (phase.Played == nil || !phase.Played.Unfinished) {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers
 }
 
 func (t *trial) breaksRules() bool { return breaksRules(t.Report) }

@@ -46,7 +46,9 @@ type Result struct {
 	// Minor holds those that did least to their own groups, and were not tried on the whole population.
 	Minor []Minor `json:"minor"`
 	// Omitted counts the assumptions beyond the most that are tried.
-	Omitted    int `json:"omitted"`
+	Omitted int `json:"omitted"`
+	// Screened counts the rehearsals whose overload was not played. Each is a no-go without it.
+	Screened   int `json:"screened,omitempty"`
 	Rehearsals int `json:"rehearsals"`
 }
 
@@ -126,7 +128,7 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	if s.plan.Limits != nil {
 		err = s.findTurns(ctx)
 	}
-	s.Rehearsals = scratch.Rehearsals()
+	s.Rehearsals, s.Screened = scratch.Rehearsals(), int(s.screened.Load())
 	return s.Result, err
 }
 

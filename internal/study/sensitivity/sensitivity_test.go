@@ -142,3 +142,24 @@ func TestATurnIsFoundWhereNobodyFails(t *testing.T) {
 		t.Errorf("the share of unknown resolvers has %s", e.Verdict())
 	}
 }
+
+// The routers make it a no-go. Those who restart together add a little, or much more if they do so sooner.
+func TestOverloadIsPlayedOnlyWhereItsLoadChanges(t *testing.T) {
+	scratch, run := start(t, limited+"sites: [{name: a, udp_per_second: 25}]\n", `groups:
+  - {name: router, count: 1000, users: 20, updates: package, installs: [{at: {uniform: [5d, 25d]}, anchors: [K1, K2],
+     share: 70%}], software: powerdns}
+  - {name: fleet, count: 1000, anchors: [K1, K2], restarts: {at: {uniform: [70d, 70d30s]}}}`)
+	screened := must.Have(Find(t.Context(), scratch, run, Query{Factor: 2, Seeds: 2}))
+	run.PlayAll = true
+	played := must.Have(Find(t.Context(), scratch, run, Query{Factor: 2, Seeds: 2}))
+	if screened.Screened == 0 || played.Screened != 0 {
+		t.Fatalf("%d are screened, and %d if all is to be played", screened.Screened, played.Screened)
+	}
+	for _, want := range played.Effects {
+		got := screened.Effects[slices.IndexFunc(screened.Effects, func(e *Effect) bool { return e.Name == want.Name })]
+		if strings.Contains(want.Name, "fleet") && (got.Down != want.Down || want.Swing == 0) ||
+			got.Down.Decision != want.Down.Decision || !isNear(got.Down.WorstUsers, want.Down.WorstUsers) {
+			t.Errorf("%s has %+v, but %+v when it is played", want.Name, got.Down, want.Down)
+		}
+	}
+}

@@ -41,6 +41,9 @@ type study struct {
 	seeds  []uint64
 	effort journal.Effort
 	base   report.Report
+	// unlimited is base against a root that drops nothing, if base had any overload to play.
+	unlimited report.Report
+	screened  atomic.Int64
 	// shares are those of base, once a screen needs them.
 	shares []engine.Shares
 }
@@ -67,30 +70,10 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 	if s.plan.Limits != nil {
 		s.Except = s.plan.Limits.Except
 	}
-	return s, err
-}
-
-// A rehearser is one of the three ways below to rehearse the plan.
-type rehearser func(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error)
-
-func (s *study) asTheRun(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
-	return s.scratch.Rehearse(ctx, sweep.Manner{Effort: s.effort}, s.plan, m, seed)
-}
-
-// measure has the usual budget, since a varied population may be far worse than the run's, unless the run plays all.
-func (s *study) measure(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
-	return s.scratch.Rehearse(ctx, sweep.Manner{Effort: journal.Effort{PlayAll: s.effort.PlayAll}}, s.plan, m, seed)
-}
-
-// decide plays no overload for a population that is a no-go without any.
-func (s *study) decide(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
-	if sweep.Strained(s.base) {
-		r, err := s.scratch.Rehearse(ctx, sweep.Manner{}, sweep.Unlimited(s.plan), m, seed)
-		if err != nil || r.Decision == report.NoGo {
-			return r, err
-		}
+	if err == nil && sweep.Strained(s.base) && s.plan.Limits != nil {
+		s.unlimited, err = s.withoutDrops(ctx, s.manifest, s.seed)
 	}
-	return s.measure(ctx, m, seed)
+	return s, err
 }
 
 // rehearse returns the report on the deciding seed, with the decision on all of the run's.

@@ -42,6 +42,10 @@ func (r *Result) OnChance() string {
 	if len(r.Except) > 0 {
 		text += " Like the limits, these figures leave out " + strings.Join(r.Except, ", ") + "."
 	}
+	if r.Screened > 0 {
+		text += fmt.Sprintf(" In %s, the harm of overload was not played, but taken from the run.",
+			display.Plural(r.Screened, "no-go"))
+	}
 	if others > 0 {
 		text += fmt.Sprintf(" The decision itself rests on chance: it is another on %d of them.", others)
 	}

@@ -46,6 +46,8 @@ type Rehearsal struct {
 
 	basis    report.Basis
 	strained bool
+	// blocked is the first of the phases that are AtFault, or zero.
+	blocked int
 }
 
 // A Phase is the main figures of one phase.
@@ -60,6 +62,9 @@ type Phase struct {
 // mainFigures drops the curves and loads, of which a thousand reports hold too many.
 func mainFigures(r report.Report) Rehearsal {
 	rehearsal := Rehearsal{Run: r.Run, Seed: r.Seed, basis: r.Basis, strained: Strained(r)}
+	if atFault := AtFault(r); len(atFault) > 0 {
+		rehearsal.blocked = atFault[0]
+	}
 	for _, p := range r.Phases {
 		rehearsal.Phases = append(rehearsal.Phases, Phase{p.Step, p.Counts, p.Limit, p.Decision, p.PlayedUntil})
 	}
@@ -76,10 +81,10 @@ func (o *Outcome) summarise(step string) {
 	}
 	blocked := len(o.Runs[0].Phases)
 	for _, run := range o.Runs {
-		i := slices.IndexFunc(run.Phases, func(p Phase) bool { return p.Decision == o.Decision })
+		i := run.blocked + slices.IndexFunc(run.Phases[run.blocked:], func(p Phase) bool { return p.Decision == o.Decision })
 		if !slices.ContainsFunc(run.Phases, func(p Phase) bool { return p.Decision != report.Go }) {
 			o.SeedsGo++
-		} else if i >= 0 && i < blocked && run.Phases[i].Limit != nil {
+		} else if i >= run.blocked && i < blocked && run.Phases[i].Limit != nil {
 			blocked, o.BlockedBy = i, run.Phases[i].Step
 		}
 	}
@@ -107,6 +112,18 @@ func (o *Outcome) againstLimits(step string) {
 		tightest, values = append(tightest, limit), append(values, users(limit))
 	}
 	o.UsersAtLimit, o.UsersAllowed = spreadOf(values), new(slices.MinFunc(tightest, byRoom).Allowed())
+}
+
+// lostBefore returns one of the first phases that is over its limits on any seed, or nothing.
+func (o *Outcome) lostBefore(phases int) string {
+	for _, run := range o.Runs {
+		for _, p := range run.Phases[:phases] {
+			if p.Decision == report.NoGo || p.PlayedUntil.IsZero() && p.Limit != nil && p.Limit.Margin < 0 {
+				return p.Step
+			}
+		}
+	}
+	return ""
 }
 
 // Spread takes a figure from the given phase of each run, or else from the phase in which it is largest.

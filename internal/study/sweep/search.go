@@ -46,6 +46,9 @@ type Search struct {
 	// heldBack is the timing rule that keeps the search from starting before allowedFrom.
 	heldBack    string
 	allowedFrom time.Time
+	// tried holds the outcomes by the place of their date, and lostIn is as in Found.
+	tried  map[int]*Outcome
+	lostIn string
 }
 
 // Found is the result of a search.
@@ -63,6 +66,8 @@ type Found struct {
 	AllowedFrom time.Time `json:"allowed_from,omitzero"`
 	// Earliest is nil if none of the dates that were tried stays within the limits.
 	Earliest *time.Time `json:"earliest"`
+	// LostIn is a phase over its limits that no date of the step can change, if that ended the search.
+	LostIn string `json:"lost_in,omitempty"`
 	// Run is the rehearsal of that date with the first seed.
 	Run string `json:"run,omitempty"`
 	// Untried counts the dates before Earliest, or in the whole range, that were passed over.
@@ -194,34 +199,46 @@ func (s *Search) Plan() *plan.Plan { return s.planned.Plan }
 
 // Run carries out the search. It gives up without an error when the rehearsals of one sweep are spent.
 func (s *Search) Run(ctx context.Context, runner *Runner) (*Found, error) {
-	tried := map[int]*Outcome{}
-	passes := func(i int) (bool, error) {
-		if tried[i] == nil && runner.canDecide() {
-			v, err := s.variant(i)
-			if err != nil {
-				return false, err
-			}
-			tried[i], err = runner.decide(ctx, v)
-			if err != nil {
-				return false, err
-			}
-		}
-		return tried[i] != nil && tried[i].Decision == report.Go, nil
-	}
+	s.tried = map[int]*Outcome{}
 	probes := coarseProbes
 	if s.Exhaustive {
 		probes = s.count
 	}
-	best, err := Earliest(s.count, probes, passes)
-	for _, ahead := range laterProbes {
-		if err == nil && best+ahead < s.count {
-			_, err = passes(best + ahead)
-		}
-	}
+	best, err := Earliest(s.count, probes, func(i int) (bool, error) {
+		err := s.try(ctx, runner, i)
+		return s.tried[i] != nil && s.tried[i].Decision == report.Go, err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return s.found(best, tried)
+	var later []int
+	for _, ahead := range laterProbes {
+		later = append(later, best+ahead)
+	}
+	if err := s.try(ctx, runner, later...); err != nil {
+		return nil, err
+	}
+	return s.found(best)
+}
+
+// try decides some dates side by side, as far as they are new and in range.
+func (s *Search) try(ctx context.Context, runner *Runner, dates ...int) (err error) {
+	dates = slices.DeleteFunc(dates, func(i int) bool { return s.tried[i] != nil || i >= s.count || s.lostIn != "" })
+	variants := make([]*Variant, min(len(dates), runner.room()))
+	for k := range variants {
+		variants[k], err = s.variant(dates[k])
+		if err != nil {
+			return err
+		}
+	}
+	outcomes, err := runner.decide(ctx, variants)
+	for k, outcome := range outcomes {
+		s.tried[dates[k]] = outcome
+		if !s.Exhaustive {
+			s.lostIn = outcome.lostBefore(s.Plan().StepIndex(s.Step))
+		}
+	}
+	return err
 }
 
 // Earliest looks for the first of count dates that passes, and returns count if it finds none.
@@ -249,11 +266,11 @@ func Earliest(count, probes int, passes func(int) (bool, error)) (int, error) {
 	return passed, nil
 }
 
-func (s *Search) found(best int, tried map[int]*Outcome) (*Found, error) {
-	p := s.planned.Plan
+func (s *Search) found(best int) (*Found, error) {
+	p, tried := s.planned.Plan, s.tried
 	found := &Found{
 		Step: s.Step, Planned: p.Time(p.Steps[p.StepIndex(s.Step)].At), From: s.date(0), Until: s.date(s.count - 1),
-		HeldBackBy: s.heldBack, AllowedFrom: s.allowedFrom, Untried: best, FailsLater: []time.Time{},
+		HeldBackBy: s.heldBack, AllowedFrom: s.allowedFrom, Untried: best, FailsLater: []time.Time{}, LostIn: s.lostIn,
 	}
 	for _, i := range slices.Sorted(maps.Keys(tried)) {
 		found.Tried = append(found.Tried, tried[i])

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -49,32 +50,44 @@ func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, erro
 	return r.run(ctx, variants, journal.Effort{})
 }
 
-// decide is Run for one variant, of which it matters only whether it is a go. Once any has had a site that is short,
+// decide is Run for variants of which it matters only whether each is a go. Once any has had a site that is short,
 // it plays only those that are a go against a root that drops nothing, and only while they can be one.
-func (r *Runner) decide(ctx context.Context, v *Variant) (*Outcome, error) {
-	if r.strained {
-		unlimited := *v
-		unlimited.Plan = Unlimited(v.Plan)
-		outcomes, err := r.Run(ctx, []*Variant{&unlimited})
-		if err != nil {
-			return nil, err
-		}
-		if screen := outcomes[0]; screen.Decision != report.Go {
-			screen.Screened = true
-			return screen, nil
-		}
+func (r *Runner) decide(ctx context.Context, variants []*Variant) ([]*Outcome, error) {
+	if !r.strained {
+		outcomes, err := r.Run(ctx, variants)
+		r.strained = slices.ContainsFunc(outcomes, func(o *Outcome) bool { return o.Runs[0].strained })
+		return outcomes, err
 	}
-	outcomes, err := r.run(ctx, []*Variant{v}, journal.Effort{StopEarly: r.strained})
+	var unlimited, hopeful []*Variant
+	for _, v := range variants {
+		screen := *v
+		screen.Plan = Unlimited(v.Plan)
+		unlimited = append(unlimited, &screen)
+	}
+	outcomes, err := r.Run(ctx, unlimited)
 	if err != nil {
 		return nil, err
 	}
-	r.strained = r.strained || outcomes[0].Runs[0].strained
-	return outcomes[0], nil
+	var places []int
+	for i, o := range outcomes {
+		o.Screened = o.Decision != report.Go
+		if !o.Screened {
+			hopeful, places = append(hopeful, variants[i]), append(places, i)
+		}
+	}
+	played, err := r.run(ctx, hopeful, journal.Effort{StopEarly: true})
+	for i, o := range played {
+		outcomes[places[i]] = o
+	}
+	return outcomes, err
 }
 
-// canDecide reports whether the sweep has room for another call of decide.
-func (r *Runner) canDecide() bool {
-	return r.asked+len(r.Seeds) <= MaxRehearsals && (!r.strained || r.asked+2*len(r.Seeds) <= MaxRehearsals)
+// room returns how many more variants the sweep can decide.
+func (r *Runner) room() int {
+	if r.strained {
+		return (MaxRehearsals - r.asked) / (2 * len(r.Seeds))
+	}
+	return (MaxRehearsals - r.asked) / len(r.Seeds)
 }
 
 func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Effort) ([]*Outcome, error) {

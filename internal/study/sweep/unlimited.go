@@ -21,6 +21,16 @@ func Unlimited(p *plan.Plan) *plan.Plan {
 	return &q
 }
 
+// AtFault returns the phases that are no go on their own account, and not for want of lotteries that were given up.
+func AtFault(r report.Report) (phases []int) {
+	for i, p := range r.Phases {
+		if p.Decision != report.Go && (p.Played == nil || !p.Played.Unfinished) {
+			phases = append(phases, i)
+		}
+	}
+	return phases
+}
+
 // Strained reports whether a rehearsal had to play overload.
 func Strained(r report.Report) bool {
 	return slices.ContainsFunc(r.Phases, func(p report.Phase) bool {
