@@ -15,6 +15,8 @@ type Class struct {
 	profile *profile.Profile
 	// Its members' clocks are never further than clockDoubt from clockOffset.
 	clockOffset, clockDoubt int32
+	// wander bounds how far they drift while they are members. It is zero if they do not.
+	wander int32
 	// unsetOffset is the middle of the offsets with which they start, if they all start alike. Otherwise it is zero.
 	unsetOffset int32
 	// restartGap is zero, unless it sets the pace of fetches that may be lost.
@@ -29,7 +31,7 @@ type Class struct {
 	state           population.State
 
 	pinned, forwardFirst, tcp, fragments, lossy bool
-	anchorsAsDS, setsClock, drifts              bool
+	anchorsAsDS, setsClock                      bool
 	prospects                                   prospects
 	born, hurried                               bool
 	repaired, refreshedAtStart, refreshedOften  bool
@@ -69,11 +71,13 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 		c.setsClock, offset = offset != 0, 0
 	}
 	errors, until := r.clock.errors(offset, now)
-	c.drifts, c.hurried = r.clock.wander > 0, r.isHurried()
+	if r.clock.wander > 0 {
+		c.wander = int32(errors.Most - errors.Least)
+	}
+	c.hurried = r.isHurried()
 	ok = abs(offset)+r.clock.wander < furthest && (c.hurried || !r.meetsEnds())
 	switch {
-	case c.drifts:
-	case c.hurried && offset <= 0: // No copy that a right clock lets a cache keep has expired by these.
+	case c.hurried && offset <= 0 && c.wander == 0: // These accept a cache's copy to its very end.
 		errors.Most = min(errors.Most, 0)
 	case !c.hurried && abs(offset) > ordinary:
 		errors, ok = r.errorsLike(offset)
@@ -103,7 +107,7 @@ func (r *Resolver) errorsLike(offset int64) (_ Range, ok bool) {
 		{max(safe, -furthest) + 2, min(r.spare(), furthest) - coarse},
 		{w.validity + c.late + coarse, furthest},
 	} {
-		if errors.Least < offset && offset < errors.Most {
+		if errors.Least < offset-c.wander && offset+c.wander < errors.Most {
 			return errors, true
 		}
 	}

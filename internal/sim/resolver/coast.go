@@ -134,10 +134,7 @@ func (c *Class) Runs(s *Shape, d rfc5011.Dating) (shortest, longest int64) {
 	if longest == 0 {
 		return 0, 0
 	}
-	doubt := int64(clockRounding)
-	if c.drifts {
-		doubt += 2 * int64(c.clockDoubt)
-	}
+	doubt := clockRounding + int64(c.wander)
 	return shortest - doubt, longest + doubt
 }
 
