@@ -82,7 +82,6 @@ func (r *Resolver) awaitClock(started int64) {
 	case r.standIn != nil && r.startsLikeOthers():
 		r.life.clockSetAt, r.standIn.UnsetsClock = ahead, true
 	default:
-		r.unrepeatable()
 		r.life.clockSetAt = started + r.behaviour.ClockSetAfter
 		r.clock.jumpTo(r.clock.offset)
 	}

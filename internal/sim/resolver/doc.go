@@ -13,6 +13,7 @@
 //   - Compare its dates and size only through atLeast and hasLeft, and the time only through reached.
 //   - Call unrepeatable if the outcome depends on anything else, such as a draw or the very second.
 //   - Call particular if it depends on a part of the behaviour that is not in Class, or on the key.
+//     A rule that sets a when to a new second needs neither, since nobody repeats or shares an event that does so.
 //   - If a signature's end only brings a timer forward, leave that out where onlyBounds is set: see hurry.go.
 //   - Read of an awaited observation only what its Sight tells, or else call particular.
 //   - List each time that State holds in dates. One that zero must leave unset is a when.

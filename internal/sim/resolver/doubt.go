@@ -135,7 +135,6 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 		switch {
 		case u.begun&set.Published == 0, racing:
 		case u.until == 0:
-			r.unrepeatable()
 			u.until = whenAt(now + max(r.profile.HoldDown(set.TTL), 1))
 		case r.reached(now, u.until.second()):
 			u.settle(set.Published)

@@ -356,7 +356,6 @@ func (r *Resolver) fallsBack(now int64, cutOff verdict.Cause) bool {
 	}
 	if f.fallsBackAt == 0 {
 		f.fallsBackAt = whenAt(now + r.profile.FallsBackAfter)
-		r.unrepeatable()
 		r.scheduleLife(now)
 	}
 	return r.reached(now, f.fallsBackAt.second())

@@ -272,7 +272,6 @@ func (r *Resolver) mayRestartHoldDowns(now int64) bool {
 		delay = w.soonest(r.behaviour)
 	}
 	if r.life.clockSetAt != keyset.Never {
-		r.particular()
 		next := w.SetAt(now-delay) + 1
 		if next == len(w.Sets) || r.profile.WaitsForClock {
 			return false

@@ -67,7 +67,6 @@ func (r *Resolver) weighOffers(now int64) {
 	}
 	// A client that has really met a risk recovers by its own timer.
 	if over := was.risks &^ f.risks; over != 0 && r.cache.trouble == verdict.NoCause {
-		r.unrepeatable()
 		f.aftermath |= over
 		f.recoversAt = whenAt(now + r.recovery(f.aftermath))
 	}
@@ -272,7 +271,6 @@ func (r *Resolver) cannotVerifyZone(set *keyset.KeySet, now int64) bool {
 }
 
 func (r *Resolver) reviewBy(second int64) {
-	r.particular()
 	r.changesAt(second)
 	f := &r.forwarding
 	f.reviewAt = whenAt(min(f.reviewAt.or(second), second))

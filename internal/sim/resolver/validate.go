@@ -114,7 +114,6 @@ func (r *Resolver) observe(kind Event, set *keyset.KeySet, timely bool, now int6
 		if r.clock.jump < 0 && r.Consulted.Postponed != 0 {
 			// Whether a probe gets any reply with such a clock is open, so it is not taken to shorten a hold-down.
 			r.store.KeepLater(r.Consulted.Postponed, &before)
-			r.unrepeatable()
 		}
 		if r.Consulted.Postponed != 0 && r.profile.AddHoldDown == 0 {
 			r.unrepeatable() // The deadline has moved to this very second, so watchHoldDowns finds none ahead.
