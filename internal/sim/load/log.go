@@ -94,11 +94,7 @@ func (l *Log) Contest(at int64, b Band, weight uint32, site uint8, way Way) {
 	if at < l.from {
 		return
 	}
-	l.Draws = append(l.Draws, Draw{})
-	d := &l.Draws[len(l.Draws)-1] // To copy one that has just been put together would stall the processor.
-	d.At, d.Weight = int32(at), weight
-	d.Least, d.Most = b.Least, b.Most
-	d.Site, d.Way = site, way
+	l.Draws = append(l.Draws, Draw{int32(at), b, weight, Aim{Site: site, Way: way}})
 	l.Grown(1, at)
 }
 

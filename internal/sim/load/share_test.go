@@ -59,7 +59,7 @@ func TestADrawGoesTheSameWayWithEveryShareInItsRange(t *testing.T) {
 	settle := func(share, lot Share, most uint8) (d Draw, queries uint8) {
 		shares.Guess(0, Guess{Span: keyset.Span{To: 1}, Shares: [...]Share{share, All}})
 		same, queries := shares.Try(0, OverUDP, 0, lot, most)
-		return Draw{Least: same.Least, Most: same.Most}, queries
+		return Draw{Band: same}, queries
 	}
 	for range 20_000 {
 		share, lot := max(Share(random.Uint32()>>random.IntN(6)), 1), Share(random.Uint32N(uint32(All)))

@@ -22,29 +22,32 @@ type Tries struct {
 	Answered uint8
 }
 
-// A Draw is a try that goes the same way with any share from Least to Most.
+// A Draw is a try that goes the same way with any share of a band.
+// With more than four fields it would not stay in the processor's registers.
 type Draw struct {
-	At          int32
-	Least, Most Share
+	At int32
+	Band
 	// Weight is that of the try, if a Log has joined the two.
 	Weight uint32
-	Site   uint8
-	Way    Way
+	Aim
+}
+
+// An Aim is where a try goes.
+type Aim struct {
+	Site uint8
+	Way  Way
 	// Answered is as in Tries, if that says the same.
 	Answered uint8
 }
 
 // Draw settles a try that has some lot.
 func (s *Shares) Draw(site int, way Way, now int64, lot Share) Draw {
-	d := Draw{At: int32(now), Most: lot, Site: uint8(site), Way: way}
+	same := Band{0, lot}
 	if s.Answers(site, way, now, lot) {
-		d.Least, d.Most = lot+1, All
+		same = Band{lot + 1, All}
 	}
-	return d
+	return Draw{At: int32(now), Band: same, Aim: Aim{Site: uint8(site), Way: way}}
 }
 
-// Band returns the shares with which it goes so.
-func (d *Draw) Band() Band { return Band{d.Least, d.Most} }
-
 // Won reports whether the try is answered.
-func (d *Draw) Won() bool { return d.Most == All }
+func (d Draw) Won() bool { return d.Most == All }

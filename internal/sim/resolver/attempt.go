@@ -56,7 +56,7 @@ func (a *attempt) told(kind Event, band load.Band, now int64) load.Draw {
 	if band.Most == load.All && a.try == 0 {
 		answered = uint8(kind) + 1
 	}
-	return load.Draw{At: int32(now), Least: band.Least, Most: band.Most, Site: a.site, Way: a.way, Answered: answered}
+	return load.Draw{At: int32(now), Band: band, Aim: load.Aim{Site: a.site, Way: a.way, Answered: answered}}
 }
 
 // survives reports whether loss spares the reply to a try after a drop.

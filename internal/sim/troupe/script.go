@@ -92,8 +92,7 @@ func (p *part) extendLog(place int32, horizon int64) {
 			p.enter(&l)
 		}
 	}
-	for i := range p.log.Draws {
-		d := &p.log.Draws[i]
+	for _, d := range p.log.Draws {
 		if p.silent {
 			d.Weight = 0
 		}

@@ -6,7 +6,7 @@ import (
 
 // Tickets are told as Ahead comes to their page, and withdrawn by going through those pages. No actor keeps its own.
 
-func (p *part) issue(place int32, d *load.Draw) {
+func (p *part) issue(place int32, d load.Draw) {
 	s := p.slotOf(pageOf(int64(d.At)))
 	if len(s.stubs) == cap(s.stubs) {
 		p.makeRoom(s, int64(d.At)&-load.PageSeconds)

@@ -78,14 +78,14 @@ func (t *Troupe) isShort(l *line) bool {
 
 // spell issues a ticket for each try of a line.
 func (p *part) spell(l *line) {
-	d := load.Draw{Most: load.All, Weight: l.Weight, Site: l.Site, Way: l.Way}
+	d := load.Draw{Band: load.Band{Most: load.All}, Weight: l.Weight, Aim: load.Aim{Site: l.Site, Way: l.Way}}
 	lots := p.shares.Lots(p.keys[l.place], l.Answered-1)
 	for at := l.From(p.cue.Frontier); at <= int64(l.Last); at += int64(max(l.Period, 1)) {
 		if l.Answered != 0 {
 			d.Least = lots.Of(at) + 1
 		}
 		d.At = int32(at)
-		p.issue(l.place, &d)
+		p.issue(l.place, d)
 	}
 }
 
