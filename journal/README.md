@@ -8,6 +8,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [exact-overload](exact-overload.md) | Why every query is played, and how the lottery is made fit for that |
 | [troupes](troupes.md) | How the play is shared between a leader and its workers |
 | [runners](runners.md) | What an overloaded try costs, and why memory is most of that |
+| [sparse-pages](sparse-pages.md) | Why small populations were slow, why idle workers stay idle, and the roofline on 32 cores |
 | [beats](beats.md) | What a troupe keeps and tells of its tries, and why most were told in vain |
 | [taking-over](taking-over.md) | How a whole resolver is made again from its runner, and what that spared the play |
 | [needless-lotteries](needless-lotteries.md) | When a further lottery or a round of verdicts is worth its cost |

@@ -46,7 +46,7 @@ These are core-seconds of the play alone, at a 25th to a quarter of full size, o
 
 The profile is flat: the resolvers' own turns are half of the play, and nothing else is a tenth. An event costs about 300 to 500 ns, of which the rules and their draws need 50 to 60. So the floor is five to eight times lower, but only for a play that keeps nothing, and an exact one must be able to take each try back.
 
-On 32 cores the workers compute for 45% to 70% of a play. The rest is the slowest worker (a fifth more than the mean), 1.5 ms for each exchange, and the leader. Giving actors their next turns while an answer travels could hide about a fifth of the wait, by estimate. It was not built.
+On 32 cores the workers compute for 45% to 70% of a play. The rest is the slowest worker (a fifth more than the mean), 1.5 ms for each exchange, and the leader. Giving actors their next turns while an answer travels could hide about a fifth of the wait, by estimate. [It did not](sparse-pages.md#what-did-not-help).
 
 Some workloads are beyond any such gain. `random-237` has a TTL of five minutes, and plays a tenth of a day in a second. No `no-go` can come before its grace of three days has ended.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Forty random workloads that nobody had used, `random-301` to `-340`, were run with 2,000 resolvers and a limit of 2%. Thirty took over 15 core-seconds. Half of that was the leader's. It went through all 1,024 seconds of each watched page about ten times, though a page had some tens of tries.
+Forty random workloads that nobody had used, `random-301` to `-340`, were run with 2,000 resolvers and a limit of 2%. Twenty-nine took over 15 core-seconds. Half of that was the leader's. It went through all 1,024 seconds of each watched page about ten times, though a page had some tens of tries.
 
 ## What each change gained
 
@@ -10,7 +10,7 @@ The figures are core-seconds, with both builds at work on the same busy machine.
 
 | Change | Inputs | Before | After |
 |---|---|--:|--:|
-| A block keeps a set of the seconds that have tries, and a page of shares is revised by its changes | Sixteen of those forty | 119 | 102 |
+| A block keeps a set of the seconds that have tries, and a page of shares is revised by its changes | Sixteen of those forty | 116 | 102 |
 | | The best of them, `random-303` | 6.7 | 4.0 |
 | | Six large ones, at an eighth of their size | 85.3 | 87.4 |
 | Lines are put together in place | Those six | 87.4 | 86.5 |
