@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"errors"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/cluster/link"
@@ -10,7 +11,10 @@ import (
 )
 
 // The workers hold the results of a rehearsal's rounds for whoever leads it next. What only the
-// leader has is what it has solved, so it sends that to every peer, to be kept until the rehearsal ends.
+// leader has is what it has solved, so it sends that to its heirs, to be kept until the rehearsal ends.
+
+// heirs is how many peers get a run's checkpoints. Each can have megabytes, and holds up the cues behind it.
+const heirs = 3
 
 // maxCheckpoints has room for all that ten coordinators lead at once.
 const maxCheckpoints = 512
@@ -19,10 +23,19 @@ func newCheckpoints() *memo.Memo[journal.Inputs, []byte] {
 	return memo.NewShared[journal.Inputs](maxCheckpoints, memo.Bytes[[]byte])
 }
 
-// spread keeps a checkpoint here and on the peers. Without it, a successor only takes longer.
-func (c *Coordinator) spread(inputs journal.Inputs, checkpoint engine.Checkpoint) {
-	if news := c.save(inputs, checkpoint); news != nil {
-		c.tell(link.Message{Checkpoint: news}, false, true)
+// spread keeps a checkpoint here and on the run's heirs. Without it, a successor only takes longer.
+func (c *Coordinator) spread(run journal.Run, checkpoint engine.Checkpoint) {
+	news := c.save(run.Inputs, checkpoint)
+	if news == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := c.machine.Succession(run.Name)
+	for _, m := range c.members {
+		if m.peer && slices.Contains(next[:min(heirs, len(next))], m.status.Name) {
+			m.link.Send(link.Message{Checkpoint: news})
+		}
 	}
 }
 

@@ -182,7 +182,7 @@ func (c *Coordinator) drive(
 		if c.hasPeers() {
 			spreading.Go(func() {
 				began := time.Now()
-				c.spread(run.Inputs, checkpoint)
+				c.spread(run.Run, checkpoint)
 				lastSpread = time.Since(began)
 			})
 		}

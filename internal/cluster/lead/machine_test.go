@@ -206,6 +206,23 @@ func TestRunsAreSpreadAndEachIsClaimedOnce(t *testing.T) {
 	}
 }
 
+func TestALeaderKnowsWhoWillFollowIt(t *testing.T) {
+	w := newWorld(t, 6)
+	w.register("run", false)
+	w.wait(5)
+	first := w.leader("run")
+	unable := first.Succession("run")[0]
+	w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == unable })].threads = 0
+	w.wait(2)
+	for _, next := range first.Succession("run")[:4] {
+		w.leader("run").frozen = true
+		w.wait(dispatch.Silence + 4)
+		if got := w.run("run").Coordinator; got != next {
+			t.Fatalf("%s took over, want %s", got, next)
+		}
+	}
+}
+
 func TestAnotherCoordinatorTakesOver(t *testing.T) {
 	for name, test := range map[string]struct {
 		fault func(*node)

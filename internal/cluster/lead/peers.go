@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -118,6 +119,20 @@ func (m *Machine) Adrift() bool { return m.isolated > m.touched }
 func (m *Machine) awaitsPeers() bool {
 	return m.now < m.listensUntil &&
 		slices.ContainsFunc(m.peers, func(p *peer) bool { return max(p.heard, p.lost) < m.isolated })
+}
+
+// Succession names the peers in the order in which they would take a run over. Those that cannot now come last.
+func (m *Machine) Succession(run string) []string {
+	var able, others []string
+	byRank := func(p, q *peer) int { return cmp.Compare(rank(run, q.name), rank(run, p.name)) }
+	for _, p := range slices.SortedFunc(slices.Values(m.peers), byRank) {
+		if p.Able && m.now-p.heard < dispatch.Silence {
+			able = append(able, p.name)
+		} else {
+			others = append(others, p.name)
+		}
+	}
+	return append(able, others...)
 }
 
 // rank spreads runs over coordinators, and lets each work out alone whose turn it is.
