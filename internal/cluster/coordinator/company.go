@@ -31,7 +31,8 @@ type company struct {
 	led     *ledRun
 	run, id string
 	casting engine.Casting
-	began   time.Time
+	// answered is when the last exchange ended.
+	began, answered time.Time
 	seating
 
 	// quickest is the time of any exchange. waited is how much longer the latest ones took than the leader would have
@@ -79,7 +80,7 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 	if err != nil {
 		return nil, err
 	}
-	order, began := link.Play{Cue: encoded}, time.Now()
+	order, began := link.Play{Cue: encoded, Seated: c.byWorker}, time.Now()
 	if cue.Afresh {
 		order.Seats = slices.Collect(maps.Keys(c.seats))
 	}
@@ -92,6 +93,10 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 	if err := c.callRoll(replies.Seats); err != nil {
 		return nil, err
 	}
+	if !cue.Afresh {
+		c.weigh(meanOf(replies.Seats), time.Since(c.answered))
+	}
+	c.answered = time.Now()
 	answers, err := hearing.Answers()
 	if err == nil && c.isBetterAlone(answers, time.Since(began)) {
 		c.dismiss()
@@ -106,12 +111,8 @@ func (c *company) logExchange(cue *troupe.Cue, cueBytes int, replies *link.Answe
 	if seat, counts := c.seats[slowest.ID]; counts {
 		worker = seat.Worker.Name
 	}
-	var all time.Duration
-	for _, reply := range replies.Seats {
-		all += reply.Took
-	}
 	c.log.Debug("finished an exchange", "run", c.run, "frontier", cue.Frontier, "width", cue.Window-cue.Frontier,
-		"afresh", cue.Afresh, "took", took, "mean", all/time.Duration(max(len(replies.Seats), 1)),
+		"afresh", cue.Afresh, "took", took, "mean", meanOf(replies.Seats), "troupes", len(replies.Seats),
 		"slowest", slowest.Took, "worker", worker, "bytes", replies.Bytes(), "cue_bytes", cueBytes)
 }
 
@@ -119,7 +120,7 @@ func (c *company) logExchange(cue *troupe.Cue, cueBytes int, replies *link.Answe
 func (c *company) fill(ctx context.Context) error {
 	if c.priorityOf(c.order) == dispatch.Foreground && c.isOutgrown(c.threads()) {
 		c.log.Info("casting all troupes again, on more workers", "troupes", len(c.seats))
-		c.seating = newSeating(c.shards)
+		c.seating = c.emptied()
 		return play.ErrRecast
 	}
 	order, vacant := c.offer()
@@ -130,7 +131,9 @@ func (c *company) fill(ctx context.Context) error {
 		c.log.Info("casting lost troupes again", "shards", vacant, "left", len(c.seats))
 	}
 	order.Casting = &c.casting
-	spareLaggards(order.Seated, c.Workers(), c.shards)
+	if c.priorityOf(c.order) == dispatch.Background { // It has only its crew in any case.
+		order.PerThread = 0
+	}
 	taken, err := c.send(ctx, order, work{shards: dispatch.Range{To: vacant}})
 	if err == nil {
 		c.take(taken.Seats)

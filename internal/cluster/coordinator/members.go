@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
@@ -27,11 +26,15 @@ type member struct {
 	status link.Status
 	silent int    // ticks
 	task   string // the key of the last one that it was sent
-	lag    lag
 }
 
 // assign leaves out a task that the member has just been sent, since its shares can take megabytes.
+// A worker's cue need not say who else is seated.
 func (m *member) assign(a *link.Assign) {
+	if a.Play != nil && a.Play.Cue != nil && !m.peer {
+		a.Play = new(*a.Play)
+		a.Play.Seated = nil
+	}
 	if a.Key == m.task {
 		a.Task, a.Blobs = nil, nil
 	}
@@ -227,16 +230,13 @@ func (c *Coordinator) Workers() []link.Node {
 }
 
 func (c *Coordinator) ownWorkers() (workers []link.Node) {
-	laggards := c.laggards()
 	add := func(node link.Node, up bool) {
 		node.Coordinator, node.Up = c.node.Name, up
 		workers = append(workers, node)
 	}
 	for _, m := range c.members {
 		if !m.peer {
-			node := m.status.Node
-			node.Lags = slices.Contains(laggards, m)
-			add(node, m.silent < dispatch.Silence)
+			add(m.status.Node, m.silent < dispatch.Silence)
 		}
 	}
 	for _, d := range c.departed {

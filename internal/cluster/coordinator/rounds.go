@@ -26,8 +26,6 @@ type work struct {
 type openRound struct {
 	work
 	done chan dispatch.Done[*link.Answer]
-	// laps holds the time that each of this coordinator's workers took for a cue.
-	laps []lap
 }
 
 // changePool gives the pool an event and sends what it decides.
@@ -46,16 +44,11 @@ func (c *Coordinator) changePool(event func()) {
 		c.members[cancel.Member].link.Send(link.Message{Cancel: cancel.Ticket})
 	}
 	for _, part := range actions.Part {
-		round := c.rounds[part.Round]
-		if round.part != nil {
+		if round := c.rounds[part.Round]; round.part != nil {
 			round.part(part.Result)
-		}
-		if m, took := c.members[part.Member], slowestOf(part.Result.Seats).Took; took > 0 && m != nil && !m.peer {
-			round.laps = append(round.laps, lap{&m.lag, took})
 		}
 	}
 	for _, done := range actions.Done {
-		compareLaps(c.rounds[done.Round].laps)
 		c.rounds[done.Round].done <- done
 		delete(c.rounds, done.Round)
 	}
@@ -73,7 +66,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		id = c.pool.Start(dispatch.Round{
 			Task: w.order.Key, Job: fmt.Sprint(w.order.Inputs), Shards: w.shards, Priority: w.order.Priority,
 			Operator: w.order.Operator, Local: w.local, Poll: w.order.Polls(), Patient: w.order.Play != nil,
-			Seated: c.seated(w.order.Play),
+			Seated: c.seated(w),
 		})
 		c.rounds[id], c.idle = round, 0
 	})
@@ -93,20 +86,6 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 		})
 		return nil, ctx.Err()
 	}
-}
-
-// seated counts the shards that each member, or its workers, have in a play that is being cast. The lock is held.
-func (c *Coordinator) seated(order *link.Play) map[dispatch.MemberID]int {
-	if order == nil || order.Seated == nil {
-		return nil
-	}
-	shards := map[dispatch.MemberID]int{}
-	for id, m := range c.members {
-		for _, worker := range append([]link.Node{m.status.Node}, m.status.Workers...) {
-			shards[id] += order.Seated[worker.Instance]
-		}
-	}
-	return shards
 }
 
 // dropSuperseded keeps a frozen leader's rounds from competing with its successor's. The lock is held.

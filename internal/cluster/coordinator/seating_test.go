@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/play"
 )
 
@@ -34,18 +34,23 @@ func (h *house) join() {
 	h.c.members[id] = &member{status: link.Status{Node: link.Node{Instance: fmt.Sprint(id), Threads: 1}}}
 }
 
+// share returns the assignments for an order.
+func (h *house) share(order *link.Play, shards int) []dispatch.Assign {
+	w := work{order: link.Order{Play: order}, shards: dispatch.Range{To: shards}}
+	h.c.pool.Abandon(h.c.pool.Start(dispatch.Round{Shards: w.shards, Poll: w.order.Polls(), Seated: h.c.seated(w)}))
+	return h.c.pool.Actions().Assign
+}
+
 func (h *house) fill() {
 	order, vacant := h.offer()
-	spareLaggards(order.Seated, h.c.Workers(), h.shards)
-	round := h.c.pool.Start(dispatch.Round{Shards: dispatch.Range{To: vacant}, Seated: h.c.seated(&order)})
+	order.Casting = new(engine.Casting)
 	var seats []link.Seat
-	for _, a := range h.c.pool.Actions().Assign {
+	for _, a := range h.share(&order, vacant) {
 		for _, shards := range order.Offered(a.Shards) {
 			id := uint64(a.Ticket)<<16 | uint64(shards.From)
 			seats = append(seats, link.Seat{ID: id, Shards: shards, Worker: &h.c.members[a.Member].status.Node})
 		}
 	}
-	h.c.pool.Abandon(round)
 	h.take(seats)
 }
 
@@ -112,33 +117,36 @@ func TestWorkersWhoComeLateAreBroughtInOnceThatPays(t *testing.T) {
 	}
 }
 
-func TestTheSlowestFewSitOutTheNextPlaysForAWhile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := newHouse(190, 20)
-		unseated := func() (workers []int) {
-			h.seating = newSeating(h.shards)
-			h.fill()
-			for id := range dispatch.MemberID(20) {
-				if len(h.replies(id+1)) == len(h.seats) {
-					workers = append(workers, int(id+1))
-				}
+func TestAPlayLeavesMostOfACrowdSpare(t *testing.T) {
+	const wanted = 125
+	h := newHouse(1000, 1000)
+	for range 20 {
+		cued := h.share(&link.Play{Cue: []byte{0}, Seated: h.byWorker}, 1)
+		if len(cued) != wanted || len(h.seats) != wanted {
+			t.Fatalf("a cue for %d troupes goes to %d workers, want %d of each", len(h.seats), len(cued), wanted)
+		}
+		h.c.pool.Leave(cued[0].Member)
+		if err := h.callRoll(h.replies(cued[0].Member)); !errors.Is(err, play.ErrRecast) {
+			t.Fatalf("a loss gives %v", err)
+		}
+		h.fill()
+	}
+}
+
+func TestOnlyAPlayThatWaitsForItsTroupesSeatsMore(t *testing.T) {
+	const fixedCost = 100 * time.Millisecond
+	for work, want := range map[time.Duration]int{time.Second: 125, 20 * time.Second: 250, time.Minute: 1000} {
+		h := newHouse(1000, 1000)
+		for range 200 {
+			if h.isOutgrown(1000) {
+				h.seating = h.emptied()
+				h.fill()
 			}
-			return workers
+			h.latest = work / time.Duration(h.seatedThreads)
+			h.weigh(h.latest, h.latest+fixedCost)
 		}
-		var laps []lap
-		for id, m := range h.c.members {
-			late := map[dispatch.MemberID]int{3: 3, 5: 1, 9: 2}[id]
-			laps = append(laps, lap{&m.lag, time.Duration(1+late) * leastJudged / 2})
+		if len(h.seats) != want {
+			t.Errorf("cues of %s in all end on %d troupes, want %d", work, len(h.seats), want)
 		}
-		for _, want := range [][]int{nil, {3, 9}} {
-			compareLaps(laps)
-			if got := unseated(); !slices.Equal(got, want) {
-				t.Errorf("workers %v sit out, want %v", got, want)
-			}
-		}
-		time.Sleep(lagLasts + time.Second)
-		if got := unseated(); got != nil {
-			t.Errorf("workers %v still sit out", got)
-		}
-	})
+	}
 }

@@ -77,7 +77,11 @@ func choose(members []*member, held map[*member]int, shards int, priority Priori
 
 func (p *Pool[R]) poll(r *round[R]) {
 	for _, m := range p.members {
-		if p.answersPolls(m) && (!r.Local || !m.relay) {
+		concerned := r.Seated == nil || r.Seated[m.id] > 0
+		if m.relay {
+			concerned = !r.Local
+		}
+		if concerned && p.answersPolls(m) {
 			p.assign(r.root, share{shards: r.Shards, holder: m})
 		}
 	}

@@ -74,8 +74,6 @@ type Cancel struct {
 type Part[R any] struct {
 	Round  RoundID
 	Result R
-	// Member is whose it is, unless several have shared its range.
-	Member MemberID
 }
 
 // Done ends a round. Unless Err returns an error, Parts cover each of its shards exactly once.

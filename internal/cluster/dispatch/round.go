@@ -44,6 +44,7 @@ type Round struct {
 	// Patient gives them far longer, since the work of whoever is left out must be done again from its beginning.
 	Patient bool
 	// Seated, unless nil, counts the shards of lasting work that each member has. The round evens that out.
+	// A poll then asks no worker that has none.
 	Seated map[MemberID]int
 }
 
@@ -81,7 +82,6 @@ type piece[R any] struct {
 	asked    bool // to give back shards, and has not answered
 	firm     bool // it would give back none
 	settled  bool
-	byHolder bool // it was settled by its holder
 	result   R
 }
 
@@ -154,7 +154,6 @@ func (p *Pool[R]) Finish(from MemberID, ticket Ticket, result R) {
 	if pc.settled {
 		p.stats.Ignored++
 	} else {
-		pc.byHolder = true
 		r.answered = true
 		r.progress = p.now
 		r.pace = p.now - r.started
@@ -199,11 +198,7 @@ func (p *Pool[R]) settle(pc *piece[R], result R) {
 
 	switch parent := pc.parent; {
 	case parent == r.root:
-		part := Part[R]{Round: r.id, Result: result}
-		if pc.byHolder {
-			part.Member = pc.holder.id
-		}
-		p.actions.Part = append(p.actions.Part, part)
+		p.actions.Part = append(p.actions.Part, Part[R]{r.id, result})
 	case parent.partsSettled():
 		results := parent.results()
 		p.settle(parent, results[0].Join(results[1:]...))

@@ -76,8 +76,6 @@ type Node struct {
 	// Coordinator and Up are filled in by the coordinator that looks after a worker.
 	Coordinator string `json:"coordinator"`
 	Up          bool   `json:"up"`
-	// Lags is filled in likewise. It says that the worker has lately held up a play.
-	Lags bool `json:"-"`
 }
 
 // Mismatch says why a node cannot work with this release's, or returns "".

@@ -13,11 +13,13 @@ type Play struct {
 	// ID is drawn by the leader.
 	ID string
 	// Casting asks for seats, whose troupes are made at their first cue. The assigned range counts the shards that are
-	// Vacant. Seated counts those that each worker has already, by its Instance.
-	Casting *engine.Casting
-	Vacant  []dispatch.Range
-	Seated  map[string]int
-	// Cue is a packed troupe.Cue for all seats. If Seats is set too, those that it does not list are given up.
+	// Vacant. A thread gets PerThread of them before a further worker gets any.
+	Casting   *engine.Casting
+	Vacant    []dispatch.Range
+	PerThread int
+	// Seated counts the shards that each worker has already, by its Instance.
+	Seated map[string]int
+	// Cue is a packed troupe.Cue for those workers. If Seats is set too, the seats that it does not list are given up.
 	Cue   []byte
 	Seats []uint64
 }
@@ -44,7 +46,7 @@ type Seat struct {
 	Failure *fault.Error
 }
 
-// Polls reports whether the order goes to everybody, and makes do with whoever answers.
+// Polls reports whether the order goes to everybody whom it concerns, and makes do with whoever answers.
 func (o *Order) Polls() bool {
 	return o.Collect != nil || o.Discard != nil || o.Play != nil && o.Play.Casting == nil
 }
