@@ -120,7 +120,7 @@ func (p *Pool[R]) reassign(r *round[R]) {
 	for _, pc := range stranded() {
 		p.giveToHolders(pc)
 	}
-	if p.regrouping() {
+	if p.regrouping() && !p.canSpareTheLost(r) {
 		return
 	}
 	for _, pc := range stranded() {
