@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -63,8 +64,9 @@ func backwards(_ *fastforward.Root, order []int) { slices.Reverse(order) }
 // These walk near each signature's end, and have edges that fork by their home.
 func TestWrongClocksAreToldAlikeInAnyOrder(t *testing.T) {
 	t.Parallel()
-	planText := fmt.Sprintf(restlessPlan, 90) + "\nsites: [{name: a}, {name: b, propagation: 20m}]"
-	const groups = "groups: [{name: g, count: 4000, software: unbound, clock_offset: {uniform: [-20d, 20d]}, " +
+	planText := strings.NewReplacer("1h", "1d", "21d", "3d", "10d", "2d").Replace(fmt.Sprintf(restlessPlan, 300)) +
+		"\nsites: [{name: a}, {name: b, propagation: 20m}]"
+	const groups = "groups: [{name: g, count: 4000, software: unbound, clock_offset: {uniform: [-1d, 2d]}, " +
 		"restarts: [{mean_gap: 40d}]}]"
 	if !reflect.DeepEqual(sample(planText, groups, asItIs).Shards, sample(planText, groups, backwards).Shards) {
 		t.Error("the sheets differ")

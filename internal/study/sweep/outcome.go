@@ -80,8 +80,9 @@ func (o *Outcome) summarise(step string) {
 		}
 	}
 	blocked := len(o.Runs[0].Phases)
+	decides := func(p Phase) bool { return p.Decision == o.Decision }
 	for _, run := range o.Runs {
-		i := run.blocked + slices.IndexFunc(run.Phases[run.blocked:], func(p Phase) bool { return p.Decision == o.Decision })
+		i := run.blocked + slices.IndexFunc(run.Phases[run.blocked:], decides)
 		if !slices.ContainsFunc(run.Phases, func(p Phase) bool { return p.Decision != report.Go }) {
 			o.SeedsGo++
 		} else if i >= run.blocked && i < blocked && run.Phases[i].Limit != nil {
