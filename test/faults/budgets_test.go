@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,6 +52,34 @@ func TestBudgets(t *testing.T) {
 		if !slices.ContainsFunc(calls, func(c *record.Call) bool { return c.Report != nil && c.Report.PlayedUntil != "" }) {
 			t.Error("no play ended at its budget")
 		}
+	})
+}
+
+// The census is held up, so that the play is polled from its start. Once a no-go is told, the power is cut, or the
+// limits are taken out of the plan.
+func TestAnEarlyNoGo(t *testing.T) {
+	const untilTheFirstPoll = 4 * time.Second
+	eachLongPlay(t, "testdata/hopeless", func(t *testing.T, b *bench, seed uint64) {
+		dir := evidenceDir(t)
+		cluster := b.startCluster(t, dir, 3)
+		operator := b.newSession(*patienceFlag, cluster.Operators[0]).Client("operator", 0)
+		defer cluster.BeforeResults(sync.OnceFunc(func() { time.Sleep(untilTheFirstPoll) }))()
+		creation := rehearsal("run", b.files.Script.Last())
+		var waiting sync.WaitGroup
+		waiting.Go(func() { operator.Repeat(t.Context(), creation) })
+		await(t, "an early no-go", func() bool {
+			progress := record.Call{Kind: record.ReadProgress, Run: creation.Run}
+			return operator.Ask(t.Context(), cluster.Operators[0].Replicas[0], progress).CertainNoGo() != nil
+		})
+		if seed%2 == 0 {
+			cluster.CutPower()
+		} else {
+			unlimited := record.Inputs{Plan: b.files.Script.OtherLimits(), Population: record.Keep}
+			operator.Command(t.Context(), record.Call{Kind: record.Amend, Run: creation.Run, Inputs: unlimited}, "--no-wait")
+		}
+		check(t, patiently(t, func(ctx context.Context) error { return operator.Audit(ctx, creation.Run, 1) }))
+		waiting.Wait()
+		b.judge(t, operator.Session, dir)
 	})
 }
 

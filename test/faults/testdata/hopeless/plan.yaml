@@ -5,9 +5,9 @@ end: 6d
 zone: {dnskey_ttl: 1h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
 keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
 initial: {publish: [K1, K2], sign: [K1], published_since: {K2: -100d}}
-sites: [{name: a, udp_per_second: 1000, changes: [{at: 3h, udp_per_second: 2}]}]
+sites: [{name: a, udp_per_second: 5000, changes: [{at: 3h, udp_per_second: 10}]}]
 steps:
   - {id: switch, at: 3h, sign: [K2]}
   - {id: review, at: 3d}
   - {id: revoke, at: 5d, revoke: [K1]}
-limits: {users_failing: 2%, for: 30m, peak: 100%}
+limits: {users_failing: 2%, peak: 2%}
