@@ -236,9 +236,11 @@ func mergeBatches(batches [][]row) []row {
 	merged, parts := make([]row, total), sync.Pool{New: func() any { return new([]row) }}
 	// A pointer is read before it is written, and fresh memory that is first read costs a second, dearer fault.
 	const rowsInPage = 4096 / int(unsafe.Sizeof(row{}))
-	for i := 0; i < total; i += rowsInPage {
-		merged[i].number = 1
-	}
+	parallel.For(ranges, func(r int) {
+		for i := r * total / ranges; i < (r+1)*total/ranges; i += rowsInPage {
+			merged[i].number = 1
+		}
+	})
 	parallel.For(ranges, func(r int) {
 		start, part := 0, parts.Get().(*[]row)
 		for _, rows := range batches {

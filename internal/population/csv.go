@@ -189,8 +189,9 @@ func (f *csvFormat) row(record []string, line int, to *batch) *fault.Error {
 }
 
 func (f *csvFormat) isHeading(cell string) bool {
+	cell = strings.TrimPrefix(cell, byteOrderMark)
 	return slices.ContainsFunc(f.headings, func(h string) bool {
-		return strings.EqualFold(h, strings.TrimPrefix(cell, byteOrderMark))
+		return len(h) == len(cell) && strings.EqualFold(h, cell)
 	})
 }
 

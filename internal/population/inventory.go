@@ -38,10 +38,10 @@ type row struct {
 	origin
 	// number is its position in its chunk of the inventory.
 	number int32
-	// given holds the fields and the group that its file fills in, even with their defaults.
-	given value.FieldSet
 	// unanswered is set if it is opaque only because it left its software blank.
 	unanswered bool
+	// given holds the fields and the group that its file fills in, even with their defaults.
+	given value.FieldSet
 }
 
 func (r *row) key() string { return r.id }
