@@ -48,6 +48,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [watching](watching.md) | What counts as a departure of the real root, and as a jump |
 | [signals-beside-the-forecast](signals-beside-the-forecast.md) | How a gap is told from chance |
 | [every-command](every-command.md) | What each command, route and page costs, and where the gaps were |
+| [ranking-owners](ranking-owners.md) | What Owners and Compare cost where nearly all of an inventory fails |
 | [comparing-runs](comparing-runs.md) | How `diff` pairs resolvers without holding them |
 | [earliest-date](earliest-date.md) | How to search dates when later is not always safer |
 | [remedy](remedy.md) | How `remedy` finds the least that will do |

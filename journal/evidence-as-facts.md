@@ -32,3 +32,8 @@ A reader looks into every layer, and the journal keeps every layer that any popu
 | 15 | 9.5 | 12.3 | 15, 32 | 78 |
 
 Beyond 7, the longer manifests take back most of what is saved. At 200,000 rows, the 730 updates stored 40 MB of layers and 40 MB of manifests. Each manifest lists every chunk again, so half of the room could still be saved by storing that list as a blob of its own.
+
+## What is left open
+
+- **Only keys have a history.** The latest value of a setting holds from the origin on. A mend can already change some settings on a date, so the way on is to derive such changes from facts.
+- **A signal in the hold-down makes a cache opaque,** since it leaves two candidates for when the hold-down began, and a client of an opaque cache is `unknown`. Keeping only the worse would fail healthy resolvers on a tight schedule, and only the better could give a false `go`. Dropping the signal would let a mend stand that it refutes. The way on is an observation that leaves the simulated hold-downs as they are.

@@ -41,11 +41,16 @@ func membersOf(t *testing.T, r *population.Roster) (all []member) {
 	t.Helper()
 	for k := range r.Shards() {
 		shard, listing := must.Have(r.Shard(k)), must.Have(r.Listing(k))
+		routing := must.Have(r.Routing(k))
 		for i := range shard.Len() {
 			m := member{ID: string(shard.AppendID(nil, i)), Group: r.Groups()[shard.Group(i)], Owner: shard.Owner(i)}
 			shard.Draw(i, &m.Resolver)
 			if listing.Owner(i) != m.Owner || listing.Users(i) != m.Users || listing.Group(i) != shard.Group(i) {
 				t.Fatalf("%s is listed otherwise than it is drawn", m.ID)
+			}
+			asks, setsCD := shard.Route(i, new(population.Resolver))
+			if routed, alike := routing.Route(i, new(population.Resolver)); !slices.Equal(routed, asks) || alike != setsCD {
+				t.Fatalf("%s is routed otherwise than it is drawn", m.ID)
 			}
 			all = append(all, m)
 		}

@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/sim/engine"
 )
@@ -23,6 +24,7 @@ type chunkReader struct {
 	service service.Service
 	// batchOf holds the *batch for each hash that is expected.
 	batchOf   sync.Map
+	expecting sync.Mutex
 	batches   []*batch
 	kept      int
 	fetched   *memo.Memo[*batch, [][]byte]
@@ -64,6 +66,14 @@ func (c *chunkReader) load(ctx context.Context, inputs journal.Inputs) (*engine.
 	if err != nil {
 		return nil, err
 	}
+	c.expect(manifest)
+	return jobs.New(p, manifest, jobs.Chunks(ctx, c), inputs.Seed, inputs.Effort)
+}
+
+// expect puts those of a population's chunks into batches that are in none yet.
+func (c *chunkReader) expect(manifest *population.Manifest) {
+	c.expecting.Lock()
+	defer c.expecting.Unlock()
 	next := new(batch)
 	for _, sum := range manifest.ChunkHashes() {
 		hash := hex.EncodeToString(sum[:])
@@ -78,7 +88,6 @@ func (c *chunkReader) load(ctx context.Context, inputs journal.Inputs) (*engine.
 			next = next.next
 		}
 	}
-	return jobs.New(p, manifest, jobs.Chunks(ctx, c), inputs.Seed, inputs.Effort)
 }
 
 func (c *chunkReader) fetch(ctx context.Context, b *batch) ([][]byte, error) {

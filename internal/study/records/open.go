@@ -4,6 +4,7 @@ import (
 	"context"
 	"strconv"
 
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
@@ -26,14 +27,16 @@ func OpenOnSeed(ctx context.Context, svc service.Service, run journal.Run, seed 
 // OpenPair is Open for what ChoosePair returns. The chunks that both runs have are fetched once.
 func OpenPair(ctx context.Context, svc service.Service, a, b journal.Run, seed string) (first, second *Run, err error) {
 	pair, err := ChoosePair(ctx, svc, a, b, seed)
+	if err != nil {
+		return nil, nil, err
+	}
+	var runs [len(pair)]*Run
 	chunks := newChunkReader(svc)
-	if err == nil {
-		first, err = pair[0].open(ctx, chunks)
-	}
-	if err == nil {
-		second, err = pair[1].open(ctx, chunks)
-	}
-	return first, second, err
+	err = parallel.Try(len(runs), func(i int) (err error) {
+		runs[i], err = pair[i].open(ctx, chunks)
+		return err
+	})
+	return runs[0], runs[1], err
 }
 
 func (c Choice) open(ctx context.Context, chunks *chunkReader) (*Run, error) {

@@ -69,7 +69,9 @@ func TestEachMistakeStandsAtItsField(t *testing.T) {
 		for _, f := range d.Changes() {
 			if f.Error != nil {
 				got = append(got, f.Key)
-				t.Log(f.Error)
+			}
+			if f.Error != nil && strings.Contains(f.Error.Error(), "--") {
+				t.Errorf("%s: a form has no flags: %v", query, f.Error)
 			}
 		}
 		if strings.Join(got, " ") != want || d.Plan != nil {
