@@ -31,6 +31,8 @@ Lotteries that are played side by side are now also judged side by side. One aft
 
 The mean troupe's time within the exchanges fell by 2 to 13%. But on one machine the leader needs those cores in just that time. A whole resolver cannot be played ahead at all, because it tells its load again from a frontier that will have moved.
 
+**Huge pages,** tried again now that the play mostly waits for memory. For the large lists they gave 66, 133 and 35 core-seconds on three inputs, and for the whole heap 68, 139 and 35, against 66, 133 and 34.
+
 **A closer census before the lottery with the most load.** In the README's example that lottery casts everybody, for 17 core-seconds, to play one day without a drop. By its density the closer census would cost about 12. Not built.
 
 ## The roofline on 32 cores
