@@ -63,8 +63,7 @@ func (r *Resolver) straySources() (s straySources) {
 		s.wholeTTL, s.expiredFor = ttl, p.CappedTTL(ttl)
 		s.byClock, s.mends = !keeps, r.life.mends
 	}
-	// Probes replace a set before it expires, unless the root has no other. The next may then be a whole interval away.
-	if p.KeepsExpiredSet && p.RetriesOnlySilence && r.tracksKeys() && len(r.World.ailing) > 0 {
+	if r.keepsLapsedSet() && len(r.World.ailing) > 0 {
 		s.lapsedFor = p.CappedTTL(math.MaxInt32)
 	}
 	s.relay = f.relay
@@ -72,6 +71,15 @@ func (r *Resolver) straySources() (s straySources) {
 		s.sites = cmp.Or(r.sites(), r.World.openSites)
 	}
 	return s
+}
+
+// keepsLapsedSet reports whether a cache may keep a set that has expired at the root for longer than its simulated copy
+// (keeps_expired_set). Its next probe may be a whole interval away, or it has no probes and its skew lets the set in.
+func (r *Resolver) keepsLapsedSet() bool {
+	if r.tracksKeys() {
+		return r.profile.KeepsExpiredSet && r.profile.RetriesOnlySilence
+	}
+	return r.profile.KeepsExpiredSet && r.clock.late > 0
 }
 
 // listStrays brings the strays up to a second, and sets their timer.
@@ -108,8 +116,11 @@ func (r *Resolver) listStrays(now int64) {
 			if isUnsound(set) || served.To <= set.Expiration+1 {
 				return keyset.Span{}
 			}
-			probed := served.To + rfc5011.QueryInterval(set.TTL, keyset.Never)
-			return keyset.Span{From: served.To, To: min(probed, set.Expiration+min(set.TTL, s.lapsedFor))}
+			gone := min(served.To, set.Expiration+r.clock.late) + min(set.TTL, s.lapsedFor)
+			if r.profile.RetriesOnlySilence {
+				gone = min(gone, served.To+rfc5011.QueryInterval(set.TTL, keyset.Never))
+			}
+			return keyset.Span{From: served.To, To: gone}
 		})
 	}
 	if s.relay.sites != 0 {
