@@ -42,3 +42,11 @@ func TestCoastingInAHurryChangesNothing(t *testing.T) {
 		t.Error("too few for this test to mean anything")
 	}
 }
+
+// Here the first probe after a mend fails, and is tried again after a time that hurry has set.
+func TestAHurriedResolverLandsBeforeItsMend(t *testing.T) {
+	const seed = 506
+	if _, err := compare(t, hurriedCase(t, seed), seed); err != nil {
+		t.Error(err)
+	}
+}
