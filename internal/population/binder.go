@@ -176,7 +176,7 @@ func (b *binder) name(name string, k *value.Kind) term {
 	case space == value.FreeText:
 		i, b.texts = len(b.texts), append(b.texts, name)
 	case space == value.SoftwareNames:
-		i = b.lookUp("software", name, r.software)
+		i = b.software(name)
 	case space == value.GroupNames:
 		return term{op: value.OpGroup, value: int64(b.group(name))}
 	case space == value.CacheNames && k.Single:
@@ -190,6 +190,21 @@ func (b *binder) name(name string, k *value.Kind) term {
 		i = b.lookUp("site", name, r.siteNames)
 	}
 	return term{op: value.OpNumber, value: int64(i)}
+}
+
+// software answers an unknown release with its program's profiles, since the nearest spelling may behave otherwise.
+func (b *binder) software(name string) int {
+	known := b.roster.software
+	if i := value.IndexOf(name, known); i >= 0 {
+		return i
+	}
+	program := strings.ToLower(strings.TrimRight(name, "0123456789.- "))
+	if !slices.Contains(known, program) {
+		return b.lookUp("software", name, known)
+	}
+	own := slices.DeleteFunc(slices.Clone(known), func(n string) bool { return !strings.HasPrefix(n, program) })
+	b.err, b.culprit = input.Unknown("software", name, nil).WithFix("use one of %s", strings.Join(own, ", ")), name
+	return 0
 }
 
 func (b *binder) lookUp(what, name string, known []string) int {

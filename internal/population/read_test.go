@@ -144,6 +144,8 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 			"installs:\n      - at: 1d\n        anchors: [K3]"),
 		`p.yaml:5: site: unknown site "nort"; did you mean "north"?`: group("site: nort"),
 		`p.yaml:5: software: unknown software "unbond"`:              group("software: unbond"),
+		`p.yaml:5: software: unknown software "Knot 5.7.4"; use one of knot, knot-5.6, knot-5.7`: group(
+			"software: Knot 5.7.4"),
 		`p.yaml:5: restarts: expected exactly one of at, every, mean_gap`: group(
 			"restarts: [{at: 1d, every: 2d}]"),
 		`p.yaml:5: restarts: "offset" belongs to "every"`: group(
