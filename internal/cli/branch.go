@@ -13,7 +13,7 @@ func (a *app) branchCommand() *cobra.Command {
 	var planFile string
 	var noWait bool
 	cmd := &cobra.Command{
-		Use:   "branch RUN --at STEP --plan PLAN --name NEW",
+		Use:   "branch RUN --at STEP [--plan PLAN] --name NEW",
 		Short: "Start a new run that shares the history before a step",
 		Long: `Start a new run that shares the history before a step. The first run is left as it is.
 

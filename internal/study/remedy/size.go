@@ -197,7 +197,7 @@ func (z *Sizing) Outcome() string {
 		text += " The sites change on " + display.Time(z.CapacityFrom) + "."
 	}
 	if z.Rough {
-		text += " Some sites may do with less: the search keeps clear of lasting overload, and has few tries."
+		text += " Some sites may do with less, since the search is short and avoids lasting overload."
 	}
 	return text
 }
