@@ -70,7 +70,7 @@ Workers store nothing for a sweep, and a coordinator 512 MiB at most. The journa
 
 ### Uneven cases
 
-Each has 2 million resolvers and two years, and a target of 10 s. The files are in [bench/cases](../bench/cases).
+Each has 2 million resolvers and two years, and a target of 10 s. The files are in `bench/cases`.
 
 | Case | What is uneven | Measured | Baseline | Result |
 |---|---|---|---|---|
@@ -85,7 +85,7 @@ Each has 2 million resolvers and two years, and a target of 10 s. The files are 
 | `starved-spill` | Other sites take what such a site drops | 5.9, 5.6, 6.1 s | Over 20 s each | Met |
 | `echoing-storm` | A million restart within 20 seconds, and their timers echo the storm | 9.99, 10.51, 9.69 s | Over 20 s each | **Missed** once |
 
-`variations` changes [one thing in the example](../bench/workload/variations.go) at a time, with the same target.
+`variations` changes one thing in the example at a time (`bench/workload/variations.go`), with the same target.
 All were timed alone at e23f60a. The nine that met the target were timed again at f15b204, alternately with the baseline.
 
 | Variation | The change | At e23f60a | At f15b204 | Baseline | Result |
