@@ -76,7 +76,7 @@ func (a *app) drawBackOuts(s *screen, results []analysis.BackOut, premises []str
 			strings.Join(b.Signers, " and "), display.Time(b.MeasuredAt))
 		s.line("  ", good("repairs "), describeTally(b.Effect.Repaired))
 		s.line("  ", bad("breaks  "), describeTally(b.Effect.Broken))
-		s.textf("  Those fail for less time, or for more, however little. Still broken at the end: %s.",
+		s.textf("  Repaired means that it fails for less time, and broken for more. Still broken at the end: %s.",
 			describeTally(b.AtEnd.Broken))
 		s.textf("  The worst minute has %s failing, against %s without it. The back-out's phase is %s, against %s.",
 			display.Plural(b.WorstUsers, "user"), display.Count(b.HoldWorstUsers),
