@@ -65,20 +65,22 @@ func TestAnEarlyNoGo(t *testing.T) {
 		operator := b.newSession(*patienceFlag, cluster.Operators[0]).Client("operator", 0)
 		defer cluster.BeforeResults(sync.OnceFunc(func() { time.Sleep(untilTheFirstPoll) }))()
 		creation := rehearsal("run", b.files.Script.Last())
+		ctx, cancel := context.WithTimeout(t.Context(), 2**patienceFlag)
+		defer cancel()
 		var waiting sync.WaitGroup
-		waiting.Go(func() { operator.Repeat(t.Context(), creation) })
+		waiting.Go(func() { operator.Repeat(ctx, creation) })
 		await(t, "an early no-go", func() bool {
 			progress := record.Call{Kind: record.ReadProgress, Run: creation.Run}
-			return operator.Ask(t.Context(), cluster.Operators[0].Replicas[0], progress).CertainNoGo() != nil
+			return operator.Ask(ctx, cluster.Operators[0].Replicas[0], progress).CertainNoGo() != nil
 		})
 		if seed%2 == 0 {
 			cluster.CutPower()
 		} else {
 			unlimited := record.Inputs{Plan: b.files.Script.OtherLimits(), Population: record.Keep}
-			operator.Command(t.Context(), record.Call{Kind: record.Amend, Run: creation.Run, Inputs: unlimited}, "--no-wait")
+			operator.Command(ctx, record.Call{Kind: record.Amend, Run: creation.Run, Inputs: unlimited}, "--no-wait")
 		}
-		check(t, patiently(t, func(ctx context.Context) error { return operator.Audit(ctx, creation.Run, 1) }))
 		waiting.Wait()
+		check(t, operator.Audit(ctx, creation.Run, 1))
 		b.judge(t, operator.Session, dir)
 	})
 }
