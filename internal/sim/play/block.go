@@ -19,6 +19,8 @@ type block struct {
 	zero, corrected, untouched int64
 	// floods is what flows in from the earlier pages, and rise what this one adds to that for the later ones.
 	floods, rise load.Traffic
+	// total is about the sum of its tries.
+	total load.Rate
 	// Only the seconds in tried have tries, and only those in stepped have steps. The others are never read, so a page
 	// costs little if it has few. The steps of a second change its floods, and those of all later ones.
 	tried, stepped load.Seconds
@@ -31,6 +33,7 @@ type block struct {
 func (b *block) open(site int, from int64) {
 	b.site, b.zero = site, from&-load.PageSeconds
 	b.corrected, b.untouched = from, from
+	b.total = 0
 	b.floods, b.rise = load.Traffic{}, load.Traffic{}
 	b.tried, b.stepped = load.Seconds{}, load.Seconds{}
 	b.losing, b.dropping = load.Seconds{}, load.Seconds{}
@@ -41,7 +44,7 @@ func (b *block) partOf(span keyset.Span) keyset.Span {
 }
 
 func (b *block) addTry(p troupe.Point) {
-	b.corrected = min(b.corrected, int64(p.At))
+	b.corrected, b.total = min(b.corrected, int64(p.At)), b.total+p.Amount
 	b.triesOf(int64(p.At) & (load.PageSeconds - 1))[p.Way()-1] += p.Amount
 }
 
@@ -96,7 +99,7 @@ func (b *block) forget(from int64, before load.Traffic) {
 	at := from - b.zero
 	b.tried.Clear(at, load.PageSeconds)
 	b.stepped.Clear(at, load.PageSeconds)
-	b.corrected = min(b.corrected, from)
+	b.corrected, b.total = min(b.corrected, from), 0
 	for way, floods := range b.floodsBefore(at, before) {
 		b.rise[way], b.stepsOf(at)[way] = -before[way], -floods
 	}

@@ -9,7 +9,7 @@ import (
 // collect adds up the troupes' answers.
 func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Findings {
 	const worthSharing = 1 << 13
-	found, points := troupe.Findings{First: cue.Window - 1, Checked: cue.Window}, 0
+	found, points := cue.NoFindings(), 0
 	p.unknown = 0
 	for _, a := range answers {
 		found.Add(&a.Findings)

@@ -41,13 +41,17 @@ func stageOf(p *plan.Plan, people *population.Population, seed uint64) troupe.Co
 	return troupe.Config{Root: root, Schedule: load.NewSchedule(root.Timeline), Roster: roster, Until: root.End}
 }
 
-// company returns a cast of troupes that share only encoded messages. It loses one now and then.
+// company returns a cast of troupes that share only encoded messages. Now and then it loses one, or leaves
+// them no ration.
 func company(config troupe.Config, random *rand.Rand) play.Cast {
 	shards := config.Roster.Shards()
 	troupes, rounds := make([]*troupe.Troupe, min(shards, 1+random.IntN(3))), 0
 	return func(ctx context.Context, sent *troupe.Cue) (answers []*troupe.Answer, err error) {
 		var cue troupe.Cue
 		must.Have(0, cue.UnmarshalBinary(must.Have(sent.MarshalBinary())))
+		if random.IntN(4) == 0 {
+			cue.Ration, cue.Wary = 0, cue.Window
+		}
 		for i := range troupes {
 			if troupes[i] == nil {
 				own := config

@@ -67,13 +67,15 @@ func (p *pace) adapt(cue *troupe.Cue, found *troupe.Findings) {
 
 func (p *pace) adaptWidth(cue *troupe.Cue, found *troupe.Findings) {
 	// What a round logs should stay in the processors' caches, and its flips should settle in a few rounds.
-	const entriesEach, roundsToSettle = 2, 8
-	entries := (found.Logged + found.Watched + found.Counted/2) / entriesEach
+	const usualEach, roundsToSettle, narrower = 2, 8, 8
+	entries := (found.Logged + found.Watched + found.Counted/2) / usualEach
 	work := max(found.Flips, entries*cue.Allowance/max(p.resolvers, cue.Allowance))
 	if found.First+1 < cue.Window || cue.Window-cue.Frontier > p.stride {
 		p.stride = (3*p.stride + found.First + 1 - cue.Frontier + 3) / 4
 	}
 	switch {
+	case found.Complete < cue.Ahead:
+		p.width = max(min(p.width, cue.Ahead-cue.Frontier)/narrower, 1)
 	case found.Checked < cue.Window:
 		p.width = max(found.Checked-found.First-1, 1)
 	case cue.Afresh:

@@ -49,6 +49,8 @@ type Play struct {
 	unknown load.Rate
 	pace    pace
 	trays   [troupe.Stripes]tray
+	// atRisk is room for the tickets that each page calls for.
+	atRisk []load.Rate
 }
 
 // Progress is how far a Play has come.
@@ -128,7 +130,7 @@ func (p *Play) round(ctx context.Context, until, budget int64) error {
 	}
 	found := p.collect(cue, answers)
 	p.pace.adapt(cue, &found)
-	p.frontier, p.complete = min(found.First+1, found.Checked), cue.Ahead
+	p.frontier, p.complete = min(found.First+1, found.Checked, found.Complete), found.Complete
 	p.Flips += found.Flips
 	return nil
 }
@@ -137,7 +139,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	const worthSharing = 16
 	cue := &troupe.Cue{
 		Afresh: p.afresh, Frontier: p.frontier, Window: min(p.frontier+p.pace.width, p.complete),
-		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()),
+		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()), Ration: entriesEach,
 		Sites: make([]troupe.Orders, len(p.sites)),
 	}
 	cue.Horizon = max(p.horizon, (cue.Ahead+p.volume()-1)&-p.volume())
@@ -159,6 +161,11 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 			p.Shares.Revise(r)
 		}
 		cue.Revisions = append(cue.Revisions, b.revisions...)
+	}
+	cue.Wary = p.wary(cue.Window)
+	if cue.Wary < cue.Window {
+		cue.Window, p.pace.width = cue.Wary, cue.Wary-p.frontier
+		cue.Ahead = min(cue.Ahead, cue.Window+load.PageSeconds)
 	}
 	for _, s := range p.sites {
 		cue.Sites[s.number].Guess = s.guess(cue.Window)

@@ -14,8 +14,9 @@ type rhythm struct {
 	way    load.Way
 	// phases holds the tries that the series which go on have in each second of a period. A part may be nil.
 	phases []*row
-	// sounding counts the seconds that have any.
+	// sounding counts the seconds that have any, and total is their sum.
 	sounding int64
+	total    load.Rate
 }
 
 // A row holds the tries in so many seconds as a page has. Those that are sounding have any.
@@ -37,6 +38,7 @@ func (r *rhythm) add(second int64, amount load.Rate) {
 		r.sounding++
 	}
 	part.tries[at] += amount
+	r.total += amount
 	if part.tries[at] == 0 {
 		part.sounding.Remove(at)
 		r.sounding--
@@ -46,6 +48,7 @@ func (r *rhythm) add(second int64, amount load.Rate) {
 // sound adds its tries to a block.
 func (r *rhythm) sound(b *block) {
 	const oneIn = 3
+	b.total += r.total / load.Rate(r.period) * load.PageSeconds
 	dense := oneIn*r.sounding > r.period
 	if dense {
 		b.tryAll()

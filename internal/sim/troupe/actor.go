@@ -71,6 +71,9 @@ type part struct {
 	player fastforward.Player
 	log    load.Log
 	drawn  *population.Resolver
+	// ahead is the cue's, until so many entries as the ration have been logged.
+	ahead  int64
+	ration int
 	// left is the reach of the actor at hand, furthest the greatest of any, and spare the bytes that are left for
 	// checkpoints and middles.
 	left, furthest int32
@@ -123,8 +126,11 @@ func newPart(t *Troupe, actors, peers int) *part {
 		p.runners = memory.Fresh[runners](actors)
 	}
 	p.log.Grown = func(entries int, at int64) {
-		if at < p.cue.Ahead {
+		if at < p.ahead {
 			p.found.Logged += entries
+			if p.found.Logged > p.ration {
+				p.ahead = p.cue.Frontier + 1
+			}
 			return
 		}
 		p.left -= int32(entries)
@@ -142,8 +148,10 @@ func (p *part) add(r role) {
 
 // begin makes the part ready for a cue.
 func (p *part) begin(ctx context.Context) {
+	const spareRations = 1 << 14 // A few actors may have most of a round's entries.
 	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
-	p.found, p.played = Findings{First: p.cue.Window - 1, Checked: p.cue.Window}, p.played[:0]
+	p.found, p.played = p.cue.NoFindings(), p.played[:0]
+	p.ahead, p.ration = p.cue.Ahead, p.cue.Ration*(len(p.actors)+spareRations)
 	if p.voided == p.round-1 {
 		clear(p.replaced)
 	}

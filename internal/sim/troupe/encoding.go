@@ -31,7 +31,8 @@ func appendFlag(data []byte, set bool) []byte {
 
 // MarshalBinary encodes the cue.
 func (c *Cue) MarshalBinary() ([]byte, error) {
-	data := appendInts(appendFlag(nil, c.Afresh), c.Frontier, c.Window, c.Ahead, c.Horizon, int64(c.Allowance))
+	data := appendInts(appendFlag(nil, c.Afresh), c.Frontier, c.Window, c.Ahead, c.Horizon, c.Wary)
+	data = appendInts(data, int64(c.Allowance), int64(c.Ration))
 	data = binary.AppendUvarint(data, uint64(len(c.Revisions)))
 	for _, r := range c.Revisions {
 		data = r.Page.Append(appendInts(data, int64(r.Site), int64(r.Transport), r.Number))
@@ -56,7 +57,7 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: data}
 	*c = Cue{
 		Afresh: in.Byte() == 1, Frontier: in.Int(), Window: in.Int(), Ahead: in.Int(), Horizon: in.Int(),
-		Allowance: int(in.Int()),
+		Wary: in.Int(), Allowance: int(in.Int()), Ration: int(in.Int()),
 	}
 	for range in.Count() {
 		r := load.Revision{
@@ -84,7 +85,7 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 
 // Join returns the answer of one troupe with all these troupes' actors. There must be one at least.
 func Join(answers []*Answer) *Answer {
-	all := &Answer{Findings: Findings{First: keyset.Never, Checked: keyset.Never}}
+	all := &Answer{Findings: Findings{First: keyset.Never, Checked: keyset.Never, Complete: keyset.Never}}
 	for _, a := range answers {
 		all.Add(&a.Findings)
 		all.Unknown, all.Bounds = all.Unknown+a.Unknown, append(all.Bounds, a.Bounds...)
@@ -110,7 +111,7 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 	sets = append(sets, a.Bounds)
 	encoded := make([][]byte, 1+len(sets))
 	parallel.ForIf(points > worthSharing, len(sets), func(i int) { encoded[1+i] = encodePoints(sets[i]) })
-	encoded[0] = appendInts(nil, a.First, a.Checked, int64(a.Flips), int64(a.InVain),
+	encoded[0] = appendInts(nil, a.First, a.Checked, a.Complete, int64(a.Flips), int64(a.InVain),
 		int64(a.Work), int64(a.Again), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown))
 	encoded[0] = binary.AppendUvarint(encoded[0], uint64(len(sets)))
 	for _, set := range encoded[1:] {
@@ -125,7 +126,7 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 	in := varint.Reader[[]byte]{Rest: data}
 	*a = Answer{
 		Findings: Findings{
-			in.Int(), in.Int(), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()),
+			in.Int(), in.Int(), in.Int(), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()),
 			int(in.Int()), int(in.Int()),
 		},
 		Unknown: load.Rate(in.Int()),

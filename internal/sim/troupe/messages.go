@@ -10,12 +10,16 @@ type Cue struct {
 	// Afresh has it forget all shares, all that is watched and all that it has told.
 	Afresh bool
 	// All before Frontier is final. The shares before Window have been corrected, and later ones are guesses.
-	// Every log must reach Ahead.
+	// Every log should reach Ahead.
 	Frontier, Window, Ahead int64
 	// Horizon is a whole chapter, neither before Ahead nor before any earlier Horizon. Bounds are counted up to it.
 	Horizon int64
 	// Allowance is about how many actors all the troupes should play again. They leave later draws to another round.
 	Allowance int
+	// Ration is about how many entries they may log before Ahead, for each actor. After that, logs stay shorter.
+	Ration int
+	// Wary is not before Window. From then on the guesses call for no tickets yet.
+	Wary      int64
 	Revisions []load.Revision
 	Sites     []Orders
 }
@@ -33,6 +37,8 @@ type Findings struct {
 	// First is the first second with a draw that fell the other way, or else the window's last.
 	// All draws before Checked were looked at.
 	First, Checked int64
+	// Complete is how far all logs reach: to Ahead, unless the ration has run out.
+	Complete int64
 	// Flips counts the actors that have such a draw, and InVain those of them whose last one has hardly become final.
 	Flips, InVain int
 	// Work is that of all turns, and Again that of the actors which were summoned.
@@ -42,6 +48,11 @@ type Findings struct {
 	Logged, Watched, Counted int
 }
 
+// NoFindings returns those of nobody.
+func (c *Cue) NoFindings() Findings {
+	return Findings{First: c.Window - 1, Checked: c.Window, Complete: c.Ahead}
+}
+
 // WorkOfPlay is that of a whole resolver's turn, besides one for each entry. A runner's is workOfRun.
 const WorkOfPlay, workOfRun = 64, 8
 
@@ -49,7 +60,7 @@ const WorkOfPlay, workOfRun = 64, 8
 func (f *Findings) Add(other *Findings) {
 	f.First, f.Checked = min(f.First, other.First), min(f.Checked, other.Checked)
 	f.Flips, f.InVain = f.Flips+other.Flips, f.InVain+other.InVain
-	f.Counted += other.Counted
+	f.Complete, f.Counted = min(f.Complete, other.Complete), f.Counted+other.Counted
 	f.Work, f.Again = f.Work+other.Work, f.Again+other.Again
 	f.Logged, f.Watched = f.Logged+other.Logged, f.Watched+other.Watched
 }

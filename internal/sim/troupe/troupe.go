@@ -71,7 +71,7 @@ func New(ctx context.Context, config Config) (*Troupe, error) {
 // Follow carries out a cue. The first must be Afresh. After an error, the troupe is of no more use.
 func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 	t.take(cue)
-	answer := &Answer{Findings: Findings{First: cue.Window - 1, Checked: cue.Window}, Unknown: t.unknown}
+	answer := &Answer{Findings: cue.NoFindings(), Unknown: t.unknown}
 	var played []*cache
 	for _, tier := range t.tiers {
 		follow := func(i int) error { return tier[i].follow(ctx, played) }

@@ -30,26 +30,26 @@ var noDrops = floor{[...]load.Share{load.All, load.All}, [...]load.Share{load.Al
 func (t *Troupe) distrust() {
 	cue := &t.cue
 	for site := range t.trusts {
-		t.trusts[site].pass(cue.Frontier)
-	}
-	for i := range cue.Revisions {
-		r := &cue.Revisions[i]
-		t.trusts[r.Site].allow(r.Number, r.Transport, r.Page.Band().Least)
-	}
-	for site := range t.trusts {
 		trusted, guess := &t.trusts[site], &cue.Sites[site].Guess
+		trusted.pass(cue.Frontier)
+		t.lower(site, cue.Frontier, cue.Window)
 		trusted.lasts = guess.To-guess.From > t.ttl
 		if len(trusted.lowered) == 0 {
 			continue
 		}
-		for at := cue.Window; at < cue.Ahead+t.ttl/2; at += load.PageSeconds {
-			for transport := range keyset.Transports {
-				band := t.shares.BandOver(site, 1<<transport, keyset.Span{From: at, To: at + 1})
-				trusted.allow(pageOf(at), transport, band.Least)
-			}
-		}
+		t.lower(site, cue.Window, min(cue.Ahead+t.ttl/2, cue.Wary))
 		trusted.lowered = keyset.Merge(trusted.lowered)
 		trusted.doubted = keyset.Merge(append(trusted.doubted, trusted.lowered...))
+	}
+}
+
+// lower does so for a site's pages, from one second up to another.
+func (t *Troupe) lower(site int, from, to int64) {
+	for at := from; at < to; at = at | (load.PageSeconds - 1) + 1 {
+		for transport := range keyset.Transports {
+			band := t.shares.BandOver(site, 1<<transport, keyset.Span{From: at, To: at + 1})
+			t.trusts[site].allow(pageOf(at), transport, band.Least)
+		}
 	}
 }
 
@@ -67,15 +67,25 @@ func (t *trust) pass(frontier int64) {
 	t.doubted = endingAfter(t.doubted, frontier)
 }
 
-// allow lowers a floor that is above a share, with some leeway.
+// floorBelow leaves a share some leeway.
+func floorBelow(share load.Share) load.Share {
+	return share - min((load.All-share)/2+load.All/32, share)
+}
+
+// AtRisk returns how many of a page's tries need a ticket, given its least share.
+func AtRisk(tries load.Rate, least load.Share) load.Rate {
+	return (load.All - floorBelow(least)).Of(max(tries, 0))
+}
+
+// allow lowers a floor that is above a share.
 func (t *trust) allow(page int64, transport keyset.Transport, share load.Share) {
 	place := int(page - t.first)
-	if place < 0 || share == load.All {
+	if share == load.All {
 		return
 	}
 	t.floors = append(t.floors, slices.Repeat([]floor{noDrops}, max(place+1-len(t.floors), 0))...)
 	if f := &t.floors[place].is[transport]; share < *f {
-		*f = share - min((load.All-share)/2+load.All/32, share)
+		*f = floorBelow(share)
 		t.lowered = append(t.lowered, keyset.Span{From: page << load.PageBits, To: (page + 1) << load.PageBits})
 	}
 }

@@ -3,6 +3,7 @@ package troupe
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/memory"
 )
@@ -13,15 +14,15 @@ import (
 // giveTurns does so in the order of the actors' places.
 func (p *part) giveTurns() error {
 	const lookEvery = 1 << 14 // in work
-	ahead, looked := int32(p.cue.Ahead), 0
+	looked := 0
 	for word, summoned := range p.summoned {
-		if summoned == 0 && p.soonest[word] >= ahead {
+		if summoned == 0 && int64(p.soonest[word]) >= p.ahead {
 			continue
 		}
 		first, due := word*64, summoned
 		horizons := p.horizons[min(first, len(p.actors)):min(first+64, len(p.actors))]
 		for i, horizon := range horizons {
-			due |= uint64(int64(horizon)-int64(ahead)) >> 63 << i
+			due |= uint64(int64(horizon)-p.ahead) >> 63 << i
 		}
 		p.withdrawLines(first, summoned)
 		p.fetch(first, due)
@@ -41,6 +42,9 @@ func (p *part) giveTurns() error {
 				return err
 			}
 		}
+	}
+	if p.ahead < p.cue.Ahead {
+		p.found.Complete = min(int64(slices.Min(p.soonest)), p.cue.Ahead)
 	}
 	return nil
 }
@@ -110,7 +114,7 @@ func (p *part) run(place int32, from int64) bool {
 	}
 	p.log.Open(p.shares, p.cue.Frontier)
 	p.player.RunOn(u, limit, &p.log, from)
-	return u.Next() >= p.cue.Ahead
+	return u.Next() >= p.ahead
 }
 
 // limitAt returns how far an actor with some home and reach is played at most. One entry can stand for any time.
