@@ -114,6 +114,9 @@ func (z *shrinking) toTheLeast(ctx context.Context) (rough bool, err error) {
 	if _, err := z.tryPart(ctx, ways, 1); err != nil {
 		return false, err
 	}
+	if lasts, err := z.overloadLasts(ctx, z.best.plan); lasts || err != nil { // So would that of anything less.
+		return true, err
+	}
 	z.frugal = true
 	err = z.lower(ctx, ways)
 	if len(curve) > 0 { // One curve is about one set of lanes.

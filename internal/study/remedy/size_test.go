@@ -152,3 +152,16 @@ func TestWhatFailsAnywayIsNotPlayed(t *testing.T) {
 		t.Errorf("with the storm alone it is %s, and played: %t", mended.Decision, sweep.Strained(mended.Report))
 	}
 }
+
+// The least UDP leaves thousands of events to play, which is no reason to stop there.
+func TestSizeLowersOneLaneAfterItHasRaisedAnother(t *testing.T) {
+	t.Parallel()
+	svc := servicetest.Eager{Cluster: servicetest.New()}
+	text := strings.ReplaceAll(fewHours, "ED25519", "RSASHA256") +
+		"sites: [{name: a, udp_per_second: 1, max_reply: 512}]"
+	run := svc.Start(t, service.RehearseRequest{Run: "first", Seed: 1}, text,
+		servicetest.Groups("groups: [{name: fleet, count: 300, software: unbound, max_ttl: 1h, restarts: {at: 50h}}]"))
+	if z := sizeOf(t, svc, run); z.Decision != report.Go || *z.Sites[0].TCP >= *z.Needed[0].TCP {
+		t.Errorf("it is %s with %d over TCP, where %d drop nothing", z.Decision, *z.Sites[0].TCP, *z.Needed[0].TCP)
+	}
+}
