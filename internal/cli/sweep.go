@@ -25,6 +25,7 @@ type sweepOptions struct {
 	grid            sweep.Grid
 	runner          sweep.Runner
 	out             tableOutput
+	screen          bool
 
 	goal        sweep.Goal
 	name, write string
@@ -76,6 +77,7 @@ func (o *sweepOptions) addFlags(cmd *cobra.Command) {
 		"move the later steps and the end along (the default in a search)")
 	flags.StringVar(&o.runner.Phase, "phase", "", "show the figures of this `STEP` (default: the worst phase)")
 	flags.Var(parsed(&o.runner.InFlight, parseNatural[int]).or("8"), "parallel", "submit `N` rehearsals at once")
+	flags.BoolVar(&o.screen, "screen", false, "play a variant's overload only while it could be a go")
 	o.out.addFlags(cmd)
 	flags.StringVar(&o.goal.Step, "earliest", "", "search for the earliest date of this `STEP`")
 	flags.StringVar(&o.goal.From, "from", "", "search from this `TIME` (default: as early as the RFCs allow)")
@@ -116,9 +118,15 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 		}
 	}
 	o.runner.Name = base.SweepName()
+	run := o.runner.Run
+	// Screening is five times as quick where overload is played and most variants are no go. It is off because their
+	// figures then lack that overload. Turn it on to find which are a go. See journal/sweeps.md.
+	if o.screen {
+		run = o.runner.Screen
+	}
 	var outcomes []*sweep.Outcome
 	err = a.withRunner(cmd, o, func(ctx context.Context) (err error) {
-		outcomes, err = o.runner.Run(ctx, variants)
+		outcomes, err = run(ctx, variants)
 		return err
 	})
 	if err != nil {
@@ -132,6 +140,7 @@ func (a *app) sweep(cmd *cobra.Command, o *sweepOptions) error {
 		} else {
 			drawOutcomes(s, outcomes, &o.runner)
 		}
+		drawScreened(s, outcomes)
 		a.suggest(s, append(afterSweep(outcomes), try("when you are done with its runs", "delete", o.runner.Name))...)
 	})
 }

@@ -134,6 +134,12 @@ func afterSweep(outcomes []*sweep.Outcome) []suggestion {
 	}
 }
 
+func drawScreened(s *screen, outcomes []*sweep.Outcome) {
+	if slices.ContainsFunc(outcomes, func(o *sweep.Outcome) bool { return o.Screened }) {
+		s.line(faint("  What is no go even if the root drops nothing may be shown without its overload."))
+	}
+}
+
 func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
 	const mostRows = 24
 	hidden := max(len(result.Tried)-mostRows, 0)
@@ -141,9 +147,7 @@ func (a *app) drawSearch(s *screen, result searchResult, runner *sweep.Runner) {
 	if hidden > 0 {
 		s.line(faint("  and " + display.Plural(hidden, "earlier date") + ", which --output lists"))
 	}
-	if slices.ContainsFunc(result.Tried, func(o *sweep.Outcome) bool { return o.Screened }) {
-		s.line(faint("  A date that is no go even if the root drops nothing may be shown without its overload."))
-	}
+	drawScreened(s, result.Tried)
 	if result.Earliest == nil {
 		a.drawNothingFound(s, result)
 		return

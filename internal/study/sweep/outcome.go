@@ -115,6 +115,16 @@ func (o *Outcome) againstLimits(step string) {
 	o.UsersAtLimit, o.UsersAllowed = spreadOf(values), new(slices.MinFunc(tightest, byRoom).Allowed())
 }
 
+// markScreened takes back each phase's go, which was not played.
+func (o *Outcome) markScreened() {
+	o.Screened, o.SeedsGo = true, 0
+	for _, run := range o.Runs {
+		for i := range run.Phases {
+			run.Phases[i].Decision = run.Phases[i].Decision.Worse(report.Undecided)
+		}
+	}
+}
+
 // lostBefore returns one of the first phases that is over its limits on any seed, or nothing.
 func (o *Outcome) lostBefore(phases int) string {
 	for _, run := range o.Runs {

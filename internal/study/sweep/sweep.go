@@ -22,7 +22,7 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// MaxRehearsals bounds one sweep or search.
+// MaxRehearsals bounds one search, or the variants and seeds of one sweep.
 const MaxRehearsals = 1000
 
 // A Runner rehearses variants. Its methods are for one goroutine at a time.
@@ -50,14 +50,19 @@ func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, erro
 	return r.run(ctx, variants, journal.Effort{})
 }
 
-// decide is Run for variants of which it matters only whether each is a go. Once any has had a site that is short,
-// it plays only those that are a go against a root that drops nothing, and only while they can be one.
+// decide is Run until any variant has had a site that is short, and Screen from then on.
 func (r *Runner) decide(ctx context.Context, variants []*Variant) ([]*Outcome, error) {
-	if !r.strained {
-		outcomes, err := r.Run(ctx, variants)
-		r.strained = slices.ContainsFunc(outcomes, func(o *Outcome) bool { return o.Runs[0].strained })
-		return outcomes, err
+	if r.strained {
+		return r.Screen(ctx, variants)
 	}
+	outcomes, err := r.Run(ctx, variants)
+	r.strained = slices.ContainsFunc(outcomes, func(o *Outcome) bool { return o.Runs[0].strained })
+	return outcomes, err
+}
+
+// Screen is Run for variants of which it matters only whether each is a go. It plays only those that are one against
+// a root that drops nothing, and only while they can stay one.
+func (r *Runner) Screen(ctx context.Context, variants []*Variant) ([]*Outcome, error) {
 	var unlimited, hopeful []*Variant
 	for _, v := range variants {
 		screen := *v
@@ -70,9 +75,12 @@ func (r *Runner) decide(ctx context.Context, variants []*Variant) ([]*Outcome, e
 	}
 	var places []int
 	for i, o := range outcomes {
-		o.Screened = o.Decision != report.Go
-		if !o.Screened {
+		switch {
+		case unlimited[i].Plan.Hash() == variants[i].Plan.Hash():
+		case o.Decision == report.Go:
 			hopeful, places = append(hopeful, variants[i]), append(places, i)
+		default:
+			o.markScreened()
 		}
 	}
 	played, err := r.run(ctx, hopeful, journal.Effort{StopEarly: true})
@@ -92,9 +100,6 @@ func (r *Runner) room() int {
 
 func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Effort) ([]*Outcome, error) {
 	r.asked += len(variants) * len(r.Seeds)
-	if r.asked > MaxRehearsals {
-		return nil, tooMany()
-	}
 	outcomes := make([]*Outcome, len(variants))
 	for i, v := range variants {
 		outcomes[i] = &Outcome{Settings: v.Settings, Runs: make([]Rehearsal, len(r.Seeds))}
