@@ -56,7 +56,7 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	if c.pinned {
 		c.site = r.route.Home
 	}
-	if !c.tcp || !c.fragments || r.World.hasTCPGaps {
+	if !c.tcp || !c.fragments || r.meetsTCPGap() {
 		c.edns = uint16(r.leastLimitLike(b.EDNS))
 	}
 	if !c.fragments {

@@ -27,6 +27,8 @@ type dataEra struct {
 	from     int64
 	versions []dataVersion
 	gap      tcpGap
+	// minor is set if it is like the last for a resolver that may ask any site.
+	minor bool
 }
 
 type dataVersion struct {
@@ -39,7 +41,6 @@ func (w *World) indexData() {
 	signed, versions := w.dataVersions()
 	w.dataSigned = versions
 	moments := w.tcpGapEdges()
-	w.hasTCPGaps = len(moments) > 0
 	for i := range w.Sites {
 		site := &w.Sites[i]
 		for _, at := range signed[1:] {
@@ -66,6 +67,11 @@ func (w *World) indexData() {
 				v, era.versions = len(era.versions), append(era.versions, dataVersion{zoneData: data})
 			}
 			era.versions[v].sites |= 1 << i
+		}
+		if n := len(w.dataEras); n > 0 {
+			last := &w.dataEras[n-1]
+			era.minor = slices.Equal(era.versions, last.versions) &&
+				!era.gap.covers(w.openSites) && !last.gap.covers(w.openSites)
 		}
 		w.dataEras = append(w.dataEras, era)
 	}
@@ -100,10 +106,16 @@ type dataState struct {
 	era            int32
 }
 
-// dataAt returns that, and when it may change.
-func (w *World) dataAt(p *profile.Profile, now int64) (d dataState, until int64) {
+// dataAt returns that, and when it may change. For one that may ask any site, minor eras are part of the one before.
+func (w *World) dataAt(p *profile.Profile, now int64, anySite bool) (d dataState, until int64) {
 	next := sort.Search(len(w.dataEras), func(i int) bool { return w.dataEras[i].from > now })
 	d.era, until = int32(next-1), keyset.Never
+	for anySite && w.dataEras[d.era].minor {
+		d.era--
+	}
+	for anySite && next < len(w.dataEras) && w.dataEras[next].minor {
+		next++
+	}
 	if next < len(w.dataEras) {
 		until = w.dataEras[next].from
 	}
@@ -123,6 +135,12 @@ func (w *World) dataAt(p *profile.Profile, now int64) (d dataState, until int64)
 		d.bad, d.badCached = lingering(p.BogusTTL), lingering(w.DataTTL+p.BogusTTL)
 	}
 	return d, until
+}
+
+// meetsTCPGap reports whether there is ever no TCP at any site that the resolver may ask.
+func (r *Resolver) meetsTCPGap() bool {
+	sites := r.rootSites()
+	return slices.ContainsFunc(r.World.dataEras, func(era dataEra) bool { return era.gap.covers(sites) })
 }
 
 // dataSites returns a bit for each site whose data the resolver may get. An opaque cache is taken to ask any.

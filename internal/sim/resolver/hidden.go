@@ -22,7 +22,7 @@ func (s Standing) hidesAnchors() bool { return !s.Cause.LacksKey() && s.Cause !=
 // change. An Account asks when the State has moved on, so nothing here reads the State.
 func (r *Resolver) addHiddenCauses(f *verdict.Failure, s Standing, since int64) {
 	w := r.World
-	data, until := w.dataAt(r.profile, f.From)
+	data, until := w.dataAt(r.profile, f.From, false)
 	f.To = min(f.To, until)
 	r.addDenialCauses(f, s, data)
 	if s.Cause == verdict.ValidationOff { // No key set can fail a resolver that answers unvalidated.

@@ -79,7 +79,7 @@ func (r *Resolver) scheduleLife(now int64) {
 func (r *Resolver) surveyRoot(now int64) {
 	var changes [3]int64
 	l, w := &r.life, r.World
-	l.data, changes[0] = w.dataAt(r.profile, now)
+	l.data, changes[0] = w.dataAt(r.profile, now, !r.route.Pinned)
 	l.astray, changes[1] = w.astray(r.profile, now)
 	l.sitesSilent, changes[2] = w.sitesSilent(r.profile, now)
 	l.zoneChange = slices.Min(changes[:])

@@ -140,6 +140,9 @@ type tcpGap struct {
 	udpOnly, whole uint64
 }
 
+// covers reports whether some sites answer only over UDP, if at all, and one of them does.
+func (g tcpGap) covers(sites uint64) bool { return g.udpOnly&sites != 0 && g.whole&sites == 0 }
+
 // tcpGapAt returns that of a second, and when it may change.
 func (w *World) tcpGapAt(now int64) (gap tcpGap, until int64) {
 	regime := w.unloaded.RegimeAt(now)
@@ -171,7 +174,7 @@ func (w *World) tcpGapEdges() (edges []int64) {
 
 // stoppedBy returns RootOutage if a reply needs TCP and none of some sites has that, or else NoCause.
 func (r *Resolver) stoppedBy(gap tcpGap, sites uint64, exceeds func(bytes int) bool) verdict.Cause {
-	for asked := gap.udpOnly & sites; asked != 0 && gap.whole&sites == 0; asked &= asked - 1 {
+	for asked := gap.udpOnly & sites; asked != 0 && gap.covers(sites); asked &= asked - 1 {
 		s := r.World.servers[bits.TrailingZeros64(asked)]
 		s.noTCP = true
 		if r.blocked(r.carry(s, exceeds)) != verdict.NoCause {

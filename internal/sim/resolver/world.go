@@ -42,8 +42,6 @@ type World struct {
 	// dataSigned holds each version of the zone's data, and dataEras which the sites serve when.
 	dataSigned []zoneData
 	dataEras   []dataEra
-	// hasTCPGaps is set if any of those has a tcpGap.
-	hasTCPGaps bool
 	// ailing holds the times in which some site is out, or serves a set that is unsound or has expired.
 	ailing []keyset.Span
 	// badData holds, for each site, the times in which it serves zone data with bad RRSIGs.
