@@ -22,6 +22,9 @@ type Observe struct {
 type SavedLog struct {
 	Day  time.Time `json:"day"`
 	Hash string    `json:"hash"`
+	// Covers is set if the blob only sums up so many other logs, which are all up to that day: it has those of their
+	// signals by which a resolver still lacks a key.
+	Covers int `json:"covers,omitempty"`
 }
 
 // Logs lists all that the run has saved, in order.
@@ -35,7 +38,9 @@ func (h History) Logs() (logs []SavedLog) {
 // without returns those of some logs that others lack.
 func without(logs, others []SavedLog) []SavedLog {
 	return slices.DeleteFunc(slices.Clone(logs), func(log SavedLog) bool {
-		return slices.ContainsFunc(others, func(o SavedLog) bool { return o.Hash == log.Hash && o.Day.Equal(log.Day) })
+		return slices.ContainsFunc(others, func(o SavedLog) bool {
+			return o.Hash == log.Hash && o.Day.Equal(log.Day) && o.Covers == log.Covers
+		})
 	})
 }
 

@@ -36,7 +36,8 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 		observe.Signals.Parts[i].Day = part.Day.UTC()
 	}
 	for _, log := range request.Logs {
-		observe.Logs = append(observe.Logs, journal.SavedLog{Day: log.Day.UTC(), Hash: log.Hash})
+		log.Day = log.Day.UTC()
+		observe.Logs = append(observe.Logs, log)
 	}
 	w := wish{
 		Delivery: request.Delivery, run: request.Run, requestID: request.RequestID,

@@ -123,6 +123,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [lab-began-without-an-observed-signer](lab-began-without-an-observed-signer.md) | The lab began a resolver without the initial signer that it was later seen to have stored |
 | [lab-forgave-too-much-below-resolved](lab-forgave-too-much-below-resolved.md) | The lab forgave any manner of failure below a systemd-resolved |
 | [lab-had-no-past](lab-had-no-past.md) | The lab could not show the model wrong about dates, evidence or mends |
+| [lacks-saved-apart-made-no-lag](lacks-saved-apart-made-no-lag.md) | Lacks that were saved apart made no lag |
 | [large-input-never-fetched-over-a-slow-link](large-input-never-fetched-over-a-slow-link.md) | A run never finished if one input took a coordinator over 5 s to fetch |
 | [large-record-stopped-catching-up](large-record-stopped-catching-up.md) | A field without a bound made a record that no replica could pull |
 | [large-seal-was-tried-for-ever](large-seal-was-tried-for-ever.md) | Reports that were too large for one write were offered for ever |

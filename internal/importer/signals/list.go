@@ -3,18 +3,23 @@ package signals
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
 
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 )
 
 // A List is some signals of one day, as a run keeps them. Its Data is Zstandard, and holds a line for each signal in
-// order of source: the decimal tags with commas, a tab, and the source.
+// order of source: the decimal tags with commas, a tab, and the source. In an Excerpt, the tags of an earlier day
+// are followed by "-" and the number of days since.
 type List struct {
 	Day  Day
 	Data []byte
@@ -24,15 +29,25 @@ type List struct {
 const listBytes = 4 << 20
 
 // Join returns the log with the signals of some saved lists. Fresh lists its own that those lack, within some days.
-func (l *Log) Join(saved []List, first, last Day) (joined *Log, fresh []List, _ error) {
-	if len(saved) == 0 {
-		return l, l.lists(first, last, func(int) []Signal { return nil }), nil
-	}
-	r := l.reopen()
-	for _, list := range saved {
+func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, fresh []List, _ error) {
+	var r *reader
+	for list, err := range saved {
+		if err != nil {
+			return nil, nil, err
+		}
+		if r == nil {
+			r = l.reopen()
+		}
 		if err := r.readList(list); err != nil {
 			return nil, nil, err
 		}
+		if len(r.lines) > maxLines {
+			return nil, nil, fault.BadInputf("the signals bear on saved ones that are over the limit of %s lines",
+				display.Count(maxLines)).WithFix("enter old signals with `import signals` and `amend --update`")
+		}
+	}
+	if r == nil {
+		return l, l.lists(first, last, func(int) []Signal { return nil }), nil
 	}
 	fresh = l.lists(first, last, r.finish().Of)
 	for i := range l.Sources {
@@ -62,25 +77,26 @@ func (r *reader) readList(list List) error {
 	r.spellings[""] = r.setOf(nil)
 	for one := range bytes.Lines(text) {
 		tags, name, _ := bytes.Cut(one[:len(one)-1], []byte{'\t'})
+		tags, since, isEarlier := bytes.Cut(tags, []byte{'-'})
+		var days int
+		if isEarlier {
+			days, err = strconv.Atoi(string(since))
+		}
 		set, badSet := r.set(tags)
 		source, badSource := r.source(name)
-		if err := cmp.Or(badSet, badSource); err != nil {
+		if bad := cmp.Or(badSet, badSource); bad != nil {
+			return bad
+		}
+		if err != nil {
 			return err
 		}
-		r.lines = append(r.lines, line{Signal{list.Day, set}, source})
+		r.lines = append(r.lines, line{Signal{list.Day - Day(days), set}, source})
 	}
 	return nil
 }
 
-// lists leaves out the signals that are known of each source. The order of the log's lines changes no byte.
+// lists leaves out the signals that are known of each source.
 func (l *Log) lists(first, last Day, known func(source int) []Signal) []List {
-	spellings := make([]string, len(l.Sets))
-	for i, tags := range l.Sets {
-		for _, tag := range tags {
-			spellings[i] += "," + strconv.Itoa(int(tag))
-		}
-		spellings[i] = strings.TrimPrefix(spellings[i], ",") + "\t"
-	}
 	byDay := map[Day][]line{}
 	for i := range l.Sources {
 		for _, signal := range l.Of(i) {
@@ -89,24 +105,56 @@ func (l *Log) lists(first, last Day, known func(source int) []Signal) []List {
 			}
 		}
 	}
-	days := slices.Sorted(maps.Keys(byDay))
+	days, spellings := slices.Sorted(maps.Keys(byDay)), l.spellSets()
 	lists := make([][]List, len(days))
-	parallel.For(len(days), func(d int) {
-		lines := byDay[days[d]]
-		parallel.Sort(lines, func(a, b line) int {
-			if a.source == b.source {
-				return strings.Compare(spellings[a.Set], spellings[b.Set])
-			}
-			return strings.Compare(l.Sources[a.source], l.Sources[b.source])
-		})
-		lines = slices.Compact(lines)
-		var text []byte
-		for i, one := range lines {
-			text = append(append(append(text, spellings[one.Set]...), l.Sources[one.source]...), '\n')
-			if len(text) >= listBytes || i == len(lines)-1 {
-				lists[d], text = append(lists[d], List{one.Day, slices.Clone(zstd.EncodeTo(nil, text))}), text[:0]
+	parallel.For(len(days), func(d int) { lists[d] = l.write(days[d], byDay[days[d]], spellings, listBytes) })
+	return slices.Concat(lists...)
+}
+
+// Excerpt returns one list for a day, with the signals that each of some sources sent on that or one earlier day.
+func (l *Log) Excerpt(day Day, sentOn map[int]Day) List {
+	var lines []line
+	for source, on := range sentOn {
+		for _, signal := range l.Of(source) {
+			if signal.Day == on {
+				lines = append(lines, line{signal, int32(source)})
 			}
 		}
+	}
+	return l.write(day, lines, l.spellSets(), math.MaxInt)[0]
+}
+
+func (l *Log) spellSets() []string {
+	spellings := make([]string, len(l.Sets))
+	for i, tags := range l.Sets {
+		for _, tag := range tags {
+			spellings[i] += "," + strconv.Itoa(int(tag))
+		}
+		spellings[i] = strings.TrimPrefix(spellings[i], ",")
+	}
+	return spellings
+}
+
+// write returns one list, or as many as keep each to about a size. The order of the lines changes no byte.
+func (l *Log) write(day Day, lines []line, spellings []string, size int) (lists []List) {
+	parallel.Sort(lines, func(a, b line) int {
+		if a.source == b.source {
+			return strings.Compare(spellings[a.Set], spellings[b.Set])
+		}
+		return strings.Compare(l.Sources[a.source], l.Sources[b.source])
 	})
-	return slices.Concat(lists...)
+	var text []byte
+	finish := func() { lists, text = append(lists, List{day, slices.Clone(zstd.EncodeTo(nil, text))}), text[:0] }
+	for _, one := range slices.Compact(lines) {
+		if len(text) >= size {
+			finish()
+		}
+		text = append(text, spellings[one.Set]...)
+		if one.Day < day {
+			text = strconv.AppendInt(text, int64(one.Day-day), 10)
+		}
+		text = append(append(append(text, '\t'), l.Sources[one.source]...), '\n')
+	}
+	finish()
+	return lists
 }

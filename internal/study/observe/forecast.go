@@ -93,6 +93,7 @@ type tally struct {
 	registered     int
 	contradictions []Contradiction
 	witnesses      []witness
+	carried        []carriedLack
 }
 
 func (c *comparing) newTally() *tally {
@@ -268,22 +269,12 @@ func (c *comparing) count(t *tally, stretches []stretch) {
 
 // check sets a source's signals beside the forecast of the resolver that has its name, and of those behind that.
 func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stretch, describe func() records.Resolver) {
-	t.registered++
+	if c.given.hasAny(sent) {
+		t.registered++
+	}
 	var found Contradiction
 	var lacks, holds keyset.Keys
-	var last lack
-	c.eachDay(sent, func(day int, signalled standing) {
-		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
-		allowOthers(&allowed, heard, day)
-		lacking, holding := allowed.always&^signalled.ever, signalled.ever&c.known&^allowed.ever
-		if l.sendsSignals() {
-			c.hearSignal(t, l, describe, day, lacking&c.needed[day])
-			c.countLack(t, l, last, day)
-			last = lack{day, lacking}
-		}
-		if lacking|holding == 0 {
-			return
-		}
+	contradict := func(day int, lacking, holding keyset.Keys) {
 		found.Days++
 		if found.Days == 1 {
 			found.From = c.date(day)
@@ -291,33 +282,32 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 		found.To = c.date(day)
 		lacks |= lacking
 		holds |= holding
+	}
+	var last lack
+	endLack := func(next int) {
+		c.carry(t, last, next, describe)
+		if first := int(c.given.first - c.first); c.countLack(t, l, last, next) > first && last.day < first {
+			contradict(last.day, last.keys&c.known, 0)
+		}
+	}
+	c.eachDay(sent, func(day int, signalled standing) {
+		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
+		allowOthers(&allowed, heard, day)
+		lacking, holding := allowed.always&^signalled.ever, signalled.ever&c.known&^allowed.ever
+		if l.sendsSignals() {
+			c.hearSignal(t, l, describe, day, lacking&c.needed[day])
+			endLack(day)
+			last = lack{day, lacking | c.unnamed&^signalled.ever} // A later command may name those keys.
+		}
+		if lacking|holding != 0 && c.given.has(c.first+signals.Day(day)) {
+			contradict(day, lacking, holding)
+		}
 	})
-	c.countLack(t, l, last, c.days)
+	endLack(c.days)
 	if found.Days > 0 {
 		found.Resolver = describe()
 		found.Lacks = append([]string{}, c.timeline.Names(lacks)...)
 		found.Holds = append([]string{}, c.timeline.Names(holds)...)
 		t.contradictions = append(t.contradictions, found)
-	}
-}
-
-// A lack is the keys that a resolver did not signal on one day, against its forecast.
-type lack struct {
-	day  int
-	keys keyset.Keys
-}
-
-// countLack lets a lack last until the day of the resolver's next signal, or of a later observation.
-func (c *comparing) countLack(t *tally, l life, found lack, next int) {
-	seen := observedAt(l.Resolver)
-	for day := found.day; day < next && found.keys&c.needed[day] != 0; day++ {
-		if day > found.day && c.second(day) <= seen && seen < c.second(day+1) {
-			return
-		}
-		for k, key := range c.keys {
-			if found.keys&c.needed[day]&key != 0 {
-				t.lacking[[2]int{day, k}] += l.served
-			}
-		}
 	}
 }

@@ -7,6 +7,7 @@ package observe
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -145,9 +146,13 @@ type comparing struct {
 	needed []keyset.Keys
 	// sets holds the known keys in each of the log's sets, and the unnamed ones if it has another tag.
 	sets []keyset.Keys
-	// The days compared run from first.
+	// reach is the days that can be compared, and given those of them that the command's own log spans.
+	reach, given dayRange
+	// The days compared run from first. With saved logs, they may be more than the given ones.
 	first signals.Day
 	days  int
+	// summed has the days for whose end the lacks are to be saved.
+	summed []signals.Day
 	// unreached says why they lack the last days of a log that is to be saved.
 	unreached error
 	// slack is how much sooner or later a real hold-down may begin and end, since a resolver's timers are drawn.
@@ -158,6 +163,15 @@ type comparing struct {
 	spare int64
 	// awaited has, for each resolver for which a lag waits, the second from which anything is news of it.
 	awaited map[string]int64
+}
+
+// A dayRange includes both its ends.
+type dayRange struct{ first, last signals.Day }
+
+func (r dayRange) has(day signals.Day) bool { return r.first <= day && day <= r.last }
+
+func (r dayRange) hasAny(sent []signals.Signal) bool {
+	return slices.ContainsFunc(sent, func(s signals.Signal) bool { return r.has(s.Day) })
 }
 
 // Compare sets signals beside the complete phases of a run. Captures need not hold any.
@@ -212,15 +226,18 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 		return nil, err
 	}
 	result := &Comparison{
-		Run: run.Name, Keys: c.timeline.Names(c.known), Days: c.countSources(), DaysOutside: outside,
-		Sources: len(c.log.Sources), Contradictions: []Contradiction{}, Caveat: Caveat, save: save,
+		Run: run.Name, Keys: c.timeline.Names(c.known), DaysOutside: outside,
+		Contradictions: []Contradiction{}, Caveat: Caveat, save: save,
 	}
+	result.Days, result.Sources = c.countSources()
+	result.save.summaries = c.summaries(tallies)
 	for _, t := range tallies {
 		t.fill(result.Days)
 		result.Registered += t.registered
 		result.Contradictions = append(result.Contradictions, t.contradictions...)
 	}
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })
+	result.Days = c.toJudge(result.Days)
 	result.judge()
 	result.Unreached = c.unreached
 	result.Signals = result.standing(c)
@@ -315,31 +332,40 @@ func (c *comparing) chooseDays(sealed int, toSave bool) (outside int, err error)
 	case sealed <= len(p.Steps): // A step that is planned for midnight still has a morning before its ceremony.
 		latest = signals.DayOf(p.Time(end))
 	}
-	first, last := latest+1, earliest-1
-	newest := latest
-	others := map[signals.Day]bool{}
-	for i := range c.log.Sources {
-		for _, signal := range c.log.Of(i) {
-			if signal.Day < earliest || signal.Day > latest {
-				others[signal.Day], newest = true, max(newest, signal.Day)
-			} else {
-				first, last = min(first, signal.Day), max(last, signal.Day)
-			}
-		}
-	}
-	if toSave && newest > latest {
+	c.reach = dayRange{earliest, latest}
+	given, others := c.daysWithSignals()
+	if newest := slices.Max(append(others, latest)); toSave && newest > latest {
 		c.unreached = c.outOfReach(sealed, newest)
 	}
-	if first > last && c.unreached != nil {
+	if given.first > given.last && c.unreached != nil {
 		return 0, c.unreached
 	}
-	if first > last {
+	if given.first > given.last {
 		return 0, fault.BadInputf("no signal is from the time that run %s has computed, %s to %s",
 			c.run.Name, display.Time(p.Start), display.Time(p.Time(end))).
 			WithFix("give signals of those days, or another run")
 	}
-	c.first, c.days = first, int(last-first)+1
+	c.given = given
+	c.compareOn(given)
 	return len(others), nil
+}
+
+func (c *comparing) compareOn(r dayRange) { c.first, c.days = r.first, int(r.last-r.first)+1 }
+
+// daysWithSignals returns the range of those within reach, and all the others.
+func (c *comparing) daysWithSignals() (within dayRange, outside []signals.Day) {
+	within = dayRange{c.reach.last + 1, c.reach.first - 1}
+	others := map[signals.Day]bool{}
+	for i := range c.log.Sources {
+		for _, signal := range c.log.Of(i) {
+			if c.reach.has(signal.Day) {
+				within = dayRange{min(within.first, signal.Day), max(within.last, signal.Day)}
+			} else {
+				others[signal.Day] = true
+			}
+		}
+	}
+	return within, slices.Collect(maps.Keys(others))
 }
 
 // outOfReach says why the sealed phases end before the log's newest day, and what would let it be saved.
@@ -384,7 +410,8 @@ func (c *comparing) eachDay(own []signals.Signal, visit func(day int, held stand
 	}
 }
 
-func (c *comparing) countSources() []Day {
+// countSources also returns how many signalled on any of the given days.
+func (c *comparing) countSources() (_ []Day, given int) {
 	days, names := make([]Day, c.days), c.timeline.Names(c.known)
 	for i := range days {
 		days[i].Date = c.date(i)
@@ -393,6 +420,9 @@ func (c *comparing) countSources() []Day {
 		}
 	}
 	for source := range c.log.Sources {
+		if c.given.hasAny(c.log.Of(source)) {
+			given++
+		}
 		c.eachDay(c.log.Of(source), func(i int, held standing) {
 			day := &days[i]
 			if held.ever == 0 {
@@ -410,5 +440,5 @@ func (c *comparing) countSources() []Day {
 			}
 		})
 	}
-	return days
+	return days, given
 }

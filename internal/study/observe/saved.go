@@ -2,6 +2,7 @@ package observe
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -18,30 +19,53 @@ import (
 type toSave struct {
 	inputs  journal.Inputs
 	history journal.History
-	// fresh holds the signals of the compared days that the run lacks.
-	fresh []signals.List
+	// fresh holds the signals of the given days that the run lacks, and summaries the lacks that are carried on.
+	fresh, summaries []signals.List
 }
 
-// joinSaved adds to the log what the run has saved of the compared days.
+// joinSaved adds to the log what the run has saved of the given days, the lacks that are carried into them, and the
+// later days into which theirs may be carried. It widens the compared days to all of those.
 func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save toSave, err error) {
 	save.inputs = c.run.Inputs
 	save.history, err = svc.Journal(ctx, c.run.Name)
 	if err != nil {
 		return save, err
 	}
-	logs := slices.DeleteFunc(save.history.Logs(), func(log journal.SavedLog) bool {
-		return log.Day.Before(c.date(0)) || !log.Day.Before(c.date(c.days))
+	logs := slices.DeleteFunc(sinceSummary(save.history.Logs(), c.given.first), func(log journal.SavedLog) bool {
+		return signals.DayOf(log.Day) > c.reach.last
 	})
-	saved := make([]signals.List, len(logs))
-	err = parallel.Each(ctx, len(logs), func(i int) (err error) {
-		saved[i].Day = signals.DayOf(logs[i].Day)
-		saved[i].Data, err = svc.Blob(ctx, logs[i].Hash)
-		return err
-	})
-	if err == nil {
-		c.log, save.fresh, err = c.log.Join(saved, c.first, c.first+signals.Day(c.days-1))
+	c.log, save.fresh, err = c.log.Join(fetch(ctx, svc, logs), c.given.first, c.given.last)
+	if err != nil {
+		return save, err
 	}
-	return save, err
+	all, _ := c.daysWithSignals()
+	c.compareOn(all)
+	c.summed = []signals.Day{all.last}
+	// If each log adds to the last day of the one before, only this summary stays of use.
+	if slices.ContainsFunc(logs, func(log journal.SavedLog) bool { return isWholeBy(log, c.given.first-1) }) {
+		c.summed = append(c.summed, c.given.first-1)
+	}
+	return save, nil
+}
+
+// fetch yields some logs. It asks for many at a time, since each request costs a round with the quorum.
+func fetch(ctx context.Context, svc service.Service, logs []journal.SavedLog) iter.Seq2[signals.List, error] {
+	const atOnce = 48
+	return func(yield func(signals.List, error) bool) {
+		for some := range slices.Chunk(logs, atOnce) {
+			lists := make([]signals.List, len(some))
+			err := parallel.Each(ctx, len(some), func(i int) (err error) {
+				lists[i].Day = signals.DayOf(some[i].Day)
+				lists[i].Data, err = svc.Blob(ctx, some[i].Hash)
+				return err
+			})
+			for _, list := range lists {
+				if !yield(list, err) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // summarize is report.Summarize, but also keeps each day of which the run has another finding.
@@ -68,11 +92,15 @@ func (c *Comparison) Save(ctx context.Context, svc service.Service, note string)
 	request := service.SignalsRequest{
 		Run: c.Run, Inputs: c.save.inputs, Signals: *c.Signals, Note: note, KnownLogs: len(c.save.history.Logs()),
 	}
-	for _, list := range c.save.fresh {
+	for i, list := range slices.Concat(c.save.fresh, c.save.summaries) {
 		if err := svc.PutBlobs(ctx, [][]byte{list.Data}); err != nil {
 			return journal.Run{}, err
 		}
-		request.Logs = append(request.Logs, journal.SavedLog{Day: list.Day.Time(), Hash: journal.Hash(list.Data)})
+		log := journal.SavedLog{Day: list.Day.Time(), Hash: journal.Hash(list.Data)}
+		if i >= len(c.save.fresh) {
+			log.Covers = countWhole(append(c.save.history.Logs(), request.Logs...), list.Day)
+		}
+		request.Logs = append(request.Logs, log)
 	}
 	return svc.SaveSignals(ctx, request)
 }

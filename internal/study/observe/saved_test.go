@@ -1,16 +1,17 @@
 package observe_test
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
@@ -41,11 +42,13 @@ func newRecord(t *testing.T, resolvers service.Document) record {
 	return r
 }
 
-func (r record) compare(log string) *observe.Comparison {
+func (r record) compare(log string) *observe.Comparison { return r.compareIn(r.Cluster, log) }
+
+func (r record) compareIn(svc service.Service, log string) *observe.Comparison {
 	run := must.Have(records.Open(r.Context(), r.Cluster, r.Compute(r.T, "r")))
 	return must.Have(observe.Compare(r.Context(), run, observe.Signals{
 		Log:  must.Have(signals.Parse("log", strings.NewReader(log))),
-		Tags: map[string]string{"1": "K1", "2": "K2"}, SaveIn: r.Cluster,
+		Tags: map[string]string{"1": "K1", "2": "K2"}, SaveIn: svc,
 	}))
 }
 
@@ -179,12 +182,85 @@ func TestALackCountsForACachesClientsAndUntilTheNextSignal(t *testing.T) {
 	}
 }
 
+// Each of these has all the users that there are to spare.
+const hundredSound = "groups: [{name: sound, count: 100, users: 10}]"
+
 func TestLacksThatWereSavedApartAddUp(t *testing.T) {
-	r := newRecord(t, servicetest.Text("groups: [{name: sound, count: 100, users: 10}]"))
-	r.save("2027-06-02 sound-1 1")
-	var wrong error
-	if found := r.save("2027-06-04 sound-2 1").Signals; !found.Lags() {
-		wrong = errors.New(found.String())
+	const (
+		first, second = "2027-06-02 sound-1 1", "2027-06-04 sound-2 1"
+		mended, other = "2027-06-03 sound-1 1,2", "2027-06-03 sound-3 1,2"
+		again, later  = "2027-06-04 sound-1 1", "2027-06-05 sound-2 1,2"
+	)
+	for _, c := range []struct {
+		logs  []string
+		users int64
+	}{
+		{[]string{first, second}, 20}, {[]string{second, first}, 20},
+		{[]string{first, other, second}, 20}, {[]string{other, first, second}, 20}, {[]string{second, other, first}, 20},
+		{[]string{first, mended, second}, 0}, {[]string{mended, first, second}, 0}, {[]string{second, mended, first}, 0},
+		{[]string{first, other, mended, second}, 0}, {[]string{first, again}, 0},
+		{[]string{first, second, later}, 0}, {[]string{later, second, first}, 0},
+	} {
+		r := newRecord(t, servicetest.Text(hundredSound))
+		var run journal.Run
+		for _, log := range c.logs {
+			run = r.save(log)
+		}
+		if run.Signals.Users != c.users || run.Signals.Lags() != (c.users > 0) {
+			t.Errorf("after %q, %s", c.logs, run.Signals)
+		}
 	}
-	known.Issue(t, wrong)
+}
+
+func TestLogsInAnyOrderCarryTheLacksThatTheyDoAtOnce(t *testing.T) {
+	const probe = "2027-06-12 sound-99 1,2\n"
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		apart, whole := newRecord(t, servicetest.Text(hundredSound)), ""
+		var run journal.Run
+		for range 6 {
+			log := ""
+			for range 1 + random.IntN(3) {
+				tags := []string{"1", "1,2"}[random.IntN(2)]
+				log += fmt.Sprintf("2027-06-%02d sound-%d %s\n", 2+random.IntN(9), 1+random.IntN(5), tags)
+			}
+			run, whole = apart.save(log), whole+log
+		}
+		atOnce := newRecord(t, servicetest.Text(hundredSound))
+		if want := atOnce.compare(whole).Signals; want.Users > 0 && !run.Signals.Lags() {
+			t.Errorf("seed %d: apart %s, and at once %s", seed, run.Signals, want)
+		}
+		got, want := apart.compare(probe), atOnce.compare(whole+probe).Days
+		if len(got.Days) != 1 || got.Sources != 1 || !slices.Equal(got.Days[0].Keys, want[len(want)-1].Keys) {
+			t.Errorf("seed %d: apart %+v, and at once %+v", seed, got.Days, want[len(want)-1])
+		}
+		if users := got.Days[0].Keys[1].UsersLacking; int64(10*len(got.Contradictions)) != users {
+			t.Errorf("seed %d: %d users lack the key, and these are named: %v", seed, users, got.Contradictions)
+		}
+	}
+}
+
+// blobCounter counts the blobs that are asked for.
+type blobCounter struct {
+	service.Service
+	asked atomic.Int64
+}
+
+func (b *blobCounter) Blob(ctx context.Context, hash string) ([]byte, error) {
+	b.asked.Add(1)
+	return b.Service.Blob(ctx, hash)
+}
+
+func TestSavingEachDayReadsNoMoreAsTheRecordGrows(t *testing.T) {
+	for overlap, most := range []int64{1, 4} {
+		r := newRecord(t, servicetest.Text(hundredSound))
+		for day := 3; day < 15; day++ {
+			log := fmt.Sprintf("2027-06-%02d sound-%d 1\n2027-06-%02d late 1,2", day, day, day-overlap)
+			counter := &blobCounter{Service: r.Cluster}
+			found := must.Have(r.compareIn(counter, log).Save(t.Context(), r.Cluster, "")).Signals
+			if asked := counter.asked.Load(); asked > most || day > 3 && found.Users != int64(10*(day-2)) {
+				t.Errorf("day %d read %d blobs, and %s", day, asked, found)
+			}
+		}
+	}
 }

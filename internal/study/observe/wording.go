@@ -45,11 +45,11 @@ func (c *Comparison) standing(from *comparing) *report.Signals {
 		found := report.Signals{Day: day.Date, Sources: day.Sources, Keys: c.Keys, AllLogs: c.save.history.Run != ""}
 		var contradicted keyset.Keys
 		for k, share := range day.Keys {
-			if share.UsersLacking > from.spare {
+			if from.lacksTooMany(share) {
 				contradicted |= from.keys[k]
 				found.Users = max(found.Users, share.UsersLacking)
 			}
-			if share.Parts == Below || share.UsersLacking > from.spare {
+			if share.Parts == Below || from.lacksTooMany(share) {
 				found.Lagging = append(found.Lagging, share.Key)
 			} else if !day.clears(share) {
 				found.Inconclusive = append(found.Inconclusive, share.Key)
