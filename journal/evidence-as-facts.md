@@ -36,4 +36,3 @@ Beyond 7, the longer manifests take back most of what is saved. At 200,000 rows,
 ## What is left open
 
 - **Only keys have a history.** The latest value of a setting holds from the origin on. A mend can already change some settings on a date, so the way on is to derive such changes from facts.
-- **A signal in the hold-down makes a cache opaque,** since it leaves two candidates for when the hold-down began, and a client of an opaque cache is `unknown`. Keeping only the worse would fail healthy resolvers on a tight schedule, and only the better could give a false `go`. Dropping the signal would let a mend stand that it refutes. The way on is an observation that leaves the simulated hold-downs as they are.

@@ -131,6 +131,7 @@ func (d *drawing) users() int64 {
 // schedules are the dear part of a behaviour.
 func (d *drawing) schedules(b *Behaviour) {
 	d.installs(b)
+	b.dropConfirmations()
 	d.outages(b)
 	d.restarts(b)
 }
@@ -146,9 +147,12 @@ func (d *drawing) settings(b *Behaviour) {
 		b.Updates = Package
 	}
 	o := d.observation(d.field(value.ObservedAt), d.field(value.Anchors), d.field(value.Learned), b.Learned)
-	b.Anchors, b.AnchorsAsDS = o.Anchors, d.fieldOr(value.AnchorForm, 0) == 1
-	b.Learned, b.HasLearned = o.Learned, o.HasLearned
-	b.ObservedAt, b.Observed = o.At, o.Observed
+	b.setObservation(o)
+	b.Confirmed, b.ConfirmedAt = false, 0
+	if o.AsForecast {
+		b.Confirmed, b.ConfirmedAt = true, o.At
+	}
+	b.AnchorsAsDS = d.fieldOr(value.AnchorForm, 0) == 1
 	b.Mends = b.Mends[:0]
 	b.AnchorRefresh = d.anchorRefresh()
 	b.RepairAfter = d.fieldOr(value.RepairAfter, 0)

@@ -104,7 +104,17 @@ func (s *Shard) mend(i int, r *Resolver, mends uint64) (first int64) {
 }
 
 // outranked reports whether the resolver was observed after something was to be done to it.
-func (b *Behaviour) outranked(promised int64) bool { return b.Observed && b.ObservedAt > promised }
+func (b *Behaviour) outranked(promised int64) bool { return b.lastSeen() > promised }
+
+func (b *Behaviour) lastSeen() int64 {
+	switch {
+	case b.Confirmed:
+		return b.ConfirmedAt
+	case b.Observed:
+		return b.ObservedAt
+	}
+	return keyset.Always
+}
 
 // spread delays a resolver's own installs and scheduled restarts, apart from those that are over.
 func (p *promise) spread(b *Behaviour) (from int64) {
@@ -113,7 +123,7 @@ func (p *promise) spread(b *Behaviour) (from int64) {
 	}
 	from = p.from
 	if b.outranked(from) {
-		from = b.ObservedAt + 1
+		from = b.lastSeen() + 1
 	}
 	for i, install := range b.Installs {
 		if install.At >= from {

@@ -15,6 +15,8 @@ type Observation struct {
 	Anchors              keyset.Keys
 	Learned              []Learned
 	Observed, HasLearned bool
+	// AsForecast is set for a dated one that only agrees with the simulation.
+	AsForecast bool
 }
 
 // Observation returns the i-th of SeenBefore or, after those, the behaviour's own.
@@ -22,7 +24,35 @@ func (b *Behaviour) Observation(i int) Observation {
 	if i < len(b.SeenBefore) {
 		return b.SeenBefore[i]
 	}
-	return Observation{b.ObservedAt, b.Anchors, b.Learned, b.Observed, b.HasLearned}
+	return Observation{b.ObservedAt, b.Anchors, b.Learned, b.Observed, b.HasLearned, false}
+}
+
+// setObservation makes one the behaviour's own.
+func (b *Behaviour) setObservation(o Observation) {
+	b.ObservedAt, b.Observed = o.At, o.Observed
+	b.Anchors = o.Anchors
+	b.Learned, b.HasLearned = o.Learned, o.HasLearned
+}
+
+// dropConfirmations leaves out the observations that only agree with the simulation, so that its hold-downs run on.
+// Without any other, the resolver starts from its image. They trade places, since each owns the room for its Learned.
+func (b *Behaviour) dropConfirmations() {
+	kept := 0
+	for i := range b.SeenBefore {
+		if !b.SeenBefore[i].AsForecast {
+			b.SeenBefore[kept], b.SeenBefore[i] = b.SeenBefore[i], b.SeenBefore[kept]
+			kept++
+		}
+	}
+	if b.Confirmed {
+		last := Observation{Anchors: b.Anchors, Learned: b.Learned[:0]}
+		if kept > 0 {
+			kept--
+			last, b.SeenBefore[kept] = b.SeenBefore[kept], last
+		}
+		b.setObservation(last)
+	}
+	b.SeenBefore = b.SeenBefore[:kept]
 }
 
 // Stored is that of the behaviour's own Observation.
@@ -71,13 +101,16 @@ func (d *drawing) observation(at, anchors, learned place, room []Learned) Observ
 		if !entry.given() {
 			continue
 		}
-		if key := keyset.Keys(d.child(entry, value.LearnedKey).value); key&^seen != 0 {
+		if d.number(d.child(entry, value.LearnedAsForecast), 0) == 1 {
+			o.AsForecast = true
+		} else if key := keyset.Keys(d.child(entry, value.LearnedKey).value); key&^seen != 0 {
 			since := d.number(d.child(entry, value.LearnedPendingSince), keyset.Always)
 			seen, o.Learned = seen|key, append(o.Learned, Learned{key, since})
 			o.At = max(o.At, since) // A timer cannot have been seen before it began.
 		}
 	}
 	o.Observed = o.At > 0 || at.given()
+	o.AsForecast = o.AsForecast && o.Observed
 	return o
 }
 

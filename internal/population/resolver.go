@@ -37,6 +37,9 @@ type Behaviour struct {
 	ObservedAt int64
 	// Observed is set if that date is given, so that it outranks earlier mends.
 	Observed bool
+	// Confirmed is set if the last observation was AsForecast. That is left out, but its date outranks mends too.
+	Confirmed   bool
+	ConfirmedAt int64
 	// SeenBefore holds the observations before that one, sorted by time.
 	SeenBefore []Observation
 	// Mends and Installs are sorted by time. Some may lie before the plan's start.

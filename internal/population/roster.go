@@ -139,7 +139,7 @@ func (r *Roster) prepare() error {
 	r.sheets, r.kept = store.NewReader(r.chunks), new(keptTables)
 	r.searched = newSearched()
 	if r.planned {
-		r.world = facts.NewWorld(r.timeline, r.sendsSignals)
+		r.world = facts.NewWorld(r.timeline, r.profileNamed)
 	}
 	tables, err := r.openCaches()
 	if err != nil {
@@ -176,9 +176,9 @@ func (r *Roster) loadProfiles() error {
 	return nil
 }
 
-func (r *Roster) sendsSignals(software string) bool {
-	i := value.IndexOf(software, r.software)
-	return i < 0 || r.profiles[i].SendsSignals
+// profileNamed returns the default for a name that binding will refuse.
+func (r *Roster) profileNamed(software string) *profile.Profile {
+	return r.profiles[max(value.IndexOf(software, r.software), 0)]
 }
 
 // Publications returns the dates of the plan on which a row may depend in any phase, or nil if there are none.

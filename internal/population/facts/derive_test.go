@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 var rollover = must.Have(plan.Parse("plan.yaml", []byte(`
@@ -58,13 +59,18 @@ func written(t *testing.T, pop *population.Population) string {
 	return string(must.Have(bind(pop).Files(t.Context()))[1].Data)
 }
 
-// verdicts returns those of a lone resolver in switch and in revoke.
-func verdicts(t *testing.T, pop *population.Population) string {
+func phasesOf(t *testing.T, pop *population.Population) []report.Phase {
 	t.Helper()
 	job := must.Have(engine.NewJob(rollover, pop.Manifest, pop.AllChunks(), 1))
 	phases, _, err := job.Run(t.Context(), engine.Options{Threads: 1})
+	return must.Have(phases, err)
+}
+
+// verdicts returns those of a lone resolver in switch and in revoke.
+func verdicts(t *testing.T, pop *population.Population) string {
+	t.Helper()
 	var words []string
-	for _, phase := range must.Have(phases, err)[2:] {
+	for _, phase := range phasesOf(t, pop)[2:] {
 		words = append(words, []string{"unknown", "validates", "fails"}[phase.Validates+2*phase.Fails])
 	}
 	return strings.Join(words, " ")
@@ -234,16 +240,6 @@ func TestALaterSettingLeavesAnEarlierFailure(t *testing.T) {
 	var wrong error
 	if got := verdicts(t, after(t, seen+"110d,off", seen+"150d,enforcing")); got != "fails validates" {
 		wrong = errors.New("it " + got)
-	}
-	known.Issue(t, wrong)
-}
-
-func TestACachesSignalInItsHoldDownSparesItsClients(t *testing.T) {
-	t.Parallel()
-	roster := bind(after(t, "id,software,upstream\na,unbound,\nb,unbound,a", signal+"20d,K1"))
-	var wrong error
-	if must.Have(roster.Cache(0)).Opaque {
-		wrong = errors.New("the cache is opaque, so its client is unknown")
 	}
 	known.Issue(t, wrong)
 }

@@ -15,6 +15,8 @@ type look struct {
 	trusted keyset.Keys
 	// whole is set for a signal from which no other look has taken a key.
 	whole bool
+	// confirms is set for a signal that shows nothing but what is forecast during a hold-down.
+	confirms bool
 	state
 }
 

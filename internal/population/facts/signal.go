@@ -17,12 +17,13 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 		return h.appendWays(ways, way)
 	}
 	h, first := d.history(looks, tracking), len(ways)
+	h.noteConfirmations(way)
 	ways = h.appendWays(ways, way)
 	mayBeStuck := d.mayBeStuck || h.doubt != nil || anyOutcome(way[value.Updates], isFixed)
 	if last := h.last(); last != nil && last.Source == Signal && last.Field == fieldKeys {
 		// A signal has only trusted keys (RFC 8145 section 5.1), so any other may be up to a hold-down from that.
 		missing, verifies := d.newerThan(last.trusted, last.at), d.verifies(last.trusted, last.at)
-		if missing != 0 && verifies {
+		if missing != 0 && verifies && !last.confirms {
 			pending := d.newLook(last.event, last.anchors, d.asLearned(last.trusted, missing, last.at-rfc5011.HoldDown))
 			ways = h.appendWay(ways, way, h.endingWith(pending))
 		}

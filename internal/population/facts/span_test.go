@@ -16,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 )
 
 // storedRows returns some of drawLine's, most of them with few cells.
@@ -49,7 +50,9 @@ func storedRows(r *rand.Rand) (rows []facts.Row) {
 func TestAProlongedLookChangesOnlyTheObservations(t *testing.T) {
 	t.Parallel()
 	r, start := rand.New(rand.NewPCG(*orderFrom, 700)), rollover.Start.Unix()
-	world := facts.NewWorld(must.Have(keyset.Build(rollover)), func(software string) bool { return software != "powerdns" })
+	world := facts.NewWorld(must.Have(keyset.Build(rollover)), func(software string) *profile.Profile {
+		return &profile.Profile{SendsSignals: software != "powerdns"}
+	})
 	rows, found := storedRows(r), map[bool]uint64{}
 	for range 500 * *orderCases {
 		var was facts.Record

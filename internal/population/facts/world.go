@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
 )
 
 // OtherKey is how a population names an anchor that matches no key of the plan.
@@ -20,14 +21,14 @@ type World struct {
 	// names has those of the plan's keys, and stored also has OtherKey.
 	names, stored []string
 	published     []int64
-	sendsSignals  func(software string) bool
+	profileNamed  func(software string) *profile.Profile
 	// usual holds how each set of the first few keys is stored, as anchors and as a state. Nearly every look is one.
 	usual []struct{ anchors, learned string }
 }
 
-// NewWorld takes what tells, by a profile's name, whether that software sends key-tag signals.
-func NewWorld(t *keyset.Timeline, sendsSignals func(software string) bool) *World {
-	w := &World{timeline: t, start: t.Start.Unix(), sendsSignals: sendsSignals}
+// NewWorld takes what finds a profile by its name, and the default by none.
+func NewWorld(t *keyset.Timeline, profileNamed func(software string) *profile.Profile) *World {
+	w := &World{timeline: t, start: t.Start.Unix(), profileNamed: profileNamed}
 	for i, key := range t.Keys {
 		since := key.PublishedSince
 		first := slices.IndexFunc(t.Sets, func(set keyset.KeySet) bool { return set.Published&(1<<i) != 0 })
@@ -119,12 +120,13 @@ func (w *World) state(stored string) state {
 	entries, plain := value.Split(make([]string, 0, 8), value.OpList, stored)
 	s := state{timer: noDate, drawn: !plain}
 	for _, entry := range entries {
-		var fields [2]string
+		var fields [value.LearnedAsForecast + 1]string
 		_, plain := value.Split(fields[:0], value.OpRecord, entry)
 		switch key, since := w.key(fields[value.LearnedKey]), fields[value.LearnedPendingSince]; {
 		case !plain || key == 0:
 			s.drawn = true
 		case key&(s.accepted|s.pending) != 0: // Only a key's first entry counts.
+		case fields[value.LearnedAsForecast] == yes:
 		case given(since) == "":
 			s.accepted |= key
 		default:
@@ -228,7 +230,7 @@ func mayBe(stored, outcome string) bool {
 // signalling reports whether some stored software may send signals, and whether it may send none.
 func (w *World) signalling(software string) (sends, silent bool) {
 	anyOutcome(software, func(outcome string) bool {
-		does := outcome == "" || w.sendsSignals(nameIn(outcome))
+		does := outcome == "" || w.profileNamed(nameIn(outcome)).SendsSignals
 		sends, silent = sends || does, silent || !does
 		return sends && silent
 	})

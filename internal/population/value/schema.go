@@ -170,6 +170,7 @@ const (
 const (
 	LearnedKey = iota
 	LearnedPendingSince
+	LearnedAsForecast
 )
 
 // The positions of the fields of anchor_refresh.
@@ -239,8 +240,9 @@ var (
 		append(slices.Clone(scheduleFields), Field{"for", durations.size, required})...)
 	install = recordOf("{at: 30d, anchors: [K1, K2]}",
 		Field{"at", times, required}, Field{"anchors", keySets, required}, Field{"share", shares, optional})
-	LearnedEntry = recordOf("K2 or {key: K2, pending_since: -9d}",
-		Field{"key", keys, required}, Field{"pending_since", times, optional})
+	LearnedEntry = mixable(&Kind{example: "K2 or {key: K2, pending_since: -9d}", Added: 1, Fields: []Field{
+		{"key", keys, required}, {"pending_since", times, optional}, {"as_forecast", flags, optional},
+	}})
 	learnedList = listOf(LearnedEntry, "[K1, {key: K2, pending_since: -9d}]")
 	EarlierLook = mixable(&Kind{example: "{at: 30d, anchors: [K1]}", Added: 2, Fields: []Field{
 		{"at", times, optional}, {"anchors", keySets, optional}, {"share", shares, optional},
