@@ -56,12 +56,21 @@ What is left in the slow cases is real: a resolver behind a starved site fails a
 
 The rules say by hand what they have read, in 38 calls of `unrepeatable` and `particular`. Just before a074bbd2, each was switched off in turn, and the tests of `resolver` and `fastforward` were run at their default sizes. They failed for 15, and **passed for 23**. The tests of `engine` and `test/overload` were not run.
 
-| Call | Passed without the one in |
-|---|---|
-| `unrepeatable` | `begin.go:174`, `cache.go:113` and `144`, `clock.go:73`, `doubt.go:138`, `forward.go:340`, `path.go:134`, `resolver.go:200`, `risk.go:74`, `upkeep.go:76`, `validate.go:117` and `120` |
-| `particular` | All four in `evidence.go`, `lapse.go:230`, `path.go:97` and `148`, all three in `risk.go`, `upstream.go:193` |
+Later each call was switched off in turn in 4,000 random cases, and in 1,000 of the audit of stand-ins. Only one of the 23 was missed, in one case. So we worked out for each what else keeps its event from becoming a proof or an edge, and aimed a case at any hole in that.
 
-Cases were then aimed at three of them, 160 for each: caches whose late fetch meets the end of the signatures (`cache.go:113`), and BINDs whose clock is behind after each start (`clock.go:73`, `validate.go:117`). No record differed without the call. So each of the 23 is either made needless by another guard, or needed only in cases that nobody has found. None was taken out.
+| Outcome | Call in | Why |
+|---|---|---|
+| **Needed.** A case of `TestSkippingHeedsWhatTheRulesDeclare` fails without it. | `lifetime`, `losesEveryTry` | They set a date, but one in second 0 passes for none. |
+| | `hold`, `replanUpkeep`, `storable`, `adoptEvidence`, `yetToBeSeenProbing`, `observe` | See the cases' names. |
+| **Needed as a pair.** One case fails without both. | `mayGet`, `weighEachUpstream` | Either does for it. |
+| **Removed** | `weighSighting`, `fallsBack`, `weighOffers`, `reviewBy`, `awaitClock` | They set a `when` or `clockSetAt` to a new second. That changes the State, so it is no proof, and a stand-in that does so gives no edge. |
+| | `mayRestartHoldDowns` | A resolver that tracks keys has no shape while its clock is unset. |
+| | `observe`, with a clock that is behind | Likewise. And it is a proof only once `KeepLater` does nothing, which then stays so. |
+| | `Step`, for strays | A Life event is no proof, and a stand-in has no strays. |
+| **Needless by argument, but kept,** since that rests on a distant rule | `fits` | `addDenials` or the fetch's own try declares the same read. |
+| | `pace` | Where a stand-in's pace is not the resolver's, it draws, which is unrepeatable. |
+| | `restartedOnItsState` | Every lull also has the members that a restart leads to. |
+| **Open, and kept** | `takeFreshState`, `passOn` | No case was found, and no full argument. |
 
 ## Wrong guesses
 

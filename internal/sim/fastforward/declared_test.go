@@ -12,7 +12,7 @@ import (
 type corner struct{ zone, initial, sites, steps, program, groups string }
 
 // Random cases seldom need these rules to call unrepeatable or particular. Each corner gives other records if the
-// function in its name does not.
+// functions in its name do not.
 var corners = map[string]corner{
 	"hold: a cache's late fetch meets the end of the signatures": {
 		zone:    "dnskey_ttl: 1m, signature_validity: 121m, resign_every: 2h",
@@ -55,6 +55,24 @@ var corners = map[string]corner{
 		groups: `
   - {name: all, count: 20, software: program, anchors: [K1, K2], anchor_form: ds, observed_at: 30h,
      seen_before: [{at: 1h, anchors: [K1], learned: [{key: K1}]}]}`,
+	},
+	"yetToBeSeenProbing: only a later observation shows that it did not stall": {
+		zone: "dnskey_ttl: 2h, signature_validity: 21d, resign_every: 1d, " +
+			"faults: [{from: 4h, for: 6h, kind: bad-signatures}]",
+		steps:   "{id: publish, at: 1d, publish: [K2]}, {id: review, at: 60h}",
+		program: "base: rfc5011, stalls_without_state: true, client_fetches_are_seen: false, add_hold_down: 1d",
+		groups: `
+  - {name: all, count: 8, software: program, born: 5h, observed_at: 3d,
+     learned: [{key: K1}, {key: K2}, {key: K3, pending_since: 70h}],
+     seen_before: [{at: 66h, anchors: [K1], learned: [{key: K1}, {key: K2}]}]}`,
+	},
+	"mayGet and weighEachUpstream: only some need TCP while their caches' site has none": {
+		sites: "{name: a, outages: [{from: 23h, for: 1h}, {from: 1d, for: 6h, transport: tcp}]}, {name: b}",
+		groups: `
+  - {name: left, count: 1, software: dnsmasq, site: a}
+  - {name: right, count: 1, software: dnsmasq, site: a}
+  - {name: relay, count: 6, software: dnsmasq, upstream: [left, right]}
+  - {name: all, count: 20, software: knot, upstream: {zipf: {among: relay, exponent: 0.1}}}`,
 	},
 	"observe: a hold-down of no length starts again": {
 		zone:  "dnskey_ttl: 2h, signature_validity: 21d, resign_every: 1d",
