@@ -151,9 +151,9 @@ func (b *bench) spares(question dns.Question, p path) bool {
 
 // zoneDate returns when the signer had the zone that a site is serving.
 func (b *bench) zoneDate(site int) int64 {
-	date := b.second() - b.Timeline.Sites[site].Propagation
-	if set, _ := b.Timeline.Served(site, b.second()); set+1 < len(b.Timeline.Sets) {
-		return min(date, b.Timeline.Sets[set+1].From-1) // The site may be frozen.
+	s, now := &b.Timeline.Sites[site], b.second()
+	if i := slices.IndexFunc(s.Frozen, func(frozen keyset.Span) bool { return frozen.Contains(now) }); i >= 0 {
+		now = s.Frozen[i].From - 1
 	}
-	return date
+	return now - s.Propagation
 }
