@@ -3,6 +3,7 @@ package resolver
 import (
 	"math"
 
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -126,4 +127,22 @@ func (r *Resolver) thisSet() { r.Consulted.ThisSet = true }
 func (r *Resolver) served(site int, now int64) int32 {
 	r.Consulted.Sites |= 1 << site
 	return r.World.Served[site].SetAt(now)
+}
+
+// Postpone does to a State of the resolver's what a fetch with those keys in Consulted.Postponed
+// does in the given second.
+func (r *Resolver) Postpone(state *State, keys keyset.Keys, now int64) {
+	state.store.Postpone(keys, r.clock.elapsed(now))
+}
+
+// watchHoldDowns says that the anchors may respond differently once one of their timers has run out.
+func (r *Resolver) watchHoldDowns(now int64) {
+	if !r.store.Timed() {
+		return
+	}
+	r.changesAt(r.clock.timeOf(r.store.NextDeadline(r.clock.elapsed(now))) - clockRounding)
+	// If it loses its state, a timer that has run out runs again after the next start.
+	if r.behaviour.State == population.Lost && r.store.NextDeadline(-1) <= r.clock.elapsed(now) {
+		r.changesAt(min(r.Timers.Restart.Next, r.Timers.Halt))
+	}
 }

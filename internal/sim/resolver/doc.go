@@ -5,7 +5,34 @@
 // next acts. Step handles one event: a probe, a client's fetch, a restart that repeats, or
 // anything else in its life. Each event also says what it [Consulted].
 //
-// To write a rule:
+// # Reading the rules
+//
+// Package rfc5011 has that RFC's state table. These files are the resolver around it, in the order of a fetch:
+//
+//	life.go        starts, outages and installs: which anchors the daemon reads
+//	probe.go       the active refresh (RFC 5011 section 2.3)
+//	fetch.go       one query for the DNSKEY RRset, with its tries
+//	transport.go   truncation, fragments and TCP (RFC 7766)
+//	validate.go    the RRSIG check (RFC 4035 section 5), and the sighting (RFC 5011 section 4)
+//	clock.go       the resolver's own date
+//	cache.go       how long the answer is kept
+//	blame.go       why it lacks a key
+//
+// None of the rest is needed to follow a resolver that asks a sound root:
+//
+//	the zone's other data    data, denials, zone
+//	several servers          choice, forward, upstream, renewal, offers, stray, risk, passage, stranding
+//	what people do and see   upkeep, mend, evidence, theft, snapshot
+//	what cannot be known     doubt, race, lapse
+//	the records              account, standing, hidden
+//	the root and the origin  world, begin, prelude
+//	load and overload        path, tries, attempt, wait, flood, wire, relays, runner*, track, unplayed, spared, moved
+//	skipping time            consulted, class, shape, cue, effect, standin, sight, coast, hurry, lives, luck, detour
+//
+// A reader can pass over each call of unrepeatable, particular, thisSet and changesAt, and all that is noted in
+// Consulted. They change no outcome, and only tell a scheduler what it may skip.
+//
+// # Writing a rule
 //
 //   - Keep what it remembers in State. Timers may only decide when things happen, and a start sets them all anew.
 //   - Get key sets from served, receive or askUpstreams. A set's keys, signers and TTL may then be read freely.

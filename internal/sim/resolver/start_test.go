@@ -1,6 +1,7 @@
 package resolver_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -349,4 +351,16 @@ func TestMovingTheStartKeepsEachSecondOfAFailureBehindAChainOfCaches(t *testing.
 	if err := compareStartsOf(t, 9310110, map[verdict.Verdict]int{}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAKeyOfLongAgoIsNotLearnedFromRepliesThatNeverArrived(t *testing.T) {
+	text := fmt.Sprintf(propertyPlan, date(0), date(3),
+		"{publish: [A, B, C], sign: [A], published_since: {B: -800d, C: -800d}}",
+		"{id: shrink, at: 1d, remove: [C]}, {id: switch, at: 5d, sign: [B]}")
+	_, records := verdictsOf(t, text, "groups: [{name: g, count: 1, tcp: false}]")
+	var wrong error
+	if records["switch"][0].Verdict == verdict.Validates {
+		wrong = errors.New("it trusts the key four days after it could first see it")
+	}
+	known.Issue(t, wrong)
 }
