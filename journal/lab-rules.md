@@ -134,6 +134,19 @@ Seeds 110801 and 110802 gave another 2,040, with one miss. They ran at 24cb402f 
 
 In `resolved-123` of Debian 13, a clock is so far ahead that it rejects a set 11 hours after a step has replaced it. Whether the cache above still holds that set depends on the hour of its refresh. The real one did, twice. The model draws that hour, and fails the phase on 20 of 40 seeds, though not on the scenario's. That was first put down to a knife edge. But a `validates` that is only a draw is wrong for a slow clock, [and so it is for a fast one](bugs/fast-clock-validated-by-luck.md).
 
+## Short scenarios on the knife edges
+
+A tester wrote another generator, which was not kept: plans of 12 days with one or two faults of the signer, the sites or a ZSK roll, checkpoints a day or two after them, and chains of two to four resolvers. It kept off no knife edge. Of 900 scenarios on both releases, 11 had a missed failure, and in 166 others the model failed a phase in which the program was spared.
+
+| Missed | Why |
+|--:|---|
+| 4 | [A cache hands on a set that has lapsed.](bugs/bind-hands-on-a-lapsed-set.md) Mended. |
+| 3 | The lab's own fault: a frozen site served the bad data signatures of the moment. Mended. |
+| 3 | A real cache fetched at another hour than the model's. One was traced: a BIND kept its earlier daily probe after a restart. The times of the other two fit the same kind of cause. |
+| 1 | BIND 9.20 kept a set with two bad RRSIGs until its TTL ended. With one it recovered at once, as 9.18 did with two. This is a known issue. |
+
+The gain came from the checkpoints. The usual generator forgives a failure that lasts up to a TTL longer than the model's, so it cannot see a slow recovery.
+
 ## A BIND that starts 400 days behind
 
 Unlike model 3, model 4 lets it recover if its keys are older than that, by `published_since` or an observation. With a key published 395 days before the start, real BINDs of both

@@ -10,6 +10,6 @@
 
 **What was rejected.** Always simulating from there. Of 19 inputs with a key of 1,000 days, 16 took about as long, but one went from 0.9 to 2 seconds and two from 0.2 and 8.5 to over 25 (one run each, on three cores).
 
-**What is left.** Without a mend, such a resolver still has the key. It is failing in the baseline, so that matters only if a later step lets it fetch again.
+**What is left.** Without a mend, such a resolver's hold-down still counts as over. It is failing in the baseline, so that matters only if a step lets it fetch again less than a hold-down before the switch. That is a known issue.
 
 **Test.** `TestAFaultKeepsAKeyOfLongAgoFromAResolverUntilItIsMended`.
