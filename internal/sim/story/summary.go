@@ -114,7 +114,7 @@ func (s Setting) summarise(
 func onLapses(accounts []resolver.Account) string {
 	for i := range accounts {
 		if accounts[i].Lapsed {
-			return " A wrong clock, its own or a cache's, rejects the new or the old key set for a while after a signing." +
+			return " A wrong clock, its own or a cache's, rejects the new or the old key set after a signing." +
 				" Only luck keeps its fetches out of that time."
 		}
 	}
