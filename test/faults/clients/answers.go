@@ -14,7 +14,7 @@ func readAnswer(call *record.Call, answer []byte) {
 	var err error
 	call.Outcome = record.Done
 	switch call.Kind {
-	case record.Delete, record.Sweep, record.Revoke, record.Visit, record.SaveSignals:
+	case record.Delete, record.Sweep, record.Revoke, record.Visit, record.SaveSignals, record.DryRun:
 	case record.Backup:
 		err = json.Unmarshal(answer, &struct{ Heads *map[string]string }{&call.Heads})
 	case record.ReadVerdicts:

@@ -18,7 +18,7 @@ import (
 )
 
 // Books is a load for record.CheckBooks. Each real rollover has three seeds. Two clerks update its
-// rows while one corrects a date and one saves signals, by command or over HTTP.
+// rows while one adds a group, one corrects a date and one saves signals, by command or over HTTP.
 type Books struct {
 	*Contests
 	commands sync.Map // each write's arguments, by its note
@@ -30,7 +30,7 @@ const fewResolvers = `groups:
   - {name: forgetful, count: 100, state: lost, restarts: [{mean_gap: 100d}]}
 `
 
-// A booking is one write, worded as the fields of a request and, unless args is nil, as a command.
+// A booking is one write, worded as a request, as a command or as both.
 type booking struct {
 	call   record.Call
 	args   []string
@@ -84,7 +84,7 @@ func (b *Books) keep(ctx context.Context, p *player) string {
 	b.book(ctx, p, b.registration(run, fewResolvers))
 	b.book(ctx, p, b.step(run.Run, 1))
 	update := b.clerk(ctx, func(*player, int) booking { return b.newcomer(run.Run) })
-	b.together(update, update,
+	b.together(update, update, func(clerk *player) { b.book(ctx, clerk, b.addition(run.Run)) },
 		b.clerk(ctx, func(_ *player, n int) booking { return b.correction(run.Run, n) }),
 		b.clerk(ctx, func(clerk *player, n int) booking { return b.finding(ctx, clerk, run.Run, n) }))
 	return run.Run
@@ -129,7 +129,7 @@ func isFinished(report *record.Report) bool {
 // book repeats a write until it is answered. If that was over HTTP, the function that it returns sends a late copy.
 func (b *Books) book(ctx context.Context, p *player, w booking) (sendLateCopy func()) {
 	w.call.Note = b.newNote()
-	overHTTP := p.oneIn(2) || w.args == nil
+	overHTTP := p.oneIn(2) && w.fields != nil || w.args == nil
 	w.args = append(w.args, "--note", w.call.Note, "--json")
 	b.commands.Store(w.call.Note, w.args)
 	if overHTTP {
@@ -195,6 +195,13 @@ func (b *Books) update(run, rows string) booking {
 		call: record.Call{Kind: record.Update, Run: run}, path: "/v1/runs/" + run + "/amendments",
 		args:   []string{"amend", run, "--update", b.scratchFile(".csv", rows)},
 		fields: map[string]any{"update": rows},
+	}
+}
+
+func (b *Books) addition(run string) booking {
+	group := b.scratchFile(".yaml", "groups: [{name: added, count: 5}]\n")
+	return booking{
+		call: record.Call{Kind: record.Update, Run: run}, args: []string{"amend", run, "--add-population", group},
 	}
 }
 

@@ -46,6 +46,12 @@ func (f Facts) gather(ctx context.Context, p *player) {
 	unreasoned := f.Files.Perform(run, gate, record.OnTime, nil)
 	unreasoned.Due = record.Refused
 	p.insist(ctx, unreasoned)
+	for due, flags := range map[record.Outcome][]string{record.Refused: nil, record.Done: {"--reason", "It is due"}} {
+		f.book(ctx, p, booking{
+			call: record.Call{Kind: record.DryRun, Run: run, Due: due},
+			args: slices.Concat(f.step(run, gate).args, flags, []string{"--dry-run"}),
+		})
+	}
 	p.Export(ctx, run, true)
 	p.closeBooks(ctx, run)
 }

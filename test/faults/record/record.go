@@ -29,6 +29,7 @@ const (
 	Mistake       Kind = "amend-mistake" // an update that is later retracted
 	Retract       Kind = "amend-retract"
 	SaveLook      Kind = "looks"
+	DryRun        Kind = "step-dry-run"
 	NewModel      Kind = "amend-new-model"
 
 	// Only CheckApprovals knows these.
