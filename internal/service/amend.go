@@ -6,7 +6,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 )
 
@@ -43,9 +42,6 @@ func (l *Local) Amend(ctx context.Context, request AmendRequest) (journal.Run, e
 }
 
 func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, request AmendRequest) (journal.Run, error) {
-	if err := jobs.CheckModel(run.Inputs); err != nil && !request.NewModel {
-		return journal.Run{}, err
-	}
 	if err := checkInputs(run, request.Inputs); err != nil {
 		return journal.Run{}, err
 	}
@@ -72,6 +68,9 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 		}
 		return l.amendment(ctx, run, d, request.Reason)
 	})
+	if err == nil && !request.NewModel {
+		err = l.keepModel(ctx, run, &amend)
+	}
 	if err != nil {
 		return journal.Run{}, err
 	}

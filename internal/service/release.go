@@ -25,6 +25,16 @@ func (l *Local) checkModel(ctx context.Context, inputs journal.Inputs) error {
 	return refusal
 }
 
+// keepModel refuses an amendment that would change a run of another model. One that leaves the plan and the population
+// as they are may be the repeat of one that was saved before an upgrade, so it passes, and leaves the model too.
+func (l *Local) keepModel(ctx context.Context, run journal.Run, amend *journal.Amend) error {
+	if amend.Model == run.Model || amend.Plan != run.Plan || amend.Population != run.Population {
+		return l.checkModel(ctx, run.Inputs)
+	}
+	amend.Inputs = run.Inputs
+	return nil
+}
+
 // onlyThisRelease reports whether the coordinators are known to have this release. In an upgrade, some have not.
 func (l *Local) onlyThisRelease(ctx context.Context) bool {
 	nodes := slices.DeleteFunc(l.survey(ctx).Nodes, func(n Node) bool { return n.Role != "coordinator" })

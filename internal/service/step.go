@@ -54,7 +54,10 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 		return decide(ctx, nil, command)
 	}
 	outdated := cmp.Or(checkInputs(run, request.Inputs), checkSeal(run, request))
-	if outdated != nil && !request.Correct {
+	if request.Correct {
+		return l.correct(ctx, run, command, outdated, decide)
+	}
+	if outdated != nil {
 		return journal.Run{}, outdated
 	}
 	// No coordinator of this release would ever seal the step's report.
@@ -67,8 +70,6 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 		}
 	}
 	switch {
-	case request.Correct:
-		return l.correct(ctx, run, command, outdated, decide)
 	case run.Actual && phase == run.Saved+1 && !request.PerformedAt.IsZero():
 		return l.stepAsPerformed(ctx, run, command, decide)
 	case phase == run.Saved+1 && !request.PerformedAt.IsZero():
@@ -139,6 +140,9 @@ func (l *Local) correct(
 			d.plan.Date(was), d.plan.Date(d.plan.Steps[phase-1].At)),
 	}
 	amend.Outline, err = l.outline(ctx, d.forRun(run), run.Seed)
+	if err == nil {
+		err = l.keepModel(ctx, run, &amend)
+	}
 	if err == nil {
 		c := change{before: before, after: d, from: run.Inputs, to: amend.Inputs, steps: run.Saved}
 		err = l.markPromises(ctx, run, c, population.Difference{}, &amend)

@@ -200,6 +200,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [relay-that-sets-cd-was-left-out](relay-that-sets-cd-was-left-out.md) | A relay that sets the CD bit was left out, although its users get no validation |
 | [remedy-asks-for-the-past](remedy-asks-for-the-past.md) | `remedy` asked for something in the past |
 | [repair-advice-left-out-amendments](repair-advice-left-out-amendments.md) | The advice for a lost population did not repair a run that had been updated |
+| [repeat-refused-after-an-upgrade](repeat-refused-after-an-upgrade.md) | The repeat of a saved amendment was refused after an upgrade |
 | [repeated-addition-was-not-recognised](repeated-addition-was-not-recognised.md) | A repeated addition or finding could be saved again, or refused |
 | [repeated-flag-took-its-last-value](repeated-flag-took-its-last-value.md) | A flag that was given twice silently took its last value |
 | [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |

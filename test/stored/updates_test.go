@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/cli"
 )
 
 // Release 2ef3e40e wrote this backup. Its record has had updates with states, two logs of signals, and copies without
@@ -67,4 +68,22 @@ func TestARecordWithUpdatesAndSignalsTakesMore(t *testing.T) {
 	record := filepath.Join(dir, "record.json")
 	rollcall(t, data, "journal", "real", "--export", record)
 	rollcall(t, data, "journal", "--verify", record, "--rehearse")
+}
+
+// Whoever got no answer before the upgrade must not be told afterwards that nothing was saved.
+func TestARepeatPassesBeforeTheRunIsCarriedOver(t *testing.T) {
+	dir := t.TempDir()
+	data, file := filepath.Join(dir, "data"), filepath.Join(dir, "rows.csv")
+	rollcall(t, data, "restore", withUpdates, "--replicas", "1")
+	report := rollcall(t, data, "report", "real", "--json")
+	for rows, want := range map[string]int{"id\nlooked": 0, "id\nnewcomer": 3} {
+		check(t, os.WriteFile(file, []byte(rows), 0o600))
+		var said bytes.Buffer
+		if code := cli.Main([]string{"amend", "real", "--update", file, "--data", data}, &said, &said); code != want {
+			t.Errorf("the update %q exits with %d: %s", rows, code, &said)
+		}
+	}
+	if diff := cmp.Diff(string(report), string(rollcall(t, data, "report", "real", "--json"))); diff != "" {
+		t.Errorf("the report has changed:\n%s", diff)
+	}
 }

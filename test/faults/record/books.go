@@ -23,19 +23,24 @@ func CheckBooks(calls []*Call, replay func(saved []*Call) *Report) []Violation {
 }
 
 // CheckUpgrade is CheckBooks while a cluster is upgraded. A write may also be refused because another release has
-// computed or stored the run, and then so may its late copy.
+// computed the run, and then so may its late copy.
 func CheckUpgrade(calls []*Call, replay func(saved []*Call) *Report) []Violation {
 	excused := map[string]bool{}
 	for _, call := range calls {
-		hasExcuse := excused[call.Note] || otherRelease.MatchString(call.Message)
-		if call.Outcome == Refused && call.Note != "" && hasExcuse {
+		switch {
+		case call.Outcome != Refused || call.Note == "":
+		case leavesOpen.MatchString(call.Message):
+			call.Outcome = Unknown
+		case excused[call.Note] || strings.Contains(call.Message, "and this release has model"):
 			excused[call.Note], call.Due = true, Refused
 		}
 	}
 	return CheckBooks(calls, replay)
 }
 
-var otherRelease = regexp.MustCompile(`and this release has model|and this program reads format`)
+// leavesOpen matches the refusals that do not deny an earlier copy: one says that the run exists, and with the other
+// the older command line gives up before it writes.
+var leavesOpen = regexp.MustCompile(`already exists with another .*model version|and this program reads format`)
 
 func checkEachRun(calls []*Call, check func(books)) []Violation {
 	c, runs := new(checker), map[string][]*Call{}
