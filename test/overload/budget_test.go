@@ -68,6 +68,8 @@ func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
 	for seed, draw := range map[uint64]func(uint64) populationtest.Case{
 		504409: randomCase, 600210: randomCase, 600895: randomCase, 10467: storm.TakenBack,
 		27: storm.Moved, 86: storm.Moved, 164: storm.Moved, 184: storm.Moved, 582: storm.Moved,
+		3003: storm.Moved, 3355: storm.Moved, 3518: storm.Moved, 3593: storm.Moved,
+		5170: storm.Moved, 6120: storm.Moved,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

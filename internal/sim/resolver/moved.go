@@ -12,6 +12,20 @@ import (
 // a failure may begin up to a TTL later. It may also end sooner: a resolver goes on failing until its next fetch after
 // the cause has gone, and an owner's repair_after counts from the first failure.
 
+// latestStart counts a span of the present failure, and returns from when in that it has begun with any timers.
+func (c *Account) latestStart(span keyset.Span, ttl int64) int64 {
+	u := &c.unplayed
+	if u.unsureOf != verdict.NoCause && u.unsureOf != c.failure.Cause {
+		u.failedFor = 0
+	}
+	if u.cachesLag { // One that cannot validate a copy keeps it for a whole TTL more.
+		ttl *= 2
+	}
+	expires := max(span.From+ttl-u.failedFor, c.failingSince)
+	u.failedFor += span.To - span.From
+	return max(span.From, expires+u.longestFetch)
+}
+
 // unmoved returns a part of a span at the end of the present failure, in which that surely has a cause.
 func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span {
 	u, cause := &c.unplayed, c.failure.Cause
@@ -27,8 +41,12 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 	case cause.LacksKey():
 		lasts = !r.World.gainsSigner(recent)
 	case cause == verdict.ClockError, byLapses.Has(cause) && len(r.lapses.stages) > 0:
-		// Its pauses may have skipped each time in which a clock accepts a set.
-		return c.longestWith(r, verdict.SetOf(verdict.ClockError), span)
+		// Its pauses may have skipped each time in which a clock accepts a set. Such a set may outstay its end by one.
+		outstays := u.longestPause + u.longestFetch
+		span.From -= outstays
+		span = c.longestWith(r, verdict.SetOf(verdict.ClockError), span)
+		span.From += outstays
+		return span
 	case cause == verdict.UpstreamFailing && u.cachesRepaired:
 		recent.From -= ttl
 	default:

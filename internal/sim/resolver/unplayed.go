@@ -28,6 +28,8 @@ type unplayed struct {
 	// a key that was not learned.
 	failedFor int64
 	wanted    keyset.Keys
+	// unsureOf is the last cause of that, if other timers might have spared it by the end of the last span.
+	unsureOf verdict.Cause
 }
 
 // CacheAt returns the resolver at an index among somebody's upstreams.
@@ -84,6 +86,10 @@ func (u *unplayed) follow(w *World, b *population.Behaviour, cacheAt CacheAt) (s
 func (c *Account) unplayedPart(r *Resolver, span keyset.Span) keyset.Span {
 	if u := &c.unplayed; u.From < u.To {
 		span.From = min(max(span.From, u.From, c.standsUntil(r, span)), span.To)
+		u.unsureOf = verdict.NoCause
+		if sure, _ := u.isSure(span.To - 1); !sure {
+			u.unsureOf = c.failure.Cause
+		}
 		return span
 	}
 	return keyset.Span{From: span.To, To: span.To}
@@ -108,9 +114,7 @@ func (c *Account) standsUntil(r *Resolver, span keyset.Span) int64 {
 		return span.From
 	}
 	ttl := w.signedAt(span.From).TTL
-	from := max(span.From, max(span.From+ttl-u.failedFor, c.failingSince)+u.longestFetch)
-	u.failedFor += span.To - span.From
-	repaired := c.mayBeRepaired(r, span, ttl)
+	from, repaired := c.latestStart(span, ttl), c.mayBeRepaired(r, span, ttl)
 	if max(from, u.From) >= span.To {
 		return span.From
 	}
