@@ -73,7 +73,7 @@ func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
 	case a.silent: // Each time, it costs all its clients.
 		p.left = 2 * furthest
 	case base.Stands() && a.stumbles < 8:
-		p.left = max(a.reach, 2) << a.stumbles
+		p.left = min(max(a.reach, 2)<<a.stumbles, p.furthest)
 		limit = p.limitAt(base.Home(), min(a.reach, runnersReach)<<a.stumbles)
 	case p.left < wary:
 		limit = min(limit, p.cue.Ahead+int64(p.left)*p.ttl)
