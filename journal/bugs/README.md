@@ -217,6 +217,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [revoked-key-held-up-answers](revoked-key-held-up-answers.md) | One revoked key could hold up the answers to all others |
 | [revoked-replica-was-believed](revoked-replica-was-believed.md) | A revoked replica's key could erase the journal, and answer operators |
 | [revoked-signer-blamed-algorithm](revoked-signer-blamed-algorithm.md) | Revoking the only signer was blamed on the algorithm |
+| [round-outgrew-memory](round-outgrew-memory.md) | One round of a play could outgrow any memory |
 | [run-was-blamed-for-one-that-had-ended](run-was-blamed-for-one-that-had-ended.md) | A run was blamed for the memory of one that had just ended |
 | [runner-was-final-too-soon](runner-was-final-too-soon.md) | A play lost one try, and so found other shares |
 | [polling-restarted-the-lotteries](polling-restarted-the-lotteries.md) | Two runs that were asked about in turn never ended |

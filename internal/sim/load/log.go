@@ -1,6 +1,10 @@
 package load
 
-import "slices"
+import (
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
 
 // Flowing is the Period of some Tries that stand for a flood. Its Weight comes in each second.
 const Flowing = -1
@@ -11,9 +15,12 @@ type Log struct {
 	Draws []Draw
 	// Grown is told whenever it has been given so many more entries, that reach a second.
 	Grown func(entries int, at int64)
+	// Flooded, unless nil, is told of those that a flood adds by itself. There may be thousands between two of the
+	// resolver's events, so it can have the log end with that second.
+	Flooded func(entries int, at int64) (ends bool)
 
-	shares *Shares
-	from   int64
+	shares      *Shares
+	from, until int64
 	// flows have been the stream's since the second since.
 	stream Stream
 	flows  []Flow
@@ -24,14 +31,15 @@ type Log struct {
 func (l *Log) Open(shares *Shares, from int64) {
 	l.Tries, l.Draws = l.Tries[:0], l.Draws[:0]
 	l.shares, l.from = shares, from
-	l.flows = l.flows[:0]
+	l.flows, l.until = l.flows[:0], keyset.Never
 	l.stream.Begin(shares, from, &Floods{})
 }
 
-// Close ends the floods at a second.
-func (l *Log) Close(until int64) {
+// Close ends the floods at a second. It returns how far the log holds, which is sooner if Flooded has said so.
+func (l *Log) Close(until int64) int64 {
 	l.follow(until)
 	l.replaceFlows(until, nil)
+	return min(until, l.until)
 }
 
 // Send implements Wire.
@@ -125,13 +133,17 @@ func (l *Log) Flood(from int64, floods *Floods) {
 
 // follow takes the stream up to a second.
 func (l *Log) follow(until int64) {
-	for now := l.stream.Until; now < until; now = l.stream.Until {
+	for now := l.stream.Until; now < min(until, l.until); now = l.stream.Until {
+		before := len(l.Tries) + len(l.Draws)
 		changed, d := l.stream.Advance(l.shares)
 		if d.Way != 0 {
 			l.Draws = append(l.Draws, d)
 		}
 		if changed {
 			l.replaceFlows(now, l.stream.Flows)
+		}
+		if l.Flooded != nil && l.Flooded(len(l.Tries)+len(l.Draws)-before, now-1) {
+			l.until = now
 		}
 	}
 }

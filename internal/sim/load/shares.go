@@ -121,7 +121,7 @@ func (s *Shares) Of(site int, way Way, now int64) Share {
 
 // Answers reports whether a lot is below that.
 func (s *Shares) Answers(site int, way Way, now int64, lot Share) bool {
-	b := s.bandAt(site, way, now)
+	b := s.BandAt(site, way, now)
 	return lot < b.Least || lot < b.Most && lot < s.Of(site, way, now)
 }
 
@@ -129,7 +129,7 @@ func (s *Shares) Answers(site int, way Way, now int64, lot Share) bool {
 // answered. Otherwise the next try stands for so many queries, up to some most: as many as it took to be answered in
 // that second. More would be queries that a real program, once answered, would not have sent.
 func (s *Shares) Try(site int, way Way, now int64, lot Share, most uint8) (_ Band, queries uint8) {
-	b := s.bandAt(site, way, now)
+	b := s.BandAt(site, way, now)
 	if lot >= b.Least && (lot < b.Most || most > 1 && volley(b.Least, most) != volley(b.Most, most)) {
 		b.Least = s.Of(site, way, now)
 	}
@@ -151,23 +151,24 @@ func volley(share Share, most uint8) Share { return min(All/share, Share(most)) 
 
 // BandOver returns one that holds the shares of a way at a site, in a span. Where they are guessed, it may not.
 func (s *Shares) BandOver(site int, way Way, span keyset.Span) Band {
-	b := s.bandAt(site, way, span.To-1)
+	b := s.BandAt(site, way, span.To-1)
 	for now := span.From; now < span.To; now = now | (PageSeconds - 1) + 1 {
-		b = b.With(s.bandAt(site, way, now))
+		b = b.With(s.BandAt(site, way, now))
 	}
 	return b
 }
 
 // Within reports whether it is neither below one share nor above another.
 func (s *Shares) Within(site int, way Way, now int64, least, most Share) bool {
-	if b := s.bandAt(site, way, now); least <= b.Least && b.Most <= most {
+	if b := s.BandAt(site, way, now); least <= b.Least && b.Most <= most {
 		return true
 	}
 	share := s.Of(site, way, now)
 	return least <= share && share <= most
 }
 
-func (s *Shares) bandAt(site int, way Way, now int64) Band {
+// BandAt is BandOver for the page of a second.
+func (s *Shares) BandAt(site int, way Way, now int64) Band {
 	lanes := &s.lanes[site]
 	if way != OverBoth {
 		return lanes[way/OverTCP].bandAt(now)
@@ -268,7 +269,7 @@ func (l Lots) Of(now int64) Share { return min(Share(l.Key(now)>>32), All-1) }
 func (s *Shares) FirstDropped(site int, way Way, lots Lots, first, period, horizon int64) int64 {
 	const mostSingly = 4
 	for calm := 0; first < horizon; first += period {
-		switch b := s.bandAt(site, way, first); {
+		switch b := s.BandAt(site, way, first); {
 		case b.Least != All:
 			calm = 0
 			if lot := lots.Of(first); lot >= b.Least && (lot >= b.Most || lot >= s.Of(site, way, first)) {

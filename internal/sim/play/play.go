@@ -162,7 +162,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 		}
 		cue.Revisions = append(cue.Revisions, b.revisions...)
 	}
-	cue.Wary = p.wary(cue.Window)
+	cue.Wary = p.wary(cue)
 	if cue.Wary < cue.Window {
 		cue.Window, p.pace.width = cue.Wary, cue.Wary-p.frontier
 		cue.Ahead = min(cue.Ahead, cue.Window+load.PageSeconds)
@@ -183,9 +183,10 @@ func (p *Play) build(until int64) {
 	})
 }
 
-func (p *Play) volume() int64 {
-	return troupe.VolumeSeconds(p.Schedule.Sets[p.Schedule.SetAt(p.frontier)].TTL)
-}
+// ttl returns that of the key set at the frontier.
+func (p *Play) ttl() int64 { return p.Schedule.Sets[p.Schedule.SetAt(p.frontier)].TTL }
+
+func (p *Play) volume() int64 { return troupe.VolumeSeconds(p.ttl()) }
 
 // settle moves Reached on through final seconds, unless the budget runs out on the way.
 func (p *Play) settle(until, budget int64) {

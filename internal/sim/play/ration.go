@@ -3,7 +3,6 @@ package play
 import (
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
-	"halvard.example/rollcall/keyset"
 )
 
 // The pace follows the rounds so far. But the load can grow ten thousand times in a second, as when signatures run out
@@ -12,19 +11,13 @@ import (
 // entriesEach is that ration, for each resolver. A round at the usual pace takes a quarter of it or less.
 const entriesEach = 16
 
-// wary returns the end of the page in which the tickets that the shares call for would outgrow it. After a window, it
-// takes each page to call for no fewer than the last before.
-func (p *Play) wary(window int64) int64 {
-	first := p.frontier >> load.PageBits
+// wary returns the end of the page in which the tickets that the shares call for would outgrow it. After a cue's
+// window, it takes each page to call for no fewer than the last before.
+func (p *Play) wary(cue *troupe.Cue) int64 {
+	first, window := p.frontier>>load.PageBits, cue.Window
 	p.atRisk = append(p.atRisk[:0], 0)
 	for _, s := range p.sites {
-		for b, part := range s.blocksIn(keyset.Span{From: p.frontier, To: s.built << load.PageBits}) {
-			if b.dropping != (load.Seconds{}) {
-				place := int(b.zero>>load.PageBits - first)
-				p.atRisk = append(p.atRisk, make([]load.Rate, max(place+1-len(p.atRisk), 0))...)
-				p.atRisk[place] += troupe.AtRisk(b.total, p.Shares.BandOver(s.number, load.OverBoth, part).Least)
-			}
-		}
+		p.atRisk = s.addAtRisk(p.atRisk, cue.Foresight(p.ttl()))
 	}
 	left, least := entriesEach*load.Rate(p.pace.resolvers)*load.PerSecond, load.PerSecond
 	for place, tickets := range p.atRisk {
@@ -38,4 +31,17 @@ func (p *Play) wary(window int64) int64 {
 		}
 	}
 	return (first + int64(len(p.atRisk)) + int64(left/least) + 1) << load.PageBits
+}
+
+// addAtRisk adds the tickets of each page, from the frontier's up to a second.
+func (s *site) addAtRisk(tickets []load.Rate, until int64) []load.Rate {
+	first := s.frontier >> load.PageBits
+	for number := first; number < s.built && number<<load.PageBits < until && s.blocks > 0; number++ {
+		least := s.Shares.BandAt(s.number, load.OverBoth, number<<load.PageBits).Least
+		if b, place := s.pages[number-s.first].block, int(number-first); least != load.All && b != nil {
+			tickets = append(tickets, make([]load.Rate, max(place+1-len(tickets), 0))...)
+			tickets[place] += troupe.AtRisk(b.total, least)
+		}
+	}
+	return tickets
 }

@@ -78,6 +78,8 @@ type part struct {
 	// checkpoints and middles.
 	left, furthest int32
 	spare          int64
+	// floodsLeft is the reach of that actor's floods.
+	floodsLeft int32
 	// fetched keeps what was read only to bring it near.
 	fetched int32
 }
@@ -125,19 +127,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 	if t.runnerBytes() > 0 {
 		p.runners = memory.Fresh[runners](actors)
 	}
-	p.log.Grown = func(entries int, at int64) {
-		if at < p.ahead {
-			p.found.Logged += entries
-			if p.found.Logged > p.ration {
-				p.ahead = p.cue.Frontier + 1
-			}
-			return
-		}
-		p.left -= int32(entries)
-		if p.left <= 0 {
-			p.player.Shorten(at + 1)
-		}
-	}
+	p.log.Grown, p.log.Flooded = p.grown, p.flooded
 	return p
 }
 
@@ -148,10 +138,10 @@ func (p *part) add(r role) {
 
 // begin makes the part ready for a cue.
 func (p *part) begin(ctx context.Context) {
-	const spareRations = 1 << 14 // A few actors may have most of a round's entries.
+	const spareRations = 1 << 15 // A few actors may have most of a round's entries.
 	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
 	p.found, p.played = p.cue.NoFindings(), p.played[:0]
-	p.ahead, p.ration = p.cue.Ahead, p.cue.Ration*(len(p.actors)+spareRations)
+	p.ahead, p.ration = p.cue.Ahead, p.cue.Ration*(len(p.actors)+spareRations/p.peers)
 	if p.voided == p.round-1 {
 		clear(p.replaced)
 	}

@@ -24,6 +24,9 @@ type Cue struct {
 	Sites     []Orders
 }
 
+// Foresight returns how far its guesses may call for tickets, given the TTL.
+func (c *Cue) Foresight(ttl int64) int64 { return c.Ahead + ttl/2 }
+
 // Orders is a Cue's for one site.
 type Orders struct {
 	Guess load.Guess

@@ -37,7 +37,7 @@ func (t *Troupe) distrust() {
 		if len(trusted.lowered) == 0 {
 			continue
 		}
-		t.lower(site, cue.Window, min(cue.Ahead+t.ttl/2, cue.Wary))
+		t.lower(site, cue.Window, min(cue.Foresight(t.ttl), cue.Wary))
 		trusted.lowered = keyset.Merge(trusted.lowered)
 		trusted.doubted = keyset.Merge(append(trusted.doubted, trusted.lowered...))
 	}
@@ -47,8 +47,7 @@ func (t *Troupe) distrust() {
 func (t *Troupe) lower(site int, from, to int64) {
 	for at := from; at < to; at = at | (load.PageSeconds - 1) + 1 {
 		for transport := range keyset.Transports {
-			band := t.shares.BandOver(site, 1<<transport, keyset.Span{From: at, To: at + 1})
-			t.trusts[site].allow(pageOf(at), transport, band.Least)
+			t.trusts[site].allow(pageOf(at), transport, t.shares.BandAt(site, 1<<transport, at).Least)
 		}
 	}
 }

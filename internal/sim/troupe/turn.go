@@ -64,6 +64,7 @@ func (p *part) fetch(first int, some uint64) {
 
 func (p *part) turn(place int32, again bool) error {
 	a := &p.actors[place]
+	p.floodsLeft = max(p.furthest, wary)
 	if !again {
 		a.reach = min(2*a.reach+2, p.furthest)
 	} else if int64(p.flippedAt[place]) >= p.cue.Frontier {
@@ -88,11 +89,14 @@ func (p *part) turn(place int32, again bool) error {
 
 // file closes the log at a horizon, and adds it to the actor's, or puts it in place of that.
 func (p *part) file(place int32, horizon int64, replaces bool) {
-	p.log.Close(horizon)
+	holds := p.log.Close(horizon)
+	if holds < horizon && p.runners != nil { // The head has gone too far.
+		p.runners[place].head.Node = 0
+	}
 	if replaces {
-		p.replaceLog(place, horizon)
+		p.replaceLog(place, holds)
 	} else {
-		p.extendLog(place, horizon)
+		p.extendLog(place, holds)
 	}
 }
 
@@ -120,4 +124,34 @@ func (p *part) run(place int32, from int64) bool {
 // limitAt returns how far an actor with some home and reach is played at most. One entry can stand for any time.
 func (p *part) limitAt(home uint8, reach int32) int64 {
 	return min(max(p.calm[home], p.cue.Ahead+int64(reach)*p.ttl/2), p.Until)
+}
+
+// grown and flooded end the log of the actor at hand once that has used up its reach.
+func (p *part) grown(entries int, at int64) {
+	if p.isNeeded(entries, at) {
+		return
+	}
+	p.left -= int32(entries)
+	if p.left <= 0 {
+		p.player.Shorten(at + 1)
+	}
+}
+
+func (p *part) flooded(entries int, at int64) (ends bool) {
+	if !p.isNeeded(entries, at) {
+		p.floodsLeft -= int32(entries)
+	}
+	return p.floodsLeft <= 0
+}
+
+// isNeeded reports whether this round needs some entries that reach a second. If so, they count against its ration.
+func (p *part) isNeeded(entries int, at int64) bool {
+	if at >= p.ahead {
+		return false
+	}
+	p.found.Logged += entries
+	if p.found.Logged > p.ration {
+		p.ahead = p.cue.Frontier + 1
+	}
+	return true
 }
