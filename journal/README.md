@@ -52,7 +52,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [comparing-runs](comparing-runs.md) | How `diff` pairs resolvers without holding them |
 | [earliest-date](earliest-date.md) | How to search dates when later is not always safer |
 | [remedy](remedy.md) | How `remedy` finds the least that will do |
-| [promises](promises.md) | How a mend gets a date, so that a remedy holds as it is asked |
+| [dated-mends](dated-mends.md) | How a mend gets a date, so that a remedy holds as it is asked |
 | [sensitivity](sensitivity.md) | How many assumptions are varied quickly |
 | [play-budget](play-budget.md) | Which runs are played to the end, and how a run says so |
 | [failing-anyway](failing-anyway.md) | Which failures are sure once the play has ended |
@@ -92,6 +92,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [crowded-workers](crowded-workers.md) | How a thousand workers share one machine |
 | [fault-simulation](fault-simulation.md) | How faults are simulated so that a seed replays them |
 | [fault-test](fault-test.md) | How real processes are broken, and their answers checked from outside |
+| [promises](promises.md) | Which history checks each promise of model 5, and which promises have none |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
 | [real-machines](real-machines.md) | What holds on 200 and 1,000 machines, and what is slower there |
@@ -143,7 +144,7 @@ These files still hold, but for one part each.
 | [choosing-upstreams](choosing-upstreams.md) | A profile's choice of the first or the best reply | [worst-server](worst-server.md), [one-rule-for-caches](one-rule-for-caches.md) |
 | [key-tag-signals](key-tag-signals.md) | Candidates that the importer wrote into each row | [evidence-as-facts](evidence-as-facts.md) |
 | [real-machines](real-machines.md) | The engine that it measured, which estimated overload | [play-on-machines](play-on-machines.md) |
-| [remedy](remedy.md) | Mends without a date | [promises](promises.md) |
+| [remedy](remedy.md) | Mends without a date | [dated-mends](dated-mends.md) |
 | [final-refusals](final-refusals.md) | Layers that refused a write by themselves | [one-outcome](one-outcome.md) |
 | [abandoned-runs](abandoned-runs.md#memory) | A guard that interrupted the oldest run | [memory-budget](memory-budget.md) |
 | [lab-paths](lab-paths.md#chance) | Keeping a program's choice of server out of the lab | [worst-server](worst-server.md) |

@@ -13,3 +13,14 @@ Each was read by somebody who had not written it. `TestEveryRound` is in [the fa
 | `link_test` | The least work worth sharing fell from 100 to 40 ms, and the test had lost its edge on one side. 0341cad put that back: it fails at 100 ms and at 20. | Nothing. |
 | `pool_test` | A conflict is now reported when its round ends, so the test waits for that. No result is used sooner. It fails if the doubles are not compared, and `await` checks both ways of adding up. | Nothing. |
 | `TestRecordsEqualThePlainSchedulers` under `-race` on four cores | It still failed. Two minutes had to do for eight cases on three clusters and for the plain scheduler, so no large `-cases` could pass either. | Each cluster has two minutes for each case, counted once the plain scheduler has ended. The limit only ends a hang, and the comparison is unchanged. |
+
+## Those of model 5
+
+| Test | Finding | Done |
+|---|---|---|
+| `compareWithPlain`, past a million tries (abf2433d) | It had to follow 6ffde73a, after which the load of seconds without drops is the census's. But it also stopped comparing the peaks, which stay exact in a second with drops. | It demands those peaks and the capacities, now also of large populations. |
+| `TestANoGoThatDropsMayAvertIsNotTold` (5e91258a) | No poll raises an alarm any more, so it had no interim to look at. | It asks for one after each phase, and demands one from before the withdrawal. It fails if every lasting failure counts as sure. |
+| `TestStatusSaysWhatEachRunIsWaitingFor` (a2aacbbf) | It demands the same stages. | Nothing. |
+| The two tests of a sweep that is cancelled or deleted (5ca216c9) | Their limits only end a hang. | Nothing. |
+| The console's story that fails (5ca216c9) | One case may reload the page after "try again". The other still needs that link to work at once. | Nothing. |
+| `TestFairShares` (f2034088) | Without `-timed` it is weaker: only starving fails it. | The promise check gives `-timed`. |

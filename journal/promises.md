@@ -1,37 +1,57 @@
-# Remedies that hold as they are asked
+# The promise check for model 5
 
-**Problem.** An option of `remedy` was a go in its own rehearsal and often nowhere else. A mend had no date, so "keep the state
-writable by 12 March" was rehearsed as writable since January. It outranked later evidence, every owner was sent every demand,
-and with 2 million resolvers an option was a go on one seed in five.
+**Problem.** Release 2ef3e40e made 80 promises, and this one adds more. Somebody who had written none of the code listed them, and looked for a recorded history that checks each. Numbers are those of [the fault test](../test/faults/README.md).
 
-## Giving a mend a date
+## What is new
 
-| Option | Cost |
+| Promise | Checked by |
 |---|---|
-| Keep mends without dates, and work out each deadline from the hold-down | The letter and the rehearsal could still differ, and nothing could be asked of a rollover that is under way. Not built. |
-| A date for each setting in the rules | Eight fields, each with a test of the time wherever it is read. Not built. |
-| A second behaviour from a date on, with a restart (5bb2ac5) | One event in the resolver's life. No other rule knows of mends. |
+| Overload is played exactly, whichever worker or leader is lost | 27, 37 |
+| A play ends at the same budget, also after faults and amendments. `size` finds the same. | 50, added |
+| A `no-go` that is told early comes true | 50, added |
+| Facts give the same in any order, and only a retraction takes one back | 47, added |
+| A saved departure shows, changes the seal and asks for a reason | 48 and a story of 42, added |
+| Members change and the authority rotates, with nothing lost and no write held for 2 s | 38 to 40, 44 |
+| A lost majority goes on only by a recovery | 41 |
+| Approvals, and a planner's rights | 42, 43 |
+| Fair shares, and monitoring | 45, 46 |
+| The console makes and deletes rehearsals, and nothing else | 51, added |
+| Log format 5 comes by a rolling upgrade, during which no irreversible step passes | 30 |
+| That holds under load and faults, and `amend --new-model` gives a fresh run's reports | 49, added |
 
-We took the third. The fast path needed no change, and equalled the plain scheduler in 12,000 random cases, of which a third have mends.
-An option's ask and its mend are made from the same task, and the mend is drawn over the last day that the ask allows.
+Two older promises got their first history too: that `--add-population` undoes no racing write, and that a dry run saves nothing and ends as the step would.
 
-## Other seeds
+## What no history checks
 
-The least that makes a go with one seed has no margin, and the owners who matter with that seed are partly its luck.
-On the reference workload with a limit of 0.5%, owners who left a margin of 650,000 users with the run's seed left 340,000 with others.
+Only tests inside one process, or without faults, check these.
 
-| Design | What happened |
+| Kind | Promises |
 |---|---|
-| Widen the margin with the run's own seed, and add failing seeds without a margin of their own (not committed) | With 25 owners of randomly broken resolvers, its option failed the test on ten new seeds. |
-| Bars: a seed, and the margin that it must leave in each phase (ebc332c) | Passes that test. The run's own seed is tried first, since it costs no more rehearsals. |
-| The same at 2 million, with other seeds as bars for every lever (3c58550) | Stopped after 75 rehearsals with no option. Under four times the overload, mending every owner left only 141,000 users to spare, which is less than the luck. |
+| Only in [the simulation](../test/simulation/README.md) | That a majority of disks hold a write when it is acknowledged; lost unsynced writes; full disks; skewed clocks |
+| Files | That an output appears whole or not at all; that replicas of different backups never join; that the data of releases before 2ef3e40e opens |
+| Memory | Each budget, that no decision depends on it, and that runs take turns. `Crowds` no longer fills its budget. |
+| Time | How soon a dead or frozen node is noticed; slow links; that a newer majority goes on after 20 s; that phases are sealed during a long play |
+| Size | 1,000 workers, and 2 million resolvers under faults |
+| Refusals | Unknown and repeated fields; each role on each route; exit code 130; the reasons for dropping resolvers or an irreversible action; an answer's memory of 65,536 versions |
+| Security | That old members cannot reach a restored cluster; that an edited export fails; that no private key is read; formulas in CSV |
+| Others | The Go API's digests; `--play-all`; `watch` itself, whose findings the history posts over HTTP; the console's searches and sweeps |
 
-So a large population raises only its own seed's bar for single levers. If that is out of reach, the mixture adds capacity first (0008caa).
-That found an option in 55 rehearsals, some of them on a twentieth of the resolvers: 1,511 owners and more TCP capacity, a go with 10 of 10 other seeds.
+## Can the new checks fail?
 
-## Wrong guesses
+| Planted with `-overlay` | Caught by |
+|---|---|
+| A retraction does nothing; a fact keeps only the date that came last | `Facts` |
+| The gate ignores a departure | `Facts` |
+| The console takes a form from another origin | `TheConsole` |
+| The budget differs between processes | `Budgets`, as an alarm |
+| An early `no-go` names the wrong phase | `AnEarlyNoGo` |
+| A new model brings back the first population | `UpgradeUnderLoad` |
 
-- We took a phase that is not a go to have a negative margin. One that must bear more overload does not, and the search for owners
-  crawled towards a margin of zero that decided nothing. A report now gives the margin that decides.
-- We first made each fix due when the first owner needed it. A task that was later dropped then set another owner's deadline two months early.
-- We trimmed the owners one by one before trying other seeds. At 2 million that spent 8 of 14 rehearsals on a choice that the seeds then undid.
+`Budgets` missed the wrong phase, since its play ended before the first poll. Its 14,000 resolvers were also too few to be played on the workers. So it has 70,000, and `AnEarlyNoGo` holds up the census until a poll is due.
+
+## What it found
+
+- [The repeat of a saved amendment was refused after an upgrade](bugs/repeat-refused-after-an-upgrade.md).
+- `POST /v1/runs/{run}/looks` refused the `note` that every write takes.
+
+Both are fixed. [The write that is refused with a colleague's](bugs/write-refused-with-a-colleagues.md) stays. The journal cannot tell a rival's write from the repeat of a lost one, so any fix lets a step be saved after its refusal.

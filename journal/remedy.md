@@ -14,7 +14,7 @@ The journal holds a population only in its encoded form, and a generated resolve
 | Split each group by owner | Ids change, and with them every draw, so the result cannot be compared with the run. Not built. |
 | A list of `mends` that is applied as each resolver is drawn (89bcc0e) | One lookup for each resolver. A trial changes only the manifest, and shares the inventory's chunks. |
 
-We took the third. At first an inventory on its own got the mends written into its rows, where they passed for facts: see [promises](promises.md).
+We took the third. At first an inventory on its own got the mends written into its rows, where they passed for facts: see [dated mends](dated-mends.md).
 At first an option for groups and an inventory together had two files to pass, and forgetting one dropped resolvers
 silently. Now the YAML file names the other (4d75149).
 
