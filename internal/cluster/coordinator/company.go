@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"maps"
@@ -52,7 +51,6 @@ func (c *Coordinator) cast(led *ledRun, job *engine.Job, order link.Order, casti
 		Coordinator: c, job: job, order: order, led: led, run: order.Claim.Run, id: rand.Text(), casting: casting,
 		began: time.Now(), seating: newSeating(job.Shards()), quickest: dispatch.TickEvery,
 	}
-	own.perThread = min((job.Shards()-1)/cmp.Or(knob(own.run, "t"), firstThreads)+1, cmp.Or(knob(own.run, "p"), mostPerThread))
 	return engine.Company{Cast: own.exchange, Slack: own.slack, Dismiss: own.dismiss}
 }
 
@@ -95,12 +93,12 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 	if err := c.callRoll(replies.Seats); err != nil {
 		return nil, err
 	}
-	if !cue.Afresh && knob(c.run, "g") == 0 {
+	if !cue.Afresh {
 		c.weigh(meanOf(replies.Seats), time.Since(c.answered))
 	}
 	c.answered = time.Now()
 	answers, err := hearing.Answers()
-	if err == nil && knob(c.run, "a") == 0 && c.isBetterAlone(answers, time.Since(began)) {
+	if err == nil && c.isBetterAlone(answers, time.Since(began)) {
 		c.dismiss()
 		c.alone, err = new(c.job.Alone(c.casting, runtime.GOMAXPROCS(0))), play.ErrRecast
 	}

@@ -51,9 +51,6 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	began, sum := time.Now(), newMerger(ctx, &assign.Order)
-	if assign.Task != nil {
-		c.log.Debug("relay begins", "threads", c.status().Threads)
-	}
 	var parts []*link.Answer
 	merged := 0
 	answer, err := c.share(ctx, work{
@@ -61,7 +58,7 @@ func (c *Coordinator) relay(ctx context.Context, assign *link.Assign, attempt *l
 		drop: func() { cancel(errSuperseded) },
 		part: func(part *link.Answer) {
 			parts = append(parts, part)
-			for ; len(parts) > mostRelayed && (assign.Play == nil || knob(assign.Claim.Run, "u") == 0) && merged < len(parts); merged++ {
+			for ; len(parts) > mostRelayed && merged < len(parts); merged++ {
 				sum.Add(parts[merged])
 			}
 		},

@@ -29,7 +29,7 @@ func (c *Coordinator) seated(w work) map[dispatch.MemberID]int {
 		return nil
 	}
 	shards, vacant := map[dispatch.MemberID]int{}, w.shards.Len()
-	for _, worker := range c.candidates(w.order.Claim.Run, order, w.local || order.Casting == nil) {
+	for _, worker := range c.candidates(order, w.local || order.Casting == nil) {
 		free := max(worker.threads*order.PerThread-worker.shards, 0)
 		shards[worker.member] += worker.shards
 		if vacant <= 0 {
@@ -41,23 +41,11 @@ func (c *Coordinator) seated(w work) map[dispatch.MemberID]int {
 }
 
 // candidates lists this coordinator's, and unless local is set the peers' too. Those with a seat come first.
-func (c *Coordinator) candidates(run string, order *link.Play, local bool) (all []candidate) {
+func (c *Coordinator) candidates(order *link.Play, local bool) (all []candidate) {
 	seed := xxh3.HashString(order.ID)
 	for id, m := range c.members {
 		add := func(w *link.Node, up bool) {
 			next := candidate{member: id, shards: order.Seated[w.Instance], lot: xxh3.HashStringSeed(w.Instance, seed)}
-			if order.Casting != nil {
-				next.lot >>= 32
-				if knob(run, "f") > 0 {
-					next.lot = uint64(w.Probe)
-				}
-				if knob(run, "n") > 0 && m.peer {
-					next.lot |= uint64(id) << 33
-				}
-				if knob(run, "o") > 0 && !m.peer {
-					next.lot |= 1 << 63
-				}
-			}
 			if up && c.pool.Live(id) {
 				next.threads = w.Threads
 			}

@@ -71,7 +71,6 @@ type Node struct {
 	Model    string `json:"model"`
 	Protocol int    `json:"protocol"`
 	Threads  int    `json:"threads"`
-	Probe    int    `json:"probe"`
 	// Instance is drawn at each start of a worker. Clones of one image are alike in all the fields above.
 	Instance string `json:"instance,omitempty"`
 	// Coordinator and Up are filled in by the coordinator that looks after a worker.

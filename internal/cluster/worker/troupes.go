@@ -3,9 +3,7 @@ package worker
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -169,13 +167,6 @@ func (w *Worker) cueAll(ctx context.Context, c *computation, seats []*seat) (ans
 	}
 	if err := link.Unpack(c.Play.Cue, &cue); err != nil {
 		return answer, err
-	}
-	if laps {
-		a := gauges()
-		defer func() {
-			b := gauges()
-			fmt.Fprintln(os.Stderr, "L", c.Claim.Run, cue.Frontier, cue.Window-cue.Frontier, (b[0]-a[0])/100, (b[1]-a[1])/100, b[2]-a[2], b[3]-a[3], b[3])
-		}()
 	}
 	lostRace := func(s *seat) bool { return s.troupe == nil && !cue.Afresh }
 	seats = slices.DeleteFunc(slices.Clone(seats), lostRace)

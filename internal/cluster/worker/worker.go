@@ -96,8 +96,6 @@ func New(config Config) (*Worker, error) {
 		log: log, blocks: blocks, inputs: in, jobs: jobs.NewCache(in), memory: config.Memory,
 		stranding: make(chan struct{}, 1),
 	}
-	w.node.Probe = probe()
-	log.Info("probe", "ns", w.node.Probe)
 	w.plays.byID = map[string]*play{}
 	w.computations.forget, w.computations.jobs = w.jobs.Forget, map[journal.Inputs]*job{}
 	if config.Portions != nil {
