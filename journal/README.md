@@ -95,6 +95,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [promises](promises.md) | Which history checks each promise of model 5, and which promises have none |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
+| [thousand-machines](thousand-machines.md) | How many workers a play takes, and what 500 machines gain |
 | [real-machines](real-machines.md) | What holds on 200 and 1,000 machines, and what is slower there |
 
 | Real programs | Decides |

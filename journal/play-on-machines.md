@@ -1,6 +1,6 @@
 # The exact play on separate machines
 
-The play gives one machine's digests on 128, also when the leader and a tenth of the workers are lost. **All four targets for its wait are missed.** The waits fell by a fifth to a third, partly through changes inside the troupes. [The manual](../docs/internals/measurements.md#on-many-machines) has the last figures and their method. Machines were borrowed three times, for 88 core-hours in all.
+The play gives one machine's digests on 128, also when the leader and a tenth of the workers are lost. **All four targets for its wait are missed.** The waits fell by a fifth to a third, partly through changes inside the troupes. [A later run](thousand-machines.md) had 500. Machines were borrowed three times, for 88 core-hours in all.
 
 ## The first question
 
@@ -19,6 +19,18 @@ It was all four. The bytes have since been cut to between a third and a seventh.
 Wider windows lost, and a few workers turned out to be slow for minutes on end.
 
 **With those left out, what are the waits on 128 workers, also after losing a tenth of them and the leader?** The relay's sum is tried once more, against passing answers on, since its sort ran on one thread. `twenty-million` on 32 workers is still to be run.
+
+These are the seconds at 3be25dfd, with two coordinators and by [the manual's method](../docs/internals/measurements.md#on-many-machines). The faults hit 13 workers and the leader.
+
+| | No fault | Killed | Frozen |
+|---|---|---|--:|
+| An inventory of 2 million rows | 5.8, 5.3, 5.9 | | |
+| `halvard` | 6.2, 5.3, 5.1 | 5.8, 5.7, 7.0 | 7.1 |
+| `echoing-storm` | 9.9, 9.6, 9.6 | 11.4, 11.3, 12.1 | 11.3 |
+| `starved-spill` | 18.1, 18.8, 19.4 | 17.9, 21.8, 17.5 | 18.4 |
+| `twenty-million` | 19.0, 19.8, 16.7 | 24.7, 18.8, 18.3 | 23.7 |
+
+On 32 workers, `twenty-million` took 31.5 s, and no process held over 1.7 GiB.
 
 ## Where the time goes
 
