@@ -145,6 +145,8 @@ A tester wrote another generator, which was not kept: plans of 12 days with one 
 | 3 | A real cache fetched at another hour than the model's. One was traced: a BIND kept its earlier daily probe after a restart. The times of the other two fit the same kind of cause. |
 | 1 | BIND 9.20 kept a set with two bad RRSIGs until its TTL ended. With one it recovered at once, as 9.18 did with two. This is a known issue. |
 
+Another 250, with outages and wrong clocks, had two. In one a set had lapsed only by the cache's clock, and the rule now goes by that. The other, behind two failing caches, failed about a day later than the model's and was not traced.
+
 The gain came from the checkpoints. The usual generator forgives a failure that lasts up to a TTL longer than the model's, so it cannot see a slow recovery.
 
 ## A BIND that starts 400 days behind

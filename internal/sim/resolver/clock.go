@@ -63,6 +63,13 @@ func (r *Resolver) lastingError(at int64) int64 {
 	return r.clock.run(at) - at + r.clock.offset
 }
 
+// lastingClock returns its clock with that error.
+func (r *Resolver) lastingClock(at int64) clock {
+	c := r.clock
+	c.offset = r.lastingError(at) - (c.run(at) - at)
+	return c
+}
+
 func (r *Resolver) startsWithWrongClock() bool {
 	return r.behaviour.ClockSetAfter > 0 && r.clock.offset != 0
 }

@@ -31,7 +31,7 @@ type straySources struct {
 	// expiredFor after that, or only until its own clock shows the expiry, if byClock is set.
 	wholeTTL, expiredFor int64
 	byClock              bool
-	// lapsedFor is the longest that it keeps a set which expired while the root still served it, if no probe comes.
+	// lapsedFor is the longest that it keeps a set which expired by its clock while the root still served it.
 	lapsedFor int64
 	// mends stands for the clock, which only a mend changes.
 	mends uint8
@@ -63,8 +63,9 @@ func (r *Resolver) straySources() (s straySources) {
 		s.wholeTTL, s.expiredFor = ttl, p.CappedTTL(ttl)
 		s.byClock, s.mends = !keeps, r.life.mends
 	}
-	if r.keepsLapsedSet() && len(r.World.ailing) > 0 {
-		s.lapsedFor = p.CappedTTL(math.MaxInt32)
+	mayLapse := r.World.everFrozen != 0 || max(r.clock.offset, 0)+r.clock.wander > r.World.margins[0].seconds
+	if mayLapse && r.keepsLapsedSet() {
+		s.lapsedFor, s.mends = p.CappedTTL(math.MaxInt32), r.life.mends
 	}
 	s.relay = f.relay
 	if s != (straySources{}) {
@@ -98,8 +99,8 @@ func (r *Resolver) listStrays(now int64) {
 		})
 	}
 	if s.wholeTTL > 0 {
-		c := r.clock
-		c.offset, c.late = r.lastingError(now)-(c.run(now)-now), 0
+		c := r.lastingClock(now)
+		c.late = 0
 		r.offerStrays(keptSet, s.sites, now, func(served keyset.Span, set *keyset.KeySet) keyset.Span {
 			gone := min(served.To+min(set.TTL, s.wholeTTL), set.Expiration+s.expiredFor)
 			if s.byClock {
@@ -112,11 +113,13 @@ func (r *Resolver) listStrays(now int64) {
 		})
 	}
 	if s.lapsedFor > 0 {
+		c := r.lastingClock(now)
 		r.offerStrays(keptSet, s.sites, now, func(served keyset.Span, set *keyset.KeySet) keyset.Span {
-			if isUnsound(set) || served.To <= set.Expiration+1 {
+			lapses := c.accepts(set).To
+			if isUnsound(set) || served.To <= min(lapses-c.late, set.Expiration+1) {
 				return keyset.Span{}
 			}
-			gone := min(served.To, set.Expiration+r.clock.late) + min(set.TTL, s.lapsedFor)
+			gone := min(served.To, lapses-1) + min(set.TTL, s.lapsedFor)
 			if r.profile.RetriesOnlySilence {
 				gone = min(gone, served.To+rfc5011.QueryInterval(set.TTL, keyset.Never))
 			}
