@@ -50,6 +50,19 @@ On 32 cores the workers compute for 45% to 70% of a play. The rest is the slowes
 
 Some workloads are beyond any such gain. `random-237` has a TTL of five minutes, and plays a tenth of a day in a second. No `no-go` can come before its grace of three days has ended.
 
+## Going back
+
+A calm leaves the leader with blocks for twelve days. When a storm then narrowed the window to ten minutes, each changed series still went through all those blocks, for the whole storm. The leader now counts that work. Once it equals a pass through the blocks, it sets its rhythms aside and builds again only as far as the cue reaches. That replaced the separate pass for quick beats.
+
+| Seconds on four cores, both builds at once | Adding up the answers | The whole wait |
+|---|--:|--:|
+| `random-237` at an eighth, to day 76 | 7.4 to 0.7 | 20.7 to 14.0 |
+| Two generated incidents | 5.5 to 1.4, and 2.9 to 1.5 | 23.4 to 20.0, and 13.9 to 13.1 |
+| `random-216` at half, to day 45 | 1.4 to 1.0 | 11.6 to 11.1 |
+| `echoing-storm`, `starved-spill`, `recurring` | The same | The same |
+
+The first version was wrong, as the plain scheduler showed. One beat of a series can be set aside and the other not, so a page that is watched only afterwards must wait until both are back.
+
 ## Memory
 
 Without a cluster, three random workloads of 200,000 resolvers stopped at a budget of 400 MiB, before these changes and after. The leader shares the worker's guard there, and gave up before the worker could do without its runners. A troupe that was dismissed in the middle of a cue also stayed for 20 s. With both mended, two of the three ended within 300 MiB, and the third was still playing after 40 s.

@@ -23,14 +23,14 @@ func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Finding
 	many := points > worthSharing
 	parallel.ForIf(many, troupe.Stripes, func(stripe int) { p.takeBeats(answers, stripe) })
 	parallel.ForIf(many, troupe.Stripes, func(stripe int) { p.takeLoads(answers, stripe) })
-	parallel.ForIf(many, len(p.sites), func(site int) { p.sites[site].takeQuickBeats() })
+	parallel.ForIf(many, len(p.sites), func(site int) { p.sites[site].takeQuickBeats(cue.Ahead) })
 	return found
 }
 
 // A tray holds the tries that the beats of one stripe add to the blocks of each.
 type tray [troupe.Stripes][]troupe.Point
 
-// takeBeats does so with a stripe's. One in a page that has its block changes the later blocks too.
+// takeBeats does so with a stripe's.
 func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
 	const mostSingly = 16
 	tray := &p.trays[stripe]
@@ -48,6 +48,7 @@ func (p *Play) takeBeats(answers []*troupe.Answer, stripe int) {
 					for try := range changesOf(beat, end) {
 						tries := &tray[try.At>>load.PageBits&(troupe.Stripes-1)]
 						*tries = append(*tries, try)
+						late.tries++
 					}
 				}
 			}

@@ -5,7 +5,8 @@
 // exchange with all of those (play.go):
 //
 //  1. Each site adds up the troupes' bounds. A page of seconds in which that sum may not fit is watched from then on:
-//     the troupes tell its load to the second (site.go, collect.go), and each series by its two beats (rhythm.go).
+//     the troupes tell its load to the second (site.go, collect.go), and each series by its two beats (rhythm.go,
+//     late.go).
 //  2. It corrects its shares in a window of seconds, by that load (block.go, excess.go), and guesses those after it.
 //  3. The troupes play again whoever has a draw that now falls the other way, and tell what that has changed.
 //

@@ -72,7 +72,7 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	for number := range stage.Schedule.Sites {
 		p.sites = append(p.sites, &site{
 			Play: p, number: number, first: from >> load.PageBits, built: from >> load.PageBits,
-			overloadedSince: keyset.Never, streak: keyset.Span{From: from, To: from},
+			wentBackFrom: keyset.Always, overloadedSince: keyset.Never, streak: keyset.Span{From: from, To: from},
 			gauge: load.NewGauge(stage.Schedule, number, int64(stage.Resolvers), 1),
 		})
 	}

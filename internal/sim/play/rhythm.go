@@ -76,20 +76,36 @@ func (r *rhythm) sound(b *block) {
 type rhythms []*rhythm
 
 // add takes in the beginning or the end of a series.
-func (all *rhythms) add(beat troupe.Point) { all.of(beat.Figure).add(int64(beat.At), beat.Amount) }
+func (all *rhythms) add(beat troupe.Point) {
+	all.of(beat.Period(), beat.Way()).add(int64(beat.At), beat.Amount)
+}
 
-// of returns that of a figure.
-func (all *rhythms) of(f troupe.Figure) *rhythm {
+// join takes in all the series of others.
+func (all *rhythms) join(others rhythms) {
+	for _, other := range others {
+		own := all.of(other.period, other.way)
+		for i, part := range other.phases {
+			if part == nil {
+				continue
+			}
+			for at := range part.sounding.Each(0, load.PageSeconds) {
+				own.add(int64(i)<<load.PageBits+at, part.tries[at])
+			}
+		}
+	}
+}
+
+func (all *rhythms) of(period int64, way load.Way) *rhythm {
 	const many = 16
 	for _, r := range *all {
-		if r.period == f.Period() && r.way == f.Way() {
+		if r.period == period && r.way == way {
 			return r
 		}
 	}
 	if len(*all) > many {
 		*all = slices.DeleteFunc(*all, func(r *rhythm) bool { return r.sounding == 0 })
 	}
-	r := &rhythm{period: f.Period(), way: f.Way(), phases: make([]*row, f.Period()>>load.PageBits+1)}
+	r := &rhythm{period: period, way: way, phases: make([]*row, period>>load.PageBits+1)}
 	*all = append(*all, r)
 	return r
 }
@@ -122,58 +138,4 @@ func changesOf(beat troupe.Point, end int64) iter.Seq[troupe.Point] {
 			at += beat.Period()
 		}
 	}
-}
-
-// lateBeats holds a stripe's that lie in pages with blocks, and which the rhythms still lack.
-// The slow ones have few tries there, and the blocks have those already.
-type lateBeats struct {
-	quick, slow []troupe.Point
-	_           [16]byte // Each is on a cache line of its own.
-}
-
-func (s *site) takeSlowBeats() {
-	for i := range s.late {
-		for _, p := range s.late[i].slow {
-			s.rhythms.add(p)
-		}
-		s.late[i].slow = s.late[i].slow[:0]
-	}
-}
-
-// takeQuickBeats does so one by one, until that has cost as much as a pass through the blocks. One takes the rest.
-func (s *site) takeQuickBeats() {
-	const triesPerBlock = 128
-	left, from := s.blocks*triesPerBlock, s.built
-	for i := range s.late {
-		for _, p := range s.late[i].quick {
-			if left > 0 {
-				left -= s.repeat(p)
-			} else {
-				s.pageOf(p).wait(p)
-				from = min(from, int64(p.At)>>load.PageBits)
-			}
-		}
-		s.late[i].quick = s.late[i].quick[:0]
-	}
-	var late rhythms
-	for ; from < s.built; from++ {
-		page := &s.pages[from-s.first]
-		for _, p := range page.waiting {
-			s.rhythms.add(p)
-		}
-		if b := page.block; b != nil {
-			page.fill(&late)
-			b.corrected = min(b.corrected, max(b.zero, s.frontier))
-		}
-	}
-}
-
-// repeat takes one such beat, and returns how many seconds that has changed.
-func (s *site) repeat(p troupe.Point) (changed int) {
-	s.rhythms.add(p)
-	for try := range changesOf(p, s.built<<load.PageBits) {
-		s.addIfWatched(try)
-		changed++
-	}
-	return changed
 }

@@ -21,12 +21,14 @@ type site struct {
 	first  int64
 	bounds [keyset.Transports]load.Rate
 	floods load.Traffic
-	// The watched pages before the one numbered built have blocks: so many. spare holds others.
+	// The watched pages before the one numbered built have blocks, as may later ones: so many. spare holds others.
 	built   int64
 	blocks  int
 	spare   []*block
 	rhythms rhythms
 	late    [troupe.Stripes]lateBeats
+	// lateTries counts those of late beats since it last went back. No page after wentBackFrom has anything aside.
+	lateTries, wentBackFrom int64
 	// streak is the latest time in which nearly all pages are watched.
 	streak keyset.Span
 	// overloadedSince is when the drops began that go on at the window's end.
@@ -38,8 +40,9 @@ type page struct {
 	// boundSteps raises the bounds of this page and all later ones.
 	boundSteps [keyset.Transports]load.Rate
 	watched    bool
-	// waiting holds its points until it has a block.
+	// waiting holds its beats until it is built, and its other points until it has a block. For aside, see goBack.
 	waiting []troupe.Point
+	aside   rhythms
 	block   *block
 }
 
@@ -130,11 +133,16 @@ func (s *site) mostBlocks() int {
 
 // affords reports whether there is room for those that an order needs at once.
 func (s *site) affords(span keyset.Span) bool {
-	needed := int(min(span.To>>load.PageBits, s.built) - span.From>>load.PageBits)
+	needed := int(min(span.To>>load.PageBits, max(s.built, s.wentBackFrom)) - span.From>>load.PageBits)
 	return s.blocks == 0 || needed <= max(s.mostBlocks()-s.blocks, 0)
 }
 
 func (s *site) order(orders *troupe.Orders, span keyset.Span) {
+	if span.From>>load.PageBits < s.wentBackFrom { // Only with what was set aside are the rhythms silent in those pages.
+		s.build(s.wentBackFrom << load.PageBits)
+		s.takeUp(s.pageAt(s.built))
+		s.wentBackFrom = s.first
+	}
 	if s.blocks == 0 {
 		s.built = min(s.built, span.From>>load.PageBits)
 	}
@@ -153,14 +161,18 @@ func (s *site) build(until int64) int64 {
 	most := s.mostBlocks()
 	for ; s.built<<load.PageBits < until; s.built++ {
 		page := s.pageAt(s.built)
-		if !page.watched {
+		s.takeUp(page)
+		switch {
+		case !page.watched:
 			continue
-		}
-		if s.blocks >= most && s.built<<load.PageBits > s.frontier {
+		case page.block != nil:
+			page.block.corrected = min(page.block.corrected, max(page.block.zero, s.frontier))
+		case s.blocks >= most && s.built<<load.PageBits > s.frontier:
 			return s.built << load.PageBits
+		default:
+			page.block = s.newBlock(s.built)
 		}
 		s.takeSlowBeats()
-		page.block = s.newBlock(s.built)
 		page.fill(&s.rhythms)
 	}
 	return until
@@ -222,7 +234,7 @@ func (s *site) forget() (watched []keyset.Span) {
 	for place := range s.pages {
 		page, span := &s.pages[place], s.spanOf(place)
 		clear(page.boundSteps[:])
-		page.waiting = nil
+		page.waiting, page.aside = nil, nil
 		if page.watched && span.From < span.To {
 			watched = append(watched, span)
 		}

@@ -1,0 +1,79 @@
+package play
+
+import (
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/troupe"
+)
+
+// A beat is late if its page has been built, so that it changes all the later blocks too. Late beats are added try by
+// try, until that has cost as much as building those blocks. The site then goes back, and builds only what is needed.
+
+// lateBeats holds a stripe's, which the rhythms still lack. The slow ones have few tries, and the blocks have those
+// already: so many.
+type lateBeats struct {
+	quick, slow []troupe.Point
+	tries       int64
+	_           [8]byte // Each is on a cache line of its own.
+}
+
+func (s *site) takeSlowBeats() {
+	for i := range s.late {
+		for _, beat := range s.late[i].slow {
+			s.rhythms.add(beat)
+		}
+		s.late[i].slow = s.late[i].slow[:0]
+	}
+}
+
+// takeQuickBeats does so in the blocks before a second, at least.
+func (s *site) takeQuickBeats(until int64) {
+	const triesPerBlock = 128
+	most := min(int64(s.blocks), s.built-s.first) * triesPerBlock
+	from := min(s.built, until>>load.PageBits+1)
+	for i := range s.late {
+		late := &s.late[i]
+		s.lateTries += late.tries
+		for _, beat := range late.quick {
+			if s.lateTries <= most {
+				s.repeat(beat)
+			} else {
+				s.pageOf(beat).wait(beat)
+				from = min(from, int64(beat.At)>>load.PageBits)
+			}
+		}
+		late.quick, late.tries = late.quick[:0], 0
+	}
+	if s.lateTries > most {
+		s.goBack(from)
+		s.build(until)
+	}
+}
+
+func (s *site) repeat(beat troupe.Point) {
+	s.rhythms.add(beat)
+	for try := range changesOf(beat, s.built<<load.PageBits) {
+		s.addIfWatched(try)
+		s.lateTries++
+	}
+}
+
+// goBack has it build again from the page of some number. Those blocks keep what they have, and so the rhythms are set
+// aside for the first page that has not had them.
+func (s *site) goBack(number int64) {
+	s.lateTries = 0
+	if number < s.built {
+		s.takeSlowBeats()
+		page := s.pageAt(s.built)
+		s.takeUp(page)
+		page.aside, s.rhythms = s.rhythms, nil
+		s.built, s.wentBackFrom = number, max(s.wentBackFrom, s.built)
+	}
+}
+
+// takeUp does so with any rhythms that were set aside for a page. Those are mostly the larger.
+func (s *site) takeUp(page *page) {
+	if page.aside != nil {
+		page.aside.join(s.rhythms)
+		s.rhythms, page.aside = page.aside, nil
+	}
+}
