@@ -138,7 +138,7 @@ func (s *site) affords(span keyset.Span) bool {
 }
 
 func (s *site) order(orders *troupe.Orders, span keyset.Span) {
-	if span.From>>load.PageBits < s.wentBackFrom { // Only with what was set aside are the rhythms silent in those pages.
+	if span.From>>load.PageBits < s.wentBackFrom { // The rhythms are silent there only with what was set aside.
 		s.build(s.wentBackFrom << load.PageBits)
 		s.takeUp(s.pageAt(s.built))
 		s.wentBackFrom = s.first
