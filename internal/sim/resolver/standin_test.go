@@ -150,6 +150,7 @@ func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 		"Confirmed", "ConfirmedAt",
 		"Users", "Anchors", "Learned", "HasLearned", "ObservedAt", "Observed", "Installs", "Outages",
 		"ClockDriftPPB", "Strict", "Unsigned", "RefusesTCP", "SeenBefore", "Mends",
+		"Confirmed", "ConfirmedAt",
 	}
 	var described []population.Behaviour
 	for _, setsClock := range []bool{false, true} {
