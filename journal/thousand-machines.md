@@ -6,7 +6,7 @@ A thousand machines were refused, and 500 was the most on offer. On those, 494 w
 
 ## The question
 
-[On 128 machines](play-on-machines.md) a worker computes for an eighth to a third of a play. In one process, `halvard` on 500 troupes sends twice the bytes that it does on 128, and nearly doubles the leader's work. So 1,000 workers may well be slower than 128.
+[On 128 machines](play-on-machines.md) a worker computes for an eighth to a third of a play. In one process, `halvard` on 500 troupes sends 118 MB for the 64 of 128 troupes, and the leader works for 3.0 s in place of 1.9. So 1,000 workers may well be slower than 128.
 
 **On about 1,000 machines, how many should a play seat, and which? What are the waits then, also after losing a tenth of them and the leader? Is any leader replaced without a fault, and are the digests one machine's?** A thousand processes on a few cores cannot tell, since they wait for each other's processors. Four machines first try the scripts, and show what holds up a single troupe.
 
@@ -72,4 +72,4 @@ No leader was replaced without a fault in 78 runs. In two of `twenty-million` a 
 ## Wrong guesses
 
 - **That the slowest troupe is collecting garbage.** A troupe ends one to three collections within its cues, and the slowest of up to 400 exchanges ended ten at most.
-- **That 494 troupes would double the leader's time**, as 500 did on one thread. On eight it was within the noise.
+- **That 494 troupes would add half to the leader's time**, as 500 did on one thread. On eight it was within the noise.
