@@ -104,9 +104,20 @@ func (r *Resolver) soonestRepair(from int64) int64 {
 
 // gainsSigner reports whether any site gets a set in a span that a further key signs.
 func (w *World) gainsSigner(span keyset.Span) bool {
-	return slices.ContainsFunc(w.Served, func(site Served) bool {
-		return w.servesSignedBy(^signers(&w.Sets[site.SetAt(span.From)]), span.From, span.To-1)
-	})
+	next, _ := slices.BinarySearch(w.signersGained, span.From+1)
+	return next < len(w.signersGained) && w.signersGained[next] < span.To
+}
+
+func (w *World) findSignersGained() (moments []int64) {
+	for _, site := range w.Served {
+		for i, next := range site.Stretches[1:] {
+			if signers(&w.Sets[next.Set])&^signers(&w.Sets[site.Stretches[i].Set]) != 0 {
+				moments = append(moments, next.From)
+			}
+		}
+	}
+	slices.Sort(moments)
+	return moments
 }
 
 // isUneventful reports whether no site gets another set in a span, or comes back into service.

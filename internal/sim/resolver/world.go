@@ -28,6 +28,8 @@ type World struct {
 	eraGone []int64
 	// retractions holds the times from when the root takes something back until no cache has it.
 	retractions []keyset.Span
+	// signersGained holds when any site gets a set that a further key signs, in order.
+	signersGained []int64
 	// discord holds the times in which it may matter which site is asked.
 	discord []keyset.Span
 	// quarrels holds those in which even a resolver with an ordinary clock may accept one site's set and not another's.
@@ -123,6 +125,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.ailing = w.findAiling()
 	w.findRifts()
 	w.findRetractions()
+	w.signersGained = w.findSignersGained()
 	w.indexServers()
 	w.indexData()
 	for _, key := range t.ZoneKeys {
