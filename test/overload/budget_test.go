@@ -63,13 +63,13 @@ func compareWithCut(t *testing.T, whole rehearsal, budget int64) (later []report
 	return later
 }
 
-// In these, drops move a long pause, a probe, a repair or the lapse of a slow clock across the end of a phase.
+// In these, drops move a pause, a probe, a repair or a clock's lapse across the end of a phase, or save a hold-down.
 func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
 	for seed, draw := range map[uint64]func(uint64) populationtest.Case{
 		504409: randomCase, 600210: randomCase, 600895: randomCase, 10467: storm.TakenBack,
 		27: storm.Moved, 86: storm.Moved, 164: storm.Moved, 184: storm.Moved, 582: storm.Moved,
 		3003: storm.Moved, 3355: storm.Moved, 3518: storm.Moved, 3593: storm.Moved,
-		5170: storm.Moved, 6120: storm.Moved,
+		5170: storm.Moved, 6120: storm.Moved, 30308: storm.TakenBack, 30494: storm.TakenBack, 40371: storm.TakenBack,
 	} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

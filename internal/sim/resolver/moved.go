@@ -80,14 +80,21 @@ func (c *Account) longestWith(r *Resolver, causes verdict.CauseSet, span keyset.
 
 // mayBeRepaired returns from when its owner might have ended the failure of a span, or keyset.Never.
 func (c *Account) mayBeRepaired(r *Resolver, span keyset.Span, ttl int64) int64 {
-	u, wanted := &c.unplayed, signers(r.World.signedAt(span.To-1))
+	u, w := &c.unplayed, r.World
+	wanted := signers(w.signedAt(span.To - 1))
 	switch {
 	case span.To <= u.From || c.failure.hidesAnchors() || !r.Validates():
 		return keyset.Never
 	case wanted&u.repaired != 0:
 		return span.From
 	}
-	soonest := r.soonestRepair(c.failingSince - ttl - u.longestPause)
+	from := c.failingSince - ttl - u.longestPause
+	if c.failure.Cause == verdict.LostState { // Drops may have kept it from learning the keys in the first place.
+		if switched := w.eras[w.leftBehindIn(^wanted, int32(w.SetAt(span.To-1)))].From; switched > u.From {
+			from = min(from, switched)
+		}
+	}
+	soonest := r.soonestRepair(from)
 	if soonest < span.To {
 		u.repaired |= wanted
 	}

@@ -65,7 +65,7 @@ func (u *unplayed) mayHaveLearned(w *World, causes verdict.CauseSet, span keyset
 	o := w.overlapOf(u.wanted, span.To, hides)
 	for _, b := range u.learners {
 		began, own := b.Born, verdict.SetOf(verdict.ShortOverlap)
-		if hides { // Otherwise it was away or cut off, which no drop mends.
+		if hides || b.ClockOffset|b.ClockDriftPPB != 0 { // Otherwise it was away or cut off, which no drop mends.
 			own |= verdict.SetOf(verdict.MissedSightings)
 		}
 		if b.Born > o.published {
@@ -151,8 +151,8 @@ func (o overlap) soonestTrust(w *World, b *population.Behaviour, began, playedUn
 		return keyset.Never
 	case p.PromotesUnverified, p.PromotesAtStart && !p.UnverifiedResetsTimers:
 		last = max(last, o.revoked+nextProbe)
-	case p.PromotesAtStart:
-		last += nextProbe
+	case p.PromotesAtStart && last+nextProbe > playedUntil: // Drops may hide each set that would restart its hold-down.
+		last = keyset.Never
 	}
 	if ready >= last || last <= playedUntil {
 		return keyset.Never
