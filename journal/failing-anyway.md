@@ -30,12 +30,19 @@ About one `fails` in 100,000 was still not one in the whole play. We took that f
 | Only the middle of a failure is sure | The same | 2, of 437,921 | 1 of 3,080 |
 | An owner may count from the first failure of any cause, and a cause must last through the pause | 500 | 2, of 1,096,055 | 0 of 7,677 |
 | A wrong clock fails only where the timeline says so, and a start may first wait for a fetch | 400 others | 0, of 873,558 | 0 of 6,166 |
+| The same | 900 others | 5, of 2,001,418 | 0 of 14,047 |
+| A set may outstay a clock's limit by a pause | 1,500 others | 5, of 3,286,304 | 0 of 22,060 |
+| An unsure cause lends no time to the next, and a chain takes two TTLs | 1,800 others | 0, of 3,923,919 | 0 of 25,913 |
 
 All had a budget of 1. The price is about 5% of such failures, and a tenth of the `no-go`s in these short phases.
 
 - **The record keeps the edges.** Cutting them off would date each first failure a TTL late, which is the hopeful side. They count as unknown only for the decision.
 - **A cause must be shown to last.** Cutting a pause off every failure would leave nobody failing in a phase's last minute.
 - **A pause can skip each good window.** A PowerDNS that waits an hour, under signatures that are made every 75 minutes, fails for three hours with one set of timers and not at all with another.
+
+`storm.TakenBack` then gave three more kinds in 3,600 inputs. Drops hid every set that would have restarted a BIND's hold-down, or hid a set that a wrong clock would have rejected. And they cost a resolver its key sooner, so that its owner had been there before it lost its state. With those mended, 1,500 further inputs had no contradiction among 4,288,589 failures.
+
+**What is left.** Three times a clean batch made us think that the rule was whole, and each time a further one showed a rarer kind. Since the last change, one input in 3,000 has had three of their 6.9 million failures contradicted: two caches in a row each kept a set for four hours. One more special case would mend that input and not the rule, so it stays a known issue. Only playing everything is sure.
 
 ## Causes behind an excepted overload
 

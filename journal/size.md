@@ -29,3 +29,18 @@ Editing a group's `restarts` cannot reach an inventory's rows, and would pass a 
 | Leave a large run's ten other seeds unplayed, and say so | Ten of eleven played `go`s. This computes less than before: the option is called a `go` only on the run's seeds. |
 
 Release 2ef3e40e took 48 rehearsals and 1,479 processor seconds for `halvard`, and asked for 1,565 owners and 145,615 more queries a second. Played, mending owners is enough with the sites as they are: the estimate had overstated the storm. The search now makes 20 whole passes, about 15 small ones and one played `go`. That `go` took 400 seconds beside 285 for all the rest, so the aim of 30 seconds on 32 cores waits for a faster play.
+
+## Stopping once it is decided
+
+We then traced each search on inputs that nobody had tuned to. These are single runs on three cores, without a cluster.
+
+| What the trace showed | Change | Its own gain |
+|---|---|---|
+| A trial held 16 lotteries for its first phases, although a later one was a `no-go`. That kept a phase's key free of later steps. | A trial's keys cover the whole plan, and it holds no lottery unless every phase is a `go`. | Up to 15 plays for each such trial. Not timed alone. |
+| `sweep --earliest revoke` tried date after date, although `switch` was the `no-go`. | It stops at the first. | `random-322` at a thousandth: from over 20 s to 4.1 |
+| `sensitivity` played the storm for each of 20 variations, and it added 5% to the worst minute. | A `no-go` with the run's load takes the run's harm of overload. | On `halvard`, 14 are a pass of 12 processor seconds, in place of about 85. The whole takes 754. This computes less, and says so. |
+| `size` passed over every lower capacity if the overload that it had accepted already outran the probe's budget. | The probe has 50,000 events more. If that is too few, the search ends at once. | A lane that needs 450 was left at 506, and now gets 299. |
+
+`remedy` on `halvard` gains from none of these. It takes 546 processor seconds: 310 for 21 whole passes and 14 small ones, and 232 for its one played `go`, which has four lotteries. All three cores were 97% busy. Playing that `go` beside the ten other seeds might save a tenth of the wait on many cores. It was not built, since the play would then get only a small crew.
+
+`examples/storm` with a limit of 0.5% takes 166 processor seconds for `size`, and over 206 for `remedy`. Half of the latter goes to four lotteries on each of ten other seeds.

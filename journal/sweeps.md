@@ -82,3 +82,7 @@ of it comes from the engine.
   and lost that again in idle cores. A longer sweep might gain a few percent from it, for nearly three times the memory.
 - **That the order mattered.** Seed by seed, the rehearsals that share a phase run at once, and each computes it. But a reused phase
   saves little, because resolvers are still replayed through it: see [amending](amending.md).
+
+## Screening a grid
+
+With `halvard`'s own capacities and limits, two dates took 136 processor seconds, and 24 with `--screen` (single runs on three cores). Both are a `no-go` either way, but the users at the limit fall from 2,380,227 to 2,286,118. A sweep of a TTL or a capacity is about that very difference, so screening is not the default.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
@@ -52,7 +53,9 @@ func compareWithCut(t *testing.T, whole rehearsal, budget int64) (later []report
 		}
 		if !p.PlayedUntil.IsZero() {
 			later = append(later, p)
-			compareVerdicts(t, whole, cut, phase)
+			if err := contradiction(t, whole, cut, phase); err != nil {
+				t.Fatal(err)
+			}
 		} else if p.Digest != want.Digest {
 			t.Errorf("%s was played to its end, but has other records", p.Step)
 		}
@@ -80,6 +83,13 @@ func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
 	}
 }
 
+// With other timers, two caches in a row each keep a set for hours, until it is old enough for a client's slow clock.
+func TestNoChainOfCachesSparesASlowClockThatIsSaidToFailAnyway(t *testing.T) {
+	const seed, phase = 20104, 18
+	whole := playAll(t, jobOf(t, storm.Moved(seed), seed))
+	known.Issue(t, contradiction(t, whole, rehearse(t, must.Have(whole.WithBudget(1))), phase))
+}
+
 func (r rehearsal) randomBudget(seed uint64) int64 {
 	return 1 + rand.New(rand.NewPCG(seed, 69)).Int64N(r.events()+1)
 }
@@ -93,14 +103,16 @@ func (r rehearsal) events() (most int64) {
 	return most
 }
 
-func compareVerdicts(t *testing.T, whole, cut rehearsal, phase int) {
+func contradiction(t *testing.T, whole, cut rehearsal, phase int) error {
 	t.Helper()
 	records := whole.records(t, phase)
 	for i, record := range cut.records(t, phase) {
 		if record.Verdict != records[i].Verdict && record.Verdict != verdict.Unknown {
-			t.Fatalf("%s has %+v in %s, but %+v when all is played", cut.id(i), record, cut.phases[phase].Step, records[i])
+			return fmt.Errorf("%s has %+v in %s, but %+v when all is played",
+				cut.id(i), record, cut.phases[phase].Step, records[i])
 		}
 	}
+	return nil
 }
 
 func TestTheDaysAfterThePlayHaveTheLoadOfARootThatDropsNothing(t *testing.T) {
