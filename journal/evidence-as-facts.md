@@ -35,4 +35,4 @@ Beyond 7, the longer manifests take back most of what is saved. At 200,000 rows,
 
 ## What is left open
 
-- **Only keys have a history.** The latest value of a setting holds from the origin on. A mend can already change some settings on a date, so the way on is to derive such changes from facts.
+Keys have a history, and so have the settings that a simulation can change. The latest value of any other [holds from the origin on](bugs/later-setting-rewrote-the-past.md).

@@ -153,14 +153,19 @@ func judged(roster *population.Roster) map[string]population.Resolver {
 		for i := range shard.Len() {
 			var r population.Resolver
 			shard.Draw(i, &r)
+			r.Resized = false
 			for j := range r.Behaviours {
 				b := &r.Behaviours[j]
+				*b = *b.At(keyset.Never)
 				b.SeenBefore = nil
 				if b.Validation == population.Off { // It has no use for keys.
 					b.Anchors, b.Learned = 0, nil
 					b.HasLearned, b.AnchorsAsDS = false, false
 				}
 			}
+			r.Behaviours = slices.CompactFunc(r.Behaviours, func(a, b population.Behaviour) bool {
+				return reflect.DeepEqual(a, b) // They differed only in when a setting changed.
+			})
 			all[string(shard.AppendID(nil, i))] = r
 		}
 	}

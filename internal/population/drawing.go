@@ -63,6 +63,7 @@ func (d *drawing) opaque() bool { return d.fieldOr(value.Updates, 0) == value.Op
 // begin draws all but the behaviours.
 func (d *drawing) begin(r *Resolver) {
 	*r = Resolver{Key: d.key, Users: d.users(), Opaque: d.opaque(), Behaviours: r.Behaviours[:0]}
+	r.Resized = d.resized()
 }
 
 func (d *drawing) resolver(r *Resolver) { d.eachBehaviour(r, true) }
@@ -72,12 +73,14 @@ func (d *drawing) settingsOf(r *Resolver) { d.eachBehaviour(r, false) }
 
 func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 	add := func(as *drawing) {
-		b := r.addBehaviour()
-		as.settings(b)
-		if withSchedules {
-			as.schedules(b)
-		} else {
-			b.Installs = b.Installs[:0] // A mend may add to them.
+		for range d.timings() {
+			b := r.addBehaviour()
+			as.settings(b)
+			if withSchedules {
+				as.schedules(b)
+			} else {
+				b.Installs = b.Installs[:0] // A mend may add to them.
+			}
 		}
 	}
 	d.begin(r)
@@ -110,7 +113,7 @@ func (t *term) field(f int) ref { return t.first + ref(f-value.Software) }
 func (p *program) overlay(base *recipe, candidate *term) recipe {
 	overlaid := *base
 	overlaid[value.Updates] = 0
-	for f := value.Software; f < value.FieldCount; f++ {
+	for f := value.Software; f < value.Source; f++ {
 		if own := candidate.field(f); p.terms[own].op != value.OpAbsent {
 			overlaid[f] = own
 		}

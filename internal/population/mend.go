@@ -30,7 +30,7 @@ var mendable = slices.Sorted(slices.Values([]int{
 	value.ClockOffset, value.ClockDrift, value.TCP, value.Fragments, value.Loss,
 }))
 
-// set takes over one field of a mend, if that is a setting.
+// set takes over one field of a mend or a change, if that is a setting.
 func (b *Behaviour) set(field int, promised *Behaviour) {
 	switch field {
 	case value.RepairAfter:
@@ -49,6 +49,10 @@ func (b *Behaviour) set(field int, promised *Behaviour) {
 		b.Fragments = promised.Fragments
 	case value.Loss:
 		b.LossPPB = promised.LossPPB
+	case value.EDNS:
+		b.EDNS = promised.EDNS
+	case value.MTU:
+		b.MTU = promised.MTU
 	}
 }
 

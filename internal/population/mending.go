@@ -73,19 +73,19 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 	return all
 }
 
-// mend applies some mends to a resolver that has been drawn.
-// It returns the first second in which any makes a difference, or keyset.Never.
-func (s *Shard) mend(i int, r *Resolver, mends uint64) (first int64) {
+// mend applies some mends to a resolver that has been drawn, and the changes that it is known to have had.
+// It returns the first second in which any of the mends makes a difference, or keyset.Never.
+func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 	first = keyset.Never
 	var room [4]promise // Few owners promise more, and millions of resolvers must not each allocate.
-	promises := s.promises(room[:0], mends, r.Key)
+	promises, timings := s.promises(room[:0], mends, r.Key), d.timings()
 	var forwarders uint64
-	if r.Opaque && len(promises) > 0 {
-		d := s.drawing(i, r.Key)
+	if r.Opaque {
 		forwarders = d.assumedForwarders()
 	}
 	for k := range r.Behaviours {
-		if forwarders>>k&1 == 1 {
+		candidate := k / timings
+		if forwarders>>candidate&1 == 1 {
 			continue // What its owner does is no help to a forwarder.
 		}
 		b := &r.Behaviours[k]
@@ -96,9 +96,12 @@ func (s *Shard) mend(i int, r *Resolver, mends uint64) (first int64) {
 		for p := range promises {
 			first = min(first, promises[p].install(b))
 		}
+		changes := d.rewind(b, candidate, k%timings == 0)
 		for p := range promises {
+			changes = b.undergo(changes, promises[p].from)
 			first = min(first, promises[p].change(b))
 		}
+		b.undergo(changes, s.roster.timeline.End-1)
 	}
 	return first
 }
@@ -174,10 +177,7 @@ func (b *Behaviour) afterFirstImage() int64 {
 // change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it
 // has no use for them.
 func (p *promise) change(b *Behaviour) (at int64) {
-	was := b
-	if len(b.Mends) > 0 {
-		was = &b.Mends[len(b.Mends)-1].Then
-	}
+	was := b.At(keyset.Never)
 	m, outranked := Mended{At: p.from, Keys: p.keys, Then: *was}, b.outranked(p.from)
 	m.Then.Mends = nil
 	for _, f := range p.fields {

@@ -73,6 +73,11 @@ func (o Observation) Stored() (accepted, pending keyset.Keys) {
 	return accepted, pending
 }
 
+// ShowsKeysBy reports whether it is more than an image without a date, and no later than a second.
+func (o Observation) ShowsKeysBy(second int64) bool {
+	return (o.Observed || o.HasLearned) && o.At <= second
+}
+
 // showsAs reports whether two observations differ in their dates at most.
 func (o Observation) showsAs(other Observation) bool {
 	return o.Anchors == other.Anchors && o.HasLearned == other.HasLearned &&

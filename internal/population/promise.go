@@ -42,7 +42,7 @@ func (s *Shard) promised() bool {
 			continue
 		}
 		d.settingsOf(&drawn)
-		if s.mend(i, &drawn, mends) != keyset.Never {
+		if s.mend(&d, &drawn, mends) != keyset.Never {
 			return true
 		}
 	}

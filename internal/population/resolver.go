@@ -15,9 +15,15 @@ type Resolver struct {
 	Users int64
 	// Opaque is set when the behaviours are only candidates.
 	Opaque bool
-	// Behaviours has one element, or one for each candidate of an opaque resolver.
+	// Resized is set if its mends change EDNS or MTU, which no promise can.
+	Resized bool
+	// Behaviours has one element, or one for each candidate of an opaque resolver. Each comes twice if a setting has
+	// changed at an unknown time: first with the worse value for as long as possible. Clients go by that one.
 	Behaviours []Behaviour
 }
+
+// HasCandidates reports whether no one behaviour is known to be the resolver's.
+func (r *Resolver) HasCandidates() bool { return r.Opaque || len(r.Behaviours) > 1 }
 
 // Behaviour is everything that the model needs to simulate a resolver.
 type Behaviour struct {
@@ -151,15 +157,17 @@ type Learned struct {
 	PendingSince int64
 }
 
-// Mended is an owner keeping a promise. One without a date is part of the Behaviour itself.
+// Mended is an owner keeping a promise, or changing a setting. One without a date is part of the Behaviour itself.
 type Mended struct {
 	At int64
 	// Keys join its image and its stored state.
 	Keys keyset.Keys
 	// Then is its behaviour from then on, with the same schedules and no Mends.
 	Then Behaviour
-	// Restarts is set unless only RepairAfter changes.
+	// Restarts is set unless only RepairAfter changes, or it is a Fact of its path.
 	Restarts bool
+	// Fact is set for a change that dated evidence shows, which is no promise.
+	Fact bool
 }
 
 // Install replaces the image's anchors and restarts the resolver.

@@ -112,7 +112,7 @@ func (s *Shard) Index(i int) int {
 func (s *Shard) Draw(i int, r *Resolver) {
 	d := s.drawing(i, s.Key(i))
 	d.resolver(r)
-	s.applyMends(i, r)
+	s.applyMends(i, &d, r)
 }
 
 // DrawIf is Draw for a caller that needs only some resolvers, and reports whether this is one of them.
@@ -124,18 +124,18 @@ func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
 	switch {
 	case !wanted():
 		return false
-	case r.Opaque:
+	case r.Opaque, len(r.Behaviours) > 1:
 		d.resolver(r)
 	default:
 		d.schedules(&r.Behaviours[0])
 	}
-	s.applyMends(i, r)
+	s.applyMends(i, &d, r)
 	return true
 }
 
-func (s *Shard) applyMends(i int, r *Resolver) {
-	if mends := s.mendsFor(i, r.Key); mends != 0 {
-		s.mend(i, r, mends)
+func (s *Shard) applyMends(i int, d *drawing, r *Resolver) {
+	if mends := s.mendsFor(i, r.Key); mends != 0 || d.recipe[value.SettingsBefore] != 0 {
+		s.mend(d, r, mends)
 	}
 }
 

@@ -132,6 +132,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-hold-down-erased-a-stall](later-hold-down-erased-a-stall.md) | A hold-down that was seen later erased a BIND's stall |
 | [later-look-hid-a-restarted-hold-down](later-look-hid-a-restarted-hold-down.md) | A later observation hid that a hold-down had started again |
 | [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |
+| [later-setting-rewrote-the-past](later-setting-rewrote-the-past.md) | A later setting rewrote the past |
 | [letter-to-a-group-hid-its-troubles](letter-to-a-group-hid-its-troubles.md) | The letter of `remedy` to a group without an owner hid that its resolvers fail |
 | [listed-times-added-up](listed-times-added-up.md) | Times listed with commas or spaces were added up into one |
 | [load-depends-on-later-steps](load-depends-on-later-steps.md) | A phase's `needed` and `peak_at` depended on later steps |

@@ -87,6 +87,8 @@ type derivation struct {
 	// answer is how the resolver updates, by the table of an import of signals. It settles no other doubt.
 	answer  *Fact
 	assumed Assumed
+	// replaced has the fields for which the facts give several values.
+	replaced value.FieldSet
 	// keysGiven is set if anything but a signal speaks of the keys.
 	signalled, keysGiven bool
 	// mayBeStuck is set if signals are all that shows how the resolver updates.
@@ -102,6 +104,7 @@ func (w *World) Derive(r Record) Derived {
 	defer derivations.Put(d)
 	d.begin(w, r)
 	d.settings()
+	d.earlierSettings()
 	holdsNewKey := false
 	if d.unknown[value.Updates] != nil {
 		seen := d.history(d.facts, silent)

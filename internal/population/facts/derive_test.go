@@ -1,14 +1,12 @@
 package facts_test
 
 import (
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -232,14 +230,4 @@ func TestADatedSettingIsEvidenceOfThatDate(t *testing.T) {
 	if d := must.Have(population.Compare(t.Context(), dated, retracted)); !d.TakenBack {
 		t.Errorf("its retraction gives %+v", d)
 	}
-}
-
-func TestALaterSettingLeavesAnEarlierFailure(t *testing.T) {
-	t.Parallel()
-	const seen = "id,learned,observed_at,validation\na,K1 K2,"
-	var wrong error
-	if got := verdicts(t, after(t, seen+"110d,off", seen+"150d,enforcing")); got != "fails validates" {
-		wrong = errors.New("it " + got)
-	}
-	known.Issue(t, wrong)
 }

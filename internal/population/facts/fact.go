@@ -7,6 +7,7 @@
 //	read.go      a row's facts
 //	set.go       adding and retracting
 //	settings.go  which fact stands for each field, and in stated.go the ways that those leave open
+//	earlier.go   the values that stood before
 //	history.go   the looks at a resolver's keys, in order
 //	observe.go   each way with its looks, and in signal.go with what a signal leaves open
 //	traffic.go   what the root's traffic leaves open

@@ -24,11 +24,13 @@ func (d *derivation) isReplaced(earlier, next *Fact) bool {
 		if software == nil {
 			return ""
 		}
-		return profile.Program(strings.ToLower(nameIn(software.Value)))
+		return programOf(software.Value)
 	}
 	was, is := programAt(earlier), programAt(next)
 	return was != "" && is != "" && was != is
 }
+
+func programOf(software string) string { return profile.Program(strings.ToLower(nameIn(software))) }
 
 // stateOutlasts reports whether the last look showed a state, of the same program as a later copy without one.
 func (d *derivation) stateOutlasts(copied *Fact) bool {

@@ -38,15 +38,23 @@ func (d *derivation) note(f *Fact) {
 	case f.Field == fieldGroup && f.Value != "":
 		d.group = later(d.group, f)
 	case f.Field == fieldOwnTCP:
-		d.ownTCP = standingOf(d.ownTCP, f)
+		d.ownTCP = d.replace(d.ownTCP, f)
 	case f.Field >= value.FieldCount:
 	case f.Value == "" && f.Field != value.Assumed:
 		d.unknown[f.Field] = later(d.unknown[f.Field], f)
 	case f.Field == value.Updates && f.Source == Signal && f.Value != opaque:
 		d.answer = later(d.answer, f)
 	default:
-		d.latest[f.Field] = standingOf(d.latest[f.Field], f)
+		d.latest[f.Field] = d.replace(d.latest[f.Field], f)
 	}
+}
+
+// replace is standingOf, and notes whether the two differ.
+func (d *derivation) replace(known, f *Fact) *Fact {
+	if known != nil && known.Value != f.Value {
+		d.replaced |= 1 << f.setting()
+	}
+	return standingOf(known, f)
 }
 
 // standingOf returns the later of two facts. Of two with one date, the one that says more or weighs more stands.

@@ -16,17 +16,24 @@ const Crowd = 6000
 // Brief returns a case whose whole rollover takes days, with timers to match. Even the plain
 // scheduler takes thousands of its resolvers a second. Nearly all durations are multiples of
 // one tick, so that unrelated timers meet, and chains of forwarders are up to five deep.
-func Brief(seed uint64, resolvers int) Case { return brief(seed, resolvers, false) }
+func Brief(seed uint64, resolvers int) Case { return brief(seed, &generator{resolvers: resolvers}) }
 
 // Watched is Brief with resolvers that are observed again and again, as those of a real rollover are.
-func Watched(seed uint64, resolvers int) Case { return brief(seed, resolvers, true) }
+func Watched(seed uint64, resolvers int) Case {
+	return brief(seed, &generator{resolvers: resolvers, watched: true})
+}
 
-func brief(seed uint64, resolvers int, watched bool) Case {
-	g := &generator{Rand: rand.New(rand.NewPCG(seed, 8145)), resolvers: resolvers, rsaGap: seed%16 == 15}
-	g.aside, g.watched = asideOf(seed), watched
+// Changing is Brief or Watched, with resolvers that were seen with other settings before.
+func Changing(seed uint64, resolvers int) Case {
+	return brief(seed, &generator{resolvers: resolvers, watched: seed%4 > 0, changing: true})
+}
+
+func brief(seed uint64, g *generator) Case {
+	g.Rand, g.aside = rand.New(rand.NewPCG(seed, 8145)), asideOf(seed)
+	g.rsaGap = seed%16 == 15
 	g.tick = pick(g, 10*minute, 30*minute, hour, hour, 3*hour, 1001)
 	g.ttl, g.end = g.ticks(1, 2, 3, 4, 6, 8, 12, 24), g.ticks(60, 120, 240)
-	if resolvers >= Crowd {
+	if g.resolvers >= Crowd {
 		g.end = g.ticks(60)
 	}
 	return g.withMends(Case{Plan: g.briefPlan(), Groups: g.briefGroups(), Inventory: "id,users\nrow0,1\n"}, seed)
@@ -233,6 +240,9 @@ func (g *generator) briefBehaviour(oddness int) map[string]string {
 	g.narrowPath(fields)
 	if g.watched && g.chance(85) {
 		g.watch(fields)
+	}
+	if g.changing && g.chance(60) {
+		fields["settings_before"] = g.earlierSettings()
 	}
 	return fields
 }

@@ -92,6 +92,8 @@ type generator struct {
 	unusual bool
 	// watched is set if most resolvers are observed, and many times.
 	watched bool
+	// changing is set if many have had other settings.
+	changing bool
 
 	// tick is zero unless the case is brief.
 	end, ttl, tick int64

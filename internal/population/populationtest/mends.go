@@ -31,15 +31,22 @@ func (g *generator) mends() string {
 			g.maybe(20, "share", g.share()),
 			g.maybe(40, "add_keys", list(pick(g, g.keys...))),
 			g.maybe(10, "anchors", list(pick(g, g.keys...))),
-			g.maybe(40, "state", pick(g, "kept", "kept", "lost", "read-only")),
-			g.maybe(30, "validation", pick(g, "enforcing", "enforcing", "permissive", "off")),
-			g.maybe(30, "tcp", pick(g, "true", "true", "false")),
-			g.maybe(30, "fragments", pick(g, "true", "true", "false")),
-			g.maybe(30, "loss", pick(g, "0%", "0%", "40%")),
-			g.maybe(30, "clock_offset", pick(g, "0s", "0s", "-2h", "15d")),
-			g.maybe(30, "clock_drift_ppm", pick(g, "0", "0", "900")),
-			g.maybe(30, "repair_after", pick(g, "1h", "1d")),
+			g.settings(),
 		}, ""))
 	}
 	return text.String()
+}
+
+// settings returns some further fields of a record.
+func (g *generator) settings() string {
+	return strings.Join([]string{
+		g.maybe(40, "state", pick(g, "kept", "kept", "lost", "read-only")),
+		g.maybe(30, "validation", pick(g, "enforcing", "enforcing", "permissive", "off")),
+		g.maybe(30, "tcp", pick(g, "true", "true", "false")),
+		g.maybe(30, "fragments", pick(g, "true", "true", "false")),
+		g.maybe(30, "loss", pick(g, "0%", "0%", "40%")),
+		g.maybe(30, "clock_offset", pick(g, "0s", "0s", "-2h", "15d")),
+		g.maybe(30, "clock_drift_ppm", pick(g, "0", "0", "900")),
+		g.maybe(30, "repair_after", pick(g, "1h", "1d")),
+	}, "")
 }

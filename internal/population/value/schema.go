@@ -14,7 +14,9 @@ const (
 	MaxResolvers  = 50_000_000
 	MaxCandidates = 16
 	MaxUpstreams  = 4
-	MaxUsers      = 100_000_000_000
+	// MaxChanges is how many of one setting's earlier values count.
+	MaxChanges = 16
+	MaxUsers   = 100_000_000_000
 	// MaxDepth bounds the nesting of a stored value.
 	MaxDepth = 128
 
@@ -134,7 +136,8 @@ const (
 	SeenBefore
 	MaxReply
 	MTU
-	Source // only an inventory's row has this one
+	Source         // only an inventory's row has this one
+	SettingsBefore // no candidate has this one
 	FieldCount
 )
 
@@ -334,11 +337,33 @@ func newResolverFields() [FieldCount]Field {
 		MTU:           {Name: "mtu", Kind: integers.between(576, math.MaxUint16)},
 		Source:        {Name: "source", Kind: choice("operator", "files", "configuration", "signal", "traffic")},
 	}
+	fields[SettingsBefore] = Field{Name: "settings_before", Kind: earlierSettings(&fields)}
 	fields[Candidates].Kind.Max = MaxCandidates
 	candidate.Fields, candidate.Added = slices.Clone(fields[Software:]), FieldCount-ObservedAt
 	candidate.Fields[Updates-Software].Kind = choice("automatic", "package", "manual")
-	candidate.Fields[Source-Software] = Field{}
+	clear(candidate.Fields[Source-Software:])
 	return fields
+}
+
+// Changeable lists the settings that can change while a resolver is simulated.
+var Changeable = [...]int{Validation, State, ClockOffset, ClockDrift, TCP, Fragments, Loss, RepairAfter, EDNS, MTU}
+
+// The positions of the fields of an entry in settings_before. Those of Changeable follow.
+const (
+	EarlierAt = iota
+	EarlierChangedBy
+	EarlierFirst
+)
+
+func earlierSettings(fields *[FieldCount]Field) *Kind {
+	entry := recordOf("{at: 30d, changed_by: 60d, tcp: false}",
+		Field{"at", times, required}, Field{"changed_by", times, required})
+	for _, f := range Changeable {
+		entry.Fields = append(entry.Fields, fields[f])
+	}
+	list := listOf(entry, "["+entry.example+"]")
+	list.Max = int64(MaxChanges * len(Changeable))
+	return list
 }
 
 // NamesOf lists the names of some fields.

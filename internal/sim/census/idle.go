@@ -13,8 +13,11 @@ import (
 const usualBuffer, leastBuffer = 1232, 512
 
 // narrowing returns by how many bytes less than the usual buffer may get through to the resolver at hand, or from it to
-// its clients. No mend changes that.
+// its clients. Only the mends of one that is Resized change that.
 func (t *Taker) narrowing() (int, error) {
+	if t.drawn.Resized {
+		return usualBuffer - leastBuffer, nil
+	}
 	least := usualBuffer
 	for k := range t.drawn.Behaviours {
 		b := &t.drawn.Behaviours[k]

@@ -84,7 +84,8 @@ func (t *Taker) Take(shard *population.Shard) ([]byte, error) {
 	}
 	for i := range shard.Len() {
 		counted, behaviours := shard.DrawIf(i, &t.drawn, sampled), len(t.drawn.Behaviours)
-		t.sheet.candidates, t.sheet.opaque = max(t.sheet.candidates, behaviours), t.sheet.opaque || t.drawn.Opaque
+		t.sheet.candidates = max(t.sheet.candidates, behaviours)
+		t.sheet.opaque = t.sheet.opaque || t.drawn.HasCandidates()
 		narrowing, err := t.narrowing()
 		if err != nil {
 			return nil, err

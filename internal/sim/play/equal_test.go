@@ -156,6 +156,9 @@ func TestSharesAndRecordsEqualThePlainSchedulers(t *testing.T) {
 		"rollover": func(t *testing.T, seed uint64) (*plan.Plan, *population.Population) {
 			return populationtest.Brief(seed, 40).Flooded(seed).Load(t)
 		},
+		"changing": func(t *testing.T, seed uint64) (*plan.Plan, *population.Population) {
+			return populationtest.Changing(seed, 24).Recent().Flooded(seed).Load(t)
+		},
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

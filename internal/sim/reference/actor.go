@@ -77,7 +77,7 @@ func (s *scheduler) start(roster *population.Roster) error {
 			}
 			a.Connect(&wire{root: s.root}, relays, s.world.Origin)
 		}
-		if !r.Opaque {
+		if !r.Opaque && at.behaviour == 0 {
 			caches[at.resolver] = a
 		}
 		a.changesService(s.world.Origin - 1)

@@ -67,7 +67,11 @@ func (r *Resolver) keepPromises(now int64) {
 func (r *Resolver) carryOutMends(now int64) (restarts bool) {
 	for ; now >= r.nextMend(); r.life.mends++ {
 		m := &r.mends[r.life.mends]
+		validated := r.Validates()
 		r.reconfigure(&m.Then, now)
+		if m.Fact && r.Validates() != validated {
+			r.resumeEvidence(now)
+		}
 		r.addKeys(m.Keys)
 		restarts = restarts || m.Restarts
 	}
@@ -89,6 +93,10 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 		r.setBack(-by)
 	}
 	r.upkeep.planned = false // The helper may now have work, or none.
+	if u := &r.upkeep; b.RepairAfter == 0 && was.RepairAfter > 0 {
+		u.repairAt, u.lull = keyset.Never, lull{}
+		u.wanted = 0
+	}
 	if b.LossPPB != was.LossPPB {
 		r.losses = [Fetches]loss{}
 	}

@@ -49,6 +49,9 @@ func (w *World) RelaysOf(caches []int, cacheAt func(int) (*population.Resolver, 
 				continue
 			}
 			found.maxReply = min(found.maxReply, int32(max(relay.Profile.MaxReply, relay.EDNS)))
+			if cache.Resized {
+				found.maxReply = leastBuffer
+			}
 			unsure := hops[i].unsure || cache.Opaque || len(relay.Upstreams) > 1
 			switch {
 			case len(relay.Upstreams) > 0:

@@ -25,6 +25,9 @@ func (n *narrator) tellPromise(now int64, mend *population.Mended) {
 		}
 	}
 	text := "Its owner mends it, as promised."
+	if mend.Fact {
+		text = "A setting changes, at a time that the evidence allows."
+	}
 	if len(changes) > 0 {
 		text += " That " + listed(changes) + "."
 	}
@@ -40,7 +43,7 @@ func (s Setting) onPromises(drawn *population.Resolver) string {
 	}
 	var dates []string
 	for _, mend := range drawn.Behaviours[0].Mends {
-		if mend.At < s.end() {
+		if !mend.Fact && mend.At < s.end() {
 			dates = appendNew(dates, s.date(mend.At))
 		}
 	}

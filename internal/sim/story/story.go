@@ -153,7 +153,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 	for k := range drawn.Behaviours {
 		n := narrator{
 			Setting: setting, behaviour: &drawn.Behaviours[k], promises: drawn.Behaviours[k].Mends,
-			candidate: drawn.Opaque,
+			candidate: drawn.HasCandidates(),
 		}
 		for _, upstream := range n.behaviour.Upstreams {
 			cache, err := setting.replayCache(upstream)

@@ -72,7 +72,7 @@ func (s Setting) summarise(
 	last := len(records) - 1
 	if phase, ok := leadingRisk(records); ok {
 		lacks := "does not trust"
-		if drawn.Opaque {
+		if drawn.HasCandidates() {
 			lacks = "may not trust"
 		}
 		sentences = append(sentences, fmt.Sprintf(

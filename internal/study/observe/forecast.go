@@ -55,10 +55,11 @@ func (l life) during(from, to int64, known keyset.Keys, signalling bool) standin
 	}
 	for k, holdings := range l.holdings {
 		b := &l.Behaviours[k]
+		isOff := b.At(from).Validation == population.Off && b.At(to-1).Validation == population.Off
 		switch {
-		case signalling && (!b.Profile.SendsSignals || b.Validation == population.Off):
+		case signalling && (!b.Profile.SendsSignals || isOff):
 			continue
-		case b.Validation == population.Off:
+		case isOff:
 			held.add(0, 0)
 			continue
 		}

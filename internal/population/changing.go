@@ -1,0 +1,160 @@
+package population
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
+)
+
+// A row has a resolver's latest settings, and settings_before the values that it was seen with earlier. Each changed
+// at some time between two dates. So the resolver is simulated twice: with the worse values for as long as the dates
+// allow, and with the better ones. A change is carried out like a mend.
+
+// A change gives one setting, from a second on, the value that it has in a behaviour.
+type change struct {
+	at    int64
+	field int
+	to    *Behaviour
+}
+
+// At returns the behaviour as its mends have left it in a second.
+func (b *Behaviour) At(second int64) *Behaviour {
+	then := b
+	for i := 0; i < len(b.Mends) && b.Mends[i].At <= second; i++ {
+		then = &b.Mends[i].Then
+	}
+	return then
+}
+
+// timings returns how often each candidate is simulated. Too many have only the worse values.
+func (d *drawing) timings() int {
+	if d.field(value.SettingsBefore).count == 0 || d.opaque() && 2*d.field(value.Candidates).count > MaxCandidates {
+		return 1
+	}
+	return 2
+}
+
+// resized reports whether the resolver has had another buffer or MTU.
+func (d *drawing) resized() bool {
+	list := d.field(value.SettingsBefore)
+	had := func(f int) bool {
+		return len(d.earlierValues(list, value.EarlierFirst+slices.Index(value.Changeable[:], f))) > 0
+	}
+	return list.count > 0 && (had(value.EDNS) || had(value.MTU))
+}
+
+// rewind gives a candidate's behaviour its first settings, and returns the changes in order.
+func (d *drawing) rewind(b *Behaviour, candidate int, worst bool) (changes []change) {
+	list := d.field(value.SettingsBefore)
+	if list.count == 0 {
+		return nil
+	}
+	latest := *b
+	for k, f := range value.Changeable {
+		to, since := &latest, keyset.Never
+		for _, e := range d.earlierValues(list, value.EarlierFirst+k) {
+			recipe, from := d.recipeOf(candidate), new(Behaviour)
+			recipe[f] = e.value
+			(&drawing{program: d.program, roster: d.roster, recipe: &recipe, key: d.key}).settings(from)
+			if order := cmp.Compare(to.harm(f), from.harm(f)); order != 0 {
+				at := timeOfChange(e.at, min(e.changedBy, since), order > 0, worst)
+				changes = append(changes, change{at, f, to})
+				b.setExactly(f, from)
+			}
+			to, since = from, e.at
+		}
+	}
+	slices.Reverse(changes)
+	slices.SortStableFunc(changes, func(x, y change) int { return cmp.Compare(x.at, y.at) })
+	return changes
+}
+
+// timeOfChange returns one end of the time between two dates. A look comes before a change of its own second, so a
+// change for the better is made a second sooner: it must not undo what the look shows.
+func timeOfChange(since, by int64, worsens, worst bool) int64 {
+	if !worsens {
+		by--
+	}
+	if worsens == worst {
+		return min(since+1, by)
+	}
+	return by
+}
+
+type earlierValue struct {
+	at, changedBy int64
+	value         ref
+}
+
+// earlierValues returns those at one place of the entries, from the latest back.
+func (d *drawing) earlierValues(list place, position int) (values []earlierValue) {
+	for i := range int(list.count) {
+		entry := d.child(list, i)
+		if !entry.given() || d.terms[entry.first+ref(position)].op == value.OpAbsent {
+			continue
+		}
+		at := d.number(d.child(entry, value.EarlierAt), 0)
+		by := d.number(d.child(entry, value.EarlierChangedBy), at)
+		values = append(values, earlierValue{at, max(by, at+1), entry.first + ref(position)})
+	}
+	slices.SortStableFunc(values, func(x, y earlierValue) int { return cmp.Compare(y.at, x.at) })
+	values = slices.CompactFunc(values, func(x, y earlierValue) bool { return x.at == y.at })
+	return values[:min(len(values), value.MaxChanges)]
+}
+
+// recipeOf returns that of one of the candidates, or the resolver's own if it is not opaque.
+func (d *drawing) recipeOf(candidate int) recipe {
+	candidates := d.field(value.Candidates)
+	for i := 0; d.opaque() && i < int(candidates.count); i++ {
+		if c := d.child(candidates, i); c.given() {
+			if candidate == 0 {
+				return d.overlay(d.recipe, c.term)
+			}
+			candidate--
+		}
+	}
+	return *d.recipe
+}
+
+// harm orders the values of a setting from the best.
+func (b *Behaviour) harm(field int) int64 {
+	count := func(fault bool) int64 {
+		if fault {
+			return 1
+		}
+		return 0
+	}
+	return [value.FieldCount]int64{
+		value.Validation: int64(b.Validation), value.State: int64(b.State),
+		value.ClockOffset: max(2*b.ClockOffset, 1-2*b.ClockOffset),
+		value.ClockDrift:  max(2*b.ClockDriftPPB, 1-2*b.ClockDriftPPB),
+		value.TCP:         count(!b.TCP) + count(b.RefusesTCP), value.Fragments: count(!b.Fragments),
+		value.Loss: b.LossPPB, value.RepairAfter: cmp.Or(b.RepairAfter, keyset.Never),
+		value.EDNS: -int64(b.EDNS), value.MTU: -int64(b.Unfragmented()),
+	}[field]
+}
+
+// setExactly is set, for a value that also says whether clients have TCP.
+func (b *Behaviour) setExactly(field int, to *Behaviour) {
+	if field == value.TCP {
+		b.RefusesTCP = false
+	}
+	b.set(field, to)
+}
+
+// undergo adds the changes up to a second to the behaviour's mends, and returns the others.
+func (b *Behaviour) undergo(changes []change, until int64) []change {
+	for ; len(changes) > 0 && changes[0].at <= until; changes = changes[1:] {
+		was := b.At(keyset.Never)
+		m := Mended{At: changes[0].at, Then: *was, Fact: true}
+		is := &m.Then
+		is.Mends = nil
+		is.setExactly(changes[0].field, changes[0].to)
+		onPath := slices.Contains([]int{value.TCP, value.Fragments, value.Loss, value.MTU}, changes[0].field)
+		m.Restarts = !onPath && is.RepairAfter == was.RepairAfter || is.RefusesTCP != was.RefusesTCP
+		b.Mends = append(b.Mends, m)
+	}
+	return changes
+}

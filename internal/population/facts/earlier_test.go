@@ -1,0 +1,135 @@
+package facts_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+)
+
+// The phase switch runs from day 100, and revoke from day 180. Only the latter needs TCP.
+func TestALaterSettingLeavesAnEarlierFailure(t *testing.T) {
+	t.Parallel()
+	const (
+		seen   = "id,learned,observed_at,validation\na,K1 K2,"
+		said   = "id,observed_at,validation\na,"
+		files  = "id,source,updates,anchors,observed_at,tcp,edns,software\na,files,manual,K1 K2,"
+		wall   = "id,observed_at,tcp\na,"
+		disk   = "id,learned,observed_at,state\na,"
+		clock  = "id,observed_at,clock_offset\na,"
+		mended = "fails validates"
+		narrow = "id,software,edns,updates,anchors\na,unbound,512,manual,K1 K2"
+		wiped  = "id,software,restarts\na,unbound,105d"
+	)
+	for _, c := range []struct {
+		name, registered string
+		updates          []string
+		want             string
+	}{
+		{"validation that is on again", seen + "110d,off", []string{seen + "150d,enforcing"}, mended},
+		{"both as updates", unbound, []string{seen + "110d,off", seen + "150d,enforcing"}, mended},
+		{"without a second look", unbound, []string{seen + "110d,off", said + "150d,enforcing"}, mended},
+		{"off for a while", unbound,
+			[]string{seen + "60d,enforcing", seen + "110d,off", seen + "150d,enforcing"}, mended},
+		{"on again before the switch", unbound, []string{seen + "50d,off", seen + "90d,enforcing"}, healthy},
+		{"on again at some time", unbound, []string{seen + "50d,off", seen + "150d,enforcing"}, "unknown validates"},
+		{"on too late to learn", unbound, []string{said + "90d,off", said + "95d,enforcing"}, mended},
+		{"off only later", unbound, []string{seen + "185d,enforcing", seen + "190d,off"}, "validates fails"},
+		{"off at some time", unbound, []string{seen + "150d,enforcing", seen + "180d,off"}, "unknown fails"},
+		{"a correction of the same date", seen + "110d,off", []string{seen + "110d,enforcing"}, healthy},
+		{"one without a date", seen + "110d,off", []string{"id,validation\na,enforcing"}, healthy},
+		{"one of a row without a date", "id,validation\na,off", []string{seen + "150d,enforcing"}, healthy},
+		{"a firewall that is opened", narrow, []string{wall + "110d,false", wall + "150d,true"}, mended},
+		{"in time", narrow, []string{wall + "50d,false", wall + "90d,true"}, healthy},
+		{"files that show no firewall", narrow,
+			[]string{wall + "50d,false", files + "110d,true,512,unbound", wall + "150d,true"}, "unknown validates"},
+		{"a larger buffer", unbound,
+			[]string{files + "110d,disabled,512,unbound", files + "150d,true,1232,unbound"}, mended},
+		{"two sound setups", unbound,
+			[]string{files + "50d,disabled,1232,unbound", files + "90d,true,512,unbound"}, healthy},
+		{"a state that is now kept", wiped,
+			[]string{disk + "K1 K2,60d,lost", disk + ",110d,lost", disk + "K1 K2,150d,kept"},
+			"unknown validates"},
+		{"a clock that is set", "id,anchors\na,K1 K2", []string{clock + "110d,60d", clock + "150d,0s"}, mended},
+	} {
+		for range 2 {
+			pop := after(t, c.registered, c.updates...)
+			for _, pop := range []*population.Population{pop, after(t, written(t, pop))} {
+				if got := verdicts(t, pop); got != c.want {
+					t.Errorf("%s: it %s, as\n%s", c.name, got, written(t, pop))
+				}
+			}
+			if must.Have(bind(pop).Promised()) {
+				t.Errorf("%s: it rests on a promise", c.name)
+			}
+			slices.Reverse(c.updates)
+		}
+	}
+}
+
+func TestARetractedSettingLeavesNoPast(t *testing.T) {
+	t.Parallel()
+	const off, on = "id,observed_at,validation\na,110d,off", "id,observed_at,validation\na,150d,enforcing"
+	if got := verdicts(t, after(t, unbound, off, on, "-"+off)); got != healthy {
+		t.Errorf("it %s", got)
+	}
+}
+
+func TestTheClientsOfAMendedCacheFailOnlyUntilThen(t *testing.T) {
+	t.Parallel()
+	const loss = "id,observed_at,loss\na,"
+	phases := phasesOf(t, after(t, "id,software,anchors,upstream\na,unbound,K1 K2,\nb,unbound,K1 K2,a",
+		loss+"110d,100%", loss+"150d,0%"))
+	if phases[2].Fails != 2 || phases[3].Validates != 2 {
+		t.Errorf("%d fail in switch, and %d validate in revoke", phases[2].Fails, phases[3].Validates)
+	}
+}
+
+func TestALaterSettingChangesNoVerdictBeforeTheEarlierOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		usually := func(usual string, others ...string) string {
+			return append(others, usual, usual, usual)[random.IntN(len(others)+3)]
+		}
+		said := func(day int, learned string) string {
+			return fmt.Sprintf("id,observed_at,learned,validation,state,tcp,edns,clock_offset\na,%dd,", day) +
+				strings.Join([]string{
+					learned, usually("enforcing", "off", "permissive"), usually("kept", "lost", "read-only"),
+					usually("true", "false", "disabled"), usually("1232", "512"), usually("0s", "60d"),
+				}, ",")
+		}
+		registered := "id,software,restarts\na," + usually("unbound", "bind", "knot") + "," + usually("", "every 9d")
+		updates := []string{said(5+random.IntN(170), usually("", "K1", "K1 K2")), said(181, "")}
+		was, is := after(t, registered, updates...), after(t, registered, append(updates, said(190, ""))...)
+		if a, b := verdicts(t, was), verdicts(t, is); strings.Fields(a)[0] != strings.Fields(b)[0] {
+			t.Errorf("seed %d: it %s, and then it %s, as\n%s", seed, a, b, written(t, is))
+		}
+	}
+}
+
+func TestARepairIsCalledOffWithItsSetting(t *testing.T) {
+	t.Parallel()
+	for delay, want := range map[string]string{"5d": "fails validates", "30d": "fails fails"} {
+		pop := after(t, "id,updates,settings_before\na,manual,at 110d changed_by 111d repair_after "+delay)
+		if got := verdicts(t, pop); got != want {
+			t.Errorf("with a repair after %s, it %s", delay, got)
+		}
+	}
+}
+
+func TestALaterWayOfUpdatingLeavesAnEarlierFailure(t *testing.T) {
+	t.Parallel()
+	const said = "id,observed_at,updates\na,"
+	var wrong error
+	if got := verdicts(t, after(t, unbound, said+"110d,manual", said+"150d,automatic")); got == healthy {
+		wrong = errors.New("it " + got)
+	}
+	known.Issue(t, wrong)
+}

@@ -1,0 +1,17 @@
+package populationtest
+
+import (
+	"fmt"
+
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// earlierSettings is a settings_before in which anything may have been better or worse.
+func (g *generator) earlierSettings() string {
+	return g.some(3, func() string {
+		first, second := g.date(), g.moment()
+		return fmt.Sprintf("{at: %s, changed_by: %s%s}",
+			input.FormatDuration(min(first, second)), input.FormatDuration(max(first, second)),
+			g.settings()+g.maybe(30, "edns", pick(g, "512", "1232", "4096"))+g.maybe(20, "mtu", pick(g, "900", "null")))
+	})
+}
