@@ -31,7 +31,7 @@ Only tests inside one process, or without faults, check these.
 | Files | That an output appears whole or not at all; that replicas of different backups never join; that the data of releases before 2ef3e40e opens |
 | Memory | Each budget, that no decision depends on it, and that runs take turns. `Crowds` no longer fills its budget. |
 | Time | How soon a dead or frozen node is noticed; slow links; that a newer majority goes on after 20 s; that phases are sealed during a long play |
-| Size | 1,000 workers, and 2 million resolvers under faults |
+| Size | 1,000 workers. `ManyWorkers` passed with 200 and 2 million resolvers, at de4d53a4. |
 | Refusals | Unknown and repeated fields; each role on each route; exit code 130; the reasons for dropping resolvers or an irreversible action; an answer's memory of 65,536 versions |
 | Security | That old members cannot reach a restored cluster; that an edited export fails; that no private key is read; formulas in CSV |
 | Others | The Go API's digests; `--play-all`; `watch` itself, whose findings the history posts over HTTP; the console's searches and sweeps |
@@ -55,3 +55,5 @@ Only tests inside one process, or without faults, check these.
 - `POST /v1/runs/{run}/looks` refused the `note` that every write takes.
 
 Both are fixed. [The write that is refused with a colleague's](bugs/write-refused-with-a-colleagues.md) stays. The journal cannot tell a rival's write from the repeat of a lost one, so any fix lets a step be saved after its refusal.
+
+The new rule for upgrades was wrong at first, in two of nine schedules. It did not allow for a refusal whose answer is lost, so that only its repeat is seen, nor for a correction of a step that had been refused.

@@ -1,7 +1,6 @@
 package record
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -21,26 +20,6 @@ var bookEntries = map[Kind]string{
 func CheckBooks(calls []*Call, replay func(saved []*Call) *Report) []Violation {
 	return checkEachRun(calls, func(b books) { b.check(replay) })
 }
-
-// CheckUpgrade is CheckBooks while a cluster is upgraded. A write may also be refused because another release has
-// computed the run, and then so may its late copy.
-func CheckUpgrade(calls []*Call, replay func(saved []*Call) *Report) []Violation {
-	excused := map[string]bool{}
-	for _, call := range calls {
-		switch {
-		case call.Outcome != Refused || call.Note == "":
-		case leavesOpen.MatchString(call.Message):
-			call.Outcome = Unknown
-		case excused[call.Note] || strings.Contains(call.Message, "and this release has model"):
-			excused[call.Note], call.Due = true, Refused
-		}
-	}
-	return CheckBooks(calls, replay)
-}
-
-// leavesOpen matches the refusals that do not deny an earlier copy: one says that the run exists, and with the other
-// the older command line gives up before it writes.
-var leavesOpen = regexp.MustCompile(`already exists with another .*model version|and this program reads format`)
 
 func checkEachRun(calls []*Call, check func(books)) []Violation {
 	c, runs := new(checker), map[string][]*Call{}
