@@ -147,7 +147,6 @@ func (a *Audit) learn(r *Resolver, key lessonKey, now int64) *lesson {
 // A new field of a behaviour goes into Class, unless only events that are particular read it. Then it is listed here.
 func TestEachFieldOfABehaviourIsInTheClassOrKnownNotToBe(t *testing.T) {
 	own := []string{
-		"Confirmed", "ConfirmedAt",
 		"Users", "Anchors", "Learned", "HasLearned", "ObservedAt", "Observed", "Installs", "Outages",
 		"ClockDriftPPB", "Strict", "Unsigned", "RefusesTCP", "SeenBefore", "Mends",
 		"Confirmed", "ConfirmedAt",
