@@ -73,11 +73,11 @@ func (n *narrator) tellOutsideHelp(c *change) (replaced bool) {
 	for i := was.Mends; i < is.Mends; i++ {
 		n.tellPromise(c.now, &n.promises[i])
 	}
-	switch {
-	case was.Unobserved && !is.Unobserved:
+	switch due := was.ObservedAt <= c.now; { // A change of validation also changes which observation it awaits.
+	case due && was.Unobserved && !is.Unobserved:
 		n.tell(c.now, Anchors, "%s %s.%s", n.observed(), n.keys(is.Anchors.Trusted), n.holdDown(*is))
 		return true
-	case is.ObservedAt != was.ObservedAt:
+	case due && is.ObservedAt != was.ObservedAt:
 		n.tell(c.now, Anchors, "%s %s.%s", n.observed(), n.keys(was.Awaited), n.holdDown(*is))
 		return true
 	case is.Refreshes != was.Refreshes && !c.cycledPower():
