@@ -23,8 +23,14 @@ type Commit func() error
 // that it returns one at a time and in order. It stops at the first error.
 // The commits share one goroutine, so what they add up stays in one core's cache.
 func InOrder(ctx context.Context, n int, prepare func(i int) (Commit, error)) error {
+	return InOrderUpTo(ctx, n, maxInFlight, prepare)
+}
+
+// InOrderUpTo is InOrder with another bound on the pieces in hand. With fewer than two for each core, a slow piece
+// leaves cores idle.
+func InOrderUpTo(ctx context.Context, n, most int, prepare func(i int) (Commit, error)) error {
 	group, running := WithContext(ctx)
-	window := make([]chan Commit, Affordable(pieceBytes, min(2*runtime.GOMAXPROCS(0), maxInFlight)))
+	window := make([]chan Commit, Affordable(pieceBytes, min(2*runtime.GOMAXPROCS(0), most)))
 	begin := func(i int) {
 		ready := make(chan Commit, 1)
 		window[i%len(window)] = ready

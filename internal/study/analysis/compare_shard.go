@@ -31,7 +31,7 @@ type shardDiff struct {
 
 // collect has find fill in each shard's part, and adds the parts up and lists them in order.
 func (c *comparison) collect(ctx context.Context, run *records.Run, find func(*shardDiff) error) error {
-	return parallel.InOrder(ctx, run.Job.Shards(), func(number int) (parallel.Commit, error) {
+	return c.sorter.inOrder(ctx, run.Job.Shards(), func(number int) (parallel.Commit, error) {
 		part := &shardDiff{comparison: c, run: run, number: number, sums: make([]phaseSums, len(c.phases))}
 		part.first, part.end = run.Span(number)
 		list := func() error { return nil }

@@ -96,7 +96,6 @@ func (c *comparison) countForOwner(lane int, item *ownerItem) {
 }
 
 func (c *comparison) sortedOwners() (all []*OwnerChange) {
-	c.sorter.flush()
 	for _, sums := range c.byOwner {
 		all = slices.AppendSeq(all, maps.Values(sums))
 	}

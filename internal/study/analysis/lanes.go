@@ -1,6 +1,8 @@
 package analysis
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"sync"
 
@@ -25,9 +27,10 @@ func (h nameHash) lane() int { return int(h.Lo % lanes) }
 type sorter[T any] struct {
 	laneOf func(*T) int
 	// count must not keep the pointer.
-	count   func(lane int, item *T)
-	waiting []*consignment[T]
-	spare   sync.Pool
+	count    func(lane int, item *T)
+	waiting  []*consignment[T]
+	counting parallel.Group
+	spare    sync.Pool
 }
 
 // A consignment is one shard's items, in the order of their lanes.
@@ -42,6 +45,13 @@ func (s *sorter[T]) empty() *consignment[T] {
 		return c
 	}
 	return new(consignment[T])
+}
+
+// inOrder is parallel.InOrder for work that calls prepare. It returns once all has been counted.
+func (s *sorter[T]) inOrder(ctx context.Context, shards int, work func(number int) (parallel.Commit, error)) error {
+	const mostInHand = 64
+	s.counting = parallel.NewGroup()
+	return cmp.Or(parallel.InOrderUpTo(ctx, shards, mostInHand, work), s.send(), s.counting.Wait())
 }
 
 // prepare sorts the items that find appends. It is safe for concurrent use, but the commits are not.
@@ -66,28 +76,38 @@ func (s *sorter[T]) prepare(find func(room []T) ([]T, error)) (_ parallel.Commit
 		c.items[next[lane]] = found.items[i]
 		next[lane]++
 	}
-	return func() error { s.add(c); return nil }, nil
+	return func() error { return s.add(c) }, nil
 }
 
-func (s *sorter[T]) add(c *consignment[T]) {
-	const most, bytesEach = 96, 1 << 20
+func (s *sorter[T]) add(c *consignment[T]) error {
+	const most, bytesEach = 48, 2 << 20 // As many again are being counted.
 	s.waiting = append(s.waiting, c)
 	if len(s.waiting) >= parallel.Affordable(bytesEach, most) {
-		s.flush()
+		return s.send()
 	}
+	return nil
 }
 
-// flush counts all that is waiting.
-func (s *sorter[T]) flush() {
+// send has the lanes count all that is waiting. It does not wait for that, or no further shards would be begun.
+func (s *sorter[T]) send() error {
+	if err := s.counting.Wait(); err != nil {
+		return err
+	}
+	batch := s.waiting
+	s.waiting, s.counting = nil, parallel.NewGroup()
+	s.counting.Go(func() error { s.countAll(batch); return nil })
+	return nil
+}
+
+func (s *sorter[T]) countAll(batch []*consignment[T]) {
 	parallel.For(lanes, func(lane int) {
-		for _, c := range s.waiting {
+		for _, c := range batch {
 			for i := c.starts[lane]; i < c.starts[lane+1]; i++ {
 				s.count(lane, &c.items[i])
 			}
 		}
 	})
-	for _, c := range s.waiting {
+	for _, c := range batch {
 		s.spare.Put(c)
 	}
-	s.waiting = nil
 }

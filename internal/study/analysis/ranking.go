@@ -74,8 +74,7 @@ func (r *ranking) eachPatient(
 	ctx context.Context, find func(room []patient, number int) ([]patient, error), visit func(*rankingLane, *patient),
 ) error {
 	s := sorter[patient]{laneOf: (*patient).lane, count: func(lane int, p *patient) { visit(r.lanes[lane], p) }}
-	defer s.flush()
-	return parallel.InOrder(ctx, r.run.Job.Shards(), func(number int) (parallel.Commit, error) {
+	return s.inOrder(ctx, r.run.Job.Shards(), func(number int) (parallel.Commit, error) {
 		return s.prepare(func(room []patient) ([]patient, error) { return find(room, number) })
 	})
 }
