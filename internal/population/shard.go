@@ -82,6 +82,7 @@ func (r *Roster) boundTable(number int, fields value.FieldSet) (t *table, err er
 	if err != nil {
 		return nil, err
 	}
+	t.partial = fields != value.AllFields
 	return t, r.bindAndCheck(t)
 }
 
@@ -89,8 +90,9 @@ func (r *Roster) bindAndCheck(t *table) error {
 	if err := r.bind(t); err != nil {
 		return err
 	}
-	for row := range t.recipes {
-		if flaw := r.checkRecipe(t.program, &t.recipes[row]); flaw != nil {
+	var room recipe
+	for row := range t.ids {
+		if flaw := r.checkRecipe(t.program, t.recipe(row, &room)); flaw != nil {
 			return flaw.of(r.generated+int(t.numbers[row]), t.ids[row])
 		}
 	}
@@ -168,7 +170,7 @@ func (s *Shard) Users(i int) int64 {
 	if users := s.written(i, value.Users); users != nil {
 		return users.value
 	}
-	d := s.drawing(i, s.Key(i))
+	d := s.drawingIn(new(recipe), i, s.Key(i))
 	return d.users()
 }
 
@@ -184,7 +186,7 @@ func (s *Shard) Owner(i int) string {
 // written returns a row's field if that needs no draw, and otherwise nil.
 func (s *Shard) written(i, field int) *term {
 	if s.table != nil {
-		if t := &s.table.terms[s.table.recipes[i][field]]; t.op == value.OpNumber {
+		if t := &s.table.terms[s.table.ref(i, field)]; t.op == value.OpNumber {
 			return t
 		}
 	}
@@ -194,7 +196,7 @@ func (s *Shard) written(i, field int) *term {
 // Route returns the caches that a resolver asks, and whether it sets the CD bit. For an opaque one, that is its first
 // candidate. The list lies in room.
 func (s *Shard) Route(i int, room *Resolver) (upstreams []int, setsCD bool) {
-	d := s.drawing(i, s.Key(i))
+	d := s.drawingIn(new(recipe), i, s.Key(i))
 	d.settingsOf(room)
 	if len(room.Behaviours) == 0 {
 		return nil, false
@@ -205,7 +207,7 @@ func (s *Shard) Route(i int, room *Resolver) (upstreams []int, setsCD bool) {
 
 // AppendOwner appends the owner of a resolver whose Key is at hand.
 func (s *Shard) AppendOwner(buf []byte, i int, key draw.Key) []byte {
-	d := s.drawing(i, key)
+	d := s.drawingIn(new(recipe), i, key)
 	switch v := d.field(value.Owner); v.op {
 	case value.OpNumber:
 		return append(buf, d.texts[v.value]...)
@@ -225,10 +227,14 @@ func (s *Shard) Key(i int) draw.Key {
 	return draw.NewKey(s.roster.seed, s.AppendID(buf[:0], i))
 }
 
-func (s *Shard) drawing(i int, key draw.Key) drawing {
+// drawing needs a whole shard.
+func (s *Shard) drawing(i int, key draw.Key) drawing { return s.drawingIn(nil, i, key) }
+
+// drawingIn is drawing for a Listing or Routing too.
+func (s *Shard) drawingIn(room *recipe, i int, key draw.Key) drawing {
 	d := drawing{roster: s.roster, key: key}
 	if s.table != nil {
-		d.program, d.recipe = s.table.program, &s.table.recipes[i]
+		d.program, d.recipe = s.table.program, s.table.recipe(i, room)
 		return d
 	}
 	g := &s.roster.groups[s.Group(i)]

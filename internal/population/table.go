@@ -1,6 +1,7 @@
 package population
 
 import (
+	"math/bits"
 	"runtime"
 	"slices"
 	"sort"
@@ -25,7 +26,34 @@ type table struct {
 	dated []int64
 
 	*program
+	// A partial table has at most the routedFields. Recipes would be most of its memory, so it has only refs, which
+	// holds those of each column by pick.
+	partial bool
 	recipes []recipe
+	refs    [value.FieldCount][]ref
+}
+
+// ref returns that of a row's field.
+func (t *table) ref(i, field int) ref {
+	switch {
+	case !t.partial:
+		return t.recipes[i][field]
+	case t.refs[field] == nil:
+		return 0
+	}
+	return t.refs[field][t.columns[field].Picks[i]]
+}
+
+// recipe returns that of a row, which may lie in the empty room.
+func (t *table) recipe(i int, room *recipe) *recipe {
+	if !t.partial {
+		return &t.recipes[i]
+	}
+	for rest := uint64(routedFields); rest != 0; rest &= rest - 1 {
+		field := bits.TrailingZeros64(rest)
+		room[field] = t.ref(i, field)
+	}
+	return room
 }
 
 // chunkWith returns the inventory's chunk in which an id belongs, or -1 if it comes before all.
@@ -231,7 +259,10 @@ var termRooms = sync.Pool{New: func() any { return new([]term) }}
 // bind gives each row of a table its recipe.
 func (r *Roster) bind(t *table) error {
 	b := newBinder(r)
-	t.program, t.recipes = b.program, make([]recipe, len(t.ids))
+	t.program = b.program
+	if !t.partial {
+		t.recipes = make([]recipe, len(t.ids))
+	}
 	room := termRooms.Get().(*[]term)
 	defer termRooms.Put(room)
 	b.terms = append((*room)[:0], b.terms...)
@@ -248,7 +279,12 @@ func (r *Roster) bind(t *table) error {
 				}
 				refs = append(refs, bound)
 			}
-			t.recipes[i][f] = refs[pick]
+			if !t.partial {
+				t.recipes[i][f] = refs[pick]
+			}
+		}
+		if t.partial && len(refs) > 1 {
+			t.refs[f] = slices.Clone(refs)
 		}
 	}
 	return nil
