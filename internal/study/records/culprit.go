@@ -40,16 +40,12 @@ func (p *Phase) Culprit(shard *population.Shard, i int, cause verdict.Cause) (in
 func (p *Phase) failingCache(upstreams []int, setsCD bool) (cache int, cause verdict.Cause, err error) {
 	var longest int32
 	for _, index := range upstreams {
-		upstream, err := p.run.Job.Roster().Cache(index)
-		if err != nil {
-			return 0, verdict.NoCause, err
-		}
 		found, err := p.failure(index)
 		if err != nil {
 			return 0, verdict.NoCause, err
 		}
 		felt := found.silence
-		if !setsCD || slices.ContainsFunc(upstream.Behaviours, isStrict) {
+		if !setsCD || found.strict {
 			felt = found.servfail
 		}
 		if felt.seconds > longest {
@@ -69,6 +65,8 @@ func isStrict(b population.Behaviour) bool { return b.Strict }
 type failure struct {
 	main              verdict.Cause
 	servfail, silence downtime
+	// strict is set if it gives those errors even to a client that sets the CD bit.
+	strict bool
 }
 
 // A downtime is some seconds of a phase, with the cause that has the most of them.
@@ -84,11 +82,8 @@ func (d *downtime) add(cause verdict.Cause, seconds int32) {
 	}
 }
 
-func failureOf(record verdict.Record) (f failure) {
-	if record.Verdict != verdict.Fails {
-		return f
-	}
-	f.main = record.MainCause()
+func failureOf(cache *population.Resolver, record verdict.Record) (f failure) {
+	f.main, f.strict = record.MainCause(), slices.ContainsFunc(cache.Behaviours, isStrict)
 	for cause, seconds := range record.Causes() {
 		if cause != verdict.ValidationOff {
 			f.servfail.add(cause, int32(seconds))
@@ -100,29 +95,38 @@ func failureOf(record verdict.Record) (f failure) {
 	return f
 }
 
-// shardFailures has the failure of each resolver, from the index first on.
+// shardFailures has the failure of each of a shard's failing caches, by its index.
 type shardFailures struct {
-	first int
-	each  []failure
+	read sync.Once
+	each map[int]failure
+	err  error
 }
 
-func (p *Phase) failure(index int) (failure, error) {
-	number := p.run.Job.Roster().ShardOf(index)
-	known, ok := p.failures.Load(number)
-	if !ok {
-		first, _ := p.run.Span(number)
-		room := recordRoom.Get().(*[population.ShardSize]verdict.Record)
-		defer recordRoom.Put(room)
-		all, err := p.RecordsOf(room[:], number)
-		if err != nil {
-			return failure{}, err
-		}
-		found := shardFailures{first, make([]failure, len(all))}
-		for i, record := range all {
-			found.each[i] = failureOf(record)
-		}
-		known, _ = p.failures.LoadOrStore(number, found)
+func (p *Phase) failure(cache int) (failure, error) {
+	number := p.run.Job.Roster().ShardOf(cache)
+	f := &p.failures[number]
+	f.read.Do(func() { f.each, f.err = p.readFailures(number) })
+	return f.each[cache], f.err
+}
+
+func (p *Phase) readFailures(number int) (map[int]failure, error) {
+	room := recordRoom.Get().(*[population.ShardSize]verdict.Record)
+	defer recordRoom.Put(room)
+	all, err := p.RecordsOf(room[:], number)
+	if err != nil {
+		return nil, err
 	}
-	failures := known.(shardFailures)
-	return failures.each[index-failures.first], nil
+	first, _ := p.run.Span(number)
+	each, roster := map[int]failure{}, p.run.Job.Roster()
+	for i := range all {
+		if all[i].Verdict != verdict.Fails || !roster.MayBeCache(first+i) {
+			continue
+		}
+		cache, err := roster.Cache(first + i)
+		if err != nil {
+			return nil, err
+		}
+		each[first+i] = failureOf(cache, all[i])
+	}
+	return each, nil
 }

@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/s2"
@@ -107,8 +106,8 @@ type Phase struct {
 	blocks [][]byte
 	// packed is set if the blocks are compressed, as they are where memory is short.
 	packed bool
-	// failures holds the shardFailures of the shards in which Culprit has looked for a cache.
-	failures sync.Map
+	// failures has each shard's, once Culprit has looked for a cache there.
+	failures []shardFailures
 }
 
 // End returns the second at which the phase is over.
@@ -118,12 +117,12 @@ func (p *Phase) End() int64 { return p.run.Job.Timeline().Phases[p.number].To }
 func (p *Phase) NextSigners() keyset.Keys { return p.run.Job.Timeline().Phases[p.number].NextSigners }
 
 // PhasesAtOnce is how many phases are fetched side by side. Each passes through three nodes, one after the other.
-func (r *Run) PhasesAtOnce() int { return r.roomForPhases(8) }
+func (c *Choice) PhasesAtOnce() int { return c.roomForPhases(8) }
 
 // roomForPhases returns how many phases' blocks are affordable as they come, up to most.
-func (r *Run) roomForPhases(most int) int {
+func (c *Choice) roomForPhases(most int) int {
 	const bytesPerResolver = 8
-	return parallel.Affordable(r.Resolvers*bytesPerResolver, most)
+	return parallel.Affordable(c.Resolvers*bytesPerResolver, most)
 }
 
 // Fetch returns the records of some phases. Those of an incomplete phase are all not-computed.
@@ -166,6 +165,7 @@ func (r *Run) Stream(ctx context.Context, numbers []int, to chan<- *Phase) error
 
 func (r *Run) fetch(ctx context.Context, number int) (*Phase, error) {
 	phase := &Phase{Step: r.Phases[number].Step, Forecast: number > r.Saved, run: r, number: number}
+	phase.failures = make([]shardFailures, r.Job.Shards())
 	if r.Phases[number].Latest() == nil {
 		phase.blocks = make([][]byte, r.Job.Shards())
 		return phase, nil
