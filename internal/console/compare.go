@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -9,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/records"
@@ -53,6 +55,11 @@ func (p *pages) findChanges(ctx context.Context, c *compareView, query url.Value
 	if err != nil {
 		return err
 	}
+	asked := analysis.DiffQuery{Phase: query.Get("phase"), AtEnd: query.Has("at_end"), ByOwner: true}
+	if len(c.Run.Seeds)+len(other.Seeds) == 0 { // Otherwise the records may be those of twins.
+		p.svc.fetchAhead(ctx, c.Run, asked.Phase, other.Phases)
+		p.svc.fetchAhead(ctx, other, asked.Phase, c.Run.Phases)
+	}
 	seed := c.ChosenSeed
 	if !other.HasSeed(c.Shown.Seed) {
 		seed = records.WorstSeed
@@ -61,15 +68,11 @@ func (p *pages) findChanges(ctx context.Context, c *compareView, query url.Value
 	if err != nil {
 		return err
 	}
-	for _, run := range []*records.Run{before, after} {
-		side, err := load(ctx, p.svc, run.Whole, fmt.Sprint(run.Seed))
-		if err != nil {
-			return err
-		}
-		c.Sides = append(c.Sides, side)
+	pair, group := []*records.Run{before, after}, parallel.NewGroup()
+	c.Sides = make([]*view, len(pair))
+	for i, run := range pair {
+		group.Go(func() (err error) { c.Sides[i], err = load(ctx, p.svc, run.Whole, fmt.Sprint(run.Seed)); return err })
 	}
-	c.Shown = c.Sides[0].Shown
-	asked := analysis.DiffQuery{Phase: query.Get("phase"), AtEnd: query.Has("at_end"), ByOwner: true}
 	key := diffKey{[...]string{before.Head, after.Head, before.Whole.Head, after.Whole.Head}, asked}
 	c.Diff, err = p.diffs.Get(key, func() (diff *analysis.Diff, err error) {
 		err = memory.Read(ctx, func(ctx context.Context) error {
@@ -78,10 +81,11 @@ func (p *pages) findChanges(ctx context.Context, c *compareView, query url.Value
 		})
 		return diff, err
 	})
-	if err == nil {
-		c.Page.Total = int64(len(c.Diff.Owners))
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return err
 	}
-	return err
+	c.Shown, c.Page.Total = c.Sides[0].Shown, int64(len(c.Diff.Owners))
+	return nil
 }
 
 // Standing is that of the whole run.

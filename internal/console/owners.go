@@ -39,6 +39,7 @@ func (p *pages) owners(ctx context.Context, v *view, query request) (page, error
 		return page{}, err
 	}
 	ranking, err := p.rankings.Get(rankingKey{v.Shown.Head, v.Shown.Saved, asked}, func() (*analysis.Owners, error) {
+		p.svc.fetchAhead(ctx, v.Shown, asked.Phase, nil)
 		return rankOwners(ctx, p.svc, v.Shown, asked)
 	})
 	return page{Name: "owners", Body: v.owners(ranking, asked, place)}, err

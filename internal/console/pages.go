@@ -34,7 +34,7 @@ const (
 // pages answers the console's requests.
 type pages struct {
 	Config
-	svc      service.Service
+	svc      keptReads
 	plans    *memo.Memo[string, *plan.Plan]
 	rankings *memo.Memo[rankingKey, *analysis.Owners]
 	diffs    *memo.Memo[diffKey, *analysis.Diff]

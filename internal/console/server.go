@@ -45,6 +45,7 @@ func Serve(ctx context.Context, svc service.Service, cfg Config) error {
 	defer listener.Close()
 	secret, pages := rand.Text(), newPages(ctx, svc, cfg)
 	defer pages.searches.close()
+	go liveTemplates() // The first page need not wait for them.
 	server := &http.Server{
 		Handler:           guard(secret, pages.routes()),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
