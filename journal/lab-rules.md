@@ -142,10 +142,10 @@ A tester wrote another generator, which was not kept: plans of 12 days with one 
 |--:|---|
 | 4 | [A cache hands on a set that has lapsed.](bugs/bind-hands-on-a-lapsed-set.md) Mended. |
 | 3 | The lab's own fault: a frozen site served the bad data signatures of the moment. Mended. |
-| 3 | A real cache fetched at another hour than the model's. One was traced: a BIND kept its earlier daily probe after a restart. The times of the other two fit the same kind of cause. |
+| 3 | A real cache fetched at another hour than the model's. By the root's log, a BIND kept its earlier daily probe after a restart, a BIND with validation off fetched only when a client asked, and a Knot's daily fetch fell into a fault of five hours, where the model had drawn another hour. This is a known issue. |
 | 1 | BIND 9.20 kept a set with two bad RRSIGs until its TTL ended. With one it recovered at once, as 9.18 did with two. This is a known issue. |
 
-Another 250, with outages and wrong clocks, had two. In one a set had lapsed only by the cache's clock, and the rule now goes by that. The other, behind two failing caches, failed about a day later than the model's and was not traced.
+Another 250, with outages and wrong clocks, had two. In one a set had lapsed only by the cache's clock, and the rule now goes by that. In the other, which shows in about one run of four, a BIND without the new KSK handed on data that only a removed ZSK had signed, until its TTL ended. Unbound, BIND and PowerDNS all failed directly behind such a cache, where the model has them validate throughout. This is a known issue.
 
 The gain came from the checkpoints. The usual generator forgives a failure that lasts up to a TTL longer than the model's, so it cannot see a slow recovery.
 

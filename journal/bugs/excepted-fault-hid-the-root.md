@@ -10,4 +10,6 @@
 
 **What is left.** That left 19 pairs, and a rule for faults of the root during a hold-down then followed. In most, a failure that the phase before has counted runs on into the next, or the excepted cache is off and would also have failed if it were on. Simulating a twin without the excepted fault would be exact for a resolver's own faults. It was not built, since it doubles those resolvers and does nothing for a cache's fault.
 
+In the 17 pairs that remain, some phase turns into a `go`, but no whole run does. One made by hand does: the cache lacks the key and is off throughout, with `upstream-down` excepted. That is a known issue.
+
 **Test.** `TestNoExceptedFaultHidesAHarmFromOutside`, and `TestNoExceptedFaultMakesAHarmOfWhatIsNone` for the healthy twins.

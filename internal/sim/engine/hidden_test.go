@@ -2,9 +2,11 @@ package engine_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -92,4 +94,17 @@ func TestNoExceptedFaultMakesAHarmOfWhatIsNone(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnExceptedOutageOfACacheHidesNoFaultOfThatCache(t *testing.T) {
+	h := harm{cache: "anchors: [other], forwarding: strict", client: forwards}
+	if got := h.decision(t, "upstream-down", "users: 1"); got != report.NoGo {
+		t.Fatalf("while the cache is on, the decision is %s", got)
+	}
+	h.cache += ", offline: [{at: 0d, for: 40d}]"
+	var wrong error
+	if h.decision(t, "upstream-down", "users: 1") == report.Go {
+		wrong = errors.New("the decision is go, although the cache would fail its clients if it were on")
+	}
+	known.Issue(t, wrong)
 }
