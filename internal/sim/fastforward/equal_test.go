@@ -60,6 +60,14 @@ func TestSkippingStopsForATimerThatARestartBringsForward(t *testing.T) {
 	}
 }
 
+// Here a mend sets a clock back, so the next start goes by when each key was accepted.
+func TestSkippingLeavesAStartWithAClockSetBackToTheRules(t *testing.T) {
+	const seed = 64322612
+	if _, err := compare(t, populationtest.Brief(seed, 12).Recent(), seed); err != nil {
+		t.Error(err)
+	}
+}
+
 // Here a phase ends at the first date, and its record depends on whether a resolver has restarted.
 func TestCoastingToTheFirstDateKeepsTheRecordBeforeIt(t *testing.T) {
 	const seed = 31000237

@@ -359,6 +359,7 @@ func (r *Resolver) reloadAnchors(now int64) {
 		r.miss(known &^ r.store.Pending) // It had not stored them, nor begun to learn them.
 	}
 	if trusted := r.store.Trusted; r.automatic && (r.life.clockSetAt != keyset.Never || r.life.setBack) {
+		r.particular() // A Shape does not tell when each key was accepted.
 		r.store.StartBehind(r.clock.elapsed(now), r.clock.whenSet(r.heldSince(now)))
 		r.blame.setBack |= trusted &^ r.store.Trusted
 	}
