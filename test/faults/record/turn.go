@@ -49,12 +49,33 @@ func (r *replayer) turn(phase int) {
 	named := func(s stake) bool { return won(s) && s.phase == phase }
 	// A branch has its parent's stakes too.
 	inherited := r.runs[r.run].entries[0].Kind == "branch" && r.entryWithHash(r.entry.Amendment).Kind == "amend"
-	if !slices.ContainsFunc(r.stakes, named) && !inherited || !r.complete(r.state) || !r.isGo(phase) {
+	staked := slices.ContainsFunc(r.stakes, named) || inherited || r.followsASetback()
+	if !staked || !r.complete(r.state) || !r.isGo(phase) {
 		r.fail(Visible, "tells of a turn that did not happen")
 	}
 	r.stakes = slices.DeleteFunc(slices.Clone(r.stakes), won)
 	r.turned = true
 	r.loosened = r.shown(r.loosened, r.entry)
+}
+
+// followsASetback reports whether a turn's phase had been no go before its amendment, which was not exempt,
+// and whether a date has changed along with that or since. The phase may then have been a go in between.
+func (r *replayer) followsASetback() bool {
+	entries := r.runs[r.run].entries[:r.entry.Seq]
+	at := slices.IndexFunc(entries, func(e Entry) bool { return e.Kind == "amend" && e.Hash == r.entry.Amendment })
+	if at < 1 {
+		return false
+	}
+	before := entries[at-1]
+	planChanges := func(e Entry) int {
+		was, _, _ := r.truth.Identify(before.Plan, before.Population)
+		plan, _, _ := r.truth.Identify(e.Plan, e.Population)
+		return was ^ plan
+	}
+	isSetback := func(e Entry) bool { return e.Step == r.entry.Step && e.Seal != Seal{} && e.Seal.Decision != "go" }
+	hasOtherDates := func(e Entry) bool { return planChanges(e)&^r.script.OtherLimits() != 0 }
+	exempt := entries[at].Population == before.Population && planChanges(entries[at])&r.script.OtherLimits() == 0
+	return !exempt && slices.ContainsFunc(entries[:at], isSetback) && slices.ContainsFunc(entries[at:], hasOtherDates)
 }
 
 // A notice is an amendment that reports must show.
