@@ -57,3 +57,16 @@ Only tests inside one process, or without faults, check these.
 Both are fixed. [The write that is refused with a colleague's](bugs/write-refused-with-a-colleagues.md) stays. The journal cannot tell a rival's write from the repeat of a lost one, so any fix lets a step be saved after its refusal.
 
 The new rule for upgrades was wrong at first, in two of nine schedules. It did not allow for a refusal whose answer is lost, so that only its repeat is seen, nor for a correction of a step that had been refused.
+
+## The last check
+
+It ran once, at e3ed6ea8, with seeds from 870000, in 12 minutes on 13 cores. It did not pass whole.
+
+| Part | Size | Result |
+|---|---|---|
+| Real processes | 160 records of 82,980 calls: 24 schedules, 20 of contests, 10 of books, 14 each of facts, approvals and the console, 9 storms, 4 recoveries, 3 changes of members, 2 or 3 of each other kind, 100 workers, and every staged story | One complaint, which was the checker's fault |
+| Upgrades from 2ef3e40e | The staged ones, 4 under load and faults, and one by the manual beside 131 rehearsals | Passed |
+| Fair shares | One run | 1.6 times as long as alone |
+| The simulation | 300 schedules, and about 260 with changing members | [One hang, which is open](bugs/learner-with-the-longest-log.md) |
+
+The complaint was of a turn "that did not happen", in `TestTheRulesOfAChange`. The journal was right: a phase had been no `go` before an amendment, and a date had changed since. The checker lacked that rule. It has it now, and accepts that entry. `Outside` was not run, and the sizes are about a tenth of those in the fault test's README.

@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/test/simulation"
 )
 
@@ -29,6 +32,15 @@ func TestSchedules(t *testing.T) { playSchedules(t, *firstSeed) }
 
 func TestChangingMembers(t *testing.T) {
 	playSchedules(t, *firstSeed|simulation.Changing, "change refused", "no founder left")
+}
+
+// In this schedule, the leader's disk goes back while it promotes a learner, and the other voters restart.
+func TestALearnerWithTheLongestLogHoldsUpNoElection(t *testing.T) {
+	violation := simulation.Run(870257|simulation.Changing, io.Discard).Violation
+	if violation != nil && !strings.Contains(violation.Error(), "no progress") {
+		t.Fatal(violation)
+	}
+	known.Issue(t, violation)
 }
 
 func playSchedules(t *testing.T, first uint64, alsoCovered ...string) {
