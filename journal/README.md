@@ -21,6 +21,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [slow-tail](slow-tail.md) | What made the slowest random workloads cheaper, and why the median stays where it is |
 | [origin](origin.md) | How the time before the start is simulated, and how far back |
 | [signature-ends](signature-ends.md) | What is done for resolvers that meet a signature's end in each signing cycle |
+| [hurry](hurry.md) | How those resolvers coast, and what each workload costs with ample capacity |
 | [around-the-resolver](around-the-resolver.md) | How drawing, tallies, the check of the load and reading an inventory were made cheaper |
 | [timeline](timeline.md) | How responses are sized without keys |
 | [root-transport](root-transport.md) | How the root truncates, and what each program does after a timeout |

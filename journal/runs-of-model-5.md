@@ -124,6 +124,18 @@ go test ./internal/sim/fastforward -run 'SkippingChangesNothing$' -timeout 0 -fi
 
 One of these 200,000 cases differed, and [is mended](bugs/restart-brought-a-timer-forward.md). They ran on six commits from 3a9a9a3b to 3be25dfd, the last 58,000 with that fix. Only one case in 211 may have weeks of past, which take the plain scheduler ten times as long.
 
+Three more runs of 200,000 followed, each in 40 pieces on one commit. One takes about 25 minutes on six cores.
+
+| From | Commit | Result |
+|---|---|---|
+| 64000000 | 84b3972b | None differed. Some rules changed afterwards. |
+| 64200000 | 197e474b | One differed, and [is mended](bugs/edge-after-a-clock-was-set-back.md). |
+| 64400000 | a416a4c4 | None of 199,999 differed. In 64527743 the plain scheduler stops, so the rest of that piece ran apart. |
+
+In that case, a scheduled Life event of one resolver sends two queries over UDP in the trial of its second, and one when it is played. It does so at 6770f34d too. We did not find out why, nor what a play makes of it.
+
+None of 15,000 cases with short signatures differed either (`-run InAHurry -first-case 65000000 -cases 60000`), just before 9b0eec6a.
+
 ```sh
 go test ./internal/sim/fastforward -run 'Observations|Window' -timeout 0 -first-case 61000000 -cases 8000
 ```

@@ -207,6 +207,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [repeated-flag-took-its-last-value](repeated-flag-took-its-last-value.md) | A flag that was given twice silently took its last value |
 | [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |
 | [restart-brought-a-timer-forward](restart-brought-a-timer-forward.md) | Skipping missed that a missing key was dropped in the past |
+| [edge-after-a-clock-was-set-back](edge-after-a-clock-was-set-back.md) | Skipping made a resolver distrust its keys after a mend of its clock |
 | [restarts-ended-a-long-call](restarts-ended-a-long-call.md) | Restarting the replicas one at a time ended a long call with exit 4 |
 | [restless-shares-stop-a-run](restless-shares-stop-a-run.md) | A legal plan whose shares change very often stopped for good |
 | [restore-joins-two-histories](restore-joins-two-histories.md) | Replicas that were restored from different journals formed one cluster |
