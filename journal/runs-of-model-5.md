@@ -7,6 +7,40 @@ These are the single timings and checks of model 5 while it was being made, each
 These figures are from virtual machines with 32 AMD EPYC cores that ran nothing else. Each is of `rehearse --seed 1` on a new `up --workers 8`. Every run is listed in order, in seconds.
 The hosts had other tenants, so the same row can differ by a third or more from one turn to the next.
 
+### The last timings
+
+Commit e7a06abc took turns with 2ef3e40e, each on its own copy of the workloads. Those differ only in `max_reply` and `cookies`. The host was crowded during the first run of each. A name with `/a` has ample capacity.
+
+| Workload | e7a06abc | 2ef3e40e | Core-seconds of each (median) |
+|---|---|---|--:|
+| `halvard/a` | 1.23, 1.27, 1.13 | 2.06, 1.73, 1.74 | 26 and 36 |
+| `nightly/a` | 0.88, 0.70, 0.74 | 1.68, 1.73, 1.43 | 14 and 34 |
+| `many-steps/a` | 4.65, 4.19, 4.03 | 7.94, 6.71, 5.75 | 104 and 152 |
+| `giant-caches/a` | 1.69, 1.41, 1.43 | 3.47, 2.34, 2.07 | 37 and 60 |
+| `twenty-million/a` | 8.08, 6.66, 6.86 | 14.68, 9.93, 8.56 | 191 and 278 |
+| `nightly-5m/a` | 1.04, 1.09, 1.11 | 2.32, 1.39, 1.37 | 18 and 30 |
+| `ttl-5m/a` | 1.50, 1.44, 1.36 | 2.55, 2.21, 1.74 | 30 and 48 |
+| `daily-restarts/a` | 1.51, 1.30, 1.40 | 2.98, 2.09, 2.12 | 24 and 44 |
+| `bad-clocks/a` | 9.89, 8.50, 8.34 | 23.37, 15.80, 14.39 | 233 and 306 |
+| `short-signatures/a` | 1.67, 1.46, 1.45 | over 25, 22.89, 20.46 | 31 and 563 |
+| `lossy-chain/a` | 10.54, 8.91, 8.54 | over 25, 22.32, 21.52 | 246 and 293 |
+| `echoing-storm` | 12.68, 11.03, 11.22 | 2.88, 2.12, 1.99 | 209 and 47 |
+| `starved-spill` | 16.74, 15.10, 14.40 | 1.95, 1.77, 1.54 | 236 and 35 |
+| `nightly-storm` | 16.72, 14.71, 14.85 | 2.91, 2.68, 2.56 | 295 and 60 |
+| `halvard` | 5.84, 5.09, 4.77 | 2.13, 2.18, 1.73 | 95 and 44 |
+| `halvard`, with `users_failing: 2%, after: 72h`: a `go`, which 2ef3e40e leaves `undecided` | 19.16, 16.24, 15.76 | 2.35, 1.80, 1.78 | 305 and 38 |
+| `with-limits`, the README's example | 6.63, 6.00, 5.98 | 2.50, 1.92, 1.69 | 113 and 38 |
+| `storm`, with `users_failing: 5%, for: 6h, peak: 100%` | 1.71, 1.54, 1.60 | over 10, over 10, over 10 | 32 and 28 |
+| `recurring` | 78.36, 69.81, 67.88 | 5.56, 5.75, 4.43 | 1,356 and 140 |
+
+LASTLINES
+
+At e3ed6ea8, 13 of `random-201` to `-250` were played to the end within 30 s: ten `go`, two `no-go` and one `undecided`. Three ended at their budget, 15 had a `no-go` certain or sealed, and 19 were not decided.
+
+The first poll for a `no-go` now comes four seconds into the play, where it had counted from the census. That spares the README's example a needless round, and about 2 s. The price is that most certain `no-go`s are told later: 12 of them in 7.0 to 13.8 s, which had taken 6.0 to 9.5. The stricter rule for failing anyway may have a part in that.
+
+`--play-all` was given ten minutes on each of `random-201` to `-250` at 6770f34d, without a cluster. Ten shared the 32 cores, with `GOMEMLIMIT=12GiB`, so one that did not end had 973 to 5,221 of the machine's 19,200 core-seconds. 23 ended: 13 as a `go`, eight as a `no-go` and two as `undecided`. Of the 22 that did not, 16 had a certain `no-go`. Five stopped for lack of memory. `random-220` and `-237` peaked near 18 GiB, far over their budget. That was before [rounds were rationed](bugs/round-outgrew-memory.md), and was not run again.
+
 ### Beside release 2ef3e40e
 
 Where no site is short, a rehearsal costs about 0.7 of what it did. Overload costs far more, because it is [played](../docs/concepts/overload.md#playing-every-query) where 2ef3e40e estimated it. No run below ended at its budget. In the first three rows, commit c79ef120 took turns with 2ef3e40e on one machine. The others are for d6e7030d, on another such machine.
