@@ -47,3 +47,5 @@ All had a budget of 1. The price is about 5% of such failures, and a tenth of th
 ## Causes behind an excepted overload
 
 If the limits except `overload`, the whole play called some phases `undecided` that a shorter one rightly called a `no-go`. It listed three hidden causes as only possible, where each is sure for a time: a missing key until an owner could first step in, missed sightings until a hold-down could first end, and bad or expired signatures once no sound copy is left. The other way to agree was to make the shorter play `undecided` too, which would have thrown a right answer away.
+
+After that, 3,000 more of the usual storms, from 1500000, had 11 such `fails` among about 750,000. All are in case 1501643, which was not traced. Over both runs that is about one in 500,000.
