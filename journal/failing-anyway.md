@@ -44,8 +44,8 @@ All had a budget of 1. The price is about 5% of such failures, and a tenth of th
 
 **What is left.** Three times a clean batch made us think that the rule was whole, and each time a further one showed a rarer kind. Since the last change, one input in 3,000 has had three of their 6.9 million failures contradicted: two caches in a row each kept a set for four hours. One more special case would mend that input and not the rule, so it stays a known issue. Only playing everything is sure.
 
+After that, 3,000 more of the usual storms, from 1500000, had 11 such `fails` among about 750,000. All are in case 1501643, which was not traced. Over both runs that is about one in 500,000.
+
 ## Causes behind an excepted overload
 
 If the limits except `overload`, the whole play called some phases `undecided` that a shorter one rightly called a `no-go`. It listed three hidden causes as only possible, where each is sure for a time: a missing key until an owner could first step in, missed sightings until a hold-down could first end, and bad or expired signatures once no sound copy is left. The other way to agree was to make the shorter play `undecided` too, which would have thrown a right answer away.
-
-After that, 3,000 more of the usual storms, from 1500000, had 11 such `fails` among about 750,000. All are in case 1501643, which was not traced. Over both runs that is about one in 500,000.

@@ -33,6 +33,10 @@ Commit e7a06abc took turns with 2ef3e40e, each on its own copy of the workloads.
 | `storm`, with `users_failing: 5%, for: 6h, peak: 100%` | 1.71, 1.54, 1.60 | over 10, over 10, over 10 | 32 and 28 |
 | `recurring` | 78.36, 69.81, 67.88 | 5.56, 5.75, 4.43 | 1,356 and 140 |
 
+At fe1ea2ff, `twenty-million` on 32 workers took 40.6, 31.0 and 30.8 s, and `remedy` on the README's example 53.8, 46.0 and 43.4. In turn with those, 2ef3e40e took 13.9, 10.5 and 10.1, and 69.1, 62.3 and 60.7. `remedy` misses its 30 s. Its 21 passes without drops cost 310 core-seconds and spread well. But the one option that is played needs four lotteries in a row, which cost 230 and spread as badly as any play.
+
+The console's figures for an inventory are of that commit too, and those for groups are of 8045b26f.
+
 At e3ed6ea8, 13 of `random-201` to `-250` were played to the end within 30 s: ten `go`, two `no-go` and one `undecided`. Three ended at their budget, 15 had a `no-go` certain or sealed, and 19 were not decided.
 
 The first poll for a `no-go` now comes four seconds into the play, where it had counted from the census. That spares the README's example a needless round, and about 2 s. The price is that most certain `no-go`s are told later: 12 of them in 7.0 to 13.8 s, which had taken 6.0 to 9.5. The stricter rule for failing anyway may have a part in that.
