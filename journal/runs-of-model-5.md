@@ -35,6 +35,8 @@ Commit e7a06abc took turns with 2ef3e40e, each on its own copy of the workloads.
 
 At fe1ea2ff, `twenty-million` on 32 workers took 40.6, 31.0 and 30.8 s, and `remedy` on the README's example 53.8, 46.0 and 43.4. In turn with those, 2ef3e40e took 13.9, 10.5 and 10.1, and 69.1, 62.3 and 60.7. `remedy` misses its 30 s. Its 21 passes without drops cost 310 core-seconds and spread well. But the one option that is played needs four lotteries in a row, which cost 230 and spread as badly as any play.
 
+`random-2101` to `-2150` ran with ample capacity at 850590ae, in three turns with 2ef3e40e. The host was crowded in that release's first, so its median of 3.0 s and its worst of 11.3 flatter this one. A first try was thrown away: its script had left some TCP capacities as they were, so that overload was played.
+
 The console's figures for an inventory are of that commit too, and those for groups are of 8045b26f.
 
 At e3ed6ea8, 13 of `random-201` to `-250` were played to the end within 30 s: ten `go`, two `no-go` and one `undecided`. Three ended at their budget, 15 had a `no-go` certain or sealed, and 19 were not decided.
