@@ -18,7 +18,7 @@ const Format = 1
 //
 // To change a rule, name the change below under the unreleased format, and guard the new code with
 // c.Format >= formatThatChange. The rules of a released format never change.
-const CommandFormat = 5
+const CommandFormat = 6
 
 // Format 1 is the first: runs, steps, seals and safe points, with the completeness gate alone.
 
@@ -76,6 +76,8 @@ const (
 	// formatSavedLogs keeps the signals of a finding, and refuses one that has missed another's.
 	formatSavedLogs = 5
 )
+
+// Format 6 opens the gate on the whole record.
 
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {
