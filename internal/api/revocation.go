@@ -4,10 +4,12 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -130,4 +132,33 @@ func AskRevokedKeys(
 	var list revocationList
 	witness, err = client.Question(ctx, address, revocationsPath, &list)
 	return journal.KeysOf(list.Revocations), witness, err
+}
+
+const (
+	newsPath = "/internal/revoked-keys/news"
+	// A worker is kept waiting for news for newsPatience, and the list is looked at every newsEvery.
+	newsPatience, newsEvery = 20 * time.Second, 250 * time.Millisecond
+)
+
+// MountRevocationNews lets a worker wait for the number of revoked keys to change, at the cost of one read.
+func MountRevocationNews(mux *wire.Mux, read RevokedKeys, count func(context.Context) (int, error)) {
+	mux.Handle("GET "+newsPath, wire.Allow(pki.Worker), answer(func(r *http.Request) (int, error) {
+		if _, err := read(r.Context()); err != nil {
+			return 0, err
+		}
+		known := r.URL.Query().Get("known")
+		for deadline := time.Now().Add(newsPatience); ; {
+			n, err := count(r.Context())
+			due := err != nil || strconv.Itoa(n) != known || time.Now().After(deadline)
+			if due || !parallel.Sleep(r.Context(), newsEvery) {
+				return n, err
+			}
+		}
+	}))
+}
+
+// AwaitRevocationNews returns how many keys a replica knows to be revoked, at once if that is not the known number.
+func AwaitRevocationNews(ctx context.Context, client *wire.Client, address string, known int) (count int, err error) {
+	_, err = client.Question(ctx, address, newsPath+"?known="+strconv.Itoa(known), &count)
+	return count, err
 }

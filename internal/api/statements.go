@@ -193,14 +193,14 @@ func AskStatements(
 
 // ReadStatement returns what a replica of id's cluster has signed for this nonce, and which replica it is.
 func ReadStatement(id *pki.Identity, signed, nonce string) (s Statement, witness wire.Witness, err error) {
-	payload, cert, err := id.Verify(signed)
+	payload, chain, err := id.Verify(signed)
 	if err != nil {
 		return s, witness, err
 	}
-	peer, err := pki.PeerOf(cert)
+	peer, err := pki.PeerOf(chain[0])
 	if err != nil || peer.Role != pki.Replica || json.Unmarshal(payload, &s) != nil || s.Nonce != nonce ||
 		s.Last && id.Role != pki.Replica {
 		return s, witness, errors.New("it is no replica's answer to this question")
 	}
-	return s, wire.Witness{Name: peer.Name, Key: pki.KeyID(cert), Members: s.Members}, nil
+	return s, wire.Witness{Name: peer.Name, Holder: id.HolderOf(chain), Members: s.Members}, nil
 }

@@ -59,17 +59,16 @@ A member that was revoked, even a replica or a coordinator, gets a new key and k
 			if !slices.Contains(pki.People(pki.Worker), peer.Role) {
 				return fault.BadInputf("--role is operator, planner, viewer or worker, not %q", role)
 			}
-			home, err := folder.Open(args[0])
-			if err != nil {
-				return err
-			}
-			if was, revoked := home.Revoked(peer.Name); revoked && (was.Role.IsNode() || !cmd.Flags().Changed("role")) {
-				peer = was
-			}
-			if err := home.Enroll(peer); err != nil {
-				return err
-			}
-			return a.printMembers(home, peer.Name)
+			return a.withFolder(cmd, args[0], func(_ context.Context, home *folder.Folder) error {
+				was, revoked := home.Revoked(peer.Name)
+				if revoked && (was.Role.IsNode() || !cmd.Flags().Changed("role")) {
+					peer = was
+				}
+				if err := home.Enroll(peer); err != nil {
+					return err
+				}
+				return a.printMembers(home, peer.Name)
+			})
 		},
 	}
 	cmd.Flags().StringVar(&role, "role", string(pki.Viewer), "operator, planner, viewer or worker")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -31,7 +32,7 @@ func (a *app) clusterAddCommand() *cobra.Command {
 		Long: `Saves the new member in the journal under the next name, and writes DIR/members/NAME. Copy that to its
 machine and start it. The other members learn of it by themselves. A replica votes once it has caught up.
 
-A running "rollcall up" starts the node itself, and needs no address. It is safe to repeat with one.`,
+A running "rollcall up" starts the node itself, and needs no address. It is safe to repeat.`,
 		Example: "  rollcall cluster add site replica r4:7100",
 		Args:    arguments("DIR", "ROLE", "[HOST:PORT]"),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -41,15 +42,37 @@ A running "rollcall up" starts the node itself, and needs no address. It is safe
 					WithFix("people and workers need only `rollcall cluster issue`")
 			}
 			return a.withFolder(cmd, args[0], func(ctx context.Context, home *folder.Folder) error {
-				if _, err := home.Newcomer(role, address); err != nil {
-					return err
+				if address != "" {
+					return a.addAt(ctx, home, role, address)
 				}
-				return withMembers(ctx, home, func(ctx context.Context, m members) error {
-					return a.addMember(ctx, m, role, address)
-				})
+				return a.addAnywhere(ctx, home, role)
 			})
 		},
 	}
+}
+
+func (a *app) addAt(ctx context.Context, home *folder.Folder, role pki.Role, address string) error {
+	if _, err := home.Newcomer(role, address); err != nil {
+		return err
+	}
+	return withMembers(ctx, home, func(ctx context.Context, m members) error {
+		return a.addMember(ctx, m, role, address)
+	})
+}
+
+// addAnywhere keeps the address that it chooses until the outcome is known, so that a repeat is the same addition.
+func (a *app) addAnywhere(ctx context.Context, home *folder.Folder, role pki.Role) error {
+	newcomer, err := home.Newcomer(role, home.Pending(role))
+	if err == nil {
+		err = home.SetPending(role, newcomer.Address)
+	}
+	if err == nil {
+		err = a.addAt(ctx, home, role, newcomer.Address)
+	}
+	if err == nil || fault.KindOf(err) == fault.Refused || fault.KindOf(err) == fault.BadInput {
+		return cmp.Or(err, home.SetPending(role, ""))
+	}
+	return err
 }
 
 // members changes a cluster's journal, and keeps its folder in step.
@@ -125,6 +148,9 @@ It is refused if the replicas that are left and up would be no majority. It is s
 				return err
 			}
 			return a.withFolder(cmd, args[0], func(ctx context.Context, home *folder.Folder) error {
+				if err := checkRevocable(home, args[1]); err != nil {
+					return err
+				}
 				return withMembers(ctx, home, func(ctx context.Context, m members) error {
 					return a.removeMember(ctx, m, args[1], note)
 				})
@@ -133,6 +159,19 @@ It is refused if the replicas that are left and up would be no majority. It is s
 	}
 	cmd.Flags().StringVar(&note, "note", "", "keep this `TEXT` in the journal")
 	return cmd
+}
+
+func checkRevocable(home *folder.Folder, name string) error {
+	unrecorded, err := home.Unrecorded()
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(unrecorded, func(peer pki.Peer) bool { return peer.Name == name }) {
+		return fault.Refusedf("the key of %s is not on record, so it could not be revoked", name).
+			WithFix("copy its folder back to %s, or replace every key with `rollcall cluster rotate`",
+				home.Path("members", name))
+	}
+	return nil
 }
 
 func (a *app) removeMember(ctx context.Context, m members, name, note string) error {

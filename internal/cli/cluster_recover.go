@@ -56,7 +56,8 @@ func recoverCluster(ctx context.Context, home *folder.Folder, r folder.Recovery)
 		return none, fault.BadInputf("--survivor is needed for a cluster of many machines, and only for that")
 	}
 	if home.Remote() {
-		if err := embedded.AsAdmin(ctx, home, checkLeaderless); err != nil {
+		checkLost := func(ctx context.Context, client *node.Client) error { return client.CheckLost(ctx) }
+		if err := embedded.AsAdmin(ctx, home, checkLost); err != nil {
 			return none, err
 		}
 		return home.Recover(r)
@@ -69,18 +70,6 @@ func recoverCluster(ctx context.Context, home *folder.Folder, r folder.Recovery)
 	}
 	defer lease.Close()
 	return home.Recover(r)
-}
-
-// checkLeaderless keeps a recovery from beginning a second history beside one that goes on.
-func checkLeaderless(ctx context.Context, client *node.Client) error {
-	status, err := client.Status(ctx)
-	for _, n := range status.Nodes {
-		if n.Up && n.Role == node.Kind(pki.Replica) && n.Condition == "" {
-			return fault.Refusedf("%s is at work, so no majority is lost", n.Name).
-				WithFix("start the lost replicas with empty data folders, or use `rollcall cluster remove`")
-		}
-	}
-	return err
 }
 
 func (s *screen) recovered(result folder.Recovered, dryRun, remote bool) {

@@ -30,20 +30,16 @@ The last operator cannot be revoked, nor a replica that the journal's majority n
 		Example: `  rollcall cluster revoke site alice --note "Laptop lost"`,
 		Args:    arguments("DIR", "NAME"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			ctx, cancel := a.bounded(cmd.Context())
-			defer cancel()
-			return a.revokeMember(ctx, args[0], args[1], note)
+			return a.withFolder(cmd, args[0], func(ctx context.Context, home *folder.Folder) error {
+				return a.revokeMember(ctx, home, args[0], args[1], note)
+			})
 		},
 	}
 	cmd.Flags().StringVar(&note, "note", "", "keep this `TEXT` in the journal")
 	return cmd
 }
 
-func (a *app) revokeMember(ctx context.Context, dir, name, note string) error {
-	home, err := folder.Open(dir)
-	if err != nil {
-		return err
-	}
+func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, note string) error {
 	revoke, err := home.Revocation(name)
 	if err != nil {
 		return err

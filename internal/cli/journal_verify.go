@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"crypto/x509"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/spool"
+	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service/audit"
@@ -30,7 +34,7 @@ type verification struct {
 }
 
 func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
-	trusted, err := readAuthorities(options.ca)
+	trusted, err := readTrust(options.ca)
 	if err != nil {
 		return err
 	}
@@ -46,11 +50,16 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 		return err
 	}
 	v := verification{
-		OK: true, Run: record.Run, Entries: len(record.Entries), Head: record.Head, Trusted: trusted != nil,
+		OK: true, Run: record.Run, Entries: len(record.Entries), Head: record.Head, Trusted: options.ca != "",
 	}
-	v.Signer, err = record.Verify(trusted...)
+	v.Signer, err = record.Verify(trusted)
 	if err == nil {
 		err = checkHead(record.History, options.head)
+	}
+	// An earlier head would leave the entries after it to the revoked key.
+	if err == nil && v.Signer != nil && v.Signer.Revoked && !strings.EqualFold(options.head, record.Head) {
+		err = fault.Refusedf("the record was signed by a key of %s that has been revoked", v.Signer.Name).
+			WithFix("export it again, or give --head the hash of its last entry, as you noted it at the time")
 	}
 	v.Signed = v.Signer != nil
 	if err == nil && options.rehearse {
@@ -66,21 +75,27 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	return a.print(v, v.draw)
 }
 
-// readAuthorities returns nil for no path.
-func readAuthorities(path string) ([]*x509.Certificate, error) {
+// readTrust reads a ca.pem and the lists beside it, unless the path is empty.
+func readTrust(path string) (trust audit.Trust, _ error) {
 	if path == "" {
-		return nil, nil
+		return trust, nil
 	}
 	text, err := input.ReadFile(path, input.MaxFileBytes)
 	if err != nil {
-		return nil, err
+		return trust, err
 	}
 	authorities, err := pki.ParseCertificates(text)
 	if err != nil || !authorities[0].IsCA {
-		return nil, fault.BadInputf("this is not a cluster's public certificate").At(path, 0).
+		return trust, fault.BadInputf("this is not a cluster's public certificate").At(path, 0).
 			WithFix("name ca.pem, from a member's folder or from authority/ in the data folder")
 	}
-	return authorities, nil
+	revoked, revokedErr := config.LoadRevoked(filepath.Dir(path))
+	retired, signers, err := config.LoadRetired(filepath.Dir(path))
+	for _, authority := range retired {
+		revoked = append(revoked, pki.KeyID(authority))
+	}
+	trust = audit.Trust{Authorities: slices.Concat(authorities, retired), Revoked: revoked, Signers: signers}
+	return trust, cmp.Or(revokedErr, err)
 }
 
 func readRecord(ctx context.Context, path string, keep *spool.Spool) (*audit.Record, error) {
@@ -99,6 +114,8 @@ func readRecord(ctx context.Context, path string, keep *spool.Spool) (*audit.Rec
 func (v verification) draw(s *screen) {
 	s.line(good("Intact: "), "run ", v.Run, ", up to entry ", v.Entries, ".")
 	switch {
+	case v.Trusted && v.Signer.Revoked:
+		s.line(warning("Signed with a revoked key: "), "only the head that you gave vouches for this record.")
 	case v.Trusted:
 		s.line(good("Signed: "), "by ", v.Signer.Name, " of cluster ", v.Signer.Cluster, ", at ",
 			display.Time(v.Signer.SignedAt), ".")

@@ -125,7 +125,7 @@ var processBugs = []struct {
 	}},
 	{inRecovery, bug{
 		name: "forget a revocation that the survivor has missed", file: "deploy/folder/recover.go",
-		from: `config.LoadRevoked(f.Path("authority"))`, to: "nil", caughtAs: "guest is not shut out",
+		from: "Keys: revoked}", to: "Keys: revoked[:0]}", caughtAs: "guest is not shut out",
 	}},
 	{inRecovery, bug{
 		name: "use the lost versions again", file: "journal/recovery.go",

@@ -289,7 +289,7 @@ var bugs = []bug{
 	},
 	{
 		name: "trust an authority after its overlap", file: "transport/pki/revoked.go",
-		from: `hangs && r.keys[issuer]`, to: "hangs && r.keys[issuer] && false",
+		from: " || r.keys[holder.Issuer]", to: "",
 		unit: "AcrossRotations", caughtAs: "once it is revoked",
 	},
 	{

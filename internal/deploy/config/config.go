@@ -7,6 +7,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -40,7 +41,7 @@ func (m *Member) Renew() bool {
 	if cert, err := os.ReadFile(m.files.Cert); err != nil || bytes.HasPrefix(cert, m.Identity.CertificatePEM()) {
 		return false
 	}
-	next, err := pki.LoadIdentity(m.files)
+	next, err := loadIdentity(m.files)
 	return err == nil && m.Identity.Renew(next) // The files may be half copied.
 }
 
@@ -69,16 +70,22 @@ func load(path string) (*Member, error) {
 		return nil, err
 	}
 	files := resolve(filepath.Dir(path), f.Files)
-	id, err := pki.LoadIdentity(files)
+	id, err := loadIdentity(files)
 	if err != nil {
 		return nil, err
 	}
-	revoked, err := readRevoked(filepath.Dir(files.CA))
-	if err != nil {
+	return &Member{Identity: id, Layout: f.Layout, files: files}, nil
+}
+
+func loadIdentity(files pki.Files) (*pki.Identity, error) {
+	revoked, revokedErr := LoadRevoked(filepath.Dir(files.CA))
+	retired, _, retiredErr := LoadRetired(filepath.Dir(files.CA))
+	id, err := pki.LoadIdentity(files, retired...)
+	if err := cmp.Or(err, revokedErr, retiredErr); err != nil {
 		return nil, err
 	}
 	id.Revoked.Add(revoked...)
-	return &Member{Identity: id, Layout: f.Layout, files: files}, nil
+	return id, nil
 }
 
 func read(path string) (f file, err error) {

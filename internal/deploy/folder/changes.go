@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -74,6 +76,23 @@ func (f *Folder) Newcomer(role pki.Role, address string) (node config.Endpoint, 
 	}
 	*nodes = append(*nodes, node)
 	return node, cmp.Or(err, s.Validate())
+}
+
+// A pending addition is one whose outcome nobody has been told yet. Its file holds the address that was chosen.
+func (f *Folder) pendingFile(role pki.Role) string { return f.Path(".adding-" + string(role)) }
+
+// Pending returns the address of an addition that is to be repeated, if there is one.
+func (f *Folder) Pending(role pki.Role) string {
+	address, _ := os.ReadFile(f.pendingFile(role))
+	return string(address)
+}
+
+// SetPending notes the address of an addition before it is asked for. The empty one ends that.
+func (f *Folder) SetPending(role pki.Role, address string) error {
+	if address == "" {
+		return os.RemoveAll(f.pendingFile(role))
+	}
+	return atomicfile.Write(f.pendingFile(role), []byte(address))
 }
 
 func freeOnLoopback(address string) (string, error) {

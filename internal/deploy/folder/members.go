@@ -140,13 +140,22 @@ func (f *Folder) issue(peer pki.Peer) error {
 	if err != nil {
 		return err
 	}
+	if slices.Contains(member.Removed, peer.Name) {
+		return fault.Refusedf("%s has been removed, and its name is never used again", peer.Name).
+			WithFix("add a new node with `rollcall cluster add`")
+	}
+	revoked, err := f.revokedKeys()
+	if err != nil {
+		return err
+	}
+	member.Identity.Revoked.Add(revoked...)
 	if _, err := f.IssuedTo(); err != nil {
 		return err
 	}
 	if err := f.noteIssued(peer.Name, member.Identity.CertificatePEM()); err != nil {
 		return err
 	}
-	if err := f.handOutRevoked(peer.Name); err != nil {
+	if err := f.tell(f.Path("members", peer.Name), revoked); err != nil {
 		return err
 	}
 	if err := member.Save(f.MemberFile(peer.Name), "."); err != nil {

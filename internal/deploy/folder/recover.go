@@ -151,7 +151,11 @@ func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledg
 		shutOut := &journal.ShutOut{Member: node.Name, Role: string(pki.Replica), Keys: keys}
 		commands = append(commands, journal.Command{ShutOut: shutOut})
 	}
-	missed := &journal.ShutOut{Member: "a former member", Keys: config.LoadRevoked(f.Path("authority"))}
+	revoked, err := f.revokedKeys()
+	if err != nil {
+		return nil, err
+	}
+	missed := &journal.ShutOut{Member: "a former member", Keys: revoked}
 	for _, c := range append(commands, journal.Command{ShutOut: missed}) {
 		c.Actor, c.Note = r.Actor, r.Note
 		c.At = time.Now().Truncate(time.Millisecond)

@@ -52,21 +52,54 @@ func (f *Folder) MarkRevoked(name string, keys []string) error {
 // NoteRevoked puts all the journal's revoked keys into the members' folders, except for some.
 func (f *Folder) NoteRevoked(keys []string, except ...string) error {
 	names, err := f.Members()
-	err = cmp.Or(err, config.SaveRevoked(f.Path("authority"), keys))
-	for _, other := range names {
-		if !slices.Contains(except, other) {
-			err = cmp.Or(err, f.handOutRevoked(other))
+	err = cmp.Or(err, f.tell(f.Path("authority"), keys))
+	trusted, retired, unreadable := f.authority.Divide(keys)
+	for _, name := range names {
+		if slices.Contains(except, name) {
+			continue
 		}
+		failure := f.tell(f.Path("members", name), keys)
+		if failure == nil && len(retired) > 0 && f.holdsCurrent(name) {
+			failure = atomicfile.Write(f.Path("members", name, "ca.pem"), trusted)
+		}
+		err = cmp.Or(err, failure)
 	}
-	return err
+	return cmp.Or(err, unreadable)
 }
 
-func (f *Folder) handOutRevoked(name string) error {
-	keys := config.LoadRevoked(f.Path("authority"))
-	if len(keys) == 0 {
+// tell puts the revoked keys into a folder, and what is kept of the authorities among them.
+func (f *Folder) tell(dir string, revoked []string) error {
+	if len(revoked) == 0 {
 		return nil
 	}
-	return config.SaveRevoked(f.Path("members", name), keys)
+	_, authorities, err := f.authority.Divide(revoked)
+	if err := cmp.Or(err, config.SaveRevoked(dir, revoked)); err != nil || len(authorities) == 0 {
+		return err
+	}
+	retired := config.Retired{Authorities: authorities}
+	names, err := f.IssuedTo()
+	for _, name := range names {
+		if role, _ := f.Role(name); role == pki.Replica {
+			keys, unreadable := f.keysOf(name)
+			retired.Signers, err = append(retired.Signers, keys...), cmp.Or(err, unreadable)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return retired.Save(dir)
+}
+
+// revokedKeys returns all that the folder knows of. The members' copies make up for a list that has gone.
+func (f *Folder) revokedKeys() ([]string, error) {
+	keys, unreadable := config.LoadRevoked(f.Path("authority"))
+	names, err := f.Members()
+	for _, name := range names {
+		if copied, damaged := config.LoadRevoked(f.Path("members", name)); damaged == nil {
+			keys = append(keys, copied...)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(keys))), cmp.Or(unreadable, err)
 }
 
 // Revoked returns who a member was, if it is marked as revoked.

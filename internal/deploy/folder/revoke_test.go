@@ -6,9 +6,11 @@ import (
 	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -36,7 +38,7 @@ func TestMembersFoldersListTheRevokedKeys(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, name := range []string{"replica-1", "later"} {
-		if !must.Have(config.Load(home.MemberFile(name))).Identity.Revoked.Has(keys[0]) {
+		if !must.Have(config.Load(home.MemberFile(name))).Identity.Revoked.Bars(pki.Holder{Key: keys[0]}) {
 			t.Errorf("%s does not know of the revocation", name)
 		}
 	}
@@ -101,5 +103,57 @@ func TestAKeyInARenamedFolderIsRevokedWithItsMember(t *testing.T) {
 	latest := must.Have(config.Load(home.MemberFile("viewer"))).Identity.KeyID()
 	if keys := must.Have(home.Revocation("viewer")).Keys; !slices.Equal(keys, []string{latest, old}) {
 		t.Errorf("got %q", keys)
+	}
+}
+
+// rotatedSite has finished one rotation.
+func rotatedSite(t *testing.T) *folder.Folder {
+	home := must.Have(folder.CreateRemote(t.TempDir(), []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"},
+		[]string{"127.0.0.1:4"}))
+	must.Have(0, home.Rotate())
+	must.Have(0, home.NoteRevoked(must.Have(home.Retirement()).Keys))
+	return home
+}
+
+func TestAListOfRevokedKeysIsNeverTakenForEmpty(t *testing.T) {
+	home := rotatedSite(t)
+	list, leaked := home.Path("authority", "revoked-keys.json"), home.Authority()
+	for _, damaged := range []string{"", `["12`} {
+		must.Have(0, os.WriteFile(list, []byte(damaged), 0o600))
+		for _, err := range []error{home.Rotate(), home.Enroll(pki.Peer{Name: "new", Role: pki.Viewer})} {
+			if err == nil || fault.From(err).File != list {
+				t.Errorf("with the list %q, got %v", damaged, err)
+			}
+		}
+	}
+	must.Have(0, os.Remove(list))
+	if err := home.Rotate(); err != nil || home.Authority() == leaked {
+		t.Errorf("without the list, the authority stays: %v", err)
+	}
+}
+
+func TestNoFileOfTrustHoldsARetiredAuthority(t *testing.T) {
+	home := rotatedSite(t)
+	must.Have(0, home.Enroll(pki.Peer{Name: "later", Role: pki.Viewer}))
+	for _, want := range []int{1, 2} {
+		for _, name := range must.Have(home.Members()) {
+			text := must.Have(os.ReadFile(home.Path("members", name, "ca.pem")))
+			if got := len(must.Have(pki.ParseCertificates(text))); got != want {
+				t.Errorf("the ca.pem of %s has %d authorities, want %d", name, got, want)
+			}
+		}
+		must.Have(0, home.Rotate())
+	}
+}
+
+func TestARemovedNodeGetsNoKey(t *testing.T) {
+	home := rotatedSite(t)
+	seats, keys := must.Have(home.Layout()).Seats(), must.Have(home.Revocation("replica-1")).Keys
+	must.Have(home.Adopt(replica.Roster{Version: 1, Seats: seats[1:], Former: []string{"replica-1"}}))
+	must.Have(0, home.Rotate())
+	must.Have(0, home.MarkRevoked("replica-1", keys))
+	err := home.Enroll(pki.Peer{Name: "replica-1", Role: pki.Replica})
+	if now := must.Have(home.Revocation("replica-1")).Keys; fault.KindOf(err) != fault.Refused || !slices.Equal(now, keys) {
+		t.Errorf("got %v, and %d keys after %d", err, len(now), len(keys))
 	}
 }

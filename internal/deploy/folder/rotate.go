@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/transport/pki"
 )
@@ -14,16 +13,11 @@ import (
 // Authority names the key that issues certificates.
 func (f *Folder) Authority() string { return f.authority.KeyID() }
 
-// Overlaps reports whether the authority before that is still trusted.
-func (f *Folder) Overlaps() bool {
-	earlier := f.authority.Predecessor()
-	return earlier != "" && !slices.Contains(config.LoadRevoked(f.Path("authority")), earlier)
-}
-
 // Rotate replaces the authority, and gives a new key to each member that is not revoked.
-// During an overlap it only completes that.
-func (f *Folder) Rotate() (err error) {
-	if !f.Overlaps() {
+// While the authority before it is still trusted, it only completes that.
+func (f *Folder) Rotate() error {
+	revoked, err := f.revokedKeys()
+	if earlier := f.authority.Predecessor(); err == nil && (earlier == "" || slices.Contains(revoked, earlier)) {
 		f.authority, err = f.authority.Successor()
 	}
 	if err == nil {
@@ -32,10 +26,12 @@ func (f *Folder) Rotate() (err error) {
 	if err != nil {
 		return err
 	}
+	if err := f.issueUnrecorded(); err != nil {
+		return err
+	}
 	names, err := f.Current()
 	for _, name := range names {
-		text, _ := os.ReadFile(f.Path("members", name, "cert.pem")) // One that was handed out is written anew.
-		if cert, unreadable := pki.ParseCertificate(text); unreadable == nil && f.authority.Issued(cert) {
+		if f.holdsCurrent(name) { // A folder that was handed out is written anew.
 			continue
 		}
 		peer, _, unknown := f.certificate(name)
@@ -46,15 +42,46 @@ func (f *Folder) Rotate() (err error) {
 	return err
 }
 
-// Current lists the members whose latest key is not revoked.
+// holdsCurrent reports whether a member's folder is here, with a certificate of the present authority.
+func (f *Folder) holdsCurrent(name string) bool {
+	text, _ := os.ReadFile(f.Path("members", name, "cert.pem"))
+	cert, err := pki.ParseCertificate(text)
+	return err == nil && f.authority.Issued(cert)
+}
+
+// Unrecorded lists the nodes on other machines whose keys the authority does not know, and so cannot revoke.
+func (f *Folder) Unrecorded() ([]pki.Peer, error) {
+	s, err := f.readState()
+	if err != nil || !s.Remote {
+		return nil, err
+	}
+	issued, err := f.IssuedTo()
+	return slices.DeleteFunc(s.Peers(), func(peer pki.Peer) bool { return slices.Contains(issued, peer.Name) }), err
+}
+
+func (f *Folder) issueUnrecorded() error {
+	peers, err := f.Unrecorded()
+	for _, peer := range peers {
+		if err == nil {
+			err = f.issue(peer)
+		}
+	}
+	return err
+}
+
+// Current lists the members who are not removed, and whose latest key is not revoked.
 func (f *Folder) Current() ([]string, error) {
 	names, err := f.IssuedTo()
-	revoked := config.LoadRevoked(f.Path("authority"))
+	revoked, listErr := f.revokedKeys()
+	layout, layoutErr := f.Layout()
+	if err := cmp.Or(err, listErr, layoutErr); err != nil {
+		return nil, err
+	}
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, key, _ := f.certificate(name)
 		_, marked := f.Revoked(name)
-		return marked || slices.Contains(revoked, key)
-	}), err
+		return marked || slices.Contains(revoked, key) || slices.Contains(layout.Removed, name)
+	}), nil
 }
 
 // Retirement returns the command that shuts out the earlier authority, with all that it has issued.

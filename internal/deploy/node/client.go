@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -54,7 +56,7 @@ func Connect(member *config.Member, locate wire.Locator) *Client {
 // checkReplicas holds a call back until it is known which replicas are revoked.
 func (c *Client) checkReplicas(ctx context.Context) error {
 	err := c.revoked.awaitFresh(ctx)
-	if id := c.revoked.id; id.Revoked.Has(id.KeyID()) && c.revoked.readAt.Load() != nil {
+	if id := c.revoked.id; id.Revoked.Bars(id.Holder()) && c.revoked.readAt.Load() != nil {
 		return nil // The call may repeat a write that was saved in time, which only the journal can tell.
 	}
 	return err
@@ -77,6 +79,27 @@ func (c *Client) AwaitShutOut(ctx context.Context, keys []string) error {
 // Status asks the nodes themselves, so it works even with every replica down.
 func (c *Client) Status(ctx context.Context) (service.Status, error) {
 	return survey(ctx, c.surveys, c.directory), nil
+}
+
+// CheckLost refuses a recovery that would begin a second history beside one that goes on, or can.
+func (c *Client) CheckLost(ctx context.Context) error {
+	layout, reports := inquire(ctx, c.surveys, c.directory)
+	stalled := []service.Condition{service.CatchingUp, service.NoLeader, service.MajorityLost}
+	var holders []string
+	for _, r := range reports[:len(layout.Replicas)] {
+		if r.Up && !slices.Contains(stalled, r.Condition) {
+			return fault.Refusedf("%s is at work, so no majority is lost", r.Name).
+				WithFix("start the lost replicas with empty data folders, or use `rollcall cluster remove`")
+		}
+		if r.Up && !r.Empty && !r.learner {
+			holders = append(holders, r.Name)
+		}
+	}
+	if 2*len(holders) >= len(layout.Voters()) {
+		return fault.Refusedf("journals are left on %s, so no majority is lost", strings.Join(holders, " and ")).
+			WithFix("start all the other replicas, the lost ones with empty data folders")
+	}
+	return nil
 }
 
 // AwaitReady waits until the named nodes are up and the journal takes writes, and then briefly

@@ -43,7 +43,7 @@ type jury struct {
 
 	mu sync.Mutex
 	// told holds the address that each key has last announced to a replica, since replicas move.
-	told map[string]string
+	told map[pki.Holder]string
 }
 
 // A testimony is the latest answer from one address.
@@ -59,7 +59,7 @@ func newJury(member *config.Member) *jury {
 	j := &jury{
 		id: member.Identity, client: wire.NewClient(member.Identity, pki.Replica), directory: member.Directory(),
 		listed: member.Directory().Voters, fewest: func() int { return 0 },
-		since: time.Now(), told: map[string]string{},
+		since: time.Now(), told: map[pki.Holder]string{},
 	}
 	j.relayClient = j.client
 	j.open, j.close = context.WithCancel(context.Background())
@@ -85,10 +85,10 @@ func (j *jury) voters() int   { return len(j.directory.Voters()) }
 func (j *jury) majority() int { return j.voters()/2 + 1 }
 
 // tell notes where the holder of a key says that it listens.
-func (j *jury) tell(key, address string) {
+func (j *jury) tell(holder pki.Holder, address string) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.told[key] = address
+	j.told[holder] = address
 }
 
 // addresses lists each place to ask once.
@@ -96,8 +96,8 @@ func (j *jury) addresses() []string {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	all := j.listed()
-	for key, address := range j.told {
-		if time.Since(j.since) > headStart && !j.id.Revoked.Has(key) {
+	for holder, address := range j.told {
+		if time.Since(j.since) > headStart && !j.id.Revoked.Bars(holder) {
 			all = append(all, address)
 		}
 	}
@@ -124,11 +124,11 @@ func (j *jury) settle(heard []testimony) (keys []string, settled bool, refusal e
 	var lists, refusals []testimony
 	for _, t := range heard {
 		switch {
-		case j.id.Revoked.Has(t.Key):
+		case j.id.Revoked.Bars(t.Holder):
 		case t.refuses():
 			refusals = append(refusals, t)
 		case t.err != nil:
-		case slices.Contains(t.revoked, j.id.KeyID()):
+		case t.lists(j.id.Holder()):
 			t.ShutsOut, t.err = true, wire.ErrRevoked(j.id.Name)
 			refusals = append(refusals, t)
 		default:
@@ -180,5 +180,9 @@ func agreeing(chosen, rest []testimony, enough func([]testimony) bool) []testimo
 }
 
 func (t testimony) contradicts(other testimony) bool {
-	return t.Name == other.Name || slices.Contains(t.revoked, other.Key) || slices.Contains(other.revoked, t.Key)
+	return t.Name == other.Name || t.lists(other.Holder) || other.lists(t.Holder)
+}
+
+func (t testimony) lists(holder pki.Holder) bool {
+	return slices.Contains(t.revoked, holder.Key) || slices.Contains(t.revoked, holder.Issuer)
 }

@@ -191,7 +191,7 @@ func TestAReplicaWithAnEmptyDiskTakesNoMessageFromARevokedKey(t *testing.T) {
 func TestAReplicaRemembersTheLastRevocationOverARestart(t *testing.T) {
 	s := newSite(t)
 	stolen := s.loseReplica()
-	s.eventually("the list is kept", func() bool { return len(config.LoadRevoked(s.home.Data("replica-2"))) > 0 })
+	s.eventually("the list is kept", func() bool { return len(must.Have(config.LoadRevoked(s.home.Data("replica-2")))) > 0 })
 	s.stops["replica-2"]()
 	s.start("replica-2", pki.Replica)
 	if err := s.call(stolen, http.MethodPost, "replica-2", replica.Path); fault.KindOf(err) != fault.Forbidden {
@@ -322,19 +322,36 @@ func TestAWorkerSaysNothingToARevokedCoordinator(t *testing.T) {
 	}))
 	s.run("coordinator-1", func(ctx context.Context) error { return wire.Serve(ctx, port, stolen, mux, quiet) })
 	s.start("worker", pki.Worker)
-	s.eventually("the worker knows", func() bool { return t.Failed() || s.ids["worker"].Revoked.Has(stolen.KeyID()) })
+	s.eventually("the worker knows", func() bool { return t.Failed() || s.ids["worker"].Revoked.Bars(stolen.Holder()) })
+}
+
+func TestAWorkerLeavesACoordinatorThatIsRevokedDuringTheirLink(t *testing.T) {
+	s := newSite(t)
+	stolen, port := s.member("coordinator-1", pki.Coordinator).Identity, s.port("coordinator-1")
+	mux := wire.NewMux() // Without a link to dial anew, only news can make the worker ask.
+	s.run("coordinator-1", func(ctx context.Context) error { return wire.Serve(ctx, port, stolen, mux, quiet) })
+	other := s.member("viewer", pki.Viewer).Identity
+	s.revoke(other)
+	s.start("worker", pki.Worker)
+	s.eventually("the worker has a list", func() bool { return s.ids["worker"].Revoked.Bars(other.Holder()) })
+	s.revoke(stolen)
+	returned := time.Now()
+	s.eventually("the worker knows", func() bool { return s.ids["worker"].Revoked.Bars(stolen.Holder()) })
+	if late := time.Since(returned); late > workerRereadAfter/3 {
+		t.Errorf("the worker heard of it %v late", late)
+	}
 }
 
 // The asker is replica-1 of five. A key with a prime is revoked.
 func TestWhichAnswersSettleAReplicasList(t *testing.T) {
 	says := func(key string, revoked ...string) testimony {
-		return testimony{Witness: wire.Witness{Name: key[:1], Key: key}, revoked: revoked}
+		return testimony{Witness: wire.Witness{Name: key[:1], Holder: pki.Holder{Key: key}}, revoked: revoked}
 	}
 	empty := func(key string) testimony {
-		return testimony{Witness: wire.Witness{Name: key, Key: key}, recovering: true}
+		return testimony{Witness: wire.Witness{Name: key, Holder: pki.Holder{Key: key}}, recovering: true}
 	}
 	refuses := func(key string) testimony {
-		return testimony{Witness: wire.Witness{Name: key[:1], Key: key, ShutsOut: true}, err: wire.ErrRevoked("1")}
+		return testimony{Witness: wire.Witness{Name: key[:1], Holder: pki.Holder{Key: key}, ShutsOut: true}, err: wire.ErrRevoked("1")}
 	}
 	home := must.Have(folder.OpenOrCreate(t.TempDir(), 5, 1))
 	for name, c := range map[string]struct {
@@ -356,7 +373,7 @@ func TestWhichAnswersSettleAReplicasList(t *testing.T) {
 		member := must.Have(home.Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
 		keys, settled, _ := newPeerCheck(member, func() bool { return c.caughtUp }).jury.settle(c.heard)
 		got := strings.Join(slices.Compact(keys), " ")
-		if member.Identity.Revoked.Has(member.Identity.KeyID()) {
+		if member.Identity.Revoked.Bars(member.Identity.Holder()) {
 			got = "revoked"
 		} else if !settled {
 			got = "open"
@@ -365,4 +382,17 @@ func TestWhichAnswersSettleAReplicasList(t *testing.T) {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
 	}
+}
+
+func TestNoRecoveryBeginsBesideReplicasOfAnotherRelease(t *testing.T) {
+	s := newEmptySite(t)
+	mux := wire.NewMux()
+	mux.Handle("GET "+selfPath, wire.Allow(pki.Admin), func(w http.ResponseWriter, _ *http.Request) error {
+		return wire.WriteJSON(w, selfReport{Release: "older", Node: service.Node{Name: "replica-2", Up: true}})
+	})
+	id, port := s.member("replica-2", pki.Replica).Identity, s.port("replica-2")
+	s.run("replica-2", func(ctx context.Context) error { return wire.Serve(ctx, port, id, mux, quiet) })
+	admin := Connect(s.member("admin", pki.Admin), nil)
+	defer admin.Close()
+	s.eventually("a recovery is refused", func() bool { return fault.KindOf(admin.CheckLost(t.Context())) == fault.Refused })
 }

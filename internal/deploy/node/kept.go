@@ -19,7 +19,8 @@ type keptKeys struct {
 }
 
 func keepKeys(f *frame, ledger *journal.Ledger) *keptKeys {
-	k := &keptKeys{dir: f.Dir, ledger: ledger, id: f.Identity, saved: config.LoadRevoked(f.Dir)}
+	k := &keptKeys{dir: f.Dir, ledger: ledger, id: f.Identity}
+	k.saved, _ = config.LoadRevoked(f.Dir) // As with a lost disk, the peers tell it the list before it trusts anybody.
 	k.seen.Add(k.saved...)
 	k.id.Revoked.Add(k.keys()...)
 	return k

@@ -154,7 +154,7 @@ func (f *frame) run(stop context.Context) error {
 	group.Go(func() error { return f.revoked.awaitOwnRevocation(ctx, f.Renew) })
 	go f.followRotations(ctx)
 	if f.Listener != nil {
-		guarded := wire.ShutOut(&f.Identity.Revoked, f.part.admit, f.lastWord, f)
+		guarded := wire.ShutOut(f.Identity, f.part.admit, f.lastWord, f)
 		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, guarded, f.Log) })
 	}
 	if f.Health != nil {

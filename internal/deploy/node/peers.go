@@ -66,7 +66,7 @@ func (p *peerCheck) admit(r *http.Request) error {
 	}
 	var read bytes.Buffer
 	if address := replica.Announced(io.TeeReader(r.Body, &read)); address != "" {
-		p.jury.tell(pki.KeyID(cert), address)
+		p.jury.tell(p.id.HolderOf(r.TLS.PeerCertificates), address)
 	}
 	r.Body = io.NopCloser(io.MultiReader(&read, r.Body))
 	ctx, cancel := context.WithTimeout(r.Context(), holdMessages)

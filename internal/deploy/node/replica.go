@@ -67,6 +67,7 @@ func newReplica(f *frame) (part, error) {
 	api.MountRevocations(f.mux, store)
 	api.MountRevokedKeys(f.mux, pki.Coordinator, read)
 	api.MountRevokedKeys(f.mux, pki.Worker, read)
+	api.MountRevocationNews(f.mux, read, f.revoked.count)
 	f.members = r.announcement
 	api.MountMembers(f.mux, log)
 	api.MountStatements(f.mux, f.Identity, func(ctx context.Context) (api.Statement, error) {
@@ -163,6 +164,7 @@ func (r *replicaPart) describe(report *selfReport) {
 	status := r.status()
 	report.Leader, report.Term = status.Leader == status.Name, status.Term
 	report.Revoked, report.Recovering = r.kept.keys(), !status.CaughtUp
+	report.Empty = status.Applied == 0
 	report.HearsComputing = r.computing.holds()
 	switch {
 	case status.DiskError != "":

@@ -111,6 +111,12 @@ func (l *revocationList) check(ctx context.Context) error {
 	return err
 }
 
+// count returns the length of a list that is young enough to go by.
+func (l *revocationList) count(ctx context.Context) (int, error) {
+	err := l.check(ctx)
+	return len(l.id.Revoked.Keys()), err
+}
+
 // admit fails a request, unless the list is young enough for it.
 func (l *revocationList) admit(r *http.Request) error {
 	if slices.Contains(withoutQuorum, r.URL.Path) {
@@ -130,7 +136,7 @@ func (l *revocationList) follow(ctx context.Context, every time.Duration) {
 func (l *revocationList) awaitOwnRevocation(ctx context.Context, renew func() bool) error {
 	for ctx.Err() == nil {
 		term, revoked := l.id.Term(), make(chan struct{})
-		stop := l.id.Revoked.AfterFunc(l.id.KeyID(), func() { close(revoked) })
+		stop := l.id.Revoked.AfterFunc(l.id.Holder(), func() { close(revoked) })
 		select {
 		case <-revoked:
 			if !renew() && term.Err() == nil { // One that was paused may hear of the end of a rotation first.

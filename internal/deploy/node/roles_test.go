@@ -35,6 +35,7 @@ var policy = []struct {
 	{"GET /internal/link/worker", []pki.Role{pki.Worker}},
 	{"GET /internal/link/peer", []pki.Role{pki.Coordinator}},
 	{"GET /internal/revoked-keys/for-coordinators", []pki.Role{pki.Coordinator}},
+	{"GET /internal/revoked-keys/news", []pki.Role{pki.Worker}},
 	{"GET /internal/revoked-keys/for-workers", []pki.Role{pki.Worker}},
 	{"GET /internal/revoked-keys/statements/for-workers", []pki.Role{pki.Worker}},
 	{"GET /internal/revoked-keys/statements", []pki.Role{pki.Coordinator, pki.Operator, pki.Planner, pki.Viewer, pki.Admin}},

@@ -41,6 +41,8 @@ type selfReport struct {
 	// Revoked lists the keys that a replica last knew to be revoked, and Recovering is set until it has caught up.
 	Revoked    []string `json:"revoked,omitempty"`
 	Recovering bool     `json:"recovering,omitempty"`
+	// Empty is set while a replica's journal holds nothing.
+	Empty bool `json:"empty,omitempty"`
 	// Workers are those that a coordinator knows of.
 	Workers []service.Node `json:"workers,omitempty"`
 	// Runs are those that a coordinator leads, or is the one to claim.
@@ -55,6 +57,11 @@ type selfReport struct {
 // survey asks every replica and coordinator directly and at once, so it needs
 // no quorum. If a replica tells of other members, it asks those, but learns nothing from that one's word.
 func survey(ctx context.Context, client *wire.Client, directory *config.Directory) service.Status {
+	layout, reports := inquire(ctx, client, directory)
+	return service.Status{Nodes: combine(reports, len(layout.Replicas)), Runs: combineRuns(reports)}
+}
+
+func inquire(ctx context.Context, client *wire.Client, directory *config.Directory) (config.Layout, []selfReport) {
 	layout := directory.Layout()
 	reports := askAll(ctx, client, layout)
 	var heard []testimony
@@ -65,7 +72,7 @@ func survey(ctx context.Context, client *wire.Client, directory *config.Director
 		layout = directory.Supposing(told)
 		reports = askAll(ctx, client, layout)
 	}
-	return service.Status{Nodes: combine(reports, len(layout.Replicas)), Runs: combineRuns(reports)}
+	return layout, reports
 }
 
 // askAll returns the reports of the replicas, and then those of the coordinators.

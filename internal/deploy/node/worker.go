@@ -2,15 +2,21 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
+	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/cluster/worker"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
 )
 
-// workerRereadAfter is long, since there may be a thousand workers. They also read the list for each new link.
+// workerRereadAfter is long, since there may be a thousand workers. They also read the list for each new link,
+// and when a replica has news.
 const workerRereadAfter = 30 * time.Second
 
 type workerPart struct {
@@ -38,6 +44,7 @@ func (w workerPart) run(ctx context.Context) error {
 	defer w.Close()
 	defer w.jury.dismiss()
 	go w.revoked.follow(ctx, workerRereadAfter)
+	go w.followNews(ctx)
 	dial := dialCoordinator(w.revoked, workerPath)
 	for ctx.Err() == nil {
 		if err := w.serveListed(ctx, dial); err != nil {
@@ -45,6 +52,27 @@ func (w workerPart) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// followNews reads the list as soon as one replica's has changed. That is only a hint, so any replica will do.
+func (w workerPart) followNews(ctx context.Context) {
+	client := wire.NewClient(w.revoked.id, pki.Replica)
+	defer client.Close()
+	known := len(w.revoked.id.Revoked.Keys())
+	for turn := rand.Uint(); ctx.Err() == nil; {
+		replicas := w.directory.Voters()
+		count, err := api.AwaitRevocationNews(ctx, client, replicas[turn%uint(len(replicas))], known)
+		if err == nil && count != known {
+			err = w.revoked.awaitRead(ctx, time.Now())
+		}
+		if err == nil {
+			known = count
+			continue
+		}
+		turn++
+		client.Close()
+		parallel.Sleep(ctx, rereadAfter)
+	}
 }
 
 // serveListed serves the coordinators that are listed now, until there are others.

@@ -61,6 +61,12 @@ type Config struct {
 
 // Run runs the cluster until ctx ends, and returns once every node has stopped.
 func Run(ctx context.Context, cfg Config) error {
+	// The lock comes before the lease, as in the commands that change the folder.
+	unlock, err := lockIfThere(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	lease, err := acquire(ctx, cfg)
 	if err != nil {
 		return err
@@ -73,11 +79,25 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := lease.EnrollAll(); err != nil {
 		return err
 	}
+	unlock()
 	children, err := plan(cfg, lease, layout)
 	if err != nil {
 		return err
 	}
 	return supervise(ctx, cfg, lease.Folder, children)
+}
+
+// lockIfThere keeps other commands from the authority of a folder that exists. unlock may be called twice.
+func lockIfThere(dir string) (unlock func(), _ error) {
+	if !folder.Exists(dir) {
+		return func() {}, nil
+	}
+	home, err := folder.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := home.Lock()
+	return func() { _ = lock.Close() }, err
 }
 
 // acquire opens the folder and takes its lease.

@@ -99,7 +99,7 @@ func (s signed) verify(t *testing.T, exported []byte) (*audit.Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return record.Verify(s.authority)
+	return record.Verify(audit.Trust{Authorities: []*x509.Certificate{s.authority}})
 }
 
 func (s signed) reports() (seqs []int) {

@@ -18,13 +18,36 @@ type Signer struct {
 	Name     string    `json:"name"`
 	Key      string    `json:"key"`
 	SignedAt time.Time `json:"signed_at"`
+	// Revoked is set if the signature proves nothing, since a thief may have made it.
+	Revoked bool `json:"revoked,omitempty"`
+}
+
+// Trust is what an auditor knows of a cluster from outside the record.
+type Trust struct {
+	// Authorities are those that it has had, the latest first.
+	Authorities []*x509.Certificate
+	// Revoked holds keys of members and of authorities. Signers are those that a revoked authority gave to replicas.
+	Revoked, Signers []string
+}
+
+// knows reports whether an authority is the cluster's, or has succeeded its latest in a rotation.
+func (t Trust) knows(authority *x509.Certificate, signature string) bool {
+	latest := t.Authorities[0]
+	return slices.ContainsFunc(t.Authorities, authority.Equal) ||
+		!slices.Contains(t.Revoked, pki.KeyID(latest)) && pki.Endorses(signature, latest, authority)
+}
+
+func (t Trust) disowns(key string, authority *x509.Certificate) bool {
+	return slices.Contains(t.Revoked, key) ||
+		slices.Contains(t.Revoked, pki.KeyID(authority)) && !slices.Contains(t.Signers, key)
 }
 
 // Verify returns who signed the record, or nil if nobody did.
 //
 // Given the authorities that a cluster has had, it demands that cluster's signature. Without any it
 // uses the certificate in the record, which shows only that the record agrees with itself.
-func (r *Record) Verify(trusted ...*x509.Certificate) (*Signer, error) {
+func (r *Record) Verify(trust Trust) (*Signer, error) {
+	trusted := trust.Authorities
 	if r.Signature == (service.Signature{}) {
 		if len(trusted) > 0 {
 			return nil, fault.Refusedf("the export of run %q is unsigned", r.Run).
@@ -40,7 +63,7 @@ func (r *Record) Verify(trusted ...*x509.Certificate) (*Signer, error) {
 	if r.Authority != string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.Raw})) {
 		return nil, fault.Refusedf("the record's authority holds more than a certificate")
 	}
-	if len(trusted) > 0 && !slices.ContainsFunc(trusted, authority.Equal) {
+	if len(trusted) > 0 && !trust.knows(authority, r.JWS) {
 		return nil, fault.Refusedf("the record was signed under another certificate than that of cluster %q",
 			trusted[0].Subject.CommonName).
 			WithFix("a restore or rotation makes a new ca.pem; if you gave the right one, do not trust this record")
@@ -61,5 +84,6 @@ func (r *Record) Verify(trusted ...*x509.Certificate) (*Signer, error) {
 	}
 	return &Signer{
 		Cluster: authority.Subject.CommonName, Name: peer.Name, Key: pki.KeyID(cert), SignedAt: statement.SignedAt,
+		Revoked: trust.disowns(pki.KeyID(cert), authority),
 	}, nil
 }

@@ -83,6 +83,17 @@ func (a *Authority) Issued(cert *x509.Certificate) bool {
 	return cert.CheckSignatureFrom(a.pair.Leaf) == nil
 }
 
+// Divide returns the text of a member's ca.pem, and in DER the earlier authorities that are revoked.
+func (a *Authority) Divide(revoked []string) (trusted []byte, retired [][]byte, _ error) {
+	all, err := a.lineage()
+	for i, authority := range all {
+		if i > 0 && slices.Contains(revoked, KeyID(authority)) {
+			retired = append(retired, authority.Raw)
+		}
+	}
+	return trustedPEM(all, revoked), retired, err
+}
+
 func (a *Authority) lineage() ([]*x509.Certificate, error) {
 	return x509.ParseCertificates(slices.Concat(a.pair.Certificate...))
 }

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -40,19 +41,26 @@ func (c *credentials) endorsed(chain []*x509.Certificate) []*x509.Certificate {
 	return nil
 }
 
-// checkChain demands that a certificate is of this cluster. One of the earlier authority then falls with that.
-func (id *Identity) checkChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
-	c := id.current.Load()
-	verified, err := chain[0].Verify(x509.VerifyOptions{
-		Roots: poolOf(slices.Concat(c.trusted(), c.endorsed(chain))...), KeyUsages: []x509.ExtKeyUsage{usage},
-	})
-	if err != nil {
-		return err
-	}
-	if issuer := verified[0][len(verified[0])-1]; !issuer.Equal(c.authorities[0]) {
-		id.Revoked.hang(KeyID(chain[0]), KeyID(issuer))
+// issuerOf returns the authority that a chain names as its issuer, or nil. It checks no signature.
+func (c *credentials) issuerOf(chain []*x509.Certificate) *x509.Certificate {
+	for _, authority := range slices.Concat(c.authorities, chain[1:]) {
+		if bytes.Equal(authority.SubjectKeyId, chain[0].AuthorityKeyId) {
+			return authority
+		}
 	}
 	return nil
+}
+
+// checkChain demands that a certificate is of this cluster, and of the authority that it names.
+// It must note nothing, since TLS has yet to prove that the other end holds the key.
+func (id *Identity) checkChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	c := id.current.Load()
+	issuer := c.issuerOf(chain)
+	if !slices.ContainsFunc(slices.Concat(c.trusted(), c.endorsed(chain)), issuer.Equal) {
+		return x509.UnknownAuthorityError{Cert: chain[0]}
+	}
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: poolOf(issuer), KeyUsages: []x509.ExtKeyUsage{usage}})
+	return err
 }
 
 // Term returns a context that ends when the identity is renewed. Connections must not outlast it.
@@ -65,12 +73,7 @@ func (id *Identity) Renew(next *Identity) bool {
 	if next.Peer != id.Peer || !slices.ContainsFunc(earlier, old.issuer.Equal) {
 		return false
 	}
-	id.hold(renewed)
+	id.current.Store(renewed)
 	old.end()
 	return true
-}
-
-func (id *Identity) hold(c *credentials) {
-	id.Revoked.hang(KeyID(c.pair.Leaf), KeyID(c.issuer))
-	id.current.Store(c)
 }

@@ -52,12 +52,13 @@ func newIdentity(authorities []*x509.Certificate, pair tls.Certificate) (*Identi
 	}
 	c.term, c.end = context.WithCancel(context.Background())
 	id := &Identity{Peer: peer}
-	id.hold(c)
+	id.current.Store(c)
 	return id, nil
 }
 
-// LoadIdentity reads what [Identity.Save] wrote.
-func LoadIdentity(files Files) (*Identity, error) {
+// LoadIdentity reads what [Identity.Save] wrote. It takes the authorities that are revoked, the latest first,
+// so that their members can be told why they are refused.
+func LoadIdentity(files Files, retired ...*x509.Certificate) (*Identity, error) {
 	pair, err := loadPair(files.Cert, files.Key)
 	if err != nil {
 		return nil, err
@@ -70,20 +71,37 @@ func LoadIdentity(files Files) (*Identity, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", files.CA, err)
 	}
-	return newIdentity(authorities, pair)
+	var revoked []string
+	for _, authority := range retired {
+		revoked = append(revoked, KeyID(authority))
+		if !slices.ContainsFunc(authorities, authority.Equal) {
+			authorities = append(authorities, authority)
+		}
+	}
+	id, err := newIdentity(authorities, pair)
+	if err == nil {
+		id.Revoked.Add(revoked...)
+	}
+	return id, err
 }
 
 // Save writes the identity. The authority's private key is no part of it.
 func (id *Identity) Save(files Files) error {
 	c := id.current.Load()
-	var authorities []byte
-	for _, authority := range c.authorities {
-		authorities = append(authorities, encodeDER(authority.Raw)...)
-	}
-	if err := atomicfile.Write(files.CA, authorities); err != nil {
+	if err := atomicfile.Write(files.CA, trustedPEM(c.trusted(), id.Revoked.Keys())); err != nil {
 		return err
 	}
 	return savePair(c.pair, files.Cert, files.Key)
+}
+
+// trustedPEM leaves out the earlier authorities that are revoked, since other programs trust all that the file holds.
+func trustedPEM(authorities []*x509.Certificate, revoked []string) (text []byte) {
+	for i, authority := range authorities {
+		if i == 0 || !slices.Contains(revoked, KeyID(authority)) {
+			text = append(text, encodeDER(authority.Raw)...)
+		}
+	}
+	return text
 }
 
 // Cluster returns the identity of the cluster that id belongs to.
@@ -144,7 +162,7 @@ func (id *Identity) checkServer(chain []*x509.Certificate, expected func(Peer) b
 	if err != nil {
 		return err
 	}
-	if id.Revoked.Has(KeyID(cert)) {
+	if id.Revoked.Bars(id.HolderOf(chain)) {
 		return fmt.Errorf("%w: %s", ErrRevoked, peer.Name)
 	}
 	if !expected(peer) {

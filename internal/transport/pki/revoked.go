@@ -19,15 +19,33 @@ func KeyID(cert *x509.Certificate) string {
 // KeyID names the identity's own key.
 func (id *Identity) KeyID() string { return KeyID(id.current.Load().pair.Leaf) }
 
+// A Holder names the two keys on which a certificate rests. It falls with either.
+//
+// That belongs to the certificate, and not to its key: any authority can certify anybody's key, also a retired one.
+type Holder struct{ Key, Issuer string }
+
+// Holder returns the identity's own.
+func (id *Identity) Holder() Holder {
+	c := id.current.Load()
+	return Holder{KeyID(c.pair.Leaf), KeyID(c.issuer)}
+}
+
+// HolderOf returns that of a chain which the identity has accepted.
+func (id *Identity) HolderOf(chain []*x509.Certificate) Holder {
+	holder := Holder{Key: KeyID(chain[0])}
+	if issuer := id.current.Load().issuerOf(chain); issuer != nil {
+		holder.Issuer = KeyID(issuer)
+	}
+	return holder
+}
+
 // Revoked holds the keys that one member knows to be shut out. It only grows.
 // The zero value is empty, and it is safe for concurrent use.
 type Revoked struct {
 	mu   sync.Mutex
 	keys map[string]bool
-	// issuers holds, for the keys that could outlive it, the authority with which each is shut out.
-	issuers map[string]string
-	// waiting holds the key that each function waits for.
-	waiting map[*func()]string
+	// waiting holds whom each function waits for.
+	waiting map[*func()]Holder
 }
 
 // Add shuts keys out.
@@ -44,25 +62,22 @@ func (r *Revoked) Add(keys ...string) {
 	if len(r.keys) == known {
 		return
 	}
-	for f, key := range r.waiting {
-		if r.has(key) {
+	for f, holder := range r.waiting {
+		if r.bars(holder) {
 			delete(r.waiting, f)
 			go (*f)()
 		}
 	}
 }
 
-// Has reports whether a key is shut out.
-func (r *Revoked) Has(key string) bool {
+// Bars reports whether a certificate is shut out.
+func (r *Revoked) Bars(holder Holder) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.has(key)
+	return r.bars(holder)
 }
 
-func (r *Revoked) has(key string) bool {
-	issuer, hangs := r.issuers[key]
-	return r.keys[key] || hangs && r.keys[issuer]
-}
+func (r *Revoked) bars(holder Holder) bool { return r.keys[holder.Key] || r.keys[holder.Issuer] }
 
 // Keys lists the keys that are shut out.
 func (r *Revoked) Keys() []string {
@@ -71,31 +86,21 @@ func (r *Revoked) Keys() []string {
 	return slices.Sorted(maps.Keys(r.keys))
 }
 
-// AfterFunc calls f in its own goroutine once the key is shut out, unless stop is called first.
-func (r *Revoked) AfterFunc(key string, f func()) (stop func()) {
+// AfterFunc calls f in its own goroutine once the certificate is shut out, unless stop is called first.
+func (r *Revoked) AfterFunc(holder Holder, f func()) (stop func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.has(key) {
+	if r.bars(holder) {
 		go f()
 		return func() {}
 	}
 	if r.waiting == nil {
-		r.waiting = map[*func()]string{}
+		r.waiting = map[*func()]Holder{}
 	}
-	r.waiting[&f] = key
+	r.waiting[&f] = holder
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		delete(r.waiting, &f)
 	}
-}
-
-// hang makes a key fall with that of its issuer.
-func (r *Revoked) hang(key, issuer string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.issuers == nil {
-		r.issuers = map[string]string{}
-	}
-	r.issuers[key] = issuer
 }

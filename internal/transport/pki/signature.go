@@ -35,7 +35,8 @@ func (id *Identity) Sign(payload []byte) (string, error) {
 
 // Verify returns the payload of a signature, and the certificate of the authority's member who made it.
 func Verify(signature string, authority *x509.Certificate) (payload []byte, signer *x509.Certificate, err error) {
-	return verify(signature, func(chain []*x509.Certificate) error {
+	payload, err = verify(signature, func(chain []*x509.Certificate) error {
+		signer = chain[0]
 		_, err := chain[0].Verify(x509.VerifyOptions{
 			Roots: poolOf(authority), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
 			// A signature outlives the certificates, so they are judged at the last moment at which both hold.
@@ -43,27 +44,38 @@ func Verify(signature string, authority *x509.Certificate) (payload []byte, sign
 		})
 		return err
 	})
+	return payload, signer, err
+}
+
+// Endorses reports whether a signature brings an authority's word that another is its successor.
+func Endorses(signature string, authority, successor *x509.Certificate) bool {
+	chain, _ := chainOf(signature)
+	endorsed := (&credentials{authorities: []*x509.Certificate{authority}}).endorsed(chain)
+	return len(endorsed) > 0 && KeyID(endorsed[0]) == KeyID(successor) && successor.CheckSignatureFrom(successor) == nil
 }
 
 // Verify is the function of that name, for the members that id's own cluster has now.
-func (id *Identity) Verify(signature string) (payload []byte, signer *x509.Certificate, err error) {
-	return verify(signature, func(chain []*x509.Certificate) error { return id.checkChain(chain, x509.ExtKeyUsageAny) })
+func (id *Identity) Verify(signature string) (payload []byte, signer []*x509.Certificate, err error) {
+	payload, err = verify(signature, func(chain []*x509.Certificate) error {
+		signer = chain
+		return id.checkChain(chain, x509.ExtKeyUsageAny)
+	})
+	return payload, signer, err
 }
 
-func verify(signature string, check func([]*x509.Certificate) error) ([]byte, *x509.Certificate, error) {
+func verify(signature string, check func([]*x509.Certificate) error) ([]byte, error) {
 	signed, err := jose.ParseSignedCompact(signature, []jose.SignatureAlgorithm{jose.ES256})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	chain, err := chainOf(signature)
 	if err == nil {
 		err = check(chain)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	payload, err := signed.Verify(chain[0].PublicKey)
-	return payload, chain[0], err
+	return signed.Verify(chain[0].PublicKey)
 }
 
 // chainOf reads the signer's from the header. The library gives it only once it is told how to verify it.

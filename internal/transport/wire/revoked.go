@@ -23,21 +23,30 @@ const revokedHeader = "Rollcall-Revoked"
 // connKey finds the connection in the context of a request that [Serve] took.
 type connKey struct{}
 
+type holderKey struct{}
+
+// Holder returns the caller's keys, from the context of a request that has passed [ShutOut].
+func Holder(ctx context.Context) pki.Holder {
+	holder, _ := ctx.Value(holderKey{}).(pki.Holder)
+	return holder
+}
+
 // A LastWord may answer a revoked caller in place of the refusal, and reports whether it did.
 type LastWord func(http.ResponseWriter, *http.Request) bool
 
 // ShutOut refuses callers whose keys are revoked, and hangs up on one whose key is revoked during
 // a call or a stream. Before it looks at the list, it lets refresh bring that up to date or fail the call.
 // The last word may be nil.
-func ShutOut(revoked *pki.Revoked, refresh func(*http.Request) error, last LastWord, next http.Handler) http.Handler {
+func ShutOut(id *pki.Identity, refresh func(*http.Request) error, last LastWord, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		cert := r.TLS.PeerCertificates[0]
-		key := pki.KeyID(cert)
+		holder := id.HolderOf(r.TLS.PeerCertificates)
+		r = r.WithContext(context.WithValue(r.Context(), holderKey{}, holder))
 		var err error
-		if !revoked.Has(key) {
+		if !id.Revoked.Bars(holder) {
 			err = refresh(r)
 		}
-		if revoked.Has(key) {
+		if id.Revoked.Bars(holder) {
 			w.Header().Set(revokedHeader, "true")
 			if last != nil && last(w, r) {
 				return
@@ -49,7 +58,7 @@ func ShutOut(revoked *pki.Revoked, refresh func(*http.Request) error, last LastW
 			return
 		}
 		conn := r.Context().Value(connKey{}).(*tls.Conn).NetConn()
-		defer revoked.AfterFunc(key, func() { _ = conn.Close() })() // The caller is owed nothing.
+		defer id.Revoked.AfterFunc(holder, func() { _ = conn.Close() })() // The caller is owed nothing.
 		next.ServeHTTP(w, r)
 	})
 }
@@ -73,8 +82,8 @@ func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func (t transport) checkKey(response *http.Response) error {
-	if cert := response.TLS.PeerCertificates[0]; t.id.Revoked.Has(pki.KeyID(cert)) {
-		return fmt.Errorf("%w: %s", pki.ErrRevoked, cert.Subject.CommonName)
+	if chain := response.TLS.PeerCertificates; t.id.Revoked.Bars(t.id.HolderOf(chain)) {
+		return fmt.Errorf("%w: %s", pki.ErrRevoked, chain[0].Subject.CommonName)
 	}
 	return nil
 }
@@ -96,9 +105,9 @@ func dialTLS(
 			_ = raw.Close() // The handshake's error says more.
 			return nil, err
 		}
-		key := pki.KeyID(conn.ConnectionState().PeerCertificates[0])
+		holder := id.HolderOf(conn.ConnectionState().PeerCertificates)
 		hangUp := func() { _ = raw.Close() } // Its users see the failure.
-		stopRevoked, stopRenewed := id.Revoked.AfterFunc(key, hangUp), context.AfterFunc(term, hangUp)
+		stopRevoked, stopRenewed := id.Revoked.AfterFunc(holder, hangUp), context.AfterFunc(term, hangUp)
 		watched.stop <- func() {
 			stopRevoked()
 			stopRenewed()

@@ -28,14 +28,14 @@ func expectCut(t *testing.T, stream io.ReadCloser) {
 
 func TestAServerShutsOutARevokedCaller(t *testing.T) {
 	cluster := wiretest.New(t)
-	var revoked pki.Revoked
+	server := cluster.Identity("replica-1", pki.Replica)
 	current := func(*http.Request) error { return nil }
-	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, current, nil, endless))
+	address := cluster.ServeAs(server, wire.ShutOut(server, current, nil, endless))
 	alice := cluster.Identity("alice", pki.Operator)
 	client := wire.NewClient(alice, pki.Replica)
 	open := must.Have(client.Stream(t.Context(), http.MethodGet, address, "/", nil))
 
-	revoked.Add(alice.KeyID())
+	server.Revoked.Add(alice.KeyID())
 	expectCut(t, open)
 	if _, err := client.Stream(t.Context(), http.MethodGet, address, "/", nil); fault.KindOf(err) != fault.Forbidden {
 		t.Errorf("a new call gives %v, want it forbidden", err)
@@ -46,16 +46,16 @@ func TestAServerShutsOutARevokedCaller(t *testing.T) {
 
 func TestAServerAdmitsNobodyUntilItsListIsFresh(t *testing.T) {
 	cluster := wiretest.New(t)
-	var revoked pki.Revoked
+	server := cluster.Identity("replica-1", pki.Replica)
 	alice := cluster.Identity("alice", pki.Operator)
 	refresh := func(r *http.Request) error {
 		if r.URL.Path == "/cut-off" {
 			return fault.Unavailablef("no quorum")
 		}
-		revoked.Add(alice.KeyID())
+		server.Revoked.Add(alice.KeyID())
 		return nil
 	}
-	address := cluster.Serve("replica-1", pki.Replica, wire.ShutOut(&revoked, refresh, nil, endless))
+	address := cluster.ServeAs(server, wire.ShutOut(server, refresh, nil, endless))
 	client := wire.NewClient(alice, pki.Replica)
 	if _, err := client.Stream(t.Context(), http.MethodGet, address, "/cut-off",
 		nil); fault.KindOf(err) != fault.Unavailable {

@@ -17,7 +17,8 @@ const MembersHeader = "Rollcall-Members"
 
 // A Witness is a server that has answered, as its certificate names it.
 type Witness struct {
-	Name, Key string
+	Name string
+	pki.Holder
 	// ShutsOut is set if it says that the caller's key is revoked.
 	ShutsOut bool
 	// Members is its MembersHeader.
@@ -33,7 +34,7 @@ func (c *Client) Question(ctx context.Context, address, path string, out any) (W
 	defer response.Body.Close()
 	cert := response.TLS.PeerCertificates[0]
 	witness := Witness{
-		Name: cert.Subject.CommonName, Key: pki.KeyID(cert),
+		Name: cert.Subject.CommonName, Holder: c.transport.id.HolderOf(response.TLS.PeerCertificates),
 		ShutsOut: response.Header.Get(revokedHeader) != "", Members: response.Header.Get(MembersHeader),
 	}
 	if response.StatusCode != http.StatusOK {
