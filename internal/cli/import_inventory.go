@@ -12,13 +12,14 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/importer/host"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
 
 func (a *app) importStateCommand() *cobra.Command {
 	var observed string
-	var fleets []string
+	var fleets, root []string
 	var upstreams map[string]string
 	read := func(arguments []string, options importer.InventoryOptions) (_ *importer.Inventory, err error) {
 		options.Now, options.Upstreams = time.Now(), upstreams
@@ -27,6 +28,9 @@ func (a *app) importStateCommand() *cobra.Command {
 			if err != nil {
 				return nil, fault.BadInputf("--observed: %w", err)
 			}
+		}
+		if options.Root, err = host.RootNamed(root); err != nil {
+			return nil, err
 		}
 		var hosts []importer.Host
 		for _, fleet := range fleets {
@@ -71,6 +75,8 @@ A row's id is its folder's name, or its file's unless that is one of these.`,
 		"take each folder or file in this `DIR` as one host; may be repeated")
 	cmd.Flags().StringVar(&observed, "observed", "",
 		"the `DATE` on which the files were copied (default their own timers, or the plan's start)")
+	cmd.Flags().StringArrayVar(&root, "root", nil,
+		"name a private root's servers by their `HINTS` file, or one by its address; may be repeated")
 	cmd.Flags().Var(pairsFlag(&upstreams), "upstream",
 		"name a forwarder in another inventory as `ADDRESS=ID`, or vouch for it as ADDRESS=sound; may be repeated")
 	return cmd

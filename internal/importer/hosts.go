@@ -81,7 +81,8 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 		if err != nil {
 			return err
 		}
-		chain, err := host.Read(hosts[i].Path, cmp.Or(dated.Observed, options.Now), isHost)
+		in := host.Surroundings{At: cmp.Or(dated.Observed, options.Now), Root: options.Root}
+		chain, err := host.Read(hosts[i].Path, in, isHost)
 		if err == nil {
 			chains[i], err = im.describeChain(hosts[i].ID, chain)
 		}

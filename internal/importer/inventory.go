@@ -36,6 +36,8 @@ type InventoryOptions struct {
 	Now time.Time
 	// Upstreams maps forwarders' addresses to ids or groups in other files, or to Sound.
 	Upstreams map[string]string
+	// Root has the addresses of a private root's servers.
+	Root []host.Endpoint
 }
 
 // Inventory is rows made from an operator's files.
@@ -204,7 +206,7 @@ func meantForInventory(file source) error {
 		return fault.BadInputf("this is a log of key-tag signals").At(file.path, 0).
 			WithFix("use `rollcall import signals`")
 	}
-	if chain, err := host.Read(file.path, time.Time{}, nil); err == nil && chain[0].Software != "" {
+	if chain, err := host.Read(file.path, host.Surroundings{}, nil); err == nil && chain[0].Software != "" {
 		return fault.BadInputf("this is a file of the resolver %s", chain[0].Software).At(file.path, 0).
 			WithFix("use `rollcall import state`")
 	}

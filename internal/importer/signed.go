@@ -3,7 +3,10 @@ package importer
 import (
 	"bytes"
 	"cmp"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/miekg/dns"
@@ -66,23 +69,68 @@ func ParseSignedSets(path string, data []byte) ([]SignedSet, error) {
 	if dnskey.IsXML(data) {
 		return ceremonySets(source{path, data})
 	}
-	var set SignedSet
 	if !bytes.Contains(data, []byte("\n")) {
 		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
 	}
-	zone := dns.NewZoneParser(bytes.NewReader(data), ".", "")
+	slots := knotSlot.FindAllSubmatchIndex(data, -1)
+	if slots == nil {
+		set, err := zoneSet(path, data)
+		return []SignedSet{set}, err
+	}
+	sets := make([]SignedSet, len(slots))
+	for i, slot := range slices.Backward(slots) {
+		set, err := zoneSet(path, data[slot[0]:])
+		if err != nil {
+			return nil, err
+		}
+		from, _ := strconv.ParseInt(string(data[slot[2]:slot[3]]), 10, 64) // The pattern admits only what fits.
+		set.From = time.Unix(from, 0).UTC()
+		sets[i], data = set, data[:slot[0]]
+	}
+	return inOrder(sets), nil
+}
+
+// knotSlot begins each key set in the signed key response of Knot's keymgr, and has the time from which it is served.
+var knotSlot = regexp.MustCompile(`;; SignedKeyResponse \S+ (\d{1,11})\s`)
+
+func inOrder(sets []SignedSet) []SignedSet {
+	slices.SortStableFunc(sets, func(a, b SignedSet) int { return a.From.Compare(b.From) })
+	return sets
+}
+
+func zoneSet(path string, data []byte) (set SignedSet, _ error) {
+	zone := dns.NewZoneParser(bytes.NewReader(withOthersAsText(data)), ".", "")
 	zone.SetDefaultTTL(0)
 	// Only $GENERATE gives more records than bytes.
 	for range len(data) + 1<<16 {
 		record, ok := zone.Next()
 		if !ok {
-			return []SignedSet{set}, checkZone(path, zone.Err(), set)
+			return set, checkZone(path, zone.Err(), set)
 		}
 		if err := set.Add(record); err != nil {
-			return nil, fault.From(err).At(path, 0)
+			return set, fault.From(err).At(path, 0)
 		}
 	}
-	return nil, fault.BadInputf("the zone generates too many records").At(path, 0).WithFix("give the signed zone")
+	return set, fault.BadInputf("the zone generates too many records").At(path, 0).WithFix("give the signed zone")
+}
+
+// recordHead matches a record as programs print it, and has its class and type. That of an RRSIG is the one it covers.
+var recordHead = regexp.MustCompile(`^[^\s;$]*\s+\d+\s+((?:IN|ANY)\s+(?:RRSIG\s+)?([\w-]+))`)
+
+// withOthersAsText gives the type TXT, which takes any data, to the records that are no part of a key set. The
+// parser would stop at a type that it does not know, such as the TSIG that dig prints after a transfer.
+func withOthersAsText(zone []byte) []byte {
+	out := make([]byte, 0, len(zone))
+	for line := range bytes.Lines(zone) {
+		if at := recordHead.FindSubmatchIndex(line); at != nil {
+			kind := strings.ToUpper(string(line[at[4]:at[5]]))
+			if kind != "DNSKEY" && kind != "RRSIG" && !strings.HasPrefix(kind, "TYPE") {
+				out, line = append(append(out, line[:at[2]]...), "IN TXT x"...), line[at[3]:]
+			}
+		}
+		out = append(out, line...)
+	}
+	return out
 }
 
 func checkZone(path string, syntax error, set SignedSet) error {
@@ -118,6 +166,5 @@ func ceremonySets(file source) (sets []SignedSet, _ error) {
 		}
 		sets = append(sets, set)
 	}
-	slices.SortStableFunc(sets, func(a, b SignedSet) int { return a.From.Compare(b.From) })
-	return sets, nil
+	return inOrder(sets), nil
 }

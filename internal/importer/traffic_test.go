@@ -198,7 +198,7 @@ func TestOnlyShortLivedAddressesThatAreAlikeAreMerged(t *testing.T) {
 	for i := range 4 {
 		at := 30 * float64(i)
 		all = append(all, asks(at, fmt.Sprintf("2001:db8:0:1:a%d::1", i), bothKeys), asks(at, fmt.Sprintf("10.0.0.%d", i), "a."),
-			asks(at, "10.0.0.53", "a."), asks(1, fmt.Sprintf("10.0.1.%d", i%3), "a."))
+			asks(at, "10.0.0.53", "a."), asks(1, fmt.Sprintf("10.0.1.%d", i%3), fmt.Sprintf("a%d.", i)))
 	}
 	all = append(all, asks(30, "2001:db8:0:1:bad::1", oldKey))
 	checkColumns(t, importTraffic(t, 0, nil, atSite(t, "north", all...)), "anchors,# queries",

@@ -38,6 +38,8 @@ type Message struct {
 	Transport keyset.Transport
 	// Truncated marks a reply.
 	Truncated bool
+	// Garbled marks what came over TCP and is no whole query. It shows only that the client got that far.
+	Garbled bool
 	// ForKeys is set if the question is the root's key set.
 	ForKeys bool
 	// Signals holds each RFC 8145 signal as the label of its section 5.1, even if it came as an option.
@@ -48,21 +50,46 @@ type Message struct {
 // A Summary says what a file held.
 type Summary struct {
 	File string `json:"file"`
-	// Packets counts them all. Those that are neither Queries nor Malformed are replies, or no DNS messages.
+	// Packets counts them all. Those in no other count carry no resolver's query: replies, TCP's own packets,
+	// messages such as NOTIFY, and Rollcall's own queries.
 	Packets   int64 `json:"packets"`
 	Queries   int64 `json:"queries"`
 	Malformed int64 `json:"malformed"`
+	// Unread counts those of another port, protocol, link or tunnel.
+	Unread int64 `json:"unread"`
+	// Incomplete counts the IP fragments that lack the rest of their datagram.
+	Incomplete int64 `json:"incomplete"`
+	// Repeated counts those that were captured twice, or that TCP sent again.
+	Repeated int64 `json:"repeated"`
 	// Broken says why the file could not be read to its end, if so.
 	Broken string `json:"broken,omitempty"`
 	// Covered is the time from its first packet to its last.
 	Covered Coverage `json:"-"`
+	// HasTCP is set if anything came over that, so that no filter kept it out.
+	HasTCP bool `json:"-"`
+	// Asked counts the queries by the address to which they went, unless the file is dnstap.
+	Asked map[Address]int64 `json:"-"`
+	// Digest is the same for files that hold the same queries, in any format.
+	Digest uint64 `json:"-"`
 }
 
 // Notes words what could not be read.
 func (s Summary) Notes() (notes []string) {
-	if s.Malformed > 0 {
-		notes = append(notes, fmt.Sprintf("Passed over %s of %s in %s.",
-			display.Plural(s.Malformed, "malformed packet"), display.Count(s.Packets), s.File))
+	for _, skipped := range []struct {
+		count     int64
+		what, why string
+	}{
+		{s.Malformed, "malformed packet", ""},
+		{s.Unread, "packet", ", for another port or a protocol, link or tunnel that is not read"},
+		{s.Incomplete, "packet", ", as IP fragments whose rest is missing"},
+	} {
+		if skipped.count > 0 {
+			notes = append(notes, fmt.Sprintf("Passed over %s of %s in %s%s.",
+				display.Plural(skipped.count, skipped.what), display.Count(s.Packets), s.File, skipped.why))
+		}
+	}
+	if s.Queries == 0 && s.File != "" {
+		notes = append(notes, s.File+" gave no query.")
 	}
 	if s.Broken != "" {
 		notes = append(notes, fmt.Sprintf("%s is %s. It gave the %s before that.",
@@ -108,7 +135,7 @@ func Parse(ctx context.Context, name string, r io.Reader, ports []uint16, visito
 		!errors.Is(err, io.ErrUnexpectedEOF) {
 		return Summary{}, input.Unreadable(name, err)
 	}
-	d := &decoder{Summary: Summary{File: name}, ports: ports}
+	d := &decoder{Summary: Summary{File: name, Asked: map[Address]int64{}}, ports: ports}
 	err := io.ErrUnexpectedEOF
 	if read := formatOf(content); read != nil {
 		for _, visit := range visitors {
@@ -156,6 +183,13 @@ type decoder struct {
 	parts []part
 	// now is the time of the packet in hand.
 	now uint32
+}
+
+func (d *decoder) noteAsked(server Address) {
+	const most = 1 << 12
+	if len(d.Asked) < most || d.Asked[server] > 0 {
+		d.Asked[server]++
+	}
 }
 
 // begin counts a packet, and reports whether it has a time.

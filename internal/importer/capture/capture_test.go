@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/gopacket/gopacket/layers"
 	"github.com/klauspost/compress/zstd"
 	"github.com/miekg/dns"
@@ -31,16 +32,17 @@ var (
 	ports  = []uint16{capture.Port}
 	fetch  = capturetest.Fetch(noon, "192.0.2.1")
 	sample = []capturetest.Packet{
-		fetch, fetch.Truncated(), fetch.OverTCP(),
+		fetch, fetch.Truncated(),
 		capturetest.Query(noon.Add(time.Second), "2001:db8::1", "_TA-4a5C-4f66.", dns.TypeA, 4096),
 		capturetest.Query(noon, "192.0.2.2", "_ta-4f66.example.", dns.TypeNULL, 0),
 		capturetest.Query(noon, "192.0.2.3", ".", dns.TypeDNSKEY, 100, tags(0x4f, 0x66), tags(0, 1, 0, 2)),
-		capturetest.Query(noon, "192.0.2.4", "example.", dns.TypeDNSKEY, 1400, tags(0x4f, 0x66)),
+		capturetest.Query(noon, "192.0.2.4", `room\.14.example.`, dns.TypeDNSKEY, 1400, tags(0x4f, 0x66)),
+		fetch.OverTCP(),
 	}
 	sampleRead = []string{
-		"192.0.2.1 +0 udp 1232 keys", "192.0.2.1 +0 udp 0 keys truncated", "192.0.2.1 +0 tcp 1232 keys",
+		"192.0.2.1 +0 udp 1232 keys", "192.0.2.1 +0 udp 0 keys truncated",
 		"2001:db8::1 +1 udp 4096 _ta-4a5c-4f66", "192.0.2.2 +0 udp 512",
-		"192.0.2.3 +0 udp 512 keys _ta-4f66 _ta-0001-0002", "192.0.2.4 +0 udp 1400",
+		"192.0.2.3 +0 udp 512 keys _ta-4f66 _ta-0001-0002", "192.0.2.4 +0 udp 1400", "192.0.2.1 +0 tcp 1232 keys",
 	}
 )
 
@@ -49,6 +51,9 @@ func tags(data ...byte) dns.EDNS0 { return &dns.EDNS0_LOCAL{Code: 14, Data: data
 func read(content []byte) (lines []string, _ capture.Summary, _ error) {
 	summary, err := capture.Parse(context.Background(), "f", bytes.NewReader(content), ports, func(all []capture.Message) {
 		for _, m := range all {
+			if m.Garbled {
+				continue
+			}
 			words := []string{fmt.Sprintf("%s %+d %s %d", m.Client.Addr(), int64(m.At)-noon.Unix(), m.Transport, m.Buffer)}
 			if m.ForKeys {
 				words = append(words, "keys")
@@ -85,10 +90,11 @@ func everyForm() map[string][]byte {
 }
 
 func TestEveryFormatGivesTheSameMessages(t *testing.T) {
+	_, plain, _ := read(everyForm()["pcap"])
 	for name, content := range everyForm() {
 		got, summary, err := read(content)
-		want := capture.Summary{File: "f", Packets: 7, Queries: 6, Covered: capture.Coverage{{From: noon.Unix(), To: noon.Unix() + 2}}}
-		if diff := cmp.Diff(sampleRead, got) + cmp.Diff(want, summary); err != nil || diff != "" {
+		want := capture.Summary{File: "f", Packets: 7, Queries: 6, HasTCP: true, Digest: plain.Digest, Covered: capture.Coverage{{From: noon.Unix(), To: noon.Unix() + 2}}}
+		if diff := cmp.Diff(sampleRead, got) + cmp.Diff(want, summary, cmpopts.IgnoreFields(want, "Asked")); err != nil || diff != "" {
 			t.Errorf("%s: %v\n%s", name, err, diff)
 		}
 	}
@@ -97,7 +103,7 @@ func TestEveryFormatGivesTheSameMessages(t *testing.T) {
 func TestFilesMayBeJoined(t *testing.T) {
 	for _, name := range []string{"pcapng", "dnstap", "dnstap.gzip"} {
 		got, summary, _ := read(bytes.Repeat(everyForm()[name], 2))
-		if !slices.Equal(got, slices.Repeat(sampleRead, 2)) || summary.Broken != "" {
+		if summary.Packets != 14 || summary.Queries+summary.Repeated != 12 || summary.Broken != "" {
 			t.Errorf("%s: got %q and %+v", name, got, summary)
 		}
 	}
@@ -133,7 +139,7 @@ func TestMalformedPacketsAreCountedAndPassedOver(t *testing.T) {
 	got, summary, _ := read(capturetest.Frames(layers.LinkTypeEthernet, noon,
 		whole[:5], whole[:30], whole[:len(whole)-4], fetch.Segment(0, []byte("hello")), fetch.Segment(0, looping),
 		fetch.OverTCP().Segment(1, []byte("GET / HTTP/1.1")), arp, otherPort, whole))
-	if want := []string{"Passed over 6 malformed packets of 9 in f."}; len(got) != 1 || !slices.Equal(summary.Notes(), want) {
+	if want := []string{"Passed over 6 malformed packets of 9 in f.", "Passed over 2 packets of 9 in f, for another port or a protocol, link or tunnel that is not read."}; len(got) != 1 || !slices.Equal(summary.Notes(), want) {
 		t.Errorf("got %q and %q", got, summary.Notes())
 	}
 }
@@ -152,6 +158,9 @@ func TestEachLinkAndTunnel(t *testing.T) {
 		{layers.LinkTypeEthernet, append(make([]byte, 12), 0x88, 0xa8, 0, 1, 0x81, 0, 0, 2, 8, 0)},
 		{layers.LinkTypeLinuxSLL, []byte{0, 0, 0, 1, 0, 6, 14: 8, 0}},
 		{layers.LinkTypeLinuxSLL2, []byte{8, 0, 9: 1, 19: 0}},
+		{layers.LinkTypeEthernet, append(make([]byte, 12), 0x91, 0, 0, 1, 0x81, 0, 0, 2, 8, 0)},
+		{layers.LinkTypeLinuxSLL, []byte{0, 0, 3, 1, 0, 16, 14: 8, 0}},
+		{layers.LinkTypeLinuxSLL2, []byte{8, 0, 8: 3, 10, 0, 16, 19: 0}},
 		{layers.LinkTypeRaw, append(outer, 0, 0, 8, 0)},
 	} {
 		got, _, err := read(capturetest.Frames(c.link, noon, slices.Concat(c.header, ip)))
@@ -173,7 +182,7 @@ func TestQueriesOverTCPAreFoundWhereverTheSegmentsEnd(t *testing.T) {
 			frames = slices.Insert(frames, 1, frames[0])
 		}
 		got, summary, _ := read(capturetest.Frames(layers.LinkTypeEthernet, noon, frames...))
-		if !slices.Equal(got, slices.Repeat(sampleRead[2:3], 3)) || summary.Malformed > 0 {
+		if !slices.Equal(got, slices.Repeat(sampleRead[6:], 3)) || summary.Malformed > 0 {
 			t.Errorf("segments of %d: got %q and %+v", size, got, summary)
 		}
 	}
@@ -191,7 +200,7 @@ func TestOtherFilesAreRefused(t *testing.T) {
 }
 
 func TestADamagedDateDoesNotStretchTheCapture(t *testing.T) {
-	_, summary, _ := read(capturetest.As("pcap", fetch, capturetest.Fetch(time.Unix(1, 0), "192.0.2.1"), sample[3]))
+	_, summary, _ := read(capturetest.As("pcap", fetch, capturetest.Fetch(time.Unix(1, 0), "192.0.2.1"), sample[2]))
 	if got := summary.Covered.Total(); got != 3 {
 		t.Errorf("it covers %d seconds", got)
 	}
@@ -218,7 +227,7 @@ func FuzzFrames(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		got, _, err := read(capturetest.Frames(layers.LinkTypeEthernet, noon, first, second, fetch.Frame()))
-		if max(len(first), len(second)) < 65535 && (err != nil || len(got) == 0 || got[len(got)-1] != sampleRead[0]) {
+		if max(len(first), len(second)) < 65535 && (err != nil || !slices.Contains(got, sampleRead[0])) {
 			t.Errorf("the packet after them was lost: %q, %v", got, err)
 		}
 	})

@@ -3,18 +3,23 @@ package capture
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"slices"
+	"strings"
 
+	"github.com/miekg/dns"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/net/dns/dnsmessage"
+
+	"halvard.example/rollcall/keyset"
 )
 
 const (
 	headerBytes = 12
 	// plainBuffer is that of a query without EDNS, and the least that one with it can mean (RFC 6891 section 6.2.3).
 	plainBuffer  = 512
-	typeDNSKEY   = 48
 	optionKeyTag = 14
 	signalPrefix = "_ta-"
 )
@@ -32,10 +37,6 @@ func isReply(wire []byte) bool { return len(wire) >= headerBytes && wire[2]&0x80
 
 func isTruncated(wire []byte) bool { return wire[2]&0x02 != 0 }
 
-func isForKeys(q *dnsmessage.Question) bool {
-	return q.Type == typeDNSKEY && q.Class == dnsmessage.ClassINET && q.Name.Length == 1
-}
-
 // A parser completes messages from their bytes.
 type parser struct {
 	parsed
@@ -43,45 +44,80 @@ type parser struct {
 	message *Message
 	// labels holds the signals that were met, so that the usual ones cost no memory.
 	labels map[string][]string
+	// own holds the times of Rollcall's latest queries, whose replies are no resolver's either.
+	own map[exchange]uint32
 }
 
-// parse returns those of a batch's messages that are sound.
+type exchange struct {
+	client Address
+	id     uint16
+}
+
+// parse returns those of a batch's messages that show something of a resolver.
 func (p *parser) parse(b *batch) []Message {
-	sound, start := b.messages[:0], int32(0)
+	kept, start := b.messages[:0], int32(0)
 	for i, end := range b.ends {
-		header, _ := p.wire.Start(b.wire[start:end]) // Each has a whole header.
-		p.message, start = &b.messages[i], end
-		if p.message.Truncated {
-			question, _ := p.wire.Question() // A server may leave even that out.
-			p.message.ForKeys = isForKeys(&question)
-			sound = append(sound, *p.message)
-			continue
+		p.message = &b.messages[i]
+		if wire := b.wire[start:end]; p.message.Truncated && p.reply(wire) || !p.message.Truncated && p.query(wire) {
+			kept = append(kept, *p.message)
 		}
-		switch err := cmp.Or(p.question(), p.options()); {
-		case errors.Is(err, errOwn):
-		case err != nil:
-			p.malformed++
-		case header.OpCode == 0:
-			p.queries++
-			sound = append(sound, *p.message)
-		}
+		start = end
 	}
-	return sound
+	return kept
+}
+
+func (p *parser) reply(wire []byte) (keep bool) {
+	m := p.message
+	_, m.ForKeys, _ = question(wire) // A server may leave even that out.
+	asked, isOwn := p.own[exchange{m.Client, binary.BigEndian.Uint16(wire)}]
+	return !isOwn || m.At-asked > 1
+}
+
+func (p *parser) query(wire []byte) (keep bool) {
+	const mostOwn = 1 << 10
+	m := p.message
+	header, err := p.wire.Start(wire)
+	if err == nil {
+		err = cmp.Or(p.question(wire), p.options())
+	}
+	switch {
+	case errors.Is(err, errOwn):
+		if len(p.own) == mostOwn {
+			clear(p.own)
+		}
+		p.own[exchange{m.Client, header.ID}] = m.At
+	case err != nil || header.Response:
+		p.malformed++
+		*m = Message{Client: m.Client, At: m.At, Transport: m.Transport, Garbled: true}
+		return m.Transport == keyset.TCP
+	case header.OpCode == 0:
+		p.queries++
+		p.digest += xxh3.HashSeed(wire, xxh3.HashSeed(m.Client[:], uint64(m.At)))
+		return true
+	}
+	return false
+}
+
+// question returns the name in a message's first, and whether that asks for the root's key set.
+func question(wire []byte) (name string, forKeys bool, _ error) {
+	const keysInInternet = "\x00\x30\x00\x01"
+	name, end, err := dns.UnpackDomainName(wire, headerBytes)
+	return name, name == "." && bytes.HasPrefix(wire[end:], []byte(keysInInternet)), err
 }
 
 // question goes by the name alone for a signal, since a resolver that minimises its queries changes the type.
-func (p *parser) question() error {
-	q, err := p.wire.Question()
+func (p *parser) question(wire []byte) error {
+	name, forKeys, err := question(wire)
 	if err != nil {
 		return err
 	}
-	p.message.ForKeys = isForKeys(&q)
-	name := q.Name.Data[:q.Name.Length-1]
-	if len(name) > len(signalPrefix) && bytes.EqualFold(name[:len(signalPrefix)], []byte(signalPrefix)) &&
-		bytes.IndexByte(name, '.') < 0 {
-		p.signal(name)
+	p.message.ForKeys = forKeys
+	label, rest, _ := strings.Cut(name, ".")
+	if rest == "" && len(label) > len(signalPrefix) && strings.EqualFold(label[:len(signalPrefix)], signalPrefix) {
+		p.signal([]byte(label))
 	}
-	return errors.Join(p.wire.SkipAllQuestions(), p.wire.SkipAllAnswers(), p.wire.SkipAllAuthorities())
+	return cmp.Or(p.wire.SkipQuestion(), p.wire.SkipAllQuestions(), p.wire.SkipAllAnswers(),
+		p.wire.SkipAllAuthorities())
 }
 
 func (p *parser) options() error {

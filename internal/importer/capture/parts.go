@@ -35,13 +35,14 @@ type part struct {
 
 type parsed struct {
 	queries, malformed int64
+	digest             uint64
 	err                error
 }
 
 func startPart(visit Visitor) part {
 	batches, done := make(chan *batch, 4), make(chan parsed, 1)
 	go func() {
-		p := &parser{labels: map[string][]string{}}
+		p := &parser{labels: map[string][]string{}, own: map[exchange]uint32{}}
 		for b := range batches {
 			if p.err == nil {
 				p.err = parallel.Catch(func() error {
@@ -58,11 +59,8 @@ func startPart(visit Visitor) part {
 }
 
 func (d *decoder) query(client Address, over keyset.Transport, wire []byte) {
-	if len(wire) < headerBytes || isReply(wire) {
-		d.Malformed++
-	} else {
-		d.deal(Message{Client: client, At: d.now, Transport: over}, wire)
-	}
+	d.HasTCP = d.HasTCP || over == keyset.TCP
+	d.deal(Message{Client: client, At: d.now, Transport: over}, wire)
 }
 
 func (d *decoder) reply(client Address, wire []byte) {
@@ -93,6 +91,7 @@ func (d *decoder) finish() (err error) {
 	for _, p := range d.parts {
 		result := <-p.done
 		d.Queries, d.Malformed = d.Queries+result.queries, d.Malformed+result.malformed
+		d.Digest += result.digest
 		err = errors.Join(err, result.err)
 	}
 	return err

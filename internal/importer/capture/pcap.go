@@ -2,16 +2,12 @@ package capture
 
 import (
 	"bufio"
-	"net"
-	"net/netip"
-	"slices"
+	"encoding/binary"
 
-	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
 	"github.com/gopacket/gopacket/pcapgo"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/keyset"
 )
 
 func (d *decoder) readPcap(content *bufio.Reader) error {
@@ -19,148 +15,79 @@ func (d *decoder) readPcap(content *bufio.Reader) error {
 	if err != nil {
 		return unexpected(err)
 	}
-	if firstLayer(file.LinkType(), nil) == gopacket.LayerTypeZero {
+	if links[file.LinkType()] == nil {
 		return fault.BadInputf("the capture has the link type %d, which cannot be read", file.LinkType()).
 			WithFix("capture on an Ethernet interface, or with `tcpdump -i any`")
 	}
 	p := newPackets(d)
-	defer p.dropStreams()
+	defer p.close()
 	return eachRecord(content, func() error {
 		data, info, err := file.ZeroCopyReadPacketData()
-		if err == nil && d.begin(info.Timestamp.Unix()) {
-			p.decode(file.LinkType(), data)
+		if err == nil {
+			p.frame(info.Timestamp, file.LinkType(), data)
 		}
 		return err
 	})
 }
 
 func (d *decoder) readPcapng(content *bufio.Reader) error {
-	file, err := pcapgo.NewNgReader(content, pcapgo.NgReaderOptions{WantMixedLinkType: true})
+	file, err := pcapgo.NewNgReader(&respelt{content: content}, pcapgo.NgReaderOptions{WantMixedLinkType: true})
 	if err != nil {
 		return unexpected(err)
 	}
 	p := newPackets(d)
-	defer p.dropStreams()
+	defer p.close()
 	for {
 		data, info, err := file.ZeroCopyReadPacketData()
 		if err != nil {
 			return unlessEnd(err)
 		}
-		if d.begin(info.Timestamp.Unix()) {
-			p.decode(info.AncillaryData[0].(layers.LinkType), data)
+		p.frame(info.Timestamp, info.AncillaryData[0].(layers.LinkType), data)
+	}
+}
+
+// respelt is a pcapng file with equal values in place of two that gopacket mistakes: the version 1.0 for 1.2, and
+// times in units of 2^0 seconds for 10^0 (sections 4.1 and 4.2 of the pcapng draft).
+type respelt struct {
+	content *bufio.Reader
+	order   binary.ByteOrder
+	// left counts the bytes before the next block.
+	left int64
+}
+
+func (r *respelt) Read(p []byte) (int, error) {
+	if r.left == 0 {
+		r.left = r.beginBlock()
+	}
+	n, err := r.content.Read(p[:min(int64(len(p)), r.left)])
+	r.left -= int64(n)
+	return n, err
+}
+
+// beginBlock respells the next block within the buffer, and returns its length. It leaves any damage to gopacket.
+func (r *respelt) beginBlock() int64 {
+	const section, description, headBytes, resolution = "\n\r\r\n", 1, 16, 9
+	head, _ := r.content.Peek(headBytes)
+	if len(head) < headBytes {
+		return headBytes
+	}
+	if string(head[:4]) == section {
+		r.order = binary.LittleEndian
+		if head[8] == 0x1a {
+			r.order = binary.BigEndian
+		}
+		if minor := head[14:]; r.order.Uint16(minor) == 2 {
+			clear(minor)
 		}
 	}
-}
-
-// firstLayer returns LayerTypeZero for a link that no name server has.
-func firstLayer(link layers.LinkType, data []byte) gopacket.LayerType {
-	const rawOnLinux, rawOnOpenBSD = 12, 14
-	switch link {
-	case layers.LinkTypeEthernet:
-		return layers.LayerTypeEthernet
-	case layers.LinkTypeLinuxSLL:
-		return layers.LayerTypeLinuxSLL
-	case layers.LinkTypeLinuxSLL2:
-		return layers.LayerTypeLinuxSLL2
-	case layers.LinkTypeNull, layers.LinkTypeLoop:
-		return layers.LayerTypeLoopback
-	case layers.LinkTypeRaw, layers.LinkTypeIPv4, layers.LinkTypeIPv6, rawOnLinux, rawOnOpenBSD:
-		if len(data) > 0 && data[0]>>4 == 6 {
-			return layers.LayerTypeIPv6
-		}
-		return layers.LayerTypeIPv4
-	}
-	return gopacket.LayerTypeZero
-}
-
-// packets takes the headers off a file's packets. Of a tunnel's, the innermost count.
-type packets struct {
-	*decoder
-	known gopacket.DecodingLayerContainer
-	// parser is for packets that begin with first.
-	parser  *gopacket.DecodingLayerParser
-	first   gopacket.LayerType
-	parsers map[gopacket.LayerType]*gopacket.DecodingLayerParser
-	found   []gopacket.LayerType
-	ip4     layers.IPv4
-	ip6     layers.IPv6
-	udp     layers.UDP
-	tcp     layers.TCP
-	streams map[connection]*stream
-}
-
-func newPackets(d *decoder) *packets {
-	p := &packets{
-		decoder: d, known: gopacket.DecodingLayerSparse(nil), streams: map[connection]*stream{},
-		parsers: map[gopacket.LayerType]*gopacket.DecodingLayerParser{},
-	}
-	for _, layer := range []gopacket.DecodingLayer{
-		&layers.Ethernet{}, &layers.Dot1Q{}, &layers.LinuxSLL{}, &layers.LinuxSLL2{}, &layers.Loopback{},
-		&layers.GRE{}, &layers.ERSPANII{}, &layers.IPv6ExtensionSkipper{}, &fragment{},
-		&p.ip4, &p.ip6, &p.udp, &p.tcp,
-	} {
-		p.known = p.known.Put(layer)
-	}
-	return p
-}
-
-// fragment ends the decoding at IPv6's fragment header, as happens for IPv4. Only whole replies are so large.
-type fragment struct{ layers.IPv6Fragment }
-
-func (*fragment) NextLayerType() gopacket.LayerType { return gopacket.LayerTypeFragment }
-
-func (p *packets) parserFor(first gopacket.LayerType) *gopacket.DecodingLayerParser {
-	if first == p.first {
-		return p.parser
-	}
-	if p.parsers[first] == nil {
-		parser := gopacket.NewDecodingLayerParser(first)
-		parser.SetDecodingLayerContainer(p.known)
-		parser.IgnoreUnsupported = true
-		p.parsers[first] = parser
-	}
-	p.first, p.parser = first, p.parsers[first]
-	return p.parser
-}
-
-func (p *packets) decode(link layers.LinkType, data []byte) {
-	first := firstLayer(link, data)
-	if first == gopacket.LayerTypeZero {
-		return
-	}
-	if p.parserFor(first).DecodeLayers(data, &p.found) != nil {
-		p.Malformed++
-		return
-	}
-	var from, to net.IP
-	for _, layer := range p.found {
-		switch layer {
-		case layers.LayerTypeIPv4:
-			from, to = p.ip4.SrcIP, p.ip4.DstIP
-		case layers.LayerTypeIPv6:
-			from, to = p.ip6.SrcIP, p.ip6.DstIP
-		case layers.LayerTypeUDP:
-			p.datagram(from, to)
-		case layers.LayerTypeTCP:
-			if slices.Contains(p.ports, uint16(p.tcp.DstPort)) {
-				p.segment(connection{addressOf(from), addressOf(to), uint16(p.tcp.SrcPort)})
+	length := max(int64(r.order.Uint32(head[4:])), 1)
+	if r.order.Uint32(head) == description {
+		block, _ := r.content.Peek(int(min(length, bufferBytes)))
+		for at := headBytes; at+4 < len(block); at += 4 + (int(r.order.Uint16(block[at+2:]))+3)&^3 {
+			if r.order.Uint16(block[at:]) == resolution && block[at+4] == 0 {
+				block[at+4] = 0x80
 			}
 		}
 	}
-}
-
-func (p *packets) datagram(from, to net.IP) {
-	inbound := slices.Contains(p.ports, uint16(p.udp.DstPort))
-	outbound := slices.Contains(p.ports, uint16(p.udp.SrcPort))
-	switch {
-	case outbound && (!inbound || isReply(p.udp.Payload)):
-		p.reply(addressOf(to), p.udp.Payload)
-	case inbound:
-		p.query(addressOf(from), keyset.UDP, p.udp.Payload)
-	}
-}
-
-func addressOf(ip []byte) Address {
-	address, _ := netip.AddrFromSlice(ip)
-	return address.As16()
+	return length
 }

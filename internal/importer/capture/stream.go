@@ -3,68 +3,134 @@ package capture
 import (
 	"bytes"
 	"encoding/binary"
+	"time"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+	"github.com/gopacket/gopacket/tcpassembly"
 
 	"halvard.example/rollcall/keyset"
 )
 
-// Together these bound the memory that unfinished queries can take.
-const longestQuery, mostStreams = 2048, 1 << 14
+// Together these bound the memory that connections can take. A page holds one segment that came early.
+const longestQuery, mostStreams, mostPages = 2048, 1 << 14, 1 << 12
+
+// idle is how long a connection is remembered. No sender waits longer before it repeats a segment.
+const idle = 2 * time.Minute
 
 type connection struct {
 	client, server Address
-	port           uint16
+	from, to       layers.TCPPort
 }
 
-// A stream is a connection in the middle of a query. Nearly every query fits one segment, and needs none.
+// streams puts what clients sent over TCP in order, and takes each byte once.
+// The capture may have begun after a handshake.
+type streams struct {
+	*tcpassembly.Assembler
+	*decoder
+	open map[connection]*stream
+	// inHand is the one whose segment is being added, and begun counts them all.
+	inHand  *stream
+	begun   uint64
+	flushed time.Time
+}
+
+func newStreams(d *decoder) *streams {
+	all := &streams{decoder: d, open: map[connection]*stream{}}
+	all.Assembler = tcpassembly.NewAssembler(tcpassembly.NewStreamPool(all))
+	all.MaxBufferedPagesTotal = mostPages
+	return all
+}
+
+// New implements [tcpassembly.StreamFactory].
+func (all *streams) New(_, _ gopacket.Flow) tcpassembly.Stream { return all.inHand }
+
+func (all *streams) add(c connection, segment *layers.TCP, at time.Time) {
+	if !segment.SYN && len(segment.Payload) == 0 {
+		return
+	}
+	if at.Sub(all.flushed).Abs() > idle {
+		all.FlushOlderThan(at.Add(-idle))
+		all.flushed = at
+	}
+	s := all.open[c]
+	if s == nil || !s.owns(segment, at) {
+		if all.begun++; all.begun%mostStreams == 0 {
+			all.FlushAll()
+		}
+		name := gopacket.NewFlow(gopacket.EndpointInvalid, binary.BigEndian.AppendUint64(nil, all.begun), nil)
+		s = &stream{all: all, connection: c, name: name, origin: segment.Seq}
+		all.open[c] = s
+	}
+	all.inHand, s.latest, s.heard = s, segment.Seq, at
+	// The assembler miscounts where the numbers wrap, and would take a repeat after the end for a new connection.
+	segment.Seq, segment.FIN, segment.RST = segment.Seq-s.origin+1<<30, false, false
+	all.AssembleWithTimestamp(s.name, segment, at)
+}
+
+// A stream is one use of a connection's ports.
 type stream struct {
-	// next is the sequence number after the pending bytes.
-	next    uint32
+	all *streams
+	connection
+	name gopacket.Flow
+	// origin and latest are the sequence numbers of the first segment that was captured, and of the last.
+	origin, latest uint32
+	heard          time.Time
+	// pending is the start of a query.
 	pending []byte
 }
 
-// segment reads what a client sent over TCP. The capture may have begun after the handshake.
-func (p *packets) segment(c connection) {
-	data, end := p.tcp.Payload, p.tcp.Seq+uint32(len(p.tcp.Payload))
-	if len(data) == 0 {
-		return
-	}
-	if p.tcp.SYN {
-		end++
-	}
-	if s := p.streams[c]; s != nil {
-		switch fresh := int(int32(end - s.next)); {
-		case fresh <= 0 && fresh > -longestQuery: // It was sent again.
-			return
-		case fresh > 0 && fresh <= len(data):
-			s.pending = append(s.pending, data[len(data)-fresh:]...)
-			data = s.pending
-		default:
-			p.Malformed++
+// owns tells its segments from those of a later connection between the same ports.
+func (s *stream) owns(segment *layers.TCP, at time.Time) bool {
+	const window = 1 << 16
+	ahead := int32(segment.Seq - s.latest)
+	return -window < ahead && ahead < window && at.Sub(s.heard).Abs() <= idle &&
+		(!segment.SYN || s.origin-segment.Seq <= 1)
+}
+
+// Reassembled implements [tcpassembly.Stream].
+func (s *stream) Reassembled(pieces []tcpassembly.Reassembly) {
+	for _, piece := range pieces {
+		if piece.Skip != 0 {
+			s.giveUp()
 		}
-		delete(p.streams, c)
-	}
-	for len(data) >= 2 {
-		size := int(binary.BigEndian.Uint16(data))
-		if size < headerBytes || size > longestQuery {
-			p.Malformed++
-			return
+		if len(piece.Bytes) == 0 && !piece.Start {
+			s.all.Repeated++
 		}
-		if len(data) < 2+size {
-			break
-		}
-		p.query(c.client, keyset.TCP, data[2:2+size])
-		data = data[2+size:]
-	}
-	if len(data) > 0 {
-		if len(p.streams) == mostStreams {
-			p.dropStreams()
-		}
-		p.streams[c] = &stream{end, bytes.Clone(data)}
+		s.all.now = uint32(piece.Seen.Unix())
+		s.pending = append(s.pending, piece.Bytes...)
+		s.cutQueries()
 	}
 }
 
-// dropStreams gives up on the queries that are unfinished.
-func (p *packets) dropStreams() {
-	p.Malformed += int64(len(p.streams))
-	clear(p.streams)
+func (s *stream) cutQueries() {
+	for len(s.pending) >= 2 {
+		size := int(binary.BigEndian.Uint16(s.pending))
+		if size < headerBytes || size > longestQuery {
+			s.giveUp()
+		}
+		if len(s.pending) < 2+size {
+			break
+		}
+		s.all.noteAsked(s.server)
+		s.all.query(s.client, keyset.TCP, s.pending[2:2+size])
+		s.pending = s.pending[2+size:]
+	}
+	s.pending = bytes.Clone(s.pending)
+}
+
+// giveUp passes over a query that cannot be finished.
+func (s *stream) giveUp() {
+	if len(s.pending) > 0 {
+		s.all.now, s.pending = uint32(s.heard.Unix()), nil
+		s.all.query(s.client, keyset.TCP, nil)
+	}
+}
+
+// ReassemblyComplete implements [tcpassembly.Stream].
+func (s *stream) ReassemblyComplete() {
+	s.giveUp()
+	if s.all.open[s.connection] == s {
+		delete(s.all.open, s.connection)
+	}
 }

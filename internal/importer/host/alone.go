@@ -3,7 +3,6 @@ package host
 import (
 	"path"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
@@ -11,12 +10,12 @@ import (
 )
 
 // readAlone reads a file that the user named. It is often named after its host, so its lines may have to tell its kind.
-func readAlone(name string, at time.Time, isForeign func(string) bool) (*Resolver, error) {
+func readAlone(name string, in Surroundings, isForeign func(string) bool) (*Resolver, error) {
 	data, err := input.ReadFile(name, maxFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	r := &reading{at: at, folder: besideFile(name, isForeign)}
+	r := &reading{Surroundings: in, folder: besideFile(name, isForeign)}
 	defer r.folder.close()
 	main := newSource(r.folder.alone, data)
 	if strings.HasPrefix(main.text, bindJournalMark) {

@@ -27,7 +27,7 @@ func (r *reading) scan(text, file string, line int) (keys []dnskey.Key) {
 	}
 	r.listed = append(r.listed, contents.Listed...)
 	for _, entry := range contents.Entries {
-		if !entry.Revoked && entry.ValidAt(r.at) {
+		if !entry.Revoked && entry.ValidAt(r.At) {
 			keys = append(keys, entry.Key)
 		}
 	}

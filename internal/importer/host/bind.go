@@ -63,7 +63,7 @@ func readBIND(r *reading, main source) {
 	for _, s := range views {
 		view := &reading{
 			Resolver: Resolver{Software: r.Software, Version: r.Version},
-			folder:   r.folder, at: r.at, unusual: r.unusual, main: r.main, directory: r.directory,
+			folder:   r.folder, Surroundings: r.Surroundings, unusual: r.unusual, main: r.main, directory: r.directory,
 		}
 		recurses := view.readBINDView(options, global, s.block)
 		if recurses {

@@ -85,22 +85,29 @@ const (
 	Manual    = "manual"
 )
 
+// Surroundings is what a host's files cannot show.
+type Surroundings struct {
+	// At is when a dated anchor must be valid.
+	At time.Time
+	// Root has the addresses of the root's servers, or is empty for the public root.
+	Root []Endpoint
+}
+
 // Read returns the resolvers of one machine: the one that clients ask, and then each that the one before forwards to.
 // It takes a folder, or a single file with those beside it that it names, unless isForeign says of their paths that
 // they belong to another host.
-// Dated anchors count if they are valid at the given time.
 //
 // A single file that cannot be understood is an error. In a folder it is a doubt, so that one host does not stop a
 // fleet's import.
-func Read(name string, at time.Time, isForeign func(path string) bool) ([]*Resolver, error) {
+func Read(name string, in Surroundings, isForeign func(path string) bool) ([]*Resolver, error) {
 	info, err := os.Stat(name)
 	if err != nil {
 		return nil, input.Unreadable(name, err)
 	}
 	if info.IsDir() {
-		return readFolder(name, at)
+		return readFolder(name, in)
 	}
-	resolver, err := readAlone(name, at, isForeign)
+	resolver, err := readAlone(name, in, isForeign)
 	return []*Resolver{resolver}, err
 }
 

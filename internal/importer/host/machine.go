@@ -2,17 +2,16 @@ package host
 
 import (
 	"slices"
-	"time"
 )
 
 // readFolder finds a machine's resolvers by the names and places of their files, and never by what a file says.
-func readFolder(name string, at time.Time) ([]*Resolver, error) {
+func readFolder(name string, in Surroundings) ([]*Resolver, error) {
 	f, err := openFolder(name)
 	if err != nil {
 		return nil, err
 	}
 	defer f.close()
-	whole := &reading{folder: f, at: at}
+	whole := &reading{folder: f, Surroundings: in}
 	if f.cutShort != nil {
 		whole.missf("%v", f.cutShort)
 	}
@@ -21,7 +20,7 @@ func readFolder(name string, at time.Time) ([]*Resolver, error) {
 	}
 	var found []*reading
 	for _, p := range programs {
-		r := &reading{Resolver: Resolver{Doubts: slices.Clone(whole.Doubts), Partial: whole.Partial}, folder: f, at: at}
+		r := &reading{Resolver: Resolver{Doubts: slices.Clone(whole.Doubts), Partial: whole.Partial}, folder: f, Surroundings: in}
 		if r.find(p) && !r.servesNobody {
 			found = append(found, r)
 		}

@@ -4,6 +4,9 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
 )
 
 // rootAddresses are those of the thirteen root servers, and then those that they once had.
@@ -58,14 +61,14 @@ func parsePrefix(text string) netip.Prefix {
 
 // checkPaths looks at the way to the key set, once it is known whom the resolver asks.
 func (r *reading) checkPaths() {
-	asked := r.Forwarders
+	asked, root := r.Forwarders, r.rootServers()
 	if len(asked) == 0 || r.ForwardFirst {
-		asked = slices.Concat(asked, rootAddresses)
+		asked = slices.Concat(asked, root)
 		r.checkHints()
 	}
 	for _, o := range r.obstacles {
 		among := asked
-		if o.shuns && o.servers.Addr().Is6() && !r.noIPv4 { // Every root server has IPv4 too.
+		if o.shuns && o.servers.Addr().Is6() && !r.noIPv4 && slices.ContainsFunc(root, hasIPv4) {
 			among = r.Forwarders
 		}
 		if slices.ContainsFunc(among, o.blocks) {
@@ -79,32 +82,74 @@ func (r *reading) checkPaths() {
 	r.hints, r.obstacles = setting{}, nil
 }
 
+func hasIPv4(e Endpoint) bool { return e.address().Is4() }
+
+func (s Surroundings) rootServers() []Endpoint {
+	if len(s.Root) == 0 {
+		return rootAddresses
+	}
+	return s.Root
+}
+
+// RootNamed returns the servers that some arguments name, each as an address or as a file of root hints.
+func RootNamed(arguments []string) (servers []Endpoint, _ error) {
+	const largestHints = 1 << 20
+	for _, argument := range arguments {
+		named := []Endpoint{ParseEndpoint(argument, DNSPort)}
+		if !named[0].address().IsValid() {
+			text, err := input.ReadFile(argument, largestHints)
+			if err != nil {
+				return nil, err
+			}
+			named = hinted(string(text))
+		}
+		if named == nil {
+			return nil, fault.BadInputf("the file has no address of a root server").At(argument, 0).
+				WithFix("give root hints with A or AAAA records, or each address")
+		}
+		servers = append(servers, named...)
+	}
+	return servers, nil
+}
+
+func hinted(hints string) (servers []Endpoint) {
+	for _, record := range zoneRecords(hints) {
+		if last := ParseEndpoint(record.words[len(record.words)-1], DNSPort); last.address().IsValid() {
+			servers = append(servers, last)
+		}
+	}
+	return servers
+}
+
 // checkHints doubts a resolver whose hints lead to another root.
 func (r *reading) checkHints() {
 	name := r.hints.arg(0)
+	isOurs := func(e Endpoint) bool { return slices.Contains(r.rootServers(), e) }
+	public := func() {
+		if !slices.ContainsFunc(rootAddresses, isOurs) && !r.UnnamedForwarder {
+			r.doubtf("it has no root hints of its own, so it asks the public root and not the one in --root")
+		}
+	}
 	if name == "" {
+		public()
 		return
 	}
 	if _, copied := r.locate(name); !copied {
 		switch {
 		case staticUpdates(name) == Package && hasName(name, "share/dns/root.hints"):
+			public()
 			return
 		case hasName(withSlashes(name), "root.hints", "root.hint", "named.ca", "named.cache", "named.root", "db.root"):
 			r.AssumedPath = true
-			r.remark("its root hints did not come with it, so they are taken to name the usual servers")
+			r.remark("its root hints did not come with it, so they are taken to name the root's servers")
 			return
 		}
 	}
 	r.include(r.hints, name, func(file source) {
-		var servers []Endpoint
-		for _, record := range zoneRecords(file.text) {
-			if last := record.words[len(record.words)-1]; ParseEndpoint(last, 0).address().IsValid() {
-				servers = append(servers, ParseEndpoint(last, DNSPort))
-			}
-		}
-		foreign := func(e Endpoint) bool { return !slices.Contains(rootAddresses, e) }
-		if len(servers) == 0 || slices.ContainsFunc(servers, foreign) {
-			r.doubtf("%s does not name the usual root servers, so it may use another root", file.name)
+		servers := hinted(file.text)
+		if len(servers) == 0 || len(slices.DeleteFunc(servers, isOurs)) > 0 {
+			r.doubtf("%s does not name the root's servers, so it may use another root (name yours with --root)",
+				file.name)
 		}
 	})
 }

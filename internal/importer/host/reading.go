@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
@@ -78,7 +77,7 @@ type parser func(source) ([]setting, error)
 type reading struct {
 	Resolver
 	folder *folder
-	at     time.Time
+	Surroundings
 	// anchorDoubts do not count if validation turns out to be off.
 	anchorDoubts []string
 	// listed holds each key in every form in which it was given.

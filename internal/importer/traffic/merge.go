@@ -17,6 +17,7 @@ type likeness struct {
 	owner, signal string
 	buffer        uint16
 	tcp           TCP
+	fetches       bool
 }
 
 // MergeShortLived makes one source of the short-lived addresses of a prefix, if they are alike and follow each other.
@@ -44,16 +45,11 @@ func (t *Traffic) MergeShortLived(ttl int64, owners *Owners) (addresses, sources
 }
 
 // isShortLived tells an address that came and went from one that is only quiet. A validator that stays must come
-// back within a TTL. A temporary IPv6 address (RFC 8981) shows by its form that it will not.
+// back within a TTL. Its form is no evidence, since a lasting IPv6 address may look random too (RFC 7217).
 func (s *Source) isShortLived(covered capture.Coverage, ttl int64) bool {
 	first, last := int64(s.First), int64(s.Last)
 	if last-first > input.Day {
 		return false
-	}
-	a := s.Address
-	isByHand, isFromHardware := [4]byte(a[8:]) == [4]byte{}, a[11] == 0xff && a[12] == 0xfe
-	if a.Addr().Is6() && !isByHand && !isFromHardware {
-		return 2*(last-first) < covered.Total()
 	}
 	return max(covered.Seconds(keyset.Always, first), covered.Seconds(last+1, keyset.Never)) > max(ttl, 2*input.Day)
 }
@@ -63,7 +59,7 @@ func (t *Traffic) longestChain(sources []*Source, owners *Owners) (longest []*So
 	slices.SortStableFunc(sources, func(a, b *Source) int { return cmp.Compare(a.Last, b.Last) })
 	chains := map[likeness][]*Source{}
 	for _, s := range sources {
-		like := likeness{owner: owners.Of(s.Address.Addr()), buffer: s.Buffer(), tcp: t.TCP(s)}
+		like := likeness{owner: owners.Of(s.Address.Addr()), buffer: s.Buffer(), tcp: t.TCP(s), fetches: s.FetchesKeys()}
 		for i, sent := range s.signals {
 			if i == 0 || sent.Label != s.signals[i-1].Label {
 				like.signal += sent.Label

@@ -20,9 +20,12 @@ type Source struct {
 	sites uint64
 	// buffers is of the queries over UDP, and keyBuffers of those for the key set.
 	buffers, keyBuffers buffers
-	// These are a second after the last query over TCP, the first truncation, and the last truncation of the key set.
-	// Each is 0 if there was none.
-	lastTCP, firstCut, lastKeyCut uint32
+	// lastTCP is a second after its last query over TCP, or 0.
+	lastTCP uint32
+	// firstCut is its first truncation, and lastKeyCut its last of the key set.
+	firstCut, lastKeyCut cut
+	// garbled is set if it sent something over TCP that could not be read.
+	garbled bool
 	// Addresses counts those that were merged, or is 0.
 	Addresses int32
 	// asked holds the latest seconds in which it asked for the key set, in order.
@@ -33,15 +36,33 @@ type Source struct {
 	InStep uint32
 }
 
+// A cut is a truncated reply.
+type cut struct {
+	// after is the second that follows it, or 0 if there was none.
+	after uint32
+	site  uint8
+}
+
+func (c cut) isBefore(other cut) bool {
+	return c.after < other.after || c.after == other.after && c.site < other.site
+}
+
 // These bound what one source can cost.
 const mostAsked, mostSignalsADay = 64, 16
 
 func (s *Source) add(m *capture.Message, site int) {
 	s.First, s.Last = min(s.First, m.At), max(s.Last, m.At)
+	if m.Garbled {
+		s.garbled = true
+		return
+	}
 	if m.Truncated {
-		s.firstCut = min(s.firstCut-1, m.At) + 1
-		if m.ForKeys {
-			s.lastKeyCut = max(s.lastKeyCut, m.At+1)
+		c := cut{m.At + 1, uint8(site)}
+		if s.firstCut.after == 0 || c.isBefore(s.firstCut) {
+			s.firstCut = c
+		}
+		if m.ForKeys && s.lastKeyCut.isBefore(c) {
+			s.lastKeyCut = c
 		}
 		return
 	}
@@ -165,21 +186,15 @@ const (
 func (t *Traffic) TCP(s *Source) TCP {
 	// A resolver turns to TCP at once, and another site's clock may be a little behind.
 	const patience, skew = 3, 2
-	missed, hasTCP := false, false
-	cut := int64(s.firstCut)
-	if s.lastTCP > 0 {
-		cut = int64(s.lastKeyCut)
-	}
-	for sites := s.sites; sites != 0 && cut > 0; sites &= sites - 1 {
-		site := &t.Sites[bits.TrailingZeros64(sites)]
-		missed = missed || site.Covered.Seconds(cut, cut+patience) == patience
-		hasTCP = hasTCP || site.hasTCP
+	wouldShow := func(c cut) bool {
+		return c.after > 0 && t.Sites[c.site].withTCP.Seconds(int64(c.after), int64(c.after)+patience) == patience
 	}
 	switch {
-	case s.lastTCP > 0 && (!missed || cut <= int64(s.lastTCP)+skew):
+	case s.lastTCP > 0 && (!wouldShow(s.lastKeyCut) || s.lastKeyCut.after <= s.lastTCP+skew):
 		return TCPWorks
+	case s.lastTCP > 0 || s.garbled:
 	// A capture without any TCP may have been filtered. Then only asking again shows that the keys never came.
-	case s.lastTCP == 0 && (missed && hasTCP || s.lastKeyCut > s.firstCut && s.retries()):
+	case wouldShow(s.firstCut) || wouldShow(s.lastKeyCut) || s.lastKeyCut.after > s.firstCut.after && s.retries():
 		return TCPMissing
 	}
 	return TCPOpen

@@ -8,7 +8,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/importer/capture"
-	"halvard.example/rollcall/keyset"
 )
 
 // A tally sums up a part of the sources. It is safe for concurrent use.
@@ -17,8 +16,6 @@ type tally struct {
 	sources    map[capture.Address]*Source
 	unused     []Source
 	keyQueries map[siteMinute]int64
-	// withTCP has a bit for each site at which a query came over TCP.
-	withTCP uint64
 
 	inHand  []*Source
 	touched byte
@@ -47,9 +44,6 @@ func (t *tally) add(messages []capture.Message, site int) {
 	for i, s := range t.inHand {
 		m := &messages[i]
 		s.add(m, site)
-		if m.Transport == keyset.TCP {
-			t.withTCP |= 1 << site
-		}
 		if m.ForKeys && !m.Truncated {
 			t.keyQueries[siteMinute{m.At / 60, uint16(site), uint16(m.Transport)}]++
 		}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 
-	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/capture"
@@ -26,6 +25,7 @@ type Traffic struct {
 	// Sources is sorted by address.
 	Sources []*Source
 	Files   []capture.Summary
+	notes   []string
 }
 
 // A Site is what was captured in one place.
@@ -34,7 +34,8 @@ type Site struct {
 	Covered capture.Coverage
 	// KeyQueries counts them by transport, and by minute since 1970.
 	KeyQueries [keyset.Transports]map[uint32]int64
-	hasTCP     bool
+	// withTCP is the time that files cover which hold any TCP.
+	withTCP capture.Coverage
 }
 
 // Read sums up some captures of a server that listens on the given ports.
@@ -61,18 +62,14 @@ func Read(ctx context.Context, files []File, ports []uint16) (*Traffic, error) {
 		for k, tally := range tallies {
 			visitors[k] = func(messages []capture.Message) { tally.add(messages, site) }
 		}
-		t.Files[i], err = capture.Read(ctx, files[i].Path, ports, visitors...)
+		t.Files[i], err = files[i].read(ctx, ports, visitors)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	for i, file := range files {
-		site := &t.Sites[slices.Index(names, file.Site)]
-		site.Covered = site.Covered.With(t.Files[i].Covered)
-	}
 	t.gather(tallies)
-	return t, t.checkNotEmpty()
+	return t, t.account(files)
 }
 
 // parts returns how many goroutines share the sources.
@@ -89,9 +86,6 @@ func (t *Traffic) gather(tallies []*tally) {
 		for at, count := range tally.keyQueries {
 			t.Sites[at.site].KeyQueries[at.transport][at.minute] += count
 		}
-		for i := range t.Sites {
-			t.Sites[i].hasTCP = t.Sites[i].hasTCP || tally.withTCP&(1<<i) != 0
-		}
 	}
 	// Each later pass goes through the sources in order, and is far quicker if they lie in memory that way.
 	const chunk = 1 << 12
@@ -106,36 +100,12 @@ func (t *Traffic) gather(tallies []*tally) {
 	})
 }
 
-func (t *Traffic) checkNotEmpty() error {
-	if len(t.Sources) > 0 {
-		return nil
-	}
-	var packets, malformed int64
-	for _, file := range t.Files {
-		if file.Broken != "" && file.Packets == 0 {
-			return fault.BadInputf("the capture is %s before its first packet", file.Broken).At(file.File, 0)
-		}
-		packets, malformed = packets+file.Packets, malformed+file.Malformed
-	}
-	return fault.BadInputf("the captures hold no DNS query in %s, of which %s malformed",
-		display.Plural(packets, "packet"), display.Count(malformed)).
-		WithFix("capture whole queries at the root's server, and give --port if it does not listen on 53")
-}
-
 // Covered returns the time in which any site was captured.
 func (t *Traffic) Covered() (all capture.Coverage) {
 	for _, site := range t.Sites {
 		all = all.With(site.Covered)
 	}
 	return all
-}
-
-// Notes words what could not be read.
-func (t *Traffic) Notes() (notes []string) {
-	for _, file := range t.Files {
-		notes = append(notes, file.Notes()...)
-	}
-	return notes
 }
 
 // AddSignals adds the key-tag signals to a log, in the order of the sources.

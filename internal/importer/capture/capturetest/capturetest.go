@@ -4,6 +4,8 @@ package capturetest
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"iter"
 	"net"
@@ -60,7 +62,8 @@ func (p Packet) Truncated() Packet {
 // Frame returns the packet on Ethernet.
 func (p Packet) Frame() []byte {
 	if p.TCP {
-		return p.Segment(1, append(binary.BigEndian.AppendUint16(nil, uint16(len(p.Wire))), p.Wire...))
+		sequence := crc32.ChecksumIEEE(fmt.Append(nil, p.At.UnixNano(), p.Wire)) // Each has its own connection.
+		return p.Segment(sequence, append(binary.BigEndian.AppendUint16(nil, uint16(len(p.Wire))), p.Wire...))
 	}
 	return p.Segment(0, p.Wire)
 }

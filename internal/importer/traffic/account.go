@@ -1,0 +1,128 @@
+package traffic
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/internal/base/display"
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/importer/capture"
+)
+
+// Notes words what could not be read, or was left out.
+func (t *Traffic) Notes() []string { return t.notes }
+
+func (t *Traffic) notef(format string, args ...any) {
+	t.notes = append(t.notes, fmt.Sprintf(format, args...))
+}
+
+// account sees to it that every file and site has counted once, or is named.
+func (t *Traffic) account(files []File) error {
+	bySite := map[string][]capture.Summary{}
+	var others []string
+	for i, file := range files {
+		if summary := t.Files[i]; summary.File == "" {
+			others = append(others, file.Path)
+		} else {
+			bySite[file.Site], t.notes = append(bySite[file.Site], summary), append(t.notes, summary.Notes()...)
+		}
+	}
+	t.Files = slices.DeleteFunc(t.Files, func(s capture.Summary) bool { return s.File == "" })
+	if others != nil {
+		t.notef("Passed over what is not pcap, pcapng or dnstap: %s.", some(others))
+	}
+	for i := range t.Sites {
+		site := &t.Sites[i]
+		if err := site.cover(bySite[site.Name]); err != nil {
+			return err
+		}
+		t.leaveOutServers(bySite[site.Name])
+	}
+	return nil
+}
+
+func some(names []string) string {
+	const most = 5
+	listed := strings.Join(display.First(names, most), ", ")
+	if len(names) > most {
+		listed += " and " + display.Count(len(names)-most) + " more"
+	}
+	return listed
+}
+
+// cover takes the site's time from the files that gave queries. It refuses a site without any, and a file's copy.
+func (s *Site) cover(files []capture.Summary) error {
+	byDigest := map[uint64]string{}
+	for _, file := range files {
+		if file.Queries == 0 {
+			continue
+		}
+		if other, known := byDigest[file.Digest]; known {
+			return fault.BadInputf("the capture holds the same queries as %s", other).At(file.File, 0).WithFix(giveOnce)
+		}
+		byDigest[file.Digest], s.Covered = file.File, s.Covered.With(file.Covered)
+		if file.HasTCP {
+			s.withTCP = s.withTCP.With(file.Covered)
+		}
+	}
+	if len(byDigest) == 0 {
+		return s.whyEmpty(files)
+	}
+	return nil
+}
+
+func (s *Site) whyEmpty(files []capture.Summary) error {
+	if files == nil {
+		return fault.BadInputf("the folder of %s holds no pcap, pcapng or dnstap file", s.Name)
+	}
+	var sum capture.Summary
+	for _, file := range files {
+		if file.Broken != "" && file.Packets == 0 {
+			return fault.BadInputf("the capture is %s before its first packet", file.Broken).At(file.File, 0)
+		}
+		sum.Packets += file.Packets
+		sum.Malformed += file.Malformed
+		sum.Unread += file.Unread
+	}
+	return fault.BadInputf("the captures of %s hold no DNS query in %s, of which %s malformed and %s for another "+
+		"port, protocol or tunnel", cmp.Or(s.Name, "the root"), display.Plural(sum.Packets, "packet"),
+		display.Count(sum.Malformed), display.Count(sum.Unread)).At(files[0].File, 0).
+		WithFix("capture whole queries at the root's server, and give --port if it does not listen on 53; " +
+			"leave out a site that nobody asks")
+}
+
+// leaveOutServers removes the sources that are a site's own server, whose capture also holds what its host looks up
+// elsewhere. That is the address of each family that is asked most, if others ask it more often than it asks.
+func (t *Traffic) leaveOutServers(files []capture.Summary) {
+	asked := map[capture.Address]int64{}
+	for _, file := range files {
+		for address, queries := range file.Asked {
+			asked[address] += queries
+		}
+	}
+	hasServer := map[bool]bool{}
+	var further []string
+	for _, address := range slices.SortedFunc(maps.Keys(asked), func(a, b capture.Address) int {
+		return cmp.Or(cmp.Compare(asked[b], asked[a]), bytes.Compare(a[:], b[:]))
+	}) {
+		i, asks := slices.BinarySearchFunc(t.Sources, address, func(s *Source, a capture.Address) int {
+			return bytes.Compare(s.Address[:], a[:])
+		})
+		switch {
+		case hasServer[address.Addr().Is6()]:
+			further = append(further, address.Addr().String())
+		case asks && t.Sources[i].Queries < asked[address] && len(t.Sources) > 1:
+			t.notef("Left out %s, which is the server's own address.", address.Addr())
+			t.Sources = slices.Delete(t.Sources, i, i+1)
+		}
+		hasServer[address.Addr().Is6()] = true
+	}
+	if further != nil {
+		t.notef("Queries also went to %s, and count as the root's. If they are not, capture with a filter like "+
+			"`(dst host SERVER and dst port 53) or (src host SERVER and src port 53)`.", some(further))
+	}
+}

@@ -1,0 +1,69 @@
+package importer_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer/capture"
+	"halvard.example/rollcall/internal/importer/capture/capturetest"
+	"halvard.example/rollcall/internal/importer/traffic"
+)
+
+func TestEveryFileAndSiteCountsOnceOrIsNamed(t *testing.T) {
+	query := asks(1, "192.0.2.1", ".")
+	first, silent := capturetest.File(t, query), capturetest.File(t, query.Truncated())
+	for _, c := range []struct{ site, target, want string }{
+		{"north", first, "1 files, 1 sources: []"},
+		{"north", filepath.Dir(capturetest.File(t, asks(1, "192.0.2.2", "."))), "2 files, 2 sources: []"},
+		{"north", capturetest.File(t, query), "same queries"},
+		{"north", silent, "gave no query"},
+		{"north", must.Have(filepath.Abs("traffic.go")), "what is not pcap"},
+		{"north", "gone", "second"},
+		{"north", capturetest.File(t, asks(1, "203.0.113.53", "ntp.")), "1 sources: [Left out 203.0.113.53"},
+		{"south", silent, "south hold no DNS query"},
+	} {
+		folder := t.TempDir()
+		must.Have(folder, os.Symlink(c.target, filepath.Join(folder, "second")))
+		arguments := []string{c.site + "=" + folder, "north=" + first}
+		if c.site == "north" {
+			arguments = must.Have(arguments[:1], os.Symlink(first, filepath.Join(folder, "first")))
+		}
+		seen, err := traffic.Read(t.Context(), must.Have(traffic.Named(arguments)), []uint16{capture.Port})
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprintf("%d files, %d sources: %v", len(seen.Files), len(seen.Sources), seen.Notes())
+		}
+		if !strings.Contains(got, c.want) {
+			t.Errorf("got %q, want %q", got, c.want)
+		}
+	}
+}
+
+func TestNoTCPNeedsACaptureThatWouldHaveShownIt(t *testing.T) {
+	cut := func(client string) packets { return packets{asks(1, client, "."), asks(1, client, ".").Truncated()} }
+	probe := capturetest.Query(hour(2), "10.0.0.2", ".", dns.TypeDNSKEY, 1232,
+		&dns.EDNS0_LOCAL{Code: capture.OwnOption, Data: []byte(capture.OwnMark)})
+	clipped := asks(1, "10.0.0.3", ".").OverTCP()
+	clipped.Wire = clipped.Wire[:14]
+	whole := append(append(cut("10.0.0.1"), cut("10.0.0.3")...), clipped, asks(0, "10.0.0.2", "."), probe,
+		probe.Truncated(), asks(0, "10.0.0.4", "."), asks(3, "10.0.0.5", ".").OverTCP())
+	filtered := append(cut("10.0.0.4"), asks(3, "10.0.0.5", "."))
+	checkColumns(t, importTraffic(t, 0, nil, atSite(t, "north", whole...), atSite(t, "south", filtered...)), "tcp",
+		"10.0.0.1,false", "10.0.0.2,", "10.0.0.3,", "10.0.0.4,", "10.0.0.5,true")
+}
+
+func TestABriefCaptureMergesNobody(t *testing.T) {
+	var all packets
+	for i := range 3 {
+		all = append(all, asks(float64(i)/100, fmt.Sprint("2001:db8::192:0:2:", i), "."))
+	}
+	if rows := importTraffic(t, 0, nil, atSite(t, "north", all...)).Rows; len(rows) != 3 {
+		t.Errorf("got %v", rows)
+	}
+}
