@@ -139,7 +139,7 @@ func (r *Roster) prepare() error {
 	r.sheets, r.kept = store.NewReader(r.chunks), new(keptTables)
 	r.searched = newSearched()
 	if r.planned {
-		r.world = facts.NewWorld(r.timeline, r.profileNamed)
+		r.world = facts.NewWorld(facts.OutlineOf(r.timeline), r.profileNamed)
 	}
 	tables, err := r.openCaches()
 	if err != nil {
@@ -181,13 +181,12 @@ func (r *Roster) profileNamed(software string) *profile.Profile {
 	return r.profiles[max(value.IndexOf(software, r.software), 0)]
 }
 
-// Publications returns the dates of the plan on which a row may depend in any phase, or nil if there are none.
-// Whether a signal shows a resolver to be late with a key depends on when that key was published.
-func (r *Roster) Publications() []int64 {
-	if !slices.ContainsFunc(r.manifest.Inventory, func(c Chunk) bool { return c.Signals }) {
+// DerivedUnder returns all that the rows which are derived from facts know of the plan, or nil if there are none.
+func (r *Roster) DerivedUnder() *facts.Outline {
+	if !slices.ContainsFunc(r.manifest.Inventory, func(c Chunk) bool { return (&part{chunk: &c}).needsDeriving() }) {
 		return nil
 	}
-	return r.world.Published()
+	return r.world.Outline()
 }
 
 // A variant is a profile with the settings that a resolver's own fields replace.

@@ -58,7 +58,7 @@ func TestTheDatesThatAreLeftOutChangeNoHistory(t *testing.T) {
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}},
 keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}, initial: {publish: [K1], sign: [K1]},
 steps: [{id: publish, at: 10d, publish: [K2]}]}`)))
-	w, r := NewWorld(must.Have(keyset.Build(p)), nil), rand.New(rand.NewPCG(7, 700))
+	w, r := NewWorld(OutlineOf(must.Have(keyset.Build(p))), nil), rand.New(rand.NewPCG(7, 700))
 	told := func(h history) (all []any) {
 		for _, looks := range append(h.alternatives(), h.looks) {
 			for _, l := range looks {

@@ -50,7 +50,7 @@ func storedRows(r *rand.Rand) (rows []facts.Row) {
 func TestAProlongedLookChangesOnlyTheObservations(t *testing.T) {
 	t.Parallel()
 	r, start := rand.New(rand.NewPCG(*orderFrom, 700)), rollover.Start.Unix()
-	world := facts.NewWorld(must.Have(keyset.Build(rollover)), func(software string) *profile.Profile {
+	world := facts.NewWorld(facts.OutlineOf(must.Have(keyset.Build(rollover))), func(software string) *profile.Profile {
 		return &profile.Profile{SendsSignals: software != "powerdns"}
 	})
 	rows, found := storedRows(r), map[bool]uint64{}

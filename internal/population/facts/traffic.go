@@ -73,5 +73,5 @@ func (d *derivation) mayGetFragments() bool {
 	if in := value.CursorAt(d.row[value.EDNS]); value.Op(in.Byte()) == value.OpNumber && in.Int() <= wholeOverIPv6 {
 		return false
 	}
-	return slices.ContainsFunc(d.timeline.Sites, func(s keyset.Site) bool { return s.MaxReply > wholeOverIPv6 })
+	return d.plan.MaxReply > wholeOverIPv6
 }

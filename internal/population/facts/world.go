@@ -3,6 +3,7 @@ package facts
 import (
 	"math/bits"
 	"slices"
+	"sort"
 	"strings"
 
 	"halvard.example/rollcall/internal/population/value"
@@ -13,42 +14,83 @@ import (
 // OtherKey is how a population names an anchor that matches no key of the plan.
 const OtherKey = "other"
 
-// A World is what deriving a row needs to know of the plan and the profiles. It is safe for concurrent use.
-type World struct {
-	timeline *keyset.Timeline
-	// start is the plan's, in seconds since 1970.
-	start int64
-	// names has those of the plan's keys, and stored also has OtherKey.
-	names, stored []string
-	published     []int64
-	profileNamed  func(software string) *profile.Profile
-	// usual holds how each set of the first few keys is stored, as anchors and as a state. Nearly every look is one.
-	usual []struct{ anchors, learned string }
+// An Outline is all that deriving a row can know of the plan. A row holds for every phase, so a later date in it can
+// change an earlier report. The key of every phase therefore covers the whole value.
+type Outline struct {
+	// Start is the plan's, in seconds since 1970. The other times count from there.
+	Start int64
+	// Names has those of the plan's keys, and Published when each first is.
+	Names     []string
+	Published []int64
+	// Image has the default anchors, and Other stands for OtherKey.
+	Image, Other keyset.Keys
+	Signers      []Signers
+	// MaxReply is the most that any site sends over UDP.
+	MaxReply int
 }
 
-// NewWorld takes what finds a profile by its name, and the default by none.
-func NewWorld(t *keyset.Timeline, profileNamed func(software string) *profile.Profile) *World {
-	w := &World{timeline: t, start: t.Start.Unix(), profileNamed: profileNamed}
+// Signers are the keys that sign the key set from some time on, without those that are revoked.
+type Signers struct {
+	From int64
+	Keys keyset.Keys
+}
+
+// OutlineOf sums a timeline up. Its origin makes no difference.
+func OutlineOf(t *keyset.Timeline) Outline {
+	o := Outline{Start: t.Start.Unix(), Image: t.InitialSigners, Other: t.OtherKey()}
 	for i, key := range t.Keys {
 		since := key.PublishedSince
 		first := slices.IndexFunc(t.Sets, func(set keyset.KeySet) bool { return set.Published&(1<<i) != 0 })
 		if since == keyset.Never && first >= 0 {
 			since = t.Sets[first].From
 		}
-		w.names, w.published = append(w.names, key.Name), append(w.published, since)
-		w.stored = append(w.stored, value.Name(key.Name))
+		o.Names, o.Published = append(o.Names, key.Name), append(o.Published, since)
+	}
+	for _, since := range append([]int64{keyset.Always}, slices.Sorted(slices.Values(o.Published))...) {
+		if since < 0 {
+			o.Signers = append(o.Signers, Signers{since, signersOf(t.AsOf(t.Sets[t.SetAt(-1)], since))})
+		}
+	}
+	for _, set := range t.Sets[t.SetAt(-1)+1:] {
+		o.Signers = append(o.Signers, Signers{set.From, signersOf(set)})
+	}
+	o.Signers = slices.CompactFunc(o.Signers, func(a, b Signers) bool { return a.Keys == b.Keys })
+	for i := range t.Sites {
+		o.MaxReply = max(o.MaxReply, t.Sites[i].MaxReply)
+	}
+	return o
+}
+
+func signersOf(set keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSigners) &^ set.Revoked }
+
+// A World is what deriving a row needs to know of the plan and the profiles. It is safe for concurrent use.
+type World struct {
+	plan Outline
+	// start is the outline's.
+	start int64
+	// stored has the names of the plan's keys, and OtherKey.
+	stored       []string
+	profileNamed func(software string) *profile.Profile
+	// usual holds how each set of the first few keys is stored, as anchors and as a state. Nearly every look is one.
+	usual []struct{ anchors, learned string }
+}
+
+// NewWorld takes what finds a profile by its name, and the default by none.
+func NewWorld(plan Outline, profileNamed func(software string) *profile.Profile) *World {
+	w := &World{plan: plan, start: plan.Start, profileNamed: profileNamed}
+	for _, name := range plan.Names {
+		w.stored = append(w.stored, value.Name(name))
 	}
 	w.stored = append(w.stored, value.Name(OtherKey))
 	const fewKeys = 3
-	for keys := range keyset.Keys(1) << min(len(t.Keys), fewKeys) {
+	for keys := range keyset.Keys(1) << min(len(plan.Names), fewKeys) {
 		w.usual = append(w.usual, struct{ anchors, learned string }{w.asAnchors(keys), w.asLearned(keys, 0, 0)})
 	}
 	return w
 }
 
-// Published returns when each key is first published, in seconds from the plan's start. What a signal leaves open
-// depends on that, in every phase.
-func (w *World) Published() []int64 { return w.published }
+// Outline returns that which the world was given.
+func (w *World) Outline() *Outline { return &w.plan }
 
 // date reads a stored time. It returns noDate for one that is drawn or not given.
 func (w *World) date(stored string) int64 {
@@ -68,11 +110,11 @@ func (w *World) key(stored string) keyset.Keys {
 		return 1 << i
 	}
 	name := nameIn(stored)
-	if i := value.IndexOf(name, w.names); i >= 0 {
+	if i := value.IndexOf(name, w.plan.Names); i >= 0 {
 		return 1 << i
 	}
 	if strings.EqualFold(name, OtherKey) {
-		return w.timeline.OtherKey()
+		return w.plan.Other
 	}
 	return 0
 }
@@ -88,7 +130,7 @@ func nameIn(stored string) string {
 // anchors reads a stored list of them. plain is false if any is drawn.
 func (w *World) anchors(stored string) (keys keyset.Keys, plain bool) {
 	if stored == "" {
-		return w.timeline.InitialSigners, true
+		return w.plan.Image, true
 	}
 	for i := range w.usual {
 		if w.usual[i].anchors == stored {
@@ -168,35 +210,35 @@ func (w *World) asLearned(accepted, pending keyset.Keys, since int64) string {
 		if accepted&(1<<i) != 0 {
 			return value.Join(value.OpRecord, w.stored[i], "")
 		}
-		return value.Join(value.OpRecord, w.stored[i], value.Number(value.OpDate, max(since, w.start+w.published[i])))
+		return value.Join(value.OpRecord, w.stored[i], value.Number(value.OpDate, max(since, w.start+w.plan.Published[i])))
 	})...)
 }
 
 // orOther returns some keys or, since an empty state would not say what is trusted, one that the plan lacks.
 func (w *World) orOther(keys keyset.Keys) keyset.Keys {
 	if keys == 0 {
-		return w.timeline.OtherKey()
+		return w.plan.Other
 	}
 	return keys
 }
 
 // ofPlan leaves out OtherKey.
-func (w *World) ofPlan(keys keyset.Keys) keyset.Keys { return keys &^ w.timeline.OtherKey() }
+func (w *World) ofPlan(keys keyset.Keys) keyset.Keys { return keys &^ w.plan.Other }
 
 // hasNewKey reports whether some keys include one of the plan's that no image has by default.
 func (w *World) hasNewKey(keys keyset.Keys) bool {
-	return w.ofPlan(keys)&^w.timeline.InitialSigners != 0
+	return w.ofPlan(keys)&^w.plan.Image != 0
 }
 
 // newerThan returns the keys that were published after all of some others, and by a date.
 func (w *World) newerThan(held keyset.Keys, by int64) (keys keyset.Keys) {
 	newest := keyset.Always
-	for i, since := range w.published {
+	for i, since := range w.plan.Published {
 		if held&(1<<i) != 0 {
 			newest = max(newest, since)
 		}
 	}
-	for i, since := range w.published {
+	for i, since := range w.plan.Published {
 		if since >= newest && since > keyset.Always && since <= by-w.start {
 			keys |= 1 << i
 		}
@@ -206,8 +248,9 @@ func (w *World) newerThan(held keyset.Keys, by int64) (keys keyset.Keys) {
 
 // verifies reports whether one of some keys signs the key set on a date.
 func (w *World) verifies(held keyset.Keys, at int64) bool {
-	set := &w.timeline.Sets[w.timeline.SetAt(at-w.start)]
-	return (set.Signers|set.BadSigners)&^set.Revoked&held != 0
+	signers := w.plan.Signers
+	later := sort.Search(len(signers), func(i int) bool { return signers[i].From > at-w.start })
+	return signers[max(later-1, 0)].Keys&held != 0
 }
 
 // anyOutcome reports whether a test holds for some value that a stored mix can give, or else for the value itself.

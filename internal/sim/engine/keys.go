@@ -2,7 +2,6 @@ package engine
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"slices"
@@ -18,18 +17,17 @@ type Key [sha256.Size]byte
 func (k Key) String() string { return hex.EncodeToString(k[:]) }
 
 // PhaseKey returns a phase's key. Of the later steps, only the next signers and the errors of package check reach it,
-// and the dates on which keys are published if the population has signals. After a theft, so does being the last.
+// and the facts.Outline if any row is derived from facts. After a theft, so does being the last.
 // So does ending at the run's first date, since resolvers begin again in the second before that, and send nothing.
 func (j *Job) PhaseKey(phase int) Key { return j.keys[phase] }
 
 func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 	p, t := j.plan, j.Timeline()
-	common, err := json.Marshal([]any{Version, m.Hash(), j.seed, j.budget, p.Start.Unix(), p.Initial, p.Limits})
+	common, err := json.Marshal([]any{
+		Version, m.Hash(), j.seed, j.budget, p.Start.Unix(), p.Initial, p.Limits, j.roster.DerivedUnder(),
+	})
 	if err != nil {
 		return nil, err
-	}
-	for _, published := range j.roster.Publications() {
-		common = binary.AppendVarint(common, published)
 	}
 	if j.stopsEarly {
 		common = append(common, p.Hash()...)
