@@ -117,6 +117,7 @@ func Try(ctx context.Context, p *plan.Plan, o Options) (*Result, error) {
 	serving, stop := context.WithCancel(ctx)
 	defer stop()
 	group, ctx := errgroup.WithContext(serving)
+	t.root.expect(o.Device.Addr())
 	group.Go(func() error { return listener.Serve(ctx, t.root.answer) })
 	group.Go(func() error {
 		defer stop()

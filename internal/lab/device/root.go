@@ -41,12 +41,14 @@ func (s *stage) date(at int64) time.Time { return s.Start.Add(time.Duration(at) 
 // tooLarge is a name whose answer is always truncated, whatever the buffer.
 const tooLarge = zone.Lasting
 
-// root serves one moment of a stage, and notes what it is asked.
+// root serves one moment of a stage, and notes what the device asks.
 type root struct {
 	mu    sync.Mutex
 	stage *stage
 	at    int64
-	seen  traffic
+	seen  map[netip.Addr]traffic
+	// device has the address at which it answers, and any other from which it has passed on the trial's probes.
+	device map[netip.Addr]bool
 }
 
 type traffic struct {
@@ -62,6 +64,10 @@ func (t traffic) usesTCP() Fact {
 	return factOf(t.overTCP)
 }
 
+func (r *root) expect(device netip.Addr) {
+	r.seen, r.device = map[netip.Addr]traffic{}, map[netip.Addr]bool{device.Unmap(): true}
+}
+
 func (r *root) serve(s *stage, at int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -71,20 +77,33 @@ func (r *root) serve(s *stage, at int64) {
 func (r *root) traffic() traffic {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.seen
+	var all traffic
+	for address := range r.device {
+		seen := r.seen[address]
+		all = traffic{
+			all.queries + seen.queries, all.fetches + seen.fetches, max(all.buffer, seen.buffer),
+			all.truncated || seen.truncated, all.overTCP || seen.overTCP,
+		}
+	}
+	return all
 }
 
-func (r *root) answer(query *dns.Msg, over keyset.Transport) *dns.Msg {
+func (r *root) answer(query *dns.Msg, client netip.Addr, over keyset.Transport) *dns.Msg {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	reply := r.stage.zone.Answer(query, &r.stage.Sites[0], r.at, over)
 	if reply.Rcode == dns.RcodeRefused {
 		return reply
 	}
-	question, seen := query.Question[0], &r.seen
+	question, seen := query.Question[0], r.seen[client]
 	if over == keyset.UDP && strings.EqualFold(question.Name, tooLarge) {
 		reply.Truncated = true
 		reply.Answer, reply.Ns = nil, nil
+	}
+	for number := range zone.Probes {
+		if strings.EqualFold(question.Name, zone.Probe(number)) {
+			r.device[client] = true
+		}
 	}
 	seen.queries++
 	seen.truncated, seen.overTCP = seen.truncated || reply.Truncated, seen.overTCP || over == keyset.TCP
@@ -94,5 +113,6 @@ func (r *root) answer(query *dns.Msg, over keyset.Transport) *dns.Msg {
 			seen.buffer = max(seen.buffer, min(int(edns.UDPSize()), dns.DefaultMsgSize), dns.MinMsgSize)
 		}
 	}
+	r.seen[client] = seen
 	return reply
 }

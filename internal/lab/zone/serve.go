@@ -48,16 +48,17 @@ func (l *Listener) Close() error { return errors.Join(l.udp.Close(), l.tcp.Close
 // Serve answers queries as the plan's first site, until the context ends.
 // The clock says which moment of the plan it is.
 func (z *Zone) Serve(ctx context.Context, l *Listener, clock func() int64) error {
-	return l.Serve(ctx, func(query *dns.Msg, over keyset.Transport) *dns.Msg {
+	return l.Serve(ctx, func(query *dns.Msg, _ netip.Addr, over keyset.Transport) *dns.Msg {
 		return z.Answer(query, &z.timeline.Sites[0], clock(), over)
 	})
 }
 
 // Serve answers queries until the context ends, and then frees the address.
-func (l *Listener) Serve(ctx context.Context, answer func(*dns.Msg, keyset.Transport) *dns.Msg) error {
+func (l *Listener) Serve(ctx context.Context, answer func(*dns.Msg, netip.Addr, keyset.Transport) *dns.Msg) error {
 	handler := func(over keyset.Transport) dns.HandlerFunc {
 		return func(w dns.ResponseWriter, query *dns.Msg) {
-			_ = w.WriteMsg(answer(query, over)) // The client may have gone.
+			client := w.RemoteAddr().(interface{ AddrPort() netip.AddrPort }).AddrPort()
+			_ = w.WriteMsg(answer(query, client.Addr().Unmap(), over)) // The client may have gone.
 		}
 	}
 	group, running := errgroup.WithContext(ctx)
