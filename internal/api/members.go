@@ -11,17 +11,25 @@ import (
 
 const membersPath = "/internal/members"
 
+// A readRoster is a roster, and the index at which it was read.
+type readRoster struct {
+	replica.Roster
+	Applied uint64 `json:"applied"`
+}
+
 // MountMembers lets the holder of the authority's key read and change who the replicas and coordinators are.
 func MountMembers(mux *wire.Mux, log *replica.Node) {
-	mux.Handle("GET "+membersPath, wire.Allow(pki.Admin), answer(func(r *http.Request) (replica.Roster, error) {
-		err := log.Barrier(r.Context())
-		return log.Roster(), err
+	mux.Handle("GET "+membersPath, wire.Allow(pki.Admin), answer(func(r *http.Request) (readRoster, error) {
+		applied, err := log.Applied(r.Context())
+		return readRoster{log.Roster(), applied}, err
 	}))
 	mux.Handle("POST "+membersPath, wire.Allow(pki.Admin), answer(func(r *http.Request) (replica.Roster, error) {
 		var change replica.Change
 		if err := wire.ReadJSON(r, &change); err != nil {
 			return replica.Roster{}, err
 		}
+		holder := wire.Holder(r.Context())
+		change.Keys = []string{holder.Key, holder.Issuer}
 		return log.Change(r.Context(), change)
 	}))
 }
@@ -40,6 +48,11 @@ func (c *Client) Roster(ctx context.Context) (replica.Roster, error) {
 
 // Change changes the members, and returns them. It needs an admin's certificate.
 func (c *Client) Change(ctx context.Context, change replica.Change) (replica.Roster, error) {
+	read, err := get[readRoster](ctx, c.forAdmin(), membersPath)
+	if err != nil {
+		return replica.Roster{}, err
+	}
+	change.Since = read.Applied
 	return post[replica.Roster](ctx, c.forAdmin(), membersPath, change)
 }
 

@@ -56,8 +56,13 @@ func recoverCluster(ctx context.Context, home *folder.Folder, r folder.Recovery)
 		return none, fault.BadInputf("--survivor is needed for a cluster of many machines, and only for that")
 	}
 	if home.Remote() {
-		checkLost := func(ctx context.Context, client *node.Client) error { return client.CheckLost(ctx) }
-		if err := embedded.AsAdmin(ctx, home, checkLost); err != nil {
+		viewer, err := home.Admit(embedded.Person(pki.Viewer)) // Every release tells that role its status.
+		if err != nil {
+			return none, err
+		}
+		client := node.Connect(viewer, nil)
+		defer client.Close()
+		if err := client.CheckLost(ctx); err != nil {
 			return none, err
 		}
 		return home.Recover(r)

@@ -129,7 +129,11 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 	if own, ok := cfg.Find(cfg.Name); ok && role != pki.Worker {
 		address = cmp.Or(address, own.Address)
 	}
-	cfg.Listener, err = nodeListener(address)
+	cfg.Listener, err = up.InheritedListener()
+	cfg.Local = cfg.Listener != nil
+	if err == nil && !cfg.Local && address != "" {
+		cfg.Listener, err = listenOn(address, "--listen")
+	}
 	if err == nil && options.health != "" {
 		cfg.Health, err = listenOn(options.health, "--health")
 	}
@@ -169,14 +173,6 @@ func workerName(given, dir string) (string, error) {
 	host, err := os.Hostname()
 	sum := sha256.Sum256([]byte(dir))
 	return fmt.Sprintf("%s-%x", host, sum[:3]), err
-}
-
-// nodeListener opens address, unless it is empty or `up` has opened the port already.
-func nodeListener(address string) (net.Listener, error) {
-	if listener, err := up.InheritedListener(); listener != nil || err != nil || address == "" {
-		return listener, err
-	}
-	return listenOn(address, "--listen")
 }
 
 func listenOn(address, flag string) (net.Listener, error) {

@@ -42,6 +42,16 @@ func (l *Ledger) checkKey(c Command) error {
 	return nil
 }
 
+// CheckKeys implements replica.KeyChecker.
+func (l *Ledger) CheckKeys(keys ...string) (err error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, key := range keys {
+		err = cmp.Or(err, l.checkKey(Command{Key: key}))
+	}
+	return err
+}
+
 func (l *Ledger) shutOut(c Command) error {
 	revoked := func(key string) bool { return l.revocations[key].Key != "" }
 	r := c.ShutOut

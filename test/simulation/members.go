@@ -75,10 +75,13 @@ func (c *cluster) seated(roster replica.Roster) {
 }
 
 // mayGoBad keeps to the promises' one assumption: disks that are bad, and not yet caught up, are a minority of
-// the voters. That goes for each earlier set of voters too, once a member has been removed, since here it runs on.
+// the voters. That goes for each earlier set of voters too, once a member has been removed, since a partition may
+// keep all who know better from calling it. reimageFounders goes beyond that, on a sound network.
 func (c *cluster) mayGoBad(victim *replicaNode) bool {
 	bad := func(names []string) int {
-		sound := func(name string) bool { return !c.named(name).bad && name != victim.name }
+		sound := func(name string) bool { // The disk of a replaced process is an old one.
+			return !c.named(name).bad && c.named(name).replaced == nil && name != victim.name
+		}
 		return len(slices.DeleteFunc(names, sound))
 	}
 	for _, roster := range c.rosters {

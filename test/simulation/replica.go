@@ -18,6 +18,8 @@ type replicaNode struct {
 	cluster  *cluster
 	founders []string
 	place    int
+	replaced *replicaNode // an earlier process of the same name, which runs on
+	bootID   uint64
 
 	disk   *disk.Memory
 	images []*disk.Memory // earlier states of the disk, the empty one first
@@ -43,12 +45,17 @@ func (r *replicaNode) open() {
 	r.watchers = nil
 	r.flushing = false
 	r.doomed = false
+	listen := 0
+	if r.cluster.slips {
+		listen = replica.ListenTicks
+	}
 	var err error
 	r.core, err = replica.NewCore(replica.CoreConfig{
 		Identity: replica.Identity{Cluster: "simulated", Name: r.name, Members: r.founders},
 		Disk:     watchedDisk{r.disk, r},
 		Machine:  r.machine,
 		Random:   rand.New(rand.NewPCG(r.random.Uint64(), 0)),
+		Listen:   listen,
 		Send:     r.send,
 		Seated:   r.cluster.seated,
 		// Small values, so that checkpoints are often taken and travel in several pages.
@@ -72,7 +79,11 @@ func (r *replicaNode) fail(err error) {
 }
 
 func (r *replicaNode) send(m replica.Message) {
+	r.bootID = m.FromBoot
 	to := r.cluster.named(m.To)
+	if to.replaced != nil && to.replaced.up && to.replaced.bootID == m.ToBoot { // It was heeded last.
+		to = to.replaced
+	}
 	r.post(to.process, func() {
 		to.use(func() {
 			if err := to.core.Receive(m); err != nil {

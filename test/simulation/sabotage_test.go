@@ -233,13 +233,13 @@ var bugs = []bug{
 		script: "WouldLoseTheQuorum", caughtAs: "removing B",
 	},
 	{
-		name: "vote for a log without the known roster", file: "journal/replica/members.go",
-		from: "version >= c.cfg.KnownRoster", to: "true",
+		name: "vote for a log without the known roster", file: "journal/replica/history.go",
+		from: "log.rosters.newest >= c.knownRoster && !c.startsOver(log)", to: "true",
 		script: "DoNotReviveTheOldCluster", caughtAs: "a second history",
 	},
 	{
 		name: "learn of a change only from a leader", file: "journal/replica/core.go",
-		from: "c.learnCommit(p.rosters.at)", to: "",
+		from: "c.learnCommit(theirs.rosters.at)", to: "",
 		script: "DoesNotWaitForARemovedReplica", caughtAs: "wait for E",
 	},
 	{

@@ -33,6 +33,9 @@ const (
 // Changing is set in the seeds of the schedules in which replicas join and leave.
 const Changing = 1 << 32
 
+// Slips is set in those in which running replicas are replaced, and the first ones return empty in the end.
+const Slips = 1 << 33
+
 // Outcome describes one schedule.
 type Outcome struct {
 	// Violation is the first broken promise, or nil.
@@ -57,14 +60,18 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		outcome.Counts = w.counts
 	}()
 
-	c := newCluster(w)
+	c := newCluster(w, seed&Slips != 0)
 	if seed&Changing != 0 {
 		c.changeMembers()
+	}
+	if c.slips {
+		c.replaceCutOff()
 	}
 	c.scheduleFault()
 	w.runUntil(stormTime, nil)
 	w.runUntil(c.calm, nil)
 	w.weather = weather{}
+	c.stopReplaced()
 	w.note("calm", "the faults are over")
 	healed := w.now
 	c.finishing = true
@@ -73,7 +80,11 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	}
 	c.audit.compareLedgers(c.members())
 	c.audit.compareBlobs(c.members())
-	return Outcome{Settled: w.now - healed}
+	outcome.Settled = w.now - healed
+	if c.slips {
+		c.reimageFounders()
+	}
+	return outcome
 }
 
 // cluster is everybody in one schedule.
@@ -86,6 +97,7 @@ type cluster struct {
 	workers      []*worker
 	operators    []*operator
 
+	slips     bool
 	calm      time.Duration // when the last fault so far will end
 	finishing bool          // operators only drive the runs to their ends
 	deleted   []journal.Run // runs whose names are to be used again
@@ -93,8 +105,8 @@ type cluster struct {
 	serial    int           // makes names unique
 }
 
-func newCluster(w *world) *cluster {
-	c := &cluster{world: w}
+func newCluster(w *world, slips bool) *cluster {
+	c := &cluster{world: w, slips: slips}
 	size := pick(w, []int{1, 3, 3, 3, 3, 3, 5, 5, 5, 5})
 	c.audit = newAudit(w)
 	var members []string

@@ -34,9 +34,14 @@ func TestChangingMembers(t *testing.T) {
 	playSchedules(t, *firstSeed|simulation.Changing, "change refused", "no founder left")
 }
 
-// In this schedule, the leader's disk goes back while it promotes a learner, and the other voters restart.
+func TestSlips(t *testing.T) {
+	playSchedules(t, *firstSeed|simulation.Slips, "replaced")
+	playSchedules(t, *firstSeed|simulation.Slips|simulation.Changing, "replaced", "reimaged")
+}
+
+// In this schedule, every voter restarts during the promotion of a learner, whose log is the longest.
 func TestALearnerWithTheLongestLogHoldsUpNoElection(t *testing.T) {
-	violation := simulation.Run(870257|simulation.Changing, io.Discard).Violation
+	violation := simulation.Run(496|simulation.Changing, io.Discard).Violation
 	if violation != nil && !strings.Contains(violation.Error(), "no progress") {
 		t.Fatal(violation)
 	}

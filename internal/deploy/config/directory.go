@@ -139,3 +139,21 @@ func (d *Directory) AwaitOtherCoordinators(ctx context.Context, addresses []stri
 		}
 	}
 }
+
+// foundedFile, beside a replica's certificate, names the cluster once that has a history.
+const foundedFile = "founded"
+
+func (m *Member) foundedPath() string { return filepath.Join(filepath.Dir(m.files.Cert), foundedFile) }
+
+// Founded reports whether [Member.NoteFounded] has left its mark.
+func (m *Member) Founded() bool {
+	cluster, _ := os.ReadFile(m.foundedPath())
+	return m.files.Cert != "" && string(cluster) == m.Identity.Cluster()
+}
+
+// NoteFounded leaves a mark that outlasts the data folder. A folder that cannot be written to does without.
+func (m *Member) NoteFounded() {
+	if m.files.Cert != "" && !m.Founded() {
+		_ = atomicfile.Write(m.foundedPath(), []byte(m.Identity.Cluster()))
+	}
+}

@@ -60,6 +60,8 @@ type Config struct {
 	Resting int64
 	// Embedded is set for the nodes inside a command, which compute only what a command is waiting for.
 	Embedded bool
+	// Local is set for the nodes of `up`. As with embedded ones, their layout is the authority's own, and never old.
+	Local bool
 }
 
 // Kind returns the word that commands use for a node of the given role.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
@@ -29,6 +30,7 @@ type replicaPart struct {
 	peers            *peerCheck
 	computing        hearsay
 	directory        *config.Directory
+	noteFounded      func()
 }
 
 func newReplica(f *frame) (part, error) {
@@ -36,10 +38,14 @@ func newReplica(f *frame) (part, error) {
 	for _, peer := range known.Replicas {
 		urls[peer.Name] = "https://" + peer.Address
 	}
-	ledger := journal.NewLedger()
+	ledger, listen := journal.NewLedger(), replica.ListenTicks
+	if f.Embedded || f.Local {
+		listen = 0
+	}
 	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
 		Needs: jobs.Needs(ledger), Addresses: urls, KnownRoster: known.Changes, Log: f.Log, Brief: f.Embedded,
+		Founded: f.Founded(), Listen: listen,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},
@@ -48,13 +54,14 @@ func newReplica(f *frame) (part, error) {
 		return nil, err
 	}
 	r := &replicaPart{
-		log:       log,
-		directory: f.Directory(),
-		embedded:  f.Embedded,
-		revoked:   &f.revoked,
-		alone:     len(f.Replicas) == 1,
-		compute:   wire.NewClient(f.Identity, pki.Coordinator),
-		surveys:   wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
+		log:         log,
+		directory:   f.Directory(),
+		embedded:    f.Embedded,
+		noteFounded: sync.OnceFunc(f.NoteFounded),
+		revoked:     &f.revoked,
+		alone:       len(f.Replicas) == 1,
+		compute:     wire.NewClient(f.Identity, pki.Coordinator),
+		surveys:     wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
 	}
 	store := journal.NewStore(ledger, newTimedLog(log, f.metrics))
 	r.kept = keepKeys(f, ledger)
@@ -109,7 +116,13 @@ func replicaIdentity(member *config.Member) replica.Identity {
 	return member.ReplicaIdentity(member.Identity.Cluster(), member.Identity.Name)
 }
 
-func (r *replicaPart) learnMembers() { r.directory.Learn(r.directory.Layout().With(r.log.Roster())) }
+// learnMembers keeps what a start with an empty disk must know outside the journal.
+func (r *replicaPart) learnMembers() {
+	r.directory.Learn(r.directory.Layout().With(r.log.Roster()))
+	if !r.alone && r.log.Status().CaughtUp {
+		r.noteFounded()
+	}
+}
 
 func (r *replicaPart) announcement() string {
 	r.learnMembers()

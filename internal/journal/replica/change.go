@@ -37,7 +37,7 @@ func (n *Node) Change(ctx context.Context, change Change) (Roster, error) {
 func (c *Core) mayChange() bool {
 	state := c.raft.BasicStatus()
 	return state.RaftState == raft.StateLeader && c.appliedTerm == state.GetTerm() &&
-		c.changing != changing{state.GetTerm(), c.store.roster.Version}
+		c.declining != state.GetTerm() && c.changing != changing{state.GetTerm(), c.store.roster.Version}
 }
 
 // changing names a leader's latest change by its term, and by the version that it replaces.
@@ -48,14 +48,43 @@ type declined struct {
 	Kind    fault.Kind `json:"kind,omitempty"`
 	Message string     `json:"message,omitempty"` // empty if there was nothing to do
 	Fix     string     `json:"fix,omitempty"`
+	// Subject is that of the change, unless this repeats an earlier refusal. At is its index, once it is applied.
+	Subject string `json:"subject,omitempty"`
+	At      uint64 `json:"at,omitempty"`
 }
 
-func (c *Core) resultOfDeclined(body []byte) any {
+func (d declined) err() error { return fault.New(d.Kind, "%s", d.Message).WithFix("%s", d.Fix) }
+
+func (c *Core) applyDeclined(body []byte) any {
+	if c.declining == c.appliedTerm {
+		c.declining = 0
+	}
 	var d declined
 	if json.Unmarshal(body, &d) != nil || d.Message == "" {
 		return c.store.roster
 	}
-	return fault.New(d.Kind, "%s", d.Message).WithFix("%s", d.Fix)
+	if d.Subject != "" {
+		d.At = c.applied
+		c.store.notes.Refusals[d.Subject] = d
+		c.store.saveNotes()
+	}
+	return d.err()
+}
+
+// A KeyChecker is a StateMachine that knows whose keys are revoked.
+type KeyChecker interface {
+	// CheckKeys returns the refusal of a write whose sender's certificate rests on these, or nil.
+	CheckKeys(keys ...string) error
+}
+
+// checkChange says why a change that has not been made yet must not be.
+func (c *Core) checkChange(change Change, next Roster) error {
+	if machine, ok := c.cfg.Machine.(KeyChecker); ok {
+		if err := machine.CheckKeys(change.Keys...); err != nil {
+			return err
+		}
+	}
+	return c.checkQuorum(next)
 }
 
 // appendEntry adds a proposal to a leader's log. Only the leader knows who answers, so it decides a change.
@@ -68,16 +97,20 @@ func (c *Core) appendEntry(data []byte) error {
 	unreadable := json.Unmarshal(e.body, &change)
 	next, err := c.store.roster.after(change)
 	err = cmp.Or(unreadable, err)
-	if err == nil && !slices.Equal(next.Seats, c.store.roster.Seats) {
-		err = c.checkQuorum(next)
+	answer := declined{Subject: change.subject()}
+	switch earlier := c.store.notes.Refusals[answer.Subject]; {
+	case err == nil && slices.Equal(next.Seats, c.store.roster.Seats):
+	case change.Since != 0 && change.Since < earlier.At:
+		answer.Subject, err = "", earlier.err()
+	case err == nil:
+		err = c.checkChange(change, next)
 		if err == nil {
 			return c.appendChange(e, next, cmp.Or(change.Remove, change.Add.Name))
 		}
 	}
-	var answer declined
 	if err != nil {
 		refusal := fault.From(err)
-		answer = declined{refusal.Kind, refusal.Message, refusal.Fix}
+		answer.Kind, answer.Message, answer.Fix = refusal.Kind, refusal.Message, refusal.Fix
 	}
 	e.kind, e.body = declinedEntry, encodeJSON(answer)
 	return c.raft.Propose(e.encode())
@@ -125,7 +158,7 @@ func (c *Core) checkQuorum(next Roster) error {
 // promoteLearner gives a vote to a learner that has caught up, as far as point 9 allows.
 func (c *Core) promoteLearner() {
 	roster := c.store.roster
-	unready := func(p *peer) bool { return !c.live(p) || p.rosters.saved < roster.Version }
+	unready := func(p *peer) bool { return !c.live(p) || p.log.rosters.saved < roster.Version }
 	ready := slices.DeleteFunc(c.others(roster.Names(Learner)), unready)
 	if len(ready) == 0 || !c.mayChange() {
 		return

@@ -59,7 +59,7 @@ func (l *list) Restore(records *disk.Section) error {
 	defer l.mu.Unlock()
 	l.commands, l.records = nil, records
 	for _, key := range records.Keys("") {
-		if key != replica.RosterKey {
+		if !strings.HasPrefix(key, replica.OwnPrefix) {
 			l.commands = append(l.commands, string(records.Get(key)))
 		}
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,10 @@ type CoreConfig struct {
 	Format int
 	// KnownRoster is the version of a roster that is known, from outside the disk, to have been committed.
 	KnownRoster uint64
+	// Founded is set if it is known, from outside the disk, that an entry has been committed.
+	Founded bool
+	// Listen is ListenTicks, or 0 if KnownRoster is sure to be the latest.
+	Listen int
 	// Random draws the boot ID and the election timeouts. It must differ on every start.
 	Random *rand.Rand
 	// Send takes a message for another replica. It must not block or call the Core.
@@ -59,11 +64,16 @@ type Core struct {
 	store *store
 	raft  *raft.RawNode
 
-	boot     uint64
-	caughtUp bool
-	peers    []*peer          // the other voters and learners
-	met      map[uint64]*peer // those, and any other replica that has been heard of
-	changing changing
+	boot      uint64
+	caughtUp  bool
+	marked    uint64           // the index of this boot's last marker that was applied
+	peers     []*peer          // the other voters and learners
+	met       map[uint64]*peer // those, and any other replica that has been heard of
+	changing  changing
+	declining uint64 // the term in which this leader has declined a change, until that is applied
+
+	knownRoster uint64 // the latest version that anybody has said is committed
+	listened    int    // the ticks since the first message arrived, which counts as one
 
 	ticks    int
 	led      int // the last tick at which it knew of a leader
@@ -85,9 +95,12 @@ type peer struct {
 	name string
 	boot uint64 // 0 until it is heard from
 
-	format, heard     int  // as of its last message, and the tick of that
-	recovering, empty bool // likewise; its log is empty if it has not gone on from its origin
-	rosters           rosterNews
+	format, heard int     // as of its last message, and the tick of that
+	recovering    bool    // likewise
+	log           lineage // likewise
+
+	marked uint64 // the latest index at which a process of this name has caught up
+	twin   uint64 // the last boot that was ignored for that one's sake
 
 	withheld withheld
 	admitted admitted
@@ -115,7 +128,7 @@ func NewCore(cfg CoreConfig) (*Core, error) {
 
 	c := &Core{
 		cfg: cfg, group: cfg.Identity.group(), id: cfg.Identity.raftID(cfg.Identity.Name),
-		boot: cfg.Random.Uint64() | 1, met: map[uint64]*peer{},
+		boot: cfg.Random.Uint64() | 1, met: map[uint64]*peer{}, knownRoster: cfg.KnownRoster,
 	}
 	c.store, err = loadStore(cfg.Disk, cfg.Identity, cfg.Machine, cfg.Now)
 	if err != nil {
@@ -193,6 +206,9 @@ func (c *Core) Status() Status {
 // Tick tells the replica that TickInterval has passed.
 func (c *Core) Tick() {
 	c.ticks++
+	if c.listened > 0 {
+		c.listened++
+	}
 	if c.raft.BasicStatus().Lead != raft.None {
 		c.led = c.ticks
 	}
@@ -216,13 +232,19 @@ func (c *Core) Receive(m Message) error {
 		return err
 	}
 	p, theirs := c.meet(m.From), decodeLineage(m.Lineage)
-	if !c.sharesHistory(p, theirs) {
+	c.listened = max(c.listened, 1)
+	c.heed(theirs.rosters.saved)
+	if c.outdone(m) {
+		c.reportTwin(p, m.FromBoot)
+		return nil
+	}
+	history, marked := m.tag()
+	if !c.sharesHistory(p, theirs, history) {
 		return nil
 	}
 	p.format, p.heard = m.Format, c.ticks
-	p.recovering, p.empty = m.Recovering, !theirs.continued
-	p.rosters = theirs.rosters
-	c.learnCommit(p.rosters.at)
+	p.log, p.marked = theirs, max(p.marked, marked)
+	c.learnCommit(theirs.rosters.at)
 	if !c.admit(p, m) {
 		return nil
 	}
@@ -264,7 +286,7 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 		return fmt.Errorf("message from %s: %w", p.name, err)
 	}
 	m.From, m.To = new(p.id), new(c.id)
-	if isFromLeader(m) && !c.inherit(decodeLineage(envelope.Lineage).origin) {
+	if history, _ := envelope.tag(); isFromLeader(m) && !c.follows(p, m, history) {
 		return nil
 	}
 	c.noteLeadership(m)
@@ -273,7 +295,7 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 		c.step(m)
 	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp,
 		raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		c.screen(p, m, envelope.Recovering)
+		c.screen(p, m, p.recovering)
 	case raftpb.MsgSnap:
 		c.receiveOffer(p, m)
 	default:
@@ -291,6 +313,7 @@ func (c *Core) send(to *peer, m Message) {
 	m.To = to.name
 	m.Format = c.cfg.Format
 	m.Lineage = c.store.lineage().encode()
+	m.Tag = binary.AppendUvarint(binary.AppendUvarint(nil, c.history()), c.marked)
 	m.FromBoot = c.boot
 	m.ToBoot = to.boot
 	m.Recovering = !c.caughtUp
@@ -313,6 +336,10 @@ func (c *Core) Flush() error {
 func (c *Core) handle(ready raft.Ready) {
 	// A leader's term is on its disk already, so its followers can write while it does.
 	early := c.raft.BasicStatus().RaftState == raft.StateLeader
+	if early && !c.found() {
+		c.restartRaft()
+		return
+	}
 	if early {
 		c.sendRaft(ready.Messages, isFromLeader)
 	}
@@ -414,8 +441,10 @@ func (c *Core) apply(e *raftpb.Entry) {
 	case blobEntry:
 		c.store.blobs.add(p.body)
 	case declinedEntry:
-		result = c.resultOfDeclined(p.body)
-	case markerEntry, changeEntry: // A marker matters only to its proposer, and a change is no plain entry.
+		result = c.applyDeclined(p.body)
+	case markerEntry:
+		c.store.applyMarker(string(p.body), c.applied)
+	case changeEntry: // It is no plain entry.
 	}
 	c.stopOn(c.store.state.Err()) // The command may have gone by a record that could not be read.
 	if p.boot == c.boot && c.failure == nil {

@@ -71,7 +71,7 @@ func (c *Core) tickElection() {
 
 func (c *Core) campaign() {
 	c.timer.backOff(c.cfg.Random)
-	if c.mayLead(c.store.newestRoster().Version) {
+	if c.mayLead(c.store.lineage()) {
 		c.stopOn(c.raft.Campaign())
 	}
 }

@@ -22,7 +22,7 @@ import (
 //  10. A replica that has been told of a roster at its start gives no vote to a log without it, not even its own.
 //  11. "All replicas" are no quorum if a majority of them is empty, while the candidate knows of a commit.
 //
-// model/members.pml checks points 7 to 9. Point 10 guards against removed replicas that return with empty disks.
+// model/members.pml checks points 7 to 9. history.go goes on from point 10.
 
 // A rosterNews is what each message says of its sender's rosters.
 type rosterNews struct {
@@ -83,18 +83,15 @@ func (c *Core) seatPeers() {
 	}
 }
 
-// mayLead applies point 10 to a log that ends with a roster of that version.
-func (c *Core) mayLead(version uint64) bool { return version >= c.cfg.KnownRoster }
-
 // majorityLost applies point 11. Every saved entry was on a majority, so some may have been on just those disks.
 func (c *Core) majorityLost() bool {
 	voters, empty := c.store.roster.Names(Voter), 0
 	for _, p := range c.others(voters) {
-		if p.empty {
+		if p.boot != 0 && !p.log.continued {
 			empty++
 		}
 	}
-	return 2*empty > len(voters) && c.applied > c.store.origin.Index
+	return 2*empty > len(voters) && c.applied > c.store.origin.Index || c.allLost()
 }
 
 // learnCommit takes a peer's word that a change is committed. No leader may be left to say so,

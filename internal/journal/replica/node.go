@@ -39,10 +39,12 @@ type Config struct {
 	Identity Identity
 	Dir      string
 	Machine  StateMachine
-	// Needs, Format and KnownRoster are as in CoreConfig.
+	// Needs, Format, KnownRoster, Founded and Listen are as in CoreConfig.
 	Needs       Needs
 	Format      int
 	KnownRoster uint64
+	Founded     bool
+	Listen      int
 	// Brief is set if the replica lives only as long as a command. It then knows no Arrival from before it
 	// caught up, or else every blob would always be new to it.
 	Brief bool
@@ -116,6 +118,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, KnownRoster: cfg.KnownRoster, Log: n.log,
+		Founded: cfg.Founded, Listen: cfg.Listen,
 		Needs: cfg.Needs, Now: now, Aside: func(work func() func()) { n.aside(ctx, work) },
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.routes.to(m.To).enqueue(m) },
@@ -330,10 +333,17 @@ func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
 
 // Barrier returns once the state machine reflects every command that any replica acknowledged before the call.
 func (n *Node) Barrier(ctx context.Context) error {
-	_, err := n.call(ctx, func(c *Core, done func(any, error)) {
-		c.Barrier(func(err error) { done(nil, err) })
-	})
+	_, err := n.Applied(ctx)
 	return err
+}
+
+// Applied is Barrier, and returns the index of the last entry that was applied by then.
+func (n *Node) Applied(ctx context.Context) (uint64, error) {
+	result, err := n.call(ctx, func(c *Core, done func(any, error)) {
+		c.Barrier(func(err error) { done(c.applied, err) })
+	})
+	index, _ := result.(uint64)
+	return index, err
 }
 
 // PutBlobs returns once a majority holds each blob under its SHA-256 hash.

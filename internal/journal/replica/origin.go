@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 
 	"halvard.example/rollcall/internal/journal/replica/disk"
@@ -67,30 +66,11 @@ func (o Origin) String() string {
 }
 
 func readOrigin(d disk.Disk) (origin Origin, err error) {
-	data, err := disk.Get(d, originKey)
-	if data != nil {
-		err = json.Unmarshal(data, &origin)
-	}
+	err = readJSON(d, originKey, &origin)
 	return origin, err
 }
 
 func (s *store) lineage() lineage { return lineage{s.origin, s.lastIndex() > s.origin.Index, s.news()} }
-
-// sharesHistory reports whether a peer's messages may be heeded.
-func (c *Core) sharesHistory(p *peer, theirs lineage) bool {
-	if c.store.lineage().joins(theirs) {
-		p.foreign = ""
-		return true
-	}
-	if p.foreign == "" {
-		p.foreign = fmt.Sprintf("%s was restored from %s, but %s from %s",
-			p.name, theirs.origin, c.cfg.Identity.Name, c.store.origin)
-		c.cfg.Log.Error("two replicas hold different histories", "error", p.foreign, "fix", foreignFix)
-	}
-	return false
-}
-
-const foreignFix = "start the one that has the wrong backup with an empty data folder"
 
 // inherit takes a leader's origin before any of its entries, and reports whether the disk took it.
 func (c *Core) inherit(origin Origin) bool {

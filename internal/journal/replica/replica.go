@@ -10,6 +10,8 @@
 package replica
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -49,7 +51,7 @@ type StateMachine interface {
 	Checkpoint()
 	// Restore replaces the whole state by that of the records, which the machine may go on reading and changing.
 	// Once it returns, nothing may read the earlier ones. The replica stops as soon as a read has failed.
-	// The machine must leave the record under RosterKey alone.
+	// The machine must leave the records under OwnPrefix alone.
 	Restore(records *disk.Section) error
 }
 
@@ -113,6 +115,7 @@ type Message struct {
 	Recovering       bool   // the sender has not caught up since it started
 	Format           int    // of the newest commands that the sender can apply
 	Lineage          []byte // an encoded lineage
+	Tag              []byte // see tag; every post spells out the names of these fields
 
 	Raft    []byte
 	Forward *Forward
@@ -135,4 +138,13 @@ func (m Message) size() int {
 		}
 	}
 	return size
+}
+
+// tag returns the label of the sender's history, and the index of the marker by which its boot last caught up.
+// Both are 0 from a release of format 5 or before.
+func (m Message) tag() (history, marked uint64) {
+	rest := bytes.NewReader(m.Tag)
+	history, _ = binary.ReadUvarint(rest)
+	marked, _ = binary.ReadUvarint(rest)
+	return history, marked
 }

@@ -56,7 +56,14 @@ type Change struct {
 	Known  []Seat `json:"known,omitempty"`
 	Add    Seat   `json:"add,omitzero"` // a learner or a guest
 	Remove string `json:"remove,omitempty"`
+	// Since, unless 0, is an index that was applied before the change was first sent. If the same has been refused
+	// after that, so is this copy: its sender may have been told that nothing was saved.
+	Since uint64 `json:"since,omitempty"`
+	// Keys are those that its sender's certificate rests on.
+	Keys []string `json:"keys,omitempty"`
 }
+
+func (c Change) subject() string { return c.Add.Name + "/" + c.Remove }
 
 // fewestVoters is what a change needs, before and after. A disk that names one voter could never know that it is old.
 const fewestVoters = 2

@@ -21,6 +21,8 @@ type script struct {
 	actors  map[string]*actor
 	needs   replica.Needs // of those that start from now on
 	known   uint64        // likewise, their KnownRoster
+	founded bool          // likewise
+	listen  int           // likewise
 	flying  []replica.Message
 	// hold takes the messages that it returns true for out of the network, into held.
 	hold func(replica.Message) bool
@@ -52,8 +54,8 @@ func (s *script) boot(name string, d *disk.Memory) {
 	a.Core = must.Have(replica.NewCore(replica.CoreConfig{
 		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members},
 		Disk:     d, Machine: a.machine, Needs: s.needs, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
-		KnownRoster: s.known,
-		Send:        func(m replica.Message) { s.flying = append(s.flying, m) },
+		KnownRoster: s.known, Founded: s.founded, Listen: s.listen,
+		Send: func(m replica.Message) { s.flying = append(s.flying, m) },
 		SendingPage: func(to string) bool {
 			return s.slow && slices.ContainsFunc(s.held, func(m replica.Message) bool {
 				return m.Page != nil && m.From == name && m.To == to

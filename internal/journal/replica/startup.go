@@ -43,12 +43,14 @@ func (c *Core) greetAll() {
 	}
 }
 
-// admit applies points 1 and 2, and reports whether the message is for this boot.
+// admit applies points 1, 2 and 15, and reports whether the message is for this boot.
 func (c *Core) admit(p *peer, m Message) bool {
 	news := m.FromBoot != p.boot
 	if news {
 		c.peerBooted(p, m.FromBoot)
 	}
+	_, marked := m.tag()
+	p.recovering = m.Recovering || c.superseded(p.name, marked)
 	if news || m.ToBoot != c.boot {
 		c.send(p, Message{})
 	}
@@ -77,7 +79,7 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 func (c *Core) screen(p *peer, m *raftpb.Message, senderRecovering bool) {
 	suspect := senderRecovering || !c.caughtUp
 	switch kind := m.GetType(); {
-	case (kind == raftpb.MsgVote || kind == raftpb.MsgPreVote) && !c.mayLead(p.rosters.newest):
+	case (kind == raftpb.MsgVote || kind == raftpb.MsgPreVote) && !c.mayLead(p.log):
 	case kind == raftpb.MsgPreVote:
 		c.step(m)
 	case kind == raftpb.MsgVote:
@@ -172,14 +174,17 @@ func (c *Core) count(p *peer, index uint64) {
 
 // mark applies point 6. It keeps one marker on its way until the replica has caught up.
 func (c *Core) mark() {
+	if c.superseded(c.cfg.Identity.Name, c.marked) {
+		c.caughtUp = false
+	}
 	if c.caughtUp || c.requests.marking {
 		return
 	}
 	c.requests.marking = true
-	c.enqueue(markerEntry, nil, func(_ any, err error) {
+	c.enqueue(markerEntry, []byte(c.cfg.Identity.Name), func(_ any, err error) {
 		c.requests.marking = false
 		if err == nil {
-			c.caughtUp = true
+			c.caughtUp, c.marked = true, c.applied
 			c.cfg.Log.Info("the replica has caught up", "applied", c.applied)
 		}
 	})

@@ -41,7 +41,7 @@ func TestAHalfDownloadedCheckpointLeavesTheOldOneWhole(t *testing.T) {
 			t.Fatalf("after %d pages C holds %d of %d commands", pages, len(got), len(want))
 		}
 		s.heal(want...)
-		if records := must.Have(s.actors["C"].disk.Keys("3/")); len(records) > len(want) {
+		if records := must.Have(s.actors["C"].disk.Keys("3/")); len(records) > len(want)+1 { // And the notes.
 			t.Errorf("%d commands take %d records", len(want), len(records))
 		}
 		s.restart("C")

@@ -28,6 +28,7 @@ const (
 // then one small write swaps their roles. In pages and backups the state always has statePrefix.
 const (
 	identityKey   = "0/identity"
+	labelKey      = "0/label"
 	originKey     = "0/origin"
 	positionKey   = "1/position"
 	logPrefix     = "2/log/"
@@ -66,6 +67,8 @@ type store struct {
 	*raft.MemoryStorage
 	id     Identity
 	origin Origin
+	label  uint64 // of its history
+	notes  notes
 	disk   disk.Disk
 	format int
 	state  *disk.Section
@@ -90,6 +93,15 @@ func encodeJSON(value any) []byte {
 
 func jsonRecord(key string, value any) disk.Record {
 	return disk.Record{Key: key, Value: encodeJSON(value)}
+}
+
+// readJSON leaves the value alone if there is no such record.
+func readJSON(d disk.Disk, key string, value any) error {
+	data, err := disk.Get(d, key)
+	if data != nil {
+		err = json.Unmarshal(data, value)
+	}
+	return err
 }
 
 func identityRecord(format int, id Identity) disk.Record {
@@ -161,10 +173,11 @@ func loadStore(d disk.Disk, id Identity, machine StateMachine, now func() time.T
 		MemoryStorage: raft.NewMemoryStorage(), id: id, origin: origin, disk: d, format: format,
 		blobs: newBlobs(d, now),
 	}
-	if err := errors.Join(s.reset(at.Checkpoint), s.Append(entries)); err != nil {
+	if err := errors.Join(readJSON(d, labelKey, &s.label), s.reset(at.Checkpoint), s.Append(entries)); err != nil {
 		return nil, err
 	}
 	s.noteRosters(entries)
+	s.noteMarkers(entries)
 	if len(id.Members) == 1 {
 		at.Commit = s.lastIndex() // One disk is a majority.
 	}
@@ -215,7 +228,7 @@ func (s *store) reset(checkpoint point) error {
 	s.checkpoint = checkpoint
 	s.earlier, s.backups = nil, nil
 	s.appliedBytes = 0
-	if err := s.loadRoster(); err != nil {
+	if err := errors.Join(s.loadRoster(), s.loadNotes()); err != nil {
 		return err
 	}
 	return s.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
@@ -263,6 +276,7 @@ func (s *store) append(hard *raftpb.HardState, entries []*raftpb.Entry) error {
 	}
 	s.hard = hard
 	s.noteRosters(entries)
+	s.noteMarkers(entries)
 	return s.Append(entries)
 }
 

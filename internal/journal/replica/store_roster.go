@@ -1,16 +1,12 @@
 package replica
 
 import (
-	"encoding/json"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
-// RosterKey is the one record of the state that is the replica's own. So it travels with every checkpoint.
-const RosterKey = "~roster"
+const rosterKey = OwnPrefix + "roster"
 
 // rosters is what a store knows of the members.
 type rosters struct {
@@ -35,10 +31,7 @@ func (r *rosters) news() rosterNews {
 // loadRoster reads that of the checkpoint on disk.
 func (s *store) loadRoster() error {
 	var saved Roster
-	data, err := disk.Get(s.disk, placeOfState(s.format)+RosterKey)
-	if data != nil {
-		err = json.Unmarshal(data, &saved)
-	}
+	err := readJSON(s.disk, placeOfState(s.format)+rosterKey, &saved)
 	if saved.Group != s.id.group() {
 		saved = s.id.founders()
 	}
@@ -60,5 +53,5 @@ func (s *store) noteRosters(entries []*raftpb.Entry) {
 func (s *store) seat(next Roster) {
 	s.roster = next
 	s.logged = slices.DeleteFunc(s.logged, func(r Roster) bool { return r.Version <= next.Version })
-	s.state.Put(RosterKey, encodeJSON(next))
+	s.state.Put(rosterKey, encodeJSON(next))
 }

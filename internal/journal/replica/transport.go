@@ -232,9 +232,8 @@ func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 				return
 			}
 		}
-		n.routes.to(from).moveTo(b.Address)
 		select {
-		case n.inbox <- func(c *Core) { n.deliver(c, b.Messages) }:
+		case n.inbox <- func(c *Core) { n.deliver(c, b) }:
 			w.WriteHeader(http.StatusNoContent)
 		case <-n.done:
 			http.Error(w, n.stopped().Error(), http.StatusServiceUnavailable)
@@ -243,8 +242,11 @@ func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 	})
 }
 
-func (n *Node) deliver(c *Core, messages []Message) {
-	for _, m := range messages {
+func (n *Node) deliver(c *Core, b batch) {
+	if first := b.Messages[0]; !c.outdone(first) {
+		n.routes.to(first.From).moveTo(b.Address)
+	}
+	for _, m := range b.Messages {
 		if err := c.Receive(m); err != nil {
 			n.log.Warn("dropped a message", "error", err)
 		}

@@ -254,9 +254,13 @@ func (w *world) blobsAt(entry uint64) [][32]byte {
 // that is ahead of it, and may not yet have mended what was spoilt.
 func (w *world) compare(c *Core, settled bool) {
 	replay := &table{disk.NewSection(disk.NewMemory(), "")}
-	for _, data := range w.log[:c.applied] {
+	own := notes{Markers: map[string]uint64{}, Refusals: map[string]declined{}}
+	for i, data := range w.log[:c.applied] {
 		if e, _ := decodeEntry(data); e.kind == commandEntry {
 			replay.Apply(e.body)
+		} else if e.kind == markerEntry {
+			own.Markers[string(e.body)] = uint64(i + 1)
+			replay.records.Put(notesKey, encodeJSON(own))
 		}
 	}
 	name := c.cfg.Identity.Name

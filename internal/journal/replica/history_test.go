@@ -1,0 +1,131 @@
+package replica_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/journal/replica/disk"
+)
+
+func (s *script) wipe(names string) {
+	for name := range strings.SplitSeq(names, "") {
+		s.boot(name, disk.NewMemory())
+	}
+}
+
+func (s *script) expectNoAnswer(names, among string) {
+	s.t.Helper()
+	for name := range strings.SplitSeq(names, "") {
+		if s.read(name, among).ok || s.propose(name, "fork", among).ok {
+			s.t.Errorf("violation: %s answers with %q", name, s.actors[name].machine.read())
+		}
+	}
+}
+
+func TestOutgrownFoundersListenForTheOthers(t *testing.T) {
+	s := grownTo(t, "ABCDE")
+	s.save("A", "step", "ABCDE")
+	s.listen = replica.ListenTicks
+	s.wipe("ABC")
+	s.pass(replica.ListenTicks-5, "ABC", "ABC")
+	s.expectNoAnswer("ABC", "ABC")
+	s.pass(20, "E", "CE") // One call to one of them is enough.
+	s.run("ABC")
+	s.expectNoAnswer("ABC", "ABC")
+	s.run("ABCDE")
+	if status := s.actors["D"].Status(); !status.MajorityLost {
+		t.Errorf("a survivor says %+v", status)
+	}
+}
+
+func TestOutgrownFoundersWithOldDisksFollowTheOthers(t *testing.T) {
+	s := newScript(t, "ABC")
+	images := map[string]*disk.Memory{}
+	for name, a := range s.actors {
+		images[name] = a.disk.Clone()
+	}
+	s.admit("A", "D", "ABCD")
+	s.run("ABCD")
+	s.save("A", "step", "ABCD")
+	s.listen = replica.ListenTicks
+	for _, name := range s.members {
+		s.boot(name, images[name])
+	}
+	s.pass(20, "ABC", "ABC")
+	if s.read("A", "ABC").ok {
+		t.Error("violation: A answers without the step")
+	}
+	s.run("ABCD")
+	s.heal("step")
+}
+
+func TestAClusterIsFoundedOnce(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.founded = true
+	s.wipe("ABC")
+	s.run("ABC")
+	s.expectNoAnswer("ABC", "ABC")
+	if status := s.actors["A"].Status(); !status.MajorityLost {
+		t.Errorf("A says %+v", status)
+	}
+}
+
+func TestASecondHistoryEndsWhenItHearsOfTheFirst(t *testing.T) {
+	s := grownTo(t, "ABCDE")
+	s.save("A", "step", "ABCDE")
+	s.wipe("ABC")
+	s.mustElect("A", "ABC")
+	s.save("A", "other", "ABC")
+	s.run("ABCDE")
+	s.expectNoAnswer("ABCDE", "ABCDE")
+	for name, want := range map[string]string{"A": "other", "D": "step"} {
+		if got := s.actors[name].machine.read(); !slices.Equal(got, []string{want}) {
+			t.Errorf("violation: %s holds %q", name, got)
+		}
+	}
+}
+
+func TestAReplicaAndItsReplacementNeverBothCount(t *testing.T) {
+	// The first is replaced, and then has the second on its side. A leads at first.
+	for _, order := range []string{"ABC", "BAC", "BCA"} {
+		for _, between := range []int{0, 20} { // The marker is in the log, or in a checkpoint.
+			s, name := newScript(t, "ABC"), order[:1]
+			old := s.actors[name]
+			s.wipe(name)
+			s.run("ABC")
+			for range between {
+				s.save("A", "step", "ABC")
+			}
+			replacement := s.actors[name]
+			s.run(name + order[2:])
+			s.save(name, "step", name+order[2:])
+			s.actors[name] = old
+			s.run(order[:2])
+			s.run(order[:2])
+			if s.read(name, order[:2]).ok || s.read(order[1:2], order[:2]).ok {
+				t.Errorf("violation: %s goes on with the %s that was replaced", order[1:2], name)
+			}
+			s.actors[name] = replacement
+			s.heal("step")
+		}
+	}
+}
+
+func TestARefusedChangeStaysRefusedForItsCopies(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.run("AB")
+	change := replica.Change{Remove: "B", Since: s.actors["A"].Status().Applied}
+	for _, among := range []string{"AB", "ABC"} {
+		s.run(among)
+		if a := s.change(among[len(among)-1:], change, among); fault.KindOf(a.err) != fault.Refused {
+			t.Fatalf("violation: among %s, the removal gave %v", among, a.err)
+		}
+	}
+	change.Since = s.actors["A"].Status().Applied
+	if a := s.change("C", change, "ABC"); !a.ok {
+		t.Errorf("a new try gave %v", a.err)
+	}
+}
