@@ -62,6 +62,7 @@ func fromSender(r *http.Request) context.Context {
 	}
 	return journal.WithSender(r.Context(), journal.Sender{
 		Key: pki.KeyID(r.TLS.PeerCertificates[0]), Planner: wire.Caller(r.Context()).Role == pki.Planner,
+		Issuer: wire.Holder(r.Context()).Issuer,
 	})
 }
 

@@ -78,6 +78,8 @@ func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	case known && a.Refused >= c.Attempt.Since:
 		l.remember(c, withdrawn)
 		return Outcome{Err: ErrWithdrawn}, true
+	case adds && l.isBystander(c, a.Run):
+		return Outcome{Err: refusePlanner("add to run " + a.Run)}, true
 	case adds:
 		return l.addWords(l.run(a.Run), c), true
 	}
@@ -180,7 +182,7 @@ func (l *Ledger) namesakeHit(c Command, d Deletion) string {
 
 // answered notes that an attempt was carried out or withdrawn.
 func (l *Ledger) answered(c Command) {
-	if c.Attempt.Intent == "" {
+	if c.Attempt.Intent == "" || c.Withdraw && l.isBystander(c, c.Run) {
 		return
 	}
 	a := l.answers[c.Attempt.Intent]

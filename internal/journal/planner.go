@@ -11,6 +11,8 @@ import (
 type Sender struct {
 	// Key, unless empty, is that of the certificate. Once the key is revoked, the sender's commands are refused.
 	Key string
+	// Issuer is the key of the certificate's authority, for which the same holds.
+	Issuer string
 	// Planner is set if the sender may rehearse and branch, but change only their own rehearsals.
 	Planner bool
 }
@@ -36,6 +38,8 @@ func (l *Ledger) checkPlanner(c Command) error {
 		return nil
 	case l.touchesRollover(c):
 		return refusePlanner("write to the record of a real rollover")
+	case l.advancesNamedRun(c):
+		return l.checkOwner(c.Actor, []string{c.Run})
 	case c.Register != nil, c.Branch != nil, c.KeepStudy != nil:
 		return nil // On a colleague's run these only ask for more of its reports, as sweeps that share a run do.
 	case c.Delete != nil && c.Delete.Sweep != "":
@@ -44,6 +48,28 @@ func (l *Ledger) checkPlanner(c Command) error {
 		return l.checkOwner(c.Actor, c.Delete.Runs)
 	}
 	return l.checkOwner(c.Actor, append([]string{c.Run}, c.CancelAlso...), c.CancelSweeps...)
+}
+
+// formatOwnRuns keeps a planner from moving a colleague's run on, adding words to it, or having its writes refused.
+const formatOwnRuns = 6
+
+// advancesNamedRun reports whether a command would move the target of a run that is no sweep's.
+func (l *Ledger) advancesNamedRun(c Command) bool {
+	request := c.Register
+	if c.Branch != nil {
+		request = &c.Branch.Register
+	}
+	if c.Format < formatOwnRuns || request == nil {
+		return false
+	}
+	b := l.peek(c.Run)
+	return b != nil && !b.Background && request.Target > b.Target
+}
+
+// isBystander reports whether the sender is a planner, and the run a real rollover or one that a colleague has named.
+func (l *Ledger) isBystander(c Command, run string) bool {
+	s := l.runs[run]
+	return c.Format >= formatOwnRuns && c.Planner && s != nil && (s.actual || !s.Background && c.Actor != s.createdBy)
 }
 
 // touchesRollover includes the branches that forecast a real rollover's step, since its gate heeds those.

@@ -35,9 +35,11 @@ type Revocation struct {
 
 // checkKey refuses a command that a replica took in before its sender was shut out.
 func (l *Ledger) checkKey(c Command) error {
-	if revocation, revoked := l.revocations[c.Key]; revoked && c.Key != "" {
-		return fault.New(fault.Forbidden, "the certificate of %s was revoked", revocation.Member).
-			WithFix("get a new one from `rollcall cluster issue`")
+	for _, key := range []string{c.Key, c.Issuer} { // Commands of format 5 and before name no issuer.
+		if revocation, revoked := l.revocations[key]; revoked && key != "" {
+			return fault.New(fault.Forbidden, "the certificate of %s was revoked", revocation.Member).
+				WithFix("get a new one from `rollcall cluster issue`")
+		}
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ var bugs = []bug{
 	},
 	{
 		name: "apply the write of a revoked key", file: "journal/revocation.go",
-		from: `revoked && c.Key != ""`, to: "revoked && false",
+		from: `revoked && key != ""`, to: "revoked && false",
 		caughtAs: "revocation",
 	},
 	{
