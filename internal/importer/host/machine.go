@@ -20,7 +20,9 @@ func readFolder(name string, in Surroundings) ([]*Resolver, error) {
 	}
 	var found []*reading
 	for _, p := range programs {
-		r := &reading{Resolver: Resolver{Doubts: slices.Clone(whole.Doubts), Partial: whole.Partial}, folder: f, Surroundings: in}
+		r := &reading{
+			Resolver: Resolver{Doubts: slices.Clone(whole.Doubts), Partial: whole.Partial}, folder: f, Surroundings: in,
+		}
 		if r.find(p) && !r.servesNobody {
 			found = append(found, r)
 		}

@@ -59,7 +59,9 @@ func (t *Traffic) longestChain(sources []*Source, owners *Owners) (longest []*So
 	slices.SortStableFunc(sources, func(a, b *Source) int { return cmp.Compare(a.Last, b.Last) })
 	chains := map[likeness][]*Source{}
 	for _, s := range sources {
-		like := likeness{owner: owners.Of(s.Address.Addr()), buffer: s.Buffer(), tcp: t.TCP(s), fetches: s.FetchesKeys()}
+		like := likeness{
+			owner: owners.Of(s.Address.Addr()), buffer: s.Buffer(), tcp: t.TCP(s), fetches: s.FetchesKeys(),
+		}
 		for i, sent := range s.signals {
 			if i == 0 || sent.Label != s.signals[i-1].Label {
 				like.signal += sent.Label

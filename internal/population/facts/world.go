@@ -210,7 +210,8 @@ func (w *World) asLearned(accepted, pending keyset.Keys, since int64) string {
 		if accepted&(1<<i) != 0 {
 			return value.Join(value.OpRecord, w.stored[i], "")
 		}
-		return value.Join(value.OpRecord, w.stored[i], value.Number(value.OpDate, max(since, w.start+w.plan.Published[i])))
+		return value.Join(value.OpRecord, w.stored[i],
+			value.Number(value.OpDate, max(since, w.start+w.plan.Published[i])))
 	})...)
 }
 
