@@ -90,7 +90,12 @@ func (w *watching) checkFlags() error {
 func (w *watching) prepare(cmd *cobra.Command, run string) {
 	w.Run, w.Now = run, func() time.Time { return cmp.Or(w.at, time.Now()) }
 	// Each use has a connection of its own, which leaves a data folder free for other commands in between.
-	w.Connect = func(use func(context.Context, service.Service) error) error { return w.withService(cmd, use) }
+	w.Connect = func(use func(context.Context, service.Service) error) error {
+		if !w.once {
+			w.began = time.Now() // A running watch has no end, so its timeout is for each use.
+		}
+		return w.withService(cmd, use)
+	}
 	if w.folder != "" {
 		w.Traffic = &traffic.Folder{Path: w.folder, Ports: w.captures.allPorts()}
 		for _, server := range w.Servers {
@@ -162,6 +167,7 @@ func (w *watching) keepLooking(ctx context.Context) error {
 		case err != nil:
 			w.notef("This round failed: %v", err)
 		}
+		metrics.SetFailed(err != nil)
 		if round == nil {
 			continue
 		}

@@ -9,7 +9,13 @@ import (
 )
 
 // Metrics serves the last round to Prometheus. It is safe for concurrent use.
-type Metrics struct{ last atomic.Pointer[Round] }
+type Metrics struct {
+	last   atomic.Pointer[Round]
+	failed atomic.Bool
+}
+
+// SetFailed says whether the last round could not be finished or saved.
+func (m *Metrics) SetFailed(failed bool) { m.failed.Store(failed) }
 
 // Show replaces the round.
 func (m *Metrics) Show(round *Round) { m.last.Store(round) }
@@ -36,7 +42,8 @@ func (m *Metrics) Collect(to chan<- prometheus.Metric) {
 		desc := prometheus.NewDesc("rollcall_watch_"+name, help, []string{"run"}, labels)
 		to <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), round.Run)
 	}
-	gauge("ok", "1 if the last round found no departure.", oneIf(round.OK))
+	gauge("ok", "1 if the last round could look, read and save, and found no departure.",
+		oneIf(round.OK && !round.Unread && !m.failed.Load()))
 	gauge("round_timestamp_seconds", "When the last round began.", round.At.Unix())
 	gauge("record_read", "1 if the journal answered in the last round.", oneIf(!round.Unread))
 	gauge("grace_left_seconds", "The time left in the grace.", round.GraceLeft)

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/service"
+)
+
+func TestARunningWatchOutlastsItsTimeout(t *testing.T) {
+	w := &watching{app: &app{data: t.TempDir(), timeout: time.Minute, began: time.Now().Add(-time.Hour)}}
+	must.Have(folder.OpenOrCreate(w.data, 1, 1))
+	cmd := new(cobra.Command)
+	cmd.SetContext(t.Context())
+	w.prepare(cmd, "r")
+	if err := w.Connect(func(ctx context.Context, _ service.Service) error { return ctx.Err() }); err != nil {
+		t.Error(err)
+	}
+}
