@@ -29,7 +29,8 @@ func (a *app) importStateCommand() *cobra.Command {
 				return nil, fault.BadInputf("--observed: %w", err)
 			}
 		}
-		if options.Root, err = host.RootNamed(root); err != nil {
+		options.Root, err = host.RootNamed(root)
+		if err != nil {
 			return nil, err
 		}
 		var hosts []importer.Host

@@ -38,7 +38,8 @@ func (p *packets) join(number uint32, payload []byte, add func(*fragments) bool)
 	}
 	p.Incomplete++
 	f.count, f.bytes = f.count+1, f.bytes+int64(len(payload))
-	if whole = add(f); whole {
+	whole = add(f)
+	if whole {
 		p.Incomplete -= f.count
 	}
 	if whole || f.bytes > mostBytes {

@@ -15,7 +15,8 @@ import (
 
 // inFragments splits a frame of either version of IP.
 func inFragments(frame []byte, size int) (frames [][]byte) {
-	is6, head, word := frame[14]>>4 == 6, 34, binary.BigEndian.PutUint16
+	is6 := frame[14]>>4 == 6
+	head, word := 34, binary.BigEndian.PutUint16
 	if is6 {
 		head = 54
 	}
@@ -44,7 +45,8 @@ func TestAQueryCountsOnceHoweverItIsSplitRepeatedAndShuffled(t *testing.T) {
 		for i := range 10 {
 			q := capturetest.Fetch(noon, fmt.Sprint([]string{"192.0.2.", "2001:db8::"}[random.IntN(2)], i+1))
 			pieces, over := inFragments(q.Frame(), 8+8*random.IntN(6)), "udp"
-			if q.TCP = random.IntN(2) == 0; q.TCP {
+			q.TCP = random.IntN(2) == 0
+			if q.TCP {
 				pieces, over = nil, "tcp"
 				at := uint32(random.IntN(60) - 30)
 				for part := range slices.Chunk(append([]byte{0, byte(len(q.Wire))}, q.Wire...), 1+random.IntN(40)) {
@@ -56,7 +58,8 @@ func TestAQueryCountsOnceHoweverItIsSplitRepeatedAndShuffled(t *testing.T) {
 		}
 		random.Shuffle(len(frames), func(i, j int) { frames[i], frames[j] = frames[j], frames[i] })
 		got, summary, _ := read(capturetest.Frames(layers.LinkTypeEthernet, noon, frames...))
-		if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) || summary.Malformed > 0 {
+		slices.Sort(got)
+		if !slices.Equal(got, slices.Sorted(slices.Values(want))) || summary.Malformed > 0 {
 			t.Fatalf("seed %d: got %q and %+v", seed, got, summary)
 		}
 	}

@@ -55,16 +55,19 @@ func (all *streams) add(c connection, segment *layers.TCP, at time.Time) {
 	}
 	s := all.open[c]
 	if s == nil || !s.owns(segment, at) {
-		if all.begun++; all.begun%mostStreams == 0 {
+		all.begun++
+		if all.begun%mostStreams == 0 {
 			all.FlushAll()
 		}
 		name := gopacket.NewFlow(gopacket.EndpointInvalid, binary.BigEndian.AppendUint64(nil, all.begun), nil)
 		s = &stream{all: all, connection: c, name: name, origin: segment.Seq}
 		all.open[c] = s
 	}
-	all.inHand, s.latest, s.heard = s, segment.Seq, at
+	all.inHand = s
+	s.latest, s.heard = segment.Seq, at
 	// The assembler miscounts where the numbers wrap, and would take a repeat after the end for a new connection.
-	segment.Seq, segment.FIN, segment.RST = segment.Seq-s.origin+1<<30, false, false
+	segment.Seq = segment.Seq - s.origin + 1<<30
+	segment.FIN, segment.RST = false, false
 	all.AssembleWithTimestamp(s.name, segment, at)
 }
 

@@ -110,7 +110,8 @@ func (c *Core) appendEntry(data []byte) error {
 	}
 	if err != nil {
 		refusal := fault.From(err)
-		answer.Kind, answer.Message, answer.Fix = refusal.Kind, refusal.Message, refusal.Fix
+		answer.Kind = refusal.Kind
+		answer.Message, answer.Fix = refusal.Message, refusal.Fix
 	}
 	e.kind, e.body = declinedEntry, encodeJSON(answer)
 	return c.raft.Propose(e.encode())

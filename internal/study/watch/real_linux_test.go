@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -111,7 +112,8 @@ func TestAStrandedRealUnboundIsNamed(t *testing.T) {
 	must.Have(tap, os.Rename(filepath.Join(east, "root.dnstap"), tap))
 
 	round := r.expect(t, " jump: from 1 source, led by 127.0.2.12, with 950 users where the limit allows 100")
-	if jumps := round.Traffic.Jumps; len(jumps) != 1 || jumps[0].Owner != "Bank" || round.GraceLeft != 71*input.Hour || len(round.Notes) > 0 {
+	others := strings.Count(strings.Join(round.Notes, ""), "for another port") // The lab's captures hold such packets.
+	if jumps := round.Traffic.Jumps; len(jumps) != 1 || jumps[0].Owner != "Bank" || round.GraceLeft != 71*input.Hour || len(round.Notes) != others {
 		t.Errorf("got %+v and %+v", round, round.Traffic)
 	}
 
