@@ -1,0 +1,10 @@
+#!/usr/bin/env bash
+# Checks that each known issue with a case in test/known still fails, and for its stated reason.
+set -euo pipefail
+
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+git archive 2ef3e40e | tar -x -C "$scratch"
+go build -C "$scratch" -o "$scratch/old" ./cmd/rollcall
+go build -o "$scratch/new" ./cmd/rollcall
+nice go test ./test/known -count 1 -timeout 30m -parallel 12 -binary "$scratch/new" -old-binary "$scratch/old"
