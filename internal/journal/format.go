@@ -77,7 +77,7 @@ const (
 	formatSavedLogs = 5
 )
 
-// Format 6 opens the gate on the whole record.
+// Format 6 names each sender's authority.
 
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {

@@ -6,8 +6,8 @@ Found by: tests of the importers.
 
 **Cause.** An identifier that looked random counted as short-lived. Any packet to port 53 counted as a query to the root.
 
-**Fix.** The shortcut by form is deleted: a better test for randomness would still merge the lasting addresses of RFC 7217. The address that is asked most is the server's, and is left out with a note.
+**Fix.** Deleting the rule by form was tried first, but left daily temporary addresses apart in four days of capture. Now the captures must go on for a day without the address, and an embedded IPv4 address is not random. The address that is asked most is the server's, and is left out with a note.
 
 **Test.** `TestABriefCaptureMergesNobody`, `TestEveryFileAndSiteCountsOnceOrIsNamed`.
 
-**Cost.** Temporary IPv6 addresses are merged only in captures that outlast them by a TTL and two days.
+**Cost.** Temporary IPv6 addresses are merged only in captures that outlast them by a day.

@@ -45,13 +45,18 @@ func (t *Traffic) MergeShortLived(ttl int64, owners *Owners) (addresses, sources
 }
 
 // isShortLived tells an address that came and went from one that is only quiet. A validator that stays must come
-// back within a TTL. Its form is no evidence, since a lasting IPv6 address may look random too (RFC 7217).
+// back within a TTL. A temporary IPv6 address (RFC 8981) lasts a day, and is not numbered by hand or by hardware.
 func (s *Source) isShortLived(covered capture.Coverage, ttl int64) bool {
 	first, last := int64(s.First), int64(s.Last)
 	if last-first > input.Day {
 		return false
 	}
-	return max(covered.Seconds(keyset.Always, first), covered.Seconds(last+1, keyset.Never)) > max(ttl, 2*input.Day)
+	a, absence := s.Address, max(ttl, 2*input.Day)
+	isByHand := [4]byte(a[8:]) == [4]byte{} || max(a[8], a[10], a[12], a[14]) <= 2 // As in ::192:0:2:53.
+	if a.Addr().Is6() && !isByHand && [2]byte(a[11:]) != [2]byte{0xff, 0xfe} {
+		absence = input.Day
+	}
+	return max(covered.Seconds(keyset.Always, first), covered.Seconds(last+1, keyset.Never)) > absence
 }
 
 // longestChain returns the most sources that are alike, and of which each came after the one before had gone.
