@@ -49,6 +49,8 @@ func (p Phase) Reason() string {
 	case p.Played != nil && p.Played.Unfinished:
 		return fmt.Sprintf("In %s the records keep the limits, but the further lotteries that a go needs were not "+
 			"played to the end, since another phase is no go.", p.Step)
+	case p.Decision == Undecided && l.PeakAllowed == 0:
+		return "The population has no users, so no share of them can decide."
 	case l.UsersFailing+l.UsersUnknown == 0:
 		return fmt.Sprintf("The margin in %s is %s: %s, and none of that is used.",
 			p.Step, display.Plural(l.Margin, "user"), l.allowance())

@@ -161,11 +161,7 @@ func (d *drawing) settings(b *Behaviour) {
 	b.RepairAfter = d.fieldOr(value.RepairAfter, 0)
 	b.Validation = Validation(d.fieldOr(value.Validation, int64(Enforcing)))
 
-	b.ReadOnlyFrom = d.fieldOr(value.ReadOnlyFrom, keyset.Always)
-	b.State = State(d.fieldOr(value.State, int64(Kept)))
-	if b.State == Kept && b.ReadOnlyFrom != keyset.Always && (d.recipe[value.State] == 0 || !d.namesReadOnly()) {
-		b.State = ReadOnly
-	}
+	d.state(b)
 	b.Born = d.fieldOr(value.Born, keyset.Always)
 
 	b.ClockOffset = d.fieldOr(value.ClockOffset, 0)
@@ -184,6 +180,20 @@ func (d *drawing) settings(b *Behaviour) {
 	forwarding := d.fieldOr(value.Forwarding, None)
 	b.Unsigned = forwarding == value.ForwardUnsigned
 	b.Strict = forwarding == value.ForwardStrict || forwarding == None && b.Profile.Strict
+}
+
+func (d *drawing) state(b *Behaviour) {
+	b.ReadOnlyFrom = d.fieldOr(value.ReadOnlyFrom, keyset.Always)
+	b.State = State(d.fieldOr(value.State, int64(Kept)))
+	if b.State == ReadOnly || b.ReadOnlyFrom == keyset.Always {
+		return
+	}
+	switch forOthers := d.recipe[value.State] != 0 && d.namesReadOnly(); {
+	case b.State == Kept && !forOthers:
+		b.State = ReadOnly
+	case b.State == Lost && forOthers:
+		b.ReadOnlyFrom = keyset.Always
+	}
 }
 
 // namesReadOnly reports whether a mix or a candidate picks out those to whom read_only_from applies.

@@ -104,6 +104,11 @@ func (b *Behaviour) Unfragmented() int {
 	return b.MTU - HeaderBytes
 }
 
+// TurnsReadOnly reports whether its disk does so, at ReadOnlyFrom. One that keeps no state may too.
+func (b *Behaviour) TurnsReadOnly() bool {
+	return b.State == ReadOnly || b.State == Lost && b.ReadOnlyFrom != keyset.Always
+}
+
 // LosesFragments reports whether the buffer invites replies that the path does not carry.
 func (b *Behaviour) LosesFragments() bool { return !b.Fragments && b.EDNS > b.Unfragmented() }
 

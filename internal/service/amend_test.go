@@ -59,7 +59,7 @@ func TestAGoForWantOfUsersOpensNoGate(t *testing.T) {
 	if len(said) != 1 || !strings.Contains(said[0], "users") {
 		t.Errorf("the assumptions are %q", said)
 	}
-	if err := revokeWithoutReason(t, c); err == nil || !strings.Contains(err.Error(), "assumed") {
+	if err := revokeWithoutReason(t, c); err == nil || !strings.Contains(err.Error(), "undecided") {
 		t.Errorf("got %v", err)
 	}
 }

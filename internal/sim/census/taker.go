@@ -133,10 +133,9 @@ func (t *Taker) weigh(b *population.Behaviour) (w weight) {
 	return w
 }
 
-// loudness returns how many ordinary floods a behaviour's may come to.
+// loudness returns how many queries a second a behaviour's floods may come to. The margin in most allows for one.
 func loudness(b *population.Behaviour) int64 {
-	const ordinary = 2 * load.PerSecond
-	return max(int64(resolver.Loudest(b)/ordinary), 1)
+	return max(int64((resolver.Loudest(b)+load.PerSecond-1)/load.PerSecond), 1)
 }
 
 // follow notes what a behaviour sends. The figures depend on how that is cut into series, and so on which events the

@@ -104,7 +104,7 @@ func TestAnExceptedFaultOfAResolverHidesNoOtherOfItsOwn(t *testing.T) {
 		{"clock-error", ahead + learns + ", born: 45d", report.NoGo},
 		{"clock-error", ahead + learns + ", offline: [{at: 5d, for: 40d}]", report.NoGo},
 		{"clock-error", ahead + learns + ", offline: [{at: 5d, for: 24d12h}]", report.Undecided},
-		{"clock-error", ahead + learns + ", state: lost, restarts: [{every: 7d}]", report.Undecided},
+		{"clock-error", ahead + learns + ", state: lost, restarts: [{every: 7d}]", report.NoGo},
 	} {
 		if got := decisionExcepting(t, c.except, "updates: automatic", c.client); got != c.want {
 			t.Errorf("%+v: the decision is %s", c, got)
@@ -119,8 +119,8 @@ func TestOneReasonForLackingAKeyHidesNoOther(t *testing.T) {
 		want           report.Decision
 	}{
 		{"lost-state", forgets + "born: 15d, offline: [{at: 20d, for: 9d}]", report.Go},
-		{"lost-state", forgets + "born: 45d", report.Undecided},
-		{"lost-state", forgets + "offline: [{at: 5d, for: 40d}]", report.Undecided},
+		{"lost-state", forgets + "born: 45d", report.NoGo},
+		{"lost-state", forgets + "offline: [{at: 5d, for: 40d}]", report.NoGo},
 		{"late-start", "software: knot, born: 45d", report.Go},
 		{"late-start", "software: knot, born: 12d, offline: [{at: 5d, for: 40d}]", report.Undecided},
 	} {

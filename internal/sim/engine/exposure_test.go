@@ -53,6 +53,9 @@ func TestWhoeverMayStillTrustAStolenKeyCounts(t *testing.T) {
 		{"anchors: [A, B], state: lost, restarts: [{at: 60d}]", nil, 10, 0, report.NoGo},
 		{"updates: opaque", []string{"1%", "50%, users_exposed: 1%"}, 0, 10, report.Undecided},
 		{"updates: opaque, candidates: [{updates: automatic}, {" + fixed + "}]", nil, 0, 10, report.Undecided},
+		{"software: dnsmasq, anchor_refresh: {every: 1d}", nil, 0, 0, report.Go},
+		{"software: resolved, anchors: [A, B]", frozen, 0, 100, report.Undecided},
+		{"anchors: [A, B], state: lost, offline: [{at: 89d, for: 2d}]", nil, 0, 10, report.Undecided},
 		{"site: near", frozen, 0, 90, report.Undecided},
 		{"site: far", frozen, 10, 90, report.NoGo},
 	} {
@@ -63,6 +66,22 @@ func TestWhoeverMayStillTrustAStolenKeyCounts(t *testing.T) {
 		}
 		if phases[0].Exposed != nil || phases[1].Exposed.Users < 90 || phases[1].Decision != report.Go {
 			t.Errorf("{%s}: the theft itself should expose everybody, and decide nothing: %s", c.fields, phases[1].Reason())
+		}
+	}
+}
+
+func TestDoubtAboutAStolenKeyOutlastsItsCause(t *testing.T) {
+	const remove = "\n  - {id: remove, at: 50d, remove: [A]}"
+	for name, job := range map[string]*engine.Job{
+		"off at the end, behind an opaque cache": afterTheft(t, "upstream: dark, offline: [{at: 89d, for: 2d}]}, "+
+			"{name: dark, count: 1, users: 0, updates: opaque", remove, ""),
+		"a site is frozen in the hold-down": afterTheft(t, "software: bind",
+			"[A, B], sign: [A], published_since: {B: -100d}", "[B], sign: [B]",
+			"name: far", "name: far, frozen: [{from: 4d, for: 20d}]",
+			"compromise: [A], sign: [B]", "publish: [A]", "revoke: [A]", "compromise: [A]"),
+	} {
+		if phases := run(t, job); phases[len(phases)-1].Exposed.UsersUnknown < 10 {
+			t.Errorf("%s: %s", name, phases[len(phases)-1].Exposed)
 		}
 	}
 }

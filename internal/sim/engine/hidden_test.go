@@ -2,11 +2,9 @@ package engine_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
@@ -14,7 +12,7 @@ import (
 )
 
 // A harm is something that fails resolvers with fixed anchors, which may forward to a cache.
-type harm struct{ zsk, sites, step, cache, client string }
+type harm struct{ zsk, sites, step, cache, software, client string }
 
 // decision returns that of a plan with the harm, in which the resolvers have a fault whose cause is excepted.
 func (h harm) decision(t *testing.T, except, fault string) report.Decision {
@@ -32,7 +30,8 @@ steps: [{id: look, at: 1d, %s}]`, cmp.Or(h.zsk, "{algorithm: RSASHA256}"), cmp.O
 profiles: {box: {base: bind, algorithms: [RSASHA256]}}
 groups:
   - {name: cache, count: 1, users: 0, software: powerdns, %s}
-  - {name: box, count: 9, software: box, updates: manual, %s, %s}`, h.cache, fault, h.client)))
+  - {name: box, count: 9, %s, %s, %s}`,
+		h.cache, cmp.Or(h.software, "software: box, updates: manual"), fault, h.client)))
 	return run(t, newJob(t, p, people, 1))[1].Decision
 }
 
@@ -102,9 +101,53 @@ func TestAnExceptedOutageOfACacheHidesNoFaultOfThatCache(t *testing.T) {
 		t.Fatalf("while the cache is on, the decision is %s", got)
 	}
 	h.cache += ", offline: [{at: 0d, for: 40d}]"
-	var wrong error
-	if h.decision(t, "upstream-down", "users: 1") == report.Go {
-		wrong = errors.New("the decision is go, although the cache would fail its clients if it were on")
+	if got := h.decision(t, "upstream-down", "users: 1"); got != report.NoGo {
+		t.Errorf("while the cache is off, the decision is %s", got)
 	}
-	known.Issue(t, wrong)
+}
+
+func TestNoExceptedSilenceHidesAFaultThatAReplyWouldShow(t *testing.T) {
+	const off = "offline: [{at: 0d, for: 40d}]"
+	for cause, h := range map[string]harm{
+		"root-outage":      {sites: "{name: a}, {name: b, outages: [{from: 2d, for: 50d}]}", client: "site: b"},
+		"upstream-down":    {cache: off, client: forwards},
+		"upstream-failing": {cache: "loss: 100%", client: forwards},
+		"packet-loss":      {client: "loss: 100%"},
+		"offline":          {client: off},
+	} {
+		h.software = "software: unbound"
+		if got := h.decision(t, cause, "read_only_from: 20d"); got != report.NoGo {
+			t.Errorf("with %s and a read-only disk, the decision is %s", cause, got)
+		}
+		if got := h.decision(t, cause, "users: 1"); got != report.Go {
+			t.Errorf("with %s alone, the decision is %s", cause, got)
+		}
+	}
+}
+
+func TestADiskTurnsReadOnlyEvenIfTheStateIsLost(t *testing.T) {
+	h := harm{software: "software: unbound", client: "state: lost"}
+	if got := h.decision(t, "", "read_only_from: 20d"); got != report.NoGo {
+		t.Errorf("the decision is %s", got)
+	}
+	h.client = "state: {mix: [{share: 99.9999%, value: lost}, {share: 0.0001%, value: read-only}]}"
+	if got := h.decision(t, "", "read_only_from: 20d"); got != report.Go {
+		t.Errorf("where the date is for others of the group, the decision is %s", got)
+	}
+}
+
+func TestAPopulationWithoutUsersIsUndecided(t *testing.T) {
+	if got := (harm{}).decision(t, "", "users: 0"); got != report.Undecided {
+		t.Errorf("the decision is %s", got)
+	}
+}
+
+func TestASiteThatIsOutSparesNobodyBadData(t *testing.T) {
+	h := harm{
+		zsk:   "{algorithm: RSASHA256}, faults: [{from: 10d, for: 2d, kind: bad-data-signatures}]",
+		sites: "{name: a}, {name: b, outages: [{from: 9d, for: 4d}], frozen: [{from: 9d, for: 4d}]}",
+	}
+	if got := h.decision(t, "", "users: 1"); got != report.NoGo {
+		t.Errorf("the decision is %s", got)
+	}
 }

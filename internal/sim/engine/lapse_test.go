@@ -122,7 +122,7 @@ func TestAnExceptedCacheHidesNoClockOrLossOfItsClients(t *testing.T) {
 		"clock_offset: -4d":       report.NoGo,
 		"clock_drift_ppm: 400000": report.NoGo,
 		"loss: 5%":                report.Go,
-		"loss: 99%":               report.Undecided,
+		"loss: 99%":               report.NoGo,
 		"loss: 100%":              report.NoGo,
 
 		"clock_offset: -400d, clock_set_after: 5d":                        report.Go,

@@ -18,6 +18,7 @@ import (
 type shardRecords struct {
 	job      *Job
 	player   fastforward.Player
+	twin     twin
 	byPhase  [][]verdict.Record
 	identity [sha256.Size]byte
 
@@ -77,6 +78,9 @@ func (s *shardRecords) play() error {
 	for k := range s.drawn.Behaviours {
 		s.player.Account, s.accounts[k].Counted = &s.accounts[k], s.job.frames[0].Counted()
 		if err := s.player.Play(s.drawn.Key, &s.drawn.Behaviours[k]); err != nil {
+			return err
+		}
+		if err := s.uncover(&s.accounts[k], &s.drawn.Behaviours[k]); err != nil {
 			return err
 		}
 	}

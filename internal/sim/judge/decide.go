@@ -147,7 +147,7 @@ func (f *Frame) judge(p *report.Phase, t *Tally) {
 		decisive, margin = possible.tightest(t.Users)
 		if margin.Sign() < 0 {
 			level, blamed = (*stretch).possible, verdict.Cause.IsUnknown
-		} else if len(p.CheckErrors) == 0 {
+		} else if len(p.CheckErrors) == 0 && t.Users > 0 {
 			p.Decision = report.Go
 		}
 	}

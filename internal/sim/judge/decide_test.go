@@ -232,7 +232,7 @@ func (w world) bySecond(phase int, members []member) (decision report.Decision, 
 	switch mightBreak := breaks(possible); {
 	case breaks(known):
 		return report.NoGo, worstAt, worstUsers
-	case mightBreak:
+	case mightBreak, !slices.ContainsFunc(members, func(m member) bool { return m.users > 0 }):
 		return report.Undecided, worstAt, worstUsers
 	}
 	return report.Go, worstAt, worstUsers
@@ -294,7 +294,7 @@ func TestMergedTalliesDecideAsTheDefinitionDoes(t *testing.T) {
 		decision, worstAt, worstUsers := w.bySecond(phase, members)
 		l := p.Limit
 		if p.Decision != decision || !l.WorstAt.Equal(w.Time(worstAt)) || l.WorstUsers != worstUsers ||
-			(l.Margin >= 0) != (decision == report.Go) {
+			(l.Margin >= 0 && merged.Users > 0) != (decision == report.Go) {
 			t.Fatalf("seed %d: %s with %+v, want %s with %d users at %s",
 				seed, p.Decision, *l, decision, worstUsers, w.Time(worstAt))
 		}

@@ -89,6 +89,9 @@ func (t *Tally) addDisagreeing(frame *Frame, candidates [][]verdict.Failure, use
 // Counted returns the causes of failure that the limits do not except.
 func (f *Frame) Counted() verdict.CauseSet { return verdict.AnyFailure &^ f.excepted }
 
+// Excepted returns the causes that they do except.
+func (f *Frame) Excepted() verdict.CauseSet { return f.excepted }
+
 // weigh returns the cause under which a span is tallied as failing, and that under which it is tallied as in doubt.
 // Either may be NoCause. A span is excepted only if all the causes that it has, or may have, are.
 func (f *Frame) weigh(failure verdict.Failure) (fails, doubt verdict.Cause) {

@@ -39,6 +39,8 @@ type Account struct {
 	// failingSince is when the running time that has been credited last became a failure.
 	failingSince int64
 	unplayed     unplayed
+	// servedUntil is the end of the last time in which it surely got the root's key sets.
+	servedUntil int64
 	// withheld is set if the last time that it ran was put in doubt for that.
 	withheld bool
 	// large is the present or the next time in which the key set needs TCP.
@@ -96,6 +98,9 @@ func (c *Account) credit(r *Resolver, until int64) {
 		return
 	}
 	c.troubled = c.failure.Cause != verdict.NoCause
+	if c.failure.getsKeySets() && span.From < until {
+		c.servedUntil = until
+	}
 	if !record.UsedTCP && len(r.Upstreams) == 0 && r.route.Buffer > 0 && c.failure.Cause != verdict.ReadOnlyState {
 		if span.From >= c.large.To || len(r.mends) > 0 {
 			c.large = r.World.signsLarger(r.largestOverUDP(), span.From)

@@ -33,7 +33,7 @@ type Class struct {
 	pinned, forwardFirst, tcp, fragments, lossy bool
 	anchorsAsDS, setsClock                      bool
 	prospects                                   prospects
-	born, hurried                               bool
+	born, hurried, readOnly                     bool
 	repaired, refreshedAtStart, refreshedOften  bool
 }
 
@@ -46,7 +46,7 @@ const slowPace = 15 * input.Day
 func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	b := r.behaviour
 	c = Class{
-		profile: r.profile, pinned: r.route.Pinned,
+		profile: r.profile, pinned: r.route.Pinned, readOnly: b.TurnsReadOnly(),
 		updates: b.Updates, validation: b.Validation, state: b.State, anchorsAsDS: b.AnchorsAsDS,
 		upstreams: uint8(len(r.Upstreams)), forwardFirst: b.ForwardFirst,
 		tcp: b.TCP, fragments: !b.LosesFragments(), lossy: r.allLostPPB > 0,
@@ -91,7 +91,7 @@ func (r *Resolver) Class(now int64) (c Class, until int64, ok bool) {
 	}
 	c.clockOffset, c.clockDoubt = int32((errors.Least+errors.Most)/2), int32((errors.Most-errors.Least)/2)
 	hasHome := c.pinned || r.World.Sites[r.route.Home].Share > 0
-	if b.State == population.ReadOnly && now <= b.ReadOnlyFrom {
+	if b.TurnsReadOnly() && now <= b.ReadOnlyFrom {
 		return c, b.ReadOnlyFrom + 1, false
 	}
 	return c, until, hasHome && ok
@@ -204,6 +204,9 @@ func (c *Class) describe(b *population.Behaviour, home int) {
 	}
 	if c.born {
 		b.Born = dawn
+	}
+	if c.readOnly {
+		b.ReadOnlyFrom = dawn
 	}
 	if c.repaired {
 		b.RepairAfter = 1

@@ -103,8 +103,13 @@ type dataState struct {
 	// bad has a bit for each site whose bad RRSIGs the program meets, or still remembers as bogus (bogus_ttl).
 	// badCached has one for each whose bad RRSIGs a shared cache may still hold.
 	bad, badCached uint64
-	era            int32
+	// out has one for each site that is out of service meanwhile.
+	out uint64
+	era int32
 }
+
+// inService returns those of some sites that are not out, unless all are.
+func (d dataState) inService(sites uint64) uint64 { return cmp.Or(sites&^d.out, sites) }
 
 // dataAt returns that, and when it may change. For one that may ask any site, minor eras are part of the one before.
 func (w *World) dataAt(p *profile.Profile, now int64, anySite bool) (d dataState, until int64) {
@@ -133,6 +138,13 @@ func (w *World) dataAt(p *profile.Profile, now int64, anySite bool) (d dataState
 	}
 	if len(w.BadData) > 0 {
 		d.bad, d.badCached = lingering(p.BogusTTL), lingering(w.DataTTL+p.BogusTTL)
+	}
+	for i := 0; i < len(w.Sites) && d.bad != 0; i++ {
+		out, changes := keyset.Within(w.Sites[i].Outages[keyset.UDP], now)
+		until = min(until, changes)
+		if out {
+			d.out |= 1 << i
+		}
 	}
 	return d, until
 }
@@ -192,7 +204,7 @@ func (r *Resolver) dataTrouble() verdict.Cause {
 	switch {
 	case r.unreadable():
 		return verdict.UnsupportedAlgorithm
-	case r.life.data.bad != 0 && r.mayEndUpAt(r.life.data.bad, r.dataSites()):
+	case r.life.data.bad != 0 && r.mayEndUpAt(r.life.data.bad, r.life.data.inService(r.dataSites())):
 		return verdict.BadSignatures
 	}
 	return r.denialTrouble()

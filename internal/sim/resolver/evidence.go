@@ -65,7 +65,7 @@ func (r *Resolver) awaitEvidence(now int64) {
 	r.evidence.open = !stuck || b.State == population.Lost && r.tracksKeys()
 	hasLearnt := observed&^(r.World.InitialSigners|r.World.OtherKey()) != 0
 	// Once it probes it goes on, and learnable hides what it must not learn. A probe can also meet a read-only disk.
-	probing := r.automatic && now > keyset.Always || b.State == population.ReadOnly
+	probing := r.automatic && now > keyset.Always || b.TurnsReadOnly()
 	r.automatic = r.tracksKeys() && (hasLearnt || probing)
 	r.evidence.learns, r.blame.missed = r.automatic, ^observed
 }

@@ -221,7 +221,7 @@ func (r *Resolver) addDataCauses(f *verdict.Failure, s Standing, data dataState)
 	if r.cannotRead(data, s.dataSites, s.anchors) {
 		f.Also |= verdict.SetOf(verdict.UnsupportedAlgorithm)
 	}
-	if r.mayEndUpAt(data.bad, s.dataSites) {
+	if r.mayEndUpAt(data.bad, data.inService(s.dataSites)) {
 		f.Also |= verdict.SetOf(verdict.BadSignatures)
 	}
 }

@@ -149,7 +149,7 @@ func (r *Resolver) advanceSchedules(now int64) (restarted bool) {
 	}
 	on, once, _ := r.Advance(&r.schedules, now)
 	r.life.on, r.Timers.Halt = on, r.schedules.next
-	if b := r.behaviour; b.State == population.ReadOnly && b.ReadOnlyFrom > now {
+	if b := r.behaviour; b.TurnsReadOnly() && b.ReadOnlyFrom > now {
 		r.schedules.next = min(r.schedules.next, b.ReadOnlyFrom)
 	}
 	return restarted || once
@@ -235,7 +235,7 @@ func (r *Resolver) seed() {
 
 func (r *Resolver) freezeIfReadOnly(now int64) {
 	b := r.behaviour
-	if b.State != population.ReadOnly || now < b.ReadOnlyFrom || r.life.frozen != nil || !r.life.born {
+	if !b.TurnsReadOnly() || now < b.ReadOnlyFrom || r.life.frozen != nil || !r.life.born {
 		return
 	}
 	if r.tracksKeys() || r.profile.StaticNeedsWritableState {

@@ -103,14 +103,14 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	if b.TCP != was.TCP {
 		r.forwarding.stranding = stranding{}
 	}
-	if b.State == population.ReadOnly && b.ReadOnlyFrom > now {
+	if b.TurnsReadOnly() && b.ReadOnlyFrom > now {
 		r.schedules.next = min(r.schedules.next, b.ReadOnlyFrom)
 	}
 
 	known := r.store.Trusted | r.store.Pending
 	switch {
 	case (b.Validation == population.Off) != (was.Validation == population.Off),
-		b.State != was.State && was.State == population.Lost:
+		was.State == population.Lost && (b.State != was.State || was.TurnsReadOnly() && !b.TurnsReadOnly()):
 		r.seed()
 		r.settings = clockSettings{}
 	case b.State != was.State && r.life.frozen != nil:

@@ -172,7 +172,7 @@ func (r *Resolver) packLife(u *Runner) int64 {
 	}
 	on, _, installs := r.Advance(&s, at)
 	other := min(r.due.unscheduled, r.looks.next)
-	if !on || len(installs) > 0 || other <= at || r.behaviour.State == population.ReadOnly {
+	if !on || len(installs) > 0 || other <= at || r.behaviour.TurnsReadOnly() {
 		return at
 	}
 	u.single = moment(at)

@@ -201,7 +201,7 @@ func (s *Shape) On() bool { return s.state.life.on }
 func (s *Shape) RecordsLike(other *Shape) bool {
 	a, b := &s.state, &other.state
 	return a.store.Trusted == b.store.Trusted && a.evidence == b.evidence &&
-		s.readOnly == other.readOnly &&
+		s.readOnly == other.readOnly && s.frozen.Trusted == other.frozen.Trusted && a.life.image == b.life.image &&
 		a.forwarding.fallenBack == b.forwarding.fallenBack && a.forwarding.above.Sites == b.forwarding.above.Sites
 }
 
@@ -213,7 +213,7 @@ func (r *Resolver) assumeRecords(s *Shape) {
 	next := &s.state
 	e, f := &r.evidence, &r.forwarding
 	r.store.States, r.blame = next.store.States, next.blame
-	e.open = next.evidence.open
+	e.open, r.life.image = next.evidence.open, next.life.image
 	e.unsure.begun, e.unsure.ended = next.evidence.unsure.begun, next.evidence.unsure.ended
 	f.fallenBack, f.above.Sites = next.forwarding.fallenBack, next.forwarding.above.Sites
 	r.life.frozen = nil

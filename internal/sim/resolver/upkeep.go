@@ -193,7 +193,7 @@ func (r *Resolver) isSeenRestored(set *keyset.KeySet) bool {
 }
 
 func (r *Resolver) canWrite(now int64) bool {
-	return r.behaviour.State != population.ReadOnly || !r.reached(now, r.behaviour.ReadOnlyFrom)
+	return !r.behaviour.TurnsReadOnly() || !r.reached(now, r.behaviour.ReadOnlyFrom)
 }
 
 // homeSet returns the set that a helper gets.
@@ -201,12 +201,17 @@ func (r *Resolver) homeSet(now int64) *keyset.KeySet {
 	return &r.World.Sets[r.served(int(r.route.Home), now)]
 }
 
-// track follows RFC 5011 for static anchors, as unbound-anchor does at each run, and reports whether it added a key.
+// track follows RFC 5011 for static anchors, as unbound-anchor does at each run, and reports whether they changed.
 func (r *Resolver) track(set *keyset.KeySet, now int64) bool {
 	keys, verified := r.newKeys(set)
 	seen := &r.upkeep.sighting
 	switch {
 	case !verified || !r.canWrite(now):
+	case set.Revoked&r.life.image != 0:
+		r.life.image &^= set.Revoked
+		r.seed()
+		r.refreshes++
+		return true
 	case keys != seen.keys || r.schedules.install != seen.installs:
 		*seen = sighting{keys, now, r.schedules.install}
 	case keys != 0 && now >= seen.since+rfc5011.AddHoldDown(set.TTL):
@@ -232,7 +237,7 @@ func (r *Resolver) helperDue(set *keyset.KeySet) int64 {
 	switch seen := r.upkeep.sighting; {
 	case r.needsRefresh(set):
 		return r.tendedFrom()
-	case verified && keys != seen.keys:
+	case verified && (keys != seen.keys || set.Revoked&r.life.image != 0):
 		return keyset.Always
 	case verified && keys != 0:
 		return seen.since + rfc5011.AddHoldDown(set.TTL)
@@ -257,7 +262,7 @@ func (r *Resolver) nextRefresh(now int64) int64 {
 	b, served := r.behaviour, &r.World.Served[r.route.Home]
 	runs := r.helperRuns()
 	until := r.World.End
-	if b.State == population.ReadOnly {
+	if b.TurnsReadOnly() {
 		until = min(until, b.ReadOnlyFrom)
 	}
 	for _, stretch := range served.Stretches[served.At(now+1):] {
