@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
@@ -169,7 +170,7 @@ const (
 // sort returns the bearing of a node's answer, and the error that the caller is to get for it.
 func (p *peers) sort(err error) (bearing, error) {
 	switch kind := fault.KindOf(err); {
-	case kind == fault.Unavailable:
+	case kind == fault.Unavailable && !journal.CannotTell(err):
 		return saysNothing, err
 	case !p.relayed:
 	case kind == fault.Forbidden: // This replica's own certificate is refused, so the client must ask another.

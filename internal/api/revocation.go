@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -72,7 +73,7 @@ func fromSender(r *http.Request) context.Context {
 // nothing of the key after its revocation, so what it recalls is final. The answer shows only the run's name.
 func AnswerRevoked(store *journal.Store) wire.LastWord {
 	return func(w http.ResponseWriter, r *http.Request) bool {
-		if r.Method != http.MethodPost || !strings.HasPrefix(r.URL.Path, "/v1/runs") {
+		if r.Method != http.MethodPost || !strings.HasPrefix(r.URL.Path, "/v1/runs") && withdrawnID(r) == "" {
 			return false
 		}
 		outcome, known := recall(store, w, r)
@@ -88,11 +89,20 @@ func AnswerRevoked(store *journal.Store) wire.LastWord {
 	}
 }
 
+// withdrawnID returns the id that a request withdraws, if it is a withdrawal.
+func withdrawnID(r *http.Request) string {
+	rest, begins := strings.CutPrefix(r.URL.Path, "/v1/requests/")
+	if id, ends := strings.CutSuffix(rest, "/withdrawal"); begins && ends {
+		return id
+	}
+	return ""
+}
+
 // recall looks up the id of a revoked caller's write. Such callers share nothing, so none can hold up another.
 func recall(store *journal.Store, w http.ResponseWriter, r *http.Request) (outcome journal.Outcome, known bool) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(time.Minute)) // Every real connection can.
 	body := http.MaxBytesReader(w, r.Body, maxRequestBytes)
-	id := findRequestID(r.Header, body)
+	id := cmp.Or(withdrawnID(r), findRequestID(r.Header, body))
 	if _, err := io.Copy(io.Discard, body); err != nil {
 		return journal.Outcome{Err: fault.Unavailablef("reading the request: %w", err)}, true
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/remedy"
@@ -41,8 +42,9 @@ func size(ctx context.Context, s service.Service, name string) (*remedy.Sizing, 
 	if err != nil {
 		return nil, err
 	}
-	if err := service.KeepResult(ctx, s, run, remedy.SizeStudy, result); !errors.Is(err, journal.ErrStale) {
-		return result, err
+	err = service.KeepResult(ctx, s, run, remedy.SizeStudy, result)
+	if errors.Is(err, journal.ErrStale) || fault.KindOf(err) == fault.Forbidden {
+		return result, nil // A planner may study any run, but leaves the result only beside their own.
 	}
-	return result, nil
+	return result, err
 }

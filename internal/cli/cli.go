@@ -39,6 +39,8 @@ type app struct {
 	stdout, stderr io.Writer
 	// output writes every file and folder that the operator names.
 	output output.Guard
+	// witness is set once the command has saved a run, after which its output may still fail.
+	witness *writeWitness
 	// started is set once the arguments are accepted. Any earlier error is a usage error.
 	started bool
 	// printed is set once the result has begun, after which no other JSON document may follow.
@@ -63,6 +65,8 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		// The flags are read only as far as the first mistake.
 		a.json = a.json || slices.Contains(args, "--json")
 		err = usageError(cmd, err)
+	case a.witness != nil:
+		err = a.explain(a.witness, err)
 	}
 	return a.fail(err)
 }

@@ -24,7 +24,11 @@ func (a *app) withService(cmd *cobra.Command, use func(context.Context, service.
 	defer cancel()
 	err := a.connect(ctx, func(ctx context.Context, svc service.Service) error {
 		witness := &writeWitness{Service: svc}
-		return a.explain(witness, service.Cancellable(ctx, witness, use))
+		err := a.explain(witness, service.Cancellable(ctx, witness, use))
+		if witness.listed.Load() {
+			a.witness = witness
+		}
+		return err
 	})
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) && fault.KindOf(err) == fault.Unavailable {
 		const fix = "whatever was saved is kept, and the command is safe to repeat"

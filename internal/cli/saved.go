@@ -18,6 +18,8 @@ type writeWitness struct {
 	service.Service
 	// saved is the run as the last write left it.
 	saved atomic.Pointer[journal.Run]
+	// listed is set once a write was for more than the command's own work.
+	listed atomic.Bool
 	// read holds each run as it was first read, by its name.
 	read sync.Map
 }
@@ -30,7 +32,12 @@ func (a *app) explain(w *writeWitness, err error) error {
 		return err
 	}
 	const saved = "the write is saved, but then %s"
-	switch cause := fault.From(err); cause.Kind {
+	switch cause := fault.From(blameDisk(err)); cause.Kind {
+	case fault.BadInput:
+		if !w.listed.Load() {
+			return err
+		}
+		return fault.Unavailablef(saved, cause.Error())
 	case fault.Forbidden:
 		return fault.Unavailablef(saved, cause.Message).WithFix("%s", cause.Fix)
 	case fault.NotFound:
@@ -82,6 +89,7 @@ func writeTo[Request any, Write service.Write[Request]](
 func (w *writeWitness) note(run journal.Run, err error) (journal.Run, error) {
 	if err == nil {
 		w.saved.Store(&run)
+		w.listed.CompareAndSwap(false, run.Listed())
 	}
 	return run, err
 }

@@ -200,3 +200,16 @@ func TestADerivedNameIsNotThatOfAnEarlierModel(t *testing.T) {
 		t.Errorf("it asked for %q, and got %v", s.asked, err)
 	}
 }
+
+func TestACommandThatHasSavedARunNeverBlamesItsInput(t *testing.T) {
+	for background, want := range map[bool]fault.Kind{false: fault.Unavailable, true: fault.BadInput} {
+		witness := &writeWitness{Service: servicetest.New()}
+		must.Have(witness.Rehearse(t.Context(), service.RehearseRequest{
+			Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+			Background: background, Sweep: "sweep",
+		}))
+		if err := new(app).explain(witness, fault.BadInputf("cannot be written")); fault.KindOf(err) != want {
+			t.Errorf("got %v, want the kind %s", err, want)
+		}
+	}
+}

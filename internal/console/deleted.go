@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -43,7 +44,9 @@ func (p *pages) orDeleted(ctx context.Context, name string, cause error) error {
 type deletion struct {
 	Name string
 	// Swept counts the runs of a sweep.
-	Swept   int
+	Swept int
+	// Since is the journal's version when the question was asked.
+	Since   uint64
 	Refusal error
 }
 
@@ -62,11 +65,15 @@ func (p *pages) readDeletion(ctx context.Context, form url.Values) (deletion, er
 }
 
 func (p *pages) askToDelete(ctx context.Context, w http.ResponseWriter, query request) error {
+	since, err := p.svc.Version(ctx)
+	if err != nil {
+		return err
+	}
 	d, err := p.readDeletion(ctx, query.Values)
 	if err != nil {
 		return err
 	}
-	d.Refusal = query.refusal
+	d.Since, d.Refusal = since, query.refusal
 	return show(w, query.status(), page{Name: "delete", Title: d.Name, Body: d})
 }
 
@@ -75,7 +82,20 @@ func (p *pages) delete(ctx context.Context, form url.Values) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	since, err := strconv.ParseUint(form.Get("since"), 10, 64)
+	if err != nil {
+		return "", fault.BadInputf("the form does not say when it was shown").WithFix("confirm it again")
+	}
+	deletions, err := p.svc.Deletions(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, earlier := range deletions {
+		if earlier.Version > since && earlier.Took(d.Name) {
+			return "", fault.Refusedf("the %s that you were asked about is gone, and another has its name", d.Name)
+		}
+	}
 	p.searches.stop(ctx, d.Name)
-	_, err = p.svc.Delete(ctx, service.RunRequest{Run: d.Name})
+	_, err = p.svc.Delete(ctx, service.RunRequest{Run: d.Name, Delivery: service.Delivery{Since: since}})
 	return "./", err
 }

@@ -144,6 +144,7 @@ const htmlType = "text/html; charset=utf-8"
 
 func send(w http.ResponseWriter, status int, contentType string, data []byte) {
 	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 	w.WriteHeader(status)
 	_, _ = w.Write(data) // A browser that has left needs no answer.
 }

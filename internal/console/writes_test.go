@@ -87,7 +87,7 @@ func TestARefusedFormKeepsWhatWasTyped(t *testing.T) {
 		}},
 		{"new-sweep", "run=first&dates=&vary=zone.ttl%3D1h", 400, []string{mistakeAt("vary")}},
 		{"remedy", "run=first&option=1", 409, []string{"no such option"}},
-		{"delete", "name=first", 403, []string{errViewer.Message}},
+		{"delete", "name=first&since=1", 403, []string{errViewer.Message}},
 		{"delete", "name=real", 409, []string{"deletes only rehearsals"}},
 		{"delete", "name=real-seed-2", 409, []string{"deletes only rehearsals"}},
 		{"delete", "name=" + service.AllSweeps, 404, nil},
@@ -115,5 +115,17 @@ func TestAStoppedSearchLeavesNoRuns(t *testing.T) {
 	demand(t, "the page", submit(t, address+"sensitivity", "run=first&stop="+key, "").body, "it was stopped")
 	if runs := must.Have(cluster.Runs(t.Context())); len(runs) != 1 {
 		t.Errorf("%d runs are left", len(runs))
+	}
+}
+
+func TestAnOldDeleteFormSparesANamesake(t *testing.T) {
+	cluster := servicetest.New()
+	rehearse(t, cluster, "first", limited, servicetest.Population)
+	address, form := serve(t, cluster), fmt.Sprint("name=first&since=", must.Have(cluster.Version(t.Context())))
+	submit(t, address+"delete", form, "")
+	rehearse(t, cluster, "first", servicetest.Plan, servicetest.Population)
+	got := submit(t, address+"delete", form, "")
+	if _, err := cluster.Run(t.Context(), "first"); err != nil || got.status != http.StatusConflict {
+		t.Errorf("status %d, and then %v", got.status, err)
 	}
 }

@@ -31,6 +31,9 @@ type answer struct {
 	Wording string `json:"wording,omitempty"`
 	// Reworded has the Done of each wording of a finding, or a real rollover's write, that another has followed.
 	Reworded map[string]uint64 `json:"reworded,omitempty"`
+	// Of is the write's subject, and Gone has the last Done for each deleted run that had this name.
+	Of   string   `json:"of,omitempty"`
+	Gone []uint64 `json:"gone,omitempty"`
 	// Refused is the Since of the latest that was withdrawn.
 	Refused uint64 `json:"refused,omitempty"`
 	// Version is that of the journal when this last changed.
@@ -53,13 +56,18 @@ func attemptOf(ctx context.Context) Attempt {
 	return attempt
 }
 
+// formatWordedLooks keeps the note of each of two equal looks that are sent at once.
+const formatWordedLooks = 6
+
 // overtaken gives a command the answer of any copy that was answered while it was on its way.
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	a, known := l.answers[c.Attempt.Intent]
+	a.Done = l.doneToSameRun(a, c.Attempt.Since)
 	own := c.Format >= formatKeptWords &&
-		(c.Register != nil || c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil)
+		(c.Register != nil || c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil) ||
+		c.Format >= formatWordedLooks && c.Watched != nil
 	done := known && a.Done > c.Attempt.Since
-	// Unlike a step, a registration, a finding or an amendment can have a second entry, to keep other words.
+	// Unlike a step, a registration, a finding, a look or an amendment can have a second entry, to keep other words.
 	adds := done && own && l.bringsWords(c, a)
 	switch {
 	case done && !own && l.losesWording(c, a):
@@ -96,6 +104,8 @@ func (l *Ledger) addWords(b *runRecord, c Command) Outcome {
 		b.Echoes = append(slices.Clip(b.Echoes), len(b.Entries))
 	case c.Register != nil:
 		b.append(c.At, b.wordedTarget(c))
+	case c.Watched != nil:
+		b.append(c.At, Entry{Kind: KindWatch, Actor: c.Actor, Note: c.Note, Watch: c.Watched.Looks})
 	default:
 		b.append(c.At, c.wordedAmendment())
 	}
@@ -127,57 +137,10 @@ func (l *Ledger) bringsWords(c Command, a answer) bool {
 	switch {
 	case c.Observe != nil:
 		return !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding)
-	case c.Register != nil:
+	case c.Register != nil, c.Watched != nil:
 		return b.Actual && !b.hasWords(c.Note, "")
 	}
 	return b.Actual && !b.hasWords(c.Note, c.Amend.Reason)
-}
-
-// checkSameRun refuses a write to a run that was deleted after the attempt began, whoever has its name by now.
-func (l *Ledger) checkSameRun(c Command) error {
-	if c.Format < formatSameRun || c.Attempt.Since == 0 || c.Register != nil || c.Withdraw {
-		return nil
-	}
-	name := c.Run
-	if c.Branch != nil {
-		name = c.Branch.Parent
-	}
-	for _, d := range l.deletionsAfter(c.Attempt.Since) {
-		if slices.Contains(d.Runs, name) {
-			return d.notFound(name)
-		}
-		if namesake := l.namesakeHit(c, d); namesake != "" {
-			return d.notFound(namesake)
-		}
-	}
-	return nil
-}
-
-// namesakeHit returns a name from a deletion that another run or sweep has taken,
-// if the command would delete or cancel that one.
-func (l *Ledger) namesakeHit(c Command, d Deletion) string {
-	if c.Format < formatNamesakes || c.Delete == nil && !c.Cancel {
-		return ""
-	}
-	runs, sweeps := c.CancelAlso, c.CancelSweeps
-	if c.Delete != nil {
-		runs = c.Delete.Runs
-		if !slices.Contains(runs, c.Run) {
-			sweeps = []string{c.Run}
-		}
-	}
-	for _, sweep := range d.Sweeps {
-		if slices.Contains(sweeps, sweep) && slices.Contains(sweepsOf(l.runs), sweep) {
-			return sweep
-		}
-	}
-	named := among(slices.Sorted(slices.Values(runs)))
-	for _, run := range d.Runs {
-		if named(run) && l.runs[run] != nil {
-			return run
-		}
-	}
-	return ""
 }
 
 // answered notes that an attempt was carried out or withdrawn.
@@ -190,6 +153,9 @@ func (l *Ledger) answered(c Command) {
 		a.Refused = min(c.Attempt.Since, l.version)
 	} else {
 		a.Reworded = l.reworded(c, a)
+		if c.Format >= formatSubjects {
+			a.Gone, a.Of = l.gone(a), c.subject()
+		}
 		a.Done, a.Run = l.version+1, c.Run
 		a.Wording = c.Attempt.Wording
 	}

@@ -25,8 +25,17 @@ const (
 
 // ErrForgotten answers a request that is too old to be told from one that was answered.
 // It is no refusal, since an earlier copy may have been saved.
-var ErrForgotten = fault.New(fault.Internal, "the journal no longer knows whether a request this old was saved").
+var ErrForgotten = fault.Unavailablef("the journal no longer knows whether a request this old was saved").
+	WithCode("forgotten").
 	WithFix("read the run, and if need be ask again with a new request id, such as since-VERSION-RANDOM")
+
+const otherModel fault.Code = "other-model"
+
+// CannotTell reports whether the ledger has answered that a write may have been saved. Asking again will not help.
+func CannotTell(err error) bool {
+	code := fault.CodeOf(err)
+	return code == ErrForgotten.Code || code == otherModel
+}
 
 // forgotten is what a ledger keeps of the answers that it has dropped: enough to never act on such a request again.
 //

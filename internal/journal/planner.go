@@ -38,10 +38,10 @@ func (l *Ledger) checkPlanner(c Command) error {
 		return nil
 	case l.touchesRollover(c):
 		return refusePlanner("write to the record of a real rollover")
-	case l.advancesNamedRun(c):
+	case l.changesNamedRun(c):
 		return l.checkOwner(c.Actor, []string{c.Run})
-	case c.Register != nil, c.Branch != nil, c.KeepStudy != nil:
-		return nil // On a colleague's run these only ask for more of its reports, as sweeps that share a run do.
+	case c.Register != nil, c.Branch != nil:
+		return nil // These change no run of a colleague's, but one that sweeps share.
 	case c.Delete != nil && c.Delete.Sweep != "":
 		return l.checkOwner(c.Actor, c.Delete.Runs, c.Delete.Sweep)
 	case c.Delete != nil:
@@ -53,17 +53,22 @@ func (l *Ledger) checkPlanner(c Command) error {
 // formatOwnRuns keeps a planner from moving a colleague's run on, adding words to it, or having its writes refused.
 const formatOwnRuns = 6
 
-// advancesNamedRun reports whether a command would move the target of a run that is no sweep's.
-func (l *Ledger) advancesNamedRun(c Command) bool {
-	request := c.Register
-	if c.Branch != nil {
-		request = &c.Branch.Register
-	}
+// changesNamedRun reports whether a registration would do anything to a run that exists, and is not left to sweeps.
+func (l *Ledger) changesNamedRun(c Command) bool {
+	request := c.registration()
 	if c.Format < formatOwnRuns || request == nil {
 		return false
 	}
 	b := l.peek(c.Run)
-	return b != nil && !b.Background && request.Target > b.Target
+	if b == nil || b.Background {
+		return b != nil && !request.Background
+	}
+	halted := b.Halted != ""
+	for _, s := range b.Seeds {
+		twin := l.peek(s.Run)
+		halted = halted || twin != nil && twin.Halted != ""
+	}
+	return halted || request.Target > b.Target
 }
 
 // isBystander reports whether the sender is a planner, and the run a real rollover or one that a colleague has named.

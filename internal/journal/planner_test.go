@@ -19,6 +19,8 @@ func TestAPlannerChangesOnlyTheirOwnRehearsals(t *testing.T) {
 		{Actor: "pat", Run: "real", Register: &actual}, // Pat was an operator once.
 		{Actor: "pat", Run: "own", Register: &rehearsal},
 		{Actor: "ann", Run: "anns", Register: &rehearsal},
+		{Actor: "ann", Run: "cancelled", Register: &rehearsal},
+		{Actor: "ann", Run: "cancelled", Cancel: true},
 		{Actor: "pat", Run: "s1", Register: swept("own-sweep")},
 		{Actor: "ann", Run: "s2", Register: swept("anns-sweep")},
 		{Actor: "pat", Run: "s2", Register: swept("own-sweep")},
@@ -32,6 +34,8 @@ func TestAPlannerChangesOnlyTheirOwnRehearsals(t *testing.T) {
 	}
 	forbidden := []journal.Command{
 		{Run: "new", Register: &actual},
+		{Run: "cancelled", Register: &rehearsal},
+		{Run: "s2", Register: &rehearsal},
 		{Run: "real", Register: &rehearsal, Note: "A remark"},
 		{Run: "real", KeepStudy: must.Have(journal.NewKeepStudy("remedy", at, []byte("{}")))},
 		{Run: "real-forecast-01234567", Branch: branch},

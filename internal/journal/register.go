@@ -103,9 +103,17 @@ func (b *runRecord) wordedTarget(c Command) Entry {
 	return Entry{Kind: KindTarget, Through: b.Phases[b.Target].Step, Actor: c.Actor, Note: c.Note}
 }
 
+// formatOtherModel no longer refuses a registration that may have been saved before an upgrade.
+const formatOtherModel = 6
+
 func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
 	request.NoBudget = b.NoBudget // It follows from Actual, which has refusals of its own.
 	switch {
+	case c.Format >= formatOtherModel && b.Model != request.Model && b.Seed == request.Seed:
+		// Releases may store the same files differently, so this may be the repeat of what made the run.
+		return fault.Unavailablef("run %s is saved, but by a release with another model version", b.Name).
+			WithCode(otherModel).WithFix("run `rollcall amend %s --new-model` and ask again, or choose a new name",
+			display.Argument(b.Name))
 	case b.Inputs != request.Inputs:
 		return fault.Refusedf("run %s already exists with another %s", b.Name, differences(b.Inputs, request.Inputs)).
 			WithFix("choose a new name, or change that run with `rollcall amend`")

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 )
@@ -103,7 +104,13 @@ func (l *Local) cancel(ctx context.Context, request RunRequest) (journal.Run, er
 		slices.Sort(command.CancelSweeps)
 		command.CancelSweeps = slices.Compact(command.CancelSweeps)
 	}
-	return l.store.Write(ctx, command)
+	run, err := l.store.Write(ctx, command)
+	if fault.KindOf(err) == fault.NotFound && command.Run != request.Run {
+		if _, gone := l.store.Run(ctx, command.Run); fault.KindOf(gone) == fault.NotFound {
+			return l.cancel(ctx, request) // The sweep has just lost its first run.
+		}
+	}
+	return run, err
 }
 
 // Delete implements Service.

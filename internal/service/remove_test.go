@@ -218,3 +218,34 @@ func TestARunOfTwoSweepsStopsOnceNeitherWantsIt(t *testing.T) {
 		}
 	}
 }
+
+// An overtaking context lets a rival act just before one of the calls that a write makes to the log.
+type overtaking struct {
+	context.Context
+	calls int
+	rival func()
+}
+
+func (o *overtaking) Err() error {
+	o.calls--
+	if o.calls == 0 {
+		o.rival()
+	}
+	return o.Context.Err()
+}
+
+func TestASweepIsCancelledWhileItsFirstRunIsDeleted(t *testing.T) {
+	for call := 1; call <= 3; call++ {
+		c := servicetest.New()
+		for _, name := range []string{"first", "second"} {
+			request := shortRehearsal(name)
+			request.Background, request.Sweep = true, "sweep"
+			must.Have(c.Rehearse(t.Context(), request))
+		}
+		ctx := &overtaking{t.Context(), call, func() { must.Have(c.Delete(t.Context(), service.RunRequest{Run: "first"})) }}
+		_, err := c.Cancel(ctx, service.RunRequest{Run: "sweep"})
+		if err != nil || ctx.calls > 0 || must.Have(c.Run(t.Context(), "second")).Halted == "" {
+			t.Errorf("with the deletion before call %d, the sweep goes on: %v", call, err)
+		}
+	}
+}

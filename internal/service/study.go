@@ -54,9 +54,6 @@ func KeepResult(ctx context.Context, s Service, run journal.Run, kind string, re
 	if err == nil {
 		_, err = s.KeepStudy(ctx, StudyRequest{Run: run.Name, Kind: kind, Of: run.Position(), Result: encoded})
 	}
-	if run.Actual && fault.KindOf(err) == fault.Forbidden {
-		return nil // A planner may study a real rollover, but leaves nothing in its record.
-	}
 	return err
 }
 

@@ -44,6 +44,12 @@ func TestARevokedKeyIsToldThatItsWriteWasSaved(t *testing.T) {
 	if run, err := post("before"); err != nil || run.Name != "before" || run.Head != "" {
 		t.Errorf("the repeat gives %+v and %v, want the run's name alone", run, err)
 	}
+	for id, want := range map[string]fault.Kind{"before": "", "never": fault.Forbidden} {
+		err := client.JSON(ctx, http.MethodPost, address, "/v1/requests/"+id+"/withdrawal", struct{}{}, new(journal.Run))
+		if fault.KindOf(err) != want {
+			t.Errorf("withdrawing %s gives %v", id, err)
+		}
+	}
 	if _, err := post("after"); fault.KindOf(err) != fault.Forbidden {
 		t.Errorf("a new write gives %v", err)
 	}

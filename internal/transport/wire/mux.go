@@ -55,7 +55,7 @@ func NewMux() *Mux { return &Mux{routes: http.NewServeMux()} }
 func (m *Mux) Handle(pattern string, rule Rule, handler Handler) {
 	m.patterns = append(m.patterns, pattern)
 	m.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-		response := &response{ResponseWriter: w}
+		response := &response{ResponseWriter: w, unchunked: !r.ProtoAtLeast(1, 1)}
 		err := rule.admit(w, r)
 		if err == nil {
 			sendReceipts(response, r)
@@ -144,6 +144,19 @@ func Caller(ctx context.Context) pki.Peer {
 type response struct {
 	http.ResponseWriter
 	started bool
+	// unchunked is set for HTTP/1.0, where an answer that is cut off ends just as a whole one does.
+	unchunked bool
+}
+
+// start refuses to begin an answer of which the client could not tell a part from the whole.
+func (r *response) start() error {
+	header := r.Header()
+	if r.unchunked && !r.started && header.Get("Content-Length") == "" &&
+		header.Get("Content-Type") != "application/json" {
+		return fault.BadInputf("over HTTP/1.0, a part of this answer would look like the whole").WithFix("use HTTP/1.1")
+	}
+	r.started = true
+	return nil
 }
 
 func (r *response) WriteHeader(status int) {
@@ -152,13 +165,17 @@ func (r *response) WriteHeader(status int) {
 }
 
 func (r *response) Write(data []byte) (int, error) {
-	r.started = true
+	if err := r.start(); err != nil {
+		return 0, err
+	}
 	return r.ResponseWriter.Write(data)
 }
 
 // FlushError serves [http.ResponseController.Flush].
 func (r *response) FlushError() error {
-	r.started = true
+	if err := r.start(); err != nil {
+		return err
+	}
 	return http.NewResponseController(r.ResponseWriter).Flush()
 }
 

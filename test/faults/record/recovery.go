@@ -2,7 +2,6 @@ package record
 
 import (
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -29,7 +28,7 @@ func CheckRecovery(calls []*Call, script Script, r Recovery) []Violation {
 			switch {
 			case call.Outcome == Unknown:
 			case call.Kind == Visit && call.Outcome == Refused: // A revocation needs no journal.
-			case call.Outcome == Broken && !strings.Contains(call.Message, "no longer knows whether"):
+			case call.Outcome == Broken:
 				b.broke(OnlyTime, "%v", call)
 			case call.Sent > r.Lost && call.Answered < r.Restarted:
 				b.broke(Told, "%v was answered between the loss and the recovery", call)
