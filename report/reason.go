@@ -41,6 +41,9 @@ func (p Phase) Reason() string {
 			p.Step, p.Unconfirmed.Site)
 	case !p.PlayedUntil.IsZero():
 		return fmt.Sprintf("The play of overload ended at %s, before %s did.", display.Time(p.PlayedUntil), p.Step)
+	case p.Stressed != nil && p.LuckOf != "":
+		return fmt.Sprintf("In %s the records keep the limits only by luck. They break one if %s fetches the key set "+
+			"at another hour.", p.Step, p.LuckOf)
 	case p.Stressed != nil && p.Stressed.Margin < 0:
 		l = p.Stressed
 		return fmt.Sprintf("In %s the records keep the limits, but with other luck at a full site, or the most that "+

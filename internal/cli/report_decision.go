@@ -89,8 +89,11 @@ func (v reportView) limits(p report.Phase) {
 	case len(p.CheckErrors) > 0:
 		row = []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", ""}
 	case p.Stressed != nil && p.Stressed.Margin < 0:
-		worse := p.Stressed
-		row = []any{p.Step, string(worse.Rule) + " (lottery)", display.Time(worse.At),
+		worse, draw := p.Stressed, " (lottery)"
+		if p.LuckOf != "" {
+			draw = " (other hour)"
+		}
+		row = []any{p.Step, string(worse.Rule) + draw, display.Time(worse.At),
 			worse.UsersFailing, worse.UsersUnknown, worse.Allowed()}
 	}
 	v.heading("Users against the plan's limits")

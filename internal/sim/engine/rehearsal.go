@@ -64,12 +64,16 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	if confirms { // How far a lottery goes depends on the earlier decisions.
 		task.firstPhase = 0
 	}
-	phases, err := r.judge(ctx, task)
+	result, err := r.round(ctx, task)
 	if err != nil {
 		return nil, nil, err
 	}
+	phases := r.Job.reports(task, result)
 	for i := range phases {
 		solved.describe(&phases[i], task.firstPhase+i, r.Job.schedule)
+	}
+	if err := r.Job.tryOtherHours(ctx, task.firstPhase, phases, result.tallies); err != nil {
+		return nil, nil, err
 	}
 	if confirms {
 		r.tellNoGo(phases[r.FirstPhase:])
@@ -135,11 +139,14 @@ func (r *Rehearsal) round(ctx context.Context, task *Task) (*Result, error) {
 
 // judge has a task computed, and returns the reports from its first phase on.
 func (r *Rehearsal) judge(ctx context.Context, task *Task) ([]report.Phase, error) {
-	j := r.Job
 	result, err := r.round(ctx, task)
 	if err != nil {
 		return nil, err
 	}
+	return r.Job.reports(task, result), nil
+}
+
+func (j *Job) reports(task *Task, result *Result) []report.Phase {
 	phases := make([]report.Phase, len(result.tallies))
 	parallel.For(len(phases), func(k int) {
 		phases[k] = j.frames[task.firstPhase+k].Complete(result.tallies[k], j.roster.Groups())
@@ -152,7 +159,7 @@ func (r *Rehearsal) judge(ctx context.Context, task *Task) ([]report.Phase, erro
 		}
 		phases[k].Digest = Digest(hashes)
 	})
-	return phases, nil
+	return phases
 }
 
 // Run computes a whole rehearsal in this process.

@@ -1,0 +1,162 @@
+package engine
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/fastforward"
+	"halvard.example/rollcall/internal/sim/judge"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
+)
+
+// No input gives the hour at which a resolver fetches the key set, so that is drawn. The counts of many small resolvers
+// are right all the same. But one that could break a limit alone may miss a brief fault by luck. So each of the largest
+// is replayed with other draws, and a phase is no go if more than one in a hundred breaks a limit. No record changes.
+
+const (
+	mostGamblers = 256
+	// A resolver is replayed firstHours times, and up to allHours if any of those breaks a limit.
+	firstHours, allHours = 256, 1024
+)
+
+var purposeHours = draw.NewPurpose("other hours")
+
+// A gamble holds some phases from the first on, with their tallies.
+type gamble struct {
+	job     *Job
+	scene   *fastforward.Scene
+	first   int
+	phases  []report.Phase
+	tallies []*judge.Tally
+}
+
+// tryOtherHours takes back each go that rests on one resolver's luck.
+func (j *Job) tryOtherHours(ctx context.Context, first int, phases []report.Phase, tallies []*judge.Tally) error {
+	g := gamble{job: j, first: first, phases: phases, tallies: tallies}
+	if len(g.atStake(judge.MaxUsers)) == 0 {
+		return nil
+	}
+	g.scene = &fastforward.Scene{
+		Root: j.root, Cache: j.roster.Cache, Until: j.root.End,
+		Shares: load.NewShares(load.NewAmpleSchedule(j.root.Timeline)),
+	}
+	stakes, err := j.stakes(ctx, mostGamblers)
+	if err != nil {
+		return err
+	}
+	const atOnce = 16
+	for some := range slices.Chunk(stakes, atOnce) {
+		broken := make([][]*report.Limit, len(some))
+		err := parallel.Each(ctx, len(some), func(i int) (err error) {
+			broken[i], err = g.brokenBy(ctx, some[i])
+			return err
+		})
+		for i := 0; i < len(some) && err == nil; i++ {
+			err = g.takeBack(some[i], broken[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// atStake returns the places of the phases that are a go, and whose limits the luck of so many users could break.
+func (g *gamble) atStake(users int64) (places []int) {
+	for k, p := range g.phases {
+		if p.Decision != report.Go || !g.job.root.IsUnsteadyBefore(g.job.root.Phases[g.first+k].To) {
+			continue
+		}
+		if l := p.Limit; users > l.Margin || l.Exposed != nil && users > l.Exposed.Allowed-l.Exposed.Users {
+			places = append(places, k)
+		}
+	}
+	return places
+}
+
+func (g *gamble) takeBack(s stake, broken []*report.Limit) (err error) {
+	for k := 0; k < len(broken) && err == nil; k++ {
+		if p := &g.phases[k]; broken[k] != nil && p.Decision == report.Go {
+			p.Decision, p.Stressed = report.Undecided, broken[k]
+			p.LuckOf, err = g.job.roster.ID(s.index)
+		}
+	}
+	return err
+}
+
+// brokenBy returns, for each phase, a limit that one resolver's other draws break too often, or nil.
+func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error) {
+	open := g.atStake(s.users)
+	if len(open) == 0 {
+		return nil, nil
+	}
+	gambler := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
+	if err := gambler.drawGambler(s); err != nil {
+		return nil, err
+	}
+	own, err := gambler.fortune()
+	keys := gambler.drawn.Key.For(purposeHours)
+	broken, breaks := make([]*report.Limit, len(g.phases)), make([]int, len(g.phases))
+	for n := int64(1); n <= allHours && len(open) > 0 && err == nil; n++ {
+		var other fortune
+		gambler.drawn.Key = draw.Key(keys.At(n))
+		other, err = gambler.fortune()
+		more := keyset.Without(other.failing, own.failing)
+		open = slices.DeleteFunc(open, func(k int) bool {
+			limit := g.job.frames[g.first+k].BrokenWith(g.tallies[k], more, other.exposed && !own.exposed, s.users)
+			if limit != nil {
+				breaks[k]++
+			}
+			if breaks[k] > allHours/100 {
+				broken[k] = limit
+			}
+			return broken[k] != nil || n == firstHours && breaks[k] == 0
+		})
+	}
+	return broken, err
+}
+
+// drawGambler makes one the resolver at hand. A cache stands for its clients, so it must notice what it hands on.
+func (s *shardRecords) drawGambler(of stake) error {
+	roster := s.job.roster
+	shard, err := roster.Shard(roster.ShardOf(of.index))
+	if err != nil {
+		return err
+	}
+	shard.Draw(of.index-shard.First, &s.drawn)
+	for k := range s.drawn.Behaviours {
+		if b := &s.drawn.Behaviours[k]; b.Validation == population.Off && of.users > s.drawn.Users {
+			*b = population.Behaviour{
+				Profile: b.Profile, Updates: population.Manual, Anchors: s.job.root.OtherKey() - 1,
+				Born: b.Born, Restarts: b.Restarts, Outages: b.Outages, ReadOnlyFrom: keyset.Always,
+				EDNS: b.EDNS, TCP: b.TCP, Fragments: b.Fragments, MTU: b.MTU, LossPPB: b.LossPPB,
+				Upstreams: b.Upstreams, Site: b.Site, ForwardFirst: b.ForwardFirst,
+			}
+		}
+	}
+	return nil
+}
+
+// A fortune is when a resolver may fail of a cause that counts, and whether it may be exposed in the end.
+type fortune struct {
+	failing []keyset.Span
+	exposed bool
+}
+
+// fortune plays the resolver at hand.
+func (s *shardRecords) fortune() (f fortune, err error) {
+	if err := s.play(); err != nil {
+		return f, err
+	}
+	accounts, last := s.accounts[:len(s.drawn.Behaviours)], s.job.Phases()-1
+	for k := range accounts {
+		f.failing = append(f.failing, s.job.frames[0].CountedSpans(accounts[k].Failures)...)
+	}
+	return fortune{keyset.Merge(f.failing), resolver.MayTrust(accounts, last)&s.job.root.Phases[last].Stolen != 0}, nil
+}

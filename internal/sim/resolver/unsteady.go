@@ -1,0 +1,42 @@
+package resolver
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
+)
+
+// IsUnsteadyBefore reports whether the root has, before a moment, done anything that one fetch may meet and the next
+// miss. Otherwise each set has been sound, and has lasted until everybody had it, whatever the hour of their timers.
+func (w *World) IsUnsteadyBefore(moment int64) bool {
+	begun := func(spans []keyset.Span) bool { return len(spans) > 0 && spans[0].From < moment }
+	troubled := func(site keyset.Site) bool { return begun(site.Outages[keyset.TCP]) || begun(site.Frozen) }
+	if begun(w.ailing) || slices.ContainsFunc(w.Sites, troubled) {
+		return true
+	}
+	changed := keyset.Always
+	for i := 1; i <= w.SetAt(moment-1); i++ {
+		last, set := &w.Sets[i-1], &w.Sets[i]
+		if last.ZoneUntil < min(w.goneBy(i-1), moment) || w.takesOverSoon(i) {
+			return true
+		}
+		if !set.SameKeys(last) || set.Bytes != last.Bytes {
+			if set.From < changed+w.slowest+last.TTL {
+				return true
+			}
+			changed = set.From + max(last.TTL-set.TTL, 0)
+		}
+	}
+	return false
+}
+
+// takesOverSoon reports whether a set drops a signer before a hold-down of the others is sure to have ended.
+func (w *World) takesOverSoon(set int) bool {
+	last, next := &w.Sets[set-1], &w.Sets[set]
+	if signers(last)&^signers(next) == 0 {
+		return false
+	}
+	since := w.publishedSince(signers(next), int(w.eraOf[set]))
+	return since > w.Sets[0].From && next.From < since+w.slowest+rfc5011.AddHoldDown(last.TTL)+2*last.TTL
+}
