@@ -63,9 +63,9 @@ func (b *binder) cell(field int, encoded string) (ref, *flaw) {
 
 func (b *binder) checkSchedules(field int, r ref) (err *fault.Error) {
 	switch {
-	case !b.roster.planned:
+	case !b.roster.planned || b.roster.saved:
 	case field == value.Restarts || field == value.Offline:
-		return b.checkEvents(r, b.roster.timeline)
+		return b.checkEvents(r, b.roster.simulated)
 	case field == value.Candidates:
 		b.items(r, func(c *term) {
 			for _, f := range []int{value.Restarts, value.Offline} {
@@ -219,12 +219,12 @@ func (b *binder) lookUp(what, name string, known []string) int {
 func (b *binder) key(name string) keyset.Keys {
 	r := b.roster
 	if strings.EqualFold(name, OtherKey) && value.IndexOf(name, r.keyNames) < 0 {
-		if r.timeline.OtherKey() == 0 {
+		if r.otherKey == 0 {
 			b.err = fault.BadInputf("%q counts as a key, and the plan already has the limit of %d",
 				OtherKey, keyset.MaxKeys).WithFix("remove a key from the plan, or leave this anchor out")
 			b.culprit = name
 		}
-		return r.timeline.OtherKey()
+		return r.otherKey
 	}
 	key := keyset.Keys(1) << b.lookUp("key", name, r.keyNames)
 	b.keys |= key

@@ -25,8 +25,6 @@ type drawing struct {
 	key    draw.Key
 	// rank is the N of a generated resolver's id.
 	rank int64
-	// pastEnd keeps the installs that come after the plan has ended.
-	pastEnd bool
 }
 
 // field and fieldOr are small enough to be inlined, so a field that is not written costs no call.
@@ -224,7 +222,7 @@ func (d *drawing) installs(b *Behaviour) {
 		}
 		at := d.number(d.child(entry, value.InstallAt), keyset.Never)
 		anchors := d.keys(d.child(entry, value.InstallAnchors), d.roster.timeline.InitialSigners)
-		if at < d.roster.timeline.End || d.pastEnd && at != keyset.Never {
+		if at != keyset.Never { // One after the plan's end can explain a later observation.
 			b.Installs = append(b.Installs, Install{at, anchors})
 		}
 		imaged = imaged || at < 0

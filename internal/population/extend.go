@@ -48,6 +48,30 @@ func (r *Roster) Extend(ctx context.Context, sources ...Source) (*Population, er
 	return r.combineWith(to)
 }
 
+// checkNewGroups refuses a new group that generates the id of a stored row.
+func (v *reviser) checkNewGroups() error {
+	chunks := map[int]bool{}
+	for name, g := range v.groups {
+		for i := max(v.from.chunkWith(name+"-1"), 0); g.file != storedName && i <= v.from.chunkWith(name+"-:"); i++ {
+			chunks[i] = true
+		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(chunks)) {
+		p, err := v.from.openRecords(i)
+		if err != nil {
+			return err
+		}
+		for id, record := range p.records {
+			name, n := splitID(id)
+			if g := v.groups[name]; g != nil && n <= g.Count && record.Exists() {
+				return fault.BadInputf("duplicate id %s", input.Quote(id)).At(g.file, g.line).
+					WithFix("rename this group, since a row in %s has that id", storedName)
+			}
+		}
+	}
+	return nil
+}
+
 // combineWith finishes a reader that reopen gave.
 func (r *Roster) combineWith(to *reader) (*Population, error) {
 	p, err := to.combine()

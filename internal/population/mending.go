@@ -55,9 +55,6 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 				p.spreads, p.delay = true, int64(key.For(purposeMendDelay).At(0)%uint64(over))
 			}
 		}
-		if p.from >= s.roster.timeline.End {
-			continue
-		}
 		if len(p.fields) > 0 {
 			d.settings(&p.values)
 			// These join the resolver's own installs, so they must not repeat the draws of those, or of each other.
@@ -74,7 +71,7 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 }
 
 // mend applies some mends to a resolver that has been drawn, and the changes that it is known to have had.
-// It returns the first second in which any of the mends makes a difference, or keyset.Never.
+// It returns the plan's first second in which any of the mends makes a difference, or keyset.Never.
 func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 	first = keyset.Never
 	var room [4]promise // Few owners promise more, and millions of resolvers must not each allocate.
@@ -101,7 +98,10 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 			changes = b.undergo(changes, promises[p].from)
 			first = min(first, promises[p].change(b))
 		}
-		b.undergo(changes, s.roster.timeline.End-1)
+		b.undergo(changes, keyset.Never)
+	}
+	if first >= s.roster.timeline.End {
+		return keyset.Never
 	}
 	return first
 }

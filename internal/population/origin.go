@@ -1,9 +1,12 @@
 package population
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
@@ -24,10 +27,66 @@ func (r *Roster) findOrigin() error {
 			first = min(first, since)
 		}
 	}
+	if err := cmp.Or(err, r.beginBy(first)); err != nil {
+		return err
+	}
+	first, err = r.firstDerivedDate(r.timeline.FirstDate)
+	if err != nil || first == r.timeline.FirstDate {
+		return err
+	}
+	return r.beginBy(first)
+}
+
+func (r *Roster) beginBy(firstDate int64) (err error) {
+	r.timeline, err = keyset.BuildFromOrigin(r.plan, firstDate)
 	if err == nil {
-		r.timeline, err = keyset.BuildFromOrigin(r.plan, first)
+		r.scope = scopeOf(r.timeline)
 	}
 	return err
+}
+
+func isDerived(c Chunk) bool { return (&part{chunk: &c}).needsDeriving() }
+
+// derivedDates keeps the last answers of firstDerivedDate, since one write binds its population several times.
+var derivedDates = memo.New[string, int64](64)
+
+// firstDerivedDate lowers a date to the earliest time in the rows that are derived from facts. The manifest only bounds
+// those times, since a fact may be outranked or leave no date in its row. All timers are drawn from the first date, so
+// it must be the very one that the rows would give if they were written out.
+func (r *Roster) firstDerivedDate(first int64) (int64, error) {
+	var chunks []int
+	bounds := make([]int64, len(r.manifest.Inventory))
+	for i, c := range r.manifest.Inventory {
+		bounds[i] = keyset.Always
+		if c.Earliest != nil {
+			bounds[i] = r.world.Outline().EarliestDerived(c.Earliest.After(r.start), c.Signals)
+		}
+		if isDerived(c) && bounds[i] < first {
+			chunks = append(chunks, i)
+		}
+	}
+	if len(chunks) == 0 {
+		return first, nil
+	}
+	slices.SortStableFunc(chunks, func(a, b int) int { return cmp.Compare(bounds[a], bounds[b]) })
+	key := fmt.Sprintf("%x %#v %d", r.manifest.Hash(), r.world.Outline(), first)
+	return derivedDates.Get(key, func() (int64, error) {
+		for atOnce := 1; len(chunks) > 0 && bounds[chunks[0]] < first; atOnce *= 4 { // Often the first settles it.
+			found := make([]int64, min(atOnce, len(chunks)))
+			err := parallel.Try(len(found), func(i int) error {
+				t, err := r.openInventory(chunks[i])
+				if err == nil {
+					found[i] = earliestIn(t.columns).After(r.start)
+				}
+				return err
+			})
+			if err != nil {
+				return 0, err
+			}
+			first, chunks = min(first, slices.Min(found)), chunks[len(found):]
+		}
+		return first, nil
+	})
 }
 
 // mayLackOldKeys reports whether a working resolver may not have learned a key in the year after which that otherwise
@@ -37,7 +96,7 @@ func (r *Roster) mayLackOldKeys() bool {
 		slices.ContainsFunc(r.manifest.Mends, func(m Mend) bool { return len(m.Fields) > 0 })
 }
 
-// firstDate returns the earliest time that any seed can draw for the population.
+// firstDate returns the earliest time that any seed can draw for the population, apart from its derived rows.
 // It loads only the chunks that were stored before their manifest told that.
 func (r *Roster) firstDate() (int64, error) {
 	m, all := r.manifest, value.Undated
@@ -50,9 +109,11 @@ func (r *Roster) firstDate() (int64, error) {
 	}
 	var untold []int
 	for i, c := range m.Inventory {
-		if c.Earliest == nil {
+		switch {
+		case isDerived(c):
+		case c.Earliest == nil:
 			untold = append(untold, i)
-		} else {
+		default:
 			all.Join(*c.Earliest)
 		}
 	}

@@ -94,6 +94,9 @@ func (v *reviser) revise(ctx context.Context, sources []Source) (_ *Population, 
 	if err := v.readNews(); err != nil {
 		return nil, nil, err
 	}
+	if err := v.checkNewGroups(); err != nil {
+		return nil, nil, err
+	}
 	v.blobs = store.NewWriter(v.from.chunks)
 	layer, err := v.reviseChunks(ctx)
 	if err != nil {
@@ -229,7 +232,7 @@ func (v *reviser) check(ctx context.Context, changes []Change) error {
 		return next.bindAndCheck(t)
 	})
 	someLeft := slices.ContainsFunc(changes, func(c Change) bool { return c.Left })
-	if err == nil && (someLeft || !next.hasGroupsOf(v.from)) {
+	if err == nil && (someLeft || !next.hasGroupsOf(v.from) || !v.from.VouchesFor(next)) {
 		return next.Verify()
 	}
 	return err

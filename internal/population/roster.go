@@ -32,15 +32,17 @@ type Roster struct {
 	seed     uint64
 
 	// planned is false while Read checks what needs no plan.
-	planned  bool
-	start    int64
+	planned bool
+	scope
 	plan     *plan.Plan
 	timeline *keyset.Timeline
+	// saved is set if it is held to no limit that depends on the plan.
+	saved bool
 
 	// Names are in the order of what they name.
-	keyNames, siteNames, software, groupNames []string
-	profiles                                  []*profile.Profile
-	groups                                    []group
+	software, groupNames []string
+	profiles             []*profile.Profile
+	groups               []group
 	// program holds the recipes of groups and mends.
 	program *program
 	mends   []boundMend
@@ -102,13 +104,18 @@ type tableRow struct {
 // Bind prepares a population for drawing. Of an inventory it loads only the shared caches,
 // so an error in another row shows at its Shard, or at Verify.
 func Bind(m *Manifest, chunks ChunkSource, p *plan.Plan, t *keyset.Timeline, seed uint64) (*Roster, error) {
-	r := &Roster{manifest: m, chunks: chunks, seed: seed, planned: true, start: p.Start.Unix(), timeline: t, plan: p}
-	for _, key := range t.Keys {
-		r.keyNames = append(r.keyNames, key.Name)
-	}
-	for _, site := range t.Sites {
-		r.siteNames = append(r.siteNames, site.Name)
-	}
+	return (&Roster{manifest: m, chunks: chunks, seed: seed}).under(p, t)
+}
+
+// BindSaved is Bind for a saved population that is only to be read or replaced. An earlier release may have let it
+// pass MaxEvents.
+func BindSaved(m *Manifest, chunks ChunkSource, p *plan.Plan, t *keyset.Timeline, seed uint64) (*Roster, error) {
+	return (&Roster{manifest: m, chunks: chunks, seed: seed, saved: true}).under(p, t)
+}
+
+func (r *Roster) under(p *plan.Plan, t *keyset.Timeline) (*Roster, error) {
+	r.planned, r.scope = true, scopeOf(t)
+	r.plan, r.timeline = p, t
 	if err := r.prepare(); err != nil {
 		return nil, err
 	}
@@ -133,13 +140,13 @@ func (r *Roster) prepare() error {
 		r.chunkStarts = append(r.chunkStarts, rows)
 		rows += c.Rows
 	}
-	if err := r.findOrigin(); err != nil {
-		return err
-	}
 	r.sheets, r.kept = store.NewReader(r.chunks), new(keptTables)
 	r.searched = newSearched()
 	if r.planned {
 		r.world = facts.NewWorld(facts.OutlineOf(r.timeline), r.profileNamed)
+	}
+	if err := r.findOrigin(); err != nil {
+		return err
 	}
 	tables, err := r.openCaches()
 	if err != nil {
@@ -183,7 +190,7 @@ func (r *Roster) profileNamed(software string) *profile.Profile {
 
 // DerivedUnder returns all that the rows which are derived from facts know of the plan, or nil if there are none.
 func (r *Roster) DerivedUnder() *facts.Outline {
-	if !slices.ContainsFunc(r.manifest.Inventory, func(c Chunk) bool { return (&part{chunk: &c}).needsDeriving() }) {
+	if !slices.ContainsFunc(r.manifest.Inventory, isDerived) {
 		return nil
 	}
 	return r.world.Outline()
@@ -260,14 +267,6 @@ func (r *Roster) MayName() keyset.Keys {
 	return r.namedKeys
 }
 
-// ReadsAlikeUnder reports whether the population has the same errors, and the same dates, under another plan.
-func (r *Roster) ReadsAlikeUnder(p *plan.Plan) bool {
-	t, err := keyset.Build(p)
-	return err == nil && p.Start.Unix() == r.start && len(t.Phases) == len(r.timeline.Phases) &&
-		slices.EqualFunc(t.Keys, r.keyNames, func(key keyset.Key, name string) bool { return key.Name == name }) &&
-		slices.EqualFunc(t.Sites, r.siteNames, func(site keyset.Site, name string) bool { return site.Name == name })
-}
-
 // Verify loads every chunk, and returns the first error that any Shard would.
 // It also refuses more than MaxGroupPhases, which Bind does not, so that saved runs stay open.
 func (r *Roster) Verify() error {
@@ -290,8 +289,8 @@ func (r *Roster) checkedChunk(i int) (*Shard, error) {
 }
 
 func (r *Roster) checkGroupPhases() error {
-	if r.planned && len(r.groups)*len(r.timeline.Phases) > MaxGroupPhases {
-		return tooManyGroups(len(r.groups), len(r.timeline.Phases))
+	if r.planned && len(r.groups)*r.phases > MaxGroupPhases {
+		return tooManyGroups(len(r.groups), r.phases)
 	}
 	return nil
 }

@@ -133,20 +133,20 @@ func (d *drawing) appendOutage(outages []keyset.Span, entry place, at int64, key
 }
 
 // checkEvents refuses a list of schedules that can pass MaxEvents between the origin and the plan's end.
-func (p *program) checkEvents(list ref, t *keyset.Timeline) *fault.Error {
+func (p *program) checkEvents(list ref, simulated keyset.Span) *fault.Error {
 	var events, first int64
 	p.items(list, func(entry *term) {
-		gap, from := p.least(entry.first+value.ScheduleMeanGap, keyset.Never), t.Origin
+		gap, from := p.least(entry.first+value.ScheduleMeanGap, keyset.Never), simulated.From
 		if gap == keyset.Never {
 			from = 0
 		}
 		gap = min(gap, p.least(entry.first+value.ScheduleEvery, keyset.Never))
 		from = p.least(entry.first+value.ScheduleOffset, from)
-		events, first = events+1+max(t.End-from, 0)/gap, min(first, from)
+		events, first = events+1+max(simulated.To-from, 0)/gap, min(first, from)
 	})
 	if events > MaxEvents {
 		return fault.BadInputf("a resolver could have %d of these in the %s that are simulated, and the limit is %d",
-			events, input.FormatDuration(t.End-first), MaxEvents).WithFix("lengthen the shortest gap")
+			events, input.FormatDuration(simulated.To-first), MaxEvents).WithFix("lengthen the shortest gap")
 	}
 	return nil
 }

@@ -88,7 +88,7 @@ func (s *Shard) installs(i int, room *Resolver) (set installSet, observed int64)
 	if d.recipe[value.Installs]|d.recipe[value.Candidates] == 0 {
 		return set, 0
 	}
-	d.key, d.pastEnd = s.Key(i), true // The end can be put off.
+	d.key = s.Key(i)
 	observed = d.observedAt(room)
 	d.resolver(room)
 	for k := range room.Behaviours {

@@ -24,6 +24,10 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 		return amend, err
 	}
 	after = after.forRun(run)
+	after.effort, err = l.effortOf(ctx, run)
+	if err != nil {
+		return amend, err
+	}
 	c := change{before, after, run.Inputs, run.Inputs, run.Saved, reason}
 	c.to.Population = journal.Hash(after.manifest.Encode())
 	difference := l.comparer(ctx, c)

@@ -30,6 +30,8 @@ type draft struct {
 	// actual is set if it is for the record of a real rollover.
 	actual bool
 	effort journal.Effort
+	// outdated is set if it was saved under another model, whose limits may differ.
+	outdated bool
 	// update is set if it differs from its run by facts alone.
 	update *update
 }
@@ -118,7 +120,30 @@ func (d draft) forRun(run journal.Run) draft {
 	return d
 }
 
+// effortOf returns a run's. Up to model 4 no play had a budget, so a real rollover of that time and its branches do not
+// say that they have none.
+func (l *Local) effortOf(ctx context.Context, run journal.Run) (journal.Effort, error) {
+	effort := run.Effort
+	effort.NoBudget = effort.NoBudget || run.Actual
+	if effort.NoBudget || effort.StopEarly || run.Parent == "" || !jobs.IsEarlier(run.Inputs) {
+		return effort, nil
+	}
+	for !run.Actual && run.Parent != "" {
+		parent, err := l.store.Run(ctx, run.Parent)
+		switch {
+		case fault.KindOf(err) == fault.NotFound, err == nil && parent.CreatedAt.After(run.CreatedAt):
+			return effort, nil // It has been deleted.
+		case err != nil:
+			return effort, err
+		}
+		run = parent
+	}
+	effort.NoBudget = run.Actual
+	return effort, nil
+}
+
 func (l *Local) savedDraft(ctx context.Context, inputs journal.Inputs) (d draft, err error) {
+	d.outdated = inputs.Model != jobs.Model
 	d.plan, err = jobs.Plan(ctx, l.store, inputs.Plan)
 	if err == nil {
 		d.manifest, err = jobs.Manifest(ctx, l.store, inputs.Population)
@@ -225,6 +250,9 @@ func (l *Local) roster(ctx context.Context, d draft, seed uint64) (*population.R
 		return nil, err
 	}
 	return withCaches(ctx, d, func() (*population.Roster, error) {
+		if d.outdated {
+			return population.BindSaved(d.manifest, l.chunks(ctx, d), d.plan, timeline, seed)
+		}
 		return population.Bind(d.manifest, l.chunks(ctx, d), d.plan, timeline, seed)
 	})
 }

@@ -28,7 +28,7 @@ func (l *Local) findTwin(
 		if run.Model != jobs.Model || unlike[run.Plan] || !passes(run) {
 			continue
 		}
-		if p, err := jobs.Plan(ctx, l.store, run.Plan); err == nil && roster.ReadsAlikeUnder(p) {
+		if run.Plan == d.plan.Hash() || l.vouches(ctx, run.Inputs, roster) {
 			return run, true
 		}
 		unlike[run.Plan] = true
@@ -36,9 +36,15 @@ func (l *Local) findTwin(
 	return journal.Run{}, false
 }
 
+// vouches reports whether a roster reads the rows that it shares with some saved inputs as those do.
+func (l *Local) vouches(ctx context.Context, inputs journal.Inputs, roster *population.Roster) bool {
+	_, saved, err := l.savedRoster(ctx, inputs)
+	return err == nil && saved.VouchesFor(roster)
+}
+
 // verify returns the first error in any of a draft's rows.
 func (l *Local) verify(ctx context.Context, d draft, roster *population.Roster, seed uint64) error {
-	if d.update != nil {
+	if d.update != nil && l.vouches(ctx, d.update.from, roster) {
 		_, err := d.update.difference(seed)
 		return err
 	}

@@ -56,3 +56,19 @@ func TestASavedInventoryIsCheckedAgainstAPlanWithOtherKeys(t *testing.T) {
 	})
 	wantKind(t, err, fault.BadInput, "K2")
 }
+
+func TestAnAmendmentThatLengthensTheSimulationChecksEveryRow(t *testing.T) {
+	for name, amendment := range map[string]service.AmendRequest{
+		"a later end":   {Plan: text(strings.Replace(servicetest.Plan, "120d", "200d", 1))},
+		"an early date": {Update: text("id,born\nr999,-300d")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := servicetest.New()
+			withManyRows(t, c)
+			must.Have(c.Amend(t.Context(), service.AmendRequest{Run: "real", Update: text("id,restarts\na,mean_gap 1m")}))
+			amendment.Run = "real"
+			_, err := c.Amend(t.Context(), amendment)
+			wantKind(t, err, fault.BadInput, "lengthen the shortest gap")
+		})
+	}
+}

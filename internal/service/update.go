@@ -10,8 +10,10 @@ import (
 )
 
 // An update is an amendment that changes only facts. The other rows were checked against the same plan when they were
-// saved, so the comparison, which reads only the changed ones, is all the check that it needs.
+// saved, so the comparison, which reads only the changed ones, is all the check that it needs, unless it moves the
+// origin.
 type update struct {
+	from       journal.Inputs
 	difference comparer
 	// lastObserved is the run's before it.
 	lastObserved int64
@@ -37,5 +39,5 @@ func updateIn(c change, run journal.Run, difference comparer) *update {
 		!c.after.manifest.Revises(c.before.manifest) {
 		return nil
 	}
-	return &update{difference, c.before.lastObservedIn(run)}
+	return &update{c.from, difference, c.before.lastObservedIn(run)}
 }

@@ -137,7 +137,10 @@ func (l *Local) branch(
 	if err != nil {
 		return journal.Run{}, err
 	}
-	d.effort = parent.Effort
+	d.effort, err = l.effortOf(ctx, parent)
+	if err != nil {
+		return journal.Run{}, err
+	}
 	branch := journal.Branch{Parent: parent.Name, ParentInputs: parent.Inputs, Shared: shared}
 	branch.Background, branch.Sweep = request.Background, request.Sweep
 	branch.Outline, err = l.outline(ctx, d, parent.Seed)

@@ -24,8 +24,6 @@ import (
 const (
 	sealItem = iota
 	tallyItem
-	// solvedItem is the rehearsal's last checkpoint, which is kept with its last phase.
-	solvedItem
 )
 
 func mayBeUpdated(job *engine.Job, run lead.Computation) bool {
@@ -61,11 +59,9 @@ func (c *Coordinator) forgetLatest(run string) (known bool) {
 // A reviser stands between a rehearsal and its rounds.
 type reviser struct {
 	*Coordinator
-	run string
-	job *engine.Job
-	// solved is the rehearsal's checkpoint.
-	solved *engine.Checkpoint
-	round  func(context.Context, *engine.Task) (*engine.Result, error)
+	run   string
+	job   *engine.Job
+	round func(context.Context, *engine.Task) (*engine.Result, error)
 	// revision is nil unless the job revises the earlier one, whose phases have these seals.
 	revision *engine.Revision
 	earlier  *engine.Job
@@ -77,7 +73,7 @@ func (c *Coordinator) buildOnLatest(ctx context.Context, run lead.Computation, r
 	if !mayBeUpdated(rehearsal.Job, run) {
 		return
 	}
-	r := &reviser{Coordinator: c, run: run.Name, job: rehearsal.Job, solved: &rehearsal.From, round: rehearsal.Round}
+	r := &reviser{Coordinator: c, run: run.Name, job: rehearsal.Job, round: rehearsal.Round}
 	rehearsal.Round = r.reviseOrShare
 	inputs := c.latestInputs(ctx, run)
 	if inputs.Plan != run.Plan || inputs.Population == run.Population || r.mostRows() == 0 {
@@ -90,17 +86,6 @@ func (c *Coordinator) buildOnLatest(ctx context.Context, run lead.Computation, r
 	c.jobs.Forget(inputs)
 	r.earlier, r.seals = earlier, c.known(ctx, earlier, lead.Computation{})
 	r.revision = r.job.RevisionOf(earlier, r.mostRows())
-	if r.revision == nil || rehearsal.From != (engine.Checkpoint{}) {
-		return
-	}
-	var solved engine.Checkpoint
-	if solved.UnmarshalBinary(r.item(ctx, earlier.Phases()-1, solvedItem)) == nil && r.revision.Upholds(ctx, solved) {
-		rehearsal.From = solved
-		if sheets := c.outcomes.disk.Read(censusKey(lastKey(earlier)))[0]; sheets != nil {
-			c.outcomes.disk.Put(censusKey(lastKey(r.job)), 0, sheets)
-		}
-		c.metrics.revised.WithLabelValues("census").Inc()
-	}
 }
 
 // mostRows returns how many changed rows the leader can take on, and still be done before its workers would.
@@ -155,9 +140,7 @@ func (r *reviser) keepPrecedents(task *engine.Task, result *engine.Result) error
 			r.outcomes.disk.Put(diskKey(r.job.PhaseKey(phase).String()), tallyItem, tally)
 		}
 	}
-	solved, err := r.solved.MarshalBinary()
-	r.outcomes.disk.Put(diskKey(lastKey(r.job)), solvedItem, solved)
-	return err
+	return nil
 }
 
 var errNotRevisable = errors.New("the task is not one of an earlier job")

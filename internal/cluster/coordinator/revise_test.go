@@ -95,3 +95,20 @@ func TestASmallUpdateNeedsNoRoundOfVerdicts(t *testing.T) {
 		}
 	})
 }
+
+// The threshold of a burst rises with the number of resolvers, even of those that send nothing to the root.
+func TestAnUpdateThatChangesNoQueryRevisesTheCensus(t *testing.T) {
+	ids := make([]string, 35999)
+	for i := range ids {
+		ids[i] = fmt.Sprint("r", i)
+	}
+	inventory := must(population.Parse("rows.csv", []byte("id\n"+strings.Join(ids, "\n"))))(t)
+	inCluster(t, 1, 2, func(t *testing.T, c *cluster) {
+		defer time.Sleep(time.Second) // The memory guard looks once more after a write.
+		time.Sleep(5 * time.Second)
+		c.submit("run", parsePlan(t, strings.Replace(servicetest.Plan, "48h", "1h", 1)), inventory, 1)
+		c.finish("run")
+		c.update("run", "id,upstream\nr1,r7")
+		c.update("run", "id,upstream\nrouter,r7")
+	})
+}

@@ -74,13 +74,6 @@ func (h *heading) eachEntry(data []byte, columns int, visit func(column int, e e
 	return err
 }
 
-// IsNothing reports whether the census comes out as before.
-func (c *Change) IsNothing() bool {
-	was, is := c.was, c.is
-	was.candidates, is.candidates = max(was.candidates, 1), max(is.candidates, 1)
-	return was == is && !slices.ContainsFunc(c.gains, func(gains map[entry]int) bool { return len(gains) > 0 })
-}
-
 // Apply returns so many sheets that hold the earlier ones' entries after the change.
 func (c *Change) Apply(earlier [][]byte, count int) ([][]byte, error) {
 	sheets, left := make([]sheet, count), make([]map[entry]int, len(c.gains))

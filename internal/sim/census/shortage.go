@@ -7,11 +7,6 @@ import (
 	"halvard.example/rollcall/keyset"
 )
 
-// IsNearlyShort reports whether any site may be short, or took a closer look to tell.
-func (c *Census) IsNearlyShort() bool {
-	return min(slices.Min(c.ShortFrom), slices.Min(c.MostFrom)) != keyset.Never || c.hasDoubts()
-}
-
 func (c *Census) hasDoubts() bool {
 	return slices.ContainsFunc(c.Doubts, func(v View) bool { return v != View{} })
 }

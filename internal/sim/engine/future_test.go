@@ -76,6 +76,18 @@ var futures = map[string]func(p *plan.Plan, at int64){
 	"a step changes the TTL": func(p *plan.Plan, at int64) {
 		p.Steps[slices.IndexFunc(p.Steps, func(s plan.Step) bool { return s.At == at })].DNSKEYTTL = 9 * input.Hour
 	},
+	"a step raises the TTL": func(p *plan.Plan, at int64) {
+		p.Steps[slices.IndexFunc(p.Steps, func(s plan.Step) bool { return s.At == at })].DNSKEYTTL = 2 * input.Day
+	},
+	"steps are late": func(p *plan.Plan, at int64) {
+		delay := min(p.End/8, 5*input.Day)
+		for i := range p.Steps {
+			if p.Steps[i].At >= at {
+				p.Steps[i].At += delay
+			}
+		}
+		p.End += delay
+	},
 	"the plan ends": func(p *plan.Plan, at int64) {
 		p.Steps, p.End = slices.DeleteFunc(p.Steps, func(s plan.Step) bool { return s.At >= at }), at
 	},
@@ -183,13 +195,13 @@ func outcomeOf(t *testing.T, p *plan.Plan, pop *population.Population, seed uint
 	return o
 }
 
-func (old outcome) compareWithFuture(t *testing.T, future string, at int64) {
+func (old outcome) compareWithFuture(t *testing.T, future string, at int64) (compared bool) {
 	t.Helper()
 	amended := must.Have(old.job.Plan().Validated())
 	futures[future](amended, at)
 	amended, err := amended.Validated()
 	if err != nil || old.pop.Check(amended) != nil {
-		return // Not every change suits every case.
+		return false // Not every change suits every case.
 	}
 	fresh := outcomeOf(t, amended, old.pop, old.seed)
 	for phase := range min(len(old.phases), len(fresh.phases)) {
@@ -201,6 +213,7 @@ func (old outcome) compareWithFuture(t *testing.T, future string, at int64) {
 			t.Errorf("if %s at %d, phase %d has one key and two results:\n%s", future, at, phase, diff)
 		}
 	}
+	return true
 }
 
 // How the load of a phase is settled may depend on whether the phases before it can be a go.

@@ -11,16 +11,6 @@ import (
 	"halvard.example/rollcall/internal/sim/census"
 )
 
-// Upholds reports whether all that was solved for the earlier job holds for the later one. It does if no site was
-// anywhere near short, and those of the changed rows that a census counts send just what they did.
-func (r *Revision) Upholds(ctx context.Context, earlier Checkpoint) bool {
-	s := earlier.solved
-	if s == nil || s.Census.IsNearlyShort() {
-		return false
-	}
-	return r.count(ctx) == nil && r.change.IsNothing()
-}
-
 // IsFirstCensus reports whether the task is the one with which every rehearsal begins.
 func (t *Task) IsFirstCensus() bool {
 	return t.kind == forLoad && t.shares == nil && t.look.Views == nil

@@ -295,7 +295,7 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) (choi
 		return choice
 	}
 	// With the same keys, the older matters if it lacks the next ZSK, or if the cache does not notice when its RRSIGs
-	// expire. Before that, it does to a client whose clock is ahead, once a freeze has left it older than is usual.
+	// expire. Before that, it does to a client whose clock is ahead, once a freeze may have left it older than usual.
 	switch oldest := &w.Sets[first]; {
 	case !r.atLeast(ZoneUntil, oldest, now, oldest.TTL):
 		return choice
@@ -303,7 +303,7 @@ func (r *Resolver) choiceAmong(replies []reply, onlySound bool, now int64) (choi
 		if !onlySound {
 			return choice
 		}
-	case r.reached(now, w.firstFreeze) && !r.atLeast(Expiration, oldest, now, w.spare+oldest.TTL):
+	case r.reached(now, w.firstFreeze):
 		return choice
 	}
 	return Offers{}

@@ -1,0 +1,56 @@
+package service_test
+
+import (
+	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+)
+
+// underModel4 returns what a release of that model would have registered for a run.
+func underModel4(r journal.Run) journal.Register {
+	outline := journal.Outline{Inputs: r.Inputs, Resolvers: r.Resolvers, Users: r.Users, Phases: r.Phases}
+	outline.Model, outline.Effort = "4", journal.Effort{}
+	return journal.Register{Outline: outline}
+}
+
+func TestANewerLimitLocksNoStoredRecord(t *testing.T) {
+	const restless = "groups: [{name: boxes, count: 2, restarts: [{every: 1m}]}]"
+	c, ctx := servicetest.New(), t.Context()
+	short := request("short", servicetest.Plan, "baseline")
+	short.Population = text(restless)
+	long := request("long", servicetest.Plan, "baseline")
+	long.Plan = edited(servicetest.Plan, "120d|200d")
+	old := underModel4(must.Have(c.Rehearse(ctx, short)))
+	old.Plan, old.Actual = must.Have(c.Rehearse(ctx, long)).Plan, true
+	must.Have(c.Store.Write(ctx, journal.Command{Run: "old", Register: &old}))
+
+	amendment := service.AmendRequest{Run: "old", NewModel: true, Reason: "an upgrade"}
+	_, err := c.Amend(ctx, amendment)
+	wantKind(t, err, fault.BadInput, "lengthen the shortest gap")
+	amendment.Population = edited(restless, "1m|1h")
+	if _, err := c.Amend(ctx, amendment); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOldBranchHasABudgetOnlyIfItsRootHas(t *testing.T) {
+	for _, actual := range []bool{true, false} {
+		c, ctx := servicetest.New(), t.Context()
+		old := underModel4(must.Have(c.Rehearse(ctx, request("r", servicetest.Plan, "baseline"))))
+		root := old
+		root.Actual = actual
+		must.Have(c.Store.Write(ctx, journal.Command{Run: "root", Register: &root}))
+		branch := journal.Branch{Register: old, Parent: "root", ParentInputs: old.Inputs}
+		must.Have(c.Store.Write(ctx, journal.Command{Run: "branch", Branch: &branch}))
+
+		twig := must.Have(c.Branch(ctx, service.BranchRequest{Run: "branch", At: "publish", Name: "twig"}))
+		carried := must.Have(c.Amend(ctx, service.AmendRequest{Run: "branch", NewModel: true}))
+		if twig.NoBudget != actual || carried.NoBudget != actual {
+			t.Errorf("real: %v, but a new branch has %+v and the old one %+v", actual, twig.Effort, carried.Effort)
+		}
+	}
+}

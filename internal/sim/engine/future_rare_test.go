@@ -1,0 +1,47 @@
+package engine_test
+
+import (
+	"testing"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/populationtest"
+)
+
+const twoRolls = `
+start: 2027-01-01
+end: 400d
+keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}, K3: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+zone: {dnskey_ttl: 1h, signature_validity: 12d, resign_every: 7d, zsk: {algorithm: ED25519}}
+steps:
+  - {id: publish, at: 20d, publish: [K2]}
+  - {id: switch, at: 60d, sign: [K2]}
+  - {id: publish-again, at: 100d, publish: [K3]}
+  - {id: switch-again, at: 140d, sign: [K3]}
+limits: {users_failing: 1%}
+`
+
+func TestTheFutureReachesNoPhaseThroughAResolver(t *testing.T) {
+	const cache = "groups:\n- {name: cache, count: 1, software: bind}\n"
+	for future, c := range map[string]struct {
+		day                      int64
+		sites, groups, inventory string
+	}{
+		"steps are late": {
+			day: 140, inventory: "id,software,updates,anchors,observed_at,source\nisp,unbound,automatic,K1 K2,143d,signal",
+		},
+		"the plan ends": {
+			day: 100, inventory: "id,software,updates,anchors,installs,learned,observed_at\n" +
+				"box,unbound,package,K1,at 120d anchors K1 K2,K1 K2,130d",
+		},
+		"a step raises the TTL": {
+			day: 60, sites: "sites: [{name: a, share: 95%}, {name: b, frozen: [{from: 6d, for: 68h}]}]",
+			groups: "- {name: box, count: 5, software: bind, upstream: cache, clock_offset: 4d}",
+		},
+	} {
+		p, pop := populationtest.Case{Plan: twoRolls + c.sites, Groups: cache + c.groups, Inventory: c.inventory}.Load(t)
+		if !outcomeOf(t, p, pop, 1).compareWithFuture(t, future, c.day*input.Day) {
+			t.Errorf("the plan is refused if %s", future)
+		}
+	}
+}
