@@ -130,7 +130,10 @@ func (l *Ledger) void(b *runRecord, c Command, approvals []Entry) {
 // voidApprovalsBy ends the approvals that were given with some keys, which a thief may have used.
 func (l *Ledger) voidApprovalsBy(keys []string, c Command) {
 	retired := c.ShutOut.Role == RoleOfAuthority && len(keys) > 0 // Any key may have hung on that one.
-	sound := func(e Entry) bool { return !slices.Contains(keys, e.Key) && !retired }
+	l.voidApprovalsUnless(func(e Entry) bool { return !slices.Contains(keys, e.Key) && !retired }, c)
+}
+
+func (l *Ledger) voidApprovalsUnless(sound func(Entry) bool, c Command) {
 	for _, name := range slices.Sorted(maps.Keys(l.runs)) {
 		if !l.runs[name].actual {
 			continue

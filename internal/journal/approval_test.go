@@ -45,6 +45,8 @@ func (r rollover) act(line string) error {
 		c.ShutOut = &journal.ShutOut{Role: journal.RoleOfAuthority, Keys: []string{"old"}}
 	case "recovers":
 		c.Recover = true
+	case "restores":
+		c.Restored = true
 	case "amends":
 		r.amend(run.Plan, words[2])
 		r.sealAll(report.Go)
@@ -65,6 +67,7 @@ func TestAnIrreversibleStepNeedsOtherOperators(t *testing.T) {
 		"bob approves, cy approves, root shuts-out cy, !ann steps, di approves, ann steps": report.Go,
 		"bob approves, cy approves, root rotates, !ann steps":                              report.Go,
 		"bob approves, cy approves, root recovers, !ann steps":                             report.Go,
+		"bob approves, cy approves, root restores, bob approves, !ann steps, cy approves":  report.Go,
 		"bob approves, cy approves, ann amends other, !ann steps":                          report.Go,
 		"bob approves, cy approves, ann amends other, ann amends first, !ann steps":        report.Go,
 		"bob approves, cy approves why, !ann steps why, ann steps":                         report.Go,
@@ -117,5 +120,14 @@ func TestARequestFromBeforeARecoveryNeverActs(t *testing.T) {
 	_, err := r.apply(journal.Command{Cancel: true, Attempt: journal.Attempt{Intent: "cancel", Since: lostVersion}})
 	if !errors.Is(err, journal.ErrForgotten) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnApprovalShowsAfterACheckpoint(t *testing.T) {
+	r := newGuarded(report.Go)
+	must.Have(0, r.act("bob approves"))
+	r.Checkpoint()
+	if shown := r.run().Approvals; len(shown) != 1 {
+		t.Errorf("the run shows the approvals %v", shown)
 	}
 }

@@ -153,7 +153,7 @@ func (l *Ledger) restoreRecord(key string, value []byte) error {
 func (l *Ledger) summarise(names []string) error {
 	summaries := make([]*Summary, len(names))
 	parallel.For(len(names), func(i int) {
-		if b := new(runRecord); l.decode(names[i], b) {
+		if b := l.load(names[i]); b != nil {
 			summaries[i] = b.summary()
 		}
 	})

@@ -51,6 +51,8 @@ type Command struct {
 	KeepStudy *KeepStudy `json:"keep_study,omitempty"`
 	// Recover notes in every run that later entries may have been lost. It belongs to no run.
 	Recover bool `json:"recover,omitempty"`
+	// Restored ends every approval, in a journal that was made from a backup. It belongs to no run.
+	Restored bool `json:"restored,omitempty"`
 	// Cancel stops the run's computation until an operator next asks for its reports.
 	Cancel bool `json:"cancel,omitempty"`
 	// CancelAlso names the background runs that are cancelled with it, such as the rest of a sweep.

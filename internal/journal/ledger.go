@@ -130,6 +130,10 @@ func (l *Ledger) decide(c Command) Outcome {
 	if c.ShutOut != nil {
 		return Outcome{Err: l.shutOut(c)}
 	}
+	if c.Restored {
+		l.voidApprovalsUnless(func(Entry) bool { return false }, c)
+		return Outcome{}
+	}
 	if c.Recover {
 		l.noteRecovery(c)
 		return Outcome{}

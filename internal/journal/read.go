@@ -30,14 +30,16 @@ func (l *Ledger) failure() error {
 	return nil
 }
 
-// decode reads the record of a run that must exist, and reports whether it could.
-func (l *Ledger) decode(name string, into any) bool {
+// load reads the record of a run that must exist. It returns nil if it cannot.
+func (l *Ledger) load(name string) *runRecord {
+	b := new(runRecord)
 	encoded, err := unpack(l.records.Get(runPrefix + name))
-	err = cmp.Or(err, json.Unmarshal(encoded, into))
+	err = cmp.Or(err, json.Unmarshal(encoded, b))
 	if err != nil {
 		l.records.Fail(fmt.Errorf("%w: run %s: %w", disk.ErrDamaged, name, err))
+		return nil
 	}
-	return err == nil
+	return b
 }
 
 // peek returns a run's record for reading only, or nil.
@@ -45,10 +47,7 @@ func (l *Ledger) peek(name string) *runRecord {
 	if b := l.active[name]; b != nil || l.runs[name] == nil {
 		return b
 	}
-	if b := new(runRecord); l.decode(name, b) {
-		return b
-	}
-	return nil
+	return l.load(name)
 }
 
 // stateOf returns the state of a run that exists.
@@ -56,14 +55,17 @@ func (l *Ledger) stateOf(name string) Run {
 	if b := l.active[name]; b != nil {
 		return b.state()
 	}
-	run, err := l.cache.Get(runVersion{name, l.runs[name].version}, func() (run Run, _ error) {
-		l.decode(name, &run)
-		return run, l.failure()
+	run, err := l.cache.Get(runVersion{name, l.runs[name].version}, func() (Run, error) {
+		if b := l.peek(name); b != nil {
+			return b.state(), l.failure()
+		}
+		return Run{}, l.failure()
 	})
 	if err != nil {
 		return Run{}
 	}
-	return (&runRecord{Run: run}).state()
+	run.Phases = slices.Clone(run.Phases)
+	return run
 }
 
 // readAhead reads many runs one by one, so that no command has to wait for them all. It leaves out those that fail.

@@ -68,3 +68,11 @@ func (l *Ledger) noteRecovery(c Command) {
 		}
 	}
 }
+
+// AfterRestore returns the command with which a restored journal goes on. What ended an approval may have come after
+// the backup. Each replica is restored by itself and must get the same bytes, so the command has no time.
+func AfterRestore() []byte {
+	return mustEncode(Command{
+		Format: CommandFormat, Restored: true, Actor: "restore", Note: "The journal was restored from a backup",
+	})
+}

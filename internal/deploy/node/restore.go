@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
@@ -23,5 +24,5 @@ func Restore(ctx context.Context, member *config.Member, dir string, backup io.R
 		return fault.Refusedf("%s already has a history of its own", others[i].Name).
 			WithFix("restore into a new cluster; a replica that lost its disk only needs starting, and catches up")
 	}
-	return replica.Restore(backup, dir, replicaIdentity(member))
+	return replica.Restore(backup, dir, replicaIdentity(member), journal.AfterRestore())
 }

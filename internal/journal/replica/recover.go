@@ -97,15 +97,21 @@ func Refound(dir string, id Identity, machine StateMachine, commands func() ([][
 func (s *store) refound(id Identity, commands [][]byte) error {
 	origin := Origin{id.Cluster, s.lastIndex(), xxh3.Hash(slices.Concat(commands...))}
 	term := s.hard.GetTerm() + 1
-	var entries []*raftpb.Entry
-	for _, command := range commands {
-		origin.Index++
-		entries = append(entries, &raftpb.Entry{
-			Term: &term, Index: new(origin.Index), Data: entry{kind: commandEntry, body: command}.encode(),
-		})
-	}
+	entries := commandEntries(point{origin.Index, term}, commands)
+	origin.Index += uint64(len(entries))
 	if err := s.append(&raftpb.HardState{Term: &term, Commit: &origin.Index}, entries); err != nil {
 		return err
 	}
 	return s.disk.Write([]disk.Record{identityRecord(s.format, id), jsonRecord(originKey, origin)})
+}
+
+// commandEntries numbers some commands from the index after a point, in its term.
+func commandEntries(after point, commands [][]byte) (entries []*raftpb.Entry) {
+	for i, command := range commands {
+		entries = append(entries, &raftpb.Entry{
+			Term: &after.Term, Index: new(after.Index + 1 + uint64(i)),
+			Data: entry{kind: commandEntry, body: command}.encode(),
+		})
+	}
+	return entries
 }

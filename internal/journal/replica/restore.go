@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
@@ -43,7 +44,8 @@ func checkNotHalfRestored(dir string) error {
 // Restore creates a replica's file in dir from a backup. The identity must name a new cluster:
 // the old one's replicas may still be running, and two histories must never meet.
 // Restore the same backup for any of the new members. Those left empty catch up at the first start.
-func Restore(backup io.Reader, dir string, id Identity) error {
+// The first commands follow the backup's log, and must be the same for all members.
+func Restore(backup io.Reader, dir string, id Identity, first ...[]byte) error {
 	id, err := id.normal()
 	if err != nil {
 		return err
@@ -57,7 +59,7 @@ func Restore(backup io.Reader, dir string, id Identity) error {
 		if err := atomicfile.Write(marker, nil); err != nil {
 			return err
 		}
-		return unpack(backup, d, id)
+		return unpack(backup, d, id, first...)
 	})
 	_ = os.Remove(marker) // Beside a journal it means nothing.
 	if errors.Is(err, fs.ErrExist) {
@@ -89,7 +91,7 @@ func ReadBackup(backup io.Reader, machine StateMachine) (blob func([32]byte) ([]
 	return core.Blob, err
 }
 
-func unpack(backup io.Reader, d disk.Disk, id Identity) error {
+func unpack(backup io.Reader, d disk.Disk, id Identity, first ...[]byte) error {
 	hash := sha256.New()
 	decompressor, err := zstd.NewReader(io.TeeReader(backup, hash), zstd.WithDecoderConcurrency(1))
 	if err != nil {
@@ -126,9 +128,26 @@ func unpack(backup io.Reader, d disk.Disk, id Identity) error {
 	}
 	var origin Origin
 	if at.Commit > 0 {
-		origin = Origin{header.Cluster, at.Commit, binary.BigEndian.Uint64(hash.Sum(nil))}
+		if err := extendLog(d, at, first); err != nil {
+			return err
+		}
+		origin = Origin{header.Cluster, at.Commit + uint64(len(first)), binary.BigEndian.Uint64(hash.Sum(nil))}
 	}
 	return d.Write([]disk.Record{identityRecord(formatVersion, id), jsonRecord(originKey, origin)})
+}
+
+// extendLog adds commands, as committed, to a log that ends with its last committed entry.
+func extendLog(d disk.Disk, at position, commands [][]byte) error {
+	var batch []disk.Record
+	for _, e := range commandEntries(point{at.Commit, at.Term}, commands) {
+		data, err := proto.Marshal(e)
+		if err != nil {
+			return err
+		}
+		at.Commit = e.GetIndex()
+		batch = append(batch, disk.Record{Key: logKey(at.Commit), Value: data})
+	}
+	return d.Write(append(batch, jsonRecord(positionKey, at)))
 }
 
 func badBackup(cause error) error {
