@@ -107,9 +107,9 @@ func (w *watching) prepare(cmd *cobra.Command, run string) {
 // look makes a round and saves it, if that is wanted. It returns the round even if the saving fails.
 func (w *watching) look(ctx context.Context) (*watch.Round, error) {
 	for {
-		round, err := w.Look(ctx)
-		if err != nil || !w.save || round.Unread && !w.once || len(round.Looks) == 0 || !w.once && !w.IsNews(round) {
-			return round, err
+		round, unseen := w.Look(ctx)
+		if round == nil || !w.save || len(round.Looks) == 0 || !w.once && (round.Unread || !w.IsNews(round)) {
+			return round, unseen
 		}
 		standing, err := w.Save(round)
 		if errors.Is(err, watch.ErrOvertaken) {
@@ -121,7 +121,7 @@ func (w *watching) look(ctx context.Context) (*watch.Round, error) {
 		if round.OK && standing.Departs() {
 			w.notef("It does not lift an earlier one: %s.", standing)
 		}
-		return round, nil
+		return round, unseen
 	}
 }
 
@@ -132,8 +132,10 @@ func (w *watching) lookOnce(ctx context.Context) error {
 	}
 	err = cmp.Or(w.show(round), err)
 	switch {
-	case err != nil:
+	case err != nil && (round.OK || fault.KindOf(err) != fault.BadInput):
 		return err
+	case err != nil:
+		return fault.Refusedf("the root departs from the record of run %s, and %s", w.Run, err.Error())
 	case !round.OK:
 		return fault.Refusedf("the root departs from the record of run %s", w.Run)
 	case w.Traffic != nil && round.Traffic == nil && len(w.Servers) == 0:

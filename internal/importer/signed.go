@@ -22,6 +22,8 @@ type SignedSet struct {
 	Signatures []*dns.RRSIG
 	// From is the start of its slot in a signed key response, and otherwise zero.
 	From time.Time
+	// Served is set if it came from a server. Only then is a TTL of 0 one, since a file need not give any.
+	Served bool
 }
 
 // Add keeps a record if it is part of the set and new. It refuses more than can be verified quickly.

@@ -38,6 +38,8 @@ type counted struct {
 	capture.Summary
 	// parts has the counts of each part of the sources. It is nil until the file has been read.
 	parts [][]count
+	// unread says why it could not be read, which is tried again each time.
+	unread error
 }
 
 // A slot is one source in a short time, which lies within one era. An era is the time between two changes of the zone.
@@ -75,7 +77,7 @@ func (f *Folder) refresh(ctx context.Context, changes []int64) error {
 	err := eachFileIn(f.Path, func(path string, info fs.FileInfo) {
 		now := stamp{path, info.Size(), info.ModTime()}
 		file := known[now]
-		if file == nil || !file.hasSameEras(f.changes, changes) {
+		if file == nil || file.unread != nil || !file.hasSameEras(f.changes, changes) {
 			file = &counted{stamp: now}
 			fresh = append(fresh, file)
 		}
@@ -83,7 +85,8 @@ func (f *Folder) refresh(ctx context.Context, changes []int64) error {
 	})
 	if err == nil {
 		err = parallel.Limited(ctx, len(fresh), readers(), func(ctx context.Context, i int) error {
-			return fresh[i].read(ctx, f.Ports, changes)
+			fresh[i].unread = fresh[i].read(ctx, f.Ports, changes)
+			return ctx.Err()
 		})
 	}
 	if err == nil {

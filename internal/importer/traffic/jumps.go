@@ -47,6 +47,8 @@ type Jumps struct {
 	// Jumps has the most queries first.
 	Jumps []Jump
 	Notes []string
+	// Unread is the error of a file that could not be read. The others still count.
+	Unread error
 }
 
 // A Zone is what a search for jumps must know of the root.
@@ -56,6 +58,8 @@ type Zone struct {
 	TTL     int64
 	// Signers has the tags of the keys that sign the key set, if they are known.
 	Signers []uint16
+	// Now is the second that its clock shows.
+	Now int64
 }
 
 func (z Zone) lacksSigner(signal *string) bool {
@@ -80,16 +84,53 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	if err := f.refresh(ctx, zone.Changes); err != nil {
 		return nil, err
 	}
-	result, s := &Jumps{}, search{Zone: zone, files: f.files}
-	var covered capture.Coverage
+	result := zone.jumpsIn(f.files)
+	var timely []*counted
+	var ahead []string
 	for _, file := range f.files {
-		result.Notes = append(result.Notes, file.Notes()...)
+		result.Notes, result.Unread = append(result.Notes, file.Notes()...), cmp.Or(result.Unread, file.unread)
+		if file.Queries > 0 && withoutStrays(file.Covered).End() > zone.Now+2*slotSeconds {
+			ahead = append(ahead, fmt.Sprintf("The clock of %s is ahead.", file.path))
+		} else {
+			timely = append(timely, file)
+		}
+	}
+	if ahead != nil { // Such a file takes the windows past the end of the others.
+		if own := zone.jumpsIn(timely); own.Until > 0 {
+			result.add(own)
+			result.Notes = append(result.Notes, ahead...)
+		}
+	}
+	slices.SortFunc(result.Jumps, func(a, b Jump) int {
+		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
+	})
+	return result, nil
+}
+
+// add takes in the jumps that only an earlier end shows.
+func (j *Jumps) add(earlier *Jumps) {
+	known := map[netip.Addr]bool{}
+	for _, jump := range j.Jumps {
+		known[jump.Address] = true
+	}
+	for _, jump := range earlier.Jumps {
+		if !known[jump.Address] {
+			j.Jumps = append(j.Jumps, jump)
+			j.Until, j.Sources = earlier.Until, max(j.Sources, earlier.Sources)
+		}
+	}
+}
+
+func (z Zone) jumpsIn(files []*counted) *Jumps {
+	result, s := &Jumps{}, search{Zone: z, files: files}
+	var covered capture.Coverage
+	for _, file := range files {
 		if file.Queries > 0 {
 			covered = append(covered, withoutStrays(file.Covered)...)
 		}
 	}
 	if covered == nil {
-		return result, nil
+		return result
 	}
 	covered = keyset.Merge(covered)
 	result.Until = covered.End() - 1
@@ -99,10 +140,7 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	for part := range found {
 		result.Jumps, result.Sources = append(result.Jumps, found[part]...), result.Sources+sources[part]
 	}
-	slices.SortFunc(result.Jumps, func(a, b Jump) int {
-		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
-	})
-	return result, nil
+	return result
 }
 
 // withoutStrays passes over a damaged date, which would take the windows far from all other packets.

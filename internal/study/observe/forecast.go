@@ -136,7 +136,7 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 	}
 	p := c.run.Job.Plan()
 	c.slack = 2*rfc5011.QueryInterval(p.Zone.DNSKEYTTL, keyset.Never) + p.Propagation()
-	c.relays, err = findRelays(ctx, c.run.Job.Roster())
+	c.relays, err = findRelays(ctx, c.run)
 	if err != nil {
 		return nil, err
 	}
@@ -196,9 +196,8 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 			return
 		}
 		l := life{drawn, holdings, c.timeline, drawn.Users}
-		c.dependOn(upstreamsOf(drawn), drawn.Users)
 		stretches = c.stretches(stretches[:0], l)
-		switch upstreams := upstreamsOf(drawn); {
+		switch upstreams := records.Upstreams(drawn); {
 		case len(upstreams) == 0:
 			c.count(t, stretches)
 		case !slices.Equal(upstreams, passedTo) || !slices.Equal(stretches, passedOn): // Like clients come together.
@@ -244,7 +243,7 @@ func (c *comparing) stretches(stretches []stretch, l life) []stretch {
 		if s.ever == 0 {
 			continue
 		}
-		if len(upstreamsOf(l.Resolver)) > 0 {
+		if len(records.Upstreams(l.Resolver)) > 0 {
 			s.loosely = l.during(c.second(s.from)-c.slack, c.second(s.to)+c.slack, c.known, false)
 		}
 		stretches = append(stretches, s)

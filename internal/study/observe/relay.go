@@ -5,9 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 )
@@ -31,68 +29,26 @@ type relay struct {
 	mutex sync.Mutex
 	// heard has the distinct stretches of those behind it.
 	heard map[stretch]bool
-	// behind counts the users of all who may ask it.
-	behind atomic.Int64
+	// served counts its users and those of all who may ask it.
+	served int64
 
 	life     life
 	resolver records.Resolver
 }
 
 // findRelays returns one for the index of each resolver that may be somebody's upstream.
-func findRelays(ctx context.Context, roster *population.Roster) (_ map[int]*relay, err error) {
-	indexes, known := roster.CacheRows()
-	if !known {
-		indexes, err = drawUpstreams(ctx, roster)
-	}
+func findRelays(ctx context.Context, run *records.Run) (map[int]*relay, error) {
+	served, err := run.Served(ctx)
 	relays := map[int]*relay{}
-	for _, index := range indexes {
-		if relays[index] == nil {
-			relays[index] = &relay{heard: map[stretch]bool{}}
-		}
+	for index, users := range served {
+		relays[index] = &relay{heard: map[stretch]bool{}, served: users}
 	}
 	return relays, err
 }
 
-func drawUpstreams(ctx context.Context, roster *population.Roster) (indexes []int, _ error) {
-	found := make([]map[int]bool, roster.Shards())
-	err := parallel.Each(ctx, len(found), func(number int) error {
-		shard, err := roster.Shard(number)
-		if err != nil {
-			return err
-		}
-		found[number] = map[int]bool{}
-		var drawn population.Resolver
-		for i := range shard.Len() {
-			shard.Draw(i, &drawn)
-			for _, index := range upstreamsOf(&drawn) {
-				found[number][index] = true
-			}
-		}
-		return nil
-	})
-	for _, some := range found {
-		indexes = slices.AppendSeq(indexes, maps.Keys(some))
-	}
-	return indexes, err
-}
-
-// upstreamsOf goes by the first candidate, as load does.
-func upstreamsOf(r *population.Resolver) []int {
-	if len(r.Behaviours) == 0 {
-		return nil
-	}
-	return r.Behaviours[0].Upstreams
-}
-
-func (c *comparing) dependOn(upstreams []int, users int64) {
-	for _, index := range upstreams {
-		c.relays[index].behind.Add(users)
-	}
-}
-
 // passOn tells a resolver's upstreams what it sends them, and reports whether it has any.
 func (c *comparing) passOn(from *population.Resolver, stretches []stretch) bool {
-	upstreams := upstreamsOf(from)
+	upstreams := records.Upstreams(from)
 	for i := 0; i < len(upstreams) && len(stretches) > 0; i++ {
 		r := c.relays[upstreams[i]]
 		r.mutex.Lock()
@@ -119,8 +75,7 @@ func (c *comparing) settleRelays(t *tally) error {
 	}
 	deepestFirst := func(a, b *relay) int { return depths[b] - depths[a] }
 	for _, r := range slices.SortedFunc(maps.Values(c.relays), deepestFirst) {
-		r.life.served = min(r.life.Users+r.behind.Load(), c.run.Users)
-		c.dependOn(upstreamsOf(r.life.Resolver), r.life.served)
+		r.life.served = r.served
 		heard := slices.Collect(maps.Keys(r.heard))
 		all := c.stretches(slices.Clone(heard), r.life)
 		if !c.passOn(r.life.Resolver, all) {

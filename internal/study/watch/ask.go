@@ -48,12 +48,18 @@ type reply struct {
 
 const tries, patience = 3, 2 * time.Second
 
+// ask tries again after a truncated reply too, since a server that limits its rate sends some in place of whole ones.
 func ask(ctx context.Context, server netip.AddrPort, over keyset.Transport) (r reply, err error) {
+	truncated := false
 	for range tries {
 		r, err = askOnce(ctx, server, over)
-		if err == nil {
-			break
+		if err == nil && !r.truncated {
+			return r, nil
 		}
+		truncated = truncated || r.truncated
+	}
+	if truncated {
+		return reply{truncated: true}, nil
 	}
 	// The whole error names the local port, which differs each time.
 	if failed, ok := errors.AsType[*net.OpError](err); ok {
@@ -100,7 +106,7 @@ func parseReply(wire []byte) (reply, error) {
 	case message.Rcode != dns.RcodeSuccess:
 		return reply{}, fmt.Errorf("it answers %s", dns.RcodeToString[message.Rcode])
 	}
-	r := reply{bytes: len(wire)}
+	r := reply{SignedSet: importer.SignedSet{Served: true}, bytes: len(wire)}
 	for _, record := range message.Answer {
 		if err := r.Add(record); err != nil {
 			return reply{}, err

@@ -36,6 +36,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, root ...netip.Addr) *fixture {
+	return fixtureOf(t, "id,owner,users\n127.0.2.11,Campus,9000\n127.0.2.12,Bank,950\n2001:db8::/64,Mobile,50\n", root...)
+}
+
+func fixtureOf(t *testing.T, inventory string, root ...netip.Addr) *fixture {
 	f := &fixture{second: switchAt + input.Hour}
 	f.start = time.Unix(time.Now().Unix()-f.second, 0)
 	text := strings.NewReplacer("2027-04-01", input.FormatDate(f.start),
@@ -43,8 +47,7 @@ func newFixture(t *testing.T, root ...netip.Addr) *fixture {
 sites: [{name: north, share: 50%}, {name: south, share: 25%}, {name: east, share: 25%, propagation: 10m}]
 limits: {users_failing: 1%, after: 72h}`
 	svc := servicetest.Eager{Cluster: servicetest.New()}
-	svc.Start(t, service.RehearseRequest{Run: "r"}, text, population.Source{Name: "a.csv", Data: []byte(
-		"id,owner,users\n127.0.2.11,Campus,9000\n127.0.2.12,Bank,950\n2001:db8::/64,Mobile,50\n")})
+	svc.Start(t, service.RehearseRequest{Run: "r"}, text, population.Source{Name: "a.csv", Data: []byte(inventory)})
 	timeline := must.Have(keyset.Build(must.Have(plan.Parse("plan.yaml", []byte(text)))))
 	f.Zone = must.Have(zone.New(timeline, root, zone.Keyring(t.TempDir())))
 	f.Watcher = watch.Watcher{

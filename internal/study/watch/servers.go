@@ -69,8 +69,8 @@ func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keys
 		}
 	case !a.HasPlannedKeys():
 		a.Departures[0].Message += r.explain(got, now)
-	case over == keyset.UDP && got.bytes > max(limit, keyset.UnfragmentedBytes):
-		a.Departf("truncation", "it sends %s bytes in fragments, where the plan's max_reply is %s",
+	case over == keyset.UDP && got.bytes > limit:
+		a.Departf("truncation", "it sends %s bytes without truncating, where the plan's max_reply is %s",
 			display.Count(got.bytes), display.Count(limit))
 	}
 	return a

@@ -51,7 +51,7 @@ type Owner struct {
 func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	found, err := w.Traffic.Jumps(ctx, traffic.Zone{
 		Changes: w.record.changes(), TTL: w.record.plan.States()[w.record.phase(round.At)].TTL,
-		Signers: signersOf(round.Answers),
+		Signers: signersOf(round.Answers), Now: round.At.Unix(),
 	})
 	if err != nil {
 		return err
@@ -59,7 +59,7 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	round.Notes = append(round.Notes, found.Notes...)
 	if found.Until == 0 {
 		round.notef("There is no capture with a DNS query in %s yet.", w.Traffic.Path)
-		return nil
+		return found.Unread
 	}
 	if err := w.lookUp(found.Jumps, round); err != nil {
 		return err
@@ -72,7 +72,7 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	if round.At.Sub(t.Until) > 2*time.Hour {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
 	}
-	look := report.Look{At: t.Until, Sources: t.Sources}
+	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Unread != nil}
 	if t.Users > t.UsersAllowed {
 		look.Departures = []report.Departure{{Kind: "jump", Message: fmt.Sprintf(
 			"key queries have jumped from %s, led by %s, with %s where the limit allows %s",
@@ -80,7 +80,7 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 			display.Count(t.UsersAllowed))}}
 	}
 	round.Traffic, round.Looks = t, append(round.Looks, look)
-	return nil
+	return found.Unread
 }
 
 // signersOf returns the tags of the keys that sign at the servers which have the right ones.
@@ -159,11 +159,15 @@ func (w *Watcher) lookUp(jumps []traffic.Jump, round *Round) error {
 	return err
 }
 
-// findAll fills in the resolvers that have the wanted ids.
+// findAll fills in the resolvers that have the wanted ids. A cache has its clients' users too.
 func findAll(ctx context.Context, run *records.Run, wanted map[string]*records.Resolver) error {
 	var mutex sync.Mutex
 	roster, found := run.Job.Roster(), map[string]*records.Resolver{}
-	err := parallel.Each(ctx, roster.Shards(), func(number int) error {
+	served, err := run.Served(ctx)
+	if err != nil {
+		return err
+	}
+	err = parallel.Each(ctx, roster.Shards(), func(number int) error {
 		shard, err := roster.Listing(number)
 		if err != nil {
 			return err
@@ -175,6 +179,7 @@ func findAll(ctx context.Context, run *records.Run, wanted map[string]*records.R
 			if _, ok := wanted[plain]; ok {
 				mutex.Lock()
 				found[plain] = new(run.Describe(shard, i))
+				found[plain].Users = max(found[plain].Users, served[shard.First+i])
 				mutex.Unlock()
 			}
 		}

@@ -64,6 +64,7 @@ func (r *Round) notef(format string, args ...any) {
 }
 
 // Look makes one round. Once it has read the record, it goes on while the journal is away.
+// If some traffic cannot be read, it returns both that error and what the other sources show.
 func (w *Watcher) Look(ctx context.Context) (*Round, error) {
 	round := &Round{Run: w.Run, Notes: []string{}}
 	if err := w.Connect(w.readRecord); w.record != nil && fault.KindOf(err) == fault.Unavailable {
@@ -87,12 +88,10 @@ func (w *Watcher) Look(ctx context.Context) (*Round, error) {
 	}
 	round.addAnswers(answers)
 	if w.Traffic != nil {
-		if err := w.lookAtTraffic(ctx, round); err != nil {
-			return nil, err
-		}
+		err = w.lookAtTraffic(ctx, round)
 	}
 	round.OK = !round.Looks.Departs()
-	return round, nil
+	return round, err
 }
 
 func (r *Round) addAnswers(answers []Answer) {
@@ -144,5 +143,5 @@ func (w *Watcher) Save(round *Round) (standing report.Watch, _ error) {
 func (r *Round) DiffersFrom(earlier *Round) bool {
 	return r.Step != earlier.Step || r.Unread != earlier.Unread ||
 		!slices.EqualFunc(r.Looks, earlier.Looks, report.Look.DepartsLike) ||
-		r.Traffic != nil && !slices.Equal(r.Traffic.Owners, earlier.Traffic.Owners)
+		r.Traffic != nil && earlier.Traffic != nil && !slices.Equal(r.Traffic.Owners, earlier.Traffic.Owners)
 }

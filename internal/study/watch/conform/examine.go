@@ -1,6 +1,7 @@
 package conform
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
@@ -43,7 +44,7 @@ func (r *Reference) examine(set importer.SignedSet, now time.Time) *examined {
 	e, response := &examined{}, new(dns.Msg).SetQuestion(".", dns.TypeDNSKEY)
 	for _, record := range set.Keys {
 		response.Answer = append(response.Answer, record)
-		if record.Hdr.Ttl > 0 { // A file need not give one.
+		if record.Hdr.Ttl > 0 || set.Served {
 			e.ttls = append(e.ttls, int64(record.Hdr.Ttl))
 		}
 	}
@@ -89,15 +90,30 @@ func (r *Reference) identify(record *dns.DNSKEY) key {
 	return k
 }
 
-// verifies takes a signature on trust, and says so, if there is no code for its algorithm.
+// verifies takes a signature on trust, and says so, if there is no code for its algorithm or its key.
 func (e *examined) verifies(sig *dns.RRSIG, signer *dns.DNSKEY, rrset []dns.RR) bool {
-	err := sig.Verify(signer, rrset)
-	if !errors.Is(err, dns.ErrAlg) {
+	uses := dnskey.AlgorithmName(sig.Algorithm)
+	switch err := sig.Verify(signer, rrset); {
+	case errors.Is(err, dns.ErrKey) && sig.KeyTag == signer.KeyTag() && sig.Algorithm == signer.Algorithm &&
+		sig.SignerName == signer.Hdr.Name && hasLargeExponent(signer):
+		uses += " with an exponent of over 31 bits"
+	case !errors.Is(err, dns.ErrAlg):
 		return err == nil
 	}
 	e.doubts = append(e.doubts, fmt.Sprintf("The signature by key %d uses %s, which cannot be verified.",
-		sig.KeyTag, dnskey.AlgorithmName(sig.Algorithm)))
+		sig.KeyTag, uses))
 	return true
+}
+
+// hasLargeExponent reports whether an RSA key is sound by RFC 3110 section 2, but beyond Go's library.
+func hasLargeExponent(record *dns.DNSKEY) bool {
+	public, err := dnskey.FromDNSKEY(record)
+	data, _ := base64.StdEncoding.DecodeString(record.PublicKey) // FromDNSKEY has checked it.
+	if err != nil || !public.IsRSA() || len(data) < 2 {
+		return false
+	}
+	length := data[0] // Zero stands for more than 255.
+	return length == 0 || length > 4 || length == 4 && data[1] >= 0x80
 }
 
 // addSignature keeps the dates of the signature that serves longest from now.

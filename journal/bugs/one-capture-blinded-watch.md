@@ -1,0 +1,13 @@
+# One bad or misdated capture blinded `watch`
+
+Found by: tests of the connectors.
+
+**How it showed.** A capture of an unknown link made every round fail, so a stale site was never saved. A capture whose clock was two days ahead hid a jump in another.
+
+**Cause.** `Look` threw away the servers' answers on any error of the traffic. The windows ended at the latest packet of any file.
+
+**Fix.** A file's error is kept beside what the others show. The round is saved, lifts nothing of the traffic, and still fails. If some files are ahead of the clock, the others are searched by themselves too. Refusing such files would have broken drills.
+
+**Test.** `TestOneBadCaptureHidesNoOther`.
+
+**Cost.** None.
