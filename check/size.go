@@ -14,6 +14,7 @@ var (
 	fragments      = rule{"fragmentation", Warning, "RFC 9715"}
 	overWithCookie = rule{"cookie-size", Warning, "RFC 9018 section 4"}
 	largeDenial    = rule{"denial-size", Warning, "RFC 4035 section 3.1.3.2"}
+	hugeDenial     = rule{"message-size", Error, "RFC 1035 section 4.2.2"}
 	smallKey       = rule{"key-size", Error, "RFC 5702 section 2.2"}
 )
 
@@ -52,6 +53,11 @@ func (c *checker) sizes() {
 // denials checks the reply for a name that does not exist, which has three signatures by each zone-signing key.
 func (c *checker) denials() {
 	for _, p := range periods(c.timeline, c.timeline.DenialBytes) {
+		if p.value > keyset.MaxReplyBytes {
+			c.report(hugeDenial, p.From, "%s the reply for a name that does not exist has about %d bytes, "+
+				"which no DNS message holds. Let fewer zone-signing keys sign at once", c.during(p.Span), p.value)
+			continue
+		}
 		bytes, limit := c.tightest(p.value)
 		if bytes <= limit {
 			continue

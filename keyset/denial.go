@@ -8,6 +8,9 @@ import (
 // the header (12), the question (21), the SOA (75), the apex's NSEC (26), the covering NSEC (30) and the OPT (11).
 const unsignedDenial = 175
 
+// MaxReplyBytes is the most that a DNS message holds beside a cookie (RFC 1035 section 4.2.2).
+const MaxReplyBytes = dns.MaxMsgSize - CookieBytes
+
 // DenialBytes returns the size of the reply for a name that does not exist, from the zone that leaves the signer at
 // a moment. Each signing key signs the SOA and both NSEC records (RFC 4035 sections 2.2 and 3.1.3.2).
 func (t *Timeline) DenialBytes(at int64) int {

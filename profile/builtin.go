@@ -106,6 +106,7 @@ func unbound() *Profile {
 	p.TriesWhenBogus = 5
 	p.HandsOnFirstReply = true
 	p.IgnoresRevokedDS = true
+	p.MostSignatures = 8
 	p.DropsCDWhenOff = true
 	p.AsksWithoutCDFirst = true
 	p.FallsBackAfter = 11 * minute
@@ -151,6 +152,8 @@ func bind() *Profile {
 	p.TriesWhenBogus = 13
 	p.ProbesFollowClock, p.CacheFollowsClock = true, true
 	p.KeepsExpiredSet = true
+	p.KeepsTwiceBadSet = true
+	p.WaitsForTCP = true
 	p.CookieBytes = 30
 	p.ShrinksOnTimeout, p.ShrinksTo = true, 512
 	p.FallbackAddresses = 6
@@ -174,7 +177,7 @@ func knot() *Profile {
 	p.Tries, p.QueriesPerTry = 5, 8
 	p.KeepsConnectionFor = 12
 	p.TCPAfterTimeouts, p.FallbackAddresses = 2, 4
-	p.StaysOnTCP = true
+	p.StaysOnTCP, p.WaitsForTCP = true, true
 	p.HandsOnFirstReply = true
 	p.KeepsUncheckedCopy = true
 	p.NeedsValidUpstream, p.SetsCDWhenOff = true, true
@@ -213,6 +216,7 @@ func powerDNS() *Profile {
 func dnsmasq() *Profile {
 	p := static("dnsmasq")
 	p.RelaysTransport = true
+	p.WaitsForTCP = true
 	p.ShrinksTo = 1232
 	p.NeedsValidUpstream = true
 	p.TakesFirstError = true

@@ -79,6 +79,8 @@ type Profile struct {
 	KeepsUncheckedCopy      bool
 	RepeatsReplyFor         int64
 	MostAnchors             int
+	MostSignatures          int
+	KeepsTwiceBadSet        bool
 	ErraticAsCache          bool
 	NeedsEveryAlgorithm     bool
 	Strict                  bool
@@ -106,6 +108,7 @@ type Profile struct {
 	TCPAfterTimeouts     int
 	FallbackAddresses    int
 	StaysOnTCP           bool
+	WaitsForTCP          bool
 	PassesOnSilence      bool
 	RelaysTransport      bool
 	CookieBytes          int

@@ -9,10 +9,10 @@ var releases = []struct {
 	series  string
 	differs func(*Profile)
 }{
-	{unbound, "1.17", func(p *Profile) { p.MaxReply = 4096 }},
+	{unbound, "1.17", func(p *Profile) { p.MaxReply, p.MostSignatures = 4096, 0 }},
 	{unbound, "1.18", nil},
 	{unbound, "1.22", nil},
-	{bind, "9.18", nil},
+	{bind, "9.18", func(p *Profile) { p.KeepsTwiceBadSet = false }},
 	{bind, "9.20", func(p *Profile) { p.CacheFollowsClock, p.CookieBytes = false, 28 }},
 	{knot, "5.6", func(p *Profile) { p.NeedsValidUpstream = false }},
 	{knot, "5.7", nil},

@@ -90,6 +90,7 @@ func (g *generator) profile() string {
 var variedAside = []string{
 	"probes_follow_clock", "cache_follows_clock", "keeps_expired_set", "erratic_as_cache", "relays_transport",
 	"cookie_bytes", "gives_up_on_silent_sites", "repeats_reply_for", "most_anchors", "writes_once_verified",
+	"most_signatures", "keeps_twice_bad_set", "waits_for_tcp",
 	"forwarder_retries_expired", "failure_follows_clock", "sets_cd_when_off", "keeps_unchecked_copy",
 }
 

@@ -31,6 +31,8 @@ type cache struct {
 	outlastsSignatures bool
 	// mayStayOnUDP is that of the reply which brought its set.
 	mayStayOnUDP bool
+	// scrubbed is set if the last set that it received has more RRSIGs than it keeps (most_signatures).
+	scrubbed bool
 	// starved is set while it does not ask again, whoever could answer (failure_follows_clock).
 	starved bool
 	// repeatsExpired is set while a client's probe may get the set that has expired in it (repeats_reply_for).

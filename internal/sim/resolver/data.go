@@ -40,6 +40,9 @@ type dataVersion struct {
 func (w *World) indexData() {
 	signed, versions := w.dataVersions()
 	w.dataSigned = versions
+	for _, version := range versions {
+		w.largestDenial = max(w.largestDenial, version.denialBytes)
+	}
 	moments := w.tcpGapEdges()
 	for i := range w.Sites {
 		site := &w.Sites[i]
@@ -149,10 +152,12 @@ func (w *World) dataAt(p *profile.Profile, now int64, anySite bool) (d dataState
 	return d, until
 }
 
-// meetsTCPGap reports whether there is ever no TCP at any site that the resolver may ask.
+// meetsTCPGap reports whether there is ever no TCP at any site that the resolver may end up at.
 func (r *Resolver) meetsTCPGap() bool {
 	sites := r.rootSites()
-	return slices.ContainsFunc(r.World.dataEras, func(era dataEra) bool { return era.gap.covers(sites) })
+	return slices.ContainsFunc(r.World.dataEras, func(era dataEra) bool {
+		return era.gap.covers(sites) || r.profile.WaitsForTCP && era.gap.udpOnly&sites != 0
+	})
 }
 
 // dataSites returns a bit for each site whose data the resolver may get. An opaque cache is taken to ask any.

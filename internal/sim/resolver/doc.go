@@ -23,7 +23,7 @@
 //	the zone's other data    data, denials, zone
 //	several servers          choice, forward, upstream, renewal, offers, stray, risk, passage, stranding
 //	what people do and see   upkeep, mend, evidence, theft, snapshot
-//	what cannot be known     doubt, race, lapse
+//	what cannot be known     doubt, race, lapse, lingering, unsteady
 //	the records              account, standing, hidden
 //	the root and the origin  world, begin, prelude
 //	load and overload        path, tries, attempt, wait, flood, wire, relays, runner*, track, unplayed, spared, moved

@@ -37,6 +37,14 @@ const (
 	BadOffer
 	// CachedBadData is zone data with bad RRSIGs, which a cache may hold after the root has replaced it.
 	CachedBadData
+	// ScrubbedSet is a key set with more RRSIGs than it keeps.
+	ScrubbedSet
+	// KeptBadSet is one with bad RRSIGs, which it may hold after the root has replaced it.
+	KeptBadSet
+	// MixedZSKs is a hasty ZSK roll, from whose two sides its caches may give it a key set and zone data.
+	MixedZSKs
+	// SiteWithoutTCP is one at which a denial may hang, although another has TCP.
+	SiteWithoutTCP
 )
 
 func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
@@ -69,11 +77,25 @@ func (r *Resolver) whyInDoubt() Doubt {
 		return StaysOnUDP
 	case r.mayGetCachedBadData():
 		return CachedBadData
+	case r.cache.scrubbed && !r.store.Off:
+		return ScrubbedSet
+	case r.mayKeepBadSet():
+		return KeptBadSet
+	case r.mayWaitForTCP():
+		return SiteWithoutTCP
 	case r.forwarding.causes() != 0:
 		return BadOffer
+	case r.forwarding.above.MayMixZSKs && !r.store.Off:
+		return MixedZSKs
 	}
 	return NoDoubt
 }
+
+// hasKnownRisks reports whether nothing can come of a doubt but the resolver's risks.
+func (d Doubt) hasKnownRisks() bool { return d.isOfCaches() || d == KeptBadSet || d == SiteWithoutTCP }
+
+// isOfCaches reports whether a cache's clients weigh the reason for themselves.
+func (d Doubt) isOfCaches() bool { return d == BadOffer || d == MixedZSKs }
 
 // unsure is what a resolver has learned only if a cache that is in doubt did serve it, or if no probe met a lapse or
 // a bad offer. Its store goes on as if so. Less evidence must never give a better verdict, so a set that only those
@@ -112,7 +134,7 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 		u.begun, u.until = u.begun|pending, 0
 		r.blame.missed |= pending
 	}
-	mayMiss := f.mayMiss || f.mayGetNoSoundSet()
+	mayMiss := f.mayMiss || f.mayGetNoSoundSet() || r.cache.scrubbed
 	mayNotVerify := mayMiss || f.risks&lackOfKey != 0
 	if u.keys() == 0 && !mayNotVerify {
 		return

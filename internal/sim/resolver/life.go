@@ -18,8 +18,9 @@ type life struct {
 	// clockSetAt is when its clock will be set, while it is waiting for that (clock_set_after).
 	clockSetAt int64
 	// sitesSilent is set while the resolver may run out of tries on sites that are out, and astray has the sites in
-	// a rift. These and data may change at zoneChange.
+	// a rift. These, data and relics may change at zoneChange.
 	data        dataState
+	relics      relics
 	zoneChange  int64
 	astray      uint64
 	image       keyset.Keys
@@ -77,11 +78,12 @@ func (r *Resolver) scheduleLife(now int64) {
 
 // surveyRoot notes how the root stands for its program, whatever it fetches.
 func (r *Resolver) surveyRoot(now int64) {
-	var changes [3]int64
+	var changes [4]int64
 	l, w := &r.life, r.World
-	l.data, changes[0] = w.dataAt(r.profile, now, !r.route.Pinned)
+	l.data, changes[0] = w.dataAt(r.profile, now, !r.route.Pinned && !r.profile.WaitsForTCP)
 	l.astray, changes[1] = w.astray(r.profile, now)
 	l.sitesSilent, changes[2] = w.sitesSilent(r.profile, now)
+	l.relics, changes[3] = w.relicsAt(r.profile, now)
 	l.zoneChange = slices.Min(changes[:])
 }
 

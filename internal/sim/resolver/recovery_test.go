@@ -1,11 +1,9 @@
 package resolver_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -21,11 +19,9 @@ keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256, bits: 1024}}
 initial: {publish: [A], sign: [A]}
 steps: [{id: both, at: 4d, publish: [B], sign: [A, B]}, {id: after, at: 7d12h, sign: [A]}]`,
 		"groups: [{name: g, count: 1, software: bind-9.20, updates: manual, anchors: [A, B], restarts: [{at: 3d21h}]}]")
-	var wrong error
 	if records["after"][0].Verdict == verdict.Validates {
-		wrong = errors.New("it validates as soon as the signer is mended")
+		t.Error("it validates as soon as the signer is mended")
 	}
-	known.Issue(t, wrong)
 }
 
 // hastyRoll returns a plan with a ZSK roll, and some steps before one that only begins the phase "after".
@@ -47,11 +43,9 @@ func TestARestartDoesNotFixTheHourOfACachesFetches(t *testing.T) {
 groups:
   - {name: cache, count: 1, software: bind-9.20, `+cache+`}
   - {name: box, count: 1, software: dnsmasq-2.91, upstream: cache, restarts: [{at: 4d2h}]}`)
-		var wrong error
 		if records["after"][slices.Index(ids, "box-1")].Verdict == verdict.Validates {
-			wrong = errors.New("it validates while it may still hold the set without the new ZSK")
+			t.Error("it validates while it may still hold the set without the new ZSK")
 		}
-		known.Issue(t, wrong)
 	}
 }
 
@@ -63,9 +57,7 @@ groups:
   - {name: cache, count: 1, software: bind-9.20, anchors: [A], restarts: [{at: 3d21h}]}
   - {name: box, count: 1, software: unbound-1.22, updates: manual, anchors: [A, B], upstream: cache,
      restarts: [{at: 5d13h}]}`)
-	var wrong error
 	if records["after"][slices.Index(ids, "box-1")].Verdict == verdict.Validates {
-		wrong = errors.New("it validates while its cache may hold data that only the removed ZSK signed")
+		t.Error("it validates while its cache may hold data that only the removed ZSK signed")
 	}
-	known.Issue(t, wrong)
 }

@@ -35,12 +35,12 @@ var (
 func (r *Resolver) Standing() Standing {
 	s := Standing{Cause: r.failure(), supply: r.forwarding.supply}
 	if !s.Cause.IsFailure() {
-		if s.Cause != verdict.NoCause && r.whyInDoubt() == BadOffer {
-			s.risks = r.cacheRisks()
+		if s.Cause != verdict.NoCause && r.whyInDoubt().hasKnownRisks() {
+			s.risks = r.risks()
 		}
 		return s
 	}
-	s.risks, s.clockUnset = r.cacheRisks(), r.life.clockSetAt != keyset.Never
+	s.risks, s.clockUnset = r.risks(), r.life.clockSetAt != keyset.Never
 	s.dataSites = r.dataSites()
 	if !r.behaviour.ForwardFirst {
 		s.byCaches, s.noDenials = r.forwarding.awaiting, r.forwarding.noDenials
@@ -53,14 +53,23 @@ func (r *Resolver) Standing() Standing {
 	return s
 }
 
-// cacheRisks returns the causes of which a resolver's caches may fail it, although they seem to serve it.
-func (r *Resolver) cacheRisks() (risks verdict.CauseSet) {
+// risks returns the causes of which a resolver's servers may fail it, although they seem to serve it.
+func (r *Resolver) risks() (risks verdict.CauseSet) {
 	f := &r.forwarding
 	depends := !r.behaviour.ForwardFirst || r.profile.FallsBackAfter > 0
 	if (f.mayMiss || f.doubt == SlowCache) && depends && !r.life.crashed {
 		risks = cacheFaults | verdict.SetOf(r.doubtCause())
 	}
 	offered := f.causes()
+	if f.above.MayMixZSKs && !r.store.Off {
+		offered |= verdict.SetOf(verdict.StaleZSK)
+	}
+	if r.mayKeepBadSet() {
+		offered |= verdict.SetOf(verdict.BadSignatures)
+	}
+	if r.mayWaitForTCP() {
+		offered |= verdict.SetOf(verdict.RootOutage)
+	}
 	if bogus := offered &^ cacheFaults &^ verdict.SetOf(verdict.RootOutage); bogus != 0 &&
 		r.behaviour.Validation != population.Enforcing {
 		offered = offered&^bogus | verdict.SetOf(verdict.ValidationOff)

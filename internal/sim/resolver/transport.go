@@ -47,9 +47,14 @@ func (r *Resolver) rootServers() []server {
 	return r.World.openServers
 }
 
-// cacheOf describes the shared cache that a reply comes from. An opaque one is taken to fill any buffer.
+// cacheOf describes the shared cache that a reply comes from. Nobody knows where an opaque one truncates, so that
+// must not fail the resolver.
 func (r *Resolver) cacheOf(got *reply) server {
-	return server{cmp.Or(got.maxReply, math.MaxUint16), int(got.cookie), got.noTCP, len(r.Upstreams)}
+	kindest := math.MaxUint16
+	if b := r.behaviour; b.TCP && b.LosesFragments() {
+		kindest = b.Unfragmented()
+	}
+	return server{cmp.Or(got.maxReply, kindest), int(got.cookie), got.noTCP, len(r.Upstreams)}
 }
 
 // narrow reports whether the resolver's own path can hold up a reply because of its size.

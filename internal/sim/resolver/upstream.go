@@ -78,6 +78,8 @@ type Inherited struct {
 	Unsigned bool
 	// OldData is set while it hands on zone data that no key of its set signs.
 	OldData bool
+	// MayMixZSKs is set while it may do so, or may have handed on a set without the ZSK that now signs.
+	MayMixZSKs bool
 	// Doubt is why nobody knows whether the cache validates, where that is for another reason than its caches' offers.
 	// MayRefuse is set if even a query with the CD bit may then get no set.
 	Doubt     verdict.Cause
@@ -110,6 +112,7 @@ func (a *Inherited) join(b *Inherited) {
 	a.ChecksAll, a.RelaysRoot = a.ChecksAll || b.ChecksAll, a.RelaysRoot || b.RelaysRoot
 	a.NoTCP, a.OmitsCookies = a.NoTCP || b.NoTCP, a.OmitsCookies || b.OmitsCookies
 	a.MayRefuse, a.Unlearned = a.MayRefuse || b.MayRefuse, a.Unlearned|b.Unlearned
+	a.MayMixZSKs = a.MayMixZSKs || b.MayMixZSKs
 	if a.Doubt != verdict.Opaque {
 		a.Doubt = cmp.Or(b.Doubt, a.Doubt)
 	}
@@ -207,6 +210,18 @@ func (r *Resolver) passOn(answer *UpstreamAnswer, now int64) {
 	}
 }
 
+// relayBuffer returns the one that a relay has for both directions. Either edns or max_reply may set it.
+func (r *Resolver) relayBuffer() int {
+	switch edns, p := r.behaviour.EDNS, r.profile; p.EDNS {
+	case edns:
+		return p.MaxReply
+	case p.MaxReply:
+		return edns
+	default:
+		return min(edns, p.MaxReply)
+	}
+}
+
 // describeUpstream fills in the part of an empty state that holds whether or not the cache has a set.
 func (r *Resolver) describeUpstream(s *UpstreamState) {
 	f, p := &r.forwarding, r.profile
@@ -216,9 +231,10 @@ func (r *Resolver) describeUpstream(s *UpstreamState) {
 	s.Unsigned, s.Thin = s.Unsigned || b.Unsigned, f.supply != supply{}
 	s.MaxReply, s.RepeatsFor = uint16(p.MaxReply), int32(p.RepeatsReplyFor)
 	s.Doubt, s.MayRefuse = verdict.NoCause, f.mayMiss || r.evidence.assumed && b.Strict
+	s.MayMixZSKs, s.MayRefuse = s.MayMixZSKs || r.mayMixZSKs(), s.MayRefuse || r.cache.scrubbed
 	if doubt := r.whyInDoubt(); p.ErraticAsCache {
 		s.Doubt, s.MayRefuse = verdict.Opaque, true
-	} else if doubt != NoDoubt && doubt != BadOffer {
+	} else if doubt != NoDoubt && !doubt.isOfCaches() {
 		s.Doubt = r.doubtCause()
 	}
 	if !p.RelaysTransport {
@@ -228,7 +244,7 @@ func (r *Resolver) describeUpstream(s *UpstreamState) {
 		}
 		return
 	}
-	s.NoTCP, s.MaxReply = s.NoTCP || !b.TCP, uint16(max(p.MaxReply, b.EDNS)) // One buffer serves for both directions.
+	s.NoTCP, s.MaxReply = s.NoTCP || !b.TCP, uint16(r.relayBuffer())
 	s.CookieBytes = max(s.CookieBytes, uint8(p.CookieBytes))
 	if len(r.Upstreams) == 0 {
 		for _, site := range r.rootServers() {

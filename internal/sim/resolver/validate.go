@@ -15,6 +15,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	}
 	set := &r.World.Sets[got.set]
 	r.miss(got.disputed)
+	r.cache.scrubbed = r.scrubs(set)
 	anchors := r.sureAnchors()
 	var postponed keyset.Keys
 	if kind == Probe && got.upstream != None && r.profile.UnverifiedResetsTimers &&
@@ -65,6 +66,21 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	r.blame.missed &^= r.sureAnchors()
 	r.blame.forgotten &^= r.sureAnchors()
 	return verdict.NoCause
+}
+
+// scrubs reports whether the program drops some of a set's RRSIGs. Which, depends on their order (most_signatures).
+func (r *Resolver) scrubs(set *keyset.KeySet) bool {
+	room := r.profile.MostSignatures - bits.OnesCount32(uint32(set.Signers))
+	if r.profile.MostSignatures == 0 || room >= len(r.World.cosigning) {
+		return false
+	}
+	r.thisSet()
+	for _, span := range r.World.cosigning {
+		if span.Contains(set.From) {
+			room--
+		}
+	}
+	return room < 0
 }
 
 // isUnsound reports whether no key signs a set. A revoked one vouches only for its revocation (RFC 5011 section 2.1).

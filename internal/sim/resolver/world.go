@@ -37,6 +37,7 @@ type World struct {
 	// oneSiteOut holds the times in which any of several sites that resolvers choose from is out.
 	oneSiteOut []keyset.Span
 	rifts      []rift
+	relics     []relic
 	// longestTTL is that of any key set.
 	longestTTL int64
 	// servers describes each site, and openServers each kind among those that have a share.
@@ -44,6 +45,8 @@ type World struct {
 	// dataSigned holds each version of the zone's data, and dataEras which the sites serve when.
 	dataSigned []zoneData
 	dataEras   []dataEra
+	// largestDenial is that of any version, in bytes.
+	largestDenial int
 	// ailing holds the times in which some site is out, or serves a set that is unsound or has expired.
 	ailing []keyset.Span
 	// badData holds, for each site, the times in which it serves zone data with bad RRSIGs.
@@ -57,6 +60,8 @@ type World struct {
 	sizeOf []int32
 	// zoneAlgorithms holds those of all the zone-signing keys.
 	zoneAlgorithms profile.Algorithms
+	// cosigning holds the time of each of those that signs the key set too.
+	cosigning []keyset.Span
 	// fastest and slowest are propagation delays, and validity is the life of any signature.
 	fastest, slowest, validity int64
 	// spare is how far a clock may usually be ahead, before signatures end sooner by it than the TTL does.
@@ -124,12 +129,16 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.quarrels = slices.DeleteFunc(slices.Clone(w.discord), w.areAcceptedAlike)
 	w.ailing = w.findAiling()
 	w.findRifts()
+	w.findRelics()
 	w.findRetractions()
 	w.signersGained = w.findSignersGained()
 	w.indexServers()
 	w.indexData()
 	for _, key := range t.ZoneKeys {
 		w.zoneAlgorithms |= 1 << key.Algorithm
+		if key.SignsKeySet {
+			w.cosigning = append(w.cosigning, key.Signing)
+		}
 	}
 	return w
 }

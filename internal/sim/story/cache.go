@@ -115,6 +115,14 @@ var doubts = [...]string{
 		"in that order, this program may not try TCP.",
 	resolver.CachedBadData: "The zone's data had bad signatures, " +
 		"and a shared cache may keep those until their TTL ends.",
+	resolver.ScrubbedSet: "The key set has more signatures than this program keeps, " +
+		"so it may drop the one that it needs.",
+	resolver.KeptBadSet: "The key set had bad signatures by two keys that it trusts, " +
+		"and this program may keep such a set until its TTL ends.",
+	resolver.MixedZSKs: "The zone-signing key was rolled within a TTL, " +
+		"so a shared cache may leave it with a key set that does not verify the zone's data.",
+	resolver.SiteWithoutTCP: "The reply for a name that does not exist needs TCP, " +
+		"and this program may keep waiting for a root site that has none.",
 	resolver.BadOffer: "A shared cache may now give it no key set, or one with which it would fail. " +
 		"That depends on when it asks, and on which server answers.",
 }

@@ -1,0 +1,13 @@
+# A denial hung at one site without TCP
+
+**Found by:** `rollcall lab`, on a scenario made by hand.
+
+**How it showed.** With one of two sites silent over TCP, BIND 9.18 gave SERVFAIL for a third of the time, and Knot for some hours. The run was a `go`.
+
+**Cause.** A denial failed only if no site had TCP.
+
+**Fix.** The setting `waits_for_tcp` makes a program `unknown` while any of its sites lacks it.
+
+**Test.** `TestADenialMayHangAtOneSiteWithoutTCP`.
+
+**Cost.** Such programs have an event at each edge of an outage of TCP.
