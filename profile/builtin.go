@@ -107,6 +107,7 @@ func unbound() *Profile {
 	p.HandsOnFirstReply = true
 	p.IgnoresRevokedDS = true
 	p.MostSignatures = 8
+	p.WaitsForTCP = true
 	p.DropsCDWhenOff = true
 	p.AsksWithoutCDFirst = true
 	p.FallsBackAfter = 11 * minute

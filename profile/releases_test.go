@@ -35,6 +35,8 @@ func TestAProgramIsNoBetterThanAnyOfItsReleases(t *testing.T) {
 		rest.ForwarderRetriesExpired = release.ForwarderRetriesExpired && program.ForwarderRetriesExpired
 		rest.CookieBytes = max(release.CookieBytes, program.CookieBytes)
 		rest.RepeatsReplyFor = max(release.RepeatsReplyFor, program.RepeatsReplyFor)
+		rest.MostSignatures = max(release.MostSignatures, program.MostSignatures) // Zero is no limit.
+		rest.KeepsTwiceBadSet = release.KeepsTwiceBadSet || program.KeepsTwiceBadSet
 		if rest != *program {
 			t.Errorf("%s is not known to be at least as good as %s", release.Name, program.Name)
 		}

@@ -6,7 +6,7 @@
 
 **Cause.** A denial failed only if no site had TCP.
 
-**Fix.** The setting `waits_for_tcp` makes a program `unknown` while any of its sites lacks it.
+**Fix.** The setting `waits_for_tcp` makes a program `unknown` while any of its sites lacks it. We first took Unbound to be spared, but Unbound 1.17 went silent in 4 of 12 trials, and dnsmasq 2.90 in both where that site was its first. PowerDNS and systemd-resolved never did in 22.
 
 **Test.** `TestADenialMayHangAtOneSiteWithoutTCP`.
 

@@ -81,7 +81,7 @@ func TestNoExceptedFaultMakesAHarmOfWhatIsNone(t *testing.T) {
 		{zsk: largeDenials},
 		{zsk: largeDenials, client: forwards},
 		{sites: tcpOutage},
-		{zsk: largeDenials, sites: tcpOutage + ", {name: b}"},
+		{zsk: largeDenials, sites: tcpOutage + ", {name: b}", client: "site: b"},
 		{zsk: largeDenials, sites: "{name: a, tcp_per_second: 0, max_reply: 1400}", client: "edns: 1400"},
 		{zsk: "{algorithm: RSASHA256, rolls: [20d]}"},
 		{sites: "{name: a, outages: [{from: 20d, for: 5d}]}, {name: b}"},

@@ -139,7 +139,9 @@ func (r *Resolver) followSchedules(now int64) {
 	case !restarted:
 		return
 	}
-	r.boot(now)
+	if !r.mendRestartsBy(now) { // What a second start sends would depend on the answer to the first.
+		r.boot(now)
+	}
 }
 
 // advanceSchedules applies every install up to now, sets whether the resolver is on, and finds the next thing due.

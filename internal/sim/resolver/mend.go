@@ -44,6 +44,16 @@ func (r *Resolver) RestartsForMend(now int64) bool {
 	return now == r.nextMend() && r.mends[r.life.mends].Restarts && r.looks.next > now
 }
 
+// mendRestartsBy reports whether any mend that is due by a second restarts the resolver.
+func (r *Resolver) mendRestartsBy(now int64) bool {
+	for i := int(r.life.mends); i < len(r.mends) && r.mends[i].At <= now; i++ {
+		if r.mends[i].Restarts {
+			return true
+		}
+	}
+	return false
+}
+
 // nextMend returns when the owner next keeps a promise, or keyset.Never.
 func (r *Resolver) nextMend() int64 {
 	if done := int(r.life.mends); done < len(r.mends) {

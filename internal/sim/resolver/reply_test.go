@@ -71,7 +71,7 @@ func TestADenialMayHangAtOneSiteWithoutTCP(t *testing.T) {
 		{zsk: large, sites: sites, box: "software: bind"}:                           verdict.Unknown,
 		{zsk: large, sites: sites, box: "upstream: cache", cache: "software: knot"}: verdict.Unknown,
 		{zsk: large, sites: sites, box: "software: bind, site: a"}:                  verdict.Validates,
-		{zsk: large, sites: sites, box: "software: unbound"}:                        verdict.Validates,
+		{zsk: large, sites: sites, box: "software: powerdns"}:                       verdict.Validates,
 		{sites: sites, box: "software: bind"}:                                       verdict.Validates,
 	})
 }
