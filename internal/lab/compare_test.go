@@ -167,9 +167,9 @@ func TestCaveatsNameWhatTheLabCannotApply(t *testing.T) {
 		software, resolver string
 		want               []string
 	}{
-		{"bind", "max_ttl: 1h", nil},
-		{"bind", "forwarding: unsigned", []string{"The lab leaves each cache's forwarding as its software has it."}},
-		{"bind", "tcp: disabled", []string{"The lab leaves TCP open to the clients of a cache with tcp: disabled."}},
+		{"bind-9.18", "max_ttl: 1h", nil},
+		{"bind-9.18", "forwarding: unsigned", []string{"The lab leaves each cache's forwarding as its software has it."}},
+		{"bind-9.18", "tcp: disabled", []string{"The lab leaves TCP open to the clients of a cache with tcp: disabled."}},
 		{"knot", "max_ttl: 1h", []string{"The lab runs knot-5.6, where the model has knot."}},
 		{"resolved-252", "max_ttl: 1h", []string{"The lab cannot apply max_ttl to dnsmasq or systemd-resolved."}},
 	} {
