@@ -49,7 +49,7 @@ func MountRevocations(mux *wire.Mux, store *journal.Store) {
 			return revocationList{}, err
 		}
 		command := journal.Command{Actor: wire.Caller(r.Context()).Name, Note: request.Note, ShutOut: &request.ShutOut}
-		if _, err := store.Write(r.Context(), command); err != nil {
+		if _, err := store.Write(fromSender(r), command); err != nil {
 			return revocationList{}, err
 		}
 		return list(r)

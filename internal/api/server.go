@@ -136,6 +136,9 @@ func mountWrites(mux *wire.Mux, writers wire.Rule, s service.Service) {
 	mux.Handle("POST /v1/runs/{run}/cancellation", writers, command(in, s, s.Cancel, named))
 	mux.Handle("POST /v1/runs/{run}/deletion", writers, command(in, s, s.Delete, named))
 	handle(mux, "POST /v1/requests/{id}/withdrawal", writers, answer(func(r *http.Request) (journal.Run, error) {
+		if err := checkNoFields(r); err != nil {
+			return journal.Run{}, err
+		}
 		return s.Withdraw(fromSender(r), r.PathValue("id"))
 	}))
 	missing := answerBody(func(r *http.Request, body []byte) (list hashList, err error) {
@@ -207,4 +210,12 @@ func nameRun(r *http.Request, field *string) error {
 		return fault.BadInputf("the path names run %q, and the body run %q", name, given)
 	}
 	return nil
+}
+
+// checkNoFields refuses any body but an empty one, or an empty object.
+func checkNoFields(r *http.Request) error {
+	if r.ContentLength == 0 {
+		return nil
+	}
+	return wire.ReadJSON(r, new(struct{}))
 }

@@ -16,10 +16,8 @@ import (
 // mountSize serves the search for the least capacity. It reads only reports, and the workers do its rehearsals.
 func mountSize(mux *wire.Mux, writers wire.Rule, s service.Service) {
 	search := answer(func(r *http.Request) (*remedy.Sizing, error) {
-		if r.ContentLength != 0 {
-			if err := wire.ReadJSON(r, new(struct{})); err != nil {
-				return nil, err
-			}
+		if err := checkNoFields(r); err != nil {
+			return nil, err
 		}
 		ctx := fromSender(r)
 		return size(service.WithActor(ctx, wire.Caller(ctx).Name), s, r.PathValue("run"))

@@ -58,7 +58,8 @@ func (a *app) verifyJournal(ctx context.Context, options journalOptions) error {
 	}
 	// An earlier head would leave the entries after it to the revoked key.
 	if err == nil && v.Signer != nil && v.Signer.Revoked && !strings.EqualFold(options.head, record.Head) {
-		err = fault.Refusedf("the record was signed by a key of %s that has been revoked", v.Signer.Name).
+		err = fault.Refusedf("the record was signed by a key of %s that has been revoked, "+
+			"or whose authority was retired without listing it in retired.json", v.Signer.Name).
 			WithFix("export it again, or give --head the hash of its last entry, as you noted it at the time")
 	}
 	v.Signed = v.Signer != nil

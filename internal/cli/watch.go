@@ -146,7 +146,7 @@ func (w *watching) lookOnce(ctx context.Context) error {
 
 // keepLooking stops at an error only in the first round, where the cause is likely to be in the command.
 func (w *watching) keepLooking(ctx context.Context) error {
-	w.timeout = cmp.Or(w.timeout, service.Patience)
+	w.Patience = cmp.Or(w.timeout, service.Patience)
 	var metrics watch.Metrics
 	if w.listen != "" {
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", w.listen)
@@ -175,11 +175,17 @@ func (w *watching) keepLooking(ctx context.Context) error {
 		}
 		metrics.Show(round)
 		if shown == nil || round.DiffersFrom(shown) {
-			shown = round
 			if err := w.show(round); err != nil {
 				return err
 			}
+			shown = round
 		}
+		for _, note := range round.Notes {
+			if !slices.Contains(shown.Notes, note) {
+				w.notef("%s", note)
+			}
+		}
+		shown = round
 	}
 	return nil
 }

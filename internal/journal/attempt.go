@@ -36,6 +36,8 @@ type answer struct {
 	Gone []uint64 `json:"gone,omitempty"`
 	// Refused is the Since of the latest that was withdrawn.
 	Refused uint64 `json:"refused,omitempty"`
+	// Bystanders has that for each planner who had no right to the run, and so settles only their own copies.
+	Bystanders map[string]uint64 `json:"bystanders,omitempty"`
 	// Version is that of the journal when this last changed.
 	Version uint64 `json:"version"`
 }
@@ -83,7 +85,7 @@ func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	case done && !adds:
 		l.keepReceipt(c, a.Run, a.Done-1)
 		return Outcome{Run: l.stateSince(a.Run, a.Done-1)}, true
-	case known && a.Refused >= c.Attempt.Since:
+	case known && max(a.Refused, a.Bystanders[c.Actor]) >= c.Attempt.Since:
 		l.remember(c, withdrawn)
 		return Outcome{Err: ErrWithdrawn}, true
 	case adds && l.isBystander(c, a.Run):
@@ -145,13 +147,18 @@ func (l *Ledger) bringsWords(c Command, a answer) bool {
 
 // answered notes that an attempt was carried out or withdrawn.
 func (l *Ledger) answered(c Command) {
-	if c.Attempt.Intent == "" || c.Withdraw && l.isBystander(c, c.Run) {
+	if c.Attempt.Intent == "" {
 		return
 	}
 	a := l.answers[c.Attempt.Intent]
-	if c.Withdraw {
-		a.Refused = min(c.Attempt.Since, l.version)
-	} else {
+	switch since := min(c.Attempt.Since, l.version); {
+	case c.Withdraw && l.isBystander(c, c.Run):
+		bystanders := map[string]uint64{} // A checkpoint may hold the old map.
+		maps.Copy(bystanders, a.Bystanders)
+		bystanders[c.Actor], a.Bystanders = max(since, bystanders[c.Actor]), bystanders
+	case c.Withdraw:
+		a.Refused = since
+	default:
 		a.Reworded = l.reworded(c, a)
 		if c.Format >= formatSubjects {
 			a.Gone, a.Of = l.gone(a), c.subject()

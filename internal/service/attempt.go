@@ -69,7 +69,9 @@ func (l *Local) attempt(
 		return journal.Run{}, Refuse(ctx, l, w.requestID, err)
 	}
 	ctx = journal.WithAttempt(ctx, attempt)
-	withdrawal := journal.Command{Run: w.run, RequestID: w.requestID, Attempt: attempt, Withdraw: true}
+	withdrawal := journal.Command{
+		Run: w.run, Actor: actor(ctx), RequestID: w.requestID, Attempt: attempt, Withdraw: true,
+	}
 	if _, answered := l.store.Recall(withdrawal); answered {
 		// The answer shows the run as it is now, which only a quorum knows.
 		ledger, err := l.store.Read(ctx)

@@ -36,3 +36,16 @@ func TestASenderWithoutTheRightNeitherWritesNorHinders(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlannersRefusalSettlesTheirOwnCopies(t *testing.T) {
+	cluster, operator := servicetest.New(), service.WithActor(t.Context(), "operator")
+	planner := journal.WithSender(service.WithActor(t.Context(), "planner"), journal.Sender{Planner: true})
+	request := shortRehearsal("r")
+	must.Have(cluster.Rehearse(operator, request))
+	request.Seed, request.Since = 7, must.Have(cluster.Version(planner))
+	_, repeat := cluster.Rehearse(planner, request)
+	must.Have(cluster.Delete(operator, service.RunRequest{Run: "r"}))
+	if _, late := cluster.Rehearse(planner, request); repeat == nil || late == nil {
+		t.Errorf("the repeat got %v, and then the first copy %v", repeat, late)
+	}
+}

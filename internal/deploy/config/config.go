@@ -116,11 +116,19 @@ func read(path string) (f file, err error) {
 // folder certs, which is relative to the file. The cluster file appears last
 // and at once.
 func (m *Member) Save(path, certs string) error {
-	files := resolve(certs, pki.Files{CA: "ca.pem", Cert: "cert.pem", Key: "key.pem"})
-	if err := m.Identity.Save(resolve(filepath.Dir(path), files)); err != nil {
+	if err := m.Identity.Save(resolve(filepath.Dir(path), filesIn(certs))); err != nil {
 		return err
 	}
-	return atomicfile.WriteJSON(path, file{Version, files, m.Layout})
+	return Refer(path, certs, m.Layout)
+}
+
+// Refer writes a cluster file for the certificates that are in the folder certs already.
+func Refer(path, certs string, layout Layout) error {
+	return atomicfile.WriteJSON(path, file{Version, filesIn(certs), layout})
+}
+
+func filesIn(dir string) pki.Files {
+	return resolve(dir, pki.Files{CA: "ca.pem", Cert: "cert.pem", Key: "key.pem"})
 }
 
 // CertsOf returns the folder that was given to [Member.Save] for the file at path, or nothing if it is no cluster file.

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
@@ -17,6 +18,7 @@ import (
 //
 //	authority/issued/NAME       the member's latest certificate
 //	authority/earlier/NAME/KEY  an empty file for each key that it had before
+//	authority/signers/KEY       the same for each key that a command made in memory, and signed an export with
 
 func (f *Folder) issuedFile(name string) string  { return f.Path("authority", "issued", name) }
 func (f *Folder) earlierKeys(name string) string { return f.Path("authority", "earlier", name) }
@@ -29,6 +31,11 @@ func (f *Folder) noteIssued(name string, certificate []byte) error {
 		}
 	}
 	return atomicfile.Write(f.issuedFile(name), certificate)
+}
+
+// NoteSigner records the key of a replica that a command has run, so that its exports verify after a rotation.
+func (f *Folder) NoteSigner(cert *x509.Certificate) error {
+	return atomicfile.Write(f.Path("authority", "signers", pki.KeyID(cert)), nil)
 }
 
 // IssuedTo lists all who were ever issued a certificate. It first records any that only members/ shows.

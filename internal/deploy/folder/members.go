@@ -176,7 +176,7 @@ func (f *Folder) WriteClientFiles() error {
 		if err != nil {
 			return err
 		}
-		if err := member.Save(f.ClientFile(role), filepath.Join("members", string(role))); err != nil {
+		if err := config.Refer(f.ClientFile(role), filepath.Join("members", string(role)), member.Layout); err != nil {
 			return err
 		}
 	}

@@ -77,6 +77,10 @@ func (f *Folder) tell(dir string, revoked []string) error {
 		return err
 	}
 	retired := config.Retired{Authorities: authorities}
+	retired.Signers, err = fileNames(f.Path("authority", "signers"))
+	if err != nil {
+		return err
+	}
 	names, err := f.IssuedTo()
 	for _, name := range names {
 		if role, _ := f.Role(name); role == pki.Replica {

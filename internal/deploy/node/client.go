@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,7 @@ type Client struct {
 	requests, surveys *wire.Client
 	jury              *jury
 	revoked           revocationList
+	stop              context.CancelFunc
 }
 
 // Connect returns a client that acts as member. It dials the addresses in
@@ -50,6 +52,9 @@ func Connect(member *config.Member, locate wire.Locator) *Client {
 	}
 	c.Client = api.NewClient(c.requests, c.directory.Voters())
 	c.Follow(c.directory.Voters)
+	var open context.Context
+	open, c.stop = context.WithCancel(context.Background())
+	go followRotations(open, member, slog.New(slog.DiscardHandler))
 	return c
 }
 
@@ -150,6 +155,7 @@ func agreeOnWorkers(coordinators []selfReport) bool {
 
 // Close hangs up.
 func (c *Client) Close() {
+	c.stop()
 	c.requests.Close()
 	c.surveys.Close()
 	c.jury.dismiss()

@@ -154,7 +154,7 @@ func (f *frame) run(stop context.Context) error {
 	group, ctx := errgroup.WithContext(stop)
 	group.Go(func() error { return f.part.run(ctx) })
 	group.Go(func() error { return f.revoked.awaitOwnRevocation(ctx, f.Renew) })
-	go f.followRotations(ctx)
+	go followRotations(ctx, f.Member, f.Log)
 	if f.Listener != nil {
 		guarded := wire.ShutOut(f.Identity, f.part.admit, f.lastWord, f)
 		group.Go(func() error { return wire.Serve(ctx, f.Listener, f.Identity, guarded, f.Log) })
@@ -169,11 +169,11 @@ func (f *frame) run(stop context.Context) error {
 	return nil
 }
 
-// followRotations has the node take on the files of a new authority as soon as they are in place.
-func (f *frame) followRotations(ctx context.Context) {
+// followRotations has a member take on the files of a new authority as soon as they are in place.
+func followRotations(ctx context.Context, member *config.Member, log *slog.Logger) {
 	for parallel.Sleep(ctx, RenewedWithin/2) {
-		if f.Renew() {
-			f.Log.Info("took on a certificate of the new authority", "authority", f.Identity.IssuerID())
+		if member.Renew() {
+			log.Info("took on a certificate of the new authority", "authority", member.Identity.IssuerID())
 		}
 	}
 }

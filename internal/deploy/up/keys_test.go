@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -89,5 +90,37 @@ func TestAnExportOfARevokedKeyNeedsItsHead(t *testing.T) {
 			args = append(args, "--head", head)
 		}
 		start(t, args...).expect(t, code)
+	}
+}
+
+func TestAnExportWithoutAClusterOutlivesARotation(t *testing.T) {
+	t.Parallel()
+	dir, export := t.TempDir(), filepath.Join(t.TempDir(), "export.json")
+	digests(t, rehearseArgs("--data="+dir)...)
+	start(t, "journal", "first", "--export", export, "--data="+dir).expect(t, 0)
+	start(t, "cluster", "rotate", dir).expect(t, 0)
+	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
+	start(t, "journal", "--verify", export, "--ca", filepath.Join(dir, "authority", "ca.pem")).expect(t, 0)
+}
+
+func TestARunningClientOutlivesARotation(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	startUp(t, dir, "--replicas=1", "--coordinators=1")
+	home := must.Have(folder.Open(dir))
+	key := home.Path("members", "viewer", "key.pem")
+	before := must.Have(os.Stat(key))
+	must.Have(0, home.WriteClientFiles())
+	if !os.SameFile(before, must.Have(os.Stat(key))) {
+		t.Error("writing the client files wrote a key, which could undo a rotation")
+	}
+	client := node.Connect(must.Have(config.Load(home.MemberFile("viewer"))), nil)
+	defer client.Close()
+	must.Have(client.Runs(t.Context()))
+	start(t, "cluster", "rotate", dir).expect(t, 0)
+	time.Sleep(node.RenewedWithin)
+	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
+	if _, err := client.Runs(t.Context()); err != nil {
+		t.Error(err)
 	}
 }

@@ -84,10 +84,12 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	if err := f.refresh(ctx, zone.Changes); err != nil {
 		return nil, err
 	}
-	result := zone.jumpsIn(f.files)
+	files, copies := withoutCopies(f.files)
+	result := zone.jumpsIn(files)
+	result.Notes = copies
 	var timely []*counted
 	var ahead []string
-	for _, file := range f.files {
+	for _, file := range files {
 		result.Notes, result.Unread = append(result.Notes, file.Notes()...), cmp.Or(result.Unread, file.unread)
 		if file.Queries > 0 && withoutStrays(file.Covered).End() > zone.Now+2*slotSeconds {
 			ahead = append(ahead, fmt.Sprintf("The clock of %s is ahead.", file.path))
@@ -105,6 +107,19 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
 	})
 	return result, nil
+}
+
+// withoutCopies keeps one of the files that hold the same queries, and has a note for each of the others.
+func withoutCopies(all []*counted) (files []*counted, notes []string) {
+	byDigest := map[uint64]string{}
+	for _, file := range all {
+		if first, known := byDigest[file.Digest]; known && file.Queries > 0 && file.unread == nil {
+			notes = append(notes, fmt.Sprintf("Passed over %s, which is a copy of %s.", file.path, first))
+			continue
+		}
+		files, byDigest[file.Digest] = append(files, file), file.path
+	}
+	return files, notes
 }
 
 // add takes in the jumps that only an earlier end shows.

@@ -80,13 +80,24 @@ func inert(cells []string) []string {
 	for i, cell := range cells {
 		if display.HasCommand(cell) {
 			cell = display.SafeLines(cell)
-			cells[i] = cell
 		}
-		if display.IsFormula(cell) {
-			cells[i] = "'" + cell
-		}
+		cells[i] = markText(cell)
 	}
 	return cells
+}
+
+// markText also marks what follows a semicolon, where the spreadsheets of many countries begin a new cell.
+func markText(cell string) string {
+	if !strings.Contains(cell, ";") && !display.IsFormula(cell) {
+		return cell
+	}
+	parts := strings.Split(cell, ";")
+	for i, part := range parts {
+		if display.IsFormula(part) {
+			parts[i] = "'" + part
+		}
+	}
+	return strings.Join(parts, ";")
 }
 
 func encodeJSONLines[T Row](out *bytes.Buffer, rows []T) error {

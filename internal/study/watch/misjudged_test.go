@@ -98,3 +98,11 @@ func TestACacheJumpsWithItsClientsUsers(t *testing.T) {
 	f.capture("after", switchAt, hour, map[string]int64{"127.0.2.20": 60})
 	checkJumps(t, f.expect(t, " jump: 950 users"), "127.0.2.20 Provider 950")
 }
+
+func TestACopyOfACaptureMakesNoJump(t *testing.T) {
+	f := watchingTraffic(t)
+	for _, name := range []string{"first", "second"} {
+		f.capture(name, switchAt, hour, map[string]int64{bank: 600})
+	}
+	checkJumps(t, f.expect(t))
+}

@@ -22,6 +22,11 @@ type record struct {
 }
 
 func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
+	if w.Patience > 0 && w.record != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, w.Patience)
+		defer cancel()
+	}
 	run, err := svc.Run(ctx, w.Run)
 	if err != nil {
 		return err

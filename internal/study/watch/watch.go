@@ -32,6 +32,8 @@ type Watcher struct {
 	Now func() time.Time
 	// Connect lends the service for one use.
 	Connect func(use func(context.Context, service.Service) error) error
+	// Patience, unless zero, bounds each reading of the record. Fetching a population may take much longer.
+	Patience time.Duration
 
 	record *record
 	known  directory
