@@ -151,9 +151,10 @@ func (m *Member) Founded() bool {
 	return m.files.Cert != "" && string(cluster) == m.Identity.Cluster()
 }
 
-// NoteFounded leaves a mark that outlasts the data folder. A folder that cannot be written to does without.
-func (m *Member) NoteFounded() {
-	if m.files.Cert != "" && !m.Founded() {
-		_ = atomicfile.Write(m.foundedPath(), []byte(m.Identity.Cluster()))
+// NoteFounded leaves a mark that outlasts the data folder.
+func (m *Member) NoteFounded() error {
+	if m.files.Cert == "" || m.Founded() {
+		return nil
 	}
+	return atomicfile.Write(m.foundedPath(), []byte(m.Identity.Cluster()))
 }

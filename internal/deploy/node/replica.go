@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
@@ -31,6 +32,7 @@ type replicaPart struct {
 	computing        hearsay
 	directory        *config.Directory
 	noteFounded      func()
+	marked           atomic.Bool
 }
 
 func newReplica(f *frame) (part, error) {
@@ -39,13 +41,16 @@ func newReplica(f *frame) (part, error) {
 		urls[peer.Name] = "https://" + peer.Address
 	}
 	ledger, listen := journal.NewLedger(), replica.ListenTicks
+	herald := func(peer string) *http.Client {
+		return wire.HeraldClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
+	}
 	if f.Embedded || f.Local {
-		listen = 0
+		listen, herald = 0, nil
 	}
 	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
 		Needs: jobs.Needs(ledger), Addresses: urls, KnownRoster: known.Changes, Log: f.Log, Brief: f.Embedded,
-		Founded: f.Founded(), Listen: listen,
+		Founded: f.Founded(), Listen: listen, Herald: herald,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},
@@ -57,7 +62,7 @@ func newReplica(f *frame) (part, error) {
 		log:         log,
 		directory:   f.Directory(),
 		embedded:    f.Embedded,
-		noteFounded: sync.OnceFunc(f.NoteFounded),
+		noteFounded: foundedNoter(f),
 		revoked:     &f.revoked,
 		alone:       len(f.Replicas) == 1,
 		compute:     wire.NewClient(f.Identity, pki.Coordinator),
@@ -119,13 +124,33 @@ func replicaIdentity(member *config.Member) replica.Identity {
 // learnMembers keeps what a start with an empty disk must know outside the journal.
 func (r *replicaPart) learnMembers() {
 	r.directory.Learn(r.directory.Layout().With(r.log.Roster()))
+}
+
+// foundedNoter returns what leaves the mark, or leaves it again if it has gone. It warns of the first failure.
+func foundedNoter(f *frame) func() {
+	var warning sync.Once
+	return func() {
+		if err := f.NoteFounded(); err != nil {
+			warning.Do(func() {
+				f.Log.Warn("cannot note outside the data folder that the journal has begun", "error", err,
+					"fix", "let the replica write beside its certificate")
+			})
+		}
+	}
+}
+
+func (r *replicaPart) keepMark() {
 	if !r.alone && r.log.Status().CaughtUp {
 		r.noteFounded()
+		r.marked.Store(true)
 	}
 }
 
 func (r *replicaPart) announcement() string {
 	r.learnMembers()
+	if !r.marked.Load() { // Every client asks for this before its first write.
+		r.keepMark()
+	}
 	return r.directory.Layout().Announcement()
 }
 
@@ -142,6 +167,7 @@ func (r *replicaPart) run(ctx context.Context) error {
 		}
 		r.kept.save()
 		r.learnMembers()
+		r.keepMark()
 		if r.embedded && r.log.Status().MajorityLost { // Nobody will put a disk back while the command waits.
 			return cmp.Or[error](r.log.Close(), replica.ErrMajorityLost)
 		}

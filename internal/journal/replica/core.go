@@ -2,12 +2,12 @@ package replica
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"log"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -29,6 +29,8 @@ type CoreConfig struct {
 	Format int
 	// KnownRoster is the version of a roster that is known, from outside the disk, to have been committed.
 	KnownRoster uint64
+	// Listed names the replicas in that roster.
+	Listed []string
 	// Founded is set if it is known, from outside the disk, that an entry has been committed.
 	Founded bool
 	// Listen is ListenTicks, or 0 if KnownRoster is sure to be the latest.
@@ -97,6 +99,7 @@ type peer struct {
 
 	format, heard int     // as of its last message, and the tick of that
 	recovering    bool    // likewise
+	full          bool    // likewise
 	log           lineage // likewise
 
 	marked uint64 // the latest index at which a process of this name has caught up
@@ -231,19 +234,24 @@ func (c *Core) Receive(m Message) error {
 	if err := c.checkSender(m); err != nil || c.removed(m.From) {
 		return err
 	}
+	if m.Group != c.group {
+		c.heed(math.MaxUint64) // No log of this era will ever do again.
+		return nil
+	}
 	p, theirs := c.meet(m.From), decodeLineage(m.Lineage)
+	said := m.tag()
 	c.listened = max(c.listened, 1)
-	c.heed(theirs.rosters.saved)
+	c.heed(max(theirs.rosters.saved, said.roster))
 	if c.outdone(m) {
 		c.reportTwin(p, m.FromBoot)
 		return nil
 	}
-	history, marked := m.tag()
-	if !c.sharesHistory(p, theirs, history) {
+	if !c.sharesHistory(p, theirs, said.history) {
 		return nil
 	}
 	p.format, p.heard = m.Format, c.ticks
-	p.log, p.marked = theirs, max(p.marked, marked)
+	p.log, p.marked = theirs, max(p.marked, said.marked)
+	p.full = said.full != 0
 	c.learnCommit(theirs.rosters.at)
 	if !c.admit(p, m) {
 		return nil
@@ -268,7 +276,7 @@ func (c *Core) Receive(m Message) error {
 func (c *Core) checkSender(m Message) error {
 	id := c.cfg.Identity
 	switch {
-	case m.Group != c.group:
+	case m.Group != c.group && !id.precedes(m.Group):
 		return fmt.Errorf("%q belongs to cluster %q, but %s to %q", m.From, m.Group, id.Name, c.group)
 	case m.To != id.Name:
 		return fmt.Errorf("a message for %q reached %s", m.To, id.Name)
@@ -286,7 +294,7 @@ func (c *Core) receiveRaft(p *peer, envelope Message) error {
 		return fmt.Errorf("message from %s: %w", p.name, err)
 	}
 	m.From, m.To = new(p.id), new(c.id)
-	if history, _ := envelope.tag(); isFromLeader(m) && !c.follows(p, m, history) {
+	if isFromLeader(m) && !c.follows(p, m, envelope.tag().history) {
 		return nil
 	}
 	c.noteLeadership(m)
@@ -313,7 +321,11 @@ func (c *Core) send(to *peer, m Message) {
 	m.To = to.name
 	m.Format = c.cfg.Format
 	m.Lineage = c.store.lineage().encode()
-	m.Tag = binary.AppendUvarint(binary.AppendUvarint(nil, c.history()), c.marked)
+	own := tag{history: c.history(), marked: c.marked, roster: c.knownRoster}
+	if c.diskFull || c.cramped {
+		own.full = 1
+	}
+	m.Tag = own.encode()
 	m.FromBoot = c.boot
 	m.ToBoot = to.boot
 	m.Recovering = !c.caughtUp

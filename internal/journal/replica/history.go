@@ -16,7 +16,8 @@ import (
 // "all replicas" to each other, and no disk says otherwise. Hence:
 //
 //  12. A replica heeds any roster that a caller says is committed, as in point 10. Until it has caught up, it first
-//      listens for as long as such a call may take, and neither stands nor votes meanwhile.
+//      listens for as long as such a call may take, and neither stands nor votes meanwhile. Whoever knows of a
+//      change or a recovery keeps calling the founders, even those that have been removed.
 //  13. A replica that knows that a history has begun gives no vote to an empty log.
 //  14. A history's first leader draws a label for it. Replicas that have committed under different labels never talk.
 //
@@ -51,6 +52,18 @@ func (c *Core) heed(committed uint64) {
 	c.stopOn(c.Flush())
 	if c.store.newestRoster().Version < committed && c.raft.BasicStatus().RaftState != raft.StateFollower {
 		c.restartRaft()
+	}
+}
+
+// remindFounders makes the calls of point 12 that the hellos to its peers may not.
+func (c *Core) remindFounders() {
+	if max(c.knownRoster, c.store.savedRoster.Version) == 0 && c.cfg.Identity.Era == 0 {
+		return
+	}
+	for _, p := range c.others(c.cfg.Identity.Members) {
+		if (p.boot == 0 || c.ticks-p.heard > greetingTicks) && !c.store.roster.succeeded(p.name) {
+			c.send(p, Message{reminder: true})
+		}
 	}
 }
 

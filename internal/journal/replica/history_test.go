@@ -62,6 +62,40 @@ func TestOutgrownFoundersWithOldDisksFollowTheOthers(t *testing.T) {
 	s.heal("step")
 }
 
+func TestRemovedFoundersAreStillCalled(t *testing.T) {
+	s := grownTo(t, "ABCDE")
+	s.mustElect("D", "BCDE")
+	for _, name := range s.members {
+		s.run("ABCDE")
+		s.remove("D", name, "ABCDE")
+	}
+	s.listen = replica.ListenTicks
+	s.wipe("ABC")
+	s.run("ABCDE")
+	s.expectNoAnswer("ABC", "ABCDE")
+	s.save("D", "step", "ABCDE")
+}
+
+func TestFoundersHeedAReplicaThatHasOnlyItsFolder(t *testing.T) {
+	s := grownTo(t, "ABCD")
+	s.listen = replica.ListenTicks
+	s.wipe("ABC")
+	s.known = s.actors["D"].Roster().Version
+	s.wipe("D")
+	s.run("ABCD")
+	s.expectNoAnswer("ABC", "ABCD")
+}
+
+func TestFoundersHeedALaterEra(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.listen = replica.ListenTicks
+	s.wipe("ABC")
+	s.era = 1
+	s.wipe("D")
+	s.run("ABCD")
+	s.expectNoAnswer("ABC", "ABCD")
+}
+
 func TestAClusterIsFoundedOnce(t *testing.T) {
 	s := newScript(t, "ABC")
 	s.founded = true

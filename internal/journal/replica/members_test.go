@@ -218,3 +218,12 @@ func TestADiskOfAnEarlierEraIsRefused(t *testing.T) {
 		t.Errorf("violation: the start gave %v", err)
 	}
 }
+
+func TestAnEmptyReplicaCallsThoseInItsClusterFile(t *testing.T) {
+	s := grownTo(t, "ABCD")
+	s.known, s.listed = s.actors["A"].Roster().Version, []string{"C", "D"}
+	s.wipe("C")
+	if !slices.ContainsFunc(s.flying, func(m replica.Message) bool { return m.To == "D" }) {
+		t.Error("D would never hear that C has moved")
+	}
+}

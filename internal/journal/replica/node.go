@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,6 +54,8 @@ type Config struct {
 	Addresses map[string]string
 	// Client returns a new client that only talks to the named peer. A lone replica needs none.
 	Client func(peer string) *http.Client
+	// Herald is like Client, but also talks to a revoked key. It carries only the calls of point 12, and is optional.
+	Herald func(peer string) *http.Client
 	Log    *slog.Logger // optional
 }
 
@@ -118,7 +121,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, KnownRoster: cfg.KnownRoster, Log: n.log,
-		Founded: cfg.Founded, Listen: cfg.Listen,
+		Founded: cfg.Founded, Listen: cfg.Listen, Listed: slices.Sorted(maps.Keys(cfg.Addresses)),
 		Needs: cfg.Needs, Now: now, Aside: func(work func() func()) { n.aside(ctx, work) },
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.routes.to(m.To).enqueue(m) },

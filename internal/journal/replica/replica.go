@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -84,9 +85,18 @@ func (id Identity) normal() (Identity, error) {
 func (id Identity) group() string {
 	group := fmt.Sprintf("%s (%s)", id.Cluster, strings.Join(id.Members, ", "))
 	if id.Era > 0 {
-		group += fmt.Sprint(" after recovery ", id.Era)
+		group += fmt.Sprint(eraPrefix, id.Era)
 	}
 	return group
+}
+
+const eraPrefix = " after recovery "
+
+// precedes reports whether a group is of the same cluster, after a later recovery.
+func (id Identity) precedes(group string) bool {
+	_, number, _ := strings.Cut(group, eraPrefix)
+	era, _ := strconv.Atoi(number)
+	return era > id.Era && strings.HasPrefix(group, id.Cluster+" (")
 }
 
 // Status is what a replica knows about itself.
@@ -115,7 +125,7 @@ type Message struct {
 	Recovering       bool   // the sender has not caught up since it started
 	Format           int    // of the newest commands that the sender can apply
 	Lineage          []byte // an encoded lineage
-	Tag              []byte // see tag; every post spells out the names of these fields
+	Tag              []byte // an encoded tag; every post spells out the names of these fields
 
 	Raft    []byte
 	Forward *Forward
@@ -123,7 +133,8 @@ type Message struct {
 	Page    *Page
 	Stock   []byte // an encoded stockTalk
 
-	bulk bool // it is of a kind that can be large
+	bulk     bool // it is of a kind that can be large
+	reminder bool // it is a hello that even a revoked key may be given
 }
 
 // size is roughly the length of the encoded message.
@@ -140,11 +151,25 @@ func (m Message) size() int {
 	return size
 }
 
-// tag returns the label of the sender's history, and the index of the marker by which its boot last caught up.
-// Both are 0 from a release of format 5 or before.
-func (m Message) tag() (history, marked uint64) {
+// A tag is what each message says of its sender. It is zero from a release of format 5 or before.
+type tag struct {
+	history uint64 // its label
+	marked  uint64 // the index of the marker by which its boot last caught up
+	roster  uint64 // the latest version that it knows to be committed
+	full    uint64 // 1 while its disk has no room
+}
+
+func (t tag) encode() (data []byte) {
+	for _, number := range []uint64{t.history, t.marked, t.roster, t.full} {
+		data = binary.AppendUvarint(data, number)
+	}
+	return bytes.TrimRight(data, "\x00")
+}
+
+func (m Message) tag() (t tag) {
 	rest := bytes.NewReader(m.Tag)
-	history, _ = binary.ReadUvarint(rest)
-	marked, _ = binary.ReadUvarint(rest)
-	return history, marked
+	for _, number := range []*uint64{&t.history, &t.marked, &t.roster, &t.full} {
+		*number, _ = binary.ReadUvarint(rest)
+	}
+	return t
 }

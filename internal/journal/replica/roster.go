@@ -42,12 +42,16 @@ type Roster struct {
 	Version uint64   `json:"version"`
 	Seats   []Seat   `json:"seats"`
 	Former  []string `json:"former,omitempty"` // whose names are never used again
+	// Outgrown holds the last seats of the founders that have been removed.
+	Outgrown []Seat `json:"outgrown,omitempty"`
 	// Group is the one that made it. A restored log holds the rosters of another, which mean nothing.
 	Group string `json:"group"`
 	// Format is the least that a member must know.
 	Format int `json:"format"`
 	// At is its entry, once that is applied.
 	At point `json:"at"`
+
+	leaving Seat // set by a removal, until that is proposed
 }
 
 // A Change adds or removes one member, or neither. Repeating it changes nothing.
@@ -117,6 +121,12 @@ func (r Roster) Seat(name string) Seat {
 	return Seat{}
 }
 
+// succeeded reports whether a member now listens where a removed founder did.
+func (r Roster) succeeded(name string) bool {
+	address := Roster{Seats: r.Outgrown}.Seat(name).Address
+	return address != "" && slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Address == address })
+}
+
 // after returns the seats and former members that a change leaves.
 func (r Roster) after(change Change) (Roster, error) {
 	if len(r.Names(Voter)) < fewestVoters {
@@ -169,6 +179,7 @@ func (r Roster) without(name string) (Roster, error) {
 	case part == Guest && len(r.Names(Guest)) == 1:
 		return r, fault.Refusedf("%s is the last of its kind", name).WithFix("first add another")
 	}
+	r.leaving = r.Seat(name)
 	r.Seats = slices.DeleteFunc(r.Seats, func(s Seat) bool { return s.Name == name })
 	r.Former = append(slices.Clip(r.Former), name)
 	return r, nil

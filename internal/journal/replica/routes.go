@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync"
 )
 
@@ -26,11 +27,12 @@ func (rs *routes) to(peer string) route {
 		return r
 	}
 	r = rs.open(peer)
-	r.control.address, r.bulk.address = rs.listed[peer], rs.listed[peer]
 	rs.byName[peer] = r
-	if rs.ctx.Err() == nil {
-		rs.senders.Go(func() { r.control.run(rs.ctx) })
-		rs.senders.Go(func() { r.bulk.run(rs.ctx) })
+	for _, lane := range r.lanes() {
+		lane.address = rs.listed[peer]
+		if rs.ctx.Err() == nil {
+			rs.senders.Go(func() { lane.run(rs.ctx) })
+		}
 	}
 	return r
 }
@@ -39,7 +41,7 @@ func (rs *routes) to(peer string) route {
 func (rs *routes) follow(roster Roster) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	for _, seat := range roster.Seats {
+	for _, seat := range slices.Concat(roster.Seats, roster.Outgrown) {
 		if seat.Since > rs.version || rs.listed[seat.Name] == "" && seat.Address != "" {
 			rs.listed[seat.Name] = "https://" + seat.Address
 			if r, known := rs.byName[seat.Name]; known {

@@ -23,6 +23,8 @@ type script struct {
 	known   uint64        // likewise, their KnownRoster
 	founded bool          // likewise
 	listen  int           // likewise
+	era     int           // likewise
+	listed  []string      // likewise
 	flying  []replica.Message
 	// hold takes the messages that it returns true for out of the network, into held.
 	hold func(replica.Message) bool
@@ -52,9 +54,9 @@ func newScript(t *testing.T, names string) *script {
 func (s *script) boot(name string, d *disk.Memory) {
 	a := &actor{disk: d, machine: &list{}}
 	a.Core = must.Have(replica.NewCore(replica.CoreConfig{
-		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members},
+		Identity: replica.Identity{Cluster: "script", Name: name, Members: s.members, Era: s.era},
 		Disk:     d, Machine: a.machine, Needs: s.needs, Random: s.random, CheckpointEvery: 8, PageBytes: 1 << 10,
-		KnownRoster: s.known, Founded: s.founded, Listen: s.listen,
+		KnownRoster: s.known, Founded: s.founded, Listen: s.listen, Listed: s.listed,
 		Send: func(m replica.Message) { s.flying = append(s.flying, m) },
 		SendingPage: func(to string) bool {
 			return s.slow && slices.ContainsFunc(s.held, func(m replica.Message) bool {

@@ -38,9 +38,14 @@ type withheld struct {
 }
 
 func (c *Core) greetAll() {
-	for _, p := range c.peers {
+	names := c.store.roster.Names(Voter, Learner)
+	if c.store.roster.Version < c.cfg.KnownRoster { // Its disk may name only replicas that are gone.
+		names = append(names, c.cfg.Listed...)
+	}
+	for _, p := range c.others(names) {
 		c.send(p, Message{})
 	}
+	c.remindFounders()
 }
 
 // admit applies points 1, 2 and 15, and reports whether the message is for this boot.
@@ -49,8 +54,7 @@ func (c *Core) admit(p *peer, m Message) bool {
 	if news {
 		c.peerBooted(p, m.FromBoot)
 	}
-	_, marked := m.tag()
-	p.recovering = m.Recovering || c.superseded(p.name, marked)
+	p.recovering = m.Recovering || c.superseded(p.name, m.tag().marked)
 	if news || m.ToBoot != c.boot {
 		c.send(p, Message{})
 	}

@@ -33,19 +33,33 @@ type batch struct {
 
 // route leads to one peer. Heartbeats, votes and replies have a lane of their own,
 // so that on a slow link an upload is not mistaken for the leader's death.
-type route struct{ control, bulk *sender }
+type route struct {
+	control, bulk *sender
+	reminders     *sender // nil without a Config.Herald
+}
+
+func (r route) lanes() []*sender {
+	if r.reminders == nil {
+		return []*sender{r.control, r.bulk}
+	}
+	return []*sender{r.control, r.bulk, r.reminders}
+}
 
 func (r route) enqueue(m Message) {
-	if m.bulk {
+	switch {
+	case m.bulk:
 		r.bulk.enqueue(m)
-	} else {
+	case !m.reminder:
 		r.control.enqueue(m)
+	case r.reminders != nil:
+		r.reminders.enqueue(m)
 	}
 }
 
 func (r route) moveTo(address string) {
-	r.control.moveTo(address)
-	r.bulk.moveTo(address)
+	for _, lane := range r.lanes() {
+		lane.moveTo(address)
+	}
 }
 
 // sender posts messages to one peer, in order. Whatever queues up during a post goes into the next.
@@ -76,9 +90,9 @@ type forwardKey struct {
 func (f *Forward) key() forwardKey { return forwardKey{f.Term, &f.Entry[0]} }
 
 func newRoute(cfg Config, peer string, log *slog.Logger, heldUp func()) route {
-	quiet := slog.New(slog.DiscardHandler) // Both lanes would say the same.
+	quiet := slog.New(slog.DiscardHandler) // All lanes would say the same.
 	way := new(roundTrip)
-	return route{
+	r := route{
 		control: newSender(cfg, peer, log, way.note),
 		bulk: newSender(cfg, peer, quiet, func(took time.Duration) {
 			way.note(took)
@@ -87,6 +101,11 @@ func newRoute(cfg Config, peer string, log *slog.Logger, heldUp func()) route {
 			}
 		}),
 	}
+	if cfg.Herald != nil {
+		cfg.Client = cfg.Herald
+		r.reminders = newSender(cfg, peer, quiet, func(time.Duration) {})
+	}
+	return r
 }
 
 func newSender(cfg Config, peer string, log *slog.Logger, arrived func(time.Duration)) *sender {
@@ -243,7 +262,7 @@ func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 }
 
 func (n *Node) deliver(c *Core, b batch) {
-	if first := b.Messages[0]; !c.outdone(first) {
+	if first := b.Messages[0]; first.Group == c.group && !c.outdone(first) {
 		n.routes.to(first.From).moveTo(b.Address)
 	}
 	for _, m := range b.Messages {

@@ -19,7 +19,7 @@ func (c *Core) superseded(name string, marked uint64) bool {
 // outdone applies point 16.
 func (c *Core) outdone(m Message) bool {
 	p := c.meet(m.From)
-	_, marked := m.tag()
+	marked := m.tag().marked
 	return marked != 0 && marked < p.marked && m.FromBoot != p.boot && c.ticks-p.heard < patienceTicks
 }
 

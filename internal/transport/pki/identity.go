@@ -135,6 +135,19 @@ func (id *Identity) PeerTLS(server Peer) *tls.Config {
 	return id.clientTLS(func(peer Peer) bool { return peer == server })
 }
 
+// HeraldTLS is PeerTLS, but also accepts a key that is revoked. It is for calls that neither tell a secret nor ask.
+func (id *Identity) HeraldTLS(server Peer) *tls.Config {
+	config := id.PeerTLS(server)
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verify(state); !errors.Is(err, ErrRevoked) {
+			return err
+		}
+		return nil
+	}
+	return config
+}
+
 func (id *Identity) clientTLS(expected func(Peer) bool) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
@@ -162,11 +175,11 @@ func (id *Identity) checkServer(chain []*x509.Certificate, expected func(Peer) b
 	if err != nil {
 		return err
 	}
-	if id.Revoked.Bars(id.HolderOf(chain)) {
-		return fmt.Errorf("%w: %s", ErrRevoked, peer.Name)
-	}
 	if !expected(peer) {
 		return fmt.Errorf("it is the %s %s", peer.Role, peer.Name)
+	}
+	if id.Revoked.Bars(id.HolderOf(chain)) {
+		return fmt.Errorf("%w: %s", ErrRevoked, peer.Name)
 	}
 	return nil
 }

@@ -70,6 +70,17 @@ func PeerClient(id *pki.Identity, server pki.Peer) *http.Client {
 	return &http.Client{Transport: multiplexed(id, id.PeerTLS(server))}
 }
 
+// HeraldClient is PeerClient with [pki.Identity.HeraldTLS]. It keeps no connection.
+func HeraldClient(id *pki.Identity, server pki.Peer) *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{
+			TLSClientConfig: id.HeraldTLS(server), TLSHandshakeTimeout: connectTimeout, DisableKeepAlives: true,
+			DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
 func plainTransport(id *pki.Identity, config *tls.Config) transport {
 	return transport{id: id, Transport: &http.Transport{
 		DialTLSContext:     dialTLS(id, config),

@@ -79,3 +79,20 @@ func TestAClientHangsUpOnARevokedServer(t *testing.T) {
 		t.Errorf("a new call gives %v, want no connection", err)
 	}
 }
+
+func TestAHeraldReachesARevokedServerButNoOther(t *testing.T) {
+	cluster := wiretest.New(t)
+	server, caller := cluster.Identity("replica-1", pki.Replica), cluster.Identity("replica-4", pki.Replica)
+	address := cluster.ServeAs(server, http.NotFoundHandler())
+	caller.Revoked.Add(server.KeyID())
+	for _, peer := range []pki.Peer{server.Peer, caller.Peer} {
+		request := must.Have(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+address, nil))
+		response, err := wire.HeraldClient(caller, peer).Do(request)
+		if err == nil {
+			response.Body.Close()
+		}
+		if (err == nil) != (peer == server.Peer) {
+			t.Errorf("a call to %s gave %v", peer.Name, err)
+		}
+	}
+}
