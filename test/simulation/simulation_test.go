@@ -9,14 +9,12 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/test/simulation"
 )
 
@@ -39,13 +37,13 @@ func TestSlips(t *testing.T) {
 	playSchedules(t, *firstSeed|simulation.Slips|simulation.Changing, "replaced", "reimaged")
 }
 
-// In this schedule, every voter restarts during the promotion of a learner, whose log is the longest.
+// In each of these schedules, every voter once restarted during the promotion of a learner whose log was the longest.
 func TestALearnerWithTheLongestLogHoldsUpNoElection(t *testing.T) {
-	violation := simulation.Run(496|simulation.Changing, io.Discard).Violation
-	if violation != nil && !strings.Contains(violation.Error(), "no progress") {
-		t.Fatal(violation)
+	for _, seed := range []uint64{496, 870257} {
+		if violation := simulation.Run(seed|simulation.Changing, io.Discard).Violation; violation != nil {
+			t.Errorf("seed %d %v", seed, violation)
+		}
 	}
-	known.Issue(t, violation)
 }
 
 func playSchedules(t *testing.T, first uint64, alsoCovered ...string) {

@@ -208,6 +208,8 @@ func (r *replicaPart) describe(report *selfReport) {
 	switch {
 	case status.DiskError != "":
 		report.Note(service.CannotWrite, "cannot write: "+status.DiskError)
+	case status.Stalled:
+		report.Note(service.CannotWrite, "cannot write: most replicas' disks are full")
 	case status.MajorityLost:
 		report.Note(service.MajorityLost, replica.ErrMajorityLost.Error())
 	case !status.CaughtUp:

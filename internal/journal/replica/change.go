@@ -13,9 +13,6 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 )
 
-// liveTicks is how lately a leader must have heard a replica, to count on it after a change.
-const liveTicks = loyaltyTicks
-
 // Change changes the members, and calls done once with the Roster that results. done must not call the Core.
 func (c *Core) Change(change Change, done func(any, error)) {
 	c.propose(changeEntry, encodeJSON(change), func(result any, err error) {
@@ -28,6 +25,13 @@ func (c *Core) Change(change Change, done func(any, error)) {
 
 // Change changes the members. Any replica will do. After an Unavailable error, repeat it.
 func (n *Node) Change(ctx context.Context, change Change) (Roster, error) {
+	index, err := n.call(ctx, func(c *Core, done func(any, error)) {
+		c.propose(declinedEntry, encodeJSON(declined{}), func(_ any, err error) { done(c.applied, err) })
+	})
+	if err != nil {
+		return Roster{}, err
+	}
+	change.RollCall, _ = index.(uint64)
 	result, err := n.call(ctx, func(c *Core, done func(any, error)) { c.Change(change, done) })
 	roster, _ := result.(Roster)
 	return roster, err
@@ -38,6 +42,14 @@ func (c *Core) mayChange() bool {
 	state := c.raft.BasicStatus()
 	return state.RaftState == raft.StateLeader && c.appliedTerm == state.GetTerm() &&
 		c.declining != state.GetTerm() && c.changing != changing{state.GetTerm(), c.store.roster.Version}
+}
+
+// mayDecide reports whether a leader can now answer an entry that holds a Change.
+func (c *Core) mayDecide(data []byte) bool {
+	e, _ := decodeEntry(data)
+	var change Change
+	_ = json.Unmarshal(e.body, &change) // appendEntry refuses what cannot be read.
+	return c.mayChange() && !c.awaitsRollCall(change)
 }
 
 // changing names a leader's latest change by its term, and by the version that it replaces.
@@ -56,14 +68,14 @@ type declined struct {
 func (d declined) err() error { return fault.New(d.Kind, "%s", d.Message).WithFix("%s", d.Fix) }
 
 func (c *Core) applyDeclined(body []byte) any {
-	if c.declining == c.appliedTerm {
-		c.declining = 0
-	}
 	var d declined
 	if json.Unmarshal(body, &d) != nil || d.Message == "" {
 		return c.store.roster
 	}
 	if d.Subject != "" {
+		if c.declining == c.appliedTerm {
+			c.declining = 0
+		}
 		d.At = c.applied
 		c.store.notes.Refusals[d.Subject] = d
 		c.store.saveNotes()
@@ -84,7 +96,7 @@ func (c *Core) checkChange(change Change, next Roster) error {
 			return err
 		}
 	}
-	return c.checkQuorum(next)
+	return cmp.Or(c.checkReleases(next), c.checkQuorum(next))
 }
 
 // appendEntry adds a proposal to a leader's log. Only the leader knows who answers, so it decides a change.
@@ -99,6 +111,8 @@ func (c *Core) appendEntry(data []byte) error {
 	err = cmp.Or(unreadable, err)
 	answer := declined{Subject: change.subject()}
 	switch earlier := c.store.notes.Refusals[answer.Subject]; {
+	case err == nil && len(change.Spare) > 0:
+		answer.Subject, err = "", c.checkQuorum(c.store.roster, change.Spare...)
 	case err == nil && slices.Equal(next.Seats, c.store.roster.Seats):
 	case change.Since != 0 && change.Since < earlier.At:
 		answer.Subject, err = "", earlier.err()
@@ -112,6 +126,9 @@ func (c *Core) appendEntry(data []byte) error {
 		refusal := fault.From(err)
 		answer.Kind = refusal.Kind
 		answer.Message, answer.Fix = refusal.Message, refusal.Fix
+	}
+	if err != nil && answer.Subject != "" { // Until that is applied, a copy would not meet the refusal.
+		c.declining = c.raft.BasicStatus().GetTerm()
 	}
 	e.kind, e.body = declinedEntry, encodeJSON(answer)
 	return c.raft.Propose(e.encode())
@@ -138,20 +155,21 @@ func (c *Core) appendChange(e entry, next Roster, name string) error {
 	return c.raft.ProposeConfChange(change)
 }
 
-func (c *Core) live(p *peer) bool { return p.boot != 0 && !p.recovering && c.ticks-p.heard < liveTicks }
-
-// checkQuorum refuses a roster that could not work with the replicas that now answer.
-func (c *Core) checkQuorum(next Roster) error {
+func (c *Core) checkReleases(next Roster) error {
 	for _, p := range c.others(next.Names(Voter)) {
 		if p.boot != 0 && p.format < c.cfg.Format {
 			return fault.Refusedf("%s runs an older release", p.name).WithFix("upgrade it first")
 		}
 	}
+	return nil
+}
+
+// checkQuorum refuses a roster that could not work with the replicas that can now save an entry, but for some.
+func (c *Core) checkQuorum(next Roster, spared ...string) error {
 	voters := next.Names(Voter)
-	var absent []string
-	for _, p := range slices.DeleteFunc(c.others(voters), c.live) {
-		absent = append(absent, p.name)
-	}
+	absent := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+		return !slices.Contains(spared, name) && (name == c.cfg.Identity.Name && !c.cramped || c.ableByName(name))
+	})
 	if 2*len(absent) < len(voters) {
 		return nil
 	}
@@ -159,10 +177,14 @@ func (c *Core) checkQuorum(next Roster) error {
 		len(voters), strings.Join(absent, " and ")).WithFix("first start or remove those that are down")
 }
 
+func (c *Core) ableByName(name string) bool {
+	return slices.ContainsFunc(c.others([]string{name}), c.able)
+}
+
 // promoteLearner gives a vote to a learner that has caught up, as far as point 9 allows.
 func (c *Core) promoteLearner() {
 	roster := c.store.roster
-	unready := func(p *peer) bool { return !c.live(p) || p.log.rosters.saved < roster.Version }
+	unready := func(p *peer) bool { return !c.able(p) || p.log.rosters.saved < roster.Version }
 	ready := slices.DeleteFunc(c.others(roster.Names(Learner)), unready)
 	if len(ready) == 0 || !c.mayChange() {
 		return
@@ -172,7 +194,7 @@ func (c *Core) promoteLearner() {
 	}
 	roster.Seats = slices.Clone(roster.Seats)
 	roster.Seats[roster.place(ready[0].name)].Part = Voter
-	if c.checkQuorum(roster) == nil {
+	if c.checkReleases(roster) == nil && c.checkQuorum(roster) == nil {
 		c.stopOn(c.appendChange(entry{kind: changeEntry}, roster, ready[0].name))
 	}
 }

@@ -96,7 +96,9 @@ func (c *Core) clearSpare() bool {
 func (c *Core) tickTransfers() {
 	for _, p := range c.peers {
 		switch {
-		case p.snapshotDue == 0 || p.verifying:
+		case p.verifying:
+			c.noteHeadway(p)
+		case p.snapshotDue == 0:
 		case c.awaitsPage(p):
 			p.snapshotDue = c.ticks + offerTicks
 		case c.ticks >= p.snapshotDue:
@@ -144,6 +146,10 @@ func (c *Core) receiveFetch(p *peer, f *Fetch) {
 	if f.Checkpoint != c.store.checkpoint.Index || f.From < statePrefix || p.verifying {
 		return
 	}
+	if f.From != p.standing.fetched {
+		p.standing.fetched = f.From
+		c.noteHeadway(p)
+	}
 	page, err := c.store.readPage(f, c.cfg.PageBytes)
 	if err != nil || page.Next != "" {
 		c.sendPage(p, f, page, err)
@@ -169,7 +175,9 @@ func (c *Core) sendPage(p *peer, f *Fetch, page *Page, err error) {
 		p.snapshotDue = c.ticks + offerTicks
 	}
 	page.Download = f.Download
-	c.send(p, Message{Page: page, bulk: true})
+	m := Message{Page: page, bulk: true}
+	p.standing.page = m.size()
+	c.send(p, m)
 }
 
 func (s *store) readPage(f *Fetch, limit int) (*Page, error) {

@@ -81,6 +81,7 @@ type Core struct {
 	led      int // the last tick at which it knew of a leader
 	timer    electionTimer
 	ousting  ousting
+	headway  headway
 	requests requests
 	download *download
 	mending  mending
@@ -106,6 +107,7 @@ type peer struct {
 	twin   uint64 // the last boot that was ignored for that one's sake
 
 	withheld withheld
+	standing standing
 	admitted admitted
 	// snapshotDue is the tick by which the peer must ask for more of a checkpoint. It is 0 if none is on offer.
 	snapshotDue int
@@ -157,6 +159,9 @@ func (c *Core) aside(work func() (then func())) {
 	c.cfg.Aside(work)
 }
 
+// inflightPages is how much a leader sends to a peer before it waits.
+const inflightPages = 4
+
 // restartRaft forgets everything that Raft has not saved, as a crash would. It leaves a follower.
 func (c *Core) restartRaft() {
 	var err error
@@ -171,7 +176,7 @@ func (c *Core) restartRaft() {
 		StepDownOnRemoval: true,
 		MaxSizePerMsg:     uint64(c.cfg.PageBytes),
 		MaxInflightMsgs:   256,
-		MaxInflightBytes:  4 * uint64(c.cfg.PageBytes),
+		MaxInflightBytes:  inflightPages * uint64(c.cfg.PageBytes),
 		Logger:            &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	c.stopOn(err)
@@ -191,7 +196,7 @@ func (c *Core) stopOn(err error) {
 func (c *Core) Status() Status {
 	state := c.raft.BasicStatus()
 	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp}
-	s.Voter = c.store.roster.Seat(s.Name).Part == Voter
+	s.Voter, s.Stalled = c.votesIn(c.store.roster), c.headway.stalled
 	switch state.Lead {
 	case raft.None:
 		s.MajorityLost = c.majorityLost() && c.ticks-c.led > 2*greetingTicks // By then its news of all is fresh.
@@ -219,6 +224,7 @@ func (c *Core) Tick() {
 		c.greetAll()
 		c.noteRoom(c.cfg.Disk.Room(1))
 	}
+	c.watchHeadway()
 	c.tickElection()
 	c.oustOlderLeader()
 	c.promoteLearner()

@@ -71,7 +71,7 @@ func (c *Core) tickElection() {
 
 func (c *Core) campaign() {
 	c.timer.backOff(c.cfg.Random)
-	if c.mayLead(c.store.lineage()) {
+	if c.mayLead(c.store.lineage()) && c.ticks >= c.headway.abstainUntil && c.enfranchise() {
 		c.stopOn(c.raft.Campaign())
 	}
 }

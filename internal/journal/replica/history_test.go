@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
@@ -161,5 +163,21 @@ func TestARefusedChangeStaysRefusedForItsCopies(t *testing.T) {
 	change.Since = s.actors["A"].Status().Applied
 	if a := s.change("C", change, "ABC"); !a.ok {
 		t.Errorf("a new try gave %v", a.err)
+	}
+}
+
+func TestACopyOfAChangeWaitsForItsRefusal(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.run("AB")
+	change := replica.Change{Remove: "B", Since: s.actors["A"].Status().Applied}
+	s.hold = func(m replica.Message) bool { return raftType(m) == raftpb.MsgApp }
+	first := s.change("A", change, "AB")
+	s.hold = func(m replica.Message) bool { return raftType(m) == raftpb.MsgAppResp }
+	s.pass(1, "A", "ABC")
+	second := s.change("A", change, "ABC")
+	s.hold = nil
+	s.run("ABC")
+	if fault.KindOf(first.err) != fault.Refused || second.ok {
+		t.Errorf("violation: the removal gave %v, and its copy %v", first.err, second.err)
 	}
 }

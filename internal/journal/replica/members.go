@@ -18,6 +18,7 @@ import (
 //
 //  7. One change is under way at a time, and it adds or removes at most one voter.
 //  8. "All replicas" are the voters, and any whom a change in the replica's own log would make one.
+//     Such a learner may have the longest log, so it may stand. Until it has its vote, its only quorum is all.
 //  9. A vote that lets the cluster bear one more bad disk waits until every voter has saved the admission.
 //  10. A replica that has been told of a roster at its start gives no vote to a log without it, not even its own.
 //  11. "All replicas" are no quorum if a majority of them is empty, while the candidate knows of a commit.
@@ -67,6 +68,17 @@ func (c *Core) others(names []string) (peers []*peer) {
 // electorate applies point 8. It leaves this replica out.
 func (c *Core) electorate() []*peer {
 	return c.others(slices.Concat(c.store.roster.Names(Voter), c.store.newestRoster().Names(Voter)))
+}
+
+func (c *Core) votesIn(r Roster) bool { return r.Seat(c.cfg.Identity.Name).Part == Voter }
+
+// enfranchise reports whether this replica may stand. If only point 8 lets it, Raft is told of its promotion early.
+func (c *Core) enfranchise() bool {
+	early := !c.votesIn(c.store.roster) && c.votesIn(c.store.newestRoster())
+	if early {
+		c.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(c.id)})
+	}
+	return early || c.votesIn(c.store.roster)
 }
 
 // Roster returns the members as of the last entry that was applied.

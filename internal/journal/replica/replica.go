@@ -111,6 +111,8 @@ type Status struct {
 	OlderLeader bool `json:"older_leader,omitempty"`
 	// Voter is set unless the replica is still to be given a vote, or has been removed.
 	Voter bool `json:"voter"`
+	// Stalled is set on a leader whose entries too few replicas have room for.
+	Stalled bool `json:"stalled,omitempty"`
 	// MajorityLost is set while most voters have empty disks, so that saved entries may be gone.
 	MajorityLost bool `json:"majority_lost,omitempty"`
 }

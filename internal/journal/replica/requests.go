@@ -139,7 +139,7 @@ func (c *Core) submitRequests() {
 	for _, p := range c.requests.proposals {
 		lost := p.sent.term < c.appliedTerm || p.sent.term == 0
 		unanswered := p.sent.term == now.term && state.Lead != c.id && p.waited(p.sent.tick, now.tick) >= resendTicks
-		if p.kind == changeEntry && (held || state.Lead == c.id && !c.mayChange()) {
+		if p.kind == changeEntry && (held || state.Lead == c.id && !c.mayDecide(p.data)) {
 			continue
 		}
 		if (lost || unanswered) && (c.caughtUp || p.kind == markerEntry) && (!held || p.kind != commandEntry) {
@@ -182,7 +182,7 @@ func (c *Core) receiveForward(p *peer, f *Forward) error {
 		return nil
 	}
 	vetted := c.vet(p, f.Entry)
-	if vetted == nil || e.kind == changeEntry && !c.mayChange() {
+	if vetted == nil || e.kind == changeEntry && !c.mayDecide(vetted) {
 		return nil
 	}
 	a.serials[e.serial] = true

@@ -63,6 +63,10 @@ type Change struct {
 	// Since, unless 0, is an index that was applied before the change was first sent. If the same has been refused
 	// after that, so is this copy: its sender may have been told that nothing was saved.
 	Since uint64 `json:"since,omitempty"`
+	// Spare names replicas that are about to be shut out. Nothing changes, but it is refused if the journal needs them.
+	Spare []string `json:"spare,omitempty"`
+	// RollCall is the index of an entry that was saved just before. Only replicas that hold it are counted on.
+	RollCall uint64 `json:"roll_call,omitempty"`
 	// Keys are those that its sender's certificate rests on.
 	Keys []string `json:"keys,omitempty"`
 }

@@ -81,7 +81,10 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 
 // screen passes a vote request or a reply on to Raft, as far as points 3 to 5 and 10 allow.
 func (c *Core) screen(p *peer, m *raftpb.Message, senderRecovering bool) {
-	suspect := senderRecovering || !c.caughtUp
+	suspect := senderRecovering || !c.caughtUp || !c.votesIn(c.store.roster)
+	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
+		p.standing.answered = c.ticks
+	}
 	switch kind := m.GetType(); {
 	case (kind == raftpb.MsgVote || kind == raftpb.MsgPreVote) && !c.mayLead(p.log):
 	case kind == raftpb.MsgPreVote:
@@ -148,6 +151,9 @@ func (c *Core) screenAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
 			c.step(m)
 		}
 		return
+	}
+	if m.GetIndex() > p.withheld.acked {
+		c.noteHeadway(p)
 	}
 	p.withheld.acked = max(p.withheld.acked, m.GetIndex())
 	if !suspect || m.GetIndex() <= c.harmless() {

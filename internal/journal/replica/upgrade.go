@@ -138,7 +138,7 @@ func (c *Core) hasOlderLeader() bool {
 func (c *Core) oustOlderLeader() {
 	state := c.raft.BasicStatus()
 	switch {
-	case state.Lead == raft.None || !c.caughtUp:
+	case state.Lead == raft.None || !c.caughtUp || !c.votesIn(c.store.roster):
 		return
 	case !c.hasOlderLeader():
 		c.ousting = ousting{}

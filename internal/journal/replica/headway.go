@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Headway.
+//
+// Heartbeats keep a leader in office, but do not show that anybody saves its entries. Hence:
+//
+//  17. A leader steps down if its entries get no nearer to a quorum, and leaves the next election to the others.
+//  18. A change counts only on voters that can save an entry now.
+
+const (
+	// stallTicks is how long a leader bears that, beside the time that the entries take on the slowest link.
+	// It doubles, up to mostDoublings times, each time that the replica steps down without a commit in between.
+	stallTicks    = 60
+	mostDoublings = 4
+	// abstainTicks outlasts an election among the others.
+	abstainTicks = 4 * electionTicks
+	// liveTicks is how lately a voter must have answered its leader, to be counted on.
+	liveTicks = loyaltyTicks
+	// saveTicks is how long it may take to save an entry.
+	saveTicks = quorumCheckTicks
+)
+
+// headway is a leader's watch on the entries that it had at one moment.
+type headway struct {
+	term, target uint64
+	moved        int // the last tick at which they got nearer to a quorum
+	stalled      bool
+	doublings    int
+	abstainUntil int
+}
+
+// standing is how well a peer has kept up with this replica as its leader.
+type standing struct {
+	answered int    // the tick of its last reply
+	owes     uint64 // the last entry, as of tick since
+	since    int
+	fetched  string // the last page that it asked for
+	page     int    // the size of that
+}
+
+// watchHeadway applies point 17, once a tick.
+func (c *Core) watchHeadway() {
+	h, state := &c.headway, c.raft.BasicStatus()
+	h.stalled = false
+	if state.RaftState != raft.StateLeader {
+		return
+	}
+	for _, p := range c.peers {
+		if p.withheld.acked >= p.standing.owes || h.term != state.GetTerm() {
+			p.standing.owes, p.standing.since = c.store.lastIndex(), c.ticks
+		}
+	}
+	met := h.term == state.GetTerm() && state.GetCommit() >= h.target
+	if met {
+		h.doublings = 0
+	}
+	if met || h.term != state.GetTerm() {
+		h.term, h.target = state.GetTerm(), c.store.lastIndex()
+		h.moved = c.ticks
+	}
+	late := c.ticks - h.moved - stallTicks<<h.doublings
+	h.stalled = late > 0 && late > c.carriageTicks()
+	if h.stalled && c.majority(func(p *peer) bool { return !p.full }) { // Or else nobody could do better.
+		c.cfg.Log.Warn("stepping down, since too few replicas save this leader's entries")
+		*h = headway{doublings: min(h.doublings+1, mostDoublings), abstainUntil: c.ticks + abstainTicks}
+		c.stopOn(c.Flush())
+		c.restartRaft()
+	}
+}
+
+// carriageTicks is the longest that the entries on their way to any voter that answers may take.
+func (c *Core) carriageTicks() int {
+	most := 0
+	for _, p := range c.electorate() {
+		first, _ := c.store.FirstIndex()
+		first = max(first, p.withheld.acked+1)
+		if first > c.store.lastIndex() || c.ticks-p.standing.answered >= liveTicks || !c.awaits(p) {
+			continue
+		}
+		if p.snapshotDue != 0 {
+			most = max(most, p.standing.page)
+		}
+		entries, _ := c.store.Entries(first, c.store.lastIndex()+1, inflightPages*uint64(c.cfg.PageBytes)+MaxCommand)
+		most = max(most, inflightBytes(entries, inflightPages*c.cfg.PageBytes))
+	}
+	return int(time.Duration(most) * time.Second / slowestLink / TickInterval)
+}
+
+// inflightBytes is what Raft sends of the entries before it waits: they end with the one that reaches the limit.
+func inflightBytes(entries []*raftpb.Entry, limit int) (size int) {
+	for _, e := range entries {
+		if size < limit {
+			size += len(e.GetData())
+		}
+	}
+	return size
+}
+
+// majority reports whether this replica and the voters that pass a test are one.
+func (c *Core) majority(test func(*peer) bool) bool {
+	voters := c.store.roster.Names(Voter)
+	return 2*len(slices.DeleteFunc(c.others(voters), test)) < len(voters)
+}
+
+// awaits reports whether a commit may depend on a peer.
+func (c *Core) awaits(p *peer) bool {
+	caughtUp := func(p *peer) bool { return p.boot != 0 && !p.recovering }
+	return slices.Contains(c.electorate(), p) && (caughtUp(p) || !c.caughtUp || !c.majority(caughtUp))
+}
+
+// noteHeadway follows a sign that a peer holds more than it did.
+func (c *Core) noteHeadway(p *peer) {
+	if p.withheld.acked < c.headway.target && c.headway.moved < c.ticks && c.awaits(p) {
+		c.headway.moved = c.ticks
+	}
+}
+
+// able applies point 18 on a leader.
+func (c *Core) able(p *peer) bool {
+	s := p.standing
+	return p.boot != 0 && !p.recovering && !p.full && c.ticks-s.answered < liveTicks && c.ticks-s.since < saveTicks
+}
+
+// awaitsRollCall reports whether a peer that seems able has yet to show it, by saving the entry before a change.
+func (c *Core) awaitsRollCall(change Change) bool {
+	return slices.ContainsFunc(c.peers, func(p *peer) bool {
+		return c.able(p) && p.withheld.acked < min(change.RollCall, c.applied)
+	})
+}

@@ -1,0 +1,96 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal/replica"
+)
+
+func TestALeaderThatCommitsNothingStepsDown(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.hold = func(m replica.Message) bool { return m.From == "A" && raftType(m) == raftpb.MsgApp }
+	s.propose("A", "lost", "ABC")
+	s.run("ABC")
+	s.save("B", "step", "ABC")
+	s.heal("step")
+}
+
+func TestARecoveringReplicaKeepsNoLeaderInOffice(t *testing.T) {
+	s := newScript(t, "ABCDE")
+	s.wipe("B")
+	s.hold = func(m replica.Message) bool { return m.From == "B" && m.Forward != nil }
+	s.mustElect("A", "ABCDE")
+	s.hold = func(m replica.Message) bool {
+		return strings.Contains(m.From+m.To, "A") && strings.ContainsAny(m.From+m.To, "DE")
+	}
+	s.run("ABCDE")
+	s.save("D", "step", "ABCDE")
+}
+
+func TestALeaderStaysWhileMostDisksAreFull(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.actors["B"].disk.Limit(0)
+	s.actors["C"].disk.Limit(0)
+	s.propose("A", "step", "ABC")
+	s.run("ABC")
+	if status := s.actors["A"].Status(); !status.Stalled || !s.read("A", "ABC").ok {
+		t.Errorf("the leader says %+v, or answers no read", status)
+	}
+	s.heal("step")
+}
+
+func TestALearnerWithTheLongestLogStands(t *testing.T) {
+	s := grownTo(t, "ABCD")
+	s.admit("A", "E", "ABCDE")
+	s.read("A", "ABCDE")
+	s.pass(2, "A", "ACE")
+	s.propose("A", "step", "AE")
+	s.expectVoters("A", "ABCD")
+	s.wipe("A")
+	for name := range strings.SplitSeq("BCDE", "") {
+		s.restart(name)
+	}
+	if s.elect("E", "BCDE") {
+		t.Error("violation: a learner leads without every vote")
+	}
+	s.run("ABCDE")
+	s.expectVoters("A", "ABCDE")
+	s.heal("step")
+}
+
+func TestAChangeCountsOnlyOnReplicasThatSave(t *testing.T) {
+	for trouble, begin := range map[string]func(*script){
+		"deaf": func(s *script) { s.hold = func(m replica.Message) bool { return m.To == "C" } },
+		"full": func(s *script) { s.actors["C"].disk.Limit(0) },
+		"without entries": func(s *script) {
+			s.hold = func(m replica.Message) bool { return m.To == "C" && raftType(m) == raftpb.MsgApp }
+		},
+	} {
+		for _, change := range []replica.Change{{Remove: "B"}, {Spare: []string{"B"}}, {Spare: []string{"A"}}} {
+			s := newScript(t, "ABC")
+			if a := s.change("B", replica.Change{Spare: []string{"B"}}, "ABC"); !a.ok {
+				t.Fatalf("three sound replicas cannot spare one: %v", a.err)
+			}
+			begin(s)
+			s.save("A", "step", "ABC")
+			s.run("ABC")
+			if a := s.change("A", change, "ABC"); fault.KindOf(a.err) != fault.Refused {
+				t.Errorf("while C is %s, %+v gave %v", trouble, change, a.err)
+			}
+		}
+	}
+}
+
+func TestAChangeWaitsForTheRollCall(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.save("A", "roll call", "AB")
+	a := s.change("B", replica.Change{Remove: "B", RollCall: s.actors["A"].Status().Applied}, "AB")
+	s.run("AB")
+	if fault.KindOf(a.err) != fault.Refused {
+		t.Errorf("just after C stopped, the removal gave %v", a.err)
+	}
+}
