@@ -220,3 +220,16 @@ func TestNoOlderSignalClearsAHostThatWasSeenFailing(t *testing.T) {
 		}
 	}
 }
+
+func TestALackThatIsRepeatedStaysInDoubt(t *testing.T) {
+	t.Parallel()
+	p := rolloverPlan(t)
+	for _, repeat := range []string{`"observed_at": "2027-02-26"`, `"observed_at": "2027-02-26", "anchors": "old"`} {
+		pop := must.Have(population.Parse("i.csv", []byte("id,software\na,unbound\n")))
+		pop = updatedWith(t, p, pop, "2027-02-25 old", repeat)
+		got := judged(must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, must.Have(keyset.Build(p)), 1)))["a"]
+		if got.Behaviours[len(got.Behaviours)-1].Updates != population.Manual {
+			t.Errorf("after %s it surely follows RFC 5011", repeat)
+		}
+	}
+}

@@ -112,8 +112,7 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 	if im.Users > 0 {
 		cells.assume("volume")
 	}
-	seen := im.given("")
-	maps.Copy(seen, im.pathOf(t))
+	seen, given := im.pathOf(t), im.given("")
 	if t.period > 0 {
 		seen[refetchColumn] = input.FormatDuration(t.period)
 	}
@@ -123,7 +122,13 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 	if t.fleet != nil {
 		cells["group"], seen["restarts"] = fleetName(t.fleet), im.restartsOf(t)
 	}
-	return cells.complete(seen)
+	for _, field := range []string{"tcp", "edns", "site", "max_ttl"} {
+		if given[field] != "" && seen[field] == "" {
+			cells.assume(field)
+		}
+	}
+	maps.Copy(given, seen)
+	return cells.complete(given)
 }
 
 func (im *trafficImport) pathOf(t traits) Cells {

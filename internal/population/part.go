@@ -140,11 +140,3 @@ const listedFields value.FieldSet = 1<<value.Owner | 1<<value.Users
 // routedFields also say which caches it asks, and whether it leaves the checking to them.
 const routedFields = listedFields |
 	1<<value.Candidates | 1<<value.Software | 1<<value.Updates | 1<<value.Upstream | 1<<value.Validation
-
-// rowOf returns a record's row, which may lack the other fields.
-func (r *Roster) rowOf(record facts.Record, fields value.FieldSet) facts.Derived {
-	if fields == listedFields {
-		return facts.Labels(record)
-	}
-	return r.world.Derive(record)
-}

@@ -125,7 +125,7 @@ func (v *reviser) cachesIn(next *Roster, i int) (copies []row, newcomers []store
 	}
 	place, names := 0, v.encoder.Upstreams
 	for id, record := range p.records {
-		isNew := !v.from.isCache(id) && (names[id] || names[facts.Labels(record).Group])
+		isNew := !v.from.isCache(id) && (names[id] || names[v.from.world.Derive(record).Group])
 		if isNew && len(record.Facts) > 0 {
 			newcomers = append(newcomers, store.Entry{ID: id, Whole: true, Facts: slices.Clone(record.Facts)})
 		}

@@ -92,14 +92,15 @@ func (r *Roster) openRows(from, to int, fields value.FieldSet) (*table, error) {
 // openFor opens the inventory's i-th chunk, and leaves out its facts if they do not bear on some fields.
 func (r *Roster) openFor(fields value.FieldSet, i int) (*part, error) {
 	c := r.manifest.Inventory[i]
-	if fields == value.AllFields || c.storedRows() == 0 {
+	if fields == value.AllFields || c.storedRows() == 0 || c.Relisted || c.Signals ||
+		c.Stored != nil && fields != listedFields {
 		return r.openPart(r.manifest.Inventory, r.manifest.Facts, i)
 	}
 	rows, err := r.openPartly(c, fields)
 	switch {
 	case err != nil:
 		return nil, err
-	case c.Relisted || fields != listedFields:
+	case fields != listedFields:
 		return r.partWith(new(*rows), r.manifest.Inventory, r.manifest.Facts, i)
 	}
 	return r.partWith(new(*rows), []Chunk{{Hash: c.Hash, FirstID: c.FirstID, Rows: c.Rows}}, nil, 0)
@@ -187,7 +188,7 @@ func (r *Roster) deriveTable(fields value.FieldSet, parts []*part) (*table, erro
 	}
 	b := newTableBuilder(rows)
 	for _, p := range parts {
-		if err := p.readColumns(fields); err != nil {
+		if err := p.readColumns(value.AllFields); err != nil {
 			return nil, err
 		}
 		count := 0
@@ -197,7 +198,7 @@ func (r *Roster) deriveTable(fields value.FieldSet, parts []*part) (*table, erro
 					count++
 				}
 			} else if record := p.record(id); record.Exists() {
-				b.add(id, count, r.rowOf(record, fields))
+				b.add(id, count, r.world.Derive(record))
 				count++
 			}
 		}

@@ -1,6 +1,10 @@
 package facts
 
-import "halvard.example/rollcall/internal/population/value"
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/population/value"
+)
 
 // Assumed is a set of the names that the field "assumed" takes.
 type Assumed uint16
@@ -16,6 +20,10 @@ const (
 	format2Logged
 	format2Signal
 	AssumedVolume
+	assumedTCP
+	assumedEDNS
+	assumedSite
+	assumedMaxTTL
 )
 
 func listedIn(stored string) (names Assumed) {
@@ -25,7 +33,7 @@ func listedIn(stored string) (names Assumed) {
 	items, _ := value.Split(make([]string, 0, 8), value.OpList, stored)
 	for _, item := range items {
 		if in := value.CursorAt(item); value.Op(in.Byte()) == value.OpNumber {
-			names |= 1 << in.Small(8)
+			names |= 1 << in.Small(12)
 		}
 	}
 	return names
@@ -53,9 +61,18 @@ func AssumedIn(row *value.Row) Assumed { return listedIn(row[value.Assumed]).ope
 // openIn returns those of the names that a row does not answer.
 func (names Assumed) openIn(row *value.Row) Assumed {
 	for i, field := range answeredBy {
-		if row[field] != "" {
+		if names&(1<<i) != 0 && row[field] != "" && (field != value.Updates || !leavesUpdatesUnsaid(row)) {
 			names &^= 1 << i
 		}
 	}
-	return names &^ (format2Undated | format2Logged | format2Signal)
+	return names &^ (format2Undated | format2Logged | format2Signal |
+		assumedTCP | assumedEDNS | assumedSite | assumedMaxTTL)
+}
+
+// leavesUpdatesUnsaid reports whether a row is opaque only for other reasons than how it updates.
+func leavesUpdatesUnsaid(row *value.Row) bool {
+	ways, _ := waysIn(row[value.Candidates])
+	return len(ways) > 0 && !slices.ContainsFunc(ways, func(way value.Row) bool {
+		return given(way[value.Updates]) != "" && !standsForForwarder(&way)
+	})
 }

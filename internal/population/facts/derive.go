@@ -54,25 +54,6 @@ var signalSource = number(int64(Signal))
 // IsSignal reports whether a stored source is Signal or Traffic. Such a row must be derived even if it stands alone.
 func IsSignal(source string) bool { return source == signalSource || source == trafficSource }
 
-// Labels is Derive for only the group, the owner and the users.
-func Labels(r Record) (row Derived) {
-	d := derivation{registered: r.Registered}
-	if r.Registered != nil {
-		copy(d.row[:value.Users+1], r.Registered.Row[:])
-	}
-	for i := range r.Facts {
-		if f := &r.Facts[i]; !f.Retracted {
-			d.note(f)
-		}
-	}
-	for _, f := range d.latest[:value.Users+1] {
-		if f != nil {
-			d.row[f.Field] = f.Value
-		}
-	}
-	return Derived{Row: d.row, Group: d.groupName()}
-}
-
 // A derivation is one resolver's row in the making.
 type derivation struct {
 	*World
@@ -137,7 +118,7 @@ func (w *World) Derive(r Record) Derived {
 
 func (s Set) lastSetting() (at int64) {
 	for i := range s {
-		if f := &s[i]; f.Source == Operator && f.Turn == 0 && !f.Retracted && !f.isLook() {
+		if f := &s[i]; f.Source == Operator && f.Turn == 0 && !f.Retracted && !f.isLook() && !f.isTimeless() {
 			at = max(at, f.Dates.Last())
 		}
 	}

@@ -69,6 +69,7 @@ func (d *derivation) datesOf(field int) (events []event) {
 	since := noDate
 	for i := range d.facts {
 		switch f := &d.facts[i]; {
+		case f.isGuess():
 		case d.isOfAnotherSetup(f, field), f.setting() == field && f.isUndated():
 			since = max(since, f.until())
 		case f.setting() == field:

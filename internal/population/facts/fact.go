@@ -5,7 +5,8 @@
 // arrive, how they are split among files and how often they are sent change nothing.
 //
 //	read.go      a row's facts
-//	set.go       adding and retracting
+//	set.go       adding them, and in retract.go taking them back
+//	rows.go      which row gave a fact
 //	settings.go  which fact stands for each field, and in stated.go the ways that those leave open
 //	earlier.go   the values that stood before
 //	history.go   the looks at a resolver's keys, in order
@@ -82,6 +83,8 @@ type Fact struct {
 	Turn int32
 	// Saved is when an undated fact was entered, in seconds since 1970.
 	Saved int64
+	// Row says which row of those dates gave it.
+	Row RowNumber
 
 	// written is the observed_at of a registered look, as it was written.
 	written string
@@ -106,6 +109,8 @@ func compare(a, b *Fact) int {
 		return strings.Compare(a.Value, b.Value)
 	case a.With != b.With:
 		return strings.Compare(a.With, b.With)
+	case a.Row != b.Row:
+		return cmp.Compare(a.Row, b.Row)
 	}
 	return compareFlags(a.Retracted, b.Retracted)
 }
@@ -161,6 +166,7 @@ func (f *Fact) isPlainLook() bool {
 }
 
 // isTimeless reports whether the fact only says that nobody gave the users or the software.
+// Its dates only tell which rows said so.
 func (f *Fact) isTimeless() bool {
 	return f.Value == "" && (f.Field == value.Users || f.Field == value.Software)
 }

@@ -73,6 +73,9 @@ func (h *history) lookAt(e event) look {
 	if last != nil && (e.Value+e.With == "" || last.anchors == h.image && last.learned == e.With) {
 		l := *last
 		l.event = e
+		if e.Value+e.With == "" && last.isSignal() && !e.isUndated() { // It shows no more than that signal did.
+			l.Fact = last.Fact
+		}
 		return l
 	}
 	return h.newLook(e, h.image, e.With)

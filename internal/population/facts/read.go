@@ -6,7 +6,7 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// The groups of resolvers for which nobody has named one. Neither takes a resolver out of another group.
+// The groups of resolvers for which nobody has named one. No importer moves a resolver into either.
 const (
 	DefaultGroup = "inventory"
 	SignalGroup  = "signals"
@@ -20,6 +20,8 @@ type Row struct {
 	Unanswered bool
 	// Partial is set if an empty cell says nothing, as in an update. Otherwise it is the default.
 	Partial bool
+	// Grouped is set if the row names its group.
+	Grouped bool
 }
 
 // A reading collects the facts of one row. Those without a date have no Dates yet.
@@ -46,13 +48,17 @@ func (w *World) read(facts []Fact, row *Row) []Fact {
 	if isTraffic {
 		r.traffic()
 	}
-	if row.Group != DefaultGroup && row.Group != SignalGroup && (!isTraffic || row.Group != Traffic) {
+	isUsual := row.Group == DefaultGroup || row.Group == SignalGroup || isTraffic && row.Group == Traffic
+	if !isUsual || row.Grouped && r.source == Operator {
 		r.add(fieldGroup, row.Group, "")
 	}
 	for f, stored := range r.row {
 		if stored != "" && (f != value.Updates || !row.Unanswered) {
 			r.setting(uint8(f), stored)
 		}
+	}
+	if isTraffic {
+		r.qualifyTraffic()
 	}
 	r.looks()
 	r.assumptions()

@@ -7,34 +7,101 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// Retract returns the record without the facts that a row gave. It refuses the row if the record never had one of
-// them, since that may be the very one that was meant. Of the registered row, only a dated look can be retracted. Its
-// other fields are what an update replaces.
+// Retract returns the record without the facts that a row gave. What other rows say stays, even if it is the same.
+// If no row was just that one, its cells are taken from each row that has them all. Otherwise it is refused, unless
+// it was retracted before.
 func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
-	standing, next := w.standing(nil, r), r.with(nil)
-	ever, given := slices.Concat(standing, r.Facts), w.read(nil, row)
-	for _, written := range given {
-		if written.isTimeless() {
-			continue
+	next, s := r.with(nil), w.statement(row, w.read(nil, row))
+	n, isEntered := s.numberIn(r.Facts, false)
+	gone, isGone := s.numberIn(r.Facts, true)
+	isEcho := slices.Contains(r.Facts, echo) && w.isRegistered(Record{Registered: r.Registered}, &s)
+	if isEcho {
+		next.Facts = slices.DeleteFunc(next.Facts, func(f Fact) bool { return f == echo })
+	}
+	switch {
+	case isEntered || isEcho:
+		for _, f := range s.facts {
+			next.Facts = next.Facts.without(&f, n|f.Row).withRetracted(f, gone|f.Row)
 		}
-		implied := row.onlyDatesSettings(&written, given)
-		known := implied || written.Field == fieldGroup && written.Value == "" && r.Exists()
-		for _, f := range w.spellings(written, ever) {
-			stands := func(other Fact) bool { return f.takesBack(other) && (!implied || other.Value == "") }
-			if slices.ContainsFunc(standing, stands) {
-				next.Facts = next.Facts.without(&f)
-				f.Retracted, f.Turn = true, 0
-				next.Facts, known = next.Facts.With(f), true
-			}
-			known = known || slices.ContainsFunc(ever, f.needsNoRetraction)
-		}
-		if !known {
-			return r, fault.BadInputf("the run has no fact that this row gives for %s", written.subject()).
-				WithFix("give the row as it was entered, with its date and its source")
+	case isGone:
+	default:
+		var err *fault.Error
+		next.Facts, err = w.retractCells(r, row, &s)
+		if err != nil {
+			return r, err
 		}
 	}
 	w.restamp(next)
 	return next, nil
+}
+
+// Empties reports whether a retraction has taken all of a registered row that gave several things beside its looks.
+// A wrong export repeats many a right row, and the defaults that would be left are those of a flawless resolver.
+func (w *World) Empties(was, is Record) bool {
+	count := func(r Record) int {
+		return len(slices.DeleteFunc(w.registered(nil, r), func(f Fact) bool { return f.isLook() || f.isTimeless() }))
+	}
+	return was.Registered != nil && count(is) == 0 && count(was) > 1
+}
+
+// retractCells takes a statement's facts from each row that has all of them, or had before a part was retracted.
+func (w *World) retractCells(r Record, row *Row, s *statement) (Set, *fault.Error) {
+	var known []Fact
+	if r.Registered != nil {
+		known = w.registered(nil, r)
+	}
+	for i := range known {
+		known[i].Row = ofRegistered
+	}
+	known = append(known, r.Facts...)
+	lacking := func(among func(*Fact) bool) int {
+		return slices.IndexFunc(s.facts, func(stated Fact) bool {
+			onlyExists := stated.Field == fieldGroup && (stated.Value == "" || stated.Value == DefaultGroup) && r.Exists()
+			return !stated.isTimeless() && !onlyExists &&
+				!slices.ContainsFunc(w.matches(stated, known), func(f Fact) bool { return among(&f) })
+		})
+	}
+	next, found := slices.Clone(r.Facts), false
+	// A registered row's date alone is a look, which goes with the settings that it dates.
+	given := w.read(nil, row)
+	implied := slices.DeleteFunc(slices.Clone(given), func(f Fact) bool { return !row.onlyDatesSettings(&f, given) })
+	for i, stated := range slices.Concat(s.facts, implied) {
+		for _, f := range w.matches(stated, known) {
+			inRow := func(other *Fact) bool {
+				if other.Retracted {
+					return other.Row <= 0
+				}
+				return other.Row|cited == f.Row|cited
+			}
+			switch {
+			case f.Retracted || lacking(inRow) >= 0 || i >= len(s.facts) && f.Value != "":
+			case f.Row == ofRegistered:
+				next, found = next.withRetracted(f, ofRegistered), true
+			default:
+				next, found = next.without(&f, f.Row).withRetracted(f, ofPart), true
+			}
+		}
+	}
+	if found || lacking(func(f *Fact) bool { return f.Retracted }) < 0 {
+		return next, nil
+	}
+	err := fault.BadInputf("no one row gave the run all that this row does")
+	if i := lacking(func(*Fact) bool { return true }); i >= 0 {
+		err = fault.BadInputf("the run has no fact that this row gives for %s", s.facts[i].subject())
+	}
+	return nil, err.WithFix("give the row as it was entered, with its date and its source")
+}
+
+// matches returns those of some facts that say what a stated one does, with only its dates.
+func (w *World) matches(stated Fact, known []Fact) (found []Fact) {
+	spellings := w.spellings(stated, known)
+	for _, f := range known {
+		if slices.ContainsFunc(spellings, func(spelled Fact) bool { return f.gives(&spelled) }) {
+			f.Dates = stated.Dates
+			found = append(found, f)
+		}
+	}
+	return found
 }
 
 // spellings returns a fact, and a look also as each of some others has written the same keys.
@@ -57,13 +124,6 @@ func (w *World) spellings(f Fact, others []Fact) []Fact {
 	return all
 }
 
-// needsNoRetraction reports whether a fact is another one that is retracted already, or belongs to the registered row.
-func (f *Fact) needsNoRetraction(other Fact) bool {
-	isRegistered := other.Turn == turnRegistered
-	return f.names(&other) &&
-		(isRegistered && !f.isLook() || (isRegistered || other.Retracted) && f.Dates.within(other.Dates))
-}
-
 // subject names what a fact is about.
 func (f *Fact) subject() string {
 	switch f.Field {
@@ -79,20 +139,18 @@ func (f *Fact) subject() string {
 	return value.FieldNames[f.Field]
 }
 
-func (f *Fact) takesBack(other Fact) bool {
-	switch {
-	case !f.names(&other), other.Turn == turnRegistered && !other.isLook():
-		return false
-	case f.Dates == "" || f.isUndated():
-		return other.isUndated() || other.Turn == turnJoined
-	}
-	return !other.isUndated() && f.Dates.sharedWith(other.Dates) != ""
+// withRetracted notes that a fact was taken back, so that to do it again changes nothing.
+func (s Set) withRetracted(f Fact, n RowNumber) Set {
+	f.Retracted, f.Row = true, n
+	f.Turn, f.Saved = 0, 0
+	return s.With(f)
 }
 
-func (s Set) without(f *Fact) Set {
+// without takes a fact from one row.
+func (s Set) without(f *Fact, n RowNumber) Set {
 	kept := s[:0]
 	for _, other := range s {
-		if !other.Retracted && f.takesBack(other) {
+		if !other.Retracted && other.Row == n && other.gives(f) {
 			other.Dates = other.Dates.without(f.Dates)
 			if other.Turn != 0 || other.Dates == "" {
 				continue

@@ -101,13 +101,22 @@ func (f *Fact) Forwarding() (field int, stored string) {
 	return 0, ""
 }
 
-// standing appends the record's facts that were not retracted, with those of its registered row.
+// standing appends the record's facts that were not retracted, with those of its registered row. Equal facts of
+// several rows become one.
 func (w *World) standing(all []Fact, r Record) []Fact {
 	if r.Registered != nil {
 		all = w.registered(all, r)
 	}
 	for _, f := range r.Facts {
-		if !f.Retracted {
+		f.Row = 0
+		if f.isTimeless() {
+			f.Dates, f.With = "", ""
+		}
+		switch last := len(all) - 1; {
+		case f.Retracted:
+		case last >= 0 && compare(&all[last], &f) == 0:
+			all[last].Dates = all[last].Dates.with(f.Dates)
+		default:
 			all = append(all, f)
 		}
 	}
@@ -115,48 +124,31 @@ func (w *World) standing(all []Fact, r Record) []Fact {
 }
 
 func (w *World) registered(all []Fact, r Record) []Fact {
-	date := w.dateOfLook(r.Registered.Row[value.ObservedAt], r.Registered.Row[value.Learned])
 	all = w.read(all, r.Registered)
-	kept, misdated := all[:0], false
-	for i := range all {
-		f := &all[i]
+	kept := all[:0]
+	for _, f := range all {
 		if !f.isUndated() {
 			f.Turn = turnRegistered
 		}
-		if f.isLook() && f.Dates != "" {
-			last := f.Dates.Last()
-			f.Dates = r.Facts.unretracted(f)
-			misdated = misdated || !f.isUndated() && last == date && f.Dates.Last() != last
-			// A simulation of the row alone also passes over a look that is later than the row's own.
-			if f.Dates == "" || date != noDate && w.date(f.written) > date {
-				continue
-			}
-		}
-		kept = kept[:len(kept)+1]
-		if len(kept) <= i {
-			kept[len(kept)-1] = *f
-		}
-	}
-	for i := range kept {
-		if misdated && !kept[i].isLook() || isLabel(kept[i].Field) {
-			kept[i].Dates = ""
+		if r.Facts.leaves(&f) {
+			kept = append(kept, f)
 		}
 	}
 	return kept
 }
 
-// unretracted returns those dates of a registered look for which the set holds no retraction.
-func (s Set) unretracted(look *Fact) Dates {
-	dates := look.Dates
+// leaves takes the retracted dates from a fact of the registered row, and reports whether anything is left of it.
+func (s Set) leaves(own *Fact) bool {
 	for i := range s {
-		if f := &s[i]; f.Retracted && f.names(look) {
-			if look.isUndated() {
-				return ""
+		if f := &s[i]; f.Retracted && (f.Row == ofRegistered || f.Row == 0 && f.isLook() && own.Dates != "") &&
+			f.names(own) {
+			own.Dates = own.Dates.without(f.Dates)
+			if own.isUndated() || own.Dates == "" {
+				return false
 			}
-			dates = dates.without(f.Dates)
 		}
 	}
-	return dates
+	return true
 }
 
 // An Adder adds one row after another. All that it returns is valid until the next.
@@ -174,16 +166,21 @@ func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 	if err := cmp.Or(checkOrderable(r, facts), checkAnswer(r, row)); err != nil {
 		return r, nil, err
 	}
-	if i := slices.IndexFunc(facts, func(f Fact) bool { return row.onlyDatesSettings(&f, facts) }); i >= 0 {
-		facts = slices.Delete(facts, i, i+1)
-	}
-	isRegistered := w.isRegistered(r, facts)
+	s := w.statement(row, facts)
+	n, repeats := s.numberIn(r.Facts, false)
 	var undated []Fact
 	added = a.added[:0]
-	for _, f := range facts {
+	if !repeats && w.isRegistered(r, &s) {
+		repeats = true
+		if !slices.Contains(r.Facts, echo) {
+			added = append(added, echo)
+		}
+	}
+	for _, f := range s.facts {
+		f.Row |= n
 		if (f.Dates == "" || f.isUndated()) && !f.isTimeless() {
 			undated = append(undated, f)
-		} else if i, known := r.Facts.find(&f); !isRegistered && (!known || !f.Dates.within(r.Facts[i].Dates)) {
+		} else if !repeats {
 			added = added.With(f)
 		}
 	}
@@ -197,7 +194,7 @@ func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 	}
 	undated = w.stamp(undated, next, !r.Exists(), now)
 	restated := next.with(undated)
-	if (isRegistered || next.Facts.repeats(undated)) && next.Exists() && w.giveOneRow(restated, next) {
+	if repeats && next.Exists() && w.giveOneRow(restated, next) {
 		return next, added, nil
 	}
 	for _, f := range undated {
@@ -206,20 +203,27 @@ func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 	return restated, added, nil
 }
 
-// isRegistered reports whether a row's facts only repeat those of the registered row.
-func (w *World) isRegistered(r Record, facts []Fact) bool {
-	if r.Registered == nil {
+// statement returns that of a row, given all that it may be read to say.
+func (w *World) statement(row *Row, facts []Fact) statement {
+	if i := slices.IndexFunc(facts, func(f Fact) bool { return row.onlyDatesSettings(&f, facts) }); i >= 0 {
+		facts = slices.Delete(facts, i, i+1)
+	}
+	return statementOf(facts, on(w.dateOfLook(row.Row[value.ObservedAt], row.Row[value.Learned])))
+}
+
+// isRegistered reports whether a statement is the registered row, of which nothing was retracted.
+func (w *World) isRegistered(r Record, s *statement) bool {
+	if r.Registered == nil ||
+		s.date != on(w.dateOfLook(r.Registered.Row[value.ObservedAt], r.Registered.Row[value.Learned])) {
 		return false
 	}
-	date := w.dateOfLook(r.Registered.Row[value.ObservedAt], r.Registered.Row[value.Learned])
-	if slices.ContainsFunc(facts, func(f Fact) bool { return f.Dates.Last() > date }) {
-		return false
-	}
-	own := w.registered(nil, r)
-	return !slices.ContainsFunc(facts, func(f Fact) bool {
-		return !slices.ContainsFunc(own, func(known Fact) bool {
-			return f.names(&known) && f.Value == known.Value && (isLabel(f.Field) || f.Dates.within(known.Dates))
-		})
+	row := *r.Registered
+	row.Partial = true
+	row.Grouped = slices.ContainsFunc(s.facts, func(f Fact) bool { return f.Field == fieldGroup && f.Value != "" })
+	own := w.statement(&row, w.read(nil, &row))
+	return own.number == s.number && s.isRow(own.facts, 0, false) && !slices.ContainsFunc(own.facts, func(f Fact) bool {
+		dates := f.Dates
+		return !r.Facts.leaves(&f) || f.Dates != dates
 	})
 }
 
@@ -235,15 +239,6 @@ func (r Record) with(facts []Fact) Record {
 		r.Facts = r.Facts.With(f)
 	}
 	return r
-}
-
-// repeats reports whether each of some undated facts was entered before.
-func (s Set) repeats(undated []Fact) bool {
-	return !slices.ContainsFunc(undated, func(f Fact) bool {
-		return !slices.ContainsFunc(s, func(known Fact) bool {
-			return known.Turn != 0 && !known.Retracted && f.names(&known) && f.Value == known.Value
-		})
-	})
 }
 
 // checkAnswer refuses only the software for a registered row that may be opaque for want of that. Such a row is
@@ -298,6 +293,6 @@ func (w *World) stamp(undated []Fact, r Record, joins bool, now int64) []Fact {
 // names reports whether a fact of a retracted row is another one, apart from the dates.
 // A look that gives no anchors had taken them from the one before.
 func (f *Fact) names(other *Fact) bool {
-	return f.Field == other.Field && f.Source == other.Source && f.With == other.With &&
+	return f.Field == other.Field && f.Source == other.Source && (f.With == other.With || f.With+other.With == wasSet) &&
 		(f.Value == other.Value || f.isLook() && f.Value == "" && other.Turn == turnRegistered)
 }

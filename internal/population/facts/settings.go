@@ -34,7 +34,7 @@ func (d *derivation) note(f *Fact) {
 	switch {
 	case f.isLook():
 		d.lastLook = later(d.lastLook, f)
-		d.keysGiven = d.keysGiven || f.Source != Signal || f.Field == fieldImage
+		d.keysGiven = d.keysGiven || f.Source != Signal && f.Value+f.With != "" || f.Field == fieldImage
 	case f.Field == fieldGroup && f.Value != "":
 		d.group = later(d.group, f)
 	case f.Field == fieldOwnTCP:
@@ -58,7 +58,14 @@ func (d *derivation) replace(known, f *Fact) *Fact {
 }
 
 // standingOf returns the later of two facts. Of two with one date, the one that says more or weighs more stands.
+// A guess stands only against another.
 func standingOf(a, b *Fact) *Fact {
+	if a != nil && a.isGuess() != b.isGuess() {
+		if a.isGuess() {
+			return b
+		}
+		return a
+	}
 	if byRank(a, b) != 0 {
 		return later(a, b)
 	}
@@ -90,6 +97,8 @@ func (f *Fact) isIgnorant() bool {
 func (f *Fact) contradicts(standing *Fact) bool {
 	switch {
 	case standing == nil || f.Turn != 0 || f.Value == "" || f.Value == standing.Value && f.With == standing.With:
+		return false
+	case f.isGuess() && !standing.isGuess():
 		return false
 	case standing.isUndated():
 		return f.Dates.Last() > standing.Dates.Last() && byRank(f, standing) < 0

@@ -19,7 +19,7 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 	h, first := d.history(looks, tracking), len(ways)
 	h.noteConfirmations(way)
 	ways = h.appendWays(ways, way)
-	mayBeStuck := d.mayBeStuck || h.doubt != nil || anyOutcome(way[value.Updates], isFixed)
+	mayBeStuck := d.mayBeStuck || h.doubt != nil || anyOutcome(way[value.Updates], isFixed) || h.staysBehind()
 	if last := h.last(); last != nil && last.Source == Signal && last.Field == fieldKeys {
 		// A signal has only trusted keys (RFC 8145 section 5.1), so any other may be up to a hold-down from that.
 		missing, verifies := d.newerThan(last.trusted, last.at), d.verifies(last.trusted, last.at)
@@ -27,8 +27,6 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 			pending := d.newLook(last.event, last.anchors, d.asLearned(last.trusted, missing, last.at-rfc5011.HoldDown))
 			ways = h.appendWay(ways, way, h.endingWith(pending))
 		}
-		overdue := d.newerThan(last.trusted, last.at-rfc5011.HoldDown-longestSilence) != 0
-		mayBeStuck = mayBeStuck || overdue || missing != 0 && !verifies
 		if image, _ := d.anchors(last.anchors); d.ofPlan(last.trusted)&^image != 0 && d.mayBeReadOnly(way, last.at) {
 			for _, forgetful := range ways[first:] { // A signal shows only what is in memory.
 				forgetful[value.State] = lost
@@ -43,6 +41,23 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 	unchanging[value.Updates] = manual
 	h = d.history(looks, stuck)
 	return h.appendWays(ways, &unchanging)
+}
+
+// staysBehind reports whether a signal lacked a key that should have been learned by the last look, or could not be,
+// and that look does not show it even as pending.
+func (h *history) staysBehind() bool {
+	last := h.last()
+	return last != nil && slices.ContainsFunc(h.facts, func(f Fact) bool {
+		if !f.isSignal() {
+			return false
+		}
+		held, _ := h.anchors(f.Value)
+		due := max(last.at, f.Dates.Last())
+		if h.verifies(last.trusted, due) {
+			due -= rfc5011.HoldDown + longestSilence
+		}
+		return h.newerThan(last.trusted, due)&^last.pending&^held != 0
+	})
 }
 
 // mayBeReadOnly reports whether a way may have been unable to write its state by some date.

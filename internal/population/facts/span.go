@@ -29,11 +29,11 @@ func (w *World) Follows(was, is Record) (seen int64, does bool) {
 	known := was.Facts
 	for i := range is.Facts {
 		switch f := &is.Facts[i]; {
-		case len(known) > 0 && *f == known[0]:
+		case len(known) > 0 && f.countsAs(&known[0]):
 			known = known[1:]
 		case f.isSignal() && f.Turn == 0 && !f.Retracted && f.With == "" && signal == nil:
 			signal = f
-		case *f != Fact{Field: value.Users} || is.Registered.Row[value.Users] == "":
+		case f.Field != value.Users || !f.isTimeless() || is.Registered.Row[value.Users] == "":
 			return noDate, false
 		}
 	}
@@ -96,7 +96,7 @@ func (r *Row) mayBeSignal() bool {
 func (w *World) endsBefore(r Record, place int, at int64) bool {
 	today := midnight(at)
 	for i := range r.Facts {
-		if i != place && r.Facts[i].until() >= today {
+		if i != place && !r.Facts[i].isTimeless() && r.Facts[i].until() >= today {
 			return false
 		}
 	}
@@ -131,6 +131,10 @@ func (r Record) program() (software string, isOpaque, isPlain bool) {
 	return software, isOpaque, isPlain
 }
 
+func (f *Fact) countsAs(other *Fact) bool {
+	return *f == *other || f.isTimeless() && compare(f, other) == 0
+}
+
 // prolonged returns the place of the one fact that differs, if it is a dated look that has gained later dates, or -1.
 func prolonged(was, is Set) (look int) {
 	look = -1
@@ -138,7 +142,7 @@ func prolonged(was, is Set) (look int) {
 		return -1
 	}
 	for i := range is {
-		if was[i] == is[i] {
+		if was[i].countsAs(&is[i]) {
 			continue
 		}
 		before, dates := was[i], was[i].Dates

@@ -43,7 +43,7 @@ func (d *derivation) waysOf(room []value.Row, updates string, stated *Fact) (way
 	ways, plain = waysIn(stated.With)
 	for i := range ways {
 		for field, f := range &d.latest {
-			if field != value.Updates && field != value.Assumed && byRank(f, stated) > 0 &&
+			if field != value.Updates && field != value.Assumed && byRank(f, stated) > 0 && !f.isGuess() &&
 				!standsForForwarder(&ways[i]) {
 				ways[i][field] = ""
 			}

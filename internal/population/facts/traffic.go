@@ -17,8 +17,47 @@ var (
 	fragmentsLost = word(value.Fragments, "false")
 )
 
-// Stored facts hold these. The first is a value of fieldTraffic, and the second comes With a number of users.
-const fetchesKeys, byVolume = "k", "v"
+// Stored facts hold these. The first is a value of fieldTraffic, and the second comes With a number of users. The third
+// comes With a value that traffic could have shown, but did not.
+const fetchesKeys, byVolume, wasSet = "k", "v", "s"
+
+// shownByTraffic has the fields that captures can show, each with the mark of a value that they did not.
+var shownByTraffic = [value.FieldCount]Assumed{
+	value.TCP: assumedTCP, value.EDNS: assumedEDNS, value.Site: assumedSite, value.MaxTTL: assumedMaxTTL,
+}
+
+// isGuess reports whether a fact is a setting that its source cannot have seen: an importer's default, or a --set.
+func (f *Fact) isGuess() bool {
+	field := f.setting()
+	if f.Source != Signal || field >= value.FieldCount || isLabel(f.Field) || field == value.Updates ||
+		field == value.Assumed || field == value.Software {
+		return false
+	}
+	return shownByTraffic[field] == 0 || f.With == wasSet
+}
+
+// qualifyTraffic marks the facts that were only set, and gives TCP the day on which it was seen, which is the date in
+// settings_before.
+func (r *reading) qualifyTraffic() {
+	marks, seen := listedIn(r.row[value.Assumed]), r.dates
+	if entries, _ := value.Split(nil, value.OpList, r.row[value.SettingsBefore]); len(entries) == 1 {
+		fields, plain := value.Split(nil, value.OpRecord, entries[0])
+		if plain && fields[value.EarlierAt] == fields[value.EarlierChangedBy] && r.row[value.TCP] != "" &&
+			fields[value.EarlierFirst+slices.Index(value.Changeable[:], value.TCP)] == r.row[value.TCP] {
+			seen = on(r.date(fields[value.EarlierAt]))
+			r.facts = slices.DeleteFunc(r.facts, func(f Fact) bool { return f.Field == value.SettingsBefore })
+		}
+	}
+	for i := range r.facts {
+		switch f := &r.facts[i]; {
+		case f.setting() >= value.FieldCount:
+		case marks&shownByTraffic[f.setting()] != 0:
+			f.With = wasSet
+		case f.setting() == value.TCP:
+			f.Dates = seen
+		}
+	}
+}
 
 // traffic adds that the resolver was seen at the root. Only for one that fetched the keys does the row assume any.
 func (r *reading) traffic() {

@@ -94,10 +94,13 @@ func indexSheet(in value.Cursor, sheet Sheet) (*openSheet, error) {
 
 func (s *openSheet) readDictionaries(in *value.Cursor) {
 	for left := in.Small(len(in.Rest)); left > 0 && !in.Damaged; left-- {
-		f := facts.Fact{
-			Field: in.Byte(), Source: facts.Source(in.Byte()), Retracted: in.Byte() == 1,
-			Turn: int32(in.Int()), Saved: in.Int(), Value: in.Text(), With: in.Text(),
+		f, flags := facts.Fact{Field: in.Byte(), Source: facts.Source(in.Byte())}, in.Byte()
+		if flags&hasRow != 0 {
+			f.Row = facts.RowNumber(in.Int())
 		}
+		f.Retracted = flags&isRetracted != 0
+		f.Turn, f.Saved = int32(in.Int()), in.Int()
+		f.Value, f.With = in.Text(), in.Text()
 		s.undated, in.Damaged = append(s.undated, f), in.Damaged || !f.IsSound()
 	}
 	s.shapes = make([]shape, in.Small(s.entries))

@@ -48,6 +48,9 @@ func (d *dictionary[T]) appendNumber(out []byte, item T) []byte {
 	return binary.AppendVarint(out, n)
 }
 
+// The flags of a stored fact. Format 3 has only the first.
+const isRetracted, hasRow = 1, 2
+
 func flag(set bool) byte {
 	if set {
 		return 1
@@ -106,7 +109,10 @@ func (s *sheetPacker) pack() []byte {
 	addSections(s.lengths, s.middles)
 	p.raw = binary.AppendVarint(p.raw, int64(len(s.undated.items)))
 	for _, f := range s.undated.items {
-		p.raw = append(p.raw, f.Field, byte(f.Source), flag(f.Retracted))
+		p.raw = append(p.raw, f.Field, byte(f.Source), flag(f.Retracted)*isRetracted|flag(f.Row != 0)*hasRow)
+		if f.Row != 0 {
+			p.raw = binary.AppendVarint(p.raw, int64(f.Row))
+		}
 		p.raw = binary.AppendVarint(binary.AppendVarint(p.raw, int64(f.Turn)), f.Saved)
 		p.raw = value.AppendText(value.AppendText(p.raw, f.Value), f.With)
 	}

@@ -11,8 +11,9 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// Format is the version of the blobs. In format 1 a chunk was exactly a shard, and format 2 had no facts.
-const Format = 3
+// Format is the version of the blobs. In format 1 a chunk was exactly a shard, format 2 had no facts, and
+// format 3 did not tell which row gave a fact.
+const Format = 4
 
 // MaxRows is the most rows in a chunk.
 const MaxRows = 2000
@@ -87,7 +88,7 @@ func fetch(from Source, hash Hash, frames int) (in value.Cursor, format byte, er
 	if err != nil {
 		return in, 0, err
 	}
-	if frames != allFrames && stored[0] == Format {
+	if frames != allFrames && stored[0] >= 3 {
 		stored = firstFrames(stored, frames)
 	}
 	raw, err := decompress(stored)
