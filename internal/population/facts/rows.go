@@ -22,7 +22,8 @@ const (
 // byDatedRow comes With a timeless fact, so that it does not join that of a row without a date.
 const byDatedRow = "d"
 
-// echo notes that an update has repeated the registered row, so that to retract the update leaves that row.
+// echo notes that an update has repeated an undated registered row, so that to retract the update leaves that row.
+// With a date, the two are one observation.
 var echo = Fact{Field: fieldGroup, Retracted: true, Row: -6}
 
 // A statement is the facts of one row, with the first RowNumber that it can take.

@@ -172,7 +172,7 @@ func (a *Adder) Add(r Record, row *Row, now int64) (_ Record, added Set, _ *faul
 	added = a.added[:0]
 	if !repeats && w.isRegistered(r, &s) {
 		repeats = true
-		if !slices.Contains(r.Facts, echo) {
+		if s.date == "" && !slices.Contains(r.Facts, echo) {
 			added = append(added, echo)
 		}
 	}
