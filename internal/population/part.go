@@ -76,18 +76,18 @@ func (r *Roster) openRecords(i int) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, p.readColumns(value.AllFields)
+	return p, p.readColumns()
 }
 
 func (p *part) needsDeriving() bool { return p.chunk.Signals || p.chunk.Stored != nil }
 
 // readColumns must be called before any record is read.
-func (p *part) readColumns(fields value.FieldSet) (err error) {
+func (p *part) readColumns() (err error) {
 	var excerpts []store.Excerpt
 	if len(p.rows.IDs) > 0 {
 		excerpts = append(excerpts, p.rows.Excerpt(0, len(p.rows.IDs)))
 	}
-	p.columns, err = store.Splice(fields, excerpts...)
+	p.columns, err = store.Splice(value.AllFields, excerpts...)
 	return err
 }
 

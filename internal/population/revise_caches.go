@@ -150,7 +150,7 @@ func (r *Roster) eachCache(visit func(row)) error {
 	for i := range r.manifest.Caches {
 		p, err := r.openPart(r.manifest.Caches, nil, i)
 		if err == nil {
-			err = p.readColumns(value.AllFields)
+			err = p.readColumns()
 		}
 		if err != nil {
 			return err

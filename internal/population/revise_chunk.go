@@ -71,7 +71,7 @@ func (v *reviser) openChunk(i int) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p, p.readColumns(value.AllFields)
+	return p, p.readColumns()
 }
 
 // reviseRow applies the rows of one id.

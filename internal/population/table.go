@@ -156,7 +156,7 @@ func (r *Roster) openCacheChunk(i int) (*table, error) {
 // tableOf returns the rows that are wanted of some parts. Rows that need no deriving are spliced column by column.
 func (r *Roster) tableOf(fields value.FieldSet, parts ...*part) (*table, error) {
 	if r.planned && slices.ContainsFunc(parts, (*part).needsDeriving) {
-		return r.deriveTable(fields, parts)
+		return r.deriveTable(parts)
 	}
 	t := new(table)
 	var excerpts []store.Excerpt
@@ -181,14 +181,14 @@ func (r *Roster) tableOf(fields value.FieldSet, parts ...*part) (*table, error) 
 	return t, err
 }
 
-func (r *Roster) deriveTable(fields value.FieldSet, parts []*part) (*table, error) {
+func (r *Roster) deriveTable(parts []*part) (*table, error) {
 	rows := 0
 	for _, p := range parts {
 		rows += p.wanted.end - p.wanted.first
 	}
 	b := newTableBuilder(rows)
 	for _, p := range parts {
-		if err := p.readColumns(value.AllFields); err != nil {
+		if err := p.readColumns(); err != nil {
 			return nil, err
 		}
 		count := 0

@@ -56,7 +56,8 @@ func (w *World) retractCells(r Record, row *Row, s *statement) (Set, *fault.Erro
 	known = append(known, r.Facts...)
 	lacking := func(among func(*Fact) bool) int {
 		return slices.IndexFunc(s.facts, func(stated Fact) bool {
-			onlyExists := stated.Field == fieldGroup && (stated.Value == "" || stated.Value == DefaultGroup) && r.Exists()
+			onlyExists := stated.Field == fieldGroup && (stated.Value == "" || stated.Value == DefaultGroup) &&
+				r.Exists()
 			return !stated.isTimeless() && !onlyExists &&
 				!slices.ContainsFunc(w.matches(stated, known), func(f Fact) bool { return among(&f) })
 		})

@@ -293,6 +293,7 @@ func (w *World) stamp(undated []Fact, r Record, joins bool, now int64) []Fact {
 // names reports whether a fact of a retracted row is another one, apart from the dates.
 // A look that gives no anchors had taken them from the one before.
 func (f *Fact) names(other *Fact) bool {
-	return f.Field == other.Field && f.Source == other.Source && (f.With == other.With || f.With+other.With == wasSet) &&
+	return f.Field == other.Field && f.Source == other.Source &&
+		(f.With == other.With || f.With+other.With == wasSet) &&
 		(f.Value == other.Value || f.isLook() && f.Value == "" && other.Turn == turnRegistered)
 }
