@@ -11,7 +11,6 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/store"
-	"halvard.example/rollcall/internal/population/value"
 )
 
 func (r *Roster) isCache(id string) bool {
