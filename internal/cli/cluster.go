@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -81,13 +80,13 @@ func (a *app) withFolder(cmd *cobra.Command, dir string, change func(context.Con
 	if err != nil {
 		return err
 	}
-	lock, err := home.Lock()
+	ctx, cancel := a.bounded(cmd.Context())
+	defer cancel()
+	lock, err := home.Lock(ctx)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	ctx, cancel := a.bounded(cmd.Context())
-	defer cancel()
 	return change(ctx, home)
 }
 
@@ -125,8 +124,7 @@ func (a *app) printMembers(home *folder.Folder, names ...string) (err error) {
 		members[i], rows[i] = row, []any{name, row.Role, row.Address}
 	}
 	return a.print(map[string]any{"cluster": home.Cluster(), "members": members}, func(s *screen) {
-		s.line("Cluster ", strong(home.Cluster()), ". Give each member its own folder from ",
-			filepath.Dir(filepath.Dir(members[0].File)))
+		s.line("Cluster ", strong(home.Cluster()), ". Give each member its own folder from ", home.Path("members"))
 		s.table([]string{"member", "role", "address"}, rows)
 	})
 }

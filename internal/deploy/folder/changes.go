@@ -2,6 +2,7 @@ package folder
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -9,17 +10,26 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
 // Lock waits until no other command changes the folder's members or authority, and keeps them out until it is closed.
-func (f *Folder) Lock() (io.Closer, error) {
-	lock, err := lockDir(f.Path("authority"))
+func (f *Folder) Lock(ctx context.Context) (io.Closer, error) {
+	lock, err := lockDir(f.Path("authority"), syscall.LOCK_NB)
+	for errors.Is(err, syscall.EWOULDBLOCK) {
+		if !parallel.Sleep(ctx, 10*time.Millisecond) {
+			return nil, fault.Unavailablef("another command is still changing %s", f.dir).WithFix("try again later")
+		}
+		lock, err = lockDir(f.Path("authority"), syscall.LOCK_NB)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func CreateFilled(dir string, replicas, coordinators int, fill func(*Folder) err
 	if err := atomicfile.MakeFolder(f.dir, 0o700); err != nil {
 		return nil, fault.BadInputf("%s cannot be used as a folder: %v", dir, err)
 	}
-	guard, err := lockDir(f.dir)
+	guard, err := lockDir(f.dir, 0)
 	if err != nil {
 		return nil, err
 	}

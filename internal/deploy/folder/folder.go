@@ -110,7 +110,7 @@ func create(dir string, initial state) error {
 		return fault.BadInputf("%s cannot be used as a folder: %v", dir, err)
 	}
 	// Two first commands must not each make an authority.
-	guard, err := lockDir(f.dir)
+	guard, err := lockDir(f.dir, 0)
 	if err != nil {
 		return err
 	}

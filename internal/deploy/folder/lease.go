@@ -121,13 +121,13 @@ func listenOnLoopback(preferred string) (*net.TCPListener, error) {
 	return net.ListenTCP("tcp", &net.TCPAddr{IP: loopback})
 }
 
-// lockDir waits for a lock on dir, which lasts until the file is closed.
-func lockDir(dir string) (*os.File, error) {
+// lockDir takes a lock on dir, which lasts until the file is closed.
+func lockDir(dir string, flags int) (*os.File, error) {
 	file, err := os.Open(dir)
 	if err != nil {
 		return nil, err
 	}
-	return file, flock(file, syscall.LOCK_EX)
+	return file, flock(file, syscall.LOCK_EX|flags)
 }
 
 // flock locks file, or closes it.

@@ -28,7 +28,8 @@ func TestEveryCommandThatIssuesOrRevokesWaitsForTheFolder(t *testing.T) {
 	dir := t.TempDir()
 	startUp(t, dir, "--replicas=1", "--coordinators=1").stop(syscall.SIGTERM)
 	home := must.Have(folder.Open(dir))
-	lock := must.Have(home.Lock())
+	lock := must.Have(home.Lock(t.Context()))
+	start(t, "cluster", "issue", dir, "bob", "--timeout=100ms").expect(t, 4)
 	issue, revoke := start(t, "cluster", "issue", dir, "alice"), start(t, "cluster", "revoke", dir, "viewer")
 	time.Sleep(time.Second)
 	if _, revoked := home.Revoked("viewer"); revoked || slices.Contains(must.Have(home.Members()), "alice") {

@@ -62,7 +62,7 @@ type Config struct {
 // Run runs the cluster until ctx ends, and returns once every node has stopped.
 func Run(ctx context.Context, cfg Config) error {
 	// The lock comes before the lease, as in the commands that change the folder.
-	unlock, err := lockIfThere(cfg.Dir)
+	unlock, err := lockIfThere(ctx, cfg.Dir)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 // lockIfThere keeps other commands from the authority of a folder that exists. unlock may be called twice.
-func lockIfThere(dir string) (unlock func(), _ error) {
+func lockIfThere(ctx context.Context, dir string) (unlock func(), _ error) {
 	if !folder.Exists(dir) {
 		return func() {}, nil
 	}
@@ -96,7 +96,7 @@ func lockIfThere(dir string) (unlock func(), _ error) {
 	if err != nil {
 		return nil, err
 	}
-	lock, err := home.Lock()
+	lock, err := home.Lock(ctx)
 	return func() { _ = lock.Close() }, err
 }
 
