@@ -181,16 +181,27 @@ limits: {users_failing: 5%}
 
 // An outcome is a rehearsal with its inputs.
 type outcome struct {
-	job    *engine.Job
-	pop    *population.Population
-	seed   uint64
+	job  *engine.Job
+	pop  *population.Population
+	seed uint64
+	// budget is zero for the usual one.
+	budget int64
 	phases []report.Phase
 	shares []engine.Shares
 }
 
 func outcomeOf(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) outcome {
 	t.Helper()
-	o := outcome{job: newJob(t, p, pop, seed), pop: pop, seed: seed}
+	return outcome{pop: pop, seed: seed}.under(t, p)
+}
+
+// under rehearses the same resolvers with a plan.
+func (o outcome) under(t *testing.T, p *plan.Plan) outcome {
+	t.Helper()
+	o.job = newJob(t, p, o.pop, o.seed)
+	if o.budget != 0 {
+		o.job = must.Have(o.job.WithBudget(o.budget))
+	}
 	o.phases, o.shares, _ = rehearse(t, o.job, 0)
 	return o
 }
@@ -203,7 +214,7 @@ func (old outcome) compareWithFuture(t *testing.T, future string, at int64) (com
 	if err != nil || old.pop.Check(amended) != nil {
 		return false // Not every change suits every case.
 	}
-	fresh := outcomeOf(t, amended, old.pop, old.seed)
+	fresh := old.under(t, amended)
 	for phase := range min(len(old.phases), len(fresh.phases)) {
 		if old.job.PhaseKey(phase) != fresh.job.PhaseKey(phase) {
 			continue

@@ -1,0 +1,73 @@
+package engine_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
+	storms "halvard.example/rollcall/internal/population/populationtest/storm"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+)
+
+var (
+	futureCases = flag.Uint64("future-cases", 12, "random inputs whose future is changed")
+	futureFrom  = flag.Uint64("future-from", 0, "the first of them")
+)
+
+var generators = []func(seed uint64) populationtest.Case{
+	populationtest.New, storms.Any, storms.Moved, storms.TakenBack, storms.Learning,
+	func(seed uint64) populationtest.Case { return populationtest.Sized(seed, 8) },
+	func(seed uint64) populationtest.Case { return populationtest.Brief(seed, 40) },
+	func(seed uint64) populationtest.Case { return populationtest.Watched(seed, 40) },
+	func(seed uint64) populationtest.Case { return populationtest.Changing(seed, 40) },
+	func(seed uint64) populationtest.Case { return populationtest.Changing(seed, 8) },
+	func(seed uint64) populationtest.Case { return populationtest.Brief(seed, 40).Flooded(seed).Recent() },
+}
+
+func TestTheFutureReachesNoPhaseOfAnyKindOfInput(t *testing.T) {
+	names := slices.Sorted(maps.Keys(futures))
+	for seed := *futureFrom; seed < *futureFrom+*futureCases; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c, r := generators[seed%uint64(len(generators))](seed), rand.New(rand.NewPCG(seed, 55))
+			t.Log(c)
+			p, pop := c.Load(t)
+			news := populationtest.NewsUnder(p, seed)
+			for range r.IntN(2) * 4 {
+				pop = withRows(t, p, pop, news.Rows())
+			}
+			before := outcome{pop: pop, seed: seed, budget: []int64{0, 1, engine.PlayAll - 1, engine.PlayAll}[r.IntN(4)]}
+			before = before.under(t, p)
+			for _, name := range []string{"the plan ends", "steps are late", names[r.IntN(len(names))], names[r.IntN(len(names))]} {
+				if len(p.Steps) > 0 {
+					before.compareWithFuture(t, name, p.Steps[r.IntN(len(p.Steps))].At)
+				}
+			}
+		})
+	}
+}
+
+// withRows returns a population after an update, unless that is refused.
+func withRows(t *testing.T, p *plan.Plan, pop *population.Population, rows string) *population.Population {
+	next, _, err := newJob(t, p, pop, 1).Roster().Revise(t.Context(), populationtest.Revision(rows))
+	if err != nil {
+		return pop
+	}
+	chunks := population.Chunks{}
+	for _, hash := range next.Manifest.ChunkHashes() {
+		chunks[hash] = must.Have(next.AllChunks().Chunk(hash))
+	}
+	next = &population.Population{Manifest: next.Manifest, Chunks: chunks}
+	if next.Check(p) != nil {
+		return pop
+	}
+	t.Log("-- update.csv --\n" + rows)
+	return next
+}
