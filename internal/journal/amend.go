@@ -121,6 +121,9 @@ func (h History) HasWords(note, reason string) bool {
 // changeInputs adopts an outline, and saves the entry that says so.
 func (b *runRecord) changeInputs(c Command, outline Outline, entry Entry) {
 	before := b.state()
+	if c.endsAlarmOf(b) {
+		b.Alarm = ""
+	}
 	b.adopt(c.At, outline)
 	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before, c.Format)
 	b.append(c.At, entry)

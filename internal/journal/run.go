@@ -98,7 +98,7 @@ type Run struct {
 	// Epoch counts the claims on the run. Only Coordinator, who made the last, can seal.
 	Epoch       uint64 `json:"epoch"`
 	Coordinator string `json:"coordinator,omitempty"`
-	// Alarm says why the run has stopped for good.
+	// Alarm says why the run has stopped for as long as it has its model.
 	Alarm string `json:"alarm,omitempty"`
 	// Halted says why its computation has stopped, until an operator next asks for its reports.
 	Halted string `json:"halted,omitempty"`
@@ -181,7 +181,8 @@ func (r Run) Stopped() error {
 	case r.Alarm != "":
 		return fault.Refusedf("run %s was stopped by an alarm: %s", r.Name, r.Alarm).
 			WithFix("check the workers' hardware and releases, and rehearse under a new name; " +
-				"if that stops too, the earlier result is in doubt, so `rollcall delete` the runs that sealed it")
+				"if that stops too, the earlier result is in doubt, so `rollcall delete` the runs that sealed it; " +
+				"under a release with a later model, `rollcall amend --new-model` lets the run go on")
 	case r.Halted != "":
 		return fault.Refusedf("run %s has stopped: %s", r.Name, r.Halted).
 			WithFix("what was saved is kept, and `rollcall rehearse`, `step` or `amend` resumes it")

@@ -184,6 +184,7 @@ func sealsFor(run journal.Run, args arguments) []journal.Seal {
 			phase.Decision = report.Decision(cmp.Or(args["decision"], string(phase.Decision)))
 		}
 		phase.Validates += int64(args.number("counted-twice", 0))
+		phase.UsersFailing = int64(args.number("users-failing", 0))
 		phase.UnknownCauses = map[string]int64{"not-computed": int64(args.number("not-computed", 0))}
 	}
 	return seals

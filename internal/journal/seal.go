@@ -91,7 +91,10 @@ func (l *Ledger) sealOne(b *runRecord, c Command, offered PackedSeal) error {
 	if c.Format >= formatCheckedDecisions {
 		result += " and the decision " + string(counts.Decision)
 	}
-	// A fingerprint that an earlier format left ends before the decision.
+	if c.Format >= formatWholeResults && b.modelNumber() >= modelWholeResults {
+		result += ", in the report " + hash
+	}
+	// A fingerprint that an earlier format left ends sooner.
 	if first := l.records.Get(resultPrefix + phase.Key); !strings.HasPrefix(result, string(first)) {
 		return fmt.Errorf("has %s, but the same inputs gave %s before", result, first)
 	}

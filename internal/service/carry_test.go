@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"slices"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -52,5 +53,43 @@ func TestAnOldBranchHasABudgetOnlyIfItsRootHas(t *testing.T) {
 		if twig.NoBudget != actual || carried.NoBudget != actual {
 			t.Errorf("real: %v, but a new branch has %+v and the old one %+v", actual, twig.Effort, carried.Effort)
 		}
+	}
+}
+
+func TestOnlyALaterModelEndsAnAlarm(t *testing.T) {
+	for name, test := range map[string]struct{ onTwin, earlier bool }{
+		"this model": {}, "an earlier model": {earlier: true}, "another seed": {onTwin: true, earlier: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := servicetest.New(), t.Context()
+			seeds := request("r", servicetest.Plan, "baseline")
+			seeds.Seed, seeds.Seeds = 0, []uint64{1, 2}
+			r := must.Have(c.Rehearse(ctx, seeds))
+			old := underModel4(r)
+			old.Actual, old.Seeds = true, r.Seeds
+			if !test.earlier {
+				old.Model = r.Model
+			}
+			stopped := must.Have(c.Store.Write(ctx, journal.Command{Run: "real", Register: &old})).Seeds[0].Run
+			if !test.onTwin {
+				stopped = "real"
+			}
+			epoch := must.Have(c.Store.Claim(ctx, journal.Claim{Run: stopped, Coordinator: "one"})).Epoch
+			must.Have(c.Store.Alarm(ctx, journal.Alarm{Run: stopped, Epoch: epoch, Reason: "a miscount"}))
+
+			r, err := c.Amend(ctx, service.AmendRequest{Run: "real", NewModel: true})
+			if !test.earlier {
+				wantKind(t, err, fault.Refused, "a miscount")
+				return
+			}
+			c.Compute(t, must.Have(r, err).Seeds[0].Run)
+			if r := c.Compute(t, "real"); r.Stopped() != nil || r.Computing() {
+				t.Errorf("it does not go on: %v", r.Stopped())
+			}
+			isAlarm := func(e journal.Entry) bool { return e.Kind == journal.KindAlarm }
+			if history := must.Have(c.Journal(ctx, "real")); !slices.ContainsFunc(history.Entries, isAlarm) {
+				t.Error("the alarm has left the history")
+			}
+		})
 	}
 }

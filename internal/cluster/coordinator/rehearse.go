@@ -238,7 +238,8 @@ func (c *Coordinator) release(inputs journal.Inputs, everywhere bool) {
 
 // keep stores a fresh outcome here and on the peers, any of which may be asked to continue or explain the run.
 func (c *Coordinator) keep(seal journal.Seal) error {
-	if earlier, ok := c.outcomes.get(seal.Key); ok && earlier.Report.Digest != seal.Report.Digest {
+	earlier, ok := c.outcomes.get(seal.Key)
+	if ok && journal.ResultOf(earlier.Report) != journal.ResultOf(seal.Report) {
 		return fmt.Errorf("phase %s: %w", seal.Report.Step, dispatch.ErrConflict)
 	}
 	data, err := c.outcomes.put(seal)

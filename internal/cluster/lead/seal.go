@@ -45,13 +45,13 @@ func contradiction(state journal.Run, seals []journal.Seal) string {
 	if len(seals) != len(state.Phases) {
 		return fmt.Sprintf("the journal has %d phases, but the plan gives %d", len(state.Phases), len(seals))
 	}
-	for i, phase := range state.Phases {
-		switch seal := seals[i]; {
+	for i, seal := range seals {
+		switch phase := state.Phases[i]; {
 		case seal.Key != phase.Key:
 			return fmt.Sprintf("phase %s has key %s in the journal, but its inputs give %s",
 				phase.Step, phase.Key, seal.Key)
-		case phase.Seal != nil && phase.Seal.Digest != seal.Report.Digest:
-			return fmt.Sprintf("phase %s was sealed with digest %s, but now gives %s",
+		case phase.Seal != nil && phase.Seal.Report != journal.ResultOf(seal.Report):
+			return fmt.Sprintf("phase %s was sealed with digest %s, but now gives another report, with digest %s",
 				phase.Step, phase.Seal.Digest, seal.Report.Digest)
 		}
 	}

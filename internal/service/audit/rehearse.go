@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"runtime"
 	"slices"
@@ -79,10 +78,9 @@ func compare(entry journal.Entry, phases []report.Phase) error {
 		return fault.Refusedf("entry %d seals %s as %s with digest %s, but its inputs give %s with digest %s",
 			entry.Seq, entry.Step, entry.Seal.Decision, entry.Seal.Digest, got.Decision, got.Digest)
 	}
-	text, err := json.Marshal(phases[i])
-	if err == nil && journal.Hash(text) != entry.Seal.Report {
+	if journal.ResultOf(phases[i]) != entry.Seal.Report {
 		return fault.Refusedf("entry %d seals a report for %s whose text is not what its inputs give",
 			entry.Seq, entry.Step)
 	}
-	return err
+	return nil
 }

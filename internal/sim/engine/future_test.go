@@ -206,21 +206,21 @@ func (o outcome) under(t *testing.T, p *plan.Plan) outcome {
 	return o
 }
 
-func (old outcome) compareWithFuture(t *testing.T, future string, at int64) (compared bool) {
+func (o outcome) compareWithFuture(t *testing.T, future string, at int64) (compared bool) {
 	t.Helper()
-	amended := must.Have(old.job.Plan().Validated())
+	amended := must.Have(o.job.Plan().Validated())
 	futures[future](amended, at)
 	amended, err := amended.Validated()
-	if err != nil || old.pop.Check(amended) != nil {
+	if err != nil || o.pop.Check(amended) != nil {
 		return false // Not every change suits every case.
 	}
-	fresh := old.under(t, amended)
-	for phase := range min(len(old.phases), len(fresh.phases)) {
-		if old.job.PhaseKey(phase) != fresh.job.PhaseKey(phase) {
+	fresh := o.under(t, amended)
+	for phase := range min(len(o.phases), len(fresh.phases)) {
+		if o.job.PhaseKey(phase) != fresh.job.PhaseKey(phase) {
 			continue
 		}
-		diff := cmp.Diff(old.phases[phase], fresh.phases[phase])
-		if diff != "" || !slices.Equal(old.shares[phase], fresh.shares[phase]) {
+		diff := cmp.Diff(o.phases[phase], fresh.phases[phase])
+		if diff != "" || !slices.Equal(o.shares[phase], fresh.shares[phase]) {
 			t.Errorf("if %s at %d, phase %d has one key and two results:\n%s", future, at, phase, diff)
 		}
 	}
