@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	defaultGrace = 72 * input.Hour
+	// DefaultGrace is Limits.After if the plan does not give it.
+	DefaultGrace = 72 * input.Hour
 	// defaultPeakFactor is how far the failing share may exceed users_failing if the plan gives no peak.
 	defaultPeakFactor = 10
 )
@@ -78,7 +79,7 @@ func (r *reader) limits(fields input.Fields) {
 	limits := value.Fields("users_failing", "after", "peak", "for", "except", "users_exposed")
 	r.Limits = &Limits{
 		UsersFailingPPB: input.Read(limits.Need("users_failing"), input.ParseLimit),
-		After:           length(limits.Get("after"), 0, defaultGrace),
+		After:           length(limits.Get("after"), 0, DefaultGrace),
 		For:             length(limits.Get("for"), 0, 0),
 	}
 	if peak := limits.Get("peak"); peak.Present() {

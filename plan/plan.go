@@ -45,6 +45,10 @@ type Plan struct {
 	Steps []Step
 	// Limits is nil if the plan sets none.
 	Limits *Limits
+
+	unsaid unsaid
+	// givenShares has each site's share as the file gave it, or nil.
+	givenShares []*int64
 }
 
 // Zone says how the key set is signed.

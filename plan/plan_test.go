@@ -52,7 +52,7 @@ func TestEveryFieldSurvivesBothWrittenForms(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%v in\n%s", err, text)
 		}
-		if diff := cmp.Diff(p, again); diff != "" {
+		if diff := cmp.Diff(p.SpelledOut(), again.SpelledOut(), cmp.AllowUnexported(Plan{})); diff != "" {
 			t.Errorf("%s\nfrom\n%s", diff, text)
 		}
 	}

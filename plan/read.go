@@ -49,6 +49,7 @@ type reader struct {
 func (r *reader) read(name string, data []byte) (*Plan, error) {
 	doc := input.Load(name, data)
 	checkKind(doc.Root())
+	r.unsaid = unsaid{}
 	fields := doc.Root().Fields("name", "start", "end", "zone", "keys", "initial", "sites", "steps", "limits", "format")
 	for _, section := range []func(input.Fields){r.header, r.sites, r.zone, r.keys, r.initial, r.steps, r.limits} {
 		section(fields)

@@ -27,7 +27,7 @@ func (r *reader) keys(fields input.Fields) {
 			entry.Key.Failf("the name %s has a space, comma or semicolon", input.Quote(entry.Name)).
 				WithFix("use a name like KSK-2024")
 		}
-		key := r.key(entry.Value)
+		key := r.key(entry.Name, entry.Value)
 		if twin, ok := r.NameOf(key); ok {
 			entry.Key.Failf("%s and %s are the same key", twin, entry.Name).
 				WithFix("check which file or tag each should name")
@@ -46,7 +46,7 @@ func (p *Plan) NameOf(key dnskey.Key) (name string, ok bool) {
 	return "", false
 }
 
-func (r *reader) key(value input.Value) dnskey.Key {
+func (r *reader) key(name string, value input.Value) dnskey.Key {
 	fields := value.Fields("algorithm", "bits", "key_bytes", "signature_bytes", "file", "tag", "dnskey", "ds")
 	bits := int(fields.Get("bits").Int())
 	sources := slices.DeleteFunc([]string{"file", "dnskey", "ds"}, func(name string) bool {
@@ -56,6 +56,7 @@ func (r *reader) key(value input.Value) dnskey.Key {
 		tag.Failf("a tag only picks one key from a file").WithFix("add file, or leave out tag")
 	}
 	if len(sources) == 0 {
+		r.unsaid[place{field: "bits", key: name}] = !fields.Get("bits").Present()
 		return shape(fields)
 	}
 	if len(sources) > 1 {

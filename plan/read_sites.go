@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/miekg/dns"
@@ -9,7 +10,6 @@ import (
 )
 
 func (r *reader) sites(fields input.Fields) {
-	var unshared []int
 	for i, value := range limited(fields.Get("sites"), MaxSites) {
 		site := value.Fields("name", "share", "udp_per_second", "tcp_per_second", "tcp_connections", "tcp_idle",
 			"propagation", "max_reply", "cookies", "outages", "frozen", "changes")
@@ -17,12 +17,12 @@ func (r *reader) sites(fields input.Fields) {
 		if slices.ContainsFunc(r.Sites, func(s Site) bool { return s.Name == name }) {
 			site.Get("name").Failf("two sites are called %q", name).WithFix("give each its own name")
 		}
-		if !site.Get("share").Present() {
-			unshared = append(unshared, i)
+		r.givenShares = append(r.givenShares, nil)
+		if share := site.Get("share"); share.Present() {
+			r.givenShares[i] = new(share.Share())
 		}
 		r.Sites = append(r.Sites, Site{
 			Name:         name,
-			Share:        site.Get("share").Share(),
 			UDPPerSecond: capacity(site.Get("udp_per_second")),
 			TCPPerSecond: capacity(site.Get("tcp_per_second")),
 			Propagation:  length(site.Get("propagation"), 0, 0),
@@ -35,37 +35,43 @@ func (r *reader) sites(fields input.Fields) {
 		r.Sites[i].TCPConnections, r.Sites[i].TCPIdle = connections(site)
 	}
 	if len(r.Sites) == 0 {
-		r.Sites = []Site{{Name: "root", Share: input.Whole, MaxReply: DefaultMaxReply}}
+		r.Sites, r.givenShares = []Site{{Name: "root", MaxReply: DefaultMaxReply}}, []*int64{nil}
 	}
-	r.balanceShares(fields.Get("sites"), unshared)
+	shares, total := balance(r.givenShares)
+	if shares == nil {
+		fields.Get("sites").Failf("the shares add up to %s", input.FormatShare(total)).
+			WithFix("make them add up to 100%%")
+	}
+	for i, share := range shares {
+		r.Sites[i].Share = share
+	}
 }
 
-// balanceShares divides what is left among the sites without a share, then makes the sum exact.
-func (r *reader) balanceShares(sites input.Value, unshared []int) {
+// balance divides what is left among the sites without a share, then makes the sum exact.
+// It returns no shares if their total is too far from the whole.
+func balance(given []*int64) (shares []int64, total int64) {
 	// Shares are rounded when written, as in three times 33%.
 	const tolerance = input.Whole / 100
-	left := max(input.Whole-r.totalShare(), 0)
-	for _, i := range unshared {
-		r.Sites[i].Share = left / int64(len(unshared))
+	var unshared int64
+	for _, share := range given {
+		if share == nil {
+			unshared++
+		} else {
+			total += *share
+		}
 	}
-	total := r.totalShare()
+	rest := max(input.Whole-total, 0) / max(unshared, 1)
+	total += rest * unshared
 	if total < input.Whole-tolerance || total > input.Whole+tolerance {
-		sites.Failf("the shares add up to %s", input.FormatShare(total)).WithFix("make them add up to 100%%")
-		return
+		return nil, total
 	}
-	var sum, given int64
-	for i := range r.Sites {
-		sum += r.Sites[i].Share
-		r.Sites[i].Share = sum*input.Whole/total - given
-		given += r.Sites[i].Share
+	var sum, dealt int64
+	for i, share := range given {
+		sum += *cmp.Or(share, &rest)
+		shares = append(shares, sum*input.Whole/total-dealt)
+		dealt += shares[i]
 	}
-}
-
-func (r *reader) totalShare() (total int64) {
-	for _, site := range r.Sites {
-		total += site.Share
-	}
-	return total
+	return shares, total
 }
 
 func capacity(value input.Value) *int64 {

@@ -18,6 +18,7 @@ func (r *reader) zone(fields input.Fields) {
 		InceptionOffset:   length(zone.Get("inception_offset"), 0, defaultInceptionOffset),
 		MaxTTL:            length(zone.Get("max_ttl"), 1, ttl),
 	}
+	r.unsaid[maxTTL] = !zone.Get("max_ttl").Present()
 	for _, value := range limited(zone.Need("zsk"), MaxSeries) {
 		r.Zone.ZSK = append(r.Zone.ZSK, r.series(value))
 	}
@@ -44,6 +45,9 @@ func (r *reader) zone(fields input.Fields) {
 func (r *reader) series(value input.Value) Series {
 	fields := value.Fields("algorithm", "bits", "from", "until", "first_roll", "roll_every", "rolls", "overlap",
 		"published_from", "published_until", "signs_key_set", "key_bytes", "signature_bytes")
+	for _, name := range []string{"bits", "first_roll", "rolls"} {
+		r.unsaid[place{field: name, series: len(r.Zone.ZSK)}] = !fields.Get(name).Present()
+	}
 	key := shape(fields)
 	series := Series{
 		Algorithm: key.Algorithm, Bits: key.Bits, Sizes: key.Sizes,
@@ -67,7 +71,7 @@ func (r *reader) series(value input.Value) Series {
 		rolls.Failf("the series has both exact and regular rolls").
 			WithFix("keep either rolls, or first_roll and roll_every")
 	case series.RollEvery > 0:
-		series.FirstRoll = *cmp.Or(series.From, new(int64)) + series.RollEvery
+		series.FirstRoll = series.usualFirstRoll()
 		if first.Present() {
 			series.FirstRoll = r.time(first)
 		}
@@ -87,14 +91,17 @@ func (r *reader) series(value input.Value) Series {
 // roll reads the next of a series' exact rolls: a time, or {at, from, until} with its own overlap.
 func (r *reader) roll(value input.Value, series Series) Roll {
 	var roll Roll
+	var begin, end *int64
 	if value.IsMap() {
 		fields := value.Fields("at", "from", "until")
 		roll = series.RollAt(r.time(fields.Need("at")))
-		roll.From = *cmp.Or(r.optionalTime(fields.Get("from")), &roll.From)
-		roll.Until = *cmp.Or(r.optionalTime(fields.Get("until")), &roll.Until)
+		begin, end = r.optionalTime(fields.Get("from")), r.optionalTime(fields.Get("until"))
 	} else {
 		roll = series.RollAt(r.time(value))
 	}
+	roll.From, roll.Until = *cmp.Or(begin, &roll.From), *cmp.Or(end, &roll.Until)
+	r.unsaid[place{field: "from", series: len(r.Zone.ZSK), roll: len(series.Rolls)}] = begin == nil
+	r.unsaid[place{field: "until", series: len(r.Zone.ZSK), roll: len(series.Rolls)}] = end == nil
 	switch from, until := series.bounds(); {
 	case roll.From > roll.At || roll.Until < roll.At:
 		value.Failf("a key would sign while it is not published").WithFix("put at between from and until")

@@ -24,7 +24,8 @@ func (p *Plan) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-// Hash is the SHA-256 of the canonical form, in hexadecimal. It does not depend on how the file spelled the plan.
+// Hash is the SHA-256 of the canonical form, in hexadecimal. It does not depend on how the file spelled the plan,
+// but it does on whether a field is given or follows from another.
 func (p *Plan) Hash() string {
 	sum := sha256.Sum256(p.canonical())
 	return hex.EncodeToString(sum[:])
@@ -77,9 +78,9 @@ type seriesFile struct {
 }
 
 type rollFile struct {
-	From  string `json:"from"`
+	From  string `json:"from,omitempty"`
 	At    string `json:"at"`
-	Until string `json:"until"`
+	Until string `json:"until,omitempty"`
 }
 
 type keyFile struct {
@@ -100,7 +101,7 @@ type initialFile struct {
 
 type siteFile struct {
 	Name           string       `json:"name"`
-	Share          string       `json:"share"`
+	Share          string       `json:"share,omitempty"`
 	UDPPerSecond   *int64       `json:"udp_per_second,omitempty"`
 	TCPPerSecond   *int64       `json:"tcp_per_second,omitempty"`
 	TCPConnections *int64       `json:"tcp_connections,omitempty"`
@@ -147,15 +148,15 @@ func (p *Plan) file() planFile {
 			SignatureValidity: input.FormatDuration(p.Zone.SignatureValidity),
 			ResignEvery:       input.FormatDuration(p.Zone.ResignEvery),
 			InceptionOffset:   input.FormatDuration(p.Zone.InceptionOffset),
-			MaxTTL:            unlessZero(p.Zone.MaxTTL),
+			MaxTTL:            unlessZero(p.GivenMaxTTL()),
 		},
-		Keys: keyFiles(p.Keys),
+		Keys: p.unsaid.keyFiles(p.Keys),
 		Initial: initialFile{
 			Publish: union(p.Initial.Publish), Sign: union(p.Initial.Sign), PublishedSince: map[string]string{},
 		},
 	}
-	for _, series := range p.Zone.ZSK {
-		file.Zone.ZSK = append(file.Zone.ZSK, p.seriesFile(series))
+	for i, series := range p.Zone.ZSK {
+		file.Zone.ZSK = append(file.Zone.ZSK, p.seriesFile(i, series))
 	}
 	for _, f := range p.Zone.Faults {
 		file.Zone.Faults = append(file.Zone.Faults, periodFile{
@@ -165,8 +166,8 @@ func (p *Plan) file() planFile {
 	for name, at := range p.Initial.PublishedSince {
 		file.Initial.PublishedSince[name] = p.Date(at)
 	}
-	for _, site := range p.Sites {
-		file.Sites = append(file.Sites, p.siteFile(site))
+	for i, share := range p.shares() {
+		file.Sites = append(file.Sites, p.siteFile(p.Sites[i], share))
 	}
 	for _, s := range p.Steps {
 		file.Steps = append(file.Steps, stepFile{
@@ -179,10 +180,10 @@ func (p *Plan) file() planFile {
 	return file
 }
 
-func keyFiles(keys map[string]dnskey.Key) map[string]keyFile {
+func (u unsaid) keyFiles(keys map[string]dnskey.Key) map[string]keyFile {
 	files := map[string]keyFile{}
 	for name, key := range keys {
-		files[name] = newKeyFile(key)
+		files[name] = u.keyFile(key, place{field: "bits", key: name})
 	}
 	return files
 }
@@ -200,9 +201,9 @@ func newKeyFile(key dnskey.Key) keyFile {
 	return file
 }
 
-func (p *Plan) seriesFile(series Series) seriesFile {
+func (p *Plan) seriesFile(i int, series Series) seriesFile {
 	file := seriesFile{
-		keyFile: newKeyFile(series.Shape()),
+		keyFile: p.unsaid.keyFile(series.Shape(), place{field: "bits", series: i}),
 		Overlap: input.FormatDuration(series.Overlap), SignsKeySet: series.SignsKeySet,
 		From: p.optionalDate(series.From), Until: p.optionalDate(series.Until),
 		PublishedFrom: p.optionalDate(series.PublishedFrom), PublishedUntil: p.optionalDate(series.PublishedUntil),
@@ -210,19 +211,36 @@ func (p *Plan) seriesFile(series Series) seriesFile {
 	if series.RollEvery != 0 {
 		file.FirstRoll, file.RollEvery = p.Date(series.FirstRoll), input.FormatDuration(series.RollEvery)
 	}
-	for _, roll := range series.Rolls {
+	if p.unsaid[place{field: "first_roll", series: i}] && series.FirstRoll == series.usualFirstRoll() {
+		file.FirstRoll = ""
+	}
+	for j, roll := range series.Rolls {
+		bound := func(field string, at, usual int64) string {
+			if p.unsaid[place{field: field, series: i, roll: j}] && at == usual {
+				return ""
+			}
+			return p.Date(at)
+		}
+		usual := series.RollAt(roll.At)
 		file.Rolls = append(file.Rolls, rollFile{
-			From: p.Date(roll.From), At: p.Date(roll.At), Until: p.Date(roll.Until),
+			bound("from", roll.From, usual.From), p.Date(roll.At), bound("until", roll.Until, usual.Until),
 		})
+	}
+	only := len(file.Rolls) == 1 && series.RollEvery == 0 && file.Rolls[0].From+file.Rolls[0].Until == ""
+	if only && p.unsaid[place{field: "rolls", series: i}] {
+		file.FirstRoll, file.Rolls = file.Rolls[0].At, nil
 	}
 	return file
 }
 
-func (p *Plan) siteFile(site Site) siteFile {
+func (p *Plan) siteFile(site Site, share *int64) siteFile {
 	file := siteFile{
-		Name: site.Name, Share: input.FormatShare(site.Share),
+		Name:         site.Name,
 		UDPPerSecond: site.UDPPerSecond, TCPPerSecond: site.TCPPerSecond, Propagation: unlessZero(site.Propagation),
 		TCPConnections: site.TCPConnections, TCPIdle: unlessZero(site.TCPIdle),
+	}
+	if share != nil {
+		file.Share = input.FormatShare(*share)
 	}
 	// The defaults are left out, so that a plan which was stored without these fields keeps its hash.
 	if site.MaxReply != DefaultMaxReply {

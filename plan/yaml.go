@@ -15,7 +15,7 @@ func (p *Plan) YAML() ([]byte, error) { return toYAML(p.file()) }
 
 // KeysYAML writes only the keys section of a plan.
 func KeysYAML(keys map[string]dnskey.Key) ([]byte, error) {
-	return toYAML(map[string]any{"keys": keyFiles(keys)})
+	return toYAML(map[string]any{"keys": unsaid{}.keyFiles(keys)})
 }
 
 // toYAML goes by way of JSON, so that both forms have the same fields in the same order.

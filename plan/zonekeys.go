@@ -88,3 +88,5 @@ func (s Series) verifiable() (from, until int64) {
 	from, until = s.bounds()
 	return max(from, *cmp.Or(s.PublishedFrom, &from)), min(until, *cmp.Or(s.PublishedUntil, &until))
 }
+
+func (s Series) usualFirstRoll() int64 { return *cmp.Or(s.From, new(int64)) + s.RollEvery }

@@ -79,7 +79,7 @@ func (p *pages) sweepBase(ctx context.Context, run journal.Run, planned *plan.Pl
 	if err != nil {
 		return nil, err
 	}
-	return sweep.BaseOf(planned, manifest)
+	return sweep.BaseOf(planned, manifest, whatif.Performed(run))
 }
 
 func (p *pages) newSweep(ctx context.Context, v *view, form request) (page, error) {

@@ -89,7 +89,7 @@ func usualGap(bundles []bundle) int64 {
 
 // borrow takes from the base plan what a ceremony does not know. What happens at a site keeps its date.
 func (im *planImport) borrow(p *plan.Plan) {
-	p.Limits, p.Zone.MaxTTL = im.Base.Limits, im.Base.Zone.MaxTTL
+	p.Limits, p.Zone.MaxTTL = im.Base.Limits, im.Base.GivenMaxTTL()
 	if len(im.Base.Zone.Faults) > 0 {
 		im.notef("Left out the other plan's zone.faults. Add those that still apply.")
 	}

@@ -132,7 +132,7 @@ func onlyDatesDiffer(before, after *plan.Plan) bool {
 	for i := range moved.Steps {
 		moved.Steps[i].At = after.Steps[i].At
 	}
-	return moved.Hash() == after.Hash()
+	return moved.SpelledOut().Hash() == after.SpelledOut().Hash()
 }
 
 // wording holds a phrase for each change. Every later report shows those in loosens, whatever comes of them.

@@ -54,9 +54,28 @@ func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.
 			return journal.Run{}, err
 		}
 	}
-	return l.write(ctx, d, journal.Command{
+	return l.register(ctx, d, journal.Command{
 		Run: cmp.Or(request.Run, d.plan.Name), Note: request.Note, RequestID: request.RequestID, Register: &register,
 	})
+}
+
+// register writes a new run. The same files also resume a run whose plan was stored with its defaults spelled out.
+func (l *Local) register(ctx context.Context, d draft, command journal.Command) (journal.Run, error) {
+	run, refusal := l.write(ctx, d, command)
+	if refusal == nil || fault.KindOf(refusal) != fault.Refused {
+		return run, refusal
+	}
+	d.plan = d.plan.SpelledOut()
+	namesake, err := l.store.Run(ctx, command.Run)
+	if err != nil || namesake.Plan == command.Register.Plan || namesake.Plan != d.plan.Hash() {
+		return run, refusal
+	}
+	command.Register = new(*command.Register)
+	command.Register.Outline, err = l.outline(ctx, d, command.Register.Seed)
+	if err != nil {
+		return run, err
+	}
+	return l.write(ctx, d, command)
 }
 
 func findTarget(phases []journal.Phase, through string) (int, error) {

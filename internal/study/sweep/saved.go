@@ -1,19 +1,37 @@
 package sweep
 
 import (
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
 
 // BaseOf is ReadBase for the inputs of a saved run. Its population has no files, and so cannot be varied.
-func BaseOf(p *plan.Plan, m *population.Manifest) (*Base, error) {
+// No variant may change the past of the steps that have really been performed.
+func BaseOf(p *plan.Plan, m *population.Manifest, performed int) (*Base, error) {
 	text, err := p.YAML()
 	if err != nil {
 		return nil, err
 	}
 	b := &Base{Hash: p.Hash(), populations: map[string]*population.Population{describe(nil): {Manifest: m}}}
+	b.saved, b.performed = p, performed
 	b.plan, err = load(text)
 	return b, err
+}
+
+// checkSaved refuses a variant of a saved run that only its files could give, or that changes its past.
+func (b *Base) checkSaved(p *plan.Plan, ofPopulation []Setting) error {
+	const useFiles = "give the files to `rollcall sweep`"
+	switch {
+	case b.saved == nil:
+	case len(ofPopulation) > 0:
+		return fault.BadInputf("a saved run's population cannot be varied").WithFix(useFiles)
+	case b.performed > 0:
+		return plan.CheckAmendment(b.saved, p, b.performed)
+	case !p.Start.Equal(b.saved.Start):
+		return fault.BadInputf("a saved plan does not say which dates move with its start").WithFix(useFiles)
+	}
+	return nil
 }
 
 // Reschedule gives a plan's steps the dates that a Grid would.

@@ -37,6 +37,9 @@ type Base struct {
 
 	plan    *yaml.Node
 	sources []population.Source
+	// saved is nil unless the plan is a run's.
+	saved     *plan.Plan
+	performed int
 	// populations holds each variant of the population by its settings, since an inventory is slow to read.
 	populations map[string]*population.Population
 }
@@ -140,6 +143,9 @@ func (b *Base) variant(dates, fields []Setting, moveLater bool) (*Variant, error
 	ofPlan := slices.DeleteFunc(slices.Clone(fields), Setting.ofPopulation)
 	ofPopulation := slices.DeleteFunc(slices.Clone(fields), func(s Setting) bool { return !s.ofPopulation() })
 	err := v.editPlan(clone(b.plan), dates, ofPlan, moveLater)
+	if err == nil {
+		err = b.checkSaved(v.Plan, ofPopulation)
+	}
 	if err == nil {
 		v.Population, err = b.population(ofPopulation, v.Plan)
 	}

@@ -42,8 +42,18 @@ type unit struct {
 
 var (
 	duration = unit{input.ParseDuration, input.FormatDuration}
+	lifetime = unit{parseTTL, input.FormatDuration}
 	share    = unit{input.ParseLimit, input.FormatShare}
 )
+
+// parseTTL refuses 0s as a file's reader does. In a plan it would stand for a TTL that is not given.
+func parseTTL(text string) (int64, error) {
+	seconds, err := input.ParseDuration(text)
+	if err == nil && seconds == 0 {
+		err = fault.BadInputf("0s is out of range").WithFix("give at least 1s")
+	}
+	return seconds, err
+}
 
 // field returns one for the number at some place in a plan.
 func (u unit) field(key string, base *plan.Plan, place func(*plan.Plan) *int64) *Field {
@@ -70,9 +80,15 @@ func (f *Field) optional(blank string, isBlank bool, unset func(*plan.Plan)) *Fi
 }
 
 func (d *Draft) addZone() {
+	maxTTL := &Field{Key: "max_ttl", Label: "max_ttl", Was: lifetime.format(d.base.Zone.MaxTTL)}
+	maxTTL.set = func(p *plan.Plan, text string) error {
+		seconds, err := lifetime.parse(text)
+		p.GiveMaxTTL(seconds)
+		return err
+	}
 	d.Zone = []*Field{
 		duration.field("dnskey_ttl", d.base, func(p *plan.Plan) *int64 { return &p.Zone.DNSKEYTTL }),
-		duration.field("max_ttl", d.base, func(p *plan.Plan) *int64 { return &p.Zone.MaxTTL }),
+		maxTTL.optional("as dnskey_ttl", d.base.GivenMaxTTL() == 0, func(p *plan.Plan) { p.GiveMaxTTL(0) }),
 		duration.field("signature_validity", d.base, func(p *plan.Plan) *int64 { return &p.Zone.SignatureValidity }),
 		duration.field("resign_every", d.base, func(p *plan.Plan) *int64 { return &p.Zone.ResignEvery }),
 	}
@@ -81,7 +97,7 @@ func (d *Draft) addZone() {
 	}
 	for i := d.past(); i < len(d.base.Steps); i++ {
 		ttl := func(p *plan.Plan) *int64 { return &p.Steps[i].DNSKEYTTL }
-		f := duration.field(fmt.Sprint("ttl-", i), d.base, ttl)
+		f := lifetime.field(fmt.Sprint("ttl-", i), d.base, ttl)
 		f.Label = "dnskey_ttl from " + d.base.Steps[i].ID
 		d.Zone = append(d.Zone, f.optional("as before", *ttl(d.base) == 0, func(p *plan.Plan) { *ttl(p) = 0 }))
 	}
@@ -136,11 +152,11 @@ func capacityFrom(s *plan.Site, at int64) (udp, tcp **int64) {
 
 func (d *Draft) addLimits() {
 	none := d.base.Limits == nil
-	shown := &plan.Plan{Limits: new(*cmp.Or(d.base.Limits, new(plan.Limits)))}
+	shown := &plan.Plan{Limits: new(*cmp.Or(d.base.Limits, &plan.Limits{After: plan.DefaultGrace}))}
 	defaultPeak, defaultExposed := shown.Limits.PeakPPB == nil, shown.Limits.UsersExposedPPB == nil
 	d.Limits = []*Field{
 		share.field("users_failing", shown, func(p *plan.Plan) *int64 {
-			p.Limits = cmp.Or(p.Limits, new(plan.Limits))
+			p.Limits = cmp.Or(p.Limits, &plan.Limits{After: plan.DefaultGrace})
 			return &p.Limits.UsersFailingPPB
 		}).optional("no limits", none, func(p *plan.Plan) { p.Limits = nil }),
 		share.field("peak", shown, func(p *plan.Plan) *int64 {

@@ -102,6 +102,7 @@ func (d *Draft) with(changes []*Field) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.GiveMaxTTL(p.GivenMaxTTL())
 	var dates []sweep.Setting
 	for _, f := range changes {
 		if f.set == nil {
@@ -130,10 +131,12 @@ func (d *Draft) with(changes []*Field) (*plan.Plan, error) {
 	return p, err
 }
 
-// past counts the steps that have really been performed.
-func (d *Draft) past() int {
-	if d.run.Actual {
-		return d.run.Saved
+func (d *Draft) past() int { return Performed(d.run) }
+
+// Performed counts the steps that have really been performed.
+func Performed(run journal.Run) int {
+	if run.Actual {
+		return run.Saved
 	}
 	return 0
 }

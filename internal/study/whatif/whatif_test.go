@@ -38,7 +38,8 @@ func TestADraftIsThePlanThatAnEditedFileGives(t *testing.T) {
 		{query: "at-1=+65d+", edits: []string{"60d", "65d"}},
 		{query: "at-1=%2B30d&along", edits: []string{"60d", "90d", "80d", "110d", "120d", "150d"}},
 		{query: "at-1=130d&at-2=140d&end=%2B40d", edits: []string{"60d", "130d", "80d", "140d", "120d", "160d"}},
-		{query: "dnskey_ttl=1h&max_ttl=1h", edits: []string{"48h", "1h"}},
+		{query: "dnskey_ttl=1h", edits: []string{"48h", "1h"}},
+		{query: "max_ttl=48h", edits: []string{"48h", "48h\n  max_ttl: 48h"}},
 		{query: "ttl-1=1h", edits: []string{"60d", "60d, dnskey_ttl: 1h"}},
 		{query: "udp-0-0=&tcp-0-0=7&udp-0-1=8", edits: []string{"udp_per_second: 50", "tcp_per_second: 7", ": 90", ": 8"}},
 		{query: "peak=9%25&for=1h", edits: []string{"5%}", "5%, peak: 9%, for: 1h}"}},
@@ -53,16 +54,24 @@ func TestADraftIsThePlanThatAnEditedFileGives(t *testing.T) {
 	}
 }
 
+func TestNewLimitsHaveTheDefaultsOfAFile(t *testing.T) {
+	d := must.Have(whatif.New(journal.Run{}, parse(servicetest.Plan), url.Values{"users_failing": {"5%"}}, false))
+	if d.Plan.Hash() != parse(servicetest.Plan+limits).Hash() {
+		t.Errorf("got %+v", d.Plan.Limits)
+	}
+}
+
 func TestEachMistakeStandsAtItsField(t *testing.T) {
 	for query, want := range map[string]string{
 		"at-0=11d&at-1=soon&dnskey_ttl=1h&tcp-0-0=many": "at-1 tcp-0-0",
-		"at-1=90d":                   "at-1",
-		"at-1=90d&at-2=100d&after=x": "after",
-		"at-1=":                      "at-1",
-		"end=9y":                     "end",
-		"dnskey_ttl=-1h&udp-0-0=-1":  "dnskey_ttl udp-0-0",
-		"resign_every=1s":            "resign_every",
-		"users_failing=&peak=9%25":   "peak",
+		"max_ttl=0s&ttl-1=0s":                           "max_ttl ttl-1",
+		"at-1=90d":                                      "at-1",
+		"at-1=90d&at-2=100d&after=x":                    "after",
+		"at-1=":                                         "at-1",
+		"end=9y":                                        "end",
+		"dnskey_ttl=-1h&udp-0-0=-1":                     "dnskey_ttl udp-0-0",
+		"resign_every=1s":                               "resign_every",
+		"users_failing=&peak=9%25":                      "peak",
 	} {
 		d := draft(journal.Run{}, query)
 		var got []string
