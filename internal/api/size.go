@@ -19,8 +19,13 @@ func mountSize(mux *wire.Mux, writers wire.Rule, s service.Service) {
 		if err := checkNoFields(r); err != nil {
 			return nil, err
 		}
-		ctx := fromSender(r)
-		return size(service.WithActor(ctx, wire.Caller(ctx).Name), s, r.PathValue("run"))
+		ctx := service.WithActor(fromSender(r), wire.Caller(r.Context()).Name)
+		var result *remedy.Sizing
+		err := service.Cancellable(ctx, s, func(ctx context.Context, s service.Service) (err error) {
+			result, err = size(ctx, s, r.PathValue("run"))
+			return err
+		})
+		return result, err
 	})
 	handle(mux, "POST /v1/runs/{run}/size", writers, newLine(4, 32<<20).inTurn(search))
 }

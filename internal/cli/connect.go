@@ -3,11 +3,13 @@ package cli
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
@@ -22,7 +24,7 @@ import (
 func (a *app) withService(cmd *cobra.Command, use func(context.Context, service.Service) error) error {
 	ctx, cancel := a.bounded(cmd.Context())
 	defer cancel()
-	err := a.connect(ctx, func(ctx context.Context, svc service.Service) error {
+	err := a.connectUntilEnd(ctx, func(ctx context.Context, svc service.Service) error {
 		witness := &writeWitness{Service: svc}
 		err := a.explain(witness, service.Cancellable(ctx, witness, use))
 		if witness.listed.Load() {
@@ -48,6 +50,28 @@ func (a *app) withNewService(cmd *cobra.Command, use func(context.Context, servi
 		}
 	}
 	return a.withService(cmd, use)
+}
+
+// stuckAfter is how long a command may take to return once its time has run out, or it was told to end.
+const stuckAfter = 5 * time.Second
+
+// connectUntilEnd does not wait for a use that is stuck, as in a write to a full pipe. That would keep its data folder
+// locked for good. All that is saved survives the end of the process.
+func (a *app) connectUntilEnd(ctx context.Context, use func(context.Context, service.Service) error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- parallel.Catch(func() error { return a.connect(ctx, use) }) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stuckAfter):
+		a.printed.Store(true) // Nothing more can be written there.
+		return ctx.Err()
+	}
 }
 
 func (a *app) connect(ctx context.Context, use func(context.Context, service.Service) error) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/service"
 )
@@ -20,5 +21,22 @@ func TestARunningWatchOutlastsItsTimeout(t *testing.T) {
 	w.prepare(cmd, "r")
 	if err := w.Connect(func(ctx context.Context, _ service.Service) error { return ctx.Err() }); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestACommandThatIsStuckEndsSoonAfterItsTimeout(t *testing.T) {
+	t.Parallel()
+	a := &app{data: t.TempDir()}
+	must.Have(folder.OpenOrCreate(a.data, 1, 1))
+	ctx, end := context.WithCancel(t.Context())
+	cmd := new(cobra.Command)
+	cmd.SetContext(ctx)
+	err := a.withService(cmd, func(context.Context, service.Service) error {
+		end()
+		parallel.Sleep(t.Context(), time.Minute)
+		return nil
+	})
+	if err == nil {
+		t.Error("it waited for the stuck use")
 	}
 }

@@ -138,15 +138,20 @@ func (c *Coordinator) changeMachine(event func()) {
 	}
 	c.dropSuperseded()
 	actions := c.machine.Actions()
+	// What an event of the pool has had the machine decide is taken only now, when its run may have ended.
 	for _, name := range actions.Abandon {
-		if led := c.leading[name]; c.machine.Needs(name, led.inputs) {
+		switch led := c.leading[name]; {
+		case led == nil:
+		case c.machine.Needs(name, led.inputs):
 			led.abandon(errStillNeeded)
-		} else {
+		default:
 			led.abandon(nil)
 		}
 	}
 	for _, name := range actions.Displace {
-		c.leading[name].displace()
+		if led := c.leading[name]; led != nil {
+			led.displace()
+		}
 	}
 	for _, run := range actions.Compute {
 		c.startComputing(ctx, run)

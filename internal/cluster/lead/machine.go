@@ -138,6 +138,11 @@ func (m *Machine) See(changes journal.Changes) {
 		}
 		m.update(state)
 	}
+	for _, r := range m.runs {
+		if m.now-m.touched > outOfTouch && r.failures == 0 { // It may have failed only for want of the journal.
+			r.notBefore = 0
+		}
+	}
 	m.version, m.touched = max(m.version, changes.Version), m.now
 	m.decide()
 }

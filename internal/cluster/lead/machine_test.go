@@ -605,3 +605,21 @@ func TestARunThatIsPolledKeepsItsPlace(t *testing.T) {
 		t.Errorf("%d of %d runs are computing", len(w.nodes[0].computing), runs)
 	}
 }
+
+func TestTheJournalsReturnEndsAPauseThatItsAbsenceCaused(t *testing.T) {
+	w := newWorld(t, 1)
+	w.register("run", false)
+	w.wait(3)
+	m := w.nodes[0].Machine
+	for failures := 0; failures < 8; m.Tick(threads) {
+		if m.byName["run"].computing != nil {
+			m.Computed("run", nil, fault.Unavailablef("no quorum"))
+			failures++
+		}
+	}
+	m.Actions()
+	m.See(journal.Changes{Version: m.Version()})
+	if len(m.Actions().Compute) != 1 {
+		t.Errorf("the run waits for %d more ticks", m.byName["run"].notBefore-m.now)
+	}
+}

@@ -30,8 +30,7 @@ func Serve(ctx context.Context, listener net.Listener, id *pki.Identity, handler
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    64 << 10,
-		// A server only frees resources by hanging up, so it is the patient side.
-		HTTP2: http2Config(5*time.Second, 10*time.Second),
+		HTTP2:             serverHTTP2(),
 		// What is logged here is failed handshakes and panics in handlers.
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
@@ -59,17 +58,25 @@ func (l termListener) Accept() (net.Conn, error) {
 	return watched, nil
 }
 
+// serverHTTP2 is patient, since a server only frees resources by hanging up,
+// and its ping waits behind the megabytes that a slow reader has yet to take.
+func serverHTTP2() *http.HTTP2Config {
+	config := http2Config(5*time.Second, 3*time.Minute)
+	config.WriteByteTimeout, config.MaxReceiveBufferPerConnection = time.Minute, 4<<20-1
+	return config
+}
+
 // http2Config pings a connection that has been quiet, and gives it up if the
 // answer takes longer than patience. The windows are large enough
-// for a megabyte result to cross in one round trip.
+// for a megabyte result to cross in one round trip. A client limits only its streams,
+// so that an answer which nobody reads holds up no other.
 func http2Config(quiet, patience time.Duration) *http.HTTP2Config {
 	return &http.HTTP2Config{
-		SendPingTimeout:               quiet,
-		PingTimeout:                   patience,
-		WriteByteTimeout:              quiet + patience,
-		MaxConcurrentStreams:          2000,
-		MaxReadFrameSize:              frameBytes,
-		MaxReceiveBufferPerStream:     2 << 20,
-		MaxReceiveBufferPerConnection: 4<<20 - 1,
+		SendPingTimeout:           quiet,
+		PingTimeout:               patience,
+		WriteByteTimeout:          quiet + patience,
+		MaxConcurrentStreams:      2000,
+		MaxReadFrameSize:          frameBytes,
+		MaxReceiveBufferPerStream: 2 << 20,
 	}
 }
