@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -82,7 +83,7 @@ func (p *pages) delete(ctx context.Context, form url.Values) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	since, err := strconv.ParseUint(form.Get("since"), 10, 64)
+	since, err := strconv.ParseUint(cmp.Or(form.Get("since"), "0"), 10, 64)
 	if err != nil {
 		return "", fault.BadInputf("the form does not say when it was shown").WithFix("confirm it again")
 	}
@@ -91,7 +92,7 @@ func (p *pages) delete(ctx context.Context, form url.Values) (string, error) {
 		return "", err
 	}
 	for _, earlier := range deletions {
-		if earlier.Version > since && earlier.Took(d.Name) {
+		if since > 0 && earlier.Version > since && earlier.Took(d.Name) {
 			return "", fault.Refusedf("the %s that you were asked about is gone, and another has its name", d.Name)
 		}
 	}

@@ -87,7 +87,7 @@ func TestARefusedFormKeepsWhatWasTyped(t *testing.T) {
 		}},
 		{"new-sweep", "run=first&dates=&vary=zone.ttl%3D1h", 400, []string{mistakeAt("vary")}},
 		{"remedy", "run=first&option=1", 409, []string{"no such option"}},
-		{"delete", "name=first&since=1", 403, []string{errViewer.Message}},
+		{"delete", "name=first", 403, []string{errViewer.Message}},
 		{"delete", "name=real", 409, []string{"deletes only rehearsals"}},
 		{"delete", "name=real-seed-2", 409, []string{"deletes only rehearsals"}},
 		{"delete", "name=" + service.AllSweeps, 404, nil},

@@ -99,7 +99,7 @@ var bugs = []bug{
 		caughtAs: "revocation",
 	},
 	{
-		name: "apply a write to a later run of the same name", file: "journal/attempt.go",
+		name: "apply a write to a later run of the same name", file: "journal/namesake.go",
 		from: "c.Format < formatSameRun || c.Attempt.Since == 0", to: "true || c.Attempt.Since == 0",
 		caughtAs: "identity",
 	},

@@ -25,7 +25,7 @@ func CheckUpgrade(calls []*Call, replay func(saved []*Call) *Report) []Violation
 
 // leavesOpen matches the refusals that do not deny an earlier copy: one says that the run exists, and with the other
 // the older command line gives up before it writes.
-var leavesOpen = regexp.MustCompile(`already exists with another .*model version|and this program reads format`)
+var leavesOpen = regexp.MustCompile(`and this program reads format`)
 
 // metAnotherModel reports whether a write's refusal names another model, or follows from one that did.
 // If the run had to be carried over, that may have been the answer to an earlier copy, which was lost.
