@@ -19,16 +19,12 @@ func (f Finding) BarsGo() bool { return f.Severity == Error || f.Rule == endsToo
 // Until then some resolvers live on the set before it, and a rehearsal cannot show what it does to them.
 // Faults can hold a change back, so this rule alone takes the zone and its timeline as they are rehearsed.
 func (c *checker) ending(zone plan.Zone, rehearsed *keyset.Timeline) {
-	phase := len(c.states) - 1
-	for phase > 0 && c.states[phase].SameZone(c.states[phase-1]) {
-		phase--
-	}
-	if phase == 0 {
+	at, change := c.lastChange()
+	if change == "" {
 		return
 	}
-	step := c.plan.Steps[phase-1]
-	intended := step.At + c.plan.Propagation() + c.cachedTTL(step.At-1)
-	met := rehearsed.SoundFrom(zone)(max(intended, olderSetsExpire(zone, rehearsed, step.At))-1) + 1
+	intended := at + c.plan.Propagation() + c.cachedTTL(at-1)
+	met := rehearsed.SoundFrom(zone)(max(intended, olderSetsExpire(zone, rehearsed, at))-1) + 1
 	if c.plan.End >= met {
 		return
 	}
@@ -37,8 +33,28 @@ func (c *checker) ending(zone plan.Zone, rehearsed *keyset.Timeline) {
 		purpose = "the faults that hide that step to end, and for " + purpose
 	}
 	finding := c.report(endsTooSoon, c.plan.End-1, "The plan ends %s after %s. It takes %s for %s, so give a later end",
-		input.FormatDuration(c.plan.End-step.At), step.ID, input.FormatDuration(met-step.At), purpose)
+		input.FormatDuration(c.plan.End-at), change, input.FormatDuration(met-at), purpose)
 	finding.At, finding.Earliest = c.plan.Time(c.plan.End), new(c.plan.Time(met))
+}
+
+// lastChange returns the last step that changes the zone, unless a zone-signing key later makes the key set larger than
+// any that has reached every cache.
+func (c *checker) lastChange() (at int64, name string) {
+	for i, step := range c.plan.Steps {
+		if !c.states[i+1].SameZone(c.states[i]) {
+			at, name = step.At, step.ID
+		}
+	}
+	met := 0
+	for _, p := range c.setSizes() {
+		if p.value > met && p.From > at {
+			at, name = p.From, "a zone-signing key makes the key set larger than before"
+		}
+		if p.From == 0 || p.To-p.From >= c.plan.Propagation()+c.cachedTTL(p.From-1) {
+			met = max(met, p.value)
+		}
+	}
+	return at, name
 }
 
 // olderSetsExpire returns when the last set from before a change has left the caches.

@@ -39,3 +39,28 @@ steps: [{id: publish, at: 1d, publish: [B]}, {id: switch, at: 60d, sign: [B], dn
 		}
 	}
 }
+
+func TestAZoneSigningKeyIsTheLastChangeIfNobodyHasMetSoLargeASet(t *testing.T) {
+	const roll = "{algorithm: RSASHA256, rolls: [%s{from: 50d, at: 60d, until: 70d}]}"
+	const series = "[{algorithm: RSASHA256, until: 70d}, {algorithm: RSASHA256, from: 70d, published_from: 50d}]"
+	for _, c := range []struct {
+		end, zsk string
+		tooSoon  bool
+	}{
+		{"50d4h", series, true},
+		{"53d", series, false},
+		{"50d4h", fmt.Sprintf(roll, ""), true},
+		{"50d4h", fmt.Sprintf(roll, "{from: 10d, at: 20d, until: 30d}, "), false},
+	} {
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2030-01-01
+end: %s
+zone: {dnskey_ttl: 2d, signature_validity: 21d, resign_every: 10d, zsk: %s}
+keys: {A: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: look, at: 1d}]`, c.end, c.zsk)))
+		if got := must.Have(check.Plan(p)).Findings; slices.ContainsFunc(got, check.Finding.BarsGo) != c.tooSoon {
+			t.Errorf("%+v: got %+v", c, got)
+		}
+	}
+}

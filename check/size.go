@@ -31,8 +31,12 @@ type Response struct {
 	Bytes int       `json:"bytes"`
 }
 
+func (c *checker) setSizes() []period[int] {
+	return periods(c.timeline, func(at int64) int { return c.timeline.Sets[c.timeline.SetAt(at)].Bytes })
+}
+
 func (c *checker) sizes() {
-	for _, p := range periods(c.timeline, func(at int64) int { return c.timeline.Sets[c.timeline.SetAt(at)].Bytes }) {
+	for _, p := range c.setSizes() {
 		c.Responses = append(c.Responses, Response{From: c.plan.Time(p.From), To: c.plan.Time(p.To), Bytes: p.value})
 		switch bytes, limit := c.tightest(p.value); {
 		case bytes <= limit:

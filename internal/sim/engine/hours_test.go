@@ -11,6 +11,23 @@ import (
 	"halvard.example/rollcall/report"
 )
 
+func TestAPhaseThatEndsBeforeTheNextFetchIsNoGoByLuck(t *testing.T) {
+	p := must.Have(plan.Parse("plan", []byte(`
+start: 2027-01-01
+end: 60d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 1d, publish: [B]}, {id: switch, at: 50d, sign: [B]}, {id: look, at: 50d2h}]
+limits: {users_failing: 1%}`)))
+	people := must.Have(population.Parse("people.yaml", []byte("groups: [{name: isp, count: 1, software: powerdns}]")))
+	for seed := range uint64(3) {
+		if got := run(t, newJob(t, p, people, seed)); got[1].Decision != report.Go || got[2].Decision == report.Go {
+			t.Errorf("seed %d: publish is %s, and switch %s", seed, got[1].Decision, got[2].Decision)
+		}
+	}
+}
+
 func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 	const (
 		fault   = ", faults: [{from: 20d, for: 3h, kind: bad-signatures}]"

@@ -21,7 +21,13 @@ func (f *Frame) Freshens() func(restart int64) bool {
 	if soundFrom(t.End-1) >= t.End {
 		return nil
 	}
-	arrival := t.Arrival(zone, f.phase.From)
+	changed := f.phase.From
+	for i := t.SetAt(changed) + 1; i <= t.SetAt(t.End-1); i++ {
+		if t.Sets[i].Bytes > t.Sets[i-1].Bytes {
+			changed = t.Sets[i].From
+		}
+	}
+	arrival := t.Arrival(zone, changed)
 	return func(restart int64) bool { return restart >= arrival && soundFrom(restart) == restart }
 }
 

@@ -69,9 +69,35 @@ func (r *Resolver) makeFirstState(born int64) {
 	r.freezeIfReadOnly(born)
 	if r.automatic {
 		set := r.learnable(r.World.Sets[r.World.SetAt(r.World.Origin-1)])
+		shipped := r.store.Trusted
 		r.store.Observe(&set, true, dawn)
-		// Anchors without a date describe the start, so a key that was shipped early has not been missing for ever.
-		r.store.MissingSince(r.clock.elapsed(lastBeforeStart))
+		r.evidence.unsure.ofOld = (r.store.Trusted | r.store.Pending) &^ shipped
+		r.dateEarlyKeys()
+	}
+}
+
+// dateEarlyKeys deals with those that were shipped before their publication, at a time that nobody has given. They have
+// not been missing for ever. But a program that forgets a missing key within a year may have done so, or may not.
+func (r *Resolver) dateEarlyKeys() {
+	since := int64(lastBeforeStart)
+	if keeps := r.profile.KeepsMissingFor; keeps > 0 && keeps < input.Year {
+		since = keyset.MaxPast
+		r.evidence.unsure.begun |= r.store.Missing &^ r.World.OtherKey()
+	}
+	r.store.MissingSince(r.clock.elapsed(since))
+}
+
+// weighOldKeys follows a fetch. If none succeeds before the first date, perhaps none ever has.
+func (r *Resolver) weighOldKeys(got *reply, now int64) {
+	switch u := &r.evidence.unsure; {
+	case u.ofOld == 0:
+	case r.reached(now, max(r.World.FirstDate, r.World.Origin)):
+		u.ofOld = 0
+	case got.set != NoSet && got.timely && !r.forwarding.mayMiss && !r.forwarding.relaying:
+		u.settle(u.ofOld)
+		u.ofOld = 0
+	default:
+		u.begun |= u.ofOld
 	}
 }
 

@@ -37,6 +37,8 @@ const (
 	BadOffer
 	// CachedBadData is zone data with bad RRSIGs, which a cache may hold after the root has replaced it.
 	CachedBadData
+	// LateRepair is a signer that its owner may not yet have added.
+	LateRepair
 	// ScrubbedSet is a key set with more RRSIGs than it keeps.
 	ScrubbedSet
 	// KeptBadSet is one with bad RRSIGs, which it may hold after the root has replaced it.
@@ -52,7 +54,8 @@ func (r *Resolver) inDoubt() bool { return r.whyInDoubt() != NoDoubt }
 // doubtCause tells a doubt that more facts could settle from one that turns on a race.
 func (r *Resolver) doubtCause() verdict.Cause {
 	f, e := &r.forwarding, &r.evidence
-	byCaches := f.above.Doubt == verdict.Opaque || f.causes().Has(verdict.Opaque)
+	byCaches := f.above.Doubt == verdict.Opaque || f.causes().Has(verdict.Opaque) ||
+		r.upkeep.late.doubt == verdict.Opaque && r.restsOnLateRepair()
 	if byCaches || e.assumed && (e.awaited || e.unsure.opaque) {
 		return verdict.Opaque
 	}
@@ -77,6 +80,8 @@ func (r *Resolver) whyInDoubt() Doubt {
 		return StaysOnUDP
 	case r.mayGetCachedBadData():
 		return CachedBadData
+	case r.restsOnLateRepair():
+		return LateRepair
 	case r.cache.scrubbed && !r.store.Off:
 		return ScrubbedSet
 	case r.mayKeepBadSet():
@@ -103,9 +108,15 @@ func (d Doubt) isOfCaches() bool { return d == BadOffer || d == MixedZSKs }
 type unsure struct {
 	// begun holds the keys whose hold-down began in doubt, and ended those whose hold-down ended so.
 	begun, ended keyset.Keys
+	// ofOld holds those that it is taken to have learned before the origin, until a fetch has shown that it could.
+	ofOld keyset.Keys
+	// leapt holds those whose hold-down was over by a clock that was set forward. Its store goes on as if not.
+	leapt keyset.Keys
 	// until is when a hold-down ends that began at its first sure sighting since, or zero before that.
-	until when
-	race  race
+	// sighted holds the keys that it has seen all through that.
+	until   when
+	sighted keyset.Keys
+	race    race
 	// opaque is set if any of the keys came through a cache of which too little is known.
 	opaque bool
 }
@@ -116,6 +127,7 @@ func (u *unsure) keys() keyset.Keys { return u.begun | u.ended }
 func (u *unsure) settle(keys keyset.Keys) {
 	u.begun &^= keys
 	u.ended &^= keys
+	u.sighted &^= keys
 	u.opaque = u.opaque && u.keys() != 0
 	if u.begun == 0 {
 		u.until = 0
@@ -153,13 +165,15 @@ func (r *Resolver) weighSighting(set *keyset.KeySet, timely bool, before *rfc501
 	case !timely || !r.store.Verifies(set):
 	default:
 		u.ended &^= set.Published
+		u.sighted &= set.Published
 		u.settle(0)
 		switch {
 		case u.begun&set.Published == 0, racing:
 		case u.until == 0:
-			u.until = whenAt(now + max(r.profile.HoldDown(set.TTL), 1))
+			u.until, u.sighted = whenAt(now+max(r.profile.HoldDown(set.TTL), 1)), u.begun&set.Published
 		case r.reached(now, u.until.second()):
-			u.settle(set.Published)
+			u.settle(u.sighted)
+			u.until = 0
 		}
 	}
 }

@@ -332,6 +332,7 @@ func (r *Resolver) takeObserved(now int64) {
 		r.store.Off = r.store.Off && !r.evidence.open
 	}
 	r.life.frozen, r.upkeep.sighting = nil, sighting{}
+	r.upkeep.late.keys = 0
 	r.freezeIfReadOnly(now)
 	if r.life.born && !r.evidence.awaited {
 		r.blame.missed, r.blame.forgotten = 0, 0

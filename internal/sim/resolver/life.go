@@ -66,7 +66,7 @@ func (r *Resolver) scheduleLife(now int64) {
 	next = min(next, r.evidence.unsure.race.follow(now))
 	f := &r.forwarding
 	for _, edge := range [...]int64{ // A when that is not set has long passed.
-		c.oldDataUntil, c.newDataFrom,
+		c.oldDataUntil, c.newDataFrom, r.upkeep.late.sureAt.second(),
 		f.shunsUntil.second(), f.fallsBackAt.second(), f.reviewAt.second(), f.recoversAt.second(),
 	} {
 		if edge > now {
@@ -199,6 +199,9 @@ func (r *Resolver) install(install population.Install) {
 		return // It has had from the outset what was observed afterwards.
 	}
 	r.life.image = install.Anchors
+	if !r.tracksKeys() {
+		r.upkeep.late.keys = 0
+	}
 	switch {
 	case !r.life.born && (r.store.Seeded() || !r.automatic):
 		r.seed()
@@ -219,6 +222,7 @@ func (r *Resolver) addKeys(keys keyset.Keys) {
 func (r *Resolver) storeKeys(keys keyset.Keys) {
 	r.store.Trust(keys)
 	r.evidence.unsure.settle(keys)
+	r.upkeep.late.keys &^= keys
 	if u := &r.evidence.unsure; u.race.keys&keys != 0 {
 		u.race = race{}
 	}

@@ -8,6 +8,7 @@ import (
 
 // clockSettings is what mends have done to a clock, and not yet undone. Anchors keep the dates that they were given.
 // But a clock that is set forward is not taken to shorten a hold-down, so elapsed time leaves that leap out.
+// A set that only such a key would verify is in doubt.
 type clockSettings struct {
 	back int64
 	last *leap
@@ -141,6 +142,7 @@ func (r *Resolver) setForward(by, now int64) {
 	if by > 0 {
 		at := r.clock.elapsed(now)
 		s.last = &leap{s.last, at, by, r.store.Trusted | r.store.Pending, r.store.Overdue(at+by) & r.store.Pending}
+		r.evidence.unsure.leapt |= s.last.ended
 	}
 }
 

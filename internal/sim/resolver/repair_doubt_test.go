@@ -1,12 +1,10 @@
 package resolver_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -27,9 +25,7 @@ func TestARepairBehindAnOpaqueCacheIsInDoubt(t *testing.T) {
 	if got := lastBehind(cutOff); got != verdict.Fails {
 		t.Fatalf("behind a cache that is cut off, the client %v", got)
 	}
-	var err error
 	if lastBehind("updates: opaque, candidates: [{"+sound+"}, {"+cutOff+"}]") == verdict.Validates {
-		err = errors.New("the client validates, although one candidate for its cache leaves it failing")
+		t.Error("the client validates, although one candidate for its cache leaves it failing")
 	}
-	known.Issue(t, err)
 }

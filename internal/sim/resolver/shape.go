@@ -20,7 +20,7 @@ type Shape struct {
 	frozen rfc5011.Store
 }
 
-const datesInState, whensInState = 21, 7
+const datesInState, whensInState = 22, 8
 
 // dates lists the times in a State, apart from those of its anchors. One that is not set is 0, Never or Always.
 // Each that is a when comes first.
@@ -29,6 +29,7 @@ func (s *State) dates() [datesInState]*int64 {
 	return [...]*int64{
 		(*int64)(&f.silentSince), (*int64)(&f.shunsUntil), (*int64)(&f.fallsBackAt), (*int64)(&f.reviewAt),
 		(*int64)(&f.recoversAt), (*int64)(&f.timesOutAt), (*int64)(&s.evidence.unsure.until),
+		(*int64)(&s.upkeep.late.sureAt),
 		&s.life.crashAt, &s.life.clockSetAt,
 		&s.evidence.unsure.race.From, &s.evidence.unsure.race.To,
 		&s.cache.ttlEnds, &s.cache.oldDataUntil, &s.cache.newDataFrom,
@@ -215,6 +216,7 @@ func (r *Resolver) assumeRecords(s *Shape) {
 	r.store.States, r.blame = next.store.States, next.blame
 	e.open, r.life.image = next.evidence.open, next.life.image
 	e.unsure.begun, e.unsure.ended = next.evidence.unsure.begun, next.evidence.unsure.ended
+	e.unsure.leapt = next.evidence.unsure.leapt
 	f.fallenBack, f.above.Sites = next.forwarding.fallenBack, next.forwarding.above.Sites
 	r.life.frozen = nil
 	if s.readOnly {

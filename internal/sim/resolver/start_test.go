@@ -1,7 +1,6 @@
 package resolver_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -358,9 +356,7 @@ func TestAKeyOfLongAgoIsNotLearnedFromRepliesThatNeverArrived(t *testing.T) {
 		"{publish: [A, B, C], sign: [A], published_since: {B: -800d, C: -800d}}",
 		"{id: shrink, at: 1d, remove: [C]}, {id: switch, at: 5d, sign: [B]}")
 	_, records := verdictsOf(t, text, "groups: [{name: g, count: 1, tcp: false}]")
-	var wrong error
 	if records["switch"][0].Verdict == verdict.Validates {
-		wrong = errors.New("it trusts the key four days after it could first see it")
+		t.Error("it trusts the key four days after it could first see it")
 	}
-	known.Issue(t, wrong)
 }

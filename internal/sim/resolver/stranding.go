@@ -19,8 +19,8 @@ func (r *Resolver) canStrand(cacheLacksTCP bool) bool {
 // Silences holds the last outages before the origin, and before the first date.
 type Silences [2]silence
 
-// silence holds when the last outage ends that leaves a cache's clients without a reply, and the last of any cache
-// above it. Each may be keyset.Always.
+// silence holds when the last outage ends that leaves a cache's clients without a reply, and the last that only may
+// have: one of a cache above it, or from over keyset.MaxPast before the start. Each may be keyset.Always.
 type silence struct{ own, above int64 }
 
 // Silences implements Upstream.
@@ -32,6 +32,9 @@ func (r *Resolver) Silences() (all Silences) {
 			if outage.From < before {
 				all[i].own = outage.To
 			}
+		}
+		if all[i].own < min(before, 0)-keyset.MaxPast {
+			all[i] = silence{own: keyset.Always, above: max(all[i].own, all[i].above)}
 		}
 		if r.behaviour.Born >= before {
 			all[i].own = r.behaviour.Born

@@ -45,7 +45,7 @@ func (c *Account) noteTrust(r *Resolver) {
 		e.unsure = (e.unsure | lost) & r.life.image
 	}
 	e.held = r.store.Trusted
-	e.possible = e.held | (e.unsure|r.mayHaveLearned(c.phaseEnd))&^e.dropped
+	e.possible = e.held | (e.unsure|r.evidence.unsure.leapt|r.mayHaveLearned(c.phaseEnd))&^e.dropped
 	if !c.on {
 		e.possible |= r.restoredByStart()
 	}

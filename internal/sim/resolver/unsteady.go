@@ -15,20 +15,20 @@ func (w *World) IsUnsteadyBefore(moment int64) bool {
 	if begun(w.ailing) || slices.ContainsFunc(w.Sites, troubled) {
 		return true
 	}
-	changed := keyset.Always
+	met := keyset.Always // By then everybody has the last change.
 	for i := 1; i <= w.SetAt(moment-1); i++ {
 		last, set := &w.Sets[i-1], &w.Sets[i]
 		if last.ZoneUntil < min(w.goneBy(i-1), moment) || w.takesOverSoon(i) {
 			return true
 		}
 		if !set.SameKeys(last) || set.Bytes != last.Bytes {
-			if set.From < changed+w.slowest+last.TTL {
+			if set.From < met {
 				return true
 			}
-			changed = set.From + max(last.TTL-set.TTL, 0)
+			met = w.goneBy(i - 1)
 		}
 	}
-	return false
+	return moment < met
 }
 
 // takesOverSoon reports whether a set drops a signer before a hold-down of the others is sure to have ended.

@@ -15,6 +15,7 @@ type upkeep struct {
 	repairAt, refreshAt int64
 	// lull is zero unless its owner's time was running when it began to get a set that has expired.
 	lull lull
+	late lateRepair
 	// wanted holds the keys that the owner will have to add.
 	wanted keyset.Keys
 	// signers holds those of the last set that it received, if its owner may ever go by that.
@@ -66,6 +67,7 @@ func (r *Resolver) replanUpkeep(now int64) {
 		expired = &r.World.Sets[max(r.seen, 0)]
 	}
 	r.awaitOwner(u.wanted, expired, now)
+	r.followLateRepair(now)
 	outdated := !u.planned || u.refreshAt <= now || u.refreshFor != r.store.Trusted
 	if b.AnchorRefresh.Every > 0 && !r.evidence.awaited && outdated {
 		u.refreshAt = r.nextRefresh(now)
@@ -158,7 +160,11 @@ func (r *Resolver) wantedKeys() keyset.Keys {
 
 // repair puts the signing keys into the image and the stored state, and restarts the daemon.
 func (r *Resolver) repair(now int64) {
+	had := r.store.Trusted
 	r.addKeys(r.wantedKeys() | signers(&r.World.Sets[r.World.SetAt(now)]))
+	if late := &r.upkeep.late; late.doubt != verdict.NoCause {
+		late.keys |= r.store.Trusted &^ had
+	}
 	r.repairs++
 	r.startDaemon(now)
 }

@@ -9,6 +9,7 @@ import (
 
 // validate shows a reply to the anchors, and returns why it cannot be used, if it cannot.
 func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
+	r.weighOldKeys(got, now)
 	if got.set == NoSet {
 		r.missKeys(now)
 		return got.trouble
@@ -44,7 +45,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 		r.weighOffers(now)
 	}
 	e := &r.evidence
-	e.assumed = e.awaited && e.assumed || r.store.Verifies(set) && signers(set)&r.sureAnchors() == 0
+	e.assumed = e.awaited && e.assumed || got.timely && r.mayHaveSigner(set) && signers(set)&r.sureAnchors() == 0
 	switch {
 	case r.store.Off: // RFC 5011 section 5
 		r.Timers.Fetch[Probe] = Fetch{Due: keyset.Never}
@@ -97,7 +98,11 @@ func (r *Resolver) notSureToSee(disputed keyset.Keys, set *keyset.KeySet) keyset
 
 // verifies reports whether one of its anchors signs a set (RFC 4035 section 5), or may before they are observed.
 func (r *Resolver) verifies(set *keyset.KeySet) bool {
-	return r.store.Verifies(set) || r.evidence.open && set.Signers&^set.Revoked&r.supported != 0
+	return r.mayHaveSigner(set) || r.evidence.open && set.Signers&^set.Revoked&r.supported != 0
+}
+
+func (r *Resolver) mayHaveSigner(set *keyset.KeySet) bool {
+	return r.store.Verifies(set) || set.Signers&^set.Revoked&r.evidence.unsure.leapt != 0
 }
 
 // lacksAlgorithm reports whether the program insists on the algorithm of one of some anchors, and none of them signs a

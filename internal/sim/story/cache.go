@@ -115,6 +115,8 @@ var doubts = [...]string{
 		"in that order, this program may not try TCP.",
 	resolver.CachedBadData: "The zone's data had bad signatures, " +
 		"and a shared cache may keep those until their TTL ends.",
+	resolver.LateRepair: "Errors from a shared cache may have hidden that it lacked the key, " +
+		"so its owner may not have added that yet.",
 	resolver.ScrubbedSet: "The key set has more signatures than this program keeps, " +
 		"so it may drop the one that it needs.",
 	resolver.KeptBadSet: "The key set had bad signatures by two keys that it trusts, " +
