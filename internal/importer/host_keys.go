@@ -49,10 +49,32 @@ func sortedSet(lists ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
+// publicTags are those of the public root's keys, which are the only ones that come with a program.
+var publicTags = []uint16{19036, 20326, 38696}
+
+// cameWithKeys reports whether a resolver has keys of this root from its program. Private servers may serve a copy of
+// the public root.
+func (im *inventoryImport) cameWithKeys(r *host.Resolver) bool {
+	isNamed := func(tag uint16) bool {
+		name, err := im.OfTag(tag)
+		return err == nil && name != ""
+	}
+	return r.BuiltIn && (!host.Surroundings{Root: im.Root}.HasPrivateRoot() || slices.ContainsFunc(publicTags, isNamed))
+}
+
+// ownAnchors names all its anchors but the keys of this root that came with its program.
+func (im *inventoryImport) ownAnchors(row *hostRow, r *host.Resolver) []string {
+	names := im.anchorNames(row, r.Anchors)
+	if r.BuiltIn && !im.cameWithKeys(r) {
+		return sortedSet(names, []string{population.OtherKey})
+	}
+	return names
+}
+
 // describeAnchors is for a resolver without stored state. It says why the row is opaque, if it is.
 func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reason string, candidates []string) {
-	anchors := im.anchorNames(row, r.Anchors)
-	if r.BuiltIn && im.Plan != nil {
+	anchors := im.ownAnchors(row, r)
+	if im.cameWithKeys(r) && im.Plan != nil {
 		// Those that came with the program have the keys that sign today, or it would be failing already.
 		anchors = sortedSet(im.Plan.Initial.Established(), anchors)
 	}
@@ -65,7 +87,7 @@ func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reas
 			eitherWay
 	case r.Updates == host.Automatic:
 		return "", nil
-	case r.BuiltIn:
+	case im.cameWithKeys(r):
 		return im.describeBuiltIn(r, anchors)
 	}
 	im.date(row, im.Observed)
@@ -85,7 +107,7 @@ func (im *inventoryImport) needsState(r *host.Resolver, anchors []string) bool {
 	}
 	published := im.publishedAt(cmp.Or(im.Observed, im.Now).Add(-longestSilence))
 	early := within(published, im.Plan.Initial.Established())
-	return !within(im.Plan.KeyNames(), anchors) && (!r.Lone || !r.BuiltIn || !early)
+	return !within(im.Plan.KeyNames(), anchors) && (!r.Lone || !im.cameWithKeys(r) || !early)
 }
 
 // within reports whether all the names are among the others.
@@ -139,8 +161,8 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason
 			image = trusted // One that is stuck has no use for its state, and keeps what it trusts today.
 		}
 		reason += ", so it may be stuck"
-	case len(r.Anchors) > 0 && !r.BuiltIn:
-		image = im.anchorNames(row, r.Anchors)
+	case (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r):
+		image = im.ownAnchors(row, r)
 	}
 	if len(trusted) == 0 && len(image) > 0 { // Without an accepted key, the row would trust its image.
 		trusted = []string{population.OtherKey}

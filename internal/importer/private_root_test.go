@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/importer/host"
@@ -23,6 +24,57 @@ func TestAHostMustAskTheRootThatIsMeant(t *testing.T) {
 			o.Root = must.Have(host.RootNamed(strings.Fields(c.root)))
 		})["a"]
 		if (row["updates"] == "opaque") != c.opaque {
+			t.Errorf("%+v: the row is %v", c, row)
+		}
+	}
+}
+
+// importPrivate imports a host that has the hints of a private root, whose keys are not the public root's.
+func importPrivate(t *testing.T, root, file, text string) importer.Cells {
+	t.Helper()
+	archive := "-- a/own.hints --\na.root. 60 A " + root + "\n-- a/" + file + " --\n" + text + "\n"
+	return importArchive(t, archive, func(o *importer.InventoryOptions) {
+		o.Root, o.Tags = must.Have(host.RootNamed([]string{root})), given{"9264": "new"}
+		for name := range o.Plan.Keys {
+			o.Plan.Keys[name] = dnskey.Key{Algorithm: 8, Bits: 2048}
+		}
+	})["a"]
+}
+
+const hintZone = `zone "." { type hint; file "own.hints"; };`
+
+func TestNoProgramComesWithAPrivateRootsKeys(t *testing.T) {
+	for file, text := range map[string]string{
+		"recursor.conf": "hint-file=own.hints\ndont-query=", "named.conf": "options { };\n" + hintZone,
+		"kresd.conf": "modules.load('hints')\nhints.root_file('own.hints')", "resolved.conf": "[Resolve]\nDNSSEC=yes",
+	} {
+		row := importPrivate(t, "10.0.0.1", file, text)
+		if row["anchors"] != "other" || strings.Contains(row["candidates"], `"new"`) {
+			t.Errorf("%s: the row is %v", file, row)
+		}
+	}
+}
+
+func TestEachProgramFindsItsWayToAPrivateRoot(t *testing.T) {
+	const older, yaml = "hint-file=own.hints\n", "recursor:\n  hint_file: own.hints\n"
+	const unbound = "server:\nroot-hints: own.hints\ntrust-anchor: \". DS $NEWDS\"\n"
+	for _, c := range []struct {
+		root, file, text string
+		opaque           bool
+	}{
+		{"10.0.0.1", "named.conf", "options { dnssec-validation no; };\n" + hintZone, false},
+		{"10.0.0.1", "named.conf", "options { dnssec-validation no; };", true},
+		{"10.0.0.1", "recursor.conf", older, true}, {"11.0.0.1", "recursor.conf", older, false},
+		{"10.0.0.1", "recursor.conf", older + "dont-query=", false},
+		{"10.0.0.1", "recursor.conf", older + "dont-query+=11.0.0.0/8", true},
+		{"10.0.0.1", "recursor.conf", older + "dont-query+=!10.0.0.1", false},
+		{"10.0.0.1", "recursor.conf", older + "dont-query=!10.0.0.0/8, 10.0.0.0/24", true},
+		{"192.0.2.1", "recursor.yml", yaml, true},
+		{"192.0.2.1", "recursor.yml", yaml + "outgoing:\n  dont_query: []", false},
+		{"127.0.0.2", "unbound.conf", unbound, true},
+		{"127.0.0.2", "unbound.conf", unbound + "do-not-query-localhost: no", false},
+	} {
+		if row := importPrivate(t, c.root, c.file, c.text); (row["updates"] == "opaque") != c.opaque {
 			t.Errorf("%+v: the row is %v", c, row)
 		}
 	}

@@ -143,7 +143,6 @@ func (v *bindView) route() {
 // shun follows the blackhole's list of addresses through the lists that it holds or names.
 // The first match counts, so a negated address is spared by the rest of its list.
 func (v *bindView) shun(list []setting, spared []netip.Prefix, followed map[string]bool) {
-	const mostSpared = 64
 	for _, element := range list {
 		name := element.name
 		switch acl, named := v.acls[name]; {

@@ -18,7 +18,7 @@ var rootAddresses = endpoints(strings.Fields(`
 	199.9.14.201 192.228.79.201 128.9.0.107 128.8.10.90 128.63.2.53 198.41.0.10 198.32.64.12
 	2001:500:200::b 2001:500:84::b 2001:478:65::53 2001:500:1::803f:235 2001:500:3::42`), DNSPort)
 
-// An obstacle is a setting that keeps queries to some servers from bringing the key set.
+// An obstacle is a setting that keeps queries to some servers from bringing the key set. A default has no file.
 type obstacle struct {
 	setting
 	servers netip.Prefix
@@ -26,6 +26,9 @@ type obstacle struct {
 	// shuns is set if it does not ask them at all, and so turns to others.
 	shuns bool
 }
+
+// mostSpared bounds the exceptions to an obstacle.
+const mostSpared = 64
 
 func (o obstacle) blocks(e Endpoint) bool {
 	holds := func(p netip.Prefix) bool { return p.Contains(e.address()) }
@@ -59,8 +62,12 @@ func parsePrefix(text string) netip.Prefix {
 	return prefix
 }
 
-// checkPaths looks at the way to the key set, once it is known whom the resolver asks.
+// checkPaths looks at the way to the key set, once it is known whom the resolver asks. Only the first call counts.
 func (r *reading) checkPaths() {
+	if r.pathsChecked {
+		return
+	}
+	r.pathsChecked = true
 	asked, root := r.Forwarders, r.rootServers()
 	if len(asked) == 0 || r.ForwardFirst {
 		asked = slices.Concat(asked, root)
@@ -71,7 +78,11 @@ func (r *reading) checkPaths() {
 		if o.shuns && o.servers.Addr().Is6() && !r.noIPv4 && slices.ContainsFunc(root, hasIPv4) {
 			among = r.Forwarders
 		}
-		if slices.ContainsFunc(among, o.blocks) {
+		switch {
+		case !slices.ContainsFunc(among, o.blocks):
+		case o.file == "":
+			r.doubtf("%s leaves %s at its default, which keeps it from asking the root's servers", r.main, o.name)
+		default:
 			r.unmodelled(o.setting)
 		}
 	}
@@ -79,7 +90,6 @@ func (r *reading) checkPaths() {
 		r.noIPv6 && !slices.ContainsFunc(asked, func(e Endpoint) bool { return !e.address().Is6() }) {
 		r.doubtf("%s switches off the version of IP that its servers have", r.main)
 	}
-	r.hints, r.obstacles = setting{}, nil
 }
 
 func hasIPv4(e Endpoint) bool { return e.address().Is4() }
@@ -89,6 +99,11 @@ func (s Surroundings) rootServers() []Endpoint {
 		return rootAddresses
 	}
 	return s.Root
+}
+
+// HasPrivateRoot reports whether none of the root's servers is one of the public root.
+func (s Surroundings) HasPrivateRoot() bool {
+	return !slices.ContainsFunc(s.rootServers(), func(e Endpoint) bool { return slices.Contains(rootAddresses, e) })
 }
 
 // RootNamed returns the servers that some arguments name, each as an address or as a file of root hints.
@@ -126,7 +141,7 @@ func (r *reading) checkHints() {
 	name := r.hints.arg(0)
 	isOurs := func(e Endpoint) bool { return slices.Contains(r.rootServers(), e) }
 	public := func() {
-		if !slices.ContainsFunc(rootAddresses, isOurs) && !r.UnnamedForwarder {
+		if r.HasPrivateRoot() && !r.UnnamedForwarder {
 			r.doubtf("it has no root hints of its own, so it asks the public root and not the one in --root")
 		}
 	}

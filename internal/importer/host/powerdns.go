@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"maps"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -100,7 +101,11 @@ func (p *powerDNSReading) readSettings(main source) {
 			p.setHints(s)
 		}
 	}
-	unasked := func(s setting) { // It asks its forwarders all the same.
+	p.unasked = []setting{unaskedByDefault}
+	unasked := func(s setting) {
+		if !s.adds {
+			p.unasked = slices.DeleteFunc(p.unasked, func(earlier setting) bool { return earlier.file == "" })
+		}
 		p.unasked = append(p.unasked, s)
 	}
 	ownZone := func(s setting) {
@@ -189,10 +194,34 @@ func (p *powerDNSReading) readSettings(main source) {
 		older.apply("", all)
 		p.access = p.readAccess(setting{block: all}.child("allow-from"), setting{block: all}.child("allow-from-file"))
 	}
+	if len(p.Forwarders) == 0 { // It asks its forwarders all the same.
+		p.shunUnasked()
+	}
+}
+
+// unaskedByDefault has the private and reserved networks.
+var unaskedByDefault = setting{name: "dont-query", args: strings.Fields(`
+	0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 192.0.0.0/24 192.0.2.0/24
+	192.168.0.0/16 198.51.100.0/24 203.0.113.0/24 240.0.0.0/4
+	::/96 ::1/128 ::ffff:0:0/96 100::/64 2001:db8::/32 fc00::/7 fe80::/10`)}
+
+// shunUnasked follows dont-query, in which the longest prefix that matches counts.
+func (p *powerDNSReading) shunUnasked() {
+	var exceptions []netip.Prefix
 	for _, s := range p.unasked {
-		if len(p.Forwarders) == 0 {
-			p.obstruct(s, true, splitList(strings.Join(s.args, " "))...)
+		for _, network := range splitList(strings.Join(s.args, " ")) {
+			if excepted, is := strings.CutPrefix(network, "!"); is {
+				exceptions = append(exceptions, parsePrefix(excepted))
+			} else {
+				p.obstruct(s, true, network)
+			}
 		}
+	}
+	exceptions = exceptions[:min(len(exceptions), mostSpared)]
+	for i, o := range p.obstacles {
+		p.obstacles[i].spared = slices.DeleteFunc(slices.Clone(exceptions), func(e netip.Prefix) bool {
+			return e.Bits() <= o.servers.Bits()
+		})
 	}
 }
 

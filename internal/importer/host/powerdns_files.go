@@ -18,7 +18,7 @@ func (p *powerDNSReading) gatherAssignments(main source) (merged []setting) {
 	places := map[string]int{}
 	for _, s := range all {
 		name, adds := strings.CutSuffix(s.name, "+")
-		s.name = strings.TrimSpace(name)
+		s.name, s.adds = strings.TrimSpace(name), adds
 		switch i, seen := places[s.name]; {
 		case !seen:
 			places[s.name] = len(merged)

@@ -20,8 +20,8 @@ type setting struct {
 	block []setting
 	// spelling, unless nil, is the value as it was written, with the marks that args lacks.
 	spelling []string
-	// overrides is set for YAML's !override, which replaces what earlier files gave.
-	overrides bool
+	// overrides is set for YAML's !override, which replaces what earlier files gave, and adds for PowerDNS's "+=".
+	overrides, adds bool
 	// isMap is set for a YAML map, and inList for one of a list of them.
 	isMap, inList bool
 	// quoted is set if BIND's first word was in quotes. A statement of BIND's may have several blocks, and opener is
@@ -94,6 +94,7 @@ type reading struct {
 	hints          setting
 	obstacles      []obstacle
 	noIPv4, noIPv6 bool
+	pathsChecked   bool
 	// unusual is set for a single file whose name does not show that it is the main one.
 	unusual bool
 	// servesNobody is set for a program whose DNS is switched off, and idle for one that nobody has set to validate.

@@ -260,8 +260,12 @@ func (u *unboundReading) route() {
 	if alwaysTLS && len(u.Forwarders) == 0 || u.NoTCP && (port == tlsPort || forward.tcp) {
 		u.doubtf("%s makes it ask over TLS or TCP where it cannot", u.main)
 	}
-	if !u.last["do-not-query-localhost"].isOff() && slices.ContainsFunc(u.Forwarders, Endpoint.IsLoopback) {
+	switch {
+	case u.last["do-not-query-localhost"].isOff():
+	case slices.ContainsFunc(u.Forwarders, Endpoint.IsLoopback):
 		u.doubtf("%s forwards to its own machine without do-not-query-localhost: no", forward.file)
+	default:
+		u.obstruct(setting{name: "do-not-query-localhost"}, true, "127.0.0.0/8", "::1")
 	}
 }
 

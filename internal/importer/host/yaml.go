@@ -45,7 +45,7 @@ func yamlSettings(file string, parent input.Value) (settings []setting) {
 				plain.args = append(plain.args, item.Text())
 			}
 		}
-		if len(plain.args) > 0 {
+		if len(plain.args) > 0 || plain.isList() && plain.name == "dont_query" { // Its default is not empty.
 			settings = append(settings, plain)
 		}
 	}
