@@ -1,12 +1,12 @@
 package importer_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -108,13 +108,16 @@ func TestACacheWithoutAccessRulesRefusesByDefault(t *testing.T) {
 	}
 }
 
-func TestALoneFileWithoutAccessRulesRefusesByDefault(t *testing.T) {
-	var wrong error
-	if row := importArchive(t, forwardingClient+unboundCache, func(*importer.InventoryOptions) {})["a"]; row["updates"] != "opaque" {
-		wrong = errors.New("the client is taken to get answers")
-		if !strings.Contains(row["assumed"], "upstream") {
-			t.Error("the row does not say that this is assumed")
+func TestAnAssumedAdmissionReachesTheGate(t *testing.T) {
+	for rule, want := range map[string]bool{
+		"": true, "access-control: 198.51.100.7/32 allow\n": true, "access-control: 0.0.0.0/0 allow\n": false,
+	} {
+		var inventory importer.Inventory
+		for id, cells := range importArchive(t, forwardingClient+unboundCache+rule, func(*importer.InventoryOptions) {}) {
+			inventory.Rows = append(inventory.Rows, importer.Row{ID: id, Cells: cells})
+		}
+		if must.Have(population.Parse("a.csv", inventory.CSV())).Manifest.Guessed() != want {
+			t.Errorf("with the rule %q the rows are\n%s", rule, inventory.CSV())
 		}
 	}
-	known.Issue(t, wrong)
 }

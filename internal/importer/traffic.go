@@ -105,7 +105,8 @@ func (im *trafficImport) noteCaptures() {
 			missing = append(missing, site.Name)
 		}
 	}
-	if missing != nil {
+	im.seen.Partial = missing != nil
+	if im.seen.Partial {
 		im.notef("Not captured: %s. Sources there are missing, and those kept to one site may ask there too.",
 			strings.Join(missing, ", "))
 	}
@@ -163,7 +164,8 @@ func (im *trafficImport) noteWhatIsOpen() {
 	var tcp [traffic.TCPMissing + 1]int
 	var onlyFetch int
 	for _, s := range im.seen.Sources {
-		tcp[im.seen.TCP(s)]++
+		use, _ := im.seen.TCP(s)
+		tcp[use]++
 		if s.FetchesKeys() && !s.Signals() {
 			onlyFetch++
 		}
@@ -177,6 +179,10 @@ func (im *trafficImport) noteWhatIsOpen() {
 	}
 	im.notef("TCP: %s used it, %s did not after a truncation, and %s %s.", display.Count(tcp[traffic.TCPWorks]),
 		display.Count(tcp[traffic.TCPMissing]), display.Count(tcp[traffic.TCPOpen]), open)
+	if doubted := tcp[traffic.TCPDoubted]; doubted > 0 {
+		im.notef("TCP stays open for %s more, even with --set tcp=true. None followed a truncation, but they have "+
+			"used it before, or may have at a site that was not captured.", display.Count(doubted))
+	}
 	if im.Users > 0 {
 		im.notef("It is assumed that the %s are spread as the queries are.", display.Plural(im.Users, "user"))
 	}

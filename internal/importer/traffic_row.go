@@ -23,7 +23,7 @@ type traits struct {
 	streaks       string
 	fleet         *traffic.Fleet
 	inStep        uint32
-	last          signals.Day
+	last, tested  signals.Day
 	period        int64
 	site          int
 	buffer        uint16
@@ -79,8 +79,11 @@ func (im *trafficImport) describe(at stretch, allQueries int64) {
 		key = appendStreakKey(key[:0], streaks)
 		t := traits{
 			streaks: string(key), fleet: s.Fleet, inStep: s.InStep, last: signals.Day(int64(s.Last) / input.Day),
-			period: s.Period(im.ttl), site: s.Site(), buffer: s.Buffer(), tcp: im.seen.TCP(s),
+			period: s.Period(im.ttl), site: s.Site(), buffer: s.Buffer(),
 			ipv6: s.Address.Addr().Is6(), fetches: s.FetchesKeys(),
+		}
+		if use, at := im.seen.TCP(s); use != traffic.TCPOpen {
+			t.tcp, t.tested = use, signals.Day(int64(at)/input.Day)
 		}
 		cells := shared[t]
 		if cells == nil {
@@ -122,7 +125,13 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 	if t.fleet != nil {
 		cells["group"], seen["restarts"] = fleetName(t.fleet), im.restartsOf(t)
 	}
-	for _, field := range []string{"tcp", "edns", "site", "max_ttl"} {
+	if works, err := input.ParseBool(given["tcp"]); t.tcp == traffic.TCPDoubted && (works || err != nil) {
+		delete(given, "tcp")
+	}
+	if day := input.FormatDate(t.tested.Time()); seen["tcp"] != "" && day < cells["observed_at"] {
+		seen["settings_before"] = fmt.Sprintf("[{at: %s, changed_by: %s, tcp: %s}]", day, day, seen["tcp"])
+	}
+	for _, field := range []string{"tcp", "edns"} {
 		if given[field] != "" && seen[field] == "" {
 			cells.assume(field)
 		}
@@ -139,7 +148,7 @@ func (im *trafficImport) pathOf(t traits) Cells {
 	if t.buffer > 0 {
 		cells["edns"] = strconv.Itoa(int(t.buffer))
 	}
-	if t.tcp != traffic.TCPOpen {
+	if t.tcp == traffic.TCPWorks || t.tcp == traffic.TCPMissing {
 		cells["tcp"] = strconv.FormatBool(t.tcp == traffic.TCPWorks)
 	}
 	return cells

@@ -113,12 +113,14 @@ func fallsBack(hours float64, client string) packets {
 	return append(cutShort(hours, client), asks(hours, client, ".").OverTCP())
 }
 
+func quietSouth(t *testing.T) traffic.File { return atSite(t, "south", asks(0, "10.0.0.1", "a.")) }
+
 func TestTCPIsSaidOnlyWhereItWasPutToTheTest(t *testing.T) {
 	file := atSite(t, "north", slices.Concat(fallsBack(0, "10.0.0.1"), cutShort(0.3, "10.0.0.2"), packets{asks(0.6, "10.0.0.3", ".")},
 		fallsBack(1, "10.0.0.4"), cutShort(2, "10.0.0.4"), cutShort(3, "10.0.0.5"))...)
-	checkColumns(t, importTraffic(t, 0, nil, file), "tcp", "10.0.0.1,true", "10.0.0.2,false", "10.0.0.3,", "10.0.0.4,", "10.0.0.5,")
-	checkColumns(t, importTraffic(t, 0, given{"tcp": "true"}, file), "tcp",
-		"10.0.0.1,true", "10.0.0.2,false", "10.0.0.3,true", "10.0.0.4,true", "10.0.0.5,true")
+	checkColumns(t, importTraffic(t, 0, nil, file, quietSouth(t)), "tcp", "10.0.0.1,true", "10.0.0.2,false", "10.0.0.3,", "10.0.0.4,", "10.0.0.5,")
+	checkColumns(t, importTraffic(t, 0, given{"tcp": "true"}, file, quietSouth(t)), "tcp",
+		"10.0.0.1,true", "10.0.0.2,false", "10.0.0.3,true", "10.0.0.4,", "10.0.0.5,true")
 
 	onlyUDP := slices.Concat(cutShort(0, "10.0.0.1"), cutShort(1, "10.0.0.2"), cutShort(1.001, "10.0.0.2"), cutShort(1.002, "10.0.0.2"))
 	checkColumns(t, importTraffic(t, 0, nil, atSite(t, "north", onlyUDP...)), "tcp", "10.0.0.1,", "10.0.0.2,false")
@@ -137,7 +139,7 @@ func verdictsOf(t *testing.T, p *plan.Plan, pop *population.Population) map[stri
 
 func TestWhatTrafficCannotShowStaysOpen(t *testing.T) {
 	large := capturetest.Query(hour(9), "10.0.0.7", ".", dns.TypeDNSKEY, 4096)
-	file := population.Source{Name: "traffic.csv", Data: importTraffic(t, 0, nil, atSite(t, "north", slices.Concat(
+	file := population.Source{Name: "traffic.csv", Data: importTraffic(t, 0, nil, quietSouth(t), atSite(t, "north", slices.Concat(
 		fallsBack(0, "10.0.0.1"), cutShort(1, "10.0.0.2"), fallsBack(2, "10.0.0.4"), fallsBack(3, "10.0.0.5"), packets{
 			asks(5, "10.0.0.1", bothKeys), asks(5, "10.0.0.2", bothKeys), asks(5, "10.0.0.3", bothKeys), asks(5, "10.0.0.4", oldKey),
 			asks(5, "10.0.0.6", "a."), asks(5, "10.0.0.7", bothKeys), large, large.OverTCP(),

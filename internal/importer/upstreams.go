@@ -53,10 +53,12 @@ func (row *hostRow) askForAdmission(cache *hostRow, names addressBook) {
 			row.unread("its forwarder " + cache.id + " may not admit it")
 			return
 		case admission == host.Refused:
-			row.cells.assume("upstream")
+			row.cells.assume("path")
 			row.noteOnce("its forwarder would refuse it by default, so its access rules are taken not to have come")
 		case admission == host.Unsettled:
-			row.noteOnce("its forwarder admits only some networks, and it is taken to be in one")
+			row.cells.assume("path")
+			row.noteOnce("its forwarder admits only some networks, and it is taken to be in one " +
+				"(to vouch for that, give its upstream in --owners)")
 		}
 	}
 }
@@ -153,6 +155,10 @@ func (im *inventoryImport) link(row *hostRow, names addressBook) (ids []string) 
 		}
 		return ids
 	case len(unknown) == 0 && !r.UnnamedForwarder:
+		if len(ids) > 0 { // A row that names its upstream cannot assume that.
+			row.cells.assume("path")
+			return ids
+		}
 	case r.Validation == host.Off || r.ForwardFirst || len(unknown) == 0 && r.Lone:
 		// The first fails whatever its forwarder does, and the second asks the root when that fails.
 		// A lone file gives a program's settings, and says nothing about its network.

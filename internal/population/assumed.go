@@ -36,6 +36,9 @@ var assumptions = []assumption{
 		"For %s the program reads a whole directory, and the copy is taken to have all of its files."},
 	{"volume", facts.AssumedVolume, false,
 		"For %s the users are assumed from the volume of queries at the root. Give users where you know them."},
+	// This one needs a reason, and naming the forwarder does not settle it.
+	{"path", facts.AssumedPath, true,
+		"For %s the way to the root, such as a forwarder's access rules, is assumed to be open. Import whole copies."},
 }
 
 // unassumed reports whether a row has lost a hopeful assumption, and gives no value in its place.

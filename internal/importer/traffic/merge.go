@@ -45,18 +45,13 @@ func (t *Traffic) MergeShortLived(ttl int64, owners *Owners) (addresses, sources
 }
 
 // isShortLived tells an address that came and went from one that is only quiet. A validator that stays must come
-// back within a TTL. A temporary IPv6 address (RFC 8981) lasts a day, and is not numbered by hand or by hardware.
+// back within a TTL. Its form is no evidence, since a lasting IPv6 address may look random too (RFC 7217).
 func (s *Source) isShortLived(covered capture.Coverage, ttl int64) bool {
 	first, last := int64(s.First), int64(s.Last)
 	if last-first > input.Day {
 		return false
 	}
-	a, absence := s.Address, max(ttl, 2*input.Day)
-	isByHand := [4]byte(a[8:]) == [4]byte{} || max(a[8], a[10], a[12], a[14]) <= 2 // As in ::192:0:2:53.
-	if a.Addr().Is6() && !isByHand && [2]byte(a[11:]) != [2]byte{0xff, 0xfe} {
-		absence = input.Day
-	}
-	return max(covered.Seconds(keyset.Always, first), covered.Seconds(last+1, keyset.Never)) > absence
+	return max(covered.Seconds(keyset.Always, first), covered.Seconds(last+1, keyset.Never)) >= max(ttl, 2*input.Day)
 }
 
 // longestChain returns the most sources that are alike, and of which each came after the one before had gone.
@@ -64,9 +59,8 @@ func (t *Traffic) longestChain(sources []*Source, owners *Owners) (longest []*So
 	slices.SortStableFunc(sources, func(a, b *Source) int { return cmp.Compare(a.Last, b.Last) })
 	chains := map[likeness][]*Source{}
 	for _, s := range sources {
-		like := likeness{
-			owner: owners.Of(s.Address.Addr()), buffer: s.Buffer(), tcp: t.TCP(s), fetches: s.FetchesKeys(),
-		}
+		like := likeness{owner: owners.Of(s.Address.Addr()), buffer: s.Buffer(), fetches: s.FetchesKeys()}
+		like.tcp, _ = t.TCP(s)
 		for i, sent := range s.signals {
 			if i == 0 || sent.Label != s.signals[i-1].Label {
 				like.signal += sent.Label

@@ -22,8 +22,9 @@ type Source struct {
 	buffers, keyBuffers buffers
 	// lastTCP is a second after its last query over TCP, or 0.
 	lastTCP uint32
-	// firstCut is its first truncation, and lastKeyCut its last of the key set.
-	firstCut, lastKeyCut cut
+	// cuts has the first truncation of each kind in each minute, and lastKeyCut is its last of the key set.
+	cuts       []cut
+	lastKeyCut cut
 	// garbled is set if it sent something over TCP that could not be read.
 	garbled bool
 	// Addresses counts those that were merged, or is 0.
@@ -36,17 +37,6 @@ type Source struct {
 	InStep uint32
 }
 
-// A cut is a truncated reply.
-type cut struct {
-	// after is the second that follows it, or 0 if there was none.
-	after uint32
-	site  uint8
-}
-
-func (c cut) isBefore(other cut) bool {
-	return c.after < other.after || c.after == other.after && c.site < other.site
-}
-
 // These bound what one source can cost.
 const mostAsked, mostSignalsADay = 64, 16
 
@@ -57,13 +47,7 @@ func (s *Source) add(m *capture.Message, site int) {
 		return
 	}
 	if m.Truncated {
-		c := cut{m.At + 1, uint8(site)}
-		if s.firstCut.after == 0 || c.isBefore(s.firstCut) {
-			s.firstCut = c
-		}
-		if m.ForKeys && s.lastKeyCut.isBefore(c) {
-			s.lastKeyCut = c
-		}
+		s.noteCut(cut{m.At + 1, uint8(site), m.ForKeys})
 		return
 	}
 	s.Queries++
@@ -171,41 +155,3 @@ func (s *Source) FetchesKeys() bool { return len(s.asked) > 0 }
 
 // Signals reports whether it sent a key-tag signal.
 func (s *Source) Signals() bool { return len(s.signals) > 0 }
-
-// TCP says what the traffic shows of a source's use of it.
-type TCP uint8
-
-// TCPOpen stands for no sign, and for signs that disagree.
-const (
-	TCPOpen TCP = iota
-	TCPWorks
-	TCPMissing
-)
-
-// TCP tells whether TCP followed a truncation.
-func (t *Traffic) TCP(s *Source) TCP {
-	// A resolver turns to TCP at once, and another site's clock may be a little behind.
-	const patience, skew = 3, 2
-	wouldShow := func(c cut) bool {
-		return c.after > 0 && t.Sites[c.site].withTCP.Seconds(int64(c.after), int64(c.after)+patience) == patience
-	}
-	switch {
-	case s.lastTCP > 0 && (!wouldShow(s.lastKeyCut) || s.lastKeyCut.after <= s.lastTCP+skew):
-		return TCPWorks
-	case s.lastTCP > 0 || s.garbled:
-	// A capture without any TCP may have been filtered. Then only asking again shows that the keys never came.
-	case wouldShow(s.firstCut) || wouldShow(s.lastKeyCut) || s.lastKeyCut.after > s.firstCut.after && s.retries():
-		return TCPMissing
-	}
-	return TCPOpen
-}
-
-// retries reports whether it asked for the key set in three seconds of one minute.
-func (s *Source) retries() bool {
-	for i := 2; i < len(s.asked); i++ {
-		if int64(s.asked[i]-s.asked[i-2]) <= input.Minute {
-			return true
-		}
-	}
-	return false
-}

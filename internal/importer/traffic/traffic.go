@@ -25,6 +25,8 @@ type Traffic struct {
 	// Sources is sorted by address.
 	Sources []*Source
 	Files   []capture.Summary
+	// Partial is for the caller to set, if the root has a site that was not captured.
+	Partial bool
 	notes   []string
 }
 

@@ -22,8 +22,7 @@ const (
 	AssumedVolume
 	assumedTCP
 	assumedEDNS
-	assumedSite
-	assumedMaxTTL
+	AssumedPath
 )
 
 func listedIn(stored string) (names Assumed) {
@@ -33,7 +32,7 @@ func listedIn(stored string) (names Assumed) {
 	items, _ := value.Split(make([]string, 0, 8), value.OpList, stored)
 	for _, item := range items {
 		if in := value.CursorAt(item); value.Op(in.Byte()) == value.OpNumber {
-			names |= 1 << in.Small(12)
+			names |= 1 << in.Small(11)
 		}
 	}
 	return names
@@ -66,7 +65,7 @@ func (names Assumed) openIn(row *value.Row) Assumed {
 		}
 	}
 	return names &^ (format2Undated | format2Logged | format2Signal |
-		assumedTCP | assumedEDNS | assumedSite | assumedMaxTTL)
+		assumedTCP | assumedEDNS)
 }
 
 // leavesUpdatesUnsaid reports whether a row is opaque only for other reasons than how it updates.

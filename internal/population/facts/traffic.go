@@ -22,9 +22,7 @@ var (
 const fetchesKeys, byVolume, wasSet = "k", "v", "s"
 
 // shownByTraffic has the fields that captures can show, each with the mark of a value that they did not.
-var shownByTraffic = [value.FieldCount]Assumed{
-	value.TCP: assumedTCP, value.EDNS: assumedEDNS, value.Site: assumedSite, value.MaxTTL: assumedMaxTTL,
-}
+var shownByTraffic = [value.FieldCount]Assumed{value.TCP: assumedTCP, value.EDNS: assumedEDNS}
 
 // isGuess reports whether a fact is a setting that its source cannot have seen: an importer's default, or a --set.
 func (f *Fact) isGuess() bool {
@@ -33,7 +31,38 @@ func (f *Fact) isGuess() bool {
 		field == value.Assumed || field == value.Software {
 		return false
 	}
+	if field == value.Site { // Captures can show that it asks several, but not that it could reach no other.
+		return f.Value != value.Default
+	}
 	return shownByTraffic[field] == 0 || f.With == wasSet
+}
+
+// dropHopefulGuesses keeps traffic from confining a resolver to one site, or from shortening its TTLs, where another
+// source describes it. That holds even if the source leaves the field at its default. One that was seen at another
+// site than its own may ask any.
+func (d *derivation) dropHopefulGuesses() {
+	if !slices.ContainsFunc(d.facts, func(f Fact) bool { return f.Field == fieldTraffic }) {
+		return
+	}
+	described := d.registered != nil && !IsSignal(d.registered.Row[value.Source])
+	var site *Fact
+	for i := range d.facts {
+		if f := &d.facts[i]; f.Source != Signal {
+			described = described || f.Field == value.Software
+			if f.Field == value.Site {
+				site = later(site, f)
+			}
+		}
+	}
+	for i := range d.facts {
+		if f := &d.facts[i]; f.Field == value.Site && f.isGuess() && site != nil && site.Value != f.Value {
+			f.Value = value.Default
+		}
+	}
+	d.facts = slices.DeleteFunc(d.facts, func(f Fact) bool {
+		narrows := f.Field == value.Site || f.Field == value.MaxTTL
+		return narrows && described && f.Turn != turnRegistered && f.isGuess()
+	})
 }
 
 // qualifyTraffic marks the facts that were only set, and gives TCP the day on which it was seen, which is the date in
