@@ -32,6 +32,8 @@ type Report struct {
 	Stopped string `json:"stopped,omitempty"`
 	// Seal names these reports, once they are complete and the next step is irreversible. That step names it in turn.
 	Seal string `json:"seal,omitempty"`
+	// Objections are the causes for which that step needs a reason, on its planned date.
+	Objections Objections `json:"objections,omitempty"`
 	// ApprovalsNeeded is how many other operators must approve an irreversible step, and Approvals are those of Seal.
 	ApprovalsNeeded int        `json:"approvals_needed,omitempty"`
 	Approvals       []Approval `json:"approvals,omitempty"`

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,16 @@ type Departure struct {
 	// Kind is unreachable, keys, signers, signature, expiry, ttl, size, truncation or jump.
 	Kind    string `json:"kind"`
 	Message string `json:"message"`
+	// Shows names the record's next step, if the root would not depart once that is saved.
+	Shows string `json:"shows,omitempty"`
+}
+
+// passing matches what changes from look to look while a departure stays the same: a network's error, or the time left.
+var passing = regexp.MustCompile(`(gives no key set|expire in)\b.*`)
+
+func (d Departure) gist() Departure {
+	d.Message = passing.ReplaceAllString(d.Message, "$1")
+	return d
 }
 
 // A Look is what watch found at one site, or in the root's traffic.
@@ -43,19 +54,30 @@ func (l Look) Equal(other Look) bool {
 		l.Unsure == other.Unsure && l.Sources == other.Sources
 }
 
-// DepartsLike reports whether two looks found the same kinds of departure.
+// DepartsLike reports whether two looks found the same departures.
 func (l Look) DepartsLike(other Look) bool {
-	return slices.EqualFunc(l.Departures, other.Departures, func(a, b Departure) bool { return a.Kind == b.Kind })
+	return slices.EqualFunc(l.Departures, other.Departures, func(a, b Departure) bool {
+		return a == b || a.gist() == b.gist()
+	})
 }
+
+// OnlyShows reports whether a look departs, but only by showing a step that is not saved.
+func (l Look) OnlyShows(step string) bool {
+	other := func(d Departure) bool { return d.Shows != step }
+	return step != "" && len(l.Departures) > 0 && !slices.ContainsFunc(l.Departures, other)
+}
+
+// IsAsThorough reports whether a look is sure, and has at least half as many sources as another.
+func (l Look) IsAsThorough(other Look) bool { return !l.Unsure && 2*l.Sources >= other.Sources }
 
 // Replaces reports whether a look stands in place of an earlier one at the same subject. Bad news always does.
 // Good news must be as recent, and to lift a departure it must also be sure, and have half as many sources.
 func (l Look) Replaces(earlier Look) bool {
 	return len(l.Departures) > 0 ||
-		!l.At.Before(earlier.At) && (len(earlier.Departures) == 0 || !l.Unsure && 2*l.Sources >= earlier.Sources)
+		!l.At.Before(earlier.At) && (len(earlier.Departures) == 0 || l.IsAsThorough(earlier))
 }
 
-// Watch holds one look for each subject.
+// Watch holds one look for each subject. In a run's, older ones follow it if they too still stand.
 type Watch []Look
 
 // Of returns the position of the look at a site, or -1.
@@ -68,14 +90,18 @@ func (w Watch) Departs() bool {
 	return slices.ContainsFunc(w, func(l Look) bool { return len(l.Departures) > 0 })
 }
 
-// String words the first departure of each subject, as a clause.
+// String words the departures, as a clause.
 func (w Watch) String() string {
 	var subjects, departures []string
 	for _, look := range w {
 		subjects = append(subjects, look.Subject())
-		if len(look.Departures) > 0 {
+		var messages []string
+		for _, d := range look.Departures {
+			messages = append(messages, d.Message)
+		}
+		if messages != nil {
 			departures = append(departures, fmt.Sprintf("%s departed from the record on %s (%s)",
-				look.Subject(), display.Time(look.At), look.Departures[0].Message))
+				look.Subject(), display.Time(look.At), strings.Join(messages, "; ")))
 		}
 	}
 	if departures == nil {

@@ -95,10 +95,10 @@ func (a *app) drawReport(run journal.Run, v reportView) {
 		v.line()
 		v.textf("%s", approvals)
 	}
-	if next := run.Saved + 1; !v.detailed && run.Approval != "" && run.NeedsReason() != "" {
+	if next := run.Saved + 1; !v.detailed && next < len(run.Phases) && len(result.Objections) > 0 {
 		s.line()
 		s.textf("The next step, %s, is irreversible. It needs --reason, because %s.",
-			run.Phases[next].Step, run.NeedsReason())
+			run.Phases[next].Step, result.Objections)
 	}
 	if result.Stopped != "" {
 		s.heading("Stopped")
@@ -141,7 +141,7 @@ func afterReport(run journal.Run, v reportView) []suggestion {
 	}
 	if result.Seal != "" && len(run.Approvals) < run.ApprovalsNeeded {
 		approve := try("for a colleague", "approve", run.Name, run.Phases[run.Saved+1].Step, "--seal", result.Seal)
-		if run.NeedsReason() != "" {
+		if len(result.Objections) > 0 {
 			approve.words = append(approve.words, "--reason", "TEXT")
 		}
 		next = append(next, approve)
@@ -150,14 +150,7 @@ func afterReport(run journal.Run, v reportView) []suggestion {
 }
 
 // onlyThePastFails reports whether a real rollover is a go from its current phase on, so that no remedy is needed.
-func onlyThePastFails(run journal.Run) bool {
-	for i := run.Saved; i < len(run.Phases); i++ {
-		if run.DecisionOf(i) != report.Go {
-			return false
-		}
-	}
-	return run.Actual
-}
+func onlyThePastFails(run journal.Run) bool { return run.Actual && run.IsGoFrom(run.Saved) }
 
 func nextStep(run journal.Run, result report.Report) suggestion {
 	if run.SeedOf != "" {
@@ -175,7 +168,7 @@ func nextStep(run journal.Run, result report.Report) suggestion {
 			step.words = append(step.words, "--seal", result.Seal)
 		}
 		step.purpose, step.words = "once it is done", append(step.words, "--performed", "TIME", "--note", "TEXT")
-		if result.Seal != "" && run.NeedsReason() != "" {
+		if len(result.Objections) > 0 {
 			step.words = append(step.words, "--reason", "TEXT")
 		}
 	}

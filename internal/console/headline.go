@@ -97,9 +97,9 @@ func (v *view) Obstacle() string {
 		return ""
 	}
 	approvals := v.Run.ApprovalsInWords()
-	if next == len(v.Steps) || !v.Steps[next].Irreversible || !v.Run.Complete() || v.Run.NeedsReason() == "" {
+	if next == len(v.Steps) || len(v.Report.Objections) == 0 {
 		return approvals
 	}
 	return strings.TrimSpace(fmt.Sprintf("The next step, %s, is irreversible. It needs a `--reason`, because %s. %s",
-		v.Steps[next].Step, v.Run.NeedsReason(), approvals))
+		v.Steps[next].Step, v.Report.Objections, approvals))
 }

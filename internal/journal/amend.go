@@ -125,6 +125,7 @@ func (b *runRecord) changeInputs(c Command, outline Outline, entry Entry) {
 		b.Alarm = ""
 	}
 	b.adopt(c.At, outline)
+	b.revise(c)
 	b.Target, entry.Supersedes = b.carriedTarget(before), b.superseded(before, c.Format)
 	b.append(c.At, entry)
 }

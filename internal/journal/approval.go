@@ -29,6 +29,7 @@ type Approve struct {
 	// Reason is the one reason that the step may give.
 	Reason   string `json:"reason,omitempty"`
 	TakeBack bool   `json:"take_back,omitempty"`
+	Found
 }
 
 // approvalEntries returns the approvals that stand, oldest first.
@@ -46,7 +47,7 @@ func (b *runRecord) approvalEntries() (standing []Entry) {
 		}
 		if entry.Kind == KindApproval && !settled[entry.Actor] {
 			settled[entry.Actor] = true
-			if entry.Approves == seal {
+			if ofReport(entry.Approves) == seal {
 				standing = append(standing, entry)
 			}
 		}
@@ -77,7 +78,7 @@ func (r Run) ApprovalsInWords() string {
 
 func (l *Ledger) approve(b *runRecord, c Command) error {
 	request := *c.Approve
-	if err := b.checkApprovable(request); err != nil {
+	if err := b.checkApprovable(c); err != nil {
 		return err
 	}
 	own := slices.DeleteFunc(b.approvalEntries(), func(e Entry) bool { return e.Actor != c.Actor })
@@ -85,7 +86,8 @@ func (l *Ledger) approve(b *runRecord, c Command) error {
 	switch {
 	case request.TakeBack:
 		l.void(b, c, own)
-	case len(own) == 0 || own[0].Reason != reason || own[0].Key != c.Key || c.Note != "" && c.Note != own[0].Note:
+	case len(own) == 0 || own[0].Reason != reason || own[0].Key != c.Key || own[0].Approves != request.Seal ||
+		c.Note != "" && c.Note != own[0].Note:
 		b.append(c.At, Entry{
 			Kind: KindApproval, Step: request.Step, Actor: c.Actor, Note: c.Note, Reason: reason,
 			Approves: request.Seal, Key: c.Key,
@@ -95,7 +97,8 @@ func (l *Ledger) approve(b *runRecord, c Command) error {
 	return nil
 }
 
-func (b *runRecord) checkApprovable(request Approve) error {
+func (b *runRecord) checkApprovable(c Command) error {
+	request := *c.Approve
 	phase, known := b.Find(request.Step)
 	switch {
 	case b.ApprovalsNeeded == 0:
@@ -110,11 +113,13 @@ func (b *runRecord) checkApprovable(request Approve) error {
 	case !b.Complete():
 		return fault.Refusedf("the reports on which the step %s would rest are not complete", request.Step).
 			WithFix("%s, and ask again", b.howToComplete())
-	case request.Seal != b.approval():
+	case !b.hasSeal(c, request.Seal):
 		return fault.Refusedf("the approval does not name the seal that the reports of run %s now have", b.Name).
 			WithFix("read the report, and ask again with its seal")
 	}
-	return demandReason(Step{ID: request.Step, Reason: request.Reason}, b.NeedsReason())
+	dated := func(o objection) bool { return o.dated }
+	onAnyDate := slices.DeleteFunc(b.asPlanned(c.Format, c.At, request.Found), dated)
+	return demandReason(Step{ID: request.Step, Reason: request.Reason}, onAnyDate)
 }
 
 // void ends some approvals.
@@ -144,11 +149,12 @@ func (l *Ledger) voidApprovalsUnless(sound func(Entry) bool, c Command) {
 	}
 }
 
-// approversOf names the other operators who have approved a step, and the reason that it gives.
-func (b *runRecord) approversOf(c Command) (names []string) {
+// approversOf names the other operators who have approved a step, its reason, and all that a seal covers.
+func (b *runRecord) approversOf(c Command, seal string) (names []string) {
 	reason := strings.TrimSpace(c.Step.Reason)
 	for _, entry := range b.approvalEntries() {
-		if entry.Actor != c.Actor && (reason == "" || reason == entry.Reason) {
+		covers := strings.HasPrefix(entry.Approves, seal)
+		if entry.Actor != c.Actor && (reason == "" || reason == entry.Reason) && covers {
 			names = append(names, entry.Actor)
 		}
 	}
@@ -156,10 +162,15 @@ func (b *runRecord) approversOf(c Command) (names []string) {
 }
 
 // checkApprovals is the last part of the gate, so that a dry run first tells whether there is a reason to approve.
-func (b *runRecord) checkApprovals(c Command) error {
-	has := len(b.approversOf(c))
-	if !b.next().Irreversible || !b.Complete() || has >= b.ApprovalsNeeded {
+func (b *runRecord) checkApprovals(c Command, seal string, has int) error {
+	if has >= b.ApprovalsNeeded {
 		return nil
+	}
+	read := "the report"
+	if seal != b.approval() {
+		read = "the objections of a dry run for that date"
+	} else {
+		seal = "SEAL"
 	}
 	var ofReason, withReason string
 	if strings.TrimSpace(c.Step.Reason) != "" {
@@ -167,6 +178,6 @@ func (b *runRecord) checkApprovals(c Command) error {
 	}
 	return fault.Refusedf("the step %s is irreversible, and needs the approval of %s, but has %d%s",
 		c.Step.ID, display.Plural(b.ApprovalsNeeded, "other operator"), has, ofReason).
-		WithFix("have each read the report, and run `rollcall approve %s %s --seal SEAL`%s",
-			display.Argument(b.Name), display.Argument(c.Step.ID), withReason)
+		WithFix("have each read %s, and run `rollcall approve %s %s --seal %s`%s",
+			read, display.Argument(b.Name), display.Argument(c.Step.ID), seal, withReason)
 }

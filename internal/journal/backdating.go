@@ -41,16 +41,23 @@ func (b *runRecord) sinceBackdating() []Entry {
 	return findings
 }
 
-// outdatedSignals words a finding that is still outdated on the date of a step.
-func (b *runRecord) outdatedSignals(c Command) string {
+// outdatedSignals objects to a finding that is still outdated on the date of a step.
+func (b *runRecord) outdatedSignals(c Command) objection {
 	if c.Format < formatLagByKey {
-		return ""
+		return objection{}
 	}
+	return objection{text: b.outdatedOn(c.Step.PerformedAt), dated: c.Format < formatWholeSeals || b.outdated() == ""}
+}
+
+// outdated words a finding that is outdated on any date.
+func (b *runRecord) outdated() string { return b.outdatedOn(History{Entries: b.Entries}.LastSignals()) }
+
+func (b *runRecord) outdatedOn(date time.Time) string {
 	findings := b.findings()
 	for _, backdating := range b.backdatings() {
 		since := slices.DeleteFunc(slices.Clone(findings), func(e Entry) bool { return e.Seq < backdating.Seq })
 		for _, old := range findings {
-			if backdating.outdates(old) && !isRenewed(old, since, c.Step.PerformedAt) {
+			if backdating.outdates(old) && !isRenewed(old, since, date) {
 				return fmt.Sprintf("the signals of %s have not been saved again since %s got its date",
 					display.Time(old.Signals.Day), backdating.Step)
 			}

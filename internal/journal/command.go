@@ -127,10 +127,9 @@ type Step struct {
 	Dated *Outline `json:"dated,omitempty"`
 	// Forecast names a run that has rehearsed Dated to its end.
 	Forecast string `json:"forecast,omitempty"`
-	// Foreseen is some evidence that was entered before its date and has not been taken back: see Arrivals.
-	// A step with a Reason need not look for that, nor for LostUsers.
-	Foreseen  *Evidence  `json:"foreseen,omitempty"`
-	LostUsers *LostUsers `json:"lost_users,omitempty"`
+	// Found is for the planned date, and FoundOnDate what the reports of Forecast add.
+	Found
+	FoundOnDate Found `json:"found_on_date,omitzero"`
 }
 
 // Amend gives a run other inputs.

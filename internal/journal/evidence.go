@@ -71,23 +71,26 @@ func (b *runRecord) noteForeseen(now time.Time) {
 	}
 }
 
-// earlyEvidence says what a real rollover's step would take for observed, though nobody can have seen it.
-func (b *runRecord) earlyEvidence(c Command) string {
-	if !b.Actual {
-		return ""
-	}
-	var late, early string
+// lateEvidence words evidence from after a step.
+func (b *runRecord) lateEvidence(c Command) objection {
+	late := objection{subject: "late evidence", dated: true}
 	if b.LastObserved.After(c.Step.PerformedAt) {
-		late = "some evidence is dated " + display.Time(b.LastObserved) + ", which is after the step"
+		late.text = "some evidence is dated " + display.Time(b.LastObserved) + ", which is after the step"
 	}
+	return late
+}
+
+// earlyEvidence says what a step would take for observed, though nobody can have seen it.
+func (b *runRecord) earlyEvidence(c Command) (early objection) {
+	const entered = " was entered before that date"
 	switch found := c.Step.Foreseen; {
 	case b.isDrill(c):
 	case found != nil:
-		early = "the evidence of " + found.ID + ", dated " + display.Time(found.Date) + ", was entered before that date"
+		early.text = "the evidence of " + found.ID + ", dated " + display.Time(found.Date) + "," + entered
 	case c.Format < formatEarlyEvidenceByID && !b.Foreseen.IsZero():
-		early = "evidence dated " + display.Time(b.Foreseen) + " was entered before that date"
+		early = objection{text: "evidence dated " + display.Time(b.Foreseen) + entered, dated: true}
 	}
-	return together(late, early)
+	return early
 }
 
 // isDrill reports whether a step is recorded ahead of the calendar, where only the order of its own dates tells.

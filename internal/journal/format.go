@@ -79,6 +79,14 @@ const (
 
 // Format 6 names each sender's authority.
 
+// Format 6 also judges the gate on the whole record.
+const (
+	// formatWholeSeals changes the seal with the inputs and the objections, and gives a date with further ones its own.
+	formatWholeSeals = 6
+	// formatAllLooks derives the departures from all looks, and refuses captures that were weighed by other resolvers.
+	formatAllLooks = 6
+)
+
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {
 	l.mu.RLock()

@@ -2,18 +2,17 @@ package journal
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/report"
 )
 
 // approvalDigits is the length of a run's approval. Operators type it, and know it as the seal.
 const approvalDigits = 16
 
-// approval names the reports on which the next step would rest, if that is irreversible and they are complete.
+// approval names all on which the next step would rest, if that is irreversible and the reports are complete.
 func (b *runRecord) approval() string {
 	if !b.next().Irreversible || !b.Complete() {
 		return ""
@@ -32,16 +31,64 @@ func (b *runRecord) approval() string {
 	if b.LastLag != "" {
 		names = append(names, b.LastLag)
 	}
+	if b.Revisions > 0 {
+		names = append(names, strconv.Itoa(b.Revisions))
+	}
 	return Hash([]byte(strings.Join(names, "\n")))[:approvalDigits]
 }
 
-// checkGate asks of an irreversible step that its operator has seen the reports as they stand, and
-// in the record of an actual rollover that these are a go. Incomplete reports are left to saveStep.
-func (b *runRecord) checkGate(c Command) error {
-	request := *c.Step
-	if !b.next().Irreversible || !b.Complete() {
-		return nil
+// revise gives a real rollover a seal that it has never had. It follows whatever may change the objections.
+func (b *runRecord) revise(c Command) {
+	if c.Format >= formatWholeSeals && b.Actual {
+		b.Revisions++
 	}
+}
+
+// ofReport returns the report's seal, given that or one for a date.
+func ofReport(seal string) string {
+	seal, _, _ = strings.Cut(seal, "-")
+	return seal
+}
+
+// hasSeal reports whether a command names the run's seal, for any date.
+func (b *runRecord) hasSeal(c Command, seal string) bool {
+	return seal == b.approval() || c.Format >= formatWholeSeals && ofReport(seal) == b.approval()
+}
+
+// sealFor returns the seal that covers a step's objections, and whether the report had any. It is the report's,
+// with a suffix if the step's date brings further ones.
+func (b *runRecord) sealFor(c Command, all objections) (seal string, warned bool) {
+	shown := slices.DeleteFunc(b.asPlanned(c.Format, c.At, c.Step.Found), func(o objection) bool {
+		return o.subject == subjectSeenTooEarly
+	})
+	var further []string
+	for _, o := range slices.DeleteFunc(slices.Clone(all), shown.has) {
+		further = append(further, o.subject)
+	}
+	if len(further) == 0 || c.Format < formatWholeSeals {
+		return b.approval(), len(shown) > 0
+	}
+	return b.approval() + "-" + Hash([]byte(strings.Join(further, "\n")))[:approvalDigits/2], len(shown) > 0
+}
+
+// checkGate asks that a reason and the approvals answer every objection to a step. It returns the approvers.
+func (b *runRecord) checkGate(c Command, forecast *runRecord) (approvers []string, _ error) {
+	request, all := *c.Step, b.objections(c, forecast)
+	seal, warned := b.sealFor(c, all)
+	// If the report had no objection, a reason can only be meant for those of the date.
+	unread := seal != b.approval() && request.Approval != seal && warned
+	if unread {
+		return nil, fault.Refusedf("the step %s is irreversible, and %s", request.ID, all).
+			WithFix("that is more than the report has; to go on all the same, write down why (--reason), "+
+				"and give --seal %s", seal)
+	}
+	approvers = b.approversOf(c, seal)
+	return approvers, cmp.Or(demandReason(request, all), b.checkApprovals(c, seal, len(approvers)))
+}
+
+// checkSeal refuses an irreversible step whose operator has not seen the record as it stands.
+func (b *runRecord) checkSeal(c Command) error {
+	request := *c.Step
 	strict := b.Actual && c.Format >= formatForecasts
 	switch {
 	case strict && !b.Forecasts:
@@ -51,81 +98,18 @@ func (b *runRecord) checkGate(c Command) error {
 	case strict && request.Approval == "":
 		return fault.Refusedf("the step %s is irreversible, and names no seal of complete reports", request.ID).
 			WithFix("read the report, and ask again with its seal")
-	case request.Approval != "" && request.Approval != b.approval():
+	case request.Approval != "" && !b.hasSeal(c, request.Approval):
 		return fault.Refusedf("the step %s names another seal than the reports of run %s now have", request.ID, b.Name).
 			WithFix("read the report, and ask again with its seal")
 	}
-	return demandReason(request, together(
-		b.NeedsReason(), request.LostUsers.obstacle(), b.lagOnDate(c), b.outdatedSignals(c), b.earlyEvidence(c)))
+	return nil
 }
 
-// NeedsReason says why the next irreversible step of a real rollover would need a reason, or returns "".
-func (r Run) NeedsReason() string {
-	if !r.Actual {
-		return ""
-	}
-	var causes []string
-	add := func(applies bool, cause string) {
-		if applies {
-			causes = append(causes, cause)
-		}
-	}
-	obstacle := r.obstacleFrom(r.Saved)
-	add(len(r.Turned) > 0, "an amendment turned "+strings.Join(r.Turned, ", ")+" into a go")
-	if r.Signals.Lags() {
-		causes = append(causes, r.Signals.String())
-	}
-	add(r.Watch.Departs(), r.Watch.String())
-	add(obstacle == "" && (r.Promised || r.PromisedInstalls), "the go rests on promises")
-	add(obstacle == "" && r.Guessed, "the go rests on what was assumed for want of input")
-	add(r.DroppedInDoubt, "an amendment dropped resolvers while the run rested on promises or assumptions")
-	add(r.Unassumed, "an amendment deleted an assumption without answering it")
-	return together(obstacle, together(causes...))
-}
-
-// together joins the causes that are not empty. One reason lets a step past all of them, so all must be named.
-func together(causes ...string) string {
-	return strings.Join(slices.DeleteFunc(causes, func(cause string) bool { return cause == "" }), ", and ")
-}
-
-// obstacleFrom words the first phase that is not a go on some seed, among the current one and those after it.
-func (r Run) obstacleFrom(current int) string {
-	what := "decision"
-	for i := current; i < len(r.Phases); i++ {
-		for seed, sealed := range r.ReportsFor(i) {
-			if sealed == nil || sealed.Decision == report.Go {
-				continue
-			}
-			obstacle := fmt.Sprintf("the %s for %s is %s", what, r.Phases[i].Step, sealed.Decision)
-			if seed > 0 {
-				obstacle += fmt.Sprintf(" with seed %d", r.Seeds[seed-1].Seed)
-			}
-			return obstacle
-		}
-		what = "forecast"
-	}
-	return ""
-}
-
-// obstacleOnDate says why the next step would need a reason on the date that another run has forecast.
-func (b *runRecord) obstacleOnDate(forecast Run) string {
-	obstacle := forecast.obstacleFrom(b.Saved)
-	for _, u := range b.Unsettled {
-		if turned := append(u.padded(forecast, b.Saved), u.turnedOn(forecast)...); obstacle == "" && len(turned) > 0 {
-			obstacle = "an amendment " + turned[0].turnPhrase()
-		}
-	}
-	if obstacle == "" {
-		return ""
-	}
-	return obstacle + " on that date, as run " + forecast.Name + " shows"
-}
-
-func demandReason(request Step, obstacle string) error {
-	if obstacle == "" || strings.TrimSpace(request.Reason) != "" {
+func demandReason(request Step, all objections) error {
+	if len(all) == 0 || strings.TrimSpace(request.Reason) != "" {
 		return nil
 	}
-	return fault.Refusedf("the step %s is irreversible, and %s", request.ID, obstacle).
+	return fault.Refusedf("the step %s is irreversible, and %s", request.ID, all).
 		WithFix("to go on all the same, write down why (--reason)")
 }
 

@@ -38,6 +38,10 @@ func (r rollover) apply(c journal.Command) (journal.Run, error) {
 
 func (r rollover) run() journal.Run { return must.Have(r.Run("real")) }
 
+func (r rollover) objections(run journal.Run) string {
+	return must.Have(r.Objections(run, journal.Found{}, time.Time{})).String()
+}
+
 func (r rollover) sealAll(decision report.Decision) journal.Run {
 	seals := computed(r.run())
 	for i := range seals {
@@ -196,10 +200,10 @@ func TestDatesThatWereNoGoUnderFormat3CountWithTheNewModel(t *testing.T) {
 		amend(2, "first", "", true)
 		r.format = journal.CommandFormat
 		amend(2, "first", "new", false)
-		if why := amend(2, "mended", "new", false).NeedsReason(); why != "" {
+		if why := r.objections(amend(2, "mended", "new", false)); why != "" {
 			t.Errorf("after a %s, on the later date: %s", first, why)
 		}
-		if why := amend(1, "mended", "new", true).NeedsReason(); (why == "") != (first == report.Go) {
+		if why := r.objections(amend(1, "mended", "new", true)); (why == "") != (first == report.Go) {
 			t.Errorf("after a %s, on the first date: %q", first, why)
 		}
 	}
@@ -257,7 +261,7 @@ func TestAStepThatKeepsOnlyItsIDHidesNoTurn(t *testing.T) {
 		step := journal.Step{ID: id, After: sealWithNoGo().Position(), PerformedAt: time.Unix(1, 0)}
 		must.Have(r.apply(journal.Command{Step: &step}))
 	}
-	if why := sealWithNoGo().NeedsReason(); why != "an amendment turned revoke into a go" {
+	if why := r.objections(sealWithNoGo()); why != "an amendment turned revoke into a go" {
 		t.Errorf("the renamed step needs a reason because %q", why)
 	}
 }
@@ -280,7 +284,7 @@ func TestANoGoIsRememberedWhileTheReportOfItsStepIsAwaited(t *testing.T) {
 	amend(2, "mended", false)
 	r.sealAll(report.Go)
 	amend(1, "mended", true)
-	if r.sealAll(report.Go).NeedsReason() == "" {
+	if r.objections(r.sealAll(report.Go)) == "" {
 		t.Error("the first dates have become a go without a turn")
 	}
 }
@@ -301,7 +305,7 @@ func TestAnAmendmentStaysNotedPastAStepWhileItsNoGoStands(t *testing.T) {
 	must.Have(r.apply(journal.Command{Step: &scrap}))
 	r.sealWith("revoke", report.NoGo)
 	amend("scrap!,revoke!,remove@2,look@2", 2, true, report.Go)
-	if r.run().NeedsReason() == "" {
+	if r.objections(r.run()) == "" {
 		t.Error("other dates have brought the amendment to bear without a turn")
 	}
 }

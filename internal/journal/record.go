@@ -21,6 +21,8 @@ type runRecord struct {
 	Shed int64 `json:"shed,omitempty"`
 	// LastLoss is the part of Left that the last change of population added.
 	LastLoss loss `json:"last_loss,omitzero"`
+	// Revisions counts the changes that have given a real rollover a new seal.
+	Revisions int `json:"revisions,omitempty"`
 	// Stakes is what the last amendment brought, less what an irreversible step has settled.
 	Stakes *Stakes `json:"stakes,omitempty"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.

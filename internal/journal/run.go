@@ -81,7 +81,7 @@ type Run struct {
 	Signals *report.Signals `json:"signals,omitempty"`
 	// Watch is what stands of the saved looks at the real root.
 	Watch report.Watch `json:"watch,omitempty"`
-	// LastLag is the hash of the last entry that brought a real rollover a lag or a departure. The Approval covers it.
+	// LastLag is the hash of the last entry that brought a lag or a departure, up to format 5. The Approval covers it.
 	LastLag string `json:"last_lag,omitempty"`
 	// Background runs, such as a sweep's, give way to the others.
 	Background bool `json:"background"`

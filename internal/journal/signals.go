@@ -69,6 +69,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 			WithFix("compare them again")
 	}
 	before, news := b.findings(), b.news(c)
+	shown := b.asPlanned(c.Format, c.At, Found{})
 	if len(fresh) > 0 {
 		news[len(news)-1].Logs = fresh
 	}
@@ -82,8 +83,12 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		onItsDay := func(e Entry) bool {
 			return isOtherLag(standingOn(e.Signals.Day, before), standingOn(e.Signals.Day, b.findings()))
 		}
-		if b.Actual && (isOtherLag(was, b.Signals) || slices.ContainsFunc(news, onItsDay)) {
+		worse := isOtherLag(was, b.Signals) || slices.ContainsFunc(news, onItsDay)
+		if worse && b.Actual && c.Format < formatWholeSeals {
 			b.LastLag = b.Head
+		}
+		if worse || !slices.Equal(shown, b.asPlanned(c.Format, c.At, Found{})) {
+			b.revise(c)
 		}
 	} else {
 		b.Signals = standingOfFormat3(b.Signals, found)

@@ -50,7 +50,7 @@ func TestTheSealCoversALag(t *testing.T) {
 			r.observe(news)
 			records.restart(t)
 			r.Ledger = records.Ledger
-			if changed := r.run().Approval != read; changed != (covers && i%2 == 1) {
+			if changed := r.run().Approval != read; changed != (covers && i > 0) {
 				t.Errorf("format %d: whether %s changed the seal is %t", format, news, changed)
 			}
 		}

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,30 +21,49 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 	case phase != b.Saved+1:
 		return b.notNext(request.ID, next.Step, known)
 	}
-	if err := cmp.Or(b.checkRecord(c), b.checkGate(c)); err != nil {
-		return err
+	err := b.checkRecord(c)
+	if err == nil && request.Dated != nil {
+		err = b.checkKeeps(*request.Dated, b.Saved+1)
 	}
-	entry := Entry{
-		Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason,
-		Approvers: b.approversOf(c), // Another date is about to void the approvals.
+	entry := Entry{Actor: c.Actor, Note: c.Note, PerformedAt: request.PerformedAt.UTC(), Reason: request.Reason}
+	var forecast *runRecord
+	if err == nil && b.next().Irreversible {
+		forecast, entry.Approvers, err = l.admit(b, c)
+	}
+	if err != nil {
+		return err
 	}
 	if request.Dated != nil {
-		if err := l.redate(b, c); err != nil {
-			return err
-		}
-	} else if err := b.checkApprovals(c); err != nil {
-		return err
+		b.redate(c, forecast)
 	}
 	if c.Format >= formatSetbacks && b.Actual {
 		b.LastDecided = b.lastDecided() // The step drops its phase's forecast.
 	}
-	if !b.saveStep(c.At, entry) {
-		return fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
-			request.ID, b.Phases[b.Saved].Step).
-			WithFix("%s, and ask again", b.howToComplete())
-	}
+	b.saveStep(c.At, entry)
 	l.changed(b, c)
 	return nil
+}
+
+// admit decides on an irreversible step, and changes nothing. The forecast is nil if the step keeps its planned date.
+func (l *Ledger) admit(b *runRecord, c Command) (forecast *runRecord, approvers []string, err error) {
+	if !b.Complete() {
+		return nil, nil, fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
+			c.Step.ID, b.Phases[b.Saved].Step).
+			WithFix("%s, and ask again", b.howToComplete())
+	}
+	if err := b.checkSeal(c); err != nil {
+		return nil, nil, err
+	}
+	if dated := c.Step.Dated; dated != nil {
+		forecast = l.run(c.Step.Forecast)
+		if forecast == nil || forecast.Alarm != "" || forecast.Inputs != dated.Inputs ||
+			forecast.FirstUnsealed() < len(forecast.Phases) ||
+			forecast.AwaitsSeeds() || !slices.Equal(forecast.OtherSeeds(), b.OtherSeeds()) {
+			return nil, nil, ErrNoForecast
+		}
+	}
+	approvers, err = b.checkGate(c, forecast)
+	return forecast, approvers, err
 }
 
 // howToComplete says what brings the missing reports. A refused step does not wake a halted run.
@@ -109,31 +127,14 @@ var ErrNoForecast = fault.Refusedf(
 	"the step is irreversible, and nothing has been forecast for the date on which it was performed")
 
 // redate moves the next step to the date on which it was performed. That changes the current phase and
-// all later ones, so an irreversible step must bring their reports with it, and pass the gate on those too.
-func (l *Ledger) redate(b *runRecord, c Command) error {
+// all later ones, so an irreversible step must bring their reports with it.
+func (b *runRecord) redate(c Command, forecast *runRecord) {
 	request := *c.Step
-	if err := b.checkKeeps(*request.Dated, b.Saved+1); err != nil {
-		return err
-	}
 	moved := Entry{Kind: KindDate, Step: request.ID, Actor: c.Actor, PerformedAt: request.PerformedAt.UTC()}
-	if !b.next().Irreversible {
+	if forecast == nil {
 		b.leaveDates(c, *request.Dated)
 		b.changeInputs(c, *request.Dated, moved)
-		return nil
-	}
-	if !b.Complete() {
-		return nil // saveStep refuses it.
-	}
-	forecast := l.run(request.Forecast)
-	if forecast == nil || forecast.Alarm != "" || forecast.Inputs != request.Dated.Inputs ||
-		forecast.FirstUnsealed() < len(forecast.Phases) {
-		return ErrNoForecast
-	}
-	if forecast.AwaitsSeeds() || !slices.Equal(forecast.OtherSeeds(), b.OtherSeeds()) {
-		return ErrNoForecast
-	}
-	if err := cmp.Or(demandReason(request, b.obstacleOnDate(forecast.Run)), b.checkApprovals(c)); err != nil {
-		return err
+		return
 	}
 	b.changeInputs(c, *request.Dated, moved)
 	for i, phase := range forecast.Phases {
@@ -149,5 +150,4 @@ func (l *Ledger) redate(b *runRecord, c Command) error {
 	if c.Format >= formatSetbacks {
 		b.settle(c.At) // The step answers for what has turned on its date.
 	}
-	return nil
 }

@@ -157,10 +157,18 @@ func (b *runRecord) decisionFor(s priorDecision) report.Decision {
 	switch {
 	case kept && (!s.Irreversible || b.Phases[phase].Irreversible):
 		return b.DecisionOf(phase)
-	case b.obstacleFrom(b.Saved) == "":
+	case b.IsGoFrom(b.Saved):
 		return report.Go
 	}
 	return ""
+}
+
+// IsGoFrom reports whether a phase and all later ones are a go on every seed.
+func (r Run) IsGoFrom(phase int) bool {
+	for phase < len(r.Phases) && r.DecisionOf(phase) == report.Go {
+		phase++
+	}
+	return phase >= len(r.Phases)
 }
 
 // saveTurn returns the amendment as reports show it from now on.

@@ -2,6 +2,8 @@ package journal
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"halvard.example/rollcall/report"
 )
@@ -19,27 +21,72 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 	case slices.EqualFunc(last.Watch, c.Watched.Looks, report.Look.Equal) && (c.Note == "" || c.Note == last.Note):
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
-	case c.Watched.Of.Plan != b.Plan || c.Watched.Of.Saved != b.Saved:
+	case c.Watched.Of.Plan != b.Plan || c.Watched.Of.Saved != b.Saved,
+		c.Format >= formatAllLooks && c.Watched.Looks.Of("") >= 0 && c.Watched.Of.Population != b.Population:
 		return ErrStale
 	}
+	was := b.departures()
 	b.append(c.At, Entry{Kind: KindWatch, Actor: c.Actor, Note: c.Note, Watch: c.Watched.Looks})
+	if c.Format >= formatAllLooks {
+		b.Watch = standingLooks(b.looks())
+	} else {
+		b.watchedInFormat5(c)
+	}
+	alike := func(x, y report.Look) bool { return x.Site == y.Site && x.DepartsLike(y) }
+	if !slices.EqualFunc(was, b.departures(), alike) {
+		b.revise(c)
+	}
+	l.changed(b, c)
+	return nil
+}
+
+// departures returns the looks that stand against the record, apart from those that only show its next step.
+func (b *runRecord) departures() report.Watch {
+	looks := slices.DeleteFunc(slices.Clone(b.Watch), func(look report.Look) bool {
+		return len(look.Departures) == 0 || look.OnlyShows(b.next().Step)
+	})
+	slices.SortStableFunc(looks, func(x, y report.Look) int { return strings.Compare(x.Site, y.Site) })
+	return looks
+}
+
+// ceremonySlack is how long before a step's date the root may show it, since people note the time once they are done.
+const ceremonySlack = 30 * time.Minute
+
+// No report's seal covers this subject, since the looks that only show the next step leave the seal as it is.
+const subjectSeenTooEarly = "seen too early"
+
+// seenTooEarly words the looks that showed a step before its date.
+func (b *runRecord) seenTooEarly(c Command) string {
+	var early report.Watch
+	for _, look := range unlifted(b.looks()) {
+		tooEarly := look.At.Add(ceremonySlack).Before(c.Step.PerformedAt)
+		if look.OnlyShows(b.next().Step) && tooEarly && early.Of(look.Site) < 0 {
+			early = append(early, look.Look)
+		}
+	}
+	if early == nil {
+		return ""
+	}
+	return early.String()
+}
+
+// watchedInFormat5 is the rule up to that format, which kept one look at each subject.
+func (b *runRecord) watchedInFormat5(c Command) {
 	standing := slices.Clone(b.Watch)
+	sameKind := func(x, y report.Departure) bool { return x.Kind == y.Kind }
 	for _, look := range c.Watched.Looks {
 		i := standing.Of(look.Site)
 		if i < 0 {
 			i, standing = len(standing), append(standing, report.Look{})
 		}
-		// A reason that was written before a departure must not pass it, so the seal changes.
-		if b.Actual && len(look.Departures) > 0 && !look.DepartsLike(standing[i]) {
+		alike := slices.EqualFunc(look.Departures, standing[i].Departures, sameKind)
+		if b.Actual && len(look.Departures) > 0 && !alike {
 			b.LastLag = b.Head
 		}
-		// A look from the future is right only in a drill, so it replaces none that was timely.
 		isDrill := IsAhead(look.At, c.At) && !IsAhead(standing[i].At, c.At)
 		if look.Replaces(standing[i]) && (!isDrill || len(standing[i].Departures) == 0) {
 			standing[i] = look
 		}
 	}
 	b.Watch = standing
-	l.changed(b, c)
-	return nil
 }

@@ -136,8 +136,10 @@ func TestOnlyDatesAndNewerObservationsMayTurnAPhaseUnmarked(t *testing.T) {
 			if !strings.Contains(shown, c.shown) || turned != marked {
 				t.Errorf("the report shows %q", shown)
 			}
-			if (run.NeedsReason() != "") != marked {
-				t.Errorf("the gate says %q", run.NeedsReason())
+			must.Have(cluster.Step(t.Context(), performed("switch", int(run.Phases[2].From.Sub(planDay(0)).Hours()/24))))
+			run = cluster.Compute(t, "real")
+			if (objections(t, cluster, run) != "") != marked {
+				t.Errorf("the gate says %q", objections(t, cluster, run))
 			}
 		})
 	}
@@ -228,7 +230,7 @@ func TestAnAssumptionCannotJustBeDeleted(t *testing.T) {
 		c := realRollover(t, seen, 2)
 		request := service.AmendRequest{Run: "real", Population: edited(seen, "assumed: [updates]|"+answer)}
 		must.Have(c.Amend(t.Context(), request))
-		needs := c.Compute(t, "real").NeedsReason()
+		needs := objections(t, c, c.Compute(t, "real"))
 		shown := shownChanges(must.Have(c.Report(t.Context(), "real")))
 		if !strings.HasPrefix(shown, want) || (shown == "") != (want == "") || (needs == "") != (want == "") {
 			t.Errorf("with %s, the report shows %q and the gate says %q", answer, shown, needs)
@@ -239,7 +241,7 @@ func TestAnAssumptionCannotJustBeDeleted(t *testing.T) {
 func TestTheGateNamesEveryCause(t *testing.T) {
 	const mend = "mends: [{owners: [seen], installs: [{at: 30d, anchors: [K1, K2]}]}]"
 	c := realRollover(t, "groups: [{name: seen, count: 7, assumed: [upstream]}]\n"+mend, 2)
-	needs := must.Have(c.Run(t.Context(), "real")).NeedsReason()
+	needs := objections(t, c, must.Have(c.Run(t.Context(), "real")))
 	if !strings.Contains(needs, "promises") || !strings.Contains(needs, "assumed") {
 		t.Errorf("the gate says %q", needs)
 	}
@@ -250,7 +252,7 @@ func TestAssumptionsStandBesideTheDecision(t *testing.T) {
 	for assumed, gate := range map[string]string{"users": "", "upstream": guessed} {
 		c := realRollover(t, "groups: [{name: seen, count: 7, assumed: ["+assumed+"]}]", 2)
 		caveats := must.Have(c.Report(t.Context(), "real")).Caveats()
-		needs := must.Have(c.Run(t.Context(), "real")).NeedsReason()
+		needs := objections(t, c, must.Have(c.Run(t.Context(), "real")))
 		if len(caveats) != 1 || !strings.Contains(caveats[0], "7 resolvers") || needs != gate {
 			t.Errorf("with %s assumed, the caveats are %q and the gate says %q", assumed, caveats, needs)
 		}

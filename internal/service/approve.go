@@ -38,10 +38,24 @@ func (l *Local) Approve(ctx context.Context, request ApproveRequest) (journal.Ru
 			return journal.Run{}, fault.BadInputf("an approval must name a seal").
 				WithFix("give that of the report which you have read")
 		}
+		if err := l.prepareApproval(ctx, request.Run, approve); err != nil {
+			return journal.Run{}, err
+		}
 		return l.store.Write(ctx, journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Approve: approve,
 		})
 	})
+}
+
+func (l *Local) prepareApproval(ctx context.Context, name string, approve *journal.Approve) error {
+	if approve.TakeBack {
+		return nil
+	}
+	run, err := l.store.Run(ctx, name)
+	if err == nil {
+		approve.Found, err = l.found(ctx, run)
+	}
+	return err
 }
 
 func (r RehearseRequest) checkApprovals() error {

@@ -38,6 +38,7 @@ type Local struct {
 	// Each of these is keyed by all that determines its values, so none can go stale.
 	jobs    *jobs.Cache
 	reports *memo.Memo[string, report.Phase]
+	finds   *memo.Memo[runHead, journal.Found]
 	shares  *memo.Memo[string, engine.Shares]
 }
 
@@ -48,6 +49,7 @@ func NewLocal(config Config) *Local {
 		turns:   newTurns(),
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
+		finds:   memo.NewShared[runHead](64, memo.AsJSON[journal.Found]),
 		shares:  memo.NewShared[string](128, memo.Bytes[engine.Shares]),
 	}
 }

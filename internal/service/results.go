@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,14 +18,26 @@ import (
 
 // Report implements Service. The caller must not change the phases' maps and slices.
 func (l *Local) Report(ctx context.Context, name string) (report.Report, error) {
-	run, err := l.shownRun(ctx, name)
+	for {
+		run, err := l.shownRun(ctx, name)
+		if err != nil {
+			return report.Report{}, err
+		}
+		if result, err := l.report(ctx, run); !errors.Is(err, journal.ErrStale) {
+			return result, err
+		}
+	}
+}
+
+func (l *Local) report(ctx context.Context, run journal.Run) (report.Report, error) {
+	objections, err := l.objections(ctx, run)
 	if err != nil {
 		return report.Report{}, err
 	}
 	result := report.Report{
 		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users,
 		Basis: run.Basis, Seal: run.Approval, Amendments: run.Amendments, Signals: run.Signals, Watch: run.Watch,
-		ApprovalsNeeded: run.ApprovalsNeeded, Approvals: run.Approvals,
+		ApprovalsNeeded: run.ApprovalsNeeded, Approvals: run.Approvals, Objections: objections,
 	}
 	if run.Model != jobs.Model {
 		result.EarlierModel = run.Model

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -64,7 +63,7 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 	if err := l.checkModel(ctx, run.Inputs); err != nil {
 		return journal.Run{}, err
 	}
-	if phase == run.Saved+1 && mayNeedReason(run, command.Step) {
+	if phase == run.Saved+1 && run.Actual && run.Phases[phase].Irreversible {
 		if err := l.lookForObstacles(ctx, run, command.Step); err != nil {
 			return journal.Run{}, err
 		}
@@ -80,21 +79,13 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 	return decide(ctx, nil, command)
 }
 
-// mayNeedReason reports whether a run's next step has no reason, although the gate could ask for one.
-func mayNeedReason(run journal.Run, step *journal.Step) bool {
-	return run.Actual && run.Phases[run.Saved+1].Irreversible && strings.TrimSpace(step.Reason) == ""
-}
-
 // lookForObstacles gives a step what the gate needs to know of the populations, which the ledger does not read.
 func (l *Local) lookForObstacles(ctx context.Context, run journal.Run, step *journal.Step) (err error) {
 	if !run.Complete() {
 		step.Approval = "" // The step must not pass on reports that arrive before it does.
 		return nil
 	}
-	step.Foreseen, err = l.foreseen(ctx, run)
-	if err == nil {
-		step.LostUsers, err = l.lostUsers(ctx, run, run)
-	}
+	step.Found, err = l.found(ctx, run)
 	return err
 }
 
@@ -212,8 +203,8 @@ func (l *Local) stepAsPerformed(
 			"is not complete", step.ID).
 			WithFix("wait until `rollcall report %s` shows it complete, and ask again", display.Argument(forecast.Name))
 	}
-	if err == nil && mayNeedReason(run, step) {
-		step.LostUsers, err = l.lostUsers(ctx, run, forecast)
+	if err == nil {
+		step.FoundOnDate, err = orUnchecked(l.foundIn(ctx, run, forecast))
 	}
 	if err != nil {
 		return journal.Run{}, err

@@ -7,10 +7,16 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/report"
 )
+
+func objections(t *testing.T, s service.Service, run journal.Run) string {
+	t.Helper()
+	return must.Have(s.Report(t.Context(), run.Name)).Objections.String()
+}
 
 func TestADepartureStandsUntilAsGoodALookLiftsIt(t *testing.T) {
 	c := servicetest.Eager{Cluster: servicetest.New()}
@@ -34,16 +40,18 @@ func TestADepartureStandsUntilAsGoodALookLiftsIt(t *testing.T) {
 		{"an older look", report.Look{Site: "north", At: now}, true, false},
 		{"an unsure look", report.Look{Site: "north", At: now.Add(time.Minute), Unsure: true}, true, false},
 		{"a look from the future", report.Look{Site: "north", At: now.AddDate(0, 1, 0)}, true, false},
-		{"the mended site", report.Look{Site: "north", At: now.Add(time.Minute)}, false, false},
+		{"the mended site", report.Look{Site: "north", At: now.Add(time.Minute)}, false, true},
 		{"a jump", report.Look{At: now, Sources: 100, Departures: stale}, true, true},
 		{"few sources", report.Look{At: now, Sources: 49}, true, false},
-		{"half of the sources", report.Look{At: now, Sources: 50}, false, false},
-		{"older bad news", report.Look{At: now.Add(-time.Hour), Departures: stale}, true, true},
+		{"half of the sources", report.Look{At: now, Sources: 50}, false, true},
+		{"older bad news", report.Look{At: now.Add(-time.Hour), Departures: stale}, false, false},
+		{"a fast clock", report.Look{At: now.Add(time.Hour)}, false, false},
+		{"bad news by a right one", report.Look{At: now.Add(30 * time.Minute), Departures: stale}, true, true},
 	} {
 		was, request := run, service.WatchRequest{Run: "real", Of: run.Position(), Looks: report.Watch{step.look}, Note: step.what}
 		run = must.Have(c.SaveWatch(t.Context(), request))
-		if (run.NeedsReason() != "") != step.departs || (run.Approval != was.Approval) != step.newSeal || run.Head == was.Head {
-			t.Fatalf("after %s: the gate says %q, and the seal went from %s to %s", step.what, run.NeedsReason(), was.Approval, run.Approval)
+		if (objections(t, c, run) != "") != step.departs || (run.Approval != was.Approval) != step.newSeal || run.Head == was.Head {
+			t.Fatalf("after %s: the gate says %q, and the seal went from %s to %s", step.what, objections(t, c, run), was.Approval, run.Approval)
 		}
 		if entries := must.Have(c.Journal(t.Context(), "real")).Entries; entries[len(entries)-1].Note != step.what {
 			t.Errorf("the note of %s is lost", step.what)

@@ -41,11 +41,11 @@ var processBugs = []struct {
 	}},
 	{inApprovals, bug{
 		name: "keep an approval across a change of the seal", file: "journal/approval.go",
-		from: "entry.Approves == seal", to: `seal != ""`, caughtAs: "step of .* must be refused",
+		from: "ofReport(entry.Approves) == seal", to: `seal != ""`, caughtAs: "step of .* must be refused",
 	}},
 	{inApprovals, bug{
 		name: "approve an outdated seal", file: "journal/approval.go",
-		from: "request.Seal != b.approval()", to: "false", caughtAs: "approve of .* must be refused",
+		from: "!b.hasSeal(c, request.Seal)", to: "false", caughtAs: "approve of .* must be refused",
 	}},
 	{inApprovals, bug{
 		name: "keep an approval that was taken back", file: "journal/approval.go",

@@ -69,11 +69,28 @@ func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keys
 		}
 	case !a.HasPlannedKeys():
 		a.Departures[0].Message += r.explain(got, now)
+		fits := over == keyset.TCP || got.bytes <= max(limit, keyset.UnfragmentedBytes)
+		if fits && r.showsNextStep(got, now) {
+			for i := range a.Departures {
+				a.Departures[i].Shows = r.Phases[r.Saved+1].Step
+			}
+		}
 	case over == keyset.UDP && got.bytes > limit:
 		a.Departf("truncation", "it sends %s bytes without truncating, where the plan's max_reply is %s",
 			display.Count(got.bytes), display.Count(limit))
 	}
 	return a
+}
+
+// showsNextStep reports whether a reply would be right in all, had the next step just been performed.
+func (r *record) showsNextStep(got reply, now time.Time) bool {
+	if !r.Actual || r.Saved == len(r.plan.Steps) {
+		return false
+	}
+	second := r.second(now) + 1
+	next, err := r.whole.WithStepAt(r.Saved, second)
+	moment := conform.Moment{Now: now, Signed: keyset.Span{From: second, To: second}}
+	return err == nil && len(next.Compare(got.SignedSet, got.bytes, moment).Departures) == 0
 }
 
 // explain says which other phase has a server's keys, if any.

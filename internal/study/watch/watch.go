@@ -37,6 +37,8 @@ type Watcher struct {
 
 	record *record
 	known  directory
+	// saved holds the looks of the last round that was saved.
+	saved report.Watch
 }
 
 // A Round is one look at every server, and at the traffic.
@@ -121,7 +123,8 @@ func (w *Watcher) IsNews(round *Round) bool {
 			return true
 		}
 		saved := w.record.Watch[i]
-		return look.Replaces(saved) && (!look.DepartsLike(saved) || look.At.Sub(saved.At) >= 24*time.Hour)
+		return !slices.ContainsFunc(w.saved, look.Equal) && look.Replaces(saved) &&
+			(!look.DepartsLike(saved) || look.At.Sub(saved.At) >= 24*time.Hour)
 	})
 }
 
@@ -132,7 +135,9 @@ var ErrOvertaken = errors.New("the record changed while the root was held agains
 func (w *Watcher) Save(round *Round) (standing report.Watch, _ error) {
 	err := w.Connect(func(ctx context.Context, svc service.Service) error {
 		run, err := svc.SaveWatch(ctx, service.WatchRequest{Run: w.Run, Of: round.Of, Looks: round.Looks})
-		standing = run.Watch
+		if err == nil {
+			standing, w.saved = run.Watch, round.Looks
+		}
 		return err
 	})
 	if fault.CodeOf(err) == journal.ErrStale.Code {

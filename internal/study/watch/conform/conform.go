@@ -30,6 +30,15 @@ func NewReference(names importer.KeyNames, steps int) (*Reference, error) {
 	return &Reference{names, timeline}, err
 }
 
+// WithStepAt returns the plan up to the step with some index, which is moved to another second.
+func (r *Reference) WithStepAt(step int, second int64) (*Reference, error) {
+	names, moved := r.names, *r.names.Plan
+	moved.Steps = slices.Clone(moved.Steps)
+	moved.Steps[step].At, moved.End = second, max(moved.End, second+1)
+	names.Plan = &moved
+	return NewReference(names, step+1)
+}
+
 // A Moment is when a key set is in use.
 type Moment struct {
 	// Now is the time at which its signatures must hold.

@@ -1,0 +1,97 @@
+package journal
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"halvard.example/rollcall/report"
+)
+
+// A savedLook is a look with the entry that brought it.
+type savedLook struct {
+	report.Look
+	entry *Entry
+}
+
+// looks returns all that a run has saved, in that order.
+func (b *runRecord) looks() (looks []savedLook) {
+	for i := range b.Entries {
+		for _, look := range b.Entries[i].Watch {
+			looks = append(looks, savedLook{look, &b.Entries[i]})
+		}
+	}
+	return looks
+}
+
+func (s savedLook) departs() bool { return len(s.Departures) > 0 }
+
+// isDrill reports whether the look was saved before its time.
+func (s savedLook) isDrill() bool { return IsAhead(s.At, s.entry.SavedAt) }
+
+func (s savedLook) compare(other savedLook) int {
+	return cmp.Or(strings.Compare(s.Site, other.Site), s.At.Compare(other.At), s.entry.Seq-other.entry.Seq)
+}
+
+// outranks reports whether a look would have found what an older one did, if that were still so.
+// One that was saved first must not owe its time to a fast clock, nor have been held against other inputs.
+func (s savedLook) outranks(older savedLook) bool {
+	if s.Site != older.Site || s.compare(older) <= 0 || !s.IsAsThorough(older.Look) || s.isDrill() && !older.isDrill() {
+		return false
+	}
+	return s.entry.Seq > older.entry.Seq ||
+		s.entry.Inputs == older.entry.Inputs && (older.isDrill() || s.entry.SavedAt.After(older.At))
+}
+
+// unlifted returns the departures that no good news outranks, by subject and time.
+func unlifted(looks []savedLook) []savedLook {
+	good := slices.DeleteFunc(slices.Clone(looks), savedLook.departs)
+	slices.Reverse(good)
+	looks = slices.DeleteFunc(slices.Clone(looks), func(look savedLook) bool {
+		return !look.departs() || slices.ContainsFunc(good, func(news savedLook) bool { return news.outranks(look) })
+	})
+	slices.SortFunc(looks, savedLook.compare)
+	return looks
+}
+
+// standingLooks returns, for each subject, its unlifted departures that no other tells of, or else its latest look.
+func standingLooks(looks []savedLook) (standing report.Watch) {
+	bySite := map[string][]savedLook{}
+	for _, look := range looks {
+		bySite[look.Site] = append(bySite[look.Site], look)
+	}
+	for _, look := range looks {
+		if own := bySite[look.Site]; own != nil {
+			standing = append(standing, standingAtOne(own)...)
+			delete(bySite, look.Site)
+		}
+	}
+	return standing
+}
+
+// standingAtOne is standingLooks for one subject. The newest comes first.
+func standingAtOne(looks []savedLook) (standing report.Watch) {
+	var kept []savedLook
+	departures := unlifted(looks)
+	for _, look := range slices.Backward(departures) {
+		tellsOfIt := func(newer savedLook) bool {
+			return newer.DepartsLike(look.Look) || newer.outranks(look) && newer.Departures[0].Shows == ""
+		}
+		if !slices.ContainsFunc(kept, tellsOfIt) {
+			standing, kept = append(standing, lastSavedLike(look, departures)), append(kept, look)
+		}
+	}
+	if standing == nil {
+		return report.Watch{slices.MaxFunc(looks, savedLook.compare).Look}
+	}
+	return standing
+}
+
+func lastSavedLike(look savedLook, looks []savedLook) report.Look {
+	for _, other := range looks {
+		if other.entry.Seq > look.entry.Seq && other.DepartsLike(look.Look) {
+			look = other
+		}
+	}
+	return look.Look
+}

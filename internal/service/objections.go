@@ -1,0 +1,66 @@
+package service
+
+import (
+	"context"
+	"errors"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/report"
+)
+
+// isAtGate reports whether a run is a real rollover with complete reports, whose next step is irreversible.
+func isAtGate(run journal.Run) bool { return run.Actual && run.Approval != "" }
+
+// A runHead names a run's history.
+type runHead struct {
+	created uint64
+	head    string
+}
+
+// found looks for the objections that the ledger cannot see, on the planned date of a run's next step.
+// Another model's verdicts cannot be read, and no step of this release rests on them.
+func (l *Local) found(ctx context.Context, run journal.Run) (journal.Found, error) {
+	if !isAtGate(run) || run.Model != jobs.Model {
+		return journal.Found{}, nil
+	}
+	return orUnchecked(l.finds.Get(runHead{run.Created, run.Head}, func() (journal.Found, error) {
+		found, err := l.foundIn(ctx, run, run)
+		if err == nil {
+			found.Foreseen, err = l.foreseen(ctx, run)
+		}
+		return found, err
+	}))
+}
+
+// orUnchecked makes an objection of an error that no repeat would mend, so that a reason can still answer it.
+func orUnchecked(found journal.Found, err error) (journal.Found, error) {
+	if savesNothing(err) && !errors.Is(err, journal.ErrStale) {
+		found.Unchecked, err = fault.From(err).Message, nil
+	}
+	return found, err
+}
+
+// foundIn looks for those that depend on the reports of judged: the run itself, or its forecast for another date.
+func (l *Local) foundIn(ctx context.Context, run, judged journal.Run) (found journal.Found, err error) {
+	found.LostUsers, err = l.lostUsers(ctx, run, judged)
+	return found, err
+}
+
+// objections lists a report's. One that could not be looked for counts as an objection, since the report must stay
+// readable without coordinators.
+func (l *Local) objections(ctx context.Context, run journal.Run) (report.Objections, error) {
+	if !isAtGate(run) {
+		return nil, nil
+	}
+	found, err := l.found(ctx, run)
+	if err != nil {
+		found.Unchecked = fault.From(err).Message
+	}
+	ledger, err := l.store.Read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.Objections(run, found, l.store.Now())
+}
