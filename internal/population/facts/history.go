@@ -36,6 +36,8 @@ type history struct {
 	// doubt is set if the last signals may not be all that the address trusts, and lacking holds the keys in doubt.
 	doubt   *event
 	lacking keyset.Keys
+	// stolen holds such keys as the last look lacks, and another shows that may be later.
+	stolen keyset.Keys
 }
 
 func (d *derivation) history(facts []Fact, m mode) history { return d.follow(d.events(facts, m), m) }
@@ -143,15 +145,23 @@ func (h *history) add(l look) {
 		h.looks = h.looks[:0]
 	}
 	// A look that is dated at midnight may be from any time of that day.
+	if last := h.last(); last == nil || last.at < midnight(l.at) {
+		h.stolen = 0
+	}
+	shown := l.trusted
 	for _, earlier := range slices.Backward(h.looks) {
 		if earlier.at < midnight(l.at) {
 			break
+		}
+		if earlier.at == l.at || earlier.at == midnight(l.at) {
+			shown |= earlier.trusted
 		}
 		if at := l.at; earlier.at == at || earlier.at == midnight(at) && h.lacks(&earlier, &l) {
 			l = h.worse(earlier, l)
 			l.at = at
 		}
 	}
+	h.stolen = (h.stolen | shown&h.plan.Stolen) &^ l.trusted
 	n := len(h.looks)
 	if n > 0 && h.looks[n-1].at == l.at ||
 		n > 1 && l.repeats(&h.looks[n-1]) && l.repeats(&h.looks[n-2]) && h.looks[n-1].at != midnight(l.at) {
@@ -254,6 +264,9 @@ func (h *history) alternatives() (all [][]look) {
 		if last := h.last(); h.lacks(&change, last) && h.lacks(last, &change) {
 			all = append(all, h.with(h.holding(change, change.trusted|last.trusted), change.at))
 		}
+	}
+	if last := h.last(); h.stolen != 0 && !last.drawn {
+		all = append(all, h.endingWith(h.holding(*last, last.trusted|h.stolen)))
 	}
 	if h.doubt != nil {
 		l := look{}

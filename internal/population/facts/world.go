@@ -25,6 +25,8 @@ type Outline struct {
 	// Image has the default anchors, and Other stands for OtherKey.
 	Image, Other keyset.Keys
 	Signers      []Signers
+	// Stolen has the keys that any step compromises.
+	Stolen keyset.Keys
 	// MaxReply is the most that any site sends over UDP.
 	MaxReply int
 }
@@ -38,6 +40,7 @@ type Signers struct {
 // OutlineOf sums a timeline up. Its origin makes no difference.
 func OutlineOf(t *keyset.Timeline) Outline {
 	o := Outline{Start: t.Start.Unix(), Image: t.InitialSigners, Other: t.OtherKey()}
+	o.Stolen = t.Phases[len(t.Phases)-1].Stolen
 	for i, key := range t.Keys {
 		since := key.PublishedSince
 		first := slices.IndexFunc(t.Sets, func(set keyset.KeySet) bool { return set.Published&(1<<i) != 0 })
