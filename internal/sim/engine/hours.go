@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -23,6 +24,8 @@ const (
 	mostGamblers = 256
 	// A resolver is replayed firstHours times, and up to allHours if any of those breaks a limit.
 	firstHours, allHours = 256, 1024
+	// A cache counts with its clients' users, once a replay of them all has shown that they do share its fate.
+	mostInquiries = 8
 )
 
 var purposeHours = draw.NewPurpose("other hours")
@@ -102,24 +105,36 @@ func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error)
 	}
 	own, err := gambler.fortune()
 	keys := gambler.drawn.Key.For(purposeHours)
-	broken, breaks := make([]*report.Limit, len(g.phases)), make([]int, len(g.phases))
+	broken, counts := make([]*report.Limit, len(g.phases)), make([]score, len(g.phases))
 	for n := int64(1); n <= allHours && len(open) > 0 && err == nil; n++ {
 		var other fortune
 		gambler.drawn.Key = draw.Key(keys.At(n))
 		other, err = gambler.fortune()
-		more := keyset.Without(other.failing, own.failing)
 		open = slices.DeleteFunc(open, func(k int) bool {
-			limit := g.job.frames[g.first+k].BrokenWith(g.tallies[k], more, other.exposed && !own.exposed, s.users)
+			c, frame := &counts[k], g.job.frames[g.first+k]
+			more := new(judge.Tally)
+			other.addBeyond(own, more, frame, s.users)
+			limit := frame.BrokenWith(g.tallies[k], more)
+			if limit != nil && c.breaks == 0 && s.users > gambler.drawn.Users && err == nil {
+				more, err = g.harmBelow(ctx, s.index, gambler.drawn.Key, frame)
+				limit, c.inquiries = frame.BrokenWith(g.tallies[k], more), c.inquiries+1
+			}
 			if limit != nil {
-				breaks[k]++
+				c.breaks, c.first = c.breaks+1, cmp.Or(c.first, limit)
 			}
-			if breaks[k] > allHours/100 {
-				broken[k] = limit
+			if c.breaks > allHours/100 {
+				broken[k] = c.first
 			}
-			return broken[k] != nil || n == firstHours && breaks[k] == 0
+			return broken[k] != nil || c.breaks == 0 && (n == firstHours || c.inquiries == mostInquiries)
 		})
 	}
 	return broken, err
+}
+
+// A score is how one resolver's other draws have gone in a phase.
+type score struct {
+	breaks, inquiries int
+	first             *report.Limit
 }
 
 // drawGambler makes one the resolver at hand. A cache stands for its clients, so it must notice what it hands on.
@@ -143,10 +158,18 @@ func (s *shardRecords) drawGambler(of stake) error {
 	return nil
 }
 
-// A fortune is when a resolver may fail of a cause that counts, and whether it may be exposed in the end.
+// A fortune is when a resolver may fail of a cause that counts, and the stolen keys that it may trust in the end.
 type fortune struct {
 	failing []keyset.Span
-	exposed bool
+	stolen  keyset.Keys
+}
+
+// addBeyond tallies as doubt what it has that another has not.
+func (f fortune) addBeyond(other fortune, t *judge.Tally, frame *judge.Frame, users int64) {
+	t.AddDoubts(frame, keyset.Without(f.failing, other.failing), users)
+	if other.stolen == 0 && frame.LimitsExposure() {
+		t.AddExposure(0, f.stolen, users)
+	}
 }
 
 // fortune plays the resolver at hand.
@@ -158,5 +181,5 @@ func (s *shardRecords) fortune() (f fortune, err error) {
 	for k := range accounts {
 		f.failing = append(f.failing, s.job.frames[0].CountedSpans(accounts[k].Failures)...)
 	}
-	return fortune{keyset.Merge(f.failing), resolver.MayTrust(accounts, last)&s.job.root.Phases[last].Stolen != 0}, nil
+	return fortune{keyset.Merge(f.failing), resolver.MayTrust(accounts, last) & s.job.root.Phases[last].Stolen}, nil
 }

@@ -45,6 +45,8 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, users: 0, validation: 'off'}" + clients},
 		{zone: fault, limits: "1%, except: [bad-signatures]", groups: large, mayGo: true},
 		{zone: fault, limits: "1%, peak: 100%, for: 1d", groups: large, mayGo: true},
+		{steps: backOut, limits: "1%", mayGo: true, groups: "{name: isp, count: 1, users: 0, software: powerdns}, " +
+			"{name: box, count: 9, software: bind, upstream: isp}"},
 		{zone: fault, limits: "30%", groups: "{name: box, count: 1000, software: powerdns}", mayGo: true},
 	} {
 		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `

@@ -1,8 +1,6 @@
 package judge
 
 import (
-	"slices"
-
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/verdict"
@@ -18,18 +16,14 @@ func (f *Frame) CountedSpans(failures []verdict.Failure) (spans []keyset.Span) {
 	return spans
 }
 
-// BrokenWith returns the limit that a Complete tally breaks if more users are in doubt for some time, and perhaps
-// exposed. It returns nil if there is none, and leaves the tally as it is.
-func (f *Frame) BrokenWith(t *Tally, spans []keyset.Span, exposed bool, users int64) *report.Limit {
-	exposed = exposed && f.LimitsExposure()
-	within := func(s keyset.Span) bool { return s.From < f.phase.To && s.To > f.phase.From }
-	if !exposed && !slices.ContainsFunc(spans, within) {
+// BrokenWith returns the limit that a Complete tally breaks with the doubts of another, or nil. It changes neither.
+func (f *Frame) BrokenWith(t, more *Tally) *report.Limit {
+	if len(more.changes) == 0 && more.exposure.UsersUnknown == 0 {
 		return nil
 	}
 	worse := Tally{Users: t.Users, resolvers: t.resolvers, usersOffline: t.usersOffline, exposure: t.exposure}
 	worse.changes.merge(t.changes)
-	worse.AddDoubts(f, spans, users)
-	worse.exposure.UsersUnknown += users * count(exposed)
+	worse.Merge(more)
 	worse.changes.settle()
 	var p report.Phase
 	f.judge(&p, &worse)
