@@ -7,7 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -87,7 +89,21 @@ func (a *app) withFolder(cmd *cobra.Command, dir string, change func(context.Con
 		return err
 	}
 	defer lock.Close()
+	if _, err := home.Current(); err != nil { // Damage must show before anything is saved.
+		return err
+	}
 	return change(ctx, home)
+}
+
+// asViewer asks whichever nodes run, and starts none. Every release tells that role its status.
+func asViewer(ctx context.Context, home *folder.Folder, ask func(*node.Client, context.Context) error) error {
+	viewer, err := home.Admit(embedded.Person(pki.Viewer))
+	if err != nil {
+		return err
+	}
+	client := node.Connect(viewer, nil)
+	defer client.Close()
+	return ask(client, ctx)
 }
 
 // memberRow describes one member's folder.

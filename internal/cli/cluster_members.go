@@ -96,7 +96,12 @@ func (m members) adopt(roster replica.Roster, err error) (config.Layout, error) 
 	if err != nil {
 		return config.Layout{}, err
 	}
-	return m.home.Adopt(roster)
+	layout, err := m.home.Adopt(roster)
+	if err != nil && fault.KindOf(err) != fault.Internal { // It must not say that nothing was saved.
+		return layout, fault.Unavailablef("the folder could not follow the journal: %v", err).
+			WithFix("mend that, and repeat the command")
+	}
+	return layout, err
 }
 
 func (m members) change(ctx context.Context, change replica.Change) (replica.Roster, error) {
@@ -105,6 +110,10 @@ func (m members) change(ctx context.Context, change replica.Change) (replica.Ros
 		return replica.Roster{}, err
 	}
 	change.Known = layout.Seats()
+	change.Warrant, err = layout.Warrant(m.Identity(), change)
+	if err != nil {
+		return replica.Roster{}, err
+	}
 	return m.Change(ctx, change)
 }
 
@@ -178,16 +187,25 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 	if name == "" {
 		return fault.BadInputf("the name is empty")
 	}
+	if !embedded.Hosting(ctx) {
+		if err := m.CheckOtherCoordinator(ctx, name); err != nil {
+			return err
+		}
+	}
 	roster, err := m.change(ctx, replica.Change{Remove: name})
 	if err != nil {
 		return err
 	}
 	// Whoever holds the revocation knows that the removal is saved. Only then may `up` stop the node.
-	if err := m.shutOut(ctx, name, note); err != nil {
-		return fault.Unavailablef("%s is removed, but its key is not yet revoked: %w", name, err).
-			WithFix("repeat the command")
+	revoked, err := m.shutOut(ctx, name, note)
+	if err != nil {
+		return fault.Unavailablef("the removal of %s has begun, but not ended: %w", name, err).
+			WithFix("keep its disk, since a cold start may need it, and repeat the command")
 	}
-	layout, err := m.home.Adopt(roster)
+	layout, err := m.adopt(roster, nil)
+	if err == nil && revoked != nil { // Any sooner, and `up` would give it a new key.
+		err = m.home.MarkRevoked(name, revoked)
+	}
 	if err != nil {
 		return err
 	}
@@ -203,20 +221,18 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 }
 
 // shutOut revokes the keys of a node that has been removed, unless it has only ever run inside commands.
-func (m members) shutOut(ctx context.Context, name, note string) error {
+// It returns all that are revoked.
+func (m members) shutOut(ctx context.Context, name, note string) ([]string, error) {
 	if issued, err := m.home.IssuedTo(); err != nil || !slices.Contains(issued, name) {
-		return err
+		return nil, err
 	}
 	revoke, err := m.home.Revocation(name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	revoke.Needed = 0
 	all, err := m.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
-	if err != nil {
-		return err
-	}
-	return m.home.MarkRevoked(name, journal.KeysOf(all))
+	return journal.KeysOf(all), err
 }
 
 func (a *app) clusterMoveCommand() *cobra.Command {

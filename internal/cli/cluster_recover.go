@@ -56,13 +56,7 @@ func recoverCluster(ctx context.Context, home *folder.Folder, r folder.Recovery)
 		return none, fault.BadInputf("--survivor is needed for a cluster of many machines, and only for that")
 	}
 	if home.Remote() {
-		viewer, err := home.Admit(embedded.Person(pki.Viewer)) // Every release tells that role its status.
-		if err != nil {
-			return none, err
-		}
-		client := node.Connect(viewer, nil)
-		defer client.Close()
-		if err := client.CheckLost(ctx); err != nil {
+		if err := asViewer(ctx, home, (*node.Client).CheckLost); err != nil {
 			return none, err
 		}
 		return home.Recover(r)

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -46,6 +47,10 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	}
 	var all []journal.Revocation
 	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) (err error) {
+		revoke, err = members{client, home}.spare(ctx, revoke)
+		if err != nil {
+			return err
+		}
 		all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
 		if err == nil {
 			err = home.MarkRevoked(name, journal.KeysOf(all))
@@ -63,7 +68,7 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	case fault.KindOf(err) == fault.Refused && revoke.Role == string(pki.Operator):
 		return fault.From(err).WithFix("first add another: rollcall cluster issue %s NAME --role operator",
 			display.Argument(dir))
-	case fault.KindOf(err) == fault.Refused:
+	case fault.KindOf(err) == fault.Refused && fault.From(err).Fix == "":
 		return fault.From(err).WithFix(
 			"first issue the revoked replicas new certificates, or restore a backup into a new cluster")
 	case err != nil:
@@ -77,4 +82,19 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 		s.line("Revoked ", strong(name), " (", saved.Role, ") at ", display.Time(saved.SavedAt), ".")
 		s.line("For a new certificate: rollcall cluster issue ", display.Argument(dir), " ", name)
 	})
+}
+
+// spare refuses to revoke a node that the cluster cannot do without. It brings the revocation's voters up to date.
+func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.ShutOut, error) {
+	if revoke.Role == string(pki.Coordinator) && !embedded.Hosting(ctx) {
+		return revoke, m.CheckOtherCoordinator(ctx, revoke.Member)
+	}
+	if revoke.Role != string(pki.Replica) || len(revoke.Others) == 0 { // The ledger refuses that.
+		return revoke, nil
+	}
+	_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{revoke.Member}}))
+	if err != nil && fault.KindOf(err) != fault.NotFound { // A release without changes of members lacks the route.
+		return revoke, err
+	}
+	return m.home.Revocation(revoke.Member)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +35,9 @@ The new ca.pem still verifies exports that were signed earlier. Both commands ar
 				if finish {
 					return a.finishRotation(ctx, home)
 				}
+				if err := asViewer(ctx, home, (*node.Client).CheckReleases); err != nil {
+					return err
+				}
 				if err := home.Rotate(); err != nil {
 					return err
 				}
@@ -54,12 +58,8 @@ func (a *app) finishRotation(ctx context.Context, home *folder.Folder) error {
 	}
 	parallel.Sleep(ctx, node.RenewedWithin) // Files may have been put in place just now.
 	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) error {
-		status, _ := client.Status(ctx)
-		for _, n := range status.Nodes {
-			if n.Up && n.Role != node.Kind(pki.Worker) && n.Authority != home.Authority() {
-				return fault.Refusedf("%s still has a certificate of the earlier authority", n.Name).
-					WithFix("give it the files in %s", filepath.Dir(home.MemberFile(n.Name)))
-			}
+		if err := checkRenewed(ctx, client, home, retire.Keys[0]); err != nil {
+			return err
 		}
 		all, err := client.Revoke(ctx, api.RevokeRequest{ShutOut: retire})
 		if err != nil {
@@ -76,4 +76,25 @@ func (a *app) finishRotation(ctx context.Context, home *folder.Folder) error {
 	return a.print(map[string]string{"authority": home.Authority(), "retired": retire.Keys[0]}, func(s *screen) {
 		s.line("The earlier authority is shut out, with every certificate that it issued.")
 	})
+}
+
+// checkRenewed refuses to retire an authority unless every replica and coordinator says that it can do without.
+func checkRenewed(ctx context.Context, client *node.Client, home *folder.Folder, earlier string) error {
+	err := client.AwaitShutOut(ctx, nil)
+	if err != nil || embedded.Hosting(ctx) || slices.Contains(client.Identity().Revoked.Keys(), earlier) {
+		return err
+	}
+	status, _ := client.Status(ctx)
+	for _, n := range status.Nodes {
+		switch _, revoked := home.Revoked(n.Name); {
+		case revoked || n.Role == node.Kind(pki.Worker):
+		case !n.Up:
+			return fault.Unavailablef("%s does not answer, so it may still need the earlier authority", n.Name).
+				WithFix("start it with its new folder, or remove it, and repeat the command")
+		case n.Authority != home.Authority():
+			return fault.Refusedf("%s still has a certificate of the earlier authority", n.Name).
+				WithFix("give it the files in %s", filepath.Dir(home.MemberFile(n.Name)))
+		}
+	}
+	return nil
 }

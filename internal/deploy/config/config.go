@@ -30,6 +30,8 @@ const maxFileBytes = 1 << 20
 type Member struct {
 	Identity *pki.Identity
 	Layout
+	// Home is the member's own folder, if it has one.
+	Home string
 
 	files     pki.Files // empty unless it was loaded
 	once      sync.Once
@@ -74,7 +76,7 @@ func load(path string) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Member{Identity: id, Layout: f.Layout, files: files}, nil
+	return &Member{Identity: id, Layout: f.Layout, Home: filepath.Dir(files.Cert), files: files}, nil
 }
 
 func loadIdentity(files pki.Files) (*pki.Identity, error) {

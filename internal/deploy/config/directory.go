@@ -25,7 +25,7 @@ type learned struct {
 }
 
 func (d *Directory) sum(layout Layout) string {
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(d.cluster+layout.Announcement())))
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(d.cluster+layout.Announcement(""))))
 }
 
 // A Directory is a member's cluster file, brought up to date with what it has learned from the journal.
@@ -93,13 +93,19 @@ func (d *Directory) dialable(layout Layout) Layout {
 }
 
 // Learn takes a layout that the journal has had, if it is newer.
-func (d *Directory) Learn(next Layout) {
+func (d *Directory) Learn(next Layout) { d.update(Layout.Updated, next) }
+
+// LearnMoves takes only the later addresses from a layout.
+func (d *Directory) LearnMoves(told Layout) { d.update(Layout.withMovesOf, told) }
+
+func (d *Directory) update(merge func(own, told Layout) Layout, told Layout) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !next.Newer(d.layout) {
+	next := d.dialable(merge(d.layout, told))
+	if !next.Newer(d.layout) && next.Equal(d.layout) {
 		return
 	}
-	d.layout = d.dialable(d.layout.Updated(next))
+	d.layout = next
 	for _, dir := range d.dirs {
 		_ = atomicfile.WriteJSON(filepath.Join(dir, learnedFile), learned{d.layout, d.sum(d.layout)}) // See KeepIn.
 	}
@@ -143,17 +149,17 @@ func (d *Directory) AwaitOtherCoordinators(ctx context.Context, addresses []stri
 // foundedFile, beside a replica's certificate, names the cluster once that has a history.
 const foundedFile = "founded"
 
-func (m *Member) foundedPath() string { return filepath.Join(filepath.Dir(m.files.Cert), foundedFile) }
+func (m *Member) foundedPath() string { return filepath.Join(m.Home, foundedFile) }
 
 // Founded reports whether [Member.NoteFounded] has left its mark.
 func (m *Member) Founded() bool {
 	cluster, _ := os.ReadFile(m.foundedPath())
-	return m.files.Cert != "" && string(cluster) == m.Identity.Cluster()
+	return m.Home != "" && string(cluster) == m.Identity.Cluster()
 }
 
 // NoteFounded leaves a mark that outlasts the data folder.
 func (m *Member) NoteFounded() error {
-	if m.files.Cert == "" || m.Founded() {
+	if m.Home == "" || m.Founded() {
 		return nil
 	}
 	return atomicfile.Write(m.foundedPath(), []byte(m.Identity.Cluster()))

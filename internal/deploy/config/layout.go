@@ -23,6 +23,8 @@ type Endpoint struct {
 	Address string `json:"address"`
 	// Since is the change that gave it this address.
 	Since uint64 `json:"since,omitempty"`
+	// Moves counts the times that it was given another without a change. The address with the most is the latest.
+	Moves int `json:"moves,omitempty"`
 	// Learner is set on a replica that has no vote yet.
 	Learner bool `json:"learner,omitempty"`
 }
@@ -48,6 +50,14 @@ func Addresses(endpoints []Endpoint) []string {
 		addresses[i] = endpoint.Address
 	}
 	return addresses
+}
+
+// Names returns the name of each endpoint.
+func Names(endpoints []Endpoint) (names []string) {
+	for _, endpoint := range endpoints {
+		names = append(names, endpoint.Name)
+	}
+	return names
 }
 
 // Peers returns the name and role of each replica and coordinator.

@@ -19,14 +19,11 @@ func (l Layout) ReplicaIdentity(cluster, name string) replica.Identity {
 	return replica.Identity{Cluster: cluster, Name: name, Members: l.founders(), Era: l.Era}
 }
 
-func (l Layout) founders() (names []string) {
+func (l Layout) founders() []string {
 	if l.Changes > 0 {
 		return l.Founders
 	}
-	for _, node := range l.Replicas {
-		names = append(names, node.Name)
-	}
-	return names
+	return Names(l.Replicas)
 }
 
 // Newer reports whether l has seen more changes than other.
@@ -37,9 +34,9 @@ func (l Layout) Newer(other Layout) bool {
 // Seat returns the place that a node takes in the journal's roster when it joins.
 func (e Endpoint) Seat(role pki.Role) replica.Seat {
 	if role == pki.Coordinator {
-		return replica.Seat{Name: e.Name, Address: e.Address, Part: replica.Guest}
+		return replica.Seat{Name: e.Name, Address: e.Address, Part: replica.Guest, Moves: e.Moves}
 	}
-	return replica.Seat{Name: e.Name, Address: e.Address, Part: replica.Learner}
+	return replica.Seat{Name: e.Name, Address: e.Address, Part: replica.Learner, Moves: e.Moves}
 }
 
 // Seats returns the nodes as a change of the roster tells of them.
@@ -56,7 +53,7 @@ func (l Layout) With(roster replica.Roster) Layout {
 	next := Layout{Era: l.Era, Changes: roster.Version, Founders: l.founders()}
 	next.Removed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(l.Removed, roster.Former))))
 	for _, seat := range roster.Seats {
-		node := Endpoint{seat.Name, seat.Address, seat.Since, seat.Part == replica.Learner}
+		node := Endpoint{seat.Name, seat.Address, seat.Since, seat.Moves, seat.Part == replica.Learner}
 		if seat.Part == replica.Guest {
 			next.Coordinators = append(next.Coordinators, node)
 		} else {
@@ -68,25 +65,43 @@ func (l Layout) With(roster replica.Roster) Layout {
 
 // Updated returns next if that is newer. An address stays unless a change that l has not seen gave another:
 // a node may have been moved while the journal was down, or be reached through a tunnel.
+// A later move counts whichever of the two tells of it.
 func (l Layout) Updated(next Layout) Layout {
 	if !next.Newer(l) {
-		return l
+		return l.withMovesOf(next)
 	}
+	told := next
 	next = next.Clone()
 	for _, own := range slices.Concat(l.Replicas, l.Coordinators) {
 		if node, stays := next.Find(own.Name); stays && next.Era == l.Era && node.Since <= l.Changes {
-			node.Address = own.Address
+			node.Address, node.Moves = own.Address, own.Moves
 		}
 	}
-	return next
+	return next.withMovesOf(told).withMovesOf(l)
+}
+
+func (l Layout) withMovesOf(other Layout) Layout {
+	l = l.Clone()
+	for _, theirs := range slices.Concat(other.Replicas, other.Coordinators) {
+		if node, listed := l.Find(theirs.Name); listed && other.Era == l.Era && theirs.Moves > node.Moves {
+			node.Address, node.Moves = theirs.Address, theirs.Moves
+		}
+	}
+	return l
+}
+
+type announcement struct {
+	Layout
+	Warrant string `json:"warrant,omitempty"`
 }
 
 // Announcement is the layout as a replica tells others of it. It is empty if that has never changed.
-func (l Layout) Announcement() string {
-	if !l.Newer(Layout{}) {
+func (l Layout) Announcement(warrant string) string {
+	moved := func(node Endpoint) bool { return node.Moves > 0 }
+	if !l.Newer(Layout{}) && !slices.ContainsFunc(slices.Concat(l.Replicas, l.Coordinators), moved) {
 		return ""
 	}
-	text, _ := json.Marshal(l) // Strings and numbers cannot fail.
+	text, _ := json.Marshal(announcement{l, warrant}) // Strings and numbers cannot fail.
 	return string(text)
 }
 

@@ -50,7 +50,8 @@ func (f *Folder) Adopt(roster replica.Roster) (config.Layout, error) {
 	}
 	for _, seat := range roster.Seats {
 		i := slices.IndexFunc(s.Peers(), func(peer pki.Peer) bool { return peer.Name == seat.Name })
-		if _, unknown := f.Role(seat.Name); err == nil && i >= 0 && seat.Since > 0 && unknown != nil {
+		_, unknown := f.Role(seat.Name)
+		if err == nil && i >= 0 && (seat.Since > 0 && unknown != nil || f.has(issuingMark(seat.Name))) {
 			err = f.issue(s.Peers()[i])
 		}
 	}

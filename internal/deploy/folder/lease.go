@@ -86,7 +86,7 @@ func (l *Lease) Listen(coordinators int) (config.Layout, error) {
 			l.listeners[node.Name], nodes[i].Address = listener, listener.Addr().String()
 		}
 	}
-	if s.Equal(old) {
+	if s.Equal(old) && !l.has(recordingMark) {
 		return s.Layout, nil
 	}
 	return s.Layout, l.publish(s)

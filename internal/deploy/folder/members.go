@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -81,7 +82,7 @@ func (f *Folder) Admit(peer pki.Peer) (*config.Member, error) {
 		hosts = append(hosts, host)
 	}
 	id, err := f.authority.Issue(peer, hosts...)
-	return &config.Member{Identity: id, Layout: layout}, err
+	return &config.Member{Identity: id, Layout: layout, Home: f.Path("members", peer.Name)}, err
 }
 
 // Enroll issues a certificate to a new member, or to one that was revoked, and writes its cluster file.
@@ -96,7 +97,7 @@ func (f *Folder) Enroll(peer pki.Peer) error {
 		}
 	}
 	_, revoked := f.Revoked(peer.Name)
-	if f.enrolled(peer.Name) && !revoked {
+	if f.Enrolled(peer.Name) && !revoked {
 		return fault.BadInputf("%s is a member already", peer.Name).
 			WithFix("use %s, or choose another name", f.MemberFile(peer.Name))
 	}
@@ -120,7 +121,7 @@ func (f *Folder) EnrollAll() error {
 		peers = append(peers, pki.Peer{Name: string(role), Role: role})
 	}
 	for _, peer := range peers {
-		if _, revoked := f.Revoked(peer.Name); f.enrolled(peer.Name) && (!revoked || !peer.Role.IsNode()) {
+		if _, revoked := f.Revoked(peer.Name); f.Enrolled(peer.Name) && (!revoked || !peer.Role.IsNode()) {
 			continue
 		}
 		if err := f.issue(peer); err != nil {
@@ -130,10 +131,14 @@ func (f *Folder) EnrollAll() error {
 	return nil
 }
 
-func (f *Folder) enrolled(name string) bool {
+// Enrolled reports whether a member's folder is here, and whole.
+func (f *Folder) Enrolled(name string) bool {
 	_, err := os.Stat(f.MemberFile(name))
-	return err == nil
+	return err == nil && !f.has(issuingMark(name))
 }
+
+// issuingMark is there from before a certificate is on record until the member's folder holds it.
+func issuingMark(name string) string { return filepath.Join("authority", ".issuing-"+name) }
 
 func (f *Folder) issue(peer pki.Peer) error {
 	member, err := f.Admit(peer)
@@ -152,6 +157,9 @@ func (f *Folder) issue(peer pki.Peer) error {
 	if _, err := f.IssuedTo(); err != nil {
 		return err
 	}
+	if err := atomicfile.Write(f.Path(issuingMark(peer.Name)), nil); err != nil {
+		return err
+	}
 	if err := f.noteIssued(peer.Name, member.Identity.CertificatePEM()); err != nil {
 		return err
 	}
@@ -161,7 +169,7 @@ func (f *Folder) issue(peer pki.Peer) error {
 	if err := member.Save(f.MemberFile(peer.Name), "."); err != nil {
 		return err
 	}
-	return os.RemoveAll(f.revokedMark(peer.Name))
+	return cmp.Or(os.RemoveAll(f.Path(issuingMark(peer.Name))), os.RemoveAll(f.revokedMark(peer.Name)))
 }
 
 // WriteClientFiles puts cluster.json and viewer.json at the top of the folder.
@@ -206,7 +214,9 @@ func (f *Folder) Move(name, address string) error {
 		return fault.NotFoundf("the cluster has no replica or coordinator named %q", name)
 	}
 	node, _ := s.Find(name)
-	node.Address = address
+	if node.Address != address {
+		node.Address, node.Moves = address, node.Moves+1
+	}
 	if err := s.Validate(); err != nil {
 		return err
 	}
@@ -239,6 +249,9 @@ func (f *Folder) publish(s state) error {
 // so that an interrupted change is made again.
 func (f *Folder) record(s state) error {
 	names, err := f.Members()
+	if err == nil && len(names) > 0 {
+		err = atomicfile.Write(f.Path(recordingMark), nil)
+	}
 	if err != nil {
 		return err
 	}
@@ -253,5 +266,11 @@ func (f *Folder) record(s state) error {
 	if err != nil {
 		return err
 	}
-	return f.writeState(s)
+	if err := f.writeState(s); err != nil {
+		return err
+	}
+	return os.RemoveAll(f.Path(recordingMark))
 }
+
+// recordingMark is there while some members' files may differ from the folder's record.
+const recordingMark = ".recording"

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
@@ -93,6 +94,7 @@ func (f *Folder) furthest(s state, dirs []string) (best survivor, _ error) {
 		_, listed := s.Find(found.Name)
 		switch {
 		case !s.Remote && (isUnusable(dir, err) || fault.KindOf(err) == fault.NotFound):
+		case fault.KindOf(err) == fault.NotFound && setAside(dir): // An interrupted recovery found a better one.
 		case err != nil:
 			return best, err
 		case found.Cluster != f.Cluster() || found.Era < s.Era || !listed:
@@ -112,6 +114,14 @@ func (f *Folder) furthest(s state, dirs []string) (best survivor, _ error) {
 			sound, len(s.Replicas)).WithFix("empty the data folders of the others, which then catch up")
 	}
 	return best, nil
+}
+
+// asideName, followed by the new era, is what a recovery calls each old file.
+const asideName = replica.FileName + ".before-recovery-"
+
+func setAside(dir string) bool {
+	names, _ := fileNames(dir)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asideName) })
 }
 
 func copySurvivor(dir string) (found survivor, err error) {
@@ -179,7 +189,7 @@ func install(best survivor, dirs []string, era int) error {
 		if dir == best.dir {
 			keep = os.Link // A repeat must find it.
 		}
-		err := keep(path, fmt.Sprint(path, ".before-recovery-", era))
+		err := keep(path, filepath.Join(dir, fmt.Sprint(asideName, era)))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
 			return err
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 // Revocation returns the command that shuts out every certificate that a member has had.
-// It leaves the cluster one operator, and a majority of its replicas.
+// It leaves the cluster one operator, and a majority of its voters.
 func (f *Folder) Revocation(name string) (journal.ShutOut, error) {
 	names, err := f.IssuedTo()
 	if err != nil {
@@ -32,7 +32,10 @@ func (f *Folder) Revocation(name string) (journal.ShutOut, error) {
 		return revoke, err
 	}
 	layout, err := f.Layout()
-	revoke.Needed = map[pki.Role]int{pki.Operator: 1, pki.Replica: len(layout.Replicas)/2 + 1}[peer.Role]
+	revoke.Needed = map[pki.Role]int{pki.Operator: 1, pki.Replica: len(layout.Voters())/2 + 1}[peer.Role]
+	if peer.Role == pki.Replica {
+		names = config.Names(layout.Voters())
+	}
 	for _, other := range names {
 		if theirs, key, err := f.certificate(other); err == nil && other != name && theirs.Role == peer.Role {
 			revoke.Others = append(revoke.Others, key)

@@ -46,7 +46,7 @@ func (f *Folder) Rotate() error {
 func (f *Folder) holdsCurrent(name string) bool {
 	text, _ := os.ReadFile(f.Path("members", name, "cert.pem"))
 	cert, err := pki.ParseCertificate(text)
-	return err == nil && f.authority.Issued(cert)
+	return err == nil && f.authority.Issued(cert) && !f.has(issuingMark(name))
 }
 
 // Unrecorded lists the nodes on other machines whose keys the authority does not know, and so cannot revoke.

@@ -58,6 +58,9 @@ func Connect(member *config.Member, locate wire.Locator) *Client {
 	return c
 }
 
+// Identity is the one that the client presents.
+func (c *Client) Identity() *pki.Identity { return c.revoked.id }
+
 // checkReplicas holds a call back until it is known which replicas are revoked.
 func (c *Client) checkReplicas(ctx context.Context) error {
 	err := c.revoked.awaitFresh(ctx)
@@ -96,6 +99,10 @@ func (c *Client) CheckLost(ctx context.Context) error {
 			return fault.Refusedf("%s is at work, so no majority is lost", r.Name).
 				WithFix("start the lost replicas with empty data folders, or use `rollcall cluster remove`")
 		}
+		if r.Up && r.Release != release {
+			return fault.Refusedf("%s runs another release, which may not say whether it has a journal", r.Name).
+				WithFix("stop every replica first")
+		}
 		if r.Up && !r.Empty && !r.learner {
 			holders = append(holders, r.Name)
 		}
@@ -107,19 +114,20 @@ func (c *Client) CheckLost(ctx context.Context) error {
 	return nil
 }
 
-// AwaitReady waits until the named nodes are up and the journal takes writes, and then briefly
+// AwaitReady waits until the named nodes are up or removed and the journal takes writes, and then briefly
 // for the coordinators to agree on the workers. It returns the last status that it saw, even with an error.
 func (c *Client) AwaitReady(ctx context.Context, names []string) (service.Status, error) {
 	const agreeWithin = time.Second // On a crowded machine, some worker may always seem silent to somebody.
 	var firstReady time.Time
 	for pause := 2 * time.Millisecond; ; pause = min(pause+pause/4, 200*time.Millisecond) {
-		layout := c.directory.Layout()
-		reports, replicas := askAll(ctx, c.surveys, layout), len(layout.Replicas)
+		layout, reports := inquire(ctx, c.surveys, c.directory)
+		replicas := len(layout.Replicas)
+		removed := func(name string) bool { return slices.Contains(layout.Removed, name) }
 		status := service.Status{Nodes: combine(reports, replicas)}
 		if slices.ContainsFunc(status.Nodes, func(n service.Node) bool { return n.Condition == service.MajorityLost }) {
 			return status, replica.ErrMajorityLost
 		}
-		if ready(status, names) {
+		if ready(status, slices.DeleteFunc(slices.Clone(names), removed)) {
 			firstReady = cmp.Or(firstReady, time.Now())
 			if agreeOnWorkers(reports[replicas:]) || time.Since(firstReady) > agreeWithin {
 				return status, nil

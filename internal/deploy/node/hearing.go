@@ -64,11 +64,11 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 			h.askRelay(ctx)
 			continue
 		case t := <-h.news:
-			h.heard[t.address], h.busy[t.address] = t, false
+			h.heard[t.address], h.busy[t.address] = j.weigh(t), false
 		case statements := <-h.relayed:
 			h.relaying--
 			for _, t := range statements {
-				h.heard[t.address] = t
+				h.heard[t.address] = j.weigh(t)
 			}
 		}
 		if keys, settled, err := j.settle(slices.Collect(maps.Values(h.heard))); settled {
@@ -78,6 +78,16 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 			return nil, h.failure()
 		}
 	}
+}
+
+// addresses adds those of the later voters that have been told of.
+func (h *hearing) addresses() []string {
+	all := h.jury.addresses()
+	for _, t := range h.heard {
+		all = append(all, config.Addresses(t.successors)...)
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func (h *hearing) askAll(ctx context.Context) {
@@ -124,7 +134,13 @@ func (h *hearing) askRelay(ctx context.Context) bool {
 
 func (h *hearing) tooFewAnswer() bool {
 	hopes := slices.DeleteFunc(h.addresses(), func(address string) bool { return h.heard[address].failed() })
-	return len(hopes) < h.fewest()
+	fewest := h.fewest()
+	for _, t := range h.heard {
+		if t.successors != nil {
+			fewest = min(fewest, len(t.successors)/2+1)
+		}
+	}
+	return len(hopes) < fewest
 }
 
 func (h *hearing) failure() error {

@@ -53,6 +53,10 @@ type testimony struct {
 	revoked    []string
 	recovering bool
 	err        error
+	// behind is set if it lacks a change that the member knows of. It may be of a second history.
+	behind bool
+	// successors are the voters of a later layout, if it tells of one that is credible.
+	successors []config.Endpoint
 }
 
 func newJury(member *config.Member) *jury {
@@ -73,7 +77,11 @@ func majorityJury(member *config.Member) *jury {
 	if j.id.Role == pki.Worker {
 		j.relays, j.relayClient = j.directory.Coordinators, wire.NewClient(j.id, pki.Coordinator)
 	}
-	j.quorum = func(heard []testimony) bool { return len(heard) >= j.majority() }
+	j.quorum = func(heard []testimony) bool {
+		return len(heard) >= j.majority() || slices.ContainsFunc(heard, func(t testimony) bool {
+			return 2*t.successorsAmong(heard) > len(t.successors)
+		})
+	}
 	j.question = func(ctx context.Context, address string, t *testimony) (witness wire.Witness, err error) {
 		t.revoked, witness, err = api.AskRevokedKeys(ctx, j.client, j.id.Role, address)
 		return witness, err
@@ -116,6 +124,27 @@ func (j *jury) hangUp() {
 	j.relayClient.Close()
 }
 
+func (t testimony) successorsAmong(heard []testimony) (count int) {
+	for _, other := range heard {
+		if slices.Contains(config.Names(t.successors), other.Name) {
+			count++
+		}
+	}
+	return count
+}
+
+// weigh compares the layout that a testimony tells of with the member's own.
+func (j *jury) weigh(t testimony) testimony {
+	own := j.directory.Layout()
+	if told, credible := own.Credible(j.id, t.Members); credible && !j.id.Revoked.Bars(t.Holder) {
+		t.successors = j.directory.Supposing(told).Voters()
+	}
+	if t.err == nil && j.id.Role != pki.Replica && own.Newer(config.Announced(t.Members)) {
+		t.behind = true
+	}
+	return t
+}
+
 func (t testimony) refuses() bool { return t.err != nil && fault.KindOf(t.err) == fault.Forbidden }
 func (t testimony) failed() bool  { return t.err != nil && !t.refuses() }
 
@@ -127,7 +156,7 @@ func (j *jury) settle(heard []testimony) (keys []string, settled bool, refusal e
 		case j.id.Revoked.Bars(t.Holder):
 		case t.refuses():
 			refusals = append(refusals, t)
-		case t.err != nil:
+		case t.err != nil || t.behind:
 		case t.lists(j.id.Holder()):
 			t.ShutsOut, t.err = true, wire.ErrRevoked(j.id.Name)
 			refusals = append(refusals, t)
@@ -138,6 +167,7 @@ func (j *jury) settle(heard []testimony) (keys []string, settled bool, refusal e
 	if quorum := agreeing(nil, lists, j.quorum); quorum != nil {
 		for _, t := range quorum {
 			keys = append(keys, t.revoked...)
+			j.directory.LearnMoves(config.Announced(t.Members))
 		}
 		if j.id.Role != pki.Replica { // That goes by its own log.
 			j.directory.Learn(newestLayout(quorum))

@@ -45,7 +45,8 @@ func newPeerCheck(member *config.Member, caughtUp func() bool) *peerCheck {
 	}
 	// As in the start-up rule, a quorum is a majority of caught-up replicas, or all replicas.
 	j.quorum = func(heard []testimony) bool {
-		sure := len(slices.DeleteFunc(slices.Clone(heard), func(t testimony) bool { return t.recovering }))
+		settled := slices.DeleteFunc(slices.Clone(heard), func(t testimony) bool { return t.recovering })
+		sure := len(settled)
 		if caughtUp() {
 			sure++
 		}
@@ -53,7 +54,9 @@ func newPeerCheck(member *config.Member, caughtUp func() bool) *peerCheck {
 		if told := newestLayout(heard); told.Newer(j.directory.Layout()) { // This replica may have missed a removal.
 			all = min(all, max(len(others(told)), j.majority()-1))
 		}
-		return sure >= j.majority() || len(heard) >= all
+		return sure >= j.majority() || len(heard) >= all || slices.ContainsFunc(heard, func(t testimony) bool {
+			return 2*t.successorsAmong(settled) > len(t.successors)
+		})
 	}
 	return p
 }

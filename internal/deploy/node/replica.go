@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -151,13 +153,14 @@ func (r *replicaPart) announcement() string {
 	if !r.marked.Load() { // Every client asks for this before its first write.
 		r.keepMark()
 	}
-	return r.directory.Layout().Announcement()
+	return r.directory.Layout().Announcement(r.log.Roster().Warrant)
 }
 
 func (r *replicaPart) run(ctx context.Context) error {
 	defer r.compute.Close()
 	defer r.surveys.Close()
 	defer r.peers.jury.dismiss()
+	go r.followMoves(ctx)
 	reread := time.NewTicker(rereadAfter)
 	defer reread.Stop()
 	for {
@@ -177,6 +180,21 @@ func (r *replicaPart) run(ctx context.Context) error {
 			return r.log.Close()
 		case <-r.log.Done():
 			return r.log.Close()
+		}
+	}
+}
+
+// followMoves asks each peer that calls from an unlisted address how it came by that, so that members can be told.
+func (r *replicaPart) followMoves(ctx context.Context) {
+	for !r.alone && parallel.Sleep(ctx, rereadAfter/2) {
+		for _, address := range r.log.Peers() {
+			if !r.revoked.fresh() || slices.Contains(config.Addresses(r.directory.Layout().Replicas), address) {
+				continue
+			}
+			asking, cancel := context.WithTimeout(ctx, answerWithin)
+			witness, _ := r.surveys.Question(asking, address, selfPath, new(selfReport)) // A failure tells of no move.
+			cancel()
+			r.directory.LearnMoves(config.Announced(witness.Members))
 		}
 	}
 }

@@ -2,7 +2,6 @@ package up
 
 import (
 	"context"
-	"os"
 	"sync"
 	"time"
 
@@ -19,7 +18,7 @@ type brood struct {
 	table    *table
 	running  *sync.WaitGroup
 	announce func(node string, why error)
-	giveUp   func(error)
+	giveUp   func(node string, why error)
 	stops    map[string]context.CancelFunc // by name
 }
 
@@ -34,7 +33,7 @@ func (b *brood) start(ctx context.Context, c *child) {
 			if ended != nil {
 				b.announce(c.name, ended)
 			}
-		}, b.giveUp)
+		}, func(why error) { b.giveUp(c.name, why) })
 	})
 }
 
@@ -53,7 +52,7 @@ func (b *brood) follow(ctx context.Context) {
 		if b.stops[peer.Name] != nil {
 			continue
 		}
-		if _, err := os.Stat(b.home.MemberFile(peer.Name)); err != nil {
+		if !b.home.Enrolled(peer.Name) {
 			continue // It is about to be enrolled.
 		}
 		// The others keep their parts of the budget until the next `up`.

@@ -146,3 +146,57 @@ func TestALostMajorityGoesOnOnlyByARecovery(t *testing.T) {
 	start(t, "journal", "first", "--export", export, alice).expect(t, 0)
 	start(t, "journal", "--verify", export).expect(t, 0)
 }
+
+func TestNoToolCountsOnASilentNode(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := startUp(t, dir, "--replicas=3", "--coordinators=2")
+	silent := slices.DeleteFunc(c.healthy(t), func(n service.Node) bool {
+		return n.Name != "replica-3" && n.Name != "coordinator-2"
+	})
+	signal(t, syscall.SIGSTOP, silent...)
+	expectMessage(t, 3, "replica-3", "cluster", "revoke", dir, "replica-2")
+	expectMessage(t, 3, "no other coordinator", "cluster", "revoke", dir, "coordinator-1")
+	expectMessage(t, 3, "no other coordinator", "cluster", "remove", dir, "coordinator-1")
+	start(t, "cluster", "rotate", dir).expect(t, 0)
+	expectMessage(t, 4, "does not answer", "cluster", "rotate", dir, "--finish")
+	signal(t, syscall.SIGCONT, silent...)
+	c.healthy(t)
+	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
+	start(t, "cluster", "revoke", dir, "replica-2").expect(t, 0)
+}
+
+func TestUpStartsAfterARemovalThatItsFolderMissed(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c, layout := startUp(t, dir, "--replicas=3", "--coordinators=2"), filepath.Join(dir, "layout.json")
+	before := must.Have(os.ReadFile(layout))
+	for _, name := range []string{"replica-3", "coordinator-2"} {
+		start(t, "cluster", "remove", dir, name).expect(t, 0)
+	}
+	c.stop(syscall.SIGTERM)
+	must.Have(0, os.WriteFile(layout, before, 0o600))
+	digests(t, rehearseArgs(startUp(t, dir).flag)...)
+}
+
+func TestADamagedListStopsAnAdditionBeforeItIsSaved(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c, list := startUp(t, dir, "--replicas=3", "--coordinators=1"), filepath.Join(dir, "authority/revoked-keys.json")
+	before := len(c.healthy(t))
+	must.Have(0, os.WriteFile(list, []byte("{"), 0o600))
+	start(t, "cluster", "add", dir, "coordinator").expect(t, 2)
+	if nodes := c.nodes(t); len(nodes) != before {
+		t.Errorf("the cluster has %v", nodes)
+	}
+}
+
+func TestACommandBeginsNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := startUp(t, dir, "--replicas=3", "--coordinators=1")
+	digests(t, rehearseArgs(c.flag)...)
+	c.stop(syscall.SIGTERM)
+	must.Have(0, os.RemoveAll(filepath.Join(dir, "nodes")))
+	expectMessage(t, 4, "lost their disks", "runs", "--data", dir)
+}

@@ -214,16 +214,30 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 		defer time.AfterFunc(cfg.Timeout, func() { giveUp(late) }).Stop()
 	}
 
+	member, err := home.Admit(pki.Peer{Name: "up", Role: pki.Viewer})
+	if err != nil {
+		return err
+	}
+	client := node.Connect(member, nil)
+	defer client.Close()
+	hopeless := func(name string, why error) {
+		if !client.Removed(starting, name) { // The folder lists one whose removal was cut short.
+			giveUp(why)
+		}
+	}
 	b := &brood{
-		cfg: cfg, home: home, table: newTable(home), running: &running, giveUp: giveUp,
+		cfg: cfg, home: home, table: newTable(home), running: &running, giveUp: hopeless,
 		announce: announcer(ctx, cfg.Ended, len(children)), stops: map[string]context.CancelFunc{},
 	}
 	running.Go(func() { b.table.keepWritten(ctx) })
+	var names []string
 	for _, c := range children {
 		b.start(ctx, c)
+		names = append(names, c.name)
 	}
 
-	status, err := awaitReady(starting, home, children)
+	status, err := client.AwaitReady(starting, names)
+	client.Close()
 	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -260,18 +274,4 @@ func announcer(ctx context.Context, tell func(string, error), backlog int) func(
 		default:
 		}
 	}
-}
-
-func awaitReady(ctx context.Context, home *folder.Folder, children []*child) (service.Status, error) {
-	member, err := home.Admit(pki.Peer{Name: "up", Role: pki.Viewer})
-	if err != nil {
-		return service.Status{}, err
-	}
-	client := node.Connect(member, nil)
-	defer client.Close()
-	var names []string
-	for _, c := range children {
-		names = append(names, c.name)
-	}
-	return client.AwaitReady(ctx, names)
 }

@@ -327,7 +327,7 @@ func (c *Core) send(to *peer, m Message) {
 	m.To = to.name
 	m.Format = c.cfg.Format
 	m.Lineage = c.store.lineage().encode()
-	own := tag{history: c.history(), marked: c.marked, roster: c.knownRoster}
+	own := tag{history: c.history(), marked: c.marked, roster: c.cfg.KnownRoster}
 	if c.diskFull || c.cramped {
 		own.full = 1
 	}

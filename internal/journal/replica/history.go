@@ -57,7 +57,7 @@ func (c *Core) heed(committed uint64) {
 
 // remindFounders makes the calls of point 12 that the hellos to its peers may not.
 func (c *Core) remindFounders() {
-	if max(c.knownRoster, c.store.savedRoster.Version) == 0 && c.cfg.Identity.Era == 0 {
+	if max(c.cfg.KnownRoster, c.store.savedRoster.Version) == 0 && c.cfg.Identity.Era == 0 {
 		return
 	}
 	for _, p := range c.others(c.cfg.Identity.Members) {

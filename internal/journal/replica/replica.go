@@ -157,7 +157,7 @@ func (m Message) size() int {
 type tag struct {
 	history uint64 // its label
 	marked  uint64 // the index of the marker by which its boot last caught up
-	roster  uint64 // the latest version that it knows to be committed
+	roster  uint64 // the version in its folder; hearsay is not passed on, or it would outlive every restart
 	full    uint64 // 1 while its disk has no room
 }
 

@@ -27,13 +27,15 @@ type Seat struct {
 	Part    Part   `json:"part"`
 	// Since is the version that gave it this address, or 0 if it has had that from the start.
 	Since uint64 `json:"since,omitempty"`
+	// Moves counts the addresses that it has been given without a change.
+	Moves int `json:"moves,omitempty"`
 }
 
-func (s *Seat) moveTo(address string, version uint64) {
-	if s.Address != "" && s.Address != address {
+func (s *Seat) moveTo(known Seat, version uint64) {
+	if s.Address != "" && s.Address != known.Address {
 		s.Since = version
 	}
-	s.Address = address
+	s.Address, s.Moves = known.Address, known.Moves
 }
 
 // A Roster lists the members as of some entry. It is never modified.
@@ -44,6 +46,8 @@ type Roster struct {
 	Former  []string `json:"former,omitempty"` // whose names are never used again
 	// Outgrown holds the last seats of the founders that have been removed.
 	Outgrown []Seat `json:"outgrown,omitempty"`
+	// Warrant is that of the last Change.
+	Warrant string `json:"warrant,omitempty"`
 	// Group is the one that made it. A restored log holds the rosters of another, which mean nothing.
 	Group string `json:"group"`
 	// Format is the least that a member must know.
@@ -67,6 +71,8 @@ type Change struct {
 	Spare []string `json:"spare,omitempty"`
 	// RollCall is the index of an entry that was saved just before. Only replicas that hold it are counted on.
 	RollCall uint64 `json:"roll_call,omitempty"`
+	// Warrant is kept in the roster, for members that must check who asked for it.
+	Warrant string `json:"warrant,omitempty"`
 	// Keys are those that its sender's certificate rests on.
 	Keys []string `json:"keys,omitempty"`
 }
@@ -137,10 +143,10 @@ func (r Roster) after(change Change) (Roster, error) {
 		return r, fault.Refusedf("a cluster with one replica cannot change its members").
 			WithFix("move it to a larger one with `rollcall backup` and `rollcall restore`")
 	}
-	r.Seats = slices.Clone(r.Seats)
+	r.Seats, r.Warrant = slices.Clone(r.Seats), change.Warrant
 	for _, known := range change.Known {
 		if i := r.place(known.Name); i >= 0 {
-			r.Seats[i].moveTo(known.Address, r.Version+1)
+			r.Seats[i].moveTo(known, r.Version+1)
 		} else if r.Version == 0 && known.Part == Guest {
 			r.Seats = append(r.Seats, known)
 		}

@@ -1,0 +1,60 @@
+package config
+
+import (
+	"encoding/json"
+	"slices"
+
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+// A warrant is the authority's signed word on who the replicas are after a change. By it, a member that reaches
+// only one of them knows whose majority to ask, although that one's key might be revoked.
+type warrant struct {
+	Era      int      `json:"era"`
+	Changes  uint64   `json:"replicas_as_of"`
+	Replicas []string `json:"replicas"`
+	Voters   []string `json:"voters"`
+}
+
+func (l Layout) warrant() warrant {
+	return warrant{l.Era, l.Changes, Names(l.Replicas), Names(l.Voters())}
+}
+
+// Warrant signs the replicas that a change would leave.
+func (l Layout) Warrant(admin *pki.Identity, change replica.Change) (string, error) {
+	w, leaves := l.warrant(), func(name string) bool { return name == change.Remove }
+	w.Changes++
+	w.Replicas, w.Voters = slices.DeleteFunc(w.Replicas, leaves), slices.DeleteFunc(w.Voters, leaves)
+	if change.Add.Part == replica.Learner {
+		w.Replicas = append(w.Replicas, change.Add.Name)
+	}
+	payload, _ := json.Marshal(w) // Strings and numbers cannot fail.
+	return admin.Sign(payload)
+}
+
+// covers reports whether a layout differs at most by the votes that the journal gives by itself.
+func (w warrant) covers(l Layout) bool {
+	voters := Names(l.Voters())
+	return w.Era == l.Era && w.Changes <= l.Changes &&
+		slices.Equal(slices.Sorted(slices.Values(w.Replicas)), slices.Sorted(slices.Values(Names(l.Replicas)))) &&
+		!slices.ContainsFunc(w.Voters, func(name string) bool { return !slices.Contains(voters, name) })
+}
+
+// Credible returns the layout in an announcement, if that is newer than l and rests on more than the announcer's word.
+func (l Layout) Credible(id *pki.Identity, announced string) (Layout, bool) {
+	told := Announced(announced)
+	if !told.Newer(l) || l.warrant().covers(told) {
+		return told, told.Newer(l)
+	}
+	var a announcement
+	_ = json.Unmarshal([]byte(announced), &a) // Announced has read it.
+	payload, chain, err := id.Verify(a.Warrant)
+	if err != nil || id.Revoked.Bars(id.HolderOf(chain)) {
+		return told, false
+	}
+	var w warrant
+	signer, _ := pki.PeerOf(chain[0])
+	return told, signer.Role == pki.Admin && json.Unmarshal(payload, &w) == nil && w.covers(told) &&
+		Layout{Era: w.Era, Changes: w.Changes}.Newer(l)
+}

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/deploy/config"
+)
+
+// CheckOtherCoordinator refuses to do without the named node, if it is a coordinator and no other one answers.
+func (c *Client) CheckOtherCoordinator(ctx context.Context, name string) error {
+	if !slices.Contains(config.Names(c.directory.Layout().Coordinators), name) {
+		return nil
+	}
+	layout, reports := inquire(ctx, c.surveys, c.directory)
+	stands := func(r selfReport) bool { return r.Up && r.Name != name }
+	if len(layout.Coordinators) == 1 || slices.ContainsFunc(reports[len(layout.Replicas):], stands) {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return fault.Refusedf("no run would be computed without %s, since no other coordinator answers", name).
+		WithFix("first start another")
+}
+
+// CheckReleases refuses a change while a node is known to run another release.
+func (c *Client) CheckReleases(ctx context.Context) error {
+	_, reports := inquire(ctx, c.surveys, c.directory)
+	for _, r := range reports {
+		if r.Up && r.Release != release {
+			return fault.Refusedf("%s runs another release", r.Name).WithFix("first finish the upgrade")
+		}
+	}
+	return nil
+}
+
+// Removed reports whether any replica says that a node has been removed.
+func (c *Client) Removed(ctx context.Context, name string) bool {
+	layout, _ := inquire(ctx, c.surveys, c.directory)
+	return slices.Contains(layout.Removed, name)
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
+	"halvard.example/rollcall/internal/transport/wire/wiretest"
+)
+
+func layoutOf(changes uint64, names string) config.Layout {
+	l := config.Layout{Changes: changes, Coordinators: []config.Endpoint{{Name: "coordinator-1", Address: "c:1"}}}
+	for _, n := range names {
+		l.Replicas = append(l.Replicas, config.Endpoint{Name: "replica-" + string(n), Address: fmt.Sprint("r:", n)})
+	}
+	return l
+}
+
+// believes reports whether a member with one layout is content with what some replicas announce, and what it then has.
+func believes(id *pki.Identity, own config.Layout, announcers, announced string) (config.Layout, bool) {
+	j := majorityJury(&config.Member{Identity: id, Layout: own})
+	defer j.dismiss()
+	var heard []testimony
+	for _, name := range config.Names(layoutOf(0, announcers).Replicas) {
+		heard = append(heard, j.weigh(testimony{Witness: wire.Witness{Name: name, Members: announced}}))
+	}
+	_, settled, _ := j.settle(heard)
+	return j.directory.Layout(), settled
+}
+
+func TestOnlyTheAuthoritysWordChangesWhoseMajorityCounts(t *testing.T) {
+	cluster := wiretest.New(t)
+	alice, admin := cluster.Identity("alice", pki.Operator), cluster.Identity("root", pki.Admin)
+	stolen := cluster.Identity("root", pki.Admin)
+	alice.Revoked.Add(stolen.KeyID())
+	by := func(id *pki.Identity) string {
+		return must.Have(layoutOf(4, "4567").Warrant(id, replica.Change{Remove: "replica-4"}))
+	}
+	old, now := layoutOf(0, "12345"), layoutOf(5, "567")
+	for name, c := range map[string]struct {
+		own                   config.Layout
+		announcers, announced string
+		want                  bool
+	}{
+		"a new majority":      {old, "56", now.Announcement(by(admin)), true},
+		"a new minority":      {old, "15", now.Announcement(by(admin)), false},
+		"no warrant":          {old, "56", now.Announcement(""), false},
+		"a replica's warrant": {old, "56", now.Announcement(by(cluster.Identity("replica-5", pki.Replica))), false},
+		"a revoked warrant":   {old, "56", now.Announcement(by(stolen)), false},
+		"another roster's":    {old, "12", layoutOf(9, "125").Announcement(by(admin)), false},
+		"an earlier warrant":  {layoutOf(7, "56789"), "56", layoutOf(9, "567").Announcement(by(admin)), false},
+		"a second history":    {layoutOf(4, "12345"), "123", "", false},
+	} {
+		if got, ok := believes(alice, c.own, c.announcers, c.announced); ok != c.want || got.Equal(now) != c.want {
+			t.Errorf("%s: believed %t, and the layout is %v", name, ok, got)
+		}
+	}
+}
+
+func TestAMemberLearnsOfMovesButKeepsItsTunnels(t *testing.T) {
+	own, told := layoutOf(0, "123"), layoutOf(0, "123")
+	own.Replicas[0].Address = "tunnel:1"
+	told.Replicas[1].Address, told.Replicas[1].Moves = "moved:1", 1
+	own.Replicas[2].Address, own.Replicas[2].Moves = "moved:2", 1
+	got, _ := believes(wiretest.New(t).Identity("alice", pki.Operator), own, "12", told.Announcement(""))
+	if addresses := fmt.Sprint(config.Addresses(got.Replicas)); addresses != "[tunnel:1 moved:1 moved:2]" {
+		t.Errorf("the replicas are at %s", addresses)
+	}
+}
