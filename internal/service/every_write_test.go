@@ -83,7 +83,11 @@ func (s *scene) send(sender journal.Sender, id string, fresh bool) (journal.Run,
 	if !fresh {
 		request.FieldByName("Since").SetUint(s.since)
 	}
-	ctx := journal.WithSender(service.WithActor(s.t.Context(), "colleague"), sender)
+	name := "colleague"
+	if sender.Planner {
+		name = "planner"
+	}
+	ctx := journal.WithSender(service.WithActor(s.t.Context(), name), sender)
 	answer := reflect.ValueOf(s.Local).MethodByName(s.method).Call([]reflect.Value{reflect.ValueOf(ctx), request})
 	err, _ := reflect.TypeAssert[error](answer[1])
 	return answer[0].Interface().(journal.Run), err
