@@ -156,14 +156,31 @@ func (t *trial) restart(ctx context.Context, mustFetch bool) (status rig.Status,
 	if err := t.Restart(ctx); err != nil {
 		return "", false, err
 	}
+	t.settle(ctx)
+	certain := t.root.traffic().fetches > before // No probe has set that off.
 	status, seen = t.await(ctx, func(s rig.Status) bool {
+		certain = certain || s != rig.Secure
 		return s != rig.Silent && (!mustFetch || t.root.traffic().fetches > before)
 	})
+	if mustFetch && seen && !certain {
+		status, seen = t.awaitLateRestart(ctx)
+	}
 	if status == rig.Silent {
 		return status, false, inconclusivef("It did not answer within %s of a restart.", t.Wait)
 	}
 	l, err := t.lookAt(ctx, t.clock) // It may have lost the time.
 	return l.status, seen, err
+}
+
+// awaitLateRestart is for a device that has only fetched when it was asked, as it may with a short-lived cache.
+// That was its start only if it neither goes down nor fetches again.
+func (t *trial) awaitLateRestart(ctx context.Context) (status rig.Status, seen bool) {
+	before := t.root.traffic().fetches
+	status, seen = t.await(ctx, func(s rig.Status) bool { return s != rig.Secure })
+	if !seen {
+		return status, t.root.traffic().fetches == before
+	}
+	return t.await(ctx, func(s rig.Status) bool { return s != rig.Silent })
 }
 
 // tryRestart comes while the learned key signs alone.

@@ -96,9 +96,12 @@ func (r *root) answer(query *dns.Msg, client netip.Addr, over keyset.Transport) 
 		return reply
 	}
 	question, seen := query.Question[0], r.seen[client]
-	if over == keyset.UDP && strings.EqualFold(question.Name, tooLarge) {
-		reply.Truncated = true
-		reply.Answer, reply.Ns = nil, nil
+	if strings.EqualFold(question.Name, tooLarge) {
+		r.device[client] = true
+		if over == keyset.UDP {
+			reply.Truncated = true
+			reply.Answer, reply.Ns = nil, nil
+		}
 	}
 	for number := range zone.Probes {
 		if strings.EqualFold(question.Name, zone.Probe(number)) {

@@ -26,4 +26,8 @@ func TestOnlyTheDevicesQueriesCount(t *testing.T) {
 	if seen := r.traffic(); seen.overTCP || seen.fetches != 1 {
 		t.Errorf("the device is taken to have sent %+v", seen)
 	}
+	r.answer(new(dns.Msg).SetQuestion(tooLarge, dns.TypeA), outside.Next(), keyset.TCP)
+	if !r.traffic().overTCP {
+		t.Error("the trial's own name came over TCP from another address, and did not count")
+	}
 }
