@@ -22,6 +22,8 @@ type SignedSet struct {
 	Signatures []*dns.RRSIG
 	// From is the start of its slot in a signed key response, and otherwise zero.
 	From time.Time
+	// Backdated is set if From is the signatures' inception, which lies before the set is served.
+	Backdated bool
 	// Served is set if it came from a server. Only then is a TTL of 0 one, since a file need not give any.
 	Served bool
 }
@@ -152,7 +154,7 @@ func ceremonySets(file source) (sets []SignedSet, _ error) {
 		return nil, err
 	}
 	for _, element := range document.Bundles {
-		set := SignedSet{From: time.Unix(int64(element.Value.Inception), 0).UTC()}
+		set := SignedSet{From: time.Unix(int64(element.Value.Inception), 0).UTC(), Backdated: true}
 		for _, s := range element.Value.Signatures {
 			err = cmp.Or(err, set.Add(s.Value.record()))
 		}

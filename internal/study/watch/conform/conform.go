@@ -186,7 +186,11 @@ func (r *Reference) File(sets []importer.SignedSet, at, now time.Time) (results 
 		return []*Result{compare(sets[0], at)}
 	}
 	for i, set := range sets {
-		result := compare(set, set.From.Add(time.Duration(r.names.Plan.Zone.InceptionOffset)*time.Second))
+		served := set.From
+		if set.Backdated {
+			served = served.Add(time.Duration(r.names.Plan.Zone.InceptionOffset) * time.Second)
+		}
+		result := compare(set, served)
 		if len(result.Departures) == 0 && i+1 < len(sets) {
 			if last := compare(set, sets[i+1].From.Add(-time.Second)); len(last.Departures) > 0 {
 				result = last

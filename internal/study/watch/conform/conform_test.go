@@ -88,6 +88,19 @@ func TestEachDepartureIsFound(t *testing.T) {
 	}
 }
 
+func TestKnotsSlotIsCheckedFromItsFirstSecond(t *testing.T) {
+	p := planWith()
+	z := zoneOf(p, zone.Keyring(t.TempDir()))
+	reference := must.Have(conform.NewReference(importer.KeyNames{Plan: p, Tags: tagsOf(z)}, 3))
+	for _, early := range []int64{0, input.Minute} {
+		file := fmt.Appendf(nil, ";; SignedKeyResponse 1.0 %d ()\n%s", p.Time(60*input.Day-early).Unix(), must.Have(z.File(60*input.Day)))
+		result := reference.File(must.Have(importer.ParseSignedSets("f", file)), time.Time{}, p.Start)[0]
+		if (len(result.Departures) > 0) != (early > 0) {
+			t.Errorf("%d seconds early: got %+v", early, result)
+		}
+	}
+}
+
 func TestAFaultOfThePlanExcusesNothing(t *testing.T) {
 	p := planWith("zone: {", "zone: {faults: [{from: 11d, for: 20d, kind: signer-stopped}], ")
 	z := zoneOf(p, zone.Keyring(t.TempDir()))
