@@ -14,6 +14,6 @@
 
 **Wrong guesses.** A forwarder's listening address was first taken for its source. A home router listens on a private address and asks from a public one, so a private address now counts only towards a private server. Giving BIND its default IPv4 listener beside a `listen-on-v6` broke a chain of three resolvers on one machine, where another program holds that port.
 
-**Narrowed later.** The assumption now holds only for a cache that came as one loose file, which may be an excerpt. In a copy of a machine's folders the default counts. All five cases above have loose files, and demand that their clients are served. For those it can still give a false `validates`, as `TestALoneFileWithoutAccessRulesRefusesByDefault` shows.
+**Narrowed later.** The assumption now holds only for a cache that came as one loose file, which may be an excerpt. In a copy of a machine's folders the default counts. All five cases above have loose files, and demand that their clients are served. For those the row is marked `path`, and the gate asks for a reason.
 
 **Checked.** Twenty of the test's configurations were given to Debian 13's Unbound, BIND and PowerDNS Recursor, and asked from two addresses. All 40 answers agreed. The rules of Knot and dnsmasq were not compared with running daemons.

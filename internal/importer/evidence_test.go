@@ -223,7 +223,7 @@ func TestTheUsersOwnProfileKeepsItsDefaults(t *testing.T) {
 	for software, want := range map[string]string{"": "1232", "resolved": "1472", "old-box": ""} {
 		options := optionsFor(rolloverPlan(t))
 		if software != "" {
-			options.Fields = map[string]string{"software": software}
+			options.Table = map[string]given{"a": {"software": software}}
 		}
 		inventory := must.Have(importer.ReadHosts([]importer.Host{{ID: "a", Path: folder}}, options))
 		if got := inventory.Rows[0].Cells; got["edns"] != want {

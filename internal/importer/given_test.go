@@ -50,6 +50,31 @@ func TestNoSpellingOfABlanketSettingHidesBadNews(t *testing.T) {
 	}
 }
 
+func TestOnlyTheTableImprovesOnAHostsFiles(t *testing.T) {
+	for _, c := range []struct {
+		archive, field, value string
+		isWorse               bool
+	}{
+		{fixedHost + "module-config: iterator", "validation", "enforcing", false},
+		{fixedHost + "val-permissive-mode: yes", "validation", "Enforcing", false},
+		{fixedHost, "validation", "off", true}, {fixedHost, "anchors", "[old, new]", false},
+		{fixedHost + "trust-anchor: '. DS $NEWDS'", "anchors", "old", true},
+		{fixedHost + "trust-anchor: '. DS $NEWDS'", "anchor_form", "dnskey", false},
+		{silentHost, "anchors", "new old", false}, {silentHost, "learned", "new old", false},
+		{fixedHost + "edns-buffer-size: 512", "edns", "1400", false}, {fixedHost, "edns", "4096", false},
+		{fixedHost + "edns-buffer-size: 4096", "edns", "1232", false}, {fixedHost, "edns", "512", true},
+		{fixedHost + "cache-max-ttl: 900000", "max_ttl", "1h", false}, {fixedHost, "software", "rfc5011", false},
+		{fixedHost + "do-tcp: no", "tcp", "true", false}, {fixedHost, "tcp", "false", true},
+		{fixedHost, "max_reply", "4096", false}, {fixedHost, "forwarding", "unsigned", true},
+	} {
+		said, late := given{c.field: c.value}, time.Date(2027, 2, 20, 0, 0, 0, 0, time.UTC)
+		ofAll, listed := importWith(t, c.archive, said, nil, late), importWith(t, c.archive, nil, said, late)
+		if (ofAll[c.field] == c.value) != c.isWorse || listed[c.field] != c.value {
+			t.Errorf("%+v: --set gives %q, and the table %q", c, ofAll[c.field], listed[c.field])
+		}
+	}
+}
+
 func TestWhatTheUserAssumesJoinsWhatTheImportAssumes(t *testing.T) {
 	row := importWith(t, statelessHost, given{"assumed": "[upstream, Users]", "updates": "automatic"}, nil, time.Time{})
 	if row["assumed"] != "learned upstream users" {

@@ -74,6 +74,7 @@ func (im *inventoryImport) ownAnchors(row *hostRow, r *host.Resolver) []string {
 // describeAnchors is for a resolver without stored state. It says why the row is opaque, if it is.
 func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reason string, candidates []string) {
 	anchors := im.ownAnchors(row, r)
+	row.guessedImage = im.cameWithKeys(r)
 	if im.cameWithKeys(r) && im.Plan != nil {
 		// Those that came with the program have the keys that sign today, or it would be failing already.
 		anchors = sortedSet(im.Plan.Initial.Established(), anchors)
@@ -163,6 +164,8 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason
 		reason += ", so it may be stuck"
 	case (len(r.Anchors) > 0 || r.BuiltIn) && !im.cameWithKeys(r):
 		image = im.ownAnchors(row, r)
+	default:
+		row.guessedImage = true
 	}
 	if len(trusted) == 0 && len(image) > 0 { // Without an accepted key, the row would trust its image.
 		trusted = []string{population.OtherKey}

@@ -32,6 +32,8 @@ type hostRow struct {
 	late bool
 	// mayHaveState is set if its files do not show whether it keeps one.
 	mayHaveState bool
+	// guessedImage is set if its files do not show all its anchors.
+	guessedImage bool
 	// unsure holds the names of the anchors that could be compared with the plan's keys only by their tags.
 	unsure []string
 
@@ -54,25 +56,6 @@ func (row *hostRow) opaque(reason string, candidates []string) {
 func (row *hostRow) unread(reason string) {
 	delete(row.given, "updates")
 	row.opaque(reason, nil)
-}
-
-// setForAll returns what the user says of a field in every row, unless they say more about this one.
-func (im *inventoryImport) setForAll(row *hostRow, field string) string {
-	if im.Table[row.id][field] != "" {
-		return ""
-	}
-	return row.given[field]
-}
-
-// disprove withdraws the word that all hosts follow RFC 5011, or may do so, from one whose own files show otherwise.
-func (im *inventoryImport) disprove(row *hostRow) {
-	for _, field := range []string{"updates", "candidates"} {
-		if said := im.setForAll(row, field); said != "" && !isFixed(said) && im.Table[row.id]["updates"] == "" {
-			delete(row.given, field)
-			row.notes = append(row.notes,
-				"its files contradict --set "+field+"="+said+" (to overrule them, use --owners)")
-		}
-	}
 }
 
 // isFixed reports whether a value of updates plainly says that only an install changes the anchors.
@@ -133,7 +116,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	row.cells = Cells{
 		"software": profile.ForRelease(r.Software, r.Version), "validation": r.Validation, "updates": r.Updates,
 	}
-	im.describeService(row, r)
+	row.describeService(r)
 	if r.EDNS > 0 {
 		row.cells["edns"] = strconv.Itoa(r.EDNS)
 	}
@@ -165,6 +148,8 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	case r.BuiltIn || len(r.Anchors) > 0:
 		reason, candidates = im.describeAnchors(row, r)
 	}
+	row.guessedImage = row.guessedImage || r.Partial
+	im.preferFiles(row)
 	row.sayIfStateless(reason, len(doubts) > 0)
 	if len(doubts) > 0 {
 		row.unread(strings.Join(doubts, "; "))
@@ -216,38 +201,20 @@ func (row *hostRow) source() facts.Source {
 }
 
 // describeService says how it treats those who forward to it. That goes into its own row, since they may be in any
-// other file. What is said of every host does not hide such a limit, and neither does a firewall.
-func (im *inventoryImport) describeService(row *hostRow, r *host.Resolver) {
-	limit := func(field, value string) {
-		row.cells[field] = value
-		if said := im.setForAll(row, field); said != "" && !isWorseLimit(said, value) {
-			delete(row.given, field)
-		}
-	}
+// other file.
+func (row *hostRow) describeService(r *host.Resolver) {
 	switch {
 	case r.NoSignatures:
-		limit("forwarding", "unsigned")
+		row.cells["forwarding"] = "unsigned"
 	case r.Strict:
-		limit("forwarding", "strict")
+		row.cells["forwarding"] = "strict"
 	}
 	if r.MaxReply > 0 {
-		limit("max_reply", strconv.Itoa(r.MaxReply))
+		row.cells["max_reply"] = strconv.Itoa(r.MaxReply)
 	}
 	if r.NoTCP {
-		limit("tcp", value.TCPDisabled)
-		if open, err := input.ParseBool(row.given["tcp"]); err == nil && !open {
-			delete(row.given, "tcp")
-		}
+		row.cells["tcp"] = value.TCPDisabled
 	}
-}
-
-// isWorseLimit reports whether what the user says of a cache leaves its clients less than what its files show.
-func isWorseLimit(said, shown string) bool {
-	if bytes, err := strconv.Atoi(said); err == nil {
-		most, _ := strconv.Atoi(shown) // Zero unless it is a size.
-		return bytes < most
-	}
-	return strings.EqualFold(said, "unsigned")
 }
 
 func (row *hostRow) assumeTracking(note string) {

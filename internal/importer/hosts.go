@@ -96,6 +96,7 @@ func ReadHosts(hosts []Host, options InventoryOptions) (*Inventory, error) {
 	for _, row := range rows {
 		row.cells["candidates"] = recordList(row.candidates)
 		row.writeDefaults()
+		im.preferFiles(row)
 		im.Rows = append(im.Rows, Row{ID: row.id, Cells: row.cells.complete(row.given)})
 		row.cells[sourceColumn] = row.source().String()
 	}

@@ -127,8 +127,7 @@ func (cells Cells) complete(given Cells) Cells {
 	assumed := strings.Fields(cells["assumed"])
 	maps.Copy(cells, given)
 	if said := given["assumed"]; said != "" {
-		isSeparator := func(r rune) bool { return strings.ContainsRune(` ,;[]"'`, r) }
-		names := sortedSet(assumed, strings.FieldsFunc(strings.ToLower(said), isSeparator))
+		names := sortedSet(assumed, splitNames(strings.ToLower(said)))
 		cells["assumed"] = strings.Join(slices.DeleteFunc(names, func(name string) bool { return name == "none" }), " ")
 	}
 	if !strings.EqualFold(cells["updates"], "opaque") && given["candidates"] == "" {
@@ -139,6 +138,11 @@ func (cells Cells) complete(given Cells) Cells {
 	}
 	maps.DeleteFunc(cells, func(_, text string) bool { return text == "" })
 	return cells
+}
+
+// splitNames reads a list in any of the ways that a cell may have it.
+func splitNames(cell string) []string {
+	return strings.FieldsFunc(cell, func(r rune) bool { return strings.ContainsRune(` ,;[]"'`, r) })
 }
 
 // noteUsers says which rows have no users, and which of the table's ids have no row.
