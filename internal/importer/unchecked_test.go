@@ -1,10 +1,8 @@
 package importer_test
 
 import (
-	"errors"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/importer"
 )
 
@@ -25,7 +23,7 @@ func TestAValueThatBINDRefusesLeavesAHostOpen(t *testing.T) {
 	}
 }
 
-// The answers are those of `dnsmasq --test`, release 2.90.
+// The answers are those of dnsmasq 2.90.
 func TestAValueThatOnlyItsMeaningRulesOutLeavesAHostOpen(t *testing.T) {
 	for line, starts := range map[string]bool{
 		"dhcp-option=option:router,192.0.2":                   false,
@@ -45,6 +43,19 @@ func TestAValueThatOnlyItsMeaningRulesOutLeavesAHostOpen(t *testing.T) {
 		"dhcp-range=192.0.2.50,192.0.3.150,255.255.254.0,120": true,
 		"dhcp-range=2001:db8::2,2001:db9::500,slaac":          false,
 		"dhcp-range=::2,::500,constructor:eth0,slaac,12h":     true,
+		"dhcp-range=2001:db8::2,2001:db8::500,slaac,32":       false,
+		"dhcp-range=2001:db8::,ra-names,96":                   false,
+		"dhcp-range=2001:db8::,static,96":                     true,
+		"dhcp-range=2001:db8::,static,129":                    true,
+		"dhcp-range=2001:db8::,static,129,12h":                false,
+		"dhcp-range=2001:db8::2,constructor:lo":               false,
+		"dhcp-range=192.0.2.5,12h":                            false,
+		"dhcp-range=set:a,set:b,192.0.2.5,192.0.2.9":          false,
+		"max-port=1028\nport-limit=5":                         true,
+		"max-port=1028\nport-limit=6":                         false,
+		"query-port=70000":                                    false,
+		"bogus-nxdomain=192.0.2.0/33":                         false,
+		"address=/a/300.1.1.1":                                false,
 		"dhcp-host=id:01:0z,192.0.2.60":                       false,
 		"domain=example.org,192.0.2/24":                       false,
 		"domain=example.org,192.0.2.0/24,local":               true,
@@ -56,17 +67,4 @@ func TestAValueThatOnlyItsMeaningRulesOutLeavesAHostOpen(t *testing.T) {
 			t.Errorf("with %s the row is %v", line, row)
 		}
 	}
-}
-
-// dnsmasq 2.90 wants a prefix of 64 bits at least here.
-func TestEveryDHCPValueThatDnsmasqRefusesLeavesAHostOpen(t *testing.T) {
-	const line = "dhcp-range=2001:db8::2,2001:db8::500,slaac,32\n"
-	row := importArchive(t, forwardingClient+line, func(o *importer.InventoryOptions) {
-		o.Fields = importer.Cells{"upstream": importer.Sound}
-	})["a"]
-	var wrong error
-	if row["updates"] != "opaque" {
-		wrong = errors.New("the host is taken to run")
-	}
-	known.Issue(t, wrong)
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"math"
 	"path"
 	"regexp"
 	"slices"
@@ -140,7 +141,22 @@ func (d *dnsmasqReading) checkAll() {
 	if given["no-poll"] && !d.noResolv && len(d.resolvFiles) > 1 {
 		d.refuse(d.resolvFiles[1], "has no-poll with a second resolv-file")
 	}
+	d.checkPorts()
 	d.checkTogether(dnsmasqGrammar(), d.all)
+}
+
+// checkPorts doubts a range of source ports that has fewer than one query may use. A zero sets no bound.
+func (d *dnsmasqReading) checkPorts() {
+	const lowestUnprivileged = 1024
+	all := setting{file: d.main, block: d.all}
+	low, high := int(parsePort(all.child("min-port").arg(0))), int(parsePort(all.child("max-port").arg(0)))
+	limit, _ := strconv.Atoi(all.child("port-limit").arg(0)) // The grammar has checked its form.
+	switch ports := cmp.Or(high, math.MaxUint16) - cmp.Or(low, lowestUnprivileged) + 1; {
+	case ports < 1:
+		d.refuse(all.child("max-port"), "has min-port above max-port")
+	case low+high > 0 && limit > ports:
+		d.refuse(all.child("port-limit"), "has a port-limit above its range of ports")
+	}
 }
 
 // readServers reads a servers-file, in which any other line is passed over.

@@ -30,7 +30,7 @@ func makesSense(s setting) bool {
 	case strings.Contains(text, `"`):
 		return false
 	case s.name == "dhcp-range":
-		return isOneNetwork(parts)
+		return isOneNetwork(parts) && suitsItsMode(parts)
 	case dnsmasqGrammar().has(s.name, "option"):
 		i := slices.IndexFunc(parts, optionName.MatchString)
 		return i < 0 || suitsOption(strings.ToLower(strings.TrimPrefix(parts[i], "option:")), parts[:i], parts[i+1:])
@@ -54,6 +54,36 @@ func suitsOption(option string, tags, data []string) bool {
 		address, err := netip.ParseAddr(item)
 		return err != nil || address.Is6() != is6
 	})
+}
+
+// suitsItsMode reports whether a dhcp-range has an end or a mode, and a prefix that the mode can use.
+func suitsItsMode(parts []string) bool {
+	const subnetBits = 64
+	var start netip.Addr
+	for ; len(parts) > 0 && !start.IsValid(); parts = parts[1:] {
+		start, _ = netip.ParseAddr(parts[0]) // Tags come first.
+	}
+	if len(parts) == 0 {
+		return false
+	}
+	if start.Is4() {
+		return parts[0] == "static" || parts[0] == "proxy" || net.ParseIP(parts[0]) != nil
+	}
+	bits, longest := subnetBits, start.BitLen()
+	for i, part := range parts {
+		switch length, err := strconv.Atoi(part); {
+		case strings.HasPrefix(part, "constructor:"):
+			longest = subnetBits
+			if !netip.PrefixFrom(netip.IPv6Unspecified(), subnetBits).Contains(start) {
+				return false
+			}
+		case part == "slaac" || strings.HasPrefix(part, "ra-"):
+			longest = subnetBits
+		case err == nil && (i+1 < len(parts) || length <= start.BitLen()): // A larger one at the end is a lease.
+			bits = length
+		}
+	}
+	return subnetBits <= bits && bits <= longest
 }
 
 // isOneNetwork reports whether a dhcp-range begins and ends in the same.
