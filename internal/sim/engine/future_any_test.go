@@ -33,7 +33,11 @@ var generators = []func(seed uint64) populationtest.Case{
 
 func TestTheFutureReachesNoPhaseOfAnyKindOfInput(t *testing.T) {
 	names := slices.Sorted(maps.Keys(futures))
-	for seed := *futureFrom; seed < *futureFrom+*futureCases; seed++ {
+	seeds := []uint64{5500422, 5500642, 5500747, 5501221, 5501335, 5501729} // These have failed.
+	for i := range *futureCases {
+		seeds = append(seeds, *futureFrom+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c, r := generators[seed%uint64(len(generators))](seed), rand.New(rand.NewPCG(seed, 55))

@@ -34,11 +34,12 @@ func NewLongWait(s *Schedule, rate Rate, lots Lots, now, gap int64) Wait {
 // LastingGap returns how sparse the draws of a wait may be from its beginning, or zero. That takes an overload which
 // has long been as deep at every site that a route may ask: a gap is no more of its age than of a wait's, and has at
 // most a chance of one in three. So a starved site costs a few draws for each answer, however long they take.
+// The age counts only within the Regime, whose end may belong to a later phase and must make no difference.
 // It tells a wire, unless that is nil, which shares it has gone by.
 func (s *Shares) LastingGap(route *Route, rate Rate, now int64, wire Wire) (gap int64) {
 	const shortest, growth, oneIn = 64, 4, 3
 	g := s.RegimeAt(now)
-	for next := max(shortest, int64(drawsPerAge*PerSecond/rate)); now+2*next < g.To; next *= growth {
+	for next := max(shortest, int64(drawsPerAge*PerSecond/rate)); now-drawsPerAge*next >= g.From; next *= growth {
 		most := Share(Rate(All) * PerSecond / (oneIn * rate * Rate(next)))
 		if !s.wasStarved(route, g, most, now-drawsPerAge*next, wire) || !s.wasStarved(route, g, most, now-next, wire) {
 			break

@@ -109,7 +109,7 @@ func (s *site) watch(cue *troupe.Cue) {
 		s.affords(keyset.Span{From: orders.Watch[0].From, To: cue.Horizon}) {
 		s.watchOn(cue, orders.Watch[0].From)
 	} else if from := max(s.horizon, s.streak.To); cue.Horizon > from && s.overloadedSince != keyset.Never &&
-		s.pageAt((from-1)>>load.PageBits).watched {
+		from > s.first<<load.PageBits && s.pageAt((from-1)>>load.PageBits).watched {
 		s.watchOn(cue, from)
 	}
 	orders.Watch = keyset.Merge(orders.Watch)
