@@ -120,23 +120,33 @@ func (l *Local) Delete(ctx context.Context, request RunRequest) (journal.Run, er
 	})
 }
 
+// thoroughTries is how often a deletion may lose to a new population, before it leaves its chunks to the next one.
+const thoroughTries = 20
+
 func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, error) {
-	for {
+	var stock *stocktaking
+	for try := 0; ; try++ {
 		ledger, err := l.store.Read(ctx)
 		if err != nil {
 			return journal.Run{}, err
 		}
 		deletions := len(ledger.Deletions())
 		f, err := familyOf(ledger, request.Run)
+		if err == nil && stock == nil {
+			stock, err = l.takeStock(ledger)
+		}
 		if err != nil {
 			return journal.Run{}, err
 		}
-		deletion, whole, err := l.deletionOf(ctx, ledger, f)
+		deletion, whole, err := l.deletionOf(ctx, ledger, f, stock)
 		if !whole && len(ledger.Deletions()) > deletions {
 			continue // Another deletion may have taken a manifest away.
 		}
 		if err != nil {
 			return journal.Run{}, err
+		}
+		if try >= thoroughTries {
+			deletion.Chunks, deletion.Kept = nil, nil
 		}
 		keys := ledger.OwnKeys(f.members)
 		run, err := l.store.Write(ctx, journal.Command{
@@ -151,24 +161,25 @@ func (l *Local) delete(ctx context.Context, request RunRequest) (journal.Run, er
 	}
 }
 
-// deletionOf finds the inventory chunks that no other run needs, among them those of writes that
+// deletionOf finds the inventory chunks that no other run needs, and the inputs of writes that
 // were refused or never came. It also reports whether every manifest could be read.
-func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, f family) (*journal.Delete, bool, error) {
+func (l *Local) deletionOf(
+	ctx context.Context, ledger *journal.Ledger, f family, stock *stocktaking,
+) (*journal.Delete, bool, error) {
 	deletion := &journal.Delete{Runs: []string{}, Sweep: f.sweep}
 	for _, run := range f.members {
 		deletion.Runs = append(deletion.Runs, run.Name)
 	}
 	theirs, others := ledger.Populations(deletion.Runs)
-	unused, whole, err := l.chunksOf(ctx, theirs)
+	unused, whole, err := l.chunksOf(ctx, theirs, stock)
 	if err != nil {
 		return nil, false, err
 	}
-	idle, err := l.idleChunks()
-	maps.Copy(unused, idle)
-	if err != nil || len(unused) == 0 {
-		return deletion, whole, err
+	maps.Copy(unused, l.idle(stock))
+	if len(unused) == 0 {
+		return deletion, whole, nil
 	}
-	kept, known, err := l.chunksOf(ctx, others)
+	kept, known, err := l.chunksOf(ctx, others, stock)
 	if !known { // Any chunk may be one that a lost manifest names.
 		return deletion, false, err
 	}
@@ -178,17 +189,22 @@ func (l *Local) deletionOf(ctx context.Context, ledger *journal.Ledger, f family
 }
 
 // chunksOf passes over a manifest that is missing, so that a run which has lost one can be deleted.
-func (l *Local) chunksOf(ctx context.Context, populations []string) (chunks map[string]bool, whole bool, _ error) {
+func (l *Local) chunksOf(
+	ctx context.Context, populations []string, stock *stocktaking,
+) (chunks map[string]bool, whole bool, _ error) {
 	chunks, whole = map[string]bool{}, true
 	for _, hash := range populations {
-		manifest, err := jobs.Manifest(ctx, l.store, hash)
-		if errors.Is(err, journal.ErrNoBlob) {
-			whole = false
-			continue
-		} else if err != nil {
-			return nil, false, err
+		if _, read := stock.chunks[hash]; !read {
+			manifest, err := jobs.Manifest(ctx, l.store, hash)
+			if errors.Is(err, journal.ErrNoBlob) {
+				whole = false
+				continue
+			} else if err != nil {
+				return nil, false, err
+			}
+			stock.chunks[hash] = manifest.ChunkHashes()
 		}
-		for _, sum := range manifest.ChunkHashes() {
+		for _, sum := range stock.chunks[hash] {
 			chunks[hex.EncodeToString(sum[:])] = true
 		}
 	}

@@ -1,12 +1,18 @@
 package service
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/store"
+	"halvard.example/rollcall/plan"
 )
 
 // uploadLife is how long an uploaded chunk may wait for the write that names it.
@@ -58,14 +64,55 @@ func (u *uploads) expects(hash string, arrival time.Time) bool {
 	return !last.settled && time.Since(last.at) < uploadLife
 }
 
-// idleChunks returns the stored chunks that no upload is waiting to name, whether or not a run needs them.
-func (l *Local) idleChunks() (map[string]bool, error) {
-	hashes, err := l.store.FindBlobs(store.IsChunk)
+// A stocktaking holds what a deletion has read, so that its next try takes no longer than the news.
+type stocktaking struct {
+	// unnamed holds all chunks, and the plans and manifests that no run names. It is true for those that are uploaded
+	// ahead of their write. A plan or a manifest comes with the write, which puts it again after any deletion.
+	unnamed map[string]bool
+	chunks  map[string][][32]byte // by population
+}
+
+func (l *Local) takeStock(ledger *journal.Ledger) (*stocktaking, error) {
+	named := map[[32]byte]bool{}
+	for _, run := range ledger.Summaries() {
+		for _, hash := range slices.Concat(run.Inputs()) {
+			named[hash] = true
+		}
+	}
+	s := &stocktaking{unnamed: map[string]bool{}, chunks: map[string][][32]byte{}}
+	chunks, err := l.store.FindBlobs(func(blob []byte) bool {
+		if store.IsChunk(blob) {
+			return true
+		}
+		if sum := sha256.Sum256(blob); !named[sum] && isInput(blob) {
+			s.unnamed[hex.EncodeToString(sum[:])] = false
+		}
+		return false
+	})
+	for _, hash := range chunks {
+		s.unnamed[hash] = true
+	}
+	return s, err
+}
+
+func isInput(blob []byte) bool {
+	if !json.Valid(blob) {
+		return false
+	}
+	_, err := population.DecodeManifest(blob)
+	if err != nil {
+		_, err = plan.Parse("a stored plan", blob)
+	}
+	return err == nil
+}
+
+// idle returns the unnamed blobs that no upload is waiting to name, whether or not a manifest does.
+func (l *Local) idle(s *stocktaking) map[string]bool {
 	idle := map[string]bool{}
-	for _, hash := range hashes {
-		if !l.uploads.expects(hash, l.store.Arrival(hash)) {
+	for hash, uploaded := range s.unnamed {
+		if !uploaded || !l.uploads.expects(hash, l.store.Arrival(hash)) {
 			idle[hash] = true
 		}
 	}
-	return idle, err
+	return idle
 }

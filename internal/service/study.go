@@ -58,6 +58,7 @@ func KeepResult(ctx context.Context, s Service, run journal.Run, kind string, re
 }
 
 // KeptResult reads what KeepResult kept. It is nil if there is none, or if the run has moved on since.
+// Anybody may have kept any document under that kind, so one that is no Result counts as none.
 func KeptResult[Result any](ctx context.Context, s Service, run journal.Run, kind string) (*Result, error) {
 	study, ok := run.Studies[kind]
 	if !ok || study.Of != run.Position() {
@@ -68,5 +69,8 @@ func KeptResult[Result any](ctx context.Context, s Service, run journal.Run, kin
 		return nil, err
 	}
 	result := new(Result)
-	return result, json.Unmarshal(encoded, result)
+	if readable := json.Unmarshal(encoded, &result) == nil; !readable {
+		result = nil
+	}
+	return result, nil
 }

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
 	"io"
 	"log/slog"
 	"net"
@@ -395,4 +397,18 @@ func TestNoRecoveryBeginsBesideReplicasOfAnotherRelease(t *testing.T) {
 	admin := Connect(s.member("admin", pki.Admin), nil)
 	defer admin.Close()
 	s.eventually("a recovery is refused", func() bool { return fault.KindOf(admin.CheckLost(t.Context())) == fault.Refused })
+}
+
+func TestAReplicaReadsAPostOfAnySizeThatAPeerSends(t *testing.T) {
+	s := newSite(t)
+	s.await("replica-1")
+	var body bytes.Buffer
+	large := replica.Message{Group: "another", Raft: make([]byte, 70<<20)}
+	must.Have(0, gob.NewEncoder(&body).Encode(struct{ Messages []replica.Message }{[]replica.Message{large}}))
+	client := wire.NewClient(s.ids["replica-2"], pki.Replica)
+	defer client.Close()
+	_, err := client.Bytes(t.Context(), http.MethodPost, s.address("replica-1"), replica.Path, body.Bytes())
+	if err == nil || !strings.Contains(err.Error(), "409") { // Only the whole message shows whose it is.
+		t.Errorf("the post gave %v", err)
+	}
 }

@@ -21,9 +21,6 @@ import (
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
-// maxRaftBytes bounds one batch of messages between replicas.
-const maxRaftBytes = 64 << 20
-
 type replicaPart struct {
 	log              *replica.Node
 	alone, embedded  bool
@@ -104,7 +101,7 @@ func newReplica(f *frame) (part, error) {
 	api.Mount(f.mux, local)
 	api.MountQuestions(f.mux, local, compute.Answer)
 	sender := func(r *http.Request) string { return wire.Caller(r.Context()).Name }
-	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(maxRaftBytes), plain(log.Handler(sender)))
+	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(replica.MaxPost), plain(log.Handler(sender)))
 	r.measure(f.metrics, f.Dir)
 	return r, nil
 }

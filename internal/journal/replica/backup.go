@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/spool"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -26,8 +27,23 @@ type backupHeader struct {
 const recordsPerBackupPage = 64
 
 // Backup writes a copy of the journal that holds everything acknowledged before the call.
-// The replica goes on working meanwhile.
+// The replica goes on working meanwhile. The copy is made first, so that w may be as slow as it likes.
 func (n *Node) Backup(ctx context.Context, w io.Writer) error {
+	whole := spool.InBudget()
+	defer whole.Reset()
+	err := n.streamBackup(ctx, whole)
+	if whole.Err() != nil { // A full disk must not prevent a backup.
+		whole.Reset()
+		return n.streamBackup(ctx, w)
+	}
+	if err == nil {
+		_, err = io.Copy(w, whole.Reader())
+	}
+	return err
+}
+
+// streamBackup fails if the next checkpoint cannot wait for it.
+func (n *Node) streamBackup(ctx context.Context, w io.Writer) error {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	if err := n.Barrier(ctx); err != nil {

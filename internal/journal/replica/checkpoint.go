@@ -19,12 +19,16 @@ import (
 const (
 	// checkpointBytes of entries bring on a checkpoint, however few they are.
 	checkpointBytes = 4 << 20
-	// A checkpoint that is being pulled or backed up stays until the log is this many times its usual length.
+	// A checkpoint that is on offer stays until the log is this many times its usual length.
 	transferStretch = 16
+	// entryOverhead is about the memory that an entry takes beside its data.
+	entryOverhead = 200
 	// offerTicks is how long a leader waits for a follower to pull, before it makes a new offer.
 	offerTicks = 20
 	// The time that a page is on its way does not count, unless the follower has been silent for patienceTicks.
 	patienceTicks = 5 * greetingTicks
+	// installTicks is how long a follower may take over a checkpoint that it has in full.
+	installTicks = 30 * greetingTicks
 	// blobsPerFetch bounds the list of blobs that a Fetch declines.
 	blobsPerFetch = 256
 )
@@ -63,13 +67,16 @@ func (c *Core) checkpointIfDue() {
 	}
 	c.store.backups = slices.DeleteFunc(c.store.backups, func(ctx context.Context) bool { return ctx.Err() != nil })
 	stretch := 1
-	if len(c.store.backups) > 0 || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
+	if slices.ContainsFunc(c.peers, func(p *peer) bool { return p.snapshotDue != 0 }) {
 		stretch = transferStretch
 	}
 	entries := int(c.applied - c.store.checkpoint.Index)
 	due := entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes ||
-		c.store.freed && stretch == 1 && entries > 0 ||
-		c.store.roster.Version > c.store.savedRoster.Version // A newcomer takes only a checkpoint that lists it.
+		c.store.freed && stretch == 1 && entries > 0
+	if due && (len(c.store.backups) > 0 || slices.ContainsFunc(c.peers, c.pulls)) {
+		due = c.store.appliedBytes+entries*entryOverhead >= max(c.cfg.MostLogBytes, transferStretch*checkpointBytes)
+	}
+	due = due || c.store.roster.Version > c.store.savedRoster.Version // A newcomer takes only one that lists it.
 	if !due || !c.wrote(c.store.saveCheckpoint(c.cfg.Machine, point{c.applied, c.appliedTerm})) {
 		return
 	}
@@ -77,6 +84,20 @@ func (c *Core) checkpointIfDue() {
 	if c.store.freed && c.failure == nil {
 		c.store.freed = false
 		c.stopOn(c.cfg.Disk.Shrink())
+	}
+}
+
+// pulls reports whether a peer is getting on with the checkpoint, or with the long log that has grown behind it.
+func (c *Core) pulls(p *peer) bool {
+	return c.ticks < p.standing.pullsUntil || p.verifying
+}
+
+// notePulled follows a peer's first acknowledgement of an entry.
+func (c *Core) notePulled(p *peer, index uint64) {
+	if p.standing.pullsUntil != 0 && index+uint64(c.cfg.CheckpointEvery) < c.applied {
+		p.standing.pullsUntil = c.ticks + patienceTicks + carriage(inflightPages*c.cfg.PageBytes)
+	} else {
+		p.standing.pullsUntil = 0
 	}
 }
 
@@ -100,7 +121,7 @@ func (c *Core) tickTransfers() {
 			c.noteHeadway(p)
 		case p.snapshotDue == 0:
 		case c.awaitsPage(p):
-			p.snapshotDue = c.ticks + offerTicks
+			p.snapshotDue, p.standing.pullsUntil = c.ticks+offerTicks, c.ticks+p.standing.rest
 		case c.ticks >= p.snapshotDue:
 			p.snapshotDue = 0
 			c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)
@@ -174,7 +195,11 @@ func (c *Core) sendPage(p *peer, f *Fetch, page *Page, err error) {
 	if p.snapshotDue != 0 {
 		p.snapshotDue = c.ticks + offerTicks
 	}
-	page.Download = f.Download
+	p.standing.rest = offerTicks
+	if page.Next == "" {
+		p.standing.rest = installTicks
+	}
+	page.Download, p.standing.pullsUntil = f.Download, c.ticks+p.standing.rest
 	m := Message{Page: page, bulk: true}
 	p.standing.page = m.size()
 	c.send(p, m)

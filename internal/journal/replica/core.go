@@ -55,6 +55,8 @@ type CoreConfig struct {
 	CheckpointEvery int
 	// PageBytes is the size of the pieces in which entries and checkpoints travel (1 MiB).
 	PageBytes int
+	// MostLogBytes is the memory that the log may take while a transfer or a backup is under way (64 MiB or more).
+	MostLogBytes int
 }
 
 // Core is one replica's logic. It is not safe for concurrent use.
@@ -395,7 +397,11 @@ func (c *Core) sendRaft(messages []*raftpb.Message, wanted func(*raftpb.Message)
 		}
 		data, err := proto.Marshal(m)
 		c.stopOn(err)
-		c.send(to, Message{Raft: data, bulk: m.GetType() == raftpb.MsgApp})
+		envelope := Message{Raft: data, bulk: m.GetType() == raftpb.MsgApp}
+		if envelope.bulk && len(m.GetEntries()) > 0 {
+			envelope.entries = cargo{term: m.GetTerm(), after: m.GetIndex(), boot: to.boot}
+		}
+		c.send(to, envelope)
 		if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgPreVote {
 			c.canvassNewcomer(data)
 		}

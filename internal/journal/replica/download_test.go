@@ -132,3 +132,31 @@ func TestAnOfferStandsWhileAPageIsOnItsWayToALiveFollower(t *testing.T) {
 		})
 	}
 }
+
+func TestADownloadEndsUnderSteadyWrites(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.put("AB", randomBlobs(40, 1<<10)...)
+	saved := s.fill("AB", nil)
+	for range 60 { // One page arrives for each hundred writes.
+		s.hold = func(m replica.Message) bool { return m.Page != nil }
+		s.pass(1, "ABC", "ABC")
+		saved = s.fill("ABC", saved)
+		for _, page := range s.held {
+			check(t, s.actors["C"].Receive(page))
+		}
+		s.held = nil
+	}
+	if got := s.actors["C"].machine.read(); len(got) != len(saved) {
+		t.Errorf("C holds %d of %d commands", len(got), len(saved))
+	}
+}
+
+func TestEntriesAreNotQueuedAgainWhileTheyAreOnTheirWay(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.save("A", "missed", "AB")
+	s.hold = func(m replica.Message) bool { return m.To == "C" && bytes.Contains(m.Raft, []byte("missed")) }
+	s.run("ABC")
+	if queued := replica.Queued(s.held); len(s.held) < 2 || len(queued) != 1 {
+		t.Errorf("%d of %d copies are queued", len(queued), len(s.held))
+	}
+}

@@ -4,3 +4,12 @@ import "context"
 
 // KeepCheckpoint puts the next checkpoint off, as a backup does.
 func (c *Core) KeepCheckpoint(ctx context.Context) { _, _ = c.moment(ctx) }
+
+// Queued returns those of some messages that would wait for one post.
+func Queued(messages []Message) []Message {
+	s := &sender{cargoes: map[cargo]bool{}}
+	for _, m := range messages {
+		s.enqueue(m)
+	}
+	return s.queue
+}

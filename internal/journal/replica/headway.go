@@ -44,6 +44,8 @@ type standing struct {
 	since    int
 	fetched  string // the last page that it asked for
 	page     int    // the size of that
+	// It counts as pulling until tick pullsUntil, which is rest ticks after that page has arrived.
+	pullsUntil, rest int
 }
 
 // watchHeadway applies point 17, once a tick.
@@ -91,7 +93,12 @@ func (c *Core) carriageTicks() int {
 		entries, _ := c.store.Entries(first, c.store.lastIndex()+1, inflightPages*uint64(c.cfg.PageBytes)+MaxCommand)
 		most = max(most, inflightBytes(entries, inflightPages*c.cfg.PageBytes))
 	}
-	return int(time.Duration(most) * time.Second / slowestLink / TickInterval)
+	return carriage(most)
+}
+
+// carriage is the ticks that so many bytes take on the slowest link.
+func carriage(bytes int) int {
+	return int(time.Duration(bytes) * time.Second / slowestLink / TickInterval)
 }
 
 // inflightBytes is what Raft sends of the entries before it waits: they end with the one that reaches the limit.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/memory"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -122,6 +123,8 @@ func Start(cfg Config) (*Node, error) {
 	n.core, err = NewCore(CoreConfig{
 		Identity: id, Disk: n.file, Machine: cfg.Machine, Format: cfg.Format, KnownRoster: cfg.KnownRoster, Log: n.log,
 		Founded: cfg.Founded, Listen: cfg.Listen, Listed: slices.Sorted(maps.Keys(cfg.Addresses)),
+		MostLogBytes: int(memory.Budget() / 4),
+
 		Needs: cfg.Needs, Now: now, Aside: func(work func() func()) { n.aside(ctx, work) },
 		Random: rand.New(rand.NewChaCha8(seed)),
 		Send:   func(m Message) { n.routes.to(m.To).enqueue(m) },

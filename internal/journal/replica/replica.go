@@ -135,8 +135,9 @@ type Message struct {
 	Page    *Page
 	Stock   []byte // an encoded stockTalk
 
-	bulk     bool // it is of a kind that can be large
-	reminder bool // it is a hello that even a revoked key may be given
+	bulk     bool  // it is of a kind that can be large
+	entries  cargo // set if it holds a leader's
+	reminder bool  // it is a hello that even a revoked key may be given
 }
 
 // size is roughly the length of the encoded message.

@@ -154,6 +154,7 @@ func (c *Core) screenAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
 	}
 	if m.GetIndex() > p.withheld.acked {
 		c.noteHeadway(p)
+		c.notePulled(p, m.GetIndex())
 	}
 	p.withheld.acked = max(p.withheld.acked, m.GetIndex())
 	if !suspect || m.GetIndex() <= c.harmless() {

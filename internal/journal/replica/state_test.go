@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
@@ -76,7 +75,7 @@ func (w *interrupting) Write(data []byte) (int, error) {
 	return w.Writer.Write(data)
 }
 
-func TestASlowBackupIsOfOneMomentOrFails(t *testing.T) {
+func TestASlowBackupIsOfOneMoment(t *testing.T) {
 	c := startCluster(t, "old", 3)
 	serial := 0
 	propose := func(count, size int) {
@@ -99,11 +98,20 @@ func TestASlowBackupIsOfOneMomentOrFails(t *testing.T) {
 		t.Errorf("the backup holds %d commands, want the first %d", len(got), len(want))
 	}
 
-	err := c.members[2].node().Backup(t.Context(), &interrupting{io.Discard, func() {
+	want = c.read(2)
+	backup.Reset()
+	guest := replica.Change{Add: replica.Seat{Name: "guest", Part: replica.Guest}}
+	check(t, c.members[2].node().Backup(t.Context(), &interrupting{&backup, func() {
 		propose(9, 8<<20)
+		c.retry(func() error { // No backup puts this one's checkpoint off.
+			_, err := c.members[2].node().Change(t.Context(), guest)
+			return err
+		})
 		c.read(2)
-	}})
-	if fault.KindOf(err) != fault.Unavailable {
-		t.Errorf("a backup that a checkpoint overtook gave %v", err)
+	}}))
+	offline = &list{}
+	must.Have(replica.ReadBackup(&backup, offline))
+	if got := offline.read(); !slices.Equal(got, want) {
+		t.Errorf("a backup that a checkpoint overtook holds %d commands, want the first %d", len(got), len(want))
 	}
 }

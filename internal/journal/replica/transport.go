@@ -18,8 +18,8 @@ const Path = "/replica/v1/messages"
 const (
 	// queueBytes bounds the messages that wait for one peer. Further ones are lost, as they may be anyway.
 	queueBytes = 8 << 20
-	// maxBatch is the most that a full queue can amount to. A page holds whole records, which grow with each command.
-	maxBatch = 2*queueBytes + 1<<30
+	// MaxPost is the most that a full queue can amount to. A page holds whole records, and a disk none over 2 GiB.
+	MaxPost = 2*queueBytes + 2<<30
 	// A post is given up after postTimeout, plus the time that its body takes at slowestLink.
 	postTimeout = 2 * time.Second
 	slowestLink = 128 << 10 // bytes per second
@@ -76,18 +76,24 @@ type sender struct {
 	address string
 	queue   []Message
 	queued  int
-	// forwards holds those that are in the queue or being posted. Repeating one of them would only fill a slow link.
-	forwards map[forwardKey]bool
-	pages    int // in the queue or being posted
+	// cargoes holds those that are in the queue or being posted. Repeating one of them would only fill a slow link.
+	cargoes map[cargo]bool
+	pages   int // in the queue or being posted
 }
 
-// A forwardKey names one attempt at a proposal, whose entry is never copied.
-type forwardKey struct {
-	term  uint64
-	entry *byte
+// A cargo names what a message and its repeats have in common.
+type cargo struct {
+	term        uint64
+	entry       *byte  // of a proposal, which is never copied
+	after, boot uint64 // the place of a leader's entries, and whom they are for
 }
 
-func (f *Forward) key() forwardKey { return forwardKey{f.Term, &f.Entry[0]} }
+func (m Message) cargo() cargo {
+	if m.Forward != nil {
+		return cargo{term: m.Forward.Term, entry: &m.Forward.Entry[0]}
+	}
+	return m.entries
+}
 
 func newRoute(cfg Config, peer string, log *slog.Logger, heldUp func()) route {
 	quiet := slog.New(slog.DiscardHandler) // All lanes would say the same.
@@ -112,17 +118,17 @@ func newSender(cfg Config, peer string, log *slog.Logger, arrived func(time.Dura
 	return &sender{
 		peer: peer, origin: cfg.Addresses[cfg.Identity.Name],
 		client: cfg.Client(peer), log: log, wake: make(chan struct{}, 1),
-		arrived: arrived, forwards: map[forwardKey]bool{},
+		arrived: arrived, cargoes: map[cargo]bool{},
 	}
 }
 
 func (s *sender) enqueue(m Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queued < queueBytes && (m.Forward == nil || !s.forwards[m.Forward.key()]) {
+	if s.queued < queueBytes && !s.cargoes[m.cargo()] {
 		s.queue, s.queued = append(s.queue, m), s.queued+m.size()
-		if m.Forward != nil {
-			s.forwards[m.Forward.key()] = true
+		if m.cargo() != (cargo{}) {
+			s.cargoes[m.cargo()] = true
 		}
 		if m.Page != nil {
 			s.pages++
@@ -148,9 +154,7 @@ func (s *sender) posted(messages []Message) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, m := range messages {
-		if m.Forward != nil {
-			delete(s.forwards, m.Forward.key())
-		}
+		delete(s.cargoes, m.cargo())
 		if m.Page != nil {
 			s.pages--
 		}
@@ -239,7 +243,7 @@ func (n *Node) Handler(peerName func(*http.Request) string) http.Handler {
 			return
 		}
 		var b batch
-		if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, maxBatch)).
+		if err := gob.NewDecoder(http.MaxBytesReader(w, r.Body, MaxPost)).
 			Decode(&b); err != nil || len(b.Messages) == 0 {
 			http.Error(w, "the body is not a batch of messages", http.StatusBadRequest)
 			return

@@ -58,7 +58,7 @@ func TestALongerWayIsSoonNoLongerTakenForASlowLink(t *testing.T) {
 }
 
 func TestAForwardIsNotRepeatedUntilItsPostHasEnded(t *testing.T) {
-	s, entry := &sender{forwards: map[forwardKey]bool{}}, []byte("entry")
+	s, entry := &sender{cargoes: map[cargo]bool{}}, []byte("entry")
 	forward := func(terms ...uint64) []Message {
 		for _, term := range terms {
 			s.enqueue(Message{Forward: &Forward{Term: term, Entry: entry}})
