@@ -49,8 +49,8 @@ type pages struct {
 func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
 	return &pages{
 		cfg, keepReads(svc), memo.NewShared[string](2*sweep.MaxRehearsals, memo.AsJSON[*plan.Plan]),
-		// Few are kept of these, which are large and not worth the time that weighing them takes.
-		memo.New[rankingKey, *analysis.Owners](4), memo.New[diffKey, *analysis.Diff](4),
+		memo.NewShared[rankingKey](4, memo.AsJSON[*analysis.Owners]),
+		memo.NewShared[diffKey](4, memo.AsJSON[*analysis.Diff]),
 		memo.New[string, harm](2 * sweep.MaxRehearsals),
 		memo.New[string, *replay](4), memo.New[uint64, string](2 * sweep.MaxRehearsals),
 		&searches{lifetime: ctx, byKey: map[string]*search{}},
