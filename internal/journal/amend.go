@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/report"
 )
@@ -17,13 +16,15 @@ func (l *Ledger) amend(b *runRecord, c Command) error {
 	if request.After != b.Position() {
 		return ErrStale
 	}
-	err := cmp.Or(b.checkKeeps(request.Outline, b.Saved), b.checkLoss(c), checkUngated(c), b.checkCorrection(request))
+	approvers, unapproved := b.correctors(c)
+	err := cmp.Or(b.checkKeeps(request.Outline, b.Saved), b.checkLoss(c), checkUngated(c), b.checkCorrection(request),
+		unapproved)
 	if err != nil {
 		return err
 	}
 	if request.Inputs != b.Inputs {
 		l.recallSetbacks(b, c)
-		b.amend(c)
+		b.amend(c, approvers)
 	} else if c.Format >= formatKeptWords && b.Actual && !b.hasWords(c.Note, request.Reason) {
 		b.append(c.At, c.wordedAmendment())
 	}
@@ -37,7 +38,7 @@ func (c Command) wordedAmendment() Entry {
 	return Entry{Kind: KindAmend, Actor: c.Actor, Note: c.Note, Reason: c.Amend.Reason}
 }
 
-func (b *runRecord) amend(c Command) {
+func (b *runRecord) amend(c Command, approvers []string) {
 	request := *c.Amend
 	entry := c.wordedAmendment()
 	entry.Loosens, entry.Changes = request.Loosens, request.Changes
@@ -46,23 +47,12 @@ func (b *runRecord) amend(c Command) {
 	}
 	if corrects := request.Corrects; corrects != nil {
 		entry.Kind, entry.Step = KindCorrection, corrects.Step
-		entry.PerformedAt = corrects.PerformedAt.UTC()
+		entry.PerformedAt, entry.Approvers = corrects.PerformedAt.UTC(), approvers
 	}
 	b.PromisedInstalls = b.PromisedInstalls || request.Promises
 	b.Unassumed = b.Unassumed || request.Unassumes
-	b.Largest, b.Left = b.largest(), b.leftAfter(request)
-	b.Shed, b.Stakes = b.shedAfter(c), request.Stakes
-	if request.Population != b.Population {
-		b.LastLoss = loss{}
-	}
-	if request.Left != (Size{}) {
-		b.LastLoss = loss{b.Population, request.Left}
-	}
-	if !request.owesReason(c.Format) && request.Corrects == nil {
-		b.Largest = Size{}
-		b.Left, b.Shed = Size{}, 0
-		b.LastLoss = loss{}
-	}
+	b.countLosses(c)
+	b.Stakes = request.Stakes
 	// Such a go turns no phase by losing those in doubt, but it is no surer for that.
 	if request.Left.Resolvers > 0 && (b.Promised || b.Guessed) {
 		b.DroppedInDoubt = true
@@ -133,54 +123,6 @@ func (b *runRecord) changeInputs(c Command, outline Outline, entry Entry) {
 // owesReason reports whether the amendment gives no reason, although it could.
 func (a Amend) owesReason(format int) bool {
 	return format >= formatReasons && strings.TrimSpace(a.Reason) == ""
-}
-
-// largest is what a loss is measured against, so that many small ones add up.
-func (b *runRecord) largest() Size {
-	return Size{max(b.Largest.Resolvers, b.Resolvers), max(b.Largest.Users, b.Users)}
-}
-
-// A loss is those who left when a population was replaced.
-type loss struct {
-	From string `json:"from"`
-	Left Size   `json:"left"`
-}
-
-// leftAfter adds up those who have left. Going back to the population before brings back all who left it.
-func (b *runRecord) leftAfter(request Amend) Size {
-	left := b.Left.plus(request.Left)
-	if back := b.LastLoss; back.From == request.Population {
-		left = left.plus(Size{-back.Left.Resolvers, -back.Left.Users})
-	}
-	return left
-}
-
-// shedAfter returns the users that those who stay count as having lost.
-func (b *runRecord) shedAfter(c Command) int64 {
-	if c.Format >= formatStakes {
-		return max(c.Amend.Shed, 0)
-	}
-	return max(b.Shed+c.Amend.Shed, 0)
-}
-
-func (s Size) plus(other Size) Size {
-	return Size{s.Resolvers + other.Resolvers, s.Users + other.Users}
-}
-
-// checkLoss demands a reason for dropping more than a tenth of the evidence. Those who leave count by their
-// ids, so that newcomers do not hide them. The totals count too, since those who stay may lose users.
-func (b *runRecord) checkLoss(c Command) error {
-	request, had := *c.Amend, b.largest()
-	lost := b.leftAfter(request)
-	lost.Resolvers = max(lost.Resolvers, had.Resolvers-request.Resolvers)
-	lost.Users = max(lost.Users+b.shedAfter(c), request.Fallen, had.Users-request.Users)
-	if !request.owesReason(c.Format) || lost.Resolvers <= had.Resolvers/10 && lost.Users <= had.Users/10 {
-		return nil
-	}
-	return fault.Refusedf("the amendment would leave %s of %s, and %s of %s",
-		display.Count(max(had.Resolvers-lost.Resolvers, 0)), display.Plural(had.Resolvers, "resolver"),
-		display.Count(max(had.Users-lost.Users, 0)), display.Plural(had.Users, "user")).
-		WithFix("to add to the population, use --add-population; to drop more than a tenth, write down why (--reason)")
 }
 
 // checkUngated demands a reason for taking an irreversible action out of the plan, and so out of the gate's sight.

@@ -32,7 +32,7 @@ type Approve struct {
 	Found
 }
 
-// approvalEntries returns the approvals that stand, oldest first.
+// approvalEntries returns the approvals that stand, oldest first. Those of a saved step are for a correction.
 func (b *runRecord) approvalEntries() (standing []Entry) {
 	if b.ApprovalsNeeded == 0 {
 		return nil
@@ -47,7 +47,7 @@ func (b *runRecord) approvalEntries() (standing []Entry) {
 		}
 		if entry.Kind == KindApproval && !settled[entry.Actor] {
 			settled[entry.Actor] = true
-			if ofReport(entry.Approves) == seal {
+			if ofReport(entry.Approves) == seal || entry.Step != b.next().Step {
 				standing = append(standing, entry)
 			}
 		}
@@ -58,7 +58,9 @@ func (b *runRecord) approvalEntries() (standing []Entry) {
 
 func (b *runRecord) approvals() (approvals []report.Approval) {
 	for _, entry := range b.approvalEntries() {
-		approvals = append(approvals, report.Approval{Actor: entry.Actor, At: entry.SavedAt, Reason: entry.Reason})
+		if entry.Step == b.next().Step {
+			approvals = append(approvals, report.Approval{Actor: entry.Actor, At: entry.SavedAt, Reason: entry.Reason})
+		}
 	}
 	return approvals
 }
@@ -104,6 +106,9 @@ func (b *runRecord) checkApprovable(c Command) error {
 	case b.ApprovalsNeeded == 0:
 		return fault.Refusedf("run %s needs no approvals", b.Name).
 			WithFix("a record that does begins with `rollcall rehearse --actual --approvals N`")
+	case c.Format >= formatApprovedCorrections && known && phase <= b.Saved && b.Phases[phase].Irreversible &&
+		b.isOfCorrection(c):
+		return nil
 	case phase != b.Saved+1:
 		return b.notNext(request.Step, b.next().Step, known)
 	case !b.next().Irreversible:
@@ -150,11 +155,11 @@ func (l *Ledger) voidApprovalsUnless(sound func(Entry) bool, c Command) {
 }
 
 // approversOf names the other operators who have approved a step, its reason, and all that a seal covers.
-func (b *runRecord) approversOf(c Command, seal string) (names []string) {
-	reason := strings.TrimSpace(c.Step.Reason)
+func (b *runRecord) approversOf(actor, reason, seal string) (names []string) {
+	reason = strings.TrimSpace(reason)
 	for _, entry := range b.approvalEntries() {
 		covers := strings.HasPrefix(entry.Approves, seal)
-		if entry.Actor != c.Actor && (reason == "" || reason == entry.Reason) && covers {
+		if entry.Actor != actor && (reason == "" || reason == entry.Reason) && covers {
 			names = append(names, entry.Actor)
 		}
 	}

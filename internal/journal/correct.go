@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +15,8 @@ import (
 type Correction struct {
 	Step        string    `json:"step"`
 	PerformedAt time.Time `json:"performed_at"`
+	// Worsens is set if the step is irreversible and approved, and some phase has a worse decision with that date.
+	Worsens bool `json:"worsens,omitempty"`
 }
 
 // CheckCorrection says why a run would not take a correction with this reason, whatever its date.
@@ -46,6 +50,31 @@ func (b *runRecord) checkCorrection(request Amend) error {
 	return nil
 }
 
+// correctionSeal names a correction of the record as it stands. The part before the dash is the same for all.
+func (b *runRecord) correctionSeal(c Correction) string {
+	record := fmt.Appendln(nil, b.Name, b.Plan, b.Population, b.Saved, b.Revisions)
+	date := fmt.Append(nil, c.Step, c.PerformedAt.Unix())
+	return Hash(record)[:approvalDigits] + "-" + Hash(date)[:approvalDigits/2]
+}
+
+// correctors names those who have approved a command's correction, if that needs it.
+func (b *runRecord) correctors(c Command) ([]string, error) {
+	correction := c.Amend.Corrects
+	if correction == nil || !correction.Worsens {
+		return nil, nil
+	}
+	seal := b.correctionSeal(*correction)
+	names := b.approversOf(c.Actor, c.Amend.Reason, seal)
+	if len(names) >= b.ApprovalsNeeded {
+		return names, nil
+	}
+	return nil, fault.Refusedf(
+		"the step %s has a worse decision on that date, which needs the approval of %s, but has %d",
+		correction.Step, display.Plural(b.ApprovalsNeeded, "other operator"), len(names)).
+		WithFix("have each run `rollcall approve %s %s --seal %s` with the very same --reason",
+			display.Argument(b.Name), display.Argument(correction.Step), seal)
+}
+
 // savedStep returns a step's entry, with the date that its last correction gave it.
 func (b *runRecord) savedStep(step string) Entry {
 	entry := b.latest(KindStep, step)
@@ -53,4 +82,13 @@ func (b *runRecord) savedStep(step string) Entry {
 		entry.PerformedAt = corrected.PerformedAt
 	}
 	return entry
+}
+
+// isOfCorrection reports whether an approval of a saved step names a correction's seal, or takes such a one back.
+func (b *runRecord) isOfCorrection(c Command) bool {
+	if c.Approve.TakeBack {
+		own := func(e Entry) bool { return e.Actor == c.Actor && e.Step == c.Approve.Step }
+		return slices.ContainsFunc(b.approvalEntries(), own)
+	}
+	return ofReport(c.Approve.Seal) == ofReport(b.correctionSeal(Correction{}))
 }

@@ -85,6 +85,10 @@ const (
 	formatWholeSeals = 6
 	// formatAllLooks derives the departures from all looks, and refuses captures that were weighed by other resolvers.
 	formatAllLooks = 6
+	// formatOwnReasons lets a reason answer for earlier losses only if their sum needed it.
+	formatOwnReasons = 6
+	// formatApprovedCorrections takes approvals for another date of a saved irreversible step.
+	formatApprovedCorrections = 6
 )
 
 // Format returns that of the newest command that the ledger has applied.

@@ -82,7 +82,7 @@ func (b *runRecord) checkGate(c Command, forecast *runRecord) (approvers []strin
 			WithFix("that is more than the report has; to go on all the same, write down why (--reason), "+
 				"and give --seal %s", seal)
 	}
-	approvers = b.approversOf(c, seal)
+	approvers = b.approversOf(c.Actor, request.Reason, seal)
 	return approvers, cmp.Or(demandReason(request, all), b.checkApprovals(c, seal, len(approvers)))
 }
 

@@ -16,6 +16,8 @@ type Found struct {
 	// Foreseen is some evidence that was entered before its date and has not been taken back: see Arrivals.
 	Foreseen  *Evidence  `json:"foreseen,omitempty"`
 	LostUsers *LostUsers `json:"lost_users,omitempty"`
+	// Loosened lists the steps whose go may rest on looser limits, or an earlier end, than the run has had.
+	Loosened []string `json:"loosened,omitempty"`
 	// Unchecked says why they could not all be looked for.
 	Unchecked string `json:"unchecked,omitempty"`
 }
@@ -93,6 +95,10 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 func (all *objections) addFound(found Found, dated bool) {
 	if lost := found.LostUsers; lost != nil {
 		all.add(objection{lost.obstacle(), "users lost by " + lost.Largest, dated})
+	}
+	if len(found.Loosened) > 0 {
+		text := strings.Join(found.Loosened, ", ") + " may be a go only because an amendment loosened the plan's limits"
+		all.add(objection{text + " or its end", "loosened", dated})
 	}
 	if found.Unchecked != "" {
 		all.add(objection{"part of the record cannot be checked (" + found.Unchecked + ")", "unchecked", dated})

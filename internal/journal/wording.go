@@ -20,7 +20,7 @@ func (e Entry) Details(previous Entry) string {
 	add(e.Actual, "actual rollover")
 	add(e.ApprovalsNeeded > 0, "needs %s", display.Plural(e.ApprovalsNeeded, "approval"))
 	add(e.Approves != "", "seal %s", e.Approves)
-	add(e.Kind == KindStep && e.Approvers != nil, "approved by %s", strings.Join(e.Approvers, " and "))
+	add(e.Kind != KindVoid && e.Approvers != nil, "approved by %s", strings.Join(e.Approvers, " and "))
 	add(e.Kind == KindVoid, "the approval of %s", strings.Join(e.Approvers, " and "))
 	add(e.Kind == KindRecovery, "most replicas were lost, and so may be entries before this one")
 	add(len(e.MayLack) > 0, "such as the steps %s", strings.Join(e.MayLack, ", "))

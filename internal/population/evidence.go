@@ -18,16 +18,24 @@ type Evidence struct {
 // ObservedAfter finds the first resolver whose evidence is dated after some second,
 // and is dated no earlier than that evidence in any of some later rosters. It returns nil if there is none.
 func (r *Roster) ObservedAfter(ctx context.Context, second int64, later []*Roster) (*Evidence, error) {
-	return r.findEvidence(ctx, second, later, func(at int64) keyset.Span {
-		return keyset.Span{From: at, To: keyset.Never}
+	return r.findEvidence(ctx, func(s *Shard) (*Evidence, error) {
+		found, err := s.findEvidence(second, hindsightOf(later), func(at int64) keyset.Span {
+			return keyset.Span{From: at, To: keyset.Never}
+		})
+		if found != nil || err != nil {
+			return found, err
+		}
+		return s.findSetting(second, hindsightOf(later))
 	})
 }
 
 // ObservedSince finds the first evidence that is dated no earlier than a second, also as a later roster has
 // corrected it. It returns nil if there is none.
 func (r *Roster) ObservedSince(ctx context.Context, second int64, later *Roster) (*Evidence, error) {
-	return r.findEvidence(ctx, second-1, []*Roster{later}, func(at int64) keyset.Span {
-		return keyset.Span{From: second, To: at + 1}
+	return r.findEvidence(ctx, func(s *Shard) (*Evidence, error) {
+		return s.findEvidence(second-1, hindsightOf([]*Roster{later}), func(at int64) keyset.Span {
+			return keyset.Span{From: second, To: at + 1}
+		})
 	})
 }
 
@@ -36,10 +44,8 @@ func (r *Roster) Upholds(e Evidence, second int64) (bool, error) {
 	return hindsightOf([]*Roster{r}).upholds(e.ID, keyset.Span{From: second, To: e.At + 1}, new(Resolver))
 }
 
-// findEvidence finds the first from after a second that later rosters uphold, within a span given by its date.
-func (r *Roster) findEvidence(
-	ctx context.Context, second int64, later []*Roster, within func(at int64) keyset.Span,
-) (*Evidence, error) {
+// findEvidence returns the first that a search finds in any shard.
+func (r *Roster) findEvidence(ctx context.Context, search func(*Shard) (*Evidence, error)) (*Evidence, error) {
 	found := make([]*Evidence, r.Shards())
 	var foundIn atomic.Int64 // The shards after that one need not be read.
 	foundIn.Store(int64(len(found)))
@@ -49,7 +55,7 @@ func (r *Roster) findEvidence(
 		}
 		s, err := r.Shard(i)
 		if err == nil {
-			found[i], err = s.findEvidence(second, hindsightOf(later), within)
+			found[i], err = search(s)
 		}
 		if found[i] != nil {
 			foundIn.Store(int64(i))
@@ -79,6 +85,30 @@ func (s *Shard) findEvidence(second int64, later hindsight, within func(int64) k
 		}
 	}
 	return nil, nil
+}
+
+// findSetting finds the first setting from after a second whose date no later roster has taken back.
+func (s *Shard) findSetting(second int64, later hindsight) (*Evidence, error) {
+	for i := range s.Len() {
+		if at := s.settingsAt(i); at > second {
+			found := &Evidence{string(s.AppendID(nil, i)), at}
+			if upheld, err := later.upholdsSetting(*found); err != nil {
+				return nil, err
+			} else if upheld {
+				return found, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (h hindsight) upholdsSetting(e Evidence) (bool, error) {
+	for k := range h {
+		if i, stays, err := h[k].find(e.ID); err != nil || !stays || h[k].settingsAt(i) < e.At {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // hindsight is the rosters that came after some evidence.

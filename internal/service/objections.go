@@ -44,7 +44,10 @@ func orUnchecked(found journal.Found, err error) (journal.Found, error) {
 
 // foundIn looks for those that depend on the reports of judged: the run itself, or its forecast for another date.
 func (l *Local) foundIn(ctx context.Context, run, judged journal.Run) (found journal.Found, err error) {
-	found.LostUsers, err = l.lostUsers(ctx, run, judged)
+	found.Loosened, err = l.loosened(ctx, run, judged)
+	if err == nil {
+		found.LostUsers, err = l.lostUsers(ctx, run, judged)
+	}
 	return found, err
 }
 

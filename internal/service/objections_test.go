@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
@@ -12,6 +13,10 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 )
+
+// In bothSign, K1 signs until it is revoked.
+var bothSign = strings.NewReplacer("60d, sign: [K2]", "60d, sign: [K1, K2]", "revoke: [K1]", "revoke: [K1], sign: [K2]").
+	Replace(limitedPlan)
 
 // A guarded record stands before its revocation, which needs one approval.
 type guarded struct {
@@ -80,8 +85,7 @@ func TestTheReportAndAnApprovalKnowWhatTheGateDoes(t *testing.T) {
 }
 
 func TestADateWithFurtherObjectionsHasItsOwnSeal(t *testing.T) {
-	plan := strings.NewReplacer("60d, sign: [K2]", "60d, sign: [K1, K2]", "revoke: [K1]", "revoke: [K1], sign: [K2]")
-	g := newGuarded(t, plan.Replace(limitedPlan),
+	g := newGuarded(t, bothSign,
 		"id,users,updates,installs,assumed\nisp,1000,,,updates\nbank,300,package,at 75d anchors K1 K2,\n")
 	seal := g.run().Approval
 	must.Have(0, g.approve(seal, "agreed"))
@@ -96,5 +100,86 @@ func TestADateWithFurtherObjectionsHasItsOwnSeal(t *testing.T) {
 	must.Have(0, g.approve(dated, "agreed"))
 	if err := g.try(65, dated, "agreed"); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAGoIsHeldToTheLimitsThatTheRunHasHad(t *testing.T) {
+	const stuck, late = "id,updates\nbank,manual\n", "id,updates,installs\nbank,manual,at 66d anchors K1 K2\n"
+	for loose, news := range map[string]string{
+		"users_failing: 15%, peak: 20%, after: 72h":          stuck,
+		"users_failing: 2%, peak: 20%, after: 10d":           late,
+		"users_failing: 2%, peak: 20%, after: 72h, for: 10d": late,
+	} {
+		g := newGuarded(t, limitedPlan, "id,users\nisp,900\nbank,100\n")
+		g.amend(service.AmendRequest{Plan: text(servicetest.Plan + "limits: {" + loose + "}")})
+		if needless := g.objections(); needless != "" {
+			t.Errorf("%s, without bad news: %s", loose, needless)
+		}
+		g.update(news)
+		if !strings.Contains(g.objections(), "loosened") {
+			t.Errorf("%s, with bad news: %q", loose, g.objections())
+		}
+	}
+}
+
+func TestASettingFromAnySourceHasItsDate(t *testing.T) {
+	for _, source := range []string{"operator", "configuration"} {
+		g := newGuarded(t, limitedPlan, "id,learned,observed_at,source\nbank,K1 K2,50d,files\n")
+		g.Store.Now = func() time.Time { return planDay(62) }
+		rows := "id,edns,observed_at,source\nbank,1400,85d," + source + "\n"
+		g.update(rows)
+		if got := g.objections(); !strings.Contains(got, "after the step") || !strings.Contains(got, "entered before") {
+			t.Errorf("%s: %q", source, got)
+		}
+		g.amend(service.AmendRequest{Retract: inventory(rows), Reason: "a slip"})
+		if needless := g.objections(); needless != "" {
+			t.Errorf("%s, retracted: %s", source, needless)
+		}
+	}
+}
+
+func TestAReasonForSomethingElseAnswersForNoEarlierLoss(t *testing.T) {
+	hosts := func(from int) (rows string) {
+		for i := from; i < 100; i++ {
+			rows += fmt.Sprintf("host-%d\n", i)
+		}
+		return "id\n" + rows
+	}
+	g := newGuarded(t, limitedPlan, hosts(0))
+	g.amend(service.AmendRequest{Population: inventory(hosts(8))})
+	g.amend(service.AmendRequest{Population: inventory(hosts(9)), Reason: "it was listed twice"})
+	g.amend(service.AmendRequest{Population: inventory(hosts(10))})
+	more := service.AmendRequest{Run: "real", Population: inventory(hosts(13))}
+	if _, err := g.Amend(t.Context(), more); fault.KindOf(err) != fault.Refused {
+		t.Errorf("twelve of 100 left without a reason: %v", err)
+	}
+	more.Reason = "they were all retired"
+	g.amend(more)
+	g.amend(service.AmendRequest{Population: inventory(hosts(18))})
+}
+
+func TestACorrectionToAWorseDateNeedsTheApprovalsToo(t *testing.T) {
+	g := newGuarded(t, bothSign, "id,users,updates,installs\nisp,1000,,\nbank,300,package,at 75d anchors K1 K2\n")
+	step := performed("revoke", 80)
+	step.Approval = g.run().Approval
+	must.Have(0, g.approve(step.Approval, ""))
+	must.Have(g.Step(t.Context(), step))
+	correct := func(day int) error {
+		request := performed("revoke", day)
+		request.Run, request.Correct = g.run().Name, true
+		request.Reason = "see the minutes"
+		return computing(t, g.Cluster, func() error {
+			_, err := g.Step(t.Context(), request)
+			return err
+		})
+	}
+	must.Have(0, correct(79))
+	seal := regexp.MustCompile(`\w{16}-\w{8}`).FindString(fmt.Sprint(correct(65)))
+	if seal == "" {
+		t.Fatal("one operator moved the step to a no-go")
+	}
+	must.Have(0, g.approve(seal, "see the minutes"))
+	if other, same := correct(64), correct(65); other == nil || same != nil {
+		t.Errorf("another date got %v, and the approved one %v", other, same)
 	}
 }

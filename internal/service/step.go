@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/report"
 )
 
 // Step implements Service.
@@ -147,8 +148,26 @@ func (l *Local) correct(
 			return journal.Run{}, cmp.Or(err, outdated)
 		}
 	}
+	if run.ApprovalsNeeded > 0 && run.Phases[phase].Irreversible && amend.Inputs != run.Inputs {
+		correction.Worsens, err = l.worsens(ctx, run, d, amend.Outline, phase)
+		if err != nil {
+			return journal.Run{}, err
+		}
+	}
 	command.Step, command.Amend = nil, &amend
 	return decide(ctx, &d, command)
+}
+
+// worsens reports whether another date for the step that begins a phase gives any phase a worse decision.
+func (l *Local) worsens(ctx context.Context, run journal.Run, d draft, dated journal.Outline, phase int) (bool, error) {
+	forecast, err := l.forecastForGate(ctx, run, d, dated, phase)
+	for i := 0; err == nil && i < len(run.Phases); i++ {
+		was := cmp.Or(run.DecisionOf(i), report.Go)
+		if was.Worse(forecast.DecisionOf(i)) != was {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // checkInputs refuses a request that names other inputs than the run has.
@@ -197,12 +216,7 @@ func (l *Local) stepAsPerformed(
 	if saved, err := decide(ctx, &d, command); !errors.Is(err, journal.ErrNoForecast) {
 		return saved, err
 	}
-	forecast, err := l.forecast(ctx, run, d, dated, run.Saved+1)
-	if errors.Is(err, ErrStalled) {
-		err = fault.Refusedf("the step %s is irreversible, and the forecast for the date on which it was performed "+
-			"is not complete", step.ID).
-			WithFix("wait until `rollcall report %s` shows it complete, and ask again", display.Argument(forecast.Name))
-	}
+	forecast, err := l.forecastForGate(ctx, run, d, dated, run.Saved+1)
 	if err == nil {
 		step.FoundOnDate, err = orUnchecked(l.foundIn(ctx, run, forecast))
 	}
@@ -211,6 +225,19 @@ func (l *Local) stepAsPerformed(
 	}
 	step.Forecast = forecast.Name
 	return decide(ctx, &d, command)
+}
+
+// forecastForGate is forecast for an irreversible step, which is refused if that stalls.
+func (l *Local) forecastForGate(
+	ctx context.Context, run journal.Run, d draft, outline journal.Outline, phase int,
+) (journal.Run, error) {
+	forecast, err := l.forecast(ctx, run, d, outline, phase)
+	if errors.Is(err, ErrStalled) {
+		err = fault.Refusedf("the step %s is irreversible, and the forecast for the date on which it was performed "+
+			"is not complete", run.Phases[phase].Step).
+			WithFix("wait until `rollcall report %s` shows it complete, and ask again", display.Argument(forecast.Name))
+	}
+	return forecast, err
 }
 
 // forecast rehearses a draft to its end in a branch, for the sake of the step that begins a phase.

@@ -118,7 +118,7 @@ func (w *World) Derive(r Record) Derived {
 
 func (s Set) lastSetting() (at int64) {
 	for i := range s {
-		if f := &s[i]; f.Source == Operator && f.Turn == 0 && !f.Retracted && !f.isLook() && !f.isTimeless() {
+		if f := &s[i]; f.Turn == 0 && !f.Retracted && f.Field != fieldKeys && !f.isTimeless() {
 			at = max(at, f.Dates.Last())
 		}
 	}

@@ -1,0 +1,13 @@
+# A correction got around the approvals
+
+Found by: a test of the real cluster.
+
+**How it showed.** One operator saved an approved revocation for its planned date, and corrected it to one that was a `no-go` (correction-skips-approval).
+
+**Cause.** A correction is an amendment, and asked for no approval.
+
+**Fix.** In a record with approvals, another date for an irreversible step is forecast first. If any decision gets worse, others must approve that correction.
+
+**Test.** `TestACorrectionToAWorseDateNeedsTheApprovalsToo`.
+
+**Cost.** Such a correction waits for a forecast.
