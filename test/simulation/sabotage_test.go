@@ -110,7 +110,7 @@ var bugs = []bug{
 	},
 	{
 		name: "let a copy outlive the answer to its repeat", file: "journal/attempt.go",
-		from: "case known && a.Refused >= c.Attempt.Since:", to: "case false:",
+		from: "case known && max(a.Refused, a.Bystanders[c.Actor]) >= c.Attempt.Since:", to: "case false:",
 		caughtAs: "final answer",
 	},
 	{

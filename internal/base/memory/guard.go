@@ -62,6 +62,8 @@ type Job struct {
 	ID any
 	// Priority is lowest for the most urgent.
 	Priority int
+	// Began, unless zero, gives its age. Work that waits for several processes must line up alike in all of them.
+	Began time.Time
 }
 
 // A call is one call of Do.
@@ -78,6 +80,8 @@ type try struct {
 	ended     chan struct{}
 	// sheds is set by CanShed.
 	sheds atomic.Bool
+	// rests is set for a Hold, which gives way to others but is never blamed.
+	rests atomic.Bool
 	// The guard sets these as it interrupts. A try is blamed if no other job was holding memory,
 	// and is the last if it could not have taken less.
 	interrupted, blamed, last bool
@@ -158,6 +162,19 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 	}
 }
 
+// Hold keeps a job's place in line until ctx ends, for the memory that it holds between its calls of Do.
+// When the job must give way, Hold calls drop, and the job's later calls wait for their turn.
+func (g *Guard) Hold(ctx context.Context, job Job, drop func()) {
+	_ = g.Do(ctx, job, 1, func(ctx context.Context, _ int) error { // It ends only with ctx.
+		if t, guarded := ctx.Value(tryKey{}).(*try); guarded {
+			t.rests.Store(true)
+		}
+		<-ctx.Done()
+		drop()
+		return ctx.Err()
+	})
+}
+
 // crowded reports whether a new call should wait its turn: memory has been short, so that others are waiting for
 // theirs, and either the call's own job is among those or there is still little room.
 func (g *Guard) crowded(c *call) bool {
@@ -171,9 +188,12 @@ func (g *Guard) crowded(c *call) bool {
 func (g *Guard) enter(job Job) *call {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	job.Began = cmp.Or(job.Began, time.Now())
 	c := &call{Job: job}
 	g.line = append(g.line, c)
-	slices.SortStableFunc(g.line, func(a, b *call) int { return cmp.Compare(a.Priority, b.Priority) })
+	slices.SortStableFunc(g.line, func(a, b *call) int {
+		return cmp.Or(cmp.Compare(a.Priority, b.Priority), a.Began.Compare(b.Began))
+	})
 	g.announceMove()
 	if !g.watching {
 		g.watching = true
@@ -331,6 +351,9 @@ func (g *Guard) last() (tries []*try, blamed bool) {
 	}
 	for place, id := range slices.Backward(order) {
 		tries, blamed = working[id], place == 0 && len(holding) == 1
+		if blamed {
+			tries = slices.DeleteFunc(tries, func(t *try) bool { return t.rests.Load() })
+		}
 		if len(tries) == 0 || place == 0 && !blamed { // The first waits for the others to let go.
 			continue
 		}

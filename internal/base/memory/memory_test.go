@@ -239,3 +239,25 @@ func TestManyJobsThatBeginAtOnceStayNearTheBudget(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestNobodyIsBlamedForWhatAnotherHoldsBetweenItsCalls(t *testing.T) {
+	for _, holderIsOlder := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m, began := newMachine(), time.Now()
+			holder := Job{ID: "holder", Began: began.Add(time.Second)}
+			if holderIsOlder {
+				holder.Began = began.Add(-time.Second)
+			}
+			life, end := context.WithTimeout(t.Context(), time.Hour)
+			m.used.Add(60)
+			go m.Hold(life, holder, sync.OnceFunc(func() { m.used.Add(-60) }))
+			synctest.Wait()
+			_, err := m.do(Job{ID: "other"}, 1, 60, time.Minute)
+			if waited := time.Since(began) > time.Hour; err != nil || waited != holderIsOlder {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+			end()
+			time.Sleep(time.Second)
+		})
+	}
+}

@@ -56,6 +56,7 @@ func (c *Coordinator) cast(led *ledRun, job *engine.Job, order link.Order, casti
 
 func (c *company) send(ctx context.Context, order link.Play, w work) (*link.Answer, error) {
 	order.ID, w.order = c.id, c.order
+	order.Began = c.began.UnixNano()
 	w.order.Play, w.order.Priority = &order, c.priorityOf(c.order)
 	return c.share(ctx, w)
 }

@@ -20,6 +20,9 @@ func (c *Coordinator) Shares(ctx context.Context, inputs journal.Inputs, phase i
 	if err != nil {
 		return nil, err
 	}
+	if seal, found := c.outcomes.get(job.PhaseKey(phase).String()); found && journal.Hash(seal.Shares) == hash {
+		return seal.Shares, nil
+	}
 	shares, err := c.allShares(ctx, job, inputs)
 	if err != nil {
 		return nil, err

@@ -103,3 +103,18 @@ func TestAReaderNeverWaitsLongForAWorker(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptSharesAreServedWithoutTheOtherPhases(t *testing.T) {
+	inCluster(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.submitExample()
+		run := c.finish("run")
+		must(0, c.node(first).Discard(c.ctx, []string{run.Phases[len(run.Phases)-1].Key}))(t)
+		must(c.store.Write(c.ctx, journal.Command{Run: "run", Delete: &journal.Delete{Runs: []string{"run"}}}))(t)
+		c.node("worker-0").stop()
+		c.startWorker("spare")
+		must(c.node(first).Shares(c.ctx, run.Inputs, 0, run.Phases[0].Seal.SharesHash))(t)
+		if shards := c.metric("spare", "worker_shards_total", ""); shards != 0 {
+			t.Errorf("%d shards were computed", shards)
+		}
+	})
+}

@@ -8,7 +8,7 @@ import (
 	"halvard.example/rollcall/internal/sim/play"
 )
 
-// mostFailedCues is how often troupes may fail, as against being lost, before their play does.
+// mostFailedCues is how often one worker's troupes may fail, as against being lost, before their play does.
 const mostFailedCues = 3
 
 // Each further troupe loosens the bounds, and adds to what the leader must take in. So a play begins on only
@@ -20,9 +20,10 @@ type seating struct {
 	// perThread is how many of the shards it takes to make a thread worth seating.
 	shards, perThread int
 	// seats holds those that are taken by their ID, and vacant the ranges that lack one.
-	seats    map[uint64]link.Seat
-	vacant   []dispatch.Range
-	failures int
+	seats  map[uint64]link.Seat
+	vacant []dispatch.Range
+	// failures is by worker.
+	failures map[string]int
 	// byWorker counts the shards of each worker that has any, and seatedThreads counts their threads.
 	byWorker      map[string]int
 	seatedThreads int
@@ -40,7 +41,10 @@ func newSeating(shards int) seating {
 
 func (s *seating) emptied() seating {
 	all := []dispatch.Range{{To: s.shards}}
-	return seating{shards: s.shards, perThread: s.perThread, seats: map[uint64]link.Seat{}, vacant: all}
+	return seating{
+		shards: s.shards, perThread: s.perThread, seats: map[uint64]link.Seat{}, vacant: all,
+		failures: map[string]int{},
+	}
 }
 
 // offer returns the order that fills the vacant ranges, but for its Casting, and the number of their shards.
@@ -73,12 +77,12 @@ func (s *seating) count() {
 // callRoll returns nil if each seat has answered a cue, and nobody else has. A worker that was given up may answer
 // late, and a relay cannot take that out of its sum. A seat without an answer is vacant from then on.
 func (s *seating) callRoll(replies []link.Seat) error {
-	var failure error
+	failed := map[string]error{}
 	answered, strangers := make(map[uint64]bool, len(replies)), 0
 	for _, reply := range replies {
-		switch _, counts := s.seats[reply.ID]; {
+		switch seat, counts := s.seats[reply.ID]; {
 		case counts && reply.Failure != nil:
-			failure = reply.Failure
+			failed[seat.Worker.Name] = reply.Failure
 		case reply.Failure != nil:
 		case counts && !answered[reply.ID]:
 			answered[reply.ID] = true
@@ -97,11 +101,11 @@ func (s *seating) callRoll(replies []link.Seat) error {
 		}
 	}
 	s.count()
-	if failure != nil {
-		s.failures++
-	}
-	if s.failures == mostFailedCues {
-		return failure
+	for worker, failure := range failed {
+		s.failures[worker]++
+		if s.failures[worker] == mostFailedCues {
+			return failure
+		}
 	}
 	return play.ErrRecast
 }

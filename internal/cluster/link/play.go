@@ -10,6 +10,8 @@ import (
 
 // Play is an order for the troupes of one. With neither a Casting nor a Cue, it dismisses them.
 type Play struct {
+	// Began is by its leader's clock, in nanoseconds since 1970.
+	Began int64
 	// ID is drawn by the leader.
 	ID string
 	// Casting asks for seats, whose troupes are made at their first cue. The assigned range counts the shards that are

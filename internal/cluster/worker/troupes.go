@@ -33,6 +33,19 @@ type play struct {
 	cues  int
 	// cramped is set once a troupe has been given up for want of memory.
 	cramped bool
+	// failure is why its troupes last failed here.
+	failure error
+	// leaveLine gives up its place with the memory's guard.
+	leaveLine context.CancelFunc
+}
+
+func jobOf(order *link.Order) memory.Job {
+	return memory.Job{ID: order.Inputs, Priority: int(order.Priority), Began: time.Unix(0, order.Play.Began)}
+}
+
+// dropTroupes leaves only the seats that have yet to be cast. The lock of plays must be held.
+func (p *play) dropTroupes() {
+	p.seats = slices.DeleteFunc(p.seats, func(s *seat) bool { return s.troupe != nil })
 }
 
 type seat struct {
@@ -44,7 +57,8 @@ type seat struct {
 }
 
 // sit takes the seats that it is offered. Any other play of the same inputs is most likely a lost leader's.
-func (ps *plays) sit(assign *link.Assign, node *link.Node) (taken []link.Seat) {
+// A worker on which the play has failed leaves the seats to the others, if any are seated.
+func (ps *plays) sit(assign *link.Assign, node *link.Node, guard *memory.Guard) (taken []link.Seat, _ error) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	id := assign.Play.ID
@@ -58,11 +72,21 @@ func (ps *plays) sit(assign *link.Assign, node *link.Node) (taken []link.Seat) {
 		p.expiry = time.AfterFunc(playExpiry, func() {
 			ps.dismiss(func(_ string, other *play) bool { return other == p && p.cues == 0 })
 		})
+		var life context.Context
+		life, p.leaveLine = context.WithCancel(context.Background())
+		go guard.Hold(life, jobOf(&assign.Order), func() {
+			ps.mu.Lock()
+			defer ps.mu.Unlock()
+			p.dropTroupes()
+		})
 		ps.byID[id] = p
 	}
 	p := ps.byID[id]
+	if p.failure != nil && len(assign.Play.Seated) > 0 {
+		return nil, p.failure
+	}
 	if assign.Play.Seated[node.Instance] == 0 { // The leader has given up any troupes that are here.
-		p.seats = slices.DeleteFunc(p.seats, func(s *seat) bool { return s.troupe != nil })
+		p.dropTroupes()
 	}
 	for _, shards := range assign.Play.Offered(assign.Shards) {
 		s := &seat{Seat: link.Seat{ID: rand.Uint64(), Shards: shards, Worker: node}, casting: *assign.Play.Casting}
@@ -71,7 +95,15 @@ func (ps *plays) sit(assign *link.Assign, node *link.Node) (taken []link.Seat) {
 		}
 		p.seats, taken = append(p.seats, s), append(taken, s.Seat)
 	}
-	return taken
+	return taken, nil
+}
+
+func (ps *plays) fail(id string, failure error) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p := ps.byID[id]; p != nil {
+		p.failure = failure
+	}
 }
 
 func (ps *plays) dismiss(over func(id string, p *play) bool) {
@@ -80,6 +112,7 @@ func (ps *plays) dismiss(over func(id string, p *play) bool) {
 	for id, p := range ps.byID {
 		if over(id, p) {
 			p.expiry.Stop()
+			p.leaveLine()
 			p.seats = nil
 			delete(ps.byID, id)
 		}
@@ -115,7 +148,8 @@ func (ps *plays) borrow(order *link.Play) (seats []*seat, giveBack func(seats []
 func (w *Worker) direct(ctx context.Context, assign *link.Assign, attempt *link.Attempt) (*link.Answer, error) {
 	switch order := assign.Play; {
 	case order.Casting != nil:
-		return &link.Answer{Seats: w.plays.sit(assign, &w.node)}, nil
+		seats, err := w.plays.sit(assign, &w.node, w.memory)
+		return &link.Answer{Seats: seats}, err
 	case order.Cue != nil:
 		return w.computations.answer(ctx, assign, attempt, w.follow)
 	}
@@ -132,17 +166,22 @@ func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer
 		tries = 2
 	}
 	var tried, cramped bool
-	job := memory.Job{ID: c.Inputs, Priority: int(c.Priority)}
-	err := w.memory.Do(ctx, job, tries, func(ctx context.Context, triesLeft int) error {
+	err := w.memory.Do(ctx, jobOf(&c.Order), tries, func(ctx context.Context, triesLeft int) error {
 		if tried {
 			cramped = triesLeft < tries
 			return memory.ErrInterrupted
 		}
 		tried = true
-		return parallel.Catch(func() (err error) {
+		err := parallel.Catch(func() (err error) {
 			answer, err = w.cueAll(ctx, c, seats)
 			return err
 		})
+		if err != nil {
+			for _, s := range seats { // It must hold nothing while it waits for its turn.
+				s.troupe = nil
+			}
+		}
+		return err
 	})
 	if err == nil {
 		giveBack(seats, false)
@@ -152,6 +191,7 @@ func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer
 	answer = link.Answer{}
 	if ctx.Err() == nil && !errors.Is(err, memory.ErrInterrupted) {
 		w.log.Warn("cannot play the overload", "error", err)
+		w.plays.fail(c.Play.ID, err)
 		for _, s := range seats {
 			answer.Seats = append(answer.Seats, link.Seat{ID: s.ID, Failure: link.Failure(err)})
 		}

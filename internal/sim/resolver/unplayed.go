@@ -44,13 +44,15 @@ func (c *Account) Expect(w *World, shares *load.Shares, b *population.Behaviour,
 	if shares.PlayedUntil == keyset.Never {
 		return nil
 	}
-	sites, err := c.unplayed.follow(w, b, cacheAt)
+	sites, err := c.unplayed.follow(w, b, cacheAt, map[int]bool{})
 	c.unplayed.Span = keyset.Span{From: shares.NextLimit(sites, shares.PlayedUntil), To: keyset.Never}
 	return err
 }
 
 // follow notes the learners from a behaviour upwards, and returns a bit for each site that any on the way may ask.
-func (u *unplayed) follow(w *World, b *population.Behaviour, cacheAt CacheAt) (sites uint64, _ error) {
+func (u *unplayed) follow(
+	w *World, b *population.Behaviour, cacheAt CacheAt, seen map[int]bool,
+) (sites uint64, _ error) {
 	u.longestPause = max(u.longestPause, b.Profile.BogusTTL, b.Profile.RetryWhenFailing)
 	u.longestFetch = max(u.longestFetch, LongestFetchOf(b))
 	if tracksKeys(b) {
@@ -64,6 +66,10 @@ func (u *unplayed) follow(w *World, b *population.Behaviour, cacheAt CacheAt) (s
 		sites = 1 << b.Site
 	}
 	for _, index := range b.Upstreams {
+		if seen[index] {
+			continue
+		}
+		seen[index] = true
 		cache, err := cacheAt(index)
 		if err != nil {
 			return 0, err
@@ -72,7 +78,7 @@ func (u *unplayed) follow(w *World, b *population.Behaviour, cacheAt CacheAt) (s
 			own := &cache.Behaviours[k]
 			u.cachesLag = u.cachesLag || len(own.Upstreams) > 0
 			u.cachesRepaired = u.cachesRepaired || own.RepairAfter > 0 || prospectsOf(own).repaired
-			above, err := u.follow(w, own, cacheAt)
+			above, err := u.follow(w, own, cacheAt, seen)
 			if err != nil {
 				return 0, err
 			}
