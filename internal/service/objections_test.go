@@ -26,6 +26,7 @@ type guarded struct {
 
 func newGuarded(t *testing.T, plan, hosts string) guarded {
 	c := servicetest.New()
+	c.Store.Now = func() time.Time { return planDay(78) }
 	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
 		Run: "real", Plan: text(plan), Population: inventory(hosts), Actual: true, Approvals: 1,
 	}))
@@ -125,7 +126,6 @@ func TestAGoIsHeldToTheLimitsThatTheRunHasHad(t *testing.T) {
 func TestASettingFromAnySourceHasItsDate(t *testing.T) {
 	for _, source := range []string{"operator", "configuration"} {
 		g := newGuarded(t, limitedPlan, "id,learned,observed_at,source\nbank,K1 K2,50d,files\n")
-		g.Store.Now = func() time.Time { return planDay(62) }
 		rows := "id,edns,observed_at,source\nbank,1400,85d," + source + "\n"
 		g.update(rows)
 		if got := g.objections(); !strings.Contains(got, "after the step") || !strings.Contains(got, "entered before") {
