@@ -37,6 +37,8 @@ type view struct {
 	Origin string
 
 	timeline *keyset.Timeline
+	// past counts the phases of a real rollover's trial that are over.
+	past int
 	// ChosenSeed is empty if the view follows the deciding seed.
 	ChosenSeed string
 }
@@ -84,6 +86,10 @@ func load(ctx context.Context, svc service.Service, run journal.Run, seed string
 		return nil, err
 	}
 	v.Plan, err = jobs.Plan(ctx, svc, run.Plan)
+	if err != nil {
+		return nil, err
+	}
+	v.past, err = v.findPast(ctx, svc)
 	if err != nil {
 		return nil, err
 	}

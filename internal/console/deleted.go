@@ -34,7 +34,7 @@ func (p *pages) orDeleted(ctx context.Context, name string, cause error) error {
 		return cause
 	}
 	for _, deletion := range slices.Backward(deletions) {
-		if slices.Contains(deletion.Runs, name) {
+		if deletion.Took(name) {
 			return &deletedError{name, deletion, cause}
 		}
 	}
@@ -59,6 +59,8 @@ func (p *pages) readDeletion(ctx context.Context, form url.Values) (deletion, er
 		if runs, listErr := p.runsOfSweep(ctx, d.Name); len(runs) > 0 || listErr != nil {
 			d.Swept, err = len(runs), listErr
 		}
+	case err == nil && form.Has("sweep"):
+		err = fault.Refusedf("a run has the name of the sweep %s", d.Name).WithFix("delete that run first")
 	case err == nil && !isWritable(run):
 		err = fault.Refusedf("the console deletes only rehearsals and sweeps, and not %s (%s)", run.Name, run.Kind())
 	}
@@ -100,3 +102,6 @@ func (p *pages) delete(ctx context.Context, form url.Values) (string, error) {
 	_, err = p.svc.Delete(ctx, service.RunRequest{Run: d.Name, Delivery: service.Delivery{Since: since}})
 	return "./", err
 }
+
+// IsRun is false for a sweep.
+func (e *deletedError) IsRun() bool { return slices.Contains(e.Runs, e.Run) }

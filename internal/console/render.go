@@ -91,6 +91,8 @@ func parse(live bool) func() *template.Template {
 			"isWritable":    isWritable,
 			"sizedLanes":    sizedLanes,
 			"decisionBadge": decisionBadge,
+			"digest":        digest,
+			"stateOf":       stateOf,
 			"command":       command,
 			"add":           func(a, b int) int { return a + b },
 		}).ParseFS(files, "web/*.html"))

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/remedy"
@@ -93,6 +95,12 @@ func (p *pages) actOnStudy(kind string) write {
 
 func (p *pages) studier(kind string, run journal.Run) finder {
 	return func(ctx context.Context, show func(float64, string)) (any, error) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		go func() {
+			p.awaitChange(ctx, run) // No page shows the search after that, or could stop it.
+			stop()
+		}()
 		scratch := sweep.NewScratch(kind)
 		scratch.Service, scratch.Progress = p.svc, show
 		defer scratch.Tidy(ctx)
@@ -113,22 +121,40 @@ func (p *pages) studier(kind string, run journal.Run) finder {
 func (p *pages) takeOption(ctx context.Context, kind string, form url.Values) (string, error) {
 	run, found, err := p.studiesOf(ctx, form.Get("run"))
 	trial, option := whatif.Trial{Of: run}, form.Get("option")
+	var shown any
 	switch {
 	case err != nil:
 	case kind == remedy.SizeStudy && found.Sizing != nil && found.Sizing.Plan != "":
-		trial.Note = run.Name + " with the least capacity"
+		trial.Note, shown = run.Name+" with the least capacity", found.Sizing
 		trial.Plan, err = plan.Parse(remedy.PlanFile, []byte(found.Sizing.Plan))
 	case kind == remedy.Study && found.Remedies != nil && found.Remedies.Inputs[option] != nil:
-		trial.Note = run.Name + " with the remedies' option " + option
+		trial.Note, shown = run.Name+" with the remedies' option "+option, found.Remedies.Inputs[option]
 		trial.Plan, trial.Population = found.Remedies.Inputs[option].Plan, found.Remedies.Inputs[option].Population
 	default:
 		err = fault.Refusedf("run %s as it stands has no such option", run.Name)
 	}
+	if err == nil && isStale(form, digest(shown)) {
+		err = errStale
+	}
 	if err == nil {
-		trial.Name, err = p.unusedName(ctx, fmt.Sprintf("%.40s-%s", run.Name, kind))
+		trial.Name, err = trial.OwnName(ctx, p.svc, fmt.Sprintf("%.36s-%s-%s", run.Name, kind, option))
 	}
 	if err != nil {
 		return "", err
 	}
 	return p.start(ctx, trial)
+}
+
+// awaitChange returns once the run has been deleted or amended, or the context has ended.
+func (p *pages) awaitChange(ctx context.Context, run journal.Run) {
+	for state := stateOf(run); ctx.Err() == nil && stateOf(run) == state; {
+		progress, err := p.svc.Watch(ctx, run.Name, run.Version)
+		switch {
+		case err == nil:
+			run = progress.Run
+		case fault.KindOf(err) == fault.NotFound:
+			return
+		}
+		parallel.Sleep(ctx, 200*time.Millisecond)
+	}
 }

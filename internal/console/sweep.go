@@ -3,6 +3,8 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -19,6 +21,7 @@ import (
 // A sweepView is the runs of one sweep. A sweep keeps nothing else, so all is worked out from those.
 type sweepView struct {
 	Name     string
+	Order    sweepOrder
 	Search   search
 	Variants []*variant
 	// Step is the first whose date differs between them, if any does.
@@ -33,6 +36,8 @@ type variant struct {
 	// Date is that of the sweep's Step.
 	Date time.Time
 	Harm harm
+	// Seeds counts those that were asked for.
+	Seeds int
 
 	plan *plan.Plan
 }
@@ -47,13 +52,13 @@ func (h harm) with(other harm) harm {
 	return harm{max(h.Users, other.Users), h.Partial || other.Partial}
 }
 
-func (p *pages) harmOf(ctx context.Context, run journal.Run) (harm, error) {
+func (p *pages) harmOf(ctx context.Context, run journal.Run, past int) (harm, error) {
 	if run.Pending() {
 		return harm{Partial: true}, nil
 	}
-	return p.harms.Get(run.Head, func() (h harm, _ error) {
+	return p.harms.Get(fmt.Sprint(run.Head, " ", past), func() (h harm, _ error) {
 		whole, err := p.svc.Report(ctx, run.Name)
-		for _, phase := range whole.Phases {
+		for _, phase := range whole.Phases[min(past, len(whole.Phases)):] {
 			h = h.with(harm{Partial: !phase.Complete || !phase.PlayedUntil.IsZero()})
 			for _, point := range phase.Curve {
 				h = h.with(harm{Users: point.Users})
@@ -71,17 +76,21 @@ func (p *pages) runsOfSweep(ctx context.Context, name string) ([]journal.Run, er
 
 func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request) error {
 	s := &sweepView{Name: query.Get("name"), Search: p.searches.state(query.Get("name"))}
+	s.Order = orderOf(s.Name)
 	runs, err := p.runsOfSweep(ctx, s.Name)
 	if err != nil {
 		return err
 	}
-	if len(runs) == 0 && !s.Search.Running && s.Search.Error == nil {
-		return fault.NotFoundf("there is no sweep %q", s.Name)
+	if len(runs) == 0 && !s.Search.Running {
+		err := p.orDeleted(ctx, s.Name, fault.NotFoundf("there is no sweep %q", s.Name))
+		if _, deleted := errors.AsType[*deletedError](err); deleted || s.Search.Error == nil {
+			return err
+		}
 	}
 	s.group(runs)
 	const inFlight = 8
 	err = parallel.Limited(ctx, len(s.Variants), inFlight, func(ctx context.Context, i int) error {
-		return p.describe(ctx, s.Variants[i])
+		return p.describe(ctx, s.Variants[i], s.Order.Past)
 	})
 	if err != nil {
 		return err
@@ -97,23 +106,25 @@ func (s *sweepView) group(runs []journal.Run) {
 		inputs := run.Inputs
 		inputs.Seed = 0
 		if byInputs[inputs] == nil {
-			byInputs[inputs] = new(variant)
+			byInputs[inputs] = &variant{Seeds: s.Order.Seeds}
 			s.Variants = append(s.Variants, byInputs[inputs])
 		}
-		byInputs[inputs].Runs = append(byInputs[inputs].Runs, run)
+		byInputs[inputs].Runs = append(byInputs[inputs].Runs, withoutPast(run, s.Order.Past))
 		s.Basis = s.Basis.With(run.Basis)
 	}
 }
 
 // describe reads a variant's plan, harm and settings.
-func (p *pages) describe(ctx context.Context, v *variant) (err error) {
+func (p *pages) describe(ctx context.Context, v *variant, past int) (err error) {
+	v.Seeds = max(v.Seeds, len(v.Runs))
 	for _, run := range v.Runs {
-		own, err := p.harmOf(ctx, run)
+		own, err := p.harmOf(ctx, run, past)
 		if err != nil {
 			return err
 		}
 		v.Harm = v.Harm.with(own)
 	}
+	v.Harm = v.Harm.with(harm{Partial: len(v.Runs) < v.Seeds})
 	first := v.Runs[0]
 	v.plan, err = p.planOf(ctx, first)
 	if err != nil {
@@ -162,6 +173,15 @@ func (v *variant) Worst() journal.Run {
 	return slices.MaxFunc(v.Runs, func(a, b journal.Run) int { return rank(a) - rank(b) })
 }
 
+// Standing is no go while a seed is missing.
+func (v *variant) Standing() badge {
+	standing := v.StandingOf(v.Worst())
+	if standing.Class == "good" && len(v.Runs) < v.Seeds {
+		return badge{"quiet", "incomplete"}
+	}
+	return standing
+}
+
 // StandingOf returns that of one of its runs.
 func (v *variant) StandingOf(run journal.Run) badge { return runStanding(run, v.plan) }
 
@@ -183,8 +203,8 @@ func (s *sweepView) Chart() *chart.Chart {
 	c := chart.New("The decisions by date", lanePixels*len(lanes),
 		chart.Window{From: first.Add(-margin), To: last.Add(margin)}, chart.Lanes(lanes), timeTicks)
 	for _, v := range s.Variants {
-		ruling, standing := v.Worst().Ruling(), v.StandingOf(v.Worst())
-		if lane := slices.Index(lanes, string(ruling.Decision)); !ruling.Open {
+		ruling, standing := v.Worst().Ruling(), v.Standing()
+		if lane := slices.Index(lanes, string(ruling.Decision)); !ruling.Open && standing == v.StandingOf(v.Worst()) {
 			about := tip(display.Time(v.Date), v.Settings, standing.Text+v.Worst().DecidedAt())
 			c.Dot(standing.Class, chart.Point{At: v.Date, Value: float64(lane), Tip: about})
 		}

@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"strings"
 
-	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/study/records"
@@ -83,6 +82,7 @@ func (p *pages) sweepBase(ctx context.Context, run journal.Run, planned *plan.Pl
 }
 
 func (p *pages) newSweep(ctx context.Context, v *view, form request) (page, error) {
+	form = form.about(v.Run)
 	f := readSweepForm(v.Run, v.Plan, form.Values)
 	f.Refusal = form.refusal
 	if errors.Is(f.Refusal, errFields) {
@@ -96,7 +96,7 @@ func (p *pages) newSweep(ctx context.Context, v *view, form request) (page, erro
 }
 
 func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error) {
-	run, planned, err := p.runAndPlan(ctx, form)
+	run, planned, err := p.asShown(ctx, form)
 	if err != nil {
 		return "", err
 	}
@@ -109,16 +109,39 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 		return "", err
 	}
 	const inFlight = 8
-	runner := &sweep.Runner{Service: p.svc, Name: base.SweepName(), Seeds: seeds, InFlight: inFlight}
-	if p.searches.state(runner.Name).Running {
-		return "", fault.Refusedf("%s is still at work on this plan", runner.Name).WithFix("wait for it, or stop it")
+	order := sweepOrder{len(variants), len(seeds), whatif.Performed(run)}
+	asked := []any{run.Population, seeds}
+	for _, v := range variants {
+		asked = append(asked, v.Plan)
 	}
+	runner := &sweep.Runner{Service: p.svc, Name: order.name(digest(asked)), Seeds: seeds, InFlight: inFlight}
 	p.searches.start(runner.Name, func(ctx context.Context, show func(float64, string)) (any, error) {
 		runner.Progress = func(done, asked int) {
 			show(float64(done)/float64(asked), fmt.Sprintf("%d of %d rehearsals", done, asked))
 		}
 		_, err := runner.Run(ctx, variants)
+		if ctx.Err() != nil {
+			runner.Abandon(ctx)
+		}
 		return nil, err
 	})
 	return link("sweep", "name", runner.Name), nil
+}
+
+// A sweepOrder is what a sweep's runs cannot tell of it. It is kept in the name, which outlasts the console.
+type sweepOrder struct {
+	Variants, Seeds int
+	// Past counts the steps that a real rollover had performed.
+	Past int
+}
+
+func (o sweepOrder) name(id string) string {
+	name := fmt.Sprintf("sweep-%.6s-%dx%d-after-%d", id, o.Variants, o.Seeds, o.Past)
+	return strings.TrimSuffix(name, "-after-0")
+}
+
+// orderOf returns zeros for a sweep that no console has started.
+func orderOf(name string) (o sweepOrder) {
+	_, _ = fmt.Sscanf(name, "sweep-%6s-%dx%d-after-%d", new(string), &o.Variants, &o.Seeds, &o.Past)
+	return o
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -41,11 +42,21 @@ func (p *pages) runAndPlan(ctx context.Context, form url.Values) (journal.Run, *
 	return run, planned, err
 }
 
+// asShown is runAndPlan for a form that may act only on the run as it showed it.
+func (p *pages) asShown(ctx context.Context, form url.Values) (journal.Run, *plan.Plan, error) {
+	run, planned, err := p.runAndPlan(ctx, form)
+	if err == nil && isStale(form, stateOf(run)) {
+		err = errStale
+	}
+	return run, planned, err
+}
+
 func (p *pages) planOf(ctx context.Context, run journal.Run) (*plan.Plan, error) {
 	return p.plans.Get(run.Plan, func() (*plan.Plan, error) { return jobs.Plan(ctx, p.svc, run.Plan) })
 }
 
 func (p *pages) whatIf(ctx context.Context, v *view, form request) (page, error) {
+	form = form.about(v.Run)
 	draft, err := whatif.New(v.Run, v.Plan, form.Values, form.Has("along"))
 	if err != nil {
 		return page{}, err
@@ -56,10 +67,11 @@ func (p *pages) whatIf(ctx context.Context, v *view, form request) (page, error)
 		w.Name.Value, err = p.unusedName(ctx, fmt.Sprintf("%.40s-if", v.Run.Name))
 	}
 	w.Name.Was = strings.TrimSpace(w.Name.Value)
-	if draft.Plan == nil {
-		w.Refusal = form.refusal
-	} else if err == nil {
-		w.Name.Error = form.refusal
+	w.Name.Error = form.refusal
+	if draft.Plan == nil || errors.Is(form.refusal, errStale) || fault.KindOf(form.refusal) == fault.Unavailable {
+		w.Refusal, w.Name.Error = form.refusal, nil
+	}
+	if draft.Plan != nil && err == nil {
 		w.Preview, err = v.preview(draft.Plan)
 	}
 	return page{Name: "what-if", Still: true, Body: w}, err
@@ -96,7 +108,7 @@ func (w whatIfView) DateFields() []dateField {
 }
 
 func (p *pages) soundDraft(ctx context.Context, form url.Values) (*whatif.Draft, error) {
-	run, planned, err := p.runAndPlan(ctx, form)
+	run, planned, err := p.asShown(ctx, form)
 	if err != nil {
 		return nil, err
 	}

@@ -7,11 +7,17 @@ import (
 	"slices"
 	"strconv"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 )
 
 // A write does what a form asks, and returns the address to go on to.
 type write func(ctx context.Context, form url.Values) (next string, _ error)
+
+// unsent marks the address of a form whose write failed while no page could be drawn.
+const unsent = "unsent"
+
+var errUnsent = fault.Unavailablef("the cluster did not confirm this form").WithFix("send it again")
 
 // post answers a write that fails with the page of its form, which so keeps what was typed.
 func (p *pages) post(do write, formPage handler) handler {
@@ -29,6 +35,7 @@ func (p *pages) post(do write, formPage handler) handler {
 		}
 		if formPage(ctx, w, request{form.Values, err}) != nil {
 			// That page keeps trying, and its address holds the form.
+			form.Set(unsent, "")
 			w.Header().Set("Location", "?"+form.Encode())
 			w.WriteHeader(http.StatusSeeOther)
 		}

@@ -194,6 +194,10 @@ async function preview(form) {
  */
 function showDraft(form, fresh) {
   if (!fresh.querySelector("#draft")) throw new Error("the run cannot be read");
+  if (!fresh.querySelector("[name=of]")?.isEqualNode(form.querySelector("[name=of]"))) {
+    form.closest("main")?.replaceWith(fresh); // The run has changed, and the fresh form says so.
+    return;
+  }
   for (const part of form.querySelectorAll("[data-live]")) {
     const next = fresh.querySelector(`#${part.id}`);
     if (next && !next.hasAttribute("hidden")) part.replaceWith(next);

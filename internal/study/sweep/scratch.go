@@ -17,6 +17,9 @@ import (
 	"halvard.example/rollcall/report"
 )
 
+// tidyingUp bounds what a search does after it has been stopped.
+const tidyingUp = 10 * time.Second
+
 // A Scratch is a sweep whose runs matter only until a search has its answer. It is safe for concurrent use.
 type Scratch struct {
 	// Name is that of the sweep. No other has it, so discarding one takes nobody else's runs.
@@ -94,7 +97,7 @@ func complete(ctx context.Context, svc service.Service, request service.Rehearse
 
 // Tidy is Discard for a search that may have been stopped. What it leaves is a sweep, which an operator can delete.
 func (s *Scratch) Tidy(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 10*time.Second)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyingUp)
 	defer cancel()
 	_ = s.Discard(ctx)
 }

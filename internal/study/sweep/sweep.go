@@ -50,6 +50,13 @@ func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, erro
 	return r.run(ctx, variants, journal.Effort{})
 }
 
+// Abandon cancels the runs of a sweep that has been stopped. If that fails, they only take the cluster's spare time.
+func (r *Runner) Abandon(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tidyingUp)
+	defer cancel()
+	_, _ = r.Service.Cancel(ctx, service.RunRequest{Run: r.Name})
+}
+
 // decide is Run until any variant has had a site that is short, and Screen from then on.
 func (r *Runner) decide(ctx context.Context, variants []*Variant) ([]*Outcome, error) {
 	if r.strained {

@@ -5,11 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/plan"
 )
@@ -65,6 +67,28 @@ func (t Trial) Start(ctx context.Context, svc service.Service) (journal.Run, err
 	})
 }
 
+// OwnName returns the first of stem, stem-v2 and so on that is free, or that this very trial already has.
+func (t Trial) OwnName(ctx context.Context, svc service.Service, stem string) (string, error) {
+	resolvers := t.Of.Population
+	if t.Population != nil {
+		manifest, err := population.DecodeManifest(t.Population)
+		if err != nil {
+			return "", err
+		}
+		resolvers = journal.Hash(manifest.Encode())
+	}
+	for name, n := stem, 2; ; name, n = fmt.Sprint(stem, "-v", n), n+1 {
+		run, err := svc.Run(ctx, name)
+		if fault.KindOf(err) == fault.NotFound {
+			return name, nil
+		}
+		same := run.Plan == t.Plan.Hash() && run.Population == resolvers && run.Model == jobs.Model
+		if err != nil || same && slices.Equal(run.AllSeeds(), t.Of.AllSeeds()) {
+			return name, err
+		}
+	}
+}
+
 // checkName lets only an ordinary rehearsal be resumed, which the journal does if it has the same inputs.
 func (t Trial) checkName(ctx context.Context, svc service.Service) error {
 	if err := journal.CheckName(t.Name); err != nil {
@@ -73,7 +97,11 @@ func (t Trial) checkName(ctx context.Context, svc service.Service) error {
 	namesake, err := svc.Run(ctx, t.Name)
 	switch {
 	case fault.KindOf(err) == fault.NotFound:
-		return nil
+		runs, err := svc.Runs(ctx)
+		if slices.ContainsFunc(runs, func(run journal.Run) bool { return slices.Contains(run.Sweeps, t.Name) }) {
+			return fault.Refusedf("a sweep is called %s", t.Name).WithFix("choose a new name")
+		}
+		return err
 	case namesake.Actual || namesake.Background || t.Name == t.Of.Name:
 		return fault.Refusedf("run %s already exists", t.Name).WithFix("choose a new name")
 	}

@@ -1,0 +1,37 @@
+package console
+
+import (
+	"encoding/json"
+	"net/url"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/study/whatif"
+)
+
+var errStale = fault.Refusedf("nothing was started, since the run has changed since the form was shown").
+	WithFix("this page now has it as it stands")
+
+// digest names what a form shows. The form sends it back in its field "of".
+func digest(shown ...any) string {
+	data, err := json.Marshal(shown)
+	if err != nil {
+		panic(err) // All that a form shows has been stored as JSON.
+	}
+	return journal.Hash(data)[:16]
+}
+
+// stateOf covers all that a form or a study takes from a run.
+func stateOf(run journal.Run) string {
+	return digest(run.Created, run.Inputs, run.AllSeeds(), whatif.Performed(run))
+}
+
+func isStale(form url.Values, state string) bool { return form.Has("of") && form.Get("of") != state }
+
+// about drops what was typed for another state of the run, since a field may now stand for something else.
+func (r request) about(run journal.Run) request {
+	if isStale(r.Values, stateOf(run)) {
+		return request{url.Values{}, errStale}
+	}
+	return r
+}
