@@ -17,6 +17,8 @@ type Load struct {
 	// NeededAt is when it takes that much.
 	Needed   int64     `json:"needed,omitempty"`
 	NeededAt time.Time `json:"needed_at,omitzero"`
+	// WhenNeeded is present if the capacity at NeededAt is not the lowest.
+	WhenNeeded *Moment `json:"when_needed,omitempty"`
 	// Threshold is the load that makes a burst at the phase's start. It is at most the capacity.
 	Threshold int64 `json:"threshold"`
 	// Peak is the queries offered in the busiest second. PeakExact is set if that is part of a
@@ -42,6 +44,19 @@ type Load struct {
 	// DailyServed holds those that were answered, if any were dropped.
 	Daily       []int64 `json:"daily"`
 	DailyServed []int64 `json:"daily_served,omitempty"`
+}
+
+// Moment is what a site could serve at one time. Capacity is absent if it had no limit.
+type Moment struct {
+	Capacity *int64 `json:"capacity,omitempty"`
+}
+
+// CapacityWhenNeeded returns the one to set against Needed, or nil for no limit.
+func (l Load) CapacityWhenNeeded() *int64 {
+	if l.WhenNeeded != nil {
+		return l.WhenNeeded.Capacity
+	}
+	return l.Capacity
 }
 
 // Burst is a stretch in which no quarter of an hour stayed below the threshold.

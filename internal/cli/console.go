@@ -7,7 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"halvard.example/rollcall/internal/console"
+	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 func (a *app) consoleCommand() *cobra.Command {
@@ -31,12 +33,7 @@ read, make and delete rehearsals as your certificate can. It never writes to a r
 			cfg.Patience = cmp.Or(a.timeout, service.Patience)
 			cfg.Release = buildVersion()
 			cfg.Ready = a.announceConsole
-			return a.connect(cmd.Context(), func(ctx context.Context, svc service.Service) error {
-				if err := console.Serve(ctx, svc, cfg); err != nil || cmd.Context().Err() != nil {
-					return err
-				}
-				return context.Cause(ctx) // An embedded node has failed.
-			})
+			return a.serveConsole(cmd.Context(), cfg)
 		},
 	}
 	cmd.Flags().Uint16Var(&cfg.Port, "port", 0, "listen on this `PORT` of 127.0.0.1 (default a free one)")
@@ -44,6 +41,30 @@ read, make and delete rehearsals as your certificate can. It never writes to a r
 		"compare the key-tag signals in this `FILE` with each run; may be repeated")
 	addKeyFlag(cmd, &cfg.Signals.Tags)
 	return cmd
+}
+
+// serveConsole keeps the embedded nodes up until the console has ended, so that its searches can tidy up.
+func (a *app) serveConsole(ctx context.Context, cfg console.Config) error {
+	if a.cluster != "" {
+		member, err := config.Load(a.cluster)
+		if err != nil {
+			return err
+		}
+		cfg.ReadOnly = member.Identity.Role == pki.Viewer
+	}
+	lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	detach := context.AfterFunc(ctx, cancel)
+	return a.connect(lasting, func(nodes context.Context, svc service.Service) error {
+		detach()
+		serving, stop := context.WithCancel(nodes)
+		defer stop()
+		defer context.AfterFunc(ctx, stop)()
+		if err := console.Serve(serving, svc, cfg); err != nil || ctx.Err() != nil {
+			return err
+		}
+		return context.Cause(nodes) // An embedded node has failed.
+	})
 }
 
 func (a *app) announceConsole(address string) error {

@@ -40,9 +40,9 @@ func (v reportView) load(phase report.Phase) {
 	v.heading("Load on the root in " + phase.Step + ", in queries a second")
 	var rows [][]any
 	for _, site := range phase.Sites {
-		rows = append(rows, laneRow(site.Name, "UDP", site.UDP))
+		rows = append(rows, laneRow(site.Name, "UDP", site.UDP, phase))
 		if site.TCP.Peak > 0 {
-			rows = append(rows, laneRow("", "TCP", site.TCP))
+			rows = append(rows, laneRow("", "TCP", site.TCP, phase))
 		}
 	}
 	v.table([]string{
@@ -52,26 +52,31 @@ func (v reportView) load(phase report.Phase) {
 	if slices.ContainsFunc(phase.Sites, func(s report.Site) bool { return isMean(s.UDP) || isMean(s.TCP) }) {
 		v.line(faint("  ~ is a mean rate, where no single second was counted above it."))
 	}
+	changes := func(s report.Site) bool { return s.UDP.WhenNeeded != nil || s.TCP.WhenNeeded != nil }
+	if slices.ContainsFunc(phase.Sites, changes) {
+		v.line(faint("  A capacity that changes is that of the moment at which most was needed."))
+	}
 	if !phase.PlayedUntil.IsZero() {
 		v.line(faint("  Nothing that is dropped or retried after " + display.Time(phase.PlayedUntil) + " is counted."))
 	}
-	v.steadyLoad(phase.Sites)
+	v.steadyLoad(phase)
 	v.bursts(busiestSite(phase))
 	v.strainedGroups(phase)
 }
 
 // laneRow leaves blank what a report of an earlier model does not have.
-func laneRow(site, transport string, load report.Load) []any {
+func laneRow(site, transport string, load report.Load, phase report.Phase) []any {
 	var needed, offered any = "", ""
 	if load.Offered > 0 {
 		needed, offered = load.Needed, load.Offered
 	}
-	if load.Capacity != nil && load.Needed > *load.Capacity {
+	capacity := capacityCell(load.CapacityWhenNeeded())
+	if then := load.CapacityWhenNeeded(); then != nil && load.Needed > *then {
 		needed = bad(display.Count(load.Needed))
 	}
 	return []any{
-		site, transport, capacityCell(load.Capacity), needed, peakCell(load), peakTime(load.Peak, load.PeakAt),
-		offered, load.Dropped, overloadCell(load.OverloadedSeconds),
+		site, transport, capacity, needed, peakCell(load), peakTime(load.Peak, load.PeakAt),
+		offered, load.Dropped, overloadCell(load.OverloadedSeconds, phase),
 	}
 }
 
@@ -84,12 +89,13 @@ func peakTime(peak int64, at time.Time) string {
 }
 
 // steadyLoad shows how much of the load is floods, and the retries of resolvers that fail whatever the root answers.
-func (v reportView) steadyLoad(sites []report.Site) {
+func (v reportView) steadyLoad(phase report.Phase) {
 	var rows [][]any
-	for _, site := range sites {
+	for _, site := range phase.Sites {
 		saturated := max(site.UDP.SaturatedSeconds, site.TCP.SaturatedSeconds)
 		if saturated > 0 || site.UDP.Sustained+site.TCP.Sustained > 0 {
-			rows = append(rows, []any{site.Name, site.UDP.Sustained, site.TCP.Sustained, overloadCell(saturated)})
+			rows = append(rows,
+				[]any{site.Name, site.UDP.Sustained, site.TCP.Sustained, overloadCell(saturated, phase)})
 		}
 	}
 	if len(rows) > 0 {
@@ -98,7 +104,10 @@ func (v reportView) steadyLoad(sites []report.Site) {
 	}
 }
 
-func overloadCell(seconds int64) any {
+func overloadCell(seconds int64, phase report.Phase) any {
+	if seconds == 0 && !phase.PlayedUntil.IsZero() {
+		return "not known"
+	}
 	if seconds == 0 {
 		return "no"
 	}

@@ -145,6 +145,7 @@ func TestInBrowser(t *testing.T) {
 		"a story that fails":         storyThatFails,
 		"the decision leads":         decisionLeads,
 		"remedies":                   remediesAppear,
+		"a comparison waits":         comparisonWaitsForBothRuns,
 		"sensitivity":                tornadoAppears,
 		"a forecast is marked":       forecastIsMarked,
 		"the cause that lasts":       lastingCauseLeads,

@@ -43,7 +43,7 @@ func (p *pages) compareRuns(ctx context.Context, v *view, query request) (page, 
 	if err == nil && c.With != "" {
 		err = p.findChanges(ctx, c, query.Values)
 	}
-	return page{Name: "compare", Body: c}, err
+	return page{Name: "compare", Refresh: c.With != "", Body: c}, err
 }
 
 func (p *pages) findChanges(ctx context.Context, c *compareView, query url.Values) (err error) {
@@ -103,6 +103,17 @@ func (c *compareView) Filters() []filter {
 	return []filter{phases, times}
 }
 
+// Uncompared names the phases in view of which a run lacks the report, or the end of the play.
+func (c *compareView) Uncompared() (phases []string) {
+	for _, s := range slices.Concat(c.Sides[0].Steps, c.Sides[1].Steps) {
+		inView := cmp.Or(c.Page.query.Get("phase"), s.Step) == s.Step
+		if inView && (!s.Complete || !s.PlayedUntil.IsZero()) && !slices.Contains(phases, s.Step) {
+			phases = append(phases, s.Step)
+		}
+	}
+	return phases
+}
+
 // StepNamed returns nil if the plan has no such step.
 func (v *view) StepNamed(name string) *step {
 	if i := slices.IndexFunc(v.Steps, func(s step) bool { return s.Step == name }); i >= 0 {
@@ -127,7 +138,7 @@ func (c *compareView) Chart() *chart.Chart {
 			highest = max(highest, l.Users)
 		}
 		for _, s := range side.Computed() {
-			for _, p := range s.Curve {
+			for _, p := range s.playedCurve() {
 				about := tip(side.Run.Name+", "+s.Name(), p.At.Format(time.DateTime),
 					display.Plural(p.Users, "user")+" failing at once")
 				curves[i] = append(curves[i], chart.Point{At: p.At, Value: float64(p.Users), Tip: about})
@@ -136,7 +147,8 @@ func (c *compareView) Chart() *chart.Chart {
 		}
 	}
 	drawn := chart.New("The users failing in both runs", 200, window, chart.Linear(float64(highest)), timeTicks)
-	for i := range c.Sides {
+	for i, side := range c.Sides {
+		side.shadeUnplayed(drawn)
 		drawn.Curve([]string{"users", "accent"}[i], chart.Thin(curves[i], 800))
 	}
 	c.drawLimits(drawn, highest)

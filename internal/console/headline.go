@@ -16,6 +16,8 @@ type headline struct {
 	ID, Class, Title, Reason, Remedy string
 	// Step and Cause are those of a no-go.
 	Step, Cause string
+	// Seed is the one that made the decision.
+	Seed uint64
 }
 
 // Headlines lead every view of a run: the decision of its saved steps, and that of a real rollover's forecast.
@@ -26,6 +28,8 @@ func (v *view) Headlines() []*headline {
 		return nil
 	case v.Plan.Limits == nil:
 		return []*headline{v.withoutLimits()}
+	case v.past > 0 && v.past < len(v.Report.Phases):
+		return v.trialHeadlines()
 	}
 	present := headlineOf("decision", v.Report.RulingSoFar())
 	if present.Title == "Go" && v.Run.Saved < len(v.Plan.Steps) {
@@ -34,16 +38,32 @@ func (v *view) Headlines() []*headline {
 	if len(v.Report.Forecast) == 0 {
 		return []*headline{present}
 	}
+	present.Reason = strings.Replace(present.Reason, "It is a go on", "The steps so far are a go on", 1)
 	outlook := headlineOf("forecast", v.Report.RulingAhead())
 	outlook.Title = "Forecast: " + outlook.Title
+	outlook.Reason = strings.Replace(outlook.Reason, "It is a go on", "The forecast alone is a go on", 1)
 	if whole := v.Report.Ruling(); whole.Forecast && whole.Decision != report.Go {
 		return []*headline{outlook, present}
 	}
 	return []*headline{present, outlook}
 }
 
+// trialHeadlines judge a real rollover's trial by what can still be changed, and then tell of a past that was no go.
+func (v *view) trialHeadlines() []*headline {
+	rulings := v.Report.Rulings()
+	ahead := headlineOf("decision", report.Together(rulings[v.past:]))
+	ahead.Title = "From " + rulings[v.past].Step + " on: " + ahead.Title
+	over := report.Together(rulings[:v.past])
+	if over.Decision == report.Go {
+		return []*headline{ahead}
+	}
+	past := headlineOf("past", over)
+	past.Class, past.Title = "quiet", "In the past: "+past.Title
+	return []*headline{ahead, past}
+}
+
 func headlineOf(id string, ruling report.Ruling) *headline {
-	h := &headline{ID: id, Class: decisionBadge(ruling.Decision).Class, Reason: ruling.Why()}
+	h := &headline{ID: id, Class: decisionBadge(ruling.Decision).Class, Reason: ruling.Why(), Seed: ruling.Seed}
 	h.Title = map[report.Decision]string{
 		report.Go: "Go", report.NoGo: "No-go", report.Undecided: "Undecided",
 	}[ruling.Decision]

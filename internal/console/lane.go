@@ -44,6 +44,7 @@ func (l *lane) add(s step, load report.Load) {
 }
 
 func (p phaseLoad) tighterThan(other phaseLoad) bool {
+	p, other = p.atNeed(), other.atNeed()
 	if (p.Capacity == nil) != (other.Capacity == nil) {
 		return p.Capacity != nil
 	}
@@ -59,10 +60,17 @@ func (p phaseLoad) Limit() int64 {
 }
 
 // Lacking is the capacity that would have to be added to drop nothing. It is negative if there is some to spare.
-func (p phaseLoad) Lacking() int64 { return p.Needed - p.Limit() }
+func (p phaseLoad) Lacking() int64 { return p.Needed - p.atNeed().Limit() }
+
+// atNeed returns the load with the capacity of the moment at which it needed most.
+func (p phaseLoad) atNeed() phaseLoad {
+	p.Capacity = p.CapacityWhenNeeded()
+	return p
+}
 
 // Meter shows what the lane needs against what it has.
 func (p phaseLoad) Meter() *chart.Meter {
+	p = p.atNeed()
 	if p.Capacity == nil {
 		return nil
 	}
@@ -149,6 +157,9 @@ func drawBurst(c *chart.Chart, b report.Burst) {
 
 // busiestSeconds draws the seconds around a phase's peak.
 func (p phaseLoad) busiestSeconds(title string) *chart.Chart {
+	if p.PeakAt.Equal(p.NeededAt) {
+		p = p.atNeed()
+	}
 	second := func(i int) time.Time { return p.BusiestFrom.Add(time.Duration(i) * time.Second) }
 	scale := chart.Linear(float64(max(slices.Max(p.Busiest), p.Limit())))
 	c := chart.New(title, 120, chart.Window{From: second(0), To: second(len(p.Busiest))}, scale, 3)

@@ -80,15 +80,26 @@ func (v *view) Load() loadPanel {
 		l.Chart = chart.New(l.Transport+" queries a second at "+l.Site, 84, v.window(),
 			chart.Logarithmic(float64(highest)), 4)
 		v.shade(l.Chart)
-		if until := v.PlayedUntil(); !until.IsZero() {
-			l.Chart.Band("unplayed warn", chart.Window{From: until, To: v.window().To},
-				tip("Not played", "Nothing that is dropped or retried after "+display.Time(until)+" is counted."))
-		}
 		l.draw(l.Chart)
 	}
 	panel.Storms = storms(lanes)
 	panel.listBursts(lanes)
 	return panel
+}
+
+// playedCurve leaves out the time after the play ended, in which nobody is known to fail.
+func (s step) playedCurve() []report.Point {
+	return slices.DeleteFunc(slices.Clone(s.Curve), func(p report.Point) bool {
+		return !s.PlayedUntil.IsZero() && p.At.Add(time.Minute).After(s.PlayedUntil)
+	})
+}
+
+// shadeUnplayed marks the time after the play of overload ended.
+func (v *view) shadeUnplayed(c *chart.Chart) {
+	if until := v.PlayedUntil(); !until.IsZero() {
+		c.Band("unplayed warn", chart.Window{From: until, To: v.window().To},
+			tip("Not played", "Nothing that is dropped or retried after "+display.Time(until)+" is counted."))
+	}
 }
 
 // listBursts keeps the worst, and adds the rest to those that the reports have already summed up.

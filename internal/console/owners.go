@@ -59,14 +59,17 @@ func rankOwners(
 	return analysis.FindOwners(ctx, opened, asked)
 }
 
-// owners orders a ranking by known harm, or by possible harm if the page's query asks for that.
+// owners keeps a ranking's order, unless the page's query asks for one kind of harm.
 func (v *view) owners(ranking *analysis.Owners, asked analysis.OwnersQuery, page pager) ownersView {
 	o := ownersView{view: v, Ranking: ranking, Asked: asked, Page: page}
 	if ranking == nil {
 		return o
 	}
-	harm := func(owner *analysis.Owner) float64 { return owner.KnownDays }
-	if page.query.Get("by") == "possible" {
+	harm := func(*analysis.Owner) float64 { return 0 }
+	switch page.query.Get("by") {
+	case "known":
+		harm = func(owner *analysis.Owner) float64 { return owner.KnownDays }
+	case "possible":
 		harm = func(owner *analysis.Owner) float64 { return owner.PossibleDays }
 	}
 	type place struct {
@@ -113,8 +116,9 @@ func (o ownersView) Filters() []filter {
 	for _, cause := range report.Ranked(users) {
 		causes.add(cause, cause)
 	}
-	troubles, order := o.Page.filter("Count", "lasting", "Every trouble"), o.Page.filter("Rank by", "by", "Known harm")
+	troubles, order := o.Page.filter("Count", "lasting", "Every trouble"), o.Page.filter("Rank by", "by", "All harm")
 	troubles.add("Lasting only", "true")
+	order.add("Known harm", "known")
 	order.add("Possible harm", "possible")
 	return []filter{phases, causes, troubles, order}
 }

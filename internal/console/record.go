@@ -2,6 +2,8 @@ package console
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -24,7 +26,8 @@ type record struct {
 	studies
 	// CloseUp is the view of the step that decides or else does most harm, or nil if nobody fails.
 	CloseUp *view
-	Owners  ownersView
+	// Owners has a ranking for the seed in view, and for each other seed that made a no-go of the Headlines.
+	Owners  []ownersView
 	Stories []storyView
 	// Signals is nil unless some were given.
 	Signals *signalsView
@@ -96,19 +99,35 @@ func (v *view) closeUp() (*view, error) {
 	return nil, nil
 }
 
-// addOwners ranks the owners, and tells the story of a typical resolver of each of the first few.
 func (r *record) addOwners(ctx context.Context, svc service.Service) error {
-	ranking, err := rankOwners(ctx, svc, r.Shown, analysis.OwnersQuery{})
-	r.Owners = r.owners(ranking, analysis.OwnersQuery{}, pager{size: ownersInRecord})
+	err := r.addRanking(ctx, svc, r.view)
+	for _, h := range r.Headlines() {
+		ranked := slices.ContainsFunc(r.Owners, func(o ownersView) bool { return o.Shown.Seed == h.Seed })
+		if err != nil || ranked || h.Step == "" {
+			continue
+		}
+		var other *view
+		other, err = load(ctx, svc, r.Run, strconv.FormatUint(h.Seed, 10))
+		if err == nil {
+			err = r.addRanking(ctx, svc, other)
+		}
+	}
+	return err
+}
+
+// addRanking ranks the owners, and tells the story of a typical resolver of each of the first few.
+func (r *record) addRanking(ctx context.Context, svc service.Service, v *view) error {
+	ranking, err := rankOwners(ctx, svc, v.Shown, analysis.OwnersQuery{})
+	r.Owners = append(r.Owners, v.owners(ranking, analysis.OwnersQuery{}, pager{size: ownersInRecord}))
 	if ranking == nil {
 		return err
 	}
 	for _, owner := range display.First(ranking.Owners, storiesInRecord) {
-		told, err := svc.Explain(ctx, r.Shown.Name, owner.Typical.ID)
+		told, err := svc.Explain(ctx, v.Shown.Name, owner.Typical.ID)
 		if err != nil {
 			return err
 		}
-		r.Stories = append(r.Stories, storyView{r.view, told})
+		r.Stories = append(r.Stories, storyView{v, told})
 	}
 	return nil
 }

@@ -36,8 +36,9 @@ var styleSheet = sync.OnceValue(func() template.CSS {
 
 // Templates are parsed at first use, so that other commands do not pay for them.
 var (
-	liveTemplates   = parse(true)
-	recordTemplates = parse(false)
+	liveTemplates   = parse(true, true)
+	viewerTemplates = parse(true, false)
+	recordTemplates = parse(false, false)
 )
 
 // A page is what the frame needs to know about its Body, which the template of that Name draws.
@@ -64,10 +65,11 @@ func contentPolicy() string {
 }
 
 // parse prepares the templates. Only live pages link to other pages.
-func parse(live bool) func() *template.Template {
+func parse(live, writes bool) func() *template.Template {
 	return sync.OnceValue(func() *template.Template {
 		return template.Must(template.New("").Funcs(template.FuncMap{
 			"live":       func() bool { return live },
+			"writes":     func() bool { return writes },
 			"policy":     contentPolicy,
 			"styleSheet": styleSheet,
 			"script":     func() template.JS { return script },

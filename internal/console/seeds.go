@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
 )
 
 // showSeed gives the view the figures of one of the run's seeds, or by default of the one that its decision quotes.
@@ -33,10 +34,31 @@ func (v *view) showSeed(ctx context.Context, svc service.Service, chosen string)
 }
 
 // Ref is the query with which a link to another page keeps the run and the seed.
-func (v *view) Ref() template.URL {
+func (v *view) Ref() template.URL { return v.ref(v.ChosenSeed) }
+
+// RefOn is Ref for a decision, which leads to the seed that made it.
+func (v *view) RefOn(seed uint64) template.URL {
+	if seed == v.Shown.Seed {
+		return v.Ref()
+	}
+	return v.ref(strconv.FormatUint(seed, 10))
+}
+
+// RefIn is Ref for a phase. One that is no go opens on a seed that made it so.
+func (v *view) RefIn(phase string) template.URL {
+	for _, ruling := range v.Report.AcrossSeeds {
+		if ruling.Step == phase && ruling.Decision != report.Go && ruling.Margin != nil &&
+			ruling.Decisions[v.seedPosition()] != ruling.Decision {
+			return v.RefOn(ruling.Seed)
+		}
+	}
+	return v.Ref()
+}
+
+func (v *view) ref(seed string) template.URL {
 	query := url.Values{"run": {v.Run.Name}}
-	if v.ChosenSeed != "" {
-		query.Set("seed", v.ChosenSeed)
+	if seed != "" {
+		query.Set("seed", seed)
 	}
 	return template.URL(query.Encode()) //nolint:gosec // Encode has escaped users' text.
 }

@@ -24,6 +24,8 @@ type Config struct {
 	Port uint16
 	// Patience is how long a page waits for a quorum.
 	Patience time.Duration
+	// ReadOnly is set for a viewer, who is offered nothing that writes.
+	ReadOnly bool
 	// Release is this program's version.
 	Release string
 	// Signals, if it has a log, are set beside each run.

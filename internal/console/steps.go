@@ -174,6 +174,9 @@ func (s step) LimitMeter() *chart.Meter {
 // It then has that stretch's highest level, but not the time at which that was reached.
 func (s step) Breach() bool { return s.Limit.Rule == report.RuleSustained && s.Limit.Margin < 0 }
 
+// ByExposure reports whether the Limit counts those who trust a stolen key.
+func (s step) ByExposure() bool { return s.Limit.Rule == report.RuleExposed }
+
 // RuleInWords names the rule that decided the step.
 func (s step) RuleInWords() string {
 	return map[report.Rule]string{

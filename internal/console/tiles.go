@@ -19,6 +19,9 @@ func (v *view) Tiles() []tile {
 	}
 	most := func(class, label string, whole int64, count func(step) int64) tile {
 		s := slices.MaxFunc(steps, func(a, b step) int { return cmp.Compare(count(a), count(b)) })
+		if count(s) == 0 && !v.PlayedUntil().IsZero() {
+			return tile{"warn", label, "?", "not played to the end"}
+		}
 		if count(s) == 0 {
 			return tile{"good", label, "0", "none"}
 		}
@@ -27,6 +30,9 @@ func (v *view) Tiles() []tile {
 			note += ", highest in " + s.Name()
 		} else if s.Forecast {
 			note += ", forecast"
+		}
+		if class == "bad" && !v.PlayedUntil().IsZero() {
+			note = "at least " + note
 		}
 		return tile{class, label, display.Count(count(s)), note}
 	}
@@ -38,6 +44,9 @@ func (v *view) Tiles() []tile {
 		sizeTile(steps),
 		v.overloadTile(),
 	}
+	if last := steps[len(steps)-1]; last.Exposed != nil {
+		tiles = slices.Insert(tiles, 0, exposureTile(last))
+	}
 	// Good news of only some phases may stand under a no-go that is certain in another.
 	for i := range tiles {
 		if tiles[i].Class == "good" && v.Focus == nil && len(steps) < len(v.Steps) {
@@ -45,6 +54,17 @@ func (v *view) Tiles() []tile {
 		}
 	}
 	return tiles
+}
+
+func exposureTile(s step) tile {
+	t := tile{"good", "Users exposed", display.Count(s.Exposed.Users), "trust a stolen key at the end of " + s.Name()}
+	if s.Exposed.Unknown > 0 {
+		t.Class, t.Note = "warn", t.Note+", and "+display.Count(s.Exposed.UsersUnknown)+" may"
+	}
+	if s.Exposed.Resolvers > 0 {
+		t.Class = "bad"
+	}
+	return t
 }
 
 func sizeTile(steps []step) tile {

@@ -81,6 +81,7 @@ func (v *view) overTime(title string, height int, scale chart.Scale) *chart.Char
 // shade marks the time that is only forecast, and greys out the time
 // without reports, where an empty chart would promise too much.
 func (v *view) shade(c *chart.Chart) {
+	v.shadeUnplayed(c)
 	if first := v.ForecastFrom(); first != nil {
 		c.Shade("forecast", chart.Window{From: first.From, To: v.Plan.Time(v.Plan.End)}, "forecast")
 	}
@@ -224,7 +225,7 @@ func (v *view) failuresChart(m measure, least int64) *chart.Chart {
 	var points []chart.Point
 	for _, s := range v.Computed() {
 		c.Bar("total "+m.noun+"s", s.window(), 0, float64(m.inPhase(s)), "")
-		for _, p := range s.Curve {
+		for _, p := range s.playedCurve() {
 			points = append(points,
 				chart.Point{At: p.At, Value: float64(m.atOnce(p)), Tip: tip(p.At.Format(time.DateTime),
 					m.words(m.atOnce(p))+" failing at once", display.Count(m.inPhase(s))+" affected in "+s.Name())})

@@ -45,6 +45,7 @@ func TestTheLoopOnRunningNodes(t *testing.T) {
 		"take a remedy":            remedyIsFoundAndTaken,
 		"size the sites":           sitesAreSized,
 		"a sweep":                  sweepIsStartedAndDeleted,
+		"trials":                   trialsLeaveThePastOut,
 		"a real rollover":          realRolloverIsLeftAlone,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -168,6 +169,11 @@ func remedyIsFoundAndTaken(t *testing.T, b tab, svc service.Service) {
 	b.click(`[name=option]`)
 	b.await("#decision.good", "2 of 2 seeds")
 	demand(t, "the option's run", b.text(), "first-remedy-1", "promise")
+	b.do(chromedp.Navigate(serve(t, svc) + "remedy?run=first"))
+	b.click(`[name=option]`)
+	if name := b.textOf("h1"); name != "first-remedy-1" {
+		t.Errorf("a second click made %s", name)
+	}
 }
 
 func sweepIsStartedAndDeleted(t *testing.T, b tab, svc service.Service) {

@@ -23,6 +23,9 @@ var errUnsent = fault.Unavailablef("the cluster did not confirm this form").With
 func (p *pages) post(do write, formPage handler) handler {
 	return func(ctx context.Context, w http.ResponseWriter, form request) error {
 		err := p.withQuorum(func(ctx context.Context, w http.ResponseWriter, form request) error {
+			if p.ReadOnly {
+				return fault.New(fault.Forbidden, "this console has a viewer's certificate, and can only read")
+			}
 			next, err := do(ctx, form.Values)
 			if err == nil {
 				w.Header().Set("Location", next) // http.Redirect would resolve it without the secret.

@@ -119,6 +119,7 @@ func (c *Census) add(t *tally, phase int) (doubtful bool) {
 			doubtful = doubtful || more+unknown > 0
 			if figures := load.LaneOf(&sites[i], transport); needed > 0 {
 				figures.Needed, figures.NeededAt = needed+(needed+1)/2, figures.PeakAt
+				figures.WhenNeeded = t.Schedule.Above(l.capacity, i, transport, figures.NeededAt)
 			}
 		}
 	}

@@ -101,6 +101,7 @@ func replaceLoad(counted, whole *report.Site) {
 	for transport := range keyset.Transports {
 		own, other := load.LaneOf(counted, transport), load.LaneOf(whole, transport)
 		other.Needed, other.NeededAt = own.Needed, own.NeededAt
+		other.WhenNeeded = own.WhenNeeded
 		*own = *other
 	}
 }

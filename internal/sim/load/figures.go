@@ -44,6 +44,21 @@ func (s *Schedule) LeastCapacity(site int, transport keyset.Transport, span keys
 	return least
 }
 
+// Above returns a lane's capacity at some time, or nil if that is no more than least.
+func (s *Schedule) Above(least int64, site int, transport keyset.Transport, at time.Time) *report.Moment {
+	if at.IsZero() {
+		return nil
+	}
+	switch capacity := s.RegimeAt(at.Unix() - s.Start.Unix()).Sites[site].Capacity[transport]; {
+	case capacity <= least:
+		return nil
+	case capacity == keyset.Unlimited:
+		return &report.Moment{}
+	default:
+		return &report.Moment{Capacity: &capacity}
+	}
+}
+
 // Figures returns those of a phase, without what the site needs.
 func (g *Gauge) Figures(phase int) report.Site {
 	return report.Site{

@@ -20,10 +20,16 @@ func LaneOf(site *report.Site, transport keyset.Transport) *report.Load {
 // dropped any. What is served in a day is taken to be what the census offers, as far as the capacity goes.
 func Overlay(counted, played report.Load, mostServed func(day int) int64) report.Load {
 	l := played
-	if played.OverloadedSeconds == 0 && (counted.Capacity == nil || counted.Peak <= *counted.Capacity) &&
-		counted.Peak > played.Peak {
+	switch capacity := counted.CapacityWhenNeeded(); {
+	case counted.Peak <= played.Peak || capacity != nil && counted.Peak > *capacity:
+	case played.OverloadedSeconds == 0:
 		l = counted
+	case counted.WhenNeeded != nil: // It dropped queries at another time, when it had less.
+		l.Peak, l.PeakAt = counted.Peak, counted.PeakAt
+		l.PeakExact = counted.PeakExact
+		l.Busiest, l.BusiestFrom = counted.Busiest, counted.BusiestFrom
 	}
+	l.WhenNeeded = counted.WhenNeeded
 	l.Needed, l.NeededAt = counted.Needed, counted.NeededAt
 	l.Threshold, l.Offered = counted.Threshold, 0
 	l.Daily, l.DailyServed = slices.Clone(played.Daily), slices.Clone(played.DailyServed)

@@ -3,9 +3,12 @@ package analysis
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
+
+	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
@@ -30,7 +33,7 @@ func (q SearchQuery) closeness(shard *population.Shard, i int, groups []string) 
 	if q.Owner != "" && owner != q.Owner {
 		return -1
 	}
-	owner, group := strings.ToLower(owner), groups[shard.Group(i)]
+	owner, group := fold(owner), groups[shard.Group(i)]
 	var id [64]byte
 	switch {
 	case q.Text == "":
@@ -40,10 +43,28 @@ func (q SearchQuery) closeness(shard *population.Shard, i int, groups []string) 
 	case owner == q.Text:
 		return 2
 	case strings.Contains(group, q.Text) || strings.Contains(owner, q.Text) ||
-		strings.Contains(strings.ToLower(string(shard.AppendID(id[:0], i))), q.Text):
+		hasID(fold(string(shard.AppendID(id[:0], i))), q.Text):
 		return 0
 	}
 	return -1
+}
+
+// fold gives one spelling to texts that differ only in letter case, or in how accents are encoded.
+func fold(text string) string { return strings.ToLower(norm.NFC.String(text)) }
+
+// hasID also finds a host name by its form with the final dot, and an IPv6 address by any spelling.
+func hasID(id, text string) bool {
+	if host, dotted := strings.CutSuffix(text, "."); dotted && host != "" && strings.HasSuffix(id, host) {
+		return true
+	}
+	return strings.Contains(id, text) || strings.Contains(text, ":") && strings.Contains(shortest(id), shortest(text))
+}
+
+func shortest(text string) string {
+	if address, err := netip.ParseAddr(text); err == nil {
+		return address.String()
+	}
+	return text
 }
 
 // A hit is a resolver that matches, with all that decides its place in the list.
@@ -94,9 +115,9 @@ func Search(ctx context.Context, run *records.Run, query SearchQuery, skip, n in
 		return nil, err
 	}
 	s := &search{SearchQuery: query, run: run, phases: phases, wanted: skip + n}
-	s.Text = strings.ToLower(s.Text)
+	s.Text = fold(s.Text)
 	for _, group := range run.Job.Roster().Groups() {
-		s.groups = append(s.groups, strings.ToLower(group))
+		s.groups = append(s.groups, fold(group))
 	}
 	result := &Matches{Run: run.Name, SearchQuery: query}
 	var kept []hit
