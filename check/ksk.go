@@ -43,12 +43,23 @@ func (c *checker) switches() {
 			if successors == 0 || !c.standing[i][k].mayBeTrusted(step.At) {
 				successors = remaining
 			}
-			if successor, s := c.firstTrusted(successors, i); !slices.Contains(checked, successor) {
+			later := c.puttingOff(i)
+			if successor, s := later.firstTrusted(successors, i); !slices.Contains(checked, successor) {
 				checked = append(checked, successor)
-				c.takeOver(c.timeline.Keys[successor].Name, s, step.At)
+				c.takeOver(c.timeline.Keys[successor].Name, s, step.At, later)
 			}
 		}
 	}
+}
+
+// puttingOff returns a checker for which the TTL stays as it is before a step, since a new one moves with its step.
+func (c *checker) puttingOff(step int) *checker {
+	later := &checker{plan: c.plan, timeline: c.timeline, states: slices.Clone(c.states)}
+	for i := step + 1; i < len(later.states); i++ {
+		later.states[i].TTL = c.states[step].TTL
+	}
+	later.standing = later.standings()
+	return later
 }
 
 // firstTrusted returns the key that would be trusted first if the given step were put off, and its standing.
@@ -72,7 +83,7 @@ func (c *checker) firstTrusted(keys keyset.Keys, step int) (first int, best stan
 	return first, best
 }
 
-func (c *checker) takeOver(key string, s standing, at int64) {
+func (c *checker) takeOver(key string, s standing, at int64, later *checker) {
 	if s.trusted == keyset.Always {
 		return
 	}
@@ -82,9 +93,13 @@ func (c *checker) takeOver(key string, s standing, at int64) {
 			", since it needs a signer that resolvers trust and that is not revoked meanwhile"
 	}
 	published := gap{key, s.published, at, "Resolvers must trust %s when it has been published for %s"}
+	first := len(c.Findings)
 	c.require(prePublication, published, s.trusted-s.published, purpose)
-	c.require(replayAdd, published, s.vouched-s.published+c.replayWait(s.vouched)+c.addHoldDown(s.vouched),
+	c.require(replayAdd, published, s.vouched-s.published+later.replayWait(s.vouched)+later.addHoldDown(s.vouched),
 		"to outlast an attacker who replays the previous key set until its signature expires")
+	for i := first; i < len(c.Findings) && s.published == at; i++ {
+		c.Findings[i].Earliest = nil // The publication would move with the step.
+	}
 }
 
 // replayWait is the time in which a replayed set can hide a change, and two probes more.

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/fault"
 )
 
@@ -12,7 +13,7 @@ import (
 // The name, the end, the limits, the unsaved steps, the keys that only they use, and what
 // the zone and the sites do from the last saved step on may change. The unsaved steps stay after
 // the saved ones because a valid plan is in order. An initial signer without a date may be given one,
-// which fills a gap in the past and contradicts none of it.
+// and a key's shape its real key. That fills a gap in the past and contradicts none of it.
 func CheckAmendment(old, amended *Plan, savedSteps int) error {
 	amended, err := amended.Validated()
 	if err != nil {
@@ -58,10 +59,14 @@ func CheckAmendment(old, amended *Plan, savedSteps int) error {
 		used = union(used, step.Publish, step.Destroy, step.Compromise)
 	}
 	for _, name := range used {
-		if old.Keys[name] != amended.Keys[name] {
+		if was, is := old.Keys[name], amended.Keys[name]; was != is && !hasShape(is, was) {
 			return fault.Refusedf("the new plan changes key %s, which is already in use", name).
-				WithFix("put it back, and give the new key another name")
+				WithFix("put it back; only a key that was given by its shape may become a real one of that shape")
 		}
 	}
 	return nil
+}
+
+func hasShape(key, shape dnskey.Key) bool {
+	return shape == dnskey.Key{Algorithm: key.Algorithm, Bits: key.Bits, Sizes: key.Sizes}
 }

@@ -283,3 +283,19 @@ func TestAnAmendmentMayDateAnInitialSignerOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAShapeMayBecomeARealKeyOfThatShape(t *testing.T) {
+	const byDigest = `K1: {algorithm: 8, bits: %d, ds: "%d 8 2 %064d"}`
+	with := func(bits, tag int) *Plan {
+		return must.Have(edited(t, "K1: {algorithm: RSASHA256, bits: 2048}", fmt.Sprintf(byDigest, bits, tag, tag)))
+	}
+	shaped := must.Have(edited(t, "", ""))
+	if err := CheckAmendment(shaped, with(2048, 1), 2); err != nil {
+		t.Error(err)
+	}
+	for i, pair := range [][2]*Plan{{shaped, with(3072, 1)}, {with(2048, 1), with(2048, 2)}, {with(2048, 1), shaped}} {
+		if CheckAmendment(pair[0], pair[1], 2) == nil {
+			t.Errorf("change %d is accepted", i)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +34,8 @@ resolver.
 Each option is a folder in DIR, whose files have been rehearsed as they are, on the run's seeds,
 and are a go in every phase. So they are with at least nine of ten other seeds, and with each
 owner acting on the last day allowed. In a real rollover only the current phase and the forecast
-count, and nothing is asked for a day that has passed. It exits 3 if it finds none.`,
+count, and nothing is asked for a day before the record's latest step or observation. It warns
+of a later day that has passed. It exits 3 if it finds none.`,
 		Example: `  rollcall remedy first --output options
   rollcall remedy first --output options --letters --force`,
 		Args:              arguments("RUN"),
@@ -82,6 +84,9 @@ func drawRemedy(s *screen, result *remedy.Result, dir string) {
 	for _, o := range result.Options {
 		s.heading(fmt.Sprintf("Option %s, in %s", o.Folder, filepath.Join(dir, o.Folder)))
 		drawOption(s, o)
+		if warning := result.Overdue(o, time.Now()); warning != "" {
+			s.textf("  %s", warning)
+		}
 	}
 	if result.Closest != nil {
 		s.heading("The closest, which is still " + string(result.Closest.Decision))

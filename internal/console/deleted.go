@@ -77,7 +77,7 @@ func (p *pages) askToDelete(ctx context.Context, w http.ResponseWriter, query re
 		return err
 	}
 	d.Since, d.Refusal = since, query.refusal
-	return show(w, query.status(), page{Name: "delete", Title: d.Name, Body: d})
+	return p.show(w, query.status(), page{Name: "delete", Title: d.Name, Body: d})
 }
 
 func (p *pages) delete(ctx context.Context, form url.Values) (string, error) {

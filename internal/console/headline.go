@@ -38,10 +38,11 @@ func (v *view) Headlines() []*headline {
 	if len(v.Report.Forecast) == 0 {
 		return []*headline{present}
 	}
-	present.Reason = strings.Replace(present.Reason, "It is a go on", "The steps so far are a go on", 1)
 	outlook := headlineOf("forecast", v.Report.RulingAhead())
 	outlook.Title = "Forecast: " + outlook.Title
-	outlook.Reason = strings.Replace(outlook.Reason, "It is a go on", "The forecast alone is a go on", 1)
+	if len(v.Report.Seeds) > 1 {
+		outlook.Reason += " With the saved steps, the whole run is " + v.Report.Ruling().Tally() + "."
+	}
 	if whole := v.Report.Ruling(); whole.Forecast && whole.Decision != report.Go {
 		return []*headline{outlook, present}
 	}

@@ -31,6 +31,7 @@ func ownersAreNarrowed(t *testing.T, b tab, cluster service.Service) {
 	finish(t, cluster, "early")
 	address := serve(t, cluster)
 	b.do(chromedp.Navigate(address + "owners?run=early"))
+	b.click(`.filters a[href*="by=known"]`)
 	demand(t, "the first by known harm", b.textOf("tbody tr"), "shop 1 resolver 60 0 ")
 	b.click(`.filters a[href*="by=possible"]`)
 	demand(t, "the first by possible harm", b.textOf("tbody tr"), "bank 10 resolvers 0 600 ")

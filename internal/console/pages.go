@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"html/template"
 	"mime"
 	"net/http"
 	"net/url"
@@ -114,10 +115,14 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	const mostFormBytes = 4 << 20
 	r.Body = http.MaxBytesReader(w, r.Body, mostFormBytes)
 	err := r.ParseForm()
+	query := request{Values: r.Form}
+	if r.Form.Has(unsent) {
+		query.refusal = errUnsent
+	}
 	if err != nil {
 		err = fault.BadInputf("the request cannot be read: %w", err)
 	} else {
-		err = h(ctx, w, request{Values: r.Form})
+		err = h(ctx, w, query)
 	}
 	if err == nil {
 		return
@@ -127,13 +132,20 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if deleted, ok := errors.AsType[*deletedError](err); ok {
 		notice = page{Name: "deleted", Title: deleted.Run, Body: deleted}
 	}
-	if err := show(w, trouble.Kind.HTTPStatus(), notice); err != nil {
+	if err := show(w, liveTemplates, trouble.Kind.HTTPStatus(), notice); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
 }
 
-func show(w http.ResponseWriter, status int, p page) error {
-	html, err := render(liveTemplates, p)
+func (p *pages) show(w http.ResponseWriter, status int, built page) error {
+	if p.ReadOnly {
+		return show(w, viewerTemplates, status, built)
+	}
+	return show(w, liveTemplates, status, built)
+}
+
+func show(w http.ResponseWriter, templates func() *template.Template, status int, p page) error {
+	html, err := render(templates, p)
 	if err == nil {
 		send(w, status, htmlType, html)
 	}
@@ -209,7 +221,7 @@ func (p *pages) aboutRun(build builder) handler {
 		if err != nil {
 			return p.orDeleted(ctx, query.Get("run"), err)
 		}
-		return show(w, status, built)
+		return p.show(w, status, built)
 	})
 }
 
@@ -341,7 +353,7 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query request) 
 		}
 		list.Runs = append(list.Runs, listed)
 	}
-	return show(w, http.StatusOK, page{Name: "runs", Title: "Runs", Refresh: true, Body: list})
+	return p.show(w, http.StatusOK, page{Name: "runs", Title: "Runs", Refresh: true, Body: list})
 }
 
 // A roleList is the nodes of one role.
@@ -367,5 +379,5 @@ func (p *pages) nodes(ctx context.Context, w http.ResponseWriter, _ request) err
 			role.Up++
 		}
 	}
-	return show(w, http.StatusOK, page{Name: "nodes", Title: "Nodes", Refresh: true, Body: roles})
+	return p.show(w, http.StatusOK, page{Name: "nodes", Title: "Nodes", Refresh: true, Body: roles})
 }

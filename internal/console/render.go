@@ -93,6 +93,7 @@ func parse(live, writes bool) func() *template.Template {
 			"isWritable":    isWritable,
 			"sizedLanes":    sizedLanes,
 			"decisionBadge": decisionBadge,
+			"now":           time.Now,
 			"digest":        digest,
 			"stateOf":       stateOf,
 			"command":       command,

@@ -42,13 +42,14 @@ func TestAnOldFormStartsNothing(t *testing.T) {
 	for _, page := range []string{"what-if", "new-sweep"} {
 		of[page] = found(t, `name="of" value="(\w+)"`, get(t, address+page+"?run=first"))
 	}
-	amended := must.Have(cluster.Amend(t.Context(), service.AmendRequest{
+	must.Have(cluster.Amend(t.Context(), service.AmendRequest{
 		Run: "first", Plan: servicetest.Text(strings.Replace(limited, "5%", "4%", 1)),
 	}))
+	version := must.Have(cluster.Version(t.Context()))
 	for page, state := range of {
 		demand(t, page, submit(t, address+page, "run=first&name=new&of="+state, "").body, "the run has changed")
 	}
-	if must.Have(cluster.Version(t.Context())) != amended.Version {
+	if must.Have(cluster.Version(t.Context())) != version {
 		t.Error("the journal has changed")
 	}
 	demand(t, "a form that was lost", get(t, address+"what-if?run=first&"+unsent), "send it again")

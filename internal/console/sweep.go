@@ -96,7 +96,7 @@ func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request)
 		return err
 	}
 	s.sortByDate()
-	return show(w, http.StatusOK, page{Name: "sweep", Title: s.Name, Refresh: true, Body: s})
+	return p.show(w, http.StatusOK, page{Name: "sweep", Title: s.Name, Refresh: true, Body: s})
 }
 
 func (s *sweepView) group(runs []journal.Run) {

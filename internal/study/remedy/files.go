@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
@@ -129,7 +130,11 @@ func (s *search) letters(ctx context.Context, o *Option) (*analysis.Letters, err
 	letters.Asks = map[string][]string{}
 	for _, owner := range o.Owners {
 		for _, ask := range o.AsksOf(owner.Name) {
-			letters.Asks[owner.Name] = append(letters.Asks[owner.Name], ask.String())
+			text := ask.String()
+			if s.run.Actual && hasPassed(ask.By, time.Now()) {
+				text += " That day has passed, so please do it at once."
+			}
+			letters.Asks[owner.Name] = append(letters.Asks[owner.Name], text)
 		}
 	}
 	return letters, nil

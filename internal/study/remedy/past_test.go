@@ -89,3 +89,34 @@ func TestCapacityComesAfterTheDayOfTheLastStep(t *testing.T) {
 		}
 	}
 }
+
+func TestADeadlineThatHasPassedIsSaidToHave(t *testing.T) {
+	t.Parallel()
+	svc, run := switched(t, limited)
+	result := findFor(t, svc, run, parse(limited))
+	o := result.option(Owners)
+	if by := o.Asks[0].By; result.Overdue(o, by.Add(day-1)) != "" || result.Overdue(o, by.Add(day)) == "" {
+		t.Errorf("the warning does not begin on the day after %s", by)
+	}
+}
+
+func TestSizeNamesConnectionsThatItCannotRaise(t *testing.T) {
+	t.Parallel()
+	svc, run := switched(t, limited+"sites: [{name: only, tcp_connections: 30}]\n")
+	if got := must.Have(Size(t.Context(), scratchOn(svc), run)).Outcome(); !strings.Contains(got, "30 tcp_connections") {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestSizeSaysWhenItQuotesAnotherLottery(t *testing.T) {
+	t.Parallel()
+	s := newTestSearch(t, limited, groups("groups: [{name: sound, count: 1}]"))
+	r := s.base.own
+	for i := range r.Phases {
+		r.Phases[i].Stressed = r.Phases[i].Limit
+	}
+	r.Decide()
+	if got := s.harm(s.plan, r).Reason; !strings.Contains(got, "worst draw") {
+		t.Errorf("got %s", got)
+	}
+}

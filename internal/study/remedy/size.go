@@ -94,11 +94,25 @@ func Size(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*Sizing
 		result.CapacityFrom = s.plan.Time(s.capacityFrom())
 	}
 	if least.Decision != report.Go {
+		result.Reason += s.onConnections()
 		return result, nil
 	}
 	text, err := z.best.plan.YAML()
 	result.Plan = string(text)
 	return result, err
+}
+
+// onConnections names each limit on connections that keeps a site from what it needs, and that no change can raise.
+func (s *search) onConnections() (text string) {
+	for i, site := range s.plan.Sites {
+		wanted := needed(s.base.own, lane{i, true}) * site.TCPIdle
+		if s.capacityFrom() > 0 && site.TCPConnections != nil && *site.TCPConnections < wanted {
+			text += fmt.Sprintf(" Site %s is still held to its %s tcp_connections, and needs about %s. "+
+				"A plan cannot change those once it has begun, so rehearse that under another name.",
+				site.Name, display.Count(*site.TCPConnections), display.Count(wanted))
+		}
+	}
+	return text
 }
 
 // toTheLeast reports whether it stopped short.
@@ -162,6 +176,9 @@ func (s *search) harm(p *plan.Plan, r report.Report) Harm {
 	h := Harm{Decision: r.Decision, Reason: r.Reason, PlayedUntil: r.PlayedUntil}
 	h.Sites = s.bySite(func(l lane) int64 { return s.lowest(p, l) })
 	for _, phase := range r.Phases {
+		if phase.Stressed != nil && r.Decision == report.Go && phase.Reason() == r.Reason {
+			h.Reason = r.Reason + " That is on the worst draw that was tried, and a rehearsal's own has more room."
+		}
 		if phase.Limit != nil {
 			h.WorstUsers = max(h.WorstUsers, phase.Limit.WorstUsers)
 		}

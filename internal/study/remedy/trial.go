@@ -309,7 +309,7 @@ func (s *search) rehearseBy(
 		for i, phase := range r.Phases {
 			r.Phases[i].Limit = decidingLimit(phase)
 		}
-		return ahead(r, s.past), nil
+		return sweep.Ahead(r, s.past), nil
 	})
 }
 
@@ -325,18 +325,6 @@ func decidingLimit(p report.Phase) *report.Limit {
 		known.Margin = max(known.Margin, 0)
 	}
 	return &known
-}
-
-// ahead returns a report as the gate sees it. The phases that are past keep their places, but decide nothing.
-func ahead(r report.Report, past int) report.Report {
-	phases := slices.Clone(r.Phases)
-	r.Phases = phases[past:]
-	r.Decide()
-	for i, p := range phases[:past] {
-		phases[i] = report.Phase{Step: p.Step, Decision: report.Go, Sites: p.Sites, Played: p.Played}
-	}
-	r.Phases = phases
-	return r
 }
 
 // allows reports whether a plan is valid, leaves alone what the run has saved, and moves no step into the past.

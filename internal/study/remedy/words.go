@@ -2,7 +2,9 @@ package remedy
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/report"
@@ -75,3 +77,23 @@ func (o *Option) Outcome() string {
 	}
 	return text
 }
+
+// Overdue warns of a real rollover's option that needs something done on a day before that of now.
+// The record's present does not follow the clock, so the search cannot rule that out.
+func (r *Result) Overdue(o *Option, now time.Time) string {
+	dates := []time.Time{o.CapacityFrom}
+	for _, ask := range o.Asks {
+		dates = append(dates, ask.By)
+	}
+	for _, move := range o.Moves {
+		dates = append(dates, move.To)
+	}
+	i := slices.IndexFunc(dates, func(date time.Time) bool { return hasPassed(date, now) })
+	if !r.Actual || i < 0 {
+		return ""
+	}
+	return fmt.Sprintf("But %s has passed, so this is a go only if it was done by then. "+
+		"Give `amend --update` what you observe today, and search again.", display.Time(dates[i]))
+}
+
+func hasPassed(date, now time.Time) bool { return !date.IsZero() && date.Before(now.Truncate(day)) }

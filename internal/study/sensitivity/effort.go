@@ -8,23 +8,36 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/analysis"
 	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
 // A rehearser is one of the ways in this file to rehearse the plan.
 type rehearser func(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error)
 
+// ahead rehearses a plan, and leaves out what a real rollover has behind it.
+func (s *study) ahead(
+	ctx context.Context, how sweep.Manner, p *plan.Plan, m *population.Manifest, seed uint64,
+) (report.Report, error) {
+	how.NoBudget = how.NoBudget || s.past > 0 // A no-go in the past must not end the play.
+	r, err := s.scratch.Rehearse(ctx, how, p, m, seed)
+	if err != nil {
+		return r, err
+	}
+	return sweep.Ahead(r, s.past), nil
+}
+
 func (s *study) asTheRun(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
-	return s.scratch.Rehearse(ctx, sweep.Manner{Effort: s.effort}, s.plan, m, seed)
+	return s.ahead(ctx, sweep.Manner{Effort: s.effort}, s.plan, m, seed)
 }
 
 func (s *study) withoutDrops(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
-	return s.scratch.Rehearse(ctx, sweep.Manner{}, sweep.Unlimited(s.plan), m, seed)
+	return s.ahead(ctx, sweep.Manner{}, sweep.Unlimited(s.plan), m, seed)
 }
 
 // play has the usual budget, since a varied population may be far worse than the run's, unless the run plays all.
 func (s *study) play(ctx context.Context, m *population.Manifest, seed uint64) (report.Report, error) {
-	return s.scratch.Rehearse(ctx, sweep.Manner{Effort: journal.Effort{PlayAll: s.effort.PlayAll}}, s.plan, m, seed)
+	return s.ahead(ctx, sweep.Manner{Effort: journal.Effort{PlayAll: s.effort.PlayAll}}, s.plan, m, seed)
 }
 
 // decide plays no overload for a population that is a no-go without any.

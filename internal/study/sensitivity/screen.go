@@ -71,15 +71,20 @@ func (s *study) changes(ctx context.Context, p part, a sweep.Assumption, value s
 		change := p.oneIn * (analysis.WorstUsers(phase) - analysis.WorstUsers(p.phases[i]))
 		changes[i] = max(change, -change)
 	}
+	clear(changes[:s.past])
 	return changes, nil
 }
 
-func (s *study) fetchShares(ctx context.Context) error {
-	run, err := s.scratch.Service.Run(ctx, s.base.Run)
+func (s *study) open(ctx context.Context, name string) (*records.Run, error) {
+	run, err := s.scratch.Service.Run(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	base, err := records.Open(ctx, s.scratch.Service, run)
+	return records.Open(ctx, s.scratch.Service, run)
+}
+
+func (s *study) fetchShares(ctx context.Context) error {
+	base, err := s.open(ctx, s.base.Run)
 	if err == nil {
 		s.shares, err = base.Shares(ctx)
 	}
@@ -115,9 +120,66 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 	slices.SortStableFunc(assumptions, func(a, b sweep.Assumption) int {
 		return cmp.Or(cmp.Compare(weights[b.Path], weights[a.Path]), cmp.Compare(moves[b.Path], moves[a.Path]))
 	})
-	for _, a := range assumptions[keep:] {
-		s.Minor = append(s.Minor, Minor{a.Path, a.Value, moves[a.Path]})
+	if err != nil {
+		return nil, err
 	}
+	loud, err := s.sortOutByLoad(ctx, assumptions[keep:], moves)
 	slices.SortStableFunc(s.Minor, func(a, b Minor) int { return cmp.Compare(b.Users, a.Users) })
-	return assumptions[:keep], err
+	return slices.Concat(assumptions[:keep], loud), err
+}
+
+// sortOutByLoad returns the assumptions that may harm other groups by their load on the root, and lists the rest as
+// minor. It varies them all together, and halves any set that does more than its own moves explain.
+func (s *study) sortOutByLoad(
+	ctx context.Context, all []sweep.Assumption, moves map[string]int64,
+) (loud []sweep.Assumption, _ error) {
+	const mostSets = 16
+	for sets, tried := [][]sweep.Assumption{all}, 0; len(sets) > 0; tried++ {
+		set := sets[0]
+		sets = sets[1:]
+		if tried >= mostSets {
+			s.Omitted += len(set)
+			continue
+		}
+		quiet, err := s.isQuiet(ctx, set, moves)
+		switch {
+		case err != nil && fault.KindOf(err) != fault.BadInput: // Together they may be past a population's limits.
+			return nil, err
+		case quiet:
+			for _, a := range set {
+				s.Minor = append(s.Minor, Minor{a.Path, a.Value, moves[a.Path]})
+			}
+		case len(set) == 1:
+			loud = append(loud, set[0])
+		default:
+			sets = slices.Insert(sets, 0, set[:len(set)/2], set[len(set)/2:])
+		}
+	}
+	return loud, nil
+}
+
+func (s *study) isQuiet(ctx context.Context, set []sweep.Assumption, moves map[string]int64) (_ bool, err error) {
+	if sweep.Unlimited(s.plan).Hash() == s.plan.Hash() {
+		return true, nil
+	}
+	for _, factor := range s.factors() {
+		m, explained := s.manifest, s.WorstUsers/8
+		for _, a := range set {
+			explained += 2 * moves[a.Path]
+			m, err = s.with(m, a, a.Scaled(factor))
+			if err != nil {
+				return false, err
+			}
+		}
+		r, err := s.measure(ctx, m, s.seed)
+		if err != nil {
+			return false, err
+		}
+		change := read(r).WorstUsers - s.WorstUsers
+		endsGo := s.Decision == report.Go && r.Decision != report.Go
+		if (sweep.Strained(r) || sweep.Strained(s.base)) && (endsGo || max(change, -change) > explained) {
+			return false, nil
+		}
+	}
+	return true, nil
 }

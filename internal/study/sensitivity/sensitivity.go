@@ -111,6 +111,9 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	if err != nil {
 		return nil, err
 	}
+	if err := s.rankPromisers(ctx); err != nil {
+		return nil, err
+	}
 	promises, assumptions, err := s.assumptions()
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
@@ -161,5 +162,48 @@ func TestOverloadIsPlayedOnlyWhereItsLoadChanges(t *testing.T) {
 			got.Down.Decision != want.Down.Decision || !isNear(got.Down.WorstUsers, want.Down.WorstUsers) {
 			t.Errorf("%s has %+v, but %+v when it is played", want.Name, got.Down, want.Down)
 		}
+	}
+}
+
+func TestTheOnePromiseBehindAGoIsFound(t *testing.T) {
+	for owners, turn := range map[string]string{"bank": "0%", "bank, kiosk": "50%", "kiosk, bank, stall": "66.67%"} {
+		scratch, run := start(t, limited, `groups:
+  - {name: sound, count: 1, users: 500}
+  - {name: bank, count: 1, users: 100, updates: manual}
+  - {name: kiosk, count: 1, updates: manual}
+  - {name: stall, count: 1, updates: manual}
+mends: [{owners: [`+owners+`], from: 50d, add_keys: [K2]}]`)
+		effects := must.Have(Find(t.Context(), scratch, run, usual)).Effects
+		i := slices.IndexFunc(effects, func(e *Effect) bool { return e.Name == "mends.owners-who-comply" })
+		if want := "no-go at " + turn + ", not at 100%"; i < 0 || effects[i].Verdict() != want {
+			t.Errorf("%s: want %q", owners, want)
+		}
+	}
+}
+
+func TestARealRolloversPastDoesNotCount(t *testing.T) {
+	svc, scratch := servicetest.Eager{Cluster: servicetest.New()}, sweep.NewScratch("test")
+	scratch.Service = svc
+	svc.Start(t, service.RehearseRequest{Run: "real", Seed: 3, Actual: true},
+		limited+"sites: [{name: only, outages: [{from: 1d, for: 4d}]}]", servicetest.Groups(fleet))
+	run := must.Have(svc.Step(t.Context(), service.StepRequest{
+		Run: "real", Step: "publish", Note: "done", PerformedAt: time.Date(2027, 4, 11, 0, 0, 0, 0, time.UTC),
+	}))
+	if result := must.Have(Find(t.Context(), scratch, run, usual)); result.Decision != report.Go ||
+		result.Effects[0].Turn == nil {
+		t.Errorf("it is %s, with %+v", result.Decision, result.Effects[0])
+	}
+}
+
+func TestAShareThatHarmsByItsLoadIsNotMinor(t *testing.T) {
+	scratch, run := start(t, strings.Replace(servicetest.Plan, "end: 120d", "end: 81d", 1)+
+		"limits: {users_failing: 0%}\nsites: [{name: only, udp_per_second: 3}]", `groups:
+  - {name: fleet, count: 3000, restarts: {mix: [{share: 0.01%, value: {at: 70d}},
+      {share: 99.99%, value: {at: 200d}}]}}`)
+	s := must.Have(newStudy(t.Context(), scratch, run, Query{Factor: 2000}))
+	_, all, _ := s.assumptions()
+	loud := must.Have(s.sortOutByLoad(t.Context(), all[:1], nil))
+	if len(loud) == 0 || len(s.Minor) > 0 {
+		t.Errorf("%v are loud, and %v minor", loud, s.Minor)
 	}
 }

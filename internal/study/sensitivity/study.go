@@ -40,7 +40,11 @@ type study struct {
 	seed   uint64
 	seeds  []uint64
 	effort journal.Effort
-	base   report.Report
+	// past counts the phases of a real rollover that are over.
+	past int
+	// promisers has the owners that mends name, the one who matters most last.
+	promisers []string
+	base      report.Report
 	// unlimited is base against a root that drops nothing, if base had any overload to play.
 	unlimited report.Report
 	screened  atomic.Int64
@@ -55,6 +59,9 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 		return nil, err
 	}
 	s.seed = s.seeds[0]
+	if run.Actual {
+		s.past = run.Saved
+	}
 	s.Result = &Result{Run: run.Name, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
 	s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan)
 	if err != nil {
@@ -117,8 +124,8 @@ func (s *study) assumptions() (ofMends, ofGroups []sweep.Assumption, err error) 
 		return nil, nil, err
 	}
 	all, err := sweep.Assumptions(file, s.plan.Start)
-	if len(promisers(s.manifest, s.seed)) > 1 {
-		ofMends = append(ofMends, compliance)
+	if len(s.promisers) > 0 {
+		ofMends = append(ofMends, compliance(len(s.promisers)))
 	}
 	for _, a := range all {
 		if a.Group == "" {
@@ -159,8 +166,8 @@ func (s *study) rehearseWith(
 }
 
 func (s *study) with(m *population.Manifest, a sweep.Assumption, value string) (*population.Manifest, error) {
-	if a.Path == compliance.Path {
-		return withCompliance(m, value, s.seed)
+	if a.Path == compliancePath {
+		return withCompliance(m, value, s.promisers)
 	}
 	file, err := m.YAML()
 	if err != nil {

@@ -27,7 +27,7 @@ func (s *study) findTurns(ctx context.Context) error {
 	for _, e := range s.Effects {
 		if side := slices.IndexFunc([]Point{e.Down, e.Up}, s.turns); side >= 0 {
 			turning, e.Turn = append(turning, e), &Turn{e.Value, []Point{e.Down, e.Up}[side]}
-		} else if e.BeyondChance || math.Abs(e.margins[0]-e.margins[1]) > float64(s.Chance) {
+		} else if e.BeyondChance || e.isPromise() || math.Abs(e.margins[0]-e.margins[1]) > float64(s.Chance) {
 			others = append(others, e)
 		}
 	}
@@ -39,6 +39,9 @@ func (s *study) findTurns(ctx context.Context) error {
 		return s.findTurn(ctx, effects[i], min(room/len(effects), mostTries))
 	})
 }
+
+// isPromise reports whether the effect is that of a mend, which may hang on the draw of a single resolver.
+func (e *Effect) isPromise() bool { return e.assumption.Group == "" }
 
 func (s *study) turns(p Point) bool { return p.Decision != s.Decision }
 
@@ -63,8 +66,13 @@ func (s *study) findTurn(ctx context.Context, e *Effect, tries int) (err error) 
 	}
 	for range tries {
 		factor := math.Sqrt(holds * turned)
-		if value := e.assumption.Scaled(factor); value == e.Turn.Holds || value == e.Turn.Value {
-			break
+		switch e.assumption.Scaled(factor) {
+		case e.Turn.Holds:
+			holds = factor
+			continue
+		case e.Turn.Value:
+			turned = factor
+			continue
 		}
 		middle, err := s.try(ctx, e, factor)
 		switch {

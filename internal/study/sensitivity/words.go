@@ -62,7 +62,7 @@ func (r *Result) OnTheRest() string {
 	}
 	if r.Omitted > 0 {
 		sentences = append(sentences,
-			display.Count(r.Omitted)+" more, of the groups that hurt the fewest users, were not tried.")
+			display.Count(r.Omitted)+" more were not tried on their own, so their effect is not known.")
 	}
 	if len(r.Effects) == 0 {
 		sentences = append(sentences, "The population has no generated group with a share, a rate or a delay to vary.")

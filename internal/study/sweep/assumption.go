@@ -54,11 +54,11 @@ func (f *finder) visitMend(mend *yaml.Node, path string) {
 		f.visit(share, path, true)
 		return
 	}
-	f.found = append(f.found, Assumption{Path: path, Value: "100%", Scaled: PartOfAll})
+	f.found = append(f.found, Assumption{Path: path, Value: "100%", Scaled: partOfAll})
 }
 
-// PartOfAll scales a share of 100%, which has no odds and cannot grow.
-func PartOfAll(factor float64) string {
+// partOfAll scales a share of 100%, which has no odds and cannot grow.
+func partOfAll(factor float64) string {
 	return input.FormatShare(int64(threeDigits(min(factor, 1) * float64(input.Whole))))
 }
 

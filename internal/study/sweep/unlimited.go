@@ -37,3 +37,15 @@ func Strained(r report.Report) bool {
 		return p.Played != nil || !p.PlayedUntil.IsZero()
 	})
 }
+
+// Ahead returns a report as the gate sees it. The phases that are past keep their places, but decide nothing.
+func Ahead(r report.Report, past int) report.Report {
+	phases := slices.Clone(r.Phases)
+	r.Phases = phases[past:]
+	r.Decide()
+	for i, p := range phases[:past] {
+		phases[i] = report.Phase{Step: p.Step, Decision: report.Go, Sites: p.Sites, Played: p.Played}
+	}
+	r.Phases = phases
+	return r
+}
