@@ -57,6 +57,10 @@ func scanRecords(file string, data []byte) (contents Contents, err error) {
 			fault.BadInputf("$GENERATE has no place in a file of keys").At(file, 1+strings.Count(before, "\n")).
 				WithFix("keep only the root's own DNSKEY or DS records")
 	}
+	if at := colourCode.FindStringIndex(text); at != nil {
+		return Contents{}, fault.BadInputf("the line holds a terminal's colour code").
+			At(file, 1+strings.Count(text[:at[0]], "\n")).WithFix("copy the file itself, or save it without colours")
+	}
 	source := strings.NewReader(text)
 	// The parser takes bytes one at a time, so it stands at the end of the record that it returned.
 	here := func(err error) error {
@@ -117,6 +121,9 @@ func fromRecord(record dns.RR) (entry Entry, ok bool, err error) {
 func NotRoot(zone string) error {
 	return fault.BadInputf("this is for the zone %s", input.Quote(zone)).WithFix(`give a file for the root, "."`)
 }
+
+// colourCode matches one outside a comment. The parser would take it for another zone's name, and drop the key.
+var colourCode = regexp.MustCompile(`(?m)^[^;\n]*\x1b`)
 
 // zoneError splits an error of miekg/dns, whose fields are private.
 var zoneError = regexp.MustCompile(`^dns: ([^:]*): .* at line: ([0-9]+):[0-9]+$`)
