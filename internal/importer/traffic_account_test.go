@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/gopacket/gopacket/layers"
 	"github.com/miekg/dns"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -66,4 +68,33 @@ func TestABriefCaptureMergesNobody(t *testing.T) {
 	if rows := importTraffic(t, 0, nil, atSite(t, "north", all...)).Rows; len(rows) != 3 {
 		t.Errorf("got %v", rows)
 	}
+}
+
+func TestOnlyFilesThatShareQueriesAreRefused(t *testing.T) {
+	var all, logged packets
+	for i := range 9 {
+		all, logged = append(all, asks(float64(i), "192.0.2.1", ".")), append(logged, asks(float64(i)+1e-4, "192.0.2.1", "."))
+	}
+	for i, c := range []struct {
+		one, other packets
+		refused    bool
+	}{{all[:5], all[5:], false}, {all[:6], all[5:], true}, {all[:1], logged[:1], false}, {all[:7], logged[3:], true}} {
+		files := []traffic.File{atSite(t, "north", c.one...), atSite(t, "north", c.other...)}
+		if _, err := traffic.Read(t.Context(), files, []uint16{capture.Port}); (err != nil) != c.refused {
+			t.Errorf("case %d: got %v", i, err)
+		}
+	}
+}
+
+func TestTheResolverThatASitesHostAsksKeepsItsRow(t *testing.T) {
+	frames := [][]byte{asks(1, "10.0.0.1", ".").Frame(), asks(1, "10.0.0.2", ".").Frame()}
+	for i := range 20 {
+		lookup := asks(1, "10.0.0.1", fmt.Sprint("ntp", i, "."))
+		lookup.Wire[2] |= 1 // It asks for recursion.
+		f := lookup.Frame()
+		frames = append(frames, slices.Concat(f[:26], f[30:34], f[26:30], f[34:]))
+	}
+	path := filepath.Join(t.TempDir(), "north.pcap")
+	must.Have(path, os.WriteFile(path, capturetest.Frames(layers.LinkTypeEthernet, hour(1), frames...), 0o600))
+	checkColumns(t, importTraffic(t, 0, nil, traffic.File{Site: "north", Path: path}), "# queries", "10.0.0.1,1", "10.0.0.2,1")
 }

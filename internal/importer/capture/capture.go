@@ -1,6 +1,6 @@
 // Package capture reads the DNS messages that a name server's traffic holds, from pcap, pcapng and dnstap files.
 //
-// A file is known by its content, and may be compressed. It is read as a stream, in constant memory. Anybody can
+// A file is known by its content, and may be compressed. It is read as a stream. Anybody can
 // send a packet, so one that is malformed is only counted, and a file that breaks off gives what came before.
 package capture
 
@@ -68,9 +68,25 @@ type Summary struct {
 	// HasTCP is set if anything came over that, so that no filter kept it out.
 	HasTCP bool `json:"-"`
 	// Asked counts the queries by the address to which they went, unless the file is dnstap.
-	Asked map[Address]int64 `json:"-"`
+	Asked map[Address]*Server `json:"-"`
+	// Prints sums up the queries of each second.
+	Prints map[uint32]Print `json:"-"`
 	// Digest is the same for files that hold the same queries, in any format.
 	Digest uint64 `json:"-"`
+}
+
+// A Server is an address to which queries went.
+type Server struct {
+	Queries int64
+	// Iterated is set if any query did not ask for recursion, and Shared if they came from several clients.
+	Iterated, Shared bool
+	client           Address
+}
+
+// A Print is the same for the same queries, in any order.
+type Print struct {
+	// Content is of their clients and bytes, and Arrival of their ports and microseconds.
+	Content, Arrival uint32
 }
 
 // Notes words what could not be read.
@@ -135,7 +151,8 @@ func Parse(ctx context.Context, name string, r io.Reader, ports []uint16, visito
 		!errors.Is(err, io.ErrUnexpectedEOF) {
 		return Summary{}, input.Unreadable(name, err)
 	}
-	d := &decoder{Summary: Summary{File: name, Asked: map[Address]int64{}}, ports: ports}
+	d := &decoder{ports: ports}
+	d.Summary = Summary{File: name, Asked: map[Address]*Server{}, Prints: map[uint32]Print{}}
 	err := io.ErrUnexpectedEOF
 	if read := formatOf(content); read != nil {
 		for _, visit := range visitors {
@@ -185,11 +202,17 @@ type decoder struct {
 	now uint32
 }
 
-func (d *decoder) noteAsked(server Address) {
+func (d *decoder) noteAsked(client, server Address, wire []byte) {
 	const most = 1 << 12
-	if len(d.Asked) < most || d.Asked[server] > 0 {
-		d.Asked[server]++
+	s := d.Asked[server]
+	if s == nil {
+		s = &Server{client: client}
+		if len(d.Asked) < most {
+			d.Asked[server] = s
+		}
 	}
+	s.Queries++
+	s.Iterated, s.Shared = s.Iterated || isIterative(wire), s.Shared || client != s.client
 }
 
 // begin counts a packet, and reports whether it has a time.

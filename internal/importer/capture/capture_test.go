@@ -51,12 +51,12 @@ func tags(data ...byte) dns.EDNS0 { return &dns.EDNS0_LOCAL{Code: 14, Data: data
 func read(content []byte) (lines []string, _ capture.Summary, _ error) {
 	summary, err := capture.Parse(context.Background(), "f", bytes.NewReader(content), ports, func(all []capture.Message) {
 		for _, m := range all {
-			if m.Garbled {
-				continue
-			}
 			words := []string{fmt.Sprintf("%s %+d %s %d", m.Client.Addr(), int64(m.At)-noon.Unix(), m.Transport, m.Buffer)}
 			if m.ForKeys {
 				words = append(words, "keys")
+			}
+			if m.Garbled {
+				words = append(words, "garbled")
 			}
 			if m.Truncated {
 				words = append(words, "truncated")
@@ -93,7 +93,7 @@ func TestEveryFormatGivesTheSameMessages(t *testing.T) {
 	_, plain, _ := read(everyForm()["pcap"])
 	for name, content := range everyForm() {
 		got, summary, err := read(content)
-		want := capture.Summary{File: "f", Packets: 7, Queries: 6, HasTCP: true, Digest: plain.Digest, Covered: capture.Coverage{{From: noon.Unix(), To: noon.Unix() + 2}}}
+		want := capture.Summary{File: "f", Packets: 7, Queries: 6, HasTCP: true, Digest: plain.Digest, Prints: plain.Prints, Covered: capture.Coverage{{From: noon.Unix(), To: noon.Unix() + 2}}}
 		if diff := cmp.Diff(sampleRead, got) + cmp.Diff(want, summary, cmpopts.IgnoreFields(want, "Asked")); err != nil || diff != "" {
 			t.Errorf("%s: %v\n%s", name, err, diff)
 		}
@@ -103,7 +103,13 @@ func TestEveryFormatGivesTheSameMessages(t *testing.T) {
 func TestFilesMayBeJoined(t *testing.T) {
 	for _, name := range []string{"pcapng", "dnstap", "dnstap.gzip"} {
 		got, summary, _ := read(bytes.Repeat(everyForm()[name], 2))
-		if summary.Packets != 14 || summary.Queries+summary.Repeated != 12 || summary.Broken != "" {
+		// A server logs each query once, so only packets can be copies. A reply is not counted, and may come twice.
+		want, repeated := slices.Repeat(sampleRead, 2), int64(0)
+		if name == "pcapng" {
+			want, repeated = slices.Insert(slices.Clone(sampleRead), 6, sampleRead[1]), 6
+		}
+		if !slices.Equal(got, want) || summary.Packets != 14 || summary.Repeated != repeated ||
+			summary.Queries != 12-repeated || summary.Broken != "" {
 			t.Errorf("%s: got %q and %+v", name, got, summary)
 		}
 	}
@@ -139,7 +145,8 @@ func TestMalformedPacketsAreCountedAndPassedOver(t *testing.T) {
 	got, summary, _ := read(capturetest.Frames(layers.LinkTypeEthernet, noon,
 		whole[:5], whole[:30], whole[:len(whole)-4], fetch.Segment(0, []byte("hello")), fetch.Segment(0, looping),
 		fetch.OverTCP().Segment(1, []byte("GET / HTTP/1.1")), arp, otherPort, whole))
-	if want := []string{"Passed over 6 malformed packets of 9 in f.", "Passed over 2 packets of 9 in f, for another port or a protocol, link or tunnel that is not read."}; len(got) != 1 || !slices.Equal(summary.Notes(), want) {
+	messages := []string{sampleRead[0], "192.0.2.1 +0 tcp 0 garbled"}
+	if want := []string{"Passed over 6 malformed packets of 9 in f.", "Passed over 2 packets of 9 in f, for another port or a protocol, link or tunnel that is not read."}; !slices.Equal(got, messages) || !slices.Equal(summary.Notes(), want) {
 		t.Errorf("got %q and %q", got, summary.Notes())
 	}
 }
@@ -227,7 +234,9 @@ func FuzzFrames(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		got, _, err := read(capturetest.Frames(layers.LinkTypeEthernet, noon, first, second, fetch.Frame()))
-		if max(len(first), len(second)) < 65535 && (err != nil || !slices.Contains(got, sampleRead[0])) {
+		// What came over TCP without a handshake waits for the end of the file.
+		got = slices.DeleteFunc(got, func(line string) bool { return strings.Fields(line)[2] == "tcp" })
+		if max(len(first), len(second)) < 65535 && (err != nil || len(got) == 0 || got[len(got)-1] != sampleRead[0]) {
 			t.Errorf("the packet after them was lost: %q, %v", got, err)
 		}
 	})

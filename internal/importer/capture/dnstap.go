@@ -19,7 +19,9 @@ const (
 	fieldType            = 1
 	fieldProtocol        = 3
 	fieldQueryAddress    = 4
+	fieldQueryPort       = 6
 	fieldQuerySecond     = 8
+	fieldQueryNanosecond = 9
 	fieldQueryMessage    = 10
 	fieldResponseSecond  = 12
 	fieldResponseMessage = 14
@@ -68,12 +70,13 @@ func (d *decoder) tap(frame []byte) {
 	if !sound || at == 0 || (isQuery || isResponse) && len(client) != 4 && len(client) != 16 {
 		at = -1
 	}
+	port, nanosecond := uint16(m.numbers[fieldQueryPort]), int(m.numbers[fieldQueryNanosecond])
 	switch protocol := m.numbers[fieldProtocol]; {
 	case !d.begin(at):
 	case isQuery && protocol <= protocolUDP:
-		d.query(addressOf(client), keyset.UDP, m.bytes[fieldQueryMessage])
+		d.query(addressOf(client), arrival{keyset.UDP, port, nanosecond}, m.bytes[fieldQueryMessage])
 	case isQuery && protocol >= protocolTCP: // The encrypted transports carry a reply of any size too.
-		d.query(addressOf(client), keyset.TCP, m.bytes[fieldQueryMessage])
+		d.query(addressOf(client), arrival{keyset.TCP, port, nanosecond}, m.bytes[fieldQueryMessage])
 	case isResponse && protocol <= protocolUDP:
 		d.reply(addressOf(client), m.bytes[fieldResponseMessage])
 	}
@@ -95,6 +98,10 @@ func (f *fields) read(wire []byte) (sound bool) {
 		switch known := int(number) < len(f.numbers); {
 		case known && kind == protowire.VarintType:
 			f.numbers[number], size = protowire.ConsumeVarint(wire)
+		case known && kind == protowire.Fixed32Type:
+			var fixed uint32
+			fixed, size = protowire.ConsumeFixed32(wire)
+			f.numbers[number] = uint64(fixed)
 		case known && kind == protowire.BytesType:
 			f.bytes[number], size = protowire.ConsumeBytes(wire)
 		default:

@@ -24,9 +24,13 @@ type fragments struct {
 }
 
 // join counts the fragment in hand, and has add put it with the others. That reports whether they are now whole.
-func (p *packets) join(number uint32, payload []byte, add func(*fragments) bool) (whole bool) {
+func (p *packets) join(number uint32, offset uint16, payload []byte, add func(*fragments) bool) (whole bool) {
 	// A host waits about so long. The other two bound the memory.
 	const patience, mostDatagrams, mostBytes = 30 * time.Second, 1 << 10, 16 << 10
+	if p.isCopy(uint64(number)<<32|uint64(offset), payload) {
+		p.Repeated++
+		return false
+	}
 	id := datagramID{p.from, p.to, number}
 	f := p.fragmented[id]
 	if f == nil || p.time.Sub(f.began).Abs() > patience {
@@ -52,7 +56,7 @@ func (p *packets) join(number uint32, payload []byte, add func(*fragments) bool)
 func (p *packets) join4() (next gopacket.LayerType, payload []byte, whole bool) {
 	piece := p.ip4
 	piece.Payload = bytes.Clone(piece.Payload)
-	whole = p.join(uint32(piece.Id), piece.Payload, func(f *fragments) bool {
+	whole = p.join(uint32(piece.Id), piece.FragOffset, piece.Payload, func(f *fragments) bool {
 		all, _ := f.DefragIPv4(&piece) // One that does not fit the others stays incomplete.
 		if all != nil {
 			next, payload = all.NextLayerType(), all.Payload
@@ -70,7 +74,7 @@ func (p *packets) join6(data []byte) (next gopacket.LayerType, payload []byte, w
 		p.Malformed++
 		return next, nil, false
 	}
-	whole = p.join(piece.Identification, piece.Payload, func(f *fragments) bool {
+	whole = p.join(piece.Identification, piece.FragmentOffset, piece.Payload, func(f *fragments) bool {
 		all := f.DefragIPv6(new(p.ip6), piece)
 		if all != nil {
 			next, payload = all.NextLayerType(), all.Payload

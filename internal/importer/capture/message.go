@@ -35,6 +35,8 @@ var errOwn = errors.New("the query is Rollcall's own")
 
 func isReply(wire []byte) bool { return len(wire) >= headerBytes && wire[2]&0x80 != 0 }
 
+func isIterative(wire []byte) bool { return len(wire) >= headerBytes && wire[2]&0x01 == 0 }
+
 func isTruncated(wire []byte) bool { return wire[2]&0x02 != 0 }
 
 // A parser completes messages from their bytes.

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/gopacket/gopacket/layers"
 
@@ -37,6 +39,48 @@ func inFragments(frame []byte, size int) (frames [][]byte) {
 	return frames
 }
 
+const fin, syn, ack = 1, 2, 16
+
+// bare returns a TCP segment without data.
+func bare(p capturetest.Packet, sequence uint32, flags byte) []byte {
+	frame := p.OverTCP().Segment(sequence, nil)
+	if p.Client.Is6() {
+		frame[54+13] = flags
+	} else {
+		frame[34+13] = flags
+	}
+	return frame
+}
+
+func TestAWholeConnectionGivesItsQueryInItsPlaceAndNoNote(t *testing.T) {
+	reply, data := fetch.Truncated().OverTCP(), append([]byte{0, byte(len(fetch.Wire))}, fetch.Wire...)
+	for place := range 7 {
+		var frames [][]byte
+		for _, p := range sample[:6] {
+			frames = append(frames, p.Frame())
+		}
+		frames = slices.Insert(frames, place, bare(fetch, 9, syn), bare(reply, 0, syn|ack), bare(fetch, 10, ack),
+			fetch.OverTCP().Segment(10, data), reply.Frame(), bare(fetch, 10+uint32(len(data)), fin|ack))
+		want := slices.Insert(slices.Clone(sampleRead[:6]), place, sampleRead[6])
+		got, summary, _ := read(capturetest.Frames(layers.LinkTypeEthernet, noon, frames...))
+		if fmt.Sprint(got) != strings.ReplaceAll(fmt.Sprint(want), "+1", "+0") || summary.Notes() != nil {
+			t.Errorf("in place %d: got %q and %q", place, got, summary.Notes())
+		}
+	}
+}
+
+func TestCopiesAreFoundFarApart(t *testing.T) {
+	var all []capturetest.Packet
+	for i := range 5000 {
+		q := capturetest.Fetch(noon.Add(time.Duration(i%5)*time.Second), fmt.Sprint("2001:db8::", i/5))
+		all = append(all, q, q)
+	}
+	rand.New(rand.NewPCG(1, 0)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	if _, summary, _ := read(capturetest.As("pcap", all...)); summary.Queries != 5000 || summary.Repeated != 5000 {
+		t.Errorf("got %d queries and %d copies", summary.Queries, summary.Repeated)
+	}
+}
+
 func TestAQueryCountsOnceHoweverItIsSplitRepeatedAndShuffled(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -49,6 +93,9 @@ func TestAQueryCountsOnceHoweverItIsSplitRepeatedAndShuffled(t *testing.T) {
 			if q.TCP {
 				pieces, over = nil, "tcp"
 				at := uint32(random.IntN(60) - 30)
+				if random.IntN(2) == 0 {
+					pieces = append(pieces, bare(q, at-1, syn))
+				}
 				for part := range slices.Chunk(append([]byte{0, byte(len(q.Wire))}, q.Wire...), 1+random.IntN(40)) {
 					pieces, at = append(pieces, q.Segment(at, part)), at+uint32(len(part))
 				}
@@ -59,7 +106,7 @@ func TestAQueryCountsOnceHoweverItIsSplitRepeatedAndShuffled(t *testing.T) {
 		random.Shuffle(len(frames), func(i, j int) { frames[i], frames[j] = frames[j], frames[i] })
 		got, summary, _ := read(capturetest.Frames(layers.LinkTypeEthernet, noon, frames...))
 		slices.Sort(got)
-		if !slices.Equal(got, slices.Sorted(slices.Values(want))) || summary.Malformed > 0 {
+		if !slices.Equal(got, slices.Sorted(slices.Values(want))) || summary.Malformed+summary.Incomplete > 0 {
 			t.Fatalf("seed %d: got %q and %+v", seed, got, summary)
 		}
 	}

@@ -68,8 +68,8 @@ type packets struct {
 	udp      layers.UDP
 	tcp      layers.TCP
 
-	// recent holds the latest datagrams, each in the place that its hash gives.
-	recent [1 << 14]struct {
+	// recent holds the latest datagrams, each in the row that its hash and its second give.
+	recent [1 << 12][16]struct {
 		hash uint64
 		at   int64
 	}
@@ -153,11 +153,11 @@ func (p *packets) datagram() {
 		p.reply(p.to, p.udp.Payload)
 	case !inbound:
 		p.Unread++
-	case p.isCopy():
+	case p.isCopy(uint64(p.udp.SrcPort)<<16|uint64(p.udp.DstPort), p.udp.Payload):
 		p.Repeated++
 	default:
-		p.noteAsked(p.to)
-		p.query(p.from, keyset.UDP, p.udp.Payload)
+		p.noteAsked(p.from, p.to, p.udp.Payload)
+		p.query(p.from, arrival{keyset.UDP, uint16(p.udp.SrcPort), p.time.Nanosecond()}, p.udp.Payload)
 	}
 }
 
@@ -173,18 +173,25 @@ func (p *packets) segment() {
 	}
 }
 
-// isCopy reports whether the datagram in hand was captured a moment ago, as on a bridge and again on its port.
-// No resolver asks again so soon.
-func (p *packets) isCopy() bool {
-	var hash uint64
-	for _, part := range [...][]byte{p.from[:], p.to[:], p.udp.Contents[:4], p.udp.Payload} {
+// isCopy reports whether the datagram or fragment in hand was captured a moment ago, as on a bridge and again on its
+// port. No resolver asks again so soon. header has what tells it from others between the same addresses.
+func (p *packets) isCopy(header uint64, payload []byte) bool {
+	hash := header
+	for _, part := range [...][]byte{p.from[:], p.to[:], payload} {
 		hash = xxh3.HashSeed(part, hash)
 	}
-	last, now := &p.recent[hash%uint64(len(p.recent))], p.time.UnixNano()
-	if last.hash == hash && time.Duration(now-last.at).Abs() < time.Millisecond {
-		return true
+	now := p.time.UnixNano()
+	rowAt := func(second int64) uint64 { return (hash + uint64(second)) % uint64(len(p.recent)) }
+	for second := p.time.Add(-time.Millisecond).Unix(); second <= p.time.Add(time.Millisecond).Unix(); second++ {
+		for _, earlier := range &p.recent[rowAt(second)] {
+			if earlier.hash == hash && time.Duration(now-earlier.at).Abs() < time.Millisecond {
+				return true
+			}
+		}
 	}
-	last.hash, last.at = hash, now
+	row := &p.recent[rowAt(p.time.Unix())]
+	copy(row[1:], row[:])
+	row[0].hash, row[0].at = hash, now
 	return false
 }
 

@@ -58,9 +58,21 @@ func startPart(visit Visitor) part {
 	return part{spareBatches.Get().(*batch), batches, done}
 }
 
-func (d *decoder) query(client Address, over keyset.Transport, wire []byte) {
-	d.HasTCP = d.HasTCP || over == keyset.TCP
-	d.deal(Message{Client: client, At: d.now, Transport: over}, wire)
+// An arrival is how a query came, within the second in hand.
+type arrival struct {
+	over       keyset.Transport
+	port       uint16
+	nanosecond int
+}
+
+func (d *decoder) query(client Address, how arrival, wire []byte) {
+	d.HasTCP = d.HasTCP || how.over == keyset.TCP
+	if len(wire) > 0 {
+		sum, content := d.Prints[d.now], uint32(xxh3.HashSeed(wire, xxh3.HashSeed(client[:], uint64(how.over))))
+		moment := uint32(how.port)<<16 ^ uint32(how.nanosecond/1000)
+		d.Prints[d.now] = Print{sum.Content + content, sum.Arrival + (content|1)*moment}
+	}
+	d.deal(Message{Client: client, At: d.now, Transport: how.over}, wire)
 }
 
 func (d *decoder) reply(client Address, wire []byte) {

@@ -60,7 +60,7 @@ func (all *streams) add(c connection, segment *layers.TCP, at time.Time) {
 			all.FlushAll()
 		}
 		name := gopacket.NewFlow(gopacket.EndpointInvalid, binary.BigEndian.AppendUint64(nil, all.begun), nil)
-		s = &stream{all: all, connection: c, name: name, origin: segment.Seq}
+		s = &stream{all: all, connection: c, name: name, origin: segment.Seq, began: at, midway: !segment.SYN}
 		all.open[c] = s
 	}
 	all.inHand = s
@@ -78,7 +78,9 @@ type stream struct {
 	name gopacket.Flow
 	// origin and latest are the sequence numbers of the first segment that was captured, and of the last.
 	origin, latest uint32
-	heard          time.Time
+	began, heard   time.Time
+	// midway is set if the first was no SYN.
+	midway bool
 	// pending is the start of a query.
 	pending []byte
 }
@@ -87,8 +89,9 @@ type stream struct {
 func (s *stream) owns(segment *layers.TCP, at time.Time) bool {
 	const window = 1 << 16
 	ahead := int32(segment.Seq - s.latest)
+	isLateSYN := s.midway && s.origin-segment.Seq < window && !at.After(s.began)
 	return -window < ahead && ahead < window && at.Sub(s.heard).Abs() <= idle &&
-		(!segment.SYN || s.origin-segment.Seq <= 1)
+		(!segment.SYN || s.origin-segment.Seq <= 1 || isLateSYN)
 }
 
 // Reassembled implements [tcpassembly.Stream].
@@ -102,11 +105,11 @@ func (s *stream) Reassembled(pieces []tcpassembly.Reassembly) {
 		}
 		s.all.now = uint32(piece.Seen.Unix())
 		s.pending = append(s.pending, piece.Bytes...)
-		s.cutQueries()
+		s.cutQueries(arrival{keyset.TCP, uint16(s.from), piece.Seen.Nanosecond()})
 	}
 }
 
-func (s *stream) cutQueries() {
+func (s *stream) cutQueries(how arrival) {
 	for len(s.pending) >= 2 {
 		size := int(binary.BigEndian.Uint16(s.pending))
 		if size < headerBytes || size > longestQuery {
@@ -115,8 +118,8 @@ func (s *stream) cutQueries() {
 		if len(s.pending) < 2+size {
 			break
 		}
-		s.all.noteAsked(s.server)
-		s.all.query(s.client, keyset.TCP, s.pending[2:2+size])
+		s.all.noteAsked(s.client, s.server, s.pending[2:])
+		s.all.query(s.client, how, s.pending[2:2+size])
 		s.pending = s.pending[2+size:]
 	}
 	s.pending = bytes.Clone(s.pending)
@@ -126,7 +129,7 @@ func (s *stream) cutQueries() {
 func (s *stream) giveUp() {
 	if len(s.pending) > 0 {
 		s.all.now, s.pending = uint32(s.heard.Unix()), nil
-		s.all.query(s.client, keyset.TCP, nil)
+		s.all.query(s.client, arrival{over: keyset.TCP}, nil)
 	}
 }
 

@@ -40,7 +40,7 @@ func (t *Traffic) account(files []File) error {
 		if err := site.cover(bySite[site.Name]); err != nil {
 			return err
 		}
-		t.leaveOutServers(bySite[site.Name])
+		t.leaveOutServers(i, bySite[site.Name])
 	}
 	return nil
 }
@@ -54,25 +54,49 @@ func some(names []string) string {
 	return listed
 }
 
-// cover takes the site's time from the files that gave queries. It refuses a site without any, and a file's copy.
+// cover takes the site's time from the files that gave queries. It refuses a site without any.
 func (s *Site) cover(files []capture.Summary) error {
-	byDigest := map[uint64]string{}
-	for _, file := range files {
-		if file.Queries == 0 {
-			continue
+	giving := slices.DeleteFunc(slices.Clone(files), func(file capture.Summary) bool { return file.Queries == 0 })
+	if len(giving) == 0 {
+		return s.whyEmpty(files)
+	}
+	for i, file := range giving {
+		for _, other := range giving[:i] {
+			if shareQueries(file, other) {
+				return fault.BadInputf("the capture holds some of the same queries as %s", other.File).At(file.File, 0).
+					WithFix("leave one out, or cut off the time that they share, as with `editcap -A`")
+			}
 		}
-		if other, known := byDigest[file.Digest]; known {
-			return fault.BadInputf("the capture holds the same queries as %s", other).At(file.File, 0).WithFix(giveOnce)
-		}
-		byDigest[file.Digest], s.Covered = file.File, s.Covered.With(file.Covered)
+		s.Covered = s.Covered.With(file.Covered)
 		if file.HasTCP {
 			s.withTCP = s.withTCP.With(file.Covered)
 		}
 	}
-	if len(byDigest) == 0 {
-		return s.whyEmpty(files)
-	}
 	return nil
+}
+
+// shareQueries reports whether two files have just the same queries in some second. Two tools give a query slightly
+// different times, but so does a client that repeats it. So without the same times, it takes several seconds.
+func shareQueries(a, b capture.Summary) bool {
+	const several = 3
+	if a.Covered.Seconds(b.Covered[0].From, b.Covered.End()) == 0 {
+		return false
+	}
+	alike, both := 0, 0
+	for second, one := range a.Prints {
+		other, known := b.Prints[second]
+		if !known {
+			continue
+		}
+		if one == other {
+			return true
+		}
+		both++
+		if one.Content == other.Content {
+			alike++
+		}
+	}
+	return alike >= several && 2*alike > both
 }
 
 func (s *Site) whyEmpty(files []capture.Summary) error {
@@ -96,18 +120,25 @@ func (s *Site) whyEmpty(files []capture.Summary) error {
 }
 
 // leaveOutServers removes the sources that are a site's own server, whose capture also holds what its host looks up
-// elsewhere. That is the address of each family that is asked most, if others ask it more often than it asks.
-func (t *Traffic) leaveOutServers(files []capture.Summary) {
-	asked := map[capture.Address]int64{}
+// elsewhere. In each family, that is the address that is asked as a root is: without recursion, by several, and most.
+func (t *Traffic) leaveOutServers(site int, files []capture.Summary) {
+	const shared, iterated = 1, 2
+	asked, likeRoot := map[capture.Address]int64{}, map[capture.Address]int{}
 	for _, file := range files {
-		for address, queries := range file.Asked {
-			asked[address] += queries
+		for address, server := range file.Asked {
+			asked[address] += server.Queries
+			if server.Iterated {
+				likeRoot[address] |= iterated
+			}
+			if server.Shared {
+				likeRoot[address] |= shared
+			}
 		}
 	}
 	hasServer := map[bool]bool{}
 	var further []string
 	for _, address := range slices.SortedFunc(maps.Keys(asked), func(a, b capture.Address) int {
-		return cmp.Or(cmp.Compare(asked[b], asked[a]), bytes.Compare(a[:], b[:]))
+		return cmp.Or(likeRoot[b]-likeRoot[a], cmp.Compare(asked[b], asked[a]), bytes.Compare(a[:], b[:]))
 	}) {
 		i, asks := slices.BinarySearchFunc(t.Sources, address, func(s *Source, a capture.Address) int {
 			return bytes.Compare(s.Address[:], a[:])
@@ -115,7 +146,8 @@ func (t *Traffic) leaveOutServers(files []capture.Summary) {
 		switch {
 		case hasServer[address.Addr().Is6()]:
 			further = append(further, address.Addr().String())
-		case asks && t.Sources[i].Queries < asked[address] && len(t.Sources) > 1:
+		case !asks || t.Sources[i].sites&(1<<site) == 0 || len(t.Sources) == 1:
+		case t.Sources[i].Queries < asked[address] || likeRoot[address] == shared|iterated:
 			t.notef("Left out %s, which is the server's own address.", address.Addr())
 			t.Sources = slices.Delete(t.Sources, i, i+1)
 		}

@@ -128,6 +128,7 @@ func (c *counted) read(ctx context.Context, ports []uint16, changes []int64) (er
 		}
 	}
 	c.Summary, err = capture.Read(ctx, c.path, ports, visitors...)
+	c.Prints = nil // They would be kept for as long as the file.
 	if _, gone := os.Stat(c.path); errors.Is(err, capture.ErrNoCapture) || errors.Is(gone, fs.ErrNotExist) {
 		return nil
 	}

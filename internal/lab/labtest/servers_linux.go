@@ -94,20 +94,20 @@ func Unbound(t *testing.T, address netip.Addr, root []netip.Addr, anchors []*dns
 func Tcpdump(t *testing.T, on string, server netip.Addr, path string) (stop func()) {
 	t.Helper()
 	end := start(t, t.TempDir(), "bin/tcpdump", "-i", on, "-s", "4096", "--immediate-mode", "-U", "-w", path,
-		"host", server.String())
-	// Once a datagram to the discard port is in the file, all earlier packets are.
+		"port 53 and host "+server.String())
+	// Once a mark is in the file, all earlier packets are. It is a NOTIFY, and so no resolver's query.
 	mark := func(text string) {
 		Await(t, "tcpdump", func() bool {
-			socket := must.Have(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(server, 9))))
+			socket := must.Have(net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(server, 53))))
 			defer socket.Close()
-			must.Have(socket.Write([]byte(text)))
+			must.Have(socket.Write(must.Have(new(dns.Msg).SetNotify(text + ".").Pack())))
 			content, _ := os.ReadFile(path) // It may not be there yet.
 			return bytes.Contains(content, []byte(text))
 		})
 	}
-	mark("the capture begins")
+	mark("capture-begins")
 	return func() {
-		mark("the capture ends")
+		mark("capture-ends")
 		end()
 	}
 }

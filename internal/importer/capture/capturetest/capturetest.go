@@ -25,6 +25,8 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 )
 
+const clientPort = 40000
+
 // A Packet is one DNS message between a client and the root.
 type Packet struct {
 	At         time.Time
@@ -74,7 +76,7 @@ func (p Packet) Segment(sequence uint32, payload []byte) []byte {
 	if p.Client.Is6() {
 		to = net.ParseIP("2001:db8:53::53")
 	}
-	var fromPort, toPort uint16 = 40000, 53
+	var fromPort, toPort uint16 = clientPort, 53
 	if p.Reply {
 		from, to = to, from
 		fromPort, toPort = toPort, fromPort
@@ -158,6 +160,7 @@ func writeDnstap(file io.Writer, packets iter.Seq[Packet]) {
 			m.ResponseTimeSec, m.ResponseMessage = new(uint64(p.At.Unix())), p.Wire
 		} else {
 			m.Type = dnstap.Message_AUTH_QUERY.Enum()
+			m.QueryPort, m.QueryTimeNsec = new(uint32(clientPort)), new(uint32(p.At.Nanosecond()))
 			m.QueryTimeSec, m.QueryMessage = new(uint64(p.At.Unix())), p.Wire
 		}
 		must.Have(w, dnstap.NewEncoder(w).Encode(&dnstap.Dnstap{Type: dnstap.Dnstap_MESSAGE.Enum(), Message: m}))
