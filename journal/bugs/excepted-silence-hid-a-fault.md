@@ -8,6 +8,8 @@
 
 **Fix.** `engine/twin.go` simulates the resolver again without the excepted faults of its own, its caches and the root. The list stays for causes that no setting takes away, such as a missing key. Four tested inputs whose twin surely fails went from `undecided` to `no-go`.
 
-**Test.** `TestNoExceptedSilenceHidesAFaultThatAReplyWouldShow`, `TestAnExceptedOutageOfACacheHidesNoFaultOfThatCache`.
+Random pairs then found that an excepted doubt, such as a slow clock's, still hid a fault. It now has a twin too. A fault may still spare a resolver while it does no harm, as when a frozen site never gets the bad signatures.
+
+**Test.** `TestNoExceptedSilenceHidesAFaultThatAReplyWouldShow`, `TestAnExceptedOutageOfACacheHidesNoFaultOfThatCache`, `TestAddingAnExceptedFaultMakesNoGo`.
 
 **Cost.** A resolver with excepted time is simulated twice.

@@ -6,10 +6,10 @@
 
 **Cause.** Knot forgets a key that is missing for 120 days, and that timer began at the plan's start.
 
-**Fix.** No input says since when a running resolver has had the key. So for a program that forgets within a year, the timer does not run, and the key is unsure until a hold-down has. Unbound's 366 days still count from the start, which the manual now says.
+**Fix.** It begins when the published keys first change. That is the kinder reading of an image without a date. `born` gives the other.
 
-Counting from the publication was rejected, since that turns the `no-go` into a `go`. The first try let two Knots validate that had failed: all unsure keys shared one hold-down, so a key that was published later became sure too soon.
+We first made such a key unsure for a hold-down. That left Knots `unknown` which validate in the lab. It also showed a second bug: all unsure keys shared one hold-down, so one that was published later became sure too soon. Each now needs its own.
 
-**Test.** `TestAKnotMayHaveForgottenAKeyThatWasShippedEarly`, `TestEachUnsureKeyNeedsAHoldDownOfItsOwn`.
+**Test.** `TestTheStartDoesNotDateAKeyThatWasShippedEarly`, `TestEachUnsureKeyNeedsAHoldDownOfItsOwn`.
 
-**Cost.** Such a Knot is not counted as trusting the key until 30 days after its publication.
+**Cost.** A Knot without `born` no longer forgets a key while a plan waits over 120 days for its first publication.

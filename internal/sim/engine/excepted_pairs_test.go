@@ -92,7 +92,11 @@ func TestAddingAnExceptedFaultMakesNoGo(t *testing.T) {
 		return report.Decisive(run(t, job))
 	}
 	gos := 0
-	for seed := *pairFrom; seed < *pairFrom+*pairCases; seed++ {
+	seeds := []uint64{10576} // A slow clock leaves that one only in doubt.
+	for n := range *pairCases {
+		seeds = append(seeds, *pairFrom+n)
+	}
+	for _, seed := range seeds {
 		if plain, faulty := exceptedPair(seed); decisive(faulty).Decision == report.Go {
 			gos++
 			if p := decisive(plain); p.Decision != report.Go {

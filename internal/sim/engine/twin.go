@@ -55,6 +55,9 @@ func (s *shardRecords) uncover(account *resolver.Account, b *population.Behaviou
 }
 
 func mayHide(f verdict.Failure, excepted verdict.CauseSet) bool {
+	if f.Cause != verdict.Offline && f.Cause.IsDoubt() {
+		return f.Maybe != 0 && f.Maybe&verdict.AnyFailure&^excepted == 0
+	}
 	return excepted.Has(f.Cause) && f.Also&^excepted == 0 && !f.Movable
 }
 
@@ -88,8 +91,8 @@ func withCausesOf(f, other verdict.Failure) verdict.Failure {
 	case f.Cause == verdict.Offline:
 		other.Span = f.Span
 		return other
-	case other.Movable:
-		f.Maybe |= verdict.SetOf(other.Cause)
+	case other.Movable, other.Cause.IsFailure() && f.Cause.IsDoubt():
+		f.Maybe |= verdict.SetOf(other.Cause) | other.Also
 	case other.Cause.IsFailure():
 		f.Also |= verdict.SetOf(other.Cause) | other.Also
 	case other.Maybe == 0: // That stands for anything.

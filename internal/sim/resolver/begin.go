@@ -4,6 +4,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -72,19 +73,19 @@ func (r *Resolver) makeFirstState(born int64) {
 		shipped := r.store.Trusted
 		r.store.Observe(&set, true, dawn)
 		r.evidence.unsure.ofOld = (r.store.Trusted | r.store.Pending) &^ shipped
-		r.dateEarlyKeys()
+		r.store.MissingSince(r.clock.elapsed(r.World.firstKeyChange()))
 	}
 }
 
-// dateEarlyKeys deals with those that were shipped before their publication, at a time that nobody has given. They have
-// not been missing for ever. But a program that forgets a missing key within a year may have done so, or may not.
-func (r *Resolver) dateEarlyKeys() {
-	since := int64(lastBeforeStart)
-	if keeps := r.profile.KeepsMissingFor; keeps > 0 && keeps < input.Year {
-		since = keyset.MaxPast
-		r.evidence.unsure.begun |= r.store.Missing &^ r.World.OtherKey()
+// firstKeyChange returns the moment that an image without a date describes, whatever the plan's start. So a key that
+// was shipped early has not been missing for ever.
+func (w *World) firstKeyChange() int64 {
+	for _, era := range w.eras {
+		if era.Published != w.eras[0].Published {
+			return era.From
+		}
 	}
-	r.store.MissingSince(r.clock.elapsed(since))
+	return plan.MaxLength
 }
 
 // weighOldKeys follows a fetch. If none succeeds before the first date, perhaps none ever has.

@@ -25,14 +25,14 @@ func TestAKeyOfLongAgoIsUnsureWhateverKeptItAway(t *testing.T) {
 	})
 }
 
-func TestAKnotMayHaveForgottenAKeyThatWasShippedEarly(t *testing.T) {
+func TestTheStartDoesNotDateAKeyThatWasShippedEarly(t *testing.T) {
 	for _, start := range []string{"2027-01-01", "2026-06-15"} {
 		text := fmt.Sprintf(propertyPlan, start, "2027-03-10", "{publish: [A], sign: [A]}",
 			"{id: publish, at: 2027-01-11, publish: [B]}, {id: switch, at: 2027-02-20, sign: [B]}")
 		const away = "offline: [{at: 2027-01-10, for: 42d}]"
 		for fields, want := range map[string]verdict.Verdict{
 			"":                          verdict.Validates,
-			away:                        verdict.Unknown,
+			away:                        verdict.Validates,
 			away + ", born: 2027-01-02": verdict.Validates,
 			away + ", born: 2026-06-16": verdict.Fails,
 		} {
@@ -48,8 +48,10 @@ func TestAKnotMayHaveForgottenAKeyThatWasShippedEarly(t *testing.T) {
 func TestEachUnsureKeyNeedsAHoldDownOfItsOwn(t *testing.T) {
 	publishing := func(day string) scene {
 		return scene{
-			steps: "{id: one, at: 1d, publish: [B]}, {id: two, at: " + day + ", publish: [C]},", last: "sign: [C]",
-			box: "software: knot, anchors: [A, B, C]",
+			initial: "publish: [A, B, C], sign: [A], published_since: {B: -800d, C: -800d}",
+			steps:   "{id: out, at: 9d, remove: [C]}, {id: in, at: " + day + ", publish: [C]},", last: "sign: [C]",
+			box:   "software: knot, upstream: cache",
+			cache: "software: powerdns, anchors: [other], installs: [{at: 2d, anchors: [A, C]}]",
 		}
 	}
 	expectVerdicts(t, map[scene]verdict.Verdict{publishing("25d"): verdict.Unknown, publishing("40d"): verdict.Unknown})
