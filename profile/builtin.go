@@ -73,6 +73,8 @@ func common(name string) *Profile {
 		TriesWhenBogus:       1,
 		TryGap:               2,
 		QueriesPerTry:        1,
+		QueriesWithoutTCP:    1,
+		MostWithoutTCP:       50,
 		KeepsConnectionFor:   hour,
 		ShrinksTo:            1472,
 		PassesOnSilence:      true,
@@ -185,6 +187,7 @@ func knot() *Profile {
 	p.AsksAnyUpstream = true
 	p.TriesWhenBogus = 5
 	p.UserQueryGap = userQueryGap
+	p.QueriesWithoutTCP = 44
 	return p
 }
 
@@ -208,6 +211,7 @@ func powerDNS() *Profile {
 	p.CacheFollowsClock = true
 	p.AsksAnyUpstream = true
 	p.UserQueryGap = userQueryGap
+	p.QueriesWithoutTCP, p.MostWithoutTCP = 7, 350
 	p.MinSkew, p.MaxSkew = minute, minute
 	p.MaxReply = 1232
 	p.Tries, p.QueriesPerTry = 4, 2

@@ -68,6 +68,8 @@ type Profile struct {
 	BogusTTL                int64
 	RetryWhenFailing        int64
 	UserQueryGap            int64
+	QueriesWithoutTCP       int
+	MostWithoutTCP          int
 	SkewPPB                 int64
 	MinSkew, MaxSkew        int64
 	SkewAtExpiry            bool

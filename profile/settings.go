@@ -168,6 +168,10 @@ var settings = []Setting{
 	{"user_query_gap", "While failing, it fetches anew for each uncached name, and each user asks for one this " +
 		"often; 0s is a program that does not.",
 		func(p *Profile) value { return duration{&p.UserQueryGap, 0, year} }},
+	{"queries_without_tcp", "The key queries that each such name causes while a truncated reply leads nowhere.",
+		func(p *Profile) value { return number{&p.QueriesWithoutTCP, 1, 1000} }},
+	{"most_without_tcp", "The most of those that it sends in a second.",
+		func(p *Profile) value { return number{&p.MostWithoutTCP, 1, 1000} }},
 	{"bogus_ttl", "The wait after a bogus reply, if longer than retry_when_failing.",
 		func(p *Profile) value { return duration{&p.BogusTTL, 0, year} }},
 	{"skew", "The clock error that it tolerates, as a share of the signature's validity.",

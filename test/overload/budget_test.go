@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
@@ -70,7 +69,8 @@ func compareWithCut(t *testing.T, whole rehearsal, budget int64) (later []report
 func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
 	for seed, draw := range map[uint64]func(uint64) populationtest.Case{
 		504409: randomCase, 600210: randomCase, 600895: randomCase, 10467: storm.TakenBack,
-		27: storm.Moved, 86: storm.Moved, 164: storm.Moved, 184: storm.Moved, 582: storm.Moved,
+		1501643: randomCase,
+		27:      storm.Moved, 86: storm.Moved, 164: storm.Moved, 184: storm.Moved, 582: storm.Moved,
 		3003: storm.Moved, 3355: storm.Moved, 3518: storm.Moved, 3593: storm.Moved,
 		5170: storm.Moved, 6120: storm.Moved, 30308: storm.TakenBack, 30494: storm.TakenBack, 40371: storm.TakenBack,
 	} {
@@ -87,7 +87,29 @@ func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
 func TestNoChainOfCachesSparesASlowClockThatIsSaidToFailAnyway(t *testing.T) {
 	const seed, phase = 20104, 18
 	whole := playAll(t, jobOf(t, storm.Moved(seed), seed))
-	known.Issue(t, contradiction(t, whole, rehearse(t, must.Have(whole.WithBudget(1))), phase))
+	if err := contradiction(t, whole, rehearse(t, must.Have(whole.WithBudget(1))), phase); err != nil {
+		t.Error(err)
+	}
+}
+
+// The ships probe daily at the hour of their first answer, and are on for six hours after the publication.
+func TestADropCanMoveAProbeIntoTheHoursInWhichAResolverIsOn(t *testing.T) {
+	c := populationtest.Case{Plan: `
+start: 2030-01-01
+end: 70d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+keys: {K1: {algorithm: ED25519}, K2: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: a, changes: [{at: 1d, udp_per_second: 1}, {at: 1d18h, udp_per_second: 1000000}]}]
+steps: [{id: publish, at: 5d17h, publish: [K2]}, {id: switch, at: 50d, sign: [K2]}]`, Groups: `
+groups:
+  - {name: noisy, count: 100, users: 15000, software: dnsmasq, anchors: [other], offline: [{at: 2d, for: 100d}]}
+  - {name: ships, count: 10, restarts: [{at: 1d}], offline: [{at: 5d23h, for: 40d}]}
+  - {name: away, count: 10, restarts: [{at: 1d}], offline: [{at: 5d, for: 40d}]}`}
+	later := compareWithCut(t, playAll(t, jobOf(t, c, 1)), 1)
+	if len(later) != 3 || later[2].Fails != 10 {
+		t.Errorf("just the 10 that are away throughout should fail after the play's end, in %+v", later)
+	}
 }
 
 func (r rehearsal) randomBudget(seed uint64) int64 {

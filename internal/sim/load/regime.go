@@ -122,8 +122,8 @@ func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {
 			if site.Capacity[transport] != keyset.Unlimited {
 				g.Limited |= 1 << i
 			}
-			if since := lotterySince(planned); from < since && capacity > 0 {
-				site.Capacity[transport], until = keyset.Unlimited, min(until, since)
+			if from < t.Origin && capacity > 0 {
+				site.Capacity[transport], until = keyset.Unlimited, min(until, t.Origin)
 			}
 		}
 		g.To = min(g.To, until)
@@ -138,23 +138,8 @@ func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {
 	return g
 }
 
-// lotterySince returns when a site may first drop a query by lot. A capacity without a date describes the plan's start.
-func lotterySince(site *keyset.Site) (since int64) {
-	for _, changes := range site.Changes {
-		if len(changes) > 0 {
-			since = min(since, changes[0].At)
-		}
-	}
-	return since
-}
-
-// FirstLottery is that for all sites.
-func (s *Schedule) FirstLottery() (first int64) {
-	for i := range s.Sites {
-		first = min(first, lotterySince(&s.Sites[i]))
-	}
-	return max(first, s.Origin)
-}
+// FirstLottery returns when a site may first drop a query by lot. A capacity holds in all the time that is simulated.
+func (s *Schedule) FirstLottery() int64 { return s.Origin }
 
 // RefusedInThePast reports whether any lane has had no capacity at all before the FirstLottery.
 func (s *Schedule) RefusedInThePast() bool {

@@ -31,6 +31,8 @@ func (r *Resolver) ownFloods() load.Floods {
 	f := load.Floods{Route: *r.rootRoute(), Keeps: uint16(r.profile.KeepsConnectionFor)}
 	switch b, p := r.behaviour, r.profile; {
 	case r.cache.trouble == verdict.NoCause:
+	case r.cache.trouble == verdict.ResponseTooLarge:
+		f.Home = rateWithoutTCP(b)
 	case r.floodsUnanswered():
 		f.Home = rateWhenUnanswered(b)
 	case !r.cache.bogus():
@@ -94,7 +96,13 @@ func rateWhenUnanswered(b *population.Behaviour) load.Rate {
 	return max(ownTries(b.Profile), rateForClients(b, 1))
 }
 
-// rateWhenBusy is what its users add to those.
+// rateWithoutTCP is the queries of a resolver whose truncated replies lead nowhere (queries_without_tcp).
+func rateWithoutTCP(b *population.Behaviour) load.Rate {
+	p := b.Profile
+	return max(ownTries(p), rateForNames(b, int64(p.QueriesWithoutTCP), int64(p.MostWithoutTCP)))
+}
+
+// rateWhenBusy is what its users add to its own tries.
 func rateWhenBusy(b *population.Behaviour) load.Rate {
 	return rateWhenUnanswered(b) - ownTries(b.Profile)
 }
@@ -114,6 +122,10 @@ func rateWhenBogus(b *population.Behaviour) load.Rate {
 // in each round trip, of about 20 ms.
 func rateForClients(b *population.Behaviour, queries int64) load.Rate {
 	const mostPerSecond = 50
+	return rateForNames(b, queries, mostPerSecond)
+}
+
+func rateForNames(b *population.Behaviour, queries, mostPerSecond int64) load.Rate {
 	gap := b.Profile.UserQueryGap
 	if gap == 0 {
 		return 0
@@ -123,7 +135,7 @@ func rateForClients(b *population.Behaviour, queries int64) load.Rate {
 
 // Loudest is the most that a behaviour ever sends besides its fetches.
 func Loudest(b *population.Behaviour) load.Rate {
-	rate := max(rateWhenUnanswered(b), rateWhenBogus(b))
+	rate := max(rateWhenUnanswered(b), rateWhenBogus(b), rateWithoutTCP(b))
 	if gap := b.Profile.FloodWhenRevoked; gap > 0 {
 		rate += every(gap)
 	}

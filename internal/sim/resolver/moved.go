@@ -35,12 +35,17 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 	}
 	var lasts bool
 	switch {
+	case slices.ContainsFunc(u.learners, hasJumpingClock):
+		return keyset.Span{} // The keys that it keeps hang on which of its fetches fall before the clock is set.
 	case cause == verdict.UpstreamDown,
 		cause == verdict.ValidationOff && r.behaviour.Validation != population.Permissive:
 		lasts = true
 	case cause.LacksKey():
 		lasts = !r.World.gainsSigner(recent)
 	case cause == verdict.ClockError, byLapses.Has(cause) && len(r.lapses.stages) > 0:
+		if u.cachesLag { // Each may keep a set for any part of a TTL, until the clock accepts it.
+			return keyset.Span{}
+		}
 		// Its pauses may have skipped each time in which a clock accepts a set. Such a set may outstay its end by one.
 		outstays := u.longestPause + u.longestFetch
 		span.From -= outstays
@@ -57,6 +62,8 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 	}
 	return span
 }
+
+func hasJumpingClock(b *population.Behaviour) bool { return b.ClockSetAfter > 0 && b.ClockOffset != 0 }
 
 var (
 	byLapses     = verdict.SetOf(verdict.ValidationOff, verdict.UpstreamFailing)

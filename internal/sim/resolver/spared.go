@@ -64,10 +64,8 @@ func (u *unplayed) mayHaveLearned(w *World, causes verdict.CauseSet, span keyset
 	hides := slices.ContainsFunc(w.retractions, func(r keyset.Span) bool { return r.From < span.To && r.To > u.From })
 	o := w.overlapOf(u.wanted, span.To, hides)
 	for _, b := range u.learners {
-		began, own := b.Born, verdict.SetOf(verdict.ShortOverlap)
-		if hides || b.ClockOffset|b.ClockDriftPPB != 0 { // Otherwise it was away or cut off, which no drop mends.
-			own |= verdict.SetOf(verdict.MissedSightings)
-		}
+		// A drop can move a probe into the few hours for which it is on, so no sighting is surely missed.
+		began, own := b.Born, verdict.SetOf(verdict.ShortOverlap, verdict.MissedSightings)
 		if b.Born > o.published {
 			own |= verdict.SetOf(verdict.LateStart)
 		}
