@@ -6,8 +6,8 @@
 
 **Cause.** A denial failed only if no site had TCP.
 
-**Fix.** The setting `waits_for_tcp` makes a program `unknown` while any of its sites lacks it. We first took Unbound to be spared, but Unbound 1.17 went silent in 4 of 12 trials, and dnsmasq 2.90 in both where that site was its first. PowerDNS and systemd-resolved never did in 22.
+**Fix.** The setting `waits_for_tcp` makes a program `unknown` while any of its sites lacks it. We first took Unbound to be spared, but Unbound 1.17 went silent in 4 of 12 trials, and dnsmasq 2.90 in both where that site was its first. PowerDNS and systemd-resolved never did in 22. Scenarios on the knife edges then showed the same for the key set.
 
-**Test.** `TestADenialMayHangAtOneSiteWithoutTCP`.
+**Test.** `TestADenialMayHangAtOneSiteWithoutTCP`, `TestAKeySetMayHangAtOneSiteWithoutTCP`.
 
 **Cost.** Such programs have an event at each edge of an outage of TCP.

@@ -33,6 +33,8 @@ type cache struct {
 	mayStayOnUDP bool
 	// scrubbed is set if the last set that it received has more RRSIGs than it keeps (most_signatures).
 	scrubbed bool
+	// mayHaveHung is set if that set needed TCP, which one of its sites lacked.
+	mayHaveHung bool
 	// starved is set while it does not ask again, whoever could answer (failure_follows_clock).
 	starved bool
 	// repeatsExpired is set while a client's probe may get the set that has expired in it (repeats_reply_for).

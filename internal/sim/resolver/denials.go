@@ -45,13 +45,6 @@ func (d denials) outcome(p *profile.Profile) verdict.Cause {
 	return d.trouble
 }
 
-// mayWaitForTCP reports whether a denial needs TCP, and the resolver may stay with a site without it (waits_for_tcp).
-func (r *Resolver) mayWaitForTCP() bool {
-	gap := tcpGap{udpOnly: r.World.dataEras[r.life.data.era].gap.udpOnly}
-	return gap.udpOnly != 0 && r.profile.WaitsForTCP && (len(r.Upstreams) == 0 || r.forwarding.fallenBack) &&
-		r.stoppedBy(gap, r.rootSites(), ofSize(r.denialBytes(r.rootSites()))) != verdict.NoCause
-}
-
 // denialTrouble returns why no denial reaches the resolver, or NoCause.
 func (r *Resolver) denialTrouble() verdict.Cause {
 	f := &r.forwarding

@@ -45,7 +45,7 @@ const (
 	KeptBadSet
 	// MixedZSKs is a hasty ZSK roll, from whose two sides its caches may give it a key set and zone data.
 	MixedZSKs
-	// SiteWithoutTCP is one at which a denial may hang, although another has TCP.
+	// SiteWithoutTCP is one at which a reply may hang, although another has TCP.
 	SiteWithoutTCP
 )
 

@@ -76,6 +76,14 @@ func TestADenialMayHangAtOneSiteWithoutTCP(t *testing.T) {
 	})
 }
 
+func TestAKeySetMayHangAtOneSiteWithoutTCP(t *testing.T) {
+	const sites = "{name: a, outages: [{from: 52d, for: 4d, transport: tcp}]}, {name: b}"
+	expectVerdicts(t, map[scene]verdict.Verdict{
+		{last: "publish: [B, C]", sites: sites, box: "software: dnsmasq"}:  verdict.Unknown,
+		{last: "publish: [B, C]", sites: sites, box: "software: powerdns"}: verdict.Validates,
+	})
+}
+
 func TestNoMessageHoldsADenialOfOver64KiB(t *testing.T) {
 	const key = "algorithm: OTHER, key_bytes: 32, signature_bytes: 17088"
 	until := func(day string) scene {

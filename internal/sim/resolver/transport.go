@@ -189,6 +189,18 @@ func (r *Resolver) stoppedBy(gap tcpGap, sites uint64, exceeds func(bytes int) b
 	return verdict.NoCause
 }
 
+// mayWaitForTCP reports whether a denial or the key set may hang at a site without TCP (waits_for_tcp).
+func (r *Resolver) mayWaitForTCP() bool {
+	return r.World.dataEras[r.life.data.era].gap.udpOnly != 0 &&
+		(r.cache.mayHaveHung || r.mayHang(ofSize(r.denialBytes(r.rootSites()))))
+}
+
+func (r *Resolver) mayHang(exceeds func(bytes int) bool) bool {
+	gap := tcpGap{udpOnly: r.World.dataEras[r.life.data.era].gap.udpOnly}
+	return r.profile.WaitsForTCP && (len(r.Upstreams) == 0 || r.forwarding.fallenBack) &&
+		r.stoppedBy(gap, r.rootSites(), exceeds) != verdict.NoCause
+}
+
 // blocked turns what carry returns into why no try brings the reply, or NoCause.
 func (r *Resolver) blocked(try int, snag verdict.Cause) verdict.Cause {
 	if try < r.profile.Tries {

@@ -17,6 +17,7 @@ func (r *Resolver) validate(kind Event, now int64, got *reply) verdict.Cause {
 	set := &r.World.Sets[got.set]
 	r.miss(got.disputed)
 	r.cache.scrubbed = r.scrubs(set)
+	r.cache.mayHaveHung = r.mayHang(func(bytes int) bool { return r.atLeast(Bytes, set, now, int64(bytes)+1) })
 	anchors := r.sureAnchors()
 	var postponed keyset.Keys
 	if kind == Probe && got.upstream != None && r.profile.UnverifiedResetsTimers &&

@@ -123,7 +123,7 @@ var doubts = [...]string{
 		"and this program may keep such a set until its TTL ends.",
 	resolver.MixedZSKs: "The zone-signing key was rolled within a TTL, " +
 		"so a shared cache may leave it with a key set that does not verify the zone's data.",
-	resolver.SiteWithoutTCP: "The reply for a name that does not exist needs TCP, " +
+	resolver.SiteWithoutTCP: "A reply needs TCP, " +
 		"and this program may keep waiting for a root site that has none.",
 	resolver.BadOffer: "A shared cache may now give it no key set, or one with which it would fail. " +
 		"That depends on when it asks, and on which server answers.",
