@@ -36,6 +36,7 @@ type node struct {
 	killed  *atomic.Bool
 	removed atomic.Bool // it may end by itself
 	ended   chan struct{}
+	peak    atomic.Int64 // in bytes, over all its lives with a budget
 }
 
 func (n *node) start() {
@@ -58,6 +59,9 @@ func (n *node) start() {
 	n.process = cmd.Process
 	n.killed = killed
 	n.ended = ended
+	if n.env != nil {
+		go n.watchMemory(cmd.Process.Pid, ended)
+	}
 	go func() {
 		defer close(ended)
 		_ = cmd.Wait() // the state says more

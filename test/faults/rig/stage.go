@@ -81,16 +81,6 @@ func (c *Cluster) CutPower() {
 	start(c.nodes()...)
 }
 
-// LimitMemory restarts the coordinators and the workers with a budget, such as 96MiB.
-func (c *Cluster) LimitMemory(budget string) {
-	nodes := slices.Concat(c.coordinators, c.workers)
-	kill(nodes...)
-	for _, n := range nodes {
-		n.env = []string{"GOMEMLIMIT=" + budget}
-	}
-	start(nodes...)
-}
-
 // UpgradeComputing restarts one coordinator with another release, then the workers, then the other coordinator.
 func (c *Cluster) UpgradeComputing(binary string) {
 	for _, n := range slices.Concat(c.coordinators[:1], c.workers, c.coordinators[1:]) {
@@ -263,4 +253,13 @@ func (r Replica) restart(spoil func(*node)) {
 	kill(r.node)
 	spoil(r.node)
 	start(r.node)
+}
+
+// HoldItsSeal holds back what a coordinator sends to the replicas from its next seal on, and tells when that has come.
+func (n Node) HoldItsSeal() (sent <-chan struct{}, deliver func()) {
+	held := make(chan struct{})
+	return held, n.cluster.network.sever(cut{
+		from: []string{n.Name}, to: names(n.cluster.replicas), naming: `"seals":`,
+		spent: sync.OnceFunc(func() { close(held) }),
+	})
 }

@@ -1,0 +1,48 @@
+//go:build linux
+
+package rig
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// LimitMemory restarts the coordinators and the workers with a budget of so many bytes.
+func (c *Cluster) LimitMemory(budget int64) {
+	nodes := slices.Concat(c.coordinators, c.workers)
+	kill(nodes...)
+	for _, n := range nodes {
+		n.env = []string{fmt.Sprint("GOMEMLIMIT=", budget)}
+	}
+	start(nodes...)
+}
+
+// PeakMemory returns the most that any of those nodes has been seen to hold since, and its name.
+func (c *Cluster) PeakMemory() (bytes int64, name string) {
+	for _, n := range c.nodes() {
+		if peak := n.peak.Load(); peak > bytes {
+			bytes, name = peak, n.name
+		}
+	}
+	return bytes, name
+}
+
+// watchMemory leaves out the pages of the program itself, which all nodes share.
+func (n *node) watchMemory(pid int, ended <-chan struct{}) {
+	for {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)) // It may have ended.
+		_, line, _ := strings.Cut(string(status), "RssAnon:")
+		var kibibytes int64
+		if _, err := fmt.Sscan(line, &kibibytes); err == nil {
+			n.peak.Store(max(n.peak.Load(), kibibytes<<10))
+		}
+		select {
+		case <-ended:
+			return
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
