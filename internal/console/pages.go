@@ -54,7 +54,7 @@ func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
 		memo.NewShared[diffKey](4, memo.AsJSON[*analysis.Diff]),
 		memo.New[string, harm](2 * sweep.MaxRehearsals),
 		memo.New[string, *replay](4), memo.New[uint64, string](2 * sweep.MaxRehearsals),
-		&searches{lifetime: ctx, byKey: map[string]*search{}},
+		&searches{lifetime: ctx, svc: svc, byKey: map[string]*search{}},
 	}
 }
 

@@ -10,12 +10,14 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/service"
 )
 
 // searches are the studies and sweeps that this console has started. They go on after their request, and end with the
 // console.
 type searches struct {
 	lifetime context.Context
+	svc      service.Service
 
 	mu    sync.Mutex
 	byKey map[string]*search
@@ -36,7 +38,7 @@ type search struct {
 }
 
 // A finder carries a search out, and shows how far it has come.
-type finder func(ctx context.Context, show func(fraction float64, doing string)) (result any, _ error)
+type finder func(_ context.Context, _ service.Service, show func(fraction float64, doing string)) (result any, _ error)
 
 // start does nothing if that search is still running.
 func (s *searches) start(key string, find finder) {
@@ -57,9 +59,11 @@ func (s *searches) start(key string, find finder) {
 		defer close(one.ended)
 		defer stop()
 		var result any
-		err := parallel.Catch(func() (err error) {
-			result, err = find(ctx, show)
-			return err
+		err := parallel.Catch(func() error {
+			return service.Cancellable(ctx, s.svc, func(ctx context.Context, svc service.Service) (err error) {
+				result, err = find(ctx, svc, show)
+				return err
+			})
 		})
 		if ctx.Err() != nil {
 			err = fault.New(fault.Interrupted, "it was stopped")

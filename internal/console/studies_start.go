@@ -94,7 +94,7 @@ func (p *pages) actOnStudy(kind string) write {
 }
 
 func (p *pages) studier(kind string, run journal.Run) finder {
-	return func(ctx context.Context, show func(float64, string)) (any, error) {
+	return func(ctx context.Context, svc service.Service, show func(float64, string)) (any, error) {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		go func() {
@@ -102,7 +102,7 @@ func (p *pages) studier(kind string, run journal.Run) finder {
 			stop()
 		}()
 		scratch := sweep.NewScratch(kind)
-		scratch.Service, scratch.Progress = p.svc, show
+		scratch.Service, scratch.Progress = svc, show
 		defer scratch.Tidy(ctx)
 		result, err := studyKinds[kind](ctx, scratch, run)
 		if err != nil {

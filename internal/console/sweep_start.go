@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/internal/study/whatif"
@@ -114,8 +115,9 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 	for _, v := range variants {
 		asked = append(asked, v.Plan)
 	}
-	runner := &sweep.Runner{Service: p.svc, Name: order.name(digest(asked)), Seeds: seeds, InFlight: inFlight}
-	p.searches.start(runner.Name, func(ctx context.Context, show func(float64, string)) (any, error) {
+	runner := &sweep.Runner{Name: order.name(digest(asked)), Seeds: seeds, InFlight: inFlight}
+	find := func(ctx context.Context, svc service.Service, show func(float64, string)) (any, error) {
+		runner.Service = svc
 		runner.Progress = func(done, asked int) {
 			show(float64(done)/float64(asked), fmt.Sprintf("%d of %d rehearsals", done, asked))
 		}
@@ -124,7 +126,8 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 			runner.Abandon(ctx)
 		}
 		return nil, err
-	})
+	}
+	p.searches.start(runner.Name, find)
 	return link("sweep", "name", runner.Name), nil
 }
 

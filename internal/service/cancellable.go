@@ -34,6 +34,9 @@ func Cancellable(ctx context.Context, s Service, use func(context.Context, Servi
 		_, _ = s.Cancel(ctx, RunRequest{Run: sweep})
 		return fault.Refusedf("%s was %s", sweep, how).WithFix("repeat the command to take it up again")
 	}
+	if w.ended != "" { // Its client has tidied up since.
+		return fault.Refusedf("%s was cancelled or deleted", w.ended)
+	}
 	return err
 }
 
@@ -45,6 +48,7 @@ type sweepWatcher struct {
 
 	mu      sync.Mutex
 	anchors map[string]anchor // by sweep
+	ended   string
 }
 
 // An anchor is the run of a sweep that its client watches.
@@ -105,6 +109,7 @@ func (w *sweepWatcher) watch(sweep string, a anchor) {
 	switch {
 	case w.ctx.Err() != nil || w.anchors[sweep].since != a.since:
 	case ended:
+		w.ended = sweep
 		w.stop()
 	default: // The run alone was deleted or adopted, so the next to join takes its place.
 		delete(w.anchors, sweep)

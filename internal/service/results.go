@@ -200,7 +200,7 @@ func (l *Local) firstShares(ctx context.Context, run journal.Run, phases int) (s
 
 func (l *Local) sealedShares(ctx context.Context, run journal.Run, phase int) (engine.Shares, error) {
 	hash := run.Phases[phase].Latest().SharesHash
-	return l.shares.Get(hash, func() (engine.Shares, error) {
+	return l.shares.Await(ctx, hash, func() (engine.Shares, error) {
 		shares, err := l.store.Blob(ctx, hash)
 		if fault.KindOf(err) == fault.NotFound {
 			shares, err = l.compute.Shares(ctx, run.Inputs, phase, hash)

@@ -32,7 +32,8 @@ func TestADeposedLeadersSeal(t *testing.T) {
 	firstSent, deliverFirst := first.HoldItsSeal()
 	secondSent, deliverSecond := second.HoldItsSeal()
 	rehearsal := record.Call{Kind: record.Rehearse, Run: "run", Phase: b.files.Script.Last(), Inputs: record.Inputs{Seed: 1}}
-	operator.Command(ctx, rehearsal, "--no-wait")
+	outcome := make(chan record.Outcome, 1)
+	go func() { outcome <- operator.Repeat(ctx, rehearsal).Outcome }()
 	await(firstSent)
 	resume := first.Pause() // It cannot take its request back.
 	restart()
@@ -45,8 +46,8 @@ func TestADeposedLeadersSeal(t *testing.T) {
 	}
 	resume()
 	deliverSecond()
-	if answer := operator.Repeat(ctx, rehearsal); answer.Outcome != record.Done {
-		t.Errorf("no progress: %v", answer)
+	if <-outcome != record.Done {
+		t.Error("no progress")
 	}
 	check(t, operator.Audit(ctx, "run", 1, rehearsal.Phase))
 	b.judge(t, session, dir)

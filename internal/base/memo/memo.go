@@ -2,6 +2,7 @@
 package memo
 
 import (
+	"context"
 	"encoding/json"
 	"sync"
 )
@@ -20,7 +21,7 @@ type Memo[K comparable, V any] struct {
 }
 
 type entry[V any] struct {
-	loading sync.Mutex // guards the next two fields
+	loading chan struct{} // is a lock, and guards the next two fields
 	loaded  bool
 	value   V
 
@@ -51,9 +52,18 @@ func AsJSON[V any](value V) int {
 
 // Get returns the value for a key. A failed load is not kept: the next reader tries their own.
 func (m *Memo[K, V]) Get(key K, load func() (V, error)) (V, error) {
+	return m.Await(context.Background(), key, load)
+}
+
+// Await is Get for a load that may take long. It waits for another reader's only until ctx ends.
+func (m *Memo[K, V]) Await(ctx context.Context, key K, load func() (V, error)) (none V, _ error) {
 	e := m.entry(key)
-	e.loading.Lock()
-	defer e.loading.Unlock()
+	select {
+	case e.loading <- struct{}{}:
+		defer func() { <-e.loading }()
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
 	if e.loaded {
 		return e.value, nil
 	}
@@ -90,7 +100,7 @@ func (m *Memo[K, V]) entry(key K) *entry[V] {
 	defer m.mu.Unlock()
 	e := m.entries[key]
 	if e == nil {
-		e = new(entry[V])
+		e = &entry[V]{loading: make(chan struct{}, 1)}
 		m.entries[key] = e
 	}
 	for _, claim := range e.claims {

@@ -25,7 +25,7 @@ func newBlobs(j journal.Journal) *blobs {
 func (b *blobs) Blob(ctx context.Context, hash string) ([]byte, error) {
 	ctx, cancel := parallel.WithStallTimeout(ctx, journalTimeout)
 	defer cancel()
-	return b.recent.Get(hash, func() ([]byte, error) { return b.journal.Blob(ctx, hash) })
+	return b.recent.Await(ctx, hash, func() ([]byte, error) { return b.journal.Blob(ctx, hash) })
 }
 
 // small returns those of the blobs that cost less to send unasked than a round trip does.

@@ -53,7 +53,7 @@ func (in *inputs) add(data []byte) { in.recent.Put(journal.Hash(data), data) }
 
 // Blob returns the data with this hash.
 func (in *inputs) Blob(ctx context.Context, hash string) ([]byte, error) {
-	return in.recent.Get(hash, func() ([]byte, error) {
+	return in.recent.Await(ctx, hash, func() ([]byte, error) {
 		arrived, forget := in.ask(hash)
 		defer forget()
 		blob, err := in.await(ctx, arrived)

@@ -28,7 +28,7 @@ func weigh(job *engine.Job) int {
 
 // Get is Load, but the job outlives ctx.
 func (c *Cache) Get(ctx context.Context, inputs journal.Inputs) (*engine.Job, error) {
-	return c.jobs.Get(inputs, func() (*engine.Job, error) {
+	return c.jobs.Await(ctx, inputs, func() (*engine.Job, error) {
 		lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
 		detach := context.AfterFunc(ctx, cancel)
 		job, err := Load(lasting, c.blobs, inputs)
