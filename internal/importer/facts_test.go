@@ -153,11 +153,14 @@ func judged(roster *population.Roster) map[string]population.Resolver {
 		for i := range shard.Len() {
 			var r population.Resolver
 			shard.Draw(i, &r)
-			r.Resized = false
+			r.Resized, r.Changing = false, false
+			r.Behaviours = slices.DeleteFunc(r.Behaviours, func(b population.Behaviour) bool {
+				return b.Earlier
+			})
 			for j := range r.Behaviours {
 				b := &r.Behaviours[j]
 				*b = *b.At(keyset.Never)
-				b.SeenBefore = nil
+				b.SeenBefore, b.Only = nil, keyset.Span{}
 				if b.Validation == population.Off { // It has no use for keys.
 					b.Anchors, b.Learned = 0, nil
 					b.HasLearned, b.AnchorsAsDS = false, false

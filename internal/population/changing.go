@@ -9,8 +9,8 @@ import (
 )
 
 // A row has a resolver's latest settings, and settings_before the values that it was seen with earlier. Each changed
-// at some time between two dates. So the resolver is simulated twice: with the worse values for as long as the dates
-// allow, and with the better ones. A change is carried out like a mend.
+// at some time between two dates. So the resolver is simulated with the worse values for as long as the dates allow,
+// with the better ones, and with the change on days in between. A change is carried out like a mend.
 
 // A change gives one setting, from a second on, the value that it has in a behaviour.
 type change struct {
@@ -28,38 +28,71 @@ func (b *Behaviour) At(second int64) *Behaviour {
 	return then
 }
 
-// timings returns how often each candidate is simulated. Too many have only the worse values.
-func (d *drawing) timings() int {
-	if d.field(value.SettingsBefore).count == 0 || d.opaque() && 2*d.field(value.Candidates).count > MaxCandidates {
-		return 1
+// A timing says when the changes are made. By default the worse values last as long as they can.
+type timing struct {
+	best bool
+	// If dated is set, the changes that restart the resolver are as near as they can be to a day.
+	dated bool
+	day   int64
+}
+
+// timings returns those to try. A restart that costs the resolver its state can be worst on any day.
+func (d *drawing) timings(list place) []timing {
+	var days []int64
+	changes := false
+	forgets := d.opaque() || State(d.fieldOr(value.State, 0)) != Kept || d.recipe[value.ReadOnlyFrom] != 0 ||
+		d.fieldOr(value.ClockSetAfter, 0) > 0
+	for _, f := range value.Changeable {
+		for _, e := range d.earlierValues(list, f) {
+			changes = true
+			if !mayRestart(f) || !forgets && (f == value.EDNS || f == value.TCP) {
+				continue
+			}
+			days = append(days, keyset.Always, keyset.Never)
+			for day := e.at + changeEvery; day < e.changedBy && len(days) <= MaxBehaviours; day += changeEvery {
+				days = append(days, day)
+			}
+			days = slices.Compact(slices.Sorted(slices.Values(days)))
+		}
 	}
-	return 2
+	if !changes {
+		return []timing{{}}
+	}
+	all := []timing{{}, {best: true}}
+	for _, day := range days {
+		all = append(all, timing{dated: true, day: day})
+	}
+	return all
+}
+
+func mayRestart(field int) bool {
+	return !slices.Contains([]int{value.Fragments, value.Loss, value.MTU, value.RepairAfter}, field)
 }
 
 // resized reports whether the resolver has had another buffer or MTU.
 func (d *drawing) resized() bool {
 	list := d.field(value.SettingsBefore)
 	had := func(f int) bool {
-		return len(d.earlierValues(list, value.EarlierFirst+slices.Index(value.Changeable[:], f))) > 0
+		return len(d.earlierValues(list, f)) > 0
 	}
 	return list.count > 0 && (had(value.EDNS) || had(value.MTU))
 }
 
 // rewind gives a candidate's behaviour its first settings, and returns the changes in order.
-func (d *drawing) rewind(b *Behaviour, candidate int, worst bool) (changes []change) {
+func (d *drawing) rewind(b *Behaviour, candidate int, v *version) (changes []change) {
 	list := d.field(value.SettingsBefore)
 	if list.count == 0 {
 		return nil
 	}
 	latest := *b
-	for k, f := range value.Changeable {
+	for _, f := range value.Changeable {
 		to, since := &latest, keyset.Never
-		for _, e := range d.earlierValues(list, value.EarlierFirst+k) {
-			recipe, from := d.recipeOf(candidate), new(Behaviour)
+		for _, e := range d.earlierValues(list, f) {
+			recipe, from := v.over(d.recipeOf(candidate)), new(Behaviour)
 			recipe[f] = e.value
 			(&drawing{program: d.program, roster: d.roster, recipe: &recipe, key: d.key}).settings(from)
 			if order := cmp.Compare(to.harm(f), from.harm(f)); order != 0 {
-				at := timeOfChange(e.at, min(e.changedBy, since), order > 0, worst)
+				at := v.timeOfChange(f, e.at, min(e.changedBy, since), order > 0)
 				changes = append(changes, change{at, f, to})
 				b.setExactly(f, from)
 			}
@@ -73,11 +106,14 @@ func (d *drawing) rewind(b *Behaviour, candidate int, worst bool) (changes []cha
 
 // timeOfChange returns one end of the time between two dates. A look comes before a change of its own second, so a
 // change for the better is made a second sooner: it must not undo what the look shows.
-func timeOfChange(since, by int64, worsens, worst bool) int64 {
+func (t timing) timeOfChange(field int, since, by int64, worsens bool) int64 {
 	if !worsens {
 		by--
 	}
-	if worsens == worst {
+	if t.dated && mayRestart(field) {
+		return min(max(t.day, since+1), by)
+	}
+	if worsens != t.best {
 		return min(since+1, by)
 	}
 	return by
@@ -88,8 +124,9 @@ type earlierValue struct {
 	value         ref
 }
 
-// earlierValues returns those at one place of the entries, from the latest back.
-func (d *drawing) earlierValues(list place, position int) (values []earlierValue) {
+// earlierValues returns those of one field, from the latest back. Equal numbers are one ref.
+func (d *drawing) earlierValues(list place, field int) (values []earlierValue) {
+	position, _ := value.EarlierPosition(field)
 	for i := range int(list.count) {
 		entry := d.child(list, i)
 		if !entry.given() || d.terms[entry.first+ref(position)].op == value.OpAbsent {
@@ -97,11 +134,32 @@ func (d *drawing) earlierValues(list place, position int) (values []earlierValue
 		}
 		at := d.number(d.child(entry, value.EarlierAt), 0)
 		by := d.number(d.child(entry, value.EarlierChangedBy), at)
-		values = append(values, earlierValue{at, max(by, at+1), entry.first + ref(position)})
+		own := entry.first + ref(position)
+		for _, known := range values {
+			if d.terms[own].op == value.OpNumber && d.terms[own] == d.terms[known.value] {
+				own = known.value
+			}
+		}
+		values = append(values, earlierValue{at, max(by, at+1), own})
 	}
 	slices.SortStableFunc(values, func(x, y earlierValue) int { return cmp.Compare(y.at, x.at) })
-	values = slices.CompactFunc(values, func(x, y earlierValue) bool { return x.at == y.at })
-	return values[:min(len(values), value.MaxChanges)]
+	return slices.CompactFunc(values, func(x, y earlierValue) bool { return x.at == y.at })
+}
+
+// knownFrom returns the end of the last entry that names no setting, and so stands for any. It may be keyset.Always.
+func (d *drawing) knownFrom() int64 {
+	list, from := d.field(value.SettingsBefore), keyset.Always
+	for i := range int(list.count) {
+		entry := d.child(list, i)
+		if !entry.given() {
+			continue
+		}
+		settings := d.terms[entry.first+value.EarlierFirst:][:len(value.Changeable)+len(value.Setup)]
+		if !slices.ContainsFunc(settings, func(t term) bool { return t.op != value.OpAbsent }) {
+			from = max(from, d.number(d.child(entry, value.EarlierChangedBy), from))
+		}
+	}
+	return from
 }
 
 // recipeOf returns that of one of the candidates, or the resolver's own if it is not opaque.

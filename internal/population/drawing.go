@@ -60,8 +60,11 @@ func (d *drawing) opaque() bool { return d.fieldOr(value.Updates, 0) == value.Op
 
 // begin draws all but the behaviours.
 func (d *drawing) begin(r *Resolver) {
+	if r.Changing { // Its behaviours may share their lists.
+		r.Behaviours = nil
+	}
 	*r = Resolver{Key: d.key, Users: d.users(), Opaque: d.opaque(), Behaviours: r.Behaviours[:0]}
-	r.Resized = d.resized()
+	r.Resized, r.Changing = d.resized(), d.field(value.SettingsBefore).count > 0
 }
 
 func (d *drawing) resolver(r *Resolver) { d.eachBehaviour(r, true) }
@@ -70,10 +73,21 @@ func (d *drawing) resolver(r *Resolver) { d.eachBehaviour(r, true) }
 func (d *drawing) settingsOf(r *Resolver) { d.eachBehaviour(r, false) }
 
 func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
-	add := func(as *drawing) {
-		for range d.timings() {
+	versions := d.versions()
+	add := func(candidate *drawing) {
+		for i := range versions {
+			v, as := &versions[i], *candidate
+			var earlier recipe
+			if r.Changing {
+				earlier = v.over(*as.recipe)
+				as.recipe = &earlier
+			}
 			b := r.addBehaviour()
 			as.settings(b)
+			b.Earlier = r.Changing && v.setup != versions[0].setup
+			if v.fresh && b.lastSeen() < v.holds.From {
+				b.Born = max(b.Born, v.holds.From)
+			}
 			if withSchedules {
 				as.schedules(b)
 			} else {
@@ -101,6 +115,7 @@ func (r *Resolver) addBehaviour() *Behaviour {
 	n := len(r.Behaviours)
 	r.Behaviours = slices.Grow(r.Behaviours, 1)[:n+1]
 	r.Behaviours[n].Users = r.Users
+	r.Behaviours[n].Only, r.Behaviours[n].Meets = keyset.Span{}, [MaxUpstreams]uint8{}
 	return &r.Behaviours[n]
 }
 

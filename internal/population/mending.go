@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
@@ -75,17 +76,20 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 	first = keyset.Never
 	var room [4]promise // Few owners promise more, and millions of resolvers must not each allocate.
-	promises, timings := s.promises(room[:0], mends, r.Key), d.timings()
+	promises, versions := s.promises(room[:0], mends, r.Key), d.versions()
+	earliest := slices.MinFunc(versions, func(x, y version) int { return cmp.Compare(x.holds.From, y.holds.From) })
+	known, timeline := max(d.knownFrom(), earliest.holds.From), s.roster.timeline
 	var forwarders uint64
 	if r.Opaque {
 		forwarders = d.assumedForwarders()
 	}
 	for k := range r.Behaviours {
-		candidate := k / timings
+		candidate, v := k/len(versions), &versions[k%len(versions)]
 		if forwarders>>candidate&1 == 1 {
 			continue // What its owner does is no help to a forwarder.
 		}
 		b := &r.Behaviours[k]
+		b.holdOnly(max(v.holds.From, b.settledAfter(known, timeline)), b.settledAfter(v.holds.To, timeline))
 		// Restarts and installs come first, since each Mended has a copy of the behaviour.
 		for p := range promises {
 			first = min(first, promises[p].spread(b))
@@ -93,7 +97,7 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 		for p := range promises {
 			first = min(first, promises[p].install(b))
 		}
-		changes := d.rewind(b, candidate, k%timings == 0)
+		changes := d.rewind(b, candidate, v)
 		for p := range promises {
 			changes = b.undergo(changes, promises[p].from)
 			first = min(first, promises[p].change(b))

@@ -17,8 +17,10 @@ type Resolver struct {
 	Opaque bool
 	// Resized is set if its mends change EDNS or MTU, which no promise can.
 	Resized bool
-	// Behaviours has one element, or one for each candidate of an opaque resolver. Each comes twice if a setting has
-	// changed at an unknown time: first with the worse value for as long as possible. Clients go by that one.
+	// Changing is set if it, or a cache above it, has had other settings.
+	Changing bool
+	// Behaviours has one element, or one for each candidate of an opaque resolver. If it is Changing, each comes once
+	// for every course that the dates allow. The first has the latest setup.
 	Behaviours []Behaviour
 }
 
@@ -83,6 +85,12 @@ type Behaviour struct {
 
 	// Upstreams holds the indexes of up to MaxUpstreams distinct shared caches. How they were listed is of no account.
 	Upstreams []int
+	// Meets says, for each of those that is not opaque, which of its behaviours this one goes with.
+	Meets [MaxUpstreams]uint8
+	// Only is what Holds returns, unless it is zero.
+	Only keyset.Span
+	// Earlier is set unless it has the row's own setup.
+	Earlier bool
 	// Site is the index of its only root site, or None.
 	Site         int
 	ForwardFirst bool
@@ -92,6 +100,15 @@ type Behaviour struct {
 	// Unsigned is set for a cache that may give its clients no signatures.
 	Unsigned bool
 }
+
+// A Met is one behaviour of a shared cache.
+type Met struct {
+	Index     int32
+	Behaviour uint8
+}
+
+// Met returns the i-th upstream.
+func (b *Behaviour) Met(i int) Met { return Met{int32(b.Upstreams[i]), b.Meets[i]} }
 
 // HeaderBytes is what IPv4 and UDP add to a reply.
 const HeaderBytes = 20 + 8

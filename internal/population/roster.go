@@ -414,9 +414,6 @@ func (r *Roster) cache(index int) (*drawnCache, error) {
 	}
 	cache := new(drawnCache)
 	s.Draw(i, &cache.Resolver)
-	if !cache.Opaque {
-		cache.Behaviours = cache.Behaviours[:1] // Its clients go by that one.
-	}
 	for k := range cache.Behaviours {
 		depth, err := r.Depth(&cache.Behaviours[k])
 		if err != nil {

@@ -123,10 +123,11 @@ func (s *Shard) Draw(i int, r *Resolver) {
 func (s *Shard) DrawIf(i int, r *Resolver, wanted func() bool) bool {
 	d := s.drawing(i, s.Key(i))
 	d.settingsOf(r)
+	s.roster.meetCaches(r)
 	switch {
 	case !wanted():
 		return false
-	case r.Opaque, len(r.Behaviours) > 1:
+	case r.Opaque, r.Changing:
 		d.resolver(r)
 	default:
 		d.schedules(&r.Behaviours[0])
@@ -139,6 +140,7 @@ func (s *Shard) applyMends(i int, d *drawing, r *Resolver) {
 	if mends := s.mendsFor(i, r.Key); mends != 0 || d.recipe[value.SettingsBefore] != 0 {
 		s.mend(d, r, mends)
 	}
+	s.roster.meetCaches(r)
 }
 
 // Group returns the position of a resolver's group in Roster.Groups.

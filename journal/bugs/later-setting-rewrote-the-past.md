@@ -12,8 +12,8 @@
 | Two candidates of an opaque row | The clients of a cache would be `unknown` for good once its owner had mended it. They go by its worse values instead, so they can fail in the gap although that is open. |
 | A whole behaviour for each period, which speaks only for that time | It would cover every field, but clients, load, records and tallies would each have to be spliced from several simulations. |
 
-**Still open.** The program, its caches and how it updates are fixed for a simulation: the order of caches, the cast of a play and the stored state all rest on that. Those, and the other fields that `settings_before` does not take, still hold from the origin.
+The other fields, and the clients, came [later](only-some-settings-had-a-past.md).
 
 The random cases also found that a mend could stop a simulation for ever, by setting `repair_after` to none while a repair was due. That now calls the repair off.
 
-**Tests.** `TestALaterSettingLeavesAnEarlierFailure`, `TestALaterSettingChangesNoVerdictBeforeTheEarlierOne`, `TestSkippingThroughChangedSettingsChangesNothing`, `TestARepairIsCalledOffWithItsSetting`, and `TestALaterWayOfUpdatingLeavesAnEarlierFailure`, which is expected to fail.
+**Tests.** `TestALaterSettingLeavesAnEarlierFailure`, `TestALaterSettingChangesNoVerdictBeforeTheEarlierOne`, `TestSkippingThroughChangedSettingsChangesNothing`, `TestARepairIsCalledOffWithItsSetting`, and `TestALaterWayOfUpdatingLeavesAnEarlierFailure`.

@@ -7,26 +7,74 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// earlierSettings adds to settings_before each dated value that a later one has replaced, if the setting can change
-// in a simulation.
+// An earlierValue is an entry of settings_before.
+type earlierValue struct {
+	at, changedBy int64
+	field         int
+	stored        string
+}
+
+// earlierSettings adds to settings_before each dated value that a later one has replaced. Whatever that cannot hold
+// becomes one entry without a setting, which puts its time in doubt.
 func (d *derivation) earlierSettings() {
 	if d.replaced == 0 {
 		return
 	}
-	entries, plain := value.Split(nil, value.OpList, cmp.Or(given(d.row[value.SettingsBefore]), value.NoItems))
-	for k, field := range value.Changeable {
-		if d.replaced&(1<<field) != 0 {
-			entries = append(entries, d.earlierValues(field, value.EarlierFirst+k)...)
+	var all []earlierValue
+	for field := value.Software; field < value.Source; field++ {
+		if d.replaced&(1<<field) != 0 && field != value.Assumed && field != value.SeenBefore {
+			all = append(all, d.earlierValues(field)...)
 		}
 	}
-	if plain && len(entries) > 0 {
-		most := value.MaxChanges * len(value.Changeable)
-		d.row[value.SettingsBefore] = value.Join(value.OpList, entries[max(len(entries)-most, 0):]...)
+	entries, plain := d.statedEarlier()
+	room := value.MaxChanges - 1 - len(entries)
+	if len(all) > room {
+		slices.SortStableFunc(all, func(a, b earlierValue) int { return cmp.Compare(a.changedBy, b.changedBy) })
+	}
+	lost := noDate
+	for i, e := range all {
+		position, has := value.EarlierPosition(e.field)
+		if !has || !plain || i < len(all)-room || e.field == value.Updates && mayBe(e.stored, opaque) {
+			lost = max(lost, e.changedBy)
+			continue
+		}
+		entries = append(entries, d.earlierEntry(e, position))
+	}
+	if len(entries) >= value.MaxChanges {
+		entries, lost = nil, max(lost, d.latest[value.SettingsBefore].until(), d.start)
+	}
+	if lost != noDate {
+		entries = append(entries, d.earlierEntry(earlierValue{at: lost, changedBy: lost}, value.EarlierFirst))
+	}
+	if len(entries) > 0 {
+		d.row[value.SettingsBefore] = value.Join(value.OpList, entries...)
 	}
 }
 
-// earlierValues returns the entries for one setting, which has a position in them.
-func (d *derivation) earlierValues(field, position int) (entries []string) {
+// statedEarlier returns the entries that any row has given. Each has its own dates, so none replaces another.
+func (d *derivation) statedEarlier() (entries []string, plain bool) {
+	for i := range d.facts {
+		if f := &d.facts[i]; f.Field == value.SettingsBefore && given(f.Value) != "" {
+			own, plain := value.Split(nil, value.OpList, f.Value)
+			if !plain {
+				return nil, false
+			}
+			isKnown := func(entry string) bool { return slices.Contains(entries, entry) }
+			entries = append(entries, slices.DeleteFunc(own, isKnown)...)
+		}
+	}
+	return entries, true
+}
+
+func (d *derivation) earlierEntry(e earlierValue, position int) string {
+	entry := make([]string, max(value.EarlierFirst+len(value.Changeable), position+1))
+	entry[value.EarlierAt], entry[value.EarlierChangedBy] = d.dateText(e.at), d.dateText(e.changedBy)
+	entry[position] = e.stored
+	return value.Join(value.OpRecord, entry...)
+}
+
+// earlierValues returns those of one setting. To be opaque is none, unless every candidate has fixed anchors.
+func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	var was, own event
 	events := d.datesOf(field)
 	// A program's own TCP says nothing of its path, so until its first date that is as it is then.
@@ -51,26 +99,24 @@ func (d *derivation) earlierValues(field, position int) (entries []string) {
 			was = event{is.Fact, e.at}
 		}
 		if was.Value != is.Value {
-			var entry [value.EarlierFirst + len(value.Changeable)]string
-			entry[value.EarlierAt], entry[value.EarlierChangedBy] = d.dateText(was.at), d.dateText(e.at)
-			entry[position] = was.Value
-			entries = append(entries, value.Join(value.OpRecord, entry[:]...))
+			if field != value.Updates || was.Value != opaque || was.fixesAnchors() {
+				values = append(values, earlierValue{was.at, e.at, field, was.Value})
+			}
 			was.at = e.at
 		}
 		was = event{is.Fact, max(is.at, was.at)}
 	}
-	return entries[max(len(entries)-value.MaxChanges, 0):]
+	return values
 }
 
 // datesOf returns every date of a setting in order, with the fact that stands on it last. A value without a date
-// corrects all before it. Those of another setup are left out too: beside the row's, they could make a failure that
-// never was.
+// corrects all before it.
 func (d *derivation) datesOf(field int) (events []event) {
 	since := noDate
 	for i := range d.facts {
 		switch f := &d.facts[i]; {
-		case f.isGuess():
-		case d.isOfAnotherSetup(f, field), f.setting() == field && f.isUndated():
+		case f.isGuess(), f.Value == "":
+		case f.setting() == field && f.isUndated():
 			since = max(since, f.until())
 		case f.setting() == field:
 			for _, days := range f.Dates.appendRuns(nil) {
@@ -93,16 +139,4 @@ func (f *Fact) setting() int {
 		return value.TCP
 	}
 	return int(f.Field)
-}
-
-// isOfAnotherSetup reports whether a fact has been replaced, and the effect of some setting turns on it.
-func (d *derivation) isOfAnotherSetup(f *Fact, setting int) bool {
-	switch {
-	case f.Value == "" || setting == value.Validation:
-		return false
-	case f.Field == value.Software:
-		return programOf(f.Value) != programOf(d.row[value.Software])
-	}
-	return f.Field == value.Upstream && f.Value != d.row[value.Upstream] &&
-		slices.Contains([]int{value.TCP, value.Fragments, value.EDNS, value.MTU}, setting)
 }

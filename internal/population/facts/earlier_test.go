@@ -1,14 +1,12 @@
 package facts_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 )
@@ -127,9 +125,55 @@ func TestARepairIsCalledOffWithItsSetting(t *testing.T) {
 func TestALaterWayOfUpdatingLeavesAnEarlierFailure(t *testing.T) {
 	t.Parallel()
 	const said = "id,observed_at,updates\na,"
-	var wrong error
-	if got := verdicts(t, after(t, unbound, said+"110d,manual", said+"150d,automatic")); got == healthy {
-		wrong = errors.New("it " + got)
+	if got := verdicts(t, after(t, unbound, said+"110d,manual", said+"150d,automatic")); got != "fails unknown" {
+		t.Errorf("it %s", got)
 	}
-	known.Issue(t, wrong)
+}
+
+func TestAnEarlierSetupCountsForItsOwnTime(t *testing.T) {
+	t.Parallel()
+	const head = "id,observed_at,software,updates,clock_offset,learned\na,"
+	for rows, want := range map[[2]string]string{
+		{"110d,unbound,manual,,", "150d,unbound,automatic,,K1 K2"}: "fails validates",
+		{"5d,unbound,manual,,", "20d,unbound,automatic,,"}:         healthy,
+		{"110d,unbound,,400d,", "150d,knot,,0s,K1 K2"}:             "fails validates",
+		{"110d,unbound,,,K1 K2", "150d,bind,,,K1 K2"}:              healthy,
+		{"80d,unbound,,,", "90d,knot,,,"}:                          "unknown unknown",
+	} {
+		pop := after(t, unbound, head+rows[0], head+rows[1])
+		for _, pop := range []*population.Population{pop, after(t, written(t, pop))} {
+			if got := verdicts(t, pop); got != want {
+				t.Errorf("after %q it %s", rows, got)
+			}
+		}
+	}
+}
+
+func TestNoNumberOfValuesErasesAFailure(t *testing.T) {
+	t.Parallel()
+	rows := []string{"id,observed_at,loss\na,110d,100%"}
+	for i := range 170 {
+		rows = append(rows, fmt.Sprintf("id,observed_at,loss\na,120d%dh,0.%d%%", i, 1+i%2))
+	}
+	for count, want := range map[int]string{30: "fails validates", len(rows): "unknown validates"} {
+		if got := verdicts(t, after(t, "id,anchors,updates\na,K1 K2,manual", rows[:count]...)); got != want {
+			t.Errorf("after %d it %s", count, got)
+		}
+	}
+}
+
+func TestAVerdictInAGapHoldsForAnyDayOfChange(t *testing.T) {
+	t.Parallel()
+	const head = "id,updates,anchors,forwarding,upstream,installs,restarts,settings_before\n"
+	for cache, want := range map[string]int64{
+		"manual,K1 K2,,,,,at 50d changed_by 150d loss 100%":                                  2,
+		"manual,K1 K2,,,,,at 50d changed_by 150d edns 1400":                                  0,
+		"manual,K1,strict,,,,at 5d changed_by 185d validation off":                           1,
+		`automatic,K1,,,"[{at: 90d, anchors: [K1]}]",,at 1d changed_by 9d state lost`:        0,
+		`automatic,K1,,,"[{at: 170d, anchors: [K1, K2]}]",,at 1d changed_by 175d state lost`: 1,
+	} {
+		if got := phasesOf(t, after(t, head+"a,"+cache+"\nb,manual,K1 K2,,a,,,"))[2]; got.Unknown != want {
+			t.Errorf("with %s, %d are unknown in switch, and %d fail", cache, got.Unknown, got.Fails)
+		}
+	}
 }

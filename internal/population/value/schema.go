@@ -14,8 +14,8 @@ const (
 	MaxResolvers  = 50_000_000
 	MaxCandidates = 16
 	MaxUpstreams  = 4
-	// MaxChanges is how many of one setting's earlier values count.
-	MaxChanges = 16
+	// MaxChanges is how many entries settings_before may have.
+	MaxChanges = 160
 	MaxUsers   = 100_000_000_000
 	// MaxDepth bounds the nesting of a stored value.
 	MaxDepth = 128
@@ -348,7 +348,21 @@ func newResolverFields() [FieldCount]Field {
 // Changeable lists the settings that can change while a resolver is simulated.
 var Changeable = [...]int{Validation, State, ClockOffset, ClockDrift, TCP, Fragments, Loss, RepairAfter, EDNS, MTU}
 
-// The positions of the fields of an entry in settings_before. Those of Changeable follow.
+// Setup lists those that cannot, but for Upstream: earlier and later caches could form a loop.
+var Setup = [...]int{
+	Software, Updates, AnchorForm, Installs, ReadOnlyFrom, Born, Restarts, Offline, Site, ForwardFirst, Forwarding,
+	AnchorRefresh, ClockSetAfter, MaxTTL, MaxReply,
+}
+
+var earlierFields = slices.Concat(Changeable[:], Setup[:])
+
+// EarlierPosition returns that of a field in an entry of settings_before, if it has one.
+func EarlierPosition(field int) (position int, has bool) {
+	i := slices.Index(earlierFields, field)
+	return EarlierFirst + i, i >= 0
+}
+
+// The positions of the fields of an entry in settings_before. Those of Changeable and Setup follow.
 const (
 	EarlierAt = iota
 	EarlierChangedBy
@@ -358,11 +372,16 @@ const (
 func earlierSettings(fields *[FieldCount]Field) *Kind {
 	entry := recordOf("{at: 30d, changed_by: 60d, tcp: false}",
 		Field{"at", times, required}, Field{"changed_by", times, required})
-	for _, f := range Changeable {
-		entry.Fields = append(entry.Fields, fields[f])
+	for _, f := range earlierFields {
+		field := fields[f]
+		if f == Updates {
+			field.Kind = choice("automatic", "package", "manual")
+		}
+		entry.Fields = append(entry.Fields, field)
 	}
+	entry.Added = len(Setup)
 	list := listOf(entry, "["+entry.example+"]")
-	list.Max = int64(MaxChanges * len(Changeable))
+	list.Max = MaxChanges
 	return list
 }
 

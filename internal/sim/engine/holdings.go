@@ -46,7 +46,7 @@ func (j *Job) Holdings(
 		s, visit := players.Get().(*shardRecords), visitor(shard)
 		defer players.Put(s)
 		var drawn population.Resolver
-		var holdings [population.MaxCandidates][]Holding
+		var holdings [population.MaxBehaviours][]Holding
 		var list *[]Holding
 		note := func(from int64, held resolver.Holding) {
 			if len(*list) == 0 || (*list)[len(*list)-1].Holding != held {

@@ -151,7 +151,7 @@ func (s *shardRecords) drawGambler(of stake) error {
 				Profile: b.Profile, Updates: population.Manual, Anchors: s.job.root.OtherKey() - 1,
 				Born: b.Born, Restarts: b.Restarts, Outages: b.Outages, ReadOnlyFrom: keyset.Always,
 				EDNS: b.EDNS, TCP: b.TCP, Fragments: b.Fragments, MTU: b.MTU, LossPPB: b.LossPPB,
-				Upstreams: b.Upstreams, Site: b.Site, ForwardFirst: b.ForwardFirst,
+				Upstreams: b.Upstreams, Meets: b.Meets, Only: b.Only, Site: b.Site, ForwardFirst: b.ForwardFirst,
 			}
 		}
 	}

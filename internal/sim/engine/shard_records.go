@@ -24,7 +24,7 @@ type shardRecords struct {
 
 	// drawn is the resolver at hand, accounts those of its behaviours, and row its records.
 	drawn    population.Resolver
-	accounts [population.MaxCandidates]resolver.Account
+	accounts [population.MaxBehaviours]resolver.Account
 	row      []verdict.Record
 
 	// order is room for lineUp, and who holds what identify needs of each resolver.
@@ -84,6 +84,7 @@ func (s *shardRecords) play() error {
 			return err
 		}
 	}
+	resolver.Splice(s.accounts[:len(s.drawn.Behaviours)])
 	return nil
 }
 

@@ -59,7 +59,7 @@ type Player struct {
 	readers   [population.MaxUpstreams]reader
 	upstreams [population.MaxUpstreams]resolver.Upstream
 	recent    *[recentCaches]recent
-	caches    []int
+	caches    []population.Met
 	// legs, course and detours are those of the last lookAhead.
 	legs     []leg
 	course   course
@@ -85,7 +85,7 @@ type Player struct {
 // recent is a history that a Player has used.
 type recent struct {
 	scene   *Scene
-	index   int
+	met     population.Met
 	history *history
 }
 
@@ -104,14 +104,14 @@ func (p *Player) Play(key draw.Key, b *population.Behaviour) error {
 }
 
 // surroundings returns those of a resolver with some caches.
-func (p *Player) surroundings(caches []int) (resolver.Surroundings, error) {
+func (p *Player) surroundings(caches []population.Met) (resolver.Surroundings, error) {
 	around := resolver.Surroundings{
 		World: p.Scene.World, Shares: p.Scene.Shares, Upstreams: p.upstreams[:len(caches)], Account: p.Account,
 		Leaf: p.history == nil,
 	}
-	p.caches, p.final = caches, false
-	for i, index := range caches {
-		h, err := p.historyOf(index)
+	p.caches, p.final = append(p.caches[:0], caches...), false
+	for i, met := range caches {
+		h, err := p.historyOf(met)
 		if err != nil {
 			return around, err
 		}
@@ -129,7 +129,11 @@ func (p *Player) Start(key draw.Key, b *population.Behaviour, end int64) error {
 }
 
 func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final bool) error {
-	around, err := p.surroundings(b.Upstreams)
+	var caches [population.MaxUpstreams]population.Met
+	for i := range b.Upstreams {
+		caches[i] = b.Met(i)
+	}
+	around, err := p.surroundings(caches[:len(b.Upstreams)])
 	if err != nil {
 		return err
 	}
@@ -203,20 +207,20 @@ func (p *Player) CompleteHistory() error {
 }
 
 // historyOf is Scene.history, which is slow to look one up.
-func (p *Player) historyOf(index int) (*history, error) {
+func (p *Player) historyOf(met population.Met) (*history, error) {
 	if p.history != nil { // A cache has a Player of its own.
-		return p.Scene.history(index, p)
+		return p.Scene.history(met, p)
 	}
 	if p.recent == nil {
 		p.recent = new([recentCaches]recent)
 	}
-	known := &p.recent[index%recentCaches]
-	if known.scene != p.Scene || known.index != index {
-		h, err := p.Scene.history(index, p)
+	known := &p.recent[met.Index%recentCaches]
+	if known.scene != p.Scene || known.met != met {
+		h, err := p.Scene.history(met, p)
 		if err != nil {
 			return nil, err
 		}
-		*known = recent{p.Scene, index, h}
+		*known = recent{p.Scene, met, h}
 	}
 	return known.history, nil
 }

@@ -66,11 +66,11 @@ type playedOnce struct {
 }
 
 // history returns nil for an opaque cache.
-func (s *Scene) history(index int, client *Player) (*history, error) {
+func (s *Scene) history(met population.Met, client *Player) (*history, error) {
 	s = cmp.Or(s.lender, s)
-	known, ok := s.histories.Load(index)
+	known, ok := s.histories.Load(met)
 	if !ok {
-		known, _ = s.histories.LoadOrStore(index, new(playedOnce))
+		known, _ = s.histories.LoadOrStore(met, new(playedOnce))
 	}
 	once := known.(*playedOnce)
 	if once.played.Load() {
@@ -84,14 +84,14 @@ func (s *Scene) history(index int, client *Player) (*history, error) {
 	once.mutex.Lock()
 	defer once.mutex.Unlock()
 	if !once.played.Load() {
-		cache, err := s.Cache(index)
+		cache, err := s.Cache(int(met.Index))
 		if err != nil {
 			return nil, err
 		}
 		if !cache.Opaque {
 			p := &Player{Scene: s, Interrupted: client.Interrupted, Allocate: client.Allocate}
 			p.history = newHistory(s.World)
-			if err := p.Play(cache.Key, &cache.Behaviours[0]); err != nil {
+			if err := p.Play(cache.Key, &cache.Behaviours[met.Behaviour]); err != nil {
 				return nil, err
 			}
 			once.history = p.history

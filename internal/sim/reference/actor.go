@@ -55,16 +55,16 @@ func (s *scheduler) start(roster *population.Roster) error {
 			s.root.addUnknown(resolver.MostOfUnknown(r.Users))
 		}
 	}
-	caches := make([]*actor, len(resolvers))
+	caches := map[population.Met]*actor{}
 	for rank, at := range order {
 		a, r := &actor{rank: rank}, &resolvers[at.resolver]
 		b := &r.Behaviours[at.behaviour]
 		around := resolver.Surroundings{
 			World: s.world, Shares: s.root.shares, Account: &s.accounts[at.resolver][at.behaviour],
 		}
-		for _, index := range b.Upstreams {
+		for i := range b.Upstreams {
 			var upstream resolver.Upstream
-			if cache := caches[index]; cache != nil {
+			if cache := caches[b.Met(i)]; cache != nil {
 				upstream, cache.clients = cache, append(cache.clients, a)
 			}
 			around.Upstreams = append(around.Upstreams, upstream)
@@ -77,8 +77,8 @@ func (s *scheduler) start(roster *population.Roster) error {
 			}
 			a.Connect(&wire{root: s.root}, relays, s.world.Origin)
 		}
-		if !r.Opaque && at.behaviour == 0 {
-			caches[at.resolver] = a
+		if !r.Opaque {
+			caches[population.Met{Index: int32(at.resolver), Behaviour: uint8(at.behaviour)}] = a
 		}
 		a.changesService(s.world.Origin - 1)
 		s.queue.add(a)

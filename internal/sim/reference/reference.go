@@ -5,6 +5,7 @@ package reference
 
 import (
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
@@ -48,7 +49,7 @@ func Hold(ctx context.Context, t *keyset.Timeline, roster *population.Roster, lo
 	outcome := &Outcome{Accounts: s.accounts, Shares: s.root.shares, Loads: s.root.figures(), Events: s.events}
 	for _, accounts := range s.accounts {
 		records := make([]verdict.Record, len(t.Phases))
-		resolver.Judge(records, accounts)
+		resolver.Judge(records, slices.Clone(accounts))
 		outcome.Records = append(outcome.Records, records)
 	}
 	return outcome, ctx.Err()

@@ -27,6 +27,9 @@ type Account struct {
 	// Lapsed is set once only luck has kept the resolver's fetches from a set that a wrong clock rejects.
 	Lapsed bool
 
+	world *World
+	// holds is the time for which the behaviour may be the resolver's.
+	holds keyset.Span
 	// current is the record of the present phase. It lies just beyond Records.
 	current  *Ending
 	phaseEnd int64
@@ -47,11 +50,12 @@ type Account struct {
 	large keyset.Span
 }
 
-func (c *Account) open(r *Resolver) {
+func (c *Account) open(r *Resolver, holds keyset.Span) {
 	if c != nil {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
 			Counted: c.Counted, unplayed: c.unplayed, failingSince: keyset.Always,
+			world: r.World, holds: holds,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:len(r.World.Phases)+1])
@@ -303,6 +307,7 @@ var opaque = Ending{Record: verdict.Record{Cause: verdict.Opaque}}
 // Judge fills in a resolver's record for each phase, from the accounts of its
 // behaviours: one, or one for each candidate of an opaque resolver.
 func Judge(records []verdict.Record, accounts []Account) {
+	Splice(accounts)
 	for phase := range records {
 		record := &opaque
 		if len(accounts) > 0 {

@@ -51,8 +51,8 @@ type part struct {
 	replaced places
 	// peers is the number of parts in its tier.
 	peers int
-	// clients holds the places of each cache's, by the cache's index. played lists its own caches that have just been.
-	clients map[int][]int32
+	// clients holds the places of each cache's. played lists its own caches that have just been.
+	clients map[population.Met][]int32
 	played  []*cache
 
 	script
@@ -119,7 +119,7 @@ func newPart(t *Troupe, actors, peers int) *part {
 		told:      told{latest: memory.Fresh[int32](actors)},
 		flippedAt: longAgo(actors), horizons: longAgo(actors),
 		soonest: longAgo(actors/64 + 1), summoned: make(places, actors/64+1), replaced: make(places, actors/64+1),
-		peers: peers, clients: map[int][]int32{}, drawn: new(population.Resolver),
+		peers: peers, clients: map[population.Met][]int32{}, drawn: new(population.Resolver),
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, firstReach), furthest)),
 		spare:    half / int64(peers),

@@ -20,8 +20,8 @@ type cast struct {
 	count int
 	// shards holds those that have any, by their number.
 	shards []*population.Shard
-	// caches holds, by index, those that any actor depends on. An opaque one is nil.
-	caches map[int]*cache
+	// caches holds those that any actor depends on. An opaque one is nil.
+	caches map[population.Met]*cache
 	// unknown is the most that the resolvers without any behaviour could send, if that counts.
 	unknown load.Rate
 }
@@ -29,7 +29,7 @@ type cast struct {
 // A cache is played for its history alone. Its load is that of another actor, like anybody's.
 type cache struct {
 	fastforward.Cache
-	index int
+	met population.Met
 	// horizon is that of its actor.
 	horizon int64
 }
@@ -46,14 +46,22 @@ type role struct {
 // A call is the roles of one shard, or of one tier of caches.
 type call struct {
 	roles []role
-	// uses pairs the place of a role with the index of each of its caches, in the order of the roles.
-	uses    [][2]int32
+	// uses is in the order of the roles.
+	uses    []use
 	unknown load.Rate
 }
 
+// A use pairs the place of a role with one of its caches.
+type use struct {
+	place int32
+	cache population.Met
+}
+
+func (r *role) met() population.Met { return population.Met{Index: r.index, Behaviour: r.behaviour} }
+
 func (c *call) add(r role, b *population.Behaviour) {
-	for _, index := range b.Upstreams {
-		c.uses = append(c.uses, [2]int32{int32(len(c.roles)), int32(index)})
+	for i := range b.Upstreams {
+		c.uses = append(c.uses, use{int32(len(c.roles)), b.Met(i)})
 	}
 	c.roles = append(c.roles, r)
 }
@@ -66,11 +74,11 @@ func (t *Troupe) enrol(ctx context.Context) error {
 		return err
 	}
 	var caches []call
-	t.caches = map[int]*cache{}
+	t.caches = map[population.Met]*cache{}
 	for _, c := range calls {
 		t.unknown, t.count = t.unknown+c.unknown, t.count+len(c.roles)
 		for _, use := range c.uses {
-			if err := t.callCache(int(use[1]), &caches); err != nil {
+			if err := t.callCache(use.cache, &caches); err != nil {
 				return err
 			}
 		}
@@ -110,16 +118,16 @@ func (t *Troupe) callPortion(portion Portion, c *call) error {
 }
 
 // callCache adds a cache and those above it to the calls of their depths.
-func (t *Troupe) callCache(index int, byDepth *[]call) error {
-	if _, known := t.caches[index]; known {
+func (t *Troupe) callCache(met population.Met, byDepth *[]call) error {
+	if _, known := t.caches[met]; known {
 		return nil
 	}
-	drawn, err := t.Roster.Cache(index)
-	t.caches[index] = nil
+	drawn, err := t.Roster.Cache(int(met.Index))
+	t.caches[met] = nil
 	if err != nil || drawn.Opaque {
 		return err
 	}
-	b := &drawn.Behaviours[0]
+	b := &drawn.Behaviours[met.Behaviour]
 	depth, err := t.Roster.Depth(b)
 	if err != nil {
 		return err
@@ -127,10 +135,10 @@ func (t *Troupe) callCache(index int, byDepth *[]call) error {
 	for len(*byDepth) <= depth {
 		*byDepth = append(*byDepth, call{})
 	}
-	t.caches[index] = &cache{Cache: t.scene.Keep(index), index: index}
-	(*byDepth)[depth].add(role{key: drawn.Key, index: int32(index), silent: true}, b)
-	for _, above := range b.Upstreams {
-		if err := t.callCache(above, byDepth); err != nil {
+	t.caches[met] = &cache{Cache: t.scene.Keep(met), met: met}
+	(*byDepth)[depth].add(role{key: drawn.Key, index: met.Index, behaviour: met.Behaviour, silent: true}, b)
+	for i := range b.Upstreams {
+		if err := t.callCache(b.Met(i), byDepth); err != nil {
 			return err
 		}
 	}
@@ -150,9 +158,9 @@ func (t *Troupe) deal(calls []call) {
 		for _, c := range calls {
 			for i, r := range c.roles {
 				own := (place+i)/atOnce%len(tier) == number
-				for ; len(c.uses) > 0 && c.uses[0][0] == int32(i); c.uses = c.uses[1:] {
-					if index := int(c.uses[0][1]); own {
-						part.clients[index] = append(part.clients[index], int32(len(part.actors)))
+				for ; len(c.uses) > 0 && c.uses[0].place == int32(i); c.uses = c.uses[1:] {
+					if met := c.uses[0].cache; own {
+						part.clients[met] = append(part.clients[met], int32(len(part.actors)))
 					}
 				}
 				if own {

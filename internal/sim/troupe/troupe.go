@@ -114,7 +114,7 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.open()
 	p.check()
 	for _, c := range played {
-		for _, place := range p.clients[c.index] {
+		for _, place := range p.clients[c.met] {
 			p.summoned.add(place)
 		}
 	}

@@ -13,7 +13,7 @@ func (p *part) play(place int32) error {
 	a, player := &p.actors[place], &p.player
 	own, u := &cache{}, &p.nobody
 	if a.silent {
-		own = p.caches[int(a.index)]
+		own = p.caches[a.met()]
 	}
 	if p.runners != nil {
 		u = &p.runners[place]
@@ -33,7 +33,7 @@ func (p *part) play(place int32) error {
 	if !a.silent {
 		return nil
 	}
-	p.played = append(p.played, p.caches[int(a.index)])
+	p.played = append(p.played, p.caches[a.met()])
 	return player.CompleteHistory()
 }
 
@@ -78,8 +78,8 @@ func (p *part) limitOf(a *actor, base *fastforward.Runner) int64 {
 	case p.left < wary:
 		limit = min(limit, p.cue.Ahead+int64(p.left)*p.ttl)
 	}
-	for _, index := range p.player.Caches() {
-		if c := p.caches[index]; c != nil {
+	for _, met := range p.player.Caches() {
+		if c := p.caches[met]; c != nil {
 			limit = min(limit, c.horizon)
 		}
 	}
@@ -113,7 +113,11 @@ func (p *part) bring(a *actor, base *fastforward.Runner) error {
 
 	var relays resolver.Relays
 	if p.Lottery.Most && len(player.Caches()) > 0 {
-		relays, err = p.Root.RelaysOf(player.Caches(), p.Roster.Cache)
+		caches := make([]int, 0, population.MaxUpstreams)
+		for _, met := range player.Caches() {
+			caches = append(caches, int(met.Index))
+		}
+		relays, err = p.Root.RelaysOf(caches, p.Roster.Cache)
 	}
 	p.log.Open(p.shares, p.cue.Frontier)
 	player.Connect(&p.log, relays, from)
@@ -150,7 +154,7 @@ func (p *part) takeUp(a *actor, base *fastforward.Runner) (from int64, err error
 		if err != nil {
 			return 0, err
 		}
-		return origin, p.player.Start(a.key, &drawn.Behaviours[0], origin)
+		return origin, p.player.Start(a.key, &drawn.Behaviours[a.behaviour], origin)
 	}
 	b := p.behaviourOf(a)
 	return origin, p.player.Start(a.key, b, max(p.cue.Frontier-resolver.LongestFetchOf(b), origin))
