@@ -72,7 +72,7 @@ func (c *checker) denials() {
 		}
 		c.report(largeDenial, p.From, "%s the reply for a name that does not exist has about %d bytes%s, over %d. "+
 			"Resolvers without TCP give SERVFAIL for such names, and the others ask again over TCP, "+
-			"which a rehearsal's load leaves out. Use a smaller zone-signing key",
+			"which adds to the sites' load. Use a smaller zone-signing key",
 			c.during(p.Span), bytes, cookie, limit)
 	}
 }

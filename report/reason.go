@@ -41,6 +41,13 @@ func (p Phase) Reason() string {
 			p.Step, p.Unconfirmed.Site)
 	case !p.PlayedUntil.IsZero():
 		return fmt.Sprintf("The play of overload ended at %s, before %s did.", display.Time(p.PlayedUntil), p.Step)
+	case p.Denials != nil:
+		return fmt.Sprintf("In %s the records keep the limits, but they leave out denials that need TCP: up to %s a "+
+			"second at site %s, which answers %s queries a second over TCP.",
+			p.Step, display.Count(p.Denials.PerSecond), p.Denials.Site, display.Count(p.Denials.Capacity))
+	case p.Stressed != nil && p.LuckOf != "" && p.Played != nil:
+		return fmt.Sprintf("In %s the records keep the limits only by luck. They break one if %s fetches the key set "+
+			"at another hour, or a full site drops more of its tries.", p.Step, p.LuckOf)
 	case p.Stressed != nil && p.LuckOf != "":
 		return fmt.Sprintf("In %s the records keep the limits only by luck. They break one if %s fetches the key set "+
 			"at another hour.", p.Step, p.LuckOf)

@@ -106,8 +106,10 @@ type Phase struct {
 	Limit *Limit `json:"limit,omitempty"`
 	// Stressed is Limit in the worst further lottery, if the records are a go and that has less margin.
 	Stressed *Limit `json:"limit_with_more_overload,omitempty"`
-	// LuckOf names the resolver on whose luck a go would rest. Stressed is then Limit with its timers at another hour.
+	// LuckOf names the resolver on whose luck a go would rest. Stressed is then Limit with its other luck.
 	LuckOf string `json:"luck_of,omitempty"`
+	// Denials is present if the records are a go, but a site may lack room for those.
+	Denials *Denials `json:"denials_over_capacity,omitempty"`
 	// CheckErrors names the rules of package check that the plan breaks in the phase.
 	CheckErrors []string `json:"check_errors,omitempty"`
 	// Unconfirmed is never set by this release.

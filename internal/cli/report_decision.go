@@ -88,6 +88,8 @@ func (v reportView) limits(p report.Phase) {
 	case l.Margin < 0:
 	case len(p.CheckErrors) > 0:
 		row = []any{p.Step, strings.Join(p.CheckErrors, ", "), "", "", "", ""}
+	case p.Denials != nil:
+		row = []any{p.Step, "denials over TCP", "", "", "", ""}
 	case p.Stressed != nil && p.Stressed.Margin < 0:
 		worse, draw := p.Stressed, " (lottery)"
 		if p.LuckOf != "" {

@@ -36,6 +36,37 @@ func TestIdleConnectionsKeepOutThoseWhoCloseTheirs(t *testing.T) {
 	}
 }
 
+func TestABurstIsAnsweredJustIfItFitsTheFreeConnections(t *testing.T) {
+	for bursts, fit := range map[string]bool{
+		"150, born: 5000s": true, "151, born: 5000s": false,
+		"150, born: {uniform: [5000s, 5005s]}": true, "151, born: {uniform: [5000s, 5005s]}": false,
+		"100, born: 5000s; 100, born: 5030s": true, "100, born: 5000s; 100, born: 5029s": false,
+		"100, born: 3599s; 100, born: 3600s": false, "149, born: 5000s; 2, born: 5020s": false,
+	} {
+		var groups []string
+		for burst := range strings.SplitSeq(bursts, "; ") {
+			groups = append(groups, static+"software: unbound, count: "+burst)
+		}
+		c := trial{ttl: "2d", end: "2h", sites: "{name: a, tcp_connections: 150}"}.with(groups...)
+		if compareWithPlain(t, jobOf(t, overTCP(c), 1)).dropped() == fit {
+			t.Errorf("with %s, queries are dropped: %t", bursts, fit)
+		}
+	}
+}
+
+func TestWhatASiteNeedsDoesNotDependOnItsConnections(t *testing.T) {
+	for _, software := range []string{"bind", "knot", "unbound"} {
+		needed := func(limits string) int64 {
+			c := trial{ttl: "2d", end: "2h", sites: "{name: a" + limits + "}"}.with(
+				"count: 400, " + static + "born: 5000s, software: " + software)
+			return rehearse(t, jobOf(t, overTCP(c), 1)).phases[1].Sites[0].TCP.Needed
+		}
+		if got, want := needed(", tcp_per_second: 100, tcp_connections: 150"), needed(""); got != want {
+			t.Errorf("for %s it needs %d, but %d without limits", software, got, want)
+		}
+	}
+}
+
 // overTCP makes the key set too large for UDP.
 func overTCP(c populationtest.Case) populationtest.Case {
 	c.Plan = strings.ReplaceAll(c.Plan, "ED25519", "RSASHA256, bits: 4096")

@@ -46,7 +46,8 @@ func TestHoldDownsRunUnderOverloadAsInThePlainScheduler(t *testing.T) {
 // compareWithPlain returns the whole play. The usual rehearsal, which trusts its census, must agree as far as it goes.
 func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 	t.Helper()
-	want := must.Have(reference.Rehearse(t.Context(), job.Timeline(), job.Roster()))
+	from := must.Have(job.AmpleUntil(t.Context(), engine.Options{}))
+	want := must.Have(reference.RehearseFrom(t.Context(), job.Timeline(), job.Roster(), from))
 	whole, usual := playAll(t, job), rehearse(t, job)
 	compareShares(t, want.Shares, whole.shares())
 	compareShares(t, want.Shares, usual.shares())
@@ -61,7 +62,8 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 			t.Fatalf("the load in %s (-plain +played):\n%s", p.Step, diff)
 		}
 		comparePeaks(t, job, want.Shares, want.Loads[phase], p.Sites)
-		unconfirmed := plain.Decision == report.Go && p.Decision == report.Undecided && p.Stressed != nil
+		unconfirmed := plain.Decision == report.Go && p.Decision == report.Undecided &&
+			(p.Stressed != nil || p.Denials != nil)
 		if p.Limit != nil && p.Limit.Margin != plain.Limit.Margin || p.Decision != plain.Decision && !unconfirmed {
 			t.Errorf("%s is %s by %+v, want %s by %+v", p.Step, p.Decision, p.Limit, plain.Decision, plain.Limit)
 		}
@@ -85,7 +87,7 @@ func exactFigures(job *engine.Job, soFar []report.Phase) cmp.Option {
 		}
 	}
 	if census.Everybody(job.Roster().Len()) && events-seconds <= 1<<20 {
-		return cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")
+		return cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt", "WhenNeeded")
 	}
 	return cmp.Comparer(func(a, b report.Load) bool {
 		return a.Dropped == b.Dropped && a.OverloadedSeconds == b.OverloadedSeconds && cmp.Equal(a.Capacity, b.Capacity)

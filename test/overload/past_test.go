@@ -44,3 +44,10 @@ func TestAProgramWithoutTCPIsAsLoudAsTheRealOne(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatTheFirstPhaseNeedsCoversThePast(t *testing.T) {
+	needed := rehearse(t, jobOf(t, floodedBefore("2027-03-02", 1_000_000), 1)).phases[0].Sites[0].UDP.Needed
+	if fails := rehearse(t, jobOf(t, floodedBefore("2027-03-02", needed), 1)).phases[1].Fails; fails > 0 || needed < 1e4 {
+		t.Errorf("%d fail at the %d that the site is said to need", fails, needed)
+	}
+}

@@ -97,6 +97,9 @@ func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
 		c := &cells[i]
 		c.gauge = load.NewGauge(t.gauged, site, int64(t.Resolvers), c.grain)
 		c.gauge.Ample, c.overFrom = t.isAmple(), keyset.Never
+		if t.AmpleUntil != nil {
+			c.gauge.AmpleUntil = *t.AmpleUntil
+		}
 		if c.view.From >= c.view.To {
 			return nil
 		}

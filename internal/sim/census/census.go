@@ -30,7 +30,29 @@ type Census struct {
 	Exact []bool
 	// Candidates is the most that any resolver has.
 	Candidates int
+	// LeastBuffer is a size of reply that reaches everybody over UDP.
+	LeastBuffer int
+	// Denials holds each phase's, or is nil if none needs TCP. Tally leaves it to its caller.
+	Denials []Crowding
+	// No query is dropped before AmpleUntil.
+	AmpleUntil int64
 }
+
+// BeginAt takes back each shortage before a second.
+func (c *Census) BeginAt(s *load.Schedule, second int64) {
+	c.AmpleUntil = second
+	for _, from := range [][]int64{c.ShortFrom, c.MostFrom, c.OverFrom} {
+		for i := range from {
+			from[i] = max(from[i], second)
+			if from[i] >= s.SpanOf(i-1).To {
+				from[i] = keyset.Never
+			}
+		}
+	}
+}
+
+// MostBehind returns the most load for which a site is said to need some capacity.
+func MostBehind(needed int64) int64 { return 2 * needed / 3 }
 
 // Shares returns those against which a census finds what the sites need.
 func Shares(t *keyset.Timeline) *load.Shares {
@@ -46,6 +68,8 @@ type Sheets struct {
 	Played   bool
 	Sample
 	Shards [][]byte
+	// AmpleUntil, unless nil, is that of the census before the play.
+	AmpleUntil *int64
 }
 
 // Tally adds them up.
@@ -70,7 +94,8 @@ func Tally(ctx context.Context, sheets Sheets) (*Census, error) {
 	if err := parallel.Each(ctx, len(columns), func(i int) error { return t.addUp(ctx, i, columns[i]) }); err != nil {
 		return nil, err
 	}
-	c, doubtful := &Census{Candidates: t.candidates}, t.opaque
+	c, doubtful := &Census{Candidates: t.candidates, LeastBuffer: usualBuffer - t.narrowing}, t.opaque
+	c.AmpleUntil = keyset.Always
 	for phase := load.Past; phase < len(s.Phases); phase++ {
 		doubtful = c.add(&t, phase) || doubtful
 		if phase != load.Past {
@@ -88,6 +113,8 @@ type tally struct {
 	views  []View
 	// cells holds each column's, for the past and then for each phase.
 	cells [][]cell
+	// past holds what the sites need in that. The first phase answers for it.
+	past []report.Site
 }
 
 // isAmple reports whether every query is taken to be answered. Only the whole load of a play gives its drops.
@@ -123,7 +150,20 @@ func (c *Census) add(t *tally, phase int) (doubtful bool) {
 			}
 		}
 	}
-	if phase != load.Past {
+	for i := 0; i < len(sites) && phase == 0; i++ {
+		for transport := range keyset.Transports {
+			own, before := load.LaneOf(&sites[i], transport), load.LaneOf(&t.past[i], transport)
+			if before.Needed > own.Needed {
+				own.Needed = before.Needed
+				own.NeededAt = t.Schedule.Time(t.cells[i][0].gauge.Meters[0][transport].PeakAt)
+				least := t.Schedule.LeastCapacity(i, transport, view.Span)
+				own.WhenNeeded = t.Schedule.Above(least, i, transport, own.NeededAt)
+			}
+		}
+	}
+	if phase == load.Past {
+		t.past = sites
+	} else {
 		sampled := slices.ContainsFunc(t.cells, func(cells []cell) bool { return cells[1+phase].grain > 1 })
 		c.Sites, c.Exact = append(c.Sites, sites), append(c.Exact, !sampled)
 	}

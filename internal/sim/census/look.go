@@ -15,6 +15,8 @@ type Look struct {
 	Closer int
 	// Views holds that of the past, and then of each phase up to the last that has any.
 	Views []View
+	// Whole has each query count as one, however briefly it holds a connection.
+	Whole bool
 }
 
 // A View is some lanes in a part of a phase. The zero value has none.
@@ -67,7 +69,11 @@ func (v *View) sampledWith(t *keyset.Timeline) (sites uint64) {
 
 // Append encodes the look.
 func (l Look) Append(data []byte) []byte {
-	data = binary.AppendUvarint(append(data, byte(l.Closer)), uint64(len(l.Views)))
+	whole := byte(0)
+	if l.Whole {
+		whole = 1
+	}
+	data = binary.AppendUvarint(append(data, byte(l.Closer), whole), uint64(len(l.Views)))
 	for _, v := range l.Views {
 		data = binary.AppendVarint(binary.AppendVarint(data, v.From), v.To)
 		data = binary.AppendUvarint(binary.AppendUvarint(data, v.Sites[keyset.UDP]), v.Sites[keyset.TCP])
@@ -77,7 +83,7 @@ func (l Look) Append(data []byte) []byte {
 
 // ReadLook reads what Append wrote.
 func ReadLook(in *varint.Reader[[]byte]) Look {
-	l := Look{Closer: in.UpTo(int64(in.Byte()), closest)}
+	l := Look{Closer: in.UpTo(int64(in.Byte()), closest), Whole: in.UpTo(int64(in.Byte()), 1) == 1}
 	for range in.Count() {
 		l.Views = append(l.Views, View{keyset.Span{From: in.Int(), To: in.Int()}, [...]uint64{in.Uint(), in.Uint()}})
 	}
@@ -94,7 +100,7 @@ func (c *Census) Sharpen(t *keyset.Timeline, affords func(Look) bool, count func
 			if left[first] == (View{}) {
 				continue
 			}
-			look := Look{closer, takeAlike(t, left, left[first].sampledWith(t))}
+			look := Look{Closer: closer, Views: takeAlike(t, left, left[first].sampledWith(t))}
 			if !affords(look) {
 				continue
 			}

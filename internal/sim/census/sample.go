@@ -64,13 +64,13 @@ func (s Sample) grains(t *keyset.Timeline) []int64 {
 // next returns the sample of the next closer look at a view, and reports whether that is any denser.
 func (s Sample) next(t *keyset.Timeline, v View) (next Sample, isDenser bool) {
 	s.Views = []View{v}
-	next = Sample{s.Resolvers, Look{min(s.Closer+1, closest), s.Views}}
+	next = Sample{s.Resolvers, Look{Closer: min(s.Closer+1, closest), Views: s.Views}}
 	return next, !slices.Equal(s.grains(t), next.grains(t))
 }
 
 // finest returns a site's grain in the closest look.
 func (s Sample) finest(t *keyset.Timeline, site int) int64 {
-	s.Look = Look{closest, []View{Everywhere(keyset.Span{})}}
+	s.Look = Look{Closer: closest, Views: []View{Everywhere(keyset.Span{})}}
 	return s.grains(t)[site]
 }
 

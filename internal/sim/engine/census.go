@@ -15,16 +15,23 @@ import (
 func (r *Rehearsal) count(
 	ctx context.Context, shares []Shares, lottery load.Lottery, look census.Look,
 ) (*census.Census, error) {
-	j := r.Job
-	result, err := r.round(ctx, &Task{kind: forLoad, shards: j.Shards(), shares: shares, lottery: lottery, look: look})
+	sheets, err := r.sheets(ctx, shares, lottery, look)
 	if err != nil {
 		return nil, err
 	}
+	return census.Tally(ctx, sheets)
+}
+
+func (r *Rehearsal) sheets(
+	ctx context.Context, shares []Shares, lottery load.Lottery, look census.Look,
+) (census.Sheets, error) {
+	j := r.Job
+	result, err := r.round(ctx, &Task{kind: forLoad, shards: j.Shards(), shares: shares, lottery: lottery, look: look})
 	sheets := census.Sheets{Schedule: j.schedule, Played: shares != nil, Sample: j.sample(look)}
-	for shard := range j.Shards() {
+	for shard := 0; shard < j.Shards() && err == nil; shard++ {
 		sheets.Shards = append(sheets.Shards, result.sheets[shard])
 	}
-	return census.Tally(ctx, sheets)
+	return sheets, err
 }
 
 func (j *Job) sample(look census.Look) census.Sample {
@@ -50,7 +57,13 @@ func (r *Rehearsal) survey(ctx context.Context) (*census.Census, error) {
 	default:
 		err = c.Sharpen(j.schedule.Timeline, func(census.Look) bool { return true }, count)
 	}
-	return c, err
+	if err == nil {
+		err = r.countWhole(ctx, c)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c, j.addDenials(ctx, c)
 }
 
 // recountable returns for how many phases the play has had so few tries that another census has room for them.
@@ -77,7 +90,12 @@ func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
 	var whole *census.Census
 	small := s.Played[:s.recountable()]
 	if census.Everybody(r.Job.roster.Len()) && slices.ContainsFunc(small, (*playedPhase).dropped) {
-		whole, err = r.count(ctx, s.Shares[:len(small)], load.Lottery{}, census.Look{})
+		var sheets census.Sheets
+		sheets, err = r.sheets(ctx, s.Shares[:len(small)], load.Lottery{}, census.Look{})
+		if err == nil {
+			sheets.AmpleUntil = &s.Census.AmpleUntil
+			whole, err = census.Tally(ctx, sheets)
+		}
 	}
 	for phase := 0; phase < len(s.Played) && err == nil; phase++ {
 		played := s.Played[phase]

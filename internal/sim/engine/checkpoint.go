@@ -39,7 +39,8 @@ func (s *solution) shortOfMost() (short []bool) {
 	return short
 }
 
-// describe adds the load to a phase's report. One in or before which the play ended is no go.
+// describe adds the load to a phase's report. One in or before which the play ended is no go,
+// and nor is one without room for its denials.
 func (s *solution) describe(p *report.Phase, phase int, schedule *load.Schedule) {
 	p.Sites = slices.Clone(s.Census.Sites[phase])
 	if played := s.Played[phase]; played != nil {
@@ -51,6 +52,9 @@ func (s *solution) describe(p *report.Phase, phase int, schedule *load.Schedule)
 		if p.Decision == report.Go {
 			p.Decision = report.Undecided
 		}
+	}
+	if d := s.Census.Denials; d != nil && p.Decision == report.Go && d[phase].Threatens(p.Limit) {
+		p.Decision, p.Denials = report.Undecided, new(d[phase].Denials)
 	}
 }
 

@@ -149,7 +149,8 @@ func compareWithPlain(t *testing.T, job *engine.Job) {
 
 func compareLoads(t *testing.T, want, got []report.Site) {
 	t.Helper()
-	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")); diff != "" {
+	withoutNeeds := cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt", "WhenNeeded")
+	if diff := cmp.Diff(want, got, withoutNeeds); diff != "" {
 		t.Errorf("load (-plain +engine):\n%s", diff)
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // IsFirstCensus reports whether the task is the one with which every rehearsal begins.
 func (t *Task) IsFirstCensus() bool {
-	return t.kind == forLoad && t.shares == nil && t.look.Views == nil
+	return t.kind == forLoad && t.shares == nil && t.look.Views == nil && !t.look.Whole
 }
 
 // Census returns a result for the later job's first census, given the earlier job's.

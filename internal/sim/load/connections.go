@@ -1,6 +1,10 @@
 package load
 
-import "halvard.example/rollcall/keyset"
+import (
+	"slices"
+
+	"halvard.example/rollcall/keyset"
+)
 
 // A site with c connections, each of which stays for t seconds, can go on answering c/t queries a second over TCP
 // (Little's law). So its TCP lane has no more capacity than that for the longest stay, and a query that leaves sooner
@@ -30,6 +34,19 @@ func (c *connections) overTCP(queries Rate, keeps int64) Rate {
 	part := min(max((Rate(keeps)*PerSecond+exchange)/Rate(c.idle), c.least), PerSecond)
 	return (queries*part + PerSecond - 1) / PerSecond
 }
+
+// WithoutConnections returns a timeline in which no site limits them.
+func WithoutConnections(t *keyset.Timeline) *keyset.Timeline {
+	free := *t
+	free.Sites = slices.Clone(t.Sites)
+	for i := range free.Sites {
+		free.Sites[i].Connections, free.Sites[i].Idle = 0, 0
+	}
+	return &free
+}
+
+// LongestIdle returns that of the sites which limit their connections, or zero.
+func (s *Schedule) LongestIdle() int64 { return s.longestIdle }
 
 // Lightens reports whether any query counts for less, of a resolver that leaves each connection open for some seconds.
 func (s *Schedule) Lightens(keeps int64) bool { return keeps < s.longestIdle }

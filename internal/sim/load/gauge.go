@@ -14,9 +14,10 @@ type Gauge struct {
 	site     int
 	// resolvers is the population's size, and grain how many of them each one that is counted stands for.
 	resolvers, grain int64
-	// Ample has it take every query to be answered, whatever the capacity.
-	Ample  bool
-	Meters Readings
+	// Ample has it take every query to be answered, whatever the capacity. So it does before AmpleUntil.
+	Ample      bool
+	AmpleUntil int64
+	Meters     Readings
 	// AlarmAt is the first second in which a transport had more load than its Alarm.
 	Alarm   [keyset.Transports]Rate
 	AlarmAt int64
@@ -26,6 +27,7 @@ type Gauge struct {
 	day     int
 	regime  *Site
 	until   int64
+	ample   bool
 }
 
 // Readings holds a Gauge's meters of the past, and then of each phase. It can be written as JSON.
@@ -86,7 +88,7 @@ type reading struct {
 // NewGauge returns one for a population of some size, of which one resolver in grain is counted.
 func NewGauge(s *Schedule, site int, resolvers, grain int64) *Gauge {
 	return &Gauge{
-		schedule: s, site: site, resolvers: resolvers, grain: grain,
+		schedule: s, site: site, resolvers: resolvers, grain: grain, AmpleUntil: keyset.Always,
 		Meters: make([][keyset.Transports]meter, 1+len(s.Phases)), until: keyset.Always, AlarmAt: keyset.Never,
 	}
 }
@@ -111,6 +113,10 @@ func (g *Gauge) reach(now int64, floods *Traffic) {
 	g.present, g.regime = &g.Meters[1+phase], &regime.Sites[g.site]
 	g.day = int((now - span.From) / input.Day)
 	g.until = min(span.From+int64(g.day+1)*input.Day, span.To, regime.To)
+	g.ample = g.Ample
+	if now < g.AmpleUntil {
+		g.ample, g.until = true, min(g.until, g.AmpleUntil)
+	}
 	for transport := range keyset.Transports {
 		if m := &g.present[transport]; m.Days == nil {
 			steady := g.resolvers * g.regime.Share / draw.Billion * 2 / max(s.Sets[s.SetAt(now)].TTL, 1)
@@ -123,7 +129,7 @@ func (g *Gauge) reach(now int64, floods *Traffic) {
 
 func (g *Gauge) threshold(transport keyset.Transport, floods Rate) Rate {
 	threshold := floods + g.present[transport].Usual
-	if capacity := g.regime.Capacity[transport]; capacity < threshold.Whole() && !g.Ample {
+	if capacity := g.regime.Capacity[transport]; capacity < threshold.Whole() && !g.ample {
 		return Rate(capacity) * PerSecond
 	}
 	return threshold
@@ -155,14 +161,13 @@ func (g *Gauge) Sum(o *Offered, seconds int64) {
 
 // Pass counts seconds that each have the same load, and lie in one Regime.
 func (g *Gauge) Pass(span keyset.Span, o *Offered) {
-	g.reach(span.From, &o.Floods)
-	shares := [...]Share{All, All}
-	if !g.Ample {
-		shares = g.regime.Serve(o)
-	}
-	tries, floods := o.Tries.Lanes(shares[keyset.UDP]), o.Floods.Lanes(shares[keyset.UDP])
 	for span.From < span.To {
 		g.reach(span.From, &o.Floods)
+		shares := [...]Share{All, All}
+		if !g.ample {
+			shares = g.regime.Serve(o)
+		}
+		tries, floods := o.Tries.Lanes(shares[keyset.UDP]), o.Floods.Lanes(shares[keyset.UDP])
 		part := keyset.Span{From: span.From, To: min(span.To, g.until)}
 		for transport := range keyset.Transports {
 			r := reading{part, tries[transport] + floods[transport]}

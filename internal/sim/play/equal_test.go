@@ -146,7 +146,7 @@ func compareCensus(t *testing.T, config troupe.Config, shares *load.Shares, want
 	}
 }
 
-var withoutNeeds = cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt")
+var withoutNeeds = cmpopts.IgnoreFields(report.Load{}, "Needed", "NeededAt", "WhenNeeded")
 
 func TestSharesAndRecordsEqualThePlainSchedulers(t *testing.T) {
 	for kind, draw := range map[string]func(*testing.T, uint64) (*plan.Plan, *population.Population){

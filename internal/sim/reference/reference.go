@@ -33,8 +33,19 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 
 // Hold is Rehearse for any lottery.
 func Hold(ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery) (*Outcome, error) {
+	return hold(ctx, t, roster, lottery, keyset.Always)
+}
+
+// RehearseFrom is Rehearse for a root that holds no lottery before a second.
+func RehearseFrom(ctx context.Context, t *keyset.Timeline, roster *population.Roster, from int64) (*Outcome, error) {
+	return hold(ctx, t, roster, load.Lottery{}, from)
+}
+
+func hold(
+	ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery, from int64,
+) (*Outcome, error) {
 	s := scheduler{world: resolver.NewWorld(roster.Timeline())}
-	s.root = newRoot(s.world.Timeline, roster.Len(), lottery)
+	s.root = newRoot(s.world.Timeline, roster.Len(), lottery, from)
 	if err := s.start(roster); err != nil {
 		return nil, err
 	}

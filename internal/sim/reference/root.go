@@ -37,12 +37,16 @@ type arrivals struct {
 	wires []*wire
 }
 
-func newRoot(t *keyset.Timeline, resolvers int, lottery load.Lottery) *root {
+func newRoot(t *keyset.Timeline, resolvers int, lottery load.Lottery, from int64) *root {
 	r := &root{shares: load.Alone(t), now: t.Origin - 1, agenda: map[int64]*arrivals{}}
 	r.shares.Lottery = lottery
 	for i := range t.Sites {
 		gauge := load.NewGauge(r.shares.Schedule, i, int64(resolvers), 1)
+		gauge.AmpleUntil = from
 		r.sites = append(r.sites, site{gauge: gauge, served: t.Origin})
+	}
+	if t.Origin < from && from < t.End {
+		r.at(from)
 	}
 	for change := t.Origin; change < t.End; change = r.shares.RegimeAt(change).To {
 		r.at(change)
@@ -102,6 +106,9 @@ func (r *root) receive(t load.Tries) {
 }
 
 func (r *root) sharesOf(i int, second int64, offered *load.Offered) [keyset.Transports]load.Share {
+	if second < r.sites[i].gauge.AmpleUntil {
+		return [...]load.Share{load.All, load.All}
+	}
 	return r.shares.RegimeAt(second).Sites[i].Serve(offered)
 }
 

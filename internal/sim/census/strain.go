@@ -1,0 +1,99 @@
+package census
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/keyset"
+)
+
+// FirstStrain returns a second before which no site lacks capacity or a free connection, given the sheets of a Whole
+// look. Only a count of everybody can tell, so for a sample it is the origin.
+func FirstStrain(ctx context.Context, sheets Sheets) (int64, error) {
+	s := sheets.Schedule
+	if !Everybody(sheets.Resolvers) || s.RefusedInThePast() {
+		return s.Origin, nil
+	}
+	var all heading
+	columns, firsts := make([][][]byte, 2*len(s.Sites)), make([]int64, len(s.Sites))
+	for _, data := range sheets.Shards {
+		if err := all.read(data, columns); err != nil {
+			return 0, err
+		}
+	}
+	err := parallel.Each(ctx, len(firsts), func(i int) error {
+		l := ledger{site: &s.Sites[i], counted: s.End, steps: []step{{all.unknown, int32(s.Origin), load.OverBoth}}}
+		l.agenda.Reset(keyset.Span{From: s.Origin, To: s.End}, false)
+		for _, data := range slices.Concat(columns[i], columns[len(firsts)+i]) {
+			if err := readColumn(data, l.enter); err != nil {
+				return err
+			}
+		}
+		firsts[i] = l.firstStrain(ctx)
+		return ctx.Err()
+	})
+	return slices.Min(firsts), err
+}
+
+// A ledger is all that one site may be sent. Nobody is left out before the second counted.
+type ledger struct {
+	site    *keyset.Site
+	agenda  load.Agenda
+	steps   []step
+	counted int64
+}
+
+func (l *ledger) enter(t *load.Tries, _ int64) {
+	switch rate := load.Rate(t.Weight); {
+	case t.Way == 0:
+		l.counted = min(l.counted, int64(t.First))
+	case t.Period == load.Flowing:
+		l.steps = append(l.steps, step{rate, t.First, t.Way}, step{-rate, t.Last + 1, t.Way})
+	case int64(t.First) < l.agenda.To && int64(t.Last) >= l.agenda.From:
+		l.agenda.Add(t, 1)
+	}
+}
+
+// firstStrain takes each connection to stay open for as long as the site lets it.
+func (l *ledger) firstStrain(ctx context.Context) int64 {
+	slices.SortFunc(l.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	var count load.Count
+	var floods load.Traffic
+	var open load.Rate
+	opened, most := make([]load.Rate, max(l.site.Idle, 1)), cmp.Or(l.site.Connections, keyset.Unlimited)
+	for tile := range count.Tiles(&l.agenda) {
+		for now := tile.From; now < min(tile.To, l.counted); now++ {
+			for ; len(l.steps) > 0 && int64(l.steps[0].at) <= now; l.steps = l.steps[1:] {
+				floods[l.steps[0].way-1] += l.steps[0].rate
+			}
+			sent := floods
+			for way, tries := range count.Seconds(now) {
+				sent[way] += tries[now&(load.PageSeconds-1)]
+			}
+			lanes, oldest := sent.Lanes(load.All), &opened[(now-l.agenda.From)%int64(len(opened))]
+			open, *oldest = open+lanes[keyset.TCP]-*oldest, lanes[keyset.TCP]
+			if open.Whole() > most || l.exceeds(lanes, now) {
+				return now
+			}
+		}
+		if tile.To >= l.counted || ctx.Err() != nil {
+			break
+		}
+	}
+	if l.counted < l.agenda.To {
+		return l.counted
+	}
+	return keyset.Never
+}
+
+func (l *ledger) exceeds(lanes [keyset.Transports]load.Rate, now int64) bool {
+	for transport := range keyset.Transports {
+		if capacity, _ := l.site.CapacityAt(transport, now); lanes[transport].Whole() > capacity {
+			return true
+		}
+	}
+	return false
+}

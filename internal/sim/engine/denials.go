@@ -1,0 +1,123 @@
+package engine
+
+import (
+	"context"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/census"
+	"halvard.example/rollcall/internal/sim/load"
+	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
+)
+
+// Denials are never played. Those over UDP are a site's everyday load, but those that need TCP compete with the key
+// set. So they get a bound that takes in everybody, and a go needs room for that.
+
+// denialGap is an assumption: no user asks for a name that does not exist more often, on average.
+const denialGap = 5 * input.Minute
+
+// denialUsers counts users by the paths of their names.
+type denialUsers map[resolver.DenialPath]int64
+
+func (j *Job) denialUsers(ctx context.Context) (denialUsers, error) {
+	parts := make([]denialUsers, j.Shards())
+	err := parallel.Each(ctx, len(parts), func(number int) error {
+		var drawn population.Resolver
+		var paths []resolver.DenialPath
+		parts[number] = denialUsers{}
+		shard, err := j.roster.Shard(number)
+		for i := 0; err == nil && i < shard.Len(); i++ {
+			shard.Draw(i, &drawn)
+			paths, err = j.root.AppendDenialPaths(paths[:0], &drawn, j.roster.Cache)
+			for _, path := range paths {
+				parts[number][path] += drawn.Users
+			}
+		}
+		return err
+	})
+	all := denialUsers{}
+	for _, part := range parts {
+		for path, users := range part {
+			all[path] += users
+		}
+	}
+	return all, err
+}
+
+// overTCP returns those who need it at a site, for a denial of some size. They leave a home that has none.
+func (d denialUsers) overTCP(s *load.Schedule, site, bytes int, span keyset.Span) (sum int64) {
+	sites := s.RegimeAt(span.From).Sites
+	serves := func(i int) bool { return sites[i].Out|sites[i].Refuses == 0 }
+	var homeless, shares int64
+	for path, users := range d {
+		switch {
+		case !serves(site) || path.From >= span.To || path.To <= span.From || !path.NeedsTCP(&s.Sites[site], bytes):
+		case path.Home == site:
+			sum += users
+		case !path.Pinned && !serves(path.Home):
+			homeless += users
+		}
+	}
+	for i := range sites {
+		if serves(i) {
+			shares += sites[i].Share
+		}
+	}
+	share, shares := sites[site].Share, max(shares, 1)
+	return sum + homeless/shares*share + homeless%shares*share/shares
+}
+
+// addDenials adds them to what the sites need, and notes where they may not fit.
+func (j *Job) addDenials(ctx context.Context, c *census.Census) error {
+	fits := c.LeastBuffer
+	for i := range j.root.Sites {
+		fits = min(fits, j.root.Sites[i].MaxReply)
+	}
+	if j.root.LargestDenial()+keyset.CookieBytes <= fits {
+		return nil
+	}
+	users, err := j.denialUsers(ctx)
+	c.Denials = make([]census.Crowding, len(c.Sites))
+	for phase := 0; phase < len(c.Sites) && err == nil; phase++ {
+		if phase > 0 && c.Denials[phase-1].Displaces { // A hold-down may have been missed.
+			c.Denials[phase] = c.Denials[phase-1]
+		}
+		for site := range c.Sites[phase] {
+			c.Denials[phase].Add(j.crowding(users, phase, site, &c.Sites[phase][site].TCP))
+		}
+	}
+	return err
+}
+
+// crowding returns the worst of a site in a phase, and raises what its lane needs.
+func (j *Job) crowding(d denialUsers, phase, site int, lane *report.Load) (worst census.Crowding) {
+	const slight = 64 // The lottery rounds the load by as much.
+	s, forKeys := j.schedule, lane.Needed
+	span := s.SpanOf(phase)
+	if phase == 0 && forKeys > 0 {
+		span.From = s.Origin
+	}
+	for rest, bytes := range j.root.DenialSizes(site, span) {
+		for ; rest.From < rest.To; rest.From = s.RegimeAt(rest.From).To {
+			regime := s.RegimeAt(rest.From)
+			users := d.overTCP(s, site, bytes, keyset.Span{From: rest.From, To: min(rest.To, regime.To)})
+			rate, capacity := (users+denialGap-1)/denialGap, regime.Sites[site].Capacity[keyset.TCP]
+			if lane.Needed == 0 && rate > 0 {
+				lane.NeededAt = s.Time(rest.From)
+				lane.WhenNeeded = s.Above(s.LeastCapacity(site, keyset.TCP, span), site, keyset.TCP, lane.NeededAt)
+			}
+			lane.Needed = max(lane.Needed, forKeys+rate)
+			if users > 0 && census.MostBehind(forKeys)+rate > capacity {
+				if users > worst.Users {
+					worst.Denials = report.Denials{Site: s.Sites[site].Name, PerSecond: rate, Capacity: capacity}
+					worst.Users = users
+				}
+				worst.Displaces = worst.Displaces || forKeys > 0 && users*slight/denialGap >= capacity
+			}
+		}
+	}
+	return worst
+}

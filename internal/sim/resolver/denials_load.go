@@ -1,0 +1,107 @@
+package resolver
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+)
+
+// A DenialPath is a way on which the names that some users ask for may reach the root, in a span.
+type DenialPath struct {
+	keyset.Span
+	Home   int
+	Pinned bool
+	// Buffer is the size beyond which a reply takes to TCP. Cookies is set if the queries carry one.
+	Buffer  int
+	Cookies bool
+}
+
+// NeedsTCP reports whether a site's reply of some size does, on the path.
+func (p DenialPath) NeedsTCP(site *keyset.Site, bytes int) bool {
+	if p.Cookies && site.Cookies {
+		bytes += keyset.CookieBytes
+	}
+	return bytes > min(p.Buffer, site.MaxReply)
+}
+
+// AppendDenialPaths appends each of a resolver's users that can take to TCP, once.
+func (w *World) AppendDenialPaths(paths []DenialPath, r *population.Resolver, cacheAt CacheAt) ([]DenialPath, error) {
+	f := pathFinder{World: w, cacheAt: cacheAt, paths: paths}
+	f.addResolver(r, keyset.Span{From: keyset.Always, To: keyset.Never}, keyset.MaxReplyBytes)
+	return f.paths, f.err
+}
+
+type pathFinder struct {
+	*World
+	cacheAt CacheAt
+	paths   []DenialPath
+	err     error
+}
+
+// addResolver is given the buffer of the client that asks it.
+func (f *pathFinder) addResolver(r *population.Resolver, span keyset.Span, client int) {
+	const usualBuffer = 1232
+	home := f.HomeOf(r.Key)
+	if len(r.Behaviours) == 0 {
+		f.add(DenialPath{Span: span, Home: home, Buffer: min(client, usualBuffer), Cookies: true})
+	}
+	for k := range r.Behaviours {
+		b, rest := &r.Behaviours[k], span
+		for i := range r.Behaviours[k].Mends {
+			mend := &r.Behaviours[k].Mends[i]
+			f.addBehaviour(b, home, keyset.Span{From: rest.From, To: min(mend.At, rest.To)}, client)
+			b, rest.From = &mend.Then, max(rest.From, mend.At)
+		}
+		f.addBehaviour(b, home, rest, client)
+	}
+}
+
+func (f *pathFinder) addBehaviour(b *population.Behaviour, home int, span keyset.Span, client int) {
+	p := DenialPath{span, home, b.Site != population.None, b.EDNS, b.Profile.CookieBytes > 0}
+	if p.Pinned {
+		p.Home = b.Site
+	}
+	if b.LosesFragments() {
+		p.Buffer = min(p.Buffer, b.Unfragmented())
+	}
+	if b.Profile.RelaysTransport {
+		p.Buffer = min(p.Buffer, client)
+	}
+	if b.TCP && (len(b.Upstreams) == 0 || b.ForwardFirst) {
+		f.add(p)
+	}
+	for _, index := range b.Upstreams {
+		cache, err := f.cacheAt(index)
+		f.err = cmp.Or(f.err, err)
+		if err == nil {
+			f.addResolver(cache, span, p.Buffer)
+		}
+	}
+}
+
+func (f *pathFinder) add(p DenialPath) {
+	if p.From < p.To && !slices.Contains(f.paths, p) {
+		f.paths = append(f.paths, p)
+	}
+}
+
+// DenialSizes yields that of a site's denials, in each part of a span.
+func (w *World) DenialSizes(site int, span keyset.Span) iter.Seq2[keyset.Span, int] {
+	return func(yield func(keyset.Span, int) bool) {
+		for i, era := range w.dataEras {
+			part := keyset.Span{From: max(era.from, span.From), To: span.To}
+			if i+1 < len(w.dataEras) {
+				part.To = min(part.To, w.dataEras[i+1].from)
+			}
+			if part.From < part.To && !yield(part, w.worstData(dataState{era: int32(i)}, 1<<site).denialBytes) {
+				return
+			}
+		}
+	}
+}
+
+// LargestDenial returns the size of the plan's.
+func (w *World) LargestDenial() int { return w.largestDenial }

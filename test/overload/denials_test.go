@@ -1,0 +1,50 @@
+package overload
+
+import (
+	"fmt"
+	"testing"
+
+	"halvard.example/rollcall/internal/population/populationtest"
+	"halvard.example/rollcall/report"
+)
+
+// withLargeDenials returns the phases of a plan whose second has a key set of 1,052 bytes, and denials of 1,317.
+func withLargeDenials(t *testing.T, sites, groups string) []report.Phase {
+	t.Helper()
+	return rehearse(t, jobOf(t, populationtest.Case{Groups: "groups: [" + groups + "]", Plan: `
+start: 2027-01-01
+end: 12d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d,
+  zsk: [{algorithm: RSASHA256}, {algorithm: ED25519, from: 10d}]}
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: ED25519}}
+initial: {publish: [K1], sign: [K1]}
+limits: {users_failing: 1%}
+steps: [{id: both, at: 10d, publish: [K2], sign: [K1, K2]}]
+sites: [` + sites + "]"}, 1)).phases
+}
+
+func TestAGoNeedsRoomForTheDenialsThatTakeToTCP(t *testing.T) {
+	const isp, small = "{name: isp, count: 300, users: 1000, software: unbound", "{name: a, tcp_per_second: 900}"
+	const halves = "{name: a, share: 50%, tcp_per_second: 900}, {name: b, share: 50%"
+	for _, c := range []struct {
+		sites, groups string
+		want          report.Decision
+	}{
+		{small, isp + "}", report.Undecided},
+		{"{name: a, tcp_connections: 150}", isp + "}", report.Undecided},
+		{small, isp + ", upstream: cache}, {name: cache, count: 1, users: 0}", report.Undecided},
+		{"{name: a, tcp_per_second: 900, max_reply: 4096}", isp + ", edns: 4096}", report.Go},
+		{halves + "}", isp + "}", report.Go},
+		{halves + "}", isp + ", site: a}", report.Undecided},
+		{halves + ", outages: [{from: 11d, for: 1h}]}", isp + "}", report.Undecided},
+	} {
+		phases := withLargeDenials(t, c.sites, c.groups)
+		if p := phases[1]; phases[0].Decision != report.Go || p.Decision != c.want || c.want != report.Go && p.Denials == nil {
+			t.Errorf("%v: %s %s", c, phases[0].Reason(), p.Reason())
+		}
+	}
+	needed := withLargeDenials(t, small, isp+"}")[1].Sites[0].TCP.Needed
+	if p := withLargeDenials(t, fmt.Sprintf("{name: a, tcp_per_second: %d}", needed), isp+"}")[1]; p.Decision != report.Go {
+		t.Errorf("at the %d that it needs: %s", needed, p.Reason())
+	}
+}
