@@ -263,7 +263,7 @@ var settings = []Setting{
 	{"stays_on_tcp", "Once any of its caches has left it without a reply, it asks only over TCP until it gets an " +
 		"answer or loses its state.",
 		func(p *Profile) value { return flag{&p.StaysOnTCP} }},
-	{"waits_for_tcp", "After a truncated NXDOMAIN it may stay with a root site whose TCP does not answer.",
+	{"waits_for_tcp", "After a truncated reply it may stay with a root site whose TCP does not answer.",
 		func(p *Profile) value { return flag{&p.WaitsForTCP} }},
 	{"passes_on_silence", "As a cache, it keeps its clients waiting while its own caches are off.",
 		func(p *Profile) value { return flag{&p.PassesOnSilence} }},

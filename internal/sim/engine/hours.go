@@ -104,6 +104,7 @@ func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error)
 		return nil, err
 	}
 	own, err := gambler.fortune()
+	unfixProbes(&gambler.drawn)
 	keys := gambler.drawn.Key.For(purposeHours)
 	broken, counts := make([]*report.Limit, len(g.phases)), make([]score, len(g.phases))
 	for n := int64(1); n <= allHours && len(open) > 0 && err == nil; n++ {
@@ -156,6 +157,16 @@ func (s *shardRecords) drawGambler(of stake) error {
 		}
 	}
 	return nil
+}
+
+// unfixProbes leaves out single restarts. They fix the hour of the model's probes, but not of a real program's.
+func unfixProbes(r *population.Resolver) {
+	r.Behaviours = slices.Clone(r.Behaviours)
+	for k := range r.Behaviours {
+		if b := &r.Behaviours[k]; b.Updates == population.Automatic && b.State == population.Kept {
+			b.Restarts.Times = nil
+		}
+	}
 }
 
 // A fortune is when a resolver may fail of a cause that counts, and the stolen keys that it may trust in the end.

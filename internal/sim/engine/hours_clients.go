@@ -19,6 +19,7 @@ func (g *gamble) harmBelow(ctx context.Context, cache int, key draw.Key, frame *
 		if err == nil && index == cache {
 			r = new(*r)
 			r.Key = key
+			unfixProbes(r)
 		}
 		return r, err
 	}
@@ -36,6 +37,7 @@ func (g *gamble) harmBelow(ctx context.Context, cache int, key draw.Key, frame *
 			is.drawn = was.drawn
 			if shard.Index(i) == cache {
 				is.drawn.Key = key
+				unfixProbes(&is.drawn)
 			}
 			var own, worse fortune
 			own, err = was.fortune()

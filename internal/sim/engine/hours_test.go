@@ -41,6 +41,7 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 	}{
 		{zone: fault, limits: "1%", groups: large},
 		{steps: backOut, limits: "1%", groups: large},
+		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, software: bind, restarts: [{at: 9d12h}]}"},
 		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, users: 0, software: powerdns}" + clients},
 		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, users: 0, validation: 'off'}" + clients},
 		{zone: fault, limits: "1%, except: [bad-signatures]", groups: large, mayGo: true},
