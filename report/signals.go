@@ -27,9 +27,26 @@ type Signals struct {
 	Inconclusive []string `json:"inconclusive,omitempty"`
 	// AllLogs is set if the finding covers every log that the run had kept of the day.
 	AllLogs bool `json:"all_logs,omitempty"`
+	// Lacks has the largest that made no lag, in a finding whose log is not kept. Spare is how many users may lack.
+	Lacks []Lack `json:"lacks,omitempty"`
+	Spare int64  `json:"users_to_spare,omitempty"`
 	// Parts is set if it sums up several findings. The other fields then hold what stands of those:
 	// if several lag, their last day, most sources and all keys.
 	Parts []Signals `json:"findings,omitempty"`
+}
+
+// MaxLacks bounds the Lacks of a finding.
+const MaxLacks = 256
+
+// A Lack is a registered resolver whose last signal lacked a key, against its forecast.
+type Lack struct {
+	ID    string    `json:"id"`
+	Users int64     `json:"users"`
+	Day   time.Time `json:"day"`
+}
+
+func (l Lack) equal(other Lack) bool {
+	return l.ID == other.ID && l.Users == other.Users && l.Day.Equal(other.Day)
 }
 
 // Equal reports whether two findings say the same.
@@ -37,6 +54,7 @@ func (s Signals) Equal(other Signals) bool {
 	return s.Day.Equal(other.Day) && s.Sources == other.Sources && slices.Equal(s.Keys, other.Keys) &&
 		slices.Equal(s.Lagging, other.Lagging) && slices.Equal(s.Inconclusive, other.Inconclusive) &&
 		slices.Equal(s.Awaited, other.Awaited) && slices.Equal(s.Heard, other.Heard) &&
+		slices.EqualFunc(s.Lacks, other.Lacks, Lack.equal) && s.Spare == other.Spare &&
 		s.Users == other.Users && s.AllLogs == other.AllLogs && slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
 }
 

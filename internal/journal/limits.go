@@ -83,6 +83,8 @@ func (c Command) checkLimits() error {
 		found := c.Observe.Signals
 		keys := strings.Join(slices.Concat(found.Keys, found.Lagging, found.Inconclusive), " ")
 		err = cmp.Or(err, checkLength("list of keys", keys, MaxNoteBytes))
+		tags, _ := json.Marshal(c.Observe.Tags)
+		err = cmp.Or(err, checkLength("list of tags", string(tags), MaxNoteBytes))
 		parts, _ := json.Marshal(found.Parts) // If that fails, so does Encode.
 		err = cmp.Or(err, checkLength("finding", string(parts), maxFindingBytes))
 	}

@@ -18,6 +18,8 @@ type Found struct {
 	LostUsers *LostUsers `json:"lost_users,omitempty"`
 	// Loosened lists the steps whose go may rest on looser limits, or an earlier end, than the run has had.
 	Loosened []string `json:"loosened,omitempty"`
+	// Reviewed holds the days that matter of the saved logs, compared with the present forecast, if any day lags.
+	Reviewed []report.Signals `json:"reviewed,omitempty"`
 	// Unchecked says why they could not all be looked for.
 	Unchecked string `json:"unchecked,omitempty"`
 }
@@ -74,6 +76,7 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	if b.Signals.Lags() {
 		all.add(objection{text: b.Signals.String()})
 	}
+	all.add(objection{text: b.summedLacks()})
 	all.addIf(b.departures().Departs(), b.departures().String())
 	all.addIf(isGo && (b.Promised || b.PromisedInstalls), "the go rests on promises")
 	all.addIf(isGo && b.Guessed, "the go rests on what was assumed for want of input")
@@ -81,6 +84,7 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	all.addIf(b.Unassumed, "an amendment deleted an assumption without answering it")
 	all.addFound(c.Step.Found, false)
 	all.add(objection{text: b.lagOnDate(c), dated: true})
+	all.add(b.reviewedLag(c))
 	all.add(b.outdatedSignals(c))
 	all.add(b.lateEvidence(c))
 	all.add(b.earlyEvidence(c))
@@ -103,6 +107,21 @@ func (all *objections) addFound(found Found, dated bool) {
 	if found.Unchecked != "" {
 		all.add(objection{"part of the record cannot be checked (" + found.Unchecked + ")", "unchecked", dated})
 	}
+}
+
+// reviewedLag objects to a lag of the saved logs, now or on the step's date, of which their findings do not tell.
+func (b *runRecord) reviewedLag(c Command) objection {
+	lag, saved := report.Standing(c.Step.Reviewed), b.Signals
+	dated := !lag.Lags()
+	if dated {
+		later := func(day report.Signals) bool { return day.Day.After(c.Step.PerformedAt) }
+		lag = report.Standing(slices.DeleteFunc(slices.Clone(c.Step.Reviewed), later))
+		saved = standingOn(c.Step.PerformedAt, b.findings())
+	}
+	if !lag.Lags() || saved.Lags() && saved.Users >= lag.Users && slices.Equal(saved.Lagging, lag.Lagging) {
+		return objection{}
+	}
+	return objection{text: lag.String(), dated: dated}
 }
 
 // shortfall words the worst decision of a phase on any seed. It is empty for a go.

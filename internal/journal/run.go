@@ -79,6 +79,10 @@ type Run struct {
 	PromisedInstalls bool `json:"promised_installs,omitempty"`
 	// Signals is the standing of the real signals that were saved in the run.
 	Signals *report.Signals `json:"signals,omitempty"`
+	// Lacks holds those of the findings without logs, of whose resolvers there is no later news.
+	Lacks []report.Lack `json:"lacks,omitempty"`
+	// KeyTags gives the key for which each tag in their logs stands, unless the plan does.
+	KeyTags map[string]string `json:"key_tags,omitempty"`
 	// Watch is what stands of the saved looks at the real root.
 	Watch report.Watch `json:"watch,omitempty"`
 	// LastLag is the hash of the last entry that brought a lag or a departure, up to format 5. The Approval covers it.

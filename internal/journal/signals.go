@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ type Observe struct {
 	// Logs holds those of its signals that the run lacked when it had so many KnownLogs.
 	Logs      []SavedLog `json:"logs,omitempty"`
 	KnownLogs int        `json:"known_logs,omitempty"`
+	// Tags adds to the run's KeyTags.
+	Tags map[string]string `json:"tags,omitempty"`
 }
 
 // A SavedLog names a blob with some signals of one day.
@@ -59,6 +62,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	case slices.ContainsFunc(found.Each(), incomplete):
 		return fault.BadInputf("a finding needs a day, its sources and the keys that were compared")
 	case len(fresh) == 0 && b.hasFinding(c):
+		b.nameTags(c.Observe.Tags)
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
 	case !c.Observe.Of.Names(b.Inputs):
@@ -68,6 +72,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		return fault.Refusedf("other signals have been saved in run %s since these were compared", b.Name).
 			WithFix("compare them again")
 	}
+	b.nameTags(c.Observe.Tags)
 	before, news := b.findings(), b.news(c)
 	shown := b.asPlanned(c.Format, c.At, Found{})
 	if len(fresh) > 0 {
@@ -78,6 +83,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	}
 	if c.Format >= formatLagByKey {
 		was := b.Signals
+		b.Lacks = standingLacks(b.findings())
 		b.Signals = standingOf(b.findings())
 		// The gate also counts a lag that only news from after the step has lifted.
 		onItsDay := func(e Entry) bool {
@@ -95,6 +101,20 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	}
 	l.changed(b, c)
 	return nil
+}
+
+// nameTags keeps the earlier names of other tags and other keys.
+func (b *runRecord) nameTags(tags map[string]string) {
+	if len(tags) == 0 {
+		return
+	}
+	keys, all := slices.Collect(maps.Values(tags)), maps.Clone(tags) // Readers share the run's map.
+	for tag, key := range b.KeyTags {
+		if tags[tag] == "" && !slices.Contains(keys, key) {
+			all[tag] = key
+		}
+	}
+	b.KeyTags = all
 }
 
 func isOtherLag(was, now *report.Signals) bool { return now.Lags() && (was == nil || !was.Equal(*now)) }

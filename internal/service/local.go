@@ -19,7 +19,12 @@ type Config struct {
 	Signer  Signer
 	// Survey asks the cluster's nodes how they are.
 	Survey func(ctx context.Context) Status
+	// Review may be nil where no logs are saved.
+	Review Reviewer
 }
+
+// A Reviewer compares the logs that a run has saved with its present forecast. It returns nil if their findings did.
+type Reviewer func(context.Context, Service, journal.Run) (*report.Signals, error)
 
 // Local is the Service of one journal replica.
 //
@@ -31,6 +36,7 @@ type Local struct {
 	compute Compute
 	signer  Signer
 	survey  func(ctx context.Context) Status
+	review  Reviewer
 
 	uploads uploads
 	turns   turns
@@ -46,6 +52,7 @@ type Local struct {
 func NewLocal(config Config) *Local {
 	return &Local{
 		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey,
+		review:  config.Review,
 		turns:   newTurns(),
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -30,8 +31,24 @@ func (l *Local) found(ctx context.Context, run journal.Run) (journal.Found, erro
 		if err == nil {
 			found.Foreseen, err = l.foreseen(ctx, run)
 		}
+		if err == nil && l.review != nil {
+			found.Reviewed, err = l.reviewed(ctx, run)
+		}
 		return found, err
 	}))
+}
+
+func (l *Local) reviewed(ctx context.Context, run journal.Run) ([]report.Signals, error) {
+	if run.Signals == nil {
+		return nil, nil
+	}
+	standing, err := inTurn(ctx, l.turns, true, func(ctx context.Context) (*report.Signals, error) {
+		return l.review(ctx, l, run)
+	})
+	if standing == nil || !slices.ContainsFunc(standing.Each(), func(day report.Signals) bool { return day.Lags() }) {
+		return nil, err
+	}
+	return standing.Each(), err
 }
 
 // orUnchecked makes an objection of an error that no repeat would mend, so that a reason can still answer it.

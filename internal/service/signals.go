@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/display"
@@ -21,7 +22,9 @@ type SignalsRequest struct {
 	// Logs names the uploaded signals that the run lacked when it had so many KnownLogs.
 	Logs      []journal.SavedLog `json:"logs,omitempty"`
 	KnownLogs int                `json:"known_logs,omitempty"`
-	Note      string             `json:"note,omitempty"`
+	// Tags gives the key for which each of their tags stands, unless the plan does.
+	Tags map[string]string `json:"tags,omitempty"`
+	Note string            `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 	Delivery  `json:"-"`
@@ -29,7 +32,7 @@ type SignalsRequest struct {
 
 // SaveSignals implements Service.
 func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journal.Run, error) {
-	observe := &journal.Observe{Of: request.Inputs, Signals: request.Signals}
+	observe := &journal.Observe{Of: request.Inputs, Signals: request.Signals, Tags: request.Tags}
 	observe.Signals.Day = observe.Signals.Day.UTC()
 	observe.Signals.Parts = slices.Clone(observe.Signals.Parts)
 	for i, part := range observe.Signals.Parts {
@@ -63,6 +66,9 @@ func (l *Local) checkFinding(ctx context.Context, request SignalsRequest) error 
 	}
 	p, err := jobs.Plan(ctx, l.store, run.Plan)
 	if err != nil {
+		return err
+	}
+	if err := checkKeys(slices.Sorted(maps.Values(request.Tags)), p.KeyNames()); err != nil {
 		return err
 	}
 	for _, found := range request.Signals.Each() {

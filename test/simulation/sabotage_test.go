@@ -136,8 +136,8 @@ var bugs = []bug{
 		caughtAs: "freed a chunk",
 	},
 	{
-		name: "pass the gate while signals lag", file: "journal/gate.go",
-		from: "if r.Signals.Lags() {", to: "if false {",
+		name: "pass the gate while signals lag", file: "journal/objections.go",
+		from: "if b.Signals.Lags() {", to: "if false {",
 		caughtAs: "signals lagged",
 	},
 	{

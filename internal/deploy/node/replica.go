@@ -17,6 +17,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -96,6 +97,7 @@ func newReplica(f *frame) (part, error) {
 		Store:   store,
 		Signer:  f.Identity,
 		Compute: compute,
+		Review:  observe.Review,
 		Survey:  func(ctx context.Context) service.Status { return survey(ctx, r.surveys, r.directory) },
 	})
 	api.Mount(f.mux, local)

@@ -29,8 +29,10 @@ type List struct {
 const listBytes = 4 << 20
 
 // Join returns the log with the signals of some saved lists. Fresh lists its own that those lack, within some days.
+// Of the days before those it keeps only each source's last, if the lists come from the newest.
 func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, fresh []List, _ error) {
 	var r *reader
+	var latest []Day
 	for list, err := range saved {
 		if err != nil {
 			return nil, nil, err
@@ -38,8 +40,12 @@ func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, 
 		if r == nil {
 			r = l.reopen()
 		}
+		had := len(r.lines)
 		if err := r.readList(list); err != nil {
 			return nil, nil, err
+		}
+		if list.Day < first {
+			latest = r.dropOutdated(had, latest)
 		}
 		if len(r.lines) > maxLines {
 			return nil, nil, fault.BadInputf("the signals bear on saved ones that are over the limit of %s lines",
@@ -56,6 +62,17 @@ func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, 
 		}
 	}
 	return r.finish(), fresh, nil
+}
+
+// dropOutdated drops those lines, from one on, that are older than the latest of their source. It updates that.
+func (r *reader) dropOutdated(from int, latest []Day) []Day {
+	latest = append(latest, make([]Day, len(r.Sources)-len(latest))...)
+	kept := slices.DeleteFunc(r.lines[from:], func(one line) bool {
+		latest[one.source] = max(latest[one.source], one.Day)
+		return one.Day < latest[one.source]
+	})
+	r.lines = r.lines[:from+len(kept)]
+	return latest
 }
 
 // reopen returns a reader without lines, which numbers sources and sets as the log does.

@@ -1,7 +1,10 @@
 package observe
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 	"sort"
 	"sync"
@@ -12,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 	"halvard.example/rollcall/rfc5011"
 )
 
@@ -95,6 +99,7 @@ type tally struct {
 	contradictions []Contradiction
 	witnesses      []witness
 	carried        []carriedLack
+	lasting        []lasting
 }
 
 func (c *comparing) newTally() *tally {
@@ -141,6 +146,11 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 		return nil, err
 	}
 
+	var unread error
+	c.inPrefix = sync.OnceValue(func() (groups map[netip.Prefix][]int) {
+		groups, unread = c.groupByPrefix(ctx)
+		return groups
+	})
 	var mutex sync.Mutex
 	tallies := []*tally{c.newTally()}
 	newVisitor := func(shard *population.Shard) engine.HoldingsVisitor {
@@ -153,7 +163,8 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 	if err := c.run.Job.Holdings(ctx, shares, window, newVisitor); err != nil {
 		return nil, err
 	}
-	return tallies, c.settleRelays(tallies[0])
+	err = c.settleRelays(tallies[0])
+	return tallies, cmp.Or(err, unread)
 }
 
 // signalsOf returns those of each resolver of a shard. They lie anywhere in the log, and in loops as short as these the
@@ -164,6 +175,9 @@ func (c *comparing) signalsOf(shard *population.Shard) [][]signals.Signal {
 	for i := range sources {
 		id = shard.AppendID(id[:0], i)
 		sources[i], _ = c.log.Find(id)
+		if bytes.IndexByte(id, '/') >= 0 {
+			sources[i], each[i] = -1, c.sentBy(string(id))
+		}
 	}
 	for i, source := range sources {
 		if source >= 0 {
@@ -286,7 +300,11 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 	var last lack
 	endLack := func(next int) {
 		c.carry(t, last, next, describe)
-		if first := int(c.given.first - c.first); c.countLack(t, l, last, next) > first && last.day < first {
+		until := c.countLack(t, l, last, next)
+		if until > last.day {
+			t.lasting = append(t.lasting, lasting{report.Lack{ID: describe().ID, Users: l.served}, last, until})
+		}
+		if first := int(c.given.first - c.first); until > first && last.day < first {
 			contradict(last.day, last.keys&c.known, 0)
 		}
 	}

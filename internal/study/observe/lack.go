@@ -2,6 +2,7 @@ package observe
 
 import (
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
@@ -37,6 +38,31 @@ func (c *comparing) countLack(t *tally, l life, found lack, next int) (day int) 
 	return day
 }
 
+// A lasting lack is a resolver's, which counts from its day until some other.
+type lasting struct {
+	report.Lack
+	lack
+	until int
+}
+
+// lacksOn returns those of some lacks that count on a day.
+func (c *comparing) lacksOn(date time.Time, lacks []lasting) (on []lasting) {
+	day := int(signals.DayOf(date) - c.first)
+	for _, l := range lacks {
+		if l.day <= day && day < l.until {
+			on = append(on, l)
+		}
+	}
+	return on
+}
+
+// isOwed reports whether a large resolver has lacked a key ever since it had a part in a lag.
+func (c *comparing) isOwed(key keyset.Keys, lacks []lasting) bool {
+	return slices.ContainsFunc(lacks, func(l lasting) bool {
+		return l.keys&key != 0 && l.Users > c.spare/largeParts && !c.date(l.day).After(c.contradicted)
+	})
+}
+
 // A carriedLack is a source's signal that belongs in the summary of a day.
 type carriedLack struct {
 	source       int
@@ -51,8 +77,9 @@ func (c *comparing) carry(t *tally, found lack, next int, describe func() record
 	lasts := dayRange{c.first + signals.Day(found.day), c.first + signals.Day(next-1)}
 	for _, day := range c.summed {
 		if lasts.has(day) {
-			source, _ := c.log.Find([]byte(describe().ID))
-			t.carried = append(t.carried, carriedLack{source, lasts.first, day})
+			for _, source := range c.sourcesOf(describe().ID) {
+				t.carried = append(t.carried, carriedLack{source, lasts.first, day})
+			}
 		}
 	}
 }

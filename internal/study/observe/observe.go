@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -40,6 +41,8 @@ type Signals struct {
 	// SaveIn is set if the finding is to be saved. The log is then joined with the run's own of the same days.
 	// It is refused if its last days cannot be compared, unless another lags: older good news is not saved for them.
 	SaveIn service.Service
+	// isReview is set if the log is the run's own, whose days count as far as they can be compared.
+	isReview bool
 }
 
 // Comparison is signals beside the forecast.
@@ -67,6 +70,8 @@ type Comparison struct {
 	Unreached error `json:"-"`
 
 	save toSave
+	// lacks holds those of the registered resolvers, the largest first.
+	lacks []lasting
 }
 
 // Day is one day in UTC.
@@ -159,10 +164,14 @@ type comparing struct {
 	slack int64
 	// relays gives each cache by its index.
 	relays map[int]*relay
+	// inPrefix gives, for each prefix, the sources in it that have no row of their own.
+	inPrefix func() map[netip.Prefix][]int
 	// spare is how many more users could fail for good.
 	spare int64
 	// awaited has, for each resolver for which a lag waits, the second from which anything is news of it.
 	awaited map[string]int64
+	// contradicted is the last day of a lag that registered resolvers have made.
+	contradicted time.Time
 }
 
 // A dayRange includes both its ends.
@@ -204,10 +213,11 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err != nil {
 		return nil, err
 	}
-	outside, err := c.chooseDays(len(shares), given.SaveIn != nil)
+	outside, err := c.chooseDays(len(shares), given.SaveIn != nil && !given.isReview)
 	var save toSave
 	if err == nil && given.SaveIn != nil {
 		save, err = c.joinSaved(ctx, given.SaveIn)
+		save.tags = given.Tags
 	}
 	if err == nil && c.log != given.Log {
 		bits, err = c.nameKeys(names)
@@ -234,6 +244,7 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	for _, t := range tallies {
 		t.fill(result.Days)
 		result.Registered += t.registered
+		result.lacks = append(result.lacks, t.lasting...)
 		result.Contradictions = append(result.Contradictions, t.contradictions...)
 	}
 	result.Days = slices.DeleteFunc(result.Days, func(day Day) bool { return day.Sources+day.OtherSources == 0 })

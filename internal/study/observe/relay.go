@@ -81,8 +81,8 @@ func (c *comparing) settleRelays(t *tally) error {
 		if !c.passOn(r.life.Resolver, all) {
 			c.count(t, c.merge(all))
 		}
-		if source, ok := c.log.Find([]byte(r.resolver.ID)); ok {
-			c.check(t, c.log.Of(source), r.life, heard, func() records.Resolver { return r.resolver })
+		if sent := c.sentBy(r.resolver.ID); sent != nil {
+			c.check(t, sent, r.life, heard, func() records.Resolver { return r.resolver })
 		}
 	}
 	return nil

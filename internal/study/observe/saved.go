@@ -19,6 +19,7 @@ import (
 type toSave struct {
 	inputs  journal.Inputs
 	history journal.History
+	tags    map[string]string
 	// fresh holds the signals of the given days that the run lacks, and summaries the lacks that are carried on.
 	fresh, summaries []signals.List
 }
@@ -31,10 +32,10 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 	if err != nil {
 		return save, err
 	}
-	logs := slices.DeleteFunc(sinceSummary(save.history.Logs(), c.given.first), func(log journal.SavedLog) bool {
+	logs := slices.DeleteFunc(sinceSummary(c.usable(save.history), c.given.first), func(log journal.SavedLog) bool {
 		return signals.DayOf(log.Day) > c.reach.last
 	})
-	c.log, save.fresh, err = c.log.Join(fetch(ctx, svc, logs), c.given.first, c.given.last)
+	c.log, save.fresh, err = c.log.Join(fetch(ctx, svc, newestFirst(logs)), c.given.first, c.given.last)
 	if err != nil {
 		return save, err
 	}
@@ -46,6 +47,20 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 		c.summed = append(c.summed, c.given.first-1)
 	}
 	return save, nil
+}
+
+// usable returns a run's logs. A summary knows only the lacks against the forecast of its time, so before an
+// irreversible step, those of other inputs are left out.
+func (c *comparing) usable(history journal.History) (logs []journal.SavedLog) {
+	atGate := c.run.Whole.Actual && c.run.Whole.Approval != ""
+	for _, entry := range history.Entries {
+		for _, log := range entry.Logs {
+			if log.Covers == 0 || !atGate || entry.Inputs == c.run.Inputs {
+				logs = append(logs, log)
+			}
+		}
+	}
+	return logs
 }
 
 // fetch yields some logs. It asks for many at a time, since each request costs a round with the quorum.
@@ -91,6 +106,7 @@ func (s toSave) summarize(days []report.Signals) *report.Signals {
 func (c *Comparison) Save(ctx context.Context, svc service.Service, note string) (journal.Run, error) {
 	request := service.SignalsRequest{
 		Run: c.Run, Inputs: c.save.inputs, Signals: *c.Signals, Note: note, KnownLogs: len(c.save.history.Logs()),
+		Tags: c.save.tags,
 	}
 	for i, list := range slices.Concat(c.save.fresh, c.save.summaries) {
 		if err := svc.PutBlobs(ctx, [][]byte{list.Data}); err != nil {

@@ -190,6 +190,7 @@ func TestLacksThatWereSavedApartAddUp(t *testing.T) {
 		first, second = "2027-06-02 sound-1 1", "2027-06-04 sound-2 1"
 		mended, other = "2027-06-03 sound-1 1,2", "2027-06-03 sound-3 1,2"
 		again, later  = "2027-06-04 sound-1 1", "2027-06-05 sound-2 1,2"
+		last          = "2027-06-06 sound-1 1,2"
 	)
 	for _, c := range []struct {
 		logs  []string
@@ -199,7 +200,8 @@ func TestLacksThatWereSavedApartAddUp(t *testing.T) {
 		{[]string{first, other, second}, 20}, {[]string{other, first, second}, 20}, {[]string{second, other, first}, 20},
 		{[]string{first, mended, second}, 0}, {[]string{mended, first, second}, 0}, {[]string{second, mended, first}, 0},
 		{[]string{first, other, mended, second}, 0}, {[]string{first, again}, 0},
-		{[]string{first, second, later}, 0}, {[]string{later, second, first}, 0},
+		{[]string{first, second, later}, 20}, {[]string{later, second, first}, 20},
+		{[]string{first, second, later, last}, 0}, {[]string{last, later, second, first}, 0},
 	} {
 		r := newRecord(t, servicetest.Text(hundredSound))
 		var run journal.Run

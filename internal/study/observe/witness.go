@@ -9,6 +9,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/report"
 )
 
 // A few large resolvers can make a lag by themselves, and no sample of other sources says whether they are mended.
@@ -26,12 +27,22 @@ type witness struct {
 // findAwaited notes whom the run's saved lags wait for.
 func (c *comparing) findAwaited() {
 	c.awaited = map[string]int64{}
+	for _, l := range c.run.Whole.Lacks {
+		c.awaited[l.ID] = l.Day.Unix() + input.Day - c.timeline.Start.Unix()
+	}
 	if saved := c.run.Whole.Signals; saved.Lags() {
 		for _, lag := range saved.Each() {
+			c.noteLag(lag)
 			for _, id := range lag.Awaited {
 				c.awaited[id] = lag.Day.Unix() + input.Day - c.timeline.Start.Unix()
 			}
 		}
+	}
+}
+
+func (c *comparing) noteLag(found report.Signals) {
+	if found.Users > 0 && found.Day.After(c.contradicted) {
+		c.contradicted = found.Day
 	}
 }
 

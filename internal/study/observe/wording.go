@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,30 +38,45 @@ func (c *Comparison) Finding() string {
 // standing returns how the signals stand against the forecast after the last day, or nil if no day was compared.
 // Without the log's last days, only those that lag count.
 func (c *Comparison) standing(from *comparing) *report.Signals {
+	slices.SortFunc(c.lacks, func(a, b lasting) int {
+		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
+	})
 	var findings []report.Signals
 	for _, day := range c.Days {
-		if day.Sources == 0 || day.Resolvers == 0 {
-			continue
-		}
-		found := report.Signals{Day: day.Date, Sources: day.Sources, Keys: c.Keys, AllLogs: c.save.history.Run != ""}
-		var contradicted keyset.Keys
-		for k, share := range day.Keys {
-			if from.lacksTooMany(share) {
-				contradicted |= from.keys[k]
-				found.Users = max(found.Users, share.UsersLacking)
-			}
-			if share.Parts == Below || from.lacksTooMany(share) {
-				found.Lagging = append(found.Lagging, share.Key)
-			} else if !day.clears(share) {
-				found.Inconclusive = append(found.Inconclusive, share.Key)
-			}
-		}
-		found.Awaited, found.Heard = from.name(day.witnesses, contradicted)
-		if found.Lags() || c.Unreached == nil {
+		found := c.findingOf(day, from)
+		from.noteLag(found)
+		if found.Lags() || c.Unreached == nil && day.Sources > 0 && day.Resolvers > 0 {
 			findings = append(findings, found)
 		}
 	}
 	return c.save.summarize(findings)
+}
+
+func (c *Comparison) findingOf(day Day, from *comparing) report.Signals {
+	found := report.Signals{
+		Day: day.Date, Sources: cmp.Or(day.Sources, day.OtherSources), Keys: c.Keys, AllLogs: c.save.history.Run != "",
+	}
+	var contradicted keyset.Keys
+	lacks := from.lacksOn(day.Date, c.lacks)
+	for k, share := range day.Keys {
+		if from.lacksTooMany(share) {
+			contradicted |= from.keys[k]
+			found.Users = max(found.Users, share.UsersLacking)
+		}
+		if share.Parts == Below || from.lacksTooMany(share) {
+			found.Lagging = append(found.Lagging, share.Key)
+		} else if !day.clears(share) || from.isOwed(from.keys[k], lacks) {
+			found.Inconclusive = append(found.Inconclusive, share.Key)
+		}
+	}
+	found.Awaited, found.Heard = from.name(day.witnesses, contradicted)
+	if !found.AllLogs && contradicted == 0 {
+		for _, l := range display.First(lacks, report.MaxLacks) {
+			l.Day = from.date(l.day)
+			found.Lacks, found.Spare = append(found.Lacks, l.Lack), from.spare
+		}
+	}
+	return found
 }
 
 // Parts reports whether any key's share parts from the forecast.

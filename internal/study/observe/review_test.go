@@ -1,0 +1,91 @@
+package observe_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/observe"
+)
+
+// newNamed returns a record of some rows of "id,users" and a large resolver, with about 10,000 users to spare.
+func newNamed(t *testing.T, rows string) record {
+	r := newRecord(t, csv("id,users\nrest,1000000\n"+rows))
+	r.Store.Now = func() time.Time { return time.Date(2027, 6, 19, 0, 0, 0, 0, time.UTC) }
+	return r
+}
+
+func (r record) amend(request service.AmendRequest) {
+	request.Run = r.Compute(r.T, "r").Name
+	must.Have(r.Amend(r.Context(), request))
+}
+
+func (r record) objections() string {
+	r.Compute(r.T, "r")
+	reviewing := service.NewLocal(service.Config{Store: r.Store, Compute: r.Coordinator(), Review: observe.Review})
+	return must.Have(reviewing.Report(r.Context(), "r")).Objections.String()
+}
+
+// june is the log of one day, on which 200 other sources signal both keys.
+func june(date int, lines ...string) (log string) {
+	for _, line := range lines {
+		log += fmt.Sprintf("2027-06-%02d %s\n", date, line)
+	}
+	return log + day(fmt.Sprintf("2027-06-%02d", date), 200)
+}
+
+func TestTheGateFindsEachLag(t *testing.T) {
+	look := csv("id,learned,observed_at\nbank,K1 K2,2027-06-12\n")
+	for name, lay := range map[string]func(r record, tags string){
+		"a resolver that is registered later": func(r record, tags string) {
+			r.save(june(10, "new "+tags))
+			r.save(june(11))
+			r.amend(service.AmendRequest{Update: csv("id,users\nnew,50000\n")})
+		},
+		"an observation that is retracted": func(r record, tags string) {
+			r.save(june(10, "bank "+tags))
+			r.amend(service.AmendRequest{Update: look})
+			r.save(june(13))
+			r.amend(service.AmendRequest{Retract: look, Reason: "another host's"})
+		},
+		"a day with only a foreign tag": func(r record, tags string) {
+			r.save(june(10) + "2027-06-11 bank " + strings.Replace(tags, "1", "9", 1))
+		},
+		"an address in a merged row": func(r record, tags string) { r.save(june(10, "2001:db8::7 "+tags)) },
+		"more large resolvers than a finding names": func(r record, tags string) {
+			var lacking, mended []string
+			for i := range 33 {
+				lacking, mended = append(lacking, fmt.Sprintf("a%d 1", i)), append(mended, fmt.Sprintf("a%d 1,2", i))
+			}
+			r.save(june(10, append(lacking, "b "+tags)...))
+			r.save(june(11, mended...))
+		},
+		"findings without their logs": func(r record, tags string) {
+			for date, line := range []string{"a1 1", "a2 1", "a1 " + tags} {
+				found := r.compareIn(nil, june(10+date, line)).Signals
+				must.Have(r.SaveSignals(r.Context(),
+					service.SignalsRequest{Run: "r", Inputs: r.Compute(r.T, "r").Inputs, Signals: *found}))
+			}
+		},
+	} {
+		rows := "bank,50000\n2001:db8::/64,50000\nb,4000\n"
+		for i := range 33 {
+			rows += fmt.Sprintf("a%d,8000\n", i)
+		}
+		for tags, lags := range map[string]bool{"1": true, "1,2": false} {
+			r := newNamed(t, rows)
+			lay(r, tags)
+			if got := r.objections(); strings.Contains(got, "lag the forecast") != lags || !lags && got != "" {
+				t.Errorf("%s, with the tags %s: %q", name, tags, got)
+			}
+		}
+	}
+}
+
+func csv(rows string) service.Document {
+	return must.Have(json.Marshal(service.File{Name: "hosts.csv", Data: []byte(rows)}))
+}
