@@ -33,7 +33,8 @@ var generators = []func(seed uint64) populationtest.Case{
 
 func TestTheFutureReachesNoPhaseOfAnyKindOfInput(t *testing.T) {
 	names := slices.Sorted(maps.Keys(futures))
-	seeds := []uint64{5500422, 5500642, 5500747, 5501221, 5501335, 5501729} // These have failed.
+	// These have failed.
+	seeds := []uint64{5500422, 5500642, 5500747, 5501221, 5501335, 5501729, 5502551, 5503126, 5503232, 5504376}
 	for i := range *futureCases {
 		seeds = append(seeds, *futureFrom+i)
 	}

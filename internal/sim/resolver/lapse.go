@@ -70,6 +70,15 @@ func (r *Resolver) stageOf(b *population.Behaviour, until int64) stage {
 	}
 }
 
+// beginBefore reports whether any does. Later ones belong to the plan's future, and must make no difference yet.
+func (l *Lapses) beginBefore(now int64) bool {
+	if l == nil {
+		return false
+	}
+	return slices.ContainsFunc(l.stages, func(s stage) bool { return len(s.own) > 0 && s.own[0].From < now }) ||
+		slices.ContainsFunc(l.caches[:], func(cache *Lapses) bool { return cache.beginBefore(now) })
+}
+
 func (l *Lapses) stageAt(now int64) *stage {
 	return &l.stages[slices.IndexFunc(l.stages, func(s stage) bool { return now < s.until })]
 }

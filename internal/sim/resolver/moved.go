@@ -42,7 +42,7 @@ func (c *Account) unmoved(r *Resolver, span keyset.Span, ttl int64) keyset.Span 
 		lasts = true
 	case cause.LacksKey():
 		lasts = !r.World.gainsSigner(recent)
-	case cause == verdict.ClockError, byLapses.Has(cause) && len(r.lapses.stages) > 0:
+	case cause == verdict.ClockError, byLapses.Has(cause) && r.lapses.beginBefore(span.To):
 		if u.cachesLag { // Each may keep a set for any part of a TTL, until the clock accepts it.
 			return keyset.Span{}
 		}
