@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -156,7 +157,7 @@ func (a *app) saveRevision(
 ) (journal.Run, revision, error) {
 	base, err := svc.Run(ctx, request.Run)
 	for err == nil {
-		revised, reviseErr := a.revise(ctx, svc, base.Inputs, files)
+		revised, reviseErr := a.revise(ctx, svc, base, files, request.NewModel)
 		if fault.KindOf(reviseErr) == fault.BadInput && len(files.added) > 0 {
 			request.Population, reviseErr = a.addedBefore(ctx, svc, base, files, reviseErr)
 		} else if revised.repeats {
@@ -193,7 +194,7 @@ func (a *app) addedBefore(
 	same := func(a, b journal.Entry) bool { return a.Population == b.Population }
 	changes := slices.CompactFunc(history.Entries, same)
 	for i := len(changes) - 1; i > 0; i-- {
-		earlier := run.Inputs
+		earlier := run
 		earlier.Population = changes[i-1].Population
 		// Each takes as long to try as the addition itself, and most only bring evidence.
 		grew, err := populationGrew(ctx, svc, earlier.Population, changes[i].Population)
@@ -203,17 +204,33 @@ func (a *app) addedBefore(
 		if !grew {
 			continue
 		}
-		revised, err := a.revise(ctx, svc, earlier, files)
-		switch {
-		case err == nil && journal.Hash(revised.population.Manifest.Encode()) == changes[i].Population:
-			return svc.Blob(ctx, run.Population)
-		case err == nil:
-			return nil, mistake
-		case fault.KindOf(err) != fault.BadInput:
+		revised, err := a.revise(ctx, svc, earlier, files, false)
+		if fault.KindOf(err) == fault.BadInput {
+			continue
+		}
+		if err != nil {
 			return nil, err
 		}
+		earlier.Population = changes[i].Population
+		if same, err := isSaved(ctx, svc, revised.population, earlier.Inputs); !same {
+			return nil, cmp.Or(err, mistake)
+		}
+		return svc.Blob(ctx, run.Population)
 	}
 	return nil, mistake
+}
+
+// isSaved reports whether a population is that of some inputs, which an earlier release may have stored otherwise.
+func isSaved(ctx context.Context, svc service.Service, p *population.Population, inputs journal.Inputs) (bool, error) {
+	if journal.Hash(p.Manifest.Encode()) == inputs.Population {
+		return true, nil
+	}
+	inputs.Model = jobs.Model
+	job, err := records.LoadJob(ctx, svc, inputs)
+	if err != nil || !job.Roster().IsOutdated() {
+		return false, err
+	}
+	return job.Roster().HasFilesOf(ctx, p)
 }
 
 func populationGrew(ctx context.Context, svc service.Service, from, to string) (bool, error) {
@@ -234,21 +251,29 @@ type revision struct {
 }
 
 func (a *app) revise(
-	ctx context.Context, svc service.Service, inputs journal.Inputs, files amendedFiles,
+	ctx context.Context, svc service.Service, run journal.Run, files amendedFiles, newModel bool,
 ) (revision, error) {
+	inputs := run.Inputs
 	inputs.Model = jobs.Model // A population reads the same under every model.
 	job, err := records.LoadJob(ctx, svc, inputs)
 	if err != nil {
 		return revision{}, err
 	}
 	return limited(ctx, a, "reading the population", func(ctx context.Context) (r revision, err error) {
+		roster := job.Roster()
+		if newModel {
+			roster, err = service.CarriedOver(ctx, svc, run, roster)
+			if err != nil {
+				return r, err
+			}
+		}
 		if files.revises() {
-			r.population, r.changes, err = job.Roster().Revise(ctx, population.Revision{
+			r.population, r.changes, err = roster.Revise(ctx, population.Revision{
 				Retract: sourcesOf(files.retractions), Update: sourcesOf(files.updates), Now: time.Now(),
 			})
 		} else {
-			r.population, err = job.Roster().Extend(ctx, sourcesOf(files.added)...)
-			r.repeats = err == nil && job.Roster().RepeatedBy(r.population.Manifest)
+			r.population, err = roster.Extend(ctx, sourcesOf(files.added)...)
+			r.repeats = err == nil && roster.RepeatedBy(r.population.Manifest)
 		}
 		return r, err
 	})

@@ -45,3 +45,14 @@ func TestAGroupThatIsAddedAfterAnUpdateRepeatsNoID(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyColumnOfAnUpdateChangesNothing(t *testing.T) {
+	const first = "id,software\nisp,bind"
+	_, want := updated(t, first, "id,validation,observed_at\nisp,enforcing,59d")
+	for _, field := range population.Fields() {
+		if field != "validation" && field != "observed_at" {
+			_, got := updated(t, first, "id,"+field+",validation,observed_at\nisp,,enforcing,59d")
+			checkMembers(t, "an empty "+field, membersOf(t, got), membersOf(t, want))
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -47,27 +48,15 @@ func (r *Roster) Revise(ctx context.Context, revision Revision) (*Population, []
 		}
 	}
 	if r.manifest.Format == groupsFormat && len(r.manifest.Inventory) > 0 {
-		return r.reviseFormat1(ctx, revision)
+		// Chunks of format 1 count the population's groups, which may now change.
+		repacked, err := r.CarryOver(ctx, nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		return repacked.Revise(ctx, revision)
 	}
 	v := &reviser{from: r, retractions: len(revision.Retract), now: revision.Now.Unix()}
 	return v.revise(ctx, sources)
-}
-
-// reviseFormat1 first stores the rows again. Chunks of format 1 count the population's groups, which may now change.
-func (r *Roster) reviseFormat1(ctx context.Context, revision Revision) (*Population, []Change, error) {
-	repacked, err := r.Extend(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	next, err := Bind(repacked.Manifest, repacked.Chunks, r.plan, r.timeline, r.seed)
-	if err != nil {
-		return nil, nil, err
-	}
-	p, changes, err := next.Revise(ctx, revision)
-	if err == nil {
-		maps.Copy(p.Chunks, repacked.Chunks)
-	}
-	return p, changes, err
 }
 
 // A reviser is a revision under way.
@@ -78,6 +67,8 @@ type reviser struct {
 	// adding is set if every id must be new.
 	adding bool
 	now    int64
+	// carried stands in for the files. It has all the facts of some ids.
+	carried map[string]facts.Set
 
 	*reader
 	blobs *store.Writer
@@ -132,6 +123,9 @@ func (v *reviser) revise(ctx context.Context, sources []Source) (_ *Population, 
 		p.Manifest = v.from.manifest
 	}
 	p.Chunks, p.kept = v.blobs.Made(p.Manifest.ChunkHashes()), v.from.chunks
+	if v.from.unsaved != nil {
+		maps.Copy(p.Chunks, v.from.unsaved.Chunks)
+	}
 	if err := p.locate(v.check(ctx, changes)); err != nil {
 		return nil, nil, err
 	}
@@ -153,6 +147,9 @@ func (v *reviser) readNews() error {
 		if err := v.checkID(rows, len(rows)-1); err != nil {
 			return err
 		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(v.carried)) {
+		v.news = append(v.news, row{id: id})
 	}
 	return nil
 }

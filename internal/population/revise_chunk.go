@@ -130,11 +130,15 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 	return c.note(change, &was, &is, outranked)
 }
 
-func (v *reviser) retracts(r *row) bool { return int(r.file) <= v.retractions }
+func (v *reviser) retracts(r *row) bool { return v.carried == nil && int(r.file) <= v.retractions }
 
 func (v *reviser) apply(
 	c *revisedChunk, record *facts.Record, entry *store.Entry, row *facts.Row, retracts bool,
 ) *fault.Error {
+	if v.carried != nil {
+		record.Facts, entry.Whole = v.carried[entry.ID], true
+		return nil
+	}
 	if retracts {
 		next, err := v.from.world.Retract(*record, row)
 		*record, entry.Whole = next, true

@@ -38,6 +38,8 @@ type Roster struct {
 	timeline *keyset.Timeline
 	// saved is set if it is held to no limit that depends on the plan.
 	saved bool
+	// unsaved is nil unless its chunks have yet to be stored.
+	unsaved *Population
 
 	// Names are in the order of what they name.
 	software, groupNames []string

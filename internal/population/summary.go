@@ -22,7 +22,8 @@ func pack(rows []row) (Chunk, []byte) {
 	data := store.Pack(stored, func(columns *store.Columns) {
 		c.Users, c.Assumed = totalUsers(&columns[value.Users]), countAssumed(columns)
 		c.Earliest = earliestIn(columns)
-		c.Signals = slices.ContainsFunc(columns[value.Source].Values, facts.IsSignal)
+		c.Signals = slices.ContainsFunc(columns[value.Source].Values, facts.IsSignal) ||
+			slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksSignal)
 	})
 	c.Hash = sha256.Sum256(data)
 	return c, data

@@ -59,12 +59,15 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 		prepare = guarded[journal.Amend]
 	}
 	amend, err := prepare(ctx, l.turns, large, func(ctx context.Context) (_ journal.Amend, err error) {
-		if request.revises() {
-			d = unchanged // What an earlier try made of it must not count against this one.
+		switch { // What an earlier try made of the draft must not count against this one.
+		case request.revises():
+			d = unchanged
 			d, err = l.revised(ctx, d, run, request)
-			if err != nil {
-				return journal.Amend{}, err
-			}
+		case request.NewModel && unchanged.manifest.Hash() == saved.manifest.Hash():
+			d, err = l.carried(ctx, unchanged, run)
+		}
+		if err != nil {
+			return journal.Amend{}, err
 		}
 		return l.amendment(ctx, run, d, request.Reason)
 	})
@@ -91,6 +94,9 @@ func asInventory(document Document, name string) []population.Source {
 // revised returns the draft with the run's population after a request's retraction and update.
 func (l *Local) revised(ctx context.Context, d draft, run journal.Run, request AmendRequest) (draft, error) {
 	_, roster, err := l.savedRoster(ctx, run.Inputs)
+	if err == nil && request.NewModel {
+		roster, err = CarriedOver(ctx, l, run, roster)
+	}
 	if err != nil {
 		return d, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 )
 
 // Rehearse implements Service.
@@ -153,6 +154,11 @@ func (l *Local) branch(
 		return journal.Run{}, err
 	}
 	d, err := l.over(ctx, changes, past, shared)
+	if err == nil && parent.Model != jobs.Model {
+		d, err = inTurn(ctx, l.turns, d.isLarge(), func(ctx context.Context) (draft, error) {
+			return l.carried(ctx, d, parent)
+		})
+	}
 	if err != nil {
 		return journal.Run{}, err
 	}

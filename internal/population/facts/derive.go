@@ -54,6 +54,10 @@ var signalSource = number(int64(Signal))
 // IsSignal reports whether a stored source is Signal or Traffic. Such a row must be derived even if it stands alone.
 func IsSignal(source string) bool { return source == signalSource || source == trafficSource }
 
+func (r *Row) isSignal() bool {
+	return IsSignal(r.Row[value.Source]) || r.Row[value.Source] == "" && MarksSignal(r.Row[value.Assumed])
+}
+
 // A derivation is one resolver's row in the making.
 type derivation struct {
 	*World
@@ -78,7 +82,7 @@ type derivation struct {
 
 // Derive returns the row that a record's facts give. Whatever they leave open becomes a candidate.
 func (w *World) Derive(r Record) Derived {
-	if own := r.Registered; own != nil && len(r.Facts) == 0 && !IsSignal(own.Row[value.Source]) {
+	if own := r.Registered; own != nil && len(r.Facts) == 0 && !own.isSignal() {
 		return Derived{Row: own.Row, Group: own.Group, Stated: StatedIn(&own.Row)}
 	}
 	d := derivations.Get().(*derivation)
@@ -102,7 +106,7 @@ func (w *World) Derive(r Record) Derived {
 	isLook := func(f Fact) bool { return f.isLook() || f.Field == value.SeenBefore }
 	switch {
 	case r.Registered != nil && !d.signalled && !slices.ContainsFunc(r.Facts, isLook) &&
-		!IsSignal(r.Registered.Row[value.Source]) && (d.lastLook == nil || !d.lastLook.isUndated()):
+		!r.Registered.isSignal() && (d.lastLook == nil || !d.lastLook.isUndated()):
 		for _, f := range lookFields {
 			d.row[f] = r.Registered.Row[f]
 		}
@@ -128,7 +132,8 @@ func (s Set) lastSetting() (at int64) {
 // storedAssumed keeps the registered list for as long as that means the same.
 func (d *derivation) storedAssumed() string {
 	names := d.assumed.openIn(&d.row)
-	if r := d.registered; r != nil && listedIn(r.Row[value.Assumed]).openIn(&d.row) == names {
+	r := d.registered
+	if r != nil && !MarksSignal(r.Row[value.Assumed]) && listedIn(r.Row[value.Assumed]).openIn(&d.row) == names {
 		return r.Row[value.Assumed]
 	}
 	return names.stored()

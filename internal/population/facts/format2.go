@@ -8,10 +8,11 @@ import (
 
 // readFormat2 finds the source of a row that names none, as no row stored in format 2 does. That format marked an
 // imported row in its "assumed", and wrote into its candidates what is now derived. Those become facts again.
-func (r *reading) readFormat2() {
+// It left no mark on a host whose files were not understood, so only a stored row is ever taken for one.
+func (r *reading) readFormat2(stored bool) {
 	row := r.row
 	names := listedIn(row[value.Assumed])
-	isUnread := row[value.Updates] == opaque && row[value.Candidates] == "" &&
+	isUnread := stored && row[value.Updates] == opaque && row[value.Candidates] == "" &&
 		row[value.Software]+row[value.Validation] != "" && row[value.ObservedAt]+row[value.Learned] != ""
 	lacksState := row[value.Learned] == "" &&
 		(names&AssumedLearned != 0 || names&AssumedUpdates != 0 && !isFixed(row[value.Updates]))
@@ -29,6 +30,9 @@ func (r *reading) readFormat2() {
 		r.takeUndatedCopies(at + 1)
 	}
 }
+
+// MarksSignal reports whether a stored "assumed" is that of a signal in format 2. See IsSignal.
+func MarksSignal(assumed string) bool { return listedIn(assumed)&format2Signal != 0 }
 
 // dropSignalCandidates leaves the candidates only what they say of other things than keys and updates.
 func (r *reading) dropSignalCandidates() {

@@ -42,7 +42,7 @@ func (w *World) read(facts []Fact, row *Row) []Fact {
 	} else if in := value.CursorAt(row.Row[value.Source]); value.Op(in.Byte()) == value.OpNumber {
 		r.source = Source(in.Small(int(sources) - 1))
 	} else {
-		r.readFormat2()
+		r.readFormat2(!row.Partial)
 	}
 	r.dates = on(w.dateOfLook(r.row[value.ObservedAt], r.row[value.Learned]))
 	if isTraffic {

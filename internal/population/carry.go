@@ -1,0 +1,158 @@
+package population
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// A Version is a population that a run has had.
+type Version struct {
+	*Manifest
+	SavedAt time.Time
+}
+
+// IsOutdated reports whether the same files would be stored otherwise today.
+func (r *Roster) IsOutdated() bool {
+	return r.manifest.Format < Format && len(r.manifest.Inventory) > 0
+}
+
+// HasMergedRows reports whether its format merged updates into the rows.
+func (m *Manifest) HasMergedRows() bool { return m.Format < 3 }
+
+// HasFilesOf reports whether a population is written out as the roster is, however the two are stored.
+func (r *Roster) HasFilesOf(ctx context.Context, p *Population) (bool, error) {
+	other, err := BindSaved(p.Manifest, p.AllChunks(), r.plan, r.timeline, r.seed)
+	if err != nil {
+		return false, err
+	}
+	carried, err := r.CarryOver(ctx, nil)
+	if err != nil {
+		return false, err
+	}
+	own, err := carried.Files(ctx)
+	if err != nil {
+		return false, err
+	}
+	theirs, err := other.Files(ctx)
+	return err == nil && reflect.DeepEqual(own, theirs), err
+}
+
+// CarryOver stores the roster's population in today's format. It takes the run's versions that have merged rows,
+// the oldest first, and makes facts of the updates between them.
+func (r *Roster) CarryOver(ctx context.Context, versions []Version) (*Roster, error) {
+	for {
+		next, err := r.carryOver(ctx, versions)
+		if kind := fault.KindOf(err); kind != fault.BadInput && kind != fault.NotFound || len(versions) == 0 {
+			return next, err
+		}
+		versions = versions[1:] // It is lost, or names a key, a program or a cache that has gone since.
+	}
+}
+
+// Unsaved returns the population of a roster that CarryOver gave, and otherwise nil.
+func (r *Roster) Unsaved() *Population { return r.unsaved }
+
+func (r *Roster) with(p *Population) (*Roster, error) {
+	next := &Roster{manifest: p.Manifest, chunks: p.Chunks, seed: r.seed, saved: true, unsaved: p}
+	return next.under(r.plan, r.timeline)
+}
+
+func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, error) {
+	to, err := r.reopen(ctx)
+	if err != nil {
+		return nil, err
+	}
+	gathered, v := gathering{reader: to}, &reviser{carried: map[string]facts.Set{}}
+	var mu sync.Mutex
+	err = parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
+		var rows []row
+		names, carried := value.NewEncoder(), map[string]facts.Set{}
+		err := r.eachUnmerged(i, versions, func(id string, record facts.Record) (err error) {
+			if len(record.Facts) > 0 {
+				carried[id] = slices.Clone(record.Facts)
+			}
+			if record.Registered != nil {
+				rows = append(rows, copyOf(id, record, 0))
+			}
+			for field, stored := range (facts.Record{Registered: record.Registered}).Forwarding {
+				err = cmp.Or(err, names.NoteUpstreams(field, stored))
+			}
+			return err
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(v.carried, carried)
+		return cmp.Or(err, gathered.add(rows, names.Upstreams, nil))
+	})
+	if err != nil {
+		return nil, err
+	}
+	registered, err := r.combineWith(to)
+	if err == nil {
+		v.from, err = r.with(registered)
+	}
+	if err != nil || len(v.carried) == 0 {
+		return v.from, err
+	}
+	p, _, err := v.revise(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return r.with(p)
+}
+
+// eachUnmerged visits the records of the inventory's i-th chunk.
+func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, record facts.Record) error) error {
+	ids, had := rangeOf(r.manifest.Inventory, i), map[string][]facts.Merged{}
+	var last []Chunk
+	for _, version := range versions {
+		old := &Roster{manifest: version.Manifest, chunks: r.chunks}
+		for _, g := range version.Groups {
+			old.groupNames = append(old.groupNames, g.Name)
+		}
+		first, end := max(old.chunkWith(ids.From), 0), len(version.Inventory)
+		if ids.To != "" {
+			end = old.chunkWith(ids.To) + 1
+		}
+		if slices.EqualFunc(last, version.Inventory[first:end], func(a, b Chunk) bool { return a.Hash == b.Hash }) {
+			continue
+		}
+		has := map[string][]facts.Merged{}
+		for k := first; k < end; k++ {
+			p, err := old.openRecords(k)
+			if err != nil {
+				return err
+			}
+			for id, record := range p.records {
+				has[id] = had[id]
+				if n := len(had[id]); n == 0 || had[id][n-1].Row != *record.Registered {
+					has[id] = append(has[id], facts.Merged{Row: *record.Registered, Saved: version.SavedAt.Unix()})
+				}
+			}
+		}
+		had, last = has, version.Inventory[first:end]
+	}
+	p, err := r.openRecords(i)
+	if err != nil {
+		return err
+	}
+	for id, record := range p.records {
+		if len(had[id]) > 1 {
+			record = r.world.Unmerge(record, had[id])
+		}
+		if err := visit(id, record); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
+)
+
+// CarriedOver returns a run's roster as this release's model takes it. See population.Roster.CarryOver.
+func CarriedOver(
+	ctx context.Context, s Service, run journal.Run, roster *population.Roster,
+) (*population.Roster, error) {
+	if run.Model == jobs.Model || !roster.IsOutdated() {
+		return roster, nil
+	}
+	versions, err := mergedVersions(ctx, s, run.Name, run.Head)
+	if err != nil {
+		return nil, err
+	}
+	return roster.CarryOver(ctx, versions)
+}
+
+// carried returns a draft with the population of a run that moves to this release's model.
+func (l *Local) carried(ctx context.Context, d draft, run journal.Run) (draft, error) {
+	if run.Model == jobs.Model {
+		return d, nil
+	}
+	_, roster, err := l.savedRoster(ctx, run.Inputs)
+	if err == nil {
+		roster, err = CarriedOver(ctx, l, run, roster)
+	}
+	if err == nil && roster.Unsaved() != nil {
+		d.posted, d.manifest = roster.Unsaved(), roster.Unsaved().Manifest
+	}
+	return d, err
+}
+
+// mergedVersions returns the populations with merged rows that a run had up to some entry, after those of its parents.
+func mergedVersions(ctx context.Context, s Service, run, head string) (versions []population.Version, _ error) {
+	history, err := s.Journal(ctx, run)
+	if err != nil && fault.KindOf(err) != fault.NotFound {
+		return nil, err
+	}
+	last := slices.IndexFunc(history.Entries, func(e journal.Entry) bool { return e.Hash == head })
+	entries := history.Entries[:last+1]
+	for i, entry := range entries {
+		if entry.Kind == journal.KindBranch && i == 0 {
+			versions, err = mergedVersions(ctx, s, entry.Parent, entry.ParentHead)
+			if err != nil {
+				return nil, err
+			}
+		}
+		if i > 0 && entry.Population == entries[i-1].Population {
+			continue
+		}
+		m, err := jobs.Manifest(ctx, s, entry.Population)
+		if fault.KindOf(err) == fault.NotFound {
+			continue
+		}
+		if err != nil || !m.HasMergedRows() {
+			return versions, err
+		}
+		versions = append(versions, population.Version{Manifest: m, SavedAt: entry.SavedAt})
+	}
+	return versions, nil
+}

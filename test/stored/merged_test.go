@@ -1,0 +1,55 @@
+package stored_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/must"
+)
+
+// Release 2ef3e40e wrote this backup. Its run "early" has only the row home. Its record "real" began with these:
+//
+//	bank    automatic, as of 2 January 2021
+//	shop    manual
+//	campus  signals K1 and K2, has a read-only state, and restarts
+//
+// Then home was added, bank was seen with K1 on 25 January, and shop was said to be automatic.
+const withMergedRows = "testdata/merged.backup"
+
+func TestUpdatesThatWereMergedIntoRowsBecomeFacts(t *testing.T) {
+	dir := t.TempDir()
+	data, file := filepath.Join(dir, "data"), filepath.Join(dir, "rows.csv")
+	send := func(rows string, args ...string) {
+		t.Helper()
+		check(t, os.WriteFile(file, []byte(rows), 0o600))
+		rollcall(t, data, append(args, file)...)
+	}
+	rollcall(t, data, "restore", withMergedRows, "--replicas", "1")
+	rollcall(t, data, "branch", "real", "--at", "publish", "--name", "trial")
+	for _, run := range []string{"trial", "real"} {
+		send("id,updates\nshop,automatic", "amend", run, "--new-model", "--reason", "Another host", "--retract")
+		send("id,updates,observed_at\nbank,manual,2021-01-20", "amend", run, "--update")
+	}
+	send("id,software\nhome,bind", "amend", "real", "--add-population")
+	for _, run := range []string{"trial", "real"} {
+		rollcall(t, data, "step", run, "publish", "--performed", "2021-01-11", "--note", "Ceremony 1")
+		rollcall(t, data, "step", run, "switch", "--performed", "2021-02-17", "--note", "Ceremony 2")
+		got, table := map[string]string{}, rollcall(t, data, "verdicts", run, "--phase", "switch")
+		for _, record := range must.Have(csv.NewReader(bytes.NewReader(table)).ReadAll())[1:] {
+			got[record[0]] = record[4]
+		}
+		want := map[string]string{"bank": "fails", "shop": "fails", "campus": "unknown", "home": "validates"}
+		if diff := cmp.Diff(want, got); diff != "" {
+			t.Errorf("%s:\n%s", run, diff)
+		}
+	}
+
+	rollcall(t, data, "amend", "early", "--new-model")
+	rollcall(t, data, "journal", "early", "--inputs", filepath.Join(dir, "inputs"))
+	send("id,software\nhome,bind", "rehearse", filepath.Join(dir, "inputs", "plan.yaml"), "--name", "early", "--population")
+}
