@@ -51,11 +51,23 @@ func TestEachPhaseLeadsToASeedThatDecidedIt(t *testing.T) {
 	}
 }
 
+func TestAShareIsOfTheUsersOnTheSeedInView(t *testing.T) {
+	cluster := servicetest.New()
+	rehearseOnSeeds(t, cluster, "first", limited,
+		"groups: [{name: stuck, count: 3, updates: manual, users: {uniform: [10, 9000]}}]")
+	address := serve(t, cluster)
+	page := get(t, address+"run?run=first&seed=5")
+	demand(t, "the steps", found(t, `"Users affected" class="n">[\d,]+<small>(.+?)<`, page), "100%")
+	demand(t, "the journal", get(t, address+"journal?run=first&seed=5"), "those of seed 1")
+}
+
 func TestTheExposedAreShownAsExposed(t *testing.T) {
 	cluster := servicetest.New()
 	rehearse(t, cluster, "first", stepless+"steps: [{id: theft, at: 9d, compromise: [K1]}]\nlimits: {users_failing: 1%}",
 		stormPopulation)
-	demand(t, "the run", get(t, serve(t, cluster)+"run?run=first"), `"bad"><dt>Users exposed`, "exposed, not failing")
+	address := serve(t, cluster)
+	demand(t, "the run", get(t, address+"run?run=first"), `"bad"><dt>Users exposed`, "exposed, not failing")
+	demand(t, "the story", get(t, address+"resolver?run=first&id=fleet-1"), "Take that key out")
 }
 
 func comparisonWaitsForBothRuns(t *testing.T, b tab, cluster *servicetest.Cluster) {

@@ -76,10 +76,13 @@ func TestAStoppedSweepEndsItsRunsAndSaysWhatIsMissing(t *testing.T) {
 	}
 }
 
+// With these, a search does not give up for want of nodes.
+var idleNodes = []service.Node{{Role: "coordinator", Up: true}, {Role: "worker", Up: true}}
+
 func TestAStudyEndsWithItsRun(t *testing.T) {
 	cluster := servicetest.New()
 	rehearse(t, cluster, "first", limited, servicetest.Population)
-	submit(t, serve(t, cluster)+"sensitivity", "run=first", "")
+	submit(t, serve(t, stagedService{Service: cluster, nodes: idleNodes})+"sensitivity", "run=first", "")
 	awaitRuns(t, cluster, func(n int) bool { return n > 1 })
 	must.Have(cluster.Delete(t.Context(), service.RunRequest{Run: "first"}))
 	awaitRuns(t, cluster, func(n int) bool { return n == 0 })

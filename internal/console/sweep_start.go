@@ -127,6 +127,7 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 		}
 		return nil, err
 	}
+	runner.Effort.NoBudget = order.Past > 0 // A no-go in the past must not end the play.
 	p.searches.start(runner.Name, find)
 	return link("sweep", "name", runner.Name), nil
 }

@@ -32,7 +32,7 @@ func (v *view) Tiles() []tile {
 			note += ", forecast"
 		}
 		if class == "bad" && !v.PlayedUntil().IsZero() {
-			note = "at least " + note
+			note += ", as far as played"
 		}
 		return tile{class, label, display.Count(count(s)), note}
 	}

@@ -192,6 +192,9 @@ func (v *view) UsersChart() *chart.Chart {
 	c := v.failuresChart(users, allowed)
 	c.Rule("limit", float64(allowed), "limit "+display.Count(allowed))
 	for _, s := range limited {
+		if s.ByExposure() || !s.PlayedUntil.IsZero() && s.Limit.UsersFailing == 0 {
+			continue
+		}
 		l := s.Limit
 		when := display.Time(l.At)
 		if s.Breach() {

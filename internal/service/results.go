@@ -180,7 +180,7 @@ func (l *Local) Shares(ctx context.Context, name string) ([]engine.Shares, error
 	if err != nil {
 		return nil, err
 	}
-	return l.firstShares(ctx, run, run.FirstUnsealed())
+	return l.firstShares(ctx, run, run.Reported())
 }
 
 // firstShares returns those of the first few phases, each of which has a seal or a forecast.

@@ -64,7 +64,7 @@ type Service interface {
 	// Blocks returns a sealed phase's verdict blocks in shard order. The digest
 	// names the seal, which an amendment may have superseded since.
 	Blocks(ctx context.Context, name, step, digest string) ([][]byte, error)
-	// Shares returns those of the sealed phases, with which a client can replay any resolver.
+	// Shares returns those of the sealed and forecast phases, with which a client can replay any resolver.
 	Shares(ctx context.Context, name string) ([]engine.Shares, error)
 	// Explain tells one resolver's story through the phases that are sealed.
 	Explain(ctx context.Context, name, resolver string) (*engine.Story, error)

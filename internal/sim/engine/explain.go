@@ -31,6 +31,6 @@ func (j *Job) Explain(ctx context.Context, shares []Shares, begun int, id string
 		return nil, err
 	}
 	setting := story.Setting{Scene: scene, Roster: j.roster, Phases: len(shares), Begun: begun, Interrupted: ctx.Err}
-	setting.Allocate = memory.For(ctx)
+	setting.Allocate, setting.Without = memory.For(ctx), j.behaviourWithout
 	return story.Tell(setting, index)
 }

@@ -19,7 +19,7 @@ type advice struct {
 // failure from the longest to the shortest, then what is unknown. For each, the most concrete comes first.
 // An opaque resolver's records have the details of its first candidate, and so do its remedies.
 func (s Setting) remedies(
-	drawn *population.Resolver, records []verdict.Record, spells []spell, lessons []advice,
+	drawn *population.Resolver, records []verdict.Record, spells, hidden []spell, lessons []advice,
 ) []string {
 	remedies := []string{}
 	last := len(records) - 1
@@ -27,14 +27,14 @@ func (s Setting) remedies(
 		risk := records[phase].Risk
 		if risk != verdict.UnsupportedAlgorithm {
 			next := s.keys(s.World.Phases[phase].NextSigners)
-			place := anchorsThatCount(&drawn.Behaviours[0], risk)
+			place := anchorsThatCount(&drawn.Behaviours[0], risk, s.World.Phases[phase].To)
 			remedies = append(remedies, fmt.Sprintf("Put %s in %s before the switch.", next, place))
 		}
 		remedies = append(remedies, risk.Remedy())
 	}
-	supplies, advices := s.advise(drawn, spells)
+	supplies, advices := s.advise(drawn, slices.Concat(spells, hidden))
 	advices = append(advices, lessons...)
-	for _, longest := range longestFirst(spells) {
+	for _, longest := range slices.Concat(longestFirst(spells), longestFirst(hidden)) {
 		if longest.cause.LacksKey() {
 			remedies = appendNew(remedies, supplies...)
 		}
@@ -44,9 +44,12 @@ func (s Setting) remedies(
 			}
 		}
 	}
+	if records[last].Trusts&s.World.Phases[last].Stolen != 0 {
+		remedies = appendNew(remedies, verdict.StolenKey.Remedy())
+	}
 	for phase, r := range records {
 		if r.Cause == verdict.Opaque && s.awaitsObservation(drawn, phase) {
-			remedies = appendNew(remedies, "Ask its owner when it got the key, and give that date in installs.")
+			remedies = appendNew(remedies, s.askForDate(&drawn.Behaviours[0]))
 		} else if r.Verdict == verdict.Unknown && (r.Cause != verdict.Offline || !drawn.Opaque && phase == last) {
 			remedies = appendNew(remedies, r.Cause.Remedy())
 		}
@@ -63,6 +66,18 @@ func (s Setting) awaitsObservation(drawn *population.Resolver, phase int) bool {
 	return b.Updates != population.Automatic && len(b.Upstreams) == 0 && b.ObservedAt > s.World.Phases[phase].From
 }
 
+// askForDate asks only for what the population does not say yet.
+func (s Setting) askForDate(b *population.Behaviour) string {
+	for _, install := range b.Installs {
+		later := len(b.SeenBefore) == 0 || install.At > b.SeenBefore[len(b.SeenBefore)-1].At
+		if later && install.At <= b.ObservedAt && install.Anchors == b.Anchors {
+			return fmt.Sprintf("It may have got the key by hand before the install of %s. "+
+				"Only an observation from just before then can settle that.", s.date(install.At))
+		}
+	}
+	return "Ask its owner when it got the key, and give that date in installs."
+}
+
 // advise says where and when each key that was lacking should have been supplied, and what else to do about each spell.
 func (s Setting) advise(drawn *population.Resolver, spells []spell) (supplies []string, advices []advice) {
 	var told keyset.Keys
@@ -74,7 +89,8 @@ func (s Setting) advise(drawn *population.Resolver, spells []spell) (supplies []
 			advices = append(advices, advice{cause, verdict.UnsupportedAlgorithm.Remedy()}) // No anchor would help.
 			continue
 		}
-		if cause.LacksKey() && signers&^told != 0 {
+		backedOut := told != 0 && signers&b.Anchors != 0 // It then fails only of the set that it has cached.
+		if cause.LacksKey() && signers&^told != 0 && !backedOut {
 			told |= signers
 			supplies = append(supplies, s.supply(b, signers, failing))
 		}
@@ -95,7 +111,8 @@ func (s Setting) cannotVerify(b *population.Behaviour, signers keyset.Keys) bool
 
 // supply says where and when the signers would have prevented a spell of failure.
 func (s Setting) supply(b *population.Behaviour, signers keyset.Keys, failing spell) string {
-	place, from := anchorsThatCount(b, failing.cause), s.World.Phases[failing.phase].From
+	from := s.signingSince(failing.from)
+	place := anchorsThatCount(b, failing.cause, from)
 	for _, install := range slices.Backward(b.Installs) {
 		// An install replaces the image, whatever was put there before.
 		if place == image && from <= install.At && install.At <= failing.from {
@@ -103,6 +120,22 @@ func (s Setting) supply(b *population.Behaviour, signers keyset.Keys, failing sp
 		}
 	}
 	return fmt.Sprintf("Put %s in %s before %s.", s.keys(signers), place, s.date(from))
+}
+
+// signingSince returns the start of the phase in which the signers of some moment first took over.
+func (s Setting) signingSince(at int64) int64 {
+	signers := func(i int) keyset.Keys { return s.Sets[i].Signers &^ s.Sets[i].Revoked }
+	last := s.SetAt(at)
+	first := last
+	for first > 0 && signers(first-1) == signers(last) {
+		first--
+	}
+	for i := first - 1; i > 0 && signers(0) != signers(last); i-- {
+		if signers(i) == signers(last) {
+			first = i
+		}
+	}
+	return s.World.Phases[s.PhaseAt(max(s.Sets[first].From, 0))].From
 }
 
 // The two places in which a resolver has anchors.
@@ -113,8 +146,8 @@ const (
 
 // anchorsThatCount says where a key must be for a resolver to go on trusting it. One that
 // loses its state forgets even a key that it trusted, and one that keeps it may ignore its image.
-func anchorsThatCount(b *population.Behaviour, cause verdict.Cause) string {
-	if b.State == population.Lost || cause == verdict.StaleAnchor || cause == verdict.LateStart {
+func anchorsThatCount(b *population.Behaviour, cause verdict.Cause, by int64) string {
+	if b.State == population.Lost || cause == verdict.StaleAnchor || b.Born >= by {
 		return image
 	}
 	return storedState

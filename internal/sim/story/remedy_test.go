@@ -103,3 +103,12 @@ func TestARiskLeadsWhereNoFailureLasts(t *testing.T) {
 		t.Errorf("the remedies are %q, want those for the risk and for the doubt", told.Remedies)
 	}
 }
+
+func TestADateThatIsGivenIsNotAskedFor(t *testing.T) {
+	stories := textbook(t, must.Have(population.Parse("bank.yaml", []byte(`groups:
+  - {name: bank, count: 1, updates: manual, anchors: [K1, K2], observed_at: 2027-04-01,
+     seen_before: {at: 2027-02-20, anchors: K1}, installs: {at: 2027-03-20, anchors: [K1, K2]}}`))))
+	if got := strings.Join(stories[0].Remedies, " "); !strings.Contains(got, "before the install of 2027-03-20") {
+		t.Errorf("the remedies are %q", got)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
@@ -74,4 +76,34 @@ func (s Setting) causes(spells []spell) []Cause {
 		causes = append(causes, Cause{joined.cause.String(), s.time(joined.from), joined.seconds})
 	}
 	return causes
+}
+
+// hiddenSpells returns those of further causes, which show only once the faults behind the known ones are mended.
+func (s Setting) hiddenSpells(drawn *population.Resolver, known []spell) (hidden []spell, _ error) {
+	var mended verdict.CauseSet
+	var supplied keyset.Keys
+	for len(known) > 0 {
+		for _, failing := range known {
+			mended |= verdict.SetOf(failing.cause)
+			if set := s.Sets[s.SetAt(failing.from)]; failing.cause.LacksKey() {
+				supplied |= set.Signers &^ set.Revoked
+			}
+		}
+		var account resolver.Account
+		player := fastforward.Player{Scene: s.Scene, Account: &account, Interrupted: s.Interrupted}
+		player.Allocate = s.Allocate
+		// For a lost state, the key in its image is the remedy that is spelled out.
+		b := s.Without(mended&^verdict.SetOf(verdict.LostState), &drawn.Behaviours[0])
+		b.Anchors |= supplied
+		if err := player.Play(drawn.Key, b); err != nil {
+			return nil, err
+		}
+		known = nil
+		for phase := range s.Phases {
+			known = append(known, spellsIn(phase, s.World.Phases[phase].Span, account.Failures)...)
+		}
+		known = slices.DeleteFunc(known, func(failing spell) bool { return mended.Has(failing.cause) })
+		hidden = append(hidden, known...)
+	}
+	return hidden, nil
 }

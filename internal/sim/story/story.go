@@ -129,6 +129,8 @@ type Setting struct {
 	Phases int
 	// Begun counts the phases whose steps have been taken. Any of Phases after those are a forecast.
 	Begun int
+	// Without returns a copy of a behaviour that lacks its own faults behind some causes.
+	Without func(verdict.CauseSet, *population.Behaviour) *population.Behaviour
 	// Interrupted and Allocate are those of a fastforward.Player.
 	Interrupted func() error
 	Allocate    memory.Allocator
@@ -188,8 +190,9 @@ func Tell(setting Setting, index int) (*Story, error) {
 	open := records[last].OpenAtEnd || setting.mayFailAtEnd(last, accounts)
 	s.Summary = setting.summarise(&drawn, records, spells, open)
 	s.Summary += onLapses(accounts) + setting.onPromises(&drawn)
-	s.Remedies = setting.remedies(&drawn, records, spells, lessons)
-	return s, nil
+	hidden, err := setting.hiddenSpells(&drawn, spells)
+	s.Remedies = setting.remedies(&drawn, records, spells, hidden, lessons)
+	return s, err
 }
 
 func (s Setting) phase(index int, r verdict.Record, spells []spell) Phase {

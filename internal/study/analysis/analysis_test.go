@@ -285,3 +285,23 @@ func TestARankingIsWrittenAsIfItWereEncodedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestALetterAsksOnlyForWhatAnOwnerCanDo(t *testing.T) {
+	_, run := open(t, false, strings.Replace(servicetest.Plan, "60d", "20d", 1), "groups: [{name: a, count: 1, owner: b}]")
+	ranking, dir := must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{})), t.TempDir()
+	must.Have(0, (&analysis.Letters{Run: run.Run, Plan: run.Job.Plan(), Owners: ranking.Owners}).Write(t.Context(), dir))
+	text := string(must.Have(os.ReadFile(filepath.Join(dir, "1-b.txt"))))
+	if strings.Contains(text, "Switch later") || !strings.Contains(text, "Add the new key") {
+		t.Error(text)
+	}
+}
+
+func TestACauseBehindAnExceptedOneHasItsOwner(t *testing.T) {
+	for _, actual := range []bool{false, true} {
+		_, run := open(t, actual, servicetest.Plan+"limits: {users_failing: 1%, except: [clock-error]}", `groups:
+  - {name: box, count: 1, owner: maker, updates: manual, clock_offset: 400d}
+  - {name: other, count: 1, owner: shop, clock_offset: 400d}`)
+		query := analysis.OwnersQuery{Cause: "stale-anchor", Phase: "switch"}
+		checkRows(t, must.Have(analysis.FindOwners(t.Context(), run, query)), "maker 1 0 box stale-anchor")
+	}
+}

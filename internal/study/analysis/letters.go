@@ -19,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/verdict"
 )
 
 //go:embed letter.txt
@@ -36,6 +37,20 @@ type Letters struct {
 	Owners []*Owner
 	// Asks has, by owner, a sentence for each thing to do. They take the place of each cause's usual remedy.
 	Asks map[string][]string
+}
+
+// ForOwner is the Remedy, unless that is for the root's operator to carry out.
+func (c *OwnerCause) ForOwner() string {
+	switch verdict.CauseNamed(c.Cause) {
+	case verdict.ShortOverlap:
+		return "Add the new key by hand."
+	case verdict.Overload:
+		return "Spread out its restarts, and let it reach more than one site."
+	case verdict.SignatureExpired, verdict.StaleZSK, verdict.BadSignatures:
+		return "Nothing: this is for us to mend."
+	default:
+		return c.Remedy
+	}
 }
 
 // A signingKey is one of the plan's, as an owner can check it.

@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/export"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
@@ -20,6 +21,8 @@ type ranking struct {
 	run    *records.Run
 	phases []*records.Phase
 	lanes  [lanes]*rankingLane
+	// hidden is nil unless an excepted cause may hide the one that is asked for.
+	hidden engine.Hidden
 }
 
 type rankingLane struct {
@@ -51,6 +54,9 @@ func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, er
 		return nil, err
 	}
 	r := &ranking{OwnersQuery: query, run: run, phases: phases}
+	if err := r.lookBehindExcepted(ctx); err != nil {
+		return nil, err
+	}
 	for i := range r.lanes {
 		r.lanes[i] = &rankingLane{ranking: r, byName: map[nameHash]*account{}, behind: map[int]*[Broken + 1]loss{}}
 	}
@@ -114,7 +120,10 @@ func (r *ranking) findPatients(patients []patient, number int) ([]patient, error
 			p.culprit, err = r.phases[p.phase].Culprit(shard, p.position, p.cause)
 		}
 	}
-	return patients, err
+	if err != nil {
+		return nil, err
+	}
+	return patients, r.uncover(patients, number)
 }
 
 func (a *ailment) failsUpstream() bool { return a.cause == verdict.UpstreamFailing && a.fails() }

@@ -13,17 +13,22 @@ import (
 var ErrChanged = errors.New("changed while it was being read")
 
 // Shares returns what it takes to replay the run's complete phases, of which there is at least one.
-func (r *Run) Shares(ctx context.Context) (shares []engine.Shares, err error) {
+func (r *Run) Shares(ctx context.Context) ([]engine.Shares, error) {
+	return r.FirstShares(ctx, r.FirstUnsealed())
+}
+
+// FirstShares is Shares for some phases, each of which has a seal or a forecast.
+func (r *Run) FirstShares(ctx context.Context, phases int) (shares []engine.Shares, err error) {
 	blobs, err := r.service.Shares(ctx, r.Name)
 	if err != nil {
 		return nil, err
 	}
-	for phase, blob := range blobs[:min(len(blobs), r.FirstUnsealed())] {
-		if journal.Hash(blob) == r.Phases[phase].Seal.SharesHash {
+	for phase, blob := range blobs[:min(len(blobs), phases)] {
+		if journal.Hash(blob) == r.Phases[phase].Latest().SharesHash {
 			shares = append(shares, blob)
 		}
 	}
-	if len(shares) == 0 || len(shares) < r.FirstUnsealed() {
+	if len(shares) == 0 || len(shares) < phases {
 		return nil, fault.Unavailablef("run %s %w", r.Name, ErrChanged).WithFix("try again")
 	}
 	return shares, nil

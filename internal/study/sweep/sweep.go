@@ -31,6 +31,8 @@ type Runner struct {
 	// Name is that of the sweep, by which its runs can be cancelled and deleted together.
 	Name  string
 	Seeds []uint64
+	// Effort is that of Run.
+	Effort journal.Effort
 	// InFlight is how many rehearsals are submitted at once.
 	InFlight int
 	// Phase is the phase whose figures are summed up. Empty means the worst one for each figure.
@@ -47,7 +49,7 @@ type Runner struct {
 
 // Run rehearses every variant with every seed, and returns one Outcome for each variant.
 func (r *Runner) Run(ctx context.Context, variants []*Variant) ([]*Outcome, error) {
-	return r.run(ctx, variants, journal.Effort{})
+	return r.run(ctx, variants, r.Effort)
 }
 
 // Abandon cancels the runs of a sweep that has been stopped. If that fails, they only take the cluster's spare time.

@@ -62,7 +62,7 @@ func (t Trial) Start(ctx context.Context, svc service.Service) (journal.Run, err
 	}
 	return svc.Rehearse(ctx, service.RehearseRequest{
 		Run: t.Name, Plan: document, Population: t.Population, Seeds: t.Of.AllSeeds(),
-		Effort: journal.Effort{PlayAll: t.Of.PlayAll},
+		Effort: journal.Effort{PlayAll: t.Of.PlayAll, NoBudget: Performed(t.Of) > 0},
 		Note:   t.Note,
 	})
 }

@@ -1,0 +1,53 @@
+package analysis
+
+import (
+	"context"
+
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// lookBehindExcepted prepares a ranking for a cause that the limits count even where an excepted one hides it.
+func (r *ranking) lookBehindExcepted(ctx context.Context) error {
+	asked, excepted := verdict.CauseNamed(r.Cause), r.run.Job.Excepted()
+	if !asked.IsFailure() || excepted == 0 || excepted.Has(asked) {
+		return nil
+	}
+	shares, err := r.run.FirstShares(ctx, r.run.Reported())
+	if err == nil {
+		r.hidden, err = r.run.Job.Hidden(ctx, shares)
+	}
+	return err
+}
+
+// uncover puts those of a shard's patients under the cause that is asked for who have it behind an excepted one.
+func (r *ranking) uncover(patients []patient, number int) error {
+	if r.hidden == nil {
+		return nil
+	}
+	shard, err := r.run.Job.Roster().Shard(number)
+	if err != nil {
+		return err
+	}
+	asked, t := verdict.CauseNamed(r.Cause), r.run.Job.Timeline()
+	from := t.Phases[t.PhaseAt(r.phases[0].End()-1)].From
+	var drawn population.Resolver
+	for i := range patients {
+		p := &patients[i]
+		if !p.fails() || !r.run.Job.Excepted().Has(p.cause) {
+			continue
+		}
+		shard.Draw(p.position, &drawn)
+		failures, err := r.hidden(&drawn)
+		if err != nil {
+			return err
+		}
+		for _, f := range failures {
+			inView := f.From < r.phases[len(r.phases)-1].End() && f.To > from
+			if inView && (f.Cause == asked || f.Also.Has(asked)) {
+				p.cause, p.culprit = asked, p.index
+			}
+		}
+	}
+	return nil
+}
