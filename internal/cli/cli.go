@@ -45,6 +45,8 @@ type app struct {
 	started bool
 	// printed is set once the result has begun, after which no other JSON document may follow.
 	printed atomic.Bool
+	// stuck is set once the command has been left behind, so that its streams may take nothing more.
+	stuck atomic.Bool
 }
 
 // Main runs the command named by args and returns its exit code.
@@ -83,9 +85,21 @@ func usageError(cmd *cobra.Command, err error) error {
 func (a *app) fail(err error) int {
 	err = blameDisk(err)
 	code := fault.ExitCode(err)
-	a.notef("rollcall: %v", err)
-	if a.json && !a.printed.Swap(true) {
-		_ = a.printJSON(map[string]any{"error": fault.From(err)}) // The exit code still tells.
+	told := make(chan struct{})
+	go func() {
+		defer close(told)
+		a.notef("rollcall: %v", err)
+		if a.json && !a.stuck.Load() && !a.printed.Swap(true) {
+			_ = a.printJSON(map[string]any{"error": fault.From(err)}) // The exit code still tells.
+		}
+	}()
+	var late <-chan time.Time
+	if a.stuck.Load() {
+		late = time.After(interruptGrace)
+	}
+	select {
+	case <-told:
+	case <-late:
 	}
 	return code
 }

@@ -69,7 +69,7 @@ func (a *app) connectUntilEnd(ctx context.Context, use func(context.Context, ser
 	case err := <-ended:
 		return err
 	case <-time.After(stuckAfter):
-		a.printed.Store(true) // Nothing more can be written there.
+		a.stuck.Store(true)
 		return ctx.Err()
 	}
 }

@@ -164,7 +164,7 @@ func (w *watching) keepLooking(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case err != nil && shown == nil:
+		case err != nil && shown == nil && (round == nil || !errors.Is(err, round.BadCapture)):
 			return err
 		case err != nil:
 			w.notef("This round failed: %v", err)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"io"
 	"testing"
 	"time"
 
@@ -38,5 +39,15 @@ func TestACommandThatIsStuckEndsSoonAfterItsTimeout(t *testing.T) {
 	})
 	if err == nil {
 		t.Error("it waited for the stuck use")
+	}
+}
+
+func TestAStuckCommandDoesNotWaitToTellItsError(t *testing.T) {
+	unread, full := io.Pipe()
+	defer unread.Close()
+	a := &app{stderr: full}
+	a.stuck.Store(true)
+	if code := a.fail(context.DeadlineExceeded); code != 4 {
+		t.Errorf("exit code %d", code)
 	}
 }

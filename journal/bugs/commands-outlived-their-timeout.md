@@ -6,7 +6,7 @@ Found by: tests of the clients.
 
 **Cause.** Neither a write nor `flock` watches a context.
 
-**Fix.** A command whose time has run out is waited for five seconds more, and then left behind. The lock is tried until the timeout.
+**Fix.** A command whose time has run out is waited for five seconds more, and then left behind. A tester found that its error could block in the same pipe, so that is not waited for either. The lock is tried until the timeout.
 
 **Test.** `TestACommandThatIsStuckEndsSoonAfterItsTimeout`, `TestEveryCommandThatIssuesOrRevokesWaitsForTheFolder`.
 

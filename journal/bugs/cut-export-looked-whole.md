@@ -6,7 +6,7 @@ Found by: tests of the clients.
 
 **Cause.** HTTP/1.0 has no chunks, so a whole answer ends with a closed connection too.
 
-**Fix.** An answer that has no length and is not one JSON document is refused over HTTP/1.0. Resetting the connection would not cover a replica that is killed. The console gives every answer its length.
+**Fix.** Over HTTP/1.0, an answer that is not one JSON document is sent with its length, and refused above 1 MiB. The first fix refused them all, and a tester found that the metrics' handler drops that error, and sent an empty page. Resetting the connection would not cover a replica that is killed. The console gives every answer its length.
 
 **Test.** `TestHTTP10GetsOnlyAnswersWhoseEndShows`.
 

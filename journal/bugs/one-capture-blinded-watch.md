@@ -6,7 +6,7 @@ Found by: tests of the connectors.
 
 **Cause.** `Look` threw away the servers' answers on any error of the traffic. The windows ended at the latest packet of any file.
 
-**Fix.** A file's error is kept beside what the others show. The round is saved, lifts nothing of the traffic, and still fails. If some files are ahead of the clock, the others are searched by themselves too. Refusing such files would have broken drills.
+**Fix.** A file's error is kept beside what the others show. The round is saved, lifts nothing of the traffic, and still fails. If some files are ahead of the clock, the others are searched by themselves too. Refusing such files would have broken drills. A tester then found that a bad file still ended a watch in its first round.
 
 **Test.** `TestOneBadCaptureHidesNoOther`.
 

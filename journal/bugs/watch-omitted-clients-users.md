@@ -6,7 +6,7 @@ Found by: reading the manual and the code.
 
 **Cause.** `watch` and `observe` each counted users in their own way.
 
-**Fix.** Both use `records.Run.Served`.
+**Fix.** Both use `records.Run.Clienteles`. The first fix gave each cache a sum, and a tester found that a client of two caches then counted twice.
 
 **Test.** `TestACacheJumpsWithItsClientsUsers`.
 

@@ -38,10 +38,15 @@ type relay struct {
 
 // findRelays returns one for the index of each resolver that may be somebody's upstream.
 func findRelays(ctx context.Context, run *records.Run) (map[int]*relay, error) {
-	served, err := run.Served(ctx)
+	clienteles, err := run.Clienteles(ctx)
 	relays := map[int]*relay{}
-	for index, users := range served {
-		relays[index] = &relay{heard: map[stretch]bool{}, served: users}
+	for _, c := range clienteles {
+		for _, index := range c.Caches {
+			if relays[index] == nil {
+				relays[index] = &relay{heard: map[stretch]bool{}}
+			}
+			relays[index].served += c.Users
+		}
 	}
 	return relays, err
 }

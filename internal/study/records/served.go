@@ -2,6 +2,8 @@ package records
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -17,51 +19,53 @@ func Upstreams(r *population.Resolver) []int {
 	return r.Behaviours[0].Upstreams
 }
 
-// Served counts, for the index of each cache, its own users and those of all who may ask it.
-func (r *Run) Served(ctx context.Context) (map[int]int64, error) {
-	served, clients := map[int]int64{}, map[int][]int{}
+// A Clientele is some users, and the index of each cache through which their queries may pass.
+type Clientele struct {
+	Users  int64
+	Caches []int
+}
+
+// Clienteles has each user of a cache, or of a cache's client, once.
+func (r *Run) Clienteles(ctx context.Context) ([]*Clientele, error) {
+	above := map[int][]int{}
 	caches, known := r.Job.Roster().CacheRows()
-	for _, index := range caches {
-		served[index] = 0
+	note := func(_ int, _ int64, upstreams []int) {
+		for _, index := range upstreams {
+			above[index] = nil
+		}
 	}
+	note(0, 0, caches)
 	var err error
 	if !known {
-		err = r.eachLink(ctx, func(_ int, _ int64, upstreams []int) {
-			for _, index := range upstreams {
-				served[index] = 0
-			}
-		})
+		err = r.eachLink(ctx, note)
 	}
-	if err != nil || len(served) == 0 {
-		return served, err
+	if err != nil || len(above) == 0 {
+		return nil, err
 	}
-	err = r.eachLink(ctx, func(index int, users int64, upstreams []int) {
-		_, isCache := served[index]
-		if isCache {
-			served[index] += users
+	byFirst := map[string]*Clientele{}
+	err = r.eachLink(ctx, func(index int, users int64, first []int) {
+		if _, isCache := above[index]; isCache {
+			above[index], first = first, []int{index}
 		}
-		for _, upstream := range upstreams {
-			if isCache {
-				clients[upstream] = append(clients[upstream], index)
-			} else {
-				served[upstream] += users
-			}
+		if len(first) == 0 {
+			return
 		}
+		key := fmt.Sprint(first)
+		if byFirst[key] == nil {
+			byFirst[key] = &Clientele{Caches: first}
+		}
+		byFirst[key].Users += users
 	})
-	var settle func(cache int) int64
-	settle = func(cache int) int64 {
-		below := clients[cache]
-		delete(clients, cache)
-		for _, client := range below {
-			served[cache] += settle(client)
+	for _, c := range byFirst {
+		for i := 0; i < len(c.Caches); i++ {
+			for _, upstream := range above[c.Caches[i]] {
+				if !slices.Contains(c.Caches, upstream) {
+					c.Caches = append(c.Caches, upstream)
+				}
+			}
 		}
-		served[cache] = min(served[cache], r.Users)
-		return served[cache]
 	}
-	for cache := range served {
-		settle(cache)
-	}
-	return served, err
+	return slices.Collect(maps.Values(byFirst)), err
 }
 
 // eachLink draws every resolver on all cores, and visits one at a time.

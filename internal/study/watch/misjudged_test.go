@@ -106,3 +106,11 @@ func TestACopyOfACaptureMakesNoJump(t *testing.T) {
 	}
 	checkJumps(t, f.expect(t))
 }
+
+func TestAClientOfTwoJumpedCachesCountsOnce(t *testing.T) {
+	f := fixtureOf(t, "id,owner,users,upstream\n127.0.2.20,A,1,\n127.0.2.21,B,1,\nclient,Bank,600,\"[127.0.2.20, 127.0.2.21]\"\n",
+		netip.IPv6Loopback())
+	f.Traffic = watchingTraffic(t).Traffic
+	f.capture("after", switchAt, hour, map[string]int64{"127.0.2.20": 50, "127.0.2.21": 60})
+	checkJumps(t, f.expect(t, " jump: 602 users"), "127.0.2.20 A 601", "127.0.2.21 B 1")
+}

@@ -69,7 +69,7 @@ func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keys
 		}
 	case !a.HasPlannedKeys():
 		a.Departures[0].Message += r.explain(got, now)
-		fits := over == keyset.TCP || got.bytes <= max(limit, keyset.UnfragmentedBytes)
+		fits := over == keyset.TCP || got.bytes <= limit
 		if fits && r.showsNextStep(got, now) {
 			for i := range a.Departures {
 				a.Departures[i].Shows = r.Phases[r.Saved+1].Step

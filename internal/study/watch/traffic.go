@@ -56,7 +56,7 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	if err != nil {
 		return err
 	}
-	round.Notes = append(round.Notes, found.Notes...)
+	round.Notes, round.BadCapture = append(round.Notes, found.Notes...), found.Unread
 	if found.Until == 0 {
 		round.notef("There is no capture with a DNS query in %s yet.", w.Traffic.Path)
 		return found.Unread
@@ -95,16 +95,17 @@ func signersOf(answers []Answer) (tags []uint16) {
 	return tags
 }
 
-// weigh gives the jumps their users. Those of a prefix count once, for its loudest address.
+// weigh gives the jumps their users. Those of a prefix, or of several caches, count once: for the loudest.
 func (w *Watcher) weigh(t *Traffic, jumps []traffic.Jump) {
 	mean := (w.record.Users + w.record.Resolvers - 1) / w.record.Resolvers
-	owners, counted := map[string]Owner{}, map[string]bool{}
+	owners, counted := map[string]Owner{}, map[any]bool{}
 	t.Jumps = []Jump{}
 	for _, found := range jumps {
 		jump := Jump{Jump: found, Resolver: records.Resolver{ID: found.Address.String(), Users: mean}}
 		ids := idsOf(found.Address)
 		if known := cmp.Or(w.known.byID[ids[0]], w.known.byID[ids[1]]); known != nil {
-			jump.Resolver, jump.Registered = *known, true
+			jump.Resolver, jump.Registered = known.Resolver, true
+			jump.Users = known.users(counted)
 		}
 		if counted[jump.ID] {
 			jump.Users = 0
@@ -125,15 +126,34 @@ func idsOf(address netip.Addr) [2]string {
 	return [...]string{address.String(), traffic.PrefixOf(address).String()}
 }
 
+// A source is a registered resolver. A cache has its own users among its clienteles.
+type source struct {
+	records.Resolver
+	clienteles []*records.Clientele
+}
+
+// users counts those of its users who are not yet counted.
+func (s *source) users(counted map[any]bool) (users int64) {
+	if s.clienteles == nil {
+		return s.Users
+	}
+	for _, c := range s.clienteles {
+		if !counted[c] {
+			counted[c], users = true, users+c.Users
+		}
+	}
+	return users
+}
+
 // A directory holds the ids that were looked up in one population, with nil for those that it lacks.
 type directory struct {
 	population string
-	byID       map[string]*records.Resolver
+	byID       map[string]*source
 }
 
 // lookUp goes through the population only if a source is new.
 func (w *Watcher) lookUp(jumps []traffic.Jump, round *Round) error {
-	wanted, fresh := map[string]*records.Resolver{}, false
+	wanted, fresh := map[string]*source{}, false
 	for _, jump := range jumps {
 		for _, id := range idsOf(jump.Address) {
 			_, known := w.known.byID[id]
@@ -159,11 +179,12 @@ func (w *Watcher) lookUp(jumps []traffic.Jump, round *Round) error {
 	return err
 }
 
-// findAll fills in the resolvers that have the wanted ids. A cache has its clients' users too.
-func findAll(ctx context.Context, run *records.Run, wanted map[string]*records.Resolver) error {
+// findAll fills in the resolvers that have the wanted ids.
+func findAll(ctx context.Context, run *records.Run, wanted map[string]*source) error {
 	var mutex sync.Mutex
-	roster, found := run.Job.Roster(), map[string]*records.Resolver{}
-	served, err := run.Served(ctx)
+	roster, found := run.Job.Roster(), map[string]*source{}
+	byIndex := map[int]*source{}
+	clienteles, err := run.Clienteles(ctx)
 	if err != nil {
 		return err
 	}
@@ -178,13 +199,20 @@ func findAll(ctx context.Context, run *records.Run, wanted map[string]*records.R
 			plain := population.PlainID(string(id))
 			if _, ok := wanted[plain]; ok {
 				mutex.Lock()
-				found[plain] = new(run.Describe(shard, i))
-				found[plain].Users = max(found[plain].Users, served[shard.First+i])
+				found[plain] = &source{Resolver: run.Describe(shard, i)}
+				byIndex[shard.First+i] = found[plain]
 				mutex.Unlock()
 			}
 		}
 		return nil
 	})
+	for _, c := range clienteles {
+		for _, index := range c.Caches {
+			if s := byIndex[index]; s != nil {
+				s.clienteles = append(s.clienteles, c)
+			}
+		}
+	}
 	maps.Copy(wanted, found)
 	return err
 }

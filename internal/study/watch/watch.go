@@ -59,6 +59,8 @@ type Round struct {
 	// Unread is set if the journal did not answer, so that the record is that of an earlier round.
 	Unread bool     `json:"record_unread,omitempty"`
 	Notes  []string `json:"notes"`
+	// BadCapture is the error of a file that could not be read.
+	BadCapture error `json:"-"`
 }
 
 func (r *Round) notef(format string, args ...any) {

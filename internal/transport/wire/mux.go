@@ -9,9 +9,11 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
@@ -59,10 +61,11 @@ func (m *Mux) Handle(pattern string, rule Rule, handler Handler) {
 		err := rule.admit(w, r)
 		if err == nil {
 			sendReceipts(response, r)
-			err = parallel.Catch(func() error { return handler(response, r) })
+			err = parallel.Catch(func() error { return cmp.Or(handler(response, r), response.refusal) })
 		}
 		switch {
 		case err == nil:
+			response.sendHeld()
 		case response.started:
 			panic(http.ErrAbortHandler)
 		case r.Context().Err() != nil && fault.KindOf(err) == fault.Internal:
@@ -146,17 +149,22 @@ type response struct {
 	started bool
 	// unchunked is set for HTTP/1.0, where an answer that is cut off ends just as a whole one does.
 	unchunked bool
+	held      []byte
+	refusal   error
 }
 
-// start refuses to begin an answer of which the client could not tell a part from the whole.
-func (r *response) start() error {
+// mustHold reports whether the client could not tell a part of the answer from the whole, unless it has its length.
+func (r *response) mustHold() bool {
 	header := r.Header()
-	if r.unchunked && !r.started && header.Get("Content-Length") == "" &&
-		header.Get("Content-Type") != "application/json" {
-		return fault.BadInputf("over HTTP/1.0, a part of this answer would look like the whole").WithFix("use HTTP/1.1")
+	return r.unchunked && !r.started && header.Get("Content-Length") == "" &&
+		header.Get("Content-Type") != "application/json"
+}
+
+func (r *response) sendHeld() {
+	if r.held != nil {
+		r.Header().Set("Content-Length", strconv.Itoa(len(r.held)))
+		_, _ = r.ResponseWriter.Write(r.held) // A client that has gone needs no answer.
 	}
-	r.started = true
-	return nil
 }
 
 func (r *response) WriteHeader(status int) {
@@ -165,17 +173,25 @@ func (r *response) WriteHeader(status int) {
 }
 
 func (r *response) Write(data []byte) (int, error) {
-	if err := r.start(); err != nil {
-		return 0, err
+	switch {
+	case !r.mustHold():
+		r.started = true
+		return r.ResponseWriter.Write(data)
+	case len(r.held)+len(data) > DefaultLimit:
+		r.refusal = fault.BadInputf("over HTTP/1.0, a part of so long an answer would look like the whole").
+			WithFix("use HTTP/1.1")
+		return 0, r.refusal
 	}
-	return r.ResponseWriter.Write(data)
+	r.held = append(r.held, data...)
+	return len(data), nil
 }
 
 // FlushError serves [http.ResponseController.Flush].
 func (r *response) FlushError() error {
-	if err := r.start(); err != nil {
-		return err
+	if r.mustHold() {
+		return nil
 	}
+	r.started = true
 	return http.NewResponseController(r.ResponseWriter).Flush()
 }
 
