@@ -8,6 +8,6 @@ Found by: tests on real processes.
 
 **Fix.** Points 12 to 14 of the replicas' protocol. One case remains: first folders without a mark, empty disks, and no call from a later replica. Those replicas see just what they saw at the first start, so no rule can let only one of the two go on.
 
-**Test.** `history_test.go` in the replica package, and `TestSlips`. The spin models lack these points.
+**Test.** `history_test.go` in the replica package, and `TestSlips`. `members.pml` lets removed replicas return with any disk, but has no clock for point 12.
 
 **Cost.** A first or cold start on many machines takes 2.5 s more. A cluster whose disks are all wiped no longer starts empty.

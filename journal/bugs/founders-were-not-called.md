@@ -6,8 +6,8 @@ Found by: a review of the packaged units, and tests on real processes.
 
 **Cause.** Survivors called only members, and hung up on a revoked key. A hello named only the roster on its sender's disk. The unit made the folder read-only, and the one attempt to write the mark dropped its error.
 
-**Fix.** Whoever knows of a change or a recovery keeps calling every founder, whatever its key, and says what it knows. The mark now matters only while no survivor can be heard. The unit lets the replica write it, and a failure is logged and tried again.
+**Fix.** Whoever knows of a change or a recovery keeps calling every founder and removed replica, whatever its key, and says what it knows. The mark now matters only while no survivor can be heard. The unit lets the replica write it, and a failure is logged and tried again.
 
-**Test.** `TestRemovedFoundersAreStillCalled`, `TestFoundersHeedAReplicaThatHasOnlyItsFolder`, `TestFoundersHeedALaterEra`, `TestAHeraldReachesARevokedServerButNoOther`. The first guess was wrong: with only the mark missing, founders that are still members did heed the survivors.
+**Test.** `TestSlips`, `TestRemovedFoundersAreStillCalled`, `TestFoundersHeedAReplicaThatHasOnlyItsFolder`, `TestFoundersHeedALaterEra`, `TestAHeraldReachesARevokedServerButNoOther`. The first guess was wrong: with only the mark missing, founders that are still members did heed the survivors.
 
-**Cost.** Each replica tries one connection a second to each removed founder's last address, for good. Founders that an earlier release removed left no address.
+**Cost.** Each replica tries one connection a second to each removed replica's last address, for good. Those that an earlier release removed left no address.

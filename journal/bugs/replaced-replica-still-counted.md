@@ -8,6 +8,6 @@ Found by: tests on real processes.
 
 **Fix.** A marker names its replica, and only the process with the last one counts (points 15 and 16).
 
-**Test.** `TestAReplicaAndItsReplacementNeverBothCount`, `TestSlips`.
+**Test.** `TestAReplicaAndItsReplacementNeverBothCount`, `TestSlips`, and the model `twins.pml`.
 
 **Cost.** A few bytes in each message, and one more record in a checkpoint.

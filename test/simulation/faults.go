@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -202,8 +201,7 @@ func (c *cluster) fillDisks() {
 	for _, r := range c.replicas {
 		if all || c.chance(40) {
 			c.note("disk full", "%s for %s", r.name, length)
-			r.disk.Limit(c.random.IntN(4 << 10))
-			c.schedule(length, func() { r.disk.Limit(math.MaxInt) })
+			r.fill(length)
 		}
 	}
 	c.lasting(length + time.Second)

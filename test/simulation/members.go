@@ -29,12 +29,24 @@ func (c *cluster) changeMembers() {
 		}
 		change = replica.Change{Add: replica.Seat{Name: replicaName(next), Part: replica.Learner}}
 	}
+	c.serial++
+	change.Since, change.Warrant = max(c.leader().status.Applied, 1), fmt.Sprint("change ", c.serial)
+	c.sendChange(change)
+}
+
+// sendChange sends one copy, and maybe a late one.
+func (c *cluster) sendChange(change replica.Change) {
+	if c.now < stormTime && c.chance(40) {
+		c.schedule(c.span(longestDelay), func() { c.sendChange(change) })
+		c.lasting(longestDelay)
+	}
 	r := pick(c.world, []*replicaNode{c.leader(), pick(c.world, c.replicas)})
 	r.handle(r.life, func() {
 		r.use(func() {
 			r.core.Change(change, func(_ any, err error) {
 				if fault.KindOf(err) == fault.Refused {
 					c.note("change refused", "%v", err)
+					c.refusedChanges = append(c.refusedChanges, change.Warrant)
 				}
 			})
 		})
@@ -60,6 +72,9 @@ func (c *cluster) members() (members []*replicaNode) {
 // seated demands that all replicas apply the same rosters.
 func (c *cluster) seated(roster replica.Roster) {
 	if roster.Version == uint64(len(c.rosters)) {
+		if slices.Contains(c.refusedChanges, roster.Warrant) && roster.Warrant != c.roster().Warrant {
+			c.violate("promise 1: %s was saved after its refusal", roster.Warrant)
+		}
 		c.rosters = append(c.rosters, roster)
 		c.note("roster", "%v", roster.Seats)
 		c.audit.earlierVoters, c.audit.voters = c.audit.voters, 0
@@ -75,20 +90,10 @@ func (c *cluster) seated(roster replica.Roster) {
 }
 
 // mayGoBad keeps to the promises' one assumption: disks that are bad, and not yet caught up, are a minority of
-// the voters. That goes for each earlier set of voters too, once a member has been removed, since a partition may
-// keep all who know better from calling it. reimageFounders goes beyond that, on a sound network.
+// the present voters. Those of removed replicas do not count.
 func (c *cluster) mayGoBad(victim *replicaNode) bool {
-	bad := func(names []string) int {
-		sound := func(name string) bool { // The disk of a replaced process is an old one.
-			return !c.named(name).bad && c.named(name).replaced == nil && name != victim.name
-		}
-		return len(slices.DeleteFunc(names, sound))
+	sound := func(r *replicaNode) bool { // The disk of a replaced process is an old one.
+		return !r.bad && r.replaced == nil && r.name != victim.name
 	}
-	for _, roster := range c.rosters {
-		outgrown := roster.Version < c.roster().Version && len(roster.Former) == len(c.roster().Former)
-		if !outgrown && 2*bad(roster.Names(replica.Voter, replica.Learner)) >= len(roster.Names(replica.Voter)) {
-			return false
-		}
-	}
-	return true
+	return 2*len(slices.DeleteFunc(c.members(), sound)) < len(c.roster().Names(replica.Voter))
 }

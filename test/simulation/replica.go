@@ -26,6 +26,13 @@ type replicaNode struct {
 	bad    bool           // the disk has gone back, and the replica has not caught up since
 	doomed bool           // the power will fail during the next write
 
+	folder folder
+	// pasts holds an image of the machine for each roster that it has had.
+	pasts map[uint64]*disk.Memory
+
+	// Until then its disk is full, it can send no large message, or it gets none.
+	fullUntil, narrowUntil, starvedUntil time.Duration
+
 	core     *replica.Core
 	machine  *machine
 	status   replica.Status
@@ -33,9 +40,18 @@ type replicaNode struct {
 	watchers []func() bool // each returns true once it has been answered
 }
 
+// A folder is what a replica keeps beside its certificate, which outlasts its disk.
+type folder struct {
+	founded bool
+	roster  replica.Roster
+}
+
 func newReplicaNode(c *cluster, founders []string, place int) *replicaNode {
 	r := &replicaNode{cluster: c, founders: founders, place: place, disk: disk.NewMemory()}
-	r.images = append(r.images, disk.NewMemory())
+	r.images, r.pasts = append(r.images, disk.NewMemory()), map[uint64]*disk.Memory{0: disk.NewMemory()}
+	if len(c.rosters) > 0 {
+		r.folder.roster = c.roster()
+	}
 	r.process = c.newProcess(replicaName(place), r.open)
 	return r
 }
@@ -56,8 +72,11 @@ func (r *replicaNode) open() {
 		Machine:  r.machine,
 		Random:   rand.New(rand.NewPCG(r.random.Uint64(), 0)),
 		Listen:   listen,
+		Founded:  r.folder.founded,
 		Send:     r.send,
 		Seated:   r.cluster.seated,
+
+		KnownRoster: r.folder.roster.Version, Listed: r.folder.roster.Names(replica.Voter, replica.Learner),
 		// Small values, so that checkpoints are often taken and travel in several pages.
 		CheckpointEvery: pick(r.world, []int{2, 8, 32, 256}),
 		PageBytes:       pick(r.world, []int{1 << 10, 8 << 10, 1 << 20}),
@@ -83,6 +102,9 @@ func (r *replicaNode) send(m replica.Message) {
 	to := r.cluster.named(m.To)
 	if to.replaced != nil && to.replaced.up && to.replaced.bootID == m.ToBoot { // It was heeded last.
 		to = to.replaced
+	}
+	if !r.carries(m, to) {
+		return
 	}
 	r.post(to.process, func() {
 		to.use(func() {
@@ -120,6 +142,10 @@ func (r *replicaNode) flush() {
 		r.note("leader", "%s in term %d", r.name, status.Term)
 	}
 	r.status, r.bad = status, r.bad && !status.CaughtUp
+	r.folder.founded = r.folder.founded || status.CaughtUp
+	if roster := r.core.Roster(); roster.Version > r.folder.roster.Version {
+		r.folder.roster, r.pasts[roster.Version] = roster, r.disk.Clone()
+	}
 	r.watchers = slices.DeleteFunc(r.watchers, func(answered func() bool) bool { return answered() })
 }
 

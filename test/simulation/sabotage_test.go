@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
@@ -21,6 +22,8 @@ type bug struct {
 	name, file string
 	from, to   string
 	caughtAs   string // a regular expression for the violation
+	// schedules names the test that must catch it, if that is not TestSchedules.
+	schedules string
 	// script names a test of the replica package, for a bug that needs a story too rare to draw at random.
 	script string
 	// unit names a test beside the file, for a rule that the simulation's operators do not meet.
@@ -313,6 +316,16 @@ var bugs = []bug{
 		caughtAs: "applied twice",
 	},
 	{
+		name: "keep a leader that saves nothing", file: "journal/replica/headway.go",
+		from: "if h.stalled &&", to: "if false &&",
+		schedules: "TestSieges", caughtAs: "caught up and in touch",
+	},
+	{
+		name: "call no removed replica", file: "journal/replica/startup.go",
+		from: "c.remind()", to: "",
+		schedules: "TestSlips", caughtAs: "a second history",
+	},
+	{
 		name: "never offer a checkpoint again", file: "journal/replica/checkpoint.go",
 		from: "c.raft.ReportSnapshot(p.id, raft.SnapshotFailure)", to: "",
 		caughtAs: "no progress",
@@ -333,7 +346,9 @@ func TestEachBugIsCaught(t *testing.T) {
 	violation := regexp.MustCompile(`(seed \d+ at|violation:) .*`)
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
-			target := []string{"-run", "TestSchedules", ".", "-schedules", "1000", "-look-for", b.caughtAs}
+			target := []string{
+				"-run", cmp.Or(b.schedules, "TestSchedules"), ".", "-schedules", "1000", "-look-for", b.caughtAs,
+			}
 			if b.script != "" {
 				target = []string{"-run", b.script, "../../internal/journal/replica"}
 			}

@@ -33,8 +33,11 @@ const (
 // Changing is set in the seeds of the schedules in which replicas join and leave.
 const Changing = 1 << 32
 
-// Slips is set in those in which running replicas are replaced, and the first ones return empty in the end.
+// Slips is set in those in which running replicas are replaced, and earlier ones return from images in the end.
 const Slips = 1 << 33
+
+// Siege is set in those in which faults on a minority outlast the storm, and the others must save writes meanwhile.
+const Siege = 1 << 34
 
 // Outcome describes one schedule.
 type Outcome struct {
@@ -68,7 +71,13 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 		c.replaceCutOff()
 	}
 	c.scheduleFault()
+	if seed&Siege != 0 {
+		c.demandHeadway()
+	}
 	w.runUntil(stormTime, nil)
+	if seed&Siege != 0 {
+		c.besiege()
+	}
 	w.runUntil(c.calm, nil)
 	w.weather = weather{}
 	c.stopReplaced()
@@ -82,7 +91,7 @@ func Run(seed uint64, trace io.Writer) (outcome Outcome) {
 	c.audit.compareBlobs(c.members())
 	outcome.Settled = w.now - healed
 	if c.slips {
-		c.reimageFounders()
+		c.reimage()
 	}
 	return outcome
 }
@@ -96,6 +105,8 @@ type cluster struct {
 	coordinators []*coordinator
 	workers      []*worker
 	operators    []*operator
+
+	refusedChanges []string // by their warrants
 
 	slips     bool
 	calm      time.Duration // when the last fault so far will end

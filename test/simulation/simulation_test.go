@@ -34,7 +34,12 @@ func TestChangingMembers(t *testing.T) {
 
 func TestSlips(t *testing.T) {
 	playSchedules(t, *firstSeed|simulation.Slips, "replaced")
-	playSchedules(t, *firstSeed|simulation.Slips|simulation.Changing, "replaced", "reimaged")
+	playSchedules(t, *firstSeed|simulation.Slips|simulation.Changing, "replaced", "reimaged",
+		"only removed ones reimaged")
+}
+
+func TestSieges(t *testing.T) {
+	playSchedules(t, *firstSeed|simulation.Siege|simulation.Changing, "beset", "headway")
 }
 
 // In each of these schedules, every voter once restarted during the promotion of a learner whose log was the longest.

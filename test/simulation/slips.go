@@ -1,8 +1,11 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"halvard.example/rollcall/internal/journal/replica"
 )
 
 // replaceCutOff is an administrator who keeps replacing replicas that are only cut off.
@@ -38,22 +41,27 @@ func (c *cluster) stopReplaced() {
 	}
 }
 
-// reimageFounders starts the first replicas anew with empty disks, the removed ones too.
-// One of them must still be a member, and some member none of them. Otherwise nobody would call them.
-func (c *cluster) reimageFounders() {
-	founders, saved := c.replicas[:len(c.replicas[0].founders)], len(c.audit.order)
-	later := slices.DeleteFunc(c.members(), func(r *replicaNode) bool { return slices.Contains(founders, r) })
-	if c.violation != nil || len(later) == 0 || len(later) == len(c.members()) {
+// reimage starts the first replicas anew from images of their disks and folders, or else the voters of any earlier
+// time. Removed ones come back too. Some member must be none of them, or else nothing would be left of the history.
+func (c *cluster) reimage() {
+	past, saved := pick(c.world, []replica.Roster{c.rosters[0], pick(c.world, c.rosters)}), len(c.audit.order)
+	names := past.Names(replica.Voter)
+	later := slices.DeleteFunc(c.members(), func(r *replicaNode) bool { return slices.Contains(names, r.name) })
+	if c.violation != nil || len(later) == 0 {
 		return
 	}
-	c.note("reimaged", "the first %d replicas", len(founders))
-	for _, r := range founders {
+	c.note("reimaged", "%s, as of roster %d", names, past.Version)
+	if len(later) == len(c.members()) {
+		c.counts["only removed ones reimaged"]++
+	}
+	for _, name := range names {
+		r := c.named(name)
 		c.outage(r.process, true, c.span(time.Second))
-		r.disk = r.images[0].Clone()
+		r.disk, r.folder = cmp.Or(r.pasts[past.Version], r.pasts[0]).Clone(), folder{}
 	}
 	c.runUntil(c.now+2*longestFault, func() bool {
-		for _, r := range founders {
-			if r.up && r.core.Status().CaughtUp && r.machine.applied < saved {
+		for _, name := range names {
+			if r := c.named(name); r.up && r.core.Status().CaughtUp && r.machine.applied < saved {
 				c.violate("promise 1: the journal has forked: %s has begun a second history", r.name)
 			}
 		}

@@ -145,9 +145,6 @@ func (c *Core) appendChange(e entry, next Roster, name string) error {
 	default:
 		change.Type = raftpb.ConfChangeRemoveNode.Enum() // Raft passes over one that it does not know.
 	}
-	if next.Seat(name).Part == "" && slices.Contains(c.cfg.Identity.Members, name) {
-		next.Outgrown = append(slices.Clip(next.Outgrown), next.leaving)
-	}
 	c.changing = changing{c.raft.BasicStatus().GetTerm(), next.Version}
 	next.Version, next.Format = next.Version+1, c.cfg.Format
 	e.body = encodeJSON(next)

@@ -82,6 +82,7 @@ type Core struct {
 	ticks    int
 	led      int // the last tick at which it knew of a leader
 	timer    electionTimer
+	ballot   []byte // its last request for a vote or a pre-vote
 	ousting  ousting
 	headway  headway
 	requests requests
@@ -403,6 +404,7 @@ func (c *Core) sendRaft(messages []*raftpb.Message, wanted func(*raftpb.Message)
 		}
 		c.send(to, envelope)
 		if m.GetType() == raftpb.MsgVote || m.GetType() == raftpb.MsgPreVote {
+			c.ballot = data
 			c.canvassNewcomer(data)
 		}
 	}

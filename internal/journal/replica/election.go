@@ -15,6 +15,8 @@ const (
 	electionTicks = 12
 	// quorumCheckTicks is how long a leader stays without hearing a majority.
 	quorumCheckTicks = 30
+	// canvassTicks is the gap between a candidate's repeats. A bare majority can spare no lost message.
+	canvassTicks = 3
 	// mostGraceTicks bounds how much longer a candidate waits for votes that have come too late before.
 	mostGraceTicks = 10 * electionTicks
 )
@@ -66,6 +68,10 @@ func (c *Core) tickElection() {
 	case c.timer.silence >= c.timer.due+c.timer.grace:
 		c.timer.grace = min(2*c.timer.grace+1, mostGraceTicks)
 		c.campaign()
+	case role != raft.StateFollower && c.timer.silence%canvassTicks == 0 && c.ballot != nil:
+		for _, p := range c.electorate() {
+			c.send(p, Message{Raft: c.ballot})
+		}
 	}
 }
 

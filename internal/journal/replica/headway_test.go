@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,6 +61,33 @@ func TestALearnerWithTheLongestLogStands(t *testing.T) {
 	s.run("ABCDE")
 	s.expectVoters("A", "ABCDE")
 	s.heal("step")
+}
+
+// Only A holds D's promotion, and only D an entry of the next term.
+func TestALearnerWithoutItsPromotionHoldsUpNoElection(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.admit("A", "D", "ABCD")
+	s.read("A", "ABCD")
+	image := s.actors["B"].disk.Clone()
+	s.pass(2, "A", "A")
+	s.hold = func(m replica.Message) bool { return m.To == "C" && raftType(m) == raftpb.MsgApp }
+	s.elect("B", "BCD")
+	s.hold = nil
+	s.boot("B", image)
+	for name := range strings.SplitSeq("ACD", "") {
+		s.restart(name)
+	}
+	s.run("ABCD")
+	s.save("A", "step", "ABCD")
+}
+
+func TestACandidateRepeatsALostRequest(t *testing.T) {
+	s := newScript(t, "ABC")
+	s.hold = func(m replica.Message) bool {
+		repeat := slices.ContainsFunc(s.held, func(lost replica.Message) bool { return slices.Equal(lost.Raft, m.Raft) })
+		return raftType(m) == raftpb.MsgVote && !repeat
+	}
+	s.mustElect("B", "BC")
 }
 
 func TestAChangeCountsOnlyOnReplicasThatSave(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 //
 //  12. A replica heeds any roster that a caller says is committed, as in point 10. Until it has caught up, it first
 //      listens for as long as such a call may take, and neither stands nor votes meanwhile. Whoever knows of a
-//      change or a recovery keeps calling the founders, even those that have been removed.
+//      change or a recovery keeps calling the founders, and every replica that has been removed.
 //  13. A replica that knows that a history has begun gives no vote to an empty log.
 //  14. A history's first leader draws a label for it. Replicas that have committed under different labels never talk.
 //
@@ -55,12 +55,13 @@ func (c *Core) heed(committed uint64) {
 	}
 }
 
-// remindFounders makes the calls of point 12 that the hellos to its peers may not.
-func (c *Core) remindFounders() {
+// remind makes the calls of point 12 that the hellos to its peers may not.
+func (c *Core) remind() {
 	if max(c.cfg.KnownRoster, c.store.savedRoster.Version) == 0 && c.cfg.Identity.Era == 0 {
 		return
 	}
-	for _, p := range c.others(c.cfg.Identity.Members) {
+	removed := Roster{Seats: c.store.roster.Outgrown}.Names(Voter, Learner)
+	for _, p := range c.others(slices.Concat(c.cfg.Identity.Members, removed)) {
 		if (p.boot == 0 || c.ticks-p.heard > greetingTicks) && !c.store.roster.succeeded(p.name) {
 			c.send(p, Message{reminder: true})
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -19,11 +20,12 @@ import (
 //  7. One change is under way at a time, and it adds or removes at most one voter.
 //  8. "All replicas" are the voters, and any whom a change in the replica's own log would make one.
 //     Such a learner may have the longest log, so it may stand. Until it has its vote, its only quorum is all.
+//     If its own log lacks that change, no commit has counted on it, and its vote ignores its log.
 //  9. A vote that lets the cluster bear one more bad disk waits until every voter has saved the admission.
 //  10. A replica that has been told of a roster at its start gives no vote to a log without it, not even its own.
 //  11. "All replicas" are no quorum if a majority of them is empty, while the candidate knows of a commit.
 //
-// model/members.pml checks points 7 to 9. history.go goes on from point 10.
+// model/members.pml checks points 7 to 10. history.go goes on from point 10.
 
 // A rosterNews is what each message says of its sender's rosters.
 type rosterNews struct {
@@ -79,6 +81,14 @@ func (c *Core) enfranchise() bool {
 		c.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(c.id)})
 	}
 	return early || c.votesIn(c.store.roster)
+}
+
+// consider hands Raft a request for a vote, as point 8 has it.
+func (c *Core) consider(m *raftpb.Message) {
+	if newest := c.store.newestRoster(); !c.votesIn(newest) && !slices.Contains(newest.Former, c.cfg.Identity.Name) {
+		m.LogTerm = new(uint64(math.MaxUint64))
+	}
+	c.step(m)
 }
 
 // Roster returns the members as of the last entry that was applied.

@@ -44,7 +44,7 @@ type Roster struct {
 	Version uint64   `json:"version"`
 	Seats   []Seat   `json:"seats"`
 	Former  []string `json:"former,omitempty"` // whose names are never used again
-	// Outgrown holds the last seats of the founders that have been removed.
+	// Outgrown holds the last seats of the replicas that have been removed.
 	Outgrown []Seat `json:"outgrown,omitempty"`
 	// Warrant is that of the last Change.
 	Warrant string `json:"warrant,omitempty"`
@@ -54,8 +54,6 @@ type Roster struct {
 	Format int `json:"format"`
 	// At is its entry, once that is applied.
 	At point `json:"at"`
-
-	leaving Seat // set by a removal, until that is proposed
 }
 
 // A Change adds or removes one member, or neither. Repeating it changes nothing.
@@ -131,7 +129,7 @@ func (r Roster) Seat(name string) Seat {
 	return Seat{}
 }
 
-// succeeded reports whether a member now listens where a removed founder did.
+// succeeded reports whether a member now listens where a removed replica did.
 func (r Roster) succeeded(name string) bool {
 	address := Roster{Seats: r.Outgrown}.Seat(name).Address
 	return address != "" && slices.ContainsFunc(r.Seats, func(s Seat) bool { return s.Address == address })
@@ -189,7 +187,9 @@ func (r Roster) without(name string) (Roster, error) {
 	case part == Guest && len(r.Names(Guest)) == 1:
 		return r, fault.Refusedf("%s is the last of its kind", name).WithFix("first add another")
 	}
-	r.leaving = r.Seat(name)
+	if seat := r.Seat(name); seat.Part != Guest {
+		r.Outgrown = append(slices.Clip(r.Outgrown), seat)
+	}
 	r.Seats = slices.DeleteFunc(r.Seats, func(s Seat) bool { return s.Name == name })
 	r.Former = append(slices.Clip(r.Former), name)
 	return r, nil

@@ -45,7 +45,7 @@ func (c *Core) greetAll() {
 	for _, p := range c.others(names) {
 		c.send(p, Message{})
 	}
-	c.remindFounders()
+	c.remind()
 }
 
 // admit applies points 1, 2 and 15, and reports whether the message is for this boot.
@@ -88,10 +88,10 @@ func (c *Core) screen(p *peer, m *raftpb.Message, senderRecovering bool) {
 	switch kind := m.GetType(); {
 	case (kind == raftpb.MsgVote || kind == raftpb.MsgPreVote) && !c.mayLead(p.log):
 	case kind == raftpb.MsgPreVote:
-		c.step(m)
+		c.consider(m)
 	case kind == raftpb.MsgVote:
 		if !senderRecovering || m.GetTerm() > c.raft.BasicStatus().GetTerm() {
-			c.step(m)
+			c.consider(m)
 		}
 	case kind == raftpb.MsgAppResp:
 		c.screenAcknowledgement(p, m, suspect)

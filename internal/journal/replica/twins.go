@@ -9,7 +9,7 @@ package replica
 //
 // By point 15 a marker is committed without either process, unless by all replicas. So every later leader holds it,
 // and counts only the newer one. The older may catch up again by a marker of its own, which in turn ends the
-// newer's vote. Point 16 only keeps them from taking turns for ever.
+// newer's vote. Point 16 only keeps them from taking turns for ever. model/twins.pml checks point 15.
 
 // superseded applies point 15 to the process that caught up at an index. An older release names none.
 func (c *Core) superseded(name string, marked uint64) bool {

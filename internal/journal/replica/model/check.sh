@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Model-checks the start-up rule and changes of the voters, and shows that each weaker rule fails. Needs spin and gcc.
+# Model-checks the start-up rule, changes of the voters and replacements, and shows that each weaker rule fails.
+# Needs spin and gcc.
 #
-#   check.sh        about three minutes and 2 GB
+#   check.sh        about four minutes and 2 GB
 #   check.sh deep   adds larger bounds; about 40 minutes and 10 GB
 set -euo pipefail
 models=$(cd "$(dirname "$0")" && pwd)
@@ -25,11 +26,18 @@ expect() {
   [ "$got" = "$want" ]
 }
 
+model=$models/twins.pml
+expect fails BOTH_COUNT
+expect holds N=3
+
 model=$models/members.pml
+expect fails LEARNERS_NEVER_STAND
+expect fails NO_KNOWN_ROSTER MOST=4 REMOVALS=2 ENTRIES=3 RESTARTS=3
+expect holds MOST=4 REMOVALS=2 ENTRIES=3 RESTARTS=3
 expect fails OLD_VOTERS_SUFFICE
-expect fails PROMOTE_WITHOUT_ALL
+expect fails PROMOTE_WITHOUT_ALL NO_KNOWN_ROSTER
 expect fails TWO_AT_ONCE FOUNDERS=5 REMOVALS=2 ENTRIES=3 RESTARTS=0
-expect holds MOST=5
+expect holds MOST=5 NO_KNOWN_ROSTER # Growth alone needs no folder.
 expect holds MOST=4 REMOVALS=2 ENTRIES=3 TERMS=2 RESTARTS=1
 
 model=$models/startup.pml

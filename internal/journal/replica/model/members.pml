@@ -2,13 +2,15 @@
  * Changes of the voters under the rules of ../members.go, with disks that come back old and so name old voters.
  * Run ./check.sh. Defining one of the names in capitals under "Weaker rules" weakens them.
  *
- * Checked: whoever wins an election, or commits, holds every committed entry.
+ * Checked: whoever wins an election, or commits, holds every committed entry. And after any cold start, all
+ * replicas together can elect somebody.
  *
  * Simplified, since startup.pml covers boots and slow messages:
  *  - An election is one step, in a term that is new to all. So is the commit of a leader's last entry.
  *  - Every replica that never voted is a learner already. A plain entry stands for its admission.
  *  - A candidate may or may not know that the last change in its log is committed.
- *  - A disk goes back to any part of its log.
+ *  - A disk goes back to any part of its log. A removed replica runs on, and its disk may go back at any time.
+ *  - A replica's folder keeps the last roster that it has applied. Where that is lost too, point 12 must tell it.
  */
 
 #ifndef FOUNDERS
@@ -37,6 +39,12 @@
 #ifndef PROMOTE_WITHOUT_ALL
 #define PROMOTE_WITHOUT_ALL false
 #endif
+#ifndef NO_KNOWN_ROSTER
+#define NO_KNOWN_ROSTER false
+#endif
+#ifndef LEARNERS_NEVER_STAND
+#define LEARNERS_NEVER_STAND false
+#endif
 #ifndef TWO_AT_ONCE
 #define TWO_AT_ONCE false
 #endif
@@ -50,16 +58,22 @@ typedef Entry {
 	byte parent, index, term;
 	byte voters; /* once this entry is applied */
 	byte sure;   /* the voters as of the commit index that travels with it */
+	byte roster; /* the entry of the last change up to here */
+	byte sureAt; /* and that of the change which left the sure voters */
 	byte ever    /* all who have been voters */
 }
 
 Entry entry[ENTRIES + 1]; /* entry 0 is the empty log */
 byte last[MOST], term[MOST];
 byte leadsWith[MOST]; /* the voters that a leader has applied, and 0 for a follower */
+byte known[MOST];     /* the entry of the roster that it was told of at its start */
 byte bad;             /* the replicas that have lost data, and are recovering */
 byte entries, committed, restarts, terms;
 
-hidden byte i, e, some, everybody, ok;
+hidden byte i, k, e, some, everybody, anybody, told, ok;
+
+/* The entry of the roster that a replica has applied, at the least. */
+#define APPLIED(who) (leadsWith[who] == entry[last[who]].voters -> entry[last[who]].roster : entry[last[who]].sureAt)
 
 /* Sets e to the entry of a log at the index of another entry, or to the log's last entry if it is shorter. */
 inline find(log, other) {
@@ -74,19 +88,39 @@ inline find(log, other) {
 /* Sets ok if some are a quorum for a replica: a majority of caught-up voters, or everybody (point 8). */
 inline quorum(who, applied) {
 	everybody = applied | (OLD_VOTERS_SUFFICE -> 0 : entry[last[who]].voters);
-	ok = !(bad & BIT(who)) && MAJORITY(some & ~bad, applied) || (some & everybody) == everybody
+	ok = (applied & ~bad & BIT(who)) && MAJORITY(some & ~bad, applied) || (some & everybody) == everybody
+}
+
+/* Sets ok if a replica stands and wins, and some to those of the asked who vote for it (points 8 and 10). */
+inline poll(who, applied, among) {
+	some = 0;
+	for (i : 0 .. MOST - 1) {
+		find(last[who], known[i]);
+		some = some | (e == known[i] && (!(entry[last[i]].ever & BIT(i)) ||
+			entry[last[who]].term > entry[last[i]].term ||
+			entry[last[who]].term == entry[last[i]].term && entry[last[who]].index >= entry[last[i]].index) -> BIT(i) : 0)
+	};
+	some = some & (among | BIT(who));
+	quorum(who, applied);
+	ok = ok && (some & BIT(who) & (LEARNERS_NEVER_STAND -> applied : everybody))
+}
+
+inline checkProgress() {
+	anybody = false;
+	for (k : 0 .. MOST - 1) {
+		told = 0; /* Any peer may say that a change in its log is committed. */
+		for (i : 0 .. MOST - 1) {
+			find(last[k], entry[last[i]].sureAt); told = (e == entry[last[i]].sureAt && e > told -> e : told)
+		};
+		poll(k, entry[told].voters, (BIT(MOST) - 1)); anybody = anybody || ok && (some & everybody) == everybody
+	};
+	assert(anybody)
 }
 
 inline elect(who, applied) {
-	some = 0;
-	for (i : 0 .. MOST - 1) {
-		some = some | (entry[last[who]].term > entry[last[i]].term ||
-			entry[last[who]].term == entry[last[i]].term && entry[last[who]].index >= entry[last[i]].index -> BIT(i) : 0)
-	};
-	some = some & (asked | BIT(who));
-	quorum(who, applied);
+	poll(who, applied, asked);
 	if
-	:: ok && (applied & BIT(who)) ->
+	:: ok ->
 		find(last[who], committed); assert(e == committed);
 		if
 		:: terms < TERMS ->
@@ -109,6 +143,8 @@ inline append(who, next) {
 	entry[entries].parent = last[who]; entry[entries].index = entry[last[who]].index + 1;
 	entry[entries].term = term[who]; entry[entries].sure = leadsWith[who];
 	entry[entries].voters = next; entry[entries].ever = entry[last[who]].ever | next;
+	entry[entries].roster = (next == entry[last[who]].voters -> entry[last[who]].roster : entries);
+	entry[entries].sureAt = APPLIED(who);
 	last[who] = entries
 }
 
@@ -131,15 +167,10 @@ inline commit(who) {
 	fi
 }
 
-/*
- * The assumption. Sets ok if these bad disks are a minority of the voters, of those that a change under way would
- * bring, and of each earlier set of voters that has lost a member.
- */
+/* The assumption. Sets ok if these bad disks are a minority of the voters, and of those that a change would bring. */
 inline tolerable(disks) {
 	ok = true;
-	for (i : 0 .. entries) {
-		ok = ok && (MINORITY(disks, entry[i].voters) || i < committed && !(entry[i].voters & ~entry[committed].voters))
-	};
+	for (i : committed .. entries) { ok = ok && MINORITY(disks, entry[i].voters) };
 	skip
 }
 
@@ -203,6 +234,7 @@ active proctype cluster() {
 			:: d_step { b = entry[last[a]].sure; elect(a, b) }
 			:: d_step { find(committed, last[a]); b = (e == last[a] -> NEWEST : entry[last[a]].sure); elect(a, b) }
 			fi
+		:: d_step { a == 0 -> checkProgress() }
 		:: restarts < RESTARTS ->
 			select(b : 0 .. entries); skip;
 			d_step {
@@ -210,6 +242,7 @@ active proctype cluster() {
 				if
 				:: ok && e == b ->
 					restarts++; bad = bad | BIT(a); marked = marked & ~BIT(a);
+					known[a] = (NO_KNOWN_ROSTER || known[a] > APPLIED(a) -> known[a] : APPLIED(a));
 					last[a] = b; term[a] = 0; leadsWith[a] = 0
 				:: else
 				fi
