@@ -28,7 +28,7 @@ func found(t *testing.T, pattern, page string) string {
 func awaitRuns(t *testing.T, svc service.Service, enough func(int) bool) {
 	t.Helper()
 	for began := time.Now(); !enough(len(must.Have(svc.Runs(t.Context())))); time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > time.Minute {
+		if time.Since(began) > 20*time.Second { // After 30, a search on an idle cluster ends by itself.
 			t.Fatal("the runs never came to their number")
 		}
 	}
@@ -76,13 +76,10 @@ func TestAStoppedSweepEndsItsRunsAndSaysWhatIsMissing(t *testing.T) {
 	}
 }
 
-// With these, a search does not give up for want of nodes.
-var idleNodes = []service.Node{{Role: "coordinator", Up: true}, {Role: "worker", Up: true}}
-
 func TestAStudyEndsWithItsRun(t *testing.T) {
 	cluster := servicetest.New()
 	rehearse(t, cluster, "first", limited, servicetest.Population)
-	submit(t, serve(t, stagedService{Service: cluster, nodes: idleNodes})+"sensitivity", "run=first", "")
+	submit(t, serve(t, cluster)+"sensitivity", "run=first", "")
 	awaitRuns(t, cluster, func(n int) bool { return n > 1 })
 	must.Have(cluster.Delete(t.Context(), service.RunRequest{Run: "first"}))
 	awaitRuns(t, cluster, func(n int) bool { return n == 0 })
