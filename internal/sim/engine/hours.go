@@ -19,6 +19,7 @@ import (
 // No input gives the hour at which a resolver fetches the key set, so that is drawn. The counts of many small resolvers
 // are right all the same. But one that could break a limit alone may miss a brief fault by luck. So each of the largest
 // is replayed with other draws, and a phase is no go if more than one in a hundred breaks a limit. No record changes.
+// It meets the shares of the play, so its luck with drops is tried too.
 
 const (
 	mostGamblers = 256
@@ -37,17 +38,21 @@ type gamble struct {
 	first   int
 	phases  []report.Phase
 	tallies []*judge.Tally
+	// played holds all phases, from the plan's first.
+	played []*playedPhase
 }
 
 // tryOtherHours takes back each go that rests on one resolver's luck.
-func (j *Job) tryOtherHours(ctx context.Context, first int, phases []report.Phase, tallies []*judge.Tally) error {
-	g := gamble{job: j, first: first, phases: phases, tallies: tallies}
+func (j *Job) tryOtherHours(
+	ctx context.Context, solved *solution, first int, phases []report.Phase, tallies []*judge.Tally,
+) (err error) {
+	g := gamble{job: j, first: first, phases: phases, tallies: tallies, played: solved.Played}
 	if len(g.atStake(judge.MaxUsers)) == 0 {
 		return nil
 	}
-	g.scene = &fastforward.Scene{
-		Root: j.root, Cache: j.roster.Cache, Until: j.root.End,
-		Shares: load.NewShares(load.NewAmpleSchedule(j.root.Timeline)),
+	g.scene, err = j.sceneOf(ctx, j.provisionalTask(solved.Shares, load.Lottery{}))
+	if err != nil {
+		return err
 	}
 	stakes, err := j.stakes(ctx, mostGamblers)
 	if err != nil {
@@ -73,7 +78,9 @@ func (j *Job) tryOtherHours(ctx context.Context, first int, phases []report.Phas
 // atStake returns the places of the phases that are a go, and whose limits the luck of so many users could break.
 func (g *gamble) atStake(users int64) (places []int) {
 	for k, p := range g.phases {
-		if p.Decision != report.Go || !g.job.root.IsUnsteadyBefore(g.job.root.Phases[g.first+k].To) {
+		unsteady := g.job.root.IsUnsteadyBefore(g.job.root.Phases[g.first+k].To) ||
+			slices.ContainsFunc(g.played[:g.first+k+1], (*playedPhase).dropped)
+		if p.Decision != report.Go || !unsteady {
 			continue
 		}
 		if l := p.Limit; users > l.Margin || l.Exposed != nil && users > l.Exposed.Allowed-l.Exposed.Users {

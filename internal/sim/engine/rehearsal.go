@@ -72,14 +72,14 @@ func (r *Rehearsal) Run(ctx context.Context) ([]report.Phase, []Shares, error) {
 	for i := range phases {
 		solved.describe(&phases[i], task.firstPhase+i, r.Job.schedule)
 	}
-	if err := r.Job.tryOtherHours(ctx, task.firstPhase, phases, result.tallies); err != nil {
-		return nil, nil, err
-	}
 	if confirms {
 		r.tellNoGo(phases[r.FirstPhase:])
 		if err := r.confirm(ctx, solved, phases); err != nil {
 			return nil, nil, err
 		}
+	}
+	if err := r.Job.tryOtherHours(ctx, solved, task.firstPhase, phases, result.tallies); err != nil {
+		return nil, nil, err
 	}
 	return phases[r.FirstPhase-task.firstPhase:], solved.Shares[r.FirstPhase:], nil
 }
