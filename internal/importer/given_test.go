@@ -58,7 +58,7 @@ func TestOnlyTheTableImprovesOnAHostsFiles(t *testing.T) {
 		{fixedHost + "module-config: iterator", "validation", "enforcing", false},
 		{fixedHost + "val-permissive-mode: yes", "validation", "Enforcing", false},
 		{fixedHost, "validation", "off", true}, {fixedHost, "anchors", "[old, new]", false},
-		{fixedHost + "trust-anchor: '. DS $NEWDS'", "anchors", "old", true},
+		{fixedHost + "trust-anchor: '. DS $NEWDS'", "anchors", "old", false},
 		{fixedHost + "trust-anchor: '. DS $NEWDS'", "anchor_form", "dnskey", false},
 		{silentHost, "anchors", "new old", false}, {silentHost, "learned", "new old", false},
 		{fixedHost + "edns-buffer-size: 512", "edns", "1400", false}, {fixedHost, "edns", "4096", false},

@@ -51,8 +51,8 @@ func (row *hostRow) hidesNothing(field, said, shown string) bool {
 		return true
 	case "tcp": // Files show no firewall.
 		return !row.resolver.NoTCP
-	case "anchors":
-		return row.guessedImage || within(splitNames(said), splitNames(shown))
+	case "anchors": // Fewer are no worse, since one of the others may be stolen.
+		return row.guessedImage
 	case "software": // A release that the files leave open, or a profile of the user's own.
 		_, builtIn := profile.Builtin(word)
 		return !builtIn || row.resolver.Version == "" && strings.HasPrefix(word, row.resolver.Software)

@@ -11,3 +11,5 @@ Found by: tests of the connectors.
 **Test.** `TestOneBadCaptureHidesNoOther`.
 
 **Cost.** None.
+
+The same tester found that a capture with only clipped queries lifted a saved jump. A recent file that is mostly passed over now leaves the look unsure (`TestAGarbledCaptureLeavesALookUnsure`).

@@ -11,3 +11,5 @@ Found by: a tester of the importers.
 **Test.** `TestOnlyTheTableImprovesOnAHostsFiles`.
 
 **Cost.** To overrule the files, a script must use `--owners`.
+
+The first fix took fewer anchors to be worse. A tester found that leaving out a stolen key then made a `go`, so the files' anchors now always stand.

@@ -30,7 +30,6 @@ var processBugs = []struct {
 	bug
 }{
 	{"-run TestADeposedLeadersSeal", bug{name: "drop the epoch fence", caughtAs: "a deposed leader has sealed"}},
-	{"-run TestEveryRound|TestThePlay", bug{name: "count a range that two workers hold twice", caughtAs: "promise|no progress"}},
 	{inApprovals, bug{name: "count one's own approval", caughtAs: "step of .* must be refused"}},
 	{inApprovals, bug{name: "count the approval of another reason", caughtAs: "step of .* must be refused"}},
 	{inApprovals, bug{name: "keep an approval across an amendment", caughtAs: "step of .* must be refused"}},

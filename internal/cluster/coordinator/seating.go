@@ -144,6 +144,9 @@ func (s *seating) weigh(busy, passed time.Duration) {
 // are worth seating has cost as much as casting anew would: the first cue, and a part of all that was played since.
 func (s *seating) isOutgrown(threads int) bool {
 	const playsPerCatchingUp = 8
+	if len(s.failures) > 0 { // The threads that it lacks may be those of a worker that is too small.
+		return false
+	}
 	threads = min(threads, s.shards/s.perThread)
 	switch {
 	case s.recasting == 0:

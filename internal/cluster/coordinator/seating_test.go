@@ -150,3 +150,18 @@ func TestOnlyAPlayThatWaitsForItsTroupesSeatsMore(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPlayIsCastAnewForAWorkerThatHasFailedIt(t *testing.T) {
+	h := newHouse(64, 2)
+	replies := h.replies(0)
+	replies[0].Failure = link.Failure(errors.New("too small"))
+	for range 100 {
+		if errors.Is(h.callRoll(replies), play.ErrRecast) {
+			h.fill()
+		}
+		if h.isOutgrown(32) {
+			t.Fatal("it would seat that worker again, for ever")
+		}
+		replies = h.replies(0)
+	}
+}

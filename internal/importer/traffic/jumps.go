@@ -49,6 +49,8 @@ type Jumps struct {
 	Notes []string
 	// Unread is the error of a file that could not be read. The others still count.
 	Unread error
+	// Partial is set if that is so, or if most of a file of the last day was passed over.
+	Partial bool
 }
 
 // A Zone is what a search for jumps must know of the root.
@@ -91,6 +93,9 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	var ahead []string
 	for _, file := range files {
 		result.Notes, result.Unread = append(result.Notes, file.Notes()...), cmp.Or(result.Unread, file.unread)
+		garbled := file.Malformed+file.Incomplete > file.Queries || file.Queries == 0 && file.Unread > 0
+		result.Partial = result.Partial || file.unread != nil ||
+			garbled && (file.Covered == nil || file.Covered.End() > result.Until-input.Day)
 		if file.Queries > 0 && withoutStrays(file.Covered).End() > zone.Now+2*slotSeconds {
 			ahead = append(ahead, fmt.Sprintf("The clock of %s is ahead.", file.path))
 		} else {

@@ -114,3 +114,17 @@ func TestAClientOfTwoJumpedCachesCountsOnce(t *testing.T) {
 	f.capture("after", switchAt, hour, map[string]int64{"127.0.2.20": 50, "127.0.2.21": 60})
 	checkJumps(t, f.expect(t, " jump: 602 users"), "127.0.2.20 A 601", "127.0.2.21 B 1")
 }
+
+func TestAGarbledCaptureLeavesALookUnsure(t *testing.T) {
+	f := watchingTraffic(t)
+	f.capture("sound", switchAt, hour, map[string]int64{campus: 30 * 60})
+	if f.expect(t).Looks[0].Unsure {
+		t.Error("a sound capture leaves doubt")
+	}
+	garbled := capturetest.As("pcap", capturetest.Fetch(f.time(switchAt), bank))
+	copy(garbled[len(garbled)-16:], strings.Repeat("\x3f", 16))
+	must.Have(f, os.WriteFile(filepath.Join(f.Traffic.Path, "garbled"), garbled, 0o600))
+	if !f.expect(t).Looks[0].Unsure {
+		t.Error("this look could lift a jump")
+	}
+}

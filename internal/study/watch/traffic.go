@@ -72,7 +72,7 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 	if round.At.Sub(t.Until) > 2*time.Hour {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
 	}
-	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Unread != nil}
+	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Partial}
 	if t.Users > t.UsersAllowed {
 		look.Departures = []report.Departure{{Kind: "jump", Message: fmt.Sprintf(
 			"key queries have jumped from %s, led by %s, with %s where the limit allows %s",
