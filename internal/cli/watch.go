@@ -23,6 +23,7 @@ import (
 type watching struct {
 	*app
 	watch.Watcher
+	metrics         watch.Metrics
 	captures        captureFlags
 	folder, listen  string
 	once, save, all bool
@@ -111,6 +112,7 @@ func (w *watching) look(ctx context.Context) (*watch.Round, error) {
 		if round == nil || !w.save || len(round.Looks) == 0 || !w.once && (round.Unread || !w.IsNews(round)) {
 			return round, unseen
 		}
+		w.metrics.Show(round) // Saving may wait for a quorum.
 		standing, err := w.Save(round)
 		if errors.Is(err, watch.ErrOvertaken) {
 			continue
@@ -147,13 +149,12 @@ func (w *watching) lookOnce(ctx context.Context) error {
 // keepLooking stops at an error only in the first round, where the cause is likely to be in the command.
 func (w *watching) keepLooking(ctx context.Context) error {
 	w.Patience = cmp.Or(w.timeout, service.Patience)
-	var metrics watch.Metrics
 	if w.listen != "" {
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", w.listen)
 		if err != nil {
 			return fault.BadInputf("--listen: %w", err)
 		}
-		server := &http.Server{Handler: metrics.Handler(), ReadHeaderTimeout: 10 * time.Second}
+		server := &http.Server{Handler: w.metrics.Handler(), ReadHeaderTimeout: 10 * time.Second}
 		go func() { _ = server.Serve(listener) }() // It ends only when it is closed.
 		defer server.Close()
 		w.notef("Metrics: http://%s/metrics", listener.Addr())
@@ -169,11 +170,11 @@ func (w *watching) keepLooking(ctx context.Context) error {
 		case err != nil:
 			w.notef("This round failed: %v", err)
 		}
-		metrics.SetFailed(err != nil)
+		w.metrics.SetFailed(err != nil)
 		if round == nil {
 			continue
 		}
-		metrics.Show(round)
+		w.metrics.Show(round)
 		if shown == nil || round.DiffersFrom(shown) {
 			if err := w.show(round); err != nil {
 				return err

@@ -58,8 +58,5 @@ func TestAValidWriteIsNotRefusedWithAColleagues(t *testing.T) {
 		t.Fatalf("a step on other inputs gives %v", err)
 	}
 	_, err := began.Step(service.WithActor(t.Context(), "ann"), validStep)
-	if err != nil && !errors.Is(err, journal.ErrWithdrawn) {
-		t.Fatal(err)
-	}
-	known.Issue(t, err)
+	known.Issue(t, err, journal.ErrWithdrawn)
 }

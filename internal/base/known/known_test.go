@@ -15,10 +15,11 @@ type witness struct {
 func (w *witness) Error(...any) { w.failed = true }
 
 func TestAnIssueFailsOnlyOnceItIsGone(t *testing.T) {
-	for _, wrong := range []error{nil, errors.New("it lost a note")} {
+	expected := errors.New("it lost a note")
+	for _, wrong := range []error{nil, expected, errors.New("it crashed")} {
 		w := &witness{TB: t}
-		known.Issue(w, wrong)
-		if w.failed != (wrong == nil) {
+		known.Issue(w, wrong, expected)
+		if w.failed == errors.Is(wrong, expected) {
 			t.Errorf("given %v, the test has failed: %v", wrong, w.failed)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 
 	"halvard.example/rollcall/test/faults/record"
@@ -164,16 +165,24 @@ func (m *Member) exchange(
 	case status == http.StatusOK:
 		call.Outcome, call.Message = record.Done, "from "+replica
 	default:
-		call.Outcome, call.Message = outcomeOf(status), fmt.Sprintf("from %s: %d %s",
+		call.Outcome, call.Message = outcomeOf(status, string(body)), fmt.Sprintf("from %s: %d %s",
 			replica, status, bytes.TrimSpace(body))
 	}
 	return body, call.Outcome == record.Done
 }
 
-func outcomeOf(status int) record.Outcome {
+// unavailable tells a fault from the ledger's word that it cannot tell. Only a recovery or an upgrade allows that.
+func unavailable(message string) record.Outcome {
+	if strings.Contains(message, "no longer knows whether") || strings.Contains(message, record.OtherModel) {
+		return record.Broken
+	}
+	return record.Unknown
+}
+
+func outcomeOf(status int, message string) record.Outcome {
 	switch {
 	case status == http.StatusServiceUnavailable:
-		return record.Unknown
+		return unavailable(message)
 	case status/100 == 4:
 		return record.Refused
 	default:

@@ -49,7 +49,7 @@ func execute(ctx context.Context, cmd *exec.Cmd, call *record.Call, started func
 	case code == 2 || code == 3:
 		call.Outcome = record.Refused
 	case code == 4 || code == -1 && ctx.Err() != nil:
-		call.Outcome = record.Unknown
+		call.Outcome = unavailable(call.Message)
 	default:
 		call.Outcome, call.Message = record.Broken, fmt.Sprintf("%v: %s", err, call.Message)
 	}

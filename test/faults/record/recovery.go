@@ -2,6 +2,7 @@ package record
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -28,7 +29,7 @@ func CheckRecovery(calls []*Call, script Script, r Recovery) []Violation {
 			switch {
 			case call.Outcome == Unknown:
 			case call.Kind == Visit && call.Outcome == Refused: // A revocation needs no journal.
-			case call.Outcome == Broken:
+			case call.Outcome == Broken && !strings.Contains(call.Message, "no longer knows whether"):
 				b.broke(OnlyTime, "%v", call)
 			case call.Sent > r.Lost && call.Answered < r.Restarted:
 				b.broke(Told, "%v was answered between the loss and the recovery", call)

@@ -12,6 +12,8 @@ func CheckUpgrade(calls []*Call, replay func(saved []*Call) *Report) []Violation
 	return checkEachRun(calls, func(b books) {
 		for _, call := range b.calls {
 			switch {
+			case call.Outcome == Broken && strings.Contains(call.Message, OtherModel):
+				call.Outcome = Unknown
 			case call.Outcome != Refused || call.Note == "":
 			case leavesOpen.MatchString(call.Message):
 				call.Outcome = Unknown
@@ -23,8 +25,10 @@ func CheckUpgrade(calls []*Call, replay func(saved []*Call) *Report) []Violation
 	})
 }
 
-// leavesOpen matches the refusals that do not deny an earlier copy: one says that the run exists, and with the other
-// the older command line gives up before it writes.
+// OtherModel is in the answer, with exit code 4, to a registration that another release may have saved.
+const OtherModel = "by a release with another model version"
+
+// leavesOpen matches the words with which a released command line gives up before it writes.
 var leavesOpen = regexp.MustCompile(`and this program reads format`)
 
 // metAnotherModel reports whether a write's refusal names another model, or follows from one that did.
