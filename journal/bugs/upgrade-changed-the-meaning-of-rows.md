@@ -6,10 +6,10 @@ Found by: testers of the upgrade from 2ef3e40e.
 
 **Cause.** Format 2 merged each update into the row, and kept one date. `--new-model` left the rows so, and they were compared by hash. Its mark for signals was read only once a row had facts, while its guess at unread files was applied to new updates too.
 
-**Fix.** `--new-model` and `branch` store the population anew. The journal has every population that the run has had, so `World.Unmerge` registers a row's first version, and makes facts of the differences. A row with the mark of a signal is always derived. The guess applies to no update.
+**Fix.** `--new-model` and `branch` store the population anew. The journal has every population that the run has had, so `World.Unmerge` registers a row's first version, and makes facts of the differences. A row with the mark of a signal is always derived. The guess applies to no update. If d9cac0c3 retracted the look of a merged update, its settings and the earlier ones are both candidates.
 
-**Tests.** `TestUpdatesThatWereMergedIntoRowsBecomeFacts`, `TestAnEmptyColumnOfAnUpdateChangesNothing`. The first attempt dropped a signal's keys if they had not changed, which `TestARecordWithUpdatesAndSignalsTakesMore` showed.
+**Tests.** `TestUpdatesThatWereMergedIntoRowsBecomeFacts`, `TestAMergedUpdateWhoseLookWasRetractedLeavesItsSettingsOpen`, `TestAnEmptyColumnOfAnUpdateChangesNothing`. The first attempt dropped a signal's keys if they had not changed, which `TestARecordWithUpdatesAndSignalsTakesMore` showed. The second refused to retract an update that had repeated a cell, as 7 of 100 random records showed.
 
-**Left.** Format 2 did not keep the cells that an update only repeated. They keep their earlier date, and a retraction that names them is refused. A replaced population looks like an update, unless it emptied a cell or dropped an observation. Such a version, or one that an undated copy gave candidates, counts as registered, with one date for all its settings.
+**Left.** Format 2 did not keep the cells that an update only repeated. They keep their earlier date, so a late row of a date between the two outranks them. A replaced population looks like an update, unless it emptied a cell or dropped an observation. Such a version, or one that an undated copy gave candidates, counts as registered, with one date for all its settings.
 
 **Cost.** Carrying a run over reads its inventory once for each version of format 2 that changed it, and stores one more copy.

@@ -32,7 +32,7 @@ func TestUpdatesThatWereMergedIntoRowsBecomeFacts(t *testing.T) {
 	rollcall(t, data, "restore", withMergedRows, "--replicas", "1")
 	rollcall(t, data, "branch", "real", "--at", "publish", "--name", "trial")
 	for _, run := range []string{"trial", "real"} {
-		send("id,updates\nshop,automatic", "amend", run, "--new-model", "--reason", "Another host", "--retract")
+		send("id,users,updates\nshop,50,automatic", "amend", run, "--new-model", "--reason", "Another host", "--retract")
 		send("id,updates,observed_at\nbank,manual,2021-01-20", "amend", run, "--update")
 	}
 	send("id,software\nhome,bind", "amend", "real", "--add-population")

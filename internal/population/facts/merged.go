@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/internal/population/value"
@@ -19,23 +20,36 @@ type Merged struct {
 // others as updates. A version that no update explains replaces all before it.
 func (w *World) Unmerge(r Record, versions []Merged) Record {
 	last := &versions[len(versions)-1]
-	if r.Registered == nil || *r.Registered != last.Row ||
-		slices.ContainsFunc(r.Facts, func(f Fact) bool { return f.Retracted && f.isLook() }) {
+	if r.Registered == nil || *r.Registered != last.Row {
 		return r
+	}
+	var disowned Dates
+	for _, f := range r.Facts {
+		if f.Retracted && f.isLook() {
+			disowned = disowned.with(f.Dates)
+		}
 	}
 	unmerged := Record{Registered: &versions[0].Row}
 	for i, rows := 1, w.withoutSignalDoubts(versions); i < len(rows); i++ {
 		update, explained := w.updateBetween(&rows[i-1], &rows[i])
 		next, _, err := (&Adder{World: w}).Add(unmerged, &update, versions[i].Saved)
+		if date := on(w.date(update.Row[value.ObservedAt])); err == nil && date != "" && date.within(disowned) {
+			// Format 3 could retract only this row's look, and did not note whether its settings were meant too.
+			next, _, err = (&Adder{World: w}).Add(next, undoing(&update, &rows[i-1]), versions[i].Saved)
+		}
 		if !explained || err != nil {
 			next = Record{Registered: &versions[i].Row}
 		}
 		unmerged = next
 	}
 	var turns int32
+	var standing Set
 	for _, f := range unmerged.Facts {
-		turns = max(turns, f.Turn)
+		if !f.isLook() || f.isUndated() || r.Facts.leavesLook(&f) {
+			standing, turns = standing.With(f).With(wasMerged), max(turns, f.Turn)
+		}
 	}
+	unmerged.Facts = standing
 	for _, f := range r.Facts {
 		if f.Turn > 0 {
 			f.Turn += turns
@@ -43,6 +57,59 @@ func (w *World) Unmerge(r Record, versions []Merged) Record {
 		unmerged.Facts = unmerged.Facts.With(f)
 	}
 	return unmerged
+}
+
+// leavesLook takes from a look the dates for which its keys were retracted, and reports whether anything is left of it.
+// The source makes no difference, since a merged row had one for all its looks.
+func (s Set) leavesLook(look *Fact) bool {
+	for i := range s {
+		if s[i].Retracted && s[i].isLook() && look.Dates != "" && s[i].With == look.With &&
+			(s[i].Value == look.Value || s[i].Value == "" || look.Value == "") {
+			look.Dates = look.Dates.without(s[i].Dates)
+			if look.Dates == "" {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// undoing returns a row with an update's date, and with the settings that the update replaced.
+func undoing(update, before *Row) *Row {
+	undo := Row{Group: DefaultGroup, Partial: true}
+	for f, cell := range update.Row {
+		if cell != "" && (looked|rewritten|1<<value.Source)&(1<<f) == 0 && !isLabel(uint8(f)) {
+			undo.Row[f] = cmp.Or(before.Row[f], value.Default)
+			undo.Row[value.ObservedAt] = update.Row[value.ObservedAt]
+		}
+	}
+	return &undo
+}
+
+// wasMerged notes that some rows of a record lack the cells that they only repeated.
+var wasMerged = Fact{Field: fieldGroup, Retracted: true, Row: -8}
+
+// mergedRow finds the latest such row of which a statement is all, beside what the record has from others.
+func (w *World) mergedRow(r Record, s *statement) (n RowNumber, found bool) {
+	if !slices.Contains(r.Facts, wasMerged) {
+		return 0, false
+	}
+	known := w.standing(nil, r)
+	for _, f := range r.Facts {
+		own, explained := statement{date: s.date}, true
+		for _, stated := range s.facts {
+			inRow := func(g Fact) bool { return g.Row == f.Row|stated.Row && !g.Retracted && g.gives(&stated) }
+			if slices.ContainsFunc(r.Facts, inRow) {
+				own.facts = append(own.facts, stated)
+			} else if !stated.isTimeless() && !slices.ContainsFunc(known, func(g Fact) bool { return stated.names(&g) }) {
+				explained = false
+			}
+		}
+		if explained && len(own.facts) > 0 && own.isRow(r.Facts, f.Row, false) {
+			n, found = max(n, f.Row), true
+		}
+	}
+	return n, found
 }
 
 // withoutSignalDoubts returns the versions' rows, which update as they did before any signal made them opaque.

@@ -14,6 +14,9 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 	next, s := r.with(nil), w.statement(row, w.read(nil, row))
 	n, isEntered := s.numberIn(r.Facts, false)
 	gone, isGone := s.numberIn(r.Facts, true)
+	if merged, found := w.mergedRow(r, &s); found && !isEntered && !isGone {
+		n, isEntered = merged, true
+	}
 	isEcho := slices.Contains(r.Facts, echo) && w.isRegistered(Record{Registered: r.Registered}, &s)
 	if isEcho {
 		next.Facts = slices.DeleteFunc(next.Facts, func(f Fact) bool { return f == echo })
