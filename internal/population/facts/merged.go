@@ -101,7 +101,8 @@ func (w *World) mergedRow(r Record, s *statement) (n RowNumber, found bool) {
 			inRow := func(g Fact) bool { return g.Row == f.Row|stated.Row && !g.Retracted && g.gives(&stated) }
 			if slices.ContainsFunc(r.Facts, inRow) {
 				own.facts = append(own.facts, stated)
-			} else if !stated.isTimeless() && !slices.ContainsFunc(known, func(g Fact) bool { return stated.names(&g) }) {
+			} else if !stated.isTimeless() &&
+				!slices.ContainsFunc(known, func(g Fact) bool { return stated.names(&g) }) {
 				explained = false
 			}
 		}
