@@ -194,6 +194,9 @@ func (a *app) addedBefore(
 	same := func(a, b journal.Entry) bool { return a.Population == b.Population }
 	changes := slices.CompactFunc(history.Entries, same)
 	for i := len(changes) - 1; i > 0; i-- {
+		if changes[i].Reason != "" { // It may have taken back what was added before.
+			break
+		}
 		earlier := run
 		earlier.Population = changes[i-1].Population
 		// Each takes as long to try as the addition itself, and most only bring evidence.

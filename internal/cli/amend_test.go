@@ -87,4 +87,14 @@ func TestARepeatedAdditionSavesNothingHoweverLate(t *testing.T) {
 	if _, err := add("hosts.csv", "id,users\nhost-0,8\n"); fault.KindOf(err) != fault.BadInput {
 		t.Errorf("another row with a taken id gives %v", err)
 	}
+	wrong := filepath.Join(t.TempDir(), "wrong.csv")
+	if err := os.WriteFile(wrong, []byte("id,users\nhost-0,7\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	retraction := service.AmendRequest{Run: "r", Reason: "Mistyped"}
+	run, _, err := new(app).saveRevision(t.Context(), c, retraction, nil, amendedFiles{retractions: []string{wrong}})
+	must.Have(run, err)
+	if _, err := add("hosts.csv", "id,users\nhost-0,7\n"); fault.KindOf(err) != fault.BadInput {
+		t.Errorf("an addition that restores nothing gives %v", err)
+	}
 }

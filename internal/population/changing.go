@@ -126,7 +126,10 @@ type earlierValue struct {
 
 // earlierValues returns those of one field, from the latest back. Equal numbers are one ref.
 func (d *drawing) earlierValues(list place, field int) (values []earlierValue) {
-	position, _ := value.EarlierPosition(field)
+	position, has := value.EarlierPosition(field)
+	if !has {
+		return nil
+	}
 	for i := range int(list.count) {
 		entry := d.child(list, i)
 		if !entry.given() || d.terms[entry.first+ref(position)].op == value.OpAbsent {
@@ -144,6 +147,12 @@ func (d *drawing) earlierValues(list place, field int) (values []earlierValue) {
 	}
 	slices.SortStableFunc(values, func(x, y earlierValue) int { return cmp.Compare(y.at, x.at) })
 	return slices.CompactFunc(values, func(x, y earlierValue) bool { return x.at == y.at })
+}
+
+// datesAfter reports whether the row's value of a field is known to have held after a second.
+func (d *drawing) datesAfter(field int, second int64) bool {
+	values := d.earlierValues(d.field(value.SettingsBefore), field)
+	return len(values) > 0 && values[0].changedBy > second
 }
 
 // knownFrom returns the end of the last entry that names no setting, and so stands for any. It may be keyset.Always.

@@ -100,9 +100,10 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 		changes := d.rewind(b, candidate, v)
 		for p := range promises {
 			changes = b.undergo(changes, promises[p].from)
-			first = min(first, promises[p].change(b))
+			first = min(first, promises[p].change(b, d))
 		}
 		b.undergo(changes, keyset.Never)
+		b.storeOldKeys(promises, s.roster.timeline.Origin)
 	}
 	if first >= s.roster.timeline.End {
 		return keyset.Never
@@ -180,13 +181,13 @@ func (b *Behaviour) afterFirstImage() int64 {
 
 // change adds the promised keys and settings to a resolver, and returns when, or keyset.Never if it
 // has no use for them.
-func (p *promise) change(b *Behaviour) (at int64) {
+func (p *promise) change(b *Behaviour, d *drawing) (at int64) {
 	was := b.At(keyset.Never)
 	m, outranked := Mended{At: p.from, Keys: p.keys, Then: *was}, b.outranked(p.from)
 	m.Then.Mends = nil
 	for _, f := range p.fields {
 		// How soon an owner repairs a failure is the one thing that no observation shows.
-		if !outranked || f == value.RepairAfter {
+		if (!outranked || f == value.RepairAfter) && !d.datesAfter(f, p.from) {
 			m.Then.set(f, &p.values)
 		}
 	}
@@ -227,4 +228,23 @@ func (b *Behaviour) addKeys(keys keyset.Keys) {
 	for ; keys != 0 && accepted != 0; keys &= keys - 1 {
 		b.Learned = append(b.Learned, Learned{keys & -keys, keyset.Always})
 	}
+}
+
+// storeOldKeys has the keys of promises without a date in a state that no row shows. From its image alone, a program
+// stores no key that is yet to be published.
+func (b *Behaviour) storeOldKeys(promises []promise, origin int64) {
+	var keys keyset.Keys
+	for p := range promises {
+		if promises[p].from == keyset.Always {
+			keys |= promises[p].keys
+		}
+	}
+	accepted, _ := b.Stored()
+	if keys == 0 || accepted != 0 || b.outranked(keyset.Always) || b.Updates != Automatic || b.Born >= origin {
+		return
+	}
+	m := Mended{At: origin, Keys: keys, Then: *b.At(origin - 1)}
+	m.Then.Mends = nil
+	i, _ := slices.BinarySearchFunc(b.Mends, origin, func(m Mended, at int64) int { return cmp.Compare(m.At, at) })
+	b.Mends = slices.Insert(b.Mends, i, m)
 }

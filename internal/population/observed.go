@@ -142,20 +142,37 @@ func (d *drawing) seenBefore(b *Behaviour, imaged bool) {
 			d.at(entry.first+value.SightingLearned, keys[2]), b.SeenBefore[:n+1][n].Learned)
 		// One without a date is the image before any install, from which an automatic resolver has made its state.
 		replaced := !o.Observed && imaged && b.Updates != Automatic
-		if o.At < b.ObservedAt && (!replaced || o.HasLearned) {
+		if isOwn := o.At == b.ObservedAt && (b.Observed || !o.Observed); isOwn || replaced && !o.HasLearned ||
+			!o.Observed && o.At > b.ObservedAt {
+			continue
+		}
+		b.SeenBefore = append(b.SeenBefore, o)
+		until := d.number(d.child(entry, value.SightingUntil), o.At)
+		if b.Observed && o.At < b.ObservedAt {
+			until = min(until, b.ObservedAt-1)
+		}
+		if until > o.At {
+			o.At, o.Observed = until, true
+			o.Learned = slices.Clone(o.Learned) // Each has room of its own, for the next draw.
 			b.SeenBefore = append(b.SeenBefore, o)
-			if until := min(d.number(d.child(entry, value.SightingUntil), o.At), b.ObservedAt-1); until > o.At {
-				o.At, o.Observed = until, true
-				o.Learned = slices.Clone(o.Learned) // Each has room of its own, for the next draw.
-				b.SeenBefore = append(b.SeenBefore, o)
-			}
 		}
 	}
-	for i := 1; i < len(b.SeenBefore); i++ {
-		if b.SeenBefore[i-1].rank() > b.SeenBefore[i].rank() {
-			slices.SortStableFunc(b.SeenBefore, func(x, y Observation) int { return cmp.Compare(x.rank(), y.rank()) })
-			return
-		}
+	b.sortObservations()
+}
+
+// sortObservations makes the latest the behaviour's own, wherever the row has it.
+func (b *Behaviour) sortObservations() {
+	n := len(b.SeenBefore)
+	own := b.Observation(n)
+	own.AsForecast = b.Confirmed
+	b.SeenBefore = append(b.SeenBefore, own)
+	slices.SortStableFunc(b.SeenBefore, func(x, y Observation) int { return cmp.Compare(x.rank(), y.rank()) })
+	last := b.SeenBefore[n]
+	b.SeenBefore[n], b.SeenBefore = Observation{}, b.SeenBefore[:n]
+	b.setObservation(last)
+	b.Confirmed, b.ConfirmedAt = last.AsForecast, 0
+	if last.AsForecast {
+		b.ConfirmedAt = last.At
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"context"
 	"net/netip"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -12,8 +15,9 @@ import (
 	"halvard.example/rollcall/internal/population/store"
 )
 
-// PlainID returns the spelling that all ways to write one address or host name share. Any other id stays as it is.
+// PlainID returns the spelling that all ways to write one address, host name or accented name share.
 func PlainID(id string) string {
+	id = norm.NFC.String(id)
 	if strings.Contains(id, ":") {
 		address, err := netip.ParseAddr(id)
 		if plain := address.Unmap().AppendTo(make([]byte, 0, 64)); err == nil && string(plain) != id {
@@ -29,7 +33,7 @@ func PlainID(id string) string {
 func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
 	newcomers := map[string]string{}
 	for _, c := range changes {
-		if c.Added && strings.ContainsAny(c.ID, ".:") {
+		if c.Added && strings.ContainsFunc(c.ID, hasSpellings) {
 			newcomers[PlainID(c.ID)] = c.ID
 		}
 	}
@@ -54,3 +58,5 @@ func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
 	})
 	return cmp.Or(err, cmp.Or(refusals...))
 }
+
+func hasSpellings(r rune) bool { return r == '.' || r == ':' || r > unicode.MaxASCII }

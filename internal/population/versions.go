@@ -79,8 +79,14 @@ func (d *drawing) setups(list place) []setup {
 	}
 	slices.SortStableFunc(all, func(x, y setup) int { return cmp.Compare(y.holds.To, x.holds.To) })
 	all = all[:min(len(all), maxSetups)]
-	if programs := d.earlierValues(list, value.Software); len(programs) > 0 && d.isOtherProgram(programs[0].value) {
-		all = append(all, setup{holds: keyset.Span{From: programs[0].changedBy, To: keyset.Never}, fresh: true})
+	next := d.recipe[value.Software]
+	for _, was := range d.earlierValues(list, value.Software) {
+		if d.programOf(was.value) != d.programOf(next) {
+			s := setupWhere(&earlier, func(e earlierValue) bool { return e.changedBy > was.changedBy })
+			s.holds.From, s.fresh = was.changedBy, true
+			all = append(all, s)
+		}
+		next = was.value
 	}
 	return all
 }
@@ -100,10 +106,12 @@ func setupWhere(earlier *[len(value.Setup)][]earlierValue, stands func(earlierVa
 	return s
 }
 
-func (d *drawing) isOtherProgram(software ref) bool {
-	was := d.number(d.at(software, d.key.For(purposes[value.Software])), 0)
-	is := d.fieldOr(value.Software, 0)
-	return profile.Program(d.roster.profiles[was].Name) != profile.Program(d.roster.profiles[is].Name)
+func (d *drawing) programOf(software ref) string {
+	var n int64
+	if software != 0 {
+		n = d.number(d.at(software, d.key.For(purposes[value.Software])), 0)
+	}
+	return profile.Program(d.roster.profiles[n].Name)
 }
 
 // over returns a recipe with the setup's values.

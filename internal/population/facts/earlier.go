@@ -17,14 +17,19 @@ type earlierValue struct {
 // earlierSettings adds to settings_before each dated value that a later one has replaced. Whatever that cannot hold
 // becomes one entry without a setting, which puts its time in doubt.
 func (d *derivation) earlierSettings() {
-	if d.replaced == 0 {
+	defaults := d.replacedDefaults()
+	if d.replaced|defaults == 0 && !d.Promises {
 		return
 	}
 	var all []earlierValue
 	for field := value.Software; field < value.Source; field++ {
-		if d.replaced&(1<<field) != 0 && field != value.Assumed && field != value.SeenBefore {
+		if (d.replaced|defaults)&(1<<field) != 0 && field != value.Assumed && field != value.SeenBefore {
 			all = append(all, d.earlierValues(field)...)
 		}
+	}
+	all = d.appendLastDates(all)
+	if len(all) == 0 && d.replaced&(1<<value.SettingsBefore) == 0 {
+		return
 	}
 	entries, plain := d.statedEarlier()
 	room := value.MaxChanges - 1 - len(entries)
@@ -49,6 +54,52 @@ func (d *derivation) earlierSettings() {
 	if len(entries) > 0 {
 		d.row[value.SettingsBefore] = value.Join(value.OpList, entries...)
 	}
+}
+
+// replacedDefaults returns the settings that an operator's dated row left empty when it was registered, and that an
+// update has given. An empty software or list of events says only that none is known.
+func (d *derivation) replacedDefaults() (fields value.FieldSet) {
+	own := d.registered
+	if own == nil || own.Row[value.ObservedAt] == "" || own.Row[value.Updates] == opaque {
+		return 0
+	}
+	date := on(d.date(own.Row[value.ObservedAt]))
+	stands := func(f Fact) bool { return f.Turn == turnRegistered && f.Source == Operator && f.Dates == date }
+	if date == "" || !slices.ContainsFunc(d.facts, stands) {
+		return 0
+	}
+	for field, f := range &d.latest {
+		if f == nil || own.Row[field] != "" {
+			continue
+		}
+		if _, has := value.EarlierPosition(field); has && field != value.Software &&
+			!value.Fields[field].Kind.Dated && value.Fields[field].Kind.Item == nil {
+			fields |= 1 << field
+		}
+	}
+	return fields
+}
+
+// appendLastDates repeats each standing value that was dated without a look, so that it outranks earlier promises.
+func (d *derivation) appendLastDates(all []earlierValue) []earlierValue {
+	for _, field := range value.Changeable {
+		f := d.latest[field]
+		if field == value.TCP && d.row[field] == tcpOff {
+			f = d.ownTCP
+		}
+		if !d.Promises || f == nil || f.Turn != 0 || f.isGuess() || field == value.EDNS || field == value.MTU {
+			continue
+		}
+		last := f.Dates.Last()
+		isLook := func(look Fact) bool {
+			return look.Field == fieldKeys && look.Source == f.Source && look.isOn(on(last))
+		}
+		datesIt := func(e earlierValue) bool { return e.field == field && e.changedBy >= last }
+		if (field == value.RepairAfter || !slices.ContainsFunc(d.facts, isLook)) && !slices.ContainsFunc(all, datesIt) {
+			all = append(all, earlierValue{last - 1, last, field, f.Value})
+		}
+	}
+	return all
 }
 
 // statedEarlier returns the entries that any row has given. Each has its own dates, so none replaces another.
@@ -113,6 +164,10 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 // corrects all before it.
 func (d *derivation) datesOf(field int) (events []event) {
 	since := noDate
+	if d.replacedDefaults()&(1<<field) != 0 {
+		usual := &Fact{Field: uint8(field), Value: value.Default, Turn: turnRegistered}
+		events = append(events, event{usual, d.date(d.registered.Row[value.ObservedAt])})
+	}
 	for i := range d.facts {
 		switch f := &d.facts[i]; {
 		case f.isGuess(), f.Value == "":

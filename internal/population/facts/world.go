@@ -68,6 +68,9 @@ func signersOf(set keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSig
 
 // A World is what deriving a row needs to know of the plan and the profiles. It is safe for concurrent use.
 type World struct {
+	// Promises is set if the population has any, so that the dates of settings matter.
+	Promises bool
+
 	plan Outline
 	// start is the outline's.
 	start int64

@@ -416,7 +416,7 @@ func (r *Resolver) weighSecondSighting(learned population.Learned, firstSeen *ke
 // sureToVerify reports whether a probe between two past moments got a set that one of some keys signs, whichever site
 // it asked. What its caches had then is not kept.
 func (r *Resolver) sureToVerify(keys keyset.Keys, from, to int64) bool {
-	if len(r.Upstreams) > 0 {
+	if len(r.Upstreams) > 0 || r.mayMissReplies(from, to) {
 		return false
 	}
 	w, sites := r.World, uint64(1)<<r.route.Home
@@ -439,6 +439,20 @@ func (r *Resolver) sureToVerify(keys keyset.Keys, from, to int64) bool {
 		}
 	}
 	return true
+}
+
+// mayMissReplies reports whether its own path or clock can have kept a sound set from it between two moments.
+func (r *Resolver) mayMissReplies(from, to int64) bool {
+	b := r.behaviour
+	changed := func(m population.Mended) bool { return m.At >= from && m.At <= b.ObservedAt }
+	if b.LossPPB > 0 || b.ClockOffset != 0 || slices.ContainsFunc(r.mends, changed) {
+		return true
+	}
+	largest := r.largestOverUDP()
+	if b.LosesFragments() {
+		largest = min(largest, int32(b.Unfragmented()))
+	}
+	return (!b.TCP || b.LosesFragments()) && r.World.signsLarger(largest, from).From <= to
 }
 
 // probesAgainBy returns the latest that it does after a moment, given the gap between its probes while it runs.

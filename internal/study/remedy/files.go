@@ -19,6 +19,9 @@ import (
 // PlanFile is the name of an option's plan. Its second file is its population, which may name a third.
 const PlanFile = "plan.yaml"
 
+// MendsFile has only the mends that an option adds to a real rollover. It is the last file, if there are any.
+const MendsFile = "mends.yaml"
+
 // A File is one of an option's inputs. In JSON it is only its name.
 type File struct {
 	Name string
@@ -65,6 +68,13 @@ func (s *search) offer(ctx context.Context, t *trial, query Query) (*Option, err
 	o.Files = []File{{PlanFile, planText}}
 	for _, source := range sources {
 		o.Files = append(o.Files, File(source))
+	}
+	if added := t.manifest.Mends[len(s.manifest.Mends):]; s.run.Actual && len(added) > 0 {
+		text, err := (&population.Manifest{Mends: added}).YAML()
+		if err != nil {
+			return nil, err
+		}
+		o.Files = append(o.Files, File{MendsFile, text})
 	}
 	if query.Letters && len(o.Owners) > 0 {
 		o.letters, err = s.letters(ctx, o)

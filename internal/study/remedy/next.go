@@ -9,11 +9,15 @@ import (
 )
 
 // Next returns the arguments of the command that takes up one of the Options: it
-// amends a real rollover with the option's files, and otherwise rehearses them.
+// amends a real rollover with the option's plan and mends, which keeps its facts, and otherwise rehearses the files.
 func (r *Result) Next(o *Option) []string {
 	path := func(file int) string { return filepath.Join(cmp.Or(r.Output, "DIR"), o.Folder, o.Files[file].Name) }
 	if r.Actual {
-		return []string{"amend", cmp.Or(r.SeedOf, r.Run), path(0), "--population", path(1)}
+		amend := []string{"amend", cmp.Or(r.SeedOf, r.Run), path(0)}
+		if last := len(o.Files) - 1; o.Files[last].Name == MendsFile {
+			return append(amend, "--add-population", path(last))
+		}
+		return amend
 	}
 	if len(r.Seeds) > 0 {
 		return []string{"rehearse", path(0), "--population", path(1), "--seeds", records.ListSeeds(r.Seeds)}

@@ -72,6 +72,9 @@ func TestASeedsRunHasThePastOfItsRecord(t *testing.T) {
 	if next := result.Next(o); !slices.Equal(next[:2], []string{"amend", "real"}) {
 		t.Errorf("the next command is %q", next)
 	}
+	if next := result.Next(o); slices.Contains(next, "--population") || !slices.Contains(next, "--add-population") {
+		t.Errorf("%q does not add the mends to the run's facts", next)
+	}
 	if err := service.KeepResult(t.Context(), svc, twin, Study, result); err != nil {
 		t.Errorf("the result is not kept: %v", err)
 	}

@@ -1,0 +1,123 @@
+package facts_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// samples has some values of each setting. The first is the default.
+var samples = map[string][]string{
+	"software": {"rfc5011", "unbound", "bind", "knot", "dnsmasq"}, "updates": {"automatic", "manual", "package"},
+	"anchor_form": {"dnskey", "ds"}, "installs": {"[]", "[{at: 60d, anchors: [K1, K2]}]"},
+	"state": {"kept", "lost", "read-only"}, "read_only_from": {"900d", "5d"}, "born": {"-400d", "95d"},
+	"restarts": {"[]", "every 9d", "105d"}, "offline": {"[]", "at 5d for 90d"}, "clock_offset": {"0s", "60d"},
+	"clock_drift_ppm": {"0", "200000"}, "edns": {"1232", "512", "4096"}, "tcp": {"true", "false", "disabled"},
+	"fragments": {"true", "false"}, "loss": {"0%", "100%"}, "upstream": {"none", "cache", "stale"},
+	"site": {"null"}, "forward_first": {"false", "true"}, "forwarding": {"pass", "strict"},
+	"anchor_refresh": {"{at_start: false}", "{every: 1d}"}, "repair_after": {"900d", "2d"},
+	"validation": {"enforcing", "permissive", "off"}, "clock_set_after": {"900d", "10m"}, "max_ttl": {"7d", "2h"},
+	"max_reply": {"4096", "512"}, "mtu": {"1500", "576"},
+}
+
+const (
+	caches = "id,software,updates,forwarding\ncache,bind,,\nstale,bind,manual,strict\na,rfc5011,,"
+	// notSettings are drawn by drawLine.
+	notSettings = "owner users candidates anchors learned observed_at assumed seen_before source settings_before"
+)
+
+// drawSettings picks some from the schema.
+func drawSettings(t *testing.T, r *rand.Rand) (names []string) {
+	t.Helper()
+	for _, name := range value.FieldNames {
+		switch {
+		case slices.Contains(strings.Fields(notSettings), name):
+		case samples[name] == nil:
+			t.Fatalf("%s has no samples", name)
+		case r.IntN(7) == 0 || name == "updates":
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func drawSettingsRow(r *rand.Rand, names []string, day int) string {
+	row := fmt.Sprintf("id,observed_at,%s\na,%dd", strings.Join(names, ","), day)
+	for _, name := range names {
+		row += `,"` + samples[name][r.IntN(len(samples[name]))*r.IntN(2)] + `"`
+	}
+	return row
+}
+
+func TestHistoriesOfEveryFieldKeepTheLawsOfEvidence(t *testing.T) {
+	t.Parallel()
+	failures := 0
+	for seed := *orderFrom; seed < *orderFrom+*orderCases; seed++ {
+		r := rand.New(rand.NewPCG(seed, 56))
+		names := drawSettings(t, r)
+		rows := []string{drawSettingsRow(r, names, 105+r.IntN(60))}
+		for range r.IntN(3) {
+			rows = append(rows, drawSettingsRow(r, names, 60+r.IntN(100)))
+		}
+		for range r.IntN(2) {
+			rows = append(rows, headings+"\n"+drawLine(r, "a"))
+		}
+		then := func(more ...string) []string { return slices.Concat(rows, more) }
+		validating := func(rows []string) int64 { return phasesOf(t, after(t, caches, rows...))[2].Validates }
+		want, was := written(t, after(t, caches, rows...)), validating(rows)
+		failures += int(2 - was)
+
+		reordered, wrong := then(), drawSettingsRow(r, names, 60+r.IntN(130))
+		slices.Reverse(reordered)
+		if r.IntN(2) == 0 {
+			wrong = headings + "\n" + drawLine(r, "a")
+		}
+		for law, rows := range map[string][]string{"order": reordered, "retraction": then(wrong, "-"+wrong)} {
+			if got := written(t, after(t, caches, rows...)); got != want && !slices.Contains(reordered, wrong) {
+				t.Errorf("case %d, %s: %q gives\n%s, not\n%s", seed, law, rows, got, want)
+			}
+		}
+		for law, rows := range map[string][]string{
+			"a later row": then(drawSettingsRow(r, names, 185)),
+			"bad news":    then(fmt.Sprintf("id,observed_at,anchors,learned\na,%dd,K1,K1", 101+r.IntN(70))),
+		} {
+			if validating(rows) > was {
+				t.Errorf("case %d, %s: it validates in switch after %q", seed, law, rows)
+			}
+		}
+	}
+	if failures < int(*orderCases)/4 {
+		t.Errorf("only %d did not validate, which shows too little", failures)
+	}
+}
+
+func TestADefaultOfADatedRowHasItsDate(t *testing.T) {
+	t.Parallel()
+	pop := after(t, "id,observed_at,anchors,clock_offset\na,110d,K1 K2,60d", "id,observed_at,clock_set_after\na,185d,1m")
+	if got := verdicts(t, pop); !strings.HasPrefix(got, "fails") {
+		t.Errorf("it %s", got)
+	}
+}
+
+func TestALookCountsThatIsLaterThanItsRow(t *testing.T) {
+	t.Parallel()
+	for _, date := range []string{"", "50d"} {
+		pop := after(t, "id,updates,anchors,seen_before,observed_at\na,manual,K1 K2,at 110d anchors K1,"+date)
+		if got := verdicts(t, pop); got != "fails fails" {
+			t.Errorf("with the date %q it %s", date, got)
+		}
+	}
+}
+
+func TestAPendingKeyWasNotSeenAgainThroughALostPath(t *testing.T) {
+	t.Parallel()
+	pop := after(t, "id,software,learned,observed_at,offline,settings_before\n"+
+		"a,unbound,K1 K2@15d,30d,at 30d for 71d,at 31d changed_by 32d loss 100%")
+	if got := verdicts(t, pop); strings.Contains(got, "validates") {
+		t.Errorf("it %s", got)
+	}
+}
