@@ -8,6 +8,6 @@
 
 **Fix.** `engine/denials.go` bounds the denials that need TCP by everybody's users, adds them to `needed`, and takes back a `go` without room for them. Counting those over UDP too was rejected: they are the everyday load that a plan's capacities already leave out.
 
-**Test.** `TestAGoNeedsRoomForTheDenialsThatTakeToTCP`.
+**Test.** `TestAGoNeedsRoomForTheDenialsThatTakeToTCP`. At first `size` found no capacity for such a run: `TestSizeMakesRoomForDenials`.
 
 **Cost.** A pass over the population, if any denial may need TCP. The rate is an assumption. The records still say `validates`: only the decision changes.

@@ -143,7 +143,7 @@ func (s *search) ampleCapacity(ctx context.Context, t *trial) (*trial, error) {
 // lacksCapacity reports whether any query is dropped in a phase, or might be.
 func lacksCapacity(p report.Phase) bool {
 	drops := func(s report.Site) bool { return s.UDP.Dropped+s.TCP.Dropped > 0 }
-	mightBe := !p.PlayedUntil.IsZero() || p.Played != nil && p.Decision == report.Undecided
+	mightBe := !p.PlayedUntil.IsZero() || p.Denials != nil || p.Played != nil && p.Decision == report.Undecided
 	return mightBe || slices.ContainsFunc(p.Sites, drops) || hasCause(p, []verdict.Cause{verdict.Overload})
 }
 

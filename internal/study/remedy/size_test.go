@@ -35,6 +35,18 @@ func sizeOf(t *testing.T, svc servicetest.Eager, run journal.Run) *Sizing {
 	return must.Have(Size(t.Context(), scratch, run))
 }
 
+// The key set fits a buffer of 512 bytes, but a denial does not.
+func TestSizeMakesRoomForDenials(t *testing.T) {
+	t.Parallel()
+	svc := servicetest.Eager{Cluster: servicetest.New()}
+	text := strings.Replace(fewHours, "zsk: {algorithm: ED25519}", "zsk: {algorithm: RSASHA256, bits: 1024}", 1)
+	run := svc.Start(t, service.RehearseRequest{Run: "first", Seed: seed}, text+"sites: [{name: a, tcp_per_second: 10}]",
+		groups("groups: [{name: isp, count: 30, users: 10000, edns: 512}]"))
+	if result := sizeOf(t, svc, run); result.Planned.Decision != report.Undecided || result.Decision != report.Go {
+		t.Errorf("it was %s, and then: %s", result.Planned.Decision, result.Reason)
+	}
+}
+
 func TestSizeIsAGoAndMuchLessIsNone(t *testing.T) {
 	t.Parallel()
 	for name, sites := range map[string]string{

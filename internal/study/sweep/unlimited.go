@@ -31,10 +31,10 @@ func AtFault(r report.Report) (phases []int) {
 	return phases
 }
 
-// Strained reports whether a rehearsal had to play overload.
+// Strained reports whether a rehearsal had to play overload, or lacked room for denials.
 func Strained(r report.Report) bool {
 	return slices.ContainsFunc(r.Phases, func(p report.Phase) bool {
-		return p.Played != nil || !p.PlayedUntil.IsZero()
+		return p.Played != nil || !p.PlayedUntil.IsZero() || p.Denials != nil
 	})
 }
 
