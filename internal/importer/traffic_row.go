@@ -136,6 +136,9 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 			cells.assume(field)
 		}
 	}
+	if im.seen.Partial && seen["site"] != "" {
+		cells.assume("path")
+	}
 	maps.Copy(given, seen)
 	return cells.complete(given)
 }

@@ -232,3 +232,14 @@ func TestALargeInventoryIsWrittenAsAnEncoderWould(t *testing.T) {
 		t.Errorf("got %.300s and %v", got.String(), err)
 	}
 }
+
+func TestOneSiteIsOnlyAssumedUnlessAllWereCaptured(t *testing.T) {
+	north := atSite(t, "north", asks(5, "10.0.0.1", bothKeys))
+	for want, rows := range map[bool][]byte{
+		true: importTraffic(t, 0, nil, north).CSV(), false: importTraffic(t, 0, nil, quietSouth(t), north).CSV(),
+	} {
+		if _, body, _ := strings.Cut(string(rows), "\n"); strings.Contains(body, "path") != want {
+			t.Errorf("got %s", rows)
+		}
+	}
+}

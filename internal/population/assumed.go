@@ -38,7 +38,8 @@ var assumptions = []assumption{
 		"For %s the users are assumed from the volume of queries at the root. Give users where you know them."},
 	// This one needs a reason, and naming the forwarder does not settle it.
 	{"path", facts.AssumedPath, true,
-		"For %s the way to the root, such as a forwarder's access rules, is assumed to be open. Import whole copies."},
+		"For %s the way to the root is assumed, such as a forwarder's access rules or a single site. " +
+			"Import whole copies, and capture every site."},
 }
 
 // unassumed reports whether a row has lost a hopeful assumption, and gives no value in its place.

@@ -29,6 +29,8 @@ func makesSense(s setting) bool {
 	switch {
 	case strings.Contains(text, `"`):
 		return false
+	case s.name == "dhcp-host":
+		return !slices.ContainsFunc(parts, hasHostBits)
 	case s.name == "dhcp-range":
 		return isOneNetwork(parts) && suitsItsMode(parts)
 	case dnsmasqGrammar().has(s.name, "option"):
@@ -36,6 +38,12 @@ func makesSense(s setting) bool {
 		return i < 0 || suitsOption(strings.ToLower(strings.TrimPrefix(parts[i], "option:")), parts[:i], parts[i+1:])
 	}
 	return true
+}
+
+// hasHostBits reports whether some text is an IPv6 prefix in brackets that does not begin at its first address.
+func hasHostBits(text string) bool {
+	prefix, err := netip.ParsePrefix(strings.Trim(text, "[]"))
+	return err == nil && prefix.Addr().Is6() && prefix != prefix.Masked()
 }
 
 // suitsOption reports whether some data is right for a DHCP option, given the tags before that.
