@@ -4,7 +4,5 @@ set -euo pipefail
 
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
-git archive 2ef3e40e | tar -x -C "$scratch"
-go build -C "$scratch" -o "$scratch/old" ./cmd/rollcall
 go build -o "$scratch/new" ./cmd/rollcall
-nice go test ./test/known -count 1 -timeout 30m -parallel 12 -binary "$scratch/new" -old-binary "$scratch/old"
+nice go test ./test/known -count 1 -timeout 30m -parallel 12 -binary "$scratch/new"

@@ -1,3 +1,3 @@
 # shellcheck shell=bash
 # The cases of the known issues are Python scripts.
-install_packages python3 iproute2 strace
+install_packages python3

@@ -15,14 +15,11 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 )
 
-var (
-	binary    = flag.String("binary", "", "the whole `path` of the program")
-	oldBinary = flag.String("old-binary", "", "that `path` for the release 2ef3e40e")
-)
+var binary = flag.String("binary", "", "the whole `path` of the program")
 
 func TestEachKnownIssueFailsForItsReason(t *testing.T) {
 	if *binary == "" {
-		t.Skip("it takes half an hour of one core: run .ci/checks.d/known.sh")
+		t.Skip("it needs Python: run .ci/checks.d/known.sh")
 	}
 	for line := range strings.Lines(string(must.Have(os.ReadFile("testdata/open.txt")))) {
 		name, reason, _ := strings.Cut(strings.TrimSpace(line), " ")
@@ -31,7 +28,7 @@ func TestEachKnownIssueFailsForItsReason(t *testing.T) {
 			var said []byte
 			for range 4 { // Some of the bugs need a race to go their way.
 				check := exec.CommandContext(t.Context(), "testdata/"+name+"/check")
-				check.Env = append(os.Environ(), "ROLLCALL="+*binary, "ROLLCALL_OLD="+*oldBinary)
+				check.Env = append(os.Environ(), "ROLLCALL="+*binary)
 				var err error
 				said, err = check.CombinedOutput()
 				if err != nil && regexp.MustCompile(reason).Match(said) {
