@@ -120,6 +120,7 @@ func approved(run journal.Run, request service.StepRequest) (service.StepRequest
 	if phase != run.Saved+1 {
 		return request, nil
 	}
+	request.SealUnread = run.Actual && request.Approval == "" && run.Approval != ""
 	request.Approval = cmp.Or(request.Approval, run.Approval)
 	if run.Actual && run.Phases[phase].Irreversible && jobs.IsEarlier(run.Inputs) {
 		return request, jobs.CheckModel(run.Inputs)

@@ -123,6 +123,8 @@ type Step struct {
 	Reason      string    `json:"reason,omitempty"`
 	// Approval is the run's, as the operator saw it.
 	Approval string `json:"seal,omitempty"`
+	// SealUnread is set if the operator gave none, so that Approval is only the latest.
+	SealUnread bool `json:"seal_unread,omitempty"`
 	// Dated is the run with this step at PerformedAt, unless that is its planned date.
 	Dated *Outline `json:"dated,omitempty"`
 	// Forecast names a run that has rehearsed Dated to its end.

@@ -41,6 +41,9 @@ func (b *runRecord) approval() string {
 func (b *runRecord) revise(c Command) {
 	if c.Format >= formatWholeSeals && b.Actual {
 		b.Revisions++
+		if revisers := b.SinceStep.Revisers; !slices.Contains(revisers, c.Actor) {
+			b.SinceStep.Revisers = append(revisers, c.Actor)
+		}
 	}
 }
 
@@ -76,10 +79,10 @@ func (b *runRecord) checkGate(c Command, forecast *runRecord) (approvers []strin
 	request, all := *c.Step, b.objections(c, forecast)
 	seal, warned := b.sealFor(c, all)
 	// If the report had no objection, a reason can only be meant for those of the date.
-	unread := seal != b.approval() && request.Approval != seal && warned
-	if unread {
+	further := seal != b.approval() && request.Approval != seal && warned
+	if further || request.SealUnread && b.SinceStep.mayHaveMissed(c.Actor, all) {
 		return nil, fault.Refusedf("the step %s is irreversible, and %s", request.ID, all).
-			WithFix("that is more than the report has; to go on all the same, write down why (--reason), "+
+			WithFix("some of that may be new to you; to go on all the same, write down why (--reason), "+
 				"and give --seal %s", seal)
 	}
 	approvers = b.approversOf(c.Actor, request.Reason, seal)

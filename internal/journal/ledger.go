@@ -238,6 +238,7 @@ func (l *Ledger) takeUp(names []string) {
 
 // changed records that a command has changed a run.
 func (l *Ledger) changed(b *runRecord, c Command) {
+	b.noteObjections(c)
 	l.version++
 	b.Version = l.version
 	l.remember(c, b.Name)

@@ -39,8 +39,8 @@ func (s savedLook) outranks(older savedLook) bool {
 	if s.Site != older.Site || s.compare(older) <= 0 || !s.IsAsThorough(older.Look) || s.isDrill() && !older.isDrill() {
 		return false
 	}
-	return s.entry.Seq > older.entry.Seq ||
-		s.entry.Inputs == older.entry.Inputs && (older.isDrill() || s.entry.SavedAt.After(older.At))
+	sameInputs := s.entry.Plan == older.entry.Plan && (s.Site != "" || s.entry.Population == older.entry.Population)
+	return s.entry.Seq > older.entry.Seq || sameInputs && (older.isDrill() || s.entry.SavedAt.After(older.At))
 }
 
 // unlifted returns the departures that no good news outranks, by subject and time.

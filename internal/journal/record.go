@@ -22,7 +22,8 @@ type runRecord struct {
 	// LastLoss is the part of Left that the last change of population added.
 	LastLoss loss `json:"last_loss,omitzero"`
 	// Revisions counts the changes that have given a real rollover a new seal.
-	Revisions int `json:"revisions,omitempty"`
+	Revisions int     `json:"revisions,omitempty"`
+	SinceStep gateLog `json:"since_step,omitzero"`
 	// Stakes is what the last amendment brought, less what an irreversible step has settled.
 	Stakes *Stakes `json:"stakes,omitempty"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.
@@ -94,6 +95,7 @@ func (b *runRecord) saveStep(at time.Time, entry Entry) bool {
 		b.Unassumed, b.Stakes = false, b.Stakes.AfterIrreversible(entry.Reason)
 		b.forgetSetbacks()
 	}
+	b.SinceStep = gateLog{}
 	b.Saved++
 	b.Phases[b.Saved].Forecast = nil
 	b.Target = max(b.Target, b.Saved)

@@ -17,6 +17,8 @@ type Observe struct {
 	// Logs holds those of its signals that the run lacked when it had so many KnownLogs.
 	Logs      []SavedLog `json:"logs,omitempty"`
 	KnownLogs int        `json:"known_logs,omitempty"`
+	// Reviewed is set if the earlier logs lag the present forecast on some day, which these may change.
+	Reviewed bool `json:"reviewed,omitempty"`
 	// Tags adds to the run's KeyTags.
 	Tags map[string]string `json:"tags,omitempty"`
 }
@@ -93,7 +95,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		if worse && b.Actual && c.Format < formatWholeSeals {
 			b.LastLag = b.Head
 		}
-		if worse || !slices.Equal(shown, b.asPlanned(c.Format, c.At, Found{})) {
+		if worse || c.Observe.Reviewed && len(fresh) > 0 || !slices.Equal(shown, b.asPlanned(c.Format, c.At, Found{})) {
 			b.revise(c)
 		}
 	} else {

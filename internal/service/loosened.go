@@ -16,7 +16,7 @@ import (
 
 // loosened lists the steps, from the current one on, whose go in judged may not stand on those terms.
 func (l *Local) loosened(ctx context.Context, run, judged journal.Run) (steps []string, _ error) {
-	plans, err := l.plansSinceReason(ctx, run)
+	plans, err := PlansSinceReason(ctx, l, run)
 	if err != nil || len(plans) == 1 {
 		return nil, err
 	}
@@ -35,9 +35,9 @@ func (l *Local) loosened(ctx context.Context, run, judged journal.Run) (steps []
 	return slices.Compact(steps), nil
 }
 
-// plansSinceReason begins with the present one.
-func (l *Local) plansSinceReason(ctx context.Context, run journal.Run) (plans []*plan.Plan, _ error) {
-	history, err := l.Journal(ctx, run.Name)
+// PlansSinceReason returns those to whose terms a real rollover is held. It begins with the present one.
+func PlansSinceReason(ctx context.Context, s Service, run journal.Run) (plans []*plan.Plan, _ error) {
+	history, err := s.Journal(ctx, run.Name)
 	hashes := []string{run.Plan}
 	for _, entry := range slices.Backward(history.Entries) {
 		if !slices.Contains(hashes, entry.Plan) {
@@ -51,7 +51,7 @@ func (l *Local) plansSinceReason(ctx context.Context, run journal.Run) (plans []
 	}
 	plans = make([]*plan.Plan, len(hashes))
 	for i := 0; err == nil && i < len(hashes); i++ {
-		plans[i], err = jobs.Plan(ctx, l.store, hashes[i])
+		plans[i], err = jobs.Plan(ctx, s, hashes[i])
 	}
 	return plans, err
 }

@@ -51,6 +51,15 @@ func (l *Local) reviewed(ctx context.Context, run journal.Run) ([]report.Signals
 	return standing.Each(), err
 }
 
+func (l *Local) mayLagOnReview(ctx context.Context, name string) bool {
+	run, err := l.store.Run(ctx, name)
+	if err != nil {
+		return true
+	}
+	found, err := l.found(ctx, run)
+	return err != nil || found.Reviewed != nil
+}
+
 // orUnchecked makes an objection of an error that no repeat would mend, so that a reason can still answer it.
 func orUnchecked(found journal.Found, err error) (journal.Found, error) {
 	if savesNothing(err) && !errors.Is(err, journal.ErrStale) {

@@ -183,3 +183,23 @@ func TestACorrectionToAWorseDateNeedsTheApprovalsToo(t *testing.T) {
 		t.Errorf("another date got %v, and the approved one %v", other, same)
 	}
 }
+
+func TestAReasonWithoutASealAnswersNoLaterObjection(t *testing.T) {
+	g := newGuarded(t, limitedPlan, "id,users\nisp,1000\nbank,300\n")
+	unsealed := func() error {
+		step := performed("revoke", 80)
+		step.Approval, step.Reason = g.run().Approval, "agreed"
+		step.SealUnread = true
+		must.Have(0, g.approve(step.Approval, step.Reason))
+		_, err := g.TryStep(t.Context(), step)
+		return err
+	}
+	g.update("id,updates\nbank,manual\n")
+	if err := unsealed(); err != nil {
+		t.Errorf("the first objection: %v", err)
+	}
+	seal := g.update("id,tcp,observed_at\nisp,true,81d\n").Approval
+	if err := unsealed(); !strings.Contains(fmt.Sprint(err), seal) || g.try(80, seal, "agreed") != nil {
+		t.Errorf("the second: %v", err)
+	}
+}

@@ -49,6 +49,8 @@ type StepRequest struct {
 	// Approval is the run's, or the report's Seal, as the operator saw it. The step is refused if the run now has
 	// another or none. An irreversible step on the record of a real rollover must name it.
 	Approval string `json:"seal,omitempty"`
+	// SealUnread says that Approval was only fetched. The Reason then answers no objection that may be newer than it.
+	SealUnread bool `json:"seal_unread,omitempty"`
 	// Inputs, if given, refuses the step if the run has since been amended to others.
 	Inputs *journal.Inputs `json:"inputs,omitempty"`
 	// RequestID lets the request be withdrawn.

@@ -47,7 +47,7 @@ func (l *Local) step(ctx context.Context, run journal.Run, request StepRequest, 
 	command := journal.Command{Run: run.Name, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID,
 		Step: &journal.Step{
 			ID: request.Step, After: run.Position(), PerformedAt: request.PerformedAt, Reason: request.Reason,
-			Approval: request.Approval,
+			Approval: request.Approval, SealUnread: request.SealUnread,
 		}}
 	phase, _ := run.Find(request.Step)
 	if phase <= run.Saved && !request.Correct {

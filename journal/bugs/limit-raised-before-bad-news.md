@@ -10,6 +10,8 @@ Found by: the developers' list of known gaps.
 
 **Test.** `TestAGoIsHeldToTheLimitsThatTheRunHasHad`.
 
+**What failed.** The first fix left the margin of signals at the raised limit, which hid a lag. `TestNoOrderOfWritesOpensTheGate` found that in 15 of 200 records. `observe` and `watch` now go by the strictest limit too.
+
 **Not taken.** Computing the run again under each earlier limit would be exact, but every report would wait for that.
 
 **Cost.** After a limit is loosened, a large failure within a grace can make a reason needed although the old limit allowed it.

@@ -262,14 +262,11 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 }
 
 // usersToSpare returns how many more could fail for good: what the limits allow, or the thinnest margin of any go
-// from the current phase on.
+// from the current phase on. Looser limits than a real rollover has had give no more.
 func (c *comparing) usersToSpare(ctx context.Context) (int64, error) {
-	limits := c.run.Job.Plan().Limits
-	if limits == nil {
-		return c.run.Users, nil
-	}
-	spare, whole := limits.UsersAllowed(c.run.Users), c.run.Whole
-	for phase := whole.Saved; phase < len(whole.Phases); phase++ {
+	p, whole := c.run.Job.Plan(), c.run.Whole
+	spare := c.run.UsersAllowedBy(p)
+	for phase := whole.Saved; p.Limits != nil && phase < len(whole.Phases); phase++ {
 		for _, sealed := range whole.ReportsFor(phase) {
 			if sealed == nil || sealed.Decision != report.Go {
 				continue
@@ -281,7 +278,8 @@ func (c *comparing) usersToSpare(ctx context.Context) (int64, error) {
 			spare = min(spare, max(judged.Limit.Margin, 0))
 		}
 	}
-	return spare, nil
+	gained, err := c.run.UsersGained(ctx)
+	return max(spare-gained, 0), err
 }
 
 // nameKeys sets the keys to compare, and returns the key that each of the log's tags stands for, if any.

@@ -89,3 +89,11 @@ func TestTheGateFindsEachLag(t *testing.T) {
 func csv(rows string) service.Document {
 	return must.Have(json.Marshal(service.File{Name: "hosts.csv", Data: []byte(rows)}))
 }
+
+func TestNewsOfALargeResolverCountsOnAnyDayOfALog(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	r.save(june(10, "bank 1"))
+	if run := r.save(june(11, "bank 1,2") + june(12)); run.Signals.Lags() {
+		t.Error(run.Signals)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/signals"
@@ -83,17 +84,27 @@ func fetch(ctx context.Context, svc service.Service, logs []journal.SavedLog) it
 	}
 }
 
-// summarize is report.Summarize, but also keeps each day of which the run has another finding.
-func (s toSave) summarize(days []report.Signals) *report.Signals {
+// summarize is report.Summarize, but also keeps each day of which the run has another finding,
+// and the last on which each of some resolvers is heard.
+func (s toSave) summarize(days []report.Signals, awaited []string) *report.Signals {
 	summary, saved := report.Summarize(days), map[int64]report.Signals{}
 	for _, entry := range s.history.Entries {
 		if entry.Signals != nil {
 			saved[entry.Signals.Day.Unix()] = *entry.Signals
 		}
 	}
+	heardOn := make([]time.Time, len(awaited))
+	for _, day := range days {
+		for _, id := range day.Heard {
+			if i := slices.Index(awaited, id); i >= 0 {
+				heardOn[i] = day.Day
+			}
+		}
+	}
 	days = slices.DeleteFunc(slices.Clone(days), func(day report.Signals) bool {
 		was, known := saved[day.Day.Unix()]
-		return (!known || was.Equal(day)) && !slices.ContainsFunc(summary.Each(), day.Equal)
+		return (!known || was.Equal(day)) && !slices.ContainsFunc(summary.Each(), day.Equal) &&
+			!slices.ContainsFunc(heardOn, day.Day.Equal)
 	})
 	if len(days) > 1 {
 		summary = report.Standing(days)

@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -42,6 +43,7 @@ func (c *Comparison) standing(from *comparing) *report.Signals {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
 	})
 	var findings []report.Signals
+	awaited := slices.Collect(maps.Keys(from.awaited))
 	for _, day := range c.Days {
 		found := c.findingOf(day, from)
 		from.noteLag(found)
@@ -49,7 +51,7 @@ func (c *Comparison) standing(from *comparing) *report.Signals {
 			findings = append(findings, found)
 		}
 	}
-	return c.save.summarize(findings)
+	return c.save.summarize(findings, awaited)
 }
 
 func (c *Comparison) findingOf(day Day, from *comparing) report.Signals {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"halvard.example/rollcall/internal/importer"
@@ -17,6 +18,8 @@ import (
 type record struct {
 	journal.Run
 	plan *plan.Plan
+	// terms holds the plans whose limits count.
+	terms []*plan.Plan
 	// saved has only the steps that are saved, and whole has them all.
 	saved, whole *conform.Reference
 }
@@ -37,6 +40,10 @@ func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
 	}
 	r := &record{Run: run}
 	r.plan, err = jobs.Plan(ctx, svc, run.Plan)
+	r.terms = []*plan.Plan{r.plan}
+	if err == nil && run.Actual {
+		r.terms, err = service.PlansSinceReason(ctx, svc, run)
+	}
 	if err != nil {
 		return err
 	}
@@ -50,6 +57,20 @@ func (w *Watcher) readRecord(ctx context.Context, svc service.Service) error {
 		w.record = r
 	}
 	return err
+}
+
+// usersAllowed returns how many may fail for good under the strictest limits, or 0 without any.
+func (r *record) usersAllowed() int64 {
+	var allowed []int64
+	for _, p := range r.terms {
+		if p.Limits != nil {
+			allowed = append(allowed, p.Limits.UsersAllowed(r.Users))
+		}
+	}
+	if allowed == nil {
+		return 0
+	}
+	return slices.Min(allowed)
 }
 
 // second returns the one of the plan at which the root should be. A real rollover's saved steps have been

@@ -1,0 +1,39 @@
+package journal
+
+import "slices"
+
+// An operator who gives no seal may have read the report at any time since the last step. So their reason counts only
+// if no objection can be new to them.
+
+// A gateLog is what has happened to a real rollover's objections since its last step.
+type gateLog struct {
+	// Objected is set once the report has had any. Always holds the subjects that it has had whenever it did.
+	Objected bool     `json:"objected,omitempty"`
+	Always   []string `json:"always,omitempty"`
+	// Revisers have changed the seal.
+	Revisers []string `json:"revisers,omitempty"`
+}
+
+// noteObjections follows each change of a run.
+func (b *runRecord) noteObjections(c Command) {
+	if c.Format < formatWholeSeals || !b.Actual || b.approval() == "" {
+		return
+	}
+	shown := b.asPlanned(c.Format, c.At, Found{})
+	if len(shown) == 0 {
+		return
+	}
+	var always []string
+	for _, o := range slices.DeleteFunc(shown, b.SinceStep.isNew) {
+		always = append(always, o.subject)
+	}
+	b.SinceStep.Objected, b.SinceStep.Always = true, always
+}
+
+func (g gateLog) isNew(o objection) bool { return g.Objected && !slices.Contains(g.Always, o.subject) }
+
+// mayHaveMissed reports whether an operator's reason may be older than one of some objections.
+func (g gateLog) mayHaveMissed(actor string, all objections) bool {
+	byAnother := slices.ContainsFunc(g.Revisers, func(reviser string) bool { return reviser != actor })
+	return len(all) > 0 && byAnother || len(g.Revisers) > 0 && slices.ContainsFunc(all, g.isNew)
+}
