@@ -88,6 +88,9 @@ func (l *Ledger) approve(b *runRecord, c Command) error {
 	switch {
 	case request.TakeBack:
 		l.void(b, c, own)
+		l.noteTakeBack(b, c)
+	case c.Attempt.Since > 0 && c.Attempt.Since < b.TakenBack[c.Actor]:
+		return fault.Refusedf("the approval was taken back while it was on its way")
 	case len(own) == 0 || own[0].Reason != reason || own[0].Key != c.Key || own[0].Approves != request.Seal ||
 		c.Note != "" && c.Note != own[0].Note:
 		b.append(c.At, Entry{
@@ -97,6 +100,18 @@ func (l *Ledger) approve(b *runRecord, c Command) error {
 		l.changed(b, c)
 	}
 	return nil
+}
+
+// noteTakeBack also ends the sender's approvals that are still on their way.
+func (l *Ledger) noteTakeBack(b *runRecord, c Command) {
+	if c.Format < formatFinalTakeBacks {
+		return
+	}
+	l.changed(b, c)
+	if b.TakenBack == nil {
+		b.TakenBack = map[string]uint64{}
+	}
+	b.TakenBack[c.Actor] = b.Version
 }
 
 func (b *runRecord) checkApprovable(c Command) error {

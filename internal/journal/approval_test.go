@@ -131,3 +131,17 @@ func TestAnApprovalShowsAfterACheckpoint(t *testing.T) {
 		t.Errorf("the run shows the approvals %v", shown)
 	}
 }
+
+func TestAnApprovalThatArrivesAfterItsTakeBackIsRefused(t *testing.T) {
+	r := newGuarded(report.Go)
+	approval := journal.Command{
+		Actor: "bob", Approve: &journal.Approve{Step: "revoke", Seal: r.run().Approval},
+		Attempt: journal.Attempt{Intent: "approve", Since: r.Version()},
+	}
+	must.Have(0, r.act("bob regrets"))
+	if _, err := r.apply(approval); err == nil {
+		t.Error("the delayed approval was saved")
+	}
+	approval.Attempt.Since = r.Version()
+	must.Have(r.apply(approval))
+}

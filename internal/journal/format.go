@@ -89,6 +89,8 @@ const (
 	formatOwnReasons = 6
 	// formatApprovedCorrections takes approvals for another date of a saved irreversible step.
 	formatApprovedCorrections = 6
+	// formatFinalTakeBacks refuses an approval that was sent before its take-back.
+	formatFinalTakeBacks = 6
 )
 
 // Format returns that of the newest command that the ledger has applied.

@@ -24,6 +24,8 @@ type runRecord struct {
 	// Revisions counts the changes that have given a real rollover a new seal.
 	Revisions int     `json:"revisions,omitempty"`
 	SinceStep gateLog `json:"since_step,omitzero"`
+	// TakenBack holds the version at which each operator last took an approval back.
+	TakenBack map[string]uint64 `json:"taken_back,omitempty"`
 	// Stakes is what the last amendment brought, less what an irreversible step has settled.
 	Stakes *Stakes `json:"stakes,omitempty"`
 	// Unsettled holds the amendments that may yet turn a phase into a go.

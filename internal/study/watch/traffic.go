@@ -65,9 +65,7 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 		return err
 	}
 	t := &Traffic{Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources)}
-	if limits := w.record.plan.Limits; limits != nil {
-		t.UsersAllowed = limits.UsersAllowed(w.record.Users)
-	}
+	t.UsersAllowed = w.record.usersAllowed()
 	w.weigh(t, found.Jumps)
 	if round.At.Sub(t.Until) > 2*time.Hour {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
