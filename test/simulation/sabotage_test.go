@@ -257,7 +257,7 @@ var bugs = []bug{
 	},
 	{
 		name: "count one's own approval", file: "journal/approval.go",
-		from: `entry.Actor != c.Actor && `, to: "",
+		from: `entry.Actor != actor && `, to: "",
 		unit: "NeedsOtherOperators", caughtAs: "ann approves",
 	},
 	{
