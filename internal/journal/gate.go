@@ -41,8 +41,8 @@ func (b *runRecord) approval() string {
 func (b *runRecord) revise(c Command) {
 	if c.Format >= formatWholeSeals && b.Actual {
 		b.Revisions++
-		if revisers := b.SinceStep.Revisers; !slices.Contains(revisers, c.Actor) {
-			b.SinceStep.Revisers = append(revisers, c.Actor)
+		if !slices.Contains(b.SinceStep.Revisers, c.Actor) {
+			b.SinceStep.Revisers = append(b.SinceStep.Revisers, c.Actor)
 		}
 	}
 }

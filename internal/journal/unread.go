@@ -35,5 +35,7 @@ func (g gateLog) isNew(o objection) bool { return g.Objected && !slices.Contains
 // mayHaveMissed reports whether an operator's reason may be older than one of some objections.
 func (g gateLog) mayHaveMissed(actor string, all objections) bool {
 	byAnother := slices.ContainsFunc(g.Revisers, func(reviser string) bool { return reviser != actor })
-	return len(all) > 0 && byAnother || len(g.Revisers) > 0 && slices.ContainsFunc(all, g.isNew)
+	// Nobody has noted the order of those that only the service finds.
+	followed := slices.ContainsFunc(all, g.isNew) || !g.Objected && len(all) > 1
+	return len(all) > 0 && byAnother || len(g.Revisers) > 0 && followed
 }

@@ -71,11 +71,12 @@ func TestNoOrderOfWritesOpensTheGate(t *testing.T) {
 					}
 					seal, objections = newSeal, now
 				}
-				if round == 0 {
+				switch {
+				case round == 0:
 					truth = objections
-				} else if truth != "" && objections == "" {
+				case truth != "" && objections == "":
 					t.Errorf("the gate is open after %s, although %s", story, truth)
-				} else if truth == "" && objections != "" {
+				case truth == "" && objections != "":
 					t.Logf("the gate is stricter after %s: %s", story, objections)
 				}
 				random.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })

@@ -2,11 +2,13 @@ package observe_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/observe"
@@ -96,4 +98,44 @@ func TestNewsOfALargeResolverCountsOnAnyDayOfALog(t *testing.T) {
 	if run := r.save(june(11, "bank 1,2") + june(12)); run.Signals.Lags() {
 		t.Error(run.Signals)
 	}
+}
+
+var errOrder = errors.New("the order of two writes decides whether a reason is needed")
+
+// inBothOrders returns errOrder unless the gate is as open after some writes as with the last two swapped.
+func inBothOrders(t *testing.T, first, a, b func(record)) error {
+	open := map[bool]bool{}
+	for _, writes := range [][]func(record){{first, a, b}, {first, b, a}} {
+		r := newNamed(t, "bank,50000\n")
+		for _, write := range writes {
+			write(r)
+		}
+		open[r.objections() == ""] = true
+	}
+	if len(open) > 1 {
+		return errOrder
+	}
+	return nil
+}
+
+func updating(rows string) func(record) {
+	return func(r record) { r.amend(service.AmendRequest{Update: csv(rows)}) }
+}
+
+func TestAnObservationThatComesAfterTheLastLogLiftsItsLag(t *testing.T) {
+	known.Issue(t, inBothOrders(t, func(r record) { r.save(june(10, "bank 1")) }, func(r record) { r.save(june(13)) },
+		updating("id,learned,observed_at\nbank,K1 K2,2027-06-12\n")), errOrder)
+}
+
+func TestAHelpfulSettingThatComesBeforeTheBadNewsNeedsAReason(t *testing.T) {
+	known.Issue(t, inBothOrders(t, func(record) {},
+		updating("id,updates\nbank,manual\n"), updating("id,anchors\nbank,K1 K2\n")), errOrder)
+}
+
+func TestAPostedLackAddsUpWithThoseInKeptLogs(t *testing.T) {
+	r, errOpen := newNamed(t, "bank,8000\nshop,8000\n"), errors.New("the gate is open")
+	run := r.save(june(10, "bank 1"))
+	found := r.compareIn(nil, june(11, "shop 1")).Signals
+	must.Have(r.SaveSignals(t.Context(), service.SignalsRequest{Run: "r", Inputs: run.Inputs, Signals: *found}))
+	known.Issue(t, map[string]error{"": errOpen}[r.objections()], errOpen)
 }
