@@ -45,3 +45,16 @@ func TestTheFutureReachesNoPhaseThroughAResolver(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterZoneKeyReachesNoPhaseThroughACache(t *testing.T) {
+	p, pop := populationtest.Case{
+		Plan: `{start: 2030-01-01, end: 30d, steps: [{id: later, at: 20d}], sites: [{name: a, propagation: 2d}, {name: b}],
+zone: {dnskey_ttl: 6d, signature_validity: 3d, resign_every: 1d, inception_offset: 1d, zsk: {algorithm: ED25519}},
+keys: {K1: {algorithm: ED25519}}, initial: {publish: [K1], sign: [K1]}}`,
+		Groups: `groups: [{name: cache, count: 3, software: unbound},
+{name: box, count: 30, software: bind, upstream: cache, clock_offset: {uniform: [0s, 2d]}}]`,
+	}.Load(t)
+	if !outcomeOf(t, p, pop, 1).compareWithFuture(t, "the zone's algorithm changes", p.Steps[0].At) {
+		t.Error("the plan is refused")
+	}
+}

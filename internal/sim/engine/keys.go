@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
 
@@ -56,7 +57,7 @@ func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 		previous = sha256.Sum256(slices.Concat(previous[:], own))
 		// Even a baseline without a second in it shows the sites as they are at the start.
 		ending, err := json.Marshal([]any{
-			previous, phase.To, p.HashBefore(max(phase.To, 1)), t.Names(phase.NextSigners),
+			previous, phase.To, p.HashBefore(max(phase.To, 1)), t.Names(phase.NextSigners), zoneKeyEnds(t, phase.To),
 			j.frames[i].LimitsExposure(), phase.To == j.root.FirstDate,
 		})
 		if err != nil {
@@ -65,4 +66,15 @@ func (j *Job) phaseKeys(m *population.Manifest) ([]Key, error) {
 		keys[i] = sha256.Sum256(ending)
 	}
 	return keys, nil
+}
+
+// zoneKeyEnds returns when the zone-signing keys of the sets before a moment cease to sign, if that is less than a TTL
+// later. A cache looks so far ahead to see whether it matters which set it has.
+func zoneKeyEnds(t *keyset.Timeline, before int64) (ends []int64) {
+	for i := range t.SetAt(before-1) + 1 {
+		if set := &t.Sets[i]; set.ZoneUntil >= before && set.ZoneUntil < before+set.TTL {
+			ends = append(ends, set.ZoneUntil)
+		}
+	}
+	return slices.Compact(ends)
 }
