@@ -93,3 +93,15 @@ func TestOnlyALaterModelEndsAnAlarm(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOldBranchOfUnknownDescentHasNoBudget(t *testing.T) {
+	c, ctx := servicetest.New(), t.Context()
+	old := underModel4(must.Have(c.Rehearse(ctx, request("r", servicetest.Plan, "baseline"))))
+	must.Have(c.Store.Write(ctx, journal.Command{Run: "parent", Register: &old}))
+	branch := journal.Branch{Register: old, Parent: "parent", ParentInputs: old.Inputs}
+	must.Have(c.Store.Write(ctx, journal.Command{Run: "branch", Branch: &branch}))
+	must.Have(c.Delete(ctx, service.RunRequest{Run: "parent"}))
+	if !must.Have(c.Amend(ctx, service.AmendRequest{Run: "branch", NewModel: true})).NoBudget {
+		t.Error("it has one")
+	}
+}

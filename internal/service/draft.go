@@ -132,7 +132,8 @@ func (l *Local) effortOf(ctx context.Context, run journal.Run) (journal.Effort, 
 		parent, err := l.store.Run(ctx, run.Parent)
 		switch {
 		case fault.KindOf(err) == fault.NotFound, err == nil && parent.CreatedAt.After(run.CreatedAt):
-			return effort, nil // It has been deleted.
+			effort.NoBudget = true // What has been deleted may have led to a real rollover.
+			return effort, nil
 		case err != nil:
 			return effort, err
 		}

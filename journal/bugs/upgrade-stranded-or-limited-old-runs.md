@@ -10,4 +10,4 @@ Found by: testers of the upgrade from 2ef3e40e.
 
 **Tests.** `TestANewerLimitLocksNoStoredRecord`, `TestAnOldBranchHasABudgetOnlyIfItsRootHas`.
 
-**Left.** If a branch between the two has been deleted, the descent is lost and the budget applies.
+**Cost.** An old branch whose parent has been deleted gets no budget either, since its descent is lost. `TestAnOldBranchOfUnknownDescentHasNoBudget` shows that.
