@@ -14,6 +14,9 @@ type earlierValue struct {
 	stored        string
 }
 
+// noField is that of a time of which nothing is known.
+const noField = -1
+
 // earlierSettings adds to settings_before each dated value that a later one has replaced. Whatever that cannot hold
 // becomes one entry without a setting, which puts its time in doubt.
 func (d *derivation) earlierSettings() {
@@ -24,7 +27,11 @@ func (d *derivation) earlierSettings() {
 	var all []earlierValue
 	for field := value.Software; field < value.Source; field++ {
 		if (d.replaced|defaults)&(1<<field) != 0 && field != value.Assumed && field != value.SeenBefore {
-			all = append(all, d.earlierValues(field)...)
+			values := d.earlierValues(field)
+			all = append(all, values...)
+			if field == value.Updates {
+				d.earlierUpdates = values
+			}
 		}
 	}
 	all = d.appendLastDates(all)
@@ -133,13 +140,20 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	if i := slices.IndexFunc(events, func(e event) bool { return e.Field != fieldOwnTCP }); i >= 0 {
 		stated.Fact = events[i].Fact
 	}
+	disputed := noDate
 	for i, e := range events {
+		if disputed != noDate && disputed < e.at { // Only the values of the last date can be candidates.
+			values, disputed = append(values, earlierValue{at: disputed, changedBy: e.at, field: noField}), noDate
+		}
 		if e.Field == fieldOwnTCP {
 			own = e
 		} else {
 			stated = e
 		}
 		if i+1 < len(events) && events[i+1].at == e.at {
+			if e.Turn == 0 && slices.ContainsFunc(events[i+1:], e.disputes) {
+				disputed = e.at
+			}
 			continue
 		}
 		is := stated
@@ -158,6 +172,29 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 		was = event{is.Fact, max(is.at, was.at)}
 	}
 	return values
+}
+
+// disputes reports whether two values of one date differ.
+func (e event) disputes(other event) bool {
+	return other.at == e.at && other.Field == e.Field && other.Value != e.Value &&
+		!e.isIgnorant() && !other.isIgnorant()
+}
+
+// modeAt returns what a signal of some date means, by how the resolver may have updated then.
+func (h *history) modeAt(at int64) mode {
+	if h.mode == stuck {
+		return stuck
+	}
+	for _, e := range h.earlierUpdates {
+		switch {
+		case at >= e.changedBy:
+		case !isFixed(e.stored):
+			return tracking
+		case at <= e.at:
+			return fixed
+		}
+	}
+	return h.mode
 }
 
 // datesOf returns every date of a setting in order, with the fact that stands on it last. A value without a date

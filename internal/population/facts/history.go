@@ -114,7 +114,7 @@ func (h *history) takesImage(e event) bool {
 }
 
 func (h *history) signal(e event) {
-	if last := h.last(); last != nil && last.Fact == e.Fact && last.whole {
+	if last := h.last(); last != nil && last.Fact == e.Fact && last.whole && h.modeAt(last.at) == h.modeAt(e.at) {
 		l := *last
 		l.at = e.at
 		h.add(l)
@@ -126,7 +126,7 @@ func (h *history) signal(e event) {
 		return
 	}
 	l := look{event: e, anchors: e.Value, trusted: held, whole: true}
-	if h.mode == tracking {
+	if h.modeAt(e.at) == tracking {
 		l.anchors, l.learned = h.image, h.asLearned(held, 0, 0)
 		l.accepted = held
 	}

@@ -67,9 +67,8 @@ func TestHistoriesOfEveryFieldKeepTheLawsOfEvidence(t *testing.T) {
 			rows = append(rows, headings+"\n"+drawLine(r, "a"))
 		}
 		then := func(more ...string) []string { return slices.Concat(rows, more) }
-		validating := func(rows []string) int64 { return phasesOf(t, after(t, caches, rows...))[2].Validates }
-		want, was := written(t, after(t, caches, rows...)), validating(rows)
-		failures += int(2 - was)
+		want, was := written(t, after(t, caches, rows...)), phasesOf(t, after(t, caches, rows...))[2]
+		failures += int(2 - was.Validates)
 
 		reordered, wrong := then(), drawSettingsRow(r, names, 60+r.IntN(130))
 		slices.Reverse(reordered)
@@ -85,8 +84,8 @@ func TestHistoriesOfEveryFieldKeepTheLawsOfEvidence(t *testing.T) {
 			"a later row": then(drawSettingsRow(r, names, 185)),
 			"bad news":    then(fmt.Sprintf("id,observed_at,anchors,learned\na,%dd,K1,K1", 101+r.IntN(70))),
 		} {
-			if validating(rows) > was {
-				t.Errorf("case %d, %s: it validates in switch after %q", seed, law, rows)
+			if phasesOf(t, after(t, caches, rows...))[2].Validates > was.Validates {
+				t.Errorf("case %d, %s: %d were unknown in switch, and it validates after %q", seed, law, was.Unknown, rows)
 			}
 		}
 	}
@@ -119,5 +118,19 @@ func TestAPendingKeyWasNotSeenAgainThroughALostPath(t *testing.T) {
 		"a,unbound,K1 K2@15d,30d,at 30d for 71d,at 31d changed_by 32d loss 100%")
 	if got := verdicts(t, pop); strings.Contains(got, "validates") {
 		t.Errorf("it %s", got)
+	}
+}
+
+func TestALaterRowSettlesNoEarlierDoubt(t *testing.T) {
+	t.Parallel()
+	const said = "id,observed_at,updates,upstream\na,"
+	for _, rows := range [][]string{
+		{said + "118d,,stale", said + "118d,,none", said + "185d,,none"},
+		{"id,source,observed_at,anchors\na,signal,60d,K1 K2", "id,state,restarts\na,lost,95d",
+			said + "150d,automatic,", said + "185d,manual,"},
+	} {
+		if got := phasesOf(t, after(t, caches, rows...))[2]; got.Validates != 1 {
+			t.Errorf("after %q it validates in switch", rows)
+		}
 	}
 }

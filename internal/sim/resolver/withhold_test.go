@@ -40,7 +40,7 @@ func TestWithholdingEvidenceGivesNoBetterVerdict(t *testing.T) {
 				switch is := got[step][i].Verdict; {
 				case want.Verdict == verdict.Validates && is == verdict.Validates:
 					cleared++
-				case want.Verdict != verdict.Fails || !want.FailingAtEnd:
+				case want.Verdict != verdict.Fails && is != verdict.Validates:
 				case is == verdict.Validates:
 					t.Fatalf("case %d, %s in %s: it validates, but with more evidence %+v\n%s%s%s",
 						seed, ids[i], step, want, planText, known, withheld)
@@ -111,10 +111,10 @@ cases:
 				switch is := got[step][i]; {
 				case want.Verdict == verdict.Validates && is.Verdict == verdict.Validates:
 					cleared++
-				case want.Verdict != verdict.Fails || !want.FailingAtEnd:
+				case want.Verdict != verdict.Fails && is.Verdict != verdict.Validates:
 				case is.Verdict != verdict.Validates:
 					failures++
-				case !canCome(t, planText, partAbout(ids[i], known), step, ids[i], is, 12):
+				default:
 					t.Errorf("case %d, %s in %s: it validates, but with more evidence\n%+v%s%s%s",
 						seed, ids[i], step, want, planText, partAbout(ids[i], known), partAbout(ids[i], withheld))
 					continue cases
