@@ -85,9 +85,6 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			b := r.addBehaviour()
 			as.settings(b)
 			b.Earlier = r.Changing && v.setup != versions[0].setup
-			if v.fresh && b.lastSeen() < v.holds.From {
-				b.Born = max(b.Born, v.holds.From)
-			}
 			if withSchedules {
 				as.schedules(b)
 			} else {

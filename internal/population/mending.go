@@ -89,6 +89,7 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 			continue // What its owner does is no help to a forwarder.
 		}
 		b := &r.Behaviours[k]
+		v.startAfresh(b)
 		b.holdOnly(max(v.holds.From, b.settledAfter(known, timeline)), b.settledAfter(v.holds.To, timeline))
 		// Restarts and installs come first, since each Mended has a copy of the behaviour.
 		for p := range promises {

@@ -1,11 +1,15 @@
 package population_test
 
 import (
+	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
 func TestADatedSettingOutranksAnEarlierPromise(t *testing.T) {
@@ -34,3 +38,24 @@ func TestAnAccentHasOneSpelling(t *testing.T) {
 		t.Error("a second resolver has joined")
 	}
 }
+
+func TestAnEarlierSetupCountsUntilItsKeysAreSettled(t *testing.T) {
+	p := must.Have(plan.Parse("plan.yaml", []byte(`{name: p, start: 2027-01-01, end: 300d,
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}},
+keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}, initial: {publish: [K1], sign: [K1]},
+steps: [{id: a, at: 10d, publish: [K2]}, {id: b, at: 100d, sign: [K2]}, {id: c, at: 150d, revoke: [K1]}]}`)))
+	for row, counts := range map[string]func(population.Behaviour) bool{
+		"K1 K2,,at 200d changed_by 201d updates manual":          isEarlierForGood,
+		"K1,at 20d for 70d,at 19d changed_by 20d updates manual": isEarlierForGood,
+		"K1,,at 20d changed_by 200d software bind": func(b population.Behaviour) bool {
+			return b.Born > 70*input.Day && b.Born < 100*input.Day
+		},
+	} {
+		roster := bind(p, must.Have(combine("i.csv", "id,anchors,offline,settings_before\na,"+row)))
+		if !slices.ContainsFunc(membersOf(t, roster)[0].Behaviours, counts) {
+			t.Errorf("with %s, its worst course does not count", row)
+		}
+	}
+}
+
+func isEarlierForGood(b population.Behaviour) bool { return b.Earlier && b.Holds().To == keyset.Never }

@@ -36,8 +36,9 @@ type setup struct {
 	// values has zero for the row's own.
 	values [len(value.Setup)]ref
 	holds  keyset.Span
-	// fresh is set for a program that has just been put in the place of another.
+	// fresh is set for a program that has just been put in the place of another, and is first known at seen.
 	fresh bool
+	seen  int64
 }
 
 var onlyVersion = []version{{setup: setup{holds: allTime}}}
@@ -83,8 +84,11 @@ func (d *drawing) setups(list place) []setup {
 	for _, was := range d.earlierValues(list, value.Software) {
 		if d.programOf(was.value) != d.programOf(next) {
 			s := setupWhere(&earlier, func(e earlierValue) bool { return e.changedBy > was.changedBy })
-			s.holds.From, s.fresh = was.changedBy, true
-			all = append(all, s)
+			s.seen = was.changedBy
+			for day := was.at + 1; day < was.changedBy+changeEvery && len(all) <= MaxBehaviours; day += changeEvery {
+				s.holds.From, s.fresh = min(day, was.changedBy), true
+				all = append(all, s)
+			}
 		}
 		next = was.value
 	}
@@ -122,6 +126,14 @@ func (s *setup) over(r recipe) recipe {
 	return r
 }
 
+// startAfresh leaves a new program without a state, unless its keys were seen along with it.
+func (s *setup) startAfresh(b *Behaviour) {
+	isThen := func(o Observation) bool { return o.Observed && o.At == s.seen }
+	if s.fresh && b.lastSeen() != s.seen && !slices.ContainsFunc(b.SeenBefore, isThen) {
+		b.Born = max(b.Born, s.holds.From)
+	}
+}
+
 // Holds returns the time for which the behaviour may be the resolver's.
 func (b *Behaviour) Holds() keyset.Span { return cmp.Or(b.Only, allTime) }
 
@@ -150,18 +162,26 @@ func (b *Behaviour) settledAfter(second int64, t *keyset.Timeline) int64 {
 			had = t.InitialSigners | cmp.Or(accepted, o.Anchors)
 		}
 	}
-	var published keyset.Keys
+	var published, revoked keyset.Keys
 	for _, set := range t.Sets[:t.SetAt(second)+1] {
-		published |= set.Published
+		published, revoked = published|set.Published, revoked|set.Revoked
+	}
+	learned := max(second, b.Born) + learnedWithin
+	for _, outage := range b.Outages {
+		if outage.From < learned {
+			learned = max(learned, min(outage.To, keyset.Never-learnedWithin)+learnedWithin)
+		}
 	}
 	switched := func(set keyset.KeySet) bool { return set.From >= 0 && t.InitialSigners&^set.Signers != 0 }
 	switch {
+	case revoked != 0: // It may have kept that key.
+		return settled
 	case published&^had == 0:
 		return second
-	case slices.ContainsFunc(t.Sets[:t.SetAt(second+learnedWithin)+1], switched):
+	case slices.ContainsFunc(t.Sets[:t.SetAt(learned)+1], switched):
 		return settled
 	}
-	return min(settled, second+learnedWithin)
+	return min(settled, learned)
 }
 
 // meetCaches gives a resolver each of its behaviours once for every choice among those of its caches.

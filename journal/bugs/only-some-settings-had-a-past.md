@@ -8,4 +8,6 @@
 
 **Fix.** Each earlier setup is a behaviour that holds for a time, and the accounts are spliced. A client has a behaviour for each of its caches'. Restarts are tried every 15 days. What cannot be simulated is in doubt. It costs time: every client of a changed cache is simulated twice or more. Making such a cache opaque in the gap was not built, since a harmless change of buffer would put all its clients in doubt. Earlier caches are not simulated, since they could form a loop with later ones. Two settings of one resolver are not tried in every order.
 
-**Tests.** `TestAnEarlierSetupCountsForItsOwnTime`, `TestNoNumberOfValuesErasesAFailure`, `TestAVerdictInAGapHoldsForAnyDayOfChange`.
+A test of the first fix found three more false `go`s. An earlier setup stopped counting although it had missed a revocation, or after 45 days for which the resolver was off. A new program started afresh only at the end of its gap. The same caches in another order also counted as a change.
+
+**Tests.** `TestCachesInAnotherOrderAreNoChange`, `TestAnEarlierSetupCountsUntilItsKeysAreSettled`, `TestAnEarlierSetupCountsForItsOwnTime`, `TestNoNumberOfValuesErasesAFailure`, `TestAVerdictInAGapHoldsForAnyDayOfChange`.

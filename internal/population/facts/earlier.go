@@ -3,6 +3,7 @@ package facts
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -163,7 +164,7 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 		if was.Fact == nil {
 			was = event{is.Fact, e.at}
 		}
-		if was.Value != is.Value {
+		if was.differsFrom(is.Fact) {
 			if field != value.Updates || was.Value != opaque || was.fixesAnchors() {
 				values = append(values, earlierValue{was.at, e.at, field, was.Value})
 			}
@@ -174,9 +175,26 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	return values
 }
 
+// differsFrom compares two values of a setting. How caches are listed is of no account.
+func (f *Fact) differsFrom(other *Fact) bool {
+	if f.Field != value.Upstream {
+		return f.Value != other.Value
+	}
+	return !slices.Equal(cachesIn(f.Value), cachesIn(other.Value))
+}
+
+func cachesIn(stored string) []string {
+	items, isList := value.Split(nil, value.OpList, stored)
+	if !isList {
+		items = []string{given(stored)}
+	}
+	isNone := func(item string) bool { return item == "" || strings.EqualFold(nameIn(item), "none") }
+	return slices.Sorted(slices.Values(slices.DeleteFunc(items, isNone)))
+}
+
 // disputes reports whether two values of one date differ.
 func (e event) disputes(other event) bool {
-	return other.at == e.at && other.Field == e.Field && other.Value != e.Value &&
+	return other.at == e.at && other.Field == e.Field && e.differsFrom(other.Fact) &&
 		!e.isIgnorant() && !other.isIgnorant()
 }
 

@@ -1,12 +1,14 @@
 package facts_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -133,4 +135,24 @@ func TestALaterRowSettlesNoEarlierDoubt(t *testing.T) {
 			t.Errorf("after %q it validates in switch", rows)
 		}
 	}
+}
+
+func TestCachesInAnotherOrderAreNoChange(t *testing.T) {
+	t.Parallel()
+	const said = "id,observed_at,upstream\na,"
+	if got := phasesOf(t, after(t, "id\na\nb\nc", said+`110d,"[b, c]"`, said+`150d,"[c, b]"`))[2]; got.Validates != 3 {
+		t.Errorf("%d are unknown", got.Unknown)
+	}
+}
+
+func TestASignalIsReadByTheProgramOfItsDate(t *testing.T) {
+	t.Parallel()
+	const said = "id,observed_at,software\na,"
+	var wrong error
+	cleared := errors.New("a client's signal clears a PowerDNS that lacked the key")
+	if verdicts(t, after(t, "id,updates\na,manual", said+"110d,powerdns", "id,observed_at,software,anchors\n"+
+		"a,185d,unbound,K1 K2", "id,source,observed_at,anchors\na,signal,60d,K1 K2")) == healthy {
+		wrong = cleared
+	}
+	known.Issue(t, wrong, cleared)
 }

@@ -164,22 +164,6 @@ func TestAnOwnerRepairsBeforeTheStart(t *testing.T) {
 	}
 }
 
-func alike(a, b verdict.Record) bool {
-	return a.Verdict == b.Verdict && a.FailingAtEnd == b.FailingAtEnd && a.AtRisk() == b.AtRisk()
-}
-
-// canCome reports whether some other seed gives a resolver such a record. Where two timers race, the verdict is drawn.
-func canCome(t *testing.T, planText, people, step, id string, want verdict.Record, seeds uint64) bool {
-	t.Helper()
-	for seed := range seeds {
-		ids, records := verdictsBySeed(t, planText, people, 2+seed)
-		if alike(records[step][slices.Index(ids, id)], want) {
-			return true
-		}
-	}
-	return false
-}
-
 // period returns one that begins before a start, and ends before it or on its first day.
 func (d dice) period(start int) string {
 	from := d.between(1, start-1)
