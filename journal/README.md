@@ -94,6 +94,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [fault-simulation](fault-simulation.md) | How faults are simulated so that a seed replays them |
 | [fault-test](fault-test.md) | How real processes are broken, and their answers checked from outside |
 | [promises](promises.md) | Which history checks each promise of model 5, and which promises have none |
+| [promises-of-model-6](promises-of-model-6.md) | Which of the 139 promises a recorded history has checked, and which none has |
+| [memory-of-a-nightly-play](memory-of-a-nightly-play.md) | What fills a troupe that has no room, and what did not bound it |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
 | [thousand-machines](thousand-machines.md) | How many workers a play takes, and what 500 machines gain |
@@ -104,6 +106,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [closed-devices](closed-devices.md) | How a device is described from its answers and queries alone |
 | [lab-clock](lab-clock.md) | How real resolvers live through months in a second |
 | [lab-rules](lab-rules.md) | Which rules the model learned from real resolvers |
+| [knife-edges](knife-edges.md) | Which failures the model misses in scenarios on the edges of its rules |
 | [lab-paths](lab-paths.md) | How the lab tries several upstreams, stale sites and signers' faults |
 | [storm-replay](storm-replay.md) | How a server's limit is told from the load generator's |
 
