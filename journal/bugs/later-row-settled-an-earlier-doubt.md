@@ -6,6 +6,6 @@
 
 **Cause.** Signals were read by the latest way of updating, so a later `manual` put the signalled keys into the image. Two values of one date were candidates only if that date was the last.
 
-**Fix.** A signal is read by how the resolver may have updated on its date. An earlier dispute puts its time in doubt.
+**Fix.** A signal is read by how the resolver may have updated on its date, and shows no new key if a silent program may have run then. An earlier dispute puts its time in doubt.
 
-**Tests.** `TestALaterRowSettlesNoEarlierDoubt`.
+**Tests.** `TestALaterRowSettlesNoEarlierDoubt`, `TestASignalIsReadByTheProgramOfItsDate`.

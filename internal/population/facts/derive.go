@@ -74,8 +74,8 @@ type derivation struct {
 	assumed Assumed
 	// replaced has the fields for which the facts give several values.
 	replaced value.FieldSet
-	// earlierUpdates has the ways of updating that were replaced, in order.
-	earlierUpdates []earlierValue
+	// earlier has the values that were replaced, those of each field in order.
+	earlier []earlierValue
 	// keysGiven is set if anything but a signal speaks of the keys.
 	signalled, keysGiven bool
 	// mayBeStuck is set if signals are all that shows how the resolver updates.

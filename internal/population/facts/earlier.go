@@ -28,13 +28,10 @@ func (d *derivation) earlierSettings() {
 	var all []earlierValue
 	for field := value.Software; field < value.Source; field++ {
 		if (d.replaced|defaults)&(1<<field) != 0 && field != value.Assumed && field != value.SeenBefore {
-			values := d.earlierValues(field)
-			all = append(all, values...)
-			if field == value.Updates {
-				d.earlierUpdates = values
-			}
+			all = append(all, d.earlierValues(field)...)
 		}
 	}
+	d.earlier = slices.Clone(all)
 	all = d.appendLastDates(all)
 	if len(all) == 0 && d.replaced&(1<<value.SettingsBefore) == 0 {
 		return
@@ -203,9 +200,9 @@ func (h *history) modeAt(at int64) mode {
 	if h.mode == stuck {
 		return stuck
 	}
-	for _, e := range h.earlierUpdates {
+	for _, e := range h.earlier {
 		switch {
-		case at >= e.changedBy:
+		case e.field != value.Updates, at >= e.changedBy:
 		case !isFixed(e.stored):
 			return tracking
 		case at <= e.at:
@@ -213,6 +210,18 @@ func (h *history) modeAt(at int64) mode {
 		}
 	}
 	return h.mode
+}
+
+// mayHaveBeenSilent reports whether a program that sends no signals, and was replaced, may have run on some date.
+func (d *derivation) mayHaveBeenSilent(at int64) bool {
+	for _, e := range d.earlier {
+		if e.field == value.Software && at < e.changedBy {
+			if _, isSilent := d.signalling(e.stored); isSilent || at <= e.at {
+				return isSilent
+			}
+		}
+	}
+	return false
 }
 
 // datesOf returns every date of a setting in order, with the fact that stands on it last. A value without a date

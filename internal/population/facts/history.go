@@ -121,6 +121,9 @@ func (h *history) signal(e event) {
 		return
 	}
 	held, _ := h.anchors(e.Value)
+	if h.hasNewKey(held) && h.mayHaveBeenSilent(e.at) { // That may be a client's.
+		return
+	}
 	if h.ofPlan(held) == 0 { // That may be another resolver at the address, so it is no look at this one.
 		h.doubt, h.lacking = new(e), ^keyset.Keys(0)
 		return

@@ -148,11 +148,19 @@ func TestCachesInAnotherOrderAreNoChange(t *testing.T) {
 func TestASignalIsReadByTheProgramOfItsDate(t *testing.T) {
 	t.Parallel()
 	const said = "id,observed_at,software\na,"
-	var wrong error
-	cleared := errors.New("a client's signal clears a PowerDNS that lacked the key")
 	if verdicts(t, after(t, "id,updates\na,manual", said+"110d,powerdns", "id,observed_at,software,anchors\n"+
 		"a,185d,unbound,K1 K2", "id,source,observed_at,anchors\na,signal,60d,K1 K2")) == healthy {
-		wrong = cleared
+		t.Error("a client's signal clears a PowerDNS that lacked the key")
 	}
-	known.Issue(t, wrong, cleared)
+}
+
+func TestHarmlessChangesOfCachesLeaveTheirClientsSound(t *testing.T) {
+	t.Parallel()
+	const change = ",K1 K2,,at 1d changed_by 240d clock_offset 1s\n"
+	var wrong error
+	blinded := errors.New("the client is unknown")
+	if phasesOf(t, after(t, "id,anchors,upstream,settings_before\nb"+change+"c"+change+`a,,"[b, c]",`))[0].Unknown == 1 {
+		wrong = blinded
+	}
+	known.Issue(t, wrong, blinded)
 }

@@ -14,7 +14,9 @@ const longestSilence = 15 * day
 func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []Fact) []value.Row {
 	if isFixed(way[value.Updates]) {
 		h := d.history(looks, fixed)
-		return h.appendWays(ways, way)
+		if last := h.last(); last == nil || !last.isSignal() || h.modeAt(last.at) == fixed {
+			return h.appendWays(ways, way)
+		}
 	}
 	h, first := d.history(looks, tracking), len(ways)
 	h.noteConfirmations(way)
