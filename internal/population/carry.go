@@ -63,7 +63,7 @@ func (r *Roster) CarryOver(ctx context.Context, versions []Version) (*Roster, er
 func (r *Roster) Unsaved() *Population { return r.unsaved }
 
 func (r *Roster) with(p *Population) (*Roster, error) {
-	next := &Roster{manifest: p.Manifest, chunks: p.Chunks, seed: r.seed, saved: true, unsaved: p}
+	next := &Roster{manifest: p.Manifest, chunks: p.Chunks.Over(r.chunks), seed: r.seed, saved: true, unsaved: p}
 	return next.under(r.plan, r.timeline)
 }
 

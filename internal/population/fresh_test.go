@@ -56,3 +56,14 @@ func TestAnEmptyColumnOfAnUpdateChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupsThatAnEarlierReleaseCountedOtherwiseAreCarriedOver(t *testing.T) {
+	p, r := updated(t)
+	_, pop := revise(t, p, r, "id,group\nbank,one")
+	pop.Manifest.Format, pop.Manifest.Groups[1].Name = 3, "two"
+	old := bind(p, pop)
+	carried := must.Have(old.CarryOver(t.Context(), nil))
+	if _, err := population.Compare(t.Context(), old, carried); err != nil || membersOf(t, carried)[0].Group != "one" {
+		t.Errorf("%v: %v", membersOf(t, carried)[0].Group, err)
+	}
+}

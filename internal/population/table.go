@@ -246,10 +246,10 @@ func (b *tableBuilder) finish(r *Roster) (*table, error) {
 	b.columns, b.groups = b.cells.Finish(), make([]int32, len(b.ids))
 	for i, name := range b.groupNames {
 		group, known := slices.BinarySearch(r.groupNames, name)
-		if !known {
+		if !known && !r.IsOutdated() { // An earlier release counted its groups by other rules. CarryOver counts anew.
 			return nil, value.Damaged()
 		}
-		b.groups[i] = int32(group)
+		b.groups[i] = int32(min(group, len(r.groupNames)-1))
 	}
 	return new(b.table), nil
 }

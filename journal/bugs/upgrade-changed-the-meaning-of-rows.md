@@ -10,6 +10,8 @@ Found by: testers of the upgrade from 2ef3e40e.
 
 **Tests.** `TestUpdatesThatWereMergedIntoRowsBecomeFacts`, `TestAMergedUpdateWhoseLookWasRetractedLeavesItsSettingsOpen`, `TestAnEmptyColumnOfAnUpdateChangesNothing`. The first attempt dropped a signal's keys if they had not changed, which `TestARecordWithUpdatesAndSignalsTakesMore` showed. The second refused to retract an update that had repeated a cell, as 7 of 100 random records showed.
 
-**Left.** Format 2 did not keep the cells that an update only repeated. They keep their earlier date, so a late row of a date between the two outranks them. `TestAMergedUpdateMayHaveRepeatedASetting` shows that. And if d9cac0c3 was asked to retract a merged update, a default that this update spelled out still holds up to its date, against a later setting. A replaced population looks like an update, unless it emptied a cell or dropped an observation. Such a version, or one that an undated copy gave candidates, counts as registered, with one date for all its settings.
+**A tester of the fix found** three more. Format 2 did not keep the cells that an update only repeated, and giving them their earlier date let a later row erase a failure. They now hold up to the update's date against a later value, and are rivals of one in between (`TestAMergedUpdateMayHaveRepeatedASetting`). An opaque row that d9cac0c3 had taken for a copy could not be retracted (`TestAnOpaqueRowThatFormat3TookForACopyIsRetracted`). And a record whose groups d9cac0c3 had counted by other rules was called damaged (`TestGroupsThatAnEarlierReleaseCountedOtherwiseAreCarriedOver`).
+
+**Left.** A replaced population looks like an update, unless it emptied a cell or dropped an observation. Such a version, or one that an undated copy gave candidates, counts as registered, with one date for all its settings.
 
 **Cost.** Carrying a run over reads its inventory once for each version of format 2 that changed it, and stores one more copy.

@@ -30,26 +30,29 @@ func TestUpdatesThatWereMergedIntoRowsBecomeFacts(t *testing.T) {
 		rollcall(t, data, append(args, file)...)
 	}
 	rollcall(t, data, "restore", withMergedRows, "--replicas", "1")
+	send("id,software\nhome,bind", "amend", "real", "--add-population")
+	rollcall(t, data, "journal", "early", "--inputs", filepath.Join(dir, "inputs"))
+	planned, later := filepath.Join(dir, "inputs", "plan.yaml"), filepath.Join(dir, "later.yaml")
+	check(t, os.WriteFile(later, bytes.Replace(must.Have(os.ReadFile(planned)), []byte("02-17"), []byte("03-10"), 1), 0o600))
 	rollcall(t, data, "branch", "real", "--at", "publish", "--name", "trial")
 	for _, run := range []string{"trial", "real"} {
 		send("id,users,updates\nshop,50,automatic", "amend", run, "--new-model", "--reason", "Another host", "--retract")
 		send("id,updates,observed_at\nbank,manual,2021-01-20", "amend", run, "--update")
 	}
-	send("id,software\nhome,bind", "amend", "real", "--add-population")
 	for _, run := range []string{"trial", "real"} {
+		rollcall(t, data, "amend", run, later)
 		rollcall(t, data, "step", run, "publish", "--performed", "2021-01-11", "--note", "Ceremony 1")
-		rollcall(t, data, "step", run, "switch", "--performed", "2021-02-17", "--note", "Ceremony 2")
+		rollcall(t, data, "step", run, "switch", "--performed", "2021-03-10", "--note", "Ceremony 2")
 		got, table := map[string]string{}, rollcall(t, data, "verdicts", run, "--phase", "switch")
 		for _, record := range must.Have(csv.NewReader(bytes.NewReader(table)).ReadAll())[1:] {
 			got[record[0]] = record[4]
 		}
-		want := map[string]string{"bank": "fails", "shop": "fails", "campus": "unknown", "home": "validates"}
+		want := map[string]string{"bank": "unknown", "shop": "fails", "campus": "unknown", "home": "validates"}
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Errorf("%s:\n%s", run, diff)
 		}
 	}
 
 	rollcall(t, data, "amend", "early", "--new-model")
-	rollcall(t, data, "journal", "early", "--inputs", filepath.Join(dir, "inputs"))
-	send("id,software\nhome,bind", "rehearse", filepath.Join(dir, "inputs", "plan.yaml"), "--name", "early", "--population")
+	send("id,software\nhome,bind", "rehearse", planned, "--name", "early", "--population")
 }

@@ -33,9 +33,16 @@ func (w *World) Unmerge(r Record, versions []Merged) Record {
 	for i, rows := 1, w.withoutSignalDoubts(versions); i < len(rows); i++ {
 		update, explained := w.updateBetween(&rows[i-1], &rows[i])
 		next, _, err := (&Adder{World: w}).Add(unmerged, &update, versions[i].Saved)
-		if date := on(w.date(update.Row[value.ObservedAt])); err == nil && date != "" && date.within(disowned) {
+		date := on(w.date(update.Row[value.ObservedAt]))
+		if err == nil && date != "" && date.within(disowned) {
 			// Format 3 could retract only this row's look, and did not note whether its settings were meant too.
 			next, _, err = (&Adder{World: w}).Add(next, undoing(&update, &rows[i-1]), versions[i].Saved)
+		}
+		for _, f := range w.read(nil, &rows[i]) {
+			if date != "" && !f.isLook() && !f.isTimeless() && !isLabel(f.Field) && f.Field != value.Assumed {
+				f.Dates = date
+				next.Facts = next.Facts.withRetracted(f, mayRepeat)
+			}
 		}
 		if !explained || err != nil {
 			next = Record{Registered: &versions[i].Row}
@@ -88,6 +95,43 @@ func undoing(update, before *Row) *Row {
 
 // wasMerged notes that some rows of a record lack the cells that they only repeated.
 var wasMerged = Fact{Field: fieldGroup, Retracted: true, Row: -8}
+
+// mayRepeat is the row of the settings that a merged update may have repeated on its date. They are stored as
+// retracted, so that only withRepeats sees them.
+const mayRepeat RowNumber = -10
+
+// withRepeats adds those to a record's standing facts, where they make a difference. Such a value holds up to its date
+// against a later one. Against one of a date that it may or may not outrank, it is a rival.
+func withRepeats(standing []Fact, r Record) []Fact {
+	sure := standing
+	for _, repeat := range r.Facts {
+		if repeat.Row != mayRepeat {
+			continue
+		}
+		var same, other *Fact
+		var entered Dates
+		for i := range sure {
+			f := &sure[i]
+			if f.Turn == 0 {
+				entered = entered.with(f.Dates)
+			}
+			switch {
+			case f.Field != repeat.Field || f.Value == "":
+			case f.Value == repeat.Value && f.With == repeat.With:
+				same = later(same, f)
+			case f.Turn == 0:
+				other = later(other, f)
+			}
+		}
+		dates := repeat.Dates.sharedWith(entered)
+		if same != nil && other != nil && dates != "" && byRank(same, other) < 0 {
+			repeat.Retracted, repeat.Row = false, 0
+			repeat.Dates = on(min(dates.Last(), other.Dates.Last()))
+			standing = append(standing, repeat)
+		}
+	}
+	return standing
+}
 
 // mergedRow finds the latest such row of which a statement is all, beside what the record has from others.
 func (w *World) mergedRow(r Record, s *statement) (n RowNumber, found bool) {

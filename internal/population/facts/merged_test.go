@@ -1,10 +1,8 @@
 package facts
 
 import (
-	"errors"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
@@ -16,30 +14,31 @@ func worldOfOneKey() *World {
 	}, func(string) *profile.Profile { return new(profile.Profile) })
 }
 
-// seenOn returns a merged row with one setting, and a look on some day.
-func seenOn(w *World, days int64, field int, cell string) (m Merged) {
+// seenOn returns a merged row with a look on some day.
+func seenOn(w *World, days int64, updates string) (m Merged) {
 	row := &m.Row.Row
 	row[value.Anchors], row[value.ObservedAt] = w.asAnchors(1), value.Number(value.OpDate, days*day)
-	row[field] = cell
+	row[value.Updates] = updates
 	return m
 }
 
-var errTooSure = errors.New("the row is sure of what format 2 has lost")
-
 func TestAMergedUpdateMayHaveRepeatedASetting(t *testing.T) {
 	w := worldOfOneKey()
-	versions := []Merged{seenOn(w, 2, value.Updates, manual), seenOn(w, 25, value.Updates, manual)}
+	versions := []Merged{seenOn(w, 2, manual), seenOn(w, 25, manual)}
+	versions[0].Row.Row[value.ObservedAt] = ""
 	late := Set{{Field: value.Updates, Value: automatic, Dates: on(20 * day)}}
-	var wrong error
 	if w.Derive(w.Unmerge(Record{&versions[1].Row, late}, versions)).Row[value.Updates] != opaque {
-		wrong = errTooSure
+		t.Error("it is sure which of the two is the later")
 	}
-	known.Issue(t, wrong, errTooSure)
+	late[0].Dates = on(40 * day)
+	if w.Derive(w.Unmerge(Record{&versions[1].Row, late}, versions)).Row[value.SettingsBefore] == "" {
+		t.Error("a later value holds from the start")
+	}
 }
 
 func TestAMergedUpdateWhoseLookWasRetractedLeavesItsSettingsOpen(t *testing.T) {
 	w := worldOfOneKey()
-	first, second := Merged{}, seenOn(w, 9, value.Updates, automatic)
+	first, second := Merged{}, seenOn(w, 9, automatic)
 	first.Row.Row[value.Updates] = manual
 	retracted := Fact{Field: fieldKeys, Retracted: true, Value: w.asAnchors(1), Dates: on(9 * day)}
 	for want, facts := range map[string]Set{automatic: nil, opaque: {retracted}} {
@@ -47,5 +46,17 @@ func TestAMergedUpdateWhoseLookWasRetractedLeavesItsSettingsOpen(t *testing.T) {
 		if got[value.Updates] != want || (got[value.ObservedAt] == "") != (facts != nil) {
 			t.Errorf("with %v, the row is %q", facts, got)
 		}
+	}
+}
+
+func TestAnOpaqueRowThatFormat3TookForACopyIsRetracted(t *testing.T) {
+	w := worldOfOneKey()
+	row := seenOn(w, 9, opaque).Row
+	row.Partial = true
+	asStored := row
+	asStored.Row[value.Source] = filesSource
+	record, _, _ := (&Adder{World: w}).Add(Record{}, &asStored, 0)
+	if next, err := w.Retract(record, &row); err != nil || next.Exists() {
+		t.Errorf("it stays: %v", err)
 	}
 }

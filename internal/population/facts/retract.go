@@ -30,6 +30,13 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 	default:
 		var err *fault.Error
 		next.Facts, err = w.retractCells(r, row, &s)
+		if err != nil && row.Row[value.Source] == "" && showsNoUpdates(&row.Row) {
+			asStored := *row
+			asStored.Row[value.Source] = filesSource // Format 3 took such a row for a copy of files.
+			if other, refusal := w.Retract(r, &asStored); refusal == nil {
+				return other, nil
+			}
+		}
 		if err != nil {
 			return r, err
 		}
