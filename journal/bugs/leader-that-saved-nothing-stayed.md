@@ -6,8 +6,8 @@ Found by: tests on real processes.
 
 **Cause.** Raft checks a leader's quorum by heartbeats, and a follower that hears them votes for nobody else.
 
-**Fix.** Point 17 of the replicas' protocol.
+**Fix.** Point 17 of the replicas' protocol. A first version began its count anew in each term. Seed 21475537058 of `TestSieges` showed that a peer which keeps restarting then keeps the leader in office.
 
-**Test.** `TestALeaderThatCommitsNothingStepsDown`, `TestARecoveringReplicaKeepsNoLeaderInOffice`, `TestALeaderStaysWhileMostDisksAreFull`.
+**Test.** `TestALeaderThatCommitsNothingStepsDown`, `TestARecoveringReplicaKeepsNoLeaderInOffice`, `TestARestartingPeerKeepsNoLeaderInOffice`, `TestALeaderStaysWhileMostDisksAreFull`.
 
 **Cost.** Below 1 Mbit/s, a large entry can cause elections until the leaders' patience has doubled enough.

@@ -323,7 +323,7 @@ var bugs = []bug{
 	{
 		name: "call no removed replica", file: "journal/replica/startup.go",
 		from: "c.remind()", to: "",
-		schedules: "TestSlips", caughtAs: "a second history",
+		script: "RemovedFoundersAreStillCalled", caughtAs: "answers with",
 	},
 	{
 		name: "never offer a checkpoint again", file: "journal/replica/checkpoint.go",

@@ -32,6 +32,7 @@ const (
 type headway struct {
 	term, target uint64
 	moved        int // the last tick at which they got nearer to a quorum
+	led          int // the last tick at which this replica led
 	stalled      bool
 	doublings    int
 	abstainUntil int
@@ -42,6 +43,7 @@ type standing struct {
 	answered int    // the tick of its last reply
 	owes     uint64 // the last entry, as of tick since
 	since    int
+	held     uint64 // the most that it has acknowledged during this watch
 	fetched  string // the last page that it asked for
 	page     int    // the size of that
 	// It counts as pulling until tick pullsUntil, which is rest ticks after that page has arrived.
@@ -64,10 +66,17 @@ func (c *Core) watchHeadway() {
 	if met {
 		h.doublings = 0
 	}
+	// A peer that keeps restarting has it elected again and again, which is no headway.
+	if met || h.term != state.GetTerm() && (state.GetCommit() >= h.target || c.ticks-h.led > abstainTicks) {
+		h.moved = c.ticks
+		for _, p := range c.peers {
+			p.standing.held = 0
+		}
+	}
 	if met || h.term != state.GetTerm() {
 		h.term, h.target = state.GetTerm(), c.store.lastIndex()
-		h.moved = c.ticks
 	}
+	h.led = c.ticks
 	late := c.ticks - h.moved - stallTicks<<h.doublings
 	h.stalled = late > 0 && late > c.carriageTicks()
 	if h.stalled && c.majority(func(p *peer) bool { return !p.full }) { // Or else nobody could do better.

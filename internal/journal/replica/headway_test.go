@@ -20,6 +20,17 @@ func TestALeaderThatCommitsNothingStepsDown(t *testing.T) {
 	s.heal("step")
 }
 
+func TestARestartingPeerKeepsNoLeaderInOffice(t *testing.T) {
+	s := newScript(t, "ABCDE")
+	s.hold = func(m replica.Message) bool { return m.From == "A" && raftType(m) == raftpb.MsgApp }
+	s.propose("A", "lost", "ABCDE")
+	for range 8 {
+		s.restart("E")
+		s.pass(25, "ABCDE", "ABCDE")
+	}
+	s.save("B", "step", "ABCDE")
+}
+
 func TestARecoveringReplicaKeepsNoLeaderInOffice(t *testing.T) {
 	s := newScript(t, "ABCDE")
 	s.wipe("B")

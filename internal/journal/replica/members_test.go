@@ -168,7 +168,7 @@ func TestRemovedFoundersWithEmptyDisksDoNotReviveTheOldCluster(t *testing.T) {
 	s.boot("B", disk.NewMemory())
 	s.known = s.actors["C"].Roster().Version
 	s.boot("C", disk.NewMemory())
-	if s.elect("A", "ABC") || s.elect("C", "ABC") {
+	if s.elect("A", "ABC") || s.elect("C", "ABC") || s.actors["C"].Status().Term > 0 {
 		t.Error("violation: the founders have begun a second history")
 	}
 }

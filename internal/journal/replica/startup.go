@@ -66,6 +66,7 @@ func (c *Core) peerBooted(p *peer, boot uint64) {
 	c.stopOn(c.Flush())
 	restarted := p.boot != 0
 	p.boot, p.admitted = boot, admitted{}
+	p.standing.held = 0
 	state := c.raft.BasicStatus()
 	if restarted && state.RaftState != raft.StateFollower && slices.Contains(c.peers, p) {
 		c.restartRaft()
@@ -152,7 +153,8 @@ func (c *Core) screenAcknowledgement(p *peer, m *raftpb.Message, suspect bool) {
 		}
 		return
 	}
-	if m.GetIndex() > p.withheld.acked {
+	if m.GetIndex() > max(p.withheld.acked, p.standing.held) {
+		p.standing.held = m.GetIndex()
 		c.noteHeadway(p)
 		c.notePulled(p, m.GetIndex())
 	}
