@@ -93,6 +93,9 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 		return revoke, nil
 	}
 	_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{revoke.Member}}))
+	if fault.KindOf(err) == fault.BadInput { // An older replica cannot read that, and goes by the voters' keys alone.
+		_, err = m.adopt(m.Roster(ctx))
+	}
 	if err != nil && fault.KindOf(err) != fault.NotFound { // A release without changes of members lacks the route.
 		return revoke, err
 	}

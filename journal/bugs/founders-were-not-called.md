@@ -10,4 +10,6 @@ Found by: a review of the packaged units, and tests on real processes.
 
 **Test.** `TestSlips`, `TestRemovedFoundersAreStillCalled`, `TestFoundersHeedAReplicaThatHasOnlyItsFolder`, `TestFoundersHeedALaterEra`, `TestAHeraldReachesARevokedServerButNoOther`. The first guess was wrong: with only the mark missing, founders that are still members did heed the survivors.
 
-**Cost.** Each replica tries one connection a second to each removed replica's last address, for good. Those that an earlier release removed left no address.
+**Cost.** Each replica tries one connection a second to each removed replica's last address, for good. Those that an earlier release removed are called only if they are founders and a survivor's cluster file still lists them.
+
+**Still open.** An image that is two rotations old accepts no present certificate, so it cannot be told. That needs every endorsement in each chain. A first version also forgot the removed replicas at a recovery (`TestARecoveryRemembersTheRemovedReplicas`).

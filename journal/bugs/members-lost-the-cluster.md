@@ -10,4 +10,4 @@ Found by: tests on real processes.
 
 **Test.** `TestOnlyTheAuthoritysWordChangesWhoseMajorityCounts`, `TestAMemberLearnsOfMovesButKeepsItsTunnels`.
 
-**Cost.** The roster grows by about 1 KB. Changes that an earlier release made have no warrant. After a move, cluster files have a field that earlier releases refuse.
+**Cost.** The roster grows by about 1 KB. Changes that an earlier release made have no warrant. After a move, cluster files have a field that earlier releases refuse. That broke a move during an upgrade, so it is left out while a node of another release answers.

@@ -71,3 +71,9 @@ func TestAMemberLearnsOfMovesButKeepsItsTunnels(t *testing.T) {
 		t.Errorf("the replicas are at %s", addresses)
 	}
 }
+
+func TestAReplicaKeepsTheAddressesOfRemovedOnesInItsClusterFile(t *testing.T) {
+	if urls := replicaURLs(layoutOf(1, "1234"), layoutOf(9, "456")); len(urls) != 6 {
+		t.Errorf("it can call only %v", urls)
+	}
+}

@@ -36,10 +36,8 @@ type replicaPart struct {
 }
 
 func newReplica(f *frame) (part, error) {
-	urls, known := map[string]string{}, f.Directory().Layout()
-	for _, peer := range known.Replicas {
-		urls[peer.Name] = "https://" + peer.Address
-	}
+	known := f.Directory().Layout()
+	urls := replicaURLs(f.Layout, known)
 	ledger, listen := journal.NewLedger(), replica.ListenTicks
 	herald := func(peer string) *http.Client {
 		return wire.HeraldClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
@@ -106,6 +104,20 @@ func newReplica(f *frame) (part, error) {
 	f.mux.Handle("POST "+replica.Path, wire.Allow(pki.Replica).Limit(replica.MaxPost), plain(log.Handler(sender)))
 	r.measure(f.metrics, f.Dir)
 	return r, nil
+}
+
+// replicaURLs includes removed replicas that the cluster file lists, since earlier releases kept no address for them.
+func replicaURLs(file, known config.Layout) map[string]string {
+	urls, taken := map[string]string{}, config.Addresses(slices.Concat(known.Replicas, known.Coordinators))
+	for _, peer := range file.Replicas {
+		if !slices.Contains(taken, peer.Address) {
+			urls[peer.Name] = "https://" + peer.Address
+		}
+	}
+	for _, peer := range known.Replicas {
+		urls[peer.Name] = "https://" + peer.Address
+	}
+	return urls
 }
 
 // startReplica waits a moment for a predecessor that was killed and still holds the data.

@@ -181,3 +181,26 @@ func TestACopyOfAChangeWaitsForItsRefusal(t *testing.T) {
 		t.Errorf("violation: the removal gave %v, and its copy %v", first.err, second.err)
 	}
 }
+
+func TestARecoveryRemembersTheRemovedReplicas(t *testing.T) {
+	c := startCluster(t, "own", 3)
+	for i := range 3 {
+		c.read(i)
+	}
+	c.retry(func() error {
+		_, err := c.members[0].node().Change(t.Context(), replica.Change{Remove: "r2"})
+		return err
+	})
+	for i := range 3 {
+		c.stop(i)
+	}
+	cfg := c.config(0)
+	cfg.Identity.Era, cfg.Machine = 1, &list{}
+	check(t, replica.Refound(cfg.Dir, cfg.Identity, &list{}, func() ([][]byte, error) { return nil, nil }))
+	node, err := replica.Start(cfg)
+	check(t, err)
+	defer node.Close()
+	if got := node.Roster().Outgrown; len(got) != 1 {
+		t.Errorf("it would call %v", got)
+	}
+}

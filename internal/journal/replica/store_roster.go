@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -33,7 +34,11 @@ func (s *store) loadRoster() error {
 	var saved Roster
 	err := readJSON(s.disk, placeOfState(s.format)+rosterKey, &saved)
 	if saved.Group != s.id.group() {
+		earlier := saved
 		saved = s.id.founders()
+		if strings.HasPrefix(earlier.Group, s.id.Cluster+" (") { // A recovery keeps calling them.
+			saved.Outgrown = earlier.Outgrown
+		}
 	}
 	s.rosters = rosters{roster: saved, savedRoster: saved}
 	return err
