@@ -194,9 +194,6 @@ func (a *app) addedBefore(
 	same := func(a, b journal.Entry) bool { return a.Population == b.Population }
 	changes := slices.CompactFunc(history.Entries, same)
 	for i := len(changes) - 1; i > 0; i-- {
-		if changes[i].Reason != "" { // It may have taken back what was added before.
-			break
-		}
 		earlier := run
 		earlier.Population = changes[i-1].Population
 		// Each takes as long to try as the addition itself, and most only bring evidence.
@@ -218,6 +215,10 @@ func (a *app) addedBefore(
 		if same, err := isSaved(ctx, svc, revised.population, earlier.Inputs); !same {
 			return nil, cmp.Or(err, mistake)
 		}
+		mayRetract := func(e journal.Entry) bool { return e.Reason != "" }
+		if slices.ContainsFunc(changes[i+1:], mayRetract) && !a.stillStand(ctx, svc, run, files.added) {
+			return nil, mistake
+		}
 		return svc.Blob(ctx, run.Population)
 	}
 	return nil, mistake
@@ -234,6 +235,13 @@ func isSaved(ctx context.Context, svc service.Service, p *population.Population,
 		return false, err
 	}
 	return job.Roster().HasFilesOf(ctx, p)
+}
+
+// stillStand reports whether some inventories would change no resolver as an update.
+func (a *app) stillStand(ctx context.Context, svc service.Service, run journal.Run, files []string) bool {
+	revised, err := a.revise(ctx, svc, run, amendedFiles{updates: files}, false)
+	alters := func(c population.Change) bool { return c.Added || len(c.Fields) > 0 }
+	return err == nil && !slices.ContainsFunc(revised.changes, alters)
 }
 
 func populationGrew(ctx context.Context, svc service.Service, from, to string) (bool, error) {

@@ -94,6 +94,7 @@ func TestARepeatedAdditionSavesNothingHoweverLate(t *testing.T) {
 	retraction := service.AmendRequest{Run: "r", Reason: "Mistyped"}
 	run, _, err := new(app).saveRevision(t.Context(), c, retraction, nil, amendedFiles{retractions: []string{wrong}})
 	must.Have(run, err)
+	must.Have(add("hosts.csv", "id,users\nhost-1,7\n"))
 	if _, err := add("hosts.csv", "id,users\nhost-0,7\n"); fault.KindOf(err) != fault.BadInput {
 		t.Errorf("an addition that restores nothing gives %v", err)
 	}

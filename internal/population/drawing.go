@@ -80,6 +80,9 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			var earlier recipe
 			if r.Changing {
 				earlier = v.over(*as.recipe)
+				if r.Opaque && Updates(as.fieldOr(value.Updates, 0)) == Manual { // It may have been stuck then too.
+					earlier[value.Updates] = as.recipe[value.Updates]
+				}
 				as.recipe = &earlier
 			}
 			b := r.addBehaviour()

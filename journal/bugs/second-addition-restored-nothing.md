@@ -6,6 +6,6 @@
 
 **Cause.** A file counted as a repeat if it had ever been added.
 
-**Fix.** Only additions since the last change of population with a reason count. An earlier one is refused as a duplicate.
+**Fix.** After a change of population with a reason, it counts only if its rows still stand. A first attempt refused every such repeat, also after an unrelated retraction. That of a file of groups is still refused then.
 
 **Tests.** `TestARepeatedAdditionSavesNothingHoweverLate`.

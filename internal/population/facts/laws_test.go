@@ -130,6 +130,7 @@ func TestALaterRowSettlesNoEarlierDoubt(t *testing.T) {
 		{said + "118d,,stale", said + "118d,,none", said + "185d,,none"},
 		{"id,source,observed_at,anchors\na,signal,60d,K1 K2", "id,state,restarts\na,lost,95d",
 			said + "150d,automatic,", said + "185d,manual,"},
+		{"id,source,observed_at,anchors\na,signal,65d,K1", said + "150d,automatic,", said + "185d,manual,"},
 	} {
 		if got := phasesOf(t, after(t, caches, rows...))[2]; got.Validates != 1 {
 			t.Errorf("after %q it validates in switch", rows)
@@ -163,4 +164,16 @@ func TestHarmlessChangesOfCachesLeaveTheirClientsSound(t *testing.T) {
 		wrong = blinded
 	}
 	known.Issue(t, wrong, blinded)
+}
+
+func TestASilentProgramKeepsTheSignalsOfTheOneBefore(t *testing.T) {
+	t.Parallel()
+	const said = "id,observed_at,software\na,"
+	var wrong error
+	failed := errors.New("it fails in switch")
+	if strings.HasPrefix(verdicts(t, after(t, "id,updates\na,manual", said+"181d,unbound", said+"185d,dnsmasq",
+		"id,source,observed_at,anchors\na,signal,60d,K1 K2")), "fails") {
+		wrong = failed
+	}
+	known.Issue(t, wrong, failed)
 }

@@ -39,6 +39,9 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 	if !mayBeStuck {
 		return ways
 	}
+	for i := first; i < len(ways) && way[value.Updates] == manual; i++ {
+		ways[i][value.Updates] = byPackage // Only the stuck one is manual for its whole past.
+	}
 	unchanging := *way
 	unchanging[value.Updates] = manual
 	h = d.history(looks, stuck)

@@ -2,6 +2,7 @@ package resolver_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -86,45 +88,59 @@ func (d dice) knownAndWithheld(look int) (known, withheld string) {
 // observations, by a list of candidates that has the true one, or not at all.
 func TestWithholdingAnyLifeGivesNoBetterVerdict(t *testing.T) {
 	failures, cleared := 0, 0
-cases:
 	for seed := *propertyFrom; seed < *propertyFrom+*propertyCases; seed++ {
-		d := dice{Rand: rand.New(rand.NewPCG(seed, 3))}
-		const strides = 30
-		planText := d.faultyPlan(strides)
-		lives, known := make([]life, 12), "groups:\n"
-		for i := range lives {
-			lives[i] = d.life(i, strides)
-			known += lives[i].group(i, lives[i].whole())
-		}
-		ids, truth := verdictsOf(t, planText, known)
-		withheld := "groups:\n"
-		for i, l := range lives {
-			trusts := func(at int) keyset.Keys {
-				return truth[fmt.Sprint("s", at-1)][slices.Index(ids, fmt.Sprintf("g%d-1", i))].Trusts
-			}
-			withheld += l.group(i, d.lessOf(l, i, strides, trusts))
-		}
-
-		_, got := verdictsOf(t, planText, withheld)
-		for step, records := range truth {
-			for i, want := range records {
-				switch is := got[step][i]; {
-				case want.Verdict == verdict.Validates && is.Verdict == verdict.Validates:
-					cleared++
-				case want.Verdict != verdict.Fails && is.Verdict != verdict.Validates:
-				case is.Verdict != verdict.Validates:
-					failures++
-				default:
-					t.Errorf("case %d, %s in %s: it validates, but with more evidence\n%+v%s%s%s",
-						seed, ids[i], step, want, planText, partAbout(ids[i], known), partAbout(ids[i], withheld))
-					continue cases
-				}
-			}
+		if err := withholdLives(t, seed, &failures, &cleared); err != nil {
+			t.Error(err)
 		}
 	}
 	if min(failures, cleared) < 10*int(*propertyCases) {
 		t.Errorf("%d failures and %d sound phases are too few to show anything", failures, cleared)
 	}
+}
+
+func TestARepairBehindACacheThatIsYetToBeObservedIsInDoubt(t *testing.T) {
+	known.Issue(t, withholdLives(t, 1254, new(0), new(0)), errBetterVerdict)
+}
+
+var errBetterVerdict = errors.New("it validates")
+
+// withholdLives plays one case, and counts the phases that it compares.
+func withholdLives(t *testing.T, seed uint64, failures, cleared *int) error {
+	t.Helper()
+	d := dice{Rand: rand.New(rand.NewPCG(seed, 3))}
+	const strides = 30
+	planText := d.faultyPlan(strides)
+	lives, known := make([]life, 12), "groups:\n"
+	for i := range lives {
+		lives[i] = d.life(i, strides)
+		known += lives[i].group(i, lives[i].whole())
+	}
+	ids, truth := verdictsOf(t, planText, known)
+	withheld := "groups:\n"
+	for i, l := range lives {
+		trusts := func(at int) keyset.Keys {
+			return truth[fmt.Sprint("s", at-1)][slices.Index(ids, fmt.Sprintf("g%d-1", i))].Trusts
+		}
+		withheld += l.group(i, d.lessOf(l, i, strides, trusts))
+	}
+
+	_, got := verdictsOf(t, planText, withheld)
+	for step, records := range truth {
+		for i, want := range records {
+			switch is := got[step][i]; {
+			case want.Verdict == verdict.Validates && is.Verdict == verdict.Validates:
+				*cleared++
+			case want.Verdict != verdict.Fails && is.Verdict != verdict.Validates:
+			case is.Verdict != verdict.Validates:
+				*failures++
+			default:
+				return fmt.Errorf("case %d, %s in %s: %w, but with more evidence\n%+v%s%s%s",
+					seed, ids[i], step, errBetterVerdict, want, planText,
+					partAbout(ids[i], known), partAbout(ids[i], withheld))
+			}
+		}
+	}
+	return nil
 }
 
 // faultyPlan has two rollovers, and a phase for each stride.
