@@ -15,7 +15,7 @@ import (
 type Correction struct {
 	Step        string    `json:"step"`
 	PerformedAt time.Time `json:"performed_at"`
-	// Worsens is set if the step is irreversible and approved, and some phase has a worse decision with that date.
+	// Worsens is set if an approved step is saved, and some phase has a worse decision with that date.
 	Worsens bool `json:"worsens,omitempty"`
 }
 
@@ -69,7 +69,7 @@ func (b *runRecord) correctors(c Command) ([]string, error) {
 		return names, nil
 	}
 	return nil, fault.Refusedf(
-		"the step %s has a worse decision on that date, which needs the approval of %s, but has %d",
+		"that date of %s makes a decision worse, which needs the approval of %s, but has %d",
 		correction.Step, display.Plural(b.ApprovalsNeeded, "other operator"), len(names)).
 		WithFix("have each run `rollcall approve %s %s --seal %s` with the very same --reason",
 			display.Argument(b.Name), display.Argument(correction.Step), seal)

@@ -84,7 +84,7 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	all.addIf(b.Unassumed, "an amendment deleted an assumption without answering it")
 	all.addFound(c.Step.Found, false)
 	all.add(objection{text: b.lagOnDate(c), dated: true})
-	all.add(b.reviewedLag(c))
+	all.add(b.reviewedLag(c, c.Step.Reviewed))
 	all.add(b.outdatedSignals(c))
 	all.add(b.lateEvidence(c))
 	all.add(b.earlyEvidence(c))
@@ -92,6 +92,7 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	if forecast != nil {
 		b.objectOnDate(&all, forecast.Run)
 		all.addFound(c.Step.FoundOnDate, true)
+		all.add(b.reviewedLag(c, c.Step.FoundOnDate.Reviewed))
 	}
 	return all
 }
@@ -110,12 +111,12 @@ func (all *objections) addFound(found Found, dated bool) {
 }
 
 // reviewedLag objects to a lag of the saved logs, now or on the step's date, of which their findings do not tell.
-func (b *runRecord) reviewedLag(c Command) objection {
-	lag, saved := report.Standing(c.Step.Reviewed), b.Signals
+func (b *runRecord) reviewedLag(c Command, days []report.Signals) objection {
+	lag, saved := report.Standing(days), b.Signals
 	dated := !lag.Lags()
 	if dated {
 		later := func(day report.Signals) bool { return day.Day.After(c.Step.PerformedAt) }
-		lag = report.Standing(slices.DeleteFunc(slices.Clone(c.Step.Reviewed), later))
+		lag = report.Standing(slices.DeleteFunc(slices.Clone(days), later))
 		saved = standingOn(c.Step.PerformedAt, b.findings())
 	}
 	if !lag.Lags() || saved.Lags() && saved.Users >= lag.Users && slices.Equal(saved.Lagging, lag.Lagging) {

@@ -40,6 +40,9 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 		b.LastDecided = b.lastDecided() // The step drops its phase's forecast.
 	}
 	b.saveStep(c.At, entry)
+	if len(request.Loosened)+len(request.FoundOnDate.Loosened) > 0 {
+		b.TermsSince = len(b.Entries)
+	}
 	l.changed(b, c)
 	return nil
 }

@@ -23,8 +23,9 @@ type Config struct {
 	Review Reviewer
 }
 
-// A Reviewer compares the logs that a run has saved with its present forecast. It returns nil if their findings did.
-type Reviewer func(context.Context, Service, journal.Run) (*report.Signals, error)
+// A Reviewer compares the logs that a run has saved with the forecast of judged: the run itself, or its branch for
+// another date. It returns nil if that would tell nothing new.
+type Reviewer func(_ context.Context, _ Service, run, judged journal.Run) (*report.Signals, error)
 
 // Local is the Service of one journal replica.
 //

@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -12,7 +11,7 @@ import (
 )
 
 // Loosening a plan during a go turns no phase, but makes room for bad news that comes later. So each go is also held
-// to the terms of every plan that the run has had since an irreversible step last gave a reason.
+// to the terms of every plan that the run has had, until a step's reason has answered for that.
 
 // loosened lists the steps, from the current one on, whose go in judged may not stand on those terms.
 func (l *Local) loosened(ctx context.Context, run, judged journal.Run) (steps []string, _ error) {
@@ -40,13 +39,8 @@ func PlansSinceReason(ctx context.Context, s Service, run journal.Run) (plans []
 	history, err := s.Journal(ctx, run.Name)
 	hashes := []string{run.Plan}
 	for _, entry := range slices.Backward(history.Entries) {
-		if !slices.Contains(hashes, entry.Plan) {
+		if entry.Seq >= run.TermsSince && !slices.Contains(hashes, entry.Plan) {
 			hashes = append(hashes, entry.Plan)
-		}
-		phase, ok := run.Find(entry.Step)
-		if ok && entry.Kind == journal.KindStep && run.Phases[phase].Irreversible &&
-			strings.TrimSpace(entry.Reason) != "" {
-			break
 		}
 	}
 	plans = make([]*plan.Plan, len(hashes))

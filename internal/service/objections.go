@@ -31,19 +31,16 @@ func (l *Local) found(ctx context.Context, run journal.Run) (journal.Found, erro
 		if err == nil {
 			found.Foreseen, err = l.foreseen(ctx, run)
 		}
-		if err == nil && l.review != nil {
-			found.Reviewed, err = l.reviewed(ctx, run)
-		}
 		return found, err
 	}))
 }
 
-func (l *Local) reviewed(ctx context.Context, run journal.Run) ([]report.Signals, error) {
+func (l *Local) reviewed(ctx context.Context, run, judged journal.Run) ([]report.Signals, error) {
 	if run.Signals == nil {
 		return nil, nil
 	}
 	standing, err := inTurn(ctx, l.turns, true, func(ctx context.Context) (*report.Signals, error) {
-		return l.review(ctx, l, run)
+		return l.review(ctx, l, run, judged)
 	})
 	if standing == nil || !slices.ContainsFunc(standing.Each(), func(day report.Signals) bool { return day.Lags() }) {
 		return nil, err
@@ -73,6 +70,9 @@ func (l *Local) foundIn(ctx context.Context, run, judged journal.Run) (found jou
 	found.Loosened, err = l.loosened(ctx, run, judged)
 	if err == nil {
 		found.LostUsers, err = l.lostUsers(ctx, run, judged)
+	}
+	if err == nil && l.review != nil {
+		found.Reviewed, err = l.reviewed(ctx, run, judged)
 	}
 	return found, err
 }

@@ -203,3 +203,32 @@ func TestAReasonWithoutASealAnswersNoLaterObjection(t *testing.T) {
 		t.Errorf("the second: %v", err)
 	}
 }
+
+func TestCorrectingAnEarlierStepCannotWorsenAnApprovedOne(t *testing.T) {
+	g := newGuarded(t, bothSign, "id,users\nisp,1000\n")
+	step := performed("revoke", 80)
+	step.Approval = g.run().Approval
+	must.Have(0, g.approve(step.Approval, ""))
+	must.Have(g.Step(t.Context(), step))
+	late := service.StepRequest{Run: g.run().Name, Step: "publish", PerformedAt: planDay(59), Correct: true, Reason: "so"}
+	err := computing(t, g.Cluster, func() error {
+		_, err := g.Step(t.Context(), late)
+		return err
+	})
+	if !strings.Contains(fmt.Sprint(err), "needs the approval") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReasonForSomethingElseKeepsTheEarlierLimits(t *testing.T) {
+	plan := servicetest.Plan + "  - {id: destroy, at: 100d, remove: [K1], destroy: [K1]}\nlimits: {users_failing: "
+	g := newGuarded(t, plan+"2%}", "id,users\nisp,900\nbank,100\n")
+	step := performed("revoke", 80)
+	step.Approval, step.Reason = g.amend(service.AmendRequest{Plan: text(plan + "50%}")}).Approval, "as the board said"
+	must.Have(0, g.approve(step.Approval, step.Reason))
+	must.Have(g.Step(t.Context(), step))
+	g.update("id,updates\nbank,manual\n")
+	if !strings.Contains(g.objections(), "loosened") {
+		t.Errorf("got %q", g.objections())
+	}
+}

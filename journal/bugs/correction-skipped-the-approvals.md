@@ -6,8 +6,10 @@ Found by: a test of the real cluster.
 
 **Cause.** A correction is an amendment, and asked for no approval.
 
-**Fix.** In a record with approvals, another date for an irreversible step is forecast first. If any decision gets worse, others must approve that correction.
+**Fix.** In a record with approvals, each correction after an irreversible step is forecast first. If any decision gets worse, others must approve that correction.
 
 **Test.** `TestACorrectionToAWorseDateNeedsTheApprovalsToo`.
+
+**What failed.** The first fix asked only about the irreversible step's own date. A tester got around it by moving `publish` away and back (three-corrections-skip-approval). `TestCorrectingAnEarlierStepCannotWorsenAnApprovedOne` tests that.
 
 **Cost.** Such a correction waits for a forecast.

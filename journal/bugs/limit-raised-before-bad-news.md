@@ -6,11 +6,11 @@ Found by: the developers' list of known gaps.
 
 **Cause.** An amendment was judged only by the phases that were no `go` when it came.
 
-**Fix.** Each `go` is held to the limits of every plan since the last irreversible step with a reason, by the bounds in its report.
+**Fix.** Each `go` is held to the limits of every plan since a reason last answered for them, by the bounds in its report.
 
 **Test.** `TestAGoIsHeldToTheLimitsThatTheRunHasHad`.
 
-**What failed.** The first fix left the margin of signals at the raised limit, which hid a lag. `TestNoOrderOfWritesOpensTheGate` found that in 15 of 200 records. `observe` and `watch` now go by the strictest limit too.
+**What failed.** The first fix left the margin of signals at the raised limit, which hid a lag. `TestNoOrderOfWritesOpensTheGate` found that in 15 of 200 records. `observe` and `watch` now go by the strictest limit too. At first any reason ended the earlier limits, even a needless one: `TestAReasonForSomethingElseKeepsTheEarlierLimits`.
 
 **Not taken.** Computing the run again under each earlier limit would be exact, but every report would wait for that.
 

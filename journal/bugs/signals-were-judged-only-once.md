@@ -10,6 +10,8 @@ Found by: the developers' list of known gaps, and a lead from reading the code.
 
 **Test.** `TestTheGateFindsEachLag`.
 
+**What failed.** The first fix compared only the days up to the planned date, so an earlier one hid a lag (earlier-planned-date-hides-lag). Later logs are now compared with the forecast for the date performed: `TestLogsFromAfterThePlannedDateCountForALaterStep`.
+
 **Not taken.** Letting the review replace the findings would make every order agree. But an amendment could then lift a lag, which only newer signals may.
 
 **Cost.** The first report of each state at the gate replays the population on the replica, if logs were saved under other inputs.

@@ -19,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
@@ -41,8 +42,8 @@ type Signals struct {
 	// SaveIn is set if the finding is to be saved. The log is then joined with the run's own of the same days.
 	// It is refused if its last days cannot be compared, unless another lags: older good news is not saved for them.
 	SaveIn service.Service
-	// isReview is set if the log is the run's own, whose days count as far as they can be compared.
-	isReview bool
+	// reviewed is set to the run whose own log this is. Its days count as far as they can be compared.
+	reviewed *journal.Run
 }
 
 // Comparison is signals beside the forecast.
@@ -213,7 +214,10 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err != nil {
 		return nil, err
 	}
-	outside, err := c.chooseDays(len(shares), given.SaveIn != nil && !given.isReview)
+	if given.reviewed != nil {
+		run.Whole = *given.reviewed // The logs, lags and margins are its own, even if the forecast is a branch's.
+	}
+	outside, err := c.chooseDays(len(shares), given.SaveIn != nil && given.reviewed == nil)
 	var save toSave
 	if err == nil && given.SaveIn != nil {
 		save, err = c.joinSaved(ctx, given.SaveIn)

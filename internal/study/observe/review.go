@@ -16,7 +16,7 @@ import (
 const reviewedLogs = 32
 
 // Review is a service.Reviewer.
-func Review(ctx context.Context, svc service.Service, run journal.Run) (*report.Signals, error) {
+func Review(ctx context.Context, svc service.Service, run, judged journal.Run) (*report.Signals, error) {
 	history, err := svc.Journal(ctx, run.Name)
 	var otherInputs, otherResolvers bool
 	for _, entry := range history.Entries {
@@ -24,18 +24,18 @@ func Review(ctx context.Context, svc service.Service, run journal.Run) (*report.
 		otherResolvers = otherResolvers || entry.Logs != nil && entry.Population != run.Population
 	}
 	logs := newestFirst(slices.DeleteFunc(history.Logs(), func(log journal.SavedLog) bool { return log.Covers > 0 }))
-	if !otherInputs || len(logs) == 0 {
+	if !otherInputs || len(logs) == 0 || judged.Name != run.Name && !logs[0].Day.After(run.Phases[run.Saved+1].From) {
 		return nil, err
 	}
 	recent, _, err := signals.NewBuilder().Log().Join(fetch(ctx, svc, logs[:min(len(logs), reviewedLogs)]), 0, 0)
 	if err != nil {
 		return nil, err
 	}
-	opened, err := records.Open(ctx, svc, run)
+	opened, err := records.Open(ctx, svc, judged)
 	if err != nil {
 		return nil, err
 	}
-	found, err := compareSignals(ctx, opened, Signals{Log: recent, Tags: run.KeyTags, SaveIn: svc, isReview: true})
+	found, err := compareSignals(ctx, opened, Signals{Log: recent, Tags: run.KeyTags, SaveIn: svc, reviewed: &run})
 	switch {
 	case err == nil:
 		return found.Signals, nil

@@ -11,12 +11,14 @@ import (
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/observe"
 )
 
 // newNamed returns a record of some rows of "id,users" and a large resolver, with about 10,000 users to spare.
 func newNamed(t *testing.T, rows string) record {
 	r := newRecord(t, csv("id,users\nrest,1000000\n"+rows))
+	r.Local = service.NewLocal(service.Config{Store: r.Store, Compute: r.Coordinator(), Review: observe.Review})
 	r.Store.Now = func() time.Time { return time.Date(2027, 6, 19, 0, 0, 0, 0, time.UTC) }
 	return r
 }
@@ -28,8 +30,7 @@ func (r record) amend(request service.AmendRequest) {
 
 func (r record) objections() string {
 	r.Compute(r.T, "r")
-	reviewing := service.NewLocal(service.Config{Store: r.Store, Compute: r.Coordinator(), Review: observe.Review})
-	return must.Have(reviewing.Report(r.Context(), "r")).Objections.String()
+	return must.Have(r.Report(r.Context(), "r")).Objections.String()
 }
 
 // june is the log of one day, on which 200 other sources signal both keys.
@@ -138,4 +139,30 @@ func TestAPostedLackAddsUpWithThoseInKeptLogs(t *testing.T) {
 	found := r.compareIn(nil, june(11, "shop 1")).Signals
 	must.Have(r.SaveSignals(t.Context(), service.SignalsRequest{Run: "r", Inputs: run.Inputs, Signals: *found}))
 	known.Issue(t, map[string]error{"": errOpen}[r.objections()], errOpen)
+}
+
+func TestLogsFromAfterThePlannedDateCountForALaterStep(t *testing.T) {
+	for tags, lags := range map[string]bool{"1": true, "1,2": false} {
+		r := newNamed(t, "")
+		r.save(june(2) + june(15, "new "+tags))
+		earlier := strings.Replace(servicetest.Plan, "at: 80d", "at: 70d", 1) + "limits: {users_failing: 1%}"
+		r.amend(service.AmendRequest{Update: csv("id,users\nnew,50000\n")})
+		r.amend(service.AmendRequest{Plan: servicetest.Text(earlier)})
+		step := service.StepRequest{
+			Run: "r", Step: "revoke", Note: "done", PerformedAt: r.Store.Now(), Approval: r.Compute(t, "r").Approval,
+		}
+		answer := make(chan error, 1)
+		go func() {
+			_, err := r.Step(t.Context(), step)
+			answer <- err
+		}()
+		for ; len(answer) == 0; time.Sleep(time.Millisecond) {
+			for _, pending := range must.Have(r.Store.Changes(t.Context(), 0)).Runs {
+				r.Compute(t, pending.Name)
+			}
+		}
+		if err := <-answer; strings.Contains(fmt.Sprint(err), "lag the forecast") != lags || !lags && err != nil {
+			t.Errorf("with the tags %s: %v", tags, err)
+		}
+	}
 }

@@ -29,7 +29,7 @@ type toSave struct {
 // later days into which theirs may be carried. It widens the compared days to all of those.
 func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save toSave, err error) {
 	save.inputs = c.run.Inputs
-	save.history, err = svc.Journal(ctx, c.run.Name)
+	save.history, err = svc.Journal(ctx, c.run.Whole.Name)
 	if err != nil {
 		return save, err
 	}
