@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/rfc5011"
 )
 
 // No input gives the hour at which a resolver fetches the key set, so that is drawn. The counts of many small resolvers
@@ -111,13 +112,14 @@ func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error)
 		return nil, err
 	}
 	own, err := gambler.fortune()
-	unfixProbes(&gambler.drawn)
+	fixed := g.job.beforeFirstProbes(unfixProbes(&gambler.drawn))
 	keys := gambler.drawn.Key.For(purposeHours)
 	broken, counts := make([]*report.Limit, len(g.phases)), make([]score, len(g.phases))
 	for n := int64(1); n <= allHours && len(open) > 0 && err == nil; n++ {
 		var other fortune
 		gambler.drawn.Key = draw.Key(keys.At(n))
 		other, err = gambler.fortune()
+		other.failing = keyset.Without(other.failing, fixed)
 		open = slices.DeleteFunc(open, func(k int) bool {
 			c, frame := &counts[k], g.job.frames[g.first+k]
 			more := new(judge.Tally)
@@ -167,13 +169,28 @@ func (s *shardRecords) drawGambler(of stake) error {
 }
 
 // unfixProbes leaves out single restarts. They fix the hour of the model's probes, but not of a real program's.
-func unfixProbes(r *population.Resolver) {
+func unfixProbes(r *population.Resolver) (restarts []int64) {
 	r.Behaviours = slices.Clone(r.Behaviours)
 	for k := range r.Behaviours {
 		if b := &r.Behaviours[k]; b.Updates == population.Automatic && b.State == population.Kept {
-			b.Restarts.Times = nil
+			restarts, b.Restarts.Times = append(restarts, b.Restarts.Times...), nil
 		}
 	}
+	return restarts
+}
+
+// beforeFirstProbes returns the times after some restarts in which a program still has the set it fetched then.
+func (j *Job) beforeFirstProbes(restarts []int64) (spans []keyset.Span) {
+	ttl := keyset.Never
+	for _, state := range j.Plan().States() {
+		ttl = min(ttl, state.TTL)
+	}
+	zone := j.Plan().Zone
+	soonest := min(ttl, rfc5011.QueryInterval(ttl, zone.SignatureValidity-zone.ResignEvery)) / 10 * 9
+	for _, at := range restarts {
+		spans = append(spans, keyset.Span{From: at, To: at + soonest})
+	}
+	return keyset.Merge(spans)
 }
 
 // A fortune is when a resolver may fail of a cause that counts, and the stolen keys that it may trust in the end.
