@@ -11,3 +11,5 @@
 **Test.** `TestABurstIsAnsweredJustIfItFitsTheFreeConnections` and `TestWhatASiteNeedsDoesNotDependOnItsConnections`.
 
 **Cost.** A second census for plans with `tcp_connections`.
+
+At first the plain scheduler took the second of the first lottery on trust. It still takes it from the engine, which may begin early for unknown load or a thinned census. But `reference.IsStrainedBefore` now counts the connections itself, and fails the comparison if that second is too late.

@@ -11,3 +11,5 @@
 **Test.** `TestAGoNeedsRoomForTheDenialsThatTakeToTCP`. At first `size` found no capacity for such a run: `TestSizeMakesRoomForDenials`.
 
 **Cost.** A pass over the population, if any denial may need TCP. The rate is an assumption. The records still say `validates`: only the decision changes.
+
+At first the comparison with the plain scheduler excused any such `undecided`. It now confirms the site's capacity and the key set's load itself. It has no denials, so their number is checked only against figures worked out by hand.

@@ -47,6 +47,10 @@ func TestHoldDownsRunUnderOverloadAsInThePlainScheduler(t *testing.T) {
 func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 	t.Helper()
 	from := must.Have(job.AmpleUntil(t.Context(), engine.Options{}))
+	if from > job.Timeline().Origin &&
+		must.Have(reference.IsStrainedBefore(t.Context(), job.Timeline(), job.Roster(), from)) {
+		t.Fatalf("no lottery is held before second %d, but a site is full earlier", from)
+	}
 	want := must.Have(reference.RehearseFrom(t.Context(), job.Timeline(), job.Roster(), from))
 	whole, usual := playAll(t, job), rehearse(t, job)
 	compareShares(t, want.Shares, whole.shares())
@@ -62,8 +66,9 @@ func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 			t.Fatalf("the load in %s (-plain +played):\n%s", p.Step, diff)
 		}
 		comparePeaks(t, job, want.Shares, want.Loads[phase], p.Sites)
+		checkWhenNeeded(t, job, p.Sites)
 		unconfirmed := plain.Decision == report.Go && p.Decision == report.Undecided &&
-			(p.Stressed != nil || p.Denials != nil)
+			(p.Stressed != nil || p.Denials != nil && isCrowded(t, job, phase, p.Denials))
 		if p.Limit != nil && p.Limit.Margin != plain.Limit.Margin || p.Decision != plain.Decision && !unconfirmed {
 			t.Errorf("%s is %s by %+v, want %s by %+v", p.Step, p.Decision, p.Limit, plain.Decision, plain.Limit)
 		}
@@ -152,4 +157,45 @@ func judgePlainly(job *engine.Job, o *reference.Outcome) (phases []report.Phase)
 		phases = append(phases, frame.Complete(&tallies[phase], []string{"all"}))
 	}
 	return phases
+}
+
+// checkWhenNeeded holds that against the plan, since the plain scheduler does not say what a site needs.
+func checkWhenNeeded(t *testing.T, job *engine.Job, sites []report.Site) {
+	t.Helper()
+	for i, planned := range job.Timeline().Sites {
+		for transport := range keyset.Transports {
+			l := load.LaneOf(&sites[i], transport)
+			if l.Needed == 0 || l.Capacity == nil {
+				continue
+			}
+			want, _ := planned.CapacityAt(transport, l.NeededAt.Unix()-job.Plan().Start.Unix())
+			if transport == keyset.TCP && planned.Connections > 0 {
+				want = min(want, planned.Connections/planned.Idle)
+			}
+			got := keyset.Unlimited
+			if then := l.CapacityWhenNeeded(); then != nil {
+				got = *then
+			}
+			if got != max(want, *l.Capacity) {
+				t.Errorf("site %d is said to have %d over %v at %v, want %d", i, got, transport, l.NeededAt, want)
+			}
+		}
+	}
+}
+
+// isCrowded reports whether the plain scheduler confirms that some denials may not fit beside the key set by a phase.
+// The census adds the peak of the known load to that of the rest. Their number is tested by hand, in denials_test.go.
+func isCrowded(t *testing.T, job *engine.Job, phase int, d *report.Denials) bool {
+	t.Helper()
+	known := must.Have(reference.RehearseFrom(t.Context(), job.Timeline(), job.Roster(), keyset.Never)).Loads
+	most := must.Have(reference.Hold(t.Context(), job.Timeline(), job.Roster(), load.Lottery{Most: true})).Loads
+	for k, sites := range known[:phase+1] {
+		for i, s := range sites {
+			if s.Name == d.Site && d.PerSecond > 0 && s.TCP.Capacity != nil &&
+				d.PerSecond+s.TCP.Peak+most[k][i].TCP.Peak > *s.TCP.Capacity {
+				return true
+			}
+		}
+	}
+	return false
 }

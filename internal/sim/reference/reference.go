@@ -46,6 +46,10 @@ func hold(
 ) (*Outcome, error) {
 	s := scheduler{world: resolver.NewWorld(roster.Timeline())}
 	s.root = newRoot(s.world.Timeline, roster.Len(), lottery, from)
+	return s.finish(ctx, t, roster)
+}
+
+func (s *scheduler) finish(ctx context.Context, t *keyset.Timeline, roster *population.Roster) (*Outcome, error) {
 	if err := s.start(roster); err != nil {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ type root struct {
 	seconds seconds
 	// trial is set while the second is only being tried.
 	trial bool
+	// served, unless nil, is told the load of each site in every second.
+	served func(site int, span keyset.Span, o load.Offered)
 }
 
 type site struct {
@@ -120,6 +122,9 @@ func (r *root) setShares(i int, from int64, offered *load.Offered) {
 func (r *root) serve(i int, until int64) {
 	if s := &r.sites[i]; s.served < until {
 		s.gauge.Pass(keyset.Span{From: s.served, To: until}, &s.offered)
+		if r.served != nil {
+			r.served(i, keyset.Span{From: s.served, To: until}, s.offered)
+		}
 		s.served = until
 	}
 }
