@@ -22,6 +22,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [api-ignored-parts-of-requests](api-ignored-parts-of-requests.md) | The API ignored parts of a request |
 | [api-replaced-bytes-that-are-not-utf-8](api-replaced-bytes-that-are-not-utf-8.md) | The API replaced bytes that are not UTF-8, and saved the result |
 | [approval-covered-another-date](approval-covered-another-date.md) | An approval covered a date on which the step was no go |
+| [approval-outlived-its-take-back](approval-outlived-its-take-back.md) | A delayed approval was saved after its take-back |
 | [assumed-admission-missed-the-gate](assumed-admission-missed-the-gate.md) | A cache was assumed to admit its client, and nobody was told |
 | [backout-refused-after-a-step](backout-refused-after-a-step.md) | `backout --at` was refused if it had been asked before the latest step |
 | [backout-took-a-planned-revocation-for-a-fact](backout-took-a-planned-revocation-for-a-fact.md) | `backout --at` said that a key "was revoked" in a step that was only planned |
@@ -190,9 +191,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-look-hid-a-restarted-hold-down](later-look-hid-a-restarted-hold-down.md) | A later observation hid that a hold-down had started again |
 | [later-look-was-dropped](later-look-was-dropped.md) | A look later than its row was dropped |
 | [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |
+| [later-row-settled-an-earlier-doubt](later-row-settled-an-earlier-doubt.md) | A later row settled an earlier doubt |
 | [later-setting-rewrote-the-past](later-setting-rewrote-the-past.md) | A later setting rewrote the past |
 | [later-start-hid-overload](later-start-hid-overload.md) | A later start hid overload |
 | [later-ttl-hid-a-frozen-site](later-ttl-hid-a-frozen-site.md) | A later TTL hid a frozen site |
+| [later-zone-key-reached-a-cache](later-zone-key-reached-a-cache.md) | A later zone key reached a cache's offers |
 | [leader-that-saved-nothing-stayed](leader-that-saved-nothing-stayed.md) | A leader that saved nothing stayed in office |
 | [learner-with-the-longest-log](learner-with-the-longest-log.md) | No leader is elected while a learner has the longest log |
 | [letter-to-a-group-hid-its-troubles](letter-to-a-group-hid-its-troubles.md) | The letter of `remedy` to a group without an owner hid that its resolvers fail |
@@ -226,6 +229,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [newcomer-takes-over-upstream](newcomer-takes-over-upstream.md) | A newcomer took over the name of an upstream |
 | [newcomers-promise-opened-the-gate](newcomers-promise-opened-the-gate.md) | A new resolver's promised install needed no reason |
 | [newcomers-raised-estimate-hid-lost-users](newcomers-raised-estimate-hid-lost-users.md) | A newcomer's raised estimate hid the users that another resolver lost |
+| [news-within-a-log-lifted-no-lag](news-within-a-log-lifted-no-lag.md) | Good news before the last day of a log lifted no lag |
 | [no-go-rested-on-an-estimate](no-go-rested-on-an-estimate.md) | A `no-go` that was too large to play could rest on nothing but an estimate |
 | [no-repair-before-the-start](no-repair-before-the-start.md) | An owner's repair did not act before the plan's start |
 | [no-tcp-without-evidence](no-tcp-without-evidence.md) | `tcp=false` rested on a capture that could not show TCP |
@@ -302,8 +306,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [reader-waited-for-anothers-load](reader-waited-for-anothers-load.md) | A reader waited for another's load past its own timeout |
 | [readers-outgrew-the-budget](readers-outgrew-the-budget.md) | Readers of records outgrew the memory budget |
 | [real-keys-are-refused](real-keys-are-refused.md) | A record could not be given its real keys |
+| [reason-without-a-seal](reason-without-a-seal.md) | A reason without `--seal` answered objections that came later |
 | [recovery-beside-a-working-cluster](recovery-beside-a-working-cluster.md) | `recover` began a second history beside a working cluster |
 | [refused-removal-was-saved](refused-removal-was-saved.md) | A refused removal was saved later |
+| [refused-step-changed-its-run](refused-step-changed-its-run.md) | A refused step could change its run |
 | [rehearsal-printed-a-date-it-did-not-use](rehearsal-printed-a-date-it-did-not-use.md) | A rehearsal printed and saved a `--performed` date that it did not use |
 | [relay-that-sets-cd-was-left-out](relay-that-sets-cd-was-left-out.md) | A relay that sets the CD bit was left out, although its users get no validation |
 | [remedy-asks-for-the-past](remedy-asks-for-the-past.md) | `remedy` asked for something in the past |

@@ -1,0 +1,42 @@
+# Open weaknesses and leads of model 6
+
+None of these has a test yet. Those that have one are the [known issues](../README.md#known-issues).
+
+**The journal**
+
+- Founders that cannot keep their mark, and hear no survivor for 2.5 s, begin again. Replicas that an earlier release removed are called only while a survivor's cluster file lists them.
+- A cold start still waits for a leader whose removal was cut short. Only the command's words changed.
+- During an upgrade, revoking a replica counts keys, and not who is up. A dry run there passed a worsening correction without approvals.
+- A moved coordinator needs every folder copied.
+- An amendment that races its run's deletion said that the journal "holds nothing with the hash".
+- Once, a play stopped when its large worker was away for 20 s and only a small one was left.
+- Once each, on a crowded machine: a newcomer got no vote in 30 s after an upgrade from 2ef3e40e, and a `remedy` in `TestTheRulesOfAChange` made no progress.
+- `TestEveryRound` and `TestThePlay` miss a planted range that counts twice. Only the simulation catches it.
+
+**The gate**
+
+- With a shared certificate and no `--seal`, one objection that only the service finds can replace another unnoticed.
+- A shortened `end` hid a later failure without an objection.
+- One random history passed the earlier gate wrongly, and has not repeated.
+
+**Verdicts**
+
+- Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers rests on at most 16 lotteries.
+- Which failures stand after a play's end is a list of exceptions, and is not proved.
+- The replay at other hours leaves out single restarts, so it does not try a large resolver's luck in the burst of its own restart.
+- `test/overload -run Equals -resolvers 70` fails for the cases 7500033, 7500193 and 7500288. All have `limits.except`, which the plain judge may not follow.
+- `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
+
+**Facts**
+
+- In 10,000 histories, a later row turned one `fails` and four `unknown` into `validates`. The four are not traced.
+- After an upgrade from d9cac0c3 and retractions, some records keep an `assumed`, an opaque row or an observation that a record of this release would lose.
+- An undated update that 2ef3e40e merged cannot always be retracted. A change in that format which no update explains has one date for all its settings.
+- A dated row with `candidates` and no keys counts as a look.
+- Groups and owners are compared as bytes. `updates` from a signal's table has no history. `--set software` on signals or traffic counts as a fact.
+
+**Files and advice**
+
+- Clipped TCP is counted in packets, and not in queries. `watch` notices only whole copies of a capture.
+- `remedy --json` does not say that a deadline has passed. `size` cannot raise a record's `tcp_connections`.
+- `report` and the list of runs judge a real rollover's trial as a whole. `sensitivity` can miss two loads that cancel out.
