@@ -27,7 +27,9 @@ type budgets struct {
 
 // share divides a budget among the nodes. The replicas get a quarter, since each must have room to replay a resolver.
 // Each worker gets a little to exist on. The rest is halved between the coordinators and the workers' computing.
-func (s size) share(budget int64, cores int) (b budgets, err error) {
+//
+// One node of each kind cannot be made fewer, so those may take more than the budget if the machine can spare it.
+func (s size) share(budget, spare int64, cores int) (b budgets, err error) {
 	replicas, coordinators := int64(s.replicas), int64(s.coordinators)
 	workers, own := int64(s.workers), int64(leastPortion)
 	crowded := s.workers > crowd*cores
@@ -37,6 +39,11 @@ func (s size) share(budget int64, cores int) (b budgets, err error) {
 	computing := min(workers, 1) // The workers together need as much as one node.
 	nodes := replicas + coordinators + computing
 	least := min((budget-workers*own)/nodes, usefulMemory)
+	if each := min(budget, usefulMemory); least < usefulMemory && max(replicas, coordinators, workers) == 1 &&
+		each*nodes <= spare {
+		each = max(each, budget/nodes)
+		return budgets{replica: each, coordinator: each, worker: each}, nil
+	}
 	if least < leastMemory {
 		return b, s.tooLarge(nodes*leastMemory+workers*own, budget)
 	}

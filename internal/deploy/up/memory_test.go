@@ -23,7 +23,7 @@ func TestTheNodesTogetherKeepToTheBudget(t *testing.T) {
 	for range 20_000 {
 		s := size{1 + random.IntN(9), 1 + random.IntN(1<<random.IntN(7)), random.IntN(1 << random.IntN(11))}
 		budget, cores := (32+random.Int64N(64<<random.IntN(12)))<<20, 1<<random.IntN(7)
-		b, err := s.share(budget, cores)
+		b, err := s.share(budget, budget, cores)
 		ample := budget >= int64(s.replicas+s.coordinators+1)*leastMemory+int64(s.workers)*leastPortion
 		if err != nil {
 			if ample || fault.KindOf(err) != fault.Refused {
@@ -51,7 +51,7 @@ func TestUsualSizesGetTheirWholeBudget(t *testing.T) {
 		{96 << 10, size{3, 1, 0}}, {96 << 10, size{5, 10, 1000}},
 	} {
 		budget := c.mebibytes << 20
-		if sum := c.sum(must.Have(c.share(budget, 32))); sum > budget || sum < budget/100*99 {
+		if sum := c.sum(must.Have(c.share(budget, 1<<40, 32))); sum > budget || sum < budget/100*99 {
 			t.Errorf("%+v: they get %d MiB", c, sum>>20)
 		}
 	}
@@ -59,7 +59,7 @@ func TestUsualSizesGetTheirWholeBudget(t *testing.T) {
 
 func TestAReplicaOnACommonMachineHasRoomToExplainAnOverloadedRun(t *testing.T) {
 	const budget, needed = 12 << 30, 512 << 20
-	if got := must.Have(size{DefaultReplicas, DefaultCoordinators, 4}.share(budget, 8)).replica; got < needed {
+	if got := must.Have(size{DefaultReplicas, DefaultCoordinators, 4}.share(budget, budget, 8)).replica; got < needed {
 		t.Errorf("a replica gets %d MiB", got>>20)
 	}
 }
@@ -68,20 +68,21 @@ func TestManyNodesKeepToASmallBudget(t *testing.T) {
 	const budget, machine = 1536 << 20, 1 << 40
 	s := size{DefaultReplicas, DefaultCoordinators, 32}
 	for _, cores := range []int{2, 32} {
-		if sum := s.sum(must.Have(s.share(budget, cores))); sum > budget {
+		if sum := s.sum(must.Have(s.share(budget, machine, cores))); sum > budget {
 			t.Errorf("on %d cores, the nodes get %d MiB of %d", cores, sum>>20, budget>>20)
 		}
 	}
-	if _, err := s.share(budget/2, 32); err == nil || !strings.Contains(err.Error(), "of 896 MiB") {
+	if _, err := s.share(budget/2, machine, 32); err == nil || !strings.Contains(err.Error(), "of 896 MiB") {
 		t.Errorf("with half the budget: %v", err)
 	}
 }
 
-func TestEvenOneNodeOfEachKindKeepsToTheBudget(t *testing.T) {
-	s := size{1, 1, 1}
-	for budget := int64(16 << 20); budget < 400<<20; budget += 8 << 20 {
-		if b, err := s.share(budget, 2); s.sum(b) > budget || (err == nil) != (budget >= 160<<20) {
-			t.Errorf("with %d MiB: %+v, %v", budget>>20, b, err)
-		}
+func TestOneNodeOfEachKindTakesMoreOnlyFromAMachineThatHasIt(t *testing.T) {
+	const budget = 64 << 20
+	if b, err := (size{1, 1, 1}).share(budget, 3*budget, 2); err != nil || b.worker != budget {
+		t.Errorf("with room: %+v, %v", b, err)
+	}
+	if b, err := (size{1, 1, 1}).share(budget, 2*budget, 2); err == nil {
+		t.Errorf("without: %+v", b)
 	}
 }

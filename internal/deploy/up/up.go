@@ -145,7 +145,7 @@ func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
 
 // divide shares this process's budget among the nodes.
 func divide(s size) (budgets, error) {
-	return s.share(memory.Budget(), runtime.GOMAXPROCS(0))
+	return s.share(memory.Budget(), memory.Spare(), runtime.GOMAXPROCS(0))
 }
 
 // newChild describes the process of a node, which uses the named member's file.

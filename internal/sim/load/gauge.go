@@ -188,7 +188,7 @@ func (g *Gauge) passLane(transport keyset.Transport, r reading, floods Rate, sha
 		m.Days[g.day].Dropped.add(dropped, seconds)
 		m.Overloaded += seconds
 	}
-	if floods.Whole() > g.regime.Capacity[transport] {
+	if dropped > 0 && floods.Whole() > g.regime.Capacity[transport] {
 		m.Saturated += seconds
 	}
 	m.Sustained = max(m.Sustained, floods)

@@ -197,6 +197,15 @@ func TestAFloodRestsOnTheDrawsBeforeItBegan(t *testing.T) {
 	compare(t, stage, seed)
 }
 
+func TestALaneThatIsOutIsNotSaturated(t *testing.T) {
+	const seed = 115
+	p, people := populationtest.Changing(seed, 24).Recent().Flooded(seed).Load(t)
+	stage := stageOf(p, people, seed)
+	stage.Threads, stage.Room = 2, 1<<18
+	stage.Lottery = load.Lottery{Number: 3, Most: true, Candidate: 1}
+	compare(t, stage, seed)
+}
+
 // A resolver that is brought just to a single restart has passed over those that repeat, and must take them up again.
 func TestRestartsGoOnAfterASingleOne(t *testing.T) {
 	const seed = 5201
