@@ -121,7 +121,7 @@ func (b *runRecord) checkApprovable(c Command) error {
 	case b.ApprovalsNeeded == 0:
 		return fault.Refusedf("run %s needs no approvals", b.Name).
 			WithFix("a record that does begins with `rollcall rehearse --actual --approvals N`")
-	case c.Format >= formatApprovedCorrections && known && phase <= b.Saved && b.Phases[phase].Irreversible &&
+	case c.Format >= formatApprovedCorrections && known && phase > 0 && phase <= b.Saved && b.LastIrreversible() > 0 &&
 		b.isOfCorrection(c):
 		return nil
 	case phase != b.Saved+1:

@@ -87,7 +87,7 @@ const (
 	formatAllLooks = 6
 	// formatOwnReasons lets a reason answer for earlier losses only if their sum needed it.
 	formatOwnReasons = 6
-	// formatApprovedCorrections takes approvals for another date of a saved irreversible step.
+	// formatApprovedCorrections takes approvals for another date of a saved step, once an irreversible one is saved.
 	formatApprovedCorrections = 6
 	// formatFinalTakeBacks refuses an approval that was sent before its take-back.
 	formatFinalTakeBacks = 6

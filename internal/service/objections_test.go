@@ -211,12 +211,21 @@ func TestCorrectingAnEarlierStepCannotWorsenAnApprovedOne(t *testing.T) {
 	must.Have(0, g.approve(step.Approval, ""))
 	must.Have(g.Step(t.Context(), step))
 	late := service.StepRequest{Run: g.run().Name, Step: "publish", PerformedAt: planDay(59), Correct: true, Reason: "so"}
-	err := computing(t, g.Cluster, func() error {
+	correct := func() error {
 		_, err := g.Step(t.Context(), late)
 		return err
-	})
+	}
+	err := computing(t, g.Cluster, correct)
 	if !strings.Contains(fmt.Sprint(err), "needs the approval") {
-		t.Errorf("got %v", err)
+		t.Fatalf("got %v", err)
+	}
+	seal := regexp.MustCompile("--seal ([^`]+)").FindStringSubmatch(fault.From(err).Fix)[1]
+	approval := service.ApproveRequest{Run: late.Run, Step: late.Step, Seal: seal, Reason: late.Reason}
+	if _, err := g.Approve(service.WithActor(t.Context(), "colleague"), approval); err != nil {
+		t.Fatalf("the approval that was asked for: %v", err)
+	}
+	if err := computing(t, g.Cluster, correct); err != nil {
+		t.Errorf("the approved correction: %v", err)
 	}
 }
 

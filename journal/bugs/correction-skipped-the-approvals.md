@@ -10,6 +10,6 @@ Found by: a test of the real cluster.
 
 **Test.** `TestACorrectionToAWorseDateNeedsTheApprovalsToo`.
 
-**What failed.** The first fix asked only about the irreversible step's own date. A tester got around it by moving `publish` away and back (three-corrections-skip-approval). `TestCorrectingAnEarlierStepCannotWorsenAnApprovedOne` tests that.
+**What failed.** The first fix asked only about the irreversible step's own date. A tester got around it by moving `publish` away and back (three-corrections-skip-approval). `TestCorrectingAnEarlierStepCannotWorsenAnApprovedOne` tests that. The second fix then asked for an approval of `publish` which the ledger refused, as that step can be undone (reversible-correction-cannot-be-approved). The test had stopped at the first refusal. It now goes on to approve and save the correction.
 
 **Cost.** Such a correction waits for a forecast.
