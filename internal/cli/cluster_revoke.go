@@ -84,11 +84,8 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 	})
 }
 
-// spare refuses to revoke a node that the cluster cannot do without. It brings the revocation's voters up to date.
+// spare refuses to revoke a replica that the journal cannot do without. It brings the revocation's voters up to date.
 func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.ShutOut, error) {
-	if revoke.Role == string(pki.Coordinator) && !embedded.Hosting(ctx) {
-		return revoke, m.CheckOtherCoordinator(ctx, revoke.Member)
-	}
 	if revoke.Role != string(pki.Replica) || len(revoke.Others) == 0 { // The ledger refuses that.
 		return revoke, nil
 	}

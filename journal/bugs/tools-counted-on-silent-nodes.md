@@ -6,8 +6,10 @@ Found by: tests on real processes.
 
 **Cause.** Each tool had a check of its own. They counted keys, or any message, or took silence for consent.
 
-**Fix.** The leader decides for a removal and a revocation alike, by who saves an entry just then (point 18). A coordinator goes only if another answers. `rotate` is refused beside another release, and `--finish` needs an answer from every node.
+**Fix.** The leader decides for a removal and a revocation alike, by who saves an entry just then (point 18). A coordinator is removed only if another answers. `rotate` is refused beside another release, and `--finish` needs an answer from every node.
 
 **Test.** `TestAChangeCountsOnlyOnReplicasThatSave`, `TestAChangeWaitsForTheRollCall`, `TestNoToolCountsOnASilentNode`.
+
+**What failed.** The first fix also refused to revoke the last coordinator that answered, so a leaked key stayed good. The case `core/s10-revoked-coordinator-keeps-worker` showed it. That refusal is gone, since the journal works without a coordinator: `TestTheLastCoordinatorThatAnswersCanBeRevoked`.
 
 **Cost.** One more entry for each change. A node that is gone for good must be removed or revoked before `--finish`.

@@ -156,7 +156,6 @@ func TestNoToolCountsOnASilentNode(t *testing.T) {
 	})
 	signal(t, syscall.SIGSTOP, silent...)
 	expectMessage(t, 3, "replica-3", "cluster", "revoke", dir, "replica-2")
-	expectMessage(t, 3, "no other coordinator", "cluster", "revoke", dir, "coordinator-1")
 	expectMessage(t, 3, "no other coordinator", "cluster", "remove", dir, "coordinator-1")
 	start(t, "cluster", "rotate", dir).expect(t, 0)
 	expectMessage(t, 4, "does not answer", "cluster", "rotate", dir, "--finish")
@@ -164,6 +163,16 @@ func TestNoToolCountsOnASilentNode(t *testing.T) {
 	c.healthy(t)
 	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
 	start(t, "cluster", "revoke", dir, "replica-2").expect(t, 0)
+}
+
+func TestTheLastCoordinatorThatAnswersCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := startUp(t, dir, "--replicas=3", "--coordinators=2")
+	silent := slices.DeleteFunc(c.healthy(t), func(n service.Node) bool { return n.Name != "coordinator-2" })
+	signal(t, syscall.SIGSTOP, silent...)
+	defer signal(t, syscall.SIGCONT, silent...)
+	start(t, "cluster", "revoke", dir, "coordinator-1").expect(t, 0)
 }
 
 func TestUpStartsAfterARemovalThatItsFolderMissed(t *testing.T) {
