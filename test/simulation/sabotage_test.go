@@ -267,7 +267,8 @@ var bugs = []bug{
 	},
 	{
 		name: "keep an approval across an amendment", file: "journal/approval.go",
-		from: ` || entry.Inputs != b.Inputs`, to: "",
+		// An amendment changes both the inputs and the seal.
+		from: ` || entry.Inputs != b.Inputs {`, to: " {\nbreak\n}\nif entry.Approves = seal; false {",
 		unit: "NeedsOtherOperators", caughtAs: "amends",
 	},
 	{
