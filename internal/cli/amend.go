@@ -197,7 +197,7 @@ func (a *app) addedBefore(
 		earlier := run
 		earlier.Population = changes[i-1].Population
 		// Each takes as long to try as the addition itself, and most only bring evidence.
-		grew, err := populationGrew(ctx, svc, earlier.Population, changes[i].Population)
+		grew, byRows, err := populationGrew(ctx, svc, earlier.Population, changes[i].Population)
 		if err != nil {
 			return nil, err
 		}
@@ -216,7 +216,7 @@ func (a *app) addedBefore(
 			return nil, cmp.Or(err, mistake)
 		}
 		mayRetract := func(e journal.Entry) bool { return e.Reason != "" }
-		if slices.ContainsFunc(changes[i+1:], mayRetract) && !a.stillStand(ctx, svc, run, files.added) {
+		if byRows && slices.ContainsFunc(changes[i+1:], mayRetract) && !a.stillStand(ctx, svc, run, files.added) {
 			return nil, mistake
 		}
 		return svc.Blob(ctx, run.Population)
@@ -244,13 +244,24 @@ func (a *app) stillStand(ctx context.Context, svc service.Service, run journal.R
 	return err == nil && !slices.ContainsFunc(revised.changes, alters)
 }
 
-func populationGrew(ctx context.Context, svc service.Service, from, to string) (bool, error) {
+// populationGrew also reports whether it gained rows, which are all that a retraction can take back.
+func populationGrew(ctx context.Context, svc service.Service, from, to string) (grew, byRows bool, err error) {
 	before, err := jobs.Manifest(ctx, svc, from)
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	after, err := jobs.Manifest(ctx, svc, to)
-	return err == nil && after.Items() > before.Items(), err
+	if err != nil {
+		return false, false, err
+	}
+	return after.Items() > before.Items(), listedIn(after.Groups) > listedIn(before.Groups), nil
+}
+
+func listedIn(groups []population.Group) (rows int) {
+	for _, g := range groups {
+		rows += g.Rows
+	}
+	return rows
 }
 
 // A revision is a run's population with more files, or with updates.

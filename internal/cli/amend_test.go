@@ -77,6 +77,7 @@ func TestARepeatedAdditionSavesNothingHoweverLate(t *testing.T) {
 	for round := range heads {
 		must.Have(add("promise.yaml", "mends: [{owners: [bank], from: 30d, add_keys: [K2]}]"))
 		must.Have(add("promise.yaml", "mends: [{owners: [bank], from: 40d, add_keys: [K2]}]"))
+		must.Have(add("more.yaml", "groups: [{name: more, count: 5}]"))
 		for i := range 6 {
 			heads[round] = must.Have(add("hosts.csv", fmt.Sprintf("id,users\nhost-%d,7\n", i))).Head
 		}
@@ -95,6 +96,9 @@ func TestARepeatedAdditionSavesNothingHoweverLate(t *testing.T) {
 	run, _, err := new(app).saveRevision(t.Context(), c, retraction, nil, amendedFiles{retractions: []string{wrong}})
 	must.Have(run, err)
 	must.Have(add("hosts.csv", "id,users\nhost-1,7\n"))
+	if again, err := add("more.yaml", "groups: [{name: more, count: 5}]"); again.Population != run.Population {
+		t.Errorf("a repeated group makes %d resolvers of %d: %v", again.Resolvers, run.Resolvers, err)
+	}
 	if _, err := add("hosts.csv", "id,users\nhost-0,7\n"); fault.KindOf(err) != fault.BadInput {
 		t.Errorf("an addition that restores nothing gives %v", err)
 	}

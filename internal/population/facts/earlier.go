@@ -129,7 +129,7 @@ func (d *derivation) earlierEntry(e earlierValue, position int) string {
 	return value.Join(value.OpRecord, entry...)
 }
 
-// earlierValues returns those of one setting. To be opaque is none, unless every candidate has fixed anchors.
+// earlierValues returns those of one setting.
 func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	var was, own event
 	events := d.datesOf(field)
@@ -162,7 +162,7 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 			was = event{is.Fact, e.at}
 		}
 		if was.differsFrom(is.Fact) {
-			if field != value.Updates || was.Value != opaque || was.fixesAnchors() {
+			if was.isDefinite() {
 				values = append(values, earlierValue{was.at, e.at, field, was.Value})
 			}
 			was.at = e.at
@@ -172,10 +172,29 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	return values
 }
 
+// isDefinite reports whether a fact gives a value. To be opaque is none, unless every candidate has fixed anchors.
+func (f *Fact) isDefinite() bool {
+	return f.Field != value.Updates || f.Value != opaque || f.fixesAnchors()
+}
+
+// commonDefaults has the defaults that a row can spell out, and that are the same for all software.
+var commonDefaults = map[int]string{
+	value.Validation: number(0), value.Updates: automatic, value.State: number(0), value.ForwardFirst: number(0),
+	value.ClockOffset: number(0), value.ClockDrift: number(0), value.Loss: number(0),
+	value.TCP: number(value.TCPOpen), value.Fragments: number(1), value.MTU: number(1500),
+}
+
+func (f *Fact) spelledOut() string {
+	if f.Value == value.Default {
+		return cmp.Or(commonDefaults[f.setting()], f.Value)
+	}
+	return f.Value
+}
+
 // differsFrom compares two values of a setting. How caches are listed is of no account.
 func (f *Fact) differsFrom(other *Fact) bool {
 	if f.Field != value.Upstream {
-		return f.Value != other.Value
+		return f.spelledOut() != other.spelledOut()
 	}
 	return !slices.Equal(cachesIn(f.Value), cachesIn(other.Value))
 }
@@ -228,10 +247,6 @@ func (d *derivation) mayHaveBeenSilent(at int64) bool {
 // corrects all before it.
 func (d *derivation) datesOf(field int) (events []event) {
 	since := noDate
-	if d.replacedDefaults()&(1<<field) != 0 {
-		usual := &Fact{Field: uint8(field), Value: value.Default, Turn: turnRegistered}
-		events = append(events, event{usual, d.date(d.registered.Row[value.ObservedAt])})
-	}
 	for i := range d.facts {
 		switch f := &d.facts[i]; {
 		case f.isGuess(), f.Value == "":
@@ -243,6 +258,13 @@ func (d *derivation) datesOf(field int) (events []event) {
 					events = append(events, event{f, at})
 				}
 			}
+		}
+	}
+	if d.replacedDefaults()&(1<<field) != 0 {
+		at := d.date(d.registered.Row[value.ObservedAt])
+		precedes := func(e event) bool { return int(e.Field) == field && e.at < at && e.isDefinite() }
+		if !slices.ContainsFunc(events, precedes) { // An empty cell replaces no value.
+			events = append(events, event{&Fact{Field: uint8(field), Value: value.Default, Turn: turnRegistered}, at})
 		}
 	}
 	slices.SortFunc(events, func(a, b event) int {

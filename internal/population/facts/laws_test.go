@@ -104,6 +104,30 @@ func TestADefaultOfADatedRowHasItsDate(t *testing.T) {
 	}
 }
 
+func TestAnEmptyCellOutranksNoEarlierValue(t *testing.T) {
+	t.Parallel()
+	const registered, said = "id,software,observed_at,learned\na,bind,5d,K1", "id,observed_at,validation\na,"
+	if got := verdicts(t, after(t, registered, said+"2d,off")); got != "fails fails" {
+		t.Errorf("it %s", got)
+	}
+	if got := verdicts(t, after(t, registered, said+"2d,off", said+"185d,enforcing")); got != "unknown unknown" {
+		t.Errorf("after a later row it %s", got)
+	}
+}
+
+func TestADefaultThatIsSpelledOutIsNoChange(t *testing.T) {
+	t.Parallel()
+	for name := range strings.FieldsSeq(
+		"validation updates state clock_offset clock_drift_ppm tcp fragments loss mtu forward_first") {
+		for i, sample := range samples[name][:2] {
+			pop := after(t, "id,observed_at,learned\na,5d,K1", "id,observed_at,"+name+"\na,150d,"+sample)
+			if got := written(t, pop); strings.Contains(got, "changed_by") != (i > 0) {
+				t.Errorf("%s %s gives\n%s", name, sample, got)
+			}
+		}
+	}
+}
+
 func TestALookCountsThatIsLaterThanItsRow(t *testing.T) {
 	t.Parallel()
 	for _, date := range []string{"", "50d"} {
