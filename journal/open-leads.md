@@ -16,6 +16,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **The gate**
 
 - With a shared certificate and no `--seal`, one objection that only the service finds can replace another unnoticed.
+- In a record of d9cac0c3, `destroy` asks again for the reason that `revoke` gave for a loosened limit, since no step of that release has set `TermsSince`.
 - A shortened `end` hid a later failure without an objection.
 - One random history passed the earlier gate wrongly, and has not repeated.
 
@@ -32,6 +33,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - In 10,000 histories, a later row turned one `fails` and four `unknown` into `validates`. The four are not traced.
 - After an upgrade from d9cac0c3 and retractions, some records keep an `assumed`, an opaque row or an observation that a record of this release would lose.
 - An undated update that 2ef3e40e merged cannot always be retracted. A change in that format which no update explains has one date for all its settings.
+- Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. A harmless older signal makes a dated row without keys `unknown`.
 - A dated row with `candidates` and no keys counts as a look.
 - Groups and owners are compared as bytes. `updates` from a signal's table has no history. `--set software` on signals or traffic counts as a fact.
 

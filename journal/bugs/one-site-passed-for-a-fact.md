@@ -11,3 +11,5 @@ Found by: reading an earlier fix.
 **Test.** `TestOneSiteIsOnlyAssumedUnlessAllWereCaptured`.
 
 **Cost.** None.
+
+A tester found this fix incomplete: no fact carries the mark, so a row that joins by an update lacks it, and no update settles it. Both are known issues. The mark should follow the site's own fact, as those of `tcp` and `edns` do.
