@@ -112,7 +112,12 @@ func storyThatFails(t *testing.T, b tab, cluster *servicetest.Cluster) {
 		}
 		b.do(chromedp.Navigate(serveWith(t, staged, Config{Patience: patience}) + "resolver?run=first&id=stuck-1"))
 		demand(t, "the failed story", b.text(), want)
-		run(b, chromedp.Evaluate[bool](`!!document.querySelector("main").toggleAttribute("data-refresh", false)`))
+		// A refresh that is under way would take the link away, but it replaces only the element that it began with.
+		run(b, chromedp.Evaluate[bool](`{
+			const main = document.querySelector("main"), still = main.cloneNode(true);
+			main.replaceWith(still);
+			still.toggleAttribute("data-refresh", false);
+		}`))
 		mend()
 		b.follow(chromedp.Click(chromedp.CSS("#retry")))
 		for patience < time.Minute && strings.Contains(b.text(), want) { // A busy machine may be too slow as well.

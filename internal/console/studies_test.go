@@ -71,7 +71,7 @@ func remediesSayWhoAndHow(t *testing.T, b tab, cluster *servicetest.Cluster) {
 	address := serve(t, cluster)
 	for name, want := range map[string]string{
 		"first": "rollcall rehearse 'my options/1/plan.yaml' --population 'my options/1/population.yaml' --seed 4711",
-		"real":  "rollcall amend real 'my options/1/plan.yaml' --population 'my options/1/population.yaml'",
+		"real":  "rollcall amend real 'my options/1/plan.yaml' --add-population 'my options/1/mends.yaml'",
 	} {
 		studied, scratch := must.Have(cluster.Run(t.Context(), name)), scratchOn(cluster)
 		result := must.Have(remedy.Find(t.Context(), scratch, studied, remedy.Query{}))
