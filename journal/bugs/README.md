@@ -240,6 +240,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [observation-gave-a-second-sighting](observation-gave-a-second-sighting.md) | An observed pending key always counted as seen twice |
 | [observation-hid-a-lag](observation-hid-a-lag.md) | A later observation, or a longer log, lifted a lag of the signals |
 | [observe-lost-a-race](observe-lost-a-race.md) | `observe` exited 4 if a colleague moved a date meanwhile |
+| [observe-panicked-on-an-unread-plan](observe-panicked-on-an-unread-plan.md) | `observe` panicked when an earlier plan could not be read |
 | [obsolete-forecast-was-not-marked](obsolete-forecast-was-not-marked.md) | An obsolete `go` stayed unmarked in the journal |
 | [odd-study-broke-the-record](odd-study-broke-the-record.md) | An odd study broke the record |
 | [offline-candidate-was-go](offline-candidate-was-go.md) | An opaque resolver with a candidate that never ran was a go |

@@ -11,3 +11,5 @@ Found by: tests of computing under faults.
 **Test.** `TestEachCacheAboveAResolverIsFollowedOnce`.
 
 **Cost.** None.
+
+The count of denials, which came later, made the same mistake. It showed as `TestARevisionGivesWhatACensusWould` running for many minutes.

@@ -39,6 +39,13 @@ type pathFinder struct {
 	cacheAt CacheAt
 	paths   []DenialPath
 	err     error
+	asked   map[askedCache]bool
+}
+
+// An askedCache is all that the paths above a cache depend on, however many ways lead to it.
+type askedCache struct {
+	index, buffer int
+	span          keyset.Span
 }
 
 // addResolver is given the buffer of the client that asks it.
@@ -74,6 +81,14 @@ func (f *pathFinder) addBehaviour(b *population.Behaviour, home int, span keyset
 		f.add(p)
 	}
 	for _, index := range b.Upstreams {
+		ask := askedCache{index, p.Buffer, span}
+		if f.asked[ask] {
+			continue
+		}
+		if f.asked == nil {
+			f.asked = map[askedCache]bool{}
+		}
+		f.asked[ask] = true
 		cache, err := f.cacheAt(index)
 		f.err = cmp.Or(f.err, err)
 		if err == nil {

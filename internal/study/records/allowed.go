@@ -21,8 +21,11 @@ func (r *Run) UsersGained(ctx context.Context) (gained int64, _ error) {
 		return 0, nil
 	}
 	plans, err := service.PlansSinceReason(ctx, r.service, r.Whole)
+	if err != nil {
+		return 0, err
+	}
 	for _, earlier := range plans {
 		gained = max(gained, r.UsersAllowedBy(r.Job.Plan())-r.UsersAllowedBy(earlier))
 	}
-	return gained, err
+	return gained, nil
 }
