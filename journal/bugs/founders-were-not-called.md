@@ -12,4 +12,4 @@ Found by: a review of the packaged units, and tests on real processes.
 
 **Cost.** Each replica tries one connection a second to each removed replica's last address, for good. Those that an earlier release removed are called only if they are founders and a survivor's cluster file still lists them.
 
-**Still open.** An image that is two rotations old accepts no present certificate, so it cannot be told. That needs every endorsement in each chain. A first version also forgot the removed replicas at a recovery (`TestARecoveryRemembersTheRemovedReplicas`).
+**Second attempt.** An image that was two rotations old accepted no present certificate, and its caller did not accept it. Each certificate now comes with all endorsements, some 500 bytes for each rotation, and the caller takes every earlier authority (`TestAHeraldReachesAnImageOfAnyAge`). Certificates of d9cac0c3 bring one endorsement until the next rotation. A first version also forgot the removed replicas at a recovery (`TestARecoveryRemembersTheRemovedReplicas`).

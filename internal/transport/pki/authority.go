@@ -33,8 +33,8 @@ const (
 type Authority struct {
 	// pair holds its own certificate, and then those of the authorities that it has replaced, the latest first.
 	pair tls.Certificate
-	// endorsement is its own certificate as its predecessor has signed it, if it has one.
-	endorsement []byte
+	// endorsements holds the same certificates but the first authority's, each as its predecessor has signed it.
+	endorsements [][]byte
 }
 
 // NewAuthority creates a cluster identity that no existing node accepts.
@@ -52,8 +52,8 @@ func NewNamedAuthority(cluster string) (*Authority, error) {
 	return &Authority{pair: pair}, err
 }
 
-// Successor returns a new authority for the same cluster. Members who know only a accept its certificates,
-// since each comes with a's endorsement.
+// Successor returns a new authority for the same cluster. Members who know only a, or an earlier one, accept its
+// certificates, since each comes with all endorsements.
 func (a *Authority) Successor() (*Authority, error) {
 	next, err := NewNamedAuthority(a.Cluster())
 	if err != nil {
@@ -62,8 +62,9 @@ func (a *Authority) Successor() (*Authority, error) {
 	next.pair.Certificate = append(next.pair.Certificate, a.pair.Certificate...)
 	template := *next.pair.Leaf
 	template.SerialNumber, template.AuthorityKeyId = nil, a.pair.Leaf.SubjectKeyId
-	next.endorsement, err = x509.CreateCertificate(
+	endorsement, err := x509.CreateCertificate(
 		rand.Reader, &template, a.pair.Leaf, template.PublicKey, a.pair.PrivateKey)
+	next.endorsements = append([][]byte{endorsement}, a.endorsements...)
 	return next, err
 }
 
@@ -98,24 +99,39 @@ func (a *Authority) lineage() ([]*x509.Certificate, error) {
 	return x509.ParseCertificates(slices.Concat(a.pair.Certificate...))
 }
 
-func (a *Authority) endorsementFile(dir string) string {
-	return filepath.Join(dir, "endorsements", a.KeyID())
+func endorsementFile(dir string, of *x509.Certificate) string {
+	return filepath.Join(dir, "endorsements", KeyID(of))
 }
 
 // LoadAuthority reads what [Authority.Save] wrote to dir.
 func LoadAuthority(dir string) (*Authority, error) {
 	pair, err := loadPair(filepath.Join(dir, authorityCertFile), filepath.Join(dir, authorityKeyFile))
-	a := &Authority{pair: pair}
-	if len(pair.Certificate) > 1 {
-		a.endorsement, err = os.ReadFile(a.endorsementFile(dir))
+	if err != nil {
+		return nil, err
 	}
-	return a, err
+	a := &Authority{pair: pair}
+	all, err := a.lineage()
+	if err != nil {
+		return nil, err
+	}
+	for _, authority := range all[:len(all)-1] {
+		endorsement, err := os.ReadFile(endorsementFile(dir, authority))
+		if err != nil {
+			return nil, err
+		}
+		a.endorsements = append(a.endorsements, endorsement)
+	}
+	return a, nil
 }
 
 // Save writes the authority, private key included, to dir. An interrupted save leaves it or what was there before.
 func (a *Authority) Save(dir string) error {
-	if a.endorsement != nil {
-		if err := atomicfile.Write(a.endorsementFile(dir), a.endorsement); err != nil {
+	all, err := a.lineage()
+	if err != nil {
+		return err
+	}
+	for i, endorsement := range a.endorsements {
+		if err := atomicfile.Write(endorsementFile(dir, all[i]), endorsement); err != nil {
 			return err
 		}
 	}
@@ -144,9 +160,7 @@ func (a *Authority) Issue(peer Peer, hosts ...string) (*Identity, error) {
 	if err != nil {
 		return nil, err
 	}
-	if a.endorsement != nil {
-		pair.Certificate = append(pair.Certificate, a.endorsement)
-	}
+	pair.Certificate = append(pair.Certificate, a.endorsements...)
 	authorities, err := a.lineage()
 	if err != nil {
 		return nil, err

@@ -33,10 +33,12 @@ func poolOf(certs ...*x509.Certificate) *x509.CertPool {
 	return pool
 }
 
-// endorsed returns the successor of the current authority, if a member's chain brings one.
+// endorsed returns the authority that a member's chain brings, if endorsements lead to it from the current one.
 func (c *credentials) endorsed(chain []*x509.Certificate) []*x509.Certificate {
-	if len(chain) > 1 && chain[1].IsCA && chain[1].CheckSignatureFrom(c.authorities[0]) == nil {
-		return chain[1:2]
+	for i := 1; i < len(chain) && chain[i].IsCA && (i == 1 || chain[i-1].CheckSignatureFrom(chain[i]) == nil); i++ {
+		if chain[i].CheckSignatureFrom(c.authorities[0]) == nil {
+			return chain[1:2]
+		}
 	}
 	return nil
 }
@@ -55,8 +57,12 @@ func (c *credentials) issuerOf(chain []*x509.Certificate) *x509.Certificate {
 // It must note nothing, since TLS has yet to prove that the other end holds the key.
 func (id *Identity) checkChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
 	c := id.current.Load()
+	return c.checkChain(chain, c.trusted(), usage)
+}
+
+func (c *credentials) checkChain(chain, trusted []*x509.Certificate, usage x509.ExtKeyUsage) error {
 	issuer := c.issuerOf(chain)
-	if !slices.ContainsFunc(slices.Concat(c.trusted(), c.endorsed(chain)), issuer.Equal) {
+	if !slices.ContainsFunc(slices.Concat(trusted, c.endorsed(chain)), issuer.Equal) {
 		return x509.UnknownAuthorityError{Cert: chain[0]}
 	}
 	_, err := chain[0].Verify(x509.VerifyOptions{Roots: poolOf(issuer), KeyUsages: []x509.ExtKeyUsage{usage}})

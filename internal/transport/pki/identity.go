@@ -135,15 +135,16 @@ func (id *Identity) PeerTLS(server Peer) *tls.Config {
 	return id.clientTLS(func(peer Peer) bool { return peer == server })
 }
 
-// HeraldTLS is PeerTLS, but also accepts a key that is revoked. It is for calls that neither tell a secret nor ask.
+// HeraldTLS is PeerTLS, but also accepts a key that is revoked, and every earlier authority.
+// It is for calls that neither tell a secret nor ask.
 func (id *Identity) HeraldTLS(server Peer) *tls.Config {
 	config := id.PeerTLS(server)
-	verify := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := verify(state); !errors.Is(err, ErrRevoked) {
-			return err
+		if peer, err := PeerOf(state.PeerCertificates[0]); err != nil || peer != server {
+			return ErrStranger
 		}
-		return nil
+		c := id.current.Load()
+		return c.checkChain(state.PeerCertificates, c.authorities, x509.ExtKeyUsageServerAuth)
 	}
 	return config
 }

@@ -12,9 +12,7 @@ import (
 
 // accepts reports whether a client takes the certificates that a server shows.
 func accepts(client, server *pki.Identity) bool {
-	shown := must.Have(server.ServerTLS().GetCertificate(nil)).Certificate
-	chain := must.Have(x509.ParseCertificates(slices.Concat(shown...)))
-	return client.ClientTLS(pki.Replica).VerifyConnection(tls.ConnectionState{PeerCertificates: chain}) == nil
+	return client.ClientTLS(pki.Replica).VerifyConnection(tls.ConnectionState{PeerCertificates: chainOf(server)}) == nil
 }
 
 func TestWhoIsTrustedAcrossRotations(t *testing.T) {
@@ -29,6 +27,7 @@ func TestWhoIsTrustedAcrossRotations(t *testing.T) {
 	finished.Revoked.Add(first.KeyID())
 	for what, right := range map[string]bool{
 		"old files take the next authority":       accepts(member(first), member(second)),
+		"and every later one":                     accepts(member(first), member(must.Have(third.Successor()))),
 		"new files take the last one":             accepts(member(second), member(first)),
 		"but not once it is revoked":              !accepts(finished, member(first)) && accepts(finished, member(second)),
 		"nor the one before it":                   !accepts(member(third), member(first)),
@@ -38,5 +37,30 @@ func TestWhoIsTrustedAcrossRotations(t *testing.T) {
 		if !right {
 			t.Errorf("want that %s", what)
 		}
+	}
+}
+
+func chainOf(member *pki.Identity) []*x509.Certificate {
+	shown := must.Have(member.ServerTLS().GetCertificate(nil)).Certificate
+	return must.Have(x509.ParseCertificates(slices.Concat(shown...)))
+}
+
+func TestAHeraldReachesAnImageOfAnyAge(t *testing.T) {
+	peer, authority := pki.Peer{Name: "replica-1", Role: pki.Replica}, must.Have(pki.NewAuthority())
+	image := must.Have(authority.Issue(peer))
+	stranger := must.Have(must.Have(must.Have(pki.NewNamedAuthority(authority.Cluster())).Successor()).Issue(peer))
+	takes := func(config *tls.Config, chain []*x509.Certificate) bool {
+		return config.VerifyConnection(tls.ConnectionState{PeerCertificates: chain}) == nil
+	}
+	for rotations := range 5 {
+		survivor := must.Have(authority.Issue(pki.Peer{Name: "replica-4", Role: pki.Replica}))
+		if !takes(survivor.HeraldTLS(peer), chainOf(image)) || !takes(image.ServerTLS(), chainOf(survivor)) {
+			t.Errorf("after %d rotations, the call fails", rotations)
+		}
+		spliced := slices.Concat(chainOf(stranger), chainOf(survivor)[1:])
+		if takes(survivor.HeraldTLS(peer), spliced) || takes(image.ServerTLS(), spliced) {
+			t.Errorf("after %d rotations, a stranger passes with the cluster's endorsements", rotations)
+		}
+		authority = must.Have(authority.Successor())
 	}
 }
