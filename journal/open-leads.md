@@ -6,20 +6,13 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 - Founders that cannot keep their mark, and hear no survivor for 2.5 s, begin again. Replicas that an earlier release removed are called only while a survivor's cluster file lists them.
 - A cold start still waits for a leader whose removal was cut short. Only the command's words changed.
-- During an upgrade, revoking a replica counts keys, and not who is up. A dry run there passed a worsening correction without approvals.
+- During an upgrade, revoking a replica counts keys, and not who is up.
 - A moved coordinator needs every folder copied.
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
 - Once, a play stopped when its large worker was away for 20 s and only a small one was left.
 - Once each, on a crowded machine: a newcomer got no vote in 30 s after an upgrade from 2ef3e40e, and a `remedy` in `TestTheRulesOfAChange` made no progress.
 - `TestAnEarlyNoGo` (`-budgets 1`) saw no early `no-go` in one of two runs beside the other checks. It is not traced, and CI does not run it yet.
 - `TestEveryRound` and `TestThePlay` miss a planted range that counts twice. Only the simulation catches it.
-
-**The gate**
-
-- With a shared certificate and no `--seal`, one objection that only the service finds can replace another unnoticed.
-- In a record of d9cac0c3, `destroy` asks again for the reason that `revoke` gave for a loosened limit, since no step of that release has set `TermsSince`.
-- A shortened `end` hid a later failure without an objection.
-- One random history passed the earlier gate wrongly, and has not repeated.
 
 **Verdicts**
 

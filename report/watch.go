@@ -38,6 +38,8 @@ type Look struct {
 	Unsure bool `json:"unsure,omitempty"`
 	// Sources counts those that asked for the keys.
 	Sources int64 `json:"sources,omitempty"`
+	// Jumped names the blob in which a run keeps the addresses that jumped, so that the gate can weigh them again.
+	Jumped string `json:"jumped,omitempty"`
 }
 
 // Subject names what was looked at.
@@ -51,7 +53,7 @@ func (l Look) Subject() string {
 // Equal reports whether two looks are the same in every part.
 func (l Look) Equal(other Look) bool {
 	return l.Site == other.Site && l.At.Equal(other.At) && slices.Equal(l.Departures, other.Departures) &&
-		l.Unsure == other.Unsure && l.Sources == other.Sources
+		l.Unsure == other.Unsure && l.Sources == other.Sources && l.Jumped == other.Jumped
 }
 
 // DepartsLike reports whether two looks found the same departures.

@@ -24,6 +24,7 @@ func (l *Ledger) amend(b *runRecord, c Command) error {
 	}
 	if request.Inputs != b.Inputs {
 		l.recallSetbacks(b, c)
+		b.noteShown(c)
 		b.amend(c, approvers)
 	} else if c.Format >= formatKeptWords && b.Actual && !b.hasWords(c.Note, request.Reason) {
 		b.append(c.At, c.wordedAmendment())
@@ -44,6 +45,7 @@ func (b *runRecord) amend(c Command, approvers []string) {
 	entry.Loosens, entry.Changes = request.Loosens, request.Changes
 	if request.Model != b.Model {
 		entry.Kind = KindModelChange
+		b.recallTerms(c)
 	}
 	if corrects := request.Corrects; corrects != nil {
 		entry.Kind, entry.Step = KindCorrection, corrects.Step
@@ -74,6 +76,9 @@ func (b *runRecord) amend(c Command, approvers []string) {
 	}
 	b.changeInputs(c, request.Outline, entry)
 	b.noteTimely(c)
+	if request.KeepsRoot {
+		b.SameRoot = append(slices.Clip(b.SameRoot), len(b.Entries))
+	}
 	b.Forecasts = b.Actual && c.Format >= formatForecasts
 
 	entry = b.Entries[len(b.Entries)-1]
@@ -95,6 +100,20 @@ func (b *runRecord) amend(c Command, approvers []string) {
 		b.Amendments = append(slices.Clip(b.Amendments), shown)
 	}
 	b.advance(c.At, c.Actor)
+}
+
+// recallTerms finds the TermsSince of a run whose steps did not yet set it: the last that gave a reason for a turn.
+func (b *runRecord) recallTerms(c Command) {
+	if c.Format < formatWholeSeals || !b.Actual || b.modelNumber() >= modelWholeResults {
+		return
+	}
+	var turned bool
+	for _, entry := range b.Entries {
+		turned = turned || entry.Kind == KindTurn
+		if phase, kept := b.Find(entry.Step); turned && entry.Kind == KindStep && kept && b.Phases[phase].Irreversible {
+			b.TermsSince, turned = entry.Seq, false
+		}
+	}
 }
 
 func (b *runRecord) hasWords(note, reason string) bool {

@@ -34,6 +34,9 @@ type Command struct {
 	// in the journal. After any more, the command fails with ErrStale.
 	Deletions *int `json:"deletions,omitempty"`
 
+	// Shown is set on an amendment or a finding, if the run stands before an irreversible step.
+	Shown Shown `json:"shown,omitzero"`
+
 	Register *Register      `json:"register,omitempty"`
 	Branch   *Branch        `json:"branch,omitempty"`
 	Step     *Step          `json:"step,omitempty"`
@@ -145,6 +148,8 @@ type Amend struct {
 	Exempt bool `json:"exempt,omitempty"`
 	// Prolongs is set if it would be Exempt but for a later end.
 	Prolongs bool `json:"prolongs,omitempty"`
+	// KeepsRoot is set if it brings another plan, under which the root shows the same up to the next step.
+	KeepsRoot bool `json:"keeps_root,omitempty"`
 	// Left counts the resolvers whose ids it drops.
 	Left Size `json:"left,omitzero"`
 	// Shed is how many fewer users those who stay have between them. It may be negative.
@@ -219,9 +224,9 @@ func (c Command) Lists() (sums [][32]byte) {
 	case c.Amend != nil:
 		hashes = c.Amend.Stakes.lists()
 	case c.Observe != nil:
-		for _, log := range c.Observe.Logs {
-			hashes = append(hashes, log.Hash)
-		}
+		hashes = Entry{Logs: c.Observe.Logs}.Lists()
+	case c.Watched != nil:
+		hashes = Entry{Watch: c.Watched.Looks}.Lists()
 	}
 	for _, hash := range hashes {
 		sum, _ := parseHash(hash) // No blob has the hash zero.

@@ -35,6 +35,9 @@ func (r Run) CheckCorrection(c Correction, reason string) error {
 	return nil
 }
 
+// GuardsCorrections reports whether one that worsens a decision needs approvals.
+func (r Run) GuardsCorrections() bool { return r.ApprovalsNeeded > 0 && r.LastIrreversible() > 0 }
+
 // checkCorrection lets a correction be repeated exactly. Otherwise it must change the date.
 func (b *runRecord) checkCorrection(request Amend) error {
 	c := request.Corrects

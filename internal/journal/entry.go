@@ -113,3 +113,16 @@ type History struct {
 	LastSafePoint *string `json:"last_safe_point"`
 	Head          string  `json:"head"`
 }
+
+// Lists returns the hashes of the logs and the lists of jumps that the entry names.
+func (e Entry) Lists() (hashes []string) {
+	for _, log := range e.Logs {
+		hashes = append(hashes, log.Hash)
+	}
+	for _, look := range e.Watch {
+		if look.Jumped != "" {
+			hashes = append(hashes, look.Jumped)
+		}
+	}
+	return hashes
+}

@@ -39,7 +39,9 @@ func (r rollover) apply(c journal.Command) (journal.Run, error) {
 func (r rollover) run() journal.Run { return must.Have(r.Run("real")) }
 
 func (r rollover) objections(run journal.Run) string {
-	return must.Have(r.Objections(run, journal.Found{}, time.Time{})).String()
+	var shown report.Report
+	must.Have(0, r.Object(&shown, run, journal.Found{}, time.Time{}))
+	return shown.Objections.String()
 }
 
 func (r rollover) sealAll(decision report.Decision) journal.Run {

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/report"
@@ -22,19 +23,35 @@ func standingLacks(findings []Entry) []report.Lack {
 			}
 		}
 	}
-	for _, entry := range findings {
-		for _, id := range entry.Signals.Heard {
-			since := byID[id].Day
-			if entry.Signals.Day.After(since) && (!entry.savedEarly() || IsAhead(since, entry.SavedAt)) {
-				delete(byID, id)
+	lacks := slices.SortedFunc(maps.Values(byID), func(a, b report.Lack) int { return strings.Compare(a.ID, b.ID) })
+	return Unheard(lacks, findings)
+}
+
+// Unheard returns those of some lacks whose resolvers no entry has heard since.
+func Unheard(lacks []report.Lack, entries []Entry) (unheard []report.Lack) {
+	heardIn := map[string][]*Entry{}
+	for i, entry := range entries {
+		if entry.Signals != nil {
+			for _, id := range entry.Signals.Heard {
+				heardIn[id] = append(heardIn[id], &entries[i])
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(byID), func(a, b report.Lack) int { return strings.Compare(a.ID, b.ID) })
+	for _, lack := range lacks {
+		if !slices.ContainsFunc(heardIn[lack.ID], func(e *Entry) bool { return e.BringsNews(e.Signals.Day, lack) }) {
+			unheard = append(unheard, lack)
+		}
+	}
+	return unheard
 }
 
-// summedLacks words the run's Lacks if they have more users than the last finding with any had to spare.
-func (b *runRecord) summedLacks() string {
+// BringsNews reports whether the entry's signals of some day are later than a lack, and were not saved too early.
+func (e Entry) BringsNews(day time.Time, of report.Lack) bool {
+	return day.After(of.Day) && (!IsAhead(day, e.SavedAt) || IsAhead(of.Day, e.SavedAt))
+}
+
+// summedLacks holds the run's Lacks against what the last finding with any had to spare. A Review knows better.
+func (b *runRecord) summedLacks() *Lacking {
 	var users, spare int64
 	for _, lack := range b.Lacks {
 		users += min(max(lack.Users, 0), b.Users)
@@ -44,9 +61,13 @@ func (b *runRecord) summedLacks() string {
 			spare = max(entry.Signals.Spare, 0)
 		}
 	}
-	if users <= spare {
+	return &Lacking{users, spare}
+}
+
+func (l *Lacking) obstacle() string {
+	if l.Users <= l.Spare {
 		return ""
 	}
-	return "the saved signals together lag the forecast (registered resolvers with " + display.Plural(users, "user") +
+	return "the saved signals together lag the forecast (registered resolvers with " + display.Plural(l.Users, "user") +
 		" contradict it)"
 }

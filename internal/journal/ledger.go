@@ -238,7 +238,7 @@ func (l *Ledger) takeUp(names []string) {
 
 // changed records that a command has changed a run.
 func (l *Ledger) changed(b *runRecord, c Command) {
-	b.noteObjections(c)
+	b.noteObjections(c, Found{Review: c.Shown.After})
 	l.version++
 	b.Version = l.version
 	l.remember(c, b.Name)

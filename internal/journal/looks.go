@@ -12,13 +12,19 @@ import (
 type savedLook struct {
 	report.Look
 	entry *Entry
+	// root counts the earlier changes of plan that asked something else of the root.
+	root int
 }
 
 // looks returns all that a run has saved, in that order.
 func (b *runRecord) looks() (looks []savedLook) {
+	var root int
 	for i := range b.Entries {
+		if i > 0 && b.Entries[i].Plan != b.Entries[i-1].Plan && !slices.Contains(b.SameRoot, b.Entries[i].Seq) {
+			root++
+		}
 		for _, look := range b.Entries[i].Watch {
-			looks = append(looks, savedLook{look, &b.Entries[i]})
+			looks = append(looks, savedLook{look, &b.Entries[i], root})
 		}
 	}
 	return looks
@@ -39,7 +45,8 @@ func (s savedLook) outranks(older savedLook) bool {
 	if s.Site != older.Site || s.compare(older) <= 0 || !s.IsAsThorough(older.Look) || s.isDrill() && !older.isDrill() {
 		return false
 	}
-	sameInputs := s.entry.Plan == older.entry.Plan && (s.Site != "" || s.entry.Population == older.entry.Population)
+	sameUsers := s.Site != "" || s.Jumped != "" || s.entry.Population == older.entry.Population
+	sameInputs := s.root == older.root && sameUsers
 	return s.entry.Seq > older.entry.Seq || sameInputs && (older.isDrill() || s.entry.SavedAt.After(older.At))
 }
 

@@ -16,10 +16,11 @@ type Found struct {
 	// Foreseen is some evidence that was entered before its date and has not been taken back: see Arrivals.
 	Foreseen  *Evidence  `json:"foreseen,omitempty"`
 	LostUsers *LostUsers `json:"lost_users,omitempty"`
+	// Helped lists the steps that would be no go without an amendment which came before the bad news.
+	Helped []string `json:"helped,omitempty"`
 	// Loosened lists the steps whose go may rest on looser limits, or an earlier end, than the run has had.
 	Loosened []string `json:"loosened,omitempty"`
-	// Reviewed holds the days that matter of the saved logs, compared with the present forecast, if any day lags.
-	Reviewed []report.Signals `json:"reviewed,omitempty"`
+	Review
 	// Unchecked says why they could not all be looked for.
 	Unchecked string `json:"unchecked,omitempty"`
 }
@@ -72,19 +73,22 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 		all.add(objection{text: b.shortfall(i, b.Saved)})
 	}
 	isGo := b.IsGoFrom(b.Saved)
-	all.addIf(len(b.Turned) > 0, "an amendment turned "+strings.Join(b.Turned, ", ")+" into a go")
-	if b.Signals.Lags() {
-		all.add(objection{text: b.Signals.String()})
+	turned := b.turnedWith(c.Step.Helped)
+	all.addIf(len(turned) > 0, "an amendment turned "+strings.Join(turned, ", ")+" into a go")
+	signals, departures := b.reviewedSignals(c.Step.Review), b.departures(c.Step.Review)
+	if signals.Lags() {
+		all.add(objection{text: signals.String()})
 	}
-	all.add(objection{text: b.summedLacks()})
-	all.addIf(b.departures().Departs(), b.departures().String())
+	all.add(objection{text: cmp.Or(c.Step.Lacking, b.summedLacks()).obstacle()})
+	all.addIf(departures.Departs(), departures.String())
 	all.addIf(isGo && (b.Promised || b.PromisedInstalls), "the go rests on promises")
 	all.addIf(isGo && b.Guessed, "the go rests on what was assumed for want of input")
 	all.addIf(b.DroppedInDoubt, "an amendment dropped resolvers while the run rested on promises or assumptions")
 	all.addIf(b.Unassumed, "an amendment deleted an assumption without answering it")
 	all.addFound(c.Step.Found, false)
-	all.add(objection{text: b.lagOnDate(c), dated: true})
-	all.add(b.reviewedLag(c, c.Step.Reviewed))
+	if !signals.Lags() {
+		all.add(b.lagOnDate(c, c.Step.Review))
+	}
 	all.add(b.outdatedSignals(c))
 	all.add(b.lateEvidence(c))
 	all.add(b.earlyEvidence(c))
@@ -92,9 +96,17 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	if forecast != nil {
 		b.objectOnDate(&all, forecast.Run)
 		all.addFound(c.Step.FoundOnDate, true)
-		all.add(b.reviewedLag(c, c.Step.FoundOnDate.Reviewed))
+		if onDate := c.Step.FoundOnDate.Review; len(onDate.Days) > 0 {
+			all.add(b.lagOnDate(c, onDate))
+		}
 	}
 	return all
+}
+
+// turnedWith adds to the run's turns those that another order of its amendments would have brought.
+func (b *runRecord) turnedWith(helped []string) []string {
+	isTurned := func(step string) bool { return slices.Contains(b.Turned, step) }
+	return slices.Concat(b.Turned, slices.DeleteFunc(slices.Clone(helped), isTurned))
 }
 
 func (all *objections) addFound(found Found, dated bool) {
@@ -108,21 +120,6 @@ func (all *objections) addFound(found Found, dated bool) {
 	if found.Unchecked != "" {
 		all.add(objection{"part of the record cannot be checked (" + found.Unchecked + ")", "unchecked", dated})
 	}
-}
-
-// reviewedLag objects to a lag of the saved logs, now or on the step's date, of which their findings do not tell.
-func (b *runRecord) reviewedLag(c Command, days []report.Signals) objection {
-	lag, saved := report.Standing(days), b.Signals
-	dated := !lag.Lags()
-	if dated {
-		later := func(day report.Signals) bool { return day.Day.After(c.Step.PerformedAt) }
-		lag = report.Standing(slices.DeleteFunc(slices.Clone(days), later))
-		saved = standingOn(c.Step.PerformedAt, b.findings())
-	}
-	if !lag.Lags() || saved.Lags() && saved.Users >= lag.Users && slices.Equal(saved.Lagging, lag.Lagging) {
-		return objection{}
-	}
-	return objection{text: lag.String(), dated: dated}
 }
 
 // shortfall words the worst decision of a phase on any seed. It is empty for a go.
@@ -167,19 +164,21 @@ func (b *runRecord) asPlanned(format int, now time.Time, found Found) objections
 	return b.objections(Command{Format: format, At: now, Step: step, dryRun: true}, nil)
 }
 
-// Objections lists those to a run's next step on its planned date. It fails with ErrStale if the seal has changed.
-func (l *Ledger) Objections(run Run, found Found, now time.Time) (texts report.Objections, _ error) {
+// Object gives a report the objections to a run's next step on its planned date, and the findings behind them.
+// It fails with ErrStale if the seal has changed.
+func (l *Ledger) Object(to *report.Report, run Run, found Found, now time.Time) error {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	b := l.peek(run.Name)
 	if b == nil || b.approval() != run.Approval {
-		return nil, cmp.Or(l.failure(), error(ErrStale))
+		return cmp.Or(l.failure(), error(ErrStale))
 	}
 	for _, o := range b.asPlanned(CommandFormat, now, found) {
 		if o.dated {
 			o.text += " (if that keeps its planned date)"
 		}
-		texts = append(texts, o.text)
+		to.Objections = append(to.Objections, o.text)
 	}
-	return texts, nil
+	to.Signals, to.Watch = b.reviewedSignals(found.Review), b.reviewedWatch(found.Review)
+	return nil
 }

@@ -42,6 +42,8 @@ type runRecord struct {
 	Timely []int `json:"timely,omitempty"`
 	// Additive lists those that are known to have taken no evidence back.
 	Additive []int `json:"additive,omitempty"`
+	// SameRoot lists the amendments whose new plan asks nothing else of the root.
+	SameRoot []int `json:"same_root,omitempty"`
 	// Foreseen is the date of evidence that was entered before that date had come, for steps up to format 3.
 	Foreseen time.Time `json:"foreseen,omitzero"`
 }

@@ -17,8 +17,6 @@ type Observe struct {
 	// Logs holds those of its signals that the run lacked when it had so many KnownLogs.
 	Logs      []SavedLog `json:"logs,omitempty"`
 	KnownLogs int        `json:"known_logs,omitempty"`
-	// Reviewed is set if the earlier logs lag the present forecast on some day, which these may change.
-	Reviewed bool `json:"reviewed,omitempty"`
 	// Tags adds to the run's KeyTags.
 	Tags map[string]string `json:"tags,omitempty"`
 }
@@ -76,7 +74,9 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	}
 	b.nameTags(c.Observe.Tags)
 	before, news := b.findings(), b.news(c)
-	shown := b.asPlanned(c.Format, c.At, Found{})
+	shown := b.asPlanned(c.Format, c.At, c.Shown.Before)
+	unsure := b.missed(c.Shown, func(e Entry) bool { return e.Signals != nil })
+	b.noteShown(c)
 	if len(fresh) > 0 {
 		news[len(news)-1].Logs = fresh
 	}
@@ -95,7 +95,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		if worse && b.Actual && c.Format < formatWholeSeals {
 			b.LastLag = b.Head
 		}
-		if worse || c.Observe.Reviewed && len(fresh) > 0 || !slices.Equal(shown, b.asPlanned(c.Format, c.At, Found{})) {
+		if worse || unsure || !slices.Equal(shown, b.asPlanned(c.Format, c.At, Found{Review: c.Shown.After})) {
 			b.revise(c)
 		}
 	} else {
@@ -197,15 +197,16 @@ func standingOn(date time.Time, findings []Entry) *report.Signals {
 	return standingOf(slices.DeleteFunc(slices.Clone(findings), later))
 }
 
-// lagOnDate words a lag that only signals from after a real rollover's step have lifted.
-func (b *runRecord) lagOnDate(c Command) string {
-	if c.Format < formatLagByKey || !b.Actual || b.Signals.Lags() {
-		return ""
+// lagOnDate objects to a lag that stood on the date of a real rollover's step.
+func (b *runRecord) lagOnDate(c Command, review Review) objection {
+	then := standingOn(c.Step.PerformedAt, b.reviewedFindings(review))
+	switch {
+	case c.Format < formatLagByKey || !then.Lags():
+		return objection{}
+	case b.reviewedSignals(review).Lags():
+		return objection{text: then.String(), dated: true}
 	}
-	if then := standingOn(c.Step.PerformedAt, b.findings()); then.Lags() {
-		return then.String() + ", with better news only from after the step"
-	}
-	return ""
+	return objection{text: then.String() + ", with better news only from after the step", dated: true}
 }
 
 // hasFinding reports whether the run has the command's finding already, in the same operator's words.

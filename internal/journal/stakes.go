@@ -16,6 +16,16 @@ type Stakes struct {
 	Installs []PastInstall `json:"installs,omitempty"`
 	// Falls is in order, since the last irreversible step that gave a reason.
 	Falls []Fall `json:"falls,omitempty"`
+	// Resettings is in order, since the last irreversible step.
+	Resettings []Resetting `json:"resettings,omitempty"`
+}
+
+// A Resetting is an update that changed how some resolvers behave.
+type Resetting struct {
+	// From and To are the populations on either side of it, and Lists name blobs with the ids.
+	From  string   `json:"from"`
+	To    string   `json:"to"`
+	Lists []string `json:"lists"`
 }
 
 // A PastInstall is the last install that an amendment brought. It is no promise for as long as one of the
@@ -65,7 +75,9 @@ func (l *Ledger) Stakes(name string) (*Stakes, error) {
 	case b.Stakes == nil:
 		return nil, l.failure()
 	}
-	return &Stakes{slices.Clone(b.Stakes.Installs), slices.Clone(b.Stakes.Falls)}, l.failure()
+	return &Stakes{
+		slices.Clone(b.Stakes.Installs), slices.Clone(b.Stakes.Falls), slices.Clone(b.Stakes.Resettings),
+	}, l.failure()
 }
 
 // AfterIrreversible returns what is left to be judged after such a step, which may have given a reason.
@@ -83,6 +95,9 @@ func (s *Stakes) lists() (hashes []string) {
 	if s != nil {
 		for _, fall := range s.Falls {
 			hashes = append(hashes, fall.List)
+		}
+		for _, r := range s.Resettings {
+			hashes = append(hashes, r.Lists...)
 		}
 	}
 	return hashes

@@ -47,8 +47,8 @@ func (b *runRecord) summary() *Summary {
 	}
 	for _, entry := range b.Entries {
 		s.plain, s.populations = withHash(s.plain, entry.Plan), withHash(s.populations, entry.Population)
-		for _, log := range entry.Logs {
-			s.plain = append(s.plain, unique.Make(log.Hash))
+		for _, hash := range entry.Lists() {
+			s.plain = append(s.plain, unique.Make(hash))
 		}
 	}
 	for _, hash := range b.Stakes.lists() {

@@ -14,12 +14,19 @@ type gateLog struct {
 	Revisers []string `json:"revisers,omitempty"`
 }
 
+// noteShown precedes a change that may end some objections which only the service finds.
+func (b *runRecord) noteShown(c Command) {
+	if c.Shown.Seal == b.approval() {
+		b.noteObjections(c, c.Shown.Before)
+	}
+}
+
 // noteObjections follows each change of a run.
-func (b *runRecord) noteObjections(c Command) {
+func (b *runRecord) noteObjections(c Command, found Found) {
 	if c.Format < formatWholeSeals || !b.Actual || b.approval() == "" {
 		return
 	}
-	shown := b.asPlanned(c.Format, c.At, Found{})
+	shown := b.asPlanned(c.Format, c.At, found)
 	if len(shown) == 0 {
 		return
 	}

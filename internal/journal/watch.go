@@ -25,7 +25,9 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 		c.Format >= formatAllLooks && c.Watched.Looks.Of("") >= 0 && c.Watched.Of.Population != b.Population:
 		return ErrStale
 	}
-	was := b.departures()
+	was := b.departures(c.Shown.Before.Review)
+	unsure := c.Watched.Looks.Of("") >= 0 && b.missed(c.Shown, func(e Entry) bool { return e.Watch.Of("") >= 0 })
+	b.noteShown(c)
 	b.append(c.At, Entry{Kind: KindWatch, Actor: c.Actor, Note: c.Note, Watch: c.Watched.Looks})
 	if c.Format >= formatAllLooks {
 		b.Watch = standingLooks(b.looks())
@@ -33,7 +35,7 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 		b.watchedInFormat5(c)
 	}
 	alike := func(x, y report.Look) bool { return x.Site == y.Site && x.DepartsLike(y) }
-	if !slices.EqualFunc(was, b.departures(), alike) {
+	if unsure || !slices.EqualFunc(was, b.departures(c.Shown.After), alike) {
 		b.revise(c)
 	}
 	l.changed(b, c)
@@ -41,10 +43,21 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 }
 
 // departures returns the looks that stand against the record, apart from those that only show its next step.
-func (b *runRecord) departures() report.Watch {
-	looks := slices.DeleteFunc(slices.Clone(b.Watch), func(look report.Look) bool {
+// Each has the time at which its departures were first seen, so that seeing them again changes no objection.
+func (b *runRecord) departures(review Review) report.Watch {
+	looks := slices.DeleteFunc(slices.Clone(b.reviewedWatch(review)), func(look report.Look) bool {
 		return len(look.Departures) == 0 || look.OnlyShows(b.next().Step)
 	})
+	if len(looks) == 0 {
+		return nil
+	}
+	seen := unlifted(b.reviewedLooks(review))
+	for i, look := range looks {
+		alike := func(s savedLook) bool { return s.Site == look.Site && s.DepartsLike(look) }
+		if first := slices.IndexFunc(seen, alike); first >= 0 {
+			looks[i].At = seen[first].At
+		}
+	}
 	slices.SortStableFunc(looks, func(x, y report.Look) int { return strings.Compare(x.Site, y.Site) })
 	return looks
 }

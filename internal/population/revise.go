@@ -85,6 +85,9 @@ func (v *reviser) revise(ctx context.Context, sources []Source) (_ *Population, 
 	if err := v.readNews(); err != nil {
 		return nil, nil, err
 	}
+	if err := v.matchSignals(ctx); err != nil {
+		return nil, nil, err
+	}
 	if err := v.checkNewGroups(); err != nil {
 		return nil, nil, err
 	}

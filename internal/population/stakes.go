@@ -19,8 +19,10 @@ type Stakes struct {
 	// Falls lists the resolvers that leave or lose users, with the users that they had. ReadFalls reads any run of
 	// these pieces.
 	Falls [][]byte
+	// Resettings lists in the same way, without users, those that behave otherwise and were not only observed.
+	Resettings [][]byte
 
-	unpacked []byte
+	unpacked, reset []byte
 }
 
 // MayDifferBySeed reports whether another seed may draw other Stakes.
@@ -32,20 +34,30 @@ func (k *Stakes) add(part Stakes) {
 	k.LastInstall = max(k.LastInstall, part.LastInstall)
 	k.LastSeenInstall = max(k.LastSeenInstall, part.LastSeenInstall)
 	k.Falls = append(k.Falls, part.Falls...)
+	k.Resettings = append(k.Resettings, part.Resettings...)
 }
 
 func (k *Stakes) noteUsers(id []byte, had, has int64) {
 	if has < had {
-		k.unpacked = append(binary.AppendUvarint(k.unpacked, uint64(len(id))), id...)
-		k.unpacked = binary.AppendUvarint(k.unpacked, uint64(had))
+		k.unpacked = appendFall(k.unpacked, id, had)
 	}
 }
 
-// packFalls ends a shard's piece of Falls.
+func appendFall(list, id []byte, had int64) []byte {
+	return binary.AppendUvarint(append(binary.AppendUvarint(list, uint64(len(id))), id...), uint64(had))
+}
+
+// packFalls ends a shard's pieces.
 func (k *Stakes) packFalls() {
-	if len(k.unpacked) > 0 {
-		k.Falls, k.unpacked = append(k.Falls, slices.Clone(store.Compressor().EncodeAll(k.unpacked, nil))), nil
+	k.Falls, k.unpacked = withPiece(k.Falls, k.unpacked), nil
+	k.Resettings, k.reset = withPiece(k.Resettings, k.reset), nil
+}
+
+func withPiece(pieces [][]byte, list []byte) [][]byte {
+	if len(list) == 0 {
+		return pieces
 	}
+	return append(pieces, slices.Clone(store.Compressor().EncodeAll(list, nil)))
 }
 
 // ReadFalls visits each resolver in some pieces of Stakes.Falls.

@@ -78,6 +78,7 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 		return journal.Run{}, err
 	}
 	command := journal.Command{Run: run.Name, Note: request.Note, RequestID: request.RequestID, Amend: &amend}
+	command.Shown = l.shownBefore(ctx, run)
 	return l.write(ctx, d, command)
 }
 

@@ -60,6 +60,7 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	w.others.add(amend.Model != run.Model, "moved from model %s to model %s", run.Model, amend.Model)
 	if run.Actual {
 		amend.Ungates = ungated(before.plan, after.plan)
+		amend.KeepsRoot = amend.Plan != run.Plan && asksSameRoot(before.plan, after.plan)
 		amend.Unassumes = resolvers.Unassumed > 0
 		w.loosens.add(len(amend.Ungates) > 0, "changed the plan not to %s", strings.Join(amend.Ungates, " or "))
 	}
@@ -133,6 +134,13 @@ func onlyDatesDiffer(before, after *plan.Plan) bool {
 		moved.Steps[i].At = after.Steps[i].At
 	}
 	return moved.SpelledOut().Hash() == after.SpelledOut().Hash()
+}
+
+// asksSameRoot reports whether an amended plan has only other limits, and other dates for what is to come.
+func asksSameRoot(before, after *plan.Plan) bool {
+	relimited := *before
+	relimited.Limits = after.Limits
+	return onlyDatesDiffer(&relimited, after)
 }
 
 // wording holds a phrase for each change. Every later report shows those in loosens, whatever comes of them.

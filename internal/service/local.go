@@ -19,13 +19,9 @@ type Config struct {
 	Signer  Signer
 	// Survey asks the cluster's nodes how they are.
 	Survey func(ctx context.Context) Status
-	// Review may be nil where no logs are saved.
-	Review Reviewer
+	// ReviewLogs and ReviewJumps may be nil where none are saved.
+	ReviewLogs, ReviewJumps Reviewer
 }
-
-// A Reviewer compares the logs that a run has saved with the forecast of judged: the run itself, or its branch for
-// another date. It returns nil if that would tell nothing new.
-type Reviewer func(_ context.Context, _ Service, run, judged journal.Run) (*report.Signals, error)
 
 // Local is the Service of one journal replica.
 //
@@ -37,7 +33,8 @@ type Local struct {
 	compute Compute
 	signer  Signer
 	survey  func(ctx context.Context) Status
-	review  Reviewer
+
+	reviewLogs, reviewJumps Reviewer
 
 	uploads uploads
 	turns   turns
@@ -46,6 +43,7 @@ type Local struct {
 	jobs    *jobs.Cache
 	reports *memo.Memo[string, report.Phase]
 	finds   *memo.Memo[runHead, journal.Found]
+	helps   *memo.Memo[runHead, journal.Found]
 	shares  *memo.Memo[string, engine.Shares]
 }
 
@@ -53,11 +51,12 @@ type Local struct {
 func NewLocal(config Config) *Local {
 	return &Local{
 		store: config.Store, compute: config.Compute, signer: config.Signer, survey: config.Survey,
-		review:  config.Review,
+		reviewLogs: config.ReviewLogs, reviewJumps: config.ReviewJumps,
 		turns:   newTurns(),
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
 		finds:   memo.NewShared[runHead](64, memo.AsJSON[journal.Found]),
+		helps:   memo.NewShared[runHead](64, memo.AsJSON[journal.Found]),
 		shares:  memo.NewShared[string](128, memo.Bytes[engine.Shares]),
 	}
 }

@@ -3,7 +3,7 @@ package service
 import (
 	"context"
 	"errors"
-	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
@@ -26,35 +26,35 @@ func (l *Local) found(ctx context.Context, run journal.Run) (journal.Found, erro
 	if !isAtGate(run) || run.Model != jobs.Model {
 		return journal.Found{}, nil
 	}
-	return orUnchecked(l.finds.Get(runHead{run.Created, run.Head}, func() (journal.Found, error) {
+	return orUnchecked(l.finds.Await(ctx, runHead{run.Created, run.Head}, func() (journal.Found, error) {
 		found, err := l.foundIn(ctx, run, run)
 		if err == nil {
 			found.Foreseen, err = l.foreseen(ctx, run)
+		}
+		if err == nil {
+			err = l.addHelped(ctx, run, &found)
 		}
 		return found, err
 	}))
 }
 
-func (l *Local) reviewed(ctx context.Context, run, judged journal.Run) ([]report.Signals, error) {
-	if run.Signals == nil {
-		return nil, nil
+// shownBefore returns what a run's report objects to before an amendment, which must not wait long for that.
+func (l *Local) shownBefore(ctx context.Context, run journal.Run) journal.Shown {
+	if !isAtGate(run) || run.Model != jobs.Model {
+		return journal.Shown{}
 	}
-	standing, err := inTurn(ctx, l.turns, true, func(ctx context.Context) (*report.Signals, error) {
-		return l.review(ctx, l, run, judged)
-	})
-	if standing == nil || !slices.ContainsFunc(standing.Each(), func(day report.Signals) bool { return day.Lags() }) {
-		return nil, err
-	}
-	return standing.Each(), err
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return journal.Shown{Seal: run.Approval, Before: l.foundOrNot(ctx, run)}
 }
 
-func (l *Local) mayLagOnReview(ctx context.Context, name string) bool {
-	run, err := l.store.Run(ctx, name)
-	if err != nil {
-		return true
-	}
+// foundOrNot counts it as an objection if they cannot all be looked for.
+func (l *Local) foundOrNot(ctx context.Context, run journal.Run) journal.Found {
 	found, err := l.found(ctx, run)
-	return err != nil || found.Reviewed != nil
+	if err != nil {
+		found.Unchecked = fault.From(err).Message
+	}
+	return found
 }
 
 // orUnchecked makes an objection of an error that no repeat would mend, so that a reason can still answer it.
@@ -71,25 +71,21 @@ func (l *Local) foundIn(ctx context.Context, run, judged journal.Run) (found jou
 	if err == nil {
 		found.LostUsers, err = l.lostUsers(ctx, run, judged)
 	}
-	if err == nil && l.review != nil {
-		found.Reviewed, err = l.reviewed(ctx, run, judged)
+	if err == nil {
+		found.Review, err = l.reviewed(ctx, l, run, judged, l.reviewLogs, l.reviewJumps)
 	}
 	return found, err
 }
 
-// objections lists a report's. One that could not be looked for counts as an objection, since the report must stay
-// readable without coordinators.
-func (l *Local) objections(ctx context.Context, run journal.Run) (report.Objections, error) {
+// object gives a report its objections. It stays readable without coordinators.
+func (l *Local) object(ctx context.Context, run journal.Run, to *report.Report) error {
 	if !isAtGate(run) {
-		return nil, nil
+		return nil
 	}
-	found, err := l.found(ctx, run)
-	if err != nil {
-		found.Unchecked = fault.From(err).Message
-	}
+	found := l.foundOrNot(ctx, run)
 	ledger, err := l.store.Read(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return ledger.Objections(run, found, l.store.Now())
+	return ledger.Object(to, run, found, l.store.Now())
 }

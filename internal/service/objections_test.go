@@ -241,3 +241,20 @@ func TestAReasonForSomethingElseKeepsTheEarlierLimits(t *testing.T) {
 		t.Errorf("got %q", g.objections())
 	}
 }
+
+func TestAReasonWithoutASealAnswersNoObjectionThatReplacedAnother(t *testing.T) {
+	g := newGuarded(t, limitedPlan, "id,users\nisp,10000\nbank,500\n")
+	g.update("id,users\nbank,10\n")
+	for i, rows := range []string{"id,updates\nbank,manual\n", "id,users\nbank,500\n"} {
+		step := performed("revoke", 80)
+		step.Approval, step.Reason = g.update(rows).Approval, "agreed"
+		step.SealUnread = true
+		must.Have(0, g.approve(step.Approval, step.Reason))
+		if _, err := g.TryStep(t.Context(), step); strings.Contains(fmt.Sprint(err), "--seal") != (i > 0) {
+			t.Errorf("%s: %v", g.objections(), err)
+		}
+		g.amend(service.AmendRequest{
+			Plan: text(servicetest.Plan + "limits: {users_failing: 15%}"), Update: inventory("id,users\nbank,500\n"),
+		})
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/report"
@@ -54,6 +55,8 @@ type keeper struct {
 	failed map[string]bool
 	// The rest hold since the last irreversible step.
 	turned, promised bool
+	// limits holds those that the plan has had.
+	limits []int
 	// setbacks were no go on dates that the run has left. Those in answered came before an amendment that counts.
 	setbacks, answered []string
 }
@@ -101,6 +104,7 @@ func (k *keeper) lastDate(id string) (last int) {
 // change makes an amendment or a correction. One that counts puts the phases at stake that it changes.
 func (k *keeper) change(counts bool, write func() (journal.Run, error)) {
 	before := k.run()
+	k.limits = append(k.limits, int(must.Have(jobs.Plan(k.Context(), k.Store, before.Plan)).Limits.UsersFailingPPB/1e7))
 	after, err := write()
 	if err != nil {
 		k.Fatalf("%v\n%s", err, strings.Join(k.diary, "\n"))
@@ -269,6 +273,25 @@ func (k *keeper) stepRequest(i int) service.StepRequest {
 	return service.StepRequest{Run: "real", Step: fmt.Sprint("s", i), Note: "done", PerformedAt: planDay(k.dates[i])}
 }
 
+// needsARaisedLimit rehearses the run's resolvers under the lowest one.
+func (k *keeper) needsARaisedLimit(run journal.Run) bool {
+	strict := *k
+	strict.limit = slices.Min(append(k.limits, k.limit))
+	if strict.limit == k.limit {
+		return false
+	}
+	request := service.RehearseRequest{
+		Run: run.Head, Plan: strict.plan(), Population: must.Have(k.Blob(k.Context(), run.Population)), Seed: run.Seed,
+	}
+	other := k.Compute(k.T, must.Have(k.Rehearse(k.Context(), request)).Name)
+	for i := run.Saved; i < len(run.Phases); i++ {
+		if run.DecisionOf(i) == report.Go && other.DecisionOf(i) != report.Go {
+			return true
+		}
+	}
+	return false
+}
+
 // askGate holds the answer to an irreversible step against the list. It reports whether the step needs a reason.
 func (k *keeper) askGate(seen map[string]int, ask func(service.StepRequest) error) bool {
 	run, request := k.compute(), k.stepRequest(k.saved)
@@ -278,9 +301,9 @@ func (k *keeper) askGate(seen map[string]int, ask func(service.StepRequest) erro
 		isGo = isGo && run.DecisionOf(i) == report.Go
 	}
 	want := map[string]bool{
-		causeNoGo: !isGo, causeTurn: k.turned, causeLag: k.lags(), causePromise: isGo && k.promised,
+		causeNoGo: !isGo, causeLag: k.lags(), causePromise: isGo && k.promised,
 		causeLate: k.lastDate("") > k.dates[k.saved], causeEarly: k.hasEarlyEvidence(),
-		causeOutdated: len(k.outdated) > 0,
+		causeOutdated: len(k.outdated) > 0, causeTurn: k.turned || k.needsARaisedLimit(run),
 	}
 	err := ask(request)
 	said := strings.ReplaceAll(fmt.Sprint(err), causeLag+causeNoGo, causeLag)
@@ -323,6 +346,7 @@ func (k *keeper) step(seen map[string]int) {
 	if irreversible {
 		k.turned, k.promised = false, false
 		k.setbacks, k.answered = nil, nil
+		k.limits = nil
 	}
 	k.saved++
 }

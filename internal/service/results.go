@@ -30,14 +30,14 @@ func (l *Local) Report(ctx context.Context, name string) (report.Report, error) 
 }
 
 func (l *Local) report(ctx context.Context, run journal.Run) (report.Report, error) {
-	objections, err := l.objections(ctx, run)
-	if err != nil {
-		return report.Report{}, err
-	}
 	result := report.Report{
 		Run: run.Name, Seed: run.Seed, Resolvers: run.Resolvers, Users: run.Users,
 		Basis: run.Basis, Seal: run.Approval, Amendments: run.Amendments, Signals: run.Signals, Watch: run.Watch,
-		ApprovalsNeeded: run.ApprovalsNeeded, Approvals: run.Approvals, Objections: objections,
+		ApprovalsNeeded: run.ApprovalsNeeded, Approvals: run.Approvals,
+	}
+	err := l.object(ctx, run, &result)
+	if err != nil {
+		return report.Report{}, err
 	}
 	if run.Model != jobs.Model {
 		result.EarlierModel = run.Model

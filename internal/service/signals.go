@@ -50,11 +50,11 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 		if err := l.checkFinding(ctx, request); err != nil {
 			return journal.Run{}, err
 		}
-		// A repeat may know more, so these are no part of the intent.
-		observe.KnownLogs, observe.Reviewed = request.KnownLogs, l.mayLagOnReview(ctx, request.Run)
+		observe.KnownLogs = request.KnownLogs // A repeat may know more, so this is no part of the intent.
 		command := journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,
 		}
+		command.Shown = l.shownAround(ctx, command, l.reviewLogs)
 		return l.store.WriteWith(ctx, command, nil, command.Lists())
 	})
 }

@@ -148,7 +148,7 @@ func (l *Local) correct(
 			return journal.Run{}, cmp.Or(err, outdated)
 		}
 	}
-	if run.ApprovalsNeeded > 0 && run.LastIrreversible() > 0 && amend.Inputs != run.Inputs {
+	if run.GuardsCorrections() && amend.Inputs != run.Inputs {
 		correction.Worsens, err = l.worsens(ctx, run, d, amend.Outline, phase)
 		if err != nil {
 			return journal.Run{}, err

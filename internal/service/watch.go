@@ -40,7 +40,10 @@ func (l *Local) SaveWatch(ctx context.Context, request WatchRequest) (journal.Ru
 		command := journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Watched: watched,
 		}
-		return l.store.WriteWith(ctx, command, nil, nil)
+		if watched.Looks.Of("") >= 0 {
+			command.Shown = l.shownAround(ctx, command, l.reviewJumps)
+		}
+		return l.store.WriteWith(ctx, command, nil, command.Lists())
 	})
 }
 
@@ -52,6 +55,8 @@ func checkLooks(looks report.Watch) error {
 		switch {
 		case look.At.IsZero() || look.Sources < 0:
 			return fault.BadInputf("a look needs its time, and no fewer sources than 0")
+		case look.Site != "" && look.Jumped != "":
+			return fault.BadInputf("only a look at the traffic has jumps")
 		case looks.Of(look.Site) != i:
 			return fault.BadInputf("there are two looks at %s", input.Quote(look.Subject()))
 		}

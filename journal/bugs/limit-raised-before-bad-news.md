@@ -10,7 +10,7 @@ Found by: the developers' list of known gaps.
 
 **Test.** `TestAGoIsHeldToTheLimitsThatTheRunHasHad`.
 
-**What failed.** The first fix left the margin of signals at the raised limit, which hid a lag. `TestNoOrderOfWritesOpensTheGate` found that in 15 of 200 records. `observe` and `watch` now go by the strictest limit too. At first any reason ended the earlier limits, even a needless one: `TestAReasonForSomethingElseKeepsTheEarlierLimits`.
+**What failed.** The first fix left the margin of signals at the raised limit, which hid a lag. `TestEveryOrderOfWritesGivesTheSameObjections` found that in 15 of 200 records. `observe` and `watch` now go by the strictest limit too. At first any reason ended the earlier limits, even a needless one: `TestAReasonForSomethingElseKeepsTheEarlierLimits`.
 
 **Not taken.** Computing the run again under each earlier limit would be exact, but every report would wait for that.
 

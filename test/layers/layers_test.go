@@ -46,7 +46,7 @@ var layers = map[string][]string{
 	"internal/console": above("internal/sim", "internal/journal", "internal/service", "internal/study"),
 	"internal/deploy": {
 		"internal/journal", "internal/transport", "internal/cluster", "internal/service", "internal/api",
-		"internal/study/observe",
+		"internal/study/observe", "internal/study/watch",
 	},
 }
 

@@ -18,6 +18,7 @@ import (
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/watch"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 )
@@ -92,11 +93,11 @@ func newReplica(f *frame) (part, error) {
 	compute := api.NewComputeClient(r.compute, r.directory.Coordinators())
 	compute.Follow(r.directory.Coordinators)
 	local := service.NewLocal(service.Config{
-		Store:   store,
-		Signer:  f.Identity,
-		Compute: compute,
-		Review:  observe.Review,
-		Survey:  func(ctx context.Context) service.Status { return survey(ctx, r.surveys, r.directory) },
+		Store:      store,
+		Signer:     f.Identity,
+		Compute:    compute,
+		ReviewLogs: observe.Review, ReviewJumps: watch.Review,
+		Survey: func(ctx context.Context) service.Status { return survey(ctx, r.surveys, r.directory) },
 	})
 	api.Mount(f.mux, local)
 	api.MountQuestions(f.mux, local, compute.Answer)

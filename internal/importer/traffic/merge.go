@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/capture"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -25,7 +26,7 @@ type likeness struct {
 func (t *Traffic) MergeShortLived(ttl int64, owners *Owners) (addresses, sources int) {
 	covered := t.Covered()
 	for rest := t.Sources; len(rest) > 0; {
-		prefix := PrefixOf(rest[0].Address.Addr())
+		prefix := population.PrefixOf(rest[0].Address.Addr())
 		var brief []*Source
 		for ; len(rest) > 0 && prefix.Contains(rest[0].Address.Addr()); rest = rest[1:] {
 			if s := rest[0]; s.Fleet == nil && s.isShortLived(covered, ttl) {

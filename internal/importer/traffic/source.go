@@ -2,12 +2,12 @@ package traffic
 
 import (
 	"math/bits"
-	"net/netip"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/capture"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 )
 
@@ -126,18 +126,10 @@ func (s *Source) Buffer() uint16 {
 	return b.small
 }
 
-// PrefixOf returns the one within which an address is taken to move.
-func PrefixOf(address netip.Addr) netip.Prefix {
-	if address.Is4() {
-		return netip.PrefixFrom(address, 24).Masked()
-	}
-	return netip.PrefixFrom(address, 64).Masked()
-}
-
 // ID returns its address or prefix.
 func (s *Source) ID() string {
 	if s.Addresses > 0 {
-		return PrefixOf(s.Address.Addr()).String()
+		return population.PrefixOf(s.Address.Addr()).String()
 	}
 	return s.Address.Addr().String()
 }

@@ -95,3 +95,6 @@ func (d *derivation) isKnown() bool {
 		return f.Turn == turnRegistered && f.Source == Signal
 	})
 }
+
+// IsOnlySignal reports whether a row's source is a log of signals, and not the whole traffic.
+func IsOnlySignal(source string) bool { return source == signalSource }

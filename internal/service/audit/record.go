@@ -53,8 +53,8 @@ func (c contents) addEntries(history journal.History) {
 		if entry.Seal != nil {
 			c.add(reports, sumOf(entry.Seal.Report))
 		}
-		for _, log := range entry.Logs {
-			c.add(logs, sumOf(log.Hash))
+		for _, hash := range entry.Lists() {
+			c.add(logs, sumOf(hash))
 		}
 	}
 }

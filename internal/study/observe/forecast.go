@@ -1,10 +1,8 @@
 package observe
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"net/netip"
 	"slices"
 	"sort"
 	"sync"
@@ -29,8 +27,7 @@ type life struct {
 	*population.Resolver
 	holdings [][]engine.Holding
 	timeline *keyset.Timeline
-	// served counts its users, and for a cache also those of its clients.
-	served int64
+	served   records.Served
 }
 
 // sendsSignals reports whether a signal from the resolver's address may be its own.
@@ -93,7 +90,7 @@ type tally struct {
 	resolvers   []int64
 	least, most [][]int64 // by key
 	// lacking has the users, by day and key, that lack a needed key against their forecast.
-	lacking map[[2]int]int64
+	lacking map[[2]int]records.Headcount
 
 	registered     int
 	contradictions []Contradiction
@@ -103,7 +100,7 @@ type tally struct {
 }
 
 func (c *comparing) newTally() *tally {
-	t := &tally{resolvers: make([]int64, c.days+1), lacking: map[[2]int]int64{}}
+	t := &tally{resolvers: make([]int64, c.days+1), lacking: map[[2]int]records.Headcount{}}
 	for range c.keys {
 		t.least, t.most = append(t.least, make([]int64, c.days+1)), append(t.most, make([]int64, c.days+1))
 	}
@@ -112,8 +109,8 @@ func (c *comparing) newTally() *tally {
 
 // fill adds the tally's counts to the days.
 func (t *tally) fill(days []Day) {
-	for at, users := range t.lacking {
-		days[at[0]].Keys[at[1]].UsersLacking += users
+	for at, behind := range t.lacking {
+		days[at[0]].Keys[at[1]].UsersLacking += behind.Users
 	}
 	for _, w := range t.witnesses {
 		days[w.day].witnesses = append(days[w.day].witnesses, w)
@@ -146,11 +143,7 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 		return nil, err
 	}
 
-	var unread error
-	c.inPrefix = sync.OnceValue(func() (groups map[netip.Prefix][]int) {
-		groups, unread = c.groupByPrefix(ctx)
-		return groups
-	})
+	c.sources = c.run.Job.Roster().Sources(ctx, c.log.Sources, c.log.Find)
 	var mutex sync.Mutex
 	tallies := []*tally{c.newTally()}
 	newVisitor := func(shard *population.Shard) engine.HoldingsVisitor {
@@ -164,19 +157,22 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 		return nil, err
 	}
 	err = c.settleRelays(tallies[0])
-	return tallies, cmp.Or(err, unread)
+	return tallies, cmp.Or(err, c.sources.Err())
 }
 
 // signalsOf returns those of each resolver of a shard. They lie anywhere in the log, and in loops as short as these the
 // processor waits for many of them at once.
 func (c *comparing) signalsOf(shard *population.Shard) [][]signals.Signal {
 	var id []byte
+	var own []int
 	sources, each := make([]int, shard.Len()), make([][]signals.Signal, shard.Len())
 	for i := range sources {
 		id = shard.AppendID(id[:0], i)
-		sources[i], _ = c.log.Find(id)
-		if bytes.IndexByte(id, '/') >= 0 {
-			sources[i], each[i] = -1, c.sentBy(string(id))
+		sources[i], own = -1, c.sources.Append(own[:0], id)
+		if len(own) == 1 {
+			sources[i] = own[0]
+		} else if len(own) > 1 {
+			each[i] = c.sentBy(own)
 		}
 	}
 	for i, source := range sources {
@@ -209,7 +205,7 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 			}
 			return
 		}
-		l := life{drawn, holdings, c.timeline, drawn.Users}
+		l := life{Resolver: drawn, holdings: holdings, timeline: c.timeline}
 		stretches = c.stretches(stretches[:0], l)
 		switch upstreams := records.Upstreams(drawn); {
 		case len(upstreams) == 0:
@@ -286,6 +282,11 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 	if c.given.hasAny(sent) {
 		t.registered++
 	}
+	var most int64
+	if len(c.run.MostUsers) > 0 {
+		most = c.run.MostUsers[describe().ID]
+	}
+	l.served = l.served.Of(l.Users, most)
 	var found Contradiction
 	var lacks, holds keyset.Keys
 	contradict := func(day int, lacking, holding keyset.Keys) {
@@ -302,7 +303,7 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 		c.carry(t, last, next, describe)
 		until := c.countLack(t, l, last, next)
 		if until > last.day {
-			t.lasting = append(t.lasting, lasting{report.Lack{ID: describe().ID, Users: l.served}, last, until})
+			t.lasting = append(t.lasting, lasting{report.Lack{ID: describe().ID, Users: l.served.Users}, last, until})
 		}
 		if first := int(c.given.first - c.first); until > first && last.day < first {
 			contradict(last.day, last.keys&c.known, 0)

@@ -31,7 +31,9 @@ func (c *comparing) countLack(t *tally, l life, found lack, next int) (day int) 
 		}
 		for k, key := range c.keys {
 			if found.keys&c.needed[day]&key != 0 {
-				t.lacking[[2]int{day, k}] += l.served
+				behind := t.lacking[[2]int{day, k}]
+				behind.Add(l.served)
+				t.lacking[[2]int{day, k}] = behind
 			}
 		}
 	}
@@ -58,8 +60,12 @@ func (c *comparing) lacksOn(date time.Time, lacks []lasting) (on []lasting) {
 
 // isOwed reports whether a large resolver has lacked a key ever since it had a part in a lag.
 func (c *comparing) isOwed(key keyset.Keys, lacks []lasting) bool {
+	var last signals.Day
+	for day := range c.contradicted {
+		last = max(last, day)
+	}
 	return slices.ContainsFunc(lacks, func(l lasting) bool {
-		return l.keys&key != 0 && l.Users > c.spare/largeParts && !c.date(l.day).After(c.contradicted)
+		return l.keys&key != 0 && l.Users > c.spare/largeParts && c.first+signals.Day(l.day) <= last
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
@@ -73,6 +73,11 @@ type Comparison struct {
 	save toSave
 	// lacks holds those of the registered resolvers, the largest first.
 	lacks []lasting
+	// findings has one for each day that counts, and unended the lacks that the last leaves.
+	findings []report.Signals
+	unended  []report.Lack
+	// disproved is for a journal.Review.
+	disproved []time.Time
 }
 
 // Day is one day in UTC.
@@ -165,14 +170,14 @@ type comparing struct {
 	slack int64
 	// relays gives each cache by its index.
 	relays map[int]*relay
-	// inPrefix gives, for each prefix, the sources in it that have no row of their own.
-	inPrefix func() map[netip.Prefix][]int
+	// sources matches the log's to the resolvers.
+	sources *population.Sources
 	// spare is how many more users could fail for good.
 	spare int64
 	// awaited has, for each resolver for which a lag waits, the second from which anything is news of it.
 	awaited map[string]int64
-	// contradicted is the last day of a lag that registered resolvers have made.
-	contradicted time.Time
+	// contradicted has the users of each lag that registered resolvers have made, by its day.
+	contradicted map[signals.Day]int64
 }
 
 // A dayRange includes both its ends.
@@ -234,7 +239,11 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 		return nil, err
 	}
 	c.readSets(bits)
-	c.findAwaited()
+	var reviewed []journal.Entry
+	if given.reviewed != nil {
+		reviewed = save.history.Entries
+	}
+	c.findAwaited(reviewed)
 	tallies, err := c.forecast(ctx, shares)
 	if err != nil {
 		return nil, err
@@ -255,6 +264,9 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	result.Days = c.toJudge(result.Days)
 	result.judge()
 	result.Unreached = c.unreached
+	if given.reviewed != nil {
+		result.disproved = c.disprove(result.Days, save.history)
+	}
 	result.Signals = result.standing(c)
 	if c.unreached != nil && result.Signals == nil {
 		return nil, c.unreached

@@ -1,16 +1,22 @@
 package observe_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
+	"os"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer/capture/capturetest"
+	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/watch"
 	"halvard.example/rollcall/report"
 )
 
@@ -18,68 +24,93 @@ var drawnRecords = flag.Uint64("records", 20, "how many records to write in seve
 
 // A write is one of a record's, which has its own day.
 type write struct {
-	// rank is 0 for an amendment, and 1 for a finding.
-	rank  int
 	words string
 	save  func(record)
 }
 
-func drawWrite(random *rand.Rand, date int) write {
+const bankAt, shopAt, cafeAt, newAt = "192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.4"
+
+// drawWrite takes the record before any write, from which a posted finding comes.
+func drawWrite(first record, random *rand.Rand, date int) write {
 	oneOf := func(values ...string) string { return values[random.IntN(len(values))] }
-	host := oneOf("bank", "shop", "new")
-	switch random.IntN(7) {
+	host, at := oneOf(bankAt, shopAt, cafeAt, newAt), time.Date(2027, 6, date, 0, 0, 0, 0, time.UTC)
+	line := host + " " + oneOf("1", "1,2")
+	switch random.IntN(10) {
 	case 0:
 		plan := servicetest.Text(servicetest.Plan + "limits: {users_failing: 10%}")
-		return write{0, "a higher limit", func(r record) { r.amend(service.AmendRequest{Plan: plan}) }}
-	case 1, 2:
-		rows := oneOf("id,users\nnew,50000\n", "id,updates,observed_at\nbank,manual,2027-04-02\n",
-			fmt.Sprintf("id,learned,observed_at\nshop,K1 K2,2027-06-%02d\n", date))
-		return write{0, rows, func(r record) { r.amend(service.AmendRequest{Update: csv(rows)}) }}
-	case 3:
-		look := report.Look{Site: oneOf("", "north"), At: time.Date(2027, 6, date, 0, 0, 0, 0, time.UTC)}
+		return write{"a higher limit", func(r record) { r.amend(service.AmendRequest{Plan: plan}) }}
+	case 1, 2, 3:
+		rows := oneOf("id,users\n"+newAt+",50000\n", "id,updates,observed_at\n"+bankAt+",manual,2027-04-02\n",
+			"id,anchors\n"+bankAt+",K1 K2\n",
+			fmt.Sprintf("id,learned,observed_at\n%s,K1 K2,2027-06-%02d\n", oneOf(shopAt, cafeAt), date))
+		return write{rows, updating(rows)}
+	case 4:
+		look := report.Look{Site: oneOf("", "north"), At: at}
 		look.Departures = []report.Departure{{Kind: "keys", Message: fmt.Sprint(date)}}[random.IntN(2):]
-		return write{1, fmt.Sprint(look), func(r record) {
+		if look.Site == "" {
+			return write{fmt.Sprint(date, " a calm capture"), func(r record) { r.capture(at, host, 1) }}
+		}
+		return write{fmt.Sprint(look), func(r record) {
 			of := r.Compute(r.T, "r").Position()
 			must.Have(r.SaveWatch(r.Context(), service.WatchRequest{Run: "r", Of: of, Looks: report.Watch{look}}))
 		}}
+	case 5:
+		return write{fmt.Sprint(date, " a jump of ", host), func(r record) { r.capture(at, host, 60) }}
+	case 6:
+		found := first.compareIn(nil, june(date, line))
+		return write{fmt.Sprint(date, " posted ", line), func(r record) { r.postFinding(found) }}
 	}
-	line := host + " " + oneOf("1", "1,2", "1,2")
-	return write{1, fmt.Sprint(date, " ", line), func(r record) { r.save(june(date, line)) }}
+	return write{fmt.Sprint(date, " ", line), func(r record) { r.save(june(date, line)) }}
 }
 
-// The truth is what the findings show if they come by date, and after every amendment.
-// The gate may be stricter in another order, since no amendment lifts a finding that was saved before it.
-func TestNoOrderOfWritesOpensTheGate(t *testing.T) {
+// capture saves a look at an hour of traffic, in which a host fetches the keys so many times.
+func (r record) capture(from time.Time, host string, fetches int) {
+	packets := []capturetest.Packet{capturetest.Fetch(from, "198.51.100.1")}
+	for i := range fetches {
+		packets = append(packets, capturetest.Fetch(from.Add(time.Hour-time.Duration(i)*time.Minute), host))
+	}
+	w := watch.Watcher{
+		Run: "r", Traffic: &traffic.Folder{Path: r.TempDir(), Ports: []uint16{53}},
+		Now:     func() time.Time { return from.Add(time.Hour) },
+		Connect: func(use func(context.Context, service.Service) error) error { return use(r.Context(), r.Cluster) },
+	}
+	must.Have(0, os.WriteFile(filepath.Join(w.Traffic.Path, "a.pcap"), capturetest.As("pcap", packets...), 0o600))
+	must.Have(w.Save(must.Have(w.Look(r.Context()))))
+}
+
+// An older look that finds the very same departure changes only this, and leaves the seal.
+var firstSeen = regexp.MustCompile(`from the record on [-0-9: ]+`)
+
+func TestEveryOrderOfWritesGivesTheSameObjections(t *testing.T) {
 	for seed := range *drawnRecords {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random, writes := rand.New(rand.NewPCG(seed, 0)), make([]write, 5)
+			hosts := fmt.Sprintf("%s,50000\n%s,%d\n%s,8000\n", bankAt, shopAt, 8000+42000*random.IntN(2), cafeAt)
+			first := newNamed(t, hosts)
 			for i := range writes {
-				writes[i] = drawWrite(random, 10+i)
+				writes[i] = drawWrite(first, random, 10+i)
 			}
-			slices.SortStableFunc(writes, func(a, b write) int { return a.rank - b.rank })
-			var truth string
-			for round := range 3 {
-				r, story := newNamed(t, "bank,50000\nshop,50000\n"), ""
+			stories := map[string]string{}
+			for range 3 {
+				r, story := newNamed(t, hosts), ""
 				seal, objections := r.Compute(t, "r").Approval, ""
 				for i := range writes {
 					writes[i].save(r)
 					story += fmt.Sprintf("%q ", writes[i].words)
 					newSeal, now := r.Compute(t, "r").Approval, r.objections()
-					if newSeal == seal && now != objections {
+					if newSeal == seal && firstSeen.ReplaceAllString(now, "") != firstSeen.ReplaceAllString(objections, "") {
 						t.Errorf("after %s, one seal covers %q and %q", story, objections, now)
 					}
 					seal, objections = newSeal, now
 				}
-				switch {
-				case round == 0:
-					truth = objections
-				case truth != "" && objections == "":
-					t.Errorf("the gate is open after %s, although %s", story, truth)
-				case truth == "" && objections != "":
-					t.Logf("the gate is stricter after %s: %s", story, objections)
-				}
+				stories[objections] = story
 				random.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })
+			}
+			for objections, story := range stories {
+				if len(stories) > 1 {
+					t.Errorf("after %s: %q", story, objections)
+				}
 			}
 		})
 	}

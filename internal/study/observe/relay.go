@@ -28,9 +28,8 @@ type relay struct {
 	// mutex guards heard while the shards are played.
 	mutex sync.Mutex
 	// heard has the distinct stretches of those behind it.
-	heard map[stretch]bool
-	// served counts its users and those of all who may ask it.
-	served int64
+	heard  map[stretch]bool
+	served records.Served
 
 	life     life
 	resolver records.Resolver
@@ -38,15 +37,10 @@ type relay struct {
 
 // findRelays returns one for the index of each resolver that may be somebody's upstream.
 func findRelays(ctx context.Context, run *records.Run) (map[int]*relay, error) {
-	clienteles, err := run.Clienteles(ctx)
+	caches, err := run.Caches(ctx)
 	relays := map[int]*relay{}
-	for _, c := range clienteles {
-		for _, index := range c.Caches {
-			if relays[index] == nil {
-				relays[index] = &relay{heard: map[stretch]bool{}}
-			}
-			relays[index].served += c.Users
-		}
+	for index, served := range caches {
+		relays[index] = &relay{heard: map[stretch]bool{}, served: served}
 	}
 	return relays, err
 }
@@ -86,7 +80,7 @@ func (c *comparing) settleRelays(t *tally) error {
 		if !c.passOn(r.life.Resolver, all) {
 			c.count(t, c.merge(all))
 		}
-		if sent := c.sentBy(r.resolver.ID); sent != nil {
+		if sent := c.sentBy(c.sourcesOf(r.resolver.ID)); sent != nil {
 			c.check(t, sent, r.life, heard, func() records.Resolver { return r.resolver })
 		}
 	}

@@ -16,33 +16,48 @@ import (
 const reviewedLogs = 32
 
 // Review is a service.Reviewer.
-func Review(ctx context.Context, svc service.Service, run, judged journal.Run) (*report.Signals, error) {
+func Review(ctx context.Context, svc service.Service, of service.Reviewed, review *journal.Review) error {
+	run := of.Run
 	history, err := svc.Journal(ctx, run.Name)
-	var otherInputs, otherResolvers bool
+	outdated, otherResolvers := len(of.MostUsers) > 0 || run.Signals.Lags() && run.Signals.Users > 0, false
 	for _, entry := range history.Entries {
-		otherInputs = otherInputs || entry.Logs != nil && entry.Inputs != run.Inputs
+		outdated = outdated || entry.Logs != nil && entry.Inputs != run.Inputs
 		otherResolvers = otherResolvers || entry.Logs != nil && entry.Population != run.Population
 	}
 	logs := newestFirst(slices.DeleteFunc(history.Logs(), func(log journal.SavedLog) bool { return log.Covers > 0 }))
-	if !otherInputs || len(logs) == 0 || judged.Name != run.Name && !logs[0].Day.After(run.Phases[run.Saved+1].From) {
-		return nil, err
+	outdated = outdated && len(logs) > 0
+	needed := outdated || len(run.Lacks) > 0
+	if of.Judged.Name != run.Name {
+		needed = outdated && logs[0].Day.After(run.Phases[run.Saved+1].From)
 	}
+	if !needed || err != nil {
+		return err
+	}
+	opened, err := records.Open(ctx, svc, of.Judged)
+	if err != nil {
+		return err
+	}
+	opened.MostUsers = of.MostUsers
+	found := new(Comparison)
 	recent, _, err := signals.NewBuilder().Log().Join(fetch(ctx, svc, logs[:min(len(logs), reviewedLogs)]), 0, 0)
-	if err != nil {
-		return nil, err
+	if err == nil && len(logs) > 0 {
+		found, err = compareSignals(ctx, opened, Signals{Log: recent, Tags: run.KeyTags, SaveIn: svc, reviewed: &run})
 	}
-	opened, err := records.Open(ctx, svc, judged)
-	if err != nil {
-		return nil, err
-	}
-	found, err := compareSignals(ctx, opened, Signals{Log: recent, Tags: run.KeyTags, SaveIn: svc, reviewed: &run})
 	switch {
-	case err == nil:
-		return found.Signals, nil
 	case fault.KindOf(err) == fault.BadInput && run.KeyTags == nil && !otherResolvers:
-		return nil, nil // Earlier releases did not keep the names of the tags.
+		return nil // Earlier releases did not keep the names of the tags.
+	case err != nil:
+		return err
 	}
-	return nil, err
+	lagged := slices.ContainsFunc(history.Entries, func(e journal.Entry) bool { return e.Signals.Lags() })
+	lags := slices.ContainsFunc(found.findings, func(day report.Signals) bool { return day.Lags() })
+	if outdated && (lagged || lags) {
+		review.Days, review.Disproved = found.findings, found.disproved
+	}
+	if len(run.Lacks) > 0 {
+		review.Lacking, err = sumLacks(ctx, opened, history, recent, found)
+	}
+	return err
 }
 
 func newestFirst(logs []journal.SavedLog) []journal.SavedLog {

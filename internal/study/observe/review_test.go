@@ -8,17 +8,19 @@ import (
 	"testing"
 	"time"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/watch"
 )
 
 // newNamed returns a record of some rows of "id,users" and a large resolver, with about 10,000 users to spare.
 func newNamed(t *testing.T, rows string) record {
 	r := newRecord(t, csv("id,users\nrest,1000000\n"+rows))
-	r.Local = service.NewLocal(service.Config{Store: r.Store, Compute: r.Coordinator(), Review: observe.Review})
+	r.Local = service.NewLocal(service.Config{
+		Store: r.Store, Compute: r.Coordinator(), ReviewLogs: observe.Review, ReviewJumps: watch.Review,
+	})
 	r.Store.Now = func() time.Time { return time.Date(2027, 6, 19, 0, 0, 0, 0, time.UTC) }
 	return r
 }
@@ -124,21 +126,68 @@ func updating(rows string) func(record) {
 }
 
 func TestAnObservationThatComesAfterTheLastLogLiftsItsLag(t *testing.T) {
-	known.Issue(t, inBothOrders(t, func(r record) { r.save(june(10, "bank 1")) }, func(r record) { r.save(june(13)) },
-		updating("id,learned,observed_at\nbank,K1 K2,2027-06-12\n")), errOrder)
+	must.Have(0, inBothOrders(t, func(r record) { r.save(june(10, "bank 1")) }, func(r record) { r.save(june(13)) },
+		updating("id,learned,observed_at\nbank,K1 K2,2027-06-12\n")))
 }
 
 func TestAHelpfulSettingThatComesBeforeTheBadNewsNeedsAReason(t *testing.T) {
-	known.Issue(t, inBothOrders(t, func(record) {},
-		updating("id,updates\nbank,manual\n"), updating("id,anchors\nbank,K1 K2\n")), errOrder)
+	must.Have(0, inBothOrders(t, func(record) {},
+		updating("id,updates\nbank,manual\n"), updating("id,anchors\nbank,K1 K2\n")))
+}
+
+// post saves a log's finding without the log.
+func (r record) post(log string) { r.postFinding(r.compareIn(nil, log)) }
+
+func (r record) postFinding(found *observe.Comparison) {
+	request := service.SignalsRequest{Run: "r", Inputs: r.Compute(r.T, "r").Inputs, Signals: *found.Signals}
+	must.Have(r.SaveSignals(r.Context(), request))
 }
 
 func TestAPostedLackAddsUpWithThoseInKeptLogs(t *testing.T) {
-	r, errOpen := newNamed(t, "bank,8000\nshop,8000\n"), errors.New("the gate is open")
-	run := r.save(june(10, "bank 1"))
-	found := r.compareIn(nil, june(11, "shop 1")).Signals
-	must.Have(r.SaveSignals(t.Context(), service.SignalsRequest{Run: "r", Inputs: run.Inputs, Signals: *found}))
-	known.Issue(t, map[string]error{"": errOpen}[r.objections()], errOpen)
+	for name, news := range map[string]func(record){
+		"a kept signal":   func(r record) { r.save(june(12, "shop 1,2")) },
+		"a posted signal": func(r record) { r.post(june(12, "bank 1,2")) },
+		"an observation":  updating("id,learned,observed_at\nshop,K1 K2,2027-06-12\n"),
+	} {
+		r := newNamed(t, "bank,8000\nshop,8000\n")
+		seal := r.save(june(10, "bank 1")).Approval
+		r.post(june(11, "shop 1"))
+		if got := r.objections(); !strings.Contains(got, "16,000 users") || r.Compute(t, "r").Approval == seal {
+			t.Errorf("got %q, or the same seal", got)
+		}
+		news(r)
+		if got := r.objections(); got != "" {
+			t.Errorf("after %s: %s", name, got)
+		}
+	}
+}
+
+func TestTheClientsOfTwoLackingCachesCountOnce(t *testing.T) {
+	const resolvers = "groups: [{name: sound, count: 50, users: 10}, {name: cache, count: 2, users: 0}," +
+		"{name: home, count: 5, users: 100, upstream: [cache-1, cache-2]}]"
+	found := newRecord(t, servicetest.Text(resolvers)).save("2027-06-05 cache-1 1\n2027-06-05 cache-2 1").Signals
+	if found.Users != 500 {
+		t.Error(found)
+	}
+}
+
+func TestAnUpdateMatchesASignalAsALogDoes(t *testing.T) {
+	for source, id := range map[string]string{
+		"2001:db8::7": "2001:db8::/64", "2001:db8::53": "2001:DB8:0::53", "192.0.2.9": "192.0.2.0/24", "192.0.3.9": "",
+	} {
+		r := newNamed(t, "2001:db8::/64,50000\n2001:DB8:0::53,50000\n192.0.2.0/24,50000\n")
+		lacking := r.compare(june(10, source+" 1")).Contradictions
+		signal := csv("id,learned,observed_at,source\n" + source + ",K1,2027-06-10,signal\n")
+		r.amend(service.AmendRequest{Update: signal})
+		run := r.Compute(t, "r")
+		if known := id != ""; known != (run.Resolvers == 4) || known == run.IsGoFrom(2) || known && lacking[0].ID != id {
+			t.Errorf("%s: the log has %v, and the run %d resolvers", source, lacking, run.Resolvers)
+		}
+		r.amend(service.AmendRequest{Retract: signal, Reason: "forged"})
+		if run := r.Compute(t, "r"); run.Resolvers != 4 || !run.IsGoFrom(2) {
+			t.Errorf("%s was not taken back", source)
+		}
+	}
 }
 
 func TestLogsFromAfterThePlannedDateCountForALaterStep(t *testing.T) {

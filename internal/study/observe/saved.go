@@ -119,15 +119,14 @@ func (c *Comparison) Save(ctx context.Context, svc service.Service, note string)
 		Run: c.Run, Inputs: c.save.inputs, Signals: *c.Signals, Note: note, KnownLogs: len(c.save.history.Logs()),
 		Tags: c.save.tags,
 	}
+	var blobs [][]byte
 	for i, list := range slices.Concat(c.save.fresh, c.save.summaries) {
-		if err := svc.PutBlobs(ctx, [][]byte{list.Data}); err != nil {
-			return journal.Run{}, err
-		}
+		blobs = append(blobs, list.Data)
 		log := journal.SavedLog{Day: list.Day.Time(), Hash: journal.Hash(list.Data)}
 		if i >= len(c.save.fresh) {
 			log.Covers = countWhole(append(c.save.history.Logs(), request.Logs...), list.Day)
 		}
 		request.Logs = append(request.Logs, log)
 	}
-	return svc.SaveSignals(ctx, request)
+	return service.SendingFirst(ctx, svc, blobs, func() (journal.Run, error) { return svc.SaveSignals(ctx, request) })
 }

@@ -266,3 +266,24 @@ func TestSavingEachDayReadsNoMoreAsTheRecordGrows(t *testing.T) {
 		}
 	}
 }
+
+// A forgetful service loses the first blob, as when a colleague deletes the run that had it too.
+type forgetful struct {
+	service.Service
+	forgot bool
+}
+
+func (f *forgetful) PutBlobs(ctx context.Context, blobs [][]byte) error {
+	if !f.forgot {
+		f.forgot = true
+		return nil
+	}
+	return f.Service.PutBlobs(ctx, blobs)
+}
+
+func TestALogThatADeletionTookIsSentAgain(t *testing.T) {
+	r := newRecord(t, servicetest.Text(allSound))
+	if _, err := r.compare(day("2027-05-20", 200)).Save(t.Context(), &forgetful{Service: r.Cluster}, ""); err != nil {
+		t.Error(err)
+	}
+}

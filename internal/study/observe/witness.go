@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
@@ -25,25 +28,59 @@ type witness struct {
 }
 
 // findAwaited notes whom the run's saved lags wait for.
-func (c *comparing) findAwaited() {
-	c.awaited = map[string]int64{}
+// A review replaces findings that may have lifted others, so it gives the entries of all.
+func (c *comparing) findAwaited(reviewed []journal.Entry) {
+	c.awaited, c.contradicted = map[string]int64{}, map[signals.Day]int64{}
 	for _, l := range c.run.Whole.Lacks {
 		c.awaited[l.ID] = l.Day.Unix() + input.Day - c.timeline.Start.Unix()
+	}
+	await := func(lag report.Signals) {
+		for _, id := range lag.Awaited {
+			c.awaited[id] = lag.Day.Unix() + input.Day - c.timeline.Start.Unix()
+		}
+	}
+	for _, entry := range reviewed {
+		if entry.Signals.Lags() {
+			await(*entry.Signals)
+		}
 	}
 	if saved := c.run.Whole.Signals; saved.Lags() {
 		for _, lag := range saved.Each() {
 			c.noteLag(lag)
-			for _, id := range lag.Awaited {
-				c.awaited[id] = lag.Day.Unix() + input.Day - c.timeline.Start.Unix()
-			}
+			await(lag)
 		}
 	}
 }
 
 func (c *comparing) noteLag(found report.Signals) {
-	if found.Users > 0 && found.Day.After(c.contradicted) {
-		c.contradicted = found.Day
+	if day := signals.DayOf(found.Day); found.Users > 0 {
+		c.contradicted[day] = max(c.contradicted[day], found.Users)
 	}
+}
+
+// disprove returns the days whose saved lags counted a lack that the whole record does not have. More users to spare
+// disprove nothing, and nor does dropping an awaited resolver, since an amendment can always bring those about.
+func (c *comparing) disprove(days []Day, history journal.History) (disproved []time.Time) {
+	for _, day := range days {
+		var lags, standing int
+		isGone := func(id string) bool {
+			return !slices.ContainsFunc(day.witnesses, func(w witness) bool { return w.ID == id })
+		}
+		for _, entry := range history.Entries {
+			if lag := entry.Signals; lag.Lags() && lag.Day.Equal(day.Date) {
+				lags++
+				diluted := func(share Share) bool { return !c.lacksTooMany(share) && share.UsersLacking >= lag.Users }
+				if !lag.AllLogs || slices.ContainsFunc(day.Keys, diluted) || slices.ContainsFunc(lag.Awaited, isGone) {
+					standing++
+				}
+			}
+		}
+		if lags > 0 && standing == 0 {
+			disproved = append(disproved, day.Date)
+			delete(c.contradicted, signals.DayOf(day.Date))
+		}
+	}
+	return disproved
 }
 
 // observedAt returns the date of a resolver's last observation, whichever candidate it is.
@@ -62,15 +99,15 @@ func observedAt(r *population.Resolver) int64 {
 
 // hearSignal takes one day of a resolver's own signals. A later observation outranks what they lack.
 func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolver, day int, lacks keyset.Keys) {
-	if l.served <= c.spare/largeParts && len(c.awaited) == 0 {
+	if l.served.Users <= c.spare/largeParts && len(c.awaited) == 0 {
 		return
 	}
 	w := witness{describe(), lack{day, lacks}}
-	w.Users = l.served
+	w.Users = l.served.Users
 	if observedAt(l.Resolver) >= c.second(day+1) {
 		w.keys = 0
 	}
-	if _, awaited := c.awaited[w.ID]; awaited || l.served > c.spare/largeParts {
+	if _, awaited := c.awaited[w.ID]; awaited || l.served.Users > c.spare/largeParts {
 		t.witnesses = append(t.witnesses, w)
 	}
 }

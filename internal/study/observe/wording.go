@@ -42,16 +42,19 @@ func (c *Comparison) standing(from *comparing) *report.Signals {
 	slices.SortFunc(c.lacks, func(a, b lasting) int {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
 	})
-	var findings []report.Signals
 	awaited := slices.Collect(maps.Keys(from.awaited))
 	for _, day := range c.Days {
 		found := c.findingOf(day, from)
 		from.noteLag(found)
 		if found.Lags() || c.Unreached == nil && day.Sources > 0 && day.Resolvers > 0 {
-			findings = append(findings, found)
+			c.findings = append(c.findings, found)
 		}
 	}
-	return c.save.summarize(findings, awaited)
+	for _, l := range from.lacksOn(from.date(from.days-1), c.lacks) {
+		l.Day = from.date(l.day)
+		c.unended = append(c.unended, l.Lack)
+	}
+	return c.save.summarize(c.findings, awaited)
 }
 
 func (c *Comparison) findingOf(day Day, from *comparing) report.Signals {

@@ -3,14 +3,13 @@ package watch_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net/netip"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
 )
 
 // asActual turns to a real rollover of the same inputs, which has saved some steps and then has another limit.
@@ -38,19 +37,35 @@ func TestARaisedLimitHidesNoJump(t *testing.T) {
 }
 
 func TestASavedJumpCountsWithUsersThatAreEnteredLater(t *testing.T) {
-	errMissed := errors.New("the gate does not know of the jump")
-	f := fixtureOf(t, "id,users\n"+campus+",9000\n"+bank+",1\n", netip.IPv6Loopback())
-	f.Traffic = watchingTraffic(t).Traffic
-	f.asActual(2, "1%")
-	f.capture("after", switchAt, hour, map[string]int64{bank: 60})
-	must.Have(f.Save(f.expect(t)))
-	known.Issue(t, f.Connect(func(ctx context.Context, svc service.Service) error {
-		rows := service.File{Name: "new.csv", Data: []byte("id,users\n" + bank + ",5000\n")}
-		must.Have(svc.Amend(ctx, service.AmendRequest{Run: f.Run, Update: must.Have(json.Marshal(rows))}))
-		f.expect(t, " jump: 5,000 users")
-		if !strings.Contains(must.Have(svc.Report(ctx, f.Run)).Objections.String(), "jump") {
-			return errMissed
+	for _, c := range []struct {
+		had, has string
+		departs  bool
+	}{{"1", "5000", true}, {"1", "2", false}, {"", "2", false}, {"500", "2", true}} {
+		for _, savedFirst := range []bool{true, false} {
+			hosts := "id,users\n" + campus + ",9000\n"
+			if c.had != "" {
+				hosts += bank + "," + c.had + "\n"
+			}
+			f := fixtureOf(t, hosts, netip.IPv6Loopback())
+			f.Traffic = watchingTraffic(t).Traffic
+			f.asActual(2, "1%")
+			f.capture("after", switchAt, hour, map[string]int64{bank: 60})
+			if savedFirst {
+				must.Have(f.Save(must.Have(f.Look(t.Context()))))
+			}
+			must.Have(0, f.Connect(func(ctx context.Context, svc service.Service) error {
+				rows := service.File{Name: "new.csv", Data: []byte("id,users\n" + bank + "," + c.has + "\n")}
+				must.Have(svc.Amend(ctx, service.AmendRequest{Run: f.Run, Update: must.Have(json.Marshal(rows))}))
+				if !savedFirst {
+					must.Have(f.Save(must.Have(f.Look(ctx))))
+				}
+				svc.(servicetest.Eager).Compute(t, f.Run)
+				shown, err := svc.Report(ctx, f.Run)
+				if strings.Contains(shown.Objections.String(), "jump") != c.departs || shown.Watch.Departs() != c.departs {
+					t.Errorf("%+v, saved first %t: %q", c, savedFirst, shown.Objections)
+				}
+				return err
+			}))
 		}
-		return nil
-	}), errMissed)
+	}
 }

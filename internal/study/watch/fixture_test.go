@@ -47,6 +47,7 @@ func fixtureOf(t *testing.T, inventory string, root ...netip.Addr) *fixture {
 sites: [{name: north, share: 50%}, {name: south, share: 25%}, {name: east, share: 25%, propagation: 10m}]
 limits: {users_failing: 1%, after: 72h}`
 	svc := servicetest.Eager{Cluster: servicetest.New()}
+	svc.Local = service.NewLocal(service.Config{Store: svc.Store, Compute: svc.Coordinator(), ReviewJumps: watch.Review})
 	svc.Start(t, service.RehearseRequest{Run: "r"}, text, population.Source{Name: "a.csv", Data: []byte(inventory)})
 	timeline := must.Have(keyset.Build(must.Have(plan.Parse("plan.yaml", []byte(text)))))
 	f.Zone = must.Have(zone.New(timeline, root, zone.Keyring(t.TempDir())))

@@ -5,17 +5,13 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/importer/traffic"
-	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
@@ -65,20 +61,24 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 		return err
 	}
 	t := &Traffic{Until: time.Unix(found.Until, 0).UTC(), Sources: int64(found.Sources)}
-	t.UsersAllowed = w.record.usersAllowed()
-	w.weigh(t, found.Jumps)
+	w.record.weigh(t, found.Jumps, w.known.byName)
 	if round.At.Sub(t.Until) > 2*time.Hour {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
 	}
-	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Partial}
-	if t.Users > t.UsersAllowed {
-		look.Departures = []report.Departure{{Kind: "jump", Message: fmt.Sprintf(
-			"key queries have jumped from %s, led by %s, with %s where the limit allows %s",
-			display.Plural(len(t.Jumps), "source"), t.Jumps[0].Address, display.Plural(t.Users, "user"),
-			display.Count(t.UsersAllowed))}}
-	}
+	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Partial, Departures: t.departures()}
 	round.Traffic, round.Looks = t, append(round.Looks, look)
+	round.jumped = listOf(found.Jumps)
 	return found.Unread
+}
+
+func (t *Traffic) departures() []report.Departure {
+	if t.Users <= t.UsersAllowed {
+		return nil
+	}
+	return []report.Departure{{Kind: "jump", Message: fmt.Sprintf(
+		"key queries have jumped from %s, led by %s, with %s where the limit allows %s",
+		display.Plural(len(t.Jumps), "source"), t.Jumps[0].Address, display.Plural(t.Users, "user"),
+		display.Count(t.UsersAllowed))}}
 }
 
 // signersOf returns the tags of the keys that sign at the servers which have the right ones.
@@ -94,21 +94,21 @@ func signersOf(answers []Answer) (tags []uint16) {
 }
 
 // weigh gives the jumps their users. Those of a prefix, or of several caches, count once: for the loudest.
-func (w *Watcher) weigh(t *Traffic, jumps []traffic.Jump) {
-	mean := (w.record.Users + w.record.Resolvers - 1) / w.record.Resolvers
-	owners, counted := map[string]Owner{}, map[any]bool{}
+func (r *record) weigh(t *Traffic, jumps []traffic.Jump, senders map[string]*records.Sender) {
+	t.UsersAllowed = r.usersAllowed()
+	mean := (r.Users + r.Resolvers - 1) / r.Resolvers
+	owners, counted := map[string]Owner{}, map[*records.Sender]bool{}
+	var behind records.Headcount
 	t.Jumps = []Jump{}
 	for _, found := range jumps {
 		jump := Jump{Jump: found, Resolver: records.Resolver{ID: found.Address.String(), Users: mean}}
-		ids := idsOf(found.Address)
-		if known := cmp.Or(w.known.byID[ids[0]], w.known.byID[ids[1]]); known != nil {
+		if known := senders[jump.ID]; known != nil {
 			jump.Resolver, jump.Registered = known.Resolver, true
-			jump.Users = known.users(counted)
-		}
-		if counted[jump.ID] {
 			jump.Users = 0
+			if !counted[known] {
+				jump.Users, counted[known] = behind.Add(known.Served), true
+			}
 		}
-		counted[jump.ID] = true
 		t.Jumps, t.Users = append(t.Jumps, jump), t.Users+jump.Users
 		owners[jump.Owner] = Owner{jump.Owner, owners[jump.Owner].Sources + 1, owners[jump.Owner].Users + jump.Users}
 	}
@@ -119,44 +119,18 @@ func (w *Watcher) weigh(t *Traffic, jumps []traffic.Jump) {
 	})
 }
 
-// idsOf returns those that an import may have given an address.
-func idsOf(address netip.Addr) [2]string {
-	return [...]string{address.String(), traffic.PrefixOf(address).String()}
-}
-
-// A source is a registered resolver. A cache has its own users among its clienteles.
-type source struct {
-	records.Resolver
-	clienteles []*records.Clientele
-}
-
-// users counts those of its users who are not yet counted.
-func (s *source) users(counted map[any]bool) (users int64) {
-	if s.clienteles == nil {
-		return s.Users
-	}
-	for _, c := range s.clienteles {
-		if !counted[c] {
-			counted[c], users = true, users+c.Users
-		}
-	}
-	return users
-}
-
-// A directory holds the ids that were looked up in one population, with nil for those that it lacks.
+// A directory holds the addresses that were looked up in one population, with nil for those that it lacks.
 type directory struct {
 	population string
-	byID       map[string]*source
+	byName     map[string]*records.Sender
 }
 
 // lookUp goes through the population only if a source is new.
 func (w *Watcher) lookUp(jumps []traffic.Jump, round *Round) error {
-	wanted, fresh := map[string]*source{}, false
+	wanted, fresh := map[string]*records.Sender{}, false
 	for _, jump := range jumps {
-		for _, id := range idsOf(jump.Address) {
-			_, known := w.known.byID[id]
-			wanted[id], fresh = nil, fresh || !known || w.known.population != w.record.Population
-		}
+		_, known := w.known.byName[jump.Address.String()]
+		wanted[jump.Address.String()], fresh = nil, fresh || !known || w.known.population != w.record.Population
 	}
 	if !fresh {
 		return nil
@@ -166,7 +140,9 @@ func (w *Watcher) lookUp(jumps []traffic.Jump, round *Round) error {
 		if err != nil {
 			return err
 		}
-		return findAll(ctx, run, wanted)
+		found, err := run.Senders(ctx, slices.Collect(maps.Keys(wanted)))
+		maps.Copy(wanted, found)
+		return err
 	})
 	switch {
 	case err == nil:
@@ -174,43 +150,5 @@ func (w *Watcher) lookUp(jumps []traffic.Jump, round *Round) error {
 	case round.Unread && fault.KindOf(err) == fault.Unavailable:
 		return nil
 	}
-	return err
-}
-
-// findAll fills in the resolvers that have the wanted ids.
-func findAll(ctx context.Context, run *records.Run, wanted map[string]*source) error {
-	var mutex sync.Mutex
-	roster, found := run.Job.Roster(), map[string]*source{}
-	byIndex := map[int]*source{}
-	clienteles, err := run.Clienteles(ctx)
-	if err != nil {
-		return err
-	}
-	err = parallel.Each(ctx, roster.Shards(), func(number int) error {
-		shard, err := roster.Listing(number)
-		if err != nil {
-			return err
-		}
-		var id []byte
-		for i := range shard.Len() {
-			id = shard.AppendID(id[:0], i)
-			plain := population.PlainID(string(id))
-			if _, ok := wanted[plain]; ok {
-				mutex.Lock()
-				found[plain] = &source{Resolver: run.Describe(shard, i)}
-				byIndex[shard.First+i] = found[plain]
-				mutex.Unlock()
-			}
-		}
-		return nil
-	})
-	for _, c := range clienteles {
-		for _, index := range c.Caches {
-			if s := byIndex[index]; s != nil {
-				s.clienteles = append(s.clienteles, c)
-			}
-		}
-	}
-	maps.Copy(wanted, found)
 	return err
 }

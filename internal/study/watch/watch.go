@@ -61,6 +61,9 @@ type Round struct {
 	Notes  []string `json:"notes"`
 	// BadCapture is the error of a file that could not be read.
 	BadCapture error `json:"-"`
+
+	// jumped is the list that is saved with the look at the traffic.
+	jumped []byte
 }
 
 func (r *Round) notef(format string, args ...any) {
@@ -118,6 +121,7 @@ func (r *Round) addAnswers(answers []Answer) {
 }
 
 // IsNews reports whether saving a round would tell the run anything: another outcome, or the same a day later.
+// Jumps may come to matter later, so the first are news too, and other ones once an hour.
 func (w *Watcher) IsNews(round *Round) bool {
 	return slices.ContainsFunc(round.Looks, func(look report.Look) bool {
 		i := w.record.Watch.Of(look.Site)
@@ -125,8 +129,10 @@ func (w *Watcher) IsNews(round *Round) bool {
 			return true
 		}
 		saved := w.record.Watch[i]
+		otherJumps := look.Site == "" && journal.Hash(round.jumped) != saved.Jumped &&
+			(look.At.Sub(saved.At) >= time.Hour || saved.Jumped == journal.Hash(listOf(nil)))
 		return !slices.ContainsFunc(w.saved, look.Equal) && look.Replaces(saved) &&
-			(!look.DepartsLike(saved) || look.At.Sub(saved.At) >= 24*time.Hour)
+			(!look.DepartsLike(saved) || otherJumps || look.At.Sub(saved.At) >= 24*time.Hour)
 	})
 }
 
@@ -136,7 +142,14 @@ var ErrOvertaken = errors.New("the record changed while the root was held agains
 // Save enters a round in the run's journal, and returns what then stands there.
 func (w *Watcher) Save(round *Round) (standing report.Watch, _ error) {
 	err := w.Connect(func(ctx context.Context, svc service.Service) error {
-		run, err := svc.SaveWatch(ctx, service.WatchRequest{Run: w.Run, Of: round.Of, Looks: round.Looks})
+		looks := slices.Clone(round.Looks)
+		var blobs [][]byte
+		if round.jumped != nil {
+			looks[looks.Of("")].Jumped, blobs = journal.Hash(round.jumped), [][]byte{round.jumped}
+		}
+		run, err := service.SendingFirst(ctx, svc, blobs, func() (journal.Run, error) {
+			return svc.SaveWatch(ctx, service.WatchRequest{Run: w.Run, Of: round.Of, Looks: looks})
+		})
 		if err == nil {
 			standing, w.saved = run.Watch, round.Looks
 		}

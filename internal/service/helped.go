@@ -1,0 +1,291 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+// The ledger sees a turn only if the bad news comes before the amendment that makes up for it. For the other order, the
+// record is judged again without each amendment that is not exempt, and with all the others.
+
+// addResetting saves whose behaviour an update changes.
+func (l *Local) addResetting(ctx context.Context, stakes *journal.Stakes, c change, d population.Difference) error {
+	if len(d.Resettings) == 0 || !c.after.manifest.Revises(c.before.manifest) {
+		return nil
+	}
+	blobs := inBlobs(d.Resettings)
+	resetting := journal.Resetting{From: c.from.Population, To: c.to.Population}
+	for _, blob := range blobs {
+		resetting.Lists = append(resetting.Lists, journal.Hash(blob))
+	}
+	stakes.Resettings = append(stakes.Resettings, resetting)
+	return l.store.PutBlobs(ctx, blobs)
+}
+
+// addHelped finds the steps whose go needs an earlier amendment. Those that need an earlier end are loosened too.
+func (l *Local) addHelped(ctx context.Context, run journal.Run, found *journal.Found) error {
+	history, err := l.Journal(ctx, run.Name)
+	if err != nil {
+		return err
+	}
+	before := history.Entries
+	before = before[:1+slices.IndexFunc(before, func(e journal.Entry) bool { return e.Hash == run.Head })]
+	for len(before) > 0 && before[len(before)-1].Inputs == run.Inputs {
+		before = before[:len(before)-1]
+	}
+	if len(before) == 0 {
+		return nil
+	}
+	key := runHead{run.Created, fmt.Sprint(run.Saved, len(before))}
+	more, err := l.helps.Await(ctx, key, func() (journal.Found, error) {
+		return guarded(ctx, l.turns, run.Resolvers > smallItems, func(ctx context.Context) (journal.Found, error) {
+			h := hindsight{Local: l, run: run, needed: make([]bool, len(run.Phases))}
+			return h.find(ctx, before, found.Loosened)
+		})
+	})
+	if err == nil {
+		found.Helped, found.Loosened = more.Helped, more.Loosened
+	}
+	return err
+}
+
+// A hindsight judges a run without one amendment after another.
+type hindsight struct {
+	*Local
+	run     journal.Run
+	present draft
+	// plans holds the present one, and what it would be without some amendments.
+	plans []*plan.Plan
+	// needed is set for each phase whose go needs one of them.
+	needed []bool
+}
+
+// find takes the entries before the last change of inputs, and the steps that are known to be loosened.
+func (h *hindsight) find(ctx context.Context, before []journal.Entry, loosened []string) (f journal.Found, err error) {
+	h.present, err = h.savedDraft(ctx, h.run.Inputs)
+	h.present = h.present.forRun(h.run)
+	if err == nil {
+		err = h.recallPlans(ctx, before)
+	}
+	if err != nil {
+		return f, err
+	}
+	var longer, others []*plan.Plan
+	for _, p := range h.plans[1:] {
+		switch is := h.plans[0]; {
+		case p.End > is.End && asksSameRoot(p, is):
+			longer = append(longer, p)
+		case loosened != nil || !asksSameRoot(p, is):
+			others = append(others, p)
+		}
+	}
+	err = h.judge(ctx, h.present, longer)
+	f.Loosened = h.neededOr(loosened)
+	if err == nil {
+		err = h.withoutResettings(ctx, before[len(before)-1].Population)
+	}
+	if err == nil {
+		err = h.judge(ctx, h.present, others)
+	}
+	f.Helped = h.neededOr(nil)
+	return f, err
+}
+
+// neededOr lists, in order, the steps that are needed or among some others.
+func (h *hindsight) neededOr(others []string) (steps []string) {
+	for i, phase := range h.run.Phases {
+		if h.needed[i] || slices.Contains(others, phase.Step) {
+			steps = append(steps, phase.Step)
+		}
+	}
+	return steps
+}
+
+// isSettled reports whether no go is left to doubt.
+func (h *hindsight) isSettled() bool {
+	for i := h.run.Saved; i < len(h.needed); i++ {
+		if !h.needed[i] && h.run.DecisionOf(i) == report.Go {
+			return false
+		}
+	}
+	return true
+}
+
+// withoutResettings takes the population that the run had before its last change.
+func (h *hindsight) withoutResettings(ctx context.Context, replaced string) error {
+	stakes, _, err := h.stakesOf(ctx, h.run)
+	if err != nil {
+		return err
+	}
+	for _, resetting := range slices.Backward(stakes.Resettings) {
+		// An earlier update may have said the same, so it is also tried without all of those.
+		for _, from := range slices.Compact([]string{resetting.From, stakes.Resettings[0].From}) {
+			plans := h.plans
+			if from == replaced && resetting.To == h.run.Population {
+				plans = plans[1:] // The ledger has judged that.
+			}
+			if len(plans) == 0 || h.isSettled() {
+				continue
+			}
+			without := h.present
+			resetting.From = from
+			without.posted, err = h.populationWithout(ctx, resetting)
+			if without.posted != nil {
+				without.manifest = without.posted.Manifest
+				err = h.judge(ctx, without, plans)
+			}
+			if err := unlessImpossible(err); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unlessImpossible passes over inputs that do not fit together, since no order of the amendments leads to those.
+func unlessImpossible(err error) error {
+	if fault.KindOf(err) == fault.BadInput {
+		return nil
+	}
+	return err
+}
+
+func (h *hindsight) populationWithout(ctx context.Context, r journal.Resetting) (*population.Population, error) {
+	var ids []string
+	for _, hash := range r.Lists {
+		list, err := h.store.Blob(ctx, hash)
+		if err == nil {
+			err = population.ReadFalls(list, func(id string, _ int64) { ids = append(ids, id) })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	var rosters []*population.Roster
+	for _, hash := range []string{h.run.Population, r.From, r.To} {
+		inputs := h.run.Inputs
+		inputs.Population = hash
+		_, roster, err := h.savedRoster(ctx, inputs)
+		if err != nil {
+			return nil, err
+		}
+		rosters = append(rosters, roster)
+	}
+	return rosters[0].Without(ctx, rosters[1], rosters[2], ids)
+}
+
+// recallPlans finds those since the last irreversible step, and the latest end to which the run is held.
+func (h *hindsight) recallPlans(ctx context.Context, before []journal.Entry) error {
+	h.plans = []*plan.Plan{h.present.plan}
+	is, passed := h.present.plan, false
+	read, tried := map[string]bool{h.run.Plan: true}, map[string]bool{is.SpelledOut().Hash(): true}
+	for _, entry := range slices.Backward(before) {
+		passed = passed || entry.Kind == journal.KindStep && entry.Step == h.run.Phases[h.run.LastIrreversible()].Step
+		if read[entry.Plan] || entry.Seq < h.run.TermsSince {
+			continue
+		}
+		read[entry.Plan] = true
+		was, err := jobs.Plan(ctx, h.store, entry.Plan)
+		if err != nil {
+			return err
+		}
+		other := *is
+		if !passed {
+			other = onPresentDates(was, is, h.run.Saved)
+		}
+		other.End = max(was.End, is.End)
+		if p, err := other.Validated(); err == nil && !tried[p.SpelledOut().Hash()] {
+			h.plans, tried[p.SpelledOut().Hash()] = append(h.plans, p), true
+		}
+	}
+	return nil
+}
+
+// onPresentDates returns an earlier plan with all that is exempt or only known better in the present one.
+// A step that has been added since, such as a checkpoint or a back-out, stays.
+func onPresentDates(was, is *plan.Plan, saved int) plan.Plan {
+	other := *is
+	other.Zone, other.Sites = was.Zone, was.Sites
+	if was.Limits != nil {
+		other.Limits = was.Limits
+	}
+	other.Steps = slices.Clone(is.Steps)
+	for _, step := range was.Steps {
+		switch i := is.StepIndex(step.ID); {
+		case i >= saved:
+			step.At = is.Steps[i].At
+			other.Steps[i] = step
+		case i < 0 && (saved == 0 || step.At > is.Steps[saved-1].At):
+			other.Steps = append(other.Steps, step)
+		}
+	}
+	slices.SortStableFunc(other.Steps, func(a, b plan.Step) int { return int(a.At - b.At) })
+	return other
+}
+
+// judge notes each go of the run that is none with a draft's population under any of some plans.
+func (h *hindsight) judge(ctx context.Context, other draft, plans []*plan.Plan) error {
+	for _, other.plan = range plans {
+		for _, seed := range h.run.AllSeeds() {
+			if h.isSettled() {
+				return nil
+			}
+			phases, err := h.reports(ctx, other, seed)
+			if err := unlessImpossible(err); err != nil {
+				return err
+			}
+			h.note(phases)
+		}
+	}
+	return nil
+}
+
+// note lets the last phase answer for a step that was dropped.
+func (h *hindsight) note(phases []report.Phase) {
+	for _, phase := range phases {
+		i, kept := h.run.Find(phase.Step)
+		if !kept {
+			i = len(h.needed) - 1
+		}
+		h.needed[i] = h.needed[i] || phase.Decision != report.Go && h.run.DecisionOf(i) == report.Go
+	}
+}
+
+// reports may return none if no resolver fares worse. A replica plays only a small run's overload.
+func (h *hindsight) reports(ctx context.Context, other draft, seed uint64) ([]report.Phase, error) {
+	const threadBytes = 16 << 20
+	options := engine.Options{Threads: parallel.Affordable(threadBytes, (runtime.GOMAXPROCS(0)+1)/2)}
+	job, err := h.newJob(ctx, other, seed)
+	if err != nil {
+		return nil, err
+	}
+	if other.posted != nil {
+		present := h.present
+		present.plan = other.plan
+		own, err := h.newJob(ctx, present, seed)
+		if err != nil {
+			return nil, err
+		}
+		if harms, err := job.MayHarm(ctx, own, options); !harms {
+			return nil, err
+		}
+	}
+	if h.run.Resolvers > smallItems {
+		return job.Unloaded(ctx, options)
+	}
+	return guarded(ctx, h.turns, true, func(ctx context.Context) ([]report.Phase, error) {
+		phases, _, err := job.Run(ctx, options)
+		return phases, err
+	})
+}

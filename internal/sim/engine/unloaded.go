@@ -1,0 +1,61 @@
+package engine
+
+import (
+	"context"
+
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// Unloaded judges the job as if the root dropped nothing. That takes one pass. The reports have no digests or sites.
+func (j *Job) Unloaded(ctx context.Context, options Options) ([]report.Phase, error) {
+	task := j.NewTask(nil, 0)
+	task.kind = forDecisions
+	result, err := j.Compute(ctx, task, task.Shards(), options)
+	if err != nil {
+		return nil, err
+	}
+	return j.reports(task, result), nil
+}
+
+// MayHarm reports whether some resolver may fare worse in the job than in another of the same plan and seed, if the
+// root drops nothing. It simulates only those whose facts differ, and their clients.
+func (j *Job) MayHarm(ctx context.Context, than *Job, options Options) (bool, error) {
+	delta := population.NewDelta(than.roster, j.roster)
+	if delta == nil || j.roster.Len() != than.roster.Len() {
+		return true, nil
+	}
+	var replays [2]*replay
+	for i, job := range []*Job{than, j} {
+		var err error
+		replays[i], err = job.newReplay(ctx, job.NewTask(nil, 0), options)
+		if err != nil {
+			return false, err
+		}
+	}
+	const unbounded = 1 << 32
+	err := delta.Each(ctx, unbounded, func(before, after *population.Shard) error {
+		_, err := replays[0].take(before)
+		if err == nil {
+			_, err = replays[1].take(after)
+		}
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	replays[0].finish()
+	replays[1].finish()
+	stolen := j.Timeline().Phases[j.Phases()-1].Stolen
+	for i, row := range replays[1].rows {
+		for phase, is := range row.records {
+			if is.Verdict != verdict.Validates || is.Trusts&stolen != 0 {
+				if was := replays[0].rows[i].records[phase]; was != is {
+					return true, nil
+				}
+			}
+		}
+	}
+	return false, nil
+}
