@@ -67,7 +67,10 @@ func (all objections) String() string {
 // The forecast is that for its date, or nil for the planned one.
 func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) {
 	if !b.Actual {
-		return nil
+		if forecast != nil {
+			b.objectOnDate(&all, forecast.Run)
+		}
+		return all
 	}
 	for i := b.Saved; i < len(b.Phases); i++ {
 		all.add(objection{text: b.shortfall(i, b.Saved)})

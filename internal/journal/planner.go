@@ -40,7 +40,7 @@ func (l *Ledger) checkPlanner(c Command) error {
 		return refusePlanner("write to the record of a real rollover")
 	case l.changesNamedRun(c):
 		return l.checkOwner(c.Actor, []string{c.Run})
-	case c.Register != nil, c.Branch != nil:
+	case c.Register != nil, c.Branch != nil, c.KeepStudy != nil && c.Format < formatOwnRuns:
 		return nil // These change no run of a colleague's, but one that sweeps share.
 	case c.Delete != nil && c.Delete.Sweep != "":
 		return l.checkOwner(c.Actor, c.Delete.Runs, c.Delete.Sweep)
@@ -50,7 +50,7 @@ func (l *Ledger) checkPlanner(c Command) error {
 	return l.checkOwner(c.Actor, append([]string{c.Run}, c.CancelAlso...), c.CancelSweeps...)
 }
 
-// formatOwnRuns keeps a planner from moving a colleague's run on, adding words to it, or having its writes refused.
+// formatOwnRuns keeps a planner from moving a colleague's run on, adding to it, or having its writes refused.
 const formatOwnRuns = 6
 
 // changesNamedRun reports whether a registration would do anything to a run that exists, and is not left to sweeps.

@@ -8,3 +8,12 @@ func (l *Ledger) WholeRecords() map[string]string {
 	}
 	return records
 }
+
+// Kept returns what the ledger would store of the runs, the requests and the keys.
+func (l *Ledger) Kept() []byte {
+	runs := map[string]*runRecord{}
+	for name := range l.runs {
+		runs[name] = l.peek(name)
+	}
+	return mustEncode([]any{l.version, runs, l.receipts, l.answers, l.deletions, l.revocations})
+}

@@ -47,9 +47,12 @@ func (l *Ledger) step(b *runRecord, c Command) error {
 	return nil
 }
 
-// admit decides on an irreversible step, and changes nothing. The forecast is nil if the step keeps its planned date.
+// admit decides on an irreversible step. The forecast is nil if the step keeps its planned date.
 func (l *Ledger) admit(b *runRecord, c Command) (forecast *runRecord, approvers []string, err error) {
 	if !b.Complete() {
+		if b.Actual && c.Format >= formatSetbacks && c.Format < formatWholeSeals {
+			b.LastDecided = b.lastDecided() // Their refusal leaves this trace, which later entries may show.
+		}
 		return nil, nil, fault.Refusedf("the step %s is irreversible, and the report for %s is not complete",
 			c.Step.ID, b.Phases[b.Saved].Step).
 			WithFix("%s, and ask again", b.howToComplete())
