@@ -27,7 +27,9 @@ sites: [%s]
 limits: {users_failing: 1%%, except: [%s]}
 steps: [{id: look, at: 1d, %s}]`, cmp.Or(h.zsk, "{algorithm: RSASHA256}"), cmp.Or(h.sites, "{name: a}"), except, h.step)))
 	people := must.Have(population.Parse("population.yaml", fmt.Appendf(nil, `
-profiles: {box: {base: bind, algorithms: [RSASHA256]}}
+profiles:
+  box: {base: bind, algorithms: [RSASHA256]}
+  hasty: {base: bind, algorithms: [RSASHA256], waits_for_tcp: false}
 groups:
   - {name: cache, count: 1, users: 0, software: powerdns, %s}
   - {name: box, count: 9, %s, %s, %s}`,
@@ -82,6 +84,7 @@ func TestNoExceptedFaultMakesAHarmOfWhatIsNone(t *testing.T) {
 		{zsk: largeDenials, client: forwards},
 		{sites: tcpOutage},
 		{zsk: largeDenials, sites: tcpOutage + ", {name: b}", client: "site: b"},
+		{zsk: largeDenials, sites: tcpOutage + ", {name: b}", software: "software: hasty, updates: manual"},
 		{zsk: largeDenials, sites: "{name: a, tcp_per_second: 0, max_reply: 1400}", client: "edns: 1400"},
 		{zsk: "{algorithm: RSASHA256, rolls: [20d]}"},
 		{sites: "{name: a, outages: [{from: 20d, for: 5d}]}, {name: b}"},
@@ -91,6 +94,15 @@ func TestNoExceptedFaultMakesAHarmOfWhatIsNone(t *testing.T) {
 			if got := h.decision(t, cause, fault); got != report.Go {
 				t.Errorf("%+v, with %s: the decision is %s", h, fault, got)
 			}
+		}
+	}
+}
+
+func TestNoExceptedFaultSettlesWhetherADenialHangs(t *testing.T) {
+	h := harm{zsk: largeDenials, sites: tcpOutage + ", {name: b}"}
+	for cause, fault := range ownFaults {
+		if got := h.decision(t, cause, fault); got != report.Undecided {
+			t.Errorf("with %s, the decision is %s", fault, got)
 		}
 	}
 }
