@@ -56,3 +56,36 @@ func TestDoctoredTurnsFail(t *testing.T) {
 		}},
 	})
 }
+
+// setbackStory has a switch that is no go, and then turns into one. A later amendment leaves it a go, but changes the
+// population and a date, which may hide that it would be no go again.
+func setbackStory() *replayer {
+	entries := []Entry{
+		result("report", 1, 1, 0), result("report", 1, 1, 3),
+		{Kind: "amend", Hash: "amendment", Plan: "plan-2", Population: "other"},
+		{Kind: "turn", Seq: 4, Step: "switch", Plan: "plan-2", Amendment: "amendment"},
+	}
+	entries[1].Seal.Decision = "go"
+	c := &checker{script: script, truth: truth{}, runs: map[string]*history{"run": {entries: entries}}}
+	return &replayer{checker: c, run: "run", entry: entries[3]}
+}
+
+func TestDoctoredSetbacksExcuseNoTurn(t *testing.T) {
+	if !setbackStory().followsASetback() {
+		t.Fatal("the honest turn is not accepted")
+	}
+	for name, doctor := range map[string]func([]Entry){
+		"it was always a go":      func(e []Entry) { e[0].Seal.Decision = "go" },
+		"another phase was no go": func(e []Entry) { e[0].Step = "baseline" },
+		"the setback came later":  func(e []Entry) { e[0], e[1], e[2] = e[1], e[2], e[0] },
+		"only a date has changed": func(e []Entry) { e[2].Population = "" },
+		"no date has changed":     func(e []Entry) { e[1].Plan = "plan-2" },
+		"it names another entry":  func(e []Entry) { e[2].Kind = "step" },
+	} {
+		r := setbackStory()
+		doctor(r.runs["run"].entries)
+		if r.followsASetback() {
+			t.Errorf("%s: the turn is accepted", name)
+		}
+	}
+}
