@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -57,7 +58,7 @@ func TestUpgrade(t *testing.T) {
 	}
 }
 
-// TestUpgradeUnderLoad has the clerks of TestBooks use the older command line throughout, and faults after each restart.
+// TestUpgradeUnderLoad has the clerks of TestBooks keep the older command line, and faults after each restart.
 func TestUpgradeUnderLoad(t *testing.T) {
 	old, b := oldBench(t), newBench(t, "testdata", 1)
 	for _, seed := range seedRange(*seedFlag, *schedulesFlag) {
@@ -66,18 +67,28 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			dir := evidenceDir(t)
 			cluster := old.startCluster(t, dir, 3+2*int(seed%2))
 			books := b.newBooks(cluster, seed)
-			books.Binary = old.binary
+			books.Binary, books.Upgrade = old.binary, &clients.Upgrade{Binary: b.binary, Model: modelOf(t, b.binary)}
 			ctx, cancel := context.WithTimeout(t.Context(), 3**durationFlag+3**patienceFlag)
 			defer cancel()
-			carryOver := books.KeepDuring(ctx, func() { upgradeUnderFaults(t, cluster, b.binary, books.Contests) })
-			books.Binary = b.binary
+			var began time.Duration
+			carryOver := books.KeepDuring(ctx, func() { began = upgradeUnderFaults(t, cluster, b.binary, books.Contests) })
 			carryOver()
-			conclude(t, books.Calls(), record.CheckUpgrade(books.Calls(), books.Replay), dir)
+			conclude(t, books.Calls(), record.CheckUpgrade(books.Calls(), began, books.Replay), dir)
 		})
 	}
 }
 
-func upgradeUnderFaults(t *testing.T, cluster *rig.Cluster, binary string, load *clients.Contests) {
+func modelOf(t *testing.T, binary string) string {
+	data := "--data=" + t.TempDir()
+	succeed(t, binary, "rehearse", "testdata/plan.yaml", "--name=r", data,
+		"--population", writeFile(t, "few.yaml", []byte(fewResolvers)))
+	type journal struct{ Entries []struct{ Model string } }
+	return decode[journal](t, succeed(t, binary, "journal", "r", "--json", data)).Entries[0].Model
+}
+
+// upgradeUnderFaults returns when the first replica's turn came.
+func upgradeUnderFaults(t *testing.T, cluster *rig.Cluster, binary string, load *clients.Contests) time.Duration {
+	var began time.Duration
 	steps := []func(){func() {}}
 	for _, replica := range cluster.Replicas(t.Context()) {
 		steps = append(steps, func() { replica.Upgrade(binary) })
@@ -90,7 +101,9 @@ func upgradeUnderFaults(t *testing.T, cluster *rig.Cluster, binary string, load 
 		t.Log("after step", n, cluster.Break(storm, load.Seed+uint64(n)<<32, load.Start))
 		calm()
 		awaitReady(t, cluster)
+		began = cmp.Or(began, time.Since(load.Start))
 	}
+	return began
 }
 
 // After each replica's upgrade, one of the new release leads, and all the older ones are paused while each of the

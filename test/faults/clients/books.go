@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -21,6 +20,7 @@ import (
 // rows while one adds a group, one corrects a date and one saves signals, by command or over HTTP.
 type Books struct {
 	*Contests
+	Upgrade  *Upgrade // or nil
 	commands sync.Map // each write's arguments, by its note
 }
 
@@ -48,41 +48,14 @@ func (b *Books) Run(ctx, storm context.Context) {
 	b.together(keep, keep, keep)
 }
 
-// KeepDuring begins rollovers until an upgrade has ended. It returns what carries them over to the new model.
-func (b *Books) KeepDuring(ctx context.Context, upgrade func()) (carryOver func()) {
-	var upgraded atomic.Bool
-	var runs [2][]string
-	keeper := func(n int) func(*player) {
-		return func(p *player) {
-			for !upgraded.Load() && ctx.Err() == nil {
-				runs[n] = append(runs[n], b.keep(ctx, p))
-			}
-		}
-	}
-	var keeping sync.WaitGroup
-	keeping.Go(func() { b.together(keeper(0), keeper(1)) })
-	upgrade()
-	upgraded.Store(true)
-	keeping.Wait()
-	return func() {
-		p := b.newPlayer()
-		for _, run := range slices.Concat(runs[:]...) {
-			b.book(ctx, p, booking{
-				call: record.Call{Kind: record.NewModel, Run: run}, path: "/v1/runs/" + run + "/amendments",
-				args: []string{"amend", run, "--new-model"}, fields: map[string]any{"new_model": true},
-			})
-			p.awaitReports(ctx, run)
-			p.Export(ctx, run, false)
-			p.closeBooks(ctx, run)
-		}
-	}
-}
-
 // keep makes all the writes of one rollover, and returns its name.
 func (b *Books) keep(ctx context.Context, p *player) string {
 	run := b.newRun("books")
 	b.book(ctx, p, b.registration(run, fewResolvers))
 	b.book(ctx, p, b.step(run.Run, 1))
+	if b.Upgrade.holdsUp(run.Run) {
+		return run.Run
+	}
 	update := b.clerk(ctx, func(*player, int) booking { return b.newcomer(run.Run) })
 	b.together(update, update, func(clerk *player) { b.book(ctx, clerk, b.addition(run.Run)) },
 		b.clerk(ctx, func(_ *player, n int) booking { return b.correction(run.Run, n) }),
@@ -128,6 +101,14 @@ func isFinished(report *record.Report) bool {
 
 // book repeats a write until it is answered. If that was over HTTP, the function that it returns sends a late copy.
 func (b *Books) book(ctx context.Context, p *player, w booking) (sendLateCopy func()) {
+	answer, sendLateCopy := b.insist(ctx, p, w)
+	if b.Upgrade != nil && answer.Outcome == record.Refused && answer.Kind != record.SaveSignals {
+		b.putOff(ctx, p, w, answer)
+	}
+	return sendLateCopy
+}
+
+func (b *Books) insist(ctx context.Context, p *player, w booking) (answer *record.Call, sendLateCopy func()) {
 	w.call.Note = b.newNote()
 	overHTTP := p.oneIn(2) && w.fields != nil || w.args == nil
 	w.args = append(w.args, "--note", w.call.Note, "--json")
@@ -136,15 +117,15 @@ func (b *Books) book(ctx context.Context, p *player, w booking) (sendLateCopy fu
 		w.call.Request = rand.Text()
 		w.fields["note"], w.fields["request_id"] = w.call.Note, w.call.Request
 		r := request{w.call, w.path, must.Have(json.Marshal(w.fields))}
-		p.post(ctx, r)
-		return func() { p.post(ctx, r) }
+		return p.post(ctx, r), func() { p.post(ctx, r) }
 	}
-	for outcome := record.Unknown; outcome == record.Unknown && ctx.Err() == nil; {
+	binary := b.binaryFor(ctx, p, w.call)
+	for answer == nil || answer.Outcome == record.Unknown && ctx.Err() == nil {
 		call := w.call
 		args := slices.Concat(w.args, []string{"--cluster", p.member.File, "--timeout", p.someTime()})
-		outcome = p.record(&call, func() { runCommand(ctx, p.Binary, "", &call, args...) }).Outcome
+		answer = p.record(&call, func() { runCommand(ctx, binary, "", &call, args...) })
 	}
-	return func() {}
+	return answer, func() {}
 }
 
 func (b *Books) registration(run record.Call, groups string) booking {

@@ -111,6 +111,8 @@ type Call struct {
 	Note   string `json:",omitempty"` // unique, so it leads from a journal entry back to its call
 	// Request is the id of a write over HTTP. Its copies also share their note.
 	Request string `json:",omitempty"`
+	// Retries is the note of a refused write that this one makes anew.
+	Retries string `json:",omitempty"`
 
 	Actual    bool    `json:",omitempty"` // it registers a real rollover, or takes one's step
 	Timing    Timing  `json:",omitempty"`

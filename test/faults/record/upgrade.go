@@ -1,23 +1,27 @@
 package record
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
-// CheckUpgrade is CheckBooks while a cluster is upgraded. A write may also be refused because another release has
-// computed the run.
-func CheckUpgrade(calls []*Call, replay func(saved []*Call) *Report) []Violation {
+// OtherModel is in the answer, with exit code 4, to the repeat of a registration that another release has saved.
+const OtherModel = "is saved, but by a release with another model version"
+
+// CheckUpgrade is CheckBooks for a cluster whose first replica was upgraded at some time.
+//
+// From then until it is carried over, a run of the earlier release takes no changes. That may only put a write off:
+// its refusal is final like any other, the clerk learns that the model is why, and the write is saved when made anew.
+func CheckUpgrade(calls []*Call, began time.Duration, replay func(saved []*Call) *Report) []Violation {
 	return checkEachRun(calls, func(b books) {
+		carried := b.carriedOver()
 		for _, call := range b.calls {
 			switch {
-			case call.Outcome == Broken && strings.Contains(call.Message, OtherModel):
-				call.Outcome = Unknown
-			case call.Outcome != Refused || call.Note == "":
-			case leavesOpen.MatchString(call.Message):
-				call.Outcome = Unknown
-			case b.metAnotherModel(call):
+			case carried == nil || call.Answered < began || call.Sent > carried.Answered:
+			case call.Kind == RehearseSeeds && strings.Contains(call.Message, OtherModel):
+				call.Outcome = Done // It is held to its word.
+			case call.Outcome == Refused && b.wasPutOff(call):
 				call.Due = Refused
 			}
 		}
@@ -25,23 +29,35 @@ func CheckUpgrade(calls []*Call, replay func(saved []*Call) *Report) []Violation
 	})
 }
 
-// OtherModel is in the answer, with exit code 4, to a registration that another release may have saved.
-const OtherModel = "by a release with another model version"
+// carriedOver returns the call that changed the run's model, if any did.
+func (b books) carriedOver() *Call {
+	return b.find(func(c *Call) bool {
+		changed := func(e Entry) bool { return e.Kind == bookEntries[NewModel] && e.cameFrom(c) }
+		return c.Outcome == Done && len(b.reads) > 0 &&
+			slices.ContainsFunc(b.reads[len(b.reads)-1].Journal.Entries, changed)
+	})
+}
 
-// leavesOpen matches the words with which a released command line gives up before it writes.
-var leavesOpen = regexp.MustCompile(`and this program reads format`)
-
-// metAnotherModel reports whether a write's refusal names another model, or follows from one that did.
-// If the run had to be carried over, that may have been the answer to an earlier copy, which was lost.
-func (b books) metAnotherModel(write *Call) bool {
-	says := func(words string) bool { return strings.Contains(write.Message, words) }
-	some := func(is func(*Call) bool) bool { return slices.ContainsFunc(b.calls, is) }
-	isRefusedStep := func(c *Call) bool { return c.Kind == Step && c.Due == Refused }
-	isEarlierCopy := func(c *Call) bool { return c.Note == write.Note && c.Sent < write.Sent }
-	showsNewModel := func(c *Call) bool {
-		return c.Journal != nil &&
-			slices.ContainsFunc(c.Journal.Entries, func(e Entry) bool { return e.Kind == bookEntries[NewModel] })
+// wasPutOff follows a refused write through the tries that came after it.
+func (b books) wasPutOff(write *Call) bool {
+	anew := b.find(func(c *Call) bool { return c.Retries != "" && c.Retries == write.Note && c.Outcome != Unknown })
+	if anew == nil || anew.Outcome != Done && !b.wasPutOff(anew) {
+		return false
 	}
-	return says("and this release has model") || says("nothing to correct") && some(isRefusedStep) ||
-		says("has been refused or withdrawn") && some(isEarlierCopy) && some(showsNewModel)
+	// Only a request's first copy gets the reason, so a clerk who has lost that answer asks again at once.
+	isRepeat := nil != b.find(func(c *Call) bool {
+		return c.Request != "" && c.Request == write.Request && c.Sent < write.Sent
+	})
+	return write.blamesTheModel() || isRepeat && strings.Contains(write.Message, "withdrawn") && anew.blamesTheModel()
+}
+
+func (c *Call) blamesTheModel() bool {
+	return strings.Contains(c.Message, "and this release has model")
+}
+
+func (b books) find(is func(*Call) bool) *Call {
+	if i := slices.IndexFunc(b.calls, is); i >= 0 {
+		return b.calls[i]
+	}
+	return nil
 }

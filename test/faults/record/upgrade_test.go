@@ -2,35 +2,50 @@ package record
 
 import "testing"
 
-// upgradedBooks is a sound record: an update is refused for the model, and so is a correction whose answer is lost.
-func upgradedBooks() []*Call {
-	entries := []Entry{{Kind: "model-change", Note: "c", Hash: "1"}}
-	return []*Call{
-		{Kind: Update, Note: "a", Outcome: Refused, Message: "and this release has model 5", Sent: 1, Answered: 2},
-		{Kind: Correct, Note: "b", Outcome: Unknown, Sent: 3, Answered: 4},
-		{Kind: Correct, Note: "b", Outcome: Refused, Message: "has been refused or withdrawn", Sent: 5, Answered: 6},
-		{Kind: ReadJournal, Outcome: Done, Journal: &Journal{Entries: entries}, Sent: 7, Answered: 8},
-		{Kind: ReadReport, Outcome: Done, Report: new(Report), Sent: 9, Answered: 10},
+// upgradedBooks is a sound record. An update's refusal is lost, so it is made anew, and again after the carrying over.
+func upgradedBooks() ([]*Call, []Entry) {
+	entries := []Entry{{Kind: "register", Note: "r"}, {Kind: "model-change", Note: "m"}, {Kind: "amend", Note: "c"}, {}}
+	calls := []*Call{
+		{Kind: RehearseSeeds, Note: "r", Outcome: Broken, Message: OtherModel},
+		{Kind: Update, Note: "a", Request: "A", Outcome: Unknown},
+		{Kind: Update, Note: "a", Request: "A", Outcome: Refused, Message: "has been refused or withdrawn"},
+		{Kind: Update, Note: "b", Retries: "a", Outcome: Refused, Message: "and this release has model 6"},
+		{Kind: NewModel, Note: "m", Outcome: Done},
+		{Kind: Update, Note: "c", Retries: "b", Outcome: Done}, // 5
+		{Kind: ReadJournal, Outcome: Done, Journal: &Journal{Entries: entries}},
+		{Kind: ReadReport, Outcome: Done, Report: new(Report)},
 	}
+	for i, call := range calls[1:] {
+		call.Sent, call.Answered = calls[i].Answered+1, calls[i].Answered+2
+	}
+	return calls, entries
 }
 
 func TestDoctoredUpgradesAreRejected(t *testing.T) {
 	replay := func([]*Call) *Report { return new(Report) }
-	if violations := CheckUpgrade(upgradedBooks(), replay); len(violations) > 0 {
+	sound, _ := upgradedBooks()
+	if violations := CheckUpgrade(sound, 0, replay); len(violations) > 0 {
 		t.Fatal(violations)
 	}
 	for name, test := range map[string]struct {
 		breaks Promise
-		doctor func([]*Call)
+		doctor func([]*Call, []Entry)
 	}{
-		"refused, saved":  {Final, func(c []*Call) { c[3].Journal.Entries[0] = Entry{Kind: "amend", Note: "a"} }},
-		"no reason":       {OnlyTime, func(c []*Call) { c[0].Message = "no" }},
-		"no earlier copy": {OnlyTime, func(c []*Call) { c[1].Note = "other" }},
-		"no other model":  {OnlyTime, func(c []*Call) { c[3].Journal.Entries[0].Kind = "amend" }},
-		"no refused step": {OnlyTime, func(c []*Call) { c[2].Message = "nothing to correct" }},
+		"refused, yet saved":       {Final, func(_ []*Call, e []Entry) { e[3] = Entry{Kind: "amend", Note: "b"} }},
+		"withdrawn, yet saved":     {Final, func(_ []*Call, e []Entry) { e[3] = Entry{Kind: "amend", Note: "a"} }},
+		"another's registration":   {Saved, func(_ []*Call, e []Entry) { e[0].Note = "other" }},
+		"an update is left untold": {OnlyTime, func(c []*Call, _ []Entry) { c[0].Kind = Update }},
+		"no reason":                {OnlyTime, func(c []*Call, _ []Entry) { c[3].Message = "no" }},
+		"a repeat's other reason":  {OnlyTime, func(c []*Call, _ []Entry) { c[2].Message = "no" }},
+		"the reason is never told": {OnlyTime, func(c []*Call, _ []Entry) { c[3].Outcome, c[5].Retries = Unknown, "a" }},
+		"no earlier copy":          {OnlyTime, func(c []*Call, _ []Entry) { c[1].Request = "other" }},
+		"no other model":           {OnlyTime, func(c []*Call, e []Entry) { c[0].Outcome, e[1].Kind = Done, "amend" }},
+		"before the upgrade":       {OnlyTime, func(c []*Call, _ []Entry) { c[3].Answered = -1 }},
+		"after the carrying over":  {OnlyTime, func(c []*Call, _ []Entry) { c[3].Sent = c[5].Sent }},
+		"never saved":              {OnlyTime, func(c []*Call, _ []Entry) { c[5].Outcome = Unknown }},
 	} {
-		calls := upgradedBooks()
-		test.doctor(calls)
-		expectBroken(t, name, CheckUpgrade(calls, replay), test.breaks)
+		calls, entries := upgradedBooks()
+		test.doctor(calls, entries)
+		expectBroken(t, name, CheckUpgrade(calls, 0, replay), test.breaks)
 	}
 }
