@@ -11,8 +11,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
 - Once, a play stopped when its large worker was away for 20 s and only a small one was left.
 - Once each, on a crowded machine: a newcomer got no vote in 30 s after an upgrade from 2ef3e40e, and a `remedy` in `TestTheRulesOfAChange` made no progress.
-- `TestAnEarlyNoGo` (`-budgets 1`) saw no early `no-go` in one of two runs beside the other checks. It is not traced, and CI does not run it yet.
-- `TestEveryRound` and `TestThePlay` miss a planted range that counts twice. Only the simulation catches it.
 
 **Verdicts**
 

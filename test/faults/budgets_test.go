@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/test/faults/clients"
 	"halvard.example/rollcall/test/faults/record"
+	"halvard.example/rollcall/test/faults/rig"
 )
 
 // This breaks a cluster during plays that end at their budget, which no other test reaches. It is off because
@@ -55,33 +56,46 @@ func TestBudgets(t *testing.T) {
 	})
 }
 
-// The census is held up, so that the play is polled from its start. Once a no-go is told, the power is cut, or the
-// limits are taken out of the plan.
+// The play is slowed until a no-go is told, since one of a few seconds is not polled. While it still goes on, the
+// power is cut, or the limits are taken out of the plan.
 func TestAnEarlyNoGo(t *testing.T) {
-	const untilTheFirstPoll = 4 * time.Second
 	eachLongPlay(t, "testdata/hopeless", func(t *testing.T, b *bench, seed uint64) {
 		dir := evidenceDir(t)
 		cluster := b.startCluster(t, dir, 3)
 		operator := b.newSession(*patienceFlag, cluster.Operators[0]).Client("operator", 0)
-		defer cluster.BeforeResults(sync.OnceFunc(func() { time.Sleep(untilTheFirstPoll) }))()
+		hasten := slowThePlay(cluster)
 		creation := rehearsal("run", b.files.Script.Last())
-		ctx, cancel := context.WithTimeout(t.Context(), 2**patienceFlag)
-		defer cancel()
 		var waiting sync.WaitGroup
-		waiting.Go(func() { operator.Repeat(ctx, creation) })
+		waiting.Go(func() { operator.Repeat(t.Context(), creation) })
 		await(t, "an early no-go", func() bool {
 			progress := record.Call{Kind: record.ReadProgress, Run: creation.Run}
-			return operator.Ask(ctx, cluster.Operators[0].Replicas[0], progress).CertainNoGo() != nil
+			return operator.Ask(t.Context(), cluster.Operators[0].Replicas[0], progress).CertainNoGo() != nil
+		})
+		t.Logf("told after %.1f s", time.Since(operator.Start).Seconds())
+		await(t, "more of the play", func() bool {
+			return slices.ContainsFunc(cluster.Activities(t.Context()), func(a rig.Activity) bool { return a.Round == thePlay })
 		})
 		if seed%2 == 0 {
 			cluster.CutPower()
 		} else {
 			unlimited := record.Inputs{Plan: b.files.Script.OtherLimits(), Population: record.Keep}
-			operator.Command(ctx, record.Call{Kind: record.Amend, Run: creation.Run, Inputs: unlimited}, "--no-wait")
+			operator.Command(t.Context(), record.Call{Kind: record.Amend, Run: creation.Run, Inputs: unlimited}, "--no-wait")
 		}
+		hasten()
+		check(t, patiently(t, func(ctx context.Context) error { return operator.Audit(ctx, creation.Run, 1) }))
 		waiting.Wait()
-		check(t, operator.Audit(ctx, creation.Run, 1))
 		b.judge(t, operator.Session, dir)
+	})
+}
+
+// slowThePlay lets results pass only for a moment now and then, but too often for their workers to seem lost.
+func slowThePlay(cluster *rig.Cluster) (hasten func()) {
+	const moment, every = 30 * time.Millisecond, 200 * time.Millisecond
+	began := time.Now()
+	return cluster.BeforeResults(func() {
+		if late := time.Since(began) % every; late > moment {
+			time.Sleep(every - late)
+		}
 	})
 }
 

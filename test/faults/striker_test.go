@@ -60,8 +60,13 @@ func (b *bench) newStriker(t *testing.T, dir string, size rig.Size) *striker {
 		seed: *seedFlag, random: rand.New(rand.NewPCG(*seedFlag, 0)), results: make(chan struct{}), truth: b.truth,
 	}
 	t.Cleanup(s.learning.Wait)
-	await(t, "the workers", func() bool { return len(s.up(t.Context(), "worker")) == size.Workers })
+	s.awaitWorkers(size.Workers)
 	return s
+}
+
+func (s *striker) awaitWorkers(count int) {
+	s.t.Helper()
+	await(s.t, "the workers", func() bool { return len(s.up(s.t.Context(), "worker")) == count })
 }
 
 // step lets one result pass, or waits a moment if none has come. It returns how many passed.

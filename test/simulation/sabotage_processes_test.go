@@ -22,6 +22,9 @@ const (
 	inGrown      = "-run TestRecovery -recoveries 1 -seed 1"
 	inShares     = "-run TestFairShares -timed"
 	inMonitoring = "-run TestMonitoring"
+	inRepeats    = "-run TestEveryResultArrivesTwice"
+
+	countedTwice = "fault-free|cover the same shard"
 )
 
 // processBugs have the flags of the fault test that must catch them. One without a file is that of bugs by its name.
@@ -29,7 +32,23 @@ var processBugs = []struct {
 	flags string
 	bug
 }{
-	{"-run TestADeposedLeadersSeal", bug{name: "drop the epoch fence", caughtAs: "a deposed leader has sealed"}},
+	{"-run TestADeposedLeadersSeal/sealing", bug{name: "drop the epoch fence", caughtAs: "a deposed leader has sealed"}},
+	{"-run TestADeposedLeadersSeal/playing", bug{name: "drop the epoch fence", caughtAs: "a deposed leader has sealed"}},
+	{inRepeats, bug{name: "count a repeated result", caughtAs: countedTwice}},
+	{inRepeats, bug{name: "hand the leader a repeated result", caughtAs: countedTwice}},
+	{inRepeats, bug{
+		name: "hear a troupe's repeated answer", file: "cluster/dispatch/round.go", from: "if !r.Poll {",
+		to: "if r.Poll {\np.actions.Part = append(p.actions.Part, Part[R]{r.id, result})\n} else {", caughtAs: countedTwice,
+	}},
+	{"-run TwoWorkersHold", bug{name: "count a range that two workers hold twice", caughtAs: countedTwice}},
+	{"-run TroupesAreCastTwice", bug{
+		name: "hear a troupe that was given up", file: "cluster/coordinator/seating.go",
+		from: "strangers++", to: "", caughtAs: countedTwice,
+		also: &bug{
+			file: "cluster/worker/troupes.go", from: "order.Seats != nil &&", to: "false &&",
+			also: &bug{file: "cluster/worker/troupes.go", from: "assign.Play.Seated[node.Instance] == 0", to: "false"},
+		},
+	}},
 	{inApprovals, bug{name: "count one's own approval", caughtAs: "step of .* must be refused"}},
 	{inApprovals, bug{name: "count the approval of another reason", caughtAs: "step of .* must be refused"}},
 	{inApprovals, bug{name: "keep an approval across an amendment", caughtAs: "step of .* must be refused"}},

@@ -28,7 +28,7 @@ type bug struct {
 	script string
 	// unit names a test beside the file, for a rule that the simulation's operators do not meet.
 	unit string
-	// also is a part of it in another file.
+	// also is a part of it in another place.
 	also *bug
 }
 
@@ -378,7 +378,7 @@ func (b bug) overlay(t *testing.T) string {
 	for part := &b; part != nil; part = part.also {
 		path, err := filepath.Abs(filepath.Join("../../internal", part.file))
 		check(t, err)
-		source, err := os.ReadFile(path)
+		source, err := os.ReadFile(cmp.Or(altered[path], path))
 		check(t, err)
 		if n := strings.Count(string(source), part.from); n != 1 {
 			t.Fatalf("the bug %q must replace one place in %s, but matches %d; update it in sabotage_test.go",

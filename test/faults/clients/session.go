@@ -25,6 +25,8 @@ type Session struct {
 	mu    sync.Mutex
 	calls []*record.Call
 	runs  []string // every name that a client tried to create
+	// creations holds those calls as they were begun.
+	creations []*record.Call
 }
 
 // Calls returns the calls that have ended.
@@ -88,6 +90,9 @@ func (c Client) record(call *record.Call, perform func()) *record.Call {
 	c.mu.Lock()
 	if call.Run != "" && !slices.Contains(c.runs, call.Run) {
 		c.runs = append(c.runs, call.Run)
+	}
+	if creates(call) {
+		c.creations = append(c.creations, new(*call))
 	}
 	c.mu.Unlock()
 

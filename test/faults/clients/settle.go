@@ -66,12 +66,16 @@ func (c Client) Audit(ctx context.Context, run string, phases ...int) error {
 
 func anyAnswer(*record.Call) bool { return true }
 
+func creates(call *record.Call) bool {
+	return call.Kind == record.Rehearse || call.Kind == record.Branch
+}
+
 // target returns the number of steps that a run must save by itself.
 func (s *Session) target(run string) int {
-	calls := s.Calls()
-	creation := calls[slices.IndexFunc(calls, func(call *record.Call) bool {
-		return call.Run == run && (call.Kind == record.Rehearse || call.Kind == record.Branch)
-	})]
+	s.mu.Lock()
+	calls := slices.Concat(s.calls, s.creations)
+	s.mu.Unlock()
+	creation := calls[slices.IndexFunc(calls, func(call *record.Call) bool { return call.Run == run && creates(call) })]
 	if creation.Kind == record.Branch {
 		return creation.Phase - 1
 	}

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -29,7 +30,8 @@ import (
 type network struct {
 	site string // the folder of the cluster's authority
 	// keys holds the credentials of each certificate that has called, since a new one takes over its folder.
-	keys sync.Map
+	keys    sync.Map
+	repeats atomic.Pointer[repeats]
 
 	mu      sync.Mutex
 	cuts    []*cut
@@ -158,7 +160,7 @@ func (n *network) connect(ctx context.Context, conn net.Conn, to *node) {
 	// When one end closes, what it had sent is still delivered, however late.
 	var directions sync.WaitGroup
 	carry := func(dst *tls.Conn, src io.Reader, from, to string) {
-		_, _ = io.Copy(wire{ctx, n, from, to, dst}, src) // any error ends the connection, as its end does
+		_, _ = io.Copy(wire{ctx, n, from, to, n.repeating(from, to, dst)}, src) // any error ends the connection
 		_ = dst.NetConn().Close()
 	}
 	directions.Go(func() { carry(callee, caller, from, to.name) })

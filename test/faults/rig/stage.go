@@ -178,6 +178,9 @@ func (r Replica) Installed() int {
 	return bytes.Count(r.node.readLog(), []byte("installed a checkpoint"))
 }
 
+// Logged reports whether a text is in its log.
+func (n Node) Logged(text string) bool { return bytes.Contains(n.node.readLog(), []byte(text)) }
+
 // Leads counts the elections that it has won, in all its lives.
 func (r Replica) Leads() int { return bytes.Count(r.node.readLog(), []byte(`"leader":"`+r.Name+`"`)) }
 
