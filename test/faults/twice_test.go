@@ -61,7 +61,8 @@ func TestEveryResultArrivesTwice(t *testing.T) {
 // Each worker in turn is left alone with the first round, and its results are lost. When the last dies, two hold it.
 func TestTwoWorkersHoldOneRange(t *testing.T) {
 	withoutRelays(t, func(s *striker) {
-		first, second, third := s.cluster.Node("worker-1"), s.cluster.Node("worker-2"), s.cluster.Node("worker-3")
+		first, second := s.cluster.Node("worker-1"), s.cluster.Node("worker-2")
+		third := s.cluster.Node("worker-3")
 		var answered sync.Map
 		var mended atomic.Bool
 		s.cluster.RepeatResults(func(worker string) int {

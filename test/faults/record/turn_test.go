@@ -77,7 +77,7 @@ func TestDoctoredSetbacksExcuseNoTurn(t *testing.T) {
 	for name, doctor := range map[string]func([]Entry){
 		"it was always a go":      func(e []Entry) { e[0].Seal.Decision = "go" },
 		"another phase was no go": func(e []Entry) { e[0].Step = "baseline" },
-		"the setback came later":  func(e []Entry) { e[0], e[1], e[2] = e[1], e[2], e[0] },
+		"the setback came later":  func(e []Entry) { copy(e, []Entry{e[1], e[2], e[0]}) },
 		"only a date has changed": func(e []Entry) { e[2].Population = "" },
 		"no date has changed":     func(e []Entry) { e[1].Plan = "plan-2" },
 		"it names another entry":  func(e []Entry) { e[2].Kind = "step" },
