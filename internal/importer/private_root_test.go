@@ -11,7 +11,7 @@ import (
 )
 
 func TestAHostMustAskTheRootThatIsMeant(t *testing.T) {
-	const files = "-- a/own.hints --\na.root. 60 A 10.0.0.1\n-- a/unbound.conf --\nserver:\n"
+	const files = "-- a/own.hints --\n. 60 NS a.root.\na.root. 60 A 10.0.0.1\n-- a/unbound.conf --\nserver:\n"
 	const hints = "root-hints: own.hints\n"
 	for _, c := range []struct {
 		root, settings string
@@ -32,7 +32,8 @@ func TestAHostMustAskTheRootThatIsMeant(t *testing.T) {
 // importPrivate imports a host that has the hints of a private root, whose keys are not the public root's.
 func importPrivate(t *testing.T, root, file, text string) importer.Cells {
 	t.Helper()
-	archive := "-- a/own.hints --\na.root. 60 A " + root + "\n-- a/" + file + " --\n" + text + "\n"
+	record := map[bool]string{false: "A ", true: "AAAA "}[strings.Contains(root, ":")] + root
+	archive := "-- a/own.hints --\n. 60 NS a.root.\na.root. 60 " + record + "\n-- a/" + file + " --\n" + text + "\n"
 	return importArchive(t, archive, func(o *importer.InventoryOptions) {
 		o.Root, o.Tags = must.Have(host.RootNamed([]string{root})), given{"9264": "new"}
 		for name := range o.Plan.Keys {
@@ -56,6 +57,8 @@ func TestNoProgramComesWithAPrivateRootsKeys(t *testing.T) {
 }
 
 func TestEachProgramFindsItsWayToAPrivateRoot(t *testing.T) {
+	const knot = "modules = {'hints', 'rebinding < iterate'}\nhints.root_file('own.hints')\n" +
+		"trust_anchors.remove('.')\ntrust_anchors.add('. DS $NEWDS')"
 	const older, yaml = "hint-file=own.hints\n", "recursor:\n  hint_file: own.hints\n"
 	const unbound = "server:\nroot-hints: own.hints\ntrust-anchor: \". DS $NEWDS\"\n"
 	for _, c := range []struct {
@@ -71,11 +74,36 @@ func TestEachProgramFindsItsWayToAPrivateRoot(t *testing.T) {
 		{"10.0.0.1", "recursor.conf", older + "dont-query=!10.0.0.0/8, 10.0.0.0/24", true},
 		{"192.0.2.1", "recursor.yml", yaml, true},
 		{"192.0.2.1", "recursor.yml", yaml + "outgoing:\n  dont_query: []", false},
+		{"10.0.0.1", "unbound.conf", unbound + "private-address: 10.0.0.0/8", true},
+		{"10.0.0.1", "unbound.conf", unbound + "private-address: 192.168.0.0/16", false},
+		{"10.0.0.1", "unbound.conf", unbound + "private-address: 10.0.0.0/8\nprivate-domain: Root", false},
+		{"fd00::1", "unbound.conf", unbound + "outgoing-interface: 10.0.0.2", true},
+		{"fd00::1", "unbound.conf", unbound + "outgoing-interface: 10.0.0.2\noutgoing-interface: fd00::2", false},
+		{"fd00::1", "recursor.conf", older + "dont-query=", true},
+		{"fd00::1", "recursor.conf", older + "dont-query=\nquery-local-address=::", false},
+		{"11.0.0.1", "recursor.yml", yaml + "outgoing:\n  source_address: ['::']", true},
+		{"10.0.0.1", "kresd.conf", knot, true}, {"11.0.0.1", "kresd.conf", knot, false},
 		{"127.0.0.2", "unbound.conf", unbound, true},
 		{"127.0.0.2", "unbound.conf", unbound + "do-not-query-localhost: no", false},
 	} {
 		if row := importPrivate(t, c.root, c.file, c.text); (row["updates"] == "opaque") != c.opaque {
 			t.Errorf("%+v: the row is %v", c, row)
+		}
+	}
+}
+
+func TestHintsMustBeOfUseToTheProgram(t *testing.T) {
+	const ns, a = ". 60 NS a.root.\n", "A.Root. 60 A 10.0.0.1\n"
+	for hints, opaque := range map[string]bool{
+		"; ours\n" + ns + a: false, a: true, "# ours\n" + ns + a: true, ". 60 NS b.root.\n" + a: true,
+		"\ufeff" + ns + a: true, ns + "a.root. 60 AAAA fd00::1\n": true,
+	} {
+		row := importArchive(t, "-- a/own.hints --\n"+hints+"-- a/unbound.conf --\nserver:\nroot-hints: own.hints\n"+
+			"do-ip6: no\ntrust-anchor: \". DS $NEWDS\"\n", func(o *importer.InventoryOptions) {
+			o.Root = must.Have(host.RootNamed([]string{"10.0.0.1", "fd00::1"}))
+		})["a"]
+		if (row["updates"] == "opaque") != opaque {
+			t.Errorf("%q: the row is %v", hints, row)
 		}
 	}
 }

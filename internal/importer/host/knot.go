@@ -165,7 +165,15 @@ func (k *knotReading) load(s setting) {
 	k.vouchFor("module.", s)
 	for _, name := range s.args {
 		delete(k.unloaded, name)
+		if strings.HasPrefix(name, "rebinding") {
+			k.guardAgainstRebinding(s)
+		}
 	}
+}
+
+func (k *knotReading) guardAgainstRebinding(s setting) {
+	k.discard(s, strings.Fields(`0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12
+		192.168.0.0/16 ::/127 fc00::/7 fe80::/10`), nil)
 }
 
 func (k *knotReading) listenLua(s setting) {

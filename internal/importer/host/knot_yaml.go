@@ -24,6 +24,11 @@ func (k *knotReading) readYAML(main source) {
 		"network.listen":                k.listenYAML,
 		"network.do-ipv4":               func(s setting) { k.noIPv4 = !k.flag(s) },
 		"network.do-ipv6":               func(s setting) { k.noIPv6 = !k.flag(s) },
+		"options.rebinding-protection": func(s setting) {
+			if k.flag(s) {
+				k.guardAgainstRebinding(s)
+			}
+		},
 
 		"network.edns-buffer-size.upstream": k.setEDNS, "network.edns-buffer-size.downstream": k.setMaxReply,
 		"cache.ttl-max": k.setMaxTTL, "cache.ttl-min": k.setMinTTL,

@@ -4,9 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-
-	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/input"
 )
 
 // rootAddresses are those of the thirteen root servers, and then those that they once had.
@@ -25,6 +22,9 @@ type obstacle struct {
 	spared  []netip.Prefix
 	// shuns is set if it does not ask them at all, and so turns to others.
 	shuns bool
+	// byName is set if it only discards addresses that it looks up, unless their names are in one of the domains.
+	byName  bool
+	domains []string
 }
 
 // mostSpared bounds the exceptions to an obstacle.
@@ -68,15 +68,19 @@ func (r *reading) checkPaths() {
 		return
 	}
 	r.pathsChecked = true
-	asked, root := r.Forwarders, r.rootServers()
-	if len(asked) == 0 || r.ForwardFirst {
-		asked = slices.Concat(asked, root)
-		r.checkHints()
+	var root []Endpoint
+	var first rootHints
+	if len(r.Forwarders) == 0 || r.ForwardFirst {
+		root, first = r.rootServers(), r.checkHints()
 	}
 	for _, o := range r.obstacles {
-		among := asked
-		if o.shuns && o.servers.Addr().Is6() && !r.noIPv4 && slices.ContainsFunc(root, hasIPv4) {
-			among = r.Forwarders
+		among := root
+		if o.shuns && o.servers.Addr().Is6() && r.sendsToRoot(true) && slices.ContainsFunc(first.servers, hasIPv4) ||
+			first.areWithin(o.domains) {
+			among = nil
+		}
+		if !o.byName {
+			among = slices.Concat(r.Forwarders, among)
 		}
 		switch {
 		case !slices.ContainsFunc(among, o.blocks):
@@ -86,9 +90,26 @@ func (r *reading) checkPaths() {
 			r.unmodelled(o.setting)
 		}
 	}
-	if r.noIPv4 && (r.noIPv6 || !slices.ContainsFunc(asked, func(e Endpoint) bool { return !e.address().Is4() })) ||
-		r.noIPv6 && !slices.ContainsFunc(asked, func(e Endpoint) bool { return !e.address().Is6() }) {
+	if !slices.ContainsFunc(r.Forwarders, func(e Endpoint) bool {
+		return !r.noIPv4 && !e.address().Is6() || !r.noIPv6 && !e.address().Is4()
+	}) && !slices.ContainsFunc(first.servers, func(e Endpoint) bool { return r.sendsToRoot(hasIPv4(e)) }) {
 		r.doubtf("%s switches off the version of IP that its servers have", r.main)
+	}
+}
+
+// sendsToRoot reports whether it can ask the root over one version of IP.
+func (r *reading) sendsToRoot(ipv4 bool) bool {
+	isOfVersion := func(source string) bool { return strings.Contains(source, ":") != ipv4 }
+	return (ipv4 && !r.noIPv4 || !ipv4 && !r.noIPv6) &&
+		(r.sendsFrom == nil || slices.ContainsFunc(r.sendsFrom, isOfVersion))
+}
+
+// discard records a guard against rebinding.
+func (r *reading) discard(s setting, networks, domains []string) {
+	before := len(r.obstacles)
+	r.obstruct(s, true, networks...)
+	for i := before; i < len(r.obstacles); i++ {
+		r.obstacles[i].byName, r.obstacles[i].domains = true, domains
 	}
 }
 
@@ -104,67 +125,4 @@ func (s Surroundings) rootServers() []Endpoint {
 // HasPrivateRoot reports whether none of the root's servers is one of the public root.
 func (s Surroundings) HasPrivateRoot() bool {
 	return !slices.ContainsFunc(s.rootServers(), func(e Endpoint) bool { return slices.Contains(rootAddresses, e) })
-}
-
-// RootNamed returns the servers that some arguments name, each as an address or as a file of root hints.
-func RootNamed(arguments []string) (servers []Endpoint, _ error) {
-	const largestHints = 1 << 20
-	for _, argument := range arguments {
-		named := []Endpoint{ParseEndpoint(argument, DNSPort)}
-		if !named[0].address().IsValid() {
-			text, err := input.ReadFile(argument, largestHints)
-			if err != nil {
-				return nil, err
-			}
-			named = hinted(string(text))
-		}
-		if named == nil {
-			return nil, fault.BadInputf("the file has no address of a root server").At(argument, 0).
-				WithFix("give root hints with A or AAAA records, or each address")
-		}
-		servers = append(servers, named...)
-	}
-	return servers, nil
-}
-
-func hinted(hints string) (servers []Endpoint) {
-	for _, record := range zoneRecords(hints) {
-		if last := ParseEndpoint(record.words[len(record.words)-1], DNSPort); last.address().IsValid() {
-			servers = append(servers, last)
-		}
-	}
-	return servers
-}
-
-// checkHints doubts a resolver whose hints lead to another root.
-func (r *reading) checkHints() {
-	name := r.hints.arg(0)
-	isOurs := func(e Endpoint) bool { return slices.Contains(r.rootServers(), e) }
-	public := func() {
-		if r.HasPrivateRoot() && !r.UnnamedForwarder {
-			r.doubtf("it has no root hints of its own, so it asks the public root and not the one in --root")
-		}
-	}
-	if name == "" {
-		public()
-		return
-	}
-	if _, copied := r.locate(name); !copied {
-		switch {
-		case staticUpdates(name) == Package && hasName(name, "share/dns/root.hints"):
-			public()
-			return
-		case hasName(withSlashes(name), "root.hints", "root.hint", "named.ca", "named.cache", "named.root", "db.root"):
-			r.AssumedPath = true
-			r.remark("its root hints did not come with it, so they are taken to name the root's servers")
-			return
-		}
-	}
-	r.include(r.hints, name, func(file source) {
-		servers := hinted(file.text)
-		if len(servers) == 0 || len(slices.DeleteFunc(servers, isOurs)) > 0 {
-			r.doubtf("%s does not name the root's servers, so it may use another root (name yours with --root)",
-				file.name)
-		}
-	})
 }

@@ -101,6 +101,13 @@ func (p *powerDNSReading) readSettings(main source) {
 			p.setHints(s)
 		}
 	}
+	p.sendsFrom = []string{"0.0.0.0"}
+	sendsFrom := func(s setting) {
+		if !s.adds {
+			p.sendsFrom = []string{}
+		}
+		p.sendsFrom = append(p.sendsFrom, splitList(strings.Join(s.args, " "))...)
+	}
 	p.unasked = []setting{unaskedByDefault}
 	unasked := func(s setting) {
 		if !s.adds {
@@ -137,6 +144,7 @@ func (p *powerDNSReading) readSettings(main source) {
 		"incoming.listen":                   addresses,
 		"incoming.port":                     keep(&p.port),
 		"incoming.udp_truncation_threshold": p.setMaxReply,
+		"outgoing.source_address":           sendsFrom,
 		"outgoing.dont_query":               unasked,
 		"recursor.minimum_ttl_override":     p.setMinTTL,
 		"recursor.hint_file":                hints,
@@ -166,6 +174,7 @@ func (p *powerDNSReading) readSettings(main source) {
 		"local-address":              addresses,
 		"local-port":                 keep(&p.port),
 		"udp-truncation-threshold":   p.setMaxReply,
+		"query-local-address":        sendsFrom,
 		"dont-query":                 unasked,
 		"minimum-ttl-override":       p.setMinTTL,
 		"hint-file":                  hints,

@@ -94,7 +94,9 @@ type reading struct {
 	hints          setting
 	obstacles      []obstacle
 	noIPv4, noIPv6 bool
-	pathsChecked   bool
+	// sendsFrom holds its addresses for queries to the root, or is nil for any.
+	sendsFrom    []string
+	pathsChecked bool
 	// unusual is set for a single file whose name does not show that it is the main one.
 	unusual bool
 	// servesNobody is set for a program whose DNS is switched off, and idle for one that nobody has set to validate.

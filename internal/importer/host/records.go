@@ -73,9 +73,12 @@ func (r *reading) checkAnchorFile(file source) {
 	case dnskey.IsXML([]byte(file.text)):
 		note(&r.anchorDoubts, "%s is XML, which the program does not read", file.name)
 	case file.oddity != "" && stateFormatOf(file.text) == nil:
-		note(&r.anchorDoubts, "%s has %s, which the program misreads if the host's own file has it",
-			file.name, file.oddity)
+		note(&r.anchorDoubts, "%s", file.misread())
 	}
+}
+
+func (s source) misread() string {
+	return s.name + " has " + s.oddity + ", which the program misreads if the host's own file has it"
 }
 
 func isOfAnotherZone(record zoneRecord) bool { return record.owner != "." && record.owner != "@" }

@@ -54,6 +54,9 @@ type unboundReading struct {
 	last       map[string]setting
 	interfaces []string
 	tags       map[string]bool
+
+	privateAddresses []setting
+	privateDomains   []string
 }
 
 // readUnbound follows unbound.conf(5).
@@ -136,6 +139,9 @@ func (u *unboundReading) table() table {
 		"tls-upstream": keepFlag, "ssl-upstream": keepFlag,
 		"do-not-query-localhost": keepFlag,
 		"do-not-query-address":   func(s setting) { u.obstruct(s, true, s.args...) },
+		"outgoing-interface":     func(s setting) { u.sendsFrom = append(u.sendsFrom, s.args...) },
+		"private-address":        func(s setting) { u.privateAddresses = append(u.privateAddresses, s) },
+		"private-domain":         func(s setting) { u.privateDomains = append(u.privateDomains, s.args...) },
 		"tcp-connection-limit":   u.limitConnections,
 		"root-hints":             u.setHints,
 		"local-zone":             u.localZone,
@@ -259,6 +265,9 @@ func (u *unboundReading) route() {
 	u.Forwarders, u.ForwardFirst = endpoints(forward.servers, port), forward.first && !alwaysTLS
 	if alwaysTLS && len(u.Forwarders) == 0 || u.NoTCP && (port == tlsPort || forward.tcp) {
 		u.doubtf("%s makes it ask over TLS or TCP where it cannot", u.main)
+	}
+	for _, s := range u.privateAddresses {
+		u.discard(s, s.args, u.privateDomains)
 	}
 	switch {
 	case u.last["do-not-query-localhost"].isOff():

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+)
+
+// RootNamed returns the servers that some arguments name, each as an address or as a file of root hints.
+func RootNamed(arguments []string) (servers []Endpoint, _ error) {
+	const largestHints = 1 << 20
+	for _, argument := range arguments {
+		named := []Endpoint{ParseEndpoint(argument, DNSPort)}
+		if !named[0].address().IsValid() {
+			text, err := input.ReadFile(argument, largestHints)
+			if err != nil {
+				return nil, err
+			}
+			named = addressesIn(string(text))
+		}
+		if named == nil {
+			return nil, fault.BadInputf("the file has no address of a root server").At(argument, 0).
+				WithFix("give root hints with A or AAAA records, or each address")
+		}
+		servers = append(servers, named...)
+	}
+	return servers, nil
+}
+
+func addressesIn(hints string) (servers []Endpoint) {
+	for _, record := range zoneRecords(hints) {
+		if last := ParseEndpoint(record.words[len(record.words)-1], DNSPort); last.address().IsValid() {
+			servers = append(servers, last)
+		}
+	}
+	return servers
+}
+
+// rootHints are the servers that a resolver asks first.
+type rootHints struct {
+	names   []string
+	servers []Endpoint
+}
+
+// parseHints returns the servers of the root's NS records, or none if the text is no zone file.
+func parseHints(text string) (hints rootHints) {
+	addresses := map[string][]Endpoint{}
+	parser := dns.NewZoneParser(strings.NewReader(text), ".", "")
+	parser.SetDefaultTTL(0)
+	for record, ok := parser.Next(); ok; record, ok = parser.Next() {
+		switch header := record.Header(); {
+		case header.Rrtype == dns.TypeNS && header.Name == ".":
+			hints.names = append(hints.names, dns.CanonicalName(dns.Field(record, 1)))
+		case header.Rrtype == dns.TypeA || header.Rrtype == dns.TypeAAAA:
+			name := dns.CanonicalName(header.Name)
+			addresses[name] = append(addresses[name], ParseEndpoint(dns.Field(record, 1), DNSPort))
+		}
+	}
+	if parser.Err() != nil {
+		return rootHints{}
+	}
+	for _, name := range hints.names {
+		hints.servers = append(hints.servers, addresses[name]...)
+		delete(addresses, name)
+	}
+	return hints
+}
+
+func (h rootHints) areWithin(domains []string) bool {
+	return len(h.names) > 0 && !slices.ContainsFunc(h.names, func(name string) bool {
+		return !slices.ContainsFunc(domains, func(d string) bool { return dns.IsSubDomain(dns.Fqdn(d), name) })
+	})
+}
+
+// checkHints doubts a resolver whose hints do not lead to the root, and returns those that do.
+func (r *reading) checkHints() rootHints {
+	hints := rootHints{servers: r.rootServers()}
+	name := r.hints.arg(0)
+	isOurs := func(e Endpoint) bool { return slices.Contains(r.rootServers(), e) }
+	public := func() {
+		if r.HasPrivateRoot() && !r.UnnamedForwarder {
+			r.doubtf("it has no root hints of its own, so it asks the public root and not the one in --root")
+		}
+	}
+	if name == "" {
+		public()
+		return hints
+	}
+	if _, copied := r.locate(name); !copied {
+		switch {
+		case staticUpdates(name) == Package && hasName(name, "share/dns/root.hints"):
+			public()
+			return hints
+		case hasName(withSlashes(name), "root.hints", "root.hint", "named.ca", "named.cache", "named.root", "db.root"):
+			r.AssumedPath = true
+			r.remark("its root hints did not come with it, so they are taken to name the root's servers")
+			return hints
+		}
+	}
+	r.include(r.hints, name, func(file source) {
+		switch found := parseHints(file.text); {
+		case len(slices.DeleteFunc(addressesIn(file.text), isOurs)) > 0:
+			r.doubtf("%s does not name the root's servers, so it may use another root (name yours with --root)",
+				file.name)
+		case file.oddity != "":
+			r.doubtf("%s", file.misread())
+		case len(found.servers) == 0:
+			r.doubtf("%s is no zone file with the root's NS records and their addresses", file.name)
+		default:
+			hints = found
+		}
+	})
+	return hints
+}
