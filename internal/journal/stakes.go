@@ -22,10 +22,12 @@ type Stakes struct {
 
 // A Resetting is an update that changed how some resolvers behave.
 type Resetting struct {
-	// From and To are the populations on either side of it, and Lists name blobs with the ids.
-	From  string   `json:"from"`
-	To    string   `json:"to"`
-	Lists []string `json:"lists"`
+	// From and To are the populations on either side of it.
+	From string `json:"from"`
+	To   string `json:"to"`
+	// List names a blob with the largest of those resolvers, and Users ranks the update among others.
+	List  string `json:"list"`
+	Users int64  `json:"users"`
 }
 
 // A PastInstall is the last install that an amendment brought. It is no promise for as long as one of the
@@ -97,7 +99,7 @@ func (s *Stakes) lists() (hashes []string) {
 			hashes = append(hashes, fall.List)
 		}
 		for _, r := range s.Resettings {
-			hashes = append(hashes, r.Lists...)
+			hashes = append(hashes, r.List)
 		}
 	}
 	return hashes

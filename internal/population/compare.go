@@ -190,7 +190,7 @@ func (d *Difference) noteAltered(
 	d.Altered++
 	d.fields |= differing
 	if differing&^(1<<value.Users|1<<value.Owner|groupBit) != 0 {
-		d.reset = appendFall(d.reset, is.AppendID(make([]byte, 0, 64), j), 0)
+		d.reset = appendFall(d.reset, is.AppendID(make([]byte, 0, 64), j), is.Users(j))
 	}
 	if differing&(1<<value.Users) != 0 {
 		d.ShedUsers += was.Users(i) - is.Users(j)

@@ -19,7 +19,7 @@ type Stakes struct {
 	// Falls lists the resolvers that leave or lose users, with the users that they had. ReadFalls reads any run of
 	// these pieces.
 	Falls [][]byte
-	// Resettings lists in the same way, without users, those that behave otherwise and were not only observed.
+	// Resettings lists in the same way those that behave otherwise and were not only observed.
 	Resettings [][]byte
 
 	unpacked, reset []byte

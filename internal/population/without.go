@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -35,4 +36,31 @@ func (r *Roster) Without(ctx context.Context, before, after *Roster, ids []strin
 	}
 	p, _, err := v.revise(ctx, nil)
 	return p, err
+}
+
+// Largest packs so many of the resolvers in some Resettings: the caches first, and then by their users.
+// It also returns the users of all, for which a cache counts as very many.
+func (r *Roster) Largest(resettings [][]byte, most int) (list []byte, users int64, _ error) {
+	type listed struct {
+		id    string
+		users int64
+	}
+	const ofCache = 1 << 32
+	var all []listed
+	err := ReadFalls(slices.Concat(resettings...), func(id string, own int64) {
+		if r.isCache(id) {
+			own += ofCache
+		}
+		all, users = append(all, listed{id, own}), users+own
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	slices.SortFunc(all, func(a, b listed) int {
+		return cmp.Or(cmp.Compare(b.users, a.users), cmp.Compare(a.id, b.id))
+	})
+	for _, one := range all[:min(len(all), most)] {
+		list = appendFall(list, []byte(one.id), one.users)
+	}
+	return slices.Concat(withPiece(nil, list)...), users, nil
 }

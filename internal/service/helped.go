@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -19,18 +20,25 @@ import (
 // The ledger sees a turn only if the bad news comes before the amendment that makes up for it. For the other order, the
 // record is judged again without each amendment that is not exempt, and with all the others.
 
+// A report must not take ever longer. So only the largest updates are tried, and between them only so many resolvers.
+const triedUpdates, triedResolvers = 16, 1 << 17
+
 // addResetting saves whose behaviour an update changes.
 func (l *Local) addResetting(ctx context.Context, stakes *journal.Stakes, c change, d population.Difference) error {
 	if len(d.Resettings) == 0 || !c.after.manifest.Revises(c.before.manifest) {
 		return nil
 	}
-	blobs := inBlobs(d.Resettings)
-	resetting := journal.Resetting{From: c.from.Population, To: c.to.Population}
-	for _, blob := range blobs {
-		resetting.Lists = append(resetting.Lists, journal.Hash(blob))
+	roster, err := l.roster(ctx, c.after, c.to.Seed)
+	if err != nil {
+		return err
 	}
-	stakes.Resettings = append(stakes.Resettings, resetting)
-	return l.store.PutBlobs(ctx, blobs)
+	list, users, err := roster.Largest(d.Resettings, triedResolvers)
+	if err != nil {
+		return err
+	}
+	stakes.Resettings = append(stakes.Resettings,
+		journal.Resetting{From: c.from.Population, To: c.to.Population, List: journal.Hash(list), Users: users})
+	return l.store.PutBlobs(ctx, [][]byte{list})
 }
 
 // addHelped finds the steps whose go needs an earlier amendment. Those that need an earlier end are loosened too.
@@ -74,7 +82,6 @@ type hindsight struct {
 // find takes the entries before the last change of inputs, and the steps that are known to be loosened.
 func (h *hindsight) find(ctx context.Context, before []journal.Entry, loosened []string) (f journal.Found, err error) {
 	h.present, err = h.savedDraft(ctx, h.run.Inputs)
-	h.present = h.present.forRun(h.run)
 	if err == nil {
 		err = h.recallPlans(ctx, before)
 	}
@@ -128,7 +135,10 @@ func (h *hindsight) withoutResettings(ctx context.Context, replaced string) erro
 	if err != nil {
 		return err
 	}
-	for _, resetting := range slices.Backward(stakes.Resettings) {
+	largest := slices.Clone(stakes.Resettings)
+	slices.SortStableFunc(largest, func(a, b journal.Resetting) int { return cmp.Compare(b.Users, a.Users) })
+	largest = largest[:min(len(largest), triedUpdates)]
+	for _, resetting := range largest {
 		// An earlier update may have said the same, so it is also tried without all of those.
 		for _, from := range slices.Compact([]string{resetting.From, stakes.Resettings[0].From}) {
 			plans := h.plans
@@ -140,7 +150,7 @@ func (h *hindsight) withoutResettings(ctx context.Context, replaced string) erro
 			}
 			without := h.present
 			resetting.From = from
-			without.posted, err = h.populationWithout(ctx, resetting)
+			without.posted, err = h.populationWithout(ctx, resetting, triedResolvers/len(largest))
 			if without.posted != nil {
 				without.manifest = without.posted.Manifest
 				err = h.judge(ctx, without, plans)
@@ -161,16 +171,16 @@ func unlessImpossible(err error) error {
 	return err
 }
 
-func (h *hindsight) populationWithout(ctx context.Context, r journal.Resetting) (*population.Population, error) {
+func (h *hindsight) populationWithout(
+	ctx context.Context, r journal.Resetting, resolvers int,
+) (*population.Population, error) {
 	var ids []string
-	for _, hash := range r.Lists {
-		list, err := h.store.Blob(ctx, hash)
-		if err == nil {
-			err = population.ReadFalls(list, func(id string, _ int64) { ids = append(ids, id) })
-		}
-		if err != nil {
-			return nil, err
-		}
+	list, err := h.store.Blob(ctx, r.List)
+	if err == nil {
+		err = population.ReadFalls(list, func(id string, _ int64) { ids = append(ids, id) })
+	}
+	if err != nil {
+		return nil, err
 	}
 	var rosters []*population.Roster
 	for _, hash := range []string{h.run.Population, r.From, r.To} {
@@ -182,7 +192,7 @@ func (h *hindsight) populationWithout(ctx context.Context, r journal.Resetting) 
 		}
 		rosters = append(rosters, roster)
 	}
-	return rosters[0].Without(ctx, rosters[1], rosters[2], ids)
+	return rosters[0].Without(ctx, rosters[1], rosters[2], ids[:min(len(ids), resolvers)])
 }
 
 // recallPlans finds those since the last irreversible step, and the latest end to which the run is held.
@@ -241,11 +251,9 @@ func (h *hindsight) judge(ctx context.Context, other draft, plans []*plan.Plan) 
 			if h.isSettled() {
 				return nil
 			}
-			phases, err := h.reports(ctx, other, seed)
-			if err := unlessImpossible(err); err != nil {
+			if err := unlessImpossible(h.judgeOnSeed(ctx, other, seed)); err != nil {
 				return err
 			}
-			h.note(phases)
 		}
 	}
 	return nil
@@ -262,30 +270,52 @@ func (h *hindsight) note(phases []report.Phase) {
 	}
 }
 
-// reports may return none if no resolver fares worse. A replica plays only a small run's overload.
-func (h *hindsight) reports(ctx context.Context, other draft, seed uint64) ([]report.Phase, error) {
+// judgeOnSeed plays only a small run's overload, since it is the work of a replica.
+func (h *hindsight) judgeOnSeed(ctx context.Context, other draft, seed uint64) error {
 	const threadBytes = 16 << 20
 	options := engine.Options{Threads: parallel.Affordable(threadBytes, (runtime.GOMAXPROCS(0)+1)/2)}
 	job, err := h.newJob(ctx, other, seed)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if other.posted != nil {
-		present := h.present
-		present.plan = other.plan
-		own, err := h.newJob(ctx, present, seed)
-		if err != nil {
-			return nil, err
-		}
-		if harms, err := job.MayHarm(ctx, own, options); !harms {
-			return nil, err
+		if matters, err := h.harmsEnough(ctx, job, seed, options); !matters {
+			return err
 		}
 	}
-	if h.run.Resolvers > smallItems {
-		return job.Unloaded(ctx, options)
+	phases, err := job.Unloaded(ctx, options)
+	h.note(phases)
+	if err != nil || h.isSettled() || h.run.Resolvers > smallItems {
+		return err
 	}
-	return guarded(ctx, h.turns, true, func(ctx context.Context) ([]report.Phase, error) {
+	phases, err = guarded(ctx, h.turns, true, func(ctx context.Context) ([]report.Phase, error) {
 		phases, _, err := job.Run(ctx, options)
 		return phases, err
 	})
+	h.note(phases)
+	return err
+}
+
+// harmsEnough reports whether another population's job harms more users than some go has to spare.
+func (h *hindsight) harmsEnough(ctx context.Context, job *engine.Job, seed uint64, o engine.Options) (bool, error) {
+	present := h.present
+	present.plan = job.Plan()
+	own, err := h.newJob(ctx, present, seed)
+	if err != nil {
+		return false, err
+	}
+	harmed, err := job.UsersHarmed(ctx, own, o)
+	if harmed == 0 || present.plan.Hash() != h.run.Plan {
+		return harmed > 0, err
+	}
+	for i := h.run.Saved; i < len(h.run.Phases); i++ {
+		for _, sealed := range h.run.ReportsFor(i) {
+			shown, err := h.SealedReport(ctx, sealed.Report)
+			exceeds := shown.Limit == nil || harmed > shown.Limit.LeastMargin()
+			if err != nil || sealed.Decision == report.Go && exceeds {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }

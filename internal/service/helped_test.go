@@ -1,6 +1,9 @@
 package service_test
 
 import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"strings"
 	"testing"
@@ -43,6 +46,47 @@ func TestAnAmendmentThatMakesUpForLaterNewsNeedsAReason(t *testing.T) {
 			if !g.update(c.news).IsGoFrom(0) || !strings.Contains(g.objections(), "revoke into a go") {
 				t.Errorf("%s among %d, with bad news: %q", name, crowd, g.objections())
 			}
+		}
+	}
+}
+
+func TestManySmallUpdatesHideNoLargeOne(t *testing.T) {
+	g := newGuarded(t, limitedPlan, "id,users\nisp,9000\nbank,700\ntiny,1\n")
+	for i := range 17 {
+		g.update("id,mtu\ntiny," + strconv.Itoa(1300+i) + "\n")
+	}
+	g.update("id,anchors\nbank,K1 K2\n")
+	g.update("id,updates\nbank,manual\n")
+	if !strings.Contains(g.objections(), "into a go") {
+		t.Errorf("got %q", g.objections())
+	}
+}
+
+var settingPairs = flag.Uint64("setting-pairs", 40, "how many pairs of updates to make in both orders")
+
+func TestTwoSettingsGiveTheSameObjectionsInBothOrders(t *testing.T) {
+	settings := []string{
+		"anchors,K1 K2", "anchors,K1", "updates,manual", "updates,automatic", "tcp,false", "tcp,true", "mtu,600",
+		"state,read-only", "state,kept", "software,dnsmasq", "software,bind", "learned,K1 K2", "validation,off",
+	}
+	for seed := range *settingPairs {
+		random, rows := rand.New(rand.NewPCG(seed, 2)), make([]string, 2)
+		id := []string{"bank", "cache", "home"}[random.IntN(3)]
+		for i := range rows {
+			field, value, _ := strings.Cut(settings[random.IntN(len(settings))], ",")
+			date := []string{"", "", "5d", "50d", "70d"}[random.IntN(5)]
+			rows[i] = fmt.Sprintf("id,%s,observed_at\n%s,%s,%s\n", field, id, value, date)
+		}
+		var objections, decisions [2]string
+		for first := range rows {
+			g := newGuarded(t, limitedPlan, "id,users,upstream\nisp,9000,\nbank,700,\ncache,0,\nhome,700,cache\n")
+			g.update(rows[first])
+			run := g.update(rows[1-first])
+			objections[first], decisions[first] = g.objections(), fmt.Sprint(run.DecisionOf(2), run.DecisionOf(3))
+		}
+		// An undated row speaks of a later time than those before it, so the two orders need not say the same.
+		if decisions[0] == decisions[1] && objections[0] != objections[1] {
+			t.Errorf("%q: %q", rows, objections)
 		}
 	}
 }

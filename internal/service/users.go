@@ -21,23 +21,17 @@ func (l *Local) addFalls(ctx context.Context, stakes *journal.Stakes, pieces [][
 	if fall.Explained && len(stakes.Falls) == 0 {
 		return nil
 	}
-	blobs := inBlobs(pieces)
-	for _, blob := range blobs {
-		fall.List = journal.Hash(blob)
+	const shardsInBlob = 16
+	var blobs [][]byte
+	for some := range slices.Chunk(pieces, shardsInBlob) {
+		blobs = append(blobs, slices.Concat(some...))
+		fall.List = journal.Hash(blobs[len(blobs)-1])
 		stakes.Falls = append(stakes.Falls, fall)
 	}
 	if len(blobs) == 0 {
 		return nil
 	}
 	return l.store.PutBlobs(ctx, blobs)
-}
-
-func inBlobs(pieces [][]byte) (blobs [][]byte) {
-	const shardsInBlob = 16
-	for some := range slices.Chunk(pieces, shardsInBlob) {
-		blobs = append(blobs, slices.Concat(some...))
-	}
-	return blobs
 }
 
 // lostUsers finds a go that rests on the users which a real rollover has lost, from its current phase on.

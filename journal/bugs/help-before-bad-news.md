@@ -12,6 +12,6 @@ Found by: the property test of the order of writes, and a tester of the gate.
 
 **Tried first.** Leaving out one amendment at a time missed two that each make up for the same news.
 
-**Cost.** A replica may simulate the whole population once for each such amendment, after each change of inputs.
+**Cost.** A replica may simulate the whole population once for each such amendment, after each change of inputs. Trying every update made each report slower than the last, so only the 16 largest are tried, within 131,072 resolvers.
 
 **An older lead.** One random history once passed the gate of before these changes wrongly. Its seed was not kept, so it cannot be traced. The test of orders now demands equal objections, and not only a closed gate.

@@ -312,7 +312,9 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 	c.eachDay(sent, func(day int, signalled standing) {
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
 		allowOthers(&allowed, heard, day)
-		lacking, holding := allowed.always&^signalled.ever, signalled.ever&c.known&^allowed.ever
+		// A sound signal may be a neighbour's or a client's, and so makes up for no other of its day.
+		lacking := allowed.always &^ (signalled.always & signalled.ever)
+		holding := signalled.ever & c.known &^ allowed.ever
 		if l.sendsSignals() {
 			c.hearSignal(t, l, describe, day, lacking&c.needed[day])
 			endLack(day)

@@ -61,6 +61,10 @@ func TestTheGateFindsEachLag(t *testing.T) {
 			r.save(june(10) + "2027-06-11 bank " + strings.Replace(tags, "1", "9", 1))
 		},
 		"an address in a merged row": func(r record, tags string) { r.save(june(10, "2001:db8::7 "+tags)) },
+		"a sound neighbour in a merged row": func(r record, tags string) {
+			r.save(june(10, "2001:db8::7 "+tags, "2001:db8::8 1,2"))
+		},
+		"a sound signal from the same address": func(r record, tags string) { r.save(june(10, "bank "+tags, "bank 1,2")) },
 		"more large resolvers than a finding names": func(r record, tags string) {
 			var lacking, mended []string
 			for i := range 33 {
