@@ -10,8 +10,8 @@ Found by: the property test of the order of writes.
 
 **Test.** `TestEveryOrderOfWritesGivesTheSameObjections`, `TestAnObservationThatComesAfterTheLastLogLiftsItsLag` and `TestAPostedLackAddsUpWithThoseInKeptLogs`.
 
-**Tried first.** Letting `observe --save` itself release a disproved lag also released an earlier, true one.
+**Tried first.** Letting `observe --save` itself release a disproved lag also released an earlier, true one. Keeping every lag that only a wider margin would lift gave other objections in 2 of 2,000 records.
 
-**Left on purpose.** A lag still stands if a later amendment only adds users or drops the awaited resolver, since anybody can do that. A posted finding has no log, so it cannot count a resolver that is registered later.
+**Left on purpose.** A lag still stands if a later amendment only adds users or drops the awaited resolver, since anybody can do that (`TestALagGivesWayToEvidenceButNotToOtherFigures`). Objecting in the other order too would hold every record to its first, smallest census. A posted finding has no log, so it cannot count a resolver that is registered later.
 
 **Cost.** Before an irreversible step, saving a finding takes two reviews.

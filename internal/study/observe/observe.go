@@ -265,7 +265,7 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	result.judge()
 	result.Unreached = c.unreached
 	if given.reviewed != nil {
-		result.disproved = c.disprove(result.Days, save.history)
+		result.disproved = c.disprove(ctx, result.Days, save.history)
 	}
 	result.Signals = result.standing(c)
 	if c.unreached != nil && result.Signals == nil {

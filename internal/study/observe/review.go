@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -46,8 +47,8 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	switch {
 	case fault.KindOf(err) == fault.BadInput && run.KeyTags == nil && !otherResolvers:
 		return nil // Earlier releases did not keep the names of the tags.
-	case err != nil:
-		return err
+	case err != nil || ctx.Err() != nil:
+		return cmp.Or(err, ctx.Err())
 	}
 	lagged := slices.ContainsFunc(history.Entries, func(e journal.Entry) bool { return e.Signals.Lags() })
 	lags := slices.ContainsFunc(found.findings, func(day report.Signals) bool { return day.Lags() })

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -218,4 +219,25 @@ func TestLogsFromAfterThePlannedDateCountForALaterStep(t *testing.T) {
 			t.Errorf("with the tags %s: %v", tags, err)
 		}
 	}
+}
+
+func TestALagGivesWayToEvidenceButNotToOtherFigures(t *testing.T) {
+	for rows, lags := range map[string]bool{
+		"id,anchors\nstuck,K1 K2\n": false, "id,users\ncrowd,9000000\n": true, "id,users\nbank,2000\n": true,
+		"id,software,anchors\nbank,dnsmasq,K1 K2\n": true,
+	} {
+		r := newNamed(t, "bank,8000\nstuck,6000\n")
+		updating("id,updates\nstuck,manual\n")(r)
+		r.save(june(10, "bank 1"))
+		updating(rows)(r)
+		if got := r.objections(); strings.Contains(got, "lag the forecast") != lags {
+			t.Errorf("after %q: %q", rows, got)
+		}
+	}
+}
+
+// A lag outlasts such amendments, since anybody can make them. But before the log, they are only a better census.
+func TestAddedUsersCountAlikeBeforeALagAndAfterIt(t *testing.T) {
+	known.Issue(t, inBothOrders(t, func(record) {}, func(r record) { r.save(june(10, "bank 1")) },
+		updating("id,users\ncrowd,9000000\n")), errOrder)
 }

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -58,9 +59,9 @@ func (c *comparing) noteLag(found report.Signals) {
 	}
 }
 
-// disprove returns the days whose saved lags counted a lack that the whole record does not have. More users to spare
-// disprove nothing, and nor does dropping an awaited resolver, since an amendment can always bring those about.
-func (c *comparing) disprove(days []Day, history journal.History) (disproved []time.Time) {
+// disprove returns the days whose saved lags give way to what the whole record shows. Added users disprove nothing,
+// and nor does dropping an awaited resolver, since an amendment can always bring those about.
+func (c *comparing) disprove(ctx context.Context, days []Day, history journal.History) (disproved []time.Time) {
 	for _, day := range days {
 		var lags, standing int
 		isGone := func(id string) bool {
@@ -69,8 +70,8 @@ func (c *comparing) disprove(days []Day, history journal.History) (disproved []t
 		for _, entry := range history.Entries {
 			if lag := entry.Signals; lag.Lags() && lag.Day.Equal(day.Date) {
 				lags++
-				diluted := func(share Share) bool { return !c.lacksTooMany(share) && share.UsersLacking >= lag.Users }
-				if !lag.AllLogs || slices.ContainsFunc(day.Keys, diluted) || slices.ContainsFunc(lag.Awaited, isGone) {
+				if !lag.AllLogs || lag.Users == 0 || slices.ContainsFunc(lag.Awaited, isGone) ||
+					c.mayBeDiluted(ctx, entry, day) {
 					standing++
 				}
 			}
@@ -81,6 +82,18 @@ func (c *comparing) disprove(days []Day, history journal.History) (disproved []t
 		}
 	}
 	return disproved
+}
+
+// mayBeDiluted reports whether a day's lacks might still be too many without the users who have joined since an entry.
+func (c *comparing) mayBeDiluted(ctx context.Context, since journal.Entry, day Day) bool {
+	byLack := func(a, b Share) int { return cmp.Compare(a.UsersLacking, b.UsersLacking) }
+	worst, limits := slices.MaxFunc(day.Keys, byLack), c.run.Job.Plan().Limits
+	if worst.UsersLacking == 0 || c.lacksTooMany(worst) || since.Population == c.run.Population {
+		return false
+	}
+	had, err := c.run.UsersWith(ctx, since.Population)
+	return err != nil || limits == nil ||
+		worst.UsersLacking > c.spare-(limits.UsersAllowed(c.run.Users)-limits.UsersAllowed(had))
 }
 
 // observedAt returns the date of a resolver's last observation, whichever candidate it is.
