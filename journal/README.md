@@ -97,7 +97,6 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [cost-of-model-6](cost-of-model-6.md) | What the fixes since d9cac0c3 cost in time |
 | [open-leads](open-leads.md) | What is suspected or weak in model 6, and has no test yet |
 | [promises-of-model-6](promises-of-model-6.md) | Which of the 139 promises a recorded history has checked, and which none has |
-| [memory-of-a-nightly-play](memory-of-a-nightly-play.md) | What fills a troupe that has no room, and what did not bound it |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
 | [thousand-machines](thousand-machines.md) | How many workers a play takes, and what 500 machines gain |

@@ -10,8 +10,9 @@ import (
 func (p *Play) collect(cue *troupe.Cue, answers []*troupe.Answer) troupe.Findings {
 	const worthSharing = 1 << 13
 	found, points := cue.NoFindings(), 0
-	p.unknown = 0
+	p.unknown, p.ration = 0, troupe.MostRation
 	for _, a := range answers {
+		p.ration = min(p.ration, a.Ration)
 		found.Add(&a.Findings)
 		p.unknown, points = p.unknown+a.Unknown, points+a.Points()
 		for _, list := range a.Bounds {

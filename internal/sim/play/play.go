@@ -47,8 +47,10 @@ type Play struct {
 	afresh bool
 	// unknown is a flood at every site.
 	unknown load.Rate
-	pace    pace
-	trays   [troupe.Stripes]tray
+	// ration is that of the next cue.
+	ration int
+	pace   pace
+	trays  [troupe.Stripes]tray
 	// atRisk is room for the tickets that each page calls for.
 	atRisk []load.Rate
 }
@@ -67,6 +69,7 @@ func New(stage Stage, lottery load.Lottery, from int64) *Play {
 	p := &Play{
 		Stage: stage, Shares: load.NewShares(stage.Schedule), Progress: Progress{Reached: from},
 		frontier: from, complete: from, horizon: from, afresh: true, pace: newPace(stage.Resolvers),
+		ration: troupe.MostRation,
 	}
 	p.Shares.Lottery = lottery
 	for number := range stage.Schedule.Sites {
@@ -139,7 +142,7 @@ func (p *Play) nextCue(until int64) *troupe.Cue {
 	const worthSharing = 16
 	cue := &troupe.Cue{
 		Afresh: p.afresh, Frontier: p.frontier, Window: min(p.frontier+p.pace.width, p.complete),
-		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()), Ration: entriesEach,
+		Ahead: min(p.frontier+p.pace.lead(), until), Allowance: p.pace.allowance(p.Slack()), Ration: p.ration,
 		Sites: make([]troupe.Orders, len(p.sites)),
 	}
 	cue.Horizon = max(p.horizon, (cue.Ahead+p.volume()-1)&-p.volume())

@@ -7,9 +7,7 @@ import (
 
 // The pace follows the rounds so far. But the load can grow ten thousand times in a second, as when signatures run out
 // and no set is cached any more. So the leader and the troupes each cut a round short that would outgrow its ration.
-
-// entriesEach is that ration, for each resolver. A round at the usual pace takes a quarter of it or less.
-const entriesEach = 16
+// The troupe with the least room sets that.
 
 // wary returns the end of the page in which the tickets that the shares call for would outgrow it. After a cue's
 // window, it takes each page to call for no fewer than the last before.
@@ -19,7 +17,7 @@ func (p *Play) wary(cue *troupe.Cue) int64 {
 	for _, s := range p.sites {
 		p.atRisk = s.addAtRisk(p.atRisk, cue.Foresight(p.ttl()))
 	}
-	left, least := entriesEach*load.Rate(p.pace.resolvers)*load.PerSecond, load.PerSecond
+	left, least := load.Rate(p.ration*p.pace.resolvers)*load.PerSecond, load.PerSecond
 	for place, tickets := range p.atRisk {
 		end := (first + int64(place) + 1) << load.PageBits
 		if end >= window && end < window+load.PageSeconds {

@@ -74,6 +74,9 @@ type part struct {
 	// ahead is the cue's, until so many entries as the ration have been logged.
 	ahead  int64
 	ration int
+	// each is the troupe's entriesEach, and tidied what the part held after it was last tidied.
+	each   int
+	tidied int64
 	// left is the reach of the actor at hand, furthest the greatest of any, and spare the bytes that are left for
 	// checkpoints and middles.
 	left, furthest int32
@@ -95,9 +98,9 @@ const (
 func (p *part) nearest() int32 {
 	const few = 1 << 9
 	if len(p.actors) < few {
-		return 4
+		return int32(min(p.each, 4))
 	}
-	return 16
+	return int32(p.each)
 }
 
 // runnerBytes returns what runners take for each actor: nothing, if there is no room for all.
@@ -122,11 +125,13 @@ func newPart(t *Troupe, actors, peers int) *part {
 		peers: peers, clients: map[population.Met][]int32{}, drawn: new(population.Resolver),
 		player:   fastforward.Player{Scene: t.scene},
 		furthest: int32(min(max(half/int64(t.count+1)/bytesPerReach, firstReach), furthest)),
+		each:     t.entriesEach(),
 		spare:    half / int64(peers),
 	}
 	if t.runnerBytes() > 0 {
 		p.runners = memory.Fresh[runners](actors)
 	}
+	p.frugal = p.isTight()
 	p.log.Grown, p.log.Flooded = p.grown, p.flooded
 	return p
 }
@@ -141,7 +146,7 @@ func (p *part) begin(ctx context.Context) {
 	const spareRations = 1 << 15 // A few actors may have most of a round's entries.
 	p.player.Interrupted, p.player.Allocate = ctx.Err, memory.For(ctx)
 	p.found, p.played = p.cue.NoFindings(), p.played[:0]
-	p.ahead, p.ration = p.cue.Ahead, p.cue.Ration*(len(p.actors)+spareRations/p.peers)
+	p.ahead, p.ration = p.cue.Ahead, min(p.cue.Ration, p.each)*(len(p.actors)+spareRations/p.peers)
 	if p.voided == p.round-1 {
 		clear(p.replaced)
 	}

@@ -86,7 +86,9 @@ func (c *Cue) UnmarshalBinary(data []byte) error {
 // Join returns the answer of one troupe with all these troupes' actors. There must be one at least.
 func Join(answers []*Answer) *Answer {
 	all := &Answer{Findings: Findings{First: keyset.Never, Checked: keyset.Never, Complete: keyset.Never}}
+	all.Ration = MostRation
 	for _, a := range answers {
+		all.Ration = min(all.Ration, a.Ration)
 		all.Add(&a.Findings)
 		all.Unknown, all.Bounds = all.Unknown+a.Unknown, append(all.Bounds, a.Bounds...)
 		for stripe, lists := range &a.Loads {
@@ -112,7 +114,8 @@ func (a *Answer) MarshalBinary() ([]byte, error) {
 	encoded := make([][]byte, 1+len(sets))
 	parallel.ForIf(points > worthSharing, len(sets), func(i int) { encoded[1+i] = encodePoints(sets[i]) })
 	encoded[0] = appendInts(nil, a.First, a.Checked, a.Complete, int64(a.Flips), int64(a.InVain),
-		int64(a.Work), int64(a.Again), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown))
+		int64(a.Work), int64(a.Again), int64(a.Logged), int64(a.Watched), int64(a.Counted), int64(a.Unknown),
+		int64(a.Ration))
 	encoded[0] = binary.AppendUvarint(encoded[0], uint64(len(sets)))
 	for _, set := range encoded[1:] {
 		encoded[0] = appendInts(encoded[0], int64(len(set)))
@@ -129,7 +132,7 @@ func (a *Answer) UnmarshalBinary(data []byte) error {
 			in.Int(), in.Int(), in.Int(), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()), int(in.Int()),
 			int(in.Int()), int(in.Int()),
 		},
-		Unknown: load.Rate(in.Int()),
+		Unknown: load.Rate(in.Int()), Ration: int(in.Int()),
 	}
 	lengths := make([]int64, in.Count())
 	for i := range lengths {

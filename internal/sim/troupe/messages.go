@@ -76,6 +76,8 @@ type Answer struct {
 	Findings
 	// Unknown is the most that its resolvers without any behaviour could send, if that counts.
 	Unknown load.Rate
+	// Ration is the most that it has room for in a Cue.
+	Ration int
 	// Loads holds lists of changes to the watched load, by stripe. Beats holds those that have a period, and Bounds
 	// the changes to the bounds.
 	Loads  [Stripes][][]Point

@@ -53,6 +53,8 @@ type script struct {
 	chapters    []chapter
 	opened      int64
 	spareQuires []*quire
+	// quires counts them, spare or not.
+	quires int
 }
 
 // replaceLog gives an actor the part's, which ends at a horizon.
@@ -122,7 +124,7 @@ func (p *part) keepGoing(l *line) {
 	going := &p.going[l.Site]
 	if len(*going) == cap(*going) {
 		p.weed(going)
-		*going = slices.Grow(*going, max(len(*going), 16))
+		*going = withRoom(*going, max(p.growth(len(*going)), 16))
 	}
 	*going = append(*going, *l)
 }
@@ -149,7 +151,9 @@ func (p *part) postpone(l *line) {
 	}
 	c := &p.chapters[place]
 	if c.count%inQuire == 0 {
+		spares := len(p.spareQuires)
 		c.last = takeSpare(&p.spareQuires, len(p.actors)/inQuire)
+		p.quires += len(p.spareQuires) + 1 - spares
 		c.quires = append(c.quires, c.last)
 	}
 	c.last[uint(c.count)%inQuire] = *l
@@ -169,17 +173,21 @@ func takeSpare[T any](spares *[]*T, many int) (taken *T) {
 	return taken
 }
 
+func (p *part) eachStanding(c *chapter, take func(*line)) {
+	for i, q := range c.quires {
+		for k := range min(c.count-i*inQuire, inQuire) {
+			if p.stands(&q[k]) {
+				take(&q[k])
+			}
+		}
+	}
+}
+
 // open has the lines going that begin before the horizon.
 func (p *part) open() {
 	for ; len(p.chapters) > 0 && p.opened < p.cue.Horizon; p.opened += ChapterSeconds {
 		c := &p.chapters[0]
-		for i, q := range c.quires {
-			for k := range min(c.count-i*inQuire, inQuire) {
-				if p.stands(&q[k]) {
-					p.enter(&q[k])
-				}
-			}
-		}
+		p.eachStanding(c, p.enter)
 		p.spareQuires, p.chapters = append(p.spareQuires, c.quires...), p.chapters[1:]
 	}
 	p.opened = p.cue.Horizon

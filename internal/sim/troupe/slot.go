@@ -46,6 +46,12 @@ type roll struct {
 	tickets []ticket
 }
 
+func newRoll(room int) roll { return roll{make([]stub, 0, room), make([]ticket, 0, room)} }
+
+func (r roll) with(more roll) roll {
+	return roll{append(r.stubs, more.stubs...), append(r.tickets, more.tickets...)}
+}
+
 func (r *roll) cut(length int) { r.stubs, r.tickets = r.stubs[:length], r.tickets[:length] }
 
 // A slot holds the tickets of one page.
@@ -64,40 +70,53 @@ type rack struct {
 	// slots begins with that of the page numbered firstSlot.
 	slots     []slot
 	firstSlot int64
-	// spareRolls holds empty ones, by the logarithm of their room.
-	spareRolls [32][]roll
+	// spareRolls holds empty ones, by their room. ticketRoom is that of all rolls, spare or not.
+	spareRolls [4 * 32][]roll
+	ticketRoom int
+	// frugal is set if it keeps no spare ones.
+	frugal bool
 }
 
 // pass drops the slots before a second's.
 func (r *rack) pass(frontier int64) {
 	for ; len(r.slots) > 0 && r.firstSlot < pageOf(frontier); r.firstSlot++ {
 		r.free(r.slots[0].roll)
+		r.slots[0] = slot{}
 		r.slots = r.slots[1:]
 	}
 	r.firstSlot = pageOf(frontier)
 }
 
 func (r *rack) free(used roll) {
-	if room := cap(used.stubs); room > 0 {
-		spare := &r.spareRolls[bits.Len(uint(room-1))]
+	if room := cap(used.stubs); r.frugal {
+		r.ticketRoom -= room
+	} else if room > 0 {
+		spare := r.sparesOf(room)
 		*spare = append(*spare, roll{used.stubs[:0], used.tickets[:0]})
 	}
 }
 
-// enlarge gives a slot more room.
-func (r *rack) enlarge(s *slot) {
-	const least, small = 16, 1 << 12
-	room := max(2*cap(s.stubs), least)
-	if cap(s.stubs) < small && room > least {
-		room *= 2
-	}
+// roomFor returns the least room of a roll that holds so many tickets. There are four sizes to each doubling.
+func roomFor(tickets int) int {
+	step := 1 << max(bits.Len(uint(tickets))-3, 2)
+	return (tickets + step - 1) & -step
+}
+
+func (r *rack) sparesOf(room int) *[]roll {
+	length := bits.Len(uint(room))
+	return &r.spareRolls[4*length+room>>(length-3)&3]
+}
+
+// enlarge gives a slot room for so many tickets at least.
+func (r *rack) enlarge(s *slot, tickets int) {
+	room := roomFor(tickets)
 	var larger roll
-	if spare := &r.spareRolls[bits.Len(uint(room-1))]; len(*spare) > 0 {
+	if spare := r.sparesOf(room); len(*spare) > 0 {
 		larger, *spare = (*spare)[len(*spare)-1], (*spare)[:len(*spare)-1]
 	} else {
-		larger = roll{make([]stub, 0, room), make([]ticket, 0, room)}
+		larger, r.ticketRoom = newRoll(room), r.ticketRoom+room
 	}
-	larger = roll{append(larger.stubs, s.stubs...), append(larger.tickets, s.tickets...)}
+	larger = larger.with(s.roll)
 	r.free(s.roll)
 	s.roll = larger
 }

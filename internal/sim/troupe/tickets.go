@@ -18,11 +18,18 @@ func (p *part) issue(place int32, d load.Draw) {
 
 // makeRoom does so for another ticket, in the slot of a page that begins at some second.
 func (p *part) makeRoom(s *slot, zero int64) {
-	if len(s.stubs) > 2*len(p.actors) {
+	const least, small = 16, 1 << 12
+	if len(s.stubs) > 2*len(p.actors) || p.isTight() {
 		p.sift(s, zero)
 	}
-	if 2*len(s.stubs) >= cap(s.stubs) {
-		p.enlarge(s)
+	switch length, room := len(s.stubs), cap(s.stubs); {
+	case length+p.growth(length) < room:
+	case p.isTight():
+		p.enlarge(s, length+p.growth(length)+1)
+	case room < small:
+		p.enlarge(s, max(4*room, least))
+	default:
+		p.enlarge(s, 2*room)
 	}
 }
 

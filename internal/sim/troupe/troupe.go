@@ -4,7 +4,7 @@
 // which draws its course rests on (tickets.go, trust.go). A [Cue] brings corrected shares. The troupe then gives a turn
 // to those actors that have a draw which now falls the other way (check.go), and to those whose logs end too soon
 // (turn.go). Its [Answer] says how their load has changed: to the second where a site is watched (watch.go), and
-// elsewhere only as a bound for each page (bounds.go).
+// elsewhere only as a bound for each page (bounds.go). What it holds meanwhile depends on its room (room.go).
 //
 // Actors are dealt out to parts, one for each thread, which share nothing but the shares and the histories of shared
 // caches. Each troupe plays the caches that its actors ask. Whenever one is played again, so are those (cast.go).
@@ -71,7 +71,7 @@ func New(ctx context.Context, config Config) (*Troupe, error) {
 // Follow carries out a cue. The first must be Afresh. After an error, the troupe is of no more use.
 func (t *Troupe) Follow(ctx context.Context, cue *Cue) (*Answer, error) {
 	t.take(cue)
-	answer := &Answer{Findings: cue.NoFindings(), Unknown: t.unknown}
+	answer := &Answer{Findings: cue.NoFindings(), Unknown: t.unknown, Ration: t.entriesEach()}
 	var played []*cache
 	for _, tier := range t.tiers {
 		follow := func(i int) error { return tier[i].follow(ctx, played) }
@@ -110,6 +110,7 @@ func (t *Troupe) take(cue *Cue) {
 // follow does a part's share of the cue. Earlier tiers have played some caches in it.
 func (p *part) follow(ctx context.Context, played []*cache) error {
 	p.begin(ctx)
+	p.keepToRoom()
 	p.review()
 	p.open()
 	p.check()
@@ -125,6 +126,7 @@ func (p *part) follow(ctx context.Context, played []*cache) error {
 		return err
 	}
 	p.sweep()
+	p.keepToRoom()
 	p.outbox.sift()
 	for site := range p.bounds {
 		p.tellBounds(site)

@@ -38,12 +38,13 @@ func (p *part) giveTurns() error {
 		}
 		if p.found.Work > looked+lookEvery {
 			looked = p.found.Work
+			p.keepToRoom()
 			if err := p.player.Interrupted(); err != nil {
 				return err
 			}
 		}
 	}
-	if p.ahead < p.cue.Ahead {
+	if p.ahead < p.cue.Ahead || p.runners == nil {
 		p.found.Complete = min(int64(slices.Min(p.soonest)), p.cue.Ahead)
 	}
 	return nil

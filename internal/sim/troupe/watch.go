@@ -71,9 +71,10 @@ func overlaps(l *line, spans []keyset.Span) bool {
 }
 
 // isShort reports whether a line's tries cost less as tickets. Many would need one anyway, while an overload lasts.
-func (t *Troupe) isShort(l *line) bool {
+func (p *part) isShort(l *line) bool {
 	const few, inOverload = 2, 8
-	return l.Last-l.First <= (few-1)*l.Period || l.Last-l.First < inOverload*l.Period && t.trusts[l.Site].lasts
+	return l.Last-l.First <= (few-1)*l.Period ||
+		l.Last-l.First < int32(min(p.each, inOverload))*l.Period && p.trusts[l.Site].lasts
 }
 
 // spell issues a ticket for each try of a line.

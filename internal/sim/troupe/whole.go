@@ -29,6 +29,9 @@ func (p *part) play(place int32) error {
 		return err
 	}
 	a.plays++
+	if p.runners == nil && !a.silent && p.isFull() {
+		own.horizon = min(own.horizon, p.endOfRation())
+	}
 	p.file(place, own.horizon, true)
 	if !a.silent {
 		return nil
