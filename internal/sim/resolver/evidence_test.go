@@ -2,7 +2,6 @@ package resolver_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"halvard.example/rollcall/verdict"
@@ -79,6 +78,7 @@ func TestAHelperWorksUntilTheDiskIsReadOnly(t *testing.T) {
 }
 
 // Where all is known, the cache hands on an expired set for some hours. That must not start the owner's time again.
+// Where the cache is in doubt, so is how long it did that.
 func TestNoOwnerRepairsSoonerBehindACacheInDoubt(t *testing.T) {
 	text := fmt.Sprintf(propertyPlan, date(0), "2027-03-20", "{publish: [A], sign: [A]}",
 		"{id: publish, at: 4d, publish: [B]}, {id: switch, at: 32d, sign: [B]}, {id: look, at: 76d}") +
@@ -90,7 +90,7 @@ func TestNoOwnerRepairsSoonerBehindACacheInDoubt(t *testing.T) {
   - {name: g10, count: 1, software: unbound, updates: package, repair_after: 7d7h, max_ttl: 2h, upstream: g2}`)
 		got = append(got, records["look"][0].Verdict, records["look"][1].Verdict)
 	}
-	if got[0] != verdict.Validates || !slices.Equal(got[:2], got[2:]) {
+	if got[0] != verdict.Validates || got[2] != verdict.Unknown || got[1] != got[3] {
 		t.Errorf("the two have %v, but with less evidence %v", got[:2], got[2:])
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// An owner's repair_after runs only while the resolver fails for want of a key. Caches that may give it no key set may
+// An owner's repair_after runs only while the resolver fails for want of a key. Caches that may give it no sound set may
 // hide that want. So a repair is sure only once the whole time has run without such a doubt.
 type lateRepair struct {
 	// sureAt is when that is, or zero while the doubt lasts.
@@ -21,7 +21,7 @@ func (r *Resolver) followLateRepair(now int64) {
 	switch {
 	case l.keys == 0 && r.upkeep.repairAt == keyset.Never:
 		*l = lateRepair{}
-	case f.mayMiss:
+	case f.mayMiss, f.doubt == UnknownCache, f.mayGetNoSoundSet():
 		l.sureAt, l.doubt = 0, r.doubtCause()
 	case l.doubt == verdict.NoCause:
 	case !r.life.on, f.unserved(), r.behaviour.RepairAfter == 0, l.keys != 0 && !r.restsOnLateRepair():

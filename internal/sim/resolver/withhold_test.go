@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/verdict"
 )
@@ -99,7 +98,9 @@ func TestWithholdingAnyLifeGivesNoBetterVerdict(t *testing.T) {
 }
 
 func TestARepairBehindACacheThatIsYetToBeObservedIsInDoubt(t *testing.T) {
-	known.Issue(t, withholdLives(t, 1254, new(0), new(0)), errBetterVerdict)
+	if err := withholdLives(t, 1254, new(0), new(0)); err != nil {
+		t.Error(err)
+	}
 }
 
 var errBetterVerdict = errors.New("it validates")
