@@ -139,6 +139,7 @@ func bind() *Profile {
 	p.RetriesOnlySilence = true
 	p.StallsWithoutState = true
 	p.StallsAtRemoval = true
+	p.KeepsProbeTime = true
 	p.ProbeWhileMissing = hour
 	p.WakesAtHoldDown = true
 	p.KeepsFirstReply = true
@@ -172,6 +173,7 @@ func knot() *Profile {
 	p.RevocationNeedsOtherSigner = true
 	p.WhenAllRevoked = StaysBogus
 	p.ProbeUsesStoredTTL = true
+	p.MayProbeWhenStatic = true
 	p.ProbeIgnoresExpiry = true
 	p.ClientFetchesAreSeen = false
 	p.MaxTTL = day

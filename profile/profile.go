@@ -8,6 +8,8 @@ package profile
 // Durations are seconds. Settings describes each field under the name that users give it.
 type Profile struct {
 	Name string
+	// HastePPB is the part by which each cached record and each wait for a probe ends early. It is no setting.
+	HastePPB int64
 
 	// Learning keys.
 	TracksKeys                bool
@@ -54,6 +56,8 @@ type Profile struct {
 	RetriesOnlySilence   bool
 	StallsWithoutState   bool
 	StallsAtRemoval      bool
+	KeepsProbeTime       bool
+	MayProbeWhenStatic   bool
 	ProbeWhileMissing    int64
 	WakesAtHoldDown      bool
 	KeepsFirstReply      bool
@@ -176,10 +180,13 @@ func (p *Profile) HoldDown(ttl int64) int64 {
 // CappedTTL returns how long the program caches a record with the given TTL.
 func (p *Profile) CappedTTL(ttl int64) int64 {
 	if p.MaxTTL > 0 {
-		return min(ttl, p.MaxTTL)
+		ttl = min(ttl, p.MaxTTL)
 	}
-	return ttl
+	return p.Hastened(ttl)
 }
+
+// Hastened returns what HastePPB leaves of a time.
+func (p *Profile) Hastened(seconds int64) int64 { return seconds - seconds*p.HastePPB/(10*tenth) }
 
 // SetsCD reports whether it forwards with the CD bit, while its validation is off or on.
 func (p *Profile) SetsCD(off bool) bool {

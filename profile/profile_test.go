@@ -11,8 +11,8 @@ import (
 )
 
 func TestEveryBuiltinCanBeWrittenAsSettings(t *testing.T) {
-	if fields := reflect.TypeFor[Profile]().NumField() - 1; fields != len(Settings()) {
-		t.Errorf("a profile has %d fields besides its name, but there are %d settings", fields, len(Settings()))
+	if fields := reflect.TypeFor[Profile]().NumField() - 2; fields != len(Settings()) {
+		t.Errorf("a profile has %d fields besides name and haste, but there are %d settings", fields, len(Settings()))
 	}
 	for _, want := range builtins {
 		written := map[string]string{}

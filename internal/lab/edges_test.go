@@ -85,6 +85,8 @@ func TestScenariosOnTheEdgesAreValidAndVaried(t *testing.T) {
 	}
 }
 
+func isMissed(p Phase) bool { return p.Model.Verdict == "validates" && p.Real.Verdict == "fails" }
+
 // The real programs' own luck decides these, so they run only on request, and only a missed failure counts.
 func TestNoFailureIsMissedOnTheEdges(t *testing.T) {
 	if *edgeCases == 0 {
@@ -96,7 +98,6 @@ func TestNoFailureIsMissedOnTheEdges(t *testing.T) {
 		cases = append(cases, must.Have(onEdge(r.Release(), *firstEdge+number).Case()))
 	}
 	report := must.Have(Run(t.Context(), r, cases, Options{Parallel: runtime.GOMAXPROCS(0), Keep: *keepEdges}))
-	isMissed := func(p Phase) bool { return p.Model.Verdict == "validates" && p.Real.Verdict == "fails" }
 	for i, result := range report.Results {
 		if k, s := slices.IndexFunc(result.Phases, isMissed), cases[i].scenario; k >= 0 {
 			t.Errorf("%s: %+v\n%s%s", result.Name, result.Phases[k], s.Plan, s.Population)

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"cmp"
 	"slices"
 
 	"halvard.example/rollcall/keyset"
@@ -16,15 +17,18 @@ const lastLook = hour / 2
 // schedule chooses the moments at which the clock stops.
 type schedule struct {
 	// events holds the moments still to come at which something is done to the root or a resolver.
-	events []int64
-	coarse int64
+	events       []int64
+	coarse, fine int64
 	// alertFor is how long after an event a cached key set may still hide its effect.
 	alertFor   int64
 	alertUntil int64
 }
 
 func newSchedule(t *Trial) *schedule {
-	s := &schedule{coarse: coarseStep(t.Timeline), events: []int64{t.Timeline.End}, alertUntil: keyset.Always}
+	s := &schedule{
+		coarse: cmp.Or(t.AskEvery, coarseStep(t.Timeline)), fine: cmp.Or(t.AskEvery, FineStep),
+		events: []int64{t.Timeline.End}, alertUntil: keyset.Always,
+	}
 	for _, phase := range t.Timeline.Phases {
 		s.events = append(s.events, phase.From, phase.To-lastLook)
 	}
@@ -56,7 +60,7 @@ func (s *schedule) next(now int64) int64 {
 	}
 	step := s.coarse
 	if now < s.alertUntil {
-		step = FineStep
+		step = s.fine
 	}
 	return min(now+step-(now%step+step)%step, s.nextEvent(now))
 }

@@ -34,6 +34,8 @@ type Trial struct {
 	Box *Box
 	// Capture, unless it is empty, is the path of a pcap file that gets the root's traffic.
 	Capture string
+	// AskEvery, unless it is zero, replaces the usual gaps between probes.
+	AskEvery int64
 }
 
 // MostLinks is the most resolvers that one trial may have. Each is asked for two names of its own.

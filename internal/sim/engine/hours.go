@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -14,7 +13,6 @@ import (
 	"halvard.example/rollcall/internal/sim/resolver"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
-	"halvard.example/rollcall/rfc5011"
 )
 
 // No input gives the hour at which a resolver fetches the key set, so that is drawn. The counts of many small resolvers
@@ -29,8 +27,6 @@ const (
 	// A cache counts with its clients' users, once a replay of them all has shown that they do share its fate.
 	mostInquiries = 8
 )
-
-var purposeHours = draw.NewPurpose("other hours")
 
 // A gamble holds some phases from the first on, with their tallies.
 type gamble struct {
@@ -103,7 +99,27 @@ func (g *gamble) takeBack(s stake, broken []*report.Limit) (err error) {
 
 // brokenBy returns, for each phase, a limit that one resolver's other draws break too often, or nil.
 func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error) {
-	open := g.atStake(s.users)
+	broken := make([]*report.Limit, len(g.phases))
+	allowed := slices.Repeat([]int{allHours / 100}, len(g.phases))
+	for i, change := range retimings {
+		open := slices.DeleteFunc(g.atStake(s.users), func(k int) bool { return broken[k] != nil })
+		counts, err := g.replay(ctx, s, change, open, allowed)
+		if err != nil {
+			return nil, err
+		}
+		for k, c := range counts {
+			if c.breaks > allowed[k] {
+				broken[k] = c.first
+			} else if i == 0 { // The others answer only for what they add to that.
+				allowed[k] += c.breaks
+			}
+		}
+	}
+	return broken, nil
+}
+
+// replay keeps each open phase's score, until more break a limit there than are allowed to.
+func (g *gamble) replay(ctx context.Context, s stake, change retiming, open, allowed []int) ([]score, error) {
 	if len(open) == 0 {
 		return nil, nil
 	}
@@ -111,34 +127,32 @@ func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error)
 	if err := gambler.drawGambler(s); err != nil {
 		return nil, err
 	}
-	own, err := gambler.fortune()
-	fixed := g.job.beforeFirstProbes(unfixProbes(&gambler.drawn))
-	keys := gambler.drawn.Key.For(purposeHours)
-	broken, counts := make([]*report.Limit, len(g.phases)), make([]score, len(g.phases))
+	if !change.suits(&gambler.drawn) {
+		return nil, nil
+	}
+	own, err := gambler.fortune(retiming{})
+	drawn := gambler.drawn
+	counts := make([]score, len(g.phases))
 	for n := int64(1); n <= allHours && len(open) > 0 && err == nil; n++ {
 		var other fortune
-		gambler.drawn.Key = draw.Key(keys.At(n))
-		other, err = gambler.fortune()
-		other.failing = keyset.Without(other.failing, fixed)
+		gambler.drawn = retry{change, n}.of(drawn)
+		other, err = gambler.fortune(change)
 		open = slices.DeleteFunc(open, func(k int) bool {
 			c, frame := &counts[k], g.job.frames[g.first+k]
 			more := new(judge.Tally)
 			other.addBeyond(own, more, frame, s.users)
 			limit := frame.BrokenWith(g.tallies[k], more)
 			if limit != nil && c.breaks == 0 && s.users > gambler.drawn.Users && err == nil {
-				more, err = g.harmBelow(ctx, s.index, gambler.drawn.Key, frame)
+				more, err = g.harmBelow(ctx, s.index, retry{change, n}, frame)
 				limit, c.inquiries = frame.BrokenWith(g.tallies[k], more), c.inquiries+1
 			}
 			if limit != nil {
 				c.breaks, c.first = c.breaks+1, cmp.Or(c.first, limit)
 			}
-			if c.breaks > allHours/100 {
-				broken[k] = c.first
-			}
-			return broken[k] != nil || c.breaks == 0 && (n == firstHours || c.inquiries == mostInquiries)
+			return c.breaks > allowed[k] || c.breaks == 0 && (n == firstHours || c.inquiries == mostInquiries)
 		})
 	}
-	return broken, err
+	return counts, err
 }
 
 // A score is how one resolver's other draws have gone in a phase.
@@ -168,31 +182,6 @@ func (s *shardRecords) drawGambler(of stake) error {
 	return nil
 }
 
-// unfixProbes leaves out single restarts. They fix the hour of the model's probes, but not of a real program's.
-func unfixProbes(r *population.Resolver) (restarts []int64) {
-	r.Behaviours = slices.Clone(r.Behaviours)
-	for k := range r.Behaviours {
-		if b := &r.Behaviours[k]; b.Updates == population.Automatic && b.State == population.Kept {
-			restarts, b.Restarts.Times = append(restarts, b.Restarts.Times...), nil
-		}
-	}
-	return restarts
-}
-
-// beforeFirstProbes returns the times after some restarts in which a program still has the set it fetched then.
-func (j *Job) beforeFirstProbes(restarts []int64) (spans []keyset.Span) {
-	ttl := keyset.Never
-	for _, state := range j.Plan().States() {
-		ttl = min(ttl, state.TTL)
-	}
-	zone := j.Plan().Zone
-	soonest := min(ttl, rfc5011.QueryInterval(ttl, zone.SignatureValidity-zone.ResignEvery)) / 10 * 9
-	for _, at := range restarts {
-		spans = append(spans, keyset.Span{From: at, To: at + soonest})
-	}
-	return keyset.Merge(spans)
-}
-
 // A fortune is when a resolver may fail of a cause that counts, and the stolen keys that it may trust in the end.
 type fortune struct {
 	failing []keyset.Span
@@ -208,13 +197,13 @@ func (f fortune) addBeyond(other fortune, t *judge.Tally, frame *judge.Frame, us
 }
 
 // fortune plays the resolver at hand.
-func (s *shardRecords) fortune() (f fortune, err error) {
+func (s *shardRecords) fortune(t retiming) (f fortune, err error) {
 	if err := s.play(); err != nil {
 		return f, err
 	}
 	accounts, last := s.accounts[:len(s.drawn.Behaviours)], s.job.Phases()-1
 	for k := range accounts {
-		f.failing = append(f.failing, s.job.frames[0].CountedSpans(accounts[k].Failures)...)
+		f.failing = append(f.failing, s.job.frames[0].CountedSpans(slices.DeleteFunc(accounts[k].Failures, t.ignores))...)
 	}
 	return fortune{keyset.Merge(f.failing), resolver.MayTrust(accounts, last) & s.job.root.Phases[last].Stolen}, nil
 }

@@ -3,23 +3,20 @@ package engine
 import (
 	"context"
 
-	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/fastforward"
 	"halvard.example/rollcall/internal/sim/judge"
 )
 
-// harmBelow returns what more a cache and all who depend on it suffer, if the cache draws by another key.
-func (g *gamble) harmBelow(ctx context.Context, cache int, key draw.Key, frame *judge.Frame) (*judge.Tally, error) {
+// harmBelow returns what more a cache and all who depend on it suffer, if the cache has other luck.
+func (g *gamble) harmBelow(ctx context.Context, cache int, t retry, frame *judge.Frame) (*judge.Tally, error) {
 	j := g.job
 	other := &fastforward.Scene{Root: j.root, Shares: g.scene.Shares, Until: g.scene.Until}
 	other.Cache = func(index int) (*population.Resolver, error) {
 		r, err := j.roster.Cache(index)
 		if err == nil && index == cache {
-			r = new(*r)
-			r.Key = key
-			unfixProbes(r)
+			r = new(t.of(*r))
 		}
 		return r, err
 	}
@@ -36,13 +33,12 @@ func (g *gamble) harmBelow(ctx context.Context, cache int, key draw.Key, frame *
 			shard.Draw(i, &was.drawn)
 			is.drawn = was.drawn
 			if shard.Index(i) == cache {
-				is.drawn.Key = key
-				unfixProbes(&is.drawn)
+				is.drawn = t.of(was.drawn)
 			}
 			var own, worse fortune
-			own, err = was.fortune()
+			own, err = was.fortune(retiming{})
 			if err == nil {
-				worse, err = is.fortune()
+				worse, err = is.fortune(t.retiming)
 			}
 			worse.addBeyond(own, &parts[number], frame, was.drawn.Users)
 		}

@@ -33,6 +33,7 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 		fault   = ", faults: [{from: 20d, for: 3h, kind: bad-signatures}]"
 		backOut = ", {id: switch, at: 40d, sign: [B]}, {id: back, at: 40d3h, sign: [A]}"
 		large   = "{name: isp, count: 1, users: 1000, software: powerdns}"
+		dated   = "{name: isp, count: 1, software: powerdns, "
 		clients = ", {name: box, count: 1000, software: powerdns, upstream: isp}"
 	)
 	for _, c := range []struct {
@@ -41,6 +42,19 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 	}{
 		{zone: fault, limits: "1%", groups: large},
 		{steps: backOut, limits: "1%", groups: large},
+		{steps: backOut, limits: "1%", groups: "{name: isp, count: 1, software: knot, updates: manual, " +
+			"restarts: [{at: 39d13h}]}"},
+		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, software: bind, restarts: [{at: 19d12h}]}"},
+		{zone: fault, limits: "1%", groups: dated + "restarts: [{at: 12h}]}"},
+		{zone: fault, limits: "1%", groups: dated + "restarts: [{every: 30d, offset: 12h}]}"},
+		{zone: fault, limits: "1%", groups: dated + "born: 12h}"},
+		{zone: fault, limits: "1%", groups: dated + "offline: [{at: 2h, for: 10h}]}"},
+		{zone: fault, limits: "1%", groups: dated + "installs: [{at: 12h, anchors: [A, B]}]}"},
+		{zone: fault, limits: "1%", groups: dated + "users: 0, restarts: [{at: 12h}]}" + clients},
+		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, software: bind, born: 12h}"},
+		{zone: fault, limits: "1%", groups: dated + "restarts: [{at: 19d12h}]}", mayGo: true},
+		{zone: fault, limits: "1%", groups: dated + "restarts: [{at: 17d20h}]}", mayGo: true},
+		{zone: fault, limits: "1%", groups: dated + "restarts: [{every: 1d, offset: 12h}]}", mayGo: true},
 		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, software: bind, restarts: [{at: 9d12h}]}"},
 		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, users: 0, software: powerdns}" + clients},
 		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, users: 0, validation: 'off'}" + clients},

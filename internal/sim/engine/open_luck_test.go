@@ -32,10 +32,6 @@ limits: {users_failing: 1%%, except: [offline]}`, faults, steps)))
 	known.Issue(t, wrong, errIsAGo)
 }
 
-func TestNoGoRestsOnTheHourOfAStartOfLongAgo(t *testing.T) {
-	expectFalseGo(t, "{from: 220d, for: 8h, kind: bad-signatures}", "", "software: powerdns, restarts: [{at: 12h}]")
-}
-
 func TestAKnotMayForgetAKeyBeforeTheFirstPublication(t *testing.T) {
 	expectFalseGo(t, "", "{id: switch, at: 240d, sign: [B]}",
 		"software: knot, anchors: [A, B], offline: [{at: 199d, for: 42d}]")

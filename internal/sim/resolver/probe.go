@@ -123,7 +123,15 @@ func (r *Resolver) probeInterval(ttl, signatureLeft int64) int64 {
 	if r.store.Missing != 0 && r.profile.ProbeWhileMissing > 0 {
 		return r.profile.ProbeWhileMissing
 	}
-	return rfc5011.QueryInterval(ttl, signatureLeft)
+	return queryInterval(r.profile, ttl, signatureLeft)
+}
+
+func queryInterval(p *profile.Profile, probedTTL, signatureLeft int64) int64 {
+	interval := rfc5011.QueryInterval(probedTTL, signatureLeft)
+	if p.ProbeUsesCappedTTL && interval == probedTTL/2 { // That is hastened already.
+		return interval
+	}
+	return p.Hastened(interval)
 }
 
 // probedTTL returns the TTL by which the program times its probes (probe_uses_stored_ttl, probe_uses_capped_ttl).

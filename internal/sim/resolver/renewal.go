@@ -6,7 +6,6 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
-	"halvard.example/rollcall/rfc5011"
 )
 
 // Renewal is how a cache keeps its copy fresh while nothing happens.
@@ -70,7 +69,7 @@ func (n Renewal) probeInterval(ttl int64) int64 {
 	if n.profile.ProbeUsesCappedTTL {
 		ttl = n.profile.CappedTTL(ttl)
 	}
-	return rfc5011.QueryInterval(ttl, keyset.Never)
+	return queryInterval(n.profile, ttl, keyset.Never)
 }
 
 // lingers returns the longest that the cache hands on a set with some TTL after the root has replaced it.

@@ -1,0 +1,63 @@
+package lab
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/lab/labtest"
+	"halvard.example/rollcall/internal/lab/rig"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
+)
+
+// decisionsOf rehearses a scenario in which no failure is allowed.
+func decisionsOf(t *testing.T, s Scenario) []report.Phase {
+	t.Helper()
+	p := must.Have(plan.Parse("plan", []byte(s.Plan+"limits: {users_failing: 1%}")))
+	people := must.Have(population.Parse("people.yaml", []byte(s.Population)))
+	phases, _, err := must.Have(engine.NewJob(p, people.Manifest, people.Chunks, 1)).Run(t.Context(), engine.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return phases
+}
+
+// In these scenarios a real program has failed in a phase in which the model's validates.
+func TestNoGoRestsOnAFailureThatWasMissedOnTheEdges(t *testing.T) {
+	for number, phase := range map[uint64]int{
+		1092: 1, 1140: 0, 1219: 1, 1278: 1, 1284: 0, 1297: 1, 1398: 0, 1576: 1, 1654: 1, 1685: 2, 1776: 2, 1830: 1, 1985: 1,
+	} {
+		if p := decisionsOf(t, onEdge(rig.Releases[0], number))[phase]; p.Decision == report.Go {
+			t.Errorf("scenario %d: %s", number, p.Reason())
+		}
+	}
+}
+
+// The model's resolver is always asked. Asked once an hour, a real one fetches an hour later each time.
+func TestNoFailureIsMissedOfAProgramThatIsAskedOften(t *testing.T) {
+	r := labtest.Rig(t)
+	var cases []Case
+	for _, number := range []uint64{1122, 1685} {
+		c := must.Have(onEdge(r.Release(), number).Case())
+		c.AskEvery = hour / 12
+		cases = append(cases, c)
+	}
+	for _, result := range must.Have(Run(t.Context(), r, cases, Options{Parallel: len(cases)})).Results {
+		if slices.ContainsFunc(result.Phases, isMissed) || result.Error != "" {
+			t.Errorf("%+v", result)
+		}
+	}
+}
+
+// After its restart at 3d13h, a real BIND probed at 4d5h as well, and met the bad signatures.
+func TestABINDThatMayProbeAtItsOldHourIsInDoubt(t *testing.T) {
+	errValidates := errors.New("it validates")
+	got := must.Have(onEdge(rig.Releases[0], 1092).Case()).Model[1].Verdict
+	known.Issue(t, map[verdict.Verdict]error{verdict.Validates: errValidates}[got], errValidates)
+}

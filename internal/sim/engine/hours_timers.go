@@ -1,0 +1,76 @@
+package engine
+
+import (
+	"slices"
+
+	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/verdict"
+)
+
+// A dated start fixes the hour of each later fetch in the model, but not in a real program. So a replay needs more than
+// other draws.
+
+var (
+	purposeHours = draw.NewPurpose("other hours")
+	purposeHaste = draw.NewPurpose("haste")
+)
+
+// A retiming frees a behaviour's timers from its dates.
+type retiming struct {
+	change func(*population.Behaviour, draw.Key)
+	// onlyProbes is set if it says nothing of when a copy expires. A probe without a reply then does no harm.
+	onlyProbes bool
+}
+
+var retimings = []retiming{{change: leaveAsDrawn}, {change: hasten}, {change: addProbes, onlyProbes: true}}
+
+func leaveAsDrawn(*population.Behaviour, draw.Key) {}
+
+// hasten has each timer end up to a tenth early, as prefetching and jitter do. That adds up from the last start.
+func hasten(b *population.Behaviour, key draw.Key) {
+	b.Profile = new(*b.Profile)
+	b.Profile.HastePPB = 1 + key.For(purposeHaste).Below(0, draw.Billion/10)
+}
+
+// addProbes stands for those that a real program may send beside the model's.
+func addProbes(b *population.Behaviour, key draw.Key) {
+	switch {
+	case keepsProbeTime(*b):
+		b.Restarts.Times = nil
+	case probesWhenStatic(*b):
+		hasten(b, key)
+		b.Profile.HastePPB += draw.Billion / 100 * 45
+	}
+}
+
+func probesWhenStatic(b population.Behaviour) bool {
+	return b.Profile.MayProbeWhenStatic && b.Updates != population.Automatic
+}
+
+func keepsProbeTime(b population.Behaviour) bool {
+	return b.Profile.KeepsProbeTime && b.Updates == population.Automatic && b.State == population.Kept &&
+		len(b.Restarts.Times) > 0
+}
+
+func (t retiming) suits(r *population.Resolver) bool {
+	return !t.onlyProbes || slices.ContainsFunc(r.Behaviours, keepsProbeTime) ||
+		slices.ContainsFunc(r.Behaviours, probesWhenStatic)
+}
+
+func (t retiming) ignores(f verdict.Failure) bool { return t.onlyProbes && f.Cause.IsSilence() }
+
+// A retry is one of a retiming's replays.
+type retry struct {
+	retiming
+	number int64
+}
+
+// of returns a resolver as it is in that replay.
+func (t retry) of(r population.Resolver) population.Resolver {
+	r.Key, r.Behaviours = draw.Key(r.Key.For(purposeHours).At(t.number)), slices.Clone(r.Behaviours)
+	for k := range r.Behaviours {
+		r.Behaviours[k] = *altered(&r.Behaviours[k], func(b *population.Behaviour) { t.change(b, r.Key) })
+	}
+	return r
+}

@@ -1,0 +1,13 @@
+# A dated start fixed the hour of each fetch
+
+**Found by:** a review of a fix, and the lab's scenarios on the knife edges.
+
+**How it showed.** One PowerDNS with all the users restarted 220 days before eight hours of bad signatures, and every seed was a `go`. So was a BIND that restarted 14 hours before such a fault, which failed in the lab.
+
+**Cause.** The replay at other hours changed only the draws, and left out the single restarts of those who follow RFC 5011. It took the first probe after a restart to come on time. A real BIND also keeps the probe that it had stored, and a Knot probes for a read-only file of anchors too.
+
+**Fix.** A second series of replays keeps every date, and has each timer end up to a tenth early. That covers any source of a start, and the drops in the burst of its own restart. A third stands for those further probes, by two new profile settings. Timers that end late were rejected: the rules rely on no copy outlasting its TTL.
+
+**Test.** `TestNoGoRestsOnTheHourOfOneResolversFetch`, `TestNoGoRestsOnAFailureThatWasMissedOnTheEdges`.
+
+**Cost.** Two or three times as many replays. No record changes.
