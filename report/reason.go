@@ -42,7 +42,7 @@ func (p Phase) Reason() string {
 	case !p.PlayedUntil.IsZero():
 		return fmt.Sprintf("The play of overload ended at %s, before %s did.", display.Time(p.PlayedUntil), p.Step)
 	case p.Denials != nil:
-		return fmt.Sprintf("In %s the records keep the limits, but they leave out denials that need TCP: up to %s a "+
+		return fmt.Sprintf("In %s the key set breaks no limit, but denials that need TCP may not fit: up to %s a "+
 			"second at site %s, whose capacity for TCP is %s.",
 			p.Step, display.Count(p.Denials.PerSecond), p.Denials.Site, display.Count(p.Denials.Capacity))
 	case p.Stressed != nil && p.LuckOf != "" && p.Played != nil:

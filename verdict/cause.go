@@ -90,8 +90,9 @@ var descriptions = [Causes]description{
 		"Remove the anchors that it no longer needs."},
 	Timing: {"timing", "Its program is known, but the outcome turns on when it asks, or on which server answers.",
 		"Leave more time around the step, or remove the race that `rollcall explain` names."},
-	LoadNotPlayed: {"load-not-played", "Overload could decide its verdict, and the play of every query had ended.",
-		"Rehearse with `--play-all`, or give the sites the capacity that they need."},
+	LoadNotPlayed: {"load-not-played",
+		"Overload could decide its verdict, but was not played: the play had ended, or it is that of denials over TCP.",
+		"Give the sites the capacity that they need, or rehearse with `--play-all` if the play had ended."},
 	StolenKey: {"stolen-key", "It still trusts a stolen key, so the thief can forge any answer for it.",
 		"Take that key out of its anchors and its image."},
 }

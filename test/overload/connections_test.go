@@ -42,6 +42,8 @@ func TestABurstIsAnsweredJustIfItFitsTheFreeConnections(t *testing.T) {
 		"150, born: {uniform: [5000s, 5005s]}": true, "151, born: {uniform: [5000s, 5005s]}": false,
 		"100, born: 5000s; 100, born: 5030s": true, "100, born: 5000s; 100, born: 5029s": false,
 		"100, born: 3599s; 100, born: 3600s": false, "149, born: 5000s; 2, born: 5020s": false,
+		"150, born: 3599s; 4, born: 3600s": false, "146, born: 3599s; 4, born: 3600s": true,
+		"148, born: 3590s; 3, born: 3619s": false, "150, born: 3590s; 3, born: 3620s": true,
 	} {
 		var groups []string
 		for burst := range strings.SplitSeq(bursts, "; ") {

@@ -2,6 +2,7 @@ package overload
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -21,6 +22,20 @@ initial: {publish: [K1], sign: [K1]}
 limits: {users_failing: 1%}
 steps: [{id: both, at: 10d, publish: [K2], sign: [K1, K2]}]
 sites: [` + sites + "]"}, 1)).phases
+}
+
+func TestNobodyValidatesWhoseDenialsDoNotFit(t *testing.T) {
+	phases := withLargeDenials(t, "{name: a, tcp_per_second: 1, max_reply: 4096}, {name: b}", `
+  {name: hit, count: 30, users: 1000, site: a}, {name: hit-cache, count: 1, site: a},
+  {name: hit-client, count: 9, upstream: hit-cache},
+  {name: elsewhere, count: 9, site: b}, {name: roomy, count: 9, site: a, edns: 4096}`)
+	for k, p := range phases {
+		for _, g := range p.Groups {
+			if hit := k == 1 && strings.HasPrefix(g.Name, "hit"); g.Validates == 0 != hit || g.Unknown > 0 != hit {
+				t.Errorf("in %s: %+v", p.Step, g)
+			}
+		}
+	}
 }
 
 func TestAGoNeedsRoomForTheDenialsThatTakeToTCP(t *testing.T) {

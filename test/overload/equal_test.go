@@ -46,16 +46,17 @@ func TestHoldDownsRunUnderOverloadAsInThePlainScheduler(t *testing.T) {
 // compareWithPlain returns the whole play. The usual rehearsal, which trusts its census, must agree as far as it goes.
 func compareWithPlain(t *testing.T, job *engine.Job) rehearsal {
 	t.Helper()
-	from := must.Have(job.AmpleUntil(t.Context(), engine.Options{}))
+	terms := must.Have(job.Terms(t.Context(), engine.Options{}))
+	from := terms.AmpleUntil
 	if from > job.Timeline().Origin &&
 		must.Have(reference.IsStrainedBefore(t.Context(), job.Timeline(), job.Roster(), from)) {
 		t.Fatalf("no lottery is held before second %d, but a site is full earlier", from)
 	}
-	want := must.Have(reference.RehearseFrom(t.Context(), job.Timeline(), job.Roster(), from))
+	want := must.Have(reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), terms))
 	whole, usual := playAll(t, job), rehearse(t, job)
 	compareShares(t, want.Shares, whole.shares())
 	compareShares(t, want.Shares, usual.shares())
-	for phase, plain := range judgePlainly(job, want) {
+	for phase, plain := range judgePlainly(t, whole, want) {
 		p := whole.phases[phase]
 		for i, record := range whole.records(t, phase) {
 			if record != want.Records[i][phase] {
@@ -131,14 +132,19 @@ func compareShares(t *testing.T, want, got *load.Shares) {
 	}
 }
 
-// judgePlainly holds the plain scheduler's failures against the plan's limits.
-func judgePlainly(job *engine.Job, o *reference.Outcome) (phases []report.Phase) {
+// judgePlainly holds the plain scheduler's failures against the plan's limits. That scheduler knows no limits, so the
+// engine adds what an excepted cause hides.
+func judgePlainly(t *testing.T, job rehearsal, o *reference.Outcome) (phases []report.Phase) {
+	t.Helper()
 	frames := must.Have(judge.NewFrames(job.Plan(), job.Timeline()))
 	tallies := make([]judge.Tally, len(frames))
 	var drawn population.Resolver
 	for i, accounts := range o.Accounts {
 		shard := must.Have(job.Roster().Shard(job.Roster().ShardOf(i)))
 		shard.Draw(i-shard.First, &drawn)
+		if err := job.Uncover(t.Context(), job.stored, &drawn, accounts); err != nil {
+			t.Fatal(err)
+		}
 		var failures [][]verdict.Failure
 		for _, account := range accounts {
 			failures = append(failures, account.Failures)
@@ -187,7 +193,8 @@ func checkWhenNeeded(t *testing.T, job *engine.Job, sites []report.Site) {
 // The census adds the peak of the known load to that of the rest. Their number is tested by hand, in denials_test.go.
 func isCrowded(t *testing.T, job *engine.Job, phase int, d *report.Denials) bool {
 	t.Helper()
-	known := must.Have(reference.RehearseFrom(t.Context(), job.Timeline(), job.Roster(), keyset.Never)).Loads
+	ample := load.Terms{AmpleUntil: keyset.Never}
+	known := must.Have(reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), ample)).Loads
 	most := must.Have(reference.Hold(t.Context(), job.Timeline(), job.Roster(), load.Lottery{Most: true})).Loads
 	for k, sites := range known[:phase+1] {
 		for i, s := range sites {

@@ -28,12 +28,3 @@ func afterBursts(t *testing.T, first, second string) int64 {
 func TestABurstFitsTheFreeConnectionsAfterAnEarlierOverload(t *testing.T) {
 	knownIf(t, afterBursts(t, "200, born: 100s", "100, born: 5000s") > 0, "100 queries do not fit 150 connections")
 }
-
-func TestConnectionsStayOpenAcrossAStep(t *testing.T) {
-	knownIf(t, afterBursts(t, "150, born: 3599s", "4, born: 3600s") == 0, "154 queries fit 150 connections")
-}
-
-func TestNobodyValidatesWhoseDenialsDoNotFit(t *testing.T) {
-	p := withLargeDenials(t, "{name: a, tcp_per_second: 1}", "{name: isp, count: 300, users: 1000}")[1]
-	knownIf(t, p.Denials != nil && p.Validates > 0, "they validate")
-}

@@ -34,8 +34,9 @@ type Census struct {
 	LeastBuffer int
 	// Denials holds each phase's, or is nil if none needs TCP. Tally leaves it to its caller.
 	Denials []Crowding
-	// No query is dropped before AmpleUntil.
-	AmpleUntil int64
+	load.Terms
+	// MostLeftOpen is LeftOpen for the most that anybody could send.
+	MostLeftOpen []int64
 }
 
 // BeginAt takes back each shortage before a second.

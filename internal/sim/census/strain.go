@@ -3,6 +3,7 @@ package census
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
@@ -17,25 +18,52 @@ func FirstStrain(ctx context.Context, sheets Sheets) (int64, error) {
 	if !Everybody(sheets.Resolvers) || s.RefusedInThePast() {
 		return s.Origin, nil
 	}
+	firsts, err := eachLedger(ctx, sheets, true, func(l *ledger) int64 { return l.firstStrain(ctx) })
+	return slices.Min(firsts), err
+}
+
+// Opened returns the connections that each site is asked for in a span, before the FirstStrain.
+func Opened(ctx context.Context, sheets Sheets, most bool, span keyset.Span) ([]int64, error) {
+	return eachLedger(ctx, sheets, most, func(l *ledger) int64 {
+		var opened load.Rate
+		for now, lanes := range l.seconds(ctx) {
+			if now >= span.To {
+				break
+			} else if now >= span.From {
+				opened += lanes[keyset.TCP]
+			}
+		}
+		return opened.Whole()
+	})
+}
+
+// eachLedger leaves out the load that is not known, unless most is set.
+func eachLedger(ctx context.Context, sheets Sheets, most bool, find func(*ledger) int64) ([]int64, error) {
 	var all heading
-	columns, firsts := make([][][]byte, 2*len(s.Sites)), make([]int64, len(s.Sites))
+	s := sheets.Schedule
+	columns, found := make([][][]byte, 2*len(s.Sites)), make([]int64, len(s.Sites))
 	for _, data := range sheets.Shards {
 		if err := all.read(data, columns); err != nil {
-			return 0, err
+			return found, err
 		}
 	}
-	err := parallel.Each(ctx, len(firsts), func(i int) error {
-		l := ledger{site: &s.Sites[i], counted: s.End, steps: []step{{all.unknown, int32(s.Origin), load.OverBoth}}}
+	err := parallel.Each(ctx, len(found), func(i int) error {
+		l := ledger{site: &s.Sites[i], counted: s.End}
+		own := columns[i]
+		if most {
+			l.steps = []step{{all.unknown, int32(s.Origin), load.OverBoth}}
+			own = slices.Concat(own, columns[len(found)+i])
+		}
 		l.agenda.Reset(keyset.Span{From: s.Origin, To: s.End}, false)
-		for _, data := range slices.Concat(columns[i], columns[len(firsts)+i]) {
+		for _, data := range own {
 			if err := readColumn(data, l.enter); err != nil {
 				return err
 			}
 		}
-		firsts[i] = l.firstStrain(ctx)
+		found[i] = find(&l)
 		return ctx.Err()
 	})
-	return slices.Min(firsts), err
+	return found, err
 }
 
 // A ledger is all that one site may be sent. Nobody is left out before the second counted.
@@ -57,30 +85,41 @@ func (l *ledger) enter(t *load.Tries, _ int64) {
 	}
 }
 
-// firstStrain takes each connection to stay open for as long as the site lets it.
-func (l *ledger) firstStrain(ctx context.Context) int64 {
+// seconds yields the load of each that was counted.
+func (l *ledger) seconds(ctx context.Context) iter.Seq2[int64, [keyset.Transports]load.Rate] {
 	slices.SortFunc(l.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
-	var count load.Count
-	var floods load.Traffic
-	var open load.Rate
-	opened, most := make([]load.Rate, max(l.site.Idle, 1)), cmp.Or(l.site.Connections, keyset.Unlimited)
-	for tile := range count.Tiles(&l.agenda) {
-		for now := tile.From; now < min(tile.To, l.counted); now++ {
-			for ; len(l.steps) > 0 && int64(l.steps[0].at) <= now; l.steps = l.steps[1:] {
-				floods[l.steps[0].way-1] += l.steps[0].rate
+	return func(yield func(int64, [keyset.Transports]load.Rate) bool) {
+		var count load.Count
+		var floods load.Traffic
+		for tile := range count.Tiles(&l.agenda) {
+			for now := tile.From; now < min(tile.To, l.counted); now++ {
+				for ; len(l.steps) > 0 && int64(l.steps[0].at) <= now; l.steps = l.steps[1:] {
+					floods[l.steps[0].way-1] += l.steps[0].rate
+				}
+				sent := floods
+				for way, tries := range count.Seconds(now) {
+					sent[way] += tries[now&(load.PageSeconds-1)]
+				}
+				if !yield(now, sent.Lanes(load.All)) {
+					return
+				}
 			}
-			sent := floods
-			for way, tries := range count.Seconds(now) {
-				sent[way] += tries[now&(load.PageSeconds-1)]
-			}
-			lanes, oldest := sent.Lanes(load.All), &opened[(now-l.agenda.From)%int64(len(opened))]
-			open, *oldest = open+lanes[keyset.TCP]-*oldest, lanes[keyset.TCP]
-			if open.Whole() > most || l.exceeds(lanes, now) {
-				return now
+			if tile.To >= l.counted || ctx.Err() != nil {
+				return
 			}
 		}
-		if tile.To >= l.counted || ctx.Err() != nil {
-			break
+	}
+}
+
+// firstStrain takes each connection to stay open for as long as the site lets it.
+func (l *ledger) firstStrain(ctx context.Context) int64 {
+	var open load.Rate
+	opened, most := make([]load.Rate, max(l.site.Idle, 1)), cmp.Or(l.site.Connections, keyset.Unlimited)
+	for now, lanes := range l.seconds(ctx) {
+		oldest := &opened[(now-l.agenda.From)%int64(len(opened))]
+		open, *oldest = open+lanes[keyset.TCP]-*oldest, lanes[keyset.TCP]
+		if open.Whole() > most || l.exceeds(lanes, now) {
+			return now
 		}
 	}
 	if l.counted < l.agenda.To {

@@ -93,7 +93,7 @@ func (r *Rehearsal) gauge(ctx context.Context, s *solution) (err error) {
 		var sheets census.Sheets
 		sheets, err = r.sheets(ctx, s.Shares[:len(small)], load.Lottery{}, census.Look{})
 		if err == nil {
-			sheets.AmpleUntil = &s.Census.AmpleUntil
+			sheets.AmpleUntil, sheets.Schedule = &s.Census.AmpleUntil, sheets.Schedule.Under(s.Census.Terms)
 			whole, err = census.Tally(ctx, sheets)
 		}
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
@@ -38,17 +39,35 @@ func (r *Rehearsal) countWhole(ctx context.Context, c *census.Census) error {
 		phase++
 	}
 	c.BeginAt(s, max(strain-s.LongestIdle(), s.SpanOf(phase).From)) // Those who fill the connections are played too.
+	if early := (keyset.Span{From: max(strain-s.LongestIdle(), s.Origin), To: c.AmpleUntil}); early.From < early.To {
+		return r.countLeftOpen(ctx, c, phase, early)
+	}
 	return nil
 }
 
-// AmpleUntil returns the second before which every query is answered, whatever the lottery would make of it.
-func (j *Job) AmpleUntil(ctx context.Context, options Options) (int64, error) {
-	if j.schedule.LongestIdle() == 0 {
-		return keyset.Always, nil
+// countLeftOpen charges a phase with those who help to fill the connections just before it, since no earlier phase may
+// depend on that. Each counts for the time that it stays, as in the lottery.
+func (r *Rehearsal) countLeftOpen(ctx context.Context, c *census.Census, phase int, early keyset.Span) error {
+	sheets, err := r.sheets(ctx, nil, load.Lottery{}, census.Look{})
+	if err != nil {
+		return err
 	}
+	known, err := census.Opened(ctx, sheets, false, early)
+	most, mostErr := census.Opened(ctx, sheets, true, early)
+	if slices.Max(known) > 0 {
+		c.LeftOpen, c.ShortFrom[1+phase] = known, c.AmpleUntil
+	}
+	if slices.Max(most) > 0 {
+		c.MostLeftOpen, c.MostFrom[1+phase] = most, c.AmpleUntil
+	}
+	return cmp.Or(err, mostErr)
+}
+
+// Terms returns those of its census.
+func (j *Job) Terms(ctx context.Context, options Options) (load.Terms, error) {
 	c, err := j.rehearsal(options).survey(ctx)
 	if err != nil {
-		return 0, err
+		return load.Terms{}, err
 	}
-	return c.AmpleUntil, nil
+	return c.Terms, nil
 }

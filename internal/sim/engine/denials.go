@@ -50,19 +50,18 @@ func (j *Job) denialUsers(ctx context.Context) (denialUsers, error) {
 // overTCP returns those who need it at a site, for a denial of some size. They leave a home that has none.
 func (d denialUsers) overTCP(s *load.Schedule, site, bytes int, span keyset.Span) (sum int64) {
 	sites := s.RegimeAt(span.From).Sites
-	serves := func(i int) bool { return sites[i].Out|sites[i].Refuses == 0 }
 	var homeless, shares int64
 	for path, users := range d {
 		switch {
-		case !serves(site) || path.From >= span.To || path.To <= span.From || !path.NeedsTCP(&s.Sites[site], bytes):
+		case !path.Joins(s, load.Crowd{Span: span, Site: site, Bytes: bytes}):
 		case path.Home == site:
 			sum += users
-		case !path.Pinned && !serves(path.Home):
+		default:
 			homeless += users
 		}
 	}
 	for i := range sites {
-		if serves(i) {
+		if sites[i].InService() {
 			shares += sites[i].Share
 		}
 	}
@@ -86,15 +85,16 @@ func (j *Job) addDenials(ctx context.Context, c *census.Census) error {
 			c.Denials[phase] = c.Denials[phase-1]
 		}
 		for site := range c.Sites[phase] {
-			c.Denials[phase].Add(j.crowding(users, phase, site, &c.Sites[phase][site].TCP))
+			c.Denials[phase].Add(j.crowding(users, phase, site, c))
 		}
 	}
 	return err
 }
 
-// crowding returns the worst of a site in a phase, and raises what its lane needs.
-func (j *Job) crowding(d denialUsers, phase, site int, lane *report.Load) (worst census.Crowding) {
+// crowding returns the worst of a site in a phase. It gives the census the crowds, and what the lane needs.
+func (j *Job) crowding(d denialUsers, phase, site int, c *census.Census) (worst census.Crowding) {
 	const slight = 64 // The lottery rounds the load by as much.
+	lane := &c.Sites[phase][site].TCP
 	s, forKeys := j.schedule, lane.Needed
 	span := s.SpanOf(phase)
 	if phase == 0 && forKeys > 0 {
@@ -103,7 +103,8 @@ func (j *Job) crowding(d denialUsers, phase, site int, lane *report.Load) (worst
 	for rest, bytes := range j.root.DenialSizes(site, span) {
 		for ; rest.From < rest.To; rest.From = s.RegimeAt(rest.From).To {
 			regime := s.RegimeAt(rest.From)
-			users := d.overTCP(s, site, bytes, keyset.Span{From: rest.From, To: min(rest.To, regime.To)})
+			crowd := load.Crowd{Span: keyset.Span{From: rest.From, To: min(rest.To, regime.To)}, Site: site, Bytes: bytes}
+			users := d.overTCP(s, site, bytes, crowd.Span)
 			rate, capacity := (users+denialGap-1)/denialGap, regime.Sites[site].Capacity[keyset.TCP]
 			if lane.Needed == 0 && rate > 0 {
 				lane.NeededAt = s.Time(rest.From)
@@ -115,7 +116,11 @@ func (j *Job) crowding(d denialUsers, phase, site int, lane *report.Load) (worst
 					worst.Denials = report.Denials{Site: s.Sites[site].Name, PerSecond: rate, Capacity: capacity}
 					worst.Users = users
 				}
-				worst.Displaces = worst.Displaces || forKeys > 0 && users*slight/denialGap >= capacity
+				if forKeys > 0 && users*slight/denialGap >= capacity {
+					worst.Displaces, crowd.Displaces = true, true
+					crowd.Bytes = max(bytes, int(regime.Sites[site].Bytes))
+				}
+				c.Crowds = append(c.Crowds, crowd)
 			}
 		}
 	}

@@ -120,7 +120,8 @@ groups:
 func compareWithPlain(t *testing.T, job *engine.Job) {
 	t.Helper()
 	job = must.Have(job.WithBudget(engine.PlayAll))
-	want, err := reference.Rehearse(t.Context(), job.Timeline(), job.Roster())
+	terms := must.Have(job.Terms(t.Context(), engine.Options{}))
+	want, err := reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), terms)
 	if err != nil {
 		t.Fatal(err)
 	}

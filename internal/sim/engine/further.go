@@ -67,7 +67,13 @@ func (c *confirmation) playAtOnce(ctx context.Context, first, count int, from he
 
 func (c *confirmation) holding(r *Rehearsal, number int, from held) *holding {
 	shortFrom := c.shortFrom()[:1+len(from.Played)]
-	return &holding{Rehearsal: r, lottery: c.lottery(number), shortFrom: shortFrom, mayGo: c.mayGo}
+	h := &holding{
+		Rehearsal: r, lottery: c.lottery(number), shortFrom: shortFrom, terms: c.solved.Census.Terms, mayGo: c.mayGo,
+	}
+	if h.lottery.Most {
+		h.terms.LeftOpen = c.solved.Census.MostLeftOpen
+	}
+	return h
 }
 
 func (c *confirmation) judgeFurther(ctx context.Context, h *holding, played held) (f further, err error) {

@@ -29,3 +29,13 @@ func (j *Job) Hidden(ctx context.Context, shares []Shares) (Hidden, error) {
 		return account.Failures, err
 	}, err
 }
+
+// Uncover adds that to the accounts of each of a resolver's behaviours, which another scheduler has filled in.
+func (j *Job) Uncover(ctx context.Context, shares []Shares, r *population.Resolver, accounts []resolver.Account) error {
+	scene, err := j.scene(ctx, shares)
+	s := shardRecords{job: j, player: newPlayer(ctx, scene), drawn: *r}
+	for k := 0; k < len(accounts) && err == nil; k++ {
+		err = s.uncover(&accounts[k], &r.Behaviours[k])
+	}
+	return err
+}

@@ -66,6 +66,7 @@ type holding struct {
 	*Rehearsal
 	lottery   load.Lottery
 	shortFrom []int64
+	terms     load.Terms
 	mayGo     func([]report.Phase) bool
 	// between, unless nil, is called after each round of the play.
 	between func(*holding) error
@@ -84,7 +85,7 @@ func (h *holding) run(ctx context.Context, from held) (held, error) {
 	h.held, h.midway = held{Until: from.Until, Played: slices.Clone(from.Played)}, *from.Midway
 	defer h.endPlay()
 	if h.Play != nil {
-		shares, err := load.Decode(h.Job.schedule, from.Shares...)
+		shares, err := load.Decode(h.Job.schedule.Under(h.terms), from.Shares...)
 		if err != nil {
 			return held{}, err
 		}
@@ -107,7 +108,8 @@ func (h *holding) newStage() play.Stage {
 	cast := func(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answer, error) { return h.cast().Cast(ctx, cue) }
 	slack := func() int { return h.cast().Slack() }
 	return play.Stage{
-		Schedule: h.Job.schedule, Resolvers: h.Job.roster.Len(), Cast: cast, Slack: slack, Room: h.casting().Room(),
+		Schedule: h.Job.schedule.Under(h.terms), Resolvers: h.Job.roster.Len(),
+		Cast: cast, Slack: slack, Room: h.casting().Room(),
 	}
 }
 
@@ -199,10 +201,12 @@ func (h *holding) snapshot() held {
 }
 
 func (h *holding) encode(phases int, until int64) []Shares {
-	if h.play == nil {
-		return encode(load.NewShares(h.Job.schedule), phases, until)
+	shares := load.NewShares(h.Job.schedule)
+	if h.play != nil {
+		*shares = *h.play.Shares
 	}
-	return encode(h.play.Shares, phases, until)
+	shares.Crowds = h.terms.Crowds
+	return encode(shares, phases, until)
 }
 
 // encode returns the shares of the first phases, as far as they are before a second.

@@ -41,7 +41,8 @@ func TestAnUnreliablePoolChangesNoAnswer(t *testing.T) {
 			if later, _ := workers.rehearse(first); !cmp.Equal(phases[first:], later) {
 				t.Errorf("from phase %d (-whole +later):\n%s", first, cmp.Diff(phases[first:], later))
 			}
-			workers.compareRecords(must.Have(reference.Rehearse(t.Context(), job.Timeline(), job.Roster())),
+			terms := must.Have(job.Terms(t.Context(), engine.Options{}))
+			workers.compareRecords(must.Have(reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), terms)),
 				phases, shares)
 		})
 	}

@@ -102,7 +102,7 @@ func (r *Rehearsal) solve(ctx context.Context) (_ *solution, err error) {
 	if slices.Min(s.Census.ShortFrom) != keyset.Never {
 		r.enter(Playing)
 	}
-	h := holding{Rehearsal: r, shortFrom: s.Census.ShortFrom}
+	h := holding{Rehearsal: r, shortFrom: s.Census.ShortFrom, terms: s.Census.Terms}
 	h.mayGo = func(phases []report.Phase) bool {
 		return !slices.ContainsFunc(phases, func(p report.Phase) bool { return p.Decision != report.Go })
 	}

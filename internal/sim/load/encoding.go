@@ -14,6 +14,7 @@ import (
 //
 //	format | seconds from the play's end to the phase's
 //	for each lane: bytes | for each change: seconds since the last | place
+//	for each Crowd: from | to | site | bytes | displaces
 //
 // The place is that of the share among the lane's distinct ones so far. A new one follows it, as a Code.
 // Formats 1 to 3 are those of earlier models, which only those models can replay.
@@ -36,6 +37,11 @@ func (s *Shares) Encode(phase int, until int64) []byte {
 		for transport := range keyset.Transports {
 			changes := s.lanes[site][transport].encode(span.From, min(span.To, until))
 			data = append(binary.AppendUvarint(data, uint64(len(changes))), changes...)
+		}
+	}
+	for _, crowd := range s.Crowds {
+		if span.Contains(crowd.From) {
+			data = crowd.appendTo(data, span)
 		}
 	}
 	return data
@@ -85,11 +91,14 @@ func (s *Shares) decode(span keyset.Span, in varint.Reader[[]byte]) (ok bool) {
 		return false
 	}
 	unplayed := in.UpTo(int64(in.Uint()), int(span.To-s.Origin))
-	span.To -= int64(unplayed)
 	changes := make([]varint.Reader[[]byte], len(s.lanes)*int(keyset.Transports))
 	for i := range changes {
 		changes[i].Rest = in.Take(int64(in.Uint()))
 	}
+	for len(in.Rest) > 0 && !in.Damaged {
+		s.Crowds = append(s.Crowds, readCrowd(&in, span, len(s.lanes)))
+	}
+	span.To -= int64(unplayed)
 	parallel.For(len(changes), func(i int) {
 		s.lanes[i/int(keyset.Transports)][i%int(keyset.Transports)].decode(span, &changes[i])
 	})

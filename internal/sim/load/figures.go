@@ -35,11 +35,20 @@ func (g *Gauge) Dropped() bool {
 
 // LeastCapacity returns a lane's in a span, or at its beginning if it is empty.
 func (s *Schedule) LeastCapacity(site int, transport keyset.Transport, span keyset.Span) int64 {
+	return s.least(site, span, func(site *Site) int64 { return site.Capacity[transport] })
+}
+
+// LeastFree is LeastCapacity for what is Free.
+func (s *Schedule) LeastFree(site int, transport keyset.Transport, span keyset.Span) int64 {
+	return s.least(site, span, func(site *Site) int64 { return site.Free(transport) })
+}
+
+func (s *Schedule) least(site int, span keyset.Span, of func(*Site) int64) int64 {
 	g := s.RegimeAt(span.From)
-	least := g.Sites[site].Capacity[transport]
+	least := of(&g.Sites[site])
 	for g.To < span.To {
 		g = s.RegimeAt(g.To)
-		least = min(least, g.Sites[site].Capacity[transport])
+		least = min(least, of(&g.Sites[site]))
 	}
 	return least
 }

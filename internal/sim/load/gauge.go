@@ -129,7 +129,7 @@ func (g *Gauge) reach(now int64, floods *Traffic) {
 
 func (g *Gauge) threshold(transport keyset.Transport, floods Rate) Rate {
 	threshold := floods + g.present[transport].Usual
-	if capacity := g.regime.Capacity[transport]; capacity < threshold.Whole() && !g.ample {
+	if capacity := g.regime.Free(transport); capacity < threshold.Whole() && !g.ample {
 		return Rate(capacity) * PerSecond
 	}
 	return threshold

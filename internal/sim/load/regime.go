@@ -28,6 +28,8 @@ type Site struct {
 	Cookies         bool
 	Bytes, MaxReply int32
 	connections
+	// taken is the part of its capacity over TCP that earlier connections hold.
+	taken int64
 }
 
 // SiteServing describes a site that serves a key set, apart from its capacity.
@@ -40,6 +42,9 @@ func SiteServing(site *keyset.Site, set *keyset.KeySet) Site {
 func (s *Site) DropsOverUDP(way Way) bool {
 	return way == OverUDP || way == OverBoth && s.Capacity[keyset.UDP] <= s.Capacity[keyset.TCP]
 }
+
+// InService reports whether both its transports answer anything.
+func (s *Site) InService() bool { return s.Out|s.Refuses == 0 }
 
 // Reached returns the part of a way that loads the site.
 func (s *Site) Reached(way Way) Way {
@@ -80,12 +85,7 @@ func newSchedule(t *keyset.Timeline, refuses bool) *Schedule {
 		}
 		from = g.To
 	}
-	s.chapters = []int32{0}
-	for i, g := range s.regimes {
-		for t.Origin+int64(len(s.chapters))<<chapterBits < min(g.To, t.End) {
-			s.chapters = append(s.chapters, int32(i))
-		}
-	}
+	s.index()
 	for site := range s.silent {
 		s.longestIdle = max(s.longestIdle, t.Sites[site].Idle)
 		for transport := range keyset.Transports {
@@ -99,6 +99,15 @@ func newSchedule(t *keyset.Timeline, refuses bool) *Schedule {
 		}
 	}
 	return s
+}
+
+func (s *Schedule) index() {
+	s.chapters = []int32{0}
+	for i, g := range s.regimes {
+		for s.Origin+int64(len(s.chapters))<<chapterBits < min(g.To, s.End) {
+			s.chapters = append(s.chapters, int32(i))
+		}
+	}
 }
 
 func regimeFrom(t *keyset.Timeline, from int64, refuses bool) Regime {

@@ -75,16 +75,20 @@ type Offered struct{ Tries, Floods Traffic }
 // Serve returns the share of each transport, in a second with some load.
 func (s *Site) Serve(o *Offered) [keyset.Transports]Share {
 	tries, floods := o.Tries[OverUDP-1]+o.Tries[OverBoth-1], o.Floods[OverUDP-1]+o.Floods[OverBoth-1]
-	udp := serve(s.Capacity[keyset.UDP], tries, floods)
+	udp := s.serve(keyset.UDP, tries, floods)
 	tries, floods = o.Tries[OverTCP-1]+udp.Of(o.Tries[OverBoth-1]), o.Floods[OverTCP-1]+udp.Of(o.Floods[OverBoth-1])
-	return [...]Share{udp, serve(s.Capacity[keyset.TCP], tries, floods)}
+	return [...]Share{udp, s.serve(keyset.TCP, tries, floods)}
 }
 
-func serve(capacity int64, tries, floods Rate) Share {
-	if capacity == 0 || (tries+floods).Whole() <= capacity {
+func (s *Site) serve(transport keyset.Transport, tries, floods Rate) Share {
+	free := s.Free(transport)
+	switch {
+	case s.Capacity[transport] == 0 || (tries+floods).Whole() <= free:
 		return All
+	case free == 0:
+		return 1 // No share is less.
 	}
-	return shareOf(Rate(capacity)*PerSecond, tries, floods)
+	return shareOf(Rate(free)*PerSecond, tries, floods)
 }
 
 // RefusesAny reports whether any of a load reaches a transport that has no capacity at all.

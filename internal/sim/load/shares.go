@@ -12,7 +12,9 @@ type Shares struct {
 	Lottery Lottery
 	// PlayedUntil is when the play ended, or keyset.Never. From then on every share is All, and none is known.
 	PlayedUntil int64
-	lanes       [][keyset.Transports]lane
+	// Crowds holds those of the census. They change no share.
+	Crowds []Crowd
+	lanes  [][keyset.Transports]lane
 }
 
 // NewShares returns those of a root that drops nothing.

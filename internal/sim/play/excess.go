@@ -56,8 +56,8 @@ func (b *block) firstOver(e *excess, end int64, suspects *load.Seconds) int64 {
 		if b.stepped.Has(at) {
 			e.Floods.Add(b.steps[at])
 		}
-		udp := load.RoomFor(e.site.Capacity[keyset.UDP]) - e.Floods[load.OverUDP-1] - e.Floods[load.OverBoth-1]
-		tcp := load.RoomFor(e.site.Capacity[keyset.TCP]) - e.Floods[load.OverTCP-1] - e.Floods[load.OverBoth-1]
+		udp := load.RoomFor(e.site.Free(keyset.UDP)) - e.Floods[load.OverUDP-1] - e.Floods[load.OverBoth-1]
+		tcp := load.RoomFor(e.site.Free(keyset.TCP)) - e.Floods[load.OverTCP-1] - e.Floods[load.OverBoth-1]
 		if min(udp, tcp) < 0 {
 			return at
 		}

@@ -210,7 +210,7 @@ func (s *site) raise(bounds *[keyset.Transports]load.Rate, page *page, span keys
 	for transport := range keyset.Transports {
 		bounds[transport] += page.boundSteps[transport]
 		tight = tight || span.From < span.To && !page.watched &&
-			bounds[transport]+s.unknown > load.RoomFor(s.Schedule.LeastCapacity(s.number, transport, span))
+			bounds[transport]+s.unknown > load.RoomFor(s.Schedule.LeastFree(s.number, transport, span))
 	}
 	return tight
 }

@@ -69,6 +69,9 @@ func (s *scheduler) start(roster *population.Roster) error {
 			}
 			around.Upstreams = append(around.Upstreams, upstream)
 		}
+		if err := around.Account.Expect(s.world, around.Shares, r.Key, b, roster.Cache); err != nil {
+			return err
+		}
 		a.Start(&around, r.Key, b)
 		if lottery.Counts(at.behaviour, len(r.Behaviours)) {
 			relays, err := s.world.RelaysOf(b.Upstreams, roster.Cache)

@@ -33,19 +33,19 @@ func Rehearse(ctx context.Context, timeline *keyset.Timeline, roster *population
 
 // Hold is Rehearse for any lottery.
 func Hold(ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery) (*Outcome, error) {
-	return hold(ctx, t, roster, lottery, keyset.Always)
+	return hold(ctx, t, roster, lottery, load.Terms{AmpleUntil: keyset.Always})
 }
 
-// RehearseFrom is Rehearse for a root that holds no lottery before a second.
-func RehearseFrom(ctx context.Context, t *keyset.Timeline, roster *population.Roster, from int64) (*Outcome, error) {
-	return hold(ctx, t, roster, load.Lottery{}, from)
+// RehearseUnder is Rehearse with what a census has settled.
+func RehearseUnder(ctx context.Context, t *keyset.Timeline, r *population.Roster, terms load.Terms) (*Outcome, error) {
+	return hold(ctx, t, r, load.Lottery{}, terms)
 }
 
 func hold(
-	ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery, from int64,
+	ctx context.Context, t *keyset.Timeline, roster *population.Roster, lottery load.Lottery, terms load.Terms,
 ) (*Outcome, error) {
 	s := scheduler{world: resolver.NewWorld(roster.Timeline())}
-	s.root = newRoot(s.world.Timeline, roster.Len(), lottery, from)
+	s.root = newRoot(s.world.Timeline, roster.Len(), lottery, terms)
 	return s.finish(ctx, t, roster)
 }
 

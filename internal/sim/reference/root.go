@@ -12,7 +12,9 @@ import (
 // root is the sites, and all that is on its way to them.
 type root struct {
 	shares *load.Shares
-	sites  []site
+	// free is the schedule of its lotteries.
+	free  *load.Schedule
+	sites []site
 	// now is the second that is being played.
 	now int64
 	// agenda holds what is to come, by the second. Its seconds are in the queue of each.
@@ -39,18 +41,20 @@ type arrivals struct {
 	wires []*wire
 }
 
-func newRoot(t *keyset.Timeline, resolvers int, lottery load.Lottery, from int64) *root {
+func newRoot(t *keyset.Timeline, resolvers int, lottery load.Lottery, terms load.Terms) *root {
 	r := &root{shares: load.Alone(t), now: t.Origin - 1, agenda: map[int64]*arrivals{}}
-	r.shares.Lottery = lottery
+	r.shares.Lottery, r.shares.Crowds = lottery, terms.Crowds
+	r.free = r.shares.Under(terms)
+	from := terms.AmpleUntil
 	for i := range t.Sites {
-		gauge := load.NewGauge(r.shares.Schedule, i, int64(resolvers), 1)
+		gauge := load.NewGauge(r.free, i, int64(resolvers), 1)
 		gauge.AmpleUntil = from
 		r.sites = append(r.sites, site{gauge: gauge, served: t.Origin})
 	}
 	if t.Origin < from && from < t.End {
 		r.at(from)
 	}
-	for change := t.Origin; change < t.End; change = r.shares.RegimeAt(change).To {
+	for change := t.Origin; change < t.End; change = r.free.RegimeAt(change).To {
 		r.at(change)
 	}
 	return r
@@ -111,7 +115,7 @@ func (r *root) sharesOf(i int, second int64, offered *load.Offered) [keyset.Tran
 	if second < r.sites[i].gauge.AmpleUntil {
 		return [...]load.Share{load.All, load.All}
 	}
-	return r.shares.RegimeAt(second).Sites[i].Serve(offered)
+	return r.free.RegimeAt(second).Sites[i].Serve(offered)
 }
 
 func (r *root) setShares(i int, from int64, offered *load.Offered) {

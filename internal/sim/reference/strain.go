@@ -12,7 +12,8 @@ import (
 // IsStrainedBefore reports whether a root that answers everything exceeds a rate or its connections before a second.
 func IsStrainedBefore(ctx context.Context, t *keyset.Timeline, roster *population.Roster, until int64) (bool, error) {
 	s := scheduler{world: resolver.NewWorld(roster.Timeline())}
-	s.root = newRoot(load.WithoutConnections(s.world.Timeline), roster.Len(), load.Lottery{}, until)
+	s.root = newRoot(load.WithoutConnections(s.world.Timeline), roster.Len(), load.Lottery{},
+		load.Terms{AmpleUntil: until})
 	open, opened := make([]load.Rate, len(t.Sites)), make([][]load.Rate, len(t.Sites))
 	strained := false
 	s.root.served = func(i int, span keyset.Span, o load.Offered) {

@@ -42,6 +42,7 @@ type Account struct {
 	// failingSince is when the running time that has been credited last became a failure.
 	failingSince int64
 	unplayed     unplayed
+	crowded      []keyset.Span
 	// servedUntil is the end of the last time in which it surely got the root's key sets.
 	servedUntil int64
 	// withheld is set if the last time that it ran was put in doubt for that.
@@ -55,7 +56,7 @@ func (c *Account) open(r *Resolver, holds keyset.Span) {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
 			Counted: c.Counted, unplayed: c.unplayed, failingSince: keyset.Always,
-			world: r.World, holds: holds,
+			world: r.World, holds: holds, crowded: c.crowded,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:len(r.World.Phases)+1])
@@ -229,6 +230,7 @@ func (c *Account) endPhase(r *Resolver) {
 	w, index := r.World, len(c.Records)
 	c.credit(r, c.phaseEnd)
 	record := c.current
+	c.doubtIfCrowded(record, w.Phases[index].Span)
 	if record.Verdict == verdict.Unknown && record.Cause == verdict.NoCause {
 		record.Cause = verdict.Offline
 	}

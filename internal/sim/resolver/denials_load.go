@@ -5,8 +5,11 @@ import (
 	"iter"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
 )
 
 // A DenialPath is a way on which the names that some users ask for may reach the root, in a span.
@@ -19,8 +22,44 @@ type DenialPath struct {
 	Cookies bool
 }
 
-// NeedsTCP reports whether a site's reply of some size does, on the path.
-func (p DenialPath) NeedsTCP(site *keyset.Site, bytes int) bool {
+// Joins reports whether the path may lead into a crowd. It leaves a home that is out of service.
+func (p DenialPath) Joins(s *load.Schedule, c load.Crowd) bool {
+	if p.From >= c.To || p.To <= c.From || !p.needsTCP(&s.Sites[c.Site], c.Bytes) {
+		return false
+	}
+	sites := s.RegimeAt(c.From).Sites
+	return sites[c.Site].InService() && (p.Home == c.Site || !p.Pinned && !sites[p.Home].InService())
+}
+
+// expectCrowds notes when those may harm the users of a behaviour.
+func (c *Account) expectCrowds(w *World, s *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt) error {
+	c.crowded = c.crowded[:0]
+	if len(s.Crowds) == 0 {
+		return nil
+	}
+	r := population.Resolver{Key: key, Behaviours: []population.Behaviour{*b}}
+	paths, err := w.AppendDenialPaths(nil, &r, cacheAt)
+	for _, crowd := range s.Crowds {
+		if !slices.ContainsFunc(paths, func(p DenialPath) bool { return p.Joins(s.Schedule, crowd) }) {
+			continue
+		}
+		if crowd.Displaces {
+			crowd.To = keyset.Never
+		}
+		c.crowded = append(c.crowded, crowd.Span)
+	}
+	return err
+}
+
+// doubtIfCrowded adds no Failure, since the decision takes a crowd's users from the census.
+func (c *Account) doubtIfCrowded(record *Ending, phase keyset.Span) {
+	meets := func(s keyset.Span) bool { return s.From < phase.To && phase.From < s.To }
+	if record.Verdict == verdict.Validates && slices.ContainsFunc(c.crowded, meets) {
+		record.Verdict, record.Cause = verdict.Unknown, verdict.LoadNotPlayed
+	}
+}
+
+func (p DenialPath) needsTCP(site *keyset.Site, bytes int) bool {
 	if p.Cookies && site.Cookies {
 		bytes += keyset.CookieBytes
 	}

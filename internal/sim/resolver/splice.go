@@ -63,6 +63,9 @@ func (c *Account) splicePhase(k int, phase keyset.Span, cuts []int64, own *Accou
 	}
 	if len(slices.Compact(donors)) > 1 {
 		c.recount(&c.Records[k].Record, phase)
+		for i := range all {
+			all[i].doubtIfCrowded(&c.Records[k], phase)
+		}
 	}
 }
 

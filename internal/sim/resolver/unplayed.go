@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/keyset"
@@ -35,14 +36,15 @@ type unplayed struct {
 // CacheAt returns the resolver at an index among somebody's upstreams.
 type CacheAt func(index int) (*population.Resolver, error)
 
-// Expect tells the Account of the behaviour that comes next. That is needed only if the shares' play may have ended.
-func (c *Account) Expect(w *World, shares *load.Shares, b *population.Behaviour, cacheAt CacheAt) error {
+// Expect tells the Account of the behaviour that comes next. That is needed only for load that is not played.
+func (c *Account) Expect(w *World, shares *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt) error {
 	if c == nil {
 		return nil
 	}
 	c.unplayed = unplayed{learners: c.unplayed.learners[:0]}
-	if shares.PlayedUntil == keyset.Never {
-		return nil
+	err := c.expectCrowds(w, shares, key, b, cacheAt)
+	if err != nil || shares.PlayedUntil == keyset.Never {
+		return err
 	}
 	sites, err := c.unplayed.follow(w, b, cacheAt, map[int]bool{})
 	c.unplayed.Span = keyset.Span{From: shares.NextLimit(sites, shares.PlayedUntil), To: keyset.Never}
