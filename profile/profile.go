@@ -8,8 +8,8 @@ package profile
 // Durations are seconds. Settings describes each field under the name that users give it.
 type Profile struct {
 	Name string
-	// HastePPB is the part by which each cached record and each wait for a probe ends early. It is no setting.
-	HastePPB int64
+	// Haste is no setting. It is for replays at other hours.
+	Haste struct{ OfCache, OfProbes Haste }
 
 	// Learning keys.
 	TracksKeys                bool
@@ -182,11 +182,14 @@ func (p *Profile) CappedTTL(ttl int64) int64 {
 	if p.MaxTTL > 0 {
 		ttl = min(ttl, p.MaxTTL)
 	}
-	return p.Hastened(ttl)
+	return p.Haste.OfCache.Shorten(ttl)
 }
 
-// Hastened returns what HastePPB leaves of a time.
-func (p *Profile) Hastened(seconds int64) int64 { return seconds - seconds*p.HastePPB/(10*tenth) }
+// Haste is the parts per billion by which a timer ends early.
+type Haste int64
+
+// Shorten returns what it leaves of a time.
+func (h Haste) Shorten(seconds int64) int64 { return seconds - seconds*int64(h)/(10*tenth) }
 
 // SetsCD reports whether it forwards with the CD bit, while its validation is off or on.
 func (p *Profile) SetsCD(off bool) bool {

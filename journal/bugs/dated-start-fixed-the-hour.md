@@ -6,7 +6,7 @@
 
 **Cause.** The replay at other hours changed only the draws, and left out the single restarts of those who follow RFC 5011. It took the first probe after a restart to come on time. A real BIND also keeps the probe that it had stored, and a Knot probes for a read-only file of anchors too.
 
-**Fix.** A second series of replays keeps every date, and has each timer end up to a tenth early. That covers any source of a start, and the drops in the burst of its own restart. A third stands for those further probes, by two new profile settings. Timers that end late were rejected: the rules rely on no copy outlasting its TTL.
+**Fix.** A second series of replays keeps every date, and has each timer end up to a tenth early. That covers any source of a start, and the drops in the burst of its own restart. A third stands for those further probes, by two new profile settings. At first it also shortened copies that probes renew, which spoiled a `go` that just bridges a day without replies. Timers that end late were rejected: the rules rely on no copy outlasting its TTL.
 
 **Test.** `TestNoGoRestsOnTheHourOfOneResolversFetch`, `TestNoGoRestsOnAFailureThatWasMissedOnTheEdges`.
 

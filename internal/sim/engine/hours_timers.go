@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/draw"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -28,9 +30,14 @@ var retimings = []retiming{{change: leaveAsDrawn}, {change: hasten}, {change: ad
 func leaveAsDrawn(*population.Behaviour, draw.Key) {}
 
 // hasten has each timer end up to a tenth early, as prefetching and jitter do. That adds up from the last start.
+// A copy that probes renew keeps its whole life, since that carries the resolver through an outage.
 func hasten(b *population.Behaviour, key draw.Key) {
-	b.Profile = new(*b.Profile)
-	b.Profile.HastePPB = 1 + key.For(purposeHaste).Below(0, draw.Billion/10)
+	p := new(*b.Profile)
+	b.Profile, p.Haste.OfProbes = p, profile.Haste(1+key.For(purposeHaste).Below(0, draw.Billion/10))
+	probes := p.TracksKeys && b.Updates == population.Automatic && b.Validation != population.Off
+	if !probes || !p.ProbeUsesCappedTTL && p.CappedTTL(input.Day) < input.Day {
+		p.Haste.OfCache = p.Haste.OfProbes
+	}
 }
 
 // addProbes stands for those that a real program may send beside the model's.
@@ -40,7 +47,7 @@ func addProbes(b *population.Behaviour, key draw.Key) {
 		b.Restarts.Times = nil
 	case probesWhenStatic(*b):
 		hasten(b, key)
-		b.Profile.HastePPB += draw.Billion / 100 * 45
+		b.Profile.Haste.OfCache += draw.Billion / 100 * 45
 	}
 }
 

@@ -202,6 +202,9 @@ func (r *Resolver) install(install population.Install) {
 	if !r.tracksKeys() {
 		r.upkeep.late.keys = 0
 	}
+	if u := &r.upkeep; u.sighting.keys != 0 {
+		u.sighting, u.planned = sighting{}, false
+	}
 	switch {
 	case !r.life.born && (r.store.Seeded() || !r.automatic):
 		r.seed()

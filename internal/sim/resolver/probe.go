@@ -123,15 +123,7 @@ func (r *Resolver) probeInterval(ttl, signatureLeft int64) int64 {
 	if r.store.Missing != 0 && r.profile.ProbeWhileMissing > 0 {
 		return r.profile.ProbeWhileMissing
 	}
-	return queryInterval(r.profile, ttl, signatureLeft)
-}
-
-func queryInterval(p *profile.Profile, probedTTL, signatureLeft int64) int64 {
-	interval := rfc5011.QueryInterval(probedTTL, signatureLeft)
-	if p.ProbeUsesCappedTTL && interval == probedTTL/2 { // That is hastened already.
-		return interval
-	}
-	return p.Hastened(interval)
+	return r.profile.Haste.OfProbes.Shorten(rfc5011.QueryInterval(ttl, signatureLeft))
 }
 
 // probedTTL returns the TTL by which the program times its probes (probe_uses_stored_ttl, probe_uses_capped_ttl).

@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/rfc5011"
 )
 
 // Renewal is how a cache keeps its copy fresh while nothing happens.
@@ -69,7 +70,7 @@ func (n Renewal) probeInterval(ttl int64) int64 {
 	if n.profile.ProbeUsesCappedTTL {
 		ttl = n.profile.CappedTTL(ttl)
 	}
-	return queryInterval(n.profile, ttl, keyset.Never)
+	return n.profile.Haste.OfProbes.Shorten(rfc5011.QueryInterval(ttl, keyset.Never))
 }
 
 // lingers returns the longest that the cache hands on a set with some TTL after the root has replaced it.

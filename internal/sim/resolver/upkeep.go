@@ -33,9 +33,8 @@ type lull struct{ repairAt, until int64 }
 
 // A sighting is the new keys that a helper has found in its runs since some time, with no install in between.
 type sighting struct {
-	keys     keyset.Keys
-	since    int64
-	installs int
+	keys  keyset.Keys
+	since int64
 }
 
 var purposeRefresh = draw.NewPurpose("anchor refresh")
@@ -218,8 +217,8 @@ func (r *Resolver) track(set *keyset.KeySet, now int64) bool {
 		r.seed()
 		r.refreshes++
 		return true
-	case keys != seen.keys || r.schedules.install != seen.installs:
-		*seen = sighting{keys, now, r.schedules.install}
+	case keys != seen.keys:
+		*seen = sighting{keys, now}
 	case keys != 0 && now >= seen.since+rfc5011.AddHoldDown(set.TTL):
 		r.addKeys(keys)
 		r.refreshes++
