@@ -16,8 +16,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers rests on at most 16 lotteries.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
-- The replay at other hours leaves out single restarts, so it does not try a large resolver's luck in the burst of its own restart.
-- `test/overload -run Equals -resolvers 70` fails for the cases 7500033, 7500193 and 7500288. All have `limits.except`, which the plain judge may not follow.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
 
 **Facts**
