@@ -103,7 +103,8 @@ func (j *Job) crowding(d denialUsers, phase, site int, c *census.Census) (worst 
 	for rest, bytes := range j.root.DenialSizes(site, span) {
 		for ; rest.From < rest.To; rest.From = s.RegimeAt(rest.From).To {
 			regime := s.RegimeAt(rest.From)
-			crowd := load.Crowd{Span: keyset.Span{From: rest.From, To: min(rest.To, regime.To)}, Site: site, Bytes: bytes}
+			crowd := load.Crowd{Span: rest, Site: site, Bytes: bytes}
+			crowd.To = min(rest.To, regime.To)
 			users := d.overTCP(s, site, bytes, crowd.Span)
 			rate, capacity := (users+denialGap-1)/denialGap, regime.Sites[site].Capacity[keyset.TCP]
 			if lane.Needed == 0 && rate > 0 {

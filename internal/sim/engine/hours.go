@@ -203,7 +203,8 @@ func (s *shardRecords) fortune(t retiming) (f fortune, err error) {
 	}
 	accounts, last := s.accounts[:len(s.drawn.Behaviours)], s.job.Phases()-1
 	for k := range accounts {
-		f.failing = append(f.failing, s.job.frames[0].CountedSpans(slices.DeleteFunc(accounts[k].Failures, t.ignores))...)
+		failures := slices.DeleteFunc(accounts[k].Failures, t.ignores)
+		f.failing = append(f.failing, s.job.frames[0].CountedSpans(failures)...)
 	}
 	return fortune{keyset.Merge(f.failing), resolver.MayTrust(accounts, last) & s.job.root.Phases[last].Stolen}, nil
 }

@@ -28,7 +28,8 @@ func (s *Schedule) Under(t Terms) *Schedule {
 			g.Sites = slices.Clone(g.Sites)
 			for i, open := range t.LeftOpen {
 				planned, site := &s.Sites[i], &g.Sites[i]
-				held, until := keyset.Within([]keyset.Span{{From: t.AmpleUntil, To: t.AmpleUntil + planned.Idle}}, g.From)
+				closing := keyset.Span{From: t.AmpleUntil, To: t.AmpleUntil + planned.Idle}
+				held, until := keyset.Within([]keyset.Span{closing}, g.From)
 				if held && site.idle > 0 {
 					site.taken = max(site.Capacity[keyset.TCP]-max(planned.Connections-open, 0)/site.idle, 0)
 				}

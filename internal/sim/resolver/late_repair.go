@@ -5,8 +5,8 @@ import (
 	"halvard.example/rollcall/verdict"
 )
 
-// An owner's repair_after runs only while the resolver fails for want of a key. Caches that may give it no sound set may
-// hide that want. So a repair is sure only once the whole time has run without such a doubt.
+// An owner's repair_after runs only while the resolver fails for want of a key. Caches that may give it no sound set
+// may hide that want. So a repair is sure only once the whole time has run without such a doubt.
 type lateRepair struct {
 	// sureAt is when that is, or zero while the doubt lasts.
 	sureAt when
