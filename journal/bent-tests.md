@@ -24,3 +24,12 @@ Each was read by somebody who had not written it. `TestEveryRound` is in [the fa
 | The two tests of a sweep that is cancelled or deleted (5ca216c9) | Their limits only end a hang. | Nothing. |
 | The console's story that fails (5ca216c9) | One case may reload the page after "try again". The other still needs that link to work at once. | Nothing. |
 | `TestFairShares` (f2034088) | Without `-timed` it is weaker: only starving fails it. | The promise check gives `-timed`. |
+
+## Those of model 6
+
+| Test | Finding | Done |
+|---|---|---|
+| `TestFairShares` | On a crowded machine the time varied from 0.9 to 3.3 times that alone, but the colleague's count only from 46 to 54, in eight runs. | It always fails above 80. |
+| The closed boxes' `--pause` (dc65fa2a) | It was raised before the real cause was found. With 10 ms, 180 of 180 boxes passed with three busy processes to a core. | It is 10 ms again. |
+| The checker's turn after a setback (4c6d2793) | No record had to be rejected. | Six must be. |
+| `TestNoExceptedFaultMakesAHarmOfWhatIsNone` (6980c35a) | One case was pinned to its sound site, since [a real BIND hangs at the other](bugs/denial-hung-at-one-site.md). That left unpinned resolvers untested. | Those must be a `go` without `waits_for_tcp`, and `undecided` with it. |

@@ -47,7 +47,7 @@ Bugs from the simulation's list were compiled into the binary with `-overlay`, a
 | Count a repeated result | 0 of 20 |
 | Drop the epoch fence | 0 of 20 |
 
-Only the simulation catches the last two. From outside, a deposed coordinator's seal shows only if it follows its successor's in the same run, since both have the same digest. Why the repeated result went unseen was not established; rounds this small may seldom be raced.
+Only the simulation and [staged stories](bugs/fault-test-missed-double-counts.md) catch the last two. From outside, a deposed coordinator's seal shows only if it follows its successor's in the same run, since both have the same digest. Why the repeated result went unseen was not established; rounds this small may seldom be raced.
 
 ## Result
 
@@ -238,3 +238,7 @@ Played, it took 24 core-seconds, so all its faults fall within the first play. `
 the size, and the test demands that it is played. At first it replaced the large one. A second reader held that to be a change of
 a fault test's workload. With both, the large one ran out of time in three full runs of three, and was
 behind a flag until [the play was made cheaper](bugs/played-runs-outlast-the-fault-tests.md).
+
+## Slow links
+
+A census has about 200 KB, which takes a second at 2 Mbit/s. Under the load of `TestSchedules`, whose commands give up after 3 s, no step was acknowledged in four schedules. That of `TestBooks` made steady progress, but outlasted its 70 s in two of five runs. So `TestSlowLinks` gives its commands 15 s, and fails once no write has succeeded for a minute.

@@ -6,5 +6,5 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 git archive d9cac0c3 | tar -x -C "$scratch"
 go build -C "$scratch" -o "$scratch/old" ./cmd/rollcall
-go test ./test/faults -count 1 -timeout 40m -run 'Upgrade|Budgets|EarlyNoGo|Sizes|ManyWorkers' \
-  -old-binary "$scratch/old" -schedules 1 -budgets 1 -workers 40
+go test ./test/faults -count 1 -timeout 40m -run 'Upgrade|Budgets|EarlyNoGo|PlayAll|SlowLinks|Sizes|ManyWorkers' \
+  -old-binary "$scratch/old" -schedules 1 -budgets 1 -workers 40 -slow-links 2

@@ -101,7 +101,7 @@ func (b closedBox) try(t *testing.T, bench *rig.Rig, dir string) (result device.
 		Command: []string{
 			"/bin/sh", "-c", `cd "$DIR"; "$@" >result.json; echo $? >code`, "sh",
 			"rollcall", "lab", "device", "plan.yaml", "--json", "--output", "box.yaml", "--keys", string(bench.Keyring()),
-			"--listen", root.String(), "--device", address.String(), "--pause", "120ms", "--wait", "3s",
+			"--listen", root.String(), "--device", address.String(), "--pause", "10ms", "--wait", "3s",
 			"--set-clock", cmp.Or(b.setClock, rig.BoxOrder("clock $ROLLCALL_UNIX")),
 			"--restart", cmp.Or(b.restart, rig.BoxOrder("restart")),
 		},

@@ -20,13 +20,13 @@ import (
 // each takes ten processor seconds. Turn it on after a change to the play or the cluster. See journal/promises.md.
 var budgetsFlag = flag.Int("budgets", 0, "play to the budget, and size the sites, under this many fault schedules")
 
-func eachLongPlay(t *testing.T, folder string, run func(t *testing.T, b *bench, seed uint64)) {
+func eachLongPlay(t *testing.T, folder string, run func(t *testing.T, b *bench, seed uint64), flags ...string) {
 	if *budgetsFlag == 0 {
 		t.Skip("needs -budgets")
 	}
 	t.Parallel()
 	b := newBench(t, folder, 1)
-	b.cores = busyCores
+	b.cores, b.files.RehearseFlags = busyCores, flags
 	for _, seed := range seedRange(*seedFlag, *budgetsFlag) {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
@@ -50,11 +50,32 @@ func TestBudgets(t *testing.T) {
 				}
 			}
 		})
-		if !slices.ContainsFunc(calls, func(c *record.Call) bool { return c.Report != nil && c.Report.PlayedUntil != "" }) {
+		if !slices.ContainsFunc(calls, endedEarly) {
 			t.Error("no play ended at its budget")
 		}
 	})
 }
+
+// TestPlayAll breaks a cluster during a play that would end at its budget without that flag.
+func TestPlayAll(t *testing.T) {
+	eachLongPlay(t, "testdata/lasting", func(t *testing.T, b *bench, seed uint64) {
+		dir := evidenceDir(t)
+		cluster := b.startCluster(t, dir, 3)
+		operator := b.newSession(*patienceFlag, cluster.Operators[0]).Client("operator", 0)
+		finish := beginRehearsal(t, operator)
+		awaitThePlay(t, cluster)
+		storm, calm := context.WithTimeout(t.Context(), *durationFlag)
+		defer calm()
+		t.Log(cluster.Break(storm, seed, operator.Start))
+		finish()
+		if slices.ContainsFunc(operator.Calls(), endedEarly) {
+			t.Error("a play ended at its budget")
+		}
+		b.judge(t, operator.Session, dir)
+	}, "--play-all")
+}
+
+func endedEarly(c *record.Call) bool { return c.Report != nil && c.Report.PlayedUntil != "" }
 
 // The play is slowed until a no-go is told, since one of a few seconds is not polled. While it still goes on, the
 // power is cut, or the limits are taken out of the plan.
@@ -72,9 +93,7 @@ func TestAnEarlyNoGo(t *testing.T) {
 			return operator.Ask(t.Context(), cluster.Operators[0].Replicas[0], progress).CertainNoGo() != nil
 		})
 		t.Logf("told after %.1f s", time.Since(operator.Start).Seconds())
-		await(t, "more of the play", func() bool {
-			return slices.ContainsFunc(cluster.Activities(t.Context()), func(a rig.Activity) bool { return a.Round == thePlay })
-		})
+		awaitThePlay(t, cluster)
 		if seed%2 == 0 {
 			cluster.CutPower()
 		} else {
@@ -85,6 +104,13 @@ func TestAnEarlyNoGo(t *testing.T) {
 		check(t, patiently(t, func(ctx context.Context) error { return operator.Audit(ctx, creation.Run, 1) }))
 		waiting.Wait()
 		b.judge(t, operator.Session, dir)
+	})
+}
+
+func awaitThePlay(t *testing.T, cluster *rig.Cluster) {
+	t.Helper()
+	await(t, "the play", func() bool {
+		return slices.ContainsFunc(cluster.Activities(t.Context()), func(a rig.Activity) bool { return a.Round == thePlay })
 	})
 }
 

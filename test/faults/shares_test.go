@@ -17,7 +17,7 @@ import (
 	"halvard.example/rollcall/test/faults/rig"
 )
 
-// This holds fair shares to their figure, where otherwise only starving fails. It is off because a crowded machine
+// This holds fair shares to a time, where otherwise only the work is counted. It is off because a crowded machine
 // moves that figure. Turn it on after a change to the scheduling. See journal/bugs/many-sweeps-took-most-of-the-work.md.
 var timedFlag = flag.Bool("timed", false, "fail if a sweep takes over three times as long beside a colleague's")
 
@@ -29,8 +29,8 @@ func sweepOf(first, seeds int, flags ...string) []string {
 		"--population testdata/bystanders.yaml --format csv --seeds %d..%d", first, first+seeds-1)), flags...)
 }
 
-// TestFairShares holds a small sweep to three times its length alone, and to its answer under faults.
-// A machine may slow down by itself, so the colleague is blamed only if she also got over two thirds of the work.
+// TestFairShares holds a small sweep to two sevenths of the work, and to its answer under faults. A machine may slow
+// down by itself, so the colleague is blamed for its time only if she also got over two thirds of the work.
 func TestFairShares(t *testing.T) {
 	s := newBusyStage(t)
 	crowding, modest := s.Operators[0], s.Operators[1]
@@ -62,7 +62,7 @@ func TestFairShares(t *testing.T) {
 	beside := timed(1 + smallSweep)
 	hers := s.finishedBy(crowding) - before
 	t.Logf("%d rehearsals took %v alone, and %v beside %d of a colleague's", smallSweep, alone, beside, hers)
-	if *timedFlag && beside > 3*alone && hers > 2*smallSweep {
+	if 2*hers > 5*smallSweep || *timedFlag && beside > 3*alone && hers > 2*smallSweep {
 		t.Error("the colleague took more than her share")
 	}
 

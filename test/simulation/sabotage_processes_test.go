@@ -20,7 +20,7 @@ const (
 	inChange     = "-run TestTheRulesOfAChange"
 	inRecovery   = "-run TestRecovery -recoveries 1 -seed 2"
 	inGrown      = "-run TestRecovery -recoveries 1 -seed 1"
-	inShares     = "-run TestFairShares -timed"
+	inShares     = "-run TestFairShares"
 	inMonitoring = "-run TestMonitoring"
 	inRepeats    = "-run TestEveryResultArrivesTwice"
 

@@ -19,7 +19,9 @@ import (
 
 // Files are the variants of a plan and a population that operators amend and branch between.
 type Files struct {
-	Script      record.Script
+	Script        record.Script
+	RehearseFlags []string
+
 	plan        planDocument
 	plans       []string
 	populations [][]string
@@ -101,6 +103,7 @@ func (f *Files) arguments(call *record.Call) []string {
 	case record.Rehearse:
 		args = append([]string{"rehearse", f.plans[in.Plan], "--name", call.Run}, f.populationFlags(in.Population)...)
 		flag("--seed", strconv.FormatUint(in.Seed, 10))
+		args = append(args, f.RehearseFlags...)
 		if call.Actual {
 			args = append(args, "--actual")
 		} else {

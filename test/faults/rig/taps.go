@@ -2,7 +2,11 @@
 
 package rig
 
-import "halvard.example/rollcall/test/faults/clients"
+import (
+	"time"
+
+	"halvard.example/rollcall/test/faults/clients"
+)
 
 // The taps in this file tie a fault to a point in the work, however fast the machine is.
 
@@ -26,5 +30,13 @@ func (c *Cluster) BeforeRequests(operator *clients.Member, pass func()) (remove 
 		if len(data) > typeAt && data[typeAt] == headers {
 			pass()
 		}
+	}})
+}
+
+// SlowLinks limits each connection between two nodes to so many bytes a second in each direction.
+func (c *Cluster) SlowLinks(rate int) {
+	all := names(c.nodes())
+	c.network.listen(tap{from: all, to: all, see: func(data []byte) {
+		time.Sleep(time.Duration(len(data)) * time.Second / time.Duration(rate))
 	}})
 }

@@ -1,0 +1,6 @@
+#!/usr/bin/env bash
+# Shows that real processes catch a dropped epoch fence and a result that counts twice, also during a play.
+set -euo pipefail
+
+go test ./test/simulation -count 1 -timeout 20m -sabotage-processes \
+  -run 'FaultTestCatches/(epoch_fence|leader_a_repeated_result|repeated_answer)'
