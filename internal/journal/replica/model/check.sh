@@ -48,7 +48,8 @@ for weaker in NO_BOOT_CHECK SAME_TERM_AGAIN; do
   expect fails $weaker TERMS=2 RESTARTS=1 SLOW=1
 done
 
-expect holds TERMS=2 RESTARTS=2 SLOW=0
+expect fails NO_COLD_START PROGRESS ENTRIES=3 TERMS=2 RESTARTS=2 SLOW=0
+expect holds PROGRESS ENTRIES=3 TERMS=2 RESTARTS=2 SLOW=0
 expect holds TERMS=2 RESTARTS=1 SLOW=1
 
 if [ "${1-}" = deep ]; then

@@ -3,7 +3,8 @@
  * Run ./check.sh. Defining one of the names in capitals under "Weaker rules" weakens the rule.
  *
  * Checked: committed entries form one chain, no replica mistakes another entry for a committed one,
- * and a confirmed read sees the newest committed entry.
+ * and a confirmed read sees the newest committed entry. With PROGRESS the faults may end in any state,
+ * and then one election and one entry must let all replicas catch up.
  *
  * Simplified:
  *  - A request and its reply normally happen in one step, and either may be lost. Up to SLOW messages
@@ -26,6 +27,9 @@
 #ifndef RESTARTS
 #define RESTARTS 2
 #endif
+#ifndef PROGRESS
+#define PROGRESS 0
+#endif
 #ifndef SLOW
 #define SLOW 1
 #endif
@@ -45,6 +49,8 @@
 #endif
 #ifdef ALL_BUT_ONE
 #define EVERYBODY (N - 1)
+#elif defined NO_COLD_START
+#define EVERYBODY (N + 1)
 #else
 #define EVERYBODY N
 #endif
@@ -301,6 +307,41 @@ inline restart(who, wiped) {
 	r[who].recovering = r[who].recovering || SUSPECT_AFTER(wiped)
 }
 
+inline tellAll(what, who, other) {
+	for (other : 0 .. N - 1) {
+		if
+		:: other != who -> compose(what, who, other, r[who].disk.last)
+		:: else
+		fi;
+		do
+		:: m.kind != 0 -> receive()
+		:: else -> break
+		od
+	};
+	skip
+}
+
+/* Everybody says hello, and the replica with the best log stands in a new term. */
+inline electTheBest(best, other) {
+	for (other : 0 .. N - 1) {
+		for (i : 0 .. N - 1) { learn(other, i, r[i].boot) };
+		compose(Vote, other, best, r[other].disk.last);
+		best = (UP_TO_DATE -> other : best)
+	};
+	erase(m);
+	for (i : 0 .. N - 1) {
+		r[best].disk.term = (r[i].disk.term > r[best].disk.term -> r[i].disk.term : r[best].disk.term)
+	};
+	campaign(best); tellAll(Vote, best, other);
+	assert(r[best].role == Leader)
+}
+
+inline catchAllUp(leader, other) {
+	appendEntry(leader); tellAll(Append, leader, other);
+	for (other : 0 .. N - 1) { catchUp(other); assert(!r[other].recovering) };
+	assert(committed == entries)
+}
+
 #if N == 3
 #define ANY(x) if :: x = 0 :: x = 1 :: x = 2 fi
 #define BAD    (r[0].bad + r[1].bad + r[2].bad)
@@ -314,11 +355,14 @@ inline restart(who, wiped) {
 active proctype cluster() {
 	byte a, b;
 	do
+#if PROGRESS
+	:: atomic { d_step { electTheBest(a, b) }; d_step { catchAllUp(a, b) }; skip; break }
+#endif
 	:: atomic {
 		ANY(a);
 		if
 		:: d_step { r[a].role != Leader && r[a].disk.term < TERMS -> campaign(a) }
-		:: d_step { r[a].role == Leader && entries < ENTRIES -> appendEntry(a) }
+		:: d_step { r[a].role == Leader && entries + PROGRESS < ENTRIES -> appendEntry(a) }
 		:: d_step { r[a].commit != 0 && !r[a].recovering -> confirmRead(a) }
 		:: d_step { r[a].recovering -> catchUp(a) }
 		:: d_step { restarts < RESTARTS -> restart(a, false) }
