@@ -59,7 +59,11 @@ func (im *inventoryImport) cameWithKeys(r *host.Resolver) bool {
 		name, err := im.OfTag(tag)
 		return err == nil && name != ""
 	}
-	return r.BuiltIn && (!host.Surroundings{Root: im.Root}.HasPrivateRoot() || slices.ContainsFunc(publicTags, isNamed))
+	hasOwnKeys := im.Plan != nil && !slices.ContainsFunc(im.Plan.Initial.Established(), func(name string) bool {
+		return !im.Plan.Keys[name].Real()
+	})
+	private := hasOwnKeys || host.Surroundings{Root: im.Root}.HasPrivateRoot()
+	return r.BuiltIn && (!private || slices.ContainsFunc(publicTags, isNamed))
 }
 
 // ownAnchors names all its anchors but the keys of this root that came with its program.

@@ -90,8 +90,9 @@ func acceptedRows(t *testing.T, p *plan.Plan, inventory *importer.Inventory, err
 const eitherCandidate = "[{updates: automatic}, {updates: manual}]"
 
 // optionsFor imports on the plan's first day.
+// optionsFor lets the old key stand in for one of the public root.
 func optionsFor(p *plan.Plan) importer.InventoryOptions {
-	return importer.InventoryOptions{KeyNames: importer.KeyNames{Plan: p}, Now: p.Start}
+	return importer.InventoryOptions{KeyNames: importer.KeyNames{Plan: p, Tags: given{"19036": "old"}}, Now: p.Start}
 }
 
 func TestSignalsNeverMakeAHealthyResolver(t *testing.T) {

@@ -107,3 +107,11 @@ func TestHintsMustBeOfUseToTheProgram(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlansOwnKeysShowThatTheRootIsPrivate(t *testing.T) {
+	row := importArchive(t, "-- a/recursor.conf --\nforward-zones-recurse=.=192.0.2.1\n",
+		func(o *importer.InventoryOptions) { o.Tags = nil })["a"]
+	if row["anchors"] != "other" {
+		t.Errorf("the row is %v", row)
+	}
+}

@@ -98,3 +98,25 @@ func TestTheResolverThatASitesHostAsksKeepsItsRow(t *testing.T) {
 	must.Have(path, os.WriteFile(path, capturetest.Frames(layers.LinkTypeEthernet, hour(1), frames...), 0o600))
 	checkColumns(t, importTraffic(t, 0, nil, traffic.File{Site: "north", Path: path}), "# queries", "10.0.0.1,1", "10.0.0.2,1")
 }
+
+func TestACopyOrAnExtractIsRefusedAtAnySite(t *testing.T) {
+	for _, size := range []int{12, 20_000} {
+		var all, part, later packets
+		for i := range size {
+			client := fmt.Sprintf("10.0.%d.%d", i/250, 1+i%250)
+			all, later = append(all, asks(1, client, ".")), append(later, asks(2, client, "."))
+			if i%3 == 0 {
+				part = append(part, all[i])
+			}
+		}
+		for _, site := range []string{"north", "south"} {
+			for what, second := range map[string]packets{"copy": all, "extract": part, "other": later} {
+				files := []traffic.File{atSite(t, site, second...), atSite(t, "north", all...)}
+				_, err := traffic.Read(t.Context(), files, []uint16{capture.Port})
+				if strings.Contains(fmt.Sprint(err), "same queries") == (what == "other") {
+					t.Errorf("%s of %d queries at %s: %v", what, size, site, err)
+				}
+			}
+		}
+	}
+}

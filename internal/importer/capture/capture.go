@@ -71,6 +71,8 @@ type Summary struct {
 	Asked map[Address]*Server `json:"-"`
 	// Prints sums up the queries of each second.
 	Prints map[uint32]Print `json:"-"`
+	// Sample tells whether another file has the same packets.
+	Sample Sample `json:"-"`
 	// Digest is the same for files that hold the same queries, in any format.
 	Digest uint64 `json:"-"`
 }

@@ -94,7 +94,7 @@ func TestEveryFormatGivesTheSameMessages(t *testing.T) {
 	for name, content := range everyForm() {
 		got, summary, err := read(content)
 		want := capture.Summary{File: "f", Packets: 7, Queries: 6, HasTCP: true, Digest: plain.Digest, Prints: plain.Prints, Covered: capture.Coverage{{From: noon.Unix(), To: noon.Unix() + 2}}}
-		if diff := cmp.Diff(sampleRead, got) + cmp.Diff(want, summary, cmpopts.IgnoreFields(want, "Asked")); err != nil || diff != "" {
+		if diff := cmp.Diff(sampleRead, got) + cmp.Diff(want, summary, cmpopts.IgnoreFields(want, "Asked", "Sample")); err != nil || diff != "" {
 			t.Errorf("%s: %v\n%s", name, err, diff)
 		}
 	}

@@ -68,8 +68,11 @@ type arrival struct {
 func (d *decoder) query(client Address, how arrival, wire []byte) {
 	d.HasTCP = d.HasTCP || how.over == keyset.TCP
 	if len(wire) > 0 {
-		sum, content := d.Prints[d.now], uint32(xxh3.HashSeed(wire, xxh3.HashSeed(client[:], uint64(how.over))))
+		const scatter = 0x9e3779b97f4a7c15
+		hash := xxh3.HashSeed(wire, xxh3.HashSeed(client[:], uint64(how.over)))
+		sum, content := d.Prints[d.now], uint32(hash)
 		moment := uint32(how.port)<<16 ^ uint32(how.nanosecond/1000)
+		d.Sample.add((hash ^ uint64(d.now)<<32 ^ uint64(moment)) * scatter)
 		d.Prints[d.now] = Print{sum.Content + content, sum.Arrival + (content|1)*moment}
 	}
 	d.deal(Message{Client: client, At: d.now, Transport: how.over}, wire)

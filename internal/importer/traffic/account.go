@@ -42,7 +42,22 @@ func (t *Traffic) account(files []File) error {
 		}
 		t.leaveOutServers(i, bySite[site.Name])
 	}
-	return nil
+	return t.refuseExtracts()
+}
+
+// refuseExtracts looks for the same packets in any two files, also of two sites.
+func (t *Traffic) refuseExtracts() error {
+	var samples []capture.Sample
+	for _, file := range t.Files {
+		samples = append(samples, file.Sample)
+	}
+	extracts := capture.Extracts(samples)
+	if len(extracts) == 0 {
+		return nil
+	}
+	i := slices.Min(slices.Collect(maps.Keys(extracts)))
+	return fault.BadInputf("the capture holds the same queries as %s", t.Files[extracts[i]].File).At(t.Files[i].File, 0).
+		WithFix("leave out the copy or extract")
 }
 
 func some(names []string) string {

@@ -117,7 +117,17 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 // withoutCopies keeps one of the files that hold the same queries, and has a note for each of the others.
 func withoutCopies(all []*counted) (files []*counted, notes []string) {
 	byDigest := map[uint64]string{}
-	for _, file := range all {
+	samples := make([]capture.Sample, len(all))
+	for i, file := range all {
+		if file.unread == nil {
+			samples[i] = file.Sample
+		}
+	}
+	extracts := capture.Extracts(samples)
+	for i, file := range all {
+		if whole, is := extracts[i]; is && all[whole].Digest != file.Digest {
+			notes = append(notes, fmt.Sprintf("%s repeats queries of %s, which count twice.", file.path, all[whole].path))
+		}
 		if first, known := byDigest[file.Digest]; known && file.Queries > 0 && file.unread == nil {
 			notes = append(notes, fmt.Sprintf("Passed over %s, which is a copy of %s.", file.path, first))
 			continue

@@ -158,12 +158,17 @@ func (t *trial) restart(ctx context.Context, mustFetch bool) (status rig.Status,
 	}
 	t.settle(ctx)
 	certain := t.root.traffic().fetches > before // No probe has set that off.
+	unanswered := 0
 	status, seen = t.await(ctx, func(s rig.Status) bool {
-		certain = certain || s != rig.Secure
+		if s == rig.Silent {
+			unanswered++
+		}
+		certain = certain || s != rig.Secure && s != rig.Silent
 		return s != rig.Silent && (!mustFetch || t.root.traffic().fetches > before)
 	})
 	if mustFetch && seen && !certain {
 		status, seen = t.awaitLateRestart(ctx)
+		seen = seen || unanswered > 1 // A single probe may have been lost.
 	}
 	if status == rig.Silent {
 		return status, false, inconclusivef("It did not answer within %s of a restart.", t.Wait)

@@ -16,13 +16,13 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-// The box caches nothing, and loses its key after so many answers.
+// The box caches nothing, and loses its key after so many answers. One probe may be lost.
 func TestAFetchThatAProbeSetOffShowsNoRestart(t *testing.T) {
 	for _, c := range []struct {
-		answers int32
-		wait    time.Duration
-		want    Fact
-	}{{0, time.Minute, No}, {4, time.Minute, No}, {1000, time.Second / 4, Open}} {
+		answers, lost int32
+		wait          time.Duration
+		want          Fact
+	}{{0, 0, time.Minute, No}, {4, 0, time.Minute, No}, {6, 1, time.Minute, No}, {1000, 0, time.Second / 4, Open}} {
 		socket := must.Have(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
 		t.Cleanup(func() { _ = socket.Close() })
 		tried := &trial{Result: Result{Learns: Yes, KeepsState: Open}, Options: Options{
@@ -35,9 +35,12 @@ func TestAFetchThatAProbeSetOffShowsNoRestart(t *testing.T) {
 		tried.root.serve(must.Have(newStage(exam, address, zone.Keyring(t.TempDir()))), 0)
 		var answered atomic.Int32
 		box := dns.Server{PacketConn: socket, Handler: dns.HandlerFunc(func(w dns.ResponseWriter, query *dns.Msg) {
+			if answered.Add(1) == c.lost {
+				return
+			}
 			tried.root.answer(new(dns.Msg).SetQuestion(".", dns.TypeDNSKEY), address, keyset.UDP)
 			reply := tried.root.answer(query, address, keyset.UDP)
-			reply.AuthenticatedData = answered.Add(1) <= c.answers
+			reply.AuthenticatedData = answered.Load() <= c.answers
 			_ = w.WriteMsg(reply)
 		})}
 		go func() { _ = box.ActivateAndServe() }()
