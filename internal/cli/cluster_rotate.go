@@ -38,8 +38,12 @@ The new ca.pem still verifies exports that were signed earlier. Both commands ar
 				if err := asViewer(ctx, home, (*node.Client).CheckReleases); err != nil {
 					return err
 				}
+				before := home.Authority()
 				if err := home.Rotate(); err != nil {
 					return err
+				}
+				if home.Authority() == before {
+					a.notef("A rotation is under way already, so this made no new authority.")
 				}
 				a.notef("Both authorities are trusted. Once every member has its new folder, run: "+
 					"rollcall cluster rotate %s --finish", display.Argument(args[0]))
@@ -59,6 +63,9 @@ func (a *app) finishRotation(ctx context.Context, home *folder.Folder) error {
 	parallel.Sleep(ctx, node.RenewedWithin) // Files may have been put in place just now.
 	err = embedded.AsAdmin(ctx, home, func(ctx context.Context, client *node.Client) error {
 		if err := checkRenewed(ctx, client, home, retire.Keys[0]); err != nil {
+			return err
+		}
+		if err := home.NoteRetiring(); err != nil {
 			return err
 		}
 		all, err := client.Revoke(ctx, api.RevokeRequest{ShutOut: retire})

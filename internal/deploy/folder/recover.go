@@ -64,6 +64,9 @@ func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
 		}
 	}()
 	best, err := f.furthest(s, dirs)
+	if err == nil {
+		s.Layout, err = f.layoutOf(best, s.Layout, r.DryRun)
+	}
 	if err != nil {
 		return result, err
 	}
@@ -84,6 +87,18 @@ func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
 		return result, err
 	}
 	return result, f.reissueReplicas(s, journal.KeysOf(ledger.Revocations()))
+}
+
+// layoutOf adds the changes of members that a survivor has saved, and of which the folder has not heard.
+func (f *Folder) layoutOf(best survivor, known config.Layout, dryRun bool) (config.Layout, error) {
+	roster, err := replica.RosterIn(best.draft, journal.NewLedger())
+	switch {
+	case err != nil || best.Era != known.Era || roster.Version <= known.Changes:
+		return known, err
+	case dryRun:
+		return known.With(roster), nil
+	}
+	return f.Adopt(roster)
 }
 
 // furthest copies each survivor, and returns the one whose log goes furthest.
@@ -164,6 +179,10 @@ func (f *Folder) beginEra(r Recovery, layout config.Layout, ledger *journal.Ledg
 	revoked, err := f.revokedKeys()
 	if err != nil {
 		return nil, err
+	}
+	for _, name := range layout.Removed { // A removal may have been cut short before its revocation.
+		keys, _ := f.keysOf(name)
+		revoked = append(revoked, keys...)
 	}
 	missed := &journal.ShutOut{Member: "a former member", Keys: revoked}
 	for _, c := range append(commands, journal.Command{ShutOut: missed}) {

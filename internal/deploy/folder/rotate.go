@@ -3,8 +3,10 @@ package folder
 import (
 	"cmp"
 	"os"
+	"path/filepath"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -17,8 +19,13 @@ func (f *Folder) Authority() string { return f.authority.KeyID() }
 // While the authority before it is still trusted, it only completes that.
 func (f *Folder) Rotate() error {
 	revoked, err := f.revokedKeys()
-	if earlier := f.authority.Predecessor(); err == nil && (earlier == "" || slices.Contains(revoked, earlier)) {
+	switch earlier := f.authority.Predecessor(); {
+	case err != nil:
+	case earlier == "" || slices.Contains(revoked, earlier):
 		f.authority, err = f.authority.Successor()
+	case f.has(retiringMark(earlier)):
+		err = fault.Refusedf("the end of the last rotation was cut short, and may have been saved").
+			WithFix("repeat the command with --finish, and then begin the next rotation")
 	}
 	if err == nil {
 		err = f.authority.Save(f.Path("authority"))
@@ -82,6 +89,13 @@ func (f *Folder) Current() ([]string, error) {
 		_, marked := f.Revoked(name)
 		return marked || slices.Contains(revoked, key) || slices.Contains(layout.Removed, name)
 	}), nil
+}
+
+func retiringMark(authority string) string { return filepath.Join("authority", ".retiring-"+authority) }
+
+// NoteRetiring comes before a Retirement is sent, since the folder may never hear of its outcome.
+func (f *Folder) NoteRetiring() error {
+	return atomicfile.Write(f.Path(retiringMark(f.authority.Predecessor())), nil)
 }
 
 // Retirement returns the command that shuts out the earlier authority, with all that it has issued.

@@ -56,7 +56,7 @@ func (t *Traffic) refuseExtracts() error {
 		return nil
 	}
 	i := slices.Min(slices.Collect(maps.Keys(extracts)))
-	return fault.BadInputf("the capture holds the same queries as %s", t.Files[extracts[i]].File).At(t.Files[i].File, 0).
+	return fault.BadInputf("the capture has the same queries as %s", t.Files[extracts[i]].File).At(t.Files[i].File, 0).
 		WithFix("leave out the copy or extract")
 }
 

@@ -126,7 +126,7 @@ func withoutCopies(all []*counted) (files []*counted, notes []string) {
 	extracts := capture.Extracts(samples)
 	for i, file := range all {
 		if whole, is := extracts[i]; is && all[whole].Digest != file.Digest {
-			notes = append(notes, fmt.Sprintf("%s repeats queries of %s, which count twice.", file.path, all[whole].path))
+			notes = append(notes, fmt.Sprintf("%s is part of %s, and counts twice.", file.path, all[whole].path))
 		}
 		if first, known := byDigest[file.Digest]; known && file.Queries > 0 && file.unread == nil {
 			notes = append(notes, fmt.Sprintf("Passed over %s, which is a copy of %s.", file.path, first))

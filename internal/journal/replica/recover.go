@@ -65,6 +65,18 @@ func Inspect(dir string) (s Survivor, _ error) {
 	return s, err
 }
 
+// RosterIn returns the roster that the whole log in dir would leave.
+func RosterIn(dir string, machine StateMachine) (roster Roster, _ error) {
+	err := withFile(dir, func(d disk.Disk, owner Identity) error {
+		s, err := loadStore(d, owner, machine, time.Now)
+		if err == nil {
+			roster = s.newestRoster()
+		}
+		return err
+	})
+	return roster, err
+}
+
 // Refound makes a copy of a survivor's file the origin of a later era. Its whole log counts as saved, since any entry
 // may have been. The machine is brought to that end, and then gives the commands with which the era begins.
 func Refound(dir string, id Identity, machine StateMachine, commands func() ([][]byte, error)) error {

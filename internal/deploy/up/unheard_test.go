@@ -1,0 +1,48 @@
+package up_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/folder"
+)
+
+func TestNoRotationIsMistakenForOneWhoseEndWasSaved(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	digests(t, rehearseArgs("--data", dir, "--through=publish")...)
+	start(t, "cluster", "rotate", dir).expect(t, 0)
+	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
+	must.Have(0, os.WriteFile(filepath.Join(dir, "authority/revoked-keys.json"), []byte("[]"), 0o600)) // It never heard.
+	expectMessage(t, 3, "cut short", "cluster", "rotate", dir)
+	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
+	before := must.Have(folder.Open(dir)).Authority()
+	start(t, "cluster", "rotate", dir).expect(t, 0)
+	if must.Have(folder.Open(dir)).Authority() == before {
+		t.Error("the authority was not replaced")
+	}
+}
+
+func TestARecoveryKeepsARemovalOfWhichTheFolderNeverHeard(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := startUp(t, dir, "--replicas=5", "--coordinators=1")
+	c.healthy(t)
+	layout := filepath.Join(dir, "layout.json")
+	before := must.Have(os.ReadFile(layout))
+	start(t, "cluster", "remove", dir, "replica-5").expect(t, 0)
+	c.stop(syscall.SIGTERM)
+	must.Have(0, os.WriteFile(layout, before, 0o600))
+	for _, name := range []string{"replica-2", "replica-3", "replica-4", "replica-5"} {
+		must.Have(0, os.RemoveAll(filepath.Join(dir, "nodes", name)))
+	}
+	start(t, "cluster", "recover", dir, "--note=fire").expect(t, 0)
+	if after := must.Have(must.Have(folder.Open(dir)).Layout()); !slices.Contains(after.Removed, "replica-5") {
+		t.Errorf("the layout is %+v", after)
+	}
+	start(t, "runs", startUp(t, dir).flag).expect(t, 0)
+}
