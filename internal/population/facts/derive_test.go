@@ -23,6 +23,7 @@ end: 200d
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 2048}}
 keys: {K1: {algorithm: RSASHA256, bits: 2048}, K2: {algorithm: RSASHA256, bits: 2048}}
 initial: {publish: [K1], sign: [K1]}
+sites: [{name: north}]
 steps:
   - {id: publish, at: 10d, publish: [K2]}
   - {id: switch, at: 100d, sign: [K2]}

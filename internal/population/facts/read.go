@@ -137,7 +137,7 @@ func showsNoUpdates(row *value.Row) bool {
 func (r *reading) assumptions() {
 	names := AssumedIn(r.row)
 	if r.row[value.Source] == trafficSource {
-		names &^= AssumedLearned
+		names &^= AssumedLearned | AssumedPath
 	}
 	if names&AssumedUpdates != 0 {
 		r.add(value.Updates, "", "")

@@ -136,6 +136,9 @@ func (d *derivation) assumptions(holdsNewKey bool) {
 	if users := d.latest[value.Users]; users != nil && users.With == byVolume {
 		d.assumed |= AssumedVolume
 	}
+	if d.assumesSite() {
+		d.assumed |= AssumedPath
+	}
 	if stands(value.Users) {
 		d.assumed |= AssumedUsers
 	}

@@ -21,6 +21,9 @@ var (
 // comes With a value that traffic could have shown, but did not.
 const fetchesKeys, byVolume, wasSet = "k", "v", "s"
 
+// ofSomeSites comes With the only site at which a resolver was seen, if others were not captured.
+const ofSomeSites = "p"
+
 // shownByTraffic has the fields that captures can show, each with the mark of a value that they did not.
 var shownByTraffic = [value.FieldCount]Assumed{value.TCP: assumedTCP, value.EDNS: assumedEDNS}
 
@@ -65,6 +68,14 @@ func (d *derivation) dropHopefulGuesses() {
 	})
 }
 
+// assumesSite reports whether only captures that lack other sites keep the resolver to its own.
+func (d *derivation) assumesSite() bool {
+	site := d.latest[value.Site]
+	return site != nil && site.isGuess() && !slices.ContainsFunc(d.facts, func(f Fact) bool {
+		return f.Field == value.Site && f.Value == site.Value && f.With != ofSomeSites
+	})
+}
+
 // qualifyTraffic marks the facts that were only set, and gives TCP the day on which it was seen, which is the date in
 // settings_before.
 func (r *reading) qualifyTraffic() {
@@ -82,6 +93,8 @@ func (r *reading) qualifyTraffic() {
 		case f.setting() >= value.FieldCount:
 		case marks&shownByTraffic[f.setting()] != 0:
 			f.With = wasSet
+		case f.Field == value.Site && marks&AssumedPath != 0:
+			f.With = ofSomeSites
 		case f.setting() == value.TCP:
 			f.Dates = seen
 		}
