@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/profile"
 )
 
 // An earlierValue is an entry of settings_before.
@@ -149,7 +150,7 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 			stated = e
 		}
 		if i+1 < len(events) && events[i+1].at == e.at {
-			if e.Turn == 0 && slices.ContainsFunc(events[i+1:], e.disputes) {
+			if e.Turn == 0 && slices.ContainsFunc(events[i+1:], func(o event) bool { return d.dispute(e, o) }) {
 				disputed = e.at
 			}
 			continue
@@ -161,7 +162,7 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 		if was.Fact == nil {
 			was = event{is.Fact, e.at}
 		}
-		if was.differsFrom(is.Fact) {
+		if d.differ(was.Fact, is.Fact) {
 			if was.isDefinite() {
 				values = append(values, earlierValue{was.at, e.at, field, was.Value})
 			}
@@ -181,20 +182,50 @@ func (f *Fact) isDefinite() bool {
 var commonDefaults = map[int]string{
 	value.Validation: number(0), value.Updates: automatic, value.State: number(0), value.ForwardFirst: number(0),
 	value.ClockOffset: number(0), value.ClockDrift: number(0), value.Loss: number(0),
-	value.TCP: number(value.TCPOpen), value.Fragments: number(1), value.MTU: number(1500),
+	value.TCP: number(value.TCPOpen), value.Fragments: number(1), value.MTU: number(1500), value.AnchorForm: number(0),
 }
 
-func (f *Fact) spelledOut() string {
-	if f.Value == value.Default {
-		return cmp.Or(commonDefaults[f.setting()], f.Value)
+// spelledOut returns a fact's value, and for a default what that stands for, if it is the same at all times.
+func (d *derivation) spelledOut(f *Fact) string {
+	if f.Value != value.Default {
+		return f.Value
 	}
-	return f.Value
+	spelled := commonDefaults[f.setting()]
+	if spelled != "" || d.replaced&(1<<value.Software) != 0 || d.row[value.Candidates] != "" {
+		return cmp.Or(spelled, f.Value)
+	}
+	if anyOutcome(d.row[value.Software], func(software string) bool {
+		own := defaultOf(d.profileNamed(nameIn(software)), f.setting())
+		spelled = cmp.Or(spelled, own)
+		return own != spelled
+	}) {
+		return f.Value
+	}
+	return spelled
 }
 
-// differsFrom compares two values of a setting. How caches are listed is of no account.
-func (f *Fact) differsFrom(other *Fact) bool {
+// defaultOf returns how a row spells out a program's own value of a setting, or else value.Default.
+func defaultOf(p *profile.Profile, field int) string {
+	switch field {
+	case value.EDNS:
+		return number(int64(p.EDNS))
+	case value.MaxTTL:
+		return number(p.MaxTTL)
+	case value.MaxReply:
+		return number(int64(p.MaxReply))
+	case value.Forwarding:
+		if p.Strict {
+			return number(value.ForwardStrict)
+		}
+		return number(0)
+	}
+	return value.Default
+}
+
+// differ compares two values of a setting. How caches are listed is of no account.
+func (d *derivation) differ(f, other *Fact) bool {
 	if f.Field != value.Upstream {
-		return f.spelledOut() != other.spelledOut()
+		return d.spelledOut(f) != d.spelledOut(other)
 	}
 	return !slices.Equal(cachesIn(f.Value), cachesIn(other.Value))
 }
@@ -208,9 +239,9 @@ func cachesIn(stored string) []string {
 	return slices.Sorted(slices.Values(slices.DeleteFunc(items, isNone)))
 }
 
-// disputes reports whether two values of one date differ.
-func (e event) disputes(other event) bool {
-	return other.at == e.at && other.Field == e.Field && e.differsFrom(other.Fact) &&
+// dispute reports whether two values of one date differ.
+func (d *derivation) dispute(e, other event) bool {
+	return other.at == e.at && other.Field == e.Field && d.differ(e.Fact, other.Fact) &&
 		!e.isIgnorant() && !other.isIgnorant()
 }
 

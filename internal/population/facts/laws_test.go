@@ -118,7 +118,8 @@ func TestAnEmptyCellOutranksNoEarlierValue(t *testing.T) {
 func TestADefaultThatIsSpelledOutIsNoChange(t *testing.T) {
 	t.Parallel()
 	for name := range strings.FieldsSeq(
-		"validation updates state clock_offset clock_drift_ppm tcp fragments loss mtu forward_first") {
+		"validation updates state clock_offset clock_drift_ppm tcp fragments loss mtu forward_first edns forwarding " +
+			"anchor_form") {
 		for i, sample := range samples[name][:2] {
 			pop := after(t, "id,observed_at,learned\na,5d,K1", "id,observed_at,"+name+"\na,150d,"+sample)
 			if got := written(t, pop); strings.Contains(got, "changed_by") != (i > 0) {
@@ -193,11 +194,32 @@ func TestHarmlessChangesOfCachesLeaveTheirClientsSound(t *testing.T) {
 func TestASilentProgramKeepsTheSignalsOfTheOneBefore(t *testing.T) {
 	t.Parallel()
 	const said = "id,observed_at,software\na,"
-	var wrong error
-	failed := errors.New("it fails in switch")
-	if strings.HasPrefix(verdicts(t, after(t, "id,updates\na,manual", said+"181d,unbound", said+"185d,dnsmasq",
-		"id,source,observed_at,anchors\na,signal,60d,K1 K2")), "fails") {
-		wrong = failed
+	for want, days := range map[string][2]string{
+		healthy: {"181d", "185d"}, "unknown unknown": {"50d", "70d"}, "fails fails": {"40d", "50d"},
+	} {
+		got := verdicts(t, after(t, "id,updates\na,manual", said+days[0]+",unbound", said+days[1]+",powerdns",
+			signal+"60d,K1 K2"))
+		if got != want {
+			t.Errorf("with a change in %v it %s", days, got)
+		}
 	}
-	known.Issue(t, wrong, failed)
+}
+
+func TestSoftwareThatWasSetOnSignalsOutranksNoOther(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"signal", "traffic"} {
+		row := "id,source,observed_at,anchors,software\na," + source + ",60d,K1 K2,unbound"
+		if got := verdicts(t, after(t, "id,software\na,powerdns", row)); got != "fails fails" {
+			t.Errorf("after a row from %s it %s", source, got)
+		}
+	}
+}
+
+func TestAWayOfUpdatingFromATableOfSignalsHasAPast(t *testing.T) {
+	t.Parallel()
+	pop := after(t, unbound, "id,source,observed_at,anchors,updates\na,signal,20d,K1,manual",
+		"id,observed_at,updates\na,185d,automatic")
+	if got := verdicts(t, pop); strings.Contains(got, "validates") {
+		t.Errorf("it %s", got)
+	}
 }

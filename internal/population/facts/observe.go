@@ -29,8 +29,7 @@ func (d *derivation) observe(ways []value.Row) (observed []value.Row) {
 			observed = d.appendSignalled(observed, way, own)
 		}
 		if isSilent {
-			h := d.history(own, silent)
-			observed = h.appendWays(observed, way)
+			observed = d.appendSilent(observed, way, own)
 		}
 	}
 	if len(observed) == 0 {

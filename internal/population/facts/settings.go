@@ -44,6 +44,7 @@ func (d *derivation) note(f *Fact) {
 		d.unknown[f.Field] = later(d.unknown[f.Field], f)
 	case f.Field == value.Updates && f.Source == Signal && f.Value != opaque:
 		d.answer = later(d.answer, f)
+		d.replaced |= 1 << value.Updates
 	default:
 		d.latest[f.Field] = d.replace(d.latest[f.Field], f)
 	}

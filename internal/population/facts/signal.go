@@ -48,6 +48,45 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 	return h.appendWays(ways, &unchanging)
 }
 
+// appendSilent appends what a way may be, if its program sends no signals. Those of an earlier program still count,
+// up to either end of the time in which that was replaced.
+func (d *derivation) appendSilent(ways []value.Row, way *value.Row, looks []Fact) []value.Row {
+	ends := []int64{noDate}
+	for _, e := range d.earlier {
+		if e.field != value.Software {
+			continue
+		}
+		if _, isSilent := d.signalling(e.stored); !isSilent && d.signalled {
+			ends = []int64{e.at, e.changedBy - 1}
+		}
+	}
+	for _, end := range ends {
+		if own := withSignalsUpTo(looks, end); own != nil {
+			ways = d.appendSignalled(ways, way, own)
+		} else {
+			h := d.history(looks, silent)
+			ways = h.appendWays(ways, way)
+		}
+	}
+	return ways
+}
+
+// withSignalsUpTo returns some facts without the signals after a date, or nil if that leaves no signal.
+func withSignalsUpTo(facts []Fact, end int64) (kept []Fact) {
+	if !slices.ContainsFunc(facts, func(f Fact) bool { return f.isSignal() && f.Dates.upTo(end) != "" }) {
+		return nil
+	}
+	for _, f := range facts {
+		if f.isSignal() {
+			f.Dates = f.Dates.upTo(end)
+		}
+		if !f.isSignal() || f.Dates != "" {
+			kept = append(kept, f)
+		}
+	}
+	return kept
+}
+
 // staysBehind reports whether a signal lacked a key that should have been learned by the last look, or could not be,
 // and that look does not show it even as pending.
 func (h *history) staysBehind() bool {

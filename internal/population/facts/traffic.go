@@ -31,7 +31,7 @@ var shownByTraffic = [value.FieldCount]Assumed{value.TCP: assumedTCP, value.EDNS
 func (f *Fact) isGuess() bool {
 	field := f.setting()
 	if f.Source != Signal || field >= value.FieldCount || isLabel(f.Field) || field == value.Updates ||
-		field == value.Assumed || field == value.Software {
+		field == value.Assumed {
 		return false
 	}
 	if field == value.Site { // Captures can show that it asks several, but not that it could reach no other.
