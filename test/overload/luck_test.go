@@ -31,7 +31,7 @@ func TestNoGoRestsOnALargeResolversLuckInTheBurstOfItsRestart(t *testing.T) {
 	const fields = ", software: thrice, anchors: [K2], restarts: [{at: 2h}]"
 	c := trial{ttl: "2d", end: "3h", sites: oneSite(96)}.with("count: 300"+fields, "count: 1, users: 2000"+fields)
 	c.Plan += "limits: {users_failing: 20%, peak: 20%}"
-	for seed := range uint64(12) {
+	for seed := range uint64(48) {
 		if p := rehearse(t, jobOf(t, c, seed)).phases[1]; p.Decision == report.Go {
 			t.Errorf("seed %d: %s", seed, p.Reason())
 		}

@@ -72,6 +72,7 @@ type finding struct {
 	Played          *report.Played
 	Limit, Stressed *report.Limit
 	Wanted          int
+	Unlucky         [mostPooled]int
 }
 
 func (c *confirmation) save(begun *held) {
@@ -80,10 +81,11 @@ func (c *confirmation) save(begun *held) {
 	}
 	soFar := &tried{CalmUntil: c.calmUntil, MostEvents: c.mostEvents, Begun: begun}
 	for _, p := range c.phases {
-		soFar.Findings = append(soFar.Findings, finding{p.Decision, copyOf(p.Played), copyOf(p.Limit), p.Stressed, 0})
+		soFar.Findings = append(soFar.Findings,
+			finding{Decision: p.Decision, Played: copyOf(p.Played), Limit: copyOf(p.Limit), Stressed: p.Stressed})
 	}
 	for _, t := range c.trials {
-		soFar.Findings[t.phase].Wanted = t.wanted
+		soFar.Findings[t.phase].Wanted, soFar.Findings[t.phase].Unlucky = t.wanted, t.unlucky
 	}
 	c.Solved(Checkpoint{&solution{c.solved.Census, c.solved.held, soFar}})
 }
@@ -97,7 +99,7 @@ func (c *confirmation) resume(soFar *tried) {
 		p.Played, p.Limit = copyOf(f.Played), copyOf(f.Limit)
 	}
 	c.trials = slices.DeleteFunc(c.trials, func(t *trial) bool {
-		t.wanted = soFar.Findings[t.phase].Wanted
+		t.wanted, t.unlucky = soFar.Findings[t.phase].Wanted, soFar.Findings[t.phase].Unlucky
 		return !t.open()
 	})
 }

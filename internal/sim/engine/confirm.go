@@ -19,7 +19,11 @@ type trial struct {
 	report *report.Phase
 	// wanted is in how many lotteries it must stand, the records' included.
 	wanted int
+	// unlucky counts the replays that have broken a limit, for each of the largest.
+	unlucky [mostPooled]int
 }
+
+const mostPooled = 16
 
 func (t *trial) open() bool {
 	return t.report.Decision == report.Go && t.report.Played.Lotteries < t.wanted
@@ -89,7 +93,10 @@ func (c *confirmation) holdMore(ctx context.Context) error {
 		for _, t := range trials {
 			c.take(t, &batch[i])
 		}
-		err = c.want(ctx, &batch[i])
+		err = c.poolLuck(ctx, &batch[i])
+		if err == nil {
+			err = c.want(ctx, &batch[i])
+		}
 		if slices.ContainsFunc(trials, func(t *trial) bool { return t.report.Decision != report.Go }) {
 			break // The others might have ended sooner.
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/report"
 )
@@ -14,6 +15,8 @@ type further struct {
 	held
 	lottery load.Lottery
 	judged  []report.Phase
+	// tallies is nil unless any query was dropped.
+	tallies []*judge.Tally
 }
 
 // playNext does so with the next few, through the phase of the last trial.
@@ -76,10 +79,40 @@ func (c *confirmation) holding(r *Rehearsal, number int, from held) *holding {
 	return h
 }
 
-func (c *confirmation) judgeFurther(ctx context.Context, h *holding, played held) (f further, err error) {
-	f = further{played, h.lottery, c.phases}
+func (c *confirmation) judgeFurther(ctx context.Context, h *holding, played held) (f further, _ error) {
+	f = further{held: played, lottery: h.lottery, judged: c.phases}
 	if slices.ContainsFunc(slices.Concat(f.Played, c.solved.Played[:len(f.Played)]), (*playedPhase).dropped) {
-		f.judged, err = h.judge(ctx, c.Job.provisionalTask(f.Shares, f.lottery))
+		task := c.Job.provisionalTask(f.Shares, f.lottery)
+		result, err := h.round(ctx, task)
+		if err != nil {
+			return f, err
+		}
+		f.judged, f.tallies = c.Job.reports(task, result), result.tallies
 	}
-	return f, err
+	return f, nil
+}
+
+// poolLuck replays the very largest against a lottery's shares too, since those of the records may be mild by chance.
+// A go is taken back if one breaks a limit more than once in a hundred, over all the lotteries that are wanted.
+func (c *confirmation) poolLuck(ctx context.Context, f *further) error {
+	if f.tallies == nil {
+		return nil
+	}
+	scene, err := c.Job.sceneOf(ctx, c.Job.provisionalTask(f.Shares, f.lottery))
+	g := gamble{job: c.Job, scene: scene, phases: f.judged, tallies: f.tallies, played: f.Played, replays: otherLots}
+	for i := 0; i < min(len(c.stakes), mostPooled) && err == nil; i++ {
+		var counts []score
+		s := c.stakes[i]
+		counts, err = g.replay(ctx, s, retimings[0], g.atStake(s.users), slices.Repeat([]int{otherLots}, len(g.phases)))
+		for _, t := range c.trials {
+			if err != nil || counts == nil || t.report.Decision != report.Go {
+				continue
+			}
+			t.unlucky[i] += counts[t.phase].breaks
+			if t.unlucky[i] > max(allHours, (t.wanted-1)*otherLots)/100 && counts[t.phase].first != nil {
+				err = c.Job.blameLuck(t.report, s, counts[t.phase].first)
+			}
+		}
+	}
+	return err
 }

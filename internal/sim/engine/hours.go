@@ -37,13 +37,15 @@ type gamble struct {
 	tallies []*judge.Tally
 	// played holds all phases, from the plan's first.
 	played []*playedPhase
+	// replays is the most of one resolver.
+	replays int
 }
 
 // tryOtherHours takes back each go that rests on one resolver's luck.
 func (j *Job) tryOtherHours(
 	ctx context.Context, solved *solution, first int, phases []report.Phase, tallies []*judge.Tally,
 ) (err error) {
-	g := gamble{job: j, first: first, phases: phases, tallies: tallies, played: solved.Played}
+	g := gamble{job: j, first: first, phases: phases, tallies: tallies, played: solved.Played, replays: allHours}
 	if len(g.atStake(judge.MaxUsers)) == 0 {
 		return nil
 	}
@@ -90,10 +92,15 @@ func (g *gamble) atStake(users int64) (places []int) {
 func (g *gamble) takeBack(s stake, broken []*report.Limit) (err error) {
 	for k := 0; k < len(broken) && err == nil; k++ {
 		if p := &g.phases[k]; broken[k] != nil && p.Decision == report.Go {
-			p.Decision, p.Stressed = report.Undecided, broken[k]
-			p.LuckOf, err = g.job.roster.ID(s.index)
+			err = g.job.blameLuck(p, s, broken[k])
 		}
 	}
+	return err
+}
+
+func (j *Job) blameLuck(p *report.Phase, s stake, broken *report.Limit) (err error) {
+	p.Decision, p.Stressed = report.Undecided, broken
+	p.LuckOf, err = j.roster.ID(s.index)
 	return err
 }
 
@@ -133,7 +140,7 @@ func (g *gamble) replay(ctx context.Context, s stake, change retiming, open, all
 	own, err := gambler.fortune(retiming{})
 	drawn := gambler.drawn
 	counts := make([]score, len(g.phases))
-	for n := int64(1); n <= allHours && len(open) > 0 && err == nil; n++ {
+	for n := int64(1); n <= int64(g.replays) && len(open) > 0 && err == nil; n++ {
 		var other fortune
 		gambler.drawn = retry{change, n}.of(drawn)
 		other, err = gambler.fortune(change)
@@ -206,5 +213,8 @@ func (s *shardRecords) fortune(t retiming) (f fortune, err error) {
 		failures := slices.DeleteFunc(accounts[k].Failures, t.ignores)
 		f.failing = append(f.failing, s.job.frames[0].CountedSpans(failures)...)
 	}
-	return fortune{keyset.Merge(f.failing), resolver.MayTrust(accounts, last) & s.job.root.Phases[last].Stolen}, nil
+	if end := &s.job.root.Phases[last]; s.player.Scene.Until >= end.To {
+		f.stolen = resolver.MayTrust(accounts, last) & end.Stolen
+	}
+	return fortune{keyset.Merge(f.failing), f.stolen}, nil
 }
