@@ -12,4 +12,4 @@ We first made such a key unsure for a hold-down. That left Knots `unknown` which
 
 **Test.** `TestTheStartDoesNotDateAKeyThatWasShippedEarly`, `TestEachUnsureKeyNeedsAHoldDownOfItsOwn`.
 
-**Cost.** A Knot without `born` no longer forgets a key while a plan waits over 120 days for its first publication.
+**Cost.** A Knot without `born` no longer forgets a key while a plan waits over 120 days for its first publication. That stays a known issue. No verdict or decision may depend on the start, so any doubt would have to hold for a start one day before the publication too. It would then hit every Knot and Unbound that was shipped a key early.

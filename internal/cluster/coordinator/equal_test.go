@@ -34,7 +34,8 @@ func TestRecordsEqualThePlainSchedulers(t *testing.T) {
 		for _, c := range clusters {
 			c.submit(name, p, pop, seed)
 		}
-		want := must(reference.Rehearse(t.Context(), job.Timeline(), job.Roster()))(t)
+		terms := must(job.Terms(t.Context(), engine.Options{}))(t)
+		want := must(reference.RehearseUnder(t.Context(), job.Timeline(), job.Roster(), terms))(t)
 		for i, c := range clusters {
 			c.deadline.Reset(patience)
 			if diff := c.differences(c.finish(name), job, want); diff != "" {
