@@ -32,7 +32,3 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - Clipped TCP is counted in packets, and not in queries. `watch` notices only whole copies of a capture.
 - `remedy --json` does not say that a deadline has passed. `size` cannot raise a record's `tcp_connections`.
 - `report` and the list of runs judge a real rollover's trial as a whole. `sensitivity` can miss two loads that cancel out.
-
-**Tried and taken back**
-
-- The smallest `up` gives each node the whole of a small budget. Refusing under 160 MiB broke four cases that start it with 64 to 128. With a third for each node, one of those no longer ended in time.

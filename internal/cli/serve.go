@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/cluster/turns"
@@ -33,6 +34,7 @@ func (a *app) serveCommand() *cobra.Command {
 		a.serveRole(pki.Replica, "Keep a replica of the journal, and answer operators", "replica-1"),
 		a.serveRole(pki.Coordinator, "Lead rehearsals, and look after workers", "coordinator-1"),
 		a.serveRole(pki.Worker, "Compute verdicts", "worker"),
+		a.serveTogether(),
 	)
 	return cmd
 }
@@ -46,6 +48,8 @@ type serveOptions struct {
 	diskMiB         int64
 	restingMiB      uint32
 	level           slog.Level
+	// place is the node's among those of its process.
+	place int
 }
 
 func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
@@ -84,6 +88,33 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 	flags.IntVar(&options.threads, "threads", 0, "compute on this many threads (default: one for each core)")
 	flags.Int64Var(&options.diskMiB, "disk-mib", 0, "keep at most this many MiB of verdict blocks (default 1024)")
 	return cmd
+}
+
+// serveTogether is how `up` runs one node of each kind within a small budget.
+func (a *app) serveTogether() *cobra.Command {
+	roles := []pki.Role{pki.Replica, pki.Coordinator, pki.Worker}
+	return &cobra.Command{
+		Use: "together REPLICA COORDINATOR [WORKER]", Hidden: true, Args: cobra.RangeArgs(2, len(roles)),
+		RunE: func(cmd *cobra.Command, names []string) error {
+			home, err := folder.Open(a.data)
+			if err != nil {
+				return err
+			}
+			configs, members := make([]node.Config, len(names)), []string{names[0], names[1], string(pki.Worker)}
+			for i, name := range names {
+				a.cluster, a.data = home.MemberFile(members[i]), home.Data(name)
+				configs[i], err = a.nodeConfig(roles[i], serveOptions{name: name, place: i})
+				if err != nil {
+					return err
+				}
+			}
+			group, ctx := errgroup.WithContext(cmd.Context())
+			for _, cfg := range configs {
+				group.Go(func() error { return node.Run(ctx, cfg) })
+			}
+			return group.Wait()
+		},
+	}
 }
 
 func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, err error) {
@@ -129,7 +160,7 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 	if own, ok := cfg.Find(cfg.Name); ok && role != pki.Worker {
 		address = cmp.Or(address, own.Address)
 	}
-	cfg.Listener, err = up.InheritedListener()
+	cfg.Listener, err = up.InheritedListener(options.place)
 	cfg.Local = cfg.Listener != nil
 	if err == nil && !cfg.Local && address != "" {
 		cfg.Listener, err = listenOn(address, "--listen")

@@ -43,6 +43,9 @@ folder carries on with the same runs.`,
 			cfg.Timeout = a.timeout
 			cfg.Ready = a.announceCluster
 			cfg.Ended = func(node string, why error) { a.notef("%s ended (%v); starting it again.", node, why) }
+			cfg.Waits = func(node string, why error) {
+				a.notef("%s is not started: %v. Remove a node, or start `up` again to divide its budget.", node, why)
+			}
 			return up.Run(cmd.Context(), cfg)
 		},
 	}

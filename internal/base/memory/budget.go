@@ -23,15 +23,12 @@ import (
 func Budget() int64 {
 	budget := debug.SetMemoryLimit(-1)
 	if budget == math.MaxInt64 {
-		budget = Spare()
+		budget = available() / 4 * 3
 		debug.SetMemoryLimit(budget)
 	}
 	memo.Shared.Resize(min(budget/4, memo.MostShared))
 	return budget
 }
-
-// Spare returns the bytes that the machine or container can spare, whatever GOMEMLIMIT says.
-func Spare() int64 { return available() / 4 * 3 }
 
 // Settle leaves the process with about so many bytes, if garbage, the caches and what drop lets go of are the rest.
 func Settle(bytes int64, drop func()) {

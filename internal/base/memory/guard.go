@@ -54,6 +54,8 @@ type Guard struct {
 	line     []*call       // by urgency and then by age
 	moved    chan struct{} // closed when the line changes
 	watching bool
+	// judging, unless nil, is closed once the guard has found out whether a suspect is to blame.
+	judging chan struct{}
 }
 
 // A Job says whom some work is for.
@@ -217,6 +219,11 @@ func (g *Guard) announceMove() {
 func (g *Guard) setTry(c *call, t *try) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	for judged := g.judging; t != nil && judged != nil; judged = g.judging {
+		g.mu.Unlock()
+		<-judged
+		g.mu.Lock()
+	}
 	c.try = t
 }
 
@@ -263,17 +270,30 @@ func (g *Guard) watch() {
 			continue // The work may have ended during the collection.
 		}
 		g.caches.Empty()
-		suspect := g.suspect()
-		if !g.over(true) {
-			continue
-		}
-		for _, t := range g.interruptLast(suspect) {
+		for _, t := range g.judge() {
 			select {
 			case <-t.ended:
 			case <-time.After(stopWithin):
 			}
 		}
 	}
+}
+
+// judge interrupts some tries, if a collection finds too much. While a job is suspected, no try begins: one that came
+// and went within the collection would be counted against the suspect.
+func (g *Guard) judge() []*try {
+	judged := make(chan struct{})
+	suspect := g.suspect(judged)
+	defer func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.judging = nil
+		close(judged)
+	}()
+	if !g.over(true) {
+		return nil
+	}
+	return g.interruptLast(suspect)
 }
 
 // thinOut leaves two jobs at work. Finding out how many would fit takes collections, during which all of them grow.
@@ -307,11 +327,12 @@ func (g *Guard) canInterrupt() bool {
 	return len(tries) > 0
 }
 
-// suspect returns the job that alone holds memory, or nil.
-func (g *Guard) suspect() *Job {
+// suspect returns the job that alone holds memory, or nil. If there is one, new tries wait for a channel.
+func (g *Guard) suspect(judged chan struct{}) *Job {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if _, blamed := g.last(); blamed {
+		g.judging = judged
 		return &g.line[0].Job
 	}
 	return nil

@@ -144,6 +144,28 @@ func TestAJobIsNotBlamedForOneThatEndsDuringACollection(t *testing.T) {
 	}
 }
 
+func TestAJobIsNotBlamedForOnesThatComeAndGoWithinACollection(t *testing.T) {
+	for needs, want := range map[int64]error{60: nil, 90: ErrTooLarge} {
+		synctest.Test(t, func(t *testing.T) {
+			m, found := newMachine(), atomic.Int64{}
+			found.Store(120)
+			m.inUse = func(collect bool) int64 {
+				if collect { // It counts all that is allocated meanwhile.
+					go func() { _, _ = m.do(Job{ID: "short"}, 1, 60, 10*time.Millisecond) }()
+					time.Sleep(5 * time.Millisecond)
+					found.Store(m.used.Load())
+					time.Sleep(45 * time.Millisecond)
+				}
+				return found.Load() << 20
+			}
+			if _, err := m.do(Job{ID: "run"}, 1, needs, time.Second); !errors.Is(err, want) {
+				t.Errorf("%d MiB: %v", needs, err)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
+
 func TestCachesAndThreadsGiveWayBeforeAJobIsBlamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine()

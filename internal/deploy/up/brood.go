@@ -2,10 +2,13 @@ package up
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 // followEvery is the gap between two looks at the folder's layout.
@@ -17,21 +20,30 @@ type brood struct {
 	home     *folder.Folder
 	table    *table
 	running  *sync.WaitGroup
-	announce func(node string, why error)
+	announce func(news func())
 	giveUp   func(node string, why error)
-	stops    map[string]context.CancelFunc // by name
+	// stops holds what ends each node and waits for that, and waiting the added ones for which there is no room.
+	stops   map[string]func()
+	waiting map[string]bool
+	// ofWorkers is the workers' shares together.
+	ofWorkers int64
 }
 
 func (b *brood) start(ctx context.Context, c *child) {
-	ctx, b.stops[c.name] = context.WithCancel(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	b.stops[c.name] = func() {
+		stop()
+		<-stopped
+	}
 	b.table.add(c)
 	b.running.Go(func() {
+		defer close(stopped)
 		defer b.table.remove(c)
-		defer c.port.Close()
 		c.keepAlive(ctx, func(ended error) {
 			b.table.changed()
 			if ended != nil {
-				b.announce(c.name, ended)
+				b.announce(func() { b.cfg.Ended(c.name, ended) })
 			}
 		}, func(why error) { b.giveUp(c.name, why) })
 	})
@@ -43,9 +55,10 @@ func (b *brood) follow(ctx context.Context) {
 	if err != nil {
 		return // The nodes need no folder to go on.
 	}
-	for _, name := range layout.Removed {
-		if stop := b.stops[name]; stop != nil {
-			stop()
+	for _, c := range b.table.list() {
+		if slices.Contains(layout.Removed, c.name) {
+			b.stops[c.name]()
+			_ = c.port.Close() // One that was added has none.
 		}
 	}
 	for _, peer := range layout.Peers() {
@@ -55,11 +68,72 @@ func (b *brood) follow(ctx context.Context) {
 		if !b.home.Enrolled(peer.Name) {
 			continue // It is about to be enrolled.
 		}
-		// The others keep their parts of the budget until the next `up`.
-		budgets, err := divide(size{len(layout.Replicas), len(layout.Coordinators), b.cfg.Workers})
-		if err != nil {
-			budgets.replica, budgets.coordinator = leastMemory, leastMemory
-		}
-		b.start(ctx, newChild(b.cfg, b.home, peer, peer.Name, budgets)) // It opens its own port.
+		b.admit(ctx, peer)
 	}
+}
+
+// admit starts a node that has been added, once the budget has room for it.
+// If that takes smaller shares, the coordinators and workers start again with those. The journal goes on meanwhile.
+func (b *brood) admit(ctx context.Context, peer pki.Peer) {
+	shares, err := b.sharesWith(peer)
+	if err == nil {
+		err = b.resize(ctx, shares)
+	}
+	if err == nil {
+		b.start(ctx, newChild(b.cfg, b.home, peer, peer.Name, shares)) // It opens its own port.
+	} else if !b.waiting[peer.Name] {
+		b.waiting[peer.Name] = true
+		b.announce(func() { b.cfg.Waits(peer.Name, err) })
+	}
+}
+
+// sharesWith divides the budget among the nodes that run and one more.
+func (b *brood) sharesWith(peer pki.Peer) (budgets, error) {
+	s := size{workers: b.cfg.Workers}
+	var kept []int64
+	for _, c := range b.table.list() {
+		switch c.role {
+		case node.Kind(pki.Replica):
+			kept = append(kept, c.memory)
+		case node.Kind(pki.Coordinator):
+			s.coordinators++
+		}
+	}
+	s.replicas = len(kept)
+	if peer.Role == pki.Replica {
+		s.replicas++
+	} else {
+		s.coordinators++
+	}
+	return divide(s, kept...)
+}
+
+// resize starts the coordinators and the workers again, if they hold more than some shares.
+func (b *brood) resize(ctx context.Context, shares budgets) error {
+	var workers []*child
+	if shares.ofWorkers(b.cfg.Workers) < b.ofWorkers {
+		var err error
+		workers, err = planWorkers(b.cfg, b.home, shares)
+		if err != nil {
+			return err
+		}
+		b.ofWorkers = shares.ofWorkers(b.cfg.Workers)
+	}
+	next := workers
+	for _, c := range b.table.list() {
+		if c.role == node.Kind(pki.Coordinator) && c.memory > shares.coordinator {
+			again := newChild(b.cfg, b.home, pki.Peer{Name: c.name, Role: pki.Coordinator}, c.name, shares)
+			again.port = c.port
+			next = append(next, again)
+		}
+	}
+	var stopping sync.WaitGroup
+	for _, c := range next {
+		stopping.Go(b.stops[c.name])
+	}
+	stopping.Wait()
+	for _, c := range next {
+		b.start(ctx, c)
+	}
+	return nil
 }

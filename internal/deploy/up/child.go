@@ -27,16 +27,20 @@ const (
 	firstPause   = 50 * time.Millisecond
 	longestPause = 2 * time.Second
 
-	// listenerVariable tells a child which of its files is its open port.
+	// listenerVariable tells a child which of its files are its nodes' open ports.
 	listenerVariable = "ROLLCALL_LISTENER_FD"
 )
 
-// InheritedListener returns the port that `up` opened for this process, or nil.
+// InheritedListener returns the port that `up` opened for a node of this process, by its place, or nil.
 //
 // `up` keeps each port open for as long as it runs, so no other program can
 // take it while the node restarts, and callers queue rather than being refused.
-func InheritedListener() (net.Listener, error) {
-	fd, err := strconv.ParseUint(os.Getenv(listenerVariable), 10, 16)
+func InheritedListener(place int) (net.Listener, error) {
+	files := strings.Fields(os.Getenv(listenerVariable))
+	if place >= len(files) {
+		return nil, nil
+	}
+	fd, err := strconv.ParseUint(files[place], 10, 16)
 	if err != nil {
 		return nil, nil
 	}
@@ -50,9 +54,25 @@ type child struct {
 	name, role string
 	command    []string
 	env        []string
+	memory     int64    // its share of the budget
 	port       *os.File // nil for a worker
 	home       *folder.Folder
+	lodgers    []*child     // further nodes in its process
 	pid        atomic.Int64 // zero between processes
+}
+
+// nodes returns all those of its process.
+func (c *child) nodes() []*child { return append([]*child{c}, c.lodgers...) }
+
+// lodge moves some nodes into the process of the first. Those with a port must come before any other.
+func lodge(all []*child, memory int64) *child {
+	host := all[0]
+	host.lodgers, host.memory = all[1:], memory
+	host.command = []string{host.command[0], "serve", "together", "--data", host.home.Path()}
+	for _, c := range all {
+		host.command = append(host.command, c.name)
+	}
+	return host
 }
 
 // keepAlive runs the node until ctx ends. It calls changed after each start and
@@ -88,11 +108,15 @@ var errStopped = errors.New("it was asked to stop")
 func (c *child) runOnce(ctx context.Context, started func()) error {
 	cmd := exec.CommandContext(ctx, c.command[0], c.command[1:]...)
 	cmd.Env = append(os.Environ(), c.env...)
+	cmd.Env = append(cmd.Env, fmt.Sprint("GOMEMLIMIT=", c.memory))
 	cmd.SysProcAttr = dieWithParent()
-	if c.port != nil {
-		cmd.ExtraFiles = []*os.File{c.port}
-		cmd.Env = append(cmd.Env, listenerVariable+"=3")
+	var files []string
+	for _, n := range c.nodes() {
+		if n.port != nil {
+			cmd.ExtraFiles, files = append(cmd.ExtraFiles, n.port), append(files, strconv.Itoa(3+len(files)))
+		}
 	}
+	cmd.Env = append(cmd.Env, listenerVariable+"="+strings.Join(files, " "))
 	cmd.WaitDelay = stopGrace
 	cmd.Cancel = func() error {
 		// A paused process hears SIGTERM only once it runs again.

@@ -23,14 +23,29 @@ type budgets struct {
 	// turns is zero unless the workers are a crowd. Then so many compute at once, and the others keep to resting.
 	turns   int
 	resting int64
+	// together, unless zero, is that of one process which runs all the nodes.
+	together int64
+}
+
+// ofWorkers returns the most that so many may hold at once.
+func (b budgets) ofWorkers(workers int) int64 {
+	if b.turns > 0 {
+		return b.worker*int64(b.turns) + b.resting*int64(workers-b.turns)
+	}
+	return b.worker * int64(workers)
 }
 
 // share divides a budget among the nodes. The replicas get a quarter, since each must have room to replay a resolver.
 // Each worker gets a little to exist on. The rest is halved between the coordinators and the workers' computing.
+// Replicas that already run have kept their shares.
 //
-// One node of each kind cannot be made fewer, so those may take more than the budget if the machine can spare it.
-func (s size) share(budget, spare int64, cores int) (b budgets, err error) {
-	replicas, coordinators := int64(s.replicas), int64(s.coordinators)
+// One node of each kind cannot be made fewer. Where their shares would be too small, they run in one process.
+func (s size) share(budget int64, cores int, kept ...int64) (b budgets, err error) {
+	whole := budget
+	for _, share := range kept {
+		budget -= share
+	}
+	replicas, coordinators := int64(s.replicas-len(kept)), int64(s.coordinators)
 	workers, own := int64(s.workers), int64(leastPortion)
 	crowded := s.workers > crowd*cores
 	if crowded {
@@ -39,17 +54,18 @@ func (s size) share(budget, spare int64, cores int) (b budgets, err error) {
 	computing := min(workers, 1) // The workers together need as much as one node.
 	nodes := replicas + coordinators + computing
 	least := min((budget-workers*own)/nodes, usefulMemory)
-	if each := min(budget, usefulMemory); least < usefulMemory && max(replicas, coordinators, workers) == 1 &&
-		each*nodes <= spare {
-		each = max(each, budget/nodes)
-		return budgets{replica: each, coordinator: each, worker: each}, nil
+	if least < usefulMemory && max(s.replicas, s.coordinators, s.workers) == 1 {
+		if budget < leastMemory {
+			return b, s.tooLarge(leastMemory, budget)
+		}
+		return budgets{together: budget}, nil
 	}
 	if least < leastMemory {
-		return b, s.tooLarge(nodes*leastMemory+workers*own, budget)
+		return b, s.tooLarge(nodes*leastMemory+workers*own+whole-budget, whole)
 	}
 
 	others := least * (coordinators + computing)
-	b.replica = min(max(budget/4/replicas, least), mostForReplica, (budget-workers*own-others)/replicas)
+	b.replica = min(max(whole/4/int64(s.replicas), least), mostForReplica, (budget-workers*own-others)/max(replicas, 1))
 	rest := budget - replicas*b.replica
 	if crowded {
 		own = max(own, min(rest/6, rest-others)/workers>>20<<20)

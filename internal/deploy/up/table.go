@@ -77,9 +77,11 @@ func (t *table) keepWritten(ctx context.Context) {
 		}
 		content := processes{Supervisor: os.Getpid()}
 		for _, c := range t.list() {
-			content.Nodes = append(content.Nodes, service.Node{
-				Name: c.name, Role: c.role, PID: int(c.pid.Load()), Data: t.home.Data(c.name),
-			})
+			for _, n := range c.nodes() {
+				content.Nodes = append(content.Nodes, service.Node{
+					Name: n.name, Role: n.role, PID: int(c.pid.Load()), Data: t.home.Data(n.name),
+				})
+			}
 		}
 		if atomicfile.WriteJSON(t.path, content) != nil {
 			_ = os.Remove(t.path) // No table is better than an old one.

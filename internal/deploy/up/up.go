@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"strconv"
@@ -57,6 +56,8 @@ type Config struct {
 	// Ended is told of each process that ended and is about to be replaced.
 	// While it blocks, as on a pipe that nobody reads, such news is dropped.
 	Ended func(node string, why error)
+	// Waits is likewise told of each node that has been added, and cannot be started yet.
+	Waits func(node string, why error)
 }
 
 // Run runs the cluster until ctx ends, and returns once every node has stopped.
@@ -80,11 +81,15 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	unlock()
-	children, err := plan(cfg, lease, layout)
+	shares, err := divide(size{len(layout.Replicas), len(layout.Coordinators), cfg.Workers})
 	if err != nil {
 		return err
 	}
-	return supervise(ctx, cfg, lease.Folder, children)
+	children, err := plan(cfg, lease, layout, shares)
+	if err != nil {
+		return err
+	}
+	return supervise(ctx, cfg, lease.Folder, children, shares)
 }
 
 // lockIfThere keeps other commands from the authority of a folder that exists. unlock may be called twice.
@@ -144,8 +149,8 @@ func acquire(ctx context.Context, cfg Config) (*folder.Lease, error) {
 }
 
 // divide shares this process's budget among the nodes.
-func divide(s size) (budgets, error) {
-	return s.share(memory.Budget(), memory.Spare(), runtime.GOMAXPROCS(0))
+func divide(s size, kept ...int64) (budgets, error) {
+	return s.share(memory.Budget(), runtime.GOMAXPROCS(0), kept...)
 }
 
 // newChild describes the process of a node, which uses the named member's file.
@@ -153,7 +158,7 @@ func newChild(cfg Config, home *folder.Folder, peer pki.Peer, member string, b b
 	bytes := map[pki.Role]int64{pki.Replica: b.replica, pki.Coordinator: b.coordinator, pki.Worker: b.worker}
 	kind := node.Kind(peer.Role)
 	return &child{
-		name: peer.Name, role: kind, home: home, env: []string{fmt.Sprint("GOMEMLIMIT=", bytes[peer.Role])},
+		name: peer.Name, role: kind, home: home, memory: bytes[peer.Role],
 		command: []string{
 			cfg.Program, "serve", kind, "--cluster", home.MemberFile(member), "--data", home.Data(peer.Name),
 		},
@@ -161,12 +166,7 @@ func newChild(cfg Config, home *folder.Folder, peer pki.Peer, member string, b b
 }
 
 // plan lists the processes to run.
-func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, error) {
-	b, err := divide(size{len(layout.Replicas), len(layout.Coordinators), cfg.Workers})
-	if err != nil {
-		return nil, err
-	}
-	var children []*child
+func plan(cfg Config, lease *folder.Lease, layout config.Layout, b budgets) (children []*child, err error) {
 	for _, peer := range layout.Peers() {
 		c := newChild(cfg, lease.Folder, peer, peer.Name, b)
 		c.port, err = lease.Listener(peer.Name).File()
@@ -175,6 +175,11 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 		}
 		children = append(children, c)
 	}
+	workers, err := planWorkers(cfg, lease.Folder, b)
+	return append(children, workers...), err
+}
+
+func planWorkers(cfg Config, home *folder.Folder, b budgets) (children []*child, _ error) {
 	// Rounding up leaves no core idle when the workers do not divide them.
 	threads := (runtime.GOMAXPROCS(0) + cfg.Workers - 1) / max(cfg.Workers, 1)
 	shared := []string{"--threads", strconv.Itoa(threads)}
@@ -183,14 +188,14 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 		if b.turns > 0 {
 			pool, shared = "turns", append(shared, "--resting-mib", strconv.FormatInt(b.resting>>20, 10))
 		}
-		if err := turns.Create(lease.Path(pool), cmp.Or(b.turns, cfg.Workers)); err != nil {
+		if err := turns.Create(home.Path(pool), cmp.Or(b.turns, cfg.Workers)); err != nil {
 			return nil, err
 		}
-		shared = append(shared, "--"+pool, lease.Path(pool))
+		shared = append(shared, "--"+pool, home.Path(pool))
 	}
 	for i := range cfg.Workers {
 		name := folder.NodeName(pki.Worker, i+1)
-		c := newChild(cfg, lease.Folder, pki.Peer{Name: name, Role: pki.Worker}, string(pki.Worker), b)
+		c := newChild(cfg, home, pki.Peer{Name: name, Role: pki.Worker}, string(pki.Worker), b)
 		c.command = slices.Concat(c.command, []string{"--name", name}, shared)
 		// The spare thread answers the coordinator while the others compute.
 		c.env = append(c.env, "GOMAXPROCS="+strconv.Itoa(threads+1))
@@ -199,7 +204,7 @@ func plan(cfg Config, lease *folder.Lease, layout config.Layout) ([]*child, erro
 	return children, nil
 }
 
-func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []*child) error {
+func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []*child, shares budgets) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -227,13 +232,19 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 	}
 	b := &brood{
 		cfg: cfg, home: home, table: newTable(home), running: &running, giveUp: hopeless,
-		announce: announcer(ctx, cfg.Ended, len(children)), stops: map[string]context.CancelFunc{},
+		announce: announcer(ctx, len(children)), stops: map[string]func(){}, waiting: map[string]bool{},
+		ofWorkers: shares.ofWorkers(cfg.Workers),
 	}
 	running.Go(func() { b.table.keepWritten(ctx) })
 	var names []string
 	for _, c := range children {
-		b.start(ctx, c)
 		names = append(names, c.name)
+	}
+	if shares.together > 0 {
+		children = []*child{lodge(children, shares.together)}
+	}
+	for _, c := range children {
+		b.start(ctx, c)
 	}
 
 	status, err := client.AwaitReady(starting, names)
@@ -255,8 +266,8 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 	return nil
 }
 
-// announcer returns a function that passes news on to tell, and never blocks.
-func announcer(ctx context.Context, tell func(string, error), backlog int) func(string, error) {
+// announcer returns a function that has news told in order, and never blocks.
+func announcer(ctx context.Context, backlog int) func(news func()) {
 	news := make(chan func(), backlog)
 	go func() {
 		for {
@@ -268,9 +279,9 @@ func announcer(ctx context.Context, tell func(string, error), backlog int) func(
 			}
 		}
 	}()
-	return func(name string, why error) {
+	return func(tell func()) {
 		select {
-		case news <- func() { tell(name, why) }:
+		case news <- tell:
 		default:
 		}
 	}

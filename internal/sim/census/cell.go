@@ -89,7 +89,7 @@ func (t *tally) addUp(ctx context.Context, column int, parts [][]byte) error {
 		}
 	}
 	for _, data := range parts {
-		if err := cmp.Or(readColumn(data, enter), ctx.Err()); err != nil {
+		if err := readColumn(ctx, data, enter); err != nil {
 			return err
 		}
 	}

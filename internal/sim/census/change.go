@@ -2,6 +2,7 @@ package census
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -67,7 +68,7 @@ func (h *heading) eachEntry(data []byte, columns int, visit func(column int, e e
 	parts := make([][][]byte, columns)
 	err := h.read(data, parts)
 	for i := 0; i < columns && err == nil; i++ {
-		err = readColumn(parts[i][0], func(t *load.Tries, times int64) {
+		err = readColumn(context.Background(), parts[i][0], func(t *load.Tries, times int64) {
 			visit(i, entry{form{t.Period, t.Weight, times, t.Way}, t.First, t.Last})
 		})
 	}

@@ -1,6 +1,7 @@
 package census
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -135,10 +136,10 @@ func (h *heading) read(data []byte, columns [][][]byte) error {
 	return nil
 }
 
-func readColumn(data []byte, visit func(t *load.Tries, times int64)) error {
+func readColumn(ctx context.Context, data []byte, visit func(t *load.Tries, times int64)) error {
 	var forms []form
 	var t load.Tries
-	for in := (varint.Reader[[]byte]{Rest: data}); len(in.Rest) > 0; {
+	for in := (varint.Reader[[]byte]{Rest: data}); len(in.Rest) > 0 && ctx.Err() == nil; {
 		age := in.UpTo(int64(in.Byte()), len(forms))
 		if age == 0 {
 			forms = append(forms, form{int32(in.Int()), uint32(in.Uint()), int64(in.Uint()), load.Way(in.Byte())})
@@ -151,5 +152,5 @@ func readColumn(data []byte, visit func(t *load.Tries, times int64)) error {
 		}
 		visit(&t, f.times)
 	}
-	return nil
+	return ctx.Err()
 }

@@ -56,7 +56,7 @@ func eachLedger(ctx context.Context, sheets Sheets, most bool, find func(*ledger
 		}
 		l.agenda.Reset(keyset.Span{From: s.Origin, To: s.End}, false)
 		for _, data := range own {
-			if err := readColumn(data, l.enter); err != nil {
+			if err := readColumn(ctx, data, l.enter); err != nil {
 				return err
 			}
 		}

@@ -89,7 +89,9 @@ func (s *Scene) history(met population.Met, client *Player) (*history, error) {
 			return nil, err
 		}
 		if !cache.Opaque {
-			p := &Player{Scene: s, Interrupted: client.Interrupted, Allocate: client.Allocate}
+			p, _ := cachePlayers.Get().(*Player)
+			defer putAway(p)
+			*p = Player{Scene: s, Interrupted: client.Interrupted, Allocate: client.Allocate}
 			p.history = newHistory(s.World)
 			if err := p.Play(cache.Key, &cache.Behaviours[met.Behaviour]); err != nil {
 				return nil, err
@@ -99,4 +101,12 @@ func (s *Scene) history(met population.Met, client *Player) (*history, error) {
 		once.played.Store(true)
 	}
 	return once.history, nil
+}
+
+// cachePlayers holds spare ones. A player is larger than most histories, and its garbage would crowd a small budget.
+var cachePlayers = sync.Pool{New: func() any { return new(Player) }}
+
+func putAway(p *Player) {
+	*p = Player{}
+	cachePlayers.Put(p)
 }
