@@ -96,6 +96,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [promises](promises.md) | Which history checks each promise of model 5, and which promises have none |
 | [cost-of-model-6](cost-of-model-6.md) | What the fixes since d9cac0c3 cost in time |
 | [open-leads](open-leads.md) | What is suspected or weak in model 6, and has no test yet |
+| [cold-start-during-a-removal](cold-start-during-a-removal.md) | Why the others must wait for a replica whose removal was cut short |
 | [promises-of-model-6](promises-of-model-6.md) | Which of the 139 promises a recorded history has checked, and which none has |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |

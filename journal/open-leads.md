@@ -5,12 +5,9 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **The journal**
 
 - Founders that cannot keep their mark, and hear no survivor for 2.5 s, begin again. Replicas that an earlier release removed are called only while a survivor's cluster file lists them.
-- A cold start still waits for a leader whose removal was cut short. Only the command's words changed.
 - During an upgrade, revoking a replica counts keys, and not who is up.
-- A moved coordinator needs every folder copied.
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
-- Once, a play stopped when its large worker was away for 20 s and only a small one was left.
-- Once each, on a crowded machine: a newcomer got no vote in 30 s after an upgrade from 2ef3e40e, and a `remedy` in `TestTheRulesOfAChange` made no progress.
+- Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e.
 
 **Verdicts**
 

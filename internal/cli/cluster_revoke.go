@@ -90,7 +90,11 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 		return revoke, nil
 	}
 	_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{revoke.Member}}))
-	if fault.KindOf(err) == fault.BadInput { // An older replica cannot read that, and goes by the voters' keys alone.
+	isOlder := fault.KindOf(err) == fault.BadInput || fault.KindOf(err) == fault.NotFound
+	if isOlder { // It cannot read that, and goes by the voters' keys alone.
+		if err := m.CheckOtherVoters(ctx, revoke.Member); err != nil {
+			return revoke, err
+		}
 		_, err = m.adopt(m.Roster(ctx))
 	}
 	if err != nil && fault.KindOf(err) != fault.NotFound { // A release without changes of members lacks the route.

@@ -104,6 +104,36 @@ func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
 	}
 }
 
+func TestAPlayThatFailsOnTheWorkersLeftWaitsForOneThatRestarts(t *testing.T) {
+	p, pop := echoingStorm.Load(t)
+	for _, returns := range []bool{true, false} {
+		inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+			wire := tripwire{freezes: true, trip: func() { c.node("large").stop() }}
+			c.startWorkerBy("large", worker.Config{Name: "large", Instance: "first"}, c.dialer(wire.serve))
+			c.awaitWorkers(1)
+			c.submit("storm", p, pop, 1)
+			time.Sleep(10 * time.Second)
+			spoiler := tripwire{trip: func() {}, holds: func(m link.Message) bool {
+				if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Cue != nil {
+					m.Assign.Play = new(*m.Assign.Play)
+					m.Assign.Play.Cue = []byte("none")
+				}
+				return false
+			}}
+			c.startWorkerBy("small", worker.Config{Name: "small", Instance: "small"}, c.dialer(spoiler.serve))
+			time.Sleep(20 * time.Second)
+			if returns {
+				c.startWorker("large")
+				c.finish("storm")
+			}
+			c.until("the end", func() bool { return !c.run("storm").Pending() })
+			if run := c.run("storm"); (run.Halted == "") != returns {
+				t.Errorf("the worker returns: %t; halted: %q", returns, run.Halted)
+			}
+		})
+	}
+}
+
 // A command waits for as long as a coordinator says that it is computing.
 func TestAPlayWithoutWorkersIsNotComputing(t *testing.T) {
 	p, pop := echoingStorm.Load(t)

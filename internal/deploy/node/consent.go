@@ -6,6 +6,8 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/service"
 )
 
 // CheckOtherCoordinator refuses to do without the named node, if it is a coordinator and no other one answers.
@@ -23,6 +25,29 @@ func (c *Client) CheckOtherCoordinator(ctx context.Context, name string) error {
 	}
 	return fault.Refusedf("no run would be computed without %s, since no other coordinator answers", name).
 		WithFix("first start another")
+}
+
+// CheckOtherVoters refuses to do without a replica, unless a majority says that it is well. It stands in for the check
+// of a leader whose release has none.
+func (c *Client) CheckOtherVoters(ctx context.Context, name string) error {
+	_, reports := inquire(ctx, c.surveys, c.directory)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return checkVoters(reports, name)
+}
+
+func checkVoters(reports []selfReport, spared string) error {
+	var voters, able []string
+	for _, r := range reports {
+		if r.Voter {
+			voters = append(voters, r.Name)
+		}
+		if r.Name != spared && r.Up && !r.Recovering && (r.Condition == "" || r.Condition == service.OtherRelease) {
+			able = append(able, r.Name)
+		}
+	}
+	return replica.CheckQuorum(voters, func(name string) bool { return slices.Contains(able, name) })
 }
 
 // CheckReleases refuses a change while a node is known to run another release.

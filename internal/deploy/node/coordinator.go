@@ -80,6 +80,7 @@ func (c coordinatorPart) run(ctx context.Context) error {
 	defer c.jury.dismiss()
 	go c.follow(ctx, rereadAfter)
 	go c.keepTelling(ctx)
+	go c.tellMove(ctx)
 	go c.followPeers(ctx)
 	return c.Run(ctx)
 }

@@ -89,6 +89,7 @@ func newReplica(f *frame) (part, error) {
 		return api.Statement{Keys: r.kept.keys(), Recovering: !log.Status().CaughtUp, Members: r.announcement()}
 	}, r.surveys, log.Peers)
 	api.MountJournal(f.mux, store)
+	f.mux.Handle("POST "+movedPath, wire.Allow(pki.Coordinator), r.hearMove)
 	api.MountComputing(f.mux, store, r.computing.hear)
 	compute := api.NewComputeClient(r.compute, r.directory.Coordinators())
 	compute.Follow(r.directory.Coordinators)
