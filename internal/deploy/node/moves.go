@@ -35,6 +35,9 @@ func (r *replicaPart) hearMove(_ http.ResponseWriter, request *http.Request) err
 	if err := wire.ReadJSON(request, &told); err != nil {
 		return err
 	}
+	if err := r.log.Barrier(request.Context()); err != nil {
+		return err
+	}
 	layout, name := r.directory.Layout().Clone(), wire.Caller(request.Context()).Name
 	own, listed := layout.Find(name)
 	if !listed {
