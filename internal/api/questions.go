@@ -28,7 +28,9 @@ type Question struct {
 	Owners   *analysis.OwnersQuery `json:"owners,omitempty"`
 	Diff     *analysis.DiffQuery   `json:"diff,omitempty"`
 	Verdicts *export.Filter        `json:"verdicts,omitempty"`
-	Format   export.Format         `json:"format"`
+	// Resolver names one to explain.
+	Resolver string        `json:"resolver,omitempty"`
+	Format   export.Format `json:"format"`
 }
 
 // An Answerer writes nothing if the question is bad.
@@ -59,6 +61,7 @@ func MountQuestions(mux *wire.Mux, s service.Service, ask Answerer) {
 	mount("owners", summaries, aboutOwners)
 	mount("diff/{other}", summaries, aboutChanges)
 	mount("verdicts", downloads, aboutVerdicts)
+	handle(mux, "GET /v1/runs/{run}/explain", wire.Allow(pki.People()...), explain(s, ask), "resolver")
 }
 
 // questionLines keeps downloads, which last as long as their clients like, from holding up the other questions.
@@ -158,6 +161,9 @@ func AnswerFrom(blobs jobs.Blobs, compute service.Compute) Answerer {
 			if err != nil {
 				return err
 			}
+		}
+		if q.Resolver != "" && len(runs) == 1 {
+			return q.explain(ctx, w, runs[0], blobs, compute)
 		}
 		return q.answer(ctx, w, runs)
 	}

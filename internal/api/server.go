@@ -11,7 +11,6 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 	"halvard.example/rollcall/report"
@@ -22,6 +21,9 @@ const maxRequestBytes = 32 << 20
 
 // blocksBytes is about what a node holds to pass on the verdict blocks of one phase.
 const blocksBytes = 16 << 20
+
+// A route that reads a run's shares answers so many requests at once, each of which takes about so much.
+const replaysAtOnce, replayBytes = 16, 16 << 20
 
 // These wrap lists, so that every JSON body is an object.
 type (
@@ -98,12 +100,7 @@ func mountLargeReads(mux *wire.Mux, readers wire.Rule, s service.Service) {
 		shares, err := s.Shares(r.Context(), r.PathValue("run"))
 		return joinBlobs(shares), err
 	})
-	story := answer(func(r *http.Request) (*engine.Story, error) {
-		return s.Explain(r.Context(), r.PathValue("run"), r.FormValue("resolver"))
-	})
-	replays := newLine(16, 16<<20)
-	handle(mux, "GET /v1/runs/{run}/cutoffs", readers, replays.admit(shares))
-	handle(mux, "GET /v1/runs/{run}/explain", readers, replays.admit(story), "resolver")
+	handle(mux, "GET /v1/runs/{run}/cutoffs", readers, newLine(replaysAtOnce, replayBytes).admit(shares))
 	mountBlobs(mux, readers, s)
 }
 

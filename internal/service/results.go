@@ -201,15 +201,23 @@ func (l *Local) firstShares(ctx context.Context, run journal.Run, phases int) (s
 func (l *Local) sealedShares(ctx context.Context, run journal.Run, phase int) (engine.Shares, error) {
 	hash := run.Phases[phase].Latest().SharesHash
 	return l.shares.Await(ctx, hash, func() (engine.Shares, error) {
-		shares, err := l.store.Blob(ctx, hash)
-		if fault.KindOf(err) == fault.NotFound {
-			shares, err = l.compute.Shares(ctx, run.Inputs, phase, hash)
-		}
-		if err == nil && journal.Hash(shares) != hash {
-			return nil, fmt.Errorf("the shares of phase %s do not match their seal", run.Phases[phase].Step)
-		}
-		return shares, err
+		return FetchShares(ctx, l.store, l.compute, run, phase)
 	})
+}
+
+// FetchShares returns those of a phase that has a seal or a forecast.
+func FetchShares(
+	ctx context.Context, blobs jobs.Blobs, compute Compute, run journal.Run, phase int,
+) (engine.Shares, error) {
+	hash := run.Phases[phase].Latest().SharesHash
+	shares, err := blobs.Blob(ctx, hash)
+	if fault.KindOf(err) == fault.NotFound {
+		shares, err = compute.Shares(ctx, run.Inputs, phase, hash)
+	}
+	if err == nil && journal.Hash(shares) != hash {
+		return nil, fmt.Errorf("the shares of phase %s do not match their seal", run.Phases[phase].Step)
+	}
+	return shares, err
 }
 
 // findPhase returns the index of the phase that a step begins, or suggests the step that was meant.
