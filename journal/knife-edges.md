@@ -12,3 +12,12 @@ The first 600 had 13 missed failures. In all of them the model had drawn the hou
 | 1122, 1140, 1219, 1297, 1685, 1985 | The lab asks once an hour at most, so each fetch comes a little later than the model's, and that adds up. | Asked every two minutes, none is missed. `TestNoFailureIsMissedOfAProgramThatIsAskedOften` keeps two. |
 
 `TestNoGoRestsOnAFailureThatWasMissedOnTheEdges` has 13 of the last 14. Case 1122 is still a `go`: its cache fails only if nobody asks it for an hour, and the model's resolvers are always asked.
+
+Cases 3000 to 3999, at 47d875cd, had 14. Each was run again with a query every two minutes. That test has 13 of these too, and 3771 is a `go` as 1122 is. In seven of the 13, the phase is no `go` for another reason.
+
+| Cases | Likely cause |
+|---|---|
+| 3096, 3233, 3603, 3649, 3771, 3773, 3902 | The lab's hourly queries: none was missed again. |
+| 3555, 3834, 3885, 3966, 3996 | BIND's stored probe. The root's log shows it in 3996. |
+| 3467 | A static Knot's probes |
+| 3740 | An Unbound cache draws each probe's jitter anew, and its client inherits that hour. |

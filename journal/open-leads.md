@@ -11,7 +11,8 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **Verdicts**
 
-- Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers rests on at most 16 lotteries.
+- Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
+- `TestWithholdingAnyLife` fails for the cases 8200371, 8200877, 8201072 and 8202075, in which `unknown` becomes `validates` with a later observation, and for 8202415, whose observed image is probably false. None is traced.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
 

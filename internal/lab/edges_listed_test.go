@@ -28,10 +28,11 @@ func decisionsOf(t *testing.T, s Scenario) []report.Phase {
 	return phases
 }
 
-// In these scenarios a real program has failed in a phase in which the model's validates.
+// In these scenarios a real program has failed in a phase in which the model's resolver validates.
 func TestNoGoRestsOnAFailureThatWasMissedOnTheEdges(t *testing.T) {
 	for number, phase := range map[uint64]int{
 		1092: 1, 1140: 0, 1219: 1, 1278: 1, 1284: 0, 1297: 1, 1398: 0, 1576: 1, 1654: 1, 1685: 2, 1776: 2, 1830: 1, 1985: 1,
+		3096: 1, 3233: 0, 3467: 1, 3555: 1, 3603: 0, 3649: 1, 3740: 0, 3773: 1, 3834: 0, 3885: 1, 3902: 0, 3966: 0, 3996: 1,
 	} {
 		if p := decisionsOf(t, onEdge(rig.Releases[0], number))[phase]; p.Decision == report.Go {
 			t.Errorf("scenario %d: %s", number, p.Reason())

@@ -13,3 +13,5 @@
 **Cost.** A second census for plans with `tcp_connections`.
 
 At first the plain scheduler took the second of the first lottery on trust. It still takes it from the engine, which may begin early for unknown load or a thinned census. But `reference.IsStrainedBefore` now counts the connections itself, and fails the comparison if that second is too late.
+
+After the first overload, a burst that would fit still meets the rate. That stays a known issue. Counting connections in the play would make each share depend on earlier seconds, which the play finds out of order. Later spans without a lottery could be checked only after the play, when earlier phases are already sealed. Neither was built.
