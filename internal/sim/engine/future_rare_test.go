@@ -58,3 +58,19 @@ keys: {K1: {algorithm: ED25519}}, initial: {publish: [K1], sign: [K1]}}`,
 		t.Error("the plan is refused")
 	}
 }
+
+// Counted backwards from the origin, a clock that loses time was once far ahead.
+func TestThePlansEndReachesNoPhaseThroughADriftingClock(t *testing.T) {
+	p, pop := populationtest.Case{
+		Plan: `{start: 2030-01-01, end: 9d, steps: [{id: one, at: 2d}, {id: two, at: 3d}],
+sites: [{name: a, udp_per_second: 2}],
+zone: {dnskey_ttl: 3h, signature_validity: 37d20h, resign_every: 37d12h, zsk: {algorithm: ED25519}},
+keys: {K1: {algorithm: ED25519}}, initial: {publish: [K1], sign: [K1]}}`,
+		Groups: `{profiles: {loud: {base: bind, user_query_gap: 1s, bogus_ttl: 0s, retry_when_failing: 1s}},
+groups: [{name: cache, count: 9, software: loud, updates: manual, anchors: [other], forwarding: strict},
+{name: box, count: 30, software: unbound, upstream: cache, clock_drift_ppm: {uniform: [-100000, 0]}}]}`,
+	}.Load(t)
+	if !(outcome{pop: pop, seed: 1, budget: 1}).under(t, p).compareWithFuture(t, "the plan ends", p.Steps[1].At) {
+		t.Error("the plan is refused")
+	}
+}

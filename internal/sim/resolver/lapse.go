@@ -210,7 +210,7 @@ func (r *Resolver) tooOld(b *population.Behaviour, c *clock) (spans []keyset.Spa
 		from := max(c.accepts(set).To, next.From+w.fastest)
 		lingers := r.lingersAbove(set.TTL, from)
 		to := min(next.From+w.slowest+lingers, set.Expiration+c.late+1)
-		if lingers > 0 && from < min(to, c.accepts(next).To) {
+		if lingers > 0 && from < min(to, c.accepts(next).To) && to+retry > w.Origin {
 			spans = append(spans, keyset.Span{From: from, To: to + retry})
 		}
 	}
