@@ -233,3 +233,14 @@ func TestALackThatIsRepeatedStaysInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestSoftwareForEverySourceIsMarkedAsAssumed(t *testing.T) {
+	options := optionsFor(rolloverPlan(t))
+	options.Fields, options.Table = given{"software": "bind"}, map[string]given{"b": {"software": "knot"}}
+	log := saveWithKeys(t, "log", "2027-01-01 a $OLDTAG\n2027-01-01 b $OLDTAG\n")
+	for _, row := range must.Have(importer.ReadSignals([]string{log}, options)).Rows {
+		if strings.Contains(row.Cells["assumed"], "software") != (row.ID == "a") {
+			t.Errorf("got %v", row)
+		}
+	}
+}

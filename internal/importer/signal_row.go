@@ -91,6 +91,9 @@ func (im *signalImport) describeSources(log *signals.Log) (counts map[string]int
 				return nil, err
 			}
 			cells = im.sourceCells(streaks, given)
+			if given["software"] != "" && im.Table[source]["software"] == "" {
+				cells.assume("software")
+			}
 			if !listed {
 				shared[string(key)] = cells
 			}

@@ -6,7 +6,7 @@ Found by: reading the code.
 
 **Cause.** `software` was an exception to the rule that a signal's settings are guesses.
 
-**Fix.** The exception is gone.
+**Fix.** The importer lists such a value under `assumed`, and it stands only against another guess. A first attempt also took the software in a table of sources for a guess.
 
 **Test.** `TestSoftwareThatWasSetOnSignalsOutranksNoOther`.
 

@@ -23,6 +23,7 @@ const (
 	assumedTCP
 	assumedEDNS
 	AssumedPath
+	assumedSoftware
 )
 
 func listedIn(stored string) (names Assumed) {
@@ -32,7 +33,7 @@ func listedIn(stored string) (names Assumed) {
 	items, _ := value.Split(make([]string, 0, 8), value.OpList, stored)
 	for _, item := range items {
 		if in := value.CursorAt(item); value.Op(in.Byte()) == value.OpNumber {
-			names |= 1 << in.Small(11)
+			names |= 1 << in.Small(12)
 		}
 	}
 	return names
@@ -65,7 +66,7 @@ func (names Assumed) openIn(row *value.Row) Assumed {
 		}
 	}
 	return names &^ (format2Undated | format2Logged | format2Signal |
-		assumedTCP | assumedEDNS)
+		assumedTCP | assumedEDNS | assumedSoftware)
 }
 
 // leavesUpdatesUnsaid reports whether a row is opaque only for other reasons than how it updates.

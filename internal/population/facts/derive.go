@@ -105,7 +105,9 @@ func (w *World) Derive(r Record) Derived {
 		d.setWays(ways)
 	}
 	stated := d.stated(r.Facts)
-	isLook := func(f Fact) bool { return f.isLook() || f.Field == value.SeenBefore }
+	isLook := func(f Fact) bool {
+		return (f.isLook() || f.Field == value.SeenBefore) && (!f.Retracted || f.Row == ofRegistered || f.Row == 0)
+	}
 	switch {
 	case r.Registered != nil && !d.signalled && !slices.ContainsFunc(r.Facts, isLook) &&
 		!r.Registered.isSignal() && (d.lastLook == nil || !d.lastLook.isUndated()):

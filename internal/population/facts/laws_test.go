@@ -207,8 +207,8 @@ func TestASilentProgramKeepsTheSignalsOfTheOneBefore(t *testing.T) {
 
 func TestSoftwareThatWasSetOnSignalsOutranksNoOther(t *testing.T) {
 	t.Parallel()
-	for _, source := range []string{"signal", "traffic"} {
-		row := "id,source,observed_at,anchors,software\na," + source + ",60d,K1 K2,unbound"
+	for _, source := range []string{"signal,software", "traffic,"} {
+		row := "id,source,assumed,observed_at,anchors,software\na," + source + ",60d,K1 K2,unbound"
 		if got := verdicts(t, after(t, "id,software\na,powerdns", row)); got != "fails fails" {
 			t.Errorf("after a row from %s it %s", source, got)
 		}
@@ -221,5 +221,23 @@ func TestAWayOfUpdatingFromATableOfSignalsHasAPast(t *testing.T) {
 		"id,observed_at,updates\na,185d,automatic")
 	if got := verdicts(t, pop); strings.Contains(got, "validates") {
 		t.Errorf("it %s", got)
+	}
+}
+
+func TestDatedCandidatesWithoutKeysAreNoLook(t *testing.T) {
+	t.Parallel()
+	pop := after(t, "id,state,restarts\na,lost,90d", state+"60d,K1 K2",
+		"id,observed_at,updates,candidates\n"+`a,95d,opaque,"[{edns: 1400}, {edns: 4096}]"`)
+	if got := verdicts(t, pop); got != "fails fails" {
+		t.Errorf("it %s", got)
+	}
+}
+
+func TestARetractedLookLeavesNoTraceInTheCandidates(t *testing.T) {
+	t.Parallel()
+	const said = "id,updates,candidates\n" + `a,opaque,"[{observed_at: null}, {updates: manual}]"`
+	want := written(t, after(t, unbound, said))
+	if got := written(t, after(t, unbound, said, signal+"20d,K1", "-"+signal+"20d,K1")); got != want {
+		t.Errorf("it is\n%s, not\n%s", got, want)
 	}
 }

@@ -53,7 +53,7 @@ func (d *derivation) observe(ways []value.Row) (observed []value.Row) {
 
 // looksFor returns the facts about a way's keys. What a candidate says replaces only the look that it came with.
 func (d *derivation) looksFor(way *value.Row) []Fact {
-	if !slices.ContainsFunc(lookFields[:], func(f int) bool { return way[f] != "" }) {
+	if !givesLook(way) {
 		return d.facts
 	}
 	stated := d.latest[value.Updates]

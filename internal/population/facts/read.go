@@ -79,7 +79,8 @@ func (w *World) read(facts []Fact, row *Row) []Fact {
 func (row *Row) onlyDatesSettings(look *Fact, facts []Fact) bool {
 	isSetting := func(f Fact) bool { return !f.isLook() && !f.isTimeless() }
 	return row.Partial && look.Field == fieldKeys && look.Source == Operator && look.Value == "" && look.With == "" &&
-		row.Row[value.Candidates]+row.Row[value.SeenBefore] == "" && slices.ContainsFunc(facts, isSetting)
+		row.Row[value.SeenBefore] == "" && !mayGiveLooks(row.Row[value.Candidates]) &&
+		slices.ContainsFunc(facts, isSetting)
 }
 
 // dateOfLook returns noDate for a look that has none. A hold-down cannot have been seen before it began.
@@ -111,6 +112,13 @@ func (r *reading) setting(field uint8, stored string) {
 	case value.Users:
 		if AssumedIn(r.row)&AssumedVolume != 0 {
 			r.add(field, stored, byVolume)
+		} else {
+			r.add(field, stored, "")
+		}
+	case value.Software: // Only the table of an import of signals speaks of one source.
+		isSet := r.row[value.Source] == trafficSource || listedIn(r.row[value.Assumed])&assumedSoftware != 0
+		if r.source == Signal && isSet {
+			r.add(field, stored, wasSet)
 		} else {
 			r.add(field, stored, "")
 		}

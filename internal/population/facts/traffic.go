@@ -37,7 +37,7 @@ func (f *Fact) isGuess() bool {
 	if field == value.Site { // Captures can show that it asks several, but not that it could reach no other.
 		return f.Value != value.Default
 	}
-	return shownByTraffic[field] == 0 || f.With == wasSet
+	return shownByTraffic[field] == 0 && field != value.Software || f.With == wasSet
 }
 
 // dropHopefulGuesses keeps traffic from confining a resolver to one site, or from shortening its TTLs, where another

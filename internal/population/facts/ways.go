@@ -58,6 +58,15 @@ func standsForForwarder(way *value.Row) bool {
 // lookFields are those that say what was seen of the keys, and when.
 var lookFields = [...]int{value.ObservedAt, value.Anchors, value.Learned, value.SeenBefore}
 
+func givesLook(way *value.Row) bool {
+	return slices.ContainsFunc(lookFields[:], func(f int) bool { return way[f] != "" })
+}
+
+func mayGiveLooks(candidates string) bool {
+	ways, plain := waysIn(candidates)
+	return !plain || slices.ContainsFunc(ways, func(way value.Row) bool { return givesLook(&way) })
+}
+
 func clearLook(way *value.Row) {
 	for _, f := range lookFields {
 		way[f] = ""

@@ -275,7 +275,7 @@ var assumedField = newAssumedField()
 func newAssumedField() *Kind {
 	// observed_at, seen_before and signal gave a row's source in format 2.
 	name := choice("users", "updates", "upstream", "learned", "drop-ins", "observed_at", "seen_before", "signal",
-		"volume", "tcp", "edns", "path")
+		"volume", "tcp", "edns", "path", "software")
 	name.Draws[OpMix] = nil
 	return &Kind{Item: name, Max: MaxItems, example: "[users, upstream]"}
 }
