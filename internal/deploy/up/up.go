@@ -236,18 +236,9 @@ func supervise(ctx context.Context, cfg Config, home *folder.Folder, children []
 		ofWorkers: shares.ofWorkers(cfg.Workers),
 	}
 	running.Go(func() { b.table.keepWritten(ctx) })
-	var names []string
-	for _, c := range children {
-		names = append(names, c.name)
-	}
-	if shares.together > 0 {
-		children = []*child{lodge(children, shares.together)}
-	}
-	for _, c := range children {
-		b.start(ctx, c)
-	}
-
-	status, err := client.AwaitReady(starting, names)
+	status, err := b.startAll(ctx, children, shares.together, func(names []string) (service.Status, error) {
+		return client.AwaitReady(starting, names)
+	})
 	client.Close()
 	if ctx.Err() != nil {
 		return nil
