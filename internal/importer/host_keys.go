@@ -59,9 +59,11 @@ func (im *inventoryImport) cameWithKeys(r *host.Resolver) bool {
 		name, err := im.OfTag(tag)
 		return err == nil && name != ""
 	}
-	hasOwnKeys := im.Plan != nil && !slices.ContainsFunc(im.Plan.Initial.Established(), func(name string) bool {
-		return !im.Plan.Keys[name].Real()
-	})
+	// A stored state shows that it has got hold of the keys somehow, perhaps from a build of its own.
+	hasOwnKeys := r.State == nil && im.Plan != nil &&
+		!slices.ContainsFunc(im.Plan.Initial.Established(), func(name string) bool {
+			return !im.Plan.Keys[name].Real()
+		})
 	private := hasOwnKeys || host.Surroundings{Root: im.Root}.HasPrivateRoot()
 	return r.BuiltIn && (!private || slices.ContainsFunc(publicTags, isNamed))
 }

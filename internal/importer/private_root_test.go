@@ -96,6 +96,7 @@ func TestHintsMustBeOfUseToTheProgram(t *testing.T) {
 	const ns, a = ". 60 NS a.root.\n", "A.Root. 60 A 10.0.0.1\n"
 	for hints, opaque := range map[string]bool{
 		"; ours\n" + ns + a: false, a: true, "# ours\n" + ns + a: true, ". 60 NS b.root.\n" + a: true,
+		a + ns: true, ns + "a.root. IN 60 A 10.0.0.1\n": true, ns + "a.root. 0 A 10.0.0.1\n": true,
 		"\ufeff" + ns + a: true, ns + "a.root. 60 AAAA fd00::1\n": true,
 	} {
 		row := importArchive(t, "-- a/own.hints --\n"+hints+"-- a/unbound.conf --\nserver:\nroot-hints: own.hints\n"+

@@ -120,3 +120,16 @@ func TestACopyOrAnExtractIsRefusedAtAnySite(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoFilesOfASiteShareNoPackets(t *testing.T) {
+	var a, b packets
+	for hours := range 4 {
+		both := asks(float64(hours), "10.0.0.2", ".")
+		a = append(a, both, asks(float64(hours), "10.0.0.1", "."))
+		b = append(b, both, asks(float64(hours), "10.0.0.3", "."))
+	}
+	files := []traffic.File{atSite(t, "north", a...), atSite(t, "north", b...)}
+	if _, err := traffic.Read(t.Context(), files, []uint16{capture.Port}); err == nil {
+		t.Error("the shared packets count twice")
+	}
+}

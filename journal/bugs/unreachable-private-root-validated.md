@@ -10,4 +10,4 @@ Found by: a comparison of `import state` with the real programs.
 
 **Test.** `TestHintsMustBeOfUseToTheProgram`, `TestEachProgramFindsItsWayToAPrivateRoot`. The older tests had hints without NS records, which no program takes.
 
-**Cost.** PowerDNS does take a byte order mark, but is `unknown` with one too. Knot's guard was not tried on the real program.
+**Cost.** Hints that any one program cannot use make every program `unknown`. So does Knot's guard, although a real Knot with it still fetched the key set when tried once.

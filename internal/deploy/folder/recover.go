@@ -63,14 +63,15 @@ func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
 			_ = os.RemoveAll(filepath.Join(dir, draftFolder)) // The next recovery removes it too.
 		}
 	}()
-	best, err := f.furthest(s, dirs)
-	if err == nil {
-		s.Layout, err = f.layoutOf(best, s.Layout, r.DryRun)
-	}
+	survivors, err := f.survivors(s, dirs)
 	if err != nil {
 		return result, err
 	}
-	s.Layout = nextEra(s.Layout)
+	best, layout, err := f.heir(survivors, s.Layout, r.DryRun)
+	if err != nil {
+		return result, err
+	}
+	s.Layout = nextEra(layout)
 	result = Recovered{From: best.Name, Data: best.dir}
 	ledger := journal.NewLedger()
 	err = replica.Refound(best.draft, s.ReplicaIdentity(f.Cluster(), best.Name), ledger, func() ([][]byte, error) {
@@ -89,21 +90,30 @@ func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
 	return result, f.reissueReplicas(s, journal.KeysOf(ledger.Revocations()))
 }
 
-// layoutOf adds the changes of members that a survivor has saved, and of which the folder has not heard.
-func (f *Folder) layoutOf(best survivor, known config.Layout, dryRun bool) (config.Layout, error) {
+// heir returns the survivor whose draft has the longest log. Its layout adds the changes of members in that log of
+// which the folder has not heard. If those remove the log's owner, another survivor takes the log, or else it stays.
+func (f *Folder) heir(all []survivor, known config.Layout, dryRun bool) (survivor, config.Layout, error) {
+	best := slices.MaxFunc(all, func(a, b survivor) int { return a.Compare(b.Survivor) })
 	roster, err := replica.RosterIn(best.draft, journal.NewLedger())
-	switch {
-	case err != nil || best.Era != known.Era || roster.Version <= known.Changes:
-		return known, err
-	case dryRun:
-		return known.With(roster), nil
+	members := slices.DeleteFunc(append([]survivor{best}, all...), func(s survivor) bool {
+		return slices.Contains(roster.Former, s.Name)
+	})
+	if err != nil || best.Era != known.Era || roster.Version <= known.Changes || len(members) == 0 {
+		return best, known, err
 	}
-	return f.Adopt(roster)
+	heir := members[0]
+	if heir.dir != best.dir {
+		// The folder must not adopt the removal yet, or a repeat would pass over the longest log.
+		return heir, known.With(roster), cmp.Or(os.RemoveAll(heir.draft), replica.Copy(best.dir, heir.draft))
+	}
+	if !dryRun {
+		_, err = f.Adopt(roster)
+	}
+	return heir, known.With(roster), err
 }
 
-// furthest copies each survivor, and returns the one whose log goes furthest.
-func (f *Folder) furthest(s state, dirs []string) (best survivor, _ error) {
-	sound := 0
+// survivors copies each survivor, and returns those that have a log.
+func (f *Folder) survivors(s state, dirs []string) (sound []survivor, _ error) {
 	for _, dir := range dirs {
 		found, err := copySurvivor(dir)
 		_, listed := s.Find(found.Name)
@@ -111,24 +121,21 @@ func (f *Folder) furthest(s state, dirs []string) (best survivor, _ error) {
 		case !s.Remote && (isUnusable(dir, err) || fault.KindOf(err) == fault.NotFound):
 		case fault.KindOf(err) == fault.NotFound && setAside(dir): // An interrupted recovery found a better one.
 		case err != nil:
-			return best, err
+			return nil, err
 		case found.Cluster != f.Cluster() || found.Era < s.Era || !listed:
-			return best, fault.BadInputf("%s is not the folder of a replica that this cluster has now", dir)
+			return nil, fault.BadInputf("%s is not the folder of a replica that this cluster has now", dir)
 		case !found.Empty():
-			sound++
-			if found.Compare(best.Survivor) > 0 {
-				best = found
-			}
+			sound = append(sound, found)
 		}
 	}
 	switch {
-	case sound == 0:
-		return best, fault.Refusedf("no replica's journal is left").WithFix("use `rollcall restore` with a backup")
-	case !s.Remote && 2*sound > len(s.Replicas):
-		return best, fault.Refusedf("%d of the %d replicas have their journals, so no majority is lost",
-			sound, len(s.Replicas)).WithFix("empty the data folders of the others, which then catch up")
+	case len(sound) == 0:
+		return nil, fault.Refusedf("no replica's journal is left").WithFix("use `rollcall restore` with a backup")
+	case !s.Remote && 2*len(sound) > len(s.Replicas):
+		return nil, fault.Refusedf("%d of the %d replicas have their journals, so no majority is lost",
+			len(sound), len(s.Replicas)).WithFix("empty the data folders of the others, which then catch up")
 	}
-	return best, nil
+	return sound, nil
 }
 
 // asideName, followed by the new era, is what a recovery calls each old file.

@@ -34,14 +34,14 @@ func TestARecoveryKeepsARemovalOfWhichTheFolderNeverHeard(t *testing.T) {
 	c.healthy(t)
 	layout := filepath.Join(dir, "layout.json")
 	before := must.Have(os.ReadFile(layout))
-	start(t, "cluster", "remove", dir, "replica-5").expect(t, 0)
+	start(t, "cluster", "remove", dir, "replica-1").expect(t, 0)
 	c.stop(syscall.SIGTERM)
 	must.Have(0, os.WriteFile(layout, before, 0o600))
-	for _, name := range []string{"replica-2", "replica-3", "replica-4", "replica-5"} {
+	for _, name := range []string{"replica-3", "replica-4", "replica-5"} { // The removed one keeps its disk.
 		must.Have(0, os.RemoveAll(filepath.Join(dir, "nodes", name)))
 	}
 	start(t, "cluster", "recover", dir, "--note=fire").expect(t, 0)
-	if after := must.Have(must.Have(folder.Open(dir)).Layout()); !slices.Contains(after.Removed, "replica-5") {
+	if after := must.Have(must.Have(folder.Open(dir)).Layout()); !slices.Contains(after.Removed, "replica-1") {
 		t.Errorf("the layout is %+v", after)
 	}
 	start(t, "runs", startUp(t, dir).flag).expect(t, 0)

@@ -30,7 +30,8 @@ func (s *Sample) add(hash uint64) {
 }
 
 // Extracts returns, for each sample whose file only repeats packets of a larger or earlier one, that one.
-func Extracts(samples []Sample) map[int]int {
+// With inPart, it may have other packets too.
+func Extracts(samples []Sample, inPart bool) map[int]int {
 	const several = 3
 	order := make([]int, len(samples))
 	for i := range order {
@@ -50,7 +51,7 @@ func Extracts(samples []Sample) map[int]int {
 		}
 		for first, n := range shared {
 			tooHigh := func(hash uint64) bool { return !samples[first].keeps(hash) }
-			if n >= several && n == len(slices.DeleteFunc(slices.Clone(samples[i].Hashes), tooHigh)) {
+			if n >= several && (inPart || n == len(slices.DeleteFunc(slices.Clone(samples[i].Hashes), tooHigh))) {
 				of[i] = first
 			}
 		}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -46,26 +47,26 @@ type rootHints struct {
 	servers []Endpoint
 }
 
-// parseHints returns the servers of the root's NS records, or none if the text is no zone file.
+// classBeforeTTL is allowed in a zone file, but Unbound does not start with it.
+var classBeforeTTL = regexp.MustCompile(`(?im)^[^;\n]*\sIN[ \t]+\d`)
+
+// parseHints returns the servers that every program would find: live addresses that follow their NS record.
 func parseHints(text string) (hints rootHints) {
-	addresses := map[string][]Endpoint{}
 	parser := dns.NewZoneParser(strings.NewReader(text), ".", "")
-	parser.SetDefaultTTL(0)
+	parser.SetDefaultTTL(1)
 	for record, ok := parser.Next(); ok; record, ok = parser.Next() {
-		switch header := record.Header(); {
+		header := record.Header()
+		isAddress := header.Rrtype == dns.TypeA || header.Rrtype == dns.TypeAAAA
+		switch {
+		case header.Class != dns.ClassINET || header.Ttl == 0:
 		case header.Rrtype == dns.TypeNS && header.Name == ".":
 			hints.names = append(hints.names, dns.CanonicalName(dns.Field(record, 1)))
-		case header.Rrtype == dns.TypeA || header.Rrtype == dns.TypeAAAA:
-			name := dns.CanonicalName(header.Name)
-			addresses[name] = append(addresses[name], ParseEndpoint(dns.Field(record, 1), DNSPort))
+		case isAddress && slices.Contains(hints.names, dns.CanonicalName(header.Name)):
+			hints.servers = append(hints.servers, ParseEndpoint(dns.Field(record, 1), DNSPort))
 		}
 	}
-	if parser.Err() != nil {
+	if parser.Err() != nil || classBeforeTTL.MatchString(text) {
 		return rootHints{}
-	}
-	for _, name := range hints.names {
-		hints.servers = append(hints.servers, addresses[name]...)
-		delete(addresses, name)
 	}
 	return hints
 }
@@ -109,7 +110,7 @@ func (r *reading) checkHints() rootHints {
 		case file.oddity != "":
 			r.doubtf("%s", file.misread())
 		case len(found.servers) == 0:
-			r.doubtf("%s is no zone file with the root's NS records and their addresses", file.name)
+			r.doubtf("%s lacks the usual form: each NS record of the root, and then its addresses", file.name)
 		default:
 			hints = found
 		}

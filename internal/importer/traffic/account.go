@@ -42,22 +42,26 @@ func (t *Traffic) account(files []File) error {
 		}
 		t.leaveOutServers(i, bySite[site.Name])
 	}
-	return t.refuseExtracts()
+	return refuseExtracts(t.Files, false)
 }
 
-// refuseExtracts looks for the same packets in any two files, also of two sites.
-func (t *Traffic) refuseExtracts() error {
+// refuseExtracts looks for the same packets in any two files.
+func refuseExtracts(files []capture.Summary, inPart bool) error {
 	var samples []capture.Sample
-	for _, file := range t.Files {
+	for _, file := range files {
 		samples = append(samples, file.Sample)
 	}
-	extracts := capture.Extracts(samples)
+	extracts := capture.Extracts(samples, inPart)
 	if len(extracts) == 0 {
 		return nil
 	}
 	i := slices.Min(slices.Collect(maps.Keys(extracts)))
-	return fault.BadInputf("the capture has the same queries as %s", t.Files[extracts[i]].File).At(t.Files[i].File, 0).
-		WithFix("leave out the copy or extract")
+	return sameQueries(files[i], files[extracts[i]])
+}
+
+func sameQueries(file, other capture.Summary) error {
+	return fault.BadInputf("the capture holds some of the same queries as %s", other.File).At(file.File, 0).
+		WithFix("leave one out, or cut off the time that they share, as with `editcap -A`")
 }
 
 func some(names []string) string {
@@ -78,8 +82,7 @@ func (s *Site) cover(files []capture.Summary) error {
 	for i, file := range giving {
 		for _, other := range giving[:i] {
 			if shareQueries(file, other) {
-				return fault.BadInputf("the capture holds some of the same queries as %s", other.File).At(file.File, 0).
-					WithFix("leave one out, or cut off the time that they share, as with `editcap -A`")
+				return sameQueries(file, other)
 			}
 		}
 		s.Covered = s.Covered.With(file.Covered)
@@ -87,7 +90,7 @@ func (s *Site) cover(files []capture.Summary) error {
 			s.withTCP = s.withTCP.With(file.Covered)
 		}
 	}
-	return nil
+	return refuseExtracts(giving, true)
 }
 
 // shareQueries reports whether two files have just the same queries in some second. Two tools give a query slightly

@@ -123,10 +123,10 @@ func withoutCopies(all []*counted) (files []*counted, notes []string) {
 			samples[i] = file.Sample
 		}
 	}
-	extracts := capture.Extracts(samples)
+	extracts := capture.Extracts(samples, true)
 	for i, file := range all {
 		if whole, is := extracts[i]; is && all[whole].Digest != file.Digest {
-			notes = append(notes, fmt.Sprintf("%s is part of %s, and counts twice.", file.path, all[whole].path))
+			notes = append(notes, fmt.Sprintf("What %s shares with %s counts twice.", file.path, all[whole].path))
 		}
 		if first, known := byDigest[file.Digest]; known && file.Queries > 0 && file.unread == nil {
 			notes = append(notes, fmt.Sprintf("Passed over %s, which is a copy of %s.", file.path, first))
