@@ -30,3 +30,8 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - Clipped TCP is counted in packets, and not in queries. `watch` notices only whole copies of a capture.
 - `remedy --json` does not say that a deadline has passed. `size` cannot raise a record's `tcp_connections`.
 - `report` and the list of runs judge a real rollover's trial as a whole. `sensitivity` can miss two loads that cancel out.
+
+**The tests**
+
+- `TestManyWorkers` passes with 300 workers. With 1,000, on 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. Idle heartbeats alone would take four cores, and each new link costs six handshakes. Resting after failed dials did not help. It has not been tried on a quiet machine.
+- The start-up rule's model has been searched to its end only for three replicas.
