@@ -7,7 +7,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - Founders that cannot keep their mark, and hear no survivor for 2.5 s, begin again. Replicas that an earlier release removed are called only while a survivor's cluster file lists them.
 - During an upgrade, revoking a replica counts keys, and not who is up.
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
-- Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e.
+- Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements, half of them on its seed, did not repeat that.
 
 **Verdicts**
 

@@ -43,7 +43,7 @@ At e3ed6ea8, 13 of `random-201` to `-250` were played to the end within 30 s: te
 
 The first poll for a `no-go` now comes four seconds into the play, where it had counted from the census. That spares the README's example a needless round, and about 2 s. The price is that most certain `no-go`s are told later: 12 of them in 7.0 to 13.8 s, which had taken 6.0 to 9.5. The stricter rule for failing anyway may have a part in that.
 
-`--play-all` was given ten minutes on each of `random-201` to `-250` at 6770f34d, without a cluster. Ten shared the 32 cores, with `GOMEMLIMIT=12GiB`, so one that did not end had 973 to 5,221 of the machine's 19,200 core-seconds. 23 ended: 13 as a `go`, eight as a `no-go` and two as `undecided`. Of the 22 that did not, 16 had a certain `no-go`. Five stopped for lack of memory. `random-220` and `-237` peaked near 18 GiB, far over their budget. That was before [rounds were rationed](bugs/round-outgrew-memory.md), and was not run again.
+`--play-all` was given ten minutes on each of `random-201` to `-250` at 6770f34d, without a cluster. Ten shared the 32 cores, with `GOMEMLIMIT=12GiB`, so one that did not end had 973 to 5,221 of the machine's 19,200 core-seconds. 23 ended: 13 as a `go`, eight as a `no-go` and two as `undecided`. Of the 22 that did not, 16 had a certain `no-go`. Five stopped for lack of memory. `random-220` and `-237` peaked near 18 GiB, far over their budget. That was before [rounds were rationed](bugs/round-outgrew-memory.md). With model 6, those two ran for half an hour on two threads each, with the same budget. They peaked at 12.8 and 5.1 GiB, and neither stopped for memory or ended.
 
 ### Beside release 2ef3e40e
 

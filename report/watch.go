@@ -20,11 +20,26 @@ type Departure struct {
 }
 
 // passing matches what changes from look to look while a departure stays the same: a network's error, or the time left.
-var passing = regexp.MustCompile(`(gives no key set|expire in)\b.*`)
+var passing = regexp.MustCompile(`(` + strings.Join(beforePassing, "|") + `)\b.*`)
+
+var beforePassing = []string{"gives no key set", "expire in"}
 
 func (d Departure) gist() Departure {
 	d.Message = passing.ReplaceAllString(d.Message, "$1")
 	return d
+}
+
+// isLike reports whether two have one gist. That is dear to find, and they can only if they agree up to what passes.
+func (d Departure) isLike(other Departure) bool {
+	if d == other {
+		return true
+	}
+	shared := 0
+	for shared < min(len(d.Message), len(other.Message)) && d.Message[shared] == other.Message[shared] {
+		shared++
+	}
+	isShared := func(words string) bool { return strings.Contains(d.Message[:shared], words) }
+	return slices.ContainsFunc(beforePassing, isShared) && d.gist() == other.gist()
 }
 
 // A Look is what watch found at one site, or in the root's traffic.
@@ -58,9 +73,7 @@ func (l Look) Equal(other Look) bool {
 
 // DepartsLike reports whether two looks found the same departures.
 func (l Look) DepartsLike(other Look) bool {
-	return slices.EqualFunc(l.Departures, other.Departures, func(a, b Departure) bool {
-		return a == b || a.gist() == b.gist()
-	})
+	return slices.EqualFunc(l.Departures, other.Departures, Departure.isLike)
 }
 
 // OnlyShows reports whether a look departs, but only by showing a step that is not saved.
