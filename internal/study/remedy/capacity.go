@@ -36,10 +36,10 @@ func pick[T any](l lane, udp, tcp T) T {
 // capacityFrom is the second from which an option may add capacity. It takes effect at once, so it waits for the
 // end of the latest day that the run knows of, even if the run knows only that day's first second.
 func (s *search) capacityFrom() int64 {
-	if s.fixed == 0 && s.now <= 0 {
+	if s.fixed == 0 && !s.run.Actual && s.now <= 0 {
 		return 0
 	}
-	return s.plan.Time(s.now).Truncate(day).Add(day).Unix() - s.plan.Start.Unix()
+	return s.plan.Time(max(s.now, 0)).Truncate(day).Add(day).Unix() - s.plan.Start.Unix()
 }
 
 // capacities returns a lane's capacity at capacityFrom, and then its later ones. Each is nil if there is no limit.

@@ -14,10 +14,11 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// A rollover is a rehearsal, unless some of its steps have been performed.
+// A rollover is a rehearsal, unless it is actual. Only then may steps have been performed.
 type rollover struct {
 	plan, population string
 	performed        int
+	actual           bool
 }
 
 func drawRollover(r *rand.Rand) (c rollover) {
@@ -43,12 +44,13 @@ func drawRollover(r *rand.Rand) (c rollover) {
 			"count: 25, restarts: {at: %dd}",
 		}[r.IntN(6)], 10+r.IntN(80)))
 	}
+	c.actual = c.performed > 0 || r.IntN(2) == 0
 	return c
 }
 
 func (c rollover) start(t *testing.T, svc servicetest.Eager, name string) journal.Run {
 	t.Helper()
-	p, request := parse(c.plan), service.RehearseRequest{Run: name, Seed: seed, Actual: c.performed > 0}
+	p, request := parse(c.plan), service.RehearseRequest{Run: name, Seed: seed, Actual: c.actual}
 	run := svc.Start(t, request, c.plan, groups(c.population))
 	for _, step := range p.Steps[:c.performed] {
 		run = must.Have(svc.Step(t.Context(), stepRequest(run, step.ID, p.Time(step.At))))
@@ -60,7 +62,7 @@ func (c rollover) start(t *testing.T, svc servicetest.Eager, name string) journa
 func (c rollover) follow(t *testing.T, checkpoint *Checkpoint, planText string, resolvers population.Source) {
 	t.Helper()
 	svc := servicetest.Eager{Cluster: servicetest.New()}
-	if c.performed == 0 {
+	if !c.actual {
 		svc.Start(t, service.RehearseRequest{Run: "next", Seed: seed}, planText, resolvers)
 	} else {
 		c.start(t, svc, "next")
@@ -100,4 +102,15 @@ func TestFollowingAnOptionOrASizeGivesAGo(t *testing.T) {
 			t.Logf("performed %d, options %d, sized %t", c.performed, len(options), sized != "")
 		})
 	}
+}
+
+func TestASizeAmendsARolloverBeforeItsFirstStep(t *testing.T) {
+	t.Parallel()
+	c := rollover{actual: true, population: "groups: [{name: fleet, count: 25, restarts: {at: 20d}}]"}
+	c.plan, _, _ = strings.Cut(servicetest.Plan, "steps:")
+	c.plan += "limits: {users_failing: 5%}\nsites: [{name: only, udp_per_second: 9000}]\n" +
+		"steps: [{id: publish, at: 5d, publish: K2}]\n"
+	svc := servicetest.Eager{Cluster: servicetest.New()}
+	sized := must.Have(Size(t.Context(), scratchOn(svc), c.start(t, svc, "first")))
+	c.follow(t, nil, sized.Plan, groups(c.population))
 }

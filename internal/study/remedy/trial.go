@@ -334,7 +334,7 @@ func (s *search) allows(p *plan.Plan) bool {
 			return false
 		}
 	}
-	if s.fixed > 0 {
+	if s.fixed > 0 || s.run.Actual {
 		return plan.CheckAmendment(s.planned, p, s.fixed) == nil
 	}
 	_, err := p.Validated()
