@@ -92,8 +92,33 @@ func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
 			t.Errorf("%s: %s", row.ID, cmp.Diff(alone, is, cmp.AllowUnexported(population.Restarts{})))
 		}
 	}
+	checkSetupsAreKept(t, bind(updated), judged(bind(must.Have(population.Parse("before.csv", before.CSV())))))
 	if len(want) < 1000 {
 		t.Errorf("only %d pairs were compared", len(want))
+	}
+}
+
+// checkSetupsAreKept checks what judged leaves out: the latest setup holds for ever, and the earlier program is
+// still simulated.
+func checkSetupsAreKept(t *testing.T, updated *population.Roster, before map[string]population.Resolver) {
+	t.Helper()
+	for id, r := range drawnByID(updated) {
+		old := before[id].Behaviours
+		if len(old) == 0 || len(r.Behaviours) == 0 {
+			continue
+		}
+		seenAgain := func(b population.Behaviour) bool {
+			return old[0].Observed && b.Observed && b.ObservedAt > old[0].ObservedAt
+		}
+		for _, b := range r.Behaviours {
+			if !b.Earlier && b.Holds().To != keyset.Never {
+				t.Errorf("%s: a behaviour of %s holds in %v", id, b.Profile.Name, b.Holds())
+			}
+		}
+		isOld := func(b population.Behaviour) bool { return b.Profile.Name == old[0].Profile.Name }
+		if seenAgain(r.Behaviours[0]) && !slices.ContainsFunc(r.Behaviours, isOld) {
+			t.Errorf("%s: %s is forgotten", id, old[0].Profile.Name)
+		}
 	}
 }
 
@@ -145,32 +170,40 @@ func TestTheImportersRowUpdatesAHostThatWasNotIdentified(t *testing.T) {
 	}
 }
 
-// judged returns what the model goes by for each resolver, from its last observation on.
-func judged(roster *population.Roster) map[string]population.Resolver {
+func drawnByID(roster *population.Roster) map[string]population.Resolver {
 	all := map[string]population.Resolver{}
 	for k := range roster.Shards() {
 		shard := must.Have(roster.Shard(k))
 		for i := range shard.Len() {
 			var r population.Resolver
 			shard.Draw(i, &r)
-			r.Resized, r.Changing = false, false
-			r.Behaviours = slices.DeleteFunc(r.Behaviours, func(b population.Behaviour) bool {
-				return b.Earlier
-			})
-			for j := range r.Behaviours {
-				b := &r.Behaviours[j]
-				*b = *b.At(keyset.Never)
-				b.SeenBefore, b.Only = nil, keyset.Span{}
-				if b.Validation == population.Off { // It has no use for keys.
-					b.Anchors, b.Learned = 0, nil
-					b.HasLearned, b.AnchorsAsDS = false, false
-				}
-			}
-			r.Behaviours = slices.CompactFunc(r.Behaviours, func(a, b population.Behaviour) bool {
-				return reflect.DeepEqual(a, b) // They differed only in when a setting changed.
-			})
 			all[string(shard.AppendID(nil, i))] = r
 		}
+	}
+	return all
+}
+
+// judged returns what the model goes by for each resolver, from its last observation on.
+func judged(roster *population.Roster) map[string]population.Resolver {
+	all := drawnByID(roster)
+	for id, r := range all {
+		r.Resized, r.Changing = false, false
+		r.Behaviours = slices.DeleteFunc(r.Behaviours, func(b population.Behaviour) bool {
+			return b.Earlier
+		})
+		for j := range r.Behaviours {
+			b := &r.Behaviours[j]
+			*b = *b.At(keyset.Never)
+			b.SeenBefore, b.Only = nil, keyset.Span{}
+			if b.Validation == population.Off { // It has no use for keys.
+				b.Anchors, b.Learned = 0, nil
+				b.HasLearned, b.AnchorsAsDS = false, false
+			}
+		}
+		r.Behaviours = slices.CompactFunc(r.Behaviours, func(a, b population.Behaviour) bool {
+			return reflect.DeepEqual(a, b) // They differed only in when a setting changed.
+		})
+		all[id] = r
 	}
 	return all
 }

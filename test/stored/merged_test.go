@@ -22,6 +22,13 @@ import (
 const withMergedRows = "testdata/merged.backup"
 
 func TestUpdatesThatWereMergedIntoRowsBecomeFacts(t *testing.T) {
+	// The bank may be automatic or manual. Only a late switch tells the two apart.
+	t.Run("as planned", func(t *testing.T) { checkMergedRows(t, "id,updates\nshop,automatic", "02-17", "fails") })
+	t.Run("late", func(t *testing.T) { checkMergedRows(t, "id,users,updates\nshop,50,automatic", "03-10", "unknown") })
+}
+
+func checkMergedRows(t *testing.T, retracted, switchDay, bank string) {
+	t.Helper()
 	dir := t.TempDir()
 	data, file := filepath.Join(dir, "data"), filepath.Join(dir, "rows.csv")
 	send := func(rows string, args ...string) {
@@ -33,21 +40,22 @@ func TestUpdatesThatWereMergedIntoRowsBecomeFacts(t *testing.T) {
 	send("id,software\nhome,bind", "amend", "real", "--add-population")
 	rollcall(t, data, "journal", "early", "--inputs", filepath.Join(dir, "inputs"))
 	planned, later := filepath.Join(dir, "inputs", "plan.yaml"), filepath.Join(dir, "later.yaml")
-	check(t, os.WriteFile(later, bytes.Replace(must.Have(os.ReadFile(planned)), []byte("02-17"), []byte("03-10"), 1), 0o600))
+	moved := bytes.Replace(must.Have(os.ReadFile(planned)), []byte("02-17"), []byte(switchDay), 1)
+	check(t, os.WriteFile(later, moved, 0o600))
 	rollcall(t, data, "branch", "real", "--at", "publish", "--name", "trial")
 	for _, run := range []string{"trial", "real"} {
-		send("id,users,updates\nshop,50,automatic", "amend", run, "--new-model", "--reason", "Another host", "--retract")
+		send(retracted, "amend", run, "--new-model", "--reason", "Another host", "--retract")
 		send("id,updates,observed_at\nbank,manual,2021-01-20", "amend", run, "--update")
 	}
 	for _, run := range []string{"trial", "real"} {
 		rollcall(t, data, "amend", run, later)
 		rollcall(t, data, "step", run, "publish", "--performed", "2021-01-11", "--note", "Ceremony 1")
-		rollcall(t, data, "step", run, "switch", "--performed", "2021-03-10", "--note", "Ceremony 2")
+		rollcall(t, data, "step", run, "switch", "--performed", "2021-"+switchDay, "--note", "Ceremony 2")
 		got, table := map[string]string{}, rollcall(t, data, "verdicts", run, "--phase", "switch")
 		for _, record := range must.Have(csv.NewReader(bytes.NewReader(table)).ReadAll())[1:] {
 			got[record[0]] = record[4]
 		}
-		want := map[string]string{"bank": "unknown", "shop": "fails", "campus": "unknown", "home": "validates"}
+		want := map[string]string{"bank": bank, "shop": "fails", "campus": "unknown", "home": "validates"}
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Errorf("%s:\n%s", run, diff)
 		}

@@ -241,3 +241,25 @@ func TestARetractedLookLeavesNoTraceInTheCandidates(t *testing.T) {
 		t.Errorf("it is\n%s, not\n%s", got, want)
 	}
 }
+
+func TestALaterProgramTakesNoSignalsFromAnUndatedOne(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	cleared := errors.New("it validates in switch")
+	if verdicts(t, after(t, "id,software\na,powerdns", signal+"60d,K1 K2",
+		"id,observed_at,software\na,185d,unbound")) == healthy {
+		wrong = cleared
+	}
+	known.Issue(t, wrong, cleared)
+}
+
+func TestAGroupIsOneInEitherUnicodeForm(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	split := errors.New("there are two groups")
+	got := written(t, after(t, "id,group\na,caf\u00e9", "id,group\nb,cafe\u0301"))
+	if strings.Contains(got, "\u00e9") && strings.Contains(got, "\u0301") {
+		wrong = split
+	}
+	known.Issue(t, wrong, split)
+}

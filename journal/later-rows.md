@@ -1,0 +1,13 @@
+# When a later row makes an earlier phase validate
+
+Random histories add a row after a phase, and complain if the phase then validates. Six such cases of the package `facts` were traced.
+
+| Case | Before | Why |
+|---|---|---|
+| 400204 | `fails` | [A silent program lost earlier signals](bugs/silent-program-lost-earlier-signals.md). Fixed. |
+| 404290, 408695 | `unknown` | That, or [`updates` from signals had no past](bugs/signals-way-of-updating-had-no-past.md). Fixed. |
+| 403967, 404443, 502937 | `unknown` | The row was opaque, since nothing settled how it updates. The later row says so, and every definite row and look supports `validates`. |
+
+The last three erase no failure, so they are no bugs. The test still reports them, about once in 10,000, since an excuse for opaque rows could hide real ones.
+
+Histories from the importers show one more kind, which is a [known issue](../README.md#known-issues): a program that was registered without a date has no past.
