@@ -108,6 +108,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [closed-devices](closed-devices.md) | How a device is described from its answers and queries alone |
 | [lab-clock](lab-clock.md) | How real resolvers live through months in a second |
 | [lab-rules](lab-rules.md) | Which rules the model learned from real resolvers |
+| [later-rows](later-rows.md) | When a later row makes an earlier phase validate |
 | [knife-edges](knife-edges.md) | Which failures the model misses in scenarios on the edges of its rules |
 | [lab-paths](lab-paths.md) | How the lab tries several upstreams, stale sites and signers' faults |
 | [storm-replay](storm-replay.md) | How a server's limit is told from the load generator's |

@@ -18,12 +18,9 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **Facts**
 
-- In 10,000 histories, a later row turned one `fails` and four `unknown` into `validates`. The four are not traced.
 - After an upgrade from d9cac0c3 and retractions, some records keep an `assumed`, an opaque row or an observation that a record of this release would lose.
 - An undated update that 2ef3e40e merged cannot always be retracted. A change in that format which no update explains has one date for all its settings.
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. A harmless older signal makes a dated row without keys `unknown`.
-- A dated row with `candidates` and no keys counts as a look.
-- Groups and owners are compared as bytes. `updates` from a signal's table has no history. `--set software` on signals or traffic counts as a fact.
 
 **Files and advice**
 
