@@ -51,10 +51,13 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 		if err != nil {
 			return err
 		}
-		all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
-		if err == nil {
-			err = home.MarkRevoked(name, journal.KeysOf(all))
-		}
+		err = home.Revoking(revoke, func() (err error) {
+			all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
+			if err != nil {
+				return err
+			}
+			return home.MarkRevoked(name, journal.KeysOf(all))
+		})
 		if err != nil || revoke.Role != string(pki.Replica) {
 			return err
 		}

@@ -65,14 +65,13 @@ func (a *app) finishRotation(ctx context.Context, home *folder.Folder) error {
 		if err := checkRenewed(ctx, client, home, retire.Keys[0]); err != nil {
 			return err
 		}
-		if err := home.NoteRetiring(); err != nil {
-			return err
-		}
-		all, err := client.Revoke(ctx, api.RevokeRequest{ShutOut: retire})
-		if err != nil {
-			return err
-		}
-		return home.NoteRevoked(journal.KeysOf(all))
+		return home.Revoking(retire, func() error {
+			all, err := client.Revoke(ctx, api.RevokeRequest{ShutOut: retire})
+			if err != nil {
+				return err
+			}
+			return home.NoteRevoked(journal.KeysOf(all))
+		})
 	})
 	if err != nil {
 		return err

@@ -6,8 +6,8 @@ Found by: a tester who killed tools halfway.
 
 **Cause.** Both asked only the authority's folder. The tests repeated each killed tool, and never ran another.
 
-**Fix.** `--finish` leaves a mark first, and `rotate` refuses until its outcome is known. Asking the journal would not do, since `rotate` starts no node. `recover` takes the roster of the survivor's log, and revokes the keys of all who were removed. A first version could then begin the new era on the removed replica's disk. Another survivor now takes that log.
+**Fix.** Every revocation leaves a mark first, since `rotate` would also give a revoked member a new key, and `rotate` refuses until its outcome is known. Asking the journal would not do, since `rotate` starts no node. `recover` takes the roster of the survivor's log, and revokes the keys of all who were removed. A first version could then begin the new era on the removed replica's disk. Another survivor now takes that log.
 
-**Test.** `TestNoRotationIsMistakenForOneWhoseEndWasSaved`, `TestARecoveryKeepsARemovalOfWhichTheFolderNeverHeard`.
+**Test.** `TestNoRotationBeginsBeforeTheFolderHasHeardOfARevocation`, `TestARecoveryKeepsARemovalOfWhichTheFolderNeverHeard`.
 
 **Cost.** None.

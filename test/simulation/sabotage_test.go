@@ -140,7 +140,7 @@ var bugs = []bug{
 	},
 	{
 		name: "pass the gate while signals lag", file: "journal/objections.go",
-		from: "if b.Signals.Lags() {", to: "if false {",
+		from: "if signals.Lags() {", to: "if false {",
 		caughtAs: "signals lagged",
 	},
 	{

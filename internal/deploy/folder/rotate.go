@@ -3,8 +3,8 @@ package folder
 import (
 	"cmp"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 	"halvard.example/rollcall/internal/base/fault"
@@ -19,13 +19,9 @@ func (f *Folder) Authority() string { return f.authority.KeyID() }
 // While the authority before it is still trusted, it only completes that.
 func (f *Folder) Rotate() error {
 	revoked, err := f.revokedKeys()
-	switch earlier := f.authority.Predecessor(); {
-	case err != nil:
-	case earlier == "" || slices.Contains(revoked, earlier):
+	err = cmp.Or(err, f.checkHeard(revoked))
+	if earlier := f.authority.Predecessor(); err == nil && (earlier == "" || slices.Contains(revoked, earlier)) {
 		f.authority, err = f.authority.Successor()
-	case f.has(retiringMark(earlier)):
-		err = fault.Refusedf("the end of the last rotation was cut short, and may have been saved").
-			WithFix("repeat the command with --finish, and then begin the next rotation")
 	}
 	if err == nil {
 		err = f.authority.Save(f.Path("authority"))
@@ -91,11 +87,34 @@ func (f *Folder) Current() ([]string, error) {
 	}), nil
 }
 
-func retiringMark(authority string) string { return filepath.Join("authority", ".retiring-"+authority) }
+// revokingMark, followed by a key, is in the authority's folder once that key's revocation has been sent.
+const revokingMark = ".revoking-"
 
-// NoteRetiring comes before a Retirement is sent, since the folder may never hear of its outcome.
-func (f *Folder) NoteRetiring() error {
-	return atomicfile.Write(f.Path(retiringMark(f.authority.Predecessor())), nil)
+// Revoking sends a revocation. It notes that first, since the folder may never hear of the outcome.
+func (f *Folder) Revoking(revoke journal.ShutOut, send func() error) error {
+	mark := f.Path("authority", revokingMark+revoke.Keys[0])
+	if err := atomicfile.Write(mark, []byte(revoke.Member)); err != nil {
+		return err
+	}
+	err := send()
+	if kind := fault.KindOf(err); err == nil || kind == fault.Refused || kind == fault.BadInput {
+		return cmp.Or(err, os.Remove(mark))
+	}
+	return err
+}
+
+// checkHeard refuses to go by the folder's list while the journal may have a revocation that it lacks.
+func (f *Folder) checkHeard(revoked []string) error {
+	entries, err := os.ReadDir(f.Path("authority"))
+	for _, entry := range entries {
+		key, marked := strings.CutPrefix(entry.Name(), revokingMark)
+		if marked && len(key) == len(f.Authority()) && !slices.Contains(revoked, key) {
+			member, _ := os.ReadFile(f.Path("authority", entry.Name())) // It is only for the message.
+			return fault.Refusedf("the revocation of %s was cut short, and may have been saved", member).
+				WithFix("first repeat that `cluster revoke` or `rotate --finish`")
+		}
+	}
+	return err
 }
 
 // Retirement returns the command that shuts out the earlier authority, with all that it has issued.

@@ -1,6 +1,7 @@
 package up_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,20 +10,31 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/journal"
 )
 
-func TestNoRotationIsMistakenForOneWhoseEndWasSaved(t *testing.T) {
+func TestNoRotationBeginsBeforeTheFolderHasHeardOfARevocation(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	digests(t, rehearseArgs("--data", dir, "--through=publish")...)
+	start(t, "cluster", "issue", dir, "guest", "--role=viewer").expect(t, 0)
 	start(t, "cluster", "rotate", dir).expect(t, 0)
-	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
-	must.Have(0, os.WriteFile(filepath.Join(dir, "authority/revoked-keys.json"), []byte("[]"), 0o600)) // It never heard.
-	expectMessage(t, 3, "cut short", "cluster", "rotate", dir)
-	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
-	before := must.Have(folder.Open(dir)).Authority()
+	home := must.Have(folder.Open(dir))
+	for _, c := range []struct {
+		sent   journal.ShutOut
+		repeat []string
+	}{
+		{must.Have(home.Revocation("guest")), []string{"cluster", "revoke", dir, "guest"}},
+		{must.Have(home.Retirement()), []string{"cluster", "rotate", dir, "--finish"}},
+	} {
+		if home.Revoking(c.sent, func() error { return context.Canceled }) == nil {
+			t.Fatal("an unanswered revocation succeeded")
+		}
+		expectMessage(t, 3, "cut short", "cluster", "rotate", dir)
+		start(t, c.repeat...).expect(t, 0)
+	}
 	start(t, "cluster", "rotate", dir).expect(t, 0)
-	if must.Have(folder.Open(dir)).Authority() == before {
+	if must.Have(folder.Open(dir)).Authority() == home.Authority() {
 		t.Error("the authority was not replaced")
 	}
 }
