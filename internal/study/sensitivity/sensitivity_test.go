@@ -207,3 +207,18 @@ func TestAShareThatHarmsByItsLoadIsNotMinor(t *testing.T) {
 		t.Errorf("%v are loud, and %v minor", loud, s.Minor)
 	}
 }
+
+func TestAPromiseThatHangsOnOneDrawTurnsOnEverySeed(t *testing.T) {
+	svc, scratch := servicetest.Eager{Cluster: servicetest.New()}, sweep.NewScratch("test")
+	scratch.Service = svc
+	for seed := range uint64(6) {
+		run := svc.Start(t, service.RehearseRequest{Run: fmt.Sprint("run", seed), Seed: seed + 1}, limited,
+			servicetest.Groups(`groups: [{name: bank, count: 1, users: 100, updates: manual}]
+mends: [{owners: [bank], from: 50d, add_keys: [K2], share: 99.9%}]`))
+		for _, e := range must.Have(Find(t.Context(), scratch, run, usual)).Effects {
+			if e.Turn == nil {
+				t.Errorf("seed %d: %s has %s", seed+1, e.Name, e.Verdict())
+			}
+		}
+	}
+}

@@ -105,14 +105,21 @@ func (s *study) reachOut(ctx context.Context, e *Effect) (holds, turned float64,
 			turned = math.Sqrt(holds * turned)
 			far, err = s.try(ctx, e, turned)
 		}
+		held := []Point{e.Down, e.Up}[side].Value
+		// However small a promise's share, the one resolver that matters may draw it.
+		if err == nil && !s.turns(far) && e.isPromise() && turned < 1 {
+			held = far.Value
+			holds, turned = turned, 0
+			far, err = s.try(ctx, e, turned)
+		}
 		switch {
 		case fault.KindOf(err) == fault.BadInput:
 		case err != nil:
 			return 0, 0, err
 		case s.turns(far):
-			e.Turn = &Turn{[]Point{e.Down, e.Up}[side].Value, far}
+			e.Turn = &Turn{held, far}
 			return holds, turned, nil
-		case side == sides[0]:
+		case side == sides[0] || vain == e.Value: // A share of 100% cannot grow.
 			vain = far.Value
 		}
 	}
