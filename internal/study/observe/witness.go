@@ -60,7 +60,7 @@ func (c *comparing) noteLag(found report.Signals) {
 }
 
 // disprove returns the days whose saved lags give way to what the whole record shows. Added users disprove nothing,
-// and nor does dropping an awaited resolver, since an amendment can always bring those about.
+// nor do dropped resolvers or users that no longer count, since an amendment can always bring those about.
 func (c *comparing) disprove(ctx context.Context, days []Day, history journal.History) (disproved []time.Time) {
 	for _, day := range days {
 		var lags, standing int
@@ -71,7 +71,7 @@ func (c *comparing) disprove(ctx context.Context, days []Day, history journal.Hi
 			if lag := entry.Signals; lag.Lags() && lag.Day.Equal(day.Date) {
 				lags++
 				if !lag.AllLogs || lag.Users == 0 || slices.ContainsFunc(lag.Awaited, isGone) ||
-					c.mayBeDiluted(ctx, entry, day) {
+					day.accountsFor(lag.Awaited) < lag.Users || c.mayBeDiluted(ctx, entry, day) {
 					standing++
 				}
 			}
@@ -82,6 +82,20 @@ func (c *comparing) disprove(ctx context.Context, days []Day, history journal.Hi
 		}
 	}
 	return disproved
+}
+
+// accountsFor counts the users that lack a key, and those of some resolvers that are known to have them all.
+func (d Day) accountsFor(awaited []string) (users int64) {
+	for _, share := range d.Keys {
+		users = max(users, share.UsersLacking)
+	}
+	for _, id := range awaited {
+		i := slices.IndexFunc(d.witnesses, func(w witness) bool { return w.ID == id })
+		if i >= 0 && d.witnesses[i].keys == 0 {
+			users += d.witnesses[i].Users
+		}
+	}
+	return users
 }
 
 // mayBeDiluted reports whether a day's lacks might still be too many without the users who have joined since an entry.

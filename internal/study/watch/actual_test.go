@@ -3,10 +3,13 @@ package watch_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -36,6 +39,8 @@ func TestARaisedLimitHidesNoJump(t *testing.T) {
 	f.expect(t, " jump: 950 users")
 }
 
+var errMisweighed = errors.New("the jump is misweighed")
+
 func TestASavedJumpCountsWithUsersThatAreEnteredLater(t *testing.T) {
 	for _, c := range []struct {
 		had, has string
@@ -61,8 +66,14 @@ func TestASavedJumpCountsWithUsersThatAreEnteredLater(t *testing.T) {
 				}
 				svc.(servicetest.Eager).Compute(t, f.Run)
 				shown, err := svc.Report(ctx, f.Run)
+				var wrong error
 				if strings.Contains(shown.Objections.String(), "jump") != c.departs || shown.Watch.Departs() != c.departs {
-					t.Errorf("%+v, saved first %t: %q", c, savedFirst, shown.Objections)
+					wrong = fmt.Errorf("%w: %+v, saved first %t: %q", errMisweighed, c, savedFirst, shown.Objections)
+				}
+				if c.had == "" && savedFirst { // No amendment lifts a saved departure, not even one that corrects a guess.
+					t.Run("guessed users", func(t *testing.T) { known.Issue(t, wrong, errMisweighed) })
+				} else if wrong != nil {
+					t.Error(wrong)
 				}
 				return err
 			}))

@@ -36,6 +36,7 @@ func readList(ctx context.Context, svc service.Service, hash string) (addresses 
 }
 
 // Review is a service.Reviewer. It weighs the saved jumps by the users and the limits that the run has now.
+// It lifts no departure, or else any amendment that adds users or moves them could.
 func Review(ctx context.Context, svc service.Service, of service.Reviewed, review *journal.Review) error {
 	history, err := svc.Journal(ctx, of.Run.Name)
 	if err != nil || of.Judged.Name != of.Run.Name {
@@ -72,7 +73,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 		}
 		var t Traffic
 		r.weigh(&t, jumps, senders)
-		if !slices.Equal(t.departures(), look.Departures) {
+		if len(t.departures()) > 0 && !slices.Equal(t.departures(), look.Departures) {
 			review.Jumps[look.Jumped] = t.departures()
 		}
 	}
