@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/verdict"
 )
 
 // An account is an Owner while its resolvers are being counted. Counting is mostly waiting for memory, so it is small.
@@ -57,14 +58,26 @@ type troubleKind struct {
 	// largestUsers are those for which the largest answers.
 	largestUsers int64
 	largest      specimen
+	// repeated is set if the same loss is also under an excepted cause.
+	repeated bool
 }
 
 // add counts a loss for which one of the owner's resolvers answers: its own, or that of those behind it.
 func (a *account) add(p *patient, trouble Trouble, lost loss) {
 	a.byTrouble[trouble].merge(lost.Tally)
+	a.addToKind(p, lost, false)
+	for rest := p.covered; rest != 0; rest &^= verdict.SetOf(rest.First()) {
+		uncovered := *p
+		uncovered.cause = rest.First()
+		a.addToKind(&uncovered, lost, true)
+	}
+}
+
+func (a *account) addToKind(p *patient, lost loss, repeated bool) {
 	magnitude := bits.Len64(uint64(p.secondsFailing))
 	for i := range a.kinds {
-		if kind := &a.kinds[i]; kind.magnitude == magnitude && kind.largest.cause == p.cause {
+		kind := &a.kinds[i]
+		if kind.magnitude == magnitude && kind.repeated == repeated && kind.largest.cause == p.cause {
 			kind.merge(lost)
 			if lost.Users > kind.largestUsers {
 				kind.largest, kind.largestUsers = p.specimen(), lost.Users
@@ -72,7 +85,7 @@ func (a *account) add(p *patient, trouble Trouble, lost loss) {
 			return
 		}
 	}
-	a.kinds = append(a.kinds, troubleKind{lost, magnitude, lost.Users, p.specimen()})
+	a.kinds = append(a.kinds, troubleKind{lost, magnitude, lost.Users, p.specimen(), repeated})
 }
 
 // list keeps All of the owner's resolvers, or so many with the most users.
@@ -99,14 +112,16 @@ func (r *ranking) owner(a *account) *Owner {
 				&OwnerCause{Cause: cause.String(), Meaning: cause.Meaning(), Remedy: cause.Remedy()})
 		}
 		o.Causes[at].merge(kind.loss)
-		o.merge(kind.loss)
+		if !kind.repeated {
+			o.merge(kind.loss)
+		}
 	}
 	slices.SortStableFunc(o.Causes, func(a, b *OwnerCause) int { return mostHarmFirst(&a.Harm, &b.Harm) })
 	slices.SortStableFunc(a.listed, func(a, b specimen) int { return cmp.Compare(b.users, a.users) })
 	for i := range a.listed {
 		o.Findings[i] = r.finding(a.name, &a.listed[i])
 	}
-	o.Typical = r.finding(a.name, a.typical(o.Causes[0]))
+	o.Typical = r.finding(a.name, a.typical(o.Causes))
 	return o
 }
 
@@ -118,9 +133,13 @@ func (r *ranking) finding(owner string, s *specimen) Finding {
 	return s.finding(r.run, r.phases, of)
 }
 
-// typical returns a resolver with one of the owner's causes, which fails about as long as the median one.
-func (a *account) typical(c *OwnerCause) *specimen {
-	kinds := slices.DeleteFunc(a.kinds, func(k troubleKind) bool { return k.largest.cause.String() != c.Cause })
+// typical returns a resolver with the first cause that any shows, which fails about as long as the median one.
+func (a *account) typical(causes []*OwnerCause) *specimen {
+	kinds := slices.DeleteFunc(a.kinds, func(k troubleKind) bool { return k.repeated })
+	c := causes[slices.IndexFunc(causes, func(c *OwnerCause) bool {
+		return slices.ContainsFunc(kinds, func(k troubleKind) bool { return k.largest.cause.String() == c.Cause })
+	})]
+	kinds = slices.DeleteFunc(kinds, func(k troubleKind) bool { return k.largest.cause.String() != c.Cause })
 	slices.SortFunc(kinds, func(a, b troubleKind) int { return cmp.Compare(a.magnitude, b.magnitude) })
 	for below := c.Resolvers / 2; below >= kinds[0].Resolvers; kinds = kinds[1:] {
 		below -= kinds[0].Resolvers

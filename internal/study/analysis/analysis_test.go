@@ -305,3 +305,19 @@ func TestACauseBehindAnExceptedOneHasItsOwner(t *testing.T) {
 		checkRows(t, must.Have(analysis.FindOwners(t.Context(), run, query)), "maker 1 0 box stale-anchor")
 	}
 }
+
+func TestAnOwnerHearsOfBothTheExceptedAndTheCountedCause(t *testing.T) {
+	for _, actual := range []bool{false, true} {
+		_, run := open(t, actual, servicetest.Plan+"limits: {users_failing: 1%, except: [clock-error]}", `groups:
+  - {name: box, count: 1, users: 5, owner: maker, updates: manual, clock_offset: 400d}
+  - {name: other, count: 1, users: 1, owner: shop, clock_offset: 400d}`)
+		var got []string
+		for _, row := range must.Have(analysis.FindOwners(t.Context(), run, analysis.OwnersQuery{})).Rows() {
+			got = append(got, fmt.Sprintf("%s %d %s %d", row.Owner, row.OwnerUsers, row.Cause, row.Users))
+		}
+		want := []string{"maker 5 clock-error 5", "maker 5 stale-anchor 5", "shop 1 clock-error 1"}
+		if diff := cmp.Diff(want, got); diff != "" {
+			t.Error(diff)
+		}
+	}
+}

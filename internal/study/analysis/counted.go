@@ -10,7 +10,7 @@ import (
 // lookBehindExcepted prepares a ranking for a cause that the limits count even where an excepted one hides it.
 func (r *ranking) lookBehindExcepted(ctx context.Context) error {
 	asked, excepted := verdict.CauseNamed(r.Cause), r.run.Job.Excepted()
-	if !asked.IsFailure() || excepted == 0 || excepted.Has(asked) {
+	if r.Cause != "" && !asked.IsFailure() || excepted == 0 || excepted.Has(asked) {
 		return nil
 	}
 	shares, err := r.run.FirstShares(ctx, r.run.Reported())
@@ -21,6 +21,7 @@ func (r *ranking) lookBehindExcepted(ctx context.Context) error {
 }
 
 // uncover puts those of a shard's patients under the cause that is asked for who have it behind an excepted one.
+// If none is asked for, it notes every such cause.
 func (r *ranking) uncover(patients []patient, number int) error {
 	if r.hidden == nil {
 		return nil
@@ -44,7 +45,11 @@ func (r *ranking) uncover(patients []patient, number int) error {
 		}
 		for _, f := range failures {
 			inView := f.From < r.phases[len(r.phases)-1].End() && f.To > from
-			if inView && (f.Cause == asked || f.Also.Has(asked)) {
+			counted := (verdict.SetOf(f.Cause) | f.Also) & verdict.AnyFailure &^ r.run.Job.Excepted()
+			switch {
+			case inView && r.Cause == "":
+				p.covered |= counted
+			case inView && counted.Has(asked):
 				p.cause, p.culprit = asked, p.index
 			}
 		}

@@ -21,7 +21,7 @@ type ranking struct {
 	run    *records.Run
 	phases []*records.Phase
 	lanes  [lanes]*rankingLane
-	// hidden is nil unless an excepted cause may hide the one that is asked for.
+	// hidden is nil unless an excepted cause may hide one that is asked for.
 	hidden engine.Hidden
 }
 
@@ -41,6 +41,8 @@ type patient struct {
 	position int
 	// index is its own, and culprit that of the resolver that answers for its trouble.
 	index, culprit int
+	// covered holds the causes that the limits count, and that its excepted one hides.
+	covered verdict.CauseSet
 }
 
 func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, error) {
@@ -149,7 +151,7 @@ func (r *ranking) findCaches(patients []patient, number int, caches []int) ([]pa
 		r.identify(&p, shard)
 		patients = append(patients, p)
 	}
-	return patients, nil
+	return patients, r.uncover(patients, number)
 }
 
 // identify says whose a patient is.
