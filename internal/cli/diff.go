@@ -153,6 +153,9 @@ func drawDiff(s *screen, diff *analysis.Diff, otherSeed bool) {
 	if len(diff.Skipped) > 0 {
 		s.textf("Not complete in both runs, and so not compared: %s.", strings.Join(diff.Skipped, ", "))
 	}
+	if len(diff.Unplayed) > 0 {
+		s.textf("Not played to the end in both runs, and so not fully compared: %s.", strings.Join(diff.Unplayed, ", "))
+	}
 	var rows [][]any
 	changes := 0
 	for _, p := range diff.Phases {
@@ -170,6 +173,10 @@ func drawDiff(s *screen, diff *analysis.Diff, otherSeed bool) {
 		changes += len(p.Transitions)
 		rows = append(rows, []any{step, alarming(p.Repaired.Resolvers, good), p.Repaired.Users,
 			alarming(p.Broken.Resolvers, bad), p.Broken.Users, p.Changed.Resolvers})
+	}
+	if changes == 0 && len(diff.Uncompared()) > 0 {
+		s.textf("No change of verdict was found, but it is not known for %s.", strings.Join(diff.Uncompared(), ", "))
+		return
 	}
 	if changes == 0 {
 		s.textf("Nobody changed verdict in %s compared.", display.Plural(len(diff.Phases), "phase"))

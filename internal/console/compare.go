@@ -103,17 +103,6 @@ func (c *compareView) Filters() []filter {
 	return []filter{phases, times}
 }
 
-// Uncompared names the phases in view of which a run lacks the report, or the end of the play.
-func (c *compareView) Uncompared() (phases []string) {
-	for _, s := range slices.Concat(c.Sides[0].Steps, c.Sides[1].Steps) {
-		inView := cmp.Or(c.Page.query.Get("phase"), s.Step) == s.Step
-		if inView && (!s.Complete || !s.PlayedUntil.IsZero()) && !slices.Contains(phases, s.Step) {
-			phases = append(phases, s.Step)
-		}
-	}
-	return phases
-}
-
 // StepNamed returns nil if the plan has no such step.
 func (v *view) StepNamed(name string) *step {
 	if i := slices.IndexFunc(v.Steps, func(s step) bool { return s.Step == name }); i >= 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/verdict"
 )
@@ -66,10 +67,12 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 		step := c.after.Phases[later].Step
 		earlier := slices.Index(c.before.StepsWithForecast(), step)
 		if earlier < 0 || c.before.Phases[earlier].Latest() == nil || c.after.Phases[later].Latest() == nil {
-			c.diff.Skipped = append(c.diff.Skipped, step)
 			continue
 		}
 		was, is := c.before.Phases[earlier].Latest(), c.after.Phases[later].Latest()
+		if err := c.noteUnplayed(ctx, step, was, is); err != nil {
+			return err
+		}
 		from, to := c.before.Whole.RulingOn(earlier).Decision, c.after.Whole.RulingOn(later).Decision
 		c.diff.Phases = append(c.diff.Phases, &PhaseDiff{
 			Step: step, Forecast: earlier > c.before.Saved || later > c.after.Saved,
@@ -82,12 +85,29 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 			fromBefore, fromAfter = append(fromBefore, earlier), append(fromAfter, later)
 		}
 	}
-	for _, step := range c.before.StepsWithForecast() {
-		if c.Phase == "" && !slices.Contains(c.after.StepsWithForecast(), step) {
-			c.diff.Skipped = append(c.diff.Skipped, step)
+	c.noteSkipped()
+	return c.fetch(ctx, fromBefore, fromAfter)
+}
+
+func (c *comparison) noteSkipped() {
+	for _, phase := range slices.Concat(c.after.Phases, c.before.Phases) {
+		paired := slices.ContainsFunc(c.diff.Phases, func(p *PhaseDiff) bool { return p.Step == phase.Step })
+		if !paired && (c.Phase == "" || c.Phase == phase.Step) && !slices.Contains(c.diff.Skipped, phase.Step) {
+			c.diff.Skipped = append(c.diff.Skipped, phase.Step)
 		}
 	}
-	return c.fetch(ctx, fromBefore, fromAfter)
+}
+
+func (c *comparison) noteUnplayed(ctx context.Context, step string, was, is *journal.Sealed) error {
+	before, err := c.before.ReportOf(ctx, was)
+	if err != nil {
+		return err
+	}
+	after, err := c.after.ReportOf(ctx, is)
+	if !before.PlayedUntil.IsZero() || !after.PlayedUntil.IsZero() {
+		c.diff.Unplayed = append(c.diff.Unplayed, step)
+	}
+	return err
 }
 
 func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) error {

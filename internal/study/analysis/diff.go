@@ -43,11 +43,16 @@ type Diff struct {
 	Added   Tally        `json:"added"`
 	Retired Tally        `json:"retired"`
 	Phases  []*PhaseDiff `json:"phases"`
-	// Skipped names the phases that are not complete in both runs.
+	// Skipped names the phases that either run lacks or has not completed.
 	Skipped []string `json:"skipped"`
+	// Unplayed names those of Phases before whose end either run's play of overload ended.
+	Unplayed []string `json:"unplayed,omitempty"`
 	// Owners has the changes with the most users first.
 	Owners []*OwnerChange `json:"owners,omitempty"`
 }
+
+// Uncompared names the phases that may have changes which the Diff lacks.
+func (d *Diff) Uncompared() []string { return slices.Concat(d.Skipped, d.Unplayed) }
 
 // A PhaseDiff counts the resolvers of both runs whose verdict differs in one phase.
 type PhaseDiff struct {
