@@ -11,6 +11,8 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/remedy"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/report"
 )
 
@@ -103,4 +105,17 @@ func trialsLeaveThePastOut(t *testing.T, b tab, svc service.Service) {
 	b.do(chromedp.Navigate(address + "new-sweep?run=real&step=revoke&dates=81d"))
 	b.click("#start")
 	b.await("#variants", "a go on 1 of 1")
+
+	b.do(chromedp.Navigate(address + "what-if?run=real-if-1&name=y&at-1=61d&at-3=82d")) // The switch is locked.
+	b.click("#rehearse")
+	b.await("#decision.good", "From review on: Go")
+	b.do(chromedp.Navigate(address + "new-sweep?run=y&step=revoke&dates=83d"))
+	b.click("#start")
+	b.await("#variants", "a go on 1 of 1")
+	scratch := sweep.NewScratch(remedy.Study)
+	scratch.Service = svc
+	result := must.Have(remedy.Find(t.Context(), scratch, must.Have(svc.Run(t.Context(), "y")), remedy.Query{}))
+	if result.Decision != report.Go || result.Past != "switch" {
+		t.Errorf("the remedies begin with %s, after %q", result.Decision, result.Past)
+	}
 }

@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -89,7 +90,7 @@ func load(ctx context.Context, svc service.Service, run journal.Run, seed string
 	if err != nil {
 		return nil, err
 	}
-	v.past, err = v.findPast(ctx, svc)
+	v.past, err = sweep.Past(ctx, svc, v.Run)
 	if err != nil {
 		return nil, err
 	}

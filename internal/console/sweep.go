@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -21,7 +22,7 @@ import (
 // A sweepView is the runs of one sweep. A sweep keeps nothing else, so all is worked out from those.
 type sweepView struct {
 	Name     string
-	Order    sweepOrder
+	Order    sweep.Order
 	Search   search
 	Variants []*variant
 	// Step is the first whose date differs between them, if any does.
@@ -76,7 +77,7 @@ func (p *pages) runsOfSweep(ctx context.Context, name string) ([]journal.Run, er
 
 func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request) error {
 	s := &sweepView{Name: query.Get("name"), Search: p.searches.state(query.Get("name"))}
-	s.Order = orderOf(s.Name)
+	s.Order = sweep.OrderOf(s.Name)
 	runs, err := p.runsOfSweep(ctx, s.Name)
 	if err != nil {
 		return err

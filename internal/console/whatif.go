@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/internal/study/whatif"
 	"halvard.example/rollcall/plan"
 )
@@ -57,7 +58,7 @@ func (p *pages) planOf(ctx context.Context, run journal.Run) (*plan.Plan, error)
 
 func (p *pages) whatIf(ctx context.Context, v *view, form request) (page, error) {
 	form = form.about(v.Run)
-	draft, err := whatif.New(v.Run, v.Plan, form.Values, form.Has("along"))
+	draft, err := whatif.New(v.Run, v.past, v.Plan, form.Values, form.Has("along"))
 	if err != nil {
 		return page{}, err
 	}
@@ -112,7 +113,11 @@ func (p *pages) soundDraft(ctx context.Context, form url.Values) (*whatif.Draft,
 	if err != nil {
 		return nil, err
 	}
-	draft, err := whatif.New(run, planned, form, form.Has("along"))
+	past, err := sweep.Past(ctx, p.svc, run)
+	if err != nil {
+		return nil, err
+	}
+	draft, err := whatif.New(run, past, planned, form, form.Has("along"))
 	if err == nil && draft.Plan == nil {
 		err = errFields
 	}

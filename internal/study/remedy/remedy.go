@@ -87,7 +87,7 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	}
 	result := &Result{
 		Run: run.Name, Seed: run.Seed, Actual: run.Actual, Decision: s.base.Decision, Reason: s.base.Reason,
-		Amendments: run.Amendments, Past: pastTrouble(run), Options: []*Option{}, NotEnough: []Lever{},
+		Amendments: run.Amendments, Past: s.pastTrouble(), Options: []*Option{}, NotEnough: []Lever{},
 		Basis: s.base.Basis, SeedOf: run.SeedOf,
 	}
 	if len(run.Seeds) > 0 {
@@ -103,9 +103,9 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	return result, err
 }
 
-func pastTrouble(run journal.Run) string {
-	for _, phase := range run.Phases[:run.Saved] {
-		if run.Actual && phase.Seal != nil && phase.Seal.Decision != report.Go {
+func (s *search) pastTrouble() string {
+	for _, phase := range s.run.Phases[:s.performed] {
+		if phase.Seal != nil && phase.Seal.Decision != report.Go {
 			return phase.Step
 		}
 	}
@@ -117,7 +117,8 @@ func (s *search) findOptions(ctx context.Context, result *Result, query Query) e
 		return err
 	}
 	err := s.pullLevers(ctx, result, query)
-	if err != nil || len(result.Options) > 0 || !s.run.Actual || s.closest.blocked() != s.run.Saved {
+	underWay := s.run.Actual || s.performed > 0
+	if err != nil || len(result.Options) > 0 || !underWay || s.closest.blocked() != s.performed {
 		return err
 	}
 	if ok, err := s.afterCheckpoint(ctx); !ok {

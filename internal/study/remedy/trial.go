@@ -41,6 +41,8 @@ type search struct {
 	mendable      [verdict.Causes]bool
 	// fixed counts the steps that may not move, and past the phases that need not be a go.
 	fixed, past int
+	// performed counts the steps that have really been taken.
+	performed int
 	// now is the latest second that the run knows to have come, by a fixed step, an observation or signals.
 	now int64
 
@@ -94,9 +96,11 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	if run.Actual || run.Saved < len(s.plan.Steps) {
 		s.fixed = run.Saved
 	}
-	if run.Actual {
-		s.past = run.Saved
+	s.performed, err = sweep.Past(ctx, scratch.Service, run)
+	if err != nil {
+		return nil, err
 	}
+	s.fixed, s.past = max(s.fixed, s.performed), s.performed
 	s.now, err = job.Roster().LastObserved()
 	if err != nil {
 		return nil, err

@@ -59,8 +59,9 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 		return nil, err
 	}
 	s.seed = s.seeds[0]
-	if run.Actual {
-		s.past = run.Saved
+	s.past, err = sweep.Past(ctx, scratch.Service, run)
+	if err != nil {
+		return nil, err
 	}
 	s.Result = &Result{Run: run.Name, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
 	s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan)

@@ -25,7 +25,7 @@ func (d *Draft) addFields() {
 func (d *Draft) addDates() {
 	for i, step := range d.base.Steps {
 		d.Dates = append(d.Dates,
-			&Field{Key: fmt.Sprint("at-", i), Label: step.ID, Was: d.base.Date(step.At), Fixed: i < d.past()})
+			&Field{Key: fmt.Sprint("at-", i), Label: step.ID, Was: d.base.Date(step.At), Fixed: i < d.past})
 	}
 	setEnd := func(p *plan.Plan, text string) (err error) {
 		p.End, err = sweep.Resolve(d.base, d.base.End, text)
@@ -93,9 +93,9 @@ func (d *Draft) addZone() {
 		duration.field("resign_every", d.base, func(p *plan.Plan) *int64 { return &p.Zone.ResignEvery }),
 	}
 	for _, f := range d.Zone {
-		f.Fixed = d.past() > 0
+		f.Fixed = d.past > 0
 	}
-	for i := d.past(); i < len(d.base.Steps); i++ {
+	for i := d.past; i < len(d.base.Steps); i++ {
 		ttl := func(p *plan.Plan) *int64 { return &p.Steps[i].DNSKEYTTL }
 		f := lifetime.field(fmt.Sprint("ttl-", i), d.base, ttl)
 		f.Label = "dnskey_ttl from " + d.base.Steps[i].ID
@@ -107,8 +107,8 @@ func (d *Draft) addZone() {
 func (d *Draft) addCapacity(site int, transport string) {
 	of := func(udp, tcp **int64) **int64 { return map[string]**int64{"udp": udp, "tcp": tcp}[transport] }
 	s, times := d.base.Sites[site], []int64{plan.Always}
-	if d.past() > 0 {
-		times[0] = d.base.Steps[d.past()-1].At
+	if d.past > 0 {
+		times[0] = d.base.Steps[d.past-1].At
 	}
 	values := []*int64{*of(&s.UDPPerSecond, &s.TCPPerSecond)}
 	for _, c := range s.Changes {

@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 )
 
@@ -60,9 +61,13 @@ func (t Trial) Start(ctx context.Context, svc service.Service) (journal.Run, err
 			return journal.Run{}, err
 		}
 	}
+	past, err := sweep.Past(ctx, svc, t.Of)
+	if err != nil {
+		return journal.Run{}, err
+	}
 	return svc.Rehearse(ctx, service.RehearseRequest{
 		Run: t.Name, Plan: document, Population: t.Population, Seeds: t.Of.AllSeeds(),
-		Effort: journal.Effort{PlayAll: t.Of.PlayAll, NoBudget: Performed(t.Of) > 0},
+		Effort: journal.Effort{PlayAll: t.Of.PlayAll, NoBudget: past > 0},
 		Note:   t.Note,
 	})
 }

@@ -41,12 +41,14 @@ type Draft struct {
 	Plan *plan.Plan
 
 	run  journal.Run
+	past int
 	base *plan.Plan
 }
 
 // New returns a draft with the first of the values that are given for each field's key.
-func New(run journal.Run, base *plan.Plan, values map[string][]string, moveLater bool) (*Draft, error) {
-	d := &Draft{run: run, base: base, MoveLater: moveLater}
+// past counts the steps that have been performed.
+func New(run journal.Run, past int, base *plan.Plan, values map[string][]string, moveLater bool) (*Draft, error) {
+	d := &Draft{run: run, past: past, base: base, MoveLater: moveLater}
 	d.addFields()
 	for _, f := range d.fields() {
 		f.Value = f.Was
@@ -125,13 +127,11 @@ func (d *Draft) with(changes []*Field) (*plan.Plan, error) {
 		return nil, err
 	}
 	_, err = keyset.Build(p)
-	if d.past() > 0 {
-		err = cmp.Or(err, plan.CheckAmendment(d.base, p, d.past()))
+	if d.past > 0 {
+		err = cmp.Or(err, plan.CheckAmendment(d.base, p, d.past))
 	}
 	return p, err
 }
-
-func (d *Draft) past() int { return Performed(d.run) }
 
 // Performed counts the steps that have really been performed.
 func Performed(run journal.Run) int {
