@@ -12,4 +12,6 @@ Found by: reading the code against the manual, in `upkeep/s26-up-outgrows-its-bu
 
 **Cost.** The nodes of such a process end together, and share the replica's log. A run that needed the excess now stops for memory. An addition interrupts the computing as a restart does.
 
-**Test.** `TestTheSmallestClusterKeepsToASmallBudget`, `TestAddedNodesShareTheBudgetOrWaitForRoom`, `TestAnAddedNodeLeavesTheReplicasTheirShares`.
+**Regression.** The fix took a coordinator in the shared process for an added one, and said at each start that it was not started. A test of the real program found it. All the nodes of a process now count as started.
+
+**Test.** `TestNodesThatShareAProcessAreNotSaidToWait`, `TestTheSmallestClusterKeepsToASmallBudget`, `TestAddedNodesShareTheBudgetOrWaitForRoom`, `TestAnAddedNodeLeavesTheReplicasTheirShares`.

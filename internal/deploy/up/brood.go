@@ -36,6 +36,9 @@ func (b *brood) start(ctx context.Context, c *child) {
 		stop()
 		<-stopped
 	}
+	for _, lodger := range c.lodgers {
+		b.stops[lodger.name] = b.stops[c.name]
+	}
 	b.table.add(c)
 	b.running.Go(func() {
 		defer close(stopped)

@@ -5,8 +5,10 @@ import (
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/must"
 )
@@ -65,4 +67,14 @@ func TestAddedNodesShareTheBudgetOrWaitForRoom(t *testing.T) {
 	c.healthy(t)
 	expect(6)
 	start(t, rehearseArgs(c.flag)...).expect(t, 0)
+}
+
+func TestNodesThatShareAProcessAreNotSaidToWait(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "200MiB")
+	c := startUp(t, t.TempDir(), "--replicas=1", "--coordinators=1", "--workers=1")
+	time.Sleep(time.Second) // It looks for added nodes several times.
+	c.stop(syscall.SIGTERM)
+	if notes := c.stderr.String(); strings.Contains(notes, "is not started") {
+		t.Errorf("it said:\n%s", notes)
+	}
 }
