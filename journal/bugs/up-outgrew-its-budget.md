@@ -14,4 +14,6 @@ Found by: reading the code against the manual, in `upkeep/s26-up-outgrows-its-bu
 
 **Regression.** The fix took a coordinator in the shared process for an added one, and said at each start that it was not started. A test of the real program found it. All the nodes of a process now count as started.
 
-**Test.** `TestNodesThatShareAProcessAreNotSaidToWait`, `TestTheSmallestClusterKeepsToASmallBudget`, `TestAddedNodesShareTheBudgetOrWaitForRoom`, `TestAnAddedNodeLeavesTheReplicasTheirShares`.
+**Second regression.** Shares only shrank, so replacing a node left the workers short, and a run that had fitted stopped. The same testing found it. After a removal the budget is now divided again, which restarts the coordinators and workers.
+
+**Test.** `TestARemovedNodeLeavesItsShareToTheOthers`, `TestNodesThatShareAProcessAreNotSaidToWait`, `TestTheSmallestClusterKeepsToASmallBudget`, `TestAddedNodesShareTheBudgetOrWaitForRoom`, `TestAnAddedNodeLeavesTheReplicasTheirShares`.

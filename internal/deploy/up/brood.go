@@ -58,10 +58,12 @@ func (b *brood) follow(ctx context.Context) {
 	if err != nil {
 		return // The nodes need no folder to go on.
 	}
+	freed := false
 	for _, c := range b.table.list() {
 		if slices.Contains(layout.Removed, c.name) {
 			b.stops[c.name]()
 			_ = c.port.Close() // One that was added has none.
+			freed = true
 		}
 	}
 	for _, peer := range layout.Peers() {
@@ -72,6 +74,21 @@ func (b *brood) follow(ctx context.Context) {
 			continue // It is about to be enrolled.
 		}
 		b.admit(ctx, peer)
+	}
+	if freed {
+		b.reclaim(ctx)
+	}
+}
+
+// reclaim gives what removed nodes have left to the coordinators and workers.
+func (b *brood) reclaim(ctx context.Context) {
+	s, kept := b.count()
+	if s.replicas == 0 || s.coordinators == 0 {
+		return
+	}
+	shares, err := divide(s, kept...)
+	if err == nil && shares.together == 0 {
+		_ = b.resize(ctx, shares) // If it fails, all go on with their old shares.
 	}
 }
 
@@ -90,8 +107,8 @@ func (b *brood) admit(ctx context.Context, peer pki.Peer) {
 	}
 }
 
-// sharesWith divides the budget among the nodes that run and one more.
-func (b *brood) sharesWith(peer pki.Peer) (budgets, error) {
+// count returns the number of nodes that run, and the replicas' shares.
+func (b *brood) count() (size, []int64) {
 	s := size{workers: b.cfg.Workers}
 	var kept []int64
 	for _, c := range b.table.list() {
@@ -103,6 +120,12 @@ func (b *brood) sharesWith(peer pki.Peer) (budgets, error) {
 		}
 	}
 	s.replicas = len(kept)
+	return s, kept
+}
+
+// sharesWith divides the budget among the nodes that run and one more.
+func (b *brood) sharesWith(peer pki.Peer) (budgets, error) {
+	s, kept := b.count()
 	if peer.Role == pki.Replica {
 		s.replicas++
 	} else {
@@ -111,10 +134,10 @@ func (b *brood) sharesWith(peer pki.Peer) (budgets, error) {
 	return divide(s, kept...)
 }
 
-// resize starts the coordinators and the workers again, if they hold more than some shares.
+// resize starts the coordinators and the workers again, if their shares change.
 func (b *brood) resize(ctx context.Context, shares budgets) error {
 	var workers []*child
-	if shares.ofWorkers(b.cfg.Workers) < b.ofWorkers {
+	if shares.ofWorkers(b.cfg.Workers) != b.ofWorkers {
 		var err error
 		workers, err = planWorkers(b.cfg, b.home, shares)
 		if err != nil {
@@ -124,7 +147,7 @@ func (b *brood) resize(ctx context.Context, shares budgets) error {
 	}
 	next := workers
 	for _, c := range b.table.list() {
-		if c.role == node.Kind(pki.Coordinator) && c.memory > shares.coordinator {
+		if c.role == node.Kind(pki.Coordinator) && c.memory != shares.coordinator {
 			again := newChild(b.cfg, b.home, pki.Peer{Name: c.name, Role: pki.Coordinator}, c.name, shares)
 			again.port = c.port
 			next = append(next, again)

@@ -78,3 +78,17 @@ func TestNodesThatShareAProcessAreNotSaidToWait(t *testing.T) {
 		t.Errorf("it said:\n%s", notes)
 	}
 }
+
+func TestARemovedNodeLeavesItsShareToTheOthers(t *testing.T) {
+	const budget = 496
+	t.Setenv("GOMEMLIMIT", fmt.Sprint(budget, "MiB"))
+	dir := t.TempDir()
+	c := startUp(t, dir, "--replicas=4", "--coordinators=2", "--workers=1")
+	for i, name := range []string{"coordinator-1", "replica-1"} {
+		start(t, "cluster", "remove", dir, name).expect(t, 0)
+		eventually(t, "the others have the share of "+name, func() bool {
+			nodes, sum := c.shares(t)
+			return nodes == 6-i && (sum == budget || sum == budget-1) // Shares are rounded down.
+		})
+	}
+}
