@@ -48,8 +48,11 @@ func (v *reviser) matchSignals(ctx context.Context) error {
 	}
 	names, matched := slices.Collect(maps.Keys(strangers)), false
 	err := v.from.Sources(ctx, names, nil).Each(ctx, func(source int, listing *Shard, i int) {
+		id := string(listing.AppendID(nil, i))
 		for _, r := range strangers[names[source]] {
-			r.id, matched = string(listing.AppendID(nil, i)), true
+			if r.given&(1<<value.Users) == 0 || PlainID(id) == names[source] { // A prefix keeps its users.
+				r.id, matched = id, true
+			}
 		}
 	})
 	if matched {

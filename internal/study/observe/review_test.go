@@ -241,3 +241,25 @@ func TestAddedUsersCountAlikeBeforeALagAndAfterIt(t *testing.T) {
 	known.Issue(t, inBothOrders(t, func(record) {}, func(r record) { r.save(june(10, "bank 1")) },
 		updating("id,users\ncrowd,9000000\n")), errOrder)
 }
+
+func TestNoSettingOfAClientLiftsItsCachesLag(t *testing.T) {
+	for _, update := range []string{
+		"id,users\nbank,5\n", "id,upstream\nbank,rest\n", "id,users,upstream,updates\nbox,1,cache,manual\n",
+	} {
+		r := newNamed(t, "bank,50000\ncache,0\n")
+		updating("id,upstream\nbank,cache\n")(r)
+		r.save(june(10, "cache 1"))
+		updating(update)(r)
+		if got := r.objections(); !strings.Contains(got, "lag the forecast") {
+			t.Errorf("after %q: %q", update, got)
+		}
+	}
+}
+
+func TestTheUsersOfAnAddressDoNotReplaceThoseOfItsPrefix(t *testing.T) {
+	r := newNamed(t, "192.0.2.0/24,50000\n")
+	updating("id,users,learned,observed_at,source\n192.0.2.1,3,K1 K2,2027-06-12,signal\n")(r)
+	if users := r.Compute(t, "r").Users; users != 1_050_003 {
+		t.Errorf("the run has %d users", users)
+	}
+}

@@ -26,6 +26,8 @@ const largeParts, mostNamed = 10, 32
 type witness struct {
 	records.Resolver
 	lack
+	// observed is set if an observation is newer than the signals.
+	observed bool
 }
 
 // findAwaited notes whom the run's saved lags wait for.
@@ -84,14 +86,14 @@ func (c *comparing) disprove(ctx context.Context, days []Day, history journal.Hi
 	return disproved
 }
 
-// accountsFor counts the users that lack a key, and those of some resolvers that are known to have them all.
+// accountsFor counts the users that lack a key, and those of some resolvers that have been observed since.
 func (d Day) accountsFor(awaited []string) (users int64) {
 	for _, share := range d.Keys {
 		users = max(users, share.UsersLacking)
 	}
 	for _, id := range awaited {
 		i := slices.IndexFunc(d.witnesses, func(w witness) bool { return w.ID == id })
-		if i >= 0 && d.witnesses[i].keys == 0 {
+		if i >= 0 && d.witnesses[i].observed {
 			users += d.witnesses[i].Users
 		}
 	}
@@ -129,12 +131,16 @@ func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolve
 	if l.served.Users <= c.spare/largeParts && len(c.awaited) == 0 {
 		return
 	}
-	w := witness{describe(), lack{day, lacks}}
+	w := witness{describe(), lack{day, lacks}, observedAt(l.Resolver) >= c.second(day+1)}
 	w.Users = l.served.Users
-	if observedAt(l.Resolver) >= c.second(day+1) {
+	if w.observed {
 		w.keys = 0
 	}
-	if _, awaited := c.awaited[w.ID]; awaited || l.served.Users > c.spare/largeParts {
+	since, awaited := c.awaited[w.ID]
+	if awaited && w.keys == 0 && !w.observed && c.second(day) < since {
+		return // These signals made its lag, so it is not heard if they have found an excuse since.
+	}
+	if awaited || l.served.Users > c.spare/largeParts {
 		t.witnesses = append(t.witnesses, w)
 	}
 }
@@ -148,7 +154,7 @@ func (c *comparing) hearObservation(t *tally, r *population.Resolver, describe f
 	if since, awaited := c.awaited[who.ID]; awaited && at >= since {
 		for day := range c.days {
 			if at < c.second(day+1) {
-				t.witnesses = append(t.witnesses, witness{who, lack{day: day}})
+				t.witnesses = append(t.witnesses, witness{who, lack{day: day}, true})
 			}
 		}
 	}
