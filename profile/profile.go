@@ -9,7 +9,11 @@ package profile
 type Profile struct {
 	Name string
 	// Haste is no setting. It is for replays at other hours.
-	Haste struct{ OfCache, OfProbes Haste }
+	Haste struct {
+		OfCache, OfProbes Haste
+		// SendsStoredProbe acts on KeepsProbeTime.
+		SendsStoredProbe bool
+	}
 
 	// Learning keys.
 	TracksKeys                bool

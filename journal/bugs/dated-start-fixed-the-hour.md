@@ -8,6 +8,8 @@
 
 **Fix.** A second series of replays keeps every date, and has each timer end up to a tenth early. That covers any source of a start, and the drops in the burst of its own restart. A third stands for those further probes, by two new profile settings. At first it also shortened copies that probes renew, which spoiled a `go` that just bridges a day without replies. Timers that end late were rejected: the rules rely on no copy outlasting its TTL.
 
+At first the third series only dropped a BIND's single restarts. A test against the real program found a false `go` after a monthly restart, an install, an outage or a second restart. Now the replayed resolver carries the stored time over any start, and probes then after half of them. With over 1,024 restarts in a plan, some are still passed over.
+
 **Test.** `TestNoGoRestsOnTheHourOfOneResolversFetch`, `TestNoGoRestsOnAFailureThatWasMissedOnTheEdges`.
 
 **Cost.** Two or three times as many replays. No record changes.

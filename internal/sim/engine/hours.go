@@ -205,6 +205,9 @@ func (f fortune) addBeyond(other fortune, t *judge.Tally, frame *judge.Frame, us
 
 // fortune plays the resolver at hand.
 func (s *shardRecords) fortune(t retiming) (f fortune, err error) {
+	s.player.EveryRestart = slices.ContainsFunc(s.drawn.Behaviours, func(b population.Behaviour) bool {
+		return needsEveryRestart(&b, keyset.Span{From: s.player.Scene.Origin, To: s.player.Scene.Until})
+	})
 	if err := s.play(); err != nil {
 		return f, err
 	}

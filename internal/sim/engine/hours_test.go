@@ -34,6 +34,7 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 		backOut = ", {id: switch, at: 40d, sign: [B]}, {id: back, at: 40d3h, sign: [A]}"
 		large   = "{name: isp, count: 1, users: 1000, software: powerdns}"
 		dated   = "{name: isp, count: 1, software: powerdns, "
+		bind    = "{name: isp, count: 1, software: bind, born: 12h, "
 		clients = ", {name: box, count: 1000, software: powerdns, upstream: isp}"
 	)
 	for _, c := range []struct {
@@ -45,6 +46,20 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 		{steps: backOut, limits: "1%", groups: "{name: isp, count: 1, software: knot, updates: manual, " +
 			"restarts: [{at: 39d13h}]}"},
 		{zone: fault, limits: "1%", groups: "{name: isp, count: 1, software: bind, restarts: [{at: 19d12h}]}"},
+		{zone: fault, limits: "1%, except: [offline]",
+			groups: bind + "restarts: [{at: 1d1h}, {at: 19d12h}]}"},
+		{zone: fault, limits: "1%, except: [offline]",
+			groups: bind + "restarts: [{at: 1d1h}, {every: 30d, offset: 19d12h}]}"},
+		{zone: fault, limits: "1%, except: [offline]",
+			groups: bind + "restarts: [{at: 1d1h}], installs: [{at: 19d12h, anchors: [A, B]}]}"},
+		{zone: fault, limits: "1%, except: [offline]",
+			groups: bind + "restarts: [{at: 1d1h}], offline: [{at: 19d12h, for: 1m}]}"},
+		{zone: fault, limits: "1%, except: [offline]", mayGo: true,
+			groups: bind + "restarts: [{at: 1d1h}, {at: 17d14h}, {at: 17d15h}, {at: 19d12h}]}"},
+		{zone: fault, limits: "1%, except: [offline]", mayGo: true,
+			groups: bind + "restarts: [{every: 1d, offset: 12h}]}"},
+		{zone: fault, limits: "1%, except: [offline]", mayGo: true,
+			groups: bind + "restarts: [{at: 18d11h}], installs: [{at: 19d9h, anchors: [A]}]}"},
 		{zone: fault, limits: "1%", groups: dated + "restarts: [{at: 12h}]}"},
 		{zone: fault, limits: "1%", groups: dated + "restarts: [{every: 30d, offset: 12h}]}"},
 		{zone: fault, limits: "1%", groups: dated + "born: 12h}"},

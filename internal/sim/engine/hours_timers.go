@@ -6,6 +6,7 @@ import (
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/verdict"
 )
@@ -44,7 +45,8 @@ func hasten(b *population.Behaviour, key draw.Key) {
 func addProbes(b *population.Behaviour, key draw.Key) {
 	switch {
 	case keepsProbeTime(*b):
-		b.Restarts.Times = nil
+		b.Profile = new(*b.Profile)
+		b.Profile.Haste.SendsStoredProbe = true
 	case probesWhenStatic(*b):
 		hasten(b, key)
 		b.Profile.Haste.OfCache += draw.Billion / 100 * 45
@@ -56,8 +58,21 @@ func probesWhenStatic(b population.Behaviour) bool {
 }
 
 func keepsProbeTime(b population.Behaviour) bool {
-	return b.Profile.KeepsProbeTime && b.Updates == population.Automatic && b.State == population.Kept &&
-		len(b.Restarts.Times) > 0
+	return b.Profile.KeepsProbeTime && b.Updates == population.Automatic && b.State == population.Kept
+}
+
+// needsEveryRestart reports whether each life hands a probe to the next, and they are few enough to play.
+func needsEveryRestart(b *population.Behaviour, span keyset.Span) bool {
+	const mostRestarts = 1024
+	if !b.Profile.Haste.SendsStoredProbe {
+		return false
+	}
+	var restart population.RestartCursor
+	b.Restarts.Seek(&restart, span.From)
+	for n := 0; n < mostRestarts && restart.Next < span.To; n++ {
+		b.Restarts.Seek(&restart, restart.Next+1)
+	}
+	return restart.Next >= span.To
 }
 
 func (t retiming) suits(r *population.Resolver) bool {

@@ -174,7 +174,9 @@ func (c *clock) errors(offset, now int64) (within Range, until int64) {
 func (c *Class) Doubtful() bool { return c.clockDoubt > 0 }
 
 // Hastened reports whether it is that of one replay, and so has no other members.
-func (c *Class) Hastened() bool { return c.profile.Haste.OfProbes != 0 }
+func (c *Class) Hastened() bool {
+	return c.profile.Haste.OfProbes != 0 || c.profile.Haste.SendsStoredProbe
+}
 
 // Homes returns a bit for each site that a member may ask first.
 func (c *Class) Homes(w *World) (sites uint64) {
