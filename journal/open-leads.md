@@ -6,8 +6,17 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 - Founders that cannot keep their mark, and hear no survivor for 2.5 s, begin again. Replicas that an earlier release removed are called only while a survivor's cluster file lists them.
 - During an upgrade, revoking a replica counts keys, and not who is up.
+- A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
+- A replica drops the calls in flight as it takes on a rotated certificate. With round trips of 600 ms between replicas, a small rehearsal did not end in 45 s.
+- One of the two largest workloads peaked at 12.8 GiB of 12. A phase's records still travel whole.
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
 - Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements, half of them on its seed, did not repeat that.
+
+**The gate**
+
+- The search for help that came before the bad news is bounded, so it can miss some. Retracting a bad setting before raising that resolver's users also escapes it.
+- A posted finding cannot count a resolver that is registered later.
+- One random history passed the gate of d9cac0c3 wrongly. It has not repeated, and is not traced.
 
 **Verdicts**
 
@@ -19,12 +28,15 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **Facts**
 
 - After an upgrade from d9cac0c3 and retractions, some records keep an `assumed`, an opaque row or an observation that a record of this release would lose.
+- If two signal imports of d9cac0c3 share a day's sighting, only one can be retracted after the upgrade.
 - An undated update that 2ef3e40e merged cannot always be retracted. A change in that format which no update explains has one date for all its settings.
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. A harmless older signal makes a dated row without keys `unknown`.
 
 **Files and advice**
 
-- Clipped TCP is counted in packets, and not in queries. `watch` notices only whole copies of a capture.
+- Clipped TCP is counted in packets, and not in queries. TCP that is split across rotated files miscounted 5 of 500 sources. A capture on `any` beside seven slow mirrors gave 110 queries for 102.
+- `private-domain` is compared with the names in the hints, which may be stale. A guard that covers one version of IP makes a sound host `unknown`.
+- Before a first step, `amend` refuses the plan that What if offers. A local console that is killed leaves its sweep "computing". Deleting a trial makes those that follow from it be judged as a whole.
 - `remedy --json` does not say that a deadline has passed. `size` cannot raise a record's `tcp_connections`.
 - `report` and the list of runs judge a real rollover's trial as a whole. `sensitivity` can miss two loads that cancel out.
 

@@ -1,34 +1,39 @@
 # Which promises a recorded history has checked
 
-The numbers are those of the 139 promises of d9cac0c3. This check ran on real processes at 3ec93f4e, before most of the fixes of model 6, and must be repeated after the last. Its checker for M was not tried on doctored records.
+The numbers are those of the 139 promises of d9cac0c3. This check ran on real processes. Most histories are of 9276ec3b. At least one each of J, U, M, W and D was repeated at 860477ce, and none after it.
 
 | History | Size | Inputs and faults |
 |---|---|---|
-| J | 6 x 90 s; 18,511 calls, 83 commands, 1,377 acknowledged writes, 386 faults, 36 tries at a change of members | HTTP writes, late copies, withdrawals, a planner, deletions. Kills, pauses, cuts (also one-way), power cuts, old and empty disks. 3 and 5 replicas. Its checker rejected 32 of 32 doctored records. |
-| R | 3 x 80 s; 45 real rollovers, 654 writes, 67 faults | Racing updates, additions, retractions, approvals and steps. Kills, pauses, cuts. |
-| M | 10 x 90-110 s; 74 real rollovers, 3,375 commands, about 180 faults and changes | Signals, updates, retractions, corrections, approvals, take-backs, revoked approvers, rotations, replaced replicas. Five had `watch` and imported traffic. Four began on d9cac0c3, upgraded under load. Its checker was not tried on doctored records. |
-| Y | 7 runs, 58 events; 9 repeats of one event | Recover, restore, move, rotate, add, remove. Three began on d9cac0c3, one on 2ef3e40e. |
-| O | 22 runs with limited capacity, of 8,000 to 60,000 resolvers, each then updated; five ended early; 185 faults | Kills, wipes, pauses and cuts, against calm runs. |
-| F | 101 odd bodies | `signals` and `looks`, without faults. |
+| J | 5 x 80-90 s; 16,276 calls, 97 commands, 1,287 acknowledged writes, 307 faults, 28 tries at a change of members | HTTP writes, late copies, withdrawals, a planner, deletions. Kills, pauses, cuts (also one-way), power cuts, old and empty disks. 3 and 5 replicas. |
+| U | 8 x 70-200 s; 52,144 calls, 309 commands, 3,893 acknowledged writes, 372 faults | J's load on d9cac0c3 (once 2ef3e40e). Four had one upgraded replica throughout, three of them without faults. Four were upgraded node by node amid the faults. Four left out the planner's studies, the trigger of the fork below. |
+| M | 10 x 100-130 s; 44 real rollovers, 3,257 commands, about 220 faults and changes | Signals, traffic, `watch`, updates, retractions, corrections, approvals, take-backs, revoked approvers, rotations, replaced replicas. Seven began on d9cac0c3. Two of those stayed mixed, and only their replicas, exit codes and backups were checked. |
+| W | 9 x 70-150 s; 366 episodes, 8,270 commands, 321 faults | Branches, seeds, racing facts, sweeps, `remedy`, `size`, overload of up to 6,000 resolvers, interrupts, and readers beside amendments and deletions, against calm runs. J's faults, and replaced replicas. |
+| D | 11 runs; over 200 drills, about 6,000 saved notes | One known fault at a time under a writer: J's, full disks, flipped bits, slow and far links, twins, old images, revocations, rotations, changes. Five began on d9cac0c3. Five ended with a restore, a lost majority and a recovery. |
+| R, Y, O | 5 real rollovers with 20 faults; 2 runs of 8 events; 1 run with 61 faults | Racing additions and retractions; the tools in random order, from d9cac0c3; a play that ended early. |
+
+The checkers rejected every doctored record: 32 for J and U, 11 for M, and 79 for W and D. Those of R, Y and O were not tried on any.
 
 | Promises | By | How | Result |
 |---|---|---|---|
-| P2, P4, P5, P7, P19, P73 | J, R, M, Y | Notes, actors and heads against each replica's final chain; hashes recomputed | Held |
-| P3 | J | Order of answers in real time; one state for each version | Only the known `checkpoint-hides-approvals` |
-| P6, P35, P36, P37, P104, P105 | J, R, M | Replay of each journal at each irreversible step | Held. By a case: `correction-skips-approval` |
-| P38, P85, P86 | M | Own model of lags and departures, and `turn` entries, at 129 irreversible steps (82 without a reason) | Held. By cases: `posted-signals-do-not-add-up`, `lag-forgets-33rd-resolver` |
-| P9, P10, P11, P82 | J, R, M | Population against the saved writes | Held |
-| P12 (saves nothing), P14, P16, P17, P44, P113 | J | Each write against its traces | Held |
-| P41, P42, P46 (saved), P47 | J, R, M | No write both refused and saved | Held. By cases: `planners-refusal-is-not-final`, `refusal-in-flight-lets-removal-through` |
-| P43 (only `withdrawn`) | J | First copies that were refused | The known S41, twice |
-| P24, P25, P92 | J, R, M, O | Digests, reports or exports against calm runs | Held |
-| P26, P88, P27 (`owners`, `explain`), P30 (whole exports) | O | Against calm runs | Held |
-| P28, P29, P45 | J | Every report and entry | Held |
-| P48 (timeouts), P49, P50 (JSON), P51, P55 (no stray halt) | J, M, F | Codes, durations, ended nodes, state after healing | Held |
-| P22, P71, P64 (honest exports) | J, R, M, Y | Backups, missing blobs, `--verify --rehearse` | Held |
-| P131, P134, P135; P72 and P137 (the cluster works after) | J, M, Y | The checks above, across changes | Held, but once a new replica got no vote in 30 s (Y, seed 23, from 2ef3e40e; nine repeats held) |
-| P67, P68, P69 | M, Y | Rolling upgrade, then `--new-model` | Held. By a case: `upgrade-disowns-rotated-exports` |
-| P1, P8, P15, P18, P31, P40, P52, P54, P70, P138 | | Exercised, but no check looks at them directly | |
-| **None:** P13, P20, P21, P23, P32-P34, P39, P53, P56-P63, P65, P66, P74-P78, P79-P81, P83, P84, P87, P89-P91, P93-P103, P106-P112, P114-P130, P132, P133, P136, P139 | | | |
+| P2, P4, P17, P19, P67, P68 in an upgrade | U, M, D | Each replica's versions, heads and journals | **Broken** at 9276ec3b: `upgrade-forks-on-planners-study`. Held at ab984cb3 and 860477ce. |
+| P15, P43 | W, J | Commands beside deletions of other runs; refused first copies | **Broken** at 9276ec3b: `deletion-refuses-others-signals`, which passes at ab984cb3. The known S41 shows in most of J and U. |
+| P1 | D | Files that hold an acknowledged note after a power cut, 14 times. It does not test syncing. | Held |
+| P2-P5, P7, P19, P73 | J, M, D | Notes, actors, heads and the order of answers, against each replica's chain | Held |
+| P6, P35-P38, P85, P86, P104, P105 | J, M, R | Replay at each irreversible step, with an own model of lags and departures | Held |
+| P8-P14, P16, P17, P44, P81, P82, P113 | J, M, W, R | Each write against its traces; facts in racing orders | Held |
+| P18, P40, P56 (health), P110 | D | Reads, a write, health and metrics at a cut-off or rolled-back replica; `no-worker` | Held |
+| P20, P21, P78 (uploads) | D | 7 full disks, 9 damaged files, 7 slow uploads | Held |
+| P22, P63, P64, P71 | J, M, W, D | Backups, restores, missing blobs, honest and edited exports | Held |
+| P23, P30 (whole exports) | W | 87 killed exports | Held |
+| P24-P29, P31, P32, P45, P88, P92, P99 | W, J, M, O | Every report, and against calm runs | Held |
+| P33, P39, P83, P84, P106, P107 | W | A few fixed inputs each, 31 times amid faults | Held |
+| P41, P42, P46-P50, P108 | J, M, W, D | No write both refused and saved; codes and durations | Held |
+| P51-P54, P55 (no stray halt), P76 | D, W | Time to the next write and report in each fault; state after healing | Held, with round trips of up to 300 ms. At 600 ms between replicas, a small rehearsal did not end in 45 s. |
+| P57, P59 (disk), P74 | W | 2,401 samples of memory and disk, with small runs; 4 runs in 64 MiB | Held |
+| P61, P62, P75, P114, P115 | D | Some routes by each role; revoked keys, also at cut-off and old replicas | Held |
+| P69, P70, P80, P138 | D, M, U | Old and new clients after each upgraded replica; the last old one paused | Held |
+| P87, P89, P91, P100-P102 | W | Against `--play-all`; each answer rehearsed as written, on its own seed. These plays are small, so P89 was hardly tried. | Held |
+| P112, P131-P137 | D, J, M, W, Y | Repeated, double and unsafe changes; rotations; lost majorities | Held. A replica drops its calls as it takes on a new certificate, so the check of P135 allows one repeat. |
+| **None:** P34, P58, P60, P65, P66, P72, P77, P79, P90, P93-P98, P103, P109, P111, P116-P130, P139 | | Most concern the model, importers, the console or scale. | |
 
-"Held" means only in these histories: the known cases still break several of these promises.
+"Held" means only in these histories. Replicas of earlier releases showed their own known bugs in U, against P3, P16 and P113. Two records of D had errors of the harness in the checks of P56, P80 and P110. These were mended, and a later record held.

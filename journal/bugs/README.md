@@ -24,6 +24,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [approval-covered-another-date](approval-covered-another-date.md) | An approval covered a date on which the step was no go |
 | [approval-outlived-its-take-back](approval-outlived-its-take-back.md) | A delayed approval was saved after its take-back |
 | [assumed-admission-missed-the-gate](assumed-admission-missed-the-gate.md) | A cache was assumed to admit its client, and nobody was told |
+| [assumed-site-was-no-fact](assumed-site-was-no-fact.md) | An assumed site was lost in an update, and never settled |
 | [backout-refused-after-a-step](backout-refused-after-a-step.md) | `backout --at` was refused if it had been asked before the latest step |
 | [backout-took-a-planned-revocation-for-a-fact](backout-took-a-planned-revocation-for-a-fact.md) | `backout --at` said that a key "was revoked" in a step that was only planned |
 | [backup-gives-up-with-its-replica](backup-gives-up-with-its-replica.md) | `backup` failed when the command that it had joined ended |
@@ -37,6 +38,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [bogus-reply-brings-cd](bogus-reply-brings-cd.md) | An Unbound validated although both its caches could give it an expired set |
 | [broken-promise-stayed-a-go](broken-promise-stayed-a-go.md) | A broken promise stayed a go |
 | [budget-sealed-a-false-no-go](budget-sealed-a-false-no-go.md) | A play's budget sealed a false no-go |
+| [built-in-anchor-passed-for-a-private-key](built-in-anchor-passed-for-a-private-key.md) | A program's own anchor passed for a private key |
 | [burst-at-a-full-site-scatters](burst-at-a-full-site-scatters.md) | With exact timers at a full site, the seconds of failure were 11 to 40 times too low |
 | [bystander-gave-a-device-tcp](bystander-gave-a-device-tcp.md) | A bystander's query gave a device TCP |
 | [cache-handed-on-better-than-it-held](cache-handed-on-better-than-it-held.md) | A shared cache handed on more than the real one can |
@@ -44,9 +46,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [cache-tiers-hung-a-play](cache-tiers-hung-a-play.md) | Twenty tiers of caches hung a play |
 | [call-given-up-after-one-replica](call-given-up-after-one-replica.md) | A call was given up before a second replica had been tried |
 | [cancel-missed-a-served-search](cancel-missed-a-served-search.md) | `cancel` missed a search of the console or the API |
+| [candidates-passed-for-a-look](candidates-passed-for-a-look.md) | Dated candidates without keys passed for a look |
 | [capacity-of-another-moment](capacity-of-another-moment.md) | A need was set against the capacity of another moment |
 | [captures-were-left-out-in-silence](captures-were-left-out-in-silence.md) | Sites, files and packets were left out without a word |
 | [carried-over-run-lacked-its-signers-date](carried-over-run-lacked-its-signers-date.md) | A run that was carried over could never get its new signer's date |
+| [census-was-read-past-an-interruption](census-was-read-past-an-interruption.md) | A census was read on after an interruption |
 | [ceremony-import-took-a-new-signer-for-established](ceremony-import-took-a-new-signer-for-established.md) | The ceremony import took a new key that already signs for an established one |
 | [ceremony-plan-was-kinder-than-its-bundles](ceremony-plan-was-kinder-than-its-bundles.md) | A ceremony's plan was kinder than its bundles |
 | [check-passes-harmful-plans](check-passes-harmful-plans.md) | `check` passed plans under which healthy resolvers fail |
@@ -60,6 +64,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [connections-were-only-a-rate](connections-were-only-a-rate.md) | A site's connections were only a rate |
 | [coordinator-paused-after-an-outage](coordinator-paused-after-an-outage.md) | A coordinator paused after an outage, or could panic |
 | [coordinators-idled-after-a-recovery](coordinators-idled-after-a-recovery.md) | Coordinators that ran on through a recovery computed nothing |
+| [copied-capture-counted-twice](copied-capture-counted-twice.md) | A copy of a capture passed for another site |
 | [copied-folder-counted-as-a-member](copied-folder-counted-as-a-member.md) | A copy of a member's folder let the last operator be revoked |
 | [copies-and-late-packets-were-miscounted](copies-and-late-packets-were-miscounted.md) | Copies and late packets were miscounted |
 | [copy-of-a-change-overtook-its-refusal](copy-of-a-change-overtook-its-refusal.md) | A copy of a change overtook its refusal |
@@ -67,6 +72,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [corrected-date-hid-a-promise](corrected-date-hid-a-promise.md) | A wrong date hid a promised install, also after it was corrected |
 | [correction-skipped-the-approvals](correction-skipped-the-approvals.md) | A correction got around the approvals |
 | [counted-cause-has-no-owner](counted-cause-has-no-owner.md) | The cause of a no-go had no owner |
+| [crowd-never-became-ready](crowd-never-became-ready.md) | `up` with hundreds of workers never became ready |
+| [crowded-denials-validated](crowded-denials-validated.md) | Resolvers validated whose denials did not fit |
 | [cut-export-looked-whole](cut-export-looked-whole.md) | Over HTTP/1.0, a cut export looked whole |
 | [cut-off-replica-answered-repeat](cut-off-replica-answered-repeat.md) | A replica that was cut off answered a repeat with a deleted run |
 | [damaged-headers-hung-a-replica](damaged-headers-hung-a-replica.md) | A running replica whose two headers were damaged hung, and never ended |
@@ -76,11 +83,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [damaged-tree-ends-process](damaged-tree-ends-process.md) | Opening a damaged replica file could end in a panic, or never end |
 | [dated-image-undid-a-restart](dated-image-undid-a-restart.md) | A date on BIND's image gave it back a key that a restart had taken |
 | [dated-row-invented-a-look](dated-row-invented-a-look.md) | A dated row without keys counted as a look at the keys |
+| [dated-start-fixed-the-hour](dated-start-fixed-the-hour.md) | A dated start fixed the hour of each fetch |
 | [dates-of-settings-passed-the-gate](dates-of-settings-passed-the-gate.md) | The gate missed the dates of settings |
 | [dead-site-spared-bad-data](dead-site-spared-bad-data.md) | A site that was out spared resolvers bad data |
+| [deciding-promise-shows-no-turn](deciding-promise-shows-no-turn.md) | `sensitivity` showed no turn for a promise that decided the run |
 | [default-had-no-date](default-had-no-date.md) | A default had no date |
 | [deleted-runs-report-had-seed-0](deleted-runs-report-had-seed-0.md) | The report of a run that was deleted before its write was answered named seed 0 |
 | [deletion-looks-like-lost-blob](deletion-looks-like-lost-blob.md) | A deletion during a backup looked like a lost inventory |
+| [deletion-refuses-others-signals](deletion-refuses-others-signals.md) | Deleting a run refuses another run's signals |
 | [deletion-starved-and-left-inputs](deletion-starved-and-left-inputs.md) | A deletion starved, and left refused inputs |
 | [deletion-took-other-runs](deletion-took-other-runs.md) | A deletion took runs that were not part of what it named |
 | [denial-arrived-without-tcp](denial-arrived-without-tcp.md) | A truncated denial arrived from a root without TCP |
@@ -98,6 +108,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [doubt-about-a-stolen-key-was-lost](doubt-about-a-stolen-key-was-lost.md) | Doubt about a stolen key was lost |
 | [doubt-ended-at-a-relay](doubt-ended-at-a-relay.md) | A client behind a relaying cache validated, although an opaque cache stood above |
 | [doubt-excused-other-phases](doubt-excused-other-phases.md) | The lab called a program lucky in phases that were not in doubt |
+| [doubtful-cache-hid-a-want](doubtful-cache-hid-a-want.md) | A cache in doubt hid the want of a key |
 | [download-loses-or-keeps-blobs](download-loses-or-keeps-blobs.md) | A download of a checkpoint lost some blobs and kept deleted ones |
 | [drawn-timer-erased-an-observation](drawn-timer-erased-an-observation.md) | An update with a drawn timer erased the earlier observation |
 | [draws-and-fields-against-the-manual](draws-and-fields-against-the-manual.md) | Three fields did not do what the manual says |
@@ -106,6 +117,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |
 | [earliest-stride-claims-rule](earliest-stride-claims-rule.md) | `sweep --earliest` blamed a timing rule for dates that only its stride had passed over |
 | [early-evidence-escaped](early-evidence-escaped.md) | Evidence that was entered before its date escaped the gate |
+| [early-no-go-test-missed-its-moment](early-no-go-test-missed-its-moment.md) | `TestAnEarlyNoGo` saw no early `no-go` |
 | [ed448-response-was-called-damaged](ed448-response-was-called-damaged.md) | A sound Ed448 response was called damaged |
 | [edge-after-a-clock-was-set-back](edge-after-a-clock-was-set-back.md) | Skipping made a resolver distrust its keys after a mend of its clock |
 | [empty-seal-was-ignored](empty-seal-was-ignored.md) | `step --seal ""` took the reports as they were |
@@ -118,6 +130,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [excepted-silence-hid-a-fault](excepted-silence-hid-a-fault.md) | An excepted outage hid a fault that only a reply would show |
 | [expired-copy-restarted-the-owners-time](expired-copy-restarted-the-owners-time.md) | A cache's expired copy started an owner's time again |
 | [explain-played-the-unsealed-rest](explain-played-the-unsealed-rest.md) | `explain` played the rest of a cancelled run |
+| [explain-was-refused-for-a-run-that-fit](explain-was-refused-for-a-run-that-fit.md) | `explain` was refused for a run that had fitted |
 | [failed-commit-met-damage](failed-commit-met-damage.md) | Damage and a full disk together ended a replica with a memory fault |
 | [failed-probe-renewed-a-set-before-the-start](failed-probe-renewed-a-set-before-the-start.md) | Bad signatures that span the plan's start failed no default resolver |
 | [failed-restore-looks-whole](failed-restore-looks-whole.md) | A restore that failed left a sound, empty journal, and could not be repeated |
@@ -127,6 +140,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [fast-clock-validated-by-luck](fast-clock-validated-by-luck.md) | A fast clock validated by the luck of its cache's timer |
 | [fault-test-could-not-measure-its-rounds](fault-test-could-not-measure-its-rounds.md) | `TestEveryRound` failed now and then before it made any fault |
 | [fault-test-did-not-wait-for-seeds](fault-test-did-not-wait-for-seeds.md) | The fault test of a rollover's books stopped waiting before the other seeds had their reports |
+| [fault-test-missed-double-counts](fault-test-missed-double-counts.md) | The fault test missed results that count twice |
 | [first-replicas-began-again](first-replicas-began-again.md) | The first replicas began a second history |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
 | [foreign-tag-day-was-dropped](foreign-tag-day-was-dropped.md) | A day with only foreign tags was passed over |
@@ -146,6 +160,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [handed-out-key-could-not-be-revoked](handed-out-key-could-not-be-revoked.md) | A key whose folder had been moved away could not be revoked |
 | [harmless-cache-was-charged](harmless-cache-was-charged.md) | `owners` charged a harmless cache for the clients that another fails |
 | [healthy-hosts-were-doubted-or-failed](healthy-hosts-were-doubted-or-failed.md) | Five kinds of healthy host were doubted or failed |
+| [help-before-bad-news](help-before-bad-news.md) | An amendment that comes before the bad news needs no reason |
 | [helper-kept-a-revoked-key](helper-kept-a-revoked-key.md) | A helper kept a revoked key |
 | [histories-overshot-the-budget](histories-overshot-the-budget.md) | A shared cache's history overshot the budget before the guard saw it |
 | [hold-down-of-no-length](hold-down-of-no-length.md) | With a hold-down of `0s`, the fast path never ended it |
@@ -161,6 +176,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [importer-trusted-what-the-program-does-not-take](importer-trusted-what-the-program-does-not-take.md) | The importer trusted what the program does not take |
 | [imports-ignored-budget-and-timeout](imports-ignored-budget-and-timeout.md) | Imports and `observe` ignored the memory budget and `--timeout` |
 | [inputs-lacked-the-effort](inputs-lacked-the-effort.md) | A finding or a study over HTTP was refused for every real rollover |
+| [install-delayed-a-helper](install-delayed-a-helper.md) | An install delayed a helper's hold-down |
 | [interrupted-command-printed-no-document](interrupted-command-printed-no-document.md) | An interrupted command printed no document for `--json` |
 | [issue-and-revoke-raced-a-rotation](issue-and-revoke-raced-a-rotation.md) | `issue` and `revoke` raced a rotation |
 | [joined-xml-lost-its-later-documents](joined-xml-lost-its-later-documents.md) | Of joined XML files only the first was read |
@@ -199,15 +215,18 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-zone-key-reached-a-cache](later-zone-key-reached-a-cache.md) | A later zone key reached a cache's offers |
 | [leader-that-saved-nothing-stayed](leader-that-saved-nothing-stayed.md) | A leader that saved nothing stayed in office |
 | [learner-with-the-longest-log](learner-with-the-longest-log.md) | No leader is elected while a learner has the longest log |
+| [letter-omits-counted-cause](letter-omits-counted-cause.md) | A letter left out the cause of the no-go |
 | [letter-to-a-group-hid-its-troubles](letter-to-a-group-hid-its-troubles.md) | The letter of `remedy` to a group without an owner hid that its resolvers fail |
 | [limit-raised-before-bad-news](limit-raised-before-bad-news.md) | Limits that were loosened before the bad news opened the gate |
 | [listed-links-were-not-read](listed-links-were-not-read.md) | Sound packets and files were misread or refused |
 | [listed-times-added-up](listed-times-added-up.md) | Times listed with commas or spaces were added up into one |
 | [load-depends-on-later-steps](load-depends-on-later-steps.md) | A phase's `needed` and `peak_at` depended on later steps |
 | [load-of-the-unknown-is-missing](load-of-the-unknown-is-missing.md) | Withholding evidence removed a resolver's load, and turned a `no-go` into a `go` |
+| [long-findings-held-up-the-replicas](long-findings-held-up-the-replicas.md) | Long findings held up every replica |
 | [look-gave-back-a-dropped-key](look-gave-back-a-dropped-key.md) | An observation gave a resolver a key that an install had dropped |
 | [look-ignored-the-path](look-ignored-the-path.md) | A look gave a second sighting that the path forbade |
 | [look-woke-the-probes](look-woke-the-probes.md) | An observation saved a resolver that would have failed |
+| [lost-probe-passed-for-a-restart](lost-probe-passed-for-a-restart.md) | A lost probe passed for a device's restart |
 | [lost-record-is-handed-on](lost-record-is-handed-on.md) | A record that a running replica had lost was left out of backups and checkpoints |
 | [lost-state-hid-a-read-only-disk](lost-state-hid-a-read-only-disk.md) | A lost state hid a read-only disk |
 | [loud-few-escaped-the-census](loud-few-escaped-the-census.md) | A few loud resolvers escaped the census |
@@ -218,9 +237,12 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [members-lost-the-cluster](members-lost-the-cluster.md) | Members lost a working cluster |
 | [mend-of-a-clock-moved-the-hold-down](mend-of-a-clock-moved-the-hold-down.md) | A mend that set a clock back left the hold-down as short as it was |
 | [merged-row-never-lagged](merged-row-never-lagged.md) | A merged row never lagged |
+| [mild-lottery-hid-the-odds](mild-lottery-hid-the-odds.md) | A mild lottery hid a large resolver's odds |
+| [moved-coordinator-was-not-found](moved-coordinator-was-not-found.md) | Nobody found a coordinator that had moved |
 | [moved-replica-called-only-founders](moved-replica-called-only-founders.md) | A moved replica called only the founders |
 | [needed-is-too-low](needed-is-too-low.md) | `needed` was far too low after an outage, for fragments, and under the sample |
 | [needed-misses-four-more-loads](needed-misses-four-more-loads.md) | `needed` lost bursts after an observation, in a TCP outage and under the sample, and grew with the capacity |
+| [neighbour-hides-lack](neighbour-hides-lack.md) | A sound signal hides a lack of the same day |
 | [new-folder-replaced-keys](new-folder-replaced-keys.md) | A new cluster replaced an authority's key or an operator's cluster file |
 | [new-folders-not-synced](new-folders-not-synced.md) | New folders were not synced |
 | [new-message-types-swell-heartbeats](new-message-types-swell-heartbeats.md) | The messages that compare blobs made every heartbeat half as large again |
@@ -244,6 +266,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [obsolete-forecast-was-not-marked](obsolete-forecast-was-not-marked.md) | An obsolete `go` stayed unmarked in the journal |
 | [odd-study-broke-the-record](odd-study-broke-the-record.md) | An odd study broke the record |
 | [offline-candidate-was-go](offline-candidate-was-go.md) | An opaque resolver with a candidate that never ran was a go |
+| [old-commands-got-new-rules](old-commands-got-new-rules.md) | A rolling upgrade forked the journal |
 | [old-key-skipped-the-hold-down](old-key-skipped-the-hold-down.md) | A key of long ago skipped the hold-down |
 | [old-key-was-learned-through-a-fault](old-key-was-learned-through-a-fault.md) | An old key counted as learned by a resolver that could fetch nothing |
 | [older-captures-lifted-a-departure](older-captures-lifted-a-departure.md) | Older captures lifted a departure |
@@ -274,12 +297,15 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [panic-in-a-request-ended-the-replica](panic-in-a-request-ended-the-replica.md) | A panic in a request's goroutines would have ended the replica |
 | [pause-in-upgrade-stopped-older-replicas](pause-in-upgrade-stopped-older-replicas.md) | A pause during an upgrade stopped the older replicas for good |
 | [phase-key-omits-what-decides-it](phase-key-omits-what-decides-it.md) | A phase's key left out things that decide the phase |
+| [plain-judge-lacked-the-twin](plain-judge-lacked-the-twin.md) | The plain judge did not look behind excepted causes |
 | [planner-changed-a-colleagues-run](planner-changed-a-colleagues-run.md) | A planner replaced a colleague's study, or resumed their cancelled run |
 | [planner-reached-other-runs](planner-reached-other-runs.md) | A planner reached other people's runs |
 | [planners-refusal-was-not-final](planners-refusal-was-not-final.md) | A planner's refusal did not settle their earlier copy |
 | [plans-end-changed-a-tolerance-of-expiry](plans-end-changed-a-tolerance-of-expiry.md) | A later end of the plan changed whether a drifting clock tolerates an expired set |
+| [plans-end-reached-back-through-a-drift](plans-end-reached-back-through-a-drift.md) | The plan's end reached earlier phases through a drifting clock |
 | [play-looked-at-a-settled-page](play-looked-at-a-settled-page.md) | The play looked at a page that it had settled |
 | [play-missed-queries](play-missed-queries.md) | The play lacked a few queries that the plain scheduler sends |
+| [play-stopped-while-a-worker-restarted](play-stopped-while-a-worker-restarted.md) | A play stopped while its large worker restarted |
 | [played-runs-outlast-the-fault-tests](played-runs-outlast-the-fault-tests.md) | Played runs outlasted the patience of some fault tests |
 | [plays-were-blamed-for-each-others-memory](plays-were-blamed-for-each-others-memory.md) | Plays that fit one by one stopped each other |
 | [polling-restarted-the-lotteries](polling-restarted-the-lotteries.md) | Two runs that were asked about in turn never ended |
@@ -293,6 +319,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [private-root-had-public-defaults](private-root-had-public-defaults.md) | Defaults that suit only the public root were taken for sound |
 | [private-root-was-opaque](private-root-was-opaque.md) | No host of a private root could be imported |
 | [probe-between-switch-and-hold-down](probe-between-switch-and-hold-down.md) | Unbound validated although a probe could come between the switch and the end of its hold-down |
+| [programs-default-was-a-change](programs-default-was-a-change.md) | A program's own default counted as a change when it was spelled out |
 | [progress-fell-to-zero](progress-fell-to-zero.md) | The progress of a wait fell to 0% on a busy machine |
 | [promise-on-another-seed](promise-on-another-seed.md) | A promise that only another seed needed called for no reason |
 | [promise-past-the-end-was-not-marked](promise-past-the-end-was-not-marked.md) | An install that was promised for after the plan's end was never marked |
@@ -314,6 +341,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [refused-step-changed-its-run](refused-step-changed-its-run.md) | A refused step could change its run |
 | [rehearsal-printed-a-date-it-did-not-use](rehearsal-printed-a-date-it-did-not-use.md) | A rehearsal printed and saved a `--performed` date that it did not use |
 | [relay-that-sets-cd-was-left-out](relay-that-sets-cd-was-left-out.md) | A relay that sets the CD bit was left out, although its users get no validation |
+| [released-program-keeps-its-bugs](released-program-keeps-its-bugs.md) | The released program keeps two bugs beside this one |
+| [remedy-amend-is-refused](remedy-amend-is-refused.md) | `amend` refused the plans of `remedy` and `size` before a real rollover's first step |
 | [remedy-asks-for-the-past](remedy-asks-for-the-past.md) | `remedy` asked for something in the past |
 | [remedy-command-dropped-facts](remedy-command-dropped-facts.md) | The command that remedy printed dropped the facts |
 | [removal-was-announced-too-soon](removal-was-announced-too-soon.md) | A removal was announced too soon |
@@ -325,6 +354,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [repeated-addition-was-not-recognised](repeated-addition-was-not-recognised.md) | A repeated addition or finding could be saved again, or refused |
 | [repeated-flag-took-its-last-value](repeated-flag-took-its-last-value.md) | A flag that was given twice silently took its last value |
 | [repeated-lack-made-a-go](repeated-lack-made-a-go.md) | News that a key was still lacking made a go |
+| [replaced-objection-needs-no-seal](replaced-objection-needs-no-seal.md) | One objection replaces another unnoticed |
 | [replaced-replica-still-counted](replaced-replica-still-counted.md) | A replica and its replacement both counted |
 | [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |
 | [restart-brought-a-timer-forward](restart-brought-a-timer-forward.md) | Skipping missed that a missing key was dropped in the past |
@@ -337,10 +367,13 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [result-mixed-into-piped-file](result-mixed-into-piped-file.md) | A backup or export that was sent to standard output was corrupt |
 | [retired-authority-shut-members-out](retired-authority-shut-members-out.md) | A retired authority could shut out current members |
 | [retired-authority-still-revoked](retired-authority-still-revoked.md) | A retired authority's revocation was saved late |
+| [retracted-look-rewrote-candidates](retracted-look-rewrote-candidates.md) | A retracted look still rewrote a row's candidates |
 | [retraction-missed-its-look](retraction-missed-its-look.md) | A retraction was saved although it missed the look that it was for |
 | [retraction-took-too-much-or-nothing](retraction-took-too-much-or-nothing.md) | A retraction took too much, or nothing |
 | [retries-cross-into-the-next-phase](retries-cross-into-the-next-phase.md) | `needed` missed the tries that follow a burst, and more in short phases |
 | [retry-solved-again](retry-solved-again.md) | A retry solved the load again |
+| [review-let-amendments-lift-findings](review-let-amendments-lift-findings.md) | The gate's review let amendments lift saved findings |
+| [revocation-in-an-upgrade-lost-the-quorum](revocation-in-an-upgrade-lost-the-quorum.md) | A revocation during an upgrade stopped the journal |
 | [revoked-key-held-up-answers](revoked-key-held-up-answers.md) | One revoked key could hold up the answers to all others |
 | [revoked-replica-was-believed](revoked-replica-was-believed.md) | A revoked replica's key could erase the journal, and answer operators |
 | [revoked-signer-blamed-algorithm](revoked-signer-blamed-algorithm.md) | Revoking the only signer was blamed on the algorithm |
@@ -348,11 +381,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [rotate-panicked-without-members](rotate-panicked-without-members.md) | `cluster rotate` panicked in a folder without members |
 | [rotation-shut-out-sound-keys](rotation-shut-out-sound-keys.md) | A rotation shut out sound exports and clients |
 | [round-outgrew-memory](round-outgrew-memory.md) | One round of a play could outgrow any memory |
+| [run-was-blamed-for-a-passing-job](run-was-blamed-for-a-passing-job.md) | A run was blamed for a job that came and went |
 | [run-was-blamed-for-one-that-had-ended](run-was-blamed-for-one-that-had-ended.md) | A run was blamed for the memory of one that had just ended |
 | [runner-was-final-too-soon](runner-was-final-too-soon.md) | A play lost one try, and so found other shares |
 | [running-watch-missed-news](running-watch-missed-news.md) | A running `watch` missed a jump, or saw one in a copy |
 | [running-watch-went-deaf](running-watch-went-deaf.md) | A running watch stopped reading, and showed that all was well |
 | [same-result-had-three-meanings](same-result-had-three-meanings.md) | "The same result" had three meanings |
+| [saved-jump-ignores-later-users](saved-jump-ignores-later-users.md) | A saved jump is weighed only once |
+| [saved-lag-outlives-its-evidence](saved-lag-outlives-its-evidence.md) | A saved lag outlives the evidence against it |
 | [saved-lag-was-forgotten](saved-lag-was-forgotten.md) | A saved lag of the signals was lost to other findings |
 | [saved-plan-pins-defaults](saved-plan-pins-defaults.md) | A saved plan pinned the defaults that follow other fields |
 | [saved-signals-left-out-the-last-days](saved-signals-left-out-the-last-days.md) | `observe --save` left out a log's last days, and saved the older good news |
@@ -375,6 +411,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [sensitivity-misses-what-decides](sensitivity-misses-what-decides.md) | `sensitivity` missed a promise, a flood, and all that lay ahead |
 | [servers-with-other-zone-keys-were-alike](servers-with-other-zone-keys-were-alike.md) | Sites that differed in their zone-signing keys counted as alike |
 | [set-hid-a-hosts-fault](set-hid-a-hosts-fault.md) | `--set` hid a fault that a host's files showed |
+| [set-software-passed-for-a-fact](set-software-passed-for-a-fact.md) | `--set software` on signals outranked the operator |
 | [settings-that-contradict-each-other-passed](settings-that-contradict-each-other-passed.md) | Settings that contradict each other passed as a host that runs |
 | [shared-caches-filled-a-worker](shared-caches-filled-a-worker.md) | A worker gave up a run for the shared caches that earlier shards had left in its memory |
 | [signal-in-the-hold-down-spoilt-a-go](signal-in-the-hold-down-spoilt-a-go.md) | A signal in the hold-down spoilt a `go` |
@@ -384,10 +421,12 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [signalled-keys-went-into-the-image](signalled-keys-went-into-the-image.md) | Signalled keys were taken to be in the image |
 | [signals-lost-their-earlier-days](signals-lost-their-earlier-days.md) | `import signals` dropped the days on which a source lacked a key |
 | [signals-outlived-a-correction](signals-outlived-a-correction.md) | Signals that were compared with a mistyped date stayed good news |
+| [signals-way-of-updating-had-no-past](signals-way-of-updating-had-no-past.md) | `updates` from a table of signals had no past |
 | [signals-were-called-outranked](signals-were-called-outranked.md) | A first day of signals was called outranked |
 | [signals-were-judged-only-once](signals-were-judged-only-once.md) | Saved signals were judged only when they were saved |
 | [signals-without-a-plan-had-no-hold-down](signals-without-a-plan-had-no-hold-down.md) | Without a plan, `import signals` forgot that a hold-down may be running |
 | [signed-files-of-dig-and-knot](signed-files-of-dig-and-knot.md) | `check --against` misread what dig and Knot write |
+| [silent-program-lost-earlier-signals](silent-program-lost-earlier-signals.md) | A program that sends no signals lost those of the one before |
 | [skipping-passed-over-two-dates](skipping-passed-over-two-dates.md) | Skipping passed over a repair at the start, and an observation under overload |
 | [slips-in-upgrading-and-moving](slips-in-upgrading-and-moving.md) | Small slips in upgrading, moving a replica and naming members |
 | [slow-amendment-reached-a-namesake](slow-amendment-reached-a-namesake.md) | An amendment that began on a rehearsal was saved in the real rollover that took its name |
@@ -397,6 +436,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [slow-upload-taken-for-a-frozen-replica](slow-upload-taken-for-a-frozen-replica.md) | Over a slow link an inventory could never be sent |
 | [small-worker-stopped-a-play](small-worker-stopped-a-play.md) | Adding a small worker stopped a play |
 | [something-bad-stayed-cached](something-bad-stayed-cached.md) | Something bad stayed cached for longer than in the model |
+| [sources-are-matched-three-ways](sources-are-matched-three-ways.md) | Logs, captures and updates match a source in three ways |
 | [stale-cache-hands-on-an-expired-set](stale-cache-hands-on-an-expired-set.md) | Clients of a cache that lacks the new key never got the set that had expired in it |
 | [stale-relay-served-its-clients](stale-relay-served-its-clients.md) | A dnsmasq with a stale ZSK served its clients |
 | [stand-in-heeded-only-its-home](stand-in-heeded-only-its-home.md) | The fast path missed a slow clock's doubt that the plain scheduler had |
@@ -404,6 +444,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |
 | [status-misses-handover](status-misses-handover.md) | `status` said that no node answers when the command that it had joined ended |
+| [step-closed-the-connections](step-closed-the-connections.md) | A step closed the open connections |
 | [stopped-nodes-of-a-test-were-woken](stopped-nodes-of-a-test-were-woken.md) | The nodes that a test of `up` had stopped could be woken from outside |
 | [storm-behind-caches-was-undecided](storm-behind-caches-was-undecided.md) | A storm behind 300 caches was `undecided`, although it fails nearly everybody |
 | [studies-hide-what-go-rests-on](studies-hide-what-go-rests-on.md) | `sweep`, `remedy` and the Go API gave a `go` without its promises and assumptions |
@@ -418,11 +459,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [throngs-fell-under-every-floor](throngs-fell-under-every-floor.md) | Resolvers in step were missed if they were split over routes, periods or cycles |
 | [timers-ignored-the-programs-clock](timers-ignored-the-programs-clock.md) | Timers ran by true time where programs keep dates |
 | [tools-counted-on-silent-nodes](tools-counted-on-silent-nodes.md) | Tools counted on nodes that could not work |
+| [tools-trusted-a-folder-that-had-not-heard](tools-trusted-a-folder-that-had-not-heard.md) | Tools trusted a folder that had missed a saved change |
 | [totals-and-captions-become-resolvers](totals-and-captions-become-resolvers.md) | Totals and captions became resolvers, and titles were refused |
 | [tracked-state-kept-fixed-updates](tracked-state-kept-fixed-updates.md) | A host that had moved from fixed to tracked anchors failed after an update |
 | [traffic-narrowed-what-it-could-not-see](traffic-narrowed-what-it-could-not-see.md) | A capture confined a resolver to one site, and shortened its TTLs |
 | [transfers-never-ended](transfers-never-ended.md) | Transfers never ended |
+| [trial-of-trial-forgets-past](trial-of-trial-forgets-past.md) | A trial of a trial forgot the real rollover's past |
 | [tries-that-playing-missed](tries-that-playing-missed.md) | The try after a rejected reply took no capacity, and loss never combined with drops |
+| [troupe-outgrew-its-room](troupe-outgrew-its-room.md) | A troupe outgrew its room |
 | [truncations-were-misjudged](truncations-were-misjudged.md) | Truncations were forgotten, or proved too much |
 | [ttl-change-doubles-an-echo](ttl-change-doubles-an-echo.md) | A change of TTL counted an echo twice, and failed resolvers that nothing fails |
 | [ttl-cut-hid-an-overlap](ttl-cut-hid-an-overlap.md) | After a cut of the TTL, `needed` lacked the seconds in which two rounds overlap |
@@ -430,13 +474,16 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [two-starts-in-one-second](two-starts-in-one-second.md) | A second's load depended on its own drops |
 | [unbound-dropped-a-ninth-signature](unbound-dropped-a-ninth-signature.md) | Unbound dropped a ninth signature |
 | [unbound-oversleeps-a-failure](unbound-oversleeps-a-failure.md) | An Unbound that started ahead without a key set recovered only in the model |
+| [uncompared-still-called-unchanged](uncompared-still-called-unchanged.md) | A phase that was not compared was called unchanged |
 | [undated-copy-lost-its-guess](undated-copy-lost-its-guess.md) | An undated copy without its state lost its guess in an update |
 | [undated-copy-passed-for-a-correction](undated-copy-passed-for-a-correction.md) | An undated copy of a host passed for a correction of its last look |
 | [undated-mend-missed-the-state](undated-mend-missed-the-state.md) | A mend without a date missed the state |
 | [unknown-looks-well](unknown-looks-well.md) | Pages showed what was not known as good news |
 | [unlike-rhythms-met-unseen](unlike-rhythms-met-unseen.md) | `needed` missed the meeting of unlike periods, of turns of a cycle, and of a throng with a steady load |
 | [unplayed-no-go-can-be-false](unplayed-no-go-can-be-false.md) | A `no-go` that was not played could be false |
+| [unreachable-private-root-validated](unreachable-private-root-validated.md) | A host that cannot reach a private root validated |
 | [unread-copy-deleted-an-assumption](unread-copy-deleted-an-assumption.md) | A copy that was not understood deleted an assumption, and closed the gate |
+| [up-outgrew-its-budget](up-outgrew-its-budget.md) | The nodes of `up` got more than its budget |
 | [up-outgrew-its-machine](up-outgrew-its-machine.md) | The nodes of `up` together outgrew the machine |
 | [update-dated-an-image-that-nobody-saw](update-dated-an-image-that-nobody-saw.md) | An update made a healthy host look as if it had been seen without the new key |
 | [update-kept-old-settings](update-kept-old-settings.md) | An update kept settings that the owner had taken out |
@@ -444,6 +491,9 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [update-loses-observations](update-loses-observations.md) | An update lost earlier observations |
 | [update-refused-the-importers-own-row](update-refused-the-importers-own-row.md) | An update refused the importer's own row |
 | [upgrade-changed-the-meaning-of-rows](upgrade-changed-the-meaning-of-rows.md) | An upgrade changed the meaning of stored rows |
+| [upgrade-checker-excused-refusals](upgrade-checker-excused-refusals.md) | The upgrade's checker excused refusals by their words |
+| [upgrade-revives-answered-loosening](upgrade-revives-answered-loosening.md) | After an upgrade, `destroy` asks again for the reason of `revoke` |
+| [upgrade-skips-correctors](upgrade-skips-correctors.md) | During an upgrade, a correction needs no approvals |
 | [upgrade-spoiled-exports-and-reads](upgrade-spoiled-exports-and-reads.md) | During an upgrade, reads were refused and an export could never verify |
 | [upgrade-stranded-or-limited-old-runs](upgrade-stranded-or-limited-old-runs.md) | An upgrade held old runs to new limits |
 | [upload-floods-slow-links-between-replicas](upload-floods-slow-links-between-replicas.md) | An upload flooded slow links between replicas, and other writes got a false "no quorum" |

@@ -86,11 +86,13 @@ func TestAnEarlyNoGo(t *testing.T) {
 		operator := b.newSession(*patienceFlag, cluster.Operators[0]).Client("operator", 0)
 		hasten := slowThePlay(cluster)
 		creation := rehearsal("run", b.files.Script.Last())
+		ctx, cancel := context.WithTimeout(t.Context(), 2**patienceFlag)
+		defer cancel()
 		var waiting sync.WaitGroup
-		waiting.Go(func() { operator.Repeat(t.Context(), creation) })
+		waiting.Go(func() { operator.Repeat(ctx, creation) })
 		await(t, "an early no-go", func() bool {
 			progress := record.Call{Kind: record.ReadProgress, Run: creation.Run}
-			return operator.Ask(t.Context(), cluster.Operators[0].Replicas[0], progress).CertainNoGo() != nil
+			return operator.Ask(ctx, cluster.Operators[0].Replicas[0], progress).CertainNoGo() != nil
 		})
 		t.Logf("told after %.1f s", time.Since(operator.Start).Seconds())
 		awaitThePlay(t, cluster)
@@ -98,7 +100,7 @@ func TestAnEarlyNoGo(t *testing.T) {
 			cluster.CutPower()
 		} else {
 			unlimited := record.Inputs{Plan: b.files.Script.OtherLimits(), Population: record.Keep}
-			operator.Command(t.Context(), record.Call{Kind: record.Amend, Run: creation.Run, Inputs: unlimited}, "--no-wait")
+			operator.Command(ctx, record.Call{Kind: record.Amend, Run: creation.Run, Inputs: unlimited}, "--no-wait")
 		}
 		hasten()
 		check(t, patiently(t, func(ctx context.Context) error { return operator.Audit(ctx, creation.Run, 1) }))
