@@ -22,6 +22,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
 - `TestWithholdingAnyLife` fails for the cases 8200371, 8200877, 8201072 and 8202075, in which `unknown` becomes `validates` with a later observation, and for 8202415, whose observed image is probably false. None is traced.
+- At 150 connections, 154 queries fail 117 resolvers, but only 4 if a checkpoint splits the burst. A manual BIND that signalled the new key and then became a dnsmasq validates.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.
 
@@ -43,4 +44,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **The tests**
 
 - `TestManyWorkers` passes with 300 workers. With 1,000, on 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. Idle heartbeats alone would take four cores, and each new link costs six handshakes. Resting after failed dials did not help. It has not been tried on a quiet machine.
+- The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
+- `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
 - The start-up rule's model has been searched to its end only for three replicas.

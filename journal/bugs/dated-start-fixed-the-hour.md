@@ -13,3 +13,5 @@ At first the third series only dropped a BIND's single restarts. A test against 
 **Test.** `TestNoGoRestsOnTheHourOfOneResolversFetch`, `TestNoGoRestsOnAFailureThatWasMissedOnTheEdges`.
 
 **Cost.** Two or three times as many replays. No record changes.
+
+The stored probe was at first tried only with `state: kept`, which missed a disk that turns read-only later.

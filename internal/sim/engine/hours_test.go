@@ -49,6 +49,8 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 		{zone: fault, limits: "1%, except: [offline]",
 			groups: bind + "restarts: [{at: 1d1h}, {at: 19d12h}]}"},
 		{zone: fault, limits: "1%, except: [offline]",
+			groups: bind + "restarts: [{at: 1d1h}, {at: 19d12h}], state: read-only, read_only_from: 23d}"},
+		{zone: fault, limits: "1%, except: [offline]",
 			groups: bind + "restarts: [{at: 1d1h}, {every: 30d, offset: 19d12h}]}"},
 		{zone: fault, limits: "1%, except: [offline]",
 			groups: bind + "restarts: [{at: 1d1h}], installs: [{at: 19d12h, anchors: [A, B]}]}"},

@@ -58,7 +58,7 @@ func probesWhenStatic(b population.Behaviour) bool {
 }
 
 func keepsProbeTime(b population.Behaviour) bool {
-	return b.Profile.KeepsProbeTime && b.Updates == population.Automatic && b.State == population.Kept
+	return b.Profile.KeepsProbeTime && b.Updates == population.Automatic && b.State != population.Lost
 }
 
 // needsEveryRestart reports whether each life hands a probe to the next, and they are few enough to play.
