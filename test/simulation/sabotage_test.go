@@ -298,7 +298,7 @@ var bugs = []bug{
 	},
 	{
 		name: "take anybody's endorsement", file: "transport/pki/credentials.go",
-		from: ` && chain[1].CheckSignatureFrom(c.authorities[0]) == nil`, to: "",
+		from: `chain[i].CheckSignatureFrom(c.authorities[0]) == nil`, to: "true",
 		unit: "AcrossRotations", caughtAs: "endorsement",
 	},
 	{
