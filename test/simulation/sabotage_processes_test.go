@@ -133,7 +133,7 @@ var processBugs = []struct {
 	{inRecovery, bug{name: "keep an approval across a recovery", caughtAs: "step of .* must be refused"}},
 	{inGrown, bug{
 		name: "recover from the first survivor", file: "deploy/folder/recover.go",
-		from: "found.Compare(best.Survivor) > 0", to: "sound == 1", caughtAs: "the longest journal lacks just",
+		from: "return a.Compare(b.Survivor)", to: "return 0", caughtAs: "the longest journal lacks just",
 	}},
 	{inRecovery, bug{
 		name: "leave the missing steps out of the journal", file: "journal/recovery.go",
