@@ -17,19 +17,18 @@ const unfinishedName = "INCOMPLETE"
 // folder. One that cannot be moved, such as a mount point or the working folder, gets the draft's contents instead.
 func (g Guard) replace(target, draft string, fresh, earlier []item) error {
 	parent := filepath.Dir(target)
-	removeAbandonedDrafts(parent)
-	beside, aside := draftPath(parent), draftPath(parent)
+	// The earlier folder may have to be put back, so it waits inside a locked draft, which nobody takes for abandoned.
+	shelter, err := newDraft(parent, createFolder)
+	if err != nil {
+		return g.exchangeContents(draft, target, fresh, earlier)
+	}
+	defer shelter.Close()
+	defer os.Remove(shelter.Name()) //nolint:errcheck // It stays only if the earlier folder is still in it.
+	beside, aside := filepath.Join(shelter.Name(), "fresh"), filepath.Join(shelter.Name(), "earlier")
 	if isWorkingFolder(target) || makeLike(draft, target) != nil || os.Rename(draft, beside) != nil {
 		return g.exchangeContents(draft, target, fresh, earlier)
 	}
 	defer os.RemoveAll(beside) //nolint:errcheck // After a rename it is gone.
-	old, err := os.Open(target)
-	if err != nil {
-		return err
-	}
-	defer old.Close()
-	// Once aside it has a draft's name, but may have to be put back. A failure means that nobody else can lock it.
-	_ = syscall.Flock(int(old.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
 	if os.Rename(target, aside) != nil {
 		return g.exchangeContents(beside, target, fresh, earlier)
 	}

@@ -4,7 +4,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/must"
 )
@@ -27,6 +29,10 @@ func TestAFolderThatIsSetAsideIsNotTakenForAbandoned(t *testing.T) {
 				t.Error(err)
 				return
 			}
+			// A command that clears drafts away may still hold the folder's lock from the last time that it was aside.
+			held := must.Have(os.Open(target))
+			_ = syscall.Flock(int(held.Fd()), syscall.LOCK_EX)
+			time.AfterFunc(time.Millisecond, func() { _ = held.Close() })
 			if (Guard{}).replace(target, draft.Name(), nil, nil) == nil {
 				t.Error("a folder with unexpected items was replaced")
 			}
