@@ -102,6 +102,8 @@ func trialsLeaveThePastOut(t *testing.T, b tab, svc service.Service) {
 	b.click("#rehearse")
 	b.await("#decision.good", "From review on: Go")
 	demand(t, "the past", b.textOf("#past"), "No-go at switch")
+	b.do(chromedp.Navigate(address + "run?run=real")) // The rollover itself is no trial.
+	b.await("#forecast.good", "Forecast: Go")
 	b.do(chromedp.Navigate(address + "new-sweep?run=real&step=revoke&dates=81d"))
 	b.click("#start")
 	b.await("#variants", "a go on 1 of 1")

@@ -28,7 +28,7 @@ func (v *view) Headlines() []*headline {
 		return nil
 	case v.Plan.Limits == nil:
 		return []*headline{v.withoutLimits()}
-	case v.past > 0 && v.past < len(v.Report.Phases):
+	case !v.Run.Actual && v.past > 0 && v.past < len(v.Report.Phases):
 		return v.trialHeadlines()
 	}
 	present := headlineOf("decision", v.Report.RulingSoFar())
