@@ -37,8 +37,8 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 - Clipped TCP is counted in packets, and not in queries. TCP that is split across rotated files miscounted 5 of 500 sources. A capture on `any` beside seven slow mirrors gave 110 queries for 102.
 - `private-domain` is compared with the names in the hints, which may be stale. A guard that covers one version of IP makes a sound host `unknown`.
-- Before a first step, `amend` refuses the plan that What if offers. A local console that is killed leaves its sweep "computing". Deleting a trial makes those that follow from it be judged as a whole.
-- `remedy --json` does not say that a deadline has passed. `size` cannot raise a record's `tcp_connections`.
+- A local console that is killed leaves its sweep "computing". Deleting a trial makes those that follow from it be judged as a whole.
+- `size` cannot raise a record's `tcp_connections`.
 - `report` and the list of runs judge a real rollover's trial as a whole. `sensitivity` can miss two loads that cancel out.
 
 **The tests**

@@ -63,6 +63,9 @@ func (a *app) remedy(cmd *cobra.Command, name, dir string, query remedy.Query) e
 	if err != nil {
 		return err
 	}
+	for _, o := range result.Options {
+		o.Overdue = result.Overdue(o, time.Now())
+	}
 	err = a.print(result, func(s *screen) {
 		drawRemedy(s, result, dir)
 		a.suggest(s, afterRemedy(result)...)
@@ -84,8 +87,8 @@ func drawRemedy(s *screen, result *remedy.Result, dir string) {
 	for _, o := range result.Options {
 		s.heading(fmt.Sprintf("Option %s, in %s", o.Folder, filepath.Join(dir, o.Folder)))
 		drawOption(s, o)
-		if warning := result.Overdue(o, time.Now()); warning != "" {
-			s.textf("  %s", warning)
+		if o.Overdue != "" {
+			s.textf("  %s", o.Overdue)
 		}
 	}
 	if result.Closest != nil {

@@ -129,3 +129,17 @@ func TestAnOldDeleteFormSparesANamesake(t *testing.T) {
 		t.Errorf("status %d, and then %v", got.status, err)
 	}
 }
+
+func TestWhatIfSaysWhichPlansAmendWillRefuse(t *testing.T) {
+	cluster := servicetest.New()
+	register(t, cluster, service.RehearseRequest{Run: "real", Actual: true}, limited, servicetest.Population)
+	rehearse(t, cluster, "plain", limited, servicetest.Population)
+	address := serve(t, cluster) + "what-if?run="
+	for _, change := range []string{"&dnskey_ttl=1h", "&resign_every=9d", "&udp-0-0=5000", "&tcp-0-0=500"} {
+		demand(t, change, get(t, address+"real"+change), "will refuse it: the new plan changes")
+		forbid(t, change, get(t, address+"plain"+change), "will refuse it")
+	}
+	for _, change := range []string{"", "&at-1=61d", "&ttl-1=1h", "&peak=90%25"} {
+		forbid(t, change, get(t, address+"real"+change), "will refuse it")
+	}
+}

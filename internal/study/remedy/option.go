@@ -52,6 +52,8 @@ type Option struct {
 	SeedsWithRoom int `json:"seeds_with_room,omitempty"`
 	// Rough is set if the search ran out of rehearsals, so that a little less may do.
 	Rough bool `json:"rough"`
+	// Overdue is for whoever shows the option to fill in from [Result.Overdue], since it depends on the day.
+	Overdue string `json:"overdue,omitempty"`
 
 	trial   *trial
 	letters *analysis.Letters

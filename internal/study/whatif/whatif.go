@@ -78,6 +78,15 @@ func (d *Draft) Changes() []*Field {
 	return slices.DeleteFunc(d.fields(), func(f *Field) bool { return !f.Changed() })
 }
 
+// Unamendable says why the run, if it is a real rollover, cannot be amended to the draft's Plan.
+// Before the first step, a trial may change the start that the record has fixed.
+func (d *Draft) Unamendable() error {
+	if !d.run.Actual || d.Plan == nil {
+		return nil
+	}
+	return plan.CheckAmendment(d.base, d.Plan, d.past)
+}
+
 // blame finds the last of some changes that their error needs.
 func (d *Draft) blame(changes []*Field, flaw error) int {
 	for i := range changes {
