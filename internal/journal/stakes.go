@@ -20,7 +20,7 @@ type Stakes struct {
 	Resettings []Resetting `json:"resettings,omitempty"`
 }
 
-// A Resetting is an update that changed how some resolvers behave.
+// A Resetting is an amendment that changed how some resolvers behave.
 type Resetting struct {
 	// From and To are the populations on either side of it.
 	From string `json:"from"`

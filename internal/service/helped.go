@@ -1,9 +1,9 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 
@@ -20,12 +20,10 @@ import (
 // The ledger sees a turn only if the bad news comes before the amendment that makes up for it. For the other order, the
 // record is judged again without each amendment that is not exempt, and with all the others.
 
-// A report must not take ever longer. So only the largest updates are tried, and between them only so many resolvers.
-const triedUpdates, triedResolvers = 16, 1 << 17
-
-// addResetting saves whose behaviour an update changes.
+// addResetting saves whose behaviour an amendment changes. To store a population anew for a model changes nobody's.
 func (l *Local) addResetting(ctx context.Context, stakes *journal.Stakes, c change, d population.Difference) error {
-	if len(d.Resettings) == 0 || !c.after.manifest.Revises(c.before.manifest) {
+	storesAnew := c.from.Model != c.to.Model && !c.after.manifest.Revises(c.before.manifest)
+	if len(d.Resettings) == 0 && !d.Profiles || storesAnew {
 		return nil
 	}
 	roster, err := l.roster(ctx, c.after, c.to.Seed)
@@ -77,6 +75,8 @@ type hindsight struct {
 	plans []*plan.Plan
 	// needed is set for each phase whose go needs one of them.
 	needed []bool
+	// spare is the thinnest margin of any go, in users.
+	spare int64
 }
 
 // find takes the entries before the last change of inputs, and the steps that are known to be loosened.
@@ -129,70 +129,12 @@ func (h *hindsight) isSettled() bool {
 	return true
 }
 
-// withoutResettings takes the population that the run had before its last change.
-func (h *hindsight) withoutResettings(ctx context.Context, replaced string) error {
-	stakes, _, err := h.stakesOf(ctx, h.run)
-	if err != nil {
-		return err
-	}
-	largest := slices.Clone(stakes.Resettings)
-	slices.SortStableFunc(largest, func(a, b journal.Resetting) int { return cmp.Compare(b.Users, a.Users) })
-	largest = largest[:min(len(largest), triedUpdates)]
-	for _, resetting := range largest {
-		// An earlier update may have said the same, so it is also tried without all of those.
-		for _, from := range slices.Compact([]string{resetting.From, stakes.Resettings[0].From}) {
-			plans := h.plans
-			if from == replaced && resetting.To == h.run.Population {
-				plans = plans[1:] // The ledger has judged that.
-			}
-			if len(plans) == 0 || h.isSettled() {
-				continue
-			}
-			without := h.present
-			resetting.From = from
-			without.posted, err = h.populationWithout(ctx, resetting, triedResolvers/len(largest))
-			if without.posted != nil {
-				without.manifest = without.posted.Manifest
-				err = h.judge(ctx, without, plans)
-			}
-			if err := unlessImpossible(err); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // unlessImpossible passes over inputs that do not fit together, since no order of the amendments leads to those.
 func unlessImpossible(err error) error {
 	if fault.KindOf(err) == fault.BadInput {
 		return nil
 	}
 	return err
-}
-
-func (h *hindsight) populationWithout(
-	ctx context.Context, r journal.Resetting, resolvers int,
-) (*population.Population, error) {
-	var ids []string
-	list, err := h.store.Blob(ctx, r.List)
-	if err == nil {
-		err = population.ReadFalls(list, func(id string, _ int64) { ids = append(ids, id) })
-	}
-	if err != nil {
-		return nil, err
-	}
-	var rosters []*population.Roster
-	for _, hash := range []string{h.run.Population, r.From, r.To} {
-		inputs := h.run.Inputs
-		inputs.Population = hash
-		_, roster, err := h.savedRoster(ctx, inputs)
-		if err != nil {
-			return nil, err
-		}
-		rosters = append(rosters, roster)
-	}
-	return rosters[0].Without(ctx, rosters[1], rosters[2], ids[:min(len(ids), resolvers)])
 }
 
 // recallPlans finds those since the last irreversible step, and the latest end to which the run is held.
@@ -272,50 +214,64 @@ func (h *hindsight) note(phases []report.Phase) {
 
 // judgeOnSeed plays only a small run's overload, since it is the work of a replica.
 func (h *hindsight) judgeOnSeed(ctx context.Context, other draft, seed uint64) error {
-	const threadBytes = 16 << 20
-	options := engine.Options{Threads: parallel.Affordable(threadBytes, (runtime.GOMAXPROCS(0)+1)/2)}
+	if other.posted != nil {
+		harmed, err := h.usersHarmed(ctx, other, seed)
+		if err != nil || harmed == 0 || harmed <= h.spare && other.plan.Hash() == h.run.Plan {
+			return err
+		}
+	}
 	job, err := h.newJob(ctx, other, seed)
 	if err != nil {
 		return err
 	}
-	if other.posted != nil {
-		if matters, err := h.harmsEnough(ctx, job, seed, options); !matters {
-			return err
-		}
-	}
-	phases, err := job.Unloaded(ctx, options)
+	phases, err := job.Unloaded(ctx, onHalfTheCores())
 	h.note(phases)
 	if err != nil || h.isSettled() || h.run.Resolvers > smallItems {
 		return err
 	}
 	phases, err = guarded(ctx, h.turns, true, func(ctx context.Context) ([]report.Phase, error) {
-		phases, _, err := job.Run(ctx, options)
+		phases, _, err := job.Run(ctx, onHalfTheCores())
 		return phases, err
 	})
 	h.note(phases)
 	return err
 }
 
-// harmsEnough reports whether another population's job harms more users than some go has to spare.
-func (h *hindsight) harmsEnough(ctx context.Context, job *engine.Job, seed uint64, o engine.Options) (bool, error) {
+func onHalfTheCores() engine.Options {
+	const threadBytes = 16 << 20
+	return engine.Options{Threads: parallel.Affordable(threadBytes, (runtime.GOMAXPROCS(0)+1)/2)}
+}
+
+// usersHarmed bounds those who fare worse with a draft's population than with the present one, under its plan.
+func (h *hindsight) usersHarmed(ctx context.Context, other draft, seed uint64) (int64, error) {
+	job, err := h.newJob(ctx, other, seed)
+	if err != nil {
+		return 0, err
+	}
 	present := h.present
-	present.plan = job.Plan()
+	present.plan = other.plan
 	own, err := h.newJob(ctx, present, seed)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
-	harmed, err := job.UsersHarmed(ctx, own, o)
-	if harmed == 0 || present.plan.Hash() != h.run.Plan {
-		return harmed > 0, err
-	}
+	return job.UsersHarmed(ctx, own, onHalfTheCores())
+}
+
+func (h *hindsight) findSpare(ctx context.Context) error {
+	h.spare = math.MaxInt64
 	for i := h.run.Saved; i < len(h.run.Phases); i++ {
 		for _, sealed := range h.run.ReportsFor(i) {
 			shown, err := h.SealedReport(ctx, sealed.Report)
-			exceeds := shown.Limit == nil || harmed > shown.Limit.LeastMargin()
-			if err != nil || sealed.Decision == report.Go && exceeds {
-				return err == nil, err
+			switch {
+			case err != nil:
+				return err
+			case sealed.Decision != report.Go:
+			case shown.Limit == nil:
+				h.spare = 0
+			default:
+				h.spare = min(h.spare, shown.Limit.LeastMargin())
 			}
 		}
 	}
-	return false, nil
+	return nil
 }

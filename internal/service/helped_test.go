@@ -4,10 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -65,15 +68,11 @@ func TestManySmallUpdatesHideNoLargeOne(t *testing.T) {
 var settingPairs = flag.Uint64("setting-pairs", 40, "how many pairs of updates to make in both orders")
 
 func TestTwoSettingsGiveTheSameObjectionsInBothOrders(t *testing.T) {
-	settings := []string{
-		"anchors,K1 K2", "anchors,K1", "updates,manual", "updates,automatic", "tcp,false", "tcp,true", "mtu,600",
-		"state,read-only", "state,kept", "software,dnsmasq", "software,bind", "learned,K1 K2", "validation,off",
-	}
 	for seed := range *settingPairs {
 		random, rows := rand.New(rand.NewPCG(seed, 2)), make([]string, 2)
 		id := []string{"bank", "cache", "home"}[random.IntN(3)]
 		for i := range rows {
-			field, value, _ := strings.Cut(settings[random.IntN(len(settings))], ",")
+			field, value, _ := strings.Cut(drawnSettings[random.IntN(len(drawnSettings))], ",")
 			date := []string{"", "", "5d", "50d", "70d"}[random.IntN(5)]
 			rows[i] = fmt.Sprintf("id,%s,observed_at\n%s,%s,%s\n", field, id, value, date)
 		}
@@ -87,6 +86,117 @@ func TestTwoSettingsGiveTheSameObjectionsInBothOrders(t *testing.T) {
 		// An undated row speaks of a later time than those before it, so the two orders need not say the same.
 		if decisions[0] == decisions[1] && objections[0] != objections[1] {
 			t.Errorf("%q: %q", rows, objections)
+		}
+	}
+}
+
+// Each story has bad news in its second amendment. Its twin leaves the second out.
+func TestNoOtherAmendmentHidesHelpThatCameFirst(t *testing.T) {
+	type story []service.AmendRequest
+	const hosts = "id,users,updates,anchors,upstream\nisp,9000,,,\nbank,700,,,\nshop,1,manual,,\n"
+	update := func(rows string) service.AmendRequest { return service.AmendRequest{Update: inventory(rows + "\n")} }
+	whole := func(old, row string) service.AmendRequest {
+		return service.AmendRequest{Population: inventory(strings.Replace(hosts, old, row, 1))}
+	}
+	groups := func(bank string) service.AmendRequest {
+		return service.AmendRequest{Population: text("groups: [{name: isp, count: 9, users: 1000}," +
+			"{name: bank, count: 7, users: 100, " + bank + "}]")}
+	}
+	profile := func(holdDown, users string) service.AmendRequest {
+		return service.AmendRequest{Population: text("profiles: {own: {base: unbound, add_hold_down: " + holdDown + "}}\n" +
+			"groups: [{name: isp, count: 9, users: 1000}, {name: bank, count: 7, software: own, users: " + users + "}]")}
+	}
+	anchor, manual := update("id,anchors\nbank,K1 K2"), update("id,updates\nbank,manual")
+	install, grown := update("id,installs\nbank,at 30d anchors K1 K2"), update("id,users\nshop,700")
+	automatic := func(date string) service.AmendRequest {
+		return update("id,updates,observed_at\nshop,automatic," + date)
+	}
+	for name, c := range map[string]struct {
+		first service.AmendRequest
+		story story
+	}{
+		"a repeat":                   {story: story{automatic("1d"), grown, automatic("2d")}},
+		"a second help":              {story: story{anchor, manual, install}},
+		"a whole population":         {story: story{whole("700,,", "700,,K1 K2"), manual}},
+		"a whole one and its repeat": {story: story{whole("1,manual", "1,automatic"), grown, automatic("2d")}},
+		"news in a whole one":        {story: story{anchor, whole("700,,", "700,manual,K1 K2")}},
+		"a second help after one":    {story: story{whole("700,,", "700,,K1 K2"), manual, install}},
+		"a group that is added":      {story: story{anchor, manual, {}}},
+		"news among other updates": {story: story{
+			update("id,anchors,users\nbank,K1 K2,\nshop,K1 K2,"), grown, update("id,mtu\nshop,1400"),
+			update("id,installs\nshop,at 30d anchors K1 K2"),
+		}},
+		"a generated group": {groups("mtu: 1400"), story{
+			groups("anchors: [K1, K2]"), groups("anchors: [K1, K2], updates: manual"),
+		}},
+		"a profile": {profile("90d", "1"), story{profile("30d", "1"), profile("30d", "100")}},
+	} {
+		for news, amendments := range map[bool]story{true: c.story, false: slices.Delete(slices.Clone(c.story), 1, 2)} {
+			first := c.first.Population
+			if first == nil {
+				first = inventory(hosts)
+			}
+			g := newGuardedWith(t, limitedPlan, first)
+			for _, request := range amendments {
+				if request.Update == nil && request.Population == nil {
+					request.Population = g.withGroup()
+				}
+				if !g.amend(request).IsGoFrom(0) {
+					t.Errorf("%s: no go", name)
+				}
+			}
+			if got := g.objections(); strings.Contains(got, "revoke into a go") != news || !news && got != "" {
+				t.Errorf("%s, with bad news %v: %q", name, news, got)
+			}
+		}
+	}
+}
+
+// The limit allows 400 of the 20,000 to fail.
+func TestAnUpdateOfAllRowsHidesNoFewThatJustExceedTheMargin(t *testing.T) {
+	rows := func(field, value string, count int) string {
+		lines := []string{"id," + field}
+		for i := range count {
+			lines = append(lines, fmt.Sprintf("r%d,%s", i, value))
+		}
+		return strings.Join(lines, "\n")
+	}
+	g := newGuarded(t, limitedPlan, rows("users", "1", 20_000))
+	g.update(rows("anchors", "K1 K2", 20_000))
+	for _, manual := range []int{400, 401} {
+		g.update(rows("updates", "manual", manual))
+		if got := g.objections(); (got != "") != (manual > 400) {
+			t.Errorf("with %d that need the anchor: %q", manual, got)
+		}
+	}
+}
+
+// withGroup returns the record's population with three more resolvers.
+func (g guarded) withGroup() service.Document {
+	m := must.Have(population.DecodeManifest(must.Have(g.Blob(g.t.Context(), g.run().Population))))
+	m.Groups = append(m.Groups, population.Group{Name: "more", Count: 3})
+	return m.Encode()
+}
+
+var drawnSettings = []string{
+	"anchors,K1 K2", "anchors,K1", "updates,manual", "updates,automatic", "tcp,false", "tcp,true", "mtu,600",
+	"state,read-only", "state,kept", "software,dnsmasq", "software,bind", "learned,K1 K2", "validation,off",
+}
+
+func TestAWholePopulationNeedsAReasonJustIfTheGoNeedsIt(t *testing.T) {
+	const hosts = "id,users\nisp,9000\nbank,700\n"
+	for i, news := range drawnSettings {
+		updated, value, _ := strings.Cut(news, ",")
+		rows := "id," + updated + "\nbank," + value + "\n"
+		isHarmless := newGuarded(t, limitedPlan, hosts).update(rows).IsGoFrom(2)
+		for _, help := range []string{"anchors,K1 K2", "validation,off", drawnSettings[(i+3)%len(drawnSettings)]} {
+			field, value, _ := strings.Cut(help, ",")
+			whole := inventory("id,users," + field + "\nisp,9000,\nbank,700," + value + "\n")
+			g := newGuarded(t, limitedPlan, hosts)
+			staysGo := g.amend(service.AmendRequest{Population: whole}).IsGoFrom(2) && g.update(rows).IsGoFrom(2)
+			if got := g.objections(); staysGo && strings.Contains(got, "into a go") == isHarmless {
+				t.Errorf("%s, and then %s: %q", help, news, got)
+			}
 		}
 	}
 }

@@ -25,10 +25,14 @@ type guarded struct {
 }
 
 func newGuarded(t *testing.T, plan, hosts string) guarded {
+	return newGuardedWith(t, plan, inventory(hosts))
+}
+
+func newGuardedWith(t *testing.T, plan string, resolvers service.Document) guarded {
 	c := servicetest.New()
 	c.Store.Now = func() time.Time { return planDay(78) }
 	must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
-		Run: "real", Plan: text(plan), Population: inventory(hosts), Actual: true, Approvals: 1,
+		Run: "real", Plan: text(plan), Population: resolvers, Actual: true, Approvals: 1,
 	}))
 	must.Have(c.Step(t.Context(), performed("publish", 10)))
 	must.Have(c.Step(t.Context(), performed("switch", 60)))

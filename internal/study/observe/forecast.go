@@ -161,8 +161,9 @@ func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*
 }
 
 // signalsOf returns those of each resolver of a shard. They lie anywhere in the log, and in loops as short as these the
-// processor waits for many of them at once.
-func (c *comparing) signalsOf(shard *population.Shard) [][]signals.Signal {
+// processor waits for many of them at once. It also returns the sources of those that have several.
+func (c *comparing) signalsOf(shard *population.Shard) ([][]signals.Signal, map[int][]int) {
+	several := map[int][]int{}
 	var id []byte
 	var own []int
 	sources, each := make([]int, shard.Len()), make([][]signals.Signal, shard.Len())
@@ -172,7 +173,7 @@ func (c *comparing) signalsOf(shard *population.Shard) [][]signals.Signal {
 		if len(own) == 1 {
 			sources[i] = own[0]
 		} else if len(own) > 1 {
-			each[i] = c.sentBy(own)
+			each[i], several[i] = c.sentBy(own), slices.Clone(own)
 		}
 	}
 	for i, source := range sources {
@@ -187,13 +188,13 @@ func (c *comparing) signalsOf(shard *population.Shard) [][]signals.Signal {
 			each[i] = near[len(near)-1:]
 		}
 	}
-	return each
+	return each, several
 }
 
 func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVisitor {
 	var stretches, passedOn []stretch
 	var passedTo []int
-	sent := c.signalsOf(shard)
+	sent, several := c.signalsOf(shard)
 	return func(i int, drawn *population.Resolver, holdings [][]engine.Holding) {
 		describe := func() records.Resolver { return c.run.Describe(shard, i) }
 		c.hearObservation(t, drawn, describe)
@@ -215,7 +216,7 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 			passedTo, passedOn = append(passedTo[:0], upstreams...), append(passedOn[:0], stretches...)
 		}
 		if sent[i] != nil {
-			c.check(t, sent[i], l, nil, describe)
+			c.check(t, sent[i], c.neighboursOf(several[i]), l, nil, describe)
 		}
 	}
 }
@@ -278,7 +279,9 @@ func (c *comparing) count(t *tally, stretches []stretch) {
 }
 
 // check sets a source's signals beside the forecast of the resolver that has its name, and of those behind that.
-func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stretch, describe func() records.Resolver) {
+func (c *comparing) check(
+	t *tally, sent []signals.Signal, several *neighbours, l life, heard []stretch, describe func() records.Resolver,
+) {
 	if c.given.hasAny(sent) {
 		t.registered++
 	}
@@ -300,7 +303,9 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 	}
 	var last lack
 	endLack := func(next int) {
-		c.carry(t, last, next, describe)
+		if several == nil && last.keys&c.needed[last.day] != 0 {
+			c.carry(t, addressDay{last, c.sourcesOf(describe().ID)[0], next})
+		}
 		until := c.countLack(t, l, last, next)
 		if until > last.day {
 			t.lasting = append(t.lasting, lasting{report.Lack{ID: describe().ID, Users: l.served.Users}, last, until})
@@ -309,6 +314,19 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 			contradict(last.day, last.keys&c.known, 0)
 		}
 	}
+	hear := func(today lack) {
+		if several != nil {
+			several.add(today)
+			unheard := c.unheard(several, l, today.day)
+			if unheard&c.known != 0 && unheard&c.known == last.keys&c.known && today.keys&c.known == 0 {
+				return
+			}
+			today.keys |= unheard
+		}
+		c.hearSignal(t, l, describe, today.day, today.keys&c.known&c.needed[today.day])
+		endLack(today.day)
+		last = today
+	}
 	c.eachDay(sent, func(day int, signalled standing) {
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
 		allowOthers(&allowed, heard, day)
@@ -316,15 +334,18 @@ func (c *comparing) check(t *tally, sent []signals.Signal, l life, heard []stret
 		lacking := allowed.always &^ (signalled.always & signalled.ever)
 		holding := signalled.ever & c.known &^ allowed.ever
 		if l.sendsSignals() {
-			c.hearSignal(t, l, describe, day, lacking&c.needed[day])
-			endLack(day)
-			last = lack{day, lacking | c.unnamed&^signalled.ever} // A later command may name those keys.
+			hear(lack{day, lacking | c.unnamed&^signalled.ever}) // A later command may name those keys.
 		}
 		if lacking|holding != 0 && c.given.has(c.first+signals.Day(day)) {
 			contradict(day, lacking, holding)
 		}
 	})
 	endLack(c.days)
+	if several != nil {
+		for _, own := range several.lacks {
+			c.carry(t, own)
+		}
+	}
 	if found.Days > 0 {
 		found.Resolver = describe()
 		found.Lacks = append([]string{}, c.timeline.Names(lacks)...)

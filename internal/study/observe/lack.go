@@ -6,7 +6,6 @@ import (
 
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
 )
@@ -76,16 +75,14 @@ type carriedLack struct {
 }
 
 // carry notes a lack for each summary before the next signal. An observation may be retracted, so none stops that.
-func (c *comparing) carry(t *tally, found lack, next int, describe func() records.Resolver) {
+func (c *comparing) carry(t *tally, found addressDay) {
 	if found.keys&c.needed[found.day] == 0 {
 		return
 	}
-	lasts := dayRange{c.first + signals.Day(found.day), c.first + signals.Day(next-1)}
+	lasts := dayRange{c.first + signals.Day(found.day), c.first + signals.Day(found.next-1)}
 	for _, day := range c.summed {
 		if lasts.has(day) {
-			for _, source := range c.sourcesOf(describe().ID) {
-				t.carried = append(t.carried, carriedLack{source, lasts.first, day})
-			}
+			t.carried = append(t.carried, carriedLack{found.source, lasts.first, day})
 		}
 	}
 }

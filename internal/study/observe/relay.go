@@ -80,8 +80,9 @@ func (c *comparing) settleRelays(t *tally) error {
 		if !c.passOn(r.life.Resolver, all) {
 			c.count(t, c.merge(all))
 		}
-		if sent := c.sentBy(c.sourcesOf(r.resolver.ID)); sent != nil {
-			c.check(t, sent, r.life, heard, func() records.Resolver { return r.resolver })
+		sources := c.sourcesOf(r.resolver.ID)
+		if sent := c.sentBy(sources); sent != nil {
+			c.check(t, sent, c.neighboursOf(sources), r.life, heard, func() records.Resolver { return r.resolver })
 		}
 	}
 	return nil

@@ -20,10 +20,9 @@ const reviewedLogs = 32
 func Review(ctx context.Context, svc service.Service, of service.Reviewed, review *journal.Review) error {
 	run := of.Run
 	history, err := svc.Journal(ctx, run.Name)
-	outdated, otherResolvers := len(of.MostUsers) > 0 || run.Signals.Lags() && run.Signals.Users > 0, false
+	outdated := len(of.MostUsers) > 0 || run.Signals.Lags() && run.Signals.Users > 0
 	for _, entry := range history.Entries {
 		outdated = outdated || entry.Logs != nil && entry.Inputs != run.Inputs
-		otherResolvers = otherResolvers || entry.Logs != nil && entry.Population != run.Population
 	}
 	logs := newestFirst(slices.DeleteFunc(history.Logs(), func(log journal.SavedLog) bool { return log.Covers > 0 }))
 	outdated = outdated && len(logs) > 0
@@ -45,7 +44,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 		found, err = compareSignals(ctx, opened, Signals{Log: recent, Tags: run.KeyTags, SaveIn: svc, reviewed: &run})
 	}
 	switch {
-	case fault.KindOf(err) == fault.BadInput && run.KeyTags == nil && !otherResolvers:
+	case fault.KindOf(err) == fault.BadInput && run.KeyTags == nil && !hasOtherResolvers(history.Entries):
 		return nil // Earlier releases did not keep the names of the tags.
 	case err != nil || ctx.Err() != nil:
 		return cmp.Or(err, ctx.Err())
@@ -59,6 +58,25 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 		review.Lacking, err = sumLacks(ctx, opened, history, recent, found)
 	}
 	return err
+}
+
+// hasOtherResolvers reports whether the population has changed since any log. An amendment whose one change is the
+// model only stores it anew.
+func hasOtherResolvers(entries []journal.Entry) bool {
+	logged := map[string]bool{}
+	var last journal.Entry
+	for _, entry := range entries {
+		if entry.Model != last.Model && len(entry.Changes)+len(entry.Loosens) == 1 && logged[last.Population] {
+			delete(logged, last.Population)
+			logged[entry.Population] = true
+		}
+		if entry.Logs != nil {
+			logged[entry.Population] = true
+		}
+		last = entry
+	}
+	delete(logged, last.Population)
+	return len(logged) > 0
 }
 
 func newestFirst(logs []journal.SavedLog) []journal.SavedLog {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -261,5 +262,38 @@ func TestTheUsersOfAnAddressDoNotReplaceThoseOfItsPrefix(t *testing.T) {
 	updating("id,users,learned,observed_at,source\n192.0.2.1,3,K1 K2,2027-06-12,signal\n")(r)
 	if users := r.Compute(t, "r").Users; users != 1_050_003 {
 		t.Errorf("the run has %d users", users)
+	}
+}
+
+func TestOnlyItsOwnSignalEndsTheLackOfAnAddress(t *testing.T) {
+	for seed := range uint64(40) {
+		random, r := rand.New(rand.NewPCG(seed, 3)), newNamed(t, "192.0.2.0/24,50000\nhome,1\n")
+		if seed%2 == 0 {
+			updating("id,upstream\nhome,192.0.2.0/24\n")(r)
+		}
+		lacking := map[int]bool{}
+		var log, story string
+		for date := 10; date < 16; date++ {
+			var lines []string
+			for host := range 3 {
+				if random.IntN(2) == 0 {
+					lacking[host] = random.IntN(4) == 0
+					lines = append(lines, fmt.Sprint("192.0.2.", host+1, map[bool]string{true: " 1", false: " 1,2"}[lacking[host]]))
+				}
+			}
+			log, story = log+june(date, lines...), story+fmt.Sprintln(date, lines)
+			if date == 15 || random.IntN(3) > 0 {
+				r.save(log)
+				log = ""
+			}
+		}
+		if got := r.objections(); (got != "") != (lacking[0] || lacking[1] || lacking[2]) {
+			t.Errorf("after %s: %q", story, got)
+		}
+		updating("id,learned,observed_at\n192.0.2.0/24,K1 K2,2027-06-16\n")(r)
+		r.save(june(17, "192.0.2.9 1,2"))
+		if got := r.objections(); got != "" {
+			t.Errorf("after %s and an observation: %q", story, got)
+		}
 	}
 }
