@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/transport/pki"
+	"halvard.example/rollcall/internal/transport/wire"
 )
 
 func TestEveryNodeLearnsOfACoordinatorsMove(t *testing.T) {
@@ -28,5 +31,27 @@ func TestEveryNodeLearnsOfACoordinatorsMove(t *testing.T) {
 			f.revoked.reread() // A worker does so only twice a minute.
 			time.Sleep(20 * time.Millisecond)
 		}
+	}
+}
+
+func TestASurveyAsksWhereANodeHasMovedTo(t *testing.T) {
+	home, frames := startNodes(t)
+	viewer := must.Have(home.Admit(pki.Peer{Name: "monitor", Role: pki.Viewer}))
+	client := wire.NewClient(viewer.Identity, pki.Replica, pki.Coordinator)
+	defer client.Close()
+	moved := viewer.Clone()
+	moved.Coordinators[0].Moves++
+	for _, f := range frames {
+		f.Directory().LearnMoves(moved)
+	}
+	stale := &config.Member{Identity: viewer.Identity, Layout: viewer.Clone()}
+	stale.Layout.Coordinators[0].Address = "127.0.0.1:0"
+	found := func(node service.Node) bool { return node.Name == "coordinator-1" && node.Up }
+	deadline := time.Now().Add(time.Minute)
+	for !slices.ContainsFunc(survey(t.Context(), client, stale.Directory()).Nodes, found) {
+		if time.Now().After(deadline) {
+			t.Fatal("it is still taken for down")
+		}
+		time.Sleep(20 * time.Millisecond)
 	}
 }

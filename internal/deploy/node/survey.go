@@ -55,7 +55,7 @@ type selfReport struct {
 }
 
 // survey asks every replica and coordinator directly and at once, so it needs
-// no quorum. If a replica tells of other members, it asks those, but learns nothing from that one's word.
+// no quorum. If a replica tells of other members or addresses, it asks there, but learns nothing from that one's word.
 func survey(ctx context.Context, client *wire.Client, directory *config.Directory) service.Status {
 	layout, reports := inquire(ctx, client, directory)
 	return service.Status{Nodes: combine(reports, len(layout.Replicas)), Runs: combineRuns(reports)}
@@ -68,9 +68,12 @@ func inquire(ctx context.Context, client *wire.Client, directory *config.Directo
 	for _, report := range reports[:len(layout.Replicas)] {
 		heard = append(heard, testimony{Witness: report.witness})
 	}
-	if told := newestLayout(heard); told.Newer(layout) {
-		layout = directory.Supposing(told)
-		reports = askAll(ctx, client, layout)
+	told := layout.Updated(newestLayout(heard))
+	for _, t := range heard {
+		told = told.Updated(config.Announced(t.Members))
+	}
+	if supposed := directory.Supposing(told); supposed.Newer(layout) || !supposed.Equal(layout) {
+		return supposed, askAll(ctx, client, supposed)
 	}
 	return layout, reports
 }
