@@ -142,6 +142,14 @@ func (h *hindsight) recallPlans(ctx context.Context, before []journal.Entry) err
 	h.plans = []*plan.Plan{h.present.plan}
 	is, passed := h.present.plan, false
 	read, tried := map[string]bool{h.run.Plan: true}, map[string]bool{is.SpelledOut().Hash(): true}
+	add := func(other plan.Plan, was *plan.Plan) {
+		other.End = max(was.End, is.End)
+		if p, err := other.Validated(); err == nil && !tried[p.SpelledOut().Hash()] {
+			h.plans, tried[p.SpelledOut().Hash()] = append(h.plans, p), true
+		}
+	}
+	var rescheduled *plan.Plan
+	next := is
 	for _, entry := range slices.Backward(before) {
 		passed = passed || entry.Kind == journal.KindStep && entry.Step == h.run.Phases[h.run.LastIrreversible()].Step
 		if read[entry.Plan] || entry.Seq < h.run.TermsSince {
@@ -152,14 +160,21 @@ func (h *hindsight) recallPlans(ctx context.Context, before []journal.Entry) err
 		if err != nil {
 			return err
 		}
-		other := *is
-		if !passed {
-			other = onPresentDates(was, is, h.run.Saved)
+		if rescheduled == nil && reschedules(was, next) {
+			rescheduled = next
 		}
-		other.End = max(was.End, is.End)
-		if p, err := other.Validated(); err == nil && !tried[p.SpelledOut().Hash()] {
-			h.plans, tried[p.SpelledOut().Hash()] = append(h.plans, p), true
+		switch {
+		case passed:
+			add(*is, was)
+		case rescheduled == nil:
+			add(onPresentDates(was, is, h.run.Saved), was)
+		default:
+			add(onPresentDates(withCalendar(was, rescheduled), is, h.run.Saved), was)
+			if !movesAny(was.Steps[:min(len(was.Steps), h.run.Saved)], rescheduled) {
+				add(onPresentDates(was, onDatesOf(was, is, h.run.Saved), h.run.Saved), was)
+			}
 		}
+		next = was
 	}
 	return nil
 }

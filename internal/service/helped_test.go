@@ -200,3 +200,24 @@ func TestAWholePopulationNeedsAReasonJustIfTheGoNeedsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestStepsAreNotJudgedAmongTheRollsFromBeforeTheirPostponement(t *testing.T) {
+	scheduled := func(revoke int, rolls string) string {
+		return fmt.Sprintf(`name: p
+start: 2027-04-01
+end: 250d
+keys: {K1: {algorithm: RSASHA256, bits: 1536}, K2: {algorithm: RSASHA256, bits: 1536}}
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 1536, rolls: %s}}
+initial: {publish: [K1], sign: [K1]}
+limits: {users_failing: 1%%}
+steps: [{id: publish, at: 10d, publish: [K2]}, {id: switch, at: 60d, sign: [K2]},
+  {id: revoke, at: %dd, revoke: [K1]}, {id: remove, at: %dd, remove: [K1]}]`, rolls, revoke, revoke+60)
+	}
+	for rolls, helps := range map[string]bool{"[80d, 180d]": false, "[80d, 140d]": true} {
+		g := newGuarded(t, scheduled(100, rolls), "id,users\nisp,9000\nbank,700\n")
+		g.amend(service.AmendRequest{Plan: text(scheduled(130, "[110d, 210d]"))})
+		if run := g.update("id,software,tcp\nbank,unbound,false\n"); !run.IsGoFrom(0) || (g.objections() != "") != helps {
+			t.Errorf("with the first rolls at %s: %q", rolls, g.objections())
+		}
+	}
+}
