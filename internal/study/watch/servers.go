@@ -26,6 +26,9 @@ type Answer struct {
 	Up        bool `json:"up"`
 	Truncated bool `json:"truncated"`
 	*conform.Result
+
+	// limit is the largest reply that the plan lets it send over UDP.
+	limit int
 }
 
 // askAll asks every server over each transport, all at once.
@@ -47,6 +50,9 @@ func (r *record) askAll(ctx context.Context, servers []Server, now time.Time) ([
 	if err != nil {
 		return nil, err
 	}
+	for server := range slices.Chunk(answers, transports) {
+		explainTruncation(server[keyset.UDP], server[keyset.TCP])
+	}
 	compareWithEachOther(answers)
 	return answers, nil
 }
@@ -59,6 +65,7 @@ func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keys
 		a.Bytes, a.Departures = 0, []report.Departure{}
 	}
 	limit := min(site.MaxReply, dns.DefaultMsgSize)
+	a.limit = limit
 	switch {
 	case err != nil:
 		a.Departf("unreachable", "it gives no key set: %v", err)
@@ -80,6 +87,13 @@ func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keys
 			display.Count(got.bytes), display.Count(limit))
 	}
 	return a
+}
+
+// explainTruncation puts a truncated reply down to the next step, if the whole one shows that step and does not fit.
+func explainTruncation(udp, tcp Answer) {
+	if udp.Truncated && len(udp.Departures) > 0 && len(tcp.Departures) > 0 && tcp.Bytes+keyset.CookieBytes > udp.limit {
+		udp.Departures[0].Shows = tcp.Departures[0].Shows
+	}
 }
 
 // showsNextStep reports whether a reply would be right in all, had the next step just been performed.

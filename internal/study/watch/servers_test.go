@@ -63,3 +63,20 @@ func TestTheWatchOutlastsTheJournal(t *testing.T) {
 		t.Error("the round does not say that its record may be old")
 	}
 }
+
+// The revocation makes the key set too large for UDP.
+func TestARootThatIsOneStepAheadOnlyShowsThatStep(t *testing.T) {
+	for saved, step := range []string{"publish", "switch", "revoke"} {
+		f, served := watchingServers(t)
+		f.asActual(saved, "1%")
+		f.second = []int64{10, 60, 80}[saved]*day + 60
+		for i := range served {
+			served[i].Store(f.second)
+		}
+		for _, look := range must.Have(f.Look(t.Context())).Looks {
+			if !look.OnlyShows(step) {
+				t.Errorf("before %s is saved, %s has %+v", step, look.Site, look.Departures)
+			}
+		}
+	}
+}
