@@ -314,7 +314,7 @@ func (c *comparing) check(
 			contradict(last.day, last.keys&c.known, 0)
 		}
 	}
-	hear := func(today lack) {
+	hear := func(today lack, shown keyset.Keys) {
 		if several != nil {
 			several.add(today)
 			unheard := c.unheard(several, l, today.day)
@@ -323,7 +323,7 @@ func (c *comparing) check(
 			}
 			today.keys |= unheard
 		}
-		c.hearSignal(t, l, describe, today.day, today.keys&c.known&c.needed[today.day])
+		c.hearSignal(t, l, describe, lack{today.day, today.keys & c.known & c.needed[today.day]}, shown)
 		endLack(today.day)
 		last = today
 	}
@@ -331,10 +331,11 @@ func (c *comparing) check(
 		allowed := l.during(c.second(day)-c.slack, c.second(day+1)+c.slack, c.known, false)
 		allowOthers(&allowed, heard, day)
 		// A sound signal may be a neighbour's or a client's, and so makes up for no other of its day.
-		lacking := allowed.always &^ (signalled.always & signalled.ever)
+		shown := signalled.always & signalled.ever
+		lacking := allowed.always &^ shown
 		holding := signalled.ever & c.known &^ allowed.ever
 		if l.sendsSignals() {
-			hear(lack{day, lacking | c.unnamed&^signalled.ever}) // A later command may name those keys.
+			hear(lack{day, lacking | c.unnamed&^signalled.ever}, shown) // A later command may name those keys.
 		}
 		if lacking|holding != 0 && c.given.has(c.first+signals.Day(day)) {
 			contradict(day, lacking, holding)

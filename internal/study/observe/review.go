@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -41,7 +42,12 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	found := new(Comparison)
 	recent, _, err := signals.NewBuilder().Log().Join(fetch(ctx, svc, logs[:min(len(logs), reviewedLogs)]), 0, 0)
 	if err == nil && len(logs) > 0 {
-		found, err = compareSignals(ctx, opened, Signals{Log: recent, Tags: run.KeyTags, SaveIn: svc, reviewed: &run})
+		tags := maps.Clone(run.KeyTags)
+		maps.DeleteFunc(tags, func(_, key string) bool {
+			_, planned := opened.Job.Plan().Keys[key]
+			return !planned
+		})
+		found, err = compareSignals(ctx, opened, Signals{Log: recent, Tags: tags, SaveIn: svc, reviewed: &run})
 	}
 	switch {
 	case fault.KindOf(err) == fault.BadInput && run.KeyTags == nil && !hasOtherResolvers(history.Entries):

@@ -11,9 +11,11 @@ import (
 
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/watch"
 )
 
@@ -294,6 +296,38 @@ func TestOnlyItsOwnSignalEndsTheLackOfAnAddress(t *testing.T) {
 		r.save(june(17, "192.0.2.9 1,2"))
 		if got := r.objections(); got != "" {
 			t.Errorf("after %s and an observation: %q", story, got)
+		}
+	}
+}
+
+func (r record) saveWith(tags map[string]string, log string) {
+	run := must.Have(records.Open(r.Context(), r.Cluster, r.Compute(r.T, "r")))
+	given := observe.Signals{Log: must.Have(signals.Parse("log", strings.NewReader(log))), Tags: tags, SaveIn: r.Cluster}
+	must.Have(must.Have(observe.Compare(r.Context(), run, given)).Save(r.Context(), r.Cluster, ""))
+}
+
+func TestACorrectedTagLiftsTheLagThatItsMistakeMade(t *testing.T) {
+	for tags, lags := range map[string]bool{"1": true, "1,2": false} {
+		r := newNamed(t, "bank,50000\n")
+		r.saveWith(map[string]string{"1": "K1", "3": "K2"}, june(10, "bank "+tags))
+		r.save(june(10, "bank "+tags))
+		if got := r.objections(); (got != "") != lags {
+			t.Errorf("with the tags %s: %q", tags, got)
+		}
+	}
+}
+
+func TestLogsAreReviewedAfterASpareKeyIsDropped(t *testing.T) {
+	const plan = servicetest.Plan + "limits: {users_failing: 1%}"
+	spare := strings.Replace(plan, "keys:\n", "keys:\n  K3: {algorithm: RSASHA256, bits: 2048}\n", 1)
+	for tags, lags := range map[string]bool{"1": true, "1,2": false} {
+		r := newNamed(t, "")
+		r.amend(service.AmendRequest{Plan: servicetest.Text(spare)})
+		r.saveWith(map[string]string{"1": "K1", "2": "K2", "3": "K3"}, june(10, "new "+tags))
+		r.amend(service.AmendRequest{Plan: servicetest.Text(plan)})
+		updating("id,users\nnew,50000\n")(r)
+		if got := r.objections(); strings.Contains(got, "lag the forecast") != lags || !lags && got != "" {
+			t.Errorf("with the tags %s: %q", tags, got)
 		}
 	}
 }

@@ -126,23 +126,32 @@ func observedAt(r *population.Resolver) int64 {
 	return at
 }
 
-// hearSignal takes one day of a resolver's own signals. A later observation outranks what they lack.
-func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolver, day int, lacks keyset.Keys) {
+// hearSignal takes one day of a resolver's own signals, with the keys that all of them show.
+// A later observation outranks what they lack.
+func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolver, today lack, shown keyset.Keys) {
 	if l.served.Users <= c.spare/largeParts && len(c.awaited) == 0 {
 		return
 	}
-	w := witness{describe(), lack{day, lacks}, observedAt(l.Resolver) >= c.second(day+1)}
+	w := witness{describe(), today, observedAt(l.Resolver) >= c.second(today.day+1)}
 	w.Users = l.served.Users
 	if w.observed {
 		w.keys = 0
 	}
 	since, awaited := c.awaited[w.ID]
-	if awaited && w.keys == 0 && !w.observed && c.second(day) < since {
+	if awaited && w.keys == 0 && !w.observed && c.second(today.day) < since && !c.needsNoExcuse(w, l, shown) {
 		return // These signals made its lag, so it is not heard if they have found an excuse since.
 	}
 	if awaited || l.served.Users > c.spare/largeParts {
 		t.witnesses = append(t.witnesses, w)
 	}
+}
+
+// needsNoExcuse reports whether the kept signals that made a witness's lag show every needed key after all, as they do
+// once a mistyped tag is corrected.
+func (c *comparing) needsNoExcuse(w witness, l life, shown keyset.Keys) bool {
+	needed := c.needed[w.day] & l.publishedThroughout(max(c.second(w.day), 0), c.second(w.day+1))
+	posted := slices.ContainsFunc(c.run.Whole.Lacks, func(lack report.Lack) bool { return lack.ID == w.ID })
+	return c.second(w.day+1) == c.awaited[w.ID] && needed&^(shown&c.known) == 0 && !posted
 }
 
 // hearObservation counts an awaited resolver as heard on each day from an observation that is newer than its lag.
