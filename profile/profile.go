@@ -11,6 +11,8 @@ type Profile struct {
 	// Haste is no setting. It is for replays at other hours.
 	Haste struct {
 		OfCache, OfProbes Haste
+		// OfJitter lessens ProbeJitterPPB, so that probes come later.
+		OfJitter Haste
 		// SendsStoredProbe acts on KeepsProbeTime.
 		SendsStoredProbe bool
 	}

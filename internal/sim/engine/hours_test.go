@@ -35,6 +35,7 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 		large   = "{name: isp, count: 1, users: 1000, software: powerdns}"
 		dated   = "{name: isp, count: 1, software: powerdns, "
 		bind    = "{name: isp, count: 1, software: bind, born: 12h, "
+		unbound = "{name: isp, count: 1, software: unbound, "
 		clients = ", {name: box, count: 1000, software: powerdns, upstream: isp}"
 	)
 	for _, c := range []struct {
@@ -62,6 +63,9 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 			groups: bind + "restarts: [{every: 1d, offset: 12h}]}"},
 		{zone: fault, limits: "1%, except: [offline]", mayGo: true,
 			groups: bind + "restarts: [{at: 18d11h}], installs: [{at: 19d9h, anchors: [A]}]}"},
+		{zone: fault, limits: "1%", groups: unbound + "restarts: [{at: 19d35m}]}"},
+		{zone: fault, limits: "1%", groups: unbound + "restarts: [{every: 30d, offset: 18d13h}]}"},
+		{zone: fault, limits: "1%", groups: unbound + "restarts: [{at: 18d23h55m}]}", mayGo: true},
 		{zone: fault, limits: "1%", groups: dated + "restarts: [{at: 12h}]}"},
 		{zone: fault, limits: "1%", groups: dated + "restarts: [{every: 30d, offset: 12h}]}"},
 		{zone: fault, limits: "1%", groups: dated + "born: 12h}"},

@@ -22,11 +22,18 @@ var (
 // A retiming frees a behaviour's timers from its dates.
 type retiming struct {
 	change func(*population.Behaviour, draw.Key)
+	// needs says which behaviours it would change. Nil stands for all.
+	needs func(population.Behaviour) bool
 	// onlyProbes is set if it says nothing of when a copy expires. A probe without a reply then does no harm.
 	onlyProbes bool
 }
 
-var retimings = []retiming{{change: leaveAsDrawn}, {change: hasten}, {change: addProbes, onlyProbes: true}}
+var retimings = []retiming{
+	{change: leaveAsDrawn},
+	{change: hasten},
+	{change: lessenJitter, needs: jitters},
+	{change: addProbes, needs: mayAddProbes, onlyProbes: true},
+}
 
 func leaveAsDrawn(*population.Behaviour, draw.Key) {}
 
@@ -35,10 +42,24 @@ func leaveAsDrawn(*population.Behaviour, draw.Key) {}
 func hasten(b *population.Behaviour, key draw.Key) {
 	p := new(*b.Profile)
 	b.Profile, p.Haste.OfProbes = p, profile.Haste(1+key.For(purposeHaste).Below(0, draw.Billion/10))
-	probes := p.TracksKeys && b.Updates == population.Automatic && b.Validation != population.Off
-	if !probes || !p.ProbeUsesCappedTTL && p.CappedTTL(input.Day) < input.Day {
+	if !probes(b) || !p.ProbeUsesCappedTTL && p.CappedTTL(input.Day) < input.Day {
 		p.Haste.OfCache = p.Haste.OfProbes
 	}
+}
+
+func probes(b *population.Behaviour) bool {
+	return b.Profile.TracksKeys && b.Updates == population.Automatic && b.Validation != population.Off
+}
+
+// lessenJitter has probes come between their mean interval and the whole one, as half of a real program's do.
+func lessenJitter(b *population.Behaviour, key draw.Key) {
+	b.Profile = new(*b.Profile)
+	b.Profile.Haste.OfJitter = profile.Haste(1 + key.For(purposeHaste).Below(0, draw.Billion))
+}
+
+func jitters(b population.Behaviour) bool {
+	return b.Profile.ProbeJitterPPB > 0 && probes(&b) ||
+		slices.ContainsFunc(b.Mends, func(m population.Mended) bool { return jitters(m.Then) })
 }
 
 // addProbes stands for those that a real program may send beside the model's.
@@ -52,6 +73,8 @@ func addProbes(b *population.Behaviour, key draw.Key) {
 		b.Profile.Haste.OfCache += draw.Billion / 100 * 45
 	}
 }
+
+func mayAddProbes(b population.Behaviour) bool { return keepsProbeTime(b) || probesWhenStatic(b) }
 
 func probesWhenStatic(b population.Behaviour) bool {
 	return b.Profile.MayProbeWhenStatic && b.Updates != population.Automatic
@@ -76,8 +99,7 @@ func needsEveryRestart(b *population.Behaviour, span keyset.Span) bool {
 }
 
 func (t retiming) suits(r *population.Resolver) bool {
-	return !t.onlyProbes || slices.ContainsFunc(r.Behaviours, keepsProbeTime) ||
-		slices.ContainsFunc(r.Behaviours, probesWhenStatic)
+	return t.needs == nil || slices.ContainsFunc(r.Behaviours, t.needs)
 }
 
 func (t retiming) ignores(f verdict.Failure) bool { return t.onlyProbes && f.Cause.IsSilence() }

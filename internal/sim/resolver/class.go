@@ -175,7 +175,7 @@ func (c *Class) Doubtful() bool { return c.clockDoubt > 0 }
 
 // Hastened reports whether it is that of one replay, and so has no other members.
 func (c *Class) Hastened() bool {
-	return c.profile.Haste.OfProbes != 0 || c.profile.Haste.SendsStoredProbe
+	return c.profile.Haste != profile.Profile{}.Haste
 }
 
 // Homes returns a bit for each site that a member may ask first.

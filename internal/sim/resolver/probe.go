@@ -209,7 +209,7 @@ func (r *Resolver) probeCycle(ttl int64) int64 {
 }
 
 func meanInterval(p *profile.Profile, interval int64) int64 {
-	return interval - interval*p.ProbeJitterPPB/(2*draw.Billion)
+	return interval - interval*p.Haste.OfJitter.Shorten(p.ProbeJitterPPB)/(2*draw.Billion)
 }
 
 func (r *Resolver) holdDownWake(now int64) int64 {
