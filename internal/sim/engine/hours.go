@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
@@ -39,6 +40,7 @@ type gamble struct {
 	played []*playedPhase
 	// replays is the most of one resolver.
 	replays int
+	askers  func() (map[int][]int, error)
 }
 
 // tryOtherHours takes back each go that rests on one resolver's luck.
@@ -57,6 +59,7 @@ func (j *Job) tryOtherHours(
 	if err != nil {
 		return err
 	}
+	g.askers = sync.OnceValues(func() (map[int][]int, error) { return j.askersOf(ctx, stakes) })
 	const atOnce = 16
 	for some := range slices.Chunk(stakes, atOnce) {
 		broken := make([][]*report.Limit, len(some))
@@ -108,8 +111,14 @@ func (j *Job) blameLuck(p *report.Phase, s stake, broken *report.Limit) (err err
 func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error) {
 	broken := make([]*report.Limit, len(g.phases))
 	allowed := slices.Repeat([]int{allHours / 100}, len(g.phases))
-	for i, change := range retimings {
-		open := slices.DeleteFunc(g.atStake(s.users), func(k int) bool { return broken[k] != nil })
+	changes, err := g.retimingsOf(s)
+	if err != nil {
+		return nil, err
+	}
+	for i, change := range changes {
+		open := slices.DeleteFunc(g.atStake(s.users), func(k int) bool {
+			return broken[k] != nil || g.job.root.Phases[g.first+k].To <= change.from
+		})
 		counts, err := g.replay(ctx, s, change, open, allowed)
 		if err != nil {
 			return nil, err
@@ -178,8 +187,10 @@ func (s *shardRecords) drawGambler(of stake) error {
 	shard.Draw(of.index-shard.First, &s.drawn)
 	for k := range s.drawn.Behaviours {
 		if b := &s.drawn.Behaviours[k]; b.Validation == population.Off && of.users > s.drawn.Users {
+			p := new(*b.Profile)
+			p.BogusTTL = p.CappedTTL(s.job.root.Sets[0].TTL) // It keeps a bad set as long as any other.
 			*b = population.Behaviour{
-				Profile: b.Profile, Updates: population.Manual, Anchors: s.job.root.OtherKey() - 1,
+				Profile: p, Updates: population.Manual, Anchors: s.job.root.OtherKey() - 1,
 				Born: b.Born, Restarts: b.Restarts, Outages: b.Outages, ReadOnlyFrom: keyset.Always,
 				EDNS: b.EDNS, TCP: b.TCP, Fragments: b.Fragments, MTU: b.MTU, LossPPB: b.LossPPB,
 				Upstreams: b.Upstreams, Meets: b.Meets, Only: b.Only, Site: b.Site, ForwardFirst: b.ForwardFirst,

@@ -24,6 +24,8 @@ type retiming struct {
 	change func(*population.Behaviour, draw.Key)
 	// needs says which behaviours it would change. Nil stands for all.
 	needs func(population.Behaviour) bool
+	// from is when it first changes anything.
+	from int64
 	// onlyProbes is set if it says nothing of when a copy expires. A probe without a reply then does no harm.
 	onlyProbes bool
 }

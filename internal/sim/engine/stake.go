@@ -13,6 +13,8 @@ import (
 type stake struct {
 	index int
 	users int64
+	// shared is set for a cache with clients.
+	shared bool
 }
 
 // stakes returns so many of the largest, in order. Those that the population lacks are zero.
@@ -28,7 +30,7 @@ func (j *Job) stakes(ctx context.Context, count int) ([]stake, error) {
 		below[number] = map[int]int64{}
 		for i := range stakes {
 			shard.DrawIf(i, &drawn, func() bool { return false })
-			stakes[i] = stake{shard.Index(i), drawn.Users}
+			stakes[i] = stake{index: shard.Index(i), users: drawn.Users}
 			addToCaches(below[number], &drawn, drawn.Users)
 		}
 		own[number] = largest(stakes, count)
@@ -40,7 +42,7 @@ func (j *Job) stakes(ctx context.Context, count int) ([]stake, error) {
 	ofCaches, err := j.stakesOfCaches(below)
 	stakes := slices.DeleteFunc(slices.Concat(own...), func(s stake) bool { return ofCaches[s.index] > 0 })
 	for index, users := range ofCaches {
-		stakes = append(stakes, stake{index, users})
+		stakes = append(stakes, stake{index: index, users: users, shared: true})
 	}
 	return largest(append(stakes, make([]stake, count)...), count), err
 }

@@ -1,0 +1,60 @@
+package engine_test
+
+import (
+	"fmt"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+func TestNoGoRestsOnAFetchThatNoClientAskedFor(t *testing.T) {
+	const text = `
+start: 2027-01-01
+end: 8d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256},
+  faults: [{from: 96h, for: 8h, kind: bad-signatures}]}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 2d, publish: [B]}]
+limits: {users_failing: 1%%, except: [offline]%s}`
+	const brief = ", peak: 100%, after: 1h, for: 12h"
+	const restart, inStep = "born: 4h, restarts: [{at: 90h}]", "software: dnsmasq, born: 4h"
+	for _, c := range []struct {
+		cache, clients, limits string
+		mayGo                  bool
+	}{
+		{cache: restart, clients: inStep},
+		{cache: "restarts: [{at: 90h}]", clients: "software: dnsmasq"},
+		{cache: "born: 4h, restarts: [{every: 30d, offset: 90h}]", clients: inStep},
+		{cache: "born: 4h, restarts: [{every: 1d, offset: 18h}]", clients: inStep},
+		{cache: "born: 4h, installs: [{at: 90h, anchors: [A]}]", clients: inStep},
+		{cache: "born: 4h, offline: [{at: 90h, for: 1m}]", clients: inStep},
+		{cache: restart, clients: inStep + ", restarts: [{at: 89h}]"},
+		{cache: restart, clients: inStep + ", restarts: [{at: 97h}]"},
+		{cache: "born: 90h", clients: "software: dnsmasq, born: 97h"},
+		{cache: "born: 90h", clients: "software: dnsmasq, born: 91h", mayGo: true},
+		{cache: restart, clients: inStep + ", restarts: [{at: 90h}]", mayGo: true},
+		{cache: restart, clients: inStep + ", restarts: [{at: 93h}]", mayGo: true},
+		{cache: restart, clients: "software: resolved, validation: enforcing, born: 4h", mayGo: true},
+		{cache: "born: 20h, restarts: [{at: 90h}]", clients: "software: dnsmasq, born: 20h", mayGo: true},
+		{cache: restart, clients: inStep, limits: brief},
+		{cache: "born: 4h, restarts: [{at: 90h}, {at: 105h}]", clients: inStep, limits: brief, mayGo: true},
+		{cache: "restarts: [{at: 84h}]", clients: "software: unbound", mayGo: true},
+	} {
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, text, c.limits)))
+		for _, software := range []string{"knot", "unbound", "bind"} {
+			people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
+- {name: isp, count: 1, users: 0, software: %s, validation: 'off', %s}
+- {name: box, count: 20, upstream: isp, %s}`, software, c.cache, c.clients)))
+			for seed := range uint64(2) {
+				got := report.Decisive(run(t, newJob(t, p, people, seed)))
+				if (got.Decision == report.Go) != c.mayGo {
+					t.Errorf("%s, %+v, seed %d: %s. %s", software, c, seed, got.Decision, got.Reason())
+				}
+			}
+		}
+	}
+}
