@@ -110,6 +110,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [lab-clock](lab-clock.md) | How real resolvers live through months in a second |
 | [lab-rules](lab-rules.md) | Which rules the model learned from real resolvers |
 | [later-rows](later-rows.md) | When a later row makes an earlier phase validate |
+| [withheld-lives](withheld-lives.md) | When less evidence makes a random life validate |
 | [knife-edges](knife-edges.md) | Which failures the model misses in scenarios on the edges of its rules |
 | [lab-paths](lab-paths.md) | How the lab tries several upstreams, stale sites and signers' faults |
 | [storm-replay](storm-replay.md) | How a server's limit is told from the load generator's |

@@ -10,4 +10,4 @@ Random histories add a row after a phase, and complain if the phase then validat
 
 The last three erase no failure, so they are no bugs. The test still reports them, about once in 10,000, since an excuse for opaque rows could hide real ones.
 
-Histories from the importers show one more kind, which is a [known issue](../README.md#known-issues): a program that was registered without a date has no past.
+Histories from the importers showed one more kind, which is fixed: [a program without a date had no past](bugs/undated-program-had-no-past.md).

@@ -21,7 +21,6 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **Verdicts**
 
 - Over 16,000 resolvers, the bound on the load is statistical. Bad luck that must strike several resolvers at once rests on at most 16 lotteries.
-- `TestWithholdingAnyLife` fails for the cases 8200371, 8200877, 8201072 and 8202075, in which `unknown` becomes `validates` with a later observation, and for 8202415, whose observed image is probably false. None is traced.
 - At 150 connections, 154 queries fail 117 resolvers, but only 4 if a checkpoint splits the burst. A manual BIND that signalled the new key and then became a dnsmasq validates.
 - Which failures stand after a play's end is a list of exceptions, and is not proved.
 - `resolver.World` sees the whole timeline, so only a random test keeps a phase from depending on more than its key.

@@ -40,8 +40,7 @@ type timing struct {
 func (d *drawing) timings(list place) []timing {
 	var days []int64
 	changes := false
-	forgets := d.opaque() || State(d.fieldOr(value.State, 0)) != Kept || d.recipe[value.ReadOnlyFrom] != 0 ||
-		d.fieldOr(value.ClockSetAfter, 0) > 0
+	forgets := d.mayForget()
 	for _, f := range value.Changeable {
 		for _, e := range d.earlierValues(list, f) {
 			changes = true
@@ -63,6 +62,19 @@ func (d *drawing) timings(list place) []timing {
 		all = append(all, timing{dated: true, day: day})
 	}
 	return all
+}
+
+// mayForget reports whether a restart can cost the resolver, or any of its candidates, a key.
+func (d *drawing) mayForget() bool {
+	for candidate := range max(int(d.field(value.Candidates).count), 1) {
+		as := drawing{program: d.program, roster: d.roster, recipe: new(d.recipeOf(candidate)), key: d.key}
+		if State(as.fieldOr(value.State, 0)) != Kept || as.recipe[value.ReadOnlyFrom] != 0 ||
+			as.fieldOr(value.ClockSetAfter, 0) > 0 {
+			return true
+		}
+	}
+	had := func(f int) bool { return len(d.earlierValues(d.field(value.SettingsBefore), f)) > 0 }
+	return had(value.State) || had(value.ReadOnlyFrom) || had(value.ClockSetAfter)
 }
 
 func mayRestart(field int) bool {

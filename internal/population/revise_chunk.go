@@ -37,7 +37,7 @@ func (v *reviser) reviseChunk(i int) error {
 	if len(c.news) == 0 {
 		return nil
 	}
-	p, err := v.openChunk(i)
+	p, err := v.from.openWithColumns(v.inventory, i)
 	if err != nil {
 		return err
 	}
@@ -66,8 +66,8 @@ func (v *reviser) reviseChunk(i int) error {
 	return nil
 }
 
-func (v *reviser) openChunk(i int) (*part, error) {
-	p, err := v.from.openPart(v.inventory, v.from.manifest.Facts, i)
+func (r *Roster) openWithColumns(inventory []Chunk, i int) (*part, error) {
+	p, err := r.openPart(inventory, r.manifest.Facts, i)
 	if err != nil {
 		return nil, err
 	}
@@ -81,9 +81,7 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 	given := &c.given
 	given.Partial = !v.adding
 	for _, r := range rows {
-		given.Row = value.RowOf(r.cells)
-		given.Group, given.Unanswered = r.group, r.unanswered
-		given.Grouped = r.given&groupBit != 0
+		r.fill(given)
 		if err := v.apply(c, &record, &entry, given, v.retracts(&r)); err != nil {
 			return value.Within(input.Quote(r.id), err).At(v.files[r.file], int(r.line))
 		}
@@ -128,6 +126,12 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 		outranked = value.FieldSet(world.Outranked(given, &is))
 	}
 	return c.note(change, &was, &is, outranked)
+}
+
+func (r *row) fill(given *facts.Row) {
+	given.Row = value.RowOf(r.cells)
+	given.Group, given.Unanswered = r.group, r.unanswered
+	given.Grouped = r.given&groupBit != 0
 }
 
 func (v *reviser) retracts(r *row) bool { return v.carried == nil && int(r.file) <= v.retractions }
@@ -194,7 +198,7 @@ func (c *revisedChunk) namesOf(fields value.FieldSet) []string {
 // recount sums a chunk up anew, since a retraction may have taken its earliest date. It cuts one that newcomers have
 // made too large. The pieces share its registered rows, so none is stored again.
 func (v *reviser) recount(i int) error {
-	p, err := v.openChunk(i)
+	p, err := v.from.openWithColumns(v.inventory, i)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/netip"
@@ -36,8 +37,7 @@ func (v *reviser) matchSignals(ctx context.Context) error {
 	known, strangers := finder{roster: v.from, listed: true}, map[string][]*row{}
 	for i := range v.news {
 		r := &v.news[i]
-		const needed = 1<<value.ObservedAt | 1<<value.Source
-		if r.given&needed != needed || !facts.IsOnlySignal(value.RowOf(r.cells)[value.Source]) {
+		if !r.isDatedSignal() {
 			continue
 		}
 		if _, found, err := known.find(r.id); err != nil {
@@ -59,6 +59,71 @@ func (v *reviser) matchSignals(ctx context.Context) error {
 		slices.SortStableFunc(v.news, compareRows)
 	}
 	return err
+}
+
+func (r *row) isDatedSignal() bool {
+	const needed = 1<<value.ObservedAt | 1<<value.Source
+	return r.given&needed == needed && facts.IsOnlySignal(value.RowOf(r.cells)[value.Source])
+}
+
+// matchRetractions gives a retracted signal the id of its prefix, if it went there before its address had a row.
+func (v *reviser) matchRetractions(ctx context.Context) error {
+	signals := map[string][]*row{}
+	for i := range v.news {
+		if r := &v.news[i]; v.retracts(r) && r.isDatedSignal() && r.given&(1<<value.Users) == 0 {
+			signals[r.id] = append(signals[r.id], r)
+		}
+	}
+	names := slices.Sorted(maps.Keys(signals))
+	prefixes := make([]string, len(names))
+	hasNoRow := func([]byte) (int, bool) { return 0, false }
+	err := v.from.Sources(ctx, names, hasNoRow).Each(ctx, func(source int, listing *Shard, i int) {
+		prefixes[source] = string(listing.AppendID(nil, i))
+	})
+	own, shared := recordReader{roster: v.from}, recordReader{roster: v.from}
+	for i, prefix := range prefixes {
+		for _, r := range signals[names[i]] {
+			if prefix != "" && !own.canRetract(r.id, r) && shared.canRetract(prefix, r) {
+				r.id = prefix
+			}
+		}
+	}
+	if len(signals) > 0 {
+		slices.SortStableFunc(v.news, compareRows)
+	}
+	return cmp.Or(err, own.err, shared.err)
+}
+
+// A recordReader keeps a chunk open for as long as it is asked about ids in order.
+type recordReader struct {
+	roster *Roster
+	part   *part
+	chunk  int
+	id     string
+	record facts.Record
+	err    error
+}
+
+// canRetract reports whether the resolver with an id has, or had, the facts of a row.
+func (c *recordReader) canRetract(id string, r *row) bool {
+	chunk := c.roster.chunkWith(id)
+	if chunk < 0 || c.err != nil {
+		return false
+	}
+	if c.part == nil || chunk != c.chunk || id < c.id {
+		c.part, c.err = c.roster.openWithColumns(c.roster.manifest.Inventory, chunk)
+		if c.err != nil {
+			return false
+		}
+	}
+	if id != c.id {
+		c.record = c.part.record(id)
+	}
+	c.chunk, c.id = chunk, id
+	given := facts.Row{Partial: true}
+	r.fill(&given)
+	_, refusal := c.roster.world.Retract(c.record, &given)
+	return refusal == nil
 }
 
 // checkSpellings refuses a newcomer that is a known resolver in another spelling, whose facts it would take away.

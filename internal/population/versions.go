@@ -52,7 +52,10 @@ func (d *drawing) versions() (all []version) {
 	timings := d.timings(list)
 	for _, s := range d.setups(list) {
 		for _, t := range timings {
-			all = append(all, version{s, t})
+			// To a new program, all days before its first are like the earliest.
+			if !s.fresh || !t.dated || t.day == keyset.Always || t.day >= s.holds.From {
+				all = append(all, version{s, t})
+			}
 		}
 	}
 	return all

@@ -134,6 +134,9 @@ func (d *derivation) earlierEntry(e earlierValue, position int) string {
 func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	var was, own event
 	events := d.datesOf(field)
+	if field == value.Software {
+		events = d.withUndatedProgram(events)
+	}
 	// A program's own TCP says nothing of its path, so until its first date that is as it is then.
 	stated := event{Fact: d.latest[field]}
 	if i := slices.IndexFunc(events, func(e event) bool { return e.Field != fieldOwnTCP }); i >= 0 {

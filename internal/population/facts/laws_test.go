@@ -244,13 +244,63 @@ func TestARetractedLookLeavesNoTraceInTheCandidates(t *testing.T) {
 
 func TestALaterProgramTakesNoSignalsFromAnUndatedOne(t *testing.T) {
 	t.Parallel()
-	var wrong error
-	cleared := errors.New("it validates in switch")
-	if verdicts(t, after(t, "id,software\na,powerdns", signal+"60d,K1 K2",
-		"id,observed_at,software\na,185d,unbound")) == healthy {
-		wrong = cleared
+	const later = "id,observed_at,software,learned\na,185d,unbound,"
+	for _, program := range []string{"powerdns", "dnsmasq", "box"} {
+		for _, rows := range [][]string{{later}, {signal + "60d,K1 K2", later}, {later + "K2", signal + "60d,K1 K2"}} {
+			if got := verdicts(t, after(t, "id,software\na,"+program, rows...)); !strings.HasPrefix(got, "unknown") {
+				t.Errorf("after %q a %s %s", rows, program, got)
+			}
+			joined := after(t, "id\nb", append([]string{"id,software\na," + program}, rows...)...)
+			if got := phasesOf(t, joined)[2]; got.Unknown != 1 {
+				t.Errorf("after %q a %s that joined is not unknown", rows, program)
+			}
+		}
 	}
-	known.Issue(t, wrong, cleared)
+}
+
+func TestAnUndatedProgramThatIsReplacedInTimeDoesNoHarm(t *testing.T) {
+	t.Parallel()
+	for _, row := range []string{"0d,unbound,", "5d,unbound,", "40d,bind,", "80d,unbound,K1 K2"} {
+		pop := after(t, "id,software\na,powerdns", "id,observed_at,software,learned\na,"+row)
+		if got := verdicts(t, pop); got != healthy {
+			t.Errorf("after %s it %s", row, got)
+		}
+	}
+}
+
+func TestASoundSignalBeforeASilentProgramLeavesTheVerdict(t *testing.T) {
+	t.Parallel()
+	for registered, want := range map[string]string{"K1 K2,automatic": healthy, "K1,manual": "fails fails"} {
+		keys, _, _ := strings.Cut(registered, ",")
+		for _, setting := range []string{"edns\na,90d,1232", "edns\na,210d,1400", "clock_offset\na,90d,1s"} {
+			pop := after(t, "id,software,observed_at,anchors,updates\na,bind,1d,"+registered, signal+"59d,"+keys,
+				"id,observed_at,"+setting, "id,observed_at,software\na,212d,dnsmasq")
+			if got := verdicts(t, pop); got != want {
+				t.Errorf("with %s and %q it %s", registered, setting, got)
+			}
+		}
+	}
+}
+
+func TestASignalIsRetractedFromThePrefixThatGotIt(t *testing.T) {
+	t.Parallel()
+	for prefix, ids := range map[string][2]string{
+		"192.0.2.0/24": {"192.0.2.1", "192.0.2.1"}, "2001:db8::/64": {"2001:DB8:0::1", "2001:db8::1"},
+	} {
+		registered, own := "id,software\n"+prefix+",unbound", "id,software\n"+ids[1]+",bind"
+		on := func(day string) string { return "id,source,anchors,observed_at\n" + ids[0] + ",signal,K1," + day }
+		for _, c := range [][2][]string{
+			{{on("60d"), own, "-" + on("60d"), "-" + on("60d")}, {own}},
+			{{on("60d"), own, on("70d"), "-" + on("60d")}, {own, on("70d")}},
+			{{on("60d"), own, on("70d"), "-" + on("70d")}, {on("60d"), own}},
+			{{on("60d"), own, on("60d"), "-" + on("60d")}, {on("60d"), own}},
+		} {
+			got, want := written(t, after(t, registered, c[0]...)), written(t, after(t, registered, c[1]...))
+			if got != want {
+				t.Errorf("%q gives\n%s, not\n%s", c[0], got, want)
+			}
+		}
+	}
 }
 
 func TestAGroupIsOneInEitherUnicodeForm(t *testing.T) {
@@ -262,4 +312,18 @@ func TestAGroupIsOneInEitherUnicodeForm(t *testing.T) {
 		wrong = split
 	}
 	known.Issue(t, wrong, split)
+}
+
+func TestASignalDoesNotShowThatAHelpersKeyIsInTheImage(t *testing.T) {
+	t.Parallel()
+	for row, want := range map[string]string{
+		"lost,K1,every 1d": "unknown", "lost,K1 K2,every 1d": "validates", "lost,K1,at_start every 1d": "validates",
+		"kept,K1,every 1d": "validates", "lost,K1,": "validates",
+	} {
+		pop := after(t, "id,software,updates,restarts,state,anchors,anchor_refresh\na,unbound,manual,185d,"+row,
+			signal+"110d,K1 K2")
+		if got := verdicts(t, pop); !strings.HasSuffix(got, want) {
+			t.Errorf("with %s it %s", row, got)
+		}
+	}
 }

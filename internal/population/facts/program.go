@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"slices"
 	"strings"
 
 	"halvard.example/rollcall/internal/population/value"
@@ -28,6 +29,35 @@ func (d *derivation) isReplaced(earlier, next *Fact) bool {
 	}
 	was, is := programAt(earlier), programAt(next)
 	return was != "" && is != "" && was != is
+}
+
+// withUndatedProgram puts a program that was given without a date before the dated ones, if the first of those follows
+// RFC 5011 or sends signals and it does not. A later row cannot show that the resolver did so all along.
+func (d *derivation) withUndatedProgram(dated []event) []event {
+	var undated *Fact
+	for i := range d.facts {
+		if f := &d.facts[i]; f.Field == value.Software && f.Value != "" && f.isOn("") && !f.isGuess() {
+			undated = later(undated, f)
+		}
+	}
+	if undated == nil || len(dated) == 0 {
+		return dated
+	}
+	at := max(d.start, undated.Dates.Last())
+	if at >= dated[0].at || !d.mayDoMore(dated[0].Value, undated.Value) {
+		return dated
+	}
+	return slices.Insert(dated, 0, event{undated, at})
+}
+
+// mayDoMore reports whether some stored software may follow RFC 5011 or send signals, where another may not.
+func (w *World) mayDoMore(software, other string) bool {
+	return anyOutcome(software, func(one string) bool {
+		return anyOutcome(other, func(another string) bool {
+			p, q := w.profileNamed(nameIn(one)), w.profileNamed(nameIn(another))
+			return p.TracksKeys && !q.TracksKeys || p.SendsSignals && !q.SendsSignals
+		})
+	})
 }
 
 func programOf(software string) string { return profile.Program(strings.ToLower(nameIn(software))) }

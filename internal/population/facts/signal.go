@@ -15,7 +15,12 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 	if isFixed(way[value.Updates]) {
 		h := d.history(looks, fixed)
 		if last := h.last(); last == nil || !last.isSignal() || h.modeAt(last.at) == fixed {
-			return h.appendWays(ways, way)
+			ways = h.appendWays(ways, way)
+			if last != nil && last.isSignal() && d.hasNewKey(last.trusted) && d.mayLoseHelpersKeys(way) {
+				h = d.history(looks, silent) // The signals need not show the image.
+				ways = h.appendWays(ways, way)
+			}
+			return ways
 		}
 	}
 	h, first := d.history(looks, tracking), len(ways)
@@ -102,6 +107,11 @@ func (h *history) staysBehind() bool {
 		}
 		return h.newerThan(last.trusted, due)&^last.pending&^held != 0
 	})
+}
+
+// mayLoseHelpersKeys reports whether a way may get keys by anchor_refresh that last only until its next start.
+func (d *derivation) mayLoseHelpersKeys(way *value.Row) bool {
+	return given(overlaid(&d.row, way, value.AnchorRefresh)) != "" && mayBe(overlaid(&d.row, way, value.State), lost)
 }
 
 // mayBeReadOnly reports whether a way may have been unable to write its state by some date.

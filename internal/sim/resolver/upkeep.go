@@ -176,14 +176,26 @@ func (r *Resolver) refresh(now int64) bool {
 	if !r.wouldRefresh(set, now) {
 		return false
 	}
-	r.store.Seed(r.profile, r.supported, set.Published, false)
+	keys := set.Published | r.anchorsNewerThan(set, now)
+	r.store.Seed(r.profile, r.supported, keys, false)
 	r.store.Resume()
 	r.evidence.unsure = unsure{}
 	if !r.automatic && b.State != population.Lost {
-		r.life.image = set.Published // Static anchors have no other place to be kept in.
+		r.life.image = keys // Static anchors have no other place to be kept in.
 	}
 	r.refreshes++
 	return true
+}
+
+// anchorsNewerThan returns those that are published, although a site that lags does not show them yet.
+func (r *Resolver) anchorsNewerThan(set *keyset.KeySet, now int64) keyset.Keys {
+	w := r.World
+	unlisted := r.sureAnchors() &^ (set.Published | set.Revoked | w.InitialSigners | w.OtherKey())
+	if unlisted == 0 {
+		return 0
+	}
+	r.unrepeatable()
+	return unlisted & w.publishedAt(now)
 }
 
 func (r *Resolver) wouldRefresh(set *keyset.KeySet, now int64) bool {

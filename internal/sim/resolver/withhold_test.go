@@ -106,7 +106,7 @@ func TestARepairBehindACacheThatIsYetToBeObservedIsInDoubt(t *testing.T) {
 var errBetterVerdict = errors.New("it validates")
 
 // withholdLives plays one case, and counts the phases that it compares.
-func withholdLives(t *testing.T, seed uint64, failures, cleared *int) error {
+func withholdLives(t *testing.T, seed uint64, failures, cleared *int, corrections ...string) error {
 	t.Helper()
 	d := dice{Rand: rand.New(rand.NewPCG(seed, 3))}
 	const strides = 30
@@ -124,6 +124,7 @@ func withholdLives(t *testing.T, seed uint64, failures, cleared *int) error {
 		}
 		withheld += l.group(i, d.lessOf(l, i, strides, trusts))
 	}
+	withheld = strings.NewReplacer(corrections...).Replace(withheld)
 
 	_, got := verdictsOf(t, planText, withheld)
 	for step, records := range truth {
