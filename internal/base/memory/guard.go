@@ -20,6 +20,9 @@ const (
 	lookEvery = 20 * time.Millisecond
 	// stopWithin is how long interrupted work is given to drop what it holds.
 	stopWithin = time.Second
+	// longestRest is how long a job that only holds memory keeps others from trying. Its next call may never come, or
+	// may be waiting for them in another process.
+	longestRest = time.Second
 )
 
 var (
@@ -66,6 +69,8 @@ type Job struct {
 	Priority int
 	// Began, unless zero, gives its age. Work that waits for several processes must line up alike in all of them.
 	Began time.Time
+	// rests is set for a Hold, which gives way to others but is never blamed.
+	rests bool
 }
 
 // A call is one call of Do.
@@ -73,17 +78,18 @@ type call struct {
 	Job
 	try   *try // nil between tries
 	waits bool // for the front of the line
+	// worked is when its last try ended or, if it rests, that of any call of its job.
+	worked time.Time
 }
 
 // A try is one call of the work.
 type try struct {
 	threads   int
+	rests     bool
 	interrupt context.CancelCauseFunc
 	ended     chan struct{}
 	// sheds is set by CanShed.
 	sheds atomic.Bool
-	// rests is set for a Hold, which gives way to others but is never blamed.
-	rests atomic.Bool
 	// The guard sets these as it interrupts. A try is blamed if no other job was holding memory,
 	// and is the last if it could not have taken less.
 	interrupted, blamed, last bool
@@ -147,7 +153,7 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 			}
 		}
 		trying, interrupt := context.WithCancelCause(context.WithValue(ctx, guardKey{}, g))
-		t := &try{threads: threads, interrupt: interrupt, ended: make(chan struct{})}
+		t := &try{threads: threads, rests: job.rests, interrupt: interrupt, ended: make(chan struct{})}
 		g.setTry(c, t)
 		err := work(context.WithValue(trying, tryKey{}, t), threads)
 		g.setTry(c, nil)
@@ -167,10 +173,8 @@ func (g *Guard) Do(ctx context.Context, job Job, threads int, work func(ctx cont
 // Hold keeps a job's place in line until ctx ends, for the memory that it holds between its calls of Do.
 // When the job must give way, Hold calls drop, and the job's later calls wait for their turn.
 func (g *Guard) Hold(ctx context.Context, job Job, drop func()) {
+	job.rests = true
 	_ = g.Do(ctx, job, 1, func(ctx context.Context, _ int) error { // It ends only with ctx.
-		if t, guarded := ctx.Value(tryKey{}).(*try); guarded {
-			t.rests.Store(true)
-		}
 		<-ctx.Done()
 		drop()
 		return ctx.Err()
@@ -193,6 +197,11 @@ func (g *Guard) enter(job Job) *call {
 	job.Began = cmp.Or(job.Began, time.Now())
 	c := &call{Job: job}
 	g.line = append(g.line, c)
+	for _, other := range g.line {
+		if other.rests && other.ID == c.ID && other.Began.Equal(c.Began) {
+			other.Priority, other.worked = c.Priority, time.Now()
+		}
+	}
 	slices.SortStableFunc(g.line, func(a, b *call) int {
 		return cmp.Or(cmp.Compare(a.Priority, b.Priority), a.Began.Compare(b.Began))
 	})
@@ -225,24 +234,43 @@ func (g *Guard) setTry(c *call, t *try) {
 		g.mu.Lock()
 	}
 	c.try = t
+	for _, other := range g.line {
+		if t == nil && (other == c || other.rests && other.ID == c.ID) {
+			other.worked = time.Now()
+		}
+	}
 }
 
-// awaitFront returns once the call's job is the first in line.
+// awaitFront returns once the call's job is the first in line, but for those that have long been resting.
 func (g *Guard) awaitFront(ctx context.Context, c *call) error {
 	for ctx.Err() == nil {
 		g.mu.Lock()
-		first, moved := g.line[0], g.moved
-		c.waits = first.ID != c.ID
+		waits, moved := g.isBehind(c), g.moved
+		c.waits = waits
 		g.mu.Unlock()
-		if first.ID == c.ID {
+		if !waits {
 			return nil
 		}
 		select {
 		case <-moved:
+		case <-time.After(longestRest / 4):
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()
+}
+
+func (g *Guard) isBehind(c *call) bool {
+	ahead := g.line[:slices.IndexFunc(g.line, func(other *call) bool { return other.ID == c.ID })]
+	return slices.ContainsFunc(ahead, func(other *call) bool {
+		return time.Since(c.worked) < longestRest || g.isAwake(other.ID)
+	})
+}
+
+func (g *Guard) isAwake(id any) bool {
+	return slices.ContainsFunc(g.line, func(c *call) bool {
+		return c.ID == id && (!c.rests || time.Since(c.worked) < longestRest)
+	})
 }
 
 // over leaves a fifth of the budget for garbage, or the collector would never rest.
@@ -373,7 +401,7 @@ func (g *Guard) last() (tries []*try, blamed bool) {
 	for place, id := range slices.Backward(order) {
 		tries, blamed = working[id], place == 0 && len(holding) == 1
 		if blamed {
-			tries = slices.DeleteFunc(tries, func(t *try) bool { return t.rests.Load() })
+			tries = slices.DeleteFunc(tries, func(t *try) bool { return t.rests })
 		}
 		if len(tries) == 0 || place == 0 && !blamed { // The first waits for the others to let go.
 			continue

@@ -283,3 +283,43 @@ func TestNobodyIsBlamedForWhatAnotherHoldsBetweenItsCalls(t *testing.T) {
 		})
 	}
 }
+
+// holdBehind has a job rest in line until ctx ends, and then has a younger one interrupted once, so that it waits.
+func (m *machine) holdBehind(ctx context.Context, older, younger Job) {
+	go m.Hold(ctx, older, func() {})
+	synctest.Wait()
+	m.used.Add(90)
+	go m.Hold(ctx, younger, sync.OnceFunc(func() { m.used.Add(-90) }))
+	time.Sleep(2 * lookEvery)
+}
+
+func TestAJobThatOnlyRestsHoldsUpNoneThatFitsBesideIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, began := newMachine(), time.Now()
+		life, end := context.WithTimeout(t.Context(), time.Hour)
+		next := Job{ID: "next", Began: began.Add(time.Second)}
+		m.holdBehind(life, Job{ID: "lost", Began: began}, next)
+		if _, err := m.do(next, 1, 10, 0); err != nil || time.Since(began) > 2*longestRest {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		end()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAHeldPlaceFollowsItsJobsUrgency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, began := newMachine(), time.Now()
+		life, end := context.WithTimeout(t.Context(), time.Hour)
+		older, next := Job{ID: "older", Began: began}, Job{ID: "next", Began: began.Add(time.Second)}
+		m.holdBehind(life, older, next)
+		older.Priority++
+		go func() { _, _ = m.do(older, 1, 10, time.Minute) }()
+		synctest.Wait()
+		if _, err := m.do(next, 1, 10, 0); err != nil || time.Since(began) > longestRest {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+		end()
+		time.Sleep(2 * time.Minute)
+	})
+}

@@ -126,7 +126,7 @@ func (cs *computations) start(
 		c.answer, c.err = compute(ctx, c)
 		cs.finish(c)
 		close(c.done)
-		time.AfterFunc(linger, func() { cs.change(func() { c.running = false }) })
+		time.AfterFunc(linger, func() { cs.standAside(c) })
 	}()
 	return c
 }
@@ -197,6 +197,9 @@ func (cs *computations) dismiss(c *computation) {
 		cs.drop(c)
 	}
 }
+
+// standAside keeps a computation from pausing others. One that was interrupted may be about to wait for them.
+func (cs *computations) standAside(c *computation) { cs.change(func() { c.running = false }) }
 
 // change makes a change, and then decides anew which jobs go on.
 func (cs *computations) change(change func()) {

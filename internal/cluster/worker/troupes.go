@@ -180,6 +180,7 @@ func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer
 			for _, s := range seats { // It must hold nothing while it waits for its turn.
 				s.troupe = nil
 			}
+			w.computations.standAside(c)
 		}
 		return err
 	})

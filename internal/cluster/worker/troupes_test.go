@@ -1,12 +1,19 @@
 package worker
 
 import (
+	"context"
+	"runtime"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/internal/sim/troupe"
 )
 
 func TestAWorkerThatIsTooSmallLeavesItsSeatsToTheOthers(t *testing.T) {
@@ -27,4 +34,34 @@ func TestAWorkerThatIsTooSmallLeavesItsSeatsToTheOthers(t *testing.T) {
 	if sits(others) || !sits(nil) {
 		t.Error("after a failure it must sit only if nobody else does")
 	}
+}
+
+func TestAnInterruptedCueDoesNotPauseTheWorkThatItWaitsFor(t *testing.T) {
+	runtime.GC() // The guard looks at what the last collection found.
+	synctest.Test(t, func(t *testing.T) {
+		w := must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Memory: memory.NewGuard(1)}))
+		ctx, stop := context.WithCancel(t.Context())
+		// Beside a colleague's job, only the older of an operator's two computations goes on.
+		first := &computation{Assign: &link.Assign{}, job: &job{}, running: true, stop: func() {}}
+		colleagues := &computation{Assign: &link.Assign{}, job: &job{}, running: true, stop: func() {}}
+		colleagues.Operator, w.computations.all = "colleague", []*computation{first, colleagues}
+		goOn := func(context.Context, int) error { <-ctx.Done(); return ctx.Err() }
+		go func() { _ = w.memory.Do(ctx, memory.Job{ID: "first"}, 1, goOn) }()
+		all, began := dispatch.Range{To: 8}, time.Now().Add(time.Second).UnixNano()
+		assign := &link.Assign{Order: verdicts(), Shards: all}
+		assign.Play = &link.Play{ID: "play", Began: began, Casting: new(engine.Casting), Vacant: []dispatch.Range{all}}
+		must.Have(w.do(ctx, assign, nil))
+		assign.Play.Cue = must.Have(link.Pack(&troupe.Cue{Afresh: true}))
+		cue := &computation{Assign: assign, job: &job{}, stop: func() {}}
+		w.computations.change(func() { w.computations.all = append(w.computations.all, cue) })
+		go func() { _, _ = w.follow(ctx, cue) }()
+		time.Sleep(time.Second / 2)
+		w.computations.change(func() { slices.Reverse(w.computations.all) }) // The first has its next cue.
+		if first.job.paused.Load() {
+			t.Error("each waits for the other")
+		}
+		stop()
+		w.Close()
+		time.Sleep(time.Minute)
+	})
 }

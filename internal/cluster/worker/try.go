@@ -82,5 +82,5 @@ func (w *Worker) shed(t *try) {
 	if reached := int(t.reached.Load()); !laden && reached > 0 && t.short && t.threads == 1 && !t.borrows {
 		t.mostAtOnce = (reached + 1) / 2
 	}
-	w.computations.change(func() { t.running = false }) // It must not pause the work for which it may now wait.
+	w.computations.standAside(t.computation)
 }
