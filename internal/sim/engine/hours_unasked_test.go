@@ -10,8 +10,7 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-func TestNoGoRestsOnAFetchThatNoClientAskedFor(t *testing.T) {
-	const text = `
+const eightBadHours = `
 start: 2027-01-01
 end: 8d
 zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256},
@@ -20,6 +19,8 @@ keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
 initial: {publish: [A], sign: [A]}
 steps: [{id: publish, at: 2d, publish: [B]}]
 limits: {users_failing: 1%%, except: [offline]%s}`
+
+func TestNoGoRestsOnAFetchThatNoClientAskedFor(t *testing.T) {
 	const brief = ", peak: 100%, after: 1h, for: 12h"
 	const restart, inStep = "born: 4h, restarts: [{at: 90h}]", "software: dnsmasq, born: 4h"
 	for _, c := range []struct {
@@ -44,7 +45,7 @@ limits: {users_failing: 1%%, except: [offline]%s}`
 		{cache: "born: 4h, restarts: [{at: 90h}, {at: 105h}]", clients: inStep, limits: brief, mayGo: true},
 		{cache: "restarts: [{at: 84h}]", clients: "software: unbound", mayGo: true},
 	} {
-		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, text, c.limits)))
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, eightBadHours, c.limits)))
 		for _, software := range []string{"knot", "unbound", "bind"} {
 			people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
 - {name: isp, count: 1, users: 0, software: %s, validation: 'off', %s}
