@@ -51,5 +51,6 @@ func (c *checker) mayRefuseToRecord(call *Call, s state) bool {
 			return true
 		}
 	}
-	return call.Reason == "" && (s.turned || c.needsReason(s.inputs, s.saved) || c.needsReason(dated, s.saved))
+	return c.lacksSeal(call, s) ||
+		call.Reason == "" && (s.turned != nil || c.needsReason(s.inputs, s.saved) || c.needsReason(dated, s.saved))
 }

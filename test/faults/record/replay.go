@@ -27,6 +27,7 @@ func (c *checker) replay(h *history) {
 		}
 		r.apply()
 		r.checkTurnsTold(h.entries[i+1:])
+		r.noteShown()
 		if len(c.violations) > known {
 			return
 		}
@@ -161,6 +162,9 @@ func (r *replayer) amend(inputs Inputs) {
 	}
 	r.loosened = r.shown(r.loosened, r.entry)
 	r.noteStakes(inputs)
+	if inputs != r.inputs {
+		r.since.amenders = append(slices.Clip(r.since.amenders), r.entry.Actor)
+	}
 	r.adopt(inputs)
 }
 
@@ -202,6 +206,7 @@ func (r *replayer) step(phase int) {
 		r.checkGate()
 	}
 	r.saved, r.undated = phase, nil
+	r.since = sinceStep{}
 	delete(r.forecasts, phase)
 }
 
@@ -220,10 +225,13 @@ func (r *replayer) checkGate() {
 	if r.actual && r.entry.Reason == "" && (r.needsReason(read.inputs, r.saved) || r.needsReason(r.inputs, r.saved)) {
 		r.fail(Gated, "has neither a go nor a reason")
 	}
-	if r.actual && r.entry.Reason == "" && r.turned {
+	if r.actual && r.entry.Reason == "" && r.turned != nil {
 		r.fail(Gated, "gives no reason after an amendment turned a phase into a go")
 	}
-	r.turned = false
+	if r.actual && r.lacksSeal(r.cause, read) {
+		r.fail(Gated, "names no seal, although an objection may be new to its operator")
+	}
+	r.turned = nil
 }
 
 func (r *replayer) seal(phase int) {

@@ -11,13 +11,14 @@ type state struct {
 	safePoints []Entry       // without the superseded ones
 	loosened   []notice      // what its amendments, and its parent's, say of themselves
 	stakes     []stake       // of all its amendments
-	turned     bool          // an amendment has turned a phase into a go since the last irreversible step
+	turned     []string      // the phases that amendments have turned into a go since the last irreversible step
 	turning    bool          // the next entry is a turn, so nobody can have seen this state
 	varied     int           // the bits in which its plans have differed
 
 	actual    bool          // it is the record of a real rollover
 	forecasts map[int]Entry // as seals, for the steps to come
 	undated   *state        // between a date and its step, which nobody may see: the state before
+	since     sinceStep
 
 	cancelled *Call
 	unseen    bool // it stands for any reports that were sealed between the last read of the journal and the deletion

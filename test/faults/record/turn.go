@@ -3,6 +3,7 @@ package record
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -54,7 +55,10 @@ func (r *replayer) turn(phase int) {
 		r.fail(Visible, "tells of a turn that did not happen")
 	}
 	r.stakes = slices.DeleteFunc(slices.Clone(r.stakes), won)
-	r.turned = true
+	told := append(strings.Fields(strings.Join(r.entry.Changes, " ")), r.entry.Step)
+	r.turned = slices.DeleteFunc(slices.Clone(r.script.Phases), func(step string) bool {
+		return !slices.Contains(told, step) && !slices.Contains(r.turned, step)
+	})
 	r.loosened = r.shown(r.loosened, r.entry)
 }
 
