@@ -201,17 +201,10 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 		return err
 	}
 	// Whoever holds the revocation knows that the removal is saved. Only then may `up` stop the node.
-	revoked, err := m.shutOut(ctx, name, note)
+	layout, err := m.shutOut(ctx, roster, name, note)
 	if err != nil {
 		return fault.Unavailablef("the removal of %s has begun, but not ended: %w", name, err).
 			WithFix("keep its disk, since a cold start may need it, and repeat the command")
-	}
-	layout, err := m.adopt(roster, nil)
-	if err == nil && revoked != nil { // Any sooner, and `up` would give it a new key.
-		err = m.home.MarkRevoked(name, revoked)
-	}
-	if err != nil {
-		return err
 	}
 	// A member needs a majority of the replicas that it knows, so it must hear of this removal before the next.
 	if !parallel.Sleep(ctx, node.RevokedWithin) {
@@ -225,18 +218,26 @@ func (a *app) removeMember(ctx context.Context, m members, name, note string) er
 }
 
 // shutOut revokes the keys of a node that has been removed, unless it has only ever run inside commands.
-// It returns all that are revoked.
-func (m members) shutOut(ctx context.Context, name, note string) ([]string, error) {
+// Then it has the folder adopt the roster without that node.
+func (m members) shutOut(ctx context.Context, roster replica.Roster, name, note string) (config.Layout, error) {
 	if issued, err := m.home.IssuedTo(); err != nil || !slices.Contains(issued, name) {
-		return nil, err
+		return m.adopt(roster, err)
 	}
+	var layout config.Layout
 	revoke, err := m.home.Revocation(name)
 	if err != nil {
-		return nil, err
+		return layout, err
 	}
 	revoke.Needed = 0
-	all, err := m.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
-	return journal.KeysOf(all), err
+	err = m.home.Revoking(revoke, func() error {
+		all, err := m.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
+		layout, err = m.adopt(roster, err)
+		if err != nil {
+			return err
+		}
+		return m.home.MarkRevoked(name, journal.KeysOf(all)) // Any sooner, and `up` would give it a new key.
+	})
+	return layout, err
 }
 
 func (a *app) clusterMoveCommand() *cobra.Command {

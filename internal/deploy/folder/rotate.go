@@ -111,7 +111,7 @@ func (f *Folder) checkHeard(revoked []string) error {
 		if marked && len(key) == len(f.Authority()) && !slices.Contains(revoked, key) {
 			member, _ := os.ReadFile(f.Path("authority", entry.Name())) // It is only for the message.
 			return fault.Refusedf("the revocation of %s was cut short, and may have been saved", member).
-				WithFix("first repeat that `cluster revoke` or `rotate --finish`")
+				WithFix("first repeat that `cluster revoke`, `remove` or `rotate --finish`")
 		}
 	}
 	return err

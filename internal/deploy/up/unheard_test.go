@@ -58,3 +58,20 @@ func TestARecoveryKeepsARemovalOfWhichTheFolderNeverHeard(t *testing.T) {
 	}
 	start(t, "runs", startUp(t, dir).flag).expect(t, 0)
 }
+
+func TestNoRotationBeginsBeforeTheFolderHasHeardOfARemoval(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := startUp(t, dir, "--replicas=3", "--coordinators=2")
+	c.healthy(t)
+	c.stop(syscall.SIGTERM)
+	obstacle := filepath.Join(dir, "members", "replica-1", "cluster.json")
+	must.Have(0, os.Rename(obstacle, obstacle+".aside"))
+	must.Have(0, os.Mkdir(obstacle, 0o700))
+	expectMessage(t, 4, "has begun", "cluster", "remove", dir, "coordinator-2")
+	must.Have(0, os.Remove(obstacle))
+	must.Have(0, os.Rename(obstacle+".aside", obstacle))
+	expectMessage(t, 3, "cut short", "cluster", "rotate", dir)
+	start(t, "cluster", "remove", dir, "coordinator-2").expect(t, 0)
+	start(t, "cluster", "rotate", dir).expect(t, 0)
+}
