@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
@@ -114,8 +115,11 @@ func LoadAuthority(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, authority := range all[:len(all)-1] {
+	for i, authority := range all[:len(all)-1] {
 		endorsement, err := os.ReadFile(endorsementFile(dir, authority))
+		if i > 0 && errors.Is(err, os.ErrNotExist) { // No member needs it, and it can never be made again.
+			break
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,8 @@ package pki_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -62,5 +64,21 @@ func TestAHeraldReachesAnImageOfAnyAge(t *testing.T) {
 			t.Errorf("after %d rotations, a stranger passes with the cluster's endorsements", rotations)
 		}
 		authority = must.Have(authority.Successor())
+	}
+}
+
+func TestAnAuthorityNeedsOnlyItsLatestEndorsement(t *testing.T) {
+	dir, peer := t.TempDir(), pki.Peer{Name: "replica-1", Role: pki.Replica}
+	second := must.Have(must.Have(pki.NewAuthority()).Successor())
+	third := must.Have(second.Successor())
+	must.Have(0, third.Save(dir))
+	must.Have(0, os.Remove(filepath.Join(dir, "endorsements", second.KeyID())))
+	loaded, err := pki.LoadAuthority(dir)
+	if err != nil || !accepts(must.Have(second.Issue(peer)), must.Have(loaded.Issue(peer))) {
+		t.Errorf("without the earlier one, it issues nothing that the last members accept: %v", err)
+	}
+	must.Have(0, os.Remove(filepath.Join(dir, "endorsements", third.KeyID())))
+	if _, err := pki.LoadAuthority(dir); err == nil {
+		t.Error("it loads without the latest one")
 	}
 }
