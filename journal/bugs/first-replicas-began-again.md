@@ -10,4 +10,4 @@ Found by: tests on real processes.
 
 **Test.** `history_test.go` in the replica package, and `TestSlips`. `members.pml` lets removed replicas return with any disk, but has no clock for point 12.
 
-**Cost.** A first or cold start on many machines takes 2.5 s more. A cluster whose disks are all wiped no longer starts empty.
+**Cost.** A first or cold start on many machines takes 2.5 s more, except for [a quick restart](every-restart-listened-again.md). A cluster whose disks are all wiped no longer starts empty.

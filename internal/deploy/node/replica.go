@@ -34,6 +34,7 @@ type replicaPart struct {
 	directory        *config.Directory
 	noteFounded      func()
 	marked           atomic.Bool
+	pulsing          *config.Member // nil if no start has to listen
 }
 
 func newReplica(f *frame) (part, error) {
@@ -43,8 +44,14 @@ func newReplica(f *frame) (part, error) {
 	herald := func(peer string) *http.Client {
 		return wire.HeraldClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 	}
+	var pulsing *config.Member
 	if f.Embedded || f.Local {
-		listen, herald = 0, nil
+		herald = nil
+	} else {
+		pulsing = f.Member
+	}
+	if pulsing == nil || pulsing.HasPulse(time.Now()) {
+		listen = 0
 	}
 	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
@@ -62,6 +69,7 @@ func newReplica(f *frame) (part, error) {
 		directory:   f.Directory(),
 		embedded:    f.Embedded,
 		noteFounded: foundedNoter(f),
+		pulsing:     pulsing,
 		revoked:     &f.revoked,
 		alone:       len(f.Replicas) == 1,
 		compute:     wire.NewClient(f.Identity, pki.Coordinator),
@@ -161,6 +169,17 @@ func (r *replicaPart) keepMark() {
 	}
 }
 
+// keepPulse lets a quick restart do without listening.
+func (r *replicaPart) keepPulse() {
+	switch {
+	case r.pulsing == nil || r.alone:
+	case !r.log.Status().Assured:
+		_ = r.pulsing.EndPulse() // It also ends by itself.
+	default:
+		_ = r.pulsing.NotePulse() // Without it, the next start only takes longer.
+	}
+}
+
 func (r *replicaPart) announcement() string {
 	r.learnMembers()
 	if !r.marked.Load() { // Every client asks for this before its first write.
@@ -184,6 +203,7 @@ func (r *replicaPart) run(ctx context.Context) error {
 		r.kept.save()
 		r.learnMembers()
 		r.keepMark()
+		r.keepPulse()
 		if r.embedded && r.log.Status().MajorityLost { // Nobody will put a disk back while the command waits.
 			return cmp.Or[error](r.log.Close(), replica.ErrMajorityLost)
 		}

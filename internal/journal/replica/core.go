@@ -200,6 +200,7 @@ func (c *Core) Status() Status {
 	state := c.raft.BasicStatus()
 	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp}
 	s.Voter, s.Stalled = c.votesIn(c.store.roster), c.headway.stalled
+	s.Assured = !c.listening() && c.knownRoster <= max(c.cfg.KnownRoster, c.store.newestRoster().Version)
 	switch state.Lead {
 	case raft.None:
 		s.MajorityLost = c.majorityLost() && c.ticks-c.led > 2*greetingTicks // By then its news of all is fresh.

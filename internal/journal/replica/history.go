@@ -18,6 +18,7 @@ import (
 //  12. A replica heeds any roster that a caller says is committed, as in point 10. Until it has caught up, it first
 //      listens for as long as such a call may take, and neither stands nor votes meanwhile. Whoever knows of a
 //      change or a recovery keeps calling the founders, and every replica that has been removed.
+//      After a mere restart, with a folder that is sure to be its latest, it need not listen again.
 //  13. A replica that knows that a history has begun gives no vote to an empty log.
 //  14. A history's first leader draws a label for it. Replicas that have committed under different labels never talk.
 //
@@ -28,9 +29,10 @@ const ListenTicks = int(postTimeout/TickInterval) + greetingTicks/2
 
 // mayLead applies points 10, 12 and 13 to a log.
 func (c *Core) mayLead(log lineage) bool {
-	listened := c.caughtUp || c.listened >= c.cfg.Listen
-	return listened && log.rosters.newest >= c.knownRoster && !c.startsOver(log)
+	return !c.listening() && log.rosters.newest >= c.knownRoster && !c.startsOver(log)
 }
+
+func (c *Core) listening() bool { return !c.caughtUp && c.listened < c.cfg.Listen }
 
 // startsOver reports whether a log is empty although the cluster has a history.
 func (c *Core) startsOver(log lineage) bool {

@@ -115,6 +115,8 @@ type Status struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// MajorityLost is set while most voters have empty disks, so that saved entries may be gone.
 	MajorityLost bool `json:"majority_lost,omitempty"`
+	// Assured is set if it has listened for a later roster than its disk or KnownRoster has, and heard of none.
+	Assured bool `json:"-"`
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.
