@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
@@ -109,12 +111,29 @@ func (a *app) serveTogether() *cobra.Command {
 				}
 			}
 			group, ctx := errgroup.WithContext(cmd.Context())
-			for _, cfg := range configs {
-				group.Go(func() error { return node.Run(ctx, cfg) })
+			group.Go(func() error { return node.Run(ctx, configs[0]) })
+			for _, cfg := range configs[1:] {
+				group.Go(func() error { return runLodger(ctx, cfg, home.MemberFile(cfg.Identity.Name)) })
 			}
 			return group.Wait()
 		},
 	}
+}
+
+// runLodger runs a node whose end would end others too. If it is revoked, it ends only once a restart would help.
+func runLodger(ctx context.Context, cfg node.Config, file string) error {
+	err := node.Run(ctx, cfg)
+	if fault.KindOf(err) != fault.Forbidden {
+		return err
+	}
+	cfg.Log.Error("waiting for a new certificate", "node", cfg.Name, "error", err)
+	for parallel.Sleep(ctx, node.RenewedWithin/2) {
+		if next, unreadable := config.Load(file); unreadable == nil &&
+			!slices.Equal(next.Identity.CertificatePEM(), cfg.Identity.CertificatePEM()) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, err error) {

@@ -32,6 +32,8 @@ type Member struct {
 	Layout
 	// Home is the member's own folder, if it has one.
 	Home string
+	// Reissue stands in for the files of a member that has none. It returns nil unless there is a new authority.
+	Reissue func() *pki.Identity
 
 	files     pki.Files // empty unless it was loaded
 	once      sync.Once
@@ -40,6 +42,10 @@ type Member struct {
 
 // Renew reads the member's certificates again, and reports whether it has taken on those of a new authority.
 func (m *Member) Renew() bool {
+	if m.Reissue != nil {
+		next := m.Reissue()
+		return next != nil && m.Identity.Renew(next)
+	}
 	if cert, err := os.ReadFile(m.files.Cert); err != nil || bytes.HasPrefix(cert, m.Identity.CertificatePEM()) {
 		return false
 	}

@@ -82,7 +82,14 @@ func (f *Folder) Admit(peer pki.Peer) (*config.Member, error) {
 		hosts = append(hosts, host)
 	}
 	id, err := f.authority.Issue(peer, hosts...)
-	return &config.Member{Identity: id, Layout: layout, Home: f.Path("members", peer.Name)}, err
+	authority := f.Path("authority")
+	reissue := func() (next *pki.Identity) {
+		if latest, err := pki.LoadAuthority(authority); err == nil && latest.KeyID() != id.IssuerID() {
+			next, _ = latest.Issue(peer, hosts...) // It is asked again in a moment.
+		}
+		return next
+	}
+	return &config.Member{Identity: id, Layout: layout, Home: f.Path("members", peer.Name), Reissue: reissue}, err
 }
 
 // Enroll issues a certificate to a new member, or to one that was revoked, and writes its cluster file.

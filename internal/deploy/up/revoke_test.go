@@ -1,6 +1,7 @@
 package up_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/embedded"
+	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/service"
 )
 
@@ -100,4 +103,39 @@ func TestRevokedNodesComeBackWithNewKeys(t *testing.T) {
 	c = startUp(t, dir)
 	c.healthy(t)
 	digests(t, rehearseArgs(c.flag)...)
+}
+
+func TestARevokedWorkerStopsNoOtherNodeOfItsProcess(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "200MiB")
+	dir := t.TempDir()
+	c := startUp(t, dir, "--replicas=1", "--coordinators=1", "--workers=1")
+	replica := c.healthy(t)[:1]
+	start(t, "cluster", "revoke", dir, "worker").expect(t, 0)
+	if ended(replica) {
+		t.Fatal("the replica has ended")
+	}
+	start(t, "runs", c.flag).expect(t, 0)
+	start(t, "cluster", "issue", dir, "worker", "--role=worker").expect(t, 0)
+	digests(t, rehearseArgs(c.flag)...)
+}
+
+func TestACommandOfALocalFolderOutlastsARotation(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	home := must.Have(folder.OpenOrCreate(dir, 1, 1))
+	err := embedded.With(t.Context(), home, func(ctx context.Context, svc service.Service) error {
+		start(t, "cluster", "rotate", dir).expect(t, 0)
+		next := must.Have(folder.Open(dir)).Authority()
+		eventually(t, "its replica and coordinator have new certificates", func() bool {
+			status, _ := svc.Status(ctx)
+			return len(status.Nodes) > 1 && status.Nodes[0].Authority == next && status.Nodes[1].Authority == next
+		})
+		start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
+		digests(t, rehearseArgs("--data", dir)...)
+		_, err := svc.Sign(ctx, "first")
+		return err
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
