@@ -4,7 +4,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **The journal**
 
-- Founders that cannot keep their mark, and hear no survivor for 2.5 s, begin again. Replicas that an earlier release removed are called only while a survivor's cluster file lists them.
+- Replicas that an earlier release removed are called only while a survivor's cluster file lists them.
 - During an upgrade, revoking a replica counts keys, and not who is up.
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
 - A replica drops the calls in flight as it takes on a rotated certificate. With round trips of 600 ms between replicas, a small rehearsal did not end in 45 s.
