@@ -44,7 +44,7 @@ func (c *checker) lacksSeal(call *Call, s state) bool {
 	}
 	isAnother := func(actor string) bool { return actor != call.Actor }
 	hasFollowed := func(objection string) bool {
-		return slices.ContainsFunc(s.since.shown, func(shown []string) bool { return !slices.Contains(shown, objection) })
+		return slices.ContainsFunc(s.since.shown, func(had []string) bool { return !slices.Contains(had, objection) })
 	}
 	return slices.ContainsFunc(s.since.amenders, isAnother) || slices.ContainsFunc(all, hasFollowed)
 }
