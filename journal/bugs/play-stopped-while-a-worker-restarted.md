@@ -6,8 +6,10 @@ Found by: tests of computing under faults.
 
 **Cause.** Six failed cues halt a run, and they take only seconds.
 
-**Fix.** Before a play fails, it waits a minute for any worker that has had seats in it, has never failed it, and is away.
+**Fix.** A computation that fails on the workers waits a minute for any that is away. If one has come that it lacked, it goes on from its checkpoint with new troupes. A worker that keeps restarting counts three times in each of a run's two tries.
 
-**Cost.** If that worker is gone for good, the run stops a minute later.
+**Failed attempt.** At first a play waited only for workers that had had seats in it and had never failed it. That missed a restart during the census (`play/restart-in-census-stops-play`), and the second of two workers that are both needed (`play/rolling-restart-stops-play`).
 
-**Test.** `TestAPlayThatFailsOnTheWorkersLeftWaitsForOneThatRestarts`.
+**Cost.** If a worker has gone for good in the last ten minutes, the first run to fail stops a minute later.
+
+**Tests.** `TestAPlayThatFailsOnTheWorkersLeftWaitsForOneThatRestarts`, `TestARunWaitsForAWorkerThatNeverServedItOrHasFailedIt`.

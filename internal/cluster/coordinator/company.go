@@ -1,16 +1,13 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"maps"
 	"runtime"
 	"slices"
 	"time"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
 	"halvard.example/rollcall/internal/cluster/link"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -37,8 +34,6 @@ type company struct {
 	// answered is when the last exchange ended.
 	began, answered time.Time
 	seating
-	// served names the workers that have had seats, and have not been waited for since.
-	served map[string]bool
 
 	// quickest is the time of any exchange. waited is how much longer the latest ones took than the leader would have
 	// alone, and then it plays by itself.
@@ -54,7 +49,7 @@ func (c *Coordinator) cast(led *ledRun, job *engine.Job, order link.Order, casti
 	}
 	own := &company{
 		Coordinator: c, job: job, order: order, led: led, run: order.Claim.Run, id: rand.Text(), casting: casting,
-		began: time.Now(), seating: newSeating(job.Shards()), quickest: dispatch.TickEvery, served: map[string]bool{},
+		began: time.Now(), seating: newSeating(job.Shards()), quickest: dispatch.TickEvery,
 	}
 	return engine.Company{Cast: own.exchange, Slack: own.slack, Dismiss: own.dismiss}
 }
@@ -96,15 +91,8 @@ func (c *company) exchange(ctx context.Context, cue *troupe.Cue) ([]*troupe.Answ
 		return nil, err
 	}
 	c.logExchange(cue, len(encoded), replies, time.Since(began))
-	err = c.callRoll(replies.Seats)
-	if err != nil && !errors.Is(err, play.ErrRecast) && c.awaitReturn(ctx) {
-		for worker := range c.failures {
-			c.failures[worker] = 1
-		}
-		err = play.ErrRecast
-	}
-	if err != nil {
-		return nil, cmp.Or(ctx.Err(), err)
+	if err := c.callRoll(replies.Seats); err != nil {
+		return nil, workersError{err}
 	}
 	if !cue.Afresh {
 		c.weigh(meanOf(replies.Seats), time.Since(c.answered))
@@ -150,36 +138,8 @@ func (c *company) fill(ctx context.Context) error {
 	taken, err := c.send(ctx, order, work{shards: dispatch.Range{To: vacant}})
 	if err == nil {
 		c.take(taken.Seats)
-		for _, seat := range taken.Seats {
-			c.served[seat.Worker.Name] = true
-		}
 	}
 	return err
-}
-
-// awaitReturn keeps a play that fails on the workers that are left from failing while another restarts. It reports
-// whether one that has had seats, and has never failed, comes back in time.
-func (c *company) awaitReturn(ctx context.Context) bool {
-	const patience = time.Minute
-	countAway := func() int {
-		for _, worker := range c.Workers() {
-			if worker.Up {
-				delete(c.served, worker.Name)
-			}
-		}
-		return len(c.served)
-	}
-	maps.DeleteFunc(c.served, func(name string, _ bool) bool { return c.failures[name] > 0 })
-	away := countAway()
-	if away > 0 {
-		c.log.Warn("waiting for a worker, since a play fails on the others", "run", c.run, "away", away)
-	}
-	for began := time.Now(); away > 0 && time.Since(began) < patience && parallel.Sleep(ctx, dispatch.TickEvery); {
-		if countAway() < away {
-			return true
-		}
-	}
-	return false
 }
 
 // isBetterAlone reports whether rounds have been so small, for so long, that the exchanges have cost more than casting

@@ -104,6 +104,45 @@ func TestAFaultInThePlayChangesNoDigest(t *testing.T) {
 	}
 }
 
+// startSpoiler starts a worker that fails every cue.
+func (c *cluster) startSpoiler(name, instance string) {
+	spoiler := tripwire{trip: func() {}, holds: func(m link.Message) bool {
+		if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Cue != nil {
+			m.Assign.Play = new(*m.Assign.Play)
+			m.Assign.Play.Cue = []byte("none")
+		}
+		return false
+	}}
+	c.startWorkerBy(name, worker.Config{Name: name, Instance: instance}, c.dialer(spoiler.serve))
+}
+
+func TestARunWaitsForAWorkerThatNeverServedItOrHasFailedIt(t *testing.T) {
+	const absence = 5*time.Second + time.Millisecond // It never ends on a tick.
+	p, pop := echoingStorm.Load(t)
+	for restarts, halts := range map[int]bool{0: false, 2: false, 20: true} {
+		inCluster(t, 1, 0, func(t *testing.T, c *cluster) {
+			names := []string{"one", "other"}
+			for _, name := range names {
+				c.startSpoiler(name, "first "+name)
+			}
+			c.awaitWorkers(2)
+			c.node("other").stop()
+			c.submit("storm", p, pop, 1)
+			for i := range restarts {
+				time.Sleep(absence)
+				c.node(names[i%2]).stop()
+				c.startSpoiler(names[(i+1)%2], fmt.Sprint(i))
+			}
+			time.Sleep(absence)
+			c.startWorker(names[(restarts+1)%2])
+			c.until("the end", func() bool { return !c.run("storm").Pending() })
+			if run := c.run("storm"); (run.Halted != "") != halts {
+				t.Errorf("after %d restarts in vain, halted: %q", restarts, run.Halted)
+			}
+		})
+	}
+}
+
 func TestAPlayThatFailsOnTheWorkersLeftWaitsForOneThatRestarts(t *testing.T) {
 	p, pop := echoingStorm.Load(t)
 	for _, returns := range []bool{true, false} {
@@ -113,14 +152,7 @@ func TestAPlayThatFailsOnTheWorkersLeftWaitsForOneThatRestarts(t *testing.T) {
 			c.awaitWorkers(1)
 			c.submit("storm", p, pop, 1)
 			time.Sleep(10 * time.Second)
-			spoiler := tripwire{trip: func() {}, holds: func(m link.Message) bool {
-				if m.Assign != nil && m.Assign.Play != nil && m.Assign.Play.Cue != nil {
-					m.Assign.Play = new(*m.Assign.Play)
-					m.Assign.Play.Cue = []byte("none")
-				}
-				return false
-			}}
-			c.startWorkerBy("small", worker.Config{Name: "small", Instance: "small"}, c.dialer(spoiler.serve))
+			c.startSpoiler("small", "small")
 			time.Sleep(20 * time.Second)
 			if returns {
 				c.startWorker("large")

@@ -66,6 +66,7 @@ type Coordinator struct {
 	pool     *dispatch.Pool[*link.Answer]
 	members  map[dispatch.MemberID]*member
 	departed map[string]departure // workers, by name
+	awaited  map[string]time.Time // since when, by the instance of a worker
 	rounds   map[dispatch.RoundID]*openRound
 	idle     int // ticks without a round
 	resting  bool
@@ -97,6 +98,7 @@ func New(config Config) (*Coordinator, error) {
 		pool:        dispatch.NewPool[*link.Answer](),
 		members:     map[dispatch.MemberID]*member{},
 		departed:    map[string]departure{},
+		awaited:     map[string]time.Time{},
 		rounds:      map[dispatch.RoundID]*openRound{},
 		relays:      map[string]context.CancelFunc{},
 		peers:       config.Peers,

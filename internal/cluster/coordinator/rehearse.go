@@ -35,6 +35,16 @@ func (c *Coordinator) seals(
 		return nil, err
 	}
 	defer leave()
+	err = c.withAllWorkers(waiting, run.Name, func() (err error) {
+		seals, err = c.withinBudget(ctx, run, led)
+		return err
+	})
+	return seals, err
+}
+
+func (c *Coordinator) withinBudget(
+	ctx context.Context, run lead.Computation, led *ledRun,
+) (seals []journal.Seal, err error) {
 	job := memory.Job{ID: run.Inputs, Priority: int(run.Priority)}
 	compute := func(ctx context.Context, _ int) error {
 		return parallel.Catch(func() (err error) {

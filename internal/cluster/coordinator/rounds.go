@@ -73,7 +73,7 @@ func (c *Coordinator) share(ctx context.Context, w work) (*link.Answer, error) {
 	select {
 	case done := <-round.done:
 		if err := done.Err(); err != nil {
-			return nil, err
+			return nil, workersError{err}
 		}
 		if w.order.Play == nil { // A whole play counts as one round.
 			c.metrics.rounds.Observe(time.Since(began).Seconds())
