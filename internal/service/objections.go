@@ -45,16 +45,11 @@ func (l *Local) shownBefore(ctx context.Context, run journal.Run) journal.Shown 
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	return journal.Shown{Seal: run.Approval, Before: l.foundOrNot(ctx, run)}
-}
-
-// foundOrNot counts it as an objection if they cannot all be looked for.
-func (l *Local) foundOrNot(ctx context.Context, run journal.Run) journal.Found {
 	found, err := l.found(ctx, run)
 	if err != nil {
 		found.Unchecked = fault.From(err).Message
 	}
-	return found
+	return journal.Shown{Seal: run.Approval, Before: found}
 }
 
 // orUnchecked makes an objection of an error that no repeat would mend, so that a reason can still answer it.
@@ -77,12 +72,16 @@ func (l *Local) foundIn(ctx context.Context, run, judged journal.Run) (found jou
 	return found, err
 }
 
-// object gives a report its objections. It stays readable without coordinators.
+// object gives a report its objections. It stays readable without coordinators, but has no seal while some objections
+// may be missing, since a reason that is given on that seal would answer those too.
 func (l *Local) object(ctx context.Context, run journal.Run, to *report.Report) error {
 	if !isAtGate(run) {
 		return nil
 	}
-	found := l.foundOrNot(ctx, run)
+	found, err := l.found(ctx, run)
+	if err != nil {
+		found.Unchecked, to.Seal = fault.From(err).Message+"; read the report again for its seal", ""
+	}
 	ledger, err := l.store.Read(ctx)
 	if err != nil {
 		return err

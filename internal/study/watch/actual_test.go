@@ -9,8 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 )
@@ -78,5 +80,29 @@ func TestASavedJumpCountsWithUsersThatAreEnteredLater(t *testing.T) {
 				return err
 			}))
 		}
+	}
+}
+
+func TestAReportHasNoSealWhileAnOutageHidesObjections(t *testing.T) {
+	f := watchingTraffic(t)
+	f.asActual(2, "1%")
+	f.capture("after", switchAt, hour, map[string]int64{bank: 60})
+	must.Have(f.Save(must.Have(f.Look(t.Context()))))
+	for trouble, sealed := range map[error]bool{
+		nil: true, fault.BadInputf("no repeat mends this"): true,
+		fault.Unavailablef("no coordinator"): false, context.DeadlineExceeded: false,
+	} {
+		must.Have(0, f.Connect(func(ctx context.Context, svc service.Service) error {
+			cluster := svc.(servicetest.Eager)
+			cluster.Compute(t, f.Run)
+			shown, err := service.NewLocal(service.Config{
+				Store: cluster.Store, Compute: cluster.Coordinator(),
+				ReviewJumps: func(context.Context, service.Service, service.Reviewed, *journal.Review) error { return trouble },
+			}).Report(ctx, f.Run)
+			if (shown.Seal != "") != sealed {
+				t.Errorf("after %v, the report has the seal %q", trouble, shown.Seal)
+			}
+			return err
+		}))
 	}
 }

@@ -232,7 +232,7 @@ func (s *Story) readSeal(ctx context.Context) string {
 	p := s.newPlayer()
 	for {
 		s.saw = cmp.Or(p.learn(ctx, record.ReadReport, s.run.Run).Report, new(record.Report))
-		if s.saw.Complete() || !Sleep(ctx, 50*time.Millisecond) {
+		if s.saw.Whole() || !Sleep(ctx, 50*time.Millisecond) {
 			return s.saw.Seal
 		}
 	}

@@ -96,7 +96,7 @@ func (p *player) awaitReports(ctx context.Context, run string) {
 
 func isFinished(report *record.Report) bool {
 	awaited := func(s record.SeedOutcome) bool { return s.Open }
-	return report.Complete() && !slices.ContainsFunc(report.Seeds, awaited)
+	return report.Whole() && !slices.ContainsFunc(report.Seeds, awaited)
 }
 
 // book repeats a write until it is answered. If that was over HTTP, the function that it returns sends a late copy.

@@ -84,6 +84,7 @@ type Report struct {
 
 	Seeds       []SeedOutcome `json:"seeds,omitempty"`
 	Watch       []Look        `json:"watch,omitempty"`
+	Objections  []string      `json:"objections,omitempty"`
 	PlayedUntil string        `json:"played_until,omitempty"`
 	CertainNoGo *Outlook      `json:"certain_no_go,omitempty"`
 }
@@ -118,6 +119,11 @@ func (r *Report) everyPhase() []Phase { return slices.Concat(r.Phases, r.Forecas
 // Complete reports whether every phase is complete, in the forecast too.
 func (r *Report) Complete() bool {
 	return !slices.ContainsFunc(r.everyPhase(), func(p Phase) bool { return !p.Complete })
+}
+
+// Whole reports whether it is Complete, and does not say that some objections could not be looked for just then.
+func (r *Report) Whole() bool {
+	return r.Complete() && !strings.Contains(strings.Join(r.Objections, " "), "read the report again for its seal")
 }
 
 func allGo(phases []Phase) bool {

@@ -59,7 +59,7 @@ func (c *checker) reportFits(got *Report, s state) bool {
 			return false
 		}
 	}
-	atGate := s.saved < c.script.Last() && c.script.Irreversible[s.saved+1] && got.Complete()
+	atGate := s.saved < c.script.Last() && c.script.Irreversible[s.saved+1] && got.Whole()
 	return (got.Seal != "") == atGate && (got.Stopped != "") == (s.cancelled != nil)
 }
 
