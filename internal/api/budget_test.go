@@ -17,12 +17,14 @@ import (
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 	"halvard.example/rollcall/internal/transport/wire/wiretest"
+	"halvard.example/rollcall/report"
 )
 
 // inOwnProcess reports whether the test runs alone, so that it may set the budget. Otherwise it has it run so.
@@ -185,4 +187,33 @@ func TestBodiesThatWaitDoNotStallTheirConnection(t *testing.T) {
 		})
 	}
 	writers.Wait()
+}
+
+func TestAReviewAtTheGateKeepsToTheBudget(t *testing.T) {
+	if !inOwnProcess(t) {
+		return
+	}
+	debug.SetMemoryLimit(64 << 20)
+	ctx, cluster := t.Context(), servicetest.Eager{Cluster: servicetest.New()}
+	run := cluster.Start(t, service.RehearseRequest{Run: "real", Actual: true}, servicetest.Plan,
+		servicetest.Groups(servicetest.Population))
+	for _, phase := range run.Phases[1:3] {
+		run = must.Have(cluster.Step(ctx,
+			service.StepRequest{Run: "real", Step: phase.Step, PerformedAt: phase.From, Note: "done"}))
+	}
+	cluster.Compute(t, "real")
+	looks := report.Watch{{At: time.Unix(1e9, 0), Sources: 9}}
+	must.Have(cluster.SaveWatch(ctx, service.WatchRequest{Run: "real", Of: run.Position(), Looks: looks}))
+	hungry := func(ctx context.Context, _ service.Service, _ service.Reviewed, _ *journal.Review) error {
+		defer runtime.KeepAlive(make([]byte, 80<<20))
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Minute):
+		}
+		return ctx.Err()
+	}
+	replica := service.NewLocal(service.Config{Store: cluster.Store, Compute: cluster.Coordinator(), ReviewLogs: hungry})
+	if got := must.Have(replica.Report(ctx, "real")).Objections.String(); !strings.Contains(got, "memory") {
+		t.Errorf("the objections are %q", got)
+	}
 }

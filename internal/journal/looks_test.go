@@ -67,3 +67,20 @@ func TestALookThatShowsTheStepAgreesWithItsDate(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoLooksAtOnceChangeTheSealOnlyIfJumpsWereMissed(t *testing.T) {
+	for list, stays := range map[string]bool{"[]": true, `["192.0.2.1"]`: false} {
+		r := newRollover(journal.CommandFormat, "revoke!")
+		read := r.sealAll(report.Go)
+		for i, jumped := range []string{list, "[]"} {
+			look := report.Look{At: time.Unix(int64(1000+i), 0), Sources: 9, Jumped: journal.Hash([]byte(jumped))}
+			must.Have(r.apply(journal.Command{
+				At: time.Unix(1e6, 0), Shown: journal.Shown{Seal: read.Approval},
+				Watched: &journal.Watched{Of: read.Position(), Looks: report.Watch{look}},
+			}))
+		}
+		if got := r.run().Approval; (got == read.Approval) != stays {
+			t.Errorf("after the jumps %s, the seal went from %s to %s", list, read.Approval, got)
+		}
+	}
+}

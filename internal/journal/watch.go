@@ -26,7 +26,12 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 		return ErrStale
 	}
 	was := b.departures(c.Shown.Before.Review)
-	unsure := c.Watched.Looks.Of("") >= 0 && b.missed(c.Shown, func(e Entry) bool { return e.Watch.Of("") >= 0 })
+	// A look without jumps can only lift a departure, so it changes nothing if there is none.
+	matters := func(e Entry) bool {
+		i := e.Watch.Of("")
+		return i >= 0 && (len(was) > 0 || hasJumps(e.Watch[i]))
+	}
+	unsure := c.Watched.Looks.Of("") >= 0 && b.missed(c.Shown, matters)
 	b.noteShown(c)
 	b.append(c.At, Entry{Kind: KindWatch, Actor: c.Actor, Note: c.Note, Watch: c.Watched.Looks})
 	if c.Format >= formatAllLooks {
@@ -40,6 +45,10 @@ func (l *Ledger) watched(b *runRecord, c Command) error {
 	}
 	l.changed(b, c)
 	return nil
+}
+
+func hasJumps(look report.Look) bool {
+	return len(look.Departures) > 0 || look.Jumped != "" && look.Jumped != Hash([]byte("[]"))
 }
 
 // departures returns the looks that stand against the record, apart from those that only show its next step.

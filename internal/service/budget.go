@@ -81,7 +81,7 @@ func guarded[T any](ctx context.Context, t turns, large bool, work func(context.
 			err = fault.Unavailablef("other writes or work leave this replica too little memory for this one").
 				WithFix("repeat the write later or at another replica, or " + fix)
 		default:
-			err = fault.Refusedf("the replica stopped while checking the write: %w", err).
+			err = fault.Refusedf("the replica stopped while checking the request: %w", err).
 				WithFix("raise its budget, or " + fix)
 		}
 		return result, err

@@ -29,7 +29,7 @@ func (l *Local) reviewed(
 	if err != nil {
 		return journal.Review{}, err
 	}
-	return inTurn(ctx, l.turns, true, func(ctx context.Context) (review journal.Review, _ error) {
+	return guarded(ctx, l.turns, true, func(ctx context.Context) (review journal.Review, _ error) {
 		most, err := l.mostUsers(ctx, stakes.Falls, run.Seed)
 		for _, add := range reviewers {
 			if err == nil && add != nil {
