@@ -13,6 +13,12 @@ import (
 // A coordinator that has been moved tells every replica, from whose announcements the other members learn of it.
 const movedPath = "/internal/journal/moved"
 
+// A move counts only in its era, since a recovery begins each count anew.
+type move struct {
+	config.Endpoint
+	Era int `json:"era"`
+}
+
 // tellMove goes on until ctx ends, since a replica may lose its copy.
 func (c coordinatorPart) tellMove(ctx context.Context) {
 	for parallel.Sleep(ctx, tellEvery) {
@@ -21,9 +27,10 @@ func (c coordinatorPart) tellMove(ctx context.Context) {
 		if !listed || own.Moves == 0 {
 			continue
 		}
+		told := move{*own, layout.Era}
 		for _, replica := range layout.Replicas {
 			call, cancel := context.WithTimeout(ctx, answerWithin)
-			_ = c.replicas.JSON(call, http.MethodPost, replica.Address, movedPath, own, nil) // It is repeated.
+			_ = c.replicas.JSON(call, http.MethodPost, replica.Address, movedPath, told, nil) // It is repeated.
 			cancel()
 		}
 	}
@@ -31,7 +38,7 @@ func (c coordinatorPart) tellMove(ctx context.Context) {
 
 // hearMove takes a caller's word for its own address only.
 func (r *replicaPart) hearMove(_ http.ResponseWriter, request *http.Request) error {
-	var told config.Endpoint
+	var told move
 	if err := wire.ReadJSON(request, &told); err != nil {
 		return err
 	}
@@ -44,6 +51,7 @@ func (r *replicaPart) hearMove(_ http.ResponseWriter, request *http.Request) err
 		return fault.NotFoundf("the cluster has no coordinator named %q", name)
 	}
 	own.Address, own.Moves = told.Address, told.Moves
+	layout.Era = told.Era
 	if err := layout.Validate(); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"net"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -53,5 +54,28 @@ func TestASurveyAsksWhereANodeHasMovedTo(t *testing.T) {
 			t.Fatal("it is still taken for down")
 		}
 		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+func TestAMoveOfAnotherEraIsNotCounted(t *testing.T) {
+	_, frames := startNodes(t)
+	of := func(role pki.Role) *frame {
+		return frames[slices.IndexFunc(frames, func(f *frame) bool { return f.Identity.Role == role })]
+	}
+	client := wire.NewClient(of(pki.Coordinator).Identity, pki.Replica)
+	defer client.Close()
+	layout := of(pki.Replica).Directory().Layout()
+	for want, era := range []int{layout.Era + 1, layout.Era} {
+		told, deadline := move{layout.Coordinators[0], era}, time.Now().Add(time.Minute)
+		told.Moves = 1
+		for client.JSON(t.Context(), http.MethodPost, layout.Replicas[0].Address, movedPath, told, nil) != nil {
+			if time.Now().After(deadline) {
+				t.Fatal("the replica does not answer")
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+		if got := of(pki.Replica).Directory().Layout().Coordinators[0].Moves; got != want {
+			t.Errorf("after a move of era %d, it counts %d", era, got)
+		}
 	}
 }
