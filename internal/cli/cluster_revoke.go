@@ -95,7 +95,7 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 	_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{revoke.Member}}))
 	isOlder := fault.KindOf(err) == fault.BadInput || fault.KindOf(err) == fault.NotFound
 	if isOlder { // It cannot read that, and goes by the voters' keys alone.
-		if err := m.CheckOtherVoters(ctx, revoke.Member); err != nil {
+		if err := checkOtherVoters(ctx, m.home, revoke.Member); err != nil {
 			return revoke, err
 		}
 		_, err = m.adopt(m.Roster(ctx))
@@ -104,4 +104,8 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 		return revoke, err
 	}
 	return m.home.Revocation(revoke.Member)
+}
+
+func checkOtherVoters(ctx context.Context, home *folder.Folder, spared string) error {
+	return asViewer(ctx, home, func(c *node.Client, ctx context.Context) error { return c.CheckOtherVoters(ctx, spared) })
 }
