@@ -64,6 +64,13 @@ func (d *Directory) KeepIn(dir string) {
 	d.dirs = append(d.dirs, dir)
 }
 
+// Leave ends the keeping in a folder. Nothing is written there once it has returned.
+func (d *Directory) Leave(dir string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.dirs = slices.DeleteFunc(d.dirs, func(kept string) bool { return kept == dir })
+}
+
 // Forget removes what a Directory has kept in a folder.
 func Forget(dir string) error { return os.RemoveAll(filepath.Join(dir, learnedFile)) }
 

@@ -151,6 +151,7 @@ func assemble(cfg Config) (f *frame, err error) {
 
 func (f *frame) run(stop context.Context) error {
 	f.Log.Info("started", "cluster", f.Identity.Cluster(), "data", f.Dir, "address", f.address())
+	defer f.Directory().Leave(f.Dir) // A question that is still under way may yet bring news.
 	group, ctx := errgroup.WithContext(stop)
 	group.Go(func() error { return f.part.run(ctx) })
 	group.Go(func() error { return f.revoked.awaitOwnRevocation(ctx, f.Renew) })
