@@ -107,5 +107,7 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 }
 
 func checkOtherVoters(ctx context.Context, home *folder.Folder, spared string) error {
-	return asViewer(ctx, home, func(c *node.Client, ctx context.Context) error { return c.CheckOtherVoters(ctx, spared) })
+	return asViewer(ctx, home, func(c *node.Client, ctx context.Context) error {
+		return c.CheckOtherVoters(ctx, spared)
+	})
 }

@@ -181,7 +181,7 @@ func (im *trafficImport) noteWhatIsOpen() {
 		display.Count(tcp[traffic.TCPMissing]), display.Count(tcp[traffic.TCPOpen]), open)
 	if doubted := tcp[traffic.TCPDoubted]; doubted > 0 {
 		im.notef("TCP stays open for %s more, even with --set tcp=true. None followed a truncation, but they have "+
-			"used it before, or may have at a site that was not captured.", display.Count(doubted))
+			"used it before, or may have where it was not captured.", display.Count(doubted))
 	}
 	if im.Users > 0 {
 		im.notef("It is assumed that the %s are spread as the queries are.", display.Plural(im.Users, "user"))

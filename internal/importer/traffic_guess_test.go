@@ -81,3 +81,11 @@ func TestTheFormOfAnAddressMergesNobody(t *testing.T) {
 		t.Errorf("got %v", rows)
 	}
 }
+
+func TestNoSettingHidesATruncationInARotatedFileWithoutTCP(t *testing.T) {
+	for _, first := range []packets{{asks(0, shopAddress, ".").OverTCP()}, fallsBack(0, bankAddress)} {
+		quiet := append(cutShort(1, bankAddress), asks(1.9, shopAddress, "."))
+		files := []traffic.File{quietSouth(t), atSite(t, "north", first...), atSite(t, "north", quiet...)}
+		checkColumns(t, importTraffic(t, 0, given{"tcp": "true"}, files...), "tcp", bankAddress+",", shopAddress+",true")
+	}
+}

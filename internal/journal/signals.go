@@ -57,12 +57,11 @@ func (c Command) missesLogs(saved []SavedLog) bool {
 
 func (l *Ledger) observe(b *runRecord, c Command) error {
 	found, saved := c.Observe.Signals, History{Entries: b.Entries}.Logs()
-	fresh := without(c.Observe.Logs, saved)
+	fresh, tags := without(c.Observe.Logs, saved), b.tagsWith(c.Observe.Tags)
 	switch {
 	case slices.ContainsFunc(found.Each(), incomplete):
 		return fault.BadInputf("a finding needs a day, its sources and the keys that were compared")
-	case len(fresh) == 0 && b.hasFinding(c):
-		b.nameTags(c.Observe.Tags)
+	case len(fresh) == 0 && b.hasFinding(c) && (maps.Equal(tags, b.KeyTags) || !c.Observe.Of.Names(b.Inputs)):
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
 	case !c.Observe.Of.Names(b.Inputs):
@@ -72,7 +71,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		return fault.Refusedf("other signals have been saved in run %s since these were compared", b.Name).
 			WithFix("compare them again")
 	}
-	b.nameTags(c.Observe.Tags)
+	b.KeyTags = tags
 	before, news := b.findings(), b.news(c)
 	shown := b.asPlanned(c.Format, c.At, c.Shown.Before)
 	unsure := b.missed(c.Shown, func(e Entry) bool { return e.Signals != nil })
@@ -105,10 +104,10 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	return nil
 }
 
-// nameTags keeps the earlier names of other tags and other keys.
-func (b *runRecord) nameTags(tags map[string]string) {
+// tagsWith keeps the earlier names of other tags and other keys.
+func (b *runRecord) tagsWith(tags map[string]string) map[string]string {
 	if len(tags) == 0 {
-		return
+		return b.KeyTags
 	}
 	keys, all := slices.Collect(maps.Values(tags)), maps.Clone(tags) // Readers share the run's map.
 	for tag, key := range b.KeyTags {
@@ -116,7 +115,7 @@ func (b *runRecord) nameTags(tags map[string]string) {
 			all[tag] = key
 		}
 	}
-	b.KeyTags = all
+	return all
 }
 
 func isOtherLag(was, now *report.Signals) bool { return now.Lags() && (was == nil || !was.Equal(*now)) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/importer/capture"
 )
 
 // A cut is a truncated reply.
@@ -53,15 +54,22 @@ func (t *Traffic) TCP(s *Source) (_ TCP, at uint32) {
 	const convincing = 3
 	var missed int
 	for _, c := range s.cuts {
-		if t.lacksTCP(s, c) {
+		if s.lacksTCP(c, t.Sites[c.site].withTCP) {
 			missed, at = missed+1, c.after-1
 		}
 	}
-	if t.lacksTCP(s, s.lastKeyCut) {
+	if s.lacksTCP(s.lastKeyCut, t.Sites[s.lastKeyCut.site].withTCP) {
 		missed, at = max(missed, 1), max(at, s.lastKeyCut.after-1)
 	}
+	// Among files with TCP, one without it may have been filtered, or else nobody used it just then.
+	doubted := missed > 0
+	for _, c := range append(slices.Clip(s.cuts), s.lastKeyCut) {
+		if site := &t.Sites[c.site]; missed == 0 && len(site.withTCP) > 0 && s.lacksTCP(c, site.Covered) {
+			doubted, at = true, max(at, c.after-1)
+		}
+	}
 	switch {
-	case s.lastTCP > 0 && missed == 0:
+	case s.lastTCP > 0 && !doubted:
 		return TCPWorks, s.lastTCP - 1
 	case s.garbled:
 	case missed >= convincing, missed > 0 && s.lastTCP == 0 && !t.Partial:
@@ -70,21 +78,21 @@ func (t *Traffic) TCP(s *Source) (_ TCP, at uint32) {
 	case s.lastTCP == 0 && len(s.cuts) > 0 && s.lastKeyCut.after > s.cuts[0].after && s.retries():
 		return TCPMissing, s.lastKeyCut.after - 1
 	}
-	if missed > 0 && (s.lastTCP > 0 || !s.garbled) {
+	if doubted && (s.lastTCP > 0 || !s.garbled) {
 		return TCPDoubted, at
 	}
 	return TCPOpen, 0
 }
 
-// lacksTCP reports whether no TCP followed a truncation, although that site's capture would have shown it.
+// lacksTCP reports whether no TCP followed a truncation, although the time in which it would have is covered.
 // Of a source that has used TCP, only the key set counts: it may have no need of another reply.
-func (t *Traffic) lacksTCP(s *Source, c cut) bool {
+func (s *Source) lacksTCP(c cut, covered capture.Coverage) bool {
 	// A resolver turns to TCP at once, and another site's clock may be a little behind.
 	const patience, skew = 3, 2
 	if c.after == 0 || s.lastTCP > 0 && (!c.forKeys || c.after <= s.lastTCP+skew) {
 		return false
 	}
-	return t.Sites[c.site].withTCP.Seconds(int64(c.after), int64(c.after)+patience) == patience
+	return covered.Seconds(int64(c.after), int64(c.after)+patience) == patience
 }
 
 // retries reports whether it asked for the key set in three seconds of one minute.

@@ -226,7 +226,7 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	var save toSave
 	if err == nil && given.SaveIn != nil {
 		save, err = c.joinSaved(ctx, given.SaveIn)
-		save.tags = given.Tags
+		save.tags = given.namesToKeep(run.Whole.KeyTags)
 	}
 	if err == nil && c.log != given.Log {
 		bits, err = c.nameKeys(names)
