@@ -15,7 +15,8 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 **The gate**
 
 - The search for help that came before the bad news is bounded, so it can miss some. Retracting a bad setting before raising that resolver's users also escapes it.
-- A posted finding cannot count a resolver that is registered later.
+- That search runs on a replica. It plays a small run's overload for as long as a `go` is possible, and may run out of memory on a large update that a `go` may need.
+- A posted finding cannot count a resolver that is registered later. Any address of a prefix ends its lack.
 - One random history passed the gate of d9cac0c3 wrongly. It has not repeated, and is not traced.
 
 **Verdicts**

@@ -41,6 +41,15 @@ func (o Omission) IDs() (ids []string) {
 	return slices.Compact(ids)
 }
 
+// Except returns the omission without some resolvers.
+func (o Omission) Except(drops func(id string) bool) Omission {
+	o.Amendments = slices.Clone(o.Amendments)
+	for i, a := range o.Amendments {
+		o.Amendments[i].IDs = slices.DeleteFunc(slices.Clone(a.IDs), drops)
+	}
+	return o
+}
+
 // Without returns the roster as it would be without the settings that some amendments gave, or nil if nothing of those
 // is left. It is only to be judged, and not to be saved.
 func (r *Roster) Without(ctx context.Context, o Omission) (p *Population, err error) {
@@ -122,8 +131,8 @@ func (m *Manifest) without(before, after *Manifest) *Manifest {
 	return &left
 }
 
-// ofCache is added to the users of a cache, so that it outweighs any margin.
-const ofCache = 1 << 32
+// OfCache is added to the users of a cache, so that it outweighs any margin.
+const OfCache = 1 << 32
 
 // Weigh raises the weight of each of some sorted ids to the users of its row. A cache counts as very many.
 func (r *Roster) Weigh(ids []string, weights map[string]int64) error {
@@ -150,7 +159,7 @@ func (r *Roster) Weigh(ids []string, weights map[string]int64) error {
 
 func (r *Roster) weight(id string, users int64) int64 {
 	if r.isCache(id) {
-		return users + ofCache
+		return users + OfCache
 	}
 	return users
 }

@@ -231,7 +231,7 @@ func (h *hindsight) note(phases []report.Phase) {
 func (h *hindsight) judgeOnSeed(ctx context.Context, other draft, seed uint64) error {
 	if other.posted != nil {
 		harmed, err := h.usersHarmed(ctx, other, seed)
-		if err != nil || harmed == 0 || harmed <= h.spare && other.plan.Hash() == h.run.Plan {
+		if err != nil || h.bears(other.plan, harmed) {
 			return err
 		}
 	}
@@ -245,11 +245,34 @@ func (h *hindsight) judgeOnSeed(ctx context.Context, other draft, seed uint64) e
 		return err
 	}
 	phases, err = guarded(ctx, h.turns, true, func(ctx context.Context) ([]report.Phase, error) {
-		phases, _, err := job.Run(ctx, onHalfTheCores())
-		return phases, err
+		return h.play(ctx, job)
 	})
 	h.note(phases)
 	return err
+}
+
+// play ends once some go is lost, which is enough to need a reason. It leaves out the phases that stay undecided so.
+func (h *hindsight) play(ctx context.Context, job *engine.Job) ([]report.Phase, error) {
+	brief, err := job.StoppingEarly()
+	if err != nil {
+		return nil, err
+	}
+	phases, _, err := brief.Run(ctx, onHalfTheCores())
+	first := slices.IndexFunc(phases, func(p report.Phase) bool { return p.Decision != report.Go })
+	switch {
+	case first < 0:
+	case first < h.run.Saved: // A past phase needs no reason.
+		phases, _, err = job.Run(ctx, onHalfTheCores())
+	default:
+		later := slices.DeleteFunc(phases[first+1:], func(p report.Phase) bool { return p.Decision != report.NoGo })
+		phases = phases[:first+1+len(later)]
+	}
+	return phases, err
+}
+
+// bears reports whether it is sure to cost no go if so many more users are harmed under a plan.
+func (h *hindsight) bears(p *plan.Plan, harmed int64) bool {
+	return harmed == 0 || harmed <= h.spare && p.Hash() == h.run.Plan
 }
 
 func onHalfTheCores() engine.Options {

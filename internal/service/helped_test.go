@@ -221,3 +221,19 @@ steps: [{id: publish, at: 10d, publish: [K2]}, {id: switch, at: 60d, sign: [K2]}
 		}
 	}
 }
+
+func TestCapacityThatComesBeforeItsStormNeedsAReason(t *testing.T) {
+	const sites = "sites: [{name: a, udp_per_second: 10000, changes: [{at: 79d, udp_per_second: %d}]}]\n"
+	boxes := "id,users,software,updates\n"
+	for i := range 3000 {
+		boxes += fmt.Sprintf("box%d,300,unbound,manual\n", i)
+	}
+	for udp, needed := range map[int]bool{1: true, 2000: false} {
+		g := newGuardedWith(t, fmt.Sprintf(sites, udp)+limitedPlan,
+			text("groups: [{name: isp, count: 99, users: 1000000, software: bind}]"))
+		g.amend(service.AmendRequest{Plan: text(fmt.Sprintf(sites, 20000) + limitedPlan)})
+		if run := g.update(boxes); !run.IsGoFrom(0) || run.Turned != nil || (g.objections() != "") != needed {
+			t.Errorf("after a capacity of %d: %q", udp, g.objections())
+		}
+	}
+}

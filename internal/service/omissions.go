@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
 )
 
 // A report must not take ever longer. So only the largest amendments are left out, each with its share of so many
@@ -158,6 +159,9 @@ func (o *omitter) try(ctx context.Context, omission population.Omission) error {
 	if !matters {
 		plans = plans[1:]
 	}
+	if err == nil && len(omission.IDs()) > resolversAtOnce {
+		plans, err = o.harmfulPlans(ctx, omission, plans)
+	}
 	if err != nil || len(plans) == 0 {
 		return err
 	}
@@ -167,6 +171,39 @@ func (o *omitter) try(ctx context.Context, omission population.Omission) error {
 	}
 	o.tried[journal.Hash(without.manifest.Encode())] = true
 	return o.judge(ctx, without, plans)
+}
+
+// resolversAtOnce fit the smallest budget of a replica.
+const resolversAtOnce = 1 << 14
+
+// harmfulPlans returns those under which a large omission may harm too many. It takes a few resolvers at a time, each
+// time with the caches.
+func (o *omitter) harmfulPlans(
+	ctx context.Context, omission population.Omission, plans []*plan.Plan,
+) ([]*plan.Plan, error) {
+	harmed := map[*plan.Plan]int64{}
+	isHarmless := func(p *plan.Plan) bool { return o.bears(p, harmed[p]) }
+	for some := range slices.Chunk(omission.IDs(), resolversAtOnce) {
+		if !slices.ContainsFunc(plans, isHarmless) {
+			break
+		}
+		part, err := o.without(ctx, omission.Except(func(id string) bool {
+			return (id < some[0] || id > some[len(some)-1]) && o.weights[id] < population.OfCache
+		}))
+		for _, part.plan = range plans {
+			for _, seed := range o.run.AllSeeds() {
+				if err == nil && part.posted != nil && isHarmless(part.plan) {
+					var users int64
+					users, err = o.usersHarmed(ctx, part, seed)
+					harmed[part.plan] += users
+				}
+			}
+		}
+		if err != nil {
+			return plans, unlessImpossible(err)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(plans), isHarmless), nil
 }
 
 // without returns a draft in which nothing is posted if it would be the present one.
@@ -219,9 +256,5 @@ func (o *omitter) sampleOf(omission population.Omission) population.Omission {
 		hash := sha256.Sum256([]byte(o.run.Population + id))
 		return int64(binary.BigEndian.Uint64(hash[:])%uint64(max(o.spare, 1))) >= expected*o.weights[id]
 	}
-	omission.Amendments = slices.Clone(omission.Amendments)
-	for i, a := range omission.Amendments {
-		omission.Amendments[i].IDs = slices.DeleteFunc(slices.Clone(a.IDs), isLeftOut)
-	}
-	return omission
+	return omission.Except(isLeftOut)
 }
