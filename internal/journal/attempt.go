@@ -64,6 +64,9 @@ const formatWordedLooks = 6
 // overtaken gives a command the answer of any copy that was answered while it was on its way.
 func (l *Ledger) overtaken(c Command) (outcome Outcome, ok bool) {
 	a, known := l.answers[c.Attempt.Intent]
+	if c.Format >= formatSubjects && a.Of == "" && !c.Withdraw { // The answers of earlier formats name no subject.
+		a.Of = c.subject()
+	}
 	a.Done = l.doneToSameRun(a, c.Attempt.Since)
 	own := c.Format >= formatKeptWords &&
 		(c.Register != nil || c.Observe != nil || c.Amend != nil && c.Amend.Corrects == nil) ||

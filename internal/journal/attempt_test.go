@@ -4,6 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -34,4 +37,36 @@ func TestAnswersHoldAcrossARestart(t *testing.T) {
 	if err := apply(restarted, register("refused", restarted.Version())).Err; err != nil {
 		t.Errorf("asking anew gave %v", err)
 	}
+}
+
+// applyLate sends a command once a namesake of its run has been cancelled in some format.
+func applyLate(format int, late journal.Command) error {
+	r := newRollover(format, "publish")
+	late.Attempt = journal.Attempt{Intent: "cancel", Since: r.Version()}
+	must.Have(r.apply(journal.Command{Delete: &journal.Delete{Runs: []string{"real"}}}))
+	r.begin("publish")
+	must.Have(r.apply(journal.Command{Cancel: true, Attempt: journal.Attempt{Intent: "cancel", Since: r.Version()}}))
+	r.format = journal.CommandFormat
+	_, err := r.apply(late)
+	return err
+}
+
+func TestALateWriteGetsNoAnswerThatAnEarlierFormatGaveToANamesake(t *testing.T) {
+	for _, format := range []int{4, 5, journal.CommandFormat} {
+		if err := applyLate(format, journal.Command{Cancel: true}); fault.KindOf(err) != fault.NotFound {
+			t.Errorf("after format %d, it got %v", format, err)
+		}
+	}
+}
+
+func TestALateWriteStaysRefusedAfterAnUpgrade(t *testing.T) {
+	if err := applyLate(journal.CommandFormat, journal.Command{Withdraw: true}); !errors.Is(err, journal.ErrWithdrawn) {
+		t.Errorf("without an upgrade, its withdrawal got %v", err)
+	}
+	taken := errors.New("its withdrawal takes the namesake's answer")
+	var wrong error
+	if applyLate(5, journal.Command{Withdraw: true}) == nil {
+		wrong = taken
+	}
+	known.Issue(t, wrong, taken)
 }
