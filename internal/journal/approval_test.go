@@ -145,3 +145,16 @@ func TestAnApprovalThatArrivesAfterItsTakeBackIsRefused(t *testing.T) {
 	approval.Attempt.Since = r.Version()
 	must.Have(r.apply(approval))
 }
+
+func TestATakeBackForASavedStepIsRefusedOnlyIfItComesTooLate(t *testing.T) {
+	r := newGuarded(report.Go)
+	for _, line := range []string{"bob approves", "carol approves", "alice steps"} {
+		must.Have(0, r.act(line))
+	}
+	for actor, tooLate := range map[string]bool{"bob": true, "dave": false} {
+		_, err := r.apply(journal.Command{Actor: actor, Approve: &journal.Approve{Step: "revoke", TakeBack: true}})
+		if (err != nil) != tooLate {
+			t.Errorf("%s got %v", actor, err)
+		}
+	}
+}

@@ -39,21 +39,24 @@ func TestAnswersHoldAcrossARestart(t *testing.T) {
 	}
 }
 
-// applyLate sends a command once a namesake of its run has been cancelled in some format.
+// applyLate sends a command once a namesake of its run has taken a step in some format.
 func applyLate(format int, late journal.Command) error {
-	r := newRollover(format, "publish")
-	late.Attempt = journal.Attempt{Intent: "cancel", Since: r.Version()}
+	r := rollover{journal.NewLedger(), format}
+	register := journal.Command{Register: &journal.Register{Outline: outline(journal.Inputs{Plan: "publish"})}}
+	must.Have(r.apply(register))
+	late.Attempt = journal.Attempt{Intent: "step", Since: r.Version()}
 	must.Have(r.apply(journal.Command{Delete: &journal.Delete{Runs: []string{"real"}}}))
-	r.begin("publish")
-	must.Have(r.apply(journal.Command{Cancel: true, Attempt: journal.Attempt{Intent: "cancel", Since: r.Version()}}))
+	step := &journal.Step{ID: "publish", After: must.Have(r.apply(register)).Position()}
+	must.Have(r.apply(journal.Command{Step: step, Attempt: journal.Attempt{Intent: "step", Since: r.Version()}}))
 	r.format = journal.CommandFormat
 	_, err := r.apply(late)
 	return err
 }
 
 func TestALateWriteGetsNoAnswerThatAnEarlierFormatGaveToANamesake(t *testing.T) {
+	late := journal.Command{Step: &journal.Step{ID: "publish"}}
 	for _, format := range []int{4, 5, journal.CommandFormat} {
-		if err := applyLate(format, journal.Command{Cancel: true}); fault.KindOf(err) != fault.NotFound {
+		if err := applyLate(format, late); fault.KindOf(err) != fault.NotFound {
 			t.Errorf("after format %d, it got %v", format, err)
 		}
 	}

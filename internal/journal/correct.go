@@ -88,10 +88,14 @@ func (b *runRecord) savedStep(step string) Entry {
 }
 
 // isOfCorrection reports whether an approval of a saved step names a correction's seal, or takes such a one back.
+// That may still be on its way, unless the take-back comes too late for an approval with which the step was saved.
 func (b *runRecord) isOfCorrection(c Command) bool {
 	if c.Approve.TakeBack {
 		own := func(e Entry) bool { return e.Actor == c.Actor && e.Step == c.Approve.Step }
-		return slices.ContainsFunc(b.approvalEntries(), own)
+		used := func(e Entry) bool {
+			return e.Kind != KindVoid && e.Step == c.Approve.Step && slices.Contains(e.Approvers, c.Actor)
+		}
+		return slices.ContainsFunc(b.approvalEntries(), own) || !slices.ContainsFunc(b.Entries, used)
 	}
 	return ofReport(c.Approve.Seal) == ofReport(b.correctionSeal(Correction{}))
 }
