@@ -8,6 +8,8 @@ Found by: tracing [random lives with withheld evidence](../withheld-lives.md).
 
 **Fix.** With a helper and a state that is lost, the resolver is also tried without its signals.
 
-**Test.** `TestASignalDoesNotShowThatAHelpersKeyIsInTheImage`.
+**Tests.** `TestASignalDoesNotShowThatAHelpersKeyIsInTheImage` and `TestALaterRowPutsNoHelpersKeyIntoAnEarlierImage`.
+
+**What failed.** The first fix took `{at_start: false}` for a helper, and read only the latest settings. Two of 10,000 random histories showed that.
 
 **Cost.** One more candidate for such a resolver.

@@ -318,12 +318,24 @@ func TestASignalDoesNotShowThatAHelpersKeyIsInTheImage(t *testing.T) {
 	t.Parallel()
 	for row, want := range map[string]string{
 		"lost,K1,every 1d": "unknown", "lost,K1 K2,every 1d": "validates", "lost,K1,at_start every 1d": "validates",
-		"kept,K1,every 1d": "validates", "lost,K1,": "validates",
+		"kept,K1,every 1d": "validates", "lost,K1,": "validates", "lost,K1,{at_start: false}": "validates",
 	} {
 		pop := after(t, "id,software,updates,restarts,state,anchors,anchor_refresh\na,unbound,manual,185d,"+row,
 			signal+"110d,K1 K2")
 		if got := verdicts(t, pop); !strings.HasSuffix(got, want) {
 			t.Errorf("with %s it %s", row, got)
+		}
+	}
+}
+
+func TestALaterRowPutsNoHelpersKeyIntoAnEarlierImage(t *testing.T) {
+	t.Parallel()
+	for _, later := range []string{"automatic,,", ",kept,", ",,at_start"} {
+		const said = "id,observed_at,updates,state,anchor_refresh\na,"
+		pop := after(t, "id,software,restarts\na,unbound,120d", signal+"80d,K1 K2",
+			said+"181d,manual,lost,every 1d", said+"185d,"+later)
+		if got := verdicts(t, pop); !strings.HasPrefix(got, "unknown") {
+			t.Errorf("after %s it %s", later, got)
 		}
 	}
 }

@@ -15,12 +15,7 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 	if isFixed(way[value.Updates]) {
 		h := d.history(looks, fixed)
 		if last := h.last(); last == nil || !last.isSignal() || h.modeAt(last.at) == fixed {
-			ways = h.appendWays(ways, way)
-			if last != nil && last.isSignal() && d.hasNewKey(last.trusted) && d.mayLoseHelpersKeys(way) {
-				h = d.history(looks, silent) // The signals need not show the image.
-				ways = h.appendWays(ways, way)
-			}
-			return ways
+			return h.appendForgotten(h.appendWays(ways, way), way, looks)
 		}
 	}
 	h, first := d.history(looks, tracking), len(ways)
@@ -41,6 +36,7 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 			}
 		}
 	}
+	ways = h.appendForgotten(ways, way, looks)
 	if !mayBeStuck {
 		return ways
 	}
@@ -109,9 +105,25 @@ func (h *history) staysBehind() bool {
 	})
 }
 
-// mayLoseHelpersKeys reports whether a way may get keys by anchor_refresh that last only until its next start.
-func (d *derivation) mayLoseHelpersKeys(way *value.Row) bool {
-	return given(overlaid(&d.row, way, value.AnchorRefresh)) != "" && mayBe(overlaid(&d.row, way, value.State), lost)
+// appendForgotten appends a way without its signals, if the new key that they show among fixed anchors may be a
+// helper's, and last only until the next start.
+func (h *history) appendForgotten(ways []value.Row, way *value.Row, looks []Fact) []value.Row {
+	ever := func(field int, test func(string) bool) bool {
+		held := func(e earlierValue) bool { return e.field == field && anyOutcome(e.stored, test) }
+		return anyOutcome(overlaid(&h.row, way, field), test) || slices.ContainsFunc(h.earlier, held)
+	}
+	showsImage := func(l look) bool { return l.isSignal() && h.modeAt(l.at) == fixed && h.hasNewKey(l.trusted) }
+	if !ever(value.State, func(state string) bool { return state == lost }) || !ever(value.AnchorRefresh, hasTimer) ||
+		!slices.ContainsFunc(h.looks, showsImage) {
+		return ways
+	}
+	unsignalled := h.history(looks, silent)
+	return unsignalled.appendWays(ways, way)
+}
+
+func hasTimer(anchorRefresh string) bool {
+	fields, _ := value.Split(nil, value.OpRecord, anchorRefresh)
+	return len(fields) > value.RefreshEvery && given(fields[value.RefreshEvery]) != ""
 }
 
 // mayBeReadOnly reports whether a way may have been unable to write its state by some date.
