@@ -103,23 +103,6 @@ func (s session) Status(ctx context.Context) (service.Status, error) {
 	return s.Client.Status(ctx)
 }
 
-// Sign puts the signer's key on record, since a command's replicas have theirs only in memory.
-func (s session) Sign(ctx context.Context, name string) (service.SignedHistory, error) {
-	signed, err := s.Client.Sign(ctx, name)
-	if err != nil {
-		return signed, err
-	}
-	authority, err := pki.ParseCertificate([]byte(signed.Authority))
-	if err != nil {
-		return signed, err
-	}
-	_, signer, err := pki.Verify(signed.JWS, authority)
-	if err != nil {
-		return signed, err
-	}
-	return signed, s.host.home.NoteSigner(signer)
-}
-
 type hostKey struct{}
 
 // Hosting reports whether the command that was given ctx runs the nodes itself.
@@ -210,6 +193,7 @@ func (h *host) start(layout config.Layout) error {
 			return err
 		}
 		cfg := node.Config{Member: member, Name: peer.Name, Dir: h.home.Data(peer.Name), Log: log, Embedded: true}
+		cfg.NoteSigner = h.home.NoteSigner
 		if peer != worker {
 			cfg.Listener = h.lease.Listener(peer.Name)
 		}

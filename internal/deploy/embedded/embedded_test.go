@@ -2,6 +2,7 @@ package embedded_test
 
 import (
 	"context"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,10 @@ import (
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/transport/pki"
 )
 
 func TestStatusTakesOverFromACommandThatIsEnding(t *testing.T) {
@@ -23,4 +27,20 @@ func TestStatusTakesOverFromACommandThatIsEnding(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestTheHostNotesItsSignerWhoeverAsks(t *testing.T) {
+	home := must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1))
+	must.Have(0, embedded.With(t.Context(), home, func(ctx context.Context, svc service.Service) error {
+		must.Have(svc.Rehearse(ctx, service.RehearseRequest{
+			Run: "r", Plan: servicetest.Text(servicetest.Plan), Population: servicetest.Text(servicetest.Population),
+		}))
+		colleague := node.Connect(must.Have(home.Admit(pki.Peer{Name: "bob", Role: pki.Operator})), nil)
+		defer colleague.Close()
+		_, err := colleague.Sign(ctx, "r")
+		return err
+	}))
+	if noted, _ := os.ReadDir(home.Path("authority", "signers")); len(noted) != 1 {
+		t.Errorf("the signers are %v", noted)
+	}
 }

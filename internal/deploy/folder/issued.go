@@ -1,7 +1,6 @@
 package folder
 
 import (
-	"crypto/x509"
 	"errors"
 	"io/fs"
 	"os"
@@ -34,8 +33,8 @@ func (f *Folder) noteIssued(name string, certificate []byte) error {
 }
 
 // NoteSigner records the key of a replica that a command has run, so that its exports verify after a rotation.
-func (f *Folder) NoteSigner(cert *x509.Certificate) error {
-	return atomicfile.Write(f.Path("authority", "signers", pki.KeyID(cert)), nil)
+func (f *Folder) NoteSigner(key string) error {
+	return atomicfile.Write(f.Path("authority", "signers", key), nil)
 }
 
 // IssuedTo lists all who were ever issued a certificate. It first records any that only members/ shows.

@@ -11,12 +11,13 @@ import (
 )
 
 // CheckOtherCoordinator refuses to do without the named node, if it is a coordinator and no other one answers.
+// One of another release does not count, since this release's workers cannot use it.
 func (c *Client) CheckOtherCoordinator(ctx context.Context, name string) error {
 	if !slices.Contains(config.Names(c.directory.Layout().Coordinators), name) {
 		return nil
 	}
 	layout, reports := inquire(ctx, c.surveys, c.directory)
-	stands := func(r selfReport) bool { return r.Up && r.Name != name }
+	stands := func(r selfReport) bool { return r.Up && r.Name != name && r.Release == release }
 	if len(layout.Coordinators) == 1 || slices.ContainsFunc(reports[len(layout.Replicas):], stands) {
 		return nil
 	}
@@ -24,7 +25,7 @@ func (c *Client) CheckOtherCoordinator(ctx context.Context, name string) error {
 		return context.Cause(ctx)
 	}
 	return fault.Refusedf("no run would be computed without %s, since no other coordinator answers", name).
-		WithFix("first start another")
+		WithFix("first start another of this release")
 }
 
 // CheckOtherVoters refuses to do without a replica, unless a majority says that it is well. It stands in for the check

@@ -412,3 +412,27 @@ func TestAReplicaReadsAPostOfAnySizeThatAPeerSends(t *testing.T) {
 		t.Errorf("the post gave %v", err)
 	}
 }
+
+func TestACoordinatorOfAnotherReleaseReplacesNone(t *testing.T) {
+	for other, refused := range map[string]bool{release: false, "older": true} {
+		cluster, mux := wiretest.New(t), wire.NewMux()
+		mux.Handle("GET "+selfPath, wire.Allow(pki.Admin), func(w http.ResponseWriter, _ *http.Request) error {
+			return wire.WriteJSON(w, selfReport{Release: other, Node: service.Node{Name: "coordinator-2", Up: true}})
+		})
+		admin := Connect(&config.Member{Identity: cluster.Identity("admin", pki.Admin), Layout: config.Layout{
+			Replicas: []config.Endpoint{{Name: "replica-1", Address: "127.0.0.1:0"}},
+			Coordinators: []config.Endpoint{
+				{Name: "coordinator-1", Address: "127.0.0.1:0"},
+				{Name: "coordinator-2", Address: cluster.Serve("coordinator-2", pki.Coordinator, mux)},
+			},
+		}}, nil)
+		err := admin.CheckOtherCoordinator(t.Context(), "coordinator-1")
+		for tries := 0; err != nil && !refused && tries < 30; tries++ { // A crowded machine may answer late.
+			err = admin.CheckOtherCoordinator(t.Context(), "coordinator-1")
+		}
+		if (err != nil) != refused {
+			t.Errorf("beside one of the release %q: %v", other, err)
+		}
+		admin.Close()
+	}
+}

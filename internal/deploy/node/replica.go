@@ -103,7 +103,7 @@ func newReplica(f *frame) (part, error) {
 	compute.Follow(r.directory.Coordinators)
 	local := service.NewLocal(service.Config{
 		Store:      store,
-		Signer:     f.Identity,
+		Signer:     notedSigner{f.Identity, f.NoteSigner},
 		Compute:    compute,
 		ReviewLogs: observe.Review, ReviewJumps: watch.Review,
 		Survey: func(ctx context.Context) service.Status { return survey(ctx, r.surveys, r.directory) },
@@ -270,4 +270,19 @@ func (r *replicaPart) describe(report *selfReport) {
 	case status.OlderLeader:
 		report.Note(service.OlderLeader, "has yet to take the lead from "+status.Leader+", which runs an older release")
 	}
+}
+
+type notedSigner struct {
+	*pki.Identity
+	note func(key string) error
+}
+
+// Sign implements service.Signer.
+func (s notedSigner) Sign(payload []byte) (string, error) {
+	if s.note != nil {
+		if err := s.note(s.KeyID()); err != nil {
+			return "", err
+		}
+	}
+	return s.Identity.Sign(payload)
 }

@@ -80,3 +80,20 @@ func TestARootThatIsOneStepAheadOnlyShowsThatStep(t *testing.T) {
 		}
 	}
 }
+
+func TestServersThatShowTheStepCrowdOutNoBrokenOne(t *testing.T) {
+	f, _ := watchingServers(t)
+	f.asActual(1, "1%")
+	f.second = switchAt + 60
+	for i := range 20 {
+		listener := must.Have(zone.Listen(netip.MustParseAddrPort("127.0.0.1:0")))
+		t.Cleanup(func() { listener.Close() })
+		second := map[bool]int64{false: f.second, true: day}[i == 19]
+		go func() { _ = f.Serve(t.Context(), listener, func() int64 { return second }) }()
+		f.Servers = append(f.Servers, watch.Server{Site: "north", Address: listener.Address()})
+	}
+	looks := must.Have(f.Look(t.Context())).Looks
+	if north := looks[looks.Of("north")]; north.OnlyShows("switch") || !looks[looks.Of("south")].OnlyShows("switch") {
+		t.Errorf("the looks are %+v", looks)
+	}
+}

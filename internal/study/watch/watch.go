@@ -5,6 +5,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,7 +113,10 @@ func (r *Round) addAnswers(answers []Answer) {
 			r.Looks = append(r.Looks, report.Look{Site: udp.Site, At: r.At})
 		}
 		look := &r.Looks[r.Looks.Of(udp.Site)]
-		look.Departures = display.First(append(look.Departures, departuresOf(udp, tcp)...), mostKept)
+		found := slices.Concat(look.Departures, departuresOf(udp, tcp))
+		// Those that the next step explains come last, so that they crowd out no other.
+		slices.SortStableFunc(found, func(a, b report.Departure) int { return cmp.Compare(a.Shows, b.Shows) })
+		look.Departures = display.First(found, mostKept)
 		for _, doubt := range slices.Concat(udp.Doubts, tcp.Doubts) {
 			look.Unsure = true
 			r.notef("%s", doubt)
