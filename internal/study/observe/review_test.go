@@ -331,3 +331,26 @@ func TestLogsAreReviewedAfterASpareKeyIsDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestALagGivesWayOnceTheForecastHasItsLackForGood(t *testing.T) {
+	for installs, lags := range map[string]bool{"": false, "at 2027-06-14 anchors K1 K2": true} {
+		r := newNamed(t, "bank,50000\n")
+		r.save(june(10, "bank 1"))
+		updating("id,updates,observed_at,installs\nbank,manual,2027-04-02," + installs + "\n")(r)
+		if got := r.objections(); strings.Contains(got, "lag the forecast") != lags || !strings.Contains(got, "no-go") {
+			t.Errorf("with the installs %q: %q", installs, got)
+		}
+	}
+}
+
+func TestALagThatCarriedALackGivesWayWithIt(t *testing.T) {
+	r := newNamed(t, "bank,50000\nshop,8000\n")
+	r.save(june(10, "bank 1"))
+	r.save(june(11, "shop 1"))
+	updating("id,updates,observed_at\nbank,manual,2027-04-02\n")(r)
+	var err error
+	if strings.Contains(r.objections(), "lag the forecast") {
+		err = errOrder
+	}
+	known.Issue(t, err, errOrder)
+}

@@ -26,8 +26,8 @@ const largeParts, mostNamed = 10, 32
 type witness struct {
 	records.Resolver
 	lack
-	// observed is set if an observation is newer than the signals.
-	observed bool
+	// settled is set if an observation is newer than the signals, or the forecast itself has their lack for good.
+	settled bool
 }
 
 // findAwaited notes whom the run's saved lags wait for.
@@ -86,14 +86,14 @@ func (c *comparing) disprove(ctx context.Context, days []Day, history journal.Hi
 	return disproved
 }
 
-// accountsFor counts the users that lack a key, and those of some resolvers that have been observed since.
+// accountsFor counts the users that lack a key, and those of some resolvers that have been settled since.
 func (d Day) accountsFor(awaited []string) (users int64) {
 	for _, share := range d.Keys {
 		users = max(users, share.UsersLacking)
 	}
 	for _, id := range awaited {
 		i := slices.IndexFunc(d.witnesses, func(w witness) bool { return w.ID == id })
-		if i >= 0 && d.witnesses[i].observed {
+		if i >= 0 && d.witnesses[i].settled {
 			users += d.witnesses[i].Users
 		}
 	}
@@ -134,11 +134,13 @@ func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolve
 	}
 	w := witness{describe(), today, observedAt(l.Resolver) >= c.second(today.day+1)}
 	w.Users = l.served.Users
-	if w.observed {
+	if w.settled {
 		w.keys = 0
 	}
+	missing := c.needed[w.day] & l.publishedThroughout(max(c.second(w.day), 0), c.second(w.day+1)) &^ (shown & c.known)
+	w.settled = w.settled || w.keys == 0 && c.isStuckWithout(missing, l, w.day)
 	since, awaited := c.awaited[w.ID]
-	if awaited && w.keys == 0 && !w.observed && c.second(today.day) < since && !c.needsNoExcuse(w, l, shown) {
+	if awaited && w.keys == 0 && !w.settled && c.second(today.day) < since && !c.needsNoExcuse(w, missing) {
 		return // These signals made its lag, so it is not heard if they have found an excuse since.
 	}
 	if awaited || l.served.Users > c.spare/largeParts {
@@ -146,12 +148,20 @@ func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolve
 	}
 }
 
+// isStuckWithout reports whether a resolver is forecast to validate on a day without some keys, and never to get them.
+func (c *comparing) isStuckWithout(keys keyset.Keys, l life, day int) bool {
+	mayGetThem := func(b population.Behaviour) bool {
+		return b.At(c.run.Job.Plan().End).Updates != population.Manual || len(b.Installs)+len(b.Mends) > 0
+	}
+	held := l.during(c.second(day), c.second(day+1), c.known, false).ever
+	return keys != 0 && held != 0 && held&keys == 0 && !slices.ContainsFunc(l.Behaviours, mayGetThem)
+}
+
 // needsNoExcuse reports whether the kept signals that made a witness's lag show every needed key after all, as they do
 // once a mistyped tag is corrected.
-func (c *comparing) needsNoExcuse(w witness, l life, shown keyset.Keys) bool {
-	needed := c.needed[w.day] & l.publishedThroughout(max(c.second(w.day), 0), c.second(w.day+1))
+func (c *comparing) needsNoExcuse(w witness, missing keyset.Keys) bool {
 	posted := slices.ContainsFunc(c.run.Whole.Lacks, func(lack report.Lack) bool { return lack.ID == w.ID })
-	return c.second(w.day+1) == c.awaited[w.ID] && needed&^(shown&c.known) == 0 && !posted
+	return c.second(w.day+1) == c.awaited[w.ID] && missing == 0 && !posted
 }
 
 // hearObservation counts an awaited resolver as heard on each day from an observation that is newer than its lag.

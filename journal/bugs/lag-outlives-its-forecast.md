@@ -1,0 +1,13 @@
+# A lag stands although the forecast now has its lack
+
+Found by: the property test of the order of writes, in 32 of about 1,000 records.
+
+**How it showed.** A bank signalled only K1, and was then said to be `manual`. The gate named the `no-go` and a lag. In the other order it named only the `no-go`.
+
+**Cause.** [An earlier fix](review-let-amendments-lift-findings.md) let no setting excuse a saved lack.
+
+**Fix.** A lack gives way if its own resolver is forecast to validate without the key for good, since the decisions then count it.
+
+**Test.** `TestALagGivesWayOnceTheForecastHasItsLackForGood`.
+
+**Left open.** A later day's lag that only carried that lack stays (`TestALagThatCarriedALackGivesWayWithIt`). Its finding does not name the resolver, so its users cannot be told from some that an amendment has hidden.
