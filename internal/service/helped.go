@@ -228,6 +228,7 @@ func (h *hindsight) note(phases []report.Phase) {
 }
 
 // judgeOnSeed plays only a small run's overload, since it is the work of a replica.
+// After a turn it plays none, since the gate has that objection already.
 func (h *hindsight) judgeOnSeed(ctx context.Context, other draft, seed uint64) error {
 	if other.posted != nil {
 		harmed, err := h.usersHarmed(ctx, other, seed)
@@ -241,7 +242,7 @@ func (h *hindsight) judgeOnSeed(ctx context.Context, other draft, seed uint64) e
 	}
 	phases, err := job.Unloaded(ctx, onHalfTheCores())
 	h.note(phases)
-	if err != nil || h.isSettled() || h.run.Resolvers > smallItems {
+	if err != nil || h.isSettled() || h.run.Resolvers > smallItems || len(h.run.Turned) > 0 {
 		return err
 	}
 	phases, err = guarded(ctx, h.turns, true, func(ctx context.Context) ([]report.Phase, error) {

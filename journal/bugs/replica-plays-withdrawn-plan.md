@@ -6,7 +6,7 @@ Found by: a tester of the cluster.
 
 **Cause.** [The search for earlier help](help-before-bad-news.md) played each earlier plan without a budget.
 
-**Fix.** That play ends once a `go` is lost.
+**Fix.** That play ends once a `go` is lost, and is left out if the journal has noted a turn.
 
 **Test.** The tester's script passes. `TestCapacityThatComesBeforeItsStormNeedsAReason` guards the answer, but no Go test shows the time.
 
