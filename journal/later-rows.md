@@ -12,4 +12,4 @@ The last three erase no failure, so they are no bugs. The test still reports the
 
 Histories from the importers showed one more kind, which is fixed: [a program without a date had no past](bugs/undated-program-had-no-past.md).
 
-The cases 7200426 and 7206532 also go from `unknown` to `validates`. A resolver that followed RFC 5011 at the date of its signal, and has fixed anchors now, gets a candidate that was stuck all along. A later row with `automatic` takes that away. That is read from the derived rows, and no fix was tried.
+The cases 7200426 and 7206532 also go from `unknown` to `validates`. A resolver that followed RFC 5011 at the date of its signal, and has fixed anchors now, gets a candidate that was stuck all along. A later row with `automatic` takes that away. That is read from the derived rows, and no fix was tried. The cases 7307949 and 7309864 do so too, and are not traced.

@@ -32,6 +32,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - If two signal imports of d9cac0c3 share a day's sighting, only one can be retracted after the upgrade.
 - An undated update that 2ef3e40e merged cannot always be retracted. A change in that format which no update explains has one date for all its settings.
 - Three of 1,200 histories keep a `fails` of d9cac0c3 after an upgrade, where a fresh record validates. A harmless older signal makes a dated row without keys `unknown`.
+- In about two of 10,000 random histories, [a later row makes an `unknown` phase validate](later-rows.md).
 
 **Files and advice**
 
