@@ -339,3 +339,15 @@ func TestALaterRowPutsNoHelpersKeyIntoAnEarlierImage(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterSetValueErasesNoEarlierFailure(t *testing.T) {
+	t.Parallel()
+	const registered, set = "id,software,restarts\na,unbound,90d", "id,source,observed_at,state\na,traffic,"
+	var wrong error
+	cleared := errors.New("it validates in switch")
+	if strings.HasPrefix(verdicts(t, after(t, registered, set+"95d,lost")), "fails") &&
+		verdicts(t, after(t, registered, set+"95d,lost", set+"185d,kept")) == healthy {
+		wrong = cleared
+	}
+	known.Issue(t, wrong, cleared)
+}
