@@ -10,10 +10,11 @@ import (
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/cluster/dispatch"
+	"halvard.example/rollcall/internal/cluster/link"
 )
 
 const (
-	// longestAbsence is how long a worker is waited for, by all runs together.
+	// longestAbsence is how long a worker is waited for each time that it is away, by all runs together.
 	longestAbsence = time.Minute
 	// mostReturns keeps a worker that restarts for ever from keeping a hopeless run alive.
 	mostReturns = 3
@@ -53,24 +54,55 @@ func (c *Coordinator) present() map[string]bool {
 	return present
 }
 
+// noteWorkers ends the absence of each worker that is up by the word of a member. The lock is held.
+func (c *Coordinator) noteWorkers(m *member) {
+	now := time.Now()
+	note := func(worker link.Node) {
+		c.lastUp[worker.Name] = sighting{worker, now}
+		delete(c.awaited, worker.Name)
+	}
+	if !m.peer {
+		note(m.status.Node)
+		return
+	}
+	for _, worker := range m.status.Workers {
+		if worker.Up {
+			note(worker)
+		}
+	}
+}
+
+// knownWorkers adds to Workers, as down, those that have gone together with their coordinators.
+func (c *Coordinator) knownWorkers() []link.Node {
+	workers := c.Workers()
+	c.mu.Lock()
+	for _, last := range c.lastUp {
+		last.node.Up = false
+		workers = append(workers, last.node)
+	}
+	c.mu.Unlock()
+	return link.WithoutEchoes(workers, func(w link.Node) link.Node { return w })
+}
+
 // awaitReturn reports whether any worker is up that has not been present throughout, and counts those by name.
 func (c *Coordinator) awaitReturn(
 	ctx context.Context, run string, present map[string]bool, returns map[string]int,
 ) bool {
 	for first := true; first || parallel.Sleep(ctx, dispatch.TickEvery); first = false {
 		var away []string
-		returned := false
-		for _, worker := range c.Workers() {
+		returned, up := false, map[string]bool{}
+		for _, worker := range c.knownWorkers() {
+			up[worker.Instance] = worker.Up
 			switch {
 			case returns[worker.Name] >= mostReturns:
 			case !worker.Up:
-				delete(present, worker.Instance)
-				away = append(away, worker.Instance)
+				away = append(away, worker.Name)
 			case !present[worker.Instance]:
 				returns[worker.Name]++
 				returned = true
 			}
 		}
+		maps.DeleteFunc(present, func(instance string, _ bool) bool { return !up[instance] })
 		if expected := c.expects(away); returned || !expected {
 			return returned
 		}
@@ -81,14 +113,14 @@ func (c *Coordinator) awaitReturn(
 	return false
 }
 
-// expects takes the instances that are away, and reports whether any has yet to be waited for long enough.
+// expects takes the names of those that are away, and reports whether any has yet to be waited for long enough.
 func (c *Coordinator) expects(away []string) (expected bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.awaited, func(instance string, _ time.Time) bool { return !slices.Contains(away, instance) })
-	for _, instance := range away {
-		c.awaited[instance] = cmp.Or(c.awaited[instance], time.Now())
-		expected = expected || time.Since(c.awaited[instance]) < longestAbsence
+	maps.DeleteFunc(c.awaited, func(name string, _ time.Time) bool { return !slices.Contains(away, name) })
+	for _, name := range away {
+		c.awaited[name] = cmp.Or(c.awaited[name], time.Now())
+		expected = expected || time.Since(c.awaited[name]) < longestAbsence
 	}
 	return expected
 }

@@ -65,8 +65,9 @@ type Coordinator struct {
 	machine  *lead.Machine
 	pool     *dispatch.Pool[*link.Answer]
 	members  map[dispatch.MemberID]*member
-	departed map[string]departure // workers, by name
-	awaited  map[string]time.Time // since when, by the instance of a worker
+	departed map[string]sighting  // its own workers, by name
+	lastUp   map[string]sighting  // the workers of the whole cluster, by name
+	awaited  map[string]time.Time // since when, by the name of a worker that has not been up since
 	rounds   map[dispatch.RoundID]*openRound
 	idle     int // ticks without a round
 	resting  bool
@@ -97,7 +98,8 @@ func New(config Config) (*Coordinator, error) {
 		machine:     lead.New(config.Name, jobs.Model, len(config.Peers)),
 		pool:        dispatch.NewPool[*link.Answer](),
 		members:     map[dispatch.MemberID]*member{},
-		departed:    map[string]departure{},
+		departed:    map[string]sighting{},
+		lastUp:      map[string]sighting{},
 		awaited:     map[string]time.Time{},
 		rounds:      map[dispatch.RoundID]*openRound{},
 		relays:      map[string]context.CancelFunc{},

@@ -42,7 +42,7 @@ func (m *member) assign(a *link.Assign) {
 	m.link.Send(link.Message{Assign: a})
 }
 
-type departure struct {
+type sighting struct {
 	node link.Node
 	at   time.Time
 }
@@ -111,6 +111,7 @@ func (c *Coordinator) update(m *member, status *link.Status) {
 // While the coordinator is adrift, a peer counts as silent for the pool. The first link to come back
 // would otherwise be given all of a round that nobody needs, ahead of the runs that are wanted now.
 func (c *Coordinator) hear(m *member) {
+	c.noteWorkers(m)
 	if !m.peer || !c.machine.Adrift() {
 		c.pool.Hear(m.id)
 	}
@@ -123,7 +124,7 @@ func (c *Coordinator) leave(m *member) {
 	delete(c.members, m.id)
 	c.pool.Leave(m.id)
 	if !m.peer {
-		c.departed[m.status.Name] = departure{m.status.Node, time.Now()}
+		c.departed[m.status.Name] = sighting{m.status.Node, time.Now()}
 		return
 	}
 	for _, other := range c.members {
@@ -197,7 +198,10 @@ func (c *Coordinator) checkMembers(tick int, counts bool) {
 			c.hear(m)
 		}
 	}
-	maps.DeleteFunc(c.departed, func(_ string, d departure) bool { return time.Since(d.at) > remembered })
+	oldest := time.Now().Add(-remembered)
+	forgotten := func(_ string, s sighting) bool { return s.at.Before(oldest) }
+	maps.DeleteFunc(c.departed, forgotten)
+	maps.DeleteFunc(c.lastUp, forgotten)
 }
 
 func (c *Coordinator) crowded() bool { return len(c.members)-len(c.peers) > crowd }
