@@ -134,21 +134,38 @@ func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error)
 	return broken, nil
 }
 
+// longestTTL is how long a shared cache may keep a bad set in a phase. No later phase has a part in that.
+func (g *gamble) longestTTL(s stake, k int) (ttl int64) {
+	root := g.job.root
+	for i := root.Timeline.SetAt(root.Phases[g.first+k].To - 1); s.shared && i >= 0; i-- {
+		ttl = max(ttl, root.Sets[i].TTL)
+	}
+	return ttl
+}
+
 // replay keeps each open phase's score, until more break a limit there than are allowed to.
 func (g *gamble) replay(ctx context.Context, s stake, change retiming, open, allowed []int) ([]score, error) {
-	if len(open) == 0 {
-		return nil, nil
+	counts, byTTL := make([]score, len(g.phases)), map[int64][]int{}
+	for _, k := range open {
+		ttl := g.longestTTL(s, k)
+		byTTL[ttl] = append(byTTL[ttl], k)
 	}
+	for _, alike := range byTTL {
+		if err := g.replayAlike(ctx, s, change, alike, allowed, counts); err != nil {
+			return nil, err
+		}
+	}
+	return counts, nil
+}
+
+// replayAlike does so for phases with one longestTTL.
+func (g *gamble) replayAlike(ctx context.Context, s stake, change retiming, open, allowed []int, counts []score) error {
 	gambler := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
-	if err := gambler.drawGambler(s); err != nil {
-		return nil, err
-	}
-	if !change.suits(&gambler.drawn) {
-		return nil, nil
+	if err := gambler.drawGambler(s, g.longestTTL(s, open[0])); err != nil || !change.suits(&gambler.drawn) {
+		return err
 	}
 	own, err := gambler.fortune(retiming{})
 	drawn := gambler.drawn
-	counts := make([]score, len(g.phases))
 	for n := int64(1); n <= int64(g.replays) && len(open) > 0 && err == nil; n++ {
 		var other fortune
 		gambler.drawn = retry{change, n}.of(drawn)
@@ -168,7 +185,7 @@ func (g *gamble) replay(ctx context.Context, s stake, change retiming, open, all
 			return c.breaks > allowed[k] || c.breaks == 0 && (n == firstHours || c.inquiries == mostInquiries)
 		})
 	}
-	return counts, err
+	return err
 }
 
 // A score is how one resolver's other draws have gone in a phase.
@@ -178,7 +195,7 @@ type score struct {
 }
 
 // drawGambler makes one the resolver at hand. A cache stands for its clients, so it must notice what it hands on.
-func (s *shardRecords) drawGambler(of stake) error {
+func (s *shardRecords) drawGambler(of stake, ttl int64) error {
 	roster := s.job.roster
 	shard, err := roster.Shard(roster.ShardOf(of.index))
 	if err != nil {
@@ -188,7 +205,7 @@ func (s *shardRecords) drawGambler(of stake) error {
 	for k := range s.drawn.Behaviours {
 		if b := &s.drawn.Behaviours[k]; b.Validation == population.Off && of.users > s.drawn.Users {
 			p := new(*b.Profile)
-			p.BogusTTL = p.CappedTTL(s.job.root.Sets[0].TTL) // It keeps a bad set as long as any other.
+			p.BogusTTL = p.CappedTTL(ttl) // It keeps a bad set as long as any other.
 			*b = population.Behaviour{
 				Profile: p, Updates: population.Manual, Anchors: s.job.root.OtherKey() - 1,
 				Born: b.Born, Restarts: b.Restarts, Outages: b.Outages, ReadOnlyFrom: keyset.Always,

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -56,6 +57,20 @@ func TestNoGoRestsOnAFetchThatNoClientAskedFor(t *testing.T) {
 					t.Errorf("%s, %+v, seed %d: %s. %s", software, c, seed, got.Decision, got.Reason())
 				}
 			}
+		}
+	}
+}
+
+func TestAPlainCacheKeepsABadSetForARaisedTTL(t *testing.T) {
+	text := strings.NewReplacer("dnskey_ttl: 48h", "dnskey_ttl: 1h", "at: 2d,", "at: 4h, dnskey_ttl: 48h,").
+		Replace(fmt.Sprintf(eightBadHours, ", peak: 100%, after: 1h, for: 12h"))
+	people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: isp, count: 1, users: 0, software: bind, validation: 'off', born: 5h, restarts: [{at: 90h}]}
+- {name: box, count: 20, upstream: isp, software: dnsmasq, born: 5h}`)))
+	for seed := range uint64(2) {
+		job := newJob(t, must.Have(plan.Parse("plan", []byte(text))), people, seed)
+		if report.Decisive(run(t, job)).Decision == report.Go {
+			t.Errorf("seed %d is a go", seed)
 		}
 	}
 }

@@ -12,9 +12,11 @@ import (
 func (s Signals) namesToKeep(had map[string]string) map[string]string {
 	names := maps.Clone(s.Tags)
 	for former, key := range had {
-		maps.DeleteFunc(names, func(tag, named string) bool {
-			return named == key && tag != former && had[tag] != "" && !s.separates(tag, former)
-		})
+		for tag, named := range s.Tags {
+			if named == key && had[tag] != "" && !s.separates(tag, former) {
+				names[tag] = had[tag]
+			}
+		}
 	}
 	return names
 }

@@ -34,3 +34,12 @@ func TestCorrectedNamesMakeAnEntry(t *testing.T) {
 		t.Errorf("a log that tells the tags apart leaves %v", got)
 	}
 }
+
+func TestNamesThatAreMixedUpOnAnotherLogOfTheDayLiftNoLag(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	r.save(june(10, "bank 1"))
+	r.saveWith(swapped, june(10, "rest 1,2"))
+	if got := r.objections(); !strings.Contains(got, "lag the forecast for K2") {
+		t.Errorf("the objections are %q", got)
+	}
+}

@@ -209,6 +209,9 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err := jobs.CheckModel(run.Inputs); err != nil {
 		return nil, err
 	}
+	if given.SaveIn != nil && given.reviewed == nil {
+		given.Tags = given.namesToKeep(run.Whole.KeyTags)
+	}
 	c := &comparing{run: run, timeline: run.Job.Timeline(), log: given.Log}
 	names := importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags}
 	bits, err := c.nameKeys(names)
@@ -226,7 +229,7 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	var save toSave
 	if err == nil && given.SaveIn != nil {
 		save, err = c.joinSaved(ctx, given.SaveIn)
-		save.tags = given.namesToKeep(run.Whole.KeyTags)
+		save.tags = given.Tags
 	}
 	if err == nil && c.log != given.Log {
 		bits, err = c.nameKeys(names)

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -76,7 +77,7 @@ func fetch(ctx context.Context, svc service.Service, logs []journal.SavedLog) it
 				return err
 			})
 			for _, list := range lists {
-				if !yield(list, err) {
+				if !yield(list, cmp.Or(err, ctx.Err())) {
 					return
 				}
 			}

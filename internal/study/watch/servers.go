@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -29,6 +30,8 @@ type Answer struct {
 
 	// limit is the largest reply that the plan lets it send over UDP.
 	limit int
+	// next describes its key set as the record's next step has it, if it shows that step.
+	next *conform.Result
 }
 
 // askAll asks every server over each transport, all at once.
@@ -77,7 +80,8 @@ func (r *record) askOne(ctx context.Context, s Server, site plan.Site, over keys
 	case !a.HasPlannedKeys():
 		a.Departures[0].Message += r.explain(got, now)
 		fits := over == keyset.TCP || got.bytes <= limit
-		if fits && r.showsNextStep(got, now) {
+		if next := r.asNextStep(got, now); fits && next != nil {
+			a.next = next
 			for i := range a.Departures {
 				a.Departures[i].Shows = r.Phases[r.Saved+1].Step
 			}
@@ -96,15 +100,21 @@ func explainTruncation(udp, tcp Answer) {
 	}
 }
 
-// showsNextStep reports whether a reply would be right in all, had the next step just been performed.
-func (r *record) showsNextStep(got reply, now time.Time) bool {
+// asNextStep describes a reply if it would be right in all, had the next step just been performed, or else is nil.
+func (r *record) asNextStep(got reply, now time.Time) *conform.Result {
 	if !r.Actual || r.Saved == len(r.plan.Steps) {
-		return false
+		return nil
 	}
 	second := r.second(now) + 1
 	next, err := r.whole.WithStepAt(r.Saved, second)
+	if err != nil {
+		return nil
+	}
 	moment := conform.Moment{Now: now, Signed: keyset.Span{From: second, To: second}}
-	return err == nil && len(next.Compare(got.SignedSet, got.bytes, moment).Departures) == 0
+	if result := next.Compare(got.SignedSet, got.bytes, moment); len(result.Departures) == 0 {
+		return result
+	}
+	return nil
 }
 
 // explain says which other phase has a server's keys, if any.
@@ -125,21 +135,24 @@ func (r *record) explain(got reply, now time.Time) string {
 // compareWithEachOther finds servers that each fit a plan of shapes, but only by taking other keys for one name.
 // Nothing shows which of them is right.
 func compareWithEachOther(answers []Answer) {
-	fitting := slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return !a.HasPlannedKeys() })
+	fitting := slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return !a.fit().HasPlannedKeys() })
 	for _, a := range fitting {
-		for _, name := range slices.Sorted(maps.Keys(a.Tags)) {
+		own := a.fit()
+		for _, name := range slices.Sorted(maps.Keys(own.Tags)) {
 			i := slices.IndexFunc(fitting, func(other Answer) bool {
-				tag, ok := other.Tags[name]
-				return ok && tag != a.Tags[name] && !other.Changing && !a.Changing
+				tag, ok := other.fit().Tags[name]
+				return ok && tag != own.Tags[name] && !other.fit().Changing && !own.Changing
 			})
 			if i >= 0 {
 				a.Departf("keys", "it has key %d in the place of %s, where %s has key %d",
-					a.Tags[name], name, fitting[i].Site, fitting[i].Tags[name])
+					own.Tags[name], name, fitting[i].Site, fitting[i].fit().Tags[name])
 				break
 			}
 		}
 	}
 }
+
+func (a Answer) fit() *conform.Result { return cmp.Or(a.next, a.Result) }
 
 // departuresOf words those of one server's answers. One that both transports have is said once.
 func departuresOf(udp, tcp Answer) (all []report.Departure) {

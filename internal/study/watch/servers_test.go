@@ -97,3 +97,23 @@ func TestServersThatShowTheStepCrowdOutNoBrokenOne(t *testing.T) {
 		t.Errorf("the looks are %+v", looks)
 	}
 }
+
+func TestSitesThatShowTheNextStepAreHeldToEachOther(t *testing.T) {
+	f, served := watchingServers(t)
+	other, _ := watchingServers(t) // It has keys of its own, in the same shapes.
+	f.Tags, f.second = nil, 10*day+60
+	f.asActual(0, "1%")
+	for i := range served {
+		served[i].Store(f.second)
+	}
+	if looks := must.Have(f.Look(t.Context())).Looks; !looks[0].OnlyShows("publish") {
+		t.Errorf("sites that agree give %+v", looks)
+	}
+	listener := must.Have(zone.Listen(netip.MustParseAddrPort("127.0.0.1:0")))
+	t.Cleanup(func() { listener.Close() })
+	go func() { _ = other.Serve(t.Context(), listener, served[0].Load) }()
+	f.Servers[1].Address = listener.Address()
+	if looks := must.Have(f.Look(t.Context())).Looks; looks[0].OnlyShows("publish") {
+		t.Errorf("sites with different keys give %+v", looks)
+	}
+}
