@@ -351,3 +351,15 @@ func TestALaterSetValueErasesNoEarlierFailure(t *testing.T) {
 	}
 	known.Issue(t, wrong, cleared)
 }
+
+func TestUndatedCachesThatCannotHaveFailedLeaveTheirClientSound(t *testing.T) {
+	t.Parallel()
+	each := func(cells string) string { return "\na," + cells + "\nb," + cells + "\nc," + cells }
+	for day, anchors := range map[string]string{"50d": "K1", "60d": "K1 K2", "190d": "K1 K2"} {
+		pop := after(t, "id,software,anchors,upstream\nhome,dnsmasq,K1 K2,a b c"+each("powerdns,"+anchors+","),
+			"id,observed_at,software"+each(day+",unbound"))
+		if got := phasesOf(t, pop)[2]; got.Validates != 4 {
+			t.Errorf("with %s, replaced by %s, %d are unknown", anchors, day, got.Unknown)
+		}
+	}
+}

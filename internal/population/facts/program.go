@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/profile"
+	"halvard.example/rollcall/rfc5011"
 )
 
 // isReplaced reports whether a later fact is about another program than an earlier one. Another release is the same.
@@ -44,10 +45,28 @@ func (d *derivation) withUndatedProgram(dated []event) []event {
 		return dated
 	}
 	at := max(d.start, undated.Dates.Last())
-	if at >= dated[0].at || !d.mayDoMore(dated[0].Value, undated.Value) {
+	if at >= dated[0].at || !d.mayDoMore(dated[0].Value, undated.Value) || !d.mayLackSigner(dated[0].at) {
 		return dated
 	}
 	return slices.Insert(dated, 0, event{undated, at})
+}
+
+// mayLackSigner reports whether an image from before a date stops verifying, too soon after that to learn another key.
+func (d *derivation) mayLackSigner(by int64) bool {
+	lacks := func(stored string) bool {
+		image, plain := d.anchors(stored)
+		return !plain || !d.verifies(image, d.start) || !d.verifies(image, by+rfc5011.HoldDown+longestSilence)
+	}
+	hasOwn := false
+	for i := range d.facts {
+		if f := &d.facts[i]; f.isLook() && !f.isSignal() && f.Value != "" && (f.isOn("") || f.Dates.upTo(by-1) != "") {
+			if lacks(f.Value) {
+				return true
+			}
+			hasOwn = true
+		}
+	}
+	return !hasOwn && lacks("")
 }
 
 // mayDoMore reports whether some stored software may follow RFC 5011 or send signals, where another may not.
