@@ -97,11 +97,16 @@ func (m members) adopt(roster replica.Roster, err error) (config.Layout, error) 
 		return config.Layout{}, err
 	}
 	layout, err := m.home.Adopt(roster)
-	if err != nil && fault.KindOf(err) != fault.Internal { // It must not say that nothing was saved.
-		return layout, fault.Unavailablef("the folder could not follow the journal: %v", err).
-			WithFix("mend that, and repeat the command")
+	return layout, unfollowed(err)
+}
+
+// unfollowed words a folder's failure to note what the journal has saved. That must not say that nothing was.
+func unfollowed(err error) error {
+	if err == nil || fault.KindOf(err) == fault.Internal {
+		return err
 	}
-	return layout, err
+	return fault.Unavailablef("the folder could not follow the journal: %v", err).
+		WithFix("mend that, and repeat the command")
 }
 
 func (m members) change(ctx context.Context, change replica.Change) (replica.Roster, error) {

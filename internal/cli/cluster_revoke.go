@@ -56,7 +56,7 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 			if err != nil {
 				return err
 			}
-			return home.MarkRevoked(name, journal.KeysOf(all))
+			return unfollowed(home.MarkRevoked(name, journal.KeysOf(all)))
 		})
 		if err != nil || revoke.Role != string(pki.Replica) {
 			return err

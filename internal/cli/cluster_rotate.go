@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"slices"
@@ -35,7 +36,10 @@ The new ca.pem still verifies exports that were signed earlier. Both commands ar
 				if finish {
 					return a.finishRotation(ctx, home)
 				}
-				if err := asViewer(ctx, home, (*node.Client).CheckReleases); err != nil {
+				err := asViewer(ctx, home, func(c *node.Client, ctx context.Context) error {
+					return cmp.Or(c.CheckReleases(ctx), home.CheckCurrent(c.ShutOut(ctx)))
+				})
+				if err != nil {
 					return err
 				}
 				before := home.Authority()
@@ -70,7 +74,7 @@ func (a *app) finishRotation(ctx context.Context, home *folder.Folder) error {
 			if err != nil {
 				return err
 			}
-			return home.NoteRevoked(journal.KeysOf(all))
+			return unfollowed(home.NoteRevoked(journal.KeysOf(all)))
 		})
 	})
 	if err != nil {

@@ -87,6 +87,22 @@ func (f *Folder) Current() ([]string, error) {
 	}), nil
 }
 
+// CheckCurrent refuses if the folder takes a member for current that the journal has revoked or removed.
+func (f *Folder) CheckCurrent(revoked, removed []string) error {
+	names, err := f.Current()
+	for _, name := range names {
+		switch _, key, _ := f.certificate(name); {
+		case slices.Contains(removed, name):
+			return fault.Refusedf("this folder does not know that %s is removed", name).
+				WithFix("first repeat `rollcall cluster remove` for it")
+		case slices.Contains(revoked, key):
+			return fault.Refusedf("this folder does not know that %s is revoked", name).
+				WithFix("first repeat `rollcall cluster revoke` for it")
+		}
+	}
+	return err
+}
+
 // revokingMark, followed by a key, is in the authority's folder once that key's revocation has been sent.
 const revokingMark = ".revoking-"
 

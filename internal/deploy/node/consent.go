@@ -67,3 +67,10 @@ func (c *Client) Removed(ctx context.Context, name string) bool {
 	layout, _ := inquire(ctx, c.surveys, c.directory)
 	return slices.Contains(layout.Removed, name)
 }
+
+// ShutOut returns the keys that most replicas know to be revoked, and the nodes that they know to be removed.
+func (c *Client) ShutOut(ctx context.Context) (revoked, removed []string) {
+	layout, reports := inquire(ctx, c.surveys, c.directory)
+	replicas := reports[:len(layout.Replicas)]
+	return mostList(replicas, selfReport.revoked), mostList(replicas, selfReport.removed)
+}

@@ -99,18 +99,30 @@ func askAll(ctx context.Context, client *wire.Client, layout config.Layout) []se
 
 // dropRevoked takes a node for down, whatever it says, if a majority of the replicas lists its key.
 func dropRevoked(reports []selfReport, replicas int) {
-	listed := map[string]int{}
-	for _, report := range reports[:replicas] {
-		for _, key := range slices.Compact(slices.Sorted(slices.Values(report.Revoked))) {
-			listed[key]++
-		}
-	}
+	revoked := mostList(reports[:replicas], selfReport.revoked)
 	for i, report := range reports {
-		if report.Up && listed[report.witness.Key] > replicas/2 {
+		if report.Up && slices.Contains(revoked, report.witness.Key) {
 			reports[i] = selfReport{Node: report.down}
 			reports[i].Note(service.RevokedKey, revokedKey)
 		}
 	}
+}
+
+func (r selfReport) revoked() []string { return r.Revoked }
+func (r selfReport) removed() []string { return config.Announced(r.witness.Members).Removed }
+
+// mostList returns what is on the lists of a majority of the replicas.
+func mostList(replicas []selfReport, list func(selfReport) []string) (agreed []string) {
+	listed := map[string]int{}
+	for _, report := range replicas {
+		for _, item := range slices.Compact(slices.Sorted(slices.Values(list(report)))) {
+			listed[item]++
+			if listed[item] == len(replicas)/2+1 {
+				agreed = append(agreed, item)
+			}
+		}
+	}
+	return agreed
 }
 
 func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string) selfReport {

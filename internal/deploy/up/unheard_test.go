@@ -3,6 +3,7 @@ package up_test
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -73,5 +74,24 @@ func TestNoRotationBeginsBeforeTheFolderHasHeardOfARemoval(t *testing.T) {
 	must.Have(0, os.Rename(obstacle+".aside", obstacle))
 	expectMessage(t, 3, "cut short", "cluster", "rotate", dir)
 	start(t, "cluster", "remove", dir, "coordinator-2").expect(t, 0)
+	start(t, "cluster", "rotate", dir).expect(t, 0)
+}
+
+func TestAFolderThatMissedARevocationRotatesNothing(t *testing.T) {
+	t.Parallel()
+	dir, backup := t.TempDir(), t.TempDir()
+	startUp(t, dir, "--replicas=3").healthy(t)
+	start(t, "cluster", "issue", dir, "alice", "--role=operator").expect(t, 0)
+	copyKeys := func(from, to string) {
+		for _, part := range []string{"authority", "members"} {
+			must.Have(0, os.RemoveAll(filepath.Join(to, part)))
+			must.Have(0, exec.Command("cp", "-a", filepath.Join(from, part), to).Run())
+		}
+	}
+	copyKeys(dir, backup)
+	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
+	copyKeys(backup, dir)
+	expectMessage(t, 3, "alice is revoked", "cluster", "rotate", dir)
+	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
 	start(t, "cluster", "rotate", dir).expect(t, 0)
 }

@@ -10,6 +10,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -116,12 +117,20 @@ func LoadAuthority(dir string) (*Authority, error) {
 		return nil, err
 	}
 	for i, authority := range all[:len(all)-1] {
-		endorsement, err := os.ReadFile(endorsementFile(dir, authority))
-		if i > 0 && errors.Is(err, os.ErrNotExist) { // No member needs it, and it can never be made again.
+		file := endorsementFile(dir, authority)
+		endorsement, err := os.ReadFile(file)
+		if err != nil && (i == 0 || !errors.Is(err, os.ErrNotExist)) {
+			return nil, err
+		}
+		cert, err := x509.ParseCertificate(endorsement)
+		if err == nil {
+			err = cert.CheckSignatureFrom(all[i+1])
+		}
+		if err != nil && i > 0 { // No member needs it, and it can never be made again.
 			break
 		}
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%s: %w", file, err)
 		}
 		a.endorsements = append(a.endorsements, endorsement)
 	}

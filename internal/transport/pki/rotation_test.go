@@ -82,3 +82,20 @@ func TestAnAuthorityNeedsOnlyItsLatestEndorsement(t *testing.T) {
 		t.Error("it loads without the latest one")
 	}
 }
+
+func TestADamagedEndorsementGoesIntoNoChain(t *testing.T) {
+	peer, second := pki.Peer{Name: "replica-1", Role: pki.Replica}, must.Have(must.Have(pki.NewAuthority()).Successor())
+	third := must.Have(second.Successor())
+	for _, kept := range []int64{0, 1, 200} {
+		dir := t.TempDir()
+		must.Have(0, third.Save(dir))
+		must.Have(0, os.Truncate(filepath.Join(dir, "endorsements", second.KeyID()), kept))
+		if !accepts(must.Have(second.Issue(peer)), must.Have(must.Have(pki.LoadAuthority(dir)).Issue(peer))) {
+			t.Errorf("with %d bytes of the earlier one, it issues nothing that the last members accept", kept)
+		}
+		must.Have(0, os.Truncate(filepath.Join(dir, "endorsements", third.KeyID()), kept))
+		if _, err := pki.LoadAuthority(dir); err == nil {
+			t.Errorf("it loads with %d bytes of the latest one", kept)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# A folder that had missed a revocation gave that member a new key
+
+Found by: a black-box test of a fix.
+
+**How it showed.** After the authority's folder came back from a backup, `rotate` gave a revoked operator a working key. So it did to a removed node, if the folder had been unwritable during the removal. A revocation that the folder could not note exited 2, as if nothing were saved.
+
+**Cause.** A rotation went by the folder alone.
+
+**Fix.** It first asks the replicas, and refuses if most of them know of a revocation or removal that the folder does not. One replica's word is not enough, or a stolen key could hold up its own replacement. Every failure to follow the journal exits 4.
+
+**Test.** `TestAFolderThatMissedARevocationRotatesNothing`. The removal and the exit code were seen only in scripted cases, which need another user.
+
+**Cost.** A rotation while most replicas are down still goes by the folder alone.
