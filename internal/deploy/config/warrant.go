@@ -2,14 +2,17 @@ package config
 
 import (
 	"encoding/json"
+	"path/filepath"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/atomicfile"
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
-// A warrant is the authority's signed word on who the replicas are after a change. By it, a member that reaches
-// only one of them knows whose majority to ask, although that one's key might be revoked.
+// A warrant is the authority's signed word on who the replicas are after a change or a recovery. By it, a member that
+// reaches only one of them knows whose majority to ask, although that one's key might be revoked.
 type warrant struct {
 	Era      int      `json:"era"`
 	Changes  uint64   `json:"replicas_as_of"`
@@ -29,8 +32,37 @@ func (l Layout) Warrant(admin *pki.Identity, change replica.Change) (string, err
 	if change.Add.Part == replica.Learner {
 		w.Replicas = append(w.Replicas, change.Add.Name)
 	}
+	return w.signedBy(admin)
+}
+
+func (w warrant) signedBy(admin *pki.Identity) (string, error) {
 	payload, _ := json.Marshal(w) // Strings and numbers cannot fail.
 	return admin.Sign(payload)
+}
+
+// eraWarrantFile, beside a replica's certificate, holds the warrant of a recovery. Those of changes are in the journal.
+const eraWarrantFile = "warrant"
+
+// SaveEraWarrant signs the replicas with which l begins an era, and puts that into the folder of one.
+func (l Layout) SaveEraWarrant(admin *pki.Identity, dir string) error {
+	signed, err := l.warrant().signedBy(admin)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(filepath.Join(dir, eraWarrantFile), []byte(signed))
+}
+
+// EraWarrant returns what [Layout.SaveEraWarrant] left. A damaged one counts as none.
+func (m *Member) EraWarrant() string {
+	const most = 16 << 10 // It travels in a header.
+	signed, err := input.ReadFile(filepath.Join(m.Home, eraWarrantFile), most)
+	if m.Home == "" || err != nil {
+		return ""
+	}
+	if _, _, err := m.Identity.Verify(string(signed)); err != nil {
+		return ""
+	}
+	return string(signed)
 }
 
 // covers reports whether a layout differs at most by the votes that the journal gives by itself.

@@ -228,8 +228,15 @@ func (f *Folder) reissueReplicas(s state, revoked []string) error {
 	if err := f.NoteRevoked(revoked); err != nil {
 		return err
 	}
+	admin, err := f.authority.Issue(pki.Peer{Name: string(pki.Admin), Role: pki.Admin})
+	if err != nil {
+		return err
+	}
 	for _, node := range s.Replicas {
 		if err := f.issue(pki.Peer{Name: node.Name, Role: pki.Replica}); err != nil {
+			return err
+		}
+		if err := s.SaveEraWarrant(admin, f.Path("members", node.Name)); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -42,12 +43,33 @@ func Salvage(dir, scratch string, leftOut func(error)) (*Folder, error) {
 	for _, node := range s.Replicas {
 		survivor, unreadable := replica.Inspect(f.Data(node.Name))
 		if unreadable == nil {
-			f.authority, err = pki.NewNamedAuthority(survivor.Cluster)
-			return f, err
+			return f, f.standIn(original, s, survivor.Cluster)
 		}
 		err = cmp.Or(err, unreadable)
 	}
 	return nil, err
+}
+
+// standIn takes the cluster's name, and the marks that keep replicas with empty disks from beginning a new history.
+func (f *Folder) standIn(original *Folder, s state, cluster string) (err error) {
+	f.authority, err = pki.NewNamedAuthority(cluster)
+	if err != nil {
+		return err
+	}
+	for _, node := range s.Replicas {
+		copied, err := f.Admit(pki.Peer{Name: node.Name, Role: pki.Replica})
+		if err != nil {
+			return err
+		}
+		member := config.Member{Identity: copied.Identity, Home: original.Path("members", node.Name)}
+		if !member.Founded() {
+			continue
+		}
+		if err := cmp.Or(os.MkdirAll(copied.Home, 0o700), copied.NoteFounded()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // copyReplicas leaves out the damaged files if the sound ones are a majority, from which the others catch up.

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -76,4 +79,20 @@ func TestAReplicaKeepsTheAddressesOfRemovedOnesInItsClusterFile(t *testing.T) {
 	if urls := replicaURLs(layoutOf(1, "1234"), layoutOf(9, "456")); len(urls) != 6 {
 		t.Errorf("it can call only %v", urls)
 	}
+}
+
+func TestAWorkerFindsAMovedMajorityThroughTheReplicaThatStayed(t *testing.T) {
+	own, told := layoutOf(0, "123"), layoutOf(0, "123")
+	for i, node := range []*config.Endpoint{&told.Replicas[0], &told.Replicas[1], &told.Coordinators[0]} {
+		node.Address, node.Moves = fmt.Sprint("moved:", i+1), 1
+	}
+	j := majorityJury(&config.Member{Identity: wiretest.New(t).Identity("worker", pki.Worker), Layout: own})
+	defer j.dismiss()
+	stayed := own.Replicas[2]
+	h := hearing{jury: j, heard: map[string]testimony{
+		stayed.Address: j.weigh(testimony{Witness: wire.Witness{Name: stayed.Name, Members: told.Announcement("")}}),
+	}}
+	finds := slices.Contains(h.addresses(), "moved:1") || slices.Contains(j.relays(), stayed.Address)
+	stranded := errors.New("it asks neither at the new addresses nor through that replica")
+	known.Issue(t, map[bool]error{false: stranded}[finds], stranded)
 }

@@ -32,6 +32,7 @@ type replicaPart struct {
 	peers            *peerCheck
 	computing        hearsay
 	directory        *config.Directory
+	eraWarrant       string
 	noteFounded      func()
 	marked           atomic.Bool
 	pulsing          *config.Member // nil if no start has to listen
@@ -67,6 +68,7 @@ func newReplica(f *frame) (part, error) {
 	r := &replicaPart{
 		log:         log,
 		directory:   f.Directory(),
+		eraWarrant:  f.EraWarrant(),
 		embedded:    f.Embedded,
 		noteFounded: foundedNoter(f),
 		pulsing:     pulsing,
@@ -185,7 +187,7 @@ func (r *replicaPart) announcement() string {
 	if !r.marked.Load() { // Every client asks for this before its first write.
 		r.keepMark()
 	}
-	return r.directory.Layout().Announcement(r.log.Roster().Warrant)
+	return r.directory.Layout().Announcement(cmp.Or(r.log.Roster().Warrant, r.eraWarrant))
 }
 
 func (r *replicaPart) run(ctx context.Context) error {
