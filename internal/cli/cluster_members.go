@@ -97,13 +97,16 @@ func (m members) adopt(roster replica.Roster, err error) (config.Layout, error) 
 		return config.Layout{}, err
 	}
 	layout, err := m.home.Adopt(roster)
-	return layout, unfollowed(err)
+	if fault.KindOf(err) != fault.Internal {
+		err = unfollowed(err)
+	}
+	return layout, err
 }
 
 // unfollowed words a folder's failure to note what the journal has saved. That must not say that nothing was.
 func unfollowed(err error) error {
-	if err == nil || fault.KindOf(err) == fault.Internal {
-		return err
+	if err == nil {
+		return nil
 	}
 	return fault.Unavailablef("the folder could not follow the journal: %v", err).
 		WithFix("mend that, and repeat the command")
