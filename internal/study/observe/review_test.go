@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/observe"
@@ -353,4 +354,26 @@ func TestALagThatCarriedALackGivesWayWithIt(t *testing.T) {
 		err = errOrder
 	}
 	known.Issue(t, err, errOrder)
+}
+
+func TestALagStaysIfTheDecisionsDoNotCountItsStuckResolver(t *testing.T) {
+	const manual = "id,updates\nbank,manual\n"
+	for name, c := range map[string]struct{ except, bank string }{
+		"a refresh":         {bank: "id,updates,anchor_refresh,restarts\nbank,manual,at_start,2027-06-14T00:00:00Z\n"},
+		"a repair":          {bank: "id,updates,repair_after\nbank,manual,20d\n"},
+		"an excepted cause": {except: "stale-anchor", bank: manual},
+	} {
+		r := newNamed(t, "bank,50000\n")
+		if c.except != "" {
+			p := *must.Have(jobs.Plan(t.Context(), r.Store, r.Compute(t, "r").Plan))
+			limits := *p.Limits
+			limits.Except, p.Limits = []string{c.except}, &limits
+			r.amend(service.AmendRequest{Plan: must.Have(p.MarshalJSON())})
+		}
+		r.save(june(10, "bank 1"))
+		updating(c.bank)(r)
+		if got := r.objections(); !strings.Contains(got, "lag the forecast") {
+			t.Errorf("with %s: %q", name, got)
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
+	"halvard.example/rollcall/verdict"
 )
 
 // A few large resolvers can make a lag by themselves, and no sample of other sources says whether they are mended.
@@ -149,12 +150,20 @@ func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolve
 }
 
 // isStuckWithout reports whether a resolver is forecast to validate on a day without some keys, and never to get them.
+// That takes a lag's place only if the decisions count it, so never while they are a go.
 func (c *comparing) isStuckWithout(keys keyset.Keys, l life, day int) bool {
+	p := c.run.Job.Plan()
+	if keys == 0 || c.run.IsGoFrom(c.run.Saved) ||
+		p.Limits != nil && slices.Contains(p.Limits.Except, verdict.StaleAnchor.String()) {
+		return false
+	}
 	mayGetThem := func(b population.Behaviour) bool {
-		return b.At(c.run.Job.Plan().End).Updates != population.Manual || len(b.Installs)+len(b.Mends) > 0
+		last := b.At(p.End)
+		return last.Updates != population.Manual || last.AnchorRefresh != population.AnchorRefresh{} ||
+			last.RepairAfter > 0 || len(b.Installs)+len(b.Mends) > 0
 	}
 	held := l.during(c.second(day), c.second(day+1), c.known, false).ever
-	return keys != 0 && held != 0 && held&keys == 0 && !slices.ContainsFunc(l.Behaviours, mayGetThem)
+	return held != 0 && held&keys == 0 && !slices.ContainsFunc(l.Behaviours, mayGetThem)
 }
 
 // needsNoExcuse reports whether the kept signals that made a witness's lag show every needed key after all, as they do
