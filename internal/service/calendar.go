@@ -9,53 +9,96 @@ import (
 // A plan's calendar is the dates of its ZSKs, faults and outages. Steps are laid between those, so the calendar from
 // before a postponement says nothing about the steps' dates after it.
 
-// reschedules reports whether an amendment moved both a step and the calendar.
-func reschedules(was, is *plan.Plan) bool {
-	return movesAny(was.Steps, is) && withCalendar(was, is).SpelledOut().Hash() != was.SpelledOut().Hash()
+// A rescheduling is an amendment that moved both a step and the calendar.
+type rescheduling struct{ from, to *plan.Plan }
+
+func reschedules(from, to *plan.Plan) bool {
+	r := rescheduling{from, to}
+	return slices.ContainsFunc(from.Steps, r.moves) && r.appliedTo(from).SpelledOut().Hash() != from.SpelledOut().Hash()
 }
 
-func movesAny(steps []plan.Step, is *plan.Plan) bool {
-	return slices.ContainsFunc(steps, func(step plan.Step) bool {
-		i := is.StepIndex(step.ID)
-		return i >= 0 && is.Steps[i].At != step.At
-	})
+func (r rescheduling) moves(step plan.Step) bool {
+	i := r.to.StepIndex(step.ID)
+	return i >= 0 && r.to.Steps[i].At != step.At
 }
 
-// withCalendar returns a plan with another's dates for what both have.
-func withCalendar(was, dated *plan.Plan) *plan.Plan {
+// withAndWithout returns an earlier plan with the reschedulings since, of which the last comes first, and without them.
+// There is no way back to the old dates of some steps once another has been saved on its new one.
+func withAndWithout(since []rescheduling, was, is *plan.Plan, saved int) []plan.Plan {
+	moved, unmoved := was, *is
+	for _, r := range slices.Backward(since) {
+		moved = r.appliedTo(moved)
+	}
+	unmoved.Steps = slices.Clone(is.Steps)
+	var movedSaved, movedUnsaved bool
+	for _, r := range since {
+		for _, step := range r.from.Steps {
+			switch i := is.StepIndex(step.ID); {
+			case i < 0 || !r.moves(step):
+			case i < saved:
+				movedSaved = true
+			default:
+				unmoved.Steps[i].At, movedUnsaved = step.At, true
+			}
+		}
+	}
+	plans := []plan.Plan{onPresentDates(moved, is, saved)}
+	if movedSaved && movedUnsaved {
+		return plans
+	}
+	return append(plans, onPresentDates(was, &unmoved, saved))
+}
+
+// appliedTo moves each date of a plan's calendar as far as the rescheduling did, and so repeats no other amendment.
+func (r rescheduling) appliedTo(was *plan.Plan) *plan.Plan {
 	p := *was
-	p.Zone.ZSK = redated(was.Zone.ZSK, dated.Zone.ZSK, func(s *plan.Series, to plan.Series) {
-		s.From, s.Until = to.From, to.Until
-		s.PublishedFrom, s.PublishedUntil = to.PublishedFrom, to.PublishedUntil
-		s.FirstRoll, s.RollEvery = to.FirstRoll, to.RollEvery
-		s.Rolls = to.Rolls
-	})
-	p.Zone.Faults = redated(was.Zone.Faults, dated.Zone.Faults, func(f *plan.Fault, to plan.Fault) { f.From = to.From })
-	p.Sites = redated(was.Sites, dated.Sites, func(s *plan.Site, to plan.Site) {
-		s.Outages = redated(s.Outages, to.Outages, func(o *plan.Outage, to plan.Outage) { o.From = to.From })
+	p.Zone.ZSK = redated(p.Zone.ZSK, r.from.Zone.ZSK, r.to.Zone.ZSK, moveSeries)
+	p.Zone.Faults = redated(p.Zone.Faults, r.from.Zone.Faults, r.to.Zone.Faults,
+		func(f *plan.Fault, from, to plan.Fault) { f.From += to.From - from.From })
+	p.Sites = redated(p.Sites, r.from.Sites, r.to.Sites, func(s *plan.Site, from, to plan.Site) {
+		s.Outages = redated(s.Outages, from.Outages, to.Outages,
+			func(o *plan.Outage, from, to plan.Outage) { o.From += to.From - from.From })
 	})
 	return &p
 }
 
-// redated leaves a list as it is unless the other is as long.
-func redated[T any](list, dated []T, move func(*T, T)) []T {
-	if len(list) == len(dated) {
+// redated leaves a list as it is unless the others are as long.
+func redated[T any](list, from, to []T, move func(_ *T, from, to T)) []T {
+	if len(list) == len(from) && len(list) == len(to) {
 		list = slices.Clone(list)
 		for i := range list {
-			move(&list[i], dated[i])
+			move(&list[i], from[i], to[i])
 		}
 	}
 	return list
 }
 
-// onDatesOf returns a plan whose unsaved steps have an earlier one's dates.
-func onDatesOf(was, is *plan.Plan, saved int) *plan.Plan {
-	p := *is
-	p.Steps = slices.Clone(is.Steps)
-	for _, step := range was.Steps {
-		if i := is.StepIndex(step.ID); i >= saved {
-			p.Steps[i].At = step.At
-		}
+func moveSeries(s *plan.Series, from, to plan.Series) {
+	s.From, s.Until = movedBound(s.From, from.From, to.From), movedBound(s.Until, from.Until, to.Until)
+	s.PublishedFrom = movedBound(s.PublishedFrom, from.PublishedFrom, to.PublishedFrom)
+	s.PublishedUntil = movedBound(s.PublishedUntil, from.PublishedUntil, to.PublishedUntil)
+	if s.RollEvery == from.RollEvery {
+		s.FirstRoll, s.RollEvery = s.FirstRoll+to.FirstRoll-from.FirstRoll, to.RollEvery
 	}
-	return &p
+	if slices.EqualFunc(s.Rolls, from.Rolls, func(a, b plan.Roll) bool { return a.At == b.At }) &&
+		len(s.Rolls) != len(to.Rolls) {
+		s.Rolls = to.Rolls
+		return
+	}
+	s.Rolls = redated(s.Rolls, from.Rolls, to.Rolls, func(r *plan.Roll, from, to plan.Roll) {
+		r.At += to.At - from.At
+		r.From += to.From - from.From
+		r.Until += to.Until - from.Until
+	})
+}
+
+func movedBound(at, from, to *int64) *int64 {
+	switch {
+	case (at == nil) != (from == nil):
+		return at
+	case at == nil || to == nil:
+		return to
+	}
+	moved := *at + *to - *from
+	return &moved
 }

@@ -141,38 +141,34 @@ func unlessImpossible(err error) error {
 func (h *hindsight) recallPlans(ctx context.Context, before []journal.Entry) error {
 	h.plans = []*plan.Plan{h.present.plan}
 	is, passed := h.present.plan, false
-	read, tried := map[string]bool{h.run.Plan: true}, map[string]bool{is.SpelledOut().Hash(): true}
+	read, tried := h.run.Plan, map[string]bool{is.SpelledOut().Hash(): true}
 	add := func(other plan.Plan, was *plan.Plan) {
 		other.End = max(was.End, is.End)
 		if p, err := other.Validated(); err == nil && !tried[p.SpelledOut().Hash()] {
 			h.plans, tried[p.SpelledOut().Hash()] = append(h.plans, p), true
 		}
 	}
-	var rescheduled *plan.Plan
+	var since []rescheduling
 	next := is
 	for _, entry := range slices.Backward(before) {
 		passed = passed || entry.Kind == journal.KindStep && entry.Step == h.run.Phases[h.run.LastIrreversible()].Step
-		if read[entry.Plan] || entry.Seq < h.run.TermsSince {
+		if entry.Plan == read || entry.Seq < h.run.TermsSince {
 			continue
 		}
-		read[entry.Plan] = true
+		read = entry.Plan
 		was, err := jobs.Plan(ctx, h.store, entry.Plan)
 		if err != nil {
 			return err
 		}
-		if rescheduled == nil && reschedules(was, next) {
-			rescheduled = next
-		}
-		switch {
-		case passed:
+		if passed {
 			add(*is, was)
-		case rescheduled == nil:
-			add(onPresentDates(was, is, h.run.Saved), was)
-		default:
-			add(onPresentDates(withCalendar(was, rescheduled), is, h.run.Saved), was)
-			if !movesAny(was.Steps[:min(len(was.Steps), h.run.Saved)], rescheduled) {
-				add(onPresentDates(was, onDatesOf(was, is, h.run.Saved), h.run.Saved), was)
-			}
+			continue
+		}
+		if reschedules(was, next) {
+			since = append(since, rescheduling{was, next})
+		}
+		for _, other := range withAndWithout(since, was, is, h.run.Saved) {
+			add(other, was)
 		}
 		next = was
 	}

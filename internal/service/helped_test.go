@@ -8,10 +8,12 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
 )
 
 func TestAnAmendmentThatMakesUpForLaterNewsNeedsAReason(t *testing.T) {
@@ -201,9 +203,8 @@ func TestAWholePopulationNeedsAReasonJustIfTheGoNeedsIt(t *testing.T) {
 	}
 }
 
-func TestStepsAreNotJudgedAmongTheRollsFromBeforeTheirPostponement(t *testing.T) {
-	scheduled := func(revoke int, rolls string) string {
-		return fmt.Sprintf(`name: p
+func scheduled(revoke, remove int, rolls string) string {
+	return fmt.Sprintf(`name: p
 start: 2027-04-01
 end: 250d
 keys: {K1: {algorithm: RSASHA256, bits: 1536}, K2: {algorithm: RSASHA256, bits: 1536}}
@@ -211,11 +212,13 @@ zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algori
 initial: {publish: [K1], sign: [K1]}
 limits: {users_failing: 1%%}
 steps: [{id: publish, at: 10d, publish: [K2]}, {id: switch, at: 60d, sign: [K2]},
-  {id: revoke, at: %dd, revoke: [K1]}, {id: remove, at: %dd, remove: [K1]}]`, rolls, revoke, revoke+60)
-	}
+  {id: revoke, at: %dd, revoke: [K1]}, {id: remove, at: %dd, remove: [K1]}]`, rolls, revoke, remove)
+}
+
+func TestStepsAreNotJudgedAmongTheRollsFromBeforeTheirPostponement(t *testing.T) {
 	for rolls, helps := range map[string]bool{"[80d, 180d]": false, "[80d, 140d]": true} {
-		g := newGuarded(t, scheduled(100, rolls), "id,users\nisp,9000\nbank,700\n")
-		g.amend(service.AmendRequest{Plan: text(scheduled(130, "[110d, 210d]"))})
+		g := newGuarded(t, scheduled(100, 160, rolls), "id,users\nisp,9000\nbank,700\n")
+		g.amend(service.AmendRequest{Plan: text(scheduled(130, 190, "[110d, 210d]"))})
 		if run := g.update("id,software,tcp\nbank,unbound,false\n"); !run.IsGoFrom(0) || (g.objections() != "") != helps {
 			t.Errorf("with the first rolls at %s: %q", rolls, g.objections())
 		}
@@ -234,6 +237,37 @@ func TestCapacityThatComesBeforeItsStormNeedsAReason(t *testing.T) {
 		g.amend(service.AmendRequest{Plan: text(fmt.Sprintf(sites, 20000) + limitedPlan)})
 		if run := g.update(boxes); !run.IsGoFrom(0) || run.Turned != nil || (g.objections() != "") != needed {
 			t.Errorf("after a capacity of %d: %q", udp, g.objections())
+		}
+	}
+}
+
+func TestAPostponementRevivesNoDateThatAnExemptOneReplaced(t *testing.T) {
+	g := newGuarded(t, scheduled(100, 160, "[103d, 200d]"), "id,users\nisp,9000\nbank,700\n")
+	g.amend(service.AmendRequest{Plan: text(scheduled(125, 160, "[103d, 200d]"))})
+	g.update("id,software,tcp\nbank,unbound,false\n")
+	g.amend(service.AmendRequest{Plan: text(scheduled(135, 170, "[103d, 210d]"))})
+	if got := g.objections(); got != "" {
+		t.Error(got)
+	}
+}
+
+func TestAPostponementHidesNoRollThatWasMovedBeforeIt(t *testing.T) {
+	for _, rolls := range []string{"[90d, 207d]", "[91d, 207d]", "[90d, 207d, 235d]"} {
+		late := func(plan string) string { return strings.Replace(plan, "at: 60d", "at: 61d", 1) }
+		c := servicetest.New()
+		c.Store.Now = func() time.Time { return planDay(78) }
+		g := guarded{c, t}
+		must.Have(c.Rehearse(t.Context(), service.RehearseRequest{
+			Run: "real", Plan: text(late(scheduled(120, 160, "[130d, 200d]"))), Actual: true,
+			Population: inventory("id,users\nisp,9000\nbank,700\n"),
+		}))
+		g.amend(service.AmendRequest{Plan: text(late(scheduled(120, 160, "[90d, 200d]")))})
+		must.Have(c.Step(t.Context(), performed("publish", 10)))
+		must.Have(c.Step(t.Context(), performed("switch", 60)))
+		g.update("id,software,tcp\nbank,unbound,false\n")
+		run := g.amend(service.AmendRequest{Plan: text(scheduled(120, 167, rolls))})
+		if got := g.objections(); !run.IsGoFrom(0) || !strings.Contains(got, "into a go") {
+			t.Errorf("with the last rolls at %s: %q", rolls, got)
 		}
 	}
 }

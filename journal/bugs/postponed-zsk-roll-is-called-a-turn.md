@@ -10,4 +10,4 @@ Found by: a tester of the clients.
 
 **Test.** `TestStepsAreNotJudgedAmongTheRollsFromBeforeTheirPostponement`.
 
-**Cost.** The old dates are not tried once a step that was moved has been saved.
+**Cost.** The old dates are not tried while only some of the moved steps have been saved.
