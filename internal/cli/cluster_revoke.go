@@ -53,6 +53,9 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 		}
 		err = home.Revoking(revoke, func() (err error) {
 			all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
+			if err == nil && revoke.Role == string(pki.Coordinator) { // Its removal may have been cut short.
+				err = unfollowed(members{client, home}.catchUp(ctx))
+			}
 			if err != nil {
 				return err
 			}
@@ -98,12 +101,21 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 		if err := checkOtherVoters(ctx, m.home, revoke.Member); err != nil {
 			return revoke, err
 		}
-		_, err = m.adopt(m.Roster(ctx))
+		err = m.catchUp(ctx)
 	}
-	if err != nil && fault.KindOf(err) != fault.NotFound { // A release without changes of members lacks the route.
+	if err != nil {
 		return revoke, err
 	}
 	return m.home.Revocation(revoke.Member)
+}
+
+// catchUp has the folder adopt the journal's members.
+func (m members) catchUp(ctx context.Context) error {
+	_, err := m.adopt(m.Roster(ctx))
+	if fault.KindOf(err) == fault.NotFound { // A release without changes of members lacks the route.
+		return nil
+	}
+	return err
 }
 
 func checkOtherVoters(ctx context.Context, home *folder.Folder, spared string) error {

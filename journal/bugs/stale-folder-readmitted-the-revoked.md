@@ -6,8 +6,8 @@ Found by: a black-box test of a fix.
 
 **Cause.** A rotation went by the folder alone.
 
-**Fix.** It first asks the replicas, and refuses if most of them know of a revocation or removal that the folder does not. One replica's word is not enough, or a stolen key could hold up its own replacement. Every failure to follow the journal exits 4.
+**Fix.** It first asks the replicas, and refuses if most of them know of a revocation or removal that the folder does not. One replica's word is not enough, or a stolen key could hold up its own replacement. `revoke` of a coordinator also brings the folder's members up to date, so that `issue` cannot put a removed one back to work. Every failure to follow the journal exits 4.
 
-**Test.** `TestAFolderThatMissedARevocationRotatesNothing`. The removal and the exit code were seen only in scripted cases, which need another user.
+**Test.** `TestAFolderThatMissedARevocationRotatesNothing`, `TestARevocationTellsTheFolderOfARemovalThatItMissed`. The exit code was seen only in a scripted case, which needs another user.
 
 **Cost.** A rotation while most replicas are down still goes by the folder alone.

@@ -60,6 +60,26 @@ func TestARecoveryKeepsARemovalOfWhichTheFolderNeverHeard(t *testing.T) {
 	start(t, "runs", startUp(t, dir).flag).expect(t, 0)
 }
 
+func TestARevocationTellsTheFolderOfARemovalThatItMissed(t *testing.T) {
+	t.Parallel()
+	dir, backup := t.TempDir(), t.TempDir()
+	c := startUp(t, dir, "--replicas=3", "--coordinators=2")
+	c.healthy(t)
+	c.stop(syscall.SIGTERM)
+	copyAuthority(dir, backup)
+	start(t, "cluster", "remove", dir, "coordinator-2").expect(t, 0)
+	copyAuthority(backup, dir)
+	start(t, "cluster", "revoke", dir, "coordinator-2").expect(t, 0)
+	expectMessage(t, 3, "removed", "cluster", "issue", dir, "coordinator-2")
+}
+
+func copyAuthority(from, to string) {
+	for _, part := range []string{"authority", "members", "layout.json"} {
+		must.Have(0, os.RemoveAll(filepath.Join(to, part)))
+		must.Have(0, exec.Command("cp", "-a", filepath.Join(from, part), to).Run())
+	}
+}
+
 func TestNoRotationBeginsBeforeTheFolderHasHeardOfARemoval(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -80,17 +100,14 @@ func TestNoRotationBeginsBeforeTheFolderHasHeardOfARemoval(t *testing.T) {
 func TestAFolderThatMissedARevocationRotatesNothing(t *testing.T) {
 	t.Parallel()
 	dir, backup := t.TempDir(), t.TempDir()
-	startUp(t, dir, "--replicas=3").healthy(t)
+	c := startUp(t, dir, "--replicas=3")
+	c.healthy(t)
 	start(t, "cluster", "issue", dir, "alice", "--role=operator").expect(t, 0)
-	copyKeys := func(from, to string) {
-		for _, part := range []string{"authority", "members"} {
-			must.Have(0, os.RemoveAll(filepath.Join(to, part)))
-			must.Have(0, exec.Command("cp", "-a", filepath.Join(from, part), to).Run())
-		}
-	}
-	copyKeys(dir, backup)
+	copyAuthority(dir, backup)
 	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
-	copyKeys(backup, dir)
+	c.stop(syscall.SIGTERM)
+	copyAuthority(backup, dir)
+	startUp(t, dir).healthy(t)
 	expectMessage(t, 3, "alice is revoked", "cluster", "rotate", dir)
 	start(t, "cluster", "revoke", dir, "alice").expect(t, 0)
 	start(t, "cluster", "rotate", dir).expect(t, 0)
