@@ -25,6 +25,9 @@ func TestAnUpdatedRosterHasTheFirstDateOfItsFiles(t *testing.T) {
 		{"id,anchors,observed_at\nbank,K1,-20d"},
 		{"id,restarts\nbank,at -90d", "id,restarts\nbank,at 40d"},
 		{"id,born\nbank,-90d", "-id,born\nbank,-90d"},
+		{"id,software\nbank,dnsmasq", "id,software,observed_at\nbank,bind,120d"},
+		{"id,tcp\nbank,false", "id,tcp,observed_at\nbank,true,120d"},
+		{"id,tcp,source,observed_at\nnew,true,traffic,5d"},
 	} {
 		p, r := updated(t, updates...)
 		fresh := bind(p, must.Have(population.Combine(must.Have(r.Files(t.Context()))...)))

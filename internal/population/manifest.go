@@ -85,7 +85,7 @@ type Chunk struct {
 	Stored *int `json:"stored,omitempty"`
 	// Relisted is set once a row may have joined or left, or got another group, owner or users.
 	Relisted bool `json:"relisted,omitempty"`
-	// Earliest bounds the rows' times. It is nil in the manifests of releases up to model 4.
+	// Earliest bounds the rows' times. It says nothing of derived rows, and is nil in releases up to model 4.
 	Earliest *value.Earliest `json:"earliest,omitempty"`
 }
 

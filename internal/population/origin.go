@@ -50,42 +50,28 @@ func isDerived(c Chunk) bool { return (&part{chunk: &c}).needsDeriving() }
 // derivedDates keeps the last answers of firstDerivedDate, since one write binds its population several times.
 var derivedDates = memo.New[string, int64](64)
 
-// firstDerivedDate lowers a date to the earliest time in the rows that are derived from facts. The manifest only bounds
-// those times, since a fact may be outranked or leave no date in its row. All timers are drawn from the first date, so
-// it must be the very one that the rows would give if they were written out.
+// firstDerivedDate lowers a date to the earliest time in the rows that are derived from facts. All timers are drawn
+// from the first date, so it must be the very one that the rows would give if they were written out. Only the rows can
+// tell that: a fact may leave no date in its row, and a row may have a date that no fact gives.
 func (r *Roster) firstDerivedDate(first int64) (int64, error) {
-	var chunks []int
-	bounds := make([]int64, len(r.manifest.Inventory))
-	for i, c := range r.manifest.Inventory {
-		bounds[i] = keyset.Always
-		if c.Earliest != nil {
-			bounds[i] = r.world.Outline().EarliestDerived(c.Earliest.After(r.start), c.Signals)
-		}
-		if isDerived(c) && bounds[i] < first {
-			chunks = append(chunks, i)
-		}
-	}
-	if len(chunks) == 0 {
+	inventory := r.manifest.Inventory
+	if !slices.ContainsFunc(inventory, isDerived) {
 		return first, nil
 	}
-	slices.SortStableFunc(chunks, func(a, b int) int { return cmp.Compare(bounds[a], bounds[b]) })
 	key := fmt.Sprintf("%x %#v %d", r.manifest.Hash(), r.world.Outline(), first)
 	return derivedDates.Get(key, func() (int64, error) {
-		for atOnce := 1; len(chunks) > 0 && bounds[chunks[0]] < first; atOnce *= 4 { // Often the first settles it.
-			found := make([]int64, min(atOnce, len(chunks)))
-			err := parallel.Try(len(found), func(i int) error {
-				t, err := r.openInventory(chunks[i])
-				if err == nil {
-					found[i] = earliestIn(t.columns).After(r.start)
-				}
-				return err
-			})
-			if err != nil {
-				return 0, err
+		found := slices.Repeat([]int64{first}, len(inventory))
+		err := parallel.Try(len(inventory), func(i int) error {
+			if !isDerived(inventory[i]) {
+				return nil
 			}
-			first, chunks = min(first, slices.Min(found)), chunks[len(found):]
-		}
-		return first, nil
+			t, err := r.openInventory(i)
+			if err == nil {
+				found[i] = min(first, earliestIn(t.columns).After(r.start))
+			}
+			return err
+		})
+		return slices.Min(found), err
 	})
 }
 

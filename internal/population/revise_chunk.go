@@ -98,7 +98,6 @@ func (v *reviser) reviseRow(c *revisedChunk, known facts.Record, rows []row) err
 		entry.Facts = slices.Clone(record.Facts)
 	}
 	c.entries = append(c.entries, entry)
-	entry.Facts.Lower(chunk.Earliest)
 	if seen, prolongs := world.Prolongs(known, record); prolongs && len(rows) == 1 {
 		if seen != keyset.Always {
 			c.changes = append(c.changes, Change{ID: entry.ID, Fields: c.namesOf(1 << value.ObservedAt)})
@@ -195,7 +194,7 @@ func (c *revisedChunk) namesOf(fields value.FieldSet) []string {
 	return c.names[fields]
 }
 
-// recount sums a chunk up anew, since a retraction may have taken its earliest date. It cuts one that newcomers have
+// recount sums a chunk up anew, since a retraction may have taken its last signal. It cuts one that newcomers have
 // made too large. The pieces share its registered rows, so none is stored again.
 func (v *reviser) recount(i int) error {
 	p, err := v.from.openWithColumns(v.inventory, i)
@@ -204,7 +203,7 @@ func (v *reviser) recount(i int) error {
 	}
 	c := &v.revised[i]
 	whole, entries := c.chunks[0], c.entries
-	c.chunks, whole.Earliest = nil, earliestIn(p.columns)
+	c.chunks = nil
 	pieceRows := whole.Rows
 	if pieceRows > ShardSize {
 		pieceRows = ShardSize / 2
@@ -225,11 +224,10 @@ func (v *reviser) recount(i int) error {
 		if !record.Exists() {
 			continue
 		}
-		record.Facts.Lower(whole.Earliest)
 		if len(c.chunks) == 0 || c.chunks[len(c.chunks)-1].Rows == pieceRows {
 			c.chunks = append(c.chunks, Chunk{
 				Hash: whole.Hash, FirstID: strings.Clone(id), Users: new(int64), Stored: whole.Stored,
-				Earliest: whole.Earliest, Relisted: whole.Relisted,
+				Relisted: whole.Relisted,
 			})
 		}
 		c.chunks[len(c.chunks)-1].count(new(v.from.world.Derive(record)), 1)

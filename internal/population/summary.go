@@ -60,10 +60,7 @@ func countAssumed(columns *store.Columns) (counts map[string]int) {
 // revisable returns a copy of the part's Chunk whose summary may be changed.
 func (p *part) revisable() Chunk {
 	c := *p.chunk
-	if c.Earliest == nil {
-		c.Earliest = earliestIn(p.columns)
-	}
-	c.Earliest = new(*c.Earliest)
+	c.Earliest = nil
 	c.Stored, c.Assumed = new(c.storedRows()), maps.Clone(c.Assumed)
 	if c.Users != nil {
 		c.Users = new(*c.Users)

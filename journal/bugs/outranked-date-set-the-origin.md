@@ -6,8 +6,8 @@ Found by: testers of the record and the play.
 
 **Cause.** All timers are drawn from the run's first date. That came from a bound in the manifest, which every fact lowered, even one that was replaced or left no date in its row.
 
-**Fix.** The first date comes from the derived rows, which are what `journal --inputs` writes. The bound only says which chunks to open.
+**Fix.** The first date comes from the derived rows, which are what `journal --inputs` writes. The bound was kept to say which chunks to open, which was [wrong too](derived-date-missed-the-first-date.md).
 
 **Test.** `TestAnUpdatedRosterHasTheFirstDateOfItsFiles`.
 
-**Cost.** Each process derives the chunks with early facts once more for each new population.
+**Cost.** Each process derives the updated chunks once more for each new population.

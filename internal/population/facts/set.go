@@ -39,29 +39,6 @@ func (s Set) WithDates(f *Fact, dates Dates) Set {
 	return s
 }
 
-// Lower lowers a bound to every time that the set's standing facts give.
-func (s Set) Lower(bound *value.Earliest) {
-	for i := range s {
-		f := &s[i]
-		if f.Retracted {
-			continue
-		}
-		if !f.isUndated() {
-			for _, days := range f.Dates.appendRuns(make([]run, 0, 16)) {
-				bound.Date = min(bound.Date, days.first)
-			}
-		}
-		switch {
-		case f.Field == fieldKeys:
-			bound.Add(value.Fields[value.Learned].Kind, f.With)
-		case f.Field == value.Updates:
-			bound.Add(value.Fields[value.Candidates].Kind, f.With)
-		case f.Field < value.FieldCount:
-			bound.Add(value.Fields[f.Field].Kind, f.Value)
-		}
-	}
-}
-
 // A Record is all that is known of one resolver.
 type Record struct {
 	// Registered is its row in the registered inventory, or nil if an update brought it.
