@@ -69,6 +69,9 @@ type Job struct {
 	Priority int
 	// Began, unless zero, gives its age. Work that waits for several processes must line up alike in all of them.
 	Began time.Time
+	// Unload, unless nil, is called now and then while the call waits for its turn. It drops what the caller has
+	// brought along, for which others would be blamed.
+	Unload func()
 	// rests is set for a Hold, which gives way to others but is never blamed.
 	rests bool
 }
@@ -250,6 +253,9 @@ func (g *Guard) awaitFront(ctx context.Context, c *call) error {
 		g.mu.Unlock()
 		if !waits {
 			return nil
+		}
+		if c.Unload != nil {
+			c.Unload()
 		}
 		select {
 		case <-moved:

@@ -165,21 +165,26 @@ func (w *Worker) follow(ctx context.Context, c *computation) (answer link.Answer
 	if slices.ContainsFunc(seats, func(s *seat) bool { return s.room > 0 }) {
 		tries = 2
 	}
-	var tried, cramped bool
-	err := w.memory.Do(ctx, jobOf(&c.Order), tries, func(ctx context.Context, triesLeft int) error {
-		if tried {
+	var spent, cramped bool
+	job := jobOf(&c.Order)
+	job.Unload = func() {
+		for _, s := range seats {
+			spent = spent || s.troupe != nil
+			s.troupe = nil
+		}
+	}
+	err := w.memory.Do(ctx, job, tries, func(ctx context.Context, triesLeft int) error {
+		if spent {
 			cramped = triesLeft < tries
 			return memory.ErrInterrupted
 		}
-		tried = true
+		spent = true
 		err := parallel.Catch(func() (err error) {
 			answer, err = w.cueAll(ctx, c, seats)
 			return err
 		})
 		if err != nil {
-			for _, s := range seats { // It must hold nothing while it waits for its turn.
-				s.troupe = nil
-			}
+			job.Unload() // The guard measures as soon as the try has ended.
 			w.computations.standAside(c)
 		}
 		return err

@@ -65,3 +65,45 @@ func TestAnInterruptedCueDoesNotPauseTheWorkThatItWaitsFor(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+func TestACueThatWaitsForItsFirstTryHoldsNoTroupes(t *testing.T) {
+	runtime.GC() // The guard looks at what the last collection found.
+	synctest.Test(t, func(t *testing.T) {
+		w := must.Have(New(Config{Name: "worker", Dir: t.TempDir(), Memory: memory.NewGuard(1)}))
+		ctx, stop := context.WithCancel(t.Context())
+		// The first never ends, and the second is interrupted, so that newcomers wait.
+		for _, id := range []string{"first", "second"} {
+			go func() {
+				_ = w.memory.Do(ctx, memory.Job{ID: id}, 1, func(trying context.Context, _ int) error {
+					if id == "first" {
+						trying = ctx
+					}
+					<-trying.Done()
+					return trying.Err()
+				})
+			}()
+			synctest.Wait()
+		}
+		time.Sleep(time.Second / 2)
+		all := dispatch.Range{To: 8}
+		assign := &link.Assign{Order: verdicts(), Shards: all}
+		assign.Play = &link.Play{
+			ID: "play", Began: time.Now().UnixNano(), Casting: new(engine.Casting), Vacant: []dispatch.Range{all},
+		}
+		must.Have(w.do(ctx, assign, nil))
+		cast := w.plays.byID["play"].seats[0]
+		cast.troupe = new(troupe.Troupe)
+		answered := make(chan link.Answer)
+		go func() { answered <- must.Have(w.follow(t.Context(), &computation{Assign: assign, job: &job{}})) }()
+		synctest.Wait()
+		if cast.troupe != nil {
+			t.Error("the first in line would be blamed for its troupe")
+		}
+		stop()
+		if answer := <-answered; len(answer.Seats) > 0 {
+			t.Errorf("the leader should cast anew, but is told %+v", answer.Seats)
+		}
+		w.Close()
+		time.Sleep(time.Minute)
+	})
+}
