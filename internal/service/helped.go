@@ -254,17 +254,31 @@ func (h *hindsight) play(ctx context.Context, job *engine.Job) ([]report.Phase, 
 	if err != nil {
 		return nil, err
 	}
-	phases, _, err := brief.Run(ctx, onHalfTheCores())
+	phases, err := h.runJob(ctx, brief)
 	first := slices.IndexFunc(phases, func(p report.Phase) bool { return p.Decision != report.Go })
 	switch {
 	case first < 0:
 	case first < h.run.Saved: // A past phase needs no reason.
-		phases, _, err = job.Run(ctx, onHalfTheCores())
+		phases, err = h.runJob(ctx, job)
 	default:
 		later := slices.DeleteFunc(phases[first+1:], func(p report.Phase) bool { return p.Decision != report.NoGo })
 		phases = phases[:first+1+len(later)]
 	}
 	return phases, err
+}
+
+func (h *hindsight) runJob(ctx context.Context, job *engine.Job) ([]report.Phase, error) {
+	if h.probe.plays != nil {
+		h.probe.plays(job)
+	}
+	phases, _, err := job.Run(ctx, onHalfTheCores())
+	return phases, err
+}
+
+// A probe tells tests of a hindsight's costly work, which its answers do not show.
+type probe struct {
+	plays func(*engine.Job)
+	omits func(population.Omission)
 }
 
 // bears reports whether it is sure to cost no go if so many more users are harmed under a plan.

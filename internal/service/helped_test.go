@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/sim/engine"
 )
 
 func TestAnAmendmentThatMakesUpForLaterNewsNeedsAReason(t *testing.T) {
@@ -155,18 +156,19 @@ func TestNoOtherAmendmentHidesHelpThatCameFirst(t *testing.T) {
 }
 
 // The limit allows 400 of the 20,000 to fail.
-func TestAnUpdateOfAllRowsHidesNoFewThatJustExceedTheMargin(t *testing.T) {
-	rows := func(field, value string, count int) string {
-		lines := []string{"id," + field}
-		for i := range count {
-			lines = append(lines, fmt.Sprintf("r%d,%s", i, value))
-		}
-		return strings.Join(lines, "\n")
+func likeRows(field, value string, count int) string {
+	lines := []string{"id," + field}
+	for i := range count {
+		lines = append(lines, fmt.Sprintf("r%d,%s", i, value))
 	}
-	g := newGuarded(t, limitedPlan, rows("users", "1", 20_000))
-	g.update(rows("anchors", "K1 K2", 20_000))
+	return strings.Join(lines, "\n")
+}
+
+func TestAnUpdateOfAllRowsHidesNoFewThatJustExceedTheMargin(t *testing.T) {
+	g := newGuarded(t, limitedPlan, likeRows("users", "1", 20_000))
+	g.update(likeRows("anchors", "K1 K2", 20_000))
 	for _, manual := range []int{400, 401} {
-		g.update(rows("updates", "manual", manual))
+		g.update(likeRows("updates", "manual", manual))
 		if got := g.objections(); (got != "") != (manual > 400) {
 			t.Errorf("with %d that need the anchor: %q", manual, got)
 		}
@@ -225,17 +227,26 @@ func TestStepsAreNotJudgedAmongTheRollsFromBeforeTheirPostponement(t *testing.T)
 	}
 }
 
-func TestCapacityThatComesBeforeItsStormNeedsAReason(t *testing.T) {
+func withCapacity(udp int) string {
 	const sites = "sites: [{name: a, udp_per_second: 10000, changes: [{at: 79d, udp_per_second: %d}]}]\n"
+	return fmt.Sprintf(sites, udp) + limitedPlan
+}
+
+const largeISPs = "groups: [{name: isp, count: 99, users: 1000000, software: bind}]"
+
+func stormingBoxes() string {
 	boxes := "id,users,software,updates\n"
 	for i := range 3000 {
 		boxes += fmt.Sprintf("box%d,300,unbound,manual\n", i)
 	}
+	return boxes
+}
+
+func TestCapacityThatComesBeforeItsStormNeedsAReason(t *testing.T) {
 	for udp, needed := range map[int]bool{1: true, 2000: false} {
-		g := newGuardedWith(t, fmt.Sprintf(sites, udp)+limitedPlan,
-			text("groups: [{name: isp, count: 99, users: 1000000, software: bind}]"))
-		g.amend(service.AmendRequest{Plan: text(fmt.Sprintf(sites, 20000) + limitedPlan)})
-		if run := g.update(boxes); !run.IsGoFrom(0) || run.Turned != nil || (g.objections() != "") != needed {
+		g := newGuardedWith(t, withCapacity(udp), text(largeISPs))
+		g.amend(service.AmendRequest{Plan: text(withCapacity(20000))})
+		if run := g.update(stormingBoxes()); !run.IsGoFrom(0) || run.Turned != nil || (g.objections() != "") != needed {
 			t.Errorf("after a capacity of %d: %q", udp, g.objections())
 		}
 	}
@@ -269,5 +280,40 @@ func TestAPostponementHidesNoRollThatWasMovedBeforeIt(t *testing.T) {
 		if got := g.objections(); !run.IsGoFrom(0) || !strings.Contains(got, "into a go") {
 			t.Errorf("with the last rolls at %s: %q", rolls, got)
 		}
+	}
+}
+
+func TestAWithdrawnOverloadIsPlayedBrieflyAndNotAtAllAfterATurn(t *testing.T) {
+	help := service.AmendRequest{Plan: text(withCapacity(20000))}
+	news := service.AmendRequest{Update: inventory(stormingBoxes())}
+	for turns, order := range map[bool][]service.AmendRequest{false: {help, news}, true: {news, help}} {
+		g := newGuardedWith(t, withCapacity(1), text(largeISPs))
+		order[0].Run, order[1].Run = g.run().Name, g.run().Name
+		must.Have(g.Amend(t.Context(), order[0]))
+		if !turns {
+			g.run()
+		}
+		var plays, whole int
+		g.OnPlay(func(job *engine.Job) {
+			plays++
+			if must.Have(job.StoppingEarly()).PhaseKey(0) != job.PhaseKey(0) {
+				whole++
+			}
+		})
+		must.Have(g.Amend(t.Context(), order[1]))
+		if got := g.objections(); !strings.Contains(got, "into a go") || whole > 0 || (plays == 0) != turns {
+			t.Errorf("with a turn %t: %d plays, %d of them to the end, and %q", turns, plays, whole, got)
+		}
+	}
+}
+
+func TestAHarmlessUpdateIsLeftOutAFewRowsAtATime(t *testing.T) {
+	g := newGuarded(t, limitedPlan, likeRows("users", "1", 20_000))
+	g.update(likeRows("edns", "1400", 20_000))
+	var most int
+	g.OnOmission(func(o population.Omission) { most = max(most, len(o.IDs())) })
+	g.update(likeRows("updates", "manual", 400)) // No margin is left, so no sample will do.
+	if got := g.objections(); got != "" || most != 1<<14 {
+		t.Errorf("%d rows were held at once, and the gate says %q", most, got)
 	}
 }

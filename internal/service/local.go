@@ -38,6 +38,7 @@ type Local struct {
 
 	uploads uploads
 	turns   turns
+	probe   probe
 
 	// Each of these is keyed by all that determines its values, so none can go stale.
 	jobs    *jobs.Cache

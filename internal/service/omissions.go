@@ -208,6 +208,9 @@ func (o *omitter) harmfulPlans(
 
 // without returns a draft in which nothing is posted if it would be the present one.
 func (o *omitter) without(ctx context.Context, omission population.Omission) (draft, error) {
+	if o.probe.omits != nil {
+		o.probe.omits(omission)
+	}
 	d := o.present
 	roster, err := o.rosterOf(ctx, o.run.Population)
 	if err == nil {

@@ -8,7 +8,7 @@ Found by: a tester of the gate's fixes.
 
 **Fix.** It counts the harm among 16,384 at a time, and takes all at once only if that may cost a `go`.
 
-**Test.** The tester's script passes. `TestAnUpdateOfAllRowsHidesNoFewThatJustExceedTheMargin` guards the sum, but no Go test shows the memory.
+**Test.** `TestAHarmlessUpdateIsLeftOutAFewRowsAtATime`. `TestAnUpdateOfAllRowsHidesNoFewThatJustExceedTheMargin` guards the sum.
 
 **Tried first.** [A sample](gate-slows-updates.md) was enough with a limit of 1%, but not with 0.001%.
 

@@ -8,6 +8,6 @@ Found by: a tester of the cluster.
 
 **Fix.** That play ends once a `go` is lost, and is left out if the journal has noted a turn.
 
-**Test.** The tester's script passes. `TestCapacityThatComesBeforeItsStormNeedsAReason` guards the answer, but no Go test shows the time.
+**Test.** `TestAWithdrawnOverloadIsPlayedBrieflyAndNotAtAllAfterATurn`.
 
 **Left open.** The play still runs on while a `go` is possible, or after a past phase that is none. To cut it there would open the gate, or object without a cause. Coordinators should compute it instead.
