@@ -46,7 +46,7 @@ func (c Client) Audit(ctx context.Context, run string, phases ...int) error {
 				Kind: record.Amend, Run: run, Inputs: record.Inputs{Plan: record.Keep, Population: 1},
 			})
 		}
-		return answer.Report == nil || answer.Report.Complete() && len(answer.Report.Phases) > c.target(run)
+		return answer.Report == nil || answer.Report.Whole() && len(answer.Report.Phases) > c.target(run)
 	})
 	for _, phase := range phases {
 		if err == nil {

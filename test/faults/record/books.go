@@ -46,7 +46,7 @@ type books struct {
 
 func (b books) check(replay func([]*Call) *Report) {
 	last := b.calls[len(b.calls)-1]
-	if len(b.reads) == 0 || last.Report == nil || !last.Report.Complete() {
+	if len(b.reads) == 0 || last.Report == nil || !last.Report.Whole() {
 		b.broke(OnlyTime, "the rollover does not end with its reports: %v", last)
 		return
 	}
