@@ -17,3 +17,5 @@ The tests showed a second false `go`, under a limit with `for`. The replayed cac
 **Cost.** One more series for a large cache of this kind, and one pass over the population. No record changes, so each client still `validates`. Restarts by a mend, at random, or at least hourly are not moved.
 
 **Afterwards.** A black-box test of this fix found that the replayed cache kept a bad set only for the plan's first TTL, so a step that raised it brought the false `go` back. It now takes the longest up to the phase's end (`TestAPlainCacheKeepsABadSetForARaisedTTL`). The longest of the whole plan would have let a later step change an earlier report.
+
+The same test made a run panic, with a cache whose validation was turned off after an install. The replay had given the settings before and after that change different lists of installs. They now share all schedules (`TestACacheWhoseValidationChangesIsReplayedWithItsInstalls`). Caches are replayed one at a time, so 400 small ones that restart together still get a `go`.

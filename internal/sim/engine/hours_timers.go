@@ -116,7 +116,13 @@ type retry struct {
 func (t retry) of(r population.Resolver) population.Resolver {
 	r.Key, r.Behaviours = draw.Key(r.Key.For(purposeHours).At(t.number)), slices.Clone(r.Behaviours)
 	for k := range r.Behaviours {
-		r.Behaviours[k] = *altered(&r.Behaviours[k], func(b *population.Behaviour) { t.change(b, r.Key) })
+		b := altered(&r.Behaviours[k], func(b *population.Behaviour) { t.change(b, r.Key) })
+		for i := range b.Mends { // A life keeps its place in one set of schedules.
+			then := &b.Mends[i].Then
+			then.Installs, then.Outages = b.Installs, b.Outages
+			then.Restarts = b.Restarts
+		}
+		r.Behaviours[k] = *b
 	}
 	return r
 }

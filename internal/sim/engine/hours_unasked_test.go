@@ -74,3 +74,20 @@ func TestAPlainCacheKeepsABadSetForARaisedTTL(t *testing.T) {
 		}
 	}
 }
+
+func TestACacheWhoseValidationChangesIsReplayedWithItsInstalls(t *testing.T) {
+	p := must.Have(plan.Parse("plan", fmt.Appendf(nil, eightBadHours, "")))
+	for was, is := range map[string]string{"enforcing": "off", "off": "enforcing"} {
+		for _, install := range []string{"1h", "30h", "80h"} {
+			people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
+- {name: isp, count: 1, users: 0, software: dnsmasq, validation: '%s', installs: [{at: %s, anchors: [A]}],
+   restarts: [{at: 90h}], settings_before: [{at: 10h, changed_by: 50h, validation: '%s'}]}
+- {name: box, count: 20, upstream: isp, software: dnsmasq}`, is, install, was)))
+			for seed := range uint64(4) {
+				if phases := run(t, newJob(t, p, people, seed)); !phases[1].Complete {
+					t.Errorf("from %s to %s, with an install at %s: %+v", was, is, install, phases[1])
+				}
+			}
+		}
+	}
+}
