@@ -87,5 +87,7 @@ func TestNoSettingHidesATruncationInARotatedFileWithoutTCP(t *testing.T) {
 		quiet := append(cutShort(1, bankAddress), asks(1.9, shopAddress, "."))
 		files := []traffic.File{quietSouth(t), atSite(t, "north", first...), atSite(t, "north", quiet...)}
 		checkColumns(t, importTraffic(t, 0, given{"tcp": "true"}, files...), "tcp", bankAddress+",", shopAddress+",true")
+		files = []traffic.File{atSite(t, "south", first...), atSite(t, "north", quiet...)}
+		checkColumns(t, importTraffic(t, 0, given{"tcp": "true"}, files...), "tcp", bankAddress+",", shopAddress+",true")
 	}
 }

@@ -151,7 +151,9 @@ func TestATakeBackForASavedStepIsRefusedOnlyIfItComesTooLate(t *testing.T) {
 	for _, line := range []string{"bob approves", "carol approves", "alice steps"} {
 		must.Have(0, r.act(line))
 	}
-	for actor, tooLate := range map[string]bool{"bob": true, "dave": false} {
+	r.sealAll(report.Go)
+	must.Have(0, r.act("erin approves")) // That is of the next step, and must stay.
+	for actor, tooLate := range map[string]bool{"bob": true, "dave": false, "erin": true} {
 		_, err := r.apply(journal.Command{Actor: actor, Approve: &journal.Approve{Step: "revoke", TakeBack: true}})
 		if (err != nil) != tooLate {
 			t.Errorf("%s got %v", actor, err)

@@ -91,11 +91,14 @@ func (b *runRecord) savedStep(step string) Entry {
 // That may still be on its way, unless the take-back comes too late for an approval with which the step was saved.
 func (b *runRecord) isOfCorrection(c Command) bool {
 	if c.Approve.TakeBack {
-		own := func(e Entry) bool { return e.Actor == c.Actor && e.Step == c.Approve.Step }
 		used := func(e Entry) bool {
 			return e.Kind != KindVoid && e.Step == c.Approve.Step && slices.Contains(e.Approvers, c.Actor)
 		}
-		return slices.ContainsFunc(b.approvalEntries(), own) || !slices.ContainsFunc(b.Entries, used)
+		standing := slices.DeleteFunc(b.approvalEntries(), func(e Entry) bool { return e.Actor != c.Actor })
+		if len(standing) > 0 {
+			return standing[0].Step == c.Approve.Step
+		}
+		return !slices.ContainsFunc(b.Entries, used)
 	}
 	return ofReport(c.Approve.Seal) == ofReport(b.correctionSeal(Correction{}))
 }

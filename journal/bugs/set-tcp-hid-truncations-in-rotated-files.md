@@ -6,7 +6,7 @@ Found by: a black-box test of the importers.
 
 **Cause.** A file without any TCP may have been filtered, so its truncations were dropped altogether. But a short file of a small site often has none.
 
-**Fix.** If other files of the site hold TCP, such a truncation leaves the source's TCP in doubt, which no setting fills. It is not taken for proof, since one of the files may really be filtered.
+**Fix.** If any other file holds TCP, such a truncation leaves the source's TCP in doubt, which no setting fills. It is not taken for proof, since one of the files may really be filtered. A first fix looked only at the same site, and missed a small one that nobody asks over TCP.
 
 **Test.** `TestNoSettingHidesATruncationInARotatedFileWithoutTCP`.
 

@@ -63,8 +63,9 @@ func (t *Traffic) TCP(s *Source) (_ TCP, at uint32) {
 	}
 	// Among files with TCP, one without it may have been filtered, or else nobody used it just then.
 	doubted := missed > 0
+	someTCP := len(s.cuts) > 0 && slices.ContainsFunc(t.Sites, func(site Site) bool { return len(site.withTCP) > 0 })
 	for _, c := range append(slices.Clip(s.cuts), s.lastKeyCut) {
-		if site := &t.Sites[c.site]; missed == 0 && len(site.withTCP) > 0 && s.lacksTCP(c, site.Covered) {
+		if missed == 0 && someTCP && s.lacksTCP(c, t.Sites[c.site].Covered) {
 			doubted, at = true, max(at, c.after-1)
 		}
 	}

@@ -76,18 +76,25 @@ func TestAPlainCacheKeepsABadSetForARaisedTTL(t *testing.T) {
 }
 
 func TestACacheWhoseValidationChangesIsReplayedWithItsInstalls(t *testing.T) {
-	p := must.Have(plan.Parse("plan", fmt.Appendf(nil, eightBadHours, "")))
-	for was, is := range map[string]string{"enforcing": "off", "off": "enforcing"} {
-		for _, install := range []string{"1h", "30h", "80h"} {
-			people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
-- {name: isp, count: 1, users: 0, software: dnsmasq, validation: '%s', installs: [{at: %s, anchors: [A]}],
-   restarts: [{at: 90h}], settings_before: [{at: 10h, changed_by: 50h, validation: '%s'}]}
-- {name: box, count: 20, upstream: isp, software: dnsmasq}`, is, install, was)))
-			for seed := range uint64(4) {
-				if phases := run(t, newJob(t, p, people, seed)); !phases[1].Complete {
-					t.Errorf("from %s to %s, with an install at %s: %+v", was, is, install, phases[1])
-				}
-			}
+	p := must.Have(plan.Parse("plan", []byte(`
+start: 2021-01-01
+end: 330d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256},
+  faults: [{from: 3091h, for: 30h, kind: bad-signatures}]}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 10d, publish: [B]}, {id: switch, at: 129d, sign: [B]}, {id: revoke, at: 255d, revoke: [A]}]
+limits: {users_failing: 1%}`)))
+	people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: cache, count: 1, users: 0, software: dnsmasq, validation: 'off', installs: [{at: 0d, anchors: [A, B]}],
+   anchors: [A, B], settings_before: [{at: 3d, changed_by: 25d, software: bind}]}
+- {name: mid, count: 1, users: 0, software: dnsmasq, validation: 'off', installs: [{at: 0d, anchors: [A, B]}],
+   upstream: cache, restarts: [{at: 3104h}, {at: 301d}], offline: [{at: 371d, for: 5d}],
+   settings_before: [{at: 3d, changed_by: 25d, validation: enforcing}]}
+- {name: cl, count: 1, users: 10, software: bind, anchors: [A, B], upstream: mid}`)))
+	for seed := range uint64(2) {
+		if phases := run(t, newJob(t, p, people, seed)); !phases[3].Complete {
+			t.Errorf("seed %d ends with %+v", seed, phases[3])
 		}
 	}
 }

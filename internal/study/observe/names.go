@@ -7,13 +7,13 @@ import (
 )
 
 // namesToKeep returns the names by which a run is to read all its logs from now on, given those that it has.
-// Tags trade their names only if the signals tell them apart. Otherwise a mix-up, which shows in no way, would turn
-// what an earlier log lacks into what it holds.
-func (s Signals) namesToKeep(had map[string]string) map[string]string {
+// Tags trade their names only by signals that are saved again, and tell them apart. Otherwise a mix-up in one
+// command would turn what an earlier log lacks into what it holds.
+func (s Signals) namesToKeep(had map[string]string, again bool) map[string]string {
 	names := maps.Clone(s.Tags)
 	for former, key := range had {
 		for tag, named := range s.Tags {
-			if named == key && had[tag] != "" && !s.separates(tag, former) {
+			if named == key && had[tag] != "" && (!again || !s.separates(tag, former)) {
 				names[tag] = had[tag]
 			}
 		}

@@ -29,17 +29,21 @@ func TestCorrectedNamesMakeAnEntry(t *testing.T) {
 	if after := r.Compute(t, "r"); after.Head == before.Head || after.KeyTags["2"] != "K2" {
 		t.Errorf("the head went from %s to %s, with the names %v", before.Head, after.Head, after.KeyTags)
 	}
-	r.saveWith(swapped, june(11, "new 1"))
-	if got := r.Compute(t, "r").KeyTags; got["1"] != "K2" {
-		t.Errorf("a log that tells the tags apart leaves %v", got)
+	for _, want := range []string{"K1", "K2"} { // Only the second is a correction of what was saved.
+		r.saveWith(swapped, june(11, "new 1"))
+		if got := r.Compute(t, "r").KeyTags; got["1"] != want {
+			t.Errorf("a log that tells the tags apart leaves %v", got)
+		}
 	}
 }
 
-func TestNamesThatAreMixedUpOnAnotherLogOfTheDayLiftNoLag(t *testing.T) {
-	r := newNamed(t, "bank,50000\n")
-	r.save(june(10, "bank 1"))
-	r.saveWith(swapped, june(10, "rest 1,2"))
-	if got := r.objections(); !strings.Contains(got, "lag the forecast for K2") {
-		t.Errorf("the objections are %q", got)
+func TestNamesThatAreMixedUpOnAnotherLogLiftNoLag(t *testing.T) {
+	for _, log := range []string{june(10, "rest 1,2"), june(10, "stale 1"), june(11, "stale 1")} {
+		r := newNamed(t, "bank,50000\n")
+		r.save(june(10, "bank 1"))
+		r.saveWith(swapped, log)
+		if got := r.objections(); !strings.Contains(got, "lag the forecast for K2") {
+			t.Errorf("after %.20s, the objections are %q", log, got)
+		}
 	}
 }

@@ -209,9 +209,6 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err := jobs.CheckModel(run.Inputs); err != nil {
 		return nil, err
 	}
-	if given.SaveIn != nil && given.reviewed == nil {
-		given.Tags = given.namesToKeep(run.Whole.KeyTags)
-	}
 	c := &comparing{run: run, timeline: run.Job.Timeline(), log: given.Log}
 	names := importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags}
 	bits, err := c.nameKeys(names)
@@ -229,9 +226,10 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	var save toSave
 	if err == nil && given.SaveIn != nil {
 		save, err = c.joinSaved(ctx, given.SaveIn)
-		save.tags = given.Tags
+		names.Tags = given.namesToKeep(run.Whole.KeyTags, len(save.fresh) == 0)
+		save.tags = names.Tags
 	}
-	if err == nil && c.log != given.Log {
+	if err == nil && (c.log != given.Log || !maps.Equal(names.Tags, given.Tags)) {
 		bits, err = c.nameKeys(names)
 	}
 	if err != nil {
