@@ -9,6 +9,8 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - A cold start waits for a replica whose removal was cut short. [Going on seems unsafe](cold-start-during-a-removal.md).
 - A replica drops the calls in flight as it takes on a rotated certificate. With round trips of 600 ms between replicas, a small rehearsal did not end in 45 s.
 - One of the two largest workloads peaked at 12.8 GiB of 12. A phase's records still travel whole.
+- A coordinator that has just started does not wait for a worker of which it has never heard. The seventh restart of a needed worker stops a play.
+- A replica that was removed while paused still ran 10 s after it resumed. A coordinator that is added while a console runs the nodes does not start. While only the workers are of an earlier release, coordinators can be added and removed.
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
 - Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements, half of them on its seed, did not repeat that.
 
@@ -17,6 +19,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - The search for help that came before the bad news is bounded, so it can miss some. Retracting a bad setting before raising that resolver's users also escapes it.
 - That search runs on a replica. It plays a small run's overload for as long as a `go` is possible, and may run out of memory on a large update that a `go` may need.
 - A posted finding cannot count a resolver that is registered later. Any address of a prefix ends its lack.
+- A running `watch` ends the approvals even when its count of jumps falls. One capture without queries for the keys keeps a jump from being lifted.
 - One random history passed the gate of d9cac0c3 wrongly. It has not repeated, and is not traced.
 
 **Verdicts**
@@ -39,6 +42,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - Clipped TCP is counted in packets, and not in queries. TCP that is split across rotated files miscounted 5 of 500 sources. A capture on `any` beside seven slow mirrors gave 110 queries for 102.
 - `private-domain` is compared with the names in the hints, which may be stale. A guard that covers one version of IP makes a sound host `unknown`.
 - A local console that is killed leaves its sweep "computing". Deleting a trial makes those that follow from it be judged as a whole.
+- Hints with the class before the TTL make a BIND or PowerDNS `unknown`, although only Unbound refuses them. TCP that partial captures put in doubt leaves a registered resolver as it was.
 - `size` cannot raise a record's `tcp_connections`.
 - `report` and the list of runs judge a real rollover's trial as a whole. `sensitivity` can miss two loads that cancel out.
 
@@ -47,4 +51,5 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - `TestManyWorkers` passes with 300 workers. With 1,000, on 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. Idle heartbeats alone would take four cores, and each new link costs six handshakes. Resting after failed dials did not help. It has not been tried on a quiet machine.
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
+- `TestTutorialOfWatchingPrintsWhatItShows` failed once on a crowded machine, for an unknown reason. 186 further runs passed.
 - The start-up rule's model has been searched to its end only for three replicas.

@@ -214,10 +214,15 @@ func (b *runRecord) hasFinding(c Command) bool {
 	entries := c.findingEntries()
 	isNew := func(e Entry) bool { return !slices.ContainsFunc(b.Entries, e.sameFinding) }
 	isOutdated := func(e Entry) bool { return !slices.ContainsFunc(b.sinceBackdating(), e.sameFinding) }
+	worded := c.wordedFinding()
+	hasWords := func(e Entry) bool { // Another log may have changed that day's finding since they were saved.
+		return worded.sameWordedFinding(e) || c.Format >= formatWholeSeals && e.Signals != nil && e.Signals.AllLogs &&
+			e.Signals.Day.Equal(worded.Signals.Day) && e.Actor == c.Actor && e.Note == c.Note
+	}
 	switch current := c.Observe.Of.Names(b.Inputs); {
 	case c.Format < formatLagByKey:
 		return current && entries[0].sameWordedFinding(b.latest(KindSignals, ""))
-	case slices.ContainsFunc(entries, isNew), !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding):
+	case slices.ContainsFunc(entries, isNew), !slices.ContainsFunc(b.Entries, hasWords):
 		return false
 	case !current:
 		return true

@@ -287,3 +287,18 @@ func TestALogThatADeletionTookIsSentAgain(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARepeatAfterAnotherLogOfItsDaySavesNothing(t *testing.T) {
+	r := newRecord(t, servicetest.Text(allSound))
+	save := func(site, note string) string {
+		return must.Have(r.compare("2027-05-20 "+site+" 1,2\n").Save(t.Context(), r.Cluster, note)).Head
+	}
+	save("north", "North")
+	head := save("south", "South")
+	if save("north", "North") != head {
+		t.Error("the repeat made an entry")
+	}
+	if save("north", "Checked again") == head {
+		t.Error("a new note was dropped")
+	}
+}
