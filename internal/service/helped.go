@@ -226,12 +226,6 @@ func (h *hindsight) note(phases []report.Phase) {
 // judgeOnSeed plays only a small run's overload, since it is the work of a replica.
 // After a turn it plays none, since the gate has that objection already.
 func (h *hindsight) judgeOnSeed(ctx context.Context, other draft, seed uint64) error {
-	if other.posted != nil {
-		harmed, err := h.usersHarmed(ctx, other, seed)
-		if err != nil || h.bears(other.plan, harmed) {
-			return err
-		}
-	}
 	job, err := h.newJob(ctx, other, seed)
 	if err != nil {
 		return err

@@ -27,6 +27,8 @@ type omitter struct {
 	tried   map[string]bool
 	// weights has the present users of the resolvers that the amendments changed.
 	weights map[string]int64
+	// whole holds the variants that change definitions, and unplayed those that were judged without overload.
+	whole, unplayed []variant
 }
 
 func (h *hindsight) withoutResettings(ctx context.Context, replaced string) error {
@@ -34,7 +36,7 @@ func (h *hindsight) withoutResettings(ctx context.Context, replaced string) erro
 	if err != nil || len(stakes.Resettings) == 0 || h.isSettled() {
 		return err
 	}
-	o := omitter{h, replaced, map[string]*population.Roster{}, map[string]bool{}, map[string]int64{}}
+	o := omitter{h, replaced, map[string]*population.Roster{}, map[string]bool{}, map[string]int64{}, nil, nil}
 	share := triedResolvers / min(len(stakes.Resettings), triedUpdates)
 	all, err := o.readLargest(ctx, stakes.Resettings, share)
 	if err != nil {
@@ -58,7 +60,7 @@ func (h *hindsight) withoutResettings(ctx context.Context, replaced string) erro
 			return err
 		}
 	}
-	return nil
+	return o.judgeCostly(ctx)
 }
 
 // readLargest keeps the order of the amendments, and so many resolvers of each.
@@ -170,7 +172,17 @@ func (o *omitter) try(ctx context.Context, omission population.Omission) error {
 		return err
 	}
 	o.tried[journal.Hash(without.manifest.Encode())] = true
-	return o.judge(ctx, without, plans)
+	for _, without.plan = range plans {
+		for _, seed := range o.run.AllSeeds() {
+			v := variant{draft: without, seed: seed}
+			if omission.Definitions {
+				o.whole = append(o.whole, v)
+			} else if err := unlessImpossible(o.judgeUnloaded(ctx, v)); err != nil || o.isSettled() {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // resolversAtOnce fit the smallest budget of a replica.
