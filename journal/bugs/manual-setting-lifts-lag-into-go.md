@@ -9,3 +9,5 @@ Found by: a tester of the gate's fixes.
 **Fix.** Such a lack gives way only while some phase is no `go`, and never with a refresh, a repair or that exception.
 
 **Test.** `TestALagStaysIfTheDecisionsDoNotCountItsStuckResolver`.
+
+**Cost.** If a raised limit makes a `go` of such a lack, its lag is named too (`TestALagGivesWayToAForecastLackThatARaisedLimitAllows`). So 16 more of 2,000 records differ by order, or 23 in all. Every order of those 16 needs a reason. Without the test for a `go`, the 14 that were tried agree, but then any setting that is not listed could open the gate.

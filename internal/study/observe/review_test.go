@@ -18,6 +18,7 @@ import (
 	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/watch"
+	"halvard.example/rollcall/plan"
 )
 
 // newNamed returns a record of some rows of "id,users" and a large resolver, with about 10,000 users to spare.
@@ -365,10 +366,7 @@ func TestALagStaysIfTheDecisionsDoNotCountItsStuckResolver(t *testing.T) {
 	} {
 		r := newNamed(t, "bank,50000\n")
 		if c.except != "" {
-			p := *must.Have(jobs.Plan(t.Context(), r.Store, r.Compute(t, "r").Plan))
-			limits := *p.Limits
-			limits.Except, p.Limits = []string{c.except}, &limits
-			r.amend(service.AmendRequest{Plan: must.Have(p.MarshalJSON())})
+			r.amendLimits(func(l *plan.Limits) { l.Except = []string{c.except} })
 		}
 		r.save(june(10, "bank 1"))
 		updating(c.bank)(r)
@@ -376,4 +374,25 @@ func TestALagStaysIfTheDecisionsDoNotCountItsStuckResolver(t *testing.T) {
 			t.Errorf("with %s: %q", name, got)
 		}
 	}
+}
+
+func TestALagGivesWayToAForecastLackThatARaisedLimitAllows(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	r.save(june(10, "bank 1"))
+	updating("id,updates,observed_at\nbank,manual,2027-04-02\n")(r)
+	r.amendLimits(func(l *plan.Limits) { l.UsersFailingPPB = 100_000_000 })
+	var err error
+	if got := r.objections(); !strings.Contains(got, "loosened") {
+		t.Errorf("the raised limit needs no reason: %q", got)
+	} else if strings.Contains(got, "lag the forecast") {
+		err = errOrder
+	}
+	known.Issue(t, err, errOrder)
+}
+
+func (r record) amendLimits(change func(*plan.Limits)) {
+	p := *must.Have(jobs.Plan(r.Context(), r.Store, r.Compute(r.T, "r").Plan))
+	p.Limits = new(*p.Limits)
+	change(p.Limits)
+	r.amend(service.AmendRequest{Plan: must.Have(p.MarshalJSON())})
 }
