@@ -8,6 +8,6 @@
 | 901733, 912038, 8202415 | The test's observation is false: it gives a helper's keys as the image. [Signals were read so too](bugs/signal-put-helpers-key-in-image.md), which is fixed. |
 | 900768, 902910, 911695, 911891, 8202075 | The observation is false: it does not show a hold-down that was running. |
 | 902712, 8200371, 8200877, 8201072 | The whole life leaves open whether the resolver has a key, and the observation says. That is more evidence: with the whole life beside it, the verdict is `validates` too. |
-| 911261 | A cache that loses fragments starts below a systemd-resolved, and its client is `unknown`. Below an opaque cache, or without the loss, the client validates. A [known issue](../README.md#known-issues), for which no fix was tried. |
+| 911261 | A cache that loses fragments starts below a systemd-resolved, and its client is `unknown`. Below an opaque cache, or without the loss, the client validates. A [known issue](../README.md#known-issues), for which [one fix failed](bugs/opaque-cache-hides-a-slow-start.md). |
 
 `TestRareLivesGetNoBetterVerdictFromLessEvidence` plays the first nine with corrected observations, and they pass. The random test still reports all but the first. Its records show no hold-downs, and an excuse for observed resolvers could hide real bugs.

@@ -280,10 +280,10 @@ func (d *derivation) mayHaveBeenSilent(at int64) bool {
 // datesOf returns every date of a setting in order, with the fact that stands on it last. A value without a date
 // corrects all before it.
 func (d *derivation) datesOf(field int) (events []event) {
-	since := noDate
+	since, guessed := noDate, d.isOnlySet(field)
 	for i := range d.facts {
 		switch f := &d.facts[i]; {
-		case f.isGuess(), f.Value == "":
+		case f.isGuess() && !guessed, f.Value == "":
 		case f.setting() == field && f.isUndated():
 			since = max(since, f.until())
 		case f.setting() == field:

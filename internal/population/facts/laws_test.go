@@ -342,11 +342,34 @@ func TestALaterRowPutsNoHelpersKeyIntoAnEarlierImage(t *testing.T) {
 
 func TestALaterSetValueErasesNoEarlierFailure(t *testing.T) {
 	t.Parallel()
-	const registered, set = "id,software,restarts\na,unbound,90d", "id,source,observed_at,state\na,traffic,"
+	const registered = "id,software,restarts\na,unbound,90d"
+	for _, c := range []struct{ field, bad, good string }{
+		{"state", "lost", "kept"}, {"clock_offset", "400d", "0s"}, {"loss", "100%", "0%"},
+	} {
+		for _, source := range []string{"traffic", "signal"} {
+			set := "id,source,observed_at," + c.field + "\na," + source + ","
+			bad, good := set+"95d,"+c.bad, set+"185d,"+c.good
+			later := phasesOf(t, after(t, registered, bad, good))
+			if got := verdicts(t, after(t, registered, bad)); !strings.HasPrefix(got, "fails") {
+				t.Errorf("after %q it %s", bad, got)
+			}
+			if later[2].Validates != 0 {
+				t.Errorf("%q erases the failure", good)
+			}
+			if got := verdicts(t, after(t, registered, set+"95d,"+c.good, good)); got != healthy {
+				t.Errorf("after %q twice it %s", good, got)
+			}
+		}
+	}
+}
+
+func TestLaterRestartsInTrafficEraseNoEarlierFailure(t *testing.T) {
+	t.Parallel()
+	const registered, set = "id,software,state\na,unbound,lost", "id,source,observed_at,restarts\na,traffic,"
 	var wrong error
 	cleared := errors.New("it validates in switch")
-	if strings.HasPrefix(verdicts(t, after(t, registered, set+"95d,lost")), "fails") &&
-		verdicts(t, after(t, registered, set+"95d,lost", set+"185d,kept")) == healthy {
+	if strings.HasPrefix(verdicts(t, after(t, registered, set+"95d,90d")), "fails") &&
+		verdicts(t, after(t, registered, set+"95d,90d", set+"185d,1d")) == healthy {
 		wrong = cleared
 	}
 	known.Issue(t, wrong, cleared)

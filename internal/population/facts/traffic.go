@@ -40,6 +40,15 @@ func (f *Fact) isGuess() bool {
 	return shownByTraffic[field] == 0 && field != value.Software || f.With == wasSet
 }
 
+// estimated has the guesses that the importer makes anew from each capture. A row does not tell them from a --set.
+const estimated value.FieldSet = 1<<value.Site | 1<<value.MaxTTL | 1<<value.MTU | 1<<value.Restarts
+
+// isOnlySet reports whether nothing but --set has given a setting. Its values then have a past, like any others.
+func (d *derivation) isOnlySet(field int) bool {
+	f := d.latest[field]
+	return f != nil && f.isGuess() && estimated&(1<<field) == 0 && field != value.SettingsBefore
+}
+
 // dropHopefulGuesses keeps traffic from confining a resolver to one site, or from shortening its TTLs, where another
 // source describes it. That holds even if the source leaves the field at its default. One that was seen at another
 // site than its own may ask any.
