@@ -97,7 +97,7 @@ func checkRenewed(ctx context.Context, client *node.Client, home *folder.Folder,
 	status, _ := client.Status(ctx)
 	for _, n := range status.Nodes {
 		switch _, revoked := home.Revoked(n.Name); {
-		case revoked || n.Role == node.Kind(pki.Worker):
+		case revoked && !n.Up || n.Role == node.Kind(pki.Worker):
 		case !n.Up:
 			return fault.Unavailablef("%s does not answer, so it may still need the earlier authority", n.Name).
 				WithFix("start it with its new folder, or remove it, and repeat the command")

@@ -11,3 +11,5 @@ Found by: tests of [an earlier fix](play-stopped-while-a-worker-restarted.md), o
 **Cost.** Each coordinator keeps an entry for each worker of the cluster. One that has just started still cannot wait for a worker that it has never heard of.
 
 **Tests.** `TestARunWaitsForAWorkerThatWasLostWithItsCoordinator`, `TestEachAbsenceOfAWorkerIsWaitedFor`.
+
+A black-box test of this fix found that a worker of another release, which calls once a second, renewed the wait for ever. None is waited for (`TestNoRunWaitsForAWorkerOfAnotherRelease`).

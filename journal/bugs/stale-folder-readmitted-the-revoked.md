@@ -6,7 +6,7 @@ Found by: a black-box test of a fix.
 
 **Cause.** A rotation went by the folder alone.
 
-**Fix.** It first asks the replicas, and refuses if most of them know of a revocation or removal that the folder does not. One replica's word is not enough, or a stolen key could hold up its own replacement. `revoke` of a coordinator also brings the folder's members up to date, so that `issue` cannot put a removed one back to work. Every failure to follow the journal exits 4.
+**Fix.** It first asks the replicas, and refuses if most of them know of a revocation or removal that the folder does not. One replica's word is not enough, or a stolen key could hold up its own replacement. `revoke` of a removed coordinator also brings the folder's members up to date, so that `issue` cannot put it back to work. Doing so for every coordinator gave an added node a key that it never held. `--finish` passes over a revoked node only if that is down. Every failure to follow the journal exits 4.
 
 **Test.** `TestAFolderThatMissedARevocationRotatesNothing`, `TestARevocationTellsTheFolderOfARemovalThatItMissed`. The exit code was seen only in a scripted case, which needs another user.
 

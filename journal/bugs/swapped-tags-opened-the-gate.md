@@ -6,8 +6,8 @@ Found by: a black-box test of a cluster.
 
 **Cause.** The run reads all its logs by the latest names. Even a repeat changed those, outside the chain of entries, and replicas remember a review by the head.
 
-**Fix.** A command that changes the names is no repeat. Tags trade names only by a saved log that is given again, and tells them apart. A first rule let any such log do it, and one stale source was then enough. At first only the kept names went by that rule, and the comparison by the given ones, which lifted a lag of the same day. Refusing every renaming was considered, but a real mistake must be correctable.
+**Fix.** A command that changes the names is no repeat. Tags that would trade names are refused if a saved signal, which the command does not give again, tells them apart. Three earlier rules silently kept the old names in some cases instead. Black-box tests opened the gate through each, since either naming may be the mistake.
 
-**Test.** `TestNamesThatAreMixedUpOnASoundLogHideNoLag`, `TestCorrectedNamesMakeAnEntry`.
+**Test.** `names_test.go` in `observe`.
 
 **Cost.** None.

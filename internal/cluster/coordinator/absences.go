@@ -94,7 +94,7 @@ func (c *Coordinator) awaitReturn(
 		for _, worker := range c.knownWorkers() {
 			up[worker.Instance] = worker.Up
 			switch {
-			case returns[worker.Name] >= mostReturns:
+			case returns[worker.Name] >= mostReturns, worker.Mismatch() != "":
 			case !worker.Up:
 				away = append(away, worker.Name)
 			case !present[worker.Instance]:

@@ -1,32 +1,61 @@
 package observe
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strconv"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
 )
 
-// namesToKeep returns the names by which a run is to read all its logs from now on, given those that it has.
-// Tags trade their names only by signals that are saved again, and tell them apart. Otherwise a mix-up in one
-// command would turn what an earlier log lacks into what it holds.
-func (s Signals) namesToKeep(had map[string]string, again bool) map[string]string {
-	names := maps.Clone(s.Tags)
-	for former, key := range had {
-		for tag, named := range s.Tags {
-			if named == key && had[tag] != "" && (!again || !s.separates(tag, former)) {
-				names[tag] = had[tag]
+// checkNames refuses to have tags trade the names that a run has for them, if that would turn what a saved signal lacks
+// into what it holds. One of the two namings is a mix-up, and only whoever gives that signal again can say which.
+func (s Signals) checkNames(ctx context.Context, had map[string]string, history journal.History) error {
+	for _, former := range slices.Sorted(maps.Keys(had)) {
+		for tag, key := range s.Tags {
+			if key != had[former] || tag == former || had[tag] == "" {
+				continue
+			}
+			saved, err := recentSignals(ctx, s.SaveIn, wholeLogs(history))
+			if err != nil {
+				return err
+			}
+			given := apart(s.Log, tag, former)
+			for sighting := range apart(saved, tag, former) {
+				if !given[sighting] {
+					return fault.Refusedf("earlier signals were saved with --key %s=%s", former, key).
+						WithFix("keep to that, or correct it by giving their logs again together with this one")
+				}
 			}
 		}
 	}
-	return names
+	return nil
 }
 
-// separates reports whether any signal has just one of two tags.
-func (s Signals) separates(one, other string) bool {
-	return slices.ContainsFunc(s.Log.Sets, func(set []uint16) bool {
+type sourceOnDay struct {
+	source string
+	day    signals.Day
+}
+
+// apart returns who has signalled just one of two tags, and when.
+func apart(log *signals.Log, one, other string) map[sourceOnDay]bool {
+	separates := make([]bool, len(log.Sets))
+	for i, set := range log.Sets {
 		has := func(tag string) bool {
 			return slices.ContainsFunc(set, func(held uint16) bool { return strconv.Itoa(int(held)) == tag })
 		}
-		return has(one) != has(other)
-	})
+		separates[i] = has(one) != has(other)
+	}
+	found := map[sourceOnDay]bool{}
+	for i, source := range log.Sources {
+		for _, signal := range log.Of(i) {
+			if separates[signal.Set] {
+				found[sourceOnDay{source, signal.Day}] = true
+			}
+		}
+	}
+	return found
 }

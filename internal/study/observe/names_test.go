@@ -3,20 +3,39 @@ package observe_test
 import (
 	"strings"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
 )
 
 var swapped = map[string]string{"1": "K2", "2": "K1"}
 
-func TestNamesThatAreMixedUpOnASoundLogHideNoLag(t *testing.T) {
-	for _, date := range []int{11, 12} { // A repeat, and a new log.
-		r := newNamed(t, "")
-		r.save(june(10, "new 1"))
-		r.save(june(11))
-		updating("id,users\nnew,50000\n")(r)
-		r.saveWith(swapped, june(date))
-		updating("id,owner\nnew,Bank\n")(r)
+func TestNamesThatWouldTurnASavedLackAroundAreRefused(t *testing.T) {
+	for _, rows := range []string{"", "bank,50000\n"} {
+		for _, log := range []string{june(10, "rest 1,2"), june(10, "stale 1"), june(11), june(12), june(12, "stale 1")} {
+			r := newNamed(t, rows)
+			r.save(june(10, "bank 1"))
+			r.save(june(11))
+			given := observe.Signals{Log: must.Have(signals.Parse("log", strings.NewReader(log))), Tags: swapped}
+			given.SaveIn = r.Cluster
+			_, err := observe.Compare(t.Context(), must.Have(records.Open(t.Context(), r.Cluster, r.Compute(t, "r"))), given)
+			if fault.KindOf(err) != fault.Refused {
+				t.Errorf("with the rows %q, %.20s gives %v", rows, log, err)
+			}
+		}
+	}
+}
+
+func TestNamesThatWereMixedUpCanBeCorrected(t *testing.T) {
+	for _, first := range []string{june(9), june(10, "bank 1")} {
+		r := newNamed(t, "bank,50000\n")
+		r.saveWith(swapped, first)
+		r.save(june(10, "bank 1"))
 		if got := r.objections(); !strings.Contains(got, "lag the forecast for K2") {
-			t.Errorf("after the log of the %dth: %q", date, got)
+			t.Errorf("after %.20s, the objections are %q", first, got)
 		}
 	}
 }
@@ -28,22 +47,5 @@ func TestCorrectedNamesMakeAnEntry(t *testing.T) {
 	r.save("2027-06-10 rest 1,2,3\n")
 	if after := r.Compute(t, "r"); after.Head == before.Head || after.KeyTags["2"] != "K2" {
 		t.Errorf("the head went from %s to %s, with the names %v", before.Head, after.Head, after.KeyTags)
-	}
-	for _, want := range []string{"K1", "K2"} { // Only the second is a correction of what was saved.
-		r.saveWith(swapped, june(11, "new 1"))
-		if got := r.Compute(t, "r").KeyTags; got["1"] != want {
-			t.Errorf("a log that tells the tags apart leaves %v", got)
-		}
-	}
-}
-
-func TestNamesThatAreMixedUpOnAnotherLogLiftNoLag(t *testing.T) {
-	for _, log := range []string{june(10, "rest 1,2"), june(10, "stale 1"), june(11, "stale 1")} {
-		r := newNamed(t, "bank,50000\n")
-		r.save(june(10, "bank 1"))
-		r.saveWith(swapped, log)
-		if got := r.objections(); !strings.Contains(got, "lag the forecast for K2") {
-			t.Errorf("after %.20s, the objections are %q", log, got)
-		}
 	}
 }

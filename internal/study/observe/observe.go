@@ -226,10 +226,12 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	var save toSave
 	if err == nil && given.SaveIn != nil {
 		save, err = c.joinSaved(ctx, given.SaveIn)
-		names.Tags = given.namesToKeep(run.Whole.KeyTags, len(save.fresh) == 0)
-		save.tags = names.Tags
+		save.tags = given.Tags
 	}
-	if err == nil && (c.log != given.Log || !maps.Equal(names.Tags, given.Tags)) {
+	if err == nil && given.SaveIn != nil {
+		err = given.checkNames(ctx, run.Whole.KeyTags, save.history)
+	}
+	if err == nil && c.log != given.Log {
 		bits, err = c.nameKeys(names)
 	}
 	if err != nil {

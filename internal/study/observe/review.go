@@ -25,7 +25,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	for _, entry := range history.Entries {
 		outdated = outdated || entry.Logs != nil && entry.Inputs != run.Inputs
 	}
-	logs := newestFirst(slices.DeleteFunc(history.Logs(), func(log journal.SavedLog) bool { return log.Covers > 0 }))
+	logs := wholeLogs(history)
 	outdated = outdated && len(logs) > 0
 	needed := outdated || len(run.Lacks) > 0
 	if of.Judged.Name != run.Name {
@@ -40,7 +40,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	}
 	opened.MostUsers = of.MostUsers
 	found := new(Comparison)
-	recent, _, err := signals.NewBuilder().Log().Join(fetch(ctx, svc, logs[:min(len(logs), reviewedLogs)]), 0, 0)
+	recent, err := recentSignals(ctx, svc, logs)
 	if err == nil && len(logs) > 0 {
 		tags := maps.Clone(run.KeyTags)
 		maps.DeleteFunc(tags, func(_, key string) bool {
@@ -88,4 +88,14 @@ func hasOtherResolvers(entries []journal.Entry) bool {
 func newestFirst(logs []journal.SavedLog) []journal.SavedLog {
 	slices.SortStableFunc(logs, func(a, b journal.SavedLog) int { return b.Day.Compare(a.Day) })
 	return logs
+}
+
+// wholeLogs returns those that are no summaries, the newest first.
+func wholeLogs(history journal.History) []journal.SavedLog {
+	return newestFirst(slices.DeleteFunc(history.Logs(), func(log journal.SavedLog) bool { return log.Covers > 0 }))
+}
+
+func recentSignals(ctx context.Context, svc service.Service, logs []journal.SavedLog) (*signals.Log, error) {
+	recent, _, err := signals.NewBuilder().Log().Join(fetch(ctx, svc, logs[:min(len(logs), reviewedLogs)]), 0, 0)
+	return recent, err
 }
