@@ -6,6 +6,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | File | Bug |
 |---|---|
 | [a-starved-schedule-passed](a-starved-schedule-passed.md) | A fault schedule could pass without a single acknowledged step |
+| [absent-worker-was-not-awaited](absent-worker-was-not-awaited.md) | A run did not wait for some workers that were away |
 | [accent-missed-its-resolver](accent-missed-its-resolver.md) | An accent missed its resolver |
 | [acknowledged-note-was-dropped](acknowledged-note-was-dropped.md) | The note of a finding or an amendment was acknowledged and dropped |
 | [added-users-hid-a-doubt](added-users-hid-a-doubt.md) | Added users hid a later doubt within a grace |
@@ -25,6 +26,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [approval-outlived-its-take-back](approval-outlived-its-take-back.md) | A delayed approval was saved after its take-back |
 | [assumed-admission-missed-the-gate](assumed-admission-missed-the-gate.md) | A cache was assumed to admit its client, and nobody was told |
 | [assumed-site-was-no-fact](assumed-site-was-no-fact.md) | An assumed site was lost in an update, and never settled |
+| [authority-needed-every-endorsement](authority-needed-every-endorsement.md) | The authority needed every old endorsement |
 | [backout-refused-after-a-step](backout-refused-after-a-step.md) | `backout --at` was refused if it had been asked before the latest step |
 | [backout-took-a-planned-revocation-for-a-fact](backout-took-a-planned-revocation-for-a-fact.md) | `backout --at` said that a key "was revoked" in a step that was only planned |
 | [backup-gives-up-with-its-replica](backup-gives-up-with-its-replica.md) | `backup` failed when the command that it had joined ended |
@@ -54,6 +56,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [ceremony-import-took-a-new-signer-for-established](ceremony-import-took-a-new-signer-for-established.md) | The ceremony import took a new key that already signs for an established one |
 | [ceremony-plan-was-kinder-than-its-bundles](ceremony-plan-was-kinder-than-its-bundles.md) | A ceremony's plan was kinder than its bundles |
 | [check-passes-harmful-plans](check-passes-harmful-plans.md) | `check` passed plans under which healthy resolvers fail |
+| [checker-lacked-the-rule-for-seals](checker-lacked-the-rule-for-seals.md) | The fault test's checker lacked the rule for a step without a seal |
 | [checkpoint-hid-approvals](checkpoint-hid-approvals.md) | A checkpoint hid standing approvals |
 | [checkpoint-never-arrived-over-a-slow-link](checkpoint-never-arrived-over-a-slow-link.md) | A replica that needed a checkpoint never caught up over a slow link |
 | [clock-leap-failed-a-bind](clock-leap-failed-a-bind.md) | A leap of its clock failed a BIND for good |
@@ -70,12 +73,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [copy-of-a-change-overtook-its-refusal](copy-of-a-change-overtook-its-refusal.md) | A copy of a change overtook its refusal |
 | [copy-without-state-erased-the-state](copy-without-state-erased-the-state.md) | A copy of a host without its state erased the state that had been read |
 | [corrected-date-hid-a-promise](corrected-date-hid-a-promise.md) | A wrong date hid a promised install, also after it was corrected |
+| [corrected-key-tag-keeps-lag](corrected-key-tag-keeps-lag.md) | A mistyped `--key` leaves its lag after the correction |
 | [correction-skipped-the-approvals](correction-skipped-the-approvals.md) | A correction got around the approvals |
 | [counted-cause-has-no-owner](counted-cause-has-no-owner.md) | The cause of a no-go had no owner |
 | [crowd-never-became-ready](crowd-never-became-ready.md) | `up` with hundreds of workers never became ready |
 | [crowded-denials-validated](crowded-denials-validated.md) | Resolvers validated whose denials did not fit |
 | [cut-export-looked-whole](cut-export-looked-whole.md) | Over HTTP/1.0, a cut export looked whole |
 | [cut-off-replica-answered-repeat](cut-off-replica-answered-repeat.md) | A replica that was cut off answered a repeat with a deleted run |
+| [damaged-endorsement-stopped-the-cluster](damaged-endorsement-stopped-the-cluster.md) | A damaged endorsement stopped the cluster |
 | [damaged-headers-hung-a-replica](damaged-headers-hung-a-replica.md) | A running replica whose two headers were damaged hung, and never ended |
 | [damaged-list-was-taken-for-empty](damaged-list-was-taken-for-empty.md) | A damaged list of revoked keys was taken for an empty one |
 | [damaged-minority-blocked-a-backup](damaged-minority-blocked-a-backup.md) | One damaged replica of three kept a read-only folder from being backed up |
@@ -97,6 +102,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [denial-hung-at-one-site](denial-hung-at-one-site.md) | A denial hung at one site without TCP |
 | [denial-outgrew-a-message](denial-outgrew-a-message.md) | A denial of 102,885 bytes arrived |
 | [denials-added-no-load](denials-added-no-load.md) | Denials added no load |
+| [derived-date-missed-the-first-date](derived-date-missed-the-first-date.md) | A date that no fact gave was left out of the first date |
 | [derived-name-clashed-after-an-upgrade](derived-name-clashed-after-an-upgrade.md) | After an upgrade, `rehearse` without a name refused inputs that it had seen before |
 | [diff-and-backout-miscount](diff-and-backout-miscount.md) | `diff` passed over a forecast, and `diff` and `backout` did not count as the manual says |
 | [diff-took-doubt-for-repair](diff-took-doubt-for-repair.md) | `diff` called a resolver repaired when it had only become unknown |
@@ -112,6 +118,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [download-loses-or-keeps-blobs](download-loses-or-keeps-blobs.md) | A download of a checkpoint lost some blobs and kept deleted ones |
 | [drawn-timer-erased-an-observation](drawn-timer-erased-an-observation.md) | An update with a drawn timer erased the earlier observation |
 | [draws-and-fields-against-the-manual](draws-and-fields-against-the-manual.md) | Three fields did not do what the manual says |
+| [dropped-spare-key-blocks-review](dropped-spare-key-blocks-review.md) | Dropping a spare key stops the review of the logs |
 | [drops-hid-a-withdrawal](drops-hid-a-withdrawal.md) | A no-go was told as certain, although drops spared the resolvers |
 | [dry-run-heeded-only-its-own-seed](dry-run-heeded-only-its-own-seed.md) | A dry run said `go` for a step that is a `no-go` on another seed |
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |
@@ -123,6 +130,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [empty-seal-was-ignored](empty-seal-was-ignored.md) | `step --seal ""` took the reports as they were |
 | [empty-software-in-a-table-made-a-host-opaque](empty-software-in-a-table-made-a-host-opaque.md) | An empty `software` cell in the `--owners` table made a host opaque |
 | [erased-evidence-is-exempt](erased-evidence-is-exempt.md) | Erasing evidence passed for bringing newer evidence |
+| [every-restart-listened-again](every-restart-listened-again.md) | Every restart listened again |
 | [excepted-cache-hid-clocks-and-loss](excepted-cache-hid-clocks-and-loss.md) | A cache that the limits except still hid its clients' clocks and packet loss |
 | [excepted-cache-hid-its-clients-faults](excepted-cache-hid-its-clients-faults.md) | A cache that the limits except hid its clients' own faults |
 | [excepted-cause-hid-a-doubt](excepted-cause-hid-a-doubt.md) | A cause that the limits except hid a cache that might fail |
@@ -148,6 +156,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [forms-act-on-another-state](forms-act-on-another-state.md) | Forms acted twice, or on a run that had changed |
 | [founders-were-not-called](founders-were-not-called.md) | Founders from an image began again beside survivors |
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |
+| [gate-depends-on-replicas-memory](gate-depends-on-replicas-memory.md) | A small replica objects to a healthy record |
+| [gate-slows-updates](gate-slows-updates.md) | The search for earlier help makes updates slow |
 | [given-date-skipped-the-checks-of-observed](given-date-skipped-the-checks-of-observed.md) | An `observed_at` from `--owners` or `--set` skipped the checks of `--observed` |
 | [given-fields-erased-a-signal](given-fields-erased-a-signal.md) | A field from `--owners` or `--set` erased what a signal showed |
 | [go-api-takes-too-many-users](go-api-takes-too-many-users.md) | The Go API took more users than can be judged |
@@ -158,9 +168,12 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [go-rests-on-estimated-load](go-rests-on-estimated-load.md) | A large run's `go` rested on an approximation of the load |
 | [grace-ends-within-a-minute](grace-ends-within-a-minute.md) | The minute in which a grace ends counted only in part |
 | [handed-out-key-could-not-be-revoked](handed-out-key-could-not-be-revoked.md) | A key whose folder had been moved away could not be revoked |
+| [harmless-amendments-stall-the-gate](harmless-amendments-stall-the-gate.md) | Harmless amendments stall the gate |
 | [harmless-cache-was-charged](harmless-cache-was-charged.md) | `owners` charged a harmless cache for the clients that another fails |
 | [healthy-hosts-were-doubted-or-failed](healthy-hosts-were-doubted-or-failed.md) | Five kinds of healthy host were doubted or failed |
 | [help-before-bad-news](help-before-bad-news.md) | An amendment that comes before the bad news needs no reason |
+| [help-hidden-by-other-amendments](help-hidden-by-other-amendments.md) | Other amendments hide help that came before the bad news |
+| [helper-dropped-newer-key](helper-dropped-newer-key.md) | A helper behind a frozen site dropped a newer key |
 | [helper-kept-a-revoked-key](helper-kept-a-revoked-key.md) | A helper kept a revoked key |
 | [histories-overshot-the-budget](histories-overshot-the-budget.md) | A shared cache's history overshot the budget before the guard saw it |
 | [hold-down-of-no-length](hold-down-of-no-length.md) | With a hold-down of `0s`, the fast path never ended it |
@@ -193,14 +206,18 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [lab-had-no-past](lab-had-no-past.md) | The lab could not show the model wrong about dates, evidence or mends |
 | [lacks-saved-apart-made-no-lag](lacks-saved-apart-made-no-lag.md) | Lacks that were saved apart made no lag |
 | [lag-forgot-unnamed-resolvers](lag-forgot-unnamed-resolvers.md) | A lag forgot the large resolvers that it did not name |
+| [lag-outlives-its-forecast](lag-outlives-its-forecast.md) | A lag stands although the forecast now has its lack |
 | [lane-that-was-out-was-saturated](lane-that-was-out-was-saturated.md) | A lane that was out of service counted as saturated |
 | [large-input-never-fetched-over-a-slow-link](large-input-never-fetched-over-a-slow-link.md) | A run never finished if one input took a coordinator over 5 s to fetch |
 | [large-record-stopped-catching-up](large-record-stopped-catching-up.md) | A field without a bound made a record that no replica could pull |
 | [large-seal-was-tried-for-ever](large-seal-was-tried-for-ever.md) | Reports that were too large for one write were offered for ever |
 | [last-zsk-change-was-not-met](last-zsk-change-was-not-met.md) | A plan ended before a larger ZSK had reached the caches |
+| [late-approval-of-a-correction-outlived-its-take-back](late-approval-of-a-correction-outlived-its-take-back.md) | A correction's late approval outlived its take-back |
 | [late-deletion-took-namesakes](late-deletion-took-namesakes.md) | A late deletion of a sweep took newer runs of the same names |
 | [late-finding-repeated-a-colleagues-note](late-finding-repeated-a-colleagues-note.md) | A late copy of a finding put a colleague's note into a second entry |
+| [late-probes-were-never-replayed](late-probes-were-never-replayed.md) | Late probes were never replayed |
 | [late-reboot-kept-state](late-reboot-kept-state.md) | A box that rebooted late was found to keep its state |
+| [late-write-got-an-older-namesakes-answer](late-write-got-an-older-namesakes-answer.md) | A late write got the answer that d9cac0c3 gave to a namesake |
 | [late-write-was-answered-with-a-namesake](late-write-was-answered-with-a-namesake.md) | A late write changed a namesake, or was answered with it |
 | [later-dates-reached-earlier-phases](later-dates-reached-earlier-phases.md) | Later dates reached phases that kept their keys |
 | [later-hold-down-erased-a-stall](later-hold-down-erased-a-stall.md) | A hold-down that was seen later erased a BIND's stall |
@@ -232,17 +249,22 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [loud-few-escaped-the-census](loud-few-escaped-the-census.md) | A few loud resolvers escaped the census |
 | [lower-cache-kept-an-overdue-copy](lower-cache-kept-an-overdue-copy.md) | A cache below a BIND or Unbound never kept a set past its expiry |
 | [malformed-write-kept-its-id](malformed-write-kept-its-id.md) | The API broke three small promises about ids, forms and dry runs |
+| [manual-setting-lifts-lag-into-go](manual-setting-lifts-lag-into-go.md) | A setting lifts a lag although every phase stays a go |
 | [many-nodes-outgrow-a-small-budget](many-nodes-outgrow-a-small-budget.md) | The nodes of `up` outgrew a budget of under 96 MiB for each |
 | [many-sweeps-took-most-of-the-work](many-sweeps-took-most-of-the-work.md) | An operator with many sweeps took most of the work |
+| [matched-signal-could-not-be-retracted](matched-signal-could-not-be-retracted.md) | A signal that went to a prefix could not be retracted |
 | [members-lost-the-cluster](members-lost-the-cluster.md) | Members lost a working cluster |
 | [mend-of-a-clock-moved-the-hold-down](mend-of-a-clock-moved-the-hold-down.md) | A mend that set a clock back left the hold-down as short as it was |
 | [merged-row-never-lagged](merged-row-never-lagged.md) | A merged row never lagged |
 | [mild-lottery-hid-the-odds](mild-lottery-hid-the-odds.md) | A mild lottery hid a large resolver's odds |
+| [move-after-a-recovery-never-spread](move-after-a-recovery-never-spread.md) | A move after a recovery never spread |
 | [moved-coordinator-was-not-found](moved-coordinator-was-not-found.md) | Nobody found a coordinator that had moved |
 | [moved-replica-called-only-founders](moved-replica-called-only-founders.md) | A moved replica called only the founders |
 | [needed-is-too-low](needed-is-too-low.md) | `needed` was far too low after an outage, for fragments, and under the sample |
 | [needed-misses-four-more-loads](needed-misses-four-more-loads.md) | `needed` lost bursts after an observation, in a TCP outage and under the sample, and grew with the capacity |
+| [needless-courses-made-all-unknown](needless-courses-made-all-unknown.md) | Needless courses made a sound resolver unknown |
 | [neighbour-hides-lack](neighbour-hides-lack.md) | A sound signal hides a lack of the same day |
+| [neighbour-lifts-lag-next-day](neighbour-lifts-lag-next-day.md) | A neighbour's signal ends a lack on the next day |
 | [new-folder-replaced-keys](new-folder-replaced-keys.md) | A new cluster replaced an authority's key or an operator's cluster file |
 | [new-folders-not-synced](new-folders-not-synced.md) | New folders were not synced |
 | [new-message-types-swell-heartbeats](new-message-types-swell-heartbeats.md) | The messages that compare blobs made every heartbeat half as large again |
@@ -269,6 +291,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [old-commands-got-new-rules](old-commands-got-new-rules.md) | A rolling upgrade forked the journal |
 | [old-key-skipped-the-hold-down](old-key-skipped-the-hold-down.md) | A key of long ago skipped the hold-down |
 | [old-key-was-learned-through-a-fault](old-key-was-learned-through-a-fault.md) | An old key counted as learned by a resolver that could fetch nothing |
+| [old-log-cannot-be-checked](old-log-cannot-be-checked.md) | A log of d9cac0c3 needs a reason after `--new-model` |
 | [older-captures-lifted-a-departure](older-captures-lifted-a-departure.md) | Older captures lifted a departure |
 | [older-label-beat-a-newer](older-label-beat-a-newer.md) | An older label beat a newer one |
 | [one-capture-blinded-watch](one-capture-blinded-watch.md) | One bad or misdated capture blinded `watch` |
@@ -281,12 +304,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [only-some-settings-had-a-past](only-some-settings-had-a-past.md) | Only some settings had a past |
 | [opaque-cache-asked-its-clients-site](opaque-cache-asked-its-clients-site.md) | The clients of an opaque cache failed because of a frozen site that it may never ask |
 | [opaque-cache-handed-on-brief-bad-signatures](opaque-cache-handed-on-brief-bad-signatures.md) | The client of an opaque cache failed of bad signatures that it might never meet |
+| [opaque-cache-hides-a-slow-start](opaque-cache-hides-a-slow-start.md) | An opaque cache hides the slow start of a cache below it |
 | [opaque-cache-never-truncated](opaque-cache-never-truncated.md) | An opaque cache never truncated |
 | [operator-commands-slipped](operator-commands-slipped.md) | An empty flag lifted a check, and two cluster commands failed halfway |
 | [other-dates-hid-a-turn](other-dates-hid-a-turn.md) | An amendment made a refused step a go without a turn, if its date was not the planned one |
 | [other-site-could-post](other-site-could-post.md) | Another web site could upload blobs and withdraw requests |
 | [others-lifted-a-named-lag](others-lifted-a-named-lag.md) | Another source's signal lifted the lag of a named resolver |
 | [outage-before-the-origin-stranded-nobody](outage-before-the-origin-stranded-nobody.md) | An outage before the origin stranded nobody |
+| [outage-hid-an-objection-under-the-seal](outage-hid-an-objection-under-the-seal.md) | An outage hid an objection under the seal |
 | [output-went-into-a-workers-folder](output-went-into-a-workers-folder.md) | An output could be written into the folder of a worker or coordinator |
 | [outranked-date-set-the-origin](outranked-date-set-the-origin.md) | A date that no row showed set the origin |
 | [owners-blame-first-cause](owners-blame-first-cause.md) | `owners` put a whole phase's failure down to its first cause |
@@ -297,6 +322,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [panic-in-a-request-ended-the-replica](panic-in-a-request-ended-the-replica.md) | A panic in a request's goroutines would have ended the replica |
 | [pause-in-upgrade-stopped-older-replicas](pause-in-upgrade-stopped-older-replicas.md) | A pause during an upgrade stopped the older replicas for good |
 | [phase-key-omits-what-decides-it](phase-key-omits-what-decides-it.md) | A phase's key left out things that decide the phase |
+| [plain-cache-fetched-unasked](plain-cache-fetched-unasked.md) | A cache without validation fetched the key set unasked |
 | [plain-judge-lacked-the-twin](plain-judge-lacked-the-twin.md) | The plain judge did not look behind excepted causes |
 | [planner-changed-a-colleagues-run](planner-changed-a-colleagues-run.md) | A planner replaced a colleague's study, or resumed their cancelled run |
 | [planner-reached-other-runs](planner-reached-other-runs.md) | A planner reached other people's runs |
@@ -307,10 +333,13 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [play-missed-queries](play-missed-queries.md) | The play lacked a few queries that the plain scheduler sends |
 | [play-stopped-while-a-worker-restarted](play-stopped-while-a-worker-restarted.md) | A play stopped while its large worker restarted |
 | [played-runs-outlast-the-fault-tests](played-runs-outlast-the-fault-tests.md) | Played runs outlasted the patience of some fault tests |
+| [plays-waited-for-each-other](plays-waited-for-each-other.md) | Plays waited for each other |
 | [plays-were-blamed-for-each-others-memory](plays-were-blamed-for-each-others-memory.md) | Plays that fit one by one stopped each other |
 | [polling-restarted-the-lotteries](polling-restarted-the-lotteries.md) | Two runs that were asked about in turn never ended |
 | [polling-starved-runs](polling-starved-runs.md) | Polling runs in turn kept them from finishing |
 | [posted-findings-did-not-add-up](posted-findings-did-not-add-up.md) | Findings that were posted without their logs did not add up |
+| [postponed-zsk-roll-is-called-a-turn](postponed-zsk-roll-is-called-a-turn.md) | A postponement that moves the ZSK rolls too needs a reason |
+| [postponement-mixes-with-other-amendments](postponement-mixes-with-other-amendments.md) | A postponement is taken to include earlier amendments |
 | [powerdns-and-bind-read-five-settings-otherwise](powerdns-and-bind-read-five-settings-otherwise.md) | PowerDNS and BIND read five settings otherwise than the importer |
 | [powerdns-kept-a-reply-that-dnsmasq-relayed](powerdns-kept-a-reply-that-dnsmasq-relayed.md) | PowerDNS 5.2 recovered from a clock that was ahead behind any cache |
 | [powerdns-kept-an-anchor-past-a-second-file](powerdns-kept-an-anchor-past-a-second-file.md) | PowerDNS was taken to keep an added anchor after it read a second file |
@@ -326,17 +355,21 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [providers-resolver-was-left-out](providers-resolver-was-left-out.md) | The resolver that a site's host asks was taken for the server |
 | [queries-counted-twice-or-never](queries-counted-twice-or-never.md) | A query counted twice, or not at all |
 | [quick-amendments-hid-a-turn](quick-amendments-hid-a-turn.md) | Two quick amendments of a rehearsal hid a turn, or blamed the wrong one |
+| [quick-moves-strand-a-worker](quick-moves-strand-a-worker.md) | Moves in quick succession strand a worker |
 | [quick-removals-stranded-a-client](quick-removals-stranded-a-client.md) | Three quick removals stranded a client that was at work |
 | [quiet-ipv6-servers-were-merged](quiet-ipv6-servers-were-merged.md) | Three quiet IPv6 servers became one resolver |
 | [race-refused-a-look-or-a-cancellation](race-refused-a-look-or-a-cancellation.md) | A race alone refused a look or a cancellation |
 | [ranges-outgrew-a-worker](ranges-outgrew-a-worker.md) | A worker computed all the ranges of a run at once |
 | [rare-outage-stranded-every-knot](rare-outage-stranded-every-knot.md) | A rare outage stranded every Knot |
 | [read-only-date-stopped-the-helper-early](read-only-date-stopped-the-helper-early.md) | `read_only_from` stopped a helper before its date |
+| [read-only-founders-begin-again](read-only-founders-begin-again.md) | Founders with read-only folders begin again |
 | [reader-waited-for-anothers-load](reader-waited-for-anothers-load.md) | A reader waited for another's load past its own timeout |
 | [readers-outgrew-the-budget](readers-outgrew-the-budget.md) | Readers of records outgrew the memory budget |
 | [real-keys-are-refused](real-keys-are-refused.md) | A record could not be given its real keys |
+| [real-rollover-headlined-as-a-trial](real-rollover-headlined-as-a-trial.md) | The console headed a real rollover like one of its trials |
 | [reason-without-a-seal](reason-without-a-seal.md) | A reason without `--seal` answered objections that came later |
 | [recovery-beside-a-working-cluster](recovery-beside-a-working-cluster.md) | `recover` began a second history beside a working cluster |
+| [recovery-had-no-warrant](recovery-had-no-warrant.md) | A recovery stranded members that still reached a replica |
 | [refused-removal-was-saved](refused-removal-was-saved.md) | A refused removal was saved later |
 | [refused-step-changed-its-run](refused-step-changed-its-run.md) | A refused step could change its run |
 | [rehearsal-printed-a-date-it-did-not-use](rehearsal-printed-a-date-it-did-not-use.md) | A rehearsal printed and saved a `--performed` date that it did not use |
@@ -345,6 +378,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [remedy-amend-is-refused](remedy-amend-is-refused.md) | `amend` refused the plans of `remedy` and `size` before a real rollover's first step |
 | [remedy-asks-for-the-past](remedy-asks-for-the-past.md) | `remedy` asked for something in the past |
 | [remedy-command-dropped-facts](remedy-command-dropped-facts.md) | The command that remedy printed dropped the facts |
+| [remedy-json-hid-a-missed-deadline](remedy-json-hid-a-missed-deadline.md) | `remedy --json` did not say that a deadline had passed |
 | [removal-was-announced-too-soon](removal-was-announced-too-soon.md) | A removal was announced too soon |
 | [removed-node-kept-a-valid-key](removed-node-kept-a-valid-key.md) | A removed node could keep or get a valid key |
 | [repair-advice-left-out-amendments](repair-advice-left-out-amendments.md) | The advice for a lost population did not repair a run that had been updated |
@@ -354,8 +388,10 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [repeated-addition-was-not-recognised](repeated-addition-was-not-recognised.md) | A repeated addition or finding could be saved again, or refused |
 | [repeated-flag-took-its-last-value](repeated-flag-took-its-last-value.md) | A flag that was given twice silently took its last value |
 | [repeated-lack-made-a-go](repeated-lack-made-a-go.md) | News that a key was still lacking made a go |
+| [repeated-log-doubled-its-note](repeated-log-doubled-its-note.md) | A repeated log doubled its note |
 | [replaced-objection-needs-no-seal](replaced-objection-needs-no-seal.md) | One objection replaces another unnoticed |
 | [replaced-replica-still-counted](replaced-replica-still-counted.md) | A replica and its replacement both counted |
+| [replica-plays-withdrawn-plan](replica-plays-withdrawn-plan.md) | A replica plays a withdrawn plan's overload to its end |
 | [respelt-address-was-a-stranger](respelt-address-was-a-stranger.md) | An address in another spelling was another resolver |
 | [restart-brought-a-timer-forward](restart-brought-a-timer-forward.md) | Skipping missed that a missing key was dropped in the past |
 | [restarts-ended-a-long-call](restarts-ended-a-long-call.md) | Restarting the replicas one at a time ended a long call with exit 4 |
@@ -373,12 +409,16 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [retries-cross-into-the-next-phase](retries-cross-into-the-next-phase.md) | `needed` missed the tries that follow a burst, and more in short phases |
 | [retry-solved-again](retry-solved-again.md) | A retry solved the load again |
 | [review-let-amendments-lift-findings](review-let-amendments-lift-findings.md) | The gate's review let amendments lift saved findings |
+| [review-took-a-replica-over-its-budget](review-took-a-replica-over-its-budget.md) | The review of saved logs took a replica over its budget |
 | [revocation-in-an-upgrade-lost-the-quorum](revocation-in-an-upgrade-lost-the-quorum.md) | A revocation during an upgrade stopped the journal |
 | [revoked-key-held-up-answers](revoked-key-held-up-answers.md) | One revoked key could hold up the answers to all others |
 | [revoked-replica-was-believed](revoked-replica-was-believed.md) | A revoked replica's key could erase the journal, and answer operators |
 | [revoked-signer-blamed-algorithm](revoked-signer-blamed-algorithm.md) | Revoking the only signer was blamed on the algorithm |
+| [revoked-worker-stopped-smallest-up](revoked-worker-stopped-smallest-up.md) | A revoked worker stopped the smallest cluster |
 | [rival-look-hid-a-stolen-key](rival-look-hid-a-stolen-key.md) | A look of the same day hid a stolen key |
 | [rotate-panicked-without-members](rotate-panicked-without-members.md) | `cluster rotate` panicked in a folder without members |
+| [rotation-outran-a-removal](rotation-outran-a-removal.md) | A rotation gave a removed node a new key |
+| [rotation-shut-out-local-console](rotation-shut-out-local-console.md) | A rotation shut out a local folder's console |
 | [rotation-shut-out-sound-keys](rotation-shut-out-sound-keys.md) | A rotation shut out sound exports and clients |
 | [round-outgrew-memory](round-outgrew-memory.md) | One round of a play could outgrow any memory |
 | [run-was-blamed-for-a-passing-job](run-was-blamed-for-a-passing-job.md) | A run was blamed for a job that came and went |
@@ -386,6 +426,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [runner-was-final-too-soon](runner-was-final-too-soon.md) | A play lost one try, and so found other shares |
 | [running-watch-missed-news](running-watch-missed-news.md) | A running `watch` missed a jump, or saw one in a copy |
 | [running-watch-went-deaf](running-watch-went-deaf.md) | A running watch stopped reading, and showed that all was well |
+| [salvaged-backup-is-empty](salvaged-backup-is-empty.md) | A folder that had lost its journal gave an empty backup |
 | [same-result-had-three-meanings](same-result-had-three-meanings.md) | "The same result" had three meanings |
 | [saved-jump-ignores-later-users](saved-jump-ignores-later-users.md) | A saved jump is weighed only once |
 | [saved-lag-outlives-its-evidence](saved-lag-outlives-its-evidence.md) | A saved lag outlives the evidence against it |
@@ -412,10 +453,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [servers-with-other-zone-keys-were-alike](servers-with-other-zone-keys-were-alike.md) | Sites that differed in their zone-signing keys counted as alike |
 | [set-hid-a-hosts-fault](set-hid-a-hosts-fault.md) | `--set` hid a fault that a host's files showed |
 | [set-software-passed-for-a-fact](set-software-passed-for-a-fact.md) | `--set software` on signals outranked the operator |
+| [set-tcp-hid-truncations-in-rotated-files](set-tcp-hid-truncations-in-rotated-files.md) | `--set tcp=true` hid the truncations in a rotated file |
+| [set-value-had-no-past](set-value-had-no-past.md) | A value from `--set` had no past |
 | [settings-that-contradict-each-other-passed](settings-that-contradict-each-other-passed.md) | Settings that contradict each other passed as a host that runs |
 | [shared-caches-filled-a-worker](shared-caches-filled-a-worker.md) | A worker gave up a run for the shared caches that earlier shards had left in its memory |
+| [shown-step-crowded-out-a-broken-server](shown-step-crowded-out-a-broken-server.md) | Servers that showed the next step crowded out a broken one |
 | [signal-in-the-hold-down-spoilt-a-go](signal-in-the-hold-down-spoilt-a-go.md) | A signal in the hold-down spoilt a `go` |
 | [signal-logs-were-misread](signal-logs-were-misread.md) | Logs of signals lost tags and sources without a word |
+| [signal-put-helpers-key-in-image](signal-put-helpers-key-in-image.md) | A signal put a helper's key into the image |
 | [signal-replaced-more-than-the-keys](signal-replaced-more-than-the-keys.md) | A row of `import signals` replaced more than the keys |
 | [signalled-key-was-put-on-a-read-only-disk](signalled-key-was-put-on-a-read-only-disk.md) | A signalled key was put on a read-only disk |
 | [signalled-keys-went-into-the-image](signalled-keys-went-into-the-image.md) | Signalled keys were taken to be in the image |
@@ -427,22 +472,26 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [signals-without-a-plan-had-no-hold-down](signals-without-a-plan-had-no-hold-down.md) | Without a plan, `import signals` forgot that a hold-down may be running |
 | [signed-files-of-dig-and-knot](signed-files-of-dig-and-knot.md) | `check --against` misread what dig and Knot write |
 | [silent-program-lost-earlier-signals](silent-program-lost-earlier-signals.md) | A program that sends no signals lost those of the one before |
+| [sites-that-showed-the-step-were-not-compared](sites-that-showed-the-step-were-not-compared.md) | Sites that showed the next step were not held to each other |
 | [skipping-passed-over-two-dates](skipping-passed-over-two-dates.md) | Skipping passed over a repair at the start, and an observation under overload |
 | [slips-in-upgrading-and-moving](slips-in-upgrading-and-moving.md) | Small slips in upgrading, moving a replica and naming members |
 | [slow-amendment-reached-a-namesake](slow-amendment-reached-a-namesake.md) | An amendment that began on a rehearsal was saved in the real rollover that took its name |
 | [slow-clock-doubt-was-misplaced](slow-clock-doubt-was-misplaced.md) | The doubt about a slow clock missed some resolvers, and took in others |
 | [slow-clock-validated-by-luck](slow-clock-validated-by-luck.md) | A slow clock validated by luck |
+| [slow-disks-elect-no-leader](slow-disks-elect-no-leader.md) | No leader lasts while most disks are very slow |
 | [slow-servers-failed-nobody](slow-servers-failed-nobody.md) | Slow and silent servers failed nobody who does not wait |
 | [slow-upload-taken-for-a-frozen-replica](slow-upload-taken-for-a-frozen-replica.md) | Over a slow link an inventory could never be sent |
 | [small-worker-stopped-a-play](small-worker-stopped-a-play.md) | Adding a small worker stopped a play |
 | [something-bad-stayed-cached](something-bad-stayed-cached.md) | Something bad stayed cached for longer than in the model |
 | [sources-are-matched-three-ways](sources-are-matched-three-ways.md) | Logs, captures and updates match a source in three ways |
 | [stale-cache-hands-on-an-expired-set](stale-cache-hands-on-an-expired-set.md) | Clients of a cache that lacks the new key never got the set that had expired in it |
+| [stale-folder-readmitted-the-revoked](stale-folder-readmitted-the-revoked.md) | A folder that had missed a revocation gave that member a new key |
 | [stale-relay-served-its-clients](stale-relay-served-its-clients.md) | A dnsmasq with a stale ZSK served its clients |
 | [stand-in-heeded-only-its-home](stand-in-heeded-only-its-home.md) | The fast path missed a slow clock's doubt that the plain scheduler had |
 | [start-dated-a-missing-key](start-dated-a-missing-key.md) | The plan's start dated a missing key |
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |
+| [status-missed-a-moved-node](status-missed-a-moved-node.md) | `status` showed a moved node as down for good |
 | [status-misses-handover](status-misses-handover.md) | `status` said that no node answers when the command that it had joined ended |
 | [step-closed-the-connections](step-closed-the-connections.md) | A step closed the open connections |
 | [stopped-nodes-of-a-test-were-woken](stopped-nodes-of-a-test-were-woken.md) | The nodes that a test of `up` had stopped could be woken from outside |
@@ -451,9 +500,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [studies-keep-quiet](studies-keep-quiet.md) | `remedy` and `size` left out what their answers rest on |
 | [successors-test-raced-its-relay](successors-test-raced-its-relay.md) | The test of a successor's work counted a range of the lost leader |
 | [superseded-forecast-was-refused](superseded-forecast-was-refused.md) | A read of a forecast was refused after an amendment |
+| [swapped-tags-opened-the-gate](swapped-tags-opened-the-gate.md) | Mixed-up names of tags opened the gate without an entry |
 | [sweep-labelled-what-it-did-not-rehearse](sweep-labelled-what-it-did-not-rehearse.md) | `sweep` labelled a variant with values that it did not rehearse |
 | [sweep-panicked-for-a-renamed-phase](sweep-panicked-for-a-renamed-phase.md) | `sweep --phase` panicked if a variant lacked that phase |
 | [sweep-varies-something-else](sweep-varies-something-else.md) | `sweep --vary` rehearsed something other than what was asked |
+| [the-asker-noted-the-signer](the-asker-noted-the-signer.md) | The asker, and not the host, noted an export's signer |
 | [third-cause-is-not-added-up](third-cause-is-not-added-up.md) | `owners` did not add up a third cause over several phases |
 | [three-slips-went-unnamed](three-slips-went-unnamed.md) | Three slips of an operator were passed over, or got advice that could not work |
 | [throngs-fell-under-every-floor](throngs-fell-under-every-floor.md) | Resolvers in step were missed if they were split over routes, periods or cycles |
@@ -471,6 +522,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [ttl-change-doubles-an-echo](ttl-change-doubles-an-echo.md) | A change of TTL counted an echo twice, and failed resolvers that nothing fails |
 | [ttl-cut-hid-an-overlap](ttl-cut-hid-an-overlap.md) | After a cut of the TTL, `needed` lacked the seconds in which two rounds overlap |
 | [two-backups-in-one-file](two-backups-in-one-file.md) | Two backups in one file were "Intact", and the older one was restored |
+| [two-sound-looks-ended-approvals](two-sound-looks-ended-approvals.md) | Two sound looks at once ended the approvals |
 | [two-starts-in-one-second](two-starts-in-one-second.md) | A second's load depended on its own drops |
 | [unbound-dropped-a-ninth-signature](unbound-dropped-a-ninth-signature.md) | Unbound dropped a ninth signature |
 | [unbound-oversleeps-a-failure](unbound-oversleeps-a-failure.md) | An Unbound that started ahead without a key set recovered only in the model |
@@ -478,6 +530,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [undated-copy-lost-its-guess](undated-copy-lost-its-guess.md) | An undated copy without its state lost its guess in an update |
 | [undated-copy-passed-for-a-correction](undated-copy-passed-for-a-correction.md) | An undated copy of a host passed for a correction of its last look |
 | [undated-mend-missed-the-state](undated-mend-missed-the-state.md) | A mend without a date missed the state |
+| [undated-program-had-no-past](undated-program-had-no-past.md) | A program without a date had no past |
 | [unknown-looks-well](unknown-looks-well.md) | Pages showed what was not known as good news |
 | [unlike-rhythms-met-unseen](unlike-rhythms-met-unseen.md) | `needed` missed the meeting of unlike periods, of turns of a cycle, and of a throng with a steady load |
 | [unplayed-no-go-can-be-false](unplayed-no-go-can-be-false.md) | A `no-go` that was not played could be false |
@@ -492,6 +545,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [update-refused-the-importers-own-row](update-refused-the-importers-own-row.md) | An update refused the importer's own row |
 | [upgrade-changed-the-meaning-of-rows](upgrade-changed-the-meaning-of-rows.md) | An upgrade changed the meaning of stored rows |
 | [upgrade-checker-excused-refusals](upgrade-checker-excused-refusals.md) | The upgrade's checker excused refusals by their words |
+| [upgrade-refused-a-sound-revocation](upgrade-refused-a-sound-revocation.md) | Replicas of 2ef3e40e could not be revoked |
+| [upgrade-removed-the-only-new-coordinator](upgrade-removed-the-only-new-coordinator.md) | The only upgraded coordinator could be removed |
 | [upgrade-revives-answered-loosening](upgrade-revives-answered-loosening.md) | After an upgrade, `destroy` asks again for the reason of `revoke` |
 | [upgrade-skips-correctors](upgrade-skips-correctors.md) | During an upgrade, a correction needs no approvals |
 | [upgrade-spoiled-exports-and-reads](upgrade-spoiled-exports-and-reads.md) | During an upgrade, reads were refused and an export could never verify |
@@ -503,10 +558,12 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [wait-for-another-models-report](wait-for-another-models-report.md) | Commands waited for ever for a report of an earlier model |
 | [wait-gave-up-a-coordinator-it-could-not-ask](wait-gave-up-a-coordinator-it-could-not-ask.md) | A wait gave up a run whose coordinator it could not ask |
 | [wait-knew-when-its-regime-ends](wait-knew-when-its-regime-ends.md) | A wait knew when its regime would end |
+| [waiting-cue-stopped-other-plays](waiting-cue-stopped-other-plays.md) | A cue that waited for its turn stopped other plays |
 | [waits-without-workers-never-ended](waits-without-workers-never-ended.md) | Commands waited for ever when no worker was up |
 | [watch-misjudged-replies](watch-misjudged-replies.md) | `watch` misjudged four kinds of reply |
 | [watch-objected-to-the-step-itself](watch-objected-to-the-step-itself.md) | `watch` objected to the very step that was about to be saved |
 | [watch-omitted-clients-users](watch-omitted-clients-users.md) | `watch` counted a cache without its clients |
+| [what-if-offered-a-plan-that-amend-refuses](what-if-offered-a-plan-that-amend-refuses.md) | What if offered a plan that `amend` refuses |
 | [withheld-files-left-no-mark](withheld-files-left-no-mark.md) | A host looked better without its state or a drop-in, and its row did not say so |
 | [worker-kept-a-revoked-coordinator](worker-kept-a-revoked-coordinator.md) | A worker kept its link to a revoked coordinator |
 | [workers-stayed-cut-off](workers-stayed-cut-off.md) | Workers stayed with a coordinator that had lost the journal |
