@@ -53,8 +53,8 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 		}
 		err = home.Revoking(revoke, func() (err error) {
 			all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
-			if err == nil && revoke.Role == string(pki.Coordinator) && client.Removed(ctx, name) { // That was cut short.
-				err = unfollowed(members{client, home}.catchUp(ctx))
+			if err == nil && revoke.Role == string(pki.Coordinator) && client.Removed(ctx, name) {
+				err = unfollowed(members{client, home}.catchUp(ctx)) // Its removal was cut short.
 			}
 			if err != nil {
 				return err
