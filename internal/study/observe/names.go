@@ -11,17 +11,20 @@ import (
 	"halvard.example/rollcall/internal/journal"
 )
 
-// checkNames refuses to have tags trade the names that a run has for them, if that would turn what a saved signal lacks
+// checkNames refuses to give a key another tag than a run has for it, if that would turn what a saved signal lacks
 // into what it holds. One of the two namings is a mix-up, and only whoever gives that signal again can say which.
 func (s Signals) checkNames(ctx context.Context, had map[string]string, history journal.History) error {
 	for _, former := range slices.Sorted(maps.Keys(had)) {
 		for tag, key := range s.Tags {
-			if key != had[former] || tag == former || had[tag] == "" {
+			if key != had[former] || tag == former {
 				continue
 			}
 			saved, err := recentSignals(ctx, s.SaveIn, wholeLogs(history))
 			if err != nil {
 				return err
+			}
+			if !slices.ContainsFunc(saved.Sets, func(set []uint16) bool { return hasTag(set, former) }) {
+				continue // Nobody has that tag, so it was mistyped.
 			}
 			given := apart(s.Log, tag, former)
 			for sighting := range apart(saved, tag, former) {
@@ -44,10 +47,7 @@ type sourceOnDay struct {
 func apart(log *signals.Log, one, other string) map[sourceOnDay]bool {
 	separates := make([]bool, len(log.Sets))
 	for i, set := range log.Sets {
-		has := func(tag string) bool {
-			return slices.ContainsFunc(set, func(held uint16) bool { return strconv.Itoa(int(held)) == tag })
-		}
-		separates[i] = has(one) != has(other)
+		separates[i] = hasTag(set, one) != hasTag(set, other)
 	}
 	found := map[sourceOnDay]bool{}
 	for i, source := range log.Sources {
@@ -58,4 +58,8 @@ func apart(log *signals.Log, one, other string) map[sourceOnDay]bool {
 		}
 	}
 	return found
+}
+
+func hasTag(set []uint16, tag string) bool {
+	return slices.ContainsFunc(set, func(held uint16) bool { return strconv.Itoa(int(held)) == tag })
 }

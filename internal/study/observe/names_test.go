@@ -14,11 +14,12 @@ import (
 var swapped = map[string]string{"1": "K2", "2": "K1"}
 
 func TestNamesThatWouldTurnASavedLackAroundAreRefused(t *testing.T) {
-	for _, rows := range []string{"", "bank,50000\n"} {
+	both, onlyK2 := map[string]string{"1": "K1", "2": "K2"}, map[string]string{"2": "K2"}
+	for rows, first := range map[string]map[string]string{"": both, "bank,50000\n": both, "bank,60000\n": onlyK2} {
 		for _, log := range []string{june(10, "rest 1,2"), june(10, "stale 1"), june(11), june(12), june(12, "stale 1")} {
 			r := newNamed(t, rows)
-			r.save(june(10, "bank 1"))
-			r.save(june(11))
+			r.saveWith(first, june(10, "bank 1"))
+			r.saveWith(first, june(11))
 			given := observe.Signals{Log: must.Have(signals.Parse("log", strings.NewReader(log))), Tags: swapped}
 			given.SaveIn = r.Cluster
 			_, err := observe.Compare(t.Context(), must.Have(records.Open(t.Context(), r.Cluster, r.Compute(t, "r"))), given)
