@@ -10,6 +10,6 @@ Found by: random histories from every importer (5 of 10,000).
 
 **Tests.** `TestALaterProgramTakesNoSignalsFromAnUndatedOne`, and its healthy twin `TestAnUndatedProgramThatIsReplacedInTimeDoesNoHarm`.
 
-**What failed.** At first that held for harmless changes too, so three such caches gave their client over 255 courses. Now the old anchors must stop verifying before the new program has had 45 days (`TestUndatedCachesThatCannotHaveFailedLeaveTheirClientSound`). A client of several caches of that kind is still `unknown` throughout.
+**What failed.** At first that held for harmless changes too, so three such caches gave their client over 255 courses. Now the old keys [must be able to fail](undated-program-was-tried-at-two-instants.md) (`TestUndatedCachesThatCannotHaveFailedLeaveTheirClientSound`). A client of several caches of that kind is still `unknown` throughout.
 
 **Cost.** Such a resolver has a course for every 15 days up to that row, so after some years it can pass 255 and be `unknown`. To correct a wrong program, give the right one without a date. Other values without a date are still replaced for all time: to date them all would put every rough inventory in doubt at its first import.

@@ -7,14 +7,11 @@ import (
 	"halvard.example/rollcall/internal/base/known"
 )
 
-// The generator's observations show no pending key, and take a helper's keys for the image. Where that matters, each
-// case has pairs of what was drawn and what was so.
+// The generator's observations show no pending key. Where that matters, each case has pairs of what was drawn and
+// what was so.
 func TestRareLivesGetNoBetterVerdictFromLessEvidence(t *testing.T) {
 	pending := func(look, key, since string) []string {
 		return []string{look + "]", fmt.Sprintf("%s, {key: %s, pending_since: 2027-%sZ}]", look, key, since)}
-	}
-	image := func(date, trusted, image string) []string {
-		return []string{date + ", anchors: " + trusted, date + ", anchors: " + image + ", learned: " + trusted}
 	}
 	for seed, corrections := range map[uint64][]string{
 		901182: nil,
@@ -25,9 +22,6 @@ func TestRareLivesGetNoBetterVerdictFromLessEvidence(t *testing.T) {
 			"03-22, anchors: [A, B, C], learned: [B, {key: C, pending_since: 2027-03-21T23:39:15Z}]"},
 		902910: append(pending("02-18, anchors: [A], learned: [A, B", "C", "02-10T01:37:00"),
 			pending("03-10, anchors: [A], learned: [A, B", "C", "02-10T01:37:00")...),
-		901733:  append(image("02-06", "[A, B]", "[A]"), image("04-11", "[A, B, C]", "[A, B, C]")...),
-		912038:  image("04-19", "[A, B, C]", "[A, B]"),
-		8202415: append(image("02-22", "[B, C]", "[A]"), image("04-11", "[B, C]", "[A]")...),
 	} {
 		if err := withholdLives(t, seed, new(0), new(0), corrections...); err != nil {
 			t.Error(err)
@@ -37,4 +31,10 @@ func TestRareLivesGetNoBetterVerdictFromLessEvidence(t *testing.T) {
 
 func TestAnOpaqueCacheKeepsTheDoubtOfASlowStartBelowIt(t *testing.T) {
 	known.Issue(t, withholdLives(t, 911261, new(0), new(0)), errBetterVerdict)
+}
+
+func TestARegisteredLookPutsNoHelpersKeyIntoTheImage(t *testing.T) {
+	for _, seed := range []uint64{901733, 912038, 8202415} {
+		known.Issue(t, withholdLives(t, seed, new(0), new(0)), errBetterVerdict)
+	}
 }

@@ -1,0 +1,15 @@
+# A copy of files put a helper's key into the image
+
+Found by: checking the account of [random lives with withheld evidence](../withheld-lives.md) against `import state`.
+
+**How it showed.** An Unbound with fixed anchors, `state: lost` and a daily `anchor_refresh` fails after each restart. Once its files were imported with the helper's `root.key`, the last phase was a `go`.
+
+**Cause.** [An earlier fix](signal-put-helpers-key-in-image.md) doubted only signals. The test of rare lives had corrected such observations away.
+
+**Fix.** Such a resolver is also tried without the copies that show a new key only after the default image has stopped verifying.
+
+**Test.** `TestACopyDoesNotShowThatAHelpersKeyIsInTheImage`.
+
+**Still open.** A registered row with no later look is not derived from facts, and the `anchors` of an operator's own row are taken at their word. No fix was tried for those. `TestARegisteredLookPutsNoHelpersKeyIntoTheImage` is expected to fail.
+
+**Cost.** Twice the candidates for such a resolver.
