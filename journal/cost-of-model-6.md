@@ -12,4 +12,6 @@ d9cac0c3 and edbaf4ca ran in turn, three times each, on an idle machine with 32 
 
 The decisions are the same, and the last is a `go`.
 
-The gate now judges the whole record, which costs more. With 100,000 resolvers and three updates, a further update took 5.1 s against 0.3 at 9276ec3b, and a dry run 3.3 s against 0.1. [A fix](bugs/gate-slows-updates.md) shortened both. On 4 cores, updates of 1,000 rows went from 1.8 s to 0.5, and the dry run from 0.9 to 0.1. With updates of every row, they went from 6.3 to 4.3, and from 2.9 to 1.7. Those are single runs on a crowded machine. Updates were not timed against d9cac0c3.
+On a cluster, d9cac0c3 and 092cd44c ran the 18 workloads of [the manual's tables](../docs/internals/measurements.md#speed) in turn. Together they took 135, 119 and 118 s before, and 138, 123 and 124 s after. The median processor time rose by 6%. The README's example rose by 17%, and `many-steps` by 20%, the most of any.
+
+The gate now judges the whole record, which costs more. With 100,000 resolvers at the gate, an update of every row took 4.2 s, against 0.3 at 9276ec3b. On 300,000 rows that had all been updated, an update of one takes 1.8 core-seconds, against 0.3 before b4471b95. Those are single runs on a crowded machine. Updates were not timed against d9cac0c3.

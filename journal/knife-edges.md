@@ -21,3 +21,5 @@ Cases 3000 to 3999, at 47d875cd, had 14. Each was run again with a query every t
 | 3555, 3834, 3885, 3966, 3996 | BIND's stored probe. The root's log shows it in 3996. |
 | 3467 | A static Knot's probes |
 | 3740 | An Unbound cache draws each probe's jitter anew, and its client inherits that hour. |
+
+The 1,000 cases from 271200000, at 16b6bd49, had nine: those that end in 237, 430, 551, 601, 735, 828, 839, 882 and 941. They are not traced.

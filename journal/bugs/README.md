@@ -71,6 +71,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [copied-folder-counted-as-a-member](copied-folder-counted-as-a-member.md) | A copy of a member's folder let the last operator be revoked |
 | [copies-and-late-packets-were-miscounted](copies-and-late-packets-were-miscounted.md) | Copies and late packets were miscounted |
 | [copy-of-a-change-overtook-its-refusal](copy-of-a-change-overtook-its-refusal.md) | A copy of a change overtook its refusal |
+| [copy-put-helpers-key-in-image](copy-put-helpers-key-in-image.md) | A copy of files put a helper's key into the image |
 | [copy-without-state-erased-the-state](copy-without-state-erased-the-state.md) | A copy of a host without its state erased the state that had been read |
 | [corrected-date-hid-a-promise](corrected-date-hid-a-promise.md) | A wrong date hid a promised install, also after it was corrected |
 | [corrected-key-tag-keeps-lag](corrected-key-tag-keeps-lag.md) | A mistyped `--key` leaves its lag after the correction |
@@ -521,6 +522,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [truncations-were-misjudged](truncations-were-misjudged.md) | Truncations were forgotten, or proved too much |
 | [ttl-change-doubles-an-echo](ttl-change-doubles-an-echo.md) | A change of TTL counted an echo twice, and failed resolvers that nothing fails |
 | [ttl-cut-hid-an-overlap](ttl-cut-hid-an-overlap.md) | After a cut of the TTL, `needed` lacked the seconds in which two rounds overlap |
+| [tutorials-site-got-no-query](tutorials-site-got-no-query.md) | A site in the test of the watch guide sometimes got no query |
 | [two-backups-in-one-file](two-backups-in-one-file.md) | Two backups in one file were "Intact", and the older one was restored |
 | [two-sound-looks-ended-approvals](two-sound-looks-ended-approvals.md) | Two sound looks at once ended the approvals |
 | [two-starts-in-one-second](two-starts-in-one-second.md) | A second's load depended on its own drops |
@@ -531,6 +533,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [undated-copy-passed-for-a-correction](undated-copy-passed-for-a-correction.md) | An undated copy of a host passed for a correction of its last look |
 | [undated-mend-missed-the-state](undated-mend-missed-the-state.md) | A mend without a date missed the state |
 | [undated-program-had-no-past](undated-program-had-no-past.md) | A program without a date had no past |
+| [undated-program-was-tried-at-two-instants](undated-program-was-tried-at-two-instants.md) | An undated program's anchors were tried at only two instants |
 | [unknown-looks-well](unknown-looks-well.md) | Pages showed what was not known as good news |
 | [unlike-rhythms-met-unseen](unlike-rhythms-met-unseen.md) | `needed` missed the meeting of unlike periods, of turns of a cycle, and of a throng with a steady load |
 | [unplayed-no-go-can-be-false](unplayed-no-go-can-be-false.md) | A `no-go` that was not played could be false |

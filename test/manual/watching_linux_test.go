@@ -2,6 +2,7 @@ package manual_test
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"net/netip"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/miekg/dns"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
@@ -82,6 +85,21 @@ func (s *scene) capture(suffix string, anchors ...keyset.Keys) {
 		n := byte(11 + i)
 		s.stop(n)
 		s.running[n] = labtest.Unbound(s.T, labtest.Address(n), rootAddresses, s.Anchors(keys))
+	}
+	// Unbound draws its servers, and a site's capture is refused if it holds no query.
+	for _, site := range []string{"north", "south", "east"} {
+		asked := 0
+		labtest.Await(s.T, "a query at "+site, func() bool {
+			captured := must.Have(os.ReadFile(filepath.Join(s.dir, "captures", site+suffix)))
+			for i := range anchors {
+				if bytes.Contains(captured, labtest.Address(byte(11+i)).AsSlice()) {
+					return true
+				}
+			}
+			asked++
+			s.running[11].Ask(zone.Probe(asked%zone.Probes), dns.TypeA)
+			return false
+		})
 	}
 }
 

@@ -68,9 +68,9 @@ func (c *Client) Removed(ctx context.Context, name string) bool {
 	return slices.Contains(layout.Removed, name)
 }
 
-// ShutOut returns the keys that most replicas know to be revoked, and the nodes that they know to be removed.
+// ShutOut returns the keys that most voters know to be revoked, and the nodes that they know to be removed.
 func (c *Client) ShutOut(ctx context.Context) (revoked, removed []string) {
 	layout, reports := inquire(ctx, c.surveys, c.directory)
-	replicas := reports[:len(layout.Replicas)]
-	return mostList(replicas, selfReport.revoked), mostList(replicas, selfReport.removed)
+	voters := slices.DeleteFunc(reports[:len(layout.Replicas)], func(r selfReport) bool { return r.learner })
+	return mostList(voters, selfReport.revoked), mostList(voters, selfReport.removed)
 }

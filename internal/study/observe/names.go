@@ -23,7 +23,8 @@ func (s Signals) checkNames(ctx context.Context, had map[string]string, history 
 			if err != nil {
 				return err
 			}
-			if !slices.ContainsFunc(saved.Sets, func(set []uint16) bool { return hasTag(set, former) }) {
+			hasFormer := func(set []uint16) bool { return hasTag(set, former) }
+			if had[tag] == "" && !slices.ContainsFunc(slices.Concat(saved.Sets, s.Log.Sets), hasFormer) {
 				continue // Nobody has that tag, so it was mistyped.
 			}
 			given := apart(s.Log, tag, former)

@@ -30,6 +30,17 @@ func TestNamesThatWouldTurnASavedLackAroundAreRefused(t *testing.T) {
 	}
 }
 
+func TestATagThatNobodyHasYetIsNotTakenForMistyped(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	r.save("2027-06-10 bank 1\n")
+	given := observe.Signals{Log: must.Have(signals.Parse("log", strings.NewReader(june(11)))), SaveIn: r.Cluster}
+	given.Tags = map[string]string{"1": "K2"}
+	_, err := observe.Compare(t.Context(), must.Have(records.Open(t.Context(), r.Cluster, r.Compute(t, "r"))), given)
+	if fault.KindOf(err) != fault.Refused {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestNamesThatWereMixedUpCanBeCorrected(t *testing.T) {
 	for _, first := range []string{june(9), june(10, "bank 1")} {
 		r := newNamed(t, "bank,50000\n")
