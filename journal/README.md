@@ -95,6 +95,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [fault-test](fault-test.md) | How real processes are broken, and their answers checked from outside |
 | [promises](promises.md) | Which history checks each promise of model 5, and which promises have none |
 | [checks-of-model-6](checks-of-model-6.md) | The large runs that checked model 6 |
+| [reuse-of-model-6](reuse-of-model-6.md) | How far the reuse of reports was checked |
 | [cost-of-model-6](cost-of-model-6.md) | What the fixes since d9cac0c3 cost in time |
 | [open-leads](open-leads.md) | What is suspected or weak in model 6, and has no test yet |
 | [cold-start-during-a-removal](cold-start-during-a-removal.md) | Why the others must wait for a replica whose removal was cut short |

@@ -11,6 +11,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - One of the two largest workloads peaked at 12.8 GiB of 12. A phase's records still travel whole.
 - A coordinator that has just started does not wait for a worker of which it has never heard. The seventh restart of a needed worker stops a play.
 - A replica that was removed while paused still ran 10 s after it resumed. A coordinator that is added while a console runs the nodes does not start. While only the workers are of an earlier release, coordinators can be added and removed.
+- If a local folder of an earlier release loses `nodes/` and `authority/`, and a command then runs there, `backup --force` writes an empty backup.
 - An amendment that races its run's deletion said that the journal "holds nothing with the hash".
 - Once, on a crowded machine, a newcomer got no vote in 30 s after an upgrade from 2ef3e40e and a killed `cluster add`. 60 such replacements, half of them on its seed, did not repeat that.
 
@@ -20,6 +21,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - That search runs on a replica. It plays a small run's overload for as long as a `go` is possible, and may run out of memory on a large update that a `go` may need.
 - A posted finding cannot count a resolver that is registered later. Any address of a prefix ends its lack.
 - A running `watch` ends the approvals even when its count of jumps falls. One capture without queries for the keys keeps a jump from being lifted.
+- Two wrong namings of tags in a row can lift a lag. If only some steps of a postponement are saved, its earlier dates are not tried.
 - One random history passed the gate of d9cac0c3 wrongly. It has not repeated, and is not traced.
 
 **Verdicts**

@@ -10,4 +10,4 @@ Found by: a black-box test of the importers.
 
 **Test.** `TestNoSettingHidesATruncationInARotatedFileWithoutTCP`.
 
-**Cost.** None.
+**Cost.** None. A resolver that is registered with TCP keeps it, so for such a one only the note tells of the doubt.
