@@ -14,4 +14,4 @@ The decisions are the same, and the last is a `go`.
 
 On a cluster, d9cac0c3 and 092cd44c ran the 18 workloads of [the manual's tables](../docs/internals/measurements.md#speed) in turn. Together they took 135, 119 and 118 s before, and 138, 123 and 124 s after. The median processor time rose by 6%. The README's example rose by 17%, and `many-steps` by 20%, the most of any.
 
-The gate now judges the whole record, which costs more. With 100,000 resolvers at the gate, an update of every row took 4.2 s, against 0.3 at 9276ec3b. On 300,000 rows that had all been updated, an update of one takes 1.8 core-seconds, against 0.3 before b4471b95. Those are single runs on a crowded machine. Updates were not timed against d9cac0c3.
+`twenty-million` and the real rollover were timed in the same way at 56731964. The README's example then took 8.7, 8.2 and 8.4 s, against 9.1, 6.9 and 6.5. An update of one row at the gate takes ten times as long as it did, since the gate judges the whole record, and every updated chunk is opened for its first date.
