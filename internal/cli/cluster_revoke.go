@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -95,7 +96,10 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 	if revoke.Role != string(pki.Replica) || len(revoke.Others) == 0 { // The ledger refuses that.
 		return revoke, nil
 	}
-	_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{revoke.Member}}))
+	err := askAgainIfRefused(ctx, func() error {
+		_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{revoke.Member}}))
+		return err
+	})
 	isOlder := fault.KindOf(err) == fault.BadInput || fault.KindOf(err) == fault.NotFound
 	if isOlder { // It cannot read that, and goes by the voters' keys alone.
 		if err := checkOtherVoters(ctx, m.home, revoke.Member); err != nil {
@@ -107,6 +111,15 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 		return revoke, err
 	}
 	return m.home.Revocation(revoke.Member)
+}
+
+// askAgainIfRefused gives a leader that has just been elected two seconds to hear how the others are.
+func askAgainIfRefused(ctx context.Context, ask func() error) error {
+	err := ask()
+	for tries := 0; tries < 4 && fault.KindOf(err) == fault.Refused && parallel.Sleep(ctx, time.Second/2); tries++ {
+		err = ask()
+	}
+	return err
 }
 
 // catchUp has the folder adopt the journal's members.

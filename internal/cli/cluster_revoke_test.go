@@ -6,8 +6,10 @@ import (
 	"net/http"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/service"
@@ -39,5 +41,22 @@ func TestReplicasThatTellTheAdminNothingAreCountedOn(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestOnlyALastingRefusalToSpareAReplicaStands(t *testing.T) {
+	for lasts, stands := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			err := askAgainIfRefused(t.Context(), func() error {
+				if time.Since(began) < lasts {
+					return fault.Refusedf("the journal would lose its quorum")
+				}
+				return nil
+			})
+			if (err != nil) != stands {
+				t.Errorf("one of %s gives %v", lasts, err)
+			}
+		})
 	}
 }

@@ -268,6 +268,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [neighbour-lifts-lag-next-day](neighbour-lifts-lag-next-day.md) | A neighbour's signal ends a lack on the next day |
 | [new-folder-replaced-keys](new-folder-replaced-keys.md) | A new cluster replaced an authority's key or an operator's cluster file |
 | [new-folders-not-synced](new-folders-not-synced.md) | New folders were not synced |
+| [new-leader-refused-a-sound-revocation](new-leader-refused-a-sound-revocation.md) | A new leader refused to revoke a dead replica |
 | [new-message-types-swell-heartbeats](new-message-types-swell-heartbeats.md) | The messages that compare blobs made every heartbeat half as large again |
 | [new-model-did-nothing-in-a-half-upgraded-cluster](new-model-did-nothing-in-a-half-upgraded-cluster.md) | `amend --new-model` said "saved" and did nothing while one replica was not upgraded |
 | [new-request-ids-turned-away](new-request-ids-turned-away.md) | New random request ids were turned away in a busy journal |
