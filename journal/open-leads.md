@@ -22,6 +22,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 - A posted finding cannot count a resolver that is registered later. Any address of a prefix ends its lack.
 - A running `watch` ends the approvals even when its count of jumps falls. One capture without queries for the keys keeps a jump from being lifted.
 - Two wrong namings of tags in a row can lift a lag. If only some steps of a postponement are saved, its earlier dates are not tried.
+- Among racing writes, an `observe --save` that was repeated after a lost answer once had its note in two entries.
 - One random history passed the gate of d9cac0c3 wrongly. It has not repeated, and is not traced.
 
 **Verdicts**

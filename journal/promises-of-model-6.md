@@ -37,3 +37,7 @@ The checkers rejected every doctored record: 32 for J and U, 11 for M, and 79 fo
 | **None:** P34, P58, P60, P65, P66, P72, P77, P79, P90, P93-P98, P103, P109, P111, P116-P130, P139 | | Most concern the model, importers, the console or scale. | |
 
 "Held" means only in these histories. Replicas of earlier releases showed their own known bugs in U, against P3, P16 and P113. Two records of D had errors of the harness in the checks of P56, P80 and P110. These were mended, and a later record held.
+
+## Once more, at 56731964
+
+Histories with a new seed, and with a rolling upgrade from d9cac0c3, showed no lost write, fork or wrong digest. They did show the colleague's refusal, the differing `approvals` of d9cac0c3's own replicas, and [a note in two entries](open-leads.md). So the check has not passed whole.
