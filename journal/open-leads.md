@@ -51,7 +51,7 @@ None of these has a test yet. Those that have one are the [known issues](../READ
 
 **The tests**
 
-- `TestManyWorkers` passes with 300 workers. With 1,000, on 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. Idle heartbeats alone would take four cores, and each new link costs six handshakes. Resting after failed dials did not help. It has not been tried on a quiet machine.
+- `TestManyWorkers` passed with 1,000 workers, in one run on 30 nearly idle cores. On 16 to 24 cores that other programs kept busy, no leader of the journal lasted, once after five coordinators were killed. Idle heartbeats alone would take four cores, and each new link costs six handshakes. Resting after failed dials did not help.
 - The plain scheduler takes the census's `Terms` from the engine, and its judge what excepted causes hide. Only cases written by hand check those.
 - `TestUpgradeUnderLoad` no longer has the old command line update a run of the new model, and writes no more to a run whose step was refused. No test measures the memory of the smallest `up`.
 - The start-up rule's model has been searched to its end only for three replicas.
