@@ -18,7 +18,7 @@ const Format = 1
 //
 // To change a rule, name the change below under the unreleased format, and guard the new code with
 // c.Format >= formatThatChange. The rules of a released format never change.
-const CommandFormat = 6
+const CommandFormat = 7
 
 // Format 1 is the first: runs, steps, seals and safe points, with the completeness gate alone.
 
