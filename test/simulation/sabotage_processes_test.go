@@ -165,7 +165,7 @@ func TestTheFaultTestCatchesEachBug(t *testing.T) {
 				t.Skip("the bug still applies; to run the fault test with it, give -sabotage-processes")
 			}
 			command := exec.CommandContext(t.Context(), "go",
-				append([]string{"test", "../faults", "-vet=off", "-crowded"}, strings.Fields(b.flags)...)...)
+				append([]string{"test", "../faults", "-vet=off"}, strings.Fields(b.flags)...)...)
 			command.Env = append(os.Environ(), "GOFLAGS=-pgo=off -overlay="+overlay, "TMPDIR="+t.TempDir())
 			output, _ := command.CombinedOutput() // It must fail, and the output says whether for the right reason.
 			found := regexp.MustCompile(`_test\.go:\d+: .*(` + b.caughtAs + `)`).Find(output)

@@ -5,6 +5,4 @@ set -euo pipefail
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 go build -o "$scratch/new" ./cmd/rollcall
-git archive d9cac0c3 | tar -x -C "$scratch"
-go build -C "$scratch" -o "$scratch/old" ./cmd/rollcall
-ROLLCALL_LAST=$scratch/old go test ./test/known -count 1 -timeout 30m -parallel 12 -binary "$scratch/new"
+ROLLCALL_LAST=$LAST_RELEASE go test ./test/known -count 1 -timeout 30m -parallel 12 -binary "$scratch/new"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The Go checks ran this machine's own resolvers. This runs those of the other Debian release.
+# The tests run this machine's own resolvers. This runs those of the other Debian release.
 set -euo pipefail
 # shellcheck source=/dev/null
 source /etc/os-release
