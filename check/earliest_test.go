@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 )
 
 func TestAStepOnItsEarliestDateKeepsTheRule(t *testing.T) {
+	testsize.Long(t)
 	for seed := range uint64(500) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		actions := [][]string{

@@ -13,6 +13,7 @@ import (
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/plan"
 )
 
@@ -180,6 +181,7 @@ func randomSteps(random *rand.Rand, p *plan.Plan) {
 }
 
 func TestThePastDoesNotDependOnLaterStepsOrTheEnd(t *testing.T) {
+	testsize.Long(t)
 	random := rand.New(rand.NewPCG(5, 11))
 	for range 20 {
 		zsk := fmt.Sprintf("{algorithm: 8, first_roll: %dd, roll_every: %dd, overlap: %dh}",

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
@@ -43,6 +44,7 @@ func TestNamedWorkloadsAreValid(t *testing.T) {
 }
 
 func TestRandomWorkloadsAreValidAndRepeat(t *testing.T) {
+	testsize.Long(t)
 	for seed := range uint64(200) {
 		w, err := Random(seed)
 		if err != nil {

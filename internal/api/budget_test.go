@@ -17,6 +17,7 @@ import (
 
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
@@ -58,6 +59,7 @@ func rehearsalOf(name string, rows int) string {
 }
 
 func TestWritesKeepWithinTheBudget(t *testing.T) {
+	testsize.Long(t)
 	if !inOwnProcess(t) {
 		return
 	}

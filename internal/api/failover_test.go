@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 	"halvard.example/rollcall/internal/transport/wire/wiretest"
@@ -155,6 +156,7 @@ func dropping(calls int32) *fakeNode {
 }
 
 func TestACallThatHealthyNodesKeepDroppingIsGivenUp(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	first := dropping(math.MaxInt32)
 	p := serveFakes(t, first, dropping(math.MaxInt32))
@@ -168,6 +170,7 @@ func TestACallThatHealthyNodesKeepDroppingIsGivenUp(t *testing.T) {
 }
 
 func TestACallOutlastsRestartsOfItsNodes(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	p := serveFakes(t, dropping(4), dropping(4))
 	p.patience = 0

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/memory"
+	"halvard.example/rollcall/internal/base/testsize"
 )
 
 func TestAnInterruptedRequestDoesNotBeginItsAnswer(t *testing.T) {
@@ -22,6 +23,7 @@ func TestAnInterruptedRequestDoesNotBeginItsAnswer(t *testing.T) {
 }
 
 func TestAnAnswerThatHasBegunMayEndButNotGoOnForEver(t *testing.T) {
+	testsize.Long(t)
 	work, interrupt := context.WithCancelCause(t.Context())
 	endless := func(w http.ResponseWriter, _ *http.Request) error {
 		for written := 0; ; written++ {

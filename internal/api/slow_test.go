@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/transport/wire"
 	"halvard.example/rollcall/internal/transport/wire/wiretest"
 )
@@ -34,6 +35,7 @@ func serveSlowly(t *testing.T, nodes ...*fakeNode) *peers {
 }
 
 func TestANodeThatTakesASlowUploadCountsAsWorking(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	p := serveSlowly(t, &fakeNode{probe: frozen, call: taking(healthy)})
 	p.patience = 3 * time.Second
@@ -53,6 +55,7 @@ func TestANodeThatFreezesAfterASlowUploadIsPassedOver(t *testing.T) {
 }
 
 func TestASlowAnswerOutlastsAStallTimeout(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	p := serveSlowly(t, &fakeNode{probe: healthy, call: func(w http.ResponseWriter, _ *http.Request) error {
 		return wire.WriteBytes(w, make([]byte, slowBytes))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 	"halvard.example/rollcall/internal/transport/wire/wiretest"
@@ -13,6 +14,7 @@ import (
 
 // Of five replicas, two followers reach only their leader, and the coordinator reaches only those two.
 func TestRelaysThatEachReachTooFewAddUpToAMajority(t *testing.T) {
+	testsize.Long(t)
 	cluster := wiretest.New(t)
 	silent := cluster.Serve("silent", pki.Replica,
 		http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/transport/wire"
 )
 
@@ -22,6 +23,7 @@ func begins(text string, then wire.Handler) wire.Handler {
 func dies(http.ResponseWriter, *http.Request) error { panic(http.ErrAbortHandler) }
 
 func TestADownloadOutlastsNodesThatDieOrFreeze(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	freezing := &fakeNode{call: begins("don", frozen)}
 	freezing.probe = func(w http.ResponseWriter, r *http.Request) error {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab"
 	"halvard.example/rollcall/internal/lab/device"
 	"halvard.example/rollcall/internal/lab/labtest"
@@ -40,6 +41,7 @@ type closedBox struct {
 }
 
 func TestLabDeviceDescribesRealProgramsAsClosedBoxes(t *testing.T) {
+	testsize.Long(t)
 	bench := labtest.Rig(t)
 	const permissive = "software: unbound, validation: permissive"
 	dateAlone := rig.BoxOrder("date $ROLLCALL_UNIX")

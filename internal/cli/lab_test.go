@@ -5,11 +5,13 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/labtest"
 )
 
 // TestLabScripts runs the scripts that need real resolvers.
 func TestLabScripts(t *testing.T) {
+	testsize.Long(t)
 	labtest.Rig(t)
 	params := scriptParams(t, "testdata/lab")
 	setUp := params.Setup

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"halvard.example/rollcall/internal/base/testsize"
 )
 
 func TestMain(m *testing.M) {
@@ -21,6 +23,7 @@ func TestMain(m *testing.M) {
 // TestScripts runs what users type. Besides testscript's own commands, a script has
 // $EXAMPLES and the commands of scriptParams.
 func TestScripts(t *testing.T) {
+	testsize.Long(t)
 	testscript.Run(t, scriptParams(t, "testdata"))
 }
 

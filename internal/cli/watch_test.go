@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/service"
 )
@@ -26,6 +27,7 @@ func TestARunningWatchOutlastsItsTimeout(t *testing.T) {
 }
 
 func TestACommandThatIsStuckEndsSoonAfterItsTimeout(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	a := &app{data: t.TempDir()}
 	must.Have(folder.OpenOrCreate(a.data, 1, 1))

@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/report"
@@ -28,6 +29,7 @@ type tab struct {
 
 func startBrowser(t *testing.T) context.Context {
 	t.Helper()
+	testsize.Long(t)
 	program, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("ROLLCALL_BROWSER_REQUIRED") != "" {
 		t.Fatal(err)
@@ -129,6 +131,7 @@ func (b tab) openFile(html []byte, err error) {
 }
 
 func TestInBrowser(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	browser := startBrowser(t)
 	for name, test := range map[string]func(*testing.T, tab, *servicetest.Cluster){

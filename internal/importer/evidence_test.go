@@ -14,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 )
@@ -73,6 +74,7 @@ func troubledMachines() (archives []string) {
 }
 
 func TestWithholdingFilesNeverImprovesAHost(t *testing.T) {
+	testsize.Long(t)
 	p := rolloverPlan(t)
 	survivors := 0
 	for _, archive := range troubledMachines() {
@@ -107,6 +109,7 @@ func TestWithholdingFilesNeverImprovesAHost(t *testing.T) {
 
 // Each host is imported beside the others of its archive, once without each of its files.
 func TestWithholdingAnyFileOfAFixtureNeverImprovesItWithoutAMark(t *testing.T) {
+	testsize.Long(t)
 	p := rolloverPlan(t)
 	// Nothing shows that these were ever there: no other file names them.
 	traceless := []string{

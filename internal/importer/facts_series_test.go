@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
@@ -29,6 +30,7 @@ func afterCopies(t *testing.T, p *plan.Plan, copies ...hostCopy) *population.Pop
 }
 
 func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	// The switch is on day 60, and the second plan has a last phase from day 90.
 	whole, late := rolloverPlan(t), rolloverPlan(t)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -157,6 +158,7 @@ func standingOf(t *testing.T, p *plan.Plan, pop *population.Population) standing
 }
 
 func TestACopyWithoutItsStateNeverHelps(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	// A stuck host that is taken to work would learn the key by the first switch, and a pending key misses the second.
 	plans := []*plan.Plan{rolloverPlan(t), rolloverPlan(t)}

@@ -12,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
@@ -51,6 +52,7 @@ func fixtureRows(t *testing.T) (rows []importer.Row) {
 }
 
 func TestAfterAnUpdateAHostIsWhatItsNewFilesShow(t *testing.T) {
+	testsize.Long(t)
 	p := rolloverPlan(t)
 	timeline := must.Have(keyset.Build(p))
 	rows := fixtureRows(t)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/importer/capture"
 	"halvard.example/rollcall/internal/population"
@@ -117,6 +118,7 @@ func (d importedRows) after(registered string, rows ...string) (string, report.P
 }
 
 func TestHistoriesFromEveryImporterKeepTheLawsOfEvidence(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	d := importedRows{t: t, plan: must.Have(plan.Parse("plan.yaml", []byte(withKeys(lawPlan))))}
 	d.fixtures = slices.DeleteFunc(fixtureRows(t), func(row importer.Row) bool { return row.Cells["observed_at"] == "" })

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/testsize"
 )
 
 func TestNewRandomIDsAreTakenHoweverManyWereForgotten(t *testing.T) {
+	testsize.Long(t)
 	const many = 700_000
 	l := NewLedger()
 	for _, format := range []int{3, CommandFormat} {

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 )
 
 func TestOldRequestsAreForgottenAndNeverActAgain(t *testing.T) {
+	testsize.Long(t)
 	ledger := newStored(t)
 	register := func(run, id string, since uint64) journal.Command {
 		return journal.Command{

@@ -12,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -19,6 +20,7 @@ import (
 // twice or never. A second ledger gets the same commands, and is rebuilt from its
 // checkpoints along the way: it must stay equal to the first.
 func TestPromisesHoldInAnyOrder(t *testing.T) {
+	testsize.Long(t)
 	seen := map[string]int{}
 	for seed := range uint64(150) {
 		w := &world{random: rand.New(rand.NewPCG(seed, 0)), ledger: journal.NewLedger()}

@@ -14,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
 )
@@ -26,6 +27,7 @@ var (
 // Replicas of two releases share a log during an upgrade, so any difference here forks the journal.
 // The sums are what this test wrote in a checkout of d9cac0c3. Never write them with a later ledger.
 func TestReleasedCommandsLeaveWhatTheirReleaseLeft(t *testing.T) {
+	testsize.Long(t)
 	const file = "testdata/released.sums"
 	var want []string
 	if *releasedLogs == 0 {

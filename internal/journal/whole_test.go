@@ -11,11 +11,13 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/report"
 )
 
 func TestWholeRecordsDependOnNoCheckpointAndNoRefusal(t *testing.T) {
+	testsize.Long(t)
 	carriedOut := map[string]int{}
 	for seed := range uint64(60) {
 		w, twin := &world{random: rand.New(rand.NewPCG(seed, 1)), ledger: journal.NewLedger()}, newStored(t)

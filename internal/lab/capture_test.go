@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/importer/capture"
 	"halvard.example/rollcall/internal/importer/traffic"
@@ -70,6 +71,7 @@ steps: [{id: review, at: 3d}]`)))
 }
 
 func TestCapturesOfRealResolversGiveBackTheirSettings(t *testing.T) {
+	testsize.Long(t)
 	known := [][2]string{ // A row, and the anchors, edns, tcp and max_ttl that it shows if it is asked once an hour.
 		{"r1,unbound,manual,K1,1232,true,330m,", "K1,1232,true,6h"},
 		{"r2,unbound,manual,K1 K2,1300,true,150m,", "K1 K2,1300,true,3h"},
@@ -100,6 +102,7 @@ func TestCapturesOfRealResolversGiveBackTheirSettings(t *testing.T) {
 }
 
 func TestARealFleetThatWasRestartedTogetherIsFound(t *testing.T) {
+	testsize.Long(t)
 	var rows []string
 	for i := range 16 {
 		program := []string{"unbound", "bind", "knot", "powerdns"}[i%4]

@@ -7,6 +7,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/labtest"
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/population"
@@ -42,6 +43,7 @@ func TestNoGoRestsOnAFailureThatWasMissedOnTheEdges(t *testing.T) {
 
 // The model's resolver is always asked. Asked once an hour, a real one fetches an hour later each time.
 func TestNoFailureIsMissedOfAProgramThatIsAskedOften(t *testing.T) {
+	testsize.Long(t)
 	r := labtest.Rig(t)
 	var cases []Case
 	for _, number := range []uint64{1122, 1685} {

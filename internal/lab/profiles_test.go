@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/profile"
 )
@@ -23,6 +24,7 @@ var mainSettings = strings.Fields(`tracks_keys add_hold_down needs_two_sightings
 	retry_when_failing max_skew needs_valid_upstream edns tries try_gap keeps_connection_for`)
 
 func TestDocsListEverySettingAndItsEvidence(t *testing.T) {
+	testsize.Long(t)
 	var facts []fact
 	for _, s := range situations {
 		for software, want := range s.want.in(rig.Release{}) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/labtest"
 	"halvard.example/rollcall/internal/lab/rig"
 )
@@ -25,6 +26,7 @@ func TestRealProgramsInKnownSituations(t *testing.T) {
 // Two PowerDNS caches stand above an Unbound, and the top one restarts in the second in which a timer of
 // the other is due. If that timer met the closed port, the inner cache would shun the top one for a minute.
 func TestARestartTakesNoTime(t *testing.T) {
+	testsize.Long(t)
 	c := storedCase(t, "restarted-cache", "unbound-306")
 	report, err := Run(t.Context(), labtest.Rig(t), []Case{c}, Options{})
 	if err != nil {
@@ -37,6 +39,7 @@ func TestARestartTakesNoTime(t *testing.T) {
 
 // A resolver with a static anchor fails once its copy of the old key set expires, by default a day later.
 func TestRealProgramsGetTheirMaxTTL(t *testing.T) {
+	testsize.Long(t)
 	r := labtest.Rig(t)
 	s := situation{
 		resolver: "updates: manual, max_ttl: 2h, restarts: [{at: 19d23h}]",
@@ -57,6 +60,7 @@ func TestRealProgramsGetTheirMaxTTL(t *testing.T) {
 }
 
 func TestModelAgreesWithRealPrograms(t *testing.T) {
+	testsize.Long(t)
 	const seed, each = 1, 20
 	r := labtest.Rig(t)
 	var cases []Case

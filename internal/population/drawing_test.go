@@ -12,6 +12,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/keyset"
@@ -291,6 +292,7 @@ func TestDrawsDependOnlyOnTheResolver(t *testing.T) {
 }
 
 func TestRandomPopulationsKeepTheResolversPromises(t *testing.T) {
+	testsize.Long(t)
 	for seed := range uint64(300) {
 		p, pop := populationtest.New(seed).Load(t)
 		roster := bind(p, pop)

@@ -16,6 +16,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/keyset"
@@ -246,6 +247,7 @@ func TestChunkThatDoesNotMatchItsHashIsRefused(t *testing.T) {
 
 // Workers draw whatever a server accepted, so bytes that pass Check must never panic there.
 func TestAlteredBytesAreRefusedOrDrawable(t *testing.T) {
+	testsize.Long(t)
 	random := rand.New(rand.NewPCG(3, 4))
 	encoder, decoder := must.Have(zstd.NewWriter(nil)), must.Have(zstd.NewReader(nil))
 	defer decoder.Close()

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -95,6 +96,7 @@ func TestDroppingThoseInDoubtOpensNoGate(t *testing.T) {
 }
 
 func TestOnlyDatesAndNewerObservationsMayTurnAPhaseUnmarked(t *testing.T) {
+	testsize.Long(t)
 	const seen = "observed_at: 5d|anchors: [K1, K2], observed_at: "
 	const kept = ", seen_before: [{at: 5d}]"
 	const later = "60d, sign: [K2]}\n  - {id: revoke, at: 80d|85d, sign: [K2]}\n  - {id: revoke, at: 99d"

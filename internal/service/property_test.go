@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
@@ -352,6 +353,7 @@ func (k *keeper) step(seen map[string]int) {
 }
 
 func TestTheGateAsksForAReasonJustWhereTheManualDoes(t *testing.T) {
+	testsize.Long(t)
 	seen := map[string]int{}
 	for seed := range *rollovers {
 		k := &keeper{

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 )
@@ -28,6 +29,7 @@ func switched(t *testing.T, resolvers service.Document, seeds ...uint64) *servic
 
 // Estimates move at random between an ISP and three hosts, which may leave and come back. Two of those then fail.
 func TestTheGateCountsTheHarmedAtTheirMostUsers(t *testing.T) {
+	testsize.Long(t)
 	const total, allowed, idle = 10_000, 200, 200
 	outcomes := map[bool]int{}
 	for seed := range *rollovers {

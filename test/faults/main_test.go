@@ -34,9 +34,12 @@ var (
 	patienceFlag = flag.Duration("patience", time.Minute, "how long a healed cluster may take to finish its runs")
 )
 
-// TestMain builds the binary once for all tests.
+// TestMain builds the binary once for all tests. None of them is short.
 func TestMain(m *testing.M) {
 	flag.Parse()
+	if testing.Short() {
+		return
+	}
 	if *binaryFlag == "" {
 		dir := must.Have(os.MkdirTemp("", "rollcall-binary-"))
 		defer os.RemoveAll(dir) //nolint:errcheck // the tests are none the worse for it

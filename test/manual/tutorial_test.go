@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/testsize"
 )
 
 var update = flag.Bool("update", false, "rewrite the output that the tutorials show")
@@ -16,6 +18,7 @@ var update = flag.Bool("update", false, "rewrite the output that the tutorials s
 func TestTutorialPrintsWhatItShows(t *testing.T) { checkTranscript(t, "docs/tutorial.md", "walk") }
 
 func TestTutorialOfTheRecordPrintsWhatItShows(t *testing.T) {
+	testsize.Long(t)
 	checkTranscript(t, "docs/guides/record.md", "record")
 }
 

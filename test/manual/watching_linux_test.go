@@ -18,6 +18,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/labtest"
 	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/keyset"
@@ -124,6 +125,7 @@ func (s *scene) shell() func(command string) (output string, status int) {
 var figures = regexp.MustCompile(`(\w+day \d+ \w+|\d[-\d:,.]*[dhms]?|\s)+`)
 
 func TestTutorialOfWatchingPrintsWhatItShows(t *testing.T) {
+	testsize.Long(t)
 	_, err := exec.LookPath("curl")
 	labtest.Need(t, err)
 	if !labtest.Isolated(t) {

@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
 	"halvard.example/rollcall/report"
@@ -67,6 +68,7 @@ func compareWithCut(t *testing.T, whole rehearsal, budget int64) (later []report
 
 // In these, drops move a pause, a probe, a repair or a clock's lapse across the end of a phase, or save a hold-down.
 func TestEveryFailureAfterThePlaysEndIsOneOfTheWholePlay(t *testing.T) {
+	testsize.Long(t)
 	for seed, draw := range map[uint64]func(uint64) populationtest.Case{
 		504409: randomCase, 600210: randomCase, 600895: randomCase, 10467: storm.TakenBack,
 		1501643: randomCase,

@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/load"
 	"halvard.example/rollcall/internal/sim/troupe"
@@ -75,6 +76,7 @@ func watch(t *testing.T, job *engine.Job, from engine.Checkpoint) *watched {
 }
 
 func TestAPlayPassesOverCalms(t *testing.T) {
+	testsize.Long(t)
 	for _, resolvers := range []int{500, 20000} { // The second has a sampled census.
 		t.Run(fmt.Sprint(resolvers), func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/population/populationtest/storm"
@@ -23,6 +24,7 @@ import (
 )
 
 func TestARehearsalEqualsThePlainSchedulers(t *testing.T) {
+	testsize.Long(t)
 	var short atomic.Uint64
 	t.Cleanup(func() {
 		t.Logf("%d of %d inputs had drops", short.Load(), *cases)
@@ -38,6 +40,7 @@ func TestARehearsalEqualsThePlainSchedulers(t *testing.T) {
 }
 
 func TestHoldDownsRunUnderOverloadAsInThePlainScheduler(t *testing.T) {
+	testsize.Long(t)
 	eachOf(t, storm.Learning, func(t *testing.T, c populationtest.Case, seed uint64) {
 		compareWithPlain(t, jobOf(t, c, seed))
 	})

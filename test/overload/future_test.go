@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -15,6 +16,7 @@ import (
 
 // A phase with one key and two results raises an alarm. The engine's own random inputs seldom overload a site.
 func TestNoPhaseOfAStormDependsOnALaterOne(t *testing.T) {
+	testsize.Long(t)
 	eachCase(t, func(t *testing.T, c populationtest.Case, _ uint64) {
 		whole, people := c.Load(t)
 		cutAtSteps(t, whole, people, 1)

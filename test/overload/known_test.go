@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/plan"
@@ -14,6 +15,7 @@ import (
 
 // In each of these, mean rates stay within the limits, and the queries of single seconds do not.
 func TestKnownStormsAreNoGo(t *testing.T) {
+	testsize.Long(t)
 	for _, entry := range must.Have(os.ReadDir("testdata")) {
 		t.Run(entry.Name(), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/load"
@@ -19,6 +20,7 @@ import (
 // In a long phase, the room for one burst hides what is missing from another. So these plans are cut around their
 // busiest seconds.
 func TestNeededSufficesInPhasesOfAFewSeconds(t *testing.T) {
+	testsize.Long(t)
 	const anywhere, bursts, some = 20, 12, 13
 	eachCase(t, func(t *testing.T, c populationtest.Case, seed uint64) {
 		p, people := c.Load(t)

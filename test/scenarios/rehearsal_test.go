@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/keyset"
@@ -46,6 +47,7 @@ const seeds = 8
 // A star stands for every phase, and a bar separates causes of which either will do.
 // Every group must be named, and must validate in each phase for which no line says otherwise.
 func TestRehearsals(t *testing.T) {
+	testsize.Long(t)
 	for _, folder := range []string{"suites", "departures", "incidents", "rules", "networks"} {
 		t.Run(folder, func(t *testing.T) { eachArchive(t, "testdata/"+folder+"/*.txt", testRehearsal) })
 	}

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/test/simulation"
 )
 
@@ -29,16 +30,19 @@ var (
 func TestSchedules(t *testing.T) { playSchedules(t, *firstSeed) }
 
 func TestChangingMembers(t *testing.T) {
+	testsize.Long(t)
 	playSchedules(t, *firstSeed|simulation.Changing, "change refused", "no founder left")
 }
 
 func TestSlips(t *testing.T) {
+	testsize.Long(t)
 	playSchedules(t, *firstSeed|simulation.Slips, "replaced")
 	playSchedules(t, *firstSeed|simulation.Slips|simulation.Changing, "replaced", "reimaged",
 		"only removed ones reimaged")
 }
 
 func TestSieges(t *testing.T) {
+	testsize.Long(t)
 	playSchedules(t, *firstSeed|simulation.Siege|simulation.Changing, "beset", "headway")
 }
 
@@ -116,6 +120,7 @@ func checkCoverage(t *testing.T, counts map[string]int, also []string) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	testsize.Long(t)
 	seen := map[uint64]bool{}
 	for seed := range uint64(6) {
 		var first, second bytes.Buffer

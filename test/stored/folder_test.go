@@ -16,6 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/cli"
 	"halvard.example/rollcall/internal/cluster/store"
 	"halvard.example/rollcall/internal/journal"
@@ -90,6 +91,7 @@ func historyIn(t *testing.T, export []byte) []byte {
 }
 
 func TestAFolderAndItsBackupShowEveryRunAsItWasSaved(t *testing.T) {
+	testsize.Long(t)
 	eachArchive(t, func(t *testing.T, u unpacked) {
 		for _, data := range []string{u.data(), u.restored(t)} {
 			if diff := cmp.Diff(u.runs(), runNames(t, rollcall(t, data, "runs", "--all", "--json"))); diff != "" {
@@ -166,6 +168,7 @@ func TestVerdictsAreTheStoredOnesOrRefused(t *testing.T) {
 
 // Moving on reads each run's plan, its manifest and its inventory's chunks.
 func TestEveryRunMovesOnToThisModel(t *testing.T) {
+	testsize.Long(t)
 	eachArchive(t, func(t *testing.T, u unpacked) {
 		for _, name := range u.runs() {
 			rollcall(t, u.data(), "amend", name, "--new-model")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -17,6 +18,7 @@ import (
 var cases = flag.Uint64("cases", 5, "random cases to compare with the plain scheduler")
 
 func TestRecordsEqualThePlainSchedulers(t *testing.T) {
+	testsize.Long(t)
 	var clusters []*cluster
 	for _, size := range []struct{ coordinators, workers int }{{1, 1}, {1, 2}, {3, 7}} {
 		c := newCluster(t, size.coordinators, size.workers)

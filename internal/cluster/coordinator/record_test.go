@@ -16,6 +16,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/spool"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
@@ -53,6 +54,7 @@ type record struct {
 }
 
 func TestARecordAlwaysHasTheReportsOfAFreshRun(t *testing.T) {
+	testsize.Long(t)
 	for seed := *recordFrom; seed < *recordFrom+*recordCases; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			p := parsePlan(t, recordedPlan+[]string{

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/testsize"
 )
 
 // tally stands in for a result: it lists the shards that it counts.
@@ -212,6 +214,7 @@ func storm(t *testing.T, seed uint64) []Assign {
 }
 
 func TestEachShardCountsOnceUnderRandomFaults(t *testing.T) {
+	testsize.Long(t)
 	for seed := range uint64(1000) {
 		if assigned := storm(t, seed); seed < 50 && !slices.Equal(assigned, storm(t, seed)) {
 			t.Fatalf("seed %d does not replay", seed)

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/replica"
@@ -62,6 +63,7 @@ func startReplicas(t *testing.T, home *folder.Folder, names ...string) (frames [
 
 // A replica that starts alone cannot know that its disk is current, though this one holds all that is asked for.
 func TestNoRouteAnswersFromADiskThatHasNotCaughtUp(t *testing.T) {
+	testsize.Long(t)
 	home := must.Have(folder.OpenOrCreate(t.TempDir(), 3, 1))
 	frames, stop := startReplicas(t, home, "replica-1", "replica-2", "replica-3")
 	operator := api.NewClient(clientOf(t, home, pki.Operator), []string{frames[0].address()})

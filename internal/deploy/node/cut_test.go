@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
@@ -33,6 +34,7 @@ func deadEnd(t *testing.T) string {
 
 // Only the worker can call the coordinator, and that shares no replica with the operator.
 func TestAWaitGoesOnWhileNobodyCanAskTheCoordinator(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	home := must.Have(folder.OpenOrCreate(t.TempDir(), 3, 1))
 	lease := must.Have(home.Lease())

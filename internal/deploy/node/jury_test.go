@@ -19,6 +19,7 @@ import (
 	"halvard.example/rollcall/internal/api"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal"
@@ -169,6 +170,7 @@ func (s *site) lie(id *pki.Identity, accused ...string) (believed *atomic.Int64)
 }
 
 func TestAReplicaWithAnEmptyDiskTakesNoMessageFromARevokedKey(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	stolen := s.loseReplica()
 	s.stops["replica-2"]()
@@ -191,6 +193,7 @@ func TestAReplicaWithAnEmptyDiskTakesNoMessageFromARevokedKey(t *testing.T) {
 }
 
 func TestAReplicaRemembersTheLastRevocationOverARestart(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	stolen := s.loseReplica()
 	s.eventually("the list is kept", func() bool { return len(must.Have(config.LoadRevoked(s.home.Data("replica-2")))) > 0 })
@@ -202,6 +205,7 @@ func TestAReplicaRemembersTheLastRevocationOverARestart(t *testing.T) {
 }
 
 func TestACommandTakesNoAnswerFromARevokedReplica(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	believed := s.lie(s.loseReplica(), s.ids["replica-1"].KeyID())
 	for range 30 { // Each asks a replica at random.
@@ -217,6 +221,7 @@ func TestACommandTakesNoAnswerFromARevokedReplica(t *testing.T) {
 }
 
 func TestStatusDoesNotTakeARevokedReplicaForUp(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	s.lie(s.loseReplica(), s.ids["replica-1"].KeyID(), s.ids["replica-1"].KeyID())
 	s.eventually("status names the revoked key alone", func() bool {
@@ -228,6 +233,7 @@ func TestStatusDoesNotTakeARevokedReplicaForUp(t *testing.T) {
 }
 
 func TestAMemberNeedsToReachOnlyOneNode(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	stolen := s.loseReplica()
 	s.start("coordinator-1", pki.Coordinator)
@@ -246,6 +252,7 @@ func TestAMemberNeedsToReachOnlyOneNode(t *testing.T) {
 }
 
 func TestARevokedMemberThatReachesOneReplicaIsRefused(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	member := s.member("far-away", pki.Operator)
 	member.Replicas[1].Address = s.address("coordinator-1") // Nobody answers there.
@@ -260,6 +267,7 @@ func TestARevokedMemberThatReachesOneReplicaIsRefused(t *testing.T) {
 }
 
 func TestAReplicaThatStartsNeedsToReachOnlyOnePeer(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	for name := range s.ids {
 		s.await(name)
@@ -291,6 +299,7 @@ func TestOnlyAReplicasStatementForThisQuestionCounts(t *testing.T) {
 }
 
 func TestACoordinatorTakesNoListFromARevokedReplica(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	worker := s.member("worker", pki.Worker).Identity
 	s.revoke(worker)
@@ -313,6 +322,7 @@ func TestACoordinatorTakesNoListFromARevokedReplica(t *testing.T) {
 }
 
 func TestAWorkerSaysNothingToARevokedCoordinator(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	stolen, port := s.member("coordinator-1", pki.Coordinator).Identity, s.port("coordinator-1")
 	s.revoke(stolen)
@@ -328,6 +338,7 @@ func TestAWorkerSaysNothingToARevokedCoordinator(t *testing.T) {
 }
 
 func TestAWorkerLeavesACoordinatorThatIsRevokedDuringTheirLink(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	stolen, port := s.member("coordinator-1", pki.Coordinator).Identity, s.port("coordinator-1")
 	mux := wire.NewMux() // Without a link to dial anew, only news can make the worker ask.
@@ -400,6 +411,7 @@ func TestNoRecoveryBeginsBesideReplicasOfAnotherRelease(t *testing.T) {
 }
 
 func TestAReplicaReadsAPostOfAnySizeThatAPeerSends(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	s.await("replica-1")
 	var body bytes.Buffer

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/cluster/turns"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -34,6 +35,7 @@ func (s *site) awaitText(want string, see func() string) {
 }
 
 func TestHealthIsProbedWithoutACertificate(t *testing.T) {
+	testsize.Long(t)
 	s, port := newEmptySite(t), must.Have(net.Listen("tcp", "127.0.0.1:0"))
 	probe := func(path string) func() string {
 		return func() string {
@@ -58,6 +60,7 @@ func TestHealthIsProbedWithoutACertificate(t *testing.T) {
 }
 
 func TestStatusSaysWhatEachRunIsWaitingFor(t *testing.T) {
+	testsize.Long(t)
 	s := newSite(t)
 	s.start("coordinator-1", pki.Coordinator)
 	alice := s.connect("alice", pki.Operator)

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/cli"
 	"halvard.example/rollcall/internal/deploy/up"
 	"halvard.example/rollcall/internal/service"
@@ -39,6 +40,7 @@ type process struct {
 
 func start(t *testing.T, args ...string) *process {
 	t.Helper()
+	testsize.Long(t)
 	self, err := os.Executable()
 	if err != nil {
 		t.Fatal(err)

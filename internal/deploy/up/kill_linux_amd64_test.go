@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 )
@@ -115,6 +116,7 @@ func copyOf(t *testing.T, dir string) string {
 }
 
 func TestToolsWithoutAClusterCanBeKilledAnywhere(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	var site string
 	killEverywhere(t, 1, func() []string {

@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -110,6 +111,7 @@ type stuck struct {
 func (s *stuck) Apply([]byte) any { return <-s.release }
 
 func TestAReplicaThatHangsDoesNotPassForHealthy(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	c, machine := newCluster(t, "stuck", 1), &stuck{release: make(chan struct{})}
 	cfg := c.config(0)

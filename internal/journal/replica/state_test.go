@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -76,6 +77,7 @@ func (w *interrupting) Write(data []byte) (int, error) {
 }
 
 func TestASlowBackupIsOfOneMoment(t *testing.T) {
+	testsize.Long(t)
 	c := startCluster(t, "old", 3)
 	serial := 0
 	propose := func(count, size int) {

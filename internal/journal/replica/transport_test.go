@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal/replica"
 )
 
@@ -50,6 +51,7 @@ func (l narrowLink) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestManyBlobsDoNotFloodANarrowLink(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	c := newCluster(t, "narrow", 3)
 	for i, m := range c.members {
@@ -66,6 +68,7 @@ func TestManyBlobsDoNotFloodANarrowLink(t *testing.T) {
 }
 
 func TestAReplacementCatchesUpOverANarrowLinkWhileBlobsAreDropped(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	c := newCluster(t, "refill", 3)
 	var narrow atomic.Bool
@@ -145,6 +148,7 @@ func TestOnlyThisClustersReplicasAreHeard(t *testing.T) {
 }
 
 func TestAReplacementGetsARecordThatIsLargerThanAnyCommand(t *testing.T) {
+	testsize.Long(t)
 	c := startCluster(t, "large", 3)
 	c.leader()
 	c.stop(2)

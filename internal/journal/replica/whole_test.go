@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
 
@@ -30,6 +31,7 @@ var (
 // Replicas and backups must hold just the records and blobs that a replay of the committed log gives.
 // Even seeds run without mending, which could hide a faulty download. Odd ones spoil a replica's blobs on purpose.
 func TestWholeReplicasAgree(t *testing.T) {
+	testsize.Long(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

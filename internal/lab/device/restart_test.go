@@ -11,6 +11,7 @@ import (
 	"github.com/miekg/dns"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -18,6 +19,7 @@ import (
 
 // The box caches nothing, and loses its key after so many answers. One probe may be lost.
 func TestAFetchThatAProbeSetOffShowsNoRestart(t *testing.T) {
+	testsize.Long(t)
 	for _, c := range []struct {
 		answers, lost int32
 		wait          time.Duration

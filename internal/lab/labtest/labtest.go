@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/rig"
 	"halvard.example/rollcall/internal/lab/zone"
 )
@@ -31,6 +32,7 @@ func Rig(t *testing.T) *rig.Rig {
 // Need skips the test if looking for a real program gave an error, or fails it where they are required.
 func Need(t *testing.T, err error) {
 	t.Helper()
+	testsize.Long(t)
 	switch {
 	case err == nil:
 	// This keeps a missing program from passing as a skip; there is no gain to measure. It is off so that go test

@@ -12,6 +12,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/labtest"
 	"halvard.example/rollcall/internal/lab/zone"
 	"halvard.example/rollcall/internal/population"
@@ -64,6 +65,7 @@ func startServer(t *testing.T, o Options) (*server, error) {
 }
 
 func TestARealServerAbsorbsASmallStorm(t *testing.T) {
+	testsize.Long(t)
 	r, err := Run(t.Context(), fleet(t), withRealServer(t))
 	if err != nil {
 		t.Fatal(err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -84,6 +85,7 @@ const (
 )
 
 func TestWhatFactsSayInEitherOrder(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name, registered string

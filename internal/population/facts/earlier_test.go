@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 )
 
 // The phase switch runs from day 100, and revoke from day 180. Only the latter needs TCP.
 func TestALaterSettingLeavesAnEarlierFailure(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const (
 		seen   = "id,learned,observed_at,validation\na,K1 K2,"
@@ -90,6 +92,7 @@ func TestTheClientsOfAMendedCacheFailOnlyUntilThen(t *testing.T) {
 }
 
 func TestALaterSettingChangesNoVerdictBeforeTheEarlierOne(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 3))
@@ -150,6 +153,7 @@ func TestAnEarlierSetupCountsForItsOwnTime(t *testing.T) {
 }
 
 func TestNoNumberOfValuesErasesAFailure(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	rows := []string{"id,observed_at,loss\na,110d,100%"}
 	for i := range 170 {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/keyset"
@@ -70,6 +71,7 @@ func heldBefore(t *testing.T, pop *population.Population, second int64) (held en
 
 // A signal may be passed over only if the forecast holds just its keys on its date, and it then changes no record.
 func TestOnlyASignalThatAgreesWithTheForecastLeavesItAlone(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const day = 24 * 3600
 	confirming := 0

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -56,6 +57,7 @@ func drawSettingsRow(r *rand.Rand, names []string, day int) string {
 }
 
 func TestHistoriesOfEveryFieldKeepTheLawsOfEvidence(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	failures := 0
 	for seed := *orderFrom; seed < *orderFrom+*orderCases; seed++ {

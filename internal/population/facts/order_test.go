@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -71,6 +72,7 @@ func shuffled(r *rand.Rand, dated, undated []string) (files []string) {
 }
 
 func TestAnyOrderSplitOrRepeatOfUpdatesGivesTheSameDigests(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	var validates, fails, unknown int64
 	outcome := func(pop *population.Population) string {

@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/facts"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -48,6 +49,7 @@ func storedRows(r *rand.Rand) (rows []facts.Row) {
 }
 
 func TestAProlongedLookChangesOnlyTheObservations(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	r, start := rand.New(rand.NewPCG(*orderFrom, 700)), rollover.Start.Unix()
 	world := facts.NewWorld(facts.OutlineOf(must.Have(keyset.Build(rollover))), func(software string) *profile.Profile {
@@ -151,6 +153,7 @@ func compareBothWays(t *testing.T, resolvers ...[3]string) (got population.Diffe
 }
 
 func TestAnUpdateOfSignalsDiffersAsItsRowsDo(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	var observed uint64
 	for seed := *orderFrom; seed < *orderFrom+*orderCases; seed++ {

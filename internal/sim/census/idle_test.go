@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -17,6 +18,7 @@ var cases = flag.Uint64("cases", 150, "how many random inputs to try")
 
 // So few resolvers that the one with the least buffer is often alone in using TCP.
 func TestNobodyUsesTCPWhileItIsTakenToBeIdle(t *testing.T) {
+	testsize.Long(t)
 	var mixed uint64
 	for seed := range *cases {
 		p, people := populationtest.Brief(seed, 4+int(seed%8)).Load(t)

@@ -11,6 +11,7 @@ import (
 	gocmp "github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
@@ -62,6 +63,7 @@ func TestOnlyAShortageAndWhatFollowsItIsPlayed(t *testing.T) {
 
 // In each, what is known of the boxes breaks the limits, and what is left leaves room for that.
 func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
+	testsize.Long(t)
 	const (
 		box   = "\n  - {name: box, count: 2000, users: 0, anchors: [K1, K2], "
 		busy  = "{software: powerdns, max_ttl: 1m}"
@@ -104,6 +106,7 @@ func TestWithholdingEvidenceGivesNoGo(t *testing.T) {
 
 // Once site a's signatures have expired, 450 BINDs that keep the set for five minutes must all get it from b.
 func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
+	testsize.Long(t)
 	for capacity, want := range map[int]report.Decision{1: report.NoGo, 1000: report.Go} {
 		s := storm{
 			sites: fmt.Sprintf("{name: a, share: 90%%, frozen: [{from: 10m, for: 1d}]}, "+
@@ -120,6 +123,7 @@ func TestTheTryAfterARejectedReplyTakesCapacity(t *testing.T) {
 
 // 6,000 boxes get through at 400 in each 68 seconds, so the storm takes a little over a quarter of an hour.
 func TestAStormIsDecidedByHowLongItReallyLasts(t *testing.T) {
+	testsize.Long(t)
 	for limit, want := range map[string]report.Decision{"12m": report.NoGo, "20m": report.Go} {
 		s := storm{sites: withCapacity(100), limits: "users_failing: 1%, peak: 100%, after: 0s, for: " + limit, groups: `
   - {name: box, count: 6000, users: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 3h}]}`}
@@ -168,6 +172,7 @@ func TestAChangeOfTTLDoesNotDoubleAnEcho(t *testing.T) {
 
 // Of 600,000 resolvers the census counts only some, and so may have none of the five that need TCP.
 func TestALaneThatTheSampleMissesStillNeedsRoom(t *testing.T) {
+	testsize.Long(t)
 	p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2030-01-01
 end: 3h

@@ -4,12 +4,14 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
 
 // Random cases seldom have a set that expires in a cache which rejects the next, or a stale site beside lost fragments.
 func TestExpiredSetsAreMetAsInThePlainScheduler(t *testing.T) {
+	testsize.Long(t)
 	for name, c := range map[string]struct{ fault, sites string }{
 		"the signer resumes late": {fault: "{from: 9d, for: 7d18h, kind: signer-stopped}"},
 		"a site is slow":          {sites: "sites: [{name: a, share: 30%}, {name: b, share: 70%, propagation: 12d}]"},

@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
@@ -24,6 +25,7 @@ var (
 )
 
 func TestEqualsPlainScheduler(t *testing.T) {
+	testsize.Long(t)
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
 		compareWithPlain(t, newJob(t, p, pop, seed))
 	})
@@ -93,6 +95,7 @@ groups:
 
 // The caches' copies end with their signatures, and an outage, lost fragments or a drop makes the next one late.
 func TestCachesThatAwaitNewSignaturesAreAsInThePlainScheduler(t *testing.T) {
+	testsize.Long(t)
 	for _, ttl := range []string{"1h", "7h", "1d"} {
 		p := must.Have(plan.Parse("plan.yaml", []byte(`
 start: 2030-01-01

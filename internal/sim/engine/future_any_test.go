@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	storms "halvard.example/rollcall/internal/population/populationtest/storm"
@@ -32,6 +33,7 @@ var generators = []func(seed uint64) populationtest.Case{
 }
 
 func TestTheFutureReachesNoPhaseOfAnyKindOfInput(t *testing.T) {
+	testsize.Long(t)
 	names := slices.Sorted(maps.Keys(futures))
 	// These have failed.
 	seeds := []uint64{5500422, 5500642, 5500747, 5501221, 5501335, 5501729, 5502551, 5503126, 5503232, 5504376}

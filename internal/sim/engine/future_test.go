@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
@@ -141,6 +142,7 @@ var everyFuture = flag.Bool("every-future", false, "try every change at every st
 
 // An amended run keeps the phases whose keys stay, and must still equal a fresh run.
 func TestTheFutureReachesNoPhaseThatKeepsItsKey(t *testing.T) {
+	testsize.Long(t)
 	eachCase(t, func(t *testing.T, p *plan.Plan, pop *population.Population, seed uint64) {
 		if seed%4 == 0 { // The baseline is then empty.
 			p.Steps[0].At = 0

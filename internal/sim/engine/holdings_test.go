@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -13,6 +14,7 @@ import (
 )
 
 func TestHoldingsDoNotDependOnWhereTheirWindowBegins(t *testing.T) {
+	testsize.Long(t)
 	for seed := range uint64(14) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -29,6 +30,7 @@ limits: {users_failing: 1%}`)))
 }
 
 func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
+	testsize.Long(t)
 	const (
 		fault   = ", faults: [{from: 20d, for: 3h, kind: bad-signatures}]"
 		backOut = ", {id: switch, at: 40d, sign: [B]}, {id: back, at: 40d3h, sign: [A]}"

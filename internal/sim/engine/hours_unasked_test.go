@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -22,6 +23,7 @@ steps: [{id: publish, at: 2d, publish: [B]}]
 limits: {users_failing: 1%%, except: [offline]%s}`
 
 func TestNoGoRestsOnAFetchThatNoClientAskedFor(t *testing.T) {
+	testsize.Long(t)
 	const brief = ", peak: 100%, after: 1h, for: 12h"
 	const restart, inStep = "born: 4h, restarts: [{at: 90h}]", "software: dnsmasq, born: 4h"
 	for _, c := range []struct {

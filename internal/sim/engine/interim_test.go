@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
@@ -40,6 +41,7 @@ func polled(
 }
 
 func TestANoGoIsToldOnceAndAGoHasNoInterim(t *testing.T) {
+	testsize.Long(t)
 	const stuck = "\n  - {name: stuck, count: 20000, users: 3, software: powerdns, updates: manual, anchors: [K1]}"
 	for name, c := range map[string]struct {
 		storm
@@ -119,6 +121,7 @@ func isNoGo(p report.Phase) bool { return p.Decision == report.NoGo }
 const learners = "{name: learner, count: 15000}, "
 
 func TestANoGoThatDropsMayAvertIsNotTold(t *testing.T) {
+	testsize.Long(t)
 	// No poll raises an alarm, so an interim is also asked for after each phase.
 	phases, interims, _ := polled(t, hiddenWithdrawal(t, "35d", learners), 0, func(r *engine.Rehearsal) {
 		r.InterimDue = r.PollDue
@@ -146,6 +149,7 @@ func TestAPlayThatEndsEarlyBlamesNobodyWhomDropsWouldSpare(t *testing.T) {
 }
 
 func TestThoseWhomNoDropCouldSpareFailAnyway(t *testing.T) {
+	testsize.Long(t)
 	const fleet = "{name: fleet, count: 100, users: 1000, "
 	for name, c := range map[string]struct {
 		switched, groups string

@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/report"
 )
@@ -17,6 +18,7 @@ import (
 // The crowd makes lotteries less cheap. Some boxes fail at site a, but have no users. The cache has none of its own, and its
 // clients have most of the margin.
 func TestALargeStakeCallsForLotteriesOnlyIfLuckCouldFailIt(t *testing.T) {
+	testsize.Long(t)
 	for name, c := range map[string]struct {
 		site, step, limits string
 		thin               bool
@@ -53,6 +55,7 @@ func thin(capacity int64) storm {
 
 // As the capacity falls, it is first a go in all its lotteries, and then in only some.
 func TestLotteriesSideBySideDecideAsOneAfterAnother(t *testing.T) {
+	testsize.Long(t)
 	seen := map[report.Decision]bool{}
 	for capacity := int64(300); capacity > 200 && len(seen) < 2; capacity -= 10 {
 		s := thin(capacity)

@@ -7,6 +7,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/plan"
@@ -34,6 +35,7 @@ const usualZone = `
 zone: {dnskey_ttl: 6h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 1024}}`
 
 func TestNeededHasABurst(t *testing.T) {
+	testsize.Long(t)
 	for name, c := range map[string]struct {
 		plan, groups string
 		least        int64
@@ -69,6 +71,7 @@ steps: [{id: review, at: 1h}]`, `
 
 // Otherwise the capacity that a report asks for would not settle it.
 func TestNeededDoesNotDependOnTheCapacity(t *testing.T) {
+	testsize.Long(t)
 	var needed [2][]int64
 	for i, capacity := range []int{500, 50_000} {
 		sites := ""
@@ -92,6 +95,7 @@ zone: {dnskey_ttl: 96h, signature_validity: 21d, resign_every: 10d, zsk: {algori
 
 // The census may count none of the fleet.
 func TestASiteThatStandsInForAnotherAllowsForThatOnesSample(t *testing.T) {
+	testsize.Long(t)
 	const sites = `sites: [{name: a, share: 98%, outages: [{from: 30m, for: 9d}]}, {name: b, share: 2%}]
 steps: [{id: review, at: 1h}]`
 	const groups = ` [{name: small, count: 600000, software: dnsmasq},

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -236,6 +237,7 @@ groups:
 }
 
 func TestThePlayHasTheQueriesThatADnsmasqCachePassesOn(t *testing.T) {
+	testsize.Long(t)
 	const caches = `
   - {name: cache, count: 1, users: 0, software: dnsmasq, anchors: [K1, K2]}
   - {name: box, count: 3000, users: 1000, software: powerdns, anchors: [K1, K2], restarts: [{at: 2h}], upstream: `

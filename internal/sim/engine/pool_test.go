@@ -11,6 +11,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/sim/reference"
@@ -21,6 +22,7 @@ var poolCases = flag.Uint64("pool-cases", 4, "brief cases to compute on a pool o
 
 // Work may be repeated, raced, thrown away or cut short. None of that may reach an answer.
 func TestAnUnreliablePoolChangesNoAnswer(t *testing.T) {
+	testsize.Long(t)
 	for seed := *firstCase; seed < *firstCase+*poolCases; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -14,6 +14,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/census"
@@ -128,6 +129,7 @@ func updated(t *testing.T, job *engine.Job, rows string) (*engine.Job, error) {
 }
 
 func TestARevisionGivesWhatARoundWould(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const steps = 8
 	var revised uint64
@@ -204,6 +206,7 @@ func censusOf(t *testing.T, job *engine.Job, revision *engine.Revision, earlier 
 }
 
 func TestARevisionGivesWhatACensusWould(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const steps = 4
 	var revised uint64

@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/plan"
 )
 
 func TestWhatAnotherJobOfThePlanHasLearnedChangesNoRecord(t *testing.T) {
+	testsize.Long(t)
 	p := must.Have(plan.Read("../../../examples/textbook/plan.yaml"))
 	fleet := func(more string) *population.Population {
 		return must.Have(population.Parse("population.yaml", []byte(`groups:

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -16,6 +17,7 @@ import (
 )
 
 func TestResultsDependNeitherOnThreadsNorOnOrderNorOnRoom(t *testing.T) {
+	testsize.Long(t)
 	const little, plenty, threads = 40_000, 1 << 30, 4
 	filled := 0
 	for seed := range uint64(12) {
@@ -79,6 +81,7 @@ func TestAHoldDownThatStartsAgainMayEndSooner(t *testing.T) {
 
 // This resolver loses its state just after a hold-down has run out, at a restart that the rules play.
 func TestATimerThatHasRunOutRunsAgainAfterAStart(t *testing.T) {
+	testsize.Long(t)
 	const seed = 5254223
 	if _, err := compare(t, populationtest.Brief(seed, 60), seed); err != nil {
 		t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -63,6 +64,7 @@ func backwards(_ *fastforward.Root, order []int) { slices.Reverse(order) }
 
 // These walk near each signature's end, and have edges that fork by their home.
 func TestWrongClocksAreToldAlikeInAnyOrder(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	planText := strings.NewReplacer("1h", "1d", "21d", "3d", "10d", "2d").Replace(fmt.Sprintf(restlessPlan, 300)) +
 		"\nsites: [{name: a}, {name: b, propagation: 20m}]"

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 )
 
 func TestSkippingThroughChangedSettingsChangesNothing(t *testing.T) {
+	testsize.Long(t)
 	parallel.For(int(*cases/5+1), func(n int) {
 		seed := *firstCase + uint64(n)
 		c := populationtest.Changing(seed, 12).Recent()

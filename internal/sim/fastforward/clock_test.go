@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 )
 
@@ -17,6 +18,7 @@ mends:
 `
 
 func TestSkippingPastMendsOfAClockChangesNothing(t *testing.T) {
+	testsize.Long(t)
 	offsets := []int{0, 0, 0, 2, 10, 25, 400, -3, -400}
 	for n := range *cases/100 + 1 {
 		seed := *firstCase + n

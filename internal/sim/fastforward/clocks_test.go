@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 )
 
@@ -43,6 +44,7 @@ groups:
 `
 
 func TestSkippingChangesNothingNearTheEndOfSignatures(t *testing.T) {
+	testsize.Long(t)
 	var stepped, played int64
 	for n := range *cases/3 + 1 {
 		seed := *firstCase + n

@@ -10,6 +10,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -86,6 +87,7 @@ func TestSkippingPassesOverNoDate(t *testing.T) {
 }
 
 func TestCoastingThroughObservationsChangesNothing(t *testing.T) {
+	testsize.Long(t)
 	var looks atomic.Int64
 	parallel.For(int(*cases/2), func(n int) {
 		seed := *firstCase + uint64(n)
@@ -107,6 +109,7 @@ func TestCoastingThroughObservationsChangesNothing(t *testing.T) {
 
 // Every resolver of every case is compared to the plan's end: its records, and each time that it fails.
 func TestSkippingChangesNothing(t *testing.T) {
+	testsize.Long(t)
 	var taken, stepped, played, followed, reached, legs, settled, defeats atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d events, in %d steps, of which %d took an edge, in %d cases",

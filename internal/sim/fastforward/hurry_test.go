@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 )
 
@@ -27,6 +28,7 @@ func hurriedCase(t *testing.T, seed uint64) populationtest.Case {
 }
 
 func TestCoastingInAHurryChangesNothing(t *testing.T) {
+	testsize.Long(t)
 	var landings atomic.Int64
 	parallel.For(int(*cases/4), func(n int) {
 		seed := *firstCase + uint64(n)

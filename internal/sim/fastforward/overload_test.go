@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 )
 
@@ -49,6 +50,7 @@ groups:
 
 // The generated cases seldom have weeks of an overload that defeats only a few fetches, with a hold-down within it.
 func TestSkippingChangesNothingInLongOverload(t *testing.T) {
+	testsize.Long(t)
 	var defeats int64
 	for n := range *cases/15 + 1 {
 		seed := *firstCase + n

@@ -8,6 +8,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/fastforward"
@@ -36,6 +37,7 @@ func (h *holdings) note(from int64, held resolver.Holding) {
 }
 
 func TestAWindowTellsWhatAWatchSees(t *testing.T) {
+	testsize.Long(t)
 	var windows, coasted atomic.Int64
 	parallel.For(int(*cases/4), func(n int) {
 		seed := *firstCase + uint64(n)

@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/sim/judge"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
@@ -265,6 +266,7 @@ func randomMember(r *rand.Rand, end int64) member {
 }
 
 func TestMergedTalliesDecideAsTheDefinitionDoes(t *testing.T) {
+	testsize.Long(t)
 	seen := map[string]int{}
 	for seed := range uint64(600) {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -366,6 +368,7 @@ func BenchmarkTally(b *testing.B) {
 }
 
 func TestACrowdIsTalliedAsItsPartsAre(t *testing.T) {
+	testsize.Long(t)
 	const end = input.Day
 	r := rand.New(rand.NewPCG(1, 0))
 	w, members := randomWorld(r, end), make([]member, 2000)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/play"
 	"halvard.example/rollcall/internal/sim/troupe"
@@ -30,6 +31,7 @@ func liveBytes() int {
 }
 
 func TestATroupeWithoutRoomKeepsToTheManualsFigure(t *testing.T) {
+	testsize.Long(t)
 	const resolvers, bytesEach, tables = 20_000, 512, 2 << 20
 	restarts := func(every string) string { return "restarts: [{every: " + every + ", offset: {uniform: [3m, 3m5s]}}]" }
 	for name, c := range map[string]struct {

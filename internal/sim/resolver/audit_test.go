@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/reference"
@@ -15,6 +16,7 @@ import (
 // This is the test that a rule fails if it forgets to declare what it read. It sees a difference in the event that
 // makes it, whether or not that would ever show in a record.
 func TestAStandInDoesWhatTheRulesDo(t *testing.T) {
+	testsize.Long(t)
 	var byEvent [resolver.Life + 1]int
 	defeats, hurried := 0, 0
 	for seed := range *resolver.StandInCases {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/story"
 	"halvard.example/rollcall/plan"
@@ -74,6 +75,7 @@ func follow(remedies []string, group fields) (mends []fields) {
 }
 
 func TestWhatWouldHaveSavedItDoes(t *testing.T) {
+	testsize.Long(t)
 	for seed, followed := uint64(0), 0; followed < 500; seed++ {
 		r := rand.New(rand.NewPCG(seed, 2))
 		p, group := drawPlan(r), drawResolver(r)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/capture/capturetest"
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/service"
@@ -82,6 +83,7 @@ func (r record) capture(from time.Time, host string, fetches int) {
 var firstSeen = regexp.MustCompile(`from the record on [-0-9: ]+`)
 
 func TestEveryOrderOfWritesGivesTheSameObjections(t *testing.T) {
+	testsize.Long(t)
 	for seed := range *drawnRecords {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

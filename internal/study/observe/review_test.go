@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
@@ -270,6 +271,7 @@ func TestTheUsersOfAnAddressDoNotReplaceThoseOfItsPrefix(t *testing.T) {
 }
 
 func TestOnlyItsOwnSignalEndsTheLackOfAnAddress(t *testing.T) {
+	testsize.Long(t)
 	for seed := range uint64(40) {
 		random, r := rand.New(rand.NewPCG(seed, 3)), newNamed(t, "192.0.2.0/24,50000\nhome,1\n")
 		if seed%2 == 0 {

@@ -13,6 +13,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
@@ -215,6 +216,7 @@ func TestLacksThatWereSavedApartAddUp(t *testing.T) {
 }
 
 func TestLogsInAnyOrderCarryTheLacksThatTheyDoAtOnce(t *testing.T) {
+	testsize.Long(t)
 	const probe = "2027-06-12 sound-99 1,2\n"
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 1))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
@@ -85,6 +86,7 @@ func (c rollover) follow(t *testing.T, checkpoint *Checkpoint, planText string, 
 }
 
 func TestFollowingAnOptionOrASizeGivesAGo(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for n := range count(6, 500) {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
@@ -105,6 +107,7 @@ func TestFollowingAnOptionOrASizeGivesAGo(t *testing.T) {
 }
 
 func TestASizeAmendsARolloverBeforeItsFirstStep(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	c := rollover{actual: true, population: "groups: [{name: fleet, count: 25, restarts: {at: 20d}}]"}
 	c.plan, _, _ = strings.Cut(servicetest.Plan, "steps:")

@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 )
 
@@ -20,6 +21,7 @@ const luckyOwners = `groups:
   - {name: fleet, count: 60, owner: maker, restarts: {at: 84d}}`
 
 func TestLeversSideBySideFindTheSameEveryTime(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const slow = `groups:
   - {name: slow, count: 20, updates: package, installs: [{at: {uniform: [20d, 75d]}, anchors: [K1, K2]}]}`
@@ -45,6 +47,7 @@ func TestLeversSideBySideFindTheSameEveryTime(t *testing.T) {
 }
 
 func TestADearMixtureBeginsWithWhatAnEarlierLeverLearnedOfLuck(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	dearSearch := func(planText string) *search {
 		s := newTestSearch(t, planText, groups(luckyOwners))

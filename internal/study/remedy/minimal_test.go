@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/report"
@@ -33,6 +34,7 @@ var largeWhenRevoked = strings.Replace(limited, "zsk: {algorithm: RSASHA256, bit
 	"zsk: {algorithm: RSASHA256, bits: 2048, rolls: [90d], overlap: 5d}", 1)
 
 func TestNoFewerOwnersWouldDo(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const owners = 7
 	sizes := map[int]bool{}
@@ -81,6 +83,7 @@ func TestNoFewerOwnersWouldDo(t *testing.T) {
 }
 
 func TestNoEarlierScheduleWouldDo(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for number := range count(1, 5) {
 		fleet := groups(fmt.Sprintf(`groups:
@@ -110,6 +113,7 @@ func added(o *Option) (perSecond int64) {
 }
 
 func TestNoLessCapacityWouldDo(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for number := range count(1, 3) {
 		fleet := groups(fmt.Sprintf(`groups:
@@ -141,6 +145,7 @@ func TestNoLessCapacityWouldDo(t *testing.T) {
 }
 
 func TestNoShorterMoveClearsTheOverlap(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	// The revoked key is published from day 80 to day 100, and two ZSKs for five days either side of a roll.
 	noTCP := groups("groups: [{name: firewalled, count: 10, tcp: false}]")

@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/check"
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
@@ -39,6 +40,7 @@ const (
 )
 
 func TestOptions(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for _, c := range []struct{ name, plan, population, want, owners string }{
 		{"a go needs none", limited, "groups: [{name: sound, count: 3}]", "", ""},
@@ -89,6 +91,7 @@ func asksOf(o *Option, owner string) string {
 }
 
 func TestEachOwnerIsAskedOnlyForWhatTheirTroublesNeed(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	owners := []struct{ name, fields, want string }{
 		{"static", "updates: manual", "05-30 Add K2"},
@@ -119,6 +122,7 @@ func TestEachOwnerIsAskedOnlyForWhatTheirTroublesNeed(t *testing.T) {
 }
 
 func TestNobodyIsAskedForWhatTheLimitsLeaveOut(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	text := strings.Replace(limited, "limits: {", "limits: {except: [clock-error], ", 1)
 	fleet := groups("groups: [{name: g, count: 8, updates: manual, clock_offset: {mix: [{share: 50%, value: 30d}, " +
@@ -129,6 +133,7 @@ func TestNobodyIsAskedForWhatTheLimitsLeaveOut(t *testing.T) {
 }
 
 func TestTheLastSecondOfTheLastDayIsInTime(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	text := strings.NewReplacer("at: 60d", "at: 60d9h", "after: 72h, peak: 100%", "after: 0s").Replace(limited)
 	const group = "groups: [{name: g, count: 4, software: knot, learned: [K1], observed_at: 50d, restarts: " +
@@ -144,6 +149,7 @@ func TestTheLastSecondOfTheLastDayIsInTime(t *testing.T) {
 }
 
 func TestRowsWithoutAnOwnerAreNotMended(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const inventory = "id,group,owner,users,updates\nsound,,,80,\na,scan,,10,manual\nb,scan,,10,manual\n"
 	result := find(t, limited, rows(inventory))
@@ -157,6 +163,7 @@ func TestRowsWithoutAnOwnerAreNotMended(t *testing.T) {
 }
 
 func TestOptionsHoldWithSeedsThatTheSearchNeverSaw(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for lever, fleet := range map[Lever]string{
 		Later: "owner: maker, updates: package, installs: [{at: {lognormal: {median: 45d, sigma: 0.4}}, anchors: " +
@@ -198,6 +205,7 @@ func TestWhereNothingHelpsItShowsTheClosestAndWhomToTest(t *testing.T) {
 }
 
 func TestARealRolloverKeepsItsPast(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const fleet = `groups:
   - {name: fleet, count: 60, restarts: {at: 59d}, anchors: [K1, K2]}
@@ -233,6 +241,7 @@ func TestARealRolloverKeepsItsPast(t *testing.T) {
 }
 
 func TestARemedyBeginsAtTheLatestObservation(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	// The switch was on day 60 and the mill has failed since. Somebody else's resolver was looked at on day 70.
 	const inventory = "id,owner,users,updates,learned,observed_at\nsound,,89,,,\nm,mill,10,manual,,\n" +
@@ -250,6 +259,7 @@ func TestARemedyBeginsAtTheLatestObservation(t *testing.T) {
 }
 
 func TestAPastNoGoLeavesTheRestToRemedy(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	text := strings.Replace(limited, "  - {id: revoke, at: 80d, revoke: [K1]}",
 		"  - {id: undo, at: 66d, sign: [K1]}\n  - {id: redo, at: 90d, sign: [K2]}", 1)
@@ -274,6 +284,7 @@ func stepRequest(run journal.Run, step string, at time.Time) service.StepRequest
 }
 
 func TestRandomRunsKeepEveryPromise(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	options, sound := 0, uint64(0)
 	for number := uint64(0); sound < count(2, 6); number++ {

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 )
 
 func TestAPartOfThePopulationRulesOutOnlyDatesThatMissByFar(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	// The grace ends on day 63, when half of 8,000 users lack the key. By day 95 only the 400 that may fail do.
 	s := newTestSearch(t, limited, groups(`groups:

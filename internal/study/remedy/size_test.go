@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -48,6 +49,7 @@ func TestSizeMakesRoomForDenials(t *testing.T) {
 }
 
 func TestSizeIsAGoAndMuchLessIsNone(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for name, sites := range map[string]string{
 		"too little": "sites: [{name: a, udp_per_second: 3}, {name: b, udp_per_second: 2}]",
@@ -76,6 +78,7 @@ func TestSizeIsAGoAndMuchLessIsNone(t *testing.T) {
 }
 
 func TestSizeKeepsClearOfALastingOverloadThatTheLimitsAllow(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	text := strings.NewReplacer("2%}", "2%, except: [overload]}", "ttl: 48h", "ttl: 1m").Replace(fewHours)
 	svc := servicetest.Eager{Cluster: servicetest.New()}
@@ -96,6 +99,7 @@ func TestSizeSaysWhatNoCapacityMends(t *testing.T) {
 }
 
 func TestSizeKeepsARealRolloversPast(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	const text = fewHours + "sites: [{name: a, udp_per_second: 3}, {name: b, udp_per_second: 900}]"
 	svc, p := servicetest.Eager{Cluster: servicetest.New()}, parse(text)
@@ -108,6 +112,7 @@ func TestSizeKeepsARealRolloversPast(t *testing.T) {
 }
 
 func TestSpreadingRestartsNeedsNoCapacity(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for _, push := range []string{
 		"restarts: {at: 30h}", "restarts: {every: 1d, offset: 6h}", "installs: [{at: 30h, anchors: [K1]}]",
@@ -124,6 +129,7 @@ func TestSpreadingRestartsNeedsNoCapacity(t *testing.T) {
 }
 
 func TestAnOptionThatWasFoundWithoutOverloadStandsWithIt(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	// 220 users may fail. Without the storm, the bank alone would have to mend.
 	const sites = "sites: [{name: a, udp_per_second: 20}]\n"
@@ -138,6 +144,7 @@ func TestAnOptionThatWasFoundWithoutOverloadStandsWithIt(t *testing.T) {
 }
 
 func TestSeedsThatAreTooDearToPlayAreNotCalledGoes(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	s := newTestSearch(t, fewHours+"sites: [{name: a, udp_per_second: 20}]",
 		groups(pushed+"  - {name: sound, count: 10, users: 1000}\n  - {name: bank, count: 700, validation: off}"))
@@ -167,6 +174,7 @@ func TestWhatFailsAnywayIsNotPlayed(t *testing.T) {
 
 // The least UDP leaves thousands of events to play, which is no reason to stop there.
 func TestSizeLowersOneLaneAfterItHasRaisedAnother(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	svc := servicetest.Eager{Cluster: servicetest.New()}
 	text := strings.ReplaceAll(fewHours, "ED25519", "RSASHA256") +

@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
@@ -146,6 +147,7 @@ func TestATurnIsFoundWhereNobodyFails(t *testing.T) {
 
 // The routers make it a no-go. Those who restart together add a little, or much more if they do so sooner.
 func TestOverloadIsPlayedOnlyWhereItsLoadChanges(t *testing.T) {
+	testsize.Long(t)
 	scratch, run := start(t, limited+"sites: [{name: a, udp_per_second: 25}]\n", `groups:
   - {name: router, count: 1000, users: 20, updates: package, installs: [{at: {uniform: [5d, 25d]}, anchors: [K1, K2],
      share: 70%}], software: powerdns}

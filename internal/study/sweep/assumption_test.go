@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/populationtest"
 )
@@ -49,6 +50,7 @@ func TestADriftIsRoundedAlikeOnEveryProcessor(t *testing.T) {
 }
 
 func TestEveryAssumptionOfARandomPopulationCanBeEdited(t *testing.T) {
+	testsize.Long(t)
 	for seed := range uint64(8) {
 		p, resolvers := populationtest.New(seed).Load(t)
 		file := must.Have(resolvers.Manifest.YAML())

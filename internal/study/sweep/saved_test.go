@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/plan"
 )
 
@@ -33,6 +34,7 @@ var everyField = map[string]string{
 }
 
 func TestEditingASavedPlanGivesWhatEditingItsFileDoes(t *testing.T) {
+	testsize.Long(t)
 	values := strings.Fields("1h 6d 100d 400d 60.5% 80% 1024 ECDSAP256SHA256 RSASHA512 K1 K3 false offline")
 	edited := func(text []byte, s Setting) string {
 		v := new(Variant)

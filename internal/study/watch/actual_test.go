@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -44,6 +45,7 @@ func TestARaisedLimitHidesNoJump(t *testing.T) {
 var errMisweighed = errors.New("the jump is misweighed")
 
 func TestASavedJumpCountsWithUsersThatAreEnteredLater(t *testing.T) {
+	testsize.Long(t)
 	for _, c := range []struct {
 		had, has string
 		departs  bool

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/transport/pki"
 	"halvard.example/rollcall/internal/transport/wire"
 	"halvard.example/rollcall/internal/transport/wire/wiretest"
@@ -162,6 +163,7 @@ func (c freezableConn) Write(data []byte) (int, error) {
 }
 
 func TestSilentServerIsNoticedAndReachedAgain(t *testing.T) {
+	testsize.Long(t)
 	cluster := wiretest.New(t)
 	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
