@@ -88,7 +88,7 @@ func (a *app) showReport(
 }
 
 func (a *app) drawReport(run journal.Run, v reportView) {
-	v.unfinished = run.Saved+1 < len(run.Phases)
+	v.unfinished, v.behind = run.Saved+1 < len(run.Phases), min(run.Behind(), len(v.whole.Phases)-1)
 	v.draw()
 	s, result := v.screen, v.Report
 	if approvals := run.ApprovalsInWords(); approvals != "" {
@@ -149,8 +149,8 @@ func afterReport(run journal.Run, v reportView) []suggestion {
 	return append(next, nextStep(run, result))
 }
 
-// onlyThePastFails reports whether a real rollover is a go from its current phase on, so that no remedy is needed.
-func onlyThePastFails(run journal.Run) bool { return run.Actual && run.IsGoFrom(run.Saved) }
+// onlyThePastFails reports whether a real rollover or its trial is a go from its current phase on, and needs no remedy.
+func onlyThePastFails(run journal.Run) bool { return run.Past() > 0 && run.IsGoFrom(run.Past()) }
 
 func nextStep(run journal.Run, result report.Report) suggestion {
 	if run.SeedOf != "" {

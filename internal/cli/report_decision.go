@@ -14,6 +14,10 @@ import (
 func (v reportView) decision() {
 	v.line()
 	v.rulings()
+	if v.behind > 0 && !v.detailed {
+		ahead := v.whole.Rulings()[v.behind:]
+		v.ruling("From "+ahead[0].Step+" on, where the real rollover stood", report.Together(ahead))
+	}
 	for _, caveat := range v.whole.Caveats() {
 		v.textf("  %s", caveat)
 	}

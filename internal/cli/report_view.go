@@ -21,6 +21,8 @@ type reportView struct {
 	detailed bool
 	// unfinished is set if the plan has steps that are not saved.
 	unfinished bool
+	// behind counts the phases that are over in a real rollover's trial.
+	behind int
 }
 
 func (v reportView) draw() {

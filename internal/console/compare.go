@@ -89,7 +89,7 @@ func (p *pages) findChanges(ctx context.Context, c *compareView, query url.Value
 }
 
 // Standing is that of the whole run.
-func (v *view) Standing() badge { return runStanding(v.Run, v.Plan) }
+func (v *view) Standing() standing { return runStanding(v.Run, v.Plan) }
 
 // Filters offers the phases that both runs have computed.
 func (c *compareView) Filters() []filter {

@@ -15,7 +15,6 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
@@ -34,12 +33,10 @@ type view struct {
 	Steps []step
 	// Focus is the one phase in view, or nil for the whole plan.
 	Focus *step
-	// Origin names the run of which this one is a variation, if that is known.
+	// Origin names the run of which this one is a trial, if that is still there.
 	Origin string
 
 	timeline *keyset.Timeline
-	// past counts the phases of a real rollover's trial that are over.
-	past int
 	// ChosenSeed is empty if the view follows the deciding seed.
 	ChosenSeed string
 }
@@ -87,10 +84,6 @@ func load(ctx context.Context, svc service.Service, run journal.Run, seed string
 		return nil, err
 	}
 	v.Plan, err = jobs.Plan(ctx, svc, run.Plan)
-	if err != nil {
-		return nil, err
-	}
-	v.past, err = sweep.Past(ctx, svc, v.Run)
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ func (v *view) Headlines() []*headline {
 		return nil
 	case v.Plan.Limits == nil:
 		return []*headline{v.withoutLimits()}
-	case !v.Run.Actual && v.past > 0 && v.past < len(v.Report.Phases):
+	case v.Run.Behind() > 0:
 		return v.trialHeadlines()
 	}
 	present := headlineOf("decision", v.Report.RulingSoFar())
@@ -51,10 +51,10 @@ func (v *view) Headlines() []*headline {
 
 // trialHeadlines judge a real rollover's trial by what can still be changed, and then tell of a past that was no go.
 func (v *view) trialHeadlines() []*headline {
-	rulings := v.Report.Rulings()
-	ahead := headlineOf("decision", report.Together(rulings[v.past:]))
-	ahead.Title = "From " + rulings[v.past].Step + " on: " + ahead.Title
-	over := report.Together(rulings[:v.past])
+	rulings, behind := v.Report.Rulings(), v.Run.Behind()
+	ahead := headlineOf("decision", report.Together(rulings[behind:]))
+	ahead.Title = "From " + rulings[behind].Step + " on: " + ahead.Title
+	over := report.Together(rulings[:behind])
 	if over.Decision == report.Go {
 		return []*headline{ahead}
 	}

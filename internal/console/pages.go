@@ -42,9 +42,7 @@ type pages struct {
 	// comparisons and harms are keyed by the head of a run's journal.
 	harms       *memo.Memo[string, harm]
 	comparisons *memo.Memo[string, *replay]
-	// notes has that of a run's first entry, by the version at which it was created.
-	notes    *memo.Memo[uint64, string]
-	searches *searches
+	searches    *searches
 }
 
 func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
@@ -53,7 +51,7 @@ func newPages(ctx context.Context, svc service.Service, cfg Config) *pages {
 		memo.NewShared[rankingKey](4, memo.AsJSON[*analysis.Owners]),
 		memo.NewShared[diffKey](4, memo.AsJSON[*analysis.Diff]),
 		memo.New[string, harm](2 * sweep.MaxRehearsals),
-		memo.New[string, *replay](4), memo.New[uint64, string](2 * sweep.MaxRehearsals),
+		memo.New[string, *replay](4),
 		&searches{lifetime: ctx, svc: svc, byKey: map[string]*search{}},
 	}
 }
@@ -235,8 +233,13 @@ func onceReported(build builder) builder {
 	}
 }
 
-func (p *pages) overview(_ context.Context, v *view, query request) (page, error) {
-	v.Origin = cmp.Or(query.Get("from"), v.Run.Parent)
+func (p *pages) overview(ctx context.Context, v *view, query request) (page, error) {
+	if name := cmp.Or(v.Run.Origin.Run, v.Run.Parent); name != "" { // An earlier release gave only a Parent.
+		// Whatever has taken a deleted run's name is younger than that run's trials.
+		if origin, err := p.svc.Run(ctx, name); err == nil && origin.Created < v.Run.Created {
+			v.Origin = name
+		}
+	}
 	v, err := v.focused(query.Get("phase"))
 	return page{Name: "overview", Body: v}, err
 }
@@ -322,9 +325,7 @@ type runList struct {
 
 type listedRun struct {
 	journal.Run
-	Standing badge
-	// Deciding names the step that decides the run, if one does.
-	Deciding string
+	Standing standing
 	// Track has a badge for each phase, whose text is its tip.
 	Track []badge
 }
@@ -335,9 +336,6 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query request) 
 		return err
 	}
 	list := runList{Sweeps: sweepsAmong(runs)}
-	for i, listed := range list.Sweeps {
-		list.Sweeps[i].Settings, _ = p.settingsOf(ctx, listed.Latest) // It may have been deleted since.
-	}
 	for _, run := range slices.Backward(service.ShownAmong(runs)) {
 		if !run.Listed() && !query.Has("all") {
 			list.Hidden++
@@ -347,11 +345,7 @@ func (p *pages) runs(ctx context.Context, w http.ResponseWriter, query request) 
 		if err != nil {
 			return err
 		}
-		listed := listedRun{Run: run, Standing: runStanding(run, planned), Track: track(run, planned)}
-		if listed.Standing == decisionBadge(run.Ruling().Decision) {
-			listed.Deciding = run.DecidedAt()
-		}
-		list.Runs = append(list.Runs, listed)
+		list.Runs = append(list.Runs, listedRun{run, runStanding(run, planned), track(run, planned)})
 	}
 	return p.show(w, http.StatusOK, page{Name: "runs", Title: "Runs", Refresh: true, Body: list})
 }

@@ -6,7 +6,6 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/study/whatif"
 )
 
 var errStale = fault.Refusedf("nothing was started, since the run has changed since the form was shown").
@@ -23,7 +22,7 @@ func digest(shown ...any) string {
 
 // stateOf covers all that a form or a study takes from a run.
 func stateOf(run journal.Run) string {
-	return digest(run.Created, run.Inputs, run.AllSeeds(), whatif.Performed(run))
+	return digest(run.Created, run.Inputs, run.AllSeeds(), run.Past())
 }
 
 func isStale(form url.Values, state string) bool { return form.Has("of") && form.Get("of") != state }

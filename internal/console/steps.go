@@ -141,20 +141,27 @@ func track(run journal.Run, p *plan.Plan) []badge {
 	return badges
 }
 
-func runStanding(run journal.Run, p *plan.Plan) badge {
+// A standing is a run's decision, or the reason why it has none. Where names the step that decides, if one does.
+type standing struct {
+	badge
+	Where string
+}
+
+func runStanding(run journal.Run, p *plan.Plan) standing {
+	decided := standing{decisionBadge(run.Ruling().Decision), run.DecidedAt()}
 	switch {
 	case run.Alarm != "":
-		return badge{"bad", "alarm"}
+		return standing{badge: badge{"bad", "alarm"}}
 	case run.Halted != "":
-		return badge{"warn", run.Halting()}
+		return standing{badge: badge{"warn", run.Halting()}}
 	case run.Computing():
-		return badge{"busy", "computing"}
+		return standing{badge: badge{"busy", "computing"}}
 	case p.Limits == nil:
-		return badge{"quiet", "no limits"}
-	case run.Ruling().Decision == report.Go && run.Saved < len(run.Phases)-1:
-		return badge{"good", "go so far"}
+		return standing{badge: badge{"quiet", "no limits"}}
+	case decided.Class == "good" && run.Saved < len(run.Phases)-1:
+		decided.Text += " so far"
 	}
-	return decisionBadge(run.Ruling().Decision)
+	return decided
 }
 
 // Verdicts shows how the step's resolvers divide.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -14,15 +13,17 @@ import (
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/journal"
-	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
 // A sweepView is the runs of one sweep. A sweep keeps nothing else, so all is worked out from those.
 type sweepView struct {
-	Name     string
-	Order    sweep.Order
+	// Of names the run that was swept, if it was one.
+	Name, Of string
+	// Asked counts the variants that should be there, and Past is set if some phases are over.
+	Asked    int
+	Past     bool
 	Search   search
 	Variants []*variant
 	// Step is the first whose date differs between them, if any does.
@@ -32,15 +33,16 @@ type sweepView struct {
 
 // A variant is the runs that differ only in their seeds.
 type variant struct {
-	Runs     []journal.Run
-	Settings string
+	Runs []journal.Run
+	// Variant has no Settings if the runs do not say what they stand for, as those of a search or an earlier release.
+	journal.Variant
 	// Date is that of the sweep's Step.
 	Date time.Time
 	Harm harm
-	// Seeds counts those that were asked for.
-	Seeds int
 
 	plan *plan.Plan
+	// attended is set while this console is at work on the sweep. Otherwise perhaps nobody is.
+	attended bool
 }
 
 // A harm is the users failing in the worst minute. It is Partial if a report is missing, or the play ended early.
@@ -53,13 +55,13 @@ func (h harm) with(other harm) harm {
 	return harm{max(h.Users, other.Users), h.Partial || other.Partial}
 }
 
-func (p *pages) harmOf(ctx context.Context, run journal.Run, past int) (harm, error) {
+func (p *pages) harmOf(ctx context.Context, run journal.Run) (harm, error) {
 	if run.Pending() {
 		return harm{Partial: true}, nil
 	}
-	return p.harms.Get(fmt.Sprint(run.Head, " ", past), func() (h harm, _ error) {
+	return p.harms.Get(run.Head, func() (h harm, _ error) {
 		whole, err := p.svc.Report(ctx, run.Name)
-		for _, phase := range whole.Phases[min(past, len(whole.Phases)):] {
+		for _, phase := range whole.Phases[min(run.Behind(), len(whole.Phases)):] {
 			h = h.with(harm{Partial: !phase.Complete || !phase.PlayedUntil.IsZero()})
 			for _, point := range phase.Curve {
 				h = h.with(harm{Users: point.Users})
@@ -77,7 +79,6 @@ func (p *pages) runsOfSweep(ctx context.Context, name string) ([]journal.Run, er
 
 func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request) error {
 	s := &sweepView{Name: query.Get("name"), Search: p.searches.state(query.Get("name"))}
-	s.Order = sweep.OrderOf(s.Name)
 	runs, err := p.runsOfSweep(ctx, s.Name)
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func (p *pages) sweep(ctx context.Context, w http.ResponseWriter, query request)
 	s.group(runs)
 	const inFlight = 8
 	err = parallel.Limited(ctx, len(s.Variants), inFlight, func(ctx context.Context, i int) error {
-		return p.describe(ctx, s.Variants[i], s.Order.Past)
+		return p.describe(ctx, s.Variants[i])
 	})
 	if err != nil {
 		return err
@@ -106,44 +107,34 @@ func (s *sweepView) group(runs []journal.Run) {
 	for _, run := range runs {
 		inputs := run.Inputs
 		inputs.Seed = 0
-		if byInputs[inputs] == nil {
-			byInputs[inputs] = &variant{Seeds: s.Order.Seeds}
-			s.Variants = append(s.Variants, byInputs[inputs])
+		v := byInputs[inputs]
+		if v == nil {
+			v = &variant{attended: s.Search.Running}
+			byInputs[inputs], s.Variants = v, append(s.Variants, v)
 		}
-		byInputs[inputs].Runs = append(byInputs[inputs].Runs, withoutPast(run, s.Order.Past))
+		own := run.Variants[s.Name]
+		if own.Seeds > v.Seeds {
+			v.Variant = own
+		}
+		v.Runs = append(v.Runs, run)
+		s.Of, s.Asked, s.Past = cmp.Or(s.Of, own.Of), max(s.Asked, own.Variants), s.Past || run.Past() > 0
 		s.Basis = s.Basis.With(run.Basis)
 	}
 }
 
-// describe reads a variant's plan, harm and settings.
-func (p *pages) describe(ctx context.Context, v *variant, past int) (err error) {
+// describe reads a variant's plan and harm.
+func (p *pages) describe(ctx context.Context, v *variant) (err error) {
 	v.Seeds = max(v.Seeds, len(v.Runs))
 	for _, run := range v.Runs {
-		own, err := p.harmOf(ctx, run, past)
+		own, err := p.harmOf(ctx, run)
 		if err != nil {
 			return err
 		}
 		v.Harm = v.Harm.with(own)
 	}
-	v.Harm = v.Harm.with(harm{Partial: len(v.Runs) < v.Seeds})
-	first := v.Runs[0]
-	v.plan, err = p.planOf(ctx, first)
-	if err != nil {
-		return err
-	}
-	v.Settings, err = p.settingsOf(ctx, first)
+	v.Harm = v.Harm.with(harm{Partial: len(v.Runs) < v.Seeds || v.Screen})
+	v.plan, err = p.planOf(ctx, v.Runs[0])
 	return err
-}
-
-// settingsOf returns what a sweep has noted in the first entry of one of its runs.
-func (p *pages) settingsOf(ctx context.Context, run journal.Run) (string, error) {
-	return p.notes.Get(run.Created, func() (string, error) {
-		history, err := p.svc.Journal(ctx, run.Name)
-		if err != nil {
-			return "", err
-		}
-		return cmp.Or(history.Entries[0].Note, "as planned"), nil
-	})
 }
 
 func (s *sweepView) sortByDate() {
@@ -166,6 +157,14 @@ func (s *sweepView) sortByDate() {
 	})
 }
 
+// Unfinished reports whether some run is missing or not through, and this console is not at work on that.
+func (s *sweepView) Unfinished() bool {
+	lacks := func(v *variant) bool {
+		return len(v.Runs) < v.Seeds || slices.ContainsFunc(v.Runs, journal.Run.Pending)
+	}
+	return !s.Search.Running && (len(s.Variants) < s.Asked || slices.ContainsFunc(s.Variants, lacks))
+}
+
 // Worst returns the run whose decision is the variant's. One that is not through counts before any go.
 func (v *variant) Worst() journal.Run {
 	rank := func(run journal.Run) int {
@@ -175,28 +174,37 @@ func (v *variant) Worst() journal.Run {
 }
 
 // Standing is no go while a seed is missing.
-func (v *variant) Standing() badge {
-	standing := v.StandingOf(v.Worst())
-	if standing.Class == "good" && len(v.Runs) < v.Seeds {
-		return badge{"quiet", "incomplete"}
+func (v *variant) Standing() standing {
+	worst := v.StandingOf(v.Worst())
+	if worst.Class == "good" && len(v.Runs) < v.Seeds {
+		return standing{badge: badge{"quiet", "incomplete"}}
 	}
-	return standing
+	return worst
 }
 
-// StandingOf returns that of one of its runs.
-func (v *variant) StandingOf(run journal.Run) badge { return runStanding(run, v.plan) }
+// StandingOf returns that of one of its runs. A screen is never a go.
+func (v *variant) StandingOf(run journal.Run) standing {
+	own := runStanding(run, v.plan)
+	switch {
+	case own.Class == "good" && v.Screen:
+		return standing{badge: badge{"quiet", "passed the screen"}}
+	case own.Class == "busy" && !v.attended:
+		own.Text = "unfinished"
+	}
+	return own
+}
 
 // Goes counts the seeds on which it is a go.
 func (v *variant) Goes() (n int) {
 	for _, run := range v.Runs {
-		if v.StandingOf(run) == decisionBadge(report.Go) {
+		if v.StandingOf(run).badge == decisionBadge(report.Go) {
 			n++
 		}
 	}
 	return n
 }
 
-// Chart has a lane for each decision, and a dot for each variant that has one.
+// Chart has a lane for each decision, and a dot for each variant that has one and says what it stands for.
 func (s *sweepView) Chart() *chart.Chart {
 	lanes := []string{string(report.Go), string(report.Undecided), string(report.NoGo)}
 	first, last := s.Variants[0].Date, s.Variants[len(s.Variants)-1].Date
@@ -204,9 +212,9 @@ func (s *sweepView) Chart() *chart.Chart {
 	c := chart.New("The decisions by date", lanePixels*len(lanes),
 		chart.Window{From: first.Add(-margin), To: last.Add(margin)}, chart.Lanes(lanes), timeTicks)
 	for _, v := range s.Variants {
-		ruling, standing := v.Worst().Ruling(), v.Standing()
-		if lane := slices.Index(lanes, string(ruling.Decision)); !ruling.Open && standing == v.StandingOf(v.Worst()) {
-			about := tip(display.Time(v.Date), v.Settings, standing.Text+v.Worst().DecidedAt())
+		standing := v.Standing()
+		if lane := slices.Index(lanes, standing.Text); lane >= 0 && v.Settings != "" {
+			about := tip(display.Time(v.Date), v.Settings, standing.Text+standing.Where)
 			c.Dot(standing.Class, chart.Point{At: v.Date, Value: float64(lane), Tip: about})
 		}
 	}
@@ -218,8 +226,6 @@ type listedSweep struct {
 	Name   string
 	Runs   int
 	Latest journal.Run
-	// Settings are those of the Latest.
-	Settings string
 }
 
 // sweepsAmong returns the one with the newest run first.

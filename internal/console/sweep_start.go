@@ -27,7 +27,7 @@ type sweepForm struct {
 	Refusal            error
 }
 
-func readSweepForm(run journal.Run, past int, p *plan.Plan, form url.Values) *sweepForm {
+func readSweepForm(run journal.Run, p *plan.Plan, form url.Values) *sweepForm {
 	field := func(key, label, usual string) *whatif.Field {
 		if form.Has(key) {
 			usual = form.Get(key)
@@ -35,7 +35,7 @@ func readSweepForm(run journal.Run, past int, p *plan.Plan, form url.Values) *sw
 		return &whatif.Field{Key: key, Label: label, Value: usual, Was: strings.TrimSpace(usual)}
 	}
 	f := &sweepForm{
-		Run: run, Steps: p.StepIDs()[past:], Step: cmp.Or(form.Get("step"), run.Ruling().Step),
+		Run: run, Steps: p.StepIDs()[run.Past():], Step: cmp.Or(form.Get("step"), run.Ruling().Step),
 		MoveLater: form.Has("along") || !form.Has("seeds"),
 		Dates:     field("dates", "Its dates", "+0d..+90d/30d"), Vary: field("vary", "Also vary", ""),
 		Seeds: field("seeds", "Seeds", records.ListSeeds(run.AllSeeds())),
@@ -71,20 +71,20 @@ func (f *sweepForm) variants(base *sweep.Base) (variants []*sweep.Variant, seeds
 	return variants, seeds, err
 }
 
-func (p *pages) sweepBase(ctx context.Context, run journal.Run, past int, planned *plan.Plan) (*sweep.Base, error) {
+func (p *pages) sweepBase(ctx context.Context, run journal.Run, planned *plan.Plan) (*sweep.Base, error) {
 	manifest, err := jobs.Manifest(ctx, p.svc, run.Population)
 	if err != nil {
 		return nil, err
 	}
-	return sweep.BaseOf(planned, manifest, past)
+	return sweep.BaseOf(planned, manifest, run.Past())
 }
 
 func (p *pages) newSweep(ctx context.Context, v *view, form request) (page, error) {
 	form = form.about(v.Run)
-	f := readSweepForm(v.Run, v.past, v.Plan, form.Values)
+	f := readSweepForm(v.Run, v.Plan, form.Values)
 	f.Refusal = form.refusal
 	if errors.Is(f.Refusal, errFields) {
-		base, err := p.sweepBase(ctx, v.Run, v.past, v.Plan)
+		base, err := p.sweepBase(ctx, v.Run, v.Plan)
 		if err != nil {
 			return page{}, err
 		}
@@ -98,25 +98,20 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 	if err != nil {
 		return "", err
 	}
-	past, err := sweep.Past(ctx, p.svc, run)
+	base, err := p.sweepBase(ctx, run, planned)
 	if err != nil {
 		return "", err
 	}
-	base, err := p.sweepBase(ctx, run, past, planned)
-	if err != nil {
-		return "", err
-	}
-	variants, seeds, err := readSweepForm(run, past, planned, form).variants(base)
+	variants, seeds, err := readSweepForm(run, planned, form).variants(base)
 	if err != nil {
 		return "", err
 	}
 	const inFlight = 8
-	order := sweep.Order{Variants: len(variants), Seeds: len(seeds), Past: past}
-	asked := []any{run.Population, seeds}
+	asked := []any{run.Created, run.Past(), run.Population, seeds}
 	for _, v := range variants {
-		asked = append(asked, v.Plan)
+		asked = append(asked, v.Settings, v.Plan)
 	}
-	runner := &sweep.Runner{Name: order.Name(digest(asked)), Seeds: seeds, InFlight: inFlight}
+	runner := &sweep.Runner{Name: "sweep-" + digest(asked)[:8], Of: run.AsOrigin(), Seeds: seeds, InFlight: inFlight}
 	find := func(ctx context.Context, svc service.Service, show func(float64, string)) (any, error) {
 		runner.Service = svc
 		runner.Progress = func(done, asked int) {
@@ -128,7 +123,7 @@ func (p *pages) startSweep(ctx context.Context, form url.Values) (string, error)
 		}
 		return nil, err
 	}
-	runner.Effort.NoBudget = order.Past > 0 // A no-go in the past must not end the play.
+	runner.Effort.NoBudget = run.Past() > 0 // A no-go in the past must not end the play.
 	p.searches.start(runner.Name, find)
 	return link("sweep", "name", runner.Name), nil
 }

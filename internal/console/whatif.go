@@ -13,7 +13,6 @@ import (
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/internal/study/whatif"
 	"halvard.example/rollcall/plan"
 )
@@ -58,7 +57,7 @@ func (p *pages) planOf(ctx context.Context, run journal.Run) (*plan.Plan, error)
 
 func (p *pages) whatIf(ctx context.Context, v *view, form request) (page, error) {
 	form = form.about(v.Run)
-	draft, err := whatif.New(v.Run, v.past, v.Plan, form.Values, form.Has("along"))
+	draft, err := whatif.New(v.Run, v.Plan, form.Values, form.Has("along"))
 	if err != nil {
 		return page{}, err
 	}
@@ -113,11 +112,7 @@ func (p *pages) soundDraft(ctx context.Context, form url.Values) (*whatif.Draft,
 	if err != nil {
 		return nil, err
 	}
-	past, err := sweep.Past(ctx, p.svc, run)
-	if err != nil {
-		return nil, err
-	}
-	draft, err := whatif.New(run, past, planned, form, form.Has("along"))
+	draft, err := whatif.New(run, planned, form, form.Has("along"))
 	if err == nil && draft.Plan == nil {
 		err = errFields
 	}
@@ -135,7 +130,7 @@ func (p *pages) rehearseDraft(ctx context.Context, form url.Values) (string, err
 // start leads to the trial's page, which links to its comparison with the run.
 func (p *pages) start(ctx context.Context, trial whatif.Trial) (string, error) {
 	_, err := trial.Start(ctx, p.svc)
-	return link("run", "run", trial.Name, "from", trial.Of.Name), err
+	return link("run", "run", trial.Name), err
 }
 
 // planFile sends a run's plan with the changes that the query has. If one is not right, it shows the form instead.

@@ -106,8 +106,11 @@ type Register struct {
 	Background bool `json:"background,omitempty"`
 	// Approvals is the run's ApprovalsNeeded.
 	Approvals int `json:"approvals,omitempty"`
-	// Sweep names the sweep that a background run is part of.
-	Sweep string `json:"sweep,omitempty"`
+	// Sweep names the sweep that a background run is part of, and Variant is what the run stands for in it.
+	Sweep   string  `json:"sweep,omitempty"`
+	Variant Variant `json:"variant,omitzero"`
+	// Origin is that of a new trial. A branch takes its own from its parent.
+	Origin Origin `json:"origin,omitzero"`
 }
 
 // Branch registers a run that begins with the first Shared steps of Parent.

@@ -82,23 +82,35 @@ func (r Run) RulingOn(phase int) report.Ruling {
 	return ruling
 }
 
-// Ruling is RulingOn all the phases that the run's report shows.
+// Ruling is RulingOn all the phases that the run's report shows, but for those that a trial has behind it.
 func (r Run) Ruling() report.Ruling {
 	var rulings []report.Ruling
 	for i, phase := range r.Phases {
-		if phase.Latest() != nil || r.Awaits(i) {
+		if i >= r.Behind() && (phase.Latest() != nil || r.Awaits(i)) {
 			rulings = append(rulings, r.RulingOn(i))
 		}
 	}
 	return report.Together(rulings)
 }
 
+// Behind counts the phases that are over in a real rollover's trial, once that has come as far. Nothing can change
+// them, so it is judged by the others, as the gate would judge it.
+func (r Run) Behind() int {
+	if r.Actual || r.Origin.Past > r.Saved {
+		return 0
+	}
+	return r.Origin.Past
+}
+
 // DecidedAt words the step of the run's Ruling, to follow its decision: " at switch".
-// It is empty where no single step decides: in a go, and where all are undecided, as they are without limits.
+// A trial's go says from which step on it holds. It is otherwise empty where no single step decides: in a go,
+// and where all are undecided, as they are without limits.
 func (r Run) DecidedAt() string {
 	ruling := r.Ruling()
 	decided := func(p Phase) bool { return p.Latest() != nil && p.Latest().Decision != report.Undecided }
 	switch {
+	case ruling.Decision == report.Go && r.Behind() > 0:
+		return " from " + r.Phases[r.Behind()].Step + " on"
 	case ruling.Decision == report.Go || ruling.Open:
 		return ""
 	case ruling.Decision == report.Undecided && !slices.ContainsFunc(r.Phases, decided):

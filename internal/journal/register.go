@@ -38,17 +38,18 @@ func (r Register) check() error {
 	if r.Target < 0 || r.Target >= len(r.Phases) || r.Actual && r.Target > 0 {
 		return errors.New("the target is not a phase that can be rehearsed")
 	}
-	return nil
+	return r.checkOrigin()
 }
 
 func (l *Ledger) open(c Command, request Register) *runRecord {
 	b := &runRecord{Run: Run{
 		Name: c.Run, Actual: request.Actual, Background: request.Background, CreatedBy: c.Actor, CreatedAt: c.At,
-		Created: l.version, Epoch: l.firstEpoch(c.Run), ApprovalsNeeded: request.Approvals,
+		Created: l.version, Epoch: l.firstEpoch(c.Run), ApprovalsNeeded: request.Approvals, Origin: request.Origin,
 	}}
 	b.Forecasts = b.Actual && c.Format >= formatForecasts
 	b.join(request.Sweep)
 	b.adopt(c.At, request.Outline)
+	b.label(request)
 	l.active[c.Run] = b
 	return b
 }
@@ -70,7 +71,7 @@ func (b *runRecord) join(sweep string) bool {
 func (b *runRecord) adopt(at time.Time, outline Outline) {
 	b.Inputs, b.Phases = outline.Inputs, keepReports(outline.Phases, b.Phases)
 	b.Resolvers, b.Users = outline.Resolvers, outline.Users
-	b.Basis = outline.Basis
+	b.Basis, b.Variants = outline.Basis, nil
 	b.adoptSeeds(outline.Seeds)
 	b.noteForeseen(at)
 }
@@ -135,7 +136,8 @@ func (l *Ledger) resume(b *runRecord, c Command, request Register) error {
 	}
 	promoted := b.Background && !request.Background
 	b.Background = b.Background && request.Background
-	if joined := b.join(request.Sweep); b.aim(c, request.Target) || promoted || joined || noted {
+	joined, labelled := b.join(request.Sweep), b.label(request)
+	if b.aim(c, request.Target) || promoted || joined || labelled || noted {
 		l.changed(b, c)
 	}
 	return nil
@@ -186,6 +188,9 @@ func (l *Ledger) branch(c Command) error {
 	amended := parent
 	if c.Format >= formatFollowingTwins {
 		amended = cmp.Or(l.ownerOf(parent), parent)
+	}
+	if c.Format >= formatOrigins {
+		b.Origin = Origin{parent.Name, min(amended.Past(), request.Shared)}
 	}
 	b.Amendments, b.Unsettled = amended.Amendments, amended.Unsettled
 	b.Largest, b.Left = amended.Largest, amended.Left

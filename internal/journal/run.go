@@ -93,7 +93,11 @@ type Run struct {
 	Background bool `json:"background"`
 	// Sweeps names those that a background run is part of.
 	Sweeps []string `json:"sweeps,omitempty"`
-	// Cancels holds the version at which each was last cancelled or deleted, which tells its client to stop.
+	// Variants has what it stands for in those that said so, for as long as it keeps its inputs.
+	Variants map[string]Variant `json:"variants,omitempty"`
+	// Origin is that of a trial or a branch, from log format 7 on.
+	Origin Origin `json:"origin,omitzero"`
+	// Cancels holds the version at which each sweep was last cancelled or deleted, which tells its client to stop.
 	Cancels map[string]uint64 `json:"cancels,omitempty"`
 	// Parent is the run from which this one branched.
 	Parent    string    `json:"parent,omitempty"`

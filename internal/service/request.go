@@ -30,6 +30,10 @@ type RehearseRequest struct {
 	Background bool `json:"background,omitempty"`
 	// Sweep names the sweep that a background run is part of, by which it can be cancelled and deleted.
 	Sweep string `json:"sweep,omitempty"`
+	// Variant is what the run stands for in that sweep.
+	Variant journal.Variant `json:"variant,omitzero"`
+	// Origin is the run of which a new rehearsal is a trial.
+	Origin journal.Origin `json:"origin,omitzero"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 	Delivery  `json:"-"`

@@ -44,6 +44,7 @@ func (l *Local) rehearse(ctx context.Context, request RehearseRequest) (journal.
 	}
 	register := journal.Register{
 		Actual: request.Actual, Approvals: request.Approvals, Background: request.Background, Sweep: request.Sweep,
+		Variant: request.Variant, Origin: request.Origin,
 	}
 	register.Outline, err = l.outline(ctx, d, request.Seed)
 	if err != nil {

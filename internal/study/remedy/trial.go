@@ -96,10 +96,7 @@ func newSearch(ctx context.Context, scratch *sweep.Scratch, run journal.Run) (*s
 	if run.Actual || run.Saved < len(s.plan.Steps) {
 		s.fixed = run.Saved
 	}
-	s.performed, err = sweep.Past(ctx, scratch.Service, run)
-	if err != nil {
-		return nil, err
-	}
+	s.performed = run.Past()
 	s.fixed, s.past = max(s.fixed, s.performed), s.performed
 	s.now, err = job.Roster().LastObserved()
 	if err != nil {

@@ -58,11 +58,7 @@ func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, quer
 	if err != nil {
 		return nil, err
 	}
-	s.seed = s.seeds[0]
-	s.past, err = sweep.Past(ctx, scratch.Service, run)
-	if err != nil {
-		return nil, err
-	}
+	s.seed, s.past = s.seeds[0], run.Past()
 	s.Result = &Result{Run: run.Name, Factor: query.Factor, Effects: []*Effect{}, Minor: []Minor{}}
 	s.plan, err = jobs.Plan(ctx, scratch.Service, run.Plan)
 	if err != nil {

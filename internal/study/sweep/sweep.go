@@ -1,12 +1,13 @@
 // Package sweep rehearses many variants and seeds of one plan, and searches for
 // the earliest schedule that stays within the plan's limits.
 //
-// A sweep keeps no state of its own. Each rehearsal is an ordinary run at
-// background priority whose name follows from its inputs, so a sweep that is
-// repeated, widened or was interrupted finds its earlier work in the journal.
+// A sweep keeps all its state in its runs. Each is an ordinary run at background
+// priority whose name follows from its inputs, so a sweep that is repeated,
+// widened or was interrupted finds its earlier work in the journal.
 package sweep
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -31,6 +32,8 @@ type Runner struct {
 	// Name is that of the sweep, by which its runs can be cancelled and deleted together.
 	Name  string
 	Seeds []uint64
+	// Of is the saved run that is swept, if it is one.
+	Of journal.Origin
 	// Effort is that of Run.
 	Effort journal.Effort
 	// InFlight is how many rehearsals are submitted at once.
@@ -76,6 +79,7 @@ func (r *Runner) Screen(ctx context.Context, variants []*Variant) ([]*Outcome, e
 	for _, v := range variants {
 		screen := *v
 		screen.Plan = Unlimited(v.Plan)
+		screen.screen = screen.Plan.Hash() != v.Plan.Hash()
 		unlimited = append(unlimited, &screen)
 	}
 	outcomes, err := r.Run(ctx, unlimited)
@@ -85,7 +89,7 @@ func (r *Runner) Screen(ctx context.Context, variants []*Variant) ([]*Outcome, e
 	var places []int
 	for i, o := range outcomes {
 		switch {
-		case unlimited[i].Plan.Hash() == variants[i].Plan.Hash():
+		case !unlimited[i].screen:
 		case o.Decision == report.Go:
 			hopeful, places = append(hopeful, variants[i]), append(places, i)
 		default:
@@ -110,7 +114,9 @@ func (r *Runner) room() int {
 func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Effort) ([]*Outcome, error) {
 	r.asked += len(variants) * len(r.Seeds)
 	outcomes := make([]*Outcome, len(variants))
+	distinct := map[string]bool{}
 	for i, v := range variants {
+		distinct[r.nameOf(v, 0, effort)] = true
 		outcomes[i] = &Outcome{Settings: v.Settings, Runs: make([]Rehearsal, len(r.Seeds))}
 		if err := r.upload(ctx, v.Population); err != nil {
 			return nil, err
@@ -118,7 +124,15 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 	}
 	err := parallel.Limited(ctx, len(variants)*len(r.Seeds), r.InFlight, func(ctx context.Context, n int) (err error) {
 		i, j := n/len(r.Seeds), n%len(r.Seeds)
-		outcomes[i].Runs[j], err = r.rehearse(ctx, variants[i], r.Seeds[j], effort, "")
+		v := variants[i]
+		request := service.RehearseRequest{
+			Run: r.nameOf(v, r.Seeds[j], effort), Seed: r.Seeds[j], Effort: effort, Background: true,
+			Sweep: r.Name, Origin: journal.Origin{Past: r.Of.Past}, Variant: journal.Variant{
+				Settings: cmp.Or(describe(v.Settings), "as planned"), Along: v.along, Screen: v.screen,
+				Of: r.Of.Run, Variants: len(distinct), Seeds: len(r.Seeds),
+			},
+		}
+		outcomes[i].Runs[j], err = r.rehearse(ctx, v, request)
 		r.count()
 		return err
 	})
@@ -133,7 +147,7 @@ func (r *Runner) run(ctx context.Context, variants []*Variant, effort journal.Ef
 
 // Keep rehearses a variant that Run has seen with the first seed, under a name of the operator's choosing.
 func (r *Runner) Keep(ctx context.Context, v *Variant, name string) error {
-	_, err := r.rehearse(ctx, v, r.Seeds[0], journal.Effort{}, name)
+	_, err := r.rehearse(ctx, v, service.RehearseRequest{Run: name, Seed: r.Seeds[0], Note: describe(v.Settings)})
 	return err
 }
 
@@ -156,23 +170,19 @@ func (r *Runner) count() {
 	}
 }
 
-func (r *Runner) rehearse(
-	ctx context.Context, v *Variant, seed uint64, effort journal.Effort, name string,
-) (Rehearsal, error) {
-	document, err := json.Marshal(v.Plan)
+// nameOf covers all that a run is judged by, so that only sweeps which agree on that share it.
+func (r *Runner) nameOf(v *Variant, seed uint64, effort journal.Effort) string {
+	inputs := sha256.Sum256(
+		fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, effort, engine.Version, r.Of.Past))
+	return fmt.Sprintf("sweep-%x", inputs[:6])
+}
+
+// rehearse gives a request the variant's inputs.
+func (r *Runner) rehearse(ctx context.Context, v *Variant, request service.RehearseRequest) (_ Rehearsal, err error) {
+	request.Population = r.uploaded[v.Population]
+	request.Plan, err = json.Marshal(v.Plan)
 	if err != nil {
 		return Rehearsal{}, err
-	}
-	request := service.RehearseRequest{
-		Run: name, Plan: document, Population: r.uploaded[v.Population], Seed: seed, Note: describe(v.Settings),
-		Effort: effort,
-	}
-	if name == "" {
-		inputs := sha256.Sum256(
-			fmt.Appendln(nil, v.Plan.Hash(), v.Population.Manifest.Hash(), seed, effort, engine.Version))
-		request.Run = fmt.Sprintf("sweep-%x", inputs[:6])
-		request.Sweep = r.Name
-		request.Background = true
 	}
 	result, err := service.Resending(ctx, r.Service, v.Population, func() (report.Report, error) {
 		return complete(ctx, r.Service, request)

@@ -28,6 +28,9 @@ type Variant struct {
 	// File is the plan as YAML: the operator's own file, with the changes made.
 	File       []byte
 	Population *population.Population
+
+	// along and screen are those of a journal.Variant.
+	along, screen bool
 }
 
 // Base is the operator's files, from which variants are made.

@@ -43,6 +43,7 @@ func (v *Variant) editPlan(root *yaml.Node, dates, fields []Setting, moveLater b
 		}
 		if at != was {
 			overwrite(node, v.Plan.Date(at))
+			v.along = v.along || e.made[node] == ""
 		}
 		named := slices.IndexFunc(v.Settings, func(s Setting) bool { return s.Name == e.made[node] })
 		if named >= 0 && (at != was || named < len(dates)) {

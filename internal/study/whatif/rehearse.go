@@ -13,7 +13,6 @@ import (
 	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/service"
-	"halvard.example/rollcall/internal/study/sweep"
 	"halvard.example/rollcall/plan"
 )
 
@@ -61,14 +60,10 @@ func (t Trial) Start(ctx context.Context, svc service.Service) (journal.Run, err
 			return journal.Run{}, err
 		}
 	}
-	past, err := sweep.Past(ctx, svc, t.Of)
-	if err != nil {
-		return journal.Run{}, err
-	}
 	return svc.Rehearse(ctx, service.RehearseRequest{
 		Run: t.Name, Plan: document, Population: t.Population, Seeds: t.Of.AllSeeds(),
-		Effort: journal.Effort{PlayAll: t.Of.PlayAll, NoBudget: past > 0},
-		Note:   t.Note,
+		Effort: journal.Effort{PlayAll: t.Of.PlayAll, NoBudget: t.Of.Past() > 0},
+		Note:   t.Note, Origin: t.Of.AsOrigin(),
 	})
 }
 
@@ -88,7 +83,7 @@ func (t Trial) OwnName(ctx context.Context, svc service.Service, stem string) (s
 			return name, nil
 		}
 		same := run.Plan == t.Plan.Hash() && run.Population == resolvers && run.Model == jobs.Model
-		if err != nil || same && slices.Equal(run.AllSeeds(), t.Of.AllSeeds()) {
+		if err != nil || same && run.Past() == t.Of.Past() && slices.Equal(run.AllSeeds(), t.Of.AllSeeds()) {
 			return name, err
 		}
 	}
@@ -107,18 +102,19 @@ func (t Trial) checkName(ctx context.Context, svc service.Service) error {
 			return fault.Refusedf("a sweep is called %s", t.Name).WithFix("choose a new name")
 		}
 		return err
-	case namesake.Actual || namesake.Background || t.Name == t.Of.Name:
+	case err != nil:
+	case namesake.Actual || namesake.Background || t.Name == t.Of.Name || namesake.Past() != t.Of.Past():
 		return fault.Refusedf("run %s already exists", t.Name).WithFix("choose a new name")
 	}
 	return err
 }
 
-// fork returns the first step that a branch would not share, or nothing if there can be no branch.
+// fork returns the first step that a branch would not share, or nothing if no branch can share all of the past.
 func (t Trial) fork(old *plan.Plan) string {
 	if t.Population != nil || len(t.Of.Seeds) > 0 || t.Of.Model != jobs.Model {
 		return ""
 	}
-	for shared := min(t.Of.Saved, len(old.Steps)-1); shared >= 0; shared-- {
+	for shared := min(t.Of.Saved, len(old.Steps)-1); shared >= t.Of.Past(); shared-- {
 		if plan.CheckAmendment(old, t.Plan, shared) == nil {
 			return old.Steps[shared].ID
 		}

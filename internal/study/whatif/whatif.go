@@ -46,9 +46,8 @@ type Draft struct {
 }
 
 // New returns a draft with the first of the values that are given for each field's key.
-// past counts the steps that have been performed.
-func New(run journal.Run, past int, base *plan.Plan, values map[string][]string, moveLater bool) (*Draft, error) {
-	d := &Draft{run: run, past: past, base: base, MoveLater: moveLater}
+func New(run journal.Run, base *plan.Plan, values map[string][]string, moveLater bool) (*Draft, error) {
+	d := &Draft{run: run, past: run.Past(), base: base, MoveLater: moveLater}
 	d.addFields()
 	for _, f := range d.fields() {
 		f.Value = f.Was
@@ -140,12 +139,4 @@ func (d *Draft) with(changes []*Field) (*plan.Plan, error) {
 		err = cmp.Or(err, plan.CheckAmendment(d.base, p, d.past))
 	}
 	return p, err
-}
-
-// Performed counts the steps that have really been performed.
-func Performed(run journal.Run) int {
-	if run.Actual {
-		return run.Saved
-	}
-	return 0
 }

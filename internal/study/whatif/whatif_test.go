@@ -24,7 +24,7 @@ func parse(text string) *plan.Plan { return must.Have(plan.Parse("plan.yaml", []
 
 func draft(run journal.Run, query string) *whatif.Draft {
 	values := must.Have(url.ParseQuery(query))
-	return must.Have(whatif.New(run, whatif.Performed(run), parse(base), values, values.Has("along")))
+	return must.Have(whatif.New(run, parse(base), values, values.Has("along")))
 }
 
 var published = journal.Run{Actual: true, Saved: 1}
@@ -55,7 +55,7 @@ func TestADraftIsThePlanThatAnEditedFileGives(t *testing.T) {
 }
 
 func TestNewLimitsHaveTheDefaultsOfAFile(t *testing.T) {
-	d := must.Have(whatif.New(journal.Run{}, 0, parse(servicetest.Plan),
+	d := must.Have(whatif.New(journal.Run{}, parse(servicetest.Plan),
 		url.Values{"users_failing": {"5%"}}, false))
 	if d.Plan.Hash() != parse(servicetest.Plan+limits).Hash() {
 		t.Errorf("got %+v", d.Plan.Limits)
