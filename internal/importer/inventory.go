@@ -117,14 +117,28 @@ func (im *inventoryImport) given(id string) Cells {
 }
 
 // assume records that a field is left at its default for want of input.
-func (cells Cells) assume(field string) {
-	cells["assumed"] = strings.Join(sortedSet(strings.Fields(cells["assumed"]), []string{field}), " ")
+func (cells Cells) assume(field string) { cells.list("assumed", field) }
+
+func (cells Cells) list(column, field string) {
+	cells[column] = strings.Join(sortedSet(strings.Fields(cells[column]), []string{field}), " ")
+}
+
+// state lists the fields in which the user's word departs from what was seen. Labels weigh a row, and its date was
+// never seen. A word on updates also silences what the files leave open, so it counts even if they agree.
+func (cells Cells) state(given Cells) {
+	for field, said := range given {
+		if (said != cells[field] || field == "updates") &&
+			!slices.Contains([]string{"owner", "users", "observed_at", "assumed"}, field) {
+			cells.list(statedColumn, field)
+		}
+	}
 }
 
 // complete adds what the user says, and drops the empty cells. A row that is not opaque needs no candidates.
 // What the user lists as assumed joins what the import has assumed.
 func (cells Cells) complete(given Cells) Cells {
 	assumed := strings.Fields(cells["assumed"])
+	cells.state(given)
 	maps.Copy(cells, given)
 	if said := given["assumed"]; said != "" {
 		names := sortedSet(assumed, splitNames(strings.ToLower(said)))

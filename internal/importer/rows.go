@@ -36,8 +36,8 @@ var labelColumns = [...]string{"owner", labelUsers: "users", queriesColumn}
 
 const labelUsers = 1
 
-// sourceColumn says what a row can speak for.
-const sourceColumn = "source"
+// sourceColumn says what a row can speak for, and statedColumn which of its values are the user's word.
+const sourceColumn, statedColumn = "source", "stated"
 
 // noteColumn says why a row is opaque. A rehearsal passes over it.
 const noteColumn = "# note"
@@ -116,7 +116,8 @@ func usedColumns(parts [][]Row) []string {
 		used[i] = all.whole()
 	})
 	columns := slices.Concat([]string{"group"}, population.Fields(),
-		[]string{sourceColumn, noteColumn, familyColumn, refetchColumn, queriesColumn, population.NoTotals})
+		[]string{sourceColumn, statedColumn, noteColumn, familyColumn, refetchColumn, queriesColumn},
+		[]string{population.NoTotals})
 	return slices.DeleteFunc(columns, func(name string) bool {
 		return !slices.ContainsFunc(used, func(cells Cells) bool {
 			_, ok := cells[name]

@@ -180,8 +180,8 @@ func (im *trafficImport) noteWhatIsOpen() {
 	im.notef("TCP: %s used it, %s did not after a truncation, and %s %s.", display.Count(tcp[traffic.TCPWorks]),
 		display.Count(tcp[traffic.TCPMissing]), display.Count(tcp[traffic.TCPOpen]), open)
 	if doubted := tcp[traffic.TCPDoubted]; doubted > 0 {
-		im.notef("TCP stays open for %s more, even with --set tcp=true. None followed a truncation, but they have "+
-			"used it before, or may have where it was not captured.", display.Count(doubted))
+		im.notef("TCP is in doubt for %s more, even with --set tcp=true or in an update. None followed a truncation, "+
+			"but they have used it before, or the captures may lack it.", display.Count(doubted))
 	}
 	if im.Users > 0 {
 		im.notef("It is assumed that the %s are spread as the queries are.", display.Plural(im.Users, "user"))

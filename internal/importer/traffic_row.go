@@ -125,8 +125,11 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 	if t.fleet != nil {
 		cells["group"], seen["restarts"] = fleetName(t.fleet), im.restartsOf(t)
 	}
-	if works, err := input.ParseBool(given["tcp"]); t.tcp == traffic.TCPDoubted && (works || err != nil) {
-		delete(given, "tcp")
+	if t.tcp == traffic.TCPDoubted {
+		cells.assume("no-tcp")
+		if works, err := input.ParseBool(given["tcp"]); works || err != nil {
+			delete(given, "tcp")
+		}
 	}
 	if day := input.FormatDate(t.tested.Time()); seen["tcp"] != "" && day < cells["observed_at"] {
 		seen["settings_before"] = fmt.Sprintf("[{at: %s, changed_by: %s, tcp: %s}]", day, day, seen["tcp"])
@@ -136,10 +139,11 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 			cells.assume(field)
 		}
 	}
-	if im.seen.Partial && seen["site"] != "" {
+	if (im.seen.Partial || im.seen.Lossy) && seen["site"] != "" {
 		cells.assume("path")
 	}
-	maps.Copy(given, seen)
+	maps.Copy(cells, seen)
+	maps.DeleteFunc(given, func(field, _ string) bool { return seen[field] != "" })
 	return cells.complete(given)
 }
 

@@ -120,6 +120,10 @@ func (im *inventoryImport) link(row *hostRow, names addressBook) (ids []string) 
 		row.cells["forward_first"] = "true"
 	}
 	said, ofAll := row.given["upstream"], im.setForAll(row, "upstream") != ""
+	isNamed := func(e host.Endpoint) bool { return names.givenFor(e) != "" }
+	if said != "" || slices.ContainsFunc(r.Forwarders, isNamed) {
+		row.cells.list(statedColumn, "upstream")
+	}
 	if said == Sound {
 		delete(row.given, "upstream")
 		if !ofAll {

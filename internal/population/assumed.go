@@ -36,6 +36,8 @@ var assumptions = []assumption{
 		"For %s the program reads a whole directory, and the copy is taken to have all of its files."},
 	{"volume", facts.AssumedVolume, false,
 		"For %s the users are assumed from the volume of queries at the root. Give users where you know them."},
+	{"no-tcp", facts.AssumedNoTCP, false,
+		"For %s no TCP was seen after a truncated reply, so it may be blocked. Capture every site again, with TCP."},
 	// This one needs a reason, and naming the forwarder does not settle it.
 	{"path", facts.AssumedPath, true,
 		"For %s the way to the root is assumed, such as a forwarder's access rules or a single site. " +

@@ -95,7 +95,7 @@ func compareAll(ctx context.Context, earlier, later *Roster) ([]Difference, erro
 // differingFields passes over the source, which a derived row has none of, and over assumptions that are answered.
 func differingFields(a, b *value.Row) (fields value.FieldSet) {
 	for f := range a {
-		if a[f] != b[f] && f != value.Source {
+		if a[f] != b[f] && value.Provenance&(1<<f) == 0 {
 			fields |= 1 << f
 		}
 	}

@@ -83,7 +83,7 @@ func (r *reader) readGroup(v input.Value) *writtenGroup {
 		count.Check(tooManyResolvers())
 	}
 	for f, fieldName := range value.FieldNames {
-		if f != value.Source {
+		if value.Provenance&(1<<f) == 0 {
 			g.fields[f] = value.FromYAML(fields.Get(fieldName))
 		}
 	}

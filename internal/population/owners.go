@@ -29,7 +29,8 @@ func ReadTable(path string) (map[string]map[string]string, error) {
 		for _, field := range fields {
 			texts[field.Name] = cellText(&field)
 		}
-		delete(texts, value.FieldNames[value.Source]) // The importer knows that.
+		delete(texts, value.FieldNames[value.Source]) // The importer knows these.
+		delete(texts, value.FieldNames[value.Stated])
 		if row.unanswered {
 			delete(texts, value.FieldNames[value.Updates]) // The other row says what it runs.
 		}

@@ -46,7 +46,9 @@ type Population struct {
 
 // Fields returns the names of the fields that a group or an inventory's row may have.
 func Fields() []string {
-	return slices.Delete(slices.Clone(value.FieldNames), value.Source, value.Source+1)
+	return slices.DeleteFunc(slices.Clone(value.FieldNames), func(name string) bool {
+		return value.Provenance&(1<<slices.Index(value.FieldNames, name)) != 0
+	})
 }
 
 // AllChunks returns the source of every chunk that the manifest names.

@@ -61,6 +61,8 @@ type Summary struct {
 	Incomplete int64 `json:"incomplete"`
 	// Repeated counts those that were captured twice, or that TCP sent again.
 	Repeated int64 `json:"repeated"`
+	// Dropped is the least that the file says it lacks, which only pcapng can.
+	Dropped int64 `json:"dropped"`
 	// Broken says why the file could not be read to its end, if so.
 	Broken string `json:"broken,omitempty"`
 	// Covered is the time from its first packet to its last.
@@ -105,6 +107,10 @@ func (s Summary) Notes() (notes []string) {
 			notes = append(notes, fmt.Sprintf("Passed over %s of %s in %s%s.",
 				display.Plural(skipped.count, skipped.what), display.Count(s.Packets), s.File, skipped.why))
 		}
+	}
+	if s.Dropped > 0 {
+		notes = append(notes, fmt.Sprintf("The capture %s dropped at least %s, so it proves no absence.",
+			s.File, display.Plural(s.Dropped, "packet")))
 	}
 	if s.Queries == 0 && s.File != "" {
 		notes = append(notes, s.File+" gave no query.")

@@ -37,6 +37,11 @@ func isReply(wire []byte) bool { return len(wire) >= headerBytes && wire[2]&0x80
 
 func isIterative(wire []byte) bool { return len(wire) >= headerBytes && wire[2]&0x01 == 0 }
 
+// beginsQuery reports whether a header has one question, no answer, and fewer than 256 records in each other section.
+func beginsQuery(wire []byte) bool {
+	return !isReply(wire) && string(wire[4:9]) == "\x00\x01\x00\x00\x00" && wire[10] == 0
+}
+
 func isTruncated(wire []byte) bool { return wire[2]&0x02 != 0 }
 
 // A parser completes messages from their bytes.

@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gopacket/gopacket"
 	"github.com/gopacket/gopacket/layers"
+	"github.com/gopacket/gopacket/pcapgo"
 
+	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer/capture/capturetest"
 )
 
@@ -127,5 +130,35 @@ func TestPcapngOfVersion12InWholeSeconds(t *testing.T) {
 	binary.LittleEndian.PutUint64(content[stamp:], uint64(noon.Unix())<<32)
 	if got, summary, _ := read(content); !slices.Equal(got, sampleRead[:1]) {
 		t.Errorf("got %q and %+v", got, summary)
+	}
+}
+
+func TestAStreamThatBeginsAnywhereGivesEveryWholeQuery(t *testing.T) {
+	framed := append([]byte{0, byte(len(fetch.Wire))}, fetch.Wire...)
+	for before := range framed {
+		for _, size := range []int{1, 7, 1000} {
+			var frames [][]byte
+			at := uint32(100)
+			for part := range slices.Chunk(slices.Concat(framed[len(framed)-before:], framed, framed), size) {
+				frames, at = append(frames, fetch.OverTCP().Segment(at, part)), at+uint32(len(part))
+			}
+			_, summary, _ := read(capturetest.Frames(layers.LinkTypeEthernet, noon, frames...))
+			if summary.Queries != 2 || summary.Malformed != int64(min(before, 1)) {
+				t.Errorf("after %d bytes, in segments of %d: got %+v", before, size, summary)
+			}
+		}
+	}
+}
+
+func TestDropsBetweenPacketsAddUp(t *testing.T) {
+	var file bytes.Buffer
+	w, frame := must.Have(pcapgo.NewNgWriter(&file, layers.LinkTypeEthernet)), fetch.Frame()
+	for _, count := range []uint64{2, 0, 3} {
+		info := gopacket.CaptureInfo{Timestamp: noon, CaptureLength: len(frame), Length: len(frame)}
+		must.Have(w, w.WritePacketWithOptions(info, frame, pcapgo.NgPacketOptions{DropCount: &count}))
+	}
+	must.Have(w, w.Flush())
+	if _, summary, _ := read(file.Bytes()); summary.Dropped != 5 {
+		t.Errorf("got %+v", summary)
 	}
 }

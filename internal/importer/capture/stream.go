@@ -83,6 +83,8 @@ type stream struct {
 	midway bool
 	// pending is the start of a query.
 	pending []byte
+	// adrift is set while it is not known where a message begins, and skipped once bytes have gone in the search.
+	adrift, skipped bool
 }
 
 // owns tells its segments from those of a later connection between the same ports.
@@ -99,6 +101,7 @@ func (s *stream) Reassembled(pieces []tcpassembly.Reassembly) {
 	for _, piece := range pieces {
 		if piece.Skip != 0 {
 			s.giveUp()
+			s.adrift, s.skipped = true, false
 		}
 		if len(piece.Bytes) == 0 && !piece.Start {
 			s.all.Repeated++
@@ -110,11 +113,8 @@ func (s *stream) Reassembled(pieces []tcpassembly.Reassembly) {
 }
 
 func (s *stream) cutQueries(how arrival) {
-	for len(s.pending) >= 2 {
+	for s.findMessage() {
 		size := int(binary.BigEndian.Uint16(s.pending))
-		if size < headerBytes || size > longestQuery {
-			s.giveUp()
-		}
 		if len(s.pending) < 2+size {
 			break
 		}
@@ -125,12 +125,35 @@ func (s *stream) cutQueries(how arrival) {
 	s.pending = bytes.Clone(s.pending)
 }
 
+// findMessage passes over what is pending up to the length of a message, and reports whether it has come to one. A
+// capture may begin, or go on after a gap, within a message or at a keep-alive byte. Only a query's header then counts.
+func (s *stream) findMessage() bool {
+	for len(s.pending) >= 2+headerBytes {
+		size, header := binary.BigEndian.Uint16(s.pending), s.pending[2:]
+		if headerBytes <= size && size <= longestQuery && (!s.adrift || beginsQuery(header)) {
+			s.adrift, s.skipped = false, false
+			return true
+		}
+		s.skip(1)
+	}
+	return false
+}
+
 // giveUp passes over a query that cannot be finished.
 func (s *stream) giveUp() {
 	if len(s.pending) > 0 {
-		s.all.now, s.pending = uint32(s.heard.Unix()), nil
+		s.all.now = uint32(s.heard.Unix())
+		s.skip(len(s.pending))
+	}
+}
+
+// skip counts all the bytes between two messages as one that is malformed.
+func (s *stream) skip(count int) {
+	if !s.skipped {
 		s.all.query(s.client, arrival{over: keyset.TCP}, nil)
 	}
+	s.pending = s.pending[count:]
+	s.adrift, s.skipped = true, true
 }
 
 // ReassemblyComplete implements [tcpassembly.Stream].

@@ -32,6 +32,7 @@ func (t *Traffic) account(files []File) error {
 		}
 	}
 	t.Files = slices.DeleteFunc(t.Files, func(s capture.Summary) bool { return s.File == "" })
+	t.Lossy = slices.ContainsFunc(t.Files, func(s capture.Summary) bool { return s.Dropped > 0 })
 	if others != nil {
 		t.notef("Passed over what is not pcap, pcapng or dnstap: %s.", some(others))
 	}

@@ -25,8 +25,8 @@ type Source struct {
 	// cuts has the first truncation of each kind in each minute, and lastKeyCut is its last of the key set.
 	cuts       []cut
 	lastKeyCut cut
-	// garbled is set if it sent something over TCP that could not be read.
-	garbled bool
+	// lastGarbled is a second after the last thing that it sent over TCP and that could not be read, or 0.
+	lastGarbled uint32
 	// Addresses counts those that were merged, or is 0.
 	Addresses int32
 	// asked holds the latest seconds in which it asked for the key set, in order.
@@ -43,7 +43,7 @@ const mostAsked, mostSignalsADay = 64, 16
 func (s *Source) add(m *capture.Message, site int) {
 	s.First, s.Last = min(s.First, m.At), max(s.Last, m.At)
 	if m.Garbled {
-		s.garbled = true
+		s.lastGarbled = max(s.lastGarbled, m.At+1)
 		return
 	}
 	if m.Truncated {

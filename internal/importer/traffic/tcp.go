@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/importer/capture"
 )
 
 // A cut is a truncated reply.
@@ -48,52 +47,48 @@ const (
 	TCPMissing
 )
 
-// TCP tells whether TCP followed a truncation, and the last second that shows it.
+// TCP tells whether TCP followed a truncation, and the last second that shows it. A truncation that none is seen to
+// follow is always a doubt. It is a proof only if the captures would have shown the TCP.
 func (t *Traffic) TCP(s *Source) (_ TCP, at uint32) {
 	// So many truncations without TCP are neither lost packets, nor the chance of having turned to another site.
 	const convincing = 3
 	var missed int
-	for _, c := range s.cuts {
-		if s.lacksTCP(c, t.Sites[c.site].withTCP) {
-			missed, at = missed+1, c.after-1
+	for i, c := range append(slices.Clip(s.cuts), s.lastKeyCut) {
+		site := &t.Sites[c.site]
+		if !s.lacksTCP(c) || int64(c.after)+patience > site.Covered.End() {
+			continue
+		}
+		at = max(at, c.after-1)
+		isCounted := i == len(s.cuts) && missed > 0
+		if !isCounted && site.withTCP.Seconds(int64(c.after), int64(c.after)+patience) == patience {
+			missed++
 		}
 	}
-	if s.lacksTCP(s.lastKeyCut, t.Sites[s.lastKeyCut.site].withTCP) {
-		missed, at = max(missed, 1), max(at, s.lastKeyCut.after-1)
-	}
-	// Among files with TCP, one without it may have been filtered, or else nobody used it just then.
-	doubted := missed > 0
-	someTCP := len(s.cuts) > 0 && slices.ContainsFunc(t.Sites, func(site Site) bool { return len(site.withTCP) > 0 })
-	for _, c := range append(slices.Clip(s.cuts), s.lastKeyCut) {
-		if missed == 0 && someTCP && s.lacksTCP(c, t.Sites[c.site].Covered) {
-			doubted, at = true, max(at, c.after-1)
-		}
-	}
-	switch {
-	case s.lastTCP > 0 && !doubted:
-		return TCPWorks, s.lastTCP - 1
-	case s.garbled:
-	case missed >= convincing, missed > 0 && s.lastTCP == 0 && !t.Partial:
-		return TCPMissing, at
 	// A capture without any TCP may have been filtered. Then only asking again shows that the keys never came.
-	case s.lastTCP == 0 && len(s.cuts) > 0 && s.lastKeyCut.after > s.cuts[0].after && s.retries():
-		return TCPMissing, s.lastKeyCut.after - 1
+	asksAgain := s.lastTCP == 0 && len(s.cuts) > 0 && s.lastKeyCut.after > s.cuts[0].after && s.retries()
+	if asksAgain && s.lacksTCP(s.lastKeyCut) {
+		at = max(at, s.lastKeyCut.after-1)
 	}
-	if doubted && (s.lastTCP > 0 || !s.garbled) {
-		return TCPDoubted, at
+	isProven := missed >= convincing || missed > 0 && s.lastTCP == 0 && !t.Partial || asksAgain
+	switch {
+	case at == 0 && s.lastTCP > 0:
+		return TCPWorks, s.lastTCP - 1
+	case at == 0:
+		return TCPOpen, 0
+	case isProven && s.lastGarbled == 0 && !t.Lossy:
+		return TCPMissing, at
 	}
-	return TCPOpen, 0
+	return TCPDoubted, at
 }
 
-// lacksTCP reports whether no TCP followed a truncation, although the time in which it would have is covered.
-// Of a source that has used TCP, only the key set counts: it may have no need of another reply.
-func (s *Source) lacksTCP(c cut, covered capture.Coverage) bool {
-	// A resolver turns to TCP at once, and another site's clock may be a little behind.
-	const patience, skew = 3, 2
-	if c.after == 0 || s.lastTCP > 0 && (!c.forKeys || c.after <= s.lastTCP+skew) {
-		return false
-	}
-	return covered.Seconds(int64(c.after), int64(c.after)+patience) == patience
+// A resolver turns to TCP within so many seconds, and another site's clock may be a little behind.
+const patience, skew = 3, 2
+
+// lacksTCP reports whether no TCP followed a truncation. Of a source that has used TCP, only the key set counts: it
+// may have no need of another reply.
+func (s *Source) lacksTCP(c cut) bool {
+	reached := max(s.lastTCP, s.lastGarbled)
+	return c.after > 0 && (reached == 0 || c.forKeys && c.after > reached+skew)
 }
 
 // retries reports whether it asked for the key set in three seconds of one minute.

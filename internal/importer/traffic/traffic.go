@@ -27,7 +27,9 @@ type Traffic struct {
 	Files   []capture.Summary
 	// Partial is for the caller to set, if the root has a site that was not captured.
 	Partial bool
-	notes   []string
+	// Lossy is set if a file says that it dropped packets.
+	Lossy bool
+	notes []string
 }
 
 // A Site is what was captured in one place.

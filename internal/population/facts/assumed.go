@@ -7,7 +7,7 @@ import (
 )
 
 // Assumed is a set of the names that the field "assumed" takes.
-type Assumed uint16
+type Assumed uint32
 
 // The names, in the order of that field's words.
 const (
@@ -24,19 +24,29 @@ const (
 	assumedEDNS
 	AssumedPath
 	assumedSoftware
+	AssumedNoTCP
 )
 
-func listedIn(stored string) (names Assumed) {
+func listedIn(stored string) Assumed { return Assumed(wordsIn(value.Assumed, stored)) }
+
+// StatedFields returns those of an importer's row that the user gave it. The bit value.FieldCount is the group's.
+func StatedFields(row *value.Row) value.FieldSet {
+	words := value.FieldSet(wordsIn(value.Stated, row[value.Stated]))
+	return words>>1 | words&1<<value.FieldCount
+}
+
+// wordsIn has a bit for the position of each word that a field lists.
+func wordsIn(field int, stored string) (words uint64) {
 	if stored == "" {
 		return 0
 	}
 	items, _ := value.Split(make([]string, 0, 8), value.OpList, stored)
 	for _, item := range items {
 		if in := value.CursorAt(item); value.Op(in.Byte()) == value.OpNumber {
-			names |= 1 << in.Small(12)
+			words |= 1 << in.Small(int(value.Fields[field].Kind.Item.Max))
 		}
 	}
-	return names
+	return words
 }
 
 func (names Assumed) stored() string {

@@ -69,6 +69,7 @@ type derivation struct {
 	// latest holds the fact that stands for each field, and unknown the last source that had to assume the field.
 	latest, unknown         [value.FieldCount]*Fact
 	group, ownTCP, lastLook *Fact
+	tcpDoubt                *Fact
 	// answer is how the resolver updates, by the table of an import of signals. It settles no other doubt.
 	answer  *Fact
 	assumed Assumed

@@ -133,7 +133,7 @@ func (d *derivation) earlierEntry(e earlierValue, position int) string {
 // earlierValues returns those of one setting.
 func (d *derivation) earlierValues(field int) (values []earlierValue) {
 	var was, own event
-	events := d.datesOf(field)
+	events := d.withLiftedDoubts(d.datesOf(field))
 	if field == value.Software {
 		events = d.withUndatedProgram(events)
 	}
@@ -310,7 +310,7 @@ func (d *derivation) datesOf(field int) (events []event) {
 
 // setting returns the field of a row that a fact is about.
 func (f *Fact) setting() int {
-	if f.Field == fieldOwnTCP {
+	if f.Field == fieldOwnTCP || f.Field == fieldTCPDoubt {
 		return value.TCP
 	}
 	return int(f.Field)

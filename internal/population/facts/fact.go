@@ -57,6 +57,8 @@ const (
 	fieldKeys
 	// fieldTraffic says that the resolver was seen in the root's traffic.
 	fieldTraffic
+	// fieldTCPDoubt says that the path may block TCP. Its value is the one that value.TCP would then have.
+	fieldTCPDoubt
 )
 
 // The turns of facts that stand for the beginning. Any later fact outranks them.
@@ -92,8 +94,9 @@ type Fact struct {
 
 // IsSound reports whether a stored fact is of a kind that a row can give. Its values are checked when they are bound.
 func (f *Fact) IsSound() bool {
-	isSetting := f.Field < value.FieldCount && f.Field != value.Source && f.Field != value.Candidates
-	return (isSetting || f.Field >= fieldGroup && f.Field <= fieldTraffic) && f.Source < sources && f.Turn >= turnJoined
+	isSetting := f.Field < value.FieldCount && value.Provenance&(1<<f.Field) == 0 && f.Field != value.Candidates
+	return (isSetting || f.Field >= fieldGroup && f.Field <= fieldTCPDoubt) && f.Source < sources &&
+		f.Turn >= turnJoined
 }
 
 // compare orders facts by all but their Dates.

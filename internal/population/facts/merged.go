@@ -85,7 +85,7 @@ func (s Set) leavesLook(look *Fact) bool {
 func undoing(update, before *Row) *Row {
 	undo := Row{Group: DefaultGroup, Partial: true}
 	for f, cell := range update.Row {
-		if cell != "" && (looked|rewritten|1<<value.Source)&(1<<f) == 0 && !isLabel(uint8(f)) {
+		if cell != "" && (looked|rewritten|value.Provenance)&(1<<f) == 0 && !isLabel(uint8(f)) {
 			undo.Row[f] = cmp.Or(before.Row[f], value.Default)
 			undo.Row[value.ObservedAt] = update.Row[value.ObservedAt]
 		}

@@ -100,7 +100,7 @@ func (r *reading) isCopy() bool { return r.source == Files || r.source == Config
 
 func (r *reading) setting(field uint8, stored string) {
 	switch field {
-	case value.Source, value.Assumed, value.Anchors, value.Learned, value.ObservedAt, value.SeenBefore:
+	case value.Source, value.Stated, value.Assumed, value.Anchors, value.Learned, value.ObservedAt, value.SeenBefore:
 	case value.Updates:
 		if r.source != Signal || !showsNoUpdates(r.row) {
 			r.add(field, stored, r.row[value.Candidates])
@@ -146,6 +146,10 @@ func (r *reading) assumptions() {
 	names := AssumedIn(r.row)
 	if r.row[value.Source] == trafficSource {
 		names &^= AssumedLearned | AssumedPath
+	}
+	if names&AssumedNoTCP != 0 {
+		r.add(fieldTCPDoubt, tcpBlocked, "")
+		names &^= AssumedNoTCP
 	}
 	if names&AssumedUpdates != 0 {
 		r.add(value.Updates, "", "")

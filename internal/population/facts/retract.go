@@ -140,7 +140,7 @@ func (f *Fact) subject() string {
 	switch f.Field {
 	case fieldGroup:
 		return "its group"
-	case fieldOwnTCP:
+	case fieldOwnTCP, fieldTCPDoubt:
 		return value.FieldNames[value.TCP]
 	case fieldImage, fieldKeys:
 		return "its keys"

@@ -206,7 +206,7 @@ func (w *World) isRegistered(r Record, s *statement) bool {
 
 func (w *World) giveOneRow(a, b Record) bool {
 	one, other := w.Derive(a), w.Derive(b)
-	one.Row[value.Source] = other.Row[value.Source]
+	one.Row[value.Source], one.Row[value.Stated] = other.Row[value.Source], other.Row[value.Stated]
 	return one.Row == other.Row && one.Group == other.Group
 }
 

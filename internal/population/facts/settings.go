@@ -39,6 +39,9 @@ func (d *derivation) note(f *Fact) {
 		d.group = later(d.group, f)
 	case f.Field == fieldOwnTCP:
 		d.ownTCP = d.replace(d.ownTCP, f)
+	case f.Field == fieldTCPDoubt:
+		d.tcpDoubt = later(d.tcpDoubt, f)
+		d.replaced |= 1 << value.TCP
 	case f.Field >= value.FieldCount:
 	case f.Value == "" && f.Field != value.Assumed:
 		d.unknown[f.Field] = later(d.unknown[f.Field], f)
@@ -122,6 +125,9 @@ func (d *derivation) rivals() (rivals []*Fact) {
 			rivals = append(rivals, f)
 		}
 	}
+	if d.doubtsTCP() {
+		rivals = append(rivals, &blockedPath)
+	}
 	return rivals
 }
 
@@ -133,7 +139,10 @@ func (d *derivation) assumptions(holdsNewKey bool) {
 		f := d.unknown[field]
 		return byRank(f, d.latest[field]) > 0 && (list == nil || list.Source != Operator || byRank(f, list) >= 0)
 	}
-	d.assumed = listedIn(d.row[value.Assumed]) &^ AssumedVolume
+	d.assumed = listedIn(d.row[value.Assumed]) &^ (AssumedVolume | AssumedNoTCP)
+	if d.doubtsTCP() {
+		d.assumed |= AssumedNoTCP
+	}
 	if users := d.latest[value.Users]; users != nil && users.With == byVolume {
 		d.assumed |= AssumedVolume
 	}
@@ -194,7 +203,8 @@ func (w *World) Outranked(row *Row, is *Derived) (fields uint64) {
 	for f, stored := range row.Row {
 		standing := is.Row[f]
 		switch f {
-		case value.Source, value.Assumed, value.Candidates, value.ObservedAt, value.Anchors, value.Learned:
+		case value.Source, value.Stated, value.Assumed, value.Candidates,
+			value.ObservedAt, value.Anchors, value.Learned:
 			continue
 		case value.SeenBefore:
 			if stored != value.NoItems || standing == "" {

@@ -57,7 +57,7 @@ func (w *World) hasOnlyPlainFacts(r Record) bool {
 	}
 	for i := range r.Facts {
 		if f := &r.Facts[i]; f.Turn != 0 && !isLabel(f.Field) || f.Retracted || f.Source == Configuration ||
-			f.Field == value.SeenBefore || f.Field == fieldImage || f.Field == fieldTraffic ||
+			f.Field == value.SeenBefore || f.Field == fieldImage || f.Field >= fieldTraffic ||
 			f.Field == value.Assumed && listedIn(f.Value)&^AssumedUsers != 0 ||
 			f.Field == value.Updates && (f.Value == "" || f.Value == opaque || f.Source == Signal) {
 			return false

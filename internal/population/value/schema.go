@@ -80,6 +80,8 @@ type Kind struct {
 	Added  int
 	// example shows a list or record in a message.
 	example string
+	// ofWords is set for a list whose items a cell may separate by spaces.
+	ofWords bool
 
 	// Draws holds the arguments of each draw that may stand in for a value.
 	Draws [OpCount]*Kind
@@ -138,6 +140,7 @@ const (
 	MTU
 	Source         // only an inventory's row has this one
 	SettingsBefore // no candidate has this one
+	Stated         // only an inventory's row has this one
 	FieldCount
 )
 
@@ -146,6 +149,9 @@ type FieldSet uint64
 
 // AllFields has every field of a resolver.
 const AllFields FieldSet = 1<<FieldCount - 1
+
+// Provenance has the fields that say where a row's values come from, and nothing of its resolver.
+const Provenance FieldSet = 1<<Source | 1<<Stated
 
 // End returns the field after its last.
 func (s FieldSet) End() int { return bits.Len64(uint64(s)) }
@@ -270,14 +276,15 @@ func newMendTerms() *Kind {
 	return terms
 }
 
-var assumedField = newAssumedField()
+// observed_at, seen_before and signal gave a row's source in format 2.
+var assumedField = wordList("users", "updates", "upstream", "learned", "drop-ins", "observed_at", "seen_before",
+	"signal", "volume", "tcp", "edns", "path", "software", "no-tcp")
 
-func newAssumedField() *Kind {
-	// observed_at, seen_before and signal gave a row's source in format 2.
-	name := choice("users", "updates", "upstream", "learned", "drop-ins", "observed_at", "seen_before", "signal",
-		"volume", "tcp", "edns", "path", "software")
+// wordList is a list of some of the words, none of which may be drawn.
+func wordList(words ...string) *Kind {
+	name := choice(words...)
 	name.Draws[OpMix] = nil
-	return &Kind{Item: name, Max: MaxItems, example: "[users, upstream]"}
+	return &Kind{Item: name, Max: MaxItems, example: "[updates, upstream]", ofWords: true}
 }
 
 func newResolverFields() [FieldCount]Field {
@@ -338,6 +345,8 @@ func newResolverFields() [FieldCount]Field {
 		Source:        {Name: "source", Kind: choice("operator", "files", "configuration", "signal", "traffic")},
 	}
 	fields[SettingsBefore] = Field{Name: "settings_before", Kind: earlierSettings(&fields)}
+	// A word is stored as its position: 0 for the group, and one more than its number for a field.
+	fields[Stated] = Field{Name: "stated", Kind: wordList(append([]string{"group"}, NamesOf(fields[:])...)...)}
 	fields[Candidates].Kind.Max = MaxCandidates
 	candidate.Fields, candidate.Added = slices.Clone(fields[Software:]), FieldCount-ObservedAt
 	candidate.Fields[Updates-Software].Kind = choice("automatic", "package", "manual")

@@ -25,7 +25,7 @@ func (e *Encoder) shortList(n *Node, k *Kind) []Node {
 		return nil
 	}
 	separates := func(r rune) bool { return r == ';' || r == '\n' }
-	if k.Item == keys || k.Item == LearnedEntry || k == assumedField {
+	if k.Item == keys || k.Item == LearnedEntry || k.ofWords {
 		separates = separatesNames
 	}
 	first := len(e.spare)

@@ -1,0 +1,82 @@
+package importer_test
+
+import (
+	"encoding/binary"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/internal/importer/capture/capturetest"
+	"halvard.example/rollcall/internal/importer/traffic"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+)
+
+// bankAfter returns the verdicts of a healthy registered resolver after some imports.
+func bankAfter(t *testing.T, imports ...*importer.Inventory) string {
+	p, pop := trafficPlan(""), must.Have(population.Parse("known.csv", []byte("id,software\n"+bankAddress+",unbound\n")))
+	for _, inventory := range imports {
+		roster := must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, must.Have(keyset.Build(p)), 1))
+		updated, _, err := roster.Revise(t.Context(), updateBy(population.Source{Name: "u.csv", Data: inventory.CSV()}))
+		maps.Copy(must.Have(updated, err).Chunks, pop.Chunks)
+		pop = updated
+	}
+	return verdictsOf(t, p, pop)[bankAddress]
+}
+
+// withStatistics is a pcapng file that ends with a block of some options, each a code and a count.
+func withStatistics(t *testing.T, all packets, options ...uint64) traffic.File {
+	order, length := binary.LittleEndian, uint32(28+6*len(options))
+	content := order.AppendUint32(order.AppendUint32(capturetest.As("pcapng", all...), 5), length)
+	content = append(content, make([]byte, 12)...)
+	for option := range slices.Chunk(options, 2) {
+		content = order.AppendUint64(order.AppendUint32(content, 8<<16|uint32(option[0])), option[1])
+	}
+	file := atSite(t, "north")
+	must.Have(file, os.WriteFile(file.Path, order.AppendUint32(order.AppendUint32(content, 0), length), 0o600))
+	return file
+}
+
+func TestNoGapInTheCapturesLetsATruncatedResolverValidate(t *testing.T) {
+	const interfaceDrops, systemDrops = 5, 7
+	onlyUDP := slices.Concat(cutShort(1, bankAddress), packets{asks(2, shopAddress, ".")})
+	whole := slices.Concat(fallsBack(0, shopAddress), onlyUDP)
+	garbled := asks(0.5, bankAddress, ".").OverTCP()
+	garbled.Wire = garbled.Wire[:14]
+	south, north := quietSouth(t), func(parts ...packets) traffic.File { return atSite(t, "north", slices.Concat(parts...)...) }
+	for name, c := range map[string]struct {
+		want  string
+		files []traffic.File
+	}{
+		"no gap":           {"vvvf", []traffic.File{north(whole), south}},
+		"no drops":         {"vvvf", []traffic.File{withStatistics(t, whole, interfaceDrops, 0, systemDrops, 0), south}},
+		"no fault":         {"vvvv", []traffic.File{withStatistics(t, slices.Concat(fallsBack(1, bankAddress), whole), systemDrops, 8)}},
+		"a site":           {"vvvu", []traffic.File{north(whole)}},
+		"all TCP":          {"vvvu", []traffic.File{north(onlyUDP), south}},
+		"a file's end":     {"vvvu", []traffic.File{north(whole[:5]), north(whole[5:]), south}},
+		"a clipped query":  {"vvvu", []traffic.File{north(whole, packets{garbled}), south}},
+		"drops at the NIC": {"vvvu", []traffic.File{withStatistics(t, whole, interfaceDrops, 8, systemDrops, 0), south}},
+		"drops in the OS":  {"vvvu", []traffic.File{withStatistics(t, whole, interfaceDrops, 0, systemDrops, 8), south}},
+	} {
+		for _, set := range []given{nil, {"tcp": "true"}} {
+			inventory := importTraffic(t, 0, set, c.files...)
+			if got := bankAfter(t, inventory); got != c.want {
+				t.Errorf("%s, with %v: got %s from\n%s", name, set, got, inventory.CSV())
+			}
+			if said := strings.Join(inventory.Notes, " "); strings.Contains(said, "dropped at least 8") !=
+				(strings.HasPrefix(name, "drops") || name == "no fault") {
+				t.Errorf("%s: it says %s", name, said)
+			}
+		}
+	}
+}
+
+func TestARowListsWhatTheUserStated(t *testing.T) {
+	file := atSite(t, "north", append(fallsBack(0, bankAddress), asks(1, shopAddress, "."))...)
+	checkColumns(t, importTraffic(t, 0, given{"tcp": "true", "edns": "512", "owner": "us", "group": "all"}, file), "stated",
+		bankAddress+",group", shopAddress+",group tcp")
+}
