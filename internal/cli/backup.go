@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/output"
 	"halvard.example/rollcall/internal/base/spool"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
@@ -30,7 +31,9 @@ func (a *app) backupCommand() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Copy the whole journal to a file, or verify such a copy",
 		Long: `Copies every run with its plans, populations and sealed reports, while the cluster goes on working.
-The copy is verified before it is written. "rollcall restore" starts a new cluster from it.`,
+The copy is verified before it is written. "rollcall restore" starts a new cluster from it.
+
+--force replaces an earlier backup of this journal, but never one that holds anything which the new one would lack.`,
 		Example: `  rollcall backup journal.backup
   rollcall backup journal.backup --verify`,
 		Args: arguments("FILE"),
@@ -71,6 +74,9 @@ func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error
 	if err != nil {
 		return err
 	}
+	if err := checkReplaced(path, found); err != nil {
+		return err
+	}
 	err = a.output.File(path, 0o600, func(w io.Writer) error {
 		_, err := io.Copy(w, backup.Reader())
 		return err
@@ -79,6 +85,36 @@ func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error
 		return err
 	}
 	return a.printBackup(path, found)
+}
+
+// checkReplaced refuses to write over a backup unless the new one is known to hold all that it does.
+func checkReplaced(path string, next backupContents) error {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || output.IsStdout(info) {
+		return nil //nolint:nilerr // Nothing will be replaced.
+	}
+	if err := next.outdoes(path); err != nil {
+		return fault.Refusedf("this backup is left as it is: %v", err).At(path, 0).
+			WithFix("if the journal has lost data, restore this backup; otherwise write to another file")
+	}
+	return nil
+}
+
+func (c backupContents) outdoes(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	earlier, flaw := jobs.ReadBackup(file)
+	switch {
+	case errors.Is(flaw, replica.ErrNoBackup):
+		return nil
+	case earlier == nil:
+		return flaw
+	case flaw == nil && !c.whole:
+		return errors.New("it is whole, and the new one is not")
+	}
+	return c.ledger.Continues(earlier)
 }
 
 // withAnyJournal is withService for a command that only reads, and must work on a data folder in distress.
@@ -124,8 +160,9 @@ func (a *app) verifyBackup(path string, incomplete bool) error {
 
 // backupContents is what reading a backup has found.
 type backupContents struct {
-	runs  []journal.Run
-	whole bool
+	ledger *journal.Ledger
+	runs   []journal.Run
+	whole  bool
 }
 
 // readBackupFile is readBackup for a file, all of which it also gives to keep.
@@ -145,7 +182,7 @@ func (a *app) readBackupFile(path string, keep io.Writer, incomplete bool) (back
 // readBackup verifies a backup. If incomplete is set, it only warns of what the runs lack.
 func (a *app) readBackup(backup io.Reader, incomplete bool) (found backupContents, err error) {
 	ledger, err := jobs.ReadBackup(backup)
-	found.whole = err == nil
+	found.ledger, found.whole = ledger, err == nil
 	switch lacks := ledger != nil && fault.KindOf(err) == fault.Refused; {
 	case lacks && incomplete:
 		a.notef("rollcall: warning: %v", err)

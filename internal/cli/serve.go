@@ -50,6 +50,7 @@ type serveOptions struct {
 	diskMiB         int64
 	restingMiB      uint32
 	level           slog.Level
+	found           bool
 	// place is the node's among those of its process.
 	place int
 }
@@ -74,6 +75,12 @@ func (a *app) serveRole(role pki.Role, short, member string) *cobra.Command {
 	flags.TextVar(&options.level, "log-level", slog.LevelInfo, "log from this `LEVEL` up: debug, info, warn or error")
 	flags.StringVar(&options.health, "health", "",
 		"answer /healthz and /livez on this `HOST:PORT`, without TLS or a certificate (default: no port)")
+	if role == pki.Replica {
+		// This gains a first start from a read-only folder. It is off because such a replica cannot tell that start
+		// from the loss of every disk. See journal/bugs/read-only-founders-begin-again.md.
+		flags.BoolVar(&options.found, "found", false,
+			"begin the journal although the replica's own folder is read-only; only for the cluster's first start")
+	}
 	if role != pki.Worker {
 		flags.StringVar(&options.listen, "listen", "",
 			"listen on this `HOST:PORT` (default: the node's address in the cluster file)")
@@ -173,7 +180,7 @@ func (a *app) nodeConfig(role pki.Role, options serveOptions) (cfg node.Config, 
 		}
 	}
 	cfg.Threads, cfg.DiskBudget = options.threads, options.diskMiB<<20
-	cfg.Resting = int64(options.restingMiB) << 20
+	cfg.Resting, cfg.Found = int64(options.restingMiB)<<20, options.found
 	cfg.Log = slog.New(slog.NewJSONHandler(a.stderr, &slog.HandlerOptions{Level: options.level}))
 	address := options.listen
 	if own, ok := cfg.Find(cfg.Name); ok && role != pki.Worker {

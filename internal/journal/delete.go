@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -66,6 +67,12 @@ func (d Deletion) notFound(name string) error {
 }
 
 func (d Deletion) key() string { return fmt.Sprintf("%s%016x", deletionPrefix, d.Version) }
+
+// Deletes implements replica.Deleting.
+func (*Ledger) Deletes(encoded []byte) bool {
+	var c Command
+	return json.Unmarshal(encoded, &c) == nil && c.Delete != nil
+}
 
 // delete returns the hashes of the blobs that nothing needs any more.
 func (l *Ledger) delete(c Command) (unused []string, err error) {

@@ -15,3 +15,5 @@ Found by: the fault test.
 **Cost.** One small write a second, not synced. A snapshot of a whole file system passes for the folder itself if it is put back within 10 s by the machine's clock. A read-only folder, and any system but Linux, still listens at each start.
 
 A black-box test of the fix showed one more cost. Removed founders that have booted from images unheard, and so already run a second history, go on with it after a quick restart. Before, that restart gave the later replicas another 2.5 s to stop them.
+
+**Undone.** The pulse [let founders fork](quick-restart-let-founders-fork.md), and is deleted with its tests.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // Write replaces the file at path with data, readable only by its owner.
@@ -27,7 +28,39 @@ func Write(path string, data []byte) error {
 // Create is Write for a file that fill makes, and that replaces no other, not even one that appears meanwhile.
 // The error then matches fs.ErrExist.
 func Create(path string, fill func(draft *os.File) error) error {
-	return put(path, draftPrefix(path), os.Link, fill)
+	return put(path, draftPrefix(path), Claim, fill)
+}
+
+// link is os.Link, except in tests.
+var link = os.Link
+
+// Claim gives a draft a name that no file has, or fails with fs.ErrExist. A hard link does that in one step. Some file
+// systems, such as a memory stick's, have none, and there the callers take turns by a lock on the folder.
+func Claim(draft, path string) error {
+	if err := link(draft, path); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	if _, err := os.Lstat(path); err == nil {
+		return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	}
+	return os.Rename(draft, path)
+}
+
+// Target returns the file that a path leads to, or the path if there is none. A rename to a symbolic link would
+// replace the link, and leave that file behind.
+func Target(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path
 }
 
 func put(path, prefix string, publish func(draft, path string) error, fill func(draft *os.File) error) error {

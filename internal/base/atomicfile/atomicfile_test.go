@@ -1,6 +1,8 @@
 package atomicfile
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,5 +34,21 @@ func TestAFileIsReplacedOnlyIfItWouldChange(t *testing.T) {
 	first := write("one")
 	if !os.SameFile(first, write("one")) || os.SameFile(first, write("two")) {
 		t.Error("the same contents were written again, or others were not")
+	}
+}
+
+func TestCreateNeedsNoHardLinks(t *testing.T) {
+	link = func(string, string) error { return fs.ErrPermission }
+	t.Cleanup(func() { link = os.Link })
+	path := filepath.Join(t.TempDir(), "file")
+	create := func(text string) error {
+		return Create(path, func(draft *os.File) error {
+			_, err := draft.WriteString(text)
+			return err
+		})
+	}
+	must.Have(0, create("one"))
+	if err := create("two"); !errors.Is(err, fs.ErrExist) || string(must.Have(os.ReadFile(path))) != "one" {
+		t.Errorf("a second file of that name gives %v", err)
 	}
 }

@@ -70,15 +70,12 @@ func (g Guard) File(path string, perm fs.FileMode, write func(io.Writer) error) 
 	return cannotWrite(path, err)
 }
 
-// publish gives a draft its name. Unlike a rename, a link never replaces a file that
-// appeared meanwhile; but some file systems, such as a memory stick's, have no links.
+// publish gives a draft its name. Without Force it never replaces a file that appeared meanwhile.
 func (g Guard) publish(draft, target string) error {
-	if !g.Force {
-		if err := os.Link(draft, target); err == nil || exists(target) {
-			return err
-		}
+	if g.Force {
+		return os.Rename(draft, target)
 	}
-	return os.Rename(draft, target)
+	return atomicfile.Claim(draft, target)
 }
 
 func (g Guard) isStream(path string) bool {

@@ -152,22 +152,3 @@ func (d *Directory) AwaitOtherCoordinators(ctx context.Context, addresses []stri
 		}
 	}
 }
-
-// foundedFile, beside a replica's certificate, names the cluster once that has a history.
-const foundedFile = "founded"
-
-func (m *Member) foundedPath() string { return filepath.Join(m.Home, foundedFile) }
-
-// Founded reports whether [Member.NoteFounded] has left its mark.
-func (m *Member) Founded() bool {
-	cluster, _ := os.ReadFile(m.foundedPath())
-	return m.Home != "" && string(cluster) == m.Identity.Cluster()
-}
-
-// NoteFounded leaves a mark that outlasts the data folder.
-func (m *Member) NoteFounded() error {
-	if m.Home == "" || m.Founded() {
-		return nil
-	}
-	return atomicfile.Write(m.foundedPath(), []byte(m.Identity.Cluster()))
-}

@@ -43,8 +43,14 @@ type survivor struct {
 	dir, draft string
 }
 
-// draftFolder is in a survivor's data folder during a recovery.
-const draftFolder = ".recovering"
+// journalIn returns the file in a data folder, which a link may have put on another volume.
+func journalIn(dir string) string { return atomicfile.Target(filepath.Join(dir, replica.FileName)) }
+
+// draftFor returns a folder that lies beside a survivor's file during a recovery.
+func draftFor(dir string) string {
+	folder, name := filepath.Split(journalIn(dir))
+	return filepath.Join(folder, ".recovering-"+name)
+}
 
 // Recover carries out a Recovery. No survivor may be running. One that was interrupted can be repeated.
 func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
@@ -58,11 +64,9 @@ func (f *Folder) Recover(r Recovery) (result Recovered, err error) {
 			dirs = append(dirs, f.Data(node.Name))
 		}
 	}
-	defer func() {
-		for _, dir := range dirs {
-			_ = os.RemoveAll(filepath.Join(dir, draftFolder)) // The next recovery removes it too.
-		}
-	}()
+	for _, dir := range dirs {
+		defer os.RemoveAll(draftFor(dir)) //nolint:errcheck // The next recovery removes it too.
+	}
 	survivors, err := f.survivors(s, dirs)
 	if err != nil {
 		return result, err
@@ -138,16 +142,16 @@ func (f *Folder) survivors(s state, dirs []string) (sound []survivor, _ error) {
 	return sound, nil
 }
 
-// asideName, followed by the new era, is what a recovery calls each old file.
-const asideName = replica.FileName + ".before-recovery-"
+// asideSuffix and the new era are what a recovery adds to the name of each old file.
+const asideSuffix = ".before-recovery-"
 
 func setAside(dir string) bool {
 	names, _ := fileNames(dir)
-	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, asideName) })
+	return slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, asideSuffix) })
 }
 
 func copySurvivor(dir string) (found survivor, err error) {
-	found = survivor{dir: dir, draft: filepath.Join(dir, draftFolder)}
+	found = survivor{dir: dir, draft: draftFor(dir)}
 	if _, err := os.Stat(filepath.Join(dir, replica.FileName)); err != nil {
 		return found, fault.NotFoundf("%s holds no journal", dir)
 	}
@@ -213,15 +217,15 @@ func install(best survivor, dirs []string, era int) error {
 		path := filepath.Join(dir, replica.FileName)
 		keep := os.Rename
 		if dir == best.dir {
-			keep = os.Link // A repeat must find it.
+			keep, path = os.Link, journalIn(dir) // A repeat must find it.
 		}
-		err := keep(path, filepath.Join(dir, fmt.Sprint(asideName, era)))
+		err := keep(path, fmt.Sprint(path, asideSuffix, era))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
-	err := os.Rename(filepath.Join(best.draft, replica.FileName), filepath.Join(best.dir, replica.FileName))
-	return cmp.Or(err, atomicfile.SyncFolder(best.dir))
+	err := os.Rename(filepath.Join(best.draft, replica.FileName), journalIn(best.dir))
+	return cmp.Or(err, atomicfile.SyncFolder(filepath.Dir(best.draft)))
 }
 
 func (f *Folder) reissueReplicas(s state, revoked []string) error {

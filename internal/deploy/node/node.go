@@ -64,6 +64,8 @@ type Config struct {
 	NoteSigner func(key string) error
 	// Local is set for the nodes of `up`. As with embedded ones, their layout is the authority's own, and never old.
 	Local bool
+	// Found lets a replica begin the journal although it cannot note that in its own folder.
+	Found bool
 }
 
 // Kind returns the word that commands use for a node of the given role.

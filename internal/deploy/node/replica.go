@@ -6,11 +6,11 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"halvard.example/rollcall/internal/api"
+	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal"
@@ -35,7 +35,6 @@ type replicaPart struct {
 	eraWarrant       string
 	noteFounded      func()
 	marked           atomic.Bool
-	pulsing          *config.Member // nil if no start has to listen
 }
 
 func newReplica(f *frame) (part, error) {
@@ -45,25 +44,25 @@ func newReplica(f *frame) (part, error) {
 	herald := func(peer string) *http.Client {
 		return wire.HeraldClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 	}
-	var pulsing *config.Member
 	if f.Embedded || f.Local {
-		herald = nil
-	} else {
-		pulsing = f.Member
+		herald, listen = nil, 0
 	}
-	if pulsing == nil || pulsing.HasPulse(time.Now()) {
-		listen = 0
-	}
+	begun, doubt := f.hasBegun()
 	log, err := startReplica(replica.Config{
 		Identity: replicaIdentity(f.Member), Dir: f.Dir, Machine: ledger, Format: journal.CommandFormat,
 		Needs: jobs.Needs(ledger), Addresses: urls, KnownRoster: known.Changes, Log: f.Log, Brief: f.Embedded,
-		Founded: f.Founded(), Listen: listen, Herald: herald,
+		Founded: begun, Listen: listen, Herald: herald,
 		Client: func(peer string) *http.Client {
 			return wire.PeerClient(f.Identity, pki.Peer{Name: peer, Role: pki.Replica})
 		},
 	})
-	if err != nil {
+	if doubt != nil && errors.Is(err, replica.ErrLost) {
+		return nil, doubt
+	} else if err != nil {
 		return nil, err
+	}
+	if doubt != nil && log.Status().Applied == 0 {
+		f.Log.Warn("the replica waits for a peer that has the journal", "error", doubt, "fix", fault.From(doubt).Fix)
 	}
 	r := &replicaPart{
 		log:         log,
@@ -71,12 +70,12 @@ func newReplica(f *frame) (part, error) {
 		eraWarrant:  f.EraWarrant(),
 		embedded:    f.Embedded,
 		noteFounded: foundedNoter(f),
-		pulsing:     pulsing,
 		revoked:     &f.revoked,
 		alone:       len(f.Replicas) == 1,
 		compute:     wire.NewClient(f.Identity, pki.Coordinator),
 		surveys:     wire.NewClient(f.Identity, pki.Replica, pki.Coordinator),
 	}
+	r.keepMark()
 	store := journal.NewStore(ledger, newTimedLog(log, f.metrics))
 	r.kept = keepKeys(f, ledger)
 	r.peers = newPeerCheck(f.Member, func() bool { return log.Status().CaughtUp })
@@ -151,37 +150,6 @@ func (r *replicaPart) learnMembers() {
 	r.directory.Learn(r.directory.Layout().With(r.log.Roster()))
 }
 
-// foundedNoter returns what leaves the mark, or leaves it again if it has gone. It warns of the first failure.
-func foundedNoter(f *frame) func() {
-	var warning sync.Once
-	return func() {
-		if err := f.NoteFounded(); err != nil {
-			warning.Do(func() {
-				f.Log.Warn("cannot note outside the data folder that the journal has begun", "error", err,
-					"fix", "let the replica write beside its certificate")
-			})
-		}
-	}
-}
-
-func (r *replicaPart) keepMark() {
-	if !r.alone && r.log.Status().CaughtUp {
-		r.noteFounded()
-		r.marked.Store(true)
-	}
-}
-
-// keepPulse lets a quick restart do without listening.
-func (r *replicaPart) keepPulse() {
-	switch {
-	case r.pulsing == nil || r.alone:
-	case !r.log.Status().Assured:
-		_ = r.pulsing.EndPulse() // It also ends by itself.
-	default:
-		_ = r.pulsing.NotePulse() // Without it, the next start only takes longer.
-	}
-}
-
 func (r *replicaPart) announcement() string {
 	r.learnMembers()
 	if !r.marked.Load() { // Every client asks for this before its first write.
@@ -205,7 +173,6 @@ func (r *replicaPart) run(ctx context.Context) error {
 		r.kept.save()
 		r.learnMembers()
 		r.keepMark()
-		r.keepPulse()
 		if r.embedded && r.log.Status().MajorityLost { // Nobody will put a disk back while the command waits.
 			return cmp.Or[error](r.log.Close(), replica.ErrMajorityLost)
 		}

@@ -147,7 +147,7 @@ func ask(ctx context.Context, client *wire.Client, peer pki.Peer, address string
 	default:
 		return report
 	}
-	return selfReport{Node: down}
+	return selfReport{Node: down, witness: wire.Witness{ShutsOut: witness.ShutsOut}}
 }
 
 // combine settles what the nodes disagree on. A replica that leads an old term,

@@ -72,7 +72,7 @@ func (c *Core) checkpointIfDue() {
 	}
 	entries := int(c.applied - c.store.checkpoint.Index)
 	due := entries >= stretch*c.cfg.CheckpointEvery || c.store.appliedBytes >= stretch*checkpointBytes ||
-		c.store.freed && stretch == 1 && entries > 0
+		stretch == 1 && entries > 0 && (c.store.freed || c.isLastChance())
 	if due && (len(c.store.backups) > 0 || slices.ContainsFunc(c.peers, c.pulls)) {
 		due = c.store.appliedBytes+entries*entryOverhead >= max(c.cfg.MostLogBytes, transferStretch*checkpointBytes)
 	}
@@ -85,6 +85,12 @@ func (c *Core) checkpointIfDue() {
 		c.store.freed = false
 		c.stopOn(c.cfg.Disk.Shrink())
 	}
+}
+
+// isLastChance reports whether the log will soon be too long for its checkpoint to fit on the disk.
+// Without one, no deletion could make room.
+func (c *Core) isLastChance() bool {
+	return c.cfg.Disk.Room(c.store.appliedBytes) != nil && c.cfg.Disk.Room(1) == nil
 }
 
 // pulls reports whether a peer is getting on with the checkpoint, or with the long log that has grown behind it.

@@ -48,6 +48,8 @@ func (l *list) Apply(command []byte) any {
 	return len(l.commands)
 }
 
+func (*list) Deletes(command []byte) bool { return strings.HasPrefix(string(command), "drop ") }
+
 func (l *list) Checkpoint() {
 	for ; l.saved < len(l.commands); l.saved++ {
 		l.records.Put(fmt.Sprintf("%08d", l.saved), []byte(l.commands[l.saved]))

@@ -31,7 +31,7 @@ type CoreConfig struct {
 	KnownRoster uint64
 	// Listed names the replicas in that roster.
 	Listed []string
-	// Founded is set if it is known, from outside the disk, that an entry has been committed.
+	// Founded is set unless it is known, from outside the disk, that the journal has yet to begin.
 	Founded bool
 	// Listen is ListenTicks, or 0 if KnownRoster is sure to be the latest.
 	Listen int
@@ -200,7 +200,6 @@ func (c *Core) Status() Status {
 	state := c.raft.BasicStatus()
 	s := Status{Name: c.cfg.Identity.Name, Term: state.GetTerm(), Applied: c.applied, CaughtUp: c.caughtUp}
 	s.Voter, s.Stalled = c.votesIn(c.store.roster), c.headway.stalled
-	s.Assured = !c.listening() && c.knownRoster <= max(c.cfg.KnownRoster, c.store.newestRoster().Version)
 	switch state.Lead {
 	case raft.None:
 		s.MajorityLost = c.majorityLost() && c.ticks-c.led > 2*greetingTicks // By then its news of all is fresh.

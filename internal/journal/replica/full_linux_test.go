@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -69,4 +70,21 @@ func TestAReplicaResumesWhenItsFileSystemHasRoomAgain(t *testing.T) {
 	c.stop(0)
 	c.start(0)
 	c.expect(0, want)
+}
+
+func TestADeletionMakesRoomInAFullJournal(t *testing.T) {
+	dir, _ := smallDisk(t)
+	c := newCluster(t, "full", 1)
+	c.members[0].dir = dir
+	c.start(0)
+	node, blobs, saved := c.members[0].node(), randomBlobs(200, 100<<10), 0
+	for node.PutBlobs(t.Context(), blobs[saved:saved+1]) == nil {
+		saved++
+	}
+	for _, blob := range blobs[:saved/4] { // So few that no smaller copy of the file would fit beside it.
+		hash := sha256.Sum256(blob)
+		_, err := node.Propose(t.Context(), append([]byte("drop "), hash[:]...))
+		check(t, err)
+	}
+	check(t, node.PutBlobs(t.Context(), blobs[saved:saved+1]))
 }

@@ -64,18 +64,6 @@ func TestOutgrownFoundersWithOldDisksFollowTheOthers(t *testing.T) {
 	s.heal("step")
 }
 
-func TestAReplicaIsAssuredFromItsListeningUntilItHearsOfALaterRoster(t *testing.T) {
-	s := grownTo(t, "ABCDE")
-	s.listen, s.founded = replica.ListenTicks, true
-	s.wipe("ABC")
-	for i, among := range []string{"ABC", "ABC", "ABCDE"} {
-		s.pass(replica.ListenTicks-5, among, among)
-		if got := s.actors["A"].Status().Assured; got != (i == 1) {
-			t.Errorf("after spell %d, Assured is %v", i+1, got)
-		}
-	}
-}
-
 func TestRemovedFoundersAreStillCalled(t *testing.T) {
 	s := grownTo(t, "ABCDE")
 	s.mustElect("D", "BCDE")

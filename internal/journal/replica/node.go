@@ -100,7 +100,7 @@ func Start(cfg Config) (*Node, error) {
 		changed:  make(chan struct{}),
 	}
 	path := filepath.Join(cfg.Dir, FileName)
-	n.file, err = openFile(path, id)
+	n.file, err = openFile(path, id, cfg.Founded)
 	if err != nil {
 		return nil, describe(path, err)
 	}
@@ -141,13 +141,16 @@ func Start(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func openFile(path string, id Identity) (*disk.File, error) {
+func openFile(path string, id Identity, founded bool) (*disk.File, error) {
 	file, err := disk.Open(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
 	if err := checkNotHalfRestored(filepath.Dir(path)); err != nil {
 		return nil, err
+	}
+	if founded && len(id.Members) == 1 { // It has nobody to catch up from.
+		return nil, lost()
 	}
 	err = disk.Create(path, func(d disk.Disk) error {
 		_, err := claim(d, id)

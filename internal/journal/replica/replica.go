@@ -38,9 +38,18 @@ var (
 	// ErrMajorityLost means that a replica has a history, and most of the others have none.
 	ErrMajorityLost = fault.Unavailablef("most replicas have lost their disks, so saved steps may be missing").
 			WithFix("put one of those disks back, or go on with `rollcall cluster recover`")
+	// ErrLost means that the journal has begun, and that no replica has it.
+	ErrLost = errors.New("the journal has begun, but its replicas have lost their disks")
+	// ErrNoBackup means that a file is no backup of any release, or a damaged one.
+	ErrNoBackup = errors.New("this is not a whole, undamaged journal backup")
 	// ErrIncomplete means that a replica lacks a blob that its state names.
 	ErrIncomplete = errors.New("the journal lacks plans, populations or inventory chunks that its runs name")
 )
+
+func lost() *fault.Error {
+	return fault.Unavailablef("%w", ErrLost).WithFix("put the data back, as by mounting its volume; " +
+		"or `rollcall restore` a backup into a new folder or cluster; to begin afresh, use a new one too")
+}
 
 // StateMachine is what the log replicates. Its methods are called from one goroutine,
 // and it must synchronise any readers of its own.
@@ -60,6 +69,11 @@ type StateMachine interface {
 type Freeing interface {
 	// Freed reports whether the command deleted anything, and names the blobs that are no longer needed.
 	Freed() (blobs [][32]byte, freed bool)
+}
+
+// Deleting may be implemented by a StateMachine, so that a nearly full disk still takes the commands that make room.
+type Deleting interface {
+	Deletes(command []byte) bool
 }
 
 // Identity names a replica. It is stored with the data, and can never change.
@@ -115,8 +129,6 @@ type Status struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// MajorityLost is set while most voters have empty disks, so that saved entries may be gone.
 	MajorityLost bool `json:"majority_lost,omitempty"`
-	// Assured is set if it has listened for a later roster than its disk or KnownRoster has, and heard of none.
-	Assured bool `json:"-"`
 }
 
 // Message passes between replicas. It may be lost, delayed, reordered or repeated.

@@ -92,7 +92,7 @@ func (c *Core) propose(kind entryKind, body []byte, done func(any, error)) {
 	// Refusing here, before a write fails, keeps the leader in office and reads working.
 	err := c.cfg.Disk.Room(len(body))
 	c.noteRoom(err)
-	if err != nil {
+	if machine, ok := c.cfg.Machine.(Deleting); err != nil && (!ok || kind != commandEntry || !machine.Deletes(body)) {
 		done(nil, c.refusal(err))
 		return
 	}
@@ -255,6 +255,8 @@ func (c *Core) unavailable() error {
 	switch {
 	case c.removed(name):
 		return fault.Unavailablef("journal replica %s has been removed from the cluster", name)
+	case c.allLost():
+		return lost()
 	case c.majorityLost():
 		return ErrMajorityLost
 	case foreign >= 0:

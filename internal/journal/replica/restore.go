@@ -151,5 +151,5 @@ func extendLog(d disk.Disk, at position, commands [][]byte) error {
 }
 
 func badBackup(cause error) error {
-	return fault.BadInputf("this is not a whole, undamaged journal backup: %w", cause)
+	return fault.BadInputf("%w: %w", ErrNoBackup, cause)
 }

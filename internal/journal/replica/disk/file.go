@@ -28,10 +28,6 @@ const (
 	// A larger value gets a bucket of its own. bbolt keeps up to four values in a leaf
 	// however large they are, and would rewrite them all whenever one of them changes.
 	largeValue = 2 << 10
-	// reserve is the space that Room keeps free, so that elections go on when proposals are refused.
-	reserve = 1 << 20
-	// amplification covers a blob's second copy in the log, and the tree's own pages.
-	amplification = 3
 )
 
 var (
@@ -47,7 +43,7 @@ type File struct {
 	// OnDamage, unless nil, hears of damage that any reader finds. After that, other calls may never return.
 	OnDamage func(error)
 
-	path string
+	path string // no link, since Shrink renames a file to it
 	// replacing keeps readers off db while Shrink replaces it. The goroutine that writes need not take it.
 	replacing sync.RWMutex
 	db        *bbolt.DB
@@ -75,7 +71,7 @@ func Create(path string, fill func(Disk) error) error {
 
 // Open checks a whole file, and locks it for this process.
 func Open(path string) (*File, error) {
-	f := &File{path: path}
+	f := &File{path: atomicfile.Target(path)}
 	err := guard(func() (err error) {
 		if err := verify(path, &f.keys); err != nil {
 			return err
@@ -346,19 +342,4 @@ func beforeGap(cursor *bbolt.Cursor, wanted []byte) (key []byte) {
 		key, _ = cursor.Prev()
 	}
 	return key
-}
-
-// Room implements Disk.
-func (f *File) Room(size int) error { return Room(f.path, size) }
-
-// Room is Disk.Room for the file system that a path is on.
-func Room(path string, size int) error {
-	var space unix.Statfs_t
-	if err := unix.Statfs(path, &space); err != nil {
-		return err
-	}
-	if float64(space.Bavail)*float64(space.Bsize) < float64(reserve+amplification*size) {
-		return ErrFull
-	}
-	return nil
 }

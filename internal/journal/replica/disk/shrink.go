@@ -17,7 +17,7 @@ const copyBytes = 32 << 20
 // they are a quarter of the file, the records are copied into a new one that takes its place.
 func (f *File) Shrink() error {
 	info, err := os.Stat(f.path)
-	if err != nil || 4*int64(f.db.Stats().FreeAlloc) < info.Size() {
+	if err != nil || 4*int64(f.freeBytes()) < info.Size() {
 		return err
 	}
 	draft := f.path + ".shrunk"

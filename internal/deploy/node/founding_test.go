@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/journal/replica"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/transport/pki"
+)
+
+var founders = []string{"replica-1", "replica-2", "replica-3"}
+
+// unwritable returns a folder that not even root can write to.
+func unwritable(t *testing.T) string {
+	file := filepath.Join(t.TempDir(), "file")
+	must.Have(0, os.WriteFile(file, nil, 0o600))
+	return filepath.Join(file, "home")
+}
+
+// startEmpty runs a replica with a new disk, and with its own folder elsewhere.
+func (s *site) startEmpty(id *pki.Identity, home string, found bool) {
+	cfg := Config{Member: s.member(id.Name, pki.Replica), Name: id.Name, Log: quiet, Found: found}
+	cfg.Identity, cfg.Home = id, home
+	cfg.Dir, cfg.Listener = s.t.TempDir(), s.port(id.Name)
+	s.ids[id.Name] = id
+	s.run(id.Name, func(ctx context.Context) error { return Run(ctx, cfg) })
+}
+
+// awaitOutcome returns once the founders have begun a journal, or have found that they may not.
+func (s *site) awaitOutcome() (begun bool) {
+	viewer := Connect(s.member("viewer", pki.Viewer), nil)
+	defer viewer.Close()
+	for {
+		status := must.Have(viewer.Status(s.t.Context()))
+		if first := status.Nodes[0]; first.Up && (first.Condition == "" || first.Condition == service.MajorityLost) {
+			return first.Condition == ""
+		}
+		parallel.Sleep(s.t.Context(), replica.TickInterval)
+	}
+}
+
+func TestFoundersThatCanLeaveNoMarkBeginOnlyIfTold(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for two elections")
+	}
+	s := newEmptySite(t)
+	for _, found := range []bool{true, false} {
+		for _, name := range founders {
+			s.startEmpty(s.member(name, pki.Replica).Identity, unwritable(t), found)
+		}
+		if begun := s.awaitOutcome(); begun != found {
+			t.Errorf("with found %v, begun is %v", found, begun)
+		}
+		for _, name := range founders {
+			s.stops[name]()
+		}
+	}
+}
+
+func TestFoundersThatACoordinatorShutsOutDoNotBegin(t *testing.T) {
+	s := newEmptySite(t)
+	s.start("coordinator-1", pki.Coordinator)
+	for _, name := range founders {
+		id := s.member(name, pki.Replica).Identity
+		s.ids["coordinator-1"].Revoked.Add(id.KeyID())
+		s.startEmpty(id, t.TempDir(), true)
+	}
+	if s.awaitOutcome() {
+		t.Error("they have begun a second history")
+	}
+}
+
+func TestALoneReplicaBeginsOnce(t *testing.T) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	member := must.Have(must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1)).
+		Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
+	run := func(dir string, found bool) error {
+		return Run(stopped, Config{Member: member, Name: "replica-1", Dir: dir, Log: quiet, Found: found, Local: true})
+	}
+	data := t.TempDir()
+	must.Have(0, run(data, false))
+	for _, found := range []bool{false, true} {
+		if err := run(t.TempDir(), found); !errors.Is(err, replica.ErrLost) {
+			t.Errorf("without its data, and with found %v, it gives %v", found, err)
+		}
+	}
+	member.Home = unwritable(t)
+	if err := run(t.TempDir(), false); err == nil || !strings.Contains(fault.From(err).Fix, "--found") {
+		t.Errorf("without its data and its mark, it gives %v", err)
+	}
+	must.Have(0, errors.Join(run(data, false), run(t.TempDir(), true)))
+}
+
+func TestFoundersListenAtEveryStart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for two elections")
+	}
+	s := newEmptySite(t)
+	for range 2 {
+		began := time.Now()
+		for _, name := range founders {
+			s.start(name, pki.Replica)
+		}
+		// Ticks can only come late, so no load makes this shorter.
+		least := time.Duration(replica.ListenTicks-2) * replica.TickInterval
+		if !s.awaitOutcome() || time.Since(began) < least {
+			t.Errorf("they gave up, or elected a leader before they had listened for %v", least)
+		}
+		time.Sleep(rereadAfter) // By then each has noted all that it ever does.
+		for _, name := range founders {
+			s.stops[name]()
+		}
+	}
+}
