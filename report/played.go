@@ -103,6 +103,17 @@ func PlayEnded(at time.Time) string {
 		"is unknown (load-not-played). `rollcall rehearse --play-all` plays the rest.", display.Time(at))
 }
 
+// AtLeast words a count to which the rest of the phase could add, if that was not played.
+func (p Phase) AtLeast(count int64) string {
+	switch {
+	case p.PlayedUntil.IsZero():
+		return display.Count(count)
+	case count == 0:
+		return "not known"
+	}
+	return "at least " + display.Count(count)
+}
+
 // roughly words a time in its largest unit only.
 func roughly(seconds int64) string {
 	for _, unit := range []int64{24 * 3600, 3600, 60} {

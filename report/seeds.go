@@ -54,3 +54,34 @@ func (r Report) RunOf(seed uint64) string {
 	}
 	return r.Run
 }
+
+// WithFiguresOf returns the report with the phases of the run that has one of its other seeds.
+// All else is said of the run as a whole, and so is the same on every seed.
+func (r Report) WithFiguresOf(other Report) Report {
+	r.Seed, r.Users = other.Seed, other.Users
+	r.Phases, r.Forecast = other.Phases, other.Forecast
+	r.notePlay()
+	return r
+}
+
+// SeedPosition is that of the seed whose figures the report has, in each Ruling's Decisions.
+func (r Report) SeedPosition() int {
+	return max(slices.IndexFunc(r.Seeds, func(s Seed) bool { return s.Seed == r.Seed }), 0)
+}
+
+// DecidedElsewhere returns the rulings on the phases that are no go, but not by the report's own figures.
+func (r Report) DecidedElsewhere() []Ruling {
+	return slices.DeleteFunc(slices.Clone(r.AcrossSeeds), func(ruling Ruling) bool {
+		return ruling.Decision == Go || ruling.Margin == nil || ruling.Decisions[r.SeedPosition()] == ruling.Decision
+	})
+}
+
+// OtherDecidingSeeds returns the first of DecidedElsewhere for each seed.
+func (r Report) OtherDecidingSeeds() (rulings []Ruling) {
+	for _, ruling := range r.DecidedElsewhere() {
+		if !slices.ContainsFunc(rulings, func(earlier Ruling) bool { return earlier.Seed == ruling.Seed }) {
+			rulings = append(rulings, ruling)
+		}
+	}
+	return rulings
+}

@@ -100,8 +100,14 @@ func (a *app) diff(ctx context.Context, before, after *records.Run, query analys
 	default:
 		diff, err = analysis.Compare(ctx, before, after, query)
 	}
-	if err != nil || out.replacesView() {
+	if err != nil {
 		return err
+	}
+	if out.replacesView() {
+		if uncompared := diff.Uncompared(); len(uncompared) > 0 {
+			a.notef("The changes are not fully known for %s.", strings.Join(uncompared, ", "))
+		}
+		return nil
 	}
 	return a.print(diff, func(s *screen) {
 		drawDiff(s, diff, before.Seed != after.Seed)

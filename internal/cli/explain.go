@@ -65,6 +65,9 @@ func drawStory(s *screen, told *story.Story, all bool) {
 		if p.FirstFailure != nil {
 			failingFor = display.Duration(p.SecondsFailing)
 		}
+		if p.OpenAtEnd {
+			failingFor = "at least " + failingFor
+		}
 		step := p.Step
 		if p.Forecast {
 			step += " (forecast)"

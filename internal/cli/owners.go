@@ -77,11 +77,16 @@ func (a *app) owners(ctx context.Context, run *records.Run, options ownersOption
 	if err != nil {
 		return err
 	}
+	if !result.PlayedUntil.IsZero() {
+		a.notef("%s", report.PlayEnded(result.PlayedUntil))
+	}
 	if options.top > 0 {
 		result.Owners = display.First(result.Owners, options.top)
 	}
 	if options.letters != "" {
-		letters := analysis.Letters{Run: run.Run, Plan: run.Job.Plan(), Owners: result.Owners}
+		letters := analysis.Letters{
+			Run: run.Run, Plan: run.Job.Plan(), Owners: result.Owners, PlayedUntil: result.PlayedUntil,
+		}
 		write := func(dir string) error { return letters.Write(ctx, dir) }
 		if err := a.output.Folder(options.letters, write); err != nil {
 			return err

@@ -21,7 +21,8 @@ func (a *app) reportCommand() *cobra.Command {
 		Use:   "report RUN",
 		Short: "Show who fails in each phase, and why",
 		Long: `Show a run's decision, why, and how many fail in each phase. --phase shows one phase in full.
-On a cluster it also works while the run is being computed.`,
+On a cluster it also works while the run is being computed. Of several seeds, it shows the one that
+decides, but --json has the phases of the first.`,
 		Example: `  rollcall report first
   rollcall report first --phase switch
   rollcall report first --html first.html`,
@@ -73,6 +74,12 @@ func (a *app) showReport(
 	if err != nil {
 		return err
 	}
+	if !a.json {
+		whole, err = onDecidingSeed(ctx, svc, whole, step)
+		if err != nil {
+			return err
+		}
+	}
 	result := whole
 	if step != "" {
 		other := func(p report.Phase) bool { return p.Step != step }
@@ -85,6 +92,23 @@ func (a *app) showReport(
 	return a.print(result, func(s *screen) {
 		a.drawReport(run, reportView{screen: s, Report: result, whole: whole, detailed: step != ""})
 	})
+}
+
+// onDecidingSeed gives a report the figures of the seed that decides a step's phase, or else the run.
+func onDecidingSeed(ctx context.Context, svc service.Service, whole report.Report, step string) (report.Report, error) {
+	ruling := whole.Ruling()
+	if i := slices.IndexFunc(whole.AcrossSeeds, func(r report.Ruling) bool { return r.Step == step }); i >= 0 {
+		ruling = whole.AcrossSeeds[i]
+	}
+	if ruling.Seed == whole.Seed {
+		return whole, nil
+	}
+	other, err := svc.Report(ctx, whole.RunOf(ruling.Seed))
+	if err != nil || len(other.Phases) != len(whole.Phases) || len(other.Forecast) < len(whole.Forecast) {
+		return whole, err // The run has just moved on.
+	}
+	other.Forecast = other.Forecast[:len(whole.Forecast)] // A seed's run forecasts a rehearsal too.
+	return whole.WithFiguresOf(other), nil
 }
 
 func (a *app) drawReport(run journal.Run, v reportView) {
@@ -115,29 +139,27 @@ func afterReport(run journal.Run, v reportView) []suggestion {
 		result.Phases = slices.Concat(result.Phases, result.Forecast)
 		ruling = v.rulingOn(result.Phases[0])
 	}
-	if ruling.Decision != report.Go && ruling.Seed != result.Seed {
-		next = append(next, try("the worst seed", "report", result.RunOf(ruling.Seed), "--phase", ruling.Step))
-	}
 	if run.Complete() && needsRemedy && result.Phases[0].Limit != nil && !onlyThePastFails(run) {
 		next = append(next, try("what would make it a go", "remedy", run.Name, "--output", "options"))
 	}
 	worst, failing := result.Worst()
 	last := result.Phases[len(result.Phases)-1]
 	atRisk := last.AtRisk > 0 || last.Exposed != nil && last.Exposed.Resolvers > 0
-	if failing || atRisk || ruling.Decision == report.NoGo && ruling.Seed != result.Seed {
+	if failing || atRisk {
 		owners := try("whom to chase", "owners", run.Name)
 		if atRisk || slices.ContainsFunc(result.Phases, func(p report.Phase) bool { return p.FailingAtEnd > 0 }) {
 			owners.words = append(owners.words, "--lasting")
 		}
-		next = append(next, owners)
+		next = append(next, keepingSeed(run, result.Seed, []suggestion{owners})...)
 	}
 	if !failing || !v.detailed && worst.Decision != v.worstDecision() {
 		worst.Step = ruling.Step
 	}
-	if !v.detailed && (failing || !needsRemedy || ruling.Seed == result.Seed) {
+	if !v.detailed {
 		next = append(next, try("causes, groups and load", "report", run.Name, "--phase", worst.Step))
 	} else if failing && !ruling.Forecast {
-		next = append(next, try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails"))
+		export := try("as CSV", "verdicts", run.Name, "--phase", worst.Step, "--verdict", "fails")
+		next = append(next, keepingSeed(run, result.Seed, []suggestion{export})...)
 	}
 	if result.Seal != "" && len(run.Approvals) < run.ApprovalsNeeded {
 		approve := try("for a colleague", "approve", run.Name, run.Phases[run.Saved+1].Step, "--seal", result.Seal)

@@ -142,7 +142,7 @@ func (v reportView) onAllSeeds(phase report.Phase) tinted {
 	}
 	ruling := v.rulingOn(phase)
 	cell := decisionCell(ruling.Decision)
-	cell.text = ruling.Brief()
+	cell.text = ruling.BriefBeside(v.SeedPosition())
 	return cell
 }
 

@@ -118,7 +118,7 @@ func alarming(n int64, tint func(string) tinted) any {
 
 func (v reportView) failures(p report.Phase) {
 	var rows [][]any
-	lead := []any{p.Step, p.NewlyFailing, p.FailingAtEnd}
+	lead := []any{p.Step, p.NewlyFailing, p.AtLeast(p.FailingAtEnd)}
 	for _, cause := range p.CausesByUsers() {
 		rows = append(rows, append(lead, cause, p.Causes[cause], p.UsersByCause[cause],
 			display.Duration(p.Durations[cause].Seconds/p.Causes[cause]), p.MainGroup(cause)))
@@ -143,7 +143,8 @@ func (v reportView) risks(p report.Phase) {
 func (v reportView) details(p report.Phase) {
 	var rows [][]any
 	for _, g := range p.Groups {
-		rows = append(rows, []any{g.Name, g.Validates, g.Fails, g.FailingAtEnd, g.Unknown, g.AtRisk, g.UsersFailing})
+		rows = append(rows,
+			[]any{g.Name, g.Validates, g.Fails, p.AtLeast(g.FailingAtEnd), g.Unknown, g.AtRisk, g.UsersFailing})
 	}
 	v.heading("Groups")
 	v.table([]string{"group", ">validates", ">fails", ">at its end", ">unknown", ">at risk", ">users affected"}, rows)

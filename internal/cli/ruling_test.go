@@ -208,6 +208,9 @@ func TestEveryViewOfSeveralSeedsAgrees(t *testing.T) {
 				}
 				s.demand(where, words(page), append(c.says, document.Reason)...)
 			}
+			shown := fmt.Sprint("seed ", document.Ruling().Seed)
+			s.demand("the seed of the command", s.printed("r", "", false), "users, "+shown+" ")
+			s.demand("the seed of the page", words(s.page("run?run=r")), shown+", one of")
 			inCommand, inConsole := c.listed, c.listed
 			if c.listed == "" {
 				inCommand, inConsole = "incomplete", "computing"
@@ -225,7 +228,7 @@ func TestOnePhaseHasTheDecisionOfAllSeedsAndStaysAForecast(t *testing.T) {
 	s := newSeeded(t)
 	s.start(service.RehearseRequest{Run: "r", Seeds: []uint64{sound, early}, Actual: true}, 1)
 	s.demand("switch", s.printed("r", "switch", false),
-		"Forecast for switch: no-go", fmt.Sprintf("report r-seed-%d --phase switch", early), "!rollcall verdicts")
+		"Forecast for switch: no-go", fmt.Sprintf("users, seed %d ", early), "stale-anchor 1 100", "!rollcall verdicts")
 	s.demand("baseline", s.printed("r", "baseline", false), "Decision for baseline: go It is a go on 2 of 2 seeds")
 	if r := s.document("r", "switch"); len(r.Phases) != 0 || len(r.Forecast) != 1 {
 		t.Errorf("the document has %d phases, and %d in its forecast", len(r.Phases), len(r.Forecast))
@@ -260,6 +263,45 @@ func TestASeedsRunAgreesWithItsRun(t *testing.T) {
 	s.demand("the list", words(s.page("?all")), "!(forecast)")
 	if story := must.Have(s.Explain(ctx, twin, "small-1")); story.Phases[2].Forecast || !story.Phases[3].Forecast {
 		t.Errorf("its story has the phases %+v", story.Phases)
+	}
+}
+
+// The early seed decides the saved switch, and the late one the forecast.
+func TestEverySeedShowsAllThatTheReportSaysOfTheRun(t *testing.T) {
+	sound, early, late := seedsByFate(t)
+	s, ctx := newSeeded(t), t.Context()
+	s.start(service.RehearseRequest{Run: "r", Seeds: []uint64{sound, early, late}, Actual: true, Approvals: 1}, 2)
+	day := func(n int) time.Time { return time.Date(2027, 4, 1+n, 0, 0, 0, 0, time.UTC) }
+	for i, step := range []string{"publish", "switch"} {
+		must.Have(s.Step(ctx, service.StepRequest{Run: "r", Step: step, Note: "done", PerformedAt: day(10 + 50*i)}))
+	}
+	must.Have(s.Amend(ctx, service.AmendRequest{
+		Run: "r", Plan: servicetest.Text(strings.Replace(seededPlan, "1%", "2%", 1)),
+	}))
+	run := s.Compute(t, "r")
+	for _, other := range run.Seeds {
+		s.Compute(t, other.Run)
+	}
+	must.Have(s.SaveWatch(ctx, service.WatchRequest{Run: "r", Of: run.Position(), Looks: report.Watch{
+		{At: day(60), Sources: 9, Departures: []report.Departure{{Kind: "jump", Message: "tenfold"}}},
+	}}))
+	whole := s.document("r", "")
+	if len(whole.Objections) == 0 || len(whole.Caveats()) == 0 || len(whole.Amendments) == 0 {
+		t.Fatalf("the report lacks something to show: %+v", whole)
+	}
+	said := slices.Concat([]string(whole.Objections), whole.Caveats(), whole.Amendments[0].Changes)
+	for _, seed := range []string{"", fmt.Sprint(sound), fmt.Sprint(early), fmt.Sprint(late)} {
+		for _, page := range []string{"run", "record", "brief"} {
+			s.demand(page+" on seed "+seed, words(s.page(page+"?run=r&seed="+seed)), said...)
+		}
+	}
+
+	elsewhere := fmt.Sprintf("Seed %d makes switch a no-go", early)
+	onSound := fmt.Sprint("run=r&seed=", sound)
+	s.demand("the owners", words(s.page("owners?"+onSound)), elsewhere+" The most harm is done by")
+	for _, page := range []string{"resolver?id=small-1&", "search?q=small-1&"} {
+		s.demand("the story", words(s.page(page+onSound)),
+			elsewhere+" It fails of stale-anchor", fmt.Sprintf("On seed %d: It validates", sound))
 	}
 }
 

@@ -18,15 +18,25 @@ func seedFlag(cmd *cobra.Command, seed *string, usual string) {
 
 // noteSeed says on which of a run's several seeds its resolvers are shown.
 func (a *app) noteSeed(ctx context.Context, svc service.Service, run journal.Run, shown uint64) error {
-	deciding, err := records.DecidingSeed(ctx, svc, run)
-	switch {
-	case err != nil || len(run.Seeds) == 0:
-	case shown == deciding:
+	if len(run.Seeds) == 0 {
+		return nil
+	}
+	whole, err := svc.Report(ctx, run.Name)
+	if err != nil {
+		return err
+	}
+	deciding := whole.Ruling().Seed
+	if whole.Seed = shown; shown == deciding {
 		a.notef("Run %s is shown on seed %d, the worst of its %d.", run.Name, shown, len(run.Seeds)+1)
-	default:
+	} else {
 		a.notef("Run %s is shown on seed %d. For its worst, add --seed %d.", run.Name, shown, deciding)
 	}
-	return err
+	for _, other := range whole.OtherDecidingSeeds() {
+		if other.Seed != deciding {
+			a.notef("Its phase %s is %s on seed %d. See --seed %[3]d.", other.Step, other.Decision, other.Seed)
+		}
+	}
+	return nil
 }
 
 // keepingSeed has some commands about a run go on with the seed that is shown.

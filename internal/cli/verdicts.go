@@ -18,7 +18,7 @@ func (a *app) verdictsCommand() *cobra.Command {
 	var filter export.Filter
 	var out tableOutput
 	var chosen string
-	// By default the records are those behind the counts and digests of `report`.
+	// By default the records are those behind the counts and digests of `report --json`.
 	seed := func(run journal.Run) string { return cmp.Or(chosen, strconv.FormatUint(run.Seed, 10)) }
 	cmd := &cobra.Command{
 		Use:   "verdicts RUN",

@@ -33,6 +33,7 @@ func TestOwnersAreRankedAsByTheCommandAndFoundByAnySpelling(t *testing.T) {
 	cluster := servicetest.New()
 	register(t, cluster, service.RehearseRequest{Run: "first", Through: "publish"}, limited, `groups:
   - {name: big, count: 1, owner: "Cafe\u0301", users: 400000, updates: manual}
+  - {name: "two  spaces", count: 1, users: 7}
   - {name: small, count: 1, owner: Kiosk, users: 3, clock_offset: 40d}`)
 	finish(t, cluster, "first")
 	address := serve(t, cluster)
@@ -40,6 +41,7 @@ func TestOwnersAreRankedAsByTheCommandAndFoundByAnySpelling(t *testing.T) {
 	for _, text := range []string{"Caf\u00e9", "cafe\u0301", "big-1."} {
 		demand(t, text, get(t, address+"search?run=first&q="+url.QueryEscape(text)), "400,000")
 	}
+	demand(t, "an id as it is shown", get(t, address+"search?run=first&q=two+spaces-1"), "two  spaces-1</a>")
 }
 
 func TestEachPhaseLeadsToASeedThatDecidedIt(t *testing.T) {

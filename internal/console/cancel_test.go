@@ -41,3 +41,20 @@ func TestASearchIsCancelledBetweenItsRehearsals(t *testing.T) {
 	}
 	demand(t, "the page", page.body, "was cancelled")
 }
+
+func TestAComputingRehearsalIsStoppedButNoRealRollover(t *testing.T) {
+	cluster := servicetest.New()
+	address := serve(t, cluster)
+	for name, actual := range map[string]bool{"trial": false, "real": true} {
+		register(t, cluster, service.RehearseRequest{Run: name, Actual: actual}, limited, servicetest.Population)
+		offered := strings.Contains(get(t, address+"run?run="+name), `id="stop"`)
+		submit(t, address+"stop", "of=another&run="+name, "")
+		if !must.Have(cluster.Run(t.Context(), name)).Computing() {
+			t.Errorf("an old form has stopped %s", name)
+		}
+		submit(t, address+"stop", "run="+name, "")
+		if stopped := !must.Have(cluster.Run(t.Context(), name)).Computing(); offered == actual || stopped == actual {
+			t.Errorf("%s has the button: %v, and has stopped: %v", name, offered, stopped)
+		}
+	}
+}

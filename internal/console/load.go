@@ -46,6 +46,14 @@ func (v *view) PlayedUntil() time.Time {
 	return time.Time{}
 }
 
+// Unplayed is the warning that a page about the run carries if the play ended early. It is otherwise empty.
+func (v *view) Unplayed() string {
+	if until := v.PlayedUntil(); !until.IsZero() {
+		return report.PlayEnded(until)
+	}
+	return ""
+}
+
 func (v *view) siteLoads() []siteLoad {
 	var sites []siteLoad
 	for _, s := range v.Computed() {

@@ -6,7 +6,9 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strings"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/journal"
@@ -38,11 +40,33 @@ func (p *pages) owners(ctx context.Context, v *view, query request) (page, error
 	if err != nil {
 		return page{}, err
 	}
-	ranking, err := p.rankings.Get(rankingKey{v.Shown.Head, v.Shown.Saved, asked}, func() (*analysis.Owners, error) {
-		p.svc.fetchAhead(ctx, v.Shown, asked.Phase, nil)
-		return rankOwners(ctx, p.svc, v.Shown, asked)
+	rank := func(run journal.Run) (*analysis.Owners, error) {
+		return p.rankings.Get(rankingKey{run.Head, run.Saved, asked}, func() (*analysis.Owners, error) {
+			p.svc.fetchAhead(ctx, run, asked.Phase, nil)
+			return rankOwners(ctx, p.svc, run, asked)
+		})
+	}
+	ranking, err := rank(v.Shown)
+	if err != nil {
+		return page{}, err
+	}
+	asides, err := v.asides(ctx, p.svc, query.Values, func(run journal.Run) (string, error) {
+		other, err := rank(run)
+		return firstOwners(other), err
 	})
-	return page{Name: "owners", Body: v.owners(ranking, asked, place)}, err
+	return page{Name: "owners", Body: v.owners(ranking, asked, place), Asides: asides}, err
+}
+
+// firstOwners names those who do the most harm.
+func firstOwners(ranking *analysis.Owners) string {
+	if ranking == nil || ranking.Count == 0 {
+		return "It has no owner to list."
+	}
+	var names []string
+	for _, owner := range display.First(ranking.Owners, storiesInRecord) {
+		names = append(names, cmp.Or(owner.Name, "(no owner)"))
+	}
+	return "The most harm is done by: " + strings.Join(names, ", ") + "."
 }
 
 // rankOwners returns nil while no report is complete.

@@ -68,6 +68,7 @@ func (p *pages) routes() http.Handler {
 	for kind := range studyKinds {
 		form(kind, p.aboutRun(p.study(kind)), p.actOnStudy(kind))
 	}
+	form("stop", p.aboutRun(p.overview), p.stopRun)
 	form("what-if", p.aboutRun(p.whatIf), p.rehearseDraft)
 	form("new-sweep", p.aboutRun(p.newSweep), p.startSweep)
 	form("sweep", p.withQuorum(p.sweep), p.stopSearch)
@@ -240,6 +241,9 @@ func (p *pages) overview(ctx context.Context, v *view, query request) (page, err
 			v.Origin = name
 		}
 	}
+	if query.refusal != nil {
+		return page{}, query.refusal
+	}
 	v, err := v.focused(query.Get("phase"))
 	return page{Name: "overview", Body: v}, err
 }
@@ -248,10 +252,20 @@ func (p *pages) resolver(ctx context.Context, v *view, query request) (page, err
 	ctx, cancel := context.WithTimeout(ctx, storyPatience*p.Patience)
 	defer cancel()
 	told, err := p.svc.Explain(ctx, v.Shown.Name, query.Get("id"))
+	var asides []aside
+	if err == nil {
+		asides, err = v.asides(ctx, p.svc, query.Values, func(run journal.Run) (string, error) {
+			other, err := p.svc.Explain(ctx, run.Name, query.Get("id"))
+			if err != nil {
+				return "", err
+			}
+			return other.Summary, nil
+		})
+	}
 	if err != nil && ctx.Err() != nil {
 		err = fault.Unavailablef("the resolver's story did not arrive within %v: %w", storyPatience*p.Patience, err)
 	}
-	return page{Name: "resolver", Body: storyView{v, told}}, err
+	return page{Name: "resolver", Body: storyView{v, told}, Asides: asides}, err
 }
 
 // search goes straight to the story if the text is a resolver's id.
@@ -264,7 +278,7 @@ func (p *pages) search(ctx context.Context, v *view, query request) (page, error
 	if _, isID, err := opened.Job.Roster().Find(text); err != nil {
 		return page{}, err
 	} else if isID {
-		return p.resolver(ctx, v, request{Values: url.Values{"id": {text}}})
+		return p.resolver(ctx, v, request{Values: url.Values{"run": {v.Run.Name}, "q": {text}, "id": {text}}})
 	}
 	place, err := readPager(query.Values)
 	if err != nil {

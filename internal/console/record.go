@@ -2,7 +2,6 @@ package console
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"time"
 
@@ -26,7 +25,7 @@ type record struct {
 	studies
 	// CloseUp is the view of the step that decides or else does most harm, or nil if nobody fails.
 	CloseUp *view
-	// Owners has a ranking for the seed in view, and for each other seed that made a no-go of the Headlines.
+	// Owners has a ranking for the seed in view, and for each other seed that decides a phase.
 	Owners  []ownersView
 	Stories []storyView
 	// Signals is nil unless some were given.
@@ -101,13 +100,11 @@ func (v *view) closeUp() (*view, error) {
 
 func (r *record) addOwners(ctx context.Context, svc service.Service) error {
 	err := r.addRanking(ctx, svc, r.view)
-	for _, h := range r.Headlines() {
-		ranked := slices.ContainsFunc(r.Owners, func(o ownersView) bool { return o.Shown.Seed == h.Seed })
-		if err != nil || ranked || h.Step == "" {
-			continue
-		}
+	for _, ruling := range r.Report.OtherDecidingSeeds() {
 		var other *view
-		other, err = load(ctx, svc, r.Run, strconv.FormatUint(h.Seed, 10))
+		if err == nil {
+			other, err = load(ctx, svc, r.Run, strconv.FormatUint(ruling.Seed, 10))
+		}
 		if err == nil {
 			err = r.addRanking(ctx, svc, other)
 		}

@@ -45,8 +45,9 @@ var (
 type page struct {
 	Name, Title string
 	// View is of the run that the page is about, if any. The page is drawn again when that run changes.
-	View  *view
-	Seeds []seedLink
+	View   *view
+	Seeds  []seedLink
+	Asides []aside
 	// Query is the text in the search box.
 	Query string
 	// Refresh has the page drawn again every few seconds. Still has it left alone, for the sake of its form.

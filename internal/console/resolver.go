@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/sim/story"
 	"halvard.example/rollcall/internal/study/analysis"
@@ -17,6 +18,9 @@ func (v *view) Coverage() string {
 	text := "This covers the whole plan"
 	if reported < len(v.Steps) {
 		text = "This covers the plan only to the end of " + v.Steps[reported-1].Step
+	}
+	if until := v.PlayedUntil(); !until.IsZero() {
+		text = "This covers the plan as far as it was played, which is until " + display.Time(until)
 	}
 	if first := v.ForecastFrom(); first != nil {
 		text += ", and is a forecast from " + first.Step + " on"

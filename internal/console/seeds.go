@@ -1,21 +1,22 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"html/template"
 	"maps"
 	"net/url"
-	"slices"
 	"strconv"
 
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
 )
 
 // showSeed gives the view the figures of one of the run's seeds, or by default of the one that its decision quotes.
-// The decisions stay those of all seeds together.
+// The rest of its report stays that of the whole run.
 func (v *view) showSeed(ctx context.Context, svc service.Service, chosen string) error {
 	v.Shown, v.ChosenSeed = v.Run, chosen
 	if chosen == "" {
@@ -25,12 +26,43 @@ func (v *view) showSeed(ctx context.Context, svc service.Service, chosen string)
 	if err != nil || twin.Name == v.Run.Name {
 		return err
 	}
-	whole := v.Report
-	v.Shown = twin.Following(v.Run)
-	v.Report, err = svc.Report(ctx, twin.Name)
-	v.Report.Run, v.Report.Basis = whole.Run, whole.Basis
-	v.Report.Seeds, v.Report.AcrossSeeds = whole.Seeds, whole.AcrossSeeds
+	figures, err := svc.Report(ctx, twin.Name)
+	v.Shown, v.Report = twin.Following(v.Run), v.Report.WithFiguresOf(figures)
+	v.Report.Outlook = cmp.Or(v.Report.Outlook, figures.Outlook)
 	return err
+}
+
+// An aside is what a page about resolvers would say on another seed, which decides a phase.
+type aside struct {
+	report.Ruling
+	Text, Address string
+}
+
+// asides has the page with some query say what it would on each such seed.
+func (v *view) asides(
+	ctx context.Context, svc service.Service, query url.Values, say func(journal.Run) (string, error),
+) (asides []aside, _ error) {
+	for _, ruling := range v.Report.OtherDecidingSeeds() {
+		other, err := records.Choose(ctx, svc, v.Run, strconv.FormatUint(ruling.Seed, 10))
+		if err != nil {
+			return nil, err
+		}
+		text, err := say(other.Run)
+		if err != nil {
+			return nil, err
+		}
+		asides = append(asides, aside{ruling, text, onSeed(query, ruling.Seed)})
+	}
+	return asides, nil
+}
+
+// onSeed returns the address of the page with some query on another seed.
+func onSeed(query url.Values, seed uint64) string {
+	other := url.Values{}
+	maps.Copy(other, query)
+	other.Del("page")
+	other.Set("seed", strconv.FormatUint(seed, 10))
+	return "?" + other.Encode()
 }
 
 // Ref is the query with which a link to another page keeps the run and the seed.
@@ -46,9 +78,8 @@ func (v *view) RefOn(seed uint64) template.URL {
 
 // RefIn is Ref for a phase. One that is no go opens on a seed that made it so.
 func (v *view) RefIn(phase string) template.URL {
-	for _, ruling := range v.Report.AcrossSeeds {
-		if ruling.Step == phase && ruling.Decision != report.Go && ruling.Margin != nil &&
-			ruling.Decisions[v.seedPosition()] != ruling.Decision {
+	for _, ruling := range v.Report.DecidedElsewhere() {
+		if ruling.Step == phase {
 			return v.RefOn(ruling.Seed)
 		}
 	}
@@ -74,13 +105,9 @@ type seedLink struct {
 // SeedLinks takes the page's query. There are none for a run with one seed.
 func (v *view) SeedLinks(query url.Values) (links []seedLink) {
 	ruling := v.Report.Ruling()
-	other := url.Values{}
-	maps.Copy(other, query)
-	other.Del("page")
 	for _, s := range v.Report.Seeds {
-		other.Set("seed", strconv.FormatUint(s.Seed, 10))
 		link := seedLink{
-			Seed: s.Seed, Standing: decisionBadge(s.Decision), Address: "?" + other.Encode(),
+			Seed: s.Seed, Standing: decisionBadge(s.Decision), Address: onSeed(query, s.Seed),
 			Shown: s.Seed == v.Shown.Seed, IsDeciding: s.Seed == ruling.Seed && !ruling.Open && v.Plan.Limits != nil,
 		}
 		if s.Open {
@@ -90,9 +117,6 @@ func (v *view) SeedLinks(query url.Values) (links []seedLink) {
 	}
 	return links
 }
-
-// seedPosition is that of the seed in view among the run's.
-func (v *view) seedPosition() int { return slices.Index(v.Run.AllSeeds(), v.Shown.Seed) }
 
 // OtherSeed warns that the figures in view are not those behind the decision. It is empty if they are.
 func (v *view) OtherSeed() string {

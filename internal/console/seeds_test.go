@@ -65,7 +65,10 @@ func everyPageShowsTheDecidingSeed(t *testing.T, b tab, cluster service.Service)
 		b.click(".seeds a")
 		forbid(t, "the story on the first seed", b.text(), "It starts failing")
 		b.click(`.tabs a[href^="owners"]`)
-		forbid(t, "the owners on the first seed", b.text(), "Big Telecom")
+		forbid(t, "the owners on the first seed", b.textOf("#owners"), "Big Telecom")
+		if shop == "" { // Otherwise this seed shows a no-go too.
+			demand(t, "the owners of the deciding seed", b.textOf(".aside"), "makes switch a no-go", "Big Telecom")
+		}
 		b.follow(chromedp.SendKeys(chromedp.CSS("input[type=search]"), "big\r"))
 		forbid(t, "a search on the first seed", b.text(), "broken")
 		b.click(`.tabs a[href^="run"]`)

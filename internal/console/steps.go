@@ -37,7 +37,7 @@ func (v *view) steps() []step {
 		s.Standing = phaseStanding(v.Shown, v.Plan, i)
 		if i < len(v.Report.AcrossSeeds) && v.Shown.Phases[i].Latest() != nil && v.Plan.Limits != nil {
 			ruling := v.Report.AcrossSeeds[i]
-			s.Standing = badge{decisionBadge(ruling.Decision).Class, ruling.BriefBeside(v.seedPosition())}
+			s.Standing = badge{decisionBadge(ruling.Decision).Class, ruling.BriefBeside(v.Report.SeedPosition())}
 		}
 		if s.Saved {
 			s.Phase = v.Report.Phases[i]

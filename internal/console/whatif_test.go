@@ -156,6 +156,7 @@ func mistakeStandsAtItsField(t *testing.T, b tab, svc service.Service) {
 		"nothing was started", "40%<u>long")
 	b.retype("#dnskey_ttl", "1h")
 	b.await("#dnskey_ttl-note", "was 2d")
+	forbid(t, "the corrected form", b.text(), "nothing was started")
 	b.fits("the draft")
 	b.click("#rehearse")
 	b.await("#decision.good", "Go")
@@ -178,7 +179,11 @@ func remedyIsFoundAndTaken(t *testing.T, b tab, svc service.Service) {
 
 func sweepIsStartedAndDeleted(t *testing.T, b tab, svc service.Service) {
 	b.openRun(svc, service.RehearseRequest{}, "new-sweep")
+	b.retype("#dates", "soon")
+	b.click("#start")
+	demand(t, "the mistake", b.text(), "nothing was started", "soon")
 	b.retype("#dates", "+0d..+20d/20d")
+	forbid(t, "the corrected form", b.text(), "nothing was started", "soon")
 	b.retype("#seeds", "1..2")
 	b.fits("the sweep's form")
 	b.click("#start")

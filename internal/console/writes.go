@@ -9,6 +9,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 )
 
 // A write does what a form asks, and returns the address to go on to.
@@ -67,4 +68,17 @@ func (p *pages) unusedName(ctx context.Context, stem string) (string, error) {
 			return name, err
 		}
 	}
+}
+
+// stopRun cancels the computation of the run that a form showed.
+func (p *pages) stopRun(ctx context.Context, form url.Values) (string, error) {
+	run, _, err := p.asShown(ctx, form)
+	switch {
+	case err != nil:
+	case !isWritable(run):
+		err = fault.Refusedf("the console stops only rehearsals, and not %s (%s)", run.Name, run.Kind())
+	case run.Computing():
+		_, err = p.svc.Cancel(ctx, service.RunRequest{Run: run.Name})
+	}
+	return link("run", "run", run.Name), err
 }

@@ -36,7 +36,8 @@ func TestNoWriteIsTakenFromAnotherOriginOrByALink(t *testing.T) {
 	rehearse(t, cluster, "first", limited, servicetest.Population)
 	address, version := serve(t, cluster), must.Have(cluster.Version(t.Context()))
 	for page, form := range map[string]string{
-		"what-if": "run=first&name=new", "delete": "name=first", "remedy": "run=first", "new-sweep": "run=first",
+		"what-if": "run=first&name=new", "stop": "run=first",
+		"delete": "name=first", "remedy": "run=first", "new-sweep": "run=first",
 	} {
 		for _, header := range []string{
 			"Sec-Fetch-Site: cross-site", "Sec-Fetch-Site: same-site", "Origin: http://localhost:1", "Origin: null",

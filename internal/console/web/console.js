@@ -248,6 +248,18 @@ function editDraft(event) {
   else void preview(form);
 }
 
+/**
+ * Takes away what was said against a field, and against its form, once that field is changed.
+ * @param {Event} event
+ */
+function dropRefusal({ target }) {
+  if (!(target instanceof Element) || !target.closest("main form")) return;
+  target.closest(".field")?.querySelector(".mistake")?.remove();
+  if (target.ariaInvalid) target.ariaInvalid = "false";
+  if (!document.querySelector("[aria-invalid=true]")) document.getElementById("refusal")?.remove();
+}
+
+document.addEventListener("input", dropRefusal);
 document.addEventListener("input", editDraft);
 document.addEventListener("pointerdown", editDraft);
 document.addEventListener("pointermove", showDetails);

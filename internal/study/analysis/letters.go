@@ -13,6 +13,7 @@ import (
 	"strings"
 	"text/tabwriter"
 	"text/template"
+	"time"
 
 	"halvard.example/rollcall/dnskey"
 	"halvard.example/rollcall/internal/base/display"
@@ -35,6 +36,8 @@ type Letters struct {
 	Run    journal.Run
 	Plan   *plan.Plan
 	Owners []*Owner
+	// PlayedUntil is that of their ranking.
+	PlayedUntil time.Time
 	// Asks has, by owner, a sentence for each thing to do. They take the place of each cause's usual remedy.
 	Asks map[string][]string
 }
@@ -96,7 +99,7 @@ func (l *Letters) Write(ctx context.Context, dir string) error {
 		columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		err := letter.Execute(columns, map[string]any{
 			"Run": l.Run, "Plan": l.Plan, "Keys": keys, "Stolen": stolen, "Asks": l.Asks[owner.Name],
-			"Owner": owner, "Own": owner.Resolvers - owner.Behind.Resolvers,
+			"Until": l.PlayedUntil, "Owner": owner, "Own": owner.Resolvers - owner.Behind.Resolvers,
 		})
 		err = errors.Join(err, columns.Flush())
 		if err != nil {

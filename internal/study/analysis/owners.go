@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"strings"
+	"time"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
@@ -40,6 +41,8 @@ type Owners struct {
 	// Phases names the phases that were looked at, and Forecast those of them that a real rollover has yet to reach.
 	Phases   []string `json:"phases"`
 	Forecast []string `json:"forecast,omitempty"`
+	// PlayedUntil is present if the play of overload ended before those phases did. The harm may then be greater.
+	PlayedUntil time.Time `json:"played_until,omitzero"`
 	// Count is the number of owners with a resolver in trouble.
 	Count int `json:"owner_count"`
 	// Tally sums them all.

@@ -74,7 +74,12 @@ func rank(ctx context.Context, run *records.Run, query OwnersQuery) (*Owners, er
 	if err := r.eachPatient(ctx, findCaches, (*rankingLane).countBehind); err != nil {
 		return nil, err
 	}
-	return r.result(), nil
+	result := r.result()
+	numbers, err := run.SelectWithForecast(query.Phase)
+	if err == nil {
+		result.PlayedUntil, err = run.PlayedUntil(ctx, numbers)
+	}
+	return result, err
 }
 
 // eachPatient gives those that find appends for each shard to their lanes.

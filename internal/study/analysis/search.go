@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -49,8 +50,14 @@ func (q SearchQuery) closeness(shard *population.Shard, i int, groups []string) 
 	return -1
 }
 
-// fold gives one spelling to texts that differ only in letter case, or in how accents are encoded.
-func fold(text string) string { return strings.ToLower(norm.NFC.String(text)) }
+// fold gives one spelling to texts that differ only in letter case, in how accents are encoded, or in their spacing,
+// which a page does not show.
+func fold(text string) string {
+	if strings.ContainsFunc(text, unicode.IsSpace) {
+		text = strings.Join(strings.Fields(text), " ")
+	}
+	return strings.ToLower(norm.NFC.String(text))
+}
 
 // hasID also finds a host name by its form with the final dot, and an IPv6 address by any spelling.
 func hasID(id, text string) bool {

@@ -148,15 +148,7 @@ func (s *Selection) Write(ctx context.Context, table Writer[Verdict]) error {
 
 // PlayedUntil returns when the play of overload ended, if that is before the end of a selected phase.
 func (s *Selection) PlayedUntil(ctx context.Context) (time.Time, error) {
-	for _, number := range s.phases {
-		if !s.run.Sealed(number) {
-			continue
-		}
-		if p, err := s.run.Report(ctx, number); err != nil || !p.PlayedUntil.IsZero() {
-			return p.PlayedUntil, err
-		}
-	}
-	return time.Time{}, nil
+	return s.run.PlayedUntil(ctx, s.phases)
 }
 
 // phasesWithMatches leaves out those whose reports show that no record can pass the filter.

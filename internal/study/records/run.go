@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -221,6 +222,17 @@ func (r *Run) Span(number int) (first, end int) { return r.Job.Roster().Extent(n
 // SameAs reports whether a shard has the very same records in a phase of another run of the same population.
 func (p *Phase) SameAs(other *Phase, number int) bool {
 	return p.run.Population == other.run.Population && bytes.Equal(p.blocks[number], other.blocks[number])
+}
+
+// PlayedUntil returns when the play of overload ended, if that is before the end of one of some phases.
+func (r *Run) PlayedUntil(ctx context.Context, numbers []int) (time.Time, error) {
+	for _, number := range slices.Backward(numbers) { // Every later phase has the same.
+		if sealed := r.Phases[number].Latest(); sealed != nil {
+			p, err := r.ReportOf(ctx, sealed)
+			return p.PlayedUntil, err
+		}
+	}
+	return time.Time{}, nil
 }
 
 // Report returns a phase's sealed report.
