@@ -130,9 +130,13 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 
 // sortOutByLoad returns the assumptions that may harm other groups by their load on the root, and lists the rest as
 // minor. It varies them all together, and halves any set that does more than its own moves explain.
+// Loads can cancel out in a set, so a go that has a capacity to keep within calls none minor.
 func (s *study) sortOutByLoad(
 	ctx context.Context, all []sweep.Assumption, moves map[string]int64,
 ) (loud []sweep.Assumption, _ error) {
+	if s.Decision == report.Go && s.hasCapacity() {
+		return all, nil
+	}
 	const mostSets = 16
 	for sets, tried := [][]sweep.Assumption{all}, 0; len(sets) > 0; tried++ {
 		set := sets[0]
@@ -158,8 +162,10 @@ func (s *study) sortOutByLoad(
 	return loud, nil
 }
 
+func (s *study) hasCapacity() bool { return sweep.Unlimited(s.plan).Hash() != s.plan.Hash() }
+
 func (s *study) isQuiet(ctx context.Context, set []sweep.Assumption, moves map[string]int64) (_ bool, err error) {
-	if sweep.Unlimited(s.plan).Hash() == s.plan.Hash() {
+	if !s.hasCapacity() {
 		return true, nil
 	}
 	for _, factor := range s.factors() {
@@ -176,8 +182,7 @@ func (s *study) isQuiet(ctx context.Context, set []sweep.Assumption, moves map[s
 			return false, err
 		}
 		change := read(r).WorstUsers - s.WorstUsers
-		endsGo := s.Decision == report.Go && r.Decision != report.Go
-		if (sweep.Strained(r) || sweep.Strained(s.base)) && (endsGo || max(change, -change) > explained) {
+		if (sweep.Strained(r) || sweep.Strained(s.base)) && max(change, -change) > explained {
 			return false, nil
 		}
 	}

@@ -210,6 +210,25 @@ func TestAShareThatHarmsByItsLoadIsNotMinor(t *testing.T) {
 	}
 }
 
+// Varied together, one fleet restarts as much more as the other restarts less.
+func TestNoGoHidesTwoLoadsThatCancelOut(t *testing.T) {
+	const wave, never = "{share: 50%, value: {at: {uniform: [70d, 70d1m]}}}", "{share: 50%, value: {at: 200d}}"
+	scratch, run := start(t, servicetest.Plan+
+		"limits: {users_failing: 0.5%}\nsites: [{name: only, udp_per_second: 56}]", `groups:
+  - {name: a, count: 3000, restarts: {mix: [`+wave+", "+never+`]}}
+  - {name: b, count: 3000, restarts: {mix: [`+never+", "+wave+`]}}`)
+	s := must.Have(newStudy(t.Context(), scratch, run, Query{Factor: 100}))
+	_, all, _ := s.assumptions()
+	shares := slices.DeleteFunc(all, func(a sweep.Assumption) bool { return !strings.HasSuffix(a.Path, "share") })
+	alone := must.Have(s.rehearseWith(t.Context(), shares[0], shares[0].Scaled(0.01), s.play))
+	if len(shares) != 2 || s.Decision != report.Go || alone.Decision == report.Go {
+		t.Fatalf("of %d shares: %s And with the first alone: %s", len(shares), s.base.Reason, alone.Reason)
+	}
+	if loud := must.Have(s.sortOutByLoad(t.Context(), shares, nil)); len(loud) != 2 {
+		t.Errorf("%v are loud, and %v minor", loud, s.Minor)
+	}
+}
+
 func TestAPromiseThatHangsOnOneDrawTurnsOnEverySeed(t *testing.T) {
 	svc, scratch := servicetest.Eager{Cluster: servicetest.New()}, sweep.NewScratch("test")
 	scratch.Service = svc
