@@ -1,9 +1,11 @@
 package importer_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,18 +16,16 @@ import (
 	"halvard.example/rollcall/internal/importer/traffic"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/plan"
 )
 
-// bankAfter returns the verdicts of a healthy registered resolver after some imports.
-func bankAfter(t *testing.T, imports ...*importer.Inventory) string {
-	p, pop := trafficPlan(""), must.Have(population.Parse("known.csv", []byte("id,software\n"+bankAddress+",unbound\n")))
-	for _, inventory := range imports {
-		roster := must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, must.Have(keyset.Build(p)), 1))
-		updated, _, err := roster.Revise(t.Context(), updateBy(population.Source{Name: "u.csv", Data: inventory.CSV()}))
-		maps.Copy(must.Have(updated, err).Chunks, pop.Chunks)
-		pop = updated
-	}
-	return verdictsOf(t, p, pop)[bankAddress]
+// verdictsAfter returns those of some registered rows after an update.
+func verdictsAfter(t *testing.T, p *plan.Plan, registered string, update *importer.Inventory) map[string]string {
+	pop := must.Have(population.Parse("known.csv", []byte(registered)))
+	roster := must.Have(population.Bind(pop.Manifest, pop.AllChunks(), p, must.Have(keyset.Build(p)), 1))
+	updated, _, err := roster.Revise(t.Context(), updateBy(population.Source{Name: "update.csv", Data: update.CSV()}))
+	maps.Copy(must.Have(updated, err).Chunks, pop.Chunks)
+	return verdictsOf(t, p, updated)
 }
 
 // withStatistics is a pcapng file that ends with a block of some options, each a code and a count.
@@ -64,7 +64,8 @@ func TestNoGapInTheCapturesLetsATruncatedResolverValidate(t *testing.T) {
 	} {
 		for _, set := range []given{nil, {"tcp": "true"}} {
 			inventory := importTraffic(t, 0, set, c.files...)
-			if got := bankAfter(t, inventory); got != c.want {
+			got := verdictsAfter(t, trafficPlan(""), "id,software\n"+bankAddress+",unbound", inventory)[bankAddress]
+			if got != c.want {
 				t.Errorf("%s, with %v: got %s from\n%s", name, set, got, inventory.CSV())
 			}
 			if said := strings.Join(inventory.Notes, " "); strings.Contains(said, "dropped at least 8") !=
@@ -79,4 +80,26 @@ func TestARowListsWhatTheUserStated(t *testing.T) {
 	file := atSite(t, "north", append(fallsBack(0, bankAddress), asks(1, shopAddress, "."))...)
 	checkColumns(t, importTraffic(t, 0, given{"tcp": "true", "edns": "512", "owner": "us", "group": "all"}, file), "stated",
 		bankAddress+",group", shopAddress+",group tcp")
+}
+
+// Registering a host as healthy must not take away any doubt or fault that its files show.
+func TestNoHostsDoubtIsLostInAnUpdate(t *testing.T) {
+	p := rolloverPlan(t)
+	for _, path := range must.Have(filepath.Glob("testdata/*.txtar")) {
+		folder, _ := unpack(t, string(must.Have(os.ReadFile(path))))
+		inventory := must.Have(importer.ReadHosts(must.Have(importer.HostsIn(folder)), optionsFor(p)))
+		known := "id,software\n"
+		for _, row := range inventory.Rows {
+			known += row.ID + "," + cmp.Or(row.Cell("software"), "unbound") + "\n"
+		}
+		updated := verdictsAfter(t, p, known, inventory)
+		for id, alone := range verdictsOf(t, p, must.Have(population.Parse("a.csv", inventory.CSV()))) {
+			for phase := range alone {
+				if updated[id][phase] == 'v' && alone[phase] != 'v' {
+					t.Errorf("%s: %s is %s alone, and %s in an update", path, id, alone, updated[id])
+					break
+				}
+			}
+		}
+	}
 }

@@ -36,8 +36,8 @@ type InventoryOptions struct {
 	Now time.Time
 	// Upstreams maps forwarders' addresses to ids or groups in other files, or to Sound.
 	Upstreams map[string]string
-	// Root has the addresses of a private root's servers.
-	Root []host.Endpoint
+	// Root has a private root's servers.
+	Root []host.RootServer
 }
 
 // Inventory is rows made from an operator's files.

@@ -1,6 +1,9 @@
 package importer_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -76,7 +79,7 @@ func TestEachProgramFindsItsWayToAPrivateRoot(t *testing.T) {
 		{"192.0.2.1", "recursor.yml", yaml + "outgoing:\n  dont_query: []", false},
 		{"10.0.0.1", "unbound.conf", unbound + "private-address: 10.0.0.0/8", true},
 		{"10.0.0.1", "unbound.conf", unbound + "private-address: 192.168.0.0/16", false},
-		{"10.0.0.1", "unbound.conf", unbound + "private-address: 10.0.0.0/8\nprivate-domain: Root", false},
+		{"10.0.0.1", "unbound.conf", unbound + "private-address: 10.0.0.0/8\nprivate-domain: Root", true},
 		{"fd00::1", "unbound.conf", unbound + "outgoing-interface: 10.0.0.2", true},
 		{"fd00::1", "unbound.conf", unbound + "outgoing-interface: 10.0.0.2\noutgoing-interface: fd00::2", false},
 		{"fd00::1", "recursor.conf", older + "dont-query=", true},
@@ -114,5 +117,22 @@ func TestAPlansOwnKeysShowThatTheRootIsPrivate(t *testing.T) {
 		func(o *importer.InventoryOptions) { o.Tags = nil })["a"]
 	if row["anchors"] != "other" {
 		t.Errorf("the row is %v", row)
+	}
+}
+
+func TestAGuardMustSpareTheRootsPresentNames(t *testing.T) {
+	const hints = ". 60 NS a.root.%[1]s.\na.root.%[1]s. 60 A 10.0.0.1\n"
+	present := filepath.Join(t.TempDir(), "root.hints")
+	must.Have(t, os.WriteFile(present, fmt.Appendf(nil, hints, "new"), 0o600))
+	for _, c := range []struct {
+		own, spared string
+		opaque      bool
+	}{{"new", "Root.New", false}, {"old", "root.old", true}, {"old", "root.old\nprivate-domain: new", false}} {
+		row := importArchive(t, "-- a/own.hints --\n"+fmt.Sprintf(hints, c.own)+"-- a/unbound.conf --\nserver:\n"+
+			"root-hints: own.hints\ntrust-anchor: \". DS $NEWDS\"\nprivate-address: 10.0.0.0/8\nprivate-domain: "+c.spared,
+			func(o *importer.InventoryOptions) { o.Root = must.Have(host.RootNamed([]string{present})) })["a"]
+		if (row["updates"] == "opaque") != c.opaque {
+			t.Errorf("%+v: the row is %v", c, row)
+		}
 	}
 }

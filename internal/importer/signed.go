@@ -76,7 +76,7 @@ func ParseSignedSets(path string, data []byte) ([]SignedSet, error) {
 	if !bytes.Contains(data, []byte("\n")) {
 		data = bytes.ReplaceAll(data, []byte("\r"), []byte("\n"))
 	}
-	slots := knotSlot.FindAllSubmatchIndex(data, -1)
+	slots := slotHead.FindAllSubmatchIndex(data, -1)
 	if slots == nil {
 		set, err := zoneSet(path, data)
 		return []SignedSet{set}, err
@@ -87,15 +87,31 @@ func ParseSignedSets(path string, data []byte) ([]SignedSet, error) {
 		if err != nil {
 			return nil, err
 		}
-		from, _ := strconv.ParseInt(string(data[slot[2]:slot[3]]), 10, 64) // The pattern admits only what fits.
-		set.From = time.Unix(from, 0).UTC()
+		set.From, err = slotTime(string(data[slot[2]:slot[3]]))
+		if err != nil {
+			return nil, fault.From(err).At(path, 1+bytes.Count(data[:slot[0]], []byte("\n")))
+		}
 		sets[i], data = set, data[:slot[0]]
 	}
 	return inOrder(sets), nil
 }
 
-// knotSlot begins each key set in the signed key response of Knot's keymgr, and has the time from which it is served.
-var knotSlot = regexp.MustCompile(`;; SignedKeyResponse \S+ (\d{1,11})\s`)
+// slotHead begins each key set in the signed key response of Knot's keymgr or BIND's dnssec-ksr, and has the time from
+// which it is served. The response's last line has a word there.
+var slotHead = regexp.MustCompile(`;;[ \t]+SignedKeyResponse[ \t]+\S+[ \t]+(\d\S*)`)
+
+// slotTime reads BIND's digits of a date, or Knot's seconds since 1970.
+func slotTime(text string) (time.Time, error) {
+	if at, err := time.Parse("20060102150405", text); err == nil {
+		return at, nil
+	}
+	seconds, err := strconv.ParseUint(text, 10, 36)
+	if err != nil {
+		return time.Time{}, fault.BadInputf("%s is not the time of a slot", input.Quote(text)).
+			WithFix("give the signed key response as keymgr or dnssec-ksr wrote it")
+	}
+	return time.Unix(int64(seconds), 0).UTC(), nil
+}
 
 func inOrder(sets []SignedSet) []SignedSet {
 	slices.SortStableFunc(sets, func(a, b SignedSet) int { return a.From.Compare(b.From) })

@@ -16,4 +16,4 @@ A later value lifts the doubt only from its own date. Otherwise a whole capture 
 
 **What stays.** A truncation in the last three seconds of a site's captures shows nothing. Within one import, TCP after the last truncation counts as working throughout. pcap and dnstap record no drops.
 
-**Tests.** `TestNoGapInTheCapturesLetsATruncatedResolverValidate`, `TestADoubtHoldsUntilALaterValueAndKeepsItsTime`, `TestDropsBetweenPacketsAddUp`.
+**Tests.** `TestNoGapInTheCapturesLetsATruncatedResolverValidate`, `TestADoubtHoldsUntilALaterValueAndKeepsItsTime`, `TestDropsBetweenPacketsAddUp`. `TestNoHostsDoubtIsLostInAnUpdate` holds every sample host to the same rule, and passed from the start.

@@ -82,8 +82,13 @@ func readDnsmasq(r *reading, main source) {
 	d.validates = r.unusual && !slices.ContainsFunc(r.parse(main, parseAssignments), notAnchor)
 	r.Configured = !d.validates
 	d.read(main)
-	d.checkCommandLine([]string{"-C", "--conf-file"}, "dnsmasq")
-	d.readService()
+	if d.isPihole() {
+		d.Version = ""
+		d.checkPihole()
+	} else {
+		d.checkCommandLine([]string{"-C", "--conf-file"}, "dnsmasq")
+		d.readService()
+	}
 	d.checkAll()
 	d.readResolvFiles()
 	r.access = d.readAccess()

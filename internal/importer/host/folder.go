@@ -26,6 +26,8 @@ const (
 	maxEntries  = 20_000
 	maxScans    = 2_000
 	maxOpened   = 2_000
+	// Policy zones are read as streams.
+	maxPolicyBytes, maxPolicyRules = 256 << 20, 10_000_000
 )
 
 // A source is the text of one file, with ordinary line ends.
@@ -81,7 +83,7 @@ type folder struct {
 	globbed bool
 
 	// These count the work done against the limits.
-	opened, bytes, scans int
+	opened, bytes, scans, rules int
 }
 
 func besideFile(name string, isForeign func(string) bool) *folder {
@@ -126,24 +128,30 @@ func (f *folder) close() {
 	}
 }
 
-func (f *folder) read(name string) (source, error) {
+// openFile refuses one of over so many bytes.
+func (f *folder) openFile(name string, most int64) (*os.File, error) {
 	f.opened++
 	if f.opened > maxOpened || f.bytes > maxHostBytes {
-		return source{}, fmt.Errorf("the host is over the limit of %d files or %d MiB", maxOpened, maxHostBytes>>20)
+		return nil, fmt.Errorf("the host is over the limit of %d files or %d MiB", maxOpened, maxHostBytes>>20)
 	}
 	target := f.target(name)
 	if f.belongsToAnother(target) {
-		return source{}, errors.New("it belongs to another host")
+		return nil, errors.New("it belongs to another host")
 	}
 	// Opening a pipe would wait for ever.
 	if info, err := f.root.Stat(target); err != nil || !info.Mode().IsRegular() {
-		return source{}, errors.New("it is not an ordinary file inside the folder")
-	} else if info.Size() > maxFileBytes {
-		return source{}, fmt.Errorf("it is over the limit of %d MiB", maxFileBytes>>20)
+		return nil, errors.New("it is not an ordinary file inside the folder")
+	} else if info.Size() > most {
+		return nil, fmt.Errorf("it is over the limit of %d MiB", most>>20)
 	}
 	file, err := f.root.Open(target)
+	return file, errors.Unwrap(err)
+}
+
+func (f *folder) read(name string) (source, error) {
+	file, err := f.openFile(name, maxFileBytes)
 	if err != nil {
-		return source{}, errors.Unwrap(err)
+		return source{}, err
 	}
 	defer file.Close()
 	raw, err := io.ReadAll(io.LimitReader(file, maxFileBytes))

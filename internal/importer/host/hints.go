@@ -11,11 +11,17 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 )
 
+// A RootServer is one address of the root, with its name if that is known.
+type RootServer struct {
+	Endpoint
+	name string
+}
+
 // RootNamed returns the servers that some arguments name, each as an address or as a file of root hints.
-func RootNamed(arguments []string) (servers []Endpoint, _ error) {
+func RootNamed(arguments []string) (servers []RootServer, _ error) {
 	const largestHints = 1 << 20
 	for _, argument := range arguments {
-		named := []Endpoint{ParseEndpoint(argument, DNSPort)}
+		named := []RootServer{{Endpoint: ParseEndpoint(argument, DNSPort)}}
 		if !named[0].address().IsValid() {
 			text, err := input.ReadFile(argument, largestHints)
 			if err != nil {
@@ -32,10 +38,10 @@ func RootNamed(arguments []string) (servers []Endpoint, _ error) {
 	return servers, nil
 }
 
-func addressesIn(hints string) (servers []Endpoint) {
+func addressesIn(hints string) (servers []RootServer) {
 	for _, record := range zoneRecords(hints) {
 		if last := ParseEndpoint(record.words[len(record.words)-1], DNSPort); last.address().IsValid() {
-			servers = append(servers, last)
+			servers = append(servers, RootServer{last, dns.CanonicalName(record.owner)})
 		}
 	}
 	return servers
@@ -71,8 +77,17 @@ func parseHints(text string) (hints rootHints) {
 	return hints
 }
 
-func (h rootHints) areWithin(domains []string) bool {
-	return len(h.names) > 0 && !slices.ContainsFunc(h.names, func(name string) bool {
+// sparesRoot reports whether some domains hold the names in its hints, and those that the root gives when it is first
+// asked. The second replace the first, which may be stale.
+func (r *reading) sparesRoot(domains []string, first rootHints) bool {
+	names := slices.Clone(first.names)
+	if len(r.Root) == 0 {
+		names = append(names, "root-servers.net.")
+	}
+	for _, server := range r.Root {
+		names = append(names, dns.Fqdn(server.name))
+	}
+	return len(first.names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
 		return !slices.ContainsFunc(domains, func(d string) bool { return dns.IsSubDomain(dns.Fqdn(d), name) })
 	})
 }
@@ -81,7 +96,7 @@ func (h rootHints) areWithin(domains []string) bool {
 func (r *reading) checkHints() rootHints {
 	hints := rootHints{servers: r.rootServers()}
 	name := r.hints.arg(0)
-	isOurs := func(e Endpoint) bool { return slices.Contains(r.rootServers(), e) }
+	isOurs := func(s RootServer) bool { return slices.Contains(r.rootServers(), s.Endpoint) }
 	public := func() {
 		if r.HasPrivateRoot() && !r.UnnamedForwarder {
 			r.doubtf("it has no root hints of its own, so it asks the public root and not the one in --root")

@@ -89,8 +89,8 @@ const (
 type Surroundings struct {
 	// At is when a dated anchor must be valid.
 	At time.Time
-	// Root has the addresses of the root's servers, or is empty for the public root.
-	Root []Endpoint
+	// Root has the root's servers, or is empty for the public root.
+	Root []RootServer
 }
 
 // Read returns the resolvers of one machine: the one that clients ask, and then each that the one before forwards to.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"path"
 	"slices"
 )
 
@@ -102,16 +103,22 @@ func (r *reading) onlyPart(name, main string) {
 
 // unread lists the files of resolvers, and of tools that configure one, whose settings this package does not know.
 var unread = []string{
-	"config/dhcp", "config/unbound", "pihole.toml", "conf/config.xml", "networkmanager/dnsmasq.d/*",
+	"config/dhcp", "config/unbound", piholeSettings, "conf/config.xml", "networkmanager/dnsmasq.d/*",
 	"stubby.yml", "dnscrypt-proxy.toml", "adguardhome.yaml", "corefile", "dnsdist.conf",
 }
 
 // noteUnread makes a doubt of such a file, and reports whether it is one.
 func (r *reading) noteUnread(name string) bool {
-	if !hasName(name, unread...) {
+	switch written := path.Join(path.Dir(name), "dnsmasq.conf"); {
+	case !hasName(name, unread...):
 		return false
+	case path.Base(name) != piholeSettings:
+		r.missf("%s configures a resolver in a way that is not read", name)
+	case slices.Contains(r.folder.files, written):
+		return false
+	default:
+		r.missf("%s is not read without the %s that Pi-hole writes from it", name, written)
 	}
-	r.missf("%s configures a resolver in a way that is not read", name)
 	return true
 }
 

@@ -76,7 +76,7 @@ func (r *reading) checkPaths() {
 	for _, o := range r.obstacles {
 		among := root
 		if o.shuns && o.servers.Addr().Is6() && r.sendsToRoot(true) && slices.ContainsFunc(first.servers, hasIPv4) ||
-			first.areWithin(o.domains) {
+			r.sparesRoot(o.domains, first) {
 			among = nil
 		}
 		if !o.byName {
@@ -86,6 +86,9 @@ func (r *reading) checkPaths() {
 		case !slices.ContainsFunc(among, o.blocks):
 		case o.file == "":
 			r.doubtf("%s leaves %s at its default, which keeps it from asking the root's servers", r.main, o.name)
+		case len(o.domains) > 0:
+			r.doubtf("%s sets %s, and is not known to spare the root's present names (give its hints to --root)",
+				o.file, o.name)
 		default:
 			r.unmodelled(o.setting)
 		}
@@ -115,11 +118,14 @@ func (r *reading) discard(s setting, networks, domains []string) {
 
 func hasIPv4(e Endpoint) bool { return e.address().Is4() }
 
-func (s Surroundings) rootServers() []Endpoint {
+func (s Surroundings) rootServers() (servers []Endpoint) {
 	if len(s.Root) == 0 {
 		return rootAddresses
 	}
-	return s.Root
+	for _, server := range s.Root {
+		servers = append(servers, server.Endpoint)
+	}
+	return servers
 }
 
 // HasPrivateRoot reports whether none of the root's servers is one of the public root.

@@ -71,6 +71,7 @@ func readUnbound(r *reading, main source) {
 	r.checkCommandLine([]string{"-c"}, "unbound")
 	r.jail = withSlashes(u.last["chroot"].arg(0))
 	r.loadUnboundAnchors(u.anchors)
+	u.checkPolicyZones()
 
 	port := cmp.Or(parsePort(u.last["port"].arg(0)), DNSPort)
 	if u.last["interface-automatic"].isOn() {
@@ -235,6 +236,9 @@ func (u *unboundReading) hasValidator() bool {
 	}
 	modules := strings.Fields(strings.Join(s.args, " "))
 	known := []string{"validator", "subnetcache", "respip", "dns64", "cachedb", "ipset", "ipsecmod"}
+	if len(modules) > 0 && modules[0] == "python" && u.hasOnlyOPNsenseScript() {
+		modules = modules[1:]
+	}
 	end := slices.IndexFunc(modules, func(module string) bool { return !slices.Contains(known, module) })
 	if end < 0 || !slices.Equal(modules[end:], []string{"iterator"}) {
 		u.unmodelled(s)

@@ -64,3 +64,14 @@ func (u *unboundReading) checkRedirects(settings []setting) {
 		}
 	}
 }
+
+// checkPolicyZones looks at each that has rules and applies them.
+func (u *unboundReading) checkPolicyZones() {
+	for _, c := range u.clauses {
+		file := c.child("zonefile").arg(0)
+		if c.name == "rpz" && (file != "" || len(c.servers) > 0) &&
+			!c.child("rpz-action-override").is("disabled", "passthru") {
+			u.checkPolicyZone(c.setting, c.zone, file)
+		}
+	}
+}
