@@ -1,6 +1,8 @@
 package overload
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,6 +54,32 @@ func TestABurstIsAnsweredJustIfItFitsTheFreeConnections(t *testing.T) {
 		c := trial{ttl: "2d", end: "2h", sites: "{name: a, tcp_connections: 150}"}.with(groups...)
 		if compareWithPlain(t, jobOf(t, overTCP(c), 1)).dropped() == fit {
 			t.Errorf("with %s, queries are dropped: %t", bursts, fit)
+		}
+	}
+}
+
+func TestACheckpointChangesNothingAboutFullConnections(t *testing.T) {
+	const group = static + "software: unbound, count: "
+	for _, groups := range [][]string{
+		{group + "150, born: 5000s", group + "4, born: 5005s"},
+		{group + "140, born: 5000s", group + "30, born: 5029s"},
+		{group + "600, born: {uniform: [4960s, 5060s]}"},
+	} {
+		shares := func(checkpoint string) (all []float64) {
+			c := overTCP(trial{ttl: "2d", end: "2h", sites: "{name: a, tcp_connections: 150}"}.with(groups...))
+			c.Plan = strings.Replace(c.Plan, "at: 1h, }", "at: 1h}"+checkpoint, 1)
+			r := compareWithPlain(t, jobOf(t, c, 1))
+			for second := int64(4950); second < 5200; second++ {
+				all = append(all, shareOverTCP(r, second))
+			}
+			return all
+		}
+		whole := shares("")
+		for at := 4981; at < 5040; at += 10 {
+			got := shares(fmt.Sprintf(", {id: between, at: %ds}", at))
+			if !slices.Equal(got, whole) || slices.Min(whole) == 1 {
+				t.Errorf("%s: the shares are %v, but %v with a checkpoint at %d", groups, whole, got, at)
+			}
 		}
 	}
 }

@@ -36,7 +36,7 @@ type Census struct {
 	Denials []Crowding
 	load.Terms
 	// MostLeftOpen is LeftOpen for the most that anybody could send.
-	MostLeftOpen []int64
+	MostLeftOpen [][]load.Shortfall
 }
 
 // BeginAt takes back each shortage before a second.

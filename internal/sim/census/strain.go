@@ -22,26 +22,33 @@ func FirstStrain(ctx context.Context, sheets Sheets) (int64, error) {
 	return slices.Min(firsts), err
 }
 
-// Opened returns the connections that each site is asked for in a span, before the FirstStrain.
-func Opened(ctx context.Context, sheets Sheets, most bool, span keyset.Span) ([]int64, error) {
-	return eachLedger(ctx, sheets, most, func(l *ledger) int64 {
-		var opened load.Rate
+// LeftOpen returns each site's shortfalls from the FirstStrain on, or nil if none has any.
+func LeftOpen(ctx context.Context, sheets Sheets, most bool, strain int64) ([][]load.Shortfall, error) {
+	all, err := eachLedger(ctx, sheets, most, func(l *ledger) []load.Shortfall {
+		if l.site.Connections == 0 {
+			return nil
+		}
+		opened, from := make([]load.Rate, l.site.Idle), strain-l.site.Idle
 		for now, lanes := range l.seconds(ctx) {
-			if now >= span.To {
+			if now >= strain {
 				break
-			} else if now >= span.From {
-				opened += lanes[keyset.TCP]
+			} else if now >= from {
+				opened[now-from] = lanes[keyset.TCP]
 			}
 		}
-		return opened.Whole()
+		return load.Shortfalls(l.site, strain, opened)
 	})
+	if len(slices.Concat(all...)) == 0 {
+		return nil, err
+	}
+	return all, err
 }
 
 // eachLedger leaves out the load that is not known, unless most is set.
-func eachLedger(ctx context.Context, sheets Sheets, most bool, find func(*ledger) int64) ([]int64, error) {
+func eachLedger[T any](ctx context.Context, sheets Sheets, most bool, find func(*ledger) T) ([]T, error) {
 	var all heading
 	s := sheets.Schedule
-	columns, found := make([][][]byte, 2*len(s.Sites)), make([]int64, len(s.Sites))
+	columns, found := make([][][]byte, 2*len(s.Sites)), make([]T, len(s.Sites))
 	for _, data := range sheets.Shards {
 		if err := all.read(data, columns); err != nil {
 			return found, err

@@ -3,11 +3,9 @@ package engine
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"halvard.example/rollcall/internal/sim/census"
 	"halvard.example/rollcall/internal/sim/load"
-	"halvard.example/rollcall/keyset"
 )
 
 // The lottery takes a site's connections for a rate, and a query for a part of one. That neither says what the site
@@ -34,31 +32,31 @@ func (r *Rehearsal) countWhole(ctx context.Context, c *census.Census) error {
 		}
 	}
 	c.Sites = whole.Sites
-	phase := load.Past
-	for phase+1 < len(s.Phases) && s.SpanOf(phase).To <= strain {
-		phase++
+	c.BeginAt(s, strain)
+	if strain <= s.Origin || strain >= s.End {
+		return nil
 	}
-	c.BeginAt(s, max(strain-s.LongestIdle(), s.SpanOf(phase).From)) // Those who fill the connections are played too.
-	if early := (keyset.Span{From: max(strain-s.LongestIdle(), s.Origin), To: c.AmpleUntil}); early.From < early.To {
-		return r.countLeftOpen(ctx, c, phase, early)
-	}
-	return nil
+	return r.countLeftOpen(ctx, c, strain)
 }
 
-// countLeftOpen charges a phase with those who help to fill the connections just before it, since no earlier phase may
-// depend on that. Each counts for the time that it stays, as in the lottery.
-func (r *Rehearsal) countLeftOpen(ctx context.Context, c *census.Census, phase int, early keyset.Span) error {
+// countLeftOpen notes the connections that are open as the play begins. Each counts for the time that it stays, as in
+// the lottery.
+func (r *Rehearsal) countLeftOpen(ctx context.Context, c *census.Census, strain int64) error {
 	sheets, err := r.sheets(ctx, nil, load.Lottery{}, census.Look{})
 	if err != nil {
 		return err
 	}
-	known, err := census.Opened(ctx, sheets, false, early)
-	most, mostErr := census.Opened(ctx, sheets, true, early)
-	if slices.Max(known) > 0 {
-		c.LeftOpen, c.ShortFrom[1+phase] = known, c.AmpleUntil
+	phase := load.Past
+	for r.Job.schedule.SpanOf(phase).To <= strain {
+		phase++
 	}
-	if slices.Max(most) > 0 {
-		c.MostLeftOpen, c.MostFrom[1+phase] = most, c.AmpleUntil
+	known, err := census.LeftOpen(ctx, sheets, false, strain)
+	most, mostErr := census.LeftOpen(ctx, sheets, true, strain)
+	if known != nil {
+		c.LeftOpen, c.ShortFrom[1+phase] = known, strain
+	}
+	if most != nil {
+		c.MostLeftOpen, c.MostFrom[1+phase] = most, strain
 	}
 	return cmp.Or(err, mostErr)
 }
