@@ -140,9 +140,9 @@ var settings = []Setting{
 	{"stalls_at_removal", "If the probe that should forget a revoked key gets no reply, " +
 		"its probes stop until the next restart.",
 		func(p *Profile) value { return flag{&p.StallsAtRemoval} }},
-	{"keeps_probe_time", "After a restart it may also probe when it would have without one. No go rests on that hour.",
+	{"keeps_probe_time", "After a restart it may also probe when it would have without one. Faults leave it unknown.",
 		func(p *Profile) value { return flag{&p.KeepsProbeTime} }},
-	{"may_probe_when_static", "With static anchors it may renew its copy after half the time. No go rests on that.",
+	{"may_probe_when_static", "With static anchors it may renew its copy at half time. Faults leave it unknown.",
 		func(p *Profile) value { return flag{&p.MayProbeWhenStatic} }},
 	{"probe_while_missing", "The probe interval while a trusted key is unpublished; 0s is the usual one.",
 		func(p *Profile) value { return duration{&p.ProbeWhileMissing, 0, year} }},

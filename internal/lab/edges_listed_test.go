@@ -1,11 +1,9 @@
 package lab
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/lab/labtest"
@@ -58,9 +56,14 @@ func TestNoFailureIsMissedOfAProgramThatIsAskedOften(t *testing.T) {
 	}
 }
 
-// After its restart at 3d13h, a real BIND probed at 4d5h as well, and met the bad signatures.
-func TestABINDThatMayProbeAtItsOldHourIsInDoubt(t *testing.T) {
-	errValidates := errors.New("it validates")
-	got := must.Have(onEdge(rig.Releases[0], 1092).Case()).Model[1].Verdict
-	known.Issue(t, map[verdict.Verdict]error{verdict.Validates: errValidates}[got], errValidates)
+// In each of these, a real BIND after a restart or a Knot with static anchors sent a probe that met a brief fault.
+func TestAProgramThatMayProbeAtAnotherHourIsInDoubt(t *testing.T) {
+	for number, phase := range map[uint64]int{
+		1092: 1, 1278: 1, 1284: 0, 1398: 0, 1576: 1, 1654: 1, 1776: 2, 1830: 1,
+		3467: 1, 3555: 1, 3834: 0, 3885: 1, 3966: 0, 3996: 1,
+	} {
+		if must.Have(onEdge(rig.Releases[0], number).Case()).Model[phase].Verdict == verdict.Validates {
+			t.Errorf("in scenario %d it validates", number)
+		}
+	}
 }

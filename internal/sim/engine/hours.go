@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population"
@@ -40,7 +39,6 @@ type gamble struct {
 	played []*playedPhase
 	// replays is the most of one resolver.
 	replays int
-	askers  func() (map[int][]int, error)
 }
 
 // tryOtherHours takes back each go that rests on one resolver's luck.
@@ -59,7 +57,6 @@ func (j *Job) tryOtherHours(
 	if err != nil {
 		return err
 	}
-	g.askers = sync.OnceValues(func() (map[int][]int, error) { return j.askersOf(ctx, stakes) })
 	const atOnce = 16
 	for some := range slices.Chunk(stakes, atOnce) {
 		broken := make([][]*report.Limit, len(some))
@@ -111,14 +108,8 @@ func (j *Job) blameLuck(p *report.Phase, s stake, broken *report.Limit) (err err
 func (g *gamble) brokenBy(ctx context.Context, s stake) ([]*report.Limit, error) {
 	broken := make([]*report.Limit, len(g.phases))
 	allowed := slices.Repeat([]int{allHours / 100}, len(g.phases))
-	changes, err := g.retimingsOf(s)
-	if err != nil {
-		return nil, err
-	}
-	for i, change := range changes {
-		open := slices.DeleteFunc(g.atStake(s.users), func(k int) bool {
-			return broken[k] != nil || g.job.root.Phases[g.first+k].To <= change.from
-		})
+	for i, change := range retimings {
+		open := slices.DeleteFunc(g.atStake(s.users), func(k int) bool { return broken[k] != nil })
 		counts, err := g.replay(ctx, s, change, open, allowed)
 		if err != nil {
 			return nil, err

@@ -2,7 +2,7 @@ package engine_test
 
 import (
 	"fmt"
-	"strings"
+	"regexp"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -40,6 +40,7 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 		unbound = "{name: isp, count: 1, software: unbound, "
 		clients = ", {name: box, count: 1000, software: powerdns, upstream: isp}"
 	)
+	blamesLuck := regexp.MustCompile("isp-1|timing decides")
 	for _, c := range []struct {
 		zone, steps, limits, groups string
 		mayGo                       bool
@@ -59,11 +60,11 @@ func TestNoGoRestsOnTheHourOfOneResolversFetch(t *testing.T) {
 			groups: bind + "restarts: [{at: 1d1h}], installs: [{at: 19d12h, anchors: [A, B]}]}"},
 		{zone: fault, limits: "1%, except: [offline]",
 			groups: bind + "restarts: [{at: 1d1h}], offline: [{at: 19d12h, for: 1m}]}"},
-		{zone: fault, limits: "1%, except: [offline]", mayGo: true,
+		{zone: fault, limits: "1%, except: [offline]",
 			groups: bind + "restarts: [{at: 1d1h}, {at: 17d14h}, {at: 17d15h}, {at: 19d12h}]}"},
-		{zone: fault, limits: "1%, except: [offline]", mayGo: true,
+		{zone: fault, limits: "1%, except: [offline]",
 			groups: bind + "restarts: [{every: 1d, offset: 12h}]}"},
-		{zone: fault, limits: "1%, except: [offline]", mayGo: true,
+		{zone: fault, limits: "1%, except: [offline]",
 			groups: bind + "restarts: [{at: 18d11h}], installs: [{at: 19d9h, anchors: [A]}]}"},
 		{zone: fault, limits: "1%", groups: unbound + "restarts: [{at: 19d35m}]}"},
 		{zone: fault, limits: "1%", groups: unbound + "restarts: [{every: 30d, offset: 18d13h}]}"},
@@ -99,7 +100,7 @@ limits: {users_failing: %s}`, c.zone, c.steps, c.limits)))
 		for seed := range uint64(6) {
 			decisive := report.Decisive(run(t, newJob(t, p, people, seed)))
 			if (decisive.Decision == report.Go) != c.mayGo ||
-				decisive.Decision == report.Undecided && !strings.Contains(decisive.Reason(), "isp-1") {
+				decisive.Decision == report.Undecided && !blamesLuck.MatchString(decisive.Reason()) {
 				t.Errorf("%+v, seed %d: %s. %s", c, seed, decisive.Decision, decisive.Reason())
 			}
 		}

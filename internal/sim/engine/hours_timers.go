@@ -24,8 +24,6 @@ type retiming struct {
 	change func(*population.Behaviour, draw.Key)
 	// needs says which behaviours it would change. Nil stands for all.
 	needs func(population.Behaviour) bool
-	// from is when it first changes anything.
-	from int64
 	// onlyProbes is set if it says nothing of when a copy expires. A probe without a reply then does no harm.
 	onlyProbes bool
 }
@@ -40,8 +38,12 @@ var retimings = []retiming{
 func leaveAsDrawn(*population.Behaviour, draw.Key) {}
 
 // hasten has each timer end up to a tenth early, as prefetching and jitter do. That adds up from the last start.
-// A copy that probes renew keeps its whole life, since that carries the resolver through an outage.
+// A copy that probes renew keeps its whole life, since that carries the resolver through an outage. A restart does not
+// set the hour of a cache that does not validate, which waits until it is asked.
 func hasten(b *population.Behaviour, key draw.Key) {
+	if b.Validation == population.Off && len(b.Mends) == 0 {
+		b.Restarts, b.Installs = population.Restarts{}, nil
+	}
 	p := new(*b.Profile)
 	b.Profile, p.Haste.OfProbes = p, profile.Haste(1+key.For(purposeHaste).Below(0, draw.Billion/10))
 	if !probes(b) || !p.ProbeUsesCappedTTL && p.CappedTTL(input.Day) < input.Day {

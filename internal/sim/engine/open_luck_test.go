@@ -36,16 +36,3 @@ func TestAKnotMayForgetAKeyBeforeTheFirstPublication(t *testing.T) {
 	expectFalseGo(t, "", "{id: switch, at: 240d, sign: [B]}",
 		"software: knot, anchors: [A, B], offline: [{at: 199d, for: 42d}]")
 }
-
-func TestAClientIsInDoubtIfItsPlainCacheMayNotHaveFetchedYet(t *testing.T) {
-	p := must.Have(plan.Parse("plan", fmt.Appendf(nil, eightBadHours, "")))
-	people := must.Have(population.Parse("people.yaml", []byte(`groups:
-- {name: isp, count: 1, users: 0, software: bind, validation: 'off', restarts: [{at: 4h}, {at: 90h}]}
-- {name: box, count: 20, upstream: isp, software: dnsmasq, restarts: [{at: 4h}]}`)))
-	errValidates := errors.New("the clients validate")
-	var wrong error
-	if run(t, newJob(t, p, people, 1))[1].Validates >= 20 {
-		wrong = errValidates
-	}
-	known.Issue(t, wrong, errValidates)
-}

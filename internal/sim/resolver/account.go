@@ -26,6 +26,8 @@ type Account struct {
 	Counted verdict.CauseSet
 	// Lapsed is set once only luck has kept the resolver's fetches from a set that a wrong clock rejects.
 	Lapsed bool
+	// Untimed is set once it is in doubt for a timer that the model lacks.
+	Untimed bool
 
 	world *World
 	// holds is the time for which the behaviour may be the resolver's.
@@ -43,6 +45,7 @@ type Account struct {
 	failingSince int64
 	unplayed     unplayed
 	crowded      []keyset.Span
+	untimed      []untimedDoubt
 	// servedUntil is the end of the last time in which it surely got the root's key sets.
 	servedUntil int64
 	// withheld is set if the last time that it ran was put in doubt for that.
@@ -56,7 +59,7 @@ func (c *Account) open(r *Resolver, holds keyset.Span) {
 		*c = Account{
 			Records: c.Records[:0], Failures: c.Failures[:0], phaseEnd: r.World.Phases[0].To,
 			Counted: c.Counted, unplayed: c.unplayed, failingSince: keyset.Always,
-			world: r.World, holds: holds, crowded: c.crowded,
+			world: r.World, holds: holds, crowded: c.crowded, untimed: c.untimed,
 		}
 		c.Records = slices.Grow(c.Records, len(r.World.Phases)+1)
 		clear(c.Records[:len(r.World.Phases)+1])
@@ -120,8 +123,8 @@ func (c *Account) credit(r *Resolver, until int64) {
 		if record.Cause == verdict.NoCause {
 			record.Verdict = verdict.Validates
 		}
-		if len(r.lapses.stages) > 0 {
-			c.creditLapses(&r.lapses, span)
+		if len(r.lapses.stages)+len(c.untimed) > 0 {
+			c.creditLuck(r, span)
 		}
 	case cause.IsDoubt():
 		c.creditDoubt(&r.lapses, span)
@@ -192,16 +195,17 @@ func (c *Account) creditDoubt(lapses *Lapses, span keyset.Span) {
 	}
 }
 
-// creditLapses puts in doubt those parts of a span without a failure in which only luck has spared it.
-func (c *Account) creditLapses(lapses *Lapses, span keyset.Span) {
+// creditLuck puts in doubt those parts of a span without a failure in which only luck has spared it.
+func (c *Account) creditLuck(r *Resolver, span keyset.Span) {
 	for span.From < span.To {
-		lapse, until := lapses.at(span.From, c.failure.supply)
-		if lapse != 0 {
-			part := keyset.Span{From: span.From, To: min(until, span.To)}
-			c.addDoubt(verdict.Failure{Span: part, Cause: verdict.Timing, Maybe: lapse})
-			c.Lapsed = true
+		lapse, until := r.lapses.at(span.From, c.failure.supply)
+		untimed, changes := c.untimedAt(span.From, r.supported)
+		part := keyset.Span{From: span.From, To: min(until, changes, span.To)}
+		if lapse|untimed != 0 {
+			c.addDoubt(verdict.Failure{Span: part, Cause: verdict.Timing, Maybe: lapse | untimed})
+			c.Lapsed, c.Untimed = c.Lapsed || lapse != 0, c.Untimed || untimed != 0
 		}
-		span.From = until
+		span.From = part.To
 	}
 }
 

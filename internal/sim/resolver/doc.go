@@ -23,9 +23,9 @@
 //	the zone's other data    data, denials, zone
 //	several servers          choice, forward, upstream, renewal, offers, stray, risk, passage, stranding
 //	what people do and see   upkeep, late_repair, mend, evidence, theft, snapshot
-//	what cannot be known     doubt, race, lapse, lingering, unsteady
+//	what cannot be known     doubt, race, lapse, lingering, unsteady, untimed
 //	the records              account, standing, hidden
-//	the root and the origin  world, begin, prelude
+//	the root and the origin  world, ailing, begin, prelude
 //	load and overload        path, tries, attempt, wait, flood, wire, relays, runner*, track, unplayed, spared, moved
 //	skipping time            consulted, class, shape, cue, effect, standin, sight, coast, hurry, lives, luck, detour
 //

@@ -145,49 +145,14 @@ func (r *Resolver) addSiteCauses(f *verdict.Failure, sites uint64) {
 	if !ailing {
 		return
 	}
-	var up, unsound, expired uint64
-	for ; sites != 0; sites &= sites - 1 {
-		site := bits.TrailingZeros64(sites)
-		out, changes := keyset.Within(w.Sites[site].Outages[keyset.UDP], f.From)
-		served := w.Served[site].Stretches[w.Served[site].At(f.From)]
-		f.To = min(f.To, changes, served.To)
-		if out {
-			continue
-		}
-		up |= 1 << site
-		if set := &w.Sets[served.Set]; isUnsound(set) {
-			unsound |= 1 << site
-		} else if !precedes(f, set.Expiration+r.clock.late+1) {
-			expired |= 1 << site
-		}
-	}
-	if up == 0 {
+	s, until := w.sitesAt(f.From, sites, r.clock.late)
+	f.To = min(f.To, until)
+	if s.up == 0 {
 		f.Maybe |= r.outageCauses()
 	}
-	if !r.mayEndUpAt(unsound|expired, up) {
-		return
+	if r.mayEndUpAt(s.unsound|s.expired, s.up) {
+		f.Maybe |= s.causesAt(s.up)
 	}
-	if unsound != 0 {
-		f.Maybe |= verdict.SetOf(verdict.BadSignatures)
-	}
-	if expired != 0 {
-		f.Maybe |= verdict.SetOf(verdict.SignatureExpired)
-	}
-}
-
-func (w *World) findAiling() (spans []keyset.Span) {
-	for site := range w.Sites {
-		spans = append(spans, w.Sites[site].Outages[keyset.UDP]...)
-		for _, s := range w.Served[site].Stretches {
-			if set := &w.Sets[s.Set]; !isUnsound(set) {
-				s.From = max(s.From, set.Expiration+1)
-			}
-			if s.From < s.To {
-				spans = append(spans, s.Span)
-			}
-		}
-	}
-	return keyset.Merge(spans)
 }
 
 // addZSKCause adds that the resolver may hold a key set and zone data from different sides of a ZSK roll.

@@ -59,11 +59,11 @@ groups:
 		"of-mixed":   "spoilt mended",
 		"of-neither": "",
 		"of-relay":   "all-out spoilt mended",
-		"of-lax":     "all-out spoilt mended recovered",
+		"of-lax":     "all-out no-tcp spoilt mended recovered",
 		"small":      "all-out no-tcp spoilt mended",
 		"udp":        "all-out spoilt mended larger unheard-of",
 		"stuck":      "all-out spoilt mended switch larger unheard-of",
-		"checks":     "all-out spoilt mended unheard-of",
+		"checks":     "all-out spoilt mended recovered unheard-of",
 	} {
 		for phase, all := range records {
 			want := verdict.Validates

@@ -1,6 +1,8 @@
 package resolver
 
 import (
+	"cmp"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/load"
@@ -36,13 +38,13 @@ type unplayed struct {
 // CacheAt returns the resolver at an index among somebody's upstreams.
 type CacheAt func(index int) (*population.Resolver, error)
 
-// Expect tells the Account of the behaviour that comes next. That is needed only for load that is not played.
+// Expect tells the Account of the behaviour that comes next.
 func (c *Account) Expect(w *World, shares *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt) error {
 	if c == nil {
 		return nil
 	}
 	c.unplayed = unplayed{learners: c.unplayed.learners[:0]}
-	err := c.expectCrowds(w, shares, key, b, cacheAt)
+	err := cmp.Or(c.expectCrowds(w, shares, key, b, cacheAt), c.expectHazards(w, b, cacheAt))
 	if err != nil || shares.PlayedUntil == keyset.Never {
 		return err
 	}

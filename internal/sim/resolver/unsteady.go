@@ -31,23 +31,6 @@ func (w *World) IsUnsteadyBefore(moment int64) bool {
 	return moment < met
 }
 
-// MayHaveLeftBadSet reports whether a cache may hold a set, at a moment, that fails clients whom a new one would not.
-func (w *World) MayHaveLeftBadSet(moment int64) bool {
-	last := w.SetAt(moment)
-	first := last
-	for first > 0 && w.goneBy(first-1) > moment {
-		first--
-	}
-	since := moment - w.Sets[first].TTL - w.slowest
-	recent := func(s keyset.Span) bool { return s.From < moment && s.To > since }
-	frozen := func(site keyset.Site) bool { return slices.ContainsFunc(site.Frozen, recent) }
-	outdated := func(set keyset.KeySet) bool {
-		return set.Signers != w.Sets[last].Signers || min(set.ZoneUntil, set.Expiration) < moment
-	}
-	return slices.ContainsFunc(w.ailing, recent) || slices.ContainsFunc(w.Sites, frozen) ||
-		slices.ContainsFunc(w.Sets[first:last+1], outdated)
-}
-
 // takesOverSoon reports whether a set drops a signer before a hold-down of the others is sure to have ended.
 func (w *World) takesOverSoon(set int) bool {
 	last, next := &w.Sets[set-1], &w.Sets[set]

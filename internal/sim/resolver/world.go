@@ -48,7 +48,8 @@ type World struct {
 	// largestDenial is that of any version, in bytes.
 	largestDenial int
 	// ailing holds the times in which some site is out, or serves a set that is unsound or has expired.
-	ailing []keyset.Span
+	ailing  []keyset.Span
+	hazards []hazard
 	// badData holds, for each site, the times in which it serves zone data with bad RRSIGs.
 	badData [][]keyset.Span
 	// openSites has a bit for each site that has a share, and everFrozen for each that is frozen at any time.
@@ -128,6 +129,7 @@ func NewWorld(t *keyset.Timeline) *World {
 	w.discord, w.oneSiteOut = w.findDiscord(), w.findOutages()
 	w.quarrels = slices.DeleteFunc(slices.Clone(w.discord), w.areAcceptedAlike)
 	w.ailing = w.findAiling()
+	w.hazards = w.findHazards()
 	w.findRifts()
 	w.findRelics()
 	w.findRetractions()

@@ -189,7 +189,7 @@ func Tell(setting Setting, index int) (*Story, error) {
 	last := len(records) - 1
 	open := records[last].OpenAtEnd || setting.mayFailAtEnd(last, accounts)
 	s.Summary = setting.summarise(&drawn, records, spells, open)
-	s.Summary += onLapses(accounts) + setting.onPromises(&drawn)
+	s.Summary += onLuck(accounts) + setting.onPromises(&drawn)
 	hidden, err := setting.hiddenSpells(&drawn, spells)
 	s.Remedies = setting.remedies(&drawn, records, spells, hidden, lessons)
 	return s, err

@@ -110,15 +110,17 @@ func (s Setting) summarise(
 	return "It validates in every phase."
 }
 
-// onLapses explains the doubt that comes of a wrong clock, for which there is no event to tell.
-func onLapses(accounts []resolver.Account) string {
-	for i := range accounts {
-		if accounts[i].Lapsed {
-			return " A wrong clock, its own or a cache's, rejects the new or the old key set after a signing." +
-				" Only luck keeps its fetches out of that time."
-		}
+// onLuck explains the doubts for which there is no event to tell.
+func onLuck(accounts []resolver.Account) (text string) {
+	if slices.ContainsFunc(accounts, func(a resolver.Account) bool { return a.Lapsed }) {
+		text += " A wrong clock, its own or a cache's, rejects the new or the old key set after a signing." +
+			" Only luck keeps its fetches out of that time."
 	}
-	return ""
+	if slices.ContainsFunc(accounts, func(a resolver.Account) bool { return a.Untimed }) {
+		text += " Its program, or a cache's, may fetch the key set at an hour that is not simulated," +
+			" and so meet a fault or a brief change of the root."
+	}
+	return text
 }
 
 // onFailures gives each cause its own time, so that a brief one is never blamed for a long one.

@@ -1,0 +1,198 @@
+package engine_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
+)
+
+const eightBadHours = `
+start: 2027-01-01
+end: 8d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256},
+  faults: [{from: 96h, for: 8h, kind: bad-signatures}]}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 2d, publish: [B]}]
+limits: {users_failing: 1%%, except: [offline]%s}`
+
+func TestNoGoRestsOnAFetchThatNoClientAskedFor(t *testing.T) {
+	const brief = ", peak: 100%, after: 1h, for: 12h"
+	const restart, inStep = "count: 1, born: 4h, restarts: [{at: 90h}]", "software: dnsmasq, born: 4h"
+	for _, c := range []struct {
+		cache, clients, limits string
+		mayGo                  bool
+	}{
+		{cache: restart, clients: inStep},
+		{cache: "count: 400, born: 4h, restarts: [{at: 90h}]", clients: inStep},
+		{cache: "count: 1, restarts: [{at: 90h}]", clients: "software: dnsmasq"},
+		{cache: "count: 1, restarts: [{mean_gap: 30d}]", clients: "software: dnsmasq"},
+		{cache: "count: 1, born: 4h, restarts: [{every: 30d, offset: 90h}]", clients: inStep},
+		{cache: "count: 1, born: 4h, restarts: [{every: 1d, offset: 18h}]", clients: inStep},
+		{cache: "count: 1, born: 4h, installs: [{at: 90h, anchors: [A]}]", clients: inStep},
+		{cache: "count: 1, born: 4h, offline: [{at: 90h, for: 1m}]", clients: inStep},
+		{cache: restart, clients: inStep + ", restarts: [{at: 89h}]"},
+		{cache: restart, clients: inStep + ", restarts: [{at: 97h}]"},
+		{cache: "count: 1, born: 90h", clients: "software: dnsmasq, born: 97h"},
+		{cache: restart, clients: inStep, limits: brief},
+		{cache: restart, clients: inStep, limits: ", peak: 100%, for: 3d", mayGo: true},
+	} {
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, eightBadHours, c.limits)))
+		sound := must.Have(plan.Parse("plan", fmt.Appendf(nil, strings.Replace(eightBadHours, "96h", "96d", 1), c.limits)))
+		for _, software := range []string{"knot", "unbound", "bind"} {
+			people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
+- {name: isp, users: 0, software: %s, validation: 'off', %s}
+- {name: box, count: 800, upstream: isp, %s}`, software, c.cache, c.clients)))
+			if got := report.Decisive(run(t, newJob(t, p, people, 1))); (got.Decision == report.Go) != c.mayGo {
+				t.Errorf("%s, %+v: %s. %s", software, c, got.Decision, got.Reason())
+			}
+			got := report.Decisive(run(t, newJob(t, sound, people, 1)))
+			if got.Decision != report.Go && !strings.Contains(c.cache, "offline") {
+				t.Errorf("%s, %+v, without the fault: %s. %s", software, c, got.Decision, got.Reason())
+			}
+		}
+	}
+}
+
+// A plain cache that starts may have fetched at any hour. If one such hour fails a client, it must not validate.
+func TestNoClientValidatesByTheHourOfAPlainCachesStart(t *testing.T) {
+	testsize.Long(t)
+	failures := 0
+	for seed := range uint64(150) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pick := func(texts ...string) string { return texts[random.IntN(len(texts))] }
+		at, length := 960+random.IntN(48), 1+random.IntN(30)
+		trouble := fmt.Sprintf("[{from: %dh, for: %dh", at, length)
+		zone, site, steps := "", "", fmt.Sprintf(", {id: look, at: %dh}", at+1+random.IntN(60))
+		switch random.IntN(4) {
+		case 0:
+			zone = ", faults: " + trouble + ", kind: bad-signatures}]"
+		case 1:
+			site = ", outages: " + trouble + "}]"
+		default:
+			steps = fmt.Sprintf(", {id: change, at: %dh, sign: %s}, {id: next, at: %dh%s}",
+				at, pick("[B]", "[A, B]"), at+length, pick("", ", sign: [A]"))
+		}
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 50d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 1024}%s}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+sites: [{name: a%s}]
+steps: [{id: publish, at: 1d, publish: [B]}%s]`, zone, site, steps)))
+		cache := "software: " + pick("unbound", "bind", "knot", "powerdns") + pick("", "", ", tcp: false")
+		client := "software: " + pick("unbound", "bind", "knot", "powerdns", "dnsmasq") +
+			pick("", ", anchors: [A, B]", ", updates: manual") + pick("", "", ", tcp: false", ", validation: permissive")
+		rehearse := func(start string) []report.Phase {
+			return run(t, newJob(t, p, must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
+- {name: isp, count: 1, validation: 'off', %s, %s}
+- {name: box, count: 1, upstream: isp, %s}`, cache, start, client))), seed))
+		}
+		got := rehearse(fmt.Sprintf("restarts: [{at: %dh}]", at-1-random.IntN(100)))
+		for hour := 0; hour < 48; hour += 4 {
+			for k, other := range rehearse(fmt.Sprintf("restarts: [{at: %dh}]", 800+hour)) {
+				if other.Fails < 2 { // The cache itself always fails, for it does not validate.
+					continue
+				}
+				failures++
+				if got[k].Validates > 0 {
+					t.Fatalf("seed %d: it validates in %s, but fails if the cache fetches at hour %d", seed, other.Step, hour)
+				}
+			}
+		}
+	}
+	if failures < 100 {
+		t.Errorf("only %d phases had a failure", failures)
+	}
+}
+
+func TestAProgramWithFurtherProbesIsInDoubtThroughAFault(t *testing.T) {
+	const backOut = ", {id: switch, at: 40d, sign: [B]}, {id: back, at: 40d3h, sign: [A]}"
+	const fault = ", faults: [{from: 20d, for: 3h, kind: bad-signatures}]"
+	const static, restart = "software: knot, updates: manual, ", "restarts: [{at: 19d12h}, {at: 39d13h}]"
+	for _, c := range []struct {
+		zone, steps, fields string
+		inDoubt             bool
+	}{
+		{zone: fault, fields: "software: bind, " + restart, inDoubt: true},
+		{zone: fault, fields: "software: bind, restarts: [{every: 1d, offset: 12h}]", inDoubt: true},
+		{zone: fault, fields: "software: bind, born: 12h"},
+		{zone: fault, fields: "software: bind, state: lost, " + restart},
+		{zone: fault, fields: static + restart, inDoubt: true},
+		{zone: fault, fields: "software: powerdns, " + restart},
+		{steps: backOut, fields: static + restart, inDoubt: true},
+		{steps: backOut, fields: static + "anchors: [A, B], " + restart},
+		{steps: backOut, fields: "software: bind, " + restart},
+	} {
+		p := must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 50d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}%s}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 1d, publish: [B]}%s]`, c.zone, c.steps)))
+		people := must.Have(population.Parse("people.yaml", []byte("groups: [{name: isp, count: 1, "+c.fields+"}]")))
+		phases := run(t, newJob(t, p, people, 1))
+		if slices.ContainsFunc(phases[1:], func(p report.Phase) bool { return p.Validates == 0 }) != c.inDoubt ||
+			slices.ContainsFunc(phases, func(p report.Phase) bool { return p.Fails > 0 }) {
+			t.Errorf("%+v: %+v", c, phases)
+		}
+	}
+}
+
+func TestAPlainCacheKeepsABadSetForARaisedTTL(t *testing.T) {
+	text := strings.NewReplacer("dnskey_ttl: 48h", "dnskey_ttl: 1h", "at: 2d,", "at: 4h, dnskey_ttl: 48h,").
+		Replace(fmt.Sprintf(eightBadHours, ", peak: 100%, after: 1h, for: 12h"))
+	people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: isp, count: 1, users: 0, software: bind, validation: 'off', born: 5h, restarts: [{at: 90h}]}
+- {name: box, count: 20, upstream: isp, software: dnsmasq, born: 5h}`)))
+	for seed := range uint64(2) {
+		job := newJob(t, must.Have(plan.Parse("plan", []byte(text))), people, seed)
+		if report.Decisive(run(t, job)).Decision == report.Go {
+			t.Errorf("seed %d is a go", seed)
+		}
+	}
+}
+
+func TestACacheWhoseValidationChangesIsReplayedWithItsInstalls(t *testing.T) {
+	p := must.Have(plan.Parse("plan", []byte(`
+start: 2021-01-01
+end: 330d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256},
+  faults: [{from: 3091h, for: 30h, kind: bad-signatures}]}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 10d, publish: [B]}, {id: switch, at: 129d, sign: [B]}, {id: revoke, at: 255d, revoke: [A]}]
+limits: {users_failing: 1%}`)))
+	people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: cache, count: 1, users: 0, software: dnsmasq, validation: 'off', installs: [{at: 0d, anchors: [A, B]}],
+   anchors: [A, B], settings_before: [{at: 3d, changed_by: 25d, software: bind}]}
+- {name: mid, count: 1, users: 0, software: dnsmasq, validation: 'off', installs: [{at: 0d, anchors: [A, B]}],
+   upstream: cache, restarts: [{at: 3104h}, {at: 301d}], offline: [{at: 371d, for: 5d}],
+   settings_before: [{at: 3d, changed_by: 25d, validation: enforcing}]}
+- {name: cl, count: 1, users: 10, software: bind, anchors: [A, B], upstream: mid}`)))
+	for seed := range uint64(2) {
+		if phases := run(t, newJob(t, p, people, seed)); !phases[3].Complete {
+			t.Errorf("seed %d ends with %+v", seed, phases[3])
+		}
+	}
+}
+
+func TestAClientIsInDoubtIfItsPlainCacheMayNotHaveFetchedYet(t *testing.T) {
+	p := must.Have(plan.Parse("plan", fmt.Appendf(nil, eightBadHours, "")))
+	people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: isp, count: 1, users: 0, software: bind, validation: 'off', restarts: [{at: 4h}, {at: 90h}]}
+- {name: box, count: 20, upstream: isp, software: dnsmasq, restarts: [{at: 4h}]}`)))
+	if got := run(t, newJob(t, p, people, 1))[1]; got.Unknown != 20 {
+		t.Errorf("%d clients are unknown", got.Unknown)
+	}
+}

@@ -1,0 +1,323 @@
+package resolver
+
+import (
+	"math/bits"
+	"slices"
+
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/verdict"
+)
+
+// Real programs fetch the key set by three timers that the model lacks:
+//
+//   - A cache that does not validate fetches nothing as it starts, but waits until a client asks.
+//   - One with keeps_probe_time may, after a restart, also probe at the hour that it had stored.
+//   - One with may_probe_when_static may probe although its anchors are fixed.
+//
+// Such a program may meet a fault of the root that the model's misses. So it and all below it are in doubt through
+// each fault, and for one TTL more. The doubt is entered in the Account, and changes no event.
+
+// A hazard is a time in which the root serves what one fetch may meet and the next miss.
+type hazard struct {
+	keyset.Span
+	// lingers is how long what was fetched in it can be held.
+	lingers int64
+	sites   siteState
+	// bytes is the size of the signer's set, and grown is set if that is a brief change.
+	bytes int
+	grown bool
+	// signers, unless empty, have briefly taken over as the phase after before began.
+	signers keyset.Keys
+	before  int
+	// stale is set if a copy from this time can last until staleFrom, when none of its ZSKs signs.
+	stale     bool
+	staleFrom int64
+}
+
+// findHazards lists them. What it says of a moment rests on nothing after the end of that moment's phase.
+func (w *World) findHazards() (hazards []hazard) {
+	faulty := slices.Clone(w.ailing)
+	for i := range w.Sites {
+		faulty = append(faulty, w.Sites[i].Outages[keyset.TCP]...)
+	}
+	for _, span := range keyset.Merge(faulty) {
+		for from := max(span.From, w.Sets[0].From); from < min(span.To, w.End); {
+			sites, until := w.sitesAt(from, 1<<len(w.Sites)-1, 0)
+			set := w.signedAt(from)
+			part := keyset.Span{From: from, To: min(until, span.To)}
+			hazards = append(hazards, hazard{Span: part, lingers: sites.ttl, sites: sites, bytes: set.Bytes})
+			from = part.To
+		}
+	}
+	for i := 1; i < len(w.Sets); i++ {
+		if last := &w.Sets[i-1]; last.ZoneUntil < w.goneBy(i-1) {
+			served := keyset.Span{From: last.From, To: w.Sets[i].From + w.slowest}
+			hazards = append(hazards, hazard{Span: served, lingers: last.TTL, stale: true, staleFrom: last.ZoneUntil})
+		}
+		if h, brief := w.briefChange(i); brief {
+			hazards = append(hazards, h)
+		}
+	}
+	return hazards
+}
+
+// briefChange describes a set that drops a signer or grows, if it or its phase ends before everybody has met it.
+func (w *World) briefChange(i int) (h hazard, brief bool) {
+	last, set, met := &w.Sets[i-1], &w.Sets[i], w.goneBy(i-1)
+	phase := slices.IndexFunc(w.Phases, func(p keyset.Phase) bool { return set.From < p.To })
+	h = hazard{Span: keyset.Span{From: set.From + w.fastest, To: met}, bytes: set.Bytes, grown: set.Bytes > last.Bytes}
+	if signers(last)&^signers(set) != 0 && phase > 0 {
+		h.signers, h.before = signers(set), phase-1
+	}
+	if phase < 0 || h.signers == 0 && !h.grown {
+		return h, false
+	}
+	for _, next := range w.Sets[i+1:] {
+		if next.From >= met {
+			break
+		}
+		if h.signers != 0 && signers(&next) != h.signers || h.grown && next.Bytes < set.Bytes {
+			h.To = max(met, next.From+w.slowest+set.TTL)
+			return h, true
+		}
+	}
+	return h, w.Phases[phase].To < met
+}
+
+// A fetcher is a program on the way from a resolver to the root.
+type fetcher struct {
+	*population.Behaviour
+	met   population.Met
+	cache bool
+	// sites has a bit for each that it may get a set from.
+	sites uint64
+}
+
+// An untimedDoubt is what a hazard may do to one resolver.
+type untimedDoubt struct {
+	keyset.Span
+	causes verdict.CauseSet
+	// It does nothing to one that trusts any of signers at the end of the phase before.
+	signers keyset.Keys
+	before  int
+}
+
+// expectHazards lists the doubts of the behaviour that comes next.
+func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt) error {
+	c.untimed = c.untimed[:0]
+	if len(w.hazards) == 0 {
+		return nil
+	}
+	var room [8]fetcher
+	chain, err := w.appendFetchers(room[:0], fetcher{Behaviour: b}, cacheAt)
+	if err != nil {
+		return err
+	}
+	way := w.wayThrough(chain)
+	for at, f := range chain {
+		way.checked = slices.ContainsFunc(chain[at+1:], fetcher.mayWithhold)
+		stage, span := f.Behaviour, keyset.Span{From: keyset.Always}
+		for i := 0; i <= len(f.Mends); i++ {
+			if i > 0 {
+				stage, span.From = &f.Mends[i-1].Then, span.To
+			}
+			span.To = keyset.Never
+			if i < len(f.Mends) {
+				span.To = f.Mends[i].At
+			}
+			plain := f.cache && stage.Validation == population.Off && !stage.Profile.RelaysTransport
+			untimed := keyset.Span{From: max(span.From, f.untimedFrom(stage, plain, w.Origin)), To: span.To}
+			if untimed.From < untimed.To {
+				c.addHazards(w, untimed, f, plain, way)
+			}
+		}
+	}
+	return nil
+}
+
+// appendFetchers appends each cache above a fetcher, once, and then that one.
+func (w *World) appendFetchers(chain []fetcher, f fetcher, cacheAt CacheAt) ([]fetcher, error) {
+	switch {
+	case len(f.Upstreams) > 0 && !f.ForwardFirst:
+	case f.Site == population.None:
+		f.sites = w.openSites
+	default:
+		f.sites = 1 << f.Site
+	}
+	for i, index := range f.Upstreams {
+		cache, err := cacheAt(index)
+		if err != nil {
+			return nil, err
+		}
+		if cache.Opaque { // That is a doubt of its own.
+			f.sites |= w.openSites
+			continue
+		}
+		above := fetcher{Behaviour: &cache.Behaviours[f.Meets[i]], met: f.Met(i), cache: true}
+		at := slices.IndexFunc(chain, func(other fetcher) bool { return other.met == above.met })
+		if at < 0 {
+			if chain, err = w.appendFetchers(chain, above, cacheAt); err != nil {
+				return nil, err
+			}
+			at = len(chain) - 1
+		}
+		f.sites |= chain[at].sites
+	}
+	return append(chain, f), nil
+}
+
+// mayWithhold reports whether it is a cache that ever validates what another gives it.
+func (f fetcher) mayWithhold() bool {
+	return f.cache && len(f.Upstreams) > 0 && (f.Validation != population.Off || len(f.Mends) > 0)
+}
+
+// untimedFrom returns from when the model would lack one of a fetcher's timers, with the settings of one stage.
+func (f fetcher) untimedFrom(stage *population.Behaviour, plain bool, origin int64) int64 {
+	p, automatic := stage.Profile, stage.Updates == population.Automatic
+	switch {
+	case plain && f.Born != keyset.Always:
+		return f.Born
+	case plain:
+		return f.firstRestart(origin)
+	case stage.Validation == population.Off:
+	case p.KeepsProbeTime && automatic && stage.State != population.Lost:
+		return f.firstRestart(max(origin, f.Born+1))
+	case p.MayProbeWhenStatic && !automatic:
+		return keyset.Always
+	}
+	return keyset.Never
+}
+
+// firstRestart returns the first stop of any kind, or keyset.Never. Those that repeat count from a given second,
+// and one at random may have come just then.
+func (f fetcher) firstRestart(from int64) int64 {
+	if f.Restarts.MeanGap > 0 {
+		return from
+	}
+	var restart population.RestartCursor
+	f.Restarts.Seek(&restart, from)
+	first := restart.Next
+	if len(f.Restarts.Times) > 0 {
+		first = min(first, f.Restarts.Times[0])
+	}
+	if len(f.Installs) > 0 {
+		first = min(first, f.Installs[0].At)
+	}
+	if len(f.Outages) > 0 {
+		first = min(first, f.Outages[0].From)
+	}
+	if i := slices.IndexFunc(f.Mends, func(m population.Mended) bool { return m.Restarts }); i >= 0 {
+		first = min(first, f.Mends[i].At)
+	}
+	return first
+}
+
+// A way is the worst of all the fetchers between a resolver and the root, at any time.
+type way struct {
+	// narrowest is the largest reply that surely needs neither TCP nor fragments, and fragile is set if one may fail.
+	narrowest int
+	fragile   bool
+	// permissive is set if the resolver itself is, and checked if a cache may validate what one fetcher hands on.
+	permissive, checked bool
+}
+
+func (w *World) wayThrough(chain []fetcher) way {
+	way := way{narrowest: keyset.MaxReplyBytes}
+	for i := range w.Sites {
+		way.narrowest = min(way.narrowest, w.Sites[i].MaxReply)
+	}
+	for _, f := range chain {
+		way.add(f.Behaviour, f.cache)
+		for i := range f.Mends {
+			way.add(&f.Mends[i].Then, f.cache)
+		}
+	}
+	way.narrowest -= keyset.CookieBytes
+	return way
+}
+
+func (w *way) add(b *population.Behaviour, cache bool) {
+	w.narrowest = min(w.narrowest, b.EDNS, b.Unfragmented())
+	w.fragile = w.fragile || !b.TCP || b.LosesFragments()
+	if cache {
+		w.narrowest, w.fragile = min(w.narrowest, b.Profile.MaxReply), w.fragile || b.RefusesTCP
+	} else {
+		w.permissive = w.permissive || b.Validation == population.Permissive
+	}
+}
+
+// ofBogus returns what the resolver may fail of, given why a set may be bogus.
+func (w *way) ofBogus(causes verdict.CauseSet) verdict.CauseSet {
+	if w.permissive && causes != 0 {
+		return causes | verdict.SetOf(verdict.ValidationOff)
+	}
+	return causes
+}
+
+// addHazards adds the doubts that come of one fetcher, for a time in which it is untimed.
+func (c *Account) addHazards(w *World, untimed keyset.Span, f fetcher, plain bool, way way) {
+	for i := range w.hazards {
+		h := &w.hazards[i]
+		met := keyset.Span{From: max(h.From, untimed.From), To: min(h.To, untimed.To)}
+		if met.From >= met.To {
+			continue
+		}
+		met.To += h.lingers
+		if h.stale {
+			met.From = max(met.From, h.staleFrom)
+		}
+		bogus, others := h.threats(f, plain, way)
+		if bogus|others != 0 {
+			c.untimed = append(c.untimed, untimedDoubt{Span: met, causes: way.ofBogus(bogus) | others})
+		}
+		if h.signers != 0 {
+			doubt := untimedDoubt{met, way.ofBogus(lackOfKey), h.signers, h.before}
+			if plain && way.checked { // The Account does not know a cache's anchors.
+				doubt.causes, doubt.signers = doubt.causes|cacheFaults, 0
+			}
+			c.untimed = append(c.untimed, doubt)
+		}
+	}
+}
+
+// threats returns the causes of which a fetch in the hazard may fail those below a fetcher, apart from their anchors.
+// A further probe that gets no reply does no harm, but a plain cache has no other way to renew its copy.
+func (h *hazard) threats(f fetcher, plain bool, way way) (bogus, others verdict.CauseSet) {
+	up := h.sites.up & f.sites
+	bad := (h.sites.unsound | h.sites.expired) & up
+	if bad != 0 && (bad == up || plain || len(f.Upstreams) > 0 || bits.OnesCount64(bad) >= f.Profile.TriesWhenBogus) {
+		bogus = h.sites.causesAt(up)
+	}
+	if h.stale {
+		bogus = verdict.SetOf(verdict.StaleZSK)
+	}
+	if f.cache && !plain && bogus != 0 {
+		others |= verdict.SetOf(verdict.UpstreamFailing)
+	}
+	large := h.bytes > way.narrowest
+	if !plain {
+		return bogus, others
+	}
+	if h.sites.asked && (up == 0 || large && up&h.sites.tcp == 0) {
+		others |= cacheFaults
+	}
+	if h.grown && large && way.fragile {
+		others |= tooLargeFor | cacheFaults
+	}
+	return bogus, others
+}
+
+// untimedAt returns the causes of which a timer that the model lacks may fail it in a second, and until when.
+func (c *Account) untimedAt(now int64, supported keyset.Keys) (causes verdict.CauseSet, until int64) {
+	until = keyset.Never
+	for _, d := range c.untimed {
+		switch {
+		case now < d.From:
+			until = min(until, d.From)
+		case now < d.To && (d.signers == 0 || c.Records[d.before].Trusts&supported&d.signers == 0):
+			causes, until = causes|d.causes, min(until, d.To)
+		}
+	}
+	return causes, until
+}
