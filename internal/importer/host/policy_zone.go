@@ -32,6 +32,7 @@ func (r *reading) checkPolicyZone(s setting, zone, onHost string) {
 	zone = dns.CanonicalName(zone)
 	parser := dns.NewZoneParser(input.Text(file), zone, name)
 	parser.SetDefaultTTL(1)
+	before := r.folder.rules
 	for record, ok := parser.Next(); ok; record, ok = parser.Next() {
 		r.folder.rules++
 		switch header := record.Header(); {
@@ -45,6 +46,8 @@ func (r *reading) checkPolicyZone(s setting, zone, onHost string) {
 	}
 	if err := parser.Err(); err != nil {
 		r.doubtf("a policy zone cannot be read: %v", err)
+	} else if r.folder.rules == before {
+		r.doubtf("%s has no record, as a failed copy leaves it", name)
 	}
 }
 
