@@ -95,7 +95,7 @@ func (a *app) withFolder(cmd *cobra.Command, dir string, change func(context.Con
 	return change(ctx, home)
 }
 
-// asViewer asks whichever nodes run, and starts none. Every release tells that role its status.
+// asViewer asks whichever nodes run, and starts none.
 func asViewer(ctx context.Context, home *folder.Folder, ask func(*node.Client, context.Context) error) error {
 	viewer, err := home.Admit(embedded.Person(pki.Viewer))
 	if err != nil {

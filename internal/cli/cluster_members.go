@@ -122,11 +122,7 @@ func (m members) change(ctx context.Context, change replica.Change) (replica.Ros
 	if err != nil {
 		return replica.Roster{}, err
 	}
-	roster, err := m.Change(ctx, change)
-	if fault.KindOf(err) == fault.BadInput { // An older replica cannot read the request.
-		err = cmp.Or(m.CheckReleases(ctx), err)
-	}
-	return roster, err
+	return m.Change(ctx, change)
 }
 
 func (a *app) addMember(ctx context.Context, m members, role pki.Role, address string) error {
@@ -257,12 +253,8 @@ In one that runs, "rollcall cluster add" and "remove" replace a node without tha
 		Example: "  rollcall cluster move site replica-3 spare:7100",
 		Args:    arguments("DIR", "NODE", "HOST:PORT"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return a.withFolder(cmd, args[0], func(ctx context.Context, home *folder.Folder) error {
-				move := home.Move
-				if asViewer(ctx, home, (*node.Client).CheckReleases) != nil {
-					move = home.MoveInUpgrade
-				}
-				if err := move(args[1], args[2]); err != nil {
+			return a.withFolder(cmd, args[0], func(_ context.Context, home *folder.Folder) error {
+				if err := home.Move(args[1], args[2]); err != nil {
 					return err
 				}
 				return a.printMembers(home)

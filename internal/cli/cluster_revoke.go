@@ -55,7 +55,8 @@ func (a *app) revokeMember(ctx context.Context, home *folder.Folder, dir, name, 
 		err = home.Revoking(revoke, func() (err error) {
 			all, err = client.Revoke(ctx, api.RevokeRequest{ShutOut: revoke, Note: note})
 			if err == nil && revoke.Role == string(pki.Coordinator) && client.Removed(ctx, name) {
-				err = unfollowed(members{client, home}.catchUp(ctx)) // Its removal was cut short.
+				_, err = members{client, home}.adopt(client.Roster(ctx)) // Its removal was cut short.
+				err = unfollowed(err)
 			}
 			if err != nil {
 				return err
@@ -100,13 +101,6 @@ func (m members) spare(ctx context.Context, revoke journal.ShutOut) (journal.Shu
 		_, err := m.adopt(m.Change(ctx, replica.Change{Spare: []string{revoke.Member}}))
 		return err
 	})
-	isOlder := fault.KindOf(err) == fault.BadInput || fault.KindOf(err) == fault.NotFound
-	if isOlder { // It cannot read that, and goes by the voters' keys alone.
-		if err := checkOtherVoters(ctx, m.home, revoke.Member); err != nil {
-			return revoke, err
-		}
-		err = m.catchUp(ctx)
-	}
 	if err != nil {
 		return revoke, err
 	}
@@ -120,19 +114,4 @@ func askAgainIfRefused(ctx context.Context, ask func() error) error {
 		err = ask()
 	}
 	return err
-}
-
-// catchUp has the folder adopt the journal's members.
-func (m members) catchUp(ctx context.Context) error {
-	_, err := m.adopt(m.Roster(ctx))
-	if fault.KindOf(err) == fault.NotFound { // A release without changes of members lacks the route.
-		return nil
-	}
-	return err
-}
-
-func checkOtherVoters(ctx context.Context, home *folder.Folder, spared string) error {
-	return asViewer(ctx, home, func(c *node.Client, ctx context.Context) error {
-		return c.CheckOtherVoters(ctx, spared)
-	})
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/journal"
 )
@@ -63,13 +62,9 @@ func TestALateWriteGetsNoAnswerThatAnEarlierFormatGaveToANamesake(t *testing.T) 
 }
 
 func TestALateWriteStaysRefusedAfterAnUpgrade(t *testing.T) {
-	if err := applyLate(journal.CommandFormat, journal.Command{Withdraw: true}); !errors.Is(err, journal.ErrWithdrawn) {
-		t.Errorf("without an upgrade, its withdrawal got %v", err)
+	for _, format := range []int{journal.CommandFormat - 1, journal.CommandFormat} {
+		if err := applyLate(format, journal.Command{Withdraw: true}); !errors.Is(err, journal.ErrWithdrawn) {
+			t.Errorf("after format %d, its withdrawal got %v", format, err)
+		}
 	}
-	taken := errors.New("its withdrawal takes the namesake's answer")
-	var wrong error
-	if applyLate(5, journal.Command{Withdraw: true}) == nil {
-		wrong = taken
-	}
-	known.Issue(t, wrong, taken)
 }

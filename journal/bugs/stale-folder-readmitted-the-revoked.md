@@ -10,4 +10,4 @@ Found by: a black-box test of a fix.
 
 **Test.** `TestAFolderThatMissedARevocationRotatesNothing`, `TestARevocationTellsTheFolderOfARemovalThatItMissed`. The exit code was seen only in a scripted case, which needs another user.
 
-**Cost.** A rotation while most replicas are down still goes by the folder alone. One from a folder that has missed a whole rotation is an open bug. Heeding the replicas' refusals did not mend it, since such a folder never gets past the handshake.
+**Cost.** A rotation while most replicas are down still goes by the folder alone. One from a folder that has missed a whole rotation was [a bug of its own](rotation-from-a-retired-authority.md).

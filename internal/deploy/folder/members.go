@@ -207,12 +207,7 @@ func (f *Folder) foreignClientFile(role pki.Role) bool {
 func (f *Folder) ClientFile(role pki.Role) string { return f.Path(clientFiles[role]) }
 
 // Move gives a replica or coordinator of a remote cluster a new address.
-func (f *Folder) Move(name, address string) error { return f.place(name, address, 1) }
-
-// MoveInUpgrade is Move for files that earlier releases must read. Members do not learn of it by themselves.
-func (f *Folder) MoveInUpgrade(name, address string) error { return f.place(name, address, 0) }
-
-func (f *Folder) place(name, address string, count int) error {
+func (f *Folder) Move(name, address string) error {
 	s, err := f.readState()
 	if err != nil {
 		return err
@@ -227,7 +222,7 @@ func (f *Folder) place(name, address string, count int) error {
 	}
 	node, _ := s.Find(name)
 	if node.Address != address {
-		node.Address, node.Moves = address, node.Moves+count
+		node.Address, node.Moves = address, node.Moves+1
 	}
 	if err := s.Validate(); err != nil {
 		return err

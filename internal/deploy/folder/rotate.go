@@ -103,6 +103,17 @@ func (f *Folder) CheckCurrent(revoked, removed []string) error {
 	return err
 }
 
+// CheckIssuers refuses if most replicas have their certificates from an authority of which the folder has not heard.
+// Fewer are not enough, or a stolen key could hold up its own replacement.
+func (f *Folder) CheckIssuers(issuers []string) error {
+	later := slices.DeleteFunc(slices.Clone(issuers), func(key string) bool { return key == "" || f.authority.Knows(key) })
+	if 2*len(later) <= len(issuers) {
+		return nil
+	}
+	return fault.Refusedf("this folder has missed a rotation, so no member would accept its keys").
+		WithFix("use the folder that made that rotation; if it is lost, restore a backup into a new cluster")
+}
+
 // revokingMark, followed by a key, is in the authority's folder once that key's revocation has been sent.
 const revokingMark = ".revoking-"
 

@@ -3,11 +3,10 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
-	"halvard.example/rollcall/internal/journal/replica"
-	"halvard.example/rollcall/internal/service"
 )
 
 // CheckOtherCoordinator refuses to do without the named node, if it is a coordinator and no other one answers.
@@ -26,29 +25,6 @@ func (c *Client) CheckOtherCoordinator(ctx context.Context, name string) error {
 	}
 	return fault.Refusedf("no run would be computed without %s, since no other coordinator answers", name).
 		WithFix("first start another of this release")
-}
-
-// CheckOtherVoters refuses to do without a replica, unless a majority says that it is well. It stands in for the check
-// of a leader whose release has none.
-func (c *Client) CheckOtherVoters(ctx context.Context, name string) error {
-	_, reports := inquire(ctx, c.surveys, c.directory)
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return checkVoters(reports, name)
-}
-
-func checkVoters(reports []selfReport, spared string) error {
-	var voters, able []string
-	for _, r := range reports {
-		if r.Voter {
-			voters = append(voters, r.Name)
-		}
-		if r.Name != spared && r.Up && !r.Recovering && (r.Condition == "" || r.Condition == service.OtherRelease) {
-			able = append(able, r.Name)
-		}
-	}
-	return replica.CheckQuorum(voters, func(name string) bool { return slices.Contains(able, name) })
 }
 
 // CheckReleases refuses a change while a node is known to run another release.
@@ -73,4 +49,21 @@ func (c *Client) ShutOut(ctx context.Context) (revoked, removed []string) {
 	layout, reports := inquire(ctx, c.surveys, c.directory)
 	voters := slices.DeleteFunc(reports[:len(layout.Replicas)], func(r selfReport) bool { return r.learner })
 	return mostList(voters, selfReport.revoked), mostList(voters, selfReport.removed)
+}
+
+// Issuers returns the authority of each voter's certificate, or nothing for one that does not answer.
+func (c *Client) Issuers(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	voters := c.directory.Voters()
+	issuers := make([]string, len(voters))
+	var greeting sync.WaitGroup
+	for i, address := range voters {
+		greeting.Go(func() {
+			holder, _ := c.surveys.Greet(ctx, address) // A rotation may be made while the replicas are down.
+			issuers[i] = holder.Issuer
+		})
+	}
+	greeting.Wait()
+	return issuers
 }

@@ -1,13 +1,15 @@
 package node
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
@@ -82,17 +84,23 @@ func TestAReplicaKeepsTheAddressesOfRemovedOnesInItsClusterFile(t *testing.T) {
 }
 
 func TestAWorkerFindsAMovedMajorityThroughTheReplicaThatStayed(t *testing.T) {
-	own, told := layoutOf(0, "123"), layoutOf(0, "123")
-	for i, node := range []*config.Endpoint{&told.Replicas[0], &told.Replicas[1], &told.Coordinators[0]} {
-		node.Address, node.Moves = fmt.Sprint("moved:", i+1), 1
+	testsize.Long(t)
+	s := newEmptySite(t)
+	for _, name := range founders {
+		cfg := Config{Member: s.member(name, pki.Replica), Name: name, Dir: s.home.Data(name), Log: quiet, Local: true}
+		cfg.Listener, cfg.Replicas[0].Moves, cfg.Replicas[1].Moves = s.port(name), 1, 1
+		s.run(name, func(ctx context.Context) error { return Run(ctx, cfg) })
 	}
-	j := majorityJury(&config.Member{Identity: wiretest.New(t).Identity("worker", pki.Worker), Layout: own})
+	worker := s.member("worker", pki.Worker)
+	for _, left := range []*config.Endpoint{&worker.Replicas[0], &worker.Replicas[1], &worker.Coordinators[0]} {
+		stranger := httptest.NewServer(http.NotFoundHandler())
+		defer stranger.Close()
+		left.Address = stranger.Listener.Addr().String()
+	}
+	j := majorityJury(worker)
 	defer j.dismiss()
-	stayed := own.Replicas[2]
-	h := hearing{jury: j, heard: map[string]testimony{
-		stayed.Address: j.weigh(testimony{Witness: wire.Witness{Name: stayed.Name, Members: told.Announcement("")}}),
-	}}
-	finds := slices.Contains(h.addresses(), "moved:1") || slices.Contains(j.relays(), stayed.Address)
-	stranded := errors.New("it asks neither at the new addresses nor through that replica")
-	known.Issue(t, map[bool]error{false: stranded}[finds], stranded)
+	s.eventually("the worker knows the new addresses", func() bool {
+		_, err := j.hear(t.Context())
+		return err == nil && slices.Contains(j.directory.Voters(), s.address("replica-1"))
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/service"
@@ -50,9 +51,7 @@ func (s *site) awaitOutcome() (begun bool) {
 }
 
 func TestFoundersThatCanLeaveNoMarkBeginOnlyIfTold(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for two elections")
-	}
+	testsize.Long(t)
 	s := newEmptySite(t)
 	for _, found := range []bool{true, false} {
 		for _, name := range founders {
@@ -103,9 +102,7 @@ func TestALoneReplicaBeginsOnce(t *testing.T) {
 }
 
 func TestFoundersListenAtEveryStart(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it waits for two elections")
-	}
+	testsize.Long(t)
 	s := newEmptySite(t)
 	for range 2 {
 		began := time.Now()

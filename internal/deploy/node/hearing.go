@@ -80,14 +80,30 @@ func (j *jury) hear(ctx context.Context) ([]string, error) {
 	}
 }
 
-// addresses adds those of the later voters that have been told of.
+// addresses adds those of the later voters that have been told of, and for a worker those of moved ones.
 func (h *hearing) addresses() []string {
 	all := h.jury.addresses()
 	for _, t := range h.heard {
 		all = append(all, config.Addresses(t.successors)...)
+		all = append(all, h.movedTo(t)...)
 	}
 	slices.Sort(all)
 	return slices.Compact(all)
+}
+
+// movedTo returns where a replica says that the voters are whose listed addresses have failed. Other members have a
+// replica relay for them, which a worker may not. A replica that answers where it is listed is never passed over.
+func (h *hearing) movedTo(t testimony) (addresses []string) {
+	if h.id.Role != pki.Worker || h.id.Revoked.Bars(t.Holder) {
+		return nil
+	}
+	told := config.Announced(t.Members)
+	for _, voter := range h.directory.Layout().Voters() {
+		if there, listed := told.Find(voter.Name); listed && there.Moves > voter.Moves && h.heard[voter.Address].failed() {
+			addresses = append(addresses, there.Address)
+		}
+	}
+	return addresses
 }
 
 func (h *hearing) askAll(ctx context.Context) {
@@ -134,6 +150,10 @@ func (h *hearing) askRelay(ctx context.Context) bool {
 
 func (h *hearing) tooFewAnswer() bool {
 	hopes := slices.DeleteFunc(h.addresses(), func(address string) bool { return h.heard[address].failed() })
+	unheard := func(address string) bool { return h.heard[address].address == "" }
+	if h.id.Role == pki.Worker && slices.ContainsFunc(hopes, unheard) { // That one may tell where the others have gone.
+		return false
+	}
 	fewest := h.fewest()
 	for _, t := range h.heard {
 		if t.successors != nil {

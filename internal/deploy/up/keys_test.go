@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/config"
 	"halvard.example/rollcall/internal/deploy/folder"
 	"halvard.example/rollcall/internal/deploy/node"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 )
 
 func initSite(t *testing.T) string {
@@ -124,4 +126,26 @@ func TestARunningClientOutlivesARotation(t *testing.T) {
 	if _, err := client.Runs(t.Context()); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAFolderThatMissedARotationRotatesNothing(t *testing.T) {
+	testsize.Long(t)
+	t.Parallel()
+	dir, stale := t.TempDir(), t.TempDir()
+	c := startUp(t, dir, "--replicas=3", "--coordinators=1")
+	for _, part := range []string{"authority", "members"} {
+		must.Have(0, os.CopyFS(filepath.Join(stale, part), os.DirFS(filepath.Join(dir, part))))
+	}
+	layout := must.Have(os.ReadFile(filepath.Join(dir, "layout.json")))
+	must.Have(0, os.WriteFile(filepath.Join(stale, "layout.json"), layout, 0o600))
+	start(t, "cluster", "rotate", dir).expect(t, 0)
+	renewed := must.Have(folder.Open(dir)).Authority()
+	eventually(t, "the nodes have their new keys", func() bool {
+		return !slices.ContainsFunc(c.nodes(t), func(n service.Node) bool {
+			return n.Role != "worker" && n.Authority != renewed
+		})
+	})
+	expectMessage(t, 3, "missed a rotation", "cluster", "rotate", stale)
+	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
+	expectMessage(t, 3, "missed a rotation", "cluster", "rotate", stale)
 }

@@ -163,14 +163,10 @@ func (c *Core) checkReleases(next Roster) error {
 
 // checkQuorum refuses a roster that could not work with the replicas that can now save an entry, but for some.
 func (c *Core) checkQuorum(next Roster, spared ...string) error {
-	return CheckQuorum(next.Names(Voter), func(name string) bool {
+	voters := next.Names(Voter)
+	absent := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
 		return !slices.Contains(spared, name) && (name == c.cfg.Identity.Name && !c.cramped || c.ableByName(name))
 	})
-}
-
-// CheckQuorum refuses some voters, unless a majority is able.
-func CheckQuorum(voters []string, able func(name string) bool) error {
-	absent := slices.DeleteFunc(slices.Clone(voters), able)
 	if 2*len(absent) < len(voters) {
 		return nil
 	}

@@ -71,8 +71,7 @@ func (c *Core) remind() {
 
 // found draws a short label, if this replica is about to write the first entry. It reports false if the disk fails it.
 func (c *Core) found() bool {
-	older := func(p *peer) bool { return p.format < c.cfg.Format } // It would not keep the label.
-	if c.store.lineage().continued || c.alone() || slices.ContainsFunc(c.peers, older) {
+	if c.store.lineage().continued || c.alone() {
 		return true
 	}
 	return c.relabel(c.boot >> 40 &^ settled)

@@ -168,7 +168,7 @@ func (m Message) size() int {
 	return size
 }
 
-// A tag is what each message says of its sender. It is zero from a release of format 5 or before.
+// A tag is what each message says of its sender.
 type tag struct {
 	history uint64 // its label
 	marked  uint64 // the index of the marker by which its boot last caught up

@@ -11,7 +11,7 @@ package replica
 // and counts only the newer one. The older may catch up again by a marker of its own, which in turn ends the
 // newer's vote. Point 16 only keeps them from taking turns for ever. model/twins.pml checks point 15.
 
-// superseded applies point 15 to the process that caught up at an index. An older release names none.
+// superseded applies point 15 to the process that caught up at an index. One that has not yet names none.
 func (c *Core) superseded(name string, marked uint64) bool {
 	return marked != 0 && marked < c.store.lastMarker(name)
 }

@@ -81,6 +81,12 @@ func (a *Authority) Predecessor() string {
 	return ""
 }
 
+// Knows reports whether a key is that of this authority, or of one that it has replaced.
+func (a *Authority) Knows(key string) bool {
+	all, _ := a.lineage()
+	return slices.ContainsFunc(all, func(cert *x509.Certificate) bool { return KeyID(cert) == key })
+}
+
 // Issued reports whether a certificate is this authority's own work.
 func (a *Authority) Issued(cert *x509.Certificate) bool {
 	return cert.CheckSignatureFrom(a.pair.Leaf) == nil

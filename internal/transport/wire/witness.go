@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -44,4 +45,14 @@ func (c *Client) Question(ctx context.Context, address, path string, out any) (W
 		return witness, unreachable(address, err)
 	}
 	return witness, nil
+}
+
+// Greet says who listens at an address. It only shakes hands, so it also works with a server that refuses the caller.
+func (c *Client) Greet(ctx context.Context, address string) (pki.Holder, error) {
+	conn, err := c.transport.DialTLSContext(ctx, "tcp", address)
+	if err != nil {
+		return pki.Holder{}, err
+	}
+	defer conn.Close()
+	return c.transport.id.HolderOf(conn.(*tls.Conn).ConnectionState().PeerCertificates), nil
 }
