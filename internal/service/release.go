@@ -17,12 +17,31 @@ func (l *Local) checkModel(ctx context.Context, inputs journal.Inputs) error {
 	if refusal == nil {
 		return nil
 	}
-	for _, n := range l.survey(ctx).Nodes {
-		if n.Role == "journal" && n.hasOtherRelease() {
-			return fault.Unavailablef("%s", fault.From(refusal).Message).WithFix("ask %s", n.Name)
-		}
+	if other := l.replicaOfOtherRelease(ctx); other != "" {
+		return fault.Unavailablef("%s", fault.From(refusal).Message).WithFix("ask %s", other)
 	}
 	return refusal
+}
+
+func (l *Local) replicaOfOtherRelease(ctx context.Context) (name string) {
+	for _, n := range l.survey(ctx).Nodes {
+		if n.Role == "journal" && n.hasOtherRelease() {
+			return n.Name
+		}
+	}
+	return ""
+}
+
+// foreseeVeto refuses the dry run of a step that a newer leader would keep out of the log. See [journal.Ledger.Veto].
+func (l *Local) foreseeVeto(ctx context.Context, run journal.Run, phase int) error {
+	if !run.Actual || phase <= run.Saved || !run.Phases[phase].Irreversible {
+		return nil
+	}
+	if other := l.replicaOfOtherRelease(ctx); other != "" {
+		return fault.Refusedf("no irreversible step is saved while %s runs another release", other).
+			WithFix("first finish the upgrade")
+	}
+	return nil
 }
 
 // keepModel refuses an amendment that would change a run of another model. One that leaves the plan and the population

@@ -41,6 +41,9 @@ func (l *Local) TryStep(ctx context.Context, request StepRequest) (Trial, error)
 			return run, err
 		}
 		phase, _ = run.Find(request.Step)
+		if err := l.foreseeVeto(ctx, run, phase); err != nil {
+			return run, err
+		}
 		if changed == nil && !slices.Contains(run.ReportsFor(phase), nil) {
 			return run, nil
 		}

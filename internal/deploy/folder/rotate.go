@@ -106,8 +106,8 @@ func (f *Folder) CheckCurrent(revoked, removed []string) error {
 // CheckIssuers refuses if most replicas have their certificates from an authority of which the folder has not heard.
 // Fewer are not enough, or a stolen key could hold up its own replacement.
 func (f *Folder) CheckIssuers(issuers []string) error {
-	later := slices.DeleteFunc(slices.Clone(issuers), func(key string) bool { return key == "" || f.authority.Knows(key) })
-	if 2*len(later) <= len(issuers) {
+	known := func(key string) bool { return key == "" || f.authority.Knows(key) }
+	if later := slices.DeleteFunc(slices.Clone(issuers), known); 2*len(later) <= len(issuers) {
 		return nil
 	}
 	return fault.Refusedf("this folder has missed a rotation, so no member would accept its keys").

@@ -99,7 +99,8 @@ func (h *hearing) movedTo(t testimony) (addresses []string) {
 	}
 	told := config.Announced(t.Members)
 	for _, voter := range h.directory.Layout().Voters() {
-		if there, listed := told.Find(voter.Name); listed && there.Moves > voter.Moves && h.heard[voter.Address].failed() {
+		there, listed := told.Find(voter.Name)
+		if listed && there.Moves > voter.Moves && h.heard[voter.Address].failed() {
 			addresses = append(addresses, there.Address)
 		}
 	}

@@ -117,7 +117,7 @@ func newReplica(f *frame) (part, error) {
 	return r, nil
 }
 
-// replicaURLs includes removed replicas that the cluster file lists, since a roster of format 5 has no address for them.
+// replicaURLs includes removed replicas that the cluster file lists, since old rosters have no address for them.
 func replicaURLs(file, known config.Layout) map[string]string {
 	urls, taken := map[string]string{}, config.Addresses(slices.Concat(known.Replicas, known.Coordinators))
 	for _, peer := range file.Replicas {

@@ -73,18 +73,25 @@ func TestAReplicaResumesWhenItsFileSystemHasRoomAgain(t *testing.T) {
 }
 
 func TestADeletionMakesRoomInAFullJournal(t *testing.T) {
-	dir, _ := smallDisk(t)
-	c := newCluster(t, "full", 1)
-	c.members[0].dir = dir
-	c.start(0)
-	node, blobs, saved := c.members[0].node(), randomBlobs(200, 100<<10), 0
-	for node.PutBlobs(t.Context(), blobs[saved:saved+1]) == nil {
-		saved++
+	for _, replicas := range []int{1, 3} {
+		dirs := make([]string, replicas) // They come first, so that they outlast the replicas.
+		for i := range dirs {
+			dirs[i], _ = smallDisk(t)
+		}
+		c := newCluster(t, "full", replicas)
+		for i, dir := range dirs {
+			c.members[i].dir = dir
+			c.start(i)
+		}
+		c.propose(0, "first")
+		node, blobs, saved := c.members[0].node(), randomBlobs(200, 100<<10), 0
+		for !errors.Is(node.PutBlobs(t.Context(), blobs[saved:saved+1]), disk.ErrFull) {
+			saved++
+		}
+		for _, blob := range blobs[:saved/4] { // So few that no smaller copy of the file would fit beside it.
+			hash := sha256.Sum256(blob)
+			c.propose(0, "drop "+string(hash[:]))
+		}
+		c.retry(func() error { return node.PutBlobs(t.Context(), blobs[saved:saved+1]) })
 	}
-	for _, blob := range blobs[:saved/4] { // So few that no smaller copy of the file would fit beside it.
-		hash := sha256.Sum256(blob)
-		_, err := node.Propose(t.Context(), append([]byte("drop "), hash[:]...))
-		check(t, err)
-	}
-	check(t, node.PutBlobs(t.Context(), blobs[saved:saved+1]))
 }
