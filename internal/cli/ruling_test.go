@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"html"
@@ -38,21 +39,27 @@ type seeded struct {
 }
 
 func newSeeded(t *testing.T) seeded {
-	s := seeded{Cluster: servicetest.New(), t: t}
+	cluster := servicetest.New()
+	return seeded{cluster, t, serveConsole(t.Context(), t, cluster)}
+}
+
+// serveConsole returns the address of one that ends with the context.
+func serveConsole(ctx context.Context, t *testing.T, svc service.Service) string {
 	address, ended := make(chan string, 1), make(chan error, 1)
 	cfg := console.Config{Patience: time.Minute, Ready: func(a string) error { address <- a; return nil }}
-	go func() { ended <- console.Serve(t.Context(), s.Cluster, cfg) }()
+	go func() { ended <- console.Serve(ctx, svc, cfg) }()
 	select {
-	case s.address = <-address:
+	case a := <-address:
 		t.Cleanup(func() {
 			if err := <-ended; err != nil {
 				t.Error(err)
 			}
 		})
+		return a
 	case err := <-ended:
 		t.Fatal(err)
+		return ""
 	}
-	return s
 }
 
 // start registers a run, and computes its own seed and so many of the others.

@@ -243,10 +243,10 @@ func (c *Account) endPhase(r *Resolver) {
 		c.noteDoubt(&record.Record, w.Phases[index].Span)
 	}
 	record.FailingAtEnd = c.failure.Cause.IsFailure() && !c.withheld
-	if !c.on && c.troubled && record.Verdict == verdict.Fails {
+	if !c.on && (c.troubled || c.withheld) && record.Verdict == verdict.Fails {
 		record.OpenAtEnd = !record.FailingAtEnd
 	}
-	record.Trusts = r.sureAnchors() &^ w.OtherKey()
+	record.Trusts = c.knownAnchors(r)
 	record.serving = c.on && c.failure.Cause == verdict.NoCause
 	if record.serving {
 		record.Risk = r.risk(&w.Phases[index], &r.State, r.life.frozen != nil)

@@ -92,6 +92,27 @@ func (u *unplayed) follow(
 	return sites, nil
 }
 
+// UnplayedFrom returns the second from which overload that was not played could touch the resolver, or keyset.Never.
+func (c *Account) UnplayedFrom() int64 {
+	if u := &c.unplayed; u.From < u.To {
+		return u.From
+	}
+	return keyset.Never
+}
+
+// knownAnchors returns those that it holds at the end of the present phase. If that was not played, they lack whatever
+// it would have had to fetch since its last record, or since it last lost its state.
+func (c *Account) knownAnchors(r *Resolver) keyset.Keys {
+	switch held := r.sureAnchors() &^ r.World.OtherKey(); {
+	case c.phaseEnd <= c.UnplayedFrom() || !r.tracksKeys():
+		return held
+	case len(c.Records) > 0 && r.behaviour.State == population.Kept:
+		return held & c.Records[len(c.Records)-1].Trusts
+	default:
+		return held & r.life.image
+	}
+}
+
 // unplayedPart returns the end of a span of running time that rests on shares which nobody knows.
 func (c *Account) unplayedPart(r *Resolver, span keyset.Span) keyset.Span {
 	if u := &c.unplayed; u.From < u.To {

@@ -16,7 +16,7 @@ func Abridge(events []Event) []Passage {
 	var passages []Passage
 	for len(events) > 0 {
 		length := 1
-		for length < len(events) && events[length].Kind != Step {
+		for length < len(events) && events[length].Kind != Step && events[length].Kind != Unplayed {
 			length++
 		}
 		phase := events[:length]

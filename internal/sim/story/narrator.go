@@ -23,6 +23,9 @@ type narrator struct {
 	// candidate is set if the behaviour is only a guess.
 	candidate bool
 
+	// account knows from when on the replay rests on overload that was not played. None of that is told.
+	account *resolver.Account
+
 	timeline timeline
 	// announced is the last phase whose step has been told.
 	announced int
@@ -46,11 +49,12 @@ func (n *narrator) observed() string {
 }
 
 func (n *narrator) narrate(key draw.Key, b *population.Behaviour, account *resolver.Account) ([]Event, error) {
+	n.account = account
 	err := n.replay(key, b, account, func(c *change) {
 		if c.now == 0 {
 			n.tellOpening(c.before)
 		}
-		n.announceSteps(c.now)
+		n.announceSteps(min(c.now, account.UnplayedFrom()))
 		if replaced := n.tellOutsideHelp(c); c.cycledPower() {
 			n.tellPower(c)
 		} else if c.after.On && !replaced {
@@ -60,8 +64,35 @@ func (n *narrator) narrate(key draw.Key, b *population.Behaviour, account *resol
 			n.tellFailure(c.now, c.after)
 		}
 	})
+	n.tellUnplayed()
 	n.announceSteps(n.end())
 	return n.timeline.finish(), err
+}
+
+// tellUnplayed tells where the play ended, and after that only the failures that the records have.
+func (n *narrator) tellUnplayed() {
+	from := max(n.account.UnplayedFrom(), 0)
+	if from >= n.end() {
+		return
+	}
+	say := func(now int64, kind Kind, text string) {
+		n.announceSteps(now)
+		n.timeline.add(Event{n.time(now), kind, text})
+	}
+	say(from, Unplayed, "The play of overload has ended, so what it does from here on is not known.")
+	var last verdict.Failure
+	for _, f := range n.account.Failures {
+		if f.To <= from || !f.Cause.IsFailure() {
+			continue
+		}
+		if f.From < from {
+			say(from, Failure, fmt.Sprintf("Whatever is dropped, it goes on failing (%s) for now.", f.Cause))
+		} else if f.Cause != last.Cause || f.From > last.To {
+			say(f.From, Failure,
+				fmt.Sprintf("Whatever is dropped, it fails (%s) from about then. %s", f.Cause, f.Cause.Meaning()))
+		}
+		last = f
+	}
 }
 
 // tellOutsideHelp tells what was done to the resolver, or seen of it, and reports whether that replaced its anchors.
@@ -144,7 +175,9 @@ func (n *narrator) tellPower(c *change) {
 	case !c.before.On:
 		n.tell(c.now, Power, "It comes back%s.", n.effectOfRestart(c))
 	case was.Trusted == is.Trusted && was.Pending == is.Pending && c.before.HoldDownEnd >= c.after.HoldDownEnd:
-		n.timeline.addHarmlessRestart(n.time(c.now))
+		if c.now < n.account.UnplayedFrom() {
+			n.timeline.addHarmlessRestart(n.time(c.now))
+		}
 		return
 	case was.Trusted == is.Trusted && was.Pending == is.Pending:
 		n.tell(c.now, Power, "It restarts, which resets the hold-down for %s%s.", n.keys(is.Pending), n.until(c.after))
@@ -256,7 +289,9 @@ func (n *narrator) whyUntrusted(now int64, s resolver.Snapshot) string {
 }
 
 func (n *narrator) tell(now int64, kind Kind, format string, args ...any) {
-	n.timeline.add(Event{n.time(now), kind, fmt.Sprintf(format, args...)})
+	if kind == Step || now < n.account.UnplayedFrom() {
+		n.timeline.add(Event{n.time(now), kind, fmt.Sprintf(format, args...)})
+	}
 }
 
 func (n *narrator) until(s resolver.Snapshot) string {

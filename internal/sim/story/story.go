@@ -113,13 +113,14 @@ type Event struct {
 // Kind sorts events for display.
 type Kind string
 
-// Step is the root's doing, and the others are the resolver's.
+// Step is the root's doing, Unplayed marks the end of what is known, and the others are the resolver's.
 const (
 	Step     Kind = "step"
 	Power    Kind = "power"
 	Anchors  Kind = "anchors"
 	Failure  Kind = "failure"
 	Recovery Kind = "recovery"
+	Unplayed Kind = "unplayed"
 )
 
 // Setting is a rehearsal whose first Phases are final.
@@ -188,7 +189,11 @@ func Tell(setting Setting, index int) (*Story, error) {
 	s.Causes = setting.causes(spells)
 	last := len(records) - 1
 	open := records[last].OpenAtEnd || setting.mayFailAtEnd(last, accounts)
-	s.Summary = setting.summarise(&drawn, records, spells, open)
+	unplayed := setting.end()
+	for i := range accounts {
+		unplayed = min(unplayed, accounts[i].UnplayedFrom())
+	}
+	s.Summary = setting.summarise(&drawn, records, spells, open, unplayed)
 	s.Summary += onLuck(accounts) + setting.onPromises(&drawn)
 	hidden, err := setting.hiddenSpells(&drawn, spells)
 	s.Remedies = setting.remedies(&drawn, records, spells, hidden, lessons)

@@ -65,8 +65,9 @@ func leadingRisk(records []verdict.Record) (phase int, ok bool) {
 }
 
 // summarise begins with what lasts: a leading risk, or else the cause of which it fails longest.
+// The play of overload shows how it fares up to the second unplayed.
 func (s Setting) summarise(
-	drawn *population.Resolver, records []verdict.Record, spells []spell, mayFailAtEnd bool,
+	drawn *population.Resolver, records []verdict.Record, spells []spell, mayFailAtEnd bool, unplayed int64,
 ) string {
 	var sentences []string
 	last := len(records) - 1
@@ -75,9 +76,12 @@ func (s Setting) summarise(
 		if drawn.HasCandidates() {
 			lacks = "may not trust"
 		}
-		sentences = append(sentences, fmt.Sprintf(
-			"It is at risk: it validates at the end of phase %s, but %s %s, which will sign next.",
-			s.stepName(phase), lacks, s.keys(s.World.Phases[phase].NextSigners)), records[phase].Risk.Meaning())
+		then := "it validates at the end of phase " + s.stepName(phase) + ", but"
+		if s.World.Phases[phase].To > unplayed {
+			then = "at the end of phase " + s.stepName(phase) + " it"
+		}
+		sentences = append(sentences, fmt.Sprintf("It is at risk: %s %s %s, which will sign next.",
+			then, lacks, s.keys(s.World.Phases[phase].NextSigners)), records[phase].Risk.Meaning())
 		troubled := slices.ContainsFunc(records, func(r verdict.Record) bool { return r.Verdict != verdict.Validates })
 		if !troubled && phase < last {
 			sentences = append(sentences, "It validates in every phase all the same.")
@@ -98,6 +102,10 @@ func (s Setting) summarise(
 	if stolen := records[last].Trusts & s.World.Phases[last].Stolen; stolen != 0 {
 		sentences = append(sentences, fmt.Sprintf("It is exposed: at the end of phase %s it still trusts %s, "+
 			"with which the thief can forge any answer.", s.stepName(last), s.keys(stolen)))
+	}
+	if len(sentences) > 0 && unplayed < s.end() {
+		sentences = append(sentences,
+			"Overload was not played from "+s.date(unplayed)+" on, and could add to any of this.")
 	}
 	switch {
 	case len(sentences) > 0:

@@ -30,7 +30,7 @@ type timeline struct {
 
 func (t *timeline) add(event Event) {
 	t.sumRestarts()
-	if event.Kind == Step || event.Kind == Failure && !t.failed {
+	if event.Kind == Step || event.Kind == Unplayed || event.Kind == Failure && !t.failed {
 		t.closeGap()
 		t.inARow, t.failed = 0, event.Kind == Failure
 	}

@@ -1,8 +1,10 @@
 package analysis
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
@@ -26,6 +28,8 @@ type comparison struct {
 type phasePair struct {
 	before, after *records.Phase
 	sums          *PhaseDiff
+	// doubts has how a resolver stands, before and after, if it fails and the rest of the phase leaves the answer open.
+	doubts [2]standing
 }
 
 // Compare finds who changed verdict between two runs, and who was added or retired.
@@ -63,6 +67,7 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 		return err
 	}
 	var fromBefore, fromAfter []int
+	doubts := map[string][2]standing{}
 	for _, later := range numbers {
 		step := c.after.Phases[later].Step
 		earlier := slices.Index(c.before.StepsWithForecast(), step)
@@ -70,7 +75,8 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 			continue
 		}
 		was, is := c.before.Phases[earlier].Latest(), c.after.Phases[later].Latest()
-		if err := c.noteUnplayed(ctx, step, was, is); err != nil {
+		doubts[step], err = c.noteUnplayed(ctx, step, was, is)
+		if err != nil {
 			return err
 		}
 		from, to := c.before.Whole.RulingOn(earlier).Decision, c.after.Whole.RulingOn(later).Decision
@@ -86,7 +92,7 @@ func (c *comparison) pairPhases(ctx context.Context) error {
 		}
 	}
 	c.noteSkipped()
-	return c.fetch(ctx, fromBefore, fromAfter)
+	return c.fetch(ctx, fromBefore, fromAfter, doubts)
 }
 
 func (c *comparison) noteSkipped() {
@@ -98,19 +104,21 @@ func (c *comparison) noteSkipped() {
 	}
 }
 
-func (c *comparison) noteUnplayed(ctx context.Context, step string, was, is *journal.Sealed) error {
-	before, err := c.before.ReportOf(ctx, was)
-	if err != nil {
-		return err
+// noteUnplayed returns the doubts of a phasePair.
+func (c *comparison) noteUnplayed(ctx context.Context, step string, was, is *journal.Sealed) ([2]standing, error) {
+	before, errBefore := c.before.ReportOf(ctx, was)
+	after, errAfter := c.after.ReportOf(ctx, is)
+	doubts := [2]standing{{verdict.Unknown, verdict.Opaque}, {verdict.Unknown, verdict.Opaque}}
+	for side, until := range []time.Time{before.PlayedUntil, after.PlayedUntil} {
+		if !until.IsZero() {
+			doubts[side].cause = verdict.LoadNotPlayed
+			c.diff.Unplayed = slices.Compact(append(c.diff.Unplayed, step))
+		}
 	}
-	after, err := c.after.ReportOf(ctx, is)
-	if !before.PlayedUntil.IsZero() || !after.PlayedUntil.IsZero() {
-		c.diff.Unplayed = append(c.diff.Unplayed, step)
-	}
-	return err
+	return doubts, cmp.Or(errBefore, errAfter)
 }
 
-func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) error {
+func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int, doubts map[string][2]standing) error {
 	var before, after []*records.Phase
 	group, ctx := parallel.WithContext(ctx)
 	group.Go(func() (err error) { before, err = c.before.Fetch(ctx, fromBefore); return err })
@@ -120,39 +128,37 @@ func (c *comparison) fetch(ctx context.Context, fromBefore, fromAfter []int) err
 	}
 	for i := range after {
 		sums := slices.IndexFunc(c.diff.Phases, func(p *PhaseDiff) bool { return p.Step == after[i].Step })
-		c.phases = append(c.phases, phasePair{before[i], after[i], c.diff.Phases[sums]})
+		c.phases = append(c.phases, phasePair{before[i], after[i], c.diff.Phases[sums], doubts[after[i].Step]})
 	}
 	return nil
 }
 
 // shift compares a resolver's two records as the query sees them.
-func (c *comparison) shift(before, after *verdict.Record) (s shift, changed bool) {
-	s = shift{was: c.standing(before), is: c.standing(after)}
+func (c *comparison) shift(before, after *verdict.Record, doubts *[2]standing) (s shift, changed bool) {
+	s = shift{was: c.standing(before, doubts[0]), is: c.standing(after, doubts[1])}
 	if c.ByTime && s.was.verdict == verdict.Fails && s.is.verdict == verdict.Fails {
-		return s.byTime(before, after)
+		return s.byTime(before, after, doubts)
 	}
 	return s, s.was.verdict != s.is.verdict
 }
 
 // byTime compares two records of a resolver that fails in both, by the least and the most for which it may.
-func (s shift) byTime(before, after *verdict.Record) (_ shift, changed bool) {
+func (s shift) byTime(before, after *verdict.Record, doubts *[2]standing) (_ shift, changed bool) {
 	wasLeast, wasMost := before.SecondsRange()
 	isLeast, isMost := after.SecondsRange()
 	switch {
 	case isMost < wasLeast || wasMost < isLeast:
 		s.eased = isMost < wasLeast
 	case isLeast < isMost:
-		s.is = inDoubt
+		s.is = doubts[1]
 	default:
-		s.was = inDoubt
+		s.was = doubts[0]
 	}
 	return s, wasLeast != isLeast || wasMost != isMost
 }
 
-var inDoubt = standing{verdict.Unknown, verdict.Opaque}
-
 // standing returns a record as the query sees it.
-func (c *comparison) standing(record *verdict.Record) standing {
+func (c *comparison) standing(record *verdict.Record, inDoubt standing) standing {
 	switch {
 	case c.AtEnd && record.OpenAtEnd:
 		return inDoubt

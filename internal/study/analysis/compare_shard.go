@@ -158,7 +158,7 @@ func (d *shardDiff) findChanged(phase int, earlier []int) (err error) {
 				return err
 			}
 		}
-		if s, changed := d.shift(&(*before)[index-first], &(*after)[i]); changed {
+		if s, changed := d.shift(&(*before)[index-first], &(*after)[i], &d.phases[phase].doubts); changed {
 			if err := d.load(); err != nil {
 				return err
 			}
