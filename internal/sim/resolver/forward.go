@@ -134,7 +134,7 @@ func (r *Resolver) noteAnswers(a *answers, now int64) {
 		f.doubt = SlowCache
 	case served && a.mixesCookies && r.profile.CookieBytes > 0 && (!r.behaviour.TCP || a.NoTCP):
 		f.doubt = MissingCookie
-	case (served || f.relaying) && a.Doubt != verdict.NoCause:
+	case (served || f.relaying || f.fallenBack) && a.Doubt != verdict.NoCause:
 		f.doubt = UnknownCache
 	default:
 		f.doubt = NoDoubt

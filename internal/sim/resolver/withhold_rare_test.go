@@ -30,7 +30,9 @@ func TestRareLivesGetNoBetterVerdictFromLessEvidence(t *testing.T) {
 }
 
 func TestAnOpaqueCacheKeepsTheDoubtOfASlowStartBelowIt(t *testing.T) {
-	known.Issue(t, withholdLives(t, 911261, new(0), new(0)), errBetterVerdict)
+	if err := withholdLives(t, 911261, new(0), new(0)); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestARegisteredLookPutsNoHelpersKeyIntoTheImage(t *testing.T) {
