@@ -1,7 +1,10 @@
 // Package report defines the counts that a rehearsal seals for each phase.
 package report
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // Report is a run's result: one Phase for the baseline and for each saved step.
 type Report struct {
@@ -37,7 +40,8 @@ type Report struct {
 	// ApprovalsNeeded is how many other operators must approve an irreversible step, and Approvals are those of Seal.
 	ApprovalsNeeded int        `json:"approvals_needed,omitempty"`
 	Approvals       []Approval `json:"approvals,omitempty"`
-	// Amendments lists those that turned a phase into a go, loosened the limits or dropped anybody, oldest first.
+	// Amendments lists, oldest first, those that turned a phase into a go, loosened the limits or dropped anybody,
+	// and those of a real rollover that were not routine.
 	Amendments []Amendment `json:"amendments,omitempty"`
 	Phases     []Phase     `json:"phases"`
 	// Forecast holds the phases of the steps that the record of a real rollover has yet to take.
@@ -64,9 +68,23 @@ type Amendment struct {
 	Actor string    `json:"actor"`
 	// Changes has a phrase for each, such as "raised the limit users_failing from 0.5% to 20%".
 	Changes []string `json:"changes"`
+	// NotRoutine is set if a real rollover's next irreversible step needed a reason after it, whatever came of it.
+	NotRoutine bool `json:"not_routine,omitempty"`
 	// Turned names the steps whose phases were no go before it, and then were.
 	Turned []string `json:"turned,omitempty"`
 	Reason string   `json:"reason,omitempty"`
+}
+
+// Summary says in one line what the amendment did, and why.
+func (a Amendment) Summary() string {
+	text := strings.Join(a.Changes, "; ")
+	if a.NotRoutine {
+		text += " (not routine)"
+	}
+	if a.Reason != "" {
+		return text + ". Reason: " + a.Reason
+	}
+	return text + "."
 }
 
 // Decision is a phase's standing against the plan's limits.

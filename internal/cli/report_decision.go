@@ -22,11 +22,7 @@ func (v reportView) decision() {
 		v.textf("  %s", caveat)
 	}
 	for _, amendment := range v.Amendments {
-		v.line(warning("Amended"), " by ", amendment.Actor, " on ", display.Time(amendment.At))
-		v.textf("  It %s.", strings.Join(amendment.Changes, "; "))
-		if amendment.Reason != "" {
-			v.textf("  Reason: %s", amendment.Reason)
-		}
+		v.line(warning("Amended"), " by ", amendment.Actor, " on ", display.Time(amendment.At), ": ", amendment.Summary())
 	}
 }
 

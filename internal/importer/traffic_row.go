@@ -161,7 +161,7 @@ func (im *trafficImport) pathOf(t traits) Cells {
 	return cells
 }
 
-func fleetName(f *traffic.Fleet) string { return "fleet-" + strconv.Itoa(f.Number) }
+func fleetName(f *traffic.Fleet) string { return facts.FleetPrefix + strconv.Itoa(f.Number) }
 
 // restartsOf keeps a member of a fleet in step. Traffic does not tell a restart from a cache that has expired, and
 // only a restart fixes the time of a fetch however the resolver updates.

@@ -43,6 +43,9 @@ func (b *runRecord) amend(c Command, approvers []string) {
 	request := *c.Amend
 	entry := c.wordedAmendment()
 	entry.Loosens, entry.Changes = request.Loosens, request.Changes
+	if c.Format >= formatRoutine && b.Actual {
+		entry.Routine, entry.NotRoutine = request.Routine, request.NotRoutine
+	}
 	if request.Model != b.Model {
 		entry.Kind = KindModelChange
 		b.recallTerms(c)
@@ -65,7 +68,7 @@ func (b *runRecord) amend(c Command, approvers []string) {
 	if c.Format >= formatLagByKey {
 		b.Signals = standingOf(b.findings()) // An earlier format may have dropped a lag.
 	}
-	open := unsettled{AtStake: b.atStake(request.Outline, c.Format)}
+	open := unsettled{AtStake: b.atStake(request.Outline, c.Format), Direct: c.Format >= formatRoutine}
 	if setbacks := b.setbacksFor(c); len(setbacks) > 0 {
 		open.Setbacks = withPhases(open.AtStake, setbacks)[len(open.AtStake):]
 		open.Dates = b.datesBefore(request.Outline)
@@ -98,6 +101,9 @@ func (b *runRecord) amend(c Command, approvers []string) {
 	}
 	if len(request.Loosens) > 0 {
 		b.Amendments = append(slices.Clip(b.Amendments), shown)
+	}
+	if c.Format >= formatRoutine && b.Actual && (!entry.Routine || entry.Kind == KindModelChange) {
+		b.listNotRoutine()
 	}
 	b.advance(c.At, c.Actor)
 }

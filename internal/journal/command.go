@@ -147,9 +147,13 @@ type Amend struct {
 	// Loosens words the changes that every later report shows, whatever comes of them. Changes words the others.
 	Loosens []string `json:"loosens,omitempty"`
 	Changes []string `json:"changes,omitempty"`
+	// Routine is set if it asks no reason of a real rollover's next irreversible step. Otherwise NotRoutine names the
+	// parts of the run that it changes so.
+	Routine    bool     `json:"routine,omitempty"`
+	NotRoutine []string `json:"not_routine,omitempty"`
 	// Exempt is set if it has only other dates for unsaved steps, and newer observations of the same resolvers.
 	Exempt bool `json:"exempt,omitempty"`
-	// Prolongs is set if it would be Exempt but for a later end.
+	// Prolongs is set, up to format 6, if it would be Exempt but for a later end.
 	Prolongs bool `json:"prolongs,omitempty"`
 	// KeepsRoot is set if it brings another plan, under which the root shows the same up to the next step.
 	KeepsRoot bool `json:"keeps_root,omitempty"`

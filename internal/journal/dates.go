@@ -7,11 +7,15 @@ import (
 	"halvard.example/rollcall/report"
 )
 
+// Only commands of formats 4 to 6 follow the rules in this file.
+//
 // Other dates are exempt, so they could hide a turn: an amendment that comes while the planned dates are a go may be
 // what makes other dates one. So a real rollover remembers its setbacks: the phases that have been seen to be no go on
 // other dates, in its own plans or in the branches that forecast a step. An amendment that follows a setback is known
 // to be needless only on the dates that the run had then. On any others, those phases are at stake. Nothing measures
 // how near two calendars are, since moving or renaming some other step would get around that.
+
+func (c Command) notesSetbacks() bool { return c.Format >= formatSetbacks && c.Format < formatRoutine }
 
 // A calendar has the date of each step, in seconds since 1970.
 type calendar map[string]int64
@@ -66,6 +70,9 @@ func (b *runRecord) noteSetbacks(setbacks ...priorDecision) {
 // setbacksFor lists those on which other dates may bring an amendment to bear. That includes the phases which are no go
 // now, and which it leaves alone. A later end bears only on the last phase.
 func (b *runRecord) setbacksFor(c Command) []priorDecision {
+	if c.Format >= formatRoutine {
+		return nil
+	}
 	if c.Format < formatSetbacks || !b.Actual {
 		return b.Setbacks
 	}
@@ -79,7 +86,7 @@ func (b *runRecord) setbacksFor(c Command) []priorDecision {
 // leaveDates comes before a run adopts an outline, which may have other dates.
 func (b *runRecord) leaveDates(c Command, outline Outline) {
 	moved := !maps.Equal(b.datesBefore(outline), Run{Phases: outline.Phases}.calendar())
-	if c.Format >= formatSetbacks && b.Actual && moved {
+	if c.notesSetbacks() && b.Actual && moved {
 		b.noteSetbacks(b.setbacksFrom(b.Saved)...)
 	}
 }
@@ -91,7 +98,7 @@ func (l *Ledger) followForecast(c Command) {
 	if s != nil && s.SeedOf != "" {
 		s = l.runs[s.SeedOf]
 	}
-	if c.Format < formatSetbacks || s == nil || !s.forecasts() || l.runs[s.Parent] == nil || !l.runs[s.Parent].actual {
+	if !c.notesSetbacks() || s == nil || !s.forecasts() || l.runs[s.Parent] == nil || !l.runs[s.Parent].actual {
 		return
 	}
 	if b, forecast := l.run(s.Parent), l.run(s.Name); b != nil && forecast != nil && forecast.Shared == b.Saved {
@@ -103,7 +110,7 @@ func (l *Ledger) followForecast(c Command) {
 // recallSetbacks comes before a real rollover moves to another model. Commands up to format 3 noted none, so they are
 // taken from its reports on other plans since the last irreversible step, and from the forecasts that are left.
 func (l *Ledger) recallSetbacks(b *runRecord, c Command) {
-	if c.Format < formatSetbacks || !b.Actual || c.Amend.Model == b.Model {
+	if !c.notesSetbacks() || !b.Actual || c.Amend.Model == b.Model {
 		return
 	}
 	for _, entry := range slices.Backward(b.Entries) {

@@ -64,6 +64,9 @@ type Entry struct {
 	Loosens []string `json:"loosens,omitempty"`
 	// Changes words its other changes or, in a turn, the phases that it turned into a go.
 	Changes []string `json:"changes,omitempty"`
+	// Routine and NotRoutine are those of a real rollover's Amend.
+	Routine    bool     `json:"routine,omitempty"`
+	NotRoutine []string `json:"not_routine,omitempty"`
 	// Amendment is the hash of the entry that brought about a turn.
 	Amendment string `json:"amendment,omitempty"`
 	// Parent and ParentHead name the run, and its last entry, from which a branch was taken.

@@ -93,6 +93,10 @@ const (
 	formatFinalTakeBacks = 6
 )
 
+// formatRoutine asks for a reason after each amendment that is not routine. A turn is then only what the next complete
+// reports show, and no setback is remembered.
+const formatRoutine = 7
+
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {
 	l.mu.RLock()

@@ -66,7 +66,8 @@ func (r rollover) sealWith(step string, decision report.Decision) {
 
 func (r rollover) amend(plan, population string, loosens ...string) {
 	o := outline(journal.Inputs{Plan: plan, Population: population})
-	must.Have(r.apply(journal.Command{Amend: &journal.Amend{Outline: o, After: r.run().Position(), Loosens: loosens}}))
+	amend := journal.Amend{Outline: o, After: r.run().Position(), Loosens: loosens, Routine: true}
+	must.Have(r.apply(journal.Command{Amend: &amend}))
 }
 
 func (r rollover) revoke(seal string) error {
@@ -105,9 +106,9 @@ func TestAnAmendmentIsShownOnceWithItsTurn(t *testing.T) {
 	}
 }
 
-func TestAnExemptAmendmentCannotFinishAnothersTurnUnseen(t *testing.T) {
+func TestInFormat6AnExemptAmendmentFinishesAnothersTurn(t *testing.T) {
 	for _, padded := range []bool{false, true} {
-		r := newRollover(journal.CommandFormat, "revoke!")
+		r := newRollover(6, "revoke!")
 		r.sealAll(report.NoGo)
 		if padded {
 			r.amend("revoke!", "padded")
@@ -187,7 +188,7 @@ func TestALagThatFormat3DroppedStandsAfterTheNextAmendment(t *testing.T) {
 	}
 }
 
-func TestDatesThatWereNoGoUnderFormat3CountWithTheNewModel(t *testing.T) {
+func TestInFormat6DatesThatWereNoGoUnderFormat3CountWithTheNewModel(t *testing.T) {
 	for _, first := range []report.Decision{report.NoGo, report.Go} {
 		r := newRollover(3, "revoke!@1")
 		r.sealAll(first)
@@ -200,13 +201,13 @@ func TestDatesThatWereNoGoUnderFormat3CountWithTheNewModel(t *testing.T) {
 			return r.sealAll(report.Go)
 		}
 		amend(2, "first", "", true)
-		r.format = journal.CommandFormat
+		r.format = 6
 		amend(2, "first", "new", false)
-		if why := r.objections(amend(2, "mended", "new", false)); why != "" {
-			t.Errorf("after a %s, on the later date: %s", first, why)
+		if turned := amend(2, "mended", "new", false).Turned; turned != nil {
+			t.Errorf("after a %s, on the later date: %s", first, turned)
 		}
-		if why := r.objections(amend(1, "mended", "new", true)); (why == "") != (first == report.Go) {
-			t.Errorf("after a %s, on the first date: %q", first, why)
+		if turned := amend(1, "mended", "new", true).Turned; (turned == nil) != (first == report.Go) {
+			t.Errorf("after a %s, on the first date: %q", first, turned)
 		}
 	}
 }

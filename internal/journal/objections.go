@@ -16,7 +16,7 @@ type Found struct {
 	// Foreseen is some evidence that was entered before its date and has not been taken back: see Arrivals.
 	Foreseen  *Evidence  `json:"foreseen,omitempty"`
 	LostUsers *LostUsers `json:"lost_users,omitempty"`
-	// Helped lists the steps that would be no go without an amendment which came before the bad news.
+	// Helped lists, in format 6, the steps that would be no go without an amendment which came before the bad news.
 	Helped []string `json:"helped,omitempty"`
 	// Loosened lists the steps whose go may rest on looser limits, or an earlier end, than the run has had.
 	Loosened []string `json:"loosened,omitempty"`
@@ -78,6 +78,9 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	isGo := b.IsGoFrom(b.Saved)
 	turned := b.turnedWith(c.Step.Helped)
 	all.addIf(len(turned) > 0, "an amendment turned "+strings.Join(turned, ", ")+" into a go")
+	if c.Format >= formatRoutine {
+		all.add(b.objectToAmendments())
+	}
 	signals, departures := b.reviewedSignals(c.Step.Review), b.departures(c.Step.Review)
 	if signals.Lags() {
 		all.add(objection{text: signals.String()})
@@ -106,7 +109,7 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	return all
 }
 
-// turnedWith adds to the run's turns those that another order of its amendments would have brought.
+// turnedWith adds to the run's turns those that a step of format 6 has brought along.
 func (b *runRecord) turnedWith(helped []string) []string {
 	isTurned := func(step string) bool { return slices.Contains(b.Turned, step) }
 	return slices.Concat(b.Turned, slices.DeleteFunc(slices.Clone(helped), isTurned))
@@ -156,7 +159,7 @@ func (b *runRecord) objectOnDate(all *objections, forecast Run) {
 	}
 	for _, u := range b.Unsettled {
 		if turned := append(u.padded(forecast, b.Saved), u.turnedOn(forecast)...); len(turned) > 0 {
-			add("an amendment "+turned[0].turnPhrase(), turned[0].turnPhrase())
+			add("an amendment "+u.turnPhrase(turned[0]), u.turnPhrase(turned[0]))
 		}
 	}
 }

@@ -144,6 +144,7 @@ func build(actor, verb string, seen journal.Run, args arguments) journal.Command
 	case "amend":
 		return journal.Command{Amend: &journal.Amend{
 			Outline: o, After: seen.Position(), Reason: args["reason"], Exempt: args["exempt"] != "",
+			Routine: args["changes"] == "", NotRoutine: strings.Fields(args["changes"]),
 			Left: journal.Size{Users: int64(args.number("left", 0))},
 		}}
 	case "delete":

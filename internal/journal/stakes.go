@@ -16,7 +16,7 @@ type Stakes struct {
 	Installs []PastInstall `json:"installs,omitempty"`
 	// Falls is in order, since the last irreversible step that gave a reason.
 	Falls []Fall `json:"falls,omitempty"`
-	// Resettings is in order, since the last irreversible step.
+	// Resettings is only in commands of format 6, and names blobs that must stay with them.
 	Resettings []Resetting `json:"resettings,omitempty"`
 }
 
@@ -77,9 +77,7 @@ func (l *Ledger) Stakes(name string) (*Stakes, error) {
 	case b.Stakes == nil:
 		return nil, l.failure()
 	}
-	return &Stakes{
-		slices.Clone(b.Stakes.Installs), slices.Clone(b.Stakes.Falls), slices.Clone(b.Stakes.Resettings),
-	}, l.failure()
+	return &Stakes{Installs: slices.Clone(b.Stakes.Installs), Falls: slices.Clone(b.Stakes.Falls)}, l.failure()
 }
 
 // AfterIrreversible returns what is left to be judged after such a step, which may have given a reason.

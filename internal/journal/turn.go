@@ -9,10 +9,9 @@ import (
 	"halvard.example/rollcall/report"
 )
 
-// No list of the ways to make a go easier could be complete, so the ledger judges an amendment by what comes of it.
-// When one is saved, it notes the phases that are not a go. Whenever the run's reports are complete, any of those
-// that has become a go is a turn: it gets an entry, every later report shows it, and the gate asks for a reason.
-// A phase stays noted until then, since a go that an exempt amendment completes may need the earlier one too.
+// Even a routine amendment can make a go of a phase that was none. So when one is saved, the ledger notes the phases
+// that are not a go. Once the run's reports are complete, any of those that has become a go is a turn: it gets an
+// entry, every later report shows it, and the gate asks for a reason.
 //
 // The limits are shares, so users that are added to a real rollover also make room for bad news that comes later.
 // Such an amendment stays noted until some go would not stand without them, which is a turn too.
@@ -23,6 +22,8 @@ type unsettled struct {
 	AtStake []priorDecision `json:"at_stake"`
 	// UsersBefore is how many users a real rollover had, if the amendment raised that.
 	UsersBefore *int64 `json:"users_before,omitempty"`
+	// Direct is set if only a phase's next report counts. Up to format 6 a phase stayed at stake until it was a go.
+	Direct bool `json:"direct,omitempty"`
 	// Setbacks were known before it, when the run had the Dates.
 	Setbacks []priorDecision `json:"setbacks,omitempty"`
 	Dates    calendar        `json:"dates,omitempty"`
@@ -53,15 +54,17 @@ type priorDecision struct {
 
 func (s priorDecision) sameStep(other priorDecision) bool { return s.Step == other.Step }
 
-func (s priorDecision) turnPhrase() string {
-	if s.Was == report.Go {
+func (u unsettled) turnPhrase(s priorDecision) string {
+	turn := fmt.Sprintf("%s from %s into a go", s.Step, cmp.Or(string(s.Was), "incomplete"))
+	switch {
+	case s.Was == report.Go:
 		return fmt.Sprintf("added users without whom %s may not be a go", s.Step)
+	case !s.Withstood:
+		return "turned " + turn
+	case u.Direct:
+		return "was one of several that turned " + turn
 	}
-	verb := "turned"
-	if s.Withstood {
-		verb = "may have helped to turn"
-	}
-	return fmt.Sprintf("%s %s from %s into a go", verb, s.Step, cmp.Or(string(s.Was), "incomplete"))
+	return "may have helped to turn " + turn
 }
 
 // lastDecided lists the phases that are not a go or, if their reports are awaited, were none before.
@@ -128,7 +131,7 @@ func (b *runRecord) settle(at time.Time) {
 		for _, s := range u.AtStake {
 			if now := b.decisionFor(s); now == report.Go {
 				turned = append(turned, s)
-			} else {
+			} else if now == "" || !u.Direct {
 				s.Was, s.Withstood = cmp.Or(s.Was, now), s.Withstood || now != ""
 				open = append(open, s)
 			}
@@ -140,7 +143,7 @@ func (b *runRecord) settle(at time.Time) {
 			}
 		}
 		if len(turned) > 0 {
-			u.Amendment = b.saveTurn(at, u.Amendment, turned)
+			u.Amendment = b.saveTurn(at, u, turned)
 		}
 		u.AtStake = open
 		if u.matters() {
@@ -172,10 +175,11 @@ func (r Run) IsGoFrom(phase int) bool {
 }
 
 // saveTurn returns the amendment as reports show it from now on.
-func (b *runRecord) saveTurn(at time.Time, amendment report.Amendment, turned []priorDecision) report.Amendment {
+func (b *runRecord) saveTurn(at time.Time, u unsettled, turned []priorDecision) report.Amendment {
+	amendment := u.Amendment
 	entry := Entry{Kind: KindTurn, Step: turned[0].Step, Actor: amendment.Actor, Amendment: amendment.Entry}
 	for _, s := range turned {
-		entry.Changes = append(entry.Changes, s.turnPhrase())
+		entry.Changes = append(entry.Changes, u.turnPhrase(s))
 		amendment.Turned = append(slices.Clip(amendment.Turned), s.Step)
 		if !slices.Contains(b.Turned, s.Step) {
 			b.Turned = append(slices.Clip(b.Turned), s.Step)
@@ -188,6 +192,7 @@ func (b *runRecord) saveTurn(at time.Time, amendment report.Amendment, turned []
 	b.Amendments = slices.Clone(b.Amendments)
 	same := func(a report.Amendment) bool { return a.Entry == amendment.Entry }
 	if i := slices.IndexFunc(b.Amendments, same); i >= 0 {
+		amendment.NotRoutine = b.Amendments[i].NotRoutine
 		b.Amendments[i] = amendment
 		return amendment
 	}

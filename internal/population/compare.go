@@ -32,9 +32,13 @@ type Difference struct {
 	TakenBack bool
 	// Profiles and Mends are set if those differ.
 	Profiles, Mends bool
+	// NotRoutine names the fields in which some who stay differ by more than facts.World.NotRoutine passes.
+	NotRoutine []string
+	// Caches is set if a newcomer is somebody's cache, or a cache is in another group.
+	Caches bool
 
-	leaverUsers int64
-	fields      value.FieldSet
+	leaverUsers        int64
+	fields, notRoutine value.FieldSet
 	// lastObserved is the latest evidence among those whose facts differ, if only they were read.
 	lastObserved *int64
 	// backdated is set if a row's date, which was only that of its files, gave way to that of an earlier look.
@@ -47,8 +51,7 @@ func (d Difference) OnlyObserved() bool {
 }
 
 const (
-	// groupBit stands for the group, beside the fields.
-	groupBit value.FieldSet = 1 << value.FieldCount
+	groupBit = facts.GroupBit
 	// observation holds the fields that a look may change. For the last three, facts.Stated tells whether one did.
 	observation value.FieldSet = 1<<value.ObservedAt | 1<<value.Learned | 1<<value.Anchors | 1<<value.AnchorForm |
 		1<<value.SeenBefore | 1<<value.Updates | 1<<value.Candidates | 1<<value.Assumed
@@ -71,7 +74,7 @@ func Compare(ctx context.Context, earlier, later *Roster) (Difference, error) {
 		d.add(part)
 	}
 	d.Joined = int64(later.Len()-earlier.Len()) + d.Left
-	d.Fields = fieldNames(d.fields)
+	d.Fields, d.NotRoutine = fieldNames(d.fields), fieldNames(d.notRoutine)
 	if err != nil || d.Joined == 0 || revises {
 		return d, err
 	}
@@ -125,6 +128,8 @@ func (d *Difference) add(part Difference) {
 	d.Altered += part.Altered
 	d.Unassumed += part.Unassumed
 	d.fields |= part.fields
+	d.notRoutine |= part.notRoutine
+	d.Caches = d.Caches || part.Caches
 	if part.lastObserved != nil {
 		d.noteObserved(*part.lastObserved)
 	}
@@ -138,6 +143,7 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 	theirs := finder{roster: later}
 	var id []byte
 	var room Resolver
+	records := newRecordPairs(s.roster, later)
 	for i := range s.Len() {
 		id = s.AppendID(id[:0], i)
 		j, stays, err := theirs.find(string(id))
@@ -152,6 +158,11 @@ func (d *Difference) compareShard(s *Shard, later *Roster) error {
 			is = newCellReader(theirs.Shard)
 		}
 		d.compareRow(was, i, is, j, &room)
+		notRoutine, err := records.notRoutine(id, was, is)
+		if err != nil {
+			return err
+		}
+		d.notRoutine |= notRoutine
 	}
 	return nil
 }
@@ -166,6 +177,10 @@ func (d *Difference) noteLeaver(s *Shard, i int, room *Resolver) {
 // compareRow takes a resolver that is the i-th of one reader, and the j-th of a later one.
 func (d *Difference) compareRow(was *cellReader, i int, is *cellReader, j int, room *Resolver) {
 	differing := was.differing(i, is, j)
+	if differing&groupBit != 0 {
+		id := string(is.AppendID(nil, j))
+		d.Caches = d.Caches || was.roster.isCache(id) || is.roster.isCache(id)
+	}
 	if differing != 0 || was.table == nil { // A generated resolver's users may depend on its group's size.
 		d.noteUsers(was.AppendID(make([]byte, 0, 64), i), was.Users(i), is.Users(j))
 	}
@@ -189,9 +204,6 @@ func (d *Difference) noteAltered(
 ) {
 	d.Altered++
 	d.fields |= differing
-	if differing&^(1<<value.Users|1<<value.Owner|groupBit) != 0 {
-		d.reset = appendFall(d.reset, is.AppendID(make([]byte, 0, 64), j), is.Users(j))
-	}
 	if differing&(1<<value.Users) != 0 {
 		d.ShedUsers += was.Users(i) - is.Users(j)
 	}

@@ -53,6 +53,9 @@ func compareRevised(ctx context.Context, earlier, later *Roster) ([]Difference, 
 				parts[i].Observed++
 				parts[i].noteObserved(seen)
 			}
+			if !onlyNewer && was.Exists() && is.Exists() {
+				parts[i].notRoutine |= later.world.NotRoutine(was, is)
+			}
 			return onlyNewer
 		}
 		return delta.inChunk(i, settles, func(before, after *Shard) error {
@@ -86,6 +89,7 @@ func (d *Difference) compareExcerpts(before, after *Shard) {
 			i++
 		case i == was.Len() || was.table.ids[i] > is.table.ids[j]:
 			d.noteInstalls(after, j, installSet{}, &room)
+			d.Caches = d.Caches || after.roster.isCache(is.table.ids[j])
 			j++
 		default:
 			d.compareRow(was, i, is, j, &room)

@@ -18,7 +18,7 @@ func wantDifference(t *testing.T, want population.Difference, earlier, later []s
 	roster := func(files []string) *population.Roster { return bind(testPlan(), must.Have(combine(files...))) }
 	got := must.Have(population.Compare(t.Context(), roster(earlier), roster(later)))
 	if diff := cmp.Diff(want, got, cmpopts.IgnoreUnexported(got, got.Stakes),
-		cmpopts.IgnoreFields(got.Stakes, "Falls", "Resettings")); diff != "" {
+		cmpopts.IgnoreFields(got, "Stakes.Falls", "NotRoutine")); diff != "" {
 		t.Errorf("the difference (-want +got):\n%s", diff)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
@@ -102,18 +101,7 @@ func (v *reviser) gatherUpstreams(ctx context.Context, changes []Change) (everyw
 	if !widened {
 		return everywhere, nil
 	}
-	var mu sync.Mutex
-	return true, parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
-		t, err := r.openInventory(i)
-		if err != nil {
-			return err
-		}
-		named, err := upstreamsIn(t.columns)
-		mu.Lock()
-		defer mu.Unlock()
-		maps.Copy(names, named)
-		return err
-	})
+	return true, r.addUpstreamsOfRows(ctx, names)
 }
 
 // cachesIn returns the copies of the caches in one chunk of the revised inventory, and all facts about the new ones.

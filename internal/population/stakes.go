@@ -1,12 +1,10 @@
 package population
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
@@ -19,10 +17,8 @@ type Stakes struct {
 	// Falls lists the resolvers that leave or lose users, with the users that they had. ReadFalls reads any run of
 	// these pieces.
 	Falls [][]byte
-	// Resettings lists in the same way those that behave otherwise and were not only observed.
-	Resettings [][]byte
 
-	unpacked, reset []byte
+	unpacked []byte
 }
 
 // MayDifferBySeed reports whether another seed may draw other Stakes.
@@ -34,30 +30,20 @@ func (k *Stakes) add(part Stakes) {
 	k.LastInstall = max(k.LastInstall, part.LastInstall)
 	k.LastSeenInstall = max(k.LastSeenInstall, part.LastSeenInstall)
 	k.Falls = append(k.Falls, part.Falls...)
-	k.Resettings = append(k.Resettings, part.Resettings...)
 }
 
 func (k *Stakes) noteUsers(id []byte, had, has int64) {
 	if has < had {
-		k.unpacked = appendFall(k.unpacked, id, had)
+		k.unpacked = append(binary.AppendUvarint(k.unpacked, uint64(len(id))), id...)
+		k.unpacked = binary.AppendUvarint(k.unpacked, uint64(had))
 	}
-}
-
-func appendFall(list, id []byte, had int64) []byte {
-	return binary.AppendUvarint(append(binary.AppendUvarint(list, uint64(len(id))), id...), uint64(had))
 }
 
 // packFalls ends a shard's pieces.
 func (k *Stakes) packFalls() {
-	k.Falls, k.unpacked = withPiece(k.Falls, k.unpacked), nil
-	k.Resettings, k.reset = withPiece(k.Resettings, k.reset), nil
-}
-
-func withPiece(pieces [][]byte, list []byte) [][]byte {
-	if len(list) == 0 {
-		return pieces
+	if len(k.unpacked) > 0 {
+		k.Falls, k.unpacked = append(k.Falls, slices.Clone(store.Compressor().EncodeAll(k.unpacked, nil))), nil
 	}
-	return append(pieces, slices.Clone(store.Compressor().EncodeAll(list, nil)))
 }
 
 // ReadFalls visits each resolver in some pieces of Stakes.Falls.
@@ -112,27 +98,4 @@ func (s *Shard) installs(i int, room *Resolver) (set installSet, observed int64)
 		set.certain = slices.DeleteFunc(set.certain, func(one Install) bool { return !slices.Contains(own, one) })
 	}
 	return set, observed
-}
-
-// noteNewcomers takes the installs of the resolvers that only the later roster has.
-func (k *Stakes) noteNewcomers(ctx context.Context, earlier, later *Roster) error {
-	parts := make([]Stakes, later.Shards())
-	err := parallel.Each(ctx, len(parts), func(number int) error {
-		s, err := later.Shard(number)
-		if err != nil {
-			return err
-		}
-		indexes, err := earlier.Match(s)
-		var room Resolver
-		for i, index := range indexes {
-			if index == None {
-				parts[number].noteInstalls(s, i, installSet{}, &room)
-			}
-		}
-		return err
-	})
-	for _, part := range parts {
-		k.add(part)
-	}
-	return err
 }

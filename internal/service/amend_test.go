@@ -84,8 +84,7 @@ func TestDroppingThoseInDoubtOpensNoGate(t *testing.T) {
 	}{
 		{before: promised, after: sound, want: fault.Refused},
 		{before: clinic + "assumed: [updates]}", after: sound, want: fault.Refused},
-		{before: promised, after: observed},
-		{before: observed, after: sound},
+		{before: promised, after: observed + "\nmends: [{owners: [clinic], from: 30d, add_keys: [K2]}]"},
 	} {
 		cluster := realRollover(t, c.before, 2)
 		must.Have(cluster.Amend(t.Context(), service.AmendRequest{Run: "real", Population: text(c.after)}))
@@ -234,7 +233,7 @@ func TestAnAssumptionCannotJustBeDeleted(t *testing.T) {
 		must.Have(c.Amend(t.Context(), request))
 		needs := objections(t, c, c.Compute(t, "real"))
 		shown := shownChanges(must.Have(c.Report(t.Context(), "real")))
-		if !strings.HasPrefix(shown, want) || (shown == "") != (want == "") || (needs == "") != (want == "") {
+		if !strings.HasPrefix(shown, want) || strings.Contains(needs, "deleted an assumption") != (want != "") {
 			t.Errorf("with %s, the report shows %q and the gate says %q", answer, shown, needs)
 		}
 	}

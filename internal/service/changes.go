@@ -15,8 +15,8 @@ import (
 	"halvard.example/rollcall/plan"
 )
 
-// amendment compares a run with what a draft would make of it. The ledger judges it by its outcome,
-// unless it is exempt. The phrases only explain, so a change that they miss opens no gate.
+// amendment compares a run with what a draft would make of it. The phrases only explain, so a change that
+// they miss opens no gate.
 func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, reason string) (journal.Amend, error) {
 	amend := journal.Amend{After: run.Position(), Reason: reason}
 	before, err := l.savedDraft(ctx, run.Inputs)
@@ -50,9 +50,13 @@ func (l *Local) amendment(ctx context.Context, run journal.Run, after draft, rea
 	}
 	amend.Left = journal.Size{Resolvers: resolvers.Left, Users: resolvers.LeftUsers}
 	amend.Shed, amend.TakesBack = resolvers.ShedUsers, resolvers.TakenBack
-	onlyDated := amend.Model == run.Model && resolvers.OnlyObserved() && onlyDatesDiffer(before.plan, after.plan)
-	amend.Exempt = onlyDated && after.plan.End == before.plan.End
-	amend.Prolongs = onlyDated && after.plan.End > before.plan.End
+	amend.NotRoutine, err = l.notRoutine(ctx, run, c, resolvers)
+	if err != nil {
+		return amend, err
+	}
+	amend.Routine = len(amend.NotRoutine) == 0
+	amend.Exempt = amend.Routine && amend.Model == run.Model && resolvers.OnlyObserved() &&
+		onlyDatesDiffer(before.plan, after.plan) && after.plan.End == before.plan.End
 
 	var w wording
 	w.plans(before.plan, after.plan)

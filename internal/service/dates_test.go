@@ -37,7 +37,7 @@ func computing(t *testing.T, c *servicetest.Cluster, call func() error) error {
 }
 
 // The clinic installs K2 on day 70, so the revocation is a go from then on.
-func TestOtherDatesHideNoTurn(t *testing.T) {
+func TestOtherDatesHideNoAmendment(t *testing.T) {
 	const clinic = "groups: [{name: clinic, count: 1, users: 4, updates: manual, installs: [{at: 70d, anchors: [K1, K2]}]}]"
 	planFor := func(id string, day int) service.Document {
 		const steps = "60d, sign: [K2]}\n  - {id: revoke, at: 80d, revoke: [K1]}"
@@ -47,25 +47,25 @@ func TestOtherDatesHideNoTurn(t *testing.T) {
 	for name, test := range map[string]struct {
 		// The step is planned for some days in turn, and tried on one. Then comes the amendment, and any later plan.
 		// The step after it moves with each plan.
-		planned                 []int
-		tried, later, taken     int
-		tidied, amended, turned bool
-		renamed                 string
+		planned             []int
+		tried, later, taken int
+		tidied, amended     bool
+		renamed             string
 	}{
-		"refused in a dry run":          {planned: []int{80}, tried: 60, amended: true, taken: 60, turned: true},
-		"a day beside that":             {planned: []int{80}, tried: 60, amended: true, taken: 61, turned: true},
-		"postponed and brought back":    {planned: []int{60, 80}, amended: true, later: 60, taken: 60, turned: true},
-		"postponed and done early":      {planned: []int{60, 80}, amended: true, taken: 60, turned: true},
-		"a day beside the plan":         {planned: []int{80}, tried: 60, amended: true, taken: 79, turned: true},
-		"postponed twice":               {planned: []int{60, 80}, amended: true, later: 90, taken: 90, turned: true},
-		"nearer to the far plan":        {planned: []int{50, 80}, amended: true, taken: 68, turned: true},
+		"refused in a dry run":          {planned: []int{80}, tried: 60, amended: true, taken: 60},
+		"a day beside that":             {planned: []int{80}, tried: 60, amended: true, taken: 61},
+		"postponed and brought back":    {planned: []int{60, 80}, amended: true, later: 60, taken: 60},
+		"postponed and done early":      {planned: []int{60, 80}, amended: true, taken: 60},
+		"a day beside the plan":         {planned: []int{80}, tried: 60, amended: true, taken: 79},
+		"postponed twice":               {planned: []int{60, 80}, amended: true, later: 90, taken: 90},
+		"nearer to the far plan":        {planned: []int{50, 80}, amended: true, taken: 68},
 		"on the planned day":            {planned: []int{80}, tried: 60, amended: true, taken: 80},
 		"postponed and done then":       {planned: []int{60, 80}, amended: true, taken: 80},
 		"never seen to fail":            {planned: []int{80, 90}, amended: true, taken: 79},
 		"postponed, without amendments": {planned: []int{60, 90}, later: 72, taken: 72},
 
-		"tidied":  {planned: []int{80}, tried: 60, tidied: true, amended: true, taken: 60, turned: true},
-		"renamed": {planned: []int{60, 80}, amended: true, later: 60, renamed: "last", taken: 60, turned: true},
+		"tidied":  {planned: []int{80}, tried: 60, tidied: true, amended: true, taken: 60},
+		"renamed": {planned: []int{60, 80}, amended: true, later: 60, renamed: "last", taken: 60},
 	} {
 		id := "revoke"
 		c, ctx := servicetest.New(), t.Context()
@@ -105,13 +105,13 @@ func TestOtherDatesHideNoTurn(t *testing.T) {
 			id = cmp.Or(test.renamed, id)
 			amend(service.AmendRequest{Plan: planFor(id, test.later)})
 		}
-		if err := revoke(test.taken, ""); strings.Contains(fmt.Sprint(err), "an amendment") != test.turned ||
-			(err != nil) != test.turned {
+		if err := revoke(test.taken, ""); strings.Contains(fmt.Sprint(err), "not routine") != test.amended ||
+			(err != nil) != test.amended {
 			t.Errorf("%s: got %v", name, err)
 		}
-		if test.turned {
+		if test.amended {
 			must.Have(journal.Run{}, revoke(test.taken, "agreed"))
-			if shown := shownChanges(must.Have(c.Report(ctx, "real"))); !strings.Contains(shown, "to turn revoke") {
+			if shown := shownChanges(must.Have(c.Report(ctx, "real"))); !strings.Contains(shown, "changed the updates") {
 				t.Errorf("%s: the report shows %q", name, shown)
 			}
 		}

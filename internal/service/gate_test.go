@@ -57,7 +57,8 @@ func TestAnInstallThatIsStillToComeIsAPromise(t *testing.T) {
 		c := realRollover(t, soundClinic, 2)
 		amendResolvers(t, c, edited(soundClinic, "manual|manual, installs: [{at: "+date+", anchors: [K2]}]"))
 		shown, err := shownChanges(must.Have(c.Report(t.Context(), "real"))), revokeWithoutReason(t, c)
-		if strings.Contains(shown, "promised installs") != promised || (err != nil) != promised {
+		if strings.Contains(shown, "promised installs") != promised ||
+			strings.Contains(err.Error(), "rests on promises") != promised {
 			t.Errorf("an install on %s: the report shows %q, and the step gives %v", date, shown, err)
 		}
 	}
@@ -178,7 +179,7 @@ func TestQuickAmendmentsOfARehearsalHideNoTurn(t *testing.T) {
 		shown := c.Compute(t, "r").Amendments
 		for i, a := range shown {
 			changes, last := strings.Join(a.Changes, "; "), i == len(shown)-1
-			if strings.Contains(changes, "updates") != last || strings.Contains(changes, "turned switch") != last {
+			if strings.Contains(changes, "updates") != last || strings.Contains(changes, "; turned switch") != last {
 				t.Errorf("%s: amendment %d shows %q", name, i, changes)
 			}
 		}

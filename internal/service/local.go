@@ -38,13 +38,11 @@ type Local struct {
 
 	uploads uploads
 	turns   turns
-	probe   probe
 
 	// Each of these is keyed by all that determines its values, so none can go stale.
 	jobs    *jobs.Cache
 	reports *memo.Memo[string, report.Phase]
 	finds   *memo.Memo[runHead, journal.Found]
-	helps   *memo.Memo[runHead, journal.Found]
 	shares  *memo.Memo[string, engine.Shares]
 }
 
@@ -57,7 +55,6 @@ func NewLocal(config Config) *Local {
 		jobs:    jobs.NewCache(config.Store),
 		reports: memo.NewShared[string](256, memo.AsJSON[report.Phase]),
 		finds:   memo.NewShared[runHead](64, memo.AsJSON[journal.Found]),
-		helps:   memo.NewShared[runHead](64, memo.AsJSON[journal.Found]),
 		shares:  memo.NewShared[string](128, memo.Bytes[engine.Shares]),
 	}
 }

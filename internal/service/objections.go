@@ -31,9 +31,6 @@ func (l *Local) found(ctx context.Context, run journal.Run) (journal.Found, erro
 		if err == nil {
 			found.Foreseen, err = l.foreseen(ctx, run)
 		}
-		if err == nil {
-			err = l.addHelped(ctx, run, &found)
-		}
 		return found, err
 	}))
 }

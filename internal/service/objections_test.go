@@ -117,8 +117,8 @@ func TestAGoIsHeldToTheLimitsThatTheRunHasHad(t *testing.T) {
 	} {
 		g := newGuarded(t, limitedPlan, "id,users\nisp,900\nbank,100\n")
 		g.amend(service.AmendRequest{Plan: text(servicetest.Plan + "limits: {" + loose + "}")})
-		if needless := g.objections(); needless != "" {
-			t.Errorf("%s, without bad news: %s", loose, needless)
+		if got := g.objections(); got != "an amendment is not routine (it changed the limits)" {
+			t.Errorf("%s, without bad news: %s", loose, got)
 		}
 		g.update(news)
 		if !strings.Contains(g.objections(), "loosened") {
@@ -136,8 +136,8 @@ func TestASettingFromAnySourceHasItsDate(t *testing.T) {
 			t.Errorf("%s: %q", source, got)
 		}
 		g.amend(service.AmendRequest{Retract: inventory(rows), Reason: "a slip"})
-		if needless := g.objections(); needless != "" {
-			t.Errorf("%s, retracted: %s", source, needless)
+		if got := g.objections(); strings.Contains(got, "evidence") {
+			t.Errorf("%s, retracted: %s", source, got)
 		}
 	}
 }
@@ -249,7 +249,7 @@ func TestAReasonForSomethingElseKeepsTheEarlierLimits(t *testing.T) {
 func TestAReasonWithoutASealAnswersNoObjectionThatReplacedAnother(t *testing.T) {
 	g := newGuarded(t, limitedPlan, "id,users\nisp,10000\nbank,500\n")
 	g.update("id,users\nbank,10\n")
-	for i, rows := range []string{"id,updates\nbank,manual\n", "id,users\nbank,500\n"} {
+	for i, rows := range []string{"id,updates,observed_at,source\nbank,manual,5d,files\n", "id,users\nbank,500\n"} {
 		step := performed("revoke", 80)
 		step.Approval, step.Reason = g.update(rows).Approval, "agreed"
 		step.SealUnread = true

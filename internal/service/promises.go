@@ -22,9 +22,6 @@ func (l *Local) markPromises(
 	if err != nil {
 		return err
 	}
-	if err := l.addResetting(ctx, stakes, c, own); err != nil {
-		return err
-	}
 	promised, err := l.outrunsSteps(ctx, run, c, lastInstall)
 	r := review{
 		Local: l, change: c, takesBack: own.TakenBack, lastObserved: amend.LastObserved,

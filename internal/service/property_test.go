@@ -27,6 +27,8 @@ var rollovers = flag.Uint64("rollovers", 40, "the number of random real rollover
 const (
 	causeNoGo     = " for "
 	causeTurn     = "an amendment turned"
+	causeUnusual  = "not routine"
+	causeLoosened = "loosened"
 	causeLag      = "lag the forecast"
 	causeOutdated = "saved again"
 	causePromise  = "rests on promises"
@@ -52,14 +54,10 @@ type keeper struct {
 	outdated []report.Signals
 	// doubted has the phases that were no go when an amendment came that is not exempt.
 	doubted map[string]bool
-	// failed has the phases that were no go when they last had a report, as of the last amendment.
-	failed map[string]bool
 	// The rest hold since the last irreversible step.
-	turned, promised bool
-	// limits holds those that the plan has had.
+	turned, promised, notRoutine bool
+	// limits holds those that the plan has had, since a reason last answered for raising one.
 	limits []int
-	// setbacks were no go on dates that the run has left. Those in answered came before an amendment that counts.
-	setbacks, answered []string
 }
 
 // A look is one row of evidence, and the day on which it was entered.
@@ -110,20 +108,7 @@ func (k *keeper) change(counts bool, write func() (journal.Run, error)) {
 	if err != nil {
 		k.Fatalf("%v\n%s", err, strings.Join(k.diary, "\n"))
 	}
-	if counts {
-		k.answered = slices.Clone(k.setbacks)
-	}
-	moved := !slices.EqualFunc(before.Phases, after.Phases, func(a, b journal.Phase) bool { return a.From.Equal(b.From) })
 	for i, phase := range before.Phases {
-		if decision := before.DecisionOf(i); decision != "" {
-			k.failed[phase.Step] = decision != report.Go
-		}
-		if moved && i >= before.Saved && k.failed[phase.Step] {
-			k.setbacks = append(k.setbacks, phase.Step)
-		}
-		if moved && slices.Contains(k.answered, phase.Step) {
-			k.doubted[phase.Step] = true
-		}
 		if counts && after.Phases[i].Key != phase.Key && before.DecisionOf(i) != report.Go {
 			k.doubted[phase.Step] = true
 		}
@@ -153,6 +138,7 @@ func (k *keeper) update() {
 	request := service.AmendRequest{Update: text(headings + row)}
 	if wrong != "" {
 		request.Retract, request.Reason = text(headings+wrong), "mistyped"
+		k.notRoutine = k.notRoutine || wrong != row
 	}
 	k.amend(wrong != "", request)
 	if k.rows == nil {
@@ -182,6 +168,7 @@ func (k *keeper) replan() {
 	counts := k.random.IntN(2) == 0
 	if counts {
 		k.limit = 70 - k.limit
+		k.notRoutine = k.notRoutine || k.limit == 60
 	} else {
 		k.dates[k.saved]++
 	}
@@ -236,10 +223,9 @@ func (k *keeper) compute() journal.Run {
 		run = k.Compute(k.T, "real")
 	}
 	for i, phase := range run.Phases {
-		if k.doubted[phase.Step] && run.DecisionOf(i) == report.Go {
-			k.turned, k.doubted[phase.Step] = true, false
-		}
+		k.turned = k.turned || k.doubted[phase.Step] && run.DecisionOf(i) == report.Go
 	}
+	clear(k.doubted)
 	return run
 }
 
@@ -304,7 +290,8 @@ func (k *keeper) askGate(seen map[string]int, ask func(service.StepRequest) erro
 	want := map[string]bool{
 		causeNoGo: !isGo, causeLag: k.lags(), causePromise: isGo && k.promised,
 		causeLate: k.lastDate("") > k.dates[k.saved], causeEarly: k.hasEarlyEvidence(),
-		causeOutdated: len(k.outdated) > 0, causeTurn: k.turned || k.needsARaisedLimit(run),
+		causeOutdated: len(k.outdated) > 0, causeTurn: k.turned, causeUnusual: k.notRoutine,
+		causeLoosened: k.needsARaisedLimit(run),
 	}
 	err := ask(request)
 	said := strings.ReplaceAll(fmt.Sprint(err), causeLag+causeNoGo, causeLag)
@@ -340,13 +327,16 @@ func (k *keeper) step(seen map[string]int) {
 	k.today = k.dates[k.saved]
 	k.note("step %d is taken", k.saved)
 	request, irreversible := k.stepRequest(k.saved), k.saved >= firstIrreversible
+	loosened := irreversible && k.needsARaisedLimit(k.compute())
 	if !irreversible || k.askGate(seen, k.save) {
 		request.Approval, request.Reason = k.run().Approval, "agreed"
 		must.Have(k.Step(k.Context(), request))
 	}
 	if irreversible {
 		k.turned, k.promised = false, false
-		k.setbacks, k.answered = nil, nil
+		k.notRoutine = false
+	}
+	if loosened {
 		k.limits = nil
 	}
 	k.saved++
@@ -358,7 +348,7 @@ func TestTheGateAsksForAReasonJustWhereTheManualDoes(t *testing.T) {
 	for seed := range *rollovers {
 		k := &keeper{
 			T: t, Cluster: servicetest.New(), random: rand.New(rand.NewPCG(seed, 0)),
-			dates: []int{20, 70, 110, 190}, limit: 10, doubted: map[string]bool{}, failed: map[string]bool{},
+			dates: []int{20, 70, 110, 190}, limit: 10, doubted: map[string]bool{},
 		}
 		k.note("seed %d", seed)
 		k.Store.Now = func() time.Time { return planDay(k.today) }
@@ -382,7 +372,7 @@ func TestTheGateAsksForAReasonJustWhereTheManualDoes(t *testing.T) {
 			k.step(seen)
 		}
 	}
-	for _, cause := range []string{"open", causeNoGo, causeTurn, causeLag, causePromise, causeLate, causeEarly} {
+	for _, cause := range []string{"open", causeNoGo, causeTurn, causeUnusual, causeLag, causePromise, causeLate, causeEarly} {
 		if seen[cause] == 0 {
 			t.Errorf("no step met %q, among %v", cause, seen)
 		}

@@ -126,7 +126,7 @@ func (l *Local) correct(
 	if err := checkDate(d.plan, phase-1); err != nil {
 		return journal.Run{}, err
 	}
-	amend := journal.Amend{After: run.Position(), Reason: step.Reason, Corrects: &correction}
+	amend := journal.Amend{After: run.Position(), Reason: step.Reason, Corrects: &correction, Routine: true}
 	amend.Loosens = []string{
 		fmt.Sprintf("corrected the date of %s from %s to %s", step.ID,
 			d.plan.Date(was), d.plan.Date(d.plan.Steps[phase-1].At)),

@@ -59,6 +59,8 @@ const (
 	fieldTraffic
 	// fieldTCPDoubt says that the path may block TCP. Its value is the one that value.TCP would then have.
 	fieldTCPDoubt
+	// fieldStated keeps a row's value.Stated for the gate. It changes no derived row.
+	fieldStated
 )
 
 // The turns of facts that stand for the beginning. Any later fact outranks them.
@@ -95,7 +97,7 @@ type Fact struct {
 // IsSound reports whether a stored fact is of a kind that a row can give. Its values are checked when they are bound.
 func (f *Fact) IsSound() bool {
 	isSetting := f.Field < value.FieldCount && value.Provenance&(1<<f.Field) == 0 && f.Field != value.Candidates
-	return (isSetting || f.Field >= fieldGroup && f.Field <= fieldTCPDoubt) && f.Source < sources &&
+	return (isSetting || f.Field >= fieldGroup && f.Field <= fieldStated) && f.Source < sources &&
 		f.Turn >= turnJoined
 }
 
@@ -173,6 +175,9 @@ func (f *Fact) isPlainLook() bool {
 func (f *Fact) isTimeless() bool {
 	return f.Value == "" && (f.Field == value.Users || f.Field == value.Software)
 }
+
+// isRemark reports whether the fact says nothing of the resolver itself.
+func (f *Fact) isRemark() bool { return f.isTimeless() || f.Field == fieldStated }
 
 func number(n int64) string { return value.Number(value.OpNumber, n) }
 

@@ -100,7 +100,9 @@ func (r *reading) isCopy() bool { return r.source == Files || r.source == Config
 
 func (r *reading) setting(field uint8, stored string) {
 	switch field {
-	case value.Source, value.Stated, value.Assumed, value.Anchors, value.Learned, value.ObservedAt, value.SeenBefore:
+	case value.Source, value.Assumed, value.Anchors, value.Learned, value.ObservedAt, value.SeenBefore:
+	case value.Stated:
+		r.add(fieldStated, stored, "")
 	case value.Updates:
 		if r.source != Signal || !showsNoUpdates(r.row) {
 			r.add(field, stored, r.row[value.Candidates])

@@ -49,7 +49,7 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 // A wrong export repeats many a right row, and the defaults that would be left are those of a flawless resolver.
 func (w *World) Empties(was, is Record) bool {
 	count := func(r Record) int {
-		return len(slices.DeleteFunc(w.registered(nil, r), func(f Fact) bool { return f.isLook() || f.isTimeless() }))
+		return len(slices.DeleteFunc(w.registered(nil, r), func(f Fact) bool { return f.isLook() || f.isRemark() }))
 	}
 	return was.Registered != nil && count(is) == 0 && count(was) > 1
 }
@@ -68,7 +68,7 @@ func (w *World) retractCells(r Record, row *Row, s *statement) (Set, *fault.Erro
 		return slices.IndexFunc(s.facts, func(stated Fact) bool {
 			onlyExists := stated.Field == fieldGroup && (stated.Value == "" || stated.Value == DefaultGroup) &&
 				r.Exists()
-			return !stated.isTimeless() && !onlyExists &&
+			return !stated.isRemark() && !onlyExists &&
 				!slices.ContainsFunc(w.matches(stated, known), func(f Fact) bool { return among(&f) })
 		})
 	}

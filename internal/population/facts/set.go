@@ -49,7 +49,7 @@ type Record struct {
 // Exists reports whether the resolver is in the population. One that an update brought leaves with its last fact.
 func (r Record) Exists() bool {
 	return r.Registered != nil || slices.ContainsFunc(r.Facts, func(f Fact) bool {
-		return !f.Retracted && !f.isTimeless()
+		return !f.Retracted && !f.isRemark()
 	})
 }
 

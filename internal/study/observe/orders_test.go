@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,8 @@ func (r record) capture(from time.Time, host string, fetches int) {
 // An older look that finds the very same departure changes only this, and leaves the seal.
 var firstSeen = regexp.MustCompile(`from the record on [-0-9: ]+`)
 
+var turned = regexp.MustCompile(`an amendment turned [a-z, ]+ into a go, and `)
+
 func TestEveryOrderOfWritesGivesTheSameObjections(t *testing.T) {
 	testsize.Long(t)
 	for seed := range *drawnRecords {
@@ -100,11 +103,14 @@ func TestEveryOrderOfWritesGivesTheSameObjections(t *testing.T) {
 				for i := range writes {
 					writes[i].save(r)
 					story += fmt.Sprintf("%q ", writes[i].words)
-					newSeal, now := r.Compute(t, "r").Approval, r.objections()
+					newSeal, now := r.Compute(t, "r").Approval, r.allObjections().String()
 					if newSeal == seal && firstSeen.ReplaceAllString(now, "") != firstSeen.ReplaceAllString(objections, "") {
 						t.Errorf("after %s, one seal covers %q and %q", story, objections, now)
 					}
 					seal, objections = newSeal, now
+				}
+				if strings.Contains(objections, "not routine") { // Only one that follows the bad news also turns a phase.
+					objections = turned.ReplaceAllString(objections, "")
 				}
 				stories[objections] = story
 				random.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })

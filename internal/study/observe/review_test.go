@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/internal/study/watch"
 	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
 // newNamed returns a record of some rows of "id,users" and a large resolver, with about 10,000 users to spare.
@@ -37,9 +39,14 @@ func (r record) amend(request service.AmendRequest) {
 	must.Have(r.Amend(r.Context(), request))
 }
 
-func (r record) objections() string {
+func (r record) allObjections() report.Objections {
 	r.Compute(r.T, "r")
-	return must.Have(r.Report(r.Context(), "r")).Objections.String()
+	return must.Have(r.Report(r.Context(), "r")).Objections
+}
+
+// objections leaves out that to an amendment which is not routine, since that stands whatever the logs show.
+func (r record) objections() string {
+	return slices.DeleteFunc(r.allObjections(), func(o string) bool { return strings.Contains(o, "not routine") }).String()
 }
 
 // june is the log of one day, on which 200 other sources signal both keys.
