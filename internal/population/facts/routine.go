@@ -31,7 +31,8 @@ func (w *World) NotRoutine(was, is Record) (fields value.FieldSet) {
 	before, after := w.standing(nil, was), w.standing(nil, is)
 	replaced := was.Registered != nil && is.Registered != nil && *was.Registered != *is.Registered
 	for _, f := range before {
-		if f.beyond(after) && !(replaced && f.Turn == turnRegistered && w.isRenewed(&f, after)) {
+		mayGo := replaced && f.Turn == turnRegistered
+		if f.beyond(after) && (!mayGo || !w.isRenewed(&f, after)) {
 			fields |= f.bit()
 		}
 	}

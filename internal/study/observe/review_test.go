@@ -148,11 +148,6 @@ func TestAnObservationThatComesAfterTheLastLogLiftsItsLag(t *testing.T) {
 		updating("id,learned,observed_at\nbank,K1 K2,2027-06-12\n")))
 }
 
-func TestAHelpfulSettingThatComesBeforeTheBadNewsNeedsAReason(t *testing.T) {
-	must.Have(0, inBothOrders(t, func(record) {},
-		updating("id,updates\nbank,manual\n"), updating("id,anchors\nbank,K1 K2\n")))
-}
-
 // post saves a log's finding without the log.
 func (r record) post(log string) { r.postFinding(r.compareIn(nil, log)) }
 

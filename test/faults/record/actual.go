@@ -51,6 +51,7 @@ func (c *checker) mayRefuseToRecord(call *Call, s state) bool {
 			return true
 		}
 	}
+	isMarked := s.turned != nil || s.notRoutine > 0
 	return c.lacksSeal(call, s) ||
-		call.Reason == "" && (s.turned != nil || c.needsReason(s.inputs, s.saved) || c.needsReason(dated, s.saved))
+		call.Reason == "" && (isMarked || c.needsReason(s.inputs, s.saved) || c.needsReason(dated, s.saved))
 }

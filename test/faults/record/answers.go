@@ -31,6 +31,7 @@ type Entry struct {
 	Plan       string   `json:"plan"`
 	Population string   `json:"population"`
 	Seed       uint64   `json:"seed"`
+	Model      string   `json:"model,omitempty"`
 	Through    string   `json:"through,omitempty"`
 	Parent     string   `json:"parent,omitempty"`
 	ParentHead string   `json:"parent_head,omitempty"`
@@ -51,6 +52,10 @@ type Entry struct {
 
 	text string // as received, without white space
 }
+
+// hasEarlierRules reports whether the entry is of the last release, whose gate knew no routine amendments. There a
+// phase stayed at stake until it was a go.
+func (e Entry) hasEarlierRules() bool { return e.Model == "6" }
 
 // Seal is what a report entry or a safe point vouches for.
 type Seal struct {

@@ -160,6 +160,10 @@ func (r *replayer) amend(inputs Inputs) {
 	if loosens != (len(r.entry.Loosens) > 0) {
 		r.fail(Visible, "is wrong about what it loosens")
 	}
+	r.hasEarlierRules = r.entry.hasEarlierRules()
+	if loosens && r.actual {
+		r.notRoutine++
+	}
 	r.loosened = r.shown(r.loosened, r.entry)
 	r.noteStakes(inputs)
 	if inputs != r.inputs {
@@ -228,10 +232,13 @@ func (r *replayer) checkGate() {
 	if r.actual && r.entry.Reason == "" && r.turned != nil {
 		r.fail(Gated, "gives no reason after an amendment turned a phase into a go")
 	}
+	if r.entry.Reason == "" && r.notRoutine > 0 && !r.entry.hasEarlierRules() {
+		r.fail(Gated, "gives no reason after an amendment that is not routine")
+	}
 	if r.actual && r.lacksSeal(r.cause, read) {
 		r.fail(Gated, "names no seal, although an objection may be new to its operator")
 	}
-	r.turned = nil
+	r.turned, r.notRoutine = nil, 0
 }
 
 func (r *replayer) seal(phase int) {

@@ -12,6 +12,7 @@ type state struct {
 	loosened   []notice      // what its amendments, and its parent's, say of themselves
 	stakes     []stake       // of all its amendments
 	turned     []string      // the phases that amendments have turned into a go since the last irreversible step
+	notRoutine int           // the amendments since then that removed the limits or dropped a group
 	turning    bool          // the next entry is a turn, so nobody can have seen this state
 	varied     int           // the bits in which its plans have differed
 
@@ -19,6 +20,8 @@ type state struct {
 	forecasts map[int]Entry // as seals, for the steps to come
 	undated   *state        // between a date and its step, which nobody may see: the state before
 	since     sinceStep
+	// hasEarlierRules is that of its last amendment.
+	hasEarlierRules bool
 
 	cancelled *Call
 	unseen    bool // it stands for any reports that were sealed between the last read of the journal and the deletion

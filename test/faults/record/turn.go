@@ -9,7 +9,7 @@ import (
 
 // The rules for an amendment that turns a phase into a go.
 
-// A stake is a phase that has had no report with a go since an amendment was saved.
+// A stake is a phase that was no go when an amendment was saved. Its next complete report settles it.
 type stake struct {
 	amendment Entry
 	phase     int
@@ -39,7 +39,9 @@ func (r *replayer) checkTurnsTold(later []Entry) {
 	if slices.ContainsFunc(r.stakes, func(s stake) bool { return s.binding && r.isGo(s.phase) }) {
 		r.fail(Visible, "leaves a turn untold")
 	}
-	r.stakes = slices.DeleteFunc(slices.Clone(r.stakes), func(s stake) bool { return r.isGo(s.phase) })
+	r.stakes = slices.DeleteFunc(slices.Clone(r.stakes), func(s stake) bool {
+		return r.isGo(s.phase) || !s.amendment.hasEarlierRules()
+	})
 }
 
 func (r *replayer) isGo(phase int) bool { return r.trueSeal(phase).Decision == "go" }
@@ -67,7 +69,7 @@ func (r *replayer) turn(phase int) {
 func (r *replayer) followsASetback() bool {
 	entries := r.runs[r.run].entries[:r.entry.Seq]
 	at := slices.IndexFunc(entries, func(e Entry) bool { return e.Kind == "amend" && e.Hash == r.entry.Amendment })
-	if at < 1 {
+	if at < 1 || !entries[at].hasEarlierRules() {
 		return false
 	}
 	before := entries[at-1]

@@ -62,7 +62,7 @@ func TestDoctoredTurnsFail(t *testing.T) {
 func setbackStory() *replayer {
 	entries := []Entry{
 		result("report", 1, 1, 0), result("report", 1, 1, 3),
-		{Kind: "amend", Hash: "amendment", Plan: "plan-2", Population: "other"},
+		{Kind: "amend", Hash: "amendment", Plan: "plan-2", Population: "other", Model: "6"},
 		{Kind: "turn", Seq: 4, Step: "switch", Plan: "plan-2", Amendment: "amendment"},
 	}
 	entries[1].Seal.Decision = "go"
@@ -80,6 +80,7 @@ func TestDoctoredSetbacksExcuseNoTurn(t *testing.T) {
 		"the setback came later":  func(e []Entry) { copy(e, []Entry{e[1], e[2], e[0]}) },
 		"only a date has changed": func(e []Entry) { e[2].Population = "" },
 		"no date has changed":     func(e []Entry) { e[1].Plan = "plan-2" },
+		"it is of this release":   func(e []Entry) { e[2].Model = "7" },
 		"it names another entry":  func(e []Entry) { e[2].Kind = "step" },
 	} {
 		r := setbackStory()
