@@ -84,7 +84,7 @@ func historyIn(t *testing.T, export []byte) []byte {
 	t.Helper()
 	var members map[string]json.RawMessage
 	check(t, json.Unmarshal(export, &members))
-	for _, name := range []string{"plans", "populations", "reports", "chunks", "signature", "authority"} {
+	for _, name := range []string{"plans", "populations", "reports", "chunks", "logs", "signature", "authority"} {
 		delete(members, name)
 	}
 	return must.Have(json.Marshal(members))

@@ -2,7 +2,6 @@ package stored_test
 
 import (
 	"bytes"
-	"encoding/csv"
 	"os"
 	"path/filepath"
 	"testing"
@@ -51,12 +50,8 @@ func checkMergedRows(t *testing.T, retracted, switchDay, bank string) {
 		rollcall(t, data, "amend", run, later)
 		rollcall(t, data, "step", run, "publish", "--performed", "2021-01-11", "--note", "Ceremony 1")
 		rollcall(t, data, "step", run, "switch", "--performed", "2021-"+switchDay, "--note", "Ceremony 2")
-		got, table := map[string]string{}, rollcall(t, data, "verdicts", run, "--phase", "switch")
-		for _, record := range must.Have(csv.NewReader(bytes.NewReader(table)).ReadAll())[1:] {
-			got[record[0]] = record[4]
-		}
 		want := map[string]string{"bank": bank, "shop": "fails", "campus": "unknown", "home": "validates"}
-		if diff := cmp.Diff(want, got); diff != "" {
+		if diff := cmp.Diff(want, verdictsIn(t, data, run, "switch")); diff != "" {
 			t.Errorf("%s:\n%s", run, diff)
 		}
 	}

@@ -2,7 +2,6 @@ package stored_test
 
 import (
 	"bytes"
-	"encoding/csv"
 	"maps"
 	"os"
 	"path/filepath"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/cli"
 )
 
@@ -31,12 +29,7 @@ func TestARecordWithUpdatesAndSignalsTakesMore(t *testing.T) {
 	}
 	expect := func(after string) {
 		t.Helper()
-		got := map[string]string{}
-		table := rollcall(t, data, "verdicts", "real", "--phase", "switch")
-		for _, record := range must.Have(csv.NewReader(bytes.NewReader(table)).ReadAll())[1:] {
-			got[record[0]] = record[4]
-		}
-		if diff := cmp.Diff(want, got); diff != "" {
+		if diff := cmp.Diff(want, verdictsIn(t, data, "real", "switch")); diff != "" {
 			t.Fatalf("after %s:\n%s", after, diff)
 		}
 	}

@@ -49,6 +49,15 @@ func TestWriteANewRelease(t *testing.T) {
 	// This one overloads a site, so it has shares.
 	released("rehearse plan.yaml --population storm.yaml --name storm --through switch --seed 18446744073709551615")
 	released("sweep plan.yaml --population inventory.csv --seeds 2..3")
+	// This record has updates, signals, a promise and a saved log that lags.
+	const tags = " --key 1111=K1 --key 2222=K2"
+	released("rehearse plan.yaml --population sources.csv --name " + evidenced + " --actual")
+	released("step " + evidenced + " publish --performed 2027-01-11 --note Ceremony-1")
+	released("import signals signals.dat --plan plan.yaml --output " + filepath.Join(dir, signalsFile) + tags)
+	released("amend " + evidenced + " --update seen.csv")
+	released("amend " + evidenced + " --update " + filepath.Join(dir, signalsFile))
+	released("amend " + evidenced + " --add-population promise.yaml")
+	released("observe " + evidenced + " lag.dat --save" + tags)
 
 	released("backup " + filepath.Join(dir, backupFile))
 	for _, name := range runNames(t, released("runs --all --json")) {

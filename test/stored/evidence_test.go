@@ -1,0 +1,68 @@
+package stored_test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/cli"
+)
+
+// Archives have this record from 2c2f673d on, with the rows that the release imported for it.
+const evidenced, signalsFile = "evidenced", "signals.csv"
+
+// verdictsIn returns each resolver's verdict in a phase.
+func verdictsIn(t *testing.T, data, run, phase string) map[string]string {
+	t.Helper()
+	const id, verdict = 0, 4
+	verdicts, table := map[string]string{}, rollcall(t, data, "verdicts", run, "--phase", phase)
+	for _, record := range must.Have(csv.NewReader(bytes.NewReader(table)).ReadAll())[1:] {
+		verdicts[record[id]] = record[verdict]
+	}
+	return verdicts
+}
+
+func TestUpdatesPromisesAndLogsStillCountUnderThisModel(t *testing.T) {
+	eachArchive(t, func(t *testing.T, u unpacked) {
+		if !slices.Contains(u.runs(), evidenced) {
+			t.Skip("this release stored no such record")
+		}
+		data := u.data()
+		rollcall(t, data, "amend", evidenced, "--new-model")
+		rollcall(t, data, "step", evidenced, "switch", "--performed", "2027-03-02", "--note", "Ceremony 2")
+		const campus, bank, shop, library, school = "192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.4", "192.0.2.5"
+		want := map[string]string{
+			campus: "validates", bank: "validates", shop: "validates", library: "fails", school: "validates",
+		}
+		expect := func(after string) {
+			t.Helper()
+			if diff := cmp.Diff(want, verdictsIn(t, data, evidenced, "switch")); diff != "" {
+				t.Fatalf("after %s:\n%s", after, diff)
+			}
+		}
+		expect("the upgrade")
+
+		var said bytes.Buffer
+		revoke := []string{"step", evidenced, "revoke", "--performed", "2027-04-11", "--note", "Ceremony 3", "--dry-run"}
+		code := cli.Main(append(revoke, "--data", data), &said, &said)
+		if text := said.String(); code != 3 || !strings.Contains(text, "lag") || !strings.Contains(text, "promise") {
+			t.Errorf("the gate exits with %d, and should name the lag and the promise: %s", code, text)
+		}
+
+		retract := func(file string) {
+			t.Helper()
+			rollcall(t, data, "amend", evidenced, "--retract", file, "--reason", "It was mistaken")
+			expect("retracting " + file)
+		}
+		want[shop] = "fails"
+		retract(u.path(signalsFile))
+		want[library] = "validates"
+		delete(want, school)
+		retract("testdata/inputs/seen.csv")
+	})
+}
