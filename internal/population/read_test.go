@@ -221,7 +221,7 @@ func TestBadInputNamesFileLineAndFix(t *testing.T) {
 }
 
 func TestNewerFormatsAreRefused(t *testing.T) {
-	_, err := population.DecodeManifest([]byte(`{"format": 5, "groups": "different"}`))
+	_, err := population.DecodeManifest([]byte(`{"format": 6, "groups": "different"}`))
 	if err == nil || !strings.Contains(err.Error(), "use a newer release") {
 		t.Errorf("manifest: %v", err)
 	}

@@ -11,9 +11,9 @@ import (
 	"halvard.example/rollcall/internal/population/value"
 )
 
-// Format is the version of the blobs. In format 1 a chunk was exactly a shard, format 2 had no facts, and
-// format 3 did not tell which row gave a fact.
-const Format = 4
+// Format is the version of the blobs. In format 1 a chunk was exactly a shard, format 2 had no facts, format 3 did
+// not tell which row gave a fact, and format 4 had no "stated" and no facts of doubt.
+const Format = 5
 
 // MaxRows is the most rows in a chunk.
 const MaxRows = 2000
