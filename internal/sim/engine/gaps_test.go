@@ -1,0 +1,173 @@
+package engine_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/known"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/verdict"
+)
+
+var (
+	gapCases = flag.Uint64("gap-cases", 300, "random histories to hold against exact days of change")
+	gapFrom  = flag.Uint64("gap-from", 0, "the first of them")
+)
+
+const gapPlan = `name: gaps
+start: 2021-01-01
+end: 330d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256, bits: 2048}}
+keys: {K1: {algorithm: RSASHA256, bits: 2048}, K2: {algorithm: RSASHA256, bits: 2048}}
+initial: {publish: [K1], sign: [K1]}
+sites: [{name: north%s}, {name: south%[1]s}]
+steps: [{id: publish, at: 10d, publish: [K2]}, %s, {id: revoke, at: 255d, revoke: [K1]}]`
+
+var gapPlans = map[string]string{
+	"plain": fmt.Sprintf(gapPlan, "", "{id: switch, at: 129d, sign: [K2]}"),
+	"back-out": fmt.Sprintf(gapPlan, "",
+		"{id: switch, at: 100d, sign: [K2]}, {id: back, at: 106d, sign: [K1]}, {id: again, at: 200d, sign: [K2]}"),
+	"outage": fmt.Sprintf(gapPlan, ", outages: [{from: 120d, for: 25d, transport: tcp}]",
+		"{id: look, at: 150d}, {id: switch, at: 170d, sign: [K2]}"),
+}
+
+// gapValues has some for every setting that can change, with the default first.
+var gapValues = map[string][]string{
+	"software":        {"unbound", "bind", "knot", "powerdns", "dnsmasq"},
+	"updates":         {"automatic", "manual", "package"},
+	"validation":      {"enforcing", "off", "permissive"},
+	"state":           {"kept", "lost", "read-only"},
+	"clock_offset":    {"0s", "1s", "5d", "-5d", "60d"},
+	"clock_drift_ppm": {"0", "50", "-200000"},
+	"clock_set_after": {"null", "10m"},
+	"tcp":             {"true", "false", "disabled"},
+	"fragments":       {"true", "false"},
+	"loss":            {"0%", "100%"},
+	"repair_after":    {"null", "3d"},
+	"edns":            {"1232", "512", "4096"},
+	"mtu":             {"1500", "900"},
+	"anchor_form":     {"dnskey", "ds"},
+	"installs":        {"[]", "[{at: 150d, anchors: [K1, K2]}]", "[{at: 60d, anchors: [K1]}]"},
+	"read_only_from":  {"null", "30d", "180d"},
+	"born":            {"null", "70d"},
+	"restarts":        {"[]", "[{every: 40d}]", "[{every: 7d}]"},
+	"offline":         {"[]", "[{at: 20d, for: 60d}]"},
+	"site":            {"null", "south"},
+	"forward_first":   {"false", "true"},
+	"forwarding":      {"pass", "strict"},
+	"anchor_refresh":  {"null", "{at_start: true}"},
+	"max_ttl":         {"1d", "1h"},
+	"max_reply":       {"1232", "4096"},
+}
+
+// gapHistory returns a resolver with some changes between two dates, and a client of it. On any day but the first,
+// which is 0, each change has a second of its own within those dates. All days have the same ids, and so the same draws.
+func gapHistory(seed uint64, day int) string {
+	r, days := rand.New(rand.NewPCG(seed, 68)), rand.New(rand.NewPCG(seed, uint64(day)))
+	pick := func(options ...string) string { return options[r.IntN(len(options))] }
+	names, now := slices.Sorted(maps.Keys(gapValues)), map[string]string{}
+	row := fmt.Sprintf(`{"id": "r%d", "anchors": %q`, seed, pick("K1", "K1", "K1 K2"))
+	often := []string{"software", "state", "updates", "validation", "installs", "restarts", "clock_offset", "edns"}
+	for _, name := range names {
+		now[name] = gapValues[name][0]
+		if name == "software" || r.IntN(12) == 0 || slices.Contains(often, name) && r.IntN(4) == 0 {
+			now[name] = pick(gapValues[name]...)
+		}
+		if now[name] != "null" {
+			row += fmt.Sprintf(", %q: %q", name, now[name])
+		}
+	}
+	var entries []string
+	var first, last int
+	for i := range 1 + r.IntN(3) {
+		if i == 0 || r.IntN(3) == 0 {
+			first = 1 + r.IntN(240)
+			last = min(first+5+r.IntN(195), 320)
+		}
+		name := pick(pick(names...), pick(often...))
+		if now[name] == "" {
+			continue
+		}
+		was := pick(slices.DeleteFunc(slices.Clone(gapValues[name]), func(v string) bool { return v == now[name] })...)
+		now[name] = ""
+		at, by := fmt.Sprint(first, "d"), fmt.Sprint(last, "d")
+		if day > 0 {
+			on := []int{first, last - 1, first + days.IntN(last-first)}[min(days.IntN(8), 2)]
+			at, by = fmt.Sprint(on, "d12h"), fmt.Sprint(on, "d12h2s")
+		}
+		entries = append(entries, fmt.Sprintf("{at: %s, changed_by: %s, %s: %s}", at, by, name, was))
+	}
+	return fmt.Sprintf(`%s, "settings_before": "[%s]"}
+{"id": "c%d", "software": %q, "anchors": %q, "upstream": "r%[3]d"}
+`, row, strings.Join(entries, ", "), seed, pick(gapValues["software"]...), pick("K1", "K1 K2"))
+}
+
+// gapRecords returns those of all the histories on one day, by id and step.
+func gapRecords(t *testing.T, planText string, day int) map[[2]string]verdict.Record {
+	t.Helper()
+	var rows strings.Builder
+	for n := range *gapCases {
+		rows.WriteString(gapHistory(*gapFrom+n, day))
+	}
+	people := must.Have(population.Combine(population.Source{Name: "rows.jsonl", Data: []byte(rows.String())}))
+	job := newJob(t, must.Have(plan.Parse("plan", []byte(planText))), people, 1)
+	_, shares, err := job.Run(t.Context(), engine.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	all := map[[2]string]verdict.Record{}
+	for number := range job.Shards() {
+		shard := must.Have(job.Roster().Shard(number))
+		for phase, block := range must.Have(job.Blocks(t.Context(), shares, number)) {
+			for i, record := range must.Have(job.Records(number, block)) {
+				all[[2]string{string(shard.AppendID(nil, i)), job.Timeline().Phases[phase].Step}] = record
+			}
+		}
+	}
+	return all
+}
+
+func TestNoDayOfChangeFailsAResolverThatValidatesInItsGap(t *testing.T) {
+	t.Parallel()
+	for _, f := range slices.Concat(value.Changeable[:], value.Setup[:]) {
+		if len(gapValues[value.FieldNames[f]]) < 2 {
+			t.Errorf("%s never changes", value.FieldNames[f])
+		}
+	}
+	var wrong error
+	escaped := errors.New("it validates, but fails on some day of change")
+	for name, planText := range gapPlans {
+		open := gapRecords(t, planText, 0)
+		needless := maps.Clone(open)
+		maps.DeleteFunc(needless, func(_ [2]string, r verdict.Record) bool { return r.Verdict != verdict.Unknown })
+		for day := 1; day <= 8; day++ {
+			for which, exact := range gapRecords(t, planText, day) {
+				if exact.Verdict != verdict.Validates {
+					delete(needless, which)
+				}
+				// A restart moves the timers, which can cost some minutes at any step.
+				if open[which].Verdict == verdict.Validates && exact.SecondsFailing >= 2*input.Hour {
+					var seed uint64
+					_, _ = fmt.Sscan(which[0][1:], &seed)
+					wrong = escaped
+					t.Logf("%s: %v validates, but fails of %s for %d s as\n%swhich lies within\n%s",
+						name, which, exact.Cause, exact.SecondsFailing, gapHistory(seed, day), gapHistory(seed, 0))
+					delete(open, which)
+				}
+			}
+		}
+		t.Logf("%s: %d of %d verdicts are unknown, although it validates on every day", name, len(needless), len(open))
+	}
+	known.Issue(t, wrong, escaped)
+}
