@@ -9,8 +9,8 @@ import (
 )
 
 // A row has a resolver's latest settings, and settings_before the values that it was seen with earlier. Each changed
-// at some time between two dates. So the resolver is simulated with the worse values for as long as the dates allow,
-// with the better ones, and with the change on days in between. A change is carried out like a mend.
+// at some time between two dates, its gap. The change is tried at either end of the gap, and carried out like a mend.
+// No day in between is tried: risk.go bounds what those could add.
 
 // A change gives one setting, from a second on, the value that it has in a behaviour.
 type change struct {
@@ -28,57 +28,30 @@ func (b *Behaviour) At(second int64) *Behaviour {
 	return then
 }
 
-// A timing says when the changes are made. By default the worse values last as long as they can.
-type timing struct {
-	best bool
-	// If dated is set, the changes that restart the resolver are as near as they can be to a day.
-	dated bool
-	day   int64
-}
+// A timing has a bit for each setting whose better values last as long as they can. Of the others, the worse ones do.
+type timing value.FieldSet
 
-// timings returns those to try. A restart that costs the resolver its state can be worst on any day.
+// ofPath has the settings that are worst together, and best together. Of any other, either value may be the worse, by
+// what the rest are: a larger buffer invites fragments, and a cache that does not validate may serve its clients.
+const ofPath timing = 1<<value.TCP | 1<<value.Fragments | 1<<value.Loss | 1<<value.MTU
+
+// timings returns every mix of those that can differ, beginning with the worst.
 func (d *drawing) timings(list place) []timing {
-	var days []int64
-	changes := false
-	forgets := d.mayForget()
+	all, mixed := []timing{0}, timing(0)
+	isOpen := func(e earlierValue) bool { return e.changedBy > e.at+1 }
 	for _, f := range value.Changeable {
-		for _, e := range d.earlierValues(list, f) {
-			changes = true
-			if !mayRestart(f) || !forgets && (f == value.EDNS || f == value.TCP) {
-				continue
-			}
-			days = append(days, keyset.Always, keyset.Never)
-			for day := e.at + changeEvery; day < e.changedBy && len(days) <= MaxBehaviours; day += changeEvery {
-				days = append(days, day)
-			}
-			days = slices.Compact(slices.Sorted(slices.Values(days)))
+		fields := timing(1) << f
+		if fields&ofPath != 0 {
+			fields = ofPath
 		}
-	}
-	if !changes {
-		return []timing{{}}
-	}
-	all := []timing{{}, {best: true}}
-	for _, day := range days {
-		all = append(all, timing{dated: true, day: day})
+		if mixed&fields == 0 && slices.ContainsFunc(d.earlierValues(list, f), isOpen) {
+			mixed |= fields
+			for _, t := range all {
+				all = append(all, t|fields)
+			}
+		}
 	}
 	return all
-}
-
-// mayForget reports whether a restart can cost the resolver, or any of its candidates, a key.
-func (d *drawing) mayForget() bool {
-	for candidate := range max(int(d.field(value.Candidates).count), 1) {
-		as := drawing{program: d.program, roster: d.roster, recipe: new(d.recipeOf(candidate)), key: d.key}
-		if State(as.fieldOr(value.State, 0)) != Kept || as.recipe[value.ReadOnlyFrom] != 0 ||
-			as.fieldOr(value.ClockSetAfter, 0) > 0 {
-			return true
-		}
-	}
-	had := func(f int) bool { return len(d.earlierValues(d.field(value.SettingsBefore), f)) > 0 }
-	return had(value.State) || had(value.ReadOnlyFrom) || had(value.ClockSetAfter)
-}
-
-func mayRestart(field int) bool {
-	return !slices.Contains([]int{value.Fragments, value.Loss, value.MTU, value.RepairAfter}, field)
 }
 
 // resized reports whether the resolver has had another buffer or MTU.
@@ -97,12 +70,15 @@ func (d *drawing) rewind(b *Behaviour, candidate int, v *version) (changes []cha
 		return nil
 	}
 	latest := *b
+	if v.risk != (keyset.Span{}) && b.Updates == Automatic {
+		changes = d.relearn(b, v.risk)
+	}
 	for _, f := range value.Changeable {
 		to, since := &latest, keyset.Never
 		for _, e := range d.earlierValues(list, f) {
 			recipe, from := v.over(d.recipeOf(candidate)), new(Behaviour)
 			recipe[f] = e.value
-			(&drawing{program: d.program, roster: d.roster, recipe: &recipe, key: d.key}).settings(from)
+			d.as(recipe).settings(from)
 			if order := cmp.Compare(to.harm(f), from.harm(f)); order != 0 {
 				at := v.timeOfChange(f, e.at, min(e.changedBy, since), order > 0)
 				changes = append(changes, change{at, f, to})
@@ -122,15 +98,13 @@ func (t timing) timeOfChange(field int, since, by int64, worsens bool) int64 {
 	if !worsens {
 		by--
 	}
-	if t.dated && mayRestart(field) {
-		return min(max(t.day, since+1), by)
-	}
-	if worsens != t.best {
+	if worsens == (t&(1<<field) == 0) {
 		return min(since+1, by)
 	}
 	return by
 }
 
+// An earlierValue was still there at one date, and had given way to the next by another.
 type earlierValue struct {
 	at, changedBy int64
 	value         ref
@@ -183,6 +157,11 @@ func (d *drawing) knownFrom() int64 {
 	return from
 }
 
+// as returns the same resolver with another recipe.
+func (d *drawing) as(r recipe) *drawing {
+	return &drawing{program: d.program, roster: d.roster, recipe: &r, key: d.key}
+}
+
 // recipeOf returns that of one of the candidates, or the resolver's own if it is not opaque.
 func (d *drawing) recipeOf(candidate int) recipe {
 	candidates := d.field(value.Candidates)
@@ -215,10 +194,13 @@ func (b *Behaviour) harm(field int) int64 {
 	}[field]
 }
 
-// setExactly is set, for a value that also says whether clients have TCP.
+// setExactly is set for what no promise can do: give clients TCP again, or start to follow RFC 5011.
 func (b *Behaviour) setExactly(field int, to *Behaviour) {
-	if field == value.TCP {
+	switch field {
+	case value.TCP:
 		b.RefusesTCP = false
+	case value.Updates:
+		b.Updates = to.Updates
 	}
 	b.set(field, to)
 }

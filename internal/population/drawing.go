@@ -73,7 +73,7 @@ func (d *drawing) resolver(r *Resolver) { d.eachBehaviour(r, true) }
 func (d *drawing) settingsOf(r *Resolver) { d.eachBehaviour(r, false) }
 
 func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
-	versions := d.versions()
+	versions, _ := d.versions()
 	add := func(candidate *drawing) {
 		for i := range versions {
 			v, as := &versions[i], *candidate
@@ -87,7 +87,7 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			}
 			b := r.addBehaviour()
 			as.settings(b)
-			b.Earlier = r.Changing && v.setup != versions[0].setup
+			b.Earlier = r.Changing && (v.setup != versions[0].setup || v.risk != keyset.Span{})
 			if withSchedules {
 				as.schedules(b)
 			} else {
@@ -153,7 +153,7 @@ func (d *drawing) schedules(b *Behaviour) {
 }
 
 func (d *drawing) settings(b *Behaviour) {
-	software := d.roster.profiles[d.fieldOr(value.Software, 0)]
+	software := d.software()
 	b.Profile = d.roster.profileOf(variant{
 		base: software, maxTTL: d.fieldOr(value.MaxTTL, software.MaxTTL),
 		maxReply: int(d.fieldOr(value.MaxReply, int64(software.MaxReply))),

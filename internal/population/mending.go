@@ -76,9 +76,8 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 	first = keyset.Never
 	var room [4]promise // Few owners promise more, and millions of resolvers must not each allocate.
-	promises, versions := s.promises(room[:0], mends, r.Key), d.versions()
-	earliest := slices.MinFunc(versions, func(x, y version) int { return cmp.Compare(x.holds.From, y.holds.From) })
-	known, timeline := max(d.knownFrom(), earliest.holds.From), s.roster.timeline
+	promises, timeline := s.promises(room[:0], mends, r.Key), s.roster.timeline
+	versions, known := d.versions()
 	var forwarders uint64
 	if r.Opaque {
 		forwarders = d.assumedForwarders()
@@ -89,8 +88,14 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 			continue // What its owner does is no help to a forwarder.
 		}
 		b := &r.Behaviours[k]
-		v.startAfresh(b)
 		b.holdOnly(max(v.holds.From, b.settledAfter(known, timeline)), b.settledAfter(v.holds.To, timeline))
+		if v.risk != (keyset.Span{}) {
+			b.holdOnly(v.risk.From+1, b.nextSeen(v.risk.To))
+			if d.as(v.over(d.recipeOf(candidate))).hasNoBound(v.risk) {
+				b.LossPPB = draw.Billion // It fails, and so do its clients.
+				continue
+			}
+		}
 		// Restarts and installs come first, since each Mended has a copy of the behaviour.
 		for p := range promises {
 			first = min(first, promises[p].spread(b))
@@ -105,6 +110,9 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 		}
 		b.undergo(changes, keyset.Never)
 		b.storeOldKeys(promises, s.roster.timeline.Origin)
+		if v.risk != (keyset.Span{}) {
+			b.forgoRepairs()
+		}
 	}
 	if first >= s.roster.timeline.End {
 		return keyset.Never

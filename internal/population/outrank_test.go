@@ -48,7 +48,7 @@ steps: [{id: a, at: 10d, publish: [K2]}, {id: b, at: 100d, sign: [K2]}, {id: c, 
 		"K1 K2,,at 200d changed_by 201d updates manual":          isEarlierForGood,
 		"K1,at 20d for 70d,at 19d changed_by 20d updates manual": isEarlierForGood,
 		"K1,,at 20d changed_by 200d software bind": func(b population.Behaviour) bool {
-			return b.Born > 70*input.Day && b.Born < 100*input.Day
+			return b.Updates == population.Manual && b.Holds() == keyset.Span{From: 20*input.Day + 1, To: keyset.Never}
 		},
 	} {
 		roster := bind(p, must.Have(combine("i.csv", "id,anchors,offline,settings_before\na,"+row)))

@@ -89,7 +89,7 @@ type Behaviour struct {
 	Meets [MaxUpstreams]uint8
 	// Only is what Holds returns, unless it is zero.
 	Only keyset.Span
-	// Earlier is set unless it has the row's own setup.
+	// Earlier is set unless it has had the row's own setup all along.
 	Earlier bool
 	// Site is the index of its only root site, or None.
 	Site         int

@@ -4,23 +4,15 @@ import (
 	"cmp"
 	"slices"
 
-	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
-	"halvard.example/rollcall/profile"
 	"halvard.example/rollcall/rfc5011"
 )
 
 // MaxBehaviours is how many a resolver can have. One with more is opaque, without candidates.
 const MaxBehaviours = 255
 
-const (
-	maxSetups = 16
-	// changeEvery is the step between the days on which a change is tried: half a hold-down.
-	changeEvery = rfc5011.HoldDown / 2
-	// learnedWithin is a hold-down, after the longest wait for a probe (RFC 5011 section 2.3).
-	learnedWithin = rfc5011.HoldDown + 15*input.Day
-)
+const maxSetups = 16
 
 var allTime = keyset.Span{From: keyset.Always, To: keyset.Never}
 
@@ -28,6 +20,8 @@ var allTime = keyset.Span{From: keyset.Always, To: keyset.Never}
 type version struct {
 	setup
 	timing
+	// risk is zero, or the gap of a change for which this course takes the worst.
+	risk keyset.Span
 }
 
 // A setup has values of the settings that no simulation can change. It is simulated from the origin, and counts
@@ -36,89 +30,75 @@ type setup struct {
 	// values has zero for the row's own.
 	values [len(value.Setup)]ref
 	holds  keyset.Span
-	// fresh is set for a program that has just been put in the place of another, and is first known at seen.
-	fresh bool
-	seen  int64
 }
 
 var onlyVersion = []version{{setup: setup{holds: allTime}}}
 
 // versions begins with the latest setup, in which the other settings are worse for as long as they can be.
-func (d *drawing) versions() (all []version) {
+// They cover all that the resolver may have been from the second known on.
+func (d *drawing) versions() (all []version, known int64) {
 	list := d.field(value.SettingsBefore)
 	if list.count == 0 {
-		return onlyVersion
+		return onlyVersion, keyset.Always
 	}
 	timings := d.timings(list)
-	for _, s := range d.setups(list) {
-		for _, t := range timings {
-			// To a new program, all days before its first are like the earliest.
-			if !s.fresh || !t.dated || t.day == keyset.Always || t.day >= s.holds.From {
-				all = append(all, version{s, t})
+	setups, known := d.setups(list)
+	for _, s := range setups {
+		for _, gap := range append([]keyset.Span{{}}, d.riskyGaps(list, &s)...) {
+			for _, t := range timings {
+				all = append(all, version{s, t, gap})
 			}
 		}
+	}
+	return all, max(known, d.knownFrom())
+}
+
+// A stint is one value of a setting, which is zero for the row's own, with the time for which it may hold.
+type stint struct {
+	value ref
+	holds keyset.Span
+}
+
+// stints returns those of one setting, from the latest back. Each overlaps the next in the gap of that change.
+func (d *drawing) stints(list place, field int) []stint {
+	all := []stint{{holds: allTime}}
+	for _, e := range d.earlierValues(list, field) {
+		all[len(all)-1].holds.From = e.at + 1
+		all = append(all, stint{e.value, keyset.Span{From: keyset.Always, To: e.changedBy}})
 	}
 	return all
 }
 
-// setups returns those in which every change is as late as it can be, or as early.
-func (d *drawing) setups(list place) []setup {
-	var earlier [len(value.Setup)][]earlierValue
+// setups returns the latest of all mixes of values that may hold together, and when the last of the others ends.
+func (d *drawing) setups(list place) (all []setup, known int64) {
+	all, known = []setup{{holds: allTime}}, keyset.Always
 	for k, f := range value.Setup {
-		earlier[k] = d.earlierValues(list, f)
-	}
-	var all []setup
-	add := func(stands func(earlierValue) bool) {
-		s := setupWhere(&earlier, stands)
-		if i := slices.IndexFunc(all, func(known setup) bool { return known.values == s.values }); i >= 0 {
-			all[i].holds = keyset.Span{From: min(all[i].holds.From, s.holds.From), To: max(all[i].holds.To, s.holds.To)}
-		} else {
-			all = append(all, s)
-		}
-	}
-	add(func(earlierValue) bool { return false })
-	for _, then := range slices.Concat(earlier[:]...) {
-		add(func(e earlierValue) bool { return e.changedBy >= then.changedBy })
-		add(func(e earlierValue) bool { return e.at >= then.at })
-	}
-	slices.SortStableFunc(all, func(x, y setup) int { return cmp.Compare(y.holds.To, x.holds.To) })
-	all = all[:min(len(all), maxSetups)]
-	next := d.recipe[value.Software]
-	for _, was := range d.earlierValues(list, value.Software) {
-		if d.programOf(was.value) != d.programOf(next) {
-			s := setupWhere(&earlier, func(e earlierValue) bool { return e.changedBy > was.changedBy })
-			s.seen = was.changedBy
-			for day := was.at + 1; day < was.changedBy+changeEvery && len(all) <= MaxBehaviours; day += changeEvery {
-				s.holds.From, s.fresh = min(day, was.changedBy), true
-				all = append(all, s)
+		var mixes []setup
+		for _, next := range d.stints(list, f) {
+			for _, s := range all {
+				s.values[k], s.holds = next.value, common(s.holds, next.holds)
+				if s.holds.From >= s.holds.To {
+					continue
+				}
+				if i := slices.IndexFunc(mixes, func(m setup) bool { return m.values == s.values }); i >= 0 {
+					m := &mixes[i].holds // A value that comes back is simulated once.
+					m.From, m.To = min(m.From, s.holds.From), max(m.To, s.holds.To)
+				} else {
+					mixes = append(mixes, s)
+				}
 			}
 		}
-		next = was.value
-	}
-	return all
-}
-
-// setupWhere gives each setting the earliest of its values that still stands.
-func setupWhere(earlier *[len(value.Setup)][]earlierValue, stands func(earlierValue) bool) setup {
-	s := setup{holds: allTime}
-	for k, values := range earlier {
-		for _, e := range values {
-			if !stands(e) {
-				s.holds.From = max(s.holds.From, e.at+1)
-				break
-			}
-			s.values[k], s.holds.To = e.value, min(s.holds.To, e.changedBy)
+		slices.SortStableFunc(mixes, func(x, y setup) int { return cmp.Compare(y.holds.To, x.holds.To) })
+		if all = mixes; len(all) > maxSetups {
+			all, known = all[:maxSetups], max(known, all[maxSetups].holds.To)
 		}
 	}
-	return s
+	return all, known
 }
 
-func (d *drawing) programOf(software ref) string {
-	var n int64
-	if software != 0 {
-		n = d.number(d.at(software, d.key.For(purposes[value.Software])), 0)
-	}
-	return profile.Program(d.roster.profiles[n].Name)
+// common returns the time that two spans share. If there is none, it ends no later than it begins.
+func common(a, b keyset.Span) keyset.Span {
+	return keyset.Span{From: max(a.From, b.From), To: min(a.To, b.To)}
 }
 
 // over returns a recipe with the setup's values.
@@ -129,25 +109,27 @@ func (s *setup) over(r recipe) recipe {
 	return r
 }
 
-// startAfresh leaves a new program without a state, unless its keys were seen along with it.
-func (s *setup) startAfresh(b *Behaviour) {
-	isThen := func(o Observation) bool { return o.Observed && o.At == s.seen }
-	if s.fresh && b.lastSeen() != s.seen && !slices.ContainsFunc(b.SeenBefore, isThen) {
-		b.Born = max(b.Born, s.holds.From)
-	}
-}
-
 // Holds returns the time for which the behaviour may be the resolver's.
 func (b *Behaviour) Holds() keyset.Span { return cmp.Or(b.Only, allTime) }
 
 // holdOnly narrows that time.
 func (b *Behaviour) holdOnly(from, to int64) {
-	holds := keyset.Span{From: max(from, b.Holds().From), To: min(to, b.Holds().To)}
+	holds := common(b.Holds(), keyset.Span{From: from, To: to})
 	if holds.From >= holds.To {
 		b.Only = keyset.Span{From: keyset.Never, To: keyset.Never}
 	} else if holds != allTime {
 		b.Only = holds
 	}
+}
+
+// nextSeen returns when its keys are first observed from a second on, or keyset.Never.
+func (b *Behaviour) nextSeen(second int64) int64 {
+	for i := range len(b.SeenBefore) + 1 {
+		if o := b.Observation(i); o.Observed && o.At >= second {
+			return o.At
+		}
+	}
+	return keyset.Never
 }
 
 // settledAfter returns from when the resolver's keys no longer turn on how it fared before a second: it had them
@@ -156,12 +138,10 @@ func (b *Behaviour) settledAfter(second int64, t *keyset.Timeline) int64 {
 	if second == keyset.Always || second == keyset.Never {
 		return second
 	}
-	settled, had := keyset.Never, t.InitialSigners
+	seen, had := b.nextSeen(second), t.InitialSigners
 	for i := range len(b.SeenBefore) + 1 {
 		o := b.Observation(i)
-		if accepted, _ := o.Stored(); o.Observed && o.At >= second {
-			settled = min(settled, o.At)
-		} else if b.Updates != Automatic || o.HasLearned {
+		if accepted, _ := o.Stored(); (!o.Observed || o.At < second) && (b.Updates != Automatic || o.HasLearned) {
 			had = t.InitialSigners | cmp.Or(accepted, o.Anchors)
 		}
 	}
@@ -169,22 +149,45 @@ func (b *Behaviour) settledAfter(second int64, t *keyset.Timeline) int64 {
 	for _, set := range t.Sets[:t.SetAt(second)+1] {
 		published, revoked = published|set.Published, revoked|set.Revoked
 	}
-	learned := max(second, b.Born) + learnedWithin
-	for _, outage := range b.Outages {
-		if outage.From < learned {
-			learned = max(learned, min(outage.To, keyset.Never-learnedWithin)+learnedWithin)
-		}
-	}
-	switched := func(set keyset.KeySet) bool { return set.From >= 0 && t.InitialSigners&^set.Signers != 0 }
 	switch {
 	case revoked != 0: // It may have kept that key.
-		return settled
+		return seen
 	case published&^had == 0:
 		return second
-	case slices.ContainsFunc(t.Sets[:t.SetAt(learned)+1], switched):
-		return settled
 	}
-	return min(settled, learned)
+	return min(seen, b.learnedBy(second, t))
+}
+
+// learnedBy returns the end of the first time after a second that is long enough to learn a key, and in which nothing
+// is out: a hold-down, after the longest wait for a probe (RFC 5011 section 2.3). That is keyset.Never if the root has
+// by then switched its signers, or has meanwhile withdrawn a key or served a set that is not valid.
+func (b *Behaviour) learnedBy(second int64, t *keyset.Timeline) int64 {
+	first := t.SetAt(second)
+	needs := b.Profile.HoldDown(t.Sets[first].TTL) + rfc5011.QueryInterval(keyset.Never, keyset.Never)
+	outages := slices.Clone(b.Outages)
+	for i := range t.Sites {
+		site := &t.Sites[i]
+		outages = slices.Concat(outages, site.Outages[keyset.UDP], site.Outages[keyset.TCP], site.Frozen)
+	}
+	learned := max(second, b.Born) + needs
+	for _, outage := range keyset.Merge(outages) {
+		if outage.From < learned {
+			learned = max(learned, min(outage.To, keyset.Never-needs)+needs)
+		}
+	}
+	sets := t.Sets[:t.SetAt(learned)+1]
+	for i, set := range sets {
+		until := learned
+		if i+1 < len(sets) {
+			until = sets[i+1].From
+		}
+		disturbs := t.Sets[first].Published&^set.Published != 0 || set.TTL > t.Sets[first].TTL ||
+			set.Expiration < min(until, t.End)
+		if set.From >= 0 && t.InitialSigners&^set.Signers != 0 || i >= first && disturbs {
+			return keyset.Never
+		}
+	}
+	return learned
 }
 
 // meetCaches gives a resolver each of its behaviours once for every choice among those of its caches.

@@ -140,7 +140,8 @@ func TestAnEarlierSetupCountsForItsOwnTime(t *testing.T) {
 		{"110d,unbound,manual,,", "150d,unbound,automatic,,K1 K2"}: "fails validates",
 		{"5d,unbound,manual,,", "20d,unbound,automatic,,"}:         healthy,
 		{"110d,unbound,,400d,", "150d,knot,,0s,K1 K2"}:             "fails validates",
-		{"110d,unbound,,,K1 K2", "150d,bind,,,K1 K2"}:              healthy,
+		{"110d,unbound,,,K1 K2", "150d,bind,,,K1 K2"}:              "unknown validates", // Its image lacks K2.
+		{"50d,unbound,,,K1 K2", "90d,bind,,,K1 K2"}:                healthy,
 		{"80d,unbound,,,", "90d,knot,,,"}:                          "unknown unknown",
 	} {
 		pop := after(t, unbound, head+rows[0], head+rows[1])

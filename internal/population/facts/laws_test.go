@@ -365,16 +365,33 @@ func TestALaterSetValueErasesNoEarlierFailure(t *testing.T) {
 	}
 }
 
-func TestLaterRestartsInTrafficEraseNoEarlierFailure(t *testing.T) {
+func TestASetValueHasAPastEvenIfTrafficCouldSuggestOne(t *testing.T) {
 	t.Parallel()
-	const registered, set = "id,software,state\na,unbound,lost", "id,source,observed_at,restarts\na,traffic,"
-	var wrong error
-	cleared := errors.New("it validates in switch")
-	if strings.HasPrefix(verdicts(t, after(t, registered, set+"95d,90d")), "fails") &&
-		verdicts(t, after(t, registered, set+"95d,90d", set+"185d,1d")) == healthy {
-		wrong = cleared
+	for _, c := range []struct{ registered, field, bad, good string }{
+		{"id,software,state\na,unbound,lost", "restarts", "90d", "1d"},
+		{"id,software,edns,fragments\na,unbound,4096,false", "mtu", "600", "1500"},
+	} {
+		for _, source := range []string{"traffic," + c.field, "signal,"} {
+			set := "id,source,stated,observed_at," + c.field + "\na," + source + ","
+			rows := []string{set + "105d," + c.bad, set + "185d," + c.good}
+			for n := range rows {
+				if got := verdicts(t, after(t, c.registered, rows[:n+1]...)); !strings.HasPrefix(got, "fails") {
+					t.Errorf("after %q it %s", rows[:n+1], got)
+				}
+			}
+		}
 	}
-	known.Issue(t, wrong, cleared)
+}
+
+func TestTheEstimatesOfDailyCapturesPileUpNoPast(t *testing.T) {
+	t.Parallel()
+	var rows []string
+	for day := 110; day < 130; day++ {
+		rows = append(rows, fmt.Sprintf("id,source,observed_at,restarts\na,traffic,%dd,%[1]dd", day))
+	}
+	if got := verdicts(t, after(t, unbound, rows...)); got != healthy {
+		t.Errorf("it %s", got)
+	}
 }
 
 func TestUndatedCachesThatCannotHaveFailedLeaveTheirClientSound(t *testing.T) {

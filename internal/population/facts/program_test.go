@@ -3,7 +3,53 @@ package facts_test
 import (
 	"strings"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/sim/engine"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
+
+func TestNoPlanLetsALaterRowEraseAFailure(t *testing.T) {
+	t.Parallel()
+	const (
+		keys    = "keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: RSASHA256}}\n"
+		publish = "steps: [{id: publish, at: 10d, publish: [K2]}, "
+		usual   = publish + "{id: switch, at: 129d, sign: [K2]}]"
+		outage  = "\nsites: [{name: north, outages: [{from: 82d, for: 20d, transport: tcp}]}]"
+		head    = "id,software,anchors,edns\na,"
+		unbound = "id,software,observed_at\na,unbound,"
+	)
+	for name, c := range map[string]struct {
+		plan, registered, later string
+		phase                   int
+	}{
+		"an outage": {keys + usual + outage, head + "powerdns,K1,512", unbound + "83d", 2},
+		"an outage after its restarts": {keys + usual + outage,
+			"id,software,state,edns,restarts,observed_at\na,unbound,lost,512,every 7d,0d", "id,restarts,observed_at\na,none,83d", 2},
+		"an algorithm": {"keys: {K1: {algorithm: RSASHA256}, K2: {algorithm: ED448}}\n" + usual,
+			head + "resolved,K1 K2,", unbound + "190d", 2},
+		"a withdrawal": {keys + publish + "{id: withdraw, at: 85d, remove: [K2]}, {id: again, at: 120d, publish: [K2]}, " +
+			"{id: switch, at: 129d, sign: [K2]}]", head + "powerdns,K1,", unbound + "80d", 4},
+		"a short signing": {keys + publish + "{id: switch, at: 100d, sign: [K2]}, {id: back, at: 106d, sign: [K1]}]",
+			"id,software,state,restarts,observed_at\na,bind,lost,81d,81d", "id,state,observed_at\na,kept,190d", 2},
+		"a theft": {keys + publish + "{id: stolen, at: 50d, compromise: [K1]}, {id: switch, at: 60d, sign: [K2]}, " +
+			"{id: revoke, at: 70d, revoke: [K1]}, {id: look, at: 100d}]", head + "powerdns,K1 K2,", unbound + "190d", 5},
+	} {
+		p := must.Have(plan.Parse("plan.yaml", []byte(`start: 2021-01-01
+end: 200d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}}
+initial: {publish: [K1], sign: [K1]}
+limits: {users_failing: 1%, users_exposed: 1%}
+`+c.plan)))
+		pop := after(t, c.registered, c.later)
+		phases, _, err := must.Have(engine.NewJob(p, pop.Manifest, pop.AllChunks(), 1)).Run(t.Context(), engine.Options{})
+		got := must.Have(phases, err)[c.phase]
+		if got.Decision == report.Go || got.Validates > 0 && got.Exposed == nil {
+			t.Errorf("with %s it validates, and the phase is %s", name, got.Decision)
+		}
+	}
+}
 
 func TestALaterProgramErasesNoFailureOfAnUndatedOne(t *testing.T) {
 	t.Parallel()
@@ -29,13 +75,17 @@ func TestUndatedCachesThatNeedNoNewProgramLeaveTheirClientSound(t *testing.T) {
 	for cells, rows := range map[string][]string{
 		",package,at 30d anchors K1 K2": {later},
 		",,":                            {"id,observed_at,anchors" + each("50d,K1 K2"), later},
-		"off,,":                         {later},
+		`,package,"[{at: {uniform: [20d, 40d]}, anchors: [K1, K2]}]"`: {later},
+		"off,,": {later},
 	} {
 		registered := client + each("powerdns,K1,,"+cells)
 		was := phasesOf(t, after(t, registered, rows[:len(rows)-1]...))[2]
 		if got := phasesOf(t, after(t, registered, rows...))[2]; got.Unknown != 0 || got.Fails > was.Fails {
 			t.Errorf("with %s, %d are unknown and %d fail", cells, got.Unknown, got.Fails)
 		}
+	}
+	if phasesOf(t, after(t, client+each("powerdns,K1,,permissive,,"), later))[2].Validates == 0 {
+		t.Error("the client of permissive caches is unknown")
 	}
 }
 

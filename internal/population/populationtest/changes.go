@@ -12,6 +12,7 @@ func (g *generator) earlierSettings() string {
 		first, second := g.date(), g.moment()
 		return fmt.Sprintf("{at: %s, changed_by: %s%s}",
 			input.FormatDuration(min(first, second)), input.FormatDuration(max(first, second)),
-			g.settings()+g.maybe(30, "edns", pick(g, "512", "1232", "4096"))+g.maybe(20, "mtu", pick(g, "900", "null")))
+			g.settings()+g.maybe(30, "edns", pick(g, "512", "1232", "4096"))+g.maybe(20, "mtu", pick(g, "900", "null"))+
+				g.maybe(20, "software", pick(g, g.software...))+g.maybe(20, "updates", pick(g, "manual", "automatic")))
 	})
 }

@@ -1,7 +1,6 @@
 package engine_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -11,8 +10,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/input"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/internal/sim/engine"
@@ -71,8 +70,9 @@ var gapValues = map[string][]string{
 	"max_reply":       {"1232", "4096"},
 }
 
-// gapHistory returns a resolver with some changes between two dates, and a client of it. On any day but the first,
-// which is 0, each change has a second of its own within those dates. All days have the same ids, and so the same draws.
+// gapHistory returns a resolver with some changes between two dates, and a client of it. Unless day is 0, each change
+// is instead on a day of its own within those dates. The ids, and so the draws, stay the same. So does the hour, since
+// that of a timer is luck, which no verdict bounds.
 func gapHistory(seed uint64, day int) string {
 	r, days := rand.New(rand.NewPCG(seed, 68)), rand.New(rand.NewPCG(seed, uint64(day)))
 	pick := func(options ...string) string { return options[r.IntN(len(options))] }
@@ -104,7 +104,7 @@ func gapHistory(seed uint64, day int) string {
 		at, by := fmt.Sprint(first, "d"), fmt.Sprint(last, "d")
 		if day > 0 {
 			on := []int{first, last - 1, first + days.IntN(last-first)}[min(days.IntN(8), 2)]
-			at, by = fmt.Sprint(on, "d12h"), fmt.Sprint(on, "d12h2s")
+			at, by = fmt.Sprint(on, "d"), fmt.Sprint(on, "d2s")
 		}
 		entries = append(entries, fmt.Sprintf("{at: %s, changed_by: %s, %s: %s}", at, by, name, was))
 	}
@@ -139,14 +139,13 @@ func gapRecords(t *testing.T, planText string, day int) map[[2]string]verdict.Re
 }
 
 func TestNoDayOfChangeFailsAResolverThatValidatesInItsGap(t *testing.T) {
+	testsize.Long(t)
 	t.Parallel()
 	for _, f := range slices.Concat(value.Changeable[:], value.Setup[:]) {
 		if len(gapValues[value.FieldNames[f]]) < 2 {
 			t.Errorf("%s never changes", value.FieldNames[f])
 		}
 	}
-	var wrong error
-	escaped := errors.New("it validates, but fails on some day of change")
 	for name, planText := range gapPlans {
 		open := gapRecords(t, planText, 0)
 		needless := maps.Clone(open)
@@ -160,8 +159,7 @@ func TestNoDayOfChangeFailsAResolverThatValidatesInItsGap(t *testing.T) {
 				if open[which].Verdict == verdict.Validates && exact.SecondsFailing >= 2*input.Hour {
 					var seed uint64
 					_, _ = fmt.Sscan(which[0][1:], &seed)
-					wrong = escaped
-					t.Logf("%s: %v validates, but fails of %s for %d s as\n%swhich lies within\n%s",
+					t.Errorf("%s: %v validates, but fails of %s for %d s as\n%swhich lies within\n%s",
 						name, which, exact.Cause, exact.SecondsFailing, gapHistory(seed, day), gapHistory(seed, 0))
 					delete(open, which)
 				}
@@ -169,5 +167,4 @@ func TestNoDayOfChangeFailsAResolverThatValidatesInItsGap(t *testing.T) {
 		}
 		t.Logf("%s: %d of %d verdicts are unknown, although it validates on every day", name, len(needless), len(open))
 	}
-	known.Issue(t, wrong, escaped)
 }

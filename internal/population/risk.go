@@ -1,0 +1,208 @@
+package population
+
+import (
+	"cmp"
+	"slices"
+
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/population/value"
+	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/profile"
+)
+
+// A change can be worse in the middle of its gap than at either end only if it is risky: it may cost the resolver what
+// it has learned, or its restart may go wrong. One more course bounds every day of such a gap, and counts from the
+// gap's start until the keys are next observed.
+//
+// Whatever the day, the resolver still has the keys that were in its image all through the gap, and has begun to learn
+// again by the gap's end. So that course has no more than this. Where not even this is sure, the course fails.
+
+// riskyGaps returns those of a setup, each from its first date to its second.
+func (d *drawing) riskyGaps(list place, s *setup) (gaps []keyset.Span) {
+	for candidate := range max(int(d.field(value.Candidates).count), 1) {
+		own := d.recipeOf(candidate)
+		as := d.as(s.over(own))
+		for _, f := range slices.Concat(value.Changeable[:], value.Setup[:]) {
+			k := slices.Index(value.Setup[:], f)
+			for _, c := range d.shifts(list, f, own[f]) {
+				// No key is learned in a day, so its ends bound it. But only this course has a new setup's start.
+				counts := k < 0 && c.gap.To-c.gap.From > input.Day || k >= 0 && s.values[k] == c.value
+				if counts && s.holds.To > c.gap.From+1 && s.holds.From <= c.gap.To && as.isRisky(f, c) {
+					gaps = append(gaps, keyset.Span{From: max(c.gap.From, s.holds.From-1), To: c.gap.To})
+				}
+			}
+		}
+	}
+	return keyset.Merge(gaps)
+}
+
+// A shift is a change of one setting, as it is drawn. Any value that is no number counts as zero.
+type shift struct {
+	gap      keyset.Span
+	from, to int64
+	// value is the new one, or zero for the row's own.
+	value ref
+}
+
+// shifts returns those of one setting, which has the given value in the end.
+func (d *drawing) shifts(list place, field int, last ref) (all []shift) {
+	var next ref
+	for _, e := range d.earlierValues(list, field) {
+		gap := keyset.Span{From: e.at, To: e.changedBy}
+		all = append(all, shift{gap, d.numberOf(field, e.value), d.numberOf(field, cmp.Or(next, last)), next})
+		next = e.value
+	}
+	return all
+}
+
+func (d *drawing) numberOf(field int, r ref) int64 {
+	if r == 0 {
+		return 0
+	}
+	return d.number(d.at(r, d.key.For(purposes[field])), 0)
+}
+
+// isRisky reports whether a change is, for the setup that is being drawn.
+func (d *drawing) isRisky(field int, c shift) bool {
+	switch {
+	case !restarts(field, c):
+		return false
+	case d.mayStartBadly(c.gap):
+		return true
+	case !d.tracksKeys():
+		return false
+	case field == value.Software && d.programOf(c.from) != d.programOf(c.to),
+		field == value.Updates && Updates(c.from) != Automatic,
+		field == value.Validation && Validation(c.from) == Off && !d.hadState(c.gap.From),
+		field == value.ClockOffset && c.from-c.to > input.Hour,
+		d.fieldOr(value.ReadOnlyFrom, keyset.Never) <= c.gap.To:
+		return true
+	}
+	return d.mayBe(value.State, c.gap, func(state int64) bool { return State(state) != Kept })
+}
+
+func (d *drawing) software() *profile.Profile { return d.roster.profiles[d.fieldOr(value.Software, 0)] }
+
+func (d *drawing) programOf(software int64) string {
+	return profile.Program(d.roster.profiles[software].Name)
+}
+
+func (d *drawing) tracksKeys() bool {
+	return d.software().TracksKeys && Updates(d.fieldOr(value.Updates, 0)) == Automatic
+}
+
+// hadState reports whether it surely had one by a second: it has validated from the outset, in the same way.
+func (d *drawing) hadState(by int64) bool {
+	outset, before := keyset.Span{From: keyset.Always, To: keyset.Always}, keyset.Span{From: keyset.Always, To: by}
+	return !d.mayBe(value.Validation, outset, func(n int64) bool { return Validation(n) == Off }) &&
+		d.recipe[value.Born] == 0 && !d.changesIn(before, value.Software, value.Updates)
+}
+
+// mayBe reports whether a test holds for any value that a setting may have in a gap.
+func (d *drawing) mayBe(field int, gap keyset.Span, test func(int64) bool) bool {
+	return slices.ContainsFunc(d.stints(d.field(value.SettingsBefore), field), func(s stint) bool {
+		return s.holds.From <= gap.To && s.holds.To > gap.From &&
+			test(d.numberOf(field, cmp.Or(s.value, d.recipe[field])))
+	})
+}
+
+// changesIn reports whether any of some settings may do so in a gap.
+func (d *drawing) changesIn(gap keyset.Span, fields ...int) bool {
+	meets := func(e earlierValue) bool { return e.at < gap.To && e.changedBy > gap.From }
+	return slices.ContainsFunc(fields, func(f int) bool {
+		return slices.ContainsFunc(d.earlierValues(d.field(value.SettingsBefore), f), meets)
+	})
+}
+
+// mayStartBadly reports whether a start in a gap can fail by itself: the clock is then wrong for a while, or the disk
+// has turned read-only and the program must write to it.
+func (d *drawing) mayStartBadly(gap keyset.Span) bool {
+	software := d.software()
+	mustWrite := software.WhenReadOnly != profile.Continues && (d.tracksKeys() || software.StaticNeedsWritableState)
+	return mustWrite && d.fieldOr(value.ReadOnlyFrom, keyset.Never) <= gap.To ||
+		d.fieldOr(value.ClockSetAfter, 0) > 0 && d.mayBe(value.ClockOffset, gap, func(n int64) bool { return n != 0 })
+}
+
+// restarts reports whether a change takes a restart. Those of its path and its life take none.
+func restarts(field int, c shift) bool {
+	switch field {
+	case value.TCP:
+		return (c.from == value.TCPRefused) != (c.to == value.TCPRefused)
+	case value.Fragments, value.Loss, value.MTU, value.RepairAfter,
+		value.Site, value.Installs, value.Born, value.Restarts, value.Offline, value.ReadOnlyFrom:
+		return false
+	}
+	return true
+}
+
+// setback returns how far its clock may be set back in a gap.
+func (d *drawing) setback(gap keyset.Span) (by int64) {
+	for _, c := range d.shifts(d.field(value.SettingsBefore), value.ClockOffset, d.recipe[value.ClockOffset]) {
+		if within := common(gap, c.gap); within.From < within.To {
+			by += max(c.from-c.to, 0)
+		}
+	}
+	return by
+}
+
+// hasNoBound reports whether a change in a gap can do worse than to leave the setup that is being drawn its image.
+// A program that distrusts keys from the future drops even those, if it makes a state and then has its clock set back.
+func (d *drawing) hasNoBound(gap keyset.Span) bool {
+	distrusts := d.tracksKeys() && d.software().DistrustsLaterKeys
+	return d.mayStartBadly(gap) || distrusts && d.setback(gap) > input.Hour &&
+		(d.fieldOr(value.Born, keyset.Always) > gap.From ||
+			d.changesIn(gap, value.Software, value.Updates, value.Validation, value.State))
+}
+
+// relearn leaves a behaviour that follows RFC 5011 only its image, and returns the change by which it learns again.
+// A helper or a repair may have brought their key before the change, so it gets no such help. There is no change if
+// that image verifies nothing at some time in the gap, since it may then be stuck for good.
+func (d *drawing) relearn(b *Behaviour, gap keyset.Span) []change {
+	// A state may have been made just before an install, which then adds no key. Without one, each is a fresh start.
+	keeps := b.State != Lost || d.datesAfter(value.State, gap.From)
+	b.installSeenImages()
+	image := b.ImageAt(b.Observation(0).Anchors, gap.From)
+	for i := range b.Installs {
+		if install := &b.Installs[i]; keeps && install.At > gap.From && install.At <= gap.To {
+			if b.nextSeen(install.At) != install.At {
+				install.Anchors &= image
+			}
+			image = install.Anchors
+		}
+	}
+	b.Confirmed, b.ConfirmedAt = true, b.lastSeen() // That still outranks promises.
+	b.setObservation(Observation{Anchors: b.Observation(0).Anchors})
+	b.Updates, b.SeenBefore, b.AnchorRefresh = Manual, nil, AnchorRefresh{}
+	if b.verifiesThroughout(gap, d.roster.timeline) {
+		return []change{{gap.To + d.setback(gap), value.Updates, &Behaviour{Updates: Automatic}}}
+	}
+	b.Installs = slices.DeleteFunc(b.Installs, func(install Install) bool { return keeps && install.At > gap.To })
+	return nil
+}
+
+func (b *Behaviour) forgoRepairs() {
+	b.RepairAfter = 0
+	for i := range b.Mends {
+		b.Mends[i].Then.RepairAfter = 0
+	}
+}
+
+// installSeenImages adds the images that its observations show to its installs. Between two, it may have had either.
+func (b *Behaviour) installSeenImages() {
+	for i, was := range b.SeenBefore {
+		if is := b.Observation(i + 1); is.Anchors != was.Anchors {
+			b.Installs = append(b.Installs, Install{was.At + 1, was.Anchors & is.Anchors}, Install{is.At, is.Anchors})
+		}
+	}
+	sortInstalls(b.Installs)
+}
+
+// verifiesThroughout reports whether its image has one of the root's signers at all times in a gap.
+func (b *Behaviour) verifiesThroughout(gap keyset.Span, t *keyset.Timeline) bool {
+	lacks := func(at int64) bool {
+		set := &t.Sets[t.SetAt(at)]
+		return gap.From <= at && at <= gap.To && (set.Signers|set.BadSigners)&^set.Revoked&b.ImageAt(b.Anchors, at) == 0
+	}
+	return !lacks(gap.From) && !slices.ContainsFunc(t.Sets, func(set keyset.KeySet) bool { return lacks(set.From) }) &&
+		!slices.ContainsFunc(b.Installs, func(install Install) bool { return lacks(install.At) })
+}
