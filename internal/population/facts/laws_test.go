@@ -185,12 +185,9 @@ func TestASignalIsReadByTheProgramOfItsDate(t *testing.T) {
 func TestHarmlessChangesOfCachesLeaveTheirClientsSound(t *testing.T) {
 	t.Parallel()
 	const change = ",K1 K2,,at 1d changed_by 240d clock_offset 1s\n"
-	var wrong error
-	blinded := errors.New("the client is unknown")
-	if phasesOf(t, after(t, "id,anchors,upstream,settings_before\nb"+change+"c"+change+`a,,"[b, c]",`))[0].Unknown == 1 {
-		wrong = blinded
+	if phasesOf(t, after(t, "id,anchors,upstream,settings_before\nb"+change+"c"+change+`a,,"[b, c]",`))[0].Unknown > 0 {
+		t.Error("the client is unknown")
 	}
-	known.Issue(t, wrong, blinded)
 }
 
 func TestASilentProgramKeepsTheSignalsOfTheOneBefore(t *testing.T) {

@@ -18,7 +18,7 @@ var (
 )
 
 // Stored facts hold these. The first is a value of fieldTraffic, and the second comes With a number of users. The third
-// comes With a value that traffic could have shown, but did not.
+// comes With a value that traffic could have shown or suggested, but did not.
 const fetchesKeys, byVolume, wasSet = "k", "v", "s"
 
 // ofSomeSites comes With the only site at which a resolver was seen, if others were not captured.
@@ -40,13 +40,19 @@ func (f *Fact) isGuess() bool {
 	return shownByTraffic[field] == 0 && field != value.Software || f.With == wasSet
 }
 
-// estimated has the guesses that the importer makes anew from each capture. A row does not tell them from a --set.
+// estimated has the settings that the importer of traffic guesses anew from each capture, unless the user states them.
 const estimated value.FieldSet = 1<<value.Site | 1<<value.MaxTTL | 1<<value.MTU | 1<<value.Restarts
 
-// isOnlySet reports whether nothing but --set has given a setting. Its values then have a past, like any others.
+// isOnlySet reports whether --set has given a setting, and nothing surer has. Its values then have a past, like any
+// others. Estimates alone have none, since each capture would make another.
 func (d *derivation) isOnlySet(field int) bool {
+	isSet := func(f Fact) bool {
+		isCapture := func(c Fact) bool { return c.Field == fieldTraffic && c.Dates.sharedWith(f.Dates) != "" }
+		return f.setting() == field && f.isGuess() &&
+			(estimated&(1<<field) == 0 || f.With == wasSet || !slices.ContainsFunc(d.facts, isCapture))
+	}
 	f := d.latest[field]
-	return f != nil && f.isGuess() && estimated&(1<<field) == 0 && field != value.SettingsBefore
+	return f != nil && f.isGuess() && field != value.SettingsBefore && slices.ContainsFunc(d.facts, isSet)
 }
 
 // dropHopefulGuesses keeps traffic from confining a resolver to one site, or from shortening its TTLs, where another
@@ -100,7 +106,7 @@ func (r *reading) qualifyTraffic() {
 	for i := range r.facts {
 		switch f := &r.facts[i]; {
 		case f.setting() >= value.FieldCount:
-		case marks&shownByTraffic[f.setting()] != 0:
+		case marks&shownByTraffic[f.setting()] != 0, estimated&StatedFields(r.row)&(1<<f.setting()) != 0:
 			f.With = wasSet
 		case f.Field == value.Site && marks&AssumedPath != 0:
 			f.With = ofSomeSites
