@@ -130,6 +130,7 @@ func bind() *Profile {
 	p.KeepsAbsentPending = true
 	p.UnverifiedResetsTimers = true
 	p.InstallsReseed = false
+	p.AfterPause = MayForgetState
 	p.WhenReadOnly = RefusesToStart
 	p.LearnsOnlyWhatItWrites = true
 	p.StaticNeedsWritableState = true

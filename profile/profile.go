@@ -35,6 +35,7 @@ type Profile struct {
 	UnverifiedResetsTimers    bool
 	KeepsMissingFor           int64
 	InstallsReseed            bool
+	AfterPause                PauseRule
 	WhenReadOnly              ReadOnlyRule
 	LearnsOnlyWhatItWrites    bool
 	StaticNeedsWritableState  bool
@@ -148,6 +149,16 @@ const (
 	StopsValidating RevokedRule = iota
 	StopsAtRestart
 	StaysBogus
+)
+
+// PauseRule says what becomes of the stored state while validation is off.
+type PauseRule uint8
+
+// MayForgetState takes the worse of the other two, which depends on the state and the image.
+const (
+	KeepsState PauseRule = iota
+	ForgetsState
+	MayForgetState
 )
 
 // ProbeRule says what a failed probe does to the cached key set.

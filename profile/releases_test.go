@@ -37,6 +37,9 @@ func TestAProgramIsNoBetterThanAnyOfItsReleases(t *testing.T) {
 		rest.RepeatsReplyFor = max(release.RepeatsReplyFor, program.RepeatsReplyFor)
 		rest.MostSignatures = max(release.MostSignatures, program.MostSignatures) // Zero is no limit.
 		rest.KeepsTwiceBadSet = release.KeepsTwiceBadSet || program.KeepsTwiceBadSet
+		if program.AfterPause == MayForgetState {
+			rest.AfterPause = MayForgetState
+		}
 		if rest != *program {
 			t.Errorf("%s is not known to be at least as good as %s", release.Name, program.Name)
 		}

@@ -89,6 +89,8 @@ var settings = []Setting{
 		func(p *Profile) value { return duration{&p.KeepsMissingFor, 0, 10 * year} }},
 	{"installs_reseed", "Newly installed anchors join the stored state instead of being ignored.",
 		func(p *Profile) value { return flag{&p.InstallsReseed} }},
+	{"after_pause", "What has become of its stored state when validation is turned on again.",
+		func(p *Profile) value { return oneOf(&p.AfterPause, "kept", "forgotten", "worse-of-both") }},
 	{"when_read_only", "What it does when it cannot write its state.",
 		func(p *Profile) value { return oneOf(&p.WhenReadOnly, "continues", "refuses-to-start", "exits") }},
 	{"learns_only_what_it_writes", "While it runs on a read-only state, no new key becomes pending.",

@@ -38,6 +38,36 @@ var datedSituations = []situation{
 		name: "stuck on K1, and given K2 by hand", resolver: "offline: [{at: 5d, for: 60d}]",
 		mend: "from: 70d, add_keys: [K2]", want: fates{"bind": failsFrom(65).until(70)},
 	},
+	{
+		name: "pauses validation across the switch", pause: [2]int{50, 70},
+		want: afterPause(paused(50, 70), paused(50, 70), paused(50, 130)),
+	},
+	{name: "pauses validation in its hold-down", pause: [2]int{15, 55}, want: allThree(paused(15, 55))},
+	{
+		name: "pauses validation from its hold-down until after the switch", pause: [2]int{15, 65},
+		want: afterPause(paused(15, 65), paused(15, 130), paused(15, 130)),
+	},
+	{
+		name: "pauses validation until K2 has long been published", pause: [2]int{5, 45},
+		want: fates{
+			"unbound": paused(5, 45).andFrom(60).until(75), "knot": paused(5, 45).andFrom(60),
+			"bind-9.20": paused(5, 45).andFrom(60), "bind-9.18": paused(5, 45),
+		},
+	},
+	{
+		name: "stuck on K1, and given K2 by a package in a pause of validation", pause: [2]int{68, 76},
+		resolver: "offline: [{at: 5d, for: 60d}], installs: [{at: 72d, anchors: [K1, K2]}]",
+		want: afterPause(failsFrom(65).unvalidatedBy(68), failsFrom(65).unvalidatedBy(68),
+			failsFrom(65).until(76).unvalidatedBy(68)),
+	},
+}
+
+// paused is the fate of one that has validation off from one day, and fails until another.
+func paused(from, until int64) fate { return failsFrom(from).until(until).unvalidatedBy(from) }
+
+// afterPause gives BIND 9.20 the fate of Unbound, since both keep their state.
+func afterPause(unbound, knot, oldBIND fate) fates {
+	return fates{"unbound": unbound, "knot": knot, "bind-9.20": unbound, "bind-9.18": oldBIND}
 }
 
 func TestStartsBeforeThePlanCountTowardsTheLimit(t *testing.T) {

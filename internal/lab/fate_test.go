@@ -156,6 +156,10 @@ steps:
 	if s.mend != "" {
 		scenario.Population += "mends: [{owners: [subject], " + s.mend + "}]\n"
 	}
+	if s.pause[1] != 0 {
+		scenario.Population += fmt.Sprintf("mends: [{owners: [subject], from: %dd, validation: off}, "+
+			"{owners: [subject], from: %dd, validation: enforcing}]\n", s.pause[0], s.pause[1])
+	}
 	for _, program := range rig.Programs() {
 		scenario.Population = strings.NewReplacer(
 			"software: "+program+",", "software: "+release.Profile(program)+",",

@@ -48,6 +48,7 @@ func Generate(seed uint64, release rig.Release, software string, number int) Sce
 	g.calendar = calendar{dice: d, margin: g.lag + ttl + int64(len(g.caches))*ttl/2 + 6*hour, moments: []int64{0}}
 	g.rare = dice{rand.New(rand.NewPCG(seed, xxh3.HashString("rare "+name)))}
 	g.wire = dice{rand.New(rand.NewPCG(seed, xxh3.HashString("wire "+name)))}
+	g.pauses = dice{rand.New(rand.NewPCG(seed, xxh3.HashString("pauses "+name)))}
 	if g.rare.percent(20) {
 		g.past = 60 * day
 	}
@@ -71,7 +72,9 @@ type generator struct {
 	// rare decides on the rarer situations, each of which leaves the rest of a scenario alone as far as it can.
 	rare dice
 	// wire decides on the sizes of replies, and on what the sites and the paths do with them.
-	wire    dice
+	wire dice
+	// pauses decides who has validation off for a time.
+	pauses  dice
 	release rig.Release
 	// The key set's TTL changes to newTTL, unless that is zero.
 	ttl, newTTL int64

@@ -56,6 +56,18 @@ var remedies = [][2]string{
 	{"clock_offset:", "clock_offset: 0s"},
 }
 
+// pause may have its owner turn validation off for a time.
+func (g *generator) pause(f *group) {
+	if f.has("validation:") || !g.pauses.percent(10) {
+		return
+	}
+	if from, length, ok := g.bookSpan(day, 70*day, g.end); ok {
+		const mend = "  - {owners: [%s], from: %s, validation: %s}\n"
+		g.mends = append(g.mends, fmt.Sprintf(mend, f.name, duration(from), "off"),
+			fmt.Sprintf(mend, f.name, duration(from+length), "enforcing"))
+	}
+}
+
 // mend may have its owner put something right on a date.
 func (g *generator) mend(f *group) {
 	if !g.rare.percent(12) && (g.past == 0 || !g.rare.percent(30)) {

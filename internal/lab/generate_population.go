@@ -31,7 +31,7 @@ func (f *group) list(field string, items []string) {
 
 // population draws the subject and the caches above it.
 func (g *generator) population(software string) string {
-	var groups []string
+	var drawn []*group
 	g.hasResolved = software == "resolved"
 	tiers := append(slices.Clone(g.caches), []string{"subject"})
 	// The subject goes first, to have the pick of the calendar.
@@ -54,10 +54,14 @@ func (g *generator) population(software string) string {
 			} else if g.pinned {
 				f.set("site", "%s", pick(g.dice, g.sites...))
 			}
-			groups = append(groups, f.String())
+			drawn = append(drawn, &f)
 		}
 	}
-	slices.Reverse(groups)
+	var groups []string
+	for _, f := range slices.Backward(drawn) {
+		g.pause(f)
+		groups = append(groups, f.String())
+	}
 	text := "groups:\n" + strings.Join(groups, "")
 	if len(g.mends) > 0 {
 		text += "mends:\n" + strings.Join(g.mends, "")

@@ -60,6 +60,7 @@ func TestScenariosDrawEverySituation(t *testing.T) {
 		`seen_before`, `pending_since`, `name: cache\n.*\n.*resolved`, `S7\]`, `clock_offset: -5d\n.*set_after`,
 		`clock_offset: 6d\n.*set_after`, `clock_offset: -\dd\d+h\w*\n +[^c ]`, `signer-stopped`, `out-9`,
 		`out-12`, `site-13`, `max_reply`, `cookies`, `mtu`, `signs_key_set`, `bad-data-signatures`, `transport: tcp`,
+		`from: .*validation: off`,
 	} {
 		if !regexp.MustCompile(pattern).MatchString(text.String()) {
 			t.Errorf("no scenario matches %s", pattern)

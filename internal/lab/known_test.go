@@ -53,7 +53,9 @@ type situation struct {
 	steps, newKey, resignEvery, sites, initial, zsk, faults string
 	// mend holds the fields of one for the subject.
 	mend string
-	want fates
+	// pause holds the days on which the subject's validation is turned off, and on again.
+	pause [2]int
+	want  fates
 }
 
 var situations = slices.Concat(anchorSituations, pathSituations, datedSituations, transportSituations)

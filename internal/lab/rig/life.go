@@ -223,7 +223,6 @@ func (l *life) withPromisedKeys(look population.Observation) *population.Observa
 }
 
 func (l *life) mend(m population.Mended) {
-	l.forgets = l.forgets || (l.Validation == population.Off) != (m.Then.Validation == population.Off)
 	m.Then.Upstreams, m.Then.Mends = l.Upstreams, l.Mends
 	l.Behaviour = m.Then
 	if m.Keys != 0 { // Its owner writes a new state from the image.

@@ -154,7 +154,7 @@ func (r *resolver) prepareState(s *settings) error {
 	default:
 		return nil
 	}
-	r.hasState, r.forgets = true, false
+	r.hasState, r.forgets = s.Validates || r.given != nil, false // Until it validates, it has no state but a given one.
 	r.given = nil
 	for _, name := range emptied {
 		if err := errors.Join(os.RemoveAll(r.path(name)), os.Mkdir(r.path(name), 0o700)); err != nil {

@@ -70,19 +70,16 @@ func (r *Resolver) awaitEvidence(now int64) {
 	r.evidence.learns, r.blame.missed = r.automatic, ^observed
 }
 
-// resumeEvidence follows a resolver that is known to start or stop validating. Observations count only while it
-// validates, and it goes on from the last one.
+// resumeEvidence leaves a resolver with just its image, as it starts or stops validating. It awaits observations only
+// while it validates.
 func (r *Resolver) resumeEvidence(now int64) {
 	r.evidence, r.looks = evidence{}, Looks{next: keyset.Never}
 	r.automatic = r.tracksKeys()
 	if now < r.behaviour.ObservedAt {
 		r.awaitEvidence(now)
 	}
-	if look := r.lastLook(); r.Validates() && look != noLook && r.behaviour.Observation(look).ShowsKeysBy(now) {
-		r.takeObserved(now)
-	} else {
-		r.seed()
-	}
+	r.life.frozen = nil
+	r.seed()
 }
 
 // learnable hides from a resolver, until it is observed, the new keys that it is then seen to lack.

@@ -79,9 +79,15 @@ func (r *Resolver) carryOutMends(now int64) (restarts bool) {
 	for ; now >= r.nextMend(); r.life.mends++ {
 		m := &r.mends[r.life.mends]
 		validated := r.Validates()
+		if validated && m.Then.Validation == population.Off {
+			r.beginPause(now)
+		}
 		r.reconfigure(&m.Then, now)
-		if m.Fact && r.Validates() != validated {
+		if r.Validates() != validated {
 			r.resumeEvidence(now)
+		}
+		if r.Validates() && !validated {
+			r.endPause(now)
 		}
 		r.addKeys(m.Keys)
 		restarts = restarts || m.Restarts
@@ -117,11 +123,13 @@ func (r *Resolver) reconfigure(b *population.Behaviour, now int64) {
 	if b.TurnsReadOnly() && b.ReadOnlyFrom > now {
 		r.schedules.next = min(r.schedules.next, b.ReadOnlyFrom)
 	}
+	if b.State == population.Lost {
+		r.pause.stored = nil
+	}
 
 	known := r.store.Trusted | r.store.Pending
 	switch {
-	case (b.Validation == population.Off) != (was.Validation == population.Off),
-		was.State == population.Lost && (b.State != was.State || was.TurnsReadOnly() && !b.TurnsReadOnly()):
+	case was.State == population.Lost && (b.State != was.State || was.TurnsReadOnly() && !b.TurnsReadOnly()):
 		r.seed()
 		r.settings = clockSettings{}
 	case b.State != was.State && r.life.frozen != nil:
@@ -153,9 +161,11 @@ func (r *Resolver) setBack(by int64) {
 		l := *s.last
 		undone := min(by, l.by)
 		l.undo(&r.store, undone)
-		if r.life.frozen != nil {
-			r.life.frozen = new(*r.life.frozen)
-			l.undo(r.life.frozen, undone)
+		for _, disk := range [...]**rfc5011.Store{&r.life.frozen, &r.pause.stored} {
+			if *disk != nil {
+				*disk = new(**disk)
+				l.undo(*disk, undone)
+			}
 		}
 		by, l.by = by-undone, l.by-undone
 		s.last = l.earlier
@@ -164,7 +174,7 @@ func (r *Resolver) setBack(by int64) {
 		}
 	}
 	s.back, r.clock.origin = s.back+by, r.clock.origin+by
-	r.life.setBack = true
+	r.life.setBack, r.pause.setBack = true, true
 }
 
 // undo delays what was dated since the leap. A hold-down that has ended keeps its date, and does not start again.
