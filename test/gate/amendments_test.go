@@ -184,6 +184,9 @@ func (r *record) changeField(f field, way string) (write, class) {
 	if name != "observed_at" {
 		row["observed_at"] = "70d"
 	}
+	if c == routine && !isLabel && !isLook && r.groups["mends"] != nil {
+		return write{}, unclear // A dated setting also outranks the promises.
+	}
 	return write{update: []object{row}}, c
 }
 
@@ -238,7 +241,7 @@ var otherMakers = []maker{
 	{"a newcomer that forwards", update(routine, `{"id": "new#", "upstream": "cache", "observed_at": "70d"}`)},
 	{"keys that were seen", update(routine, `{"id": "host#", "learned": ["K0", "K1", "K2"], "observed_at": "55d"}`)},
 	{"a signal", update(routine, `{"id": "host#", "anchors": ["K1", "K2"], "observed_at": "58d", "source": "signal"}`)},
-	{"a repeat", update(routine, `{"id": "host#", "software": "unbound", "tcp": true, "observed_at": "65d"}`)},
+	{"a repeat", update(routine, `{"id": "host#", "software": "unbound", "edns": 1232, "observed_at": "65d"}`)},
 	{"more users", update(routine, `{"id": "host#", "users": 9, "owner": "carl"}`)},
 	{"more homes", whole(routine, grow(0))},
 	{"a later revocation", func(r *record) (write, class) {
