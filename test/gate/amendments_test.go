@@ -241,7 +241,10 @@ var otherMakers = []maker{
 	{"a newcomer that forwards", update(routine, `{"id": "new#", "upstream": "cache", "observed_at": "70d"}`)},
 	{"keys that were seen", update(routine, `{"id": "host#", "learned": ["K0", "K1", "K2"], "observed_at": "55d"}`)},
 	{"a signal", update(routine, `{"id": "host#", "anchors": ["K1", "K2"], "observed_at": "58d", "source": "signal"}`)},
-	{"a repeat", update(routine, `{"id": "host#", "software": "unbound", "edns": 1232, "observed_at": "65d"}`)},
+	{"a repeat", func(r *record) (write, class) {
+		outranksPromises := r.groups["mends"] != nil
+		return update(routineIf(!outranksPromises), `{"id": "host#", "edns": 1232, "tcp": true, "observed_at": "65d"}`)(r)
+	}},
 	{"more users", update(routine, `{"id": "host#", "users": 9, "owner": "carl"}`)},
 	{"more homes", whole(routine, grow(0))},
 	{"a later revocation", func(r *record) (write, class) {
