@@ -128,3 +128,11 @@ func TestAnOriginMustFitItsRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAListedDecisionNamesAnEarlierModel(t *testing.T) {
+	cluster := servicetest.New()
+	run := rehearse(t, cluster, "first", limited, slowBank)
+	planned := must.Have(jobs.Plan(t.Context(), cluster, run.Plan))
+	run.Model = "6"
+	demand(t, "its standing", runStanding(run, planned).Where, "at switch (model 6)")
+}

@@ -8,6 +8,7 @@ import (
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/console/chart"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
@@ -160,6 +161,9 @@ func runStanding(run journal.Run, p *plan.Plan) standing {
 		return standing{badge: badge{"quiet", "no limits"}}
 	case decided.Class == "good" && run.Saved < len(run.Phases)-1:
 		decided.Text += " so far"
+	}
+	if run.Model != jobs.Model {
+		decided.Where += " (model " + run.Model + ")"
 	}
 	return decided
 }

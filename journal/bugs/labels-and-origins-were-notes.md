@@ -9,10 +9,10 @@ Found by: using the console in Chromium, on the tutorial and on the record guide
 - The comparison of a remedy with its record called both a `no-go`.
 - A sweep of `24h,1d` said "Only 1 of its 2 variants began".
 
-Looking for the same mistake found more. Every run of `remedy` or `sensitivity` was "as planned". A screen, which plays against a root that drops nothing, was a plain `go` under its date. Two sweeps of different runs got one name if their variants had the same plans. A sweep whose console was killed stayed "computing", although embedded nodes compute nothing that nobody waits for.
+Looking for the same mistake found more. Every run of `remedy` or `sensitivity` was "as planned". A screen, which plays against a root that drops nothing, was a plain `go` under its date. Two sweeps of different runs got one name if their variants had the same plans. A sweep whose console was killed stayed "computing", although embedded nodes compute nothing that nobody waits for. The lists did not say which decisions came from an earlier model.
 
 **Cause.** A variant's label was the note of its run's first entry, and sweeps share runs. A trial's origin was a name at the start of a note, followed anew on each page. A sweep's counts were parsed from its name.
 
 **Fix.** They are [data of the run](../origins-as-data.md). What does not say what it stands for gets no label.
 
-**Tests.** `TestEachSweepHasItsOwnLabelForARunThatTheyShare`, `TestARunThatDoesNotSayWhatItStandsForGetsNoLabel`, `TestAScreenIsNoGoAndAnAmendedRunLosesItsLabel`, `TestATrialKeepsItsPastWhateverBecomesOfItsOrigin`.
+**Tests.** `TestEachSweepHasItsOwnLabelForARunThatTheyShare`, `TestARunThatDoesNotSayWhatItStandsForGetsNoLabel`, `TestAScreenIsNoGoAndAnAmendedRunLosesItsLabel`, `TestATrialKeepsItsPastWhateverBecomesOfItsOrigin`, `TestAListedDecisionNamesAnEarlierModel`.
