@@ -99,12 +99,16 @@ func askOnce(ctx context.Context, server netip.AddrPort, over keyset.Transport) 
 func parseReply(wire []byte) (reply, error) {
 	var message dns.Msg
 	switch err := message.Unpack(wire); {
+	case !message.Response:
+		return reply{}, errors.New("its message is no answer")
 	case message.Truncated:
 		return reply{truncated: true}, nil
 	case err != nil:
 		return reply{}, err
 	case message.Rcode != dns.RcodeSuccess:
 		return reply{}, fmt.Errorf("it answers %s", dns.RcodeToString[message.Rcode])
+	case !message.Authoritative: // A cache on the way shows nothing of what the site serves now.
+		return reply{}, errors.New("its answer is not authoritative")
 	}
 	r := reply{SignedSet: importer.SignedSet{Served: true}, bytes: len(wire)}
 	for _, record := range message.Answer {
