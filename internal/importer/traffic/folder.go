@@ -36,6 +36,8 @@ type stamp struct {
 type counted struct {
 	stamp
 	capture.Summary
+	// steady is the time that it covers without stray dates.
+	steady capture.Coverage
 	// parts has the counts of each part of the sources. It is nil until the file has been read.
 	parts [][]count
 	// unread says why it could not be read, which is tried again each time.
@@ -128,6 +130,7 @@ func (c *counted) read(ctx context.Context, ports []uint16, changes []int64) (er
 		}
 	}
 	c.Summary, err = capture.Read(ctx, c.path, ports, visitors...)
+	c.steady = withoutStrays(c)
 	c.Prints = nil // They would be kept for as long as the file.
 	if _, gone := os.Stat(c.path); errors.Is(err, capture.ErrNoCapture) || errors.Is(gone, fs.ErrNotExist) {
 		return nil

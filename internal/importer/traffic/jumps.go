@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"strings"
@@ -49,7 +50,8 @@ type Jumps struct {
 	Notes []string
 	// Unread is the error of a file that could not be read. The others still count.
 	Unread error
-	// Partial is set if that is so, or if most of a file of the last day was passed over.
+	// Partial is set if they prove no calm: a file is unread, one of the last day lacks packets or was mostly passed
+	// over, or their end is ahead of the clock.
 	Partial bool
 }
 
@@ -87,23 +89,30 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 		return nil, err
 	}
 	files, copies := withoutCopies(f.files)
-	result := zone.jumpsIn(files)
+	// A wrong date takes the windows away from the other packets. So a jump counts if it shows with all the dates,
+	// without each file's outermost, or without the files whose clocks are ahead.
+	result := zone.jumpsIn(files, wholeTime)
 	result.Notes = copies
 	var timely []*counted
 	var ahead []string
 	for _, file := range files {
 		result.Notes, result.Unread = append(result.Notes, file.Notes()...), cmp.Or(result.Unread, file.unread)
-		garbled := file.Malformed+file.Incomplete > file.Queries || file.Queries == 0 && file.Unread > 0
+		garbled := file.Malformed+file.Incomplete > file.Queries || file.Queries == 0 && file.Unread > 0 ||
+			file.Dropped > 0
 		result.Partial = result.Partial || file.unread != nil ||
 			garbled && (file.Covered == nil || file.Covered.End() > result.Until-input.Day)
-		if file.Queries > 0 && withoutStrays(file.Covered).End() > zone.Now+2*slotSeconds {
+		if file.Queries > 0 && steadyTime(file).End() > zone.Now+2*slotSeconds {
 			ahead = append(ahead, fmt.Sprintf("The clock of %s is ahead.", file.path))
 		} else {
 			timely = append(timely, file)
 		}
 	}
-	if ahead != nil { // Such a file takes the windows past the end of the others.
-		if own := zone.jumpsIn(timely); own.Until > 0 {
+	result.Partial = result.Partial || result.Until > zone.Now+2*slotSeconds
+	if slices.ContainsFunc(files, mayHaveStrays) {
+		result.add(zone.jumpsIn(files, steadyTime))
+	}
+	if ahead != nil {
+		if own := zone.jumpsIn(timely, steadyTime); own.Until > 0 {
 			result.add(own)
 			result.Notes = append(result.Notes, ahead...)
 		}
@@ -151,12 +160,12 @@ func (j *Jumps) add(earlier *Jumps) {
 	}
 }
 
-func (z Zone) jumpsIn(files []*counted) *Jumps {
+func (z Zone) jumpsIn(files []*counted, timeOf func(*counted) capture.Coverage) *Jumps {
 	result, s := &Jumps{}, search{Zone: z, files: files}
 	var covered capture.Coverage
 	for _, file := range files {
 		if file.Queries > 0 {
-			covered = append(covered, withoutStrays(file.Covered)...)
+			covered = append(covered, timeOf(file)...)
 		}
 	}
 	if covered == nil {
@@ -173,13 +182,44 @@ func (z Zone) jumpsIn(files []*counted) *Jumps {
 	return result
 }
 
-// withoutStrays passes over a damaged date, which would take the windows far from all other packets.
-func withoutStrays(covered capture.Coverage) capture.Coverage {
-	kept := slices.DeleteFunc(slices.Clone(covered), func(s keyset.Span) bool { return s.To == s.From+1 })
+// wholeTime passes over a date that is weeks from all others.
+func wholeTime(file *counted) capture.Coverage {
+	kept := slices.DeleteFunc(slices.Clone(file.Covered), func(s keyset.Span) bool { return s.To == s.From+1 })
 	if len(kept) == 0 {
-		return covered
+		return file.Covered
 	}
 	return kept
+}
+
+func steadyTime(file *counted) capture.Coverage { return file.steady }
+
+// withoutStrays is wholeTime from the file's first query to its last. Of the seconds with queries, it leaves out up to
+// one in a hundred at each end, and at least one, if a pause sets them apart.
+func withoutStrays(file *counted) (steady capture.Coverage) {
+	seconds := slices.Sorted(maps.Keys(file.Prints))
+	first, last := 0, len(seconds)-1
+	for i := 1; i <= max(len(seconds)/100, 1) && 2*i < len(seconds); i++ {
+		if seconds[i]-seconds[i-1] > slotSeconds {
+			first = i
+		}
+		if j := len(seconds) - 1 - i; seconds[j+1]-seconds[j] > slotSeconds {
+			last = j
+		}
+	}
+	for _, span := range wholeTime(file) {
+		if last >= 0 && span.From <= int64(seconds[last]) && int64(seconds[first]) < span.To {
+			span.From, span.To = max(span.From, int64(seconds[first])), min(span.To, int64(seconds[last])+1)
+			steady = append(steady, span)
+		}
+	}
+	if steady == nil {
+		return wholeTime(file)
+	}
+	return steady
+}
+
+func mayHaveStrays(file *counted) bool {
+	return wholeTime(file).Total() > steadyTime(file).Total()+slotSeconds
 }
 
 func (s *search) divide(covered capture.Coverage) {

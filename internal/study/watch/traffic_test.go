@@ -93,3 +93,33 @@ func TestBeforeTheFirstStepAJumpIsMeasuredAgainstEarlierDays(t *testing.T) {
 	f.capture("second", 3*day, hour, map[string]int64{campus: 60, bank: 60})
 	checkJumps(t, f.expect(t, " jump: "), bank+" Bank 950")
 }
+
+func TestNoStrayDateHidesAJump(t *testing.T) {
+	f := watchingTraffic(t)
+	f.second = switchAt + 9*day
+	var packets []capturetest.Packet
+	for at := int64(0); at < 2*hour; at += 120 {
+		packets = append(packets, capturetest.Fetch(f.time(switchAt+3*day+at), bank))
+	}
+	for _, off := range []int64{-40 * day, -2 * day, -hour, 5 * hour, 2 * day, 10 * day, 40 * day} {
+		for _, place := range []int{0, 1, 30, len(packets) - 1, len(packets)} {
+			stray := capturetest.Fetch(f.time(switchAt+3*day+off), stranger)
+			file := capturetest.As("pcap", slices.Insert(slices.Clone(packets), place, stray)...)
+			f.Traffic = &traffic.Folder{Path: t.TempDir(), Ports: f.Traffic.Ports}
+			must.Have(f, os.WriteFile(filepath.Join(f.Traffic.Path, "a.pcap"), file, 0o600))
+			if round := must.Have(f.Look(t.Context())); round.OK {
+				t.Errorf("packet %d hides it, if it is off by %s", place, input.FormatDuration(off))
+			}
+		}
+	}
+}
+
+func TestCapturesThatEndAheadOfTheClockProveNoCalm(t *testing.T) {
+	f := watchingTraffic(t)
+	f.capture("after", switchAt, day, map[string]int64{bank: 6 * hour})
+	sure := !f.expect(t).Looks[0].Unsure
+	f.second = switchAt + hour
+	if ahead := f.expect(t).Looks[0]; !sure || !ahead.Unsure {
+		t.Errorf("sure in time: %t; then %+v", sure, ahead)
+	}
+}
