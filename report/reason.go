@@ -171,12 +171,7 @@ func (r Report) Caveats() []string {
 	if r.Promised {
 		caveats = append(caveats, restsOnPromises)
 	}
-	if r.Watch.Departs() {
-		caveats = append(caveats, fmt.Sprintf("The forecast may not hold: %s.", r.Watch))
-	}
-	if r.Signals.Lags() {
-		caveats = append(caveats, fmt.Sprintf("The forecast may be too hopeful: %s.", r.Signals))
-	}
+	caveats = append(caveats, Warnings(r.Watch, r.Signals)...)
 	if len(r.Forecast) > 0 && r.LastObserved.After(r.Forecast[0].From) {
 		caveats = append(caveats, fmt.Sprintf("Some evidence is dated %s, which is after the next step. "+
 			"Until that date it is only a promise.", display.Time(r.LastObserved)))

@@ -58,6 +58,11 @@ func (s Signals) Equal(other Signals) bool {
 		s.Users == other.Users && s.AllLogs == other.AllLogs && slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
 }
 
+// HasLogOf reports whether a finding is of kept logs that can be those of another, which was posted without its own.
+func (s Signals) HasLogOf(posted Signals) bool {
+	return s.AllLogs && !posted.AllLogs && s.Day.Equal(posted.Day) && s.Sources >= posted.Sources
+}
+
 // Lags reports whether any key lags. It is false of nil.
 func (s *Signals) Lags() bool { return s != nil && len(s.Lagging) > 0 }
 
@@ -174,6 +179,17 @@ func stillAwaited(awaited []string, later []Signals) ([]string, []Signals) {
 		}
 	}
 	return awaited, nil
+}
+
+// Warnings words what speaks against a forecast in the saved findings that stand.
+func Warnings(watch Watch, signals *Signals) (warnings []string) {
+	if watch.Departs() {
+		warnings = append(warnings, fmt.Sprintf("The forecast may not hold: %s.", watch))
+	}
+	if signals.Lags() {
+		warnings = append(warnings, fmt.Sprintf("The forecast may be too hopeful: %s.", signals))
+	}
+	return warnings
 }
 
 func union(a, b []string) []string {

@@ -171,4 +171,11 @@ func drawTrial(s *screen, trial service.Trial) {
 	s.line()
 	s.line(strong("Decision for "+trial.Step+": "), decisionCell(trial.Decision))
 	s.textf("  %s", trial.Reason)
+	for _, warning := range report.Warnings(trial.Watch, trial.Signals) {
+		s.textf("  %s", warning)
+	}
+	if len(trial.Objections) > 0 {
+		s.line()
+		s.textf("The run's next step is irreversible. It needs --reason, because %s.", trial.Objections)
+	}
 }

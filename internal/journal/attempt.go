@@ -141,7 +141,7 @@ func (l *Ledger) bringsWords(c Command, a answer) bool {
 	}
 	switch {
 	case c.Observe != nil:
-		return !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding)
+		return !slices.ContainsFunc(b.Entries, c.wordedFinding().sameWordedFinding) && !b.hasLog(c)
 	case c.Register != nil, c.Watched != nil:
 		return b.Actual && !b.hasWords(c.Note, "")
 	}

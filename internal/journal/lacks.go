@@ -24,11 +24,11 @@ func standingLacks(findings []Entry) []report.Lack {
 		}
 	}
 	lacks := slices.SortedFunc(maps.Values(byID), func(a, b report.Lack) int { return strings.Compare(a.ID, b.ID) })
-	return Unheard(lacks, findings)
+	return unheard(lacks, findings)
 }
 
-// Unheard returns those of some lacks whose resolvers no entry has heard since.
-func Unheard(lacks []report.Lack, entries []Entry) (unheard []report.Lack) {
+// unheard returns those of some lacks whose resolvers no entry has heard since.
+func unheard(lacks []report.Lack, entries []Entry) (left []report.Lack) {
 	heardIn := map[string][]*Entry{}
 	for i, entry := range entries {
 		if entry.Signals != nil {
@@ -38,19 +38,19 @@ func Unheard(lacks []report.Lack, entries []Entry) (unheard []report.Lack) {
 		}
 	}
 	for _, lack := range lacks {
-		if !slices.ContainsFunc(heardIn[lack.ID], func(e *Entry) bool { return e.BringsNews(e.Signals.Day, lack) }) {
-			unheard = append(unheard, lack)
+		if !slices.ContainsFunc(heardIn[lack.ID], func(e *Entry) bool { return e.bringsNews(e.Signals.Day, lack) }) {
+			left = append(left, lack)
 		}
 	}
-	return unheard
+	return left
 }
 
-// BringsNews reports whether the entry's signals of some day are later than a lack, and were not saved too early.
-func (e Entry) BringsNews(day time.Time, of report.Lack) bool {
+// bringsNews reports whether the entry's signals of some day are later than a lack, and were not saved too early.
+func (e Entry) bringsNews(day time.Time, of report.Lack) bool {
 	return day.After(of.Day) && (!IsAhead(day, e.SavedAt) || IsAhead(of.Day, e.SavedAt))
 }
 
-// summedLacks holds the run's Lacks against what the last finding with any had to spare. A Review knows better.
+// summedLacks holds the run's Lacks against what the last finding with any had to spare.
 func (b *runRecord) summedLacks() *Lacking {
 	var users, spare int64
 	for _, lack := range b.Lacks {

@@ -34,7 +34,7 @@ type runRecord struct {
 	Dormant []string `json:"dormant,omitempty"`
 	// Setbacks holds the phases of a real rollover that were no go on other dates, since its last irreversible step.
 	Setbacks []priorDecision `json:"setbacks,omitempty"`
-	// Echoes lists the entries that only repeat a finding in other words, and so are no news.
+	// Echoes lists the entries that are no news: a finding in other words, or a posted one whose log has come.
 	Echoes []int `json:"echoes,omitempty"`
 	// LastDecided holds the phases that were not a go when they last had a report, as of the last amendment or step.
 	LastDecided []priorDecision `json:"last_decided,omitempty"`

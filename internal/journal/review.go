@@ -4,17 +4,20 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/report"
 )
 
 // A Review is what a run's kept logs and jumps show against the inputs that it has now. The gate takes it as if they
-// had all been saved again, so it does not matter whether they came before an amendment or after it.
+// had all been saved again. It may add any objection, but lifts a lag only for a newer observation, and no jump.
 type Review struct {
 	// Days holds the findings of the newest logs, if those or the saved ones have a lag.
 	Days []report.Signals `json:"reviewed,omitempty"`
 	// Disproved lists the days whose saved findings give way to those.
 	Disproved []time.Time `json:"disproved,omitempty"`
-	// Lacking is set if the run has Lacks.
+	// Unlogged is the first day whose finding was posted without the log that the gate now needs.
+	Unlogged time.Time `json:"unlogged,omitzero"`
+	// Lacking was set up to format 6, if the run had Lacks.
 	Lacking *Lacking `json:"lacking,omitempty"`
 	// Jumps holds the departures of each list of jumps that was saved with other ones.
 	Jumps map[string][]report.Departure `json:"jumps,omitempty"`
@@ -24,6 +27,14 @@ type Review struct {
 type Lacking struct {
 	Users int64 `json:"users"`
 	Spare int64 `json:"users_to_spare"`
+}
+
+func (r Review) unlogged() objection {
+	if r.Unlogged.IsZero() {
+		return objection{}
+	}
+	return objection{subject: "unlogged", text: "the finding of " + display.Time(r.Unlogged) +
+		" cannot be checked again until `rollcall observe --save` has its log"}
 }
 
 // Shown is what the service found of a run at the gate, when it prepared a change of the run.

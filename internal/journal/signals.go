@@ -17,9 +17,15 @@ type Observe struct {
 	// Logs holds those of its signals that the run lacked when it had so many KnownLogs.
 	Logs      []SavedLog `json:"logs,omitempty"`
 	KnownLogs int        `json:"known_logs,omitempty"`
-	// Tags adds to the run's KeyTags.
-	Tags map[string]string `json:"tags,omitempty"`
+	// From is the first day of the operator's own log. The finding may also cover the kept logs of other days.
+	From time.Time `json:"from,omitzero"`
+	// Tags adds to the run's KeyTags. Retags is set if they change a name.
+	Tags   map[string]string `json:"tags,omitempty"`
+	Retags bool              `json:"retags,omitempty"`
 }
+
+// formatKeptLogs knows a repeat by its log and its words, and lets a kept log replace a posted finding.
+const formatKeptLogs = 7
 
 // A SavedLog names a blob with some signals of one day.
 type SavedLog struct {
@@ -57,11 +63,14 @@ func (c Command) missesLogs(saved []SavedLog) bool {
 
 func (l *Ledger) observe(b *runRecord, c Command) error {
 	found, saved := c.Observe.Signals, History{Entries: b.Entries}.Logs()
-	fresh, tags := without(c.Observe.Logs, saved), b.tagsWith(c.Observe.Tags)
+	fresh, tags := without(c.Observe.Logs, saved), b.TagsWith(c.Observe.Tags)
+	repeats := b.hasLog(c)
 	switch {
 	case slices.ContainsFunc(found.Each(), incomplete):
 		return fault.BadInputf("a finding needs a day, its sources and the keys that were compared")
-	case len(fresh) == 0 && b.hasFinding(c) && (maps.Equal(tags, b.KeyTags) || !c.Observe.Of.Names(b.Inputs)):
+	case repeats && (!c.Observe.Of.Names(b.Inputs) || c.missesLogs(saved)),
+		repeats && maps.Equal(tags, b.KeyTags) && !b.isMovedBy(c),
+		len(fresh) == 0 && b.hasFinding(c) && (maps.Equal(tags, b.KeyTags) || !c.Observe.Of.Names(b.Inputs)):
 		l.changed(b, c) // It is remembered, so that a late copy cannot undo later news.
 		return nil
 	case !c.Observe.Of.Names(b.Inputs):
@@ -71,7 +80,10 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		return fault.Refusedf("other signals have been saved in run %s since these were compared", b.Name).
 			WithFix("compare them again")
 	}
-	b.KeyTags = tags
+	if repeats {
+		c.Note = ""
+	}
+	b.KeyTags, b.Retagged = tags, b.Retagged || c.Observe.Retags
 	before, news := b.findings(), b.news(c)
 	shown := b.asPlanned(c.Format, c.At, c.Shown.Before)
 	unsure := b.missed(c.Shown, func(e Entry) bool { return e.Signals != nil })
@@ -82,6 +94,7 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	for _, entry := range news {
 		b.append(c.At, entry)
 	}
+	b.outvotePosted(c)
 	if c.Format >= formatLagByKey {
 		was := b.Signals
 		b.Lacks = standingLacks(b.findings())
@@ -104,13 +117,46 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	return nil
 }
 
-// tagsWith keeps the earlier names of other tags and other keys.
-func (b *runRecord) tagsWith(tags map[string]string) map[string]string {
+// outvotePosted stops counting the good news that was posted of a day, once a command brings that day's log.
+func (b *runRecord) outvotePosted(c Command) {
+	if c.Format < formatKeptLogs {
+		return
+	}
+	for _, posted := range b.findings() {
+		covers := func(found report.Signals) bool { return found.HasLogOf(*posted.Signals) }
+		if !posted.Signals.Lags() && slices.ContainsFunc(c.Observe.Signals.Each(), covers) {
+			b.Echoes = append(slices.Clip(b.Echoes), posted.Seq)
+		}
+	}
+}
+
+// hasLog reports whether the run keeps all of a command's signals, and has its operator's words for them.
+func (b *runRecord) hasLog(c Command) bool {
+	fresh := without(c.Observe.Logs, History{Entries: b.Entries}.Logs())
+	hasWords := func(e Entry) bool {
+		return e.Signals != nil && e.Signals.AllLogs && !e.Signals.Day.Before(c.Observe.From) &&
+			e.Actor == c.Actor && e.Note == c.Note
+	}
+	return c.Format >= formatKeptLogs && !c.Observe.From.IsZero() &&
+		!slices.ContainsFunc(fresh, func(log SavedLog) bool { return log.Covers == 0 }) &&
+		slices.ContainsFunc(b.Entries, hasWords)
+}
+
+// isMovedBy reports whether a command's finding changes which keys lag, or may renew one that a step's date outdated.
+func (b *runRecord) isMovedBy(c Command) bool {
+	after := standingOf(append(b.findings(), c.findingEntries()...))
+	renewed := func(e Entry) bool { return slices.ContainsFunc(b.sinceBackdating(), e.sameFinding) }
+	return !slices.Equal(standingOf(b.findings()).Lagging, after.Lagging) ||
+		b.outdated() != "" && !renewed(c.wordedFinding())
+}
+
+// TagsWith returns some tags, with the run's names of other tags and other keys.
+func (r Run) TagsWith(tags map[string]string) map[string]string {
 	if len(tags) == 0 {
-		return b.KeyTags
+		return r.KeyTags
 	}
 	keys, all := slices.Collect(maps.Values(tags)), maps.Clone(tags) // Readers share the run's map.
-	for tag, key := range b.KeyTags {
+	for tag, key := range r.KeyTags {
 		if tags[tag] == "" && !slices.Contains(keys, key) {
 			all[tag] = key
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
@@ -22,9 +23,13 @@ type SignalsRequest struct {
 	// Logs names the uploaded signals that the run lacked when it had so many KnownLogs.
 	Logs      []journal.SavedLog `json:"logs,omitempty"`
 	KnownLogs int                `json:"known_logs,omitempty"`
+	// From is the first day of the log that the operator gave.
+	From time.Time `json:"from,omitzero"`
 	// Tags gives the key for which each of their tags stands, unless the plan does.
-	Tags map[string]string `json:"tags,omitempty"`
-	Note string            `json:"note,omitempty"`
+	// Retags is set if they change a name.
+	Tags   map[string]string `json:"tags,omitempty"`
+	Retags bool              `json:"retags,omitempty"`
+	Note   string            `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 	Delivery  `json:"-"`
@@ -32,7 +37,9 @@ type SignalsRequest struct {
 
 // SaveSignals implements Service.
 func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journal.Run, error) {
-	observe := &journal.Observe{Of: request.Inputs, Signals: request.Signals, Tags: request.Tags}
+	observe := &journal.Observe{
+		Of: request.Inputs, Signals: request.Signals, From: request.From.UTC(), Tags: request.Tags,
+	}
 	observe.Signals.Day = observe.Signals.Day.UTC()
 	observe.Signals.Parts = slices.Clone(observe.Signals.Parts)
 	for i, part := range observe.Signals.Parts {
@@ -50,7 +57,8 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 		if err := l.checkFinding(ctx, request); err != nil {
 			return journal.Run{}, err
 		}
-		observe.KnownLogs = request.KnownLogs // A repeat may know more, so this is no part of the intent.
+		// A repeat may know more, so these are no part of the intent.
+		observe.KnownLogs, observe.Retags = request.KnownLogs, request.Retags
 		command := journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,
 		}

@@ -22,6 +22,10 @@ type Trial struct {
 	Limited bool `json:"limited"`
 	// Forecast names the branch that had to be rehearsed to tell, if any.
 	Forecast string `json:"forecast,omitempty"`
+	// Signals, Watch and Objections are those of the run's report.
+	Signals    *report.Signals   `json:"signals,omitempty"`
+	Watch      report.Watch      `json:"watch,omitempty"`
+	Objections report.Objections `json:"objections,omitempty"`
 }
 
 // TryStep implements Service. It takes the way of a step up to the ledger, which decides on a copy of the run.
@@ -52,6 +56,11 @@ func (l *Local) TryStep(ctx context.Context, request StepRequest) (Trial, error)
 	if err != nil {
 		return trial, err
 	}
+	shown, err := l.Report(ctx, request.Run)
+	if err != nil {
+		return trial, err
+	}
+	trial.Signals, trial.Watch, trial.Objections = shown.Signals, shown.Watch, shown.Objections
 	for i := range trial.Entries {
 		trial.Entries[i].Hash = ""
 	}

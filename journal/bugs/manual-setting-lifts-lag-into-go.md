@@ -11,3 +11,5 @@ Found by: a tester of the gate's fixes.
 **Test.** `TestALagStaysIfTheDecisionsDoNotCountItsStuckResolver`.
 
 **Cost.** If a raised limit makes a `go` of such a lack, its lag is named too (`TestALagGivesWayToAForecastLackThatARaisedLimitAllows`). So 16 more of 2,000 records differ by order, or 23 in all. Every order of those 16 needs a reason. Without the test for a `go`, the 14 that were tried agree, but then any setting that is not listed could open the gate.
+
+**Since.** [One rule](../only-evidence-lifts-a-lag.md) has replaced this fix, and the tests that only held it.

@@ -15,3 +15,5 @@ Found by: the property test of the order of writes.
 **Left on purpose.** A lag still stands if a later amendment only adds users or drops the awaited resolver, since anybody can do that (`TestALagGivesWayToEvidenceButNotToOtherFigures`). Objecting in the other order too would hold every record to its first, smallest census. A posted finding has no log, so it cannot count a resolver that is registered later.
 
 **Cost.** Before an irreversible step, saving a finding takes two reviews.
+
+**Since.** [One rule](../only-evidence-lifts-a-lag.md) has replaced this fix, and the tests that only held it.

@@ -21,7 +21,7 @@ func TestANewModelAloneLeavesTheResolversOfAnOldLog(t *testing.T) {
 		"an update before it": {[]journal.Entry{log, entry("5", "c", "added"), carried}, true},
 		"an update after it":  {[]journal.Entry{log, carried, entry("6", "c", "added")}, true},
 	} {
-		if got := hasOtherResolvers(c.entries); got != c.others {
+		if got := hasOtherResolvers(c.entries, hasLogs); got != c.others {
 			t.Errorf("%s: %v", name, got)
 		}
 	}

@@ -130,10 +130,14 @@ func (t *tally) fill(days []Day) {
 
 // forecast returns one tally for each shard and one for the caches, in no particular order.
 func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*tally, err error) {
+	doubted := c.doubtsNames()
 	c.needed = make([]keyset.Keys, c.days)
 	for day := range c.needed {
 		for _, set := range c.timeline.Sets[c.timeline.SetAt(max(c.second(day), 0)):] {
 			c.needed[day] |= set.Signers &^ set.Revoked
+			if doubted {
+				c.needed[day] |= set.Published &^ set.Revoked
+			}
 		}
 	}
 	p := c.run.Job.Plan()
@@ -314,7 +318,7 @@ func (c *comparing) check(
 			contradict(last.day, last.keys&c.known, 0)
 		}
 	}
-	hear := func(today lack, shown keyset.Keys) {
+	hear := func(today lack) {
 		if several != nil {
 			several.add(today)
 			unheard := c.unheard(several, l, today.day)
@@ -323,7 +327,8 @@ func (c *comparing) check(
 			}
 			today.keys |= unheard
 		}
-		c.hearSignal(t, l, describe, lack{today.day, today.keys & c.known & c.needed[today.day]}, shown)
+		counting := c.known&c.needed[today.day] | c.owed(l, describe, today.day)
+		c.hearSignal(t, l, describe, lack{today.day, today.keys & counting})
 		endLack(today.day)
 		last = today
 	}
@@ -335,7 +340,8 @@ func (c *comparing) check(
 		lacking := allowed.always &^ shown
 		holding := signalled.ever & c.known &^ allowed.ever
 		if l.sendsSignals() {
-			hear(lack{day, lacking | c.unnamed&^signalled.ever}, shown) // A later command may name those keys.
+			unnamed := c.unnamed &^ signalled.ever // A later command may name those keys.
+			hear(lack{day, lacking | unnamed | c.owed(l, describe, day)&^shown})
 		}
 		if lacking|holding != 0 && c.given.has(c.first+signals.Day(day)) {
 			contradict(day, lacking, holding)

@@ -20,14 +20,13 @@ type lack struct {
 	keys keyset.Keys
 }
 
-// countLack lets a lack last until the day of the resolver's next signal, or of a later observation.
+// countLack lets a lack last until the day of the resolver's next signal, unless a later observation outranks it.
 // It returns the first day for which the lack does not count.
 func (c *comparing) countLack(t *tally, l life, found lack, next int) (day int) {
-	seen := observedAt(l.Resolver)
+	if observedAt(l.Resolver) >= c.second(found.day+1) {
+		return found.day
+	}
 	for day = found.day; day < next && found.keys&c.known&c.needed[day] != 0; day++ {
-		if day > found.day && c.second(day) <= seen && seen < c.second(day+1) {
-			break
-		}
 		for k, key := range c.keys {
 			if found.keys&c.needed[day]&key != 0 {
 				behind := t.lacking[[2]int{day, k}]

@@ -1,42 +1,100 @@
 package observe
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"strconv"
 
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/plan"
+	"halvard.example/rollcall/report"
 )
 
-// checkNames refuses to give a key another tag than a run has for it, if that would turn what a saved signal lacks
-// into what it holds. One of the two namings is a mix-up, and only whoever gives that signal again can say which.
-func (s Signals) checkNames(ctx context.Context, had map[string]string, history journal.History) error {
+// If a run is given two names for a tag, or two tags for a key, nothing shows which is the mistake. But a signal with
+// too few tags lacks some key under any names. So from then on every published key must have a tag, and a lack of any
+// counts, even if that key will not sign again.
+
+// namesIn returns those of a run's tags that are of keys in a plan, which may have dropped a spare one.
+func namesIn(p *plan.Plan, tags map[string]string) importer.KeyNames {
+	tags = maps.Clone(tags)
+	maps.DeleteFunc(tags, func(_, key string) bool { return !slices.Contains(p.KeyNames(), key) })
+	return importer.KeyNames{Plan: p, Tags: tags}
+}
+
+// chooseNames returns the given ones and, for a finding that joins the run's, those that it has of other keys.
+func (c *comparing) chooseNames(given Signals) (importer.KeyNames, error) {
+	names := importer.KeyNames{Plan: c.run.Job.Plan(), Tags: given.Tags}
+	if err := names.Check(); err != nil {
+		return names, err
+	}
+	had := namesIn(names.Plan, c.run.Whole.KeyTags)
+	named := slices.Collect(maps.Values(had.Tags))
+	for tag, key := range given.Tags {
+		number, _ := strconv.ParseUint(tag, 10, 16)
+		was, ambiguous := had.OfTag(uint16(number))
+		isTaken := was != "" || names.Plan.Keys[key].Real() || slices.Contains(named, key)
+		c.retags = c.retags || ambiguous == nil && was != key && isTaken
+	}
+	if given.SaveIn != nil {
+		names = namesIn(names.Plan, c.run.Whole.TagsWith(given.Tags))
+	}
+	return names, nil
+}
+
+// doubtsNames also holds while a posted lag stands, since nobody knows which names that used.
+func (c *comparing) doubtsNames() bool {
+	isPosted := func(lag report.Signals) bool { return lag.Lags() && !lag.AllLogs }
+	saved := c.run.Whole.Signals
+	return c.retags || c.run.Whole.Retagged || saved.Lags() && slices.ContainsFunc(saved.Each(), isPosted)
+}
+
+// checkNames refuses to leave a key without a tag while the names are in doubt. It also refuses another tag for a key
+// if that would turn what a saved signal lacks into what it holds, unless that signal is given again.
+func (c *comparing) checkNames(ctx context.Context, given Signals, history journal.History) error {
+	had := c.run.Whole.KeyTags
 	for _, former := range slices.Sorted(maps.Keys(had)) {
-		for tag, key := range s.Tags {
-			if key != had[former] || tag == former {
+		for tag, key := range given.Tags {
+			if key != had[former] || had[tag] == key {
 				continue
 			}
-			saved, err := recentSignals(ctx, s.SaveIn, wholeLogs(history))
-			if err != nil {
-				return err
-			}
-			hasFormer := func(set []uint16) bool { return hasTag(set, former) }
-			if had[tag] == "" && !slices.ContainsFunc(slices.Concat(saved.Sets, s.Log.Sets), hasFormer) {
-				continue // Nobody has that tag, so it was mistyped.
-			}
-			given := apart(s.Log, tag, former)
-			for sighting := range apart(saved, tag, former) {
-				if !given[sighting] {
-					return fault.Refusedf("earlier signals were saved with --key %s=%s", former, key).
-						WithFix("keep to that, or correct it by giving their logs again together with this one")
-				}
+			turns, err := given.turnsAround(ctx, wholeLogs(history), tag, former, had[tag] != "")
+			if err != nil || turns {
+				return cmp.Or[error](err, fault.Refusedf("earlier signals were saved with --key %s=%s", former, key).
+					WithFix("keep to that, or correct it by giving their logs again together with this one"))
 			}
 		}
 	}
+	if c.doubtsNames() && c.unnamed != 0 {
+		key := c.timeline.Names(c.unnamed)[0]
+		return fault.Refusedf("%s needs a tag, as all published keys do after a change of names or a posted lag", key).
+			WithFix("keep to the names of the saved logs, or add --key TAG=%s", key)
+	}
 	return nil
+}
+
+// turnsAround reports whether a signal that is only in some saved logs tells a key's tag from its former one.
+// A former tag that nobody signals was mistyped, unless the new one is taken from another key.
+func (s Signals) turnsAround(
+	ctx context.Context, logs []journal.SavedLog, tag, former string, taken bool,
+) (differs bool, _ error) {
+	hasFormer := func(set []uint16) bool { return hasTag(set, former) }
+	given, inUse := apart(s.Log, tag, former), taken || slices.ContainsFunc(s.Log.Sets, hasFormer)
+	for some := range slices.Chunk(logs, reviewedLogs) {
+		saved, err := join(ctx, s.SaveIn, some)
+		if err != nil {
+			return false, err
+		}
+		inUse = inUse || slices.ContainsFunc(saved.Sets, hasFormer)
+		for sighting := range apart(saved, tag, former) {
+			differs = differs || !given[sighting]
+		}
+	}
+	return differs && inUse, nil
 }
 
 type sourceOnDay struct {

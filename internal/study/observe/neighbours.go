@@ -50,8 +50,7 @@ func (n *neighbours) add(found lack) {
 func (c *comparing) unheard(n *neighbours, l life, day int) (keys keyset.Keys) {
 	seen := observedAt(l.Resolver)
 	for _, sent := range n.lacks {
-		observed := c.second(sent.day+1) <= seen && seen < c.second(day+1)
-		if sent.day < day && day < sent.next && !observed {
+		if sent.day < day && day < sent.next && seen < c.second(sent.day+1) {
 			keys |= sent.keys
 		}
 	}

@@ -73,10 +73,9 @@ type Comparison struct {
 	save toSave
 	// lacks holds those of the registered resolvers, the largest first.
 	lacks []lasting
-	// findings has one for each day that counts, and unended the lacks that the last leaves.
+	// findings has one for each day that counts.
 	findings []report.Signals
-	unended  []report.Lack
-	// disproved is for a journal.Review.
+	// disproved has the days whose saved lags await only resolvers that have been observed since.
 	disproved []time.Time
 }
 
@@ -153,7 +152,9 @@ type comparing struct {
 	known keyset.Keys
 	// unnamed has the keys published so far whose tags are not known. Any unknown tag may be theirs.
 	unnamed keyset.Keys
-	// needed has, for each compared day, the keys that sign on it or later.
+	// retags is set if the command changes a tag's name.
+	retags bool
+	// needed has, for each compared day, the keys that sign on it or later, or all if their names are in doubt.
 	needed []keyset.Keys
 	// sets holds the known keys in each of the log's sets, and the unnamed ones if it has another tag.
 	sets []keyset.Keys
@@ -176,6 +177,8 @@ type comparing struct {
 	spare int64
 	// awaited has, for each resolver for which a lag waits, the second from which anything is news of it.
 	awaited map[string]int64
+	// lagsFrom has the start of the day of its first.
+	lagsFrom map[string]int64
 	// contradicted has the users of each lag that registered resolvers have made, by its day.
 	contradicted map[signals.Day]int64
 }
@@ -210,7 +213,13 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 		return nil, err
 	}
 	c := &comparing{run: run, timeline: run.Job.Timeline(), log: given.Log}
-	names := importer.KeyNames{Plan: run.Job.Plan(), Tags: given.Tags}
+	if given.reviewed != nil {
+		run.Whole = *given.reviewed // The logs, lags and margins are its own, even if the forecast is a branch's.
+	}
+	names, err := c.chooseNames(given)
+	if err != nil {
+		return nil, err
+	}
 	bits, err := c.nameKeys(names)
 	if err != nil {
 		return nil, err
@@ -219,17 +228,11 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err != nil {
 		return nil, err
 	}
-	if given.reviewed != nil {
-		run.Whole = *given.reviewed // The logs, lags and margins are its own, even if the forecast is a branch's.
-	}
 	outside, err := c.chooseDays(len(shares), given.SaveIn != nil && given.reviewed == nil)
 	var save toSave
 	if err == nil && given.SaveIn != nil {
 		save, err = c.joinSaved(ctx, given.SaveIn)
-		save.tags = given.Tags
-	}
-	if err == nil && given.SaveIn != nil {
-		err = given.checkNames(ctx, run.Whole.KeyTags, save.history)
+		save.tags, save.retags = given.Tags, c.retags
 	}
 	if err == nil && c.log != given.Log {
 		bits, err = c.nameKeys(names)
@@ -237,14 +240,18 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err != nil {
 		return nil, err
 	}
-	c.spare, err = c.usersToSpare(ctx)
-	if err != nil {
-		return nil, err
-	}
 	c.readSets(bits)
 	var reviewed []journal.Entry
 	if given.reviewed != nil {
 		reviewed = save.history.Entries
+	} else if given.SaveIn != nil {
+		err = c.checkNames(ctx, given, save.history)
+	}
+	if err == nil {
+		c.spare, err = c.usersToSpare(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	c.findAwaited(reviewed)
 	tallies, err := c.forecast(ctx, shares)
@@ -267,9 +274,6 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	result.Days = c.toJudge(result.Days)
 	result.judge()
 	result.Unreached = c.unreached
-	if given.reviewed != nil {
-		result.disproved = c.disprove(ctx, result.Days, save.history)
-	}
 	result.Signals = result.standing(c)
 	if c.unreached != nil && result.Signals == nil {
 		return nil, c.unreached
@@ -303,7 +307,7 @@ func (c *comparing) usersToSpare(ctx context.Context) (int64, error) {
 
 // nameKeys sets the keys to compare, and returns the key that each of the log's tags stands for, if any.
 func (c *comparing) nameKeys(names importer.KeyNames) (map[uint16]keyset.Keys, error) {
-	if err := cmp.Or(names.Check(), names.CheckCounts(c.log)); err != nil {
+	if err := names.CheckCounts(c.log); err != nil {
 		return nil, err
 	}
 	tags, bits := importer.CommonFirst(c.log.Holders()), map[uint16]keyset.Keys{}

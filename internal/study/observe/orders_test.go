@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -65,6 +67,24 @@ func drawWrite(first record, random *rand.Rand, date int) write {
 	return write{fmt.Sprint(date, " ", line), func(r record) { r.save(june(date, line)) }}
 }
 
+// settled returns the objections once each posted finding has its log. Until then, it matters what followed it.
+func (r record) settled(writes []write) string {
+	var logs []string
+	for _, w := range writes {
+		if date, line, posted := strings.Cut(w.words, " posted "); posted {
+			logs = append(logs, june(must.Have(strconv.Atoi(date)), line))
+		}
+	}
+	for _, log := range slices.Sorted(slices.Values(logs)) {
+		r.save(log)
+	}
+	objections := r.allObjections().String()
+	if strings.Contains(objections, "not routine") { // Only one that follows the bad news also turns a phase.
+		return turned.ReplaceAllString(objections, "")
+	}
+	return objections
+}
+
 // capture saves a look at an hour of traffic, in which a host fetches the keys so many times.
 func (r record) capture(from time.Time, host string, fetches int) {
 	packets := []capturetest.Packet{capturetest.Fetch(from, "198.51.100.1")}
@@ -109,10 +129,7 @@ func TestEveryOrderOfWritesGivesTheSameObjections(t *testing.T) {
 					}
 					seal, objections = newSeal, now
 				}
-				if strings.Contains(objections, "not routine") { // Only one that follows the bad news also turns a phase.
-					objections = turned.ReplaceAllString(objections, "")
-				}
-				stories[objections] = story
+				stories[r.settled(writes)] = story
 				random.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })
 			}
 			for objections, story := range stories {

@@ -3,7 +3,6 @@ package observe
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -21,54 +20,47 @@ const reviewedLogs = 32
 func Review(ctx context.Context, svc service.Service, of service.Reviewed, review *journal.Review) error {
 	run := of.Run
 	history, err := svc.Journal(ctx, run.Name)
-	outdated := len(of.MostUsers) > 0 || run.Signals.Lags() && run.Signals.Users > 0
-	for _, entry := range history.Entries {
-		outdated = outdated || entry.Logs != nil && entry.Inputs != run.Inputs
-	}
-	logs := wholeLogs(history)
-	outdated = outdated && len(logs) > 0
-	needed := outdated || len(run.Lacks) > 0
-	if of.Judged.Name != run.Name {
-		needed = outdated && logs[0].Day.After(run.Phases[run.Saved+1].From)
-	}
-	if !needed || err != nil {
+	if err != nil {
 		return err
+	}
+	review.Unlogged = firstUnlogged(history.Entries)
+	logs := wholeLogs(history)
+	outdated := len(of.MostUsers) > 0 || run.Retagged || run.Signals.Lags() && run.Signals.Users > 0
+	for _, entry := range history.Entries {
+		outdated = outdated || hasLogs(entry) && entry.Inputs != run.Inputs
+	}
+	if !outdated || len(logs) == 0 || of.Judged.Name != run.Name && !logs[0].Day.After(run.Phases[run.Saved+1].From) {
+		return nil
 	}
 	opened, err := records.Open(ctx, svc, of.Judged)
 	if err != nil {
 		return err
 	}
 	opened.MostUsers = of.MostUsers
-	found := new(Comparison)
-	recent, err := recentSignals(ctx, svc, logs)
-	if err == nil && len(logs) > 0 {
-		tags := maps.Clone(run.KeyTags)
-		maps.DeleteFunc(tags, func(_, key string) bool {
-			_, planned := opened.Job.Plan().Keys[key]
-			return !planned
-		})
-		found, err = compareSignals(ctx, opened, Signals{Log: recent, Tags: tags, SaveIn: svc, reviewed: &run})
+	recent, err := join(ctx, svc, logs[:min(len(logs), reviewedLogs)])
+	if err != nil {
+		return err
 	}
+	found, err := compareSignals(ctx, opened, Signals{Log: recent, SaveIn: svc, reviewed: &run})
 	switch {
-	case fault.KindOf(err) == fault.BadInput && run.KeyTags == nil && !hasOtherResolvers(history.Entries):
+	case fault.KindOf(err) == fault.BadInput && run.KeyTags == nil && !hasOtherResolvers(history.Entries, hasLogs):
 		return nil // Earlier releases did not keep the names of the tags.
 	case err != nil || ctx.Err() != nil:
 		return cmp.Or(err, ctx.Err())
 	}
 	lagged := slices.ContainsFunc(history.Entries, func(e journal.Entry) bool { return e.Signals.Lags() })
 	lags := slices.ContainsFunc(found.findings, func(day report.Signals) bool { return day.Lags() })
-	if outdated && (lagged || lags) {
+	if lagged || lags {
 		review.Days, review.Disproved = found.findings, found.disproved
 	}
-	if len(run.Lacks) > 0 {
-		review.Lacking, err = sumLacks(ctx, opened, history, recent, found)
-	}
-	return err
+	return nil
 }
 
-// hasOtherResolvers reports whether the population has changed since any log. An amendment whose one change is the
-// model only stores it anew.
-func hasOtherResolvers(entries []journal.Entry) bool {
+func hasLogs(entry journal.Entry) bool { return entry.Logs != nil }
+
+// hasOtherResolvers reports whether the population has changed since any of some entries. An amendment whose one
+// change is the model only stores it anew.
+func hasOtherResolvers(entries []journal.Entry, since func(journal.Entry) bool) bool {
 	logged := map[string]bool{}
 	var last journal.Entry
 	for _, entry := range entries {
@@ -76,7 +68,7 @@ func hasOtherResolvers(entries []journal.Entry) bool {
 			delete(logged, last.Population)
 			logged[entry.Population] = true
 		}
-		if entry.Logs != nil {
+		if since(entry) {
 			logged[entry.Population] = true
 		}
 		last = entry
@@ -95,7 +87,7 @@ func wholeLogs(history journal.History) []journal.SavedLog {
 	return newestFirst(slices.DeleteFunc(history.Logs(), func(log journal.SavedLog) bool { return log.Covers > 0 }))
 }
 
-func recentSignals(ctx context.Context, svc service.Service, logs []journal.SavedLog) (*signals.Log, error) {
-	recent, _, err := signals.NewBuilder().Log().Join(fetch(ctx, svc, logs[:min(len(logs), reviewedLogs)]), 0, 0)
-	return recent, err
+func join(ctx context.Context, svc service.Service, logs []journal.SavedLog) (*signals.Log, error) {
+	joined, _, err := signals.NewBuilder().Log().Join(fetch(ctx, svc, logs), 0, 0)
+	return joined, err
 }

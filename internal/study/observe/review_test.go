@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/signals"
@@ -87,11 +86,12 @@ func TestTheGateFindsEachLag(t *testing.T) {
 			r.save(june(10, append(lacking, "b "+tags)...))
 			r.save(june(11, mended...))
 		},
-		"findings without their logs": func(r record, tags string) {
-			for date, line := range []string{"a1 1", "a2 1", "a1 " + tags} {
-				found := r.compareIn(nil, june(10+date, line)).Signals
-				must.Have(r.SaveSignals(r.Context(),
-					service.SignalsRequest{Run: "r", Inputs: r.Compute(r.T, "r").Inputs, Signals: *found}))
+		"findings whose logs come afterwards": func(r record, tags string) {
+			logs := []string{june(10, "a1 1"), june(11, "a2 1"), june(12, "a1 "+tags, "a2 "+tags)}
+			for _, write := range []func(string){r.post, func(log string) { r.save(log) }} {
+				for _, log := range logs {
+					write(log)
+				}
 			}
 		},
 	} {
@@ -156,15 +156,19 @@ func (r record) postFinding(found *observe.Comparison) {
 	must.Have(r.SaveSignals(r.Context(), request))
 }
 
-func TestAPostedLackAddsUpWithThoseInKeptLogs(t *testing.T) {
+func TestAPostedLackAddsUpWithTheKeptOnesOnceItHasItsLog(t *testing.T) {
 	for name, news := range map[string]func(record){
-		"a kept signal":   func(r record) { r.save(june(12, "shop 1,2")) },
-		"a posted signal": func(r record) { r.post(june(12, "bank 1,2")) },
-		"an observation":  updating("id,learned,observed_at\nshop,K1 K2,2027-06-12\n"),
+		"a signal":       func(r record) { r.save(june(12, "shop 1,2", "bank 1,2")) },
+		"an observation": updating("id,learned,observed_at\nshop,K1 K2,2027-06-12\n"),
 	} {
 		r := newNamed(t, "bank,8000\nshop,8000\n")
 		seal := r.save(june(10, "bank 1")).Approval
 		r.post(june(11, "shop 1"))
+		if got := r.objections(); !strings.Contains(got, "has its log") || r.Compute(t, "r").Approval == seal {
+			t.Errorf("got %q, or the same seal", got)
+		}
+		seal = r.Compute(t, "r").Approval
+		r.save(june(11, "shop 1"))
 		if got := r.objections(); !strings.Contains(got, "16,000 users") || r.Compute(t, "r").Approval == seal {
 			t.Errorf("got %q, or the same seal", got)
 		}
@@ -231,8 +235,9 @@ func TestLogsFromAfterThePlannedDateCountForALaterStep(t *testing.T) {
 
 func TestALagGivesWayToEvidenceButNotToOtherFigures(t *testing.T) {
 	for rows, lags := range map[string]bool{
-		"id,anchors\nstuck,K1 K2\n": false, "id,users\ncrowd,9000000\n": true, "id,users\nbank,2000\n": true,
-		"id,software,anchors\nbank,dnsmasq,K1 K2\n": true,
+		"id,anchors\nstuck,K1 K2\n": true, "id,users\ncrowd,9000000\n": true, "id,users\nbank,2000\n": true,
+		"id,software,anchors\nbank,dnsmasq,K1 K2\n": true, "id,learned,observed_at\nbank,K1 K2,2027-06-10\n": true,
+		"id,learned,observed_at\nbank,K1 K2,2027-06-11\n": false,
 	} {
 		r := newNamed(t, "bank,8000\nstuck,6000\n")
 		updating("id,updates\nstuck,manual\n")(r)
@@ -244,10 +249,18 @@ func TestALagGivesWayToEvidenceButNotToOtherFigures(t *testing.T) {
 	}
 }
 
-// A lag outlasts such amendments, since anybody can make them. But before the log, they are only a better census.
-func TestAddedUsersCountAlikeBeforeALagAndAfterIt(t *testing.T) {
-	known.Issue(t, inBothOrders(t, func(record) {}, func(r record) { r.save(june(10, "bank 1")) },
-		updating("id,users\ncrowd,9000000\n")), errOrder)
+func TestAddedUsersWidenTheMarginOnlyForLaterLogs(t *testing.T) {
+	for _, logFirst := range []bool{true, false} {
+		r := newNamed(t, "bank,50000\n")
+		if logFirst {
+			r.save(june(10, "bank 1"))
+		}
+		updating("id,users\ncrowd,9000000\n")(r)
+		r.save(june(11, "bank 1"))
+		if got := r.objections(); (got != "") != logFirst {
+			t.Errorf("with a log first %t: %q", logFirst, got)
+		}
+	}
 }
 
 func TestNoSettingOfAClientLiftsItsCachesLag(t *testing.T) {
@@ -338,27 +351,29 @@ func TestLogsAreReviewedAfterASpareKeyIsDropped(t *testing.T) {
 	}
 }
 
-func TestALagGivesWayOnceTheForecastHasItsLackForGood(t *testing.T) {
-	for installs, lags := range map[string]bool{"": false, "at 2027-06-14 anchors K1 K2": true} {
+func TestALagStandsBesideAForecastThatHasItsLack(t *testing.T) {
+	for _, installs := range []string{"", "at 2027-06-14 anchors K1 K2"} {
 		r := newNamed(t, "bank,50000\n")
 		r.save(june(10, "bank 1"))
 		updating("id,updates,observed_at,installs\nbank,manual,2027-04-02," + installs + "\n")(r)
-		if got := r.objections(); strings.Contains(got, "lag the forecast") != lags || !strings.Contains(got, "no-go") {
+		if got := r.objections(); !strings.Contains(got, "lag the forecast") || !strings.Contains(got, "no-go") {
 			t.Errorf("with the installs %q: %q", installs, got)
 		}
 	}
 }
 
-func TestALagThatCarriedALackGivesWayWithIt(t *testing.T) {
-	r := newNamed(t, "bank,50000\nshop,8000\n")
-	r.save(june(10, "bank 1"))
-	r.save(june(11, "shop 1"))
-	updating("id,updates,observed_at\nbank,manual,2027-04-02\n")(r)
-	var err error
-	if strings.Contains(r.objections(), "lag the forecast") {
-		err = errOrder
+func TestALagThatCarriedALackEndsWithNewsOfItsResolver(t *testing.T) {
+	for rows, lags := range map[string]bool{
+		"id,updates,observed_at\nbank,manual,2027-04-02\n": true, "id,learned,observed_at\nbank,K1 K2,2027-06-12\n": false,
+	} {
+		r := newNamed(t, "bank,50000\nshop,800\n")
+		r.save(june(10, "bank 1"))
+		r.save(june(11, "shop 1"))
+		updating(rows)(r)
+		if got := r.objections(); strings.Contains(got, "lag the forecast") != lags {
+			t.Errorf("after %q: %q", rows, got)
+		}
 	}
-	known.Issue(t, err, errOrder)
 }
 
 func TestALagStaysIfTheDecisionsDoNotCountItsStuckResolver(t *testing.T) {
@@ -380,18 +395,14 @@ func TestALagStaysIfTheDecisionsDoNotCountItsStuckResolver(t *testing.T) {
 	}
 }
 
-func TestALagGivesWayToAForecastLackThatARaisedLimitAllows(t *testing.T) {
+func TestALagOutlastsARaisedLimitThatAllowsItsLack(t *testing.T) {
 	r := newNamed(t, "bank,50000\n")
 	r.save(june(10, "bank 1"))
 	updating("id,updates,observed_at\nbank,manual,2027-04-02\n")(r)
 	r.amendLimits(func(l *plan.Limits) { l.UsersFailingPPB = 100_000_000 })
-	var err error
-	if got := r.objections(); !strings.Contains(got, "loosened") {
-		t.Errorf("the raised limit needs no reason: %q", got)
-	} else if strings.Contains(got, "lag the forecast") {
-		err = errOrder
+	if got := r.objections(); !strings.Contains(got, "loosened") || !strings.Contains(got, "lag the forecast") {
+		t.Errorf("got %q", got)
 	}
-	known.Issue(t, err, errOrder)
 }
 
 func (r record) amendLimits(change func(*plan.Limits)) {

@@ -22,6 +22,8 @@ type toSave struct {
 	inputs  journal.Inputs
 	history journal.History
 	tags    map[string]string
+	retags  bool
+	from    time.Time
 	// fresh holds the signals of the given days that the run lacks, and summaries the lacks that are carried on.
 	fresh, summaries []signals.List
 }
@@ -29,7 +31,7 @@ type toSave struct {
 // joinSaved adds to the log what the run has saved of the given days, the lacks that are carried into them, and the
 // later days into which theirs may be carried. It widens the compared days to all of those.
 func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save toSave, err error) {
-	save.inputs = c.run.Inputs
+	save.inputs, save.from = c.run.Inputs, c.given.first.Time()
 	save.history, err = svc.Journal(ctx, c.run.Whole.Name)
 	if err != nil {
 		return save, err
@@ -118,7 +120,7 @@ func (s toSave) summarize(days []report.Signals, awaited []string) *report.Signa
 func (c *Comparison) Save(ctx context.Context, svc service.Service, note string) (journal.Run, error) {
 	request := service.SignalsRequest{
 		Run: c.Run, Inputs: c.save.inputs, Signals: *c.Signals, Note: note, KnownLogs: len(c.save.history.Logs()),
-		Tags: c.save.tags,
+		From: c.save.from, Tags: c.save.tags, Retags: c.save.retags,
 	}
 	var blobs [][]byte
 	for i, list := range slices.Concat(c.save.fresh, c.save.summaries) {

@@ -2,10 +2,8 @@ package observe
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/signals"
@@ -14,7 +12,6 @@ import (
 	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/report"
-	"halvard.example/rollcall/verdict"
 )
 
 // A few large resolvers can make a lag by themselves, and no sample of other sources says whether they are mended.
@@ -27,20 +24,24 @@ const largeParts, mostNamed = 10, 32
 type witness struct {
 	records.Resolver
 	lack
-	// settled is set if an observation is newer than the signals, or the forecast itself has their lack for good.
+	// settled is set if an observation is newer than the signals.
 	settled bool
 }
 
 // findAwaited notes whom the run's saved lags wait for.
 // A review replaces findings that may have lifted others, so it gives the entries of all.
 func (c *comparing) findAwaited(reviewed []journal.Entry) {
-	c.awaited, c.contradicted = map[string]int64{}, map[signals.Day]int64{}
+	c.awaited, c.lagsFrom, c.contradicted = map[string]int64{}, map[string]int64{}, map[signals.Day]int64{}
 	for _, l := range c.run.Whole.Lacks {
 		c.awaited[l.ID] = l.Day.Unix() + input.Day - c.timeline.Start.Unix()
 	}
 	await := func(lag report.Signals) {
+		from := lag.Day.Unix() - c.timeline.Start.Unix()
 		for _, id := range lag.Awaited {
-			c.awaited[id] = lag.Day.Unix() + input.Day - c.timeline.Start.Unix()
+			c.awaited[id] = from + input.Day
+			if first, known := c.lagsFrom[id]; !known || from < first {
+				c.lagsFrom[id] = from
+			}
 		}
 	}
 	for _, entry := range reviewed {
@@ -62,57 +63,6 @@ func (c *comparing) noteLag(found report.Signals) {
 	}
 }
 
-// disprove returns the days whose saved lags give way to what the whole record shows. Added users disprove nothing,
-// nor do dropped resolvers or users that no longer count, since an amendment can always bring those about.
-func (c *comparing) disprove(ctx context.Context, days []Day, history journal.History) (disproved []time.Time) {
-	for _, day := range days {
-		var lags, standing int
-		isGone := func(id string) bool {
-			return !slices.ContainsFunc(day.witnesses, func(w witness) bool { return w.ID == id })
-		}
-		for _, entry := range history.Entries {
-			if lag := entry.Signals; lag.Lags() && lag.Day.Equal(day.Date) {
-				lags++
-				if !lag.AllLogs || lag.Users == 0 || slices.ContainsFunc(lag.Awaited, isGone) ||
-					day.accountsFor(lag.Awaited) < lag.Users || c.mayBeDiluted(ctx, entry, day) {
-					standing++
-				}
-			}
-		}
-		if lags > 0 && standing == 0 {
-			disproved = append(disproved, day.Date)
-			delete(c.contradicted, signals.DayOf(day.Date))
-		}
-	}
-	return disproved
-}
-
-// accountsFor counts the users that lack a key, and those of some resolvers that have been settled since.
-func (d Day) accountsFor(awaited []string) (users int64) {
-	for _, share := range d.Keys {
-		users = max(users, share.UsersLacking)
-	}
-	for _, id := range awaited {
-		i := slices.IndexFunc(d.witnesses, func(w witness) bool { return w.ID == id })
-		if i >= 0 && d.witnesses[i].settled {
-			users += d.witnesses[i].Users
-		}
-	}
-	return users
-}
-
-// mayBeDiluted reports whether a day's lacks might still be too many without the users who have joined since an entry.
-func (c *comparing) mayBeDiluted(ctx context.Context, since journal.Entry, day Day) bool {
-	byLack := func(a, b Share) int { return cmp.Compare(a.UsersLacking, b.UsersLacking) }
-	worst, limits := slices.MaxFunc(day.Keys, byLack), c.run.Job.Plan().Limits
-	if worst.UsersLacking == 0 || c.lacksTooMany(worst) || since.Population == c.run.Population {
-		return false
-	}
-	had, err := c.run.UsersWith(ctx, since.Population)
-	return err != nil || limits == nil ||
-		worst.UsersLacking > c.spare-(limits.UsersAllowed(c.run.Users)-limits.UsersAllowed(had))
-}
-
 // observedAt returns the date of a resolver's last observation, whichever candidate it is.
 func observedAt(r *population.Resolver) int64 {
 	at := keyset.Always
@@ -127,9 +77,21 @@ func observedAt(r *population.Resolver) int64 {
 	return at
 }
 
-// hearSignal takes one day of a resolver's own signals, with the keys that all of them show.
-// A later observation outranks what they lack.
-func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolver, today lack, shown keyset.Keys) {
+// owed returns the keys that an awaited resolver must signal on a day, whatever an amendment has made of its forecast:
+// the needed ones that were published when it first lagged.
+func (c *comparing) owed(l life, describe func() records.Resolver, day int) keyset.Keys {
+	if len(c.lagsFrom) == 0 {
+		return 0
+	}
+	from, lagged := c.lagsFrom[describe().ID]
+	if !lagged || c.second(day) < from {
+		return 0
+	}
+	return c.needed[day] & l.publishedThroughout(max(from, 0), c.second(day+1))
+}
+
+// hearSignal takes what one day of a resolver's own signals lack. A later observation outranks that.
+func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolver, today lack) {
 	if l.served.Users <= c.spare/largeParts && len(c.awaited) == 0 {
 		return
 	}
@@ -138,42 +100,12 @@ func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolve
 	if w.settled {
 		w.keys = 0
 	}
-	missing := c.needed[w.day] & l.publishedThroughout(max(c.second(w.day), 0), c.second(w.day+1)) &^ (shown & c.known)
-	w.settled = w.settled || w.keys == 0 && c.isStuckWithout(missing, l, w.day)
-	since, awaited := c.awaited[w.ID]
-	if awaited && w.keys == 0 && !w.settled && c.second(today.day) < since && !c.needsNoExcuse(w, missing) {
-		return // These signals made its lag, so it is not heard if they have found an excuse since.
-	}
-	if awaited || l.served.Users > c.spare/largeParts {
+	if _, awaited := c.awaited[w.ID]; awaited || l.served.Users > c.spare/largeParts {
 		t.witnesses = append(t.witnesses, w)
 	}
 }
 
-// isStuckWithout reports whether a resolver is forecast to validate on a day without some keys, and never to get them.
-// That takes a lag's place only if the decisions count it, so never while they are a go.
-func (c *comparing) isStuckWithout(keys keyset.Keys, l life, day int) bool {
-	p := c.run.Job.Plan()
-	if keys == 0 || c.run.IsGoFrom(c.run.Saved) ||
-		p.Limits != nil && slices.Contains(p.Limits.Except, verdict.StaleAnchor.String()) {
-		return false
-	}
-	mayGetThem := func(b population.Behaviour) bool {
-		last := b.At(p.End)
-		return last.Updates != population.Manual || last.AnchorRefresh != population.AnchorRefresh{} ||
-			last.RepairAfter > 0 || len(b.Installs)+len(b.Mends) > 0
-	}
-	held := l.during(c.second(day), c.second(day+1), c.known, false).ever
-	return held != 0 && held&keys == 0 && !slices.ContainsFunc(l.Behaviours, mayGetThem)
-}
-
-// needsNoExcuse reports whether the kept signals that made a witness's lag show every needed key after all, as they do
-// once a mistyped tag is corrected.
-func (c *comparing) needsNoExcuse(w witness, missing keyset.Keys) bool {
-	posted := slices.ContainsFunc(c.run.Whole.Lacks, func(lack report.Lack) bool { return lack.ID == w.ID })
-	return c.second(w.day+1) == c.awaited[w.ID] && missing == 0 && !posted
-}
-
-// hearObservation counts an awaited resolver as heard on each day from an observation that is newer than its lag.
+// hearObservation counts an awaited resolver as heard on every day, if an observation is newer than its lag.
 func (c *comparing) hearObservation(t *tally, r *population.Resolver, describe func() records.Resolver) {
 	if len(c.awaited) == 0 {
 		return
@@ -181,9 +113,7 @@ func (c *comparing) hearObservation(t *tally, r *population.Resolver, describe f
 	who, at := describe(), observedAt(r)
 	if since, awaited := c.awaited[who.ID]; awaited && at >= since {
 		for day := range c.days {
-			if at < c.second(day+1) {
-				t.witnesses = append(t.witnesses, witness{who, lack{day: day}, true})
-			}
+			t.witnesses = append(t.witnesses, witness{who, lack{day: day}, true})
 		}
 	}
 }

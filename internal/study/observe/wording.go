@@ -43,16 +43,16 @@ func (c *Comparison) standing(from *comparing) *report.Signals {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
 	})
 	awaited := slices.Collect(maps.Keys(from.awaited))
+	held := c.heldLags(from)
 	for _, day := range c.Days {
 		found := c.findingOf(day, from)
+		if lag, is := held[day.Date.Unix()]; is && !isWithin(lag.Lagging, found.Lagging) {
+			found = lag
+		}
 		from.noteLag(found)
 		if found.Lags() || c.Unreached == nil && day.Sources > 0 && day.Resolvers > 0 {
 			c.findings = append(c.findings, found)
 		}
-	}
-	for _, l := range from.lacksOn(from.date(from.days-1), c.lacks) {
-		l.Day = from.date(l.day)
-		c.unended = append(c.unended, l.Lack)
 	}
 	return c.save.summarize(c.findings, awaited)
 }

@@ -3,7 +3,6 @@ package records
 import (
 	"context"
 
-	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/plan"
 )
@@ -29,15 +28,4 @@ func (r *Run) UsersGained(ctx context.Context) (gained int64, _ error) {
 		gained = max(gained, r.UsersAllowedBy(r.Job.Plan())-r.UsersAllowedBy(earlier))
 	}
 	return gained, nil
-}
-
-// UsersWith counts those of another population that the run has had.
-func (r *Run) UsersWith(ctx context.Context, population string) (int64, error) {
-	inputs := r.Inputs
-	inputs.Population = population
-	job, err := jobs.Load(ctx, r.service, inputs)
-	if err != nil {
-		return 0, err
-	}
-	return job.Users()
 }

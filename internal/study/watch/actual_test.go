@@ -3,14 +3,11 @@ package watch_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/journal"
@@ -42,8 +39,6 @@ func TestARaisedLimitHidesNoJump(t *testing.T) {
 	f.expect(t, " jump: 950 users")
 }
 
-var errMisweighed = errors.New("the jump is misweighed")
-
 func TestASavedJumpCountsWithUsersThatAreEnteredLater(t *testing.T) {
 	testsize.Long(t)
 	for _, c := range []struct {
@@ -70,18 +65,35 @@ func TestASavedJumpCountsWithUsersThatAreEnteredLater(t *testing.T) {
 				}
 				svc.(servicetest.Eager).Compute(t, f.Run)
 				shown, err := svc.Report(ctx, f.Run)
-				var wrong error
-				if strings.Contains(shown.Objections.String(), "jump") != c.departs || shown.Watch.Departs() != c.departs {
-					wrong = fmt.Errorf("%w: %+v, saved first %t: %q", errMisweighed, c, savedFirst, shown.Objections)
-				}
-				if c.had == "" && savedFirst { // No amendment lifts a saved departure, not even one that corrects a guess.
-					t.Run("guessed users", func(t *testing.T) { known.Issue(t, wrong, errMisweighed) })
-				} else if wrong != nil {
-					t.Error(wrong)
+				departs := c.departs || c.had == "" && savedFirst // No amendment lifts a saved jump, even by correcting a guess.
+				if strings.Contains(shown.Objections.String(), "jump") != departs || shown.Watch.Departs() != departs {
+					t.Errorf("%+v, saved first %t: %q", c, savedFirst, shown.Objections)
 				}
 				return err
 			}))
 		}
+	}
+}
+
+func TestOnlyALaterCaptureLiftsASavedJump(t *testing.T) {
+	f := watchingTraffic(t)
+	f.asActual(2, "1%")
+	departs := func() bool { return must.Have(f.Save(must.Have(f.Look(t.Context())))).Departs() }
+	f.capture("after", switchAt, hour, map[string]int64{bank: 60})
+	if !departs() {
+		t.Fatal("there is no jump")
+	}
+	must.Have(0, f.Connect(func(ctx context.Context, svc service.Service) error {
+		rows := service.File{Name: "new.csv", Data: []byte("id,users\ncrowd,9000000\n")}
+		_, err := svc.Amend(ctx, service.AmendRequest{Run: f.Run, Update: must.Have(json.Marshal(rows))})
+		return err
+	}))
+	if !departs() {
+		t.Error("the same capture lifts it once there are more users")
+	}
+	f.capture("after", switchAt, 2*hour, map[string]int64{bank: hour + 60})
+	if departs() {
+		t.Error("a later capture does not lift it")
 	}
 }
 

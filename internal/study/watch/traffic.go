@@ -66,6 +66,11 @@ func (w *Watcher) lookAtTraffic(ctx context.Context, round *Round) error {
 		round.notef("The captures end on %s, so they show nothing of the time since.", display.Time(t.Until))
 	}
 	look := report.Look{At: t.Until, Sources: t.Sources, Unsure: found.Partial, Departures: t.departures()}
+	// Only a later capture lifts a jump. One that ends no later may only have been weighed by other users or limits.
+	endsAlike := func(saved report.Look) bool {
+		return saved.Site == "" && saved.Departures != nil && saved.At.Equal(t.Until)
+	}
+	look.Unsure = look.Unsure || look.Departures == nil && slices.ContainsFunc(w.record.Watch, endsAlike)
 	round.Traffic, round.Looks = t, append(round.Looks, look)
 	round.jumped = listOf(found.Jumps)
 	return found.Unread

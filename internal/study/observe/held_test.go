@@ -1,0 +1,221 @@
+package observe_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
+	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/observe"
+	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/plan"
+)
+
+var rightNames = map[string]string{"1": "K1", "2": "K2"}
+
+// offer saves a log, or posts its finding alone. It returns a refusal, and fails the test on any other error.
+func (r record) offer(tags map[string]string, log, note string, posted bool) error {
+	run := must.Have(records.Open(r.Context(), r.Cluster, r.Compute(r.T, "r")))
+	given := observe.Signals{Log: must.Have(signals.Parse("log", strings.NewReader(log))), Tags: tags}
+	if !posted {
+		given.SaveIn = r.Cluster
+	}
+	found, err := observe.Compare(r.Context(), run, given)
+	switch {
+	case err != nil || found.Signals == nil:
+	case posted:
+		r.postFinding(found)
+	default:
+		_, err = found.Save(r.Context(), r.Cluster, note)
+	}
+	if kind := fault.KindOf(err); err != nil && kind != fault.Refused && kind != fault.BadInput {
+		r.Fatal(err)
+	}
+	return err
+}
+
+// A stubborn record has a source that never signals K2.
+type stubborn struct {
+	record
+	*rand.Rand
+	// source belongs to row.
+	source, row string
+	logs        []string
+	story       []string
+}
+
+func (s *stubborn) oneOf(values ...string) string { return values[s.IntN(len(values))] }
+
+func (s *stubborn) drawNames() map[string]string {
+	if s.IntN(3) == 0 {
+		return rightNames
+	}
+	tags := map[string]string{}
+	for range 1 + s.IntN(3) {
+		tags[s.oneOf("1", "1", "2", "2", "3")] = s.oneOf("K1", "K1", "K2", "K2", "K3")
+	}
+	return tags
+}
+
+// writeAnything makes a write that is no news of the source's mending.
+func (s *stubborn) writeAnything(date int) {
+	switch s.IntN(8) {
+	case 0:
+		s.story = append(s.story, "a higher limit")
+		s.amendLimits(func(l *plan.Limits) { l.UsersFailingPPB += 100_000_000 })
+	case 1, 2:
+		rows := s.oneOf("id,users\ncrowd,90000000\n", "id,users\n"+s.row+",1\n", "id,updates\n"+s.row+",manual\n",
+			"id,validation\n"+s.row+",off\n", "id,software,anchors\n"+s.row+",dnsmasq,K1 K2\n",
+			"id,upstream\n"+s.row+",rest\n", "id,learned,observed_at\n"+s.row+",K1 K2,2027-06-04\n",
+			"id,learned,observed_at\nrest,K1 K2,2027-06-15\n", "id,users,updates\nbox,0,manual\n")
+		s.story = append(s.story, rows)
+		s.amend(service.AmendRequest{Update: csv(rows), Reason: "a census"})
+	case 3, 4:
+		tags := s.drawNames()
+		err := s.offer(tags, strings.Join(s.logs, ""), fmt.Sprint(date), false)
+		s.story = append(s.story, fmt.Sprint("all logs again as ", tags, err))
+	default:
+		date, tags, posted := date-s.IntN(2)*s.IntN(date-3), s.drawNames(), s.IntN(4) == 0
+		line := s.oneOf(s.source+" 1", s.source+" 1", "192.0.2.2 1,2", "rest 1,2")
+		err := s.offer(tags, june(date, line), "", posted)
+		s.logs = append(s.logs, june(date, line))
+		s.story = append(s.story, fmt.Sprint(date, " ", line, " as ", tags, " posted ", posted, err))
+	}
+}
+
+func TestOnlyLaterEvidenceLiftsASavedLag(t *testing.T) {
+	testsize.Long(t)
+	for seed := range 2 * *drawnRecords {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := &stubborn{Rand: rand.New(rand.NewPCG(seed, 7)), source: "192.0.2.1"}
+			s.row = s.oneOf(s.source, "192.0.2.0/24")
+			s.record, s.logs = newNamed(t, s.row+",50000\n"), []string{june(5, s.source+" 1")}
+			spare := strings.Replace(servicetest.Plan, "keys:\n", "keys:\n  K3: {algorithm: RSASHA256, bits: 2048}\n", 1)
+			s.amend(service.AmendRequest{Plan: servicetest.Text(spare + "limits: {users_failing: 1%}")})
+			first := []map[string]string{rightNames, {"2": "K2"}}[s.IntN(2)]
+			must.Have(0, s.offer(first, s.logs[0], "", s.IntN(5) == 0))
+			for date := 6; date < 14; date++ {
+				s.writeAnything(date)
+				if got := s.objections(); !strings.Contains(got, "lag the forecast") && !strings.Contains(got, "has its log") {
+					t.Fatalf("after %q: %q", s.story, got)
+				}
+			}
+			evidence := s.oneOf("a signal", "an observation")
+			if evidence == "a signal" {
+				s.logs = append(s.logs, june(16, s.source+" 1,2"))
+			} else {
+				s.logs = append(s.logs, june(16))
+				updating("id,learned,observed_at\n" + s.row + ",K1 K2,2027-06-15\n")(s.record)
+			}
+			must.Have(0, s.offer(rightNames, strings.Join(s.logs, ""), "mended", false))
+			isSilenced := func(words string) bool { return strings.Contains(words, "dnsmasq") && evidence == "a signal" }
+			got := s.objections()
+			if strings.Contains(got, "has its log") ||
+				strings.Contains(got, "lag the forecast") != slices.ContainsFunc(s.story, isSilenced) {
+				t.Errorf("after %q and %s: %q", s.story, evidence, got)
+			}
+		})
+	}
+}
+
+func TestNoNewForecastLiftsALagOfShares(t *testing.T) {
+	r := newNamed(t, "")
+	var sound, stale strings.Builder
+	for i := range 300 {
+		fmt.Fprintf(&sound, "sound%d,0\n", i)
+		fmt.Fprintf(&stale, "stale%d,0,manual\n", i)
+	}
+	updating("id,users\n" + sound.String())(r)
+	log := day("2027-06-10", 100)
+	r.save(log)
+	updating("id,users,updates\n" + stale.String())(r)
+	must.Have(0, r.offer(rightNames, log, "once more", false))
+	if got := r.objections(); !strings.Contains(got, "lag the forecast") {
+		t.Errorf("got %q", got)
+	}
+	r.save(day("2027-06-11", 100))
+	if got := r.objections(); got != "" {
+		t.Errorf("after a later log: %q", got)
+	}
+}
+
+func TestNamesAreHeldToTheOldestLog(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	r.save(june(2, "bank 1"))
+	for site := range 33 {
+		r.save(fmt.Sprintf("2027-06-03 site%d 1,2\n", site))
+	}
+	if r.offer(swapped, june(10, "bank 1"), "", false) == nil {
+		t.Error("the swapped names are saved")
+	}
+}
+
+func TestAPostedFindingNeedsItsLogOnceItCannotBeBelieved(t *testing.T) {
+	log := june(10, "new 1,2")
+	for name, c := range map[string]struct {
+		then    func(record)
+		objects bool
+	}{
+		"alone":           {func(record) {}, false},
+		"with a newcomer": {updating("id,users\nnew,50000\n"), true},
+		"beside a lack":   {func(r record) { r.post(june(11, "shop 1")) }, true},
+	} {
+		r := newNamed(t, "shop,10\n")
+		r.post(log)
+		c.then(r)
+		r.save(june(12))
+		if got := r.objections(); strings.Contains(got, "finding of 2027-06-10") != c.objects {
+			t.Errorf("%s: %q", name, got)
+		}
+		r.save(log + june(11, "shop 1"))
+		if got := r.objections(); got != "" {
+			t.Errorf("%s, and with its log: %q", name, got)
+		}
+	}
+}
+
+func TestARepeatedLogIsSavedOnceWhateverCameBetween(t *testing.T) {
+	for name, between := range map[string]func(record){
+		"the day before": func(r record) { r.save(june(9, "shop 1")) },
+		"the day after":  func(r record) { r.save(june(11, "shop 1")) },
+		"the same day":   func(r record) { r.save(june(10, "shop 1")) },
+		"a mended day":   func(r record) { r.save(june(11, "bank 1,2")) },
+		"other users":    updating("id,users\nbank,50001\n"),
+		"a newcomer":     updating("id,users\nsource-1,7\n"),
+	} {
+		for _, tags := range []string{"1", "1,2"} {
+			r, log := newNamed(t, "bank,50000\nshop,50000\n"), june(10, "bank "+tags)
+			early := r.compare(log)
+			must.Have(0, r.offer(rightNames, log, "mine", false))
+			between(r)
+			before := r.Compute(t, "r")
+			must.Have(0, r.offer(rightNames, log, "mine", false))
+			_, late := early.Save(t.Context(), r.Cluster, "mine") // The first copy may be the last to arrive.
+			if after := r.Compute(t, "r"); late != nil || after.Head != before.Head || after.Approval != before.Approval {
+				t.Errorf("after %s, the repeat with %s changed the run, or gave %v", name, tags, late)
+			}
+		}
+	}
+}
+
+func TestARepeatThatFindsALagSavesItWithoutItsNote(t *testing.T) {
+	r, log := newNamed(t, ""), june(10, "new 1")
+	must.Have(0, r.offer(rightNames, log, "mine", false))
+	updating("id,users\nnew,50000\n")(r)
+	must.Have(0, r.offer(rightNames, log, "mine", false))
+	noted := slices.DeleteFunc(must.Have(r.Journal(t.Context(), "r")).Entries, func(e journal.Entry) bool {
+		return e.Note != "mine"
+	})
+	if found := r.Compute(t, "r").Signals; !found.Lags() || len(noted) != 1 {
+		t.Errorf("%s, with the note in %d entries", found, len(noted))
+	}
+}
