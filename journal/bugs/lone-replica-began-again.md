@@ -10,6 +10,8 @@ Found by: tests on real processes, with the data folder's `nodes/` or the replic
 
 **Not chosen.** Comparing the clusters' names would refuse the first backup after each restore. Comparing positions in the log would pass a journal that went back and then on. Marking a lone journal at its first entry leaves a moment in which a crash gives a mark without an entry, or the reverse.
 
+**First attempt.** A lone replica used the same mark as several. Two earlier tests of revoked keys then could not be set up: they run a copy of one replica's folder apart, with its file edited to list it alone. That is another journal, whose replicas never talk to the first, and whoever edits the file can delete the mark too. So the marks differ.
+
 **Tests.** `TestALoneReplicaBeginsOnce`, and `replace_backup.txtar` in `internal/cli`.
 
 **Cost.** `backup --force` also reads the old file. A folder that this release has never opened has no mark, so only the second rule guards it. To start afresh takes a new folder, or the removal of the whole one.

@@ -12,11 +12,20 @@ const foundedFile = "founded"
 
 func (m *Member) foundedPath() string { return filepath.Join(m.Home, foundedFile) }
 
+// mark names the journal. That of a lone replica is never that of several, since a cluster cannot pass from one kind to
+// the other, and their replicas never talk.
+func (m *Member) mark() string {
+	if len(m.founders()) == 1 {
+		return m.Identity.Cluster() + " alone"
+	}
+	return m.Identity.Cluster()
+}
+
 // Founded reports whether [Member.NoteFounded] has left its mark. One that is there but cannot be read counts.
 func (m *Member) Founded() bool {
-	cluster, unreadable := os.ReadFile(m.foundedPath())
+	mark, unreadable := os.ReadFile(m.foundedPath())
 	_, missing := os.Lstat(m.foundedPath())
-	return m.Home != "" && missing == nil && (unreadable != nil || string(cluster) == m.Identity.Cluster())
+	return m.Home != "" && missing == nil && (unreadable != nil || string(mark) == m.mark())
 }
 
 // NoteFounded leaves a mark that outlasts the data folder.
@@ -24,7 +33,7 @@ func (m *Member) NoteFounded() error {
 	if m.Home == "" || m.Founded() {
 		return nil
 	}
-	return atomicfile.Write(m.foundedPath(), []byte(m.Identity.Cluster()))
+	return atomicfile.Write(m.foundedPath(), []byte(m.mark()))
 }
 
 // CanNoteFounded returns the error that [Member.NoteFounded] would, and leaves no mark.
@@ -33,7 +42,7 @@ func (m *Member) CanNoteFounded() error {
 		return nil
 	}
 	trial := filepath.Join(m.Home, "."+foundedFile+"-trial")
-	if err := atomicfile.Write(trial, []byte(m.Identity.Cluster())); err != nil {
+	if err := atomicfile.Write(trial, []byte(m.mark())); err != nil {
 		return err
 	}
 	return os.RemoveAll(trial)

@@ -61,7 +61,7 @@ func (f *Folder) standIn(original *Folder, s state, cluster string) (err error) 
 		if err != nil {
 			return err
 		}
-		member := config.Member{Identity: copied.Identity, Home: original.Path("members", node.Name)}
+		member := config.Member{Identity: copied.Identity, Layout: s.Layout, Home: original.Path("members", node.Name)}
 		if !member.Founded() {
 			continue
 		}

@@ -15,7 +15,7 @@ import (
 // A first start looks just like the loss of every disk, so only a missing mark that could have been left shows one.
 // The doubt is set if the answer rests on nothing else.
 func (f *frame) hasBegun() (begun bool, doubt error) {
-	if f.Founded() || !f.Embedded && !f.Local && f.isShutOut() {
+	if f.Founded() || f.isShutOut() {
 		return true, nil
 	}
 	if err := f.CanNoteFounded(); err != nil && !f.Found {
@@ -29,6 +29,9 @@ func (f *frame) hasBegun() (begun bool, doubt error) {
 // isShutOut reports whether a coordinator knows of this replica's revocation, which only a journal can have saved.
 // That stops a removed founder whose address no later replica has.
 func (f *frame) isShutOut() bool {
+	if f.Embedded || f.Local || len(f.Replicas) == 1 { // Their layout is never old.
+		return false
+	}
 	client := wire.NewClient(f.Identity, pki.Coordinator)
 	defer client.Close()
 	reports := askAll(context.Background(), client, config.Layout{Coordinators: f.Directory().Layout().Coordinators})

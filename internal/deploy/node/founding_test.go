@@ -94,6 +94,10 @@ func TestALoneReplicaBeginsOnce(t *testing.T) {
 			t.Errorf("without its data, and with found %v, it gives %v", found, err)
 		}
 	}
+	must.Have(0, os.WriteFile(filepath.Join(member.Home, "founded"), []byte(member.Identity.Cluster()), 0o600))
+	if member.Founded() {
+		t.Error("it takes the mark of several replicas for its own")
+	}
 	member.Home = unwritable(t)
 	if err := run(t.TempDir(), false); err == nil || !strings.Contains(fault.From(err).Fix, "--found") {
 		t.Errorf("without its data and its mark, it gives %v", err)
