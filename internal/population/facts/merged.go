@@ -145,7 +145,7 @@ func (w *World) mergedRow(r Record, s *statement) (n RowNumber, found bool) {
 			inRow := func(g Fact) bool { return g.Row == f.Row|stated.Row && !g.Retracted && g.gives(&stated) }
 			if slices.ContainsFunc(r.Facts, inRow) {
 				own.facts = append(own.facts, stated)
-			} else if !stated.isTimeless() &&
+			} else if !stated.isTimeless() && !stated.isSignalDoubt() &&
 				!slices.ContainsFunc(known, func(g Fact) bool { return stated.names(&g) }) {
 				explained = false
 			}
@@ -157,6 +157,11 @@ func (w *World) mergedRow(r Record, s *statement) (n RowNumber, found bool) {
 	return n, found
 }
 
+// isSignalDoubt reports whether a fact has the candidates that format 2 gave a signal, which Unmerge does not keep.
+func (f *Fact) isSignalDoubt() bool {
+	return f.Field == value.Updates && f.Source == Signal && f.Value == opaque
+}
+
 // withoutSignalDoubts returns the versions' rows, which update as they did before any signal made them opaque.
 func (w *World) withoutSignalDoubts(versions []Merged) []Row {
 	rows, doubted := []Row{versions[0].Row}, false
@@ -165,7 +170,8 @@ func (w *World) withoutSignalDoubts(versions []Merged) []Row {
 		r := reading{World: w, row: &version.Row.Row}
 		r.readFormat2(true)
 		wasSeen := was[value.ObservedAt] != is.Row[value.ObservedAt] ||
-			was[value.SeenBefore] != is.Row[value.SeenBefore]
+			was[value.SeenBefore] != is.Row[value.SeenBefore] ||
+			was[value.Anchors] != is.Row[value.Anchors] && r.source == Signal
 		stays := doubted && (wasSeen || was[value.Candidates] == is.Row[value.Candidates])
 		doubted = (stays || wasSeen && r.source == Signal) && is.Row[value.Candidates] != "" &&
 			r.facts == nil && !r.isCopy()
@@ -236,6 +242,9 @@ func (w *World) addLooks(update *value.Row, before *Row, is *value.Row) bool {
 	if was[value.ObservedAt] != is[value.ObservedAt] || was[value.Learned] != is[value.Learned] ||
 		was[value.Anchors] != is[value.Anchors] {
 		update[value.Learned] = is[value.Learned]
+		if update[value.Source] == signalSource { // It may be the second of its day.
+			update[value.ObservedAt] = is[value.ObservedAt]
+		}
 		if w.state(is[value.Learned]).accepted == 0 {
 			update[value.Anchors] = is[value.Anchors]
 		}

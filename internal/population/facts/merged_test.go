@@ -60,3 +60,37 @@ func TestAnOpaqueRowThatFormat3TookForACopyIsRetracted(t *testing.T) {
 		t.Errorf("it stays: %v", err)
 	}
 }
+
+// signalInFormat2 returns a row as that format imported a signal, and as it stored the row after such an update.
+func signalInFormat2(w *World, days int64, keys keyset.Keys) (m Merged) {
+	m = seenOn(w, days, opaque)
+	row := &m.Row.Row
+	row[value.Anchors], row[value.Learned], row[value.Assumed] = w.asAnchors(keys), value.NoItems, format2Signal.stored()
+	row[value.Candidates] = storedWays([]value.Row{
+		{value.Updates: automatic, value.Learned: w.asLearned(keys, 0, 0)}, {value.Updates: manual},
+	})
+	m.Group = DefaultGroup
+	return m
+}
+
+func TestAMergedSignalIsRetractedAndLeavesWhatCameBeforeIt(t *testing.T) {
+	w := NewWorld(Outline{
+		Names: []string{"K1", "K2"}, Published: []int64{keyset.Always, day}, Image: 1,
+		Signers: []Signers{{keyset.Always, 1}},
+	}, func(string) *profile.Profile { return new(profile.Profile) })
+	for _, updates := range []string{"", manual} {
+		first := Merged{Row: Row{Row: value.Row{value.Updates: updates}, Group: DefaultGroup}}
+		wrong := signalInFormat2(w, 60, 3)
+		for _, before := range [][]Merged{{first}, {first, signalInFormat2(w, 60, 1)}} {
+			unmerged := func(versions ...Merged) Record {
+				return w.Unmerge(Record{Registered: &versions[len(versions)-1].Row}, versions)
+			}
+			retracted := wrong.Row
+			retracted.Partial = true
+			got, err := w.Retract(unmerged(append(before, wrong)...), &retracted)
+			if want := w.Derive(unmerged(before...)).Row; err != nil || w.Derive(got).Row != want {
+				t.Errorf("after %d versions the row is %q, and was %q: %v", len(before), w.Derive(got).Row, want, err)
+			}
+		}
+	}
+}
