@@ -299,3 +299,19 @@ func TestAShapeMayBecomeARealKeyOfThatShape(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyCannotBeCalledOther(t *testing.T) {
+	saved := must.Have(json.Marshal(must.Have(Read("testdata/every-field.yaml"))))
+	first := must.Have(Parse("saved", saved)).KeyNames()[0]
+	renamed := []byte(strings.ReplaceAll(string(saved), `"`+first+`"`, `"Other"`))
+	if _, err := Parse("saved", renamed); err != nil {
+		t.Errorf("a saved plan no longer opens: %v", err)
+	}
+	file := filepath.Join(t.TempDir(), "plan.json")
+	if err := os.WriteFile(file, renamed, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Read(file); err == nil || !strings.Contains(err.Error(), "a key that the plan lacks") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -27,6 +27,10 @@ func (r *reader) keys(fields input.Fields) {
 			entry.Key.Failf("the name %s has a space, comma or semicolon", input.Quote(entry.Name)).
 				WithFix("use a name like KSK-2024")
 		}
+		if _, isTaken := input.Match(entry.Name, []string{"other"}); isTaken && r.keyFiles { // Saved plans stay open.
+			entry.Key.Failf("in an inventory, %s means a key that the plan lacks", input.Quote(entry.Name)).
+				WithFix("use a name like KSK-2024")
+		}
 		key := r.key(entry.Name, entry.Value)
 		if twin, ok := r.NameOf(key); ok {
 			entry.Key.Failf("%s and %s are the same key", twin, entry.Name).

@@ -207,7 +207,10 @@ func nameList(names []string) string {
 	if len(names) == 0 {
 		return "none"
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return strings.ContainsAny(name, ` ,;[{"`) }) {
+	needsQuotes := func(name string) bool {
+		return strings.ContainsAny(name, ` ,;[{"`) || strings.EqualFold(name, "none") || name == "null"
+	}
+	if slices.ContainsFunc(names, needsQuotes) {
 		return jsonText(names)
 	}
 	return strings.Join(names, " ")

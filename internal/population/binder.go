@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -174,7 +176,7 @@ func (b *binder) name(name string, k *value.Kind) term {
 	var i int
 	switch {
 	case space == value.FreeText:
-		i, b.texts = len(b.texts), append(b.texts, name)
+		i, b.texts = len(b.texts), append(b.texts, norm.NFC.String(name))
 	case space == value.SoftwareNames:
 		i = b.software(name)
 	case space == value.GroupNames:
@@ -232,14 +234,14 @@ func (b *binder) key(name string) keyset.Keys {
 }
 
 // caches looks up text that is one upstream's name or, failing that, the names of several.
+// As in any list, "none" alone is the empty one, whoever has that name.
 func (b *binder) caches(text string) term {
+	if value.IsNone(text) {
+		return term{op: value.OpList}
+	}
 	whole := b.cache(text)
 	if b.err == nil {
 		return whole
-	}
-	if strings.EqualFold(text, "none") {
-		b.err, b.culprit = nil, ""
-		return term{op: value.OpList}
 	}
 	words := value.CacheWords(text)
 	if len(words) == 0 {

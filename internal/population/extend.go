@@ -132,7 +132,7 @@ func (m *Manifest) Items() int {
 // reopen returns a reader that has all of the roster but its rows, and has yet to read some files.
 func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error) {
 	to := newReader(append([]Source{{Name: storedName}}, sources...)...).within(ctx)
-	to.files = []string{storedName}
+	to.files, to.storedGroups = []string{storedName}, r.groupNames
 	to.Manifest.Mends = slices.Clone(r.manifest.Mends)
 	for _, p := range r.manifest.Profiles {
 		to.profiles[p.Name] = &writtenProfile{CustomProfile: p, file: storedName}

@@ -88,6 +88,8 @@ type reader struct {
 	batches   [][]row
 	rowCounts map[string]int
 	rowTotal  int
+	// storedGroups has the sorted names of the population that is being added to.
+	storedGroups []string
 	// room returns once there is room for so many more bytes, or fails if the reader should give up.
 	room func(bytes int64) error
 }
@@ -117,6 +119,7 @@ func (r *reader) readAll() error {
 			return err
 		}
 	}
+	r.joinGroups()
 	return nil
 }
 

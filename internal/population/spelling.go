@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/net/idna"
 	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -27,9 +28,58 @@ func PlainID(id string) string {
 			return string(plain)
 		}
 	} else if strings.Contains(id, ".") {
-		return strings.ToLower(strings.TrimSuffix(id, "."))
+		return plainHostName(strings.ToLower(strings.TrimSuffix(id, ".")))
 	}
 	return id
+}
+
+// hostNames maps as a lookup does (UTS 46), but lets labels such as _dns pass.
+var hostNames = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
+
+func plainHostName(name string) string {
+	if !strings.Contains(name, "xn--") && !strings.ContainsFunc(name, isBeyondASCII) {
+		return name
+	}
+	if mapped, err := hostNames.ToUnicode(name); err == nil {
+		return mapped
+	}
+	return name
+}
+
+func isBeyondASCII(r rune) bool { return r > unicode.MaxASCII }
+
+// joinGroups gives one name to the groups of rows whose names differ only in their Unicode form: that of a stored or a
+// generated group, or else the composed one.
+func (r *reader) joinGroups() {
+	spellings, renamed := map[string]string{}, map[string]string{}
+	for name := range r.rowCounts {
+		composed := norm.NFC.String(name)
+		if _, taken := spellings[composed]; taken {
+			name = composed
+		}
+		spellings[composed] = name
+	}
+	for _, name := range slices.Concat(r.storedGroups, slices.Sorted(maps.Keys(r.groups))) {
+		spellings[norm.NFC.String(name)] = name
+	}
+	for name := range r.rowCounts {
+		_, isStored := slices.BinarySearch(r.storedGroups, name)
+		if to := spellings[norm.NFC.String(name)]; to != name && !isStored {
+			renamed[name] = to
+		}
+	}
+	if len(renamed) == 0 {
+		return
+	}
+	for name, to := range renamed {
+		r.rowCounts[to] += r.rowCounts[name]
+		delete(r.rowCounts, name)
+	}
+	for _, rows := range r.batches {
+		for i := range rows {
+			rows[i].group = cmp.Or(renamed[rows[i].group], rows[i].group)
+		}
+	}
 }
 
 // matchSignals gives each dated signal the id of the resolver that its source is.
@@ -149,4 +199,4 @@ func (v *reviser) checkSpellings(ctx context.Context, changes []Change) error {
 		At(v.files[row.file], int(row.line)).WithFix("write the id as the run has it")
 }
 
-func hasSpellings(r rune) bool { return r == '.' || r == ':' || r > unicode.MaxASCII }
+func hasSpellings(r rune) bool { return r == '.' || r == ':' || isBeyondASCII(r) }

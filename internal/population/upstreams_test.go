@@ -25,7 +25,6 @@ func TestEverySpellingOfNoUpstream(t *testing.T) {
 	for _, cell := range []string{"none", "None", "[]", "null"} {
 		same(t, 0, len(drawFiles("i.csv", "id,upstream\nclient,"+cell+"\n")["client"].Upstreams))
 	}
-	same(t, []string{"none"}, drawFiles("i.csv", "id,upstream\nnone,\nclient,none\n")["client"].Upstreams)
 }
 
 func TestANewcomerCannotTakeOverTheNameOfAnUpstream(t *testing.T) {

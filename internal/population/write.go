@@ -231,7 +231,7 @@ func (r *Roster) writeChunk(chunk int, fields []int, width int) ([]byte, error) 
 func cellText(n *value.Node) string {
 	var words []string
 	for _, item := range n.Children {
-		if item.Shape == value.Scalar && value.PlainWord.MatchString(item.Text) && item.Text != "none" &&
+		if item.Shape == value.Scalar && value.PlainWord.MatchString(item.Text) && !value.IsNone(item.Text) &&
 			item.Text != "null" {
 			words = append(words, item.Text)
 		}

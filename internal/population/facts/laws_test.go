@@ -1,15 +1,14 @@
 package facts_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/testsize"
+	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -304,13 +303,15 @@ func TestASignalIsRetractedFromThePrefixThatGotIt(t *testing.T) {
 
 func TestAGroupIsOneInEitherUnicodeForm(t *testing.T) {
 	t.Parallel()
-	var wrong error
-	split := errors.New("there are two groups")
-	got := written(t, after(t, "id,group\na,caf\u00e9", "id,group\nb,cafe\u0301"))
-	if strings.Contains(got, "\u00e9") && strings.Contains(got, "\u0301") {
-		wrong = split
+	const composed, decomposed = "caf\u00e9", "cafe\u0301"
+	for _, forms := range [][2]string{{composed, decomposed}, {decomposed, composed}} {
+		a, b := "\na,"+forms[0], "\nb,"+forms[1]
+		for _, pop := range []*population.Population{after(t, "id,group"+a, "id,group"+b), after(t, "id,group"+a+b)} {
+			if groups := bind(pop).Groups(); len(groups) != 1 {
+				t.Errorf("the groups are %+q", groups)
+			}
+		}
 	}
-	known.Issue(t, wrong, split)
 }
 
 func TestASignalDoesNotShowThatAHelpersKeyIsInTheImage(t *testing.T) {

@@ -14,6 +14,9 @@ import (
 //	cache-a cache-b                      several upstreams
 //	none                                 an empty list, or no refresh
 
+// IsNone reports whether text is the word for an empty list. Alone in a cell, it is never a name.
+func IsNone(text string) bool { return strings.EqualFold(text, "none") }
+
 // expand returns a list that holds only n.
 func (e *Encoder) expand(n Node) []Node {
 	e.spare = append(e.spare, n)
@@ -21,7 +24,7 @@ func (e *Encoder) expand(n Node) []Node {
 }
 
 func (e *Encoder) shortList(n *Node, k *Kind) []Node {
-	if strings.EqualFold(n.Text, "none") {
+	if IsNone(n.Text) {
 		return nil
 	}
 	separates := func(r rune) bool { return r == ';' || r == '\n' }
@@ -44,7 +47,7 @@ func (e *Encoder) shortRecord(n *Node, k *Kind) []Node {
 		e.add(n, "pending_since", since)
 		return e.spare[first:]
 	}
-	if k == anchorRefresh && strings.EqualFold(n.Text, "none") {
+	if k == anchorRefresh && IsNone(n.Text) {
 		return nil
 	}
 	name := k.Fields[0].Name

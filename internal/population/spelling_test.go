@@ -1,0 +1,50 @@
+package population_test
+
+import (
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
+)
+
+func TestAHostNameIsOneInEverySpelling(t *testing.T) {
+	spellings := []string{"bücher.example", "xn--bcher-kva.example", "XN--BCHER-KVA.Example.", "BU\u0308CHER.example"}
+	for _, known := range spellings {
+		r := after(t, "id\n"+known)
+		for _, other := range spellings {
+			_, _, err := r.Revise(t.Context(), populationtest.Revision("id,tcp\n"+other+",false"))
+			same(t, []any{known, other, known != other}, []any{known, other, err != nil})
+			signalled, _ := revise(t, testPlan(), r, "id,source,anchors,observed_at\n"+other+",signal,K1,3d")
+			same(t, 1, signalled.Len())
+		}
+	}
+	for _, id := range []string{"_dns.bücher.example", "straße.example", "xn--0.example", "büro 2.1"} {
+		same(t, id, population.PlainID(id))
+	}
+}
+
+func TestAnOwnerIsOneInEitherUnicodeForm(t *testing.T) {
+	const rows = "id,owner,group\na,caf\u00e9,\nb,cafe\u0301,\nc,,cafe\u0301"
+	for _, owner := range []string{"caf\u00e9", "cafe\u0301"} {
+		mends := "mends: [{owners: [" + owner + "], from: 9d, tcp: false}]"
+		all := drawAll(bind(testPlan(), must.Have(combine("i.csv", rows, "m.yaml", mends))))
+		same(t, all["a"].Owner, all["b"].Owner)
+		for id, resolver := range all {
+			same(t, []any{id, 1}, []any{id, len(resolver.Behaviours[0].Mends)})
+		}
+	}
+}
+
+func TestNoneAloneIsNeverAName(t *testing.T) {
+	for _, caches := range []string{"none,,", "c,none,"} {
+		for cell, want := range map[string]int{
+			"none": 0, "None": 0, `"{mix: [{share: 100%, value: none}]}"`: 0, "[none]": 1, `"[""none""]"`: 1,
+		} {
+			r := after(t, "id,group,upstream\n"+caches+"\na,,"+cell)
+			again := after(t, string(must.Have(r.Files(t.Context()))[0].Data))
+			got := []any{caches, cell, len(drawAll(r)["a"].Upstreams), len(drawAll(again)["a"].Upstreams)}
+			same(t, []any{caches, cell, want, want}, got)
+		}
+	}
+}
