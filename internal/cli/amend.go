@@ -39,7 +39,7 @@ resolvers, are exempt. Reports also show any change that loosens the limits, or 
 users. Dropping more than a tenth of either, at once or bit by bit, needs --reason. So does
 taking a revoke or destroy out of a real rollover's plan.`,
 		Example: `  rollcall amend early later.yaml
-  rollcall amend real --population inventory.csv --note "August's inventory"
+  rollcall amend real --population inventory.csv --note "Without the closed offices"
   rollcall amend real --update august.csv
   rollcall amend real --retract wrong.csv --update right.csv --reason "The date was mistyped"
   rollcall amend real --add-population new-office.csv`,
@@ -62,13 +62,13 @@ taking a revoke or destroy out of a real rollover's plan.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&files.population, "population", nil, "the whole new population: "+populationHelp)
+	flags.StringArrayVar(&files.population, "population", nil, "the whole new population, in which those who remain keep their updates: "+populationHelp)
 	flags.StringArrayVar(&files.added, "add-population", nil,
 		"keep the population, and add the resolvers of each such `FILE`")
 	flags.StringArrayVar(&files.updates, "update", nil,
 		"an inventory `FILE` whose rows add facts about the same ids; new ids are added")
 	flags.StringArrayVar(&files.retractions, "retract", nil,
-		"take back the facts that the rows of this inventory `FILE` gave, before any --update")
+		"take back the facts that the rows of this `FILE` gave, or its promises, before any --update")
 	flags.StringVar(&request.Reason, "reason", "",
 		"the `TEXT` that says why facts are retracted, or resolvers, users or an irreversible action are dropped")
 	cmd.MarkFlagsMutuallyExclusive("population", "add-population", "update")

@@ -3,6 +3,8 @@ package population
 import (
 	"slices"
 
+	"golang.org/x/text/unicode/norm"
+
 	"halvard.example/rollcall/internal/base/draw"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -124,6 +126,7 @@ func (m *Manifest) Mended(owners []string, fields map[string]string) (*Manifest,
 // A boundMend is a Mend whose values are in the roster's program.
 type boundMend struct {
 	fields []int
+	cells  value.Row
 	recipe recipe
 	terms  ref
 }
@@ -140,7 +143,7 @@ func (r *Roster) bindMends(b *binder) error {
 		}
 		r.mends = append(r.mends, bound)
 		for _, owner := range m.Owners {
-			r.mendsOf[owner] |= 1 << i
+			r.mendsOf[norm.NFC.String(owner)] |= 1 << i
 		}
 	}
 	return nil
@@ -155,6 +158,7 @@ func (b *binder) mend(m Mend) (bound boundMend, err *fault.Error) {
 		if flaw != nil {
 			return bound, value.Within(value.FieldNames[f], flaw.err)
 		}
+		bound.cells[f] = stored
 		bound.recipe[f], bound.fields = cell, append(bound.fields, f)
 	}
 	if len(m.Terms) == 0 {
@@ -180,5 +184,5 @@ func (s *Shard) appendContact(buf []byte, i int, key draw.Key) []byte {
 	if owner := s.AppendOwner(buf, i, key); len(owner) > len(buf) {
 		return owner
 	}
-	return append(buf, s.roster.groupNames[s.Group(i)]...)
+	return append(buf, norm.NFC.String(s.roster.groupNames[s.Group(i)])...)
 }

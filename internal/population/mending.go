@@ -15,6 +15,8 @@ type promise struct {
 	// from is keyset.Always if it has no date.
 	from int64
 	keys keyset.Keys
+	// share is in parts per billion.
+	share int64
 	// If it spreads the restarts, this resolver's come later by delay.
 	spreads bool
 	delay   int64
@@ -44,7 +46,7 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 		if mends>>m&1 == 0 {
 			continue
 		}
-		p := promise{boundMend: &s.roster.mends[m], from: keyset.Always}
+		p := promise{boundMend: &s.roster.mends[m], from: keyset.Always, share: draw.Billion}
 		d := drawing{program: s.roster.program, roster: s.roster, recipe: &p.recipe, key: key}
 		if p.terms != 0 {
 			terms := d.at(p.terms, key.For(purposeMend))
@@ -52,6 +54,7 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 				continue
 			}
 			p.from, p.keys = d.number(d.child(terms, termFrom), keyset.Always), d.keys(d.child(terms, termAddKeys), 0)
+			p.share = d.number(d.child(terms, termShare), p.share)
 			if over := d.number(d.child(terms, termSpread), 0); over > 0 {
 				p.spreads, p.delay = true, int64(key.For(purposeMendDelay).At(0)%uint64(over))
 			}
@@ -62,6 +65,9 @@ func (s *Shard) promises(all []promise, mends uint64, key draw.Key) []promise {
 			d.key = draw.Key(key.For(purposeMendInstalls).At(int64(m)))
 			p.values.Anchors = d.keys(d.field(value.Anchors), p.values.Anchors)
 			d.installs(&p.values)
+		}
+		for k := range all {
+			all[k].slip(&p)
 		}
 		all = append(all, p)
 		for k := len(all) - 1; k > 0 && all[k-1].from > all[k].from; k-- {

@@ -2,9 +2,12 @@ package population
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/input"
@@ -105,13 +108,76 @@ func (r *Roster) CheckNewMends(known *Manifest, present int64) error {
 }
 
 // partOf reports whether another mend promises the same, for these owners at least.
-func (m Mend) partOf(other Mend) bool {
-	isNew := func(owner string) bool {
-		_, found := slices.BinarySearch(other.Owners, owner)
-		return !found
+func (m Mend) partOf(other Mend) bool { return len(m.without(other).Owners) == 0 }
+
+// without leaves out the owners for whom another mend promises the same.
+func (m Mend) without(other Mend) Mend {
+	if bytes.Equal(m.Fields, other.Fields) && bytes.Equal(m.Terms, other.Terms) {
+		named := map[string]bool{}
+		for _, owner := range other.Owners {
+			named[norm.NFC.String(owner)] = true
+		}
+		m.Owners = slices.DeleteFunc(slices.Clone(m.Owners), func(o string) bool { return named[norm.NFC.String(o)] })
 	}
-	return bytes.Equal(m.Fields, other.Fields) && bytes.Equal(m.Terms, other.Terms) &&
-		!slices.ContainsFunc(m.Owners, isNew)
+	return m
+}
+
+// withoutPromises returns the roster without the mends of a file, for the owners that it names.
+func (r *Roster) withoutPromises(ctx context.Context, source Source) (*Roster, error) {
+	file := newReader(source).within(ctx)
+	if err := file.readAll(); err != nil {
+		return nil, err
+	}
+	if len(file.Manifest.Mends) == 0 {
+		return nil, fault.BadInputf("the file has no promise to retract").At(source.Name, 0).
+			WithFix("give the file with the mends, or an inventory in CSV or JSON Lines")
+	}
+	m := *r.manifest
+	m.Mends = slices.Clone(m.Mends)
+	for n, retracted := range file.Manifest.Mends {
+		unknown := retracted
+		for i, known := range r.manifest.Mends {
+			m.Mends[i], unknown = m.Mends[i].without(retracted), unknown.without(known)
+		}
+		if len(unknown.Owners) > 0 {
+			owner := input.Quote(unknown.Owners[0])
+			return nil, fault.BadInputf("mend %d: the run has no such promise of %s", n+1, owner).
+				At(source.Name, 0).WithFix("give it as it was entered, unless it has been retracted already")
+		}
+	}
+	m.Mends = slices.DeleteFunc(m.Mends, func(left Mend) bool { return len(left.Owners) == 0 })
+	if len(m.Mends) == 0 {
+		m.Mends = nil // Manifests are compared with those that were decoded.
+	}
+	fewer := &Population{Manifest: &m}
+	if r.unsaved != nil {
+		fewer.Chunks = r.unsaved.Chunks
+	}
+	return r.with(fewer)
+}
+
+// slip takes from a promise whatever one that was written after it promises from a later date, unless that is for a
+// larger share. An owner who names a new date for the same thing has not kept the old one.
+func (p *promise) slip(next *promise) {
+	if next.share > p.share {
+		return
+	}
+	p.values.Installs = slices.DeleteFunc(p.values.Installs, func(old Install) bool {
+		return slices.ContainsFunc(next.values.Installs, func(again Install) bool {
+			return again.Anchors == old.Anchors && max(again.At, next.from) > max(old.At, p.from)
+		})
+	})
+	if next.from <= p.from {
+		return
+	}
+	p.keys &^= next.keys
+	p.spreads = p.spreads && !next.spreads
+	isRepeated := func(f int) bool { return f != value.Installs && p.cells[f] == next.cells[f] }
+	if slices.ContainsFunc(p.fields, isRepeated) {
+		left := *p.boundMend
+		left.fields = slices.DeleteFunc(slices.Clone(p.fields), isRepeated)
+		p.boundMend = &left
+	}
 }
 
 // earliest returns the first second in which a mend may act.

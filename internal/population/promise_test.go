@@ -1,6 +1,7 @@
 package population_test
 
 import (
+	"reflect"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
@@ -128,5 +129,49 @@ func TestMendsCostNoAllocations(t *testing.T) {
 	})
 	if allocations > 0 || len(drawn.Behaviours[0].Mends) != 1 {
 		t.Errorf("it takes %v allocations to draw mends such as %+v", allocations, drawn.Behaviours[0].Mends)
+	}
+}
+
+func TestAPromiseThatHasSlippedHoldsFromItsNewDate(t *testing.T) {
+	behaviour := func(mends string) population.Behaviour {
+		return drawAll(mendedClocks(mends))["never-seen"].Behaviours[0]
+	}
+	mend := func(from, what string) string { return "{owners: [port], from: " + from + ", " + what + "}," }
+	for _, what := range []string{"add_keys: [K2]", "clock_offset: 0s", "anchors: [K1, K2]", "repair_after: 1d"} {
+		first, late := mend("10d", what), mend("40d", what)
+		same(t, behaviour(late), behaviour(first+late))
+		same(t, behaviour(mend("10d", "tcp: false")+late), behaviour(mend("10d", what+", tcp: false")+late))
+		if reflect.DeepEqual(behaviour(late+first), behaviour(late)) {
+			t.Errorf("%s cannot be brought forward", what)
+		}
+	}
+	install := func(at string) string { return "{owners: [port], installs: [{at: " + at + ", anchors: [K1, K2]}]}," }
+	same(t, behaviour(install("40d")), behaviour(install("10d")+install("40d")))
+	for _, stages := range []string{
+		mend("10d", "clock_offset: 1h") + mend("40d", "clock_offset: 0s"),
+		mend("10d", "add_keys: [K2], share: 99.99%") + mend("40d", "add_keys: [K2]"),
+	} {
+		same(t, 10*day, behaviour(stages).Mends[0].At)
+	}
+}
+
+func TestAPromiseIsRetractedForTheOwnersThatAFileNames(t *testing.T) {
+	const both, clock = "{owners: [mill, port], from: 9d, tcp: false}", "{owners: [port], from: 20d, clock_offset: 0s}"
+	retract := func(r *population.Roster, mends string) (*population.Population, error) {
+		file := population.Source{Name: "m.yaml", Data: []byte("mends: [" + mends + "]")}
+		pop, _, err := r.Revise(t.Context(), population.Revision{Retract: []population.Source{file}})
+		return pop, err
+	}
+	r := mendedClocks(both + "," + clock)
+	for retracted, left := range map[string]string{
+		both: clock, clock + "," + both: "",
+		"{owners: [port], from: 9d, tcp: false}": "{owners: [mill], from: 9d, tcp: false}," + clock,
+	} {
+		same(t, drawAll(mendedClocks(left)), drawAll(bind(testPlan(), must.Have(retract(r, retracted)))))
+	}
+	for _, unknown := range []string{"", "{owners: [port], from: 8d, tcp: false}", "{owners: [x], from: 9d, tcp: false}"} {
+		if _, err := retract(r, unknown); err == nil {
+			t.Errorf("%q is retracted", unknown)
+		}
 	}
 }

@@ -19,7 +19,8 @@ import (
 
 // A Revision is inventories whose rows change what is known of a population's resolvers.
 type Revision struct {
-	// Retract has the rows whose facts are taken back, and Update those whose facts are added afterwards.
+	// Retract has the rows whose facts are taken back, and the files whose promises are. Update has the rows whose
+	// facts are added afterwards.
 	Retract, Update []Source
 	// Now is when they are entered. A row without a date speaks of some time up to then.
 	Now time.Time
@@ -40,6 +41,14 @@ type Change struct {
 // Revise returns the roster's population with other facts, and the changes in order of id.
 // It reads only the chunks in which those ids lie, and stores only the facts that are new.
 func (r *Roster) Revise(ctx context.Context, revision Revision) (*Population, []Change, error) {
+	if i := slices.IndexFunc(revision.Retract, func(s Source) bool { return inventoryFormat(s.Name) == nil }); i >= 0 {
+		fewer, err := r.withoutPromises(ctx, revision.Retract[i])
+		if err != nil {
+			return nil, nil, err
+		}
+		revision.Retract = slices.Delete(slices.Clone(revision.Retract), i, i+1)
+		return fewer.Revise(ctx, revision)
+	}
 	sources := slices.Concat(revision.Retract, revision.Update)
 	for _, source := range sources {
 		if inventoryFormat(source.Name) == nil {

@@ -65,6 +65,8 @@ func (l *Local) amend(ctx context.Context, run journal.Run, changes draft, reque
 			d, err = l.revised(ctx, d, run, request)
 		case request.NewModel && unchanged.manifest.Hash() == saved.manifest.Hash():
 			d, err = l.carried(ctx, unchanged, run)
+		case unchanged.manifest.Hash() != saved.manifest.Hash() && len(unchanged.manifest.Facts) == 0:
+			d, err = l.withFactsOf(ctx, unchanged, saved, run)
 		}
 		if err != nil {
 			return journal.Amend{}, err

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"halvard.example/rollcall/internal/base/fault"
@@ -37,6 +38,34 @@ func (l *Local) carried(ctx context.Context, d draft, run journal.Run) (draft, e
 		d.posted, d.manifest = roster.Unsaved(), roster.Unsaved().Manifest
 	}
 	return d, err
+}
+
+// withFactsOf returns a draft whose whole new population keeps what a run's updates have brought about those who stay.
+func (l *Local) withFactsOf(ctx context.Context, d, saved draft, run journal.Run) (_ draft, err error) {
+	var versions []population.Version
+	if saved.manifest.HasMergedRows() && len(saved.manifest.Inventory) > 0 {
+		versions, err = mergedVersions(ctx, l, run.Name, run.Head)
+	}
+	if err != nil || len(saved.manifest.Facts) == 0 && len(versions) < 2 {
+		return d, err
+	}
+	old, err := l.roster(ctx, saved, run.Seed)
+	if err != nil {
+		return d, err
+	}
+	job, err := l.checkedJob(ctx, d, run.Seed)
+	if err != nil {
+		return d, err
+	}
+	kept, err := old.Replace(ctx, versions, job.Roster())
+	if kept == nil {
+		return d, err
+	}
+	if d.posted != nil {
+		maps.Copy(kept.Chunks, d.posted.Chunks)
+	}
+	d.posted, d.manifest = kept, kept.Manifest
+	return d, nil
 }
 
 // mergedVersions returns the populations with merged rows that a run had up to some entry, after those of its parents.

@@ -69,7 +69,7 @@ type AmendRequest struct {
 	Population Document `json:"population,omitempty"`
 	// Update is an inventory, as a File, whose rows add facts. It excludes Population.
 	Update Document `json:"update,omitempty"`
-	// Retract is one whose rows' facts are taken back first. It needs a Reason.
+	// Retract is one whose rows' facts are taken back first, or a File of mends to take back. It needs a Reason.
 	Retract Document `json:"retract,omitempty"`
 	// NewModel carries a run that another release computed over to this one's model.
 	NewModel bool   `json:"new_model,omitempty"`

@@ -59,10 +59,12 @@ func TestUpdatesPromisesAndLogsStillCountUnderThisModel(t *testing.T) {
 			rollcall(t, data, "amend", evidenced, "--retract", file, "--reason", "It was mistaken")
 			expect("retracting " + file)
 		}
+		want[bank] = "fails"
+		retract("testdata/inputs/promise.yaml")
 		want[shop] = "fails"
 		retract(u.path(signalsFile))
-		want[library] = "validates"
+		rollcall(t, data, "amend", evidenced, "--population", "testdata/inputs/sources.csv", "--reason", "It has closed")
 		delete(want, school)
-		retract("testdata/inputs/seen.csv")
+		expect("a whole new population")
 	})
 }

@@ -1,0 +1,118 @@
+package population
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/input"
+	"halvard.example/rollcall/internal/base/parallel"
+	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/value"
+)
+
+// An updatedRow is a registered row, which may be empty, with the facts that updates have added to it.
+type updatedRow struct {
+	row
+	facts facts.Set
+}
+
+// Replace returns the population of another roster, which has had no updates, with the facts that updates have brought
+// about those of its resolvers that this one has too. It returns nil if there are none. See CarryOver for the versions.
+func (r *Roster) Replace(ctx context.Context, versions []Version, next *Roster) (*Population, error) {
+	var mu sync.Mutex
+	updated := map[string]updatedRow{}
+	err := parallel.Each(ctx, len(r.manifest.Inventory), func(i int) error {
+		return r.eachUnmerged(i, versions, func(id string, record facts.Record) error {
+			if len(record.Facts) == 0 {
+				return nil
+			}
+			if _, isGenerated := next.findGenerated(id); isGenerated {
+				return fault.BadInputf("%s has facts, which a generated resolver cannot keep", input.Quote(id)).
+					WithFix("give it a row in an inventory, or give the group another name")
+			}
+			kept := updatedRow{copyOf(id, record, 0), slices.Clone(record.Facts)}
+			mu.Lock()
+			defer mu.Unlock()
+			updated[id] = kept
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	v := &reviser{from: next, carried: map[string]facts.Set{}}
+	err = parallel.Each(ctx, len(next.manifest.Inventory), func(i int) error {
+		carried, err := next.remainingIn(i, updated)
+		mu.Lock()
+		defer mu.Unlock()
+		maps.Copy(v.carried, carried)
+		return err
+	})
+	if err != nil || len(v.carried) == 0 {
+		return nil, err
+	}
+	p, _, err := v.revise(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	p.checked = "" // The facts may name a cache or a program that has gone.
+	return p, nil
+}
+
+// remainingIn returns the facts of those updated rows whose ids the inventory's i-th chunk has.
+// It refuses a row that says something new in vain, since that may be bad news.
+func (r *Roster) remainingIn(i int, updated map[string]updatedRow) (map[string]facts.Set, error) {
+	p, err := r.openRecords(i)
+	if err != nil {
+		return nil, err
+	}
+	carried := map[string]facts.Set{}
+	for id, record := range p.records {
+		old, found := updated[id]
+		if !found {
+			continue
+		}
+		was := facts.Record{Facts: old.facts}
+		if old.group != "" {
+			was.Registered = &facts.Row{Row: value.RowOf(old.cells), Group: old.group}
+		}
+		if overruled := r.overruled(was, record.Registered); overruled != 0 {
+			return nil, fault.BadInputf("%s: its new row changes %s, for which an update stands", input.Quote(id),
+				strings.Join(fieldNames(overruled), ", ")).
+				WithFix("give the change with --update, or take the update back with --retract")
+		}
+		carried[id] = old.facts
+	}
+	return carried, nil
+}
+
+// overruled returns the fields for which a row gives a value that a record neither began with nor has now, and that
+// would not stand beside its facts.
+func (r *Roster) overruled(was facts.Record, row *facts.Row) value.FieldSet {
+	const derivedOnly = 1<<value.Assumed | 1<<value.SettingsBefore | 1<<value.SeenBefore | 1<<value.ObservedAt
+	first := cmp.Or(was.Registered, &facts.Row{Group: DefaultGroup})
+	if *first == *row {
+		return 0
+	}
+	differing := func(a *value.Row, group string, b facts.Derived) value.FieldSet {
+		if group != b.Group {
+			return differingFields(a, &b.Row) | groupBit
+		}
+		return differingFields(a, &b.Row)
+	}
+	// What the facts leave open makes a row opaque, and overrules nothing.
+	asStated := func(record facts.Record) facts.Derived {
+		d := r.world.Derive(record)
+		d.Row[value.Updates], d.Row[value.Candidates] = d.Stated.Updates, d.Stated.Candidates
+		return d
+	}
+	alone := asStated(facts.Record{Registered: row})
+	return differing(&row.Row, row.Group, facts.Derived{Row: first.Row, Group: first.Group}) &
+		differing(&row.Row, row.Group, r.world.Derive(was)) &
+		differing(&alone.Row, alone.Group, asStated(facts.Record{Registered: row, Facts: was.Facts})) &^ derivedOnly
+}
