@@ -175,8 +175,8 @@ func (r *record) changeField(f field, way string) (write, class) {
 		}
 	case "files", "signal", "traffic":
 		row["source"] = way
-		c = routineIf(c == routine || slices.Contains(strings.Fields(canSee[way]), name) && (name != "tcp" || way == "traffic") ||
-			name == "tcp" && value == "disabled" && way == "files")
+		isOwnWord := way == "files" && value == "disabled" || way != "files" && value == "opaque"
+		c = routineIf(c == routine || isOwnWord || slices.Contains(strings.Fields(canSee[way]), name))
 		if isLook {
 			c = classOfLook(name, value, way)
 		}
@@ -246,12 +246,16 @@ var otherMakers = []maker{
 		return update(routineIf(!outranksPromises), `{"id": "host#", "edns": 1232, "tcp": true, "observed_at": "65d"}`)(r)
 	}},
 	{"more users", update(routine, `{"id": "host#", "users": 9, "owner": "carl"}`)},
+	{"help that was seen", update(routine, `{"id": "client", "upstream": "none", "observed_at": "30d", "source": "files"}`)},
+	{"bad news that was seen", update(routine,
+		`{"id": "cache", "updates": "manual", "anchors": "K1", "observed_at": "40d", "source": "files"}`)},
 	{"more homes", whole(routine, grow(0))},
 	{"a later revocation", func(r *record) (write, class) {
 		next := r.clone()
 		listIn(next.plan, "steps")[2].(object)["at"] = fmt.Sprintf("%dd", 81+r.made)
 		return write{plan: &next}, routine
 	}},
+	{"help that was stated", update(needsReason, `{"id": "client", "upstream": "none"}`)},
 	{"a new cache in a pool", update(needsReason, `{"id": "new#", "group": "pool"}`)},
 	{"a cache that leaves its pool", update(needsReason, `{"id": "pooled0", "group": "retired"}`)},
 	{"another group", update(needsReason, `{"id": "host#", "group": "branch", "observed_at": "70d"}`)},
@@ -271,4 +275,4 @@ var otherMakers = []maker{
 	}},
 }
 
-const routineMakers = 8
+const routineMakers = 10

@@ -56,7 +56,8 @@ func firstInputs(resolvers int) inputs {
 	for i := range hosts {
 		in.rows = append(in.rows, object{"id": fmt.Sprint("host", i), "software": "unbound"})
 	}
-	in.rows = append(in.rows, object{"id": "cache"}, object{"id": "client", "upstream": "cache"},
+	// The client has more users than the limit allows to fail.
+	in.rows = append(in.rows, object{"id": "cache"}, object{"id": "client", "upstream": "cache", "users": 4 * resolvers},
 		object{"id": "pooled0", "group": "pool"}, object{"id": "pooled1", "group": "pool"})
 	return in
 }

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	records   = flag.Int("records", 0, "how many records to draw (by default one for each field and way)")
+	records   = flag.Int("records", 0, "how many records to draw (by default as many as there are kinds of amendment)")
 	firstSeed = flag.Int("first-seed", 0, "the seed of the first record")
 	resolvers = flag.Int("resolvers", 100, "the size of each record")
 	released  = flag.String("released", "", "an earlier release's program, whose objections to the same records are counted")
@@ -102,11 +102,16 @@ func TestOnlyRoutineAmendmentsLeaveTheGateOpen(t *testing.T) {
 		}
 		const stride = 7919 // A prime, so that a few records have kinds from all over the list.
 		own := all[seed*stride%len(all)]
+		if seed%5 == 4 { // Few fields are routine, and the records with nothing else matter too.
+			own = all[seed/5%routineMakers]
+		}
 		t.Run(fmt.Sprint(seed, " ", own.name), func(t *testing.T) {
 			t.Parallel()
 			r := newRecord(t, uint64(seed), *resolvers)
 			reasons, outcome := r.keep(own, all)
-			note(outcome)
+			if outcome != "" {
+				note(outcome)
+			}
 			refusal, shown := r.askGate(), must.Have(r.Report(t.Context(), "real")).Objections
 			if (refusal != nil) != (len(shown) > 0) || strings.Contains(fmt.Sprint(refusal), "not routine") != (reasons > 0) {
 				t.Errorf("%d are not routine, the report says %q, and the gate %v\n%s", reasons, shown, refusal, r.story())
