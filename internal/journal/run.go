@@ -85,8 +85,8 @@ type Run struct {
 	TermsSince int `json:"terms_since,omitempty"`
 	// KeyTags gives the key for which each tag in their logs stands, unless the plan does.
 	KeyTags map[string]string `json:"key_tags,omitempty"`
-	// Retagged is set once a saved log has changed one of those names, or gone against the plan's.
-	Retagged bool `json:"retagged,omitempty"`
+	// Retagged is the last entry before a saved log changed one of those names, or went against the plan's.
+	Retagged int `json:"retagged,omitempty"`
 	// Watch is what stands of the saved looks at the real root.
 	Watch report.Watch `json:"watch,omitempty"`
 	// LastLag is the hash of the last entry that brought a lag or a departure, up to format 5. The Approval covers it.

@@ -83,7 +83,10 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	if repeats {
 		c.Note = ""
 	}
-	b.KeyTags, b.Retagged = tags, b.Retagged || c.Observe.Retags
+	b.KeyTags = tags
+	if c.Observe.Retags {
+		b.Retagged = len(b.Entries)
+	}
 	before, news := b.findings(), b.news(c)
 	shown := b.asPlanned(c.Format, c.At, c.Shown.Before)
 	unsure := b.missed(c.Shown, func(e Entry) bool { return e.Signals != nil })

@@ -60,7 +60,8 @@ func (l *Local) TryStep(ctx context.Context, request StepRequest) (Trial, error)
 	if err != nil {
 		return trial, err
 	}
-	trial.Signals, trial.Watch, trial.Objections = shown.Signals, shown.Watch, shown.Objections
+	trial.Signals, trial.Watch = shown.Signals, shown.Watch
+	trial.Objections = shown.Objections
 	for i := range trial.Entries {
 		trial.Entries[i].Hash = ""
 	}

@@ -10,4 +10,4 @@ Found by: a black-box test of `watch`.
 
 **Tried first.** Taking a file's time from its second packet to its last but one. It missed a stray among the first two, and gave a false jump in a file that is not in order of time.
 
-**Tests.** `TestNoStrayDateHidesAJump`, for seven offsets at five places, and `TestCapturesThatEndAheadOfTheClockProveNoCalm`.
+**Tests.** `TestNoStrayDateHidesAJump`, for seven offsets at five places, `TestACaptureThatDroppedPacketsProvesNoCalm` and `TestCapturesThatEndAheadOfTheClockProveNoCalm`.

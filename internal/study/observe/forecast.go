@@ -28,6 +28,7 @@ type life struct {
 	holdings [][]engine.Holding
 	timeline *keyset.Timeline
 	served   records.Served
+	describe func() records.Resolver
 }
 
 // sendsSignals reports whether a signal from the resolver's address may be its own.
@@ -200,17 +201,19 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 	var passedTo []int
 	sent, several := c.signalsOf(shard)
 	return func(i int, drawn *population.Resolver, holdings [][]engine.Holding) {
-		describe := func() records.Resolver { return c.run.Describe(shard, i) }
-		c.hearObservation(t, drawn, describe)
+		l := life{Resolver: drawn, holdings: holdings, timeline: c.timeline}
+		l.describe = func() records.Resolver { return c.run.Describe(shard, i) }
+		c.hearObservation(t, l)
 		if r := c.relays[shard.First+i]; r != nil {
-			r.resolver, r.life = describe(), life{Resolver: new(population.Resolver), timeline: c.timeline}
+			r.resolver, r.life = l.describe(), l
+			r.life.Resolver, r.life.holdings = new(population.Resolver), nil
+			r.life.describe = func() records.Resolver { return r.resolver }
 			shard.Draw(i, r.life.Resolver)
 			for _, own := range holdings {
 				r.life.holdings = append(r.life.holdings, slices.Clone(own))
 			}
 			return
 		}
-		l := life{Resolver: drawn, holdings: holdings, timeline: c.timeline}
 		stretches = c.stretches(stretches[:0], l)
 		switch upstreams := records.Upstreams(drawn); {
 		case len(upstreams) == 0:
@@ -220,7 +223,7 @@ func (c *comparing) visitor(t *tally, shard *population.Shard) engine.HoldingsVi
 			passedTo, passedOn = append(passedTo[:0], upstreams...), append(passedOn[:0], stretches...)
 		}
 		if sent[i] != nil {
-			c.check(t, sent[i], c.neighboursOf(several[i]), l, nil, describe)
+			c.check(t, sent[i], c.neighboursOf(several[i]), l, nil)
 		}
 	}
 }
@@ -283,15 +286,13 @@ func (c *comparing) count(t *tally, stretches []stretch) {
 }
 
 // check sets a source's signals beside the forecast of the resolver that has its name, and of those behind that.
-func (c *comparing) check(
-	t *tally, sent []signals.Signal, several *neighbours, l life, heard []stretch, describe func() records.Resolver,
-) {
+func (c *comparing) check(t *tally, sent []signals.Signal, several *neighbours, l life, heard []stretch) {
 	if c.given.hasAny(sent) {
 		t.registered++
 	}
 	var most int64
 	if len(c.run.MostUsers) > 0 {
-		most = c.run.MostUsers[describe().ID]
+		most = c.run.MostUsers[l.describe().ID]
 	}
 	l.served = l.served.Of(l.Users, most)
 	var found Contradiction
@@ -308,11 +309,11 @@ func (c *comparing) check(
 	var last lack
 	endLack := func(next int) {
 		if several == nil && last.keys&c.needed[last.day] != 0 {
-			c.carry(t, addressDay{last, c.sourcesOf(describe().ID)[0], next})
+			c.carry(t, addressDay{last, c.sourcesOf(l.describe().ID)[0], next})
 		}
 		until := c.countLack(t, l, last, next)
 		if until > last.day {
-			t.lasting = append(t.lasting, lasting{report.Lack{ID: describe().ID, Users: l.served.Users}, last, until})
+			t.lasting = append(t.lasting, lasting{report.Lack{ID: l.describe().ID, Users: l.served.Users}, last, until})
 		}
 		if first := int(c.given.first - c.first); until > first && last.day < first {
 			contradict(last.day, last.keys&c.known, 0)
@@ -327,8 +328,8 @@ func (c *comparing) check(
 			}
 			today.keys |= unheard
 		}
-		counting := c.known&c.needed[today.day] | c.owed(l, describe, today.day)
-		c.hearSignal(t, l, describe, lack{today.day, today.keys & counting})
+		counting := c.known&c.needed[today.day] | c.owed(l, today.day)
+		c.hearSignal(t, l, lack{today.day, today.keys & counting})
 		endLack(today.day)
 		last = today
 	}
@@ -341,7 +342,7 @@ func (c *comparing) check(
 		holding := signalled.ever & c.known &^ allowed.ever
 		if l.sendsSignals() {
 			unnamed := c.unnamed &^ signalled.ever // A later command may name those keys.
-			hear(lack{day, lacking | unnamed | c.owed(l, describe, day)&^shown})
+			hear(lack{day, lacking | unnamed | c.owed(l, day)&^shown})
 		}
 		if lacking|holding != 0 && c.given.has(c.first+signals.Day(day)) {
 			contradict(day, lacking, holding)
@@ -354,7 +355,7 @@ func (c *comparing) check(
 		}
 	}
 	if found.Days > 0 {
-		found.Resolver = describe()
+		found.Resolver = l.describe()
 		found.Lacks = append([]string{}, c.timeline.Names(lacks)...)
 		found.Holds = append([]string{}, c.timeline.Names(holds)...)
 		t.contradictions = append(t.contradictions, found)

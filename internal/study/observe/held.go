@@ -15,7 +15,7 @@ import (
 func (c *Comparison) heldLags(from *comparing) map[int64]report.Signals {
 	held := map[int64]report.Signals{}
 	for _, entry := range c.save.history.Entries {
-		if found := entry.Signals; found != nil && found.AllLogs {
+		if found := entry.Signals; found != nil && found.AllLogs && entry.Seq > from.run.Whole.Retagged {
 			held[found.Day.Unix()] = *found
 		}
 	}

@@ -75,7 +75,8 @@ func (s *stubborn) writeAnything(date int) {
 		rows := s.oneOf("id,users\ncrowd,90000000\n", "id,users\n"+s.row+",1\n", "id,updates\n"+s.row+",manual\n",
 			"id,validation\n"+s.row+",off\n", "id,software,anchors\n"+s.row+",dnsmasq,K1 K2\n",
 			"id,upstream\n"+s.row+",rest\n", "id,learned,observed_at\n"+s.row+",K1 K2,2027-06-04\n",
-			"id,learned,observed_at\nrest,K1 K2,2027-06-15\n", "id,users,updates\nbox,0,manual\n")
+			"id,learned,observed_at\nrest,K1 K2,2027-06-15\n", "id,users,updates\nbox,0,manual\n",
+			"id,learned,observed_at,source\n192.0.2.2,K1 K2,2027-06-14,signal\n")
 		s.story = append(s.story, rows)
 		s.amend(service.AmendRequest{Update: csv(rows), Reason: "a census"})
 	case 3, 4:
@@ -83,7 +84,8 @@ func (s *stubborn) writeAnything(date int) {
 		err := s.offer(tags, strings.Join(s.logs, ""), fmt.Sprint(date), false)
 		s.story = append(s.story, fmt.Sprint("all logs again as ", tags, err))
 	default:
-		date, tags, posted := date-s.IntN(2)*s.IntN(date-3), s.drawNames(), s.IntN(4) == 0
+		date -= s.IntN(2) * s.IntN(date-3)
+		tags, posted := s.drawNames(), s.IntN(4) == 0
 		line := s.oneOf(s.source+" 1", s.source+" 1", "192.0.2.2 1,2", "rest 1,2")
 		err := s.offer(tags, june(date, line), "", posted)
 		s.logs = append(s.logs, june(date, line))
@@ -98,7 +100,8 @@ func TestOnlyLaterEvidenceLiftsASavedLag(t *testing.T) {
 			t.Parallel()
 			s := &stubborn{Rand: rand.New(rand.NewPCG(seed, 7)), source: "192.0.2.1"}
 			s.row = s.oneOf(s.source, "192.0.2.0/24")
-			s.record, s.logs = newNamed(t, s.row+",50000\n"), []string{june(5, s.source+" 1")}
+			s.record = newNamed(t, s.row+",50000\n")
+			s.logs = []string{june(5, s.source+" 1")}
 			spare := strings.Replace(servicetest.Plan, "keys:\n", "keys:\n  K3: {algorithm: RSASHA256, bits: 2048}\n", 1)
 			s.amend(service.AmendRequest{Plan: servicetest.Text(spare + "limits: {users_failing: 1%}")})
 			first := []map[string]string{rightNames, {"2": "K2"}}[s.IntN(2)]
@@ -124,6 +127,51 @@ func TestOnlyLaterEvidenceLiftsASavedLag(t *testing.T) {
 				t.Errorf("after %q and %s: %q", s.story, evidence, got)
 			}
 		})
+	}
+}
+
+func TestANeighboursImportedSignalLiftsNoLag(t *testing.T) {
+	for rows, lags := range map[string]bool{
+		"192.0.2.2,K1 K2,2027-06-12,signal": true, "192.0.2.0/24,K1 K2,2027-06-12,operator": false,
+	} {
+		r := newNamed(t, "192.0.2.0/24,50000\n")
+		r.save(june(10, "192.0.2.1 1"))
+		updating("id,learned,observed_at,source\n" + rows + "\n")(r)
+		r.save(june(13))
+		if got := r.objections(); strings.Contains(got, "lag the forecast") != lags {
+			t.Errorf("after %s: %q", rows, got)
+		}
+	}
+}
+
+func TestPostedNewsDoesNotEndTheWaitForAnAddress(t *testing.T) {
+	r := newNamed(t, "192.0.2.0/24,50000\n")
+	lag, neighbour := june(5, "192.0.2.1 1"), june(10, "192.0.2.2 1,2")
+	r.post(lag)
+	updating("id,updates\n192.0.2.0/24,manual\n")(r)
+	r.post(neighbour)
+	r.save(lag + neighbour)
+	if got := r.objections(); !strings.Contains(got, "lag the forecast") {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestATagThatALaterLogCorrectsLiftsTheLagOfItsMistake(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	r.saveWith(map[string]string{"1": "K1", "3": "K2"}, june(10, "bank 1,2"))
+	r.save(june(11))
+	if got := r.objections(); got != "" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestWrongNamesLiftNoPostedLag(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	r.post(june(10, "bank 1"))
+	r.saveWith(swapped, june(10, "bank 1"))
+	r.saveWith(swapped, june(11, "bank 1"))
+	if got := r.objections(); !strings.Contains(got, "lag the forecast") {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -23,7 +23,7 @@ type lack struct {
 // countLack lets a lack last until the day of the resolver's next signal, unless a later observation outranks it.
 // It returns the first day for which the lack does not count.
 func (c *comparing) countLack(t *tally, l life, found lack, next int) (day int) {
-	if observedAt(l.Resolver) >= c.second(found.day+1) {
+	if found.keys&c.known == 0 || c.isObservedFrom(l, c.second(found.day+1)) {
 		return found.day
 	}
 	for day = found.day; day < next && found.keys&c.known&c.needed[day] != 0; day++ {

@@ -12,7 +12,6 @@ import (
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/plan"
-	"halvard.example/rollcall/report"
 )
 
 // If a run is given two names for a tag, or two tags for a key, nothing shows which is the mistake. But a signal with
@@ -46,12 +45,7 @@ func (c *comparing) chooseNames(given Signals) (importer.KeyNames, error) {
 	return names, nil
 }
 
-// doubtsNames also holds while a posted lag stands, since nobody knows which names that used.
-func (c *comparing) doubtsNames() bool {
-	isPosted := func(lag report.Signals) bool { return lag.Lags() && !lag.AllLogs }
-	saved := c.run.Whole.Signals
-	return c.retags || c.run.Whole.Retagged || saved.Lags() && slices.ContainsFunc(saved.Each(), isPosted)
-}
+func (c *comparing) doubtsNames() bool { return c.retags || c.unsure || c.run.Whole.Retagged > 0 }
 
 // checkNames refuses to leave a key without a tag while the names are in doubt. It also refuses another tag for a key
 // if that would turn what a saved signal lacks into what it holds, unless that signal is given again.

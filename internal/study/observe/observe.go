@@ -152,8 +152,8 @@ type comparing struct {
 	known keyset.Keys
 	// unnamed has the keys published so far whose tags are not known. Any unknown tag may be theirs.
 	unnamed keyset.Keys
-	// retags is set if the command changes a tag's name.
-	retags bool
+	// retags is set if the command changes a tag's name, and unsure if a posted lag may have had other names.
+	retags, unsure bool
 	// needed has, for each compared day, the keys that sign on it or later, or all if their names are in doubt.
 	needed []keyset.Keys
 	// sets holds the known keys in each of the log's sets, and the unnamed ones if it has another tag.
@@ -241,10 +241,8 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 		return nil, err
 	}
 	c.readSets(bits)
-	var reviewed []journal.Entry
-	if given.reviewed != nil {
-		reviewed = save.history.Entries
-	} else if given.SaveIn != nil {
+	c.findAwaited(save.history.Entries)
+	if given.SaveIn != nil && given.reviewed == nil {
 		err = c.checkNames(ctx, given, save.history)
 	}
 	if err == nil {
@@ -253,7 +251,6 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if err != nil {
 		return nil, err
 	}
-	c.findAwaited(reviewed)
 	tallies, err := c.forecast(ctx, shares)
 	if err != nil {
 		return nil, err

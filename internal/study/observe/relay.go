@@ -82,7 +82,7 @@ func (c *comparing) settleRelays(t *tally) error {
 		}
 		sources := c.sourcesOf(r.resolver.ID)
 		if sent := c.sentBy(sources); sent != nil {
-			c.check(t, sent, c.neighboursOf(sources), r.life, heard, func() records.Resolver { return r.resolver })
+			c.check(t, sent, c.neighboursOf(sources), r.life, heard)
 		}
 	}
 	return nil

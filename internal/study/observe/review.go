@@ -25,7 +25,7 @@ func Review(ctx context.Context, svc service.Service, of service.Reviewed, revie
 	}
 	review.Unlogged = firstUnlogged(history.Entries)
 	logs := wholeLogs(history)
-	outdated := len(of.MostUsers) > 0 || run.Retagged || run.Signals.Lags() && run.Signals.Users > 0
+	outdated := len(of.MostUsers) > 0 || run.Retagged > 0 || run.Signals.Lags() && run.Signals.Users > 0
 	for _, entry := range history.Entries {
 		outdated = outdated || hasLogs(entry) && entry.Inputs != run.Inputs
 	}

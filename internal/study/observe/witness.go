@@ -29,9 +29,10 @@ type witness struct {
 }
 
 // findAwaited notes whom the run's saved lags wait for.
-// A review replaces findings that may have lifted others, so it gives the entries of all.
-func (c *comparing) findAwaited(reviewed []journal.Entry) {
-	c.awaited, c.lagsFrom, c.contradicted = map[string]int64{}, map[string]int64{}, map[signals.Day]int64{}
+// A comparison may replace the finding that has lifted one, so those in all of its entries count.
+func (c *comparing) findAwaited(entries []journal.Entry) {
+	c.awaited, c.lagsFrom = map[string]int64{}, map[string]int64{}
+	c.contradicted = map[signals.Day]int64{}
 	for _, l := range c.run.Whole.Lacks {
 		c.awaited[l.ID] = l.Day.Unix() + input.Day - c.timeline.Start.Unix()
 	}
@@ -44,15 +45,17 @@ func (c *comparing) findAwaited(reviewed []journal.Entry) {
 			}
 		}
 	}
-	for _, entry := range reviewed {
+	for _, entry := range entries {
 		if entry.Signals.Lags() {
 			await(*entry.Signals)
+			c.unsure = c.unsure || !entry.Signals.AllLogs
 		}
 	}
 	if saved := c.run.Whole.Signals; saved.Lags() {
 		for _, lag := range saved.Each() {
 			c.noteLag(lag)
 			await(lag)
+			c.unsure = c.unsure || lag.Lags() && !lag.AllLogs
 		}
 	}
 }
@@ -63,27 +66,24 @@ func (c *comparing) noteLag(found report.Signals) {
 	}
 }
 
-// observedAt returns the date of a resolver's last observation, whichever candidate it is.
-func observedAt(r *population.Resolver) int64 {
-	at := keyset.Always
-	for i, b := range r.Behaviours {
-		if !b.Observed {
-			return keyset.Always
-		}
-		if i == 0 || b.ObservedAt < at {
-			at = b.ObservedAt
-		}
+// isObservedFrom reports whether a resolver was observed at some second or later, whichever candidate it is.
+// A neighbour's signal is no observation of it, and neither are facts that cannot be read.
+func (c *comparing) isObservedFrom(l life, second int64) bool {
+	isOlder := func(b population.Behaviour) bool { return !b.Observed || b.ObservedAt < second }
+	if len(l.Behaviours) == 0 || slices.ContainsFunc(l.Behaviours, isOlder) {
+		return false
 	}
-	return at
+	whole, err := c.run.Job.Roster().SpeaksForAll(l.describe().ID, second)
+	return whole && err == nil
 }
 
 // owed returns the keys that an awaited resolver must signal on a day, whatever an amendment has made of its forecast:
 // the needed ones that were published when it first lagged.
-func (c *comparing) owed(l life, describe func() records.Resolver, day int) keyset.Keys {
+func (c *comparing) owed(l life, day int) keyset.Keys {
 	if len(c.lagsFrom) == 0 {
 		return 0
 	}
-	from, lagged := c.lagsFrom[describe().ID]
+	from, lagged := c.lagsFrom[l.describe().ID]
 	if !lagged || c.second(day) < from {
 		return 0
 	}
@@ -91,11 +91,11 @@ func (c *comparing) owed(l life, describe func() records.Resolver, day int) keys
 }
 
 // hearSignal takes what one day of a resolver's own signals lack. A later observation outranks that.
-func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolver, today lack) {
+func (c *comparing) hearSignal(t *tally, l life, today lack) {
 	if l.served.Users <= c.spare/largeParts && len(c.awaited) == 0 {
 		return
 	}
-	w := witness{describe(), today, observedAt(l.Resolver) >= c.second(today.day+1)}
+	w := witness{l.describe(), today, c.isObservedFrom(l, c.second(today.day+1))}
 	w.Users = l.served.Users
 	if w.settled {
 		w.keys = 0
@@ -106,12 +106,12 @@ func (c *comparing) hearSignal(t *tally, l life, describe func() records.Resolve
 }
 
 // hearObservation counts an awaited resolver as heard on every day, if an observation is newer than its lag.
-func (c *comparing) hearObservation(t *tally, r *population.Resolver, describe func() records.Resolver) {
+func (c *comparing) hearObservation(t *tally, l life) {
 	if len(c.awaited) == 0 {
 		return
 	}
-	who, at := describe(), observedAt(r)
-	if since, awaited := c.awaited[who.ID]; awaited && at >= since {
+	who := l.describe()
+	if since, awaited := c.awaited[who.ID]; awaited && c.isObservedFrom(l, since) {
 		for day := range c.days {
 			t.witnesses = append(t.witnesses, witness{who, lack{day: day}, true})
 		}

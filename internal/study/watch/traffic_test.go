@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+	"github.com/gopacket/gopacket/pcapgo"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/base/must"
@@ -121,5 +126,21 @@ func TestCapturesThatEndAheadOfTheClockProveNoCalm(t *testing.T) {
 	f.second = switchAt + hour
 	if ahead := f.expect(t).Looks[0]; !sure || !ahead.Unsure {
 		t.Errorf("sure in time: %t; then %+v", sure, ahead)
+	}
+}
+
+func TestACaptureThatDroppedPacketsProvesNoCalm(t *testing.T) {
+	for _, dropped := range []uint64{0, 3} {
+		f := watchingTraffic(t)
+		var file bytes.Buffer
+		w := must.Have(pcapgo.NewNgWriter(&file, layers.LinkTypeEthernet))
+		frame := capturetest.Fetch(f.time(switchAt), bank).Frame()
+		info := gopacket.CaptureInfo{Timestamp: f.time(switchAt), CaptureLength: len(frame), Length: len(frame)}
+		must.Have(w, w.WritePacketWithOptions(info, frame, pcapgo.NgPacketOptions{DropCount: &dropped}))
+		must.Have(w, w.Flush())
+		must.Have(f, os.WriteFile(filepath.Join(f.Traffic.Path, "a.pcapng"), file.Bytes(), 0o600))
+		if look := f.expect(t).Looks[0]; look.Unsure != (dropped > 0) {
+			t.Errorf("with %d dropped: %+v", dropped, look)
+		}
 	}
 }
