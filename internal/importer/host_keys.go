@@ -49,25 +49,6 @@ func sortedSet(lists ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
-// publicTags are those of the public root's keys, which are the only ones that come with a program.
-var publicTags = []uint16{19036, 20326, 38696}
-
-// cameWithKeys reports whether a resolver has keys of this root from its program. Private servers may serve a copy of
-// the public root.
-func (im *inventoryImport) cameWithKeys(r *host.Resolver) bool {
-	isNamed := func(tag uint16) bool {
-		name, err := im.OfTag(tag)
-		return err == nil && name != ""
-	}
-	// A stored state shows that it has got hold of the keys somehow, perhaps from a build of its own.
-	hasOwnKeys := r.State == nil && im.Plan != nil &&
-		!slices.ContainsFunc(im.Plan.Initial.Established(), func(name string) bool {
-			return !im.Plan.Keys[name].Real()
-		})
-	private := hasOwnKeys || host.Surroundings{Root: im.Root}.HasPrivateRoot()
-	return r.BuiltIn && (!private || slices.ContainsFunc(publicTags, isNamed))
-}
-
 // ownAnchors names all its anchors but the keys of this root that came with its program.
 func (im *inventoryImport) ownAnchors(row *hostRow, r *host.Resolver) []string {
 	names := im.anchorNames(row, r.Anchors)
@@ -77,25 +58,26 @@ func (im *inventoryImport) ownAnchors(row *hostRow, r *host.Resolver) []string {
 	return names
 }
 
+const stateless = "no state came with it, so it may be stuck (if you know that it is not, use --set updates=automatic)"
+
+func (row *hostRow) setAnchors(names []string) {
+	if len(names) > 0 {
+		row.cells["anchors"] = nameList(names)
+	}
+}
+
 // describeAnchors is for a resolver without stored state. It says why the row is opaque, if it is.
 func (im *inventoryImport) describeAnchors(row *hostRow, r *host.Resolver) (reason string, candidates []string) {
 	anchors := im.ownAnchors(row, r)
-	row.guessedImage = im.cameWithKeys(r)
-	if im.cameWithKeys(r) && im.Plan != nil {
-		// Those that came with the program have the keys that sign today, or it would be failing already.
-		anchors = sortedSet(im.Plan.Initial.Established(), anchors)
+	if im.cameWithKeys(r) {
+		return im.describeBuiltIn(row, r, anchors)
 	}
-	if len(anchors) > 0 {
-		row.cells["anchors"] = nameList(anchors)
-	}
+	row.setAnchors(anchors)
 	switch {
 	case r.Updates == host.Automatic && im.needsState(r, anchors):
-		return "no state came with it, so it may be stuck (if you know that it is not, use --set updates=automatic)",
-			eitherWay
+		return stateless, eitherWay
 	case r.Updates == host.Automatic:
 		return "", nil
-	case im.cameWithKeys(r):
-		return im.describeBuiltIn(r, anchors)
 	}
 	im.date(row, im.Observed)
 	if r.Updates == "" {
@@ -118,32 +100,11 @@ func (im *inventoryImport) needsState(r *host.Resolver, anchors []string) bool {
 }
 
 // within reports whether all the names are among the others.
-func within(names, others []string) bool {
-	return !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(others, name) })
-}
-
-// describeBuiltIn is for anchors that came with the program. Whether they have the later keys depends on its version.
-func (im *inventoryImport) describeBuiltIn(r *host.Resolver, known []string) (reason string, candidates []string) {
-	const depends = "it trusts the keys that came with its program, which depend on the version"
-	switch {
-	case im.Plan == nil && len(known) > 0:
-		return depends + " (give --plan)", nil
-	case im.Plan == nil:
-		return depends, []string{"{updates: package}", "{software: rfc5011, updates: automatic}"}
-	case within(im.Plan.KeyNames(), known) && r.Updates != "":
-		return "", nil
-	}
-	every := jsonText(sortedSet(known, im.Plan.KeyNames()))
-	candidates = []string{"{updates: package}", "{updates: package, anchors: " + every + "}"}
-	if r.Updates == "" {
-		candidates = append(candidates, "{updates: automatic}")
-	}
-	return depends, candidates
-}
+func within(names, others []string) bool { return len(without(names, others)) == 0 }
 
 // describeState is for a resolver whose own record of its keys is at hand. It says why that is no
 // proof that it tracks them, if it is not.
-func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason string) {
+func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason string, candidates []string) {
 	var trusted []string
 	pending := map[string]time.Time{}
 	for _, key := range r.State.Keys {
@@ -160,11 +121,15 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason
 	reason = im.stuck(r.State, im.copied(), held)
 	row.late = im.Observed.IsZero() && im.stuck(r.State, im.Now, held) != ""
 
-	image := im.image(trusted, latest(saved, im.Observed))
+	image := im.guessImage(r, trusted, latest(saved, im.Observed))
 	switch {
 	case reason != "":
 		im.disprove(row)
+		candidates = eitherWay
 		if !strings.EqualFold(row.given["updates"], host.Automatic) {
+			if !within(trusted, image) && row.given["anchors"] == "" {
+				candidates = []string{"{updates: automatic, anchors: " + jsonText(image) + "}", "{updates: manual}"}
+			}
 			image = trusted // One that is stuck has no use for its state, and keeps what it trusts today.
 		}
 		reason += ", so it may be stuck"
@@ -178,24 +143,7 @@ func (im *inventoryImport) describeState(row *hostRow, r *host.Resolver) (reason
 	}
 	row.cells["anchors"], row.cells["learned"] = nameList(image), learnedList(trusted, pending)
 	im.date(row, latest(saved, im.Observed, lastChange(r.State)))
-	return reason
-}
-
-// image guesses what lost state would go back to: not the keys that the resolver may have learned.
-func (im *inventoryImport) image(trusted []string, date time.Time) []string {
-	if im.Plan == nil || !slices.ContainsFunc(im.Plan.KeyNames(), func(name string) bool {
-		return slices.Contains(trusted, name)
-	}) {
-		return trusted
-	}
-	// It has dropped a key that is revoked by now, but its image has not.
-	signers := slices.DeleteFunc(sortedSet(im.Plan.Initial.Established()), func(name string) bool {
-		return !slices.Contains(trusted, name) && slices.Contains(im.stateAt(date).Published, name)
-	})
-	if len(signers) == 0 {
-		return trusted
-	}
-	return signers
+	return reason, candidates
 }
 
 func learnedList(trusted []string, pending map[string]time.Time) string {

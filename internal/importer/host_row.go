@@ -144,7 +144,7 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 	var candidates []string
 	switch {
 	case r.State != nil:
-		reason, candidates = im.describeState(row, r), eitherWay
+		reason, candidates = im.describeState(row, r)
 	case r.BuiltIn || len(r.Anchors) > 0:
 		reason, candidates = im.describeAnchors(row, r)
 	}

@@ -1,0 +1,71 @@
+package importer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/importer"
+	"halvard.example/rollcall/plan"
+)
+
+func TestAnImageHasAKeyOnlyOnEvidence(t *testing.T) {
+	const (
+		early = "{publish: [old], sign: [old]}\nsteps: [{id: a, at: 9d, publish: [new]}, {id: b, at: 60d, sign: [new]}]"
+		late  = "{publish: [old, new], sign: [new], published_since: {old: 2020-01-01}}\n" +
+			"steps: [{id: a, at: 9d, revoke: [old]}]"
+		both = "{publish: [old, new], sign: [old, new]}\nsteps: [{id: a, at: 9d, sign: [new]}]"
+
+		powerDNS = "-- a/etc/powerdns/recursor.conf --\ndnssec=validate\n"
+		resolved = "-- a/etc/systemd/resolved.conf --\n[Resolve]\nDNSSEC=yes\n"
+		bind     = "-- a/etc/bind/named.conf --\noptions { dnssec-validation auto; };\n"
+		unbound  = "-- a/etc/unbound/unbound.conf --\nserver:\n auto-trust-anchor-file: root.key\n" +
+			"-- a/etc/unbound/root.key --\n; autotrust trust anchor file\n;;id: . 1\n;;last_success: %d\n" +
+			". DNSKEY $OLD ;;state=2 [  VALID  ] ;;count=0 ;;lastchange=1\n" +
+			". DNSKEY $NEW ;;state=2 [  VALID  ] ;;count=0 ;;lastchange=1\n"
+		onlyOld, every = `anchors: ["old"]`, `anchors: ["new","old"]`
+	)
+	release := func(name, version string) string {
+		return "-- a/var/lib/dpkg/status --\nPackage: " + name + "\nStatus: install ok installed\nVersion: " + version
+	}
+	// Where no candidate is named, none may have every key.
+	for _, c := range []struct{ initial, files, anchors, candidate string }{
+		{late, powerDNS + release("pdns-recursor", "4.8.8-1+deb12u1"), "old", ""},
+		{early, powerDNS + release("pdns-recursor", "5.0.9-10"), "old", ""},
+		{early, powerDNS + release("pdns-recursor", "5.0.10-1"), "new old", ""},
+		{early, powerDNS + release("pdns-recursor", "5.1.3-1"), "old", ""},
+		{late, powerDNS + release("pdns-recursor", "5.2.4-2"), "new old", ""},
+		{early, powerDNS, "old", every},
+		{late, powerDNS, "old", every},
+		{both, powerDNS, "old", every},
+		{late, resolved + release("systemd-resolved", "252.39-1~deb12u2"), "new old", ""},
+		{late, resolved + release("systemd-resolved", "257-9"), "old", ""},
+		{late, resolved + release("systemd-resolved", "258~rc1-1"), "new old", ""},
+		{late, bind + release("bind9", "1:9.20.4-1"), "old", every},
+		{late, fmt.Sprintf(unbound, 1798761600), "old", ""},
+		{early, fmt.Sprintf(unbound, 1), "new old", onlyOld},
+	} {
+		for _, tags := range []given{{"20326": "old", "38696": "new"}, nil} {
+			keys := `{old: {dnskey: "$OLD"}, new: {dnskey: "$NEW"}}`
+			if tags == nil { // The plan's keys stand for no public ones, so its order alone decides.
+				if c.files != powerDNS {
+					continue
+				}
+				keys = "{old: {algorithm: ED25519}, new: {algorithm: ED25519}}"
+			}
+			p := must.Have(plan.Parse("plan.yaml", []byte(withKeys("start: 2027-01-01\nend: 100d\nkeys: "+keys+`
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: ED25519}}
+initial: `+c.initial))))
+			folder, _ := unpack(t, c.files)
+			inventory, err := importer.ReadHosts(must.Have(importer.HostsIn(folder)),
+				importer.InventoryOptions{KeyNames: importer.KeyNames{Plan: p, Tags: tags}, Now: p.Start})
+			row := acceptedRows(t, p, inventory, err)["a"]
+			others, _, _ := strings.Cut(row["candidates"], "upstream")
+			if row["anchors"] != c.anchors || !strings.Contains(others, c.candidate) ||
+				c.candidate == "" && strings.Contains(others, every) {
+				t.Errorf("%s\n%s\ngives %v", c.initial, c.files, row)
+			}
+		}
+	}
+}
