@@ -5,7 +5,7 @@
 | Cases | Why |
 |---|---|
 | 901182 | [A helper dropped a newer key](bugs/helper-dropped-newer-key.md). Fixed. |
-| 901733, 912038, 8202415 | A helper's keys pass for the image. The observation is sound, since `import state` writes the same. That is fixed for [signals](bugs/signal-put-helpers-key-in-image.md) and for [files in an update](bugs/copy-put-helpers-key-in-image.md), but these looks are registered, and remain a [known issue](../README.md#known-issues). |
+| 901733, 912038, 8202415 | A helper's keys pass for the image. The observation is sound, since `import state` writes the same. [Fixed](bugs/look-put-helpers-key-in-image.md). |
 | 900768, 902910, 911695, 911891, 8202075 | The observation is false: it does not show a hold-down that was running. |
 | 902712, 8200371, 8200877, 8201072 | The whole life leaves open whether the resolver has a key, and the observation says. That is more evidence: with the whole life beside it, the verdict is `validates` too. |
 | 911261 | A cache that loses fragments starts below a systemd-resolved, and its client is `unknown`. Below an opaque cache, or without the loss, the client validates. A [known issue](../README.md#known-issues), for which [one fix failed](bugs/opaque-cache-hides-a-slow-start.md). |

@@ -10,6 +10,4 @@ Found by: checking the account of [random lives with withheld evidence](../withh
 
 **Test.** `TestACopyDoesNotShowThatAHelpersKeyIsInTheImage`.
 
-**Still open.** A registered row with no later look is not derived from facts, and the `anchors` of an operator's own row are taken at their word. No fix was tried for those. `TestARegisteredLookPutsNoHelpersKeyIntoTheImage` is expected to fail.
-
-**Cost.** Twice the candidates for such a resolver.
+**Replaced.** This missed registered rows, the operator's own, and tracked anchors. [One rule in the simulator](look-put-helpers-key-in-image.md) now covers them all.

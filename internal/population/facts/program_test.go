@@ -92,7 +92,8 @@ func TestUndatedCachesThatNeedNoNewProgramLeaveTheirClientSound(t *testing.T) {
 func TestACopyDoesNotShowThatAHelpersKeyIsInTheImage(t *testing.T) {
 	t.Parallel()
 	for c, want := range map[[2]string]string{
-		{"lost,K1,every 1d", "110d"}: "unknown", {"lost,K1,every 1d", "90d"}: "validates",
+		{"lost,K1,every 1d", "110d"}: "unknown", {"lost,K1,every 1d", "90d"}: "unknown",
+		{"lost,K1,every 1d", "5d"}:      "validates",
 		{"lost,K1 K2,every 1d", "110d"}: "validates", {"lost,K1,at_start every 1d", "110d"}: "validates",
 		{"kept,K1,every 1d", "110d"}: "validates", {"lost,K1,", "110d"}: "validates",
 	} {

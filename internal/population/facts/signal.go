@@ -15,7 +15,7 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 	if isFixed(way[value.Updates]) {
 		h := d.history(looks, fixed)
 		if last := h.last(); last == nil || !last.isSignal() || h.modeAt(last.at) == fixed {
-			return h.appendForgotten(h.appendWays(ways, way), way, looks)
+			return h.appendWays(ways, way)
 		}
 	}
 	h, first := d.history(looks, tracking), len(ways)
@@ -36,7 +36,6 @@ func (d *derivation) appendSignalled(ways []value.Row, way *value.Row, looks []F
 			}
 		}
 	}
-	ways = h.appendForgotten(ways, way, looks)
 	if !mayBeStuck {
 		return ways
 	}
@@ -103,43 +102,6 @@ func (h *history) staysBehind() bool {
 		}
 		return h.newerThan(last.trusted, due)&^last.pending&^held != 0
 	})
-}
-
-// appendForgotten appends a way without its signals, if the new key that they show among fixed anchors may be a
-// helper's, and last only until the next start.
-func (h *history) appendForgotten(ways []value.Row, way *value.Row, looks []Fact) []value.Row {
-	showsImage := func(l look) bool { return l.isSignal() && h.modeAt(l.at) == fixed && h.hasNewKey(l.trusted) }
-	if !h.mayLoseHelpersKeys(way) || !slices.ContainsFunc(h.looks, showsImage) {
-		return ways
-	}
-	unsignalled := h.history(looks, silent)
-	return unsignalled.appendWays(ways, way)
-}
-
-// ever reports whether a test may hold for a setting of a way, now or earlier.
-func (d *derivation) ever(way *value.Row, field int, test func(string) bool) bool {
-	held := func(e earlierValue) bool { return e.field == field && anyOutcome(e.stored, test) }
-	return anyOutcome(overlaid(&d.row, way, field), test) || slices.ContainsFunc(d.earlier, held)
-}
-
-func (d *derivation) mayLoseHelpersKeys(way *value.Row) bool {
-	isLost := func(state string) bool { return state == lost }
-	return d.ever(way, value.State, isLost) && d.ever(way, value.AnchorRefresh, hasTimer)
-}
-
-// mayCopyHelpersKey reports whether files showed a new key only while a helper had reason to fetch it.
-func (w *World) mayCopyHelpersKey(f Fact) bool {
-	if !f.isLook() || f.Source != Files {
-		return false
-	}
-	held, _ := w.anchors(f.Value)
-	isEarly := func(days run) bool { return w.verifies(w.plan.Image, days.first) }
-	return w.hasNewKey(held) && !slices.ContainsFunc(f.Dates.appendRuns(nil), isEarly)
-}
-
-func hasTimer(anchorRefresh string) bool {
-	fields, _ := value.Split(nil, value.OpRecord, anchorRefresh)
-	return len(fields) > value.RefreshEvery && given(fields[value.RefreshEvery]) != ""
 }
 
 // mayBeReadOnly reports whether a way may have been unable to write its state by some date.

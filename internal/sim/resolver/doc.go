@@ -22,7 +22,7 @@
 //
 //	the zone's other data    data, denials, zone
 //	several servers          choice, forward, upstream, renewal, offers, stray, risk, passage, stranding
-//	what people do and see   upkeep, late_repair, mend, pause, evidence, theft, snapshot
+//	what people do and see   upkeep, helper, late_repair, mend, pause, evidence, theft, snapshot
 //	what cannot be known     doubt, race, lapse, lingering, unsteady, untimed
 //	the records              account, standing, hidden
 //	the root and the origin  world, ailing, begin, prelude

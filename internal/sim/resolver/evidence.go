@@ -308,6 +308,7 @@ func (r *Resolver) takeObserved(now int64) {
 	case i > 0 && o.Anchors != b.Observation(i-1).Anchors:
 		r.life.image = o.Anchors
 	}
+	r.life.fetched = r.mayBeFetched(i)
 	r.seed()
 	if r.automatic && (r.life.born || o.HasLearned) {
 		trusted &= r.mayKeep()

@@ -19,12 +19,13 @@ type life struct {
 	clockSetAt int64
 	// sitesSilent is set while the resolver may run out of tries on sites that are out, and astray has the sites in
 	// a rift. These, data and relics may change at zoneChange.
-	data        dataState
-	relics      relics
-	zoneChange  int64
-	astray      uint64
-	image       keyset.Keys
-	sitesSilent bool
+	data       dataState
+	relics     relics
+	zoneChange int64
+	astray     uint64
+	// fetched has the keys of the image that may be only a helper's: see mayBeFetched.
+	image, fetched keyset.Keys
+	sitesSilent    bool
 	// on is set while it should be serving, and crashed when it should be but its daemon is down.
 	on, crashed, born bool
 	// setBack is set if a mend has set its clock back since it last read its anchors.
@@ -198,7 +199,7 @@ func (r *Resolver) install(install population.Install) {
 	if b := r.behaviour; b.Observed && install.At < b.ObservedAt && b.ObservedAt <= b.Born {
 		return // It has had from the outset what was observed afterwards.
 	}
-	r.life.image = install.Anchors
+	r.life.image, r.life.fetched = install.Anchors, 0
 	if !r.tracksKeys() {
 		r.upkeep.late.keys = 0
 	}
@@ -216,7 +217,7 @@ func (r *Resolver) install(install population.Install) {
 // addKeys puts keys into both the image and the stored state, as an owner does by hand.
 func (r *Resolver) addKeys(keys keyset.Keys) {
 	if keys != 0 {
-		r.life.image |= keys
+		r.life.image, r.life.fetched = r.life.image|keys, r.life.fetched&^keys
 		r.storeKeys(keys)
 	}
 }
@@ -358,6 +359,7 @@ func (r *Resolver) reloadAnchors(now int64) {
 		r.clock.origin = r.clock.run(now)
 		r.forwarding.stranding = stranding{}
 		r.seed()
+		r.doubtFetched()
 	case !r.automatic || r.profile.StatelessUntilVerified && (r.store.Seeded() || r.store.Empty()):
 		r.seed()
 	case r.life.frozen != nil:

@@ -3,8 +3,6 @@ package resolver_test
 import (
 	"fmt"
 	"testing"
-
-	"halvard.example/rollcall/internal/base/known"
 )
 
 // The generator's observations show no pending key. Where that matters, each case has pairs of what was drawn and
@@ -37,6 +35,29 @@ func TestAnOpaqueCacheKeepsTheDoubtOfASlowStartBelowIt(t *testing.T) {
 
 func TestARegisteredLookPutsNoHelpersKeyIntoTheImage(t *testing.T) {
 	for _, seed := range []uint64{901733, 912038, 8202415} {
-		known.Issue(t, withholdLives(t, seed, new(0), new(0)), errBetterVerdict)
+		if err := withholdLives(t, seed, new(0), new(0)); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAKeyThatAHelperMayHaveFetchedIsUnsureOnceTheStateIsLost(t *testing.T) {
+	const (
+		seen     = "software: unbound, state: lost, anchor_refresh: {every: 1d}, observed_at: 70d, "
+		restarts = ", restarts: [{at: 125d}]"
+	)
+	for fields, want := range map[string]string{
+		"anchors: [A, B]":                                                      "validates",
+		"anchors: [A, B]" + restarts:                                           "unknown",
+		"anchors: [A, B], updates: manual" + restarts:                          "unknown",
+		"anchors: [A], learned: [A, B]" + restarts:                             "fails",
+		"anchors: [A, B], learned: [A, B]" + restarts:                          "validates",
+		"anchors: [A, B], installs: [{at: 65d, anchors: [A, B]}]" + restarts:   "validates",
+		"anchors: [A, B], installs: [{at: 90d, anchors: [A, B]}]" + restarts:   "validates",
+		"anchors: [A, B], seen_before: [{at: 5d, anchors: [A, B]}]" + restarts: "validates",
+	} {
+		if got := lastVerdict(t, seen+fields, ""); got != want {
+			t.Errorf("with %s the verdict is %s", fields, got)
+		}
 	}
 }
