@@ -26,8 +26,10 @@ func (r *Roster) IsOutdated() bool {
 	return r.manifest.Format < Format && len(r.manifest.Inventory) > 0
 }
 
-// HasMergedRows reports whether its format merged updates into the rows.
-func (m *Manifest) HasMergedRows() bool { return m.Format < 3 }
+// BlursUpdates reports whether its format did not keep the rows of updates apart.
+func (m *Manifest) BlursUpdates() bool { return m.Format < 4 }
+
+func (m *Manifest) hasMergedRows() bool { return m.Format < 3 }
 
 // HasFilesOf reports whether a population is written out as the roster is, however the two are stored.
 func (r *Roster) HasFilesOf(ctx context.Context, p *Population) (bool, error) {
@@ -47,8 +49,8 @@ func (r *Roster) HasFilesOf(ctx context.Context, p *Population) (bool, error) {
 	return err == nil && reflect.DeepEqual(own, theirs), err
 }
 
-// CarryOver stores the roster's population in today's format. It takes the run's versions that have merged rows,
-// the oldest first, and makes facts of the updates between them.
+// CarryOver stores the roster's population in today's format. It takes the run's versions that blur updates, the
+// oldest first, and tells apart the updates between them.
 func (r *Roster) CarryOver(ctx context.Context, versions []Version) (*Roster, error) {
 	for {
 		next, err := r.carryOver(ctx, versions)
@@ -114,15 +116,23 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 // eachUnmerged visits the records of the inventory's i-th chunk.
 func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, record facts.Record) error) error {
 	ids, had := rangeOf(r.manifest.Inventory, i), map[string][]facts.Merged{}
+	arrivals := map[string]facts.Arrivals{}
 	var last []Chunk
 	for _, version := range versions {
-		old := &Roster{manifest: version.Manifest, chunks: r.chunks}
+		old := &Roster{manifest: version.Manifest, chunks: r.chunks, sheets: r.sheets}
 		for _, g := range version.Groups {
 			old.groupNames = append(old.groupNames, g.Name)
 		}
 		first, end := max(old.chunkWith(ids.From), 0), len(version.Inventory)
 		if ids.To != "" {
 			end = old.chunkWith(ids.To) + 1
+		}
+		if !version.hasMergedRows() {
+			var err error
+			if arrivals, err = old.followArrivals(span{first, end}, arrivals); err != nil {
+				return err
+			}
+			continue
 		}
 		if slices.EqualFunc(last, version.Inventory[first:end], func(a, b Chunk) bool { return a.Hash == b.Hash }) {
 			continue
@@ -147,6 +157,7 @@ func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, r
 		return err
 	}
 	for id, record := range p.records {
+		record.Facts = new(arrivals[id]).NoteIn(record.Facts)
 		if len(had[id]) > 1 {
 			record = r.world.Unmerge(record, had[id])
 		}
@@ -155,4 +166,22 @@ func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, r
 		}
 	}
 	return nil
+}
+
+// followArrivals returns the Arrivals of the resolvers in some of the inventory's chunks, given those of the version
+// before.
+func (r *Roster) followArrivals(chunks span, before map[string]facts.Arrivals) (map[string]facts.Arrivals, error) {
+	arrivals := make(map[string]facts.Arrivals, len(before))
+	for k := chunks.first; k < chunks.end; k++ {
+		p, err := r.openRecords(k)
+		if err != nil {
+			return nil, err
+		}
+		for id, record := range p.records {
+			seen := before[id]
+			seen.See(record.Facts)
+			arrivals[id] = seen
+		}
+	}
+	return arrivals, nil
 }

@@ -18,7 +18,7 @@ func CarriedOver(
 	if run.Model == jobs.Model || !roster.IsOutdated() {
 		return roster, nil
 	}
-	versions, err := mergedVersions(ctx, s, run.Name, run.Head)
+	versions, err := blurredVersions(ctx, s, run.Name, run.Head)
 	if err != nil {
 		return nil, err
 	}
@@ -43,8 +43,8 @@ func (l *Local) carried(ctx context.Context, d draft, run journal.Run) (draft, e
 // withFactsOf returns a draft whose whole new population keeps what a run's updates have brought about those who stay.
 func (l *Local) withFactsOf(ctx context.Context, d, saved draft, run journal.Run) (_ draft, err error) {
 	var versions []population.Version
-	if saved.manifest.HasMergedRows() && len(saved.manifest.Inventory) > 0 {
-		versions, err = mergedVersions(ctx, l, run.Name, run.Head)
+	if run.Model != jobs.Model && len(saved.manifest.Inventory) > 0 {
+		versions, err = blurredVersions(ctx, l, run.Name, run.Head)
 	}
 	if err != nil || len(saved.manifest.Facts) == 0 && len(versions) < 2 {
 		return d, err
@@ -68,8 +68,8 @@ func (l *Local) withFactsOf(ctx context.Context, d, saved draft, run journal.Run
 	return d, nil
 }
 
-// mergedVersions returns the populations with merged rows that a run had up to some entry, after those of its parents.
-func mergedVersions(ctx context.Context, s Service, run, head string) (versions []population.Version, _ error) {
+// blurredVersions returns a run's populations that blur updates, up to some entry and after those of its parents.
+func blurredVersions(ctx context.Context, s Service, run, head string) (versions []population.Version, _ error) {
 	history, err := s.Journal(ctx, run)
 	if err != nil && fault.KindOf(err) != fault.NotFound {
 		return nil, err
@@ -78,7 +78,7 @@ func mergedVersions(ctx context.Context, s Service, run, head string) (versions 
 	entries := history.Entries[:last+1]
 	for i, entry := range entries {
 		if entry.Kind == journal.KindBranch && i == 0 {
-			versions, err = mergedVersions(ctx, s, entry.Parent, entry.ParentHead)
+			versions, err = blurredVersions(ctx, s, entry.Parent, entry.ParentHead)
 			if err != nil {
 				return nil, err
 			}
@@ -90,7 +90,7 @@ func mergedVersions(ctx context.Context, s Service, run, head string) (versions 
 		if fault.KindOf(err) == fault.NotFound {
 			continue
 		}
-		if err != nil || !m.HasMergedRows() {
+		if err != nil || !m.BlursUpdates() {
 			return versions, err
 		}
 		versions = append(versions, population.Version{Manifest: m, SavedAt: entry.SavedAt})

@@ -29,7 +29,7 @@ func (w *World) Retract(r Record, row *Row) (Record, *fault.Error) {
 	case isGone:
 	default:
 		var err *fault.Error
-		next.Facts, err = w.retractCells(r, row, &s)
+		next.Facts, err = w.retractCells(r, row, new(s.withoutRepeats(r.Facts)))
 		if err != nil && row.Row[value.Source] == "" && showsNoUpdates(&row.Row) {
 			asStored := *row
 			asStored.Row[value.Source] = filesSource // Format 3 took such a row for a copy of files.
