@@ -12,6 +12,7 @@ import (
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/population/facts"
+	"halvard.example/rollcall/internal/population/store"
 	"halvard.example/rollcall/internal/population/value"
 )
 
@@ -115,73 +116,67 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 
 // eachUnmerged visits the records of the inventory's i-th chunk.
 func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, record facts.Record) error) error {
-	ids, had := rangeOf(r.manifest.Inventory, i), map[string][]facts.Merged{}
-	arrivals := map[string]facts.Arrivals{}
+	ids, had, arrivals := rangeOf(r.manifest.Inventory, i), map[string][]facts.Merged{}, map[string]facts.Arrivals{}
 	var last []Chunk
 	for _, version := range versions {
-		old := &Roster{manifest: version.Manifest, chunks: r.chunks, sheets: r.sheets}
-		for _, g := range version.Groups {
-			old.groupNames = append(old.groupNames, g.Name)
-		}
-		first, end := max(old.chunkWith(ids.From), 0), len(version.Inventory)
-		if ids.To != "" {
-			end = old.chunkWith(ids.To) + 1
-		}
-		if !version.hasMergedRows() {
-			var err error
-			if arrivals, err = old.followArrivals(span{first, end}, arrivals); err != nil {
-				return err
-			}
+		old, chunks := r.asOf(version, ids)
+		stored := version.Inventory[chunks.first:chunks.end]
+		isSame := slices.EqualFunc(last, stored, func(a, b Chunk) bool { return a.Hash == b.Hash })
+		if isSame && version.hasMergedRows() {
 			continue
 		}
-		if slices.EqualFunc(last, version.Inventory[first:end], func(a, b Chunk) bool { return a.Hash == b.Hash }) {
-			continue
-		}
-		has := map[string][]facts.Merged{}
-		for k := first; k < end; k++ {
-			p, err := old.openRecords(k)
-			if err != nil {
-				return err
-			}
-			for id, record := range p.records {
+		has, arrived := map[string][]facts.Merged{}, map[string]facts.Arrivals{}
+		err := old.eachRecord(chunks, func(id string, record facts.Record) error {
+			if !version.hasMergedRows() {
+				arrived[id] = arrivals[id].With(record.Facts)
+			} else if n := len(had[id]); n == 0 || had[id][n-1].Row != *record.Registered {
+				has[id] = append(had[id], facts.Merged{Row: *record.Registered, Saved: version.SavedAt.Unix()})
+			} else {
 				has[id] = had[id]
-				if n := len(had[id]); n == 0 || had[id][n-1].Row != *record.Registered {
-					has[id] = append(has[id], facts.Merged{Row: *record.Registered, Saved: version.SavedAt.Unix()})
-				}
 			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		had, last = has, version.Inventory[first:end]
+		arrivals = arrived
+		if version.hasMergedRows() {
+			had, last = has, stored
+		}
 	}
-	p, err := r.openRecords(i)
-	if err != nil {
-		return err
-	}
-	for id, record := range p.records {
-		record.Facts = new(arrivals[id]).NoteIn(record.Facts)
+	return r.eachRecord(span{i, i + 1}, func(id string, record facts.Record) error {
+		record.Facts = arrivals[id].NoteIn(record.Facts)
 		if len(had[id]) > 1 {
 			record = r.world.Unmerge(record, had[id])
 		}
-		if err := visit(id, record); err != nil {
+		return visit(id, record)
+	})
+}
+
+// asOf returns enough of an earlier version's roster to read its records, and the chunks in which some ids lie.
+func (r *Roster) asOf(version Version, ids store.Range) (*Roster, span) {
+	old := &Roster{manifest: version.Manifest, chunks: r.chunks, sheets: r.sheets}
+	for _, g := range version.Groups {
+		old.groupNames = append(old.groupNames, g.Name)
+	}
+	chunks := span{max(old.chunkWith(ids.From), 0), len(version.Inventory)}
+	if ids.To != "" {
+		chunks.end = old.chunkWith(ids.To) + 1
+	}
+	return old, chunks
+}
+
+func (r *Roster) eachRecord(chunks span, visit func(id string, record facts.Record) error) error {
+	for i := chunks.first; i < chunks.end; i++ {
+		p, err := r.openRecords(i)
+		if err != nil {
 			return err
+		}
+		for id, record := range p.records {
+			if err := visit(id, record); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
-}
-
-// followArrivals returns the Arrivals of the resolvers in some of the inventory's chunks, given those of the version
-// before.
-func (r *Roster) followArrivals(chunks span, before map[string]facts.Arrivals) (map[string]facts.Arrivals, error) {
-	arrivals := make(map[string]facts.Arrivals, len(before))
-	for k := chunks.first; k < chunks.end; k++ {
-		p, err := r.openRecords(k)
-		if err != nil {
-			return nil, err
-		}
-		for id, record := range p.records {
-			seen := before[id]
-			seen.See(record.Facts)
-			arrivals[id] = seen
-		}
-	}
-	return arrivals, nil
 }

@@ -15,8 +15,8 @@ type Arrivals struct {
 // ofArrivals is the row of the note that keeps them. It is stored as retracted, so that only withoutRepeats sees it.
 const ofArrivals RowNumber = -12
 
-// See takes the resolver's facts in the next population.
-func (a *Arrivals) See(facts Set) {
+// With takes the resolver's facts in the next population.
+func (a Arrivals) With(facts Set) Arrivals {
 	looks := slices.DeleteFunc(slices.Clone(facts), func(f Fact) bool { return f.Retracted || !f.isPlainLook() })
 	var added Dates
 	for _, look := range looks {
@@ -29,10 +29,11 @@ func (a *Arrivals) See(facts Set) {
 	if added.Last() > a.ends.Last() {
 		a.ends = a.ends.with(on(added.Last()))
 	}
+	return a
 }
 
 // NoteIn returns the resolver's facts with a note of the arrivals, if there were several and it has none.
-func (a *Arrivals) NoteIn(facts Set) Set {
+func (a Arrivals) NoteIn(facts Set) Set {
 	if a.ends == on(a.ends.Last()) || slices.ContainsFunc(facts, func(f Fact) bool { return f.Row == ofArrivals }) {
 		return facts
 	}

@@ -33,7 +33,7 @@ func TestARetractionLeavesTheDaysThatAnEarlierImportOfFormat3Gave(t *testing.T) 
 		for _, span := range c.imports {
 			look := Fact{Field: fieldKeys, Source: Signal, Value: w.asAnchors(1), Dates: days(span[0], span[1])}
 			stored = stored.With(look)
-			arrivals.See(stored)
+			arrivals = arrivals.With(stored)
 		}
 		record := Record{Registered: new(Row), Facts: arrivals.NoteIn(stored)}
 		for _, span := range c.retracted {
