@@ -166,7 +166,7 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 			was = event{is.Fact, e.at}
 		}
 		if d.differ(was.Fact, is.Fact) {
-			if was.isDefinite() {
+			if was.isDefinite() || len(values) > 0 && was.showsUnknown() {
 				values = append(values, earlierValue{was.at, e.at, field, was.Value})
 			}
 			was.at = e.at
@@ -179,6 +179,14 @@ func (d *derivation) earlierValues(field int) (values []earlierValue) {
 // isDefinite reports whether a fact gives a value. To be opaque is none, unless every candidate has fixed anchors.
 func (f *Fact) isDefinite() bool {
 	return f.Field != value.Updates || f.Value != opaque || f.fixesAnchors()
+}
+
+// showsUnknown reports whether an opaque fact stands for what nobody has identified, such as a setting or a forwarder.
+// After a definite value that is a change, so a later one does not clear its time.
+func (f *Fact) showsUnknown() bool {
+	ways, _ := waysIn(f.With)
+	isForwarder := func(way value.Row) bool { return standsForForwarder(&way) }
+	return len(ways) == 0 && (f.Source == Operator || f.Source == Files) || slices.ContainsFunc(ways, isForwarder)
 }
 
 // commonDefaults has the defaults that a row can spell out, and that are the same for all software.

@@ -182,3 +182,21 @@ func TestAVerdictInAGapHoldsForAnyDayOfChange(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterRowClearsNoTimeInWhichAKnownHostWasOpaque(t *testing.T) {
+	t.Parallel()
+	const (
+		files     = "id,source,learned,observed_at,updates,candidates\na,files,K1 K2,"
+		forwarder = `"[{updates: automatic}, {updates: manual, anchors: [K1], assumed: [upstream]}]"`
+	)
+	before, later := files+"60d,automatic,", files+"150d,automatic,"
+	for _, candidates := range []string{"", forwarder} {
+		doubt := files + "110d,opaque," + candidates
+		if got := verdicts(t, after(t, unbound, before, doubt, later)); got != "unknown validates" {
+			t.Errorf("with the candidates %q it %s", candidates, got)
+		}
+		if got := verdicts(t, after(t, unbound, doubt, later)); got != healthy {
+			t.Errorf("a better copy of a host with the candidates %q leaves it %s", candidates, got)
+		}
+	}
+}
