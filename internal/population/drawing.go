@@ -87,7 +87,7 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			}
 			b := r.addBehaviour()
 			as.settings(b)
-			b.Earlier = r.Changing && (v.setup != versions[0].setup || v.risk != keyset.Span{})
+			b.Earlier, b.Bounds = r.Changing && (v.setup != versions[0].setup || v.risk != keyset.Span{}), v.risk
 			if withSchedules {
 				as.schedules(b)
 			} else {

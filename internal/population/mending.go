@@ -117,7 +117,7 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 		b.undergo(changes, keyset.Never)
 		b.storeOldKeys(promises, s.roster.timeline.Origin)
 		if v.risk != (keyset.Span{}) {
-			b.forgoRepairs()
+			b.forgoHelp()
 		}
 	}
 	if first >= s.roster.timeline.End {

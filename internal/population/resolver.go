@@ -91,6 +91,8 @@ type Behaviour struct {
 	Only keyset.Span
 	// Earlier is set unless it has had the row's own setup all along.
 	Earlier bool
+	// Bounds is zero, or the gap of a change. It is then no real course, but worse than any day of that gap.
+	Bounds keyset.Span
 	// Site is the index of its only root site, or None.
 	Site         int
 	ForwardFirst bool

@@ -11,8 +11,8 @@ import (
 )
 
 // A change can be worse in the middle of its gap than at either end only if it is risky: it may cost the resolver what
-// it has learned, or its restart may go wrong. One more course bounds every day of such a gap, and counts from the
-// gap's start until the keys are next observed.
+// it has learned or fetched, or its restart may go wrong. One more course bounds every day of such a gap, and counts
+// from the gap's start until the keys are next observed.
 //
 // Whatever the day, the resolver still has the keys that were in its image all through the gap, and has begun to learn
 // again by the gap's end. So that course has no more than this. Where not even this is sure, the course fails.
@@ -64,21 +64,24 @@ func (d *drawing) numberOf(field int, r ref) int64 {
 
 // isRisky reports whether a change is, for the setup that is being drawn.
 func (d *drawing) isRisky(field int, c shift) bool {
+	forgets := d.mayBe(value.State, c.gap, func(state int64) bool { return State(state) != Kept })
+	helper, replaces := d.anchorRefresh(), field == value.Software && d.programOf(c.from) != d.programOf(c.to)
 	switch {
 	case !restarts(field, c):
 		return false
-	case d.mayStartBadly(c.gap):
+	case d.mayStartBadly(c.gap),
+		(forgets || replaces) && helper != AnchorRefresh{},
+		helper.AtStart && slices.Contains(value.Changeable[:], field): // The restart may help at both ends alone.
 		return true
 	case !d.tracksKeys():
 		return false
-	case field == value.Software && d.programOf(c.from) != d.programOf(c.to),
-		field == value.Updates && Updates(c.from) != Automatic,
+	case field == value.Updates && Updates(c.from) != Automatic,
 		field == value.Validation && Validation(c.from) == Off && !d.hadState(c.gap.From),
 		field == value.ClockOffset && c.from-c.to > input.Hour,
 		d.fieldOr(value.ReadOnlyFrom, keyset.Never) <= c.gap.To:
 		return true
 	}
-	return d.mayBe(value.State, c.gap, func(state int64) bool { return State(state) != Kept })
+	return forgets || replaces
 }
 
 func (d *drawing) software() *profile.Profile { return d.roster.profiles[d.fieldOr(value.Software, 0)] }
@@ -155,8 +158,7 @@ func (d *drawing) hasNoBound(gap keyset.Span) bool {
 }
 
 // relearn leaves a behaviour that follows RFC 5011 only its image, and returns the change by which it learns again.
-// A helper or a repair may have brought their key before the change, so it gets no such help. There is no change if
-// that image verifies nothing at some time in the gap, since it may then be stuck for good.
+// There is none if that image verifies nothing at some time in the gap, since it may then be stuck for good.
 func (d *drawing) relearn(b *Behaviour, gap keyset.Span) []change {
 	// A state may have been made just before an install, which then adds no key. Without one, each is a fresh start.
 	keeps := b.State != Lost || d.datesAfter(value.State, gap.From)
@@ -172,7 +174,7 @@ func (d *drawing) relearn(b *Behaviour, gap keyset.Span) []change {
 	}
 	b.Confirmed, b.ConfirmedAt = true, b.lastSeen() // That still outranks promises.
 	b.setObservation(Observation{Anchors: b.Observation(0).Anchors})
-	b.Updates, b.SeenBefore, b.AnchorRefresh = Manual, nil, AnchorRefresh{}
+	b.Updates, b.SeenBefore = Manual, nil
 	if b.verifiesThroughout(gap, d.roster.timeline) {
 		return []change{{gap.To + d.setback(gap), value.Updates, &Behaviour{Updates: Automatic}}}
 	}
@@ -180,10 +182,11 @@ func (d *drawing) relearn(b *Behaviour, gap keyset.Span) []change {
 	return nil
 }
 
-func (b *Behaviour) forgoRepairs() {
-	b.RepairAfter = 0
+// forgoHelp takes away its helper and its repairs, since what those bring may come before the change and be lost.
+func (b *Behaviour) forgoHelp() {
+	b.RepairAfter, b.AnchorRefresh = 0, AnchorRefresh{}
 	for i := range b.Mends {
-		b.Mends[i].Then.RepairAfter = 0
+		b.Mends[i].Then.forgoHelp()
 	}
 }
 

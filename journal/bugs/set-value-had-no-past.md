@@ -10,6 +10,6 @@ Found by: random histories from every importer (case 7408922).
 
 **Test.** `TestALaterSetValueErasesNoEarlierFailure`, with healthy twins.
 
-**Still open.** The importer itself writes `restarts`, `site`, `mtu` and `max_ttl`, and a row does not tell those from a `--set`. They are left out, since each capture's new estimate would count as a change (`TestLaterRestartsInTrafficEraseNoEarlierFailure`). Rows would have to mark them in `assumed`, as they do `tcp`. That was not tried.
+**Left open then.** The importer itself writes `restarts`, `site`, `mtu` and `max_ttl`, and a row did not tell those from a `--set`. [That is fixed too.](stated-estimates-had-no-past.md)
 
 **Cost.** A later import no longer corrects a wrong `--set` for the past. Retract the wrong rows instead.

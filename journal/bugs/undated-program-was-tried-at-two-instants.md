@@ -11,3 +11,5 @@ Found by: trying to break [an earlier fix](undated-program-had-no-past.md) throu
 **Tests.** `TestALaterProgramErasesNoFailureOfAnUndatedOne` and `TestUndatedCachesThatNeedNoNewProgramLeaveTheirClientSound`.
 
 **Cost.** Drawn, partial or replaced installs always give the program a past, as does a possible hindrance to learning a key that it needs. A client of several such caches is `unknown`. The rule does not look at faults of the plan's sites or signer, at stolen keys or at mends.
+
+This fix was wrong in those ways too, and [is gone](undated-program-was-predicted.md).

@@ -33,6 +33,9 @@ func TestNoPlanLetsALaterRowEraseAFailure(t *testing.T) {
 			"{id: switch, at: 129d, sign: [K2]}]", head + "powerdns,K1,", unbound + "80d", 4},
 		"a short signing": {keys + publish + "{id: switch, at: 100d, sign: [K2]}, {id: back, at: 106d, sign: [K1]}]",
 			"id,software,state,restarts,observed_at\na,bind,lost,81d,81d", "id,state,observed_at\na,kept,190d", 2},
+		"a helper": {keys + publish + "{id: switch, at: 60d, sign: [K2]}, {id: back, at: 66d, sign: [K1]}, " +
+			"{id: again, at: 100d, sign: [K2]}, {id: look, at: 150d}]",
+			"id,software,anchor_refresh,edns,observed_at\na,powerdns,at_start,1400,61d", "id,edns,observed_at\na,1232,120d", 5},
 		"a theft": {keys + publish + "{id: stolen, at: 50d, compromise: [K1]}, {id: switch, at: 60d, sign: [K2]}, " +
 			"{id: revoke, at: 70d, revoke: [K1]}, {id: look, at: 100d}]", head + "powerdns,K1 K2,", unbound + "190d", 5},
 	} {

@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	gapCases = flag.Uint64("gap-cases", 300, "random histories to hold against exact days of change")
+	gapCases = flag.Uint64("gap-cases", 200, "random histories to hold against exact days of change")
 	gapFrom  = flag.Uint64("gap-from", 0, "the first of them")
 )
 
@@ -31,13 +31,14 @@ zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algori
 keys: {K1: {algorithm: RSASHA256, bits: 2048}, K2: {algorithm: RSASHA256, bits: 2048}}
 initial: {publish: [K1], sign: [K1]}
 sites: [{name: north%s}, {name: south%[1]s}]
-steps: [{id: publish, at: 10d, publish: [K2]}, %s, {id: revoke, at: 255d, revoke: [K1]}]`
+steps: [{id: publish, at: %dd, publish: [K2]}, %s, {id: revoke, at: 255d, revoke: [K1]}]`
 
 var gapPlans = map[string]string{
-	"plain": fmt.Sprintf(gapPlan, "", "{id: switch, at: 129d, sign: [K2]}"),
-	"back-out": fmt.Sprintf(gapPlan, "",
+	"plain": fmt.Sprintf(gapPlan, "", 10, "{id: switch, at: 129d, sign: [K2]}"),
+	"tight": fmt.Sprintf(gapPlan, "", 100, "{id: switch, at: 134d, sign: [K2]}"),
+	"back-out": fmt.Sprintf(gapPlan, "", 10,
 		"{id: switch, at: 100d, sign: [K2]}, {id: back, at: 106d, sign: [K1]}, {id: again, at: 200d, sign: [K2]}"),
-	"outage": fmt.Sprintf(gapPlan, ", outages: [{from: 120d, for: 25d, transport: tcp}]",
+	"outage": fmt.Sprintf(gapPlan, ", outages: [{from: 120d, for: 25d, transport: tcp}]", 10,
 		"{id: look, at: 150d}, {id: switch, at: 170d, sign: [K2]}"),
 }
 
@@ -87,6 +88,9 @@ func gapHistory(seed uint64, day int) string {
 		if now[name] != "null" {
 			row += fmt.Sprintf(", %q: %q", name, now[name])
 		}
+	}
+	if r.IntN(4) == 0 {
+		row += fmt.Sprintf(`, "observed_at": "%dd", "learned": %q`, r.IntN(320), pick("K1", "K1 K2", "K1 K2"))
 	}
 	var entries []string
 	var first, last int

@@ -48,9 +48,13 @@ func (s Setting) remedies(
 		remedies = appendNew(remedies, verdict.StolenKey.Remedy())
 	}
 	for phase, r := range records {
-		if r.Cause == verdict.Opaque && s.awaitsObservation(drawn, phase) {
+		switch {
+		case r.Cause == verdict.Opaque && s.awaitsObservation(drawn, phase):
 			remedies = appendNew(remedies, s.askForDate(&drawn.Behaviours[0]))
-		} else if r.Verdict == verdict.Unknown && (r.Cause != verdict.Offline || !drawn.Opaque && phase == last) {
+		case r.Cause == verdict.Opaque && drawn.Changing && !drawn.Opaque:
+			remedies = appendNew(remedies, "Its settings, or a cache's, changed on an unknown day. "+
+				"Ask the owner when, and give rows for that day and the day before, or observe its keys again.")
+		case r.Verdict == verdict.Unknown && (r.Cause != verdict.Offline || !drawn.Opaque && phase == last):
 			remedies = appendNew(remedies, r.Cause.Remedy())
 		}
 	}

@@ -44,6 +44,8 @@ func (n *narrator) describe(b *population.Behaviour) []string {
 	add(!b.TCP, "no TCP")
 	add(!b.Fragments, "loses fragments")
 	add(b.LossPPB > 0, "%s packet loss", input.FormatShare(b.LossPPB))
+	add(b.Bounds.From < b.Bounds.To, "made up to be no better than any day of the change between %s and %s",
+		n.date(b.Bounds.From), n.date(b.Bounds.To))
 	return parts
 }
 

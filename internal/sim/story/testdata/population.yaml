@@ -17,3 +17,4 @@ groups:
   - {name: permissive, count: 1, updates: manual, restarts: [{at: 59d}], validation: permissive}
   - {name: no-battery, count: 1, software: dnsmasq, anchors: [K1, K2], clock_offset: -90d, clock_set_after: 5m, restarts: [{at: 20d}]}
   - {name: seen-late, count: 1, updates: manual, anchors: [K2, other], observed_at: 110d}
+  - {name: replaced, count: 1, software: unbound, settings_before: [{at: 5d, changed_by: 200d, software: powerdns}]}
