@@ -94,11 +94,14 @@ func (d *drawing) tracksKeys() bool {
 	return d.software().TracksKeys && Updates(d.fieldOr(value.Updates, 0)) == Automatic
 }
 
-// hadState reports whether it surely had one by a second: it has validated from the outset, in the same way.
+// hadState reports whether it surely had one by a second. It has updated in the same way until then, and was seen
+// with a state or has validated from the outset.
 func (d *drawing) hadState(by int64) bool {
 	outset, before := keyset.Span{From: keyset.Always, To: keyset.Always}, keyset.Span{From: keyset.Always, To: by}
-	return !d.mayBe(value.Validation, outset, func(n int64) bool { return Validation(n) == Off }) &&
-		d.recipe[value.Born] == 0 && !d.changesIn(before, value.Software, value.Updates)
+	seen := d.field(value.Learned).count > 0 && d.fieldOr(value.ObservedAt, 0) <= by
+	late := d.recipe[value.Born] != 0 ||
+		d.mayBe(value.Validation, outset, func(n int64) bool { return Validation(n) == Off })
+	return (seen || !late) && !d.changesIn(before, value.Software, value.Updates)
 }
 
 // mayBe reports whether a test holds for any value that a setting may have in a gap.

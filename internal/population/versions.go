@@ -43,8 +43,14 @@ func (d *drawing) versions() (all []version, known int64) {
 	}
 	timings := d.timings(list)
 	setups, known := d.setups(list)
+	room := MaxBehaviours / max(int(d.field(value.Candidates).count), 1)
 	for _, s := range setups {
-		for _, gap := range append([]keyset.Span{{}}, d.riskyGaps(list, &s)...) {
+		gaps := append([]keyset.Span{{}}, d.riskyGaps(list, &s)...)
+		if len(all) > 0 && len(all)+len(gaps)*len(timings) > room {
+			known = max(known, s.holds.To)
+			break
+		}
+		for _, gap := range gaps {
 			for _, t := range timings {
 				all = append(all, version{s, t, gap})
 			}

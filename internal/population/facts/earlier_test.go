@@ -200,3 +200,13 @@ func TestALaterRowClearsNoTimeInWhichAKnownHostWasOpaque(t *testing.T) {
 		}
 	}
 }
+
+func TestTooManyCoursesLeaveOnlyThePastInDoubt(t *testing.T) {
+	t.Parallel()
+	pop := after(t, "id,software,anchors,settings_before\na,unbound,K1 K2,"+
+		`"[{at: 110d, changed_by: 150d, software: knot, max_ttl: 1h, forwarding: strict, anchor_form: ds, `+
+		`edns: 1400, loss: 1%, clock_offset: 1s, clock_drift_ppm: 1}]"`, state+"150d,K1 K2")
+	if got := verdicts(t, pop); got != "unknown validates" {
+		t.Errorf("it %s", got)
+	}
+}
