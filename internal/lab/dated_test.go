@@ -39,6 +39,10 @@ var datedSituations = []situation{
 		mend: "from: 70d, add_keys: [K2]", want: fates{"bind": failsFrom(65).until(70)},
 	},
 	{
+		name: "has had K2 for 130 days at its publication", resolver: bothKeys + ", born: -120d",
+		steps: publish + ", {id: switch, at: 13d, sign: [K2]}", want: fates{"unbound": validates, "knot": failsFrom(13)},
+	},
+	{
 		name: "pauses validation across the switch", pause: [2]int{50, 70},
 		want: afterPause(paused(50, 70), paused(50, 70), paused(50, 130)),
 	},

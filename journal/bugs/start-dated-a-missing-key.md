@@ -12,6 +12,6 @@ We first made such a key unsure for a hold-down. That left Knots `unknown` which
 
 **Test.** `TestTheStartDoesNotDateAKeyThatWasShippedEarly`, `TestEachUnsureKeyNeedsAHoldDownOfItsOwn`.
 
-**Cost.** A Knot without `born` no longer forgets a key while a plan waits over 120 days for its first publication. That stays a known issue. No verdict or decision may depend on the start, so any doubt would have to hold for a start one day before the publication too. It would then hit every Knot and Unbound that was shipped a key early.
+**Cost.** A Knot without `born` no longer forgets a key while a plan waits over 120 days for its first publication. That stayed a known issue. No verdict or decision may depend on the start, so any doubt would have to hold for a start one day before the publication too. It would then hit every Knot and Unbound that was shipped a key early.
 
-We tried that doubt again once each key had a hold-down of its own. It ends the false `go`, but seven other tests then fail. In six, a resolver that should validate is `unknown`, and the seventh is the 2018 rollover's uptake. So it was not kept.
+We tried that doubt again once each key had a hold-down of its own. It ends the false `go`, but seven other tests then fail. In six, a resolver that should validate is `unknown`, and the seventh is the 2018 rollover's uptake. So it was not kept. [A narrower one](knot-kept-an-early-key.md) was.

@@ -12,6 +12,9 @@ func (g *generator) withMends(c Case, seed uint64) Case {
 	if seed%3 == 2 {
 		c.Groups += g.mends()
 	}
+	if seed%9 == 2 {
+		c.Groups += g.pause()
+	}
 	return c
 }
 
@@ -35,6 +38,14 @@ func (g *generator) mends() string {
 		}, ""))
 	}
 	return text.String()
+}
+
+// pause returns two further mends, between which validation is off.
+func (g *generator) pause() string {
+	const mend = "  - {owners: [acme, cache1, fleet1, fleet2], from: %s, validation: %s}\n"
+	first, second := g.date(), g.moment()
+	return fmt.Sprintf(mend, input.FormatDuration(min(first, second)), "off") +
+		fmt.Sprintf(mend, input.FormatDuration(max(first, second)), "enforcing")
 }
 
 // settings returns some further fields of a record.

@@ -74,6 +74,20 @@ func (r *Resolver) makeFirstState(born int64) {
 		r.store.Observe(&set, true, dawn)
 		r.evidence.unsure.ofOld = (r.store.Trusted | r.store.Pending) &^ shipped
 		r.store.MissingSince(r.clock.elapsed(r.World.firstKeyChange()))
+		r.doubtEarlyKeys(set.Published)
+	}
+}
+
+// earliestShipping is the longest before its publication that a key is taken to be in any image.
+const earliestShipping = 365 * input.Day
+
+// doubtEarlyKeys is for a state that does not show since when its new keys have been waiting to be published. A program
+// that forgets such a key sooner may have to learn it like any other (keeps_missing_for).
+func (r *Resolver) doubtEarlyKeys(published keyset.Keys) {
+	w, u := r.World, &r.evidence.unsure
+	early := r.store.Trusted &^ (published | w.InitialSigners | w.OtherKey())
+	if keeps := r.profile.KeepsMissingFor; early != 0 && keeps > 0 && keeps <= earliestShipping {
+		u.begun, u.opaque = u.begun|early, true
 	}
 }
 

@@ -31,8 +31,9 @@ func TestTheStartDoesNotDateAKeyThatWasShippedEarly(t *testing.T) {
 			"{id: publish, at: 2027-01-11, publish: [B]}, {id: switch, at: 2027-02-20, sign: [B]}")
 		const away = "offline: [{at: 2027-01-10, for: 42d}]"
 		for fields, want := range map[string]verdict.Verdict{
-			"":                          verdict.Validates,
-			away:                        verdict.Validates,
+			"":   verdict.Validates,
+			away: verdict.Unknown,
+			away + ", born: 2026-06-16, observed_at: 2026-10-01, learned: [A, B]": verdict.Unknown,
 			away + ", born: 2027-01-02": verdict.Validates,
 			away + ", born: 2026-06-16": verdict.Fails,
 		} {
