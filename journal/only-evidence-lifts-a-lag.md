@@ -26,7 +26,7 @@ It cannot help if the only naming is wrong, or if a foreign tag that the resolve
 - *Always object.* The simplest, and the same in any order. But a healthy record that posts its findings would need a reason, with no gain.
 - *Object once it could matter* (chosen). The sum of posted and kept lacks went with it.
 
-**Wrong guess.** The first two parts seemed one. With only the first, the property test lifted the lag in 5 of 40 sequences: after `updates: manual` or `validation: off`, a later signal without the key agreed with the forecast, and so counted as news. One of 400 later sequences showed that a posted finding could end the wait for an address, so every lag in the record counts as awaiting, and not only those that stand. Two of 1,000 more showed that a posted lag leaves the names in doubt for good, and that a tag can be corrected by a later log than the one that it misread.
+**Wrong guess.** The first two parts seemed one. With only the first, the property test lifted the lag in 5 of 40 sequences: after `updates: manual` or `validation: off`, a later signal without the key agreed with the forecast, and so counted as news. One of 400 later sequences showed that a posted finding could end the wait for an address, so every lag in the record counts as awaiting, and not only those that stand. Two of 1,000 more showed that a posted lag leaves the names in doubt for good, and that a tag can be corrected by a later log than the one that it misread. Four of 2,400 let a neighbour in a kept log end the wait of a posted lag, so such a prefix is not heard until a log shows which address lacks the key.
 
 **Price.** A lag stays beside a `no-go` that has its lack, and after added users or a corrected guess, until the next evidence. A lag of small resolvers awaits nobody, so only a log lifts it.
 

@@ -319,6 +319,7 @@ func (c *comparing) check(t *tally, sent []signals.Signal, several *neighbours, 
 			contradict(last.day, last.keys&c.known, 0)
 		}
 	}
+	blind := c.isPostedPrefix(l)
 	hear := func(today lack) {
 		if several != nil {
 			several.add(today)
@@ -328,8 +329,11 @@ func (c *comparing) check(t *tally, sent []signals.Signal, several *neighbours, 
 			}
 			today.keys |= unheard
 		}
-		counting := c.known&c.needed[today.day] | c.owed(l, today.day)
-		c.hearSignal(t, l, lack{today.day, today.keys & counting})
+		owed := c.owed(l, today.day)
+		blind = blind && today.keys&owed == 0
+		if !blind {
+			c.hearSignal(t, l, lack{today.day, today.keys & (c.known&c.needed[today.day] | owed)})
+		}
 		endLack(today.day)
 		last = today
 	}

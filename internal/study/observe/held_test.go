@@ -175,6 +175,20 @@ func TestWrongNamesLiftNoPostedLag(t *testing.T) {
 	}
 }
 
+func TestAnotherLogOfItsDayDoesNotEndAPostedLagsWait(t *testing.T) {
+	r := newNamed(t, "192.0.2.0/24,50000\n")
+	r.post(june(5, "192.0.2.1 1"))
+	r.save(june(5, "192.0.2.2 1,2"))
+	r.save(june(6, "192.0.2.2 1,2"))
+	if got := r.objections(); !strings.Contains(got, "lag the forecast") {
+		t.Errorf("got %q", got)
+	}
+	r.save(june(5, "192.0.2.1 1") + june(7, "192.0.2.1 1,2"))
+	if got := r.objections(); got != "" {
+		t.Errorf("after the address's own signal: %q", got)
+	}
+}
+
 func TestNoNewForecastLiftsALagOfShares(t *testing.T) {
 	r := newNamed(t, "")
 	var sound, stale strings.Builder

@@ -179,6 +179,8 @@ type comparing struct {
 	awaited map[string]int64
 	// lagsFrom has the start of the day of its first.
 	lagsFrom map[string]int64
+	// postedPrefixes has those for which a posted lag waits. None is heard until a log shows who lacks.
+	postedPrefixes map[string]bool
 	// contradicted has the users of each lag that registered resolvers have made, by its day.
 	contradicted map[signals.Day]int64
 }

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -32,13 +33,17 @@ type witness struct {
 // A comparison may replace the finding that has lifted one, so those in all of its entries count.
 func (c *comparing) findAwaited(entries []journal.Entry) {
 	c.awaited, c.lagsFrom = map[string]int64{}, map[string]int64{}
-	c.contradicted = map[signals.Day]int64{}
+	c.contradicted, c.postedPrefixes = map[signals.Day]int64{}, map[string]bool{}
 	for _, l := range c.run.Whole.Lacks {
 		c.awaited[l.ID] = l.Day.Unix() + input.Day - c.timeline.Start.Unix()
 	}
 	await := func(lag report.Signals) {
 		from := lag.Day.Unix() - c.timeline.Start.Unix()
+		c.unsure = c.unsure || lag.Lags() && !lag.AllLogs
 		for _, id := range lag.Awaited {
+			if prefix, _ := netip.ParsePrefix(id); prefix.IsValid() && !lag.AllLogs {
+				c.postedPrefixes[id] = true
+			}
 			c.awaited[id] = from + input.Day
 			if first, known := c.lagsFrom[id]; !known || from < first {
 				c.lagsFrom[id] = from
@@ -48,14 +53,12 @@ func (c *comparing) findAwaited(entries []journal.Entry) {
 	for _, entry := range entries {
 		if entry.Signals.Lags() {
 			await(*entry.Signals)
-			c.unsure = c.unsure || !entry.Signals.AllLogs
 		}
 	}
 	if saved := c.run.Whole.Signals; saved.Lags() {
 		for _, lag := range saved.Each() {
 			c.noteLag(lag)
 			await(lag)
-			c.unsure = c.unsure || lag.Lags() && !lag.AllLogs
 		}
 	}
 }
@@ -75,6 +78,10 @@ func (c *comparing) isObservedFrom(l life, second int64) bool {
 	}
 	whole, err := c.run.Job.Roster().SpeaksForAll(l.describe().ID, second)
 	return whole && err == nil
+}
+
+func (c *comparing) isPostedPrefix(l life) bool {
+	return len(c.postedPrefixes) > 0 && c.postedPrefixes[l.describe().ID]
 }
 
 // owed returns the keys that an awaited resolver must signal on a day, whatever an amendment has made of its forecast:
