@@ -15,7 +15,7 @@
 | `* CNAME .` | does not | asks |
 | `rpz-nsip` for the root's address | does not | asks |
 
-So the reported rule was one of three kinds, and Knot needs no change. BIND and PowerDNS were not tried.
+So the reported rule was one of three kinds. [The other programs](other-programs-policy-zones-were-unread.md) followed.
 
 **Fix.** An Unbound is opaque unless each policy zone that it applies was read, and has only rules for names below the root or for addresses in answers. Rules for servers and clients are not matched against addresses: any of them is a doubt. Lists are often larger than any configuration, so the file is read as a stream.
 

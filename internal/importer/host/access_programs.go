@@ -124,7 +124,9 @@ func (k *knotReading) addView(call setting, isConstant bool) {
 	rule := call.block[0]
 	action := rule.block[0]
 	switch {
-	case isConstant && !mayMatchRoot(rule), rule.name == "policy.rpz":
+	case rule.name == "policy.rpz":
+		k.checkPolicyZone(rule, "", rule.arg(0))
+	case isConstant && !mayMatchRoot(rule):
 	case action.name == "policy.FLAGS", knotGrammar().harmless.allows(action.name, action):
 	default:
 		k.views = append(k.views, knotView{call.arg(0), admittedIf(action.name == "policy.PASS")})

@@ -15,9 +15,9 @@ type bindView struct {
 	*reading
 	recurses, excepted bool
 	// last holds the settings of which the innermost counts.
-	last                       map[string]setting
-	acls                       map[string][]setting
-	rootZones, disabledDigests []setting
+	last                   map[string]setting
+	acls                   map[string][]setting
+	zones, disabledDigests []setting
 }
 
 // readBINDView takes the settings from the outermost scope to the innermost, which wins.
@@ -42,6 +42,7 @@ func (r *reading) readBINDView(scopes ...[]setting) (recurses bool) {
 	v.route()
 	v.validate(r.unusual && len(scopes[0]) == 0)
 	v.checkDigests()
+	v.checkPolicyZones()
 	r.passOverSHA1()
 	return v.recurses && !slices.Equal(names(v.last["allow-recursion"].block), []string{"none"})
 }
@@ -75,7 +76,7 @@ func (v *bindView) table() table {
 		"edns-udp-size": v.setEDNS, "max-udp-size": v.setMaxReply, "nocookie-udp-size": keep,
 		"max-cache-ttl": v.setMaxTTL,
 		"listen-on":     listen, "listen-on-v6": listen,
-		"forward": keep, "forwarders": keep, "blackhole": keep,
+		"forward": keep, "forwarders": keep, "blackhole": keep, "response-policy": keep,
 		"acl": func(s setting) { v.acls[strings.ToLower(s.arg(0))] = s.block },
 		"server": func(s setting) {
 			matters := func(s setting) bool { return !bindGrammar().harmless.allows("server."+s.name, s) }
@@ -83,11 +84,28 @@ func (v *bindView) table() table {
 				v.obstruct(s, s.child("bogus").isOn(), s.arg(0))
 			}
 		},
-		"zone": func(s setting) {
-			if s.is(".") && slices.Contains([]string{"", "in"}, strings.ToLower(s.arg(1))) {
-				v.rootZones = append(v.rootZones, s)
-			}
-		},
+		"zone": func(s setting) { v.zones = append(v.zones, s) },
+	}
+}
+
+// zonesNamed returns those of the class IN.
+func (v *bindView) zonesNamed(name string) []setting {
+	return slices.DeleteFunc(slices.Clone(v.zones), func(s setting) bool {
+		return plainName(s.arg(0)) != plainName(name) || !slices.Contains([]string{"", "in"}, strings.ToLower(s.arg(1)))
+	})
+}
+
+// checkPolicyZones looks at them only with break-dnssec. Without it, no rule touches a signed answer to a client that
+// asks for signatures, and none ever touches BIND's own queries.
+func (v *bindView) checkPolicyZones() {
+	policy := v.last["response-policy"]
+	at := slices.IndexFunc(policy.args, func(word string) bool { return strings.EqualFold(word, "break-dnssec") })
+	if at < 0 || !(setting{args: policy.args[at+1:]}).isOn() {
+		return
+	}
+	for _, s := range policy.block {
+		zone := setting{block: v.zonesNamed(s.arg(0))}.child("zone")
+		v.checkPolicyZone(s, s.arg(0), zone.child("file").arg(0))
 	}
 }
 
@@ -122,7 +140,7 @@ func bindPort(s setting, usual uint16) uint16 {
 // route finds whom it asks for the root's keys. Hints and a forward zone for the root both apply.
 func (v *bindView) route() {
 	policy, servers := v.last["forward"], v.last["forwarders"]
-	for _, zone := range v.rootZones {
+	for _, zone := range v.zonesNamed(".") {
 		switch kind := zone.child("type"); {
 		case kind.is("forward"):
 			policy, servers = zone.child("forward"), zone.child("forwarders") // A zone inherits neither.

@@ -283,6 +283,8 @@ var literalRun = regexp.MustCompile(`^[^\[]*[a-z0-9]{3}`)
 func (k *knotReading) addPolicy(s setting) {
 	for _, rule := range s.block {
 		switch {
+		case rule.name == "policy.rpz" && !k.routed:
+			k.checkPolicyZone(rule, "", rule.arg(0))
 		case len(rule.block) == 0 || k.routed || !mayMatchRoot(rule):
 		case rule.name == "policy.all", rule.name == "policy.suffix":
 			k.act(rule.block[0])

@@ -33,6 +33,11 @@ func (k *knotReading) readYAML(main source) {
 		"network.edns-buffer-size.upstream": k.setEDNS, "network.edns-buffer-size.downstream": k.setMaxReply,
 		"cache.ttl-max": k.setMaxTTL, "cache.ttl-min": k.setMinTTL,
 		"forward": k.readForward,
+		"local-data.rpz": func(s setting) {
+			if len(s.block) > 0 {
+				k.checkPolicyZone(s, "", s.child("file").arg(0))
+			}
+		},
 	}
 	for i, s := range settings {
 		if s.name == "dnssec" && len(s.args) > 0 { // It is a switch, or the section.

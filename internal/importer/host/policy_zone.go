@@ -16,8 +16,9 @@ var noRules = []uint16{
 }
 
 // checkPolicyZone doubts a response policy zone, unless its file shows that no rule can meet a query for the root's
-// keys. It is for a program that holds its own queries to those rules too.
+// keys, whether the program's own or a client's. Without a name, the zone has that of its SOA record.
 func (r *reading) checkPolicyZone(s setting, zone, onHost string) {
+	isNamed := zone != ""
 	name, copied := r.locate(onHost)
 	if onHost == "" || !copied {
 		r.doubtf("%s has a policy zone whose file did not come, and whose rules may hide the root's keys", s.file)
@@ -39,6 +40,8 @@ func (r *reading) checkPolicyZone(s setting, zone, onHost string) {
 		case r.folder.rules > maxPolicyRules:
 			r.doubtf("%s is over the limit of %d rules", name, maxPolicyRules)
 			return
+		case header.Rrtype == dns.TypeSOA && !isNamed:
+			zone = dns.CanonicalName(header.Name)
 		case !slices.Contains(noRules, header.Rrtype) && mayMeetRoot(strings.ToLower(header.Name), zone):
 			r.doubtf("%s has a rule for %s, which may hide the root's keys", name, input.Quote(header.Name))
 			return

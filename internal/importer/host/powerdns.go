@@ -148,6 +148,7 @@ func (p *powerDNSReading) readSettings(main source) {
 		"outgoing.dont_query":               unasked,
 		"recursor.minimum_ttl_override":     p.setMinTTL,
 		"recursor.hint_file":                hints,
+		"recursor.rpzs":                     p.checkRPZ,
 		"recursor.auth_zones":               ownZone,
 		"recordcache.zonetocaches":          ownZone,
 		"recursor.forward_zones":            func(s setting) { p.forwardYAML(s, s.child("recurse").is("true")) },
@@ -205,6 +206,16 @@ func (p *powerDNSReading) readSettings(main source) {
 	}
 	if len(p.Forwarders) == 0 { // It asks its forwarders all the same.
 		p.shunUnasked()
+	}
+}
+
+// checkRPZ takes a zone's name for that of a file, unless it has servers to fetch it from.
+func (p *powerDNSReading) checkRPZ(s setting) {
+	switch file := s.child("name").arg(0); {
+	case len(s.child("addresses").args) > 0:
+		p.checkPolicyZone(s, "", "")
+	case file != "":
+		p.checkPolicyZone(s, "", file)
 	}
 }
 
@@ -291,8 +302,11 @@ func (p *powerDNSReading) newScript() *script {
 		p.forgetAnchors()
 		p.removed = true
 	})
+	fetchRPZ := func(s setting) { p.checkPolicyZone(s, "", "") }
 	calls := table{
-		"addTA": add, "addDS": add, "clearTA": forget, "clearDS": forget,
+		"rpzPrimary": fetchRPZ, "rpzMaster": fetchRPZ,
+		"rpzFile": func(s setting) { p.checkPolicyZone(s, "", s.arg(0)) },
+		"addTA":   add, "addDS": add, "clearTA": forget, "clearDS": forget,
 		"addNTA":                   forRoot(func(setting) { p.insecure = true }),
 		"clearNTA":                 forRoot(func(setting) { p.insecure = false }),
 		"readTrustAnchorsFromFile": func(s setting) { p.anchorFile, p.addedLater = s, nil },
