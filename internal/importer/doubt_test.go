@@ -3,10 +3,12 @@ package importer_test
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -74,6 +76,48 @@ func TestNoGapInTheCapturesLetsATruncatedResolverValidate(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Each source takes one course through five days, on each of which TCP works, is blocked or is not needed.
+// The key set needs TCP from the revocation on, which the last three days follow.
+func TestAFaultThatWasMendedDuringTheCapturesKeepsItsPast(t *testing.T) {
+	const works, blocked, revocation = '1', '2', 82 * 24
+	courses, known := map[string]string{}, "id,software"
+	all := packets{asks(revocation+200, shopAddress, ".")}
+	for n := range 243 {
+		address, course := fmt.Sprint("10.1.0.", n), strconv.FormatInt(int64(243+n), 3)[1:]
+		courses[address], known = course, known+"\n"+address+",unbound"
+		for i, day := range []float64{-20, -10, 1, 3, 5} {
+			switch at := revocation + 24*day + 1; course[i] {
+			case works:
+				all = append(all, fallsBack(at, address)...)
+			case blocked:
+				all = append(all, cutShort(at, address)...)
+			default:
+				all = append(all, asks(at, address, "a."))
+			}
+		}
+	}
+	inventory := importTraffic(t, 0, nil, atSite(t, "north", all...), quietSouth(t))
+	got := verdictsAfter(t, trafficPlan(""), known, inventory)
+	for address, course := range courses {
+		mayFail := strings.LastIndexByte(course, blocked) > strings.LastIndexByte(course[:2], works)
+		// Only the last day with TCP bounds the fault's end.
+		isHealthy := !strings.ContainsRune(course, blocked) || !mayFail && !strings.ContainsRune(course[2:], works)
+		if mayFail && got[address][3] == 'v' || isHealthy && got[address] != "vvvv" {
+			t.Errorf("%s is %s", course, got[address])
+		}
+	}
+}
+
+func TestTCPLiftsADoubtOnlyOnALaterDay(t *testing.T) {
+	file := atSite(t, "north", slices.Concat(
+		cutShort(1, "10.0.0.2"), fallsBack(2, "10.0.0.2"),
+		cutShort(1, "10.0.0.3"), cutShort(25, "10.0.0.3"), fallsBack(49, "10.0.0.3"),
+		cutShort(1, "10.0.0.4"), packets{asks(1.015, "10.0.0.4", ".").OverTCP()})...)
+	checkColumns(t, importTraffic(t, 0, nil, file), "tcp,settings_before", "10.0.0.2,,",
+		"10.0.0.3,true,[{at: 2027-03-10, changed_by: 2027-03-10, tcp: false}, {at: 2027-03-11, changed_by: 2027-03-11, tcp: false}]",
+		"10.0.0.4,true,")
 }
 
 func TestARowListsWhatTheUserStated(t *testing.T) {

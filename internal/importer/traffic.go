@@ -164,8 +164,7 @@ func (im *trafficImport) noteWhatIsOpen() {
 	var tcp [traffic.TCPMissing + 1]int
 	var onlyFetch int
 	for _, s := range im.seen.Sources {
-		use, _ := im.seen.TCP(s)
-		tcp[use]++
+		tcp[im.seen.TCP(s).Use]++
 		if s.FetchesKeys() && !s.Signals() {
 			onlyFetch++
 		}

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"maps"
 	"math/bits"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/base/input"
@@ -23,11 +25,11 @@ type traits struct {
 	streaks       string
 	fleet         *traffic.Fleet
 	inStep        uint32
-	last, tested  signals.Day
+	last          signals.Day
 	period        int64
 	site          int
 	buffer        uint16
-	tcp           traffic.TCP
+	tcp           traffic.TCPFinding
 	ipv6, fetches bool
 }
 
@@ -80,10 +82,7 @@ func (im *trafficImport) describe(at stretch, allQueries int64) {
 		t := traits{
 			streaks: string(key), fleet: s.Fleet, inStep: s.InStep, last: signals.Day(int64(s.Last) / input.Day),
 			period: s.Period(im.ttl), site: s.Site(), buffer: s.Buffer(),
-			ipv6: s.Address.Addr().Is6(), fetches: s.FetchesKeys(),
-		}
-		if use, at := im.seen.TCP(s); use != traffic.TCPOpen {
-			t.tcp, t.tested = use, signals.Day(int64(at)/input.Day)
+			ipv6: s.Address.Addr().Is6(), fetches: s.FetchesKeys(), tcp: im.seen.TCP(s),
 		}
 		cells := shared[t]
 		if cells == nil {
@@ -125,14 +124,14 @@ func (im *trafficImport) cellsOf(t traits, streaks []streak) Cells {
 	if t.fleet != nil {
 		cells["group"], seen["restarts"] = fleetName(t.fleet), im.restartsOf(t)
 	}
-	if t.tcp == traffic.TCPDoubted {
+	if t.tcp.HasDoubt() {
 		cells.assume("no-tcp")
 		if works, err := input.ParseBool(given["tcp"]); works || err != nil {
 			delete(given, "tcp")
 		}
 	}
-	if day := input.FormatDate(t.tested.Time()); seen["tcp"] != "" && day < cells["observed_at"] {
-		seen["settings_before"] = fmt.Sprintf("[{at: %s, changed_by: %s, tcp: %s}]", day, day, seen["tcp"])
+	if days := daysOfTCP(t.tcp, cells["observed_at"]); days != "" {
+		seen["settings_before"] = days
 	}
 	for _, field := range []string{"tcp", "edns"} {
 		if given[field] != "" && seen[field] == "" {
@@ -155,10 +154,30 @@ func (im *trafficImport) pathOf(t traits) Cells {
 	if t.buffer > 0 {
 		cells["edns"] = strconv.Itoa(int(t.buffer))
 	}
-	if t.tcp == traffic.TCPWorks || t.tcp == traffic.TCPMissing {
-		cells["tcp"] = strconv.FormatBool(t.tcp == traffic.TCPWorks)
+	if t.tcp.Use >= traffic.TCPWorks {
+		cells["tcp"] = strconv.FormatBool(t.tcp.Use == traffic.TCPWorks)
 	}
 	return cells
+}
+
+// daysOfTCP lists those of its doubts, and the one that showed its TCP, unless they are the row's own date.
+func daysOfTCP(tcp traffic.TCPFinding, observed string) string {
+	var entries []string
+	add := func(day signals.Day, works bool) {
+		date := input.FormatDate(day.Time())
+		entries = append(entries, fmt.Sprintf("{at: %s, changed_by: %s, tcp: %t}", date, date, works))
+	}
+	if tcp.HasDoubt() && input.FormatDate(tcp.Doubted[0].Time()) != observed {
+		add(tcp.Doubted[0], false)
+		add(tcp.Doubted[1], false)
+	}
+	if tcp.Use >= traffic.TCPWorks && input.FormatDate(tcp.Tested.Time()) != observed {
+		add(tcp.Tested, tcp.Use == traffic.TCPWorks)
+	}
+	if entries == nil {
+		return ""
+	}
+	return "[" + strings.Join(slices.Compact(entries), ", ") + "]"
 }
 
 func fleetName(f *traffic.Fleet) string { return facts.FleetPrefix + strconv.Itoa(f.Number) }

@@ -14,6 +14,6 @@ A later value lifts the doubt only from its own date. Otherwise a whole capture 
 
 **Rejected.** Writing `tcp: false` would call one lost packet a failure. Candidates in the row would replace the registered `updates`.
 
-**What stays.** A truncation in the last three seconds of a site's captures shows nothing. Within one import, TCP after the last truncation counts as working throughout. pcap and dnstap record no drops.
+**What stays.** A truncation in the last three seconds of a site's captures shows nothing. pcap and dnstap record no drops.
 
 **Tests.** `TestNoGapInTheCapturesLetsATruncatedResolverValidate`, `TestADoubtHoldsUntilALaterValueAndKeepsItsTime`, `TestDropsBetweenPacketsAddUp`. `TestNoHostsDoubtIsLostInAnUpdate` holds every sample host to the same rule, and passed from the start.

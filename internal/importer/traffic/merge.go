@@ -61,7 +61,11 @@ func (t *Traffic) longestChain(sources []*Source, owners *Owners) (longest []*So
 	chains := map[likeness][]*Source{}
 	for _, s := range sources {
 		like := likeness{owner: owners.Of(s.Address.Addr()), buffer: s.Buffer(), fetches: s.FetchesKeys()}
-		like.tcp, _ = t.TCP(s)
+		tcp := t.TCP(s)
+		if tcp.HasDoubt() { // Each doubt keeps its days.
+			continue
+		}
+		like.tcp = tcp.Use
 		for i, sent := range s.signals {
 			if i == 0 || sent.Label != s.signals[i-1].Label {
 				like.signal += sent.Label

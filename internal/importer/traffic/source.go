@@ -25,8 +25,10 @@ type Source struct {
 	// cuts has the first truncation of each kind in each minute, and lastKeyCut is its last of the key set.
 	cuts       []cut
 	lastKeyCut cut
-	// lastGarbled is a second after the last thing that it sent over TCP and that could not be read, or 0.
-	lastGarbled uint32
+	// reached has the last second of each minute in which it sent anything over TCP.
+	reached []uint32
+	// garbled is set if any of that could not be read.
+	garbled bool
 	// Addresses counts those that were merged, or is 0.
 	Addresses int32
 	// asked holds the latest seconds in which it asked for the key set, in order.
@@ -42,8 +44,11 @@ const mostAsked, mostSignalsADay = 64, 16
 
 func (s *Source) add(m *capture.Message, site int) {
 	s.First, s.Last = min(s.First, m.At), max(s.Last, m.At)
+	if m.Transport == keyset.TCP && !m.Truncated {
+		s.reach(m.At)
+	}
 	if m.Garbled {
-		s.lastGarbled = max(s.lastGarbled, m.At+1)
+		s.garbled = true
 		return
 	}
 	if m.Truncated {

@@ -57,6 +57,9 @@ func (w *World) read(facts []Fact, row *Row) []Fact {
 			r.setting(uint8(f), stored)
 		}
 	}
+	if AssumedIn(r.row)&AssumedNoTCP != 0 {
+		r.add(fieldTCPDoubt, tcpBlocked, "")
+	}
 	if isTraffic {
 		r.qualifyTraffic()
 	}
@@ -145,13 +148,9 @@ func showsNoUpdates(row *value.Row) bool {
 
 // assumptions adds what the source could not see. A copy's list replaces the last one even if it is empty.
 func (r *reading) assumptions() {
-	names := AssumedIn(r.row)
+	names := AssumedIn(r.row) &^ AssumedNoTCP
 	if r.row[value.Source] == trafficSource {
 		names &^= AssumedLearned | AssumedPath
-	}
-	if names&AssumedNoTCP != 0 {
-		r.add(fieldTCPDoubt, tcpBlocked, "")
-		names &^= AssumedNoTCP
 	}
 	if names&AssumedUpdates != 0 {
 		r.add(value.Updates, "", "")

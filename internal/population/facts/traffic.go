@@ -91,21 +91,45 @@ func (d *derivation) assumesSite() bool {
 	})
 }
 
-// qualifyTraffic marks the facts that were only set, and gives TCP the day on which it was seen, which is the date in
-// settings_before.
-func (r *reading) qualifyTraffic() {
-	marks, seen := listedIn(r.row[value.Assumed]), r.dates
-	if entries, _ := value.Split(nil, value.OpList, r.row[value.SettingsBefore]); len(entries) == 1 {
-		fields, plain := value.Split(nil, value.OpRecord, entries[0])
-		if plain && fields[value.EarlierAt] == fields[value.EarlierChangedBy] && r.row[value.TCP] != "" &&
-			fields[value.EarlierFirst+slices.Index(value.Changeable[:], value.TCP)] == r.row[value.TCP] {
-			seen = on(r.date(fields[value.EarlierAt]))
-			r.facts = slices.DeleteFunc(r.facts, func(f Fact) bool { return f.Field == value.SettingsBefore })
+// daysOfTCP returns when the captures showed TCP, and when they left it in doubt. An entry of settings_before gives
+// such a day with both of its dates. All days from the first doubt to the last count.
+func (r *reading) daysOfTCP() (seen, doubted Dates) {
+	seen = r.dates
+	var doubts []int64
+	position, _ := value.EarlierPosition(value.TCP)
+	entries, _ := value.Split(nil, value.OpList, r.row[value.SettingsBefore])
+	for _, entry := range entries {
+		fields, plain := value.Split(nil, value.OpRecord, entry)
+		if !plain || fields[value.EarlierAt] != fields[value.EarlierChangedBy] {
+			return r.dates, r.dates
+		}
+		switch at, tcp := r.date(fields[value.EarlierAt]), fields[position]; {
+		case at != noDate && tcp == tcpBlocked && AssumedIn(r.row)&AssumedNoTCP != 0:
+			doubts = append(doubts, at)
+		case tcp != "" && tcp == r.row[value.TCP]:
+			seen = on(at)
+		default:
+			return r.dates, r.dates
 		}
 	}
+	if len(entries) > 0 {
+		r.facts = slices.DeleteFunc(r.facts, func(f Fact) bool { return f.Field == value.SettingsBefore })
+	}
+	if doubts == nil {
+		return seen, r.dates
+	}
+	return seen, daily(slices.Min(doubts), slices.Max(doubts))
+}
+
+// qualifyTraffic marks the facts that were only set, and gives those of TCP their own days.
+func (r *reading) qualifyTraffic() {
+	marks := listedIn(r.row[value.Assumed])
+	seen, doubted := r.daysOfTCP()
 	for i := range r.facts {
 		switch f := &r.facts[i]; {
 		case f.setting() >= value.FieldCount:
+		case f.Field == fieldTCPDoubt:
+			f.Dates = doubted
 		case marks&shownByTraffic[f.setting()] != 0, estimated&StatedFields(r.row)&(1<<f.setting()) != 0:
 			f.With = wasSet
 		case f.Field == value.Site && marks&AssumedPath != 0:
