@@ -13,14 +13,40 @@ import (
 
 var blockedPath = Fact{Field: value.TCP, Value: tcpBlocked}
 
-// doubtsTCP reports whether the resolver may lack TCP although its row has it. Only a later value that is no guess
-// lifts the doubt.
-func (d *derivation) doubtsTCP() bool {
-	if tcp := d.row[value.TCP]; d.tcpDoubt == nil || tcp == tcpOff || tcp == tcpBlocked {
-		return false
-	}
+// doubtStands reports whether a doubt has not been lifted, which takes a later value that is no guess.
+func (d *derivation) doubtStands() bool {
 	known := d.latest[value.TCP]
-	return known == nil || known.isGuess() || byRank(d.tcpDoubt, known) >= 0
+	return d.tcpDoubt != nil && (known == nil || known.isGuess() || byRank(d.tcpDoubt, known) >= 0)
+}
+
+func (d *derivation) lacksTCP() bool {
+	return d.row[value.TCP] == tcpOff || d.row[value.TCP] == tcpBlocked
+}
+
+// doubtsTCP reports whether the resolver may lack TCP although its row has it.
+func (d *derivation) doubtsTCP() bool { return d.doubtStands() && !d.lacksTCP() }
+
+// appendDoubtsDate dates TCP by a standing doubt, so that this outranks earlier promises. Where the row has TCP, the
+// entries must leave both of its ways open, so they block it after its last date, for any time up to the doubt.
+func (d *derivation) appendDoubtsDate(all []earlierValue) []earlierValue {
+	if !d.Promises || !d.doubtStands() || d.tcpDoubt.isUndated() || d.tcpDoubt.Dates == "" {
+		return all
+	}
+	last := d.tcpDoubt.Dates.Last()
+	since := min(d.start, last-day)
+	for _, e := range all {
+		if e.field == value.TCP {
+			since = max(since, e.changedBy)
+		}
+	}
+	switch {
+	case since >= last:
+		return all
+	case d.lacksTCP():
+		return append(all, earlierValue{last - 1, last, value.TCP, d.row[value.TCP]})
+	}
+	return append(all,
+		earlierValue{since, since + 1, value.TCP, tcpOn}, earlierValue{since + 1, last, value.TCP, tcpBlocked})
 }
 
 // withLiftedDoubts keeps each doubt for its time. TCP is taken to be blocked a second after the value before the

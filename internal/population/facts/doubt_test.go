@@ -4,6 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/population"
+	"halvard.example/rollcall/internal/population/populationtest"
 )
 
 func TestADoubtHoldsUntilALaterValueAndKeepsItsTime(t *testing.T) {
@@ -44,5 +48,39 @@ func TestADoubtHoldsUntilALaterValueAndKeepsItsTime(t *testing.T) {
 	}
 	if said := after(t, unbound, early).Manifest.Assumptions(); len(said) != 1 || !strings.Contains(said[0], "truncated") {
 		t.Errorf("the report would say %q", said)
+	}
+}
+
+func TestADoubtOutranksOnlyEarlierPromises(t *testing.T) {
+	t.Parallel()
+	const seen, inDoubt, stuck = "id,source,observed_at,tcp,assumed\na,traffic,", "validates unknown", "validates fails"
+	const doubt = seen + "60d,,no-tcp"
+	for _, c := range []struct {
+		tcp, from string
+		updates   []string
+		want      string
+	}{
+		{"false", "50d", nil, healthy},
+		{"false", "50d", []string{doubt}, stuck},
+		{"disabled", "50d", []string{doubt}, stuck},
+		{"true", "50d", []string{doubt}, inDoubt},
+		{"", "50d", []string{doubt}, inDoubt},
+		{"", "50d", []string{doubt, seen + "40d,true,"}, inDoubt},
+		{"", "50d", []string{doubt, seen + "60d,true,"}, inDoubt},
+		{"", "50d", []string{doubt, seen + "20d,false,", seen + "40d,true,"}, inDoubt},
+		{"", "50d", []string{doubt, seen + "40d,false,"}, stuck},
+		{"", "50d", []string{doubt, seen + "70d,true,"}, healthy},
+		{"", "60d", []string{doubt}, healthy},
+		{"false", "70d", []string{doubt}, healthy},
+	} {
+		pop := must.Have(population.Parse("a.csv", []byte("id,owner,software,tcp\na,us,unbound,"+c.tcp)))
+		pop.Manifest = must.Have(pop.Manifest.Mended([]string{"us"}, map[string]string{"from": c.from, "tcp": "true"}))
+		for _, text := range c.updates {
+			next, _, err := bind(pop).Revise(t.Context(), populationtest.Revision(text))
+			pop = must.Have(next, err)
+		}
+		if got := verdicts(t, pop); got != c.want {
+			t.Errorf("%+v: got %s from\n%s", c, got, written(t, pop))
+		}
 	}
 }

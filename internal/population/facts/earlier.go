@@ -33,7 +33,7 @@ func (d *derivation) earlierSettings() {
 		}
 	}
 	d.earlier = slices.Clone(all)
-	all = d.appendLastDates(all)
+	all = d.appendDoubtsDate(d.appendLastDates(all))
 	if len(all) == 0 && d.replaced&(1<<value.SettingsBefore) == 0 {
 		return
 	}
