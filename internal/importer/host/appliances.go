@@ -35,7 +35,7 @@ func (r *reading) isPihole() bool {
 	return hasName(r.main, "pihole/dnsmasq.conf") || r.folder.has(path.Join(path.Dir(r.main), piholeSettings))
 }
 
-// checkPihole doubts a configuration that lacks what Pi-hole will write into it at its next start.
+// checkPihole doubts a configuration that Pi-hole will write differently at its next start.
 func (d *dnsmasqReading) checkPihole() {
 	name := path.Join(path.Dir(d.main), piholeSettings)
 	if !d.folder.has(name) {
@@ -65,15 +65,18 @@ func (d *dnsmasqReading) checkPihole() {
 		lines = append(lines, "dnssec")
 	}
 	wanted := d.parse(source{name: name, text: strings.Join(lines, "\n")}, parseAssignments)
-	isLacking := func(want setting) bool {
-		isSame := func(s setting) bool { return s.name == want.name && slices.Equal(s.args, want.args) }
-		return !slices.ContainsFunc(d.all, isSame)
+	has := func(list []setting, s setting) bool {
+		isSame := func(o setting) bool { return o.name == s.name && slices.Equal(o.args, s.args) }
+		return slices.ContainsFunc(list, isSame)
 	}
-	isSwitch := func(s setting) bool { return s.name == "dnssec" }
-	keepsValidating := slices.ContainsFunc(wanted, isSwitch) || own.Misc.DropIns
+	isLacking := func(want setting) bool { return !has(d.all, want) }
+	isLeftOver := func(s setting) bool {
+		isUpstream := s.name == "server" && !strings.HasPrefix(s.arg(0), "/")
+		return s.file == d.main && (s.name == "dnssec" || isUpstream) && !has(wanted, s)
+	}
 	dropIns, copied := d.locate(debianDropIns)
 	lacksDropIns := own.Misc.DropIns && copied && !d.seen[dropIns]
-	if slices.ContainsFunc(wanted, isLacking) || d.validates && !keepsValidating || lacksDropIns {
+	if slices.ContainsFunc(wanted, isLacking) || slices.ContainsFunc(d.all, isLeftOver) || lacksDropIns {
 		d.doubtf("%s does not agree with %s, from which Pi-hole writes it (copy both again)", d.main, name)
 	}
 }
