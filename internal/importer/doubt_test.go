@@ -90,7 +90,7 @@ func TestAFaultThatWasMendedDuringTheCapturesKeepsItsPast(t *testing.T) {
 		for i, day := range []float64{-20, -10, 1, 3, 5} {
 			switch at := revocation + 24*day + 1; course[i] {
 			case works:
-				all = append(all, fallsBack(at, address)...)
+				all = append(append(all, fallsBack(at, address)...), asks(at, address, bothKeys))
 			case blocked:
 				all = append(all, cutShort(at, address)...)
 			default:
@@ -100,12 +100,13 @@ func TestAFaultThatWasMendedDuringTheCapturesKeepsItsPast(t *testing.T) {
 	}
 	inventory := importTraffic(t, 0, nil, atSite(t, "north", all...), quietSouth(t))
 	got := verdictsAfter(t, trafficPlan(""), known, inventory)
+	alone := verdictsOf(t, trafficPlan(""), must.Have(population.Parse("a.csv", inventory.CSV())))
 	for address, course := range courses {
 		mayFail := strings.LastIndexByte(course, blocked) > strings.LastIndexByte(course[:2], works)
 		// Only the last day with TCP bounds the fault's end.
 		isHealthy := !strings.ContainsRune(course, blocked) || !mayFail && !strings.ContainsRune(course[2:], works)
-		if mayFail && got[address][3] == 'v' || isHealthy && got[address] != "vvvv" {
-			t.Errorf("%s is %s", course, got[address])
+		if mayFail && (got[address][3] == 'v' || alone[address][3] == 'v') || isHealthy && got[address] != "vvvv" {
+			t.Errorf("%s is %s, and %s alone", course, got[address], alone[address])
 		}
 	}
 }
@@ -115,7 +116,11 @@ func TestTCPLiftsADoubtOnlyOnALaterDay(t *testing.T) {
 		cutShort(1, "10.0.0.2"), fallsBack(2, "10.0.0.2"),
 		cutShort(1, "10.0.0.3"), cutShort(25, "10.0.0.3"), fallsBack(49, "10.0.0.3"),
 		cutShort(1, "10.0.0.4"), packets{asks(1.015, "10.0.0.4", ".").OverTCP()})...)
-	checkColumns(t, importTraffic(t, 0, nil, file), "tcp,settings_before", "10.0.0.2,,",
+	inventory := importTraffic(t, 0, nil, file)
+	if said := strings.Join(inventory.Notes, " "); !strings.Contains(said, "For 1 of those that used it") {
+		t.Errorf("it says %s", said)
+	}
+	checkColumns(t, inventory, "tcp,settings_before", "10.0.0.2,,",
 		"10.0.0.3,true,[{at: 2027-03-10, changed_by: 2027-03-10, tcp: false}, {at: 2027-03-11, changed_by: 2027-03-11, tcp: false}]",
 		"10.0.0.4,true,")
 }

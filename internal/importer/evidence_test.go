@@ -209,6 +209,13 @@ func TestADigestThatCannotBeComparedMayBeWrong(t *testing.T) {
 	if !strings.Contains(rows["a"]["candidates"], `anchors: ["other"]`) || !survives(rows, "b") || !survives(rows, "c") {
 		t.Errorf("got %v", rows)
 	}
+	rows = importArchive(t, archive, func(o *importer.InventoryOptions) {
+		o.Plan.Keys["new"] = must.Have(dnskey.Scan("", []byte(withKeys(". DS $NEWDS")))).Entries[0].Key
+		o.Fields = given{"anchors": "new"}
+	})
+	if rows["a"]["stated"] != "anchors" || rows["b"]["stated"] != "" {
+		t.Errorf("with the user's word, got %v", rows)
+	}
 }
 
 func TestAHostsRowInTheTableDoesNotSettleItsSecondResolver(t *testing.T) {

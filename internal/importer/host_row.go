@@ -171,8 +171,12 @@ func (im *inventoryImport) describe(row *hostRow, r *host.Resolver) {
 			"if its files were copied today it is stuck, so they are assumed to be older (use --observed)")
 	}
 	im.undateImage(row)
-	if len(row.unsure) > 0 && r.State == nil && row.given["anchors"] == "" {
+	switch {
+	case len(row.unsure) == 0 || r.State != nil:
+	case row.given["anchors"] == "":
 		im.doubtDigests(row)
+	default: // The user's word settles it, even if the cell stays the same.
+		row.cells.list(statedColumn, "anchors")
 	}
 }
 

@@ -162,9 +162,13 @@ func (im *trafficImport) readSignals() error {
 
 func (im *trafficImport) noteWhatIsOpen() {
 	var tcp [traffic.TCPMissing + 1]int
-	var onlyFetch int
+	var onlyFetch, inDoubt int
 	for _, s := range im.seen.Sources {
-		tcp[im.seen.TCP(s).Use]++
+		found := im.seen.TCP(s)
+		tcp[found.Use]++
+		if found.HasDoubt() {
+			inDoubt++
+		}
 		if s.FetchesKeys() && !s.Signals() {
 			onlyFetch++
 		}
@@ -178,6 +182,9 @@ func (im *trafficImport) noteWhatIsOpen() {
 	}
 	im.notef("TCP: %s used it, %s did not after a truncation, and %s %s.", display.Count(tcp[traffic.TCPWorks]),
 		display.Count(tcp[traffic.TCPMissing]), display.Count(tcp[traffic.TCPOpen]), open)
+	if mended := inDoubt - tcp[traffic.TCPDoubted]; mended > 0 {
+		im.notef("For %s of those that used it, the time before is in doubt.", display.Count(mended))
+	}
 	if doubted := tcp[traffic.TCPDoubted]; doubted > 0 {
 		im.notef("TCP is in doubt for %s more, even with --set tcp=true or in an update. None followed a truncation, "+
 			"but they have used it before, or the captures may lack it.", display.Count(doubted))
