@@ -111,6 +111,7 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 	if err != nil {
 		return nil, err
 	}
+	p.Manifest.LostRepeats = p.Manifest.LostRepeats || len(versions) > 1
 	return r.with(p)
 }
 
@@ -129,10 +130,11 @@ func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, r
 		err := old.eachRecord(chunks, func(id string, record facts.Record) error {
 			if !version.hasMergedRows() {
 				arrived[id] = arrivals[id].With(record.Facts)
-			} else if n := len(had[id]); n == 0 || had[id][n-1].Row != *record.Registered {
-				has[id] = append(had[id], facts.Merged{Row: *record.Registered, Saved: version.SavedAt.Unix()})
-			} else {
-				has[id] = had[id]
+				return nil
+			}
+			has[id] = had[id]
+			if n := len(had[id]); n == 0 || had[id][n-1].Row != *record.Registered {
+				has[id] = append(has[id], facts.Merged{Row: *record.Registered, Saved: version.SavedAt.Unix()})
 			}
 			return nil
 		})

@@ -133,7 +133,7 @@ func (m *Manifest) Items() int {
 func (r *Roster) reopen(ctx context.Context, sources ...Source) (*reader, error) {
 	to := newReader(append([]Source{{Name: storedName}}, sources...)...).within(ctx)
 	to.files, to.storedGroups = []string{storedName}, r.groupNames
-	to.Manifest.Mends = slices.Clone(r.manifest.Mends)
+	to.Manifest.Mends, to.Manifest.LostRepeats = slices.Clone(r.manifest.Mends), r.manifest.LostRepeats
 	for _, p := range r.manifest.Profiles {
 		to.profiles[p.Name] = &writtenProfile{CustomProfile: p, file: storedName}
 	}

@@ -60,6 +60,7 @@ func (r *Roster) Replace(ctx context.Context, versions []Version, next *Roster) 
 	if err != nil {
 		return nil, err
 	}
+	p.Manifest.LostRepeats = r.manifest.LostRepeats || len(versions) > 1
 	p.checked = "" // The facts may name a cache or a program that has gone.
 	return p, nil
 }

@@ -146,7 +146,7 @@ func (r *Roster) prepare() error {
 	r.searched = newSearched()
 	if r.planned {
 		r.world = facts.NewWorld(facts.OutlineOf(r.timeline), r.profileNamed)
-		r.world.Promises = len(r.manifest.Mends) > 0
+		r.world.Promises, r.world.LostRepeats = len(r.manifest.Mends) > 0, r.manifest.LostRepeats
 	}
 	if err := r.findOrigin(); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/cli"
 )
 
 // Release 2ef3e40e wrote this backup. Its run "early" has only the row home. Its record "real" began with these:
@@ -24,6 +25,21 @@ func TestUpdatesThatWereMergedIntoRowsBecomeFacts(t *testing.T) {
 	// The bank may be automatic or manual. Only a late switch tells the two apart.
 	t.Run("as planned", func(t *testing.T) { checkMergedRows(t, "id,updates\nshop,automatic", "02-17", "fails") })
 	t.Run("late", func(t *testing.T) { checkMergedRows(t, "id,users,updates\nshop,50,automatic", "03-10", "unknown") })
+}
+
+func TestWhatMayHaveRepeatedARegisteredRowIsNotRetracted(t *testing.T) {
+	dir := t.TempDir()
+	data, file := filepath.Join(dir, "data"), filepath.Join(dir, "rows.csv")
+	rollcall(t, data, "restore", withMergedRows, "--replicas", "1")
+	rollcall(t, data, "amend", "real", "--new-model")
+	check(t, os.WriteFile(file, []byte("id,owner\nhome,Another"), 0o600))
+	rollcall(t, data, "amend", "real", "--update", file)
+	check(t, os.WriteFile(file, []byte("id,updates\nshop,manual"), 0o600))
+	var said bytes.Buffer
+	code := cli.Main([]string{"amend", "real", "--retract", file, "--reason", "Wrong", "--data", data}, &said, &said)
+	if code != 2 || !bytes.Contains(said.Bytes(), []byte("repeated the registered row")) {
+		t.Errorf("it exits with %d: %s", code, &said)
+	}
 }
 
 func checkMergedRows(t *testing.T, retracted, switchDay, bank string) {

@@ -72,7 +72,7 @@ func (w *World) retractCells(r Record, row *Row, s *statement) (Set, *fault.Erro
 				!slices.ContainsFunc(w.matches(stated, known), func(f Fact) bool { return among(&f) })
 		})
 	}
-	next, found := slices.Clone(r.Facts), false
+	next, found, mayBeRepeat := slices.Clone(r.Facts), false, false
 	// A registered row's date alone is a look, which goes with the settings that it dates.
 	given := w.read(nil, row)
 	implied := slices.DeleteFunc(slices.Clone(given), func(f Fact) bool { return !row.onlyDatesSettings(&f, given) })
@@ -86,6 +86,8 @@ func (w *World) retractCells(r Record, row *Row, s *statement) (Set, *fault.Erro
 			}
 			switch {
 			case f.Retracted || lacking(inRow) >= 0 || i >= len(s.facts) && f.Value != "":
+			case f.Row == ofRegistered && w.LostRepeats && s.date == "":
+				mayBeRepeat = true
 			case f.Row == ofRegistered:
 				next, found = next.withRetracted(f, ofRegistered), true
 			default:
@@ -95,6 +97,10 @@ func (w *World) retractCells(r Record, row *Row, s *statement) (Set, *fault.Erro
 	}
 	if found || lacking(func(f *Fact) bool { return f.Retracted }) < 0 {
 		return next, nil
+	}
+	if mayBeRepeat {
+		return nil, fault.BadInputf("under an earlier release, this may only have repeated the registered row").
+			WithFix("leave it out, or give the right values with --update")
 	}
 	err := fault.BadInputf("no one row gave the run all that this row does")
 	if i := lacking(func(*Fact) bool { return true }); i >= 0 {

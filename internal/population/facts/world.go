@@ -70,6 +70,8 @@ func signersOf(set keyset.KeySet) keyset.Keys { return (set.Signers | set.BadSig
 type World struct {
 	// Promises is set if the population has any, so that the dates of settings matter.
 	Promises bool
+	// LostRepeats is set if an undated update may have repeated a registered row without leaving a fact.
+	LostRepeats bool
 
 	plan Outline
 	// start is the outline's.
