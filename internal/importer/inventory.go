@@ -128,7 +128,7 @@ func (cells Cells) list(column, field string) {
 func (cells Cells) state(given Cells) {
 	for field, said := range given {
 		if (said != cells[field] || field == "updates") &&
-			!slices.Contains([]string{"owner", "users", "observed_at", "assumed"}, field) {
+			!slices.Contains([]string{"owner", "users", "observed_at"}, field) {
 			cells.list(statedColumn, field)
 		}
 	}

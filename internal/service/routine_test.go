@@ -25,6 +25,10 @@ func TestWhatIsRoutineTurnsOnWhatTheRecordHad(t *testing.T) {
 			registered: "id,software\nbank,bind\n",
 			update:     "id,software,anchors,observed_at,source,stated,assumed\nbank,knot,K1 K2,50d,signal,software,software\n",
 		},
+		"a stated look of an earlier day": {
+			update: "id,seen_before,observed_at,source,stated\nbank,\"[{at: 45d, anchors: [K1, K2]}]\",50d,files,seen_before\n",
+		},
+		"a stated assumption": {update: "id,assumed,observed_at,source,stated\nbank,upstream,50d,files,assumed\n"},
 		"a sound look that a later one replaces": {
 			registered: "id,edns,learned,observed_at\nbank,1400,K1,5d\n", routine: true,
 			whole: "id,edns,learned,observed_at\nbank,1400,K1 K2,55d\n",

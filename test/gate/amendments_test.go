@@ -109,7 +109,7 @@ func (r *record) changeFile(f field) (write, class) {
 		return write{whole: &next}, needsReason
 	}
 	last := func(in inputs) object { return copyOf(listIn(in.groups, "groups")[7].(object)) }
-	if len(listIn(r.groups, "groups")) != 8 || len(r.updates) > 0 || last(next)["name"] != last(r.inputs)["name"] {
+	if len(listIn(r.groups, "groups")) != 8 || last(next)["name"] != last(r.inputs)["name"] {
 		return write{}, unclear
 	}
 	was, is := last(r.inputs), last(next)
@@ -162,7 +162,7 @@ func (r *record) changeField(f field, way string) (write, class) {
 			delete(row, "id")
 		}
 		maps.Copy(target, row)
-		if c == routine && len(r.updates) > 0 || reflect.DeepEqual(next.clone(), r.clone()) {
+		if reflect.DeepEqual(next.clone(), r.clone()) {
 			return write{}, unclear
 		}
 		return write{whole: &next}, c
@@ -221,9 +221,6 @@ func whole(c class, change func(in *inputs)) func(*record) (write, class) {
 	return func(r *record) (write, class) {
 		next := r.clone()
 		change(&next)
-		if c == routine && len(r.updates) > 0 {
-			return write{}, unclear
-		}
 		return write{whole: &next}, c
 	}
 }

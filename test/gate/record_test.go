@@ -54,11 +54,14 @@ func firstInputs(resolvers int) inputs {
 		in.groups["groups"] = append(listIn(in.groups, "groups"), group)
 	}
 	for i := range hosts {
-		in.rows = append(in.rows, object{"id": fmt.Sprint("host", i), "software": "unbound"})
+		in.rows = append(in.rows, object{"id": fmt.Sprint("host", i)})
 	}
 	// The client has more users than the limit allows to fail.
 	in.rows = append(in.rows, object{"id": "cache"}, object{"id": "client", "upstream": "cache", "users": 4 * resolvers},
 		object{"id": "pooled0", "group": "pool"}, object{"id": "pooled1", "group": "pool"})
+	for _, row := range in.rows {
+		row["software"] = "unbound"
+	}
 	return in
 }
 
@@ -91,7 +94,9 @@ type record struct {
 	updates []object
 	made    int
 	saved   int
-	script  []command
+	// joined is set if an update has brought a resolver since the last whole population.
+	joined bool
+	script []command
 }
 
 // A command is a command line, with the files that it names.
@@ -178,6 +183,7 @@ func (r *record) amend(w write) (err error) {
 	if err == nil {
 		r.inputs, r.script = next, append(r.script, done)
 		r.updates = append(r.updates, w.update...)
+		r.joined = r.joined && w.whole == nil || w.update != nil && strings.HasPrefix(w.update[0]["id"].(string), "new")
 	}
 	return err
 }

@@ -29,6 +29,9 @@ func (r *record) try(m maker) (_ class, err error) {
 		if c == unclear {
 			continue
 		}
+		if w.whole != nil && r.joined { // The files lack those whom an update brought, so they leave.
+			c = needsReason
+		}
 		before := r.run().Inputs
 		switch failure := r.amend(w); {
 		case failure == nil && r.run().Inputs != before:
@@ -125,6 +128,16 @@ func TestOnlyRoutineAmendmentsLeaveTheGateOpen(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Otherwise the gate would be closed whatever the amendments are.
+func TestTheRecordsBeginWithAnOpenGate(t *testing.T) {
+	r := newRecord(t, 0, *resolvers)
+	r.step()
+	r.step()
+	if err := r.askGate(); err != nil {
+		t.Error(err, must.Have(r.Report(t.Context(), "real")).Reason)
 	}
 }
 

@@ -114,7 +114,7 @@ var words = map[string][]any{
 	"upstream": {"cache", "pool"}, "owner": {"ann", "bob"}, "owners": {"bank"}, "name": {"east"}, "id": {"later"},
 	"assumed": {"upstream", "drop-ins", "path"}, "except": {"offline", "clock", "read-only-state"},
 	"when_read_only": {"continues"}, "when_all_revoked": {"stays-bogus"}, "failed_probe": {"leaves-cache"},
-	"algorithms": {"RSASHA256"}, "bits": {1024, 1536}, "tag": {3613},
+	"after_pause": {"forgotten"}, "algorithms": {"RSASHA256"}, "bits": {1024, 1536}, "tag": {3613},
 	"dnskey": {"257 3 15 l02Woi0iS8Aa25FQkUd9RMzZHJpBoRQwAQEX1SxZJA4="},
 	"ds":     {"3613 15 2 3aa5ab37efce57f737fc1627013fee07bdf241bd10f3b1964ab55c78e79a304b"},
 }

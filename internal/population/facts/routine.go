@@ -110,8 +110,12 @@ func (f *Fact) beyond(others []Fact) bool {
 // isObserved reports whether one of a resolver's facts is dated, and is something that its source can see.
 func (f *Fact) isObserved(all []Fact) bool {
 	marks := func(mark Fact) bool {
-		return mark.Field == fieldStated && mark.Source == f.Source && mark.Dates.sharedWith(f.Dates) != "" &&
-			StatedFields(&value.Row{value.Stated: mark.Value})&f.givenBy() != 0
+		if mark.Field != fieldStated || mark.Source != f.Source {
+			return false
+		}
+		stated := StatedFields(&value.Row{value.Stated: mark.Value}) & f.givenBy()
+		// The looks in seen_before have other dates than their row.
+		return stated&(1<<value.SeenBefore) != 0 || stated != 0 && mark.Dates.sharedWith(f.Dates) != ""
 	}
 	switch {
 	case !f.isDated() || f.With == wasSet || slices.ContainsFunc(all, marks):
@@ -129,10 +133,14 @@ func (f *Fact) isObserved(all []Fact) bool {
 // givenBy returns the cells of a row from which a fact may have been read.
 func (f *Fact) givenBy() value.FieldSet {
 	switch {
+	case f.Field == fieldTCPDoubt:
+		return 1 << value.Assumed
 	case f.isSignal(): // Stated anchors are a fact of their own beside it.
 		return 1<<value.Learned | 1<<value.SeenBefore
 	case f.isLook():
 		return 1<<value.Anchors | 1<<value.Learned | 1<<value.SeenBefore
+	case f.Value == "": // It had to be assumed.
+		return f.bit() | 1<<value.Assumed
 	case f.Field == value.Updates:
 		return 1<<value.Updates | 1<<value.Candidates
 	}
