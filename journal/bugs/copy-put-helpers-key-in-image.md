@@ -10,4 +10,4 @@ Found by: checking the account of [random lives with withheld evidence](../withh
 
 **Test.** `TestACopyDoesNotShowThatAHelpersKeyIsInTheImage`.
 
-**Replaced.** This missed registered rows, the operator's own, and tracked anchors. [One rule in the simulator](look-put-helpers-key-in-image.md) now covers them all.
+**Replaced.** This missed registered rows, the operator's own, and tracked anchors. [One rule in the simulator](look-put-helpers-key-in-image.md) now covers every dated look.

@@ -24,12 +24,18 @@ func (d *derivation) observe(ways []value.Row) (observed []value.Row) {
 			observed = nil // Only its clients were ever seen.
 			break
 		}
-		looks := d.looksFor(way)
-		if sends {
-			observed = d.appendSignalled(observed, way, looks)
+		try := func(looks []Fact) {
+			if sends {
+				observed = d.appendSignalled(observed, way, looks)
+			}
+			if isSilent {
+				observed = d.appendSilent(observed, way, looks)
+			}
 		}
-		if isSilent {
-			observed = d.appendSilent(observed, way, looks)
+		own := d.looksFor(way)
+		try(own)
+		if d.mayLoseHelpersKeys(way) && slices.ContainsFunc(own, d.mayCopyHelpersKey) {
+			try(slices.DeleteFunc(slices.Clone(own), d.mayCopyHelpersKey))
 		}
 	}
 	if len(observed) == 0 {

@@ -104,6 +104,29 @@ func (h *history) staysBehind() bool {
 	})
 }
 
+// mayLoseHelpersKeys reports whether a way may, now or earlier, have lost its state and had a helper with a timer.
+func (d *derivation) mayLoseHelpersKeys(way *value.Row) bool {
+	ever := func(field int, test func(string) bool) bool {
+		held := func(e earlierValue) bool { return e.field == field && anyOutcome(e.stored, test) }
+		return anyOutcome(overlaid(&d.row, way, field), test) || slices.ContainsFunc(d.earlier, held)
+	}
+	hasTimer := func(refresh string) bool {
+		fields, _ := value.Split(nil, value.OpRecord, refresh)
+		return len(fields) > value.RefreshEvery && given(fields[value.RefreshEvery]) != ""
+	}
+	return ever(value.State, func(state string) bool { return state == lost }) && ever(value.AnchorRefresh, hasTimer)
+}
+
+// mayCopyHelpersKey reports whether a copy without a date shows a new key. The simulator doubts only a dated one, and
+// would take this for the image at the plan's start.
+func (w *World) mayCopyHelpersKey(f Fact) bool {
+	if !f.isLook() || !f.isUndated() || f.Source != Files && f.Source != Configuration {
+		return false
+	}
+	held, _ := w.anchors(f.Value)
+	return w.hasNewKey(held)
+}
+
 // mayBeReadOnly reports whether a way may have been unable to write its state by some date.
 func (d *derivation) mayBeReadOnly(way *value.Row, at int64) bool {
 	if from := overlaid(&d.row, way, value.ReadOnlyFrom); from != "" {

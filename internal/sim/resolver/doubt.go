@@ -23,7 +23,7 @@ const (
 	MissingCookie
 	// UnknownCache is a cache that is in doubt itself.
 	UnknownCache
-	// UnsureKey is a signer that it may have learned through such a cache or with a slow clock, or not.
+	// UnsureKey is a signer that it may or may not have: see unsure.
 	UnsureKey
 	// SilentSites is so many sites out that it may give up before it finds one in service.
 	SilentSites
@@ -103,8 +103,8 @@ func (d Doubt) hasKnownRisks() bool { return d.isOfCaches() || d == KeptBadSet |
 func (d Doubt) isOfCaches() bool { return d == BadOffer || d == MixedZSKs }
 
 // unsure is what a resolver has learned only if a cache that is in doubt did serve it, or if no probe met a lapse or
-// a bad offer. Its store goes on as if so. Less evidence must never give a better verdict, so a set that only those
-// keys verify is in doubt too.
+// a bad offer, and what it may have lost unseen. Its store goes on as if it had those keys. Less evidence must never
+// give a better verdict, so a set that only they verify is in doubt too.
 type unsure struct {
 	// begun holds the keys whose hold-down began in doubt, and ended those whose hold-down ended so.
 	begun, ended keyset.Keys

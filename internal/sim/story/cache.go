@@ -104,8 +104,8 @@ var doubts = [...]string{
 	resolver.MissingCookie: "Its cache relays some replies without a cookie. It then asks again over TCP, which " +
 		"does not get through.",
 	resolver.UnknownCache: "Too little is known of a shared cache that it depends on.",
-	resolver.UnsureKey: "It has the signing key only if a shared cache served it while that was in doubt, " +
-		"or if no probe got a set that was too new for its clock, or a cache's unsound copy.",
+	resolver.UnsureKey: "It may lack the signing key. It may have missed that through a cache or by its clock, " +
+		"forgotten it before its publication or while validation was off, or had it only from a helper.",
 	resolver.SilentSites: "So many root sites are out that this program may give up before it finds another.",
 	resolver.ZoneKeysDiffer: "A root site has missed a roll of the zone-signing key. It may get the key set from " +
 		"one site and the zone's data from another.",

@@ -189,6 +189,9 @@ func (n *narrator) tellPower(c *change) {
 }
 
 func (n *narrator) effectOfRestart(c *change) (effect string) {
+	if n.behaviour.Validation == population.Off { // Its stored state is not lost by that.
+		return ", without anchors"
+	}
 	was, is := c.before.Anchors, c.booted.Anchors
 	say := func(keys keyset.Keys, words string) {
 		if keys != 0 {
