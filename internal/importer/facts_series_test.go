@@ -74,7 +74,7 @@ func TestNoCopyErasesALookOrPassesForOne(t *testing.T) {
 		"images after a failure":     {[]hostCopy{fixed(65, "OLD"), stock(68), vouched(70)}, [2]standing{failing, failing}},
 		"images alone":               {[]hostCopy{stock(50), stock(65), vouched(70)}, [2]standing{well, well}},
 		"an image, then a state": {
-			[]hostCopy{stock(65), {day: 70, image: "OLD", state: "OLD NEW"}}, [2]standing{well, well}},
+			[]hostCopy{stock(15), {day: 20, image: "OLD", state: "healthy"}}, [2]standing{well, well}},
 		"then another program's": {[]hostCopy{stock(65), knot(70, "OLD NEW")}, [2]standing{inDoubt, well}},
 
 		"the new key taken": {[]hostCopy{fixed(20, "OLD NEW"), undated(fixed(70, "OLD"))}, [2]standing{failing, failing}},

@@ -76,7 +76,7 @@ func (d *drawing) isRisky(field int, c shift) bool {
 	case !d.tracksKeys():
 		return false
 	case field == value.Updates && Updates(c.from) != Automatic,
-		field == value.Validation && Validation(c.from) == Off && !d.hadState(c.gap.From),
+		field == value.Validation && Validation(c.from) == Off && !d.resumesState(c.gap.From),
 		field == value.ClockOffset && c.from-c.to > input.Hour,
 		d.fieldOr(value.ReadOnlyFrom, keyset.Never) <= c.gap.To:
 		return true
@@ -94,14 +94,15 @@ func (d *drawing) tracksKeys() bool {
 	return d.software().TracksKeys && Updates(d.fieldOr(value.Updates, 0)) == Automatic
 }
 
-// hadState reports whether it surely had one by a second. It has updated in the same way until then, and was seen
-// with a state or has validated from the outset.
-func (d *drawing) hadState(by int64) bool {
+// resumesState reports whether it surely has a state if validation is turned on after a second: it keeps one through
+// a pause, has updated in the same way until then, and was seen with one or has validated from the outset.
+func (d *drawing) resumesState(by int64) bool {
 	outset, before := keyset.Span{From: keyset.Always, To: keyset.Always}, keyset.Span{From: keyset.Always, To: by}
 	seen := d.field(value.Learned).count > 0 && d.fieldOr(value.ObservedAt, 0) <= by
 	late := d.recipe[value.Born] != 0 ||
 		d.mayBe(value.Validation, outset, func(n int64) bool { return Validation(n) == Off })
-	return (seen || !late) && !d.changesIn(before, value.Software, value.Updates)
+	return d.software().AfterPause == profile.KeepsState && (seen || !late) &&
+		!d.changesIn(before, value.Software, value.Updates)
 }
 
 // mayBe reports whether a test holds for any value that a setting may have in a gap.

@@ -36,6 +36,9 @@ func TestNoPlanLetsALaterRowEraseAFailure(t *testing.T) {
 		"a helper": {keys + publish + "{id: switch, at: 60d, sign: [K2]}, {id: back, at: 66d, sign: [K1]}, " +
 			"{id: again, at: 100d, sign: [K2]}, {id: look, at: 150d}]",
 			"id,software,anchor_refresh,edns,observed_at\na,powerdns,at_start,1400,61d", "id,edns,observed_at\na,1232,120d", 5},
+		"a pause": {keys + publish + "{id: switch, at: 129d, sign: [K2]}, {id: look, at: 170d}]",
+			"id,software,installs,settings_before\na,bind-9.18,at 150d anchors K1 K2," +
+				"at 19d changed_by 20d validation enforcing; at 20d changed_by 160d validation off", "id,users\na,2", 3},
 		"a theft": {keys + publish + "{id: stolen, at: 50d, compromise: [K1]}, {id: switch, at: 60d, sign: [K2]}, " +
 			"{id: revoke, at: 70d, revoke: [K1]}, {id: look, at: 100d}]", head + "powerdns,K1 K2,", unbound + "190d", 5},
 	} {
