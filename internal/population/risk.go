@@ -14,8 +14,9 @@ import (
 // it has learned or fetched, or its restart may go wrong. One more course bounds every day of such a gap, and counts
 // from the gap's start until the keys are next observed.
 //
-// Whatever the day, the resolver still has the keys that were in its image all through the gap, and has begun to learn
-// again by the gap's end. So that course has no more than this. Where not even this is sure, the course fails.
+// Whatever the day, the resolver still has the keys that were in its image all through the gap, and in any old state
+// that it may go on from. And it has begun to learn again by the gap's end. So that course has no more than this.
+// Where not even this is sure, the course fails.
 
 // riskyGaps returns those of a setup, each from its first date to its second.
 func (d *drawing) riskyGaps(list place, s *setup) (gaps []keyset.Span) {
@@ -167,6 +168,12 @@ func (d *drawing) relearn(b *Behaviour, gap keyset.Span) []change {
 	// A state may have been made just before an install, which then adds no key. Without one, each is a fresh start.
 	keeps := b.State != Lost || d.datesAfter(value.State, gap.From)
 	b.installSeenImages()
+	readOnly := b.TurnsReadOnly() && b.ReadOnlyFrom <= gap.To ||
+		d.mayBe(value.State, gap, func(state int64) bool { return State(state) == ReadOnly })
+	if keeps && (readOnly || d.setback(gap) > 0) { // Its old state may go on, and have less than its image.
+		b.Installs = append(b.Installs, Install{gap.From + 1, b.surelyStored(gap.From, d.roster.timeline)})
+		sortInstalls(b.Installs)
+	}
 	image := b.ImageAt(b.Observation(0).Anchors, gap.From)
 	for i := range b.Installs {
 		if install := &b.Installs[i]; keeps && install.At > gap.From && install.At <= gap.To {
@@ -184,6 +191,20 @@ func (d *drawing) relearn(b *Behaviour, gap keyset.Span) []change {
 	}
 	b.Installs = slices.DeleteFunc(b.Installs, func(install Install) bool { return keeps && install.At > gap.To })
 	return nil
+}
+
+// surelyStored returns the keys that its state has by a second, even if it has learned none since it was last seen.
+func (b *Behaviour) surelyStored(by int64, t *keyset.Timeline) keyset.Keys {
+	stored := b.Observation(0).Anchors
+	if b.Profile.SavesOnlyPublished {
+		stored &= t.InitialSigners
+	}
+	for i := range len(b.SeenBefore) + 1 {
+		if accepted, _ := b.Observation(i).Stored(); accepted != 0 && b.Observation(i).At <= by {
+			stored = accepted
+		}
+	}
+	return stored
 }
 
 // forgoHelp takes away its helper and its repairs, since what those bring may come before the change and be lost.

@@ -39,6 +39,13 @@ func TestNoPlanLetsALaterRowEraseAFailure(t *testing.T) {
 		"a pause": {keys + publish + "{id: switch, at: 129d, sign: [K2]}, {id: look, at: 170d}]",
 			"id,software,installs,settings_before\na,bind-9.18,at 150d anchors K1 K2," +
 				"at 19d changed_by 20d validation enforcing; at 20d changed_by 160d validation off", "id,users\na,2", 3},
+		"a clock that delays a hold-down": {keys + publish + "{id: switch, at: 44d, sign: [K2]}]",
+			"id,software,installs,settings_before\na,unbound,at 2d anchors K1 K2,at 5d changed_by 90d clock_offset 5d",
+			"id,users\na,2", 2},
+		"a state that lacks the image's key": {
+			keys + publish + "{id: switch, at: 100d, sign: [K2]}, {id: back, at: 106d, sign: [K1]}]",
+			"id,software,installs,read_only_from,settings_before\n" +
+				"a,rfc5011,at 2d anchors K1 K2,3d,at 5d changed_by 190d edns 1400", "id,users\na,2", 2},
 		"a theft": {keys + publish + "{id: stolen, at: 50d, compromise: [K1]}, {id: switch, at: 60d, sign: [K2]}, " +
 			"{id: revoke, at: 70d, revoke: [K1]}, {id: look, at: 100d}]", head + "powerdns,K1 K2,", unbound + "190d", 5},
 	} {
