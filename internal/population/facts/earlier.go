@@ -93,12 +93,13 @@ func (d *derivation) appendLastDates(all []earlierValue) []earlierValue {
 		if field == value.TCP && d.row[field] == tcpOff {
 			f = d.ownTCP
 		}
-		if !d.Promises || f == nil || f.Turn != 0 || f.isGuess() || field == value.EDNS || field == value.MTU {
+		if !d.Promises || f == nil || f.isUndated() || f.Dates == "" || f.isGuess() ||
+			field == value.EDNS || field == value.MTU {
 			continue
 		}
 		last := f.Dates.Last()
 		isLook := func(look Fact) bool {
-			return look.Field == fieldKeys && look.Source == f.Source && look.isOn(on(last))
+			return look.Field == fieldKeys && look.Source == f.Source && look.isOn(on(last)) && !look.isBareDate()
 		}
 		datesIt := func(e earlierValue) bool { return e.field == field && e.changedBy >= last }
 		if (field == value.RepairAfter || !slices.ContainsFunc(d.facts, isLook)) && !slices.ContainsFunc(all, datesIt) {

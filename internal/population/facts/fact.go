@@ -165,6 +165,9 @@ func (f *Fact) isLook() bool { return f.Field == fieldImage || f.Field == fieldK
 
 func (f *Fact) isSignal() bool { return f.Field == fieldKeys && f.Source == Signal }
 
+// isBareDate reports whether a look is only the date of a registered row.
+func (f *Fact) isBareDate() bool { return f.Turn == turnRegistered && f.Value+f.With == "" }
+
 // isPlainLook reports whether the fact is dated, and shows what was trusted.
 func (f *Fact) isPlainLook() bool {
 	return f.Field == fieldKeys && f.Source != Configuration && !f.isUndated()

@@ -49,7 +49,7 @@ func (d *derivation) follow(events []event, m mode) history {
 		switch {
 		case e.isSignal():
 			h.signal(e)
-		case h.takesImage(e):
+		case h.takesImage(e), h.onlyDates(e):
 		case e.Field == fieldKeys && e.at != noDate && !e.isUndated():
 			h.add(h.lookAt(e))
 		default:
@@ -66,6 +66,12 @@ func (h *history) last() *look {
 		return nil
 	}
 	return &h.looks[len(h.looks)-1]
+}
+
+// onlyDates reports whether an event is the date of a registered row without keys, after a look. That row was written
+// without the look in mind, so it does not say that a resolver which can learn keys has learned none since.
+func (h *history) onlyDates(e event) bool {
+	return e.isBareDate() && h.last() != nil && !isFixed(h.row[value.Updates])
 }
 
 // lookAt completes a fact. Learned keys alone keep the image, and a date alone says that nothing has changed.
