@@ -100,16 +100,17 @@ var wasMerged = Fact{Field: fieldGroup, Retracted: true, Row: -8}
 // retracted, so that only withRepeats sees them.
 const mayRepeat RowNumber = -10
 
-// withRepeats adds those to a record's standing facts, where they make a difference. Such a value holds up to its date
-// against a later one. Against one of a date that it may or may not outrank, it is a rival.
-func withRepeats(standing []Fact, r Record) []Fact {
+// withRepeats adds those to a record's standing facts, where they make a difference. Against a value of a date that it
+// may or may not outrank, such a one is a rival. Against a later one it shows nothing for sure, so it only keeps an
+// undated value from being replaced for all time, and the time until the later one is in doubt.
+func (w *World) withRepeats(standing []Fact, r Record) []Fact {
 	sure := standing
 	for _, repeat := range r.Facts {
 		if repeat.Row != mayRepeat {
 			continue
 		}
 		var same, other *Fact
-		var entered Dates
+		var entered, changes Dates
 		for i := range sure {
 			f := &sure[i]
 			if f.Turn == 0 {
@@ -120,13 +121,16 @@ func withRepeats(standing []Fact, r Record) []Fact {
 			case f.Value == repeat.Value && f.With == repeat.With:
 				same = later(same, f)
 			case f.Turn == 0:
-				other = later(other, f)
+				other, changes = later(other, f), changes.with(f.Dates)
 			}
 		}
 		dates := repeat.Dates.sharedWith(entered)
 		if same != nil && other != nil && dates != "" && byRank(same, other) < 0 {
 			repeat.Retracted, repeat.Row = false, 0
 			repeat.Dates = on(min(dates.Last(), other.Dates.Last()))
+			if changes.upTo(dates.Last()) == "" {
+				repeat.Dates = on(min(dates.Last(), max(same.Dates.Last(), w.start)))
+			}
 			standing = append(standing, repeat)
 		}
 	}

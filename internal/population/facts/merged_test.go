@@ -31,8 +31,10 @@ func TestAMergedUpdateMayHaveRepeatedASetting(t *testing.T) {
 		t.Error("it is sure which of the two is the later")
 	}
 	late[0].Dates = on(40 * day)
-	if w.Derive(w.Unmerge(Record{&versions[1].Row, late}, versions)).Row[value.SettingsBefore] == "" {
-		t.Error("a later value holds from the start")
+	before := w.Derive(w.Unmerge(Record{&versions[1].Row, late}, versions)).Row[value.SettingsBefore]
+	sinceStart := Set{late[0], {Field: value.Updates, Value: manual, Dates: on(w.start)}}
+	if before == "" || before != w.Derive(Record{&versions[0].Row, sinceStart}).Row[value.SettingsBefore] {
+		t.Errorf("the time before a later value is not in doubt: %q", before)
 	}
 }
 
