@@ -117,7 +117,8 @@ func (r *Roster) carryOver(ctx context.Context, versions []Version) (*Roster, er
 
 // eachUnmerged visits the records of the inventory's i-th chunk.
 func (r *Roster) eachUnmerged(i int, versions []Version, visit func(id string, record facts.Record) error) error {
-	ids, had, arrivals := rangeOf(r.manifest.Inventory, i), map[string][]facts.Merged{}, map[string]facts.Arrivals{}
+	ids := rangeOf(r.manifest.Inventory, i)
+	had, arrivals := map[string][]facts.Merged{}, map[string]facts.Arrivals{}
 	var last []Chunk
 	for _, version := range versions {
 		old, chunks := r.asOf(version, ids)

@@ -52,7 +52,8 @@ func (s statement) withoutRepeats(facts Set) statement {
 	var own []Fact
 	for _, f := range s.facts {
 		if f.Row == cited && f.Dates != "" {
-			if f.Dates = f.Dates.without(f.Dates.upTo(before).without(late)); f.Dates == "" {
+			f.Dates = f.Dates.without(f.Dates.upTo(before).without(late))
+			if f.Dates == "" {
 				continue
 			}
 		}

@@ -67,7 +67,8 @@ func TestAnOpaqueRowThatFormat3TookForACopyIsRetracted(t *testing.T) {
 func signalInFormat2(w *World, days int64, keys keyset.Keys) (m Merged) {
 	m = seenOn(w, days, opaque)
 	row := &m.Row.Row
-	row[value.Anchors], row[value.Learned], row[value.Assumed] = w.asAnchors(keys), value.NoItems, format2Signal.stored()
+	row[value.Anchors], row[value.Learned] = w.asAnchors(keys), value.NoItems
+	row[value.Assumed] = format2Signal.stored()
 	row[value.Candidates] = storedWays([]value.Row{
 		{value.Updates: automatic, value.Learned: w.asLearned(keys, 0, 0)}, {value.Updates: manual},
 	})

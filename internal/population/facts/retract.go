@@ -72,7 +72,8 @@ func (w *World) retractCells(r Record, row *Row, s *statement) (Set, *fault.Erro
 				!slices.ContainsFunc(w.matches(stated, known), func(f Fact) bool { return among(&f) })
 		})
 	}
-	next, found, mayBeRepeat := slices.Clone(r.Facts), false, false
+	next := slices.Clone(r.Facts)
+	var found, mayBeRepeat bool
 	// A registered row's date alone is a look, which goes with the settings that it dates.
 	given := w.read(nil, row)
 	implied := slices.DeleteFunc(slices.Clone(given), func(f Fact) bool { return !row.onlyDatesSettings(&f, given) })
