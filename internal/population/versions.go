@@ -95,7 +95,8 @@ func (d *drawing) setups(list place) (all []setup, known int64) {
 			}
 		}
 		slices.SortStableFunc(mixes, func(x, y setup) int { return cmp.Compare(y.holds.To, x.holds.To) })
-		if all = mixes; len(all) > maxSetups {
+		all = mixes
+		if len(all) > maxSetups {
 			all, known = all[:maxSetups], max(known, all[maxSetups].holds.To)
 		}
 	}
