@@ -89,8 +89,8 @@ func (a *app) takeBackup(cmd *cobra.Command, path string, incomplete bool) error
 
 // checkReplaced refuses to write over a backup unless the new one is known to hold all that it does.
 func checkReplaced(path string, next backupContents) error {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || output.IsStdout(info) {
-		return nil //nolint:nilerr // Nothing will be replaced.
+	if !output.Replaces(path) {
+		return nil
 	}
 	if err := next.outdoes(path); err != nil {
 		return fault.Refusedf("this backup is left as it is: %v", err).At(path, 0).
@@ -160,7 +160,7 @@ func (a *app) verifyBackup(path string, incomplete bool) error {
 
 // backupContents is what reading a backup has found.
 type backupContents struct {
-	ledger *journal.Ledger
+	ledger *jobs.Backup
 	runs   []journal.Run
 	whole  bool
 }

@@ -95,7 +95,7 @@ func (a *app) withFolder(cmd *cobra.Command, dir string, change func(context.Con
 	return change(ctx, home)
 }
 
-// asViewer asks whichever nodes run, and starts none.
+// asViewer asks whichever nodes run, and starts none. To a folder that has missed a rotation all would seem down.
 func asViewer(ctx context.Context, home *folder.Folder, ask func(*node.Client, context.Context) error) error {
 	viewer, err := home.Admit(embedded.Person(pki.Viewer))
 	if err != nil {
@@ -103,6 +103,9 @@ func asViewer(ctx context.Context, home *folder.Folder, ask func(*node.Client, c
 	}
 	client := node.Connect(viewer, nil)
 	defer client.Close()
+	if err := home.CheckIssuers(client.Issuers(ctx)); err != nil {
+		return err
+	}
 	return ask(client, ctx)
 }
 

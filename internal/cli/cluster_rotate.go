@@ -37,8 +37,7 @@ The new ca.pem still verifies exports that were signed earlier. Both commands ar
 					return a.finishRotation(ctx, home)
 				}
 				err := asViewer(ctx, home, func(c *node.Client, ctx context.Context) error {
-					return cmp.Or(c.CheckReleases(ctx), home.CheckIssuers(c.Issuers(ctx)),
-						home.CheckCurrent(c.ShutOut(ctx)))
+					return cmp.Or(c.CheckReleases(ctx), home.CheckCurrent(c.ShutOut(ctx)))
 				})
 				if err != nil {
 					return err

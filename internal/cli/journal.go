@@ -11,6 +11,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
+	"halvard.example/rollcall/internal/base/output"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/audit"
@@ -92,6 +93,9 @@ func (a *app) showJournal(ctx context.Context, svc service.Service, run string, 
 		return a.showSealedReport(ctx, svc, history, options.report)
 	}
 	if options.export != "" {
+		if err := checkReplacedExport(ctx, options.export, history); err != nil {
+			return err
+		}
 		write := func(w io.Writer) error { return audit.Write(ctx, w, record, svc) }
 		if err := a.output.File(options.export, 0o600, write); err != nil {
 			return err
@@ -102,6 +106,19 @@ func (a *app) showJournal(ctx context.Context, svc service.Service, run string, 
 		return err
 	}
 	return a.print(history, func(s *screen) { drawJournal(s, history) })
+}
+
+// checkReplacedExport refuses to write over the export of a real rollover with a namesake that does not continue it.
+func checkReplacedExport(ctx context.Context, path string, next journal.History) error {
+	if !output.Replaces(path) {
+		return nil
+	}
+	earlier, _ := readRecord(ctx, path, nil) // Any other file is replaced as asked.
+	if earlier == nil || earlier.Run != next.Run || !earlier.Entries[0].Actual || next.Holds(earlier.Head) {
+		return ctx.Err()
+	}
+	return fault.Refusedf("this export is left as it is: it holds entries of run %s that the journal lacks", next.Run).
+		At(path, 0).WithFix("write to another file, and compare the two")
 }
 
 func checkHead(history journal.History, head string) error {

@@ -14,9 +14,7 @@ func (l *Ledger) Continues(earlier *Ledger) error {
 	}
 	deletions := l.Deletions()
 	for _, run := range runs {
-		deleted := slices.ContainsFunc(deletions, func(d Deletion) bool {
-			return !run.Actual && d.Version > run.Version && slices.Contains(d.Runs, run.Name)
-		})
+		deleted := slices.ContainsFunc(deletions, func(d Deletion) bool { return d.removed(run) })
 		if history, _ := l.History(run.Name); !deleted && !history.Holds(run.Head) { // A missing run has no entries.
 			return fmt.Errorf("it holds entries of run %s that the journal lacks", run.Name)
 		}

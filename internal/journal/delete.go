@@ -46,6 +46,17 @@ type Remains struct {
 	Seed      uint64 `json:"seed"`
 	Resolvers int64  `json:"resolvers"`
 	Users     int64  `json:"users"`
+	// CreatedAt tells it from a namesake in another journal. It is zero before formatDatedRemains.
+	CreatedAt time.Time `json:"created_at,omitzero"`
+}
+
+// removed reports whether a deletion took away this very run, and later than the state given.
+func (d Deletion) removed(run Run) bool {
+	i := slices.Index(d.Runs, run.Name)
+	if i < 0 || run.Actual || d.Version <= run.Version {
+		return false
+	}
+	return i >= len(d.Remains) || d.Remains[i].CreatedAt.IsZero() || d.Remains[i].CreatedAt.Equal(run.CreatedAt)
 }
 
 // news is how the deletion of a run appears to those who follow the journal.
@@ -93,8 +104,11 @@ func (l *Ledger) delete(c Command) (unused []string, err error) {
 			return nil, fault.Refusedf("run %s is the record of an actual rollover, which is never deleted", name)
 		}
 		note.Epoch = max(note.Epoch, s.epoch)
-		if c.Format >= formatNamesakes {
-			note.Remains = append(note.Remains, s.remains)
+		if remains := s.remains; c.Format >= formatNamesakes {
+			if c.Format < formatDatedRemains {
+				remains.CreatedAt = time.Time{}
+			}
+			note.Remains = append(note.Remains, remains)
 		}
 	}
 	if c.Format >= formatNamesakes {

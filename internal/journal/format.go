@@ -97,6 +97,9 @@ const (
 // reports show, and no setback is remembered.
 const formatRoutine = 7
 
+// formatDatedRemains keeps when each deleted run was created.
+const formatDatedRemains = 7
+
 // Format returns that of the newest command that the ledger has applied.
 func (l *Ledger) Format() int {
 	l.mu.RLock()

@@ -43,7 +43,7 @@ func (b *runRecord) summary() *Summary {
 	s := &Summary{
 		Name: b.Name, Parent: b.Parent, SeedOf: b.SeedOf, Background: b.Background, Sweeps: b.Sweeps,
 		actual: b.Actual, pending: b.Pending(), created: b.Created, version: b.Version, epoch: b.Epoch,
-		remains: Remains{b.Seed, b.Resolvers, b.Users}, needs: b.needs(), createdBy: b.CreatedBy,
+		remains: Remains{b.Seed, b.Resolvers, b.Users, b.CreatedAt}, needs: b.needs(), createdBy: b.CreatedBy,
 	}
 	for _, entry := range b.Entries {
 		s.plain, s.populations = withHash(s.plain, entry.Plan), withHash(s.populations, entry.Population)

@@ -14,4 +14,4 @@ Found by: tests on real processes, with the data folder's `nodes/` or the replic
 
 **Tests.** `TestALoneReplicaBeginsOnce`, and `replace_backup.txtar` in `internal/cli`.
 
-**Cost.** `backup --force` also reads the old file. A folder that this release has never opened has no mark, so only the second rule guards it. To start afresh takes a new folder, or the removal of the whole one.
+**Cost.** `backup --force` also reads the old file. A folder without a mark is [known by its ports](lost-marks-let-a-journal-begin-again.md). To start afresh takes a new folder, or the removal of the whole one.

@@ -8,6 +8,6 @@ Found by: a test on real processes.
 
 **Fix.** `rotate` shakes hands with each voter, and refuses if most have a certificate from an authority that the folder does not know. In TLS 1.3 the client has verified the server's certificate before the server looks at the client's. Heeding the replicas' refusals was tried first, and failed: no request gets that far.
 
-**Test.** `TestAFolderThatMissedARotationRotatesNothing`.
+**Test.** `TestAFolderThatMissedARotationChangesNothing`.
 
 **Limit.** A rotation while most replicas are down still goes by the folder alone.

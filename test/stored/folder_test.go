@@ -53,7 +53,7 @@ func (u unpacked) ledger(t *testing.T) *journal.Ledger {
 	t.Helper()
 	ledger, err := jobs.ReadBackup(bytes.NewReader(u.read(backupFile)))
 	check(t, err)
-	return ledger
+	return ledger.Ledger
 }
 
 func eachArchive(t *testing.T, test func(*testing.T, unpacked)) {

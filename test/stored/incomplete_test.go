@@ -16,6 +16,7 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/cli"
+	"halvard.example/rollcall/internal/journal/jobs"
 	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/journal/replica/disk"
 )
@@ -130,5 +131,25 @@ func TestARunThatHasLostItsManifestCanBeDeletedAndTakesNoOthersChunks(t *testing
 		rollcall(t, u.data(), "delete", "branch")
 		rollcall(t, u.data(), "delete", "storm")
 		rollcall(t, u.data(), "backup", backup)
+	})
+}
+
+func TestAnIncompleteBackupGivesWayOnlyToOneThatLacksNoMore(t *testing.T) {
+	eachArchive(t, func(t *testing.T, u unpacked) {
+		lose := func(backup []byte, run string) []byte {
+			manifest := must.Have(hex.DecodeString(must.Have(u.ledger(t).Run(run)).Population))
+			shorter, _ := without(t, backup, "4/blob/"+string(manifest))
+			return shorter
+		}
+		read := func(backup []byte) *jobs.Backup {
+			contents, _ := jobs.ReadBackup(bytes.NewReader(backup))
+			return contents
+		}
+		one := lose(u.read(backupFile), "storm")
+		better, worse := read(one), read(lose(one, "amended"))
+		check(t, errors.Join(better.Continues(worse), worse.Continues(worse)))
+		if worse.Continues(better) == nil {
+			t.Error("a backup that lacks two populations passes for one that lacks one")
+		}
 	})
 }

@@ -90,6 +90,12 @@ func (g Guard) isStream(path string) bool {
 	return device || info.Mode()&fs.ModeNamedPipe != 0 || IsStdout(info)
 }
 
+// Replaces reports whether a write to path would take the place of a file.
+func Replaces(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().IsRegular() && !IsStdout(info)
+}
+
 // IsStdout reports whether a file is the one that standard output goes to.
 func IsStdout(file fs.FileInfo) bool {
 	stdout, _ := os.Stdout.Stat() // Without it, nothing is the same file.

@@ -77,6 +77,9 @@ func load(path string) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := f.Validate(); err != nil {
+		return nil, err
+	}
 	files := resolve(filepath.Dir(path), f.Files)
 	id, err := loadIdentity(files)
 	if err != nil {
@@ -117,7 +120,7 @@ func read(path string) (f file, err error) {
 	if decoder.More() {
 		return f, fault.BadInputf("it holds a second document, or other text after the first")
 	}
-	return f, f.Validate()
+	return f, nil
 }
 
 // Save writes the cluster file at path, and the member's certificates to the
@@ -148,7 +151,7 @@ func CertsOf(path string) string {
 	return filepath.Dir(f.Cert)
 }
 
-// SetLayout changes the layout in the cluster file at path.
+// SetLayout changes the layout in the cluster file at path. The old one need not be usable.
 func SetLayout(path string, layout Layout) error {
 	f, err := read(path)
 	if err != nil {

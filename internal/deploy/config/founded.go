@@ -3,6 +3,7 @@ package config
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"halvard.example/rollcall/internal/base/atomicfile"
 )
@@ -21,11 +22,13 @@ func (m *Member) mark() string {
 	return m.Identity.Cluster()
 }
 
-// Founded reports whether [Member.NoteFounded] has left its mark. One that is there but cannot be read counts.
+var wholeMark = regexp.MustCompile(`^[a-z2-7]{16}( alone)?$`)
+
+// Founded reports whether [Member.NoteFounded] has left its mark. Any counts that is not plainly another journal's.
 func (m *Member) Founded() bool {
-	mark, unreadable := os.ReadFile(m.foundedPath())
+	mark, _ := os.ReadFile(m.foundedPath())
 	_, missing := os.Lstat(m.foundedPath())
-	return m.Home != "" && missing == nil && (unreadable != nil || string(mark) == m.mark())
+	return m.Home != "" && missing == nil && (string(mark) == m.mark() || !wholeMark.Match(mark))
 }
 
 // NoteFounded leaves a mark that outlasts the data folder.

@@ -62,6 +62,9 @@ func (f *Folder) fillAndMove(replicas, coordinators int, fill func(*Folder) erro
 	if err := fill(draft); err != nil {
 		return err
 	}
+	if err := draft.place(); err != nil { // See [Lease.begin].
+		return err
+	}
 	if f.has(draftFile) { // What a crash left of another cluster has issued nothing.
 		if err := errors.Join(os.RemoveAll(f.Path("authority")), os.Remove(f.Path(draftFile))); err != nil {
 			return err

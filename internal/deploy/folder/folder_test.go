@@ -205,3 +205,13 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderRunsThoughAMemberWasEnrolledBeforeItHadPorts(t *testing.T) {
+	f := must.Have(folder.OpenOrCreate(t.TempDir(), 1, 1))
+	must.Have(0, f.Enroll(pki.Peer{Name: "alice", Role: pki.Operator}))
+	lease := must.Have(f.Lease())
+	defer lease.Close()
+	if layout := must.Have(lease.Listen(0)); !must.Have(config.Load(f.MemberFile("alice"))).Equal(layout) {
+		t.Error("the member's file lacks the ports")
+	}
+}

@@ -2,13 +2,16 @@ package folder
 
 import (
 	"errors"
+	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/deploy/config"
+	"halvard.example/rollcall/internal/journal/replica"
 	"halvard.example/rollcall/internal/transport/pki"
 )
 
@@ -67,6 +70,9 @@ func (l *Lease) Listen(coordinators int) (config.Layout, error) {
 	if err != nil {
 		return config.Layout{}, err
 	}
+	if err := l.begin(s.Layout); err != nil {
+		return config.Layout{}, err
+	}
 	old := s.Clone()
 	if coordinators > 0 && coordinators != len(s.Coordinators) {
 		if s.Newer(config.Layout{}) {
@@ -90,6 +96,31 @@ func (l *Lease) Listen(coordinators int) (config.Layout, error) {
 		return s.Layout, nil
 	}
 	return s.Layout, l.publish(s)
+}
+
+// begin keeps this invariant: a folder records ports only once a replica has a file. So ports without any file show
+// that the journal is lost, whichever release has run the folder and whatever else has gone with it.
+func (l *Lease) begin(layout config.Layout) error {
+	for _, node := range layout.Replicas {
+		if _, err := os.Stat(filepath.Join(l.Data(node.Name), replica.FileName)); !errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+	}
+	first := layout.Replicas[0]
+	if first.Address != anyPort {
+		return replica.Lost().At(l.Path("nodes"), 0)
+	}
+	return replica.Create(l.Data(first.Name), layout.ReplicaIdentity(l.Cluster(), first.Name))
+}
+
+// place gives ports to a folder that nothing runs yet.
+func (f *Folder) place() error {
+	lease, err := f.Lease()
+	if err != nil {
+		return err
+	}
+	_, err = lease.Listen(0)
+	return errors.Join(err, lease.Close())
 }
 
 // Listener returns the port that [Lease.Listen] opened for a node.

@@ -88,7 +88,8 @@ func TestAWorkerFindsAMovedMajorityThroughTheReplicaThatStayed(t *testing.T) {
 	s := newEmptySite(t)
 	for _, name := range founders {
 		cfg := Config{Member: s.member(name, pki.Replica), Name: name, Dir: s.home.Data(name), Log: quiet, Local: true}
-		cfg.Listener, cfg.Replicas[0].Moves, cfg.Replicas[1].Moves = s.port(name), 1, 1
+		cfg.Listener = s.port(name)
+		cfg.Replicas[0].Moves, cfg.Replicas[1].Moves = 1, 1
 		s.run(name, func(ctx context.Context) error { return Run(ctx, cfg) })
 	}
 	worker := s.member("worker", pki.Worker)

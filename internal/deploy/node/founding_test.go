@@ -94,15 +94,37 @@ func TestALoneReplicaBeginsOnce(t *testing.T) {
 			t.Errorf("without its data, and with found %v, it gives %v", found, err)
 		}
 	}
-	must.Have(0, os.WriteFile(filepath.Join(member.Home, "founded"), []byte(member.Identity.Cluster()), 0o600))
-	if member.Founded() {
-		t.Error("it takes the mark of several replicas for its own")
+	cluster := member.Identity.Cluster()
+	for mark, counts := range map[string]bool{
+		"": true, cluster[:5]: true, cluster + " alone\n": true, "\x00\x00": true,
+		cluster: false, strings.Repeat("a", len(cluster)) + " alone": false,
+	} {
+		must.Have(0, os.WriteFile(filepath.Join(member.Home, "founded"), []byte(mark), 0o600))
+		if member.Founded() != counts {
+			t.Errorf("with the mark %q, founded is %v", mark, !counts)
+		}
 	}
+	member.Home, member.Era = t.TempDir(), 1
+	if err := run(t.TempDir(), false); !errors.Is(err, replica.ErrLost) {
+		t.Errorf("after a recovery, in a new folder and without its data, it gives %v", err)
+	}
+	member.Era = 0
 	member.Home = unwritable(t)
 	if err := run(t.TempDir(), false); err == nil || !strings.Contains(fault.From(err).Fix, "--found") {
 		t.Errorf("without its data and its mark, it gives %v", err)
 	}
 	must.Have(0, errors.Join(run(data, false), run(t.TempDir(), true)))
+}
+
+func TestAReplicaWhoseFileIsADanglingLinkAsksForItsVolume(t *testing.T) {
+	member := must.Have(must.Have(folder.OpenOrCreate(t.TempDir(), 3, 1)).
+		Admit(pki.Peer{Name: "replica-1", Role: pki.Replica}))
+	dir := t.TempDir()
+	must.Have(0, os.Symlink(filepath.Join(dir, "volume", "file"), filepath.Join(dir, replica.FileName)))
+	err := Run(t.Context(), Config{Member: member, Name: "replica-1", Dir: dir, Log: quiet, Local: true})
+	if fault.KindOf(err) != fault.Unavailable {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestFoundersListenAtEveryStart(t *testing.T) {

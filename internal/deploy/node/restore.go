@@ -24,5 +24,12 @@ func Restore(ctx context.Context, member *config.Member, dir string, backup io.R
 		return fault.Refusedf("%s already has a history of its own", others[i].Name).
 			WithFix("restore into a new cluster; a replica that lost its disk only needs starting, and catches up")
 	}
-	return replica.Restore(backup, dir, replicaIdentity(member), journal.AfterRestore())
+	if err := replica.Restore(backup, dir, replicaIdentity(member), journal.AfterRestore()); err != nil {
+		return err
+	}
+	restored, err := replica.Inspect(dir)
+	if err == nil && !restored.Empty() {
+		_ = member.NoteFounded() // Where no mark can be left, the replica does not begin unasked either.
+	}
+	return err
 }

@@ -128,7 +128,7 @@ func TestARunningClientOutlivesARotation(t *testing.T) {
 	}
 }
 
-func TestAFolderThatMissedARotationRotatesNothing(t *testing.T) {
+func TestAFolderThatMissedARotationChangesNothing(t *testing.T) {
 	testsize.Long(t)
 	t.Parallel()
 	dir, stale := t.TempDir(), t.TempDir()
@@ -148,4 +148,8 @@ func TestAFolderThatMissedARotationRotatesNothing(t *testing.T) {
 	expectMessage(t, 3, "missed a rotation", "cluster", "rotate", stale)
 	start(t, "cluster", "rotate", dir, "--finish").expect(t, 0)
 	expectMessage(t, 3, "missed a rotation", "cluster", "rotate", stale)
+
+	remote := `{"remote": true,` + string(layout[1:])
+	must.Have(0, os.WriteFile(filepath.Join(stale, "layout.json"), []byte(remote), 0o600))
+	expectMessage(t, 3, "missed a rotation", "cluster", "recover", stale, "--survivor", t.TempDir())
 }

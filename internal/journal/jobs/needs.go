@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -56,9 +57,29 @@ func partsOf(hash [32]byte, blob blobReader) ([][32]byte, error) {
 	return slices.Concat([][32]byte{hash}, manifest.ChunkHashes()), nil
 }
 
-// ReadBackup returns the ledger in a backup, which must hold unbroken histories and all that they name.
-// If it does not, the error is a refusal. The ledger comes with it if the histories are unbroken.
-func ReadBackup(backup io.Reader) (*journal.Ledger, error) {
+// A Backup is what a backup holds.
+type Backup struct {
+	*journal.Ledger
+	blob blobReader
+}
+
+// Continues is [journal.Ledger.Continues], and also looks for inputs that only the earlier backup has.
+func (b *Backup) Continues(earlier *Backup) error {
+	needed, err := Needs(b.Ledger)(b.blob)
+	for _, hash := range needed {
+		if _, lacking := b.blob(hash); lacking == nil {
+			continue
+		}
+		if _, lacking := earlier.blob(hash); lacking == nil {
+			return errors.New("it holds a plan or a population that the journal has lost")
+		}
+	}
+	return cmp.Or(err, b.Ledger.Continues(earlier.Ledger))
+}
+
+// ReadBackup reads a backup, which must hold unbroken histories and all that they name.
+// If it does not, the error is a refusal. The contents come with it if the histories are unbroken.
+func ReadBackup(backup io.Reader) (*Backup, error) {
 	ledger := journal.NewLedger()
 	blob, err := replica.ReadBackup(backup, ledger)
 	if err != nil {
@@ -77,9 +98,9 @@ func ReadBackup(backup io.Reader) (*journal.Ledger, error) {
 		lacking = append(lacking[:shown], fmt.Sprint("and ", len(lacking)-shown, " more"))
 	}
 	if len(lacking) > 0 {
-		return ledger, fault.Refusedf("%w: %s", replica.ErrIncomplete, strings.Join(lacking, ", "))
+		flaw = fault.Refusedf("%w: %s", replica.ErrIncomplete, strings.Join(lacking, ", "))
 	}
-	return ledger, flaw
+	return &Backup{ledger, blob}, flaw
 }
 
 func incompleteRuns(ledger *journal.Ledger, blob blobReader) (names []string, _ error) {

@@ -3,13 +3,16 @@ package replica_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
+	"testing/iotest"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
@@ -140,4 +143,11 @@ func TestNoReplicaStartsEmptyWhereARestoreWasKilled(t *testing.T) {
 	}
 	c.start(0)
 	c.expect(0, []string{"saved"})
+}
+
+func TestABackupThatTheDiskFailsToReadIsNotTakenForDamaged(t *testing.T) {
+	failing := iotest.ErrReader(&os.PathError{Op: "read", Path: "backup", Err: syscall.EIO})
+	if _, err := replica.ReadBackup(failing, &list{}); err == nil || errors.Is(err, replica.ErrNoBackup) {
+		t.Errorf("got %v", err)
+	}
 }

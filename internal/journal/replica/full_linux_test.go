@@ -84,7 +84,8 @@ func TestADeletionMakesRoomInAFullJournal(t *testing.T) {
 			c.start(i)
 		}
 		c.propose(0, "first")
-		node, blobs, saved := c.members[0].node(), randomBlobs(200, 100<<10), 0
+		node := c.members[0].node()
+		blobs, saved := randomBlobs(200, 100<<10), 0
 		for !errors.Is(node.PutBlobs(t.Context(), blobs[saved:saved+1]), disk.ErrFull) {
 			saved++
 		}

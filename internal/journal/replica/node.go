@@ -149,17 +149,30 @@ func openFile(path string, id Identity, founded bool) (*disk.File, error) {
 	if err := checkNotHalfRestored(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	if founded && len(id.Members) == 1 { // It has nobody to catch up from.
-		return nil, lost()
+	if (founded || id.Era > 0) && len(id.Members) == 1 { // It has nobody to catch up from.
+		return nil, Lost()
 	}
+	if err := Create(filepath.Dir(path), id); err != nil {
+		return nil, err
+	}
+	return disk.Open(path)
+}
+
+// Create gives a replica an empty file, unless it has one.
+func Create(dir string, id Identity) error {
+	id, err := id.normal()
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, FileName)
 	err = disk.Create(path, func(d disk.Disk) error {
 		_, err := claim(d, id)
 		return err
 	})
 	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
+		return describe(path, err)
 	}
-	return disk.Open(path)
+	return nil
 }
 
 // describe names the file that an error is about, and the way out.
@@ -169,6 +182,8 @@ func describe(path string, err error) error {
 		return fault.New(fault.Internal, "%w", err).At(path, 0).
 			WithFix(
 				"move the file away: a replica then catches up from its cluster, and a lone journal needs its backup")
+	case errors.Is(err, fs.ErrNotExist): // A file that is simply missing would have been made.
+		return fault.Unavailablef("%w", err).At(path, 0).WithFix("if this is a link, mount its volume")
 	case errors.Is(err, disk.ErrLocked), errors.Is(err, disk.ErrFull):
 		return fault.Unavailablef("%w", err).At(path, 0)
 	default:

@@ -40,13 +40,14 @@ var (
 			WithFix("put one of those disks back, or go on with `rollcall cluster recover`")
 	// ErrLost means that the journal has begun, and that no replica has it.
 	ErrLost = errors.New("the journal has begun, but its replicas have lost their disks")
-	// ErrNoBackup means that a file is no backup of any release, or a damaged one.
+	// ErrNoBackup means that a file is no backup of any release, or too damaged for its records to be read.
 	ErrNoBackup = errors.New("this is not a whole, undamaged journal backup")
 	// ErrIncomplete means that a replica lacks a blob that its state names.
 	ErrIncomplete = errors.New("the journal lacks plans, populations or inventory chunks that its runs name")
 )
 
-func lost() *fault.Error {
+// Lost returns ErrLost with the ways out.
+func Lost() *fault.Error {
 	return fault.Unavailablef("%w", ErrLost).WithFix("put the data back, as by mounting its volume; " +
 		"or `rollcall restore` a backup into a new folder or cluster; to begin afresh, use a new one too")
 }

@@ -120,7 +120,8 @@ func unpack(backup io.Reader, d disk.Disk, id Identity, first ...[]byte) error {
 		}
 	}
 	if _, err := pages.ReadByte(); !errors.Is(err, io.EOF) { // The checksum comes last.
-		return badBackup(cmp.Or(err, errors.New("something follows its end, perhaps another backup")))
+		return fault.BadInputf("%v: %w", ErrNoBackup, // It is not that error, since every record could be read.
+			cmp.Or(err, errors.New("something follows its end, perhaps another backup")))
 	}
 	at, err := readPosition(d)
 	if err != nil {
@@ -151,5 +152,8 @@ func extendLog(d disk.Disk, at position, commands [][]byte) error {
 }
 
 func badBackup(cause error) error {
+	if _, fromSystem := errors.AsType[*fs.PathError](cause); fromSystem {
+		return fault.BadInputf("the backup cannot be read: %w", cause)
+	}
 	return fault.BadInputf("%w: %w", ErrNoBackup, cause)
 }

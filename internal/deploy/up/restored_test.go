@@ -1,0 +1,50 @@
+package up_test
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/config"
+)
+
+func TestARecoveredJournalStaysOnItsVolume(t *testing.T) {
+	t.Parallel()
+	first, dir := t.TempDir(), t.TempDir()
+	backup := filepath.Join(t.TempDir(), "backup")
+	digests(t, rehearseArgs("--data="+first, "--through=baseline")...)
+	start(t, "backup", backup, "--data", first).expect(t, 0)
+	start(t, "restore", backup, "--data", dir, "--replicas=3").expect(t, 0)
+	link, target := filepath.Join(dir, "nodes", "replica-1", "journal.db"), filepath.Join(t.TempDir(), "volume.db")
+	must.Have(0, os.Rename(link, target))
+	must.Have(0, os.Symlink(target, link))
+	for _, lost := range []string{"replica-2", "replica-3"} {
+		must.Have(0, os.RemoveAll(filepath.Join(dir, "nodes", lost)))
+	}
+	start(t, "cluster", "recover", dir).expect(t, 0)
+	if !os.SameFile(must.Have(os.Stat(link)), must.Have(os.Stat(target))) {
+		t.Error("the link was replaced")
+	}
+	start(t, "report", "first", "--data", dir).expect(t, 0)
+}
+
+func TestARestoredReplicaKnowsThatItsJournalHasBegun(t *testing.T) {
+	t.Parallel()
+	first, site := t.TempDir(), t.TempDir()
+	backup := filepath.Join(t.TempDir(), "backup")
+	digests(t, rehearseArgs("--data="+first, "--through=baseline")...)
+	start(t, "backup", backup, "--data", first).expect(t, 0)
+	silent := func() string {
+		port := must.Have(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { _ = port.Close() })
+		return port.Addr().String()
+	}
+	start(t, "cluster", "init", site, "--replica", silent(), "--coordinator", silent()).expect(t, 0)
+	file := filepath.Join(site, "members", "replica-1", "cluster.json")
+	start(t, "restore", backup, "--cluster", file, "--data", t.TempDir()).expect(t, 0)
+	if !must.Have(config.Load(file)).Founded() {
+		t.Error("it would begin empty if its volume were not mounted")
+	}
+}
