@@ -90,6 +90,8 @@ func (f *Folder) copyReplicas(original *Folder, s state) (damaged []error, _ err
 	}
 	if len(damaged) > 0 && 2*sound <= len(s.Replicas) {
 		return nil, damaged[0]
+	} else if sound == 0 {
+		return nil, replica.Lost().At(original.Path("nodes"), 0)
 	}
 	return damaged, nil
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"halvard.example/rollcall/internal/base/must"
+	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/journal/replica"
 )
 
 func TestALostJournalGivesNoBackupWithoutTheAuthorityEither(t *testing.T) {
@@ -15,10 +17,17 @@ func TestALostJournalGivesNoBackupWithoutTheAuthorityEither(t *testing.T) {
 	c := startUp(t, dir, "--replicas=3", "--coordinators=1")
 	digests(t, rehearseArgs(c.flag, "--through=publish")...)
 	c.stop(syscall.SIGTERM)
+	home := must.Have(folder.Open(dir))
+	layout := must.Have(home.Layout())
 	for _, lost := range []string{"nodes", "authority"} {
 		must.Have(0, os.RemoveAll(filepath.Join(dir, lost)))
 		expectMessage(t, 4, "lost their disks", "backup", backup, "--data", dir)
 	}
+	// With new, empty files only the marks tell.
+	for _, node := range layout.Replicas {
+		must.Have(0, replica.Create(home.Data(node.Name), layout.ReplicaIdentity(home.Cluster(), node.Name)))
+	}
+	expectMessage(t, 4, "lost their disks", "backup", backup, "--data", dir)
 }
 
 func TestAMemberThatWasAwayFindsTheFewerReplicasOfARecovery(t *testing.T) {
