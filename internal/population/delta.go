@@ -19,8 +19,9 @@ import (
 // of them, by way of any others. Every other resolver is drawn alike in both rosters, and so are its caches.
 type Delta struct {
 	earlier, later *Roster
-	// layers holds the ids whose facts may differ.
+	// layers holds the ids whose facts may differ. They come from both rosters, and sheets reads them.
 	layers store.Stack
+	sheets *store.Reader
 	// changedCaches holds each id and group by which a row can forward to a cache of the delta.
 	changedCaches map[string]bool
 	clientTests   sync.Pool
@@ -29,7 +30,12 @@ type Delta struct {
 }
 
 func deltaOfFacts(earlier, later *Roster) *Delta {
-	return &Delta{earlier: earlier, later: later, layers: store.Differing(earlier.manifest.Facts, later.manifest.Facts)}
+	d := &Delta{earlier: earlier, later: later, sheets: later.sheets}
+	d.layers = store.Differing(earlier.manifest.Facts, later.manifest.Facts)
+	if earlier.unsaved != nil {
+		d.sheets = store.NewReader(earlier.unsaved.Chunks.Over(later.chunks))
+	}
+	return d
 }
 
 // NewDelta takes two rosters of one plan and seed. It returns nil unless only rows can differ, and only by updates.
@@ -110,7 +116,7 @@ type settler func(was, is facts.Record) bool
 func (d *Delta) inChunk(i int, settles settler, visit func(before, after *Shard) error) (err error) {
 	s := deltaScan{was: excerpt{roster: d.earlier}, is: excerpt{roster: d.later}, settles: settles}
 	s.was.ahead = &s.is
-	s.touched, err = d.later.sheets.Walk(d.layers, rangeOf(d.later.manifest.Inventory, i))
+	s.touched, err = d.sheets.Walk(d.layers, rangeOf(d.later.manifest.Inventory, i))
 	if err == nil && len(d.changedCaches) > 0 {
 		s.clients = d.clientTests.Get().(*clientTest)
 		defer d.clientTests.Put(s.clients)

@@ -68,3 +68,20 @@ func TestUpdatesPromisesAndLogsStillCountUnderThisModel(t *testing.T) {
 		expect("a whole new population")
 	})
 }
+
+func TestANewModelWithANewPopulationKeepsTheUpdates(t *testing.T) {
+	eachArchive(t, func(t *testing.T, u unpacked) {
+		if !slices.Contains(u.runs(), evidenced) {
+			t.Skip("this release stored no such record")
+		}
+		rollcall(t, u.data(), "amend", evidenced, "--new-model", "--population", "testdata/inputs/sources.csv",
+			"--reason", "The school has closed")
+		rollcall(t, u.data(), "step", evidenced, "switch", "--performed", "2027-03-02", "--note", "Ceremony 2")
+		want := map[string]string{
+			"192.0.2.1": "validates", "192.0.2.2": "fails", "192.0.2.3": "validates", "192.0.2.4": "fails",
+		}
+		if diff := cmp.Diff(want, verdictsIn(t, u.data(), evidenced, "switch")); diff != "" {
+			t.Error(diff)
+		}
+	})
+}
