@@ -13,7 +13,10 @@ var releases = []struct {
 	{unbound, "1.18", nil},
 	{unbound, "1.22", nil},
 	{bind, "9.18", func(p *Profile) { p.KeepsTwiceBadSet, p.AfterPause = false, ForgetsState }},
-	{bind, "9.20", func(p *Profile) { p.CacheFollowsClock, p.CookieBytes, p.AfterPause = false, 28, KeepsState }},
+	{bind, "9.20", func(p *Profile) {
+		p.CacheFollowsClock, p.CookieBytes = false, 28
+		p.AfterPause = KeepsState
+	}},
 	{knot, "5.6", func(p *Profile) { p.NeedsValidUpstream = false }},
 	{knot, "5.7", nil},
 	{powerDNS, "4.8", func(p *Profile) { p.RepeatsReplyFor = 0 }},

@@ -18,7 +18,8 @@ const dawn = -1 << 30
 func (r *Resolver) begin(now int64) {
 	b := r.behaviour
 	r.State, r.schedules = State{}, Agenda{next: keyset.Always}
-	r.set, r.seen, r.pause = NoSet, NoSet, pause{since: keyset.Always}
+	r.set, r.seen = NoSet, NoSet
+	r.pause = pause{since: keyset.Always}
 	r.started = b.Born
 	r.clock.origin, r.clock.jump = firstOrigin, 0
 	r.cache.probeRetry, r.life.zoneChange = input.Hour, keyset.Always

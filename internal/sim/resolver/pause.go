@@ -35,7 +35,7 @@ func (r *Resolver) beginPause(now int64) {
 		r.blame.forgotten |= (r.store.Trusted | r.store.Pending) &^ r.life.image
 		return
 	}
-	r.pause.stored, r.pause.unsure, r.pause.setBack = r.life.frozen, r.evidence.unsure, r.life.setBack
+	r.pause = pause{since: now, stored: r.life.frozen, unsure: r.evidence.unsure, setBack: r.life.setBack}
 	if r.life.frozen == nil {
 		r.pause.stored = new(r.store)
 	}
