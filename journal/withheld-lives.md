@@ -11,3 +11,5 @@
 | 911261 | A cache that loses fragments starts below a systemd-resolved, and its client is `unknown`. Below an opaque cache, or without the loss, the client validates. A [known issue](../README.md#known-issues), for which [one fix failed](bugs/opaque-cache-hides-a-slow-start.md). |
 
 `TestRareLivesGetNoBetterVerdictFromLessEvidence` plays 901182 as drawn, and the five with a hold-down with corrected observations. They pass. The random test still reports all but the first. Its records show no hold-downs, and an excuse for observed resolvers could hide real bugs.
+
+Since [a Knot may have forgotten an early key](bugs/knot-kept-an-early-key.md), its whole life leaves that key open, and an observation that the test makes up settles it. That too is more evidence. Of 700 cases from 9300000 on, the three complaints are all of this kind: 9300092, 9300369 and 9300618. In each the whole life is `unknown`, and does not fail.
