@@ -32,6 +32,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [one-rule-for-caches](one-rule-for-caches.md) | What a cache might return, and what a failure or a doubt is charged to |
 | [stolen-keys](stolen-keys.md) | When trust in a stolen key is held to a limit, and who may have it |
 | [failing-share](failing-share.md) | How the failing share of every minute is counted and judged |
+| [untimed-fetches](untimed-fetches.md) | What becomes of a timer that the model lacks |
+| [bounded-gaps](bounded-gaps.md) | How a change between two dates is bounded |
 
 | Inputs and answers | Decides |
 |---|---|
@@ -60,6 +62,9 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [console-writes](console-writes.md) | How the console tries changes |
 | [size](size.md) | How the least capacity is found, and how little of the overload a search plays |
 | [needless-work](needless-work.md) | Which work a search, a sweep or a back-out need not do |
+| [stated-column](stated-column.md) | How an importer's row tells what the user stated |
+| [whole-population-keeps-facts](whole-population-keeps-facts.md) | What a whole new population keeps |
+| [origins-as-data](origins-as-data.md) | Where a sweep's settings and a trial's origin are kept |
 
 | The replicated journal | Decides |
 |---|---|
@@ -70,6 +75,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [steps-saved-by-the-ledger](steps-saved-by-the-ledger.md) | Who saves a rehearsal's steps |
 | [waiting-at-the-gate](waiting-at-the-gate.md) | Whether `step` waits for a missing report |
 | [gate-by-outcomes](gate-by-outcomes.md) | Which amendments make the gate ask for a reason |
+| [routine-amendments](routine-amendments.md) | Why an amendment is routine, or needs a reason |
+| [only-evidence-lifts-a-lag](only-evidence-lifts-a-lag.md) | What lifts a saved lag or jump |
 | [looks-as-turns](looks-as-turns.md) | How a resolver with two years of observations stays cheap to load and replay |
 | [long-record](long-record.md) | What keeps a long record cheap to judge, read and hand over |
 | [several-seeds](several-seeds.md) | How a real rollover is held to several seeds |
@@ -101,6 +108,7 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [cold-start-during-a-removal](cold-start-during-a-removal.md) | Why the others must wait for a replica whose removal was cut short |
 | [promises-of-model-6](promises-of-model-6.md) | Which of the 139 promises a recorded history has checked, and which none has |
 | [bent-tests](bent-tests.md) | Which tests had been bent, and what became of each |
+| [ci-stages](ci-stages.md) | How CI keeps its timed tests from starving |
 | [play-on-machines](play-on-machines.md) | What holds up the exact play on 128 machines, and what helped |
 | [thousand-machines](thousand-machines.md) | How many workers a play takes, and what 500 machines gain |
 | [real-machines](real-machines.md) | What holds on 200 and 1,000 machines, and what is slower there |
@@ -121,6 +129,8 @@ A figure is that of its day. [The manual](../docs) describes the product as it i
 | [manual](manual.md) | What the manual keeps, and where the rest is |
 | [runs-of-model-5](runs-of-model-5.md) | The single timings and checks of model 5, with their commits |
 | [past-figures](past-figures.md) | The earlier releases' timings, simulations and lab runs |
+| [trying-imports](trying-imports.md) | What was tried against model 7's importers |
+| [trying-storage](trying-storage.md) | What was tried against the fixes for lost data |
 
 ## Replaced designs
 

@@ -2,6 +2,51 @@
 
 [The changelog](../CHANGELOG.md) has what you must do to upgrade. These are the whole notes of each earlier release, as they were written. A link leads to the manual as it is today.
 
+## d9cac0c3
+
+Versions: model 5. The commands in a replica's log are format 5. Inventories are stored in format 3.
+
+### Upgrading from 2ef3e40e
+
+1. Take a backup. Once this release has written to the journal, that is the only way back.
+2. Restart [the replicas one at a time, then coordinators and workers, then clients](../docs/guides/cluster.md#upgrading).
+3. Run `rollcall amend RUN --new-model` on each run that you go on with. A seed now gives other verdicts, so renew the digests that you have noted.
+4. Import your hosts again, and rehearse again what you rely on. This release fixes [bugs](bugs/README.md) that could give a false `go`: with caches, excepted causes, the order of updates and imported configurations.
+
+Then see which of these changes concern you.
+
+**Plans and populations**
+
+- A site now truncates UDP replies above 1,232 bytes and sends cookies, as real servers do. For the earlier root, give each site `max_reply: 4096` and `cookies: false`.
+- Overload is now simulated query by query, so a run with overload [takes longer](../docs/internals/measurements.md#speed), and [may end that simulation early](../docs/concepts/overload.md#how-far-overload-is-played). To prevent that, give `--play-all`.
+- A group that restarted together now goes on querying in step, even if that was over 90 days before the start. Give the date a range if they did not all restart at once.
+- `amend --update` only adds [facts](../docs/concepts/evidence.md#facts). A row with the same or an earlier date, or with `seen_before: none`, no longer corrects another: use `--retract FILE --reason TEXT`, or `retract` over HTTP. If `observed_at` is a random draw, use `--population`.
+- A dated update of `validation`, `tcp` and [the like](../docs/concepts/evidence.md#settings-that-change) no longer replaces an earlier dated value for the past. To correct that value, retract it or leave out the date.
+- In an update, a dated row that gives other fields but no keys is no longer an observation of the keys. Add `learned` or `anchors` if it is one.
+- The importers write a column `source`, in place of their marks in `assumed`. Keep it when you edit their rows. `import signals` writes no `candidates`, which are now [derived](../docs/reference/population-file.md#what-a-signal-shows), and its table takes `seen_before` only with `learned`.
+- A resolver that was in doubt for part of a phase is `unknown` in it, even if it is observed later in that phase. Observe it before the step.
+
+**Scripts and programs**
+
+- `unknown` has two new causes: `timing`, for races that were `opaque`, and `load-not-played`.
+- New reports and sweeps have no `load_unconfirmed`, and `played` has no `worst_users` or `overload_seconds`. Read `played_until`. Stored reports keep their fields.
+- In Go, `report.UnconfirmedKind` and its values, `HarmFactor`, `Unconfirmed.String`, and a phase's `Caveat`, `BreachInDoubt` and `PlayedDiffers` are gone. Use `Report.Caveats`. `verdict.Failure` has its other causes in `Also` and `Maybe`. For `Timeline.WithHistory` and `Key.BytesBefore` use `keyset.BuildFromOrigin`, and for `Store.Longest` use `Lengths`.
+- With several seeds, `owners`, `explain`, `diff` and the console show the worst. For the first, give `--seed`, or `seed` over HTTP.
+- Where other seeds would take too long, an option of `remedy` has `seeds_with_room`, and its `seeds_go` and `other_seeds` are 0. To try them, rehearse the option with `--seeds`.
+- `lab storm` no longer suggests capacities, since one server on loopback says little about a site.
+
+**Operations**
+
+- A cluster no longer goes on by itself once most replicas have been replaced by empty ones. Run [`cluster recover`](../docs/guides/recover.md#go-on-after-a-lost-majority).
+- A member whose `revoked-keys.json` cannot be read no longer starts. Copy that again from `authority/`.
+- The console can now start and delete rehearsals. To keep it read-only, give it a viewer's certificate.
+- A device that passed the earlier test with `lab serve` may have a fixed anchor. Test it again with `lab device`.
+- The API's `verdicts`, `owners` and `diff` need a coordinator of this release.
+
+### New
+
+[Traffic imports](../docs/guides/import.md#importing-traffic), [`watch` and `check --against`](../docs/guides/watch.md), [`lab device`](../docs/guides/device.md), `sweep --screen`, [`size`](../docs/guides/remedy.md#size-the-sites), [changes to a running cluster](../docs/guides/members.md), [approvals](../docs/concepts/gate.md#a-second-person), [stolen keys](../docs/concepts/verdicts.md#a-stolen-key), [limits on connections](../docs/concepts/overload.md#open-connections) and [post-quantum key sizes](../docs/reference/plan-file.md#keys).
+
 ## 2ef3e40e
 
 Versions: model 4. The commands in a replica's log are format 4. Measured shares are cut-offs of format 3. Chunks, replica files, backups, exports and verdict blocks keep their formats, but a record may have its time in doubt, a row may have `max_reply`, an entry of `seen_before` may have `learned`, and `assumed`, `tcp` and `forwarding` have more values.

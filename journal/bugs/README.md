@@ -36,6 +36,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [bind-misses-a-cookie](bind-misses-a-cookie.md) | A BIND without TCP validated behind a dnsmasq that mixes cookies |
 | [bind-stays-on-udp](bind-stays-on-udp.md) | A BIND that loses fragments was sure to get past a stale site |
 | [bind-that-wakes-late](bind-that-wakes-late.md) | A BIND that woke a second late stopped probing, but only in the lab |
+| [binds-signed-key-response-was-one-zone](binds-signed-key-response-was-one-zone.md) | BIND's signed key response was read as one zone |
 | [blanket-settings-erased-fixed-anchors](blanket-settings-erased-fixed-anchors.md) | An empty, drawn or repeated `--set` erased bad news |
 | [bogus-reply-brings-cd](bogus-reply-brings-cd.md) | An Unbound validated although both its caches could give it an expired set |
 | [broken-promise-stayed-a-go](broken-promise-stayed-a-go.md) | A broken promise stayed a go |
@@ -48,6 +49,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [cache-tiers-hung-a-play](cache-tiers-hung-a-play.md) | Twenty tiers of caches hung a play |
 | [call-given-up-after-one-replica](call-given-up-after-one-replica.md) | A call was given up before a second replica had been tried |
 | [cancel-missed-a-served-search](cancel-missed-a-served-search.md) | `cancel` missed a search of the console or the API |
+| [cancelling-loads-hid-what-a-go-rests-on](cancelling-loads-hid-what-a-go-rests-on.md) | `sensitivity` called two assumptions minor on which a `go` rested |
 | [candidates-passed-for-a-look](candidates-passed-for-a-look.md) | Dated candidates without keys passed for a look |
 | [capacity-of-another-moment](capacity-of-another-moment.md) | A need was set against the capacity of another moment |
 | [captures-were-left-out-in-silence](captures-were-left-out-in-silence.md) | Sites, files and packets were left out without a word |
@@ -59,6 +61,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [checker-lacked-the-rule-for-seals](checker-lacked-the-rule-for-seals.md) | The fault test's checker lacked the rule for a step without a seal |
 | [checkpoint-hid-approvals](checkpoint-hid-approvals.md) | A checkpoint hid standing approvals |
 | [checkpoint-never-arrived-over-a-slow-link](checkpoint-never-arrived-over-a-slow-link.md) | A replica that needed a checkpoint never caught up over a slow link |
+| [checkpoint-turned-a-burst](checkpoint-turned-a-burst.md) | A checkpoint changed how many failed at a full site |
 | [clock-leap-failed-a-bind](clock-leap-failed-a-bind.md) | A leap of its clock failed a BIND for good |
 | [clock-wrong-for-part-of-a-cycle](clock-wrong-for-part-of-a-cycle.md) | A clock that is wrong for part of each signing cycle seemed to defeat the model |
 | [coloured-line-lost-its-key](coloured-line-lost-its-key.md) | A line with a colour code lost its key in silence |
@@ -115,6 +118,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [doubt-about-a-stolen-key-was-lost](doubt-about-a-stolen-key-was-lost.md) | Doubt about a stolen key was lost |
 | [doubt-ended-at-a-relay](doubt-ended-at-a-relay.md) | A client behind a relaying cache validated, although an opaque cache stood above |
 | [doubt-excused-other-phases](doubt-excused-other-phases.md) | The lab called a program lucky in phases that were not in doubt |
+| [doubted-tcp-was-an-empty-cell](doubted-tcp-was-an-empty-cell.md) | Doubted TCP was an empty cell |
 | [doubtful-cache-hid-a-want](doubtful-cache-hid-a-want.md) | A cache in doubt hid the want of a key |
 | [download-loses-or-keeps-blobs](download-loses-or-keeps-blobs.md) | A download of a checkpoint lost some blobs and kept deleted ones |
 | [drawn-timer-erased-an-observation](drawn-timer-erased-an-observation.md) | An update with a drawn timer erased the earlier observation |
@@ -122,6 +126,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [dropped-spare-key-blocks-review](dropped-spare-key-blocks-review.md) | Dropping a spare key stops the review of the logs |
 | [drops-hid-a-withdrawal](drops-hid-a-withdrawal.md) | A no-go was told as certain, although drops spared the resolvers |
 | [dry-run-heeded-only-its-own-seed](dry-run-heeded-only-its-own-seed.md) | A dry run said `go` for a step that is a `no-go` on another seed |
+| [dry-run-hid-a-saved-lag](dry-run-hid-a-saved-lag.md) | The dry run of a reversible step hid a saved lag |
 | [earliest-date-too-soon](earliest-date-too-soon.md) | A step still came too soon on its earliest date |
 | [earliest-stride-claims-rule](earliest-stride-claims-rule.md) | `sweep --earliest` blamed a timing rule for dates that only its stride had passed over |
 | [early-evidence-escaped](early-evidence-escaped.md) | Evidence that was entered before its date escaped the gate |
@@ -152,12 +157,18 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [fault-test-missed-double-counts](fault-test-missed-double-counts.md) | The fault test missed results that count twice |
 | [first-replicas-began-again](first-replicas-began-again.md) | The first replicas began a second history |
 | [folder-set-aside-was-cleared-away](folder-set-aside-was-cleared-away.md) | A folder that was being replaced could be cleared away as an abandoned draft |
+| [folder-without-ports-was-ruined](folder-without-ports-was-ruined.md) | A restored folder was ruined by a command before its first start |
+| [force-still-replaced-records](force-still-replaced-records.md) | `--force` still replaced records that held more |
 | [foreign-tag-day-was-dropped](foreign-tag-day-was-dropped.md) | A day with only foreign tags was passed over |
 | [forgery-stopped-binds-probes](forgery-stopped-binds-probes.md) | The exam's forged key set stopped a BIND's probes |
 | [forms-act-on-another-state](forms-act-on-another-state.md) | Forms acted twice, or on a run that had changed |
+| [founders-that-nobody-could-call](founders-that-nobody-could-call.md) | Founders that nobody could call began again |
 | [founders-were-not-called](founders-were-not-called.md) | Founders from an image began again beside survivors |
+| [full-journal-refused-delete](full-journal-refused-delete.md) | A full journal refused the deletion that would make room |
 | [full-or-read-only-folder-is-internal-error](full-or-read-only-folder-is-internal-error.md) | A full disk or a read-only data folder gave exit 1, and `status` could hang |
+| [gap-was-sampled](gap-was-sampled.md) | A change between two dates was only sampled |
 | [gate-depends-on-replicas-memory](gate-depends-on-replicas-memory.md) | A small replica objects to a healthy record |
+| [gate-opened-where-its-search-had-not-looked](gate-opened-where-its-search-had-not-looked.md) | The gate opened wherever its search had not looked |
 | [gate-slows-updates](gate-slows-updates.md) | The search for earlier help makes updates slow |
 | [given-date-skipped-the-checks-of-observed](given-date-skipped-the-checks-of-observed.md) | An `observed_at` from `--owners` or `--set` skipped the checks of `--observed` |
 | [given-fields-erased-a-signal](given-fields-erased-a-signal.md) | A field from `--owners` or `--set` erased what a signal showed |
@@ -200,11 +211,13 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [kept-rankings-filled-the-console](kept-rankings-filled-the-console.md) | Kept rankings filled the console's memory |
 | [killed-output-folder-was-partial](killed-output-folder-was-partial.md) | A kill left some of the letters in a folder that existed |
 | [killed-tools-could-not-be-repeated](killed-tools-could-not-be-repeated.md) | Killed tools could not be repeated |
+| [knot-kept-an-early-key](knot-kept-an-early-key.md) | A Knot kept a key that was shipped long before its publication |
 | [knot-without-tcp-was-too-quiet](knot-without-tcp-was-too-quiet.md) | A Knot without TCP was too quiet |
 | [knots-slot-was-checked-late](knots-slot-was-checked-late.md) | The first hour of each of Knot's slots went unchecked |
 | [lab-began-without-an-observed-signer](lab-began-without-an-observed-signer.md) | The lab began a resolver without the initial signer that it was later seen to have stored |
 | [lab-forgave-too-much-below-resolved](lab-forgave-too-much-below-resolved.md) | The lab forgave any manner of failure below a systemd-resolved |
 | [lab-had-no-past](lab-had-no-past.md) | The lab could not show the model wrong about dates, evidence or mends |
+| [labels-and-origins-were-notes](labels-and-origins-were-notes.md) | A sweep showed another's label, and a trial lost its past |
 | [lacks-saved-apart-made-no-lag](lacks-saved-apart-made-no-lag.md) | Lacks that were saved apart made no lag |
 | [lag-forgot-unnamed-resolvers](lag-forgot-unnamed-resolvers.md) | A lag forgot the large resolvers that it did not name |
 | [lag-outlives-its-forecast](lag-outlives-its-forecast.md) | A lag stands although the forecast now has its lack |
@@ -226,6 +239,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [later-look-hid-a-restarted-hold-down](later-look-hid-a-restarted-hold-down.md) | A later observation hid that a hold-down had started again |
 | [later-look-was-dropped](later-look-was-dropped.md) | A look later than its row was dropped |
 | [later-plan-dated-earlier-responses](later-plan-dated-earlier-responses.md) | A plan that starts after the responses decided which of their keys was old |
+| [later-row-cleared-opaque-time](later-row-cleared-opaque-time.md) | A later row cleared the time in which a known resolver was opaque |
 | [later-row-settled-an-earlier-doubt](later-row-settled-an-earlier-doubt.md) | A later row settled an earlier doubt |
 | [later-setting-rewrote-the-past](later-setting-rewrote-the-past.md) | A later setting rewrote the past |
 | [later-start-hid-overload](later-start-hid-overload.md) | A later start hid overload |
@@ -240,10 +254,13 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [listed-times-added-up](listed-times-added-up.md) | Times listed with commas or spaces were added up into one |
 | [load-depends-on-later-steps](load-depends-on-later-steps.md) | A phase's `needed` and `peak_at` depended on later steps |
 | [load-of-the-unknown-is-missing](load-of-the-unknown-is-missing.md) | Withholding evidence removed a resolver's load, and turned a `no-go` into a `go` |
+| [lone-replica-began-again](lone-replica-began-again.md) | A lone replica began an empty journal, and its backup replaced the good one |
 | [long-findings-held-up-the-replicas](long-findings-held-up-the-replicas.md) | Long findings held up every replica |
 | [look-gave-back-a-dropped-key](look-gave-back-a-dropped-key.md) | An observation gave a resolver a key that an install had dropped |
 | [look-ignored-the-path](look-ignored-the-path.md) | A look gave a second sighting that the path forbade |
+| [look-put-helpers-key-in-image](look-put-helpers-key-in-image.md) | Any look at the anchors put a helper's key into the image |
 | [look-woke-the-probes](look-woke-the-probes.md) | An observation saved a resolver that would have failed |
+| [lost-marks-let-a-journal-begin-again](lost-marks-let-a-journal-begin-again.md) | A journal began again wherever its mark was missing |
 | [lost-probe-passed-for-a-restart](lost-probe-passed-for-a-restart.md) | A lost probe passed for a device's restart |
 | [lost-record-is-handed-on](lost-record-is-handed-on.md) | A record that a running replica had lost was left out of backups and checkpoints |
 | [lost-state-hid-a-read-only-disk](lost-state-hid-a-read-only-disk.md) | A lost state hid a read-only disk |
@@ -256,11 +273,15 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [matched-signal-could-not-be-retracted](matched-signal-could-not-be-retracted.md) | A signal that went to a prefix could not be retracted |
 | [members-lost-the-cluster](members-lost-the-cluster.md) | Members lost a working cluster |
 | [mend-of-a-clock-moved-the-hold-down](mend-of-a-clock-moved-the-hold-down.md) | A mend that set a clock back left the hold-down as short as it was |
+| [mended-tcp-left-no-past](mended-tcp-left-no-past.md) | TCP that was mended during the captures left no past |
 | [merged-row-never-lagged](merged-row-never-lagged.md) | A merged row never lagged |
+| [merged-signals-came-back-wrong](merged-signals-came-back-wrong.md) | Signals that format 2 had merged came back wrong |
 | [mild-lottery-hid-the-odds](mild-lottery-hid-the-odds.md) | A mild lottery hid a large resolver's odds |
 | [move-after-a-recovery-never-spread](move-after-a-recovery-never-spread.md) | A move after a recovery never spread |
 | [moved-coordinator-was-not-found](moved-coordinator-was-not-found.md) | Nobody found a coordinator that had moved |
 | [moved-replica-called-only-founders](moved-replica-called-only-founders.md) | A moved replica called only the founders |
+| [name-passed-for-reserved-word](name-passed-for-reserved-word.md) | A name passed for a reserved word |
+| [namings-lifted-a-lag](namings-lifted-a-lag.md) | Wrong names of tags lifted a saved lag |
 | [needed-is-too-low](needed-is-too-low.md) | `needed` was far too low after an outage, for fragments, and under the sample |
 | [needed-misses-four-more-loads](needed-misses-four-more-loads.md) | `needed` lost bursts after an observation, in a TCP outage and under the sample, and grew with the capacity |
 | [needless-courses-made-all-unknown](needless-courses-made-all-unknown.md) | Needless courses made a sound resolver unknown |
@@ -271,6 +292,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [new-leader-refused-a-sound-revocation](new-leader-refused-a-sound-revocation.md) | A new leader refused to revoke a dead replica |
 | [new-message-types-swell-heartbeats](new-message-types-swell-heartbeats.md) | The messages that compare blobs made every heartbeat half as large again |
 | [new-model-did-nothing-in-a-half-upgraded-cluster](new-model-did-nothing-in-a-half-upgraded-cluster.md) | `amend --new-model` said "saved" and did nothing while one replica was not upgraded |
+| [new-population-erased-facts](new-population-erased-facts.md) | A new population erased the facts of updates |
 | [new-request-ids-turned-away](new-request-ids-turned-away.md) | New random request ids were turned away in a busy journal |
 | [newcomer-hid-lost-users](newcomer-hid-lost-users.md) | A newcomer hid the users that another resolver lost |
 | [newcomer-takes-over-upstream](newcomer-takes-over-upstream.md) | A newcomer took over the name of an upstream |
@@ -296,9 +318,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [old-log-cannot-be-checked](old-log-cannot-be-checked.md) | A log of d9cac0c3 needs a reason after `--new-model` |
 | [older-captures-lifted-a-departure](older-captures-lifted-a-departure.md) | Older captures lifted a departure |
 | [older-label-beat-a-newer](older-label-beat-a-newer.md) | An older label beat a newer one |
+| [older-look-repeated-on-registered-date](older-look-repeated-on-registered-date.md) | An older look was repeated on a registered row's date |
 | [one-capture-blinded-watch](one-capture-blinded-watch.md) | One bad or misdated capture blinded `watch` |
 | [one-file-trusted-servers-and-exports](one-file-trusted-servers-and-exports.md) | `ca.pem` trusted retired authorities, and exports knew no revocations |
 | [one-key-had-two-baselines](one-key-had-two-baselines.md) | A baseline had one key and two loads |
+| [one-name-counted-as-two](one-name-counted-as-two.md) | One name counted as two |
 | [one-named-tag-hid-a-lag](one-named-tag-hid-a-lag.md) | With one key named, no log could show a lag |
 | [one-reader-held-up-others](one-reader-held-up-others.md) | A slow reader was cut off, and paused ones held up all others |
 | [one-site-passed-for-a-fact](one-site-passed-for-a-fact.md) | A source's only site passed for a fact, although others were not captured |
@@ -310,6 +334,8 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [opaque-cache-never-truncated](opaque-cache-never-truncated.md) | An opaque cache never truncated |
 | [operator-commands-slipped](operator-commands-slipped.md) | An empty flag lifted a check, and two cluster commands failed halfway |
 | [other-dates-hid-a-turn](other-dates-hid-a-turn.md) | An amendment made a refused step a go without a turn, if its date was not the planned one |
+| [other-programs-policy-zones-were-unread](other-programs-policy-zones-were-unread.md) | Only Unbound's policy zones were read |
+| [other-seed-hid-objections](other-seed-hid-objections.md) | Another seed's figures hid the gate's objections |
 | [other-site-could-post](other-site-could-post.md) | Another web site could upload blobs and withdraw requests |
 | [others-lifted-a-named-lag](others-lifted-a-named-lag.md) | Another source's signal lifted the lag of a named resolver |
 | [outage-before-the-origin-stranded-nobody](outage-before-the-origin-stranded-nobody.md) | An outage before the origin stranded nobody |
@@ -322,6 +348,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [pages-break-at-the-edges](pages-break-at-the-edges.md) | Pages crashed without users, miscounted past their end, and scrolled sideways |
 | [pages-disagree-with-the-decision](pages-disagree-with-the-decision.md) | Pages used another seed, ranking or past than the decision |
 | [panic-in-a-request-ended-the-replica](panic-in-a-request-ended-the-replica.md) | A panic in a request's goroutines would have ended the replica |
+| [pause-erased-the-state](pause-erased-the-state.md) | A pause of validation erased the stored state |
 | [pause-in-upgrade-stopped-older-replicas](pause-in-upgrade-stopped-older-replicas.md) | A pause during an upgrade stopped the older replicas for good |
 | [phase-key-omits-what-decides-it](phase-key-omits-what-decides-it.md) | A phase's key left out things that decide the phase |
 | [plain-cache-fetched-unasked](plain-cache-fetched-unasked.md) | A cache without validation fetched the key set unasked |
@@ -337,8 +364,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [played-runs-outlast-the-fault-tests](played-runs-outlast-the-fault-tests.md) | Played runs outlasted the patience of some fault tests |
 | [plays-waited-for-each-other](plays-waited-for-each-other.md) | Plays waited for each other |
 | [plays-were-blamed-for-each-others-memory](plays-were-blamed-for-each-others-memory.md) | Plays that fit one by one stopped each other |
+| [policy-zone-hid-the-roots-keys](policy-zone-hid-the-roots-keys.md) | A policy zone hid the root's keys |
 | [polling-restarted-the-lotteries](polling-restarted-the-lotteries.md) | Two runs that were asked about in turn never ended |
 | [polling-starved-runs](polling-starved-runs.md) | Polling runs in turn kept them from finishing |
+| [possible-repeat-taken-for-sure](possible-repeat-taken-for-sure.md) | A value that a merged update may have repeated was taken for sure |
+| [posted-finding-was-believed](posted-finding-was-believed.md) | A posted finding was believed without its log |
 | [posted-findings-did-not-add-up](posted-findings-did-not-add-up.md) | Findings that were posted without their logs did not add up |
 | [postponed-zsk-roll-is-called-a-turn](postponed-zsk-roll-is-called-a-turn.md) | A postponement that moves the ZSK rolls too needs a reason |
 | [postponement-mixes-with-other-amendments](postponement-mixes-with-other-amendments.md) | A postponement is taken to include earlier amendments |
@@ -353,12 +383,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [programs-default-was-a-change](programs-default-was-a-change.md) | A program's own default counted as a change when it was spelled out |
 | [progress-fell-to-zero](progress-fell-to-zero.md) | The progress of a wait fell to 0% on a busy machine |
 | [promise-on-another-seed](promise-on-another-seed.md) | A promise that only another seed needed called for no reason |
+| [promise-outranked-a-later-doubt](promise-outranked-a-later-doubt.md) | A promise of TCP outranked a later doubt |
 | [promise-past-the-end-was-not-marked](promise-past-the-end-was-not-marked.md) | An install that was promised for after the plan's end was never marked |
 | [providers-resolver-was-left-out](providers-resolver-was-left-out.md) | The resolver that a site's host asks was taken for the server |
 | [queries-counted-twice-or-never](queries-counted-twice-or-never.md) | A query counted twice, or not at all |
 | [quick-amendments-hid-a-turn](quick-amendments-hid-a-turn.md) | Two quick amendments of a rehearsal hid a turn, or blamed the wrong one |
 | [quick-moves-strand-a-worker](quick-moves-strand-a-worker.md) | Moves in quick succession strand a worker |
 | [quick-removals-stranded-a-client](quick-removals-stranded-a-client.md) | Three quick removals stranded a client that was at work |
+| [quick-restart-let-founders-fork](quick-restart-let-founders-fork.md) | A quick restart let removed founders fork |
 | [quiet-ipv6-servers-were-merged](quiet-ipv6-servers-were-merged.md) | Three quiet IPv6 servers became one resolver |
 | [race-refused-a-look-or-a-cancellation](race-refused-a-look-or-a-cancellation.md) | A race alone refused a look or a cancellation |
 | [ranges-outgrew-a-worker](ranges-outgrew-a-worker.md) | A worker computed all the ranges of a run at once |
@@ -383,6 +415,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [remedy-json-hid-a-missed-deadline](remedy-json-hid-a-missed-deadline.md) | `remedy --json` did not say that a deadline had passed |
 | [removal-was-announced-too-soon](removal-was-announced-too-soon.md) | A removal was announced too soon |
 | [removed-node-kept-a-valid-key](removed-node-kept-a-valid-key.md) | A removed node could keep or get a valid key |
+| [rename-replaced-a-linked-journal](rename-replaced-a-linked-journal.md) | A rename replaced the link to a journal |
 | [repair-advice-left-out-amendments](repair-advice-left-out-amendments.md) | The advice for a lost population did not repair a run that had been updated |
 | [repair-was-sure-behind-an-opaque-cache](repair-was-sure-behind-an-opaque-cache.md) | A repair was sure behind an opaque cache |
 | [repeat-refused-after-an-upgrade](repeat-refused-after-an-upgrade.md) | The repeat of a saved amendment was refused after an upgrade |
@@ -391,6 +424,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [repeated-flag-took-its-last-value](repeated-flag-took-its-last-value.md) | A flag that was given twice silently took its last value |
 | [repeated-lack-made-a-go](repeated-lack-made-a-go.md) | News that a key was still lacking made a go |
 | [repeated-log-doubled-its-note](repeated-log-doubled-its-note.md) | A repeated log doubled its note |
+| [repeated-log-was-saved-again](repeated-log-was-saved-again.md) | A repeated log was saved again after other writes |
 | [replaced-objection-needs-no-seal](replaced-objection-needs-no-seal.md) | One objection replaces another unnoticed |
 | [replaced-replica-still-counted](replaced-replica-still-counted.md) | A replica and its replacement both counted |
 | [replica-plays-withdrawn-plan](replica-plays-withdrawn-plan.md) | A replica plays a withdrawn plan's overload to its end |
@@ -406,7 +440,9 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [retired-authority-shut-members-out](retired-authority-shut-members-out.md) | A retired authority could shut out current members |
 | [retired-authority-still-revoked](retired-authority-still-revoked.md) | A retired authority's revocation was saved late |
 | [retracted-look-rewrote-candidates](retracted-look-rewrote-candidates.md) | A retracted look still rewrote a row's candidates |
+| [retracted-repeat-took-registered-cells](retracted-repeat-took-registered-cells.md) | Retracting an old update took the registered row's cells |
 | [retraction-missed-its-look](retraction-missed-its-look.md) | A retraction was saved although it missed the look that it was for |
+| [retraction-took-another-imports-days](retraction-took-another-imports-days.md) | A retraction took the days of another import |
 | [retraction-took-too-much-or-nothing](retraction-took-too-much-or-nothing.md) | A retraction took too much, or nothing |
 | [retries-cross-into-the-next-phase](retries-cross-into-the-next-phase.md) | `needed` missed the tries that follow a burst, and more in short phases |
 | [retry-solved-again](retry-solved-again.md) | A retry solved the load again |
@@ -419,6 +455,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [revoked-worker-stopped-smallest-up](revoked-worker-stopped-smallest-up.md) | A revoked worker stopped the smallest cluster |
 | [rival-look-hid-a-stolen-key](rival-look-hid-a-stolen-key.md) | A look of the same day hid a stolen key |
 | [rotate-panicked-without-members](rotate-panicked-without-members.md) | `cluster rotate` panicked in a folder without members |
+| [rotation-from-a-retired-authority](rotation-from-a-retired-authority.md) | A folder that had missed a rotation gave out keys that nobody accepted |
 | [rotation-outran-a-removal](rotation-outran-a-removal.md) | A rotation gave a removed node a new key |
 | [rotation-shut-out-local-console](rotation-shut-out-local-console.md) | A rotation shut out a local folder's console |
 | [rotation-shut-out-sound-keys](rotation-shut-out-sound-keys.md) | A rotation shut out sound exports and clients |
@@ -429,6 +466,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [running-watch-missed-news](running-watch-missed-news.md) | A running `watch` missed a jump, or saw one in a copy |
 | [running-watch-went-deaf](running-watch-went-deaf.md) | A running watch stopped reading, and showed that all was well |
 | [salvaged-backup-is-empty](salvaged-backup-is-empty.md) | A folder that had lost its journal gave an empty backup |
+| [same-evidence-lifted-its-finding](same-evidence-lifted-its-finding.md) | The same log or capture lifted its own finding |
 | [same-result-had-three-meanings](same-result-had-three-meanings.md) | "The same result" had three meanings |
 | [saved-jump-ignores-later-users](saved-jump-ignores-later-users.md) | A saved jump is weighed only once |
 | [saved-lag-outlives-its-evidence](saved-lag-outlives-its-evidence.md) | A saved lag outlives the evidence against it |
@@ -453,6 +491,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [sensitivity-looks-wrong-way](sensitivity-looks-wrong-way.md) | `sensitivity` looked for a turn on one side only |
 | [sensitivity-misses-what-decides](sensitivity-misses-what-decides.md) | `sensitivity` missed a promise, a flood, and all that lay ahead |
 | [servers-with-other-zone-keys-were-alike](servers-with-other-zone-keys-were-alike.md) | Sites that differed in their zone-signing keys counted as alike |
+| [set-anchors-settled-a-digest-unlisted](set-anchors-settled-a-digest-unlisted.md) | `--set anchors` settled a digest without being listed |
 | [set-hid-a-hosts-fault](set-hid-a-hosts-fault.md) | `--set` hid a fault that a host's files showed |
 | [set-software-passed-for-a-fact](set-software-passed-for-a-fact.md) | `--set software` on signals outranked the operator |
 | [set-tcp-hid-truncations-in-rotated-files](set-tcp-hid-truncations-in-rotated-files.md) | `--set tcp=true` hid the truncations in a rotated file |
@@ -473,9 +512,11 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [signals-were-judged-only-once](signals-were-judged-only-once.md) | Saved signals were judged only when they were saved |
 | [signals-without-a-plan-had-no-hold-down](signals-without-a-plan-had-no-hold-down.md) | Without a plan, `import signals` forgot that a hold-down may be running |
 | [signed-files-of-dig-and-knot](signed-files-of-dig-and-knot.md) | `check --against` misread what dig and Knot write |
+| [signer-passed-for-built-in-key](signer-passed-for-built-in-key.md) | The plan's first signer passed for a built-in key |
 | [silent-program-lost-earlier-signals](silent-program-lost-earlier-signals.md) | A program that sends no signals lost those of the one before |
 | [sites-that-showed-the-step-were-not-compared](sites-that-showed-the-step-were-not-compared.md) | Sites that showed the next step were not held to each other |
 | [skipping-passed-over-two-dates](skipping-passed-over-two-dates.md) | Skipping passed over a repair at the start, and an observation under overload |
+| [slipped-promise-held-from-first-date](slipped-promise-held-from-first-date.md) | A promise that had slipped still held from its first date |
 | [slips-in-upgrading-and-moving](slips-in-upgrading-and-moving.md) | Small slips in upgrading, moving a replica and naming members |
 | [slow-amendment-reached-a-namesake](slow-amendment-reached-a-namesake.md) | An amendment that began on a rehearsal was saved in the real rollover that took its name |
 | [slow-clock-doubt-was-misplaced](slow-clock-doubt-was-misplaced.md) | The doubt about a slow clock missed some resolvers, and took in others |
@@ -483,21 +524,30 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [slow-disks-elect-no-leader](slow-disks-elect-no-leader.md) | No leader lasts while most disks are very slow |
 | [slow-servers-failed-nobody](slow-servers-failed-nobody.md) | Slow and silent servers failed nobody who does not wait |
 | [slow-upload-taken-for-a-frozen-replica](slow-upload-taken-for-a-frozen-replica.md) | Over a slow link an inventory could never be sent |
+| [small-faults-of-the-forms](small-faults-of-the-forms.md) | Small faults of the console's forms |
 | [small-worker-stopped-a-play](small-worker-stopped-a-play.md) | Adding a small worker stopped a play |
 | [something-bad-stayed-cached](something-bad-stayed-cached.md) | Something bad stayed cached for longer than in the model |
 | [sources-are-matched-three-ways](sources-are-matched-three-ways.md) | Logs, captures and updates match a source in three ways |
 | [stale-cache-hands-on-an-expired-set](stale-cache-hands-on-an-expired-set.md) | Clients of a cache that lacks the new key never got the set that had expired in it |
 | [stale-folder-readmitted-the-revoked](stale-folder-readmitted-the-revoked.md) | A folder that had missed a revocation gave that member a new key |
+| [stale-folder-recovered-a-working-cluster](stale-folder-recovered-a-working-cluster.md) | A folder that had missed a rotation could recover a working cluster |
+| [stale-hints-passed-a-guard](stale-hints-passed-a-guard.md) | Stale hints passed a guard against rebinding |
+| [stale-pihole-pair-agreed](stale-pihole-pair-agreed.md) | A stale pair of Pi-hole's files passed for one that agrees |
 | [stale-relay-served-its-clients](stale-relay-served-its-clients.md) | A dnsmasq with a stale ZSK served its clients |
 | [stand-in-heeded-only-its-home](stand-in-heeded-only-its-home.md) | The fast path missed a slow clock's doubt that the plain scheduler had |
 | [start-dated-a-missing-key](start-dated-a-missing-key.md) | The plan's start dated a missing key |
 | [start-of-plan-changed-verdicts](start-of-plan-changed-verdicts.md) | Moving a plan's start turned failures into a go |
 | [state-edited-by-hand-counted-as-trusted](state-edited-by-hand-counted-as-trusted.md) | Lines that were put into a state by hand counted as trusted keys |
+| [stated-estimates-had-no-past](stated-estimates-had-no-past.md) | Stated restarts, sites, MTUs and TTL caps had no past |
 | [status-missed-a-moved-node](status-missed-a-moved-node.md) | `status` showed a moved node as down for good |
 | [status-misses-handover](status-misses-handover.md) | `status` said that no node answers when the command that it had joined ended |
 | [step-closed-the-connections](step-closed-the-connections.md) | A step closed the open connections |
+| [stock-appliances-got-no-verdict](stock-appliances-got-no-verdict.md) | Stock Pi-hole 6 and OPNsense got no verdict |
 | [stopped-nodes-of-a-test-were-woken](stopped-nodes-of-a-test-were-woken.md) | The nodes that a test of `up` had stopped could be woken from outside |
+| [stories-told-of-unplayed-time](stories-told-of-unplayed-time.md) | Stories, exports and pages told of time that was not played |
 | [storm-behind-caches-was-undecided](storm-behind-caches-was-undecided.md) | A storm behind 300 caches was `undecided`, although it fails nearly everybody |
+| [stray-date-hid-a-jump](stray-date-hid-a-jump.md) | One packet with a wrong date hid a jump |
+| [stream-began-within-a-message](stream-began-within-a-message.md) | A TCP stream was taken to begin with a query |
 | [studies-hide-what-go-rests-on](studies-hide-what-go-rests-on.md) | `sweep`, `remedy` and the Go API gave a `go` without its promises and assumptions |
 | [studies-keep-quiet](studies-keep-quiet.md) | `remedy` and `size` left out what their answers rest on |
 | [successors-test-raced-its-relay](successors-test-raced-its-relay.md) | The test of a successor's work counted a range of the lost leader |
@@ -534,12 +584,14 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [undated-copy-passed-for-a-correction](undated-copy-passed-for-a-correction.md) | An undated copy of a host passed for a correction of its last look |
 | [undated-mend-missed-the-state](undated-mend-missed-the-state.md) | A mend without a date missed the state |
 | [undated-program-had-no-past](undated-program-had-no-past.md) | A program without a date had no past |
+| [undated-program-was-predicted](undated-program-was-predicted.md) | Deriving a row predicted whether an undated program could fail |
 | [undated-program-was-tried-at-two-instants](undated-program-was-tried-at-two-instants.md) | An undated program's anchors were tried at only two instants |
 | [unknown-looks-well](unknown-looks-well.md) | Pages showed what was not known as good news |
 | [unlike-rhythms-met-unseen](unlike-rhythms-met-unseen.md) | `needed` missed the meeting of unlike periods, of turns of a cycle, and of a throng with a steady load |
 | [unplayed-no-go-can-be-false](unplayed-no-go-can-be-false.md) | A `no-go` that was not played could be false |
 | [unreachable-private-root-validated](unreachable-private-root-validated.md) | A host that cannot reach a private root validated |
 | [unread-copy-deleted-an-assumption](unread-copy-deleted-an-assumption.md) | A copy that was not understood deleted an assumption, and closed the gate |
+| [untimed-fetch-validated](untimed-fetch-validated.md) | A resolver validated by a timer that the real program does not keep |
 | [up-outgrew-its-budget](up-outgrew-its-budget.md) | The nodes of `up` got more than its budget |
 | [up-outgrew-its-machine](up-outgrew-its-machine.md) | The nodes of `up` together outgrew the machine |
 | [update-dated-an-image-that-nobody-saw](update-dated-an-image-that-nobody-saw.md) | An update made a healthy host look as if it had been seen without the new key |
@@ -564,6 +616,7 @@ Those that are still open are the [known issues](../../README.md#known-issues).
 | [wait-knew-when-its-regime-ends](wait-knew-when-its-regime-ends.md) | A wait knew when its regime would end |
 | [waiting-cue-stopped-other-plays](waiting-cue-stopped-other-plays.md) | A cue that waited for its turn stopped other plays |
 | [waits-without-workers-never-ended](waits-without-workers-never-ended.md) | Commands waited for ever when no worker was up |
+| [watch-believed-a-cache](watch-believed-a-cache.md) | `watch` believed an answer that was not authoritative |
 | [watch-misjudged-replies](watch-misjudged-replies.md) | `watch` misjudged four kinds of reply |
 | [watch-objected-to-the-step-itself](watch-objected-to-the-step-itself.md) | `watch` objected to the very step that was about to be saved |
 | [watch-omitted-clients-users](watch-omitted-clients-users.md) | `watch` counted a cache without its clients |

@@ -1,0 +1,25 @@
+# How CI keeps its timed tests from starving
+
+## Problem
+
+CI took 25 minutes. `go test ./...` started the simulations beside the fault test, whose healed clusters have a minute to finish. So the fault test measured the free cores, and waited up to ten minutes for them. Ten scripts then ran at once, one of them with more of the fault test.
+
+## What takes the time
+
+At 2c2f673d, all tests but the fault test took 4,500 processor seconds. The lab took 1,590 of them, `deploy/up` 470, the engine 350 and `test/overload` 340. All of those passed at the lowest priority on a machine with a load of 50. So only the fault test needs the machine to itself.
+
+## Choice
+
+Three stages: simulations, programs, and the fault test alone. A new package falls into the first, unless `.ci/setup.d/stages.sh` names it, so none can be left out. The fault test's two invocations became one, since each had its own count of free cores. Its upgrade tests so run two schedules, where they ran one.
+
+`go test -p 1 ./...` would have kept one command, at the sum of all packages' times. A lock between test processes would have put the order into every package.
+
+## The short tests
+
+`testsize.Long` marks each test that took over 2.5 seconds, and each harness that starts a program. `go test -short ./...` is the README's command, and CI runs it first.
+
+## Simulated time
+
+The coordinator's, the worker's and the guard's tests already ran under `synctest`. Two tests of cancelled sweeps now do. Most others that sleep wait on sockets or processes, which `synctest` cannot see.
+
+`TestDownloadsThatAreNotReadWaitForEachOther` was moved too, and moved back. Readers share one guard of memory in a process, and its channel ends the test binary when a later test closes it from outside the bubble.
