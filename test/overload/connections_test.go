@@ -2,10 +2,12 @@ package overload
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/population/populationtest"
 	"halvard.example/rollcall/internal/sim/load"
 )
@@ -106,4 +108,33 @@ func overTCP(c populationtest.Case) populationtest.Case {
 func shareOverTCP(r rehearsal, second int64) float64 {
 	share, _ := r.shares().At(0, load.OverTCP, second)
 	return float64(share) / float64(load.All)
+}
+
+// Any bursts at any sites get the plain scheduler's shares, and the same ones with a checkpoint among them.
+func TestRandomBurstsFillConnectionsAlikeWithACheckpoint(t *testing.T) {
+	testsize.Long(t)
+	for seed := range *cases {
+		random := rand.New(rand.NewPCG(seed, 4))
+		pick := func(texts ...string) string { return texts[random.IntN(len(texts))] }
+		at := []int{5000, 3590, -20, -3000}[random.IntN(4)]
+		var sites, groups []string
+		for i := range 1 + random.IntN(3) {
+			change := fmt.Sprintf(", changes: [{at: %ds, tcp_per_second: %d}]", 5000+random.IntN(40), 1+random.IntN(9))
+			sites = append(sites, fmt.Sprintf("{name: s%d, tcp_connections: %d, tcp_idle: %s%s}",
+				i, 60+random.IntN(60), pick("1s", "7s", "30s", "50s"), pick("", "", ", tcp_per_second: 50", change)))
+		}
+		for range 2 + random.IntN(4) {
+			from := at + random.IntN(40)
+			groups = append(groups, fmt.Sprintf("%ssoftware: %s, count: %d, born: {uniform: [%ds, %ds]}", static,
+				pick("unbound", "unbound", "knot", "bind"), 1+random.IntN(120), from, from+1+random.IntN(20)))
+		}
+		if random.IntN(4) == 0 {
+			groups = append(groups, "count: 2, updates: opaque")
+		}
+		c := overTCP(trial{ttl: "2d", end: "2h", sites: strings.Join(sites, ", ")}.with(groups...))
+		whole := compareWithPlain(t, jobOf(t, c, seed))
+		c.Plan = strings.Replace(c.Plan, "at: 1h, }", fmt.Sprintf("at: 1h}, {id: between, at: %ds}",
+			max(at, 3601)+random.IntN(70)), 1)
+		compareShares(t, whole.shares(), compareWithPlain(t, jobOf(t, c, seed)).shares())
+	}
 }
