@@ -30,4 +30,16 @@ A switch that is backed out within a TTL is a hazard. But a phase's report may n
 
 A restarted BIND or a static Knot is `unknown` for a TTL after any fault, although most recover within minutes. Ten rows of two tests that were a `go` by an exact argument about hours are now `undecided`. Two scenarios about other departures switch these settings off, so that they still check what they did. In a third, an Unbound with one sound and one plain cache is now `unknown`, since the rule does not ask which cache it would end up with.
 
-The replays of further probes stay. An account does not know a cache's anchors, so only they guard the `go` where a restarted BIND that lacks the new key is itself the cache, and the switch is brief. Its clients then keep the verdict of their draw, as they would behind any cache.
+## The replays of further probes
+
+They stayed at first, since an account did not know a cache's anchors. They are now gone, with their bound of 1,024 restarts.
+
+| Option for a cache that lacks a brief signer | Result |
+|---|---|
+| Doubt all its clients | A checkpoint a day after a healthy switch would doubt all behind any restarted BIND. Not built. |
+| Put its anchors into what it tells its clients | That adds events. Not built. |
+| Play the cache once for its own account, and ask that | Only a plan with such a signer pays. **Chosen.** |
+
+Deleting them lost one right `undecided` in 1,000 random inputs: [a further probe can restart a hold-down](bugs/untimed-doubt-fell-short.md). That has a rule of its own now.
+
+What remains is a near miss. A plain cache may delay a new key by up to a TTL, which `check` does not wait for. If the switch comes within that TTL, only the 256 largest caches are replayed at other hours, and the clients of small ones keep their draws. Doubting them all would have to last for ever, for a plan without a fault.

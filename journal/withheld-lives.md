@@ -10,6 +10,14 @@
 | 902712, 8200371, 8200877, 8201072 | The whole life leaves open whether the resolver has a key, and the observation says. That is more evidence: with the whole life beside it, the verdict is `validates` too. |
 | 911261 | A cache that loses fragments starts below a systemd-resolved, and its client is `unknown`. Below an opaque cache, or without the loss, the client validates. A [known issue](../README.md#known-issues), for which [one fix failed](bugs/opaque-cache-hides-a-slow-start.md). |
 
+Ten more were traced later. Five of them no longer complain.
+
+| Cases | Why |
+|---|---|
+| 7100239, 7100909 | The observation is false: it shows a key as stored that a BIND had only from its image. |
+| 7100716, 7200431 | The whole life leaves a repair open, and the observation shows it. |
+| 7100222 | An observation cannot show a helper's hold-down, so that starts again. This errs to the safe side for the key. But the helper restarts the resolver on another day, and a restart fails it while its cache is down. It is open: `TestAnObservationKeepsTheDayOfAHelpersRestart`. Keeping the hold-down would give the key sooner on a guess. |
+
 `TestRareLivesGetNoBetterVerdictFromLessEvidence` plays 901182 as drawn, and the five with a hold-down with corrected observations. They pass. The random test still reports all but the first. Its records show no hold-downs, and an excuse for observed resolvers could hide real bugs.
 
 Since [a Knot may have forgotten an early key](bugs/knot-kept-an-early-key.md), its whole life leaves that key open, and an observation that the test makes up settles it. That too is more evidence. Of 700 cases from 9300000 on, the three complaints are all of this kind: 9300092, 9300369 and 9300618. In each the whole life is `unknown`, and does not fail.

@@ -13,8 +13,6 @@ type Profile struct {
 		OfCache, OfProbes Haste
 		// OfJitter lessens ProbeJitterPPB, so that probes come later.
 		OfJitter Haste
-		// SendsStoredProbe acts on KeepsProbeTime.
-		SendsStoredProbe bool
 	}
 
 	// Learning keys.

@@ -152,15 +152,22 @@ func (g *gamble) replay(ctx context.Context, s stake, change retiming, open, all
 // replayAlike does so for phases with one longestTTL.
 func (g *gamble) replayAlike(ctx context.Context, s stake, change retiming, open, allowed []int, counts []score) error {
 	gambler := shardRecords{job: g.job, player: newPlayer(ctx, g.scene)}
-	if err := gambler.drawGambler(s, g.longestTTL(s, open[0])); err != nil || !change.suits(&gambler.drawn) {
+	shard, err := g.job.roster.Shard(g.job.roster.ShardOf(s.index))
+	if err != nil {
 		return err
 	}
-	own, err := gambler.fortune(retiming{})
-	drawn := gambler.drawn
+	var drawn population.Resolver
+	shard.Draw(s.index-shard.First, &drawn)
+	if !change.suits(&drawn) {
+		return nil
+	}
+	ttl := g.longestTTL(s, open[0])
+	gambler.drawn = g.standIn(s, drawn, ttl)
+	own, err := gambler.fortune()
 	for n := int64(1); n <= int64(g.replays) && len(open) > 0 && err == nil; n++ {
 		var other fortune
-		gambler.drawn = retry{change, n}.of(drawn)
-		other, err = gambler.fortune(change)
+		gambler.drawn = g.standIn(s, retry{change, n}.of(drawn), ttl)
+		other, err = gambler.fortune()
 		open = slices.DeleteFunc(open, func(k int) bool {
 			c, frame := &counts[k], g.job.frames[g.first+k]
 			more := new(judge.Tally)
@@ -185,27 +192,23 @@ type score struct {
 	first             *report.Limit
 }
 
-// drawGambler makes one the resolver at hand. A cache stands for its clients, so it must notice what it hands on.
-func (s *shardRecords) drawGambler(of stake, ttl int64) error {
-	roster := s.job.roster
-	shard, err := roster.Shard(roster.ShardOf(of.index))
-	if err != nil {
-		return err
-	}
-	shard.Draw(of.index-shard.First, &s.drawn)
-	for k := range s.drawn.Behaviours {
-		if b := &s.drawn.Behaviours[k]; b.Validation == population.Off && of.users > s.drawn.Users {
+// standIn returns a resolver as it is played. A cache stands for its clients, so it must notice what it hands on.
+func (g *gamble) standIn(of stake, r population.Resolver, ttl int64) population.Resolver {
+	r.Behaviours = slices.Clone(r.Behaviours)
+	for k := range r.Behaviours {
+		if b := &r.Behaviours[k]; b.Validation == population.Off && of.users > r.Users {
 			p := new(*b.Profile)
 			p.BogusTTL = p.CappedTTL(ttl) // It keeps a bad set as long as any other.
+			p.MayProbeWhenStatic = false  // That doubt would hide its luck, and its clients do not have it.
 			*b = population.Behaviour{
-				Profile: p, Updates: population.Manual, Anchors: s.job.root.OtherKey() - 1,
+				Profile: p, Updates: population.Manual, Anchors: g.job.root.OtherKey() - 1,
 				Born: b.Born, Restarts: b.Restarts, Outages: b.Outages, ReadOnlyFrom: keyset.Always,
 				EDNS: b.EDNS, TCP: b.TCP, Fragments: b.Fragments, MTU: b.MTU, LossPPB: b.LossPPB,
 				Upstreams: b.Upstreams, Meets: b.Meets, Only: b.Only, Site: b.Site, ForwardFirst: b.ForwardFirst,
 			}
 		}
 	}
-	return nil
+	return r
 }
 
 // A fortune is when a resolver may fail of a cause that counts, and the stolen keys that it may trust in the end.
@@ -223,17 +226,13 @@ func (f fortune) addBeyond(other fortune, t *judge.Tally, frame *judge.Frame, us
 }
 
 // fortune plays the resolver at hand.
-func (s *shardRecords) fortune(t retiming) (f fortune, err error) {
-	s.player.EveryRestart = slices.ContainsFunc(s.drawn.Behaviours, func(b population.Behaviour) bool {
-		return needsEveryRestart(&b, keyset.Span{From: s.player.Scene.Origin, To: s.player.Scene.Until})
-	})
+func (s *shardRecords) fortune() (f fortune, err error) {
 	if err := s.play(); err != nil {
 		return f, err
 	}
 	accounts, last := s.accounts[:len(s.drawn.Behaviours)], s.job.Phases()-1
 	for k := range accounts {
-		failures := slices.DeleteFunc(accounts[k].Failures, t.ignores)
-		f.failing = append(f.failing, s.job.frames[0].CountedSpans(failures)...)
+		f.failing = append(f.failing, s.job.frames[0].CountedSpans(accounts[k].Failures)...)
 	}
 	if end := &s.job.root.Phases[last]; s.player.Scene.Until >= end.To {
 		f.stolen = resolver.MayTrust(accounts, last) & end.Stolen

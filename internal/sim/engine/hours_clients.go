@@ -36,9 +36,9 @@ func (g *gamble) harmBelow(ctx context.Context, cache int, t retry, frame *judge
 				is.drawn = t.of(was.drawn)
 			}
 			var own, worse fortune
-			own, err = was.fortune(retiming{})
+			own, err = was.fortune()
 			if err == nil {
-				worse, err = is.fortune(t.retiming)
+				worse, err = is.fortune()
 			}
 			worse.addBeyond(own, &parts[number], frame, was.drawn.Users)
 		}

@@ -196,3 +196,90 @@ func TestAClientIsInDoubtIfItsPlainCacheMayNotHaveFetchedYet(t *testing.T) {
 		t.Errorf("%d clients are unknown", got.Unknown)
 	}
 }
+
+// rollover has B published on the first day, and an end on the 80th.
+func rollover(zone, steps, limits string) *plan.Plan {
+	return must.Have(plan.Parse("plan", fmt.Appendf(nil, `
+start: 2027-01-01
+end: 80d
+zone: {dnskey_ttl: 48h, signature_validity: 21d, resign_every: 10d, zsk: {algorithm: RSASHA256}%s}
+keys: {A: {algorithm: RSASHA256}, B: {algorithm: RSASHA256}}
+initial: {publish: [A], sign: [A]}
+steps: [{id: publish, at: 1d, publish: [B]}%s]
+limits: {users_failing: 1%%%s}`, zone, steps, limits)))
+}
+
+func TestTheDoubtOfATimerReachesAllWhomItCouldFail(t *testing.T) {
+	const (
+		switched = ", {id: switch, at: 40d, sign: [B]}"
+		backOut  = switched + ", {id: back, at: 40d3h, sign: [A]}"
+		look     = switched + ", {id: look, at: 41d}"
+		fault    = ", faults: [{from: 20d, for: 3h, kind: bad-signatures}]"
+		static   = "software: knot, updates: manual, restarts: [{at: 39d13h}]"
+		nightly  = "software: bind, restarts: [{every: 1d, offset: 12h}]"
+		plain    = "validation: 'off', restarts: [{at: 39d13h}]"
+		box      = "software: dnsmasq, anchors: [A, B]"
+	)
+	for _, c := range []struct {
+		zone, steps, isp, mid, box string
+		inDoubt                    bool
+	}{
+		{steps: backOut, isp: static, box: box, inDoubt: true},
+		{steps: backOut, isp: static + ", anchors: [A, B]", box: box},
+		{steps: backOut, isp: static, box: "software: bind"},
+		{steps: backOut, isp: static + ", forwarding: strict", box: "software: bind", inDoubt: true},
+		{steps: backOut, isp: plain, mid: "software: powerdns", box: box, inDoubt: true},
+		{steps: backOut, isp: plain, box: "state: lost, restarts: [{at: 40d1h}]", inDoubt: true},
+		{steps: look, isp: plain, mid: "software: unbound", box: box},
+		{steps: look, isp: nightly, box: box},
+		{zone: fault, steps: switched, isp: nightly, box: box, inDoubt: true},
+		{zone: fault, steps: switched, isp: nightly + ", anchors: [A, B]", box: box},
+		{zone: fault, steps: switched, isp: nightly + ", observed_at: 38d, learned: [A, B]", box: box},
+		{zone: fault, steps: ", {id: switch, at: 55d, sign: [B]}", isp: nightly, box: box},
+	} {
+		groups, upstream := "- {name: isp, count: 1, "+c.isp+"}\n", "isp"
+		if c.mid != "" {
+			groups, upstream = groups+"- {name: mid, count: 1, upstream: isp, "+c.mid+"}\n", "mid"
+		}
+		groups += "- {name: box, count: 1, upstream: " + upstream + ", " + c.box + "}"
+		people := must.Have(population.Parse("people.yaml", []byte("groups:\n"+groups)))
+		got := run(t, newJob(t, rollover(c.zone, c.steps, ""), people, 1))[2].Groups
+		last := got[slices.IndexFunc(got, func(g report.Group) bool { return g.Name == "box" })]
+		if last.Fails > 0 || (last.Unknown > 0) != c.inDoubt {
+			t.Errorf("%+v: %+v", c, last)
+		}
+	}
+}
+
+// Each cache has a dated start, and by luck misses a fault or meets a revocation.
+func TestNoGoRestsOnTheHourOfALargePlainCache(t *testing.T) {
+	const (
+		fault  = ", faults: [{from: 20d, for: 3h, kind: bad-signatures}]"
+		stolen = ", {id: switch, at: 40d, sign: [B]}, {id: revoke, at: 45d, compromise: [A], revoke: [A]}, " +
+			"{id: remove, at: 46d20h, remove: [A]}"
+	)
+	for _, c := range []struct{ zone, steps, isp string }{
+		{zone: fault, isp: "software: knot, restarts: [{at: 30d}]"},
+		{steps: stolen, isp: "software: bind, restarts: [{at: 43d12h}]"},
+		{steps: stolen, isp: "software: bind, born: -12h"},
+		{steps: stolen, isp: "software: bind, offline: [{at: 43d12h, for: 1m}]"},
+	} {
+		people := must.Have(population.Parse("people.yaml", fmt.Appendf(nil, `groups:
+- {name: isp, count: 1, users: 0, validation: 'off', %s}
+- {name: box, count: 3, upstream: isp, software: knot}`, c.isp)))
+		got := report.Decisive(run(t, newJob(t, rollover(c.zone, c.steps, ", peak: 100%, after: 1h, for: 2h"), people, 1)))
+		if got.Decision != report.Undecided || got.LuckOf != "isp-1" {
+			t.Errorf("%+v: %s. %s", c, got.Decision, got.Reason())
+		}
+	}
+}
+
+func TestAnExceptedCauseHidesNoDoubtOfATimer(t *testing.T) {
+	p := rollover(", faults: [{from: 20d, for: 3h, kind: bad-signatures}]", "", ", except: [validation-off]")
+	people := must.Have(population.Parse("people.yaml", []byte(`groups:
+- {name: isp, count: 400, users: 0, software: bind, restarts: [{every: 1d, offset: 12h}]}
+- {name: box, count: 800, upstream: isp, software: dnsmasq, validation: 'off'}`)))
+	if got := run(t, newJob(t, p, people, 1))[1]; got.Decision != report.Undecided {
+		t.Errorf("%s. %s", got.Decision, got.Reason())
+	}
+}

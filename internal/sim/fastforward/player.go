@@ -140,7 +140,7 @@ func (p *Player) start(key draw.Key, b *population.Behaviour, end int64, final b
 	if p.history != nil {
 		p.history.cut(&Checkpoint{})
 	}
-	if err := p.Account.Expect(p.Scene.World, p.Scene.Shares, key, b, p.Scene.Cache); err != nil {
+	if err := p.Account.Expect(p.Scene.World, p.Scene.Shares, key, b, p.Scene.Cache, p.keeperOf); err != nil {
 		return err
 	}
 	p.final, p.end = final, end

@@ -54,7 +54,7 @@ type Scene struct {
 	// Cache returns the resolver at an index among somebody's upstreams.
 	Cache func(index int) (*population.Resolver, error)
 
-	histories sync.Map
+	histories, keepers sync.Map
 	// lender, unless nil, has the histories.
 	lender *Scene
 }
@@ -101,6 +101,35 @@ func (s *Scene) history(met population.Met, client *Player) (*history, error) {
 		once.played.Store(true)
 	}
 	return once.history, nil
+}
+
+// keeper holds what a cache keeps in each phase.
+type keeper []keyset.Keys
+
+func (k keeper) Keeps(phase int) keyset.Keys { return k[phase] }
+
+// keeperOf plays a cache for its own account, which a history lacks.
+func (p *Player) keeperOf(met population.Met) (resolver.Keeper, error) {
+	s := p.Scene
+	known, ok := s.keepers.Load(met)
+	if !ok {
+		cache, err := s.Cache(int(met.Index))
+		if err != nil {
+			return nil, err
+		}
+		own, _ := cachePlayers.Get().(*Player)
+		defer putAway(own)
+		*own = Player{Scene: s, Account: new(resolver.Account), Interrupted: p.Interrupted, Allocate: p.Allocate}
+		if err := own.Play(cache.Key, &cache.Behaviours[met.Behaviour]); err != nil {
+			return nil, err
+		}
+		keys := make(keeper, len(own.Account.Records))
+		for phase := range keys {
+			keys[phase] = own.Account.Keeps(phase)
+		}
+		known, _ = s.keepers.LoadOrStore(met, keys)
+	}
+	return known.(keeper), nil
 }
 
 // cachePlayers holds spare ones. A player is larger than most histories, and its garbage would crowd a small budget.

@@ -5,6 +5,7 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/resolver"
+	"halvard.example/rollcall/keyset"
 )
 
 // actor is one behaviour of one resolver.
@@ -56,6 +57,7 @@ func (s *scheduler) start(roster *population.Roster) error {
 		}
 	}
 	caches := map[population.Met]*actor{}
+	keeperOf := func(cache population.Met) (resolver.Keeper, error) { return caches[cache], nil }
 	for rank, at := range order {
 		a, r := &actor{rank: rank}, &resolvers[at.resolver]
 		b := &r.Behaviours[at.behaviour]
@@ -69,7 +71,7 @@ func (s *scheduler) start(roster *population.Roster) error {
 			}
 			around.Upstreams = append(around.Upstreams, upstream)
 		}
-		if err := around.Account.Expect(s.world, around.Shares, r.Key, b, roster.Cache); err != nil {
+		if err := around.Account.Expect(s.world, around.Shares, r.Key, b, roster.Cache, keeperOf); err != nil {
 			return err
 		}
 		a.Start(&around, r.Key, b)
@@ -87,6 +89,12 @@ func (s *scheduler) start(roster *population.Roster) error {
 		s.queue.add(a)
 	}
 	return nil
+}
+
+// Keeps is asked only of a phase that is over, although the actor may have had no event since.
+func (a *actor) Keeps(phase int) keyset.Keys {
+	a.Reach(a.World.Phases[phase].To)
+	return a.Account.Keeps(phase)
 }
 
 func (a *actor) changesService(now int64) bool {

@@ -13,6 +13,7 @@ type Ending struct {
 	// serving is set if it validates in the phase's last second.
 	serving bool
 	trust   trust
+	keeps   keyset.Keys
 }
 
 // Account turns what happens to one behaviour of a resolver into a record for each phase.
@@ -127,7 +128,7 @@ func (c *Account) credit(r *Resolver, until int64) {
 			c.creditLuck(r, span)
 		}
 	case cause.IsDoubt():
-		c.creditDoubt(&r.lapses, span)
+		c.creditDoubt(r, span)
 	default:
 		c.creditFailure(r, span)
 	}
@@ -169,8 +170,11 @@ func (c *Account) addSure(r *Resolver, span keyset.Span) {
 		return
 	}
 	for span.From < span.To {
-		lapse, until := r.lapses.at(span.From, c.failure.supply)
-		f := verdict.Failure{Span: span, Cause: cause, Maybe: lapse | c.failure.risks}
+		lapse, untimed, until := c.luckAt(r, span.From)
+		if cause == verdict.ValidationOff { // No key set can fail it, but a cache can.
+			untimed &= cacheFaults
+		}
+		f := verdict.Failure{Span: span, Cause: cause, Maybe: lapse | untimed | c.failure.risks}
 		if cacheFaults.Has(cause) { // Caches can do no more to a resolver that they have cut off.
 			f.Maybe &^= cacheFaults
 		}
@@ -183,12 +187,12 @@ func (c *Account) addSure(r *Resolver, span keyset.Span) {
 	}
 }
 
-func (c *Account) creditDoubt(lapses *Lapses, span keyset.Span) {
+func (c *Account) creditDoubt(r *Resolver, span keyset.Span) {
 	for span.From < span.To {
 		doubt := verdict.Failure{Span: span, Cause: c.failure.Cause, Maybe: c.failure.risks}
 		if doubt.Maybe != 0 {
-			lapse, until := lapses.at(span.From, c.failure.supply)
-			doubt.To, doubt.Maybe = min(doubt.To, until), doubt.Maybe|lapse
+			lapse, untimed, until := c.luckAt(r, span.From)
+			doubt.To, doubt.Maybe = min(doubt.To, until), doubt.Maybe|lapse|untimed
 		}
 		c.addDoubt(doubt)
 		span.From = doubt.To
@@ -198,15 +202,21 @@ func (c *Account) creditDoubt(lapses *Lapses, span keyset.Span) {
 // creditLuck puts in doubt those parts of a span without a failure in which only luck has spared it.
 func (c *Account) creditLuck(r *Resolver, span keyset.Span) {
 	for span.From < span.To {
-		lapse, until := r.lapses.at(span.From, c.failure.supply)
-		untimed, changes := c.untimedAt(span.From, r.supported)
-		part := keyset.Span{From: span.From, To: min(until, changes, span.To)}
+		lapse, untimed, until := c.luckAt(r, span.From)
+		part := keyset.Span{From: span.From, To: min(until, span.To)}
 		if lapse|untimed != 0 {
 			c.addDoubt(verdict.Failure{Span: part, Cause: verdict.Timing, Maybe: lapse | untimed})
 			c.Lapsed, c.Untimed = c.Lapsed || lapse != 0, c.Untimed || untimed != 0
 		}
 		span.From = part.To
 	}
+}
+
+// luckAt returns the causes that a clock's lapse and a timer that the model lacks may bring, and until when.
+func (c *Account) luckAt(r *Resolver, now int64) (lapse, untimed verdict.CauseSet, until int64) {
+	lapse, until = r.lapses.at(now, c.failure.supply)
+	untimed, changes := c.untimedAt(now)
+	return lapse, untimed, min(until, changes)
 }
 
 // addDoubt makes the present phase unknown, unless the resolver fails in it. Opaque outranks Timing as its cause.
@@ -247,6 +257,10 @@ func (c *Account) endPhase(r *Resolver) {
 		record.OpenAtEnd = !record.FailingAtEnd
 	}
 	record.Trusts = c.knownAnchors(r)
+	record.keeps = record.Trusts & r.supported
+	if restored := r.restoredByStart(); restored != 0 && r.tracksKeys() {
+		record.keeps &= restored
+	}
 	record.serving = c.on && c.failure.Cause == verdict.NoCause
 	if record.serving {
 		record.Risk = r.risk(&w.Phases[index], &r.State, r.life.frozen != nil)

@@ -257,7 +257,6 @@ func (r *Resolver) freezeIfReadOnly(now int64) {
 
 // halt stops the daemon, which empties its cache.
 func (r *Resolver) halt() {
-	r.storeProbe()
 	r.Timers.Fetch = [Fetches]Fetch{{Due: keyset.Never}, {Due: keyset.Never}}
 	r.cache.empty()
 	r.life.crashAt = keyset.Never

@@ -148,48 +148,12 @@ func (r *Resolver) scheduleProbe(now int64, next interval, first bool) {
 	if first {
 		gap = r.firstProbeGap(now, next.now)
 	}
-	if first && r.profile.Haste.SendsStoredProbe {
-		gap = r.sendStoredProbe(now, gap)
-	}
 	due := now + gap
 	if wake := r.holdDownWake(now); wake != keyset.Never {
 		r.changesAt(wake - next.now)
 		due = max(min(due, wake), now+1)
 	}
 	r.Timers.Fetch[Probe] = Fetch{Due: due}
-}
-
-var purposeStoredProbe = draw.NewPurpose("stored probe")
-
-func (r *Resolver) storeProbe() {
-	due := r.Timers.Fetch[Probe].Due
-	if r.profile.Haste.SendsStoredProbe && due != keyset.Never && whenAt(due) != r.secondProbe {
-		r.storedProbe = whenAt(due)
-	}
-}
-
-// sendStoredProbe returns the gap after a life's first probe, which stores the usual one all the same.
-func (r *Resolver) sendStoredProbe(now, usual int64) int64 {
-	gap := r.gapToStoredProbe(now, usual)
-	r.storedProbe, r.secondProbe = whenAt(now+usual), whenAt(now+gap)
-	return gap
-}
-
-// gapToStoredProbe brings the second probe of a life forward to the stored one, after half of all starts.
-// The hour of one that was stored before the simulation began is drawn.
-func (r *Resolver) gapToStoredProbe(now, gap int64) int64 {
-	if r.started <= r.behaviour.Born {
-		return gap
-	}
-	r.unrepeatable()
-	drawn := 1 + r.key.For(purposeStoredProbe).Below(r.World.Calendar(now), 2*gap)
-	switch {
-	case drawn > gap || r.storedProbe == 0:
-		return min(gap, drawn)
-	case r.storedProbe.second() > now:
-		return min(gap, r.storedProbe.second()-now)
-	}
-	return gap
 }
 
 func (r *Resolver) firstProbeGap(now, interval int64) int64 {

@@ -39,12 +39,14 @@ type unplayed struct {
 type CacheAt func(index int) (*population.Resolver, error)
 
 // Expect tells the Account of the behaviour that comes next.
-func (c *Account) Expect(w *World, shares *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt) error {
+func (c *Account) Expect(
+	w *World, shares *load.Shares, key draw.Key, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf,
+) error {
 	if c == nil {
 		return nil
 	}
 	c.unplayed = unplayed{learners: c.unplayed.learners[:0]}
-	err := cmp.Or(c.expectCrowds(w, shares, key, b, cacheAt), c.expectHazards(w, b, cacheAt))
+	err := cmp.Or(c.expectCrowds(w, shares, key, b, cacheAt), c.expectHazards(w, b, cacheAt, keeperOf))
 	if err != nil || shares.PlayedUntil == keyset.Never {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
+	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
@@ -30,6 +31,9 @@ type hazard struct {
 	// signers, unless empty, have briefly taken over as the phase after before began.
 	signers keyset.Keys
 	before  int
+	// setsBack, unless empty, holds keys whose hold-down it may restart, and which take over before that would end.
+	setsBack keyset.Keys
+	takeover int64
 	// stale is set if a copy from this time can last until staleFrom, when none of its ZSKs signs.
 	stale     bool
 	staleFrom int64
@@ -50,7 +54,9 @@ func (w *World) findHazards() (hazards []hazard) {
 			from = part.To
 		}
 	}
+	faults := hazards
 	for i := 1; i < len(w.Sets); i++ {
+		hazards = append(hazards, w.setbacks(i, faults)...)
 		if last := &w.Sets[i-1]; last.ZoneUntil < w.goneBy(i-1) {
 			served := keyset.Span{From: last.From, To: w.Sets[i].From + w.slowest}
 			hazards = append(hazards, hazard{Span: served, lingers: last.TTL, stale: true, staleFrom: last.ZoneUntil})
@@ -60,6 +66,37 @@ func (w *World) findHazards() (hazards []hazard) {
 		}
 	}
 	return hazards
+}
+
+// setbacks returns those of the faults that may restart a hold-down so late that a set comes before its end.
+// It leaves out any so long that the model's probes meet it too.
+func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
+	last, set := &w.Sets[i-1], &w.Sets[i]
+	if signers(last)&^signers(set) == 0 {
+		return nil
+	}
+	var bad []keyset.Span
+	for _, h := range faults {
+		if h.sites.unsound|h.sites.expired != 0 && h.From < set.From {
+			bad = append(bad, keyset.Span{From: h.From, To: min(h.To, set.From)})
+		}
+	}
+	since := w.publishedSince(signers(set), int(w.eraOf[i]))
+	wait := w.slowest + rfc5011.AddHoldDown(last.TTL) + 2*last.TTL
+	pendingUntil := since + wait
+	for _, span := range keyset.Merge(bad) {
+		if span.To <= since || span.From >= pendingUntil {
+			continue
+		}
+		pendingUntil = span.To + wait
+		for _, h := range faults {
+			if span.Contains(h.From) && span.To-span.From < 2*last.TTL && set.From < pendingUntil {
+				h.To, h.setsBack, h.takeover = min(h.To, span.To), signers(set), set.From+w.fastest
+				setbacks = append(setbacks, h)
+			}
+		}
+	}
+	return setbacks
 }
 
 // briefChange describes a set that drops a signer or grows, if it or its phase ends before everybody has met it.
@@ -98,13 +135,25 @@ type fetcher struct {
 type untimedDoubt struct {
 	keyset.Span
 	causes verdict.CauseSet
-	// It does nothing to one that trusts any of signers at the end of the phase before.
+	// It does nothing if holder, the resolver or one of its caches, keeps any of signers as the phase before ends.
+	holder  Keeper
 	signers keyset.Keys
 	before  int
 }
 
+// A Keeper gives the keys that a behaviour is sure to trust as a phase ends, and again after a restart.
+type Keeper interface {
+	Keeps(phase int) keyset.Keys
+}
+
+// KeeperOf returns that of a cache which is not opaque.
+type KeeperOf func(population.Met) (Keeper, error)
+
+// Keeps implements Keeper, for the phases that have ended.
+func (c *Account) Keeps(phase int) keyset.Keys { return c.Records[phase].keeps }
+
 // expectHazards lists the doubts of the behaviour that comes next.
-func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt) error {
+func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt CacheAt, keeperOf KeeperOf) error {
 	c.untimed = c.untimed[:0]
 	if len(w.hazards) == 0 {
 		return nil
@@ -116,7 +165,6 @@ func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt Cache
 	}
 	way := w.wayThrough(chain)
 	for at, f := range chain {
-		way.checked = slices.ContainsFunc(chain[at+1:], fetcher.mayWithhold)
 		stage, span := f.Behaviour, keyset.Span{From: keyset.Always}
 		for i := 0; i <= len(f.Mends); i++ {
 			if i > 0 {
@@ -127,13 +175,13 @@ func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt Cache
 				span.To = f.Mends[i].At
 			}
 			plain := f.cache && stage.Validation == population.Off && !stage.Profile.RelaysTransport
-			untimed := keyset.Span{From: max(span.From, f.untimedFrom(stage, plain, w.Origin)), To: span.To}
-			if untimed.From < untimed.To {
-				c.addHazards(w, untimed, f, plain, way)
+			untimed := keyset.Span{From: max(span.From, f.untimedFrom(stage, plain)), To: span.To}
+			if untimed.From < untimed.To && err == nil {
+				err = c.addHazards(w, untimed, chain[at:], plain, way, keeperOf)
 			}
 		}
 	}
-	return nil
+	return err
 }
 
 // appendFetchers appends each cache above a fetcher, once, and then that one.
@@ -167,37 +215,29 @@ func (w *World) appendFetchers(chain []fetcher, f fetcher, cacheAt CacheAt) ([]f
 	return append(chain, f), nil
 }
 
-// mayWithhold reports whether it is a cache that ever validates what another gives it.
-func (f fetcher) mayWithhold() bool {
-	return f.cache && len(f.Upstreams) > 0 && (f.Validation != population.Off || len(f.Mends) > 0)
-}
-
 // untimedFrom returns from when the model would lack one of a fetcher's timers, with the settings of one stage.
-func (f fetcher) untimedFrom(stage *population.Behaviour, plain bool, origin int64) int64 {
+func (f fetcher) untimedFrom(stage *population.Behaviour, plain bool) int64 {
 	p, automatic := stage.Profile, stage.Updates == population.Automatic
 	switch {
 	case plain && f.Born != keyset.Always:
 		return f.Born
 	case plain:
-		return f.firstRestart(origin)
+		return f.firstRestart()
 	case stage.Validation == population.Off:
 	case p.KeepsProbeTime && automatic && stage.State != population.Lost:
-		return f.firstRestart(max(origin, f.Born+1))
+		return f.firstRestart()
 	case p.MayProbeWhenStatic && !automatic:
 		return keyset.Always
 	}
 	return keyset.Never
 }
 
-// firstRestart returns the first stop of any kind, or keyset.Never. Those that repeat count from a given second,
-// and one at random may have come just then.
-func (f fetcher) firstRestart(from int64) int64 {
+// firstRestart returns the first stop of any kind, or keyset.Never. One at random may come at any time.
+func (f fetcher) firstRestart() int64 {
 	if f.Restarts.MeanGap > 0 {
-		return from
+		return f.Born
 	}
-	var restart population.RestartCursor
-	f.Restarts.Seek(&restart, from)
-	first := restart.Next
+	first := f.Restarts.NextOfCycles(max(f.Born+1, dawn))
 	if len(f.Restarts.Times) > 0 {
 		first = min(first, f.Restarts.Times[0])
 	}
@@ -218,7 +258,7 @@ type way struct {
 	// narrowest is the largest reply that surely needs neither TCP nor fragments, and fragile is set if one may fail.
 	narrowest int
 	fragile   bool
-	// permissive is set if the resolver itself is, and checked if a cache may validate what one fetcher hands on.
+	// permissive is set if the resolver itself is, and checked if a cache may withhold a set that it cannot validate.
 	permissive, checked bool
 }
 
@@ -240,7 +280,9 @@ func (w *World) wayThrough(chain []fetcher) way {
 func (w *way) add(b *population.Behaviour, cache bool) {
 	w.narrowest = min(w.narrowest, b.EDNS, b.Unfragmented())
 	w.fragile = w.fragile || !b.TCP || b.LosesFragments()
+	w.checked = w.checked || len(b.Upstreams) > 0 && !b.Profile.SetsCD(b.Validation == population.Off)
 	if cache {
+		w.checked = w.checked || b.Strict
 		w.narrowest, w.fragile = min(w.narrowest, b.Profile.MaxReply), w.fragile || b.RefusesTCP
 	} else {
 		w.permissive = w.permissive || b.Validation == population.Permissive
@@ -255,8 +297,9 @@ func (w *way) ofBogus(causes verdict.CauseSet) verdict.CauseSet {
 	return causes
 }
 
-// addHazards adds the doubts that come of one fetcher, for a time in which it is untimed.
-func (c *Account) addHazards(w *World, untimed keyset.Span, f fetcher, plain bool, way way) {
+// addHazards adds the doubts that come of the first of some fetchers, for a time in which it is untimed.
+// The others hold all that are below it.
+func (c *Account) addHazards(w *World, untimed keyset.Span, from []fetcher, plain bool, way way, of KeeperOf) error {
 	for i := range w.hazards {
 		h := &w.hazards[i]
 		met := keyset.Span{From: max(h.From, untimed.From), To: min(h.To, untimed.To)}
@@ -267,18 +310,44 @@ func (c *Account) addHazards(w *World, untimed keyset.Span, f fetcher, plain boo
 		if h.stale {
 			met.From = max(met.From, h.staleFrom)
 		}
-		bogus, others := h.threats(f, plain, way)
-		if bogus|others != 0 {
+		bogus, others := h.threats(from[0], plain, way)
+		switch {
+		case h.setsBack == 0 && bogus|others != 0:
 			c.untimed = append(c.untimed, untimedDoubt{Span: met, causes: way.ofBogus(bogus) | others})
+		case h.setsBack != 0 && bogus == 0:
+			continue
 		}
-		if h.signers != 0 {
-			doubt := untimedDoubt{met, way.ofBogus(lackOfKey), h.signers, h.before}
-			if plain && way.checked { // The Account does not know a cache's anchors.
-				doubt.causes, doubt.signers = doubt.causes|cacheFaults, 0
+		for _, f := range from {
+			if !h.bearsOn(f) || f.cache && !way.checked {
+				continue
+			}
+			doubt := untimedDoubt{met, way.ofBogus(lackOfKey), c, h.signers, h.before}
+			if h.setsBack != 0 { // Without the signer it can verify no set, so the hold-down never ends.
+				doubt.Span = keyset.Span{From: h.takeover, To: keyset.Never}
+			}
+			if f.cache {
+				holder, err := of(f.met)
+				if err != nil {
+					return err
+				}
+				doubt.holder, doubt.causes = holder, doubt.causes|cacheFaults
 			}
 			c.untimed = append(c.untimed, doubt)
 		}
 	}
+	return nil
+}
+
+// bearsOn reports whether the hazard may leave a fetcher without the signer, at any stage of its life.
+func (h *hazard) bearsOn(f fetcher) bool {
+	spared := f.Observed && f.ObservedAt >= h.To || !f.Observed && f.Anchors&h.setsBack != 0
+	if h.signers == 0 && (h.setsBack == 0 || spared) {
+		return false
+	}
+	bears := func(b *population.Behaviour) bool {
+		return b.Validation != population.Off && (h.setsBack == 0 || tracksKeys(b) && b.Profile.UnverifiedResetsTimers)
+	}
+	return bears(f.Behaviour) || slices.ContainsFunc(f.Mends, func(m population.Mended) bool { return bears(&m.Then) })
 }
 
 // threats returns the causes of which a fetch in the hazard may fail those below a fetcher, apart from their anchors.
@@ -296,26 +365,23 @@ func (h *hazard) threats(f fetcher, plain bool, way way) (bogus, others verdict.
 		others |= verdict.SetOf(verdict.UpstreamFailing)
 	}
 	large := h.bytes > way.narrowest
-	if !plain {
-		return bogus, others
-	}
-	if h.sites.asked && (up == 0 || large && up&h.sites.tcp == 0) {
+	if plain && h.sites.asked && (up == 0 || large && up&h.sites.tcp == 0) {
 		others |= cacheFaults
 	}
-	if h.grown && large && way.fragile {
+	if f.cache && h.grown && large && way.fragile {
 		others |= tooLargeFor | cacheFaults
 	}
 	return bogus, others
 }
 
 // untimedAt returns the causes of which a timer that the model lacks may fail it in a second, and until when.
-func (c *Account) untimedAt(now int64, supported keyset.Keys) (causes verdict.CauseSet, until int64) {
+func (c *Account) untimedAt(now int64) (causes verdict.CauseSet, until int64) {
 	until = keyset.Never
 	for _, d := range c.untimed {
 		switch {
 		case now < d.From:
 			until = min(until, d.From)
-		case now < d.To && (d.signers == 0 || c.Records[d.before].Trusts&supported&d.signers == 0):
+		case now < d.To && (d.signers == 0 || d.holder.Keeps(d.before)&d.signers == 0):
 			causes, until = causes|d.causes, min(until, d.To)
 		}
 	}

@@ -3,6 +3,8 @@ package resolver_test
 import (
 	"fmt"
 	"testing"
+
+	"halvard.example/rollcall/internal/base/known"
 )
 
 // The generator's observations show no pending key. Where that matters, each case has pairs of what was drawn and
@@ -31,6 +33,10 @@ func TestAnOpaqueCacheKeepsTheDoubtOfASlowStartBelowIt(t *testing.T) {
 	if err := withholdLives(t, 911261, new(0), new(0)); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestAnObservationKeepsTheDayOfAHelpersRestart(t *testing.T) {
+	known.Issue(t, withholdLives(t, 7100222, new(0), new(0)), errBetterVerdict)
 }
 
 func TestARegisteredLookPutsNoHelpersKeyIntoTheImage(t *testing.T) {
