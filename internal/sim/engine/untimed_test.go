@@ -71,7 +71,8 @@ func TestNoClientValidatesByTheHourOfAPlainCachesStart(t *testing.T) {
 		pick := func(texts ...string) string { return texts[random.IntN(len(texts))] }
 		at, length := 960+random.IntN(48), 1+random.IntN(30)
 		trouble := fmt.Sprintf("[{from: %dh, for: %dh", at, length)
-		zone, site, steps := "", "", fmt.Sprintf(", {id: look, at: %dh}", at+1+random.IntN(60))
+		var zone, site string
+		steps := fmt.Sprintf(", {id: look, at: %dh}", at+1+random.IntN(60))
 		switch random.IntN(4) {
 		case 0:
 			zone = ", faults: " + trouble + ", kind: bad-signatures}]"

@@ -91,7 +91,8 @@ func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
 		pendingUntil = span.To + wait
 		for _, h := range faults {
 			if span.Contains(h.From) && span.To-span.From < 2*last.TTL && set.From < pendingUntil {
-				h.To, h.setsBack, h.takeover = min(h.To, span.To), signers(set), set.From+w.fastest
+				h.To = min(h.To, span.To)
+				h.setsBack, h.takeover = signers(set), set.From+w.fastest
 				setbacks = append(setbacks, h)
 			}
 		}
@@ -101,7 +102,8 @@ func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
 
 // briefChange describes a set that drops a signer or grows, if it or its phase ends before everybody has met it.
 func (w *World) briefChange(i int) (h hazard, brief bool) {
-	last, set, met := &w.Sets[i-1], &w.Sets[i], w.goneBy(i-1)
+	last, set := &w.Sets[i-1], &w.Sets[i]
+	met := w.goneBy(i - 1)
 	phase := slices.IndexFunc(w.Phases, func(p keyset.Phase) bool { return set.From < p.To })
 	h = hazard{Span: keyset.Span{From: set.From + w.fastest, To: met}, bytes: set.Bytes, grown: set.Bytes > last.Bytes}
 	if signers(last)&^signers(set) != 0 && phase > 0 {
@@ -205,7 +207,8 @@ func (w *World) appendFetchers(chain []fetcher, f fetcher, cacheAt CacheAt) ([]f
 		above := fetcher{Behaviour: &cache.Behaviours[f.Meets[i]], met: f.Met(i), cache: true}
 		at := slices.IndexFunc(chain, func(other fetcher) bool { return other.met == above.met })
 		if at < 0 {
-			if chain, err = w.appendFetchers(chain, above, cacheAt); err != nil {
+			chain, err = w.appendFetchers(chain, above, cacheAt)
+			if err != nil {
 				return nil, err
 			}
 			at = len(chain) - 1
