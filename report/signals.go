@@ -27,6 +27,8 @@ type Signals struct {
 	Inconclusive []string `json:"inconclusive,omitempty"`
 	// AllLogs is set if the finding covers every log that the run had kept of the day.
 	AllLogs bool `json:"all_logs,omitempty"`
+	// Log is set otherwise, to the hashes under which a run would keep the day's signals.
+	Log []string `json:"log,omitempty"`
 	// Lacks has the largest that made no lag, in a finding whose log is not kept. Spare is how many users may lack.
 	Lacks []Lack `json:"lacks,omitempty"`
 	Spare int64  `json:"users_to_spare,omitempty"`
@@ -54,13 +56,8 @@ func (s Signals) Equal(other Signals) bool {
 	return s.Day.Equal(other.Day) && s.Sources == other.Sources && slices.Equal(s.Keys, other.Keys) &&
 		slices.Equal(s.Lagging, other.Lagging) && slices.Equal(s.Inconclusive, other.Inconclusive) &&
 		slices.Equal(s.Awaited, other.Awaited) && slices.Equal(s.Heard, other.Heard) &&
-		slices.EqualFunc(s.Lacks, other.Lacks, Lack.equal) && s.Spare == other.Spare &&
+		slices.EqualFunc(s.Lacks, other.Lacks, Lack.equal) && s.Spare == other.Spare && slices.Equal(s.Log, other.Log) &&
 		s.Users == other.Users && s.AllLogs == other.AllLogs && slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
-}
-
-// HasLogOf reports whether a finding is of kept logs that can be those of another, which was posted without its own.
-func (s Signals) HasLogOf(posted Signals) bool {
-	return s.AllLogs && !posted.AllLogs && s.Day.Equal(posted.Day) && s.Sources >= posted.Sources
 }
 
 // Lags reports whether any key lags. It is false of nil.

@@ -34,7 +34,7 @@ func (r Review) unlogged() objection {
 		return objection{}
 	}
 	return objection{subject: "unlogged", text: "the finding of " + display.Time(r.Unlogged) +
-		" cannot be checked again until `rollcall observe --save` has its log"}
+		" cannot be checked again unless `rollcall observe --save` has its log, by the hash that it names"}
 }
 
 // Shown is what the service found of a run at the gate, when it prepared a change of the run.

@@ -87,6 +87,8 @@ type Run struct {
 	KeyTags map[string]string `json:"key_tags,omitempty"`
 	// Retagged is the last entry before a saved log changed one of those names, or went against the plan's.
 	Retagged int `json:"retagged,omitempty"`
+	// RivalTag is set if, since the last irreversible step, a key has got a new tag in place of one that is signalled.
+	RivalTag bool `json:"rival_tag,omitempty"`
 	// Watch is what stands of the saved looks at the real root.
 	Watch report.Watch `json:"watch,omitempty"`
 	// LastLag is the hash of the last entry that brought a lag or a departure, up to format 5. The Approval covers it.

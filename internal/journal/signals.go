@@ -22,6 +22,8 @@ type Observe struct {
 	// Tags adds to the run's KeyTags. Retags is set if they change a name.
 	Tags   map[string]string `json:"tags,omitempty"`
 	Retags bool              `json:"retags,omitempty"`
+	// RivalTag is set if they give a key a new tag, although its former one is signalled.
+	RivalTag bool `json:"rival_tag,omitempty"`
 }
 
 // formatKeptLogs knows a repeat by its log and its words, and lets a kept log replace a posted finding.
@@ -84,11 +86,11 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 		c.Note = ""
 	}
 	b.KeyTags = tags
-	if c.Observe.Retags {
-		b.Retagged = len(b.Entries)
-	}
 	before, news := b.findings(), b.news(c)
 	shown := b.asPlanned(c.Format, c.At, c.Shown.Before)
+	if c.Observe.Retags {
+		b.Retagged, b.RivalTag = len(b.Entries), b.RivalTag || c.Observe.RivalTag
+	}
 	unsure := b.missed(c.Shown, func(e Entry) bool { return e.Signals != nil })
 	b.noteShown(c)
 	if len(fresh) > 0 {
@@ -120,14 +122,15 @@ func (l *Ledger) observe(b *runRecord, c Command) error {
 	return nil
 }
 
-// outvotePosted stops counting the good news that was posted of a day, once a command brings that day's log.
+// outvotePosted stops counting the good news that was posted of a day, once the run keeps a log of that day.
 func (b *runRecord) outvotePosted(c Command) {
 	if c.Format < formatKeptLogs {
 		return
 	}
-	for _, posted := range b.findings() {
-		covers := func(found report.Signals) bool { return found.HasLogOf(*posted.Signals) }
-		if !posted.Signals.Lags() && slices.ContainsFunc(c.Observe.Signals.Each(), covers) {
+	findings := b.findings()
+	for _, posted := range findings {
+		covers := func(e Entry) bool { return e.Signals.AllLogs && e.Signals.Day.Equal(posted.Signals.Day) }
+		if !posted.Signals.AllLogs && !posted.Signals.Lags() && slices.ContainsFunc(findings, covers) {
 			b.Echoes = append(slices.Clip(b.Echoes), posted.Seq)
 		}
 	}

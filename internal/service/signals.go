@@ -26,10 +26,11 @@ type SignalsRequest struct {
 	// From is the first day of the log that the operator gave.
 	From time.Time `json:"from,omitzero"`
 	// Tags gives the key for which each of their tags stands, unless the plan does.
-	// Retags is set if they change a name.
-	Tags   map[string]string `json:"tags,omitempty"`
-	Retags bool              `json:"retags,omitempty"`
-	Note   string            `json:"note,omitempty"`
+	// Retags is set if they change a name, and RivalTag if a key then has a second tag beside one that is signalled.
+	Tags     map[string]string `json:"tags,omitempty"`
+	Retags   bool              `json:"retags,omitempty"`
+	RivalTag bool              `json:"rival_tag,omitempty"`
+	Note     string            `json:"note,omitempty"`
 	// RequestID makes a repeat of this request harmless, whatever happened in between.
 	RequestID string `json:"request_id,omitempty"`
 	Delivery  `json:"-"`
@@ -58,7 +59,7 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 			return journal.Run{}, err
 		}
 		// A repeat may know more, so these are no part of the intent.
-		observe.KnownLogs, observe.Retags = request.KnownLogs, request.Retags
+		observe.KnownLogs, observe.Retags, observe.RivalTag = request.KnownLogs, request.Retags, request.RivalTag
 		command := journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,
 		}

@@ -53,7 +53,7 @@ func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, 
 		}
 	}
 	if r == nil {
-		return l, l.lists(first, last, func(int) []Signal { return nil }), nil
+		return l, l.lists(first, last, noneKnown), nil
 	}
 	fresh = l.lists(first, last, r.finish().Of)
 	for i := range l.Sources {
@@ -111,6 +111,11 @@ func (r *reader) readList(list List) error {
 	}
 	return nil
 }
+
+// Lists returns all the signals of a day, as a run would keep them if it had no others.
+func (l *Log) Lists(day Day) []List { return l.lists(day, day, noneKnown) }
+
+func noneKnown(int) []Signal { return nil }
 
 // lists leaves out the signals that are known of each source.
 func (l *Log) lists(first, last Day, known func(source int) []Signal) []List {

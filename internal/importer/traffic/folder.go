@@ -38,6 +38,8 @@ type counted struct {
 	capture.Summary
 	// steady is the time that it covers without stray dates.
 	steady capture.Coverage
+	// sources counts those that asked for the keys or signalled.
+	sources int
 	// parts has the counts of each part of the sources. It is nil until the file has been read.
 	parts [][]count
 	// unread says why it could not be read, which is tried again each time.
@@ -109,9 +111,11 @@ func (c *counted) hasSameEras(was, is []int64) bool {
 func (c *counted) read(ctx context.Context, ports []uint16, changes []int64) (err error) {
 	c.parts = make([][]count, parts())
 	visitors := make([]capture.Visitor, len(c.parts))
+	// Packets come nearly in order, so each source needs only its latest count at hand.
+	latestIn := make([]map[capture.Address]int, len(c.parts))
 	for part := range visitors {
-		// Packets come nearly in order, so each source needs only its latest count at hand.
 		latest := map[capture.Address]int{}
+		latestIn[part] = latest
 		visitors[part] = func(messages []capture.Message) {
 			counts := c.parts[part]
 			for _, m := range messages {
@@ -130,6 +134,9 @@ func (c *counted) read(ctx context.Context, ports []uint16, changes []int64) (er
 		}
 	}
 	c.Summary, err = capture.Read(ctx, c.path, ports, visitors...)
+	for _, latest := range latestIn {
+		c.sources += len(latest)
+	}
 	c.steady = withoutStrays(c)
 	c.Prints = nil // They would be kept for as long as the file.
 	if _, gone := os.Stat(c.path); errors.Is(err, capture.ErrNoCapture) || errors.Is(gone, fs.ErrNotExist) {

@@ -90,7 +90,7 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 	}
 	files, copies := withoutCopies(f.files)
 	// A wrong date takes the windows away from the other packets. So a jump counts if it shows with all the dates,
-	// without each file's outermost, or without the files whose clocks are ahead.
+	// without each file's outermost, without the files whose clocks are ahead, or without the last if those are slight.
 	result := zone.jumpsIn(files, wholeTime)
 	result.Notes = copies
 	var timely []*counted
@@ -117,10 +117,30 @@ func (f *Folder) Jumps(ctx context.Context, zone Zone) (*Jumps, error) {
 			result.Notes = append(result.Notes, ahead...)
 		}
 	}
+	if solid := zone.withoutSlightEnd(timely); len(solid) < len(timely) {
+		result.add(zone.jumpsIn(solid, steadyTime))
+	}
 	slices.SortFunc(result.Jumps, func(a, b Jump) int {
 		return cmp.Or(cmp.Compare(b.Queries, a.Queries), a.Address.Compare(b.Address))
 	})
 	return result, nil
+}
+
+// withoutSlightEnd leaves out the files that end after another since the zone's last change, if together they have
+// one source, or at most half of its own. They may hold only stray dates, and could not show that its jumps are over.
+func (z Zone) withoutSlightEnd(files []*counted) []*counted {
+	files = slices.Clone(files)
+	slices.SortFunc(files, func(a, b *counted) int { return cmp.Compare(a.steady.End(), b.steady.End()) })
+	solid, later := files, 0
+	for i, file := range slices.Backward(files) {
+		end := file.steady.End()
+		isEarlier := file.Queries > 0 && end+slotSeconds < files[len(files)-1].steady.End()
+		if isEarlier && later <= max(file.sources/2, 1) && eraOf(z.Changes, end-1) == eraOf(z.Changes, z.Now) {
+			solid = files[:i+1]
+		}
+		later += file.sources
+	}
+	return solid
 }
 
 // withoutCopies keeps one of the files that hold the same queries, and has a note for each of the others.

@@ -8,29 +8,33 @@ import (
 )
 
 // Only later evidence lifts a saved lag. A later day's log does so in report.Standing. A comparison of the lag's own
-// day does so only with more signals, a corrected tag, or a newer observation of each resolver that the lag awaits.
-// Without those, only the forecast or the margin can have changed, and any amendment can change them.
+// day does so only with a newer observation of each resolver that the lag awaits, or with more signals or a corrected
+// tag. Any amendment can change the forecast or the margin, so after one those two count only as news of the awaited.
 
 // heldLags returns, by day, the saved lags of which the comparison has no such evidence. It notes the disproved ones.
 func (c *Comparison) heldLags(from *comparing) map[int64]report.Signals {
-	held := map[int64]report.Signals{}
+	held, retagged, amended := map[int64]report.Signals{}, map[int64]bool{}, map[int64]bool{}
 	for _, entry := range c.save.history.Entries {
-		if found := entry.Signals; found != nil && found.AllLogs && entry.Seq > from.run.Whole.Retagged {
-			held[found.Day.Unix()] = *found
+		if found := entry.Signals; found != nil && found.AllLogs {
+			on := found.Day.Unix()
+			held[on], retagged[on] = *found, c.save.retags || entry.Seq <= from.run.Whole.Retagged
+			amended[on] = found.Lags() && (amended[on] || entry.Inputs != from.run.Inputs)
 		}
 	}
 	for _, day := range c.Days {
-		lag := held[day.Date.Unix()]
+		on := day.Date.Unix()
+		lag := held[on]
 		bearsOnIt := func(fresh signals.List) bool { return fresh.Day <= signals.DayOf(day.Date) }
+		hasNews := retagged[on] || slices.ContainsFunc(c.save.fresh, bearsOnIt)
 		switch {
-		case !lag.Lags() || c.save.retags || slices.ContainsFunc(c.save.fresh, bearsOnIt):
+		case !lag.Lags() || hasNews && (!amended[on] || len(lag.Awaited) > 0):
 		case lag.Users > 0 && day.hasObserved(awaitedBy(lag, from.run.Whole.Signals)):
 			c.disproved = append(c.disproved, day.Date)
 			delete(from.contradicted, signals.DayOf(day.Date))
 		default:
 			continue
 		}
-		delete(held, day.Date.Unix())
+		delete(held, on)
 	}
 	return held
 }

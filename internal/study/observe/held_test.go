@@ -49,6 +49,7 @@ type stubborn struct {
 	// source belongs to row.
 	source, row string
 	logs        []string
+	posted      []string
 	story       []string
 }
 
@@ -89,6 +90,9 @@ func (s *stubborn) writeAnything(date int) {
 		line := s.oneOf(s.source+" 1", s.source+" 1", "192.0.2.2 1,2", "rest 1,2")
 		err := s.offer(tags, june(date, line), "", posted)
 		s.logs = append(s.logs, june(date, line))
+		if posted {
+			s.posted = append(s.posted, june(date, line))
+		}
 		s.story = append(s.story, fmt.Sprint(date, " ", line, " as ", tags, " posted ", posted, err))
 	}
 }
@@ -102,8 +106,7 @@ func TestOnlyLaterEvidenceLiftsASavedLag(t *testing.T) {
 			s.row = s.oneOf(s.source, "192.0.2.0/24")
 			s.record = newNamed(t, s.row+",50000\n")
 			s.logs = []string{june(5, s.source+" 1")}
-			spare := strings.Replace(servicetest.Plan, "keys:\n", "keys:\n  K3: {algorithm: RSASHA256, bits: 2048}\n", 1)
-			s.amend(service.AmendRequest{Plan: servicetest.Text(spare + "limits: {users_failing: 1%}")})
+			s.addSpareKey()
 			first := []map[string]string{rightNames, {"2": "K2"}}[s.IntN(2)]
 			must.Have(0, s.offer(first, s.logs[0], "", s.IntN(5) == 0))
 			for date := 6; date < 14; date++ {
@@ -120,6 +123,9 @@ func TestOnlyLaterEvidenceLiftsASavedLag(t *testing.T) {
 				updating("id,learned,observed_at\n" + s.row + ",K1 K2,2027-06-15\n")(s.record)
 			}
 			must.Have(0, s.offer(rightNames, strings.Join(s.logs, ""), "mended", false))
+			for _, log := range append(s.posted, s.logs[0]) {
+				must.Have(0, s.offer(rightNames, log, "", false))
+			}
 			isSilenced := func(words string) bool { return strings.Contains(words, "dnsmasq") && evidence == "a signal" }
 			got := s.objections()
 			if strings.Contains(got, "has its log") ||
@@ -207,6 +213,75 @@ func TestNoNewForecastLiftsALagOfShares(t *testing.T) {
 	r.save(day("2027-06-11", 100))
 	if got := r.objections(); got != "" {
 		t.Errorf("after a later log: %q", got)
+	}
+}
+
+func TestNoOldLogLiftsALagOfSharesAfterAnAmendment(t *testing.T) {
+	var sound, stale strings.Builder
+	for i := range 300 {
+		fmt.Fprintf(&sound, "sound%d,0\n", i)
+		fmt.Fprintf(&stale, "stale%d,0,manual\n", i)
+	}
+	log := day("2027-06-10", 100)
+	for name, then := range map[string]func(record){
+		"other names":      func(r record) { r.saveWith(map[string]string{"3": "K1", "2": "K2"}, log); r.save(log) },
+		"swapped and back": func(r record) { r.saveWith(swapped, log); r.save(log) },
+		"an earlier day":   func(r record) { r.save("2027-06-09 one 1\n" + log) },
+		"more signals":     func(r record) { r.save("2027-06-10 one 1\n"); r.save("2027-06-10 other 1\n") },
+	} {
+		r := newNamed(t, "")
+		updating("id,users\n" + sound.String())(r)
+		r.save(log)
+		updating("id,users,updates\n" + stale.String())(r)
+		then(r)
+		if got := r.objections(); !strings.Contains(got, "lag the forecast") {
+			t.Errorf("after %s: %q", name, got)
+		}
+		if r.save(day("2027-06-11", 100)).Signals.Lags() {
+			t.Errorf("after %s, a later log does not lift it", name)
+		}
+	}
+}
+
+func TestAForeignTagPassesForNoKey(t *testing.T) {
+	log := strings.ReplaceAll(june(10, "bank 1"), " 1", " 9,1")
+	foreign := map[string]string{"1": "K1", "9": "K2"}
+	for name, namings := range map[string][]map[string]string{
+		"at once":           {foreign},
+		"beside its own":    {{"1": "K1", "2": "K2", "9": "K2"}},
+		"by way of a typo":  {{"1": "K1", "3": "K2"}, foreign},
+		"by way of a swap":  {swapped, foreign},
+		"by way of a spare": {{"9": "K3"}, foreign},
+	} {
+		r := newNamed(t, "bank,50000\n")
+		r.addSpareKey()
+		seal := r.save(log).Approval
+		for _, tags := range namings {
+			r.saveWith(tags, log)
+		}
+		if got := r.objections(); !strings.Contains(got, "two tags") || r.Compute(t, "r").Approval == seal {
+			t.Errorf("%s: %q, or the same seal", name, got)
+		}
+	}
+}
+
+func (r record) addSpareKey() {
+	spare := strings.Replace(servicetest.Plan, "keys:\n", "keys:\n  K3: {algorithm: RSASHA256, bits: 2048}\n", 1)
+	r.amend(service.AmendRequest{Plan: servicetest.Text(spare + "limits: {users_failing: 1%}")})
+}
+
+func TestOnlyItsOwnLogAnswersForAPostedFinding(t *testing.T) {
+	own, other := june(10, "new 1,2"), june(10, "stranger 1,2")
+	r := newNamed(t, "")
+	r.post(own)
+	updating("id,users\nnew,50000\n")(r)
+	r.save(other)
+	if got := r.objections(); !strings.Contains(got, "has its log") {
+		t.Errorf("after another log: %q", got)
+	}
+	r.save(own)
+	if got := r.objections(); got != "" {
+		t.Errorf("after its own: %q", got)
 	}
 }
 

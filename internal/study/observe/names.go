@@ -11,6 +11,7 @@ import (
 	"halvard.example/rollcall/internal/importer"
 	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/plan"
 )
 
@@ -69,6 +70,37 @@ func (c *comparing) checkNames(ctx context.Context, given Signals, history journ
 			WithFix("keep to the names of the saved logs, or add --key TAG=%s", key)
 	}
 	return nil
+}
+
+// hasRivalTag reports whether a change of names gives a published key a tag that none had, although somebody signals
+// its former one. Either may be foreign, and with that one a signal has enough tags although it lacks the key.
+func (c *comparing) hasRivalTag(ctx context.Context, given Signals, history journal.History) (bool, error) {
+	had := namesIn(c.run.Job.Plan(), c.run.Whole.KeyTags)
+	keyOf := func(tag uint16) keyset.Keys {
+		name, _ := had.OfTag(tag) // A tag of two keys is that of neither.
+		return c.timeline.Named(name) & c.published()
+	}
+	var renamed keyset.Keys
+	for tag, key := range given.Tags {
+		if number, _ := strconv.ParseUint(tag, 10, 16); keyOf(uint16(number)) == 0 {
+			renamed |= c.timeline.Named(key)
+		}
+	}
+	hasFormer := func(set []uint16) bool {
+		return slices.ContainsFunc(set, func(tag uint16) bool { return keyOf(tag)&renamed != 0 })
+	}
+	rival := slices.ContainsFunc(given.Log.Sets, hasFormer)
+	for some := range slices.Chunk(wholeLogs(history), reviewedLogs) {
+		if rival || renamed == 0 {
+			break
+		}
+		saved, err := join(ctx, given.SaveIn, some)
+		if err != nil {
+			return false, err
+		}
+		rival = slices.ContainsFunc(saved.Sets, hasFormer)
+	}
+	return rival, nil
 }
 
 // turnsAround reports whether a signal that is only in some saved logs tells a key's tag from its former one.

@@ -247,6 +247,9 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	if given.SaveIn != nil && given.reviewed == nil {
 		err = c.checkNames(ctx, given, save.history)
 	}
+	if err == nil && given.SaveIn != nil && c.retags {
+		save.rivalTag, err = c.hasRivalTag(ctx, given, save.history)
+	}
 	if err == nil {
 		c.spare, err = c.usersToSpare(ctx)
 	}
@@ -276,6 +279,9 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 	result.Signals = result.standing(c)
 	if c.unreached != nil && result.Signals == nil {
 		return nil, c.unreached
+	}
+	if result.Signals != nil && given.SaveIn == nil {
+		nameLog(result.Signals, given.Log)
 	}
 	slices.SortFunc(result.Contradictions, func(a, b Contradiction) int {
 		return cmp.Or(cmp.Compare(b.Users, a.Users), strings.Compare(a.ID, b.ID))
@@ -340,17 +346,23 @@ func (c *comparing) nameKeys(names importer.KeyNames) (map[uint16]keyset.Keys, e
 // readSets turns the log's tags into keys. A source that signals only an unnamed key lacks the named ones, so it
 // must count against them.
 func (c *comparing) readSets(bits map[uint16]keyset.Keys) {
-	for _, set := range c.timeline.Sets {
-		if set.From < c.second(c.days) {
-			c.unnamed |= set.Published &^ c.known
-		}
-	}
+	c.unnamed = c.published() &^ c.known
 	c.sets = make([]keyset.Keys, len(c.log.Sets))
 	for i, set := range c.log.Sets {
 		for _, tag := range set {
 			c.sets[i] |= cmp.Or(bits[tag], c.unnamed)
 		}
 	}
+}
+
+// published returns the keys that have been so by the last day compared.
+func (c *comparing) published() (keys keyset.Keys) {
+	for _, set := range c.timeline.Sets {
+		if set.From < c.second(c.days) {
+			keys |= set.Published
+		}
+	}
+	return keys
 }
 
 // chooseDays sets the days to compare, and counts the days with signals that the sealed phases do not reach.

@@ -67,7 +67,8 @@ func drawWrite(first record, random *rand.Rand, date int) write {
 	return write{fmt.Sprint(date, " ", line), func(r record) { r.save(june(date, line)) }}
 }
 
-// settled returns the objections once each posted finding has its log. Until then, it matters what followed it.
+// settled returns the objections, and those once each posted finding has its log. Until then, one that an update
+// follows cannot be checked again, so a record that has both may differ in that objection.
 func (r record) settled(writes []write) string {
 	var logs []string
 	for _, w := range writes {
@@ -75,10 +76,18 @@ func (r record) settled(writes []write) string {
 			logs = append(logs, june(must.Have(strconv.Atoi(date)), line))
 		}
 	}
+	first := r.allObjections()
+	if slices.ContainsFunc(writes, func(w write) bool { return strings.HasPrefix(w.words, "id,") }) {
+		first = slices.DeleteFunc(first, func(o string) bool { return strings.Contains(o, "has its log") })
+	}
 	for _, log := range slices.Sorted(slices.Values(logs)) {
 		r.save(log)
 	}
-	objections := r.allObjections().String()
+	return withoutTurns(first) + "; with the logs: " + withoutTurns(r.allObjections())
+}
+
+func withoutTurns(all report.Objections) string {
+	objections := all.String()
 	if strings.Contains(objections, "not routine") { // Only one that follows the bad news also turns a phase.
 		return turned.ReplaceAllString(objections, "")
 	}

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"halvard.example/rollcall/internal/importer/signals"
 	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/report"
 )
 
 // firstUnlogged returns the first day whose finding was posted without a log that the gate needs, or the zero time.
@@ -15,11 +17,9 @@ func firstUnlogged(entries []journal.Entry) (first time.Time) {
 	troubled := slices.ContainsFunc(entries, func(e journal.Entry) bool {
 		return e.Signals.Lags() || e.Signals != nil && len(e.Signals.Lacks) > 0
 	})
-	for _, entry := range entries {
+	for _, entry := range unlogged(entries) {
 		found := entry.Signals
-		hasLog := func(e journal.Entry) bool { return e.Signals != nil && e.Signals.HasLogOf(*found) }
-		if found == nil || found.AllLogs || slices.ContainsFunc(entries, hasLog) ||
-			!first.IsZero() && !found.Day.Before(first) {
+		if !first.IsZero() && !found.Day.Before(first) {
 			continue
 		}
 		if troubled || hasOtherResolvers(entries, func(e journal.Entry) bool { return e.Seq == entry.Seq }) {
@@ -27,4 +27,46 @@ func firstUnlogged(entries []journal.Entry) (first time.Time) {
 		}
 	}
 	return first
+}
+
+// unlogged returns the posted findings that name no log which the run keeps.
+func unlogged(entries []journal.Entry) (posted []journal.Entry) {
+	kept := map[int64][]string{}
+	for _, log := range wholeLogs(journal.History{Entries: entries}) {
+		kept[log.Day.Unix()] = append(kept[log.Day.Unix()], log.Hash)
+	}
+	for _, entry := range entries {
+		found := entry.Signals
+		if found != nil && !found.AllLogs && (len(found.Log) == 0 || !isWithin(found.Log, kept[found.Day.Unix()])) {
+			posted = append(posted, entry)
+		}
+	}
+	return posted
+}
+
+// postedLists returns those of a log that such findings name. The run may have their signals only spread over others.
+func postedLists(log *signals.Log, entries []journal.Entry) (lists []signals.List) {
+	for _, entry := range unlogged(entries) {
+		if own := log.Lists(signals.DayOf(entry.Signals.Day)); slices.Equal(hashesOf(own), entry.Signals.Log) {
+			lists = append(lists, own...)
+		}
+	}
+	return lists
+}
+
+// nameLog has each day of a finding name its signals, for a run that is not given them.
+func nameLog(found *report.Signals, log *signals.Log) {
+	for i, part := range found.Parts {
+		found.Parts[i].Log = hashesOf(log.Lists(signals.DayOf(part.Day)))
+	}
+	if len(found.Parts) == 0 {
+		found.Log = hashesOf(log.Lists(signals.DayOf(found.Day)))
+	}
+}
+
+func hashesOf(lists []signals.List) (hashes []string) {
+	for _, list := range lists {
+		hashes = append(hashes, journal.Hash(list.Data))
+	}
+	return hashes
 }

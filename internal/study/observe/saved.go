@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"iter"
@@ -22,8 +23,9 @@ type toSave struct {
 	inputs  journal.Inputs
 	history journal.History
 	tags    map[string]string
-	retags  bool
 	from    time.Time
+	// retags and rivalTag are as in journal.Observe.
+	retags, rivalTag bool
 	// fresh holds the signals of the given days that the run lacks, and summaries the lacks that are carried on.
 	fresh, summaries []signals.List
 }
@@ -39,9 +41,16 @@ func (c *comparing) joinSaved(ctx context.Context, svc service.Service) (save to
 	logs := slices.DeleteFunc(sinceSummary(c.usable(save.history), c.given.first), func(log journal.SavedLog) bool {
 		return signals.DayOf(log.Day) > c.reach.last
 	})
+	posted := postedLists(c.log, save.history.Entries)
 	c.log, save.fresh, err = c.log.Join(fetch(ctx, svc, newestFirst(logs)), c.given.first, c.given.last)
 	if err != nil {
 		return save, err
+	}
+	for _, list := range posted {
+		isIt := func(fresh signals.List) bool { return fresh.Day == list.Day && bytes.Equal(fresh.Data, list.Data) }
+		if c.given.has(list.Day) && !slices.ContainsFunc(save.fresh, isIt) {
+			save.fresh = append(save.fresh, list)
+		}
 	}
 	all, _ := c.daysWithSignals()
 	c.compareOn(all)
@@ -120,7 +129,7 @@ func (s toSave) summarize(days []report.Signals, awaited []string) *report.Signa
 func (c *Comparison) Save(ctx context.Context, svc service.Service, note string) (journal.Run, error) {
 	request := service.SignalsRequest{
 		Run: c.Run, Inputs: c.save.inputs, Signals: *c.Signals, Note: note, KnownLogs: len(c.save.history.Logs()),
-		From: c.save.from, Tags: c.save.tags, Retags: c.save.retags,
+		From: c.save.from, Tags: c.save.tags, Retags: c.save.retags, RivalTag: c.save.rivalTag,
 	}
 	var blobs [][]byte
 	for i, list := range slices.Concat(c.save.fresh, c.save.summaries) {

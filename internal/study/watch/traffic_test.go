@@ -119,6 +119,28 @@ func TestNoStrayDateHidesAJump(t *testing.T) {
 	}
 }
 
+func TestNoFileOfStrayDatesHidesAJump(t *testing.T) {
+	const begins = switchAt + 3*day
+	crowd := map[string]int64{bank: 120}
+	for i := range 8 {
+		crowd[fmt.Sprint("198.51.100.", i)] = day
+	}
+	for _, off := range []int64{-40 * day, -2 * day, -hour, 5 * hour, 2 * day, 5 * day, 40 * day} {
+		for _, c := range []struct{ sound, strays map[string]int64 }{
+			{map[string]int64{bank: 120}, map[string]int64{stranger: 9 * day}},
+			{crowd, map[string]int64{stranger: day, campus: 9 * day, "2001:db8::1": 7 * hour}},
+		} {
+			f := watchingTraffic(t)
+			f.capture("sound", begins, 2*hour, c.sound)
+			f.capture("strays", begins+off, 2*day, c.strays)
+			f.second = switchAt + 12*day
+			if round := must.Have(f.Look(t.Context())); round.OK {
+				t.Errorf("%v hides it, if that is off by %s", c.strays, input.FormatDuration(off))
+			}
+		}
+	}
+}
+
 func TestCapturesThatEndAheadOfTheClockProveNoCalm(t *testing.T) {
 	f := watchingTraffic(t)
 	f.capture("after", switchAt, day, map[string]int64{bank: 6 * hour})
