@@ -18,7 +18,7 @@
 - *A signal shows a key only with every tag that the key has had.* After the revocation every healthy resolver would lag for good.
 - *Count a lack of any key* (chosen). A signal with too few tags lacks some key under any names, so no sequence needs checking. The earlier refusal stays, since it tells of a slip at once.
 
-It cannot help if the only naming is wrong, or if a foreign tag that the resolver does signal is named as its missing key. And a change of names has the older days judged against the present forecast, which an amendment may have lowered. An awaited resolver still owes its keys then, but a lag of the shares can go.
+It cannot help if the only naming is wrong. [A foreign tag](bugs/foreign-tag-passed-for-a-key.md) and [a change of names after an amendment](bugs/old-log-lifted-a-lag-of-shares.md) each needed one more condition.
 
 **Options for posted findings.**
 

@@ -56,7 +56,8 @@ func (s Signals) Equal(other Signals) bool {
 	return s.Day.Equal(other.Day) && s.Sources == other.Sources && slices.Equal(s.Keys, other.Keys) &&
 		slices.Equal(s.Lagging, other.Lagging) && slices.Equal(s.Inconclusive, other.Inconclusive) &&
 		slices.Equal(s.Awaited, other.Awaited) && slices.Equal(s.Heard, other.Heard) &&
-		slices.EqualFunc(s.Lacks, other.Lacks, Lack.equal) && s.Spare == other.Spare && slices.Equal(s.Log, other.Log) &&
+		slices.EqualFunc(s.Lacks, other.Lacks, Lack.equal) && s.Spare == other.Spare &&
+		slices.Equal(s.Log, other.Log) &&
 		s.Users == other.Users && s.AllLogs == other.AllLogs && slices.EqualFunc(s.Parts, other.Parts, Signals.Equal)
 }
 

@@ -87,7 +87,7 @@ func (b *runRecord) objections(c Command, forecast *runRecord) (all objections) 
 	}
 	all.add(objection{text: cmp.Or(c.Step.Lacking, b.summedLacks()).obstacle()})
 	all.add(c.Step.unlogged())
-	all.addIf(b.RivalTag, "a key has been given two tags that may both be signalled, and nothing shows which is its own")
+	all.addIf(b.RivalTag, "a key has been given two tags, and nothing shows which is its own")
 	all.addIf(departures.Departs(), departures.String())
 	all.addIf(isGo && (b.Promised || b.PromisedInstalls), "the go rests on promises")
 	all.addIf(isGo && b.Guessed, "the go rests on what was assumed for want of input")

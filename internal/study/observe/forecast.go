@@ -131,7 +131,7 @@ func (t *tally) fill(days []Day) {
 
 // forecast returns one tally for each shard and one for the caches, in no particular order.
 func (c *comparing) forecast(ctx context.Context, shares []engine.Shares) (_ []*tally, err error) {
-	doubted := c.doubtsNames()
+	doubted := c.doubtsNames() || c.inherited
 	c.needed = make([]keyset.Keys, c.days)
 	for day := range c.needed {
 		for _, set := range c.timeline.Sets[c.timeline.SetAt(max(c.second(day), 0)):] {

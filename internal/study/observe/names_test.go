@@ -1,14 +1,19 @@
 package observe_test
 
 import (
+	"context"
+	"slices"
 	"strings"
 	"testing"
 
 	"halvard.example/rollcall/internal/base/fault"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/importer/signals"
+	"halvard.example/rollcall/internal/journal"
+	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
 )
 
 var swapped = map[string]string{"1": "K2", "2": "K1"}
@@ -49,6 +54,33 @@ func TestNamesThatWereMixedUpCanBeCorrected(t *testing.T) {
 		if got := r.objections(); !strings.Contains(got, "lag the forecast for K2") {
 			t.Errorf("after %.20s, the objections are %q", first, got)
 		}
+	}
+}
+
+// anEarlierRelease shows a run's findings as saved under another model, and the last as good news of the bank.
+type anEarlierRelease struct{ service.Service }
+
+func (s anEarlierRelease) Journal(ctx context.Context, run string) (journal.History, error) {
+	history, err := s.Service.Journal(ctx, run)
+	history.Entries = slices.Clone(history.Entries)
+	for i := range history.Entries {
+		history.Entries[i].Model = "6"
+	}
+	last := &history.Entries[len(history.Entries)-1]
+	last.Signals = &report.Signals{Day: last.Signals.Day, Sources: 201, Heard: []string{"bank"}, AllLogs: true}
+	return history, err
+}
+
+func TestNamesThatAnEarlierReleaseChangedLiftNoLag(t *testing.T) {
+	r := newNamed(t, "bank,50000\n")
+	r.save(june(10, "bank 1"))
+	run := r.save(june(11, "bank 1"))
+	run.KeyTags = swapped
+	var review journal.Review
+	of := service.Reviewed{Run: run, Judged: run}
+	must.Have(0, observe.Review(t.Context(), anEarlierRelease{r.Cluster}, of, &review))
+	if !slices.ContainsFunc(review.Days, func(day report.Signals) bool { return slices.Contains(day.Lagging, "K1") }) {
+		t.Errorf("got %v", review.Days)
 	}
 }
 

@@ -154,6 +154,8 @@ type comparing struct {
 	unnamed keyset.Keys
 	// retags is set if the command changes a tag's name, and unsure if a posted lag may have had other names.
 	retags, unsure bool
+	// inherited is set if another release saved a lag. It may have changed names without keeping that.
+	inherited bool
 	// needed has, for each compared day, the keys that sign on it or later, or all if their names are in doubt.
 	needed []keyset.Keys
 	// sets holds the known keys in each of the log's sets, and the unnamed ones if it has another tag.

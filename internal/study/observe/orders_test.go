@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"halvard.example/rollcall/internal/base/known"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/importer/capture/capturetest"
@@ -113,6 +114,28 @@ func (r record) capture(from time.Time, host string, fetches int) {
 var firstSeen = regexp.MustCompile(`from the record on [-0-9: ]+`)
 
 var turned = regexp.MustCompile(`an amendment turned [a-z, ]+ into a go, and `)
+
+// A saved lag outlasts any amendment, but a lack that the forecast already has makes none. Both orders need a reason.
+func TestALackCountsAlikeBeforeItsForecastAndAfterIt(t *testing.T) {
+	lags := map[bool]bool{}
+	log, manual := func(r record) { r.save(june(10, "bank 1")) }, updating("id,updates\nbank,manual\n")
+	for _, writes := range [][]func(record){{log, manual}, {manual, log}} {
+		r := newNamed(t, "bank,50000\n")
+		for _, write := range writes {
+			write(r)
+		}
+		got := r.allObjections().String()
+		if !strings.Contains(got, "not routine") {
+			t.Errorf("got %q", got)
+		}
+		lags[strings.Contains(got, "lag the forecast")] = true
+	}
+	var err error
+	if len(lags) > 1 {
+		err = errOrder
+	}
+	known.Issue(t, err, errOrder)
+}
 
 func TestEveryOrderOfWritesGivesTheSameObjections(t *testing.T) {
 	testsize.Long(t)

@@ -121,7 +121,7 @@ func TestNewsOfALargeResolverCountsOnAnyDayOfALog(t *testing.T) {
 	}
 }
 
-var errOrder = errors.New("the order of two writes decides whether a reason is needed")
+var errOrder = errors.New("the order of two writes decides what objects")
 
 // inBothOrders returns errOrder unless the gate is as open after some writes as with the last two swapped.
 func inBothOrders(t *testing.T, first, a, b func(record)) error {

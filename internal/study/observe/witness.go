@@ -53,6 +53,7 @@ func (c *comparing) findAwaited(entries []journal.Entry) {
 	for _, entry := range entries {
 		if entry.Signals.Lags() {
 			await(*entry.Signals)
+			c.inherited = c.inherited || entry.Model != c.run.Model
 		}
 	}
 	if saved := c.run.Whole.Signals; saved.Lags() {
