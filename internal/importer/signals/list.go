@@ -52,10 +52,12 @@ func (l *Log) Join(saved iter.Seq2[List, error], first, last Day) (joined *Log, 
 				display.Count(maxLines)).WithFix("enter old signals with `import signals` and `amend --update`")
 		}
 	}
+	isWithin := func(_ int, signal Signal) bool { return first <= signal.Day && signal.Day <= last }
 	if r == nil {
-		return l, l.lists(first, last, noneKnown), nil
+		return l, l.lists(isWithin), nil
 	}
-	fresh = l.lists(first, last, r.finish().Of)
+	known := r.finish()
+	fresh = l.lists(func(i int, s Signal) bool { return isWithin(i, s) && !slices.Contains(known.Of(i), s) })
 	for i := range l.Sources {
 		for _, signal := range l.Of(i) {
 			r.lines = append(r.lines, line{signal, int32(i)})
@@ -112,17 +114,17 @@ func (r *reader) readList(list List) error {
 	return nil
 }
 
-// Lists returns all the signals of a day, as a run would keep them if it had no others.
-func (l *Log) Lists(day Day) []List { return l.lists(day, day, noneKnown) }
+// Lists returns all the signals of some days, as a run would keep them if it had no others.
+func (l *Log) Lists(days map[Day]bool) []List {
+	return l.lists(func(_ int, signal Signal) bool { return days[signal.Day] })
+}
 
-func noneKnown(int) []Signal { return nil }
-
-// lists leaves out the signals that are known of each source.
-func (l *Log) lists(first, last Day, known func(source int) []Signal) []List {
+// lists returns those of each source's signals that are wanted.
+func (l *Log) lists(wanted func(source int, signal Signal) bool) []List {
 	byDay := map[Day][]line{}
 	for i := range l.Sources {
 		for _, signal := range l.Of(i) {
-			if first <= signal.Day && signal.Day <= last && !slices.Contains(known(i), signal) {
+			if wanted(i, signal) {
 				byDay[signal.Day] = append(byDay[signal.Day], line{signal, int32(i)})
 			}
 		}

@@ -44,29 +44,39 @@ func unlogged(entries []journal.Entry) (posted []journal.Entry) {
 	return posted
 }
 
-// postedLists returns those of a log that such findings name. The run may have their signals only spread over others.
-func postedLists(log *signals.Log, entries []journal.Entry) (lists []signals.List) {
-	for _, entry := range unlogged(entries) {
-		if own := log.Lists(signals.DayOf(entry.Signals.Day)); slices.Equal(hashesOf(own), entry.Signals.Log) {
-			lists = append(lists, own...)
-		}
+// listsOf returns a log's signals on the days of some findings.
+func listsOf(log *signals.Log, findings []report.Signals) []signals.List {
+	days := map[signals.Day]bool{}
+	for _, found := range findings {
+		days[signals.DayOf(found.Day)] = true
 	}
-	return lists
+	return log.Lists(days)
+}
+
+// postedLists returns those of a log that such findings name. The run may have their signals only spread over others.
+func postedLists(log *signals.Log, entries []journal.Entry) []signals.List {
+	var findings []report.Signals
+	var named []string
+	for _, entry := range unlogged(entries) {
+		findings, named = append(findings, *entry.Signals), append(named, entry.Signals.Log...)
+	}
+	if named == nil {
+		return nil
+	}
+	isOther := func(list signals.List) bool { return !slices.Contains(named, journal.Hash(list.Data)) }
+	return slices.DeleteFunc(listsOf(log, findings), isOther)
 }
 
 // nameLog has each day of a finding name its signals, for a run that is not given them.
 func nameLog(found *report.Signals, log *signals.Log) {
+	hashes := map[signals.Day][]string{}
+	for _, list := range listsOf(log, found.Each()) {
+		hashes[list.Day] = append(hashes[list.Day], journal.Hash(list.Data))
+	}
 	for i, part := range found.Parts {
-		found.Parts[i].Log = hashesOf(log.Lists(signals.DayOf(part.Day)))
+		found.Parts[i].Log = hashes[signals.DayOf(part.Day)]
 	}
 	if len(found.Parts) == 0 {
-		found.Log = hashesOf(log.Lists(signals.DayOf(found.Day)))
+		found.Log = hashes[signals.DayOf(found.Day)]
 	}
-}
-
-func hashesOf(lists []signals.List) (hashes []string) {
-	for _, list := range lists {
-		hashes = append(hashes, journal.Hash(list.Data))
-	}
-	return hashes
 }
