@@ -96,7 +96,8 @@ func (b *runRecord) saveStep(at time.Time, entry Entry) bool {
 	if next.Irreversible {
 		b.Turned, b.Foreseen = nil, time.Time{}
 		b.DroppedInDoubt, b.PromisedInstalls = false, false
-		b.Unassumed, b.RivalTag, b.Stakes = false, false, b.Stakes.AfterIrreversible(entry.Reason)
+		b.RivalTag = false
+		b.Unassumed, b.Stakes = false, b.Stakes.AfterIrreversible(entry.Reason)
 		b.forgetSetbacks()
 	}
 	b.SinceStep = gateLog{}

@@ -59,7 +59,8 @@ func (l *Local) SaveSignals(ctx context.Context, request SignalsRequest) (journa
 			return journal.Run{}, err
 		}
 		// A repeat may know more, so these are no part of the intent.
-		observe.KnownLogs, observe.Retags, observe.RivalTag = request.KnownLogs, request.Retags, request.RivalTag
+		observe.KnownLogs = request.KnownLogs
+		observe.Retags, observe.RivalTag = request.Retags, request.RivalTag
 		command := journal.Command{
 			Run: request.Run, Actor: actor(ctx), Note: request.Note, RequestID: request.RequestID, Observe: observe,
 		}

@@ -13,7 +13,8 @@ import (
 
 // heldLags returns, by day, the saved lags of which the comparison has no such evidence. It notes the disproved ones.
 func (c *Comparison) heldLags(from *comparing) map[int64]report.Signals {
-	held, retagged, amended := map[int64]report.Signals{}, map[int64]bool{}, map[int64]bool{}
+	held := map[int64]report.Signals{}
+	retagged, amended := map[int64]bool{}, map[int64]bool{}
 	for _, entry := range c.save.history.Entries {
 		if found := entry.Signals; found != nil && found.AllLogs {
 			on := found.Day.Unix()
