@@ -10,6 +10,7 @@ import (
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/analysis"
+	"halvard.example/rollcall/report"
 )
 
 func (a *app) backoutCommand() *cobra.Command {
@@ -71,6 +72,9 @@ func (a *app) drawBackOuts(s *screen, results []analysis.BackOut, premises []str
 		if len(b.Unsaved) > 0 {
 			s.textf("  Taken as planned, although not saved: %s. If a step has slipped, move it with `rollcall amend`.",
 				strings.Join(b.Unsaved, ", "))
+		}
+		if !b.PlayedUntil.IsZero() {
+			s.textf("  %s Each count below is therefore only what is certain.", report.PlayEnded(b.PlayedUntil))
 		}
 		s.textf("  Signing with %s again, against doing nothing, up to %s:",
 			strings.Join(b.Signers, " and "), display.Time(b.MeasuredAt))

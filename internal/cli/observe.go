@@ -14,6 +14,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/study/observe"
 	"halvard.example/rollcall/internal/study/records"
+	"halvard.example/rollcall/report"
 )
 
 func (a *app) observeCommand() *cobra.Command {
@@ -55,6 +56,9 @@ chance, an irreversible step of a real rollover needs --reason.`,
 			}
 			return a.withService(cmd, func(ctx context.Context, svc service.Service) error {
 				result, err := a.compareSignals(ctx, svc, args[0], observation{given, save, note})
+				if err == nil && !result.PlayedUntil.IsZero() {
+					a.notef("%s", report.PlayEnded(result.PlayedUntil))
+				}
 				if err == nil && html != "" {
 					err = a.writeSignals(ctx, svc, result, html)
 					// That exit code says that nothing was saved.
@@ -183,7 +187,7 @@ func drawComparison(s *screen, result *observe.Comparison, all bool) {
 	}
 	drawRest(s, len(result.Gaps)-mostListed, "more gap")
 	if result.DaysOutside > 0 {
-		s.textf("Left out %s outside the run's complete phases.", display.Plural(result.DaysOutside, "day"))
+		s.textf("Left out %s outside the time that the run has computed.", display.Plural(result.DaysOutside, "day"))
 	}
 
 	s.heading("Who holds each key")

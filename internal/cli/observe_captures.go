@@ -72,6 +72,7 @@ func drawLoad(s *screen, loads []observe.SiteLoad) {
 	s.heading("Key queries")
 	s.table([]string{"site", ">captured", ">real UDP", ">simulated UDP", ">real TCP", ">simulated TCP"}, rows)
 	if outside > 0 {
-		s.textf("  Left out up to %s of a site's captures, outside the run's reports.", display.Duration(outside))
+		s.textf("  Left out up to %s of a site's captures, outside the time that the run has computed.",
+			display.Duration(outside))
 	}
 }

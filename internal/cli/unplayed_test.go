@@ -9,12 +9,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"halvard.example/rollcall/internal/base/display"
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/base/testsize"
 	"halvard.example/rollcall/internal/deploy/embedded"
 	"halvard.example/rollcall/internal/deploy/folder"
+	"halvard.example/rollcall/internal/importer/capture/capturetest"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
@@ -77,7 +79,18 @@ func TestNothingTellsOfTimeThatWasNotPlayed(t *testing.T) {
 		Main(append(args, "--data", data), &out, &notes)
 		return out.String(), unwrapped(out.String() + notes.String())
 	}
+	signals, late, capture := filepath.Join(files, "all"), filepath.Join(files, "late"), filepath.Join(files, "pcap")
+	const heldDown = "2027-05-09 sleeper-1 1,2\n2027-05-09 fleet-1 1\n"
+	for name, content := range map[string][]byte{
+		signals: []byte("2027-04-02 fleet-1 1\n" + heldDown), late: []byte(heldDown),
+		capture: capturetest.As("pcap", capturetest.Fetch(until.Add(time.Hour), "192.0.2.1")),
+	} {
+		must.Have(0, os.WriteFile(name, content, 0o600))
+	}
+	const observe = "observe cut --key 1=K1 --key 2=K2 "
 	for _, line := range []string{
+		observe + signals, observe + late, observe + signals + " --save", "observe cut " + capture,
+		"backout cut --at 52d",
 		"report cut", "report cut --phase review", "explain cut fleet-1", "verdicts cut --group stuck",
 		"owners cut --letters " + filepath.Join(files, "letters"), "owners cut --format csv",
 	} {
@@ -88,6 +101,10 @@ func TestNothingTellsOfTimeThatWasNotPlayed(t *testing.T) {
 		s.demand(where, text, display.Time(until), "!covers the whole plan", "!and then recovering",
 			"!no longer failing", "!it validates at the end", "!fails, recovers", "!hold-down is over")
 	}
+	s.demand("the signals", pages[observe+signals], "Left out 1 day", "Contradicting their own forecast: 0")
+	s.demand("late signals", pages[observe+late], "was played only until", "--play-all")
+	s.demand("signals to save", pages[observe+signals+" --save"], "was played only until", "!is saved")
+	s.demand("a late capture", pages["observe cut "+capture], "whole root 0s 0 0 0 0", "Left out up to")
 	s.demand("the groups", pages["run?phase=review&"], "fleet 0 0 not known")
 	s.demand("the command's groups", pages["report cut --phase review"], "fleet 0 0 not known")
 	_, changes := command("diff", "cut", "ample", "--at-end", "--format", "csv")

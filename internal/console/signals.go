@@ -101,10 +101,13 @@ func (s *signalsView) NotShown() int { return len(s.Contradictions) - len(s.Show
 // LeftOut has a sentence for each part of the logs, or of the plan, that the charts do not show.
 func (s *signalsView) LeftOut() (sentences []string) {
 	if s.DaysOutside > 0 {
-		last := s.view.Steps[max(s.view.Run.FirstUnsealed(), 1)-1]
+		end := s.view.Steps[max(s.view.Run.FirstUnsealed(), 1)-1].Step
+		if !s.PlayedUntil.IsZero() {
+			end = "the play of overload"
+		}
 		sentences = append(sentences, fmt.Sprintf(
 			"The signals of %s outside the time from the plan's start to the end of %s.",
-			display.Plural(s.DaysOutside, "day"), last.Step))
+			display.Plural(s.DaysOutside, "day"), end))
 	}
 	var strangers int64
 	var uncompared int

@@ -59,8 +59,10 @@ type BackOut struct {
 	// Signers are the keys that would sign again.
 	Signers    []string  `json:"signers,omitempty"`
 	MeasuredAt time.Time `json:"measured_at,omitzero"`
-	HoldRun    string    `json:"hold_run,omitempty"`
-	BackOutRun string    `json:"back_out_run,omitempty"`
+	// PlayedUntil is present if the play of overload ended before that in either branch. The harm may then be greater.
+	PlayedUntil time.Time `json:"played_until,omitzero"`
+	HoldRun     string    `json:"hold_run,omitempty"`
+	BackOutRun  string    `json:"back_out_run,omitempty"`
 	// Effect compares how long each resolver fails up to MeasuredAt, and AtEnd who is still failing then.
 	Effect *PhaseDiff `json:"effect,omitempty"`
 	AtEnd  *PhaseDiff `json:"at_end,omitempty"`
@@ -183,6 +185,11 @@ func (b *BackOut) weigh(ctx context.Context, held, backedOut *records.Run, examp
 	}
 	with, err := backedOut.Report(ctx, last)
 	b.HoldWorstUsers, b.WorstUsers = worstOfAllCauses(without), worstOfAllCauses(with)
+	for _, until := range []time.Time{without.PlayedUntil, with.PlayedUntil} {
+		if !until.IsZero() && (b.PlayedUntil.IsZero() || until.Before(b.PlayedUntil)) {
+			b.PlayedUntil = until
+		}
+	}
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/importer/traffic"
@@ -16,7 +17,7 @@ import (
 type SiteLoad struct {
 	// Site is empty for captures that name none, which are set beside the whole root.
 	Site string `json:"site"`
-	// Seconds counts those that were captured within the run's reports, and SecondsOutside the rest.
+	// Seconds counts those that were captured within the run's reports and its play, and SecondsOutside the rest.
 	Seconds        int64   `json:"seconds"`
 	SecondsOutside int64   `json:"seconds_outside"`
 	UDP            Queries `json:"udp"`
@@ -38,7 +39,12 @@ func compareLoad(ctx context.Context, run *records.Run, sites []traffic.Site) (l
 		if err != nil {
 			return nil, err
 		}
-		phases = append(phases, phase)
+		if !phase.PlayedUntil.IsZero() { // Each day's sum counts only if all of it was played.
+			phase.To = phase.From.Add(phase.PlayedUntil.Sub(phase.From).Truncate(24 * time.Hour))
+		}
+		if phase.From.Before(phase.To) {
+			phases = append(phases, phase)
+		}
 	}
 	for _, site := range sites {
 		first, end := 0, len(run.Job.Plan().Sites)

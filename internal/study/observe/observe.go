@@ -55,6 +55,8 @@ type Comparison struct {
 	// DaysOutside counts the rest.
 	Days        []Day `json:"days"`
 	DaysOutside int   `json:"days_outside"`
+	// PlayedUntil is present if the play of overload ended early. Only the days before it are compared.
+	PlayedUntil time.Time `json:"played_until,omitzero"`
 	// Gaps has each stretch of those days on which a key's share parts from the forecast, the widest first.
 	Gaps []Gap `json:"gaps"`
 	// Sources counts the log's, and Registered those whose name is a resolver's id.
@@ -160,6 +162,8 @@ type comparing struct {
 	needed []keyset.Keys
 	// sets holds the known keys in each of the log's sets, and the unnamed ones if it has another tag.
 	sets []keyset.Keys
+	// playedUntil is set if the play of overload ended within the sealed phases.
+	playedUntil time.Time
 	// reach is the days that can be compared, and given those of them that the command's own log spans.
 	reach, given dayRange
 	// The days compared run from first. With saved logs, they may be more than the given ones.
@@ -209,6 +213,9 @@ func Compare(ctx context.Context, run *records.Run, given Signals) (*Comparison,
 	if err == nil && given.Sites != nil {
 		result.Load, err = compareLoad(ctx, run, given.Sites)
 	}
+	if err == nil {
+		result.PlayedUntil, err = run.PlayedUntil(ctx, []int{max(run.Reported()-1, 0)})
+	}
 	return result, err
 }
 
@@ -229,6 +236,9 @@ func compareSignals(ctx context.Context, run *records.Run, given Signals) (*Comp
 		return nil, err
 	}
 	shares, err := run.Shares(ctx)
+	if err == nil {
+		c.playedUntil, err = run.PlayedUntil(ctx, []int{len(shares) - 1})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -372,6 +382,9 @@ func (c *comparing) chooseDays(sealed int, toSave bool) (outside int, err error)
 	p, end := c.run.Job.Plan(), c.timeline.Phases[sealed-1].To
 	earliest, latest := signals.DayOf(p.Start), signals.DayOf(p.Time(end-1))
 	switch {
+	case !c.playedUntil.IsZero():
+		end = c.playedUntil.Unix() - p.Start.Unix()
+		latest = signals.DayOf(c.playedUntil) - 1
 	case sealed <= c.run.Saved: // A report is missing, and would have a say in the day on which its phase begins.
 		latest = signals.DayOf(p.Time(end)) - 1
 	case sealed <= len(p.Steps): // A step that is planned for midnight still has a morning before its ceremony.
@@ -379,7 +392,8 @@ func (c *comparing) chooseDays(sealed int, toSave bool) (outside int, err error)
 	}
 	c.reach = dayRange{earliest, latest}
 	given, others := c.daysWithSignals()
-	if newest := slices.Max(append(others, latest)); toSave && newest > latest {
+	newest := slices.Max(append(others, latest))
+	if newest > latest && (toSave || given.first > given.last && !c.playedUntil.IsZero()) {
 		c.unreached = c.outOfReach(sealed, newest)
 	}
 	if given.first > given.last && c.unreached != nil {
@@ -418,6 +432,9 @@ func (c *comparing) outOfReach(sealed int, newest signals.Day) error {
 	p := c.run.Job.Plan()
 	reach := "the signals go up to " + display.Time(newest.Time())
 	switch {
+	case !c.playedUntil.IsZero():
+		return fault.BadInputf("%s, and overload was played only until %s", reach, display.Time(c.playedUntil)).
+			WithFix("compare them with a run that `rollcall rehearse --play-all` has made")
 	case sealed <= c.run.Saved:
 		missing := fault.Unavailablef("%s, and phase %s has no report yet", reach, c.run.Phases[sealed].Step).
 			WithFix("see whether coordinators and workers are up with `rollcall status`, and repeat the command")

@@ -24,6 +24,9 @@ func (s *study) ahead(
 	if err != nil {
 		return r, err
 	}
+	if !r.PlayedUntil.IsZero() {
+		s.unplayed.Add(1)
+	}
 	return sweep.Ahead(r, s.past), nil
 }
 

@@ -48,7 +48,9 @@ type Result struct {
 	// Omitted counts the assumptions beyond the most that are tried.
 	Omitted int `json:"omitted"`
 	// Screened counts the rehearsals whose overload was not played. Each is a no-go without it.
-	Screened   int `json:"screened,omitempty"`
+	Screened int `json:"screened,omitempty"`
+	// Unplayed counts those whose play ended early. Their worst minute may be worse than it is given.
+	Unplayed   int `json:"unplayed,omitempty"`
 	Rehearsals int `json:"rehearsals"`
 }
 
@@ -131,8 +133,14 @@ func Find(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Qu
 	if s.plan.Limits != nil {
 		err = s.findTurns(ctx)
 	}
-	s.Rehearsals, s.Screened = scratch.Rehearsals(), int(s.screened.Load())
+	s.count()
 	return s.Result, err
+}
+
+// count puts the numbers of rehearsals into the Result.
+func (s *study) count() {
+	s.Rehearsals = s.scratch.Rehearsals()
+	s.Screened, s.Unplayed = int(s.screened.Load()), int(s.unplayed.Load())
 }
 
 // chanceOf returns twice the standard deviation of some seeds' worst minutes.

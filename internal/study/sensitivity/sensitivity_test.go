@@ -15,6 +15,7 @@ import (
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
 	"halvard.example/rollcall/internal/study/sweep"
+	"halvard.example/rollcall/plan"
 	"halvard.example/rollcall/report"
 )
 
@@ -226,6 +227,21 @@ func TestNoGoHidesTwoLoadsThatCancelOut(t *testing.T) {
 	}
 	if loud := must.Have(s.sortOutByLoad(t.Context(), shares, nil)); len(loud) != 2 {
 		t.Errorf("%v are loud, and %v minor", loud, s.Minor)
+	}
+}
+
+func TestAPlayThatEndedEarlyIsSaid(t *testing.T) {
+	scratch, run := start(t, servicetest.Plan, "groups: [{name: fleet, count: 1}]")
+	s := must.Have(newStudy(t.Context(), scratch, run, Query{Factor: 2}))
+	flooded := *s.plan
+	flooded.Zone.DNSKEYTTL = 3600
+	flooded.Sites = must.Have(plan.Parse("plan", []byte(servicetest.Plan+"sites: [{name: a, udp_per_second: 1}]"))).Sites
+	fleet := must.Have(s.manifest.WithYAML([]byte("groups: [{name: fleet, count: 6000}]")))
+	must.Have(s.ahead(t.Context(), sweep.Manner{Effort: journal.Effort{StopEarly: true}}, &flooded, fleet, 1))
+	s.Seeds = make([]Seed, 2)
+	s.count()
+	if !strings.Contains(s.OnChance(), "In 1 rehearsal, the play of overload ended early") {
+		t.Error(s.OnChance())
 	}
 }
 

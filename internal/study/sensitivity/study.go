@@ -48,6 +48,7 @@ type study struct {
 	// unlimited is base against a root that drops nothing, if base had any overload to play.
 	unlimited report.Report
 	screened  atomic.Int64
+	unplayed  atomic.Int64
 	// shares are those of base, once a screen needs them.
 	shares []engine.Shares
 }

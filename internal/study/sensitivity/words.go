@@ -46,6 +46,10 @@ func (r *Result) OnChance() string {
 		text += fmt.Sprintf(" In %s, the harm of overload was not played, but taken from the run.",
 			display.Plural(r.Screened, "no-go"))
 	}
+	if r.Unplayed > 0 {
+		text += fmt.Sprintf(" In %s, the play of overload ended early, so any effect after that is missing here.",
+			display.Plural(r.Unplayed, "rehearsal"))
+	}
 	if others > 0 {
 		text += fmt.Sprintf(" The decision itself rests on chance: it is another on %d of them.", others)
 	}
