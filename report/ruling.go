@@ -158,6 +158,12 @@ func (r Report) Rulings() []Ruling {
 // Ruling returns that on the whole run, its forecast included.
 func (r Report) Ruling() Ruling { return Together(r.Rulings()) }
 
+// RulingFrom returns that on the phases from some number on. The last one always counts.
+func (r Report) RulingFrom(phase int) Ruling {
+	rulings := r.Rulings()
+	return Together(rulings[min(phase, len(rulings)-1):])
+}
+
 // RulingSoFar returns that on the phases that have begun.
 func (r Report) RulingSoFar() Ruling { return Together(r.Rulings()[:len(r.Phases)]) }
 

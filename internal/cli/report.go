@@ -75,7 +75,7 @@ func (a *app) showReport(
 		return err
 	}
 	if !a.json {
-		whole, err = onDecidingSeed(ctx, svc, whole, step)
+		whole, err = onDecidingSeed(ctx, svc, whole, run.Behind(), step)
 		if err != nil {
 			return err
 		}
@@ -94,9 +94,12 @@ func (a *app) showReport(
 	})
 }
 
-// onDecidingSeed gives a report the figures of the seed that decides a step's phase, or else the run.
-func onDecidingSeed(ctx context.Context, svc service.Service, whole report.Report, step string) (report.Report, error) {
-	ruling := whole.Ruling()
+// onDecidingSeed gives a report the figures of the seed that decides a step's phase, or else the run
+// without the phases that it has behind it.
+func onDecidingSeed(
+	ctx context.Context, svc service.Service, whole report.Report, behind int, step string,
+) (report.Report, error) {
+	ruling := whole.RulingFrom(behind)
 	if i := slices.IndexFunc(whole.AcrossSeeds, func(r report.Ruling) bool { return r.Step == step }); i >= 0 {
 		ruling = whole.AcrossSeeds[i]
 	}

@@ -15,8 +15,7 @@ func (v reportView) decision() {
 	v.line()
 	v.rulings()
 	if v.behind > 0 && !v.detailed {
-		ahead := v.whole.Rulings()[v.behind:]
-		v.ruling("From "+ahead[0].Step+" on, where the real rollover stood", report.Together(ahead))
+		v.ruling("From "+v.whole.Phases[v.behind].Step+" on", v.whole.RulingFrom(v.behind))
 	}
 	for _, caveat := range v.whole.Caveats() {
 		v.textf("  %s", caveat)

@@ -15,8 +15,10 @@ import (
 
 	"halvard.example/rollcall/internal/base/must"
 	"halvard.example/rollcall/internal/console"
+	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/service"
 	"halvard.example/rollcall/internal/service/servicetest"
+	"halvard.example/rollcall/internal/study/records"
 	"halvard.example/rollcall/report"
 )
 
@@ -292,14 +294,20 @@ func TestEverySeedShowsAllThatTheReportSaysOfTheRun(t *testing.T) {
 	must.Have(s.SaveWatch(ctx, service.WatchRequest{Run: "r", Of: run.Position(), Looks: report.Watch{
 		{At: day(60), Sources: 9, Departures: []report.Departure{{Kind: "jump", Message: "tenfold"}}},
 	}}))
+	must.Have(s.SaveSignals(ctx, service.SignalsRequest{Run: "r", Inputs: run.Inputs, Signals: report.Signals{
+		Day: day(60), Sources: 200, Keys: []string{"K1", "K2"}, Lagging: []string{"K2"},
+	}}))
 	whole := s.document("r", "")
-	if len(whole.Objections) == 0 || len(whole.Caveats()) == 0 || len(whole.Amendments) == 0 {
+	if len(whole.Objections) == 0 || !whole.Signals.Lags() || len(whole.Amendments) == 0 {
 		t.Fatalf("the report lacks something to show: %+v", whole)
 	}
-	said := slices.Concat([]string(whole.Objections), whole.Caveats(), whole.Amendments[0].Changes)
+	said := slices.Concat([]string(whole.Objections), whole.Caveats(), []string{whole.Amendments[0].Summary()})
 	for _, seed := range []string{"", fmt.Sprint(sound), fmt.Sprint(early), fmt.Sprint(late)} {
 		for _, page := range []string{"run", "record", "brief"} {
-			s.demand(page+" on seed "+seed, words(s.page(page+"?run=r&seed="+seed)), said...)
+			text := words(s.page(page + "?run=r&seed=" + seed))
+			s.demand(page+" on seed "+seed, text, said...)
+			beforeAmendments, _, _ := strings.Cut(text, whole.Amendments[0].Summary())
+			s.demand("the top of "+page, beforeAmendments, whole.Objections...)
 		}
 	}
 
@@ -310,6 +318,31 @@ func TestEverySeedShowsAllThatTheReportSaysOfTheRun(t *testing.T) {
 		s.demand("the story", words(s.page(page+onSound)),
 			elsewhere+" It fails of stale-anchor", fmt.Sprintf("On seed %d: It validates", sound))
 	}
+}
+
+// The early seed fails a phase that is over. In the phase to come, the late one is as bad, and comes first.
+func TestATrialOpensOnTheSeedThatDecidesWhatIsAhead(t *testing.T) {
+	sound, early, late := seedsByFate(t)
+	s := newSeeded(t)
+	mended := strings.Replace(seededPopulation, "share: 70%}", "share: 70%}, {at: 70d, anchors: [K1, K2]}", 1)
+	must.Have(s.Rehearse(t.Context(), service.RehearseRequest{
+		Run: "r", Seeds: []uint64{sound, late, early}, Origin: journal.Origin{Past: 3},
+		Plan: servicetest.Text(seededPlan), Population: servicetest.Text(mended),
+	}))
+	for _, other := range s.Compute(t, "r").Seeds {
+		s.Compute(t, other.Run)
+	}
+	s.demand("the report", s.printed("r", "", false), fmt.Sprintf("users, seed %d", late), "From revoke on: no-go")
+	s.demand("the overview", words(s.page("run?run=r")), fmt.Sprintf("seed %d, one of 3", late), "!The figures below")
+	run := must.Have(s.Run(t.Context(), "r"))
+	if seed := must.Have(records.DecidingSeed(t.Context(), s, run)); seed != late {
+		t.Errorf("the searches begin with seed %d", seed)
+	}
+
+	s.start(service.RehearseRequest{Run: "well", Seeds: []uint64{sound}, Origin: journal.Origin{Past: 2}}, 0)
+	run = must.Have(s.Run(t.Context(), "well"))
+	run.Promised = true
+	s.demand("the list", runState(run).text, "go from switch on, on promises")
 }
 
 func TestADryRunHeedsEverySeed(t *testing.T) {

@@ -81,7 +81,7 @@ func runState(run journal.Run) tinted {
 	case run.Model != jobs.Model:
 		return faint(cell.text + " (model " + run.Model + ")")
 	case run.Ruling().Decision == report.Go && run.Promised:
-		return warning("go, on promises")
+		return warning(cell.text + ", on promises")
 	}
 	return cell
 }

@@ -25,8 +25,9 @@ func (a *app) noteSeed(ctx context.Context, svc service.Service, run journal.Run
 	if err != nil {
 		return err
 	}
-	deciding := whole.Ruling().Seed
-	if whole.Seed = shown; shown == deciding {
+	deciding := whole.RulingFrom(run.Behind()).Seed
+	whole.Seed = shown
+	if shown == deciding {
 		a.notef("Run %s is shown on seed %d, the worst of its %d.", run.Name, shown, len(run.Seeds)+1)
 	} else {
 		a.notef("Run %s is shown on seed %d. For its worst, add --seed %d.", run.Name, shown, deciding)

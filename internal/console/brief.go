@@ -52,7 +52,7 @@ func (b brief) Assumptions() []string {
 		all = slices.Insert(all, 0, "The plan breaks an RFC timing rule.")
 	}
 	for _, a := range slices.Backward(b.Report.Amendments) {
-		all = append(all, fmt.Sprintf("On %s, %s %s.", display.Time(a.At), a.Actor, strings.Join(a.Changes, "; ")))
+		all = append(all, fmt.Sprintf("On %s, %s %s", display.Time(a.At), a.Actor, a.Summary()))
 	}
 	var unknown step
 	for _, s := range b.Computed() {

@@ -52,7 +52,7 @@ func (v *view) Headlines() []*headline {
 // trialHeadlines judge a real rollover's trial by what can still be changed, and then tell of a past that was no go.
 func (v *view) trialHeadlines() []*headline {
 	rulings, behind := v.Report.Rulings(), v.Run.Behind()
-	ahead := headlineOf("decision", report.Together(rulings[behind:]))
+	ahead := headlineOf("decision", v.ruling())
 	ahead.Title = "From " + rulings[behind].Step + " on: " + ahead.Title
 	over := report.Together(rulings[:behind])
 	if over.Decision == report.Go {

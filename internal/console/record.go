@@ -89,7 +89,7 @@ func (v *view) closeUp() (*view, error) {
 	if len(whole.Phases) == 0 {
 		return nil, nil
 	}
-	if deciding := v.Report.Ruling(); deciding.Margin != nil && deciding.Decision != report.Go {
+	if deciding := v.ruling(); deciding.Margin != nil && deciding.Decision != report.Go {
 		return v.focused(deciding.Step)
 	}
 	if worst, ok := whole.Worst(); ok {

@@ -15,12 +15,15 @@ import (
 	"halvard.example/rollcall/report"
 )
 
+// ruling is that by which the run is judged.
+func (v *view) ruling() report.Ruling { return v.Report.RulingFrom(v.Run.Behind()) }
+
 // showSeed gives the view the figures of one of the run's seeds, or by default of the one that its decision quotes.
 // The rest of its report stays that of the whole run.
 func (v *view) showSeed(ctx context.Context, svc service.Service, chosen string) error {
 	v.Shown, v.ChosenSeed = v.Run, chosen
 	if chosen == "" {
-		chosen = strconv.FormatUint(v.Report.Ruling().Seed, 10)
+		chosen = strconv.FormatUint(v.ruling().Seed, 10)
 	}
 	twin, err := records.OnSeed(ctx, svc, v.Run, chosen)
 	if err != nil || twin.Name == v.Run.Name {
@@ -104,13 +107,13 @@ type seedLink struct {
 
 // SeedLinks takes the page's query. There are none for a run with one seed.
 func (v *view) SeedLinks(query url.Values) (links []seedLink) {
-	ruling := v.Report.Ruling()
-	for _, s := range v.Report.Seeds {
+	ruling := v.ruling()
+	for i, s := range v.Report.Seeds {
 		link := seedLink{
-			Seed: s.Seed, Standing: decisionBadge(s.Decision), Address: onSeed(query, s.Seed),
+			Seed: s.Seed, Standing: decisionBadge(ruling.Decisions[i]), Address: onSeed(query, s.Seed),
 			Shown: s.Seed == v.Shown.Seed, IsDeciding: s.Seed == ruling.Seed && !ruling.Open && v.Plan.Limits != nil,
 		}
-		if s.Open {
+		if ruling.Decisions[i] == "" {
 			link.Standing = badge{"quiet", v.Missing()}
 		}
 		links = append(links, link)
@@ -120,7 +123,7 @@ func (v *view) SeedLinks(query url.Values) (links []seedLink) {
 
 // OtherSeed warns that the figures in view are not those behind the decision. It is empty if they are.
 func (v *view) OtherSeed() string {
-	ruling := v.Report.Ruling()
+	ruling := v.ruling()
 	if ruling.Open || ruling.Seed == v.Shown.Seed || v.Plan.Limits == nil {
 		return ""
 	}

@@ -117,7 +117,8 @@ func (s *sweepView) group(runs []journal.Run) {
 			v.Variant = own
 		}
 		v.Runs = append(v.Runs, run)
-		s.Of, s.Asked, s.Past = cmp.Or(s.Of, own.Of), max(s.Asked, own.Variants), s.Past || run.Past() > 0
+		s.Of, s.Asked = cmp.Or(s.Of, own.Of), max(s.Asked, own.Variants)
+		s.Past = s.Past || run.Past() > 0
 		s.Basis = s.Basis.With(run.Basis)
 	}
 }

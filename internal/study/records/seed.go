@@ -16,7 +16,7 @@ import (
 // WorstSeed is the word that asks for the seed behind a run's decision.
 const WorstSeed = "worst"
 
-// DecidingSeed returns the seed that a run's report gives for its decision.
+// DecidingSeed returns the seed behind a run's decision. What a trial has behind it decides nothing.
 func DecidingSeed(ctx context.Context, svc service.Service, run journal.Run) (uint64, error) {
 	if len(run.Seeds) == 0 {
 		return run.Seed, nil
@@ -25,7 +25,7 @@ func DecidingSeed(ctx context.Context, svc service.Service, run journal.Run) (ui
 	if err != nil {
 		return 0, err
 	}
-	return whole.Ruling().Seed, nil
+	return whole.RulingFrom(run.Behind()).Seed, nil
 }
 
 // DecidingFirst returns all of a run's seeds, with the deciding one first.
