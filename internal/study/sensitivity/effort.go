@@ -87,12 +87,16 @@ func (s *study) withTheRunsDrops(r report.Report) report.Report {
 
 // hasTheRunsLoad reports whether each site, in each phase, needs about what it does in the run, or has what it needs.
 func (s *study) hasTheRunsLoad(r report.Report) bool {
-	isLike := func(own, runs report.Load) bool {
+	return s.inEachLane(r, func(own, runs report.Load) bool {
 		return isNear(own.Needed, runs.Needed) || runs.Capacity == nil || max(own.Needed, runs.Needed) <= *runs.Capacity
-	}
+	})
+}
+
+// inEachLane reports whether something holds of a rehearsal's load and the run's, for each phase, site and transport.
+func (s *study) inEachLane(r report.Report, holds func(own, runs report.Load) bool) bool {
 	return slices.EqualFunc(r.Phases, s.base.Phases, func(own, runs report.Phase) bool {
 		return slices.EqualFunc(own.Sites, runs.Sites, func(own, runs report.Site) bool {
-			return isLike(own.UDP, runs.UDP) && isLike(own.TCP, runs.TCP)
+			return holds(own.UDP, runs.UDP) && holds(own.TCP, runs.TCP)
 		})
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"halvard.example/rollcall/internal/base/fault"
-	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/internal/sim/engine"
 	"halvard.example/rollcall/internal/study/analysis"
@@ -36,6 +35,10 @@ func (s *study) estimate(ctx context.Context, m *population.Manifest) ([]report.
 		return nil, err
 	}
 	return job.Estimate(ctx, s.shares)
+}
+
+func (s *study) partOf(ctx context.Context, a sweep.Assumption) (part, error) {
+	return s.parts.Get(a.Group, func() (part, error) { return s.partFor(ctx, a.Group) })
 }
 
 // partFor returns a group and its neighbours, thinned if they are many and can be.
@@ -96,14 +99,13 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 	if err := s.fetchShares(ctx); err != nil {
 		return nil, err
 	}
-	parts := memo.New[string, part](len(assumptions))
 	var mu sync.Mutex
 	// moves holds each one's largest change in any phase. Its weight is that, less the phase's distance from the worst.
 	moves, weights := map[string]int64{}, map[string]int64{}
 	screening := stage{0, "trying each group alone", runtime.GOMAXPROCS(0)}
 	err := s.each(ctx, screening, 2*len(assumptions), func(ctx context.Context, i int) error {
 		a := assumptions[i/2]
-		p, err := parts.Get(a.Group, func() (part, error) { return s.partFor(ctx, a.Group) })
+		p, err := s.partOf(ctx, a)
 		if err != nil {
 			return err
 		}
@@ -130,12 +132,12 @@ func (s *study) screen(ctx context.Context, assumptions []sweep.Assumption, keep
 
 // sortOutByLoad returns the assumptions that may harm other groups by their load on the root, and lists the rest as
 // minor. It varies them all together, and halves any set that does more than its own moves explain.
-// Loads can cancel out in a set, so a go that has a capacity to keep within calls none minor.
+// Loads can cancel out in a set, so a go that has a capacity to keep within goes by sortOutByRoom.
 func (s *study) sortOutByLoad(
 	ctx context.Context, all []sweep.Assumption, moves map[string]int64,
 ) (loud []sweep.Assumption, _ error) {
 	if s.Decision == report.Go && s.hasCapacity() {
-		return all, nil
+		return s.sortOutByRoom(ctx, all, moves)
 	}
 	const mostSets = 16
 	for sets, tried := [][]sweep.Assumption{all}, 0; len(sets) > 0; tried++ {

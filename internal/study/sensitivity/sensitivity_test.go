@@ -230,6 +230,38 @@ func TestNoGoHidesTwoLoadsThatCancelOut(t *testing.T) {
 	}
 }
 
+// The capacities run from too little for the run itself to enough for any value.
+func TestWhatAGoCallsMinorOverloadsNoSite(t *testing.T) {
+	testsize.Long(t)
+	const wave = "{mix: [{share: 1%, value: {at: {uniform: [70d, 70d5s]}}}, {share: 99%, value: {at: 200d}}]}"
+	minor := map[int]int{}
+	for _, capacity := range []int{30, 100, 300, 1000, 30000} {
+		for _, site := range []string{"udp_per_second: %d", "max_reply: 512, tcp_connections: %d0"} {
+			scratch, run := start(t, limited+fmt.Sprintf("sites: [{name: only, "+site+"}]", capacity), `groups:
+  - {name: fleet, count: 3000, restarts: `+wave+`}
+  - {name: shop, count: 20, loss: 0.1%}`)
+			s := must.Have(newStudy(t.Context(), scratch, run, Query{Factor: 100}))
+			_, all, _ := s.assumptions()
+			must.Have(0, s.fetchShares(t.Context()))
+			loud := must.Have(s.sortOutByRoom(t.Context(), all, nil))
+			minor[capacity] += len(s.Minor)
+			for _, a := range all {
+				if slices.ContainsFunc(loud, func(l sweep.Assumption) bool { return l.Path == a.Path }) {
+					continue
+				}
+				for _, factor := range s.factors() {
+					if sweep.Strained(must.Have(s.rehearseWith(t.Context(), a, a.Scaled(factor), s.play))) {
+						t.Errorf("with "+site+", %s is minor", capacity, a.Path)
+					}
+				}
+			}
+		}
+	}
+	if minor[300] == 0 || minor[300] >= minor[30000] {
+		t.Errorf("by capacity, these are minor: %v", minor)
+	}
+}
+
 func TestAPlayThatEndedEarlyIsSaid(t *testing.T) {
 	scratch, run := start(t, servicetest.Plan, "groups: [{name: fleet, count: 1}]")
 	s := must.Have(newStudy(t.Context(), scratch, run, Query{Factor: 2}))

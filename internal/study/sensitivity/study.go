@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"halvard.example/rollcall/internal/base/memo"
 	"halvard.example/rollcall/internal/base/parallel"
 	"halvard.example/rollcall/internal/journal"
 	"halvard.example/rollcall/internal/journal/jobs"
@@ -51,10 +52,12 @@ type study struct {
 	unplayed  atomic.Int64
 	// shares are those of base, once a screen needs them.
 	shares []engine.Shares
+	parts  *memo.Memo[string, part]
 }
 
 func newStudy(ctx context.Context, scratch *sweep.Scratch, run journal.Run, query Query) (s *study, err error) {
 	s = &study{query: query, scratch: scratch, effort: run.Effort}
+	s.parts = memo.New[string, part](mostAssumptions)
 	s.seeds, err = records.DecidingFirst(ctx, scratch.Service, run)
 	if err != nil {
 		return nil, err
