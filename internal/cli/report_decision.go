@@ -21,7 +21,8 @@ func (v reportView) decision() {
 		v.textf("  %s", caveat)
 	}
 	for _, amendment := range v.Amendments {
-		v.line(warning("Amended"), " by ", amendment.Actor, " on ", display.Time(amendment.At), ": ", amendment.Summary())
+		v.line(warning("Amended"), " by ", amendment.Actor, " on ", display.Time(amendment.At), ": ",
+			amendment.Summary())
 	}
 }
 

@@ -79,7 +79,8 @@ func TestNothingTellsOfTimeThatWasNotPlayed(t *testing.T) {
 		Main(append(args, "--data", data), &out, &notes)
 		return out.String(), unwrapped(out.String() + notes.String())
 	}
-	signals, late, capture := filepath.Join(files, "all"), filepath.Join(files, "late"), filepath.Join(files, "pcap")
+	signals, late := filepath.Join(files, "all"), filepath.Join(files, "late")
+	capture := filepath.Join(files, "pcap")
 	const heldDown = "2027-05-09 sleeper-1 1,2\n2027-05-09 fleet-1 1\n"
 	for name, content := range map[string][]byte{
 		signals: []byte("2027-04-02 fleet-1 1\n" + heldDown), late: []byte(heldDown),
