@@ -35,3 +35,17 @@ assumption on each seed would resolve smaller effects, at five times the cost.
 
 The console only reads, and a record should not take a minute to write. So both searches keep their result in the journal, beside the run.
 It is outside the hash chain: it is advice that can be worked out again, and asking for it should not change a run's head.
+
+## What a `go` with a capacity costs
+
+Since [two loads could cancel out](bugs/cancelling-loads-hid-what-a-go-rests-on.md), no weak assumption of such a run is varied together with another. These are processor seconds, from one run each on three cores of a busy machine. The first population is the example with a limit of 2%, 100 times its capacity for UDP and 1,000 times that for TCP. The second has 1.8 million resolvers, and one small group that can flood a site.
+
+| Design | Ample sites | Whole rehearsals | A small site |
+|---|---|---|---|
+| All weak ones together (2c2f673d) | 599 | 35 | 176 |
+| Each on everybody (5ece85b5) | 1,615 | 101 | 177 |
+| The same, unless the sites have room for its part | 623 | About 36, and 67 of parts | 189 |
+
+We took the third. A rehearsal of a part takes about 1.3 s, against 17 s. It found the same three turns as the second, and the 33 that it called minor were all a `go` and within chance there. Like the screen, it trusts a thinned part to stand for its group.
+
+It saves nothing where overload is played. With the example's own capacities one rehearsal of the `go` takes 250 s, so we estimate 9,000 s for the first design and 25,000 s for the other two. Neither was run. Rehearsing each without drops, and playing only those whose load differs from the run's, was not built: the cut-offs [seldom stay the same](needless-work.md), and any tolerance could hide the end of a thin `go`.
