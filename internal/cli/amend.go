@@ -62,7 +62,8 @@ taking a revoke or destroy out of a real rollover's plan.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&files.population, "population", nil, "the whole new population, in which those who remain keep their updates: "+populationHelp)
+	flags.StringArrayVar(&files.population, "population", nil,
+		"the whole new population, in which those who remain keep their updates: "+populationHelp)
 	flags.StringArrayVar(&files.added, "add-population", nil,
 		"keep the population, and add the resolvers of each such `FILE`")
 	flags.StringArrayVar(&files.updates, "update", nil,
