@@ -149,7 +149,7 @@ func (d *drawing) knownFrom() int64 {
 		if !entry.given() {
 			continue
 		}
-		settings := d.terms[entry.first+value.EarlierFirst:][:len(value.Changeable)+len(value.Setup)]
+		settings := d.terms[entry.first:][value.EarlierFirst : value.EarlierForwarder+1]
 		if !slices.ContainsFunc(settings, func(t term) bool { return t.op != value.OpAbsent }) {
 			from = max(from, d.number(d.child(entry, value.EarlierChangedBy), from))
 		}

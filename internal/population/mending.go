@@ -97,7 +97,7 @@ func (s *Shard) mend(d *drawing, r *Resolver, mends uint64) (first int64) {
 		b.holdOnly(max(v.holds.From, b.settledAfter(known, timeline)), b.settledAfter(v.holds.To, timeline))
 		if v.risk != (keyset.Span{}) {
 			b.holdOnly(v.risk.From+1, b.nextSeen(v.risk.To))
-			if d.as(v.over(d.recipeOf(candidate))).hasNoBound(v.risk) {
+			if v.cutOff || d.as(v.over(d.recipeOf(candidate))).hasNoBound(v.risk) {
 				b.LossPPB = draw.Billion // It fails, and so do its clients.
 				continue
 			}

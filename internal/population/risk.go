@@ -37,6 +37,23 @@ func (d *drawing) riskyGaps(list place, s *setup) (gaps []keyset.Span) {
 	return keyset.Merge(gaps)
 }
 
+// forwarderGap returns the time in which a former forwarder that nobody identified may have failed it, or zero.
+// Like the importers, it takes the worst of that to be stuck on the first signers.
+func (d *drawing) forwarderGap(list place) keyset.Span {
+	t, until := d.roster.timeline, keyset.Always
+	for i := range int(list.count) {
+		if entry := d.child(list, i); entry.given() && d.child(entry, value.EarlierForwarder).given() {
+			until = max(until, d.number(d.child(entry, value.EarlierChangedBy), until))
+		}
+	}
+	for i := 0; i < len(t.Sets) && t.Sets[i].From < until; i++ {
+		if set := &t.Sets[i]; set.Signers&^set.Revoked&t.InitialSigners == 0 {
+			return keyset.Span{From: set.From - 1, To: until}
+		}
+	}
+	return keyset.Span{}
+}
+
 // A shift is a change of one setting, as it is drawn. Any value that is no number counts as zero.
 type shift struct {
 	gap      keyset.Span

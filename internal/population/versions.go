@@ -22,6 +22,8 @@ type version struct {
 	timing
 	// risk is zero, or the gap of a change for which this course takes the worst.
 	risk keyset.Span
+	// cutOff is set if it stands for a forwarder that serves nothing.
+	cutOff bool
 }
 
 // A setup has values of the settings that no simulation can change. It is simulated from the origin, and counts
@@ -43,7 +45,7 @@ func (d *drawing) versions() (all []version, known int64) {
 	}
 	timings := d.timings(list)
 	setups, known := d.setups(list)
-	room := MaxBehaviours / max(int(d.field(value.Candidates).count), 1)
+	room := MaxBehaviours/max(int(d.field(value.Candidates).count), 1) - 1
 	for _, s := range setups {
 		gaps := append([]keyset.Span{{}}, d.riskyGaps(list, &s)...)
 		if len(all) > 0 && len(all)+len(gaps)*len(timings) > room {
@@ -52,9 +54,12 @@ func (d *drawing) versions() (all []version, known int64) {
 		}
 		for _, gap := range gaps {
 			for _, t := range timings {
-				all = append(all, version{s, t, gap})
+				all = append(all, version{setup: s, timing: t, risk: gap})
 			}
 		}
+	}
+	if gap := d.forwarderGap(list); gap != (keyset.Span{}) {
+		all = append(all, version{setup: setup{holds: gap}, risk: gap, cutOff: true})
 	}
 	return all, max(known, d.knownFrom())
 }

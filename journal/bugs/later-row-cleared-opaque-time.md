@@ -10,4 +10,4 @@ Found by: tracing [the random histories in which a later row makes a phase valid
 
 **Tests.** `TestALaterRowClearsNoTimeInWhichAKnownHostWasOpaque`.
 
-**Limit.** If the very first copy has such a forwarder and a later one has none, the past is still cleared. The facts do not tell that from a second import with `--upstream`.
+Forwarders have since got [a rule of their own](later-copy-cleared-a-forwarder.md).

@@ -16,17 +16,16 @@ type earlierValue struct {
 	stored        string
 }
 
-// noField is that of a time of which nothing is known.
-const noField = -1
+// noField is that of a time of which nothing is known, and forwarder that of one that nobody identified.
+const noField, forwarder = -1, -2
 
 // earlierSettings adds to settings_before each dated value that a later one has replaced. Whatever that cannot hold
 // becomes one entry without a setting, which puts its time in doubt.
 func (d *derivation) earlierSettings() {
-	defaults := d.replacedDefaults()
-	if d.replaced|defaults == 0 && !d.Promises {
+	defaults, all := d.replacedDefaults(), d.formerForwarders()
+	if d.replaced|defaults == 0 && !d.Promises && len(all) == 0 {
 		return
 	}
-	var all []earlierValue
 	for field := value.Software; field < value.Source; field++ {
 		if (d.replaced|defaults)&(1<<field) != 0 && field != value.Assumed && field != value.SeenBefore {
 			all = append(all, d.earlierValues(field)...)
@@ -45,6 +44,9 @@ func (d *derivation) earlierSettings() {
 	lost := noDate
 	for i, e := range all {
 		position, has := value.EarlierPosition(e.field)
+		if e.field == forwarder {
+			position, has = value.EarlierForwarder, true
+		}
 		if !has || !plain || i < len(all)-room || e.field == value.Updates && mayBe(e.stored, opaque) {
 			lost = max(lost, e.changedBy)
 			continue
@@ -60,6 +62,41 @@ func (d *derivation) earlierSettings() {
 	if len(entries) > 0 {
 		d.row[value.SettingsBefore] = value.Join(value.OpList, entries...)
 	}
+}
+
+// formerForwarders returns the last time of a forwarder that nobody identified, if a later row has none.
+// That row cannot show what the forwarder was. Only the operator can say so, before that row or without a date.
+func (d *derivation) formerForwarders() (last []earlierValue) {
+	if !slices.ContainsFunc(d.facts, func(f Fact) bool { return d.doubtsForwarder(&f) }) {
+		return nil
+	}
+	events := slices.DeleteFunc(d.datesOf(value.Updates), func(e event) bool { return e.Source == Signal })
+	for i := 1; i < len(events); i++ {
+		was, is := events[i-1], events[i]
+		names := func(f Fact) bool {
+			within := func(r run) bool { return r.first < is.at && r.last >= was.at }
+			return f.Field == value.Upstream && f.Value != "" && f.Source == Operator &&
+				(f.isUndated() && f.until() >= was.at || slices.ContainsFunc(f.Dates.appendRuns(nil), within))
+		}
+		if was.at < is.at && d.doubtsForwarder(was.Fact) && !d.doubtsForwarder(is.Fact) &&
+			!slices.ContainsFunc(d.facts, names) {
+			last = []earlierValue{{was.at, is.at, forwarder, number(0)}}
+		}
+	}
+	return last
+}
+
+// doubtsForwarder reports whether a fact makes the resolver opaque, and one of the reasons is its forwarder.
+func (d *derivation) doubtsForwarder(f *Fact) bool {
+	if f.Field != value.Updates || f.Value != opaque {
+		return false
+	}
+	ways, _ := waysIn(f.With)
+	assumesIt := func(o Fact) bool {
+		return o.Field == value.Upstream && o.Value == "" && o.Dates.sharedWith(f.Dates) != ""
+	}
+	return slices.ContainsFunc(ways, func(way value.Row) bool { return standsForForwarder(&way) }) ||
+		len(ways) == 0 && slices.ContainsFunc(d.facts, assumesIt)
 }
 
 // replacedDefaults returns the settings that an operator's dated row left empty when it was registered, and that an
@@ -182,12 +219,11 @@ func (f *Fact) isDefinite() bool {
 	return f.Field != value.Updates || f.Value != opaque || f.fixesAnchors()
 }
 
-// showsUnknown reports whether an opaque fact stands for what nobody has identified, such as a setting or a forwarder.
+// showsUnknown reports whether an opaque fact stands for files that were not understood.
 // After a definite value that is a change, so a later one does not clear its time.
 func (f *Fact) showsUnknown() bool {
 	ways, _ := waysIn(f.With)
-	isForwarder := func(way value.Row) bool { return standsForForwarder(&way) }
-	return len(ways) == 0 && (f.Source == Operator || f.Source == Files) || slices.ContainsFunc(ways, isForwarder)
+	return len(ways) == 0 && (f.Source == Operator || f.Source == Files)
 }
 
 // commonDefaults has the defaults that a row can spell out, and that are the same for all software.

@@ -185,18 +185,46 @@ func TestAVerdictInAGapHoldsForAnyDayOfChange(t *testing.T) {
 
 func TestALaterRowClearsNoTimeInWhichAKnownHostWasOpaque(t *testing.T) {
 	t.Parallel()
+	const files = "id,source,learned,observed_at,updates\na,files,K1 K2,"
+	before, doubt, later := files+"60d,automatic", files+"110d,opaque", files+"150d,automatic"
+	if got := verdicts(t, after(t, unbound, before, doubt, later)); got != "unknown validates" {
+		t.Errorf("it %s", got)
+	}
+	if got := verdicts(t, after(t, unbound, doubt, later)); got != healthy {
+		t.Errorf("a better copy leaves it %s", got)
+	}
+}
+
+func TestALaterCopyClearsNoForwarderThatNobodyIdentified(t *testing.T) {
+	t.Parallel()
 	const (
-		files     = "id,source,learned,observed_at,updates,candidates\na,files,K1 K2,"
-		forwarder = `"[{updates: automatic}, {updates: manual, anchors: [K1], assumed: [upstream]}]"`
+		files   = "id,source,learned,assumed,observed_at,updates,candidates\na,files,K1 K2,"
+		stuck   = `,opaque,"[{updates: automatic}, {updates: manual, anchors: [K1], assumed: [upstream]}]"`
+		doubt   = files + "upstream,110d" + stuck
+		later   = files + ",150d,automatic,"
+		doubted = "unknown validates"
 	)
-	before, later := files+"60d,automatic,", files+"150d,automatic,"
-	for _, candidates := range []string{"", forwarder} {
-		doubt := files + "110d,opaque," + candidates
-		if got := verdicts(t, after(t, unbound, before, doubt, later)); got != "unknown validates" {
-			t.Errorf("with the candidates %q it %s", candidates, got)
-		}
-		if got := verdicts(t, after(t, unbound, doubt, later)); got != healthy {
-			t.Errorf("a better copy of a host with the candidates %q leaves it %s", candidates, got)
+	for _, c := range []struct {
+		name, registered string
+		updates          []string
+		want             string
+	}{
+		{"the first copy", unbound, []string{doubt, later}, doubted},
+		{"a registered copy", doubt, []string{later}, doubted},
+		{"a known host", unbound, []string{files + ",60d,automatic,", doubt, later}, doubted},
+		{"no candidates", unbound, []string{files + "upstream,110d,opaque,", later}, doubted},
+		{"a later copy with other candidates", unbound,
+			[]string{doubt, files + `,150d,opaque,"[{edns: 1232}, {edns: 1400}]"`}, doubted},
+		{"gone before the switch", unbound, []string{files + "upstream,60d" + stuck, files + ",90d,automatic,"}, healthy},
+		{"vouched for", unbound, []string{doubt, "id,observed_at,upstream\na,120d,[]", later}, healthy},
+		{"imported again", doubt, []string{files + ",110d,automatic,", later}, healthy},
+		{"retracted", unbound, []string{doubt, later, "-" + doubt}, healthy},
+	} {
+		pop := after(t, c.registered, c.updates...)
+		for _, pop := range []*population.Population{pop, after(t, written(t, pop))} {
+			if got := verdicts(t, pop); got != c.want {
+				t.Errorf("%s: it %s, as\n%s", c.name, got, written(t, pop))
+			}
 		}
 	}
 }

@@ -371,11 +371,12 @@ func EarlierPosition(field int) (position int, has bool) {
 	return EarlierFirst + i, i >= 0
 }
 
-// The positions of the fields of an entry in settings_before. Those of Changeable and Setup follow.
+// The positions of the fields of an entry in settings_before. Those of Changeable and Setup lie between.
 const (
 	EarlierAt = iota
 	EarlierChangedBy
 	EarlierFirst
+	EarlierForwarder = EarlierFirst + len(Changeable) + len(Setup)
 )
 
 func earlierSettings(fields *[FieldCount]Field) *Kind {
@@ -388,7 +389,8 @@ func earlierSettings(fields *[FieldCount]Field) *Kind {
 		}
 		entry.Fields = append(entry.Fields, field)
 	}
-	entry.Added = len(Setup)
+	entry.Fields = append(entry.Fields, Field{Name: "upstream", Kind: choice("unidentified")})
+	entry.Added = len(Setup) + 1
 	list := listOf(entry, "["+entry.example+"]")
 	list.Max = MaxChanges
 	return list
