@@ -29,8 +29,10 @@ A script holds 3,000 histories of eight settings, under two plans, against 12 ex
 - *Every mix is affordable.* A host that was replaced whole passed 255 courses, and was `unknown` for good. Its earliest setups are now dropped first, and only their time is in doubt.
 - *Letting a look at both ends excuse a new program* keeps more healthy rows, but a back-out in the gap breaks it. So a BIND whose image lacks K2 is `unknown` in the gap in which it replaced an Unbound, wherever K2 signs.
 
+## The hour of a change
+
+With exact changes at noon, the test showed a false `validates` in 2 of 2,500 histories. It was then changed to use midnight, as the ends of a gap do, and showed 1 in 8,000. That narrowed the generator, and hid a fault of the product. It now draws any second, and [the fault is fixed](bugs/gap-ends-shared-one-hour.md).
+
 ## Not bounded
 
-The hour of a cache's timers. After a back-out, a client that lacks the key fails until its cache next fetches, and a restart in the gap moves that hour. If at both ends the cache fetches in the very second of the step, the client validates. With exact changes at noon the test showed 2 such histories in 2,500. It now changes at midnight, as the ends do, so that it compares days and not hours, and showed 1 in 8,000. The same luck decides for any resolver whose timers are drawn.
-
-A restart in mid-gap during an outage of the root that is shorter than a TTL is not tried either.
+A client's courses are the product of its caches'. Ending each mix once the keys are settled would not help, since all mixes hold together during the gap. So past 255 the client is `unknown` throughout, which the manual states.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population/value"
 	"halvard.example/rollcall/keyset"
 )
@@ -52,6 +53,26 @@ func (d *drawing) timings(list place) []timing {
 		}
 	}
 	return all
+}
+
+// retimed returns the time from the start of the first to the end of the last gap that leaves the hour of its timers
+// open, or zero. No course has the restarts of both an earlier setup and a later one, so every such gap does.
+func (d *drawing) retimed() keyset.Span {
+	list, span := d.field(value.SettingsBefore), keyset.Span{From: keyset.Never, To: keyset.Always}
+	if list.count == 0 {
+		return keyset.Span{}
+	}
+	for _, f := range slices.Concat(value.Changeable[:], value.Setup[:]) {
+		for _, e := range d.earlierValues(list, f) {
+			if slices.Contains(value.Setup[:], f) || f != value.RepairAfter && e.changedBy-e.at > input.Minute {
+				span = keyset.Span{From: min(span.From, e.at), To: max(span.To, e.changedBy)}
+			}
+		}
+	}
+	if span.From > span.To {
+		return keyset.Span{}
+	}
+	return span
 }
 
 // resized reports whether the resolver has had another buffer or MTU.

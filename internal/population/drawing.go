@@ -74,6 +74,7 @@ func (d *drawing) settingsOf(r *Resolver) { d.eachBehaviour(r, false) }
 
 func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 	versions, _ := d.versions()
+	retimed := d.retimed()
 	add := func(candidate *drawing) {
 		for i := range versions {
 			v, as := &versions[i], *candidate
@@ -88,6 +89,7 @@ func (d *drawing) eachBehaviour(r *Resolver, withSchedules bool) {
 			b := r.addBehaviour()
 			as.settings(b)
 			b.Earlier, b.Bounds = r.Changing && (v.setup != versions[0].setup || v.risk != keyset.Span{}), v.risk
+			b.Retimed = retimed
 			if withSchedules {
 				as.schedules(b)
 			} else {

@@ -93,6 +93,8 @@ type Behaviour struct {
 	Earlier bool
 	// Bounds is zero, or the gap of a change. It is then no real course, but worse than any day of that gap.
 	Bounds keyset.Span
+	// Retimed is zero, or covers the gaps in which it may have restarted or recovered at any hour.
+	Retimed keyset.Span
 	// Site is the index of its only root site, or None.
 	Site         int
 	ForwardFirst bool

@@ -24,6 +24,9 @@ var (
 	gapFrom  = flag.Uint64("gap-from", 0, "the first of them")
 )
 
+// gapFinds holds histories that once validated by the hour of their change.
+var gapFinds = []uint64{2270, 2487, 2825, 3162, 3811, 4149, 5872}
+
 const gapPlan = `name: gaps
 start: 2021-01-01
 end: 330d
@@ -40,6 +43,13 @@ var gapPlans = map[string]string{
 		"{id: switch, at: 100d, sign: [K2]}, {id: back, at: 106d, sign: [K1]}, {id: again, at: 200d, sign: [K2]}"),
 	"outage": fmt.Sprintf(gapPlan, ", outages: [{from: 120d, for: 25d, transport: tcp}]", 10,
 		"{id: look, at: 150d}, {id: switch, at: 170d, sign: [K2]}"),
+	"brief outages": fmt.Sprintf(gapPlan, ", outages: [{from: 90d3h, for: 18h}, {from: 160d5h, for: 14h}]", 10,
+		"{id: switch, at: 129d, sign: [K2]}"),
+	"knife-edge": fmt.Sprintf(gapPlan, "", 100, "{id: switch, at: 130d12h, sign: [K2]}"),
+	"bad signatures": strings.Replace(fmt.Sprintf(gapPlan, "", 60, "{id: switch, at: 129d, sign: [K2]}"),
+		"resign_every", "faults: [{from: 80d4h, for: 9h, kind: bad-signatures}], resign_every", 1),
+	"brief": fmt.Sprintf(gapPlan, "", 10,
+		"{id: switch, at: 100d2h, sign: [K2]}, {id: back, at: 100d20h, sign: [K1]}, {id: again, at: 200d, sign: [K2]}"),
 }
 
 // gapValues has some for every setting that can change, with the default first.
@@ -72,8 +82,7 @@ var gapValues = map[string][]string{
 }
 
 // gapHistory returns a resolver with some changes between two dates, and a client of it. Unless day is 0, each change
-// is instead on a day of its own within those dates. The ids, and so the draws, stay the same. So does the hour, since
-// that of a timer is luck, which no verdict bounds.
+// is instead in a second of its own within those dates. The ids, and so the draws, stay the same.
 func gapHistory(seed uint64, day int) string {
 	r, days := rand.New(rand.NewPCG(seed, 68)), rand.New(rand.NewPCG(seed, uint64(day)))
 	pick := func(options ...string) string { return options[r.IntN(len(options))] }
@@ -108,7 +117,8 @@ func gapHistory(seed uint64, day int) string {
 		at, by := fmt.Sprint(first, "d"), fmt.Sprint(last, "d")
 		if day > 0 {
 			on := []int{first, last - 1, first + days.IntN(last-first)}[min(days.IntN(8), 2)]
-			at, by = fmt.Sprint(on, "d"), fmt.Sprint(on, "d2s")
+			second := days.Int64N(input.Day - 1)
+			at, by = fmt.Sprintf("%dd%ds", on, second), fmt.Sprintf("%dd%ds", on, second+2)
 		}
 		entries = append(entries, fmt.Sprintf("{at: %s, changed_by: %s, %s: %s}", at, by, name, was))
 	}
@@ -121,6 +131,11 @@ func gapHistory(seed uint64, day int) string {
 func gapRecords(t *testing.T, planText string, day int) map[[2]string]verdict.Record {
 	t.Helper()
 	var rows strings.Builder
+	for _, seed := range gapFinds {
+		if seed-*gapFrom >= *gapCases {
+			rows.WriteString(gapHistory(seed, day))
+		}
+	}
 	for n := range *gapCases {
 		rows.WriteString(gapHistory(*gapFrom+n, day))
 	}
@@ -170,5 +185,24 @@ func TestNoDayOfChangeFailsAResolverThatValidatesInItsGap(t *testing.T) {
 			}
 		}
 		t.Logf("%s: %d of %d verdicts are unknown, although it validates on every day", name, len(needless), len(open))
+	}
+}
+
+// The key is revoked for ten days. A later restart brings it back from the image, and so does a start that fails.
+func TestARestartInAGapMayBringAStolenKeyBack(t *testing.T) {
+	t.Parallel()
+	p := rollover("", ", {id: theft, at: 40d, compromise: [A], sign: [B], revoke: [A]}, {id: gone, at: 50d, remove: [A]}", "")
+	for settings, want := range map[string]int64{
+		"settings_before: [{at: 20d, changed_by: 90d, edns: 1400}]": 1,
+		"settings_before: [{at: 20d, changed_by: 30d, edns: 1400}]": 0,
+		"validation: 'off', state: lost, read_only_from: 10d, " +
+			"settings_before: [{at: 20d, changed_by: 90d, validation: enforcing, state: read-only}]": 1,
+	} {
+		people := must.Have(population.Parse("people.yaml",
+			[]byte("groups: [{name: a, count: 1, software: bind, updates: manual, anchors: [A, B], "+settings+"}]")))
+		phases := run(t, newJob(t, p, people, 1))
+		if got := phases[len(phases)-1].Exposed; got.Resolvers != 0 || got.Unknown != want {
+			t.Errorf("with %s: %+v", settings, got)
+		}
 	}
 }

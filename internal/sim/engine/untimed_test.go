@@ -234,7 +234,8 @@ func TestTheDoubtOfATimerReachesAllWhomItCouldFail(t *testing.T) {
 		{steps: look, isp: plain, mid: "software: unbound", box: box},
 		{steps: look, isp: nightly, box: box},
 		{zone: fault, steps: switched, isp: nightly, box: box, inDoubt: true},
-		{zone: fault, steps: switched, isp: nightly + ", anchors: [A, B]", box: box},
+		{zone: fault, steps: switched, isp: nightly + ", anchors: [A, B]", box: box, inDoubt: true}, // It stored only A.
+		{zone: fault, steps: switched, isp: nightly + ", anchors: [A, B], born: 2d", box: box},
 		{zone: fault, steps: switched, isp: nightly + ", observed_at: 38d, learned: [A, B]", box: box},
 		{zone: fault, steps: ", {id: switch, at: 55d, sign: [B]}", isp: nightly, box: box},
 	} {

@@ -46,7 +46,7 @@ func (c *Account) noteTrust(r *Resolver) {
 	}
 	e.held = r.store.Trusted
 	e.possible = e.held | (e.unsure|r.evidence.unsure.leapt|r.mayHaveLearned(c.phaseEnd))&^e.dropped
-	if !c.on {
+	if !c.on || b.Retimed.Contains(c.phaseEnd-1) {
 		e.possible |= r.restoredByStart()
 	}
 	if r.evidence.open {

@@ -4,17 +4,19 @@ import (
 	"math/bits"
 	"slices"
 
+	"halvard.example/rollcall/internal/base/input"
 	"halvard.example/rollcall/internal/population"
 	"halvard.example/rollcall/keyset"
 	"halvard.example/rollcall/rfc5011"
 	"halvard.example/rollcall/verdict"
 )
 
-// Real programs fetch the key set by three timers that the model lacks:
+// Real programs fetch the key set by four timers that the model lacks:
 //
 //   - A cache that does not validate fetches nothing as it starts, but waits until a client asks.
 //   - One with keeps_probe_time may, after a restart, also probe at the hour that it had stored.
 //   - One with may_probe_when_static may probe although its anchors are fixed.
+//   - One whose settings changed at some time between two dates has its timers at any hour.
 //
 // Such a program may meet a fault of the root that the model's misses. So it and all below it are in doubt through
 // each fault, and for one TTL more. The doubt is entered in the Account, and changes no event.
@@ -25,15 +27,18 @@ type hazard struct {
 	// lingers is how long what was fetched in it can be held.
 	lingers int64
 	sites   siteState
-	// bytes is the size of the signer's set, and grown is set if that is a brief change.
+	// bytes is the size of the signer's set, and grown is set if that is larger than the one beside it.
 	bytes int
 	grown bool
-	// signers, unless empty, have briefly taken over as the phase after before began.
+	// signers, unless empty, have briefly taken over, or have given way, as the phase after before began.
 	signers keyset.Keys
 	before  int
 	// setsBack, unless empty, holds keys whose hold-down it may restart, and which take over before that would end.
-	setsBack keyset.Keys
-	takeover int64
+	setsBack            keyset.Keys
+	published, takeover int64
+	// leeway is set if the hazard is no fault, but the whole time for which those keys are published before that.
+	// It is how much longer than a hold-down that must be, if the hours of fetches are not to matter.
+	leeway int64
 	// stale is set if a copy from this time can last until staleFrom, when none of its ZSKs signs.
 	stale     bool
 	staleFrom int64
@@ -64,12 +69,32 @@ func (w *World) findHazards() (hazards []hazard) {
 		if h, brief := w.briefChange(i); brief {
 			hazards = append(hazards, h)
 		}
+		if h := w.lastCopies(i); h.grown || h.signers != 0 {
+			hazards = append(hazards, h)
+		}
 	}
 	return hazards
 }
 
+// lastCopies describes what is left in caches of the set before one that adds a signer or is smaller.
+// Whoever could not use that may go on failing.
+func (w *World) lastCopies(i int) hazard {
+	last, set := &w.Sets[i-1], &w.Sets[i]
+	held := keyset.Span{From: set.From, To: w.goneBy(i - 1)}
+	h := hazard{Span: held, bytes: last.Bytes, grown: last.Bytes > set.Bytes}
+	if phase := w.phaseOf(set); signers(set)&^signers(last) != 0 && phase > 0 {
+		h.signers, h.before = signers(last), phase-1
+	}
+	return h
+}
+
+// phaseOf returns the phase in which a set appears, or -1 if that is after the last.
+func (w *World) phaseOf(set *keyset.KeySet) int {
+	return slices.IndexFunc(w.Phases, func(p keyset.Phase) bool { return set.From < p.To })
+}
+
 // setbacks returns those of the faults that may restart a hold-down so late that a set comes before its end.
-// It leaves out any so long that the model's probes meet it too.
+// It leaves out any so long that the model's probes meet it too, and begins with the time of the hold-down itself.
 func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
 	last, set := &w.Sets[i-1], &w.Sets[i]
 	if signers(last)&^signers(set) == 0 {
@@ -84,6 +109,12 @@ func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
 	since := w.publishedSince(signers(set), int(w.eraOf[i]))
 	wait := w.slowest + rfc5011.AddHoldDown(last.TTL) + 2*last.TTL
 	pendingUntil := since + wait
+	if since != keyset.Always {
+		setbacks = append(setbacks, hazard{
+			Span: keyset.Span{From: since, To: set.From}, lingers: last.TTL, setsBack: signers(set),
+			published: since, takeover: set.From + w.fastest, leeway: w.slowest + 2*max(last.TTL, input.Hour),
+		})
+	}
 	for _, span := range keyset.Merge(bad) {
 		if span.To <= since || span.From >= pendingUntil {
 			continue
@@ -92,7 +123,8 @@ func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
 		for _, h := range faults {
 			if span.Contains(h.From) && span.To-span.From < 2*last.TTL && set.From < pendingUntil {
 				h.To = min(h.To, span.To)
-				h.setsBack, h.takeover = signers(set), set.From+w.fastest
+				h.setsBack, h.published = signers(set), since
+				h.takeover = set.From + w.fastest
 				setbacks = append(setbacks, h)
 			}
 		}
@@ -104,7 +136,7 @@ func (w *World) setbacks(i int, faults []hazard) (setbacks []hazard) {
 func (w *World) briefChange(i int) (h hazard, brief bool) {
 	last, set := &w.Sets[i-1], &w.Sets[i]
 	met := w.goneBy(i - 1)
-	phase := slices.IndexFunc(w.Phases, func(p keyset.Phase) bool { return set.From < p.To })
+	phase := w.phaseOf(set)
 	h = hazard{Span: keyset.Span{From: set.From + w.fastest, To: met}, bytes: set.Bytes, grown: set.Bytes > last.Bytes}
 	if signers(last)&^signers(set) != 0 && phase > 0 {
 		h.signers, h.before = signers(set), phase-1
@@ -167,17 +199,13 @@ func (c *Account) expectHazards(w *World, b *population.Behaviour, cacheAt Cache
 	}
 	way := w.wayThrough(chain)
 	for at, f := range chain {
-		stage, span := f.Behaviour, keyset.Span{From: keyset.Always}
-		for i := 0; i <= len(f.Mends); i++ {
-			if i > 0 {
-				stage, span.From = &f.Mends[i-1].Then, span.To
-			}
-			span.To = keyset.Never
-			if i < len(f.Mends) {
-				span.To = f.Mends[i].At
-			}
+		for stage, span := range f.stages {
 			plain := f.cache && stage.Validation == population.Off && !stage.Profile.RelaysTransport
-			untimed := keyset.Span{From: max(span.From, f.untimedFrom(stage, plain)), To: span.To}
+			from := f.untimedFrom(stage, plain)
+			if f.isRetimed() {
+				from = min(from, f.Retimed.From)
+			}
+			untimed := keyset.Span{From: max(span.From, from), To: span.To}
 			if untimed.From < untimed.To && err == nil {
 				err = c.addHazards(w, untimed, chain[at:], plain, way, keeperOf)
 			}
@@ -217,6 +245,8 @@ func (w *World) appendFetchers(chain []fetcher, f fetcher, cacheAt CacheAt) ([]f
 	}
 	return append(chain, f), nil
 }
+
+func (f fetcher) isRetimed() bool { return f.Retimed != keyset.Span{} }
 
 // untimedFrom returns from when the model would lack one of a fetcher's timers, with the settings of one stage.
 func (f fetcher) untimedFrom(stage *population.Behaviour, plain bool) int64 {
@@ -317,6 +347,7 @@ func (c *Account) addHazards(w *World, untimed keyset.Span, from []fetcher, plai
 		switch {
 		case h.setsBack == 0 && bogus|others != 0:
 			c.untimed = append(c.untimed, untimedDoubt{Span: met, causes: way.ofBogus(bogus) | others})
+		case h.leeway != 0 && (plain || from[0].isRetimed()):
 		case h.setsBack != 0 && bogus == 0:
 			continue
 		}
@@ -343,18 +374,53 @@ func (c *Account) addHazards(w *World, untimed keyset.Span, from []fetcher, plai
 
 // bearsOn reports whether the hazard may leave a fetcher without the signer, at any stage of its life.
 func (h *hazard) bearsOn(f fetcher) bool {
-	spared := f.Observed && f.ObservedAt >= h.To || !f.Observed && f.Anchors&h.setsBack != 0
+	inImage := f.Anchors&h.setsBack != 0 && (!f.Profile.SavesOnlyPublished || f.Born >= h.published)
+	spared := f.Observed && f.ObservedAt >= h.To || !f.Observed && inImage
 	if h.signers == 0 && (h.setsBack == 0 || spared) {
 		return false
 	}
-	bears := func(b *population.Behaviour) bool {
-		return b.Validation != population.Off && (h.setsBack == 0 || tracksKeys(b) && b.Profile.UnverifiedResetsTimers)
+	for stage, span := range f.stages {
+		switch {
+		case stage.Validation == population.Off:
+		case h.setsBack == 0:
+			return true
+		case !tracksKeys(stage) || span.To <= h.published:
+		case h.leeway == 0:
+			return f.Profile.UnverifiedResetsTimers
+		default:
+			spare := h.To - f.firstRun(max(h.published, span.From)) - f.Profile.HoldDown(h.lingers)
+			return 0 <= spare && spare < h.leeway
+		}
 	}
-	return bears(f.Behaviour) || slices.ContainsFunc(f.Mends, func(m population.Mended) bool { return bears(&m.Then) })
+	return false
+}
+
+// firstRun returns the first second from a given one in which it runs.
+func (f fetcher) firstRun(from int64) int64 {
+	from = max(from, f.Born)
+	for _, outage := range f.Outages {
+		if outage.Contains(from) {
+			return outage.To
+		}
+	}
+	return from
+}
+
+// stages yields what its mends make of it, each with its time.
+func (f fetcher) stages(yield func(*population.Behaviour, keyset.Span) bool) {
+	stage, from := f.Behaviour, keyset.Always
+	for i := range f.Mends {
+		if !yield(stage, keyset.Span{From: from, To: f.Mends[i].At}) {
+			return
+		}
+		stage, from = &f.Mends[i].Then, f.Mends[i].At
+	}
+	yield(stage, keyset.Span{From: from, To: keyset.Never})
 }
 
 // threats returns the causes of which a fetch in the hazard may fail those below a fetcher, apart from their anchors.
-// A further probe that gets no reply does no harm, but a plain cache has no other way to renew its copy.
+// A further probe that gets no reply does no harm, but a plain cache has no other way to renew its copy,
+// and one that is retimed may lose its own just then.
 func (h *hazard) threats(f fetcher, plain bool, way way) (bogus, others verdict.CauseSet) {
 	up := h.sites.up & f.sites
 	bad := (h.sites.unsound | h.sites.expired) & up
@@ -368,10 +434,14 @@ func (h *hazard) threats(f fetcher, plain bool, way way) (bogus, others verdict.
 		others |= verdict.SetOf(verdict.UpstreamFailing)
 	}
 	large := h.bytes > way.narrowest
-	if plain && h.sites.asked && (up == 0 || large && up&h.sites.tcp == 0) {
+	cutOff := h.sites.asked && (up == 0 || large && up&h.sites.tcp == 0)
+	switch retimed := f.isRetimed() && f.Retimed.From < h.To; {
+	case cutOff && f.cache && (plain || retimed):
 		others |= cacheFaults
+	case cutOff && retimed:
+		others |= cacheFaults | verdict.SetOf(verdict.RootOutage)
 	}
-	if f.cache && h.grown && large && way.fragile {
+	if (f.cache || f.isRetimed()) && h.grown && large && way.fragile {
 		others |= tooLargeFor | cacheFaults
 	}
 	return bogus, others
