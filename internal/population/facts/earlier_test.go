@@ -186,7 +186,8 @@ func TestAVerdictInAGapHoldsForAnyDayOfChange(t *testing.T) {
 func TestALaterRowClearsNoTimeInWhichAKnownHostWasOpaque(t *testing.T) {
 	t.Parallel()
 	const files = "id,source,learned,observed_at,updates\na,files,K1 K2,"
-	before, doubt, later := files+"60d,automatic", files+"110d,opaque", files+"150d,automatic"
+	before, later := files+"60d,automatic", files+"150d,automatic"
+	doubt := files + "110d,opaque"
 	if got := verdicts(t, after(t, unbound, before, doubt, later)); got != "unknown validates" {
 		t.Errorf("it %s", got)
 	}
