@@ -64,6 +64,15 @@ var datedSituations = []situation{
 		want: afterPause(failsFrom(65).unvalidatedBy(68), failsFrom(65).unvalidatedBy(68),
 			failsFrom(65).until(76).unvalidatedBy(68)),
 	},
+	{
+		name: "stuck on K1, given K2 by a package, and off for all of a pause of validation", pause: [2]int{40, 50},
+		resolver: "offline: [{at: 5d, for: 60d}], installs: [{at: 45d, anchors: [K1, K2]}]",
+		want:     fates{"bind": failsFrom(65)},
+	},
+	{
+		name: "off for all of a pause of validation after the switch", pause: [2]int{68, 76},
+		resolver: "offline: [{at: 66d, for: 12d}]", want: fates{"bind": validates},
+	},
 }
 
 // paused is the fate of one that has validation off from one day, and fails until another.

@@ -31,7 +31,7 @@ func (r *Resolver) beginPause(now int64) {
 	if !r.automatic {
 		return
 	}
-	if r.behaviour.State == population.Lost || r.profile.AfterPause == profile.ForgetsState {
+	if r.behaviour.State == population.Lost {
 		r.blame.forgotten |= (r.store.Trusted | r.store.Pending) &^ r.life.image
 		return
 	}
@@ -46,20 +46,45 @@ func (r *Resolver) beginPause(now int64) {
 func (r *Resolver) endPause(now int64) {
 	p := r.pause
 	r.pause = pause{since: keyset.Always}
+	rule := r.profile.AfterPause
+	if !r.ranWritableSince(p.since) {
+		rule = profile.KeepsState
+	}
+	if p.stored != nil && rule == profile.ForgetsState {
+		r.blame.forgotten |= (p.stored.Trusted | p.stored.Pending) &^ r.life.image
+		p.stored = nil
+	}
 	if p.stored != nil {
 		r.store, r.evidence.unsure = *p.stored, p.unsure
 		r.life.setBack = r.life.setBack || p.setBack
 		r.missKeys(now)
 	}
+	doubted := rule == profile.MayForgetState
 	if look := r.lastLook(); look != noLook && p.hides(r.behaviour.Observation(look), now) {
 		r.takeObserved(now)
 		r.repeatChanges(r.behaviour.Observation(look).At)
+		doubted = rule != profile.KeepsState // The file may have been copied before the daemon had emptied it.
 	} else if p.stored != nil {
 		r.repeatChanges(p.since)
 	}
-	if r.automatic && r.profile.AfterPause == profile.MayForgetState {
+	if r.automatic && doubted {
 		r.assumeTheWorse(now)
 	}
+}
+
+// ranWritableSince reports whether the daemon has run on a writable disk in the pause that is ending. Otherwise it
+// cannot have discarded its state.
+func (r *Resolver) ranWritableSince(since int64) bool {
+	for i, m := range r.mends[:r.life.mends] {
+		to := r.mends[i+1].At
+		if m.Then.TurnsReadOnly() {
+			to = min(to, m.Then.ReadOnlyFrom)
+		}
+		if off, until := keyset.Within(r.behaviour.Outages, m.At); since <= m.At && m.At < to && (!off || until < to) {
+			return true
+		}
+	}
+	return since == keyset.Always
 }
 
 // assumeTheWorse is for a state that may have been forgotten. From its image alone, the resolver would have the other

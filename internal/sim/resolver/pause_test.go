@@ -68,3 +68,27 @@ func TestWhatHappensInAPauseReachesTheStoredState(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABINDThatRunsInAPauseDiscardsItsState(t *testing.T) {
+	const (
+		pause    = "{from: 40d, validation: 'off'}, {from: 50d, validation: enforcing}"
+		newImage = ", installs: [{at: 30d, anchors: [A, B]}]"
+	)
+	for _, c := range []struct{ fields, mends, want string }{
+		{"bind-9.18, offline: [{at: 5d, for: 60d}]" + newImage, pause, "fails"},
+		{"bind-9.18, offline: [{at: 5d, for: 40d}]" + newImage, pause, "validates"},
+		{"bind-9.18, offline: [{at: 5d, for: 45d}]" + newImage, pause, "fails"},
+		{"bind-9.18, state: read-only, read_only_from: 3d" + newImage, pause + ", {from: 70d, state: kept}", "fails"},
+		{"bind-9.18, offline: [{at: 69d, for: 22d}]",
+			"{from: 70d, validation: 'off'}, {from: 90d, validation: enforcing}", "validates"},
+		{"bind, offline: [{at: 69d, for: 22d}]",
+			"{from: 70d, validation: 'off'}, {from: 90d, validation: enforcing}", "validates"},
+		{"bind-9.18, validation: 'off', observed_at: 80d, learned: [A, B]", "{from: 90d, validation: enforcing}", "fails"},
+		{"bind-9.20, validation: 'off', observed_at: 80d, learned: [A, B]",
+			"{from: 90d, validation: enforcing}", "validates"},
+	} {
+		if got := lastVerdict(t, "software: "+c.fields, c.mends); got != c.want {
+			t.Errorf("with %s and %s, the verdict is %s", c.fields, c.mends, got)
+		}
+	}
+}
