@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"halvard.example/rollcall/internal/importer/host"
@@ -115,6 +117,20 @@ func (im *inventoryImport) guessImage(r *host.Resolver, trusted []string, date t
 	}
 	// It has dropped a key that is revoked by now, but its image has not.
 	return orOther(without(image, without(im.stateAt(date).Published, trusted)))
+}
+
+// doubtFetched adds the candidate that the keys in a helper's file go with the state. The population has rules for
+// that once it is told of the helper.
+func (im *inventoryImport) doubtFetched(row *hostRow) {
+	r, anchors := row.resolver, strings.Fields(row.cells["anchors"])
+	if !r.Fetched || im.Plan == nil || !strings.Contains(strings.ToLower(row.given["state"]), "lost") ||
+		row.given["anchor_refresh"] != "" || within(anchors, append(im.oldestKeys(), population.OtherKey)) {
+		return
+	}
+	if row.widen("unbound-anchor wrote its anchors, so they may be lost with its state (give anchor_refresh)") {
+		row.candidates = append(slices.Clone(row.candidates),
+			"{updates: "+cmp.Or(r.Updates, host.Manual)+", anchors: "+jsonText(im.guessImage(r, anchors, im.Observed))+"}")
+	}
 }
 
 func orOther(names []string) []string {

@@ -69,3 +69,27 @@ initial: `+c.initial))))
 		}
 	}
 }
+
+func TestAHelpersFileIsNotTakenForTheImage(t *testing.T) {
+	const (
+		config = "-- a/unbound.conf --\nserver:\n trust-anchor-file: root.key\n-- a/root.key --\n"
+		keys   = ". DNSKEY $OLD ;;state=2 ;;lastchange=1\n. DNSKEY $NEW ;;state=2 ;;lastchange=1\n"
+		header = "; autotrust trust anchor file\n;;id: . 1\n"
+	)
+	for _, c := range []struct {
+		file    string
+		set     importer.Cells
+		updates string
+	}{
+		{header + keys, importer.Cells{"state": "lost"}, "opaque"},
+		{header + keys, importer.Cells{"state": "lost", "updates": "manual"}, "opaque"},
+		{header + keys, importer.Cells{"state": "lost", "anchor_refresh": "none"}, "manual"},
+		{header + keys, nil, "manual"},
+		{keys, importer.Cells{"state": "lost"}, "manual"},
+	} {
+		row := importArchive(t, config+c.file, func(o *importer.InventoryOptions) { o.Fields = c.set })["a"]
+		if row["updates"] != c.updates || strings.Contains(row["candidates"], "anchors") != (c.updates == "opaque") {
+			t.Errorf("%swith %v gives %v", c.file, c.set, row)
+		}
+	}
+}

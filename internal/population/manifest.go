@@ -80,7 +80,7 @@ type Chunk struct {
 	Users *int64 `json:"users,omitempty"`
 	// Assumed counts the rows by the fields that are assumed for want of input.
 	Assumed map[string]int `json:"assumed,omitempty"`
-	// Signals is set if some row is derived from key-tag signals.
+	// Signals is set if some row is derived from key-tag signals, or may need deriving as a copy of files.
 	Signals bool `json:"signals,omitempty"`
 	// Stored is set once an update has brought facts about any of the ids. It counts the registered rows under Hash,
 	// which never change. There may be none, and after a split some belong to a neighbour.

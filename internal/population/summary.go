@@ -23,7 +23,9 @@ func pack(rows []row) (Chunk, []byte) {
 		c.Users, c.Assumed = totalUsers(&columns[value.Users]), countAssumed(columns)
 		c.Earliest = earliestIn(columns)
 		c.Signals = slices.ContainsFunc(columns[value.Source].Values, facts.IsSignal) ||
-			slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksSignal)
+			slices.ContainsFunc(columns[value.Assumed].Values, facts.MarksSignal) ||
+			slices.ContainsFunc(columns[value.Source].Values, facts.IsCopy) &&
+				len(columns[value.AnchorRefresh].Values) > 0
 	})
 	c.Hash = sha256.Sum256(data)
 	return c, data

@@ -110,6 +110,7 @@ func (r *reading) trustRecord(s setting, record string) {
 func (r *reading) trustFile(s setting) {
 	r.anchorFiles(s, noWildcards, func(file source) {
 		r.trust(r.scan(file.text, file.name, 0), staticUpdates(s.arg(0)))
+		r.Fetched = r.Fetched || unboundState.matches(file.text)
 	})
 }
 

@@ -34,6 +34,8 @@ type Resolver struct {
 	Updates string
 	// Anchors are the configured keys for the root.
 	Anchors []dnskey.Key
+	// Fetched is set if a helper wrote a file of its static anchors.
+	Fetched bool
 	// BuiltIn is set if it also trusts the keys that came with the program, which depend on its version.
 	BuiltIn bool
 	// State is nil unless the program's own record of its keys was found.

@@ -58,6 +58,13 @@ func (r *Row) isSignal() bool {
 	return IsSignal(r.Row[value.Source]) || r.Row[value.Source] == "" && MarksSignal(r.Row[value.Assumed])
 }
 
+// IsCopy reports whether a stored source is Files or Configuration. Such a row must be derived if it has a helper.
+func IsCopy(source string) bool { return source == filesSource || source == configurationSource }
+
+func (r *Row) isCopyWithHelper() bool {
+	return IsCopy(r.Row[value.Source]) && r.Row[value.AnchorRefresh] != ""
+}
+
 // A derivation is one resolver's row in the making.
 type derivation struct {
 	*World
@@ -85,7 +92,7 @@ type derivation struct {
 
 // Derive returns the row that a record's facts give. Whatever they leave open becomes a candidate.
 func (w *World) Derive(r Record) Derived {
-	if own := r.Registered; own != nil && len(r.Facts) == 0 && !own.isSignal() {
+	if own := r.Registered; own != nil && len(r.Facts) == 0 && !own.isSignal() && !own.isCopyWithHelper() {
 		return Derived{Row: own.Row, Group: own.Group, Stated: StatedIn(&own.Row)}
 	}
 	d := derivations.Get().(*derivation)
@@ -111,7 +118,8 @@ func (w *World) Derive(r Record) Derived {
 	}
 	switch {
 	case r.Registered != nil && !d.signalled && !slices.ContainsFunc(r.Facts, isLook) &&
-		!r.Registered.isSignal() && (d.lastLook == nil || !d.lastLook.isUndated()):
+		!r.Registered.isSignal() && (d.lastLook == nil || !d.lastLook.isUndated()) &&
+		!d.mayHoldHelpersKey(&value.Row{}, d.facts):
 		for _, f := range lookFields {
 			d.row[f] = r.Registered.Row[f]
 		}

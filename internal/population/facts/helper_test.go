@@ -7,12 +7,21 @@ import (
 
 func TestACopyWithoutADatePutsNoHelpersKeyIntoTheImage(t *testing.T) {
 	t.Parallel()
-	for state, want := range map[string]string{"lost": "unknown", "kept": "validates"} {
+	for state, want := range map[string]int64{"lost": 1, "kept": 0} {
 		for _, files := range []string{"files,manual", "configuration,"} {
-			pop := after(t, "id,software,restarts,anchors,anchor_refresh,state\na,unbound,185d,K1,every 1d,"+state,
-				"id,anchors,source,updates\na,K1 K2,"+files)
-			if got := verdicts(t, pop); !strings.HasSuffix(got, want) {
-				t.Errorf("with its state %s and a copy of %s, it %s", state, files, got)
+			const columns, host = "id,software,restarts,anchor_refresh,state,anchors", "\na,unbound,185d,every 1d,"
+			registered := columns + ",source,updates" + host + state + ",K1 K2," + files
+			for _, rows := range [][]string{
+				{columns + host + state + ",K1", "id,anchors,source,updates\na,K1 K2," + files},
+				{registered},
+				{"id\nb", registered},
+				{registered, "id,users\na,5"},
+				{strings.Replace(registered, "every 1d", "", 1), "id,anchor_refresh\na,every 1d"},
+			} {
+				phases := phasesOf(t, after(t, rows[0], rows[1:]...))
+				if last := phases[len(phases)-1]; last.Unknown != want || last.Fails != 0 {
+					t.Errorf("after %q, %d are unknown and %d fail", rows, last.Unknown, last.Fails)
+				}
 			}
 		}
 	}

@@ -34,7 +34,7 @@ func (d *derivation) observe(ways []value.Row) (observed []value.Row) {
 		}
 		own := d.looksFor(way)
 		try(own)
-		if d.mayLoseHelpersKeys(way) && slices.ContainsFunc(own, d.mayCopyHelpersKey) {
+		if d.mayHoldHelpersKey(way, own) {
 			try(slices.DeleteFunc(slices.Clone(own), d.mayCopyHelpersKey))
 		}
 	}

@@ -104,8 +104,9 @@ func (h *history) staysBehind() bool {
 	})
 }
 
-// mayLoseHelpersKeys reports whether a way may, now or earlier, have lost its state and had a helper with a timer.
-func (d *derivation) mayLoseHelpersKeys(way *value.Row) bool {
+// mayHoldHelpersKey reports whether some looks may show a key that a way loses at its next start. It must, now or
+// earlier, have lost its state and had a helper with a timer.
+func (d *derivation) mayHoldHelpersKey(way *value.Row, looks []Fact) bool {
 	ever := func(field int, test func(string) bool) bool {
 		held := func(e earlierValue) bool { return e.field == field && anyOutcome(e.stored, test) }
 		return anyOutcome(overlaid(&d.row, way, field), test) || slices.ContainsFunc(d.earlier, held)
@@ -114,13 +115,14 @@ func (d *derivation) mayLoseHelpersKeys(way *value.Row) bool {
 		fields, _ := value.Split(nil, value.OpRecord, refresh)
 		return len(fields) > value.RefreshEvery && given(fields[value.RefreshEvery]) != ""
 	}
-	return ever(value.State, func(state string) bool { return state == lost }) && ever(value.AnchorRefresh, hasTimer)
+	return ever(value.State, func(state string) bool { return state == lost }) && ever(value.AnchorRefresh, hasTimer) &&
+		slices.ContainsFunc(looks, d.mayCopyHelpersKey)
 }
 
 // mayCopyHelpersKey reports whether a copy without a date shows a new key. The simulator doubts only a dated one, and
 // would take this for the image at the plan's start.
 func (w *World) mayCopyHelpersKey(f Fact) bool {
-	if !f.isLook() || !f.isUndated() || f.Source != Files && f.Source != Configuration {
+	if !f.isLook() || f.Dates != "" && !f.isUndated() || f.Source != Files && f.Source != Configuration {
 		return false
 	}
 	held, _ := w.anchors(f.Value)

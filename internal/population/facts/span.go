@@ -71,7 +71,7 @@ func (w *World) hasOnlyPlainFacts(r Record) bool {
 		w.dateOfLook(row[value.ObservedAt], row[value.Learned]) == w.date(row[value.ObservedAt])
 }
 
-var filesSource = number(int64(Files))
+var filesSource, configurationSource = number(int64(Files)), number(int64(Configuration))
 
 // dateAfter returns that of a record's row, if a look is its latest.
 func (w *World) dateAfter(is Record, look *Fact) (seen int64, known bool) {
